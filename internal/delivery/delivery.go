@@ -115,6 +115,9 @@ type Step struct {
 	Updates []Update
 	Resets  []Reset
 	Ends    []End
+	// Stale lists subscriptions that read a table which is being copied again. Each keeps the result
+	// that it had before this step, and gets nothing more until a Reset or an End.
+	Stale []uint32
 }
 
 // Update changes a result. Its edits apply in order.
@@ -160,6 +163,7 @@ const (
 	ReasonMismatch Reason = "mismatch" // the client's result or cursor is not what the node has
 	ReasonClaims   Reason = "claims"   // the security context changed
 	ReasonSchema   Reason = "schema"   // the result's columns changed
+	ReasonCopy     Reason = "copy"     // the result was stale while a table was copied again
 )
 
 // End ends a subscription with an error. The client drops its rows.

@@ -99,6 +99,7 @@ func (d *Decoder) item(in *input, kind ItemKind) Item {
 		item.Columns, item.Rows = in.result()
 	case ItemEnd:
 		item.Err = in.error()
+	case ItemStale:
 	default:
 		in.fail("unknown item %d", kind)
 	}

@@ -35,6 +35,7 @@ const (
 	ItemUpdate ItemKind = 1 + iota // Edits
 	ItemReset                      // Reason, Cursor, Columns, Rows
 	ItemEnd                        // Err
+	ItemStale                      // none
 )
 
 // EditKind is the first byte of an edit.

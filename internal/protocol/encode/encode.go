@@ -55,6 +55,9 @@ func (e *Encoder) AppendStep(dst []byte, step *delivery.Step, signer Signer) (ou
 	for _, end := range step.Ends {
 		dst = protocol.AppendError(appendItem(dst, protocol.ItemEnd, end.ID), protocol.NewError(end.Err.Code, end.Err.Message, end.RetryAfter))
 	}
+	for _, id := range step.Stale {
+		dst = appendItem(dst, protocol.ItemStale, id)
+	}
 	if len(dst) == items {
 		*e = before
 		return dst[:start], 0, nil

@@ -63,6 +63,7 @@ func TestStepRoundTrip(t *testing.T) {
 	step.First, step.CommitMicros, step.Replayed = 150, 1_700_000_000_000_000, true
 	step.Resets = []delivery.Reset{{ID: 2, Reason: delivery.ReasonSchema, Result: delivery.Result{Columns: columns, Output: output, Rows: []value.Row{row(7, value.Text(""), "x")}}}}
 	step.Ends = []delivery.End{{ID: 3, Err: &sqlerr.Error{Code: "42501", Message: "denied"}}}
+	step.Stale = []uint32{4}
 
 	want := &protocol.Record{Kind: protocol.RecordStep, History: 1, Position: 300, First: 150, CommitMicros: step.CommitMicros, Replayed: true, Items: []protocol.Item{
 		{Kind: protocol.ItemUpdate, ID: 1, Edits: []protocol.Edit{
@@ -76,6 +77,7 @@ func TestStepRoundTrip(t *testing.T) {
 			Columns: []protocol.Column{{Name: "id", Type: "bigint"}, {Name: "title", Type: "text"}}, Rows: []protocol.Row{{{Text: "7"}, {Text: ""}}},
 		},
 		{Kind: protocol.ItemEnd, ID: 3, Err: &protocol.Error{Code: "42501", Message: "denied"}},
+		{Kind: protocol.ItemStale, ID: 4},
 	}}
 	if diff := cmp.Diff(want, roundTrip(t, step), cmpopts.EquateEmpty()); diff != "" {
 		t.Error(diff)
