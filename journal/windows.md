@@ -31,7 +31,7 @@ run. In 400 seeds it found one fault, which was in the planner.
   again. The cost is that such a change is not proportional to its effect.
 - **An error amid a commit rebuilds the user's windows.** Carrying errors as signed rows through every
   operator is exact, and doubles each of them. Errors are rare and end a subscription anyway.
-- **Windows hold the store's own rows.** A simple query allocates nothing for a change.
+- **Windows copy the rows that they keep.** They first held the store's own. Once those lay in slabs, one kept row would have kept 256 KiB. A pass remembers its last copies by content, so the users whom a change reaches share one. Keying that by address would itself have kept slabs alive.
 - **Time is a leaf operator.** A comparison with `now()` becomes a cell that knows when it flips, so
   no dependent needed a timer of its own.
 

@@ -2,7 +2,6 @@ package window
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -108,7 +107,7 @@ func (p *Pass) cell(d *dependent, sub *plan.Subplan, args []value.Value) (*cell,
 	c := p.set.cells[string(p.key)]
 	if c == nil {
 		var err error
-		if c, err = p.newCell(string(p.key), sub, slices.Clone(args)); err != nil {
+		if c, err = p.newCell(string(p.key), sub); err != nil {
 			return nil, err
 		}
 	}
@@ -123,11 +122,12 @@ func appendCellKey(dst []byte, sub *plan.Subplan, args []value.Value) []byte {
 // cellOverheadBytes is roughly what a cell's operators and routes take.
 const cellOverheadBytes = 1024
 
-func (p *Pass) newCell(key string, sub *plan.Subplan, args []value.Value) (*cell, error) {
+func (p *Pass) newCell(key string, sub *plan.Subplan) (*cell, error) {
 	if err := cmp.Or(p.hold(cellOverheadBytes+2*len(key)), p.examine(6)); err != nil {
 		return nil, err
 	}
-	c := &cell{key: key}
+	c, encoded := &cell{key: key}, value.Row(key[len(sub.Fingerprint):])
+	args := encoded.AppendValues(make([]value.Value, 0, encoded.Len()))
 	c.op = (&builder{host: &host{set: p.set, parent: c, args: args}}).build(sub.Node)
 	rows, err := c.op.pull(p, p.buffer())
 	if err != nil {

@@ -48,6 +48,7 @@ type Pass struct {
 	edits    []delivery.Edit
 	changes  spares[change]
 	items    spares[item]
+	copies   *copies
 	key      []byte
 	values   []value.Value
 }

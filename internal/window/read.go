@@ -83,7 +83,7 @@ func (s *source) read(p *Pass, after, upTo extent, enough int) (rows []item, rea
 		}
 		var keep bool
 		if keep, err = s.admits(p, row); keep {
-			rows = append(rows, s.rows.item(row))
+			rows = append(rows, s.rows.item(p.keep(row)))
 		}
 		return err == nil
 	})

@@ -150,6 +150,7 @@ func (s *source) apply(p *Pass, offered *entry.TableChange) error {
 		if !held {
 			return p.examine(1)
 		}
+		c.New = p.keep(c.New)
 		c.Old = s.rows.swap(at, c.New)
 		return s.deliver(p, c)
 	}
@@ -160,7 +161,9 @@ func (s *source) apply(p *Pass, offered *entry.TableChange) error {
 			return err
 		}
 	}
-	if !keep {
+	if keep {
+		c.New = p.keep(c.New)
+	} else {
 		c.New = ""
 	}
 	switch {
