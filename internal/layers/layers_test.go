@@ -14,7 +14,7 @@ const module = "github.com/fanlight/fanlight/"
 // its own tree and from lower layers, and not from another tree of its own layer.
 var layers = [][]string{
 	{"internal/wait", "internal/testkit", "workloads"},
-	{"internal/lsn", "internal/vfs", "internal/pgtest"},
+	{"internal/lsn", "internal/vfs", "internal/pgtest", "internal/browsertest"},
 	{"internal/sql", "internal/changelog"},
 	{"internal/entry", "internal/delivery"},
 	{"internal/store", "internal/protocol", "internal/auth"},
