@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -57,11 +60,35 @@ func TestBenchOnTallyhouse(t *testing.T) {
 	}
 }
 
+func TestBenchWithAdditionsAndATimeline(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "timeline")
+	line := figures(t, startBench(t, "tallyhouse", "--nodes", "2", "--duration", "6s", "--users", "1000", "--timeline", file,
+		"--with", "../workloads/additions/notice", "--with", "../workloads/additions/revoke"))
+	deliveries := map[any]float64{}
+	for _, timed := range line["timed"].([]any) {
+		deliveries[timed.(map[string]any)["name"]] = timed.(map[string]any)["deliveries"].(float64)
+	}
+	if line["users"] != 1000.0 || line["bulks"] != 0.0 || deliveries["notice"] < 300 || deliveries["notice"] > 500 {
+		t.Errorf("got %v, want 1,000 users, about 400 of whom get the notice", line)
+	}
+	text, err := os.ReadFile(file)
+	check(t, err)
+	samples := 0.0
+	for text := range bytes.Lines(text) {
+		var second struct{ Samples float64 }
+		check(t, json.Unmarshal(text, &second))
+		samples += second.Samples
+	}
+	if samples != line["samples"] || !bytes.Contains(text, []byte(`"timed":["notice"]`)) {
+		t.Errorf("want %v samples and the notice in the timeline:\n%s", line["samples"], text)
+	}
+}
+
 func TestBenchOnEveryWorkload(t *testing.T) {
 	entries, err := os.ReadDir("../workloads")
 	check(t, err)
 	for _, entry := range entries {
-		if !entry.IsDir() {
+		if !entry.IsDir() || entry.Name() == "additions" {
 			continue
 		}
 		t.Run(entry.Name()+"/stand-in with TLS", func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -22,6 +23,10 @@ type benchCommand struct {
 	Duration time.Duration `default:"60s" help:"How long to measure."`
 	WarmUp   time.Duration `default:"3s" help:"How long the whole load runs before that."`
 	TPS      float64       `name:"tps" placeholder:"N" help:"Transactions a second, in place of the size's own."`
+	Users    int           `placeholder:"N" help:"Sign in only this many of the users, drawn at random."`
+	Set      []string      `placeholder:"NAME=N" help:"Replace variables of the size."`
+	With     []string      `type:"existingdir" placeholder:"DIR" help:"Add these folders' tables, subscriptions and timed transactions."`
+	Timeline string        `type:"path" placeholder:"FILE" help:"Write each second's figures here, by node and by worker, as lines of JSON."`
 	Seed     uint64        `placeholder:"N" help:"The seed of all random draws. By default it is fresh."`
 	JSON     bool          `help:"Print the figures as one line of JSON."`
 
@@ -53,8 +58,8 @@ Examples:
 
 func (c *benchCommand) Validate() error {
 	switch {
-	case c.Duration <= 0 || c.WarmUp < 0 || c.TPS < 0 || c.NodeCores < 0 || c.Workers < 1:
-		return errors.New("--duration and --workers must be positive, and --warm-up, --tps and --node-cores not negative")
+	case c.Duration <= 0 || c.WarmUp < 0 || c.TPS < 0 || c.Users < 0 || c.NodeCores < 0 || c.Workers < 1:
+		return errors.New("--duration and --workers must be positive, and --warm-up, --tps, --users and --node-cores not negative")
 	case len(c.URL) > 0 && c.DB == "":
 		return errors.New("--url needs --db, the database that those nodes follow")
 	case len(c.URL) > 0 && c.JWTSecret == "":
@@ -65,10 +70,32 @@ func (c *benchCommand) Validate() error {
 	return nil
 }
 
-func (c *benchCommand) Run(ctx context.Context) error {
-	w, err := workload.Read(os.DirFS(c.Workload), c.Size)
+func (c *benchCommand) workload() (*workload.Workload, error) {
+	w, err := workload.Read(os.DirFS(c.Workload), c.Size, c.Set...)
 	if err != nil {
-		return fmt.Errorf("workload %s: %w", c.Workload, err)
+		return nil, fmt.Errorf("workload %s: %w", c.Workload, err)
+	}
+	for _, folder := range c.With {
+		if err := w.Add(os.DirFS(folder)); err != nil {
+			return nil, fmt.Errorf("--with %s: %w", folder, err)
+		}
+	}
+	return w, nil
+}
+
+func (c *benchCommand) Run(ctx context.Context) error {
+	w, err := c.workload()
+	if err != nil {
+		return err
+	}
+	var timeline io.Writer
+	if c.Timeline != "" {
+		file, err := os.Create(c.Timeline)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		timeline = file
 	}
 	binary, err := os.Executable()
 	if err != nil {
@@ -76,6 +103,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	report, err := bench.Run(ctx, &bench.Config{
 		Workload: w, Size: c.Size, WarmUp: c.WarmUp, Duration: c.Duration, TPS: cmp.Or(c.TPS, w.TPS), Seed: cmp.Or(c.Seed, uint64(rand.Uint32())),
+		Users: c.Users, Timeline: timeline,
 		Config:    local.Config{Binary: binary, Nodes: c.Nodes, DB: c.DB, Dir: c.Dir, TLS: c.TLS},
 		NodeCores: c.NodeCores,
 		Running:   bench.Target{URLs: c.URL, Admins: c.Admin, JWTSecret: c.JWTSecret, Certificates: c.CA},

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -37,6 +38,18 @@ func roles(users []workload.User) []string {
 		set[roleOf(user)] = true
 	}
 	return slices.Sorted(maps.Keys(set))
+}
+
+// draw picks count users at random, or all if count is zero.
+func draw(users []workload.User, count int, seed uint64) ([]workload.User, error) {
+	if count > len(users) {
+		return nil, fmt.Errorf("the workload has %d users at this size, which is fewer than %d", len(users), count)
+	}
+	if count == 0 {
+		return users, nil
+	}
+	rand.New(rand.NewPCG(seed, 1)).Shuffle(len(users), func(i, j int) { users[i], users[j] = users[j], users[i] })
+	return users[:count], nil
 }
 
 // assign signs the users' tokens, draws those to audit closely, and deals them out evenly to the

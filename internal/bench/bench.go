@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"runtime/debug"
 	"strings"
@@ -29,6 +30,10 @@ type Config struct {
 	// TPS is the rate of the weighted transactions.
 	TPS  float64
 	Seed uint64
+	// Users, if positive, is how many of the workload's users sign in. They are drawn at random.
+	Users int
+	// Timeline, if not nil, is sent a line of JSON for each second of the measurement.
+	Timeline io.Writer
 
 	// Config is the cluster to start, unless Running has URLs. Its DB and Binary count either way.
 	local.Config
@@ -102,6 +107,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if r.users, err = r.Workload.Users(ctx, r.db); err != nil {
+		return err
+	}
+	if r.users, err = draw(r.users, r.Users, r.Seed); err != nil {
 		return err
 	}
 	if r.cluster != nil {

@@ -33,7 +33,7 @@ func TestSkewBoundsAnotherClock(t *testing.T) {
 func TestDelaysCountEachSubscriptionAndTellBulkFromBystanders(t *testing.T) {
 	// The worker's clock is 1 s ahead. Times are in milliseconds, and the bulk commits at 500.
 	step := func(commit, delay, updates int64) sample {
-		return sample{commitMicros: commit * 1000, delayMicros: (delay + 1000) * 1000, updates: updates}
+		return sample{commitMicros: commit * 1000, delayMicros: (delay + 1000) * 1000, updates: int32(updates)}
 	}
 	period := func(from, to int64) []Period { return []Period{{From: from * 1000, To: to * 1000}} }
 	users := []*user{
@@ -47,8 +47,33 @@ func TestDelaysCountEachSubscriptionAndTellBulkFromBystanders(t *testing.T) {
 		t.Errorf("the bulk is %+v at %d, want %+v at 500000", bulk, micros, want)
 	}
 	steps, bystanders := stepDelays(users, &DelayRequest{Offset: time.Second, Periods: period(100, 1000), Bulks: period(500, 620)})
-	if got := fmt.Sprintf("%d %.0f %.0f %.0f %v", steps.TotalCount(), steps.ms(50), steps.ms(99), steps.ms(100), bystanders); got != "100 2 120 150 30ms" {
+	if got := fmt.Sprintf("%d %.0f %.0f %.0f %v", steps.TotalCount(), steps.ms(50), steps.ms(99), steps.ms(100), bystanders); got != "100 2 120 150 [30ms]" {
 		t.Errorf("the count, p50, p99, maximum and bystanders' delay are %s", got)
+	}
+}
+
+func TestTheTimelineTellsASlowNodeFromASlowWorker(t *testing.T) {
+	// Node 1 is slow in the first second, and worker 0 in the next. That worker's clock is 5 s ahead.
+	period, offsets := Period{From: 100e6, To: 102e6}, []time.Duration{5 * time.Second, 0}
+	line := newTimeline(period)
+	for worker, offset := range offsets {
+		u := new(user)
+		for node := range int32(2) {
+			u.samples = append(u.samples,
+				sample{commitMicros: 100.5e6, delayMicros: offset.Microseconds() + 1000 + 60_000*int64(node), updates: 3 - 2*node, node: node},
+				sample{commitMicros: 101.5e6, delayMicros: offset.Microseconds() + 1000 + 30_000*int64(1-worker), updates: 1, node: node})
+		}
+		request := &DelayRequest{Offset: offset, Periods: []Period{period}}
+		line.addWorker(&Seconds{Cells: cells([]*user{u}, request), Lags: map[int64]time.Duration{106: 29 * ms}}, offset)
+	}
+	line.sumUp([]string{"n0", "n1"}, []string{"w0", "w1"})
+	var got []string
+	for _, s := range line.lines {
+		got = append(got, fmt.Sprintf("%d %.0f %.0f %.0f %v %s %s", s.Samples, s.P50MS, s.NodeP99MS, s.WorkerP99MS, s.WorkerLagMS, s.WorstNode, s.WorstWorker))
+	}
+	want := []string{"8 1 [1 61] [61 61] [0 0] n1 w0", "4 1 [32 32] [32 1] [29 0] n0 w0", "0 0 [0 0] [0 0] [0 0]  "}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }
 

@@ -39,6 +39,7 @@ type crowd struct {
 func newCrowd(assignment *Assignment) *crowd {
 	return &crowd{assignment: assignment, stopChurn: func() {}, tally: tally{
 		firstResults: newDurations(), resumes: newDurations(), lags: newDurations(), failures: map[string]string{},
+		longestLags: map[int64]time.Duration{},
 	}}
 }
 

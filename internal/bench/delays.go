@@ -32,9 +32,9 @@ type DelayRequest struct {
 // Delays is what a worker measured.
 type Delays struct {
 	Steps, FirstResults, Resumes, Lags *hdrhistogram.Snapshot
-	// Bystanders is the longest delay of a user whom a timed commit did not touch, among steps
-	// that were on their way while it was.
-	Bystanders time.Duration
+	// Bystanders has, for each of the Bulks, the longest delay of a user whom it did not touch,
+	// among steps that were on their way while it was.
+	Bystanders []time.Duration
 }
 
 // each calls yield with a user's samples in the periods, and their corrected delays.
@@ -51,7 +51,7 @@ func fanouts(users []*user, request *DelayRequest) map[int64]Fanout {
 	commits := map[int64]Fanout{}
 	for _, u := range users {
 		request.each(u, func(s sample, delay time.Duration) {
-			commits[s.commitMicros] = commits[s.commitMicros].plus(Fanout{Deliveries: s.updates, Longest: delay})
+			commits[s.commitMicros] = commits[s.commitMicros].plus(Fanout{Deliveries: int64(s.updates), Longest: delay})
 		})
 	}
 	return commits
@@ -62,17 +62,18 @@ func (f Fanout) plus(other Fanout) Fanout {
 }
 
 // stepDelays counts each step once for each subscription that it changed.
-func stepDelays(users []*user, request *DelayRequest) (steps durations, bystanders time.Duration) {
-	steps = newDurations()
+func stepDelays(users []*user, request *DelayRequest) (steps durations, bystanders []time.Duration) {
+	steps, bystanders = newDurations(), make([]time.Duration, len(request.Bulks))
+	touched := make([]bool, len(request.Bulks))
 	for _, u := range users {
-		untouched := slices.DeleteFunc(slices.Clone(request.Bulks), func(bulk Period) bool {
-			return slices.ContainsFunc(u.samples, func(s sample) bool { return s.commitMicros == bulk.From })
-		})
+		for i, bulk := range request.Bulks {
+			touched[i] = slices.ContainsFunc(u.samples, func(s sample) bool { return s.commitMicros == bulk.From })
+		}
 		request.each(u, func(s sample, delay time.Duration) {
-			steps.add(delay, s.updates)
-			for _, bulk := range untouched {
-				if s.commitMicros <= bulk.To && s.commitMicros+delay.Microseconds() >= bulk.From {
-					bystanders = max(bystanders, delay)
+			steps.add(delay, int64(s.updates))
+			for i, bulk := range request.Bulks {
+				if !touched[i] && s.commitMicros <= bulk.To && s.commitMicros+delay.Microseconds() >= bulk.From {
+					bystanders[i] = max(bystanders[i], delay)
 				}
 			}
 		})

@@ -70,8 +70,14 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 	for i := range skews {
 		skews[i] = skews[i].cover(laterSkews[i])
 	}
-	if err := r.collectDelays(ctx, report, workload.Span{Start: start.at, End: end.at}, timed, primarySkew, skews); err != nil {
+	measured, clocks := workload.Span{Start: start.at, End: end.at}, clocks{primary: primarySkew, workers: skews}
+	if err := r.collectDelays(ctx, report, measured, timed, clocks); err != nil {
 		return nil, err
+	}
+	if r.Timeline != nil {
+		if err := r.writeTimeline(ctx, measured, writer, timed, clocks); err != nil {
+			return nil, fmt.Errorf("the timeline: %w", err)
+		}
 	}
 	report.judgeValidity()
 	// The audit of a large run takes minutes, and these figures do not depend on it.
@@ -184,42 +190,6 @@ func (r *run) finish(ctx context.Context, writer *workload.Writer) ([]Outcome, *
 	}
 	last, err := r.read(ctx, writer, false)
 	return outcomes, last, err
-}
-
-// collectDelays has the workers sum up the commits of the measurement, on the primary's clock.
-func (r *run) collectDelays(ctx context.Context, report *Report, measured workload.Span, timed []workload.Span, primary skew, skews []skew) error {
-	period := func(span workload.Span) Period {
-		return Period{From: span.Start.Add(primary.Low).UnixMicro(), To: span.End.Add(primary.High).UnixMicro()}
-	}
-	request := func(periods, bulks []Period) func(int) any {
-		return func(i int) any { return &DelayRequest{Offset: skews[i].offset(), Periods: periods, Bulks: bulks} }
-	}
-	var runs, bulks []Period
-	for _, span := range timed {
-		runs = append(runs, period(span))
-	}
-	shares, err := callAll[map[int64]Fanout](ctx, &r.fleet, "Fanouts", request(runs, nil))
-	if err != nil {
-		return err
-	}
-	commits := map[int64]Fanout{}
-	for _, share := range shares {
-		for micros, fanout := range share {
-			commits[micros] = commits[micros].plus(fanout)
-		}
-	}
-	for _, ran := range runs {
-		if micros, bulk := bulkOf(commits, ran); bulk.Deliveries > 0 {
-			bulks = append(bulks, Period{From: micros, To: micros + bulk.Longest.Microseconds()})
-			report.addBulk(bulk)
-		}
-	}
-	delays, err := callAll[Delays](ctx, &r.fleet, "Delays", request([]Period{period(measured)}, bulks))
-	if err != nil {
-		return err
-	}
-	report.setDelays(delays, skews)
-	return nil
 }
 
 func (r *run) audit(ctx context.Context, report *Report, outcomes []Outcome) error {

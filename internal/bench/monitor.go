@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"sync"
 	"time"
@@ -36,6 +37,9 @@ type monitor struct {
 	// lastCPU is each node's last reading, which starts again from zero if the node restarts.
 	lastCPU []float64
 	usage   usage
+	// cores has each node's use of CPU in each second of Unix time, and lastRead when lastCPU was read.
+	cores    map[int64][]float64
+	lastRead time.Time
 }
 
 // usage is what the nodes have used.
@@ -49,7 +53,7 @@ type usage struct {
 }
 
 func startMonitor(ctx context.Context, admins []string) *monitor {
-	m := &monitor{admins: admins, lastCPU: make([]float64, len(admins))}
+	m := &monitor{admins: admins, lastCPU: make([]float64, len(admins)), cores: map[int64][]float64{}, lastRead: time.Now()}
 	go func() {
 		for wait.Sleep(ctx, scrapePeriod) == nil {
 			m.read(ctx)
@@ -68,6 +72,8 @@ func (m *monitor) read(ctx context.Context) usage {
 		group.Go(func() { readings[i], errs[i] = scrape(ctx, admin) })
 	}
 	group.Wait()
+	since := m.lastRead
+	m.lastRead = time.Now()
 	u, connections := &m.usage, 0.0
 	u.windows, u.childWindows, u.unreachable = 0, 0, nil
 	for i, reading := range readings {
@@ -79,6 +85,7 @@ func (m *monitor) read(ctx context.Context) usage {
 			m.lastCPU[i] = 0
 		}
 		u.cpuSeconds += reading[metricCPU] - m.lastCPU[i]
+		m.spread(i, reading[metricCPU]-m.lastCPU[i], since, m.lastRead)
 		m.lastCPU[i] = reading[metricCPU]
 		u.peakMemory = max(u.peakMemory, reading[metricMemory])
 		u.windows += reading[metricWindows]
@@ -87,6 +94,27 @@ func (m *monitor) read(ctx context.Context) usage {
 	}
 	u.dbConnections = max(u.dbConnections, connections)
 	return *u
+}
+
+// spread shares out what a node used between two readings among the seconds between them.
+func (m *monitor) spread(node int, cpuSeconds float64, from, to time.Time) {
+	for second := from.Unix(); second <= to.Unix(); second++ {
+		if m.cores[second] == nil {
+			m.cores[second] = make([]float64, len(m.admins))
+		}
+		overlap := min(to.UnixNano(), (second+1)*1e9) - max(from.UnixNano(), second*1e9)
+		m.cores[second][node] += cpuSeconds * float64(overlap) / float64(max(to.Sub(from), 1))
+	}
+}
+
+// coresIn gives each node's use of CPU in a second of Unix time.
+func (m *monitor) coresIn(second int64) (cores []float64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, used := range m.cores[second] {
+		cores = append(cores, math.Round(used*100)/100)
+	}
+	return cores
 }
 
 // forgetPeakMemory leaves what came before out of the peak.

@@ -51,6 +51,8 @@ type Report struct {
 	ResumeP99MS      float64 `json:"resume_p99_ms"`
 	ClockErrorMS     float64 `json:"clock_error_ms"`
 
+	Timed []TimedFigures `json:"timed,omitempty"`
+
 	Resets      int64 `json:"resets"`
 	Refused     int64 `json:"refused"`
 	Disconnects int64 `json:"disconnects"`
@@ -70,6 +72,28 @@ type Report struct {
 	// Valid says whether the run counts, and Invalid why not.
 	Valid   bool     `json:"valid"`
 	Invalid []string `json:"invalid,omitempty"`
+}
+
+// TimedFigures describes a transaction that runs at set times. Each figure is the most of any run.
+type TimedFigures struct {
+	Name        string     `json:"name"`
+	Deliveries  int64      `json:"deliveries"`
+	LastMS      float64    `json:"last_ms"`
+	OthersMaxMS float64    `json:"others_max_ms"`
+	Runs        []TimedRun `json:"runs"`
+}
+
+// TimedRun is one commit of such a transaction.
+type TimedRun struct {
+	AtS         float64 `json:"at_s"`
+	Deliveries  int64   `json:"deliveries"`
+	LastMS      float64 `json:"last_ms"`
+	OthersMaxMS float64 `json:"others_max_ms"`
+}
+
+func (f *TimedFigures) add(run TimedRun) {
+	f.Runs = append(f.Runs, run)
+	f.Deliveries, f.LastMS, f.OthersMaxMS = max(f.Deliveries, run.Deliveries), max(f.LastMS, run.LastMS), max(f.OthersMaxMS, run.OthersMaxMS)
 }
 
 // setRates takes the readings at the ends of the measurement, and the last one, after every user
@@ -96,9 +120,14 @@ func (r *Report) setRates(start, end, last *reading, members []*member, nodesKno
 	}
 }
 
-func (r *Report) addBulk(bulk Fanout) {
-	r.Bulks++
-	r.BulkDeliveries, r.BulkMaxMS = max(r.BulkDeliveries, bulk.Deliveries), max(r.BulkMaxMS, milliseconds(bulk.Longest))
+func (r *Report) addBulks(runs []TimedRun) {
+	for _, run := range runs {
+		if run.Deliveries > 0 {
+			r.Bulks++
+			r.BulkDeliveries, r.BulkMaxMS = max(r.BulkDeliveries, run.Deliveries), max(r.BulkMaxMS, run.LastMS)
+			r.BulkOthersMaxMS = max(r.BulkOthersMaxMS, run.OthersMaxMS)
+		}
+	}
 }
 
 func (r *Report) setDelays(workers []Delays, skews []skew) {
@@ -110,7 +139,6 @@ func (r *Report) setDelays(workers []Delays, skews []skew) {
 		lags := newDurations()
 		lags.merge(d.Lags)
 		r.ClientLagP99MS = max(r.ClientLagP99MS, lags.ms(99))
-		r.BulkOthersMaxMS = max(r.BulkOthersMaxMS, milliseconds(d.Bystanders))
 		r.ClockErrorMS = max(r.ClockErrorMS, milliseconds(skews[i].uncertainty()))
 	}
 	r.Samples, r.P50MS, r.P99MS, r.P999MS, r.MaxMS = steps.TotalCount(), steps.ms(50), steps.ms(99), steps.ms(99.9), steps.ms(100)
@@ -138,7 +166,9 @@ func (r *Report) Print(to io.Writer) error {
 	fmt.Fprintf(w, "writes\t%.0f tx/s of %.0f, %d retried, %d failed\n", r.TPS, r.TargetTPS, r.TxRetried, r.TxFailed)
 	fmt.Fprintf(w, "deliveries\t%.0f a second, %.0f bytes each\n", r.DeliveriesPerS, r.BytesPerDelivery)
 	fmt.Fprintf(w, "delay\tp50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms (clock error %.2f ms)\n", r.P50MS, r.P99MS, r.P999MS, r.MaxMS, r.ClockErrorMS)
-	fmt.Fprintf(w, "bulk\t%d commits of up to %d deliveries, the last after %.1f ms; other users waited up to %.1f ms\n", r.Bulks, r.BulkDeliveries, r.BulkMaxMS, r.BulkOthersMaxMS)
+	for _, t := range r.Timed {
+		fmt.Fprintf(w, "%s\t%d commits of up to %d deliveries, the last after %.1f ms; other users waited up to %.1f ms\n", t.Name, len(t.Runs), t.Deliveries, t.LastMS, t.OthersMaxMS)
+	}
 	fmt.Fprintf(w, "first result\tp99 %.1f ms, of %d\n", r.FirstResultP99MS, r.FirstResults)
 	fmt.Fprintf(w, "resume\tp99 %.1f ms, of %d\n", r.ResumeP99MS, r.Resumes)
 	fmt.Fprintf(w, "misses\t%d resets, %d refused, %d lost connections, %d stale marks\n", r.Resets, r.Refused, r.Disconnects, r.Stale)

@@ -20,6 +20,8 @@ type tally struct {
 	firstResults, resumes durations
 	// lags are how late the worker's own timers fire, which is how long it keeps ready work waiting.
 	lags durations
+	// longestLags has the most of each second of the worker's Unix time.
+	longestLags map[int64]time.Duration
 	// failures has the first error of each subscription's name, and lastDisconnect the latest reason.
 	failures       map[string]string
 	lastDisconnect error
@@ -97,7 +99,11 @@ func (t *tally) probeLag(measuring *atomic.Bool) {
 	for measuring.Load() {
 		start := time.Now()
 		time.Sleep(lagProbePeriod)
-		t.add(t.lags, time.Since(start)-lagProbePeriod)
+		lag := time.Since(start) - lagProbePeriod
+		t.mutex.Lock()
+		t.lags.add(lag, 1)
+		t.longestLags[start.Unix()] = max(t.longestLags[start.Unix()], lag)
+		t.mutex.Unlock()
 	}
 }
 

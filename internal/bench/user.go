@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +21,9 @@ type sample struct {
 	commitMicros int64
 	delayMicros  int64
 	// updates is the number of subscriptions that the step changed.
-	updates int64
+	updates int32
+	// node is the place of the user's node among the assignment's URLs.
+	node int32
 }
 
 // user is one signed-in user with one connection.
@@ -37,6 +40,7 @@ type user struct {
 	// connection by itself. The replay after a cut is resume time, and any other is delay.
 	cutting, excused bool
 	connected        bool
+	node             int32
 }
 
 // watch is one of a user's subscriptions, which churn drops and opens again.
@@ -135,7 +139,7 @@ func (u *user) onEvent(e *client.Event) {
 	case client.EventStep:
 		u.onStep(e, now)
 	case client.EventConnected:
-		u.connected = true
+		u.connected, u.node = true, int32(slices.Index(u.crowd.assignment.URLs, e.URL))
 	case client.EventStale:
 		if !u.away {
 			tally.stale.Add(1)
@@ -174,7 +178,7 @@ func (u *user) onStep(e *client.Event, now time.Time) {
 	tally.deliveries.Add(updates)
 	if updates > 0 && (!e.Replayed || !u.excused) {
 		commit := e.CommitTime.UnixMicro()
-		u.samples = append(u.samples, sample{commitMicros: commit, delayMicros: now.UnixMicro() - commit, updates: updates})
+		u.samples = append(u.samples, sample{commitMicros: commit, delayMicros: now.UnixMicro() - commit, updates: int32(updates), node: u.node})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/rpc"
 	"runtime"
@@ -182,5 +183,14 @@ func (w *Worker) Delays(request *DelayRequest, reply *Delays) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	*reply = Delays{Steps: steps.Export(), FirstResults: t.firstResults.Export(), Resumes: t.resumes.Export(), Lags: t.lags.Export(), Bystanders: bystanders}
+	return nil
+}
+
+// Seconds gives the delays of the commits in the periods, by second and node.
+func (w *Worker) Seconds(request *DelayRequest, reply *Seconds) error {
+	t := &w.crowd.tally
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	*reply = Seconds{Cells: cells(w.crowd.users, request), Lags: maps.Clone(t.longestLags)}
 	return nil
 }

@@ -35,36 +35,45 @@ func (w *Workload) Load(ctx context.Context, db string, log *slog.Logger) error 
 		return err
 	}
 	defer conn.Close(ctx)
-	switch loaded, err := w.loaded(ctx, conn); {
+	for _, p := range w.parts {
+		if err := p.load(ctx, conn, log); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *part) load(ctx context.Context, conn *pgconn.PgConn, log *slog.Logger) error {
+	switch loaded, err := p.loaded(ctx, conn); {
 	case err != nil:
 		return err
 	case loaded:
 		log.Info("the database has the workload's tables already, and keeps their rows")
-		return w.checkStamp(ctx, conn)
+		return p.checkStamp(ctx, conn)
 	}
 	if err := conn.Exec(ctx, "CREATE TABLE IF NOT EXISTS "+stampTable+" (digest text PRIMARY KEY)").Close(); err != nil {
 		return err
 	}
-	for _, s := range w.schema {
+	for _, s := range p.schema {
 		if err := conn.Exec(ctx, s.sql).Close(); err != nil {
 			return fmt.Errorf("schema.sql, %q: %w", headline(s.sql), err)
 		}
 	}
-	for i, s := range w.seed {
-		if err := seed(ctx, conn, s.sql, log.With("step", fmt.Sprintf("%d/%d", i+1, len(w.seed)))); err != nil {
+	for i, s := range p.seed {
+		if err := seed(ctx, conn, s.sql, log.With("step", fmt.Sprintf("%d/%d", i+1, len(p.seed)))); err != nil {
 			return fmt.Errorf("seed.sql, %q: %w", headline(s.sql), err)
 		}
 	}
 	if err := conn.Exec(ctx, "ANALYZE").Close(); err != nil {
 		return err
 	}
-	return conn.ExecParams(ctx, "INSERT INTO "+stampTable+" VALUES ($1) ON CONFLICT DO NOTHING", w.stamp(), nil, nil, nil).Read().Err
+	return conn.ExecParams(ctx, "INSERT INTO "+stampTable+" VALUES ($1) ON CONFLICT DO NOTHING", p.stamp(), nil, nil, nil).Read().Err
 }
 
 // stamp is a digest of the schema and the seed at this size, as a statement's parameters.
-func (w *Workload) stamp() [][]byte {
+func (p *part) stamp() [][]byte {
 	digest := sha256.New()
-	for _, s := range slices.Concat(w.schema, w.seed) {
+	for _, s := range slices.Concat(p.schema, p.seed) {
 		digest.Write([]byte(s.sql))
 	}
 	return [][]byte{hex.AppendEncode(nil, digest.Sum(nil))}
@@ -72,8 +81,8 @@ func (w *Workload) stamp() [][]byte {
 
 // checkStamp refuses tables that Load made for another size, or did not finish. It trusts those
 // that someone loaded by other means.
-func (w *Workload) checkStamp(ctx context.Context, conn *pgconn.PgConn) error {
-	result := conn.ExecParams(ctx, "SELECT 1 FROM "+stampTable+" WHERE digest = $1", w.stamp(), nil, nil, nil).Read()
+func (p *part) checkStamp(ctx context.Context, conn *pgconn.PgConn) error {
+	result := conn.ExecParams(ctx, "SELECT 1 FROM "+stampTable+" WHERE digest = $1", p.stamp(), nil, nil, nil).Read()
 	switch {
 	case codeOf(result.Err) == sqlerr.UndefinedTable:
 		return nil
@@ -101,8 +110,8 @@ func Prelude(ctx context.Context, db string) error {
 }
 
 // loaded reports whether every table that the schema creates exists.
-func (w *Workload) loaded(ctx context.Context, conn *pgconn.PgConn) (found bool, err error) {
-	for _, s := range w.schema {
+func (p *part) loaded(ctx context.Context, conn *pgconn.PgConn) (found bool, err error) {
+	for _, s := range p.schema {
 		if s.creates == "" {
 			continue
 		}

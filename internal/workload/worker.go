@@ -82,11 +82,11 @@ func (k *worker) run(t *transaction) bool {
 		k.writer.fail(t, err)
 		return false
 	}
-	for try := 1; ; try++ {
+	for try, sent := 1, time.Now(); ; try++ {
 		err := k.session.run(t.script, k.variables)
 		switch code := codeOf(err); {
 		case err == nil:
-			k.writer.committed.Add(1)
+			k.writer.confirm(t, sent)
 			return true
 		case (code == serializationFailure || code == deadlockDetected) && try < maxTries:
 			k.writer.retried.Add(1)

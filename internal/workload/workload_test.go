@@ -65,8 +65,8 @@ func write(t *testing.T, w *Workload, db string, enough func(Counts) bool) (Coun
 			t.Fatalf("the writer got only to %+v", writer.Counts())
 		}
 	}
-	spans := writer.Stop()
-	return writer.Counts(), spans
+	timed := writer.Stop()
+	return writer.Counts(), timed[0].Runs
 }
 
 func TestBadFoldersNameTheFileAndTheMistake(t *testing.T) {
@@ -91,6 +91,26 @@ func TestBadFoldersNameTheFileAndTheMistake(t *testing.T) {
 	}
 }
 
+func TestASettingReplacesAVariableThatTheSizeHas(t *testing.T) {
+	w, err := Read(testFolder(nil), "tiny", "rows=7", "tps=9")
+	if err != nil || w.TPS != 9 || !strings.HasSuffix(w.queries[0].SQL, "LIMIT 7") {
+		t.Errorf("got %+v, %v, want 7 rows at 9 a second", w, err)
+	}
+	for setting, want := range map[string]string{"row=7": "choose from rows, tps", "rows=many": "many", "rows": "rows"} {
+		if _, err := Read(testFolder(nil), "tiny", setting); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gives %v, want a mention of %q", setting, err, want)
+		}
+	}
+}
+
+func TestAWholeWorkloadIsNoAddition(t *testing.T) {
+	w, err := Read(testFolder(nil), "tiny")
+	testkit.Check(t, err)
+	if err := w.Add(testFolder(nil)); err == nil || !strings.Contains(err.Error(), "an addition has only") {
+		t.Errorf("got %v, want a refusal", err)
+	}
+}
+
 func TestFilesMayHaveAByteOrderMarkAndAnyLineEnds(t *testing.T) {
 	for _, end := range []string{"\n", "\r\n", "\r"} {
 		saved := func(text string) string { return "\ufeff" + strings.ReplaceAll(text, "\n", end) }
@@ -98,8 +118,8 @@ func TestFilesMayHaveAByteOrderMarkAndAnyLineEnds(t *testing.T) {
 			"workload.json": saved(testManifest), "seed.sql": saved("-- it's\nSELECT :rows"), "a.sql": saved("\\set one 1\nSELECT :one;\n"),
 		}), "tiny")
 		testkit.Check(t, err)
-		if script := w.weighted[0].script; !strings.HasSuffix(w.seed[0].sql, "SELECT 2") || len(script.sets) != 1 || len(script.statements) != 1 {
-			t.Errorf("with %q, the seed is %q and the script %+v", end, w.seed, script)
+		if script := w.weighted[0].script; !strings.HasSuffix(w.parts[0].seed[0].sql, "SELECT 2") || len(script.sets) != 1 || len(script.statements) != 1 {
+			t.Errorf("with %q, the seed is %q and the script %+v", end, w.parts[0].seed, script)
 		}
 	}
 }

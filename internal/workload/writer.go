@@ -1,17 +1,22 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/fanlight/fanlight/internal/wait"
 )
 
 const (
@@ -45,8 +50,11 @@ type Writer struct {
 
 	committed, retried, failed atomic.Int64
 
+	// timed has an element for each of the workload's, which only its own goroutine writes.
+	timed []Timed
+
 	mutex    sync.Mutex
-	timed    []Span
+	seconds  map[int64]Second
 	reported map[string]bool
 }
 
@@ -59,6 +67,13 @@ type Counts struct {
 	Failed int64
 }
 
+// Second describes the transactions that were confirmed within one second.
+type Second struct {
+	Committed int64
+	// Longest is the most that a weighted one took, from being sent.
+	Longest time.Duration
+}
+
 // Span is when one run of a timed transaction was sent, and when it was confirmed.
 type Span struct {
 	Start, End time.Time
@@ -66,7 +81,7 @@ type Span struct {
 
 // StartWriter connects and starts the weighted transactions. They run until Stop, or until ctx ends.
 func (w *Workload) StartWriter(ctx context.Context, config WriterConfig) (*Writer, error) {
-	writer := &Writer{workload: w, config: config, due: make(chan struct{}), running: ctx, reported: map[string]bool{}}
+	writer := &Writer{workload: w, config: config, due: make(chan struct{}), running: ctx, seconds: map[int64]Second{}, reported: map[string]bool{}}
 	sessions, err := writer.connect()
 	if err != nil {
 		return nil, err
@@ -139,25 +154,45 @@ func (w *Writer) serve(worker *worker) {
 	}
 }
 
-// StartTimers starts the timed transactions. Each first runs one period from now.
+// confirm counts a transaction that committed.
+func (w *Writer) confirm(t *transaction, sent time.Time) {
+	w.committed.Add(1)
+	now := time.Now()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	second := w.seconds[now.Unix()]
+	if second.Committed++; t.Weight > 0 {
+		second.Longest = max(second.Longest, now.Sub(sent))
+	}
+	w.seconds[now.Unix()] = second
+}
+
+// Second describes a second of this machine's Unix time.
+func (w *Writer) Second(unix int64) Second {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.seconds[unix]
+}
+
+// StartTimers starts the timed transactions, whose times count from now.
 func (w *Writer) StartTimers() {
+	start := time.Now()
+	w.timed = make([]Timed, len(w.workload.timed))
 	for i, t := range w.workload.timed {
+		w.timed[i] = Timed{Name: strings.TrimSuffix(path.Base(t.File), path.Ext(t.File)), Added: t.added}
 		w.group.Go(func() {
 			worker := w.newWorker(nil, []*transaction{t}, uint64(maxConnections+i))
 			defer worker.disconnect()
-			ticker := time.NewTicker(t.period())
-			defer ticker.Stop()
-			for worker.connect() {
-				select {
-				case <-w.stopping.Done():
+			due, period := start.Add(seconds(cmp.Or(t.AtS, t.EveryS))), seconds(t.EveryS)
+			for worker.connect() && wait.Sleep(w.stopping, time.Until(due)) == nil {
+				if sent := time.Now(); worker.run(t) {
+					w.timed[i].Runs = append(w.timed[i].Runs, Span{Start: sent, End: time.Now()})
+				}
+				if period == 0 {
 					return
-				case <-ticker.C:
 				}
-				if start := time.Now(); worker.run(t) {
-					w.mutex.Lock()
-					w.timed = append(w.timed, Span{Start: start, End: time.Now()})
-					w.mutex.Unlock()
-				}
+				// Of the runs that fell due meanwhile, only the last is made up for.
+				due = due.Add(max(time.Since(due).Truncate(period), period))
 			}
 		})
 	}
@@ -169,7 +204,7 @@ func (w *Writer) Counts() Counts {
 }
 
 // Stop waits for the transactions in flight, and gives the runs of the timed ones.
-func (w *Writer) Stop() []Span {
+func (w *Writer) Stop() []Timed {
 	w.stop()
 	w.group.Wait()
 	return w.timed
