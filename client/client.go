@@ -120,7 +120,8 @@ func (c *Client) Position() Position {
 	return c.position
 }
 
-// Results copies the results of several of the client's subscriptions, all at one position.
+// Results copies the results of several of the client's subscriptions, all at one position. Only
+// one that is stale while its table is copied again has an earlier one.
 func (c *Client) Results(subscriptions ...*Subscription) []Result {
 	c.mu.Lock()
 	defer c.mu.Unlock()

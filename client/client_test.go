@@ -62,6 +62,38 @@ func TestSubscriptionLife(t *testing.T) {
 	}
 }
 
+func TestOneSubscriptionIsStaleWhileItsTableIsCopied(t *testing.T) {
+	t.Parallel()
+	n := gt.Start(t)
+	c := start(t, client.Config{}, n)
+	copied, other := c.subscribe("p"), c.subscribe("q")
+	session := n.Session()
+	copiedID, otherID := session.Answer(10, "a"), session.Answer(10, "a")
+	c.expect(c.steps, "10 p:reset[a]")
+	c.expect(c.steps, "10 q:reset[a]")
+	for _, position := range []client.Position{20, 30} {
+		step := gt.Prepend(position, "b", otherID)
+		step.Stale = []uint32{copiedID}
+		session.Send(step)
+	}
+	c.expect(c.steps, "20 q:update[b a] p:stale[a]")
+	c.expect(c.steps, "30 q:update[b b a]")
+	results := c.Results(copied, other)
+	if got := results[0]; got.State != client.Stale || got.Position != 10 || titles(got.Rows) != "[a]" || results[1].Position != 30 {
+		t.Errorf("got %+v", results)
+	}
+
+	session.Send(gt.Prepend(40, "b", copiedID))
+	if err := gt.Receive(t, c.drops); !errors.Is(err, protocol.ErrViolation) {
+		t.Errorf("an update of a stale result gave %v", err)
+	}
+	n.Session().Send(delivery.Step{Position: 50, Resets: []delivery.Reset{{ID: copiedID, Reason: delivery.ReasonCopy, Result: *gt.Result("c")}}})
+	c.expect(c.steps, "50 p:reset[c]")
+	if got := copied.Result(); got.Position != 50 {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestLargeFirstResultIsLive(t *testing.T) {
 	t.Parallel()
 	n := gt.Start(t)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,9 +17,10 @@ func (c *Client) advance(record *protocol.Record) error {
 		return err
 	}
 	moved := record.History != c.history || record.Position != c.position
+	before := c.position
 	c.history, c.position = record.History, record.Position
 	for i := range record.Items {
-		c.applyItem(&record.Items[i])
+		c.applyItem(&record.Items[i], before)
 	}
 	c.mu.Unlock()
 
@@ -33,7 +35,7 @@ func (c *Client) advance(record *protocol.Record) error {
 // reject ends a subscription that the node turned down without a step.
 func (c *Client) reject(record *protocol.Record) {
 	c.mu.Lock()
-	c.applyItem(&protocol.Item{Kind: protocol.ItemEnd, ID: record.ID, Err: record.Err})
+	c.applyItem(&protocol.Item{Kind: protocol.ItemEnd, ID: record.ID, Err: record.Err}, c.position)
 	c.mu.Unlock()
 	if len(c.changes) > 0 {
 		c.emitChanges(Event{})
@@ -62,8 +64,10 @@ func (c *Client) check(record *protocol.Record) error {
 			return protocol.Violation("the step at %s names subscription %d twice", record.Position, item.ID)
 		case item.Kind == protocol.ItemReset && item.Cursor == "":
 			return protocol.Violation("the reset at %s has no cursor", record.Position)
-		case item.Kind == protocol.ItemUpdate && (!later || !s.held() || !fits(item.Edits, len(s.columns), len(s.rows))):
+		case item.Kind == protocol.ItemUpdate && (!later || !s.held() || s.staleAt != 0 || !fits(item.Edits, len(s.columns), len(s.rows))):
 			return protocol.Violation("the update at %s does not fit subscription %d at %s", record.Position, item.ID, c.position)
+		case item.Kind == protocol.ItemStale && (!s.held() || record.History != c.history):
+			return protocol.Violation("the step at %s leaves subscription %d stale with no result of its history", record.Position, item.ID)
 		}
 		s.lastStep = c.steps
 	}
@@ -105,9 +109,10 @@ func fits(edits []protocol.Edit, columns, rows int) bool {
 	return true
 }
 
-func (c *Client) applyItem(item *protocol.Item) {
+// applyItem applies an item of the step that moved the client on from before.
+func (c *Client) applyItem(item *protocol.Item, before Position) {
 	s := c.subscriptions[item.ID]
-	if s == nil {
+	if s == nil || item.Kind == protocol.ItemStale && s.staleAt != 0 {
 		return
 	}
 	change := Change{Subscription: s, Reason: item.Reason, Err: item.Err}
@@ -119,7 +124,9 @@ func (c *Client) applyItem(item *protocol.Item) {
 		}
 	case item.Kind == protocol.ItemReset:
 		change.Kind = ChangeReset
-		s.cursor, s.columns, s.rows = item.Cursor, item.Columns, item.Rows
+		s.cursor, s.columns, s.rows, s.staleAt = item.Cursor, item.Columns, item.Rows, 0
+	case item.Kind == protocol.ItemStale:
+		change.Kind, s.staleAt = ChangeStale, before
 	case item.Err.RetryAfter > 0:
 		change.Kind = ChangeRefused
 		s.retryAfter(item.Err.RetryAfter)
@@ -128,7 +135,7 @@ func (c *Client) applyItem(item *protocol.Item) {
 		s.end(item.Err)
 	}
 	s.notify()
-	change.Columns, change.Rows = s.columns, s.rows
+	change.Position, change.Columns, change.Rows = cmp.Or(s.staleAt, c.position), s.columns, s.rows
 	c.changes = append(c.changes, change)
 }
 

@@ -18,6 +18,8 @@ type Subscription struct {
 	cursor  string // empty unless a result is held
 	columns []Column
 	rows    []Row
+	// staleAt is where the rows were left while their table is copied again, and otherwise zero.
+	staleAt Position
 	err     error
 	changed chan struct{} // made on demand
 	retry   *time.Timer   // set while a refusal is waited out
@@ -91,6 +93,9 @@ func (s *Subscription) result() Result {
 	if !s.held() {
 		return Result{State: Loading}
 	}
+	if s.staleAt != 0 {
+		return Result{State: Stale, Position: s.staleAt, Columns: s.columns, Rows: slices.Clone(s.rows)}
+	}
 	result := Result{State: Live, Position: s.client.position, Columns: s.columns, Rows: slices.Clone(s.rows)}
 	// The clock is asked too, because the client's goroutine may be held up. But a first result is
 	// not judged until the progress record behind it has been read.
@@ -125,7 +130,7 @@ func (s *Subscription) notify() {
 }
 
 func (s *Subscription) dropResult() {
-	s.cursor, s.columns, s.rows = "", nil, nil
+	s.cursor, s.columns, s.rows, s.staleAt = "", nil, nil, 0
 	if s.retry != nil {
 		s.retry.Stop()
 		s.retry = nil

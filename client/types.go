@@ -62,7 +62,8 @@ const (
 
 // Result is a copy of a subscription's result.
 type Result struct {
-	State    State
+	State State
+	// Position is the client's, except between a ChangeStale and the reset that follows it.
 	Position Position
 	Columns  []Column
 	Rows     []Row
@@ -77,7 +78,7 @@ type EventKind string
 const (
 	// EventStep has the changes of one whole transaction, or starts or ends subscriptions.
 	EventStep EventKind = "step"
-	// EventProgress says that every result still holds at a later position.
+	// EventProgress says that every result still holds at a later position, except after its ChangeStale.
 	EventProgress EventKind = "progress"
 	// EventStale says that the results may be more than 2 seconds behind the database.
 	EventStale EventKind = "stale"
@@ -124,16 +125,21 @@ const (
 	ChangeReset   ChangeKind = "reset"   // a whole result arrived, for Reason
 	ChangeEnd     ChangeKind = "end"     // the subscription failed with Err
 	ChangeRefused ChangeKind = "refused" // it is loading, and will be sent again after Err.RetryAfter
+	// ChangeStale says that a migration rewrote a large table that the query reads. While that is copied
+	// again, the rows stay as they were before this step and the other subscriptions go on. A reset follows.
+	ChangeStale ChangeKind = "stale"
 )
 
 // Change is what a step did to one subscription.
 type Change struct {
 	Subscription *Subscription
 	Kind         ChangeKind
-	// Reason is "initial", "expired", "history", "mismatch", "claims" or "schema".
+	// Reason is "initial", "expired", "history", "mismatch", "claims", "schema" or "copy".
 	Reason string
-	// Columns and Rows are the whole result after the step.
-	Columns []Column
-	Rows    []Row
-	Err     *Error
+	// Columns and Rows are the whole result after the step. They are right at Position, which is the
+	// step's unless Kind is ChangeStale.
+	Position Position
+	Columns  []Column
+	Rows     []Row
+	Err      *Error
 }

@@ -51,7 +51,7 @@ type watcher struct {
 
 	answered    bool // some node has said something
 	stale       bool // the client says so
-	loaded      bool // the subscription has a result
+	loaded      bool // the subscription has a result that follows the client's position
 	shown       bool // the view has had one
 	markedStale bool // the view has been told so
 	stopped     bool
@@ -93,7 +93,7 @@ func (w *watcher) handle(e *client.Event) {
 		}
 	case client.EventStale, client.EventLive:
 		if w.stale = e.Kind == client.EventStale; w.loaded {
-			w.mark(e, w.stale)
+			w.mark(e.Position, w.stale)
 		}
 	case client.EventDisconnected:
 		if !w.answered && time.Since(w.started) > connectLimit {
@@ -111,25 +111,25 @@ func (w *watcher) change(e *client.Event, change *client.Change) {
 	case client.ChangeReset:
 		w.show(&Event{Kind: kindReset, Position: e.Position, Reason: change.Reason, Columns: change.Columns, Rows: change.Rows})
 		w.loaded, w.shown = true, true
-		w.mark(e, w.stale)
-	case client.ChangeRefused:
+		w.mark(e.Position, w.stale)
+	case client.ChangeRefused, client.ChangeStale:
 		// Rows that were shown are no longer kept current.
 		w.loaded = false
-		w.mark(e, w.shown)
+		w.mark(change.Position, w.shown)
 	case client.ChangeEnd:
 		w.fail(change.Err)
 	}
 }
 
 // mark shows a change between live and stale.
-func (w *watcher) mark(e *client.Event, stale bool) {
+func (w *watcher) mark(position client.Position, stale bool) {
 	if stale == w.markedStale {
 		return
 	}
 	if w.markedStale = stale; stale {
-		w.show(&Event{Kind: kindStale, Position: e.Position})
+		w.show(&Event{Kind: kindStale, Position: position})
 	} else {
-		w.show(&Event{Kind: kindLive, Position: e.Position})
+		w.show(&Event{Kind: kindLive, Position: position})
 	}
 }
 

@@ -62,6 +62,13 @@ func TestJSONLines(t *testing.T) {
 	out.expect(t, `{"event":"reset","position":"0/70","reason":"initial","columns":["title"],"rows":[]}`)
 	out.expect(t, `{"event":"live","position":"0/70"}`)
 
+	session.Send(delivery.Step{Position: 0x72, Stale: []uint32{id}})
+	out.expect(t, `{"event":"stale","position":"0/70"}`)
+	session.Sink.Flush(gt.History, 0x74)
+	session.Send(delivery.Step{Position: 0x76, Resets: []delivery.Reset{{ID: id, Reason: delivery.ReasonCopy, Result: *gt.Result("b")}}})
+	out.expect(t, `{"event":"reset","position":"0/76","reason":"copy","columns":["title"],"rows":[["b"]]}`)
+	out.expect(t, `{"event":"live","position":"0/76"}`)
+
 	session.Send(delivery.Step{Position: 0x80, Ends: []delivery.End{{ID: id, Err: &sqlerr.Error{Code: "42501", Message: "denied \x1b[2J"}}}})
 	out.expect(t, `{"event":"error","code":"42501","message":"denied \u001b[2J"}`)
 	if err := gt.Receive(t, done); err == nil || strings.Contains(err.Error(), "\x1b") || len(out) > 0 {

@@ -143,6 +143,9 @@ type Table struct {
 	Partitioned bool `json:"partitioned,omitempty"`
 	// Unsupported, if set, says why queries on the table are refused.
 	Unsupported string `json:"unsupported,omitempty"`
+	// Copying is not zero while the table is being copied again. It then holds only some of its rows,
+	// and no query may read it. Each migration that voids the rows gives it another number.
+	Copying int64 `json:"copying,omitempty"`
 }
 
 // Column is a column of a table.
