@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -27,8 +28,10 @@ type Config struct {
 	PeerListen, Advertise string
 	// Join lists peer addresses. One that answers is enough, and the node's own may be among them.
 	Join []string
-	// Secret authenticates peers.
-	Secret string
+	// Secret authenticates the node to its peers. They may have it, or AlternateSecret if that is set.
+	Secret, AlternateSecret string
+	// Answer, if set, answers the questions that peers put with Ask.
+	Answer func(ctx context.Context, question []byte) []byte
 	// Retain is how long past versions of the tables can be read.
 	Retain time.Duration
 	// MaxLogBytes bounds the log on disk. Zero means DefaultMaxLogBytes.

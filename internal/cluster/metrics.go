@@ -47,6 +47,13 @@ func newMetrics(c *Cluster) *metrics {
 		}
 		return staleness.Seconds()
 	})
+	gauge("fanlight_ready", "1 while the node has caught up and is fresh.", func() float64 { return one(c.Ready()) })
+	gauge("fanlight_slot_unconfirmed_bytes", "On the reader, the database's log that it has read and not yet let the slot release.", func() float64 {
+		if status := c.Status(); status.Confirmed != 0 && status.Confirmed < status.Head {
+			return float64(status.Head - status.Confirmed)
+		}
+		return 0
+	})
 	gauge("fanlight_log_bytes", "Size of the node's log on disk.", held(func(h *holding) float64 { return float64(h.LogBytes()) }))
 	gauge("fanlight_log_backlogged", "1 while the node takes no more log, because its disk or its tables are behind.",
 		held(func(h *holding) float64 { return one(h.Backlogged()) }))

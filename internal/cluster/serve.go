@@ -26,6 +26,9 @@ func (h handler) Gone(address string) {
 }
 
 func (h handler) Serve(ctx context.Context, request peer.Request, sender *peer.Sender) (err error) {
+	if request.Kind == peer.Question {
+		return h.answer(ctx, request.Question, sender)
+	}
 	held := h.holding.Load()
 	if held == nil || held.History() != request.History {
 		return errors.New("this node does not hold that history")

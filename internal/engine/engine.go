@@ -47,6 +47,7 @@ type Engine struct {
 	config  Config
 	windows window.Config
 	plans   *planCache
+	costs   *ledger
 	turns   *turns
 	metrics *metrics
 	current atomic.Pointer[epoch]
@@ -58,6 +59,7 @@ func New(config Config) *Engine {
 		config:  config,
 		windows: window.Config{Limits: config.Limits, Inherit: config.Inherit, OnPanic: logPanic},
 		plans:   newPlanCache(),
+		costs:   newLedger(),
 		turns:   newTurns(spareCores()),
 	}
 	e.metrics = newMetrics(e)

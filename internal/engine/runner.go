@@ -25,6 +25,8 @@ type runner struct {
 	// pin keeps the tables readable from the scope's position on.
 	pin       *store.Pin
 	turnSince time.Duration
+	// worked is the length of its earlier turns.
+	worked time.Duration
 	// abdicated is set once the scope has been handed to another scope's runner.
 	abdicated bool
 }
@@ -199,8 +201,12 @@ func (r *runner) pause() {
 	}
 }
 
+// workTime is how long the runner has had a turn in all.
+func (r *runner) workTime() time.Duration { return r.worked + clock() - r.turnSince }
+
 // idle gives up the turn while block runs.
 func (r *runner) idle(block func()) {
+	r.worked = r.workTime()
 	r.scope.epoch.turns.release()
 	block()
 	r.takeTurn()

@@ -110,7 +110,7 @@ func (sc *scope) close(s *session, why *delivery.Refusal) {
 
 // advance applies the commit that the set was offered. The sessions' steps are left to send.
 func (sc *scope) advance(p *window.Pass, c *entry.Commit) {
-	for _, outcome := range sc.set.Advance(p) {
+	for _, outcome := range sc.epoch.costs.advance(sc.set, p) {
 		v := outcome.Window.Tag.(*view)
 		if outcome.Err == nil {
 			for _, sub := range v.subscriptions {

@@ -36,6 +36,7 @@ type subscription struct {
 type view struct {
 	window        *window.Window
 	subscriptions []*subscription
+	account       *account
 }
 
 // waiter is a subscription that has not started, because of its position, the node or its socket.
@@ -78,17 +79,19 @@ func (r *runner) acquire(sub *subscription) error {
 		return err
 	}
 	r.readAt(sc.at)
+	before := r.workTime()
 	w, err := sc.set.Open(r.pass, spec)
 	if err != nil {
 		return err
 	}
 	if w.Tag == nil {
-		w.Tag = &view{window: w}
+		w.Tag = &view{window: w, account: sc.epoch.costs.open(sub.SQL, r.workTime()-before)}
 	}
 	sub.query, sub.view = spec.Query, w.Tag.(*view)
 	sub.view.subscriptions = append(sub.view.subscriptions, sub)
 	sub.session.subscriptions[sub.ID] = sub
 	sc.epoch.metrics.subscriptions.Inc()
+	sub.view.account.subscriptions.Add(1)
 	return nil
 }
 
@@ -100,6 +103,7 @@ func (sc *scope) release(sub *subscription) {
 	}
 	sub.query, sub.view = nil, nil
 	sc.epoch.metrics.subscriptions.Dec()
+	v.account.subscriptions.Add(-1)
 	v.subscriptions = slices.DeleteFunc(v.subscriptions, func(other *subscription) bool { return other == sub })
 	if len(v.subscriptions) == 0 {
 		sc.set.Close(v.window)

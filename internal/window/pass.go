@@ -31,6 +31,8 @@ type Pass struct {
 	// Pause, if set, is called now and then during long work. It may block, and may move the set
 	// to another Router.
 	Pause func()
+	// Charge, if set, is called during Advance after each piece of work, with the window that it was for.
+	Charge func(*Window)
 
 	set *Set
 	env plan.Env

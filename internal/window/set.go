@@ -152,6 +152,7 @@ func (set *Set) Advance(p *Pass) []Outcome {
 	for _, w := range set.dirtyWindows {
 		start := len(p.edits)
 		err := p.run(set, func() error { return w.applyPulled(p) })
+		p.charge(w)
 		set.report(p, Outcome{Window: w, Output: w.spec.Query.Output, Edits: p.edits[start:], Err: err})
 	}
 	set.dirtyWindows = emptied(set.dirtyWindows)
@@ -174,7 +175,7 @@ func (set *Set) pullAll(p *Pass) (err error) {
 		if err = s.refresh(p); err == nil {
 			err = s.shed(p)
 		}
-		if err != nil {
+		if p.chargeSource(s); err != nil {
 			return err
 		}
 	}
@@ -183,7 +184,8 @@ func (set *Set) pullAll(p *Pass) (err error) {
 		if w.op == nil {
 			continue
 		}
-		if w.pulled, err = w.op.pull(p, p.buffer()); err != nil {
+		w.pulled, err = w.op.pull(p, p.buffer())
+		if p.charge(w); err != nil {
 			return err
 		}
 	}
@@ -234,6 +236,7 @@ func (set *Set) rebuild(p *Pass) {
 		if o.Err == nil {
 			o.Output, o.Edits = Diff(before, w.Result())
 		}
+		p.charge(w)
 		set.report(p, o)
 	}
 }

@@ -41,13 +41,16 @@ const (
 	Log
 	// Checkpoint asks for the checkpoint, cut into frames.
 	Checkpoint
+	// Question asks for an answer that is no business of the cluster's, such as a report for operators.
+	Question
 )
 
 // Request opens a connection.
 type Request struct {
-	Kind    Kind
-	History lsn.History
-	After   lsn.Position
+	Kind     Kind
+	History  lsn.History
+	After    lsn.Position
+	Question []byte
 }
 
 // Handler is the node behind a Network. Its methods are called concurrently.
@@ -76,8 +79,9 @@ type Network struct {
 }
 
 // New makes a Network that owns the listener. It accepts connections from the call to Start.
-func New(listener net.Listener, secret string, handler Handler, logger *slog.Logger) (*Network, error) {
-	config, err := trust(secret)
+// Peers must have the secret, or the alternate one if that is not empty.
+func New(listener net.Listener, secret, alternate string, handler Handler, logger *slog.Logger) (*Network, error) {
+	config, err := trust(secret, alternate)
 	if err != nil {
 		return nil, err
 	}

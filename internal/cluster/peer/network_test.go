@@ -43,14 +43,16 @@ func (e *endpoint) Serve(_ context.Context, request Request, sender *Sender) err
 	return err
 }
 
-func listen(t *testing.T, secret string) *endpoint {
+func listen(t *testing.T, secret string) *endpoint { return listenWith(t, secret, "") }
+
+func listenWith(t *testing.T, secret, alternate string) *endpoint {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	e := &endpoint{address: listener.Addr().String(), statuses: make(chan member.Status, 1), gone: make(chan string, 1)}
-	if e.Network, err = New(listener, secret, e, slog.New(slog.DiscardHandler)); err != nil {
+	if e.Network, err = New(listener, secret, alternate, e, slog.New(slog.DiscardHandler)); err != nil {
 		t.Fatal(err)
 	}
 	e.Start()
@@ -114,6 +116,21 @@ func TestStrangersGetNothing(t *testing.T) {
 		}
 		if err == nil {
 			t.Errorf("%s: got data", name)
+		}
+	}
+}
+
+func TestNodesAtNeighbouringStepsOfARotationTalk(t *testing.T) {
+	steps := []*endpoint{listen(t, "old"), listenWith(t, "old", "new"), listenWith(t, "new", "old"), listen(t, "new")}
+	for i, client := range steps {
+		for j, server := range steps {
+			receiver, err := client.Open(t.Context(), server.address, Request{Kind: Checkpoint}, func(int) {})
+			if err == nil {
+				_, err = receiver.Frame()
+			}
+			if neighbours := max(i-j, j-i) <= 1; neighbours != (err == nil) {
+				t.Errorf("from step %d to step %d: %v", i, j, err)
+			}
 		}
 	}
 }

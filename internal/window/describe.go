@@ -1,0 +1,41 @@
+package window
+
+// Parent is the window whose own scan a child takes its rows from. It is nil for a root, and for a
+// child of a common parent or of one whose subscriber has left.
+func (w *Window) Parent() *Window {
+	if !w.IsChild() || w.taps[0].source.kin.founder == nil {
+		return nil
+	}
+	return w.taps[0].source.kin.founder.window
+}
+
+// Children lists the windows that take their rows from this one.
+func (w *Window) Children() (children []*Window) {
+	for _, other := range w.set.windows {
+		if other != w && other.Parent() == w {
+			children = append(children, other)
+		}
+	}
+	return children
+}
+
+// HeldBytes is what the window counts towards Limits.HeldBytes.
+func (w *Window) HeldBytes() int { return w.heldBytes }
+
+// charge reports the work since the last charge as a window's.
+func (p *Pass) charge(w *Window) {
+	if p.Charge != nil {
+		p.Charge(w)
+	}
+}
+
+// chargeSource reports the work on a shared source as its founder's, or else as one child's.
+func (p *Pass) chargeSource(s *source) {
+	switch {
+	case p.Charge == nil || len(s.taps) == 0:
+	case s.kin.founder != nil:
+		p.Charge(s.kin.founder.window)
+	default:
+		p.Charge(s.taps[0].window)
+	}
+}
