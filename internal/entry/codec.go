@@ -37,7 +37,7 @@ func Append(dst []byte, e *Entry) []byte {
 func appendOp(dst []byte, op *Op) []byte {
 	dst = binary.AppendUvarint(append(dst, byte(op.Kind)), uint64(op.Table))
 	switch op.Kind {
-	case Insert:
+	case Insert, Replay:
 		return appendField(dst, op.New)
 	case Update:
 		return appendField(appendField(dst, op.Old), op.New)
@@ -138,13 +138,13 @@ func (d *decoder) row() value.Row {
 
 func (d *decoder) op(op *Op) {
 	kind, table := d.number(), d.number()
-	if kind < uint64(Insert) || kind > uint64(SetCatalog) || table > math.MaxUint32 {
+	if kind < uint64(Insert) || kind > uint64(Replay) || table > math.MaxUint32 {
 		d.fail(fmt.Errorf("an op has kind %d and table %d", kind, table))
 		return
 	}
 	op.Kind, op.Table = OpKind(kind), catalog.TableID(table)
 	switch op.Kind {
-	case Insert:
+	case Insert, Replay:
 		op.New = d.row()
 	case Update:
 		op.Old, op.New = d.optionalRow(), d.row()

@@ -39,6 +39,7 @@ const (
 	Delete
 	Truncate
 	SetCatalog
+	Replay // see NewReplay
 )
 
 // Op is one change inside a transaction.
@@ -80,9 +81,10 @@ type Commit struct {
 	// Catalog is the catalog after the commit. It is the same pointer until it changes.
 	Catalog *catalog.Catalog
 	// Changes names each row at most once, in no particular order. A change of key is a delete and
-	// an insert. It holds nothing for the tables in Reshaped, and is complete for all others.
+	// an insert. It holds nothing for the tables in Reshaped, those that are being copied again, and
+	// their backlog. It is complete for all others.
 	Changes []TableChange
 	// Reshaped lists the tables that the commit created, dropped or truncated, or whose columns or
-	// key it changed. What was derived from them must be read again.
+	// key it changed, or whose copy it began or ended. What was derived from them must be read again.
 	Reshaped []catalog.TableID
 }

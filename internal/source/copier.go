@@ -18,6 +18,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lsn"
 	"github.com/fanlight/fanlight/internal/source/decode"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/store"
 	"github.com/fanlight/fanlight/internal/wait"
 )
@@ -97,6 +98,9 @@ func (c *copier) readCatalog(ctx context.Context, conn *pgx.Conn) (err error) {
 	if c.catalog, err = readCatalog(ctx, conn); err != nil || c.catalog.Trigger == nil {
 		return err
 	}
+	if len(c.catalog.Copying()) > 0 {
+		return errRaced
+	}
 	found, err := checkRoles(ctx, conn)
 	if err == nil && found.stamp != c.catalog.Trigger.RoleStamp {
 		return errRaced
@@ -146,14 +150,21 @@ func sameNames(old, latest *catalog.Catalog) bool {
 }
 
 func (c *copier) copyTable(ctx context.Context, conn *pgx.Conn, table *catalog.Table) error {
+	return copyTable(ctx, conn, table, copyChunkBytes, runtime.GOMAXPROCS(0), func(rows []value.Row) {
+		c.loader.Add(table.ID, rows...)
+		c.rows.Add(int64(len(rows)))
+	})
+}
+
+// copyTable calls take with the rows of each chunk of text, from several goroutines at once.
+func copyTable(ctx context.Context, conn *pgx.Conn, table *catalog.Table, chunkBytes, goroutines int, take func([]value.Row)) error {
 	format := decode.NewCopy(table)
 	var decoders errgroup.Group
-	decoders.SetLimit(runtime.GOMAXPROCS(0))
-	lines := &lineChunker{full: func(text string) {
+	decoders.SetLimit(goroutines)
+	lines := &lineChunker{chunkBytes: chunkBytes, full: func(text string) {
 		decoders.Go(func() error {
 			rows, err := format.Rows(text)
-			c.loader.Add(table.ID, rows...)
-			c.rows.Add(int64(len(rows)))
+			take(rows)
 			return err
 		})
 	}}
@@ -170,8 +181,12 @@ func (c *copier) copyTable(ctx context.Context, conn *pgx.Conn, table *catalog.T
 	return nil
 }
 
+func tableName(table *catalog.Table) string {
+	return pgx.Identifier{table.Schema, table.Name}.Sanitize()
+}
+
 func copyStatement(table *catalog.Table, columns []string) string {
-	sql := "COPY " + pgx.Identifier{table.Schema, table.Name}.Sanitize()
+	sql := "COPY " + tableName(table)
 	if len(columns) > 0 {
 		quoted := make([]string, len(columns))
 		for i, name := range columns {
@@ -184,13 +199,14 @@ func copyStatement(table *catalog.Table, columns []string) string {
 
 // lineChunker gathers writes into chunks that end with a line.
 type lineChunker struct {
-	buffer []byte
-	full   func(text string)
+	chunkBytes int
+	buffer     []byte
+	full       func(text string)
 }
 
 func (w *lineChunker) Write(data []byte) (int, error) {
 	w.buffer = append(w.buffer, data...)
-	if n := len(w.buffer); n >= copyChunkBytes && w.buffer[n-1] == '\n' {
+	if n := len(w.buffer); n >= w.chunkBytes && w.buffer[n-1] == '\n' {
 		w.flush()
 	}
 	return len(data), nil

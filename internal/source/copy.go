@@ -14,6 +14,7 @@ import (
 	"github.com/fanlight/fanlight/internal/source/decode"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/store"
+	"github.com/fanlight/fanlight/internal/wait"
 )
 
 // errRaced means that DDL or a change of roles came between the snapshot and reading at it.
@@ -45,6 +46,9 @@ func (s *Source) copyOnce(ctx context.Context, generation uint64, options store.
 		return nil, err
 	}
 	if err := s.dropThrough(ctx, generation); err != nil {
+		return nil, err
+	}
+	if err := s.settleCopies(ctx); err != nil {
 		return nil, err
 	}
 	// The snapshot can be imported only while this connection stays open and idle.
@@ -79,6 +83,23 @@ func (s *Source) copyOnce(ctx context.Context, generation uint64, options store.
 	}
 	conn = s.swapSlotHolder(conn)
 	return tables, nil
+}
+
+// settleCopies returns when no table is being copied again. A stream cannot join such a copy halfway,
+// because it would lack the backlog. The cluster's own copy replaces it, and any other waits for its end.
+func (s *Source) settleCopies(ctx context.Context) error {
+	for {
+		cat, err := readCatalog(ctx, s.pool)
+		switch {
+		case err != nil || len(cat.Copying()) == 0:
+			return err
+		case !s.config.Private:
+			return s.abandonCopies(ctx)
+		}
+		if err := wait.Sleep(ctx, minRecopyPause); err != nil {
+			return err
+		}
+	}
 }
 
 func readCatalog(ctx context.Context, db querier) (*catalog.Catalog, error) {

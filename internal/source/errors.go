@@ -32,6 +32,7 @@ const (
 	stateTooManyClients    = "53300"
 	statePrerequisiteUnmet = "55000"
 	stateInUse             = "55006"
+	stateLockTimeout       = "55P03"
 	stateCannotConnectNow  = "57P03"
 )
 

@@ -25,7 +25,7 @@ type roleChecker interface {
 // commits up to there that the snapshot sees.
 type roleCheck struct {
 	flushed  lsn.Position
-	snapshot *snapshot
+	snapshot *entry.Snapshot
 	stamp    string
 }
 
@@ -41,7 +41,7 @@ func checkRoles(ctx context.Context, db querier) (check roleCheck, err error) {
 		return check, err
 	}
 	if check.flushed, err = lsn.Parse(flushed); err == nil {
-		check.snapshot, err = parseSnapshot(visible)
+		check.snapshot, err = entry.ParseSnapshot(visible)
 	}
 	return check, err
 }
@@ -68,7 +68,7 @@ type roleGate struct {
 	// vouched is the position up to which the log is known to lack no change of roles, as far as
 	// snapshot sees its commits. There is no snapshot before the first check.
 	vouched   lsn.Position
-	snapshot  *snapshot
+	snapshot  *entry.Snapshot
 	unseen    unseenCommits
 	lastCheck time.Time
 	// asked is the last stamp that the primary was asked to log.

@@ -261,9 +261,9 @@ func TestCommitWaitsUntilACheckCanSeeItsRoles(t *testing.T) {
 }
 
 func TestSnapshotsSeeAcrossWraparound(t *testing.T) {
-	s := must(parseSnapshot("4294967290:4294967300:4294967290,4294967299"))(t)
+	s := must(entry.ParseSnapshot("4294967290:4294967300:4294967290,4294967299"))(t)
 	for id, want := range map[uint32]bool{4294967289: true, 4294967290: false, 4294967295: true, 3: false, 4: false, 5: false} {
-		if s.sees(id) != want {
+		if s.Sees(id) != want {
 			t.Errorf("it sees %d: %v", id, !want)
 		}
 	}

@@ -44,6 +44,7 @@ type Stream struct {
 	conn       *pgconn.HijackedConn
 	queue      *queue
 	roles      *roleGate // nil if the log itself carries changes to roles
+	recopier   *recopier // nil if tables are never copied again, or not by this stream
 	stop       context.CancelCauseFunc
 	running    sync.WaitGroup
 
@@ -73,6 +74,8 @@ func (s *Source) Stream(ctx context.Context, generation uint64, head lsn.Positio
 	if cat.Trigger != nil && !s.config.Private {
 		st.roles = &roleGate{database: s, queue: st.queue, catalogs: []*catalog.Catalog{cat}, vouched: head, peerHeads: s.config.PeerHeads}
 		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
+		st.recopier = newRecopier(s, cat)
+		st.running.Go(func() { st.recopier.run(ctx) })
 	}
 	context.AfterFunc(ctx, func() { conn.Conn.Close() })
 	st.running.Go(func() {
@@ -149,6 +152,9 @@ func (st *Stream) Next(ctx context.Context) (entries []*entry.Entry, err error) 
 		entries, err = st.roles.next(ctx)
 	} else {
 		entries, err = st.queue.take(ctx)
+	}
+	if st.recopier != nil {
+		st.recopier.observe(entries)
 	}
 	return entries, explain("reading the log", err)
 }

@@ -33,12 +33,16 @@ type Decoder struct {
 	head      lsn.Position
 	catalog   *catalog.Catalog
 	relations map[uint32]*relation
+	// committed is the catalog as of the last commit, and backlog says that it marks a table as being copied.
+	committed *catalog.Catalog
+	backlog   bool
 
 	// These describe the transaction that is being read.
-	id    uint32
-	known bool // it ends at or before head
-	beat  entry.Beat
-	tx    transaction
+	id     uint32
+	known  bool // it ends at or before head
+	copies bool // it is a step of a table's copy
+	beat   entry.Beat
+	tx     transaction
 
 	// early has the transactions that are being sent before their commits, by ID. Inside a block of
 	// one, block is that one, and plain holds the last message without the ID.
@@ -52,7 +56,7 @@ type Decoder struct {
 // Unless offer is nil, large entries have Parts, and it gets each as soon as it is made.
 func NewDecoder(head lsn.Position, cat *catalog.Catalog, offer func(*entry.Part)) *Decoder {
 	return &Decoder{
-		head: head, catalog: cat, relations: map[uint32]*relation{},
+		head: head, catalog: cat, committed: cat, backlog: len(cat.Copying()) > 0, relations: map[uint32]*relation{},
 		tx: transaction{offer: offer}, early: map[uint32]*transaction{},
 	}
 }
@@ -74,7 +78,7 @@ func (d *Decoder) Feed(message []byte) (*entry.Entry, error) {
 	case messageBegin:
 		return nil, d.begin(message)
 	case messageCommit:
-		return d.commit(&d.tx, message[1:])
+		return d.commit(&d.tx, d.id, message[1:])
 	case messageRelation:
 		return nil, d.describe(message)
 	case messageTruncate:
@@ -106,7 +110,7 @@ func (d *Decoder) begin(message []byte) error {
 	return nil
 }
 
-func (d *Decoder) commit(tx *transaction, fields []byte) (*entry.Entry, error) {
+func (d *Decoder) commit(tx *transaction, id uint32, fields []byte) (*entry.Entry, error) {
 	// The fields are flags, the record's start, its end, and the time.
 	if len(fields) < 25 {
 		return nil, errMalformed
@@ -122,7 +126,14 @@ func (d *Decoder) commit(tx *transaction, fields []byte) (*entry.Entry, error) {
 		Beat:         d.beat,
 		Parts:        parts,
 	}
-	d.beat = entry.Beat{}
+	changed := d.catalog != d.committed
+	if (d.backlog || changed) && !d.copies {
+		deferChanges(e, d.committed, id)
+	}
+	if changed {
+		d.committed, d.backlog = d.catalog, len(d.catalog.Copying()) > 0
+	}
+	d.beat, d.copies = entry.Beat{}, false
 	return e, nil
 }
 
@@ -193,13 +204,16 @@ func (d *Decoder) setCatalog(rel *relation, message []byte) error {
 	return nil
 }
 
-// resend reads a batch of a table's rows, or the notice that its old rows are void. That precedes
-// the catalog for the new rows, so it may name a table that is not there yet.
+// resend reads a step of a table's copy, a batch of its rows, or the notice that its old rows are void.
+// That precedes the catalog for the new rows, so it may name a table that is not there yet.
 func (d *Decoder) resend(rel *relation, message []byte) error {
 	fields, err := rel.newFields(message)
 	id, idErr := strconv.ParseUint(fields["table_id"], 10, 32)
 	if err != nil || idErr != nil {
 		return errMalformed
+	}
+	if ops, isStep := fields["ops"]; isStep {
+		return d.copyStep(catalog.TableID(id), ops)
 	}
 	table, err := findTable(d.catalog, catalog.TableID(id))
 	lines, hasRows := fields["lines"]

@@ -42,7 +42,7 @@ func (d *Decoder) feedStream(message []byte) (*entry.Entry, error) {
 	if message[0] == messageStreamAbort {
 		return nil, nil
 	}
-	e, err := d.commit(tx, rest)
+	e, err := d.commit(tx, xid, rest)
 	if err == nil && e.Position <= d.head {
 		e.Ops, e.Parts = nil, nil
 	}

@@ -15,7 +15,7 @@ const (
 	controlTable = "control"
 	// Truncating recopyTable asks for a new copy of everything.
 	recopyTable = "recopy"
-	// The event trigger sends a table's rows through resendTable when DDL changed them unlogged.
+	// A table's rows pass through resendTable when DDL changed them unlogged.
 	resendTable = "resend"
 )
 

@@ -1,4 +1,4 @@
-package source
+package entry
 
 import "testing"
 
@@ -7,12 +7,12 @@ func FuzzParseSnapshot(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		s, err := parseSnapshot(text)
+		s, err := ParseSnapshot(text)
 		if err != nil {
 			return
 		}
 		for _, id := range append(s.running, s.next) {
-			if s.sees(id) {
+			if s.Sees(id) {
 				t.Errorf("%q sees transaction %d", text, id)
 			}
 		}

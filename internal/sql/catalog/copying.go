@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// BacklogID is the table that holds the changes to tables that are being copied again, until their
+// rows have arrived. It exists only on nodes, and only while there is such a table. No table of a
+// database that Fanlight follows has so low an ID.
+const BacklogID TableID = 1
+
+// The columns of the backlog. The first three are its key, and put each table's changes in order.
+const (
+	BacklogTable = iota
+	BacklogPosition
+	BacklogPlace // among the ops of its commit
+	BacklogTransaction
+	BacklogOp
+)
+
+// Copying lists the tables that are being copied again.
+func (c *Catalog) Copying() (tables []TableID) {
+	for _, t := range c.Tables {
+		if t.Copying != 0 {
+			tables = append(tables, t.ID)
+		}
+	}
+	return tables
+}
+
+// AnyCopying reports whether one of these tables is being copied again.
+func (c *Catalog) AnyCopying(tables []TableID) bool {
+	return slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.Copying != 0 && slices.Contains(tables, t.ID) })
+}
+
+// AddBacklog completes a catalog that the database sent, before it is shared.
+func (c *Catalog) AddBacklog() {
+	if len(c.Copying()) == 0 {
+		return
+	}
+	number := value.Type{Base: value.BaseInt8}
+	c.Tables = append(c.Tables, &Table{
+		Object: Object{Schema: "fanlight", Name: "backlog"},
+		ID:     BacklogID,
+		Columns: []*Column{
+			BacklogTable:       {Name: "table_id", Type: number},
+			BacklogPosition:    {Name: "position", Type: number},
+			BacklogPlace:       {Name: "place", Type: number},
+			BacklogTransaction: {Name: "transaction", Type: number},
+			BacklogOp:          {Name: "op", Type: value.Type{Base: value.BaseBytea}},
+		},
+		Key:         []int{BacklogTable, BacklogPosition, BacklogPlace},
+		Unsupported: "it is Fanlight's own",
+	})
+}
