@@ -11,7 +11,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// Apply commits an entry, which becomes visible all at once, and gives its net effect. It keeps the
+// Apply commits an entry, which becomes visible all at once, and gives its net effect. It copies the
 // entry's rows. An error means that the entry does not follow from the tables, and leaves them as
 // they were.
 func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {

@@ -173,7 +173,7 @@ type life struct {
 func (ix *index) addHistory(b *batch, v *view, l life, horizon, at lsn.Position) {
 	first := len(b.entries)
 	for version, end := v.version(l.slot, at), l.end; ; version, end = v.versions.at(version.older), version.begin() {
-		key := ix.key(b, v, version.row, l.slot)
+		key := ix.key(b, v, v.stored(version), l.slot)
 		if last := len(b.entries) - 1; last >= first && b.entries[last].Key == key {
 			b.entries[last].Begin, b.text = version.begin(), b.text[:len(b.text)-len(key)]
 		} else {

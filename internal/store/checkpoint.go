@@ -16,6 +16,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lsn"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/store/tree"
 )
 
 // A checkpoint is checkpointMagic, a byte for its format, and then frames. A frame is the size of
@@ -137,9 +138,12 @@ func readHead(in *frameReader, options Options) (*Loader, error) {
 		return nil, errDamaged
 	}
 	c, err := catalog.Decode(body[16:])
+	if err != nil {
+		return nil, err
+	}
 	loader := NewLoader(c, lsn.Position(binary.LittleEndian.Uint64(body)), options)
 	loader.nowMicros = int64(binary.LittleEndian.Uint64(body[8:]))
-	return loader, err
+	return loader, nil
 }
 
 func (l *Loader) addFrame(body []byte) error {
@@ -153,7 +157,7 @@ func (l *Loader) addFrame(body []byte) error {
 		if size <= 0 || length > uint64(len(body)-size) {
 			return errDamaged
 		}
-		row := value.Row(body[size:][:length])
+		row := value.Row(tree.Borrow(body[size:][:length]))
 		if err := value.CheckRow(row); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"sync"
@@ -17,75 +18,78 @@ const collectRows = 1 << 20
 
 // Loader makes a store from a copy of all tables at one position.
 type Loader struct {
-	catalog   *catalog.Catalog
-	position  lsn.Position
+	schema    *schema
 	nowMicros int64
 	options   Options
 
-	mu   sync.Mutex
-	rows map[catalog.TableID][][]value.Row
+	mu      sync.Mutex
+	changes []change
+	err     error // the first
 }
 
 // NewLoader starts a copy.
 func NewLoader(c *catalog.Catalog, position lsn.Position, options Options) *Loader {
-	return &Loader{catalog: c, position: position, options: options, rows: map[catalog.TableID][][]value.Row{}}
+	l := &Loader{schema: &schema{since: position, catalog: c, views: map[catalog.TableID]*view{}}, options: options}
+	for _, definition := range c.Tables {
+		v, err := newView(definition, nil)
+		l.schema.views[definition.ID], l.err = v, cmp.Or(l.err, err)
+	}
+	return l
 }
 
-// Add takes rows in any order, from any goroutine. It does not keep the slice.
+// Add copies rows, which may come in any order and from any goroutine.
 func (l *Loader) Add(table catalog.TableID, rows ...value.Row) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	pieces := l.rows[table]
-	if len(pieces) == 0 || len(pieces[len(pieces)-1]) >= pieceItems {
-		pieces = append(pieces, nil)
+	if l.err == nil {
+		l.err = l.add(table, rows)
 	}
-	pieces[len(pieces)-1] = append(pieces[len(pieces)-1], rows...)
-	l.rows[table] = pieces
+}
+
+func (l *Loader) add(table catalog.TableID, rows []value.Row) error {
+	v := l.schema.views[table]
+	if v == nil {
+		return fmt.Errorf("loading rows: the catalog has no table %d", table)
+	}
+	l.changes = recycle(l.changes)
+	for _, row := range rows {
+		if row.Len() > len(v.missing) {
+			return fmt.Errorf("loading table %s: %w", v.definition.Name, errWideRow)
+		}
+		l.changes = append(l.changes, change{new: v.fit(row)})
+	}
+	v.writeVersions(l.changes, l.schema.since, l.schema.since)
+	return nil
 }
 
 // Finish indexes the rows, and ends the loader. It fails if they do not fit the catalog.
 func (l *Loader) Finish() (*Store, error) {
-	first := &schema{since: l.position, catalog: l.catalog, views: map[catalog.TableID]*view{}}
+	if l.err != nil {
+		return nil, l.err
+	}
 	var rows int64
-	for _, definition := range l.catalog.Tables {
-		v, err := newView(definition, nil)
-		if err == nil {
-			err = v.load(l.rows[definition.ID], l.position)
-		}
-		if err != nil {
+	for _, definition := range l.schema.catalog.Tables {
+		v := l.schema.views[definition.ID]
+		if err := v.indexLoaded(l.schema.since); err != nil {
 			return nil, fmt.Errorf("loading table %s: %w", definition.Name, err)
 		}
-		first.views[definition.ID], rows = v, rows+v.rows.Load()
-		delete(l.rows, definition.ID)
-	}
-	for id := range l.rows {
-		return nil, fmt.Errorf("loading rows: the catalog has no table %d", id)
+		rows += v.rows.Load()
 	}
 	if rows >= collectRows {
 		runtime.GC()
 	}
-	return newStore(first, l.nowMicros, l.options), nil
+	return newStore(l.schema, l.nowMicros, l.options), nil
 }
 
-// load fills an empty table. It indexes one index at a time, which bounds its working memory.
-func (v *view) load(pieces [][]value.Row, at lsn.Position) error {
-	count := 0
-	for _, piece := range pieces {
-		count += len(piece)
-	}
-	changes := make([]change, 0, count)
-	for _, piece := range pieces {
-		for _, row := range piece {
-			if row.Len() > len(v.missing) {
-				return errWideRow
-			}
-			changes = append(changes, change{new: v.fit(row)})
-		}
-	}
-	v.writeVersions(changes, at, at)
+// indexLoaded indexes rows that were only ever added, and so fill the first slots. It takes one index
+// at a time, which bounds its working memory.
+func (v *view) indexLoaded(at lsn.Position) error {
 	var scratch batch
 	for _, ix := range v.indexList() {
-		entries := ix.edits(v, changes, at, &scratch)
+		entries := gather(make([]struct{}, v.rows.Load()), &scratch, func(b *batch, i int, _ *struct{}) {
+			slot := uint32(i)
+			b.entries = append(b.entries, tree.Entry{Key: ix.key(b, v, v.row(slot, at), slot), Slot: slot, Begin: at, End: tree.Live})
+		})
 		tree.Sort(entries)
 		for i := 1; ix == v.primary && i < len(entries); i++ {
 			if entries[i-1].Key == entries[i].Key {

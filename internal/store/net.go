@@ -133,12 +133,12 @@ func (v *view) find(keys []tree.Entry, changes []change, head lsn.Position) {
 	}
 	for i := range changes {
 		if c := &changes[i]; c.slot != none {
-			c.old = v.versions.at(c.oldVersion).row
+			c.oldPlace = place(v.versions.at(c.oldVersion).place.Load())
 		}
 	}
 	for i := range changes {
 		if c := &changes[i]; c.slot != none {
-			c.old = v.fit(c.old)
+			c.old = v.fit(v.slabs.row(c.oldPlace))
 			c.new = c.old
 		}
 	}
@@ -251,7 +251,8 @@ func (tx *transaction) deleteCopies(v *view, d *draft, row value.Row, copies int
 			return false
 		}
 		if stored := v.row(slot, tx.head); stored == row {
-			d.changes = append(d.changes, change{old: stored, slot: slot, oldVersion: v.slots.at(slot).Load()})
+			version := v.slots.at(slot).Load()
+			d.changes = append(d.changes, change{old: stored, slot: slot, oldVersion: version, oldPlace: place(v.versions.at(version).place.Load())})
 			copies--
 		}
 	}

@@ -81,7 +81,7 @@ func (p *prefetcher) readRows(s *Store) {
 	}
 	for i := range p.rows {
 		if r := &p.rows[i]; r.slot != none {
-			r.old = r.view.versions.at(r.oldVersion).row
+			r.old = r.view.stored(r.view.versions.at(r.oldVersion))
 		}
 	}
 	for i := range p.rows {

@@ -68,6 +68,7 @@ func TestAgainstModel(t *testing.T) {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
 			w, s := newWriter(uint64(seed), size.keys, size.maxOps), New(Options{Retain: 40 * time.Millisecond})
+			s.wasteBytes = 0
 			history := []model{w.model}
 			var readers sync.WaitGroup
 			defer readers.Wait()

@@ -162,7 +162,9 @@ func (v *view) fit(row value.Row) value.Row {
 }
 
 // row is the row in a slot at a position at which an index shows it.
-func (v *view) row(slot uint32, at lsn.Position) value.Row { return v.fit(v.version(slot, at).row) }
+func (v *view) row(slot uint32, at lsn.Position) value.Row {
+	return v.fit(v.stored(v.version(slot, at)))
+}
 
 // each calls yield with every row at a position, until it returns false.
 func (v *view) each(at lsn.Position, yield func(value.Row) bool) {

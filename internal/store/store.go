@@ -5,6 +5,9 @@
 // which leads to its versions, newest first. Indexes map keys to slots, and their entries carry the
 // interval in which the row had that key, so an update touches only indexes whose keys it changes.
 //
+// Rows lie in shared slabs. One that a read or a commit gives out is good for ever, but whoever
+// keeps it for long must copy it, or it keeps its whole slab alive.
+//
 // The horizon is the oldest position that can be read. Pins and Options.Retain hold it back, and
 // what only older positions could see is reused.
 package store
@@ -41,6 +44,7 @@ type Store struct {
 	history    history
 	tx         transaction
 	prefetcher prefetcher
+	wasteBytes int // a field so that tests can move rows all the time
 	// builder admits one background build at a time, which bounds their working memory.
 	builder sync.Mutex
 }
@@ -52,9 +56,10 @@ func New(options Options) *Store {
 
 func newStore(first *schema, nowMicros int64, options Options) *Store {
 	s := &Store{
-		pins:    map[*Pin]struct{}{},
-		horizon: first.since,
-		history: history{retainMicros: options.Retain.Microseconds(), base: mark{position: first.since, nowMicros: nowMicros}},
+		pins:       map[*Pin]struct{}{},
+		horizon:    first.since,
+		wasteBytes: wasteBytes,
+		history:    history{retainMicros: options.Retain.Microseconds(), base: mark{position: first.since, nowMicros: nowMicros}},
 	}
 	s.schema.Store(first)
 	s.nowMicros.Store(nowMicros)

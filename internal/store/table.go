@@ -19,6 +19,7 @@ type table struct {
 	// slots holds the number of each row's newest version.
 	slots    pool[atomic.Uint32]
 	versions pool[version]
+	slabs    slabs
 
 	rows, rowBytes atomic.Int64
 
@@ -37,6 +38,7 @@ type change struct {
 	old, new               value.Row
 	slot                   uint32
 	oldVersion, newVersion uint32
+	oldPlace, newPlace     place
 	// same spares each index a look at both rows of an update. It is empty for other changes.
 	same entry.ColumnSet
 }

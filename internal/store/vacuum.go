@@ -17,6 +17,10 @@ const (
 	// A commit time that is this far before the last one is a clock that was set back, rather than
 	// two commits out of order.
 	setBackMicros = 1_000_000
+	// Superseded rows may take one part in wasteShare of what current ones do, and wasteBytes more.
+	// With less, the rows of a busy table would be moved again and again just before they are replaced.
+	wasteShare = 6
+	wasteBytes = 16 << 20
 )
 
 // history knows which commits are within the retained time.
@@ -96,9 +100,35 @@ func (s *Store) vacuum(e *entry.Entry) {
 	for _, v := range newest.views {
 		v.vacuum(s.horizon, roundMargin*ops)
 	}
+	s.compact(newest, ops)
 	if seconds := s.history.elapsed / 1e6; seconds != s.seconds.Load() {
 		s.seconds.Store(seconds)
 		s.dropIdleIndexes(unusedSeconds)
+	}
+}
+
+// compact evacuates the emptiest slabs of all tables while they waste too much, about one for each
+// round's worth of ops.
+func (s *Store) compact(current *schema, ops int) {
+	for range ops / roundOps {
+		var kept, used int
+		for _, v := range current.views {
+			kept, used = kept+v.slabs.currentBytes, used+v.slabs.usedBytes
+		}
+		if used-kept <= kept/wasteShare+s.wasteBytes {
+			return
+		}
+		var owner *table
+		number, least := uint32(0), 1.0
+		for _, v := range current.views {
+			if n, share := v.slabs.emptiest(); share < least {
+				owner, number, least = v.table, n, share
+			}
+		}
+		if owner == nil {
+			return
+		}
+		owner.slabs.evacuate(number, s.Head(), func(version uint32, to place) { owner.versions.at(version).place.Store(uint64(to)) })
 	}
 }
 
@@ -118,11 +148,11 @@ func (t *table) vacuum(horizon lsn.Position, budget int) {
 		if !found {
 			break
 		}
-		t.versions.at(r.version).row = ""
 		if t.versions.give(r.version); r.slot != none {
 			t.slots.give(r.slot)
 		}
 	}
+	t.slabs.release(horizon)
 	for _, ix := range t.indexList() {
 		ix.tree.Sweep(horizon, budget)
 	}

@@ -7,13 +7,13 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// version is what a row held from one commit on. Its row is the only pointer that the store keeps
-// for it. Rows are not packed into slabs, because windows keep single rows for hours.
+// version is what a row held from one commit on. It has no pointers, so the collector passes it by.
 //
 // Nothing unlinks a version when it is freed. A reader follows older only from a version that began
 // after its position, and so after the horizon, and what that one replaced is still there.
 type version struct {
-	row   value.Row
+	// place changes when the row is moved to another slab. A reader may use either.
+	place atomic.Uint64
 	since atomic.Uint64
 	older uint32 // the version before, or none
 	// far is the nearest older version of a higher rank, or none. It lets a reader of the past cross
@@ -22,6 +22,9 @@ type version struct {
 }
 
 func (v *version) begin() lsn.Position { return lsn.Position(v.since.Load()) }
+
+// stored is a version's row as it was written, which may not fit the table's present columns.
+func (t *table) stored(v *version) value.Row { return t.slabs.row(place(v.place.Load())) }
 
 // rank is a random height for the versions of a commit, as in a skip list.
 func rank(begin lsn.Position) uint64 { return value.Hash(0, value.Int(int64(begin))) }
@@ -75,31 +78,42 @@ type retirement struct {
 	version, slot uint32
 }
 
-// writeVersions puts the new rows in their slots. Only taking numbers is sequential, as the rest
-// waits for cache misses.
+// writeVersions puts the new rows in their slots, and leaves the store's copies in changes. Only
+// taking numbers and places is sequential, as the rest waits for cache misses.
 func (t *table) writeVersions(changes []change, at, horizon lsn.Position) {
 	var rows, bytes int
 	for i := range changes {
 		c := &changes[i]
 		switch bytes += len(c.new) - len(c.old); {
 		case c.old == "":
-			c.slot, c.oldVersion, c.newVersion = t.slots.take(), none, t.versions.take()
+			c.slot, c.oldVersion = t.slots.take(), none
 			rows++
 		case c.new == "":
 			t.retired.push(retirement{at, c.oldVersion, c.slot})
 			rows--
 		default:
 			t.retired.push(retirement{at, c.oldVersion, none})
-			c.newVersion = t.versions.take()
+		}
+		if c.new != "" {
+			c.newVersion, c.newPlace = t.versions.take(), t.slabs.reserve(len(c.new))
+		}
+		if c.old != "" {
+			t.slabs.supersede(c.oldPlace, at)
 		}
 	}
 	t.rows.Add(int64(rows))
 	t.rowBytes.Add(int64(bytes))
 	inPieces(len(changes), func(start, end int) {
-		for _, c := range changes[start:end] {
+		for i := start; i < end; i++ {
+			c := &changes[i]
+			if c.old != "" {
+				t.slabs.disown(c.oldPlace)
+			}
 			if c.new != "" {
+				c.new = t.slabs.put(c.newPlace, c.newVersion, c.new)
 				v := t.versions.at(c.newVersion)
-				v.row, v.older, v.far = c.new, c.oldVersion, t.outranking(c.oldVersion, at, horizon)
+				v.older, v.far = c.oldVersion, t.outranking(c.oldVersion, at, horizon)
+				v.place.Store(uint64(c.newPlace))
 				v.since.Store(uint64(at))
 				t.slots.at(c.slot).Store(c.newVersion)
 			}
