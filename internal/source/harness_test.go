@@ -155,10 +155,15 @@ func (m *mirror) catchUp() []*entry.Entry {
 	return must(m.tryCatchUp())(m.t)
 }
 
-// verify catches up, and compares the text of every stored value with the database's.
+// verify catches up, waits for copies to end, and compares the text of every stored value with the database's.
 func (m *mirror) verify() []*entry.Entry {
 	m.t.Helper()
 	changed := m.catchUp()
+	for deadline := time.Now().Add(patience); len(m.catalog().Copying()) > 0; {
+		if changed = append(changed, m.catchUp()...); time.Now().After(deadline) {
+			m.t.Fatal("a table is still being copied")
+		}
+	}
 	config := must(pgx.ParseConfig(m.ownerURL))(m.t)
 	config.RuntimeParams = map[string]string{
 		"TimeZone": "UTC", "DateStyle": "ISO", "IntervalStyle": "postgres", "extra_float_digits": "1", "bytea_output": "hex",

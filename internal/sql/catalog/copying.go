@@ -8,8 +8,8 @@ import (
 
 // BacklogID is the table that holds the changes to tables that are being copied again, until their
 // rows have arrived. It exists only on nodes, and only while there is such a table. No table of a
-// database that Fanlight follows has so low an ID.
-const BacklogID TableID = 1
+// database that Fanlight follows has this ID, since those of applications start at 16384.
+const BacklogID TableID = 16383
 
 // The columns of the backlog. The first three are its key, and put each table's changes in order.
 const (
@@ -19,6 +19,9 @@ const (
 	BacklogTransaction
 	BacklogOp
 )
+
+// Queried reports whether the table's rows are there for queries to read.
+func (t *Table) Queried() bool { return t.Copying == 0 && t.ID != BacklogID }
 
 // Copying lists the tables that are being copied again.
 func (c *Catalog) Copying() (tables []TableID) {

@@ -57,6 +57,7 @@ SELECT c.oid, fanlight.describe_relation(c, t.missing) || jsonb_build_object(
   'id', c.oid::bigint,
   'key', u.key,
   'unsupported', u.unsupported,
+  'copying', t.copying,
   'partitioned', c.relkind = 'p',
   'children', (SELECT jsonb_agg(inhrelid::bigint ORDER BY inhrelid) FROM pg_inherits
     WHERE inhparent = c.oid AND NOT inhdetachpending

@@ -16,10 +16,12 @@ INSERT INTO fanlight.control VALUES (1, 0, 0, 0, '') ON CONFLICT DO NOTHING;
 CREATE TABLE IF NOT EXISTS fanlight.recopy ();
 
 -- Empty between statements. Rows that DDL changed without logging them pass through here, as
--- batches of lines in COPY's text format. NULL lines say that the table's old rows are void.
+-- batches of lines in COPY's text format, or as ops that the engine has packed. A row with neither
+-- says that the table's old rows are void.
 CREATE TABLE IF NOT EXISTS fanlight.resend (
   table_id oid NOT NULL, lines text, n bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY);
-ALTER TABLE fanlight.resend ALTER lines SET STORAGE EXTERNAL;
+ALTER TABLE fanlight.resend ADD IF NOT EXISTS ops bytea;
+ALTER TABLE fanlight.resend ALTER lines SET STORAGE EXTERNAL, ALTER ops SET STORAGE EXTERNAL;
 
 -- What the triggers remember. Whoever rewrites the catalog locks this row first.
 CREATE TABLE IF NOT EXISTS fanlight.state (
@@ -30,6 +32,8 @@ CREATE TABLE IF NOT EXISTS fanlight.state (
   role_epoch int NOT NULL DEFAULT 0,
   owners numeric
 );
+-- One statement sends the rows of this many bytes of tables itself. Larger tables are copied after it.
+ALTER TABLE fanlight.state ADD IF NOT EXISTS resend_bytes bigint NOT NULL DEFAULT 2097152;
 -- A renamed database keeps its role. A copy of another database on this server gets its own.
 INSERT INTO fanlight.state (id, engine) VALUES (1, 'fanlight_' || current_database())
 ON CONFLICT (id) DO UPDATE SET engine = excluded.engine
@@ -42,6 +46,9 @@ CREATE TABLE IF NOT EXISTS fanlight.tables (
   missing jsonb NOT NULL DEFAULT '{}',     -- by column number, the value in rows older than the column
   old_identity "char"                      -- the replica identity that Fanlight replaced with FULL
 );
+ALTER TABLE fanlight.tables
+  ADD IF NOT EXISTS copying bigint,        -- set, to a new number each time, until the table has been copied again
+  ADD IF NOT EXISTS attempt bigint;        -- the one attempt at that copy that may send steps
 
 DO $$
 DECLARE

@@ -69,7 +69,7 @@ BEGIN
   EXECUTE format('GRANT SELECT ON fanlight.catalog TO %I', engine);
   EXECUTE format('GRANT SELECT, UPDATE ON fanlight.control TO %I', engine);
   EXECUTE format('GRANT EXECUTE ON FUNCTION fanlight.check_roles, fanlight.catch_up, fanlight.hold_tables, '
-    'fanlight.mark_restart_point TO %I', engine);
+    'fanlight.mark_restart_point, fanlight.begin_copy, fanlight.send_copy, fanlight.abandon_copies TO %I', engine);
   GRANT USAGE ON SCHEMA fanlight TO pg_database_owner;
   GRANT SELECT ON fanlight.catalog, fanlight.control, fanlight.recopy, fanlight.resend, fanlight.resend_n_seq,
     fanlight.state, fanlight.tables TO pg_database_owner;
