@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"internal/cluster", "internal/window", "internal/audit", "internal/workload", "internal/local", "internal/watch", "internal/check"},
 	{"internal/engine", "internal/bench"},
 	{"internal/node", "internal/sql/sqltest"},
-	{"cmd", "e2e", "internal/layers"},
+	{"cmd", "e2e", "peers", "internal/layers"},
 }
 
 // forbidden lists what a package must not depend on, even through others.

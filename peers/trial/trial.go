@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/local"
@@ -77,8 +78,8 @@ func Run(ctx context.Context, config *Config, report func(*Report)) (err error) 
 			err = context.Cause(ctx)
 		}
 		abort(nil)
-		for i := len(t.cleanUps) - 1; i >= 0; i-- {
-			err = errors.Join(err, t.cleanUps[i]())
+		for _, cleanUp := range slices.Backward(t.cleanUps) {
+			err = errors.Join(err, cleanUp())
 		}
 	}()
 	if err := t.prepare(ctx); err != nil {
