@@ -16,16 +16,17 @@ import (
 // the node keeps that variable and the other puts its own name in it, as in FANLIGHT_BENCH_DB. So a
 // shell that is set up for a node cannot point a demo at the node's database or directory.
 type cli struct {
-	Dev         devCommand         `cmd:"" help:"Run a whole cluster on this machine, with a demo."`
-	Watch       watchCommand       `cmd:"" help:"Show a query's live result."`
-	Token       tokenCommand       `cmd:"" help:"Sign a token for development."`
-	Setup       setupCommand       `cmd:"" help:"Prepare a PostgreSQL database, print the SQL for that, or undo it."`
-	Node        nodeCommand        `cmd:"" help:"Run one node of a cluster."`
-	Primary     primaryCommand     `cmd:"" help:"Run the stand-in database."`
-	Check       checkCommand       `cmd:"" help:"Tell which of an application's queries and the database's policies are supported."`
-	Explain     explainCommand     `cmd:"" help:"Show how a query is served for a user."`
-	Bench       benchCommand       `cmd:"" help:"Run a workload, measure the delay, and audit what was delivered."`
-	BenchWorker benchWorkerCommand `cmd:"" help:"Hold clients for a benchmark that runs on another machine."`
+	Dev           devCommand           `cmd:"" help:"Run a whole cluster on this machine, with a demo."`
+	Watch         watchCommand         `cmd:"" help:"Show a query's live result."`
+	Token         tokenCommand         `cmd:"" help:"Sign a token for development."`
+	Setup         setupCommand         `cmd:"" help:"Prepare a PostgreSQL database, print the SQL for that, or undo it."`
+	Node          nodeCommand          `cmd:"" help:"Run one node of a cluster."`
+	Primary       primaryCommand       `cmd:"" help:"Run the stand-in database."`
+	Check         checkCommand         `cmd:"" help:"Tell which of an application's queries and the database's policies are supported."`
+	Explain       explainCommand       `cmd:"" help:"Show how a query is served for a user."`
+	Bench         benchCommand         `cmd:"" help:"Run a workload, measure the delay, and audit what was delivered."`
+	BenchWorker   benchWorkerCommand   `cmd:"" help:"Hold clients for a benchmark that runs on another machine."`
+	BenchFeatures benchFeaturesCommand `cmd:"" help:"Time each kind of query and policy, migrations, the first copy and a restart."`
 
 	Version kong.VersionFlag `help:"Print the version and exit." env:"-"`
 }

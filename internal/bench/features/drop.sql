@@ -1,0 +1,5 @@
+DROP TABLE items, notes, groups, members, team_members, tick CASCADE;
+DROP FUNCTION may_read, is_member, viewer;
+DROP TYPE level;
+DROP ROLE features_plain, features_owner, features_claim, features_in, features_exists, features_definer,
+  features_plpgsql, features_either, features_chain;

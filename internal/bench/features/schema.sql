@@ -1,0 +1,68 @@
+CREATE ROLE features_plain;
+CREATE ROLE features_owner;
+CREATE ROLE features_claim;
+CREATE ROLE features_in;
+CREATE ROLE features_exists;
+CREATE ROLE features_definer;
+CREATE ROLE features_plpgsql;
+CREATE ROLE features_either;
+CREATE ROLE features_chain;
+
+CREATE TYPE level AS ENUM ('urgent', 'high', 'normal', 'low');
+
+CREATE TABLE items (
+  id        bigint PRIMARY KEY,
+  group_id  int    NOT NULL,
+  owner_id  int    NOT NULL,
+  parent_id bigint,
+  level     level  NOT NULL,
+  name      text COLLATE "en-US-x-icu" NOT NULL,
+  code      text COLLATE "C" NOT NULL,
+  n         int    NOT NULL,
+  m         int    NOT NULL,
+  amount    numeric(12, 2) NOT NULL,
+  tags      text[] NOT NULL,
+  data      jsonb  NOT NULL,
+  at        timestamptz NOT NULL,
+  edited_at timestamptz
+);
+CREATE INDEX ON items (group_id, at);
+CREATE INDEX ON items (owner_id);
+
+CREATE TABLE notes (id bigint PRIMARY KEY, item_id bigint NOT NULL, body text NOT NULL);
+CREATE INDEX ON notes (item_id);
+
+CREATE TABLE groups (id int PRIMARY KEY, team_id int NOT NULL, title text NOT NULL);
+CREATE TABLE members (user_id int NOT NULL, group_id int NOT NULL, active boolean NOT NULL, PRIMARY KEY (user_id, group_id));
+CREATE TABLE team_members (user_id int NOT NULL, team_id int NOT NULL, PRIMARY KEY (user_id, team_id));
+
+-- Every user also watches this row, so a commit that changes it shows when each has got that far.
+CREATE TABLE tick (id int PRIMARY KEY, n bigint NOT NULL);
+
+GRANT SELECT ON items, notes, groups, members, team_members, tick TO PUBLIC;
+
+CREATE FUNCTION viewer() RETURNS int LANGUAGE sql STABLE AS $$ SELECT (auth.jwt() ->> 'sub')::int $$;
+CREATE FUNCTION is_member(wanted int) RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER
+  AS $$ SELECT EXISTS (SELECT 1 FROM members WHERE user_id = viewer() AND group_id = wanted AND active) $$;
+CREATE FUNCTION may_read(wanted int) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+BEGIN
+  IF auth.jwt() ->> 'admin' = 'true' THEN
+    RETURN true;
+  END IF;
+  RETURN EXISTS (SELECT 1 FROM members WHERE user_id = viewer() AND group_id = wanted AND active);
+END $$;
+GRANT USAGE ON SCHEMA auth TO PUBLIC;
+
+ALTER TABLE items ENABLE ROW LEVEL SECURITY;
+CREATE POLICY plain ON items TO features_plain USING (true);
+CREATE POLICY owner ON items TO features_owner USING (owner_id = viewer());
+CREATE POLICY claim ON items TO features_claim USING (group_id::text = auth.jwt() ->> 'group');
+CREATE POLICY listed ON items TO features_in, features_either
+  USING (group_id IN (SELECT group_id FROM members WHERE user_id = viewer() AND active));
+CREATE POLICY correlated ON items TO features_exists
+  USING (EXISTS (SELECT 1 FROM members m WHERE m.user_id = viewer() AND m.group_id = items.group_id AND m.active));
+CREATE POLICY definer ON items TO features_definer USING (is_member(group_id));
+CREATE POLICY plpgsql ON items TO features_plpgsql USING (may_read(group_id));
+CREATE POLICY either ON items TO features_either USING (owner_id = viewer() OR auth.jwt() ->> 'admin' = 'true');
+CREATE POLICY chain ON items TO features_chain
+  USING (group_id IN (SELECT g.id FROM groups g JOIN team_members t ON t.team_id = g.team_id WHERE t.user_id = viewer()));
