@@ -8,12 +8,11 @@ import (
 	"github.com/fanlight/fanlight/internal/entry"
 	"github.com/fanlight/fanlight/internal/lsn"
 	"github.com/fanlight/fanlight/internal/match"
+	"github.com/fanlight/fanlight/internal/protocol"
 	"github.com/fanlight/fanlight/internal/window"
 )
 
 const (
-	// progressInterval is how long a connection with nothing to deliver goes without a flush.
-	progressInterval = 800 * time.Millisecond
 	// mergeInterval is the least time between merged steps.
 	mergeInterval = 100 * time.Millisecond
 	// maxBacklogBytes is the backlog above which a connection gets no more that can wait.
@@ -84,9 +83,9 @@ func (s *session) flush(history lsn.History, at match.Mark, now time.Duration) (
 		s.addMerged()
 		s.send(history, at)
 	}
-	if !s.muted && (s.unflushed || now >= s.flushedAt+progressInterval) {
+	if !s.muted && (s.unflushed || now >= s.flushedAt+protocol.ProgressEvery) {
 		s.sink.Flush(history, at.Position)
 		s.unflushed, s.flushedAt = false, now
 	}
-	return s.flushedAt + progressInterval
+	return s.flushedAt + protocol.ProgressEvery
 }
