@@ -1,8 +1,9 @@
 // Package gateway serves the engine to clients over WebSockets.
 //
-// A connection has one goroutine, which reads. Output needs none: the engine's own goroutine encodes
-// a step into the connection's buffer and writes it to the socket without blocking. Only while a
-// socket is full does another goroutine exist, to wait on it.
+// On Linux an idle connection has no goroutine. One starts when a request arrives, and ends when there
+// is no more to read. Output needs none: the engine's own goroutine encodes a step into the connection's
+// buffer and writes it to the socket without blocking. Only while a socket is full does another
+// goroutine exist, to wait on it.
 package gateway
 
 import (
@@ -61,6 +62,7 @@ type Config struct {
 type Gateway struct {
 	config  Config
 	metrics *metrics
+	poller  *poller
 	// clockZero is when the clock that clients see read zero. It is long enough ago that every
 	// instant that matters has a positive reading.
 	clockZero time.Time
@@ -87,6 +89,9 @@ func New(config Config) (*Gateway, error) {
 		config.TLS.DynamicRecordSizingDisabled = true
 	}
 	g := &Gateway{config: config, clockZero: time.Now().Add(-time.Hour), connections: map[*connection]struct{}{}}
+	if g.poller, err = newPoller(); err != nil {
+		return nil, err
+	}
 	g.metrics = newMetrics(config.Registerer, g)
 	return g, nil
 }
@@ -94,6 +99,7 @@ func New(config Config) (*Gateway, error) {
 // Serve accepts TCP connections until ctx ends. Then it closes the listener, sends its clients to
 // other nodes a few at a time, and returns within about 3 seconds. Keep the engine running until then.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	defer g.poller.close()
 	defer g.drain()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {

@@ -18,6 +18,7 @@ const readBufferBytes = 128
 // refused: it is read later, and TCP makes it wait.
 type input struct {
 	connection *connection
+	buffered   *bufio.Reader
 	messages   *protocol.MessageReader
 	bytes      *rate.Limiter
 	requests   *rate.Limiter
@@ -30,15 +31,27 @@ func newInput(c *connection) *input {
 		bytes:      rate.NewLimiter(inputBytesPerSecond, 2*limits.queryBytes()),
 		requests:   rate.NewLimiter(requestsPerSecond, 4*limits.Subscriptions+4*refreshCost),
 	}
-	in.messages = protocol.NewMessageReader(bufio.NewReaderSize(in, readBufferBytes), ws.StateServerSide, in.pong)
+	in.buffered = bufio.NewReaderSize(in, readBufferBytes)
+	in.messages = protocol.NewMessageReader(in.buffered, ws.StateServerSide, in.pong)
 	return in
 }
 
 // Read is the source of the messages.
 func (in *input) Read(p []byte) (int, error) {
 	n, err := in.connection.stream.Read(p)
-	in.charge(in.bytes, n)
+	if n > 0 {
+		in.charge(in.bytes, n)
+	}
 	return n, err
+}
+
+// peek fails with errWouldWait if no input is left above the socket, in this buffer or in that of TLS.
+func (in *input) peek() error {
+	socket := &in.connection.socket
+	socket.peeking = true
+	_, err := in.buffered.Peek(1)
+	socket.peeking = false
+	return err
 }
 
 func (in *input) charge(limiter *rate.Limiter, cost int) {

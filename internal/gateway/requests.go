@@ -12,16 +12,6 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
-// serve passes a signed-in client's requests to its session, and returns why it stopped.
-func (c *connection) serve(ctx context.Context) error {
-	for {
-		request, err := c.nextRequest(protocol.SilenceLimit)
-		if err := c.handle(ctx, &request, err); err != nil {
-			return err
-		}
-	}
-}
-
 func (c *connection) nextRequest(within time.Duration) (protocol.Request, error) {
 	if err := c.expectInput(within); err != nil {
 		return protocol.Request{}, err

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,65 +9,73 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
 // chunkBytes is the size to which small writes are gathered in a backlog.
 const chunkBytes = 32 << 10
 
+const closedFD = -1
+
 // socket is a TCP connection whose Write never blocks. What the kernel does not take at once joins
 // a backlog, which a goroutine sends. TLS runs on top of it, and so never blocks either.
 type socket struct {
 	*net.TCPConn
 	gateway *Gateway
-	raw     syscall.RawConn
 	// backlog counts the bytes in chunks and in the one being sent.
 	backlog atomic.Int64
 
 	mu sync.Mutex
-	// attempt is writeAttempt bound once, and offered and taken are its argument and its result, so
-	// that a write allocates nothing.
-	attempt func(fd uintptr)
-	offered []byte
-	taken   int
-
-	chunks [][]byte
-	// emptied is set while the goroutine runs, and closed when it ends.
+	// fd is closedFD from just before the connection is closed, so it never names another file.
+	fd int
+	// emptied is set while the backlog's goroutine runs, and closed when it ends.
 	emptied  chan struct{}
-	finished bool
 	err      error
+	chunks   [][]byte
+	finished bool
+
+	parking
 }
 
-func newSocket(g *Gateway, conn net.Conn) (*socket, error) {
+func (s *socket) open(g *Gateway, conn net.Conn) error {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
-		return nil, fmt.Errorf("a %T is not a TCP connection", conn)
+		return fmt.Errorf("a %T is not a TCP connection", conn)
 	}
 	raw, err := tcp.SyscallConn()
-	s := &socket{TCPConn: tcp, gateway: g, raw: raw}
-	s.attempt = s.writeAttempt
-	return s, err
+	if err != nil {
+		return err
+	}
+	s.TCPConn, s.gateway = tcp, g
+	return raw.Control(func(fd uintptr) { s.fd = int(fd) })
+}
+
+func (s *socket) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.closeLocked()
+}
+
+func (s *socket) closeLocked() error {
+	s.gateway.poller.forget(s)
+	s.fd = closedFD
+	defer s.wakeLocked()
+	return s.TCPConn.Close()
 }
 
 // Write takes all of p, unless the socket has failed.
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.err != nil {
-		return 0, s.err
+	if s.fd == closedFD {
+		return 0, cmp.Or(s.err, net.ErrClosed)
 	}
 	s.gateway.metrics.writes.Inc()
 	s.gateway.metrics.sentBytes.Add(float64(len(p)))
 	rest := p
 	if s.emptied == nil {
-		s.offered = p
-		err := s.raw.Control(s.attempt)
-		s.offered = nil
-		if err != nil {
-			return 0, err
-		}
-		if rest = p[s.taken:]; len(rest) == 0 {
+		// Any error counts as a full socket. If it is a real one, sendBacklog meets it too.
+		if rest = p[trySend(s.fd, p):]; len(rest) == 0 {
 			return len(p), nil
 		}
 		s.emptied = make(chan struct{})
@@ -79,12 +88,6 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	s.count(int64(len(rest)))
 	return len(p), nil
-}
-
-// writeAttempt treats any error as a full socket. If it is a real one, sendBacklog meets it too.
-func (s *socket) writeAttempt(fd uintptr) {
-	n, _ := syscall.Write(int(fd), s.offered)
-	s.taken = max(n, 0)
 }
 
 func (s *socket) count(bytes int64) {
@@ -110,7 +113,7 @@ func (s *socket) nextChunk(failure error) []byte {
 		s.count(-s.backlog.Load())
 		// A reset frees the kernel's buffer too. The reader sees the close, and ends the connection.
 		_ = s.SetLinger(0)
-		s.Close()
+		_ = s.closeLocked()
 	case len(s.chunks) > 0:
 		chunk := s.chunks[0]
 		s.chunks[0], s.chunks = nil, s.chunks[1:]
