@@ -21,7 +21,8 @@ const (
 	// StaleAfter is how far a result may be behind the primary before it is marked.
 	StaleAfter = 2 * time.Second
 	// ProgressEvery is how long a node leaves a connection with no steps without a progress record.
-	ProgressEvery = 800 * time.Millisecond
+	// These are a quarter of a busy node's writes, so it is as long as "about a second" allows.
+	ProgressEvery = 950 * time.Millisecond
 	// PingEvery is the longest that a client waits between pings.
 	PingEvery = 20 * time.Second
 	// SilenceLimit is how long a node keeps a connection on which nothing arrives.
