@@ -65,7 +65,7 @@ func (h *hearing) hold(ctx context.Context, s *stretch) {
 	from, following := h.track.Steps[h.step].Position, &h.track.Steps[h.step+1]
 	until := following.Position - 1
 	switch {
-	case following.Kind == Reset || following.Position <= max(from, s.base):
+	case following.Kind == Reset || following.Kind == Stale || following.Position <= max(from, s.base):
 	case h.record.Depth == Commits:
 		h.sweep(ctx, s, from, until)
 	case following.Kind == Update && !h.last && (h.resumed || !h.surelyUnchanged(s, from, until)):

@@ -35,6 +35,9 @@ func (p *plans) get(key planKey) (*plan.Query, error) {
 	return cached.(func() (*plan.Query, error))()
 }
 
+// beingCopied is the answer to a query that reads a table while that is copied again. No result is right then.
+const beingCopied = sqlerr.Code("55006")
+
 // moment is the database at one position.
 type moment struct {
 	catalog *catalog.Catalog
@@ -68,6 +71,9 @@ func (e *evaluation) run(ctx context.Context, query *plan.Query, err error) *eva
 	}
 	if err == nil {
 		args, err = query.Arguments(session)
+	}
+	if err == nil && e.at.catalog.AnyCopying(query.Tables) {
+		err = sqlerr.New(beingCopied, "the audit's copy has only some of the rows")
 	}
 	if err == nil {
 		e.whole, err = exec.Query(ctx, e.at.reader, query, args, session)

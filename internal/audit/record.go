@@ -50,7 +50,7 @@ type Step struct {
 	CommitMicros int64
 	// Result lists places in the track's Rows.
 	Result []int32
-	// Code is the error of a Failure.
+	// Code is the error of a Failure, or beingCopied for Stale.
 	Code sqlerr.Code
 }
 
@@ -65,10 +65,13 @@ const (
 	Update
 	// Failure claims that the query fails.
 	Failure
-	// Dropped is the result that a subscription held when its client closed it.
+	// Dropped is the result that a subscription held when its client closed it, or when it turned Stale.
 	Dropped
 	// Final is the result that a subscription held after the last write.
 	Final
+	// Stale claims that the query reads a table that is being copied again. It follows a Dropped for the
+	// result that was left behind, and like a Reset it claims nothing about earlier positions.
+	Stale
 )
 
 // answer is what the client held after a step.

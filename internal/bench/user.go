@@ -186,7 +186,7 @@ func (u *user) onStep(e *client.Event, now time.Time) {
 func (u *user) onChange(change *client.Change, now time.Time) {
 	tally, w := &u.crowd.tally, change.Subscription.Query().Tag.(*watch)
 	switch {
-	case change.Subscription != w.subscription:
+	case change.Subscription != w.subscription, change.Kind == client.ChangeStale:
 	case change.Kind == client.ChangeRefused:
 		tally.refused.Add(1)
 	case change.Kind == client.ChangeEnd:

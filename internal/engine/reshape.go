@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 
@@ -25,7 +26,9 @@ func (r *runner) reshape(c *entry.Commit) {
 	var stale []*subscription
 	for _, s := range sc.sessions {
 		for _, sub := range s.inOrder() {
-			if !sc.survives(sub, c) {
+			if sub.parked() {
+				stale = append(stale, sub)
+			} else if !sc.survives(sub, c) {
 				held[sub] = sub.result()
 				stale = append(stale, sub)
 				sc.release(sub)
@@ -36,12 +39,20 @@ func (r *runner) reshape(c *entry.Commit) {
 	r.readAt(sc.at)
 	sc.advance(r.pass, c)
 	for _, sub := range stale {
-		if err := r.acquire(sub); err != nil {
+		before, wasLive := held[sub]
+		switch err := r.acquire(sub); {
+		case errors.Is(err, errCopying):
+			if wasLive {
+				sub.park()
+			}
+		case err != nil:
 			sc.end(sub, err)
-		} else if !slices.Equal(held[sub].Columns, sub.query.Columns) {
+		case !wasLive:
+			sub.reset(delivery.ReasonCopy)
+		case !slices.Equal(before.Columns, sub.query.Columns):
 			sub.reset(delivery.ReasonSchema)
-		} else {
-			output, edits := window.Diff(held[sub], sub.result())
+		default:
+			output, edits := window.Diff(before, sub.result())
 			sub.session.update(sub, c, output, edits)
 		}
 	}

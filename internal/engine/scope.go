@@ -157,7 +157,7 @@ func (sc *scope) alarm() alarm {
 		for _, w := range s.waiting {
 			if w.After > sc.at.Position {
 				a.position = min(a.position, w.After)
-			} else {
+			} else if !w.copying {
 				a.time = clock() + admissionPoll
 			}
 		}

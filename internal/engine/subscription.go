@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -24,7 +25,7 @@ const (
 type subscription struct {
 	session *session
 	delivery.Subscription
-	// query and view are nil while it holds no window.
+	// query and view are nil while it holds no window. Between steps, that means that it is parked.
 	query *plan.Query
 	view  *view
 	// sent is what a merging session's client holds, and behind says that the window has moved on.
@@ -39,11 +40,13 @@ type view struct {
 	account       *account
 }
 
-// waiter is a subscription that has not started, because of its position, the node or its socket.
+// waiter is a subscription that has not started, because of its position, the node, its socket or a copy.
 type waiter struct {
 	delivery.Subscription
 	// deadline is set once it has waited for the node, and not just for its position.
 	deadline time.Duration
+	// copying is set while it waits for a table to be copied again. Only a migration can end that.
+	copying bool
 }
 
 func (sub *subscription) result() delivery.Result {
@@ -64,7 +67,9 @@ func (sc *scope) bind(sub *subscription, cat *catalog.Catalog) (_ window.Spec, e
 	if query.ReadsTokenTimes {
 		spec.Variant, claims = who.AllClaims, who.AllClaims
 	}
-	spec.Args, err = query.Bind(sub.Params, who.Role, claims)
+	if spec.Args, err = query.Bind(sub.Params, who.Role, claims); err == nil && cat.AnyCopying(query.Tables) {
+		err = errCopying
+	}
 	return spec, err
 }
 
@@ -143,9 +148,12 @@ func (r *runner) start(s *session, subscriptions []*subscription, reason deliver
 // open adds the whole results of subscriptions without a window to their session's step.
 func (r *runner) open(subscriptions []*subscription, reason delivery.Reason) {
 	for _, sub := range subscriptions {
-		if err := r.acquire(sub); err != nil {
+		switch err := r.acquire(sub); {
+		case errors.Is(err, errCopying):
+			r.scope.postpone(sub, reason)
+		case err != nil:
 			r.scope.end(sub, err)
-		} else {
+		default:
 			sub.reset(reason)
 		}
 	}
@@ -182,6 +190,7 @@ func (r *runner) attend(s *session) {
 	waiting := s.waiting
 	s.waiting = nil
 	for _, w := range waiting {
+		w.copying = false
 		r.subscribe(s, w)
 	}
 	kept := s.awaited[:0]
@@ -204,7 +213,7 @@ func (r *runner) reidentify(s *session, who delivery.Identity) {
 	}
 	var affected []*subscription
 	for _, sub := range s.inOrder() {
-		if sub.query.ReadsTokenTimes && who.AllClaims != before.AllClaims {
+		if !sub.parked() && sub.query.ReadsTokenTimes && who.AllClaims != before.AllClaims {
 			r.scope.release(sub)
 			affected = append(affected, sub)
 		}

@@ -33,7 +33,7 @@ CREATE TABLE IF NOT EXISTS fanlight.state (
   owners numeric
 );
 -- One statement sends the rows of this many bytes of tables itself. Larger tables are copied after it.
-ALTER TABLE fanlight.state ADD IF NOT EXISTS resend_bytes bigint NOT NULL DEFAULT 2097152;
+ALTER TABLE fanlight.state ADD IF NOT EXISTS resend_bytes bigint NOT NULL DEFAULT 4194304;
 -- A renamed database keeps its role. A copy of another database on this server gets its own.
 INSERT INTO fanlight.state (id, engine) VALUES (1, 'fanlight_' || current_database())
 ON CONFLICT (id) DO UPDATE SET engine = excluded.engine
