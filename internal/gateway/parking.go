@@ -3,6 +3,8 @@ package gateway
 import (
 	"syscall"
 	"time"
+
+	"github.com/fanlight/fanlight/internal/nonblock"
 )
 
 // A client speaks about every 20 seconds. A goroutine that waited for it would hold a stack of 4 or
@@ -28,7 +30,21 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.peeking {
 		return 0, errWouldWait
 	}
+	if n := s.readArrived(p); n > 0 {
+		return n, nil
+	}
 	return s.TCPConn.Read(p)
+}
+
+// readArrived is the cheap way to read. It leaves waiting, errors and the end of input to package net.
+func (s *socket) readArrived(p []byte) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fd == closedFD || !time.Now().Before(s.deadline) {
+		return 0
+	}
+	n, _ := nonblock.Read(s.fd, p)
+	return n
 }
 
 // park has resume called on a new goroutine when there is input, the read deadline passes or the

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fanlight/fanlight/internal/nonblock"
 )
 
 // poller watches the sockets that have no goroutine. It is an epoll set that Go's own poller waits
@@ -44,9 +46,8 @@ func newPoller() (*poller, error) {
 func (p *poller) wakeReady(fd uintptr) bool {
 	var events [64]unix.EpollEvent
 	for {
-		// With no time to wait, this is not interrupted and cannot fail.
-		n, _ := unix.EpollWait(int(fd), events[:], 0)
-		for _, event := range events[:max(n, 0)] {
+		n, _ := nonblock.Ready(int(fd), events[:]) // It fails only for a bad argument.
+		for _, event := range events[:n] {
 			p.mu.Lock()
 			s := p.watched[event.Fd]
 			p.mu.Unlock()

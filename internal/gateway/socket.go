@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fanlight/fanlight/internal/nonblock"
 )
 
 // chunkBytes is the size to which small writes are gathered in a backlog.
@@ -75,7 +77,8 @@ func (s *socket) Write(p []byte) (int, error) {
 	rest := p
 	if s.emptied == nil {
 		// Any error counts as a full socket. If it is a real one, sendBacklog meets it too.
-		if rest = p[trySend(s.fd, p):]; len(rest) == 0 {
+		taken, _ := nonblock.Send(s.fd, p)
+		if rest = p[taken:]; len(rest) == 0 {
 			return len(p), nil
 		}
 		s.emptied = make(chan struct{})

@@ -13,7 +13,7 @@ const module = "github.com/fanlight/fanlight/"
 // layers lists package trees from the bottom up, along a commit's path. A package may import from
 // its own tree and from lower layers, and not from another tree of its own layer.
 var layers = [][]string{
-	{"internal/wait", "internal/testkit", "workloads"},
+	{"internal/wait", "internal/nonblock", "internal/testkit", "workloads"},
 	{"internal/lsn", "internal/vfs", "internal/pgtest", "internal/browsertest"},
 	{"internal/sql", "internal/changelog"},
 	{"internal/entry", "internal/delivery"},

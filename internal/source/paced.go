@@ -4,12 +4,13 @@ import (
 	"bufio"
 	"context"
 	"net"
-	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
+
+	"github.com/fanlight/fanlight/internal/nonblock"
 )
 
 const (
@@ -25,8 +26,8 @@ const (
 // that wakes for every one costs both sides more than decoding does. It lies below TLS, which hands
 // over one record at a time.
 type pacedConn struct {
-	net.Conn
-	socket  syscall.RawConn
+	*nonblock.Conn
+	timer   *nonblock.Timer
 	buffer  *bufio.Reader
 	limiter *rate.Limiter
 	// last is how much the last read of the socket got.
@@ -39,12 +40,25 @@ func paced(dial pgconn.DialFunc) pgconn.DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		socket, err := conn.(syscall.Conn).SyscallConn()
+		socket, err := nonblock.Wrap(conn)
+		if err != nil {
+			return nil, err
+		}
+		timer, err := nonblock.NewTimer()
+		if err != nil {
+			socket.Close()
+			return nil, err
+		}
 		return &pacedConn{
-			Conn: conn, socket: socket, buffer: bufio.NewReaderSize(conn, readBuffer),
+			Conn: socket, timer: timer, buffer: bufio.NewReaderSize(socket, readBuffer),
 			limiter: rate.NewLimiter(rate.Every(readEvery), readBurst),
-		}, err
+		}, nil
 	}
+}
+
+func (c *pacedConn) Close() error {
+	c.timer.Close()
+	return c.Conn.Close()
 }
 
 func (c *pacedConn) Read(p []byte) (int, error) {
@@ -63,10 +77,11 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 // is reading. It does not while a large transaction arrives, which that was measured to slow down.
 func (c *pacedConn) pause(delay time.Duration) {
 	if delay > 0 && c.last < trickle {
-		c.wakeAt(2 * trickle)
-		defer c.wakeAt(1)
+		// A closed socket fails the next read.
+		_ = c.SetLowWater(2 * trickle)
+		defer func() { _ = c.SetLowWater(1) }()
 	}
-	nap(delay)
+	c.timer.Sleep(delay)
 }
 
 // nap sleeps for a short time in the kernel. While the garbage collector has the idle cores, Go's own
@@ -75,11 +90,4 @@ func nap(duration time.Duration) {
 	if duration > 0 {
 		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(duration.Nanoseconds()))) // A signal only ends it early.
 	}
-}
-
-// wakeAt sets how many bytes make the socket readable.
-func (c *pacedConn) wakeAt(bytes int) {
-	_ = c.socket.Control(func(fd uintptr) { // A closed socket fails the next read.
-		_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes)
-	})
 }

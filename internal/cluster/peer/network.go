@@ -21,6 +21,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/cluster/member"
 	"github.com/fanlight/fanlight/internal/lsn"
+	"github.com/fanlight/fanlight/internal/nonblock"
 )
 
 const (
@@ -119,7 +120,11 @@ func (n *Network) Close() {
 	n.workers.Wait()
 }
 
-func (n *Network) serve(socket net.Conn) {
+func (n *Network) serve(accepted net.Conn) {
+	socket, err := nonblock.Wrap(accepted)
+	if err != nil {
+		return
+	}
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
@@ -141,7 +146,7 @@ func (n *Network) serve(socket net.Conn) {
 	_ = socket.SetDeadline(time.Time{})
 	n.workers.Go(func() { awaitEnd(conn); cancel() })
 	sender := newSender(conn)
-	err := n.handler.Serve(ctx, request, sender)
+	err = n.handler.Serve(ctx, request, sender)
 	if err == nil {
 		err = sender.end()
 	}
@@ -167,7 +172,11 @@ func (n *Network) explain(address string, err error) {
 
 // dial connects and sends the request. The socket is closed when ctx ends.
 func (n *Network) dial(ctx context.Context, address string, request Request) (net.Conn, *gob.Encoder, error) {
-	socket, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+	dialed, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	socket, err := nonblock.Wrap(dialed)
 	if err != nil {
 		return nil, nil, err
 	}
