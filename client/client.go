@@ -72,6 +72,8 @@ type Client struct {
 	// Only the client's goroutine changes these, with mu held, so it reads them without.
 	history  History
 	position Position
+	// commitMicros is the time of the commit at position.
+	commitMicros int64
 	// announced is the position that OnEvent has seen.
 	announced Position
 	stale     bool

@@ -106,7 +106,7 @@ func TestLargeFirstResultIsLive(t *testing.T) {
 	session.Sink.Step(&delivery.Step{History: gt.History, Position: 1, Resets: []delivery.Reset{{ID: id, Result: *result}}})
 	first, err := sub.Wait(t.Context())
 	gt.Check(t, err)
-	session.Sink.Flush(gt.History, 2)
+	session.Sink.Flush(gt.History, 2, 0)
 	gt.Check(t, c.WaitFor(t.Context(), 2))
 	if first.State != client.Live || len(c.marks) > 0 {
 		t.Errorf("the result was %s, with %d marks", first.State, len(c.marks))
@@ -251,14 +251,14 @@ func TestWaitFor(t *testing.T) {
 	reached := make(chan error, 1)
 	go func() { reached <- c.WaitFor(t.Context(), 50) }()
 	gt.Expect[gt.Awaited](session)
-	session.Sink.Flush(gt.History, 49)
+	session.Sink.Flush(gt.History, 49, 0)
 	session.Sink.Refuse(&delivery.Refusal{})
 
 	session = n.Session()
 	if awaited := gt.Expect[gt.Awaited](session); awaited != 50 || len(reached) > 0 {
 		t.Fatalf("awaited %d after a reconnect", awaited)
 	}
-	session.Sink.Flush(gt.History, 60)
+	session.Sink.Flush(gt.History, 60, 0)
 	gt.Check(t, gt.Receive(t, reached))
 	gt.Check(t, c.WaitFor(t.Context(), 60))
 

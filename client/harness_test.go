@@ -87,7 +87,7 @@ func keepFlushing(t *testing.T, session *gt.Session, position lsn.Position) (sto
 		for ticks := time.Tick(200 * time.Millisecond); ; {
 			select {
 			case <-ticks:
-				session.Sink.Flush(gt.History, position)
+				session.Sink.Flush(gt.History, position, 0)
 			case <-ctx.Done():
 				return
 			}

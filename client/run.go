@@ -128,7 +128,7 @@ func (s *session) open(ctx context.Context, at time.Time) error {
 	if c.offline {
 		return l.drop(errOffline)
 	}
-	s.decoder = protocol.Decoder{History: c.history, Position: c.position}
+	s.decoder = protocol.Decoder{History: c.history, Position: c.position, CommitMicros: c.commitMicros}
 	s.ping(s.heard)
 	c.link = l
 	c.sayHello()
@@ -187,7 +187,7 @@ func (c *Client) sayHello() {
 	}
 	c.send(&protocol.Request{
 		Kind: protocol.RequestHello, Token: c.token, Merge: c.config.Merge,
-		History: c.history, Position: c.position, Resumes: len(held),
+		History: c.history, Position: c.position, CommitMicros: c.commitMicros, Resumes: len(held),
 	})
 	for _, s := range held {
 		s.resume()

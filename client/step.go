@@ -18,7 +18,7 @@ func (c *Client) advance(record *protocol.Record) error {
 	}
 	moved := record.History != c.history || record.Position != c.position
 	before := c.position
-	c.history, c.position = record.History, record.Position
+	c.history, c.position, c.commitMicros = record.History, record.Position, record.CommitMicros
 	for i := range record.Items {
 		c.applyItem(&record.Items[i], before)
 	}

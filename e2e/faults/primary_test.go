@@ -143,26 +143,61 @@ func TestARestoreIsNoticedAfterThePrimaryHasOvertakenTheNodes(t *testing.T) {
 	})
 }
 
+// backUpEveryDisk returns what puts back the primary's disk and the nodes'. That leaves the nodes down.
+func (r *rig) backUpEveryDisk() (restore func()) {
+	whileDown := func(move func(dir, backup string)) {
+		for _, node := range r.Nodes {
+			node.Kill()
+			move(node.Dir, node.Dir+"-backup")
+		}
+		r.db.crash()
+		move(r.db.dir, r.db.dir+"-backup")
+		r.db.start()
+	}
+	whileDown(func(dir, backup string) { copyDir(r.t, dir, backup) })
+	r.start(r.Nodes...)
+	return func() { whileDown(func(dir, backup string) { copyDir(r.t, backup, dir) }) }
+}
+
+// The primary has used the clients' position again. One client's result is the same there in both pasts.
+func TestARestoreOfEveryDiskIsNoticedAfterThePrimaryHasOvertakenTheClients(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
+		r := start(t, kind, 1)
+		r.sql(counterTable)
+		changed, same := r.viewNow(client.Config{}, counterQuery), r.viewNow(client.Config{}, "SELECT id FROM counter")
+		restore := r.backUpEveryDisk()
+		r.sql(countUp)
+		for _, v := range []*viewer{changed, same} {
+			check(t, v.WaitFor(bounded(t), r.position()))
+		}
+		restore()
+		r.sql("CREATE TABLE filler AS SELECT md5(i::text) FROM generate_series(1, 20000) i")
+		if r.position() <= max(changed.Position(), same.Position()) {
+			t.Fatal("the primary has not overtaken the clients")
+		}
+		r.start(r.Nodes...)
+		for v, want := range map[*viewer]string{changed: "0", same: "1"} {
+			check(t, v.WaitFor(bounded(t), r.position()))
+			if got := v.values("reset history"); !slices.Equal(got, []string{want}) || len(v.seen("reset mismatch")) > 0 {
+				t.Errorf("the resets for a new history gave %v, want only %s", got, want)
+			}
+		}
+	})
+}
+
 // The node's disk goes back too, so only the client knows of the commits that were lost.
 func TestARestoreOfEveryDiskStrandsNoClient(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := start(t, kind, 1)
 		r.sql(counterTable)
-		node, v := r.Nodes[0], r.viewNow(client.Config{}, counterQuery)
-		whileDown := func(move func(dir, backup string)) {
-			node.Kill()
-			r.db.crash()
-			move(r.db.dir, filepath.Join(r.Dir, "database-backup"))
-			move(node.Dir, filepath.Join(r.Dir, "node-backup"))
-			r.db.start()
-			r.start(node)
-		}
-		whileDown(func(dir, backup string) { copyDir(t, dir, backup) })
+		v := r.viewNow(client.Config{}, counterQuery)
+		restore := r.backUpEveryDisk()
 		// Heartbeats do not write this much log again while the test waits.
 		r.sql("CREATE TABLE filler AS SELECT md5(i::text) FROM generate_series(1, 200000) i")
 		r.sql(countUp)
 		check(t, v.WaitFor(bounded(t), r.position()))
-		whileDown(func(dir, backup string) { copyDir(t, backup, dir) })
+		restore()
+		r.start(r.Nodes...)
 		eventually(t, "the client to be reset to the restored count", func() bool {
 			return slices.Equal(v.values("reset history"), []string{"0", "0"}) && v.state() == client.Live
 		})

@@ -45,8 +45,11 @@ type Options struct {
 // Resume is where a client stopped. Each of its subscriptions gets every step after Position, or
 // else all of them get a reset in one step. No step is before Position on the same history.
 type Resume struct {
-	History       lsn.History
-	Position      lsn.Position
+	History  lsn.History
+	Position lsn.Position
+	// CommitMicros is the time of the commit at Position, or zero if the client was not told. It tells
+	// apart two pasts of one history.
+	CommitMicros  int64
 	Subscriptions []Resumed
 	// Reset, if set, is the reason why the gateway already knows that no replay is possible.
 	Reset Reason
@@ -91,7 +94,7 @@ type Sink interface {
 	Step(*Step)
 	// Flush sends what is queued, and says that no other step is due at or before the position.
 	// It follows each batch of steps, and comes at least once a second while the log moves.
-	Flush(lsn.History, lsn.Position)
+	Flush(history lsn.History, position lsn.Position, commitMicros int64)
 	// Backlog is the number of bytes that the socket has not yet taken.
 	Backlog() int
 	// Drain waits until the backlog is small. A replay calls it to pace itself.
@@ -159,9 +162,10 @@ type Reason string
 const (
 	ReasonInitial  Reason = "initial"  // the subscription is new
 	ReasonExpired  Reason = "expired"  // the position is older than the node's history
-	ReasonHistory  Reason = "history"  // the cluster follows another history now
+	ReasonHistory  Reason = "history"  // the client's position is not in the past that the cluster follows
 	ReasonMismatch Reason = "mismatch" // the client's result or cursor is not what the node has
 	ReasonClaims   Reason = "claims"   // the security context changed
+	ReasonRoles    Reason = "roles"    // it is not known what the role could read at some commits
 	ReasonSchema   Reason = "schema"   // the result's columns changed
 	ReasonCopy     Reason = "copy"     // the result was stale while a table was copied again
 )

@@ -72,14 +72,15 @@ type client struct {
 	newToken bool
 	session  delivery.Session
 
-	mu       sync.Mutex
-	sink     *sink // the one of the current connection
-	history  lsn.History
-	position lsn.Position
-	queries  map[uint32]delivery.Subscription
-	results  map[uint32][]string
-	events   []event
-	refusal  *delivery.Refusal
+	mu           sync.Mutex
+	sink         *sink // the one of the current connection
+	history      lsn.History
+	position     lsn.Position
+	commitMicros int64
+	queries      map[uint32]delivery.Subscription
+	results      map[uint32][]string
+	events       []event
+	refusal      *delivery.Refusal
 }
 
 // event is what a step did to one subscription.
@@ -123,7 +124,7 @@ func (c *client) disconnect() {
 
 func (c *client) resume() {
 	c.mu.Lock()
-	resume := &delivery.Resume{History: c.history, Position: c.position}
+	resume := &delivery.Resume{History: c.history, Position: c.position, CommitMicros: c.commitMicros}
 	for _, id := range slices.Sorted(maps.Keys(c.results)) {
 		held := slices.Clone(c.results[id])
 		resume.Subscriptions = append(resume.Subscriptions, delivery.Resumed{
@@ -200,7 +201,7 @@ func (s *sink) Step(step *delivery.Step) {
 	if len(step.Updates) > 0 && step.Position <= s.position {
 		s.h.t.Errorf("an update at %v came to a client at %v", step.Position, s.position)
 	}
-	s.moveTo(step.History, step.Position)
+	s.moveTo(step.History, step.Position, step.CommitMicros)
 	record := func(id uint32, kind string) {
 		s.events = append(s.events, event{id, step.Position, step.First, kind, slices.Clone(s.results[id])})
 	}
@@ -225,18 +226,18 @@ func (s *sink) Step(step *delivery.Step) {
 	}
 }
 
-func (s *sink) moveTo(history lsn.History, position lsn.Position) {
+func (s *sink) moveTo(history lsn.History, position lsn.Position, commitMicros int64) {
 	if history == s.history && position < s.position {
 		s.h.t.Errorf("the position went back from %v to %v", s.position, position)
 	}
-	s.history, s.position = history, position
+	s.history, s.position, s.commitMicros = history, position, commitMicros
 }
 
-func (s *sink) Flush(history lsn.History, position lsn.Position) {
+func (s *sink) Flush(history lsn.History, position lsn.Position, commitMicros int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.sink == s {
-		s.moveTo(history, position)
+		s.moveTo(history, position, commitMicros)
 	}
 }
 

@@ -30,6 +30,8 @@ func (r *runner) resume(s *session, from *delivery.Resume) {
 	case !r.waitForLog(s.ctx, from.Position):
 		r.turnAway(s, from.Position, arrived)
 		return
+	case ep.lost(from):
+		reason = delivery.ReasonHistory
 	case reason == "":
 		reason = r.rewind(s, from)
 	}
@@ -56,6 +58,13 @@ func (r *runner) waitForLog(ctx context.Context, position lsn.Position) bool {
 	return true
 }
 
+// lost reports whether a client's position is from a past that the primary no longer has. If the
+// nodes' disks were restored with the primary's, only the commit's time shows that.
+func (ep *epoch) lost(from *delivery.Resume) bool {
+	mark, ok := ep.log.At(from.Position)
+	return ok && mark.CommitMicros != from.CommitMicros && mark.CommitMicros != 0 && from.CommitMicros != 0
+}
+
 // turnAway ends a session whose position the log has not reached. If the log is known to hold all that
 // had committed when the session arrived, then a restore has lost that position, and the cluster has
 // not noticed because its disks went back too. Positions never fall within a history, so the client is
@@ -70,7 +79,7 @@ func (r *runner) turnAway(s *session, position lsn.Position, arrived time.Time) 
 	r.open(s.inOrder(), delivery.ReasonHistory)
 	s.send(^ep.history, sc.at)
 	if !s.muted {
-		s.sink.Flush(^ep.history, sc.at.Position)
+		s.sink.Flush(^ep.history, sc.at.Position, sc.at.CommitMicros)
 	}
 	sc.close(s, refusal("the database has lost the client's position"))
 }
@@ -80,6 +89,9 @@ func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
 	mark, ok := r.scope.epoch.log.At(from.Position)
 	if mark.Position = from.Position; !ok || r.scope.epoch.outlived(mark.Position) || !r.repin(mark.Position) {
 		return delivery.ReasonExpired
+	}
+	if mark.Catalog.Doubts(s.who.Role) {
+		return delivery.ReasonRoles
 	}
 	r.scope.at = mark
 	for _, resumed := range from.Subscriptions {

@@ -25,7 +25,9 @@ func (c *insistent) Step(*delivery.Step) {
 	c.session.Subscribe(delivery.Subscription{ID: c.id, SQL: `SELECT 1`})
 }
 
-func (c *insistent) Flush(_ lsn.History, position lsn.Position) { c.flushed.Store(uint64(position)) }
+func (c *insistent) Flush(_ lsn.History, position lsn.Position, _ int64) {
+	c.flushed.Store(uint64(position))
+}
 
 func TestStepsLeaveWhileRequestsKeepComing(t *testing.T) {
 	h := newNotes(t, time.Hour)

@@ -84,7 +84,7 @@ func (s *session) flush(history lsn.History, at match.Mark, now time.Duration) (
 		s.send(history, at)
 	}
 	if !s.muted && (s.unflushed || now >= s.flushedAt+protocol.ProgressEvery) {
-		s.sink.Flush(history, at.Position)
+		s.sink.Flush(history, at.Position, at.CommitMicros)
 		s.unflushed, s.flushedAt = false, now
 	}
 	return s.flushedAt + protocol.ProgressEvery

@@ -44,7 +44,7 @@ func signIn(t testing.TB, n *gt.Node, token string) (*peer, *gt.Session) {
 
 func (p *peer) send(request protocol.Request) {
 	if request.Kind == protocol.RequestHello {
-		p.decoder = protocol.Decoder{History: request.History, Position: request.Position}
+		p.decoder = protocol.Decoder{History: request.History, Position: request.Position, CommitMicros: request.CommitMicros}
 	}
 	p.sendFrame(ws.NewBinaryFrame(request.Append(nil)))
 }

@@ -124,8 +124,8 @@ func (c *connection) acceptToken(ctx context.Context, token string) (delivery.Id
 // readResume reads what follows a hello. The engine does not know the connection yet, so nothing
 // else uses its encoder or its subscriptions.
 func (c *connection) readResume(hello *protocol.Request) (*delivery.Resume, error) {
-	c.encoder = encode.Encoder{History: hello.History, Position: hello.Position}
-	resume := &delivery.Resume{History: hello.History, Position: hello.Position}
+	c.encoder = encode.Encoder{History: hello.History, Position: hello.Position, CommitMicros: hello.CommitMicros}
+	resume := &delivery.Resume{History: hello.History, Position: hello.Position, CommitMicros: hello.CommitMicros}
 	for range hello.Resumes {
 		request, err := c.nextRequest(c.gateway.config.Limits.Stall)
 		if request.Kind != protocol.RequestResume {

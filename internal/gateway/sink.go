@@ -48,7 +48,7 @@ func (c *connection) Step(step *delivery.Step) {
 		c.subscriptions.remove(end.ID)
 	}
 	if len(encoded) >= fullBatchBytes {
-		c.flush(step.History, step.Position)
+		c.flush(step.History, step.Position, step.CommitMicros)
 	}
 }
 
@@ -59,11 +59,11 @@ func (c *connection) tooFarBehind() bool {
 }
 
 // Flush implements delivery.Sink.
-func (c *connection) Flush(history lsn.History, position lsn.Position) {
+func (c *connection) Flush(history lsn.History, position lsn.Position, commitMicros int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.ended {
-		c.flush(history, position)
+		c.flush(history, position, commitMicros)
 	}
 }
 
@@ -102,9 +102,9 @@ func (c *connection) queue() *[]byte {
 	return c.queued
 }
 
-func (c *connection) flush(history lsn.History, position lsn.Position) {
+func (c *connection) flush(history lsn.History, position lsn.Position, commitMicros int64) {
 	batch, freshAsOf := c.queue(), c.gateway.config.FreshAsOf(history, position)
-	*batch = c.encoder.AppendProgress(*batch, history, position, c.gateway.clock(freshAsOf))
+	*batch = c.encoder.AppendProgress(*batch, history, position, commitMicros, c.gateway.clock(freshAsOf))
 	c.send(*batch)
 	c.releaseQueued()
 }

@@ -20,7 +20,7 @@ func TestStepsShareAWrite(t *testing.T) {
 		for position := range lsn.Position(50) {
 			session.Sink.Step(new(gt.Prepend(1+position, "a", 1, 2)))
 		}
-		session.Sink.Flush(gt.History, 80)
+		session.Sink.Flush(gt.History, 80, 0)
 		for position := range lsn.Position(50) {
 			if step := p.expect(protocol.RecordStep); step.Position != 1+position || len(step.Items) != 2 {
 				t.Fatalf("got %+v at step %d", step, position)
@@ -105,7 +105,7 @@ func TestDrainPacesAReplay(t *testing.T) {
 			for position := lsn.Position(1); position <= steps && session.Sink.Drain(t.Context()) == nil; position++ {
 				session.Sink.Step(new(gt.Prepend(position, strings.Repeat("x", 10<<10), 1)))
 			}
-			session.Sink.Flush(gt.History, steps)
+			session.Sink.Flush(gt.History, steps, 0)
 		}()
 		time.Sleep(200 * time.Millisecond)
 		for position := range lsn.Position(steps) {
@@ -119,7 +119,7 @@ func TestDrainPacesAReplay(t *testing.T) {
 func TestStepThatGoesBackNeverLeaves(t *testing.T) {
 	t.Parallel()
 	p, session := signIn(t, gt.Start(t), gt.Token(t, "ann"))
-	session.Sink.Flush(gt.History, 10)
+	session.Sink.Flush(gt.History, 10, 0)
 	session.Send(gt.Prepend(9, "a", 1))
 	p.expectClose("XX000")
 }

@@ -9,15 +9,15 @@ import (
 // Decoder reads the records of one connection, in order. Positions travel as distances from the
 // one before, so within a history none can go back.
 type Decoder struct {
-	// History and Position start as they were in the hello.
-	History  lsn.History
-	Position lsn.Position
+	// History, Position and CommitMicros start as they were in the hello.
+	History      lsn.History
+	Position     lsn.Position
+	CommitMicros int64
 
-	commitMicros int64
-	record       Record
-	items        []Item
-	edits        []Edit
-	cells        []ChangedCell
+	record Record
+	items  []Item
+	edits  []Edit
+	cells  []ChangedCell
 }
 
 // keptElements bounds the lists that a Decoder keeps for reuse after one large step.
@@ -35,7 +35,8 @@ func (d *Decoder) Next(batch []byte) (record *Record, rest []byte, err error) {
 		d.step(&in)
 	case RecordProgress:
 		d.advance(&in)
-		r.Clock = in.duration()
+		d.CommitMicros += in.int()
+		r.CommitMicros, r.Clock = d.CommitMicros, in.duration()
 	case RecordHistory:
 		history := lsn.History(in.fixed64())
 		if history == 0 || history == d.History {
@@ -78,11 +79,11 @@ func (d *Decoder) step(in *input) {
 	if flags&StepMerged != 0 {
 		d.record.First = d.Position - lsn.Position(in.upTo(uint64(d.Position)))
 	}
-	d.commitMicros += in.int()
+	d.CommitMicros += in.int()
 	for kind := in.byte(); kind != EndOfList; kind = in.byte() {
 		d.items = append(d.items, d.item(in, ItemKind(kind)))
 	}
-	d.record.Replayed, d.record.CommitMicros, d.record.Items = flags&StepReplayed != 0, d.commitMicros, d.items
+	d.record.Replayed, d.record.CommitMicros, d.record.Items = flags&StepReplayed != 0, d.CommitMicros, d.items
 }
 
 func (d *Decoder) item(in *input, kind ItemKind) Item {

@@ -14,7 +14,7 @@ import (
 )
 
 // Version is the version of the protocol that this package speaks.
-const Version = 1
+const Version = 2
 
 // Times that both sides rely on.
 const (

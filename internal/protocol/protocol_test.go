@@ -15,7 +15,7 @@ import (
 )
 
 var requests = []Request{
-	{Kind: RequestHello, Token: "a.b.c", Merge: true, History: math.MaxUint64, Position: 1 << 40, Resumes: 1000},
+	{Kind: RequestHello, Token: "a.b.c", Merge: true, History: math.MaxUint64, Position: 1 << 40, CommitMicros: 1 << 50, Resumes: 1000},
 	{Kind: RequestResume, ID: 1, SQL: "SELECT $1", Params: Row{{Null: true}}, Cursor: "\x00\xff", Hash: math.MaxUint32},
 	{Kind: RequestSubscribe, ID: math.MaxUint32, SQL: "SELECT $1, $2", Params: Row{{Text: ""}, {Text: "é,"}}, Position: 9},
 	{Kind: RequestUnsubscribe, ID: 300},
@@ -77,7 +77,7 @@ func TestBadRecords(t *testing.T) {
 	for name, batch := range map[string]string{
 		"unknown kind":           "\x63",
 		"same history":           "\x03\x01\x00\x00\x00\x00\x00\x00\x00",
-		"position wraps around":  "\x02\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x00",
+		"position wraps around":  "\x02\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x00\x00",
 		"unknown flag":           "\x01\x04\x00\x00\x00",
 		"span before the start":  "\x01\x02\x00\x0b\x00\x00",
 		"no end of items":        "\x01\x00\x01\x00",

@@ -13,7 +13,7 @@ type RecordKind byte
 // The records, with the fields of Record that each uses. Steps and progress use History and Position too.
 const (
 	RecordStep     RecordKind = 1 + iota // Replayed, First, CommitMicros, Items
-	RecordProgress                       // Clock
+	RecordProgress                       // CommitMicros, Clock
 	RecordHistory                        // History
 	RecordPong                           // Clock, Ready
 	RecordAccept                         // Lifetime

@@ -11,7 +11,7 @@ type RequestKind byte
 
 // The requests, with the fields of Request that each uses.
 const (
-	RequestHello       RequestKind = 1 + iota // Token, Merge, History, Position, Resumes
+	RequestHello       RequestKind = 1 + iota // Token, Merge, History, Position, CommitMicros, Resumes
 	RequestResume                             // ID, SQL, Params, Cursor, Hash
 	RequestSubscribe                          // ID, SQL, Params, Position
 	RequestUnsubscribe                        // ID
@@ -28,6 +28,8 @@ type Request struct {
 	// History is zero in the hello of a client that has no position yet.
 	History  lsn.History
 	Position lsn.Position
+	// CommitMicros is the time that came with a hello's position.
+	CommitMicros int64
 	// Resumes is the number of resume requests that follow a hello.
 	Resumes int
 	ID      uint32
@@ -44,7 +46,8 @@ func (r *Request) Append(dst []byte) []byte {
 	case RequestHello:
 		dst = AppendString(binary.AppendUvarint(dst, Version), r.Token)
 		dst = binary.LittleEndian.AppendUint64(append(dst, flag(r.Merge)), uint64(r.History))
-		return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.Position)), uint64(r.Resumes))
+		dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(r.Position)), r.CommitMicros)
+		return binary.AppendUvarint(dst, uint64(r.Resumes))
 	case RequestResume:
 		return binary.AppendUvarint(AppendString(r.appendQuery(dst), r.Cursor), uint64(r.Hash))
 	case RequestSubscribe:
@@ -80,7 +83,7 @@ func ParseRequest(message []byte) (Request, error) {
 			in.fail("the client speaks version %d, and this node speaks version %d", version, Version)
 		}
 		r.Token, r.Merge = in.string(), in.upTo(1) == 1
-		r.History, r.Position, r.Resumes = lsn.History(in.fixed64()), lsn.Position(in.uint()), in.place()
+		r.History, r.Position, r.CommitMicros, r.Resumes = lsn.History(in.fixed64()), lsn.Position(in.uint()), in.int(), in.place()
 	case RequestResume:
 		r.ID, r.SQL, r.Params = in.uint32(), in.string(), in.row()
 		r.Cursor, r.Hash = in.string(), in.uint32()

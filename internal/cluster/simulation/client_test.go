@@ -30,7 +30,8 @@ type client struct {
 
 	history lsn.History
 	// at is the commit that the client was last moved to.
-	at *commit
+	at           *commit
+	commitMicros int64
 	// results has the rows of each query that has had a first result, by its place in queries.
 	results map[uint32][]pair
 }
@@ -106,7 +107,7 @@ func (c *client) connect(n *node) {
 // hello resumes the results that the client holds, and lists the queries that it has yet to start.
 func (c *client) hello() (options delivery.Options, missing []delivery.Subscription) {
 	if options.Merge = c.merge; c.at != nil {
-		options.Resume = &delivery.Resume{History: c.history, Position: c.at.Position}
+		options.Resume = &delivery.Resume{History: c.history, Position: c.at.Position, CommitMicros: c.commitMicros}
 	}
 	for id, sql := range queries {
 		request := delivery.Subscription{ID: uint32(id), SQL: sql}
@@ -140,7 +141,7 @@ func (c *client) receive(f *frame) {
 		return
 	}
 	c.apply(step)
-	c.history, c.at = step.History, to
+	c.history, c.at, c.commitMicros = step.History, to, step.CommitMicros
 	c.checkResults(to, "has the wrong rows")
 	c.w.tally.add(c, step)
 	for _, end := range step.Ends {

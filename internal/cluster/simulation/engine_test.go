@@ -109,8 +109,8 @@ func (c *connection) queue(f frame) {
 	c.frames = append(c.frames, f)
 }
 
-func (c *connection) Flush(history lsn.History, position lsn.Position) {
-	c.Step(&delivery.Step{History: history, Position: position})
+func (c *connection) Flush(history lsn.History, position lsn.Position, commitMicros int64) {
+	c.Step(&delivery.Step{History: history, Position: position, CommitMicros: commitMicros})
 }
 
 func (c *connection) Refuse(*delivery.Refusal)  { c.queue(frame{refused: true}) }

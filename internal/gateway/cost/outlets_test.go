@@ -100,7 +100,7 @@ func (s *session) Subscribe(request delivery.Subscription) {
 	s.sink.Step(&delivery.Step{History: gt.History, Position: firstPosition, Resets: []delivery.Reset{{
 		ID: request.ID, Reason: delivery.ReasonInitial, Result: delivery.Result{Columns: f.columns, Output: f.output, Rows: f.places[:1]},
 	}}})
-	s.sink.Flush(gt.History, firstPosition)
+	s.sink.Flush(gt.History, firstPosition, 0)
 	s.step = delivery.Step{History: gt.History, Updates: []delivery.Update{{
 		ID: request.ID, Output: f.output, Edits: []delivery.Edit{{Old: f.places[0], New: f.places[1]}},
 	}}}
@@ -113,7 +113,9 @@ func (f *feed) send(socket int, c *commit) {
 	s := f.sessions[socket]
 	s.step.Position, s.step.CommitMicros = c.position, c.at.UnixMicro()
 	s.sink.Step(&s.step)
-	s.sink.Flush(gt.History, c.position)
+	s.sink.Flush(gt.History, c.position, c.at.UnixMicro())
 }
 
-func (f *feed) idle(socket int, c *commit) { f.sessions[socket].sink.Flush(gt.History, c.position) }
+func (f *feed) idle(socket int, c *commit) {
+	f.sessions[socket].sink.Flush(gt.History, c.position, c.at.UnixMicro())
+}

@@ -65,7 +65,7 @@ func (s *Session) Send(step delivery.Step) {
 		step.History = History
 	}
 	s.Sink.Step(&step)
-	s.Sink.Flush(step.History, step.Position)
+	s.Sink.Flush(step.History, step.Position, step.CommitMicros)
 }
 
 // Answer waits for a subscription, gives it its first result, and returns its id.

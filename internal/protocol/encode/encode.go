@@ -22,11 +22,10 @@ type Signer interface {
 
 // Encoder writes the records of one connection, in order. It mirrors protocol.Decoder.
 type Encoder struct {
-	// History and Position start as they were in the hello.
-	History  lsn.History
-	Position lsn.Position
-
-	commitMicros int64
+	// History, Position and CommitMicros start as they were in the hello.
+	History      lsn.History
+	Position     lsn.Position
+	CommitMicros int64
 }
 
 // AppendStep appends a step, or nothing if the client would see no change. It counts the results
@@ -78,16 +77,17 @@ func (e *Encoder) appendStepHeader(dst []byte, step *delivery.Step) []byte {
 	if step.First != 0 {
 		dst = binary.AppendUvarint(dst, uint64(step.Position-step.First))
 	}
-	dst = binary.AppendVarint(dst, step.CommitMicros-e.commitMicros)
-	e.commitMicros = step.CommitMicros
-	return dst
+	return e.appendTime(dst, step.CommitMicros)
 }
 
 // AppendProgress says that every result holds at a position, which covered every commit when the
 // node's clock read freshAsOf. A client that is already past the position stays where it is.
-func (e *Encoder) AppendProgress(dst []byte, history lsn.History, position lsn.Position, freshAsOf time.Duration) []byte {
+func (e *Encoder) AppendProgress(dst []byte, history lsn.History, position lsn.Position, commitMicros int64, freshAsOf time.Duration) []byte {
 	dst = append(e.appendHistory(dst, history), byte(protocol.RecordProgress))
-	dst = e.appendPosition(dst, max(position, e.Position))
+	if position < e.Position {
+		position, commitMicros = e.Position, e.CommitMicros
+	}
+	dst = e.appendTime(e.appendPosition(dst, position), commitMicros)
 	return binary.AppendUvarint(dst, uint64(max(freshAsOf.Milliseconds(), 0)))
 }
 
@@ -102,6 +102,12 @@ func (e *Encoder) appendHistory(dst []byte, history lsn.History) []byte {
 func (e *Encoder) appendPosition(dst []byte, position lsn.Position) []byte {
 	dst = binary.AppendUvarint(dst, uint64(position-e.Position))
 	e.Position = position
+	return dst
+}
+
+func (e *Encoder) appendTime(dst []byte, commitMicros int64) []byte {
+	dst = binary.AppendVarint(dst, commitMicros-e.CommitMicros)
+	e.CommitMicros = commitMicros
 	return dst
 }
 

@@ -107,8 +107,8 @@ func TestHiddenChangeLeavesNoTrace(t *testing.T) {
 }
 
 func TestProgressNeverGoesBack(t *testing.T) {
-	batch := (&Encoder{History: 1, Position: 100}).AppendProgress(nil, 1, 50, time.Second)
-	if record, _, err := (&protocol.Decoder{History: 1, Position: 100}).Next(batch); err != nil || record.Position != 100 || record.Clock != time.Second {
+	batch := (&Encoder{History: 1, Position: 100}).AppendProgress(nil, 1, 50, 7, time.Second)
+	if record, _, err := (&protocol.Decoder{History: 1, Position: 100}).Next(batch); err != nil || record.Position != 100 || record.CommitMicros != 0 || record.Clock != time.Second {
 		t.Errorf("got %+v, %v", record, err)
 	}
 }
@@ -145,9 +145,9 @@ func TestDocumentedExample(t *testing.T) {
 	got := protocol.AppendPong([]byte{protocol.LastPart}, 1000*time.Millisecond, true)
 	got = protocol.AppendAccept(append(got, protocol.LastPart), 0)
 	got, _, _ = encoder.AppendStep(append(got, protocol.LastPart), first, fixedSigner("C"))
-	got = encoder.AppendProgress(got, 1, 100, 950*time.Millisecond)
+	got = encoder.AppendProgress(got, 1, 100, 50, 950*time.Millisecond)
 	got, _, _ = encoder.AppendStep(append(got, protocol.LastPart), second, fixedSigner("C"))
-	got = encoder.AppendProgress(got, 1, 125, 1050*time.Millisecond)
+	got = encoder.AppendProgress(got, 1, 125, 56, 1050*time.Millisecond)
 	hash := Hash(&first.Resets[0].Result)
 
 	want := map[string]string{

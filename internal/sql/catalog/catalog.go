@@ -35,6 +35,8 @@ type Catalog struct {
 	Casts     []Cast      `json:"casts,omitempty"`
 	// Trigger is set if an event trigger keeps the document, as on PostgreSQL.
 	Trigger *Trigger `json:"trigger,omitempty"`
+	// Doubt is set by the reader of the log, never by the database.
+	Doubt *Doubt `json:"doubt,omitempty"`
 
 	StandIn StandIn `json:"stand_in,omitzero"`
 }
