@@ -60,6 +60,12 @@ func TestBenchOnTallyhouse(t *testing.T) {
 	}
 }
 
+func TestBenchWithMerge(t *testing.T) {
+	if line := figures(t, startBench(t, "tallyhouse", "--nodes", "1", "--merge")); line["merge"] != true {
+		t.Errorf("got %v, want a run with merge", line)
+	}
+}
+
 func TestBenchWithAdditionsAndATimeline(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "timeline")
 	line := figures(t, startBench(t, "tallyhouse", "--nodes", "2", "--duration", "6s", "--users", "1000", "--timeline", file,

@@ -24,6 +24,7 @@ type benchCommand struct {
 	WarmUp   time.Duration `default:"3s" help:"How long the whole load runs before that."`
 	TPS      float64       `name:"tps" placeholder:"N" help:"Transactions a second, in place of the size's own."`
 	Users    int           `placeholder:"N" help:"Sign in only this many of the users, drawn at random."`
+	Merge    bool          `help:"Have every connection ask for merged steps."`
 	Set      []string      `placeholder:"NAME=N" help:"Replace variables of the size."`
 	With     []string      `type:"existingdir" placeholder:"DIR" help:"Add these folders' tables, subscriptions and timed transactions."`
 	Timeline string        `type:"path" placeholder:"FILE" help:"Write each second's figures here, by node and by worker, as lines of JSON."`
@@ -103,7 +104,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	report, err := bench.Run(ctx, &bench.Config{
 		Workload: w, Size: c.Size, WarmUp: c.WarmUp, Duration: c.Duration, TPS: cmp.Or(c.TPS, w.TPS), Seed: cmp.Or(c.Seed, uint64(rand.Uint32())),
-		Users: c.Users, Timeline: timeline,
+		Users: c.Users, Merge: c.Merge, Timeline: timeline,
 		Config:    local.Config{Binary: binary, Nodes: c.Nodes, DB: c.DB, Dir: c.Dir, TLS: c.TLS},
 		NodeCores: c.NodeCores,
 		Running:   bench.Target{URLs: c.URL, Admins: c.Admin, JWTSecret: c.JWTSecret, Certificates: c.CA},

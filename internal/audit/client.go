@@ -16,6 +16,7 @@ import (
 type Client struct {
 	*client.Client
 	after lsn.Position
+	merge bool
 
 	mutex   sync.Mutex
 	record  Record
@@ -43,7 +44,10 @@ type openTrack struct {
 // NewClient starts a client whose subscriptions begin at or after the Auditor's Position.
 // config.OnEvent sees each event before it is recorded, so recording adds nothing to a delay.
 func NewClient(config client.Config, user User, after lsn.Position) (c *Client, err error) {
-	c = &Client{after: after, record: Record{User: user}, open: map[*client.Subscription]*openTrack{}}
+	if config.Merge {
+		user.Depth = min(user.Depth, Steps) // A change that is undone within a span need never be sent.
+	}
+	c = &Client{after: after, merge: config.Merge, record: Record{User: user}, open: map[*client.Subscription]*openTrack{}}
 	onEvent := config.OnEvent
 	config.OnEvent = func(e *client.Event) {
 		if onEvent != nil {
@@ -130,6 +134,8 @@ func (c *Client) observe(e *client.Event) {
 		case c.record.Depth == Finals:
 		case change.Kind == client.ChangeReset:
 			t.add(Step{Kind: Reset, Position: e.Position})
+		case c.merge:
+			t.add(Step{Kind: Update, Position: e.Position, First: e.First, CommitMicros: e.CommitTime.UnixMicro()})
 		default:
 			t.add(Step{Kind: Update, Position: e.Position, CommitMicros: e.CommitTime.UnixMicro()})
 		}

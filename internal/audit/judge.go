@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -63,9 +64,10 @@ func (h *hearing) hold(ctx context.Context, s *stretch) {
 		return
 	}
 	from, following := h.track.Steps[h.step].Position, &h.track.Steps[h.step+1]
-	until := following.Position - 1
+	begins := cmp.Or(following.First, following.Position)
+	until := begins - 1
 	switch {
-	case following.Kind == Reset || following.Kind == Stale || following.Position <= max(from, s.base):
+	case following.Kind == Reset || following.Kind == Stale || begins <= max(from, s.base):
 	case h.record.Depth == Commits:
 		h.sweep(ctx, s, from, until)
 	case following.Kind == Update && !h.last && (h.resumed || !h.surelyUnchanged(s, from, until)):

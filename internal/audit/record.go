@@ -46,6 +46,8 @@ type Track struct {
 type Step struct {
 	Kind     Kind
 	Position lsn.Position
+	// First is the first commit of an Update that covers several, for a client that asked for that.
+	First lsn.Position
 	// CommitMicros is the commit time that came with an Update.
 	CommitMicros int64
 	// Result lists places in the track's Rows.

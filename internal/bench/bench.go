@@ -32,6 +32,8 @@ type Config struct {
 	Seed uint64
 	// Users, if positive, is how many of the workload's users sign in. They are drawn at random.
 	Users int
+	// Merge makes every connection ask for merged steps.
+	Merge bool
 	// Timeline, if not nil, is sent a line of JSON for each second of the measurement.
 	Timeline io.Writer
 

@@ -58,7 +58,7 @@ func (c *crowd) connect(ctx context.Context) (Attendance, error) {
 	if err != nil {
 		return Attendance{}, err
 	}
-	config := client.Config{Dial: c.tally.dial, TLS: trust}
+	config := client.Config{Dial: c.tally.dial, TLS: trust, Merge: c.assignment.Merge}
 	var users, subscriptions, tried atomic.Int64
 	ctx, cancel := whileMoving(ctx, tried.Load)
 	defer cancel()

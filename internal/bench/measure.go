@@ -41,7 +41,7 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	report := &Report{Size: r.Size, Nodes: len(r.target.URLs), Workers: len(r.fleet.members), Seed: r.Seed, TargetTPS: r.TPS}
+	report := &Report{Size: r.Size, Nodes: len(r.target.URLs), Workers: len(r.fleet.members), Seed: r.Seed, TargetTPS: r.TPS, Merge: r.Merge}
 	report.TLS = !slices.ContainsFunc(r.target.URLs, func(url string) bool { return !strings.HasPrefix(url, "wss:") })
 	writing, stopWriting := context.WithCancel(ctx)
 	defer stopWriting()
@@ -103,7 +103,7 @@ func (r *run) warmUp(ctx context.Context, report *Report) error {
 	start := time.Now()
 	attendances, err := callAll[Attendance](ctx, &r.fleet, "Connect", func(i int) any {
 		return &Assignment{
-			URLs: r.target.URLs, Certificates: r.target.Certificates, Users: shares[i],
+			URLs: r.target.URLs, Certificates: r.target.Certificates, Users: shares[i], Merge: r.Merge,
 			Churn: r.Workload.Churn, After: r.auditor.Position(), Seed: r.Seed + uint64(i) + 1,
 		}
 	})

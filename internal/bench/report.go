@@ -22,6 +22,7 @@ type Report struct {
 	Nodes     int     `json:"nodes"`
 	Workers   int     `json:"workers"`
 	TLS       bool    `json:"tls"`
+	Merge     bool    `json:"merge"`
 	Seed      uint64  `json:"seed"`
 	DurationS float64 `json:"duration_s"`
 
@@ -162,7 +163,7 @@ func (r *Report) judgeValidity() {
 // Print writes the report for people.
 func (r *Report) Print(to io.Writer) error {
 	w := tabwriter.NewWriter(to, 0, 0, 3, ' ', 0)
-	fmt.Fprintf(w, "load\t%d users, %d subscriptions, %d nodes, TLS %t, %.0f s, seed %d\n", r.Users, r.Subscriptions, r.Nodes, r.TLS, r.DurationS, r.Seed)
+	fmt.Fprintf(w, "load\t%d users, %d subscriptions, %d nodes, TLS %t, merge %t, %.0f s, seed %d\n", r.Users, r.Subscriptions, r.Nodes, r.TLS, r.Merge, r.DurationS, r.Seed)
 	fmt.Fprintf(w, "writes\t%.0f tx/s of %.0f, %d retried, %d failed\n", r.TPS, r.TargetTPS, r.TxRetried, r.TxFailed)
 	fmt.Fprintf(w, "deliveries\t%.0f a second, %.0f bytes each\n", r.DeliveriesPerS, r.BytesPerDelivery)
 	fmt.Fprintf(w, "delay\tp50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms (clock error %.2f ms)\n", r.P50MS, r.P99MS, r.P999MS, r.MaxMS, r.ClockErrorMS)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -34,6 +35,8 @@ type user struct {
 	mutex   sync.Mutex
 	watches []*watch
 	samples []sample
+	// spans has one for each sample, under merge.
+	spans []span
 	// away is set from a cut until the user has caught up.
 	away bool
 	// cutting is set until the client has noticed a cut, and excused until it next loses a
@@ -179,6 +182,9 @@ func (u *user) onStep(e *client.Event, now time.Time) {
 	if updates > 0 && (!e.Replayed || !u.excused) {
 		commit := e.CommitTime.UnixMicro()
 		u.samples = append(u.samples, sample{commitMicros: commit, delayMicros: now.UnixMicro() - commit, updates: int32(updates), node: u.node})
+		if u.crowd.assignment.Merge {
+			u.spans = append(u.spans, span{first: cmp.Or(e.First, e.Position), last: e.Position})
+		}
 	}
 }
 

@@ -35,6 +35,7 @@ type Assignment struct {
 	Certificates []byte
 	Users        []AssignedUser
 	Churn        workload.Churn
+	Merge        bool
 	// After is the position at which the audit begins.
 	After client.Position
 	Seed  uint64
@@ -167,6 +168,7 @@ func (w *Worker) Finish(position client.Position, reply *Outcome) error {
 	for _, u := range w.crowd.users {
 		reply.Records = append(reply.Records, u.client.Finish())
 	}
+	backdate(w.crowd.users)
 	return nil
 }
 
