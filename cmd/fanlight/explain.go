@@ -5,33 +5,53 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 
 	"github.com/fanlight/fanlight/internal/auth"
 	"github.com/fanlight/fanlight/internal/check"
+	"github.com/fanlight/fanlight/internal/node"
 	"github.com/fanlight/fanlight/internal/source/setup"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 type explainCommand struct {
-	DB    string `name:"db" required:"" placeholder:"URL" help:"The database, with any login. It need not be set up, and is not changed."`
-	Token string `placeholder:"JWT" help:"Take the user's claims from this token, unverified. The flags below add to them."`
+	Admin string `env:"FANLIGHT_EXPLAIN_ADMIN" placeholder:"URL" help:"Ask the cluster, at the admin address of any node. This needs --token."`
+	adminFlags
+	DB    string `name:"db" placeholder:"URL" help:"Without --admin, work from this database's schema alone, with any login. It need not be set up, and is not changed."`
+	Token string `placeholder:"JWT" help:"The user's token. With --db it is not verified, and the flags below add to its claims."`
 	claimFlags
-	Param literalValues `placeholder:"VALUE" help:"The value of $1, then of $2, and so on. Without them, the plan's arguments are not shown."`
+	Param literalValues `placeholder:"VALUE" help:"The value of $1, then of $2, and so on. With --db they can be left out."`
 	JSON  bool          `name:"json" help:"Print one JSON object."`
 	SQL   string        `arg:"" name:"sql" help:"The query."`
 }
 
 func (*explainCommand) Help() string {
 	return `Shows the policies that apply to the user, how each table is read, what that costs, and the plan.
-It exits with 1 if the query is refused.
+With --admin it also shows the result's size, its routes and indexes, its parent window and its
+measured cost, on the node where the user is connected. It exits with 1 if the query is refused.
 
 Examples:
 
+	fanlight explain --admin http://127.0.0.1:7401 --token "$TOKEN" --param 7 'SELECT id FROM jobs WHERE region_id = $1'
 	fanlight explain --db "$DATABASE_URL" --sub 42 'SELECT id, title FROM jobs ORDER BY id LIMIT 10'
 	fanlight explain --db "$DATABASE_URL" --token "$TOKEN" --param 7 'SELECT count(*) FROM jobs WHERE region_id = $1'`
 }
 
+// Validate implements kong's hook.
+func (c *explainCommand) Validate() error {
+	switch {
+	case c.Admin == "" && c.DB == "":
+		return errors.New("give --admin to ask a node, or --db to work from the schema")
+	case c.Admin != "" && (c.Token == "" || c.Role != "" || c.Sub != "" || len(c.Claim) > 0 || c.Claims != "{}"):
+		return errors.New("--admin takes the user from --token alone, which the node verifies: fanlight token can sign one")
+	}
+	return nil
+}
+
 func (c *explainCommand) Run(ctx context.Context) error {
+	if c.Admin != "" {
+		return c.askNode(ctx)
+	}
 	subscription, err := c.subscription()
 	if err != nil {
 		return err
@@ -47,6 +67,25 @@ func (c *explainCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return printReport(explanation, c.JSON)
+}
+
+func (c *explainCommand) askNode(ctx context.Context) error {
+	request, err := json.Marshal(node.ExplainRequest{Token: c.Token, SQL: c.SQL, Params: c.params()})
+	if err != nil {
+		return err
+	}
+	var explanation check.Explanation
+	if err := c.call(ctx, http.MethodPost, c.Admin, "explain", request, &explanation); err != nil {
+		return err
+	}
+	return printReport(&explanation, c.JSON)
+}
+
+func (c *explainCommand) params() (params []*string) {
+	for i := range c.Param {
+		params = append(params, &c.Param[i])
+	}
+	return params
 }
 
 func (c *explainCommand) subscription() (s check.Subscription, err error) {
@@ -67,9 +106,5 @@ func (c *explainCommand) subscription() (s check.Subscription, err error) {
 	if err := json.Unmarshal(text, &user); err != nil {
 		return s, errors.New("the role claim is not a string")
 	}
-	s = check.Subscription{Role: user.Role, Claims: string(text), SQL: c.SQL}
-	for i := range c.Param {
-		s.Params = append(s.Params, &c.Param[i])
-	}
-	return s, nil
+	return check.Subscription{Role: user.Role, Claims: string(text), SQL: c.SQL, Params: c.params()}, nil
 }

@@ -8,12 +8,14 @@ import (
 
 func TestCommandsShareAVariableOnlyIfTheyMeanTheSame(t *testing.T) {
 	shared := map[string][]string{
-		"FANLIGHT_CA":              {"watch", "bench"},
+		"FANLIGHT_ADMIN":           {"node", "status"},
+		"FANLIGHT_ADMIN_PASSWORD":  {"node", "status", "explain"},
+		"FANLIGHT_CA":              {"watch", "status", "explain", "bench"},
 		"FANLIGHT_CLAIM":           {"token", "explain"},
 		"FANLIGHT_CLAIMS":          {"token", "explain"},
 		"FANLIGHT_DB":              {"node", "check", "explain"},
 		"FANLIGHT_ENGINE_PASSWORD": {"setup", "primary"},
-		"FANLIGHT_JSON":            {"dev", "watch", "check", "explain", "bench"},
+		"FANLIGHT_JSON":            {"dev", "watch", "status", "check", "explain", "bench"},
 		"FANLIGHT_JWT_SECRET":      {"token", "node", "bench"},
 		"FANLIGHT_NODES":           {"dev", "bench"},
 		"FANLIGHT_PARAM":           {"watch", "explain"},
@@ -49,7 +51,8 @@ func TestBadFlagsAreRefusedByName(t *testing.T) {
 		{node, []string{
 			"--history=0s", "--max-query-time=-1s", "--max-log-mib=0", "--max-sql-bytes=0", "--max-subscriptions=-1", "--max-result-rows=0",
 			"--max-result-mib=9000000000000000", "--max-user-mib=0", "--max-examined-rows=0", "--jwt-secret=short", "--previous-jwt-secret=short",
-			"--cluster-secret=short", "--roles=", "--origins=a.example", "--origins=https://a.example/",
+			"--cluster-secret=short", "--alternate-cluster-secret=short", "--max-user-connections=0", "--max-user-subscriptions=0",
+			"--drain-time=0s", "--admin-tls", "--log-format=xml", "--log-level=loud", "--roles=", "--origins=a.example", "--origins=https://a.example/",
 		}},
 		{[]string{"primary", "--dir=x", "--password=x"}, []string{"--history=0s", "--max-slot-mib=0"}},
 		{[]string{"bench", "--workload=."}, []string{"--duration=0s", "--node-cores=-1", "--url=ws://a", "--worker-listen=:1"}},

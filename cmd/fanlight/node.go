@@ -2,10 +2,11 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/url"
+	"os"
 	"strings"
 	"time"
 
@@ -20,10 +21,12 @@ type nodeCommand struct {
 	DB  string `name:"db" required:"" placeholder:"URL" help:"The database, as the role that fanlight setup made."`
 	Dir string `required:"" type:"path" placeholder:"DIR" help:"Where this node keeps its log and checkpoints. They hold unfiltered rows."`
 
-	Listen  string   `group:"Clients" default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"The WebSocket address (${default})."`
-	TLSCert string   `group:"Clients" name:"tls-cert" and:"tls" type:"existingfile" placeholder:"FILE" help:"A PEM certificate. With it, clients must use wss://."`
-	TLSKey  string   `group:"Clients" name:"tls-key" and:"tls" type:"existingfile" placeholder:"FILE" help:"The certificate's PEM key."`
-	Origins []string `group:"Clients" placeholder:"ORIGIN" help:"The web origins that may connect, such as https://app.example.com. The default is any."`
+	Listen         string        `group:"Clients" default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"The WebSocket address (${default})."`
+	TLSCert        string        `group:"Clients" name:"tls-cert" and:"tls" type:"existingfile" placeholder:"FILE" help:"A PEM certificate. With it, clients must use wss://. It is read again when it changes."`
+	TLSKey         string        `group:"Clients" name:"tls-key" and:"tls" type:"existingfile" placeholder:"FILE" help:"The certificate's PEM key."`
+	Origins        []string      `group:"Clients" placeholder:"ORIGIN" help:"The web origins that may connect, such as https://app.example.com. The default is any."`
+	AllowedQueries string        `group:"Clients" type:"path" placeholder:"PATH" help:"A file of queries, or a directory of .sql files. Clients may subscribe to no others. It is read again when it changes."`
+	DrainTime      time.Duration `group:"Clients" default:"10s" help:"The longest that a stopping node takes to send its clients away. It sends 1,000 a second if that is enough."`
 
 	JWTSecret         string   `group:"Tokens" name:"jwt-secret" placeholder:"SECRET" help:"Verifies HMAC tokens, and has 32 bytes or more. Give this, --jwks-url or both."`
 	PreviousJWTSecret string   `group:"Tokens" name:"previous-jwt-secret" placeholder:"SECRET" help:"Is accepted too, while a secret is being replaced."`
@@ -32,24 +35,30 @@ type nodeCommand struct {
 	JWTAudience       string   `group:"Tokens" name:"jwt-audience" placeholder:"AUD" help:"What a token's aud claim must hold."`
 	Roles             []string `group:"Tokens" default:"anon,authenticated" placeholder:"ROLE" help:"The database roles that a token may claim (${default})."`
 
-	Peer          string   `group:"Cluster" default:"127.0.0.1:7402" placeholder:"HOST:PORT" help:"The address for other nodes (${default})."`
-	Advertise     string   `group:"Cluster" placeholder:"HOST:PORT" help:"How other nodes reach --peer, if not by that address."`
-	Join          []string `group:"Cluster" placeholder:"HOST:PORT" help:"Peer addresses of other nodes."`
-	ClusterSecret string   `group:"Cluster" required:"" placeholder:"SECRET" help:"The same on all nodes, and 32 bytes or more. It secures their traffic and signs clients' cursors."`
+	Peer                   string   `group:"Cluster" default:"127.0.0.1:7402" placeholder:"HOST:PORT" help:"The address for other nodes (${default})."`
+	Advertise              string   `group:"Cluster" placeholder:"HOST:PORT" help:"How other nodes reach --peer, if not by that address."`
+	Join                   []string `group:"Cluster" placeholder:"HOST:PORT" help:"Peer addresses of other nodes."`
+	ClusterSecret          string   `group:"Cluster" required:"" placeholder:"SECRET" help:"The same on all nodes, and 32 bytes or more. It secures their traffic and signs clients' cursors."`
+	AlternateClusterSecret string   `group:"Cluster" placeholder:"SECRET" help:"Is accepted too and never used, while the secret is being replaced."`
 
-	Admin         string `group:"Operators" default:"127.0.0.1:7401" placeholder:"HOST:PORT" help:"The address for health checks, metrics and profiles (${default})."`
-	AdminPassword string `group:"Operators" placeholder:"PASSWORD" help:"Guards the admin address, but for its health checks. Needed beyond loopback."`
+	Admin         string     `group:"Operators" default:"127.0.0.1:7401" placeholder:"HOST:PORT" help:"The address for the dashboard, health checks, metrics and profiles (${default})."`
+	AdminPassword string     `group:"Operators" placeholder:"PASSWORD" help:"Guards the admin address, but for its health checks. Needed beyond loopback."`
+	AdminTLS      bool       `group:"Operators" name:"admin-tls" help:"Serve the admin address over HTTPS, with --tls-cert."`
+	LogFormat     string     `group:"Operators" enum:"text,json" default:"text" placeholder:"FORMAT" help:"text, or json for one object a line (${default})."`
+	LogLevel      slog.Level `group:"Operators" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
 
-	History          time.Duration `group:"Limits" default:"60s" help:"How long a client can be away and still resume."`
-	MaxLogMiB        int64         `group:"Limits" name:"max-log-mib" default:"2048" help:"The size of the node's own log on disk."`
-	MaxSQLBytes      int           `group:"Limits" name:"max-sql-bytes" default:"65536" help:"The size of a query's text."`
-	MaxSubscriptions int           `group:"Limits" default:"1000" help:"The subscriptions of one connection."`
-	MaxResultRows    int           `group:"Limits" default:"10000" help:"The rows of a result."`
-	MaxResultMiB     int           `group:"Limits" name:"max-result-mib" default:"16" help:"The size of a result."`
-	MaxUserMiB       int           `group:"Limits" name:"max-user-mib" default:"256" help:"The size of the rows that one user's queries read and keep."`
-	MaxExaminedRows  int           `group:"Limits" default:"20000000" help:"The rows that a query may look at, to start or for one commit."`
-	MaxQueryTime     time.Duration `group:"Limits" default:"5s" help:"How long a query may compute, to start or for one commit. Waiting for its turn does not count."`
-	Inherit          bool          `group:"Limits" default:"true" negatable:"" help:"Let a user's narrower windows take their rows from wider ones."`
+	History              time.Duration `group:"Limits" default:"60s" help:"How long a client can be away and still resume."`
+	MaxLogMiB            int64         `group:"Limits" name:"max-log-mib" default:"2048" help:"The size of the node's own log on disk."`
+	MaxSQLBytes          int           `group:"Limits" name:"max-sql-bytes" default:"65536" help:"The size of a query's text."`
+	MaxSubscriptions     int           `group:"Limits" default:"1000" help:"The subscriptions of one connection."`
+	MaxUserConnections   int           `group:"Limits" default:"100" help:"The connections of one user to this node. A user is a role and a sub claim."`
+	MaxUserSubscriptions int           `group:"Limits" default:"10000" help:"The subscriptions of one user on this node."`
+	MaxResultRows        int           `group:"Limits" default:"10000" help:"The rows of a result."`
+	MaxResultMiB         int           `group:"Limits" name:"max-result-mib" default:"16" help:"The size of a result."`
+	MaxUserMiB           int           `group:"Limits" name:"max-user-mib" default:"256" help:"The size of the rows that one user's queries read and keep."`
+	MaxExaminedRows      int           `group:"Limits" default:"20000000" help:"The rows that a query may look at, to start or for one commit."`
+	MaxQueryTime         time.Duration `group:"Limits" default:"5s" help:"How long a query may compute, to start or for one commit. Waiting for its turn does not count."`
+	Inherit              bool          `group:"Limits" default:"true" negatable:"" help:"Let a user's narrower windows take their rows from wider ones."`
 }
 
 func (*nodeCommand) Help() string {
@@ -83,12 +92,14 @@ func (c *nodeCommand) Validate() error {
 	limit("max-log-mib", c.MaxLogMiB)
 	limit("max-sql-bytes", int64(c.MaxSQLBytes))
 	limit("max-subscriptions", int64(c.MaxSubscriptions))
+	limit("max-user-connections", int64(c.MaxUserConnections))
+	limit("max-user-subscriptions", int64(c.MaxUserSubscriptions))
 	limit("max-result-rows", int64(c.MaxResultRows))
 	limit("max-result-mib", int64(c.MaxResultMiB))
 	limit("max-user-mib", int64(c.MaxUserMiB))
 	limit("max-examined-rows", int64(c.MaxExaminedRows))
-	if c.History <= 0 || c.MaxQueryTime <= 0 {
-		problems = append(problems, errors.New("--history and --max-query-time must be above zero"))
+	if c.History <= 0 || c.MaxQueryTime <= 0 || c.DrainTime <= 0 {
+		problems = append(problems, errors.New("--history, --max-query-time and --drain-time must be above zero"))
 	}
 	secret := func(flag, value string) {
 		if value != "" && len(value) < minSecretBytes {
@@ -98,6 +109,10 @@ func (c *nodeCommand) Validate() error {
 	secret("jwt-secret", c.JWTSecret)
 	secret("previous-jwt-secret", c.PreviousJWTSecret)
 	secret("cluster-secret", c.ClusterSecret)
+	secret("alternate-cluster-secret", c.AlternateClusterSecret)
+	if c.AdminTLS && c.TLSCert == "" {
+		problems = append(problems, errors.New("--admin-tls needs --tls-cert and --tls-key"))
+	}
 	if len(c.Roles) == 0 {
 		problems = append(problems, errors.New("--roles must name a role"))
 	}
@@ -111,29 +126,40 @@ func (c *nodeCommand) Validate() error {
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
+	slog.SetLogLoggerLevel(c.LogLevel)
+	if c.LogFormat == "text" {
+		return node.Run(ctx, c.config())
+	}
+	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
+	if err := node.Run(ctx, c.config()); err != nil {
+		slog.Error("the node failed", "error", err) // Returning it would add a line that is not JSON.
+		os.Exit(1)
+	}
+	return nil
+}
+
+func (c *nodeCommand) config() node.Config {
 	config := node.Config{
 		Listen: c.Listen, Admin: c.Admin, AdminPassword: c.AdminPassword, Origins: c.Origins, History: c.History, Inherit: c.Inherit,
+		TLSCert: c.TLSCert, TLSKey: c.TLSKey, AdminTLS: c.AdminTLS, AllowedQueries: c.AllowedQueries, Version: version,
 		Cluster: cluster.Config{
-			DB: c.DB, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, Secret: c.ClusterSecret, MaxLogBytes: c.MaxLogMiB << 20,
+			DB: c.DB, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, MaxLogBytes: c.MaxLogMiB << 20,
+			Secret: c.ClusterSecret, AlternateSecret: c.AlternateClusterSecret,
 		},
 		Auth: auth.Config{JWKSURL: c.JWKSURL, Issuer: c.JWTIssuer, Audience: c.JWTAudience, Roles: c.Roles},
 		WindowLimits: window.Limits{
 			ResultRows: c.MaxResultRows, ResultBytes: c.MaxResultMiB << 20, HeldBytes: c.MaxUserMiB << 20, ExaminedRows: c.MaxExaminedRows,
 			Time: c.MaxQueryTime,
 		},
-		GatewayLimits: gateway.Limits{SQLBytes: c.MaxSQLBytes, Subscriptions: c.MaxSubscriptions},
+		GatewayLimits: gateway.Limits{
+			SQLBytes: c.MaxSQLBytes, Subscriptions: c.MaxSubscriptions, UserConnections: c.MaxUserConnections, UserSubscriptions: c.MaxUserSubscriptions,
+			DrainTime: c.DrainTime,
+		},
 	}
 	for _, secret := range []string{c.JWTSecret, c.PreviousJWTSecret} {
 		if secret != "" {
 			config.Auth.Secrets = append(config.Auth.Secrets, secret)
 		}
 	}
-	if c.TLSCert != "" {
-		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
-		if err != nil {
-			return fmt.Errorf("reading --tls-cert and --tls-key: %w", err)
-		}
-		config.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
-	}
-	return node.Run(ctx, config)
+	return config
 }

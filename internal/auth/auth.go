@@ -48,6 +48,8 @@ type Verifier struct {
 // Grant is what a good token gives.
 type Grant struct {
 	delivery.Identity
+	// User is the role and the sub claim, for quotas. It is empty if there is no such claim.
+	User string
 	// Expires is zero for a token that never does.
 	Expires time.Time
 }
@@ -98,6 +100,9 @@ func (v *Verifier) grant(claims jwt.MapClaims) (Grant, error) {
 	}
 	if !slices.Contains(v.roles, grant.Role) {
 		return grant, fmt.Errorf("role %q may not be claimed: this node allows %s", grant.Role, strings.Join(v.roles, ", "))
+	}
+	if sub := claims["sub"]; sub != nil && sub != "" {
+		grant.User = fmt.Sprintf("%q %v", grant.Role, sub)
 	}
 	expires, err := claims.GetExpirationTime()
 	if err != nil {

@@ -30,6 +30,10 @@ type Explanation struct {
 	// Arguments are the values of the plan's @0, @1 and so on for this user.
 	Arguments []string `json:"arguments,omitempty"`
 	Plan      string   `json:"plan"`
+	// Denied lists the tables whose row security lets the role see no row, for want of a policy.
+	Denied []string `json:"denied,omitempty"`
+	// Live is set if a node gave the explanation.
+	Live *Live `json:"live,omitempty"`
 }
 
 // Column is a column of the result.
@@ -80,6 +84,9 @@ func Explain(cat *catalog.Catalog, s Subscription) (*Explanation, error) {
 		if described := describeScan(scan); !slices.ContainsFunc(e.Scans, func(s Scan) bool { return reflect.DeepEqual(s, described) }) {
 			e.Scans = append(e.Scans, described)
 		}
+		if name := qualified(scan.Table); isDenied(q, scan) && !slices.Contains(e.Denied, name) {
+			e.Denied = append(e.Denied, name)
+		}
 	}
 	if len(s.Params) > 0 || len(q.Params) == 0 {
 		args, err := q.Bind(s.Params, s.Role, s.Claims)
@@ -91,6 +98,10 @@ func Explain(cat *catalog.Catalog, s Subscription) (*Explanation, error) {
 		}
 	}
 	return e, nil
+}
+
+func isDenied(q *plan.Query, scan *plan.Scan) bool {
+	return scan.Policy != nil && !slices.ContainsFunc(q.Policies, func(p plan.TablePolicy) bool { return p.Table.ID == scan.Table.ID && !p.Restrictive })
 }
 
 func describeArgument(v value.Value) string {
@@ -164,6 +175,9 @@ func (e *Explanation) String() string {
 		}
 		return fmt.Sprintf("%q on %s, %s\n  %s", p.Name, p.Table, kind, p.Using)
 	})
+	for _, table := range e.Denied {
+		fmt.Fprintf(&out, "Denied: %s has row security and no permissive policy for this role, so it shows no row\n", table)
+	}
 	section(&out, "Scans", e.Scans, func(_ int, s Scan) string {
 		lines := append([]string{s.Table + ": " + s.Cost}, s.Probes...)
 		if s.Order != nil {
@@ -173,6 +187,9 @@ func (e *Explanation) String() string {
 	})
 	section(&out, "Arguments", e.Arguments, func(i int, text string) string { return fmt.Sprintf("@%d = %s", i, text) })
 	section(&out, "Plan", []string{e.Plan}, func(_ int, text string) string { return strings.TrimSuffix(text, "\n") })
+	if e.Live != nil {
+		e.Live.write(&out, e.Scans)
+	}
 	return out.String()
 }
 

@@ -28,15 +28,13 @@ type Query struct {
 func Read(arguments []string, stdin io.Reader) (queries []Query, err error) {
 	for i, argument := range arguments {
 		var found []Query
-		switch info, statErr := os.Stat(argument); {
+		switch _, statErr := os.Stat(argument); {
 		case argument == "-":
 			found, err = readScript("stdin", stdin)
 		case statErr != nil && strings.ContainsAny(argument, " \t\n") && !isScript(argument):
 			found, err = readScript(fmt.Sprint("argument ", i+1), strings.NewReader(argument))
-		case statErr == nil && info.IsDir():
-			found, err = readDirectory(argument)
 		default:
-			found, err = readFile(argument)
+			found, err = readPath(argument)
 		}
 		if err != nil {
 			return nil, err
@@ -47,6 +45,13 @@ func Read(arguments []string, stdin io.Reader) (queries []Query, err error) {
 		queries = append(queries, found...)
 	}
 	return queries, nil
+}
+
+func readPath(path string) ([]Query, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return readDirectory(path)
+	}
+	return readFile(path)
 }
 
 func isScript(path string) bool { return strings.EqualFold(filepath.Ext(path), ".sql") }

@@ -44,7 +44,9 @@ func explain(err error) (cause string, notice *protocol.Error) {
 	if refusal, ok := errors.AsType[*delivery.Refusal](err); ok {
 		return causeRefused, protocol.NewError(codeCannotConnectNow, refusal.Message, max(refusal.RetryAfter, minRetry))
 	}
-	if e, ok := errors.AsType[*sqlerr.Error](err); ok {
+	if e, ok := errors.AsType[*sqlerr.Error](err); ok && e.Code == sqlerr.TooManyConnections {
+		return causeRefused, protocol.NewError(e.Code, e.Message, 0)
+	} else if ok {
 		return causeToken, protocol.NewError(e.Code, e.Message, 0)
 	}
 	switch {

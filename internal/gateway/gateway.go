@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,21 +29,23 @@ import (
 )
 
 const (
-	// maxDrainTime is the longest that a node takes to send its clients elsewhere, at one every drainGap.
-	maxDrainTime = 2 * time.Second
-	drainGap     = 200 * time.Microsecond
+	// drainGap is the time between clients that a node sends elsewhere, unless Limits.DrainTime is too
+	// short for that. Even one other node can resume them at this rate.
+	drainGap = time.Millisecond
 	// drainGrace is how long it then waits for them to hang up.
 	drainGrace = time.Second
 	// acceptPause follows an error in accepting, such as running out of files.
 	acceptPause = 50 * time.Millisecond
 )
 
-// Config is what a gateway needs. Only TLS, Origins and Limits may be left out.
+// Config is what a gateway needs. AlternateCursorSecret and the fields from TLS on may be left out.
 type Config struct {
 	Engine   delivery.Engine
 	Verifier *auth.Verifier
 	// CursorSecret signs cursors. Nodes that share it can resume each other's clients.
 	CursorSecret string
+	// AlternateCursorSecret verifies cursors too, while the secret is being replaced.
+	AlternateCursorSecret string
 	// FreshAsOf is the latest local instant at which a position was known to cover every commit, or
 	// zero. It is called at every flush.
 	FreshAsOf func(lsn.History, lsn.Position) time.Time
@@ -55,7 +58,11 @@ type Config struct {
 	// Origins are the web origins whose pages may connect, such as "https://app.example.com". Empty
 	// allows all, which is safe because a page must hold a token: no cookie signs it in.
 	Origins []string
-	Limits  Limits
+	// Allow fails for a query that clients may not subscribe to.
+	Allow func(sql string) error
+	// HTTP answers the requests that open no WebSocket. A response must end by itself in a drain.
+	HTTP   http.Handler
+	Limits Limits
 }
 
 // Gateway accepts clients and joins each to a session of the engine.
@@ -68,10 +75,13 @@ type Gateway struct {
 	clockZero time.Time
 	// backlogBytes is the sum over all sockets.
 	backlogBytes atomic.Int64
+	quotas       quotas
 
 	mu          sync.Mutex
 	connections map[*connection]struct{}
-	ended       sync.WaitGroup
+	// plain marks those that Config.HTTP serves.
+	plain map[*connection]bool
+	ended sync.WaitGroup
 }
 
 // New makes a gateway and registers its metrics.
@@ -89,6 +99,7 @@ func New(config Config) (*Gateway, error) {
 		config.TLS.DynamicRecordSizingDisabled = true
 	}
 	g := &Gateway{config: config, clockZero: time.Now().Add(-time.Hour), connections: map[*connection]struct{}{}}
+	g.plain, g.quotas.users = map[*connection]bool{}, map[string]*usage{}
 	if g.poller, err = newPoller(); err != nil {
 		return nil, err
 	}
@@ -97,7 +108,8 @@ func New(config Config) (*Gateway, error) {
 }
 
 // Serve accepts TCP connections until ctx ends. Then it closes the listener, sends its clients to
-// other nodes a few at a time, and returns within about 3 seconds. Keep the engine running until then.
+// other nodes a few at a time, and returns within about a second of Limits.DrainTime.
+// Keep the engine running until then.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	defer g.poller.close()
 	defer g.drain()
@@ -140,9 +152,11 @@ func (g *Gateway) admit(ctx context.Context, conn net.Conn) error {
 }
 
 func (g *Gateway) forget(c *connection) {
+	_ = c.chargeTo("", false) // No user has no quota.
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.connections, c)
+	delete(g.plain, c)
 	g.ended.Done()
 }
 
@@ -154,7 +168,11 @@ func (g *Gateway) openConnections() []*connection {
 
 func (g *Gateway) drain() {
 	connections := g.openConnections()
-	gap := min(drainGap, maxDrainTime/time.Duration(cmp.Or(len(connections), 1)))
+	g.mu.Lock()
+	connections = slices.DeleteFunc(connections, func(c *connection) bool { return g.plain[c] })
+	g.mu.Unlock()
+	gap := min(drainGap, g.config.Limits.DrainTime/time.Duration(cmp.Or(len(connections), 1)))
+	slog.Info("sending the clients to other nodes", "connections", len(connections), "over", (gap * time.Duration(len(connections))).String())
 	start := time.Now()
 	for i, c := range connections {
 		time.Sleep(time.Until(start.Add(time.Duration(i) * gap)))

@@ -13,6 +13,8 @@ type Limits struct {
 	SQLBytes int
 	// Subscriptions bounds those of one connection. The default is 1,000.
 	Subscriptions int
+	// UserConnections and UserSubscriptions bound those of one user. The defaults are 100 and 10,000.
+	UserConnections, UserSubscriptions int
 	// Connections bounds those of the node. The default leaves a twentieth of the process's open files
 	// to the rest of the node.
 	Connections int
@@ -25,6 +27,8 @@ type Limits struct {
 	// Stall is how long a full socket may take nothing, and how long each part of signing in may
 	// take. The default is 10 seconds.
 	Stall time.Duration
+	// DrainTime is the longest that sending all clients elsewhere takes. The default is 10 seconds.
+	DrainTime time.Duration
 }
 
 // The limits that operators have no reason to change.
@@ -42,7 +46,7 @@ const (
 )
 
 func (l Limits) withDefaults() (Limits, error) {
-	if min(l.SQLBytes, l.Subscriptions, l.Connections, l.BacklogBytes, l.NodeBacklogBytes) < 0 || l.Stall < 0 {
+	if min(l.SQLBytes, l.Subscriptions, l.UserConnections, l.UserSubscriptions, l.Connections, l.BacklogBytes, l.NodeBacklogBytes) < 0 || min(l.Stall, l.DrainTime) < 0 {
 		return l, fmt.Errorf("a limit is negative: %+v", l)
 	}
 	var files syscall.Rlimit
@@ -51,10 +55,13 @@ func (l Limits) withDefaults() (Limits, error) {
 	}
 	l.SQLBytes = cmp.Or(l.SQLBytes, 64<<10)
 	l.Subscriptions = cmp.Or(l.Subscriptions, 1000)
+	l.UserConnections = cmp.Or(l.UserConnections, 100)
+	l.UserSubscriptions = cmp.Or(l.UserSubscriptions, 10_000)
 	l.Connections = cmp.Or(l.Connections, int(min(files.Cur, 1<<30))/20*19)
 	l.BacklogBytes = cmp.Or(l.BacklogBytes, 64<<20)
 	l.NodeBacklogBytes = cmp.Or(l.NodeBacklogBytes, 1<<30)
 	l.Stall = cmp.Or(l.Stall, 10*time.Second)
+	l.DrainTime = cmp.Or(l.DrainTime, 10*time.Second)
 	return l, nil
 }
 

@@ -48,7 +48,7 @@ func (c *connection) handle(ctx context.Context, request *protocol.Request, read
 	return nil
 }
 
-// admit records a subscription, or rejects it and names the limit that it is past.
+// admit records a subscription, or rejects it and says why.
 func (c *connection) admit(request *protocol.Request, readErr error) (admitted bool, err error) {
 	limits := &c.gateway.config.Limits
 	var excess string
@@ -63,7 +63,24 @@ func (c *connection) admit(request *protocol.Request, readErr error) (admitted b
 		c.gateway.metrics.rejected.Inc()
 		c.reply(protocol.AppendReject(newBatch(), request.ID, protocol.NewError(sqlerr.ProgramLimitExceeded, excess, 0)))
 	}
-	return err == nil && excess == "", err
+	return err == nil && excess == "" && c.allowed(request), err
+}
+
+// allowed takes back and rejects a subscription whose query is not allowed.
+func (c *connection) allowed(request *protocol.Request) bool {
+	if c.gateway.config.Allow == nil {
+		return true
+	}
+	err := c.gateway.config.Allow(request.SQL)
+	if err == nil {
+		return true
+	}
+	c.mu.Lock()
+	c.subscriptions.remove(request.ID)
+	c.mu.Unlock()
+	c.gateway.metrics.notAllowed.Inc()
+	c.reply(protocol.AppendReject(newBatch(), request.ID, protocol.NewError(sqlerr.From(err).Code, err.Error(), 0)))
+	return false
 }
 
 func subscriptionOf(request *protocol.Request) delivery.Subscription {
@@ -87,7 +104,7 @@ func (c *connection) unsubscribe(id uint32) {
 
 func (c *connection) refresh(ctx context.Context, token string) error {
 	c.input.charge(c.input.requests, refreshCost)
-	who, err := c.acceptToken(ctx, token)
+	who, err := c.acceptToken(ctx, token, false)
 	if err == nil {
 		c.session.Reidentify(who)
 	}

@@ -13,6 +13,9 @@ func TestCursors(t *testing.T) {
 	t.Parallel()
 	first, second := gt.Start(t), gt.Start(t)
 	stranger := gt.Start(t, func(config *gateway.Config) { config.CursorSecret = "another cluster's" })
+	rotated := gt.Start(t, func(config *gateway.Config) {
+		config.CursorSecret, config.AlternateCursorSecret = "the next one", config.CursorSecret
+	})
 	p, session := signIn(t, first, gt.Token(t, "ann", "jti", "a"))
 	query := protocol.Request{Kind: protocol.RequestSubscribe, ID: 1, SQL: "q", Params: protocol.Row{{Text: ""}}}
 	p.send(query)
@@ -27,19 +30,20 @@ func TestCursors(t *testing.T) {
 		change func(*attempt)
 		want   delivery.Reason
 	}{
-		"where it began":   {func(*attempt) {}, ""},
-		"later":            {func(a *attempt) { a.hello.Position = 5000 }, ""},
-		"refreshed token":  {func(a *attempt) { a.hello.Token = gt.Token(t, "ann", "jti", "b", "iat", 5) }, ""},
-		"before it began":  {func(a *attempt) { a.hello.Position = 99 }, delivery.ReasonMismatch},
-		"backdated":        {func(a *attempt) { a.hello.Position, a.resume.Cursor = 50, "\x32"+reset.Cursor[1:] }, delivery.ReasonMismatch},
-		"another user":     {func(a *attempt) { a.hello.Token = gt.Token(t, "bob") }, delivery.ReasonClaims},
-		"another role":     {func(a *attempt) { a.hello.Token = gt.Token(t, "ann", "role", "anon") }, delivery.ReasonClaims},
-		"one more claim":   {func(a *attempt) { a.hello.Token = gt.Token(t, "ann", "admin", true) }, delivery.ReasonClaims},
-		"another query":    {func(a *attempt) { a.resume.SQL = "r" }, delivery.ReasonMismatch},
-		"a NULL parameter": {func(a *attempt) { a.resume.Params = protocol.Row{{Null: true}} }, delivery.ReasonMismatch},
-		"another history":  {func(a *attempt) { a.hello.History++ }, delivery.ReasonMismatch},
-		"another cluster":  {func(a *attempt) { a.node = stranger }, delivery.ReasonMismatch},
-		"no cursor":        {func(a *attempt) { a.resume.Cursor = "" }, delivery.ReasonMismatch},
+		"where it began":    {func(*attempt) {}, ""},
+		"later":             {func(a *attempt) { a.hello.Position = 5000 }, ""},
+		"refreshed token":   {func(a *attempt) { a.hello.Token = gt.Token(t, "ann", "jti", "b", "iat", 5) }, ""},
+		"before it began":   {func(a *attempt) { a.hello.Position = 99 }, delivery.ReasonMismatch},
+		"backdated":         {func(a *attempt) { a.hello.Position, a.resume.Cursor = 50, "\x32"+reset.Cursor[1:] }, delivery.ReasonMismatch},
+		"another user":      {func(a *attempt) { a.hello.Token = gt.Token(t, "bob") }, delivery.ReasonClaims},
+		"another role":      {func(a *attempt) { a.hello.Token = gt.Token(t, "ann", "role", "anon") }, delivery.ReasonClaims},
+		"one more claim":    {func(a *attempt) { a.hello.Token = gt.Token(t, "ann", "admin", true) }, delivery.ReasonClaims},
+		"another query":     {func(a *attempt) { a.resume.SQL = "r" }, delivery.ReasonMismatch},
+		"a NULL parameter":  {func(a *attempt) { a.resume.Params = protocol.Row{{Null: true}} }, delivery.ReasonMismatch},
+		"another history":   {func(a *attempt) { a.hello.History++ }, delivery.ReasonMismatch},
+		"another cluster":   {func(a *attempt) { a.node = stranger }, delivery.ReasonMismatch},
+		"a replaced secret": {func(a *attempt) { a.node = rotated }, ""},
+		"no cursor":         {func(a *attempt) { a.resume.Cursor = "" }, delivery.ReasonMismatch},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := attempt{second, protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann"), History: gt.History, Position: 100, Resumes: 1}, query}

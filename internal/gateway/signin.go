@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -34,12 +35,17 @@ func (c *connection) upgrade() error {
 	if err := c.expectInput(c.gateway.config.Limits.Stall); err != nil {
 		return err
 	}
-	request := struct {
+	var request, response bytes.Buffer
+	_, err := ws.Upgrader{OnHeader: c.gateway.checkOrigin}.Upgrade(struct {
 		io.Reader
 		io.Writer
-	}{io.LimitReader(c.stream, handshakeBytes), c.stream}
-	if _, err := (ws.Upgrader{OnHeader: c.gateway.checkOrigin}).Upgrade(request); err != nil {
-		return err
+	}{io.TeeReader(io.LimitReader(c.stream, handshakeBytes), &request), &response})
+	if c.gateway.config.HTTP != nil && isPlainHTTP(err) {
+		c.servePlain(request.Bytes())
+		return errEnded
+	}
+	if _, writeErr := response.WriteTo(c.stream); err != nil || writeErr != nil {
+		return cmp.Or(err, writeErr)
 	}
 	c.input = newInput(c)
 	c.mu.Lock()
@@ -65,7 +71,7 @@ func (c *connection) signIn(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	who, err := c.acceptToken(ctx, hello.Token)
+	who, err := c.acceptToken(ctx, hello.Token, hello.History != 0)
 	if err != nil {
 		return err
 	}
@@ -102,11 +108,14 @@ func (c *connection) readHello() (protocol.Request, error) {
 	}
 }
 
-func (c *connection) acceptToken(ctx context.Context, token string) (delivery.Identity, error) {
+func (c *connection) acceptToken(ctx context.Context, token string, resumes bool) (delivery.Identity, error) {
 	if len(token) > tokenBytes {
 		return delivery.Identity{}, errTokenTooLong
 	}
 	grant, err := c.gateway.config.Verifier.Verify(ctx, token)
+	if err == nil {
+		err = c.chargeTo(grant.User, resumes)
+	}
 	if err != nil {
 		return delivery.Identity{}, err
 	}
@@ -136,7 +145,7 @@ func (c *connection) readResume(hello *protocol.Request) (*delivery.Resume, erro
 		} else if !admitted {
 			continue
 		}
-		reason, newToken := c.subscriptions.checkCursor(&request, hello.History, hello.Position)
+		reason, newToken := c.subscriptions.checkCursor(&request, hello.History, hello.Position, c.gateway.config.AlternateCursorSecret)
 		resume.Reset = cmp.Or(resume.Reset, reason)
 		hash := request.Hash
 		resume.Subscriptions = append(resume.Subscriptions, delivery.Resumed{

@@ -21,6 +21,8 @@ type subscriptions struct {
 	live                 []subscription
 	lastID               uint32
 	queryBytes           int
+	// usage counts live among its user's. It is nil without a user.
+	usage *usage
 }
 
 type subscription struct {
@@ -44,6 +46,10 @@ func (s *subscriptions) add(request *protocol.Request, limits *Limits) (excess s
 	case s.queryBytes+bytes > limits.queryBytes():
 		return fmt.Sprintf("the limit is %d bytes of SQL and parameters a connection", limits.queryBytes()), nil
 	}
+	if s.usage.add(1) > limits.UserSubscriptions {
+		s.usage.add(-1)
+		return fmt.Sprintf("the limit is %d subscriptions a user", limits.UserSubscriptions), nil
+	}
 	s.live, s.queryBytes = append(s.live, subscription{request.ID, bytes, query}), s.queryBytes+bytes
 	return "", nil
 }
@@ -56,6 +62,7 @@ func (s *subscriptions) find(id uint32) (int, bool) {
 func (s *subscriptions) remove(id uint32) bool {
 	i, ok := s.find(id)
 	if ok {
+		s.usage.add(-1)
 		s.queryBytes -= s.live[i].bytes
 		s.live = slices.Delete(s.live, i, i+1)
 	}
@@ -76,8 +83,12 @@ func (s *subscriptions) Cursor(reset *delivery.Reset, step *delivery.Step) strin
 	return string((&grounds{s.bearer, s.live[i].query, step.History}).sign(s.secret, step.Position))
 }
 
-// checkCursor checks the cursor of a resume request that has been added.
-func (s *subscriptions) checkCursor(request *protocol.Request, history lsn.History, from lsn.Position) (reason delivery.Reason, newToken bool) {
+// checkCursor checks the cursor of a resume request that has been added, under the secret or an alternate.
+func (s *subscriptions) checkCursor(request *protocol.Request, history lsn.History, from lsn.Position, alternate string) (reason delivery.Reason, newToken bool) {
 	i, _ := s.find(request.ID)
-	return (&grounds{s.bearer, s.live[i].query, history}).check(s.secret, []byte(request.Cursor), from)
+	g := &grounds{s.bearer, s.live[i].query, history}
+	if reason, newToken = g.check(s.secret, []byte(request.Cursor), from); reason != "" && alternate != "" {
+		return g.check(alternate, []byte(request.Cursor), from)
+	}
+	return reason, newToken
 }

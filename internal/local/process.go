@@ -41,7 +41,7 @@ type Process struct {
 // foreignSettings are variables that suit a process elsewhere, and would move a child away from the
 // addresses and logins that its cluster reports. Others, such as a node's limits, are passed on.
 var foreignSettings = []string{
-	"FANLIGHT_ADVERTISE", "FANLIGHT_TLS_CERT", "FANLIGHT_TLS_KEY", "FANLIGHT_ADMIN_PASSWORD", "FANLIGHT_ENGINE_PASSWORD",
+	"FANLIGHT_ADVERTISE", "FANLIGHT_TLS_CERT", "FANLIGHT_TLS_KEY", "FANLIGHT_ADMIN_PASSWORD", "FANLIGHT_ADMIN_TLS", "FANLIGHT_ENGINE_PASSWORD",
 }
 
 // inherited is this process's environment, without the foreignSettings.

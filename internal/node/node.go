@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanlight/fanlight/internal/auth"
@@ -19,6 +21,7 @@ import (
 	"github.com/fanlight/fanlight/internal/engine"
 	"github.com/fanlight/fanlight/internal/gateway"
 	"github.com/fanlight/fanlight/internal/lsn"
+	"github.com/fanlight/fanlight/internal/node/status"
 	"github.com/fanlight/fanlight/internal/window"
 )
 
@@ -28,11 +31,16 @@ type Config struct {
 	Listen, Admin string
 	// AdminPassword guards all of the admin address but its health checks.
 	AdminPassword string
-	TLS           *tls.Config
-	Origins       []string
+	// TLSCert and TLSKey are PEM files for clients, and with AdminTLS for operators too.
+	TLSCert, TLSKey string
+	AdminTLS        bool
+	// AllowedQueries, if set, is the file or directory of all queries that clients may subscribe to.
+	AllowedQueries string
+	Origins        []string
 	// History is how long a client can be away and still resume.
 	History time.Duration
 	Inherit bool
+	Version string
 
 	Cluster       cluster.Config
 	Auth          auth.Config
@@ -44,11 +52,33 @@ type Config struct {
 // it went away, and it needs a moment to come back.
 const historyMargin = 5 * time.Second
 
-// Run runs a node until ctx ends or the node fails. On its way out it first sends its clients to
-// other nodes, and only then leaves the cluster.
+// node is what the HTTP paths need of a running node.
+type node struct {
+	config   Config
+	verifier *auth.Verifier
+	// allow fails for a query that clients may not subscribe to.
+	allow         func(sql string) error
+	tls           *tls.Config
+	clientAddress string
+	engine        *engine.Engine
+	member        *cluster.Cluster
+	recorder      *status.Recorder
+	lastSurvey    lastSurvey
+	// started is closed once all of the above is set, and stopping when the node begins to drain.
+	started  chan struct{}
+	stopping <-chan struct{}
+}
+
+// Run runs a node until ctx ends or the node fails. On its way out it first fails its readiness
+// check and sends its clients to other nodes, and only then leaves the cluster.
 func Run(ctx context.Context, config Config) error {
-	verifier, err := auth.NewVerifier(ctx, config.Auth)
-	if err != nil {
+	// running outlasts ctx by the drain.
+	running, leave := context.WithCancel(context.WithoutCancel(ctx))
+	defer leave()
+	group, ctx := errgroup.WithContext(ctx)
+	metrics, process := newRegistries(config.Version)
+	n := &node{config: config, started: make(chan struct{}), stopping: ctx.Done()}
+	if err := n.loadGuards(ctx, metrics); err != nil {
 		return err
 	}
 	clients, err := net.Listen("tcp", config.Listen)
@@ -61,38 +91,74 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer operators.Close()
-
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	config.Cluster.Retain, config.Cluster.Registerer = config.History+historyMargin, registry
-
-	var member *cluster.Cluster // It is first used for a connection, long after this is set.
-	results := engine.New(engine.Config{
-		Retain: config.Cluster.Retain, Limits: config.WindowLimits, Inherit: config.Inherit,
-		Ready: func() bool { return member.Ready() }, Registerer: registry,
-		FreshAsOf: func(history lsn.History, position lsn.Position) time.Time { return member.FreshAsOf(history, position) },
-	})
-	defer results.Close()
-	membership, leave := context.WithCancel(context.WithoutCancel(ctx))
-	defer leave()
-	if member, err = cluster.Start(membership, config.Cluster, results); err != nil {
-		return err
+	if config.AdminTLS {
+		operators = tls.NewListener(operators, n.tls)
 	}
 
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(member.Wait)
+	config.Cluster.Retain, config.Cluster.Registerer, config.Cluster.Answer = config.History+historyMargin, metrics, n.answer
+	n.engine = engine.New(engine.Config{
+		Retain: config.Cluster.Retain, Limits: config.WindowLimits, Inherit: config.Inherit,
+		// The member is first used for a connection, long after it is set.
+		Ready: func() bool { return n.member.Ready() }, Registerer: metrics,
+		FreshAsOf: func(history lsn.History, position lsn.Position) time.Time {
+			return n.member.FreshAsOf(history, position)
+		},
+	})
+	defer n.engine.Close()
+	if n.member, err = cluster.Start(running, config.Cluster, n.engine); err != nil {
+		return err
+	}
+	n.clientAddress, n.recorder = clients.Addr().String(), status.NewRecorder(metrics, process)
+	close(n.started)
+
+	go n.recorder.Run(running)
+	group.Go(n.member.Wait)
 	group.Go(func() error {
 		defer leave()
-		front, err := gateway.New(gateway.Config{
-			Engine: results, Verifier: verifier, CursorSecret: config.Cluster.Secret, FreshAsOf: member.FreshAsOf, Ready: member.Ready,
-			TLS: config.TLS, Origins: config.Origins, Limits: config.GatewayLimits, Registerer: registry,
-		})
-		if err != nil {
-			return err
-		}
-		return front.Serve(ctx, clients)
+		return n.serveClients(ctx, clients, metrics)
 	})
-	group.Go(func() error { return serveAdmin(ctx, operators, config.AdminPassword, member, registry) })
-	slog.Info("node started", "clients", clients.Addr(), "admin", operators.Addr())
+	group.Go(func() error { return n.serveAdmin(running, operators, prometheus.Gatherers{metrics, process}) })
+	slog.Info("node started", "version", config.Version, "clients", clients.Addr().String(), "admin", operators.Addr().String())
 	return group.Wait()
+}
+
+// newRegistries gives one for Fanlight's own metrics, and one that holds Go's and the process's.
+func newRegistries(version string) (metrics, process *prometheus.Registry) {
+	metrics, process = prometheus.NewRegistry(), prometheus.NewRegistry()
+	process.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promauto.With(metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "fanlight_build_info", Help: "1, with the node's version as a label.", ConstLabels: prometheus.Labels{"version": version},
+	}).Set(1)
+	return metrics, process
+}
+
+// loadGuards reads the keys, the certificate and the allowed queries, and keeps them current until ctx ends.
+func (n *node) loadGuards(ctx context.Context, metrics prometheus.Registerer) (err error) {
+	if n.verifier, err = auth.NewVerifier(ctx, n.config.Auth); err != nil {
+		return err
+	}
+	if n.allow, err = followAllowed(ctx, metrics, n.config.AllowedQueries); err != nil || n.config.TLSCert == "" {
+		return err
+	}
+	n.tls, err = followCertificate(ctx, metrics, n.config.TLSCert, n.config.TLSKey)
+	return err
+}
+
+func (n *node) serveClients(ctx context.Context, listener net.Listener, metrics prometheus.Registerer) error {
+	plain := n.healthChecks()
+	plain.HandleFunc("GET /live", n.serveEvents)
+	plain.HandleFunc("POST /live", n.serveEvents)
+	plain.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Upgrade", "websocket")
+		http.Error(w, "this address wants a WebSocket: a proxy must pass on the headers Upgrade and Connection", http.StatusUpgradeRequired)
+	})
+	front, err := gateway.New(gateway.Config{
+		Engine: n.engine, Verifier: n.verifier, FreshAsOf: n.member.FreshAsOf, Ready: n.member.Ready,
+		CursorSecret: n.config.Cluster.Secret, AlternateCursorSecret: n.config.Cluster.AlternateSecret,
+		TLS: n.tls, Origins: n.config.Origins, Allow: n.allow, HTTP: plain, Limits: n.config.GatewayLimits, Registerer: metrics,
+	})
+	if err != nil {
+		return err
+	}
+	return front.Serve(ctx, listener)
 }

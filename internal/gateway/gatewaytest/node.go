@@ -3,6 +3,7 @@ package gatewaytest
 
 import (
 	"context"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -48,6 +49,7 @@ func Start(t testing.TB, adjust ...func(*gateway.Config)) *Node {
 	config := gateway.Config{
 		Engine: &n.engine, Verifier: verifier, CursorSecret: "cluster secret", Registerer: n.registry,
 		FreshAsOf: n.freshAsOf, Ready: func() bool { return !n.Behind.Load() },
+		Limits: gateway.Limits{UserConnections: math.MaxInt32, UserSubscriptions: math.MaxInt32}, // Tests have one user stand for many.
 	}
 	for _, change := range adjust {
 		change(&config)

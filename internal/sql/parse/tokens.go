@@ -3,6 +3,7 @@ package parse
 import (
 	"iter"
 	"strings"
+	"unicode"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
@@ -91,7 +92,12 @@ func Redact(sql string) (string, error) {
 			listEnd = -1
 		}
 	}
-	return string(out), nil
+	return strings.Map(func(r rune) rune {
+		if unicode.IsGraphic(r) {
+			return r
+		}
+		return unicode.ReplacementChar // A quoted name can hold anything, and this may go to a terminal.
+	}, string(out)), nil
 }
 
 func isLiteral(kind pg.Token) bool {

@@ -6,6 +6,7 @@ func TestRedactLeavesNoValue(t *testing.T) {
 	for sql, want := range map[string]string{
 		"SELECT id\n  FROM jobs -- of ann\n WHERE who = 'ann' /* too */ AND n > -1.5e3 LIMIT 10": "SELECT id FROM jobs WHERE who = ? AND n > -? LIMIT ?",
 		`SELECT f(E'a\'b') || $x$a$x$ || U&'\0061' || N'a' || B'01' || X'1F' || 'a'` + "\n'b'":   "SELECT f(?) || ? || ? || N? || ? || ? || ?",
+		"SELECT a AS \"\x1b[2J\n\"":                                                              "SELECT a AS \"\uFFFD[2J\uFFFD\"",
 		"SELECT 1, a, 2 FROM t WHERE id IN (1, 2,3) AND b = $1":                                  "SELECT ?, a, ? FROM t WHERE id IN (?) AND b = $1",
 		`SELECT 0x1F + 99999999999999999999 AS "é 'x'", U&"a" FROM t WHERE d > date'2030-01-01'`: `SELECT ? + ? AS "é 'x'", U&"a" FROM t WHERE d > date?`,
 	} {

@@ -26,6 +26,7 @@ const (
 	UndefinedFunction      Code = "42883"
 	UndefinedTable         Code = "42P01"
 	InsufficientResources  Code = "53000"
+	TooManyConnections     Code = "53300"
 	ProgramLimitExceeded   Code = "54000"
 	QueryCanceled          Code = "57014"
 	ProtocolViolation      Code = "08P01"

@@ -1,0 +1,68 @@
+# Example alerts for Prometheus, for one cluster that is scraped as the job "fanlight".
+# docs/runbook.md has a section for each.
+groups:
+  - name: fanlight
+    rules:
+      - alert: FanlightNoReader
+        expr: sum(fanlight_reader) == 0 or sum(up{job="fanlight"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No node reads the database's log, so all results are stale and the slot grows."}
+      - alert: FanlightNodeDown
+        expr: up{job="fanlight"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: FanlightNodeBehind
+        expr: avg_over_time(fanlight_ready[2m]) < 0.9
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} is often more than 2 seconds behind the database."}
+      - alert: FanlightPeersLost
+        expr: fanlight_live_peers < scalar(sum(up{job="fanlight"})) - 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is out of touch with a node that is running."}
+      - alert: FanlightSlowDelivery
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(fanlight_commit_delay_seconds_bucket{stage="delivered"}[5m]))) > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The p99 of the delay on {{ $labels.instance }} is above 250 ms."}
+      - alert: FanlightSlotGrowing
+        expr: max(fanlight_slot_unconfirmed_bytes) > 256 * 2^20
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The database keeps more than 256 MiB of log that the cluster has read."}
+      - alert: FanlightLogBacklogged
+        expr: fanlight_log_backlogged == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk or the tables of {{ $labels.instance }} do not keep up with the log."}
+      - alert: FanlightManyResets
+        expr: sum(increase(fanlight_resets_total{reason=~"history|mismatch"}[10m])) > 0.05 * sum(fanlight_subscriptions) + 10
+        labels: {severity: ticket}
+        annotations: {summary: "More than 5% of subscriptions could not resume, and got whole results."}
+      - alert: FanlightMemoryHigh
+        # Set this to 80% of a node's memory.
+        expr: process_resident_memory_bytes{job="fanlight"} > 0.8 * 16 * 2^30
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} uses more than 80% of its memory."}
+      - alert: FanlightNearlyFull
+        expr: process_open_fds{job="fanlight"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has more than 80% of the connections that it can take."}
+      - alert: FanlightInternalErrors
+        expr: increase(fanlight_connections_closed_total{cause="internal"}[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} found a fault in itself, and ended a connection."}
+      - alert: FanlightReloadFailed
+        expr: fanlight_reload_failed == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot use the new content of --{{ $labels.flag }}, and would not start with it."}
+      - alert: FanlightCertificateExpiring
+        expr: fanlight_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within a week."}

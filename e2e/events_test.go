@@ -1,0 +1,93 @@
+package e2e
+
+import (
+	"bufio"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/local"
+	"github.com/fanlight/fanlight/internal/pgtest"
+)
+
+func TestServerSentEvents(t *testing.T) {
+	t.Parallel()
+	cluster := startLetters(t, local.Config{Nodes: 1, TLS: true}, map[string]string{"FANLIGHT_MAX_USER_CONNECTIONS": "1"})
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(cluster.Certificate)
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
+	ask := func(token, form string, want int) io.ReadCloser {
+		t.Helper()
+		request, err := http.NewRequestWithContext(bounded(t), http.MethodPost, strings.Replace(cluster.Nodes[0].URL, "ws", "http", 1)+"/live", strings.NewReader(form))
+		check(t, err)
+		request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/x-www-form-urlencoded"}}
+		response, err := web.Do(request)
+		check(t, err)
+		t.Cleanup(func() { response.Body.Close() })
+		if response.StatusCode != want {
+			t.Fatalf("%.80s gave %s, want %d", form, response.Status, want)
+		}
+		return response.Body
+	}
+	form := url.Values{"sql": {"SELECT id, body FROM letters WHERE id >= $1 ORDER BY id"}, "param": {"2"}}.Encode()
+	bob := userToken(t, cluster.JWTSecret, "private-bob")
+	stream := bufio.NewScanner(ask(bob, form, http.StatusOK))
+	wantEvent := func(name, part string) {
+		t.Helper()
+		var lines [3]string
+		for lines[0] == "" || lines[0] == "event: progress" || lines[0] == "event: stale" || lines[0] == "event: live" {
+			for i := range lines {
+				if !stream.Scan() {
+					t.Fatalf("the stream ended before %s: %v", name, stream.Err())
+				}
+				lines[i] = stream.Text()
+			}
+		}
+		if lines[0] != "event: "+name || !strings.HasPrefix(lines[1], `data: {"event":"`+name) || !strings.Contains(lines[1], part) || lines[2] != "" {
+			t.Fatalf("got %q, want %s with %s", lines, name, part)
+		}
+	}
+	wantEvent("reset", `"rows":[["2","private-two"]]`)
+	pgtest.Exec(t, cluster.DB, `UPDATE letters SET body = E'a\n\nevent: forged' WHERE id >= 2`)
+	wantEvent("update", `"rows":[["2","a\n\nevent: forged"]]`)
+
+	for i, bad := range []struct {
+		token, form string
+		code        int
+		says        string
+	}{
+		{"", form, http.StatusUnauthorized, "Bearer"},
+		{"a.b.c", form, http.StatusUnauthorized, "28000"},
+		{bob, form, http.StatusTooManyRequests, "1 connections a user"},
+		{sign(t, cluster.JWTSecret, map[string]any{}), form, http.StatusForbidden, "42501"},
+		{"new", "sql=SELEC", http.StatusBadRequest, "42601"},
+		{"new", "sql=" + strings.Repeat("+", 70<<10), http.StatusBadRequest, "65536"},
+		{"new", "sql=SELECT+1&params=1", http.StatusBadRequest, "params"},
+		{"new", "sql=SELECT+1&after=soon", http.StatusBadRequest, "after"},
+		{"new", "sql=SELECT 100%", http.StatusBadRequest, "--data-urlencode"},
+		{"new", "", http.StatusBadRequest, "give one query"},
+	} {
+		if bad.token == "new" {
+			bad.token = userToken(t, cluster.JWTSecret, strings.Repeat("u", i))
+		}
+		body, err := io.ReadAll(ask(bad.token, bad.form, bad.code))
+		check(t, err)
+		wantParts(t, string(body), bad.says)
+	}
+
+	// A caller that hangs up leaves nothing behind.
+	hangingUp := ask(userToken(t, cluster.JWTSecret, "private-ann"), form, http.StatusOK)
+	waitForMetric(t, cluster.Nodes[0], "fanlight_connections 2")
+	hangingUp.Close()
+	waitForMetric(t, cluster.Nodes[0], "fanlight_connections 1")
+
+	cluster.Nodes[0].Stop()
+	wantEvent("error", "57P03")
+	if stream.Scan() || stream.Err() != nil {
+		t.Errorf("after the last event came %q and %v", stream.Text(), stream.Err())
+	}
+}

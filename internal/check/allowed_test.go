@@ -1,0 +1,44 @@
+package check
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestAllowedQueries(t *testing.T) {
+	read := func(text string) (*Allowed, error) {
+		path := filepath.Join(t.TempDir(), "allowed.sql")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return ReadAllowed(path)
+	}
+	list, err := read("\ufeff-- The feed.\r\nSELECT id FROM jobs\r\nWHERE status = 'open' LIMIT $1;\r\nselect 1; SELECT 1")
+	if err != nil || list.Len() != 2 {
+		t.Fatalf("got %+v, %v", list, err)
+	}
+	for sql, want := range map[string]bool{
+		"select ID from jobs where status='open' limit $1;":     true,
+		"SELECT id FROM jobs WHERE status = 'done' LIMIT $1":    false,
+		"SELECT id FROM jobs WHERE status = 'open' -- LIMIT $1": false,
+		"SELECT 1; SELECT id FROM jobs":                         false,
+		"SELECT 1\x00":                                          false,
+		"SELECT '":                                              false,
+		"":                                                      false,
+	} {
+		if list.Has(sql) != want {
+			t.Errorf("%q is allowed: %t", sql, !want)
+		}
+	}
+	for text, says := range map[string]string{
+		"-- Nothing yet.":                    "found no query",
+		"SELECT 1;\nDELETE FROM jobs":        "allowed.sql:2: DELETE FROM jobs is not a SELECT",
+		"\nSELECT a FROM t\nSELECT b FROM t": "allowed.sql:2: syntax error",
+	} {
+		if _, err := read(text); err == nil || !strings.Contains(err.Error(), says) {
+			t.Errorf("%q gave %v, want %q", text, err, says)
+		}
+	}
+}

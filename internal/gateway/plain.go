@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/gobwas/ws"
+)
+
+// notWebSocket lists the ways in which an ordinary HTTP request fails the handshake.
+var notWebSocket = []error{ws.ErrHandshakeBadProtocol, ws.ErrHandshakeBadMethod, ws.ErrHandshakeBadHost, ws.ErrHandshakeBadUpgrade, ws.ErrHandshakeBadConnection}
+
+func isPlainHTTP(handshake error) bool {
+	return slices.ContainsFunc(notWebSocket, func(err error) bool { return errors.Is(handshake, err) })
+}
+
+// servePlain has Config.HTTP answer the one request of a connection, of which start has been read.
+func (c *connection) servePlain(start []byte) {
+	g := c.gateway
+	g.mu.Lock()
+	g.plain[c] = true
+	g.mu.Unlock()
+	server := &http.Server{
+		Handler: http.MaxBytesHandler(g.config.HTTP, 3*int64(g.config.Limits.requestBytes())), // Percent-encoding can triple it.
+		// This covers the request alone, and a response may take any time.
+		ReadTimeout: g.config.Limits.Stall, MaxHeaderBytes: handshakeBytes,
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelError),
+	}
+	server.SetKeepAlivesEnabled(false)
+	conn := &plainConn{Conn: c.stream, client: c, input: io.MultiReader(bytes.NewReader(start), c.stream), closed: make(chan struct{})}
+	_ = server.Serve(&plainListener{conn: conn}) // It ends when the connection is closed.
+
+	// A health check is no client, so its end is not counted.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ended = true
+	c.socket.finish()
+}
+
+// plainConn is a connection as net/http expects it: writes block, and closing is left to the gateway.
+type plainConn struct {
+	net.Conn
+	client  *connection
+	input   io.Reader
+	closing sync.Once
+	closed  chan struct{}
+}
+
+func (p *plainConn) Read(b []byte) (int, error) { return p.input.Read(b) }
+
+func (p *plainConn) Write(b []byte) (int, error) {
+	n, err := p.Conn.Write(b)
+	if err == nil {
+		err = p.client.Drain(context.Background())
+	}
+	return n, err
+}
+
+func (p *plainConn) Close() error {
+	p.closing.Do(func() { close(p.closed) })
+	return nil
+}
+
+// plainListener accepts one connection, and then waits for its end.
+type plainListener struct {
+	conn     *plainConn
+	accepted bool
+}
+
+func (l *plainListener) Accept() (net.Conn, error) {
+	if l.accepted {
+		<-l.conn.closed
+		return nil, net.ErrClosed
+	}
+	l.accepted = true
+	return l.conn, nil
+}
+
+func (l *plainListener) Close() error { return nil }
+
+func (l *plainListener) Addr() net.Addr { return l.conn.LocalAddr() }

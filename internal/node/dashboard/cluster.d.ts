@@ -1,0 +1,55 @@
+// The JSON of /cluster. Package status defines it.
+
+export interface Delay {
+  p50_ms: number;
+  p99_ms: number;
+}
+
+export interface Load {
+  connections: number;
+  subscriptions: number;
+  windows: number;
+  child_windows: number;
+  deliveries_per_s: number;
+  cores: number;
+  memory_bytes: number;
+  db_connections: number;
+  unconfirmed_bytes: number;
+}
+
+export interface Node extends Delay, Load {
+  address: string;
+  state: "ready" | "behind" | "draining" | "down";
+  role?: string;
+  version?: string;
+  uptime_s: number;
+  lag_ms: number;
+  log_bytes: number;
+}
+
+export interface Query {
+  sql: string;
+  subscriptions: number;
+  open_cores: number;
+  commit_cores: number;
+  opens_per_s: number;
+  deliveries_per_s: number;
+}
+
+export interface Point extends Delay {
+  lag_ms: number;
+  deliveries_per_s: number;
+}
+
+export interface Cluster extends Delay, Load {
+  asked: string;
+  reader: string;
+  problems: string[];
+  position: string;
+  commits_per_s: number;
+  lag_ms: number;
+  nodes: Node[];
+  queries: Query[];
+  timeline: Point[];
+  period_s: number;
+}
