@@ -27,6 +27,7 @@ func newReads(at moment) *reads {
 // Read implements access.Reader.
 func (r *reads) Read(request *access.Request, yield func(value.Row) bool) error {
 	for _, asked := range request.Ranges {
+		asked = request.Derived.Without(asked)
 		// The executor may reuse the request's memory.
 		kept := access.Range{Equal: slices.Clone(asked.Equal)}
 		if asked.Span != nil {

@@ -118,10 +118,10 @@ func describeArgument(v value.Value) string {
 func describeScan(scan *plan.Scan) Scan {
 	s := Scan{Table: qualified(scan.Table), Probes: []string{}}
 	for _, probe := range scan.Probes {
-		s.Probes = append(s.Probes, describeProbe(scan.Table, probe))
+		s.Probes = append(s.Probes, describeProbe(scan, probe))
 	}
 	for _, key := range scan.Order {
-		name := scan.Table.Columns[key.Column].Name
+		name := scan.ColumnName(key.Column)
 		if key.Descending {
 			name += " desc"
 		}
@@ -140,17 +140,17 @@ func describeScan(scan *plan.Scan) Scan {
 	return s
 }
 
-func describeProbe(t *catalog.Table, probe plan.Probe) string {
+func describeProbe(scan *plan.Scan, probe plan.Probe) string {
 	var terms []string
 	for _, key := range probe.Keys {
-		if name := t.Columns[key.Column].Name; key.From != nil {
+		if name := scan.ColumnName(key.Column); key.From != nil {
 			terms = append(terms, name+" from a subquery")
 		} else {
 			terms = append(terms, name)
 		}
 	}
 	if probe.Span != nil {
-		terms = append(terms, "a range of "+t.Columns[probe.Span.Column].Name)
+		terms = append(terms, "a range of "+scan.ColumnName(probe.Span.Column))
 	}
 	text := "the whole table"
 	if len(terms) > 0 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/entry"
 	"github.com/fanlight/fanlight/internal/lsn"
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -93,6 +94,22 @@ func (x *Index) find(want shape) *shapeIndex {
 	return nil
 }
 
+// maxDerived bounds the shapes on a table that compute columns for each of its changes.
+const maxDerived = 8
+
+// Derives reports whether routes on a table may use some derived columns.
+func (x *Index) Derives(table catalog.TableID, derived *access.Derived) bool {
+	count := 0
+	for _, s := range x.tables[table] {
+		if s.derived == derived {
+			return true
+		} else if s.derived != nil {
+			count++
+		}
+	}
+	return count < maxDerived
+}
+
 // Probe offers each change to the routes that its old or its new row lies in.
 func (x *Index) Probe(position lsn.Position, changes []entry.TableChange) {
 	var shapes []*shapeIndex
@@ -135,7 +152,8 @@ func (s *shapeIndex) probe(position lsn.Position, change *entry.TableChange) {
 
 // offer searches the bucket of a row, also for a second one with the same hash if that is set.
 func (s *shapeIndex) offer(row, second value.Row, position lsn.Position, change *entry.TableChange) {
-	hash, ok := s.hashRow(row)
+	row = s.extend(row)
+	hash, ok := s.hashExtended(row)
 	if !ok {
 		return
 	}
@@ -146,7 +164,7 @@ func (s *shapeIndex) offer(row, second value.Row, position lsn.Position, change 
 			stab(b.root, 0, position, change)
 		case column < row.Len():
 			stab(b.root, rank(row.Value(column)), position, change)
-			if second != "" && !change.Same.Covers(entry.Columns(column)) {
+			if second != "" && s.derived.Formula(column) == nil && !change.Same.Covers(entry.Columns(column)) {
 				stab(b.root, rank(second.Value(column)), position, change)
 			}
 		}

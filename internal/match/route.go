@@ -47,6 +47,8 @@ type shape struct {
 	set     entry.ColumnSet
 	count   uint8
 	columns [maxEqualities]uint16
+	// derived extends the rows, if the route names derived columns.
+	derived *access.Derived
 }
 
 // NewRoute describes the rows of a table that lie in a range. A span also takes NULLs if it is
@@ -69,6 +71,25 @@ func NewRoute(table catalog.TableID, r access.Range, target Target) *Route {
 	return route
 }
 
+// Derive says which derived columns the range of a new route may name.
+func (r *Route) Derive(derived *access.Derived) {
+	if derived == nil {
+		return
+	}
+	r.shape.derived = derived
+	for _, f := range derived.Formulas {
+		r.shape.set |= entry.Columns(f.Reads...)
+	}
+}
+
+// extend gives a row as the shape's routes see it, or no row for one from before the table's last change.
+func (s *shape) extend(row value.Row) value.Row {
+	if s.derived != nil && row != "" && row.Len() != s.derived.Width {
+		return ""
+	}
+	return s.derived.Extend(row)
+}
+
 func rank(v value.Value) uint64 {
 	if v.IsNull() {
 		return math.MaxUint64
@@ -78,7 +99,9 @@ func rank(v value.Value) uint64 {
 
 // hashRow hashes a row as NewRoute hashes a range. It fails for no row, and for one from before
 // the table had the columns.
-func (s *shape) hashRow(row value.Row) (hash uint64, ok bool) {
+func (s *shape) hashRow(row value.Row) (hash uint64, ok bool) { return s.hashExtended(s.extend(row)) }
+
+func (s *shape) hashExtended(row value.Row) (hash uint64, ok bool) {
 	if row == "" || s.count > 0 && int(s.columns[s.count-1]) >= row.Len() {
 		return 0, false
 	}

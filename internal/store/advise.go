@@ -20,6 +20,10 @@ const (
 	// since its ranges may need different ones.
 	patientRows  = 8192
 	patientWaits = 3
+	// It only starts the build if its ranges have at most shortRows, and one in shortShare of the
+	// table's. Going on is then much quicker than the build.
+	shortRows  = 16 * patientRows
+	shortShare = 8
 
 	// Automatic indexes may take budgetBytes and half of the rows' bytes. As each one slows writes,
 	// a table has at most maxAutomatic.
@@ -75,8 +79,8 @@ func ascending(order []value.Order) []value.Order {
 }
 
 // noteWaste starts a build once the rows that a shape of read examined in vain would have paid for it.
-func (s *Store) noteWaste(v *view, r *access.Range, order []value.Order, rows int) {
-	columns := v.wanted(r, order)
+func (s *Store) noteWaste(v *view, r *access.Range, request *access.Request, rows int) {
+	columns := v.wanted(r, request.Order)
 	if columns == nil {
 		return
 	}
@@ -92,13 +96,14 @@ func (s *Store) noteWaste(v *view, r *access.Range, order []value.Order, rows in
 	}
 	v.advising.Unlock()
 	if due {
-		s.demandIndex(v, r, order)
+		s.demandIndex(v, r, request)
 	}
 }
 
 // demandIndex gives a channel that closes when a better index for a range is built or refused.
 // It is nil if there is no better one.
-func (s *Store) demandIndex(v *view, r *access.Range, order []value.Order) <-chan struct{} {
+func (s *Store) demandIndex(v *view, r *access.Range, request *access.Request) <-chan struct{} {
+	order := request.Order
 	v.advising.Lock()
 	defer v.advising.Unlock()
 	for _, ix := range v.indexList() {
@@ -114,7 +119,7 @@ func (s *Store) demandIndex(v *view, r *access.Range, order []value.Order) <-cha
 		}
 	}
 	if columns := v.wanted(r, order); columns != nil {
-		return s.startBuild(v, columns)
+		return s.startBuild(v, columns, request.Derived)
 	}
 	return nil
 }
@@ -128,7 +133,7 @@ func (s *Store) hasRoom(v *view, ix *index) bool {
 			room -= automatic.rowBytes * other.rows.Load()
 		}
 	}
-	return room >= 0 && len(v.automatic()) < maxAutomatic
+	return room >= 0 && len(v.automatic()) < maxAutomatic && v.allowsDerived(ix)
 }
 
 // dropIdleIndexes drops the automatic indexes that were not read for some time. The writer's lock is held.

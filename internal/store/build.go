@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/lsn"
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/store/tree"
 )
@@ -31,9 +32,9 @@ func (s *Store) followCatalog(before, after *schema) {
 	for id, v := range after.views {
 		old := before.views[id]
 		v.dropIndexes(func(ix *index) bool {
-			return !v.supports(ix) || old != nil && old.declares(ix.columns) && !v.declares(ix.columns)
+			return !v.canKeep(ix) || old != nil && old.declares(ix.columns) && !v.declares(ix.columns)
 		})
-		if v.building != nil && !v.supports(v.building.index) {
+		if v.building != nil && !v.canKeep(v.building.index) {
 			v.building = nil
 		}
 		for _, columns := range v.declared {
@@ -45,7 +46,7 @@ func (s *Store) followCatalog(before, after *schema) {
 				v.addIndex(ix)
 			default:
 				v.advising.Lock()
-				s.startBuild(v, columns)
+				s.startBuild(v, columns, nil)
 				v.advising.Unlock()
 			}
 		}
@@ -64,13 +65,14 @@ func (t *table) addIndex(ix *index) {
 }
 
 // startBuild has an index built in the background, unless that is under way. v.advising is held.
-func (s *Store) startBuild(v *view, columns []value.Order) (done <-chan struct{}) {
+func (s *Store) startBuild(v *view, columns []value.Order, derived *access.Derived) (done <-chan struct{}) {
 	for _, b := range v.builds {
 		if slices.Equal(b.index.columns, columns) {
 			return b.done
 		}
 	}
 	b := &build{index: newIndex(v, columns), done: make(chan struct{})}
+	b.index.derive(derived)
 	v.builds = append(v.builds, b)
 	go func() {
 		s.run(b, v)
@@ -103,7 +105,7 @@ func (s *Store) admit(b *build, asked *view) (*view, *Pin, lsn.Position) {
 	s.writer.Lock()
 	defer s.writer.Unlock()
 	v := s.schema.Load().views[asked.definition.ID]
-	if v == nil || v.table != asked.table || !v.supports(b.index) || v.hasIndex(b.index.columns) {
+	if v == nil || v.table != asked.table || !v.canKeep(b.index) || v.hasIndex(b.index.columns) {
 		return nil, nil, 0
 	}
 	if !v.declares(b.index.columns) {

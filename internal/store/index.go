@@ -5,6 +5,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/entry"
 	"github.com/fanlight/fanlight/internal/lsn"
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/store/tree"
 )
@@ -18,6 +19,9 @@ type index struct {
 	// hashed is set in the primary index of a table without a key, which has no columns and finds
 	// rows by a hash of these.
 	hashed []int
+	// formulas compute the derived columns, from the table's columns in reads.
+	formulas []*access.Formula
+	reads    []int
 
 	usedAt   atomic.Int64 // Store.seconds at the last read
 	rowBytes int64        // the estimated size of an entry, in an automatic index
@@ -66,7 +70,11 @@ func appendKey(dst []byte, column value.Order, v value.Value) []byte {
 // appendColumns appends a row's key without its slot.
 func (ix *index) appendColumns(dst []byte, v *view, row value.Row) []byte {
 	for _, column := range ix.columns {
-		dst = appendKey(dst, column, v.value(row, column.Column))
+		if column.Column < 0 {
+			dst = appendKey(dst, column, ix.compute(v, row, column.Column))
+		} else {
+			dst = appendKey(dst, column, v.value(row, column.Column))
+		}
 	}
 	if ix.hashed == nil {
 		return dst
@@ -115,9 +123,9 @@ func (ix *index) edits(v *view, changes []change, at lsn.Position, scratch *batc
 // ignores reports whether a change surely leaves the row's key as it is.
 func (ix *index) ignores(c *change) bool {
 	for _, column := range ix.columns {
-		if !c.same.Covers(entry.Columns(column.Column)) {
+		if column.Column >= 0 && !c.same.Covers(entry.Columns(column.Column)) {
 			return false
 		}
 	}
-	return c.same != 0
+	return c.same.Covers(entry.Columns(ix.reads...))
 }

@@ -222,7 +222,7 @@ func (w *writer) request(t *catalog.Table) *access.Request {
 func (w *writer) wanted(t *catalog.Table, pinned []value.Order, spanned int) (r access.Range) {
 	for column, definition := range t.Columns {
 		if !definition.Dropped && slices.ContainsFunc(pinned, func(o value.Order) bool { return o.Column == column }) != (w.IntN(12) == 0) {
-			r.Equal = append(r.Equal, access.Equal{Column: column, Value: w.value(column, false)})
+			r.Equal = append(r.Equal, access.Equal{Column: column, Value: w.value(column, w.IntN(4) == 0)})
 		}
 	}
 	if _, pinned := r.Pinned(spanned); !pinned && w.IntN(2) == 0 {

@@ -71,7 +71,7 @@ func placesNulls(column, key value.Order) bool {
 }
 
 func (v *view) mayBeNull(column int, r *access.Range) bool {
-	return !v.definition.Columns[column].NotNull && (r.Span == nil || r.Span.Column != column)
+	return (column < 0 || !v.definition.Columns[column].NotNull) && (r.Span == nil || r.Span.Column != column)
 }
 
 // ideal reports whether no index could spare the path any row.

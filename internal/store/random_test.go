@@ -110,7 +110,7 @@ func checkSnapshot(t *testing.T, w *writer, snapshot Snapshot, m *model) {
 	for range 12 {
 		request := w.request(table)
 		if w.IntN(60) == 0 {
-			if built := snapshot.store.demandIndex(snapshot.schema.views[table.ID], &request.Ranges[0], request.Order); built != nil {
+			if built := snapshot.store.demandIndex(snapshot.schema.views[table.ID], &request.Ranges[0], request); built != nil {
 				<-built
 			}
 		}

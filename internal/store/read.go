@@ -22,9 +22,10 @@ const (
 type reading struct {
 	snapshot Snapshot
 	view     *view
-	request  *access.Request
-	yield    func(value.Row) bool
-	err      error
+	// request names derived columns as its rows do, and plan as indexes do.
+	request, plan *access.Request
+	yield         func(value.Row) bool
+	err           error
 
 	// waits is how often the read may still stop to wait for an index, and built is what it has
 	// stopped for. It then starts again, and seen keeps it from repeating rows.
@@ -46,11 +47,12 @@ var readings = sync.Pool{New: func() any { return &reading{seen: map[uint32]stru
 
 // stream walks one range.
 type stream struct {
-	wanted   *access.Range
-	path     path
-	bounds   bounds
-	cursor   tree.Cursor
-	examined int
+	// wanted is a range of the plan, and asked the same of the request.
+	wanted, asked *access.Range
+	path          path
+	bounds        bounds
+	cursor        tree.Cursor
+	examined      int
 	// queued counts the stream's rows in the heap, and ahead is the row that follows them.
 	queued int
 	ahead  candidate
@@ -62,14 +64,14 @@ func (s Snapshot) read(request *access.Request, wait waiter, yield func(value.Ro
 		return sqlerr.New(sqlerr.UndefinedTable, "relation with OID %d does not exist", request.Table)
 	}
 	r := readings.Get().(*reading)
-	if r.snapshot, r.view, r.request, r.yield = s, v, request, yield; wait != nil {
+	if r.snapshot, r.view, r.request, r.plan, r.yield = s, v, request, inIndexTerms(request), yield; wait != nil {
 		r.waits = patientWaits
 	}
 	for r.run(); r.built != nil; r.run() {
 		r.err, r.built, r.worst, r.examined, r.worstExamined = wait(r.built), nil, nil, 0, 0
 	}
 	if r.report(); r.wasted(wasteRows) {
-		s.store.noteWaste(v, r.worst, request.Order, r.examined-r.yielded)
+		s.store.noteWaste(v, r.worst, r.plan, r.examined-r.yielded)
 	}
 	err := r.err
 	r.release()
@@ -106,7 +108,7 @@ func (r *reading) concatenate() {
 	r.streams = slices.Grow(r.streams, 1)[:1]
 	s := &r.streams[0]
 	for i := range r.request.Ranges {
-		if !r.open(s, &r.request.Ranges[i]) {
+		if !r.open(s, i) {
 			return
 		}
 		for c := r.next(s); c.row != ""; c = r.next(s) {
@@ -124,7 +126,7 @@ func (r *reading) merge() {
 	r.heap.order = r.request.Order
 	r.streams = slices.Grow(r.streams, len(r.request.Ranges))[:len(r.request.Ranges)]
 	for i := range r.streams {
-		if !r.open(&r.streams[i], &r.request.Ranges[i]) {
+		if !r.open(&r.streams[i], i) {
 			return
 		}
 		r.refill(&r.streams[i])
@@ -161,17 +163,18 @@ func (r *reading) refill(s *stream) {
 	r.heap.settle(settled)
 }
 
-// open starts a stream on a range, and reports whether the read goes on.
-func (r *reading) open(s *stream, wanted *access.Range) bool {
+// open starts a stream on the request's range i, and reports whether the read goes on.
+func (r *reading) open(s *stream, i int) bool {
 	if r.err != nil {
 		return false
 	}
-	s.wanted, s.examined, s.path = wanted, 0, r.view.choose(wanted, r.request.Order, &s.bounds)
+	wanted := &r.plan.Ranges[i]
+	s.wanted, s.asked, s.examined, s.path = wanted, &r.request.Ranges[i], 0, r.view.choose(wanted, r.plan.Order, &s.bounds)
 	if now := r.snapshot.store.seconds.Load(); s.path.index.usedAt.Load() != now {
 		s.path.index.usedAt.Store(now)
 	}
 	if s.bounds.cover(&s.path, wanted); len(r.request.After) > 0 {
-		s.bounds.resume(&s.path, wanted, r.request)
+		s.bounds.resume(&s.path, wanted, r.plan)
 	}
 	s.cursor.Seek(s.path.index.tree, tree.Borrow(s.bounds.low), tree.Borrow(s.bounds.high), r.snapshot.position, s.path.backward)
 	return true
@@ -186,8 +189,8 @@ func (r *reading) next(s *stream) candidate {
 			break
 		}
 		r.count(s)
-		row := r.view.row(slot, r.snapshot.position)
-		if (s.path.exact || s.wanted.Contains(row)) && (len(after) == 0 || value.CompareToKey(order, row, after) > 0) {
+		row := r.request.Derived.Extend(r.view.row(slot, r.snapshot.position))
+		if (s.path.exact || s.asked.Contains(row)) && (len(after) == 0 || value.CompareToKey(order, row, after) > 0) {
 			return candidate{row: row, slot: slot, stream: s}
 		}
 	}
@@ -201,7 +204,7 @@ func (r *reading) count(s *stream) {
 	r.examined++
 	if r.unreported++; r.unreported == reportRows {
 		r.report()
-		r.considerWaiting()
+		r.considerWaiting(s)
 	}
 }
 
@@ -209,15 +212,19 @@ var errAwaitIndex = errors.New("the read stops for an index")
 
 // considerWaiting stops a patient read that has proved slow. Judging by the path alone would build
 // indexes for reads that a limit ends after a few rows.
-func (r *reading) considerWaiting() {
+func (r *reading) considerWaiting(s *stream) {
 	if r.yielded > patientRows {
 		r.waits = 0 // It is no longer worth remembering the rows.
 	}
-	if r.err == nil && r.waits > 0 && r.wasted(patientRows) {
-		r.waits--
-		if r.built = r.snapshot.store.demandIndex(r.view, r.worst, r.request.Order); r.built != nil {
-			r.err = errAwaitIndex
-		}
+	if r.err != nil || r.waits == 0 || !r.wasted(patientRows) {
+		return
+	}
+	r.waits--
+	built := r.snapshot.store.demandIndex(r.view, r.worst, r.plan)
+	if rows := len(r.plan.Ranges) * s.path.estimate(s.wanted, &bounds{}); rows <= min(shortRows, int(r.view.rows.Load())/shortShare) {
+		r.waits = 0
+	} else if built != nil {
+		r.built, r.err = built, errAwaitIndex
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 // than another. The test misses some implications, and admits no false one.
 type condition struct {
 	conjunct plan.Expr
+	// fallible marks a conjunct of a scan's Filter, which must see no row that the others or the policy drop.
+	fallible bool
 	// A simple condition says that column compares by op with one of values, none of them NULL.
 	// Only an equality has several.
 	column int
@@ -114,9 +116,9 @@ func implyAll(narrow, wide []condition) bool {
 	return !slices.ContainsFunc(wide, func(c condition) bool { return !implied(c, narrow) })
 }
 
-// impliedBy is those of conditions that others guarantee.
+// impliedBy is those of conditions that others guarantee, and that cannot fail.
 func impliedBy(conditions, others []condition) []condition {
-	return slices.DeleteFunc(slices.Clone(conditions), func(c condition) bool { return !implied(c, others) })
+	return slices.DeleteFunc(slices.Clone(conditions), func(c condition) bool { return c.fallible || !implied(c, others) })
 }
 
 // residual is the conjuncts that a child must still check on its parent's rows.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -20,6 +21,7 @@ type familyKey struct {
 	table   catalog.TableID
 	as      string
 	variant string
+	derived *access.Derived
 }
 
 // kin is a source's place in its family.
@@ -45,7 +47,7 @@ const (
 var errTrial = errors.New("window: the parent is too wide")
 
 func (t *tap) family() familyKey {
-	return familyKey{table: t.scan.Table.ID, as: t.scan.As, variant: t.window.spec.Variant}
+	return familyKey{table: t.scan.Table.ID, as: t.scan.As, variant: t.window.spec.Variant, derived: t.scan.Derived}
 }
 
 func (set *Set) joinFamily(s *source, t *tap, conditions []condition) *kin {
@@ -174,7 +176,7 @@ func (s *source) adopt(p *Pass, others ...*source) bool {
 }
 
 func (t *tap) foundCommonParent(p *Pass, sibling *source, shared []condition) {
-	scan := &plan.Scan{Table: t.scan.Table, Policy: t.scan.Policy, As: t.scan.As, Probes: slices.Clone(t.scan.PolicyProbes)}
+	scan := &plan.Scan{Table: t.scan.Table, Derived: t.scan.Derived, Policy: t.scan.Policy, As: t.scan.As, Probes: slices.Clone(t.scan.PolicyProbes)}
 	if scan.Probes == nil {
 		scan.Probes = []plan.Probe{{}}
 	}

@@ -53,7 +53,7 @@ func (b *builder) build(node plan.Node) operator {
 	case *plan.Group:
 		return &groupOp{host: b.host, node: n, input: b.build(n.Input), groups: map[string]*group{}}
 	case *plan.Partition:
-		return &partitionOp{host: b.host, node: n, input: b.build(n.Input), parts: map[string]*part{}}
+		return newPartition(b.host, n, b.build(n.Input))
 	case *plan.Limit:
 		op := &limitOp{host: b.host, node: n, input: b.build(n.Input), rows: sortedRows{order: n.Order}}
 		if n.Streamed {

@@ -41,7 +41,7 @@ func (s *source) findRanges(p *Pass) error {
 func (s *source) admits(p *Pass, row value.Row) (bool, error) {
 	env := s.env(p, row)
 	// A conjunct fails only on a failed argument. Even that must not give away a hidden row.
-	keep, whereErr := holdAll(env, s.scan.Where)
+	keep, whereErr := env.HoldsAll(s.scan.Where)
 	if !keep && whereErr == nil {
 		return false, nil
 	}
@@ -51,16 +51,10 @@ func (s *source) admits(p *Pass, row value.Row) (bool, error) {
 	if whereErr != nil {
 		return false, whereErr
 	}
-	return true, p.produce(row)
-}
-
-func holdAll(env *plan.Env, conjuncts []plan.Expr) (bool, error) {
-	for _, conjunct := range conjuncts {
-		if keep, err := env.Holds(conjunct); !keep || err != nil {
-			return false, err
-		}
+	if keep, err := env.HoldsAll(s.scan.Filter); !keep {
+		return false, err
 	}
-	return true, nil
+	return true, p.produce(row)
 }
 
 // read gives the rows after one extent, up to another, and how far they go. It stops early once
@@ -71,7 +65,7 @@ func (s *source) read(p *Pass, after, upTo extent, enough int) (rows []item, rea
 		return nil, reached, nil
 	}
 	examined, rows := p.examinedRows, p.items.take()
-	request := access.Request{Table: s.scan.Table.ID, Ranges: s.ranges, Order: s.order, After: after.last, Examined: p.examine}
+	request := access.Request{Table: s.scan.Table.ID, Ranges: s.ranges, Derived: s.scan.Derived, Order: s.order, After: after.last, Examined: p.examine}
 	readErr := p.Reader.Read(&request, func(row value.Row) bool {
 		if !upTo.covers(s.order, row) {
 			reached = upTo

@@ -8,6 +8,7 @@ import (
 	"github.com/fanlight/fanlight/internal/entry"
 	"github.com/fanlight/fanlight/internal/match"
 	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // Router offers commits to the sets that are attached to it. Route needs the router and all its sets to
@@ -64,11 +65,26 @@ func (s *source) setExtent(e extent) {
 	}
 	s.set.router.mu.Lock()
 	defer s.set.router.mu.Unlock()
+	derived := s.scan.Derived
+	if derived != nil && (!slices.ContainsFunc(s.ranges, s.needsDerived) || !s.set.router.index.Derives(s.scan.Table.ID, derived)) {
+		derived = nil
+	}
 	for _, r := range s.ranges {
+		if derived == nil {
+			r = s.scan.Derived.Without(r)
+		}
 		route := match.NewRoute(s.scan.Table.ID, s.cutAtExtent(r), s)
+		route.Derive(derived)
 		s.routes = append(s.routes, route)
 		s.set.router.index.Add(route)
 	}
+}
+
+// needsDerived reports whether a range is worth computing derived columns for every change of the table.
+func (s *source) needsDerived(r access.Range) bool {
+	plain := s.scan.Derived.Without(r)
+	identifies := func(eq access.Equal) bool { return eq.Value.Kind() != value.KindBool && !eq.Value.IsNull() }
+	return slices.ContainsFunc(r.Equal[len(plain.Equal):], identifies) || r.Span != plain.Span && !slices.ContainsFunc(plain.Equal, identifies)
 }
 
 func (s *source) removeRoutes() {
@@ -85,6 +101,9 @@ func (s *source) removeRoutes() {
 func (s *source) cutAtExtent(r access.Range) access.Range {
 	for i, last := range s.extent.last {
 		key := s.order[i]
+		if s.scan.Derived.Formula(key.Column) != nil {
+			break
+		}
 		if pin := slices.IndexFunc(r.Equal, func(eq access.Equal) bool { return eq.Column == key.Column }); pin >= 0 {
 			if key.Compare(r.Equal[pin].Value, last) != 0 {
 				break

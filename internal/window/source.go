@@ -68,26 +68,25 @@ func decidingColumns(scan *plan.Scan, order []value.Order) (set entry.ColumnSet)
 	if len(scan.Table.Key) == 0 {
 		return ^set
 	}
-	var visit func(plan.Expr) plan.Expr
-	visit = func(e plan.Expr) plan.Expr {
-		if column, ok := e.(*plan.Column); ok {
-			set |= entry.Columns(column.Index)
+	add := func(column int) {
+		if f := scan.Derived.Formula(column); f != nil {
+			set |= entry.Columns(f.Reads...)
+		} else {
+			set |= entry.Columns(column)
 		}
-		return plan.Rewrite(e, visit)
 	}
-	visit(scan.Policy)
-	for _, conjunct := range scan.Where {
-		visit(conjunct)
-	}
+	plan.EachColumn(add, scan.Policy)
+	plan.EachColumn(add, scan.Where...)
+	plan.EachColumn(add, scan.Filter...)
 	for _, key := range order {
-		set |= entry.Columns(key.Column)
+		add(key.Column)
 	}
 	for _, probe := range scan.Probes {
 		for _, key := range probe.Keys {
-			set |= entry.Columns(key.Column)
+			add(key.Column)
 		}
 		if probe.Span != nil {
-			set |= entry.Columns(probe.Span.Column)
+			add(probe.Span.Column)
 		}
 	}
 	return set
@@ -144,7 +143,7 @@ func (s *source) refresh(p *Pass) error {
 }
 
 func (s *source) apply(p *Pass, offered *entry.TableChange) error {
-	c := offered.Change
+	c := change{Old: s.scan.Derived.Extend(offered.Old), New: s.scan.Derived.Extend(offered.New)}
 	at, held := s.find(c.Old)
 	if offered.Same.Covers(s.decides) {
 		if !held {

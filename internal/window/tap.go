@@ -61,6 +61,10 @@ func (t *tap) pull(p *Pass, dst []change) ([]change, error) {
 func (t *tap) start(p *Pass) error {
 	if t.window != nil {
 		t.conditions = describe(p.at(t.args, ""), t.scan.Where)
+		for _, c := range describe(p.at(t.args, ""), t.scan.Filter) {
+			c.fallible = true
+			t.conditions = append(t.conditions, c)
+		}
 		if parent := t.findParent(); parent != nil {
 			t.attach(parent)
 		}
@@ -124,20 +128,21 @@ func (t *tap) passes(p *Pass, row value.Row) (bool, error) {
 	if t.residual == nil {
 		return true, nil
 	}
-	return holdAll(p.at(t.args, row), t.residual)
+	return p.at(t.args, row).HoldsAll(t.residual)
 }
 
 // receive queues the part of a source's change that concerns the tap.
 func (t *tap) receive(p *Pass, c change) error {
 	for _, row := range [...]*value.Row{&c.Old, &c.New} {
-		if *row == "" {
+		if *row == "" || !t.extent.covers(t.order, *row) {
+			*row = ""
 			continue
 		}
 		keep, err := t.passes(p, *row)
 		if err != nil {
 			return err
 		}
-		if !keep || !t.extent.covers(t.order, *row) {
+		if !keep {
 			*row = ""
 		}
 	}
@@ -239,11 +244,14 @@ func (t *tap) queueBetween(p *Pass, shorter, longer extent, changeFor func(value
 		from = shorter.end(t.order, &s.rows)
 	}
 	for row := range s.rows.from(from) {
+		if shorter.covers(t.order, row) || !longer.covers(t.order, row) {
+			continue
+		}
 		keep, err := t.passes(p, row)
 		if err != nil {
 			return err
 		}
-		if keep && !shorter.covers(t.order, row) && longer.covers(t.order, row) {
+		if keep {
 			t.queue(p, changeFor(row))
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 const (
 	// signInTime is when no further users of a slow feature are signed in.
-	signInTime = 3 * time.Second
+	signInTime = 5 * time.Second
 	// Each of these counts is even, so that the writes leave the tables as they were.
 	updates      = 10
 	missedWrites = 10
@@ -91,7 +91,7 @@ func (r *run) timeFeature(ctx context.Context, f *feature) error {
 func (r *run) timeCrowd(ctx context.Context, c crowd, timing *Timing) error {
 	first := c[0]
 	var waits, delays, bulkDelays []time.Duration
-	for _, v := range c[1:] {
+	for _, v := range c[len(c)/2:] {
 		waits = append(waits, v.waited)
 	}
 	timing.Users, timing.ColdMS, timing.FirstMS = len(c), milliseconds(first.waited), median(waits)

@@ -18,6 +18,8 @@ type Reader interface {
 type Request struct {
 	Table  catalog.TableID
 	Ranges []Range
+	// Derived adds columns to the rows, which the other fields may name too. Only a store supports it.
+	Derived *Derived
 	// Order is the order of the rows. Ties, and all rows if it is empty, come in any order.
 	Order []value.Order
 	// After, if set, has a value for each key of Order. Rows at or before it are left out.
@@ -35,7 +37,7 @@ type Range struct {
 	Span *Span
 }
 
-// Equal wants one value in a column. The value has the column's kind, and is not NULL.
+// Equal wants one value in a column. The value has the column's kind, or is NULL for IS NULL.
 type Equal struct {
 	Column int
 	Value  value.Value

@@ -19,9 +19,13 @@ func Collate(f *Func, c catalog.Collation) (*Func, error) {
 	if err != nil {
 		return nil, err
 	}
+	return f.under(letters), nil
+}
+
+func (f *Func) under(letters collation.Letters) *Func {
 	local := *f
 	local.Name, local.Eval, local.localized = f.Name+" "+string(letters), f.localized(letters), nil
-	return &local, nil
+	return &local
 }
 
 // SortKey gives a function that maps values of type t to ones that value.Compare puts in the right

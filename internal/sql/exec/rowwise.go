@@ -57,7 +57,7 @@ func (f *frame) scan(n *plan.Scan, beyond cutoff, yield sink) error {
 	if len(ranges) == 0 {
 		return err
 	}
-	request := access.Request{Table: n.Table.ID, Ranges: ranges, Examined: f.x.spend}
+	request := access.Request{Table: n.Table.ID, Ranges: ranges, Derived: n.Derived, Examined: f.x.spend}
 	if beyond != nil {
 		request.Order = n.Order
 	}
@@ -80,12 +80,14 @@ func (f *frame) scan(n *plan.Scan, beyond cutoff, yield sink) error {
 
 func (f *frame) admits(n *plan.Scan, row value.Row) (bool, error) {
 	f.env.Row = row
-	for _, condition := range n.Where {
-		if holds, err := f.env.Holds(condition); !holds {
-			return false, err
-		}
+	if holds, err := f.env.HoldsAll(n.Where); !holds {
+		return false, err
 	}
-	return f.env.Permits(n.Policy)
+	if visible, err := f.env.Permits(n.Policy); !visible {
+		return false, err
+	}
+	f.env.Row = row
+	return f.env.HoldsAll(n.Filter)
 }
 
 func (f *frame) values(n *plan.Values, yield sink) error {

@@ -210,3 +210,13 @@ func (e *Subquery) Eval(env *Env) (value.Value, error) {
 		return row.Value(0), nil
 	}
 }
+
+// HoldsAll reports whether every conjunct is true. It evaluates them in order, until one is not.
+func (env *Env) HoldsAll(conjuncts []Expr) (bool, error) {
+	for _, conjunct := range conjuncts {
+		if holds, err := env.Holds(conjunct); !holds {
+			return false, err
+		}
+	}
+	return true, nil
+}

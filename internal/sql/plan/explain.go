@@ -75,6 +75,7 @@ func (p *printer) node(node Node, depth int) {
 	case *Partition:
 		p.print("partition by ", n.By)
 		p.order(n.Order)
+		p.when(n.Top != nil, " top ", n.Top)
 		for _, call := range n.Calls {
 			p.line(depth+1, call.Name, "(", call.Args, ")")
 		}
@@ -129,10 +130,11 @@ func (p *printer) scan(n *Scan, depth int) {
 		p.value(value.Text(n.As))
 		p.when(n.Narrowed, " narrowed")
 		p.print(" reads ", n.Reads)
+		p.when(n.Derived != nil, " derived ", n.derivations)
 	} else {
 		p.print("scan ", n.Table.Name)
-		p.table, p.scans = n.Table, append(p.scans, n)
-		defer func() { p.table = nil }()
+		p.within, p.scans = n, append(p.scans, n)
+		defer func() { p.within = nil }()
 	}
 	p.order(n.Order)
 	for _, probe := range n.Probes {
@@ -144,6 +146,9 @@ func (p *printer) scan(n *Scan, depth int) {
 	}
 	if n.Policy != nil {
 		p.line(depth, "policy ", n.Policy)
+	}
+	if n.Filter != nil {
+		p.line(depth, "filter ", n.Filter)
 	}
 	if n.Gate != nil {
 		p.line(depth, "gate ", n.Gate)
@@ -164,6 +169,8 @@ func (p *printer) probe(probe Probe) {
 		p.print(" ")
 		p.column(key.Column)
 		switch {
+		case key.Null:
+			p.print(" is null")
 		case key.From != nil:
 			p.print(" from ", *key.From)
 		case key.Array != nil:
@@ -175,6 +182,7 @@ func (p *printer) probe(probe Probe) {
 	if span := probe.Span; span != nil {
 		p.print(" ")
 		p.column(span.Column)
+		p.when(span.Prefix != nil, " starts with ", span.Prefix)
 		p.bound(" >", span.Low, span.ExcludeLow)
 		p.bound(" <", span.High, span.ExcludeHigh)
 	}

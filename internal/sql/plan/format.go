@@ -5,7 +5,6 @@ import (
 	"strconv"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
-	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -23,9 +22,9 @@ type printer struct {
 	args  []value.Value
 	exact bool
 	// These serve people only.
-	table    *catalog.Table // names the columns
-	scans    []*Scan        // in the order in which they were printed
-	subplans []*Subplan     // in the order in which they were mentioned
+	within   *Scan      // names the columns
+	scans    []*Scan    // in the order in which they were printed
+	subplans []*Subplan // in the order in which they were mentioned
 }
 
 // print writes strings as they are, and anything else in its own form.
@@ -138,8 +137,8 @@ func (p *printer) when(condition bool, parts ...any) {
 }
 
 func (p *printer) column(index int) {
-	if p.table != nil {
-		p.print(p.table.Columns[index].Name)
+	if p.within != nil {
+		p.print(p.within.ColumnName(index))
 	} else {
 		p.print("#", index)
 	}

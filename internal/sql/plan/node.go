@@ -9,6 +9,7 @@
 package plan
 
 import (
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -79,11 +80,14 @@ type Apply struct {
 // Map's expressions may hold a Subquery.
 type Node interface{ isNode() }
 
-// Scan yields whole rows of a table: those in any of Probes that pass Where and then Policy.
+// Scan yields whole rows of a table: those in any of Probes that pass Where, Policy and then Filter.
 type Scan struct {
 	Table *catalog.Table
+	// Derived adds columns to those rows, for Probes and Order. Derive sets it.
+	Derived     *access.Derived
+	derivations []Expr
 	// Probes narrow the read, and route changes to it. They only restate what Where, Policy or,
-	// if Narrowed, a node above demands anyway. One empty Probe reads the whole table.
+	// if Narrowed, Filter or a node above demands anyway. One empty Probe reads the whole table.
 	Probes   []Probe
 	Narrowed bool
 	// Where holds conjuncts that cannot fail, since they see rows that Policy hides.
@@ -92,6 +96,8 @@ type Scan struct {
 	// one security context, scans of a table with the same As hide the same rows.
 	Policy Expr
 	As     string
+	// Filter holds conjuncts that can fail. Here they keep a window from holding the rows that they drop.
+	Filter []Expr
 	// PolicyProbes restate what Policy alone demands. They are nil if it narrows nothing.
 	PolicyProbes []Probe
 	// Gate, if set, reads no column, and is true whenever any row passes both Where and Policy.
@@ -117,9 +123,11 @@ type Probe struct {
 }
 
 // Key wants a column to equal one of some values, which have the column's kind.
-// Exactly one of Values, Array and From is set.
+// Exactly one of Null, Values, Array and From is set.
 type Key struct {
 	Column int
+	// Null wants the column to be NULL.
+	Null   bool
 	Values []Expr
 	// Array computes an array of the values.
 	Array Expr
@@ -133,6 +141,8 @@ type Span struct {
 	Column                  int
 	Low, High               Expr
 	ExcludeLow, ExcludeHigh bool
+	// Prefix, in place of the ends, wants text that starts so. If it is empty or fails, it wants every row.
+	Prefix Expr
 }
 
 // Values yields literal rows. A SELECT without FROM reads one row without columns.
@@ -200,6 +210,9 @@ type Partition struct {
 	By    []int
 	Order []value.Order
 	Calls []WindowCall
+	// Top, if set, reads no column. Only that many groups of peers are needed from the start of each
+	// part, and no result for them depends on a later row. The node may leave out the rest.
+	Top Expr
 }
 
 // WindowCall is one call of a window function.

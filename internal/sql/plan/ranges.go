@@ -46,7 +46,7 @@ type grid struct {
 	span *access.Span
 }
 
-// axis lists the values wanted in a column: sorted, distinct and not NULL.
+// axis lists the values wanted in a column: sorted and distinct.
 type axis struct {
 	column int
 	values []value.Value
@@ -65,9 +65,11 @@ func newGrid(env *Env, probe *Probe, keys KeySource) (g grid, possible bool, err
 		}
 	}
 	if probe.Span != nil {
-		if g.span, err = probe.Span.eval(env); g.span == nil {
+		if g.span, possible, err = probe.Span.eval(env); !possible {
 			return g, false, err
 		}
+	}
+	if g.span != nil {
 		if at, found := g.find(g.span.Column); found {
 			span := g.span
 			g.span = nil
@@ -95,6 +97,8 @@ func (p *Probe) open(env *Env, keys KeySource) (bool, error) {
 
 func (k *Key) values(env *Env, keys KeySource) (values []value.Value, err error) {
 	switch {
+	case k.Null:
+		return []value.Value{value.Null}, nil
 	case k.From != nil:
 		values, err = keys(k.From.Plan, env.AppendArgs(nil, k.From.Args))
 		values = slices.Clone(values)
@@ -111,8 +115,22 @@ func (k *Key) values(env *Env, keys KeySource) (values []value.Value, err error)
 	return slices.CompactFunc(values, func(a, b value.Value) bool { return value.Compare(a, b) == 0 }), err
 }
 
-// eval gives nil for a span that no value lies in.
-func (s *Span) eval(env *Env) (*access.Span, error) {
+// eval reports whether any row can lie in the span. It gives nil if all do.
+func (s *Span) eval(env *Env) (span *access.Span, possible bool, err error) {
+	if s.Prefix == nil {
+		span, err = s.between(env)
+		return span, span != nil, err
+	}
+	prefix, failure := s.Prefix.Eval(env)
+	if failure != nil || prefix.Str() == "" {
+		return nil, failure != nil || !prefix.IsNull(), nil
+	}
+	// No text has the byte 0xff.
+	return &access.Span{Column: s.Column, Low: prefix, High: value.Text(prefix.Str() + "\xff")}, true, nil
+}
+
+// between gives nil for a span that no value lies in.
+func (s *Span) between(env *Env) (*access.Span, error) {
 	span := &access.Span{Column: s.Column}
 	var err error
 	if s.Low != nil {

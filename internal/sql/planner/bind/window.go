@@ -38,9 +38,14 @@ func (s *scope) windowCall(name string, c *pg.FuncCall) operand {
 	before, set := s.calls.windowCount(), s.calls.set
 	def, args := s.windowDef(c.GetOver()), s.exprs(c.GetArgs())
 	var f *builtin.Window
+	var total *builtin.Aggregate
 	switch filter := c.GetAggFilter(); {
 	case builtin.IsAggregate(name):
-		f = s.aggregateFunc(name, args).Over(frameOf(def), filter != nil)
+		aggregate, frame := s.aggregateFunc(name, args), frameOf(def)
+		f = aggregate.Over(frame, filter != nil)
+		if frame == builtin.DefaultFrame && filter == nil && !aggregate.Ordered {
+			total = aggregate
+		}
 		if filter != nil {
 			args = append(args, boolean(s.condition(filter, "FILTER")))
 		}
@@ -62,7 +67,12 @@ func (s *scope) windowCall(name string, c *pg.FuncCall) operand {
 	bound := plan.WindowCall{Name: fmt.Sprint(f.Name, f.Args), Args: s.coerceAll(args, types), Eval: f.Eval}
 	w := s.windowOver(by, order)
 	w.Peers = w.Peers || !slices.Contains([]string{"row_number", "lag", "lead", "ntile"}, name)
-	return result(s.addCall(w, bound), f.Result, args...)
+	known := len(w.Calls)
+	v := s.addCall(w, bound)
+	if total != nil && len(by)+len(order) == 0 && len(w.Calls) > known {
+		w.Totals = append(w.Totals, total)
+	}
+	return result(v, f.Result, args...)
 }
 
 func (s *scope) windowOver(by []expr, order []logical.Sort) *logical.Window {

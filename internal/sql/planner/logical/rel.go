@@ -100,6 +100,8 @@ type Window struct {
 	Vars  []*Var
 	// Peers is set if a call needs to know which rows tie, so that no key may be added to Order.
 	Peers bool
+	// Totals has the aggregate of each call that gives the same for all rows of the input.
+	Totals []*builtin.Aggregate
 }
 
 // Sort is one key of an order. value.Compare orders its values rightly.

@@ -119,7 +119,7 @@ func (g *graph) driver(candidates []step, best step, order []logical.Sort) step 
 		return best
 	}
 	key, _ := order[0].Expr.(*logical.Var)
-	i := slices.IndexFunc(candidates, func(st step) bool { return st.vars[key] })
+	i := slices.IndexFunc(candidates, func(st step) bool { return st.vars[key] || g.derivable(order[0].Expr, st.vars) })
 	if i < 0 || candidates[i].member == best.member {
 		return best
 	}

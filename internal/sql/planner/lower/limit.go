@@ -14,16 +14,18 @@ func (s *scope) limit(r *logical.Limit, want request) stream {
 	if r.Count == logical.One && r.Offset == nil && s.single(r.Input, nil) {
 		return s.relation(r.Input, request{need: want.need, identified: want.identified})
 	}
+	r = s.limitWindow(r)
 	if lifted := s.liftAbove(r); lifted != nil {
 		return s.relation(lifted, request{need: want.need, identified: want.identified})
 	}
 	r = s.limitBranches(r)
-	keys := logical.Keys(r.Order)
-	in := s.relation(r.Input, request{need: want.need.With(keys...), identified: true, limited: r.Count != nil, order: r.Order})
+	order := s.guarded(r)
+	keys := logical.Keys(order)
+	in := s.relation(r.Input, request{need: want.need.With(keys...), identified: true, limited: r.Count != nil, order: order})
 	in = s.provide(in, want.need, keys)
 	f := s.over(nil)
 	in.node = &plan.Limit{
-		Input: in.node, Order: orderOver(in.layout, breakTies(r.Order, in.identity)),
+		Input: in.node, Order: orderOver(in.layout, breakTies(order, in.identity)),
 		Count: f.expr(r.Count), Offset: f.expr(r.Offset), Streamed: in.streamed,
 	}
 	in.streamed = false
@@ -72,6 +74,13 @@ var throughOffset = &builtin.Func{Name: "through offset", Infallible: true, Eval
 	return value.Int(count + offset), nil
 }}
 
+func rowsUpToEnd(r *logical.Limit) expr {
+	if r.Offset == nil {
+		return r.Count
+	}
+	return &plan.Call{Func: throughOffset, Args: []expr{r.Count, r.Offset}}
+}
+
 // limitBranches repeats a limit over a union in each of its branches, where it can be streamed.
 // A partitioned table is such a union.
 func (l *Lowerer) limitBranches(r *logical.Limit) *logical.Limit {
@@ -83,11 +92,7 @@ func (l *Lowerer) limitBranches(r *logical.Limit) *logical.Limit {
 	if !ok || l.summarizeRel(r).Volatile {
 		return r
 	}
-	count := r.Count
-	if r.Offset != nil {
-		count = &plan.Call{Func: throughOffset, Args: []expr{r.Count, r.Offset}}
-	}
-	limited := *r
+	count, limited := rowsUpToEnd(r), *r
 	limited.Input = &logical.Union{Vars: union.Vars, Branches: logical.Each(union.Branches, func(b logical.Branch) logical.Branch {
 		order := slices.Clone(r.Order)
 		for i, key := range forBranch(union, b, logical.Keys(order)) {
@@ -102,17 +107,34 @@ func (l *Lowerer) limitBranches(r *logical.Limit) *logical.Limit {
 // extremeRow gives the input of a group that only takes a column's least or greatest value, cut
 // down to the one row that has it. It gives any other group's input as it is.
 func extremeRow(r *logical.Group, aggregates []logical.Aggregate) logical.Rel {
-	if len(r.Keys) > 0 || len(aggregates) != 1 {
+	if len(r.Keys) > 0 || len(aggregates) != 1 || !isExtreme(aggregates[0]) {
 		return r.Input
 	}
 	a := aggregates[0]
-	if a.Func.Name != "min" && a.Func.Name != "max" || a.Filter != nil {
-		return r.Input
-	}
-	if _, isColumn := a.Args[0].(*logical.Var); !isColumn {
-		return r.Input
-	}
 	greatest := a.Func.Name == "max"
 	order := []logical.Sort{{Expr: a.Args[0], Descending: greatest, NullsFirst: greatest}}
 	return &logical.Limit{Input: logical.Filter(r.Input, logical.NotNull(a.Args[0])), Order: order, Count: logical.One}
+}
+
+func isExtreme(a logical.Aggregate) bool {
+	if a.Func.Name != "min" && a.Func.Name != "max" || a.Filter != nil {
+		return false
+	}
+	_, isColumn := a.Args[0].(*logical.Var)
+	return isColumn
+}
+
+// maxExtremes bounds the groups that splitExtremes makes.
+const maxExtremes = 4
+
+// splitExtremes gives each of several least and greatest values a group of its own, which
+// extremeRow then cuts down. It gives nil for any other group.
+func (l *Lowerer) splitExtremes(r *logical.Group, aggregates []logical.Aggregate) logical.Rel {
+	extremes, others := partition(aggregates, isExtreme)
+	if !l.live || len(r.Keys)+len(others) > 0 || len(extremes) < 2 || len(extremes) > maxExtremes {
+		return nil
+	}
+	return logical.Join(logical.Each(extremes, func(a logical.Aggregate) logical.Rel {
+		return &logical.Group{Input: r.Input, Aggregates: []logical.Aggregate{a}}
+	})...)
 }

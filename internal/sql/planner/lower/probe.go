@@ -26,13 +26,14 @@ type probe struct {
 	keys        []key
 	bounds      []bound
 	rating      rating
-	// exceptional marks an alternative that only a guard limits, such as "or is an administrator".
-	// It is taken to be off for most users.
+	// exceptional marks an alternative that only a guard or IS NULL limits, such as "or is an
+	// administrator" and "or belongs to no tenant". It is taken to add few rows for most users.
 	exceptional bool
 }
 
 type key struct {
 	column int
+	null   bool
 	values []expr
 	array  expr
 	from   *source
@@ -40,10 +41,21 @@ type key struct {
 
 func (k key) operands() []expr { return append(slices.Clip(k.values), k.array) }
 
+// bound is one end of a span. Without an op, it is a prefix.
 type bound struct {
 	column int
 	op     plan.Operator
 	value  expr
+}
+
+func (p probe) operands() (all []expr) {
+	for _, k := range p.keys {
+		all = append(all, k.operands()...)
+	}
+	for _, b := range p.bounds {
+		all = append(all, b.value)
+	}
+	return slices.DeleteFunc(all, func(e expr) bool { return e == nil })
 }
 
 func (p probe) unbounded() bool { return len(p.keys)+len(p.bounds) == 0 }
@@ -130,6 +142,9 @@ func (p prober) implied(e expr) choice {
 	if sum.Subquery {
 		return p.throughSubquery(e)
 	}
+	if found := p.computed(e); found != nil {
+		return found
+	}
 	return anything()
 }
 
@@ -165,7 +180,7 @@ func (p prober) any(alternatives []choice) choice {
 		if (choice{one}).trivial() {
 			return anything()
 		}
-		either[i].exceptional = one.exceptional || one.unbounded()
+		either[i].exceptional = one.exceptional || one.unbounded() || len(one.keys) == 1 && one.keys[0].null
 		if p.summarize(one.when...).Fallible {
 			either[i].when = []expr{&plan.TrueOrFails{Value: logical.And(one.when...)}}
 		}
@@ -238,14 +253,14 @@ func (p prober) merge(a, b probe) probe {
 	}
 	for _, k := range b.keys {
 		repeated := func(old key) bool {
-			return old.column == k.column && old.from == k.from && slices.EqualFunc(old.operands(), k.operands(), p.same)
+			return old.column == k.column && old.from == k.from && old.null == k.null && slices.EqualFunc(old.operands(), k.operands(), p.same)
 		}
 		if !slices.ContainsFunc(a.keys, repeated) {
 			merged.keys = append(merged.keys, k)
 		}
 	}
 	listed := func(column int) bool {
-		return slices.ContainsFunc(merged.keys, func(k key) bool { return k.column == column && k.from == nil })
+		return slices.ContainsFunc(merged.keys, func(k key) bool { return k.column == column && k.from == nil && !k.null })
 	}
 	if unique(p.scan.Table, listed) {
 		merged.rating = narrowest
@@ -256,9 +271,13 @@ func (p prober) merge(a, b probe) probe {
 // rateKey trusts a value that comes from a claim or from another row to be selective. It does not
 // tell literals from parameters, so that both give one plan.
 func (p prober) rateKey(k key) rating {
-	base := p.scan.Table.Columns[k.column].Type.Base
 	sum := p.summarize(k.operands()...)
-	if base != value.BaseBool && base != value.BaseEnum && (sum.Session || len(sum.Reads) > 0 || identifies(p.scan.Table, k.column)) {
+	trusted := sum.Session || len(sum.Reads) > 0
+	if !p.isDerived(k.column) {
+		base := p.scan.Table.Columns[k.column].Type.Base
+		trusted = base != value.BaseBool && base != value.BaseEnum && (trusted || identifies(p.scan.Table, k.column))
+	}
+	if trusted {
 		return selective
 	}
 	return broad

@@ -60,7 +60,7 @@ func (l *Lowerer) push(r logical.Rel, own logical.Set, condition expr) expr {
 // may compare with a value that fails, because a probe evaluates that before any row is read.
 func (l *Lowerer) scanTakes(own logical.Set, condition expr, sum logical.Summary) bool {
 	if inner, _, ok := l.joinKey(condition, own); ok {
-		if _, isColumn := inner.(*logical.Var); !isColumn {
+		if _, isColumn := inner.(*logical.Var); !isColumn && !l.derivable(inner, own) {
 			return false // It is left for a Lookup.
 		}
 	}

@@ -17,6 +17,9 @@ func (s *scope) relation(r logical.Rel, want request) stream {
 		if rows, ok := s.lookup(r, want, kept); ok {
 			return rows
 		}
+		if _, isScan := r.(*logical.Scan); isScan && s.live {
+			want.filter, kept = partition(kept, func(e expr) bool { return s.summarize(e).Plain() })
+		}
 		want.hints = slices.Concat(kept, want.hints)
 		want.need = want.need.With(kept...)
 	}
@@ -102,6 +105,9 @@ func (s *scope) compute(r *logical.Compute, want request) stream {
 
 func (s *scope) group(r *logical.Group, want request) stream {
 	aggregates, _ := partition(r.Aggregates, func(a logical.Aggregate) bool { return want.need[a.Var] })
+	if split := s.splitExtremes(r, aggregates); split != nil {
+		return s.relation(split, request{need: want.need, identified: want.identified})
+	}
 	keys := logical.Each(r.Keys, func(d logical.Def) expr { return d.Expr })
 	reads, sequenced := slices.Clone(keys), false
 	for _, a := range aggregates {
@@ -154,7 +160,10 @@ func (s *scope) window(r *logical.Window, want request) stream {
 	for i := range calls {
 		calls[i].Args = f.exprs(calls[i].Args)
 	}
-	in.node = &plan.Partition{Input: in.node, By: positions(in.layout, r.By), Order: orderOver(in.layout, order), Calls: calls}
+	in.node = &plan.Partition{
+		Input: in.node, By: positions(in.layout, r.By), Order: orderOver(in.layout, order), Calls: calls,
+		Top: s.over(nil).expr(s.top(r, calls, want.hints)),
+	}
 	in.layout = slices.Concat(in.layout, vars)
 	return in
 }

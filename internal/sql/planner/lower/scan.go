@@ -19,6 +19,9 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 	if len(where) > 0 {
 		node.Where = f.exprs(where)
 	}
+	if len(want.filter) > 0 {
+		node.Filter = f.exprs(want.filter)
+	}
 	if want.identified {
 		rows.identity = logical.Each(r.Table.Key, func(column int) expr { return r.Vars[column] })
 	}
@@ -28,19 +31,14 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 	}
 	s.note(r.Table.ID)
 
-	single := s.single(r, where)
+	single, d := s.single(r, where), &deriver{prober: s.prober(r)}
 	if want.limited && !single {
-		order := breakTies(want.order, rows.identity)
-		if foreign := slices.Index(positions(rows.layout, logical.Keys(order)), -1); foreign >= 0 {
-			order = order[:foreign]
-		}
-		if rows.streamed = len(order) > 0; rows.streamed {
-			node.Order = orderOver(rows.layout, order)
-		}
+		node.Order = d.order(breakTies(want.order, rows.identity))
+		rows.streamed = node.Order != nil
 	}
 
 	if s.live && len(r.Table.Key) > 0 {
-		read := want.need.With(slices.Concat(where, want.hints, logical.Keys(want.order), []expr{r.Policy})...)
+		read := want.need.With(slices.Concat(where, want.filter, want.hints, logical.Keys(want.order), []expr{r.Policy})...)
 		for column, v := range r.Vars {
 			if read[v] || slices.Contains(r.Table.Key, column) {
 				node.Reads = append(node.Reads, column)
@@ -48,20 +46,20 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 		}
 	}
 
-	p := s.prober(r)
-	chosen := p.choose(slices.Concat(where, want.hints))
-	node.Probes = s.probes(chosen, node.Order)
-	node.Narrowed = slices.ContainsFunc(want.hints, func(e expr) bool { return !p.implied(e).trivial() })
-	if r.Policy == nil {
-		return rows
+	hints := slices.Concat(want.filter, want.hints)
+	node.Probes = s.probes(d.settle(d.choose(slices.Concat(where, hints))), node.Order)
+	node.Narrowed = slices.ContainsFunc(hints, func(e expr) bool { return !d.implied(e).trivial() })
+	if r.Policy != nil {
+		node.Policy = f.expr(r.Policy)
+		if !single {
+			node.Gate = s.over(nil).expr(d.gate(where))
+		}
+		if own := d.choose(nil); s.live && !own.trivial() {
+			node.PolicyProbes = s.probes(d.settle(own), nil)
+		}
 	}
-	node.Policy = f.expr(r.Policy)
-	if !single {
-		node.Gate = s.over(nil).expr(p.gate(where))
-	}
-	if own := p.choose(nil); s.live && !own.trivial() {
-		node.PolicyProbes = s.probes(own, nil)
-	}
+	d.finish(node)
+	rows.layout = slices.Concat(rows.layout, logical.Exprs(logical.NewVars(len(d.used))))
 	return rows
 }
 
@@ -115,6 +113,8 @@ func (s *scope) probes(c choice, order []value.Order) []plan.Probe {
 
 func (f *frame) key(k key) plan.Key {
 	switch {
+	case k.null:
+		return plan.Key{Column: k.column, Null: true}
 	case k.from != nil:
 		return plan.Key{Column: k.column, From: new(f.query(*k.from))}
 	case k.array != nil:
@@ -125,10 +125,15 @@ func (f *frame) key(k key) plan.Key {
 }
 
 // span picks one column to bound: the earliest in the scan's order, or else the first written.
+// A prefix comes last, since a pattern may turn out to have none.
 func (f *frame) span(p probe, order []value.Order) *plan.Span {
 	bounds, _ := partition(p.bounds, func(b bound) bool { return !p.hasKey(b.column) })
 	if len(bounds) == 0 {
 		return nil
+	}
+	prefixes, bounds := partition(bounds, func(b bound) bool { return b.op == 0 })
+	if len(bounds) == 0 {
+		return &plan.Span{Column: prefixes[0].column, Prefix: f.expr(prefixes[0].value)}
 	}
 	span := &plan.Span{Column: bounds[0].column}
 	for _, o := range slices.Backward(order) {

@@ -25,6 +25,8 @@ type Lowerer struct {
 	live     bool
 	tables   []catalog.TableID
 	policies map[*logical.Scan][]choice
+	// derived has the expressions of each scan that probes have been found for.
+	derived  map[*logical.Scan][]expr
 	subplans map[source]subplan
 }
 
@@ -36,7 +38,7 @@ type subplan struct {
 
 // New makes a Lowerer. Its methods report errors through logical.Fail.
 func New(budget *logical.Budget, live bool) *Lowerer {
-	return &Lowerer{budget: budget, live: live, policies: map[*logical.Scan][]choice{}, subplans: map[source]subplan{}}
+	return &Lowerer{budget: budget, live: live, policies: map[*logical.Scan][]choice{}, derived: map[*logical.Scan][]expr{}, subplans: map[source]subplan{}}
 }
 
 func (l *Lowerer) summarize(exprs ...expr) logical.Summary {

@@ -12,7 +12,9 @@ import (
 type request struct {
 	// where must be applied. The hints are applied further up, and may narrow a scan.
 	where, hints []expr
-	need         logical.Set
+	// filter is what a scan must apply after its policy.
+	filter []expr
+	need   logical.Set
 	// identified asks for the columns that tell rows apart.
 	identified bool
 	// limited says that a Limit takes the first rows in this order, and could stream them.

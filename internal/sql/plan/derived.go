@@ -1,0 +1,58 @@
+package plan
+
+import (
+	"sync"
+
+	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// Derive gives the scan its derived columns. Each expression reads only the table's columns and
+// constants. Where one fails, its column is NULL.
+func (n *Scan) Derive(exprs []Expr) {
+	formulas := make([]*access.Formula, len(exprs))
+	for i, e := range exprs {
+		f := &access.Formula{ID: access.FormulaID(Format(e, nil)), Value: func(row value.Row) value.Value { return orNull(e, row) }}
+		EachColumn(func(column int) { f.Reads = append(f.Reads, column) }, e)
+		formulas[i] = f
+	}
+	n.derivations, n.Derived = exprs, access.Derive(len(n.Table.Columns), formulas)
+}
+
+var envs = sync.Pool{New: func() any { return new(Env) }}
+
+func orNull(e Expr, row value.Row) value.Value {
+	env := envs.Get().(*Env)
+	env.Row = row
+	v, err := e.Eval(env)
+	env.Row, env.Meter = "", Meter{}
+	envs.Put(env)
+	if err != nil {
+		return value.Null
+	}
+	return v
+}
+
+// EachColumn calls f for each use of a column in some expressions, which may be nil.
+func EachColumn(f func(column int), exprs ...Expr) {
+	var visit func(Expr) Expr
+	visit = func(e Expr) Expr {
+		if column, ok := e.(*Column); ok {
+			f(column.Index)
+		}
+		return Rewrite(e, visit)
+	}
+	for _, e := range exprs {
+		visit(e)
+	}
+}
+
+// ColumnName describes a column of the scan's rows for people.
+func (n *Scan) ColumnName(column int) string {
+	if column < len(n.Table.Columns) {
+		return n.Table.Columns[column].Name
+	}
+	p := printer{within: n}
+	p.expr(n.derivations[column-len(n.Table.Columns)])
+	return string(p.text)
+}
