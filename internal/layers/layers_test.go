@@ -14,15 +14,15 @@ const module = "github.com/fanlight/fanlight/"
 // its own tree and from lower layers, and not from another tree of its own layer.
 var layers = [][]string{
 	{"internal/wait", "internal/nonblock", "internal/testkit", "workloads"},
-	{"internal/lsn", "internal/vfs", "internal/pgtest", "internal/browsertest"},
+	{"internal/lsn", "internal/vfs", "internal/pgtest", "internal/jstest", "internal/doctest", "internal/browsertest"},
 	{"internal/sql", "internal/changelog"},
 	{"internal/entry", "internal/delivery"},
 	{"internal/store", "internal/protocol", "internal/auth"},
 	{"internal/primary", "internal/source", "internal/match", "internal/gateway", "client"},
 	{"internal/cluster", "internal/window", "internal/audit", "internal/workload", "internal/local", "internal/watch", "internal/check"},
-	{"internal/engine", "internal/bench"},
+	{"internal/engine", "internal/demo", "internal/bench"},
 	{"internal/node", "internal/sql/sqltest"},
-	{"cmd", "e2e", "peers", "internal/layers"},
+	{"cmd", "e2e", "clients", "peers", "internal/layers"},
 }
 
 // forbidden lists what a package must not depend on, even through others.

@@ -1,0 +1,61 @@
+package conformance
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/delivery"
+	gt "github.com/fanlight/fanlight/internal/gateway/gatewaytest"
+)
+
+// giveTokens answers the library's next requests for a token. An empty one is a failure.
+func (s *subject) giveTokens(tokens ...string) {
+	s.t.Helper()
+	for _, token := range tokens {
+		s.expect(asks, "token")
+		s.do(command{Do: "giveToken", Token: token})
+	}
+}
+
+func TestBadTokenEndsTheClient(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		s.do(command{Do: "start", URLs: []string{gt.Start(t).URL}, Token: gt.Token(t, "ann", "exp", 1)})
+		s.subscribe("q")
+		s.expect(steps, "failed 28000")
+		s.shows("q", "error 28000")
+	})
+}
+
+func TestThreeBadTokensEndTheClient(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		s.do(command{Do: "start", URLs: []string{gt.Start(t).URL}})
+		s.subscribe("q")
+		expired := gt.Token(t, "ann", "exp", 1)
+		s.giveTokens(expired, expired, expired)
+		s.expect(steps, "failed 28000")
+		s.expectNone(asks)
+	})
+}
+
+func TestTokenIsRefreshedBeforeItExpires(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		n := gt.Start(t)
+		s.do(command{Do: "start", URLs: []string{n.URL}})
+		s.subscribe("q")
+		s.giveTokens("", gt.Token(t, "ann", "exp", 1), gt.Token(t, "ann", "exp", time.Now().Unix()+9))
+		s.expect(drops, "other", "28000")
+		session := n.Session()
+		session.Answer(0x10)
+
+		s.giveTokens("", gt.Token(t, "ann"))
+		if who := gt.Expect[delivery.Identity](session); who.Context != session.Who.Context || who.AllClaims == session.Who.AllClaims {
+			t.Errorf("got %v after %v", who, session.Who)
+		}
+		s.do(command{Do: "setToken", Token: gt.Token(t, "bob")})
+		if who := gt.Expect[delivery.Identity](session); !strings.Contains(who.Claims, "bob") {
+			t.Errorf("got %v", who)
+		}
+		s.expectNone(drops)
+	})
+}

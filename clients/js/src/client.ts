@@ -1,0 +1,196 @@
+import { Connection, type ConnectionOptions } from "./connection.js";
+import { badToken, closedError, type FanlightError } from "./errors.js";
+import type { ClientEvent } from "./events.js";
+import { Listeners } from "./listeners.js";
+import { formatPosition, type Position, parsePosition } from "./position.js";
+import { type Compiled, compile, type Query, type RowOf, type RowOptions } from "./query.js";
+import { awaitPosition } from "./requests.js";
+import { Results } from "./results.js";
+import { LiveQuery, type Subscription } from "./subscription.js";
+
+export interface ClientOptions extends ConnectionOptions, RowOptions {
+  /** Lets one step cover several commits, which suits slow links and very hot results. */
+  merge?: boolean;
+}
+
+export interface SubscribeOptions {
+  /** The query is planned and answered only at or past this position, such as that of your own write. */
+  after?: Position | undefined;
+}
+
+interface Waiter {
+  position: bigint;
+  settle(error?: unknown): void;
+}
+
+/** A browser's signs that the device has woken or changed networks. */
+const wakeEvents = ["online", "visibilitychange", "pageshow"];
+
+/**
+ * One user's connection to a cluster. It carries any number of subscriptions and moves them all
+ * together, one whole transaction at a time. When its node fails it goes to another, and gets every
+ * step that it missed. It connects at its first subscription, so making one on a server costs nothing.
+ */
+export class Client {
+  private readonly results: Results;
+  private readonly connection: Connection;
+  private readonly listeners = new Listeners<ClientEvent>();
+  private readonly waiters = new Set<Waiter>();
+  private used = false;
+  private offline = false;
+  /** Why the client has ended. */
+  private error: FanlightError | undefined;
+
+  /** Throws a TypeError if the options are not valid. */
+  constructor(options: ClientOptions) {
+    const emit = (event: ClientEvent) => this.listeners.emit(event);
+    const results = new Results(options, (request) => this.connection.send(request), emit);
+    this.results = results;
+    this.connection = new Connection(options, {
+      get place() {
+        return results.place;
+      },
+      freshness: results.freshness,
+      greet: (token, wantReset) => {
+        results.greet(token, !!options.merge, wantReset);
+        for (const { position } of this.waiters) this.connection.send(awaitPosition(position));
+      },
+      advance: (record) => {
+        results.advance(record);
+        if (this.waiters.size > 0) this.releaseWaiters();
+      },
+      rejected: (id, error) => results.reject(id, error),
+      connected: (url) => emit({ kind: "connected", url }),
+      disconnected: (url, error) => this.error ?? emit({ kind: "disconnected", url, error }),
+      failed: (url, error) => {
+        this.end(error);
+        emit({ kind: "failed", url, error });
+      },
+    });
+  }
+
+  /** Where all of the client's results stand. It is `0/0` until a node has served the client. */
+  get position(): Position {
+    return formatPosition(this.results.place.position);
+  }
+
+  /** The node that serves the client now, if one does. */
+  get url(): string | undefined {
+    return this.connection.url;
+  }
+
+  /** Starts a subscription. Its first result, or the database's error, arrives later. */
+  subscribe<Q extends Query>(query: Q, options: SubscribeOptions = {}): Subscription<RowOf<Q>> {
+    return this.subscribeCompiled(compile(query), options) as Subscription<RowOf<Q>>;
+  }
+
+  /** @internal */
+  subscribeCompiled(query: Compiled, { after }: SubscribeOptions): LiveQuery {
+    const subscription = new LiveQuery(this.results, query, after === undefined ? 0n : parsePosition(after));
+    this.use();
+    this.results.request(subscription);
+    if (this.error) subscription.drop(this.error);
+    return subscription;
+  }
+
+  /** Calls the listener for each event, in order. Returns a function that stops that. */
+  onEvent(listener: (event: ClientEvent) => void): () => void {
+    return this.listeners.add(listener);
+  }
+
+  /**
+   * Resolves when every result is at or past a position. To read your own write, have your server
+   * run `SELECT pg_current_wal_lsn()` after the commit, and wait for that.
+   */
+  waitFor(position: Position, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
+    return new Promise((resolve, reject) => {
+      const abort = () => waiter.settle(signal?.reason ?? new Error("the wait was aborted"));
+      const waiter: Waiter = {
+        position: parsePosition(position),
+        settle: (error) => {
+          this.waiters.delete(waiter);
+          signal?.removeEventListener("abort", abort);
+          if (error === undefined) resolve();
+          else reject(error);
+        },
+      };
+      if (this.error) throw this.error;
+      if (signal?.aborted) return abort();
+      this.use();
+      signal?.addEventListener("abort", abort);
+      this.waiters.add(waiter);
+      this.releaseWaiters();
+      if (this.waiters.has(waiter)) this.connection.send(awaitPosition(waiter.position));
+    });
+  }
+
+  /**
+   * Replaces the token, also on the open connection. If the client had given up on a bad token, its
+   * subscriptions start again. For another user make another client, so that no row of this one is left on show.
+   */
+  setToken(token: string): void {
+    if (typeof token !== "string" || !token) throw new TypeError("no token: want a JWT");
+    this.connection.tokens.set(token);
+    this.signInAgain();
+  }
+
+  /** Takes the client offline until `reconnect`. It keeps its results, which turn stale. */
+  disconnect(): void {
+    this.offline = true;
+    this.connection.stop();
+  }
+
+  /** Connects at once if the client is offline, waits to retry, or has given up on a token. Otherwise it tests its socket. */
+  reconnect(): void {
+    this.offline = false;
+    this.signInAgain();
+    if (this.used) this.use();
+    this.wake();
+  }
+
+  /** Ends the client and its subscriptions. */
+  close(): void {
+    this.end(closedError());
+  }
+
+  private readonly wake = (): void => {
+    if (this.error) return;
+    if (this.results.place.history) this.results.freshness.judge();
+    this.connection.wake();
+  };
+
+  private use(): void {
+    if (this.error) return;
+    if (!this.offline) this.connection.start();
+    if (!this.used) for (const name of wakeEvents) globalThis.addEventListener?.(name, this.wake);
+    this.used = true;
+  }
+
+  private signInAgain(): void {
+    if (this.error?.code !== badToken) return;
+    this.error = undefined;
+    for (const subscription of this.results.all) subscription.restart();
+    this.use();
+    this.results.notifyAll();
+  }
+
+  private releaseWaiters(): void {
+    const reached = [...this.waiters].filter(({ position }) => position <= this.results.place.position);
+    if (reached.length > 0) this.listeners.emit({ kind: "reached", position: this.position });
+    for (const waiter of reached) waiter.settle();
+  }
+
+  private end(error: FanlightError): void {
+    this.error = error;
+    this.used = false;
+    for (const name of wakeEvents) globalThis.removeEventListener?.(name, this.wake);
+    this.connection.stop();
+    this.results.freshness.stop();
+    for (const subscription of this.results.all) subscription.drop(error);
+    for (const waiter of this.waiters) waiter.settle(error);
+    this.results.notifyAll();
+  }
+}
+
+/** Makes a client. It throws a TypeError if the options are not valid. */
+export const createClient = (options: ClientOptions): Client => new Client(options);

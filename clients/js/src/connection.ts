@@ -1,0 +1,175 @@
+import { asError, badToken, type FanlightError } from "./errors.js";
+import { probe, type WebSocketClass } from "./link.js";
+import { type Node, Nodes } from "./nodes.js";
+import { refresh } from "./requests.js";
+import { type Ending, Session, type SessionOwner } from "./session.js";
+import { jitter, type Timer } from "./time.js";
+import { type TokenSource, Tokens } from "./token.js";
+
+/** How many tokens in a row nodes may refuse before the client gives up. */
+const maxTokenRefusals = 3;
+/** The longest time between looks at other nodes, and how long each may take. */
+const probeEveryMs = 3000;
+
+/** Where and as whom a client connects. */
+export interface ConnectionOptions {
+  /** A `ws://` or `wss://` address, or those of several nodes. The client starts with the first, and fails over to the others. */
+  url: string | readonly string[];
+  /** A JWT, or a function that gives one. The function is called again before its token expires, and if a node refuses it. */
+  token: string | TokenSource;
+  /** For a runtime with no WebSocket of its own, such as Node.js 20. */
+  WebSocket?: WebSocketClass;
+}
+
+/** What a connection works for. */
+export interface ConnectionOwner extends Pick<SessionOwner, "place" | "freshness" | "advance" | "rejected"> {
+  /** Sends the hello, and all that the client holds and wants. After a step that did not fit, a replay would only bring it again. */
+  greet(token: string, wantReset: boolean): void;
+  connected(url: string): void;
+  disconnected(url: string, error: Error): void;
+  /** The connection has stopped, because trying again would not help. */
+  failed(url: string, error: FanlightError): void;
+}
+
+/** Makes one session after another, from `start` until `stop`. */
+export class Connection {
+  readonly tokens: Tokens;
+  private readonly nodes: Nodes;
+  private readonly Socket: WebSocketClass;
+  private running = false;
+  private session: Session | undefined;
+  /** The wait before the next session, or for its token. */
+  private attempt: { timer: Timer; waitMs: number } | undefined;
+  private refusals = 0;
+  private wantReset = false;
+  /** How many open sockets have fallen silent of late. */
+  private silences = 0;
+  private nextProbe = 0;
+  private stopProbe: (() => void) | undefined;
+
+  constructor(
+    options: ConnectionOptions,
+    private readonly owner: ConnectionOwner,
+  ) {
+    this.nodes = new Nodes([options.url ?? []].flat());
+    this.tokens = new Tokens(options.token, (token) => this.send(refresh(token)));
+    this.Socket = options.WebSocket ?? globalThis.WebSocket;
+  }
+
+  /** The node that serves the client. */
+  get url(): string | undefined {
+    return this.session?.served ? this.session.node.url : undefined;
+  }
+
+  /** With no open socket it does nothing, because the next hello says it all again. */
+  send(request: Uint8Array): void {
+    this.session?.send(request);
+  }
+
+  start(): void {
+    if (this.running) return;
+    if (!this.Socket)
+      throw new TypeError("this runtime has no WebSocket: pass the one of the package ws as the option WebSocket");
+    this.running = true;
+    this.refusals = 0;
+    this.plan();
+  }
+
+  stop(): void {
+    this.running = false;
+    this.cancelAttempt();
+    this.tokens.stop();
+    this.session?.end({ why: "left", error: new Error("the client was taken offline") });
+  }
+
+  /** The network may be another one now, so an open socket is in doubt and earlier failures mean nothing. */
+  wake(): void {
+    this.session?.check();
+    if (!this.attempt || this.attempt.waitMs <= 0) return;
+    this.cancelAttempt();
+    this.nodes.forget();
+    this.plan();
+  }
+
+  private cancelAttempt(): void {
+    clearTimeout(this.attempt?.timer);
+    this.attempt = undefined;
+  }
+
+  private plan(): void {
+    const [node, waitMs] = this.nodes.next();
+    const dial = async () => {
+      attempt.waitMs = 0;
+      try {
+        await this.tokens.ensure();
+        if (this.attempt !== attempt) return;
+        this.session = new Session(this.Socket, node, this.silences, this.sessionOwner(node));
+        this.attempt = undefined;
+      } catch (error) {
+        if (this.attempt === attempt) this.ended(node, { why: "broken", error: asError(error) });
+      }
+    };
+    const attempt = { timer: setTimeout(dial, Math.max(waitMs, 0)), waitMs };
+    this.attempt = attempt;
+  }
+
+  private sessionOwner(node: Node): SessionOwner {
+    const { owner, tokens } = this;
+    return {
+      get place() {
+        return owner.place;
+      },
+      freshness: owner.freshness,
+      opened: () => owner.greet(tokens.value, this.wantReset),
+      serving: () => owner.connected(node.url),
+      advance: (record) => owner.advance(record),
+      accepted: (lifetimeMs) => tokens.accepted(lifetimeMs),
+      rejected: (id, error) => owner.rejected(id, error),
+      behind: () => this.probe(node),
+      ended: (ending) => this.ended(node, ending),
+    };
+  }
+
+  /** A client cannot tell a node that is cut off from a primary that is down, so it leaves only for a node that is ready. */
+  private probe(node: Node): void {
+    const other = this.nodes.other(node);
+    if (!other || performance.now() < this.nextProbe) return;
+    this.nextProbe = performance.now() + jitter(probeEveryMs);
+    this.stopProbe?.();
+    this.stopProbe = probe(this.Socket, other.url, probeEveryMs, () => {
+      this.nodes.preferred = other;
+      this.session?.end({ why: "left", error: new Error("the node is behind, and another one is not") });
+    });
+  }
+
+  private ended(node: Node, ending: Ending): void {
+    const { nodes } = this;
+    if (this.session?.served) {
+      this.refusals = 0;
+      this.wantReset = ending.why === "violation";
+      nodes.forget();
+      // A node that sends its clients away paces them itself.
+      if (ending.why !== "refused") nodes.spread();
+    }
+    if (this.session) this.silences = this.session.silences;
+    this.session = this.attempt = undefined;
+    this.stopProbe?.();
+    this.tokens.stop();
+
+    if (ending.why === "refused" && !ending.error.retryAfterMs && !this.mendToken(ending.error)) {
+      this.running = false;
+      this.owner.failed(node.url, ending.error);
+      return;
+    }
+    if (ending.why === "left") nodes.preferred ??= node;
+    else if (ending.why === "silent") nodes.timedOut(node);
+    else nodes.failed(node, ending.why === "refused" ? ending.error.retryAfterMs : 0);
+    if (this.running) this.plan();
+    this.owner.disconnected(node.url, ending.error);
+  }
+
+  /** Whether another token may help. If so, the next session gets one. */
+  private mendToken(error: FanlightError): boolean {
+    return error.code === badToken && this.tokens.forget() && ++this.refusals < maxTokenRefusals;
+  }
+}

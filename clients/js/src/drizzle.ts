@@ -1,0 +1,111 @@
+// Drizzle shapes a row only inside its drivers, so this file reads the fields of a query that they
+// read. It imports nothing of Drizzle. A test compares its rows with those of Drizzle's own driver.
+
+import type { Parsers } from "./values.js";
+
+/** A select or a relational query of Drizzle. */
+export interface DrizzleQuery<Result = unknown> {
+  readonly _: { readonly result: Result };
+  toSQL(): { sql: string; params: unknown[] };
+}
+
+/** What Drizzle's columns expect from a driver, where that differs from the default. */
+export const drizzleParsers: Parsers = {
+  bigint: String,
+  "timestamp with time zone": String,
+  "timestamp without time zone": String,
+};
+
+/** Makes a row from its values, in the order of the columns. */
+export type Shaper = (values: unknown[]) => unknown;
+
+interface Decoder {
+  columnType?: string;
+  mapFromDriverValue(value: unknown): unknown;
+}
+
+/** A column, an expression, an aliased one, a subquery, a table, or an object of more of them. */
+interface Field extends Partial<Decoder> {
+  getSQL?: unknown;
+  table?: Record<symbol, string>;
+  decoder?: Decoder;
+  sql?: Field;
+  _?: Field;
+  [columns: symbol]: Fields | undefined;
+}
+
+type Fields = Record<string, Field>;
+
+interface Internals {
+  config: { fields: Fields };
+  /** Only a select has it. */
+  joinsNotNullableMap?: Record<string, boolean>;
+  mode?: "first" | "many";
+  prepare(name: string): { customResultMapper(rows: unknown[][]): unknown };
+}
+
+/** A selection as a tree. Its leaves are in the order of the result's columns. */
+type Shape = { column: number; decoder: Decoder; table: string | undefined } | [key: string, shape: Shape][];
+
+function shapeOf(fields: Fields, columns: { count: number }): Shape {
+  return Object.entries(fields).map(([key, field]) => {
+    const nested = typeof field.getSQL === "function" ? field[Symbol.for("drizzle:Columns")] : (field as Fields);
+    if (nested) return [key, shapeOf(nested, columns)];
+    const column = columns.count++;
+    if (field.mapFromDriverValue) {
+      return [key, { column, decoder: field as Decoder, table: field.table?.[Symbol.for("drizzle:Name")] }];
+    }
+    return [key, { column, decoder: (field.decoder ?? (field._ ?? field).sql?.decoder)!, table: undefined }];
+  });
+}
+
+/** Two selects can have one SQL text and differ in their rows' keys or conversions. This tells them apart. */
+function describe(shape: Shape): unknown {
+  if (Array.isArray(shape)) return shape.map(([key, inner]) => [key, describe(inner)]);
+  return shape.decoder.columnType ?? String(shape.decoder.mapFromDriverValue);
+}
+
+/** The columns of an object that all come from one outer-joined table. If they are NULL, so is the object. */
+function optionalColumns(shape: Shape, required: Record<string, boolean>): number[] {
+  if (!Array.isArray(shape)) return [];
+  const leaves = shape.flatMap(([, inner]) => (Array.isArray(inner) || inner.table === undefined ? [] : [inner]));
+  const table = leaves[0]?.table;
+  const optional = table !== undefined && !required[table] && leaves.every((leaf) => leaf.table === table);
+  return optional ? leaves.map((leaf) => leaf.column) : [];
+}
+
+function shaperOf(shape: Shape, required: Record<string, boolean>, depth: number): Shaper {
+  if (!Array.isArray(shape)) {
+    const { column, decoder } = shape;
+    return (values) => (values[column] === null ? null : decoder.mapFromDriverValue(values[column]));
+  }
+  const optional = depth === 1 ? optionalColumns(shape, required) : [];
+  const members = shape.map(([key, inner]) => [key, shaperOf(inner, required, depth + 1)] as const);
+  return (values) => {
+    if (optional.length > 0 && optional.every((column) => values[column] === null)) return null;
+    const row: Record<string, unknown> = {};
+    for (const [key, shaper] of members) row[key] = shaper(values);
+    return row;
+  };
+}
+
+/** How a query's rows are made. `variant` is equal for two queries of one text only if their rows are. */
+export function drizzleRows(query: DrizzleQuery): { variant: unknown; shaper(): Shaper } {
+  const internals = query as unknown as Internals;
+  const required = internals.joinsNotNullableMap;
+  if (required) {
+    const shape = shapeOf(internals.config.fields, { count: 0 });
+    return { variant: describe(shape), shaper: () => shaperOf(shape, required, 0) };
+  }
+  if (!internals.mode) throw new TypeError("only Drizzle's select, findMany and findFirst can be live");
+  return {
+    variant: "relational",
+    shaper() {
+      const prepared = internals.prepare("");
+      return (values) => {
+        const result = prepared.customResultMapper([values]);
+        return internals.mode === "first" ? result : (result as unknown[])[0];
+      };
+    },
+  };
+}

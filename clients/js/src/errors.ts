@@ -1,0 +1,24 @@
+/** A failure with a SQLSTATE, such as 42501 for a missing grant or 28000 for a bad token. */
+export class FanlightError extends Error {
+  override name = "FanlightError";
+
+  constructor(
+    readonly code: string,
+    message: string,
+    /** Set on a refusal for now, which the client retries by itself. */
+    readonly retryAfterMs = 0,
+  ) {
+    super(message);
+  }
+}
+
+/** The node said something that the protocol does not allow. */
+export class Violation extends Error {
+  override name = "Violation";
+}
+
+export const badToken = "28000";
+
+export const closedError = (): FanlightError => new FanlightError("08003", "the subscription or its client is closed");
+
+export const asError = (thrown: unknown): Error => (thrown instanceof Error ? thrown : new Error(String(thrown)));

@@ -1,0 +1,23 @@
+import { type Cell, Writer } from "./bytes.js";
+import type { Column } from "./records.js";
+
+const table = /* @__PURE__ */ Int32Array.from({ length: 256 }, (_, byte) => {
+  let crc = byte;
+  for (let bit = 0; bit < 8; bit++) crc = crc & 1 ? 0xedb88320 ^ (crc >>> 1) : crc >>> 1;
+  return crc;
+});
+
+function extend(before: number, bytes: Uint8Array): number {
+  let crc = before;
+  for (let i = 0; i < bytes.length; i++) crc = table[(crc ^ bytes[i]!) & 255]! ^ (crc >>> 8);
+  return crc;
+}
+
+/** The CRC-32 of a result as a reset encodes it. A node compares it with its own before it replays. */
+export function hashResult(columns: readonly Column[], rows: readonly (readonly Cell[])[]): number {
+  const out = new Writer().uint(columns.length);
+  for (const { name, type } of columns) out.string(name).string(type);
+  let crc = extend(-1, out.uint(rows.length).bytes);
+  for (const row of rows) crc = extend(crc, out.clear().row(row).bytes);
+  return ~crc >>> 0;
+}

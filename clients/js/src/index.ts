@@ -1,0 +1,10 @@
+export { type Client, type ClientOptions, createClient, type SubscribeOptions } from "./client.js";
+export { FanlightError } from "./errors.js";
+export type { ClientEvent } from "./events.js";
+export type { Position } from "./position.js";
+export type { Query, RowOf } from "./query.js";
+export type { Column } from "./records.js";
+export { identifier, type Sql, sql, type TextQuery } from "./sql.js";
+export type { Change, Result, Subscription } from "./subscription.js";
+export type { TokenSource } from "./token.js";
+export type { Parser, Parsers } from "./values.js";

@@ -1,0 +1,102 @@
+// One form for the kinds of query that a client takes.
+
+import type { Cell } from "./bytes.js";
+import { type DrizzleQuery, drizzleParsers, drizzleRows, type Shaper } from "./drizzle.js";
+import type { Column } from "./records.js";
+import type { Statement } from "./requests.js";
+import type { AnyRow, TextQuery } from "./sql.js";
+import { defaultParsers, type Parsers, parserFor, toCell } from "./values.js";
+
+/** A select of Kysely. */
+export interface KyselyQuery<Row = unknown> {
+  compile(): { readonly sql: string; readonly parameters: readonly unknown[] };
+  execute(): Promise<Row[]>;
+}
+
+/** A template of the `sql` tag, `{ sql, params }`, or a query of Drizzle or Kysely. */
+export type Query = TextQuery<unknown> | DrizzleQuery | KyselyQuery;
+
+/** The type of a query's rows. */
+export type RowOf<Q> =
+  Q extends DrizzleQuery<infer Result>
+    ? Result extends readonly (infer Row)[]
+      ? Row
+      : NonNullable<Result>
+    : Q extends KyselyQuery<infer Row>
+      ? Row
+      : Q extends TextQuery<infer Row>
+        ? unknown extends Row
+          ? AnyRow
+          : Row
+        : never;
+
+/** How cells become rows. Drizzle's queries ignore this, and follow their schema. */
+export interface RowOptions {
+  /** Parsers that replace the default ones, such as `{ numeric: (text) => new Decimal(text) }`. */
+  parsers?: Parsers;
+  /** Gives a row's key for a column's name, such as `createdAt` for `created_at`. */
+  columnKey?: (name: string) => string;
+}
+
+/** Makes a row from its cells. */
+export type RowMaker = (cells: readonly Cell[]) => unknown;
+
+export interface Compiled extends Statement {
+  /** Equal for two queries only if their results are. */
+  readonly key: string;
+  rowMaker(columns: readonly Column[], options: RowOptions): RowMaker;
+}
+
+/** Kysely's schemas are written for the `pg` driver, which gives these types. */
+const kyselyParsers: Parsers = {
+  bigint: String,
+  date: (text) => new Date(`${text}T00:00:00`),
+};
+
+/** Throws a TypeError for anything that is not a query. */
+export function compile(query: Query): Compiled {
+  const given: Partial<TextQuery<unknown> & DrizzleQuery & KyselyQuery> = Object(query);
+  if (given.toSQL) {
+    const { variant, shaper } = drizzleRows(query as DrizzleQuery);
+    return compiled(given.toSQL(), variant, (columns) => shaped(columns, shaper()));
+  }
+  if (given.compile) {
+    const { sql, parameters } = given.compile();
+    return compiled({ sql, params: parameters }, "kysely", (columns, options) =>
+      keyed(columns, kyselyParsers, options),
+    );
+  }
+  if (typeof given.sql !== "string") {
+    throw new TypeError("not a query: want sql`SELECT …`, { sql, params }, or a select of Drizzle or Kysely");
+  }
+  return compiled(query as TextQuery, "text", (columns, options) => keyed(columns, {}, options));
+}
+
+function compiled({ sql, params = [] }: TextQuery, variant: unknown, rowMaker: Compiled["rowMaker"]): Compiled {
+  const cells = Array.from(params, toCell);
+  return { sql, params: cells, key: JSON.stringify([sql, cells, variant]), rowMaker };
+}
+
+function shaped(columns: readonly Column[], shaper: Shaper): RowMaker {
+  const all = { ...defaultParsers, ...drizzleParsers };
+  const parsers = columns.map(({ type }) => parserFor(type, all));
+  return (cells) => shaper(cells.map((cell, i) => (cell === null ? null : parsers[i]!(cell))));
+}
+
+function keyed(columns: readonly Column[], dialect: Parsers, options: RowOptions): RowMaker {
+  const all = { ...defaultParsers, ...dialect, ...options.parsers };
+  const parsers = columns.map(({ type }) => parserFor(type, all));
+  const keys = columns.map(({ name }) => options.columnKey?.(name) ?? name);
+  const repeated = keys.find((key, i) => keys.indexOf(key) !== i);
+  if (repeated !== undefined) throw new TypeError(`two columns are named "${repeated}": rename one with AS`);
+  // In a copy of this, every key is a plain property, even __proto__.
+  const blank: AnyRow = Object.fromEntries(keys.map((key) => [key, null]));
+  return (cells) => {
+    const row = { ...blank };
+    for (let i = 0; i < keys.length; i++) {
+      const cell = cells[i] as Cell;
+      if (cell !== null) row[keys[i]!] = parsers[i]!(cell);
+    }
+    return row;
+  };
+}

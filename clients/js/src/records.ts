@@ -1,0 +1,194 @@
+// What a node says, as docs/protocol.md defines it.
+
+import { type Cell, Reader } from "./bytes.js";
+import { FanlightError, Violation } from "./errors.js";
+
+/** A column of a result. */
+export interface Column {
+  readonly name: string;
+  /** PostgreSQL's name for the type, such as `bigint` or `text[]`. */
+  readonly type: string;
+}
+
+/** A position, and the history within which it compares. Both are 0 until a node has sent one. */
+export interface Place {
+  readonly history: bigint;
+  readonly position: bigint;
+  /** The primary's time of the commit there. A restored primary uses positions again, but not times. */
+  readonly commitMicros: number;
+}
+
+export const nowhere: Place = { history: 0n, position: 0n, commitMicros: 0 };
+
+export type Edit =
+  | { kind: "insert"; to: number; cells: Cell[] }
+  | { kind: "remove"; from: number }
+  | { kind: "change"; from: number; to: number; cells: [column: number, cell: Cell][] };
+
+export interface Reset {
+  kind: "reset";
+  reason: string;
+  cursor: Uint8Array;
+  columns: Column[];
+  rows: Cell[][];
+}
+
+export type Item = { id: number } & (
+  | { kind: "update"; edits: Edit[] }
+  | Reset
+  | { kind: "end"; error: FanlightError }
+  | { kind: "stale" }
+);
+
+export interface Step extends Place {
+  kind: "step";
+  replayed: boolean;
+  /** The first commit of a merged step. */
+  first: bigint | undefined;
+  items: Item[];
+}
+
+export interface Progress extends Place {
+  kind: "progress";
+  freshAsOf: number;
+}
+
+export type NodeRecord =
+  | Step
+  | Progress
+  | { kind: "history" }
+  | { kind: "pong"; clock: number; ready: boolean }
+  | { kind: "accept"; lifetimeMs: number }
+  | { kind: "reject"; id: number; error: FanlightError }
+  | { kind: "close"; error: FanlightError };
+
+const replayedFlag = 1;
+const mergedFlag = 2;
+
+/** Reads the messages of one connection, in order. After it has thrown, it is useless. */
+export class Decoder {
+  private history: bigint;
+  private position: bigint;
+  private commitMicros: number;
+  private parts: Uint8Array[] = [];
+
+  /** `start` is what the hello said. */
+  constructor(start: Place) {
+    this.history = start.history;
+    this.position = start.position;
+    this.commitMicros = start.commitMicros;
+  }
+
+  /** Gives the records of the batch that this message ends, or none if the batch goes on. */
+  *records(message: unknown): Generator<NodeRecord> {
+    if (typeof message === "string") throw new Violation("a message is not binary");
+    const bytes = new Uint8Array(message as ArrayBuffer);
+    if (bytes[0] !== 0 && bytes[0] !== 1) throw new Violation("a message is not part of a batch");
+    this.parts.push(bytes.subarray(1));
+    if (bytes[0] === 1) return;
+    const input = new Reader(join(this.parts));
+    this.parts = [];
+    while (input.left > 0) yield this.record(input);
+  }
+
+  private record(input: Reader): NodeRecord {
+    const kind = input.byte();
+    switch (kind) {
+      case 1:
+        return this.step(input);
+      case 2: {
+        const position = this.advance(input);
+        this.commitMicros += input.int();
+        const { history, commitMicros } = this;
+        return { kind: "progress", history, position, commitMicros, freshAsOf: input.uint() };
+      }
+      case 3: {
+        const history = input.fixed64();
+        if (!history || history === this.history) throw new Violation("a history is not a new one");
+        this.history = history;
+        this.position = 0n;
+        return { kind: "history" };
+      }
+      case 4:
+        return { kind: "pong", clock: input.uint(), ready: input.byte() === 1 };
+      case 5:
+        return { kind: "accept", lifetimeMs: input.uint() };
+      case 6:
+        return { kind: "reject", id: input.uint(), error: readError(input) };
+      case 7:
+        return { kind: "close", error: readError(input) };
+    }
+    throw new Violation(`unknown record ${kind}`);
+  }
+
+  private advance(input: Reader): bigint {
+    if (!this.history) throw new Violation("a position came before any history");
+    this.position += input.bigUint();
+    return this.position;
+  }
+
+  private step(input: Reader): Step {
+    const flags = input.byte();
+    if (flags > (replayedFlag | mergedFlag)) throw new Violation(`unknown flags ${flags}`);
+    const position = this.advance(input);
+    const first = flags & mergedFlag ? position - input.bigUint() : undefined;
+    this.commitMicros += input.int();
+    const items: Item[] = [];
+    for (let kind = input.byte(); kind; kind = input.byte()) items.push(readItem(input, kind));
+    const { history, commitMicros } = this;
+    return { kind: "step", history, position, replayed: !!(flags & replayedFlag), first, commitMicros, items };
+  }
+}
+
+function join(parts: Uint8Array[]): Uint8Array {
+  if (parts.length === 1) return parts[0]!;
+  const whole = new Uint8Array(parts.reduce((size, part) => size + part.length, 0));
+  let at = 0;
+  for (const part of parts) {
+    whole.set(part, at);
+    at += part.length;
+  }
+  return whole;
+}
+
+const readError = (input: Reader) => new FanlightError(input.string(), input.string(), input.uint());
+
+function readItem(input: Reader, kind: number): Item {
+  const id = input.uint();
+  switch (kind) {
+    case 1: {
+      const edits: Edit[] = [];
+      for (let edit = input.byte(); edit; edit = input.byte()) edits.push(readEdit(input, edit));
+      return { kind: "update", id, edits };
+    }
+    case 2: {
+      const reason = input.string();
+      const cursor = input.opaque();
+      const columns = input.list(() => ({ name: input.string(), type: input.string() }));
+      const rows = input.list(() => input.list(input.cell));
+      if (rows.some((row) => row.length !== columns.length)) throw new Violation("a row does not fit its columns");
+      if (cursor.length === 0) throw new Violation("a reset has no cursor");
+      return { kind: "reset", id, reason, cursor, columns, rows };
+    }
+    case 3:
+      return { kind: "end", id, error: readError(input) };
+    case 4:
+      return { kind: "stale", id };
+  }
+  throw new Violation(`unknown item ${kind}`);
+}
+
+function readEdit(input: Reader, kind: number): Edit {
+  switch (kind) {
+    case 1:
+      return { kind: "insert", to: input.uint(), cells: input.list(input.cell) };
+    case 2:
+      return { kind: "remove", from: input.uint() };
+    case 3: {
+      const edit: Edit = { kind: "change", from: input.uint(), to: input.uint(), cells: [] };
+      for (let column = input.uint(); column; column = input.uint()) edit.cells.push([column - 1, input.cell()]);
+      return edit;
+    }
+  }
+  throw new Violation(`unknown edit ${kind}`);
+}

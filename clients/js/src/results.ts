@@ -1,0 +1,114 @@
+import { type FanlightError, Violation } from "./errors.js";
+import type { ClientEvent } from "./events.js";
+import { Freshness } from "./freshness.js";
+import { formatPosition } from "./position.js";
+import type { RowOptions } from "./query.js";
+import { type Item, nowhere, type Place, type Progress, type Step } from "./records.js";
+import * as requests from "./requests.js";
+import type { Change, LiveQuery, Registry } from "./subscription.js";
+
+/** All of a client's subscriptions, and the one position at which they stand. It owns no socket. */
+export class Results implements Registry {
+  place: Place = nowhere;
+  readonly freshness = new Freshness(() => {
+    this.notifyAll();
+    this.emit({ kind: this.freshness.stale ? "stale" : "live" });
+  });
+  /** In the order of their ids, which a connection needs. */
+  private readonly byID = new Map<number, LiveQuery>();
+  private lastID = 0;
+
+  constructor(
+    readonly rowOptions: RowOptions,
+    private readonly send: (request: Uint8Array) => void,
+    private readonly emit: (event: ClientEvent) => void,
+  ) {}
+
+  get isStale(): boolean {
+    return this.freshness.isStale;
+  }
+
+  get all(): LiveQuery[] {
+    return [...this.byID.values()];
+  }
+
+  request(subscription: LiveQuery): void {
+    this.byID.delete(subscription.id);
+    subscription.id = ++this.lastID;
+    this.byID.set(subscription.id, subscription);
+    this.send(requests.subscribe(subscription.id, subscription.query, subscription.after));
+  }
+
+  remove({ id }: LiveQuery): void {
+    if (this.byID.delete(id)) this.send(requests.unsubscribe(id));
+  }
+
+  notifyAll(): void {
+    for (const subscription of this.all) subscription.notify();
+  }
+
+  /** Tells a new connection all that the client holds and wants. */
+  greet(token: string, merge: boolean, wantReset: boolean): void {
+    const { all } = this;
+    this.send(requests.hello(token, merge, this.place, all.filter(({ held }) => held).length));
+    for (const { id, query, held } of all) {
+      if (held) this.send(requests.resume(id, query, wantReset ? new Uint8Array() : held.cursor, held.hash()));
+    }
+    for (const subscription of all) {
+      if (!subscription.held && subscription.retry === undefined) this.request(subscription);
+    }
+  }
+
+  /** Applies all of a record before the application hears of any of it. One that does not fit changes nothing. */
+  advance(record: Step | Progress): void {
+    const before = this.place;
+    const items = record.kind === "step" ? record.items : [];
+    this.check(record, items);
+    this.place = { history: record.history, position: record.position, commitMicros: record.commitMicros };
+    const changes = items.flatMap((item) => this.byID.get(item.id)?.apply(item, before.position) ?? []);
+    if (record.kind === "step" && changes.length > 0) {
+      this.announce(changes, record);
+    } else if (record.position !== before.position || record.history !== before.history) {
+      this.emit({ kind: "progress", position: formatPosition(record.position) });
+    }
+  }
+
+  /** Ends a subscription that the node turned down without a step. */
+  reject(id: number, error: FanlightError): void {
+    const change = this.byID.get(id)?.apply({ kind: "end", id, error }, this.place.position);
+    if (change) this.announce([change], { commitMicros: 0, first: undefined, replayed: false });
+  }
+
+  private announce(changes: Change[], step: Pick<Step, "commitMicros" | "first" | "replayed">): void {
+    this.emit({
+      kind: "step",
+      position: formatPosition(this.place.position),
+      changes,
+      commitTime: step.commitMicros / 1000,
+      first: step.first === undefined ? undefined : formatPosition(step.first),
+      replayed: step.replayed,
+    });
+    for (const { subscription } of changes) (subscription as LiveQuery).notify();
+  }
+
+  /** Items for subscriptions that have been closed may still be on their way, and are ignored. */
+  private check(to: Place, items: readonly Item[]): void {
+    const sameHistory = to.history === this.place.history;
+    const moves = sameHistory && to.position > this.place.position;
+    const named = new Map<number, Item>();
+    for (const item of items) {
+      const subscription = this.byID.get(item.id);
+      if (subscription && (named.has(item.id) || !subscription.fits(item, moves))) {
+        throw new Violation(`the step at ${formatPosition(to.position)} does not fit subscription ${item.id}`);
+      }
+      named.set(item.id, item);
+    }
+    if (sameHistory) return;
+    for (const { id, held } of this.byID.values()) {
+      const kind = named.get(id)?.kind;
+      if (held && kind !== "reset" && kind !== "end") {
+        throw new Violation(`the history changed with no reset of subscription ${id}`);
+      }
+    }
+  }
+}

@@ -1,0 +1,212 @@
+import { asError, type FanlightError } from "./errors.js";
+import { type Freshness, NodeClock } from "./freshness.js";
+import { Link, type WebSocketClass } from "./link.js";
+import type { Node } from "./nodes.js";
+import { Decoder, type NodeRecord, type Place, type Progress, type Step } from "./records.js";
+import { ping } from "./requests.js";
+import { type Moment, never, now, since, type Timer } from "./time.js";
+
+/** How long a node may say nothing before it is pinged. One whose primary is down is quiet, but it answers. */
+const quietLimitMs = 1400;
+/** How long a pinged node may stay silent. */
+const minPatienceMs = 1400;
+const maxPatienceMs = 15_000;
+/** After this long on one socket, earlier silences are forgotten. */
+const settledAfterMs = 60_000;
+/** The time between pings while results are stale. A better bound on the node's clock may be all that they need. */
+const stalePingEveryMs = 1000;
+const pingEveryMs = 20_000;
+/** After this long with no request, a node has closed the socket. */
+const silenceLimitMs = 60_000;
+
+/** Why a session ended. */
+export type Ending =
+  /** The node sent a close record. */
+  | { why: "refused"; error: FanlightError }
+  | { why: "broken" | "silent" | "violation"; error: Error }
+  /** The client's own choice, which is nothing against the node. */
+  | { why: "left"; error: Error };
+
+/** What a session works for. */
+export interface SessionOwner {
+  readonly place: Place;
+  readonly freshness: Freshness;
+  /** The socket is open. The owner sends the hello. */
+  opened(): void;
+  /** The node has sent its first position. */
+  serving(): void;
+  /** Throws a Violation, and changes nothing, if the record does not fit. */
+  advance(record: Step | Progress): void;
+  accepted(lifetimeMs: number): void;
+  rejected(id: number, error: FanlightError): void;
+  /** The results are stale, and the node says that it is not ready. */
+  behind(): void;
+  ended(ending: Ending): void;
+}
+
+/** The life of one socket: it hands records to its owner, keeps the node's clock, and notices silence. */
+export class Session {
+  served = false;
+  private readonly link: Link;
+  /** Set while the socket is open. */
+  private decoder: Decoder | undefined;
+  private over = false;
+  private timer: Timer;
+
+  private readonly clock = new NodeClock();
+  /** The latest reading of the node's clock in a progress record. */
+  private freshAsOf = 0;
+  private heard = now();
+  private pinged = never;
+  private awaitingPong = false;
+  /** When the node was found quiet, unless it has spoken since. */
+  private suspected: Moment | undefined;
+  private readonly started = performance.now();
+  private dialMs = 0;
+
+  /**
+   * `silences` counts the recent sockets that fell silent, and each doubles the patience. A WebSocket
+   * shows nothing of a message until all of it is in, so a very slow link looks like a silent node.
+   */
+  constructor(
+    Socket: WebSocketClass,
+    readonly node: Node,
+    public silences: number,
+    private readonly owner: SessionOwner,
+  ) {
+    this.link = new Link(Socket, node.url, {
+      opened: () => this.opened(),
+      received: (message) => this.received(message),
+      broke: () => this.end({ why: "broken", error: new Error(`the connection to ${node.url} failed`) }),
+    });
+    this.timer = setTimeout(() => this.endInSilence(), node.dialTimeoutMs);
+  }
+
+  get open(): boolean {
+    return !!this.decoder;
+  }
+
+  /** Before the socket is open it does nothing, because the hello says it all. */
+  send(request: Uint8Array): void {
+    if (this.open) this.link.send(request);
+  }
+
+  /** Tests the socket now, as after a change of network. */
+  check(): void {
+    if (!this.open) return;
+    this.suspected ??= now();
+    this.tick();
+  }
+
+  end(ending: Ending): void {
+    if (this.over) return;
+    this.over = true;
+    this.decoder = undefined;
+    clearTimeout(this.timer);
+    this.link.close();
+    this.owner.ended(ending);
+  }
+
+  private endInSilence(): void {
+    if (this.open) this.silences++;
+    this.end({ why: "silent", error: new Error(`${this.node.url} is silent`) });
+  }
+
+  private opened(): void {
+    const at = now();
+    this.dialMs = at.monotonic - this.started;
+    this.heard = at;
+    this.decoder = new Decoder(this.owner.place);
+    this.ping(at);
+    this.owner.opened();
+    this.tick();
+  }
+
+  private received(message: unknown): void {
+    this.heard = now();
+    this.suspected = undefined;
+    try {
+      for (const record of this.decoder?.records(message) ?? []) {
+        this.handle(record);
+        if (this.over) return;
+      }
+    } catch (error) {
+      this.end({ why: "violation", error: asError(error) });
+      return;
+    }
+    this.judge();
+    // A background tab's timers are slow, but its messages are not.
+    this.pingIfDue(this.heard);
+  }
+
+  private handle(record: NodeRecord): void {
+    const { owner } = this;
+    switch (record.kind) {
+      case "step":
+      case "progress":
+        if (!this.served) {
+          this.served = true;
+          owner.serving();
+          if (this.over) return;
+        }
+        owner.advance(record);
+        if (record.kind === "progress") this.confirm(record.freshAsOf);
+        break;
+      case "pong":
+        this.awaitingPong = false;
+        this.clock.sync(this.pinged, record.clock, this.heard);
+        this.confirm(0);
+        if (!record.ready && owner.freshness.stale) owner.behind();
+        break;
+      case "accept":
+        owner.accepted(record.lifetimeMs);
+        break;
+      case "reject":
+        owner.rejected(record.id, record.error);
+        break;
+      case "close":
+        this.end({ why: "refused", error: record.error });
+    }
+  }
+
+  private confirm(reading: number): void {
+    this.freshAsOf = Math.max(this.freshAsOf, reading);
+    if (this.freshAsOf > 0) this.owner.freshness.confirm(this.clock.local(this.freshAsOf), this.heard);
+  }
+
+  private judge(): void {
+    if (this.owner.place.history) this.owner.freshness.judge();
+  }
+
+  /** Pings, notices silence, and plans its own next call. A message only moves `heard`, so it costs no timer. */
+  private tick(): void {
+    clearTimeout(this.timer);
+    this.judge();
+    if (this.over) return;
+    const at = now();
+    const quietMs = since(this.heard, at);
+    if (quietMs >= silenceLimitMs) {
+      this.end({ why: "left", error: new Error("the device slept") });
+      return;
+    }
+    // Patience runs from now, so that a client that was itself paused does not blame its node.
+    if (quietMs >= quietLimitMs) this.suspected ??= at;
+    this.pingIfDue(at);
+    if (!this.suspected && at.monotonic - this.started >= settledAfterMs) this.silences = 0;
+    const patienceMs = Math.max(Math.min(minPatienceMs * 2 ** this.silences, maxPatienceMs), this.dialMs);
+    const waitMs = this.suspected ? this.suspected.monotonic + patienceMs - at.monotonic : quietLimitMs - quietMs;
+    if (waitMs <= 0) this.endInSilence();
+    else this.timer = setTimeout(() => this.tick(), waitMs);
+  }
+
+  private pingIfDue(at: Moment): void {
+    const everyMs = this.owner.freshness.stale ? stalePingEveryMs : pingEveryMs;
+    if (!this.awaitingPong && (this.suspected || since(this.pinged, at) >= everyMs)) this.ping(at);
+  }
+
+  private ping(at: Moment): void {
+    this.pinged = at;
+    this.awaitingPong = true;
+    this.send(ping(this.owner.place.position));
+  }
+}

@@ -1,0 +1,183 @@
+import { asError, closedError } from "./errors.js";
+import { Listeners } from "./listeners.js";
+import { formatPosition, type Position } from "./position.js";
+import type { Compiled, RowOptions } from "./query.js";
+import type { Column, Item, Place } from "./records.js";
+import { HeldRows } from "./rows.js";
+import type { Timer } from "./time.js";
+
+/**
+ * A query's result. It never changes: a later state is another object, in which the rows that did not
+ * change are the same objects.
+ *
+ * - `loading`: there are no rows yet.
+ * - `live`: the rows are at most 2 seconds behind the database.
+ * - `stale`: the rows were right, but may be older than that.
+ * - `error`: the subscription has ended, and has no rows.
+ */
+export type Result<Row> = { readonly rows: readonly Row[]; readonly columns: readonly Column[] } & (
+  | { readonly state: "loading" | "live" | "stale"; readonly error: undefined }
+  | { readonly state: "error"; readonly error: Error }
+);
+
+/** One live result. */
+export interface Subscription<Row> {
+  readonly result: Result<Row>;
+  /** Where the rows are right. It is the client's position, unless their table is being copied again. */
+  readonly position: Position;
+  /** Calls the listener after each change of the rows or the state. Returns a function that stops that. */
+  onChange(listener: (result: Result<Row>) => void): () => void;
+  /** Gives the result as soon as it is not loading, or rejects with its error. */
+  ready(): Promise<Result<Row>>;
+  /** Ends the subscription and drops its rows. */
+  close(): void;
+}
+
+/** What a step did to one subscription. */
+export interface Change {
+  readonly subscription: Subscription<unknown>;
+  /** After `refused`, the result is loading, and the client asks again by itself. */
+  readonly kind: "update" | "reset" | "stale" | "end" | "refused";
+  /** Why a reset sent the whole result, such as `initial` or `expired`. */
+  readonly reason?: string;
+}
+
+const none: readonly never[] = /* @__PURE__ */ Object.freeze([]);
+
+/** @internal */
+export const loading: Result<never> = { state: "loading", rows: none, columns: none, error: undefined };
+
+/** @internal What a subscription needs of its client. */
+export interface Registry {
+  readonly place: Place;
+  readonly isStale: boolean;
+  readonly rowOptions: RowOptions;
+  /** Asks for a first result, under a new id. */
+  request(subscription: LiveQuery): void;
+  /** Forgets a subscription, and tells the node. */
+  remove(subscription: LiveQuery): void;
+}
+
+/** @internal The client's side of a subscription. Its listeners hear nothing until `notify`. */
+export class LiveQuery implements Subscription<unknown> {
+  id = 0;
+  held: HeldRows | undefined;
+  /** Set while a refusal is waited out. */
+  retry: Timer | undefined;
+  /** Hears of each change without a result being made, which would copy the rows at the next step. */
+  onTouch: (() => void) | undefined;
+  private error: Error | undefined;
+  /** Set while the rows stand still, because their table is being copied again. */
+  private frozenAt: bigint | undefined;
+  private cached: Result<unknown> | undefined;
+  private notified: Result<unknown> = loading;
+  private readonly listeners = new Listeners<Result<unknown>>();
+
+  constructor(
+    private readonly registry: Registry,
+    readonly query: Compiled,
+    readonly after: bigint,
+  ) {}
+
+  get result(): Result<unknown> {
+    const { error, held } = this;
+    if (error) {
+      this.cached ??= { ...loading, state: "error", error };
+    } else if (!held) {
+      return loading;
+    } else {
+      const state = this.frozenAt !== undefined || this.registry.isStale ? "stale" : "live";
+      if (this.cached?.state !== state) this.cached = { state, rows: held.share(), columns: held.columns, error };
+    }
+    return this.cached;
+  }
+
+  get position(): Position {
+    return formatPosition(this.held ? (this.frozenAt ?? this.registry.place.position) : 0n);
+  }
+
+  onChange(listener: (result: Result<unknown>) => void): () => void {
+    if (this.listeners.size === 0) this.notified = this.result;
+    return this.listeners.add(listener);
+  }
+
+  ready(): Promise<Result<unknown>> {
+    return new Promise((resolve, reject) => {
+      const look = (result: Result<unknown>) => {
+        if (result.state === "loading") return;
+        stop();
+        if (result.error) reject(result.error);
+        else resolve(result);
+      };
+      const stop = this.onChange(look);
+      look(this.result);
+    });
+  }
+
+  close(): void {
+    this.registry.remove(this);
+    if (!this.error) this.drop(closedError());
+    this.notify();
+  }
+
+  /** Whether an item can be applied. Only a step that moves the position may update rows. */
+  fits(item: Item, moves: boolean): boolean {
+    if (item.kind === "update") return moves && this.frozenAt === undefined && !!this.held?.fits(item.edits);
+    return item.kind !== "stale" || !!this.held;
+  }
+
+  /** `before` is the client's position before the step. An item that says nothing new gives no change. */
+  apply(item: Item, before: bigint): Change | undefined {
+    if (item.kind === "stale" && this.frozenAt !== undefined) return undefined;
+    this.cached = undefined;
+    if (item.kind === "stale") {
+      this.frozenAt = before;
+    } else if (item.kind === "end") {
+      const { retryAfterMs } = item.error;
+      if (!retryAfterMs) return this.end(item.error);
+      this.drop(undefined);
+      this.retry = setTimeout(() => this.restart(), retryAfterMs);
+      return { subscription: this, kind: "refused" };
+    } else {
+      try {
+        if (item.kind === "reset") {
+          this.held = new HeldRows(item, this.query.rowMaker(item.columns, this.registry.rowOptions), this.held);
+          this.frozenAt = undefined;
+          return { subscription: this, kind: "reset", reason: item.reason };
+        }
+        this.held?.apply(item.edits);
+      } catch (error) {
+        // The application's parser failed. That must not hold up its other subscriptions.
+        return this.end(asError(error));
+      }
+    }
+    return { subscription: this, kind: item.kind };
+  }
+
+  /** Lets go of the rows. With no error, the subscription is loading again. */
+  drop(error: Error | undefined): void {
+    clearTimeout(this.retry);
+    this.retry = this.held = this.frozenAt = this.cached = undefined;
+    this.error = error;
+  }
+
+  restart(): void {
+    this.drop(undefined);
+    this.registry.request(this);
+  }
+
+  notify(): void {
+    this.onTouch?.();
+    if (this.listeners.size === 0) return;
+    const { result } = this;
+    if (result === this.notified) return;
+    this.notified = result;
+    this.listeners.emit(result);
+  }
+
+  private end(error: Error): Change {
+    this.registry.remove(this);
+    this.drop(error);
+    return { subscription: this, kind: "end" };
+  }
+}

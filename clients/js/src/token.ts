@@ -1,0 +1,93 @@
+import { jitter, type Moment, never, now, since, type Timer } from "./time.js";
+
+/** Gives a current JWT. If it throws or gives none, it is called again. */
+export type TokenSource = () => string | null | undefined | Promise<string | null | undefined>;
+
+/** A request for a token can hang for minutes on a phone that has changed networks. */
+const fetchTimeoutMs = 15_000;
+/** How often a new token is asked for before the old one expires. */
+const refreshAttempts = 8;
+const minRetryMs = 100;
+
+/** Holds the token to sign in with, and replaces it before it expires. */
+export class Tokens {
+  private token = "";
+  private readonly source: TokenSource | undefined;
+  private acceptedAt: Moment = never;
+  private lifetimeMs = 0;
+  private timer: Timer | undefined;
+  private readonly timeouts = new Set<Timer>();
+
+  constructor(
+    given: string | TokenSource,
+    private readonly changed: (token: string) => void,
+  ) {
+    if (typeof given === "function") this.source = given;
+    else if (typeof given === "string" && given) this.token = given;
+    else throw new TypeError("no token: a client needs a JWT, or a function that gives one");
+  }
+
+  get value(): string {
+    return this.token;
+  }
+
+  /** Makes sure that there is a token. One that ran out while the device slept is not worth a handshake. */
+  async ensure(): Promise<void> {
+    const expired = this.lifetimeMs > 0 && since(this.acceptedAt, now()) >= this.lifetimeMs;
+    if (this.source && (!this.token || expired)) await this.fetch(this.source);
+  }
+
+  set(token: string): void {
+    if (token === this.token) return;
+    this.token = token;
+    this.lifetimeMs = 0;
+    this.changed(token);
+  }
+
+  /** Drops a token that a node refused. Returns false if there is no way to get another. */
+  forget(): boolean {
+    if (this.source) this.token = "";
+    return !!this.source;
+  }
+
+  /** Asks for a new token when most of this one's life is over, and again until a node accepts one. */
+  accepted(lifetimeMs: number): void {
+    this.acceptedAt = now();
+    this.lifetimeMs = lifetimeMs;
+    clearTimeout(this.timer);
+    const { source } = this;
+    if (!source || !lifetimeMs) return;
+    const marginMs = jitter(lifetimeMs / 3);
+    const attempt = () => {
+      this.timer = setTimeout(attempt, Math.max(marginMs / refreshAttempts, minRetryMs));
+      // If every attempt fails the token expires, and the next connection reports the error.
+      this.fetch(source).catch(() => {});
+    };
+    this.timer = setTimeout(attempt, lifetimeMs - marginMs);
+  }
+
+  /** Leaves no timer running. */
+  stop(): void {
+    clearTimeout(this.timer);
+    for (const timeout of this.timeouts) clearTimeout(timeout);
+    this.timeouts.clear();
+  }
+
+  private async fetch(source: TokenSource): Promise<void> {
+    const before = this.token;
+    let timeout!: Timer;
+    const late = new Promise<never>((_, reject) => {
+      timeout = setTimeout(() => reject(new Error("the token function took too long")), fetchTimeoutMs);
+      this.timeouts.add(timeout);
+    });
+    try {
+      const token = await Promise.race([source(), late]);
+      if (!token) throw new Error("the token function gave no token");
+      // A token that was set meanwhile is newer, and may be another user's.
+      if (this.token === before || !this.token) this.set(token);
+    } finally {
+      clearTimeout(timeout);
+      this.timeouts.delete(timeout);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+// Conversions between JavaScript's values and PostgreSQL's text forms.
+
+import type { Cell } from "./bytes.js";
+
+/** Makes a value from PostgreSQL's text output. It is never called for NULL. */
+export type Parser = (text: string) => unknown;
+
+/** Parsers by PostgreSQL's name for the type, such as `numeric` or `timestamp with time zone`. */
+export type Parsers = { readonly [type: string]: Parser | undefined };
+
+/** The latest time that a Date can hold. It stands for `infinity`. */
+const endOfTime = 8.64e15;
+
+/** Reads a timestamp in UTC. Engines agree only on ISO's own format, which PostgreSQL's is not. */
+function parseTimestamp(text: string): Date {
+  if (text.endsWith("infinity")) return new Date(text[0] === "-" ? -endOfTime : endOfTime);
+  const yearEnd = text.indexOf("-");
+  const digit = (offset: number) => text.charCodeAt(yearEnd + offset) - 48;
+  const pair = (offset: number) => 10 * digit(offset) + digit(offset + 1);
+  let milliseconds = 0;
+  if (text[yearEnd + 15] === ".") {
+    for (let at = 16, scale = 100; scale >= 1 && digit(at) >= 0; at++, scale /= 10) milliseconds += scale * digit(at);
+  }
+  const year = Number(text.slice(0, yearEnd));
+  // Date.UTC reads the years 0 to 99 as 1900 to 1999, so the year is set apart. 2000 has every day.
+  const date = new Date(Date.UTC(2000, pair(1) - 1, pair(4), pair(7), pair(10), pair(13), milliseconds));
+  date.setUTCFullYear(text.endsWith("BC") ? 1 - year : year);
+  return date;
+}
+
+const parseBytes = (text: string) =>
+  new Uint8Array(text.length / 2 - 1).map((_, i) => Number.parseInt(text.slice(2 * i + 2, 2 * i + 4), 16));
+
+/** A type that is not here stays text. That includes `numeric`, which no JavaScript type holds exactly. */
+export const defaultParsers: Parsers = {
+  boolean: (text) => text === "t",
+  smallint: Number,
+  integer: Number,
+  bigint: BigInt,
+  real: Number,
+  "double precision": Number,
+  json: JSON.parse,
+  jsonb: JSON.parse,
+  bytea: parseBytes,
+  "timestamp with time zone": parseTimestamp,
+  "timestamp without time zone": parseTimestamp,
+};
+
+/** The parser for a column. That of an array follows from its elements', unless it has its own. */
+export function parserFor(type: string, parsers: Parsers): Parser {
+  const own = Object.hasOwn(parsers, type) && parsers[type];
+  if (own) return own;
+  if (!type.endsWith("[]")) return String;
+  const element = parserFor(type.slice(0, -2), parsers);
+  return (text) => parseArray(text, element);
+}
+
+/** Reads an array of any shape. Bounds, as in `[0:1]={a,b}`, are dropped. */
+function parseArray(text: string, element: Parser): unknown {
+  const open: unknown[][] = [[]];
+  for (let at = text.indexOf("{"); at < text.length; at++) {
+    const first = text[at];
+    if (first === "{") {
+      open.push([]);
+    } else if (first === "}") {
+      const array = open.pop();
+      open.at(-1)?.push(array);
+    } else if (first === '"') {
+      const start = at + 1;
+      for (at++; at < text.length && text[at] !== '"'; at++) if (text[at] === "\\") at++;
+      open.at(-1)?.push(element(text.slice(start, at).replace(/\\([\s\S])/g, "$1")));
+    } else if (first !== ",") {
+      const start = at;
+      while (at + 1 < text.length && text[at + 1] !== "," && text[at + 1] !== "}") at++;
+      const bare = text.slice(start, at + 1);
+      open.at(-1)?.push(bare === "NULL" ? null : element(bare));
+    }
+  }
+  return open[0]?.[0];
+}
+
+/** The text that a parameter is sent as. */
+export function toCell(value: unknown): Cell {
+  if (value === null || typeof value === "string") return value;
+  if (typeof value === "number" || typeof value === "bigint" || typeof value === "boolean") return String(value);
+  if (value instanceof Uint8Array) {
+    return `\\x${Array.from(value, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
+  }
+  if (Array.isArray(value)) return `{${Array.from(value, toElement).join(",")}}`;
+  if (typeof value === "object") {
+    const prototype: unknown = Object.getPrototypeOf(value);
+    if (prototype === Object.prototype || prototype === null) return JSON.stringify(value);
+    // This covers Date, Temporal and the decimal libraries.
+    const text = (value as { toJSON?(): unknown }).toJSON?.();
+    if (typeof text === "string") return text;
+  }
+  throw new TypeError(`${String(value)} cannot be a parameter. For SQL's NULL, pass null.`);
+}
+
+function toElement(value: unknown): string {
+  const cell = toCell(value);
+  if (cell === null) return "NULL";
+  return Array.isArray(value) ? cell : `"${cell.replace(/["\\]/g, "\\$&")}"`;
+}

@@ -1,0 +1,96 @@
+import type { Client, SubscribeOptions } from "./client.js";
+import { Listeners } from "./listeners.js";
+import type { Compiled } from "./query.js";
+import { loading, type Result, type Subscription } from "./subscription.js";
+import type { Timer } from "./time.js";
+
+/** The least time between two publications, which is about one frame of a screen. */
+const frameMs = 16;
+const maxRestMs = 250;
+/** How long a subscription outlives its last component. React's strict mode and routers mount it again at once. */
+const lingerMs = 1000;
+
+interface View {
+  readonly subscription: Subscription<unknown>;
+  readonly listeners: Listeners<void>;
+  shown: Result<unknown>;
+  linger: Timer | undefined;
+}
+
+/**
+ * What a client's components see. Equal queries share a subscription, and all results are published
+ * together, so a render that happens at any time sees one position.
+ *
+ * Steps are not published one by one. Each arrives in a task of its own and would be rendered before
+ * the next, so a page that takes 5 ms to render would fall behind for good at 200 steps a second.
+ */
+export class Views {
+  private readonly byKey = new Map<string, View>();
+  private timer: Timer | undefined;
+  private touched = false;
+
+  constructor(private readonly client: Client) {
+    // Code that waited for its write expects to see it.
+    client.onEvent(({ kind }) => kind === "reached" && this.publish());
+  }
+
+  shown(key: string): Result<unknown> {
+    return this.byKey.get(key)?.shown ?? loading;
+  }
+
+  /** Returns a function that stops watching. */
+  watch(key: string, query: Compiled, options: SubscribeOptions, changed: () => void): () => void {
+    const view = this.byKey.get(key) ?? this.open(key, query, options);
+    clearTimeout(view.linger);
+    const stop = view.listeners.add(changed);
+    return () => {
+      stop();
+      if (view.listeners.size > 0) return;
+      view.linger = setTimeout(() => {
+        this.byKey.delete(key);
+        view.subscription.close();
+      }, lingerMs);
+    };
+  }
+
+  private open(key: string, query: Compiled, options: SubscribeOptions): View {
+    const subscription = this.client.subscribeCompiled(query, options);
+    const view: View = { subscription, listeners: new Listeners(), shown: subscription.result, linger: undefined };
+    subscription.onTouch = () => this.plan();
+    this.byKey.set(key, view);
+    return view;
+  }
+
+  private plan(): void {
+    this.touched = true;
+    this.timer ??= setTimeout(this.publishIfTouched, 0);
+  }
+
+  private readonly publishIfTouched = (): void => {
+    this.timer = undefined;
+    if (this.touched) this.publish();
+  };
+
+  /** Keeps the next publication back for a frame, or after a slow render for as long again, so that the socket can catch up. */
+  private rest(): void {
+    const started = performance.now();
+    clearTimeout(this.timer);
+    // React renders before the next task.
+    this.timer = setTimeout(() => {
+      const renderMs = performance.now() - started;
+      this.timer = setTimeout(this.publishIfTouched, Math.max(frameMs - renderMs, Math.min(renderMs, maxRestMs)));
+    }, 0);
+  }
+
+  private publish(): void {
+    this.touched = false;
+    this.rest();
+    const changed: View[] = [];
+    for (const view of this.byKey.values()) {
+      const { result } = view.subscription;
+      if (result !== view.shown) changed.push(view);
+      view.shown = result;
+    }
+    for (const view of changed) view.listeners.emit();
+  }
+}

@@ -1,0 +1,43 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { runInNewContext } from "node:vm";
+import { gzipSync } from "node:zlib";
+import { buildSync } from "esbuild";
+import type * as fanlight from "../src/index.js";
+import { fakeWorld, reset } from "./fake.js";
+
+function bundle(contents: string): string {
+  const { outputFiles } = buildSync({
+    stdin: { contents, resolveDir: "." },
+    bundle: true,
+    minify: true,
+    target: "es2022",
+    globalName: "fanlight",
+    external: ["react"],
+    write: false,
+  });
+  return outputFiles[0]!.text;
+}
+
+test("the client and its hook are under 15 kB compressed", (t) => {
+  const code = bundle('export * from "@fanlight/client"; export * from "@fanlight/client/react"');
+  const compressed = gzipSync(code, { level: 9 }).length;
+  t.diagnostic(`${code.length} bytes minified, ${compressed} with gzip`);
+  assert.ok(compressed < 15_000);
+});
+
+test("it needs no global that React Native lacks", async (t) => {
+  const world = fakeWorld(t);
+  const globals = { WebSocket: world.WebSocket, TextEncoder, performance, setTimeout, clearTimeout };
+  const code = `${bundle('export * from "@fanlight/client"')}; fanlight`;
+  const { createClient, sql }: typeof fanlight = runInNewContext(code, globals);
+  const client = createClient({ url: "ws://a", token: "token" });
+  const jobs = client.subscribe(sql`SELECT id, title FROM jobs WHERE title = ${"größe"}`);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "größe 🌧"]));
+  client.disconnect();
+  client.reconnect();
+  assert.equal((await world.connect()).requests.at(-1), "resume");
+  assert.deepEqual({ ...jobs.result.rows[0] }, { id: 1n, title: "größe 🌧" });
+  client.close();
+});

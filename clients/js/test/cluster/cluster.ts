@@ -1,0 +1,26 @@
+// The tests in this folder need a running cluster. `go test ./clients` starts one, and runs them.
+
+import { after } from "node:test";
+import pg from "pg";
+import WebSocket from "ws";
+import { createClient, type Query, type RowOf } from "../../src/index.js";
+
+const { FANLIGHT_URL = "", FANLIGHT_TOKEN = "", OWNER_URL } = process.env;
+
+export const pool = new pg.Pool({ connectionString: OWNER_URL });
+export const client = createClient({ url: FANLIGHT_URL, token: FANLIGHT_TOKEN, WebSocket });
+
+after(() => {
+  client.close();
+  return pool.end();
+});
+
+/** Commits, and waits until the client has seen it. */
+export async function write(sql: string): Promise<void> {
+  await pool.query(sql);
+  await client.waitFor((await pool.query("SELECT pg_current_wal_lsn() AS position")).rows[0].position);
+}
+
+export async function rowsOf<Q extends Query>(query: Q): Promise<readonly RowOf<Q>[]> {
+  return (await client.subscribe(query).ready()).rows;
+}

@@ -1,0 +1,105 @@
+// A live query's rows, and their types, must be those that the library gives through the pg driver.
+
+import assert from "node:assert/strict";
+import { before, test } from "node:test";
+import { count, eq, gt, relations, sql } from "drizzle-orm";
+import { drizzle } from "drizzle-orm/node-postgres";
+import * as pg from "drizzle-orm/pg-core";
+import { Kysely, PostgresDialect } from "kysely";
+import { jsonArrayFrom } from "kysely/helpers/postgres";
+import type { RowOf } from "../../src/index.js";
+import { compile } from "../../src/query.js";
+import { client, pool, rowsOf, write } from "./cluster.js";
+
+before(() =>
+  write(`
+    CREATE TABLE people (id int PRIMARY KEY, full_name text NOT NULL);
+    CREATE TABLE tasks (id bigint PRIMARY KEY, person_id int, price numeric(8, 2) NOT NULL, tags text[] NOT NULL,
+      details jsonb, due_at timestamptz NOT NULL, day date NOT NULL, done boolean NOT NULL);
+    GRANT SELECT ON people, tasks TO authenticated;
+    INSERT INTO people VALUES (1, 'Ann'), (2, 'Bob');
+    INSERT INTO tasks VALUES
+      (1, 1, 10.50, '{a,"b c"}', '{"n": 1}', '2027-01-05 01:02:03.456+00', '2027-01-05', true),
+      (2, NULL, 0, '{}', NULL, '2027-02-01 00:00:00+00', '2027-02-01', false)`),
+);
+
+const people = pg.pgTable("people", { id: pg.integer().primaryKey(), name: pg.text("full_name").notNull() });
+const tasks = pg.pgTable("tasks", {
+  id: pg.bigint({ mode: "bigint" }).primaryKey(),
+  personId: pg.integer("person_id"),
+  price: pg.numeric().notNull(),
+  tags: pg.text().array().notNull(),
+  details: pg.jsonb().$type<{ n: number }>(),
+  dueAt: pg.timestamp("due_at", { withTimezone: true }).notNull(),
+  day: pg.date().notNull(),
+  done: pg.boolean().notNull(),
+});
+const peopleRelations = relations(people, ({ many }) => ({ tasks: many(tasks) }));
+const tasksRelations = relations(tasks, ({ one }) => ({
+  person: one(people, { fields: [tasks.personId], references: [people.id] }),
+}));
+const db = drizzle(pool, { schema: { people, tasks, peopleRelations, tasksRelations } });
+
+type Equal<A, B> = (<T>() => T extends A ? 1 : 2) extends <T>() => T extends B ? 1 : 2 ? true : false;
+
+test("Drizzle's selects", async () => {
+  const joined = db.select().from(tasks).leftJoin(people, eq(people.id, tasks.personId)).orderBy(tasks.id);
+  true satisfies Equal<RowOf<typeof joined>, Awaited<typeof joined>[number]>;
+  const late = db.select({ id: tasks.id, dueAt: tasks.dueAt }).from(tasks).as("late");
+  const queries = [
+    joined,
+    db
+      .select()
+      .from(tasks)
+      .where(gt(tasks.dueAt, new Date(0)))
+      .orderBy(tasks.id)
+      .limit(5),
+    db.select({ n: count(), raw: sql<string>`count(*)`.as("raw"), total: sql`sum(price)`.mapWith(Number) }).from(tasks),
+    db
+      .select({ task: { id: tasks.id }, people })
+      .from(people)
+      .leftJoin(tasks, eq(people.id, tasks.personId))
+      .orderBy(people.id),
+    db
+      .select()
+      .from(people)
+      .leftJoin(late, eq(late.id, sql`${people.id} + 1`))
+      .orderBy(people.id),
+    db.query.people.findMany({ with: { tasks: true }, orderBy: people.id }),
+  ];
+  for (const query of queries) assert.deepEqual(await rowsOf(query), await query, query.toSQL().sql);
+
+  const first = db.query.tasks.findFirst({ with: { person: true }, orderBy: tasks.id });
+  true satisfies Equal<RowOf<typeof first>, NonNullable<Awaited<typeof first>>>;
+  assert.deepEqual(await rowsOf(first), [await first]);
+  assert.deepEqual(await rowsOf(new pg.QueryBuilder().select().from(people).limit(1)), [{ id: 1, name: "Ann" }]);
+  assert.throws(() => client.subscribe(db.delete(people)), /only Drizzle's select/);
+});
+
+test("Drizzle's selects of one text differ by their keys and conversions", () => {
+  const selections = [{ a: sql`1` }, { b: sql`1` }, { a: sql`1`.mapWith(Boolean) }, { a: sql`1` }];
+  const keys = selections.map((fields) => compile(db.select(fields as { a: ReturnType<typeof sql> }).from(tasks)).key);
+  assert.deepEqual(
+    keys.map((key) => keys.indexOf(key)),
+    [0, 1, 2, 0],
+  );
+});
+
+interface Database {
+  people: { id: number; full_name: string };
+  tasks: { id: string; person_id: number | null; price: string; tags: string[]; due_at: Date; day: Date };
+}
+
+test("Kysely's selects", async () => {
+  const kysely = new Kysely<Database>({ dialect: new PostgresDialect({ pool }) });
+  const nested = kysely
+    .selectFrom("people")
+    .select((eb) => [
+      "full_name",
+      jsonArrayFrom(eb.selectFrom("tasks").select("tags").whereRef("person_id", "=", "people.id")).as("tasks"),
+    ])
+    .orderBy("id");
+  true satisfies Equal<RowOf<typeof nested>, { full_name: string; tasks: { tags: string[] }[] }>;
+  const all = kysely.selectFrom("tasks").selectAll().where("due_at", ">", new Date(0)).orderBy("id");
+  for (const query of [nested, all]) assert.deepEqual(await rowsOf(query), await query.execute());
+});

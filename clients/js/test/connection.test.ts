@@ -1,0 +1,140 @@
+// What only this client must cope with. The tests that all clients share are in clients/conformance.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type ClientOptions, createClient, sql } from "../src/index.js";
+import { fakeWorld, insert, reset } from "./fake.js";
+
+const query = sql`SELECT id, title FROM jobs`;
+
+test("bad options fail at once", () => {
+  const bad: [Partial<ClientOptions>, RegExp][] = [
+    [{ token: "t" }, /no URL/],
+    [{ url: "http://localhost:7400", token: "t" }, /not a node's URL/],
+    [{ url: ["ws://a", "localhost:7400"], token: "t" }, /localhost:7400 is not/],
+    [{ url: "ws://a" }, /no token/],
+  ];
+  for (const [options, message] of bad) assert.throws(() => createClient(options as ClientOptions), message);
+});
+
+test("it connects at its first use, and leaves nothing running after close", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  await world.pass(100);
+  assert.equal(world.sockets.length, 0);
+  const jobs = client.subscribe(query);
+  const waiting = client.waitFor("0/10");
+  const node = await world.connect();
+  client.close();
+  for (const ended of [waiting, jobs.ready(), client.subscribe(query).ready()]) {
+    await assert.rejects(ended, { code: "08003" });
+  }
+  await world.pass(5000);
+  assert.deepEqual([node.closed, world.sockets.length], [true, 1]);
+});
+
+test("after sleep it is stale at once, and resumes with a new token", async (t) => {
+  const world = fakeWorld(t);
+  let tokens = 0;
+  const client = world.client({ token: () => `token ${++tokens}` });
+  const jobs = client.subscribe(query);
+  const before = await world.connect(600_000);
+  const id = before.ids[0]!;
+  before.step(reset(id, ["1", "a"]));
+  assert.equal(jobs.result.state, "live");
+
+  world.sleep(3_600_000);
+  assert.equal(jobs.result.state, "stale");
+  client.reconnect();
+  const after = await world.connect();
+  assert.deepEqual([before.closed, after.token, after.requests], [true, "token 2", ["ping", "hello", "resume"]]);
+  after.step(insert(id, 0, ["2", "b"]));
+  assert.deepEqual([jobs.result.state, jobs.result.rows.length], ["live", 2]);
+});
+
+test("after a short sleep it keeps a socket that answers", async (t) => {
+  const world = fakeWorld(t);
+  const jobs = world.client().subscribe(query);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  const states: string[] = [];
+  jobs.onChange(({ state }) => states.push(state));
+  world.sleep(10_000);
+  await world.pass(1400);
+  node.pong();
+  node.step();
+  await world.pass(1000);
+  assert.deepEqual([states, node.closed], [["stale", "live"], false]);
+});
+
+test("a wall clock that is set back hides no staleness", async (t) => {
+  const world = fakeWorld(t);
+  const jobs = world.client().subscribe(query);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  world.sleep(-3_600_000);
+  await world.pass(2010);
+  assert.equal(jobs.result.state, "stale");
+});
+
+test("clients of a dead node spread over the others", async (t) => {
+  const world = fakeWorld(t);
+  for (let i = 0; i < 200; i++) world.client({ url: ["ws://a", "ws://b", "ws://c"] }).subscribe(query);
+  await world.pass(10);
+  for (const node of world.sockets.splice(0)) {
+    node.accept().step();
+    node.onclose();
+  }
+  await world.pass(200);
+  const early = world.sockets.length;
+  await world.pass(210);
+  const at = (url: string) => world.sockets.filter((socket) => socket.url === url).length;
+  assert.ok(early > 50 && early < 150, `${early} of 200 came in the first half`);
+  assert.ok(at("ws://b") > 50 && at("ws://c") > 50 && at("ws://b") + at("ws://c") === 200);
+});
+
+test("a message that takes 5 seconds gets through in the end", async (t) => {
+  const world = fakeWorld(t);
+  const jobs = world.client().subscribe(query);
+  for (let attempt = 0; attempt < 3; attempt++) {
+    while (world.sockets.length === attempt) await world.pass(10);
+    const node = world.sockets[attempt]!.accept();
+    node.step();
+    for (let ms = 0; ms < 5000 && !node.closed; ms += 10) await world.pass(10);
+    node.step(reset(node.ids[0]!));
+    assert.equal(node.closed, attempt < 2);
+  }
+  assert.notEqual(jobs.result.state, "loading");
+});
+
+test("a token function that hangs is asked again", async (t) => {
+  const world = fakeWorld(t);
+  let calls = 0;
+  world.client({ token: () => (++calls === 1 ? new Promise(() => {}) : "second") }).subscribe(query);
+  await world.pass(15_200);
+  assert.equal((await world.connect()).token, "second");
+});
+
+test("a new token revives a client that gave up", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  const [jobs, closed] = [client.subscribe(query), client.subscribe(query)];
+  let node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "a"]));
+  node.refuse("28000");
+  assert.deepEqual([jobs.result.state, jobs.result.rows], ["error", []]);
+  closed.close();
+
+  client.setToken("new");
+  node = await world.connect();
+  assert.deepEqual([jobs.result.state, node.token, node.requests], ["loading", "new", ["ping", "hello", "subscribe"]]);
+});
+
+test("waitFor can be aborted, and checks its position", async (t) => {
+  const client = fakeWorld(t).client();
+  const controller = new AbortController();
+  const waiting = client.waitFor("0/10", { signal: controller.signal });
+  controller.abort(new Error("too slow"));
+  await assert.rejects(waiting, /too slow/);
+  await assert.rejects(client.waitFor("16"), /not a position/);
+});

@@ -1,0 +1,138 @@
+// A socket and a clock that a test plays by hand.
+
+import type { TestContext } from "node:test";
+import { type Cell, Reader, Writer } from "../src/bytes.js";
+import { type ClientOptions, createClient } from "../src/index.js";
+
+const requestNames = ["", "hello", "resume", "subscribe", "unsubscribe", "refresh", "ping", "await"];
+
+/** Writes one item of a step. */
+type Item = (out: Writer) => void;
+
+/** Rows have the columns id, a bigint, and title. */
+export const reset =
+  (id: number, ...rows: Cell[][]): Item =>
+  (out) => {
+    out.byte(2).uint(id).string("initial").string("cursor");
+    out.uint(2).string("id").string("bigint").string("title").string("text").uint(rows.length);
+    for (const row of rows) out.row(row);
+  };
+
+export const insert =
+  (id: number, to: number, row: Cell[]): Item =>
+  (out) =>
+    out.byte(1).uint(id).byte(1).uint(to).row(row).byte(0);
+
+export const move =
+  (id: number, from: number, to: number, title?: string): Item =>
+  (out) => {
+    out.byte(1).uint(id).byte(3).uint(from).uint(to);
+    if (title) out.uint(2).string(title, 1);
+    out.byte(0).byte(0);
+  };
+
+/** The node's end of one connection. Its clock is the test's monotonic one. */
+export class FakeSocket {
+  onopen = () => {};
+  onmessage = (_: { data: ArrayBuffer }) => {};
+  onclose = () => {};
+  closed = false;
+  readonly requests: string[] = [];
+  /** The ids of the resumes and subscribes so far. */
+  readonly ids: number[] = [];
+  token = "";
+  private hasHistory = false;
+
+  constructor(readonly url: string) {}
+
+  send(message: Uint8Array): void {
+    const input = new Reader(message);
+    const name = requestNames[input.byte()]!;
+    this.requests.push(name);
+    if (name === "resume" || name === "subscribe") this.ids.push(input.uint());
+    if (name === "hello" && input.uint()) {
+      this.token = input.string();
+      input.byte();
+      this.hasHistory = input.fixed64() !== 0n;
+    }
+  }
+
+  close(): void {
+    this.closed = true;
+  }
+
+  /** Opens the socket, and answers the ping and the hello. */
+  accept(lifetimeMs = 0): this {
+    this.onopen();
+    this.pong();
+    this.batch((out) => out.byte(5).uint(lifetimeMs));
+    return this;
+  }
+
+  pong(): void {
+    this.batch((out) => out.byte(4).uint(Math.ceil(performance.now())).byte(1));
+  }
+
+  /** Advances the position by one. With no items it is only progress. */
+  step(...items: Item[]): void {
+    this.batch((out) => {
+      if (!this.hasHistory) out.byte(3).fixed64(7n);
+      this.hasHistory = true;
+      out.byte(1).byte(0).uint(1).int(0);
+      for (const item of items) item(out);
+      out.byte(0).byte(2).uint(0).int(0).uint(Math.ceil(performance.now()));
+    });
+  }
+
+  refuse(code: string, retryAfterMs = 0): void {
+    this.batch((out) => out.byte(7).string(code).string("refused").uint(retryAfterMs));
+  }
+
+  private batch(write: (out: Writer) => void): void {
+    const out = new Writer().byte(0);
+    write(out);
+    this.onmessage({ data: out.bytes.slice().buffer });
+  }
+}
+
+/** Replaces the clocks and setTimeout until the test ends. */
+export function fakeWorld(t: TestContext) {
+  let monotonic = 1000;
+  let asleep = 0;
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(performance, "now", () => monotonic);
+  t.mock.method(Date, "now", () => 1.8e12 + monotonic + asleep);
+  const sockets: FakeSocket[] = [];
+  const WebSocket: typeof FakeSocket = class extends FakeSocket {
+    constructor(url: string) {
+      super(url);
+      sockets.push(this);
+    }
+  };
+  const pass = async (ms: number) => {
+    for (let left = ms; left > 0; left -= 10) {
+      monotonic += Math.min(left, 10);
+      t.mock.timers.tick(Math.min(left, 10));
+      await new Promise(setImmediate);
+    }
+  };
+  return {
+    sockets,
+    WebSocket,
+    pass,
+    /** Only the wall clock runs. */
+    sleep(ms: number) {
+      asleep += ms;
+    },
+    client(options: Partial<ClientOptions> = {}) {
+      const client = createClient({ url: "ws://a", token: "token", WebSocket, ...options });
+      t.after(() => client.close());
+      return client;
+    },
+    /** Lets a moment pass, and accepts the latest socket. */
+    async connect(lifetimeMs = 0) {
+      await pass(10);
+      return sockets.at(-1)!.accept(lifetimeMs);
+    },
+  };
+}

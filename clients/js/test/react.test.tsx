@@ -1,0 +1,156 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { Window } from "happy-dom";
+import { memo, Profiler, type ReactNode, StrictMode } from "react";
+import { flushSync } from "react-dom";
+import { createRoot } from "react-dom/client";
+import { renderToString } from "react-dom/server";
+import { type Client, sql } from "../src/index.js";
+import { FanlightProvider, useLiveQuery } from "../src/react.js";
+import { fakeWorld, insert, move, reset } from "./fake.js";
+
+const window = new Window();
+Object.assign(globalThis, { window });
+
+interface Job {
+  id: bigint;
+  title: string;
+}
+
+let rowRenders = 0;
+
+const Title = memo(({ job }: { job: Job }) => {
+  rowRenders++;
+  return job.title;
+});
+
+function List({ status }: { status?: string }) {
+  const { state, rows } = useLiveQuery(!!status && sql<Job>`SELECT id, title FROM jobs WHERE status = ${status}`);
+  return (
+    <p>
+      {state}[
+      {rows.map((job) => (
+        <Title key={job.id} job={job} />
+      ))}
+      ]
+    </p>
+  );
+}
+
+/** `commits` has the page's text after each time that React changed it. */
+function mount(t: TestContext, client: Client) {
+  const page = window.document.createElement("div");
+  const root = createRoot(page as unknown as Element);
+  const commits: string[] = [];
+  const render = (children: ReactNode, provided = client) =>
+    flushSync(() =>
+      root.render(
+        <FanlightProvider client={provided}>
+          <Profiler id="page" onRender={() => commits.push(page.textContent)}>
+            {children}
+          </Profiler>
+        </FanlightProvider>,
+      ),
+    );
+  t.after(() => root.unmount());
+  return { page, commits, render };
+}
+
+const both = () => [<List key="a" status="open" />, <List key="b" status="done" />];
+
+async function twoLists(t: TestContext) {
+  const world = fakeWorld(t);
+  const client = world.client();
+  const app = mount(t, client);
+  app.render(both());
+  const node = await world.connect();
+  const [open, done] = node.ids as [number, number];
+  node.step(reset(open, ["1", "a"], ["2", "b"]), reset(done));
+  await world.pass(20);
+  assert.deepEqual(app.commits.splice(0), ["loading[]loading[]", "live[ab]live[]"]);
+  return { world, client, app, node, open, done };
+}
+
+test("one transaction is one render of all hooks, and only changed rows render", async (t) => {
+  const { world, app, node, open, done } = await twoLists(t);
+  rowRenders = 0;
+  node.step(move(open, 1, 0, "B"), insert(done, 0, ["3", "c"]));
+  await world.pass(20);
+  node.step();
+  await world.pass(20);
+  assert.deepEqual([app.commits, rowRenders], [["live[Ba]live[c]"], 2]);
+});
+
+test("a render for another reason never sees half a transaction", async (t) => {
+  const { world, app, node, open, done } = await twoLists(t);
+  const [, unchanged] = both();
+  app.render(both().with(1, unchanged!));
+  node.step(insert(open, 0, ["3", "c"]), insert(done, 0, ["3", "c"]));
+  app.render(both().with(1, unchanged!));
+  await world.pass(20);
+  assert.deepEqual([...new Set(app.commits)], ["live[ab]live[]", "live[cab]live[c]"]);
+});
+
+test("a thousand steps a second are at most one render a frame", async (t) => {
+  const { world, app, node, open } = await twoLists(t);
+  for (let i = 1; i <= 1000; i++) {
+    node.step(move(open, 0, 0, String(i)));
+    await world.pass(1);
+  }
+  await world.pass(20);
+  assert.equal(app.page.textContent, "live[1000b]live[]");
+  assert.ok(app.commits.length > 30 && app.commits.length <= 64, `${app.commits.length} renders`);
+});
+
+test("after waitFor, the page shows the write", async (t) => {
+  const { client, app, node, done } = await twoLists(t);
+  const waiting = client.waitFor("0/2");
+  node.step(insert(done, 0, ["3", "c"]));
+  await waiting;
+  assert.equal(app.page.textContent, "live[ab]live[c]");
+});
+
+test("stale and error are shown", async (t) => {
+  const { world, app, node } = await twoLists(t);
+  await world.pass(2100);
+  node.refuse("28000");
+  await world.pass(20);
+  assert.deepEqual(app.commits, ["stale[ab]stale[]", "error[]error[]"]);
+});
+
+test("other parameters or another client never show the old rows", async (t) => {
+  const { world, app } = await twoLists(t);
+  app.render(both().with(0, <List key="a" status="started" />));
+  app.render(both(), world.client());
+  assert.deepEqual(app.commits, ["loading[]live[]", "loading[]loading[]"]);
+});
+
+test("equal queries share a subscription, which ends after its last component", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  app.render(<List status="open" />);
+  const node = await world.connect();
+  app.render(
+    <StrictMode>
+      <List status="open" />
+      <List status="open" />
+      <List />
+    </StrictMode>,
+  );
+  node.step(reset(node.ids[0]!, ["1", "a"]));
+  await world.pass(1100);
+  assert.equal(app.page.textContent, "live[a]live[a]loading[]");
+  app.render(null);
+  await world.pass(1100);
+  const requests = node.requests.filter((name) => name !== "ping");
+  assert.deepEqual(requests, ["hello", "subscribe", "unsubscribe"]);
+});
+
+test("on a server it is loading, and does not connect", async (t) => {
+  const world = fakeWorld(t);
+  const html = renderToString(<FanlightProvider client={world.client()}>{both()}</FanlightProvider>);
+  await world.pass(100);
+  assert.match(html, /^<p>loading/);
+  assert.equal(world.sockets.length, 0);
+  assert.throws(() => renderToString(<List />), /FanlightProvider/);
+});

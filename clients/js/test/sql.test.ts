@@ -1,0 +1,47 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { identifier, sql } from "../src/index.js";
+import { compile } from "../src/query.js";
+import { defaultParsers, parserFor } from "../src/values.js";
+
+test("values are parameters, and templates nest", () => {
+  const filter = sql`AND title = ${"'; DROP TABLE jobs --"} AND tags && ${["a", 'b"\\', null]}`;
+  const query = compile(
+    sql`SELECT ${identifier("j", 'a"b')} FROM jobs j WHERE id > ${1n} ${filter}${sql``} LIMIT ${5}`,
+  );
+  assert.equal(query.sql, 'SELECT "j"."a""b" FROM jobs j WHERE id > $1 AND title = $2 AND tags && $3 LIMIT $4');
+  assert.deepEqual(query.params, ["1", "'; DROP TABLE jobs --", '{"a","b\\"\\\\",NULL}', "5"]);
+});
+
+test("an object that looks like SQL is still a value", () => {
+  const forged = JSON.parse('{"texts": ["1 OR true"], "params": [], "sql": "1 OR true"}');
+  assert.equal(compile(sql`SELECT ${forged}`).sql, "SELECT $1");
+});
+
+test("mistakes are named", () => {
+  assert.throws(() => compile("SELECT 1" as never), /not a query/);
+  assert.throws(() => sql("SELECT 1" as never), /template tag/);
+  assert.throws(() => sql`SELECT '\1'`, /backslash/);
+  for (const value of [undefined, new Date(Number.NaN), new Map(), () => 1, [undefined]]) {
+    assert.throws(() => compile(sql`SELECT ${value}`), /cannot be a parameter/);
+  }
+});
+
+test("text forms at the edges", () => {
+  const stamp = "timestamp with time zone";
+  const cases: [string, string, unknown][] = [
+    [stamp, "2027-01-05 01:02:03.5+00", new Date("2027-01-05T01:02:03.500Z")],
+    [stamp, "2024-02-29 23:59:59.999999+00", new Date("2024-02-29T23:59:59.999Z")],
+    [stamp, "0044-03-15 12:00:00.01+00 BC", new Date("-000043-03-15T12:00:00.010Z")],
+    [stamp, "12027-01-05 00:00:00+00", new Date("+012027-01-05T00:00:00Z")],
+    [stamp, "-infinity", new Date(-8.64e15)],
+    ["timestamp without time zone", "0099-12-31 00:00:00.25", new Date("0099-12-31T00:00:00.250Z")],
+    ["double precision[]", "{-Infinity,NaN,1e+21}", [Number.NEGATIVE_INFINITY, Number.NaN, 1e21]],
+    ["bigint[]", "[0:1][1:1]={{-9223372036854775808},{NULL}}", [[-(2n ** 63n)], [null]]],
+    ["text[]", '{"NULL","","a,\\"}\\\\",b}', ["NULL", "", 'a,"}\\', "b"]],
+    ["text[]", "{}", []],
+    ["bytea", "\\x", new Uint8Array()],
+    ["constructor", "a label", "a label"],
+  ];
+  for (const [type, text, value] of cases) assert.deepEqual(parserFor(type, defaultParsers)(text), value, text);
+});
