@@ -22,6 +22,7 @@ type (
 	devLine struct {
 		DB        string `json:"db"`
 		JWTSecret string `json:"jwt_secret"`
+		Demo      string
 		Primary   *devProcess
 		Nodes     []devProcess
 	}

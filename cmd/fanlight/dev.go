@@ -1,39 +1,37 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/auth"
+	"github.com/fanlight/fanlight/internal/demo"
 	"github.com/fanlight/fanlight/internal/local"
 	"github.com/fanlight/fanlight/internal/workload"
-	"github.com/fanlight/fanlight/workloads"
 )
 
-const (
-	demoSize = "small"
-	demoTPS  = 20
-	demoSQL  = "SELECT id, title, skill, priority, price FROM jobs WHERE region_id = $1 AND status = 'open' ORDER BY created_at DESC LIMIT 10"
-)
+const demoSQL = "SELECT id, title, skill, priority, price FROM jobs WHERE region_id = $1 AND status = 'open' ORDER BY created_at DESC LIMIT 10"
 
 type devCommand struct {
-	Nodes int    `default:"3" help:"How many nodes to start."`
-	Empty bool   `help:"Leave out the demo."`
-	DB    string `placeholder:"URL" env:"FANLIGHT_DEV_DB" help:"Use this PostgreSQL, as a superuser, in place of a stand-in, and run setup on it."`
-	Dir   string `placeholder:"DIR" env:"FANLIGHT_DEV_DIR" help:"Keep the data, the logs and the secrets here. By default they are removed at the end."`
-	Port  int    `default:"7400" help:"The first node's port. The others follow it, and 0 picks free ones."`
-	JSON  bool   `help:"Print one line of JSON when everything is ready."`
+	Nodes     int    `default:"3" help:"How many nodes to start."`
+	Empty     bool   `help:"Leave out the demo."`
+	DB        string `placeholder:"URL" env:"FANLIGHT_DEV_DB" help:"Use this PostgreSQL, as a superuser, in place of a stand-in, and run setup on it."`
+	Dir       string `placeholder:"DIR" env:"FANLIGHT_DEV_DIR" help:"Keep the data, the logs and the secrets here. By default they are removed at the end."`
+	Port      int    `default:"7400" help:"The first node's port. The others follow it, and 0 picks free ones."`
+	JWTSecret string `name:"jwt-secret" placeholder:"SECRET" env:"FANLIGHT_DEV_JWT_SECRET" help:"The secret that verifies tokens, of 32 bytes or more. By default it is a random one."`
+	JSON      bool   `help:"Print one line of JSON when everything is ready."`
 }
 
 func (*devCommand) Help() string {
 	return `Each process listens on loopback. SIGINT or SIGTERM stops them all. One that dies stays dead.
+The demo is a web page, 8 ports above the first node's.
 
 Examples:
 
@@ -47,7 +45,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := local.Start(ctx, local.Config{Binary: binary, Nodes: c.Nodes, DB: c.DB, Dir: c.Dir, Port: c.Port})
+	cluster, err := local.Start(ctx, local.Config{Binary: binary, Nodes: c.Nodes, DB: c.DB, Dir: c.Dir, Port: c.Port, JWTSecret: c.JWTSecret})
 	if err != nil {
 		return unlessStopped(ctx, err)
 	}
@@ -63,53 +61,55 @@ func unlessStopped(ctx context.Context, err error) error {
 }
 
 func (c *devCommand) serve(ctx context.Context, cluster *local.Cluster) error {
-	demo, err := c.load(ctx, cluster.DB)
+	if c.Empty {
+		// The database gets only the roles and functions that policies use.
+		if err := workload.Prelude(ctx, cluster.DB); err != nil {
+			return err
+		}
+		return c.serveLoaded(ctx, cluster, "", func() error { return nil })
+	}
+	app, err := demo.Load(ctx, cluster)
 	if err != nil {
 		return err
 	}
+	defer app.Close()
+	return c.serveLoaded(ctx, cluster, app.URL, app.Start)
+}
+
+func (c *devCommand) serveLoaded(ctx context.Context, cluster *local.Cluster, demoURL string, startDemo func() error) error {
 	if err := cluster.StartNodes(ctx, nil); err != nil {
 		return err
 	}
 	if err := cluster.WaitReady(ctx); err != nil {
 		return err
 	}
-	if demo != nil {
-		writer, err := demo.StartWriter(ctx, workload.WriterConfig{DB: cluster.DB, TPS: demoTPS, Seed: rand.Uint64(), Log: slog.Default()})
-		if err != nil {
-			return err
-		}
-		defer writer.Stop()
-	}
-	if c.JSON {
-		err = json.NewEncoder(os.Stdout).Encode(cluster)
-	} else {
-		err = c.printAdvice(os.Stdout, cluster)
-	}
-	if err != nil {
+	// Once the demo runs, it may start a node again. So the processes are read before that.
+	local.OnExit(ctx, cluster.Processes(), func(p *local.Process) { slog.Warn("a process ended, and stays dead", "name", p.Name, "log", p.Log) })
+	var greeting bytes.Buffer
+	if err := c.greet(&greeting, cluster, demoURL); err != nil {
 		return err
 	}
-	local.OnExit(ctx, cluster.Processes(), func(p *local.Process) { slog.Warn("a process ended, and stays dead", "name", p.Name, "log", p.Log) })
+	if err := startDemo(); err != nil {
+		return err
+	}
+	if _, err := greeting.WriteTo(os.Stdout); err != nil {
+		return err
+	}
 	<-ctx.Done()
 	return nil
 }
 
-// load gives the database the demo, or with --empty only the roles and functions that policies use.
-func (c *devCommand) load(ctx context.Context, db string) (*workload.Workload, error) {
-	if c.Empty {
-		return nil, workload.Prelude(ctx, db)
+func (c *devCommand) greet(to io.Writer, cluster *local.Cluster, demoURL string) error {
+	if !c.JSON {
+		return c.printAdvice(to, cluster, demoURL)
 	}
-	folder, err := workloads.Demo()
-	if err != nil {
-		return nil, err
-	}
-	demo, err := workload.Read(folder, demoSize)
-	if err != nil {
-		return nil, err
-	}
-	return demo, demo.Load(ctx, db, slog.Default())
+	return json.NewEncoder(to).Encode(struct {
+		*local.Cluster
+		Demo string `json:"demo,omitempty"`
+	}{cluster, demoURL})
 }
 
-func (c *devCommand) printAdvice(to io.Writer, cluster *local.Cluster) error {
+func (c *devCommand) printAdvice(to io.Writer, cluster *local.Cluster, demoURL string) error {
 	// In the demo, user 10 is a dispatcher in region 1.
 	token, err := auth.Sign(cluster.JWTSecret, map[string]any{"sub": "10", "role": "authenticated"})
 	if err != nil {
@@ -129,7 +129,8 @@ func (c *devCommand) printAdvice(to io.Writer, cluster *local.Cluster) error {
 		advise("Watch it:", watch+" 'SELECT * FROM notes ORDER BY id'")
 		advise("Write to it:", psql("INSERT INTO notes VALUES (1, 'hello')"))
 	} else {
-		advise("Watch a dispatcher's open jobs:", watch+" --param 1 "+shellQuote(demoSQL))
+		advise("Open the demo:", demoURL)
+		advise("Or watch a dispatcher's open jobs here:", watch+" --param 1 "+shellQuote(demoSQL))
 		advise("Take that dispatcher's access away, and give it back:", psql("UPDATE region_members SET active = NOT active WHERE user_id = 10"))
 	}
 	advise("Kill the node that serves it, and see it carry on from another:", fmt.Sprint("kill -9 ", cluster.Nodes[0].PID))

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -37,6 +38,8 @@ type Config struct {
 	Dir string
 	// Port is the first of the cluster's ports, or zero for free ones.
 	Port int
+	// JWTSecret, if set, takes the place of a random one.
+	JWTSecret string
 	// TLS makes the nodes serve clients with a self-signed certificate.
 	TLS bool
 }
@@ -101,7 +104,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.secrets, err = loadSecrets(c.Dir); err != nil {
 		return err
 	}
-	c.JWTSecret = c.secrets.JWT
+	c.JWTSecret = cmp.Or(c.config.JWTSecret, c.secrets.JWT)
 	// A port that is in use should show before a long seeding.
 	if c.Nodes, err = c.planNodes(); err != nil {
 		return err
@@ -151,7 +154,7 @@ func (c *Cluster) planNodes() ([]*Node, error) {
 		}
 		node := &Node{URL: scheme + listen, Admin: "http://" + admin, peer: peer}
 		node.Process = c.process(fmt.Sprint("node", i+1), "node", "--listen", listen, "--admin", admin, "--peer", peer)
-		node.probe = node.ready
+		node.probe = node.Ready
 		nodes[i] = node
 	}
 	return nodes, nil
@@ -192,7 +195,7 @@ func (c *Cluster) PrepareNodes(ctx context.Context, env map[string]string) (err 
 	}
 	for _, node := range c.Nodes {
 		node.Command = append(node.Command, flags...)
-		node.Env = map[string]string{"FANLIGHT_DB": c.engineDB, "FANLIGHT_JWT_SECRET": c.secrets.JWT, "FANLIGHT_CLUSTER_SECRET": c.secrets.Cluster}
+		node.Env = map[string]string{"FANLIGHT_DB": c.engineDB, "FANLIGHT_JWT_SECRET": c.JWTSecret, "FANLIGHT_CLUSTER_SECRET": c.secrets.Cluster}
 		maps.Copy(node.Env, env)
 	}
 	return nil
@@ -207,7 +210,18 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (n *Node) ready(ctx context.Context) error {
+// Running reports whether the node was started by this cluster, and has not ended.
+func (n *Node) Running() bool {
+	select {
+	case <-n.exited:
+		return false
+	default:
+		return n.process != nil
+	}
+}
+
+// Ready fails unless the node has caught up and is fresh.
+func (n *Node) Ready(ctx context.Context) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.Admin+"/readyz", nil)
 	if err != nil {
 		return err
@@ -221,6 +235,15 @@ func (n *Node) ready(ctx context.Context) error {
 		return fmt.Errorf("/readyz answers %s", response.Status)
 	}
 	return nil
+}
+
+// ListenForApp opens one more of the cluster's ports, for the caller to serve pages on.
+func (c *Cluster) ListenForApp() (net.Listener, error) {
+	address, err := c.ports.address(appOffset)
+	if err != nil {
+		return nil, err
+	}
+	return net.Listen("tcp", address)
 }
 
 // URLs lists the addresses at which the nodes serve clients.

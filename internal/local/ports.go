@@ -13,6 +13,7 @@ const (
 	clientOffset  = 0
 	adminOffset   = 1
 	peerOffset    = 2
+	appOffset     = 8
 	primaryOffset = 9
 
 	// Free ports come from below the range that the system gives to outgoing connections. One of
