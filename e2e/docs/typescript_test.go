@@ -1,0 +1,85 @@
+package docs
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/audit"
+	"github.com/fanlight/fanlight/internal/auth"
+	"github.com/fanlight/fanlight/internal/browsertest"
+	"github.com/fanlight/fanlight/internal/doctest"
+	"github.com/fanlight/fanlight/internal/jstest"
+	"github.com/fanlight/fanlight/internal/local"
+	"github.com/fanlight/fanlight/internal/pgtest"
+)
+
+// startDemo runs fanlight dev with its demo, and points the shell's samples at it.
+func startDemo(t *testing.T, sh *doctest.Shell) (cluster local.Cluster) {
+	sh.Start("fanlight dev --port 0 --nodes 2 --json")
+	check(t, json.Unmarshal([]byte(printed(t, sh, `(?m)^\{.*\}$`)), &cluster))
+	sh.Replace("ws://127.0.0.1:7400", cluster.Nodes[0].URL)
+	sh.Replace("ws://127.0.0.1:7410", cluster.Nodes[1].URL)
+	sh.Replace("ws://a:7400", cluster.Nodes[0].URL)
+	sh.Replace("ws://b:7400", cluster.Nodes[1].URL)
+	return cluster
+}
+
+// dispatcherToken signs in a user of the demo who sees the jobs of region 1.
+func dispatcherToken(t *testing.T, cluster *local.Cluster) string {
+	token, err := auth.Sign(cluster.JWTSecret, map[string]any{"sub": "10", "role": "authenticated"})
+	check(t, err)
+	return token
+}
+
+func writeFiles(t *testing.T, dir string, files map[string]string) {
+	for name, content := range files {
+		path := filepath.Join(dir, name)
+		check(t, os.MkdirAll(filepath.Dir(path), 0o755))
+		check(t, os.WriteFile(path, []byte(content), 0o644))
+	}
+}
+
+// The page's samples, in order, are one program. It is type-checked, and runs in a browser.
+func TestTypeScriptReference(t *testing.T) {
+	t.Parallel()
+	js, sh := jstest.Build(t), newShell(t)
+	cluster := startDemo(t, sh)
+	check(t, os.Symlink(filepath.Join(js, "node_modules"), filepath.Join(sh.Dir, "node_modules")))
+	writeFiles(t, sh.Dir, map[string]string{
+		"main.tsx": `import { createRoot } from "react-dom/client";
+			console.log = (...words) => document.querySelector("pre")?.append(words.join(" "), "\n");` +
+			sh.Adapt(strings.Join(doctest.Open(t, "docs/typescript.md").TakeAll(""), "\n")) +
+			`createRoot(document.querySelector("main")!).render(app);`,
+		"native.ts":  `export const AppState = { addEventListener: (_: "change", listener: (state: string) => void) => listener("active") };`,
+		"index.html": `<!doctype html><pre></pre><main></main><script type="module" src="main.js"></script>`,
+		"tsconfig.json": fmt.Sprintf(`{"files": ["main.tsx"], "compilerOptions": {
+			"strict": true, "noEmit": true, "skipLibCheck": true, "module": "preserve", "target": "es2022", "jsx": "react-jsx",
+			"paths": {"@fanlight/client": ["%[1]s/index"], "@fanlight/client/react": ["%[1]s/react"], "react-native": ["./native.ts"]}}}`,
+			filepath.Join(js, "dist", "src")),
+	})
+	sh.Run("node_modules/.bin/tsc; node_modules/.bin/esbuild main.tsx --bundle --format=esm --outfile=main.js")
+
+	token, backend := dispatcherToken(t, &cluster), http.NewServeMux()
+	backend.Handle("/", http.FileServer(http.Dir(sh.Dir)))
+	backend.HandleFunc("/api/token", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, token) })
+	backend.HandleFunc("POST /api/jobs", func(w http.ResponseWriter, r *http.Request) {
+		position, err := audit.CurrentPosition(r.Context(), cluster.DB)
+		if fmt.Fprint(w, position); err != nil {
+			t.Error(err)
+		}
+	})
+	server := httptest.NewServer(backend)
+	defer server.Close()
+	page := browsertest.Open(t, server.URL)
+	for _, line := range []string{"10 live jobs", "Technician 1", "Customer 7", "now includes the write", "0/"} {
+		page.WaitText("pre", line)
+	}
+	pgtest.Exec(t, cluster.DB, "UPDATE jobs SET title = 'Boiler', price = 99.90 WHERE region_id = 1 AND skill = 'heating'")
+	page.WaitText("ul.live", "Boiler, $99.90")
+}
