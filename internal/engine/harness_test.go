@@ -87,7 +87,7 @@ type client struct {
 type event struct {
 	id              uint32
 	position, first lsn.Position
-	kind            string // "update", a reset's reason, or an error's code
+	kind            string // "update", "stale", a reset's reason, or an error's code
 	rows            []string
 }
 
@@ -219,6 +219,9 @@ func (s *sink) Step(step *delivery.Step) {
 	for _, reset := range step.Resets {
 		s.results[reset.ID] = resultText(&reset.Result)
 		record(reset.ID, string(reset.Reason))
+	}
+	for _, id := range step.Stale {
+		record(id, "stale")
 	}
 	for _, end := range step.Ends {
 		delete(s.results, end.ID)

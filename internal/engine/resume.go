@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/delivery"
@@ -96,7 +97,9 @@ func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
 	r.scope.at = mark
 	for _, resumed := range from.Subscriptions {
 		sub := s.subscriptions[resumed.ID]
-		if r.acquire(sub) != nil {
+		if err := r.acquire(sub); errors.Is(err, errCopying) {
+			continue // It was parked there, and the client holds an earlier result.
+		} else if err != nil {
 			return delivery.ReasonMismatch
 		}
 		if resumed.NewToken && sub.query.ReadsTokenTimes {
@@ -152,7 +155,7 @@ func (r *runner) rejoin(s *session) {
 		own.evict(s)
 		shared.admit(s)
 		for _, sub := range s.inOrder() {
-			if err := r.acquire(sub); err != nil {
+			if err := r.acquire(sub); err != nil && !errors.Is(err, errCopying) {
 				shared.end(sub, err)
 			}
 		}

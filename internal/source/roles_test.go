@@ -2,7 +2,6 @@ package source
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -76,19 +75,6 @@ func TestPendingDetachIsNoticed(t *testing.T) {
 	wantEqual(t, "partitions", m.table("visits").Children, nil)
 	must(reader.Exec(t.Context(), "COMMIT"))(t)
 	check(t, <-detached)
-}
-
-// The trigger must not read such a table, so its rows come with a new copy.
-func TestRewriteUnderUserCodeCopiesAgain(t *testing.T) {
-	t.Parallel()
-	m := follow(t, pgtest.Start(t).URL(), `CREATE FUNCTION twice(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN $1 * 2;
-		CREATE TABLE notes (id int PRIMARY KEY, n int); CREATE INDEX ON notes (twice(id)); INSERT INTO notes VALUES (1, 1)`)
-	m.exec("ALTER TABLE notes ALTER n TYPE bigint USING n + 1")
-	m.verify()
-	m.exec("ALTER FUNCTION twice OWNER TO anon; ALTER TABLE notes ALTER n TYPE int USING n + 1")
-	if _, err := m.tryCatchUp(); !errors.Is(err, ErrHistory) {
-		t.Errorf("got %v, want ErrHistory", err)
-	}
 }
 
 func lastCatalog(t *testing.T, e *entry.Entry) *catalog.Catalog {

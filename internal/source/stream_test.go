@@ -198,12 +198,6 @@ func TestStraySlotsAreDropped(t *testing.T) {
 func TestChangesThatCannotBeFollowed(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
-	t.Run("rows to send again from an old snapshot", func(t *testing.T) {
-		m := follow(t, server.NewDatabase(t), notes)
-		m.exec("BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE notes DROP CONSTRAINT notes_pkey; COMMIT")
-		_, err := m.tryCatchUp()
-		wantError(t, err, ErrHistory)
-	})
 	t.Run("triggers disabled", func(t *testing.T) {
 		m := follow(t, server.NewDatabase(t), notes)
 		m.exec("ALTER EVENT TRIGGER fanlight_before_rewrite DISABLE; ALTER TABLE notes ALTER body TYPE text USING 'unseen'")

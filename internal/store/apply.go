@@ -15,6 +15,10 @@ import (
 // entry's rows. An error means that the entry does not follow from the tables, and leaves them as
 // they were.
 func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
+	e, err := s.withReplays(e)
+	if err != nil {
+		return entry.Commit{}, err
+	}
 	s.writer.Lock()
 	defer s.writer.Unlock()
 	before, tx := s.schema.Load(), &s.tx
@@ -36,7 +40,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 			horizon = e.Position // No earlier position has the table, so its entries need no intervals.
 		}
 		v.write(d.changes, e.Position, horizon, &tx.scratch)
-		if _, found := slices.BinarySearch(commit.Reshaped, d.table); !found {
+		if _, found := slices.BinarySearch(commit.Reshaped, d.table); !found && v.definition.Queried() {
 			commit.Changes = d.appendChanges(commit.Changes)
 		}
 	}

@@ -54,7 +54,7 @@ func (p *prefetcher) collect(current *schema, entries []*entry.Entry) {
 		for i := range e.Ops {
 			op := &e.Ops[i]
 			v, row := current.views[op.Table], cmp.Or(op.Old, op.New)
-			if v == nil || row == "" {
+			if v == nil || row == "" || op.Kind == entry.Replay {
 				return
 			}
 			if !v.primary.keyless {

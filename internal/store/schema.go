@@ -127,6 +127,9 @@ func (v *view) emptied() *view {
 
 // sameShape reports whether two views give the same rows.
 func (v *view) sameShape(other *view) bool {
+	if !v.definition.Queried() || !other.definition.Queried() {
+		return v.definition.Queried() == other.definition.Queried()
+	}
 	return v.table == other.table && slices.EqualFunc(v.definition.Columns, other.definition.Columns,
 		func(a, b *catalog.Column) bool { return a.Dropped == b.Dropped && a.Type == b.Type })
 }

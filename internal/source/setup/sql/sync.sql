@@ -39,6 +39,7 @@ BEGIN
   LOOP
     IF t.published <> t.followed THEN
       EXECUTE format('ALTER PUBLICATION fanlight %s TABLE ONLY %s', CASE WHEN t.followed THEN 'ADD' ELSE 'DROP' END, t.id::regclass);
+      UPDATE fanlight.tables SET copying = NULL, attempt = NULL WHERE id = t.id AND copying IS NOT NULL;
     END IF;
     CONTINUE WHEN NOT t.followed;
     IF NOT has_schema_privilege(engine, t.relnamespace, 'USAGE') THEN
@@ -75,7 +76,6 @@ DECLARE
   batch text[];
   bytes int := 0;
 BEGIN
-  EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE', id::regclass);
   FOR line IN EXECUTE format($f$SELECT array_to_string(ARRAY[%s]::text[], E'\t', '\N') || E'\n' FROM ONLY %s$f$, fields, id::regclass)
   LOOP
     batch := batch || line;
@@ -111,6 +111,7 @@ DECLARE
   engine_role name;
   outdated oid[];
   had_rows oid[];
+  small oid[];
   latest text;
 BEGIN
   UPDATE fanlight.state SET syncing = true RETURNING engine INTO engine_role;
@@ -120,11 +121,8 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND starts_with(slot_name, 'fanlight_')) THEN
     -- Nobody holds a copy. A slot that is created now waits for this transaction.
     outdated := '{}';
-  ELSIF outdated <> '{}' AND fanlight.plans_run_user_code(outdated)
-    -- This transaction's snapshot may be too old to show the rows of a table that it did not rewrite.
-    OR outdated && had_rows AND current_setting('transaction_isolation') <> 'read committed' THEN
-    TRUNCATE fanlight.recopy;
-    outdated := '{}';
+  ELSIF outdated <> '{}' THEN
+    small := fanlight.mark_copies(outdated, had_rows);
   END IF;
 
   INSERT INTO fanlight.resend SELECT id, NULL FROM unnest(outdated) id;
@@ -133,7 +131,7 @@ BEGIN
   FROM fanlight.database_facts() facts;
   latest := fanlight.document();
   UPDATE fanlight.catalog SET document = latest WHERE document <> latest;
-  PERFORM fanlight.resend_rows(id) FROM unnest(outdated) id;
+  PERFORM fanlight.resend_rows(id) FROM unnest(small) id;
   DELETE FROM fanlight.resend;  -- TRUNCATE would wait for a running pg_dump.
   UPDATE fanlight.state SET syncing = false;
 END $$;
