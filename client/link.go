@@ -44,8 +44,10 @@ func (c *Client) dial(ctx context.Context, url string) (*link, error) {
 
 // messages reads the link's messages from source, which is its conn or a wrapper of it.
 func (l *link) messages(source io.Reader) *protocol.MessageReader {
-	buffered := bufio.NewReaderSize(io.MultiReader(bytes.NewReader(l.early), source), readBufferBytes)
-	return protocol.NewMessageReader(buffered, ws.StateClientSide, func(payload []byte) {
+	if len(l.early) > 0 {
+		source = io.MultiReader(bytes.NewReader(l.early), source)
+	}
+	return protocol.NewMessageReader(bufio.NewReaderSize(source, readBufferBytes), ws.StateClientSide, func(payload []byte) {
 		l.sendFrame(ws.NewPongFrame(payload))
 	})
 }
