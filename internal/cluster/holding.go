@@ -112,13 +112,14 @@ func (c *Cluster) useTables(h *holding, tables *store.Store, workers *sync.WaitG
 func (c *Cluster) apply(h *holding, tables *store.Store) error {
 	cursor := h.Cursor(tables.Head())
 	defer cursor.Close()
+	var applier replica.Applier
 	replayed := c.newMeter("catching up with the log")
 	return cursor.Each(h.ctx, func(batches []*chain.Batch) error {
 		last := batches[len(batches)-1]
 		if last.Bytes() > largeBatchBytes {
 			c.config.Logger.Info("applying a large transaction", "position", last.Last.Position, "mib", last.Bytes()>>20)
 		}
-		commits, err := replica.Apply(tables, batches)
+		commits, err := applier.Apply(tables, batches)
 		if err != nil {
 			return err
 		}
@@ -136,13 +137,10 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 			c.config.Logger.Info("caught up with the primary", "position", last.Last.Position)
 		}
 		return nil
-	}, unpack)
-}
-
-// unpack prepares parts while the tables would only wait for the rest of their transaction.
-func unpack(parts []*entry.Part) error {
-	entry.Unpack(parts)
-	return nil
+	}, func(parts []*entry.Part) error {
+		tables.Stage(parts)
+		return nil
+	})
 }
 
 func (c *Cluster) maintain(h *holding, tables *store.Store) error {

@@ -1,10 +1,13 @@
 package entry
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/lsn"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -58,11 +61,37 @@ func appendField[T value.Row | []byte](dst []byte, field T) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
 }
 
-// Decode reads what Append wrote, and checks every row. The entry shares no memory with data, and
-// each row is its own allocation, so a row that is kept for long keeps nothing else alive.
-func Decode(data []byte) (*Entry, error) {
+// Decode reads what Append wrote, and checks every row. The entry shares no memory with data.
+func Decode(data []byte) (*Entry, error) { return new(Arena).Decode(bytes.Clone(data)) }
+
+// Arena is memory for entries that are used once and in batches, so that they leave no garbage.
+type Arena struct {
+	entries []Entry
+	ops     []Op
+}
+
+// Reset ends the entries that were decoded.
+func (a *Arena) Reset() {
+	clear(a.entries)
+	clear(a.ops)
+	a.entries, a.ops = a.entries[:0], a.ops[:0]
+}
+
+// carve takes items from the end of a buffer, or of a larger one that replaces it.
+func carve[T any](buffer *[]T, count int) []T {
+	if cap(*buffer)-len(*buffer) < count {
+		*buffer = make([]T, 0, max(count, 2*cap(*buffer)))
+	}
+	start := len(*buffer)
+	*buffer = (*buffer)[:start+count]
+	return slices.Clip((*buffer)[start:])
+}
+
+// Decode is like the function, but the entry's rows are pieces of data, which must never change.
+func (a *Arena) Decode(data []byte) (*Entry, error) {
 	d := decoder{rest: data}
-	e := &Entry{
+	e := &carve(&a.entries, 1)[0]
+	*e = Entry{
 		Position:     lsn.Position(d.number()),
 		First:        lsn.Position(d.number()),
 		CommitMicros: int64(d.number()),
@@ -71,7 +100,7 @@ func Decode(data []byte) (*Entry, error) {
 	if count := d.number(); count > uint64(len(d.rest)/opMinBytes) {
 		d.fail(errTruncated)
 	} else if count > 0 {
-		e.Ops = make([]Op, count)
+		e.Ops = carve(&a.ops, int(count))
 	}
 	for i := 0; i < len(e.Ops) && d.err == nil; i++ {
 		d.op(&e.Ops[i])
@@ -119,7 +148,8 @@ func (d *decoder) field() []byte {
 }
 
 func (d *decoder) optionalRow() value.Row {
-	row := value.Row(d.field())
+	field := d.field()
+	row := value.Row(unsafe.String(unsafe.SliceData(field), len(field)))
 	if row != "" {
 		if err := value.CheckRow(row); err != nil {
 			d.fail(err)

@@ -54,18 +54,19 @@ func Split(ops []Op) []*Part {
 }
 
 // Unpack does the work of Join ahead of time. Join finds any error again.
-func Unpack(parts []*Part) { _, _ = inParallel(parts, (*Part).unpack) }
+func Unpack(parts []*Part) { _, _ = inParallel(parts, (*Part).Ops) }
 
 // Join gives the ops of parts, in order. It unpacks on every core those that are not unpacked yet.
 func Join(parts []*Part) ([]Op, error) {
-	runs, err := inParallel(parts, (*Part).unpack)
+	runs, err := inParallel(parts, (*Part).Ops)
 	for _, p := range parts {
 		p.ops.Store(nil)
 	}
 	return slices.Concat(runs...), err
 }
 
-func (p *Part) unpack() ([]Op, error) {
+// Ops unpacks the part, unless that has been done.
+func (p *Part) Ops() ([]Op, error) {
 	if ops := p.ops.Load(); ops != nil {
 		return *ops, nil
 	}

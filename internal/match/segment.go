@@ -16,8 +16,6 @@ import (
 // full they index it on demand. The writer never pays for those indexes.
 type segment struct {
 	commits []entry.Commit
-	// changes backs the Changes of small commits, to leave the collector fewer objects.
-	changes []entry.TableChange
 	// ends counts the changes up to and including each commit.
 	ends []uint32
 	// reshapes is set if a commit changed the catalog or reshaped a table. Every reader must
@@ -32,7 +30,6 @@ type segment struct {
 func newSegment() *segment {
 	return &segment{
 		commits: make([]entry.Commit, 0, segmentCommits),
-		changes: make([]entry.TableChange, 0, segmentChanges),
 		ends:    make([]uint32, 0, segmentCommits),
 	}
 }
@@ -52,16 +49,14 @@ func (s *segment) full() bool {
 }
 
 func (s *segment) add(c entry.Commit, before *catalog.Catalog) {
-	if at := len(s.changes); at+len(c.Changes) <= cap(s.changes) {
-		s.changes = append(s.changes, c.Changes...)
-		c.Changes = s.changes[at:]
-	}
 	s.reshapes = s.reshapes || c.Catalog != before || len(c.Reshaped) > 0
 	s.ends = append(s.ends, s.start(len(s.commits))+uint32(len(c.Changes)))
 	s.commits = append(s.commits, c)
 }
 
 const hashBits = 0xffffffff_00000000
+
+var unsorted = sync.Pool{New: func() any { return new([]uint64) }}
 
 func (s *segment) index(e shape) []uint64 {
 	s.mu.Lock()
@@ -71,6 +66,9 @@ func (s *segment) index(e shape) []uint64 {
 		return index
 	}
 	var number uint64
+	scratch := unsorted.Get().(*[]uint64)
+	defer unsorted.Put(scratch)
+	index = (*scratch)[:0]
 	add := func(row value.Row) {
 		if hash, ok := e.hashRow(row); ok {
 			index = append(index, hash&hashBits|number)
@@ -88,7 +86,7 @@ func (s *segment) index(e shape) []uint64 {
 		}
 	}
 	slices.Sort(index)
-	index = slices.Clone(slices.Compact(index))
+	*scratch, index = index, slices.Clone(slices.Compact(index))
 	if s.indexes == nil {
 		s.indexes = map[shape][]uint64{}
 	}

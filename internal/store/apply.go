@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/entry"
 	"github.com/fanlight/fanlight/internal/lsn"
@@ -24,10 +25,14 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	before, tx := s.schema.Load(), &s.tx
 	tx.begin(before, s.Head())
 	defer tx.end()
+	if len(e.Parts) > 0 {
+		defer func() { tx.stage = stage{} }()
+	}
 	if err := tx.prepare(e); err != nil {
 		return entry.Commit{}, fmt.Errorf("applying the commit at %s: %w", e.Position, err)
 	}
 	commit := entry.Commit{Position: e.Position, First: e.First, CommitMicros: e.CommitMicros, Catalog: tx.schema.catalog}
+	commit.Changes = tx.roomForChanges()
 	commit.NowMicros = max(s.NowMicros(), e.CommitMicros)
 	if tx.schema != before {
 		commit.Reshaped = reshaped(before, tx.schema)
@@ -48,6 +53,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 		tx.schema.since = e.Position
 		s.schema.Store(tx.schema)
 	}
+	commit.Changes = slices.Clip(commit.Changes)
 	s.nowMicros.Store(commit.NowMicros)
 	s.head.Store(uint64(e.Position))
 	s.vacuum(e)
@@ -61,8 +67,12 @@ type transaction struct {
 	base, schema *schema // before the entry, and after the ops so far
 	drafts       []draft
 	scratch      batch
-	sides        []uint32 // the change that each row of each op belongs to
-	whole        []bool   // whether each op's new row can be stored as it is
+	sides        []uint32              // the change that each row of each op belongs to
+	whole        []bool                // whether each op's new row can be stored as it is
+	failure      atomic.Pointer[error] // of a piece of parallel work
+	stage        stage
+	// room is where the next commits' changes go. They share a few large allocations.
+	room []entry.TableChange
 }
 
 // draft is the ops on a table since it was last emptied, and then their net effect.
@@ -110,7 +120,11 @@ func (tx *transaction) prepare(e *entry.Entry) error {
 		}
 	}
 	for i := range tx.drafts {
-		if err := tx.net(&tx.drafts[i]); err != nil {
+		d := &tx.drafts[i]
+		if tx.schema == tx.base && tx.stage.net(tx.schema, d, e.Parts) {
+			continue
+		}
+		if err := tx.net(d); err != nil {
 			return err
 		}
 	}
@@ -216,8 +230,28 @@ func (tx *transaction) reinsert(d *draft) error {
 	return nil
 }
 
+// roomChanges is the number of changes that small commits allocate together.
+const roomChanges = 1024
+
+// roomForChanges gives an empty slice that can take the changes of all drafts.
+func (tx *transaction) roomForChanges() (room []entry.TableChange) {
+	count := 0
+	for i := range tx.drafts {
+		if d := &tx.drafts[i]; tx.base.views[d.table] != nil {
+			count += len(d.changes)
+		}
+	}
+	if count > roomChanges/8 {
+		return make([]entry.TableChange, 0, count)
+	}
+	if count > len(tx.room) {
+		tx.room = make([]entry.TableChange, roomChanges)
+	}
+	room, tx.room = tx.room[:0:count], tx.room[count:]
+	return room
+}
+
 func (d *draft) appendChanges(dst []entry.TableChange) []entry.TableChange {
-	dst = slices.Grow(dst, len(d.changes))
 	for _, c := range d.changes {
 		dst = append(dst, entry.TableChange{Table: d.table, Same: c.same, Change: entry.Change{Old: c.old, New: c.new}})
 	}

@@ -160,7 +160,7 @@ func (ix *index) fill(v *view, horizon, at lsn.Position) {
 			lives = append(lives, life{e.Slot, e.End})
 		}
 	})
-	entries := gather(lives, &batch{}, func(b *batch, _ int, l *life) { ix.addHistory(b, v, *l, horizon, at) })
+	entries := gather(len(lives), lives, &batch{}, func(lives []life, b *batch, i int) { ix.addHistory(b, v, lives[i], horizon, at) })
 	tree.Sort(entries)
 	ix.tree.Apply(entries, horizon)
 }

@@ -100,24 +100,34 @@ func (ix *index) edits(v *view, changes []change, at lsn.Position, scratch *batc
 	for len(changes) > 0 && ix.ignores(&changes[0]) {
 		changes = changes[1:] // Often that is all of them, and no goroutine is needed.
 	}
-	return gather(changes, scratch, func(b *batch, _ int, c *change) {
-		if ix.ignores(c) {
-			return
-		}
-		var before, after string
-		if c.old != "" {
-			before = ix.key(b, v, c.old, c.slot)
-		}
-		if c.new != "" {
-			after = ix.key(b, v, c.new, c.slot)
-		}
-		if before != "" && before != after {
-			b.entries = append(b.entries, tree.Ending(before, at))
-		}
-		if after != "" && before != after {
-			b.entries = append(b.entries, tree.Entry{Key: after, Slot: c.slot, Begin: at, End: tree.Live})
-		}
-	})
+	return gather(len(changes), editing{ix, v, changes, at}, scratch, editing.add)
+}
+
+type editing struct {
+	index   *index
+	view    *view
+	changes []change
+	at      lsn.Position
+}
+
+func (e editing) add(b *batch, i int) {
+	ix, v, c, at := e.index, e.view, &e.changes[i], e.at
+	if ix.ignores(c) {
+		return
+	}
+	var before, after string
+	if c.old != "" {
+		before = ix.key(b, v, c.old, c.slot)
+	}
+	if c.new != "" {
+		after = ix.key(b, v, c.new, c.slot)
+	}
+	if before != "" && before != after {
+		b.entries = append(b.entries, tree.Ending(before, at))
+	}
+	if after != "" && before != after {
+		b.entries = append(b.entries, tree.Entry{Key: after, Slot: c.slot, Begin: at, End: tree.Live})
+	}
 }
 
 // ignores reports whether a change surely leaves the row's key as it is.

@@ -86,7 +86,7 @@ func (l *Loader) Finish() (*Store, error) {
 func (v *view) indexLoaded(at lsn.Position) error {
 	var scratch batch
 	for _, ix := range v.indexList() {
-		entries := gather(make([]struct{}, v.rows.Load()), &scratch, func(b *batch, i int, _ *struct{}) {
+		entries := gather(int(v.rows.Load()), ix, &scratch, func(ix *index, b *batch, i int) {
 			slot := uint32(i)
 			b.entries = append(b.entries, tree.Entry{Key: ix.key(b, v, v.row(slot, at), slot), Slot: slot, Begin: at, End: tree.Live})
 		})

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/entry"
-	"github.com/fanlight/fanlight/internal/lsn"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/store/tree"
 )
@@ -38,50 +36,68 @@ func (tx *transaction) net(d *draft) (err error) {
 // lookups and the later edits in the index's order. If each op has a key to itself, the replay
 // runs on every core too. Otherwise it is sequential, so it reads no row that it can avoid.
 func (tx *transaction) netKeyed(v *view, d *draft) error {
+	n := netting{tx: tx, view: v, draft: d}
 	tx.whole = slices.Grow(tx.whole[:0], len(d.ops))[:len(d.ops)]
-	// Side 2i is the old row of op i, and side 2i+1 its new one.
-	keys := gather(d.ops, &tx.scratch, func(b *batch, i int, op **entry.Op) {
-		tx.whole[i] = (*op).New == "" || v.isWhole((*op).New)
-		for side, row := range [...]value.Row{(*op).Old, (*op).New} {
-			if row != "" {
-				b.entries = append(b.entries, tree.Entry{Key: v.primary.key(b, v, row, none), Slot: uint32(2*i + side)})
-			}
-		}
-	})
+	keys := gather(len(d.ops), n, &tx.scratch, netting.addKeys)
 	tree.Sort(keys)
 	tx.sides = slices.Grow(tx.sides[:0], 2*len(d.ops))[:2*len(d.ops)]
-	distinct := keys[:0]
+	n.keys = keys[:0]
 	for _, key := range keys {
-		if len(distinct) == 0 || distinct[len(distinct)-1].Key != key.Key {
-			distinct = append(distinct, key)
+		if len(n.keys) == 0 || n.keys[len(n.keys)-1].Key != key.Key {
+			n.keys = append(n.keys, key)
 		}
-		tx.sides[key.Slot] = uint32(len(distinct) - 1)
+		tx.sides[key.Slot] = uint32(len(n.keys) - 1)
 	}
-	d.changes = slices.Grow(d.changes, len(distinct))[:len(distinct)]
-	replay := tx.replayInOrder
-	if len(keys) == len(d.ops) && len(distinct) == len(d.ops) {
-		replay = tx.replayApart
+	d.changes = slices.Grow(d.changes, len(n.keys))[:len(n.keys)]
+	var err error
+	if len(keys) == len(d.ops) && len(n.keys) == len(d.ops) {
+		inPieces(len(keys), n, netting.replayApart)
+		if failure := tx.failure.Swap(nil); failure != nil {
+			err = *failure
+		}
+	} else {
+		err = n.replayInOrder()
 	}
-	err := replay(v, d, distinct)
 	d.changes = slices.DeleteFunc(d.changes, func(c change) bool { return c.old == "" && c.new == "" })
 	return err
 }
 
-func (tx *transaction) replayInOrder(v *view, d *draft, keys []tree.Entry) error {
-	changes := d.changes
-	inPieces(len(changes), func(start, end int) { v.find(keys[start:end], changes[start:end], tx.head) })
-	for i, op := range d.ops {
+// netting is the work of netKeyed. Change i of the draft is for keys[i].
+type netting struct {
+	tx    *transaction
+	view  *view
+	draft *draft
+	keys  []tree.Entry
+}
+
+// addKeys adds the keys of an op. Side 2i is the old row of op i, and side 2i+1 its new one.
+func (n netting) addKeys(b *batch, i int) {
+	v, op := n.view, n.draft.ops[i]
+	n.tx.whole[i] = op.New == "" || v.isWhole(op.New)
+	for side, row := range [...]value.Row{op.Old, op.New} {
+		if row != "" {
+			b.entries = append(b.entries, tree.Entry{Key: v.primary.key(b, v, row, none), Slot: uint32(2*i + side)})
+		}
+	}
+}
+
+func (n netting) find(start, end int) { n.view.find(n.keys[start:end], n.draft.changes[start:end]) }
+
+func (n netting) replayInOrder() error {
+	changes, sides := n.draft.changes, n.tx.sides
+	inPieces(len(changes), n, netting.find)
+	for i, op := range n.draft.ops {
 		from, to := 2*i, 2*i+1
 		if op.Old == "" {
 			from = to
 		} else if op.New == "" {
 			to = from
 		}
-		if err := v.replay(op, tx.whole[i], &changes[tx.sides[from]].new, &changes[tx.sides[to]].new); err != nil {
+		if err := n.view.replay(op, n.tx.whole[i], &changes[sides[from]].new, &changes[sides[to]].new); err != nil {
 			return err
 		}
 	}
-	inPieces(len(changes), func(start, end int) {
+	inPieces(len(changes), changes, func(changes []change, start, end int) {
 		for i := start; i < end; i++ {
 			changes[i].compare()
 		}
@@ -90,22 +106,15 @@ func (tx *transaction) replayInOrder(v *view, d *draft, keys []tree.Entry) error
 }
 
 // replayApart replays ops that each have one key, all different.
-func (tx *transaction) replayApart(v *view, d *draft, keys []tree.Entry) error {
-	var failure atomic.Pointer[error]
-	inPieces(len(keys), func(start, end int) {
-		v.find(keys[start:end], d.changes[start:end], tx.head)
-		for i := start; i < end; i++ {
-			c, op := &d.changes[i], keys[i].Slot/2
-			if err := v.replay(d.ops[op], tx.whole[op], &c.new, &c.new); err != nil {
-				failure.Store(new(err))
-			}
-			c.compare()
+func (n netting) replayApart(start, end int) {
+	n.find(start, end)
+	for i := start; i < end; i++ {
+		c, op := &n.draft.changes[i], n.keys[i].Slot/2
+		if err := n.view.replay(n.draft.ops[op], n.tx.whole[op], &c.new, &c.new); err != nil {
+			n.tx.failure.Store(new(err))
 		}
-	})
-	if err := failure.Load(); err != nil {
-		return *err
+		c.compare()
 	}
-	return nil
 }
 
 // compare empties a change that leaves its row as it was, and otherwise notes what stays the same.
@@ -119,9 +128,9 @@ func (c *change) compare() {
 
 // find starts each change at the row that its key has at the head. Every step from a key to a row
 // misses the cache, and short loops over one step let those misses overlap.
-func (v *view) find(keys []tree.Entry, changes []change, head lsn.Position) {
+func (v *view) find(keys []tree.Entry, changes []change) {
 	for i := range changes {
-		slot, found := v.primary.tree.Find(keys[i].Key, head)
+		slot, found := v.primary.tree.FindLive(keys[i].Key)
 		if changes[i].slot = slot; !found {
 			changes[i].slot = none
 		}
@@ -244,6 +253,7 @@ func (tx *transaction) netKeyless(v *view, d *draft) error {
 func (tx *transaction) deleteCopies(v *view, d *draft, row value.Row, copies int) bool {
 	high := string(append(v.primary.appendColumns(nil, v, row), pastAll))
 	var cursor tree.Cursor
+	defer cursor.Close()
 	cursor.Seek(v.primary.tree, high[:len(high)-1], high, tx.head, false)
 	for copies > 0 {
 		slot, found := cursor.Next()

@@ -12,26 +12,32 @@ import (
 // pieceItems is the number of rows that are worth a goroutine.
 const pieceItems = 2048
 
+// onEveryCore calls work once for each of count tasks.
+func onEveryCore(count int, work func(task int)) {
+	var next atomic.Int64
+	take := func() {
+		for task := int(next.Add(1)) - 1; task < count; task = int(next.Add(1)) - 1 {
+			work(task)
+		}
+	}
+	var wg sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), count) - 1 {
+		wg.Go(take)
+	}
+	take()
+	wg.Wait()
+}
+
 // inPieces calls work for consecutive pieces of count items, on every core if there are several.
-func inPieces(count int, work func(start, end int)) {
+//
+// Here and in gather, the job is an argument because a closure would be allocated for every small commit.
+func inPieces[J any](count int, job J, work func(job J, start, end int)) {
 	if count <= pieceItems {
-		work(0, count)
+		work(job, 0, count)
 		return
 	}
-	var next atomic.Int64
-	var wg sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), 1+count/pieceItems) {
-		wg.Go(func() {
-			for {
-				start := int(next.Add(pieceItems)) - pieceItems
-				if start >= count {
-					return
-				}
-				work(start, min(start+pieceItems, count))
-			}
-		})
-	}
-	wg.Wait()
+	shared := job
+	onEveryCore((count+pieceItems-1)/pieceItems, func(i int) { work(shared, i*pieceItems, min((i+1)*pieceItems, count)) })
 }
 
 // batch is index entries and the memory of their keys.
@@ -40,29 +46,29 @@ type batch struct {
 	text    []byte
 }
 
-// gather gives the entries that add makes for items, in order. They may be in the memory of scratch.
-func gather[T any](items []T, scratch *batch, add func(b *batch, i int, item *T)) []tree.Entry {
+// gather gives the entries that add makes for count items, in order. They may be in the memory of scratch.
+func gather[J any](count int, job J, scratch *batch, add func(job J, b *batch, i int)) []tree.Entry {
 	scratch.entries, scratch.text = scratch.entries[:0], scratch.text[:0]
-	if len(items) <= pieceItems {
-		for i := range items {
-			add(scratch, i, &items[i])
+	if count <= pieceItems {
+		for i := range count {
+			add(job, scratch, i)
 		}
 		return scratch.entries
 	}
 	// Most large transactions treat all rows alike, so the first tells what the others need.
 	// Their entries are then made where they belong, and not copied.
-	add(scratch, 0, &items[0])
+	add(job, scratch, 0)
 	each, keyBytes := min(len(scratch.entries), 2), min(len(scratch.text)+4, 64)
-	if cap(scratch.entries) < each*len(items) {
-		scratch.entries = make([]tree.Entry, each*len(items))
+	if cap(scratch.entries) < each*count {
+		scratch.entries = make([]tree.Entry, each*count)
 	}
-	all := scratch.entries[:each*len(items)]
-	pieces := make([][]tree.Entry, 1+len(items)/pieceItems)
+	all := scratch.entries[:each*count]
+	pieces := make([][]tree.Entry, 1+count/pieceItems)
 	var uneven atomic.Bool
-	inPieces(len(items), func(start, end int) {
+	inPieces(count, job, func(job J, start, end int) {
 		b := batch{entries: all[each*start : each*start : each*end], text: make([]byte, 0, keyBytes*(end-start))}
 		for i := start; i < end; i++ {
-			add(&b, i, &items[i])
+			add(job, &b, i)
 		}
 		if pieces[start/pieceItems] = b.entries; len(b.entries) != each*(end-start) {
 			uneven.Store(true)

@@ -40,7 +40,7 @@ func (s *Store) Prefetch(entries []*entry.Entry) {
 	defer s.writer.Unlock()
 	p := &s.prefetcher
 	p.collect(s.schema.Load(), entries)
-	p.readRows(s)
+	p.readRows()
 	p.readIndexes()
 	p.rows, p.probes, p.keys.text = recycle(p.rows), recycle(p.probes), recycle(p.keys.text)
 }
@@ -66,10 +66,10 @@ func (p *prefetcher) collect(current *schema, entries []*entry.Entry) {
 }
 
 // readRows takes each step for all rows before the next, as view.find does for one table.
-func (p *prefetcher) readRows(s *Store) {
+func (p *prefetcher) readRows() {
 	p.sum += tree.Prefetch(p.probes)
 	for i, probe := range p.probes {
-		slot, found := probe.Tree.Find(probe.Key, s.Head())
+		slot, found := probe.Tree.FindLive(probe.Key)
 		if p.rows[i].slot = slot; !found {
 			p.rows[i].slot = none
 		}

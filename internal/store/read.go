@@ -79,13 +79,18 @@ func (s Snapshot) read(request *access.Request, wait waiter, yield func(value.Ro
 }
 
 func (r *reading) run() {
+	defer r.closeStreams()
 	if len(r.request.Order) == 0 {
 		r.concatenate()
 	} else {
 		r.merge()
 	}
+}
+
+func (r *reading) closeStreams() {
 	for i := range r.streams {
-		r.streams[i] = stream{bounds: r.streams[i].bounds} // A cursor would keep a whole index alive.
+		r.streams[i].cursor.Close()
+		r.streams[i] = stream{bounds: r.streams[i].bounds} // A path would keep a whole index alive.
 	}
 	r.streams, r.heap.items = r.streams[:0], recycle(r.heap.items)
 }

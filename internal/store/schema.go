@@ -172,6 +172,7 @@ func (v *view) row(slot uint32, at lsn.Position) value.Row {
 // each calls yield with every row at a position, until it returns false.
 func (v *view) each(at lsn.Position, yield func(value.Row) bool) {
 	var cursor tree.Cursor
+	defer cursor.Close()
 	cursor.Seek(v.primary.tree, "", string([]byte{pastAll}), at, false)
 	for slot, found := cursor.Next(); found && yield(v.row(slot, at)); {
 		slot, found = cursor.Next()

@@ -14,11 +14,20 @@ const (
 	minSlabBytes = 1 << 10
 	maxSlabBytes = 1 << offsetBits
 	// A row of more than loneBytes has a slab to itself, so that no slab ends in much unused room.
-	loneBytes = maxSlabBytes / 16
-	// A row follows the number of its version, which is none once that is superseded, and its size.
-	// Only the writer looks at those.
+	loneBytes   = maxSlabBytes / 16
 	headerBytes = 4 + 2
 )
+
+// header comes before each row, and only the writer looks at it. It has the number of the row's
+// version, which is none once the row is no longer current there, and the size of its place.
+type header [headerBytes]byte
+
+func (h *header) version() uint32 { return binary.LittleEndian.Uint32(h[:]) }
+func (h *header) size() int       { return int(binary.LittleEndian.Uint16(h[4:])) }
+
+// disown keeps a superseded row from being moved. It is apart from slabs.supersede because it misses
+// the cache, and different rows may be disowned at once.
+func (h *header) disown() { binary.LittleEndian.PutUint32(h[:], none) }
 
 // place is where a row lies: the number of its slab, its offset and its size. A lone row has size 0.
 type place uint64
@@ -67,6 +76,8 @@ func (s *slabs) row(p place) value.Row {
 	return value.Row(tree.Borrow(block))
 }
 
+func (s *slabs) header(p place) *header { return (*header)((*s.blocks.at(p.slab()))[p.offset():]) }
+
 // reserve makes room for a row, which put must then fill.
 func (s *slabs) reserve(rowBytes int) place {
 	var number uint32
@@ -104,12 +115,6 @@ func (s *slabs) put(p place, version uint32, row value.Row) value.Row {
 	return s.row(p)
 }
 
-// disown keeps a superseded row from being moved. It is apart from supersede because it misses the
-// cache, and different places may be disowned at once.
-func (s *slabs) disown(p place) {
-	binary.LittleEndian.PutUint32((*s.blocks.at(p.slab()))[p.offset():], none)
-}
-
 // supersede notes that a row is no longer current. It stays readable. A slab that is left with
 // nothing current is retired.
 func (s *slabs) supersede(p place, at lsn.Position) {
@@ -138,16 +143,16 @@ func (s *slabs) emptiest() (number uint32, share float64) {
 
 // evacuate moves the current rows out of a slab that has other rows too, which retires it.
 func (s *slabs) evacuate(number uint32, at lsn.Position, moved func(version uint32, to place)) {
-	block := *s.blocks.at(number)
 	for offset := 0; s.usage[number].current > 0; {
-		version, size := binary.LittleEndian.Uint32(block[offset:]), int(binary.LittleEndian.Uint16(block[offset+4:]))
-		if version != none {
-			from, to := placeAt(number, offset, size), s.reserve(size)
-			s.put(to, version, s.row(from))
-			moved(version, to)
+		h := s.header(placeAt(number, offset, 0))
+		if h.version() != none {
+			from, to := placeAt(number, offset, h.size()), s.reserve(h.size())
+			s.put(to, h.version(), s.row(from))
+			moved(h.version(), to)
+			h.disown()
 			s.supersede(from, at)
 		}
-		offset += headerBytes + size
+		offset += headerBytes + h.size()
 	}
 }
 

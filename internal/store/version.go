@@ -103,20 +103,28 @@ func (t *table) writeVersions(changes []change, at, horizon lsn.Position) {
 	}
 	t.rows.Add(int64(rows))
 	t.rowBytes.Add(int64(bytes))
-	inPieces(len(changes), func(start, end int) {
-		for i := start; i < end; i++ {
-			c := &changes[i]
-			if c.old != "" {
-				t.slabs.disown(c.oldPlace)
-			}
-			if c.new != "" {
-				c.new = t.slabs.put(c.newPlace, c.newVersion, c.new)
-				v := t.versions.at(c.newVersion)
-				v.older, v.far = c.oldVersion, t.outranking(c.oldVersion, at, horizon)
-				v.place.Store(uint64(c.newPlace))
-				v.since.Store(uint64(at))
-				t.slots.at(c.slot).Store(c.newVersion)
-			}
+	inPieces(len(changes), versionWrite{t, changes, at, horizon}, versionWrite.run)
+}
+
+type versionWrite struct {
+	*table
+	changes     []change
+	at, horizon lsn.Position
+}
+
+func (w versionWrite) run(start, end int) {
+	for i := start; i < end; i++ {
+		c := &w.changes[i]
+		if c.old != "" {
+			w.slabs.header(c.oldPlace).disown()
 		}
-	})
+		if c.new != "" {
+			c.new = w.slabs.put(c.newPlace, c.newVersion, c.new)
+			v := w.versions.at(c.newVersion)
+			v.older, v.far = c.oldVersion, w.outranking(c.oldVersion, w.at, w.horizon)
+			v.place.Store(uint64(c.newPlace))
+			v.since.Store(uint64(w.at))
+			w.slots.at(c.slot).Store(c.newVersion)
+		}
+	}
 }

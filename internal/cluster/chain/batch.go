@@ -148,8 +148,8 @@ func (b *Batch) Bytes() int {
 	return bytes
 }
 
-// Entries decodes the entries.
-func (b *Batch) Entries() ([]*entry.Entry, error) {
+// Entries decodes the entries into an arena.
+func (b *Batch) Entries(arena *entry.Arena) ([]*entry.Entry, error) {
 	body, parts := b.body, b.Parts
 	if b.plainBytes > 0 {
 		body = make([]byte, b.plainBytes)
@@ -160,10 +160,10 @@ func (b *Batch) Entries() ([]*entry.Entry, error) {
 	entries := make([]*entry.Entry, len(b.Items))
 	for i, item := range slices.Backward(b.Items) {
 		start := len(body) - item.bytes
-		e, err := entry.Decode(body[start:])
+		e, err := arena.Decode(body[start:])
 		if first := len(parts) - item.parts; err == nil && item.parts > 0 {
-			e.Ops, err = entry.Join(parts[first:])
-			parts = parts[:first]
+			e.Parts, parts = parts[first:], parts[:first]
+			e.Ops, err = entry.Join(e.Parts)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the entry at %s: %w", item.Position, err)

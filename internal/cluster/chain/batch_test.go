@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 	"github.com/klauspost/compress/s2"
 
 	"github.com/fanlight/fanlight/internal/entry"
@@ -55,8 +56,8 @@ func TestBatchesOfTwoReadersJoin(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			entries, err := rest.Entries()
-			if diff := cmp.Diff(commits(40, 50, rowBytes), entries); err != nil || diff != "" || rest.Prev != head || rest.Last != whole.Last {
+			entries, err := rest.Entries(new(entry.Arena))
+			if diff := cmp.Diff(commits(40, 50, rowBytes), entries, cmpopts.IgnoreFields(entry.Entry{}, "Parts")); err != nil || diff != "" || rest.Prev != head || rest.Last != whole.Last {
 				t.Errorf("from %v to %v: %v %s", rest.Prev, rest.Last, err, diff)
 			}
 		}
@@ -101,7 +102,7 @@ func BenchmarkBulk(b *testing.B) {
 	})
 	b.Run("decode", func(b *testing.B) {
 		for b.Loop() {
-			if _, err := batch.Entries(); err != nil {
+			if _, err := batch.Entries(new(entry.Arena)); err != nil {
 				b.Fatal(err)
 			}
 		}
@@ -124,7 +125,7 @@ func FuzzDecode(f *testing.F) {
 			bytes, _ := s2.DecodedLen(p.Bytes)
 			return bytes > 1<<20
 		}) {
-			if entries, err := batch.Entries(); err == nil && len(entries) != len(batch.Items) {
+			if entries, err := batch.Entries(new(entry.Arena)); err == nil && len(entries) != len(batch.Items) {
 				t.Fatalf("%d entries for %d items", len(entries), len(batch.Items))
 			}
 		}

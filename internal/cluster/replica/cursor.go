@@ -11,7 +11,6 @@ import (
 	"github.com/fanlight/fanlight/internal/cluster/chain"
 	"github.com/fanlight/fanlight/internal/entry"
 	"github.com/fanlight/fanlight/internal/lsn"
-	"github.com/fanlight/fanlight/internal/store"
 )
 
 // stepBytes is about the most that a cursor gives at one time.
@@ -127,36 +126,4 @@ func (c *Cursor) Close() {
 		c.disk.Close()
 		c.disk = nil
 	}
-}
-
-// ErrDiverged says that an entry does not fit the tables.
-var ErrDiverged = errors.New("the log does not fit the tables")
-
-// Apply applies batches that continue from the head of the tables.
-func Apply(tables *store.Store, batches []*chain.Batch) ([]entry.Commit, error) {
-	count := 0
-	for _, batch := range batches {
-		count += len(batch.Items)
-	}
-	commits := make([]entry.Commit, 0, count)
-	for _, batch := range batches {
-		if head := tables.Head(); batch.Prev.Position != head {
-			return nil, fmt.Errorf("%w: they are at %s, and it continues from %s", ErrDiverged, head, batch.Prev.Position)
-		}
-		entries, err := batch.Entries()
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrDiverged, err)
-		}
-		for i, e := range entries {
-			if i%store.PrefetchEntries == 0 {
-				tables.Prefetch(entries[i:min(i+store.PrefetchEntries, len(entries))])
-			}
-			commit, err := tables.Apply(e)
-			if err != nil {
-				return nil, fmt.Errorf("%w: %w", ErrDiverged, err)
-			}
-			commits = append(commits, commit)
-		}
-	}
-	return commits, nil
 }

@@ -193,7 +193,7 @@ func (n *node) apply() (more bool) {
 	if err == nil && len(batches) == 0 {
 		return false
 	}
-	commits, applyErr := replica.Apply(h.tables, batches)
+	commits, applyErr := new(replica.Applier).Apply(h.tables, batches)
 	if err = errors.Join(err, applyErr); err != nil {
 		n.w.violate("%s cannot apply its log: %v", n.machine.address, err)
 		return false

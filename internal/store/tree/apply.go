@@ -17,13 +17,24 @@ func (t *Tree) Apply(edits []Entry, horizon lsn.Position) {
 	if len(edits) == 0 {
 		return
 	}
-	roots := t.root.Load().apply(edits, horizon)
+	roots := t.root.Load().apply(edits, t.startPass(horizon))
 	for len(roots) > 1 {
 		roots = group(roots)
 	}
 	if roots != nil {
 		t.root.Store(roots[0].node)
 	}
+}
+
+// pass is what one Apply or Sweep makes leaves with.
+type pass struct {
+	horizon lsn.Position
+	spares  *spares // nil where several goroutines work
+}
+
+func (t *Tree) startPass(horizon lsn.Position) pass {
+	t.spares.collect()
+	return pass{horizon, &t.spares}
 }
 
 // task is the edits for one child, and then what replaces the child if it split.
@@ -34,27 +45,32 @@ type task struct {
 }
 
 // apply gives the nodes that replace n, or nil if n stays.
-func (n *node) apply(edits []Entry, horizon lsn.Position) []child {
+func (n *node) apply(edits []Entry, p pass) []child {
 	var scratch [4]task
 	tasks := n.divide(scratch[:0], edits)
 	if n.height > 0 && len(edits) >= parallelEdits {
-		tasks = n.applyInParallel(append([]task(nil), tasks...), horizon)
+		tasks = n.applyInParallel(append([]task(nil), tasks...), pass{horizon: p.horizon})
 	} else {
 		for i := range tasks {
-			tasks[i].split = n.applyToChild(tasks[i].child, tasks[i].edits, horizon)
+			tasks[i].split = n.applyToChild(tasks[i].child, tasks[i].edits, p)
 		}
 	}
-	added := 0
+	split := false
 	for _, t := range tasks {
-		added += len(t.split)
+		split = split || t.split != nil
 		if n.expiries[t.child] < n.expiry {
 			n.expiry = n.expiries[t.child]
 		}
 	}
-	if added == 0 {
+	if !split {
 		return nil
 	}
-	children := make([]child, 0, n.count+added)
+	return n.withSplits(tasks)
+}
+
+// withSplits gives the nodes that replace n once some of its children have split.
+func (n *node) withSplits(tasks []task) []child {
+	children := make([]child, 0, nodeChildren+4) // Most splits add one, and this stays on the stack.
 	for i := range n.count {
 		children = append(children, n.child(i))
 		if len(tasks) > 0 && tasks[0].child == i {
@@ -80,27 +96,27 @@ func (n *node) divide(tasks []task, edits []Entry) []task {
 	return tasks
 }
 
-func (n *node) applyInParallel(tasks []task, horizon lsn.Position) []task {
+func (n *node) applyInParallel(tasks []task, p pass) []task {
 	var wg sync.WaitGroup
 	for i := range tasks {
 		t := &tasks[i]
-		wg.Go(func() { t.split = n.applyToChild(t.child, t.edits, horizon) })
+		wg.Go(func() { t.split = n.applyToChild(t.child, t.edits, p) })
 	}
 	wg.Wait()
 	return tasks
 }
 
 // applyToChild changes child i in place, or else gives the several children that replace it.
-func (n *node) applyToChild(i int, edits []Entry, horizon lsn.Position) []child {
+func (n *node) applyToChild(i int, edits []Entry, p pass) []child {
 	var children []child
 	if n.height == 0 {
-		r := newRewriter(horizon)
+		r := newRewriter(p)
 		defer r.release()
-		r.old.add(n.leaf(i), horizon)
+		r.replace(n.leaf(i))
 		children = r.merge(r.old.entries, edits)
 	} else {
 		below := n.nodes[i].Load()
-		if children = below.apply(edits, horizon); children == nil {
+		if children = below.apply(edits, p); children == nil {
 			n.expiries[i] = below.expiry
 			return nil
 		}
@@ -114,7 +130,7 @@ func (n *node) applyToChild(i int, edits []Entry, horizon lsn.Position) []child 
 
 // rewriter makes the leaves that replace old ones.
 type rewriter struct {
-	horizon lsn.Position
+	pass
 	old     unpacker
 	queued  []Entry
 	lastKey string // of the last leaf made
@@ -123,16 +139,22 @@ type rewriter struct {
 
 var rewriters = sync.Pool{New: func() any { return new(rewriter) }}
 
-func newRewriter(horizon lsn.Position) *rewriter {
+func newRewriter(p pass) *rewriter {
 	r := rewriters.Get().(*rewriter)
 	r.old.reset()
-	r.horizon, r.queued, r.leaves = horizon, r.queued[:0], r.leaves[:0]
+	r.pass, r.queued, r.leaves = p, r.queued[:0], r.leaves[:0]
 	return r
+}
+
+// replace adds to r.old what remains of a leaf that is to leave the tree.
+func (r *rewriter) replace(l leaf) {
+	r.old.add(l, r.horizon)
+	r.spares.replaced(l)
 }
 
 // release ends the use of a rewriter. One that served a bulk load would keep much memory alive.
 func (r *rewriter) release() {
-	if cap(r.leaves) <= nodeChildren {
+	if r.spares = nil; cap(r.leaves) <= nodeChildren {
 		rewriters.Put(r)
 	}
 }
@@ -172,7 +194,7 @@ func (r *rewriter) merge(old, edits []Entry) []child {
 func (r *rewriter) mergeHalves(key string, oldLeft, left, oldRight, right []Entry) []child {
 	var wg sync.WaitGroup
 	var rest []child
-	other := &rewriter{horizon: r.horizon}
+	other := &rewriter{pass: pass{horizon: r.horizon}}
 	wg.Go(func() { rest = other.merge(oldRight, right) })
 	first := r.merge(oldLeft, left)
 	wg.Wait()
@@ -192,7 +214,7 @@ func (r *rewriter) emit(count int) {
 			break
 		}
 	}
-	l, expiry := pack(r.queued[:count], r.horizon)
+	l, expiry := r.pack(r.queued[:count])
 	c := child{leaf: &l[0], expiry: expiry}
 	if len(r.leaves) > 0 {
 		first := r.queued[0].Key

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"math/bits"
+	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/lsn"
 )
@@ -10,8 +11,10 @@ import (
 const maxHeight = 10
 
 // Cursor walks the entries that exist at one position between two keys. It holds no lock, so it
-// may be left open for as long as the horizon stays at or before its position.
+// may be left open for as long as the horizon stays at or before its position. Until it is closed,
+// the writer makes garbage where it could have used leaves again.
 type Cursor struct {
+	readers  *atomic.Int32   // counts the cursor while it is open
 	path     [maxHeight]step // by height
 	top      int
 	stop     string // the far end of the range
@@ -30,6 +33,8 @@ type step struct {
 
 // Seek starts on the keys from low until just before high, which must outlive the walk.
 func (c *Cursor) Seek(t *Tree, low, high string, at lsn.Position, backward bool) {
+	c.Close()
+	c.readers = t.spares.enter()
 	start := low
 	c.stop, c.at, c.backward = high, at, backward
 	if backward {
@@ -48,6 +53,14 @@ func (c *Cursor) Seek(t *Tree, low, high string, at lsn.Position, backward bool)
 		c.pending &= before
 	} else {
 		c.pending &^= before
+	}
+}
+
+// Close ends the walk. Only Seek and Close may follow.
+func (c *Cursor) Close() {
+	if c.readers != nil {
+		c.readers.Add(-1)
+		*c = Cursor{}
 	}
 }
 

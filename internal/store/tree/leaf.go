@@ -3,12 +3,14 @@ package tree
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/lsn"
 )
 
-// leaf is up to leafEntries sorted entries in one immutable allocation without pointers.
+// leaf is up to leafEntries sorted entries in one allocation without pointers, which does not
+// change while a reader can reach it.
 //
 // After the header come a slot for each entry, the offset of each key's suffix, an interval for
 // each stamped entry, the prefix that all keys share, and the suffixes. An entry that every reader
@@ -20,6 +22,9 @@ const (
 	leafEntries = 32
 	// leafKeyBytes bounds the keys of a leaf that has several, so that offsets fit 16 bits.
 	leafKeyBytes = 4096
+	// A leaf is swept only once one in sweepShare of its entries is out of every reader's reach. Most
+	// leaves are edited before that, which drops those entries for nothing.
+	sweepShare = 3
 )
 
 // Offsets of the header's fields.
@@ -40,8 +45,10 @@ var le = binary.LittleEndian
 // leafAt finds the leaf that starts at first. Nodes hold that one word, which they can swap
 // atomically, and reach the entries without a second cache miss.
 func leafAt(first *byte) leaf {
-	return unsafe.Slice(first, le.Uint32(unsafe.Slice(first, headerBytes)[sizeAt:]))
+	return leafOfSize(first, int(le.Uint32(leafOfSize(first, headerBytes)[sizeAt:])))
 }
+
+func leafOfSize(first *byte, bytes int) leaf { return unsafe.Slice(first, bytes) }
 
 // Borrow views bytes as a key. They must not change while the key is in use.
 func Borrow(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
@@ -152,23 +159,27 @@ func (u *unpacker) add(l leaf, horizon lsn.Position) {
 	}
 }
 
-// pack encodes entries, and gives the first position at which one of them ends.
-func pack(entries []Entry, horizon lsn.Position) (l leaf, expiry lsn.Position) {
+// pack encodes entries, and gives the position by which one in sweepShare of them has ended.
+func (p pass) pack(entries []Entry) (l leaf, expiry lsn.Position) {
 	var live, stamped uint32
 	var newest lsn.Position
 	n, shared, keyBytes := len(entries), 0, 0
-	expiry = Live
+	ends := make([]lsn.Position, 0, leafEntries)
 	for i := range entries {
 		e := &entries[i]
 		keyBytes += len(e.Key)
 		if e.End == Live {
 			live, newest = live|1<<i, max(newest, e.Begin)
 		} else {
-			expiry, newest = min(expiry, e.End), max(newest, e.End)
+			ends, newest = append(ends, e.End), max(newest, e.End)
 		}
-		if e.End != Live || e.Begin > horizon {
+		if e.End != Live || e.Begin > p.horizon {
 			stamped |= 1 << i
 		}
+	}
+	if expiry = Live; len(ends) > n/sweepShare {
+		slices.Sort(ends)
+		expiry = ends[n/sweepShare]
 	}
 	var prefix string
 	if n > 0 {
@@ -176,7 +187,7 @@ func pack(entries []Entry, horizon lsn.Position) (l leaf, expiry lsn.Position) {
 		prefix = entries[0].Key[:shared]
 	}
 	textAt := headerBytes + (slotBytes+offsetBytes)*n + stampBytes*bits.OnesCount32(stamped)
-	l = make(leaf, textAt+keyBytes-(n-1)*shared)
+	l = p.spares.allocate(textAt + keyBytes - (n-1)*shared)
 	le.PutUint32(l[sizeAt:], uint32(len(l)))
 	le.PutUint32(l[prefixAt:], uint32(shared))
 	le.PutUint32(l[liveAt:], live)

@@ -37,9 +37,9 @@ type node struct {
 	// Separator i is text[ends[i]:ends[i+1]]. It is at most the keys of child i+1, and exceeds the
 	// keys of child i, unless a run of entries with one key spans both.
 	text string
-	ends [nodeChildren]int
+	ends [nodeChildren]uint32
 
-	// No entry under child i ends before expiries[i], and none at all before expiry.
+	// No leaf under child i is worth sweeping before expiries[i], and none at all before expiry.
 	// Only the writer uses them.
 	expiry   lsn.Position
 	expiries [nodeChildren]lsn.Position
@@ -70,7 +70,7 @@ func newNode(children []child) *node {
 	for i, c := range children {
 		if i > 0 {
 			text.WriteString(c.separator)
-			n.ends[i], n.words[i-1] = text.Len(), wordAt(c.separator, n.shared)
+			n.ends[i], n.words[i-1] = uint32(text.Len()), wordAt(c.separator, n.shared)
 		}
 		n.set(i, c)
 		n.expiry = min(n.expiry, c.expiry)

@@ -7,13 +7,13 @@ import (
 )
 
 // Sweep removes entries that ended at or before horizon from up to budget leaves, and gives the
-// number that it copied. Nodes know when their first entry ends, so it visits no other leaf.
+// number that it copied. Nodes know when a leaf is worth that, so it visits no other.
 func (t *Tree) Sweep(horizon lsn.Position, budget int) (leaves int) {
 	root := t.root.Load()
 	if root.expiry > horizon {
 		return 0
 	}
-	s := sweep{horizon: horizon, budget: budget}
+	s := sweep{pass: t.startPass(horizon), budget: budget}
 	for root = s.node(root); root.height > 0 && root.count == 1; {
 		root = root.nodes[0].Load()
 	}
@@ -22,8 +22,8 @@ func (t *Tree) Sweep(horizon lsn.Position, budget int) (leaves int) {
 }
 
 type sweep struct {
-	horizon lsn.Position
-	budget  int
+	pass
+	budget int
 }
 
 // node gives n, or the smaller node that replaces it.
@@ -53,7 +53,7 @@ func (s *sweep) node(n *node) *node {
 
 // shrink copies a node without its empty children, and with its small leaves joined.
 func (s *sweep) shrink(n *node) *node {
-	children := append(make([]child, 0, n.count), n.child(0))
+	children := append(make([]child, 0, nodeChildren), n.child(0))
 	for i := 1; i < n.count; i++ {
 		last, next := &children[len(children)-1], n.child(i)
 		switch {
@@ -71,12 +71,12 @@ func (s *sweep) shrink(n *node) *node {
 
 // join makes one leaf of what remains in neighbours.
 func (s *sweep) join(leaves ...leaf) child {
-	r := newRewriter(s.horizon)
+	r := newRewriter(s.pass)
 	defer r.release()
 	for _, l := range leaves {
-		r.old.add(l, s.horizon)
+		r.replace(l)
 	}
-	l, expiry := pack(r.old.entries, s.horizon)
+	l, expiry := s.pack(r.old.entries)
 	return child{leaf: &l[0], expiry: expiry}
 }
 

@@ -33,41 +33,63 @@ func Ending(key string, at lsn.Position) Entry { return Entry{Key: key, Begin: a
 // Tree is the index. Apply and Sweep belong to the writer. Both take a horizon, the oldest position
 // that is still read, and forget what only older positions could tell.
 type Tree struct {
-	root atomic.Pointer[node]
+	root   atomic.Pointer[node]
+	spares spares
 }
 
 // New makes an empty tree.
 func New() *Tree {
 	t := &Tree{}
-	empty, _ := pack(nil, 0)
+	empty, _ := pass{}.pack(nil)
 	t.root.Store(newNode([]child{{leaf: &empty[0], expiry: Live}}))
 	return t
 }
 
 // Find gives the slot that a key has at a position.
 func (t *Tree) Find(key string, at lsn.Position) (slot uint32, found bool) {
-	n := t.root.Load()
-	for n.height > 0 {
-		n = n.nodes[n.route(key, true)].Load()
-	}
-	l := n.leaf(n.route(key, true))
-	k := l.keys()
-	newest := k.rank(key, true) - 1
-	if newest < 0 || !k.equal(newest, key) {
+	defer t.spares.enter().Add(-1)
+	l, newest := t.newest(key)
+	if newest < 0 {
 		return 0, false
 	}
 	if l.visible(at)&(1<<newest) != 0 {
 		return l.slot(newest), true
 	}
 	var older Cursor
+	defer older.Close()
 	var scratch [64]byte
 	older.Seek(t, key, Borrow(append(append(scratch[:0], key...), 0)), at, true)
 	return older.Next()
 }
 
+// FindLive gives the slot of a key's live entry. It must not run beside Apply or Sweep, and so many
+// goroutines can call it without sharing a counter.
+func (t *Tree) FindLive(key string) (slot uint32, found bool) {
+	l, newest := t.newest(key)
+	if newest < 0 || l.live()&(1<<newest) == 0 {
+		return 0, false
+	}
+	return l.slot(newest), true
+}
+
+// newest finds the last entry with a key. Its number in the leaf is -1 if there is none.
+func (t *Tree) newest(key string) (leaf, int) {
+	n := t.root.Load()
+	for n.height > 0 {
+		n = n.nodes[n.route(key, true)].Load()
+	}
+	l := n.leaf(n.route(key, true))
+	k := l.keys()
+	if i := k.rank(key, true) - 1; i >= 0 && k.equal(i, key) {
+		return l, i
+	}
+	return l, -1
+}
+
 // Entries calls yield with every entry that ends after horizon, in order. The key is valid during
 // the call, and a Begin at or before the writer's horizon may read as 0.
 func (t *Tree) Entries(horizon lsn.Position, yield func(Entry)) {
+	defer t.spares.enter().Add(-1)
 	t.root.Load().entries(&unpacker{}, horizon, yield)
 }
 
@@ -91,6 +113,7 @@ func (t *Tree) Estimate(low, high string) int {
 	if low >= high {
 		return 0
 	}
+	defer t.spares.enter().Add(-1)
 	return t.root.Load().estimate(low, high)
 }
 

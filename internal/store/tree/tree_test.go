@@ -65,6 +65,7 @@ func (w *twin) check(t *testing.T, low, high string, at lsn.Position) {
 		if slot, found := c.Next(); found {
 			t.Fatalf("at %d, backward %v: an extra slot, %d", at, backward, slot)
 		}
+		c.Close()
 		slices.Reverse(want)
 	}
 	if _, found := w.tree.Find(low, at); found != (len(want) > 0 && want[0].Key == low) && low < high {
@@ -110,4 +111,35 @@ func (n *node) countLeaves() int {
 		count += n.nodes[i].Load().countLeaves()
 	}
 	return count
+}
+
+// The writer uses old leaves again, but none that an open cursor could still reach.
+func TestLeavesAreReusedOnlyBehindEveryReader(t *testing.T) {
+	w := &twin{Rand: rand.New(rand.NewPCG(3, 4)), tree: New(), live: map[string]int{}, keys: 1400}
+	w.toggle(w.Perm(w.keys), true, 1, 0)
+	at := lsn.Position(1)
+	churn := func(horizon func() lsn.Position) {
+		for range 2000 {
+			at++
+			w.toggle([]int{8 + w.IntN(w.keys-8)}, true, at, horizon())
+			w.tree.Sweep(horizon(), 4)
+		}
+	}
+	first := slices.SortedFunc(slices.Values(w.all), compare)
+	var c Cursor
+	c.Seek(w.tree, "", "~", 1, false)
+	churn(func() lsn.Position { return 1 })
+	for _, e := range first {
+		if slot, _ := c.Next(); slot != e.Slot {
+			t.Fatalf("a cursor that stood still found slot %d, want %d", slot, e.Slot)
+		}
+	}
+	if epoch := w.tree.spares.epoch.Load(); epoch > 1 {
+		t.Errorf("%d epochs passed an open cursor", epoch)
+	}
+	c.Close()
+	churn(func() lsn.Position { return at })
+	if w.check(t, "", "~", at); w.tree.spares.epoch.Load() < 50 {
+		t.Errorf("only %d epochs passed without readers", w.tree.spares.epoch.Load())
+	}
 }
