@@ -50,7 +50,7 @@ func TestBadFlagsAreRefusedByName(t *testing.T) {
 	for _, test := range []struct{ command, flags []string }{
 		{node, []string{
 			"--history=0s", "--max-query-time=-1s", "--max-log-mib=0", "--max-sql-bytes=0", "--max-subscriptions=-1", "--max-result-rows=0",
-			"--max-result-mib=9000000000000000", "--max-user-mib=0", "--max-examined-rows=0", "--jwt-secret=short", "--previous-jwt-secret=short",
+			"--max-result-mib=9000000000000000", "--max-user-mib=0", "--max-windows-mib=0", "--max-examined-rows=0", "--jwt-secret=short", "--previous-jwt-secret=short",
 			"--cluster-secret=short", "--alternate-cluster-secret=short", "--max-user-connections=0", "--max-user-subscriptions=0",
 			"--drain-time=0s", "--admin-tls", "--log-format=xml", "--log-level=loud", "--roles=", "--origins=a.example", "--origins=https://a.example/",
 		}},

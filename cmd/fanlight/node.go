@@ -56,6 +56,7 @@ type nodeCommand struct {
 	MaxResultRows        int           `group:"Limits" default:"10000" help:"The rows of a result."`
 	MaxResultMiB         int           `group:"Limits" name:"max-result-mib" default:"16" help:"The size of a result."`
 	MaxUserMiB           int           `group:"Limits" name:"max-user-mib" default:"256" help:"The size of the rows that one user's queries read and keep."`
+	MaxWindowsMiB        int           `group:"Limits" name:"max-windows-mib" default:"2048" help:"What all users' queries may keep together, past which new ones must wait. It is raised to twice --max-user-mib."`
 	MaxExaminedRows      int           `group:"Limits" default:"20000000" help:"The rows that a query may look at, to start or for one commit."`
 	MaxQueryTime         time.Duration `group:"Limits" default:"5s" help:"How long a query may compute, to start or for one commit. Waiting for its turn does not count."`
 	Inherit              bool          `group:"Limits" default:"true" negatable:"" help:"Let a user's narrower windows take their rows from wider ones."`
@@ -97,6 +98,7 @@ func (c *nodeCommand) Validate() error {
 	limit("max-result-rows", int64(c.MaxResultRows))
 	limit("max-result-mib", int64(c.MaxResultMiB))
 	limit("max-user-mib", int64(c.MaxUserMiB))
+	limit("max-windows-mib", int64(c.MaxWindowsMiB))
 	limit("max-examined-rows", int64(c.MaxExaminedRows))
 	if c.History <= 0 || c.MaxQueryTime <= 0 || c.DrainTime <= 0 {
 		problems = append(problems, errors.New("--history, --max-query-time and --drain-time must be above zero"))
@@ -149,7 +151,7 @@ func (c *nodeCommand) config() node.Config {
 		Auth: auth.Config{JWKSURL: c.JWKSURL, Issuer: c.JWTIssuer, Audience: c.JWTAudience, Roles: c.Roles},
 		WindowLimits: window.Limits{
 			ResultRows: c.MaxResultRows, ResultBytes: c.MaxResultMiB << 20, HeldBytes: c.MaxUserMiB << 20, ExaminedRows: c.MaxExaminedRows,
-			Time: c.MaxQueryTime,
+			Time: c.MaxQueryTime, NodeBytes: max(c.MaxWindowsMiB, 2*c.MaxUserMiB) << 20,
 		},
 		GatewayLimits: gateway.Limits{
 			SQLBytes: c.MaxSQLBytes, Subscriptions: c.MaxSubscriptions, UserConnections: c.MaxUserConnections, UserSubscriptions: c.MaxUserSubscriptions,

@@ -23,6 +23,8 @@ func newMetrics(e *Engine) *metrics {
 	counts := &e.windows.Counts
 	gauge("fanlight_windows", "Live windows.", func() float64 { return float64(counts.Windows.Load()) })
 	gauge("fanlight_child_windows", "Live windows that inherit from a wider one.", func() float64 { return float64(counts.ChildWindows.Load()) })
+	gauge("fanlight_window_bytes", "About what windows hold, with long work in progress.", func() float64 { return float64(counts.Bytes.Load() + counts.WorkingBytes.Load()) })
+	gauge("fanlight_window_limit_bytes", "The bytes at which the node refuses new windows.", func() float64 { return float64(e.config.Limits.NodeBytes) })
 	gauge("fanlight_waiting_runners", "Users whose subscribe, resume or catch-up waits for a core.", func() float64 { return float64(e.turns.queued()) })
 	gauge("fanlight_shard_lag_seconds", "How far the slowest shard is behind this node's log.", func() float64 { return e.shardLag().Seconds() })
 	factory.NewCounterFunc(prometheus.CounterOpts{

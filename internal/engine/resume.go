@@ -7,6 +7,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/delivery"
 	"github.com/fanlight/fanlight/internal/lsn"
+	"github.com/fanlight/fanlight/internal/window"
 )
 
 const (
@@ -35,6 +36,9 @@ func (r *runner) resume(s *session, from *delivery.Resume) {
 		reason = delivery.ReasonHistory
 	case reason == "":
 		reason = r.rewind(s, from)
+	}
+	if s.closed {
+		return
 	}
 	if reason != "" {
 		r.restart(s, reason)
@@ -100,6 +104,9 @@ func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
 		if err := r.acquire(sub); errors.Is(err, errCopying) {
 			continue // It was parked there, and the client holds an earlier result.
 		} else if err != nil {
+			if window.IsRefusal(err) { // Another node may have room, and spare the client a reset.
+				r.scope.close(s, refusal(err.Error()))
+			}
 			return delivery.ReasonMismatch
 		}
 		if resumed.NewToken && sub.query.ReadsTokenTimes {

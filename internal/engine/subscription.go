@@ -19,6 +19,8 @@ const (
 	maxAdmissionWait = 5 * time.Second
 	// admissionPoll is how often it is tried meanwhile. The node needs its cores to catch up.
 	admissionPoll = 50 * time.Millisecond
+	// retryWhenFull is when to try again a query that the node had no memory or time for. Each try may be costly.
+	retryWhenFull = 2 * time.Second
 )
 
 // subscription is one connection's hold on a window.
@@ -85,8 +87,9 @@ func (r *runner) acquire(sub *subscription) error {
 	}
 	r.readAt(sc.at)
 	before := r.workTime()
+	r.pass.Abandoned = sub.session.ctx.Err
 	w, err := sc.set.Open(r.pass, spec)
-	if err != nil {
+	if r.pass.Abandoned = nil; err != nil {
 		return err
 	}
 	if w.Tag == nil {
@@ -119,7 +122,12 @@ func (sc *scope) release(sub *subscription) {
 func (sc *scope) end(sub *subscription, err error) {
 	s := sub.session
 	sc.unsubscribe(s, sub.ID)
-	s.step.Ends = append(s.step.Ends, delivery.End{ID: sub.ID, Err: sqlerr.From(err)})
+	end := delivery.End{ID: sub.ID, Err: sqlerr.From(err)}
+	if window.IsRefusal(err) {
+		sc.epoch.metrics.refusals.Inc()
+		end.RetryAfter = retryWhenFull
+	}
+	s.step.Ends = append(s.step.Ends, end)
 }
 
 func (sc *scope) unsubscribe(s *session, id uint32) {

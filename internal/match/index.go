@@ -17,6 +17,7 @@ import (
 type Index struct {
 	tables map[catalog.TableID][]*shapeIndex
 	added  uint64 // how many routes were ever added
+	routes int
 }
 
 type shapeIndex struct {
@@ -32,6 +33,9 @@ type bucket struct {
 	next       *bucket
 }
 
+// Empty reports whether the index has no routes.
+func (x *Index) Empty() bool { return x.routes == 0 }
+
 // Add starts offering changes to a route.
 func (x *Index) Add(r *Route) {
 	s := x.find(r.shape)
@@ -43,6 +47,7 @@ func (x *Index) Add(r *Route) {
 		x.tables[s.table] = append(x.tables[s.table], s)
 	}
 	x.added++
+	x.routes++
 	r.serial = x.added
 	s.buckets[r.hash] = s.buckets[r.hash].with(r)
 }
@@ -61,6 +66,7 @@ func (b bucket) with(r *Route) bucket {
 
 // Remove takes out a route that was added.
 func (x *Index) Remove(r *Route) {
+	x.routes--
 	s := x.find(r.shape)
 	if b := s.buckets[r.hash].without(r); b.root != nil {
 		s.buckets[r.hash] = b

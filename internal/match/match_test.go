@@ -48,7 +48,7 @@ func randomWatcher(r *rand.Rand) *watcher {
 			w.rng.Span.Low = value.Null
 		}
 	}
-	w.route = NewRoute(w.table, w.rng, w)
+	w.route = new(NewRoute(w.table, w.rng, w))
 	return w
 }
 
@@ -106,8 +106,8 @@ func TestIndexIgnoresRowsFromBeforeAColumn(t *testing.T) {
 	var index Index
 	equal := &watcher{rng: access.Range{Equal: []access.Equal{{Column: 1, Value: value.Int(1)}}}}
 	span := &watcher{rng: access.Range{Span: &access.Span{Column: 1}}}
-	index.Add(NewRoute(0, equal.rng, equal))
-	index.Add(NewRoute(0, span.rng, span))
+	index.Add(new(NewRoute(0, equal.rng, equal)))
+	index.Add(new(NewRoute(0, span.rng, span)))
 	index.Probe(1, []entry.TableChange{{Change: entry.Change{Old: value.NewRow(value.Int(1)), New: value.NewRow(value.Int(2))}}})
 	if len(equal.offered)+len(span.offered) > 0 {
 		t.Error("a row without the routes' column was offered")

@@ -22,7 +22,8 @@ type Target interface {
 	Offer(position lsn.Position, change *entry.TableChange)
 }
 
-// Route is a Target's interest in a range of a table. It is in at most one Index at a time.
+// Route is a Target's interest in a range of a table. It is in at most one Index at a time, and
+// must not be copied or changed meanwhile.
 type Route struct {
 	// The fields that a probe reads come first, to share a cache line.
 	low, high   uint64 // the ranks of the span's ends
@@ -53,8 +54,8 @@ type shape struct {
 
 // NewRoute describes the rows of a table that lie in a range. A span also takes NULLs if it is
 // open at the top, where they sort, so that it can stand for the start of a descending order.
-func NewRoute(table catalog.TableID, r access.Range, target Target) *Route {
-	route := &Route{target: target, high: math.MaxUint64, shape: shape{table: table}, spanColumn: noSpan}
+func NewRoute(table catalog.TableID, r access.Range, target Target) Route {
+	route := Route{target: target, high: math.MaxUint64, shape: shape{table: table}, spanColumn: noSpan}
 	for i, eq := range r.Equal[:min(len(r.Equal), maxEqualities)] {
 		route.shape.columns[i] = uint16(eq.Column)
 		route.shape.set |= entry.Columns(eq.Column)

@@ -7,15 +7,23 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/entry"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlgen"
 )
 
+// sharedPlans gives all users of a query one plan, as a node does.
+type sharedPlans map[string]*plan.Query
+
 // openUnchecked opens a window that no subscriber follows.
-func (h *harness) openUnchecked(u sqlgen.User, sql string, params ...*string) {
+func (h *harness) openUnchecked(plans sharedPlans, u sqlgen.User, sql string, params ...*string) {
 	if h.sets[u] == nil {
 		h.sets[u] = NewSet(h.config, &h.router)
 	}
 	spec, err := h.spec(u, sqlgen.Query{SQL: sql, Params: params})
+	if plans[sql] == nil {
+		plans[sql] = spec.Query
+	}
+	spec.Query = plans[sql]
 	if err == nil {
 		_, err = h.sets[u].Open(&h.pass, spec)
 	}
@@ -42,9 +50,9 @@ func BenchmarkIdleWindows(b *testing.B) {
 	for _, kind := range routedQueries {
 		for _, users := range []int{1000, 10_000} {
 			b.Run(fmt.Sprint(kind.name, "/", users), func(b *testing.B) {
-				h := newRouted(b, users)
+				h, plans := newRouted(b, users), sharedPlans{}
 				for u := 1; u <= users; u++ {
-					h.openUnchecked(user(u), kind.sql, new(fmt.Sprint(u)))
+					h.openUnchecked(plans, user(u), kind.sql, new(fmt.Sprint(u)))
 				}
 				h.timeCommits(b, func(i int) string {
 					if i%2 == 0 {
@@ -76,9 +84,10 @@ func BenchmarkInheritance(b *testing.B) {
 				fmt.Sprintf(`INSERT INTO members SELECT generate_series(1, %d), 1`, users),
 				`INSERT INTO jobs SELECT n, 1, n % 4, n, n % 7 FROM generate_series(1, 2000) n`)...)
 			h.config.Inherit = variant.inherit
+			plans := sharedPlans{}
 			for u := 1; u <= users; u++ {
 				for _, sql := range queries[:variant.queries] {
-					h.openUnchecked(user(u), sql)
+					h.openUnchecked(plans, user(u), sql)
 				}
 			}
 			h.timeCommits(b, func(i int) string {

@@ -7,50 +7,92 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
+// conjunct is one of a scan's Where or Filter. A simple one says that a column compares by op with one of
+// some constants or arguments. Only an equality has several.
+type conjunct struct {
+	expr     plan.Expr
+	column   int
+	op       plan.Operator
+	operands []plan.Expr
+	// fallible marks one of Filter, which must see no row that the others or the policy drop.
+	fallible bool
+}
+
+func newConjunct(e plan.Expr) conjunct {
+	c := conjunct{expr: e}
+	var left plan.Expr
+	switch e := e.(type) {
+	case *plan.Compare:
+		left, c.op, c.operands = e.Left, e.Op, []plan.Expr{e.Right}
+	case *plan.In:
+		left, c.op, c.operands = e.Value, plan.Equal, e.List
+	}
+	column, ok := left.(*plan.Column)
+	if !ok || slices.ContainsFunc(c.operands, varies) {
+		return conjunct{expr: e}
+	}
+	c.column = column.Index
+	return c
+}
+
+// A comparison with up to fewOperands, of a value of up to fewBytes, is too quick to need a meter.
+const fewOperands, fewBytes = 8, 256
+
+// holds is env.Holds, with a short way for a simple conjunct.
+func (c *conjunct) holds(env *plan.Env) (bool, error) {
+	if c.op == 0 || len(c.operands) > fewOperands {
+		return env.Holds(c.expr)
+	}
+	v := env.Row.Value(c.column)
+	if v.IsNull() || v.Size() > fewBytes {
+		return env.Holds(c.expr)
+	}
+	for _, operand := range c.operands {
+		other, err := operand.Eval(env)
+		if err != nil || !other.IsNull() && c.op.Accepts(value.Compare(v, other)) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // condition is a conjunct with its arguments filled in, for deciding whether one scan is narrower
 // than another. The test misses some implications, and admits no false one.
 type condition struct {
-	conjunct plan.Expr
-	// fallible marks a conjunct of a scan's Filter, which must see no row that the others or the policy drop.
-	fallible bool
-	// A simple condition says that column compares by op with one of values, none of them NULL.
-	// Only an equality has several.
-	column int
-	op     plan.Operator
+	*conjunct
+	// values are the operands of a simple conjunct, if none of them is NULL.
 	values []value.Value
 	// text identifies any other condition.
 	text string
 }
 
-func describe(env *plan.Env, conjuncts []plan.Expr) []condition {
-	conditions := make([]condition, len(conjuncts))
-	for i, conjunct := range conjuncts {
-		c, simple := describeSimple(env, conjunct)
-		if !simple {
-			c = condition{text: plan.Format(conjunct, env.Args)}
+func (r *recipe) describe(env *plan.Env) []condition {
+	conditions := make([]condition, len(r.conjuncts))
+	for i := range conditions {
+		c := condition{conjunct: &r.conjuncts[i]}
+		if c.values = c.operandValues(env); c.values == nil {
+			c.text = plan.Format(c.expr, env.Args)
 		}
-		c.conjunct = conjunct
 		conditions[i] = c
 	}
 	return conditions
 }
 
-func describeSimple(env *plan.Env, conjunct plan.Expr) (c condition, ok bool) {
-	var left plan.Expr
-	var operands []plan.Expr
-	switch e := conjunct.(type) {
-	case *plan.Compare:
-		left, c.op, operands = e.Left, e.Op, []plan.Expr{e.Right}
-	case *plan.In:
-		left, c.op, operands = e.Value, plan.Equal, e.List
+// operandValues shares the arguments' memory, if the operands are a run of them.
+func (c *conjunct) operandValues(env *plan.Env) (values []value.Value) {
+	first, run := 0, 0
+	for i, operand := range c.operands {
+		if arg, ok := operand.(*plan.Arg); ok && (i == 0 || arg.Index == first+i) {
+			first, run = arg.Index-i, run+1
+		}
 	}
-	column, ok := left.(*plan.Column)
-	if !ok || slices.ContainsFunc(operands, varies) {
-		return c, false
+	if values = env.Args[first : first+run]; run < len(c.operands) {
+		values = env.AppendArgs(nil, c.operands)
 	}
-	values, err := env.AppendValues(nil, operands)
-	c.column, c.values = column.Index, values
-	return c, err == nil && !slices.ContainsFunc(values, value.Value.IsNull)
+	if len(values) == 0 || slices.ContainsFunc(values, func(v value.Value) bool { return v.IsNull() || v.Err() != nil }) {
+		return nil
+	}
+	return values
 }
 
 // varies reports whether e may read the row. Plans compute all else ahead, as arguments.
@@ -63,7 +105,7 @@ func varies(e plan.Expr) bool {
 	}
 }
 
-func (c condition) isEquality() bool { return c.op == plan.Equal }
+func (c condition) isEquality() bool { return c.values != nil && c.op == plan.Equal }
 
 // key restates an equality for a probe.
 func (c condition) key() plan.Key {
@@ -84,7 +126,7 @@ const maxComparedValues = 1 << 16
 // implies reports whether every row that passes c passes wider.
 func (c condition) implies(wider condition) bool {
 	switch {
-	case c.op == 0 || wider.op == 0:
+	case c.values == nil || wider.values == nil:
 		return c.text == wider.text
 	case c.column != wider.column:
 		return false
@@ -122,11 +164,11 @@ func impliedBy(conditions, others []condition) []condition {
 }
 
 // residual is the conjuncts that a child must still check on its parent's rows.
-func residual(child, parent []condition) (conjuncts []plan.Expr) {
-	for _, c := range child {
+func residual(child, parent []condition) (picked selection) {
+	for i, c := range child[:min(len(child), 64)] {
 		if !implied(c, parent) {
-			conjuncts = append(conjuncts, c.conjunct)
+			picked |= 1 << i
 		}
 	}
-	return conjuncts
+	return picked
 }

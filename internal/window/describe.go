@@ -3,10 +3,10 @@ package window
 // Parent is the window whose own scan a child takes its rows from. It is nil for a root, and for a
 // child of a common parent or of one whose subscriber has left.
 func (w *Window) Parent() *Window {
-	if !w.IsChild() || w.taps[0].source.kin.founder == nil {
+	if !w.IsChild() || w.taps[0].source.founder() == nil {
 		return nil
 	}
-	return w.taps[0].source.kin.founder.window
+	return w.taps[0].source.founder().window
 }
 
 // Children lists the windows that take their rows from this one.
@@ -33,8 +33,8 @@ func (p *Pass) charge(w *Window) {
 func (p *Pass) chargeSource(s *source) {
 	switch {
 	case p.Charge == nil || len(s.taps) == 0:
-	case s.kin.founder != nil:
-		p.Charge(s.kin.founder.window)
+	case s.founder() != nil:
+		p.Charge(s.founder().window)
 	default:
 		p.Charge(s.taps[0].window)
 	}

@@ -1,11 +1,8 @@
 package window
 
 import (
-	"errors"
 	"slices"
 
-	"github.com/fanlight/fanlight/internal/sql/access"
-	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -17,20 +14,11 @@ import (
 //
 // Sharing must pay. A source may hold only so many rows for each that its taps use, and a child
 // that would need more moves out to a source of its own.
-type familyKey struct {
-	table   catalog.TableID
-	as      string
-	variant string
-	derived *access.Derived
-}
-
-// kin is a source's place in its family.
+//
+// kin describes a scan to its family. A source has the very same one as the tap that it was made for.
 type kin struct {
-	family     familyKey
+	variant    string
 	conditions []condition
-	// founder is the tap whose own scan the source is. A common parent has none, nor has a source
-	// that outlived its founder.
-	founder *tap
 }
 
 const (
@@ -39,61 +27,75 @@ const (
 	rowsPerUse = 8
 	// maxUnorderedParent bounds a parent that a child must search through for each refill.
 	maxUnorderedParent = 1024
-	// maxRelatives bounds the sources that a new window is compared with.
-	maxRelatives = 32
+	// A new window is compared with at most maxRelatives, from among the set's maxSearched newest sources.
+	maxRelatives, maxSearched = 32, 1024
 )
 
-// errTrial ends a read for a parent that turns out too wide.
-var errTrial = errors.New("window: the parent is too wide")
-
-func (t *tap) family() familyKey {
-	return familyKey{table: t.scan.Table.ID, as: t.scan.As, variant: t.window.spec.Variant, derived: t.scan.Derived}
-}
-
-func (set *Set) joinFamily(s *source, t *tap, conditions []condition) *kin {
-	s.kin = &kin{family: t.family(), conditions: conditions}
-	if set.families == nil {
-		set.families = map[familyKey][]*source{}
-	}
-	set.families[s.kin.family] = append(set.families[s.kin.family], s)
-	return s.kin
+func (set *Set) joinFamily(s *source, k *kin) {
+	s.kin, set.shared = k, append(set.shared, s)
 }
 
 func (set *Set) leaveFamily(s *source) {
-	set.families[s.kin.family] = slices.DeleteFunc(set.families[s.kin.family], func(other *source) bool { return other == s })
+	i := slices.Index(set.shared, s)
+	set.shared = slices.Delete(set.shared, i, i+1)
 }
 
-// relatives are the newest sources of the tap's family.
-func (t *tap) relatives() []*source {
-	sources := t.set.families[t.family()]
-	return sources[max(0, len(sources)-maxRelatives):]
+// founder is the tap whose own scan the source is. A common parent has none, nor has a source that
+// outlived its founder.
+func (s *source) founder() *tap {
+	if i := slices.IndexFunc(s.taps, func(t *tap) bool { return t.kin == s.kin }); i >= 0 {
+		return s.taps[i]
+	}
+	return nil
+}
+
+// appendRelatives appends the newest sources of the tap's family, other than its own.
+func (t *tap) appendRelatives(dst []*source) []*source {
+	for _, s := range slices.Backward(t.set.shared[max(0, len(t.set.shared)-maxSearched):]) {
+		if s != t.source && s.scan.Table.ID == t.scan.Table.ID && s.scan.As == t.scan.As &&
+			s.scan.Derived == t.scan.Derived && s.kin.variant == t.kin.variant {
+			if dst = append(dst, s); len(dst) == maxRelatives {
+				break
+			}
+		}
+	}
+	return dst
 }
 
 // findParent picks the smallest source that can serve the tap, one of its own order first.
 func (t *tap) findParent() (best *source) {
-	for _, s := range t.relatives() {
-		if !s.canServe(t.order, t.conditions) || !s.suits(t, 0) {
+	var scratch [maxRelatives]*source
+	for _, s := range t.appendRelatives(scratch[:0]) {
+		if !s.canServe(t.order, t.kin.conditions) || !s.canHold(t) || !s.suits(t, 0) {
 			continue
 		}
-		if best == nil || len(s.order) > len(best.order) || len(s.order) == len(best.order) && s.rows.len < best.rows.len {
+		if best == nil || s.ordered && !best.ordered || s.ordered == best.ordered && s.size() < best.size() {
 			best = s
 		}
 	}
 	return best
 }
 
+// size is the number of rows that the source holds, or would if it were not feeding.
+func (s *source) size() int {
+	if s.feeding {
+		return s.taps[0].rows
+	}
+	return s.rows.len
+}
+
 // canServe reports whether the source holds, or can read on to, all that a scan needs. One that
 // stops early knows only the start of its own order.
 func (s *source) canServe(order []value.Order, conditions []condition) bool {
-	return (s.order == nil || slices.Equal(s.order, order)) && implyAll(conditions, s.kin.conditions)
+	return (!s.ordered || slices.Equal(s.order(), order)) && implyAll(conditions, s.kin.conditions)
 }
 
 // suits reports whether it pays for a child to take more rows from the source.
 func (s *source) suits(t *tap, more int) bool {
-	if s.order == nil {
+	if !s.ordered {
 		return t.order == nil || s.rows.len <= maxUnorderedParent
 	}
-	return s.rows.len <= s.allowance()+rowsPerUse*more
+	return s.rows.len <= spareRows || s.rows.len <= s.allowance()+rowsPerUse*more
 }
 
 func (s *source) allowance() int {
@@ -106,14 +108,16 @@ func (s *source) allowance() int {
 
 // shed moves out the children that make the source hold far more rows than are used.
 func (s *source) shed(p *Pass) error {
-	for len(s.taps) > 0 && s.rows.len > 2*s.allowance() {
+	for len(s.taps) > 0 && s.rows.len > 2*spareRows && s.rows.len > 2*s.allowance() {
 		t := s.taps[0]
-		if s.shrink(); s.order != nil {
+		if s.shrink(); s.ordered {
 			t = s.furthestTap()
 		}
 		if !t.inherits || s.rows.len <= 2*s.allowance() {
 			return nil
 		}
+		p.window = t.window
+		t.wake()
 		if err := t.moveOut(p); err != nil {
 			return err
 		}
@@ -127,20 +131,24 @@ func (t *tap) gather(p *Pass) {
 	if t.inherits {
 		return
 	}
-	own := t.source
-	for _, other := range slices.Clone(t.relatives()) {
-		if other != own && own.canServe(other.order, other.kin.conditions) {
+	var scratch [maxRelatives]*source
+	own, relatives := t.source, t.appendRelatives(scratch[:0])
+	for _, other := range relatives {
+		if own.canServe(other.order(), other.kin.conditions) && own.canHold(other.taps[0]) && own.startHolding(p) {
 			own.adopt(p, other)
 		}
 	}
-	if len(own.taps) > 1 {
+	if len(own.taps) > 1 || !own.canHold(t) {
 		return
 	}
 	// The sibling with the most in common gives the narrowest parent.
 	var sibling *source
 	var shared []condition
-	for _, other := range t.relatives() {
-		if common := impliedBy(t.conditions, other.kin.conditions); other != own && len(common) > len(shared) && slices.Equal(other.order, own.order) {
+	for _, other := range relatives {
+		if !slices.Equal(other.order(), own.order()) || !other.canHold(t) {
+			continue
+		}
+		if common := impliedBy(t.kin.conditions, other.kin.conditions); len(common) > len(shared) {
 			sibling, shared = other, common
 		}
 	}
@@ -159,39 +167,42 @@ func (s *source) adopt(p *Pass, others ...*source) bool {
 	for _, t := range taps {
 		allowed += rowsPerUse * t.rows
 	}
-	p.trialRows = p.examinedRows + 4*allowed
-	defer func() { p.trialRows = 0 }()
-	for _, t := range taps {
-		if s.reach(p, t) != nil || s.rows.len > allowed || s.order == nil && !s.suits(t, 0) {
-			if len(s.taps) > 0 {
-				s.shrink()
+	err := p.try(4*allowed, func() error {
+		for _, t := range taps {
+			if s.reach(p, t) != nil || s.rows.len > allowed || !s.ordered && !s.suits(t, 0) {
+				return errTrial
 			}
-			return false
 		}
+		for _, t := range taps {
+			t.attach(s)
+		}
+		return nil
+	})
+	if err != nil && len(s.taps) > 0 {
+		s.shrink()
 	}
-	for _, t := range taps {
-		t.attach(s)
-	}
-	return true
+	return err == nil
 }
 
 func (t *tap) foundCommonParent(p *Pass, sibling *source, shared []condition) {
-	scan := &plan.Scan{Table: t.scan.Table, Derived: t.scan.Derived, Policy: t.scan.Policy, As: t.scan.As, Probes: slices.Clone(t.scan.PolicyProbes)}
+	scan := &plan.Scan{Table: t.scan.Table, Derived: t.scan.Derived, Policy: t.scan.Policy, As: t.scan.As, Order: t.order, Probes: slices.Clone(t.scan.PolicyProbes)}
 	if scan.Probes == nil {
 		scan.Probes = []plan.Probe{{}}
 	}
 	for _, c := range shared {
-		scan.Where = append(scan.Where, c.conjunct)
+		scan.Where = append(scan.Where, c.expr)
 		for i := 0; i < len(scan.Probes) && c.isEquality(); i++ {
 			scan.Probes[i].Keys = append(slices.Clip(scan.Probes[i].Keys), c.key())
 		}
 	}
-	p.trialRows = p.examinedRows + 4*t.source.allowance()
-	parent, err := newSource(p, scan, t.args, t.order)
-	if p.trialRows = 0; err != nil {
+	var parent *source
+	if p.try(4*t.source.allowance(), func() (err error) {
+		parent, err = newSource(p, recipeOf(scan), t)
+		return err
+	}) != nil {
 		return
 	}
-	t.set.joinFamily(parent, t, shared)
+	t.set.joinFamily(parent, &kin{variant: t.kin.variant, conditions: shared})
 	if !parent.adopt(p, t.source, sibling) {
 		parent.close()
 	}

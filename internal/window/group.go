@@ -17,23 +17,31 @@ type groupOp struct {
 	input   operator
 	groups  map[string]*group
 	touched []*group
+	// keptBytes is what the accumulators hold of their inputs.
+	keptBytes int
 }
 
 type group struct {
 	key string
 	// forms counts the rows by how they write the key. There is nearly always one.
 	forms        []form
+	firstForm    [1]form
 	accumulators []builtin.Accumulator
 	output       value.Row
 	touched      bool
 }
 
-// accumulatorBytes is roughly what an empty accumulator takes.
-const accumulatorBytes = 64
-
 type form struct {
 	keys value.Row
 	rows int
+}
+
+func newGroup(h *host, node *plan.Group, input operator) *groupOp {
+	o := &groupOp{host: h, node: node, input: input, groups: map[string]*group{}}
+	if t, ok := input.(*tap); ok {
+		t.group = o
+	}
+	return o
 }
 
 func (o *groupOp) pull(p *Pass, dst []change) ([]change, error) {
@@ -42,9 +50,7 @@ func (o *groupOp) pull(p *Pass, dst []change) ([]change, error) {
 		o.touch(nil)
 	}
 	for i := 0; i < len(changes) && err == nil; i++ {
-		if err = o.count(p, changes[i].Old, -1); err == nil {
-			err = o.count(p, changes[i].New, +1)
-		}
+		err = o.apply(p, changes[i])
 	}
 	p.recycle(changes)
 	for i := 0; i < len(o.touched) && err == nil; i++ {
@@ -54,23 +60,54 @@ func (o *groupOp) pull(p *Pass, dst []change) ([]change, error) {
 	return dst, err
 }
 
+func (o *groupOp) apply(p *Pass, c change) error {
+	if err := o.count(p, c.Old, -1); err != nil {
+		return err
+	}
+	return o.count(p, c.New, +1)
+}
+
+// clear takes back every row.
+func (o *groupOp) clear() {
+	for _, g := range o.groups {
+		o.empty(g)
+		o.markTouched(g)
+	}
+	o.resize(-o.keptBytes)
+	o.keptBytes = 0
+}
+
+func (o *groupOp) empty(g *group) {
+	g.forms = g.firstForm[:0]
+	for i, a := range o.node.Aggregates {
+		g.accumulators[i] = a.Func.New(a.Distinct, a.Order)
+	}
+}
+
 func (o *groupOp) touch(key []byte) *group {
 	g := o.groups[string(key)]
 	if g == nil {
 		g = &group{key: string(key), accumulators: make([]builtin.Accumulator, len(o.node.Aggregates))}
-		for i, a := range o.node.Aggregates {
-			g.accumulators[i] = a.Func.New(a.Distinct, a.Order)
-		}
+		o.empty(g)
 		o.groups[g.key] = g
+		o.resize(g.bytes())
 	}
+	o.markTouched(g)
+	return g
+}
+
+func (o *groupOp) markTouched(g *group) {
 	if !g.touched {
 		g.touched = true
 		o.touched = append(o.touched, g)
 	}
-	return g
 }
 
-// count adds a row to its group, or with sign -1 removes it.
+func (g *group) bytes() int {
+	return operatorBytes + 2*len(g.key) + accumulatorBytes*len(g.accumulators)
+}
+
+// count adds a row to its group, or with sign -1 removes it. It keeps no part of the row's memory.
 func (o *groupOp) count(p *Pass, row value.Row, sign int) (err error) {
 	if row == "" {
 		return nil
@@ -83,27 +120,24 @@ func (o *groupOp) count(p *Pass, row value.Row, sign int) (err error) {
 	for _, v := range p.values {
 		p.key = value.AppendKey(p.key, v)
 	}
-	// The input row was counted when it was made, and what is kept of it takes its place.
-	groups, madeBytes := len(o.groups), -len(row)
+	before := o.bytes
 	g := o.touch(p.key)
-	if len(o.groups) > groups {
-		madeBytes += 2*len(p.key) + accumulatorBytes*len(g.accumulators)
-	}
 	p.key = value.AppendRow(p.key[:0], p.values)
 	g.countForm(p.key, sign)
 	for i := range o.node.Aggregates {
 		bytes, err := p.accumulate(&o.node.Aggregates[i], g.accumulators[i], sign)
-		if madeBytes += bytes; err != nil {
+		o.keptBytes += sign * bytes
+		if o.resize(sign * bytes); err != nil {
 			return err
 		}
-		if madeBytes > p.set.config.HeldBytes {
+		if o.bytes-before > p.set.config.HeldBytes {
 			break // hold fails.
 		}
 	}
-	return p.hold(max(madeBytes, 0))
+	return p.hold(max(o.bytes-before, 0))
 }
 
-// accumulate feeds the current row to one aggregate, and gives the bytes that this may keep.
+// accumulate feeds the current row to one aggregate, and gives the bytes that this may keep of it.
 func (p *Pass) accumulate(a *plan.Aggregate, accumulator builtin.Accumulator, sign int) (bytes int, err error) {
 	if keep, err := p.env.Holds(a.Filter); !keep || err != nil {
 		return 0, err
@@ -111,15 +145,28 @@ func (p *Pass) accumulate(a *plan.Aggregate, accumulator builtin.Accumulator, si
 	if p.values, err = p.env.AppendValues(p.values[:0], a.Inputs); err != nil {
 		return 0, err
 	}
+	for i := 0; i < len(p.values) && keepsInputs(a); i++ {
+		if bytes += rowOverheadBytes + p.values[i].Size(); sign > 0 {
+			p.values[i] = p.values[i].Clone()
+		}
+	}
 	if sign < 0 {
 		accumulator.Remove(p.values)
-		return 0, nil
-	}
-	accumulator.Add(p.values)
-	for _, v := range p.values {
-		bytes += v.Size()
+	} else {
+		accumulator.Add(p.values)
 	}
 	return bytes, nil
+}
+
+// keepsInputs is false for the aggregates that are known to keep only totals.
+func keepsInputs(a *plan.Aggregate) bool {
+	switch a.Func.Name {
+	case "count", "sum", "avg", "bool_and", "bool_or", "every", "bit_and", "bit_or", "bit_xor",
+		"stddev", "stddev_pop", "stddev_samp", "variance", "var_pop", "var_samp":
+		return a.Distinct
+	default:
+		return true
+	}
 }
 
 func (g *group) countForm(keys []byte, sign int) {
@@ -140,6 +187,7 @@ func (o *groupOp) emit(p *Pass, dst []change, g *group) ([]change, error) {
 	if len(o.node.Keys) > 0 {
 		if len(g.forms) == 0 {
 			delete(o.groups, g.key)
+			o.resize(-g.bytes() - len(g.output))
 			return appendChange(dst, change{Old: g.output}), nil
 		}
 		least := slices.MinFunc(g.forms, func(a, b form) int { return strings.Compare(string(a.keys), string(b.keys)) })
@@ -154,6 +202,7 @@ func (o *groupOp) emit(p *Pass, dst []change, g *group) ([]change, error) {
 	}
 	c := change{Old: g.output, New: value.NewRow(p.values...)}
 	g.output = c.New
+	o.resize(len(c.New) - len(c.Old))
 	return appendChange(dst, c), p.produce(c.New)
 }
 

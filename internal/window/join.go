@@ -25,9 +25,10 @@ type joinOp struct {
 // joinGroup is the left rows that share a right cell.
 type joinGroup struct {
 	dependent
-	join  *joinOp
-	right *cell
-	left  sortedRows
+	join *joinOp
+	left sortedRows
+	// firstLeft backs left while it has one row, as it mostly has.
+	firstLeft [1]item
 }
 
 func newJoin(h *host, node *plan.Join, left operator) *joinOp {
@@ -38,7 +39,9 @@ func newJoin(h *host, node *plan.Join, left operator) *joinOp {
 	return j
 }
 
-func (g *joinGroup) suspect(*dependent) {
+func (g *joinGroup) right() *cell { return g.first.cell }
+
+func (g *joinGroup) suspect() {
 	g.join.suspects = append(g.join.suspects, g)
 	g.join.parent.markDirty()
 }
@@ -64,15 +67,15 @@ func (j *joinOp) rightChanged(p *Pass, dst []change, g *joinGroup) ([]change, er
 	if !changed || err != nil {
 		return dst, err
 	}
-	delta := g.right.delta
+	delta := g.right().delta
 	if j.node.Outer {
-		before := g.right.rows.len
+		before := g.right().rows.len
 		for _, c := range delta {
-			before += min(len(c.Old), 1) - min(len(c.New), 1)
+			before -= rowsAdded(c)
 		}
 		if before == 0 {
 			delta = append([]change{{Old: j.padding}}, delta...)
-		} else if g.right.rows.len == 0 {
+		} else if g.right().rows.len == 0 {
 			delta = append(slices.Clip(delta), change{New: j.padding})
 		}
 	}
@@ -87,11 +90,11 @@ func (j *joinOp) rightChanged(p *Pass, dst []change, g *joinGroup) ([]change, er
 }
 
 func (j *joinOp) leftChanged(p *Pass, dst []change, c change) ([]change, error) {
-	from, err := j.group(p, c.Old)
+	from, err := j.group(p, c.Old, nil)
 	if err != nil {
 		return nil, err
 	}
-	to, err := j.group(p, c.New)
+	to, err := j.group(p, c.New, from)
 	if err != nil {
 		return nil, err
 	}
@@ -107,38 +110,46 @@ func (j *joinOp) leftChanged(p *Pass, dst []change, c change) ([]change, error) 
 	return dst, err
 }
 
-// group finds or makes the group of a left row. No row has none.
-func (j *joinOp) group(p *Pass, row value.Row) (*joinGroup, error) {
+// group finds or makes the group of a left row, which is often the likely one. No row has none.
+func (j *joinOp) group(p *Pass, row value.Row, likely *joinGroup) (*joinGroup, error) {
 	if row == "" {
 		return nil, nil
 	}
 	p.values = p.at(j.args, row).AppendArgs(p.values[:0], j.node.Right.Args)
-	p.key = appendCellKey(p.key[:0], j.node.Right.Plan, p.values)
-	if g := j.groups[j.set.cells[string(p.key)]]; g != nil {
+	key := p.cellKey(j.node.Right.Plan, p.values)
+	if likely != nil && likely.right().key == string(key) {
+		return likely, nil
+	}
+	if g := j.groups[j.set.cells[string(key)]]; g != nil {
 		return g, nil
 	}
 	g := &joinGroup{join: j}
-	g.owner = g
-	var err error
-	if g.right, err = p.cell(&g.dependent, j.node.Right.Plan, p.values); err != nil {
+	g.owner, g.left.head = g, g.firstLeft[:0]
+	right, err := p.cell(&g.dependent, j.node.Right.Plan, p.values)
+	if err != nil {
 		g.unlink(j.set)
 		return nil, err
 	}
-	j.groups[g.right] = g
+	j.groups[right] = g
+	j.resize(dependentBytes)
 	return g, nil
 }
 
 func (j *joinOp) apply(p *Pass, dst []change, g *joinGroup, left change) (_ []change, err error) {
+	right := &g.right().rows
 	g.left.apply(left)
-	if g.left.len == 0 {
+	if j.resize(growth(left)); g.left.len == 0 {
+		delete(j.groups, g.right())
 		g.unlink(j.set)
-		delete(j.groups, g.right)
+		j.resize(-dependentBytes)
+	} else if g.left.len > len(g.firstLeft) {
+		clear(g.firstLeft[:])
 	}
-	if g.right.rows.len == 0 && j.node.Outer {
+	if right.len == 0 && j.node.Outer {
 		return appendJoined(p, dst, left, change{Old: j.padding, New: j.padding})
 	}
-	for right := range g.right.rows.all() {
-		if dst, err = appendJoined(p, dst, left, change{Old: right, New: right}); err != nil {
+	for row := range right.all() {
+		if dst, err = appendJoined(p, dst, left, change{Old: row, New: row}); err != nil {
 			return nil, err
 		}
 	}

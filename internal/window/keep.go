@@ -9,14 +9,16 @@ import (
 )
 
 // Rows from the store and the log are pieces of large slabs, and keeping one would keep its slab.
-// So a source keeps a copy, and everything above it sees only copies. The one other way in is an
-// argument that a policy cuts from a row, and newCell takes that from the cell's own key.
+// So a source keeps a copy, and everything above it sees only copies. A leaf computes new rows, a
+// group clones the values that it keeps, and a cell takes its arguments from its own key.
 
 const (
 	// keptRows is how many recent copies a Pass remembers.
 	keptRows = 512
 	// A row of bigRowBytes is most of whatever it lies in, and is not copied.
 	bigRowBytes = 64 << 10
+	// blockBytes bounds the rows that are copied into one allocation. Any of them keeps it alive.
+	blockBytes = 2 << 10
 )
 
 // copies remembers recent copies by their content, so that the users whom a change reaches share
@@ -36,4 +38,24 @@ func (p *Pass) keep(row value.Row) value.Row {
 		*known = value.Row(strings.Clone(string(row)))
 	}
 	return *known
+}
+
+// keepAll is keep for the rows of a read. They go side by side, which leaves fewer objects to
+// collect and fewer pages to touch.
+func keepAll(items []item) {
+	for len(items) > 0 {
+		n, bytes := 1, len(items[0].row)
+		for ; n < len(items) && bytes+len(items[n].row) <= blockBytes; n++ {
+			bytes += len(items[n].row)
+		}
+		if bytes < bigRowBytes {
+			var block strings.Builder
+			block.Grow(bytes)
+			for i := range items[:n] {
+				block.WriteString(string(items[i].row))
+				items[i].row = value.Row(block.String()[block.Len()-len(items[i].row):])
+			}
+		}
+		items = items[n:]
+	}
 }

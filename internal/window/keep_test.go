@@ -70,7 +70,9 @@ func TestWindowsKeepNoSlabAlive(t *testing.T) {
 	s.commit(h, `UPDATE teams SET user_id = 1 - user_id`)
 	s.commit(h, `DELETE FROM notes WHERE title < 'title 3'`, `UPDATE notes SET team = 'other' WHERE id > 90`)
 
-	h.pass = Pass{} // Its scratch space may hold the last few rows that it saw.
+	// The scratch space of these two may hold the last few rows that they saw.
+	h.tick(0)
+	h.pass = Pass{}
 	runtime.GC()
 	if alive := len(slices.DeleteFunc(slices.Clone(s.made), func(p weak.Pointer[byte]) bool { return p.Value() == nil })); alive > 0 || len(s.made) < 100 {
 		t.Errorf("%d of %d slabs are alive", alive, len(s.made))

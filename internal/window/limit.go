@@ -16,26 +16,33 @@ type limitOp struct {
 	input  operator
 	driver *tap
 	rows   sortedRows
-	// The slice is the ranks from offset up to end.
-	offset, end int
-	started     bool
+	bounds
+	started bool
+}
+
+// bounds is the ranks from offset up to end.
+type bounds struct{ offset, end int }
+
+func boundsOf(env *plan.Env, node *plan.Limit) (bounds, error) {
+	offset, count, err := node.Bounds(env)
+	if count == 0 || err != nil {
+		return bounds{}, err
+	}
+	return bounds{offset, offset + count}, nil
 }
 
 // slack is how many spare rows are kept, so that most removals need no read.
-func (l *limitOp) slack() int { return min(l.end, 4+(l.end-l.offset)/4, 64) }
+func (b bounds) slack() int { return min(b.end, 4+(b.end-b.offset)/4, 64) }
 
-func (l *limitOp) pull(p *Pass, dst []change) ([]change, error) {
+func (l *limitOp) pull(p *Pass, dst []change) (_ []change, err error) {
 	if !l.started {
-		offset, count, err := l.node.Bounds(p.at(l.args, ""))
-		if err != nil {
+		if l.bounds, err = boundsOf(p.at(l.args, ""), l.node); err != nil {
 			return nil, err
 		}
-		if l.started = true; count > 0 {
-			l.offset, l.end = offset, offset+count
-		}
+		l.started = true
 	}
 	start := len(dst)
-	dst, err := l.take(p, dst)
+	dst, err = l.take(p, dst)
 	if l.driver != nil && err == nil {
 		dst, err = l.fit(p, dst)
 	}
@@ -60,7 +67,8 @@ func (l *limitOp) fit(p *Pass, dst []change) (_ []change, err error) {
 	if l.rows.len <= want+l.slack() {
 		return dst, nil
 	}
-	if err = l.driver.trim(p, keysOf(l.rows.at(want-1), l.node.Order[:len(l.driver.order)])); err != nil {
+	p.values = appendKeys(p.values[:0], l.rows.at(want-1), l.node.Order[:len(l.driver.order)])
+	if err = l.driver.trim(p, extentUpTo(l.driver.order, p.values)); err != nil {
 		return nil, err
 	}
 	return l.take(p, dst)
@@ -69,6 +77,7 @@ func (l *limitOp) fit(p *Pass, dst []change) (_ []change, err error) {
 func (l *limitOp) take(p *Pass, dst []change) ([]change, error) {
 	changes, err := l.input.pull(p, p.buffer())
 	l.rows.reserve(len(changes))
+	l.track(changes)
 	for i := 0; i < len(changes) && err == nil; i++ {
 		dst = l.apply(dst, changes[i])
 		err = p.examine(1)

@@ -17,7 +17,7 @@ type lookupOp struct {
 	key       string
 }
 
-func (l *lookupOp) suspect(*dependent) { l.parent.markDirty() }
+func (l *lookupOp) suspect() { l.parent.markDirty() }
 
 func (l *lookupOp) pull(p *Pass, dst []change) ([]change, error) {
 	if !l.started {
@@ -69,19 +69,20 @@ func (l *lookupOp) close() { l.dependent.unlink(l.set) }
 type lookupIndex struct {
 	columns []int
 	rows    map[string]*sortedRows
+	next    *lookupIndex
 }
 
 func (c *cell) lookupIndex(columns []int) *lookupIndex {
-	for _, index := range c.lookups {
+	for index := c.lookups; index != nil; index = index.next {
 		if slices.Equal(index.columns, columns) {
 			return index
 		}
 	}
-	index := &lookupIndex{columns: columns, rows: map[string]*sortedRows{}}
+	index := &lookupIndex{columns: columns, rows: map[string]*sortedRows{}, next: c.lookups}
 	for row := range c.rows.all() {
 		index.apply(change{New: row})
 	}
-	c.lookups = append(c.lookups, index)
+	c.lookups = index
 	return index
 }
 

@@ -11,21 +11,31 @@ type mapOp struct {
 	*host
 	node     *plan.Map
 	input    operator
-	mapped   map[value.Row]mapped
-	suspects []*dependent
+	mapped   map[value.Row]*mappedRow
+	suspects []*mappedRow
 }
 
-// mapped is a remembered input row.
-type mapped struct {
-	dependent *dependent
+// mappedRow is a remembered input row.
+type mappedRow struct {
+	dependent dependent
+	op        *mapOp
+	input     value.Row
 	output    value.Row // empty if the row is filtered out
 	copies    int
 }
 
-func (m *mapOp) suspect(d *dependent) {
-	m.suspects = append(m.suspects, d)
-	m.parent.markDirty()
+func newMappedRow() *mappedRow {
+	r := new(mappedRow)
+	r.dependent.owner = r
+	return r
 }
+
+func (r *mappedRow) suspect() {
+	r.op.suspects = append(r.op.suspects, r)
+	r.op.parent.markDirty()
+}
+
+func (r *mappedRow) bytes() int { return dependentBytes + len(r.input) + len(r.output) }
 
 func (m *mapOp) pull(p *Pass, dst []change) ([]change, error) {
 	changes, err := m.input.pull(p, p.buffer())
@@ -44,8 +54,8 @@ func (m *mapOp) pull(p *Pass, dst []change) ([]change, error) {
 		dst = appendChange(dst, out)
 	}
 	p.recycle(changes)
-	for _, d := range m.suspects {
-		if dst, err = m.recheck(p, dst, d); err != nil {
+	for _, r := range m.suspects {
+		if dst, err = m.recheck(p, dst, r); err != nil {
 			return nil, err
 		}
 	}
@@ -57,24 +67,24 @@ func (m *mapOp) add(p *Pass, row value.Row) (value.Row, error) {
 	if row == "" {
 		return "", nil
 	}
-	known, ok := m.mapped[row]
-	if !ok {
-		var err error
-		known.output, known.dependent, err = m.evaluate(p, row, nil)
-		if known.dependent == nil {
-			return known.output, err
+	known := m.mapped[row]
+	if known == nil {
+		p.dependent = nil
+		output, err := p.mapRow(m.node, m.args, row)
+		if p.dependent == nil {
+			return output, err
 		}
-		if err != nil {
+		if known = p.dependent.owner.(*mappedRow); err != nil {
 			known.dependent.unlink(m.set)
 			return "", err
 		}
-		known.dependent.row = row
 		if m.mapped == nil {
-			m.mapped = map[value.Row]mapped{}
+			m.mapped = map[value.Row]*mappedRow{}
 		}
+		known.op, known.input, known.output, m.mapped[row] = m, row, output, known
+		m.resize(known.bytes())
 	}
 	known.copies++
-	m.mapped[row] = known
 	return known.output, nil
 }
 
@@ -82,49 +92,47 @@ func (m *mapOp) remove(p *Pass, row value.Row) (value.Row, error) {
 	if row == "" {
 		return "", nil
 	}
-	known, ok := m.mapped[row]
-	if !ok {
-		output, _, err := m.evaluate(p, row, nil)
-		return output, err
+	known := m.mapped[row]
+	if known == nil {
+		p.dependent = nil
+		return p.mapRow(m.node, m.args, row)
 	}
-	if known.copies--; known.copies > 0 {
-		m.mapped[row] = known
-	} else {
+	if known.copies--; known.copies == 0 {
 		known.dependent.unlink(m.set)
 		delete(m.mapped, row)
+		m.resize(-known.bytes())
 	}
 	return known.output, nil
 }
 
-func (m *mapOp) recheck(p *Pass, dst []change, d *dependent) ([]change, error) {
-	if changed, err := d.changed(p); !changed || err != nil {
+func (m *mapOp) recheck(p *Pass, dst []change, r *mappedRow) ([]change, error) {
+	if changed, err := r.dependent.changed(p); !changed || err != nil {
 		return dst, err
 	}
-	d.unlink(m.set)
-	output, _, err := m.evaluate(p, d.row, d)
-	known := m.mapped[d.row]
-	for range known.copies {
-		dst = appendChange(dst, change{Old: known.output, New: output})
+	r.dependent.unlink(m.set)
+	p.dependent = &r.dependent
+	output, err := p.mapRow(m.node, m.args, r.input)
+	for range r.copies {
+		dst = appendChange(dst, change{Old: r.output, New: output})
 	}
-	known.output = output
-	m.mapped[d.row] = known
+	m.resize(len(output) - len(r.output))
+	r.output = output
 	return dst, err
 }
 
-// evaluate links the cells that it reads to d, which it makes if it is nil and one is needed.
-func (m *mapOp) evaluate(p *Pass, row value.Row, d *dependent) (value.Row, *dependent, error) {
-	p.dependent, p.owner = d, m
-	env := p.at(m.args, row)
-	keep, err := env.Holds(m.node.Where)
+// mapRow gives a Map's output for a row, or no row. It links the cells that it reads to p.dependent.
+func (p *Pass) mapRow(node *plan.Map, args []value.Value, row value.Row) (value.Row, error) {
+	env := p.at(args, row)
+	keep, err := env.Holds(node.Where)
 	if !keep || err != nil {
 		row = ""
-	} else if m.node.Columns != nil {
-		row, err = env.NewRow(m.node.Columns)
+	} else if node.Columns != nil {
+		row, err = env.NewRow(node.Columns)
 	}
 	if err == nil {
 		err = p.produce(row)
 	}
-	return row, p.dependent, err
+	return row, err
 }
 
 func (m *mapOp) close() {

@@ -17,13 +17,6 @@ type operator interface {
 	close()
 }
 
-// host is what the operators of one cell or window have in common.
-type host struct {
-	set    *Set
-	parent parent
-	args   []value.Value
-}
-
 // builder turns a plan into operators. It reads nothing: that is left to the first pull.
 type builder struct {
 	*host
@@ -33,11 +26,32 @@ type builder struct {
 	lastTap *tap
 }
 
+// newTap sets up the tap of a scan.
+func (b *builder) newTap(t *tap, scan *plan.Scan) *tap {
+	t.host, t.scan, b.lastTap = b.host, recipeOf(scan), t
+	// A narrowed scan lacks rows that its conjuncts allow, so it can be neither parent nor child.
+	if w := b.window; w != nil && !scan.Narrowed {
+		t.window, w.taps = w, append(w.taps, t)
+	}
+	return t
+}
+
+func (b *builder) buildPage(w *Window) *page {
+	scan, limit := pageOf(w.spec.Query)
+	g := w.page
+	t := b.newTap(g.tap, scan)
+	if t.page, g.window, g.limit = g, w, limit; limit != nil {
+		t.order = scan.Order
+	}
+	g.decides, g.visible = t.scan.deciding(*g.keys()), t.scan.columns(w.spec.Query.Output...)
+	return g
+}
+
 func (b *builder) build(node plan.Node) operator {
+	b.resize(operatorBytes)
 	switch n := node.(type) {
 	case *plan.Scan:
-		b.lastTap = newTap(b.host, n, b.window)
-		return b.lastTap
+		return b.newTap(new(tap), n)
 	case *plan.Values:
 		return &valuesOp{host: b.host, node: n}
 	case *plan.Clock:
@@ -51,14 +65,14 @@ func (b *builder) build(node plan.Node) operator {
 	case *plan.Expand:
 		return &expandOp{host: b.host, node: n, input: b.build(n.Input)}
 	case *plan.Group:
-		return &groupOp{host: b.host, node: n, input: b.build(n.Input), groups: map[string]*group{}}
+		return newGroup(b.host, n, b.build(n.Input))
 	case *plan.Partition:
 		return newPartition(b.host, n, b.build(n.Input))
 	case *plan.Limit:
-		op := &limitOp{host: b.host, node: n, input: b.build(n.Input), rows: sortedRows{order: n.Order}}
+		op := &limitOp{host: b.host, node: n, input: b.build(n.Input), rows: sortedRows{keys: &n.Order}}
 		if n.Streamed {
 			op.driver = b.lastTap
-			op.driver.streamBy(plan.Driver(n.Input).Order)
+			op.driver.order = plan.Driver(n.Input).Order
 		}
 		return op
 	case *plan.Union:

@@ -41,8 +41,9 @@ func (o *partitionOp) partOf(p *Pass, row value.Row) *part {
 	p.key = appendKey(p.key[:0], row, o.node.By)
 	found := o.parts[string(p.key)]
 	if found == nil {
-		found = &part{key: string(p.key), rows: sortedRows{order: o.node.Order}}
+		found = &part{key: string(p.key), rows: sortedRows{keys: &o.node.Order}}
 		o.parts[found.key] = found
+		o.resize(operatorBytes + len(found.key))
 	}
 	return found
 }
@@ -52,6 +53,7 @@ func (o *partitionOp) pull(p *Pass, dst []change) ([]change, error) {
 	if err != nil {
 		return nil, err
 	}
+	start := len(dst)
 	var touched []*part
 	touch := func(t *part) *part {
 		if !t.touched {
@@ -77,11 +79,15 @@ func (o *partitionOp) pull(p *Pass, dst []change) ([]change, error) {
 			touch(o.partOf(p, c.New)).rows.insert(c.New)
 		}
 	}
+	o.track(changes)
 	p.recycle(changes)
-	for i := 0; i < len(touched) && err == nil; i++ {
-		dst, err = o.emit(p, dst, touched[i])
+	for _, t := range touched {
+		if dst, err = o.emit(p, dst, t); err != nil {
+			return nil, err
+		}
 	}
-	return dst, err
+	o.track(dst[start:])
+	return dst, nil
 }
 
 func (o *partitionOp) emit(p *Pass, dst []change, t *part) (_ []change, err error) {
@@ -89,6 +95,7 @@ func (o *partitionOp) emit(p *Pass, dst []change, t *part) (_ []change, err erro
 	before := t.output
 	if t.rows.len == 0 {
 		delete(o.parts, t.key)
+		o.resize(-operatorBytes - len(t.key))
 		return appendDiff(dst, o.node.Order, before, nil), nil
 	}
 	if t.output, err = o.node.Compute(p.at(o.args, ""), o.needed(p, t)); err != nil {

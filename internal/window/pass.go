@@ -1,24 +1,20 @@
 package window
 
 import (
+	"errors"
 	"fmt"
 	"runtime/debug"
 
 	"github.com/fanlight/fanlight/internal/delivery"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/plan"
-	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 const (
-	// rowsPerPause is how much work, about a millisecond, is done between calls of Pass.Pause.
-	rowsPerPause = 2048
-	// rowOverheadBytes is what holding a row costs besides its bytes.
-	rowOverheadBytes = 32
 	// At most maxSpares buffers of a kind, each of at most maxSpareLength, are kept for reuse.
-	maxSpares      = 32
-	maxSpareLength = 1 << 14
+	maxSpares      = 64
+	maxSpareLength = 1 << 12
 )
 
 // Pass is what a Set needs from its caller while it works, and its scratch space. One goroutine
@@ -33,73 +29,53 @@ type Pass struct {
 	Pause func()
 	// Charge, if set, is called during Advance after each piece of work, with the window that it was for.
 	Charge func(*Window)
+	// Abandoned, if set, is called now and then during a long Open. Its error ends that.
+	Abandoned func() error
 
 	set *Set
-	env plan.Env
+	// window is the one that is being computed or pulled.
+	window *Window
+	env    plan.Env
 	// dependent collects the cells that the expression in progress reads. If it is nil, the first
-	// such cell makes one for owner.
+	// such cell makes a mappedRow.
 	dependent *dependent
-	owner     owner
+	budget
 
-	examinedRows, heldBytes int
-	nextPause               int
-	// trialRows, if not zero, ends the work with errTrial once examinedRows passes it.
-	trialRows int
-
-	outcomes []Outcome
-	edits    []delivery.Edit
-	changes  spares[change]
-	items    spares[item]
-	copies   *copies
-	key      []byte
-	values   []value.Value
+	outcomes     []Outcome
+	changedCells []*cell
+	editLists    spares[delivery.Edit]
+	changes      spares[change]
+	items        spares[item]
+	readings     []*reading
+	copies       *copies
+	key          []byte
+	values, keys []value.Value
+	// args holds the arguments of the leaves that are being pulled.
+	args []value.Value
 }
 
-// run does one budgeted piece of work for a set. A panic becomes an error, so that a fault in one
-// query cannot stop the node.
-func (p *Pass) run(set *Set, work func() error) (err error) {
-	p.set, p.env.Subqueries = set, (*subqueries)(p)
-	p.env.Meter = plan.Meter{MaxTime: set.config.Time, MaxBytes: set.config.HeldBytes, Pause: p.Pause}
-	p.examinedRows, p.heldBytes, p.nextPause, p.trialRows = 0, 0, rowsPerPause, 0
-	defer func() {
-		if v := recover(); v != nil {
-			p.env = plan.Env{}
-			err = fmt.Errorf("internal error: %v", v)
-			set.config.OnPanic(v, debug.Stack())
+var errInternal = errors.New("internal error")
+
+// run does one budgeted piece of work for a set.
+func (p *Pass) run(set *Set, kind work, do func() error) (err error) {
+	p.begin(set, kind)
+	defer func() { err = p.end(err) }()
+	defer p.catchPanic(&err)
+	if kind == starting {
+		if err := p.checkNode(); err != nil {
+			return err
 		}
-	}()
-	if err := work(); p.env.Meter.Err() == nil {
-		return err
 	}
-	return p.env.Meter.Err()
+	return do()
 }
 
-// examine accounts for rows that were looked at.
-func (p *Pass) examine(rows int) error {
-	p.examinedRows += rows
-	if p.trialRows > 0 && p.examinedRows > p.trialRows {
-		return errTrial
+// catchPanic makes a panic an error, so that a fault in one query cannot stop the node.
+func (p *Pass) catchPanic(err *error) {
+	if v := recover(); v != nil {
+		p.env, p.args = plan.Env{}, nil
+		*err = fmt.Errorf("%w: %v", errInternal, v)
+		p.set.config.OnPanic(v, debug.Stack())
 	}
-	if p.examinedRows < p.nextPause {
-		return nil
-	}
-	p.nextPause = p.examinedRows + rowsPerPause
-	if limit := p.set.config.ExaminedRows; p.examinedRows > limit {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the query reads more than the limit of %d rows: narrow it", limit)
-	}
-	return p.env.Meter.Rest()
-}
-
-// produce accounts for a row that an operator has made or taken from a table.
-func (p *Pass) produce(row value.Row) error { return p.hold(len(row) + rowOverheadBytes) }
-
-// hold accounts for something that takes memory, and for the work of making it.
-func (p *Pass) hold(bytes int) error {
-	p.heldBytes += bytes
-	if limit := p.set.config.HeldBytes; p.set.heldBytes+p.heldBytes > limit {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the user's queries need more than the limit of %d MiB of rows: narrow them", limit>>20)
-	}
-	return p.examine(1 + bytes>>10)
 }
 
 // at prepares the environment to evaluate expressions that read no subquery.
@@ -122,7 +98,7 @@ func (s *spares[T]) take() []T {
 		return nil
 	}
 	b := (*s)[last]
-	*s = (*s)[:last]
+	(*s)[last], *s = nil, (*s)[:last]
 	return b
 }
 

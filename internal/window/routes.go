@@ -19,12 +19,39 @@ type Router struct {
 	index   match.Index
 	timers  timers
 	touched []*Set
+	// offers is where the next offers are made. Those of a commit are not moved when it fills up.
+	offers []offer
+}
+
+// offer is a list of the changes that a commit has for a scanner. A commit names each row at most
+// once, so their order does not matter.
+type offer struct {
+	change *entry.TableChange
+	next   *offer
+}
+
+// maxOffers bounds the offers that are made in one allocation.
+const maxOffers = 1 << 12
+
+func (r *Router) newOffer(c *entry.TableChange, next *offer) *offer {
+	if len(r.offers) == cap(r.offers) {
+		r.offers = make([]offer, 0, min(2*cap(r.offers)+4, maxOffers))
+	}
+	r.offers = append(r.offers, offer{c, next})
+	return &r.offers[len(r.offers)-1]
+}
+
+// forget drops what the last commit left, once its sets have advanced.
+func (r *Router) forget() {
+	clear(r.touched)
+	clear(r.offers)
+	r.touched, r.offers = r.touched[:0], r.offers[:0]
 }
 
 // Route offers a commit, and returns the sets that it may change. Each must Advance before it is
 // offered another. The slice is valid until the next call.
 func (r *Router) Route(c *entry.Commit) []*Set {
-	r.touched = r.touched[:0]
+	r.forget()
 	r.index.Probe(c.Position, c.Changes)
 	r.timers.fire(c.NowMicros)
 	return r.touched
@@ -38,11 +65,12 @@ func (r *Router) Replay(run match.Run) iter.Seq[*entry.Commit] {
 		// Any commit can set off a timer, so none can be skipped once one is due within the run.
 		if !r.timers.dueBy(end) {
 			rest = nil
+			r.forget()
 			for c := range run.Replay(&r.index) {
-				if r.touched = r.touched[:0]; !yield(c) {
+				if !yield(c) {
 					return
 				}
-				if r.timers.dueBy(end) {
+				if r.forget(); r.timers.dueBy(end) {
 					rest = run.Commits[len(run.UpTo(c.Position).Commits):]
 					break
 				}
@@ -56,56 +84,72 @@ func (r *Router) Replay(run match.Run) iter.Seq[*entry.Commit] {
 	}
 }
 
-// setExtent records how far the source goes, and routes to it the changes that fall inside.
-func (s *source) setExtent(e extent) {
-	s.extent = e
-	s.removeRoutes()
-	if !e.complete && e.last == nil {
-		return
+func (s *scanner) routeAt(i int32) *match.Route {
+	if i == 0 {
+		return &s.route
 	}
-	s.set.router.mu.Lock()
-	defer s.set.router.mu.Unlock()
+	return &s.moreRoutes[i-1]
+}
+
+// setRoutes has the changes to the ranges offered, as far as an extent goes.
+func (s *scanner) setRoutes(order []value.Order, e extent) {
+	s.removeRoutes()
+	if more := max(len(s.ranges)-1, 0); more != len(s.moreRoutes) {
+		s.home.resize(routeBytes * (more - len(s.moreRoutes)))
+		s.moreRoutes = make([]match.Route, more)
+	}
+	router := s.home.set.router
+	router.mu.Lock()
+	defer router.mu.Unlock()
 	derived := s.scan.Derived
-	if derived != nil && (!slices.ContainsFunc(s.ranges, s.needsDerived) || !s.set.router.index.Derives(s.scan.Table.ID, derived)) {
+	if derived != nil && (!slices.ContainsFunc(s.ranges, s.needsDerived) || !router.index.Derives(s.scan.Table.ID, derived)) {
 		derived = nil
 	}
 	for _, r := range s.ranges {
 		if derived == nil {
 			r = s.scan.Derived.Without(r)
 		}
-		route := match.NewRoute(s.scan.Table.ID, s.cutAtExtent(r), s)
+		var span access.Span
+		if !e.complete && s.cut(&r, order, e.last.row, &span) {
+			r.Span = &span
+		}
+		route := s.routeAt(s.routes)
+		*route = match.NewRoute(s.scan.Table.ID, r, s)
 		route.Derive(derived)
-		s.routes = append(s.routes, route)
-		s.set.router.index.Add(route)
+		router.index.Add(route)
+		s.routes++
 	}
 }
 
 // needsDerived reports whether a range is worth computing derived columns for every change of the table.
-func (s *source) needsDerived(r access.Range) bool {
+func (s *scanner) needsDerived(r access.Range) bool {
 	plain := s.scan.Derived.Without(r)
 	identifies := func(eq access.Equal) bool { return eq.Value.Kind() != value.KindBool && !eq.Value.IsNull() }
 	return slices.ContainsFunc(r.Equal[len(plain.Equal):], identifies) || r.Span != plain.Span && !slices.ContainsFunc(plain.Equal, identifies)
 }
 
-func (s *source) removeRoutes() {
-	s.set.router.mu.Lock()
-	defer s.set.router.mu.Unlock()
-	for _, route := range s.routes {
-		s.set.router.index.Remove(route)
+func (s *scanner) removeRoutes() {
+	if s.routes == 0 {
+		return
 	}
-	s.routes = emptied(s.routes)
+	router := s.home.set.router
+	router.mu.Lock()
+	defer router.mu.Unlock()
+	for ; s.routes > 0; s.routes-- {
+		router.index.Remove(s.routeAt(s.routes - 1))
+	}
 }
 
-// cutAtExtent bounds a range by the first key of the order that varies in it, so that a top-10 is
-// not woken by changes to the millions of rows below it.
-func (s *source) cutAtExtent(r access.Range) access.Range {
-	for i, last := range s.extent.last {
-		key := s.order[i]
+// cut finds a span that bounds a range by the first key of the order that varies in it, so that a
+// top-10 is not woken by changes to the millions of rows below it.
+func (s *scanner) cut(r *access.Range, order []value.Order, lastRow value.Row, span *access.Span) (found bool) {
+	for _, key := range order {
 		if s.scan.Derived.Formula(key.Column) != nil {
 			break
 		}
-		if pin := slices.IndexFunc(r.Equal, func(eq access.Equal) bool { return eq.Column == key.Column }); pin >= 0 {
-			if key.Compare(r.Equal[pin].Value, last) != 0 {
+		last := lastRow.Value(key.Column)
+		if v, pinned := r.Pinned(key.Column); pinned {
+			if key.Compare(v, last) != 0 {
 				break
 			}
 			continue
@@ -115,17 +159,15 @@ func (s *source) cutAtExtent(r access.Range) access.Range {
 		if last.IsNull() || !nullsFit || r.Span != nil && r.Span.Column != key.Column {
 			break
 		}
-		span := access.Span{Column: key.Column}
-		if r.Span != nil {
-			span = *r.Span
+		if span.Column = key.Column; r.Span != nil {
+			*span = *r.Span
 		}
 		if key.Descending {
 			span.Low = last
 		} else {
 			span.High = last
 		}
-		r.Span = &span
-		break
+		return true
 	}
-	return r
+	return false
 }

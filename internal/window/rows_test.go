@@ -13,7 +13,7 @@ func TestSortedRowsAgreeWithASortedSlice(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
 	order := []value.Order{{Column: 0, Descending: true}}
 	compare := func(a, b value.Row) int { return value.CompareTotal(order, a, b) }
-	rows, model := sortedRows{order: order}, []value.Row{}
+	rows, model := sortedRows{keys: &order}, []value.Row{}
 	for step := range 30_000 {
 		var c change
 		if len(model) > 0 && r.IntN(3) == 0 {

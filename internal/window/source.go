@@ -4,59 +4,59 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/entry"
-	"github.com/fanlight/fanlight/internal/lsn"
-	"github.com/fanlight/fanlight/internal/match"
-	"github.com/fanlight/fanlight/internal/sql/access"
-	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// source is where a table's rows enter a Set. It is the only thing that is matched against the log,
-// reads the store or checks a policy. It holds exactly the rows of its scan that its extent covers,
-// and hands their changes to its taps.
-//
-// It keeps nothing for a hidden row, as there may be millions. So when a cell that the policy or
-// the probes read changes, it reads its range again and compares. For the same reason it cannot
-// tell when a cell is no longer needed, and reads again once too many have gathered.
+// source holds exactly the rows of its scan that its extent covers, and hands their changes to its
+// taps. One that only feeds an aggregate holds none: see feed.go.
 type source struct {
-	set     *Set
-	dirty   bool
-	offered []*entry.TableChange
-	// reads, if set, is the only columns whose changes matter. A shared source leaves it unset, since
-	// its taps move to and from others that must hold the very same rows.
-	reads entry.ColumnSet
+	scanner
+	// account is the scanner's host. A source may outlive the window that it was made for.
+	account   host
+	nextDirty *source
+	dirty     bool
+	// ordered says that the extent is along the scan's Order. Otherwise it is empty or complete.
+	ordered bool
+	// feeding says that the source holds no rows, and gives them straight to its one tap's group.
+	feeding bool
+	// pages counts the taps that are pages, which need the ranks of its changes.
+	pages int32
 	// decides is the columns that say whether the source holds a row, and where.
-	decides entry.ColumnSet
-	taps    []*tap
-	rows    sortedRows
-	// order is the order of the extent. Without one, the source is empty or complete.
-	order  []value.Order
-	extent extent
-
-	scan      *plan.Scan
-	args      []value.Value
-	dependent dependent
-	maxLinks  int
-	ranges    []access.Range
-	routes    []*match.Route
-	slot      int // in set.sources
+	decides  entry.ColumnSet
+	taps     []*tap
+	firstTap [1]*tap
+	rows     sortedRows
+	extent   extent
 
 	// kin is set on a source that windows may share.
 	kin *kin
 }
 
-// newSource makes a source that covers nothing yet. It must get a tap, or be closed.
-func newSource(p *Pass, scan *plan.Scan, args []value.Value, order []value.Order) (*source, error) {
-	s := &source{set: p.set, scan: scan, args: args, order: order, slot: len(p.set.sources)}
-	s.set.sources = append(s.set.sources, s)
-	s.dependent.owner = s
-	s.rows.order = slices.Clip(order)
-	for _, column := range scan.Table.Key {
-		if !slices.ContainsFunc(order, func(key value.Order) bool { return key.Column == column }) {
-			s.rows.order = append(s.rows.order, value.Order{Column: column})
-		}
+// shift is a change to a source's rows, with what a tap needs to follow it quickly.
+type shift struct {
+	change
+	same entry.ColumnSet
+	// digest is New's. On a source with pages, from is the rank that Old had, and to is that of New.
+	digest   uint64
+	from, to int
+}
+
+// newSource makes a source that covers nothing yet, with its rows in the order that a tap likes
+// best. It must get a tap, or be closed.
+func newSource(p *Pass, scan *recipe, t *tap) (*source, error) {
+	s := &source{ordered: t.order != nil}
+	s.account, s.taps = host{set: p.set, parent: s, args: t.args}, s.firstTap[:0]
+	s.open(&s.account, scan)
+	switch {
+	case t.page != nil:
+		s.rows.keys = t.page.keys()
+	case s.ordered:
+		s.rows.keys = &scan.byOrder
+	default:
+		s.rows.keys = &scan.byKey
 	}
-	s.decides = decidingColumns(scan, s.rows.order)
+	s.decides = scan.deciding(s.rows.order())
+	s.account.resize(sourceBytes)
 	if err := s.findRanges(p); err != nil {
 		s.close()
 		return nil, err
@@ -64,48 +64,13 @@ func newSource(p *Pass, scan *plan.Scan, args []value.Value, order []value.Order
 	return s, nil
 }
 
-func decidingColumns(scan *plan.Scan, order []value.Order) (set entry.ColumnSet) {
-	if len(scan.Table.Key) == 0 {
-		return ^set
+// order is the order of the extent, if it has one.
+func (s *source) order() []value.Order {
+	if !s.ordered {
+		return nil
 	}
-	add := func(column int) {
-		if f := scan.Derived.Formula(column); f != nil {
-			set |= entry.Columns(f.Reads...)
-		} else {
-			set |= entry.Columns(column)
-		}
-	}
-	plan.EachColumn(add, scan.Policy)
-	plan.EachColumn(add, scan.Where...)
-	plan.EachColumn(add, scan.Filter...)
-	for _, key := range order {
-		add(key.Column)
-	}
-	for _, probe := range scan.Probes {
-		for _, key := range probe.Keys {
-			add(key.Column)
-		}
-		if probe.Span != nil {
-			add(probe.Span.Column)
-		}
-	}
-	return set
+	return s.scan.Order
 }
-
-// Offer implements match.Target.
-func (s *source) Offer(position lsn.Position, c *entry.TableChange) {
-	if position <= s.set.routedAfter || len(s.offered) > 0 && s.offered[len(s.offered)-1] == c {
-		return
-	}
-	if s.reads != 0 && c.Same.Covers(s.reads) {
-		return
-	}
-	s.offered = append(s.offered, c)
-	s.markDirty()
-	s.set.touch()
-}
-
-func (s *source) suspect(*dependent) { s.markDirty() }
 
 // markDirty leaves a shared source's windows alone. It is refreshed before them, and then marks
 // only those that it has changes for.
@@ -114,68 +79,76 @@ func (s *source) markDirty() {
 		return
 	}
 	s.dirty = true
-	if s.kin != nil {
-		s.set.dirtySources = append(s.set.dirtySources, s)
+	if set := s.account.set; s.kin != nil {
+		s.nextDirty, set.dirtySources = set.dirtySources, s
 	} else {
 		s.taps[0].parent.markDirty()
 	}
 }
 
-// refresh brings the source to the commit in progress, and queues the changes on its taps.
+// refresh brings the source to the commit in progress, and gives the changes to its taps.
 func (s *source) refresh(p *Pass) error {
 	if !s.dirty {
 		return nil
 	}
 	s.dirty = false
-	changed, err := s.dependent.changed(p)
-	if err != nil {
-		return err
-	}
-	if changed || len(s.dependent.links) > s.maxLinks {
-		err = s.readAgain(p)
-	} else {
-		for i := 0; i < len(s.offered) && err == nil; i++ {
-			err = s.apply(p, s.offered[i])
+	for i := 0; s.pages > 0 && s.rows.len > maxPagedRows; i++ {
+		if g := s.taps[i].page; g != nil {
+			g.unfold()
 		}
 	}
-	s.offered = emptied(s.offered)
+	offered, again, err := s.take(p)
+	switch {
+	case err != nil:
+		return err
+	case s.feeding:
+		return s.feed(p, offered, again)
+	case again:
+		return s.readAgain(p)
+	}
+	for ; offered != nil && err == nil; offered = offered.next {
+		var m shift
+		if err = s.apply(p, offered.change, &m); err == nil && m.change != (change{}) {
+			err = s.deliver(p, &m)
+		}
+	}
 	return err
 }
 
-func (s *source) apply(p *Pass, offered *entry.TableChange) error {
-	c := change{Old: s.scan.Derived.Extend(offered.Old), New: s.scan.Derived.Extend(offered.New)}
+// apply makes a change from the log, and fills in the shift if it concerns the source.
+func (s *source) apply(p *Pass, offered *entry.TableChange, m *shift) error {
+	excused := s.excuse(p)
+	defer p.resume(excused)
+	if err := p.examine(1); err != nil {
+		return err
+	}
+	c := s.extended(offered)
 	at, held := s.find(c.Old)
 	if offered.Same.Covers(s.decides) {
-		if !held {
-			return p.examine(1)
+		if held {
+			m.New, m.same, m.from = p.keep(c.New), offered.Same, s.rankOf(at)
+			old := s.rows.swap(at, m.New)
+			m.Old, m.digest, m.to = old.row, old.digest, m.from
 		}
-		c.New = p.keep(c.New)
-		c.Old = s.rows.swap(at, c.New)
-		return s.deliver(p, c)
+		return nil
 	}
-	keep := c.New != "" && s.extent.covers(s.order, c.New) && (!s.scan.Narrowed || s.inRanges(c.New))
-	if keep {
-		var err error
-		if keep, err = s.admits(p, c.New); err != nil {
-			return err
+	var kept item
+	if c.New != "" {
+		if it := s.rows.item(c.New); s.extent.covers(s.order(), it) {
+			keep, err := s.wants(p, c.New, excused)
+			if err != nil {
+				return err
+			}
+			if keep {
+				kept = item{it.digest, p.keep(c.New)}
+			}
 		}
 	}
-	if keep {
-		c.New = p.keep(c.New)
-	} else {
-		c.New = ""
+	if held || kept.row != "" {
+		*m = s.move(at, held, kept)
+		m.same = offered.Same
 	}
-	switch {
-	case held:
-		c.Old = s.rows.get(at)
-		s.rows.replace(at, c.New)
-	case keep:
-		c.Old = ""
-		s.rows.insert(c.New)
-	default:
-		return p.examine(1)
-	}
-	return s.deliver(p, c)
+	return nil
 }
 
 // find locates the source's version of a row, which may lag in columns that nothing reads.
@@ -183,7 +156,7 @@ func (s *source) find(row value.Row) (place, bool) {
 	switch {
 	case row == "":
 		return place{}, false
-	case s.reads != 0:
+	case len(s.scan.Table.Key) > 0:
 		return s.rows.findByKeys(row)
 	default:
 		at := s.rows.locate(s.rows.item(row))
@@ -191,33 +164,172 @@ func (s *source) find(row value.Row) (place, bool) {
 	}
 }
 
-func (s *source) inRanges(row value.Row) bool {
-	for i := range s.ranges {
-		if s.ranges[i].Contains(row) {
-			return true
-		}
+// move takes out the row at a place if one is held there, and puts in an item if that has a row.
+func (s *source) move(at place, held bool, it item) shift {
+	m := shift{change: change{New: it.row}, digest: it.digest}
+	if held {
+		m.Old, m.from = s.rows.get(at), s.rankOf(at)
 	}
-	return false
+	switch {
+	case it.row == "":
+		s.rows.removeAt(at)
+	case held:
+		m.to = s.rankOf(s.rows.replace(at, it))
+	default:
+		m.to = s.rankOf(s.rows.insertItem(it))
+	}
+	return m
 }
 
-func (s *source) deliver(p *Pass, c change) error {
+func (s *source) rankOf(at place) int {
+	if s.pages == 0 {
+		return 0
+	}
+	return s.rows.rank(at)
+}
+
+// deliver goes on after an error, because a page must follow every shift to know what it showed.
+func (s *source) deliver(p *Pass, m *shift) (err error) {
+	s.account.resize(growth(m.change))
 	for _, t := range s.taps {
-		if err := t.receive(p, c); err != nil {
-			return err
+		if failed := t.receive(p, m); failed != nil {
+			err = failed
 		}
 	}
-	return p.examine(1)
+	if err == nil && s.pages > 0 && s.rows.len > 4*maxPagedRows {
+		err = errOutgrown
+	}
+	if err != nil {
+		return err
+	}
+	return p.look(1)
+}
+
+// extend reads on, up to an extent or until it has enough more rows. It changes nothing if it fails.
+func (s *source) extend(p *Pass, upTo extent, enough int) error {
+	rows, reached, err := s.read(p, wanted{order: s.order(), after: s.extent, upTo: upTo, enough: enough})
+	if err != nil {
+		return err
+	}
+	s.sort(rows)
+	keepAll(rows)
+	s.rows.reserve(len(rows) + len(rows)/4)
+	bytes := 0
+	for _, it := range rows {
+		s.rows.insertItem(it)
+		bytes += rowBytes(it.row)
+	}
+	s.account.resize(bytes)
+	p.items.give(rows)
+	s.setExtent(reached)
+	return nil
+}
+
+// sort puts rows from a read in the source's own order.
+func (s *source) sort(rows []item) {
+	for i := 0; i < len(rows) && !s.ordered; i++ {
+		rows[i] = s.rows.item(rows[i].row)
+	}
+	slices.SortFunc(rows, s.rows.compare)
+}
+
+// setExtent records how far the source goes, and routes to it the changes that fall inside.
+func (s *source) setExtent(e extent) {
+	if s.extent = e; e.empty() {
+		s.removeRoutes()
+		return
+	}
+	if s.setRoutes(s.order(), e); !s.ordered && !s.feeding {
+		s.dropRanges()
+	}
+}
+
+// reach extends the source until it can serve a tap as far as the tap has come.
+func (s *source) reach(p *Pass, t *tap) error {
+	upTo := t.extent
+	if !s.ordered {
+		upTo = wholeExtent
+	}
+	if s.extent.reaches(s.order(), upTo) {
+		return nil
+	}
+	return s.extend(p, upTo, allRows)
+}
+
+// shrink drops the rows that no tap covers.
+func (s *source) shrink() {
+	if !s.ordered {
+		return
+	}
+	needed := s.furthestTap().extent
+	if needed.reaches(s.order(), s.extent) {
+		return
+	}
+	end, bytes := needed.end(s.order(), &s.rows), 0
+	for it := range s.rows.from(end) {
+		bytes += rowBytes(it.row)
+	}
+	s.account.resize(-bytes)
+	s.rows.truncate(end)
+	s.setExtent(needed)
+}
+
+func (s *source) furthestTap() *tap {
+	furthest, order := s.taps[0], s.order()
+	for _, t := range s.taps[1:] {
+		if !furthest.extent.reaches(order, t.extent) {
+			furthest = t
+		}
+	}
+	return furthest
+}
+
+// readAgain replaces the rows with what the scan gives now. If far more have become visible than
+// the source held, it stops short of its extent, and the taps fall back with it.
+func (s *source) readAgain(p *Pass) error {
+	w := wanted{order: s.order(), upTo: s.extent, enough: allRows}
+	if s.ordered {
+		w.enough = 2*s.rows.len + 64
+	}
+	rows, reached, err := s.read(p, w)
+	if err != nil {
+		return err
+	}
+	s.sort(rows)
+	after := make([]value.Row, len(rows))
+	for i := range rows {
+		after[i] = rows[i].row
+	}
+	p.items.give(rows)
+	changes := appendDiff(p.buffer(), s.rows.order(), s.rows.slice(), after)
+	for i := 0; i < len(changes) && err == nil; i++ {
+		var it item
+		if row := changes[i].New; row != "" {
+			it = s.rows.item(p.keep(row))
+		}
+		at, held := s.find(changes[i].Old)
+		m := s.move(at, held, it)
+		err = s.deliver(p, &m)
+	}
+	p.recycle(changes)
+	for _, t := range s.taps {
+		if s.ordered && !reached.reaches(s.order(), t.extent) {
+			t.extent = reached
+			t.wake()
+		}
+	}
+	if !s.extent.reaches(s.order(), reached) {
+		reached = s.extent
+	}
+	s.setExtent(reached)
+	return err
 }
 
 func (s *source) close() {
-	s.dependent.unlink(s.set)
-	s.removeRoutes()
+	s.scanner.close()
 	if s.kin != nil {
-		s.set.leaveFamily(s)
+		s.account.set.leaveFamily(s)
 	}
-	sources := s.set.sources
-	last := sources[len(sources)-1]
-	sources[s.slot], last.slot = last, s.slot
-	sources[len(sources)-1] = nil
-	s.set.sources, s.dirty = sources[:len(sources)-1], false
+	s.account.release()
+	s.dirty = false
 }

@@ -3,8 +3,6 @@ package window
 import (
 	"slices"
 
-	"github.com/fanlight/fanlight/internal/entry"
-	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -13,40 +11,30 @@ import (
 // move from one to another without emitting anything.
 type tap struct {
 	*host
+	scan *recipe
+	// page is set if the tap's rows are a window's result. It then marks them and queues none.
+	page *page
+	// residual is the scan's conjuncts that the source does not already guarantee.
+	residual selection
+	extent   extent
+	// order is set if a limit drives the extent. Otherwise the tap takes all rows.
+	order   []value.Order
+	rows    int
 	source  *source
 	pending []change
-	// residual is the scan's conjuncts that the source does not already guarantee.
-	residual []plan.Expr
-	// order is set if a limitOp drives the extent. Otherwise the tap takes all rows.
-	order  []value.Order
-	extent extent
-	rows   int
 
-	scan *plan.Scan
-	// window is set if the tap may share a source, and conditions then describes its conjuncts.
-	window     *Window
-	conditions []condition
-	inherits   bool
+	// group is set if an aggregate stands right on the scan.
+	group *groupOp
+	// window is set if the tap may share a source, and kin then describes its scan.
+	window   *Window
+	kin      *kin
+	inherits bool
 }
-
-func newTap(h *host, scan *plan.Scan, w *Window) *tap {
-	t := &tap{host: h, scan: scan}
-	// A narrowed scan lacks rows that its conjuncts allow, so it can be neither parent nor child.
-	if w != nil && !scan.Narrowed {
-		t.window = w
-		w.taps = append(w.taps, t)
-	}
-	return t
-}
-
-func (t *tap) streamBy(order []value.Order) { t.order = order }
 
 func (t *tap) pull(p *Pass, dst []change) ([]change, error) {
-	var err error
-	if t.source == nil {
-		err = t.start(p)
-	} else {
-		err = t.source.refresh(p)
+	err := t.refresh(p)
+	for i := 0; i < len(t.pending) && err == nil; i++ {
+		err = p.produce(t.pending[i].New)
 	}
 	if len(dst) == 0 {
 		dst, t.pending = t.pending, dst
@@ -58,14 +46,13 @@ func (t *tap) pull(p *Pass, dst []change) ([]change, error) {
 	return dst, err
 }
 
-func (t *tap) start(p *Pass) error {
+func (t *tap) refresh(p *Pass) error {
+	if t.source != nil {
+		return t.source.refresh(p)
+	}
 	if t.window != nil {
-		t.conditions = describe(p.at(t.args, ""), t.scan.Where)
-		for _, c := range describe(p.at(t.args, ""), t.scan.Filter) {
-			c.fallible = true
-			t.conditions = append(t.conditions, c)
-		}
-		if parent := t.findParent(); parent != nil {
+		t.kin = &kin{variant: t.window.spec.Variant, conditions: t.scan.describe(p.at(t.args, ""))}
+		if parent := t.findParent(); parent != nil && parent.startHolding(p) {
 			t.attach(parent)
 		}
 	}
@@ -80,31 +67,51 @@ func (t *tap) start(p *Pass) error {
 	return nil
 }
 
-// moveOut gives the tap a source of its own. It changes nothing if it fails.
+// moveOut gives the tap a source of its own.
 func (t *tap) moveOut(p *Pass) error {
-	s, err := newSource(p, t.scan, t.args, t.order)
+	s, err := newSource(p, t.scan, t)
 	if err != nil {
 		return err
 	}
-	if err := s.reach(p, t); err != nil {
+	// A window's own scans are few, and whether they need routes depends on the family. Cells are many.
+	if _, inCell := t.parent.(*cell); inCell {
+		err = p.hold(routeBytes * len(s.ranges))
+	}
+	switch {
+	case err != nil:
+	case t.group != nil:
+		err = s.startFeeding(p, t)
+	default:
+		err = s.reach(p, t)
+	}
+	if err != nil {
 		s.close()
 		return err
 	}
+	// A shared source takes every change, since its taps move to others that must hold the same rows.
 	if t.window != nil {
-		t.set.joinFamily(s, t, t.conditions).founder = t
-	} else {
-		s.reads = entry.Columns(t.scan.Reads...)
+		t.set.joinFamily(s, t.kin)
+	} else if len(t.scan.Table.Key) > 0 {
+		s.reads = t.scan.reads
 	}
 	t.attach(s)
 	return nil
 }
 
 func (t *tap) attach(s *source) {
+	if t.page != nil && !slices.Equal(s.rows.order(), *t.page.keys()) {
+		t.page.unfold()
+	}
+	if t.page != nil {
+		t.page.moveTo(s)
+	}
 	t.close()
-	t.source, t.residual = s, nil
-	s.taps = append(s.taps, t)
-	if s.kin != nil && s.kin.founder != t {
-		t.residual = residual(t.conditions, s.kin.conditions)
+	t.source, t.residual = s, 0
+	if s.taps = append(s.taps, t); len(s.taps) > len(s.firstTap) {
+		clear(s.firstTap[:])
+	}
+	if s.kin != t.kin {
+		t.residual = residual(t.kin.conditions, s.kin.conditions)
 		t.setInherits(true)
 	}
 }
@@ -114,27 +121,30 @@ func (t *tap) close() {
 	if s == nil {
 		return
 	}
-	t.source = nil
+	if t.source = nil; t.page != nil {
+		s.pages--
+	}
 	t.setInherits(false)
-	s.taps = slices.DeleteFunc(s.taps, func(other *tap) bool { return other == t })
-	if len(s.taps) == 0 {
+	if s.taps = slices.DeleteFunc(s.taps, func(other *tap) bool { return other == t }); len(s.taps) == 0 {
 		s.close()
-	} else if s.kin.founder == t {
-		s.kin.founder = nil
 	}
 }
 
 func (t *tap) passes(p *Pass, row value.Row) (bool, error) {
-	if t.residual == nil {
+	if t.residual == 0 && len(t.scan.conjuncts) <= 64 {
 		return true, nil
 	}
-	return p.at(t.args, row).HoldsAll(t.residual)
+	return holdAll(p.at(t.args, row), t.scan.conjuncts, t.residual)
 }
 
 // receive queues the part of a source's change that concerns the tap.
-func (t *tap) receive(p *Pass, c change) error {
+func (t *tap) receive(p *Pass, m *shift) error {
+	if t.page != nil {
+		return t.page.receive(p, m)
+	}
+	c := m.change
 	for _, row := range [...]*value.Row{&c.Old, &c.New} {
-		if *row == "" || !t.extent.covers(t.order, *row) {
+		if *row == "" || !t.extent.coversRow(t.order, *row) {
 			*row = ""
 			continue
 		}
@@ -164,11 +174,19 @@ func (t *tap) queue(p *Pass, c change) {
 	if t.pending == nil {
 		t.pending = p.buffer()
 	}
-	t.pending = append(t.pending, c)
-	t.rows += min(len(c.New), 1) - min(len(c.Old), 1)
+	t.pending = push(t.pending, c)
+	t.count(c)
 }
 
-// extend queues at least n more rows, or all that are left.
+// count follows a change to the tap's rows. The user is charged for those, whichever source holds
+// them, unless they only go to a group.
+func (t *tap) count(c change) {
+	if t.rows += rowsAdded(c); t.group == nil {
+		t.charge(growth(c))
+	}
+}
+
+// extend takes at least n more rows, or all that are left.
 func (t *tap) extend(p *Pass, n int) error {
 	for enough, want := n, t.rows+n; t.rows < want && !t.extent.complete; enough *= 2 {
 		s := t.source
@@ -176,11 +194,10 @@ func (t *tap) extend(p *Pass, n int) error {
 		switch {
 		case t.inherits && !s.suits(t, n):
 			err = t.moveOut(p)
-		case s.order == nil:
+		case !s.ordered && t.page == nil:
 			err = t.takeRest(p)
-		case t.extent.reaches(s.order, s.extent):
-			err = s.extend(p, extent{complete: true}, enough)
-			if err == nil {
+		case t.extent.reaches(t.order, s.extent):
+			if err = s.extend(p, wholeExtent, enough); err == nil {
 				err = t.takeNext(p, want)
 			}
 		default:
@@ -196,20 +213,26 @@ func (t *tap) extend(p *Pass, n int) error {
 // takeNext takes rows from a source of the same order, until the tap has enough or has them all.
 func (t *tap) takeNext(p *Pass, want int) error {
 	s := t.source
-	var last value.Row
-	for row := range s.rows.from(t.extent.end(t.order, &s.rows)) {
-		if t.rows >= want && value.CompareRows(t.order, row, last) != 0 {
-			t.extent = extent{last: keysOf(last, t.order)}
+	var last item
+	start := t.extent.end(t.order, &s.rows)
+	rank := s.rankOf(start)
+	for it := range s.rows.from(start) {
+		if t.rows >= want && compareKeys(t.order, it, last) != 0 {
+			t.extent = extent{last: last}
 			return nil
 		}
-		keep, err := t.passes(p, row)
-		if err != nil {
+		switch keep, err := t.passes(p, it.row); {
+		case err != nil:
 			return err
+		case keep && t.page != nil:
+			t.page.passing.set(rank)
+			t.count(change{New: it.row})
+			last = it
+		case keep:
+			t.queue(p, change{New: it.row})
+			last = it
 		}
-		if keep {
-			t.queue(p, change{New: row})
-			last = row
-		}
+		rank++
 	}
 	t.extent = s.extent
 	return nil
@@ -217,45 +240,50 @@ func (t *tap) takeNext(p *Pass, want int) error {
 
 // takeRest takes every row that the tap lacks from a source without an order.
 func (t *tap) takeRest(p *Pass) error {
-	err := t.queueBetween(p, t.extent, extent{complete: true}, func(row value.Row) change { return change{New: row} })
-	t.extent = extent{complete: true}
+	err := t.queueBetween(p, t.extent, wholeExtent, func(row value.Row) change { return change{New: row} })
+	t.extent = wholeExtent
 	return err
 }
 
-// trim takes back the rows that follow a place in the tap's order.
-func (t *tap) trim(p *Pass, last []value.Value) error {
-	shorter := extent{last: last}
+// trim takes back the rows beyond a shorter extent.
+func (t *tap) trim(p *Pass, shorter extent) error {
 	if shorter.reaches(t.order, t.extent) {
 		return nil
 	}
-	err := t.queueBetween(p, shorter, t.extent, func(row value.Row) change { return change{Old: row} })
-	if err != nil {
+	if t.page != nil {
+		t.page.unmarkFrom(shorter.end(t.order, &t.source.rows))
+	} else if err := t.queueBetween(p, shorter, t.extent, func(row value.Row) change { return change{Old: row} }); err != nil {
 		return err
 	}
-	t.extent = shorter
-	t.source.shrink()
+	wasFurthest := t.extent.reaches(t.order, t.source.extent)
+	if t.extent = shorter; wasFurthest || len(t.source.taps) <= fewTaps {
+		t.source.shrink()
+	}
 	return nil
 }
+
+// fewTaps is how many taps are looked through at every trim, in case the furthest has left.
+const fewTaps = 4
 
 // queueBetween queues a change for each passing row that one extent covers and a shorter does not.
 func (t *tap) queueBetween(p *Pass, shorter, longer extent, changeFor func(value.Row) change) error {
 	s, from := t.source, place{}
-	if s.order != nil {
+	if s.ordered {
 		from = shorter.end(t.order, &s.rows)
 	}
-	for row := range s.rows.from(from) {
-		if shorter.covers(t.order, row) || !longer.covers(t.order, row) {
+	for it := range s.rows.from(from) {
+		if shorter.coversRow(t.order, it.row) || !longer.coversRow(t.order, it.row) {
 			continue
 		}
-		keep, err := t.passes(p, row)
+		keep, err := t.passes(p, it.row)
 		if err != nil {
 			return err
 		}
 		if keep {
-			t.queue(p, changeFor(row))
+			t.queue(p, changeFor(it.row))
 		}
 	}
-	return p.examine(s.rows.len / 8)
+	return p.look(s.rows.len / 8)
 }
 
 // setInherits counts a window as a child while its first tap reads another window's source.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/delivery"
+	"github.com/fanlight/fanlight/internal/entry"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -20,7 +21,8 @@ type Spec struct {
 
 // key is the window's identity within its Set. The names of columns are no part of it.
 func (s Spec) key() string {
-	key := appendCellKey(nil, s.Query.Root, s.Args)
+	var scratch [256]byte
+	key := value.AppendRow(append(scratch[:0], s.Query.Root.Fingerprint[:]...), s.Args)
 	key = binary.AppendUvarint(key, uint64(len(s.Query.Output)))
 	for _, column := range s.Query.Output {
 		key = binary.AppendUvarint(key, uint64(column))
@@ -29,7 +31,7 @@ func (s Spec) key() string {
 	for _, o := range s.Query.Order {
 		key = value.AppendRow(key, []value.Value{value.Int(int64(o.Column)), value.Bool(o.Descending), value.Bool(o.NullsFirst)})
 	}
-	return string(key) + s.Variant
+	return string(append(key, s.Variant...))
 }
 
 // Window is the live result of one query in one security context.
@@ -37,19 +39,55 @@ type Window struct {
 	// Tag is the caller's.
 	Tag any
 
-	set    *Set
-	dirty  bool
+	spec      Spec
+	nextDirty *Window
+	dirty     bool
+	// repeats is at least how often the result shows one column.
+	repeats int32
+	// resultBytes is at least the size of the result's visible columns.
+	resultBytes int
+	// heldBytes is what the window, and the cells that it was the first to need, count for.
+	heldBytes int
+	host
+
+	// A page runs the window while its tap says so. Otherwise op does, and rows is its result.
+	page   *page
 	op     operator
 	pulled []change
 	rows   sortedRows
-	// resultBytes is the size of the result's visible columns.
-	resultBytes int
-	spec        Spec
 
-	key       string
-	taps      []*tap // those that may share a source
-	heldBytes int
+	key      string
+	taps     []*tap // those that may share a source
+	firstTap [1]*tap
 }
+
+// pagedWindow puts all that a change to a page needs in one place.
+type pagedWindow struct {
+	tap  tap
+	page page
+	Window
+}
+
+func newWindow(set *Set, spec Spec, key string) *Window {
+	var w *Window
+	if scan, _ := pageOf(spec.Query); scan != nil {
+		paged := new(pagedWindow)
+		w, paged.Window.page, paged.page.tap = &paged.Window, &paged.page, &paged.tap
+	} else {
+		w = new(Window)
+	}
+	w.set, w.spec, w.key, w.repeats = set, spec, key, 1
+	var seen entry.ColumnSet
+	for _, column := range spec.Query.Output {
+		if seen&entry.Columns(column) != 0 {
+			w.repeats++
+		}
+		seen |= entry.Columns(column)
+	}
+	return w
+}
+
+func (w *Window) paged() bool { return w.page != nil && w.page.tap.page != nil }
 
 // Is reports whether the window is the one that Open would give for a spec.
 func (w *Window) Is(spec Spec) bool { return w.key == spec.key() }
@@ -59,137 +97,147 @@ func (w *Window) IsChild() bool { return len(w.taps) > 0 && w.taps[0].inherits }
 
 // Result is a copy of the current result. Its Columns are left for the caller to fill in.
 func (w *Window) Result() delivery.Result {
+	if w.paged() {
+		return delivery.Result{Output: w.spec.Query.Output, Rows: undo(w.page.rows(), w.page.edits)}
+	}
 	return delivery.Result{Output: w.spec.Query.Output, Rows: w.rows.slice()}
+}
+
+func (w *Window) len() int {
+	if w.paged() {
+		return w.page.len()
+	}
+	return w.rows.len
 }
 
 func (w *Window) markDirty() {
 	if !w.dirty {
-		w.dirty = true
-		w.set.dirtyWindows = append(w.set.dirtyWindows, w)
+		w.dirty, w.nextDirty, w.set.dirtyWindows = true, w.set.dirtyWindows, w
 	}
 }
 
 // open computes the window. If it fails, the rest of the set is as it was.
-func (w *Window) open(p *Pass) error {
-	inherited, err := w.compute(p, w.set.config.Inherit)
-	// Extending a parent checks the policy on rows that the query itself would not reach.
-	if err != nil && inherited && sqlerr.From(err).Code != sqlerr.ProgramLimitExceeded {
-		_, err = w.compute(p, false)
+func (w *Window) open(p *Pass, kind work) error {
+	inherited, err := w.compute(p, kind, w.set.config.Inherit)
+	// Extending a parent reads rows that the query itself would not reach. They must not fail it.
+	if err != nil && inherited && !IsRefusal(err) {
+		_, err = w.compute(p, kind, false)
 	}
 	return err
 }
 
-func (w *Window) compute(p *Pass, inherit bool) (inherited bool, err error) {
-	b := builder{host: &host{set: w.set, parent: w, args: w.spec.Args}}
+func (w *Window) compute(p *Pass, kind work, inherit bool) (inherited bool, err error) {
+	w.host, w.taps = host{set: w.set, parent: w, args: w.spec.Args, payer: w}, w.firstTap[:0]
+	w.rows, w.resultBytes = sortedRows{keys: &w.spec.Query.Order}, w.set.config.ResultBytes+1
+	b := builder{host: &w.host}
 	if inherit {
 		b.window = w
 	}
-	w.rows, w.resultBytes = sortedRows{order: w.spec.Query.Order}, 0
-	err = p.run(w.set, func() error {
+	err = p.run(w.set, kind, func() error {
+		p.window = w
 		if err := p.hold(2 * len(w.key)); err != nil { // The key repeats the arguments.
 			return err
 		}
-		w.op = b.build(w.spec.Query.Root.Node)
-		changes, err := w.op.pull(p, p.buffer())
-		if err != nil {
+		w.resize(windowBytes + 2*len(w.key))
+		if err := w.start(p, &b); err != nil {
 			return err
 		}
-		changes = net(changes)
-		if err := w.checkLimits(len(changes)); err != nil {
+		if err := w.measure(); err != nil {
 			return err
 		}
-		w.rows.reserve(len(changes))
-		for _, c := range changes {
-			w.rows.insert(c.New)
-			w.resultBytes += w.outputBytes(c.New)
-		}
-		p.recycle(changes)
-		w.heldBytes = p.heldBytes
-		w.set.heldBytes += w.heldBytes
-		p.heldBytes = 0
 		for _, t := range w.taps {
 			t.gather(p)
 		}
-		return w.checkLimits(w.rows.len)
+		return nil
 	})
 	if err != nil {
 		inherited = slices.ContainsFunc(w.taps, func(t *tap) bool { return t.inherits })
-		w.release()
+		w.close()
 	}
 	w.set.closeIdleCells()
 	return inherited, err
 }
 
-func (w *Window) release() {
-	if w.op != nil {
+// start builds the window's operators, and takes their first rows.
+func (w *Window) start(p *Pass, b *builder) error {
+	if w.page == nil {
+		w.op = b.build(w.spec.Query.Root.Node)
+	} else if err := b.buildPage(w).open(p); err != nil || w.paged() {
+		return err
+	}
+	changes, err := w.op.pull(p, p.buffer())
+	if err != nil {
+		return err
+	}
+	changes = net(changes)
+	if err := w.checkRows(len(changes)); err != nil {
+		return err
+	}
+	w.track(changes)
+	w.rows.reserve(len(changes))
+	for _, c := range changes {
+		w.rows.insert(c.New)
+	}
+	p.recycle(changes)
+	return nil
+}
+
+// close releases all that the window holds. It may then be computed again.
+func (w *Window) close() {
+	if w.paged() {
+		w.page.tap.close()
+	} else if w.op != nil {
 		w.op.close()
 	}
-	w.set.heldBytes -= w.heldBytes
-	w.op, w.taps, w.heldBytes = nil, nil, 0
+	w.release()
+	w.forget()
 	w.set.closeIdleCells()
 }
 
-func (w *Window) checkLimits(rows int) error {
-	limits := &w.set.config.Limits
-	if rows > limits.ResultRows {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the result has more than the limit of %d rows: add a LIMIT", limits.ResultRows)
+func (w *Window) forget() {
+	if w.page != nil {
+		*w.page.tap, *w.page = tap{}, page{tap: w.page.tap}
 	}
-	if w.resultBytes > limits.ResultBytes {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the result is larger than the limit of %d bytes", limits.ResultBytes)
+	w.op, w.pulled, w.rows, w.taps, w.firstTap = nil, nil, sortedRows{}, nil, [1]*tap{}
+}
+
+// pull runs the window's operators. It leaves alone what Result gives.
+func (w *Window) pull(p *Pass) (err error) {
+	if p.window = w; w.paged() {
+		err = w.page.pull(p) // It may unfold.
+	}
+	if w.op != nil && err == nil {
+		w.pulled, err = w.op.pull(p, p.buffer())
+		w.track(w.pulled)
+	}
+	return err
+}
+
+func (w *Window) checkRows(rows int) error {
+	if limit := w.set.config.ResultRows; rows > limit {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the result has more than the limit of %d rows: add a LIMIT", limit)
 	}
 	return nil
 }
 
-func (w *Window) outputBytes(row value.Row) (n int) {
-	if row == "" {
-		return 0
+// measure checks the result against the limits. It reads the rows only if they may be too large.
+func (w *Window) measure() error {
+	if err := w.checkRows(w.len()); err != nil {
+		return err
 	}
-	for _, column := range w.spec.Query.Output {
-		n += len(row.Cell(column))
+	limit := w.set.config.ResultBytes
+	// The window is charged for each row of its result, so that is a bound too.
+	if min(w.resultBytes, w.charged*int(w.repeats)) <= limit {
+		return nil
 	}
-	return n
-}
-
-// applyPulled makes the pulled changes to the result, and appends the edits that a client needs.
-// Netting them first is what keeps a row that existed only midway from ever being sent.
-func (w *Window) applyPulled(p *Pass) error {
-	output, start := w.spec.Query.Output, len(p.edits)
-	if _, netted := w.op.(*limitOp); !netted {
-		w.pulled = net(w.pulled)
-	}
-	for _, c := range pair(w.pulled, w.spec.Query.Identity) {
-		from, to := w.rows.apply(c)
-		if c.Old != "" && c.New != "" && from == to && value.SameCells(c.Old, c.New, output) {
-			continue
-		}
-		w.resultBytes += w.outputBytes(c.New) - w.outputBytes(c.Old)
-		p.edits = append(p.edits, delivery.Edit{From: from, To: to, Old: c.Old, New: c.New})
-	}
-	p.recycle(w.pulled)
-	w.pulled, w.dirty = nil, false
-	if w.looksTheSame(p.edits[start:]) {
-		p.edits = p.edits[:start]
-	}
-	return w.checkLimits(w.rows.len)
-}
-
-// looksTheSame reports whether edits only swapped rows for others with the same visible columns.
-// Such a step would tell the client of a change to something that it cannot see.
-func (w *Window) looksTheSame(edits []delivery.Edit) bool {
-	output := w.spec.Query.Output
-	first := slices.IndexFunc(edits, func(e delivery.Edit) bool { return e.New != "" })
-	if first < 0 || !slices.ContainsFunc(edits, func(e delivery.Edit) bool { return e.Old != "" && value.SameCells(e.Old, edits[first].New, output) }) {
-		return false
-	}
-	after := w.rows.slice()
-	before := slices.Clone(after)
-	for _, e := range slices.Backward(edits) {
-		if e.New != "" {
-			before = slices.Delete(before, e.To, e.To+1)
-		}
-		if e.Old != "" {
-			before = slices.Insert(before, e.From, e.Old)
+	w.resultBytes = 0
+	for _, row := range w.Result().Rows {
+		for _, column := range w.spec.Query.Output {
+			w.resultBytes += len(row.Cell(column))
 		}
 	}
-	return slices.EqualFunc(before, after, func(a, b value.Row) bool { return value.SameCells(a, b, output) })
+	if w.resultBytes > limit {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the result is larger than the limit of %d bytes", limit)
+	}
+	return nil
 }

@@ -16,6 +16,8 @@ const (
 	// stallsPerLimit is how many stalls of the process it takes to use up the time. A longer gap
 	// between two looks at the clock counts for no more than that share.
 	stallsPerLimit = 20
+	// Work that is mostly excused gives up for now after so many times its limit.
+	excusedPerLimit = 12
 )
 
 // Meter bounds what the expressions of one piece of work cost together. Each function bounds a
@@ -33,7 +35,10 @@ type Meter struct {
 	work, heldBytes int
 	checked         time.Time
 	spent, unpaused time.Duration
-	err             error
+	// total also has the time that is excused.
+	total   time.Duration
+	excused bool
+	err     error
 }
 
 // Err is set for good once a limit is passed. The owner must ask when its work ends, since an
@@ -63,17 +68,40 @@ func (m *Meter) mark() int { return m.heldBytes }
 
 func (m *Meter) release(mark int) { m.heldBytes = mark }
 
-func (m *Meter) check() error {
+// Excuse says whether the time from now on is left out of MaxTime.
+func (m *Meter) Excuse(excused bool) {
+	if m.long() {
+		m.lap()
+	}
+	m.excused = excused
+}
+
+// long is false for the first millisecond. That never counts, so short work needs no clock to be excused.
+func (m *Meter) long() bool { return m.total >= timePerPause }
+
+func (m *Meter) lap() {
 	now := time.Now()
 	if !m.checked.IsZero() {
 		elapsed := now.Sub(m.checked)
-		m.spent, m.unpaused = m.spent+min(elapsed, m.MaxTime/stallsPerLimit), m.unpaused+elapsed
+		m.unpaused += elapsed
+		if m.MaxTime > 0 {
+			elapsed = min(elapsed, m.MaxTime/stallsPerLimit)
+		}
+		if m.long() && !m.excused {
+			m.spent += elapsed
+		}
+		m.total += elapsed
 	}
 	m.checked = now
-	switch {
+}
+
+func (m *Meter) check() error {
+	switch m.lap(); {
 	case m.err != nil:
-	case m.spent > m.MaxTime:
+	case m.MaxTime > 0 && m.spent > m.MaxTime:
 		m.err = sqlerr.New(sqlerr.ProgramLimitExceeded, "the query computes for longer than the limit of %s: simplify it", m.MaxTime)
+	case m.MaxTime > 0 && m.total/excusedPerLimit > m.MaxTime:
+		m.err = sqlerr.New(sqlerr.InsufficientResources, "this node has no more time to spare for the query")
 	case m.MaxBytes > 0 && m.heldBytes > m.MaxBytes:
 		m.err = sqlerr.New(sqlerr.ProgramLimitExceeded, "the query computes values that exceed the limit of %d MiB together", m.MaxBytes>>20)
 	case m.Pause != nil && m.unpaused >= timePerPause:

@@ -9,6 +9,8 @@
 package plan
 
 import (
+	"sync/atomic"
+
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -68,6 +70,7 @@ type Subplan struct {
 	// Fingerprint is equal for subplans that give the same rows for the same arguments under one
 	// catalog, in whichever query they stand. It is a collision-resistant hash of the structure.
 	Fingerprint [16]byte
+	Memo        Memo
 }
 
 // Apply is a Subplan with the expressions that compute its arguments. They hold no Subquery.
@@ -108,7 +111,11 @@ type Scan struct {
 	Reads []int
 	// Order is set on the scan that drives a streamed Limit.
 	Order []value.Order
+	Memo  Memo
 }
+
+// Memo is where windows keep what they derive from a finished piece of a plan, for all its users.
+type Memo = atomic.Value
 
 // Probe is a conjunction that a store can look up. Its expressions read no column.
 type Probe struct {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"strings"
 )
 
 // Row is an immutable tuple in one allocation that holds no pointers. Tables, the log and every
@@ -134,8 +135,24 @@ func (r Row) AppendValues(dst []Value) []Value {
 
 // Concat is the row with the columns of left, then those of right.
 func Concat(left, right Row) Row {
-	var scratch [32]Value
-	return NewRow(right.AppendValues(left.AppendValues(scratch[:0]))...)
+	l, r := int(left.uint16At(0)), int(right.uint16At(0))
+	if (l|r|(l+r))&wideFlag != 0 || len(left)+len(right) > math.MaxUint16 {
+		return NewRow(right.AppendValues(left.AppendValues(nil))...)
+	}
+	var row strings.Builder
+	row.Grow(len(left) + len(right) - 2)
+	put := func(n int) {
+		row.WriteByte(byte(n))
+		row.WriteByte(byte(n >> 8))
+	}
+	put(l + r)
+	row.WriteString(string(left[2 : 2+2*l]))
+	for i := range r {
+		put(len(left) - 2 - 2*l + int(right.uint16At(2+2*i)))
+	}
+	row.WriteString(string(left[2+2*l:]))
+	row.WriteString(string(right[2+2*r:]))
+	return Row(row.String())
 }
 
 // JoinCells is the row that has cells, each of which came from Cell.

@@ -6,6 +6,7 @@ package value
 
 import (
 	"math"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
@@ -105,6 +106,12 @@ func UUID(id [16]byte) Value { return Value{kind: KindUUID, s: string(id[:])} }
 
 // Size is about the number of bytes that the value takes, for budgets.
 func (v Value) Size() int { return 8 + len(v.s) }
+
+// Clone gives the value in memory of its own, so that it keeps no row alive.
+func (v Value) Clone() Value {
+	v.s = strings.Clone(v.s)
+	return v
+}
 
 // Failed defers an error. A constant that is computed ahead of time must not fail a query that
 // would never have evaluated it.

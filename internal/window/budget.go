@@ -1,0 +1,156 @@
+package window
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// rowsPerPause is how much work, about a millisecond, is done between calls of Pass.Pause.
+const rowsPerPause = 2048
+
+// work is what a budget is for.
+type work uint8
+
+const (
+	starting   work = iota // a new window
+	applying               // a commit
+	restarting             // a live window, computed afresh
+)
+
+// budget is what one piece of work has cost so far.
+//
+// Work on rows that a policy may hide, and on all that the policy reads, is excused: it takes its
+// turns like any other, but counts towards no limit of the user's. Otherwise a query that is tuned
+// to a limit could count hidden rows. A row starts to count when it leaves its scan.
+type budget struct {
+	kind    work
+	excused bool
+	// examinedRows and heldBytes count towards the user's limits. lookedAt and madeBytes also have
+	// what is excused.
+	examinedRows, heldBytes int
+	lookedAt, madeBytes     int
+	// heldBefore and bytesBefore are what the set had at the start.
+	heldBefore, bytesBefore int
+	// reportedBytes is how much of madeBytes the node has counted.
+	reportedBytes int
+	nextPause     int
+	// trialEnd, if not zero, ends the work with errTrial once lookedAt passes it.
+	trialEnd int
+}
+
+func (p *Pass) begin(set *Set, kind work) {
+	p.set, p.window, p.env.Subqueries = set, nil, (*subqueries)(p)
+	p.env.Meter = plan.Meter{MaxTime: set.config.Time, MaxBytes: set.config.HeldBytes, Pause: p.Pause}
+	p.budget = budget{kind: kind, bytesBefore: set.bytes, nextPause: rowsPerPause}
+	if kind != applying { // A commit mostly replaces rows, so only what it leaves is added up.
+		p.heldBefore = set.heldBytes
+	}
+}
+
+// end gives the verdict on the work.
+func (p *Pass) end(err error) error {
+	set := p.set
+	if p.reportedBytes > 0 {
+		set.config.Counts.WorkingBytes.Add(-int64(p.reportedBytes))
+		p.reportedBytes = 0
+	}
+	if err = cmp.Or(p.env.Meter.Err(), err); err != nil {
+		return err
+	}
+	if set.heldBytes > set.config.HeldBytes {
+		return p.errTooMuch()
+	}
+	if set.publish() {
+		return p.checkNode()
+	}
+	return nil
+}
+
+// excuse excuses what follows, if asked to. The caller gives its result to resume.
+func (p *Pass) excuse(asked bool) (before bool) { return p.resume(p.excused || asked) }
+
+// resume says whether what follows is excused, and returns whether what came before was.
+func (p *Pass) resume(excused bool) (before bool) {
+	if before = p.excused; excused != before {
+		p.excused = excused
+		p.env.Meter.Excuse(excused)
+	}
+	return before
+}
+
+// errTrial ends a read for a parent that turns out too wide.
+var errTrial = errors.New("window: the parent is too wide")
+
+// try does work that only seeks a better way to share, and gives up after some rows.
+func (p *Pass) try(rows int, do func() error) error {
+	defer p.resume(p.excuse(true))
+	p.trialEnd = p.lookedAt + rows
+	defer func() { p.trialEnd = 0 }()
+	return do()
+}
+
+// examine accounts for rows that were looked at.
+func (p *Pass) examine(rows int) error {
+	if !p.excused {
+		if p.examinedRows += rows; p.examinedRows > p.set.config.ExaminedRows {
+			return sqlerr.New(sqlerr.ProgramLimitExceeded, "the query reads more than the limit of %d rows: narrow it", p.set.config.ExaminedRows)
+		}
+	}
+	return p.look(rows)
+}
+
+// look is examine for rows that count towards no limit.
+func (p *Pass) look(rows int) error {
+	if p.lookedAt += rows; p.trialEnd > 0 && p.lookedAt > p.trialEnd {
+		return errTrial
+	}
+	if p.lookedAt < p.nextPause {
+		return nil
+	}
+	return p.rest()
+}
+
+func (p *Pass) rest() error {
+	p.nextPause = p.lookedAt + rowsPerPause
+	p.set.config.Counts.WorkingBytes.Add(int64(p.madeBytes - p.reportedBytes))
+	p.reportedBytes = p.madeBytes
+	if err := p.checkNode(); err != nil {
+		return err
+	}
+	if p.kind == starting && p.Abandoned != nil {
+		if err := p.Abandoned(); err != nil {
+			return err
+		}
+	}
+	return p.env.Meter.Rest()
+}
+
+// produce accounts for a row that an operator has made or taken from a table.
+func (p *Pass) produce(row value.Row) error { return p.hold(rowBytes(row)) }
+
+// hold accounts for something that takes memory, and for the work of making it.
+func (p *Pass) hold(bytes int) error {
+	if p.madeBytes += bytes; !p.excused {
+		p.heldBytes += bytes
+		if err := p.afford(0); err != nil {
+			return err
+		}
+	}
+	return p.examine(1 + bytes>>10)
+}
+
+// afford fails if the user could not hold so many more bytes.
+func (p *Pass) afford(bytes int) error {
+	if p.heldBefore+p.heldBytes+bytes > p.set.config.HeldBytes {
+		return p.errTooMuch()
+	}
+	return nil
+}
+
+func (p *Pass) errTooMuch() error {
+	return sqlerr.New(sqlerr.ProgramLimitExceeded, "the user's queries need more than the limit of %d MiB of rows: narrow them", p.set.config.HeldBytes>>20)
+}

@@ -1,0 +1,119 @@
+package window
+
+// dependent is something that was computed from cells. It must not be copied once it has read one.
+type dependent struct {
+	owner owner
+	// first is the link to the first cell, which is nearly always the only one.
+	first link
+	more  *moreLinks
+	// suspect is set while a cell that it read is dirty, and so may change.
+	suspect bool
+}
+
+// owner is what a dependent belongs to.
+type owner interface {
+	suspect()
+}
+
+// link says that a dependent has read a cell. It is in the cell's list of readers.
+type link struct {
+	cell           *cell
+	dependent      *dependent
+	previous, next *link
+}
+
+type moreLinks struct {
+	links []*link
+	// linked holds the cells of all links, once they are too many to look through.
+	linked map[*cell]struct{}
+}
+
+const fewLinks = 8
+
+func (d *dependent) links() int {
+	switch {
+	case d.more != nil:
+		return 1 + len(d.more.links)
+	case d.first.cell != nil:
+		return 1
+	default:
+		return 0
+	}
+}
+
+func (d *dependent) linkAt(i int) *link {
+	if i == 0 {
+		return &d.first
+	}
+	return d.more.links[i-1]
+}
+
+// findAmongFew gives the linked cell with a key, unless the links are too many to look through.
+func (d *dependent) findAmongFew(key []byte) *cell {
+	for i, n := 0, d.links(); i < n && n <= fewLinks; i++ {
+		if c := d.linkAt(i).cell; c.key == string(key) {
+			return c
+		}
+	}
+	return nil
+}
+
+// link adds a cell that findAmongFew did not find.
+func (d *dependent) link(c *cell) {
+	l := &d.first
+	if l.cell != nil {
+		if d.more == nil {
+			d.more = new(moreLinks)
+		}
+		if _, linked := d.more.linked[c]; linked {
+			return
+		}
+		l = new(link)
+		d.more.links = append(d.more.links, l)
+	}
+	if *l = (link{cell: c, dependent: d, next: c.readers}); l.next != nil {
+		l.next.previous = l
+	}
+	c.readers = l
+	switch n := d.links(); {
+	case n == fewLinks+1:
+		d.more.linked = map[*cell]struct{}{}
+		for i := range n {
+			d.more.linked[d.linkAt(i).cell] = struct{}{}
+		}
+	case n > fewLinks:
+		d.more.linked[c] = struct{}{}
+	}
+}
+
+// unlink forgets every cell. One that nothing else reads lives on until the set's work ends, since
+// it is often read again at once.
+func (d *dependent) unlink(set *Set) {
+	for i := range d.links() {
+		l := d.linkAt(i)
+		if l.next != nil {
+			l.next.previous = l.previous
+		}
+		if l.previous != nil {
+			l.previous.next = l.next
+		} else if l.cell.readers = l.next; l.next == nil {
+			set.idleCells = append(set.idleCells, l.cell)
+		}
+	}
+	*d = dependent{owner: d.owner}
+}
+
+// changed settles a suspicion: it reports whether the commit changed a cell that d has read.
+func (d *dependent) changed(p *Pass) (bool, error) {
+	if !d.suspect {
+		return false, nil
+	}
+	d.suspect = false
+	for i := range d.links() {
+		c := d.linkAt(i).cell
+		if err := c.refresh(p); err != nil || len(c.delta) > 0 {
+			return true, err
+		}
+	}
+	return false, nil
+}

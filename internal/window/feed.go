@@ -1,0 +1,70 @@
+package window
+
+import "github.com/fanlight/fanlight/internal/sql/value"
+
+// An aggregate may count thousands of rows to show one. If it stands right on a scan, its source
+// holds none of them. It judges both rows of each change, and feeds those that pass to the group.
+// When the policy's cells change, it has nothing to compare with, so the group counts afresh.
+
+// startFeeding has a new source give all its rows to a tap's group, in place of what that has counted.
+func (s *source) startFeeding(p *Pass, t *tap) error {
+	s.feeding, s.reads = true, s.scan.reads
+	p.recycle(t.pending)
+	t.pending, t.rows, t.extent = nil, 0, wholeExtent
+	t.group.clear()
+	w := everything
+	w.each = t
+	rows, _, err := s.read(p, w)
+	p.items.give(rows)
+	s.setExtent(wholeExtent)
+	return err
+}
+
+// takeRow implements rowTaker.
+func (t *tap) takeRow(p *Pass, row value.Row) error {
+	t.rows++
+	return t.group.count(p, row, +1)
+}
+
+func (s *source) feed(p *Pass, offered *offer, readAgain bool) error {
+	t := s.taps[0]
+	if readAgain {
+		t.wake()
+		return s.startFeeding(p, t)
+	}
+	for ; offered != nil; offered = offered.next {
+		c, err := s.sift(p, offered.change)
+		if err == nil && c != (change{}) {
+			t.rows += rowsAdded(c)
+			t.wake()
+			err = t.group.apply(p, c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// maxFedParent bounds the rows that a feeding source takes to holding, to become a parent.
+const maxFedParent = 4096
+
+// canHold reports whether the source holds its rows, or might for the sake of a tap. One that has a
+// limit is better off with a few rows of its own.
+func (s *source) canHold(t *tap) bool {
+	return !s.feeding || t.order == nil && s.taps[0].rows <= maxFedParent
+}
+
+// startHolding makes a feeding source an ordinary one. It changes nothing if it fails.
+func (s *source) startHolding(p *Pass) bool {
+	if !s.feeding {
+		return true
+	}
+	s.feeding, s.extent = false, extent{}
+	if p.try(4*s.allowance(), func() error { return s.extend(p, wholeExtent, allRows) }) != nil {
+		s.feeding, s.extent = true, wholeExtent
+		return false
+	}
+	s.reads = 0
+	return true
+}

@@ -1,0 +1,189 @@
+package window
+
+import (
+	"github.com/fanlight/fanlight/internal/entry"
+	"github.com/fanlight/fanlight/internal/lsn"
+	"github.com/fanlight/fanlight/internal/match"
+	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// scanner is where a table's rows enter a Set. It is the only thing that is matched against the log,
+// reads the store or checks a policy. It holds no rows: a source or a leaf does that.
+//
+// Nor does it keep anything for a hidden row, as there may be millions. So when a cell that the
+// policy or the probes read changes, its owner reads the range again. For the same reason it cannot
+// tell when a cell is no longer needed, and has it read again once too many have gathered.
+type scanner struct {
+	// A change that finds the route goes on to the fields beside it.
+	route   match.Route
+	offered *offer
+	// reads, if set, is the only columns whose changes matter.
+	reads entry.ColumnSet
+	// routes counts route and moreRoutes, while they are in the router.
+	routes int32
+	home   *host
+	scan   *recipe
+
+	dependent  dependent
+	maxLinks   int32
+	slot       int32 // in set.scanners
+	moreRoutes []match.Route
+	ranges     []access.Range
+}
+
+func (s *scanner) open(home *host, scan *recipe) {
+	set := home.set
+	s.home, s.scan, s.slot, s.dependent.owner = home, scan, int32(len(set.scanners)), s
+	set.scanners = append(set.scanners, s)
+}
+
+func (s *scanner) close() {
+	set := s.home.set
+	s.dependent.unlink(set)
+	s.removeRoutes()
+	last := set.scanners[len(set.scanners)-1]
+	set.scanners[s.slot], last.slot = last, s.slot
+	set.scanners[len(set.scanners)-1] = nil
+	set.scanners, s.offered = set.scanners[:len(set.scanners)-1], nil
+}
+
+// Offer implements match.Target.
+func (s *scanner) Offer(position lsn.Position, c *entry.TableChange) {
+	if s.reads != 0 && c.Same.Covers(s.reads) {
+		return
+	}
+	set := s.home.set
+	if s.offered == nil {
+		if position <= set.routedAfter {
+			return
+		}
+		s.home.parent.markDirty()
+		set.touch()
+	} else if s.offered.change == c {
+		return
+	}
+	s.offered = set.router.newOffer(c, s.offered)
+}
+
+func (s *scanner) suspect() { s.home.parent.markDirty() }
+
+// take gives the changes of the commit in progress, unless the range must be read again.
+func (s *scanner) take(p *Pass) (offered *offer, readAgain bool, err error) {
+	offered, s.offered = s.offered, nil
+	changed, err := s.dependent.changed(p)
+	if err != nil || !changed && s.dependent.links() <= int(s.maxLinks) {
+		return offered, false, err
+	}
+	s.dependent.unlink(s.home.set)
+	return nil, true, s.findRanges(p)
+}
+
+func (s *scanner) env(p *Pass, row value.Row) *plan.Env {
+	p.dependent = &s.dependent
+	return p.at(s.home.args, row)
+}
+
+// excuse starts work on rows that may be hidden. The caller gives its result to p.resume.
+func (s *scanner) excuse(p *Pass) (before bool) { return p.excuse(s.scan.Policy != nil) }
+
+func (s *scanner) findRanges(p *Pass) error {
+	s.ranges = nil
+	before := s.excuse(p)
+	open, err := s.env(p, "").Permits(s.scan.Gate)
+	if p.resume(before); !open || err != nil {
+		return err
+	}
+	s.ranges, err = plan.Ranges(s.env(p, ""), s.scan.Probes, func(sub *plan.Subplan, args []value.Value) ([]value.Value, error) {
+		// Unless the query narrows the scan, only a policy can have put the subplan here.
+		defer p.resume(p.excuse(!s.scan.Narrowed))
+		c, err := p.read(sub, args)
+		if err != nil {
+			return nil, err
+		}
+		p.keys = p.keys[:0]
+		for row := range c.rows.all() {
+			p.keys = append(p.keys, row.Value(0))
+		}
+		return p.keys, nil
+	})
+	p.keys = emptied(p.keys)
+	p.madeBytes += routeBytes * len(s.ranges)
+	return err
+}
+
+// dropRanges frees the ranges of a scanner that has read and routed all of them.
+func (s *scanner) dropRanges() {
+	if !s.scan.Narrowed {
+		s.ranges = nil
+	}
+}
+
+// wants reports whether a row from the log belongs to the scan. The rest is as for admits.
+func (s *scanner) wants(p *Pass, row value.Row, excused bool) (bool, error) {
+	if row == "" || s.scan.Narrowed && !s.inRanges(row) {
+		return false, nil
+	}
+	return s.admits(p, row, excused)
+}
+
+func (s *scanner) inRanges(row value.Row) bool {
+	for i := range s.ranges {
+		if s.ranges[i].Contains(row) {
+			return true
+		}
+	}
+	return false
+}
+
+// admits reports whether a row in the ranges belongs to the scan. The caller has excused the work,
+// and says whether it was before that.
+func (s *scanner) admits(p *Pass, row value.Row, excused bool) (bool, error) {
+	env := s.env(p, row)
+	// A conjunct fails only on a failed argument. Even that must not give away a hidden row.
+	keep, whereErr := holdAll(env, s.scan.conjuncts[:len(s.scan.Where)], allConjuncts)
+	if !keep && whereErr == nil {
+		return false, nil
+	}
+	if visible, err := env.Permits(s.scan.Policy); !visible || err != nil {
+		return false, err
+	}
+	if whereErr != nil || len(s.scan.Filter) == 0 {
+		return whereErr == nil, whereErr
+	}
+	defer p.resume(p.resume(excused)) // The row is visible, so what it costs now counts.
+	if err := p.examine(1); err != nil {
+		return false, err
+	}
+	return env.HoldsAll(s.scan.Filter)
+}
+
+// extended gives a change's rows with the scan's derived columns.
+func (s *scanner) extended(c *entry.TableChange) change {
+	return change{Old: s.scan.Derived.Extend(c.Old), New: s.scan.Derived.Extend(c.New)}
+}
+
+// sift gives the part of a change that belongs to the scan, for an owner that holds no rows to
+// look the old one up in. The old row can be judged now as it was judged before, because take has
+// found that no cell which it read has changed.
+func (s *scanner) sift(p *Pass, offered *entry.TableChange) (c change, err error) {
+	excused := s.excuse(p)
+	defer p.resume(excused)
+	c = s.extended(offered)
+	was, err := s.wants(p, c.Old, excused)
+	is := was
+	if err == nil && !offered.Same.Covers(s.scan.filters) {
+		is, err = s.wants(p, c.New, excused)
+	}
+	if err != nil {
+		return change{}, err
+	}
+	if !was {
+		c.Old = ""
+	}
+	if !is {
+		c.New = ""
+	}
+	return c, p.examine(1)
+}
