@@ -2,6 +2,7 @@ package main
 
 import (
 	"log/slog"
+	"net"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -29,7 +30,7 @@ func TestEachSystemDeliversWhatPostgreSQLAnswers(t *testing.T) {
 	for _, system := range []string{"fanlight", "polling"} {
 		t.Run(system, func(t *testing.T) {
 			config := &trial.Config{
-				System: system, Users: []int{100, 40}, Watched: 60, Cores: cores, Seed: 1,
+				System: system, Users: []int{100, 40}, Watched: 60, Cores: cores, Seed: 1, Port: freePort(t),
 				Size: "small", Set: map[string]int{"users": 200, "regions": 4, "tps": 100},
 				WarmUp: 100 * time.Millisecond, Duration: 2 * time.Second, Patience: time.Minute, PollBatch: 7, PollConnections: 2,
 				DB: server.URL(), Root: "..", Fanlight: filepath.Join(bin, "fanlight"), Self: filepath.Join(bin, "peers"),
@@ -48,4 +49,11 @@ func TestEachSystemDeliversWhatPostgreSQLAnswers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func freePort(t *testing.T) int {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testkit.Check(t, err)
+	defer listener.Close()
+	return listener.Addr().(*net.TCPAddr).Port
 }

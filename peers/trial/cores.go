@@ -38,6 +38,9 @@ func (t *trial) pinSessions(ctx context.Context) ([]int, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(pids) == 0 {
+		return nil, fmt.Errorf("the database has no session of %q, so the system's work there would go uncounted", t.system.roles)
+	}
 	for _, pid := range pids {
 		output, err := exec.CommandContext(ctx, "taskset", "--cpu-list", "--pid", t.coreList(), strconv.Itoa(pid)).CombinedOutput()
 		if _, gone := procfs.NewProc(pid); err != nil && gone == nil {

@@ -78,7 +78,7 @@ func (t *trial) startNodes(ctx context.Context, db string, nodes int, wrap func(
 	}
 	local.OnExit(ctx, cluster.Processes(), t.died)
 	return &system{
-		urls: cluster.URLs(), jwtSecret: cluster.JWTSecret, roles: []string{systemRole, "fanlight"},
+		urls: cluster.URLs(), jwtSecret: cluster.JWTSecret, roles: []string{systemRole, "fanlight_" + trialDatabase},
 		crowd: []string{t.Self, "fanlight-crowd"}, crowdSize: usersPerProcess / 4,
 	}, cluster.WaitReady(ctx)
 }
@@ -90,11 +90,8 @@ func (t *trial) startPolling(ctx context.Context) (*system, error) {
 	s := &system{jwtSecret: local.NewSecret(), roles: []string{systemRole}, crowd: []string{t.Self, "polling-crowd"}, crowdSize: usersPerProcess / 4}
 	servers := t.serversNeeded()
 	for i := range servers {
-		address, err := freeAddress()
-		if err != nil {
-			return nil, err
-		}
-		err = t.startServer(ctx, address.String(), &local.Process{
+		address := t.address()
+		err := t.startServer(ctx, address.String(), &local.Process{
 			Name: fmt.Sprint("polling", i+1),
 			Command: t.pinned(t.Self, "polling-server", "--listen", address.String(),
 				"--batch-size", strconv.Itoa(t.PollBatch), "--connections", strconv.Itoa((t.PollConnections-1)/servers+1)),
@@ -119,14 +116,7 @@ func (t *trial) startZero(ctx context.Context) (*system, error) {
 	if err := t.database.recreate(ctx, store, "template0"); err != nil {
 		return nil, err
 	}
-	var addresses [3]*net.TCPAddr
-	for i := range addresses {
-		var err error
-		if addresses[i], err = freeAddress(); err != nil {
-			return nil, err
-		}
-	}
-	endpoint, cache, streamer, folder := addresses[0], addresses[1], addresses[2], filepath.Join(t.Root, "peers", "zero")
+	endpoint, cache, streamer, folder := t.address(), t.address(), t.address(), filepath.Join(t.Root, "peers", "zero")
 	s := &system{
 		urls: []string{"http://" + cache.String()}, jwtSecret: local.NewSecret(), roles: []string{systemRole},
 		crowd: []string{"node", filepath.Join(folder, "crowd.ts")}, crowdSize: zeroUsersPerProcess, inexpressible: []string{"totals"},
@@ -154,6 +144,12 @@ func (t *trial) startZero(ctx context.Context) (*system, error) {
 
 // startServer starts a process, and waits until it listens.
 func (t *trial) startServer(ctx context.Context, address string, p *local.Process) error {
+	// Whatever else listens there would pass for the server.
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("choose another --port: %w", err)
+	}
+	_ = listener.Close()
 	p.Log = filepath.Join(t.dir, p.Name+".log")
 	if err := p.Start(); err != nil {
 		return err
@@ -174,10 +170,9 @@ func (t *trial) startServer(ctx context.Context, address string, p *local.Proces
 	}
 }
 
-func freeAddress() (*net.TCPAddr, error) {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		return nil, err
-	}
-	return listener.Addr().(*net.TCPAddr), listener.Close()
+// address hands out the ports from Port on. A server listens long after it is told where, so a port
+// that the kernel picked could have gone to an outgoing connection by then.
+func (t *trial) address() *net.TCPAddr {
+	t.portsTaken++
+	return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: t.Port + t.portsTaken - 1}
 }

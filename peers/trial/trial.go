@@ -37,6 +37,7 @@ type Config struct {
 
 	DB       string `required:"" env:"PEERS_DB" help:"A superuser's URL of a throwaway PostgreSQL on this machine."`
 	Fanlight string `required:"" env:"PEERS_FANLIGHT" type:"existingfile" help:"The fanlight command."`
+	Port     int    `default:"15440" help:"The first of the ports for a peer's servers."`
 	Root     string `default:"." type:"existingdir" help:"The repository."`
 
 	// Self is the peers command.
@@ -60,8 +61,9 @@ type trial struct {
 	users    []workload.User
 	database *database
 	// dir has the servers' data and logs.
-	dir  string
-	died func(*local.Process)
+	dir        string
+	portsTaken int
+	died       func(*local.Process)
 	// cleanUps run last to first.
 	cleanUps []func() error
 
