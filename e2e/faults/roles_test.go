@@ -1,10 +1,13 @@
 package faults
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/e2e/faults/checker"
+	"github.com/fanlight/fanlight/internal/auth"
 )
 
 func toggleMembership(r *rig) {
@@ -27,12 +30,14 @@ func TestAMembershipThatGivesNothingSkipsNoStep(t *testing.T) {
 }
 
 // whileAway runs statements in the middle of two seconds in which no node reads the log.
-func whileAway(r *rig, statements string) {
+func whileAway(r *rig, statements ...string) {
 	for _, node := range r.Nodes {
 		node.Kill()
 	}
 	time.Sleep(time.Second)
-	r.sql(statements)
+	for _, sql := range statements {
+		r.sql(sql)
+	}
 	time.Sleep(time.Second)
 	r.start(r.Nodes...)
 }
@@ -48,30 +53,52 @@ func TestANewPasswordSkipsNoStep(t *testing.T) {
 
 const grantedRole = "CREATE ROLE extra; CREATE TABLE reports (id int PRIMARY KEY); GRANT SELECT ON reports TO extra"
 
-func TestAStepThatAChangeOfRolesMergesNamesItsSpan(t *testing.T) {
+// Each change waits until the one before has been delivered, so a node sees the outcome of each.
+func TestAChangeOfRolesSkipsNoStep(t *testing.T) {
 	t.Parallel()
 	r := start(t, postgreSQL, 2)
 	r.sql(grantedRole)
-	run := r.record(func(c *checker.Config) { c.Rate, c.RolesChange = 200, true })
-	toggleMembership(r)
-	if report := seamless(t, run); report.Merged == 0 || report.Overlaps > 0 {
-		t.Errorf("%d steps named a span, and %d spans began before the client's position", report.Merged, report.Overlaps)
+	v, run := r.viewNow(client.Config{}, "SELECT 1"), r.record(func(c *checker.Config) { c.Rate = 200 })
+	for range 10 {
+		for _, change := range []string{"GRANT extra TO authenticated", "REVOKE extra FROM authenticated"} {
+			r.sql(change)
+			check(t, v.WaitFor(bounded(t), r.position()))
+			time.Sleep(200 * time.Millisecond)
+		}
 	}
+	seamless(t, run)
 }
 
-// The nodes read again what they had delivered and not yet stored, so the span can start before
-// a client's position.
-func TestAChangeOfRolesWhileAllNodesAreDownIsExplicit(t *testing.T) {
+func TestAChangeOfRolesWhileAllNodesAreDownSkipsNoStep(t *testing.T) {
 	t.Parallel()
 	r := start(t, postgreSQL, 2)
 	r.sql(grantedRole)
-	run := r.record(func(c *checker.Config) { c.Rate, c.RolesChange = 200, true })
+	run := r.record(func(c *checker.Config) { c.Rate = 200 })
 	whileAway(r, "GRANT extra TO authenticated")
-	report := verdict(t, run)
-	if report.Merged+report.Resets["mismatch"] == 0 {
-		t.Error("no client got a span or a reset")
+	seamless(t, run)
+}
+
+// While the membership lasts, a restrictive policy hides the counter. No catalog has a trace of it afterwards.
+func TestAMembershipThatIsUndoneWhileAllNodesAreDownResetsOnlyItsRole(t *testing.T) {
+	t.Parallel()
+	r := start(t, postgreSQL, 2)
+	r.sql(counterTable + `; CREATE ROLE barred; GRANT SELECT ON counter TO anon; ALTER TABLE counter ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY open ON counter USING (true); CREATE POLICY bar ON counter AS RESTRICTIVE TO barred USING (false)`)
+	anonymous, err := auth.Sign(r.JWTSecret, map[string]any{"role": "anon"})
+	check(t, err)
+	member, other := r.viewNow(client.Config{}, counterQuery), r.viewNow(client.Config{Token: anonymous}, counterQuery)
+	run := r.record(func(c *checker.Config) { c.Rate, c.RolesChange = 200, true })
+	whileAway(r, countUp, "GRANT barred TO authenticated", countUp, countUp, "REVOKE barred FROM authenticated", countUp)
+	for _, v := range []*viewer{member, other} {
+		check(t, v.WaitFor(bounded(t), r.position()))
 	}
-	if delete(report.Resets, "mismatch"); len(report.Resets) > 0 {
-		t.Errorf("subscriptions were reset: %v", report.Resets)
+	if steps, resets := member.values("update"), member.values("reset roles"); !slices.Equal(steps, []string{"1", "4"}) || !slices.Equal(resets, []string{"3"}) {
+		t.Errorf("the member had the steps %v and the resets %v, want [1 4] and [3]", steps, resets)
+	}
+	if steps := other.values("update"); !slices.Equal(steps, []string{"1", "2", "3", "4"}) || len(other.seen("reset roles")) > 0 {
+		t.Errorf("another role had the steps %v, want all four and no reset", steps)
+	}
+	if resets := verdict(t, run).Resets; resets["roles"] == 0 || len(resets) > 1 {
+		t.Errorf("the resets are %v, want only some for roles", resets)
 	}
 }

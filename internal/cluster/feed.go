@@ -3,14 +3,12 @@ package cluster
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/cluster/chain"
 	"github.com/fanlight/fanlight/internal/cluster/member"
 	"github.com/fanlight/fanlight/internal/cluster/peer"
 	"github.com/fanlight/fanlight/internal/cluster/replica"
-	"github.com/fanlight/fanlight/internal/lsn"
 	"github.com/fanlight/fanlight/internal/source"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/store"
@@ -20,7 +18,6 @@ import (
 const (
 	// backlogPoll is how often a feed that is held back looks again.
 	backlogPoll = 10 * time.Millisecond
-	rosterWait  = 2 * time.Second
 )
 
 // feed is a running member.Feed.
@@ -134,27 +131,6 @@ func (c *Cluster) stream(ctx context.Context, f *feed, held *holding) error {
 		c.tell(func(m *member.Member, now time.Duration) { m.Streamed(now, f.ID, run) })
 		if err := awaitRoom(ctx, held); err != nil {
 			return err
-		}
-	}
-}
-
-// peerHeads gives the heads of the peers on this history. After a restart of all nodes it waits, for
-// at most rosterWait, until the whole roster has been heard.
-func (c *Cluster) peerHeads(ctx context.Context) (heads []lsn.Position) {
-	ctx, cancel := context.WithTimeout(ctx, rosterWait)
-	defer cancel()
-	for {
-		view := c.Status().View
-		unheard := slices.DeleteFunc(slices.Clone(view.Roster), func(address string) bool { return address == view.Address })
-		heads = heads[:0]
-		for _, p := range view.Peers {
-			unheard = slices.DeleteFunc(unheard, func(address string) bool { return address == p.Address })
-			if p.History == view.History {
-				heads = append(heads, p.Head)
-			}
-		}
-		if len(unheard) == 0 || wait.Sleep(ctx, backlogPoll) != nil {
-			return heads
 		}
 	}
 }

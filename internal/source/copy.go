@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/lsn"
 	"github.com/fanlight/fanlight/internal/source/decode"
@@ -40,7 +39,7 @@ func (s *Source) Copy(ctx context.Context, generation uint64, options store.Opti
 func (s *Source) copyOnce(ctx context.Context, generation uint64, options store.Options) (*store.Store, error) {
 	cat, err := readCatalog(ctx, s.pool)
 	if err == nil && cat.Trigger != nil {
-		err = s.catchUp(ctx, "")
+		err = s.logRoles(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -52,7 +51,7 @@ func (s *Source) copyOnce(ctx context.Context, generation uint64, options store.
 		return nil, err
 	}
 	// The snapshot can be imported only while this connection stays open and idle.
-	conn, err := pgconn.ConnectConfig(ctx, s.replication)
+	conn, err := s.connectReplication(ctx, cat)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/fanlight/fanlight/internal/nonblock"
@@ -32,6 +31,17 @@ type pacedConn struct {
 	limiter *rate.Limiter
 	// last is how much the last read of the socket got.
 	last int
+}
+
+// unblocked keeps the frequent calls on a socket from waking Go's scheduler.
+func unblocked(dial pgconn.DialFunc) pgconn.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return nonblock.Wrap(conn)
+	}
 }
 
 func paced(dial pgconn.DialFunc) pgconn.DialFunc {
@@ -82,12 +92,4 @@ func (c *pacedConn) pause(delay time.Duration) {
 		defer func() { _ = c.SetLowWater(1) }()
 	}
 	c.timer.Sleep(delay)
-}
-
-// nap sleeps for a short time in the kernel. While the garbage collector has the idle cores, Go's own
-// timers fire 10 to 20 ms late.
-func nap(duration time.Duration) {
-	if duration > 0 {
-		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(duration.Nanoseconds()))) // A signal only ends it early.
-	}
 }

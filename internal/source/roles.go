@@ -1,190 +1,193 @@
 package source
 
 import (
-	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/entry"
 	"github.com/fanlight/fanlight/internal/lsn"
+	"github.com/fanlight/fanlight/internal/source/wal"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/wait"
 )
 
 // checkEvery is the least time between checks of the roles, which bounds their cost on the primary.
 const checkEvery = 2 * time.Millisecond
 
-// roleChecker is the primary, as a roleGate needs it.
-type roleChecker interface {
-	checkRoles(ctx context.Context) (roleCheck, error)
-	// catchUp makes the primary log a catalog with its current roles. It never has the stamp refuted.
-	catchUp(ctx context.Context, refuted string) error
-}
-
-// roleCheck is the stamp that the roles had after the primary got to a position. It reflects the
-// commits up to there that the snapshot sees.
+// roleCheck is the stamp that the roles had in a snapshot. It is empty if an owner has changed since
+// the catalog was last logged.
 type roleCheck struct {
-	flushed  lsn.Position
 	snapshot *entry.Snapshot
 	stamp    string
 }
 
-func (s *Source) checkRoles(ctx context.Context) (roleCheck, error) {
-	return checkRoles(ctx, s.pool)
-}
-
 func checkRoles(ctx context.Context, db querier) (check roleCheck, err error) {
-	var flushed, visible string
+	var visible string
 	// The statement's snapshot is taken before the function's, so it sees no more than the stamp did.
-	const sql = "SELECT flushed, pg_current_snapshot()::text, stamp FROM fanlight.check_roles()"
-	if err = db.QueryRow(ctx, sql).Scan(&flushed, &visible, &check.stamp); err != nil {
-		return check, err
-	}
-	if check.flushed, err = lsn.Parse(flushed); err == nil {
+	if err = db.QueryRow(ctx, "SELECT pg_current_snapshot()::text, fanlight.current_stamp()").Scan(&visible, &check.stamp); err == nil {
 		check.snapshot, err = entry.ParseSnapshot(visible)
 	}
 	return check, err
 }
 
-func (s *Source) catchUp(ctx context.Context, refuted string) error {
-	_, err := s.pool.Exec(ctx, "SELECT fanlight.catch_up($1)", refuted)
+// logRoles makes the primary log a catalog with its current roles.
+func (s *Source) logRoles(ctx context.Context) error {
+	_, err := s.pool.Exec(ctx, "SELECT fanlight.log_roles()")
 	return err
 }
 
-// roleGate keeps any commit from being judged under roles that had changed by then. PostgreSQL
-// logs nothing for such a change, so each entry waits for a check that began after it arrived.
+// roleGate puts changes to roles, owners and settings into the stream, which lacks them.
 //
-// When a check finds other roles, the change lies somewhere among the held entries. If it can alter
-// an answer, neither the old roles nor the new are known to be right for them. They become one entry
-// with the commit that brings the new roles into the log, so that no result is ever labelled with a
-// position in between.
+// The physical log says which commits made such a change, but not what it was. So the entries from
+// there on are held until the primary has logged a catalog with the outcome, and that catalog is then
+// moved back to the change. Where several changes came first, the catalogs between them say whose
+// answers are not known. Each reader finds the same commits, so all give entries the same positions.
 type roleGate struct {
-	database  roleChecker
-	queue     *queue
-	peerHeads func(context.Context) []lsn.Position
-	held      []*entry.Entry
-	// catalogs has the one in force before the held entries, and then each that they set.
-	catalogs []*catalog.Catalog
-	// vouched is the position up to which the log is known to lack no change of roles, as far as
-	// snapshot sees its commits. There is no snapshot before the first check.
-	vouched   lsn.Position
-	snapshot  *entry.Snapshot
-	unseen    unseenCommits
+	source *Source
+	queue  *queue
+	tail   *logTail
+	// head is where the caller's log ends. Changes up to there are in its catalog.
+	head lsn.Position
+	// arrived waits for the physical log, and held for the changes among it.
+	arrived, held []*entry.Entry
+	// catalog is the one in force before held.
+	catalog *catalog.Catalog
+	// doubt is that of the catalog at head, until its answer has arrived.
+	doubt *catalog.Doubt
+	// changes are the commits that may have changed what the catalog says, and are not yet explained.
+	changes []wal.Commit
+	// asked is the last change that the primary was asked to log.
+	asked     lsn.Position
 	lastCheck time.Time
-	// asked is the last stamp that the primary was asked to log.
-	asked string
 }
 
-func (g *roleGate) next(ctx context.Context) ([]*entry.Entry, error) {
-	for wait := len(g.held) == 0; ; {
-		if wait {
-			entries, err := g.queue.take(ctx)
-			if err != nil {
+func (g *roleGate) next(ctx context.Context) (_ []*entry.Entry, err error) {
+	for starved := len(g.held) == 0; err == nil; {
+		if starved {
+			if err := g.receive(ctx); err != nil {
 				return nil, err
 			}
-			g.hold(ctx, entries)
 		}
-		if ready := g.countVouched(); ready > 0 {
-			entries := g.held[:ready:ready]
-			g.held = slices.Clone(g.held[ready:])
-			g.catalogs = slices.Delete(g.catalogs, 0, len(catalogsOf(entries...)))
-			return entries, nil
+		if ready := g.release(); len(ready) > 0 {
+			return ready, nil
 		}
-		if err := g.check(ctx); err != nil {
-			return nil, err
-		}
-		// New roles arrive through the stream. A commit becomes visible with nothing there to say so.
-		wait = g.countVouched() == 0 && g.asked != ""
+		starved, err = g.inquire(ctx)
 	}
+	return nil, err
 }
 
-func (g *roleGate) countVouched() int {
-	through := g.unseen.seenThrough(g.snapshot, g.vouched)
-	if i := slices.IndexFunc(g.held, func(e *entry.Entry) bool { return e.Position > through }); i >= 0 {
-		return i
-	}
-	return len(g.held)
-}
-
-func (g *roleGate) check(ctx context.Context) error {
-	nap(checkEvery - time.Since(g.lastCheck))
-	entries, _ := g.queue.poll() // An error stays in the queue for take.
-	g.hold(ctx, entries)
-	g.lastCheck = time.Now()
-	found, err := g.database.checkRoles(ctx)
-	switch logged := g.catalogs[len(g.catalogs)-1].Trigger.RoleStamp; {
-	case err != nil:
-	case found.stamp == logged:
-		g.vouched, g.snapshot, g.asked = max(found.flushed, g.held[len(g.held)-1].Position), found.snapshot, ""
-	case found.stamp != g.asked:
-		if err = g.database.catchUp(ctx, logged); err == nil {
-			g.asked = found.stamp
+// receive holds the next entries. It adds one for each commit among them that may have changed a role
+// or an owner, so that the change has a position of its own.
+func (g *roleGate) receive(ctx context.Context) (err error) {
+	if len(g.arrived) == 0 {
+		if g.arrived, err = g.queue.take(ctx); err != nil {
+			return err
 		}
 	}
-	return err
-}
-
-func (g *roleGate) hold(ctx context.Context, entries []*entry.Entry) {
-	for _, e := range entries {
-		g.held = append(g.held, e)
-		matters := false
-		for _, cat := range catalogsOf(e) {
-			g.catalogs = append(g.catalogs, cat)
-			matters = matters || rolesMatter(g.catalogs)
-		}
-		if !matters {
-			continue
-		}
-		g.trustPeers(ctx)
-		if from := g.countVouched(); from < len(g.held) {
-			g.held = append(g.held[:from], merge(g.held[from:]))
-		}
+	commits, err := g.tail.through(ctx, g.arrived[len(g.arrived)-1].Position)
+	if err != nil {
+		return err
 	}
-}
-
-// trustPeers keeps out of a merge the commits that an earlier reader vouched for. A peer may hold
-// more of them than this node, and could not continue from the middle of a merged entry.
-//
-// Only heads before the last held entry count. That entry brings the new roles, so a peer that has
-// it was given the commits before it merged.
-func (g *roleGate) trustPeers(ctx context.Context) {
-	if g.snapshot != nil || g.peerHeads == nil {
-		return // After a check of its own, the gate has vouched for all that any earlier one did.
-	}
-	heads := g.peerHeads(ctx)
-	for _, e := range g.held[:len(g.held)-1] {
-		if slices.Contains(heads, e.Position) {
-			g.vouched = max(g.vouched, e.Position)
-		}
-	}
-}
-
-func catalogsOf(entries ...*entry.Entry) (catalogs []*catalog.Catalog) {
-	for _, e := range entries {
-		for i := range e.Ops {
-			if cat := e.Ops[i].Catalog; cat != nil && cat.Trigger != nil {
-				catalogs = append(catalogs, cat)
+	from := len(g.held)
+	for _, e := range g.arrived {
+		for ; len(commits) > 0 && commits[0].Position <= e.Position; commits = commits[1:] {
+			c := commits[0]
+			if c.Shared() && c.Position < e.Position {
+				g.held = append(g.held, &entry.Entry{Position: c.Position, CommitMicros: c.Micros})
+			}
+			if c.Position > g.head {
+				g.changes = append(g.changes, c)
 			}
 		}
+		g.held = append(g.held, e)
 	}
-	return catalogs
+	g.arrived = nil
+	for i := from; i < len(g.held) && g.holdsFrom() <= g.held[len(g.held)-1].Position; i++ {
+		g.explain(i)
+	}
+	return nil
 }
 
-// merge makes one entry of several in a row. Its span starts at the first that changed anything.
-func merge(entries []*entry.Entry) *entry.Entry {
-	merged := &entry.Entry{}
-	for _, e := range entries {
-		merged.Position, merged.CommitMicros = e.Position, e.CommitMicros
-		if len(merged.Ops) == 0 {
-			merged.First = cmp.Or(e.First, e.Position)
-		}
-		merged.Ops = append(merged.Ops, e.Ops...)
-		if e.Beat != (entry.Beat{}) {
-			merged.Beat = e.Beat
+// holdsFrom is the first position whose catalog is not settled.
+func (g *roleGate) holdsFrom() lsn.Position {
+	switch {
+	case g.doubt != nil:
+		return g.head + 1
+	case len(g.changes) > 0:
+		return g.changes[0].Position
+	}
+	return math.MaxUint64
+}
+
+func (g *roleGate) release() []*entry.Entry {
+	n := firstFrom(g.held, g.holdsFrom())
+	ready := g.held[:n:n]
+	g.held, g.catalog = slices.Clone(g.held[n:]), lastCatalog(g.catalog, ready...)
+	return ready
+}
+
+// inquire asks the primary about the changes that hold up the entries. It reports whether only the
+// stream can bring more news.
+func (g *roleGate) inquire(ctx context.Context) (starved bool, err error) {
+	var due []wal.Commit
+	for i, c := range g.changes {
+		if c.Position > g.asked && (i == 0 || c.Global()) {
+			due = append(due, c)
 		}
 	}
-	if merged.First == merged.Position {
-		merged.First = 0
+	if len(due) == 0 || g.doubt != nil {
+		return true, nil
 	}
-	return merged
+	if err := wait.Sleep(ctx, checkEvery-time.Since(g.lastCheck)); err != nil {
+		return false, err
+	}
+	g.lastCheck = time.Now()
+	found, err := checkRoles(ctx, g.source.pool)
+	if err != nil {
+		return false, err
+	}
+	// Most of them are ordinary DDL, or not even that.
+	before := len(g.changes)
+	g.changes = slices.DeleteFunc(g.changes, func(c wal.Commit) bool {
+		return !c.Global() && found.snapshot.Sees(c.Transaction) && (!c.Owners || found.stamp == g.catalog.Trigger.RoleStamp)
+	})
+	// A commit is in the log a moment before queries see it, or until a synchronous standby has it.
+	if len(g.changes) < before || slices.ContainsFunc(due, func(c wal.Commit) bool { return !found.snapshot.Sees(c.Transaction) }) {
+		return false, nil
+	}
+	if err := g.source.logRoles(ctx); err != nil {
+		return false, err
+	}
+	g.asked = due[len(due)-1].Position
+	return true, nil
+}
+
+// explain settles the changes up to a held entry, if that is a catalog which has their outcome.
+func (g *roleGate) explain(i int) {
+	answer := g.held[i]
+	outcome := lastCatalog(nil, answer)
+	if outcome == nil || outcome.Trigger.Snapshot == "" || g.doubt != nil && answer.Position < g.doubt.Answer {
+		return
+	}
+	seen, err := entry.ParseSnapshot(outcome.Trigger.Snapshot)
+	if err != nil {
+		return
+	}
+	unseen := func(c wal.Commit) bool { return c.Position > answer.Position || !seen.Sees(c.Transaction) }
+	from := min(firstFrom(g.held, g.holdsFrom()), i)
+	s := span{entries: g.held[from : i+1], before: lastCatalog(g.catalog, g.held[:from]...), after: outcome, begun: g.doubt != nil}
+	ownersChanged := s.ownersChanged()
+	for _, c := range g.changes {
+		switch {
+		case c.Position > answer.Position:
+		case c.Global() && unseen(c):
+			return
+		case c.Global() || c.Owners && (ownersChanged || unseen(c)):
+			s.changes = append(s.changes, c)
+		}
+	}
+	s.settle()
+	g.changes, g.doubt = slices.DeleteFunc(g.changes, func(c wal.Commit) bool { return !unseen(c) }), nil
 }

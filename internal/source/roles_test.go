@@ -2,8 +2,8 @@ package source
 
 import (
 	"context"
-	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,45 +22,201 @@ func role(cat *catalog.Catalog, name string) catalog.Role {
 	return catalog.Role{}
 }
 
-// The commit right after a change that fires no trigger must already be judged under it, also if
-// the reader was away, and also if other DDL came before the reader noticed.
-func TestRoleChangePrecedesNextCommit(t *testing.T) {
+func clerkIsStaff(c *catalog.Catalog) bool {
+	return slices.Contains(role(c, "clerk").Inherits, "staff")
+}
+
+// around runs statements with an insert into notes before, between and after them, while the reader
+// looks away. It gives the catalog that each insert is judged under.
+func (m *mirror) around(statements ...string) []*catalog.Catalog {
+	m.t.Helper()
+	m.catchUp()
+	before := m.catalog()
+	m.insertAround(statements...)
+	return m.atInserts(before, m.verify(), len(statements)+1)
+}
+
+func (m *mirror) insertAround(statements ...string) {
+	m.t.Helper()
+	for _, sql := range append([]string{""}, statements...) {
+		m.exec(sql)
+		m.exec("INSERT INTO notes SELECT coalesce(max(id), 0) + 1 FROM notes")
+	}
+}
+
+func (m *mirror) atInserts(cat *catalog.Catalog, entries []*entry.Entry, want int) (catalogs []*catalog.Catalog) {
+	m.t.Helper()
+	for _, e := range entries {
+		if cat = lastCatalog(cat, e); countOps([]*entry.Entry{e}, entry.Insert) > 0 {
+			catalogs = append(catalogs, cat)
+		}
+	}
+	if len(catalogs) != want {
+		m.t.Fatalf("%d inserts came in %d entries", want, len(catalogs))
+	}
+	return catalogs
+}
+
+// doubts names the roles that each catalog doubts, among those that the tests use.
+func doubts(catalogs []*catalog.Catalog) string {
+	var all []string
+	for _, cat := range catalogs {
+		names := slices.DeleteFunc([]string{"staff", "clerk", "auditor", "anon"}, func(name string) bool { return !cat.Doubts(name) })
+		all = append(all, strings.Join(names, " "))
+	}
+	return strings.Join(all, "|")
+}
+
+const everyone = "staff clerk auditor anon"
+
+func TestAChangeOfRolesActsAtItsOwnCommit(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
-	inherits := func(c *catalog.Catalog) bool { return slices.Contains(role(c, "clerk").Inherits, "staff") }
 	for change, before := range map[string]func(*catalog.Catalog) bool{
-		"REVOKE staff FROM clerk":                inherits,
-		"ALTER ROLE auditor NOBYPASSRLS":         func(c *catalog.Catalog) bool { return role(c, "auditor").BypassRLS },
-		"ALTER ROLE auditor RENAME TO inspector": func(c *catalog.Catalog) bool { return c.Role("auditor") != nil },
-		"GRANT auditor TO clerk":                 func(c *catalog.Catalog) bool { return len(role(c, "clerk").Inherits) == 1 },
-		"REASSIGN OWNED BY clerk TO staff":       func(c *catalog.Catalog) bool { return c.TableNamed("public", "notes").Owner == "clerk" },
+		"REVOKE staff FROM clerk":                        clerkIsStaff,
+		"CREATE TABLE other (); REVOKE staff FROM clerk": clerkIsStaff,
+		"BEGIN; SAVEPOINT s; REVOKE staff FROM clerk; CREATE TEMP TABLE t (); DROP TABLE t; COMMIT": clerkIsStaff,
+		"ALTER ROLE auditor NOBYPASSRLS":                func(c *catalog.Catalog) bool { return role(c, "auditor").BypassRLS },
+		"ALTER ROLE auditor RENAME TO inspector":        func(c *catalog.Catalog) bool { return c.Role("auditor") != nil },
+		"GRANT auditor TO clerk":                        func(c *catalog.Catalog) bool { return len(role(c, "clerk").Inherits) == 1 },
+		"REASSIGN OWNED BY clerk TO staff":              func(c *catalog.Catalog) bool { return c.TableNamed("public", "notes").Owner == "clerk" },
+		"REASSIGN OWNED BY clerk TO postgres":           func(c *catalog.Catalog) bool { return c.TableNamed("public", "notes").Owner == "clerk" },
+		"ALTER ROLE ALL SET search_path = public, auth": func(c *catalog.Catalog) bool { return len(c.Settings) == 0 },
 	} {
-		for _, then := range []string{"", "CREATE TABLE other ()"} {
-			t.Run(change+" "+then, func(t *testing.T) {
-				m := follow(t, server.NewDatabase(t), staff)
-				defer m.exec("DROP TABLE notes; DROP ROLE IF EXISTS staff, clerk, auditor, inspector")
-				m.catchUp()
-				if !before(m.catalog()) {
-					t.Fatal("the catalog is wrong before the change")
-				}
-				m.exec(change)
-				m.exec("INSERT INTO notes VALUES (1)")
-				m.exec(then)
-				changed := m.verify()
-				if countOps(changed[:1], entry.Insert) != 1 || before(lastCatalog(t, changed[0])) {
-					t.Errorf("the insert is delivered under the old roles: %+v", changed[0])
-				}
-			})
+		t.Run(change, func(t *testing.T) {
+			m := follow(t, server.NewDatabase(t), staff)
+			defer m.exec("DROP TABLE notes; DROP ROLE IF EXISTS staff, clerk, auditor, inspector; ALTER ROLE ALL RESET ALL")
+			at := m.around(change)
+			if !before(at[0]) || before(at[1]) || at[0].Doubt != nil || at[1].Doubt != nil {
+				t.Errorf("the old roles hold before it: %v, and after it: %v; the doubts are %q", before(at[0]), before(at[1]), doubts(at))
+			}
+		})
+	}
+}
+
+func TestRolesAreChangedFromAnotherDatabaseAndByPreparedTransactions(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t, "max_prepared_transactions=1")
+	m := follow(t, server.NewDatabase(t), staff)
+	m.catchUp()
+	before := m.catalog()
+	pgtest.Exec(t, server.URL(), "BEGIN; REVOKE staff FROM clerk; PREPARE TRANSACTION 'revoke'")
+	m.insertAround("SELECT pg_switch_wal()")
+	pgtest.Exec(t, server.URL(), "COMMIT PREPARED 'revoke'")
+	m.insertAround()
+	if at := m.atInserts(before, m.verify(), 3); !clerkIsStaff(at[1]) || clerkIsStaff(at[2]) || doubts(at) != "||" {
+		t.Errorf("the membership holds before the commit: %v, and after it: %v; the doubts are %q", clerkIsStaff(at[1]), clerkIsStaff(at[2]), doubts(at))
+	}
+}
+
+// Each case has an insert before, between and after its statements.
+func TestOnlyUnknownAnswersAreDoubted(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), staff+`; CREATE ROLE idle; CREATE ROLE barred; CREATE ROLE viewer; CREATE ROLE admin CREATEROLE;
+		CREATE POLICY bar ON notes AS RESTRICTIVE TO barred USING (false); GRANT barred TO admin WITH ADMIN OPTION;
+		CREATE VIEW seen AS SELECT * FROM notes; ALTER VIEW seen OWNER TO viewer`)
+	const between = "|" + everyone + "|"
+	for _, test := range [][]string{
+		// These leave no trace in any catalog.
+		{"|clerk|", "GRANT barred TO clerk", "REVOKE barred FROM clerk"},
+		{"|clerk|", "SET ROLE admin; GRANT barred TO clerk", "SET ROLE admin; REVOKE barred FROM clerk"},
+		{"|staff clerk|", "GRANT barred TO staff", "REVOKE barred FROM staff"},
+		{"|auditor|", "CREATE ROLE bridge IN ROLE barred ROLE auditor", "DROP ROLE bridge"},
+		{"|auditor|auditor|auditor|", "GRANT idle TO auditor", "GRANT barred TO idle", "REVOKE barred FROM idle", "REVOKE idle FROM auditor"},
+		{between, "ALTER DATABASE postgres SET search_path = public, auth", "ALTER DATABASE postgres RESET ALL"},
+		{between, "ALTER DATABASE postgres OWNER TO clerk", "ALTER DATABASE postgres OWNER TO postgres"},
+		{between, "GRANT barred TO viewer", "REVOKE barred FROM viewer"},
+
+		{"|clerk|", "REVOKE staff FROM clerk", "GRANT staff TO clerk"},
+		{"|auditor|", "ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS PASSWORD 'a'"},
+		{"|auditor|", "ALTER ROLE auditor RENAME TO other", "ALTER ROLE other RENAME TO auditor"},
+		{between, "REASSIGN OWNED BY clerk TO idle", "REASSIGN OWNED BY idle TO clerk"},
+		{between, "REASSIGN OWNED BY clerk TO postgres", "ALTER TABLE notes OWNER TO clerk"},
+		{"|", "ALTER DATABASE postgres SET work_mem = 100"},
+		{between, "ALTER DATABASE postgres SET search_path = public, auth", "ALTER DATABASE postgres RESET search_path"},
+		{"|auditor|", "GRANT barred TO auditor", "CREATE TABLE first ()"},
+		{"||", "CREATE TABLE second ()", "REVOKE barred FROM auditor"},
+
+		{"|||", "ALTER ROLE clerk SET search_path = auth", "ALTER DATABASE template1 SET search_path = auth", "ALTER ROLE clerk RESET ALL"},
+		{"||", "GRANT idle TO clerk", "REVOKE idle FROM clerk"},
+		{"||", "GRANT barred TO postgres", "REVOKE barred FROM postgres"},
+		{"|||", "ALTER ROLE clerk PASSWORD 'a'", "ALTER ROLE postgres CONNECTION LIMIT 99", "ALTER ROLE staff LOGIN"},
+		{"||", "CREATE ROLE visitor IN ROLE staff", "DROP ROLE visitor"},
+		{"|||", "SET ROLE clerk; CREATE TEMP TABLE t ()", "ANALYZE notes", "ALTER TABLE first OWNER TO clerk"},
+		{"||", "BEGIN; GRANT barred TO clerk; ROLLBACK", "ALTER ROLE clerk SET work_mem = 100"},
+	} {
+		if got := doubts(m.around(test[1:]...)); got != test[0] {
+			t.Errorf("%q: the doubts are %q, want %q", test[1:], got, test[0])
 		}
 	}
 }
 
-// The partition leaves its parent at the command's first commit, and the trigger fires at its last.
-func TestPendingDetachIsNoticed(t *testing.T) {
+// The migration's document is written after the new owner's commit, and must not pass for its cause.
+func TestANewOwnerIsNoticedDuringAMigration(t *testing.T) {
 	t.Parallel()
-	m := follow(t, pgtest.Start(t).URL(), `CREATE TABLE visits (yr int) PARTITION BY LIST (yr);
+	m := follow(t, pgtest.Start(t).URL(), staff+"; CREATE TABLE other (id int)")
+	m.catchUp()
+	before, blocker, migration, migrated := m.catalog(), pgtest.Connect(t, m.ownerURL), pgtest.Connect(t, m.ownerURL), make(chan error, 1)
+	must(blocker.Exec(t.Context(), "BEGIN; SELECT FROM other"))(t)
+	go func() {
+		_, err := migration.Exec(t.Context(), "ALTER TABLE other ADD n int")
+		migrated <- err
+	}()
+	eventually(t, "the migration to wait", func() (waits bool) {
+		check(t, blocker.QueryRow(t.Context(), "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted").Scan(&waits))
+		return waits
+	})
+	m.insertAround("REASSIGN OWNED BY clerk TO staff")
+	must(blocker.Exec(t.Context(), "COMMIT"))(t)
+	check(t, <-migrated)
+	wantEqual(t, "doubts", doubts(m.atInserts(before, m.verify(), 2)), "|"+everyone)
+}
+
+// A reader may start from any entry that another has made, in the middle of a doubt too.
+func TestEveryReaderBuildsTheSameEntries(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), staff)
+	cat, start := m.catalog(), m.tables.Head()
+	m.insertAround("GRANT auditor TO clerk", "CREATE TABLE other ()", "REVOKE auditor FROM clerk", "ALTER ROLE anon BYPASSRLS", "CREATE TABLE last ()")
+	m.beat.Number++
+	must(m.source.Heartbeat(t.Context(), m.beat))(t)
+	read := func() (entries []*entry.Entry) {
+		defer m.stream.Close()
+		for !slices.ContainsFunc(entries, func(e *entry.Entry) bool { return e.Beat == m.beat }) {
+			entries = append(entries, must(m.stream.Next(t.Context()))(t)...)
+		}
+		return entries[:slices.IndexFunc(entries, func(e *entry.Entry) bool { return e.Beat == m.beat })]
+	}
+	first := read()
+	wantEqual(t, "doubts", doubts(m.atInserts(cat, first, 6)), "|"+strings.Repeat("clerk anon|", 4))
+	for held := range first {
+		head := start
+		if held > 0 {
+			head = first[held-1].Position
+		}
+		m.stream = must(m.source.Stream(t.Context(), m.generation, head, lastCatalog(cat, first[:held]...).Clone(), nil))(t)
+		again := read()
+		if len(again) != len(first) {
+			t.Fatalf("after %d entries, a reader finds %d of %d", held, len(again), len(first))
+		}
+		for i, e := range again {
+			want := *first[i]
+			if i < held {
+				want.Ops = nil
+			}
+			if string(entry.Append(nil, e)) != string(entry.Append(nil, &want)) {
+				t.Errorf("after %d entries, entry %d is %+v, want %+v", held, i, e, want)
+			}
+		}
+	}
+}
+
+// The partition leaves its parent at the command's first commit, and the event trigger fires at its last.
+func TestADetachActsAtItsFirstCommit(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), staff+`; CREATE TABLE visits (yr int) PARTITION BY LIST (yr);
 		CREATE TABLE visits_30 PARTITION OF visits FOR VALUES IN (2030)`)
-	reader := pgtest.Connect(t, m.ownerURL)
+	before, reader := m.catalog(), pgtest.Connect(t, m.ownerURL)
 	must(reader.Exec(t.Context(), "BEGIN; SELECT FROM visits"))(t)
 	detacher, detached := pgtest.Connect(t, m.ownerURL), make(chan error, 1)
 	go func() {
@@ -71,130 +227,24 @@ func TestPendingDetachIsNoticed(t *testing.T) {
 		check(t, reader.QueryRow(t.Context(), "SELECT inhdetachpending FROM pg_inherits").Scan(&pending))
 		return pending
 	})
-	m.catchUp()
-	wantEqual(t, "partitions", m.table("visits").Children, nil)
+	m.insertAround()
 	must(reader.Exec(t.Context(), "COMMIT"))(t)
 	check(t, <-detached)
+	wantEqual(t, "partitions", m.atInserts(before, m.verify(), 1)[0].TableNamed("public", "visits").Children, nil)
 }
 
-func lastCatalog(t *testing.T, e *entry.Entry) *catalog.Catalog {
-	t.Helper()
-	for _, op := range slices.Backward(e.Ops) {
-		if op.Kind == entry.SetCatalog {
-			return op.Catalog
-		}
-	}
-	t.Fatalf("the entry has no catalog: %+v", e)
-	return nil
-}
-
-func TestRowSeenOnlyWhileRevokedIsNeverDelivered(t *testing.T) {
+// The migration's document was written before the change, and commits after it.
+func TestAnOpenMigrationDoesNotBringOldRolesBack(t *testing.T) {
 	t.Parallel()
 	m := follow(t, pgtest.Start(t).URL(), staff)
-	for _, sql := range []string{"REVOKE staff FROM clerk", "INSERT INTO notes VALUES (1)", "DELETE FROM notes", "GRANT staff TO clerk"} {
-		m.exec(sql)
-	}
-	if changed := m.verify(); len(changed) != 1 {
-		t.Errorf("got %d entries, want the insert and the delete as one", len(changed))
-	}
-}
-
-func TestNewRoleMergesNothing(t *testing.T) {
-	t.Parallel()
-	m := follow(t, pgtest.Start(t).URL(), staff)
-	for _, sql := range []string{"INSERT INTO notes VALUES (1)", "CREATE ROLE temp_clerk IN ROLE staff", "INSERT INTO notes VALUES (2)"} {
-		m.exec(sql)
-	}
-	changed := append(m.verify(), m.catchUp()...)
-	if len(changed) != 3 || m.catalog().Role("temp_clerk") == nil {
-		t.Errorf("got %d entries, want two inserts and a catalog with the new role", len(changed))
-	}
-}
-
-// Each change lies between two inserts that the reader has not read.
-func TestOnlyChangesThatCanAlterAnAnswerMerge(t *testing.T) {
-	t.Parallel()
-	url := pgtest.Start(t).URL()
-	m := follow(t, url, staff+`; CREATE ROLE idle; CREATE ROLE spare BYPASSRLS; CREATE ROLE gone; CREATE ROLE relay;
-		CREATE ROLE readers; CREATE ROLE barred; CREATE ROLE member IN ROLE readers;
-		GRANT SELECT ON notes TO readers; CREATE POLICY bar ON notes AS RESTRICTIVE TO barred USING (false)`)
-	for i, test := range []struct {
-		change string
-		merges bool
-	}{
-		{"ALTER ROLE idle PASSWORD 'a'", false},
-		{"ALTER ROLE member PASSWORD 'a'", runsBefore16(t, url)},
-		{"ALTER ROLE readers LOGIN CONNECTION LIMIT 3", false},
-		{"ALTER ROLE spare NOBYPASSRLS", false},
-		{"ALTER ROLE spare RENAME TO other", false},
-		{"DROP ROLE gone", false},
-		{"GRANT idle, relay TO member", false},
-		{"REVOKE idle FROM member", false},
-		{"GRANT barred TO relay", true},
-		{"REVOKE relay FROM member", true},
-		{"CREATE ROLE bridge IN ROLE barred ROLE member", true},
-		{"DROP ROLE bridge", true},
-		{"ALTER ROLE member BYPASSRLS; ALTER ROLE member NOBYPASSRLS", true},
-		{"ALTER ROLE auditor NOBYPASSRLS; ALTER ROLE auditor BYPASSRLS PASSWORD 'a'", true},
-		{"GRANT pg_read_all_data TO idle", true},
-		{"DROP ROLE idle", true},
-		{"REVOKE readers FROM member; REVOKE SELECT ON notes FROM readers", true},
-		{"GRANT SELECT (id) ON notes TO PUBLIC", false},
-		{"DROP ROLE other", true},
-	} {
-		m.catchUp()
-		m.exec(fmt.Sprintf("INSERT INTO notes VALUES (%d)", 2*i))
-		m.exec(test.change)
-		m.exec(fmt.Sprintf("INSERT INTO notes VALUES (%d)", 2*i+1))
-		e := m.verify()[0]
-		if merged := len(e.Ops) > 1; merged != test.merges || (e.First != 0) != merged {
-			t.Errorf("%s: the first insert is one of %d ops, in a span from %s", test.change, len(e.Ops), e.First)
-		}
-	}
-}
-
-func runsBefore16(t *testing.T, url string) (old bool) {
-	t.Helper()
-	check(t, pgtest.Connect(t, url).QueryRow(t.Context(), "SELECT current_setting('server_version_num')::int < 160000").Scan(&old))
-	return old
-}
-
-// When the document catches up, the role has no grant. It still had one at the insert.
-func TestRoleChangeIsJudgedUnderEveryHeldCatalog(t *testing.T) {
-	t.Parallel()
-	m := follow(t, pgtest.Start(t).URL(), staff+"; CREATE ROLE readers ROLE clerk; GRANT SELECT ON notes TO readers")
 	m.catchUp()
-	migration := pgtest.Connect(t, m.ownerURL)
-	must(migration.Exec(t.Context(), "BEGIN; REVOKE SELECT ON notes FROM readers"))(t)
-	m.exec("REVOKE readers FROM clerk")
-	m.exec("INSERT INTO notes VALUES (1)")
+	before, migration := m.catalog(), pgtest.Connect(t, m.ownerURL)
+	must(migration.Exec(t.Context(), "BEGIN; REVOKE SELECT ON notes FROM staff"))(t)
+	m.insertAround("REVOKE staff FROM clerk")
 	must(migration.Exec(t.Context(), "COMMIT"))(t)
-	if got := role(lastCatalog(t, m.verify()[0]), "clerk"); slices.Contains(got.Inherits, "readers") {
-		t.Errorf("the insert is delivered under %+v", got)
-	}
-}
-
-// undoing undoes a change of roles after a check has seen it, and before the document can catch up.
-type undoing struct {
-	*Source
-	undo func()
-}
-
-func (u undoing) catchUp(ctx context.Context, refuted string) error {
-	u.undo()
-	return u.Source.catchUp(ctx, refuted)
-}
-
-func TestChangeThatOnlyACheckSawStillMerges(t *testing.T) {
-	t.Parallel()
-	m := follow(t, pgtest.Start(t).URL(), staff+"; CREATE POLICY bar ON notes AS RESTRICTIVE TO auditor USING (false)")
-	m.catchUp()
-	m.stream.roles.database = undoing{m.source, func() { m.exec("REVOKE auditor FROM clerk") }}
-	for _, sql := range []string{"GRANT auditor TO clerk", "INSERT INTO notes VALUES (1)", "DELETE FROM notes"} {
-		m.exec(sql)
-	}
-	if changed := m.verify(); len(changed) != 1 {
-		t.Errorf("got %d entries, want the insert and the delete as one", len(changed))
+	m.insertAround()
+	if at := m.atInserts(before, m.verify(), 3); doubts(at) != "|clerk|" || clerkIsStaff(at[2]) {
+		t.Errorf("the doubts are %q, and the last insert is judged under %+v", doubts(at), role(at[2], "clerk"))
 	}
 }
 
@@ -241,7 +291,7 @@ func TestCommitWaitsUntilACheckCanSeeItsRoles(t *testing.T) {
 	waitFor("")
 	check(t, <-committed)
 	changed := m.verify()
-	if countOps(changed[:1], entry.Insert) != 1 || len(role(lastCatalog(t, changed[0]), "clerk").Inherits) > 0 {
+	if countOps(changed[:1], entry.Insert) != 1 || lastCatalog(nil, changed[0]) == nil || clerkIsStaff(lastCatalog(nil, changed[0])) {
 		t.Errorf("the insert is delivered under the old roles: %+v", changed[0])
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/lsn"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -25,7 +24,7 @@ import (
 
 const (
 	// copyWorkers is how many tables are copied at once. With one more connection for the control
-	// row and one for the slot, a node holds at most five, and the next in line has room beside it.
+	// row and one for a seat, a node holds five of the role's six, and the next in line has room.
 	copyWorkers = 3
 
 	// maxIdle is shorter than idle_session_timeout, so the database ends only the connections of a
@@ -72,9 +71,6 @@ type Config struct {
 	Private bool
 	// KeepSlot makes a private slot last until Close, so a stream can be opened again after a failure.
 	KeepSlot bool
-	// PeerHeads, if set, gives the last commits that the other nodes hold of this history. It may
-	// wait a moment to hear from them.
-	PeerHeads func(context.Context) []lsn.Position
 }
 
 // Source is a bounded pool of connections to the database. It holds none while it is not used.
@@ -124,6 +120,7 @@ func Open(config Config) (*Source, error) {
 	maps.Copy(conn.RuntimeParams, settings)
 	s.replication = conn.Copy()
 	s.replication.DialFunc = paced(conn.DialFunc)
+	conn.DialFunc = unblocked(conn.DialFunc)
 	meter(conn, open)
 	meter(s.replication, open)
 	maps.Copy(s.replication.RuntimeParams, map[string]string{

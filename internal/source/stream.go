@@ -62,17 +62,22 @@ type Stream struct {
 // Entries up to head have no Ops. They let the caller check that the primary made the same commits,
 // because a primary that was restored to its past uses positions again without any error.
 func (s *Source) Stream(ctx context.Context, generation uint64, head lsn.Position, cat *catalog.Catalog, offer func(*entry.Part)) (*Stream, error) {
-	conn, start, err := s.startReplication(ctx, generation, head, cat)
+	conn, slot, err := s.startReplication(ctx, generation, head, cat)
 	if err != nil {
 		return nil, explain("opening the log", err)
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	st := &Stream{
-		source: s, generation: generation, start: start, conn: conn,
+		source: s, generation: generation, start: slot.Confirmed, conn: conn,
 		queue: newQueue(), stop: stop, pinged: make(chan struct{}, 1),
 	}
 	if cat.Trigger != nil && !s.config.Private {
-		st.roles = &roleGate{database: s, queue: st.queue, catalogs: []*catalog.Catalog{cat}, vouched: head, peerHeads: s.config.PeerHeads}
+		tail := newLogTail(s, slot)
+		st.roles = &roleGate{source: s, queue: st.queue, tail: tail, head: head, catalog: cat, doubt: cat.Doubt}
+		st.running.Go(func() {
+			stop(tail.run(ctx))
+			tail.end(context.Cause(ctx))
+		})
 		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
 		st.recopier = newRecopier(s, cat)
 		st.running.Go(func() { st.recopier.run(ctx) })
@@ -89,11 +94,11 @@ func (s *Source) Stream(ctx context.Context, generation uint64, head lsn.Positio
 }
 
 // startReplication reads the slot's state after it has taken the slot, when nobody else can move it.
-func (s *Source) startReplication(ctx context.Context, generation uint64, head lsn.Position, cat *catalog.Catalog) (_ *pgconn.HijackedConn, start lsn.Position, err error) {
+func (s *Source) startReplication(ctx context.Context, generation uint64, head lsn.Position, cat *catalog.Catalog) (_ *pgconn.HijackedConn, slot Slot, err error) {
 	conn := s.swapSlotHolder(nil)
 	if conn == nil {
-		if conn, err = pgconn.ConnectConfig(ctx, s.replication); err != nil {
-			return nil, 0, err
+		if conn, err = s.connectReplication(ctx, cat); err != nil {
+			return nil, slot, err
 		}
 	}
 	defer conn.Close(ctx)
@@ -102,18 +107,18 @@ func (s *Source) startReplication(ctx context.Context, generation uint64, head l
 		options = beforeCommit
 	}
 	startErr := whenReleased(ctx, func() error { return requestLog(ctx, conn, s.slotName(generation), options) })
-	slot, err := s.Slot(ctx, generation)
+	slot, err = s.Slot(ctx, generation)
 	if err == nil {
 		err = slot.continues(head)
 	}
 	if err != nil {
-		return nil, 0, err
+		return nil, slot, err
 	}
 	if startErr != nil {
-		return nil, 0, startErr
+		return nil, slot, startErr
 	}
 	hijacked, err := conn.Hijack()
-	return hijacked, slot.Confirmed, err
+	return hijacked, slot, err
 }
 
 // requestLog asks for position 0/0, which means the confirmed position. After a refusal it leaves
@@ -178,12 +183,12 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
 		if bytes += len(data); bytes%reportBytes < len(data) {
 			slog.Info("reading a large transaction", "mib", bytes>>20)
 		}
+		if bytes%tailBytes < len(data) && st.roles != nil {
+			signal(st.roles.tail.wanted) // The physical log of a large transaction is read beside it.
+		}
 		e, err := decoder.Feed(data)
 		if e != nil {
 			st.heard.Store(true)
-			if st.roles != nil {
-				st.roles.unseen.add(streamedCommit{position: e.Position, transaction: decoder.Transaction()})
-			}
 			err, bytes = st.queue.put(ctx, e, bytes), 0
 		}
 		if err != nil {

@@ -37,8 +37,7 @@ type Config struct {
 	Users int
 	// Seed chooses the transactions.
 	Seed uint64
-	// RolesChange lets any client get a merged step that names its span, as on PostgreSQL around a
-	// change of roles, or the reset mismatch if it resumes inside one. The report counts both.
+	// RolesChange allows the reset roles, which PostgreSQL causes if its roles change twice in a row.
 	RolesChange bool
 }
 

@@ -116,11 +116,8 @@ func (j *judge) move(e *event) {
 	} else if e.position < j.position {
 		j.fault(Ordered, e, "its position went back from %s", j.position)
 	}
-	if e.first > e.position || e.first != 0 && !j.record.rolesChange && (!j.trace.merge || e.first <= j.position) {
+	if e.first > e.position || e.first != 0 && (!j.trace.merge || e.first <= j.position) {
 		j.fault(Unskipped, e, "a step after %s was merged from %s", j.position, e.first)
-	}
-	if e.first != 0 && e.first <= j.position {
-		j.report.Overlaps++
 	}
 	// unbroken has the results before this event of the subscriptions that it does not reset.
 	unbroken := maps.Clone(j.held)
@@ -141,14 +138,7 @@ func (j *judge) move(e *event) {
 	if newHistory || j.trace.merge && e.first != 0 {
 		return
 	}
-	end := j.number
-	if e.first != 0 && j.record.rolesChange {
-		// Only the commits that are surely before the span must have had steps of their own.
-		last, _ := j.ledger.at(e.first - 1)
-		end = min(end, last+1)
-		j.report.Merged++
-	}
-	for number := before + 1; number < end; number++ {
+	for number := before + 1; number < j.number; number++ {
 		for s, rows := range unbroken {
 			if j.answer(number, s) != rows {
 				j.fault(Unskipped, e, "it went from commit %d to %d, and commit %d changed %q", before, j.number, number, queries[s.query].name)
@@ -191,7 +181,7 @@ func (j *judge) apply(e *event, c change) {
 		if held {
 			j.report.Resets[c.reason]++
 		}
-		if held && !slices.Contains(resetReasons, c.reason) && (c.reason != "mismatch" || !j.record.rolesChange) {
+		if held && !slices.Contains(resetReasons, c.reason) && (c.reason != "roles" || !j.record.rolesChange) {
 			j.fault(Resumed, e, "%q was reset for the reason %q", name, c.reason)
 		}
 	case client.ChangeUpdate:

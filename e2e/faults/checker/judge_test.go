@@ -83,14 +83,10 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 			mergeSteps(t)
 		}, ""},
 		"roles change, and a merge is silent": {func(r *record, t *trace) { r.rolesChange = true; mergeSteps(t) }, Unskipped},
-		"roles change, and a span is too short": {func(r *record, t *trace) {
-			r.rolesChange, t.events[11].first = true, t.events[11].position
-			mergeSteps(t)
-		}, Unskipped},
 		"roles change, and a merge is named": {func(r *record, t *trace) {
 			r.rolesChange, t.events[11].first = true, t.events[10].position
 			mergeSteps(t)
-		}, ""},
+		}, Unskipped},
 		"a delay is not marked": {func(_ *record, t *trace) { delay(t, flawlessCommits-1, 3*time.Second) }, Marked},
 		"a delay is marked": {func(_ *record, t *trace) {
 			delay(t, 10, 3*time.Second)

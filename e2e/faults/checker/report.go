@@ -34,11 +34,6 @@ type Report struct {
 	Commits int
 	// Steps counts the steps that were checked, and Replayed those of them that followed a resume.
 	Steps, Replayed int
-	// Merged counts the steps that named a span to a client that had not asked for merge.
-	Merged int
-	// Overlaps counts the spans that began at or before the client's position. Only nodes that have
-	// lost what they delivered can cause one.
-	Overlaps int
 	// Resets counts the subscriptions' resets by reason, without first results. They break no
 	// promise, so it is for the caller to say whether its faults should have caused any.
 	Resets map[string]int

@@ -89,9 +89,6 @@ func (d *Decoder) Feed(message []byte) (*entry.Entry, error) {
 	return nil, fmt.Errorf("%w: kind %q", errMalformed, message[0])
 }
 
-// Transaction is the ID of the transaction that began last.
-func (d *Decoder) Transaction() uint32 { return d.id }
-
 func (d *Decoder) describe(message []byte) error {
 	r := reader{rest: string(message[1:])}
 	id, rel := readRelation(&r)

@@ -43,6 +43,8 @@ var recentServer = requirement{"current_setting('server_version_num')::int >= 15
 // requirements are those of Install.
 var requirements = []requirement{
 	recentServer,
+	{"current_setting('server_version_num')::int < 190000",
+		"the server is too new: Fanlight knows the log of PostgreSQL 15 to 18"},
 	{"current_setting('is_superuser')::boolean",
 		"the login is not a superuser: only a superuser can create event triggers"},
 	{"NOT pg_is_in_recovery()",

@@ -45,23 +45,12 @@ type Catalog struct {
 type Trigger struct {
 	// RoleStamp is a digest of the roles that the document describes.
 	RoleStamp string `json:"role_stamp"`
-	// RoleEpoch rises when the document catches up with a change that Roles does not show, such as
-	// one of owners or settings.
+	// RoleEpoch rises when the document catches up with a change of owners.
 	RoleEpoch int `json:"role_epoch"`
-	// Roles is by name.
-	Roles map[string]RoleVersion `json:"roles,omitempty"`
-}
-
-// RoleVersion holds the versions of a role's rows in PostgreSQL. Unlike values, they also show a
-// change that was undone.
-type RoleVersion struct {
-	ID  uint32 `json:"id"`
-	Row string `json:"row"`
-	// Login is a digest of the attributes that no answer depends on, without any secret. It is empty
-	// if the role has an attribute whose brief loss would forbid rows.
-	Login string `json:"login,omitempty"`
-	// Memberships is by the name of the granted role.
-	Memberships map[string]string `json:"memberships,omitempty"`
+	// SettingsStamp has the versions of the rows that Settings comes from.
+	SettingsStamp string `json:"settings_stamp,omitempty"`
+	// Snapshot is set if a reader asked for the document. It has the changes of all that this sees.
+	Snapshot string `json:"snapshot,omitempty"`
 }
 
 // Setting is the value that every session starts with. It is withheld if it may be a secret.
@@ -112,6 +101,8 @@ type Schema struct {
 
 // Role is a database role. Passwords are never in the catalog.
 type Role struct {
+	// ID is the OID on PostgreSQL, and zero on the stand-in.
+	ID        uint32 `json:"id,omitempty"`
 	Name      string `json:"name"`
 	Superuser bool   `json:"superuser,omitempty"`
 	BypassRLS bool   `json:"bypass_rls,omitempty"`

@@ -133,6 +133,7 @@ WHERE p.oid >= 16384 AND p.prokind = 'f' AND t.typname NOT IN ('trigger', 'event
 -- Before PostgreSQL 16, a membership has no inherit_option, and the member's own setting decides.
 CREATE OR REPLACE VIEW fanlight.described_roles AS
 SELECT r.oid, jsonb_build_object(
+  'id', r.oid::bigint,
   'name', r.rolname,
   'superuser', r.rolsuper,
   'bypass_rls', r.rolbypassrls,
@@ -156,7 +157,8 @@ BEGIN
   RETURN json_strip_nulls(jsonb_build_object(
     'version', 1,
     'trigger', jsonb_build_object('role_stamp', fanlight.role_stamp(), 'role_epoch', (SELECT role_epoch FROM fanlight.state),
-      'roles', fanlight.role_versions()),
+      'settings_stamp', (SELECT string_agg(version::text, ' ' ORDER BY setdatabase) FROM fanlight.settings),
+      'snapshot', (SELECT snapshot FROM fanlight.state)),
     'collation', (SELECT fanlight.describe_collation(to_jsonb(d)) FROM pg_database d WHERE datname = current_database()),
     'roles', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_roles),
     'tables', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_tables),

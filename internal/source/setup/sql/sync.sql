@@ -126,9 +126,7 @@ BEGIN
   END IF;
 
   INSERT INTO fanlight.resend SELECT id, NULL FROM unnest(outdated) id;
-  UPDATE fanlight.state SET database_facts = facts, role_epoch = role_epoch + (database_facts <> facts IS TRUE)::int,
-    owners = fanlight.owners()
-  FROM fanlight.database_facts() facts;
+  UPDATE fanlight.state SET role_epoch = role_epoch + fanlight.owners_changed()::int, ownership = ARRAY(SELECT fact FROM fanlight.ownership);
   latest := fanlight.document();
   UPDATE fanlight.catalog SET document = latest WHERE document <> latest;
   PERFORM fanlight.resend_rows(id) FROM unnest(small) id;
@@ -136,18 +134,11 @@ BEGIN
   UPDATE fanlight.state SET syncing = false;
 END $$;
 
--- Brings the document up to date with changes that fired no trigger. `refuted` is a stamp that the
--- caller has seen to be wrong. If it is right again, a change was undone, and only the epoch can say so.
-CREATE OR REPLACE FUNCTION fanlight.catch_up(refuted text DEFAULT NULL) RETURNS void
+-- Brings the document up to date with changes that fired no trigger.
+CREATE OR REPLACE FUNCTION fanlight.catch_up() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM FROM fanlight.state FOR UPDATE;
-  UPDATE fanlight.state SET role_epoch = role_epoch + 1 WHERE owners <> fanlight.owners();
   PERFORM fanlight.sync();
-  IF refuted = (SELECT document::json #>> '{trigger,role_stamp}' FROM fanlight.catalog) THEN
-    UPDATE fanlight.state SET role_epoch = role_epoch + 1;
-    PERFORM fanlight.sync();
-  END IF;
 END $$;
 
 -- A copy reads at an old snapshot, to which a truncated or rewritten table looks empty. This locks

@@ -24,10 +24,25 @@ BEGIN
       AND (pg_my_temp_schema() <> 0 OR current_query() ~* '\m(pg_)?temp(orary)?\M')) THEN
     PERFORM FROM fanlight.state FOR UPDATE;
   END IF;
-  IF (SELECT owners <> fanlight.owners() FROM fanlight.state) THEN
+  IF fanlight.owners_changed() THEN  -- This command may hide that.
     PERFORM fanlight.catch_up();
   END IF;
+  IF tg_tag = 'ALTER TABLE' AND current_query() ~* 'concurrently' THEN
+    UPDATE fanlight.state SET id = id;
+  END IF;
 END $$;
+
+-- DETACH PARTITION CONCURRENTLY acts at a commit of its own, before its event trigger fires.
+CREATE OR REPLACE FUNCTION fanlight.before_commit() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM fanlight.sync();
+  RETURN NULL;
+END $$;
+DROP TRIGGER IF EXISTS before_commit ON fanlight.state;
+CREATE CONSTRAINT TRIGGER before_commit AFTER UPDATE OF id ON fanlight.state INITIALLY DEFERRED
+FOR EACH ROW EXECUTE FUNCTION fanlight.before_commit();
+ALTER TABLE fanlight.state ENABLE ALWAYS TRIGGER before_commit;
 
 CREATE OR REPLACE FUNCTION fanlight.after_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -68,7 +83,8 @@ BEGIN
   EXECUTE format('GRANT USAGE ON SCHEMA fanlight TO %I', engine);
   EXECUTE format('GRANT SELECT ON fanlight.catalog TO %I', engine);
   EXECUTE format('GRANT SELECT, UPDATE ON fanlight.control TO %I', engine);
-  EXECUTE format('GRANT EXECUTE ON FUNCTION fanlight.check_roles, fanlight.catch_up, fanlight.hold_tables, '
+  EXECUTE format('GRANT EXECUTE ON FUNCTION fanlight.read_log, fanlight.current_stamp, fanlight.log_roles, '
+    'fanlight.catch_up, fanlight.hold_tables, '
     'fanlight.mark_restart_point, fanlight.begin_copy, fanlight.send_copy, fanlight.abandon_copies TO %I', engine);
   GRANT USAGE ON SCHEMA fanlight TO pg_database_owner;
   GRANT SELECT ON fanlight.catalog, fanlight.control, fanlight.recopy, fanlight.resend, fanlight.resend_n_seq,

@@ -6,8 +6,7 @@ SET LOCAL DateStyle = 'ISO, MDY';
 SET LOCAL IntervalStyle = postgres;
 SET LOCAL standard_conforming_strings = on;
 
-CREATE TABLE fanlight.state (role_epoch int);
+CREATE TABLE fanlight.state (role_epoch int, snapshot text);
 CREATE TABLE fanlight.tables (id oid, missing jsonb, copying bigint);
 CREATE VIEW fanlight.roles AS SELECT oid, rolname, rolsuper, rolinherit, rolbypassrls FROM pg_roles;
-CREATE FUNCTION fanlight.role_versions() RETURNS jsonb LANGUAGE sql RETURN NULL::jsonb;
 CREATE FUNCTION fanlight.role_stamp() RETURNS text LANGUAGE sql RETURN '';
