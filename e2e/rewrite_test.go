@@ -17,7 +17,6 @@ import (
 var (
 	rewriteRows   = flag.Int("rewrite-rows", 100_000, "the size of the table in TestRewriteOfALargeTable")
 	rewriteInline = flag.Bool("rewrite-inline", false, "have the migration send all rows itself, for comparison")
-	rewriteTwice  = flag.Bool("rewrite-twice", false, "alter the table again while it is being read")
 )
 
 // delays collects durations from several goroutines.
@@ -74,16 +73,24 @@ func TestRewriteOfALargeTable(t *testing.T) {
 	}
 
 	const ordersSQL = "SELECT total FROM orders WHERE id = 1"
-	var others, writes, ignored delays
+	var others, duringCopy, writes, ignored delays
 	rewritten := make(chan time.Time, len(cluster.Nodes))
 	var orders []*client.Subscription
 	for _, node := range cluster.Nodes {
+		var markedAt time.Time
 		c := connect(t, client.Config{URLs: []string{node.URL}, Token: userToken(t, cluster.JWTSecret, "1"), OnEvent: func(e *client.Event) {
 			for _, change := range e.Changes {
-				if change.Subscription.Query().SQL != ordersSQL && change.Kind == client.ChangeUpdate {
-					others.add(time.Since(e.CommitTime))
-				} else if change.Subscription.Query().SQL == ordersSQL && len(change.Rows) == 1 && change.Rows[0][0].Text == "2" {
-					rewritten <- time.Now()
+				switch {
+				case change.Kind == client.ChangeStale:
+					markedAt = time.Now()
+				case change.Subscription.Query().SQL == ordersSQL:
+					if len(change.Rows) == 1 && change.Rows[0][0].Text == "2" {
+						rewritten <- time.Now()
+					}
+				case change.Kind == client.ChangeUpdate:
+					if others.add(time.Since(e.CommitTime)); !markedAt.IsZero() && e.CommitTime.After(markedAt) {
+						duringCopy.add(time.Since(e.CommitTime))
+					}
 				}
 			}
 		}})
@@ -108,9 +115,6 @@ func TestRewriteOfALargeTable(t *testing.T) {
 	committed := time.Now()
 	time.Sleep(20 * time.Millisecond) // The write that waited for the migration's own lock is left out.
 	writes.take()
-	if *rewriteTwice {
-		pgtest.Exec(t, db, "ALTER TABLE orders ADD extra int")
-	}
 	var last time.Time
 	for range cluster.Nodes {
 		select {
@@ -122,6 +126,7 @@ func TestRewriteOfALargeTable(t *testing.T) {
 	time.Sleep(time.Second)
 	t.Logf("the migration took %s, and its result was on every node %s later", committed.Sub(started).Round(time.Millisecond), last.Sub(committed).Round(time.Millisecond))
 	t.Logf("another table's delay: %s", others.take())
+	t.Logf("the same, for commits after the stale mark: %s", duringCopy.take())
 	t.Logf("writes to the table after the migration: %s", writes.take())
 	for _, s := range orders {
 		if result := s.Result(); len(result.Rows) != 1 || result.Rows[0][0].Text != "2" {

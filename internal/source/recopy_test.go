@@ -258,26 +258,43 @@ func TestADeposedReadersStepsAreRefused(t *testing.T) {
 	m.verify()
 }
 
-func TestAReadGivesWayToAMigration(t *testing.T) {
+// The log would carry an open transaction's rows with the label that they were written under.
+func TestARenamedLabelWaitsForOpenWriters(t *testing.T) {
 	m := followLarge(t)
-	id := m.table("keyed").ID
-	reading, stop := context.WithCancel(t.Context())
-	defer stop()
-	reader := must(pgtest.Connect(t, m.engineURL).Begin(t.Context()))(t)
-	must(reader.Exec(t.Context(), "LOCK TABLE keyed IN ACCESS SHARE MODE"))(t)
-	rival := make(chan error, 1)
-	go func() { rival <- m.source.awaitRival(t.Context(), reading, id) }()
-	m.exec("UPDATE keyed SET n = 1 WHERE id = 1; CREATE INDEX ON keyed (mood)")
-	select {
-	case err := <-rival:
-		t.Fatalf("it gave way to a writer, with %v", err)
-	case <-time.After(3 * yieldPoll):
-	}
+	writer := must(pgtest.Connect(t, m.ownerURL).Begin(t.Context()))(t)
+	must(writer.Exec(t.Context(), "UPDATE keyed SET n = 1 WHERE id = 1"))(t)
 	var migration sync.WaitGroup
-	migration.Go(func() { m.exec("ALTER TABLE keyed ADD c int") })
-	wantError(t, <-rival, errRaced)
-	check(t, reader.Rollback(t.Context()))
+	migration.Go(func() { m.exec("ALTER TYPE mood RENAME VALUE 'label 0' TO 'renamed'") })
+	for started := time.Now(); time.Since(started) < time.Second; {
+		m.catchUp()
+	}
+	check(t, writer.Commit(t.Context()))
 	migration.Wait()
+	m.verify()
+}
+
+func TestAReadGivesWayToAMigrationAndNotToWriters(t *testing.T) {
+	t.Parallel()
+	const rows = 2_000_000
+	m := prepare(t, pgtest.Start(t).URL(), fmt.Sprintf("CREATE TABLE long AS SELECT generate_series(1, %d) AS n", rows))
+	id := must(readCatalog(t.Context(), m.source.pool))(t).TableNamed("public", "long").ID
+	conn := pgtest.Connect(t, m.ownerURL)
+	readBeside := func(sql string) (read *tableRead, err error) {
+		var reader sync.WaitGroup
+		reader.Go(func() { read, err = m.source.readTable(t.Context(), id) })
+		for copying := false; !copying; {
+			const active = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'COPY%')"
+			check(t, conn.QueryRow(t.Context(), active).Scan(&copying))
+		}
+		must(conn.Exec(t.Context(), sql))(t)
+		reader.Wait()
+		return read, err
+	}
+	if read := must(readBeside("INSERT INTO long VALUES (0)"))(t); read.rows != rows {
+		t.Errorf("it read %d rows", read.rows)
+	}
+	_, err := readBeside("ALTER TABLE long ALTER n SET DEFAULT 1")
+	wantError(t, err, errRaced)
 }
 
 func TestTablesThatTheTriggerCannotReadAreCopiedAfterIt(t *testing.T) {
