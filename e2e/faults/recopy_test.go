@@ -179,6 +179,9 @@ func TestALargeTableIsCopiedAgainWhileTheOthersGoOn(t *testing.T) {
 	if !newcomer.all(client.Loading) {
 		t.Errorf("a new subscription got %+v during the copy", newcomer.Results(newcomer.items...))
 	}
+	if copying := r.metric("fanlight_tables_copying", emptied); copying != 1 {
+		t.Errorf("the metric counts %v tables", copying)
+	}
 
 	release()
 	eventually(t, "the copy to end", func() bool { return shoppers["online"].all(client.Live) })

@@ -27,6 +27,7 @@ func newMetrics(e *Engine) *metrics {
 	gauge("fanlight_window_limit_bytes", "The bytes at which the node refuses new windows.", func() float64 { return float64(e.config.Limits.NodeBytes) })
 	gauge("fanlight_waiting_runners", "Users whose subscribe, resume or catch-up waits for a core.", func() float64 { return float64(e.turns.queued()) })
 	gauge("fanlight_shard_lag_seconds", "How far the slowest shard is behind this node's log.", func() float64 { return e.shardLag().Seconds() })
+	gauge("fanlight_tables_copying", "Tables that are being copied again after a migration.", func() float64 { return float64(e.tablesCopying()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "fanlight_window_rebuilds_total", Help: "Commits after which a user's windows were computed afresh because of an error.",
 	}, func() float64 { return float64(counts.Rebuilds.Load()) })
@@ -50,6 +51,13 @@ func (e *Engine) shardLag() (lag time.Duration) {
 		}
 	}
 	return lag
+}
+
+func (e *Engine) tablesCopying() int {
+	if ep := e.current.Load(); ep != nil {
+		return len(ep.log.Head().Catalog.Copying())
+	}
+	return 0
 }
 
 func observeSince(delay prometheus.Observer, commitMicros int64) {
