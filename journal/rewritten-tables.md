@@ -34,8 +34,9 @@ move some work into the migration, which formats the text.
 
 ## Choice and its limit
 
-Batches. They do hold up other tables, by about a second for each million rows, so for very large
-tables the second option is still the better one.
+Batches. They do hold up other tables, by about a second for each million rows, so they are now used
+only up to 4 MiB, which is about the size of a bulk commit of 40,000 rows. Below that, one exact step
+is better than a reset. [Larger tables](#large-tables) are copied afterwards.
 
 ## Knowing when
 
@@ -48,44 +49,49 @@ Partitions need none of this. Each is a table of its own, and the parent is plan
 so `ATTACH` and `DETACH` only change the catalog. Publishing through the root would have meant
 sending the whole parent again for each of them, and for each `TRUNCATE` of a partition.
 
-## A design that would not hold up other tables
+## Large tables
 
-This is the second option, worked out and not built. Nothing in it is measured. It would apply only
-above a size, since for a small table one exact step is better than a reset, and it would replace
-the three cases that copy every table again today.
+The trigger only marks the table in the catalog. The problem is then to get rows from a table that is
+being written, and to line them up with its changes in the log, in a way that every reader builds alike.
 
-1. **The trigger voids the table.** It sends no rows, and sets the table's `void` number in the
-   catalog: one more than the last. From that position the store holds no rows for it. A second
-   rewrite raises the number, which cancels a copy under way.
-2. **Its subscriptions go stale, and the rest go on.** A plan that reads a void table, also through
-   a policy, a view or a function, is parked: stale at that position, with no steps, and new ones
-   refused with a time to retry. That is P6's exception. It needs a stale mark for one subscription
-   on the wire, where today there is one for the connection. A parked subscription still ends when
-   a grant is revoked, because planning needs no rows.
-3. **Changes to a void table are kept, not applied.** They stay in the log, and each node keeps them
-   in a list by position. The list is part of a checkpoint.
-4. **The reader copies the table** from the snapshot of a temporary slot, which gives a position S
-   that the copy is exact at. It holds the table as the first copy does, and gives up if the number
-   has risen. The rows travel as parts, which nodes already forward and unpack beside the log and
-   which mean nothing until an entry names them. Each node builds the table and its indexes from
-   them outside the writer, and then applies its kept changes after S.
-5. **A commit on the primary splices it in.** When a majority has synced the parts, the reader writes
-   the table, the number, S and the parts' hash to a published row, under its lease. That commit has
-   a position M, so every reader builds the same entry for it, and the chain's hash needs no change.
-   At M a node applies the last kept changes, swaps the table in and lists it as reshaped. Its
-   parked subscriptions get a reset at M, and so does one that resumes from between the two positions.
-
-| failure | what happens |
+| option | why not |
 |---|---|
-| The reader dies before M. | The next sees a void table in its catalog, and starts again. Unnamed parts are dropped. |
-| A node reaches M without the parts. | It fetches them from a peer by their hash, or takes a checkpoint from after M. It is not ready meanwhile. |
-| No node has them. | A new history, as for any lost log. |
-| The table is written faster than it is copied. | The kept changes are capped, and past the cap there is a new history. |
+| A temporary slot's snapshot, relayed as parts beside the log | A second thing to relay, fetch and keep in checkpoints. The slot waits for every open transaction on the server, and takes a replication connection. |
+| Chunks by key through the log, each under a `SHARE` lock, into a store that tolerates missing rows | Each chunk queues all writers behind the slowest open one. An update that moves a key into the copied range, with an unchanged TOAST value, leaves a row that no chunk will send. A table without a key has no ranges. |
+| The same with no lock: a chunk's row counts only if its key has not changed since the mark | It needs tombstones in checkpoints, and has the same two holes. With duplicate rows and no key, a delete does not say whether it took a copy that was already sent. |
+| The reader keeps the table's changes in memory, and sends them after the rows | The last changes can only be handed over under a lock, or another reader could not build the last entry. |
+| **One snapshot, sent through the log in small commits. Changes wait in a backlog, and are replayed by transaction ID.** | Chosen. A new reader starts the copy again, and does not carry on. |
 
-Sending the rows through the primary's log in many small transactions would need no parts or
-fetching. But it writes the table to the log twice, and each batch still delays what is behind it.
-It is the fallback if step 4 proves too large.
+None of the first four was built. Chunks by key would let a new reader carry on, and I expected to
+build them. But both need a query, and planning a query runs the functions in the table's index
+expressions, as a superuser or as the engine. That was one of the cases that copied every table. Only
+`COPY` of a whole table plans nothing.
 
-The hard parts are the snapshot of step 4, which waits for open transactions and needs one of the 8
-connections and a second slot, and step 3's list in checkpoints. The simulation should crash the
-reader at each step before any of this meets PostgreSQL.
+With one snapshot, keys, TOAST values and duplicates need no thought: the replayed changes are exactly
+those that the snapshot lacks, in order, and the store checks them as strictly as any others. Three
+things keep it small.
+
+- **The backlog is an ordinary table** that exists only in the nodes' catalog. The decoder turns a
+  change into an insert there. Relays, checkpoints and new nodes needed no change.
+- **Transaction IDs line up the snapshot with the log.** `pg_current_snapshot()` says which deferred
+  changes the rows already have, so there is no lock, no slot and no wait for open transactions.
+- **Being parked is a function of the catalog.** So a resume needs no new request, and the node that
+  takes it knows from the position alone which results the client holds as stale.
+
+### What nearly went wrong
+
+These were found on paper or are pinned by tests in `internal/source/recopy_test.go`.
+
+- Holding the snapshot while sending at a gentle pace would hold `ACCESS SHARE` for seconds. The next
+  statement of the same migration would wait for it, and the application behind that. So the table is
+  read at full speed into memory, and the read gives way. I first wanted the read to grow more
+  stubborn each time, to be sure of an end. A migration of twenty statements would then have taught it
+  to block the application, so it always gives way, and the table stays stale instead.
+- PostgreSQL logs a commit before queries see it. A replay step could take such a change from the
+  backlog, and a second attempt's snapshot might still not see it. So a step takes only changes that a
+  snapshot of its own time saw. For the same reason an attempt fences off the last one before it takes its snapshot.
+- The trigger still takes a `SHARE` lock. A renamed label locks no table, and an open writer's rows
+  would reach the backlog with the old label.
+- A first copy cannot join a copy halfway, because it lacks the backlog. Clearing the marks for it is
+  safe only together with a request to copy everything: a deposed reader that did it late would
+  otherwise turn its successor's half of a table into a whole one.

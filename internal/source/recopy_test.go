@@ -209,6 +209,21 @@ func TestALargeBacklogIsReplayedInStepsAndSurvivesATakeover(t *testing.T) {
 	m.verify()
 }
 
+func TestACopyOutlivesACrashOfTheDatabase(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	m := follow(t, server.URL(), largeTables)
+	m.exec(allTablesAreLarge + ";" + rewriteKeyed)
+	m.until(m.bringsRows)
+	m.exec("UPDATE keyed SET id = -id WHERE id % 100 = 0")
+	server.Crash(t)
+	m.stream.Close()
+	server.Restart(t)
+	eventually(t, "a new stream", func() bool { return m.connect() == nil })
+	eventually(t, "a heartbeat", func() bool { _, err := m.tryCatchUp(); return err == nil })
+	m.verify()
+}
+
 // Transactions that are open across the snapshot, and across the end.
 func TestACopyWaitsForNoWriter(t *testing.T) {
 	m := followLarge(t)
@@ -227,7 +242,6 @@ func TestACopyWaitsForNoWriter(t *testing.T) {
 	m.verify()
 }
 
-// A node that is far behind, or a new reader, can get many commits as one entry or in one go.
 func TestEveryReaderBuildsTheSameCopy(t *testing.T) {
 	m := followLarge(t)
 	before := reopened(t, m.tables)
