@@ -120,7 +120,7 @@ func (c *devCommand) printAdvice(to io.Writer, cluster *local.Cluster, demoURL s
 	for _, node := range cluster.Nodes {
 		fmt.Fprintf(&b, "  %-9s %s, admin %s, pid %d\n", node.Name, node.URL, node.Admin, node.PID)
 	}
-	fmt.Fprintf(&b, "  database  %s\n  secret    %s\n  logs      %s\n", cluster.DB, cluster.JWTSecret, cluster.Dir)
+	fmt.Fprintf(&b, "  dashboard %s\n  database  %s\n  secret    %s\n  logs      %s\n", cluster.Nodes[0].Admin, cluster.DB, cluster.JWTSecret, cluster.Dir)
 	psql := func(sql string) string { return fmt.Sprintf("psql %s -c %s", shellQuote(cluster.DB), shellQuote(sql)) }
 	watch := fmt.Sprintf("%s watch --url %s --token %s", shellQuote(cluster.Nodes[0].Command[0]), strings.Join(cluster.URLs(), ","), token)
 	advise := func(text, command string) { fmt.Fprintf(&b, "\n%s\n\n  %s\n", text, command) }

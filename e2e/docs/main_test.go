@@ -27,10 +27,9 @@ func newClone(t *testing.T) *doctest.Shell {
 	sh := newShell(t)
 	sh.Set("SOURCE", doctest.Root())
 	sh.Set("GOBIN", t.TempDir())
-	// With -trimpath, each copy uses the packages that were built for the last.
 	sh.Run(`mkdir fanlight
 		tar -C "$SOURCE" --exclude=.git --exclude=node_modules --exclude=dist --exclude=.fanlight -c . | tar -C fanlight -x
 		cd fanlight
-		export PATH="$GOBIN:$PATH" GOFLAGS="$GOFLAGS -trimpath"`)
+		export PATH="$GOBIN:$PATH"`)
 	return sh
 }

@@ -28,6 +28,7 @@ func printed(t *testing.T, sh *doctest.Shell, pattern string) string {
 
 // barePostgres starts a server that lacks the prelude's functions.
 func barePostgres(t *testing.T) *pgtest.Server {
+	requirePrograms(t, "psql", "openssl", "curl")
 	server := pgtest.Start(t)
 	pgtest.Exec(t, server.URL(), "DROP SCHEMA auth CASCADE")
 	return server

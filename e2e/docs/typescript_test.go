@@ -22,7 +22,7 @@ import (
 // startDemo runs fanlight dev with its demo, and points the shell's samples at it.
 func startDemo(t *testing.T, sh *doctest.Shell) (cluster local.Cluster) {
 	sh.Start("fanlight dev --port 0 --nodes 2 --json")
-	check(t, json.Unmarshal([]byte(printed(t, sh, `(?m)^\{.*\}$`)), &cluster))
+	check(t, json.Unmarshal([]byte(printed(t, sh, `(?m)^\{"db".*\}$`)), &cluster))
 	sh.Replace("ws://127.0.0.1:7400", cluster.Nodes[0].URL)
 	sh.Replace("ws://127.0.0.1:7410", cluster.Nodes[1].URL)
 	sh.Replace("ws://a:7400", cluster.Nodes[0].URL)
@@ -45,16 +45,15 @@ func writeFiles(t *testing.T, dir string, files map[string]string) {
 	}
 }
 
-// The page's samples, in order, are one program. It is type-checked, and runs in a browser.
-func TestTypeScriptReference(t *testing.T) {
-	t.Parallel()
-	js, sh := jstest.Build(t), newShell(t)
-	cluster := startDemo(t, sh)
-	check(t, os.Symlink(filepath.Join(js, "node_modules"), filepath.Join(sh.Dir, "node_modules")))
-	writeFiles(t, sh.Dir, map[string]string{
+// openProgram type-checks a module that exports the React element app, and renders that in a browser.
+// The page's pre gets what it logs. Its backend signs in a dispatcher of the demo.
+func openProgram(t *testing.T, sh *doctest.Shell, cluster *local.Cluster, code string) *browsertest.Page {
+	js, dir := jstest.Build(t), t.TempDir()
+	check(t, os.Symlink(filepath.Join(js, "node_modules"), filepath.Join(dir, "node_modules")))
+	writeFiles(t, dir, map[string]string{
 		"main.tsx": `import { createRoot } from "react-dom/client";
 			console.log = (...words) => document.querySelector("pre")?.append(words.join(" "), "\n");` +
-			sh.Adapt(strings.Join(doctest.Open(t, "docs/typescript.md").TakeAll(""), "\n")) +
+			sh.Adapt(code) +
 			`createRoot(document.querySelector("main")!).render(app);`,
 		"native.ts":  `export const AppState = { addEventListener: (_: "change", listener: (state: string) => void) => listener("active") };`,
 		"index.html": `<!doctype html><pre></pre><main></main><script type="module" src="main.js"></script>`,
@@ -63,10 +62,10 @@ func TestTypeScriptReference(t *testing.T) {
 			"paths": {"@fanlight/client": ["%[1]s/index"], "@fanlight/client/react": ["%[1]s/react"], "react-native": ["./native.ts"]}}}`,
 			filepath.Join(js, "dist", "src")),
 	})
-	sh.Run("node_modules/.bin/tsc; node_modules/.bin/esbuild main.tsx --bundle --format=esm --outfile=main.js")
+	sh.Run(fmt.Sprintf("(cd %q; node_modules/.bin/tsc; node_modules/.bin/esbuild main.tsx --bundle --format=esm --outfile=main.js)", dir))
 
-	token, backend := dispatcherToken(t, &cluster), http.NewServeMux()
-	backend.Handle("/", http.FileServer(http.Dir(sh.Dir)))
+	token, backend := dispatcherToken(t, cluster), http.NewServeMux()
+	backend.Handle("/", http.FileServer(http.Dir(dir)))
 	backend.HandleFunc("/api/token", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, token) })
 	backend.HandleFunc("POST /api/jobs", func(w http.ResponseWriter, r *http.Request) {
 		position, err := audit.CurrentPosition(r.Context(), cluster.DB)
@@ -75,11 +74,23 @@ func TestTypeScriptReference(t *testing.T) {
 		}
 	})
 	server := httptest.NewServer(backend)
-	defer server.Close()
-	page := browsertest.Open(t, server.URL)
+	t.Cleanup(server.Close)
+	return browsertest.Open(t, server.URL)
+}
+
+// The page's samples, in order, are one program.
+func TestTypeScriptReference(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	cluster := startDemo(t, sh)
+	page := openProgram(t, sh, &cluster, strings.Join(doctest.Open(t, "docs/typescript.md").TakeAll(""), "\n")+`
+		import { StrictMode } from "react";
+		const second = createRoot(document.body.appendChild(document.createElement("aside")));
+		second.render(<StrictMode><SignedIn user="10"><Board skill="heating" /></SignedIn></StrictMode>);`)
 	for _, line := range []string{"10 live jobs", "Technician 1", "Customer 7", "now includes the write", "0/"} {
 		page.WaitText("pre", line)
 	}
 	pgtest.Exec(t, cluster.DB, "UPDATE jobs SET title = 'Boiler', price = 99.90 WHERE region_id = 1 AND skill = 'heating'")
-	page.WaitText("ul.live", "Boiler, $99.90")
+	page.WaitText("main ul.live", "Boiler, $99.90")
+	page.WaitText("aside ul.live", "Boiler, $99.90")
 }

@@ -68,6 +68,8 @@ func NewShell(t testing.TB, binary string) *Shell {
 			}
 		}
 	})
+	// If the test is killed, the shell reads the end of its input, and takes its own process group with it.
+	s.source("trap 'kill 0' EXIT")
 	return s
 }
 

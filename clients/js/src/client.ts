@@ -137,7 +137,7 @@ export class Client {
   /** Takes the client offline until `reconnect`. It keeps its results, which turn stale. */
   disconnect(): void {
     this.offline = true;
-    this.connection.stop();
+    this.stop();
   }
 
   /** Connects at once if the client is offline, waits to retry, or has given up on a token. Otherwise it tests its socket. */
@@ -161,9 +161,16 @@ export class Client {
 
   private use(): void {
     if (this.error) return;
-    if (!this.offline) this.connection.start();
-    if (!this.used) for (const name of wakeEvents) globalThis.addEventListener?.(name, this.wake);
     this.used = true;
+    if (this.offline) return;
+    this.connection.start();
+    // A listener that is there already is not added again.
+    for (const name of wakeEvents) globalThis.addEventListener?.(name, this.wake);
+  }
+
+  private stop(): void {
+    for (const name of wakeEvents) globalThis.removeEventListener?.(name, this.wake);
+    this.connection.stop();
   }
 
   private signInAgain(): void {
@@ -182,9 +189,7 @@ export class Client {
 
   private end(error: FanlightError): void {
     this.error = error;
-    this.used = false;
-    for (const name of wakeEvents) globalThis.removeEventListener?.(name, this.wake);
-    this.connection.stop();
+    this.stop();
     this.results.freshness.stop();
     for (const subscription of this.results.all) subscription.drop(error);
     for (const waiter of this.waiters) waiter.settle(error);

@@ -133,7 +133,7 @@ export class Connection {
   /** A client cannot tell a node that is cut off from a primary that is down, so it leaves only for a node that is ready. */
   private probe(node: Node): void {
     const other = this.nodes.other(node);
-    if (!other || performance.now() < this.nextProbe) return;
+    if (performance.now() < this.nextProbe) return;
     this.nextProbe = performance.now() + jitter(probeEveryMs);
     this.stopProbe?.();
     this.stopProbe = probe(this.Socket, other.url, probeEveryMs, () => {

@@ -56,8 +56,9 @@ export class Nodes {
     return [pick(this.all.filter((node) => node.due === due))!, due - performance.now()];
   }
 
-  other(node: Node): Node | undefined {
-    return pick(this.all.filter((other) => other !== node));
+  /** An only URL may be a load balancer's, and lead to another node the next time. */
+  other(node: Node): Node {
+    return pick(this.all.filter((other) => other !== node)) ?? node;
   }
 
   /** Follows the end of a connection that worked, when what was known of the nodes is old. */

@@ -1,6 +1,7 @@
 // What only this client must cope with. The tests that all clients share are in clients/conformance.
 
 import assert from "node:assert/strict";
+import { getEventListeners } from "node:events";
 import { test } from "node:test";
 import { type ClientOptions, createClient, sql } from "../src/index.js";
 import { fakeWorld, insert, reset } from "./fake.js";
@@ -50,6 +51,31 @@ test("after sleep it is stale at once, and resumes with a new token", async (t) 
   assert.deepEqual([before.closed, after.token, after.requests], [true, "token 2", ["ping", "hello", "resume"]]);
   after.step(insert(id, 0, ["2", "b"]));
   assert.deepEqual([jobs.result.state, jobs.result.rows.length], ["live", 2]);
+});
+
+test("a browser that is online again tries at once, unless the node asked for time", async (t) => {
+  const browser = new EventTarget();
+  const { addEventListener, removeEventListener } = globalThis;
+  t.after(() => Object.assign(globalThis, { addEventListener, removeEventListener }));
+  globalThis.addEventListener = browser.addEventListener.bind(browser);
+  globalThis.removeEventListener = browser.removeEventListener.bind(browser);
+  const world = fakeWorld(t);
+  const client = world.client();
+  client.subscribe(query);
+  for (let attempt = 0; attempt < 6; attempt++) {
+    while (world.sockets.length === attempt) await world.pass(10);
+    world.sockets[attempt]!.onclose();
+  }
+  const attemptsAfterOnline = async () => {
+    browser.dispatchEvent(new Event("online"));
+    await world.pass(10);
+    return world.sockets.length;
+  };
+  assert.equal(await attemptsAfterOnline(), 7);
+  world.sockets[6]!.accept().refuse("57P03", 5000);
+  assert.equal(await attemptsAfterOnline(), 7);
+  client.disconnect();
+  assert.equal(getEventListeners(browser, "online").length, 0);
 });
 
 test("after a short sleep it keeps a socket that answers", async (t) => {

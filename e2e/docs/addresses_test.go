@@ -1,0 +1,30 @@
+package docs
+
+import (
+	"fmt"
+	"net"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/doctest"
+)
+
+// inRoot makes a sample start in the repository.
+func inRoot(code string) string { return fmt.Sprintf("cd %q\n%s", doctest.Root(), code) }
+
+// relocate gives a free address to each of those that samples name, and returns the first.
+func relocate(t *testing.T, sh *doctest.Shell, addresses ...string) string {
+	for _, address := range addresses {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		check(t, err)
+		// It is held until the end, so that no two get the same port.
+		defer listener.Close()
+		sh.Replace(address, listener.Addr().String())
+	}
+	return sh.Adapt(addresses[0])
+}
+
+// relocateDefaults moves the addresses that a node takes without flags.
+func relocateDefaults(t *testing.T, sh *doctest.Shell) {
+	relocate(t, sh, "127.0.0.1:7400", "127.0.0.1:7401", "127.0.0.1:7402")
+	sh.Run("export FANLIGHT_LISTEN=127.0.0.1:7400 FANLIGHT_ADMIN=127.0.0.1:7401 FANLIGHT_PEER=127.0.0.1:7402")
+}
