@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -50,6 +51,24 @@ func TestResumeOnAnotherNode(t *testing.T) {
 			c.expect(c.steps, "30 replayed held:update[c b a]")
 			c.expect(c.steps, "40 loading:reset[z]")
 		})
+	}
+}
+
+func TestANodeThatIsBehindIsLeftThroughALoadBalancer(t *testing.T) {
+	t.Parallel()
+	first, second := gt.Start(t), gt.Start(t)
+	c := start(t, client.Config{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if first.Behind.Load() {
+			address = second.Address
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}, first)
+	c.subscribe("q")
+	first.Session().Answer(10, "a")
+	c.expect(c.steps, "10 q:reset[a]")
+	first.Behind.Store(true)
+	if resume := second.Session().Options.Resume; resume.Position != 10 || resume.Reset != "" {
+		t.Errorf("got %+v", resume)
 	}
 }
 

@@ -71,14 +71,14 @@ func (ns *nodes) next() (*node, time.Time) {
 	return best, best.notBefore
 }
 
-// other is a random node besides n, or nil if there is none.
+// other is a random node besides n. If there is none it is n, whose URL may be a load balancer's.
 func (ns *nodes) other(n *node) *node {
 	for _, i := range rand.Perm(len(ns.all)) {
 		if ns.all[i] != n {
 			return ns.all[i]
 		}
 	}
-	return nil
+	return n
 }
 
 // lost follows the end of a connection that worked. What was known of the nodes is old by now.

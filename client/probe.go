@@ -19,7 +19,7 @@ func (*fresherNode) Error() string { return "the node is behind, and another one
 // is cut off from a primary that is down, and leaving would help only in the first case.
 func (s *session) probe(ctx context.Context) {
 	other := s.client.nodes.other(s.node)
-	if other == nil || s.heard.Before(s.nextProbe) {
+	if s.heard.Before(s.nextProbe) {
 		return
 	}
 	s.nextProbe = s.heard.Add(jitter(probeEvery))

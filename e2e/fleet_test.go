@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -238,19 +237,8 @@ var balancers = map[string]struct {
 	}},
 }
 
-// need finds a program that a test cannot do without. CI installs them all.
-func need(t *testing.T, name string) string {
-	t.Helper()
-	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skipf("this test needs %s", name)
-	}
-	check(t, err)
-	return path
-}
-
 func startBalancer(t *testing.T, name string, nodes []*local.Node) (address string) {
-	program, dir := need(t, name), t.TempDir()
+	program, dir := testkit.Need(t, name), t.TempDir()
 	free, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	address = free.Addr().String()
@@ -297,7 +285,7 @@ func TestAFleetBehindALoadBalancer(t *testing.T) {
 			add(nodes[2])
 			a.restart(nodes, nil)
 
-			curl := start(t, nil, need(t, "curl"), "-sSN", "--noproxy", "*", "--retry", "20", "--retry-delay", "1", "-f", "http://"+address+"/live",
+			curl := start(t, nil, testkit.Need(t, "curl"), "-sSN", "--noproxy", "*", "--retry", "20", "--retry-delay", "1", "-f", "http://"+address+"/live",
 				"-H", "Authorization: Bearer "+userToken(t, cluster.JWTSecret, "curl"), "--data-urlencode", "sql=SELECT n FROM tally")
 			for curl.lines.Text() != "event: update" {
 				if !curl.lines.Scan() {
