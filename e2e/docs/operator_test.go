@@ -108,7 +108,7 @@ func TestSecurityPage(t *testing.T) {
 		until [ -s second.json ]; do kill -0 $!; sleep 0.1; done
 		url=$(grep -o 'ws://[0-9.:]*' second.json)
 		token=$(fanlight token --sub 10 --jwt-secret "$(sed 's/.*"jwt_secret":"\([^"]*\)".*/\1/' second.json)")
-		fanlight watch --json --url "$url" --token "$token" --param 1 "$(cat queries/board.sql)" &
+		fanlight watch --json --url "$url" --token "$token" --param 1 -- "$(cat queries/board.sql)" &
 		! fanlight watch --json --url "$url" --token "$token" 'SELECT id FROM jobs LIMIT 1'`)
 	sh.WaitOutput(`"code":"42501"`)
 	sh.WaitOutput(`"columns":["id","title"]`)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/delivery"
+	"github.com/fanlight/fanlight/internal/window"
 )
 
 func TestWorkIsChargedToTheQueryThatCausedIt(t *testing.T) {
@@ -97,4 +98,21 @@ func TestAnInspectionFindsAWindowsFamilyAndLeavesNoTrace(t *testing.T) {
 	c.want(2, "initial 2", "update 2 5")
 	c.disconnect()
 	h.eventually("nothing is left", func() bool { return h.windows() == 0 && !h.engine.Serves(user(1).Context) })
+}
+
+// BenchmarkAccounting gives what it adds to a user's share of a commit, with a set that has no work.
+func BenchmarkAccounting(b *testing.B) {
+	l, set, pass := newLedger(), window.NewSet(&window.Config{}, new(window.Router)), new(window.Pass)
+	for name, advance := range map[string]func(){
+		"none":    func() { set.Advance(pass) },
+		"sampled": func() { l.advance(set, pass) },
+		"always":  func() { l.sample(set, pass, 1) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				advance()
+			}
+		})
+	}
 }

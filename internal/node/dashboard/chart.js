@@ -25,8 +25,10 @@ export function drawChart(id, series, periodSeconds, format) {
   const points = Math.max(...series.map((s) => s.values.length));
   const seconds = spans.find((s) => s >= points * periodSeconds) ?? points * periodSeconds;
   const top = 2 * roundUp(Math.max(1, ...series.flatMap((s) => s.values.map((v) => v ?? 0))) / 2);
-  const x = (/** @type {number} */ ago) => width - margin.right - (ago / seconds) * (width - margin.left - margin.right);
-  const y = (/** @type {number} */ value) => height - margin.bottom - (value / top) * (height - margin.top - margin.bottom);
+  const x = (/** @type {number} */ ago) =>
+    width - margin.right - (ago / seconds) * (width - margin.left - margin.right);
+  const y = (/** @type {number} */ value) =>
+    height - margin.bottom - (value / top) * (height - margin.top - margin.bottom);
 
   const levels = [0, top / 2, top].flatMap((value) => [
     shape("line", { x1: x(seconds), x2: x(0), y1: y(value), y2: y(value) }),
@@ -49,7 +51,11 @@ export function drawChart(id, series, periodSeconds, format) {
     const latest = values.at(-1) ?? null;
     return element("span", "", element("b", colour, name), ` ${latest === null ? "–" : format(latest)}`);
   });
-  fill(id, element("p", "legend", ...legend), shape("svg", { role: "img", "aria-label": `${id} over time` }, ...levels, ...times, ...lines));
+  fill(
+    id,
+    element("p", "legend", ...legend),
+    shape("svg", { role: "img", "aria-label": `${id} over time` }, ...levels, ...times, ...lines),
+  );
 }
 
 /**

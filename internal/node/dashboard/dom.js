@@ -64,6 +64,8 @@ export function fillTable(id, columns, rows, whenEmpty) {
     return;
   }
   const head = element("tr", "", ...columns.map((c) => element("th", c.className ?? "", c.title)));
-  const body = rows.map((row) => element("tr", "", ...columns.map((c) => element("td", c.className ?? "", c.cell(row)))));
+  const body = rows.map((row) =>
+    element("tr", "", ...columns.map((c) => element("td", c.className ?? "", c.cell(row)))),
+  );
   fill(id, element("thead", "", head), element("tbody", "", ...body));
 }

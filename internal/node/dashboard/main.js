@@ -21,7 +21,11 @@ function figure(title, cell) {
 const nodeColumns = [
   { title: "Node", className: "words", cell: (n) => n.address },
   { title: "State", className: "words", cell: (n) => element("span", `badge ${n.state}`, n.state) },
-  { title: "Role", className: "words", cell: (n) => (n.role === "reader" ? element("b", "", n.role) : (n.role ?? "–")) },
+  {
+    title: "Role",
+    className: "words",
+    cell: (n) => (n.role === "reader" ? element("b", "", n.role) : (n.role ?? "–")),
+  },
   figure("Lag", (n) => measured(n.lag_ms)),
   figure("Delay p99", (n) => measured(n.p99_ms)),
   figure("Connections", (n) => count(n.connections)),
@@ -48,7 +52,8 @@ function cores(query) {
  */
 function queryColumns(queries) {
   const most = Math.max(...queries.map(cores));
-  const bar = (/** @type {Query} */ q) => Object.assign(element("meter", ""), { value: most > 0 ? cores(q) / most : 0 });
+  const bar = (/** @type {Query} */ q) =>
+    Object.assign(element("meter", ""), { value: most > 0 ? cores(q) / most : 0 });
   return [
     { title: "Query", className: "sql", cell: (q) => element("span", "", q.sql) },
     { title: "CPU, ms/s", className: "words", cell: (q) => element("span", "", bar(q), count(1000 * cores(q))) },
@@ -106,7 +111,12 @@ function draw(c) {
     span,
   );
   drawChart("lag", [{ name: "at most", colour: "first", values: gaps("lag_ms") }], c.period_s, span);
-  drawChart("deliveries", [{ name: "now", colour: "second", values: c.timeline.map((p) => p.deliveries_per_s) }], c.period_s, short);
+  drawChart(
+    "deliveries",
+    [{ name: "now", colour: "second", values: c.timeline.map((p) => p.deliveries_per_s) }],
+    c.period_s,
+    short,
+  );
   fillTable("nodes", nodeColumns, c.nodes, "");
   fillTable("queries", queryColumns(c.queries), c.queries, "Nobody is subscribed.");
 }
@@ -125,7 +135,9 @@ let latest;
 
 async function refresh() {
   latest = await fetchCluster().catch((/** @type {Error} */ error) => {
-    drawVerdict("No answer", "down", [`This node does not answer (${error.message}). The figures are old. Any other node has the same page.`]);
+    drawVerdict("No answer", "down", [
+      `This node does not answer (${error.message}). The figures are old. Any other node has the same page.`,
+    ]);
     return undefined;
   });
   document.body.classList.toggle("outdated", !latest);
