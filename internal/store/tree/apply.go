@@ -29,12 +29,12 @@ func (t *Tree) Apply(edits []Entry, horizon lsn.Position) {
 // pass is what one Apply or Sweep makes leaves with.
 type pass struct {
 	horizon lsn.Position
-	spares  *spares // nil where several goroutines work
+	arena   *arena
 }
 
 func (t *Tree) startPass(horizon lsn.Position) pass {
-	t.spares.collect()
-	return pass{horizon, &t.spares}
+	t.arena.collect()
+	return pass{horizon, &t.arena}
 }
 
 // task is the edits for one child, and then what replaces the child if it split.
@@ -49,7 +49,7 @@ func (n *node) apply(edits []Entry, p pass) []child {
 	var scratch [4]task
 	tasks := n.divide(scratch[:0], edits)
 	if n.height > 0 && len(edits) >= parallelEdits {
-		tasks = n.applyInParallel(append([]task(nil), tasks...), pass{horizon: p.horizon})
+		tasks = n.applyInParallel(append([]task(nil), tasks...), p)
 	} else {
 		for i := range tasks {
 			tasks[i].split = n.applyToChild(tasks[i].child, tasks[i].edits, p)
@@ -149,12 +149,13 @@ func newRewriter(p pass) *rewriter {
 // replace adds to r.old what remains of a leaf that is to leave the tree.
 func (r *rewriter) replace(l leaf) {
 	r.old.add(l, r.horizon)
-	r.spares.replaced(l)
+	r.arena.replaced(l)
 }
 
 // release ends the use of a rewriter. One that served a bulk load would keep much memory alive.
 func (r *rewriter) release() {
-	if r.spares = nil; cap(r.leaves) <= nodeChildren {
+	clear(r.leaves) // A pooled rewriter must keep no tree's memory alive.
+	if r.arena = nil; cap(r.leaves) <= nodeChildren {
 		rewriters.Put(r)
 	}
 }
@@ -194,7 +195,7 @@ func (r *rewriter) merge(old, edits []Entry) []child {
 func (r *rewriter) mergeHalves(key string, oldLeft, left, oldRight, right []Entry) []child {
 	var wg sync.WaitGroup
 	var rest []child
-	other := &rewriter{pass: pass{horizon: r.horizon}}
+	other := &rewriter{pass: r.pass}
 	wg.Go(func() { rest = other.merge(oldRight, right) })
 	first := r.merge(oldLeft, left)
 	wg.Wait()

@@ -34,7 +34,7 @@ type step struct {
 // Seek starts on the keys from low until just before high, which must outlive the walk.
 func (c *Cursor) Seek(t *Tree, low, high string, at lsn.Position, backward bool) {
 	c.Close()
-	c.readers = t.spares.enter()
+	c.readers = t.arena.enter()
 	start := low
 	c.stop, c.at, c.backward = high, at, backward
 	if backward {

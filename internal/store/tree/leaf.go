@@ -9,7 +9,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lsn"
 )
 
-// leaf is up to leafEntries sorted entries in one allocation without pointers, which does not
+// leaf is up to leafEntries sorted entries in one piece of memory without pointers, which does not
 // change while a reader can reach it.
 //
 // After the header come a slot for each entry, the offset of each key's suffix, an interval for
@@ -35,7 +35,8 @@ const (
 	stampedAt   = 12 // uint32: mask of the entries that have an interval
 	newestAt    = 16 // uint64: the last position at which an entry began or ended
 	countAt     = 24 // byte: number of entries
-	headerBytes = 25
+	classAt     = 25 // byte: the class of the leaf's memory in the arena, or 0 if it is not from there
+	headerBytes = 26
 
 	slotBytes, offsetBytes, stampBytes = 4, 2, 16
 )
@@ -187,7 +188,7 @@ func (p pass) pack(entries []Entry) (l leaf, expiry lsn.Position) {
 		prefix = entries[0].Key[:shared]
 	}
 	textAt := headerBytes + (slotBytes+offsetBytes)*n + stampBytes*bits.OnesCount32(stamped)
-	l = p.spares.allocate(textAt + keyBytes - (n-1)*shared)
+	l = p.arena.allocate(textAt + keyBytes - (n-1)*shared)
 	le.PutUint32(l[sizeAt:], uint32(len(l)))
 	le.PutUint32(l[prefixAt:], uint32(shared))
 	le.PutUint32(l[liveAt:], live)

@@ -61,8 +61,11 @@ func (s *sweep) shrink(n *node) *node {
 			joined := s.join(leafAt(last.leaf), leafAt(next.leaf))
 			last.leaf, last.expiry = joined.leaf, joined.expiry
 		case n.height > 0 && last.node.empty():
+			s.arena.replaced(last.node.firstLeaf())
 			last.node, last.expiry = next.node, next.expiry
-		case n.height == 0 || !next.node.empty():
+		case n.height > 0 && next.node.empty():
+			s.arena.replaced(next.node.firstLeaf())
+		default:
 			children = append(children, next)
 		}
 	}
@@ -98,4 +101,11 @@ func (n *node) empty() bool {
 		return n.leaf(0).count() == 0
 	}
 	return n.nodes[0].Load().empty()
+}
+
+func (n *node) firstLeaf() leaf {
+	for n.height > 0 {
+		n = n.nodes[0].Load()
+	}
+	return n.leaf(0)
 }

@@ -33,21 +33,21 @@ func Ending(key string, at lsn.Position) Entry { return Entry{Key: key, Begin: a
 // Tree is the index. Apply and Sweep belong to the writer. Both take a horizon, the oldest position
 // that is still read, and forget what only older positions could tell.
 type Tree struct {
-	root   atomic.Pointer[node]
-	spares spares
+	root  atomic.Pointer[node]
+	arena arena
 }
 
 // New makes an empty tree.
 func New() *Tree {
 	t := &Tree{}
-	empty, _ := pass{}.pack(nil)
+	empty, _ := t.startPass(0).pack(nil)
 	t.root.Store(newNode([]child{{leaf: &empty[0], expiry: Live}}))
 	return t
 }
 
 // Find gives the slot that a key has at a position.
 func (t *Tree) Find(key string, at lsn.Position) (slot uint32, found bool) {
-	defer t.spares.enter().Add(-1)
+	defer t.arena.enter().Add(-1)
 	l, newest := t.newest(key)
 	if newest < 0 {
 		return 0, false
@@ -89,7 +89,7 @@ func (t *Tree) newest(key string) (leaf, int) {
 // Entries calls yield with every entry that ends after horizon, in order. The key is valid during
 // the call, and a Begin at or before the writer's horizon may read as 0.
 func (t *Tree) Entries(horizon lsn.Position, yield func(Entry)) {
-	defer t.spares.enter().Add(-1)
+	defer t.arena.enter().Add(-1)
 	t.root.Load().entries(&unpacker{}, horizon, yield)
 }
 
@@ -113,7 +113,7 @@ func (t *Tree) Estimate(low, high string) int {
 	if low >= high {
 		return 0
 	}
-	defer t.spares.enter().Add(-1)
+	defer t.arena.enter().Add(-1)
 	return t.root.Load().estimate(low, high)
 }
 

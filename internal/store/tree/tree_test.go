@@ -134,12 +134,14 @@ func TestLeavesAreReusedOnlyBehindEveryReader(t *testing.T) {
 			t.Fatalf("a cursor that stood still found slot %d, want %d", slot, e.Slot)
 		}
 	}
-	if epoch := w.tree.spares.epoch.Load(); epoch > 1 {
+	if epoch := w.tree.arena.epoch.Load(); epoch > 1 {
 		t.Errorf("%d epochs passed an open cursor", epoch)
 	}
 	c.Close()
 	churn(func() lsn.Position { return at })
-	if w.check(t, "", "~", at); w.tree.spares.epoch.Load() < 50 {
-		t.Errorf("only %d epochs passed without readers", w.tree.spares.epoch.Load())
+	before := w.tree.arena.chunkBytes
+	churn(func() lsn.Position { return at })
+	if w.check(t, "", "~", at); w.tree.arena.chunkBytes > before {
+		t.Errorf("without readers, the arena grew from %d to %d bytes", before, w.tree.arena.chunkBytes)
 	}
 }
