@@ -24,7 +24,8 @@ const (
 	// maxUsers bounds a worker's share, so that its garbage collections stay short.
 	maxUsers = 20_000
 	// gcPercent makes collections rare. Each holds up thousands of clients that would not share a heap in real use.
-	gcPercent = 300
+	// Go's collection every two minutes then comes first, which is the gentlest kind and bounds the heap.
+	gcPercent = 1000
 	joinPause = 500 * time.Millisecond
 )
 

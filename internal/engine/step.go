@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/delivery"
@@ -24,11 +23,10 @@ func (s *session) update(sub *subscription, c *entry.Commit, output []int, edits
 	switch {
 	case len(edits) == 0:
 	case !s.merge:
-		s.step.First = c.First
 		s.step.Updates = append(s.step.Updates, delivery.Update{ID: sub.ID, Output: output, Edits: edits})
 	default:
 		if sub.behind = true; s.mergeFrom == 0 {
-			s.mergeFrom = cmp.Or(c.First, c.Position)
+			s.mergeFrom = c.Position
 		}
 		s.unflushed = true
 	}

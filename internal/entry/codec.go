@@ -22,11 +22,10 @@ var errTruncated = errors.New("it ends early")
 // Append appends the bytes of an entry. Equal entries give equal bytes, so they can be hashed.
 // Whoever stores or sends the bytes adds a format version and a checksum.
 //
-// The layout is varints for the position, the first position, the time, the beat and the number of ops. Each op is its
+// The layout is varints for the position, the time, the beat and the number of ops. Each op is its
 // kind and table, then the length and bytes of each field that the kind uses.
 func Append(dst []byte, e *Entry) []byte {
 	dst = binary.AppendUvarint(dst, uint64(e.Position))
-	dst = binary.AppendUvarint(dst, uint64(e.First))
 	dst = binary.AppendUvarint(dst, uint64(e.CommitMicros))
 	dst = binary.AppendUvarint(dst, e.Beat.Term)
 	dst = binary.AppendUvarint(dst, e.Beat.Number)
@@ -93,7 +92,6 @@ func (a *Arena) Decode(data []byte) (*Entry, error) {
 	e := &carve(&a.entries, 1)[0]
 	*e = Entry{
 		Position:     lsn.Position(d.number()),
-		First:        lsn.Position(d.number()),
 		CommitMicros: int64(d.number()),
 		Beat:         Beat{Term: d.number(), Number: d.number()},
 	}

@@ -11,9 +11,6 @@ import (
 // the same one.
 type Entry struct {
 	Position lsn.Position
-	// First is zero, unless the entry stands for every commit from First to Position. That happens
-	// when PostgreSQL's roles changed at an unknown place among them, and readers may then differ.
-	First lsn.Position
 	// CommitMicros is the primary's commit timestamp, in microseconds since the Unix epoch.
 	CommitMicros int64
 	// Ops apply in order. A row may be changed several times.
@@ -74,7 +71,6 @@ type TableChange struct {
 // Commit is what an Entry did to the tables.
 type Commit struct {
 	Position     lsn.Position
-	First        lsn.Position // see Entry
 	CommitMicros int64
 	// NowMicros is the greatest CommitMicros so far, and the value of now() at this position.
 	NowMicros int64

@@ -31,7 +31,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	if err := tx.prepare(e); err != nil {
 		return entry.Commit{}, fmt.Errorf("applying the commit at %s: %w", e.Position, err)
 	}
-	commit := entry.Commit{Position: e.Position, First: e.First, CommitMicros: e.CommitMicros, Catalog: tx.schema.catalog}
+	commit := entry.Commit{Position: e.Position, CommitMicros: e.CommitMicros, Catalog: tx.schema.catalog}
 	commit.Changes = tx.roomForChanges()
 	commit.NowMicros = max(s.NowMicros(), e.CommitMicros)
 	if tx.schema != before {
