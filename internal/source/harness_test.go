@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,6 +39,9 @@ type mirror struct {
 	tables     *store.Store
 	stream     *Stream
 	beat       entry.Beat
+	streams    int
+	// observe, if set, gets each entry that is applied.
+	observe func(*entry.Entry)
 }
 
 func must[T any](v T, err error) func(*testing.T) T {
@@ -96,6 +100,7 @@ func (m *mirror) connect() error {
 	stream, err := m.source.Stream(m.t.Context(), m.generation, m.tables.Head(), m.catalog(), nil)
 	if err == nil {
 		m.stream = stream
+		m.streams++
 		m.t.Cleanup(stream.Close)
 	}
 	return err
@@ -131,6 +136,10 @@ func (m *mirror) tryCatchUp() (changed []*entry.Entry, err error) {
 	}
 	for done := false; !done; {
 		entries, err := m.stream.Next(ctx)
+		if errors.Is(err, errReopen) {
+			m.stream.Close()
+			err = m.connect()
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -141,6 +150,9 @@ func (m *mirror) tryCatchUp() (changed []*entry.Entry, err error) {
 			}
 			if _, err := m.tables.Apply(e); err != nil {
 				return nil, err
+			}
+			if m.observe != nil {
+				m.observe(e)
 			}
 			if len(e.Ops) > 0 {
 				changed = append(changed, e)

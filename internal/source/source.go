@@ -1,7 +1,6 @@
 // Package source is the engine's only way to the database: the control row, the slot, the first
 // copy of the tables and the stream of commits. PostgreSQL and the stand-in get the same statements,
-// apart from the calls that stand in for what PostgreSQL does not log, such as changes to roles,
-// and an option that has the stand-in send large transactions before they commit.
+// apart from the calls that stand in for what PostgreSQL does not log, such as changes to roles.
 package source
 
 import (
@@ -14,6 +13,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -83,6 +83,10 @@ type Source struct {
 	pool        *pgxpool.Pool
 	replication *pgconn.Config
 
+	// late is set while PostgreSQL is asked for whole commits.
+	late          atomic.Bool
+	maxEarlyBytes int
+
 	mu sync.Mutex
 	// slotHolder is the connection that a temporary slot lives in, between Copy and Stream.
 	slotHolder *pgconn.PgConn
@@ -113,7 +117,7 @@ func Open(config Config) (*Source, error) {
 	}
 
 	id := strings.ToLower(rand.Text()[:8])
-	s := &Source{config: config, name: NodePrefix + id, database: conn.Database, slotPrefix: slotPrefix(conn.Database)}
+	s := &Source{config: config, name: NodePrefix + id, database: conn.Database, slotPrefix: slotPrefix(conn.Database), maxEarlyBytes: maxEarlyBytes}
 	if config.Private {
 		s.name, s.slotPrefix = "fanlight private "+id, slotPrefix("private_"+id)
 	}

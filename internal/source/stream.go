@@ -24,13 +24,6 @@ const (
 	keepaliveLength = 18
 )
 
-// The stand-in is asked to send a large transaction while it runs. PostgreSQL is not: its sender gains
-// nothing by it, and can fail on DDL that such a transaction rolls back.
-const (
-	atCommit     = "proto_version '1'"
-	beforeCommit = "proto_version '2', streaming 'on'"
-)
-
 // reportBytes is how much of one transaction arrives between two lines of progress.
 const reportBytes = 128 << 20
 
@@ -79,6 +72,9 @@ func (s *Source) Stream(ctx context.Context, generation uint64, head lsn.Positio
 			tail.end(context.Cause(ctx))
 		})
 		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
+		if s.sendsLate(cat) {
+			st.repeat(ctx, "see whether large transactions can be sent early", lateFor, func(ctx context.Context, _ uint64) error { return st.endLate(ctx, slot.Head) })
+		}
 		st.recopier = newRecopier(s, cat)
 		st.running.Go(func() { st.recopier.run(ctx) })
 	}
@@ -102,9 +98,9 @@ func (s *Source) startReplication(ctx context.Context, generation uint64, head l
 		}
 	}
 	defer conn.Close(ctx)
-	options := atCommit
-	if cat.Trigger == nil {
-		options = beforeCommit
+	options, err := s.streamOptions(ctx, conn, cat)
+	if err != nil {
+		return nil, slot, err
 	}
 	startErr := whenReleased(ctx, func() error { return requestLog(ctx, conn, s.slotName(generation), options) })
 	slot, err = s.Slot(ctx, generation)
@@ -177,6 +173,9 @@ func (st *Stream) Close() {
 func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
 	for bytes := 0; ; {
 		data, err := st.nextData()
+		if st.roles != nil {
+			err = st.source.checkEarly(err, decoder.EarlyBytes())
+		}
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package source
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -44,9 +43,7 @@ func testEntryIsOneCommit(t *testing.T, db string) {
 func TestLargeTransactionsInterleave(t *testing.T) {
 	t.Parallel()
 	m := follow(t, pgtest.Start(t).URL(), notes+"; CREATE TABLE other (LIKE notes INCLUDING ALL)")
-	fill := func(table string, from int) string {
-		return fmt.Sprintf("INSERT INTO %s SELECT i, md5(i::text) FROM generate_series(%d, %[2]d + 4999) i;", table, from)
-	}
+	fill := func(table string, from int) string { return fill(table, from, 5000) }
 	a, b, c := pgtest.Connect(t, m.ownerURL), pgtest.Connect(t, m.ownerURL), pgtest.Connect(t, m.ownerURL)
 	for _, step := range []struct {
 		conn    *pgx.Conn

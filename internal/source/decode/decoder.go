@@ -28,6 +28,9 @@ const (
 // changeHeader is the length of a change's kind and relation ID.
 const changeHeader = 5
 
+// commitBytes is the length of a commit's fields: flags, the record's start, its end, and the time.
+const commitBytes = 25
+
 // Decoder builds entries from a stream of pgoutput messages.
 type Decoder struct {
 	head      lsn.Position
@@ -45,10 +48,10 @@ type Decoder struct {
 	tx     transaction
 
 	// early has the transactions that are being sent before their commits, by ID. Inside a block of
-	// one, block is that one, and plain holds the last message without the ID.
-	early map[uint32]*transaction
-	block *transaction
-	plain []byte
+	// one, block is that one.
+	early      map[uint32]*earlyTransaction
+	block      *earlyTransaction
+	earlyBytes int
 }
 
 // NewDecoder decodes the commits after head, where cat was the catalog. The stream may begin
@@ -57,7 +60,7 @@ type Decoder struct {
 func NewDecoder(head lsn.Position, cat *catalog.Catalog, offer func(*entry.Part)) *Decoder {
 	return &Decoder{
 		head: head, catalog: cat, committed: cat, backlog: len(cat.Copying()) > 0, relations: map[uint32]*relation{},
-		tx: transaction{offer: offer}, early: map[uint32]*transaction{},
+		tx: transaction{offer: offer}, early: map[uint32]*earlyTransaction{},
 	}
 }
 
@@ -108,8 +111,7 @@ func (d *Decoder) begin(message []byte) error {
 }
 
 func (d *Decoder) commit(tx *transaction, id uint32, fields []byte) (*entry.Entry, error) {
-	// The fields are flags, the record's start, its end, and the time.
-	if len(fields) < 25 {
+	if len(fields) < commitBytes {
 		return nil, errMalformed
 	}
 	ops, parts, err := tx.finish()

@@ -62,16 +62,57 @@ func TestBlocks(t *testing.T) {
 	}
 }
 
-func TestBlocksThatCannotBeDecodedEarly(t *testing.T) {
+// The guess fails in each of these, or there is nothing to guess.
+func TestBlocksGiveTheEntriesOfWholeCommits(t *testing.T) {
+	jobs := describe(jobsID, "public", "jobs", "id", "title", "twice")
+	insert := func(id string) []byte { return changeOf('I', jobsID, tuple('N', id, null, null)) }
+	under := func(subtransaction uint32, messages ...[]byte) [][]byte {
+		framed := block(subtransaction, 0, messages...)
+		framed[0] = within(7, []byte{messageStreamStart, 0})
+		return framed
+	}
+	abort := func(subtransaction uint32) [][]byte { return [][]byte{streamAbort(7, subtransaction)} }
+	large := slices.Repeat([][]byte{insert("9")}, chunkBytes/4)
+	for name, test := range map[string]struct{ blocks, whole [][]byte }{
+		"a truncate": {block(7, 1, jobs, insert("1"), truncation(jobsID)), [][]byte{insert("1"), truncation(jobsID)}},
+		"nested subtransactions": {
+			slices.Concat(block(7, 1, jobs, insert("1")), under(8, insert("2")), under(9, large...), under(8, insert("3")), abort(9), abort(8), under(10, insert("4"))),
+			[][]byte{insert("1"), insert("4")},
+		},
+		"a bad row that is taken back": {slices.Concat(block(7, 1, jobs, insert("1")), under(8, insert("x")), abort(8)), [][]byte{insert("1")}},
+		"no change is left":            {slices.Concat(block(7, 1, jobs), under(8, insert("1")), abort(8)), nil},
+		"no change":                    {block(7, 1), nil},
+	} {
+		d := NewDecoder(10, testCatalog(), nil)
+		for _, message := range test.blocks {
+			if _, err := d.Feed(message); err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+		}
+		got, err := d.Feed(streamCommit(7, 20))
+		want, wantErr := decodeCommit(test.whole...)
+		if err != nil || wantErr != nil || (got == nil) != (test.whole == nil) || got != nil && !slices.Equal(got.Ops, want.Ops) || d.EarlyBytes() != 0 {
+			t.Errorf("%s: got %+v, %v with %d bytes left, want %+v, %v", name, got, err, d.EarlyBytes(), want, wantErr)
+		}
+	}
+}
+
+func TestMalformedBlocks(t *testing.T) {
 	for name, messages := range map[string][][]byte{
-		"no first block":   block(7, 0),
-		"no block":         {streamCommit(7, 20)},
-		"a subtransaction": append(block(7, 1), streamAbort(7, 8)),
-		"a truncate":       block(7, 1, truncation(logID)),
-		"a catalog":        block(7, 1, changeOf('U', catalogID, tuple('N', "{}"))),
+		"no first block":      block(7, 0),
+		"no block":            {streamCommit(7, 20)},
+		"a commit in a block": block(7, 1, commit(20)),
 	} {
 		if _, err := decodeCommit(messages...); !errors.Is(err, errMalformed) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
+}
+
+func FuzzBlocks(f *testing.F) {
+	f.Add(within(8, changeCases[2].message), streamAbort(7, 8), within(7, truncation(logID)))
+	f.Fuzz(func(_ *testing.T, first, between, second []byte) {
+		stop := []byte{messageStreamStop}
+		_, _ = decodeCommit(block(7, 1)[0], first, stop, between, block(7, 0)[0], second, stop, streamCommit(7, 20))
+	})
 }
