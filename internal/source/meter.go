@@ -21,14 +21,17 @@ func meter(config *pgconn.Config, open prometheus.Gauge) {
 		return &meteredConn{Conn: conn, open: open}, nil
 	}
 	config.AfterConnect = func(_ context.Context, conn *pgconn.PgConn) error {
-		socket := conn.Conn()
-		if layer, ok := socket.(interface{ NetConn() net.Conn }); ok { // as TLS is
-			socket = layer.NetConn()
-		}
 		open.Inc()
-		socket.(*meteredConn).counted.Store(true)
+		meteredOf(conn.Conn()).counted.Store(true)
 		return nil
 	}
+}
+
+func meteredOf(socket net.Conn) *meteredConn {
+	if layer, ok := socket.(interface{ NetConn() net.Conn }); ok { // as TLS is
+		socket = layer.NetConn()
+	}
+	return socket.(*meteredConn)
 }
 
 type meteredConn struct {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -19,6 +20,11 @@ const (
 	readBuffer = 256 << 10
 	// trickle is more than small transactions bring in readEvery, and less than a large one does.
 	trickle = 12 << 10
+
+	// See narrow. The window allows 250 MB/s or more up to nearTrip.
+	narrowWindow = 64 << 10
+	nearTrip     = 250 * time.Microsecond
+	pileUpFor    = 4 * time.Millisecond
 )
 
 // pacedConn reads a busy socket in batches. PostgreSQL writes each message by itself, and a reader
@@ -31,6 +37,10 @@ type pacedConn struct {
 	limiter *rate.Limiter
 	// last is how much the last read of the socket got.
 	last int
+	// tcp is nil for a local socket.
+	tcp *net.TCPConn
+	// narrowed is set before the stream starts, and large while that is amid a large transaction.
+	narrowed, large atomic.Bool
 }
 
 // unblocked keeps the frequent calls on a socket from waking Go's scheduler.
@@ -59,10 +69,24 @@ func paced(dial pgconn.DialFunc) pgconn.DialFunc {
 			socket.Close()
 			return nil, err
 		}
+		tcp, _ := conn.(*net.TCPConn)
 		return &pacedConn{
-			Conn: socket, timer: timer, buffer: bufio.NewReaderSize(socket, readBuffer),
+			Conn: socket, tcp: tcp, timer: timer, buffer: bufio.NewReaderSize(socket, readBuffer),
 			limiter: rate.NewLimiter(rate.Every(readEvery), readBurst),
 		}, nil
+	}
+}
+
+// narrow makes PostgreSQL send large transactions about three times as fast. While TCP's window is open,
+// each of its messages is a packet, which costs more than making the message. While the window is
+// closed, they only join a queue. So the window is kept small, and Read lets the queue build up.
+// For a distant primary, a small window would be the greater limit.
+func (c *pacedConn) narrow() {
+	if c.tcp == nil {
+		return
+	}
+	if least, known := roundTrip(c.tcp); known && least <= nearTrip {
+		c.narrowed.Store(c.tcp.SetReadBuffer(narrowWindow) == nil)
 	}
 }
 
@@ -75,7 +99,11 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 	if c.buffer.Buffered() > 0 {
 		return c.buffer.Read(p)
 	}
-	if c.last < readBuffer/4 {
+	switch {
+	case c.narrowed.Load() && c.last >= narrowWindow/2:
+	case c.narrowed.Load() && c.large.Load():
+		c.timer.Sleep(pileUpFor)
+	case c.last < readBuffer/4:
 		c.pause(c.limiter.Reserve().Delay())
 	}
 	n, err := c.buffer.Read(p)

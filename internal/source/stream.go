@@ -35,6 +35,7 @@ type Stream struct {
 	generation uint64
 	start      lsn.Position
 	conn       *pgconn.HijackedConn
+	socket     *pacedConn
 	queue      *queue
 	roles      *roleGate // nil if the log itself carries changes to roles
 	recopier   *recopier // nil if tables are never copied again, or not by this stream
@@ -61,10 +62,11 @@ func (s *Source) Stream(ctx context.Context, generation uint64, head lsn.Positio
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	st := &Stream{
-		source: s, generation: generation, start: slot.Confirmed, conn: conn,
+		source: s, generation: generation, start: slot.Confirmed, conn: conn, socket: meteredOf(conn.Conn).Conn.(*pacedConn),
 		queue: newQueue(), stop: stop, pinged: make(chan struct{}, 1),
 	}
 	if cat.Trigger != nil && !s.config.Private {
+		st.socket.narrow()
 		tail := newLogTail(s, slot)
 		st.roles = &roleGate{source: s, queue: st.queue, tail: tail, head: head, catalog: cat, doubt: cat.Doubt}
 		st.running.Go(func() {
@@ -172,6 +174,7 @@ func (st *Stream) Close() {
 // receive decodes messages until the connection fails.
 func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
 	for bytes := 0; ; {
+		st.socket.large.Store(bytes > narrowWindow && decoder.Amid())
 		data, err := st.nextData()
 		if st.roles != nil {
 			err = st.source.checkEarly(err, decoder.EarlyBytes())

@@ -42,6 +42,7 @@ type Decoder struct {
 
 	// These describe the transaction that is being read.
 	id     uint32
+	begun  bool
 	known  bool // it ends at or before head
 	copies bool // it is a step of a table's copy
 	beat   entry.Beat
@@ -92,6 +93,9 @@ func (d *Decoder) Feed(message []byte) (*entry.Entry, error) {
 	return nil, fmt.Errorf("%w: kind %q", errMalformed, message[0])
 }
 
+// Amid reports whether more of a transaction or a block is sure to follow at once.
+func (d *Decoder) Amid() bool { return d.block != nil || d.begun }
+
 func (d *Decoder) describe(message []byte) error {
 	r := reader{rest: string(message[1:])}
 	id, rel := readRelation(&r)
@@ -105,6 +109,7 @@ func (d *Decoder) begin(message []byte) error {
 	if len(message) < 21 {
 		return errMalformed
 	}
+	d.begun = true
 	d.id = binary.BigEndian.Uint32(message[17:])
 	d.known = lsn.Position(binary.BigEndian.Uint64(message[1:])) < d.head
 	return nil
@@ -132,7 +137,7 @@ func (d *Decoder) commit(tx *transaction, id uint32, fields []byte) (*entry.Entr
 	if changed {
 		d.committed, d.backlog = d.catalog, len(d.catalog.Copying()) > 0
 	}
-	d.beat, d.copies = entry.Beat{}, false
+	d.beat, d.begun, d.copies = entry.Beat{}, false, false
 	return e, nil
 }
 
