@@ -23,6 +23,7 @@ type Index struct {
 type shapeIndex struct {
 	shape
 	buckets map[uint64]bucket // by hash
+	known   filter
 }
 
 // bucket holds the routes with equal values, in one interval tree for each column that they span.
@@ -50,6 +51,12 @@ func (x *Index) Add(r *Route) {
 	x.routes++
 	r.serial = x.added
 	s.buckets[r.hash] = s.buckets[r.hash].with(r)
+	if s.known.add(r.hash); s.known.worn() {
+		s.known.reset(len(s.buckets))
+		for hash := range s.buckets {
+			s.known.add(hash)
+		}
+	}
 }
 
 func (b bucket) with(r *Route) bucket {
@@ -160,7 +167,7 @@ func (s *shapeIndex) probe(position lsn.Position, change *entry.TableChange) {
 func (s *shapeIndex) offer(row, second value.Row, position lsn.Position, change *entry.TableChange) {
 	row = s.extend(row)
 	hash, ok := s.hashExtended(row)
-	if !ok {
+	if !ok || !s.known.mayHave(hash) {
 		return
 	}
 	first, ok := s.buckets[hash]

@@ -29,6 +29,8 @@ const (
 type budget struct {
 	kind    work
 	excused bool
+	// inThePast has a policy see its cells as they were before the commit.
+	inThePast bool
 	// examinedRows and heldBytes count towards the user's limits. lookedAt and madeBytes also have
 	// what is excused.
 	examinedRows, heldBytes int
@@ -82,14 +84,13 @@ func (p *Pass) resume(excused bool) (before bool) {
 	return before
 }
 
-// errTrial ends a read for a parent that turns out too wide.
-var errTrial = errors.New("window: the parent is too wide")
+var errTrial = errors.New("window: a short cut has turned out too long")
 
-// try does work that only seeks a better way to share, and gives up after some rows.
+// try does work that only seeks a cheaper way, and gives up with errTrial after some rows.
 func (p *Pass) try(rows int, do func() error) error {
 	defer p.resume(p.excuse(true))
+	defer func(before int) { p.trialEnd = before }(p.trialEnd)
 	p.trialEnd = p.lookedAt + rows
-	defer func() { p.trialEnd = 0 }()
 	return do()
 }
 

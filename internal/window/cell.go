@@ -14,8 +14,8 @@ import (
 //
 // A commit is applied in two moves. Offering its changes marks every cell above them as dirty.
 // Then the windows pull, and a dirty cell is refreshed before it is read. So every expression is
-// evaluated against the state after the whole commit, and the state before it is only ever
-// remembered, never computed. That is why no order of joins can count a change twice.
+// evaluated against the state after the whole commit, and the state before it is remembered,
+// in rows or in a cell's delta. That is why no order of joins can count a change twice.
 type cell struct {
 	key      string
 	dirty    bool
@@ -151,9 +151,15 @@ type subqueries Pass
 
 // First implements plan.Subqueries.
 func (s *subqueries) First(sub *plan.Subplan, args []value.Value) (value.Row, int, error) {
+	inThePast := s.inThePast
+	s.inThePast = false
 	c, err := (*Pass)(s).read(sub, args)
-	if err != nil {
+	if s.inThePast = inThePast; err != nil {
 		return "", 0, err
+	}
+	if inThePast {
+		row, count := c.firstBefore()
+		return row, count, nil
 	}
 	return c.rows.get(place{}), min(c.rows.len, 2), nil
 }

@@ -163,12 +163,28 @@ func impliedBy(conditions, others []condition) []condition {
 	return slices.DeleteFunc(slices.Clone(conditions), func(c condition) bool { return c.fallible || !implied(c, others) })
 }
 
-// residual is the conjuncts that a child must still check on its parent's rows.
-func residual(child, parent []condition) (picked selection) {
-	for i, c := range child[:min(len(child), 64)] {
-		if !implied(c, parent) {
-			picked |= 1 << i
+// sieve is a condition with one small value. The zero sieve is none.
+type sieve struct {
+	op     plan.Operator
+	column int32
+	value  value.Value
+}
+
+func (s *sieve) passes(row value.Row) bool {
+	v := row.Value(int(s.column))
+	return !v.IsNull() && s.op.Accepts(value.Compare(v, s.value))
+}
+
+// residual is the conjuncts that a child must still check on its parent's rows, after a sieve.
+func residual(child, parent []condition) (picked selection, first sieve) {
+	for i, c := range child {
+		switch {
+		case i < lastSelected && implied(c, parent):
+		case first.op == 0 && len(c.values) == 1 && !c.fallible && c.values[0].Size() <= fewBytes:
+			first = sieve{op: c.op, column: int32(c.column), value: c.values[0]}
+		default:
+			picked |= 1 << min(i, lastSelected)
 		}
 	}
-	return picked
+	return picked, first
 }

@@ -4,7 +4,7 @@ import "github.com/fanlight/fanlight/internal/sql/value"
 
 // An aggregate may count thousands of rows to show one. If it stands right on a scan, its source
 // holds none of them. It judges both rows of each change, and feeds those that pass to the group.
-// When the policy's cells change, it has nothing to compare with, so the group counts afresh.
+// When it must read everything again, it has nothing to compare with, so the group counts afresh.
 
 // startFeeding has a new source give all its rows to a tap's group, in place of what that has counted.
 func (s *source) startFeeding(p *Pass, t *tap) error {
@@ -26,14 +26,14 @@ func (t *tap) takeRow(p *Pass, row value.Row) error {
 	return t.group.count(p, row, +1)
 }
 
-func (s *source) feed(p *Pass, offered *offer, readAgain bool) error {
+func (s *source) feed(p *Pass, b *batch) error {
 	t := s.taps[0]
-	if readAgain {
+	if b.readAgain {
 		t.wake()
 		return s.startFeeding(p, t)
 	}
-	for ; offered != nil; offered = offered.next {
-		c, err := s.sift(p, offered.change)
+	for offered := b.offered; offered != nil; offered = offered.next {
+		c, err := s.sift(p, b, offered.change)
 		if err == nil && c != (change{}) {
 			t.rows += rowsAdded(c)
 			t.wake()

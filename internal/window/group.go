@@ -22,13 +22,15 @@ type groupOp struct {
 }
 
 type group struct {
-	key string
+	// keyAndForm holds key and the first form side by side.
+	key, keyAndForm string
 	// forms counts the rows by how they write the key. There is nearly always one.
-	forms        []form
-	firstForm    [1]form
-	accumulators []builtin.Accumulator
-	output       value.Row
-	touched      bool
+	forms           []form
+	firstForm       [1]form
+	accumulators    []builtin.Accumulator
+	fewAccumulators [2]builtin.Accumulator
+	output          value.Row
+	touched         bool
 }
 
 type form struct {
@@ -47,7 +49,7 @@ func newGroup(h *host, node *plan.Group, input operator) *groupOp {
 func (o *groupOp) pull(p *Pass, dst []change) ([]change, error) {
 	changes, err := o.input.pull(p, p.buffer())
 	if len(o.node.Keys) == 0 && len(o.groups) == 0 {
-		o.touch(nil)
+		o.touch(nil, 0)
 	}
 	for i := 0; i < len(changes) && err == nil; i++ {
 		err = o.apply(p, changes[i])
@@ -84,10 +86,13 @@ func (o *groupOp) empty(g *group) {
 	}
 }
 
-func (o *groupOp) touch(key []byte) *group {
-	g := o.groups[string(key)]
+// touch finds or makes a group. It takes its key, followed by how a row writes that.
+func (o *groupOp) touch(keyAndForm []byte, keyBytes int) *group {
+	g := o.groups[string(keyAndForm[:keyBytes])]
 	if g == nil {
-		g = &group{key: string(key), accumulators: make([]builtin.Accumulator, len(o.node.Aggregates))}
+		g = &group{keyAndForm: string(keyAndForm)}
+		g.key = g.keyAndForm[:keyBytes]
+		g.accumulators = slices.Grow(g.fewAccumulators[:0], len(o.node.Aggregates))[:len(o.node.Aggregates)]
 		o.empty(g)
 		o.groups[g.key] = g
 		o.resize(g.bytes())
@@ -121,9 +126,10 @@ func (o *groupOp) count(p *Pass, row value.Row, sign int) (err error) {
 		p.key = value.AppendKey(p.key, v)
 	}
 	before := o.bytes
-	g := o.touch(p.key)
-	p.key = value.AppendRow(p.key[:0], p.values)
-	g.countForm(p.key, sign)
+	keyBytes := len(p.key)
+	p.key = value.AppendRow(p.key, p.values)
+	g := o.touch(p.key, keyBytes)
+	g.countForm(p.key[keyBytes:], sign)
 	for i := range o.node.Aggregates {
 		bytes, err := p.accumulate(&o.node.Aggregates[i], g.accumulators[i], sign)
 		o.keptBytes += sign * bytes
@@ -178,7 +184,11 @@ func (g *group) countForm(keys []byte, sign int) {
 			return
 		}
 	}
-	g.forms = append(g.forms, form{keys: value.Row(keys), rows: 1})
+	written := g.keyAndForm[len(g.key):]
+	if written != string(keys) {
+		written = string(keys)
+	}
+	g.forms = append(g.forms, form{keys: value.Row(written), rows: 1})
 }
 
 func (o *groupOp) emit(p *Pass, dst []change, g *group) ([]change, error) {

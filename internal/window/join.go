@@ -14,10 +14,8 @@ import (
 // and the operator emits the two terms in that order.
 type joinOp struct {
 	*host
-	node *plan.Join
-	left operator
-	// padding is the right row of a left row that has none, in an outer join.
-	padding  value.Row
+	node     *plan.Join
+	left     operator
 	groups   map[*cell]*joinGroup
 	suspects []*joinGroup
 }
@@ -32,12 +30,11 @@ type joinGroup struct {
 }
 
 func newJoin(h *host, node *plan.Join, left operator) *joinOp {
-	j := &joinOp{host: h, node: node, left: left, groups: map[*cell]*joinGroup{}}
-	if node.Outer {
-		j.padding = value.NullRow(node.Right.Plan.Width)
-	}
-	return j
+	return &joinOp{host: h, node: node, left: left, groups: map[*cell]*joinGroup{}}
 }
+
+// padding is the right row of a left row that has none, in an outer join.
+func (j *joinOp) padding() value.Row { return value.NullRow(j.node.Right.Plan.Width) }
 
 func (g *joinGroup) right() *cell { return g.first.cell }
 
@@ -74,9 +71,9 @@ func (j *joinOp) rightChanged(p *Pass, dst []change, g *joinGroup) ([]change, er
 			before -= rowsAdded(c)
 		}
 		if before == 0 {
-			delta = append([]change{{Old: j.padding}}, delta...)
+			delta = append([]change{{Old: j.padding()}}, delta...)
 		} else if g.right().rows.len == 0 {
-			delta = append(slices.Clip(delta), change{New: j.padding})
+			delta = append(slices.Clip(delta), change{New: j.padding()})
 		}
 	}
 	for left := range g.left.all() {
@@ -146,7 +143,8 @@ func (j *joinOp) apply(p *Pass, dst []change, g *joinGroup, left change) (_ []ch
 		clear(g.firstLeft[:])
 	}
 	if right.len == 0 && j.node.Outer {
-		return appendJoined(p, dst, left, change{Old: j.padding, New: j.padding})
+		padding := j.padding()
+		return appendJoined(p, dst, left, change{Old: padding, New: padding})
 	}
 	for row := range right.all() {
 		if dst, err = appendJoined(p, dst, left, change{Old: row, New: row}); err != nil {

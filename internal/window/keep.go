@@ -2,8 +2,7 @@ package window
 
 import (
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
+	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -21,8 +20,8 @@ const (
 	blockBytes = 2 << 10
 )
 
-// copies remembers recent copies by their content, so that the users whom a change reaches share
-// one. Rows are whole and immutable, so sharing them shows nothing of one user to another.
+// copies remembers recent copies by a hash of the original's address, so that the users whom a change
+// reaches share one. Rows are whole and immutable, so sharing them shows nothing of one user to another.
 type copies [keptRows]value.Row
 
 // keep gives a row from a table in memory that a window may hold on to.
@@ -33,7 +32,8 @@ func (p *Pass) keep(row value.Row) value.Row {
 	if p.copies == nil {
 		p.copies = new(copies)
 	}
-	known := &p.copies[xxhash.Sum64String(string(row))%keptRows]
+	address := uint64(uintptr(unsafe.Pointer(unsafe.StringData(string(row)))))
+	known := &p.copies[address*0x9e3779b97f4a7c15>>32%keptRows]
 	if *known != row {
 		*known = value.Row(strings.Clone(string(row)))
 	}

@@ -33,12 +33,8 @@ func leafOf(sub *plan.Subplan) *plan.Map {
 	return node
 }
 
-func readsSubquery(e plan.Expr) bool {
-	_, reads := e.(*plan.Subquery)
-	plan.Rewrite(e, func(operand plan.Expr) plan.Expr {
-		reads = reads || readsSubquery(operand)
-		return operand
-	})
+func readsSubquery(e plan.Expr) (reads bool) {
+	eachSubquery(e, func(*plan.Subquery) { reads = true })
 	return reads
 }
 
@@ -64,13 +60,14 @@ func (l *leafCell) follow(p *Pass, dst []change) ([]change, error) {
 		}
 		return l.readAll(p, dst)
 	}
-	offered, again, err := s.take(p)
-	if again && err == nil {
+	b, err := s.take(p)
+	if b.readAgain && err == nil {
+		defer p.resume(s.excuse(p))
 		return l.readAll(p, dst)
 	}
-	for ; offered != nil && err == nil; offered = offered.next {
+	for offered := b.offered; offered != nil && err == nil; offered = offered.next {
 		var c change
-		if c, err = s.sift(p, offered.change); err == nil {
+		if c, err = s.sift(p, &b, offered.change); err == nil {
 			dst, err = l.appendMapped(p, dst, c)
 		}
 	}

@@ -119,11 +119,13 @@ func (g *page) receive(p *Pass, m *shift) (err error) {
 		return err
 	}
 	var e delivery.Edit
+	matters := false // Spare rows may come and go unnoticed.
 	if was {
 		n := g.passing.before(m.from)
 		if g.shown.has(n) {
 			e.From, e.Old = g.shown.before(n), m.Old
 		}
+		matters = e.Old != "" || n < g.end
 		g.shown.remove(n)
 		t.count(change{Old: m.Old})
 	}
@@ -135,6 +137,7 @@ func (g *page) receive(p *Pass, m *shift) (err error) {
 	}
 	if is {
 		n := g.passing.before(m.to)
+		matters = matters || n < g.end
 		stays := e.Old != "" && g.offset <= n && n < g.end
 		if g.shown.insert(n, stays); stays {
 			e.To, e.New = g.shown.before(n), m.New
@@ -145,7 +148,7 @@ func (g *page) receive(p *Pass, m *shift) (err error) {
 		g.shuffled = true
 		g.edit(p, e)
 	}
-	if was || is {
+	if matters || is && t.rows > g.end+2*g.slack() {
 		t.wake()
 	}
 	return err
@@ -162,7 +165,13 @@ func (g *page) changeInPlace(p *Pass, m *shift) {
 
 // differ reports whether the client can tell a change's rows apart.
 func (g *page) differ(m *shift) bool {
-	return !m.same.Covers(g.visible) && !value.SameCells(m.Old, m.New, g.window.spec.Query.Output)
+	if m.same.Covers(g.visible) {
+		return false
+	}
+	derived := g.tap.scan.Derived
+	return slices.ContainsFunc(g.window.spec.Query.Output, func(column int) bool {
+		return (!m.same.Covers(entry.Columns(column)) || derived.Formula(column) != nil) && m.Old.Cell(column) != m.New.Cell(column)
+	})
 }
 
 func (g *page) edit(p *Pass, e delivery.Edit) {

@@ -48,6 +48,7 @@ type reading struct {
 // their list is lent by p.items, and their digests are of w.order.
 func (s *scanner) read(p *Pass, w wanted) (rows []item, reached extent, err error) {
 	if len(s.ranges) == 0 {
+		s.lookedAt = 0
 		return nil, wholeExtent, nil
 	}
 	r, looked := p.newReading(), p.lookedAt
@@ -64,6 +65,9 @@ func (s *scanner) read(p *Pass, w wanted) (rows []item, reached extent, err erro
 	if w.after.empty() {
 		// Reading again costs as much as this did, so it is spread over as many new cells.
 		s.maxLinks = int32(min(2*s.dependent.links()+32+(p.lookedAt-looked)/16, math.MaxInt32))
+		if w.order == nil {
+			s.lookedAt = int32(min(p.lookedAt-looked, math.MaxInt32))
+		}
 	}
 	rows, reached = r.rows, r.reached
 	*r = reading{pass: p, yield: r.yield, examine: r.examine}
@@ -105,6 +109,8 @@ func (r *reading) take(row value.Row) bool {
 		// Whoever takes the rows will be charged for them. This only stops a read that is too large.
 		if p.madeBytes += rowBytes(row); !r.excused {
 			err = p.afford(r.bytes)
+		} else if r.bytes > p.set.config.HeldBytes {
+			err = errNodeFull
 		}
 	}
 	r.err = err

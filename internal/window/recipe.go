@@ -14,6 +14,7 @@ type recipe struct {
 	*plan.Scan
 	// conjuncts is Where, and then Filter.
 	conjuncts []conjunct
+	tests     []policyTest
 	// reads is the only columns whose changes can show, or empty if all can.
 	reads entry.ColumnSet
 	// filters is the columns that say whether a row belongs to the scan.
@@ -29,6 +30,7 @@ func recipeOf(scan *plan.Scan) *recipe {
 	r := &recipe{Scan: scan}
 	r.reads = r.columns(scan.Reads...)
 	r.findFilters()
+	eachSubquery(scan.Policy, func(e *plan.Subquery) { r.tests = append(r.tests, policyTest{e}) })
 	r.byKey, r.byOrder = r.withKey(nil), r.withKey(scan.Order)
 	for i, e := range slices.Concat(scan.Where, scan.Filter) {
 		r.conjuncts = append(r.conjuncts, newConjunct(e))
@@ -88,15 +90,28 @@ func (r *recipe) findFilters() {
 	}
 }
 
-// selection picks some of a scan's conjuncts by their number. Those past its width are always picked.
+func eachSubquery(e plan.Expr, f func(*plan.Subquery)) {
+	if subquery, ok := e.(*plan.Subquery); ok {
+		f(subquery)
+	}
+	plan.Rewrite(e, func(operand plan.Expr) plan.Expr {
+		eachSubquery(operand, f)
+		return operand
+	})
+}
+
+// selection picks some of a scan's conjuncts by their number. Its last bit stands for all the rest.
 type selection uint64
 
-const allConjuncts = ^selection(0)
+const (
+	allConjuncts = ^selection(0)
+	lastSelected = 63
+)
 
 // holdAll reports whether env's row meets the picked conjuncts.
 func holdAll(env *plan.Env, conjuncts []conjunct, picked selection) (bool, error) {
 	for i := range conjuncts {
-		if i < 64 && picked>>i&1 == 0 {
+		if picked>>min(i, lastSelected)&1 == 0 {
 			continue
 		}
 		if keep, err := conjuncts[i].holds(env); !keep || err != nil {

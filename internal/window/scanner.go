@@ -13,8 +13,8 @@ import (
 // reads the store or checks a policy. It holds no rows: a source or a leaf does that.
 //
 // Nor does it keep anything for a hidden row, as there may be millions. So when a cell that the
-// policy or the probes read changes, its owner reads the range again. For the same reason it cannot
-// tell when a cell is no longer needed, and has it read again once too many have gathered.
+// policy or the probes read changes, rows are read again: see revise.go. For the same reason it cannot
+// tell when a cell is no longer needed, and has everything read again once too many have gathered.
 type scanner struct {
 	// A change that finds the route goes on to the fields beside it.
 	route   match.Route
@@ -26,8 +26,10 @@ type scanner struct {
 	home   *host
 	scan   *recipe
 
-	dependent  dependent
-	maxLinks   int32
+	dependent dependent
+	maxLinks  int32
+	// lookedAt is the rows that reading everything took, and zero for a scanner with a limit.
+	lookedAt   int32
 	slot       int32 // in set.scanners
 	moreRoutes []match.Route
 	ranges     []access.Range
@@ -69,17 +71,6 @@ func (s *scanner) Offer(position lsn.Position, c *entry.TableChange) {
 
 func (s *scanner) suspect() { s.home.parent.markDirty() }
 
-// take gives the changes of the commit in progress, unless the range must be read again.
-func (s *scanner) take(p *Pass) (offered *offer, readAgain bool, err error) {
-	offered, s.offered = s.offered, nil
-	changed, err := s.dependent.changed(p)
-	if err != nil || !changed && s.dependent.links() <= int(s.maxLinks) {
-		return offered, false, err
-	}
-	s.dependent.unlink(s.home.set)
-	return nil, true, s.findRanges(p)
-}
-
 func (s *scanner) env(p *Pass, row value.Row) *plan.Env {
 	p.dependent = &s.dependent
 	return p.at(s.home.args, row)
@@ -115,22 +106,22 @@ func (s *scanner) findRanges(p *Pass) error {
 
 // dropRanges frees the ranges of a scanner that has read and routed all of them.
 func (s *scanner) dropRanges() {
-	if !s.scan.Narrowed {
+	if !s.scan.Narrowed && !s.revisable() {
 		s.ranges = nil
 	}
 }
 
 // wants reports whether a row from the log belongs to the scan. The rest is as for admits.
 func (s *scanner) wants(p *Pass, row value.Row, excused bool) (bool, error) {
-	if row == "" || s.scan.Narrowed && !s.inRanges(row) {
+	if row == "" || s.scan.Narrowed && !inRanges(s.ranges, row) {
 		return false, nil
 	}
 	return s.admits(p, row, excused)
 }
 
-func (s *scanner) inRanges(row value.Row) bool {
-	for i := range s.ranges {
-		if s.ranges[i].Contains(row) {
+func inRanges(ranges []access.Range, row value.Row) bool {
+	for i := range ranges {
+		if ranges[i].Contains(row) {
 			return true
 		}
 	}
@@ -161,23 +152,35 @@ func (s *scanner) admits(p *Pass, row value.Row, excused bool) (bool, error) {
 
 // extended gives a change's rows with the scan's derived columns.
 func (s *scanner) extended(c *entry.TableChange) change {
+	if s.scan.Derived == nil || c.Old == c.New { // A revised row was read with them.
+		return c.Change
+	}
 	return change{Old: s.scan.Derived.Extend(c.Old), New: s.scan.Derived.Extend(c.New)}
 }
 
 // sift gives the part of a change that belongs to the scan, for an owner that holds no rows to
-// look the old one up in. The old row can be judged now as it was judged before, because take has
-// found that no cell which it read has changed.
-func (s *scanner) sift(p *Pass, offered *entry.TableChange) (c change, err error) {
+// look the old one up in. So that is judged again, by the cells as they were before the commit.
+func (s *scanner) sift(p *Pass, b *batch, offered *entry.TableChange) (c change, err error) {
 	excused := s.excuse(p)
 	defer p.resume(excused)
 	c = s.extended(offered)
-	was, err := s.wants(p, c.Old, excused)
+	var was bool
+	if !b.revised {
+		was, err = s.wants(p, c.Old, excused)
+	} else if c.Old != "" && inRanges(b.before, c.Old) { // Any other row may need a cell that is new.
+		p.inThePast = true
+		was, err = s.admits(p, c.Old, true)
+		p.inThePast = false
+	}
 	is := was
-	if err == nil && !offered.Same.Covers(s.scan.filters) {
-		is, err = s.wants(p, c.New, excused)
+	if err == nil && (b.revised || !offered.Same.Covers(s.scan.filters)) {
+		is, err = s.wants(p, c.New, excused || c.Old == c.New)
 	}
 	if err != nil {
 		return change{}, err
+	}
+	if c.Old == c.New && was == is {
+		was, is = false, false
 	}
 	if !was {
 		c.Old = ""

@@ -31,6 +31,8 @@ type share struct {
 // BenchmarkShare gives the memory of a share, and then what each kind of work costs on it. Use
 // -benchtime 1x: every part does a fixed amount of work.
 func BenchmarkShare(b *testing.B) {
+	defer func(lowered int32) { minRevisedRows = lowered }(minRevisedRows)
+	minRevisedRows = usualMinRevisedRows
 	s := newShare(b)
 	s.openAll() // The store builds the indexes that it finds missing.
 	s.closeSets()

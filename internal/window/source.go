@@ -92,23 +92,30 @@ func (s *source) refresh(p *Pass) error {
 		return nil
 	}
 	s.dirty = false
+	s.warm()
 	for i := 0; s.pages > 0 && s.rows.len > maxPagedRows; i++ {
 		if g := s.taps[i].page; g != nil {
 			g.unfold()
 		}
 	}
-	offered, again, err := s.take(p)
+	b, err := s.take(p)
+	if b.readAgain { // A hidden row can be the cause, so not even the visible ones count.
+		defer p.resume(s.excuse(p))
+	}
 	switch {
 	case err != nil:
 		return err
 	case s.feeding:
-		return s.feed(p, offered, again)
-	case again:
+		return s.feed(p, &b)
+	case b.readAgain:
 		return s.readAgain(p)
 	}
-	for ; offered != nil && err == nil; offered = offered.next {
+	for offered, warmed := b.offered, 0; offered != nil && err == nil; offered, warmed = offered.next, warmed-1 {
+		if warmed == 0 {
+			warmed, _ = s.warmRows(offered)
+		}
 		var m shift
-		if err = s.apply(p, offered.change, &m); err == nil && m.change != (change{}) {
+		if err = s.apply(p, &b, offered.change, &m); err == nil && m.change != (change{}) {
 			err = s.deliver(p, &m)
 		}
 	}
@@ -116,7 +123,7 @@ func (s *source) refresh(p *Pass) error {
 }
 
 // apply makes a change from the log, and fills in the shift if it concerns the source.
-func (s *source) apply(p *Pass, offered *entry.TableChange, m *shift) error {
+func (s *source) apply(p *Pass, b *batch, offered *entry.TableChange, m *shift) error {
 	excused := s.excuse(p)
 	defer p.resume(excused)
 	if err := p.examine(1); err != nil {
@@ -124,7 +131,7 @@ func (s *source) apply(p *Pass, offered *entry.TableChange, m *shift) error {
 	}
 	c := s.extended(offered)
 	at, held := s.find(c.Old)
-	if offered.Same.Covers(s.decides) {
+	if offered.Same.Covers(s.decides) && !b.revised {
 		if held {
 			m.New, m.same, m.from = p.keep(c.New), offered.Same, s.rankOf(at)
 			old := s.rows.swap(at, m.New)
@@ -135,8 +142,8 @@ func (s *source) apply(p *Pass, offered *entry.TableChange, m *shift) error {
 	var kept item
 	if c.New != "" {
 		if it := s.rows.item(c.New); s.extent.covers(s.order(), it) {
-			keep, err := s.wants(p, c.New, excused)
-			if err != nil {
+			keep, err := s.wants(p, c.New, excused || c.Old == c.New)
+			if err != nil || keep && held && c.Old == c.New {
 				return err
 			}
 			if keep {

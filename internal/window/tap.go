@@ -16,7 +16,9 @@ type tap struct {
 	page *page
 	// residual is the scan's conjuncts that the source does not already guarantee.
 	residual selection
-	extent   extent
+	// sieve is one of those, if any is simple enough, in a form that needs nothing else to be read.
+	sieve  sieve
+	extent extent
 	// order is set if a limit drives the extent. Otherwise the tap takes all rows.
 	order   []value.Order
 	rows    int
@@ -106,12 +108,12 @@ func (t *tap) attach(s *source) {
 		t.page.moveTo(s)
 	}
 	t.close()
-	t.source, t.residual = s, 0
+	t.source, t.residual, t.sieve = s, 0, sieve{}
 	if s.taps = append(s.taps, t); len(s.taps) > len(s.firstTap) {
 		clear(s.firstTap[:])
 	}
 	if s.kin != t.kin {
-		t.residual = residual(t.kin.conditions, s.kin.conditions)
+		t.residual, t.sieve = residual(t.kin.conditions, s.kin.conditions)
 		t.setInherits(true)
 	}
 }
@@ -131,7 +133,10 @@ func (t *tap) close() {
 }
 
 func (t *tap) passes(p *Pass, row value.Row) (bool, error) {
-	if t.residual == 0 && len(t.scan.conjuncts) <= 64 {
+	if t.sieve.op != 0 && !t.sieve.passes(row) {
+		return false, nil
+	}
+	if t.residual == 0 {
 		return true, nil
 	}
 	return holdAll(p.at(t.args, row), t.scan.conjuncts, t.residual)

@@ -20,6 +20,9 @@ const wideFlag = 1 << 15
 
 // NewRow encodes values.
 func NewRow(values ...Value) Row {
+	if len(values) == 0 {
+		return "\x00\x00"
+	}
 	var scratch [256]byte
 	return Row(AppendRow(scratch[:0], values))
 }
