@@ -40,6 +40,8 @@ func TestShortCutsGiveThePlainAnswer(t *testing.T) {
 		`SELECT id, note, count(*) OVER () FROM words ORDER BY a, id LIMIT 5`,
 		`SELECT id, note, rank() OVER (ORDER BY a DESC) FROM words ORDER BY 3, id LIMIT 30`,
 		`SELECT * FROM (SELECT id, note, dense_rank() OVER (PARTITION BY b ORDER BY a) r FROM words) w WHERE r <= 2 ORDER BY id`,
+		`SELECT w.id, w.note, count(m.team) FROM words w LEFT JOIN members m ON m.team = w.b GROUP BY w.id, w.note, w.a ORDER BY w.a, w.id LIMIT 5`,
+		`SELECT DISTINCT w.id, w.note FROM words w JOIN members m ON m.team = w.b ORDER BY w.id DESC LIMIT 5`,
 		`SELECT DISTINCT ON (b) id, note FROM words ORDER BY b, a, id`,
 		`SELECT id, note, sum(b) OVER (ORDER BY a) FROM words WHERE b = 3 ORDER BY id`,
 	}
@@ -75,6 +77,21 @@ func TestShortCutsGiveThePlainAnswer(t *testing.T) {
 		t.Errorf("want indexes built, and every commit applied incrementally: %+v", h.db.Store.Stats())
 	}
 	h.closeAll()
+}
+
+func TestASubqueryMayGrowTooLongToGiveKeysAndShrinkAgain(t *testing.T) {
+	h := newHarness(t, `CREATE TABLE posts (id int PRIMARY KEY)`, `CREATE TABLE tags (post int PRIMARY KEY, name text)`,
+		`GRANT SELECT ON posts, tags TO authenticated`, `INSERT INTO posts SELECT generate_series(1, 3000)`, `INSERT INTO tags VALUES (5, 'x')`)
+	r := h.open(user(1), `SELECT id FROM posts WHERE id IN (SELECT post FROM tags WHERE name = 'x') ORDER BY id DESC LIMIT 2`)
+	if h.commit(`DELETE FROM posts WHERE id = 3000`); h.touched != 0 {
+		t.Error("a post without the tag reached the user")
+	}
+	h.commit(`INSERT INTO tags SELECT generate_series(10, 1500), 'x'`)
+	r.want(t, "1500", "1499")
+	h.commit(`INSERT INTO tags VALUES (2000, 'x')`)
+	r.want(t, "2000", "1500")
+	h.commit(`UPDATE tags SET name = 'y' WHERE post > 10`)
+	r.want(t, "10", "5")
 }
 
 func TestADerivedProbeIsNotWokenByOtherRows(t *testing.T) {

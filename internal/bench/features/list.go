@@ -1,6 +1,9 @@
 package features
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // groups is the number of large groups, among which the rows and the users are spread evenly.
 const groups = 20
@@ -41,6 +44,14 @@ func formatted(format string) func(int) string {
 	return func(user int) string { return fmt.Sprintf(format, user) }
 }
 
+func thousandKeys(user int) string {
+	keys := make([]string, 1000)
+	for i := range keys {
+		keys[i] = fmt.Sprint(i*19 + user - 1)
+	}
+	return "{" + strings.Join(keys, ",") + "}"
+}
+
 var own = formatted("%d")
 
 var list = []feature{
@@ -73,6 +84,33 @@ var list = []feature{
 	{name: "nested JSON", param: groupOf, sql: `SELECT id, n, (SELECT json_agg(body ORDER BY id) FROM notes WHERE item_id = items.id)
 		FROM items WHERE group_id = $1 ` + newest},
 	{name: "EXISTS", sql: inGroup + "AND EXISTS (SELECT 1 FROM notes WHERE item_id = items.id) " + newest, param: groupOf},
+	{name: "NOT EXISTS", sql: inGroup + "AND NOT EXISTS (SELECT 1 FROM notes WHERE item_id = items.parent_id) " + newest, param: groupOf},
+	{name: "NOT IN", sql: inGroup + "AND id + 1 NOT IN (SELECT item_id FROM notes WHERE id > 0) " + newest, param: groupOf},
+	{name: "IN a subquery", sql: columns + "WHERE id IN (SELECT item_id FROM notes WHERE id < $1 + 20) ORDER BY id", param: own},
+	{name: "join, filter on the other", param: formatted("Group %d"),
+		sql: "SELECT i.id, i.n FROM groups g JOIN items i ON i.group_id = g.id WHERE g.title = $1 ORDER BY i.at DESC, i.id DESC LIMIT 20"},
+	{name: "join, OR across tables", param: own, sql: `SELECT i.id, i.n FROM items i LEFT JOIN items p ON p.id = i.parent_id
+		WHERE i.owner_id = $1 OR p.owner_id = $1 ORDER BY i.at DESC, i.id DESC LIMIT 20`},
+	{name: "join, count for each", param: groupOf, sql: `SELECT i.id, i.n, count(t.id) FROM items i LEFT JOIN notes t ON t.item_id = i.id
+		WHERE i.group_id = $1 GROUP BY i.id ORDER BY i.at DESC, i.id DESC LIMIT 20`},
+	{name: "join to a grouped view", param: groupOf, sql: `SELECT i.id, i.n, c.notes FROM items i LEFT JOIN (SELECT item_id, count(*) AS notes
+		FROM notes GROUP BY item_id) c ON c.item_id = i.id WHERE i.group_id = $1 ORDER BY i.at DESC, i.id DESC LIMIT 20`},
+	{name: "join with DISTINCT", param: groupOf, sql: `SELECT DISTINCT i.id, i.n, i.at FROM items i JOIN notes t ON t.item_id = i.id
+		WHERE i.group_id = $1 ORDER BY i.at DESC, i.id DESC LIMIT 20`},
+	{name: "UNION ALL, top 20", param: groupOf, sql: `SELECT id, at FROM items WHERE group_id = $1 UNION ALL
+		SELECT id, at FROM items WHERE group_id = $1 + 1 ` + newest},
+	{name: "CTE", sql: "WITH mine AS MATERIALIZED (SELECT * FROM items WHERE group_id = $1) SELECT id, n FROM mine " + newest, param: groupOf},
+	{name: "optional filters", param: groupOf,
+		sql: columns + "WHERE ($1::int IS NULL OR group_id = $1) AND (NULL::int IS NULL OR owner_id = 5) " + newest},
+	{name: "coalesce filter", param: own, sql: columns + "WHERE owner_id = coalesce($1, owner_id) " + newest},
+	{name: "not distinct", param: own, sql: columns + "WHERE owner_id IS NOT DISTINCT FROM $1 " + newest},
+	{name: "row IN", param: own, sql: columns + "WHERE (owner_id, group_id) IN (($1, 1), ($1 + 1, 2)) " + newest},
+	{name: "numeric param", param: own, sql: columns + "WHERE owner_id = $1::numeric " + newest},
+	{name: "date param", sql: columns + "WHERE at >= current_date + 1 ORDER BY id"},
+	{name: "jsonb contains", sql: columns + "WHERE data @> $1 ORDER BY id", param: formatted(`{"ref": "R%d"}`)},
+	{name: "any column", sql: columns + "WHERE $1 = ANY (tags) " + newest, param: formatted("t%d")},
+	{name: "10,000 rows", sql: columns + "WHERE id < 9990 + $1 / 1000 ORDER BY id", param: own},
+	{name: "1,000 keys", sql: columns + "WHERE id = ANY ($1) ORDER BY id", param: thousandKeys},
 	{name: "UNION", sql: columns + "WHERE owner_id = $1 UNION " + columns + "WHERE parent_id = $1 ORDER BY id", param: own},
 	{name: "count and sum", sql: "SELECT count(*), sum(n) FROM items WHERE group_id = $1", param: groupOf},
 	{name: "min and max", sql: "SELECT min(at), max(at) FROM items WHERE group_id = $1", param: groupOf},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -25,7 +26,7 @@ func fieldsAreNull(want bool) *builtin.Func {
 }
 
 var isDistinct = &builtin.Func{
-	Name: "is distinct", Result: boolType, Infallible: true,
+	Name: logical.IsDistinct, Result: boolType, Infallible: true,
 	Eval: func(args []value.Value) (value.Value, error) {
 		return value.Bool(value.Compare(args[0], args[1]) != 0), nil
 	},

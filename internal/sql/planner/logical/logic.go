@@ -154,3 +154,6 @@ func Each[From, To any](list []From, f func(From) To) []To {
 	}
 	return mapped
 }
+
+// IsDistinct is the name of the function behind IS DISTINCT FROM.
+const IsDistinct = "is distinct"

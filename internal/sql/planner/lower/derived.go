@@ -68,6 +68,9 @@ func isConstant(e expr) bool {
 // costly matches the overloads of cheap functions that are not: a short numeric can have 100,000 digits.
 func costly(f *builtin.Func) bool {
 	numeric := func(t value.Type) bool { return t.Base == value.BaseNumeric }
+	if f.Name == "cast" && f.Args[0].Kind() == value.KindInt {
+		return false
+	}
 	return f.Name != "abs" && slices.ContainsFunc(f.Args, numeric) || f.Name == "btrim" && len(f.Args) > 1 || f.Name == "cast" && f.Result.Kind() >= value.KindJSONB
 }
 

@@ -113,19 +113,24 @@ func (g *graph) best(waiting []*member, placed logical.Set, first bool, want req
 }
 
 // driver prefers the item that a limit's order comes from, so that the limit can stop early. If
-// only another item narrows the join, that one supplies the driver's keys.
+// only another item narrows the join, that one supplies the driver's keys, or may turn out to.
 func (g *graph) driver(candidates []step, best step, order []logical.Sort) step {
 	if len(order) == 0 {
 		return best
 	}
 	key, _ := order[0].Expr.(*logical.Var)
 	i := slices.IndexFunc(candidates, func(st step) bool { return st.vars[key] || g.derivable(order[0].Expr, st.vars) })
-	if i < 0 || candidates[i].member == best.member {
+	if i < 0 {
 		return best
 	}
 	st := candidates[i]
-	own, others := g.rate(st.Rel, st.where), g.rate(best.Rel, best.where)
-	if own >= selective || others < indirect {
+	own, others := g.rate(st.Rel, st.where), everything
+	for _, other := range candidates {
+		if other.member != st.member {
+			others = max(others, g.rate(other.Rel, other.where))
+		}
+	}
+	if own >= selective || others == everything || own >= indirect && own >= others {
 		return st
 	}
 	rest := &logical.Select{Where: g.where}
@@ -135,7 +140,7 @@ func (g *graph) driver(candidates []step, best step, order []logical.Sort) step 
 		}
 	}
 	st.hints = append([]expr{&logical.Subquery{Rel: rest}}, st.hints...)
-	if g.rate(st.Rel, slices.Concat(st.where, st.hints)) >= indirect {
+	if others == broad || g.rate(st.Rel, slices.Concat(st.where, st.hints)) >= indirect {
 		return st
 	}
 	return best

@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -14,8 +15,8 @@ func (s *scope) limit(r *logical.Limit, want request) stream {
 	if r.Count == logical.One && r.Offset == nil && s.single(r.Input, nil) {
 		return s.relation(r.Input, request{need: want.need, identified: want.identified})
 	}
-	r = s.limitWindow(r)
-	if lifted := s.liftAbove(r); lifted != nil {
+	r = s.limitGroups(s.limitRanks(r))
+	if lifted := cmp.Or(s.liftTotals(r), s.liftAbove(r)); lifted != nil {
 		return s.relation(lifted, request{need: want.need, identified: want.identified})
 	}
 	r = s.limitBranches(r)

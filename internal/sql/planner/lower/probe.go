@@ -128,6 +128,9 @@ func (p prober) implied(e expr) choice {
 	case *plan.Case:
 		return p.branches(e.Conditions, e.Results, e.Else)
 	}
+	if cases := p.byCases(e); cases != nil {
+		return p.implied(cases)
+	}
 	e = p.onColumn(e)
 	if v, k, ok := p.equality(e, p.own); ok {
 		k.column = slices.Index(p.scan.Vars, v)
@@ -146,6 +149,24 @@ func (p prober) implied(e expr) choice {
 		return found
 	}
 	return anything()
+}
+
+// byCases restates `x IS NOT DISTINCT FROM $1` and `x = coalesce($1, …)` as a disjunction on
+// whether the value is NULL. The condition implies that. It gives nil for any other.
+func (p prober) byCases(e expr) expr {
+	switch e := e.(type) {
+	case *plan.Not:
+		if call, ok := e.Value.(*plan.Call); ok && call.Func.Name == logical.IsDistinct {
+			x, y := call.Args[0], call.Args[1]
+			return logical.Or(logical.Equals(x, y), logical.And(&plan.IsNull{Value: x}, &plan.IsNull{Value: y}))
+		}
+	case *plan.Compare:
+		v, op, other := comparison(e, p.own)
+		if first, ok := other.(*plan.Coalesce); ok && !p.fixed(other, p.own) && p.fixed(first.Terms[0], p.own) {
+			return logical.Or(&plan.Compare{Op: op, Left: v, Right: first.Terms[0]}, &plan.IsNull{Value: first.Terms[0]})
+		}
+	}
+	return nil
 }
 
 // branches treats a CASE, or an OR, as a disjunction. A branch with operands that can fail is

@@ -33,28 +33,46 @@ func (l *Lowerer) top(r *logical.Window, calls []plan.WindowCall, conditions []e
 	return nil
 }
 
-// limitWindow rewrites a limit over a window without partitions, so that the window's input can be streamed.
-func (l *Lowerer) limitWindow(r *logical.Limit) *logical.Limit {
-	input := logical.Join(r.Input)
-	if r.Count == nil || len(input.Items) != 1 || input.Items[0].Outer || len(input.Where) > 0 {
-		return r
+// windowUnder gives the window without partitions that a limit takes its rows from, or nil.
+func (l *Lowerer) windowUnder(r *logical.Limit) *logical.Window {
+	w, ok := soleItem(r.Input).(*logical.Window)
+	if !ok || r.Count == nil || len(w.By) > 0 || l.summarizeRel(r).Volatile {
+		return nil
 	}
-	w, ok := input.Items[0].Rel.(*logical.Window)
-	if !ok || len(w.By) > 0 || l.summarizeRel(r).Volatile {
-		return r
+	return w
+}
+
+// liftTotals turns aggregates over all rows, such as count(*) OVER (), into subqueries after the
+// limit. It gives nil if there are none, or if the order needs them.
+func (l *Lowerer) liftTotals(r *logical.Limit) logical.Rel {
+	w := l.windowUnder(r)
+	if w == nil || len(w.Totals) != len(w.Calls) || l.summarize(logical.Keys(r.Order)...).Reads.Meets(logical.SetOf(w.Vars)) {
+		return nil
 	}
 	limit := *r
-	if len(w.Totals) == len(w.Calls) {
-		totals := &logical.Group{Input: w.Input}
-		for i, call := range w.Calls {
-			totals.Aggregates = append(totals.Aggregates, logical.Aggregate{Var: w.Vars[i], Func: w.Totals[i], Args: call.Args})
-		}
-		limit.Input = logical.Join(w.Input, totals)
-	} else if order := l.rankedOrder(w, r.Order); order != nil {
-		ranked := *w
-		ranked.Input = &logical.Limit{Input: w.Input, Order: order, Count: rowsUpToEnd(r)}
-		limit.Input = &ranked
+	limit.Input = w.Input
+	lifted := &logical.Compute{Input: &limit}
+	for i, call := range w.Calls {
+		// The input's Vars now have two definitions, and only a subquery keeps its own apart.
+		total := logical.Aggregate{Var: &logical.Var{}, Func: w.Totals[i], Args: call.Args}
+		group := &logical.Group{Input: w.Input, Aggregates: []logical.Aggregate{total}}
+		lifted.Defs = append(lifted.Defs, logical.Def{Var: w.Vars[i], Expr: &logical.Subquery{Rel: group, Result: total.Var}})
 	}
+	return lifted
+}
+
+// limitRanks repeats a limit below a window that ranks rows in the limit's order.
+func (l *Lowerer) limitRanks(r *logical.Limit) *logical.Limit {
+	w := l.windowUnder(r)
+	if w == nil {
+		return r
+	}
+	order := l.rankedOrder(w, r.Order)
+	if order == nil {
+		return r
+	}
+	limit, ranked := *r, *w
+	limit.Input, ranked.Input = &ranked, &logical.Limit{Input: w.Input, Order: order, Count: rowsUpToEnd(r)}
 	return &limit
 }
 

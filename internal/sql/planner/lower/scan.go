@@ -47,8 +47,12 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 	}
 
 	hints := slices.Concat(want.filter, want.hints)
-	node.Probes = s.probes(d.settle(d.choose(slices.Concat(where, hints))), node.Order)
+	chosen := d.choose(slices.Concat(where, hints))
 	node.Narrowed = slices.ContainsFunc(hints, func(e expr) bool { return !d.implied(e).trivial() })
+	if either := d.speculate(chosen, want.hints, rows.streamed); either != nil {
+		chosen, node.Narrowed = either, true
+	}
+	node.Probes = s.probes(d.settle(chosen), node.Order)
 	if r.Policy != nil {
 		node.Policy = f.expr(r.Policy)
 		if !single {

@@ -135,6 +135,9 @@ func (f *frame) expr(e expr) plan.Expr {
 	if sum.Plain() && independent {
 		return f.argument(e)
 	}
+	if search := f.searched(e); search != nil && f.live {
+		return f.expr(search)
+	}
 	if sum.Time {
 		if clocked := f.clocked(e, independent); clocked != nil {
 			return f.expr(clocked)

@@ -64,6 +64,15 @@ func (p prober) sourced(column int, from source) choice {
 // throughRows finds a source, given that a correlated relation has a row. It gives nil if there is
 // none, or if the source would itself read a whole table.
 func (p prober) throughRows(r logical.Rel) choice {
+	found, rows := p.keysOfRows(r)
+	if found == nil || p.rate(rows, nil) < indirect {
+		return nil
+	}
+	return found
+}
+
+// keysOfRows is throughRows whatever the source costs. It also gives the source's rows.
+func (p prober) keysOfRows(r logical.Rel) (choice, *logical.Select) {
 	original := p.reduceOuter(logical.Join(unlimited(r)))
 	loose, dropped := p.decorrelate(original, p.own)
 	inner := logical.SetOf(loose.Exposed())
@@ -81,10 +90,7 @@ func (p prober) throughRows(r logical.Rel) choice {
 			found = p.sourced(column, source{loose, other})
 		}
 	}
-	if found == nil || p.rate(loose, nil) < indirect {
-		return nil
-	}
-	return found
+	return found, loose
 }
 
 // unlimited gives a relation that has a row whenever r has.
@@ -110,8 +116,9 @@ func (l *Lowerer) decorrelate(r *logical.Select, vars logical.Set) (*logical.Sel
 	own := logical.SetOf(loose.Exposed())
 	loose.Where, _ = partition(r.Where, func(e expr) bool {
 		_, _, isKey := l.equality(e, own)
+		v, _, bound := comparison(e, own)
 		sum := l.summarize(e)
-		return !sum.Reads.Meets(dropped) && (isKey || sum.Subquery || !sum.Fallible)
+		return !sum.Reads.Meets(dropped) && (isKey || v != nil && l.fixed(bound, own) || sum.Subquery || !sum.Fallible)
 	})
 	return loose, dropped
 }

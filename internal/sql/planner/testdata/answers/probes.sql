@@ -107,6 +107,42 @@ CREATE POLICY shown ON words USING (NOT hidden OR auth.jwt() ->> 'sub' = '2')
 = id:integer, count:bigint
 ? SELECT u.id, t.n FROM users u, LATERAL (SELECT count(*) OVER () AS n FROM words WHERE b <= u.id ORDER BY id LIMIT 1) t
 = id:integer, n:bigint | 1, 3 | 2, 4 | 3, 5 | 4, 5
+? SELECT id, a IN (3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31, 32, 33, 34, 35, 36, 37, 38, 39), a NOT IN (3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31, 32, 33, 34, 35, 36, 37, 38, 39, NULL) FROM words
+= id:integer, ?column?:boolean, ?column?:boolean | 1, f, NULL | 2, t, f | 3, NULL, NULL | 4, t, f | 5, f, NULL | 6, t, f | 7, f, NULL
+? SELECT id, a = ANY ($1), a <> ALL ($1), a = ANY ('{}'), a <> ALL ('{}'), a = ANY (NULL::int[]), a = ANY ('{{1,2},{7,NULL}}') FROM words <- {5,0,5}
+= id:integer, ?column?:boolean, ?column?:boolean, ?column?:boolean, ?column?:boolean, ?column?:boolean, ?column?:boolean | 1, f, t, f, t, NULL, t | 2, t, f, f, t, NULL, NULL | 3, NULL, NULL, f, t, NULL, NULL | 4, t, f, f, t, NULL, NULL | 5, f, t, f, t, NULL, t | 6, t, f, f, t, NULL, NULL | 7, t, f, f, t, NULL, NULL
+? SELECT id, cost = ANY ('{7,10.500}'), title = ANY ('{plan,pla,""}'), points::float8 = ANY ('{-0,5}') FROM tasks
+= id:bigint, ?column?:boolean, ?column?:boolean, ?column?:boolean | 1, t, t, f | 2, f, f, t | 3, NULL, f, NULL | 4, f, f, t | 5, t, f, t | 6, t, f, f
+? SELECT id FROM words WHERE a IS NOT DISTINCT FROM $1 <- 5
+= id:integer | 2 | 4 | 6
+? SELECT id FROM words WHERE a IS NOT DISTINCT FROM nullif($1, 5) <- 5
+= id:integer | 3
+? SELECT id FROM words WHERE a IS NOT DISTINCT FROM b
+= id:integer | 4
+? SELECT id FROM words WHERE a = coalesce($1, a) AND b < coalesce(nullif($1, 5), a) <- 5
+= id:integer | 2 | 6
+? SELECT id FROM words WHERE a = 5.0 OR b = 2.5
+= id:integer | 2 | 4 | 6
+? SELECT id FROM words WHERE id IN (SELECT points FROM tasks WHERE title > 'c') ORDER BY word LIMIT 2
+= id:integer | 3 | 5
+? SELECT id FROM words WHERE b IN (SELECT task_id FROM notes)
+= id:integer | 1 | 2 | 6
+? SELECT w.id, t.id FROM tasks t JOIN words w ON w.a = t.points WHERE t.title = 'build' ORDER BY w.id DESC LIMIT 2
+= id:integer, id:bigint | 6, 2 | 4, 2
+? SELECT p.id, p.name, count(t.id) FROM projects p LEFT JOIN tasks t ON t.project_id = p.id GROUP BY p.id ORDER BY p.name DESC, p.id LIMIT 2 OFFSET 1
+= id:integer, name:text, count:bigint | 30, delta, 0 | 11, beta, 1
+? SELECT p.id, sum(t.points) FROM tasks t JOIN projects p ON t.project_id = p.id WHERE t.points < 5 GROUP BY p.id ORDER BY p.id DESC LIMIT 1
+= id:integer, sum:bigint | 20, 0
+? SELECT p.id, t.stage, count(*) FROM projects p JOIN tasks t ON t.project_id = p.id GROUP BY 1, 2 ORDER BY 1, 2 LIMIT 4
+= id:integer, stage:text, count:bigint | 10, todo, 1 | 10, doing, 1 | 10, done, 1 | 11, todo, 1
+? SELECT p.id, t.stage FROM projects p JOIN tasks t ON t.project_id = p.id GROUP BY 1, 2 ORDER BY 2 DESC, 1 DESC LIMIT 1
+= id:integer, stage:text | 20, done
+? SELECT p.id FROM projects p LEFT JOIN tasks t ON t.project_id = p.id WHERE t.id IS NULL GROUP BY p.id ORDER BY p.id LIMIT 1
+= id:integer | 30
+? SELECT p.id FROM projects p LEFT JOIN tasks t ON t.project_id = p.id GROUP BY p.id HAVING count(*) = 1 ORDER BY p.id LIMIT 1
+= id:integer | 11
+? SELECT DISTINCT u.id, u.name FROM users u JOIN tasks t ON t.owner_id = u.id WHERE t.stage = 'doing' ORDER BY u.id LIMIT 1
+= id:integer, name:text | 2, bob
 -- A row that fails raises its error only for a user who can see it.
 as authenticated {"sub": "2"}
 ? SELECT id FROM words ORDER BY a - b DESC, id LIMIT 1
