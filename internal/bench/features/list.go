@@ -85,7 +85,7 @@ var list = []feature{
 		FROM items WHERE group_id = $1 ` + newest},
 	{name: "EXISTS", sql: inGroup + "AND EXISTS (SELECT 1 FROM notes WHERE item_id = items.id) " + newest, param: groupOf},
 	{name: "NOT EXISTS", sql: inGroup + "AND NOT EXISTS (SELECT 1 FROM notes WHERE item_id = items.parent_id) " + newest, param: groupOf},
-	{name: "NOT IN", sql: inGroup + "AND id + 1 NOT IN (SELECT item_id FROM notes WHERE id > 0) " + newest, param: groupOf},
+	{name: "NOT IN", sql: inGroup + "AND id NOT IN (SELECT item_id FROM notes WHERE item_id > 0) " + newest, param: groupOf},
 	{name: "IN a subquery", sql: columns + "WHERE id IN (SELECT item_id FROM notes WHERE id < $1 + 20) ORDER BY id", param: own},
 	{name: "join, filter on the other", param: formatted("Group %d"),
 		sql: "SELECT i.id, i.n FROM groups g JOIN items i ON i.group_id = g.id WHERE g.title = $1 ORDER BY i.at DESC, i.id DESC LIMIT 20"},

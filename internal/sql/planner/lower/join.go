@@ -78,6 +78,9 @@ func (g *graph) arrange(want request) []step {
 	placed := logical.Set{}
 	for waiting := slices.Clone(g.members); len(waiting) > 0; {
 		next := g.best(waiting, placed, len(steps) == 0, want)
+		if len(steps) == 0 && len(waiting) > 1 {
+			next.hints = slices.Concat(next.hints, g.eitherSide(next))
+		}
 		steps = append(steps, next)
 		maps.Copy(placed, next.vars)
 		waiting = slices.DeleteFunc(waiting, func(m *member) bool { return m == next.member })
@@ -133,15 +136,42 @@ func (g *graph) driver(candidates []step, best step, order []logical.Sort) step 
 	if own >= selective || others == everything || own >= indirect && own >= others {
 		return st
 	}
-	rest := &logical.Select{Where: g.where}
-	for _, m := range g.members {
-		if m != st.member {
-			rest.Items = append(rest.Items, m.Item)
-		}
-	}
-	st.hints = append([]expr{&logical.Subquery{Rel: rest}}, st.hints...)
+	st.hints = append([]expr{g.joins(st.member, g.where)}, st.hints...)
 	if others == broad || g.rate(st.Rel, slices.Concat(st.where, st.hints)) >= indirect {
 		return st
 	}
 	return best
+}
+
+// joins is true for the rows of m that the other items join with, under some conditions.
+func (g *graph) joins(m *member, where []expr) expr {
+	rest := &logical.Select{Where: where}
+	for _, other := range g.members {
+		if other != m {
+			rest.Items = append(rest.Items, other.Item)
+		}
+	}
+	return &logical.Subquery{Rel: rest}
+}
+
+// maxSides bounds the terms for which eitherSide plans a join of their own.
+const maxSides = 8
+
+// eitherSide restates each OR that spans several items, such as "I own it or it is shared with me",
+// as a hint on the first item alone. It gives none if that item is found narrowly anyway.
+func (g *graph) eitherSide(first step) (hints []expr) {
+	spans := func(e expr) bool { return !g.available(g.summarize(e).Reads, nil, first.vars) }
+	for i, e := range g.where {
+		or, ok := e.(*plan.Or)
+		if !ok || len(or.Terms) > maxSides || first.Outer || !spans(or) || g.rate(first.Rel, first.where) >= indirect {
+			continue
+		}
+		hints = append(hints, logical.Or(logical.Each(or.Terms, func(term expr) expr {
+			if !spans(term) {
+				return term
+			}
+			return g.joins(first.member, slices.Concat(g.where[:i], logical.Conjuncts(term), g.where[i+1:]))
+		})...))
+	}
+	return hints
 }

@@ -143,6 +143,12 @@ CREATE POLICY shown ON words USING (NOT hidden OR auth.jwt() ->> 'sub' = '2')
 = id:integer | 11
 ? SELECT DISTINCT u.id, u.name FROM users u JOIN tasks t ON t.owner_id = u.id WHERE t.stage = 'doing' ORDER BY u.id LIMIT 1
 = id:integer, name:text | 2, bob
+? SELECT t.id FROM tasks t LEFT JOIN users u ON u.id = t.owner_id WHERE t.project_id = 11 OR u.boss_id = $1 <- 1
+= id:bigint | 2 | 4 | 5 | 6
+? SELECT t.id FROM tasks t LEFT JOIN users u ON u.id = t.owner_id WHERE t.project_id = 11 OR u.boss_id IS NULL
+= id:bigint | 1 | 3 | 4
+? SELECT t.id FROM users u JOIN tasks t ON u.id = t.owner_id WHERE u.id = 3 OR t.project_id = 10 AND u.name <> 'ann' ORDER BY t.id DESC LIMIT 3
+= id:bigint | 5 | 2
 -- A row that fails raises its error only for a user who can see it.
 as authenticated {"sub": "2"}
 ? SELECT id FROM words ORDER BY a - b DESC, id LIMIT 1
