@@ -178,6 +178,9 @@ func TestExplainAsksTheNodeWhereTheUserIs(t *testing.T) {
 	}
 	wantParts(t, explain(0, ann, allLetters), "is subscribed to this", "it is a root", "it is the parent of: SELECT id FROM letters WHERE body <> ? AND urgent")
 
+	wantParts(t, explain(0, ann, "SELECT id FROM letters WHERE lower(body) = 'x' ORDER BY upper(team) LIMIT 1"), "(body) = x")
+	wantParts(t, explain(0, ann, "SELECT id FROM letters WHERE body IS NULL"), "body is null")
+
 	// These are the usual reasons why nothing arrives.
 	wantParts(t, explain(0, userToken(t, cluster.JWTSecret, "nobody"), allLetters), "Result: 0 rows", "public.letters: none", "no node has a connection with these claims")
 	wantParts(t, explain(0, ann, "SELECT id FROM drafts"), "public.drafts has row security and no permissive policy")

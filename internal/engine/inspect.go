@@ -39,9 +39,10 @@ type Inspection struct {
 
 // Read is one range of a table that a window read, and so follows in the log.
 type Read struct {
-	Table catalog.TableID
-	Range access.Range
-	Index store.IndexUse
+	Table   catalog.TableID
+	Derived *access.Derived
+	Range   access.Range
+	Index   store.IndexUse
 }
 
 // Serves reports whether a security context has a connection to this node.
@@ -78,7 +79,9 @@ func (sc *scope) visit(ctx context.Context, who delivery.Identity, sub *subscrip
 	s, done := &session{who: who, scope: sc}, make(chan error, 1)
 	sub.session = s
 	s.enqueue(priorityNew, func(r *runner) {
+		r.pass.Abandoned = ctx.Err
 		err := work(r, sub)
+		r.pass.Abandoned = nil
 		sc.epoch.leave(sc)
 		done <- err
 	})
@@ -150,10 +153,10 @@ func (r *recorder) Read(request *access.Request, yield func(value.Row) bool) err
 	}
 	err := r.reader.Read(&counted, yield)
 	// A read that goes on after a row has the ranges of the one before it.
-	for i := 0; err == nil && request.After == nil && i < len(request.Ranges) && len(r.in.Reads) < maxInspectedRanges; i++ {
-		read := Read{Table: request.Table, Range: request.Ranges[i]}
-		read.Index = r.snapshot.IndexFor(read.Table, &read.Range, request.Order)
-		r.in.Reads = append(r.in.Reads, read)
+	if err == nil && request.After == nil && len(r.in.Reads) < maxInspectedRanges {
+		for i, index := range r.snapshot.IndexesFor(request) {
+			r.in.Reads = append(r.in.Reads, Read{Table: request.Table, Derived: request.Derived, Range: request.Ranges[i], Index: index})
+		}
 	}
 	return err
 }

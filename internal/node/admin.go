@@ -60,7 +60,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener, metrics pr
 	}
 	server := &http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute,
-		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -115,6 +115,9 @@ func writeFailure(w http.ResponseWriter, err error) {
 		failure = &sqlerr.Error{Code: codeCannotConnectNow, Message: refusal.Message}
 	}
 	code := http.StatusBadRequest
+	if strings.HasPrefix(string(failure.Code), "53") { // The class of insufficient resources.
+		code = http.StatusServiceUnavailable
+	}
 	switch failure.Code {
 	case sqlerr.InvalidAuthorization:
 		code = http.StatusUnauthorized
@@ -122,7 +125,7 @@ func writeFailure(w http.ResponseWriter, err error) {
 		code = http.StatusForbidden
 	case sqlerr.TooManyConnections:
 		code = http.StatusTooManyRequests
-	case codeCannotConnectNow, sqlerr.InsufficientResources:
+	case codeCannotConnectNow:
 		code = http.StatusServiceUnavailable
 	case sqlerr.Internal:
 		code = http.StatusInternalServerError

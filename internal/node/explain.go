@@ -13,6 +13,7 @@ import (
 	"github.com/fanlight/fanlight/internal/delivery"
 	"github.com/fanlight/fanlight/internal/engine"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -88,13 +89,20 @@ func routes(in *engine.Inspection) []check.Route {
 			given[arg.String()] = true
 		}
 	}
-	tables := map[catalog.TableID]*catalog.Table{}
+	names := namer{tables: map[catalog.TableID]*catalog.Table{}, formulas: map[int]string{}}
 	for _, table := range in.Catalog.Tables {
-		tables[table.ID] = table
+		names.tables[table.ID] = table
+	}
+	for _, scan := range plan.Scans(in.Spec.Query) {
+		if scan.Derived != nil {
+			for i, formula := range scan.Derived.Formulas {
+				names.formulas[formula.ID] = scan.ColumnName(scan.Derived.Width + i)
+			}
+		}
 	}
 	counts := map[check.Route]int{}
 	for _, read := range in.Reads {
-		counts[describeRead(tables[read.Table], read, given)]++
+		counts[describeRead(names, read, given)]++
 	}
 	all := []check.Route{}
 	for route, count := range counts {
@@ -107,16 +115,35 @@ func routes(in *engine.Inspection) []check.Route {
 	return all
 }
 
+// namer has the names of tables, and those of a plan's derived columns by the ID of their formula.
+type namer struct {
+	tables   map[catalog.TableID]*catalog.Table
+	formulas map[int]string
+}
+
+// column names a column of a read's range or of its index.
+func (n namer) column(read engine.Read, column int) string {
+	if formula := read.Derived.Formula(column); formula != nil {
+		column = formula.ID
+	}
+	if column < 0 {
+		return cmp.Or(n.formulas[column], "another query's expression")
+	}
+	return n.tables[read.Table].Columns[column].Name
+}
+
 // describeRead shows only the values that the query or the token gave. Any other came from a row,
 // which may be one that a policy hides.
-func describeRead(table *catalog.Table, read engine.Read, given map[string]bool) check.Route {
+func describeRead(names namer, read engine.Read, given map[string]bool) check.Route {
 	var terms, keys []string
 	term := func(column int, operator string, v value.Value) {
 		text := "?"
-		if given[v.String()] {
+		if v.IsNull() {
+			operator, text = "is", "null"
+		} else if given[v.String()] {
 			text = v.String()
 		}
-		terms = append(terms, fmt.Sprint(table.Columns[column].Name, " ", operator, " ", text))
+		terms = append(terms, fmt.Sprint(names.column(read, column), " ", operator, " ", text))
 	}
 	for _, equal := range read.Range.Equal {
 		term(equal.Column, "=", equal.Value)
@@ -136,10 +163,11 @@ func describeRead(table *catalog.Table, read engine.Read, given map[string]bool)
 		}
 	}
 	for _, key := range read.Index.Columns {
-		if keys = append(keys, table.Columns[key.Column].Name); key.Descending {
+		if keys = append(keys, names.column(read, key.Column)); key.Descending {
 			keys[len(keys)-1] += " desc"
 		}
 	}
+	table := names.tables[read.Table]
 	return check.Route{
 		Table: table.Schema + "." + table.Name, Where: strings.Join(terms, " and "),
 		Index: strings.Join(keys, ", "), Automatic: read.Index.Automatic, Ideal: read.Index.Ideal,

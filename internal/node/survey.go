@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -25,6 +26,12 @@ type question struct {
 
 // answer is the cluster's Config.Answer.
 func (n *node) answer(ctx context.Context, text []byte) []byte {
+	// The admin address survives a fault in a report, and a node that is asked through it must too.
+	defer func() {
+		if v := recover(); v != nil {
+			slog.Error("answering a peer hit an internal error; please report it", "panic", v, "stack", string(debug.Stack()))
+		}
+	}()
 	select {
 	case <-n.started:
 	case <-ctx.Done():

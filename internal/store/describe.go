@@ -2,13 +2,12 @@ package store
 
 import (
 	"github.com/fanlight/fanlight/internal/sql/access"
-	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // IndexUse describes the index that a read walks, for people.
 type IndexUse struct {
-	// Columns is empty for a table without a key that is read whole.
+	// Columns is empty for a table without a key that is read whole. A derived one has its formula's ID.
 	Columns []value.Order
 	// Automatic is set if the store built the index by itself.
 	Automatic bool
@@ -16,9 +15,12 @@ type IndexUse struct {
 	Ideal bool
 }
 
-// IndexFor describes the index that Read would use now for one range of a table that exists.
-func (s Snapshot) IndexFor(table catalog.TableID, r *access.Range, order []value.Order) IndexUse {
-	v := s.schema.views[table]
-	p := v.choose(r, order, new(bounds))
-	return IndexUse{Columns: p.index.columns, Automatic: p.index != v.primary && !v.declares(p.index.columns), Ideal: p.ideal(order)}
+// IndexesFor describes the index that Read would use now for each range of a request. Its table must exist.
+func (s Snapshot) IndexesFor(request *access.Request) (uses []IndexUse) {
+	v, plan := s.schema.views[request.Table], inIndexTerms(request)
+	for i := range plan.Ranges {
+		p := v.choose(&plan.Ranges[i], plan.Order, new(bounds))
+		uses = append(uses, IndexUse{Columns: p.index.columns, Automatic: p.index != v.primary && !v.declares(p.index.columns), Ideal: p.ideal(plan.Order)})
+	}
+	return uses
 }

@@ -4,7 +4,16 @@ const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignif
 
 /** @param {number} n */
 export function count(n) {
+  if (n > 0 && n < 0.005) return "<0.01";
   return n >= 10 ? whole.format(n) : rough.format(Math.round(n * 100) / 100);
+}
+
+/**
+ * @param {number} n
+ * @param {string} noun
+ */
+export function counted(n, noun) {
+  return `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 }
 
 /** @param {number} n */
@@ -14,7 +23,7 @@ export function short(n) {
 
 /** @param {number} ms */
 export function span(ms) {
-  return ms >= 1000 ? `${count(ms / 1000)} s` : `${count(ms)} ms`;
+  return ms >= 1000 ? `${count(ms / 1000)}\u00a0s` : `${count(ms)}\u00a0ms`;
 }
 
 /**

@@ -2,7 +2,7 @@
 /** @import { Column } from "./dom.js" */
 import { drawChart } from "./chart.js";
 import { byId, element, fill, fillTable } from "./dom.js";
-import { age, count, measured, share, short, size, span } from "./format.js";
+import { age, count, counted, measured, share, short, size, span } from "./format.js";
 
 const refreshMs = 2000;
 const timeoutMs = 8000;
@@ -89,13 +89,13 @@ function drawVerdict(verdict, state, problems) {
 function draw(c) {
   const ready = c.nodes.filter((n) => n.state === "ready").length;
   const state = c.problems.length === 0 ? "ready" : ready > 0 ? "behind" : "down";
-  drawVerdict(`${ready} of ${c.nodes.length} ${c.nodes.length === 1 ? "node" : "nodes"} ready`, state, c.problems);
+  drawVerdict(`${ready} of ${counted(c.nodes.length, "node")} ready`, state, c.problems);
   fill("asked", `as seen from ${c.asked}`);
   fill(
     "tiles",
     tile("Delay p99", measured(c.p99_ms), `p50 ${measured(c.p50_ms)}, lag ${measured(c.lag_ms)}`),
-    tile("Subscriptions", count(c.subscriptions), `on ${count(c.connections)} connections`),
-    tile("Windows", count(c.windows), `${count(c.child_windows)} are children (${share(c.child_windows, c.windows)})`),
+    tile("Subscriptions", count(c.subscriptions), `on ${counted(c.connections, "connection")}`),
+    tile("Windows", count(c.windows), `${share(c.child_windows, c.windows)} are children`),
     tile("Commits/s", c.reader ? count(c.commits_per_s) : "–", c.reader ? `read by ${c.reader}` : "no reader"),
     tile("Unconfirmed log", c.reader ? size(c.unconfirmed_bytes) : "–", c.reader ? `up to ${c.position}` : "no reader"),
     tile("Pool", `${c.db_connections} of 8`, "database connections"),

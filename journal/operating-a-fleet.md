@@ -1,0 +1,58 @@
+# Seeing a cluster, and changing it while it runs
+
+## One node describes all
+
+| Option | Why not |
+|---|---|
+| The browser or `status` asks every admin address | Each must then be reachable from outside, with one password. By default they are on loopback. |
+| Put the figures in the statuses that peers send ten times a second | Every node pays all the time, and those messages decide who is alive. |
+| **Ask over the peer address when someone looks** | Chosen. It is authenticated already. It costs one TLS handshake a peer every 2 s while a dashboard is open, and nothing otherwise. |
+
+Each node samples its own Prometheus registry for the timeline, so nothing is counted twice and the two cannot disagree.
+
+## `explain` needs the user's token
+
+The first idea was to take any claims at the admin address, as `explain --db` does. But a row count for any query as
+any user reads the whole database, one bit at a time, and the admin address has no password on loopback. So the node
+verifies a token. Routes show only values that the caller gave, because a policy's subquery is probed with values of
+rows that it then hides. The counts still tell about hidden rows, and the docs say so.
+
+## Replacing the cluster secret
+
+With one secret, a cluster splits in two while its nodes restart, and every cursor fails. Two restarts would do for
+peers, with a client certificate chosen by what the server accepts. But a node that signs cursors with the new secret
+sends its clients to nodes that have not heard of it. So there are three: accept, use, forget.
+
+A cursor is only given out with a reset, so an old subscription keeps its old one, and the third restart resets it once.
+Giving out a new cursor at each resume would end that. It would add a record to the protocol and bytes to every resume,
+for an event that comes once a year.
+
+## Draining
+
+A node used to send away 5,000 clients a second, within 2 s. With 19 other nodes that is gentle, and with one or two it
+is 2,500 to 5,000 resumes a second each. It is now 1,000 a second, within 10 s.
+
+Three nodes were restarted in turn under Tallyhouse at size `small` (2,000 users, 500 transactions/s, 30 s, every step
+audited), on a machine that was busy with other work. No run had a reset or a wrong step.
+
+| Clients connect | p99, ms | resume p99, ms | load average |
+|---|---|---|---|
+| directly | 12, 21, 10 | 10, 25, 11 | 25, 24, 39 |
+| through HAProxy, checks only | 63, 29, 20 | 547, 39, 529 | 27, 26, 35 |
+| through HAProxy, down at the first refusal | 15, 55, 190 | 9, 35, 214 | 27, 46, 59 |
+
+A node restarts here in less than two health checks. So HAProxy never saw it down, and likely sent clients to it before
+it was ready, which costs them a retry of 500 ms. The last run's figures are probably the machine's load.
+
+## What load balancers broke
+
+- **nginx with `fail_timeout=2s`.** After a rolling restart, 60 clients came back at one every 1.5 s, and 17 or more were
+  reset for being away over a minute. nginx lets one request try a server that has failed, and forgives the server when that
+  request ends. A WebSocket does not end. With `max_fails=0` the whole test takes 9 s.
+- **One URL.** A client left a stale node only for another URL, so behind a balancer it stayed. It now probes its one URL.
+  HAProxy could close such connections itself, but then it would also cut off a draining node's clients all at once.
+
+## Server-sent events
+
+They could be a second `delivery.Sink`, with its own copy of applying edits, staleness, token expiry and quotas. They are
+instead a Go client of the node's own gateway. That triples the sockets, which is fine for trying a query.
