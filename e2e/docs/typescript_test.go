@@ -82,8 +82,9 @@ func openProgram(t *testing.T, sh *doctest.Shell, cluster *local.Cluster, code s
 func TestTypeScriptReference(t *testing.T) {
 	t.Parallel()
 	sh := newShell(t)
-	cluster := startDemo(t, sh)
-	page := openProgram(t, sh, &cluster, strings.Join(doctest.Open(t, "docs/typescript.md").TakeAll(""), "\n")+`
+	cluster, reference := startDemo(t, sh), doctest.Open(t, "docs/typescript.md")
+	listTests(t, sh, reference.Take("go test"))
+	page := openProgram(t, sh, &cluster, strings.Join(reference.TakeAll(""), "\n")+`
 		import { StrictMode } from "react";
 		const second = createRoot(document.body.appendChild(document.createElement("aside")));
 		second.render(<StrictMode><SignedIn user="10"><Board skill="heating" /></SignedIn></StrictMode>);`)

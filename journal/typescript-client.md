@@ -1,0 +1,77 @@
+# The TypeScript client
+
+All times are from `go test ./clients -run Timing` in Chromium, on a busy 32-core machine: a result of
+10,000 rows, and 1,000 commits a second.
+
+## When React hears of a step
+
+A transaction must be one render across all hooks. The obvious binding, `useSyncExternalStore` on each
+subscription, gives that. But each step arrives in a task of its own, and React renders a store's change
+before the next task. So a page that renders more slowly than steps arrive never catches up.
+
+| option | 50 rows on the page: rendered p50, p99 | 10,000 rows: applied p50; rendered p99 |
+|---|---|---|
+| Publish each step (one run of 2 s) | 0.8 ms, 6 ms | 19 s; 33 s |
+| At most once in 16 ms (two runs of 8 s) | 9–10 ms, 20–22 ms | 0.65–0.97 s; 1.4–1.7 s |
+| That, and rest after a slow render for as long again (two runs of 8 s). Chosen. | 9 ms, 17–18 ms | 0.07–0.08 s; 0.73–0.74 s |
+
+The first option is quickest on a light page, by less than a frame. It is one line away: in `views.ts`,
+have `onTouch` call `publish`.
+
+A wrong guess: that the second option would adapt by itself, because all messages that arrive during a
+render would be handled before the next timer. They are not, and the backlog stood at about a second.
+
+Once publication is late, hooks cannot read a subscription directly. A component that renders for another
+reason would be ahead of its neighbours, and show half a transaction. So `Views` keeps what is shown, and
+changes all of it at once. `waitFor` forces a publication, or an optimistic row would blink out for a frame.
+
+## Text
+
+React Native's engine has long had no `TextDecoder`. One hand-written path for all platforms avoids a
+fallback, and is also quicker, because cells are short and each call into the browser is costly.
+
+| three alternating runs | client's time for the first result | for a resume's hash |
+|---|---|---|
+| `TextDecoder` and `TextEncoder` for each cell | 73, 63, 142 ms | 126, 102, 205 ms |
+| by hand | 31, 34, 55 ms | 10, 13, 39 ms |
+
+A resume hashes the exact text, which a `Date` or a parsed JSON value cannot give back. So the cells are
+kept beside the rows. Edits are splices: one step that removes all 10,000 rows from the front takes 65 to
+110 ms in Node.js. A tree would mend that, and cost a flattening at every render.
+
+## Slow links
+
+The Go client sees bytes arrive. A browser sees only whole messages, of up to 32 KiB, which take 5 s at
+50 kbit/s. With the Go client's fixed 2.8 s of patience, it would leave a healthy node in the middle of the
+same result for ever. Each silent socket therefore doubles the patience, until one has lasted a minute.
+
+Summing the larger of the two clocks' advances into one clock looked simpler than keeping both readings.
+It gains time at each reading when a browser coarsens its clocks, so it was not built.
+
+## Drizzle and Kysely
+
+| option | why not, or why |
+|---|---|
+| A driver for each library, so that it shapes the rows itself | Both do that asynchronously, and a step must be applied at once. |
+| Import Drizzle's row mapper | It is internal too, and users would need another entry point. |
+| Read the selection from the query object | Chosen. A test compares the rows and their types with those from the `pg` driver. |
+
+Kysely's schemas are written for `pg`, in which a `bigint` is a string. Giving a JavaScript `bigint` there
+would make the inferred types lie.
+
+## One set of protocol tests
+
+Recorded bytes would test only the codec. The subtle parts are in time: retries, silence, freshness. So
+`clients/conformance` runs a real gateway, with its real cursors and hash check, and drives each library
+through the same commands. It found no difference between them, since one was written from the other.
+It exists for the changes to come.
+
+## What the binary embeds
+
+`go install` must work with no Node.js.
+
+| option | cost |
+|---|---|
+| Bundle at start with esbuild's Go API | A bundler in every node's binary, for a demo. |
+| Commit a React bundle | React itself in the repository, again at each change of the demo. |
+| Commit only the built client, and write the demo in type-checked JavaScript | Chosen. It is 29 kB, and a test proves it current. The hook is tested in a browser by the guide instead. |
