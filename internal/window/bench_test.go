@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/entry"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -14,8 +15,8 @@ import (
 // sharedPlans gives all users of a query one plan, as a node does.
 type sharedPlans map[string]*plan.Query
 
-// openUnchecked opens a window that no subscriber follows.
-func (h *harness) openUnchecked(plans sharedPlans, u sqlgen.User, sql string, params ...*string) {
+// openUnchecked opens a window that no subscriber follows, and says how long that took after planning.
+func (h *harness) openUnchecked(plans sharedPlans, u sqlgen.User, sql string, params ...*string) time.Duration {
 	if h.sets[u] == nil {
 		h.sets[u] = NewSet(h.config, &h.router)
 	}
@@ -24,12 +25,14 @@ func (h *harness) openUnchecked(plans sharedPlans, u sqlgen.User, sql string, pa
 		plans[sql] = spec.Query
 	}
 	spec.Query = plans[sql]
+	start := time.Now()
 	if err == nil {
 		_, err = h.sets[u].Open(&h.pass, spec)
 	}
 	if err != nil {
 		h.t.Fatal(err)
 	}
+	return time.Since(start)
 }
 
 // timeCommits times routing and applying b.N commits, without the database's work for them.
@@ -85,9 +88,10 @@ func BenchmarkInheritance(b *testing.B) {
 				`INSERT INTO jobs SELECT n, 1, n % 4, n, n % 7 FROM generate_series(1, 2000) n`)...)
 			h.config.Inherit = variant.inherit
 			plans := sharedPlans{}
+			var opening time.Duration
 			for u := 1; u <= users; u++ {
 				for _, sql := range queries[:variant.queries] {
-					h.openUnchecked(plans, user(u), sql)
+					opening += h.openUnchecked(plans, user(u), sql)
 				}
 			}
 			h.timeCommits(b, func(i int) string {
@@ -95,6 +99,8 @@ func BenchmarkInheritance(b *testing.B) {
 				return fmt.Sprintf(`INSERT INTO jobs VALUES (%d, 1, %d, %[1]d, %[3]d); DELETE FROM jobs WHERE id = %d`, n, n%4, n%7, n-40-n%2*1000)
 			})
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*users), "ns/user")
+			b.ReportMetric(float64(opening)/users, "open-ns/user")
+			b.ReportMetric(float64(h.config.Counts.Bytes.Load())/users, "B/user")
 			b.ReportMetric(float64(h.config.Counts.ChildWindows.Load())/users, "children/user")
 		})
 	}

@@ -133,13 +133,14 @@ func (g *page) receive(p *Pass, m *shift) (err error) {
 		g.passing.remove(m.from)
 	}
 	if m.New != "" {
-		g.passing.insert(m.to, is)
+		g.passing.insert(m.to)
 	}
 	if is {
+		g.passing.set(m.to)
 		n := g.passing.before(m.to)
 		matters = matters || n < g.end
-		stays := e.Old != "" && g.offset <= n && n < g.end
-		if g.shown.insert(n, stays); stays {
+		if g.shown.insert(n); e.Old != "" && g.offset <= n && n < g.end {
+			g.shown.set(n)
 			e.To, e.New = g.shown.before(n), m.New
 		}
 		t.count(change{New: m.New})
@@ -228,7 +229,7 @@ func (g *page) settle(p *Pass) {
 	for w := len(g.shown.words) - 1; w >= 0; w-- {
 		for word := &g.shown.words[w]; *word&^within(w) != 0; {
 			n := 64*w + bits.Len64(*word&^within(w)) - 1
-			*word &^= 1 << (n % 64)
+			*word &^= bitOf(n)
 			row := g.item(n).row
 			g.overtaken = g.overtaken || changes > fewChanges ||
 				slices.ContainsFunc(g.edits[:changes], func(e delivery.Edit) bool { return e.New == row })

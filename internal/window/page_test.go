@@ -17,7 +17,9 @@ func TestBitListAgreesWithASlice(t *testing.T) {
 			list.clearFrom(i)
 			clear(model[i:])
 		case r.IntN(2) == 0:
-			list.insert(i, bit)
+			if list.insert(i); bit {
+				list.set(i)
+			}
 			model = slices.Insert(model, i, bit)
 		default:
 			list.remove(i)

@@ -56,13 +56,16 @@ func (s *source) warm() (sum byte) {
 		sum += warm(t)
 	}
 	for _, t := range taps {
-		if sum += warm(t.host); t.page != nil {
-			sum += warm(t.page) + warm(t.page.window)
-		} else if t.group != nil {
-			sum += warm(t.group)
-		}
-		if t.window != nil && t.page == nil {
-			sum += warm(t.window)
+		switch {
+		case t.page != nil:
+			// Most children of a large family will not change.
+			if sum += warm(t.page); len(taps) <= fewTaps {
+				sum += warm(t.page.window)
+			}
+		case t.group != nil:
+			sum += warm(t.group) + warm(t.host)
+		default:
+			sum += warm(t.host)
 		}
 	}
 	if policy != nil {
