@@ -48,6 +48,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} uses more than 80% of its memory."}
+      - alert: FanlightWindowsNearLimit
+        expr: fanlight_window_bytes / fanlight_window_limit_bytes > 0.7
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The windows on {{ $labels.instance }} are close to where it refuses subscriptions."}
       - alert: FanlightNearlyFull
         expr: process_open_fds{job="fanlight"} / process_max_fds > 0.8
         for: 5m

@@ -35,6 +35,8 @@ tests:
       - {series: 'fanlight_resets_total{instance="a", reason="history"}', values: 0x30 1000x10}
       - {series: 'fanlight_subscriptions{instance="a"}', values: 1000x40}
       - {series: 'process_resident_memory_bytes{job="fanlight", instance="a"}', values: 15000000000x40}
+      - {series: 'fanlight_window_bytes{instance="a"}', values: 800x40}
+      - {series: 'fanlight_window_limit_bytes{instance="a"}', values: 1000x40}
       - {series: 'process_open_fds{job="fanlight", instance="a"}', values: 900x40}
       - {series: 'process_max_fds{job="fanlight", instance="a"}', values: 1000x40}
       - {series: 'fanlight_connections_closed_total{instance="a", cause="internal"}', values: 0x30 1x10}
@@ -53,6 +55,7 @@ tests:
           - {labels: '{alertname="FanlightLogBacklogged"}', value: 1}
           - {labels: '{alertname="FanlightManyResets"}', value: 1}
           - {labels: '{alertname="FanlightMemoryHigh"}', value: 1}
+          - {labels: '{alertname="FanlightWindowsNearLimit"}', value: 1}
           - {labels: '{alertname="FanlightNearlyFull"}', value: 1}
           - {labels: '{alertname="FanlightInternalErrors"}', value: 1}
           - {labels: '{alertname="FanlightReloadFailed"}', value: 1}
