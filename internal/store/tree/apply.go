@@ -19,7 +19,7 @@ func (t *Tree) Apply(edits []Entry, horizon lsn.Position) {
 	}
 	roots := t.root.Load().apply(edits, t.startPass(horizon))
 	for len(roots) > 1 {
-		roots = group(roots)
+		roots = t.arena.group(roots)
 	}
 	if roots != nil {
 		t.root.Store(roots[0].node)
@@ -65,11 +65,12 @@ func (n *node) apply(edits []Entry, p pass) []child {
 	if !split {
 		return nil
 	}
-	return n.withSplits(tasks)
+	p.arena.replacedNode(n)
+	return n.withSplits(tasks, p.arena)
 }
 
 // withSplits gives the nodes that replace n once some of its children have split.
-func (n *node) withSplits(tasks []task) []child {
+func (n *node) withSplits(tasks []task, a *arena) []child {
 	children := make([]child, 0, nodeChildren+4) // Most splits add one, and this stays on the stack.
 	for i := range n.count {
 		children = append(children, n.child(i))
@@ -81,7 +82,7 @@ func (n *node) withSplits(tasks []task) []child {
 			tasks = tasks[1:]
 		}
 	}
-	return group(children)
+	return a.group(children)
 }
 
 // divide sends each edit to the last child that may hold its key, where the live entry is.

@@ -13,6 +13,7 @@ const (
 	// The writer tries to start a new epoch once it has replaced epochLeaves. If a slow reader has kept
 	// maxWaiting from being used again, the arena stops growing, and new leaves are left to the collector.
 	epochLeaves, maxWaiting = 32, 4096
+	spareNodes              = 16
 )
 
 // arena is the memory of a tree's leaves. It cuts them from large chunks, and uses again those that
@@ -29,6 +30,9 @@ type arena struct {
 	mu      sync.Mutex // for the goroutines of a large Apply
 	waiting [2][]*byte // by the parity of the epoch in which they were replaced
 	free    [classes][]*byte
+	// Inner nodes are the collector's, but a few are kept, since every split of a leaf replaces one.
+	waitingNodes [2][]*node
+	freeNodes    []*node
 	// room is the unused end of the last chunk, and chunkBytes the size of all chunks.
 	room       []byte
 	chunkBytes int
@@ -53,6 +57,14 @@ func (a *arena) collect() {
 		a.free[class] = append(a.free[class], first)
 	}
 	a.waiting[next] = a.waiting[next][:0]
+	for _, n := range a.waitingNodes[next] {
+		if len(a.freeNodes) < spareNodes {
+			*n = node{}
+			a.freeNodes = append(a.freeNodes, n)
+		}
+	}
+	clear(a.waitingNodes[next])
+	a.waitingNodes[next] = a.waitingNodes[next][:0]
 	a.epoch.Add(1)
 }
 
@@ -89,4 +101,25 @@ func (a *arena) allocate(bytes int) leaf {
 	l := leaf(a.room[:bytes])
 	a.room, l[classAt] = a.room[wanted*classBytes:], byte(wanted)
 	return l
+}
+
+// replacedNode takes a node that is leaving the tree.
+func (a *arena) replacedNode(n *node) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if waiting := &a.waitingNodes[a.epoch.Load()%2]; len(*waiting) < spareNodes {
+		*waiting = append(*waiting, n)
+	}
+}
+
+// allocateNode gives a zero node.
+func (a *arena) allocateNode() (n *node) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	last := len(a.freeNodes) - 1
+	if last < 0 {
+		return new(node)
+	}
+	n, a.freeNodes[last], a.freeNodes = a.freeNodes[last], nil, a.freeNodes[:last]
+	return n
 }

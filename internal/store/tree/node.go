@@ -53,8 +53,9 @@ type child struct {
 	expiry    lsn.Position
 }
 
-func newNode(children []child) *node {
-	n := &node{count: len(children), expiry: Live}
+func (a *arena) newNode(children []child) *node {
+	n := a.allocateNode()
+	n.count, n.expiry = len(children), Live
 	if first := children[0].node; first != nil {
 		n.nodes, n.height = make([]atomic.Pointer[node], n.count), first.height+1
 	}
@@ -80,11 +81,11 @@ func newNode(children []child) *node {
 }
 
 // group puts children under as few nodes as can hold them.
-func group(children []child) []child {
+func (a *arena) group(children []child) []child {
 	var parents []child
 	for len(children) > 0 {
 		count := share(len(children), nodeChildren)
-		n := newNode(children[:count])
+		n := a.newNode(children[:count])
 		parents = append(parents, child{separator: children[0].separator, node: n, expiry: n.expiry})
 		children = children[count:]
 	}

@@ -69,7 +69,8 @@ func (s *sweep) shrink(n *node) *node {
 			children = append(children, next)
 		}
 	}
-	return newNode(children)
+	s.arena.replacedNode(n)
+	return s.arena.newNode(children)
 }
 
 // join makes one leaf of what remains in neighbours.

@@ -41,7 +41,7 @@ type Tree struct {
 func New() *Tree {
 	t := &Tree{}
 	empty, _ := t.startPass(0).pack(nil)
-	t.root.Store(newNode([]child{{leaf: &empty[0], expiry: Live}}))
+	t.root.Store(t.arena.newNode([]child{{leaf: &empty[0], expiry: Live}}))
 	return t
 }
 
