@@ -30,6 +30,14 @@ func TestSkewBoundsAnotherClock(t *testing.T) {
 	}
 }
 
+func TestDelaysAreCorrectedForADriftingClock(t *testing.T) {
+	request := &DelayRequest{Offset: -20 * ms, Drift: -8 * ms, Drifting: Period{From: 100e6, To: 300e6}, Periods: []Period{{To: 300e6}}}
+	users := []*user{{samples: []sample{{commitMicros: 250e6, delayMicros: -23_000, updates: 1}}}}
+	if got := fanouts(users, request)[250e6].Longest; got != 3*ms {
+		t.Errorf("the delay is %v, want 3ms", got)
+	}
+}
+
 func TestDelaysCountEachSubscriptionAndTellBulkFromBystanders(t *testing.T) {
 	// The worker's clock is 1 s ahead. Times are in milliseconds, and the bulk commits at 500.
 	step := func(commit, delay, updates int64) sample {

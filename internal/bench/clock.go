@@ -34,11 +34,6 @@ func measureSkew(read func() (time.Time, error)) (skew, error) {
 // minus gives the skew of s's clock against other's.
 func (s skew) minus(other skew) skew { return skew{Low: s.Low - other.High, High: s.High - other.Low} }
 
-// cover widens s to include a later measurement, as clocks drift.
-func (s skew) cover(later skew) skew {
-	return skew{Low: min(s.Low, later.Low), High: max(s.High, later.High)}
-}
-
 // offset is the smallest correction that the bounds call for. Processes of one machine get none.
 func (s skew) offset() time.Duration { return min(max(0, s.Low), s.High) }
 

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/workload"
@@ -10,7 +11,9 @@ import (
 // clocks has the primary's skew against this machine, and each worker's against the primary.
 type clocks struct {
 	primary skew
-	workers []skew
+	// The workers are measured at both ends of between, since clocks drift by milliseconds a minute.
+	workers, later []skew
+	between        Period
 }
 
 // period gives the stretch of the primary's clock that is sure to cover a span of this machine's.
@@ -19,7 +22,10 @@ func (c clocks) period(span workload.Span) Period {
 }
 
 func (c clocks) request(periods, bulks []Period) func(worker int) any {
-	return func(i int) any { return &DelayRequest{Offset: c.workers[i].offset(), Periods: periods, Bulks: bulks} }
+	return func(i int) any {
+		offset := c.workers[i].offset()
+		return &DelayRequest{Offset: offset, Drift: c.later[i].offset() - offset, Drifting: c.between, Periods: periods, Bulks: bulks}
+	}
 }
 
 // collectDelays has the workers sum up the commits of the measurement.
@@ -39,7 +45,7 @@ func (r *run) collectDelays(ctx context.Context, report *Report, measured worklo
 	if err != nil {
 		return err
 	}
-	report.setDelays(delays, clocks.workers)
+	report.setDelays(delays, slices.Concat(clocks.workers, clocks.later))
 	next := 0
 	for _, t := range timed {
 		figures := TimedFigures{Name: t.Name, Runs: []TimedRun{}}

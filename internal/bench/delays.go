@@ -22,9 +22,11 @@ type Fanout struct {
 
 // DelayRequest asks a worker about the steps of some commits.
 type DelayRequest struct {
-	// Offset is how far the worker's clock is ahead of the primary's.
-	Offset  time.Duration
-	Periods []Period
+	// Offset is how far the worker's clock is ahead of the primary's when Drifting begins. It has
+	// grown evenly by Drift when that ends.
+	Offset, Drift time.Duration
+	Drifting      Period
+	Periods       []Period
 	// Bulks, for Worker.Delays, run from each timed commit to its last delivery.
 	Bulks []Period
 }
@@ -37,11 +39,15 @@ type Delays struct {
 	Bystanders []time.Duration
 }
 
+func (r *DelayRequest) offsetAt(micros int64) time.Duration {
+	return r.Offset + time.Duration(float64(r.Drift)*float64(micros-r.Drifting.From)/float64(max(r.Drifting.To-r.Drifting.From, 1)))
+}
+
 // each calls yield with a user's samples in the periods, and their corrected delays.
 func (r *DelayRequest) each(u *user, yield func(s sample, delay time.Duration)) {
 	for _, s := range u.samples {
 		if slices.ContainsFunc(r.Periods, func(p Period) bool { return p.has(s.commitMicros) }) {
-			yield(s, time.Duration(s.delayMicros)*time.Microsecond-r.Offset)
+			yield(s, time.Duration(s.delayMicros)*time.Microsecond-r.offsetAt(s.commitMicros))
 		}
 	}
 }

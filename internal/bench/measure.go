@@ -41,6 +41,7 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	skewsAt := time.Now()
 	report := &Report{Size: r.Size, Nodes: len(r.target.URLs), Workers: len(r.fleet.members), Seed: r.Seed, TargetTPS: r.TPS, Merge: r.Merge}
 	report.TLS = !slices.ContainsFunc(r.target.URLs, func(url string) bool { return !strings.HasPrefix(url, "wss:") })
 	writing, stopWriting := context.WithCancel(ctx)
@@ -67,10 +68,8 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	for i := range skews {
-		skews[i] = skews[i].cover(laterSkews[i])
-	}
-	measured, clocks := workload.Span{Start: start.at, End: end.at}, clocks{primary: primarySkew, workers: skews}
+	measured, clocks := workload.Span{Start: start.at, End: end.at}, clocks{primary: primarySkew, workers: skews, later: laterSkews}
+	clocks.between = clocks.period(workload.Span{Start: skewsAt, End: time.Now()})
 	if err := r.collectDelays(ctx, report, measured, timed, clocks); err != nil {
 		return nil, err
 	}

@@ -56,6 +56,7 @@ type second struct {
 	P50MS       float64  `json:"p50_ms"`
 	P99MS       float64  `json:"p99_ms"`
 	MaxMS       float64  `json:"max_ms"`
+	InTail      int64    `json:"in_tail"`
 	WorstNode   string   `json:"worst_node"`
 	WorstWorker string   `json:"worst_worker"`
 	Committed   int64    `json:"committed"`
@@ -105,6 +106,11 @@ func (t *timeline) addWorker(part *Seconds, offset time.Duration) {
 
 // sumUp fills in what depends on all workers.
 func (t *timeline) sumUp(nodes, workers []string) {
+	whole := coarse[int64]{}.of(0)
+	for _, delays := range t.byNode {
+		whole.Merge(delays.Histogram)
+	}
+	p99 := whole.ValueAtQuantile(99)
 	for i := range t.lines {
 		line := &t.lines[i]
 		all := coarse[int64]{}.of(line.Unix)
@@ -112,6 +118,11 @@ func (t *timeline) sumUp(nodes, workers []string) {
 			delays := t.byNode.of(Cell{Second: line.Unix, Node: int32(node)})
 			line.NodeP99MS = append(line.NodeP99MS, delays.ms(99))
 			all.Merge(delays.Histogram)
+		}
+		for _, bar := range all.Distribution() {
+			if bar.To >= p99 {
+				line.InTail += bar.Count
+			}
 		}
 		if line.Samples = all.TotalCount(); line.Samples > 0 {
 			line.P50MS, line.P99MS, line.MaxMS = all.ms(50), all.ms(99), all.ms(100)

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/rpc"
 	"runtime"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -22,10 +21,7 @@ const (
 	// spareFiles is what a worker keeps of its limit on open files for other things than users.
 	spareFiles = 100
 	// maxUsers bounds a worker's share, so that its garbage collections stay short.
-	maxUsers = 20_000
-	// gcPercent makes collections rare. Each holds up thousands of clients that would not share a heap in real use.
-	// Go's collection every two minutes then comes first, which is the gentlest kind and bounds the heap.
-	gcPercent = 1000
+	maxUsers  = 20_000
 	joinPause = 500 * time.Millisecond
 )
 
@@ -93,7 +89,6 @@ func RunWorker(ctx context.Context, address, secret string) error {
 	if err := introduce(conn, secret, sideWorker); err != nil {
 		return fmt.Errorf("joining %s: %w", address, err)
 	}
-	debug.SetGCPercent(gcPercent)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
@@ -149,6 +144,7 @@ func (w *Worker) Connect(assignment *Assignment, reply *Attendance) (err error) 
 
 // Churn starts churn.
 func (w *Worker) Churn(Nothing, *Nothing) error {
+	collectRarely(w.ctx, len(w.crowd.users))
 	w.crowd.startChurn(w.ctx)
 	return nil
 }
