@@ -93,7 +93,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	if c.network, err = peer.New(listener, config.Secret, config.AlternateSecret, handler{c}, config.Logger); err != nil {
 		return nil, err
 	}
-	if c.database, err = source.Open(source.Config{URL: config.DB, Node: config.Advertise, Registerer: config.Registerer}); err != nil {
+	if c.database, err = source.Open(source.Config{URL: config.DB, Node: config.Advertise, Registerer: config.Registerer, Applied: c.applied}); err != nil {
 		return nil, err
 	}
 	held, err := c.recover()
@@ -201,9 +201,13 @@ type Status struct {
 func (c *Cluster) Status() Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	status := Status{View: c.member.View(), Ready: c.Ready()}
+	return Status{View: c.member.View(), Applied: c.applied(), Ready: c.Ready()}
+}
+
+// applied is the position of the tables, or zero without any.
+func (c *Cluster) applied() lsn.Position {
 	if h := c.holding.Load(); h != nil {
-		status.Applied = lsn.Position(h.applied.Load())
+		return lsn.Position(h.applied.Load())
 	}
-	return status
+	return 0
 }

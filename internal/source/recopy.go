@@ -18,6 +18,7 @@ const (
 	stepOps = 1024
 	// maxStepBytes keeps a step within what PostgreSQL can log. Only a huge row comes near it.
 	maxStepBytes = 256 << 20
+	appliedPoll  = 500 * time.Microsecond
 	// An attempt that failed is followed by another after a pause between these.
 	minRecopyPause, maxRecopyPause = 100 * time.Millisecond, 5 * time.Second
 )
@@ -195,14 +196,14 @@ func (a attempt) subtract(changes int) int {
 	return a.backlog[a.table]
 }
 
-// step sends ops, and then rests for as long as they took to come back. So the copy slows down when
-// the primary or the stream does, and leaves them free at least half of the time.
+// step sends ops, and then rests for half as long as they took to be applied. So the copy slows down
+// when the primary, the stream or the tables do, and a node that is slower than this one keeps up too.
 func (a attempt) step(ctx context.Context, ops []byte) error {
 	for {
 		started := time.Now()
 		err := a.send(ctx, ops, false)
 		if err == nil {
-			return wait.Sleep(ctx, min(time.Since(started), time.Second))
+			return wait.Sleep(ctx, min(time.Since(started)/2, time.Second))
 		}
 		if sqlState(err) != stateLockTimeout {
 			return err // It may have committed all the same, so it cannot be sent again.
@@ -210,7 +211,7 @@ func (a attempt) step(ctx context.Context, ops []byte) error {
 	}
 }
 
-// send commits ops on the primary, and waits until the stream has got that far.
+// send commits ops on the primary, and waits until the stream and the tables have got that far.
 func (a attempt) send(ctx context.Context, ops []byte, last bool) error {
 	var text *string
 	if err := a.source.pool.QueryRow(ctx, "SELECT fanlight.send_copy($1, $2, $3, $4)", uint32(a.table), a.number, ops, last).Scan(&text); err != nil {
@@ -223,7 +224,11 @@ func (a attempt) send(ctx context.Context, ops []byte, last bool) error {
 	if err != nil {
 		return err
 	}
-	return a.await(ctx, func() bool { return a.taken > position })
+	err = a.await(ctx, func() bool { return a.taken > position })
+	for applied := a.source.config.Applied; err == nil && applied != nil && applied() <= position; {
+		err = wait.Sleep(ctx, appliedPoll)
+	}
+	return err
 }
 
 func pack(ops ...entry.Op) []byte { return entry.NewPart(ops).Bytes }

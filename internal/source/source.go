@@ -20,6 +20,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fanlight/fanlight/internal/lsn"
 )
 
 const (
@@ -71,6 +73,8 @@ type Config struct {
 	Private bool
 	// KeepSlot makes a private slot last until Close, so a stream can be opened again after a failure.
 	KeepSlot bool
+	// Applied, if set, gives the position of the node's tables. The copy of a rewritten table keeps pace with it.
+	Applied func() lsn.Position
 }
 
 // Source is a bounded pool of connections to the database. It holds none while it is not used.
