@@ -183,6 +183,27 @@ func TestMergedStepsNameTheirSpan(t *testing.T) {
 	}
 }
 
+func TestMergedStepsOfOneCommitAndOfSeveralFollowEachOther(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	c := h.newClient(user(1))
+	c.merge = true
+	c.open(nil)
+	c.subscribe(myNotes)
+	for _, commits := range [][]string{
+		{`INSERT INTO notes VALUES (2, 1)`},
+		{`INSERT INTO notes VALUES (3, 1)`, `DELETE FROM notes WHERE id = 1`},
+		{`DELETE FROM notes WHERE id = 2`},
+	} {
+		c.disconnect()
+		for _, sql := range commits {
+			h.commit(sql)
+		}
+		c.resume()
+		c.sync()
+	}
+	c.want(1, "initial 1", "update 1 2", "update 2 3", "update 3")
+}
+
 func TestAnExpensiveCommitLeavesTheShardAndLosesNoStep(t *testing.T) {
 	h := newNotes(t, time.Hour)
 	var clients []*client

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/delivery"
@@ -25,6 +26,10 @@ func (s *session) update(sub *subscription, c *entry.Commit, output []int, edits
 	case !s.merge:
 		s.step.Updates = append(s.step.Updates, delivery.Update{ID: sub.ID, Output: output, Edits: edits})
 	default:
+		// The edits of several commits are never joined: they could show a row that is forbidden by the last.
+		if sub.only = (delivery.Update{}); !sub.behind {
+			sub.only = delivery.Update{Output: output, Edits: slices.Clone(edits)}
+		}
 		if sub.behind = true; s.mergeFrom == 0 {
 			s.mergeFrom = c.Position
 		}
@@ -62,12 +67,15 @@ func (s *session) addMerged() {
 		if !sub.behind {
 			continue
 		}
-		result := sub.result()
-		if output, edits := window.Diff(sub.sent, result); len(edits) > 0 {
+		result, output, edits := sub.result(), sub.only.Output, sub.only.Edits
+		if edits == nil {
+			output, edits = window.Diff(sub.sent, result)
+		}
+		if len(edits) > 0 {
 			s.step.Updates = append(s.step.Updates, delivery.Update{ID: sub.ID, Output: output, Edits: edits})
 			s.step.First = s.mergeFrom
 		}
-		sub.sent, sub.behind = result, false
+		sub.sent, sub.behind, sub.only = result, false, delivery.Update{}
 	}
 	s.mergeFrom = 0
 }

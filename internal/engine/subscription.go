@@ -33,6 +33,8 @@ type subscription struct {
 	// sent is what a merging session's client holds, and behind says that the window has moved on.
 	sent   delivery.Result
 	behind bool
+	// only has the edits since sent, while it is behind by a single commit.
+	only delivery.Update
 }
 
 // view is a window and those who hold it.
