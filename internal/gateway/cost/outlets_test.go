@@ -10,6 +10,7 @@ import (
 	"github.com/fanlight/fanlight/internal/gateway"
 	gt "github.com/fanlight/fanlight/internal/gateway/gatewaytest"
 	"github.com/fanlight/fanlight/internal/lsn"
+	"github.com/fanlight/fanlight/internal/nonblock"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -35,6 +36,8 @@ func startFloor(b *testing.B, secure *tls.Config) (outlet, *clients) {
 	})
 	for range sockets {
 		conn, err := listener.Accept()
+		gt.Check(b, err)
+		conn, err = nonblock.Wrap(conn) // It is cheaper than package net's Write, and the gateway has it too.
 		gt.Check(b, err)
 		if secure != nil {
 			server := tls.Server(conn, secure)
