@@ -1,13 +1,11 @@
+// These tests cover what is particular to Go. Those of the protocol are in clients/conformance.
 package client_test
 
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
-	"slices"
-	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -133,22 +131,6 @@ func TestClosedSubscriptionIgnoresLateSteps(t *testing.T) {
 	}
 }
 
-func TestRefusedSubscriptionIsSentAgain(t *testing.T) {
-	t.Parallel()
-	n := gt.Start(t)
-	c := start(t, client.Config{}, n)
-	c.subscribe("q")
-	session := n.Session()
-	id, refused := gt.Expect[delivery.Subscription](session).ID, time.Now()
-	session.Send(delivery.Step{Position: 1, Ends: []delivery.End{{ID: id, Err: &sqlerr.Error{Code: "53000"}, RetryAfter: 200 * time.Millisecond}}})
-	session.Answer(2, "a")
-	if waited := time.Since(refused); waited < 200*time.Millisecond {
-		t.Errorf("it came back after %s", waited)
-	}
-	c.expect(c.steps, "1 q:refused[]")
-	c.expect(c.steps, "2 q:reset[a]")
-}
-
 func TestResultsNeverShowHalfAStep(t *testing.T) {
 	t.Parallel()
 	n := gt.Start(t)
@@ -169,77 +151,6 @@ func TestResultsNeverShowHalfAStep(t *testing.T) {
 		} else if rows < 500 {
 			gt.Receive(t, changed)
 		}
-	}
-}
-
-func TestRandomEditsMatchAPlainList(t *testing.T) {
-	t.Parallel()
-	n := gt.Start(t)
-	c := start(t, client.Config{}, n)
-	c.subscribe("q")
-	session := n.Session()
-	id := session.Answer(1)
-	c.expect(c.steps, "1 q:reset[]")
-	random := rand.New(rand.NewPCG(1, 2))
-	var list []string
-	for position := lsn.Position(2); position < 400; position++ {
-		step := gt.Prepend(position, "", id)
-		edits := step.Updates[0].Edits[:0]
-		for range 1 + random.IntN(4) {
-			var edit delivery.Edit
-			if len(list) > 0 && random.IntN(12) < 4+len(list) {
-				edit.From = random.IntN(len(list))
-				edit.Old = gt.Row(list[edit.From])
-				list = slices.Delete(list, edit.From, edit.From+1)
-			}
-			if edit.Old == "" || random.IntN(3) > 0 {
-				title := strconv.Itoa(random.Int())
-				edit.To, edit.New = random.IntN(len(list)+1), gt.Row(title)
-				list = slices.Insert(list, edit.To, title)
-			}
-			edits = append(edits, edit)
-		}
-		step.Updates[0].Edits = edits
-		session.Send(step)
-		c.expect(c.steps, fmt.Sprintf("%d q:update%v", position, list))
-	}
-}
-
-func TestInvalidStepsChangeNothing(t *testing.T) {
-	t.Parallel()
-	for name, spoil := range map[string]func(*delivery.Step){
-		"insert past the end": func(s *delivery.Step) { s.Updates[1].Edits[0].To = 2 },
-		"remove past the end": func(s *delivery.Step) { s.Updates[1].Edits[0] = delivery.Edit{From: 1, Old: gt.Row("x")} },
-		"move past the end":   func(s *delivery.Step) { s.Updates[1].Edits[0].To, s.Updates[1].Edits[0].Old = 1, gt.Row("x") },
-		"too many cells":      func(s *delivery.Step) { s.Updates[1].Output = []int{1, 1} },
-		"named twice":         func(s *delivery.Step) { s.Updates[1].ID = s.Updates[0].ID },
-		"same position":       func(s *delivery.Step) { s.Position = 10 },
-		"another history":     func(s *delivery.Step) { s.History++ },
-		"a result left behind": func(s *delivery.Step) {
-			*s = delivery.Step{History: s.History + 1, Position: 3, Resets: []delivery.Reset{{ID: s.Updates[0].ID, Result: *gt.Result()}}}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			n := gt.Start(t)
-			c := start(t, client.Config{}, n)
-			subs := []*client.Subscription{c.subscribe("p"), c.subscribe("q")}
-			session := n.Session()
-			step := gt.Prepend(20, "b", session.Answer(10, "a"), session.Answer(10, "a"))
-			spoil(&step)
-			session.Send(step)
-			if err := gt.Receive(t, c.drops); !errors.Is(err, protocol.ErrViolation) {
-				t.Errorf("got %v", err)
-			}
-			for _, result := range c.Results(subs...) {
-				if result.Position != 10 || titles(result.Rows) != "[a]" {
-					t.Errorf("got %+v", result)
-				}
-			}
-			if resume := n.Session().Options.Resume; resume.Reset != delivery.ReasonMismatch {
-				t.Errorf("came back with %+v, want a reset", resume)
-			}
-		})
 	}
 }
 
@@ -266,5 +177,25 @@ func TestWaitFor(t *testing.T) {
 	defer cancel()
 	if err := c.WaitFor(ctx, 61); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v for a position that never came", err)
+	}
+}
+
+func TestTokenIsRefreshedBeforeItExpires(t *testing.T) {
+	t.Parallel()
+	n := gt.Start(t)
+	var calls atomic.Int32
+	c := start(t, client.Config{Token: gt.Token(t, "ann", "exp", 1), RefreshToken: func(context.Context) (string, error) {
+		if calls.Add(1)%2 == 1 {
+			return "", errors.New("the identity provider is down")
+		}
+		return gt.Token(t, "ann", "exp", time.Now().Unix()+7), nil
+	}}, n)
+	session := n.Session()
+	if who := gt.Expect[delivery.Identity](session); who.Context != session.Who.Context || who.AllClaims == session.Who.AllClaims {
+		t.Errorf("got %v after %v", who, session.Who)
+	}
+	c.SetToken(gt.Token(t, "bob"))
+	if who := gt.Expect[delivery.Identity](session); !strings.Contains(who.Claims, "bob") {
+		t.Errorf("got %v", who)
 	}
 }

@@ -1,17 +1,12 @@
 package client_test
 
 import (
-	"context"
 	"fmt"
-	"net"
 	"strings"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/fanlight/fanlight/client"
 	gt "github.com/fanlight/fanlight/internal/gateway/gatewaytest"
-	"github.com/fanlight/fanlight/internal/lsn"
 )
 
 // observed is a client whose events are kept as text.
@@ -77,67 +72,4 @@ func (o *observed) expect(from chan string, want string) {
 	if got := gt.Receive(o.t, from); got != want {
 		o.t.Fatalf("got %q, want %q", got, want)
 	}
-}
-
-// keepFlushing plays an idle engine until the returned function is called.
-func keepFlushing(t *testing.T, session *gt.Session, position lsn.Position) (stop func()) {
-	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	running.Go(func() {
-		for ticks := time.Tick(200 * time.Millisecond); ; {
-			select {
-			case <-ticks:
-				session.Sink.Flush(gt.History, position, 0)
-			case <-ctx.Done():
-				return
-			}
-		}
-	})
-	return func() {
-		cancel()
-		running.Wait()
-	}
-}
-
-// wire lets a test cut or silence a client's latest connection.
-type wire struct {
-	mu   sync.Mutex
-	conn *muteConn
-}
-
-// muteConn loses all that arrives once it is muted.
-type muteConn struct {
-	net.Conn
-	muted chan struct{}
-}
-
-func (c *muteConn) Read(p []byte) (int, error) {
-	for {
-		n, err := c.Conn.Read(p)
-		select {
-		case <-c.muted:
-			if err != nil {
-				return 0, err
-			}
-		default:
-			return n, err
-		}
-	}
-}
-
-func (w *wire) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.conn = &muteConn{conn, make(chan struct{})}
-	return w.conn, nil
-}
-
-func (w *wire) latest() *muteConn {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.conn
 }

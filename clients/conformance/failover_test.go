@@ -152,3 +152,16 @@ func TestDeadFirstNodeIsPassedOver(t *testing.T) {
 		s.expect(drops, "other")
 	})
 }
+
+func TestNodeThatIsBehindIsLeftThroughALoadBalancer(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		first, second := gt.Start(t), gt.Start(t)
+		balancer := newWire(t, first)
+		s.hold(first, balancer.URL)
+		balancer.node.Store(second)
+		first.Behind.Store(true)
+		if resume := second.Session().Options.Resume; resume.Position != 0x10 || resume.Reset != "" {
+			t.Errorf("got %+v", resume)
+		}
+	})
+}

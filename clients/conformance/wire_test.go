@@ -14,7 +14,9 @@ import (
 
 // wire stands between a library and a node, and can spoil their latest connection.
 type wire struct {
-	URL    string
+	URL string
+	// node takes the next connection.
+	node   atomic.Pointer[gt.Node]
 	latest atomic.Pointer[strand]
 }
 
@@ -30,6 +32,7 @@ func newWire(t *testing.T, n *gt.Node) *wire {
 	gt.Check(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	w := &wire{URL: "ws://" + listener.Addr().String()}
+	w.node.Store(n)
 	go func() {
 		for {
 			client, err := listener.Accept()
@@ -38,7 +41,7 @@ func newWire(t *testing.T, n *gt.Node) *wire {
 			}
 			s := &strand{client: client}
 			w.latest.Store(s)
-			go s.relay(n.Address)
+			go s.relay(w.node.Load().Address)
 		}
 	}()
 	return w
