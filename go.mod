@@ -2,7 +2,10 @@ module github.com/fanlight/fanlight
 
 go 1.26.0
 
-ignore node_modules
+ignore (
+	./clients/js
+	node_modules
+)
 
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0

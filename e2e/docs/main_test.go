@@ -3,6 +3,10 @@
 package docs
 
 import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/doctest"
@@ -25,11 +29,29 @@ func newShell(t *testing.T) *doctest.Shell { return doctest.NewShell(t, program.
 // newClone starts a shell in a copy of the source, with nothing built. What it installs goes elsewhere.
 func newClone(t *testing.T) *doctest.Shell {
 	sh := newShell(t)
-	sh.Set("SOURCE", doctest.Root())
+	writeFiles(t, filepath.Join(sh.Dir, "fanlight"), readSource(t))
 	sh.Set("GOBIN", t.TempDir())
-	sh.Run(`mkdir fanlight
-		tar -C "$SOURCE" --exclude=.git --exclude=node_modules --exclude=dist --exclude=.fanlight -c . | tar -C fanlight -x
-		cd fanlight
-		export PATH="$GOBIN:$PATH"`)
+	sh.Run(`cd fanlight; PATH="$GOBIN:$PATH"`)
 	return sh
+}
+
+// readSource reads the repository's files by their paths. It leaves out what is built, which other
+// tests may be rebuilding.
+func readSource(t *testing.T) map[string]string {
+	root, files := os.DirFS(doctest.Root()), map[string]string{}
+	check(t, fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && slices.Contains([]string{".git", ".fanlight", "bin", "dist", "node_modules"}, entry.Name()):
+			return fs.SkipDir
+		// In a linked worktree .git is a file, through which a sample would commit to the real repository.
+		case entry.Type().IsRegular() && entry.Name() != ".git":
+			content, err := fs.ReadFile(root, path)
+			files[path] = string(content)
+			return err
+		}
+		return nil
+	}))
+	return files
 }

@@ -67,19 +67,12 @@ func TestReadme(t *testing.T) {
 
 func TestEachPageWithSamplesHasATest(t *testing.T) {
 	var tests strings.Builder
-	source := os.DirFS(doctest.Root())
-	check(t, fs.WalkDir(source, ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && (entry.Name() == "node_modules" || entry.Name() == ".git") && entry.IsDir() {
-			return fs.SkipDir
+	for path, text := range readSource(t) {
+		if strings.HasSuffix(path, "_test.go") {
+			tests.WriteString(text)
 		}
-		if err == nil && strings.HasSuffix(path, "_test.go") {
-			var text []byte
-			text, err = fs.ReadFile(source, path)
-			tests.Write(text)
-		}
-		return err
-	}))
-	pages, err := fs.Glob(source, "docs/*.md")
+	}
+	pages, err := fs.Glob(os.DirFS(doctest.Root()), "docs/*.md")
 	check(t, err)
 	for _, page := range append(pages, "README.md") {
 		if len(doctest.Samples(t, page)) > 0 && !strings.Contains(tests.String(), `doctest.Open(t, "`+page+`")`) {

@@ -41,7 +41,11 @@ func writeFiles(t *testing.T, dir string, files map[string]string) {
 	for name, content := range files {
 		path := filepath.Join(dir, name)
 		check(t, os.MkdirAll(filepath.Dir(path), 0o755))
-		check(t, os.WriteFile(path, []byte(content), 0o644))
+		mode := os.FileMode(0o644)
+		if strings.HasPrefix(content, "#!") {
+			mode = 0o755
+		}
+		check(t, os.WriteFile(path, []byte(content), mode))
 	}
 }
 
