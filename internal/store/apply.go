@@ -38,8 +38,10 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 		commit.Reshaped = reshaped(before, tx.schema)
 		s.followCatalog(before, tx.schema)
 	}
+	superseded := 0
 	for i := range tx.drafts {
 		d := &tx.drafts[i]
+		superseded += d.supersededBytes()
 		v, horizon := tx.schema.views[d.table], s.horizon
 		if old := before.views[d.table]; old == nil || old.table != v.table {
 			horizon = e.Position // No earlier position has the table, so its entries need no intervals.
@@ -56,7 +58,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	commit.Changes = slices.Clip(commit.Changes)
 	s.nowMicros.Store(commit.NowMicros)
 	s.head.Store(uint64(e.Position))
-	s.vacuum(e)
+	s.vacuum(e, max(len(e.Ops), superseded/opBytes))
 	return commit, nil
 }
 
@@ -77,8 +79,9 @@ type transaction struct {
 
 // draft is the ops on a table since it was last emptied, and then their net effect.
 type draft struct {
-	table   catalog.TableID
-	ops     []*entry.Op
+	table catalog.TableID
+	ops   []*entry.Op
+	// changes is zero beyond its length, as netting grows into that memory without clearing it.
 	changes []change
 }
 
@@ -249,6 +252,13 @@ func (tx *transaction) roomForChanges() (room []entry.TableChange) {
 	}
 	room, tx.room = tx.room[:0:count], tx.room[count:]
 	return room
+}
+
+func (d *draft) supersededBytes() (bytes int) {
+	for i := range d.changes {
+		bytes += len(d.changes[i].old)
+	}
+	return bytes
 }
 
 func (d *draft) appendChanges(dst []entry.TableChange) []entry.TableChange {

@@ -68,3 +68,20 @@ func TestRowsOfEverySizeComeAndGo(t *testing.T) {
 		t.Errorf("one small row holds %d bytes", held)
 	}
 }
+
+// One wide row is rewritten all the time, and the few rows that stay are spread over all slabs.
+func TestSlabsOfWideRowsAreEmptiedAsFastAsTheyFill(t *testing.T) {
+	s := seeded(t, 1, time.Millisecond)
+	s.wasteBytes = 1 << 20
+	wide := strings.Repeat("x", loneBytes/2)
+	for n := range 20_000 {
+		ops := []entry.Op{update(job(0, wide, int64(n)))}
+		if n%16 == 0 {
+			ops = append(ops, entry.Op{Kind: entry.Insert, Table: jobs, New: job(n+1, "open", 0)})
+		}
+		commit(t, s, ops...)
+	}
+	if held := heldBytes(&s.schema.Load().views[jobs].slabs); held > 4*s.wasteBytes {
+		t.Errorf("%d bytes of rows hold %d of slabs", s.Stats().RowBytes, held)
+	}
+}

@@ -8,8 +8,13 @@ import (
 	"github.com/fanlight/fanlight/internal/store/tree"
 )
 
-// maxStagedOps bounds the memory of staging. A transaction with more is applied without it.
-const maxStagedOps = 1 << 18
+const (
+	// maxStagedOps bounds the memory of staging. A transaction with more is applied without it.
+	maxStagedOps = 1 << 18
+	// Guesses keep slabs and tables alive, and their transaction may have been rolled back. So they
+	// are dropped when no part has come for stagedSeconds.
+	stagedSeconds = 10
+)
 
 // stage holds what the parts of large transactions would do if they committed now.
 //
@@ -20,6 +25,7 @@ type stage struct {
 	// claimed has the rows that are guessed at. A second op on one of them gets no guess.
 	claimed map[*header]struct{}
 	ops     int
+	usedAt  int64 // Store.seconds at the last part
 }
 
 // guess is the effect of one update or delete. It holds until the old row's header is disowned, which
@@ -38,7 +44,7 @@ func (s *Store) Stage(parts []*entry.Part) {
 	s.writer.Lock()
 	defer s.writer.Unlock()
 	st, current := &s.tx.stage, s.schema.Load()
-	if st.guesses == nil {
+	if st.usedAt = s.seconds.Load(); st.guesses == nil {
 		st.guesses, st.claimed = map[*entry.Part][]guess{}, map[*header]struct{}{}
 	}
 	var fresh [][]guess
@@ -110,12 +116,21 @@ func (v *view) guess(guesses []guess) {
 }
 
 // net gives a draft its changes from the guesses for the parts of an entry that leaves the schema as
-// it is. It reports whether each of the draft's ops had a guess, for a row of its own.
-func (st *stage) net(current *schema, d *draft, parts []*entry.Part) bool {
+// it is. It reports whether each of the draft's ops had a guess, for a row of its own. If not, the
+// draft is left with no changes.
+func (st *stage) net(current *schema, d *draft, parts []*entry.Part) (guessed bool) {
 	if len(parts) == 0 || st.ops > maxStagedOps {
 		return false
 	}
-	v, changes, ops := current.views[d.table], slices.Grow(d.changes, len(d.ops)), 0
+	if guessed = st.appendChanges(current, d, parts); !guessed {
+		d.changes = recycle(d.changes)
+	}
+	return guessed
+}
+
+func (st *stage) appendChanges(current *schema, d *draft, parts []*entry.Part) bool {
+	v, ops := current.views[d.table], 0
+	d.changes = slices.Grow(d.changes, len(d.ops))
 	for _, part := range parts {
 		guesses := st.guesses[part]
 		for i := range guesses {
@@ -131,12 +146,9 @@ func (st *stage) net(current *schema, d *draft, parts []*entry.Part) bool {
 				}
 			}
 			if ops++; g.old != "" {
-				changes = append(changes, g.change)
+				d.changes = append(d.changes, g.change)
 			}
 		}
-	}
-	if ops == len(d.ops) {
-		d.changes = changes
 	}
 	return ops == len(d.ops)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/entry"
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -19,6 +20,7 @@ func TestStagingChangesNoOutcome(t *testing.T) {
 	}
 	remove := func(n int) entry.Op { return entry.Op{Kind: entry.Delete, Table: jobs, Old: job(n, "", 0)} }
 	insert := func(n int) entry.Op { return entry.Op{Kind: entry.Insert, Table: jobs, New: job(n, "open", 5)} }
+	byAssignee := &access.Request{Table: jobs, Ranges: allJobs.Ranges, Order: jobsCatalog().Tables[0].Indexes[1].Columns}
 	for name, c := range map[string]struct {
 		first, between, second []entry.Op
 		guessed                bool
@@ -33,6 +35,9 @@ func TestStagingChangesNoOutcome(t *testing.T) {
 		"a row comes twice":          {[]entry.Op{update(job(1, "started", 1))}, nil, []entry.Op{later(1)}, false},
 		"twice, and changed between": {[]entry.Op{update(job(1, "started", 1))}, []entry.Op{update(job(1, "done", 2))}, []entry.Op{later(1)}, false},
 		"an insert":                  {[]entry.Op{later(1)}, nil, []entry.Op{insert(100)}, false},
+		"an insert that sorts first": {[]entry.Op{later(1)}, nil, []entry.Op{insert(-1)}, false},
+		"a delete, then an insert":   {[]entry.Op{remove(1)}, nil, []entry.Op{insert(-1)}, false},
+		"a delete that sorts first":  {[]entry.Op{later(5), remove(2)}, nil, []entry.Op{insert(100)}, false},
 		"it truncates":               {[]entry.Op{later(1)}, nil, []entry.Op{{Kind: entry.Truncate, Table: jobs}, insert(1)}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -43,7 +48,8 @@ func TestStagingChangesNoOutcome(t *testing.T) {
 				stage(s, parts[1])
 				got, err := s.Apply(&entry.Entry{Position: s.Head() + 1, Ops: slices.Concat(c.first, c.second), Parts: parts})
 				slices.SortFunc(got.Changes, func(a, b entry.TableChange) int { return cmp.Compare(a.Old+a.New, b.Old+b.New) })
-				return readAll(t, s.PinHead().Snapshot(), allJobs), got.Changes, err != nil
+				head := s.PinHead().Snapshot()
+				return append(readAll(t, head, allJobs), readAll(t, head, byAssignee)...), got.Changes, err != nil
 			}
 			wantRows, wantChanges, wantFailed := run(func(*Store, *entry.Part) {})
 			var last *Store
@@ -58,5 +64,20 @@ func TestStagingChangesNoOutcome(t *testing.T) {
 				t.Errorf("guesses were used: %v", guessed)
 			}
 		})
+	}
+}
+
+// Guesses point into slabs and tables, and a transaction that is rolled back never uses them.
+func TestTheGuessesOfATransactionThatNeverCommitsAreDropped(t *testing.T) {
+	s := seeded(t, 10, time.Second)
+	stage := func(n int) { s.Stage([]*entry.Part{entry.NewPart([]entry.Op{update(job(n, "started", 1))})}) }
+	stage(1)
+	commitAt(t, s, 2, stagedSeconds*time.Second)
+	stage(2)
+	if commitAt(t, s, 3, 2*stagedSeconds*time.Second); len(s.tx.stage.guesses) != 2 {
+		t.Errorf("a transaction that is still arriving has guesses for %d of 2 parts", len(s.tx.stage.guesses))
+	}
+	if commitAt(t, s, 4, 3*stagedSeconds*time.Second); s.tx.stage.guesses != nil {
+		t.Error("the guesses are kept")
 	}
 }

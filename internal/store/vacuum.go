@@ -9,6 +9,9 @@ const (
 	// A round of vacuum is due after roundOps ops or roundMicros of commit time.
 	roundOps    = 256
 	roundMicros = 10_000
+	// A commit counts as at least one op for each opBytes of rows that it supersedes. Otherwise wide
+	// rows would fill slabs faster than rounds empty them.
+	opBytes = 256
 	// A round answers for at least this fraction of the ops since earlier rounds, which spreads a
 	// large transaction's work over the commits after it.
 	roundShare = 16
@@ -64,12 +67,12 @@ func (h *history) forget(horizon lsn.Position) {
 	}
 }
 
-func (h *history) record(e *entry.Entry, nowMicros int64) {
+func (h *history) record(e *entry.Entry, nowMicros int64, ops int) {
 	if step := e.CommitMicros - h.lastMicros; step > 0 || step < -setBackMicros {
 		h.elapsed, h.lastMicros = h.elapsed+max(step, 0), e.CommitMicros
 	}
 	h.recent.push(mark{e.Position, h.elapsed, nowMicros})
-	h.owedOps += 1 + len(e.Ops)
+	h.owedOps += 1 + ops
 }
 
 // round gives the number of ops that a round of vacuum is to answer for, or 0 if none is due.
@@ -83,8 +86,8 @@ func (h *history) round() (ops int) {
 }
 
 // vacuum moves the horizon after a commit, and frees a bounded part of what lies behind it.
-func (s *Store) vacuum(e *entry.Entry) {
-	s.history.record(e, s.NowMicros())
+func (s *Store) vacuum(e *entry.Entry, commitOps int) {
+	s.history.record(e, s.NowMicros(), commitOps)
 	ops := s.history.round()
 	if ops == 0 {
 		return
@@ -104,13 +107,16 @@ func (s *Store) vacuum(e *entry.Entry) {
 	if seconds := s.history.elapsed / 1e6; seconds != s.seconds.Load() {
 		s.seconds.Store(seconds)
 		s.dropIdleIndexes(unusedSeconds)
+		if seconds-s.tx.stage.usedAt > stagedSeconds {
+			s.tx.stage = stage{}
+		}
 	}
 }
 
-// compact evacuates the emptiest slabs of all tables while they waste too much, about one for each
-// round's worth of ops.
+// compact evacuates the emptiest slabs of all tables while they waste too much: the bytes of one
+// full slab for each round's worth of ops.
 func (s *Store) compact(current *schema, ops int) {
-	for range ops / roundOps {
+	for budget := ops / roundOps * maxSlabBytes; budget > 0; {
 		var kept, used int
 		for _, v := range current.views {
 			kept, used = kept+v.slabs.currentBytes, used+v.slabs.usedBytes
@@ -128,6 +134,7 @@ func (s *Store) compact(current *schema, ops int) {
 		if owner == nil {
 			return
 		}
+		budget -= max(owner.slabs.usage[number].used, loneBytes) // Finding even a small one has a cost.
 		owner.slabs.evacuate(number, s.Head(), func(version uint32, to place) { owner.versions.at(version).place.Store(uint64(to)) })
 	}
 }
