@@ -25,10 +25,16 @@ const (
 //
 // Work on rows that a policy may hide, and on all that the policy reads, is excused: it takes its
 // turns like any other, but counts towards no limit of the user's. Otherwise a query that is tuned
-// to a limit could count hidden rows. A row starts to count when it leaves its scan.
+// to a limit could count hidden rows. A row starts to count when it has passed the policy.
+//
+// A scan's Where goes before its policy, so it is excused on visible rows too. That is harmless
+// while even all the work together is within the limits. Past that, a window is computed again
+// with exact counts, and those give the verdict.
 type budget struct {
 	kind    work
 	excused bool
+	// undercounted says that Where has been excused, or would have been without Pass.exact.
+	undercounted bool
 	// inThePast has a policy see its cells as they were before the commit.
 	inThePast bool
 	// examinedRows and heldBytes count towards the user's limits. lookedAt and madeBytes also have
@@ -60,7 +66,7 @@ func (p *Pass) end(err error) error {
 		set.config.Counts.WorkingBytes.Add(-int64(p.reportedBytes))
 		p.reportedBytes = 0
 	}
-	if err = cmp.Or(p.env.Meter.Err(), err); err != nil {
+	if err = cmp.Or(p.doubt(), p.env.Meter.Err(), err); err != nil {
 		return err
 	}
 	if set.heldBytes > set.config.HeldBytes {
@@ -68,6 +74,16 @@ func (p *Pass) end(err error) error {
 	}
 	if set.publish() {
 		return p.checkNode()
+	}
+	return nil
+}
+
+var errInexact = errors.New("window: only exact counts can tell whether the query is within its limits")
+
+// doubt fails a window's computation once what was excused might put it past a limit.
+func (p *Pass) doubt() error {
+	if p.undercounted && !p.exact && p.kind != applying && (p.lookedAt > p.set.config.ExaminedRows || p.env.Meter.Overdue()) {
+		return errInexact
 	}
 	return nil
 }
@@ -119,7 +135,7 @@ func (p *Pass) rest() error {
 	p.nextPause = p.lookedAt + rowsPerPause
 	p.set.config.Counts.WorkingBytes.Add(int64(p.madeBytes - p.reportedBytes))
 	p.reportedBytes = p.madeBytes
-	if err := p.checkNode(); err != nil {
+	if err := cmp.Or(p.doubt(), p.checkNode()); err != nil {
 		return err
 	}
 	if p.kind == starting && p.Abandoned != nil {

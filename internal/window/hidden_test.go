@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sort"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,7 @@ func TestHiddenRowsDoNotMoveALimit(t *testing.T) {
 		{`SELECT count(*) FROM notes`},
 		{`SELECT id FROM notes ORDER BY id LIMIT 50`},
 		{`SELECT a.id, (SELECT count(*) FROM notes WHERE kind = a.id) FROM notes a`},
+		{`SELECT count(*) FROM notes a, notes b WHERE a.id < 9 AND b.kind <> a.kind AND b.body <> a.body`},
 		// It asks for the cells that the policy made for hidden rows.
 		{`SELECT count(*) FROM notes WHERE NOT EXISTS (SELECT FROM bans WHERE note = -id)`},
 		// These get a common parent only where few rows are hidden.
@@ -63,6 +65,16 @@ func TestHiddenRowsDoNotMoveALimit(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestVisibleRowsThatAScanDropsCount(t *testing.T) {
+	h := newSecretive(t, 100)
+	h.config.ExaminedRows = 20_000
+	r := h.try(user(1), sqlgen.Query{SQL: `SELECT count(*) FROM notes a, notes b WHERE b.id <> a.id AND b.body <> a.body`})
+	if r.err == nil || !strings.Contains(r.err.Error(), "limit of 20000 rows") {
+		t.Errorf("got error %v", r.err)
+	}
+	h.closeAll()
 }
 
 func TestACommitOfHiddenRowsPassesNoLimit(t *testing.T) {

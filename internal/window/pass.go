@@ -40,6 +40,8 @@ type Pass struct {
 	// such cell makes a mappedRow.
 	dependent *dependent
 	budget
+	// exact has scans check the policy first.
+	exact bool
 
 	outcomes     []Outcome
 	changedCells []*cell

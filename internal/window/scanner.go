@@ -1,6 +1,8 @@
 package window
 
 import (
+	"cmp"
+
 	"github.com/fanlight/fanlight/internal/entry"
 	"github.com/fanlight/fanlight/internal/lsn"
 	"github.com/fanlight/fanlight/internal/match"
@@ -131,6 +133,11 @@ func inRanges(ranges []access.Range, row value.Row) bool {
 // admits reports whether a row in the ranges belongs to the scan. The caller has excused the work,
 // and says whether it was before that.
 func (s *scanner) admits(p *Pass, row value.Row, excused bool) (bool, error) {
+	if p.excused && !excused && len(s.scan.Where) > 0 {
+		if p.undercounted = true; p.exact {
+			return s.admitsExactly(p, row)
+		}
+	}
 	env := s.env(p, row)
 	// A conjunct fails only on a failed argument. Even that must not give away a hidden row.
 	keep, whereErr := holdAll(env, s.scan.conjuncts[:len(s.scan.Where)], allConjuncts)
@@ -144,6 +151,32 @@ func (s *scanner) admits(p *Pass, row value.Row, excused bool) (bool, error) {
 		return whereErr == nil, whereErr
 	}
 	defer p.resume(p.resume(excused)) // The row is visible, so what it costs now counts.
+	return s.filter(p, env)
+}
+
+// admitsExactly is admits with the policy first, so that Where can be counted on the visible rows.
+func (s *scanner) admitsExactly(p *Pass, row value.Row) (bool, error) {
+	env := s.env(p, row)
+	visible, policyErr := env.Permits(s.scan.Policy)
+	if !visible && policyErr == nil {
+		return false, nil
+	}
+	defer p.resume(p.resume(!visible))
+	keep, err := holdAll(env, s.scan.conjuncts[:len(s.scan.Where)], allConjuncts)
+	switch {
+	case !keep && err == nil:
+		return false, p.examine(1)
+	case !keep || !visible:
+		return false, cmp.Or(policyErr, err)
+	default:
+		return s.filter(p, env)
+	}
+}
+
+func (s *scanner) filter(p *Pass, env *plan.Env) (bool, error) {
+	if len(s.scan.Filter) == 0 {
+		return true, nil
+	}
 	if err := p.examine(1); err != nil {
 		return false, err
 	}

@@ -43,7 +43,8 @@ func warmRow(row value.Row) byte {
 //
 //go:noinline
 func (s *source) warm() (sum byte) {
-	sum = warm(s)
+	// The route is left alone: other sets change its links.
+	sum = warm(&s.dependent) + warm(&s.account) + warm(&s.rows) + warm(&s.extent)
 	taps, policy := s.taps[:min(len(s.taps), maxWarmed)], s.dependent.first.cell
 	sum += warmSome(s.rows.head) + warmSome(s.account.args)
 	if policy != nil {

@@ -2,6 +2,7 @@ package window
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/delivery"
@@ -118,12 +119,17 @@ func (w *Window) markDirty() {
 
 // open computes the window. If it fails, the rest of the set is as it was.
 func (w *Window) open(p *Pass, kind work) error {
-	inherited, err := w.compute(p, kind, w.set.config.Inherit)
-	// Extending a parent reads rows that the query itself would not reach. They must not fail it.
-	if err != nil && inherited && !IsRefusal(err) {
-		_, err = w.compute(p, kind, false)
+	defer func() { p.exact = false }()
+	for inherit := w.set.config.Inherit; ; {
+		switch inherited, err := w.compute(p, kind, inherit); {
+		case errors.Is(err, errInexact):
+			p.exact = true
+		case err != nil && inherited && !IsRefusal(err):
+			inherit = false // Extending a parent reads rows that the query would not reach. They must not fail it.
+		default:
+			return err
+		}
 	}
-	return err
 }
 
 func (w *Window) compute(p *Pass, kind work, inherit bool) (inherited bool, err error) {

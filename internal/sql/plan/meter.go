@@ -76,6 +76,9 @@ func (m *Meter) Excuse(excused bool) {
 	m.excused = excused
 }
 
+// Overdue reports whether the time would have run out if none had been excused.
+func (m *Meter) Overdue() bool { return m.MaxTime > 0 && m.total > m.MaxTime }
+
 // long is false for the first millisecond. That never counts, so short work needs no clock to be excused.
 func (m *Meter) long() bool { return m.total >= timePerPause }
 
