@@ -153,6 +153,8 @@ func (s *session) handle(ctx context.Context, record *protocol.Record) error {
 		s.planRefresh(ctx, record.Lifetime)
 	case protocol.RecordReject:
 		c.reject(record)
+	case protocol.RecordCursor:
+		c.renewCursor(record)
 	case protocol.RecordClose:
 		return record.Err
 	}

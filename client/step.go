@@ -42,6 +42,14 @@ func (c *Client) reject(record *protocol.Record) {
 	}
 }
 
+func (c *Client) renewCursor(record *protocol.Record) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.subscriptions[record.ID]; s != nil && s.held() {
+		s.cursor = record.Cursor
+	}
+}
+
 func (c *Client) emitChanges(event Event) {
 	event.Kind, event.Changes = EventStep, c.changes
 	c.emit(event)

@@ -13,7 +13,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,8 +32,6 @@ type audience struct {
 	t       *testing.T
 	db      string
 	clients []*client.Client
-	// mayReset is set while a reset is in order. Otherwise one fails the test.
-	mayReset atomic.Bool
 	// sentAway has the times at which clients were told that their node is stopping.
 	mu       sync.Mutex
 	sentAway []time.Time
@@ -84,7 +81,7 @@ func (a *audience) follower() func(*client.Event) {
 			if len(change.Rows) == 1 {
 				n, _ = strconv.Atoi(change.Rows[0][0].Text)
 			}
-			reset := change.Kind == client.ChangeReset && (last < 0 || a.mayReset.Load())
+			reset := change.Kind == client.ChangeReset && last < 0
 			if !reset && (change.Kind != client.ChangeUpdate || n != last+1) {
 				a.t.Errorf("after %d came %d, by %s %s %v", last, n, change.Kind, change.Reason, change.Err)
 			}
@@ -175,16 +172,6 @@ func TestSecretsAreReplacedWhileClientsWatch(t *testing.T) {
 		c.SetToken(userToken(t, newJWT, fmt.Sprint(i)))
 	}
 	a.restart(cluster.Nodes, map[string]string{"FANLIGHT_CLUSTER_SECRET": newCluster, "FANLIGHT_ALTERNATE_CLUSTER_SECRET": oldCluster, "FANLIGHT_PREVIOUS_JWT_SECRET": ""})
-
-	// Subscriptions from before the second step hold cursors that the old secret signed. Later ones must not notice the third.
-	cluster.JWTSecret = newJWT
-	a.mayReset.Store(true)
-	later := &audience{t: t, db: cluster.DB}
-	for _, node := range cluster.Nodes {
-		c := connect(t, client.Config{URLs: append([]string{node.URL}, cluster.URLs()...), Token: userToken(t, newJWT, "later"), OnEvent: later.follower()})
-		check(t, firstResult(t, c, "SELECT n FROM tally").Err)
-		a.clients = append(a.clients, c)
-	}
 	a.restart(cluster.Nodes, map[string]string{"FANLIGHT_ALTERNATE_CLUSTER_SECRET": ""})
 
 	if err := firstResult(t, connect(t, client.Config{URLs: cluster.URLs(), Token: oldToken}), "SELECT 1").Err; codeOf(err) != "28000" {

@@ -64,6 +64,19 @@ func (g *grounds) sign(secret string, began lsn.Position) []byte {
 	return mac.Sum(cursor)[:len(cursor)+cursorMACBytes]
 }
 
+// signAgain gives what a secret would make of the position and the token in a cursor that check has passed.
+func (g *grounds) signAgain(secret string, cursor []byte) []byte {
+	began, size := binary.Uvarint(cursor)
+	return g.ofTokenIn(cursor[size:]).sign(secret, lsn.Position(began))
+}
+
+// ofTokenIn gives the grounds with the token that a cursor names after its position.
+func (g *grounds) ofTokenIn(afterPosition []byte) *grounds {
+	given := *g
+	copy(given.token[:], afterPosition[cursorHintBytes:])
+	return &given
+}
+
 // check gives the reason why a cursor allows no replay from a position, which is empty if it does.
 // It also reports whether the cursor was given to another token of the context.
 func (g *grounds) check(secret string, cursor []byte, from lsn.Position) (reason delivery.Reason, newToken bool) {
@@ -71,8 +84,7 @@ func (g *grounds) check(secret string, cursor []byte, from lsn.Position) (reason
 	if size <= 0 || len(cursor) != size+cursorHintBytes+cursorTokenBytes+cursorMACBytes {
 		return delivery.ReasonMismatch, false
 	}
-	given := *g
-	copy(given.token[:], cursor[size+cursorHintBytes:])
+	given := g.ofTokenIn(cursor[size:])
 	switch {
 	case !bytes.HasPrefix(cursor[size:], g.context[:cursorHintBytes]):
 		return delivery.ReasonClaims, false

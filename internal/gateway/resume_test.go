@@ -6,6 +6,7 @@ import (
 	"github.com/fanlight/fanlight/internal/delivery"
 	"github.com/fanlight/fanlight/internal/gateway"
 	gt "github.com/fanlight/fanlight/internal/gateway/gatewaytest"
+	"github.com/fanlight/fanlight/internal/lsn"
 	"github.com/fanlight/fanlight/internal/protocol"
 )
 
@@ -60,6 +61,38 @@ func TestCursors(t *testing.T) {
 				t.Error("the hash does not tell results apart")
 			}
 		})
+	}
+}
+
+func TestARenewedCursorOutlivesItsSecretAndAllowsNoMore(t *testing.T) {
+	t.Parallel()
+	const next = "the next one"
+	during := gt.Start(t, func(config *gateway.Config) {
+		config.CursorSecret, config.AlternateCursorSecret = next, config.CursorSecret
+	})
+	after := gt.Start(t, func(config *gateway.Config) { config.CursorSecret = next })
+	p, session := signIn(t, gt.Start(t), gt.Token(t, "ann", "jti", "a"))
+	p.subscribe(1, "q")
+	session.Answer(100, "a")
+	old := p.expect(protocol.RecordStep).Items[0].Cursor
+	resume := func(n *gt.Node, cursor string, from lsn.Position) *delivery.Resume {
+		p = dial(t, n, nil)
+		p.send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann", "jti", "b"), History: gt.History, Position: from, Resumes: 1})
+		p.send(protocol.Request{Kind: protocol.RequestResume, ID: 1, SQL: "q", Cursor: cursor})
+		return n.Session().Options.Resume
+	}
+
+	resume(during, "\x32"+old[1:], 50)
+	p.send(protocol.Request{Kind: protocol.RequestPing})
+	p.expect(protocol.RecordPong) // No cursor comes first for one that was backdated.
+
+	resume(during, old, 200)
+	renewed := p.expect(protocol.RecordCursor).Cursor
+	if got := resume(after, renewed, 100); got.Reset != "" || !got.Subscriptions[0].NewToken {
+		t.Errorf("the renewed cursor gave %+v", got)
+	}
+	if resume(after, renewed, 99).Reset == "" || resume(after, old, 100).Reset == "" {
+		t.Error("a cursor held before its position, or without its secret")
 	}
 }
 

@@ -145,7 +145,7 @@ func (c *connection) readResume(hello *protocol.Request) (*delivery.Resume, erro
 		} else if !admitted {
 			continue
 		}
-		reason, newToken := c.subscriptions.checkCursor(&request, hello.History, hello.Position, c.gateway.config.AlternateCursorSecret)
+		reason, newToken := c.checkCursor(&request, hello.History, hello.Position)
 		resume.Reset = cmp.Or(resume.Reset, reason)
 		hash := request.Hash
 		resume.Subscriptions = append(resume.Subscriptions, delivery.Resumed{

@@ -83,12 +83,17 @@ func (s *subscriptions) Cursor(reset *delivery.Reset, step *delivery.Step) strin
 	return string((&grounds{s.bearer, s.live[i].query, step.History}).sign(s.secret, step.Position))
 }
 
-// checkCursor checks the cursor of a resume request that has been added, under the secret or an alternate.
-func (s *subscriptions) checkCursor(request *protocol.Request, history lsn.History, from lsn.Position, alternate string) (reason delivery.Reason, newToken bool) {
+// checkCursor checks the cursor of a resume request that has been added. One that holds only under
+// the alternate secret is renewed, so that it outlives that secret. The new one vouches for no more.
+func (c *connection) checkCursor(request *protocol.Request, history lsn.History, from lsn.Position) (reason delivery.Reason, newToken bool) {
+	s, alternate, cursor := &c.subscriptions, c.gateway.config.AlternateCursorSecret, []byte(request.Cursor)
 	i, _ := s.find(request.ID)
 	g := &grounds{s.bearer, s.live[i].query, history}
-	if reason, newToken = g.check(s.secret, []byte(request.Cursor), from); reason != "" && alternate != "" {
-		return g.check(alternate, []byte(request.Cursor), from)
+	if reason, newToken = g.check(s.secret, cursor, from); reason == "" || alternate == "" {
+		return reason, newToken
+	}
+	if reason, newToken = g.check(alternate, cursor, from); reason == "" {
+		c.reply(protocol.AppendCursor(newBatch(), request.ID, string(g.signAgain(s.secret, cursor))))
 	}
 	return reason, newToken
 }

@@ -51,6 +51,10 @@ func (d *Decoder) Next(batch []byte) (record *Record, rest []byte, err error) {
 		r.ID, r.Err = in.uint32(), in.error()
 	case RecordClose:
 		r.Err = in.error()
+	case RecordCursor:
+		if r.ID, r.Cursor = in.uint32(), in.string(); r.Cursor == "" {
+			in.fail("a cursor is empty")
+		}
 	default:
 		in.fail("unknown record %d", r.Kind)
 	}

@@ -59,12 +59,14 @@ func FuzzParseRequest(f *testing.F) {
 func TestRepliesRoundTrip(t *testing.T) {
 	e := &Error{Code: "53000", Message: "busy", RetryAfter: time.Second}
 	batch := AppendClose(AppendReject(AppendAccept(AppendPong(nil, time.Hour, true), time.Microsecond), 4, e), e)
+	batch = AppendCursor(batch, 5, "\xff")
 	var decoder Decoder
 	for _, want := range []Record{
 		{Kind: RecordPong, Clock: time.Hour, Ready: true},
 		{Kind: RecordAccept, Lifetime: time.Millisecond},
 		{Kind: RecordReject, ID: 4, Err: e},
 		{Kind: RecordClose, Err: e},
+		{Kind: RecordCursor, ID: 5, Cursor: "\xff"},
 	} {
 		got, rest, err := decoder.Next(batch)
 		if batch = rest; err != nil || !cmp.Equal(*got, want) {
@@ -76,6 +78,7 @@ func TestRepliesRoundTrip(t *testing.T) {
 func TestBadRecords(t *testing.T) {
 	for name, batch := range map[string]string{
 		"unknown kind":           "\x63",
+		"empty cursor":           "\x08\x01\x00",
 		"same history":           "\x03\x01\x00\x00\x00\x00\x00\x00\x00",
 		"position wraps around":  "\x02\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x00\x00",
 		"unknown flag":           "\x01\x04\x00\x00\x00",

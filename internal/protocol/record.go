@@ -19,6 +19,7 @@ const (
 	RecordAccept                         // Lifetime
 	RecordReject                         // ID, Err
 	RecordClose                          // Err
+	RecordCursor                         // ID, Cursor
 )
 
 // The flags of a step.
@@ -70,6 +71,7 @@ type Record struct {
 	// Lifetime is how long the accepted token still holds, or zero for ever.
 	Lifetime time.Duration
 	ID       uint32
+	Cursor   string
 	Err      *Error
 }
 
@@ -113,6 +115,11 @@ func AppendAccept(dst []byte, lifetime time.Duration) []byte {
 // AppendReject appends the end of a subscription that is past a limit, and so has no position.
 func AppendReject(dst []byte, id uint32, e *Error) []byte {
 	return AppendError(binary.AppendUvarint(append(dst, byte(RecordReject)), uint64(id)), e)
+}
+
+// AppendCursor appends a cursor that takes the place of the one that a subscription was resumed with.
+func AppendCursor(dst []byte, id uint32, cursor string) []byte {
+	return AppendString(binary.AppendUvarint(append(dst, byte(RecordCursor)), uint64(id)), cursor)
 }
 
 // AppendClose appends a connection's last record.

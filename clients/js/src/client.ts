@@ -60,6 +60,7 @@ export class Client {
         if (this.waiters.size > 0) this.releaseWaiters();
       },
       rejected: (id, error) => results.reject(id, error),
+      renewed: (id, cursor) => results.renew(id, cursor),
       connected: (url) => emit({ kind: "connected", url }),
       disconnected: (url, error) => this.error ?? emit({ kind: "disconnected", url, error }),
       failed: (url, error) => {

@@ -22,7 +22,8 @@ export interface ConnectionOptions {
 }
 
 /** What a connection works for. */
-export interface ConnectionOwner extends Pick<SessionOwner, "place" | "freshness" | "advance" | "rejected"> {
+export interface ConnectionOwner
+  extends Pick<SessionOwner, "place" | "freshness" | "advance" | "rejected" | "renewed"> {
   /** Sends the hello, and all that the client holds and wants. After a step that did not fit, a replay would only bring it again. */
   greet(token: string, wantReset: boolean): void;
   connected(url: string): void;
@@ -125,6 +126,7 @@ export class Connection {
       advance: (record) => owner.advance(record),
       accepted: (lifetimeMs) => tokens.accepted(lifetimeMs),
       rejected: (id, error) => owner.rejected(id, error),
+      renewed: (id, cursor) => owner.renewed(id, cursor),
       behind: () => this.probe(node),
       ended: (ending) => this.ended(node, ending),
     };

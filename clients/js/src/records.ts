@@ -60,7 +60,8 @@ export type NodeRecord =
   | { kind: "pong"; clock: number; ready: boolean }
   | { kind: "accept"; lifetimeMs: number }
   | { kind: "reject"; id: number; error: FanlightError }
-  | { kind: "close"; error: FanlightError };
+  | { kind: "close"; error: FanlightError }
+  | { kind: "cursor"; id: number; cursor: Uint8Array };
 
 const replayedFlag = 1;
 const mergedFlag = 2;
@@ -117,6 +118,8 @@ export class Decoder {
         return { kind: "reject", id: input.uint(), error: readError(input) };
       case 7:
         return { kind: "close", error: readError(input) };
+      case 8:
+        return { kind: "cursor", id: input.uint(), cursor: input.opaque() };
     }
     throw new Violation(`unknown record ${kind}`);
   }

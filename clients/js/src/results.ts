@@ -79,6 +79,12 @@ export class Results implements Registry {
     if (change) this.announce([change], { commitMicros: 0, first: undefined, replayed: false });
   }
 
+  /** Replaces the cursor that a subscription was resumed with. */
+  renew(id: number, cursor: Uint8Array): void {
+    const held = this.byID.get(id)?.held;
+    if (held) held.cursor = cursor;
+  }
+
   private announce(changes: Change[], step: Pick<Step, "commitMicros" | "first" | "replayed">): void {
     this.emit({
       kind: "step",

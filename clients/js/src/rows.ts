@@ -9,7 +9,7 @@ import type { Column, Edit, Reset } from "./records.js";
  */
 export class HeldRows {
   readonly columns: readonly Column[];
-  readonly cursor: Uint8Array;
+  cursor: Uint8Array;
   private readonly cells: Cell[][];
   private rows: unknown[];
   /** The application has seen `rows`, so the next edit must work on a copy. */

@@ -39,6 +39,7 @@ export interface SessionOwner {
   advance(record: Step | Progress): void;
   accepted(lifetimeMs: number): void;
   rejected(id: number, error: FanlightError): void;
+  renewed(id: number, cursor: Uint8Array): void;
   /** The results are stale, and the node says that it is not ready. */
   behind(): void;
   ended(ending: Ending): void;
@@ -163,6 +164,9 @@ export class Session {
         break;
       case "reject":
         owner.rejected(record.id, record.error);
+        break;
+      case "cursor":
+        owner.renewed(record.id, record.cursor);
         break;
       case "close":
         this.end({ why: "refused", error: record.error });

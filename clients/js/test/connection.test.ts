@@ -53,6 +53,19 @@ test("after sleep it is stale at once, and resumes with a new token", async (t) 
   assert.deepEqual([jobs.result.state, jobs.result.rows.length], ["live", 2]);
 });
 
+test("it resumes with a cursor that a node has renewed", async (t) => {
+  const world = fakeWorld(t);
+  world.client().subscribe(query);
+  const first = await world.connect();
+  const id = first.ids[0]!;
+  first.step(reset(id, ["1", "a"]));
+  first.renew(id, "renewed");
+  first.renew(id + 1, "of a closed subscription");
+  first.onclose();
+  while (world.sockets.length === 1) await world.pass(10);
+  assert.equal((await world.connect()).cursor, "renewed");
+});
+
 test("a browser that is online again tries at once, unless the node asked for time", async (t) => {
   const browser = new EventTarget();
   const { addEventListener, removeEventListener } = globalThis;

@@ -41,6 +41,8 @@ export class FakeSocket {
   /** The ids of the resumes and subscribes so far. */
   readonly ids: number[] = [];
   token = "";
+  /** That of the last resume, which must have no parameters. */
+  cursor = "";
   private hasHistory = false;
 
   constructor(readonly url: string) {}
@@ -50,6 +52,7 @@ export class FakeSocket {
     const name = requestNames[input.byte()]!;
     this.requests.push(name);
     if (name === "resume" || name === "subscribe") this.ids.push(input.uint());
+    if (name === "resume" && input.string() && input.uint() === 0) this.cursor = input.string();
     if (name === "hello" && input.uint()) {
       this.token = input.string();
       input.byte();
@@ -82,6 +85,10 @@ export class FakeSocket {
       for (const item of items) item(out);
       out.byte(0).byte(2).uint(0).int(0).uint(Math.ceil(performance.now()));
     });
+  }
+
+  renew(id: number, cursor: string): void {
+    this.batch((out) => out.byte(8).uint(id).string(cursor));
   }
 
   refuse(code: string, retryAfterMs = 0): void {
