@@ -143,20 +143,28 @@ func (m *mirror) tryCatchUp() (changed []*entry.Entry, err error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, e := range entries {
-			done = done || e.Beat == m.beat
-			if e.Position <= m.tables.Head() {
-				continue
-			}
-			if _, err := m.tables.Apply(e); err != nil {
-				return nil, err
-			}
-			if m.observe != nil {
-				m.observe(e)
-			}
-			if len(e.Ops) > 0 {
-				changed = append(changed, e)
-			}
+		done = slices.ContainsFunc(entries, func(e *entry.Entry) bool { return e.Beat == m.beat })
+		applied, err := m.apply(entries)
+		if changed = append(changed, applied...); err != nil {
+			return nil, err
+		}
+	}
+	return changed, nil
+}
+
+func (m *mirror) apply(entries []*entry.Entry) (changed []*entry.Entry, err error) {
+	for _, e := range entries {
+		if e.Position <= m.tables.Head() {
+			continue
+		}
+		if _, err := m.tables.Apply(e); err != nil {
+			return nil, err
+		}
+		if m.observe != nil {
+			m.observe(e)
+		}
+		if len(e.Ops) > 0 {
+			changed = append(changed, e)
 		}
 	}
 	return changed, nil

@@ -28,9 +28,7 @@ CREATE TABLE IF NOT EXISTS fanlight.state (
   id int PRIMARY KEY,
   engine name NOT NULL,                    -- the engine's role
   syncing boolean NOT NULL DEFAULT false,  -- true only inside fanlight.sync, whose own DDL is ignored
-  database_facts text,
-  role_epoch int NOT NULL DEFAULT 0,
-  owners numeric
+  role_epoch int NOT NULL DEFAULT 0        -- rises when the document catches up with a change of owners
 );
 -- One statement sends the rows of this many bytes of tables itself. Larger tables are copied after it.
 ALTER TABLE fanlight.state ADD IF NOT EXISTS resend_bytes bigint NOT NULL DEFAULT 4194304;
