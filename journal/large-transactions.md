@@ -27,17 +27,33 @@ With 6 nodes, so two levels, at 2,000 tx/s, the last line went from 42–52 to 1
 
 **Blocks before the commit, on the stand-in.** It sends each 1,024 changes as the statement makes them, in protocol 2. Nothing waits for the blocks to leave, and the timestamp is taken where it was. The writing phase of the update went from 32 to 52 ms at 2,000 tx/s (different runs), because the session encodes the blocks itself. It holds its row locks for that much longer.
 
-The last two help only the stand-in. PostgreSQL marks only large values as unchanged, and [streaming did not pay there](reading-the-log.md).
+PostgreSQL marks only large values as unchanged.
 
-## PostgreSQL is still slow
+## PostgreSQL
 
-| ms; PostgreSQL 18, 3 nodes, 2,000 tx/s | before | after |
+None of that helped PostgreSQL: the engine got the update after 255 ms, of which 245 were its sender. It sends each row's message by itself, at about 6 µs each over loopback.
+
+[An earlier try at streaming](reading-the-log.md#sending-large-transactions-before-their-commit) gained nothing, because the sender was slower than the writer. That holds only for a table with few indexes. So `BenchmarkLargeCommit` has both kinds, with 2,000 small commits a second beside the update. These are the ranges of three runs, each with the median of 8 updates, on PostgreSQL 18 with the machine busy.
+
+| ms from commit to entry | the update, 3 indexes | the others' p99 | the update, 1 index | the others' p99 |
+|---|---|---|---|---|
+| at the commit | 99 to 307 | 143 to 296 | 105 to 283 | 237 to 299 |
+| at the commit, narrow window | 100 to 109 | 85 to 96 | 102 to 110 | 93 to 98 |
+| streamed | 5 to 7 | 6 to 10 | 153 to 180 | 151 to 211 |
+| **streamed, narrow window** | 6 to 10 | 12 to 13 | 18 to 37 | 24 to 64 |
+
+**The narrow window.** The sender is fast only while TCP holds its data back, which explains the two groups of times that I had seen. With a receive buffer of 64 KiB, and a pause of 4 ms whenever the reader has emptied it in the middle of a large transaction, the messages queue up on the primary and leave as full packets. Buffers of 32 to 128 KiB and pauses of 2 to 8 ms gave much the same. 16 KiB stalled for 200 ms at a time. It is used only if the round trip is under 0.25 ms, since the buffer also caps what a round trip carries. **It was measured only over loopback.** Blocks of 64 kB and 256 kB were alike, and 1 MB added about 5 ms.
+
+End to end, with Tallyhouse on 3 nodes at 2,000 tx/s and 1,000 users, in three alternating runs of 45 s:
+
+| ms from commit to client | p99 | the update's last delivery |
 |---|---|---|
-| the reader has decoded it | 229 | 245 |
-| from then until a node has unpacked it | 10 to 19 | under 1 |
-| the engine gets it | 248 to 259 | 255 |
+| at the commit | 288, 297, 320 | 290, 299, 323 |
+| **streamed, narrow window** | 32, 38, 40 | 35, 41, 47 |
 
-The first line varies by more than the two runs differ. PostgreSQL sends each message by itself. My guess is that it is fast only while TCP holds data back and joins the messages. A receive buffer of 96 KiB gave a median of 175 ms and a least of 103, over 4 updates. I did not keep it, because it would cap a distant primary at one buffer for each round trip.
+**Being right.** Blocks are decoded on the guess that they only change rows, and their messages are kept. After a rolled-back savepoint, DDL, a truncate or any error, the guess is dropped and the messages go through the ordinary decoder at the commit. PostgreSQL streams transactions that turn out to have no published change, and would not send those at their commit. They must give no entry, or two readers would fork. `TestEntriesAreTheSameHoweverTheyAreSent` found no difference in 30 random histories on each of 15 and 18.
+
+The sender still fails on `TestLargeTransactionsInterleave`, which rolls back DDL. I did not find the cause in PostgreSQL. The node then asks for whole commits until the slot has passed that transaction, and it does the same when open transactions pass 256 MiB.
 
 ## Compression
 

@@ -24,8 +24,8 @@ waits in the poller is woken for each.
 | **the same, raised only while little is arriving** | 0.33 to 0.37 | 61 to 252 ms; 229 to 332 in a run with no other commits |
 
 Batching adds about 0.5 ms to the median delay of a busy stream, and nothing to a quiet one. The
-time for a large transaction still falls into two groups, near 80 and near 200 ms, and I did not
-find out why. PostgreSQL needs 54 ms to produce the messages without sending them.
+time for a large transaction still falls into two groups, near 80 and near 200 ms, and the cause
+is [TCP's window](large-transactions.md#postgresql). PostgreSQL needs 54 ms to produce the messages without sending them.
 
 ## The ninth connection
 
@@ -36,9 +36,18 @@ sockets whose sessions the database has ended. The stand-in refuses a ninth sess
 PostgreSQL could really see one. Its limit on the role, then 7, does not hold back replication
 connections, and a test got 7 and 2 of those. A reader that dropped a stray slot opened a second, and
 so does a deposed reader that has not heard yet. Slots are now dropped through the pool, and the limit
-is 6, of which a copy beside a standby needs 5. The database still has no hard bound: six others and
-three nodes that each take themselves for the reader would make nine, though each of those ends all
-other nodes' connections first.
+is 6, of which a copy beside a standby needs 5. That was still no hard bound: six others and
+three nodes that each take themselves for the reader would make nine.
+
+| way to bound replication connections | why not, or why |
+|---|---|
+| The connection takes a lock after its login, or leaves. | A node that is paused between the two keeps it open. |
+| A login trigger. | It exists only from version 17. |
+| A permit that a new reader can take away. | A paused node wakes and logs in without it. |
+| A second role with a password for each term. | It fences nothing under `trust`, and needs its own line in `pg_hba.conf`. |
+| **A seat that an ordinary connection holds until the login has ended or timed out on the server.** | It costs one more login for each stream. |
+
+Seats are counted in `pg_stat_activity` and are not advisory locks, which any user of the database could take.
 
 ## Sending large transactions before their commit
 
@@ -53,8 +62,8 @@ removes it. With 2,000 small commits a second beside the update:
 
 The sender is slower than the writer, so it falls behind in the log either way and the others wait
 all the same. Worse, on 15 and 18 the sender failed with "could not map filenumber to relation OID"
-on `TestLargeTransactionsInterleave`, which rolls back DDL inside a large transaction. So
-PostgreSQL's transactions are decoded at their commit. [The stand-in's are not](large-transactions.md).
+on `TestLargeTransactionsInterleave`, which rolls back DDL inside a large transaction. That
+conclusion was wrong for tables with indexes, and [streaming is now the default](large-transactions.md#postgresql).
 
 ## No watchdog on silence
 

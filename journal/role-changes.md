@@ -5,85 +5,66 @@
 `REVOKE staff FROM clerk`, `ALTER ROLE … NOBYPASSRLS` and `REASSIGN OWNED` fire no event trigger and
 put nothing in the stream. A row committed just after one must not be delivered under the old roles.
 
+## The first design, and why it had to go
+
+The reader asked for a stamp of the roles' row versions after every batch, at most every 2 ms. That
+cost 0.26 to 1.0 ms a check, and 0.9 ms of median delay. If the stamp differed, it merged the commits since
+the last check into one entry. It had three faults:
+
+- A membership that is granted and revoked between two checks leaves no row. A restrictive policy may
+  have applied meanwhile, and while all nodes are down the gap is as long as the outage.
+- The merge hit every client. After a crash of all nodes, every client got `mismatch`.
+- Two readers merged different spans. A node whose log ended inside the other's entry looked like a fork, which
+  once cost a new history in about 37 runs. Asking the peers for their heads first was a patch that we could not prove.
+
 ## Options
-
-1. **Refuse what depends on roles.** Nearly everything does. A `SECURITY DEFINER` helper depends on
-   its owner, and gaining a membership can take rows away, through a restrictive policy.
-2. **Hold entries until the next heartbeat has checked the roles.** That adds up to 100 ms.
-3. **Hold them only if some grant or policy depends on a membership.** This needs an analysis that is
-   hard to get right, and a first membership is itself a change that must be noticed.
-4. **Check after every batch.** One query returns a stamp of the roles and owners. Entries that
-   arrived before a check with the expected stamp are released.
-
-I chose 4, because its cost turned out small enough to need no special case. Delay from the commit
-until the entry is released, on PostgreSQL 18 over loopback, on a busy 32-core virtual machine:
-
-| commits a second | no check, p50 / p99 | with the check |
-|---|---|---|
-| 200 | 0.2 / 0.4 ms | 1.1 / 3.5 ms |
-| 20,000 | 1.0 / 2.2 ms | 1.9 / 3.5 ms |
-
-One check takes 0.26 ms with 5 tables and 1.0 ms with 500. Checks are at least 2 ms apart.
-
-## When the stamp differs
-
-The reader has the database log a catalog with the new roles. The change lies somewhere among the
-held entries. Judging them under the old roles leaks after a revocation, and judging them under the
-new ones leaks before a grant. So they are merged with the catalog's commit into one entry, and no
-result is ever labelled with a position in between. That bends "each commit is its own step" for a
-few milliseconds of commits, to keep "no forbidden row". The entry carries its first position, and
-the step names its span to every client.
-
-## Which changes merge
-
-At first every change to an existing role merged, silently. The fault checker showed it: a password
-set for an unrelated role while the nodes were down turned two seconds of commits into one step.
 
 | option | why not, or why |
 |---|---|
-| Place the change by its transaction ID and the checks' snapshots. | A snapshot says only that it lies between two checks, which is already known. A revoked membership leaves no row to take an ID from. |
-| Find its commit record with `pg_walinspect`. | This would be exact for one change in a span. It needs an extension in the user's database, and a catalog that the reader makes up for a position where none was logged. Not built. |
-| Keep the commits apart in the log, and merge only for connections whose role is affected. | The most precise without the log's help. But such a connection must get no first result and no progress inside the span, on every path through the engine. Not built. |
-| Ignore roles that no token may claim. | Each node has its own list, and only one node reads. |
-| **Compare the roles' versions in the logged catalogs, and ask whether any role's answers can differ.** | It needs nothing from other nodes, and errs towards merging. |
+| Refuse whatever a gained membership can take rows from. | It keeps P3 and not P2: a brief grant of a permissive role still changes answers. And any restrictive policy `TO` a role would be refused. |
+| Reset everyone after any span that nobody watched. | Every failover is such a span, and so are the 2 ms between checks. |
+| Statistics of the catalogs as evidence that nothing changed. | They are flushed late, and lost in a crash. |
+| The OID counter. | Memberships have no OID on 15, and TOAST uses the counter too. |
+| The catalog pages' LSNs, from `pageinspect`; or `pg_walinspect`. | They need contrib modules. The first gives no position, and the second formats every record on the primary. |
+| Search the log for a byte pattern on the primary, and fetch it only then. | It saves the bytes on the link. But a transaction's rows and its commit can fall in different searches, so readers would find different commits. |
+| **Read the physical log, and look at its commit records.** | Each lists the cache entries that it makes invalid. It is exact, the same for every reader, and needs only `pg_read_binary_file`. |
 
-The comparison is in Go and not in the trigger, because it must hold under every catalog of the span.
-A migration can take a role's last grant and commit after the role was revoked. Under the last two
-catalogs the revocation then looks harmless, and a commit before the migration would leak.
+A physical replication connection would push the log, but needs one of the 8 connections, outside the role's limit.
+So the reader polls through the pool, in place of the old check. End to end at 2,000 commits a second, in three
+alternating runs on a busy 32-core virtual machine, the p50 went from 2.5–2.9 ms to 2.0–2.1 ms, and three nodes
+from 0.80–0.84 cores to 0.87–0.96. Those runs also differ in [streaming](large-transactions.md).
 
-A new version of a role's row does not say what changed: a password looks like `NOBYPASSRLS` followed
-by `BYPASSRLS`. So it is excused only if a login attribute differs and the role has nothing to lose.
-A password is told by its SCRAM salt, because the catalog goes to every node and an MD5 hash can be
-guessed against. With 1,000 roles, in one run on the busy machine, a check took 0.9 ms (1.1 ms before)
-and a DDL statement 85 ms (87 ms before).
+The price is that the whole server's log crosses the link to the reader, and that we depend on the layout of four kinds
+of record. A commit's checksum is verified, and an unknown version is refused.
 
-I expected a merge after a crash of all nodes to be just a long step. Every client got the reset
-`mismatch` instead. The nodes read again the commits that they had delivered and not yet synced, and
-this time could not vouch for them. The reset is explicit, so it stayed.
+## What the log does not say
 
-That test once saw a new history, in about 37 runs. Its logs fit one explanation: a node had stored a few
-more commits than the node that became the reader, which merged them, so the first node's log ended inside
-an entry and looked like a fork. A new reader now asks for its peers' heads before it merges, and leaves
-those commits alone. We could not make the failure happen again, in 32 runs before the change or 32 after,
-so only a unit test shows what the change does.
+It gives the commit, and a hash of each key that it touched. The hash of an OID can be matched against the known
+roles, and a membership's can be solved for the pair. It does not give the new values. Rebuilding them from heap records
+would mean following page images, pruning and each version's catalogs, so the reader asks for a new catalog instead,
+and moves it back to the commit.
 
-## What no check can see
+With several commits before that answer, the catalogs in between carry a *doubt* that names roles. Putting it in the
+catalog meant no new kind of entry, and a checkpoint or a new reader in the middle of a span has it too. A role that only
+one commit touched has no other values than those at the two ends, so a run of new passwords doubts nobody.
 
-A membership that is granted and revoked between two checks leaves no visible row, and a restrictive
-policy may have applied meanwhile. The same holds for owners. Only reading all of the physical log
-would show it. If a check did see the change, and it is gone when the document catches up, the reader
-used to release the commits one by one. Now it passes the stamp that it saw to be wrong, and the epoch rises.
+Readers can still differ in one way: a slow one may have to doubt a temporary table's commit beside a `REASSIGN OWNED`.
+The chain hashes only positions and times, and the doubt is repeated at each commit that could change it, so a
+node can continue one reader's log with another's.
 
-## What nearly went wrong
+## What went wrong on the way
 
-- A stamp of the roles' values misses a revocation that is undone before the next check. It is made
-  from row versions instead.
-- DDL between the change and the check puts the new roles into the catalog, and the stamps agree
-  again. The merge is therefore caused by a difference between two logged catalogs, not by a check.
-- PostgreSQL streams a commit before it shows it to queries. A check in between missed a `REVOKE` in
-  the same transaction as rows, and an end-to-end test on two busy cores once delivered a forbidden row.
-  Locking the role catalogs in the check would stall on every open transaction that changes roles, and
-  could deadlock with one. The check returns its snapshot instead, and vouches only for commits in it.
-- A first copy could start from a catalog with old roles. It now checks the stamp in its snapshot.
-- Two readers may merge different spans. Nodes compare only the position and time of the last commit
-  that they hold, which a merged entry shares with its last member.
+- Any commit that touched `pg_db_role_setting` counted as a change of our settings. The contract's cases share one
+  server, each setup runs `ALTER ROLE … SET`, and two of those reset everybody. The scanner now reads inserts into
+  shared catalogs, from the page image if need be, and so starts at the slot's restart point.
+- A migration's document absorbed a `REASSIGN OWNED` that committed while the migration ran. The trigger now tells
+  its own transaction's rows from others'. Owners are compared by the versions of their dependencies, so a round trip shows.
+- `DETACH PARTITION CONCURRENTLY` acts at a commit before its event trigger. Treating it as a change of owners would have
+  reset everybody, so a deferred constraint trigger writes the document in that first commit.
+- PostgreSQL streams a commit before it shows it to queries. The answer therefore carries its snapshot, and counts
+  only for commits that it saw.
+- A first copy could start from a catalog with old roles. It checks a stamp in its snapshot.
+
+`TestRolesAreRightOrDoubtedAtEveryCommit` compares the catalog at each commit with what PostgreSQL said there, while readers
+stop and start. In 10 histories of 150 changes on each of 15 and 18, no answer was wrong, and 8 to 33% were in doubt,
+with about four changes between looks.
