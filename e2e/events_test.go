@@ -62,6 +62,7 @@ func TestServerSentEvents(t *testing.T) {
 	}{
 		{"", form, http.StatusUnauthorized, "Bearer"},
 		{"a.b.c", form, http.StatusUnauthorized, "28000"},
+		{"a.b.c", "sql=SELECT 100%", http.StatusUnauthorized, "28000"}, // A stranger's form is not read.
 		{bob, form, http.StatusTooManyRequests, "1 connections a user"},
 		{sign(t, cluster.JWTSecret, map[string]any{}), form, http.StatusForbidden, "42501"},
 		{"new", "sql=SELEC", http.StatusBadRequest, "42601"},

@@ -26,6 +26,9 @@ var DefaultRoles = []string{AnonymousRole, "authenticated"}
 // timeClaims differ between the tokens of one sign-in, and so are no part of a security context.
 var timeClaims = []string{"exp", "iat", "nbf", "jti"}
 
+// commonClaims are alike in all tokens of a role, and so tell nothing about who bears one.
+var commonClaims = []string{"role", "iss", "aud"}
+
 // Config says which tokens are good. It needs Secrets, a JWKSURL, or both.
 type Config struct {
 	// Secrets verify HMAC signatures. List two while one replaces the other.
@@ -48,7 +51,7 @@ type Verifier struct {
 // Grant is what a good token gives.
 type Grant struct {
 	delivery.Identity
-	// User is the role and the sub claim, for quotas. It is empty if there is no such claim.
+	// User is whose quota the token uses. It is empty for a token that any visitor may bear.
 	User string
 	// Expires is zero for a token that never does.
 	Expires time.Time
@@ -101,9 +104,6 @@ func (v *Verifier) grant(claims jwt.MapClaims) (Grant, error) {
 	if !slices.Contains(v.roles, grant.Role) {
 		return grant, fmt.Errorf("role %q may not be claimed: this node allows %s", grant.Role, strings.Join(v.roles, ", "))
 	}
-	if sub := claims["sub"]; sub != nil && sub != "" {
-		grant.User = fmt.Sprintf("%q %v", grant.Role, sub)
-	}
 	expires, err := claims.GetExpirationTime()
 	if err != nil {
 		return grant, err
@@ -116,7 +116,22 @@ func (v *Verifier) grant(claims jwt.MapClaims) (Grant, error) {
 	}
 	maps.DeleteFunc(claims, func(name string, _ any) bool { return slices.Contains(timeClaims, name) })
 	grant.Claims, err = canonical(claims)
+	grant.User = userOf(grant.Identity, claims)
 	return grant, err
+}
+
+// userOf is the role and the sub claim. Without that claim, a token that says anything of its bearer
+// is a user of its own. Its times count, because the other claims may be those of a whole tenant.
+func userOf(who delivery.Identity, claims jwt.MapClaims) string {
+	if sub := claims["sub"]; sub != nil && sub != "" {
+		return fmt.Sprintf("%q %v", who.Role, sub)
+	}
+	for name := range claims {
+		if who.Role != AnonymousRole && name != "sub" && !slices.Contains(commonClaims, name) {
+			return who.AllClaims
+		}
+	}
+	return ""
 }
 
 // canonical is JSON with sorted keys, no spaces, and each number as its issuer wrote it.

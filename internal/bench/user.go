@@ -154,8 +154,11 @@ func (u *user) onEvent(e *client.Event) {
 	}
 }
 
+// codeShutdown is what a stopping node says, both to its own clients and to those that it turns away.
+const codeShutdown = "57P01"
+
 func (u *user) onDisconnect(err error) {
-	if _, refusal := errors.AsType[*client.Error](err); refusal {
+	if told, ok := errors.AsType[*client.Error](err); ok && (told.Code != codeShutdown || !u.connected) {
 		u.crowd.tally.refused.Add(1)
 	}
 	if !u.cutting {

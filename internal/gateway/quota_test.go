@@ -46,6 +46,21 @@ func TestAUserHasAQuotaOfConnections(t *testing.T) {
 	}
 }
 
+func TestATokenWithNoSubHasAQuotaUnlessItCouldBeAnyones(t *testing.T) {
+	t.Parallel()
+	n := gt.Start(t, withLimits(gateway.Limits{UserConnections: 1}))
+	for range 2 {
+		signIn(t, n, gt.Token(t, "", "iss", "app", "aud", "fanlight", "iat", 1))
+		signIn(t, n, gt.Token(t, "", "role", "anon", "project", "p"))
+	}
+	signIn(t, n, gt.Token(t, "", "org", 1, "jti", "a"))
+	signIn(t, n, gt.Token(t, "", "org", 1, "jti", "b")) // This may be a colleague.
+	again := dial(t, n, nil)
+	again.send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "", "org", 1, "jti", "a")})
+	again.send(protocol.Request{Kind: protocol.RequestPing})
+	again.expectClose("53300")
+}
+
 func TestAUserHasAQuotaOfSubscriptions(t *testing.T) {
 	t.Parallel()
 	n := gt.Start(t, withLimits(gateway.Limits{UserSubscriptions: 2}))

@@ -46,10 +46,15 @@ func (n *node) readSubscription(r *http.Request) (config client.Config, query cl
 	if !strings.EqualFold(scheme, "Bearer") || token == "" {
 		return config, query, sqlerr.New(sqlerr.InvalidAuthorization, "send the user's token in the header Authorization: Bearer JWT")
 	}
+	// The gateway checks the token too, but a stranger must not make the node hold a form of megabytes.
+	token = strings.TrimSpace(token)
+	if _, err := n.verifier.Verify(r.Context(), token); err != nil {
+		return config, query, err
+	}
 	if err := r.ParseForm(); err != nil {
 		return config, query, bad("%v: encode each value, as curl's --data-urlencode does", err)
 	}
-	config = client.Config{URLs: []string{"ws://" + n.clientAddress}, Token: strings.TrimSpace(token)}
+	config = client.Config{URLs: []string{"ws://" + n.clientAddress}, Token: token}
 	if n.config.TLSCert != "" {
 		// The other end is this process's own listener, and the certificate need not name its address.
 		config.URLs[0], config.TLS = "wss://"+n.clientAddress, &tls.Config{InsecureSkipVerify: true}
