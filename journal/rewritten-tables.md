@@ -95,3 +95,31 @@ These were found on paper or are pinned by tests in `internal/source/recopy_test
 - A first copy cannot join a copy halfway, because it lacks the backlog. Clearing the marks for it is
   safe only together with a request to copy everything: a deposed reader that did it late would
   otherwise turn its successor's half of a table into a whole one.
+
+### Figures
+
+From `TestRewriteOfALargeTable`, with a million rows, a primary key and one more index, and 3 nodes.
+The machine's load was 10 to 40. "In the trigger" is `-rewrite-inline`. Ranges are of three runs.
+
+| | the migration | another table's worst delay | its p99 during the copy | until the result |
+|---|---|---|---|---|
+| in the trigger, whole commits (one run) | 3.3 s | 2.9 s | | 2.9 s |
+| copied, whole commits | 1.1 to 1.4 s | 1.2 to 1.5 s | | 7.0 to 8.0 s |
+| the same with `logical_decoding_work_mem` at 1 GB | 0.9 to 1.1 s | 0.28 to 0.37 s | | 5.5 to 5.9 s |
+| in the trigger, large transactions sent early | 2.0 to 3.1 s | 0.8 to 1.4 s | | 0.8 to 1.3 s |
+| copied, sent early, paced by the stream | 1.0 to 1.1 s | 0.22 to 0.26 s | 30 to 74 ms | 4.0 to 4.7 s |
+| paced by the reader's tables, resting as long as a step took | 1.1 to 1.3 s | 0.17 to 0.25 s | 7 to 13 ms | 12.5 to 14.3 s |
+| **resting half as long** | 1.0 to 1.2 s | 0.21 to 0.25 s | 5 to 9 ms | 8.3 to 9.1 s |
+
+With 4 million rows, in one run each, the trigger's way took 10.2 s and held up the other table for
+16.8 s. The copy's migration took 3.8 s, held it up for 0.77 s, and the reset came after 40 s.
+
+I made two wrong guesses.
+
+- I took our own rows for the whole hold-up. Without them, 1.2 s was left. A rewrite logs every row, and
+  PostgreSQL's sender collects them, spills them to disk, and reads them back at the commit only to
+  skip them. More memory cut that to a quarter. Sending large transactions early did as well with none, so
+  the setting was dropped. A replication origin would skip the rows sooner, but a failed migration
+  would leave it set, and that session's later commits would be lost.
+- I paced the steps by their way back through the stream. Applying one costs more, and more as the second
+  index grows, so commits queued in front of the store and the delay rose throughout the copy.
