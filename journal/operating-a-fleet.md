@@ -23,9 +23,11 @@ With one secret, a cluster splits in two while its nodes restart, and every curs
 peers, with a client certificate chosen by what the server accepts. But a node that signs cursors with the new secret
 sends its clients to nodes that have not heard of it. So there are three: accept, use, forget.
 
-A cursor is only given out with a reset, so an old subscription keeps its old one, and the third restart resets it once.
-Giving out a new cursor at each resume would end that. It would add a record to the protocol and bytes to every resume,
-for an event that comes once a year.
+At first a cursor was only given out with a reset, so an old subscription kept its old one, and the third restart reset
+it. Signing with both secrets would not help those from before the first restart. A new cursor at each resume would
+cost bytes every day, for an event that comes once a year. So a node sends one only for a cursor that holds under its
+alternate secret, with the same position and token. The second restart makes every client resume, and the last node
+that it lands on has had that restart, so the third meets no old cursor.
 
 ## Draining
 

@@ -58,3 +58,6 @@ The cost is a cache miss for each pointer, so it grows with the share of rows th
 - The first chain of versions was a plain list. A replay reads a hot row at every commit, which is quadratic, so versions got a skip link in four spare bytes.
 - On a node at `slice`, Apply took 0.33 core, and a third of that was searching and splitting inner nodes whose prefix, words and separators were separate allocations. With those inside the node, the mix over 5 million rows went from 9.6–10.1 µs to 6.8–10.0 µs (four samples each, side by side, load average 38). The table above is from before that change. Keeping a bulk commit's buffers for the next one made no difference that the noise would show. One try of huge pages for the heap showed nothing clear.
 - The naive model found one wrong answer: an index that names a column twice counted it as two equalities, and skipped a condition.
+- A review found a second. Staging wrote its guessed changes into a draft's spare memory, and left them there when a later op had no guess. Netting takes that memory to be zero, so an insert met a row that was not there, and a delete could stay in an index. The one test of that case had its insert sort last, onto clean memory. `TestStress` now stages random transactions among others, and fails within 0.1 s without the fix. It also fails if leaves are reused with no regard for readers, if slabs are released early, or if a stale guess is trusted.
+- Compaction emptied one slab for each 256 ops. With one row of 8 KiB rewritten 20,000 times among small inserts, 127 KB of rows held 22 MB of slabs. Counting a commit by its superseded bytes left 17 MB, because a small table's slabs are small. Rounds now have a budget of bytes too, and it is under 4 MiB, with 1 MiB of waste allowed.
+- Index leaves, slots and versions keep their peak. Of 200,000 rows under churn and bulk updates, 95% were deleted, and the heap went from 90 to 63 MiB: 30 of leaves, and 19 of slabs, which may waste 16. That memory is used again, so it is documented and not given back.
