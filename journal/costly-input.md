@@ -30,10 +30,34 @@ With all 51 inputs, on two cores, the other user missed no step. It waited at mo
 
 28 inputs fail within 100 ms. Those that only burn time fail at the limit of 5 s. One that turns costly at a commit takes twice that, since the user's windows are then computed afresh.
 
+## Memory across users and commits
+
+The limits were for each user, and for one start or one commit. Six users who each sent a cross join at once took the node to 3,256 MiB, and a first result then waited 737 ms.
+
+We could have walked a user's state now and then, which cannot drift but stalls on a large user. Instead each operator reports the rows that flow into what it keeps. For seven kinds of query the count is within a sixth of the heap, and a test fails at a factor of two.
+
+One bound would have let a few large users lock out all the small ones, so refusals come in steps, large users first. Work in progress has a tighter bound, because it takes about three times its size until it is collected. Twelve cross joins at once took a node to 4,614 MiB without the bound and 1,283 MiB with it. Another user's first result waited 122 ms and 62 ms, and the last of the twelve got its error after 3.5 s and 15 s. Each was one run.
+
+## Hidden rows and limits
+
+Hidden rows counted as rows looked at, so a query that was tuned to a limit could tell that they existed. Not counting them closed only one of five ways:
+
+| Way | Closed by |
+|---|---|
+| the count of rows, and the time | excusing a scan's work until a row has passed the policy |
+| the memory of a policy's cells | counting it only for the node |
+| a query that repeats the policy's subquery finds a hidden row's cell ready | separate cells for policies and queries |
+| a common parent is tried only over few rows, hidden ones included, and a child was cheaper | charging a window for the rows that it uses, whoever holds them |
+| a hidden row can make a scan read again | excusing that whole read |
+
+The test searches for the least limit at which queries start, with and without hidden rows. It found the last 128 bytes: a child has no route.
+
+A scan's conditions go before its policy, so excusing them let a nested scan of visible rows run for ever. Checking the policy first would make a cell for every row that a search rejects. So only a start whose whole work has passed a limit is repeated that way.
+
 ## Left
 
-- The limits are for each user. Six users who each sent a cross join at once took the node to 3,256 MiB, and a first result then waited 737 ms. Nothing bounds their sum.
-- The limit on memory is checked for a start or for one commit. It does not add up what many commits bring.
-- Hidden rows count as rows looked at, so a query that is tuned to the limit can tell that they exist.
+- A refusal for lack of room or after a minute's work depends on hidden rows, as time does. A policy that needs a cell for each of millions of hidden rows is refused for good. Watching the policy's whole tables in place of those cells would avoid that.
+- Rows that the store rejects without an index are never counted on a table with a policy. Nor is a scan's condition that turns costly at a commit, until the minute is up.
+- A short cut can spare a user rows that it would have been charged for looking at, and hidden rows can decide whether it is taken. Those rows must be near the limit of 20 million for that to show.
 
 Fuzzing all 27 targets for 15 s each found one fault: a stored `real` whose bits no float32 has made printing loop for ever. Rows from a disk or a peer are now checked for it.

@@ -21,24 +21,41 @@ We first let a limited parent serve children in another order while it happened 
 That fails when access to a large range is granted: the parent must stop short, and such a child cannot
 fall back with it. Now only a parent without a limit serves other orders.
 
+## A child as a view
+
+At first a child cost half a root, and with plans shared as on a node it cost no less at all. We had
+assumed that matching and the policy were most of a window's cost. The rest was the child's own two
+sorted lists.
+
+| Option | Why not |
+|---|---|
+| One list of its own | A search and a move of pointers for each change remain. Not built. |
+| Copy the result when first touched, and compare afterwards | It costs the size of the result. Not built. |
+| Bits over the parent's list | Built. A place in the result is a count of bits. |
+
+The hard part was a commit of several changes, since no row may be sent that was in the result only
+midway. Removals and updates become edits at once, and insertions wait for the end. If an updated row is
+then pushed out, the edits are replaced by a comparison of the two results.
+
 ## Numbers
 
-`go test ./internal/window -run - -bench Inheritance -benchtime 1000x`, one run on a busy 32-core
-virtual machine. 200 users each have a top-50 and 19 narrower queries. Each commit inserts a row at the
-top and deletes another.
+`go test ./internal/window -run - -bench Inheritance -benchtime 2000x`, old and new alternately, three
+times on a busy 32-core virtual machine. 200 users each have a top-50 and 19 narrower queries, which all
+become children. Each commit inserts a row at the top and deletes another. The figures are nanoseconds a
+commit for one window.
 
-| | children | µs a commit, for each user |
+| | with lists | with bits |
 |---|---|---|
-| the top-50 alone | 0 | 0.96 |
-| all 20, inheriting | 19 | 14.8 |
-| all 20, with `--no-inherit` | 0 | 27.4 |
+| the top-50, a root | 1,015, 1,160, 1,244 | 659, 694, 729 |
+| a narrower query as a child | 796, 1,151, 1,140 | 96, 120, 126 |
+| the same query as a root, with `--no-inherit` | 753, 835, 962 | 232, 164, 241 |
 
-So 95% of the windows are children, and a child costs 0.73 µs against 1.39 µs for the same query as a
-root.
+So a child costs 15 to 17% of the root that it inherits from, and the target of a fifth holds in that
+sense. **Against the same query as a root it costs 41 to 73%, which misses.** Roots are views of their
+sources too, and the index wakes a narrow one for only a third of these commits. What is left in a child
+is mostly making its edits, which a root must do as well. Opening a child takes about two thirds as long
+as opening it as a root, since most of these have their parent read further.
 
-**That misses the target of a fifth.** We had assumed that matching and the policy were most of a
-window's cost. With cached policy cells they are about half. The rest is keeping the child's own sorted
-rows and making its edits, which no parent can do for it while a child's limit and result are separate
-lists. Making a child's result a view of its parent's list is the next thing to try.
-
-On Tallyhouse, 756 of 4,800 windows are children at `small`, and about 4,830 of 30,000 at `slice`.
+On Tallyhouse, 3,750 of 30,000 windows are children at `slice`. There were 4,830 while an aggregate held
+its rows and served the lists of its region. That cost more than it saved, so an aggregate now starts to
+hold rows only for a child without a limit.

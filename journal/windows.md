@@ -27,11 +27,16 @@ run. In 400 seeds it found one fault, which was in the planner.
 ## Decisions inside it
 
 - **A source keeps nothing for hidden rows.** Tracking which row read which cell would make a revoked
-  user of a million-row channel hold a million entries. So a change to a policy's cell reads the range
-  again. The cost is that such a change is not proportional to its effect.
+  user of a million-row channel hold a million entries. So a change to a policy's cell reads rows
+  again. At first that was the whole range, and granting ten rows to a user whose aggregate covered
+  100,000 took 60 ms. Now it is the ranges that came or went, and the rows whose columns are the changed
+  cell's arguments: 9 to 12 µs in `BenchmarkChangeOfAccess`. We considered a list of cells for each range,
+  but that does nothing for a policy that gives no ranges, such as `NOT EXISTS`.
 - **An error amid a commit rebuilds the user's windows.** Carrying errors as signed rows through every
   operator is exact, and doubles each of them. Errors are rare and end a subscription anyway.
-- **Windows copy the rows that they keep.** They first held the store's own. Once those lay in slabs, one kept row would have kept 256 KiB. A pass remembers its last copies by content, so the users whom a change reaches share one. Keying that by address would itself have kept slabs alive.
+- **Windows copy the rows that they keep.** They first held the store's own. Once those lay in slabs, one
+  kept row would have kept 256 KiB. A read's rows go into blocks of 2 KiB. A pass remembers its last
+  copies, so the users whom a change reaches share one.
 - **Time is a leaf operator.** A comparison with `now()` becomes a cell that knows when it flips, so
   no dependent needed a timer of its own.
 
@@ -46,27 +51,64 @@ run. In 400 seeds it found one fault, which was in the planner.
   version of the row than its neighbour does, and a child that moves between them would then take back
   a row that it was never given. Only private sources skip.
 
+## Making them small
+
+With the store in slabs, windows were most of what the collector marked: 3.4 million objects on a node
+at `slice`. They also took 30% of its CPU, nearly all in cache misses. Three things accounted for that.
+
+| Found | Change |
+|---|---|
+| A top-10 kept the same rows in three sorted lists: source, limit and result. | A *page* is two lists of bits over its source. |
+| Over half of the copied rows were there only to be counted. | An aggregate on a scan holds no rows. It judges a change's old row again. |
+| A cell for one customer or one membership was about 17 objects. | A *leaf* is one, with its route and first link inside it, and holds only its result. |
+
+What follows from the plan alone moved into a recipe that all users share.
+
+`go test ./internal/window -run - -bench Share -benchtime 1x` has 12,500 users and 30,000 windows of
+Tallyhouse. Old and new ran alternately, three times, with `GOMAXPROCS=4` on a busy 32-core virtual machine.
+
+| | before | after |
+|---|---|---|
+| live objects for each window | 110 | 24 |
+| live bytes for each window | 11,000 | 4,600 |
+| µs of collector for each window | 8.3, 9.8, 11.3 | 5.4, 5.8, 5.1 |
+| bytes allocated to open one | 15,100 | 7,000 |
+| µs to open one | 44, 52, 54 | 36, 40, 43 |
+| µs for a delivery of an ordinary commit | 3.6, 5.5, 5.6 | 2.6, 2.7, 2.5 |
+| bytes allocated for it | 129 | 63 |
+| µs for a delivery of a 24,000-row commit | 12.6, 16.4, 15.5 | 7.1, 6.8, 7.2 |
+
+On a real node, one profile of 40 s each, `Advance` went from 15.0 to 8.9 CPU-seconds. The store and the
+gateway changed between the two as well.
+
+The collector's time fell by far less than the objects did. We had counted objects, but it follows
+pointers, and a leaf has nearly as many as the objects that it replaced.
+
+Routing did not get cheaper on a real node: 3.5 CPU-seconds before and 3.9 after, which is within the
+noise. A Bloom filter in front of the routes' map took the map from 1.4 s to 0.5 s, but the filter then
+missed the cache itself, for 0.7 s. Reading ahead for a whole batch of commits moved the time and saved
+none, so we removed it. Reading ahead within one source gained 7% and 20% in one pair of runs of the two
+kinds of commit, and stayed.
+
 ## A commit's cost follows what it changes
 
-`go test ./internal/window -run - -bench IdleWindows -benchtime 4000x`, one run on a busy 32-core
-virtual machine. Each commit changes one result. The figures are nanoseconds a commit.
+`go test ./internal/window -run - -bench IdleWindows -benchtime 4000x`, three runs on the same machine.
+Each commit changes one result. The figures are nanoseconds a commit, from least to most.
 
 | Route | 1,000 users | 10,000 users |
 |---|---|---|
-| equality | 753 | 752 |
-| `IN` list | 508 | 557 |
-| `OR` | 775 | 570 |
-| range | 817 | 475 |
-| a limit's boundary | 764 | 714 |
-| join | 2,331 | 1,582 |
-| implied by the policy alone | 1,100 | 656 |
+| equality | 585 to 605 | 498 to 801 |
+| `IN` list | 697 to 885 | 502 to 759 |
+| `OR` | 581 to 706 | 743 to 1,079 |
+| range | 539 to 794 | 487 to 636 |
+| a limit's boundary | 770 to 858 | 580 to 907 |
+| join | 1,510 to 1,887 | 1,117 to 1,793 |
+| implied by the policy alone | 748 to 982 | 838 to 1,064 |
 
-The differences are noise.
+An earlier single run had 1,874 for `OR` at 10,000 users.
 
 ## Known weak spots
 
-- An aggregate's source holds 24 bytes for each row that it counts, in each user's set.
-- A cell with its operators and routes takes about a kilobyte. At `tracker`'s size `large`, cells were
-  about 400 MB of a node's heap.
-- A window function is computed again for its whole partition.
+- A join builds the old joined row again only to take it back. It is a quarter of a bulk commit's work.
+- A scan with a limit, or a policy whose changed subquery takes no plain column, still reads all its rows again.
 - A lookup into a subquery that could not take its key wakes every key's cell on each change.

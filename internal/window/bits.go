@@ -80,7 +80,7 @@ func (b *bitList) insert(i int) {
 		words[w], carry, low = word&low|word&^low<<1|carry, word>>63, 0
 	}
 	if carry != 0 {
-		b.words = append(words, carry)
+		b.words = append(b.words, carry)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"strings"
 	"testing"
@@ -46,22 +47,15 @@ func TestHiddenRowsDoNotMoveALimit(t *testing.T) {
 		{`SELECT id FROM notes WHERE kind = 1 AND id < 100`, `SELECT id FROM notes WHERE kind = 1 AND body > ''`, `SELECT id FROM notes WHERE kind = 1 AND id > 5`},
 	} {
 		for name, limitOf := range limits {
-			var least [2]int
-			for i, hidden := range []int{0, 8000} {
-				h := newSecretive(t, hidden)
-				least[i] = sort.Search(1<<19, func(limit int) bool {
-					*limitOf(h.config) = limit + 1
-					defer h.closeAll()
-					for _, sql := range queries {
-						if h.try(user(1), sqlgen.Query{SQL: sql}).err != nil {
-							return false
-						}
-					}
-					return true
-				})
+			start := func(h *harness, limit int) bool {
+				*limitOf(h.config) = limit
+				defer h.closeAll()
+				return !slices.ContainsFunc(queries, func(sql string) bool { return h.try(user(1), sqlgen.Query{SQL: sql}).err != nil })
 			}
-			if least[0] != least[1] || least[0] == 0 || least[0] == 1<<19 {
-				t.Errorf("%s needs %d %s, and %d beside hidden rows", queries, least[0], name, least[1])
+			plain, secretive := newSecretive(t, 0), newSecretive(t, 8000)
+			least := 1 + sort.Search(1<<19, func(limit int) bool { return start(plain, limit+1) })
+			if least == 1 || !start(secretive, least) || start(secretive, least-1) {
+				t.Errorf("%s needs %d %s, and not just as many beside hidden rows", queries, least, name)
 			}
 		}
 	}
