@@ -24,7 +24,7 @@ type benchCommand struct {
 	WarmUp   time.Duration `default:"3s" help:"How long the whole load runs before that."`
 	TPS      float64       `name:"tps" placeholder:"N" help:"Transactions a second, in place of the size's own."`
 	Users    int           `placeholder:"N" help:"Sign in only this many of the users, drawn at random."`
-	Merge    bool          `help:"Have every connection ask for merged steps."`
+	Merge    bool          `env:"FANLIGHT_BENCH_MERGE" help:"Have every connection ask for merged steps."`
 	Set      []string      `placeholder:"NAME=N" help:"Replace variables of the size."`
 	With     []string      `type:"existingdir" placeholder:"DIR" help:"Add these folders' tables, subscriptions and timed transactions."`
 	Timeline string        `type:"path" placeholder:"FILE" help:"Write each second's figures here, by node and by worker, as lines of JSON."`

@@ -55,7 +55,7 @@ func (ep *epoch) newScope(context delivery.Context) *scope {
 	sc := &scope{epoch: ep, context: context, members: 1, slot: detached}
 	sc.shard = ep.shards[ep.nextShard.Add(1)%uint64(len(ep.shards))]
 	sc.set = window.NewSet(&ep.windows, &sc.router)
-	sc.set.Tag = sc
+	sc.set.Tag, sc.sessions = sc, sc.room[:0]
 	return sc
 }
 

@@ -30,6 +30,7 @@ type scope struct {
 	// These belong to whoever drives the scope.
 	set      *window.Set
 	sessions []*session
+	room     [1]*session // for the first of those, as in view
 	// at is the last commit applied. The shard does not update it: see shard.markFor.
 	at match.Mark
 	// router is the set's while it is detached.

@@ -41,7 +41,9 @@ type subscription struct {
 type view struct {
 	window        *window.Window
 	subscriptions []*subscription
-	account       *account
+	// room is for the first subscription, so that a delivery misses the cache once less.
+	room    [1]*subscription
+	account *account
 }
 
 // waiter is a subscription that has not started, because of its position, the node, its socket or a copy.
@@ -95,7 +97,8 @@ func (r *runner) acquire(sub *subscription) error {
 		return err
 	}
 	if w.Tag == nil {
-		w.Tag = &view{window: w, account: sc.epoch.costs.open(sub.SQL, r.workTime()-before)}
+		v := &view{window: w, account: sc.epoch.costs.open(sub.SQL, r.workTime()-before)}
+		w.Tag, v.subscriptions = v, v.room[:0]
 	}
 	sub.query, sub.view = spec.Query, w.Tag.(*view)
 	sub.view.subscriptions = append(sub.view.subscriptions, sub)
