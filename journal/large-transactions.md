@@ -51,6 +51,8 @@ End to end, with Tallyhouse on 3 nodes at 2,000 tx/s and 1,000 users, in three a
 | at the commit | 288, 297, 320 | 290, 299, 323 |
 | **streamed, narrow window** | 32, 38, 40 | 35, 41, 47 |
 
+One pair of runs at 10,000 tx/s on one node gave a p99 of 334 and 34 ms. A fourth run of the benchmark's last row had 61 ms for the update with one index.
+
 **Being right.** Blocks are decoded on the guess that they only change rows, and their messages are kept. After a rolled-back savepoint, DDL, a truncate or any error, the guess is dropped and the messages go through the ordinary decoder at the commit. PostgreSQL streams transactions that turn out to have no published change, and would not send those at their commit. They must give no entry, or two readers would fork. `TestEntriesAreTheSameHoweverTheyAreSent` found no difference in 30 random histories on each of 15 and 18.
 
 The sender still fails on `TestLargeTransactionsInterleave`, which rolls back DDL. I did not find the cause in PostgreSQL. The node then asks for whole commits until the slot has passed that transaction, and it does the same when open transactions pass 256 MiB.

@@ -37,6 +37,10 @@ from 0.80–0.84 cores to 0.87–0.96. Those runs also differ in [streaming](lar
 The price is that the whole server's log crosses the link to the reader, and that we depend on the layout of four kinds
 of record. A commit's checksum is verified, and an unknown version is refused.
 
+I took the link for the only limit, and was wrong. While another database wrote 330 MB of log in 0.65 s, small commits had a
+p99 of 295 to 463 ms, against 46 to 52 without the read. One value of 1 MiB for each statement carried only about 400 MB/s. As 64
+rows of 64 KiB it carries 1,600 to 1,800 over loopback, and the p99 was 48 to 52 ms (three runs of each).
+
 ## What the log does not say
 
 It gives the commit, and a hash of each key that it touched. The hash of an OID can be matched against the known

@@ -17,8 +17,11 @@ const (
 	// tailEvery is the least time between reads that reach the end of the log, which bounds their
 	// cost on the primary.
 	tailEvery = time.Millisecond
-	// tailBytes is the most that one read takes.
-	tailBytes = 1 << 20
+	// One statement reads up to tailBytes, as rows of pieceBytes. One large value was four times slower.
+	tailBytes  = 4 << 20
+	pieceBytes = 64 << 10
+	// aheadBytes is how much of one transaction arrives between two reads of the physical log.
+	aheadBytes = 1 << 20
 )
 
 // logTail reads the primary's physical log beside the stream, for the commits that changed a system
@@ -109,28 +112,36 @@ func (t *logTail) run(ctx context.Context) error {
 	return err
 }
 
-// read scans one piece, and reports whether the log may go on after it.
+// read scans as far as one statement gets, and reports whether the log may go on after that.
 func (t *logTail) read(ctx context.Context, scanner *wal.Scanner, segmentBytes uint64) (more bool, err error) {
-	from := scanner.Position()
-	skip := uint64(from) % segmentBytes
-	most := min(tailBytes, segmentBytes-skip)
-	rows, _ := t.source.pool.Query(ctx, "SELECT fanlight.read_log($1, $2, $3)", (from - lsn.Position(skip)).String(), skip, most)
+	const sql = `SELECT fanlight.read_log($1, skip, least($4, $3 - skip))
+		FROM generate_series($2::int, least($3::int, pg_current_wal_flush_lsn() - $1::pg_lsn)::int - 1, $4::int) skip`
+	at := scanner.Position()
+	skip := uint64(at) % segmentBytes
+	segment, end := at-lsn.Position(skip), min(skip+tailBytes, segmentBytes)
+	rows, _ := t.source.pool.Query(ctx, sql, segment.String(), skip, end, pieceBytes)
 	defer rows.Close()
-	if !rows.Next() {
-		return false, rows.Err()
+	for rows.Next() {
+		data := rows.RawValues()[0]
+		if data == nil {
+			return false, fmt.Errorf("%w: the primary has no file for its log at %s", ErrHistory, at)
+		}
+		// The scanner may have gone ahead, over padding.
+		padding := min(int(scanner.Position()-at), len(data))
+		commits, err := scanner.Scan(nil, data[padding:])
+		if err != nil {
+			return false, err
+		}
+		at += lsn.Position(len(data))
+		t.add(commits, scanner.Position())
 	}
-	data := rows.RawValues()[0]
-	if data == nil {
-		return false, fmt.Errorf("%w: the primary has no file for its log at %s", ErrHistory, from)
-	}
-	commits, err := scanner.Scan(nil, data)
-	if err != nil {
-		return false, err
-	}
+	return at == segment+lsn.Position(end), rows.Err()
+}
+
+func (t *logTail) add(commits []wal.Commit, scanned lsn.Position) {
 	commits = slices.DeleteFunc(commits, func(c wal.Commit) bool { return c.Position <= t.start })
 	t.mu.Lock()
-	t.commits, t.scanned = append(t.commits, commits...), scanner.Position()
+	t.commits, t.scanned = append(t.commits, commits...), scanned
 	t.mu.Unlock()
 	signal(t.moved)
-	return uint64(len(data)) == most, nil
 }

@@ -185,7 +185,7 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
 		if bytes += len(data); bytes%reportBytes < len(data) {
 			slog.Info("reading a large transaction", "mib", bytes>>20)
 		}
-		if bytes%tailBytes < len(data) && st.roles != nil {
+		if bytes%aheadBytes < len(data) && st.roles != nil {
 			signal(st.roles.tail.wanted) // The physical log of a large transaction is read beside it.
 		}
 		e, err := decoder.Feed(data)
