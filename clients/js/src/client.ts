@@ -61,8 +61,15 @@ export class Client {
       },
       rejected: (id, error) => results.reject(id, error),
       renewed: (id, cursor) => results.renew(id, cursor),
-      connected: (url) => emit({ kind: "connected", url }),
-      disconnected: (url, error) => this.error ?? emit({ kind: "disconnected", url, error }),
+      connected: (url) => {
+        results.forgetFailures();
+        emit({ kind: "connected", url });
+      },
+      disconnected: (url, error) => {
+        if (this.error) return;
+        if (!this.offline) results.noteFailure(error);
+        emit({ kind: "disconnected", url, error });
+      },
       failed: (url, error) => {
         this.end(error);
         emit({ kind: "failed", url, error });
@@ -139,6 +146,7 @@ export class Client {
   disconnect(): void {
     this.offline = true;
     this.stop();
+    this.results.forgetFailures();
   }
 
   /** Connects at once if the client is offline, waits to retry, or has given up on a token. Otherwise it tests its socket. */
@@ -193,6 +201,7 @@ export class Client {
     this.stop();
     this.results.freshness.stop();
     for (const subscription of this.results.all) subscription.drop(error);
+    this.results.forgetFailures();
     for (const waiter of this.waiters) waiter.settle(error);
     this.results.notifyAll();
   }

@@ -1,15 +1,19 @@
-import { type FanlightError, Violation } from "./errors.js";
+import { FanlightError, Violation } from "./errors.js";
 import type { ClientEvent } from "./events.js";
 import { Freshness } from "./freshness.js";
 import { formatPosition } from "./position.js";
 import type { RowOptions } from "./query.js";
 import { type Item, nowhere, type Place, type Progress, type Step } from "./records.js";
 import * as requests from "./requests.js";
-import type { Change, LiveQuery, Registry } from "./subscription.js";
+import { type Change, type LiveQuery, loading, type Registry, type Result } from "./subscription.js";
+
+/** How long attempts may fail before loading results say why. A failover takes less, and should not show. */
+const explainAfterMs = 3000;
 
 /** All of a client's subscriptions, and the one position at which they stand. It owns no socket. */
 export class Results implements Registry {
   place: Place = nowhere;
+  pending: Result<never> = loading;
   readonly freshness = new Freshness(() => {
     this.notifyAll();
     this.emit({ kind: this.freshness.stale ? "stale" : "live" });
@@ -17,6 +21,8 @@ export class Results implements Registry {
   /** In the order of their ids, which a connection needs. */
   private readonly byID = new Map<number, LiveQuery>();
   private lastID = 0;
+  /** When the first attempt failed, unless a node has served the client since. */
+  private failingSince: number | undefined;
 
   constructor(
     readonly rowOptions: RowOptions,
@@ -45,6 +51,22 @@ export class Results implements Registry {
 
   notifyAll(): void {
     for (const subscription of this.all) subscription.notify();
+  }
+
+  /** Hears why a connection or an attempt ended. A wrong URL would otherwise look like a slow query for ever. */
+  noteFailure(cause: Error): void {
+    this.failingSince ??= performance.now();
+    const message = `still trying to connect: ${cause.message}`;
+    if (performance.now() - this.failingSince < explainAfterMs || message === this.pending.error?.message) return;
+    this.pending = { ...loading, state: "loading", error: new FanlightError("08001", message) };
+    this.notifyAll();
+  }
+
+  forgetFailures(): void {
+    this.failingSince = undefined;
+    if (this.pending === loading) return;
+    this.pending = loading;
+    this.notifyAll();
   }
 
   /** Tells a new connection all that the client holds and wants. */

@@ -10,13 +10,14 @@ import type { Timer } from "./time.js";
  * A query's result. It never changes: a later state is another object, in which the rows that did not
  * change are the same objects.
  *
- * - `loading`: there are no rows yet.
+ * - `loading`: there are no rows yet. If no node has served the client for 3 seconds, `error` says why.
  * - `live`: the rows are at most 2 seconds behind the database.
  * - `stale`: the rows were right, but may be older than that.
  * - `error`: the subscription has ended, and has no rows.
  */
 export type Result<Row> = { readonly rows: readonly Row[]; readonly columns: readonly Column[] } & (
-  | { readonly state: "loading" | "live" | "stale"; readonly error: undefined }
+  | { readonly state: "loading"; readonly error: Error | undefined }
+  | { readonly state: "live" | "stale"; readonly error: undefined }
   | { readonly state: "error"; readonly error: Error }
 );
 
@@ -51,6 +52,8 @@ export const loading: Result<never> = { state: "loading", rows: none, columns: n
 export interface Registry {
   readonly place: Place;
   readonly isStale: boolean;
+  /** The result of every subscription that has no rows yet. */
+  readonly pending: Result<never>;
   readonly rowOptions: RowOptions;
   /** Asks for a first result, under a new id. */
   request(subscription: LiveQuery): void;
@@ -84,7 +87,7 @@ export class LiveQuery implements Subscription<unknown> {
     if (error) {
       this.cached ??= { ...loading, state: "error", error };
     } else if (!held) {
-      return loading;
+      return this.registry.pending;
     } else {
       const state = this.frozenAt !== undefined || this.registry.isStale ? "stale" : "live";
       if (this.cached?.state !== state) this.cached = { state, rows: held.share(), columns: held.columns, error };

@@ -34,6 +34,32 @@ test("it connects at its first use, and leaves nothing running after close", asy
   assert.deepEqual([node.closed, world.sockets.length], [true, 1]);
 });
 
+test("a result that waits for a node says why after 3 seconds, and recovers by itself", async (t) => {
+  const world = fakeWorld(t);
+  const jobs = world.client().subscribe(query);
+  const seen: string[] = [];
+  jobs.onChange(({ state, error }) => seen.push(`${state} ${error?.message}`));
+  let attempts = 0;
+  const nextAttempt = async () => {
+    while (world.sockets.length === attempts) await world.pass(10);
+    return world.sockets[attempts++]!;
+  };
+  const failUntil = async (time: number) => {
+    while (performance.now() < time) (await nextAttempt()).onclose();
+  };
+  const start = performance.now();
+  await failUntil(start + 500);
+  assert.deepEqual(seen, []);
+  await failUntil(start + 10_000);
+  assert.deepEqual(seen.splice(0), ["loading still trying to connect: the connection to ws://a failed"]);
+
+  const ready = jobs.ready();
+  const node = (await nextAttempt()).accept();
+  node.step(reset(node.ids[0]!, ["1", "a"]));
+  assert.equal((await ready).rows.length, 1);
+  assert.deepEqual([seen[0], seen.at(-1)], ["loading undefined", "live undefined"]);
+});
+
 test("after sleep it is stale at once, and resumes with a new token", async (t) => {
   const world = fakeWorld(t);
   let tokens = 0;
