@@ -73,6 +73,8 @@ func NewVerifier(ctx context.Context, config Config) (*Verifier, error) {
 	return &Verifier{keys: keys, parser: jwt.NewParser(options...), roles: config.Roles}, nil
 }
 
+var errOtherSecret = errors.New("signature is invalid: the token was not signed with this node's secret")
+
 // Verify checks a token. It fails with a *delivery.Refusal if the token's key cannot be looked up
 // for now, and otherwise with SQLSTATE 28000.
 func (v *Verifier) Verify(ctx context.Context, token string) (Grant, error) {
@@ -82,8 +84,13 @@ func (v *Verifier) Verify(ctx context.Context, token string) (Grant, error) {
 		return Grant{}, refusal
 	}
 	var grant Grant
-	if err == nil {
+	switch {
+	case err == nil:
 		grant, err = v.grant(claims)
+	case errors.Is(err, jwt.ErrTokenExpired):
+		err = jwt.ErrTokenExpired
+	case errors.Is(err, jwt.ErrSignatureInvalid):
+		err = errOtherSecret
 	}
 	if err != nil {
 		return Grant{}, sqlerr.New(sqlerr.InvalidAuthorization, "invalid JWT: %v", err)

@@ -132,6 +132,7 @@ Columns:
 Policies:
   "team" on public.notes, permissive
     notes.team IN (SELECT members.team FROM members WHERE members.person = (auth.jwt() ->> 'sub'))
+Unenforced: public.open has policies, but shows every row until ALTER TABLE … ENABLE ROW LEVEL SECURITY
 Scans:
   public.notes: reads the rows that match, and sees their changes
     by team from a subquery, a range of id

@@ -32,6 +32,8 @@ type Explanation struct {
 	Plan      string   `json:"plan"`
 	// Denied lists the tables whose row security lets the role see no row, for want of a policy.
 	Denied []string `json:"denied,omitempty"`
+	// Unenforced lists the tables that have policies, but not the row security that makes them act.
+	Unenforced []string `json:"unenforced,omitempty"`
 	// Live is set if a node gave the explanation.
 	Live *Live `json:"live,omitempty"`
 }
@@ -87,6 +89,9 @@ func Explain(cat *catalog.Catalog, s Subscription) (*Explanation, error) {
 		if name := qualified(scan.Table); isDenied(q, scan) && !slices.Contains(e.Denied, name) {
 			e.Denied = append(e.Denied, name)
 		}
+		if name := qualified(scan.Table); isUnenforced(scan.Table) && !slices.Contains(e.Unenforced, name) {
+			e.Unenforced = append(e.Unenforced, name)
+		}
 	}
 	if len(s.Params) > 0 || len(q.Params) == 0 {
 		args, err := q.Bind(s.Params, s.Role, s.Claims)
@@ -103,6 +108,8 @@ func Explain(cat *catalog.Catalog, s Subscription) (*Explanation, error) {
 func isDenied(q *plan.Query, scan *plan.Scan) bool {
 	return scan.Policy != nil && !slices.ContainsFunc(q.Policies, func(p plan.TablePolicy) bool { return p.Table.ID == scan.Table.ID && !p.Restrictive })
 }
+
+func isUnenforced(t *catalog.Table) bool { return len(t.Policies) > 0 && !t.RowSecurity }
 
 func describeArgument(v value.Value) string {
 	switch {
@@ -177,6 +184,9 @@ func (e *Explanation) String() string {
 	})
 	for _, table := range e.Denied {
 		fmt.Fprintf(&out, "Denied: %s has row security and no permissive policy for this role, so it shows no row\n", table)
+	}
+	for _, table := range e.Unenforced {
+		fmt.Fprintf(&out, "Unenforced: %s has policies, but shows every row until ALTER TABLE … ENABLE ROW LEVEL SECURITY\n", table)
 	}
 	section(&out, "Scans", e.Scans, func(_ int, s Scan) string {
 		lines := append([]string{s.Table + ": " + s.Cost}, s.Probes...)

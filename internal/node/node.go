@@ -150,7 +150,7 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener, metrics 
 	plain.HandleFunc("POST /live", n.serveEvents)
 	plain.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Upgrade", "websocket")
-		http.Error(w, "this address wants a WebSocket: a proxy must pass on the headers Upgrade and Connection", http.StatusUpgradeRequired)
+		http.Error(w, "this is a Fanlight node's address for clients, not its dashboard. It wants a WebSocket, so a proxy must pass on the headers Upgrade and Connection", http.StatusUpgradeRequired)
 	})
 	front, err := gateway.New(gateway.Config{
 		Engine: n.engine, Verifier: n.verifier, FreshAsOf: n.member.FreshAsOf, Ready: n.member.Ready,
