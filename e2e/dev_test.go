@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/signal"
 	"strings"
 	"syscall"
 	"testing"
@@ -202,7 +203,7 @@ func TestDevLeavesAnotherClustersSetupAlone(t *testing.T) {
 	fanlight(t, "setup", "--db", db).exits(t, 0)
 	before := password()
 
-	_, cluster := startDev(t, "--db", db, "--empty", "--nodes", "1")
+	dev, cluster := startDev(t, "--db", db, "--empty", "--nodes", "1")
 	second := fanlight(t, "dev", "--db", db, "--empty", "--port", "0")
 	if second.exits(t, 1); !strings.Contains(second.stderr.String(), "already follows") {
 		t.Errorf("a second cluster said %q", &second.stderr)
@@ -211,19 +212,69 @@ func TestDevLeavesAnotherClustersSetupAlone(t *testing.T) {
 	if password() != before {
 		t.Error("the engine's password was changed")
 	}
+	check(t, dev.Process.Signal(syscall.SIGINT))
+	if dev.exits(t, 0); !strings.Contains(dev.stderr.String(), "setup --undo") {
+		t.Errorf("it left a slot, and said %q", &dev.stderr)
+	}
 }
 
 func TestDevOnPostgreSQLLeavesNoSlotBehind(t *testing.T) {
+	for _, stop := range []syscall.Signal{syscall.SIGINT, syscall.SIGHUP} {
+		t.Run(stop.String(), func(t *testing.T) {
+			if stop == syscall.SIGHUP && signal.Ignored(stop) {
+				t.Skip("under nohup, dev ignores it too")
+			}
+			devLeavesNoSlotBehind(t, stop)
+		})
+	}
+}
+
+func devLeavesNoSlotBehind(t *testing.T, stop syscall.Signal) {
 	db := pgtest.Start(t).URL()
 	pgtest.Exec(t, db, "CREATE TABLE notes (id int PRIMARY KEY); GRANT SELECT ON notes TO authenticated; INSERT INTO notes VALUES (1)")
 	dev, cluster := startDev(t, "--db", db, "--empty", "--nodes", "2")
 	cluster.watch(t, cluster.urls(), "SELECT id FROM notes").expect(t, 1, watchLine{Event: "reset", Reason: "initial", Columns: []string{"id"}, Rows: [][]*string{{new("1")}}})
-	check(t, dev.Process.Signal(syscall.SIGINT))
+	check(t, dev.Process.Signal(stop))
 	dev.exits(t, 0)
 
 	var slots int
 	check(t, pgtest.Connect(t, db).QueryRow(t.Context(), "SELECT count(*) FROM pg_replication_slots").Scan(&slots))
 	if _, err := os.Stat(cluster.Nodes[0].Dir); slots != 0 || err == nil {
 		t.Errorf("%d slots remain, and looking for a node's data gives %v", slots, err)
+	}
+}
+
+func TestDevChangesNothingInADatabaseThatItRefuses(t *testing.T) {
+	const everything = "SELECT (SELECT count(*) FROM pg_class) + (SELECT count(*) FROM pg_namespace) + (SELECT count(*) FROM pg_file_settings)"
+	good, physical := pgtest.Start(t).URL(), pgtest.Start(t, "wal_level=replica").URL()
+	pgtest.Exec(t, good, "DROP SCHEMA auth CASCADE; CREATE TABLE customers (id int)")
+	pgtest.Exec(t, physical, "DROP SCHEMA auth CASCADE")
+	for _, c := range []struct {
+		db, says string
+		flags    []string
+		status   int
+	}{
+		{good, `such as "customers": give --empty`, nil, 1},
+		{good, "short enough to guess", []string{"--empty", "--jwt-secret", "secret"}, 80},
+		{physical, "wal_level is not logical", []string{"--empty"}, 1},
+	} {
+		conn := pgtest.Connect(t, c.db)
+		var before, after int
+		check(t, conn.QueryRow(t.Context(), everything).Scan(&before))
+		dev := fanlight(t, append([]string{"dev", "--port", "0", "--db", c.db}, c.flags...)...)
+		dev.exits(t, c.status)
+		check(t, conn.QueryRow(t.Context(), everything).Scan(&after))
+		if !strings.Contains(dev.stderr.String(), c.says) || after != before {
+			t.Errorf("it added %d objects and said %q, want a mention of %q", after-before, &dev.stderr, c.says)
+		}
+	}
+}
+
+func TestDevLeavesAnApplicationsSchemaAuthClosed(t *testing.T) {
+	db := pgtest.Start(t).URL()
+	pgtest.Exec(t, db, "DROP SCHEMA auth CASCADE; CREATE SCHEMA auth; CREATE TABLE auth.users (id int PRIMARY KEY); GRANT SELECT ON auth.users TO PUBLIC")
+	_, cluster := startDev(t, "--db", db, "--empty", "--nodes", "1")
+	if got := cluster.watch(t, cluster.urls(), "SELECT id FROM auth.users").nextChange(t); got.Message != "permission denied for schema auth" {
+		t.Errorf("watch printed %+v", got)
 	}
 }

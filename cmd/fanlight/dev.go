@@ -9,7 +9,9 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/fanlight/fanlight/internal/auth"
 	"github.com/fanlight/fanlight/internal/demo"
@@ -17,11 +19,15 @@ import (
 	"github.com/fanlight/fanlight/internal/workload"
 )
 
-const demoSQL = "SELECT id, title, skill, priority, price FROM jobs WHERE region_id = $1 AND status = 'open' ORDER BY created_at DESC LIMIT 10"
+const (
+	demoSQL  = "SELECT id, title, skill, priority, price FROM jobs WHERE region_id = $1 AND status = 'open' ORDER BY created_at DESC LIMIT 10"
+	notesSQL = "CREATE TABLE notes (id int PRIMARY KEY, author text, body text); GRANT SELECT ON notes TO authenticated; " +
+		"ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON notes USING (author = auth.jwt() ->> 'sub')"
+)
 
 type devCommand struct {
 	Nodes     int    `default:"3" help:"How many nodes to start."`
-	Empty     bool   `help:"Leave out the demo."`
+	Empty     bool   `help:"Leave out the demo and its tables. A database that has tables of your own needs this."`
 	DB        string `placeholder:"URL" env:"FANLIGHT_DEV_DB" help:"Use this PostgreSQL, as a superuser, in place of a stand-in, and run setup on it."`
 	Dir       string `placeholder:"DIR" env:"FANLIGHT_DEV_DIR" help:"Keep the data, the logs and the secrets here. By default they are removed at the end."`
 	Port      int    `default:"7400" help:"The first node's port. The others follow it, and 0 picks free ones."`
@@ -30,7 +36,7 @@ type devCommand struct {
 }
 
 func (*devCommand) Help() string {
-	return `Each process listens on loopback. SIGINT or SIGTERM stops them all. One that dies stays dead.
+	return `Each process listens on loopback. SIGINT, SIGTERM or SIGHUP stops them all. One that dies stays dead.
 The demo is a web page, 8 ports above the first node's.
 
 Examples:
@@ -40,16 +46,29 @@ Examples:
   fanlight dev --db postgres://postgres@localhost/app --empty --port 0 --json`
 }
 
+// Validate implements kong's hook. The nodes would refuse the secret too, but only after the setup.
+func (c *devCommand) Validate() error { return checkSecret("jwt-secret", c.JWTSecret) }
+
 func (c *devCommand) Run(ctx context.Context) error {
 	binary, err := os.Executable()
 	if err != nil {
 		return err
 	}
+	// Closing the terminal must not leave a slot behind. Under nohup it should not stop anything.
+	if !signal.Ignored(syscall.SIGHUP) {
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
 	cluster, err := local.Start(ctx, local.Config{Binary: binary, Nodes: c.Nodes, DB: c.DB, Dir: c.Dir, Port: c.Port, JWTSecret: c.JWTSecret})
 	if err != nil {
 		return unlessStopped(ctx, err)
 	}
-	return errors.Join(unlessStopped(ctx, c.serve(ctx, cluster)), cluster.Close())
+	err = errors.Join(unlessStopped(ctx, c.serve(ctx, cluster)), cluster.Close())
+	if cluster.LeavesSetup() {
+		slog.Warn("the database keeps its setup, whose slot holds log: fanlight setup --undo removes it")
+	}
+	return err
 }
 
 // unlessStopped drops an error once ctx has ended. Being told to stop is no failure, even while starting.
@@ -122,18 +141,20 @@ func (c *devCommand) printAdvice(to io.Writer, cluster *local.Cluster, demoURL s
 	}
 	fmt.Fprintf(&b, "  dashboard %s\n  database  %s\n  secret    %s\n  logs      %s\n", cluster.Nodes[0].Admin, cluster.DB, cluster.JWTSecret, cluster.Dir)
 	psql := func(sql string) string { return fmt.Sprintf("psql %s -c %s", shellQuote(cluster.DB), shellQuote(sql)) }
-	watch := fmt.Sprintf("%s watch --url %s --token %s", shellQuote(cluster.Nodes[0].Command[0]), strings.Join(cluster.URLs(), ","), token)
+	program := shellQuote(cluster.Nodes[0].Command[0])
+	watch := fmt.Sprintf("%s watch --url %s --token %s", program, strings.Join(cluster.URLs(), ","), token)
 	advise := func(text, command string) { fmt.Fprintf(&b, "\n%s\n\n  %s\n", text, command) }
 	if c.Empty {
-		advise("Make a table:", psql("CREATE TABLE notes (id int PRIMARY KEY, body text); GRANT SELECT ON notes TO authenticated"))
-		advise("Watch it:", watch+" 'SELECT * FROM notes ORDER BY id'")
-		advise("Write to it:", psql("INSERT INTO notes VALUES (1, 'hello')"))
+		advise("Make a table on which each user may read only their own rows:", psql(notesSQL))
+		advise("Watch it as user 10:", watch+" 'SELECT * FROM notes ORDER BY id'")
+		advise("Write to it, and see only the first row arrive:", psql("INSERT INTO notes VALUES (1, '10', 'Hello'), (2, '11', 'Private')"))
 	} else {
 		advise("Open the demo:", demoURL)
 		advise("Or watch a dispatcher's open jobs here:", watch+" --param 1 "+shellQuote(demoSQL))
 		advise("Take that dispatcher's access away, and give it back:", psql("UPDATE region_members SET active = NOT active WHERE user_id = 10"))
 	}
 	advise("Kill the node that serves it, and see it carry on from another:", fmt.Sprint("kill -9 ", cluster.Nodes[0].PID))
+	advise("Sign a token for another user:", fmt.Sprintf("%s token --jwt-secret %s --sub 11", program, shellQuote(cluster.JWTSecret)))
 	_, err = io.WriteString(to, b.String())
 	return err
 }

@@ -82,6 +82,14 @@ const (
 	maxLimit = 1 << 40
 )
 
+// checkSecret refuses a secret that is given and too short.
+func checkSecret(flag, value string) error {
+	if value != "" && len(value) < minSecretBytes {
+		return fmt.Errorf("--%s is short enough to guess: give %d bytes or more, as from openssl rand -hex 32", flag, minSecretBytes)
+	}
+	return nil
+}
+
 // Validate implements kong's hook. The packages below take zero for a default, which a flag must not.
 func (c *nodeCommand) Validate() error {
 	var problems []error
@@ -103,11 +111,7 @@ func (c *nodeCommand) Validate() error {
 	if c.History <= 0 || c.MaxQueryTime <= 0 || c.DrainTime <= 0 {
 		problems = append(problems, errors.New("--history, --max-query-time and --drain-time must be above zero"))
 	}
-	secret := func(flag, value string) {
-		if value != "" && len(value) < minSecretBytes {
-			problems = append(problems, fmt.Errorf("--%s is short enough to guess: give %d bytes or more, as from openssl rand -hex 32", flag, minSecretBytes))
-		}
-	}
+	secret := func(flag, value string) { problems = append(problems, checkSecret(flag, value)) }
 	secret("jwt-secret", c.JWTSecret)
 	secret("previous-jwt-secret", c.PreviousJWTSecret)
 	secret("cluster-secret", c.ClusterSecret)

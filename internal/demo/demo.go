@@ -6,6 +6,7 @@ import (
 	"context"
 	"embed"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
@@ -54,6 +55,9 @@ type Demo struct {
 
 // Load takes the demo's port, and gives the cluster's database its tables. Call Close after it.
 func Load(ctx context.Context, cluster *local.Cluster) (*Demo, error) {
+	if err := checkSpare(ctx, cluster); err != nil {
+		return nil, err
+	}
 	folder, err := workloads.Demo()
 	if err != nil {
 		return nil, err
@@ -70,11 +74,24 @@ func Load(ctx context.Context, cluster *local.Cluster) (*Demo, error) {
 	if d.db, err = pgxpool.New(ctx, cluster.DB); err != nil {
 		return nil, errors.Join(err, d.listener.Close())
 	}
-	if err := d.workload.Load(ctx, cluster.DB, slog.Default()); err != nil {
+	if err := d.workload.Load(ctx, cluster.DB, slog.New(slog.DiscardHandler)); err != nil {
 		d.Close()
 		return nil, err
 	}
 	return d, nil
+}
+
+// checkSpare refuses an application's database. The demo's tables would stay there, and its traffic
+// would write to any that have the same names.
+func checkSpare(ctx context.Context, cluster *local.Cluster) error {
+	if cluster.Primary != nil {
+		return nil
+	}
+	table, err := workload.ForeignTable(ctx, cluster.DB)
+	if err == nil && table != "" {
+		err = fmt.Errorf("the demo would add its tables beside yours, such as %q: give --empty to leave it out, or use an empty database", table)
+	}
+	return err
 }
 
 // Start begins the light traffic and serves the app. From here until Close, the demo may stop and start the nodes.

@@ -110,6 +110,10 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	if c.DB != "" {
+		// So should a server that does not suit, before the caller adds anything to it.
+		if err := setup.Check(ctx, c.DB); err != nil {
+			return err
+		}
 		return checkVacant(ctx, c.DB)
 	}
 	listen, err := c.ports.address(primaryOffset)
@@ -263,6 +267,11 @@ func (c *Cluster) Processes() (all []*Process) {
 		all = append(all, c.Primary)
 	}
 	return all
+}
+
+// LeavesSetup reports whether the caller's database still has the nodes' setup and slot after Close.
+func (c *Cluster) LeavesSetup() bool {
+	return c.config.DB != "" && c.engineDB != "" && (c.config.Dir != "" || !c.installed)
 }
 
 // Close stops every process. Without a Dir of the caller's, it also removes the data and what it

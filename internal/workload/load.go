@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -92,7 +93,8 @@ func (p *part) checkStamp(ctx context.Context, conn *pgconn.PgConn) error {
 	return result.Err
 }
 
-// Prelude runs workloads/prelude.sql, unless the database has its functions.
+// Prelude runs workloads/prelude.sql, unless the database has its functions. A schema auth that
+// serves another purpose is left alone, because the prelude would open it to every user.
 func Prelude(ctx context.Context, db string) error {
 	conn, err := pgconn.Connect(ctx, db)
 	if err != nil {
@@ -100,13 +102,35 @@ func Prelude(ctx context.Context, db string) error {
 	}
 	defer conn.Close(ctx)
 	err = conn.Exec(ctx, "SELECT auth.jwt()").Close()
-	if codeOf(err) == invalidSchemaName {
+	if code := codeOf(err); code == invalidSchemaName {
 		err = conn.Exec(ctx, workloads.Prelude).Close()
+	} else if code == sqlerr.UndefinedFunction {
+		slog.Warn("the schema auth is yours, so auth.jwt() was not added: in policies, write current_setting('request.jwt.claims', true)::jsonb for it")
+		roles, _, _ := strings.Cut(workloads.Prelude, "CREATE SCHEMA auth;")
+		err = conn.Exec(ctx, roles).Close()
 	}
 	if err != nil {
 		return fmt.Errorf("prelude.sql: %w", err)
 	}
 	return nil
+}
+
+// ForeignTable names one of the database's tables. It gives "" if there is none, or if Load has run there.
+func ForeignTable(ctx context.Context, db string) (string, error) {
+	conn, err := pgconn.Connect(ctx, db)
+	if err != nil {
+		return "", err
+	}
+	defer conn.Close(ctx)
+	if err := conn.Exec(ctx, "SELECT 1 FROM "+stampTable+" LIMIT 0").Close(); codeOf(err) != sqlerr.UndefinedTable {
+		return "", err
+	}
+	result := conn.ExecParams(ctx, `SELECT c.relname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+		WHERE c.relkind IN ('r', 'p') AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'fanlight') ORDER BY 1 LIMIT 1`, nil, nil, nil, nil).Read()
+	if result.Err != nil || len(result.Rows) == 0 {
+		return "", result.Err
+	}
+	return string(result.Rows[0][0]), nil
 }
 
 // loaded reports whether every table that the schema creates exists.

@@ -19,7 +19,7 @@ const slotCap = "10GB"
 
 func connect(ctx context.Context, ownerURL string) (*pgx.Conn, *url.URL, error) {
 	address, err := url.Parse(ownerURL)
-	if err != nil || address.Scheme == "" {
+	if err != nil || address.Scheme != "postgres" && address.Scheme != "postgresql" {
 		return nil, nil, errors.New("the database must be given as a URL, such as postgres://user:password@host:5432/database")
 	}
 	config, err := pgx.ParseConfig(ownerURL)
@@ -61,6 +61,19 @@ var requirements = []requirement{
 	{`current_setting('max_wal_senders')::int > (SELECT count(*) FROM pg_stat_replication
 	    WHERE application_name NOT LIKE 'fanlight %')`,
 		"max_wal_senders leaves no sender free: raise it, and restart the server"},
+}
+
+// Check fails as Install would on a server that does not suit it, and changes nothing.
+func Check(ctx context.Context, ownerURL string) error {
+	conn, _, err := connect(ctx, ownerURL)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	if isStandIn(conn) {
+		return nil
+	}
+	return checkServer(ctx, conn, requirements...)
 }
 
 // checkServer names every requirement that the server does not meet.
