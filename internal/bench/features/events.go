@@ -32,9 +32,7 @@ func (r *run) timeEvents(ctx context.Context) error {
 	}
 	for _, m := range migrations {
 		events = append(events, event{"migration: " + m.name, func(ctx context.Context, name string, c crowd) error {
-			delay, err := r.deliver(ctx, m.sql, c)
-			r.report.add(name, delay)
-			return err
+			return r.timeMigration(ctx, name, m.sql, c)
 		}})
 	}
 	watched := &list[slices.IndexFunc(list, func(f feature) bool { return f.role == "in" })]
@@ -122,4 +120,34 @@ func (r *run) timeRestart(ctx context.Context, name string, c crowd) error {
 	}
 	r.report.add(name+", until all users are back", time.Since(start))
 	return nil
+}
+
+// timeMigration times a migration that also adds the star. A rewritten table may be copied after
+// its commit, so the star can come later than the tick.
+func (r *run) timeMigration(ctx context.Context, name, sql string, c crowd) error {
+	delay, err := r.deliver(ctx, addStar+"; "+sql, c)
+	if err != nil {
+		return err
+	}
+	r.report.add(name+", other tables", delay)
+	ticked := time.Now()
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		changed, result := c[0].result.Changed(), c[0].result.Result()
+		if result.Err != nil || len(result.Rows) > 0 && result.Rows[0][0].Text == "0" {
+			break
+		}
+		select {
+		case <-changed:
+		case <-waiting.Done():
+			return fmt.Errorf("the result never followed: %w", context.Cause(waiting))
+		}
+	}
+	r.report.add(name+", that table", delay+time.Since(ticked))
+	if err := r.compare(ctx, c[0]); err != nil {
+		return err
+	}
+	_, err = r.deliver(ctx, removeStar, c)
+	return err
 }
