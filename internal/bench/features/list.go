@@ -22,7 +22,7 @@ type feature struct {
 
 // The star is a row of user 1 that meets every filter, and comes first in every order.
 const (
-	addStar = `INSERT INTO items VALUES (0, 1, 1, NULL, 'urgent', 'a', 'C1-star', 1000000, 0, 1000, '{t1}', '{"ref": "R1", "size": 1}',
+	addStar = `INSERT INTO items VALUES (0, 1, 1, NULL, 'urgent', 'a', 'C1-star', 1000000000, 0, 1000, '{t1}', '{"ref": "R1", "size": 1}',
 		now() + interval '1 day', NULL)`
 	removeStar = "DELETE FROM items WHERE id = 0"
 
