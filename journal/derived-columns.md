@@ -64,6 +64,34 @@ With those fixed we wrote 20 more queries of the kind that ORMs produce. At 200,
 
 `@>` on arrays and `jsonb` needs an index with several entries for a row, which the store does not have.
 
+## Before and after
+
+These are three runs of each, alternately, at 200,000 rows with 10 users, on a shared machine. The two builds differ only
+by this work. Each cell is the median and the worst, in milliseconds.
+
+| first result | before | after |
+|---|---|---|
+| top 20 by collated text | 23, 24 | 0.5, 0.5 |
+| top 20 by an enum | 17, 18 | 0.4, 0.4 |
+| `LIKE` with a prefix | 89, 90 | 0.2, 0.6 |
+| `lower(x) = $1` | 25, 45 | 0.3, 0.3 |
+| `IS NULL` | 3.2, 4.5 | 0.3, 0.4 |
+| `IN` a subquery | 1,354, 1,376 | 0.5, 0.7 |
+| `OR` across a join | 686, 699 | 0.7, 0.8 |
+| a count for each of 20 rows | 48, 50 | 0.5, 0.5 |
+| 1,000 keys | 17, 18 | 2.9, 3.4 |
+| top 20 with `rank()` | 12, 14 | 0.4, 0.5 |
+| top 20 with a total | 13, 15 | 6.6, 7.3 |
+| an update of that | 9.6, 10 | 1.0, 1.0 |
+
+A commit of 1,000 rows got slower where a derived column has to be computed for it: from 6.4 to 10 ms with an index on
+`n - m`, and from 6.0 to 9.0 ms with routes on `lower(x)`.
+
+Tallyhouse's plans did not change, nor did chat's. Two of tracker's did, so we ran it with 8,000 users on one node of 4
+cores, six times each. The engine took 1.15 to 1.28 cores, against 1.20 to 1.46 before. The p99 was 2.7 to 4.1 ms before, and 2.8 to
+3.6 ms after, but for one run of 80 ms while we also ran tests. Three more runs with that seed, which are among the six, did not repeat it.
+Three earlier pairs on a busier machine gave 11 to 21 ms before and 17 to 26 ms after.
+
 ## What the differential test found
 
 We ran it on about 2,100 schemas, not its usual 8.
