@@ -57,6 +57,15 @@ One pair of runs at 10,000 tx/s on one node gave a p99 of 334 and 34 ms. A fourt
 
 The sender still fails on `TestLargeTransactionsInterleave`, which rolls back DDL. I did not find the cause in PostgreSQL. The node then asks for whole commits until the slot has passed that transaction, and it does the same when open transactions pass 256 MiB.
 
+**Two faults in PostgreSQL's streaming gave wrong rows.** A review found them, on 15 and 18 alike. The random test had missed both, because it had no takeover inside a transaction and no DDL on a table that another session then wrote. The causes below are the reviewing model's recollection of `reorderbuffer.c`. It predicted each failure, and the source was not opened.
+
+| fault | what a node did | fix |
+|---|---|---|
+| A subtransaction of over 4,096 changes that is sent from disk is not marked as sent, so its rollback is omitted. That takes a reader that starts inside it, or one value of 8 MB. | It applied the rows that were rolled back. | At the commit it asks `pg_xact_status` about each subtransaction whose messages it holds. |
+| A block that meets a rolled-back subtransaction is cut short, and loses the snapshot that another session's DDL had queued. | It stored swapped columns or an old enum label, copied every table again, or failed on each new stream. | A rollback in a transaction that began before the last migration ends the stream. |
+
+Both fall back to whole commits, which were right in every case. Dropping the omitted messages here would have saved a reopened stream in a rare case, for a second way to undo changes. Falling back at every savepoint would have been simpler, but a PL/pgSQL loop with an exception handler has one for each row. A new stream does not know where the last migration was, and takes its own start.
+
 ## Compression
 
 These are for the update's whole rows, 4.05 MB, in parts of 350 rows on one core. The rows were freshly seeded, which flatters the deltas.

@@ -10,14 +10,16 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/lsn"
+	"github.com/fanlight/fanlight/internal/source/decode"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // A large transaction is sent early, while it runs, so that little of it is left at its commit.
 //
-// Two things make a node ask PostgreSQL for whole commits instead, until the transactions that were
+// Three things make a node ask PostgreSQL for whole commits instead, until the transactions that were
 // open then have ended. Its sender can fail on one that has rolled back DDL, and would do so each
-// time. And open transactions may not fit in memory here, while the primary can keep them on disk.
+// time. It can send wrong rows around a rollback to a savepoint, as decode.Decoder.Vet explains.
+// And open transactions may not fit in memory here, while the primary can keep them on disk.
 const (
 	beforeCommit = "proto_version '2', streaming 'on'"
 	atCommit     = "proto_version '1'"
@@ -50,16 +52,39 @@ func (s *Source) streamOptions(ctx context.Context, conn *pgconn.PgConn, cat *ca
 	return beforeCommit, conn.Exec(ctx, sendBlocks).Close()
 }
 
-// checkEarly takes the outcome of reading a message of PostgreSQL's, and the bytes held after it.
-func (s *Source) checkEarly(err error, earlyBytes int) error {
-	switch {
-	case err == nil && earlyBytes > s.maxEarlyBytes:
-		err = fmt.Errorf("open transactions have sent more than %d MiB", s.maxEarlyBytes>>20)
-	case err == nil || s.late.Load() || !strings.HasPrefix(sqlState(err), classInternalError):
+// checkEarly takes a message of PostgreSQL's before the decoder does.
+func (s *Source) checkEarly(ctx context.Context, decoder *decode.Decoder, message []byte, position lsn.Position) error {
+	if decoder.EarlyBytes() > s.maxEarlyBytes {
+		return s.turnLate(fmt.Errorf("open transactions have sent more than %d MiB", s.maxEarlyBytes>>20))
+	}
+	unsure, err := decoder.Vet(message, position)
+	if err != nil {
+		return s.turnLate(err)
+	}
+	if len(unsure) == 0 {
+		return nil
+	}
+	// The IDs get their upper bits from a recent one. A commit is in the log before its status says so.
+	const sql = `SELECT bool_and(coalesce(pg_xact_status((recent + (id - recent)::bit(32)::int)::text::xid8) <> 'aborted', false))
+		FROM unnest($1::bigint[]) id, CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) recent`
+	var kept bool
+	if err := s.pool.QueryRow(ctx, sql, unsure).Scan(&kept); err != nil || kept {
 		return err
 	}
+	return s.turnLate(errors.New("the database has sent changes that were rolled back"))
+}
+
+// checkFailure takes the error that ended a stream of PostgreSQL's.
+func (s *Source) checkFailure(err error) error {
+	if s.late.Load() || !strings.HasPrefix(sqlState(err), classInternalError) {
+		return err
+	}
+	return s.turnLate(err)
+}
+
+func (s *Source) turnLate(cause error) error {
 	s.late.Store(true)
-	return fmt.Errorf("%w, for whole commits only: %w", errReopen, err)
+	return fmt.Errorf("%w, for whole commits only: %w", errReopen, cause)
 }
 
 // endLate ends a stream of whole commits once no transaction is left from before a position.

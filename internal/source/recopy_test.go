@@ -185,6 +185,7 @@ func TestChangesInTheMiddleOfACopy(t *testing.T) {
 		"another key":     "UPDATE keyed SET n = id; ALTER TABLE keyed DROP CONSTRAINT keyed_pkey, ADD PRIMARY KEY (n); DELETE FROM keyed WHERE n = 7",
 		"small again":     "UPDATE fanlight.state SET resend_bytes = 1e9; UPDATE keyed SET n = 5 WHERE id = 1;" + rewriteKeyed + "; DELETE FROM keyed WHERE id = 2",
 		"vacuum full":     "VACUUM FULL keyed",
+		"unique":          "UPDATE keyed SET n = id; CREATE UNIQUE INDEX ON keyed (n); ALTER TABLE keyed ALTER n SET NOT NULL",
 		"not published":   "ALTER TABLE keyed DROP CONSTRAINT keyed_pkey; CREATE EXTENSION citext; ALTER EXTENSION citext ADD TABLE keyed",
 	} {
 		t.Run(name, func(t *testing.T) {

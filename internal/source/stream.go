@@ -175,9 +175,13 @@ func (st *Stream) Close() {
 func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
 	for bytes := 0; ; {
 		st.socket.large.Store(bytes > narrowWindow && decoder.Amid())
-		data, err := st.nextData()
-		if st.roles != nil {
-			err = st.source.checkEarly(err, decoder.EarlyBytes())
+		data, position, err := st.nextData()
+		switch {
+		case st.roles == nil:
+		case err != nil:
+			err = st.source.checkFailure(err)
+		default:
+			err = st.source.checkEarly(ctx, decoder, data, position)
 		}
 		if err != nil {
 			return err
@@ -199,31 +203,31 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
 	}
 }
 
-// nextData returns the next pgoutput message, which is valid until the next call.
-func (st *Stream) nextData() ([]byte, error) {
+// nextData returns the next pgoutput message, which is valid until the next call, and its position.
+func (st *Stream) nextData() ([]byte, lsn.Position, error) {
 	for {
 		message, err := st.conn.Frontend.Receive()
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		switch message := message.(type) {
 		case *pgproto3.CopyData:
 			switch data := message.Data; {
 			case len(data) >= dataHeader && data[0] == pglogrepl.XLogDataByteID:
-				return data[dataHeader:], nil
+				return data[dataHeader:], lsn.Position(binary.BigEndian.Uint64(data[1:])), nil
 			case len(data) >= keepaliveLength && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
 				st.sent.Store(binary.BigEndian.Uint64(data[1:]))
 				if data[keepaliveLength-1] != 0 {
 					signal(st.pinged)
 				}
 			default:
-				return nil, errors.New("the database sent an unknown replication message")
+				return nil, 0, errors.New("the database sent an unknown replication message")
 			}
 		case *pgproto3.ErrorResponse:
-			return nil, pgconn.ErrorResponseToPgError(message)
+			return nil, 0, pgconn.ErrorResponseToPgError(message)
 		case *pgproto3.NoticeResponse, *pgproto3.ParameterStatus:
 		default:
-			return nil, errors.New("the database ended the stream")
+			return nil, 0, errors.New("the database ended the stream")
 		}
 	}
 }

@@ -45,6 +45,7 @@ type Decoder struct {
 	begun  bool
 	known  bool // it ends at or before head
 	copies bool // it is a step of a table's copy
+	voids  bool // it voids a table's rows
 	beat   entry.Beat
 	tx     transaction
 
@@ -53,6 +54,8 @@ type Decoder struct {
 	early      map[uint32]*earlyTransaction
 	block      *earlyTransaction
 	earlyBytes int
+	// sentFrom is the position that Vet was last given. No migration has committed after migrated.
+	sentFrom, migrated lsn.Position
 }
 
 // NewDecoder decodes the commits after head, where cat was the catalog. The stream may begin
@@ -61,7 +64,7 @@ type Decoder struct {
 func NewDecoder(head lsn.Position, cat *catalog.Catalog, offer func(*entry.Part)) *Decoder {
 	return &Decoder{
 		head: head, catalog: cat, committed: cat, backlog: len(cat.Copying()) > 0, relations: map[uint32]*relation{},
-		tx: transaction{offer: offer}, early: map[uint32]*earlyTransaction{},
+		tx: transaction{offer: offer}, early: map[uint32]*earlyTransaction{}, migrated: head,
 	}
 }
 
@@ -137,7 +140,10 @@ func (d *Decoder) commit(tx *transaction, id uint32, fields []byte) (*entry.Entr
 	if changed {
 		d.committed, d.backlog = d.catalog, len(d.catalog.Copying()) > 0
 	}
-	d.beat, d.begun, d.copies = entry.Beat{}, false, false
+	if changed || d.voids {
+		d.migrated = e.Position
+	}
+	d.beat, d.begun, d.copies, d.voids = entry.Beat{}, false, false, false
 	return e, nil
 }
 
@@ -227,6 +233,7 @@ func (d *Decoder) resend(rel *relation, message []byte) error {
 	case hasRows:
 		d.tx.addRows(table, lines)
 	case err == nil:
+		d.voids = true
 		d.tx.addOp(entry.Op{Kind: entry.Truncate, Table: table.ID})
 	}
 	return nil

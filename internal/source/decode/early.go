@@ -29,6 +29,8 @@ type earlyTransaction struct {
 	// guess is nil once it has failed.
 	guess   *transaction
 	catalog *catalog.Catalog
+	// began is the position of its first change.
+	began lsn.Position
 	// pages holds the messages without their IDs, each after its length.
 	pages [][]byte
 	// size covers all messages, and starts has what it was before each subtransaction's first.
@@ -90,7 +92,7 @@ func (d *Decoder) feedStream(message []byte) (*entry.Entry, error) {
 	}
 	id, rest := binary.BigEndian.Uint32(message[1:]), message[xidHeader:]
 	if first := rest[0] == 1; message[0] == messageStreamStart && first {
-		d.early[id] = &earlyTransaction{guess: &transaction{offer: d.tx.offer}, catalog: d.catalog, starts: map[uint32]extent{}}
+		d.early[id] = &earlyTransaction{guess: &transaction{offer: d.tx.offer}, catalog: d.catalog, began: d.sentFrom, starts: map[uint32]extent{}}
 	}
 	tx := d.early[id]
 	switch {
