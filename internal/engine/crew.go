@@ -4,46 +4,70 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/match"
 )
 
-// crew is the goroutines that share out a commit which reaches many of a shard's scopes.
-//
-// The scopes stay on the shard, and its other users wait. Giving each scope a runner spares them
-// that wait, but every runner must then catch up by itself, which costs far more than the commit.
+// crew is the goroutines that share out a wide commit among a shard's part of the cores. The shard
+// itself does nothing meanwhile.
 type crew struct {
-	taken   atomic.Int64 // of shard.touched
+	scopes []*scope
+	until  time.Duration
+	taken  atomic.Int64 // of scopes
+
 	working sync.WaitGroup
-	// leaving guards the shard's members against workers that hand over at the same time.
-	leaving sync.Mutex
+	// mu guards idle, and the shard's members against workers that hand over at the same time.
+	mu   sync.Mutex
+	idle []*shardWorker
 }
 
-// callCrew applies the commit in progress to the remaining scopes, on all cores.
-func (s *shard) callCrew() {
-	s.crew.taken.Store(0)
-	shards := len(s.epoch.shards)
-	for range (runtime.GOMAXPROCS(0) + shards - 1) / shards {
-		s.crew.working.Add(1)
+// callCrew applies the wide commit to scopes, in order, and sends their steps. It starts on no more
+// after a time, and returns the number that it took.
+func (s *shard) callCrew(scopes []*scope, until time.Duration) (taken int) {
+	c := &s.crew
+	c.scopes, c.until = scopes, until
+	c.taken.Store(0)
+	for range min(len(scopes), max(1, runtime.GOMAXPROCS(0)/len(s.epoch.shards))) {
+		c.working.Add(1)
 		go s.workInCrew()
 	}
-	s.crew.working.Wait()
-	for _, set := range s.touched {
-		if sc := set.Tag.(*scope); sc.slot != detached {
-			s.flushLater(sc)
-		}
-	}
-	s.touched = nil
+	c.working.Wait()
+	c.scopes = nil
+	return min(int(c.taken.Load()), len(scopes))
 }
 
 func (s *shard) workInCrew() {
-	w, c := s.newWorker(s.workInCrew), &s.batch[0]
-	for i := s.crew.taken.Add(1); i <= int64(len(s.touched)); i = s.crew.taken.Add(1) {
-		sc := s.touched[i-1].Tag.(*scope)
-		if !w.step(sc, c) {
+	c, commit := &s.crew, s.debt.commit
+	w := s.hire()
+	for i := c.taken.Add(1); i <= int64(len(c.scopes)); i = c.taken.Add(1) {
+		sc := c.scopes[i-1]
+		if !sc.owes {
+			continue
+		}
+		if !w.step(sc, commit) {
 			return
 		}
-		sc.flush(match.MarkOf(c), clock())
+		now := clock()
+		if sc.flush(match.MarkOf(commit), now); now > c.until {
+			break
+		}
 	}
-	s.crew.working.Done()
+	c.mu.Lock()
+	c.idle = append(c.idle, w)
+	c.mu.Unlock()
+	c.working.Done()
+}
+
+// hire gives a worker of the crew. They are kept for their scratch space.
+func (s *shard) hire() (w *shardWorker) {
+	c := &s.crew
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	last := len(c.idle) - 1
+	if last < 0 {
+		return s.newWorker(s.workInCrew)
+	}
+	w, c.idle = c.idle[last], c.idle[:last]
+	return w
 }

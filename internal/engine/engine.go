@@ -46,6 +46,7 @@ const maxShards = 4
 type Engine struct {
 	config  Config
 	windows window.Config
+	pace    pace
 	plans   *planCache
 	costs   *ledger
 	turns   *turns
@@ -58,6 +59,7 @@ func New(config Config) *Engine {
 	e := &Engine{
 		config:  config,
 		windows: window.Config{Limits: config.Limits, Inherit: config.Inherit, OnPanic: logPanic},
+		pace:    usualPace,
 		plans:   newPlanCache(),
 		costs:   newLedger(),
 		turns:   newTurns(spareCores()),

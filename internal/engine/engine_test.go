@@ -255,7 +255,7 @@ func TestANewStoreSendsConnectionsAway(t *testing.T) {
 func TestACommitThatReachesEveryoneIsOneStepForEach(t *testing.T) {
 	h := newNotes(t, time.Hour)
 	var clients []*client
-	for sub := range 8 * scopesPerClockCheck * len(h.engine.current.Load().shards) {
+	for sub := range 8 * (usualPace.uncheckedMask + 1) * len(h.engine.current.Load().shards) {
 		c := h.connect(user(sub))
 		c.request(delivery.Subscription{SQL: `SELECT count(*) FROM notes`})
 		if clients = append(clients, c); sub%50 == 0 {

@@ -86,13 +86,18 @@ func TestEveryStepUnderChurn(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)))
+			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), usualPace)
+		})
+		t.Run(fmt.Sprint("seed ", seed, " with every commit postponed"), func(t *testing.T) {
+			t.Parallel()
+			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), pace{soloTime: -1})
 		})
 	}
 }
 
-func churn(t *testing.T, g *sqlgen.Generator, r *rand.Rand) {
+func churn(t *testing.T, g *sqlgen.Generator, r *rand.Rand, p pace) {
 	h := newHarness(t, time.Hour, g.Schema()...)
+	h.engine.pace = p
 	var online, offline []*client
 	for range 6 {
 		u := g.User()

@@ -48,8 +48,11 @@ type shard struct {
 	routed      bool           // whether that commit has been offered
 	touched     []*window.Set  // those that have yet to apply it
 	commitStart time.Duration
-	unflushed   []*scope
-	crew        crew
+	// stepped counts the scopes that have applied it, and widened those of them that now watch more.
+	stepped, widened int
+	unflushed        []*scope
+	debt             debt
+	crew             crew
 
 	sweptAt time.Duration
 	until   lsn.Position // at most the first position of the members' alarms
@@ -70,14 +73,23 @@ func newShard(ep *epoch) *shard {
 func (s *shard) run() {
 	w := s.newWorker(s.run)
 	for {
-		batch := s.batch
+		batch, began := s.batch, clock()
 		if !w.applyBacklog() {
 			return
 		}
 		if s.flush(); len(batch) > 0 {
 			observeSince(s.epoch.metrics.delivered, batch[0].CommitMicros)
 		}
+		if s.debt.commit != nil { // It gets at least half of the time, however busy the shard is.
+			now := clock()
+			s.payOff(now + max(now-began, s.epoch.pace.leastInstalment))
+			s.flush()
+		}
+		// With a debt, the log is beyond that position already, so there is no wait.
 		position := s.at.Position
+		if s.debt.commit != nil {
+			position = s.debt.before.Position
+		}
 		s.pin.Advance(position)
 		s.mu.Unlock()
 
@@ -145,12 +157,16 @@ func (s *shard) flushMember(m *member, now time.Duration) {
 	m.due = m.scope.flush(s.markFor(m.scope), now)
 }
 
-// markFor is where an attached scope is: with the shard, unless it was attached ahead of it.
+// markFor is where an attached scope is: with the shard, unless it owes or was attached ahead of it.
 func (s *shard) markFor(sc *scope) match.Mark {
-	if sc.at.Position > s.at.Position {
+	at := &s.at
+	if sc.owes {
+		at = &s.debt.before
+	}
+	if sc.at.Position > at.Position {
 		return sc.at
 	}
-	return s.at
+	return *at
 }
 
 // attach takes on a scope, unless that is behind the shard or the shard has stopped.
@@ -172,23 +188,29 @@ func (s *shard) attach(sc *scope, due time.Duration) bool {
 func (s *shard) detach(sc *scope) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if sc.owes {
+		s.settle([]*scope{sc}, forever)
+	}
 	if sc.slot != detached {
 		s.remove(sc)
 	}
 }
 
-func (s *shard) remove(sc *scope) {
-	sc.at = s.markFor(sc)
+func (s *shard) remove(sc *scope) { s.removeAt(sc, s.markFor(sc)) }
+
+func (s *shard) removeAt(sc *scope, at match.Mark) {
+	sc.at = at
 	sc.set.Attach(&sc.router, sc.at.Position)
 	last := s.members[len(s.members)-1]
 	s.members[sc.slot], last.scope.slot = last, sc.slot
 	s.members[len(s.members)-1] = member{}
 	s.members = s.members[:len(s.members)-1]
-	sc.slot, sc.unflushed = detached, false
+	sc.slot, sc.unflushed, sc.owes = detached, false, false
 }
 
 // releaseAll leaves to runners the scopes that have not had the commit at a position.
 func (s *shard) releaseAll(position lsn.Position) {
+	s.settleAll()
 	for _, m := range slices.Backward(s.members) { // Removing one moves only the last.
 		if m.scope.at.Position < position {
 			s.remove(m.scope)

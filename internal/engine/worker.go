@@ -10,12 +10,17 @@ import (
 	"github.com/fanlight/fanlight/internal/window"
 )
 
-const (
-	// soloTime is how long a shard works on one commit before it calls in a crew.
-	soloTime = 2 * time.Millisecond
-	// scopesPerClockCheck is how many scopes a commit is applied to between looks at the time.
-	scopesPerClockCheck = 32
-)
+// pace says how shards treat wide commits. Tests change it, so that a few users make one.
+type pace struct {
+	// soloTime is how long a shard works on one commit before it postpones the rest. It looks at the
+	// time when the number of scopes left has none of the bits of uncheckedMask.
+	soloTime      time.Duration
+	uncheckedMask int
+	// leastInstalment is the least time for which it pays off that debt between two batches.
+	leastInstalment time.Duration
+}
+
+var usualPace = pace{soloTime: 2 * time.Millisecond, uncheckedMask: 31, leastInstalment: time.Millisecond}
 
 // shardWorker is one of a shard's goroutines. This is the path of an ordinary commit.
 type shardWorker struct {
@@ -58,7 +63,9 @@ func (w *shardWorker) applyBatch() bool {
 			if reshapes(c, s.at) {
 				s.releaseAll(c.Position)
 			}
+			s.makeWayFor(c)
 			s.touched, s.routed, s.commitStart = s.router.Route(c), true, 0
+			s.stepped, s.widened = 0, 0
 		}
 		if !w.applyCommit(c) {
 			return false
@@ -71,13 +78,16 @@ func (w *shardWorker) applyBatch() bool {
 func (w *shardWorker) applyCommit(c *entry.Commit) bool {
 	s := w.shard
 	for len(s.touched) > 0 {
-		if len(s.touched)%scopesPerClockCheck == 0 && s.overdue() {
-			s.callCrew()
+		if len(s.touched)&s.epoch.pace.uncheckedMask == 0 && s.overdue() {
+			s.postpone(c)
 			break
 		}
 		sc := s.touched[0].Tag.(*scope)
 		if s.touched = s.touched[1:]; !w.step(sc, c) {
 			return false
+		}
+		if s.stepped++; sc.set.Widened() {
+			s.widened++
 		}
 		s.flushLater(sc)
 	}
@@ -88,7 +98,7 @@ func (s *shard) overdue() bool {
 	if s.commitStart == 0 {
 		s.commitStart = clock()
 	}
-	return clock()-s.commitStart > soloTime
+	return clock()-s.commitStart > s.epoch.pace.soloTime
 }
 
 func (s *shard) flushLater(sc *scope) {
@@ -127,9 +137,9 @@ func (w *shardWorker) handOver() {
 	w.straggler = newRunner(sc, priorityLive)
 	w.straggler.repin(w.snapshot.Position()) // The shard's pin is earlier, so this cannot fail.
 	sc.finishing.Lock()
-	s.crew.leaving.Lock()
+	s.crew.mu.Lock()
 	s.remove(sc)
-	s.crew.leaving.Unlock()
+	s.crew.mu.Unlock()
 	go w.successor()
 	runtime.Gosched()
 	w.straggler.takeTurn()

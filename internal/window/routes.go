@@ -21,6 +21,8 @@ type Router struct {
 	touched []*Set
 	// offers is where the next offers are made. Those of a commit are not moved when it fills up.
 	offers []offer
+	// asking is set during Reaches, whose probe offers nothing.
+	asking bool
 }
 
 // offer is a list of the changes that a commit has for a scanner. A commit names each row at most
@@ -48,13 +50,28 @@ func (r *Router) forget() {
 	r.touched, r.offers = r.touched[:0], r.offers[:0]
 }
 
-// Route offers a commit, and returns the sets that it may change. Each must Advance before it is
-// offered another. The slice is valid until the next call.
+// Route offers a commit, and returns the sets that it may change. Each must Advance before the next
+// call, unless Postpone comes first. The slice is valid until the next call of this or Reaches.
 func (r *Router) Route(c *entry.Commit) []*Set {
 	r.forget()
 	r.index.Probe(c.Position, c.Changes)
 	r.timers.fire(c.NowMicros)
 	return r.touched
+}
+
+// Postpone lets the sets that have yet to Advance keep their offers while further commits are routed.
+// Each must still Advance before a commit that Reaches it. If it is then Widened, it may have missed
+// changes of the commits in between.
+func (r *Router) Postpone() { r.offers = nil }
+
+// Reaches lists the postponed sets that a commit would be offered to, some of them more than once.
+// It gives up, and reports so, if the commit sets off a timer.
+func (r *Router) Reaches(c *entry.Commit) (sets []*Set, known bool) {
+	r.forget()
+	r.asking = true
+	r.index.Probe(c.Position, c.Changes)
+	r.asking = false
+	return r.touched, !r.timers.dueBy(c.NowMicros)
 }
 
 // Replay is Route for one commit of a run after another. It may skip commits that reach no set and
@@ -94,6 +111,7 @@ func (s *scanner) routeAt(i int32) *match.Route {
 // setRoutes has the changes to the ranges offered, as far as an extent goes.
 func (s *scanner) setRoutes(order []value.Order, e extent) {
 	s.removeRoutes()
+	s.home.set.widened = true
 	if more := max(len(s.ranges)-1, 0); more != len(s.moreRoutes) {
 		s.home.resize(routeBytes * (more - len(s.moreRoutes)))
 		s.moreRoutes = make([]match.Route, more)

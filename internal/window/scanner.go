@@ -59,6 +59,12 @@ func (s *scanner) Offer(position lsn.Position, c *entry.TableChange) {
 		return
 	}
 	set := s.home.set
+	if router := set.router; router.asking {
+		if set.touched {
+			router.touched = append(router.touched, set)
+		}
+		return
+	}
 	if s.offered == nil {
 		if position <= set.routedAfter {
 			return
