@@ -109,6 +109,14 @@ func (n *node) applyInParallel(tasks []task, p pass) []task {
 
 // applyToChild changes child i in place, or else gives the several children that replace it.
 func (n *node) applyToChild(i int, edits []Entry, p pass) []child {
+	if n.height == 0 && len(edits) == 1 {
+		old := n.leaf(i)
+		if l, expiry := p.splice(old, &edits[0]); l != nil {
+			p.arena.replaced(old)
+			n.set(i, child{leaf: &l[0], expiry: expiry})
+			return nil
+		}
+	}
 	var children []child
 	if n.height == 0 {
 		r := newRewriter(p)

@@ -3,7 +3,6 @@ package tree
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/lsn"
@@ -160,7 +159,7 @@ func (u *unpacker) add(l leaf, horizon lsn.Position) {
 	}
 }
 
-// pack encodes entries, and gives the position by which one in sweepShare of them has ended.
+// pack encodes entries, and gives the position from which the leaf is worth sweeping.
 func (p pass) pack(entries []Entry) (l leaf, expiry lsn.Position) {
 	var live, stamped uint32
 	var newest lsn.Position
@@ -177,10 +176,6 @@ func (p pass) pack(entries []Entry) (l leaf, expiry lsn.Position) {
 		if e.End != Live || e.Begin > p.horizon {
 			stamped |= 1 << i
 		}
-	}
-	if expiry = Live; len(ends) > n/sweepShare {
-		slices.Sort(ends)
-		expiry = ends[n/sweepShare]
 	}
 	var prefix string
 	if n > 0 {
@@ -208,7 +203,7 @@ func (p pass) pack(entries []Entry) (l leaf, expiry lsn.Position) {
 			stamps = stamps[stampBytes:]
 		}
 	}
-	return l, expiry
+	return l, expiryOf(ends, n)
 }
 
 func commonBytes(a, b string) int {

@@ -75,7 +75,7 @@ func (w *twin) check(t *testing.T, low, high string, at lsn.Position) {
 
 func TestAgainstList(t *testing.T) {
 	// With 3 keys, runs of one key span many leaves. With 40,000, nodes split and vanish.
-	for _, size := range []struct{ keys, batch, commits, kept int }{{3, 3, 800, 300}, {3000, 200, 80, 10}, {40_000, 40_000, 4, 2}} {
+	for _, size := range []struct{ keys, batch, commits, kept int }{{3, 3, 800, 300}, {3000, 200, 80, 10}, {200, 4, 4000, 150}, {40_000, 40_000, 4, 2}} {
 		t.Run(fmt.Sprint(size.keys), func(t *testing.T) {
 			t.Parallel()
 			w := &twin{Rand: rand.New(rand.NewPCG(1, 2)), tree: New(), live: map[string]int{}, keys: size.keys}
