@@ -67,6 +67,8 @@ node can continue one reader's log with another's.
   reset everybody, so a deferred constraint trigger writes the document in that first commit.
 - PostgreSQL streams a commit before it shows it to queries. The answer therefore carries its snapshot, and counts
   only for commits that it saw.
+- A membership in a role that inherits nothing was passed over. On 15, `ALTER ROLE … INHERIT` and back gives such a role
+  rights for a while, and its members got no doubt. A role whose row changed twice now counts, on every version.
 - A first copy could start from a catalog with old roles. It checks a stamp in its snapshot.
 
 `TestRolesAreRightOrDoubtedAtEveryCommit` compares the catalog at each commit with what PostgreSQL said there, while readers

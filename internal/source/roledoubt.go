@@ -82,6 +82,9 @@ func (h *roleHistory) trace(commits []wal.Commit) bool {
 		for _, m := range memberships[i] {
 			h.members[m.Member] = true
 		}
+		for _, key := range slices.Compact(slices.Sorted(slices.Values(c.Roles))) {
+			h.rowTouches[key]++
+		}
 	}
 	idle := map[wal.Key]bool{}
 	for id, name := range names {
@@ -105,9 +108,6 @@ func (h *roleHistory) count(c *wal.Commit, memberships []wal.Membership) {
 	for _, key := range c.Roles {
 		touched[key] = true
 	}
-	for key := range touched {
-		h.rowTouches[key]++
-	}
 	for _, m := range memberships {
 		touched[m.Member] = true
 	}
@@ -116,10 +116,11 @@ func (h *roleHistory) count(c *wal.Commit, memberships []wal.Membership) {
 	}
 }
 
-// idle reports whether being a member of a role gave nothing throughout.
+// idle reports whether being a member of a role gave nothing throughout. Before version 16, a role
+// may have inherited between two changes to its row.
 func (h *roleHistory) idle(name string) bool {
 	return !h.named[name] && !slices.ContainsFunc(h.versions[name], func(role *catalog.Role) bool {
-		return len(role.Inherits) > 0 || h.members[wal.KeyOf(role.ID)]
+		return len(role.Inherits) > 0 || h.members[wal.KeyOf(role.ID)] || h.rowTouches[wal.KeyOf(role.ID)] > 1
 	})
 }
 

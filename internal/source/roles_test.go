@@ -91,6 +91,18 @@ func TestAChangeOfRolesActsAtItsOwnCommit(t *testing.T) {
 				t.Errorf("the old roles hold before it: %v, and after it: %v; the doubts are %q", before(at[0]), before(at[1]), doubts(at))
 			}
 		})
+		t.Run(change+", and a migration before it is noticed", func(t *testing.T) {
+			m := follow(t, server.NewDatabase(t), staff)
+			defer m.exec("DROP TABLE notes; DROP ROLE IF EXISTS staff, clerk, auditor, inspector; ALTER ROLE ALL RESET ALL")
+			changed := "clerk"
+			if strings.HasPrefix(change, "ALTER ROLE auditor") {
+				changed = "auditor"
+			}
+			at := m.around(change, "CREATE TABLE later ()")
+			if !before(at[0]) || before(at[1]) && !at[1].Doubts(changed) || before(at[2]) || at[0].Doubt != nil || at[2].Doubt != nil {
+				t.Errorf("the old roles hold: %v, %v, %v; the doubts are %q", before(at[0]), before(at[1]), before(at[2]), doubts(at))
+			}
+		})
 	}
 }
 
@@ -114,7 +126,7 @@ func TestOnlyUnknownAnswersAreDoubted(t *testing.T) {
 	t.Parallel()
 	m := follow(t, pgtest.Start(t).URL(), staff+`; CREATE ROLE idle; CREATE ROLE barred; CREATE ROLE viewer; CREATE ROLE admin CREATEROLE;
 		CREATE POLICY bar ON notes AS RESTRICTIVE TO barred USING (false); GRANT barred TO admin WITH ADMIN OPTION;
-		CREATE VIEW seen AS SELECT * FROM notes; ALTER VIEW seen OWNER TO viewer`)
+		CREATE VIEW seen AS SELECT * FROM notes; ALTER VIEW seen OWNER TO viewer; CREATE ROLE gate NOINHERIT IN ROLE barred`)
 	const between = "|" + everyone + "|"
 	for _, test := range [][]string{
 		// These leave no trace in any catalog.
@@ -123,6 +135,9 @@ func TestOnlyUnknownAnswersAreDoubted(t *testing.T) {
 		{"|staff clerk|", "GRANT barred TO staff", "REVOKE barred FROM staff"},
 		{"|auditor|", "CREATE ROLE bridge IN ROLE barred ROLE auditor", "DROP ROLE bridge"},
 		{"|auditor|auditor|auditor|", "GRANT idle TO auditor", "GRANT barred TO idle", "REVOKE barred FROM idle", "REVOKE idle FROM auditor"},
+		// Before version 16, a role's own attribute says whether it passes on what it is a member of.
+		{"|clerk|clerk|clerk|", "GRANT gate TO clerk", "ALTER ROLE gate INHERIT", "ALTER ROLE gate NOINHERIT", "REVOKE gate FROM clerk"},
+		{"|clerk|", "GRANT pg_read_all_data TO clerk", "REVOKE pg_read_all_data FROM clerk"},
 		{between, "ALTER DATABASE postgres SET search_path = public, auth", "ALTER DATABASE postgres RESET ALL"},
 		{between, "ALTER DATABASE postgres OWNER TO clerk", "ALTER DATABASE postgres OWNER TO postgres"},
 		{between, "GRANT barred TO viewer", "REVOKE barred FROM viewer"},
