@@ -105,6 +105,15 @@ func TestRefusedSubscriptionIsSentAgain(t *testing.T) {
 			t.Errorf("id %d came back as %d after %s", id, again, time.Since(refused))
 		}
 		s.expect(steps, "0/30 q:reset[b]")
+
+		// This one has had no result.
+		s.subscribe("p")
+		id, refused = gt.Expect[delivery.Subscription](session).ID, time.Now()
+		session.Send(delivery.Step{Position: 0x40, Ends: []delivery.End{{ID: id, Err: &sqlerr.Error{Code: "53000"}, RetryAfter: 200 * time.Millisecond}}})
+		if session.Answer(0x50, "a"); time.Since(refused) < 200*time.Millisecond {
+			t.Errorf("it came back after %s", time.Since(refused))
+		}
+		s.expect(steps, "0/40 p:refused[]", "0/50 p:reset[a]")
 	})
 }
 
@@ -126,7 +135,7 @@ func TestRandomEditsMatchAPlainList(t *testing.T) {
 		n := gt.Start(t)
 		session, id := s.hold(n, n.URL)
 		random, list := rand.New(rand.NewPCG(1, 2)), []string{"a"}
-		for position := lsn.Position(0x20); position < 400; position++ {
+		for position := lsn.Position(0x20); position < 0x20+400; position++ {
 			step := gt.Prepend(position, "", id)
 			edits := step.Updates[0].Edits[:0]
 			for range 1 + random.IntN(4) {

@@ -69,6 +69,19 @@ func TestAChangeOfRolesSkipsNoStep(t *testing.T) {
 	seamless(t, run)
 }
 
+// These changes wait for nothing, so a node that is slow may have to reset their role. It may not merge.
+func TestChangesOfRolesThatDoNotWaitMergeNoStep(t *testing.T) {
+	t.Parallel()
+	r := start(t, postgreSQL, 2)
+	r.sql(grantedRole)
+	run := r.record(func(c *checker.Config) { c.Rate, c.RolesChange = 200, true })
+	toggleMembership(r)
+	resets := verdict(t, run).Resets
+	if delete(resets, "roles"); len(resets) > 0 {
+		t.Errorf("subscriptions were reset: %v", resets)
+	}
+}
+
 func TestAChangeOfRolesWhileAllNodesAreDownSkipsNoStep(t *testing.T) {
 	t.Parallel()
 	r := start(t, postgreSQL, 2)

@@ -324,6 +324,10 @@ func TestTablesThatTheTriggerCannotReadAreCopiedAfterIt(t *testing.T) {
 		if changed := m.verify(); countOps(changed[:1], entry.Insert) > 0 {
 			t.Error("the trigger read the table")
 		}
+		m.exec("ALTER FUNCTION witness OWNER TO postgres; ALTER TABLE notes ALTER id TYPE int USING id + 1")
+		if changed := m.verify(); countOps(changed[:1], entry.Insert) == 0 {
+			t.Error("a superuser's function kept the trigger from reading the table")
+		}
 	})
 	t.Run("the migration's snapshot is old", func(t *testing.T) {
 		m := follow(t, server.NewDatabase(t), notes)

@@ -78,3 +78,29 @@ func TestSavepointsAloneDoNotEndEarlySending(t *testing.T) {
 	m.verify()
 	wantEqual(t, "streams", m.streams, 1)
 }
+
+func TestALargeTransactionRollsBackItsOwnMigration(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	for _, away := range []bool{false, true} {
+		m := follow(t, server.NewDatabase(t), `CREATE TYPE mood AS ENUM ('old');
+			CREATE TABLE notes (id int PRIMARY KEY, body text, b text DEFAULT 'b', mood mood DEFAULT 'old')`)
+		if away {
+			m.stream.Close()
+		}
+		writer := pgtest.Connect(t, m.ownerURL)
+		for i, sql := range []string{
+			"BEGIN;",
+			"SAVEPOINT s; ALTER TABLE notes RENAME body TO x; ALTER TABLE notes RENAME b TO body; ALTER TABLE notes RENAME x TO b;",
+			"ALTER TYPE mood RENAME VALUE 'old' TO 'new';", "ROLLBACK TO s;", "COMMIT;",
+		} {
+			if must(writer.Exec(t.Context(), sql+fill("notes", 10_000*i, 3000)))(t); !away {
+				m.catchUp()
+			}
+		}
+		if away {
+			check(t, m.connect())
+		}
+		m.verify()
+	}
+}

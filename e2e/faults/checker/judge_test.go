@@ -57,6 +57,11 @@ func mergeSteps(t *trace) {
 	t.events = slices.Delete(t.events, 10, 11)
 }
 
+func resetFor(t *trace, reason string) {
+	c := &t.events[10].changes[0]
+	c.kind, c.reason = client.ChangeReset, reason
+}
+
 func TestPlantedFaultsAreFound(t *testing.T) {
 	const highAccounts = 4
 	for name, test := range map[string]struct {
@@ -87,7 +92,10 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 			r.rolesChange, t.events[11].first = true, t.events[10].position
 			mergeSteps(t)
 		}, Unskipped},
-		"a delay is not marked": {func(_ *record, t *trace) { delay(t, flawlessCommits-1, 3*time.Second) }, Marked},
+		"a reset for roles, which do not change": {func(_ *record, t *trace) { resetFor(t, "roles") }, Resumed},
+		"roles change, and a reset says so":      {func(r *record, t *trace) { r.rolesChange = true; resetFor(t, "roles") }, ""},
+		"roles change, and a result mismatches":  {func(r *record, t *trace) { r.rolesChange = true; resetFor(t, "mismatch") }, Resumed},
+		"a delay is not marked":                  {func(_ *record, t *trace) { delay(t, flawlessCommits-1, 3*time.Second) }, Marked},
 		"a delay is marked": {func(_ *record, t *trace) {
 			delay(t, 10, 3*time.Second)
 			t.events = slices.Insert(t.events, 10, event{at: t.events[9].at.Add(2 * time.Second), kind: client.EventStale})
