@@ -18,6 +18,10 @@ CREATE FUNCTION is_admin(of_team int) RETURNS boolean LANGUAGE plpgsql STABLE SE
   AS $$ BEGIN RETURN EXISTS (SELECT 1 FROM members m WHERE m.team = of_team AND m.who = auth.uid() AND m.rank = 'admin'); END $$;
 CREATE FUNCTION my_level() RETURNS int LANGUAGE sql STABLE RETURN coalesce((auth.jwt() #>> '{app,level}')::int, 0);
 CREATE FUNCTION team_size(t int) RETURNS bigint LANGUAGE sql STABLE BEGIN ATOMIC SELECT count(*) FROM members WHERE team = t; END;
+CREATE FUNCTION caption(m members, mark text DEFAULT '!') RETURNS text LANGUAGE sql STABLE STRICT AS $$ SELECT m.rank || mark $$;
+CREATE FUNCTION caption(profiles) RETURNS text LANGUAGE sql STABLE RETURN ($1).email || ' ' || cardinality(($1).tags);
+CREATE FUNCTION may_read(m members) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER
+  AS $$ BEGIN CASE m.rank WHEN 'admin' THEN RETURN m.who = auth.uid(); ELSE RETURN true; END CASE; END $$;
 CREATE VIEW all_titles AS SELECT d.id, upper(d.title) || ' (' || d.state || ')' AS label FROM docs d WHERE d.state IN ('public', 'review');
 CREATE VIEW my_counts WITH (security_invoker) AS
   SELECT team, count(*) FILTER (WHERE state <> 'draft') AS shown, max(due) AS last, extract(year FROM min(due)) AS since
@@ -32,6 +36,7 @@ ALTER TABLE docs ENABLE ROW LEVEL SECURITY;
 ALTER TABLE events ENABLE ROW LEVEL SECURITY;
 CREATE POLICY own ON profiles USING (email = (auth.jwt() ->> 'email')::citext OR id = (SELECT auth.uid()) OR 'open' = ANY (tags));
 CREATE POLICY teams ON members TO authenticated USING (team IN (SELECT private.my_teams()));
+CREATE POLICY by_row ON members AS RESTRICTIVE USING (may_read(members));
 CREATE POLICY shared ON docs USING (state IN ('public', 'archived') OR meta @> '{"shared": true}' OR title LIKE 'FAQ%');
 CREATE POLICY teams ON docs FOR SELECT TO authenticated
   USING (CASE WHEN state = 'draft' THEN owner IS NOT DISTINCT FROM auth.uid() OR is_admin(team) ELSE team = ANY (ARRAY(SELECT private.my_teams('member'))) END);
@@ -57,6 +62,8 @@ SELECT * FROM all_titles
 SELECT * FROM my_counts
 SELECT team, at, what FROM events ORDER BY at DESC, what LIMIT 3
 SELECT count(*) FROM events_30
+SELECT p.caption, caption(m), caption(m.*, '?') FROM profiles p LEFT JOIN members m ON m.who = p.id
+SELECT team, percentile_cont(0.3) WITHIN GROUP (ORDER BY id), mode() WITHIN GROUP (ORDER BY state), enum_range(NULL::rank) FROM docs GROUP BY team
 -- step
 UPDATE profiles SET tags = '{open}' WHERE email = 'CY@example.com'; UPDATE docs SET meta = '{"shared": true}' WHERE id = 39
 -- step

@@ -3,9 +3,12 @@ package parse
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 // Values of Parts.Level and Parts.Option, as PostgreSQL numbers them.
@@ -73,6 +76,13 @@ type Parts struct {
 	Message    string      `json:"message"`
 	Options    []Statement `json:"options"`
 	Option     int         `json:"opt_type"`
+
+	// These are the parts of a CASE.
+	Subject         Fragment    `json:"t_expr"`
+	SubjectVariable int         `json:"t_varno"`
+	Whens           []Statement `json:"case_when_list"`
+	HasElse         bool        `json:"have_else"`
+	CaseElse        []Statement `json:"else_stmts"`
 }
 
 // Unwrap gives a statement's kind, such as "if" or "return", and its parts.
@@ -100,5 +110,37 @@ func Procedure(definition, body string) (*Function, error) {
 	if err := json.Unmarshal([]byte(tree), &functions); err != nil {
 		return nil, fmt.Errorf("reading a PL/pgSQL body: %w", err)
 	}
-	return &functions[0].Function, nil
+	return &functions[0].Function, checkDeclarations(body)
+}
+
+// checkDeclarations refuses what the parser's JSON leaves out, which would otherwise be ignored.
+func checkDeclarations(body string) error {
+	tokens, err := scan(body)
+	if err != nil {
+		return err
+	}
+	var previous string
+	begun, place, inDefault := false, 0, false // place counts the tokens of one declaration
+	for t := range tokens {
+		word := strings.ToLower(t.text)
+		switch place++; {
+		case begun:
+			if word == "declare" && slices.Contains([]string{";", "begin", "then", "else", "loop", ">>"}, previous) {
+				return sqlerr.Unsupported("DECLARE in a nested block")
+			}
+		case word == ";" || word == "declare":
+			place, inDefault = 0, false
+		case word == "begin" && !inDefault:
+			begun = true
+		case inDefault:
+		case word == ":=" || word == "=" || word == "default":
+			if inDefault = true; previous == "record" {
+				return sqlerr.Unsupported("a default for a record variable")
+			}
+		case word == "alias" && place == 2, word == "collate":
+			return sqlerr.Unsupported("%s in a declaration", strings.ToUpper(word))
+		}
+		previous = word
+	}
+	return nil
 }

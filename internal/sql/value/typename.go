@@ -115,7 +115,7 @@ func LookupType(name string, mods []int32) (Type, error) {
 		}
 	}
 	if !found {
-		return Type{}, sqlerr.New(sqlerr.UndefinedObject, "type %q does not exist", name)
+		return Type{}, sqlerr.New(sqlerr.UndefinedObject, "type %q does not exist or is not supported", name)
 	}
 	if len(mods) == 0 {
 		return Of(base), nil

@@ -37,8 +37,10 @@ func (s *scope) invocation(c *pg.FuncCall) invocation {
 
 func (s *scope) funcCall(c *pg.FuncCall) operand {
 	schema, name := qualified(names(c.GetFuncname()))
-	refuseIf(c.GetAggWithinGroup(), name+" WITHIN GROUP")
 	switch system := schema == "" || schema == systemSchema; {
+	case c.GetAggWithinGroup():
+		refuseIf(!system || c.GetOver() != nil, name+" WITHIN GROUP")
+		return s.orderedSetCall(name, c)
 	case c.GetOver() != nil:
 		return s.windowCall(name, c)
 	case system && builtin.IsAggregate(name):
@@ -113,6 +115,9 @@ func (s *scope) systemFunction(in invocation) (*query, operand) {
 	case len(in.args) == 1 && name == "age":
 		today := s.coerce(s.coerce(s.now(), value.Of(value.BaseDate), builtin.Explicit), in.args[0].typ, builtin.Explicit)
 		return nil, s.builtin(name, today, in.args[0])
+	case len(in.args) == 1 && name == "enum_range" && !in.args[0].typ.Array && in.args[0].typ.Base == value.BaseEnum:
+		labels := logical.Each(s.labels(in.args[0].typ), value.Text)
+		return nil, operand{expr: &plan.Const{Value: value.Array(labels)}, typ: in.args[0].typ.ArrayOf()}
 	case name == "current_setting" && (len(in.args) == 1 || len(in.args) == 2):
 		return nil, s.setting(in.args)
 	case slices.Contains([]string{"set_config", "nextval", "setval", "currval", "pg_sleep", "clock_timestamp"}, name):

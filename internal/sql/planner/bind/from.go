@@ -69,7 +69,9 @@ func derived(q *query, e *entry, alias *pg.Alias) source {
 func (e *entry) rename(alias *pg.Alias) {
 	if alias != nil {
 		e.name, e.schema = alias.GetAliasname(), ""
-		renameColumns(e.name, e.columns, alias.GetColnames())
+		if renameColumns(e.name, e.columns, alias.GetColnames()); len(alias.GetColnames()) > 0 {
+			e.rowType = ""
+		}
 	}
 }
 

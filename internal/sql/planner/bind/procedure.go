@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,9 @@ import (
 
 const (
 	raiseException sqlerr.Code = "P0001"
+	noDataFound    sqlerr.Code = "P0002"
+	tooManyRows    sqlerr.Code = "P0003"
+	caseNotFound   sqlerr.Code = "20000"
 	missingReturn  sqlerr.Code = "2F005"
 )
 
@@ -106,9 +110,12 @@ func (in *interpreter) sequence(stmts []parse.Statement, guard expr) expr {
 		switch rest := stmts[i+1:]; kind {
 		case "block":
 			refuseIf(st.Exceptions != nil, "EXCEPTION")
-			refuse("a nested block")
+			return in.run(slices.Concat(st.Body, rest), guard)
+		case "case":
+			return in.choose(st, rest, guard)
 		case "if":
-			return in.branch(st, rest, guard)
+			arms := append([]parse.Statement{{"if": {Cond: st.Cond, Statements: st.Then}}}, st.ElsIfs...)
+			return in.branch(arms, st.Else, rest, guard)
 		case "return":
 			return in.result(st)
 		case "raise":
@@ -153,7 +160,9 @@ func (in *interpreter) step(kind string, st parse.Parts, guard expr) {
 		in.noteFound(q)
 	case "execsql":
 		q := in.bodyQuery(in.statement(st.SQL.Expr.Query))
-		refuseIf(st.Strict, "INTO STRICT")
+		if st.Strict {
+			in.requireOneRow(q)
+		}
 		in.selectInto(q, st.Target)
 		in.noteFound(q)
 	case "return_query":
@@ -166,6 +175,14 @@ func (in *interpreter) step(kind string, st parse.Parts, guard expr) {
 	default:
 		refuse("the PL/pgSQL statement %s", strings.ToUpper(kind))
 	}
+}
+
+func (in *interpreter) requireOneRow(q *query) {
+	in.reuse(2, &logical.Subquery{Rel: q.Rel})
+	second := exists(&logical.Limit{Input: q.Rel, Count: logical.One, Offset: logical.One})
+	in.checks = append(in.checks,
+		logical.If(exists(q.Rel), logical.False, logical.Raise(sqlerr.New(noDataFound, "query returned no rows"))),
+		logical.If(second, logical.Raise(sqlerr.New(tooManyRows, "query returned more than one row")), logical.False))
 }
 
 func (in *interpreter) selectInto(q *query, target parse.Variable) {
@@ -202,20 +219,31 @@ func (in *interpreter) noteFound(q *query) {
 	in.set(len(in.routine.args), boolean(exists(q.Rel))) // FOUND follows the arguments.
 }
 
-func (in *interpreter) branch(st parse.Parts, rest []parse.Statement, guard expr) expr {
-	bound := &plan.Case{}
-	arms := []parse.Parts{{Cond: st.Cond, Statements: st.Then}}
-	for _, arm := range st.ElsIfs {
-		_, parts := arm.Unwrap()
-		arms = append(arms, parts)
+// choose runs a CASE. The parser has each arm compare a hidden variable, which takes the subject's type.
+func (in *interpreter) choose(st parse.Parts, rest []parse.Statement, guard expr) expr {
+	if subject := st.Subject.Expr.Query; subject != "" {
+		o := in.resolve(in.evaluate(subject))
+		in.declarations[st.SubjectVariable] = &column{operand: o}
+		in.set(st.SubjectVariable, o)
+		st.Subject = parse.Fragment{}
+		return in.run(append([]parse.Statement{{"case": st}}, rest...), guard)
 	}
-	for _, arm := range arms {
-		condition := logical.Truth(in.convert(in.evaluate(arm.Cond.Expr.Query), boolean(nil)).expr)
+	if !st.HasElse {
+		st.CaseElse = []parse.Statement{{"raise": {Level: parse.LevelError, Condition: string(caseNotFound), Message: "case not found"}}}
+	}
+	return in.branch(st.Whens, st.CaseElse, rest, guard)
+}
+
+func (in *interpreter) branch(arms, otherwise, rest []parse.Statement, guard expr) expr {
+	bound := &plan.Case{}
+	for _, wrapped := range arms {
+		_, arm := wrapped.Unwrap()
+		condition := logical.Truth(in.convert(in.evaluate(cmp.Or(arm.Cond.Expr.Query, arm.Expr.Expr.Query)), boolean(nil)).expr)
 		bound.Conditions = append(bound.Conditions, condition)
 		bound.Results = append(bound.Results, in.run(slices.Concat(arm.Statements, rest), logical.And(guard, condition)))
 		guard = logical.And(guard, logical.Not(logical.IsTrue(condition)))
 	}
-	bound.Else = in.run(slices.Concat(st.Else, rest), guard)
+	bound.Else = in.run(slices.Concat(otherwise, rest), guard)
 	return bound
 }
 

@@ -90,11 +90,11 @@ func fit(f *catalog.Function, in invocation) (args []operand, score int) {
 			return nil, -1
 		}
 		want := f.Args[i].Type.Unmodified()
-		if _, err := builtin.Cast(arg.typ, want, builtin.Implicit); err != nil {
+		if _, err := builtin.Cast(arg.typ, want, builtin.Implicit); err != nil && !arg.isRowOf(want) {
 			return nil, -1
 		}
 		args[i] = arg
-		if arg.typ.Unmodified() == want {
+		if arg.typ.Unmodified() == want || arg.isRowOf(want) {
 			score += len(args) + 1
 		} else if want == textType || want == value.Of(value.BaseFloat8) {
 			score++
@@ -108,6 +108,11 @@ func fit(f *catalog.Function, in invocation) (args []operand, score int) {
 	return args, score
 }
 
+// isRowOf reports whether t is the type of the table's or view's row that o is.
+func (o operand) isRowOf(t value.Type) bool {
+	return o.typ == recordType && t.Composite && !t.Array && t.Name == o.rowType
+}
+
 // inline puts a function's body in place of its call. It gives a query if the function returns a
 // set, and otherwise a value.
 func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
@@ -117,7 +122,9 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 		if args[i].expr == nil {
 			args[i] = inside(s.Binder, object, func() operand { return s.storedText().expr(s.expression(arg.Default)) })
 		}
-		args[i] = s.coerce(args[i], arg.Type.Unmodified(), builtin.Assignment)
+		if !args[i].isRowOf(arg.Type) {
+			args[i] = s.coerce(args[i], arg.Type.Unmodified(), builtin.Assignment)
+		}
 	}
 	if f.ReturnsSet {
 		refuseIf(slices.ContainsFunc(args, func(o operand) bool { return s.reuse(1, o.expr).Volatile }), "a volatile argument of "+object)

@@ -64,7 +64,9 @@ type entry struct {
 	name, schema string
 	// relation is the name of the table or view, whatever its alias.
 	relation string
-	columns  []*column
+	// rowType is its qualified name, unless an alias renamed its columns.
+	rowType string
+	columns []*column
 	// present is not NULL unless an outer join padded the row. It is nil if nothing is known yet.
 	present  expr
 	nullable bool
@@ -193,11 +195,20 @@ func (s *scope) columnRef(ref *pg.ColumnRef) operand {
 			return fieldNamed(s.use(c), name)
 		}
 	}
-	c := findColumn(s.mustEntry(qualifier).columns, name)
-	if c == nil {
+	e := s.mustEntry(qualifier)
+	if c := findColumn(e.columns, name); c != nil {
+		return s.use(c)
+	}
+	// row.f is also f(row), which is how PostgREST calls a computed field.
+	f, _ := s.userFunction(invocation{name: name, args: []operand{{expr: logical.Null, typ: recordType, rowType: e.rowType}}, labels: []string{""}})
+	if f == nil {
 		fail(sqlerr.UndefinedColumn, "column %s does not exist", strings.Join(parts, "."))
 	}
-	return s.use(c)
+	refuseIf(f.ReturnsSet, "the set-returning function "+name+" as a column")
+	args := make([]operand, len(f.Args))
+	args[0] = s.wholeRow(e)
+	_, o := s.inline(f, args)
+	return o
 }
 
 func (s *scope) bareName(name string) operand {
@@ -237,7 +248,7 @@ func (s *scope) wholeRow(e *entry) operand {
 		return s.use(e.columns[0])
 	}
 	row := record(s.useAll(e.columns))
-	if e.nullable {
+	if row.rowType = e.rowType; e.nullable {
 		row.expr = logical.If(&plan.IsNull{Value: e.present}, logical.Null, row.expr)
 	}
 	return row

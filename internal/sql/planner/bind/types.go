@@ -34,6 +34,8 @@ type operand struct {
 	explicit  bool
 	// shape has the names and types of a record's fields, if they are known.
 	shape []*column
+	// rowType is the qualified name of the table or view that a record is a row of.
+	rowType string
 }
 
 func boolean(e expr) operand { return operand{expr: e, typ: boolType} }
