@@ -32,7 +32,7 @@ const (
 	Delete
 )
 
-// FirstStepTable is the least ID that a Step's Output can have. No real table's is as large.
+// FirstStepTable is the least ID that a Step's Output can have. No table of the stand-in has one as large.
 const FirstStepTable catalog.TableID = 0xffff0000
 
 // Step is one INSERT, UPDATE, DELETE or locking SELECT of a statement.

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
-	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -70,7 +69,7 @@ func (l *Lowerer) rate(r logical.Rel, conditions []expr) rating {
 func bounded(r logical.Rel) bool {
 	switch r := r.(type) {
 	case *logical.Scan:
-		return r.Table.ID >= plan.FirstStepTable
+		return r.Table.Name == "" // Only the output of a step has no name.
 	case *logical.Limit:
 		return r.Count != nil
 	case *logical.Select:
