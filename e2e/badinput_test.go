@@ -94,7 +94,7 @@ var badQueries = []badQuery{
 	{name: "a costly LIKE for each row", sql: "SELECT count(*) FROM items WHERE repeat('a', 4000) || name LIKE '%' || repeat('_', 1000) || 'x%'", code: "54000", mentions: "limit"},
 	{name: "long numbers for each row", sql: "SELECT count(*) FROM items WHERE sqrt((id + 0.5) ^ 5000) < 0", code: "54000", mentions: "limit"},
 	{name: "precise logarithms for each row", sql: "SELECT count(*) FROM items WHERE ln(id::numeric(200, 180)) < 0", code: "54000", mentions: "limit"},
-	{name: "a long array for each row", sql: "SELECT count(*) FROM items WHERE name <> ALL (string_to_array(repeat('x,', 400000), ','))", code: "54000", mentions: "limit"},
+	{name: "a long array for each row", sql: "SELECT count(*) FROM items WHERE name < ALL (string_to_array(repeat('x,', 400000) || 'x', ','))", code: "54000", mentions: "limit"},
 	{name: "a long list for each pair", sql: "SELECT count(*) FROM items a, items b WHERE -a.id - b.id IN (" + series(10000, "#", ",") + ")", code: "54000", mentions: "limit"},
 }
 

@@ -26,9 +26,11 @@ The stalled steps had another cause. `append` copied a buffer of some hundred me
 
 ## Result
 
-With all 51 inputs, on two cores, the other user missed no step. It waited at most 46 ms for a step and 365 ms for a first result. The node peaked at 1,054 MiB. With all cores and a limit of 1 s, the figures were 22 ms, 12 ms and 1,335 MiB.
+With all 51 inputs, on two cores, the other user missed no step. It waited at most 77 ms for a step and 127 ms for a first result. The node peaked at 933 MiB. With all cores and a limit of 1 s, the figures were 34 ms, 32 ms and 936 MiB. That is one run, at a load average of about 60 on 32 cores.
 
-28 inputs fail within 100 ms. Those that only burn time fail at the limit of 5 s. One that turns costly at a commit takes twice that, since the user's windows are then computed afresh.
+Two cores have one turn, and two pieces of work used to keep it. A first result waited 372 to 659 ms for a counted cross join, and 374 to 483 ms for slow constants. We blamed the join on filling a cell, and pausing there changed nothing. A stack at each long turn showed the chunked copy above, which yielded to the runtime but kept the turn. Both now give it up. Planning still keeps it, which is the 127 ms.
+
+25 inputs fail within 100 ms. Those that only burn time fail at the limit of 5 s. One that turns costly at a commit takes twice that, since the user's windows are then computed afresh.
 
 ## Memory across users and commits
 

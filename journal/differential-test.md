@@ -34,6 +34,20 @@ One step in 16 is a migration. The first run of those seeds stopped once, after 
 
 To see whether the short run in CI can fail, three faults were planted in turn: an aggregate that never takes a row back, a subquery's change of one row that goes unnoticed, and a window that survives a change to its plan. They failed 4, 4 and 3 of its 4 seeds.
 
+## Fresh seeds, and larger tables
+
+After the windows, the planner, the store and the source had been reworked, `-seed 73000` gave:
+
+| steps | comparisons | with rows | changes of an answer | resumes | queries | refused | differences |
+|---|---|---|---|---|---|---|---|
+| 100,000 | 2,053,432 | 1,178,866 | 171,295 | 5,464 | 51,801 | 0 | 0 |
+
+The plain executor's test with `-seed 74000` ran 99,849 steps and 411,893 queries, with none wrong or refused. Two of its 1,000 seeds stopped early, because PostgreSQL 18.6 rejected the query with `42803`. Both group by the merged column of a `FULL JOIN … USING` and read it in a subquery in `HAVING`.
+
+Generated tables are small, so no node builds an index for them or gives up on a subquery's keys. `TestProbesOfLargerTablesOnPostgreSQL` therefore holds 71 queries for each of two users over 12,000 rows, with each form of probe. 300 transactions, some of a third of the table, showed no difference.
+
+The generator writes only what its author thought of. About 80 queries and helpers that were written without reading the planner gave no wrong answer, and over half were refused, having been picked to be unusual. They did show that the PL/pgSQL parser's JSON leaves out `ALIAS`, `COLLATE` and a record's default, which were ignored. Those are now refused.
+
 ## What query builders send
 
 The cases `orm-drizzle`, `orm-kysely` and `orm-prisma` hold 36, 34 and 59 statements, captured at the `pg` driver from Drizzle 0.45, Kysely 0.28 and Prisma 7.10. None was refused or wrong. Two of Prisma's leave ties in their order, which PostgreSQL broke another way, so they are compared as multisets. The calls that produced them are model-written, and leave out recursive queries and full-text search, which are known to be refused.

@@ -82,7 +82,7 @@ SELECT id FROM posts WHERE owner_id IS NOT DISTINCT FROM nullif(me(), 1) ORDER B
 SELECT id FROM posts WHERE owner_id = coalesce(nullif(me(), 1), owner_id) ORDER BY id DESC LIMIT 12
 SELECT id FROM posts WHERE (nullif(me(), 2) IS NULL OR owner_id = 9) ORDER BY at, id LIMIT 12
 SELECT id FROM posts WHERE auth.jwt() -> 'owners' ? owner_id::text ORDER BY id
-SELECT id FROM posts WHERE owner_id::text = auth.jwt() -> 'owners' ->> 1 ORDER BY id
+SELECT id FROM posts WHERE owner_id::text IN (auth.jwt() -> 'owners' ->> 0, auth.jwt() -> 'owners' ->> 1) ORDER BY id
 SELECT id FROM posts WHERE is_admin() AND likes = 7 OR owner_id = me() ORDER BY id
 SELECT id FROM posts WHERE id IN (SELECT post_id FROM tags WHERE name = 't1') ORDER BY at DESC, id LIMIT 12
 SELECT id FROM posts WHERE id IN (SELECT post_id FROM tags WHERE name = 't2') ORDER BY id

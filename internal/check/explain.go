@@ -94,7 +94,7 @@ func Explain(cat *catalog.Catalog, s Subscription) (*Explanation, error) {
 		}
 	}
 	if len(s.Params) > 0 || len(q.Params) == 0 {
-		args, err := q.Bind(s.Params, s.Role, s.Claims)
+		args, err := q.Bind(s.Params, s.Role, s.Claims, nil)
 		if err != nil {
 			return nil, err
 		}

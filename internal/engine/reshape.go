@@ -28,7 +28,7 @@ func (r *runner) reshape(c *entry.Commit) {
 		for _, sub := range s.inOrder() {
 			if sub.parked() {
 				stale = append(stale, sub)
-			} else if !sc.survives(sub, c) {
+			} else if !r.survives(sub, c) {
 				held[sub] = sub.result()
 				stale = append(stale, sub)
 				sc.release(sub)
@@ -58,13 +58,13 @@ func (r *runner) reshape(c *entry.Commit) {
 	}
 }
 
-func (sc *scope) survives(sub *subscription, c *entry.Commit) bool {
-	spec, err := sc.bind(sub, c.Catalog)
+func (r *runner) survives(sub *subscription, c *entry.Commit) bool {
+	spec, err := r.bind(sub, c.Catalog)
 	if err != nil || !sub.view.window.Is(spec) || !slices.Equal(spec.Query.Columns, sub.query.Columns) {
 		return false
 	}
 	return !slices.ContainsFunc(spec.Query.Tables, func(id catalog.TableID) bool {
-		before, after := sc.at.Catalog.Table(id), c.Catalog.Table(id)
+		before, after := r.scope.at.Catalog.Table(id), c.Catalog.Table(id)
 		return before == nil || slices.Contains(c.Reshaped, id) ||
 			!slices.Equal(before.Key, after.Key) || !reflect.DeepEqual(before.Columns, after.Columns)
 	})

@@ -62,10 +62,10 @@ func (sub *subscription) result() delivery.Result {
 }
 
 // bind plans a subscription under a catalog, with its session's claims.
-func (sc *scope) bind(sub *subscription, cat *catalog.Catalog) (_ window.Spec, err error) {
+func (r *runner) bind(sub *subscription, cat *catalog.Catalog) (_ window.Spec, err error) {
 	defer catchPanic(&err) // Binding parses the client's parameters and evaluates its constants.
 	who := sub.session.who
-	query, err := sc.epoch.plans.get(cat, who.Role, sub.SQL)
+	query, err := r.scope.epoch.plans.get(cat, who.Role, sub.SQL)
 	if err != nil {
 		return window.Spec{}, err
 	}
@@ -73,7 +73,7 @@ func (sc *scope) bind(sub *subscription, cat *catalog.Catalog) (_ window.Spec, e
 	if query.ReadsTokenTimes {
 		spec.Variant, claims = who.AllClaims, who.AllClaims
 	}
-	if spec.Args, err = query.Bind(sub.Params, who.Role, claims); err == nil && cat.AnyCopying(query.Tables) {
+	if spec.Args, err = query.Bind(sub.Params, who.Role, claims, r.pass.Pause); err == nil && cat.AnyCopying(query.Tables) {
 		err = errCopying
 	}
 	return spec, err
@@ -85,7 +85,7 @@ func (r *runner) acquire(sub *subscription) error {
 	if err := sub.session.ctx.Err(); err != nil {
 		return err
 	}
-	spec, err := sc.bind(sub, sc.at.Catalog)
+	spec, err := r.bind(sub, sc.at.Catalog)
 	if err != nil {
 		return err
 	}

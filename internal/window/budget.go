@@ -146,6 +146,16 @@ func (p *Pass) rest() error {
 	return p.env.Meter.Rest()
 }
 
+// pause lets others work where no error can be returned. The meter's sticks, and ends the work later.
+func (p *Pass) pause() { _ = p.env.Meter.Rest() }
+
+// yield pauses now and then in a loop over rows that are already accounted for.
+func (p *Pass) yield(done int) {
+	if done%rowsPerPause == rowsPerPause-1 {
+		p.pause()
+	}
+}
+
 // produce accounts for a row that an operator has made or taken from a table.
 func (p *Pass) produce(row value.Row) error { return p.hold(rowBytes(row)) }
 

@@ -70,15 +70,16 @@ func (c *cell) refresh(p *Pass) error {
 		p.recycle(changes)
 		return nil
 	}
-	c.apply(changes)
+	c.apply(p, changes)
 	c.delta = changes
 	p.changedCells = append(p.changedCells, c)
 	return nil
 }
 
-func (c *cell) apply(changes []change) {
+func (c *cell) apply(p *Pass, changes []change) {
 	c.track(changes)
-	for _, ch := range changes {
+	for i, ch := range changes {
+		p.yield(i)
 		c.rows.apply(ch)
 		for index := c.lookups; index != nil; index = index.next {
 			index.apply(ch)
@@ -132,7 +133,7 @@ func (p *Pass) newCell(key string, sub *plan.Subplan) (*cell, error) {
 		c.close()
 		return nil, err
 	}
-	c.apply(rows)
+	c.apply(p, rows)
 	p.recycle(rows)
 	if p.set.cells == nil {
 		p.set.cells = map[string]*cell{}

@@ -32,14 +32,27 @@ const copyChunk = 32 << 10
 // every user of the node. So a long buffer is copied in chunks.
 func push(dst []change, c change) []change {
 	if len(dst) == cap(dst) && len(dst) > copyChunk {
-		grown := make([]change, 0, len(dst)+len(dst)/2)
-		for chunk := range slices.Chunk(dst, copyChunk) {
-			grown = append(grown, chunk...)
-			runtime.Gosched()
-		}
-		dst = grown
+		dst = grow(dst, func() {})
 	}
 	return append(dst, c)
+}
+
+// push also gives up the turn between chunks, for a buffer that may reach millions of changes.
+func (p *Pass) push(dst []change, c change) []change {
+	if len(dst) == cap(dst) && len(dst) > copyChunk {
+		dst = grow(dst, p.pause)
+	}
+	return append(dst, c)
+}
+
+func grow(full []change, pause func()) []change {
+	grown := make([]change, 0, len(full)+len(full)/2)
+	for chunk := range slices.Chunk(full, copyChunk) {
+		grown = append(grown, chunk...)
+		runtime.Gosched()
+		pause()
+	}
+	return grown
 }
 
 // net cancels rows that changes both give and take back, in place. What is left may be applied in

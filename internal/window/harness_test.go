@@ -69,7 +69,7 @@ func (h *harness) spec(u sqlgen.User, q sqlgen.Query) (Spec, error) {
 	if err != nil {
 		return Spec{}, err
 	}
-	args, err := query.Bind(q.Params, u.Role, u.Claims)
+	args, err := query.Bind(q.Params, u.Role, u.Claims, nil)
 	return Spec{Query: query, Args: args}, err
 }
 

@@ -163,7 +163,7 @@ func appendJoined(p *Pass, dst []change, left, right change) ([]change, error) {
 	if left.New != "" && right.New != "" {
 		c.New = value.Concat(left.New, right.New)
 	}
-	return push(dst, c), p.produce(c.New)
+	return p.push(dst, c), p.produce(c.New)
 }
 
 func (j *joinOp) close() {

@@ -157,7 +157,7 @@ func TestTheCountOfBytesIsNearTheHeap(t *testing.T) {
 				before = heap() - h.config.Counts.Bytes.Load()
 			}
 			h.sets[user(u+1)] = NewSet(h.config, &h.router)
-			if spec.Args, err = spec.Query.Bind(nil, "authenticated", user(u+1).Claims); err == nil {
+			if spec.Args, err = spec.Query.Bind(nil, "authenticated", user(u+1).Claims, nil); err == nil {
 				_, err = h.sets[user(u+1)].Open(&h.pass, spec)
 			}
 			if err != nil {

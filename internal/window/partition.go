@@ -61,8 +61,8 @@ func (o *partitionOp) pull(p *Pass, dst []change) ([]change, error) {
 		}
 		return t
 	}
-	for _, c := range changes {
-		if c.Old != "" && c.New != "" && value.SameCells(c.Old, c.New, o.decides) {
+	for i, c := range changes {
+		if p.yield(i); c.Old != "" && c.New != "" && value.SameCells(c.Old, c.New, o.decides) {
 			t := o.partOf(p, c.Old)
 			// Peers are sorted by their bytes, so even this row can move.
 			if from, to := t.rows.apply(c); from == to && !t.touched {

@@ -132,7 +132,7 @@ func (s *share) specsOf(u int) (specs []Spec) {
 			}
 		}
 		spec := Spec{Query: s.plans[sql]}
-		if spec.Args, err = spec.Query.Bind(texts, "authenticated", fmt.Sprintf(`{"sub": "%d", "cleared": %t}`, u, u%3 == 0)); err != nil {
+		if spec.Args, err = spec.Query.Bind(texts, "authenticated", fmt.Sprintf(`{"sub": "%d", "cleared": %t}`, u, u%3 == 0), nil); err != nil {
 			s.t.Fatal(err)
 		}
 		specs = append(specs, spec)

@@ -28,7 +28,7 @@ func prepare(ctx context.Context, t *testing.T, db *sqltest.DB, sql string) (*ex
 	if err != nil {
 		t.Fatal(err)
 	}
-	args, err := q.Bind(nil, "postgres", "{}")
+	args, err := q.Bind(nil, "postgres", "{}", nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -44,16 +44,20 @@ func (e *Setting) Eval(env *Env) (value.Value, error) {
 // Eval implements Expr.
 func (*Now) Eval(env *Env) (value.Value, error) { return env.Session.Now(), nil }
 
-// bindMeter bounds a subscriber's arguments. They read no table, and nothing pauses their computing.
-var bindMeter = Meter{MaxTime: 200 * time.Millisecond, MaxBytes: 4 * value.MaxBytes}
+// These bound a subscriber's arguments, which read no table.
+const (
+	maxBindTime  = 200 * time.Millisecond
+	maxBindBytes = 4 * value.MaxBytes
+)
 
 // Bind parses a subscriber's parameters, where nil is NULL, and computes the arguments of Root.
-func (q *Query) Bind(params []*string, role, claims string) ([]value.Value, error) {
+// It calls pause, unless that is nil, now and then during long work.
+func (q *Query) Bind(params []*string, role, claims string, pause func()) ([]value.Value, error) {
 	user, err := q.Subscriber(params, role, claims, value.Null)
 	if err != nil {
 		return nil, err
 	}
-	return q.arguments(&Env{Session: user, Meter: bindMeter})
+	return q.arguments(&Env{Session: user, Meter: Meter{MaxTime: maxBindTime, MaxBytes: maxBindBytes, Pause: pause}})
 }
 
 // Subscriber parses a subscriber's parameters into a Session in which now() is now.

@@ -77,6 +77,13 @@ func TestLargeQueries(t *testing.T) {
 	}
 }
 
+func TestSlowConstantsLetOthersWork(t *testing.T) {
+	q, pauses := live(t, sample(t), "SELECT "+list("md5(repeat('#', 5000000))", ",", 1000)), 0
+	if _, err := q.Bind(nil, "authenticated", "{}", func() { pauses++ }); err == nil || pauses < 10 {
+		t.Errorf("got error %v after %d pauses, want the limit of time after many", err, pauses)
+	}
+}
+
 // No text makes the planner panic, or lose track of a column.
 func FuzzLive(f *testing.F) {
 	cat := sample(f)
