@@ -100,7 +100,7 @@ func (c *client) deserves(reason delivery.Reason, step *delivery.Step, to *commi
 	case delivery.ReasonExpired:
 		forgotten := c.w.logBytes < ampleLogBytes && c.at.Position < c.connection.held.loaded
 		return forgotten || c.w.now-c.at.madeAt > retain
-	case delivery.ReasonMismatch:
+	case delivery.ReasonHistory:
 		// A restore lost the client's commit, and no node that knows of it has met the reader yet.
 		return to.at(c.at.Position) != c.at
 	default:
@@ -110,8 +110,8 @@ func (c *client) deserves(reason delivery.Reason, step *delivery.Step, to *commi
 
 // tally counts what clients got, and digests it so that two runs can be compared.
 type tally struct {
-	steps, replayed, expired, histories, mismatches int
-	digest                                          uint32
+	steps, replayed, expired, histories int
+	digest                              uint32
 }
 
 func (t *tally) add(c *client, step *delivery.Step) {
@@ -127,8 +127,6 @@ func (t *tally) add(c *client, step *delivery.Step) {
 			t.expired++
 		case delivery.ReasonHistory:
 			t.histories++
-		case delivery.ReasonMismatch:
-			t.mismatches++
 		default:
 		}
 	}
@@ -141,6 +139,5 @@ func (t *tally) sum(other tally) {
 	t.replayed += other.replayed
 	t.expired += other.expired
 	t.histories += other.histories
-	t.mismatches += other.mismatches
 	t.digest ^= other.digest
 }
