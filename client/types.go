@@ -107,7 +107,7 @@ type Event struct {
 	// CommitTime is the database's timestamp of the step's commit.
 	CommitTime time.Time
 	// First is the first commit of a step that covers several, and otherwise zero. That happens
-	// under Config.Merge, and on PostgreSQL around a change of roles that can alter an answer.
+	// only under Config.Merge.
 	First Position
 	// Replayed marks a step that the client missed while it was away.
 	Replayed bool

@@ -37,5 +37,10 @@ or with a very hot result, and is no way to make a node cheaper.
 - We expected merge to be cheaper. At first it was dearer: 2.09 to 2.24 cores against 1.83 to 1.88. Each merged step compared
   two whole results, which took 0.24 cores. A subscription that is behind by one commit now sends that commit's edits.
   Edits of several commits are never joined, because they could show a row that the last commit forbids.
-- The first audited run found one "missing step". It was the audit's search for changes that were undone, we believe, since
-  merge may drop those. That search is now off under `--merge`, and the next six runs found nothing.
+- The first audited run found one "missing step". We took it for a change that was undone, which merge may drop, and turned
+  that search off under `--merge`. That excused too much: a skipped change that was undone before a step's span, or after
+  the client had been told a position that had it. The audit now records each move of a merging connection, and checks
+  the result there. In `TestWideCommitsAreOvertakenAmidFaults`, which undoes commits on purpose, the first search gave 101 such
+  reports and this one gives none. The first run's record was not kept, so that report itself is not explained.
+- A stretch in which every change is undone ends in progress, with no span. An empty step could name it, but both
+  libraries would show that as progress too.

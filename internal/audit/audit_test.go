@@ -98,6 +98,36 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 	}
 }
 
+// Commit 2 undoes commit 1. A delivery with no result is progress.
+func TestMergeExcusesOnlyWhatIsUndoneByTheNextMove(t *testing.T) {
+	last := delivery{5, "2 z,1 y,3 c", "19"}
+	for _, run := range []struct {
+		name       string
+		deliveries []delivery
+		spans      map[int]int
+		finding    string
+	}{
+		{"undone within a span", []delivery{honest[0], last}, map[int]int{5: 1}, ""},
+		{"undone before progress", []delivery{honest[0], {commit: 3}, last}, map[int]int{5: 4}, ""},
+		{"undone after progress", []delivery{honest[0], {commit: 1}, {commit: 3}, last}, map[int]int{5: 4}, "a step is missing"},
+		{"undone before a span", []delivery{honest[0], last}, map[int]int{5: 4}, "a step is missing"},
+		{"a span that starts late", []delivery{honest[0], {commit: 3}, last}, map[int]int{5: 5}, "a step is missing"},
+		{"a span that starts early", []delivery{honest[0], {commit: 3}, last}, map[int]int{5: 1}, "has a span from"},
+	} {
+		for _, stretch := range []int{1, 2, stretchCommits} {
+			t.Run(fmt.Sprintf("%s/stretch %d", run.name, stretch), func(t *testing.T) {
+				t.Parallel()
+				report := auditRecord(t, primarytest.Start(t).URL(), stretch, func(marks []commitMark) *Record {
+					return record(run.deliveries, marks, Commits, run.spans)
+				})
+				if faults := strings.Join(report.Faults, "\n"); (faults == "") != (run.finding == "") || !strings.Contains(faults, run.finding) {
+					t.Errorf("the faults are %q, want %q", faults, run.finding)
+				}
+			})
+		}
+	}
+}
+
 func TestAuditOnPostgreSQL(t *testing.T) {
 	server := pgtest.Start(t)
 	for _, run := range runs[:5] {
@@ -125,7 +155,7 @@ func TestThePrimaryOverrulesTheExecutor(t *testing.T) {
 	for auditor.lastWrite().Position == 0 {
 		time.Sleep(time.Millisecond)
 	}
-	report, err := auditor.Check(t.Context(), []*Record{record(honest[:1], []commitMark{auditor.lastWrite()}, Finals)})
+	report, err := auditor.Check(t.Context(), []*Record{record(honest[:1], []commitMark{auditor.lastWrite()}, Finals, nil)})
 	testkit.Check(t, err)
 	if len(report.Faults) != len(queries) || !strings.Contains(report.Faults[0], "not with the primary") {
 		t.Errorf("got %+v, want each result to differ from the primary's", report)
@@ -143,6 +173,11 @@ func startAuditor(t *testing.T, db string) *Auditor {
 // auditRun makes the commits, and audits what Ann is said to have been delivered.
 func auditRun(t *testing.T, db string, deliveries []delivery, depth Depth, stretch int) Report {
 	t.Helper()
+	return auditRecord(t, db, stretch, func(marks []commitMark) *Record { return record(deliveries, marks, depth, nil) })
+}
+
+func auditRecord(t *testing.T, db string, stretch int, record func([]commitMark) *Record) Report {
+	t.Helper()
 	pgtest.Exec(t, db, schema)
 	auditor := startAuditor(t, db)
 	auditor.stretchCommits = stretch
@@ -156,14 +191,15 @@ func auditRun(t *testing.T, db string, deliveries []delivery, depth Depth, stret
 		}
 		marks = append(marks, auditor.lastWrite())
 	}
-	report, err := auditor.Check(t.Context(), []*Record{record(deliveries, marks, depth)})
+	report, err := auditor.Check(t.Context(), []*Record{record(marks)})
 	testkit.Check(t, err)
 	return report
 }
 
-// record plays deliveries to a Client's recorder, and then progress to the last commit.
-func record(deliveries []delivery, marks []commitMark, depth Depth) *Record {
-	c := &Client{open: map[*client.Subscription]*openTrack{}}
+// record plays deliveries to a Client's recorder, and then progress to the last commit. If spans is
+// not nil, the client asked for merge, and it gives the first commit of the step at a commit.
+func record(deliveries []delivery, marks []commitMark, depth Depth, spans map[int]int) *Record {
+	c := &Client{merge: spans != nil, open: map[*client.Subscription]*openTrack{}}
 	c.record.User = User{Role: "authenticated", Claims: `{"sub": "ann", "role": "authenticated"}`, Depth: depth}
 	var subscriptions []*client.Subscription
 	for _, sql := range queries {
@@ -173,6 +209,9 @@ func record(deliveries []delivery, marks []commitMark, depth Depth) *Record {
 	const history = lsn.History(1)
 	for i, d := range deliveries {
 		event := &client.Event{Kind: client.EventStep, History: history, Position: marks[d.commit].Position, CommitTime: time.UnixMicro(marks[d.commit].CommitMicros)}
+		if first, merged := spans[d.commit]; merged {
+			event.First = marks[first].Position
+		}
 		for j, result := range []string{d.list, d.total} {
 			change := client.Change{Subscription: subscriptions[j], Kind: client.ChangeUpdate, Rows: parseRows(result)}
 			if i == 0 {

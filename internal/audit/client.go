@@ -44,9 +44,6 @@ type openTrack struct {
 // NewClient starts a client whose subscriptions begin at or after the Auditor's Position.
 // config.OnEvent sees each event before it is recorded, so recording adds nothing to a delay.
 func NewClient(config client.Config, user User, after lsn.Position) (c *Client, err error) {
-	if config.Merge {
-		user.Depth = min(user.Depth, Steps) // A change that is undone within a span need never be sent.
-	}
 	c = &Client{after: after, merge: config.Merge, record: Record{User: user}, open: map[*client.Subscription]*openTrack{}}
 	onEvent := config.OnEvent
 	config.OnEvent = func(e *client.Event) {
@@ -112,6 +109,9 @@ func (c *Client) observe(e *client.Event) {
 	if broken := c.chain(e); c.record.Broken == "" {
 		c.record.Broken = broken
 	}
+	if c.merge && c.record.Depth == Commits && e.Position > c.record.Position {
+		c.record.Moves = append(c.record.Moves, Move{First: e.First, Position: e.Position})
+	}
 	c.history, c.record.Position = e.History, max(c.record.Position, e.Position)
 	for i := range e.Changes {
 		change := &e.Changes[i]
@@ -155,6 +155,8 @@ func (c *Client) chain(e *client.Event) string {
 		return fmt.Sprintf("the position went back from %s to %s", c.record.Position, e.Position)
 	case e.Position == c.record.Position && updates:
 		return fmt.Sprintf("an update came at %s, where the connection already was", e.Position)
+	case e.First != 0 && (!c.merge || e.First <= c.record.Position || e.First > e.Position):
+		return fmt.Sprintf("the step from %s to %s has a span from %s", c.record.Position, e.Position, e.First)
 	}
 	return ""
 }

@@ -80,13 +80,24 @@ func (h *hearing) hold(ctx context.Context, s *stretch) {
 
 // sweep checks that no commit after one position and up to another changed the result.
 func (h *hearing) sweep(ctx context.Context, s *stretch, from, until lsn.Position) {
-	for i, end := s.after(from), s.after(until); i < end; i++ {
-		if commit := &s.commits[i]; h.reads.touchedBy(commit) || h.reads.now && s.ticks(i) {
-			if !h.checkHeld(ctx, s, commit.Position) {
-				return
-			}
+	for {
+		if h.reads.due == 0 {
+			h.reads.due = h.nextDue(s, from, until)
+		}
+		if from = h.reads.due; from == 0 || from > min(until, s.head()) || !h.checkHeld(ctx, s, from) {
+			return
 		}
 	}
+}
+
+// nextDue gives the position at which to check the first commit that may change the result, or zero.
+func (h *hearing) nextDue(s *stretch, from, until lsn.Position) lsn.Position {
+	for i, end := s.after(from), s.after(until); i < end; i++ {
+		if commit := &s.commits[i]; h.reads.touchedBy(commit) || h.reads.now && s.ticks(i) {
+			return h.record.dueAt(commit.Position)
+		}
+	}
+	return 0
 }
 
 // surelyUnchanged spares an evaluation, where it is cheaper to rule out each commit in between.

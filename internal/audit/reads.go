@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/entry"
+	"github.com/fanlight/fanlight/internal/lsn"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -18,6 +19,8 @@ type reads struct {
 	// rows counts the rows that were read, and now is set if the time was too.
 	rows int
 	now  bool
+	// due is where to evaluate again, once a sweep has found a commit that touches the ranges.
+	due lsn.Position
 }
 
 func newReads(at moment) *reads {

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/lsn"
@@ -31,6 +32,24 @@ type Record struct {
 	Position lsn.Position
 	// Broken describes the first break in the chain of positions or in the protocol, if there was one.
 	Broken string
+	// Moves has each move of a connection that asked for merge, if its depth is Commits.
+	Moves []Move
+}
+
+// Move is a step or progress that took a connection to a later position.
+type Move struct {
+	// First is the first commit of the span that it names, or zero.
+	First, Position lsn.Position
+}
+
+// dueAt gives the position at which the client must have what a commit changed. With merge that is its
+// next move, by which the change may be undone. But a move that names a span has no change before that.
+func (r *Record) dueAt(commit lsn.Position) lsn.Position {
+	i := sort.Search(len(r.Moves), func(i int) bool { return r.Moves[i].Position >= commit })
+	if i == len(r.Moves) || commit < r.Moves[i].First {
+		return commit
+	}
+	return r.Moves[i].Position
 }
 
 // Track is what one subscription delivered.
