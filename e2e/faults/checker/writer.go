@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -32,6 +33,8 @@ type writer struct {
 	eras []ledger
 	// attempts are the transactions that were sent as the next commit and got no answer, by nonce.
 	attempts map[int64]state
+	// latest is the nonce of the last transaction that was sent.
+	latest int64
 	// reached is the position of the last commit, for other goroutines.
 	reached atomic.Uint64
 	count   atomic.Int64
@@ -86,7 +89,7 @@ func (w *writer) attempt(ctx context.Context) error {
 		next = before.next(w.random)
 	}
 	next.nonce = rand.Int64()
-	w.attempts[next.nonce] = next
+	w.attempts[next.nonce], w.latest = next, next.nonce
 	_, position, err := w.exec(ctx, next.transaction(w.lane, before))
 	if err != nil {
 		return err
@@ -132,7 +135,7 @@ func (w *writer) connect(ctx context.Context) (err error) {
 	}
 	restored := len(w.eras) <= w.run.restoreCount()
 	for len(w.eras) <= w.run.restoreCount() {
-		w.eras = append(w.eras, slices.Clone(*w.ledger()))
+		w.endEra()
 	}
 	l := w.ledger()
 	if number >= len(*l) {
@@ -152,6 +155,16 @@ func (w *writer) connect(ctx context.Context) (err error) {
 		(*l)[number].by = min((*l)[number].by, position)
 	}
 	return nil
+}
+
+// endEra starts the next era's ledger. A restore leaves no way to learn whether the last transaction
+// had committed, if it got no answer. So a client may have seen it, and none is late without it.
+func (w *writer) endEra() {
+	next := slices.Clone(*w.ledger())
+	if s, unanswered := w.attempts[w.latest]; unanswered {
+		*w.ledger() = append(*w.ledger(), commit{state: s, by: math.MaxUint64, confirmed: time.Now().AddDate(1, 0, 0)})
+	}
+	w.eras, w.latest = append(w.eras, next), -1
 }
 
 func (w *writer) disconnect() {
