@@ -33,7 +33,7 @@ type Config struct {
 
 	PollBatch       int `default:"25" help:"How many subscriptions one polling statement answers."`
 	PollConnections int `default:"6" help:"How many polling statements run at once."`
-	ZeroWorkers     int `default:"3" help:"How many sync workers Zero runs."`
+	ZeroWorkers     int `default:"2" help:"How many sync workers Zero runs."`
 
 	DB       string `required:"" env:"PEERS_DB" help:"A superuser's URL of a throwaway PostgreSQL on this machine."`
 	Fanlight string `required:"" env:"PEERS_FANLIGHT" type:"existingfile" help:"The fanlight command."`
