@@ -43,7 +43,7 @@ So it is not scheduling. A node needs about 1.4 cores, the network about 0.4, an
 while it evicts everyone's cache. We suspect that four virtual cores are two physical ones, and did not
 check.
 
-## What should work
+## What we planned
 
 Put rows in slabs of 256 KiB or more. A few thousand slabs' metadata stays in the cache, which makes
 every row pointer cheap to mark, in the store, the log and the windows alike. It needs two things that
@@ -56,3 +56,58 @@ we did not have time to do safely:
 Less garbage would also make cycles rarer. A node makes about 56 MB a second without TLS. The largest
 parts are the copy-on-write leaves of the indexes, and opening windows, whose garbage we have since cut by
 a half to two thirds.
+
+## What we built
+
+Each line is one run of 150 to 260 s with a quarter of `peak`: five nodes of 4 virtual cores, each with a full node's
+load, and TLS. They are on the same machines, in this order, and each has other people's changes too. So they show a
+direction, and no one line proves its change.
+
+| Change | A cycle comes every | Its marking lasts | p99 |
+|---|---|---|---|
+| Rows in slabs | 30 to 45 s | 0.8 to 2.0 s | 140 ms; 94 ms |
+| Leaves and decoded entries used again; [staging](large-transactions.md#staging) | 75 to 120 s | 0.6 to 2.6 s | 100 ms |
+| The same with `GOGC=200`, so that only Go's two-minute cycle runs | 120 s | 1.7 to 2.9 s | 70 ms |
+| Leaves cut from chunks; [a fifth of the objects in windows](windows.md); no goroutine for an idle socket | 80 to 120 s | 0.2 to 1.8 s | 70 ms |
+| Inner nodes used again; [the load's own collector stopped](load-generator.md#its-own-collector-and-its-clocks) | 55 to 100 s | 0.4 to 1.8 s | 64 ms |
+
+In the last run the 40,000-row transaction made nine tenths of the slowest per cent.
+
+**Slabs** are ordinary Go memory, and are never written twice, so a row that anyone holds stays good. Memory outside the
+heap would have halved the collector's headroom, but one row kept too long would then read as another user's. Only a
+slab's *current* rows are moved. Its others die at the horizon, which is also when the slab can go, so readers need no
+retry and vacuum need not know about slabs. Windows copy what they keep.
+
+**Leaves** could not wait for the horizon: 15 MB a second for 65 s is a gigabyte. So readers count themselves in and out
+of a tree. This is the one place where a mistake would give wrong rows, and it is kept inside one small package.
+
+CPU for one collection of ten million rows after 1.3 million commits, on a busy 32-core machine:
+
+| | tables | tables and the minute's log |
+|---|---|---|
+| a pointer for each row, at random | 2.7 to 3.0 s | not measured |
+| slabs | 0.43 s | 0.60 s |
+| slabs, and leaves in chunks | 0.10 s | 0.29 s |
+
+## Wrong guesses, the second time
+
+- We expected slabs to end the problem. They left 1 to 2 s of marking, because the cost follows the number of objects
+  and pointers, at about 0.4 µs an object on these machines, and windows had three million.
+- A pointer into a slab is not free either. Go finds its span in a table with an entry for each 8 KiB of heap, and that
+  table is 6 MB.
+- Go's two-minute cycle uses no idle workers, so we expected it to be gentle. A slow node still filled all four cores:
+  write barriers took a third of a core. A quarter of their bulk came from unpacking leaves, which a single edit no longer does.
+- Without the newer collector (`GOEXPERIMENT=nogreenteagc`), marking took 1.9 and 2.3 s against 1.7 to 2.9 s.
+- Huge pages on two of five nodes showed nothing, again.
+- Free leaves first served only their own size. Full leaves split, nothing asked for their size again, and the heap grew by
+  230 MB.
+- Compaction was paced by ops. A review showed that wide rows outran it, and it is now paced by bytes.
+
+## What is left
+
+A node makes about 22 MB of garbage a second, and the reader 35. On a node whose host is busy, a cycle still overloads it for
+one or two seconds. Its tunnel then drops packets, and a retransmission costs a client 200 ms or more. The log's six million
+pointers could become places in slabs, and the reader could shed its clients. Neither is built.
+
+These virtual machines take about 3 ms for each MB that a process touches for the first time. Touching all memory beforehand did not
+help, as the host takes free pages back. So a node is slower in its first four minutes, until its heap stops growing.

@@ -88,6 +88,18 @@ Parts cross the relay while eight times their bytes come from PostgreSQL, so the
 
 Marking unchanged values in `fanlight.control` broke the stream, since the reader keeps no older copy of that row. A test of a large transaction that also updates it found that.
 
+## Staging
+
+On nodes of 4 virtual cores, `Apply` took 15 to 25 ms of the stall, and two thirds of that was finding and completing the
+rows. A transaction holds its rows locked, so that work can be done on each part as it arrives. With it, `Apply` took 5 to 10 ms
+on the same machines, once their heaps had stopped growing.
+
+The first design checked the guesses all together, and gave up if one had gone stale. By arithmetic about three would in every
+update, from commits that were just ahead of it in the log, so each is now made again by itself.
+
+A review then found wrong rows: when staging gave up, as for an insert among the updates, it left its changes in memory that
+the ordinary path took to be zero. Our test had compared outcomes only on a fresh store.
+
 ## The commits behind it
 
 `Apply` spends a small commit's time on cache misses that wait for each other. `Store.Prefetch` first walks the paths of a batch's commits side by side. With two nodes of each kind in one cluster at 20,000 tx/s, applying took 0.26 to 0.27 core without it and 0.20 to 0.21 with it. Each edit of an index still copies a leaf.

@@ -34,3 +34,13 @@ Drawing and encoding values did not show.
 Taking the midpoint of a round trip gives two processes of one machine a small false offset. The bounds from many round
 trips always contain the true offset, so the benchmark takes the value nearest zero within them, and reports the rest as
 the error.
+
+## Its own collector, and its clocks
+
+The timeline showed each node's clients slow in turn, exactly two minutes apart, while the nodes were idle. It was the workers'
+own collections: 12,500 clients share one heap, and waited 100 to 250 ms. Raising `GOGC` from 300 to 1,000 changed nothing,
+since Go collects every two minutes anyway. A worker now collects after 512 KiB for each user. That removes a delay that real
+clients would not have, and it also removes any that they would have from their own small heaps.
+
+The machines' clocks drifted apart by up to 6 ms in five minutes, and one offset for the whole run erred by that much in either
+direction. The offset is now interpolated, and the stated error fell from 5.0 to 2.2 ms on the same machines.

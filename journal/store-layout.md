@@ -40,6 +40,8 @@ There is no hash index on the key. A cold point read is mostly cache misses, and
 
 ## The collector
 
+This section is the first design, and its guess was wrong: see [the collector](collector.md).
+
 Each version points to its row's own allocation. The other choice was slabs, where one row that a window keeps for hours holds a whole slab, unless every read copies.
 
 | 10 million rows | CPU for one collection | wall, 4 cores |
