@@ -36,11 +36,12 @@ To see whether the short run in CI can fail, three faults were planted in turn: 
 
 ## Fresh seeds, and larger tables
 
-After the windows, the planner, the store and the source had been reworked, `-seed 73000` gave:
+After the windows, the planner, the store and the source had been reworked, `-seed 73000` gave the first line. `-seed 76000`, after the fixes below, gave the second.
 
 | steps | comparisons | with rows | changes of an answer | resumes | queries | refused | differences |
 |---|---|---|---|---|---|---|---|
 | 100,000 | 2,053,432 | 1,178,866 | 171,295 | 5,464 | 51,801 | 0 | 0 |
+| 100,000 | 2,054,278 | 1,173,764 | 168,981 | 5,579 | 51,907 | 0 | 0 |
 
 The plain executor's test with `-seed 74000` ran 99,849 steps and 411,893 queries, with none wrong or refused. Two of its 1,000 seeds stopped early, because PostgreSQL 18.6 rejected the query with `42803`. Both group by the merged column of a `FULL JOIN … USING` and read it in a subquery in `HAVING`.
 

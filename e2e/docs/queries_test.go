@@ -34,6 +34,7 @@ func TestSQLPage(t *testing.T) {
 	if out := sh.Run(page.Take("fanlight explain")); !strings.Contains(out, "assigned") {
 		t.Errorf("explain names no policy:\n%s", out)
 	}
+	listTests(t, newShell(t), page.Take("go test"))
 }
 
 func TestFunctionsPage(t *testing.T) {
