@@ -33,7 +33,7 @@ func (r *rig) expectCount(v *viewer, last int) {
 		want = append(want, strconv.Itoa(n+1))
 	}
 	if got := v.values("update"); !slices.Equal(got, want) {
-		r.t.Errorf("the steps were %q, want 1 to %d", got, last)
+		r.t.Errorf("the steps were %q, want 1 to %d; the resets past the history were %q", got, last, v.values("reset expired"))
 	}
 }
 

@@ -244,9 +244,10 @@ func (r *Run) Finish(ctx context.Context) (*Report, error) {
 		r.record.ledgers = append(r.record.ledgers, w.eras)
 	}
 	r.record.rolesChange = r.config.RolesChange
+	report := r.record.judge()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptTimeout)
 	defer cancel()
-	return r.record.judge(), r.exec(ctx, "DROP SCHEMA @ CASCADE")
+	return report, r.exec(ctx, "DROP SCHEMA @ CASCADE")
 }
 
 // Close ends the run without a verdict. It may follow Finish.
