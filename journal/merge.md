@@ -42,5 +42,7 @@ or with a very hot result, and is no way to make a node cheaper.
   the client had been told a position that had it. The audit now records each move of a merging connection, and checks
   the result there. In `TestWideCommitsAreOvertakenAmidFaults`, which undoes commits on purpose, the first search gave 101 such
   reports and this one gives none. The first run's record was not kept, so that report itself is not explained.
+- That audit still took an update with no span to cover everything since the last move, so a silent merge passed.
+  Such an update now covers one commit.
 - A stretch in which every change is undone ends in progress, with no span. An empty step could name it, but both
   libraries would show that as progress too.

@@ -112,6 +112,8 @@ func TestMergeExcusesOnlyWhatIsUndoneByTheNextMove(t *testing.T) {
 		{"undone after progress", []delivery{honest[0], {commit: 1}, {commit: 3}, last}, map[int]int{5: 4}, "a step is missing"},
 		{"undone before a span", []delivery{honest[0], last}, map[int]int{5: 4}, "a step is missing"},
 		{"a span that starts late", []delivery{honest[0], {commit: 3}, last}, map[int]int{5: 5}, "a step is missing"},
+		{"two commits with no span", []delivery{honest[0], {commit: 3}, last}, map[int]int{}, "a step is missing"},
+		{"undone before a step with no span", []delivery{honest[0], honest[3], honest[4]}, map[int]int{}, "a step is missing"},
 		{"a span that starts early", []delivery{honest[0], {commit: 3}, last}, map[int]int{5: 1}, "has a span from"},
 	} {
 		for _, stretch := range []int{1, 2, stretchCommits} {

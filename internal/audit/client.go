@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -110,7 +111,11 @@ func (c *Client) observe(e *client.Event) {
 		c.record.Broken = broken
 	}
 	if c.merge && c.record.Depth == Commits && e.Position > c.record.Position {
-		c.record.Moves = append(c.record.Moves, Move{First: e.First, Position: e.Position})
+		move := Move{First: e.First, Position: e.Position}
+		if hasUpdates(e) {
+			move.First = cmp.Or(e.First, e.Position)
+		}
+		c.record.Moves = append(c.record.Moves, move)
 	}
 	c.history, c.record.Position = e.History, max(c.record.Position, e.Position)
 	for i := range e.Changes {
@@ -145,7 +150,6 @@ func (c *Client) observe(e *client.Event) {
 // chain describes how an event breaks the chain of positions, if it does. An update is a commit of
 // its own, so it must be past every position that the connection has been told of.
 func (c *Client) chain(e *client.Event) string {
-	updates := slices.ContainsFunc(e.Changes, func(change client.Change) bool { return change.Kind == client.ChangeUpdate })
 	switch failure, _ := errors.AsType[*client.Error](e.Err); {
 	case failure != nil && sqlerr.Code(failure.Code) == sqlerr.ProtocolViolation:
 		return failure.Message
@@ -153,12 +157,16 @@ func (c *Client) chain(e *client.Event) string {
 		return fmt.Sprintf("the history changed at %s", c.record.Position)
 	case e.Position < c.record.Position:
 		return fmt.Sprintf("the position went back from %s to %s", c.record.Position, e.Position)
-	case e.Position == c.record.Position && updates:
+	case e.Position == c.record.Position && hasUpdates(e):
 		return fmt.Sprintf("an update came at %s, where the connection already was", e.Position)
 	case e.First != 0 && (!c.merge || e.First <= c.record.Position || e.First > e.Position):
 		return fmt.Sprintf("the step from %s to %s has a span from %s", c.record.Position, e.Position, e.First)
 	}
 	return ""
+}
+
+func hasUpdates(e *client.Event) bool {
+	return slices.ContainsFunc(e.Changes, func(change client.Change) bool { return change.Kind == client.ChangeUpdate })
 }
 
 // Refused reports whether an error turns a subscription away for want of resources. Any other is

@@ -38,7 +38,8 @@ type Record struct {
 
 // Move is a step or progress that took a connection to a later position.
 type Move struct {
-	// First is the first commit of the span that it names, or zero.
+	// First is the first commit of its span, or zero if it has no update. An update that names no span
+	// covers one commit.
 	First, Position lsn.Position
 }
 
