@@ -17,7 +17,7 @@ The engine has goroutines, so it could not be a state machine of the same kind. 
 
 Clients are judged by a model of the three queries in plain Go. My first check was wrong for a client that merges: changes that cancel out rightly send it nothing.
 
-It found one fault. When a restore took the nodes' disks back too, nobody noticed, and a client that was ahead was refused as such until the primary overtook it (seeds 3,971 and 6,275, in runs for a planted bug, which thus seemed to be found and was not). Starting a new history on a client's word would let any client reset all others. A reset to a lower position in the same history would break the protocol's one rule about positions. So a node that can prove that the position does not exist resets the client to a history that nobody follows, and the next resume resets it back. A client that the primary has already overtaken gets `mismatch`, as happened 130 times in 10,000 seeds.
+It found one fault. When a restore took the nodes' disks back too, nobody noticed, and a client that was ahead was refused as such until the primary overtook it (seeds 3,971 and 6,275, in runs for a planted bug, which thus seemed to be found and was not). Starting a new history on a client's word would let any client reset all others. A reset to a lower position in the same history would break the protocol's one rule about positions. So a node that can prove that the position does not exist resets the client to a history that nobody follows, and the next resume resets it back. A client that the primary had already overtaken got `mismatch`, 130 times in 10,000 seeds. Its commit time now gives it the reset `history`. The simulation requires a reset there, also if the results are the same in both pasts.
 
 ## Runs
 

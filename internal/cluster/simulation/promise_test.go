@@ -48,6 +48,9 @@ func (c *client) checkNoGap(step *delivery.Step, to *commit) {
 		c.violate("changed history with no reset")
 		return
 	}
+	if to.at(c.at.Position) != c.at {
+		c.violate("went on from the lost commit at %s with no reset", c.at.Position)
+	}
 	if len(step.Updates) > 0 && step.Position == c.at.Position {
 		c.violate("got the commit at %s twice", step.Position)
 	}
