@@ -125,6 +125,13 @@ func TestBadInputDelaysNobodyElse(t *testing.T) {
 					wantFailure(t, err, bad.code, bad.mentions)
 				})
 			}
+			b.endure(t, "a long array that is hashed", func(t *testing.T, c *client.Client) {
+				result, err := c.Subscribe(client.Query{SQL: "SELECT count(*) FROM items WHERE name <> ALL (string_to_array(repeat('x,', 400000), ','))"}).Wait(bounded(t))
+				check(t, err)
+				if got := result.Rows[0][0].Text; got != "50000" {
+					t.Errorf("the count is %s, want 50000", got)
+				}
+			})
 			b.endure(t, "too many subscriptions", subscribeTooOften)
 			b.endure(t, "many large plans", func(t *testing.T, c *client.Client) {
 				for i := range 100 {
