@@ -45,6 +45,9 @@ no progress either, and the client marks the result itself.
 
 ## Wrong guesses
 
+- That nobody can tell whether a transaction had committed, once a crash has lost its answer and a restore has
+  erased it. The checker accepted it unseen, which would have hidden a delivered commit that was never durable.
+  The crashed disk can tell, so the tests now recover it at another address first.
 - That a resume just past `--history` is reset. A node forgets 512 commits at a time, so an idle
   one replayed much more. The test first got 1,100 extra commits. A later check took those out
   again, and made the engine compare times, since the documents promised the reset.

@@ -14,6 +14,8 @@ import (
 type database struct {
 	dir                string
 	crash, stop, start func()
+	// aside runs a stopped primary at another address, while its argument runs.
+	aside func(func(url string))
 	// capSlot makes the primary give up a slot that is a few MiB behind, at the latest on recycle.
 	capSlot, recycle func()
 }
@@ -29,6 +31,12 @@ func standIn(t *testing.T, config local.Config) (*local.Cluster, database) {
 	db.start = func() {
 		check(t, primary.Start())
 		check(t, primary.WaitReady(bounded(t)))
+	}
+	db.aside = func(use func(string)) {
+		moved, err := local.Start(bounded(t), local.Config{Binary: config.Binary, Nodes: 1, Dir: cluster.Dir})
+		check(t, err)
+		defer func() { check(t, moved.Close()) }()
+		use(moved.DB)
 	}
 	db.capSlot = func() {
 		primary.Env["FANLIGHT_MAX_SLOT_MIB"] = "2"
@@ -47,6 +55,7 @@ func postgreSQL(t *testing.T, config local.Config) (*local.Cluster, database) {
 	check(t, err)
 	return cluster, database{
 		dir: dir, crash: func() { server.Crash(t) }, stop: func() { server.Stop(t) }, start: func() { server.Restart(t) },
+		aside: func(use func(string)) { server.Aside(t, use) },
 		capSlot: func() {
 			pgtest.Exec(t, cluster.DB, "ALTER SYSTEM SET max_slot_wal_keep_size = '2MB'")
 			pgtest.Exec(t, cluster.DB, "SELECT pg_reload_conf()")

@@ -82,7 +82,10 @@ func (r *rig) backUp(run *checker.Run) (restore func()) {
 	r.db.start()
 	r.settle(run)
 	time.Sleep(time.Second)
-	return func() { copyDir(r.t, backup, r.db.dir) }
+	return func() {
+		r.db.aside(func(url string) { check(r.t, run.Restoring(bounded(r.t), url)) })
+		copyDir(r.t, backup, r.db.dir)
+	}
 }
 
 func TestARestoredPrimaryStartsANewHistory(t *testing.T) {
@@ -92,7 +95,6 @@ func TestARestoredPrimaryStartsANewHistory(t *testing.T) {
 		restore := r.backUp(run)
 		r.db.crash()
 		restore()
-		run.Restored()
 		r.db.start()
 		r.settle(run)
 		check(t, r.WaitReady(bounded(t)))
@@ -109,7 +111,6 @@ func TestAReaderThatSleptThroughARestoreJoinsTheNewHistory(t *testing.T) {
 		check(t, reader.Pause())
 		r.db.crash()
 		restore()
-		run.Restored()
 		r.db.start()
 		r.settle(run)
 		check(t, reader.Resume())
@@ -134,7 +135,6 @@ func TestARestoreIsNoticedAfterThePrimaryHasOvertakenTheNodes(t *testing.T) {
 		reached := r.position()
 		r.db.crash()
 		restore()
-		run.Restored()
 		r.db.start()
 		eventually(t, "the primary to pass its old position", func() bool { time.Sleep(100 * time.Millisecond); return r.position() > reached })
 		r.start(r.Nodes...)

@@ -158,6 +158,19 @@ func (s *Server) Restart(t testing.TB) {
 	}
 }
 
+// Aside runs a stopped server at another address, where its clients cannot find it, while use runs.
+func (s *Server) Aside(t testing.TB, use func(url string)) {
+	t.Helper()
+	port := s.port
+	for s.port == port {
+		s.port = freePort()
+	}
+	s.Restart(t)
+	use(s.URL())
+	s.Crash(t)
+	s.port = port
+}
+
 func (s *Server) signal(signal os.Signal) {
 	if s.process != nil {
 		_ = s.process.Signal(signal) // It fails only if the server has already exited.

@@ -55,8 +55,10 @@ type Run struct {
 	acting     errgroup.Group // the writers and the users' habits, which end at stop
 	background sync.WaitGroup // what ends at cancel
 
-	mutex  sync.Mutex // guards the record's restores, stalls and faults
+	mutex  sync.Mutex // guards eraEnds and the record's restores, stalls and faults
 	record record
+	// eraEnds has, for each restore, each lane's last commit on the disk that was given up.
+	eraEnds [][]journalEntry
 }
 
 // Start creates the tables and starts the load. It returns when every client has its first results.
@@ -157,18 +159,31 @@ func (r *Run) exec(ctx context.Context, sql string) error {
 	return conn.Exec(ctx, r.qualify(sql)).Close()
 }
 
-// Restored tells the run that the primary has been put back to its past, so that the commits which
-// it has lost are no fault. Call it while the primary is down.
-func (r *Run) Restored() {
+// Restoring tells the run that the primary is about to be put back to its past, so that the commits
+// which it loses are no fault. Call it while the primary is down. db is the URL of a server that has
+// recovered from the disk that is given up, and that neither the nodes nor the writers can find.
+func (r *Run) Restoring(ctx context.Context, db string) error {
+	conn, err := pgconn.Connect(ctx, db)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	lasts := make([]journalEntry, len(r.writers))
+	for lane := range lasts {
+		if lasts[lane], _, err = r.lastEntry(ctx, conn, lane); err != nil {
+			return err
+		}
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.record.restores = append(r.record.restores, time.Now())
+	r.record.restores, r.eraEnds = append(r.record.restores, time.Now()), append(r.eraEnds, lasts)
+	return nil
 }
 
-func (r *Run) restoreCount() int {
+func (r *Run) endedEras() [][]journalEntry {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(r.record.restores)
+	return r.eraEnds
 }
 
 func (r *Run) report(promise Promise, format string, args ...any) {

@@ -33,8 +33,6 @@ type writer struct {
 	eras []ledger
 	// attempts are the transactions that were sent as the next commit and got no answer, by nonce.
 	attempts map[int64]state
-	// latest is the nonce of the last transaction that was sent.
-	latest int64
 	// reached is the position of the last commit, for other goroutines.
 	reached atomic.Uint64
 	count   atomic.Int64
@@ -89,8 +87,8 @@ func (w *writer) attempt(ctx context.Context) error {
 		next = before.next(w.random)
 	}
 	next.nonce = rand.Int64()
-	w.attempts[next.nonce], w.latest = next, next.nonce
-	_, position, err := w.exec(ctx, next.transaction(w.lane, before))
+	w.attempts[next.nonce] = next
+	_, position, err := w.run.execAt(ctx, w.conn, next.transaction(w.lane, before))
 	if err != nil {
 		return err
 	}
@@ -105,9 +103,9 @@ func (w *writer) confirm(s state, by client.Position) {
 	w.count.Add(1)
 }
 
-// exec runs statements and then reads the database's position. It returns the first statement's rows.
-func (w *writer) exec(ctx context.Context, sql string) ([][][]byte, client.Position, error) {
-	results, err := w.conn.Exec(ctx, w.run.qualify(sql)+"SELECT pg_current_wal_lsn()").ReadAll()
+// execAt runs statements and then reads the database's position. It returns the first statement's rows.
+func (r *Run) execAt(ctx context.Context, conn *pgconn.PgConn, sql string) ([][][]byte, client.Position, error) {
+	results, err := conn.Exec(ctx, r.qualify(sql)+"SELECT pg_current_wal_lsn()").ReadAll()
 	if err != nil {
 		return nil, 0, err
 	}
@@ -115,56 +113,71 @@ func (w *writer) exec(ctx context.Context, sql string) ([][][]byte, client.Posit
 	return results[0].Rows, position, err
 }
 
+// journalEntry identifies a commit that a database holds.
+type journalEntry struct {
+	number int
+	nonce  int64
+}
+
+// lastEntry reads a lane's last commit, with the number -1 if there is none, and the database's position.
+func (r *Run) lastEntry(ctx context.Context, conn *pgconn.PgConn, lane int) (journalEntry, client.Position, error) {
+	rows, position, err := r.execAt(ctx, conn, fmt.Sprintf("SELECT number, nonce FROM @.journal WHERE lane = %d ORDER BY number DESC LIMIT 1;", lane))
+	if err != nil || len(rows) == 0 {
+		return journalEntry{number: -1}, position, err
+	}
+	number, numberErr := strconv.Atoi(string(rows[0][0]))
+	nonce, nonceErr := strconv.ParseInt(string(rows[0][1]), 10, 64)
+	return journalEntry{number, nonce}, position, errors.Join(numberErr, nonceErr)
+}
+
 // connect brings the ledger in line with what the database holds, and reports what it has lost.
 func (w *writer) connect(ctx context.Context) (err error) {
 	if w.conn, err = pgconn.Connect(ctx, w.run.config.DB); err != nil {
 		return err
 	}
-	rows, position, err := w.exec(ctx, fmt.Sprintf("SELECT number, nonce FROM @.journal WHERE lane = %d ORDER BY number DESC LIMIT 1;", w.lane))
+	last, position, err := w.run.lastEntry(ctx, w.conn, w.lane)
 	if err != nil {
 		return err
 	}
-	number, nonce := -1, int64(0)
-	if len(rows) > 0 {
-		var numberErr, nonceErr error
-		number, numberErr = strconv.Atoi(string(rows[0][0]))
-		nonce, nonceErr = strconv.ParseInt(string(rows[0][1]), 10, 64)
-		if err := errors.Join(numberErr, nonceErr); err != nil {
-			return err
-		}
-	}
-	restored := len(w.eras) <= w.run.restoreCount()
-	for len(w.eras) <= w.run.restoreCount() {
-		w.endEra()
+	restores := w.run.endedEras()[len(w.eras)-1:]
+	for _, lasts := range restores {
+		w.endEra(lasts[w.lane])
 	}
 	l := w.ledger()
-	if number >= len(*l) {
-		s, sent := w.attempts[nonce]
+	if last.number >= len(*l) {
+		s, sent := w.attempts[last.nonce]
 		if !sent {
-			return fmt.Errorf("the database holds commit %d, which the writer did not send", number)
+			return fmt.Errorf("the database holds commit %d, which the writer did not send", last.number)
 		}
 		w.confirm(s, position)
 		return nil
 	}
-	if lost := len(*l) - 1 - number; lost > 0 && !restored {
-		w.run.report(Durable, "lane %d: the database lost the %d confirmed commits after number %d", w.lane, lost, number)
+	if len(restores) == 0 {
+		w.reportLost(last)
 	}
-	*l = (*l)[:number+1]
-	if number >= 0 {
+	*l = (*l)[:last.number+1]
+	if last.number >= 0 {
 		// A restored database uses its later positions again.
-		(*l)[number].by = min((*l)[number].by, position)
+		(*l)[last.number].by = min((*l)[last.number].by, position)
 	}
 	return nil
 }
 
-// endEra starts the next era's ledger. A restore leaves no way to learn whether the last transaction
-// had committed, if it got no answer. So a client may have seen it, and none is late without it.
-func (w *writer) endEra() {
+func (w *writer) reportLost(last journalEntry) {
+	if lost := len(*w.ledger()) - 1 - last.number; lost > 0 {
+		w.run.report(Durable, "lane %d: the database lost the %d confirmed commits after number %d", w.lane, lost, last.number)
+	}
+}
+
+// endEra starts the next era's ledger. If the era's last durable commit got no answer, a client may
+// have seen it. None is late without it, since the nodes may never have been sent it.
+func (w *writer) endEra(last journalEntry) {
+	w.reportLost(last)
 	next := slices.Clone(*w.ledger())
-	if s, unanswered := w.attempts[w.latest]; unanswered {
+	if s, unanswered := w.attempts[last.nonce]; unanswered {
 		*w.ledger() = append(*w.ledger(), commit{state: s, by: math.MaxUint64, confirmed: time.Now().AddDate(1, 0, 0)})
 	}
-	w.eras, w.latest = append(w.eras, next), -1
+	w.eras = append(w.eras, next)
 }
 
 func (w *writer) disconnect() {
