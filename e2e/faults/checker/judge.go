@@ -135,10 +135,13 @@ func (j *judge) move(e *event) {
 	}
 	before := j.number
 	j.explain(e)
-	if newHistory || j.trace.merge && e.first != 0 {
+	if newHistory {
 		return
 	}
 	for number := before + 1; number < j.number; number++ {
+		if j.trace.merge && e.first != 0 && j.ledger[number].by >= e.first {
+			return // This commit may be in the span, and so are those after it.
+		}
 		for s, rows := range unbroken {
 			if j.answer(number, s) != rows {
 				j.fault(Unskipped, e, "it went from commit %d to %d, and commit %d changed %q", before, j.number, number, queries[s.query].name)

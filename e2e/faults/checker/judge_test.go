@@ -87,6 +87,10 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 			t.merge, t.events[11].first = true, t.events[10].position
 			mergeSteps(t)
 		}, ""},
+		"a merge's span starts late": {func(_ *record, t *trace) {
+			t.merge, t.events[11].first = true, t.events[11].position
+			mergeSteps(t)
+		}, Unskipped},
 		"roles change, and a merge is silent": {func(r *record, t *trace) { r.rolesChange = true; mergeSteps(t) }, Unskipped},
 		"roles change, and a merge is named": {func(r *record, t *trace) {
 			r.rolesChange, t.events[11].first = true, t.events[10].position
