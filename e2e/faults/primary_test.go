@@ -82,10 +82,12 @@ func (r *rig) backUp(run *checker.Run) (restore func()) {
 	r.db.start()
 	r.settle(run)
 	time.Sleep(time.Second)
-	return func() {
-		r.db.aside(func(url string) { check(r.t, run.Restoring(bounded(r.t), url)) })
-		copyDir(r.t, backup, r.db.dir)
-	}
+	return func() { copyDir(r.t, backup, r.db.dir) }
+}
+
+// announceRestore lets the checker read the crashed primary's disk before it is given up.
+func (r *rig) announceRestore(run *checker.Run) {
+	r.db.aside(func(url string) { check(r.t, run.Restoring(bounded(r.t), url)) })
 }
 
 func TestARestoredPrimaryStartsANewHistory(t *testing.T) {
@@ -94,6 +96,7 @@ func TestARestoredPrimaryStartsANewHistory(t *testing.T) {
 		run := r.record()
 		restore := r.backUp(run)
 		r.db.crash()
+		r.announceRestore(run)
 		restore()
 		r.db.start()
 		r.settle(run)
@@ -110,6 +113,7 @@ func TestAReaderThatSleptThroughARestoreJoinsTheNewHistory(t *testing.T) {
 		restore, reader := r.backUp(run), r.withRole("reader")
 		check(t, reader.Pause())
 		r.db.crash()
+		r.announceRestore(run)
 		restore()
 		r.db.start()
 		r.settle(run)
@@ -134,6 +138,7 @@ func TestARestoreIsNoticedAfterThePrimaryHasOvertakenTheNodes(t *testing.T) {
 		}
 		reached := r.position()
 		r.db.crash()
+		r.announceRestore(run)
 		restore()
 		r.db.start()
 		eventually(t, "the primary to pass its old position", func() bool { time.Sleep(100 * time.Millisecond); return r.position() > reached })
