@@ -34,6 +34,8 @@ type client struct {
 	commitMicros int64
 	// results has the rows of each query that has had a first result, by its place in queries.
 	results map[uint32][]pair
+	// damaged is set from when the client spoils a result until it is reset.
+	damaged bool
 }
 
 // withClients runs a story in a synctest bubble, after which the clients must recover.
@@ -71,6 +73,9 @@ func (c *client) tick() {
 	case !c.settling && w.rng.IntN(15) == 0:
 		c.leave()
 		c.awayUntil = w.now + w.between(0, 3*retain>>w.rng.IntN(10))
+		if rows, held := c.results[0]; held && w.now/ms%16 == 0 {
+			c.results[0], c.damaged = append(rows, pair{}), true
+		}
 	default:
 		w.runTimers()
 		current.deliverSoon()
@@ -172,7 +177,7 @@ func (c *client) apply(step *delivery.Step) {
 		c.results[update.ID] = rows
 	}
 	for _, reset := range step.Resets {
-		c.results[reset.ID] = pairsOf(&reset.Result)
+		c.results[reset.ID], c.damaged = pairsOf(&reset.Result), false
 	}
 }
 

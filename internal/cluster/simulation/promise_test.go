@@ -106,6 +106,8 @@ func (c *client) deserves(reason delivery.Reason, step *delivery.Step, to *commi
 	case delivery.ReasonHistory:
 		// A restore lost the client's commit, and no node that knows of it has met the reader yet.
 		return to.at(c.at.Position) != c.at
+	case delivery.ReasonMismatch:
+		return c.damaged
 	default:
 		return false
 	}
