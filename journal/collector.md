@@ -109,5 +109,7 @@ A node makes about 22 MB of garbage a second, and the reader 35. On a node whose
 one or two seconds. Its tunnel then drops packets, and a retransmission costs a client 200 ms or more. The log's six million
 pointers could become places in slabs, and the reader could shed its clients. Neither is built.
 
+At `peak`, marking took 0.1 to 0.5 s between runs, with the tables alone, and 1 to 3 s under load.
+
 These virtual machines take about 3 ms for each MB that a process touches for the first time. Touching all memory beforehand did not
 help, as the host takes free pages back. So a node is slower in its first four minutes, until its heap stops growing.

@@ -40,6 +40,30 @@ change to how the reader unpacks a large transaction.
 The design that was meant to protect the other users made them wait longer, because the runners took
 the cores that the shards needed.
 
+## Overtaking a wide commit
+
+With the crew, everyone on a node still waited for the bulk update, 80 to 130 ms on 4 virtual cores. Its own deliveries are 0.7% of all,
+so the p99 can afford only 0.3% more, and the waiting users were 0.4 to 0.5%.
+
+The runners had been slow because each moved its routes twice and caught up alone. But a user whom no later commit *reaches* has nothing to
+catch up on. So the users who owe the wide commit now stay on the shard with their offers. Each later commit is probed once more to find
+those that it reaches, and they are paid first. Only one whose routes grow by the wide commit needs a runner. If many do, the shard
+waits as before. That is the other side of this trade-off, and `postpone` chooses between the two.
+
+We had the two take turns within one run, bulk by bulk. This is `slice` with TLS and `--node-cores 4` on a 32-core machine, over loopback,
+with little else running, and six updates each:
+
+| | all wait | later commits overtake |
+|---|---|---|
+| the longest wait of other users | 56 to 91 ms | 42 to 56 ms |
+| the update's last delivery | 55 to 85 ms | 76 to 111 ms |
+| deliveries later than 25 ms, for each update | 6,000 to 8,100 | 5,200 to 7,600 |
+
+We had expected the p99 at `peak` to fall by a fifth, and **we could not show that it does**. There, four updates each way had 245,000 to 354,000
+deliveries later than 50 ms with overtaking, and 239,000 to 510,000 without. The network took 14 ms, and applying and routing the update
+45 to 70 ms on nodes that had just started, so others were late before overtaking began. We kept it because untouched users have the tighter
+target, and because their wait no longer grows with the number of users that a commit reaches.
+
 ## Smaller choices
 
 - **Three shards on four cores.** Each shard probes every change. With four, probing took 5.0 of 53.6
