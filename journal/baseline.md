@@ -27,3 +27,23 @@ than the gain. Without it, the p99 fell from 133 and 159 ms to between 56 and 72
 
 Much of the gain on the bulk transaction is the stand-in's, which now sends it while it runs. See
 [large transactions](large-transactions.md).
+
+## Against `e4098c9`
+
+The same command, on the same kind of machine, alternately. Every run had a limit of 270 s, which was a guess. All three runs of the
+baseline reached it, and their output was lost, so **this comparison has only one side**. Whether they were slow or stuck is not known.
+
+| commit | seed | tx/s | p50 ms | p99 ms | p99.9 ms | bulk ms | engine cores | bytes a delivery | peak MiB | CPU-seconds waited for the host |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `f097cb1` | | stopped | | | | | | | | 8 |
+| `e4098c9` | 3415832526 | 20,000 | 3.3 | 37.4 | 59 | 65 | 1.84 | 78 | 3,604 | 54 |
+| `f097cb1` | | stopped | | | | | | | | 5 |
+| `e4098c9` | 3470189329 | 20,000 | 2.8 | 9.9 | 49 | 63 | 1.68 | 78 | 3,607 | 4 |
+| `f097cb1` | | stopped | | | | | | | | 6 |
+| `e4098c9` | 2736285872 | 20,000 | 2.9 | 8.5 | 45 | 55 | 1.75 | 78 | 3,601 | 2 |
+
+The finished runs took 121 to 128 s, and had 30,000 subscriptions, 3,750 child windows, and nothing wrong, reset or refused.
+
+One later run of the baseline, on a 32-core machine shared with other work, ended in about 150 s with nothing wrong: p50 5.5 ms,
+p99 115 ms, p99.9 228 ms, bulk 303 ms, 2.35 cores and 5,405 MiB, with seed 1645950883. That is close to its runs above, but
+it did not alternate with anything. Repeat the comparison with a longer limit, and keep the log of a run that is stopped.
