@@ -80,7 +80,7 @@ func (c *cell) apply(p *Pass, changes []change) {
 	c.track(changes)
 	for i, ch := range changes {
 		p.yield(i)
-		c.rows.apply(ch)
+		c.rows.update(ch)
 		for index := c.lookups; index != nil; index = index.next {
 			index.apply(ch)
 		}

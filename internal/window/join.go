@@ -134,7 +134,7 @@ func (j *joinOp) group(p *Pass, row value.Row, likely *joinGroup) (*joinGroup, e
 
 func (j *joinOp) apply(p *Pass, dst []change, g *joinGroup, left change) (_ []change, err error) {
 	right := &g.right().rows
-	g.left.apply(left)
+	g.left.update(left)
 	if j.resize(growth(left)); g.left.len == 0 {
 		delete(j.groups, g.right())
 		g.unlink(j.set)

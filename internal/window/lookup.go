@@ -89,7 +89,7 @@ func (c *cell) lookupIndex(columns []int) *lookupIndex {
 func (x *lookupIndex) apply(c change) {
 	if c.Old != "" {
 		key := string(appendKey(nil, c.Old, x.columns))
-		if x.rows[key].apply(change{Old: c.Old}); x.rows[key].len == 0 {
+		if x.rows[key].update(change{Old: c.Old}); x.rows[key].len == 0 {
 			delete(x.rows, key)
 		}
 	}

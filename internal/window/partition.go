@@ -73,7 +73,7 @@ func (o *partitionOp) pull(p *Pass, dst []change) ([]change, error) {
 			continue
 		}
 		if c.Old != "" {
-			touch(o.partOf(p, c.Old)).rows.apply(change{Old: c.Old})
+			touch(o.partOf(p, c.Old)).rows.update(change{Old: c.Old})
 		}
 		if c.New != "" {
 			touch(o.partOf(p, c.New)).rows.insert(c.New)

@@ -318,3 +318,15 @@ func (s *sortedRows) all() iter.Seq[value.Row] {
 func (s *sortedRows) slice() []value.Row {
 	return slices.AppendSeq(make([]value.Row, 0, s.len), s.all())
 }
+
+// update is apply for a caller that needs no ranks. Each of those counts through all the chunks before it.
+func (s *sortedRows) update(c change) {
+	switch {
+	case c.Old == "":
+		s.insert(c.New)
+	case c.New == "":
+		s.removeAt(s.mustFind(c.Old))
+	default:
+		s.replace(s.mustFind(c.Old), s.item(c.New))
+	}
+}
