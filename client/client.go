@@ -16,7 +16,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/fanlight/fanlight/internal/protocol"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/delivery"
-	gt "github.com/fanlight/fanlight/internal/gateway/gatewaytest"
-	"github.com/fanlight/fanlight/internal/lsn"
-	"github.com/fanlight/fanlight/internal/protocol"
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/client"
-	gt "github.com/fanlight/fanlight/internal/gateway/gatewaytest"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 )
 
 // observed is a client whose events are kept as text.

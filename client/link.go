@@ -10,7 +10,7 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"github.com/fanlight/fanlight/internal/protocol"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 // readBufferBytes holds a few ordinary batches. Larger ones are read past the buffer.

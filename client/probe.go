@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/protocol"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 // probeEvery is the longest time between looks at other nodes, and how long each may take.

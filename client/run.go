@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/protocol"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 

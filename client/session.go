@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/protocol"
-	"github.com/fanlight/fanlight/internal/wait"
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 const (

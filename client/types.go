@@ -3,8 +3,8 @@ package client
 import (
 	"time"
 
-	"github.com/fanlight/fanlight/internal/lsn"
-	"github.com/fanlight/fanlight/internal/protocol"
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 // Position is a place in the database's log. It prints as a PostgreSQL LSN, such as 0/16B3748.

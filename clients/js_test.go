@@ -7,10 +7,10 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/auth"
-	"github.com/fanlight/fanlight/internal/jstest"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/testkit"
+	"github.com/fanlight/fanlight/internal/lab/jstest"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/serve/auth"
 )
 
 var program = &testkit.Command{Root: ".."}

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 // lightly keeps a run within two cores. These tests are about answers, and assert no speed.

@@ -8,7 +8,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 func TestLargeCommitsArriveAsWholeStepsOnEveryNode(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 func TestCheckAndExplainNeedNoCluster(t *testing.T) {

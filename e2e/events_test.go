@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 func TestServerSentEvents(t *testing.T) {

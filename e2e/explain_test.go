@@ -9,11 +9,11 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/node"
-	"github.com/fanlight/fanlight/internal/pgtest"
-	"github.com/fanlight/fanlight/internal/sql/sqlgen"
-	"github.com/fanlight/fanlight/internal/testkit"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/sqlgen"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/serve/node"
 )
 
 func TestExplainAgreesWithSubscriptionsOnGeneratedQueries(t *testing.T) {

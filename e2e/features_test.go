@@ -3,8 +3,8 @@ package e2e
 import (
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/bench/features"
-	"github.com/fanlight/fanlight/internal/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/bench/features"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 // The command compares each result with the database's own, and fails if one differs.

@@ -17,12 +17,12 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/cluster/member"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/node/status"
-	"github.com/fanlight/fanlight/internal/pgtest"
-	"github.com/fanlight/fanlight/internal/testkit"
-	"github.com/fanlight/fanlight/internal/wait"
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/serve/node/status"
 )
 
 const tallySchema = "CREATE TABLE tally (id int PRIMARY KEY, n int); INSERT INTO tally VALUES (1, 0); GRANT SELECT ON tally TO authenticated"

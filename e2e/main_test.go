@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/audit"
-	"github.com/fanlight/fanlight/internal/auth"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/testkit"
+	"github.com/fanlight/fanlight/internal/lab/audit"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/serve/auth"
 )
 
 // patience bounds each wait. It is far more than anything here needs on a busy machine.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 func startCostly(t *testing.T, env map[string]string) *local.Cluster {

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/pgtest"
-	"github.com/fanlight/fanlight/internal/testkit"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // lettersSchema is the application of the tests of what operators do. Every value starts with

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/pgtest"
-	"github.com/fanlight/fanlight/internal/sql/sqlgen"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 )
 
 var probeSteps = flag.Int("probe-steps", 10, "the transactions of the test of probes")

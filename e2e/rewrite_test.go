@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 var (

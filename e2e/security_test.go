@@ -19,9 +19,9 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/pgtest"
-	"github.com/fanlight/fanlight/internal/testkit"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func codeOf(err error) string {

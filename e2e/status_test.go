@@ -10,11 +10,11 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/browsertest"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/node/status"
-	"github.com/fanlight/fanlight/internal/pgtest"
-	"github.com/fanlight/fanlight/internal/testkit"
+	"github.com/fanlight/fanlight/internal/lab/browsertest"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/serve/node/status"
 )
 
 const (

@@ -39,7 +39,7 @@ then pushed out, the edits are replaced by a comparison of the two results.
 
 ## Numbers
 
-`go test ./internal/window -run - -bench Inheritance -benchtime 2000x`, old and new alternately, three
+`go test ./internal/live/window -run - -bench Inheritance -benchtime 2000x`, old and new alternately, three
 times on a busy 32-core virtual machine. 200 users each have a top-50 and 19 narrower queries, which all
 become children. Each commit inserts a row at the top and deletes another. The figures are nanoseconds a
 commit for one window.

@@ -24,7 +24,7 @@ shared machine.
 | Make every frequent call without telling the scheduler | 0.02 | Chosen. |
 
 The frequent calls were the clients' reads and writes, the peers' and the replication stream's, and the reader's pause
-between batches, which was a `select` and two `setsockopt`s. None of them need block, so `internal/nonblock` makes them
+between batches, which was a `select` and two `setsockopt`s. None of them need block, so `internal/base/nonblock` makes them
 directly and waits in Go's poller. The pause is now a timerfd. The log's file and new connections still make
 ordinary calls, which cost little because they are rare.
 

@@ -5,7 +5,7 @@ against real PostgreSQL 18 before anything was changed, unless its row says othe
 
 ## What was read
 
-- **Code:** the SQL and Go of `internal/source/setup`, the decoder, the copy, the stream, the slot and
+- **Code:** the SQL and Go of `internal/follow/source/setup`, the decoder, the copy, the stream, the slot and
   the role check; `internal/sql/catalog`; in the planner, the binding of tables, policies, views,
   functions, operators, casts and names, and the pushing down of conditions; the stand-in's roles,
   grants, policies and `COPY`.
@@ -18,7 +18,7 @@ against real PostgreSQL 18 before anything was changed, unless its row says othe
 
 ## The setup and the application's database
 
-The tests are in `internal/source/setup/safety_test.go` and `internal/source/roles_test.go`.
+The tests are in `internal/follow/source/setup/safety_test.go` and `internal/follow/source/roles_test.go`.
 
 | finding | outcome |
 |---|---|

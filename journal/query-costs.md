@@ -20,7 +20,7 @@ First results are always timed, since they take far longer than two clock reads.
 
 ## Measured
 
-`go test ./internal/engine -bench Accounting`, three runs on a busy 32-core machine, with a set that has no work:
+`go test ./internal/live/engine -bench Accounting`, three runs on a busy 32-core machine, with a set that has no work:
 
 | | ns a share |
 |---|---|

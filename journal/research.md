@@ -32,7 +32,7 @@ parent read on or moves out.
 | [The commit that added `confirmed_flush_lsn`](https://postgrespro.com/list/thread-id/1302317) | its message | `restart_lsn`, not the confirmed position, decides what the primary keeps. |
 
 The rest of what we rely on about slots, snapshots, TOAST and DDL is checked by running it: the
-tests in `internal/source` start a real server.
+tests in `internal/follow/source` start a real server.
 
 We left out consensus for the data path. The primary has already ordered the log, and it can settle
 the few questions that need one answer.

@@ -7,7 +7,7 @@ other work. The table has a million rows of six columns.
 
 `ALTER COLUMN … TYPE`, a volatile default, `CREATE TABLE AS`, `SET LOGGED` and a renamed enum label
 change what a table reads as, and the log carries no row for it. A new or dropped key changes how
-later log records find their rows. `internal/source/testdata` has a step for each.
+later log records find their rows. `internal/follow/source/testdata` has a step for each.
 
 ## Options
 
@@ -80,7 +80,7 @@ things keep it small.
 
 ### What nearly went wrong
 
-These were found on paper or are pinned by tests in `internal/source/recopy_test.go`.
+These were found on paper or are pinned by tests in `internal/follow/source/recopy_test.go`.
 
 - Holding the snapshot while sending at a gentle pace would hold `ACCESS SHARE` for seconds. The next
   statement of the same migration would wait for it, and the application behind that. So the table is

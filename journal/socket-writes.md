@@ -84,7 +84,7 @@ epoll set and ends, and input or a deadline starts another. `crypto/tls` survive
 the reader asks whether anything is still buffered. The handshakes and the requests stay ordinary blocking code.
 Other systems keep the goroutine, and so does the build tag `goroutines`.
 
-`go test -run '^$' -bench . -benchtime 20x -cpu 4 ./internal/gateway/cost`, at `975f634`: 12,500 sockets over loopback,
+`go test -run '^$' -bench . -benchtime 20x -cpu 4 ./internal/serve/gateway/cost`, at `975f634`: 12,500 sockets over loopback,
 25,000 steps a second with the skew above, and real clients in another process. The floor writes one ready-made frame
 for each step, and no progress. The four benchmarks ran at once, on 8 cores each, of an otherwise idle 32-core AMD EPYC
 virtual machine. The two builds alternated three times. These are medians, with the range.

@@ -21,7 +21,7 @@ There is no hash index on the key. A cold point read is mostly cache misses, and
 
 ## Measured
 
-`GOMAXPROCS=4 go test -run xxx -bench . ./internal/store`, on a 32-core AMD EPYC virtual machine that other builds kept busy (load average 20 to 50). The table has 10 million rows of 100 bytes and two secondary indexes. Rows are allocated in random order and updates are spread over the whole table, which is the worst case for the cache.
+`GOMAXPROCS=4 go test -run xxx -bench . ./internal/tables/store`, on a 32-core AMD EPYC virtual machine that other builds kept busy (load average 20 to 50). The table has 10 million rows of 100 bytes and two secondary indexes. Rows are allocated in random order and updates are spread over the whole table, which is the worst case for the cache.
 
 | | measured | aim |
 |---|---|---|

@@ -64,7 +64,7 @@ at `slice`. They also took 30% of its CPU, nearly all in cache misses. Three thi
 
 What follows from the plan alone moved into a recipe that all users share.
 
-`go test ./internal/window -run - -bench Share -benchtime 1x` has 12,500 users and 30,000 windows of
+`go test ./internal/live/window -run - -bench Share -benchtime 1x` has 12,500 users and 30,000 windows of
 Tallyhouse. Old and new ran alternately, three times, with `GOMAXPROCS=4` on a busy 32-core virtual machine.
 
 | | before | after |
@@ -92,7 +92,7 @@ kinds of commit, and stayed.
 
 ## A commit's cost follows what it changes
 
-`go test ./internal/window -run - -bench IdleWindows -benchtime 4000x`, three runs on the same machine.
+`go test ./internal/live/window -run - -bench IdleWindows -benchtime 4000x`, three runs on the same machine.
 Each commit changes one result. The figures are nanoseconds a commit, from least to most.
 
 | Route | 1,000 users | 10,000 users |

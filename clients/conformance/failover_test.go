@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/delivery"
-	gt "github.com/fanlight/fanlight/internal/gateway/gatewaytest"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/delivery"
-	gt "github.com/fanlight/fanlight/internal/gateway/gatewaytest"
-	"github.com/fanlight/fanlight/internal/lsn"
-	"github.com/fanlight/fanlight/internal/testkit"
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 )
 
 // keepFlushing plays an idle engine until the returned function is called, or the test ends.

@@ -12,9 +12,9 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/fanlight/fanlight/internal/delivery"
-	gt "github.com/fanlight/fanlight/internal/gateway/gatewaytest"
-	"github.com/fanlight/fanlight/internal/lsn"
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 

@@ -13,10 +13,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/delivery"
-	gt "github.com/fanlight/fanlight/internal/gateway/gatewaytest"
-	"github.com/fanlight/fanlight/internal/jstest"
-	"github.com/fanlight/fanlight/internal/lsn"
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/lab/jstest"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 )
 
 // command is a call of the library. A subscription's SQL is also its name.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/delivery"
-	gt "github.com/fanlight/fanlight/internal/gateway/gatewaytest"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 )
 
 // giveTokens answers the library's next requests for a token. An empty one is a failure.

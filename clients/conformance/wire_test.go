@@ -9,7 +9,7 @@ import (
 
 	"github.com/gobwas/ws"
 
-	gt "github.com/fanlight/fanlight/internal/gateway/gatewaytest"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 )
 
 // wire stands between a library and a node, and can spoil their latest connection.

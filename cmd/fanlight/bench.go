@@ -12,9 +12,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/bench"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/workload"
+	"github.com/fanlight/fanlight/internal/lab/bench"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/workload"
 )
 
 type benchCommand struct {

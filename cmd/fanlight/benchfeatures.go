@@ -8,8 +8,8 @@ import (
 	"os"
 	"regexp"
 
-	"github.com/fanlight/fanlight/internal/bench/features"
-	"github.com/fanlight/fanlight/internal/local"
+	"github.com/fanlight/fanlight/internal/lab/bench/features"
+	"github.com/fanlight/fanlight/internal/lab/local"
 )
 
 type benchFeaturesCommand struct {

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/fanlight/fanlight/internal/check"
-	"github.com/fanlight/fanlight/internal/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/serve/check"
 )
 
 type checkCommand struct {

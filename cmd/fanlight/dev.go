@@ -13,10 +13,10 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/fanlight/fanlight/internal/auth"
-	"github.com/fanlight/fanlight/internal/demo"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/workload"
+	"github.com/fanlight/fanlight/internal/lab/demo"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/workload"
+	"github.com/fanlight/fanlight/internal/serve/auth"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/fanlight/fanlight/internal/auth"
-	"github.com/fanlight/fanlight/internal/check"
-	"github.com/fanlight/fanlight/internal/node"
-	"github.com/fanlight/fanlight/internal/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/serve/auth"
+	"github.com/fanlight/fanlight/internal/serve/check"
+	"github.com/fanlight/fanlight/internal/serve/node"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 

@@ -10,11 +10,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/auth"
-	"github.com/fanlight/fanlight/internal/cluster"
-	"github.com/fanlight/fanlight/internal/gateway"
-	"github.com/fanlight/fanlight/internal/node"
-	"github.com/fanlight/fanlight/internal/window"
+	"github.com/fanlight/fanlight/internal/follow/cluster"
+	"github.com/fanlight/fanlight/internal/live/window"
+	"github.com/fanlight/fanlight/internal/serve/auth"
+	"github.com/fanlight/fanlight/internal/serve/gateway"
+	"github.com/fanlight/fanlight/internal/serve/node"
 )
 
 type nodeCommand struct {

@@ -9,9 +9,9 @@ import (
 	"net"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/primary"
-	"github.com/fanlight/fanlight/internal/primary/pgwire"
-	"github.com/fanlight/fanlight/internal/vfs"
+	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/lab/primary"
+	"github.com/fanlight/fanlight/internal/lab/primary/pgwire"
 )
 
 type primaryCommand struct {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/fanlight/fanlight/internal/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
 type setupCommand struct {

@@ -14,8 +14,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/node"
-	"github.com/fanlight/fanlight/internal/node/status"
+	"github.com/fanlight/fanlight/internal/serve/node"
+	"github.com/fanlight/fanlight/internal/serve/node/status"
 )
 
 // statusTimeout is several times what a node waits for its peers.

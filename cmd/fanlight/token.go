@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/auth"
+	"github.com/fanlight/fanlight/internal/serve/auth"
 )
 
 type tokenCommand struct {

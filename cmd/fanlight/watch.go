@@ -12,7 +12,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/watch"
+	"github.com/fanlight/fanlight/internal/serve/watch"
 )
 
 type watchCommand struct {

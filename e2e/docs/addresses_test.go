@@ -5,7 +5,7 @@ import (
 	"net"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/doctest"
+	"github.com/fanlight/fanlight/internal/lab/doctest"
 )
 
 // inRoot makes a sample start in the repository.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/doctest"
-	"github.com/fanlight/fanlight/internal/local"
+	"github.com/fanlight/fanlight/internal/lab/doctest"
+	"github.com/fanlight/fanlight/internal/lab/local"
 )
 
 // requirePrograms skips the test if a program that its samples call is missing. Under CI it fails instead.

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/doctest"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/testkit"
+	"github.com/fanlight/fanlight/internal/lab/doctest"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // operate starts the demo, with the shell set up as the operators' pages say.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/doctest"
+	"github.com/fanlight/fanlight/internal/lab/doctest"
 )
 
 func TestPeersPage(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/browsertest"
-	"github.com/fanlight/fanlight/internal/doctest"
-	"github.com/fanlight/fanlight/internal/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/browsertest"
+	"github.com/fanlight/fanlight/internal/lab/doctest"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 func TestReadme(t *testing.T) {

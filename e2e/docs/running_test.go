@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/doctest"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/pgtest"
-	"github.com/fanlight/fanlight/internal/testkit"
+	"github.com/fanlight/fanlight/internal/lab/doctest"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // waitReady waits for the node at the default admin address.

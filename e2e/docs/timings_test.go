@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/doctest"
-	"github.com/fanlight/fanlight/internal/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/doctest"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 func TestTimingsPage(t *testing.T) {

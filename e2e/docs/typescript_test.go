@@ -10,13 +10,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/audit"
-	"github.com/fanlight/fanlight/internal/auth"
-	"github.com/fanlight/fanlight/internal/browsertest"
-	"github.com/fanlight/fanlight/internal/doctest"
-	"github.com/fanlight/fanlight/internal/jstest"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/audit"
+	"github.com/fanlight/fanlight/internal/lab/browsertest"
+	"github.com/fanlight/fanlight/internal/lab/doctest"
+	"github.com/fanlight/fanlight/internal/lab/jstest"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/serve/auth"
 )
 
 // startDemo runs fanlight dev with its demo, and points the shell's samples at it.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/e2e/faults/checker"
-	"github.com/fanlight/fanlight/internal/testkit"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // patience bounds each wait. It is far more than anything here needs on a busy machine.

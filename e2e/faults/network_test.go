@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/e2e/faults/checker"
-	"github.com/fanlight/fanlight/internal/local"
+	"github.com/fanlight/fanlight/internal/lab/local"
 )
 
 // cuts pick the ways of one node's links to break.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/e2e/faults/checker"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/workload"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/workload"
 )
 
 // pauseLength outlasts every timeout between nodes, and the 2 seconds after which results are stale.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/local"
+	"github.com/fanlight/fanlight/internal/lab/local"
 )
 
 // proxy forwards TCP connections on loopback.

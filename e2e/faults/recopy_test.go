@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/audit"
-	"github.com/fanlight/fanlight/internal/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/audit"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 // items is large, so it is copied after a rewrite. Every thousandth row has a value that updates leave out of the log.

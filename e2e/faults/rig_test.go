@@ -14,7 +14,7 @@ import (
 
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/e2e/faults/checker"
-	"github.com/fanlight/fanlight/internal/local"
+	"github.com/fanlight/fanlight/internal/lab/local"
 )
 
 const (

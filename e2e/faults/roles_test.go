@@ -7,7 +7,7 @@ import (
 
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/e2e/faults/checker"
-	"github.com/fanlight/fanlight/internal/auth"
+	"github.com/fanlight/fanlight/internal/serve/auth"
 )
 
 func toggleMembership(r *rig) {

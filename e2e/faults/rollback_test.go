@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 // PostgreSQL sends the next reader the subtransaction's rows, and not its rollback.

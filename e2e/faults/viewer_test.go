@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/auth"
+	"github.com/fanlight/fanlight/internal/serve/auth"
 )
 
 // viewer is a client with one subscription, for what the checker's own clients cannot show.

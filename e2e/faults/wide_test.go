@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/audit"
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/audit"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 var wideRounds = flag.Int("wide-rounds", 3, "the number of rounds in TestWideCommitsAreOvertakenAmidFaults")

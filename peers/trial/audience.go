@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/fanlight/fanlight/internal/auth"
-	"github.com/fanlight/fanlight/internal/workload"
+	"github.com/fanlight/fanlight/internal/lab/workload"
+	"github.com/fanlight/fanlight/internal/serve/auth"
 	"github.com/fanlight/fanlight/peers/crowd"
 	"github.com/fanlight/fanlight/peers/judge"
 )

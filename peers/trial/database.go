@@ -10,8 +10,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/workload"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/workload"
 	"github.com/fanlight/fanlight/peers/crowd"
 	"github.com/fanlight/fanlight/peers/judge"
 )

@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"testing/fstest"
 
-	"github.com/fanlight/fanlight/internal/workload"
+	"github.com/fanlight/fanlight/internal/lab/workload"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/wait"
-	"github.com/fanlight/fanlight/internal/workload"
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/lab/workload"
 	"github.com/fanlight/fanlight/peers/judge"
 )
 

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/wait"
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/lab/local"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/local"
-	"github.com/fanlight/fanlight/internal/workload"
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/workload"
 )
 
 // Config describes a trial.

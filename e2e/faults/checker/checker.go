@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/auth"
+	"github.com/fanlight/fanlight/internal/serve/auth"
 )
 
 const pollPeriod = 20 * time.Millisecond

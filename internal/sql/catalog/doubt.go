@@ -3,7 +3,7 @@ package catalog
 import (
 	"slices"
 
-	"github.com/fanlight/fanlight/internal/lsn"
+	"github.com/fanlight/fanlight/internal/base/lsn"
 )
 
 // Doubt marks a catalog whose roles are not known, because PostgreSQL's changed again before a reader

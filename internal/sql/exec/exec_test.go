@@ -7,11 +7,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/lab/sqltest"
 	"github.com/fanlight/fanlight/internal/sql/exec"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
-	"github.com/fanlight/fanlight/internal/sql/sqltest"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 

@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/primary/ddl"
+	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 )
 

@@ -6,12 +6,12 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/fanlight/fanlight/internal/primary/ddl"
+	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
+	"github.com/fanlight/fanlight/internal/lab/sqltest"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
-	"github.com/fanlight/fanlight/internal/sql/sqltest"
 )
 
 const policies = `

@@ -4,10 +4,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/lab/sqltest"
 	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner"
-	"github.com/fanlight/fanlight/internal/sql/sqltest"
 )
 
 // What writes do is tested with the stand-in, which runs them. This is about how they find rows.

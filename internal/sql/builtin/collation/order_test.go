@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )

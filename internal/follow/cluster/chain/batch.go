@@ -1,0 +1,177 @@
+package chain
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+)
+
+// Errors of Batch.After.
+var (
+	ErrGap  = errors.New("commits are missing")
+	ErrFork = errors.New("the commits differ from those held")
+)
+
+const (
+	// Smaller bodies cross a network faster than the compressor starts up.
+	compressFromBytes  = 64 << 10
+	compressBlockBytes = 256 << 10
+)
+
+// Batch is one or more consecutive entries. It is immutable. Only the reader encodes the body: the
+// other nodes store and forward the same bytes, and decode them only to apply them.
+type Batch struct {
+	// Prev is the mark before the first item, and Last that of the last.
+	Prev, Last Mark
+	Items      []Item
+	// Catalog is the catalog document at Last, if an entry changed it. With it a node can become
+	// the reader, however far behind its tables are.
+	Catalog []byte
+	// Parts holds the ops of the large entries, which body leaves out. Like body, it ends with the items'.
+	Parts []*entry.Part
+
+	// body ends with the items' entries. It may start with others, which were cut off by slicing
+	// Items, so that overlapping batches join up without being encoded again.
+	body []byte
+	// plainBytes is the length of body before it was compressed, or zero if it was not.
+	plainBytes int
+}
+
+// Item describes one entry.
+type Item struct {
+	Position     lsn.Position
+	CommitMicros int64
+	bytes, parts int
+}
+
+// Run is what the reader got from the primary at one time. It is not yet linked to a chain.
+type Run struct {
+	batch Batch
+	// Beat is the last heartbeat in the run, if any, and BeatPosition is where it committed.
+	Beat         entry.Beat
+	BeatPosition lsn.Position
+}
+
+// NewRun encodes one or more entries. It uses scratch, and returns it for the next call.
+func NewRun(entries []*entry.Entry, scratch []byte) (run *Run, _ []byte, err error) {
+	run = &Run{batch: Batch{Items: make([]Item, len(entries))}}
+	scratch = scratch[:0]
+	for i, e := range entries {
+		start, inBody, parts := len(scratch), *e, e.Parts
+		if parts == nil {
+			parts = entry.Split(e.Ops)
+		}
+		if parts != nil {
+			inBody.Ops, run.batch.Parts = nil, append(run.batch.Parts, parts...)
+		}
+		scratch = entry.Append(scratch, &inBody)
+		run.batch.Items[i] = Item{e.Position, e.CommitMicros, len(scratch) - start, len(parts)}
+		if e.Beat != (entry.Beat{}) {
+			run.Beat, run.BeatPosition = e.Beat, e.Position
+		}
+		for i := range e.Ops {
+			if e.Ops[i].Kind != entry.SetCatalog {
+				continue
+			}
+			if run.batch.Catalog, err = e.Ops[i].Catalog.Encode(); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	if len(scratch) < compressFromBytes {
+		run.batch.body = bytes.Clone(scratch)
+		return run, scratch, nil
+	}
+	compressed := bytes.NewBuffer(make([]byte, 0, len(scratch)/3))
+	writer := s2.NewWriter(compressed, s2.WriterBlockSize(compressBlockBytes))
+	err = errors.Join(writer.EncodeBuffer(scratch), writer.Close())
+	run.batch.body, run.batch.plainBytes = compressed.Bytes(), len(scratch)
+	return run, nil, err
+}
+
+// Items describes the run's entries.
+func (r *Run) Items() []Item { return r.batch.Items }
+
+// Link makes a batch of the entries that lie after head, or returns nil if there are none. The
+// caller knows that the primary's log passes through head.
+func (r *Run) Link(head Mark) *Batch {
+	first := slices.IndexFunc(r.batch.Items, func(item Item) bool { return item.Position > head.Position })
+	if first < 0 {
+		return nil
+	}
+	b := r.batch
+	b.Prev, b.Items = head, b.Items[first:]
+	b.seal()
+	return &b
+}
+
+func (b *Batch) seal() {
+	b.Last = b.Prev
+	for _, item := range b.Items {
+		b.Last = b.Last.next(item)
+	}
+}
+
+// After returns the part of the batch that continues a chain from head, which must be before Last.
+// Two readers batch the same commits differently, so head may lie inside the batch.
+func (b *Batch) After(head Mark) (*Batch, error) {
+	if b.Prev == head {
+		return b, nil
+	}
+	if b.Prev.Position > head.Position {
+		return nil, ErrGap
+	}
+	mark := b.Prev
+	for i, item := range b.Items[:len(b.Items)-1] {
+		if mark = mark.next(item); mark == head {
+			rest := *b
+			rest.Prev, rest.Items = head, b.Items[i+1:]
+			return &rest, nil
+		}
+	}
+	return nil, ErrFork
+}
+
+// Bytes is about how much memory the batch holds.
+func (b *Batch) Bytes() int {
+	bytes := len(b.body) + len(b.Catalog) + 32*len(b.Items) + 128
+	for _, part := range b.Parts {
+		bytes += len(part.Bytes)
+	}
+	return bytes
+}
+
+// Entries decodes the entries into an arena.
+func (b *Batch) Entries(arena *entry.Arena) ([]*entry.Entry, error) {
+	body, parts := b.body, b.Parts
+	if b.plainBytes > 0 {
+		body = make([]byte, b.plainBytes)
+		if _, err := io.ReadFull(s2.NewReader(bytes.NewReader(b.body), s2.ReaderMaxBlockSize(compressBlockBytes)), body); err != nil {
+			return nil, fmt.Errorf("the batch at %s: %w", b.Last.Position, err)
+		}
+	}
+	entries := make([]*entry.Entry, len(b.Items))
+	for i, item := range slices.Backward(b.Items) {
+		start := len(body) - item.bytes
+		e, err := arena.Decode(body[start:])
+		if first := len(parts) - item.parts; err == nil && item.parts > 0 {
+			e.Parts, parts = parts[first:], parts[:first]
+			e.Ops, err = entry.Join(e.Parts)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the entry at %s: %w", item.Position, err)
+		}
+		if e.Position != item.Position {
+			return nil, fmt.Errorf("the entry at %s is listed at %s", e.Position, item.Position)
+		}
+		entries[i], body = e, body[:start]
+	}
+	return entries, nil
+}

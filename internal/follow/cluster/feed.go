@@ -1,0 +1,211 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/follow/cluster/peer"
+	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
+	"github.com/fanlight/fanlight/internal/follow/source"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/tables/store"
+)
+
+const (
+	// backlogPoll is how often a feed that is held back looks again.
+	backlogPoll = 10 * time.Millisecond
+)
+
+// feed is a running member.Feed.
+type feed struct {
+	member.Feed
+	cancel context.CancelFunc
+	// done is closed when this feed and all before it have stopped.
+	done chan struct{}
+	// stream is set, under mu, before the member hears that it is open.
+	stream *source.Stream
+}
+
+func (h host) Feed(next member.Feed) {
+	if next.Kind == member.Fetch || next.Kind == member.Copy {
+		h.release()
+	}
+	ctx, cancel := context.WithCancel(h.ctx)
+	f := &feed{Feed: next, cancel: cancel, done: make(chan struct{})}
+	before, released, held := h.feed.done, h.released, h.holding.Load()
+	h.feed.cancel()
+	h.feed = f
+	h.metrics.countFeed(next.Kind)
+	h.workers.Go(func() {
+		var err error
+		switch f.Kind {
+		case member.Follow:
+			err = h.follow(ctx, f, held)
+		case member.Stream:
+			<-before
+			err = h.stream(ctx, f, held)
+		case member.Fetch, member.Copy:
+			<-before
+			<-released
+			err = h.install(ctx, f)
+		}
+		if err != nil {
+			h.tell(func(m *member.Member, _ time.Duration) { m.Ended(f.ID, classify(err)) })
+		}
+		<-before
+		close(f.done)
+	})
+}
+
+// awaitRoom holds a feed back while the replica is backlogged.
+func awaitRoom(ctx context.Context, held *holding) (err error) {
+	for err == nil && held.Backlogged() {
+		err = wait.Sleep(ctx, backlogPoll)
+	}
+	return err
+}
+
+// open asks the feed's peer for something, and reports large things as they arrive.
+func (c *Cluster) open(ctx context.Context, f *feed, kind peer.Kind, meter *meter) (*peer.Receiver, error) {
+	return c.network.Open(ctx, f.Peer, peer.Request{Kind: kind, History: f.History, After: f.After}, func(bytes int) {
+		c.receiving(f, meter, bytes)
+	})
+}
+
+func (c *Cluster) receiving(f *feed, meter *meter, bytes int) {
+	meter.add(bytes)
+	c.tell(func(m *member.Member, _ time.Duration) { m.Receiving(f.ID) })
+}
+
+func (c *Cluster) follow(ctx context.Context, f *feed, held *holding) error {
+	meter := c.newMeter("receiving a large transaction")
+	upstream, err := c.open(ctx, f, peer.Log, meter)
+	if err != nil {
+		return err
+	}
+	var reader chain.Reader
+	for {
+		frame, err := upstream.Frame()
+		if err != nil {
+			return err
+		}
+		batch, part, err := reader.Read(frame)
+		if err != nil {
+			return err
+		}
+		if part != nil {
+			held.Offer(part)
+			c.receiving(f, meter, len(frame))
+			continue
+		}
+		meter.reset()
+		c.tell(func(m *member.Member, now time.Duration) { m.Relayed(now, f.ID, batch) })
+		if err := awaitRoom(ctx, held); err != nil {
+			return err
+		}
+	}
+}
+
+// stream makes one batch of all that is ready. The source spaces out its reads under load, so commits
+// then share the system calls and wake-ups that a batch costs each node.
+func (c *Cluster) stream(ctx context.Context, f *feed, held *holding) error {
+	stream, err := c.openStream(ctx, f, held)
+	if stream == nil {
+		return err
+	}
+	defer stream.Close()
+	var scratch []byte
+	for {
+		entries, err := stream.Next(ctx)
+		if err != nil {
+			return err
+		}
+		var run *chain.Run
+		if run, scratch, err = chain.NewRun(entries, scratch); err != nil {
+			return err
+		}
+		c.tell(func(m *member.Member, now time.Duration) { m.Streamed(now, f.ID, run) })
+		if err := awaitRoom(ctx, held); err != nil {
+			return err
+		}
+	}
+}
+
+// openStream returns neither a stream nor an error if the slot is good but has moved past this node.
+func (c *Cluster) openStream(ctx context.Context, f *feed, held *holding) (*source.Stream, error) {
+	head, document := held.Head()
+	tables, err := catalog.Decode(document)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.database.Evict(ctx); err != nil {
+		return nil, err
+	}
+	stream, err := c.database.Stream(ctx, f.Generation, head.Position, tables, held.Offer)
+	if err == nil {
+		c.tell(func(m *member.Member, _ time.Duration) { f.stream = stream; m.Opened(f.ID, stream.Start()) })
+	}
+	if !errors.Is(err, source.ErrHistory) {
+		return stream, err
+	}
+	slot, slotErr := c.database.Slot(ctx, f.Generation)
+	if slotErr != nil {
+		return nil, slotErr
+	}
+	if !slot.Exists || slot.Lost || slot.Confirmed <= head.Position {
+		return nil, err
+	}
+	c.tell(func(m *member.Member, _ time.Duration) { m.Opened(f.ID, slot.Confirmed) })
+	return nil, nil
+}
+
+// install makes a new replica, from a peer or from the primary.
+func (c *Cluster) install(ctx context.Context, f *feed) (err error) {
+	var made *replica.Replica
+	var tables *store.Store
+	if f.Kind == member.Fetch {
+		made, err = c.fetch(ctx, f)
+	} else {
+		made, tables, err = c.copy(ctx, f)
+	}
+	if err != nil {
+		c.checkDisk(err)
+		return err
+	}
+	head, _ := made.Head()
+	accepted := false
+	c.tell(func(m *member.Member, _ time.Duration) {
+		if accepted = m.Installed(f.ID, head); accepted {
+			c.hold(made, tables)
+		}
+	})
+	if !accepted {
+		return made.Close()
+	}
+	return nil
+}
+
+func (c *Cluster) fetch(ctx context.Context, f *feed) (*replica.Replica, error) {
+	upstream, err := c.open(ctx, f, peer.Checkpoint, c.newMeter("receiving a checkpoint"))
+	if err != nil {
+		return nil, err
+	}
+	return replica.Receive(c.dir, c.replicaOptions(), upstream)
+}
+
+func (c *Cluster) copy(ctx context.Context, f *feed) (*replica.Replica, *store.Store, error) {
+	if err := c.database.Evict(ctx); err != nil {
+		return nil, nil, err
+	}
+	options := c.replicaOptions()
+	tables, err := c.database.Copy(ctx, f.Generation, options.Store)
+	if err != nil {
+		return nil, nil, err
+	}
+	made, err := replica.Create(c.dir, options, f.History, tables, c.newMeter("writing the first checkpoint").progress(ctx))
+	return made, tables, err
+}

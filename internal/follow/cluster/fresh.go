@@ -1,0 +1,59 @@
+package cluster
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+)
+
+const (
+	// staleAfter is how far behind the primary a node may be and still count as ready.
+	staleAfter = 2 * time.Second
+	// keptProofs covers several times staleAfter, at one for each heartbeat.
+	keptProofs = 128
+)
+
+// proofs holds the latest proofs, oldest first. There is one writer, and readers take no lock.
+type proofs struct {
+	list atomic.Pointer[[]chain.Proof]
+}
+
+func (p *proofs) all() []chain.Proof {
+	if list := p.list.Load(); list != nil {
+		return *list
+	}
+	return nil
+}
+
+func (p *proofs) add(proof chain.Proof) {
+	list := p.all()
+	list = append(list[max(0, len(list)-keptProofs):], proof)
+	p.list.Store(&list)
+}
+
+// FreshAsOf returns the latest instant at which a position is known to have covered every commit on
+// the primary. It is zero if there is none in the last ten seconds of heartbeats or so. It has a
+// monotonic reading, depends on no other machine's clock, and takes no lock.
+func (c *Cluster) FreshAsOf(history lsn.History, position lsn.Position) time.Time {
+	for _, proof := range slices.Backward(c.proofs.all()) {
+		if proof.History == history && proof.Position <= position {
+			return c.started.Add(proof.At)
+		}
+	}
+	return time.Time{}
+}
+
+// staleness is how far behind the primary the consumer may be.
+func (c *Cluster) staleness(h *holding) time.Duration {
+	return time.Since(c.FreshAsOf(h.History(), lsn.Position(h.applied.Load())))
+}
+
+// Ready reports whether the consumer has caught up and is fresh now. Until then its tables may show
+// the past, or even another database.
+func (c *Cluster) Ready() bool {
+	h := c.holding.Load()
+	return h != nil && h.caughtUp.Load() && c.staleness(h) < staleAfter && c.ctx.Err() == nil
+}

@@ -1,0 +1,89 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/follow/source"
+)
+
+// callTimeout is long, because giving up costs a new connection, and the member notices a slow call
+// by itself.
+const callTimeout = 5 * time.Second
+
+// host is the member's view of the Cluster. Its methods run with mu held.
+type host struct{ *Cluster }
+
+func (h host) Send(to string, status member.Status) { h.network.Send(to, status) }
+
+func (h host) Redial(peer string) { h.network.Redial(peer) }
+
+func (h host) Append(batch *chain.Batch) { h.holding.Load().Append(batch) }
+
+func (h host) Confirm(position lsn.Position) { h.feed.stream.Confirm(position) }
+
+func (h host) Stop(err error) { h.fail(err) }
+
+func (h host) Prove(proof chain.Proof) { h.proofs.add(proof) }
+
+func (h host) Disk() (disk member.Disk) {
+	if held := h.holding.Load(); held != nil {
+		disk.Start, disk.Durable = held.Bounds()
+		disk.Backlogged = held.Backlogged()
+	}
+	return disk
+}
+
+func (h host) Call(call member.Call) {
+	h.workers.Go(func() {
+		row, err := h.execute(call)
+		h.tell(func(m *member.Member, now time.Duration) {
+			if err != nil {
+				m.Failed(now, classify(err))
+			} else {
+				m.Answered(now, member.Row(row))
+			}
+		})
+	})
+}
+
+func (c *Cluster) execute(call member.Call) (source.Control, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
+	defer cancel()
+	switch old := source.Control(call.Old); call.Kind {
+	case member.Swap:
+		return c.database.Swap(ctx, old, call.Document)
+	case member.Seize:
+		return c.database.Seize(ctx, old, call.Beat.Term, call.Document)
+	case member.Heartbeat:
+		return c.database.Heartbeat(ctx, call.Beat)
+	}
+	return c.database.Control(ctx)
+}
+
+// classified is an error that also matches class, without saying the same thing twice.
+type classified struct {
+	error
+	class error
+}
+
+func (c classified) Unwrap() []error { return []error{c.error, c.class} }
+
+// classify marks an error of the database with what it means to the member.
+func classify(err error) error {
+	switch {
+	case errors.Is(err, source.ErrConflict):
+		return member.ErrConflict
+	case errors.Is(err, source.ErrHistory):
+		return classified{err, member.ErrHistory}
+	case errors.Is(err, source.ErrUnprepared):
+		return classified{err, member.ErrRefused}
+	case source.Busy(err):
+		return classified{err, member.ErrBusy}
+	}
+	return err
+}

@@ -1,0 +1,121 @@
+package member
+
+import (
+	"errors"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+)
+
+// feed is the state of the current Feed.
+type feed struct {
+	Feed
+	// activeAt is when bytes last came, and levelAt when no peer was last found well ahead.
+	activeAt, levelAt time.Duration
+	// linked is set once the feed has been seen to continue this node's chain.
+	linked bool
+	// partial is set while a large batch is arriving.
+	partial bool
+
+	// vouches are from the upstream, for positions that have not arrived.
+	vouches   []chain.Proof
+	vouchedAt time.Duration
+
+	opened bool
+	// firstBeat is the first heartbeat that began after the Stream did.
+	firstBeat uint64
+}
+
+func (m *Member) start(next Feed) {
+	if next.Kind == Fetch || next.Kind == Copy {
+		m.hold(0, chain.Mark{})
+	}
+	next.ID, next.After = m.feed.ID+1, m.head.Position
+	m.feed = feed{Feed: next, activeAt: m.awake, levelAt: m.awake}
+	m.host.Feed(next)
+}
+
+func (m *Member) hold(history lsn.History, head chain.Mark) {
+	m.history, m.head, m.heads, m.relay.best = history, head, nil, nil
+	m.disk = Disk{Start: head.Position, Durable: head.Position}
+	m.announceSoon()
+}
+
+func (m *Member) append(batch *chain.Batch) {
+	m.head = batch.Last
+	m.host.Append(batch)
+}
+
+// Receiving reports that a Follow or a Fetch has got more of something large.
+func (m *Member) Receiving(id uint64) {
+	if id == m.feed.ID {
+		m.feed.activeAt, m.feed.partial = m.awake, true
+	}
+}
+
+// Relayed takes the next batch of a Follow.
+func (m *Member) Relayed(now time.Duration, id uint64, batch *chain.Batch) {
+	if id != m.feed.ID || batch.Last.Position <= m.head.Position {
+		return
+	}
+	m.now = now
+	batch, err := batch.After(m.head)
+	if err != nil {
+		m.Ended(id, err)
+		return
+	}
+	m.append(batch)
+	m.feed.activeAt, m.feed.linked, m.feed.partial, m.relay.patience = m.awake, true, false, 0
+	m.redeemVouches()
+	m.announceIfDue()
+}
+
+// Installed reports that a Fetch or a Copy has made a replica on disk. If it returns false the feed
+// was too late, and the Host must not use that replica.
+func (m *Member) Installed(id uint64, head chain.Mark) bool {
+	if id != m.feed.ID {
+		return false
+	}
+	m.hold(m.feed.History, head)
+	m.relay.patience = 0
+	if m.feed.Kind == Copy {
+		m.reader.created = 0
+	}
+	m.start(Feed{})
+	return true
+}
+
+// Discarded reports that the Host found the replica damaged, and has dropped it.
+func (m *Member) Discarded() {
+	m.hold(0, chain.Mark{})
+	m.start(Feed{})
+}
+
+// Ended reports that a feed has failed.
+func (m *Member) Ended(id uint64, err error) {
+	if id != m.feed.ID {
+		return
+	}
+	m.relay.retryAt = m.awake + retryAfter
+	switch kind := m.feed.Kind; {
+	case errors.Is(err, chain.ErrFork), kind == Stream && errors.Is(err, ErrHistory):
+		m.fork(err.Error())
+	case kind == Copy && errors.Is(err, ErrRefused):
+		m.host.Stop(err)
+	case kind == Copy:
+		m.logger.Error("copying the tables failed, and will be tried again", "error", err)
+		m.relay.retryAt = m.awake + recopyAfter
+	case kind == Stream:
+		m.logger.Warn("reading the database's log failed, and will be tried again", "error", err)
+		m.reader.mayEvict = false
+	default:
+		m.logger.Debug("lost the upstream", "peer", m.feed.Peer, "error", err)
+		m.shun(m.feed.Peer, slowFor)
+		if m.feed.linked { // It worked until now, so trying another at once cannot spin.
+			m.relay.retryAt = m.awake
+		}
+	}
+	m.start(Feed{})
+	m.act()
+}

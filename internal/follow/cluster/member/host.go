@@ -1,0 +1,109 @@
+package member
+
+import (
+	"errors"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+)
+
+// Host does a Member's I/O. No method blocks or calls the Member: outcomes come back later, as
+// events.
+type Host interface {
+	// Send passes a status to a peer. It may be lost, or overtaken by a later one.
+	Send(to string, status Status)
+	// Redial drops the connection that Send uses, in case it is dead.
+	Redial(peer string)
+	// Call starts one statement on the control row, which ends in Answered or Failed within a
+	// bounded time. At most one is under way.
+	Call(Call)
+	// Feed stops the last feed and starts this one. Fetch and Copy first discard the replica.
+	Feed(Feed)
+	// Append adds a batch that continues the replica's chain.
+	Append(*chain.Batch)
+	// Disk describes the replica.
+	Disk() Disk
+	// Confirm lets the primary drop its log up to a position, through the open Stream.
+	Confirm(lsn.Position)
+	// Prove reports a proof for a position that has been appended. Each is later than the last.
+	Prove(chain.Proof)
+	// Stop ends the node.
+	Stop(error)
+}
+
+// Disk is the state of a node's replica.
+type Disk struct {
+	// The log reaches back to Start, and is synced up to Durable.
+	Start, Durable lsn.Position
+	// Backlogged is set while the replica can take no more batches.
+	Backlogged bool
+}
+
+// Row is the control row on the primary.
+type Row struct {
+	Version  uint64
+	Beat     entry.Beat
+	Document string
+}
+
+// CallKind names a statement on the control row. Each answers with the row as it left it.
+type CallKind uint8
+
+// The kinds of Call.
+const (
+	Read CallKind = iota + 1
+	// Swap sets Document, if the row still has Old's version.
+	Swap
+	// Seize sets Document and starts Beat's term, if the row still has Old's version and heartbeat.
+	Seize
+	// Heartbeat commits Beat, if its term still holds.
+	Heartbeat
+)
+
+// Call is a statement on the control row.
+type Call struct {
+	Kind     CallKind
+	Old      Row
+	Beat     entry.Beat
+	Document string
+}
+
+// FeedKind names a source of data.
+type FeedKind uint8
+
+// The kinds of Feed. Any can end with Ended.
+const (
+	NoFeed FeedKind = iota
+	// Follow reads Peer's log after a position: Receiving and Relayed.
+	Follow
+	// Fetch takes Peer's checkpoint: Receiving, then Installed.
+	Fetch
+	// Stream evicts other nodes from the primary and reads the slot: Opened, then Streamed.
+	Stream
+	// Copy evicts other nodes from the primary, makes the slot and copies the tables: Installed.
+	Copy
+)
+
+// Feed is where a node gets its data from. It has one at a time.
+type Feed struct {
+	// ID labels the feed's events. Those of an earlier feed are ignored.
+	ID         uint64
+	Kind       FeedKind
+	History    lsn.History
+	After      lsn.Position
+	Peer       string
+	Generation uint64
+}
+
+// Errors that a Host reports, wrapped or not. Any other is worth another try.
+var (
+	// ErrConflict says that a Call's condition did not hold.
+	ErrConflict = errors.New("the control row has changed")
+	// ErrHistory says that the slot cannot continue the history.
+	ErrHistory = errors.New("the history cannot be continued")
+	// ErrBusy says that the database is there, but takes no connection just now.
+	ErrBusy = errors.New("the database is busy")
+	// ErrRefused says that the database will go on refusing until an operator acts.
+	ErrRefused = errors.New("the database refuses this node")
+)

@@ -1,0 +1,122 @@
+package member
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+)
+
+const leaseFormat = 1
+
+// lease is the document in the control row.
+type lease struct {
+	Format int    `json:"format"`
+	Holder string `json:"holder"`
+	// Generation counts the histories, and names the slot.
+	History    lsn.History `json:"history"`
+	Generation uint64      `json:"generation"`
+	// Roster lists the nodes whose disks count toward confirming the slot, sorted. It is empty until
+	// the history's first copy has spread.
+	Roster []string `json:"roster"`
+}
+
+func parseLease(document string) (lease, error) {
+	l := lease{Format: leaseFormat}
+	if document == "" {
+		return l, nil
+	}
+	if err := json.Unmarshal([]byte(document), &l); err != nil {
+		return l, fmt.Errorf("reading the document in fanlight.control: %w", err)
+	}
+	if l.Format != leaseFormat {
+		return l, fmt.Errorf("fanlight.control has format %d and this release reads %d, so run the release that wrote it", l.Format, leaseFormat)
+	}
+	return l, nil
+}
+
+func (l lease) document() string {
+	document, _ := json.Marshal(l) // Strings and numbers cannot fail.
+	return string(document)
+}
+
+// call is the statement that is under way.
+type call struct {
+	Call
+	// askedAt is in awake time, and begunAt in real time.
+	askedAt, begunAt time.Duration
+}
+
+func (m *Member) ask(c Call) {
+	m.standing.call = &call{c, m.awake, m.now}
+	m.host.Call(c)
+}
+
+// Answered takes the row that the last Call left.
+func (m *Member) Answered(now time.Duration, row Row) {
+	m.now = now
+	s := &m.standing
+	asked := s.call
+	if s.failures > 1 {
+		m.logger.Info("the database answers again")
+	}
+	s.call, s.failures, s.reached = nil, 0, true
+	l, err := parseLease(row.Document)
+	if err != nil {
+		m.host.Stop(err)
+		return
+	}
+	m.learnHistory(l.History, asked.begunAt)
+	switch {
+	case m.leaving:
+	case asked.Kind == Seize:
+		m.takeOffice(row, l)
+	case m.reader != nil:
+		m.renewed(row, l)
+	case asked.Kind == Read:
+		m.consider(row, l, asked)
+	case asked.Kind == Swap && m.orphan():
+		m.seize(row, l)
+	}
+	m.act()
+}
+
+// Failed reports that the last Call failed. Unless that is ErrConflict, it may have taken effect.
+func (m *Member) Failed(now time.Duration, err error) {
+	m.now = now
+	s := &m.standing
+	asked := s.call
+	s.call = nil
+	if errors.Is(err, ErrConflict) {
+		if asked.Kind == Heartbeat {
+			m.resign("another node took the lease")
+		}
+		m.act()
+		return
+	}
+	// One failure means little, because a new reader ends everyone else's connections.
+	switch s.failures++; s.failures {
+	case 1:
+		s.failingSince = asked.askedAt
+	case 2:
+		m.logger.Warn("cannot use the database, and will keep trying", "error", err)
+		fallthrough
+	default:
+		s.unfitUntil = m.awake + unfitFor
+	}
+	if m.hopeless(err) {
+		m.host.Stop(fmt.Errorf("cannot use the database: %w", err))
+	}
+}
+
+// hopeless tells a mistake in the set-up, which should stop the node, from an outage.
+func (m *Member) hopeless(err error) bool {
+	s := &m.standing
+	if s.reached || m.current != 0 || errors.Is(err, ErrBusy) {
+		return false
+	}
+	firstStart := m.history == 0 && len(m.livePeers(func(p *peer) bool { return p.History != 0 || p.Leading })) == 0
+	return errors.Is(err, ErrRefused) || firstStart && m.awake-s.failingSince >= firstContact
+}

@@ -1,0 +1,185 @@
+// Package member decides what one node of a cluster does: whether it reads the primary's log, whom
+// it takes the log from otherwise, and how fresh it is.
+//
+// A Member is a pure state machine. Events go in, work goes out through a Host, and it owns no
+// socket, disk, clock or goroutine, so the same code runs in a seeded simulation.
+//
+// The data needs no consensus, because the primary has ordered it. The few decisions that need one
+// answer are made by compare-and-swap on the primary's control row. What peers say about each other
+// only steers: a wrong guess costs time, and never an answer.
+package member
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+)
+
+// Config describes a node at its start.
+type Config struct {
+	// Address is where peers reach the node, and its name among them.
+	Address string
+	Join    []string
+	// History and Head describe the replica on disk. They are zero if there is none.
+	History lsn.History
+	Head    chain.Mark
+	Rand    *rand.Rand
+	Logger  *slog.Logger
+}
+
+// Member is one node's state. Its methods are not safe for concurrent use. Those that take now want
+// the time since the node started, on a monotonic clock, read no earlier than the event.
+type Member struct {
+	host        Host
+	address     string
+	join        []string
+	incarnation uint64
+	rand        *rand.Rand
+	logger      *slog.Logger
+
+	// now is real time, and is used only for proofs. Timeouts use awake, which stands still while
+	// the process does. A node that was paused or starved therefore blames nobody else for it.
+	now, awake, tickedAt time.Duration
+
+	history lsn.History
+	head    chain.Mark
+	disk    Disk
+	heads   trail
+	// forked is a history whose nodes have been seen to disagree. It must be replaced.
+	forked lsn.History
+	// current is the history that the primary was last known to have, as of currentAt.
+	current   lsn.History
+	currentAt time.Duration
+	provedAt  time.Duration
+
+	mesh     mesh
+	standing standing
+	relay    relay
+	feed     feed
+	reader   *reader // nil unless this node believes that it holds the lease
+	leaving  bool
+
+	complainAt time.Duration
+}
+
+// New returns a Member that acts from its first Tick.
+func New(config Config, host Host) *Member {
+	m := &Member{
+		host: host, address: config.Address, join: config.Join, rand: config.Rand, logger: config.Logger,
+		incarnation: config.Rand.Uint64() | 1, history: config.History, head: config.Head,
+	}
+	m.standing = standing{contactAt: -silentAfter, unfitUntil: longAgo, polledAt: longAgo}
+	for _, address := range config.Join {
+		m.meet(address)
+	}
+	if len(config.Join) > 0 && !slices.Contains(config.Join, config.Address) {
+		m.standing.lonelyUntil = m.jitter(lonelyStart)
+	}
+	return m
+}
+
+// Tick moves time on.
+func (m *Member) Tick(now time.Duration) {
+	m.awake += min(now-m.tickedAt, 2*TickEvery)
+	m.now, m.tickedAt = now, now
+	m.disk = m.host.Disk()
+	m.heads.record(m.awake, m.head.Position)
+	m.tendPeers()
+	m.watchLag()
+	if m.reader != nil {
+		m.tendRoster()
+	}
+	m.act()
+}
+
+// Leave hands on the node's duties and tells its peers that it is going.
+func (m *Member) Leave() {
+	m.resign("the node is stopping")
+	m.leaving = true
+	m.start(Feed{})
+	m.announce()
+}
+
+// act does whatever the state calls for. It is safe to call at any time.
+func (m *Member) act() {
+	switch {
+	case m.leaving:
+	case m.reader != nil:
+		m.lead()
+	default:
+		m.standBy()
+		m.follow()
+	}
+	m.announceIfDue()
+}
+
+// complain warns now and then of a state that lasts.
+func (m *Member) complain(message string, args ...any) {
+	if m.awake >= m.complainAt {
+		m.complainAt = m.awake + complainEvery
+		m.logger.Warn(message, args...)
+	}
+}
+
+// jitter returns a random time below limit.
+func (m *Member) jitter(limit time.Duration) time.Duration {
+	return time.Duration(m.rand.Int64N(int64(limit)))
+}
+
+// Role is a node's part in reading the primary's log.
+type Role string
+
+// The roles.
+const (
+	RoleReader   Role = "reader"
+	RoleStandby  Role = "standby"
+	RoleFollower Role = "follower"
+)
+
+// View is a Member's state, for operators.
+type View struct {
+	Address  string       `json:"address"`
+	Role     Role         `json:"role"`
+	History  lsn.History  `json:"history"`
+	Head     lsn.Position `json:"head"`
+	Durable  lsn.Position `json:"durable"`
+	Reader   string       `json:"reader,omitempty"`
+	Upstream string       `json:"upstream,omitempty"`
+	// Only the reader knows Roster and Confirmed.
+	Roster    []string     `json:"roster,omitempty"`
+	Confirmed lsn.Position `json:"confirmed,omitempty"`
+	Peers     []PeerView   `json:"peers"`
+}
+
+// PeerView is what a node last heard from a peer.
+type PeerView struct {
+	Address string       `json:"address"`
+	Live    bool         `json:"live"`
+	History lsn.History  `json:"history"`
+	Head    lsn.Position `json:"head"`
+	Durable lsn.Position `json:"durable"`
+}
+
+// View describes the node.
+func (m *Member) View() View {
+	view := View{Address: m.address, Role: RoleFollower, History: m.history, Head: m.head.Position, Durable: m.disk.Durable, Upstream: m.feed.Peer}
+	if m.standing.standby {
+		view.Role = RoleStandby
+	}
+	if p := m.leader(); p != nil {
+		view.Reader = p.address
+	}
+	if r := m.reader; r != nil {
+		view.Role, view.Reader, view.Roster, view.Confirmed = RoleReader, m.address, r.lease.Roster, r.confirmed
+	}
+	for _, p := range m.mesh.peers {
+		if p.Incarnation != 0 {
+			view.Peers = append(view.Peers, PeerView{p.address, m.live(p), p.History, p.Head, p.Disk.Durable})
+		}
+	}
+	return view
+}

@@ -1,0 +1,226 @@
+package member
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+)
+
+// Status is the only message between members. Each sends one to each of the others about ten times
+// a second. It describes the sender in full, so a lost one does not matter.
+type Status struct {
+	From string
+	// Incarnation is random, and tells a restarted node from the one before.
+	Incarnation uint64
+	// Stamp is the sender's clock. Nobody else reads it: it only comes back, in Echo and Vouch.
+	Stamp time.Duration
+
+	History lsn.History
+	Head    lsn.Position
+	Disk    Disk
+	Forked  lsn.History
+
+	// Term is set while the sender believes that it holds the lease, and Leading while its
+	// heartbeats also succeed. Version is then that of the control row.
+	Term    uint64
+	Leading bool
+	Version uint64
+	// Orphan is set if the sender hears of no reader, and Polling if it is watching the control row.
+	Orphan, Polling bool
+	// Unfit is set if the sender has just had trouble with the primary or as the reader.
+	Unfit bool
+	// Loading is set while the sender receives a checkpoint or a large batch.
+	Loading bool
+	Leaving bool
+	// Peers is sent now and then, so that every node comes to know every other.
+	Peers []string
+
+	// The rest is about the recipient, as it was in the incarnation For.
+	For uint64
+	// Echo is the last Stamp that the sender got. When it rises, the link works both ways.
+	Echo time.Duration
+	// Vouch is a proof as of one of the recipient's stamps.
+	Vouch chain.Proof
+	// The reader tells each node whom to follow, and one that it is next in line.
+	Parent  string
+	Standby bool
+}
+
+type mesh struct {
+	peers                  []*peer // sorted by address
+	announceAt, gossipedAt time.Duration
+}
+
+type peer struct {
+	address string
+	Status  // the last one
+	// metAt is when the peer became known, and heardAt when its echo last rose.
+	metAt, heardAt, redialedAt time.Duration
+	// fedAt is when it was last seen to get more of the log, or to want none.
+	fedAt time.Duration
+	// gone is set if nothing listens at the address.
+	gone       bool
+	shunUntil  time.Duration
+	questions  []question
+	vouchGiven chain.Proof
+}
+
+func (p *peer) silentSince() time.Duration { return max(p.metAt, p.heardAt) }
+
+func (m *Member) live(p *peer) bool {
+	return p != nil && !p.gone && !p.Leaving && m.awake-p.heardAt < silentAfter
+}
+
+func (m *Member) search(address string) (int, bool) {
+	return slices.BinarySearchFunc(m.mesh.peers, address, func(p *peer, a string) int { return strings.Compare(p.address, a) })
+}
+
+// peer returns nil for an unknown address.
+func (m *Member) peer(address string) *peer {
+	if i, found := m.search(address); found {
+		return m.mesh.peers[i]
+	}
+	return nil
+}
+
+func (m *Member) meet(address string) {
+	if i, found := m.search(address); !found && address != m.address && address != "" {
+		m.mesh.peers = slices.Insert(m.mesh.peers, i, &peer{address: address, metAt: m.awake, heardAt: longAgo})
+	}
+}
+
+// livePeers returns the live peers that pass a test, by address.
+func (m *Member) livePeers(test func(*peer) bool) []*peer {
+	var found []*peer
+	for _, p := range m.mesh.peers {
+		if m.live(p) && test(p) {
+			found = append(found, p)
+		}
+	}
+	return found
+}
+
+func anyPeer(*peer) bool { return true }
+
+// leader returns the live peer that leads, if any. Of two believers it takes the later.
+func (m *Member) leader() *peer {
+	var leader *peer
+	for _, p := range m.mesh.peers {
+		if p.Leading && m.live(p) && (leader == nil || p.Version > leader.Version) {
+			leader = p
+		}
+	}
+	return leader
+}
+
+// Receive takes a peer's status.
+func (m *Member) Receive(now time.Duration, status Status) {
+	m.now = now
+	m.meet(status.From)
+	p := m.peer(status.From)
+	if p == nil || status.Incarnation == p.Incarnation && status.Stamp < p.Stamp {
+		return
+	}
+	old, wasLive := p.Status, m.live(p)
+	if status.Incarnation != old.Incarnation {
+		p.questions, p.vouchGiven, p.heardAt, p.metAt, old.Echo = nil, chain.Proof{}, longAgo, m.awake, 0
+	}
+	if status.For != m.incarnation {
+		status.Echo, status.Vouch, status.Parent, status.Standby = old.Echo, chain.Proof{}, old.Parent, old.Standby
+	}
+	p.Status = status
+	if status.Head != old.Head || status.Loading || status.Disk.Backlogged || !wasLive {
+		p.fedAt = m.awake
+	}
+	if status.Echo > old.Echo {
+		p.heardAt, p.gone = m.awake, false
+	}
+	for _, address := range status.Peers {
+		m.meet(address)
+	}
+	m.noteFork(p)
+	m.noteQuestion(p)
+	m.noteVouch(p)
+	m.noteLeader(p, old)
+	if status.Incarnation != old.Incarnation || !wasLive && m.live(p) {
+		m.send(p, m.status(true)) // Answering at once makes both ends live within two round trips.
+	}
+	if status.Term != 0 || old.Term != 0 {
+		m.act() // What any other peer says can wait for the next tick.
+	}
+	m.announceIfDue()
+}
+
+// Gone reports that nothing listens at a peer's address.
+func (m *Member) Gone(address string) {
+	if p := m.peer(address); p != nil {
+		p.gone = true
+	}
+}
+
+func (m *Member) tendPeers() {
+	m.mesh.peers = slices.DeleteFunc(m.mesh.peers, func(p *peer) bool {
+		return m.awake-p.silentSince() > forgetAfter && !slices.Contains(m.join, p.address)
+	})
+	for _, p := range m.mesh.peers {
+		if m.awake-max(p.silentSince(), p.redialedAt) > redialAfter {
+			p.redialedAt = m.awake
+			m.host.Redial(p.address)
+		}
+	}
+}
+
+// announceSoon sends statuses at the end of the current event.
+func (m *Member) announceSoon() { m.mesh.announceAt = m.awake }
+
+func (m *Member) announceIfDue() {
+	if m.awake >= m.mesh.announceAt && !m.leaving {
+		m.announce()
+	}
+}
+
+func (m *Member) announce() {
+	m.mesh.announceAt = m.awake + announceEvery
+	gossip := m.awake-m.mesh.gossipedAt >= gossipEvery
+	if gossip {
+		m.mesh.gossipedAt = m.awake
+	}
+	if m.reader != nil {
+		m.arrange()
+	}
+	status := m.status(gossip)
+	for _, p := range m.mesh.peers {
+		if gossip || m.awake-p.silentSince() < redialAfter {
+			m.send(p, status)
+		}
+	}
+}
+
+func (m *Member) status(withPeers bool) Status {
+	status := Status{
+		From: m.address, Incarnation: m.incarnation, Stamp: m.now,
+		History: m.history, Head: m.head.Position, Disk: m.disk, Forked: m.forked,
+		Orphan: m.orphan(), Polling: m.polling(), Unfit: m.unfit(), Leaving: m.leaving,
+		Loading: m.feed.Kind == Fetch || m.feed.partial,
+	}
+	if r := m.reader; r != nil {
+		status.Term, status.Leading, status.Version = r.term, m.leading(), r.row.Version
+	}
+	if withPeers {
+		for _, p := range m.livePeers(anyPeer) {
+			status.Peers = append(status.Peers, p.address)
+		}
+	}
+	return status
+}
+
+func (m *Member) send(p *peer, status Status) {
+	status.For, status.Echo, status.Vouch = p.Incarnation, p.Stamp, p.vouchGiven
+	if r := m.reader; r != nil {
+		status.Parent, status.Standby = r.parents[p.address], p.address == r.standby
+	}
+	m.host.Send(p.address, status)
+}

@@ -1,0 +1,288 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+)
+
+// reader is the state of the node that holds the lease. Two nodes may both believe so for a moment.
+// They then build the same chain, and confirm only what a majority holds, so that does no harm.
+type reader struct {
+	term  uint64
+	row   Row
+	lease lease
+	// wanted is a change to the lease that has yet to be made, and swapped is set if the last
+	// statement was such a change.
+	wanted  *lease
+	swapped bool
+
+	beatNumber        uint64
+	beatAt, renewedAt time.Duration
+	beats             []beat // begun, and not yet seen in the stream
+	// mayEvict is set by a sign that the lease holds, and used up by each attempt on the slot. So a
+	// deposed reader cannot go on evicting its successor.
+	mayEvict bool
+
+	// created is the history that this node has declared and is to copy.
+	created lsn.History
+	// confirmed is the slot's position, as far as is known.
+	confirmed lsn.Position
+	// workingAt is when the slot was last being read, and hopefulAt when somebody last had the data.
+	workingAt, hopefulAt time.Duration
+
+	quorum  quorum
+	parents map[string]string
+	standby string
+}
+
+type beat struct {
+	number  uint64
+	begunAt time.Duration
+}
+
+func (m *Member) takeOffice(row Row, l lease) {
+	m.logger.Info("this node is now the reader")
+	m.standing.standby = false
+	m.reader = &reader{
+		term: row.Beat.Term, row: row, lease: l, mayEvict: true,
+		beatAt: longAgo, renewedAt: m.awake, workingAt: m.awake, hopefulAt: m.awake,
+		quorum: quorum{metAt: m.awake},
+	}
+	m.relay.retryAt = m.awake
+	m.announceSoon()
+}
+
+func (m *Member) resign(reason string) {
+	if m.reader == nil {
+		return
+	}
+	m.logger.Info("this node is no longer the reader", "reason", reason)
+	m.reader, m.standing.contactAt, m.standing.flowingAt = nil, m.awake, m.awake
+	if m.feed.Kind == Stream || m.feed.Kind == Copy {
+		m.start(Feed{})
+	}
+	m.announceSoon()
+}
+
+func (m *Member) giveWay(reason string) {
+	m.standing.unfitUntil = m.awake + unfitFor
+	m.resign(reason)
+}
+
+func (m *Member) leading() bool { return m.awake-m.reader.renewedAt < silentAfter }
+
+// renewed takes the row as the reader's last statement left it.
+func (m *Member) renewed(row Row, l lease) {
+	r := m.reader
+	if row.Beat.Term != r.term || l.Holder != m.address {
+		m.resign("another node asked for the lease")
+		return
+	}
+	if l.History != r.lease.History {
+		r.confirmed, r.hopefulAt, r.quorum = 0, m.awake, quorum{metAt: m.awake}
+	}
+	if row.Version != r.row.Version {
+		r.wanted = nil
+	}
+	r.row, r.lease, r.renewedAt, r.mayEvict = row, l, m.awake, true
+}
+
+func (m *Member) lead() {
+	m.leadFeed()
+	r := m.reader
+	if r == nil || m.standing.call != nil {
+		return
+	}
+	// A slow primary makes a heartbeat always due, so the two statements take turns.
+	if r.wanted != nil && !r.swapped {
+		r.swapped = true
+		m.ask(Call{Kind: Swap, Old: r.row, Document: r.wanted.document()})
+	} else if m.awake-r.beatAt >= beatEvery-TickEvery/2 {
+		r.beatAt, r.swapped = m.awake, false
+		r.beatNumber++
+		r.beats = enqueue(r.beats, beat{r.beatNumber, m.now})
+		m.ask(Call{Kind: Heartbeat, Beat: entry.Beat{Term: r.term, Number: r.beatNumber}})
+	}
+}
+
+// leadFeed reads the slot if this node can continue the history, and otherwise sees to it that it can.
+func (m *Member) leadFeed() {
+	r := m.reader
+	history := r.lease.History
+	switch {
+	case history == 0 || history == m.forked:
+		m.newHistory()
+	case history == r.created:
+		m.useSlot(Copy)
+	case history == m.history && m.reaches(r.confirmed):
+		r.hopefulAt = m.awake
+		m.useSlot(Stream)
+		m.watchSelf()
+		return
+	default:
+		m.recoverHistory()
+	}
+	r.workingAt = m.awake
+}
+
+// watchSelf hands the lease to the standby if this node is holding up the whole cluster.
+func (m *Member) watchSelf() {
+	r := m.reader
+	if m.starvesMajority() {
+		m.giveWay("its statuses reach most nodes, and its log does not")
+		return
+	}
+	timeout, reason := giveWayAfter, "it cannot open the log"
+	if m.feed.opened {
+		timeout, reason = lagFor, "its disk or its tables are too far behind"
+	}
+	if m.feed.opened && !m.disk.Backlogged {
+		r.workingAt = m.awake
+	} else if r.standby != "" && m.awake-r.workingAt > m.standing.patience.stretch(timeout) {
+		m.standing.patience.grow()
+		m.giveWay(reason)
+	}
+}
+
+// starvesMajority reports whether most of the roster is in touch, and yet gets none of this node's
+// log. A link that loses only large packets does that. Those nodes hear a reader, so they would wait.
+func (m *Member) starvesMajority() bool {
+	roster, since := m.reader.lease.Roster, m.awake-giveWayAfter
+	starved := m.livePeers(func(p *peer) bool {
+		if parent := m.peer(m.reader.parents[p.address]); m.live(parent) && parent.fedAt >= since {
+			return false // A large batch is still on its way down the tree.
+		}
+		return p.fedAt < since && p.History == m.history && p.Head < m.heads.at(since) && slices.Contains(roster, p.address)
+	})
+	return 2*len(starved) > len(roster)
+}
+
+// reaches reports whether a stream from the slot's position would include this node's last commit.
+// That overlap is the only way to tell that the primary has not been restored to its past.
+func (m *Member) reaches(confirmed lsn.Position) bool {
+	return m.head.Position > confirmed || m.head.IsOrigin() && m.head.Position == confirmed
+}
+
+func (m *Member) useSlot(kind FeedKind) {
+	r := m.reader
+	if (m.feed.Kind != kind || m.feed.History != r.lease.History) && r.mayEvict && m.awake >= m.relay.retryAt {
+		r.mayEvict = false
+		m.start(Feed{Kind: kind, History: r.lease.History, Generation: r.lease.Generation})
+		m.feed.firstBeat = r.beatNumber + 1
+	}
+}
+
+func (m *Member) newHistory() {
+	r := m.reader
+	if m.feed.Kind != NoFeed {
+		m.start(Feed{})
+	}
+	if r.wanted == nil || r.wanted.History == r.lease.History {
+		// Histories stay below 2^53, so that any JSON reader keeps them whole.
+		r.created = lsn.History(m.rand.Uint64()>>11 | 1)
+		r.wanted = &lease{Format: leaseFormat, Holder: m.address, History: r.created, Generation: r.lease.Generation + 1}
+	}
+}
+
+// recoverHistory gets what the slot no longer has from a peer, or in the end starts a new history.
+func (m *Member) recoverHistory() {
+	r := m.reader
+	holders := m.livePeers(func(p *peer) bool {
+		return p.History == r.lease.History && p.Forked != p.History && p.Head > r.confirmed
+	})
+	switch {
+	case r.wanted != nil && r.wanted.History != r.lease.History:
+	case len(holders) == 0:
+		if waited, limit := m.awake-r.hopefulAt, m.waitForHolders(); waited >= limit {
+			m.logger.Warn("no node can continue the history, so the tables will be copied again")
+			m.newHistory()
+		} else if waited > settleFor {
+			m.complain("waiting for a node with a longer log, before copying the tables again", "roster", r.lease.Roster, "left", (limit - waited).Round(time.Second))
+		}
+	case m.history != r.lease.History && slices.ContainsFunc(holders, func(p *peer) bool { return !p.Unfit }):
+		m.giveWay("it has no copy of the tables, and another node has")
+	default:
+		r.hopefulAt = m.awake
+		m.follow()
+	}
+}
+
+// waitForHolders says how long to hope for a node that can continue the history. The first node up
+// after an outage may have the shortest log, and a new copy resets every subscriber. A majority's
+// word is not enough: some of them may have replaced the disks or the logs that they confirmed with.
+func (m *Member) waitForHolders() time.Duration {
+	l := m.reader.lease
+	present, known := 0, m.history == l.History
+	for _, address := range l.Roster {
+		m.meet(address)
+		known = known || slices.Contains(m.join, address)
+		if address == m.address || m.live(m.peer(address)) {
+			present++
+		}
+	}
+	switch {
+	case present == len(l.Roster):
+		return settleFor
+	case present == 0 && !known:
+		return strangersFor // This looks like a new cluster on a database that an old one used.
+	}
+	return majorityFor
+}
+
+// Opened reports that a Stream starts after the slot's confirmed position.
+func (m *Member) Opened(id uint64, confirmed lsn.Position) {
+	if id != m.feed.ID {
+		return
+	}
+	m.reader.confirmed = confirmed
+	if m.reaches(confirmed) {
+		m.feed.opened, m.feed.linked = true, m.head.Position == confirmed
+	} else {
+		m.start(Feed{})
+	}
+}
+
+// Streamed takes the next entries of a Stream.
+func (m *Member) Streamed(now time.Duration, id uint64, run *chain.Run) {
+	if id != m.feed.ID {
+		return
+	}
+	m.now = now
+	if m.feed.linked || m.findHead(run) {
+		if batch := run.Link(m.head); batch != nil {
+			m.append(batch)
+		}
+		m.noteBeat(run)
+	}
+	m.announceIfDue()
+}
+
+// findHead looks for this node's last commit in the overlap. A restored primary keeps its identity
+// and its slot, and shows itself only by going past that commit without it, or by not getting there.
+func (m *Member) findHead(run *chain.Run) bool {
+	items := run.Items()
+	i := slices.IndexFunc(items, func(item chain.Item) bool { return item.Position >= m.head.Position })
+	newBeat := run.Beat.Term == m.reader.term && run.Beat.Number >= m.feed.firstBeat
+	switch {
+	case i >= 0 && items[i].Position == m.head.Position && items[i].CommitMicros == m.head.CommitMicros:
+		m.feed.linked = true
+	case i >= 0 || newBeat:
+		m.fork("the primary has lost commits that this node holds")
+		m.start(Feed{})
+	}
+	return m.feed.linked
+}
+
+func (m *Member) noteBeat(run *chain.Run) {
+	r := m.reader
+	for run.Beat.Term == r.term && len(r.beats) > 0 && r.beats[0].number <= run.Beat.Number {
+		if b := r.beats[0]; b.number == run.Beat.Number {
+			m.prove(chain.Proof{History: m.history, Position: run.BeatPosition, At: b.begunAt})
+		}
+		r.beats = r.beats[1:]
+	}
+}

@@ -1,0 +1,134 @@
+package member
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+)
+
+// quorum is the reader's record of what a majority of the roster has on disk.
+type quorum struct {
+	durable lsn.Position
+	// metAt is when a majority last kept up.
+	metAt time.Duration
+}
+
+func (m *Member) tendRoster() {
+	if r := m.reader; m.feed.Kind == Stream && m.feed.linked && m.forked != m.history {
+		m.confirm()
+		m.reviseRoster()
+	} else {
+		r.quorum.metAt = m.awake
+	}
+}
+
+// durable returns how much of this node's history another has on disk.
+func (m *Member) durable(address string) lsn.Position {
+	if address == m.address {
+		return m.disk.Durable
+	}
+	if p := m.peer(address); p != nil && p.History == m.history {
+		return p.Disk.Durable
+	}
+	return 0
+}
+
+// confirm stays one step behind the majority, so that those nodes always have a commit that a new
+// stream will repeat. See reaches.
+func (m *Member) confirm() {
+	r := m.reader
+	if len(r.lease.Roster) == 0 {
+		return
+	}
+	positions := make([]lsn.Position, len(r.lease.Roster))
+	for i, address := range r.lease.Roster {
+		positions[i] = m.durable(address)
+	}
+	slices.Sort(positions)
+	durable := min(positions[(len(positions)-1)/2], m.head.Position)
+	if durable > r.quorum.durable && r.quorum.durable > r.confirmed {
+		r.confirmed = r.quorum.durable
+		m.host.Confirm(r.confirmed)
+	}
+	r.quorum.durable = durable
+}
+
+// keepsUp is false for a node whose disk is more than dropAfter behind, for whatever reason.
+func (m *Member) keepsUp(address string) bool {
+	return m.durable(address) >= m.heads.at(m.awake-dropAfter)
+}
+
+// sound reports whether a peer is in a state to count.
+func (m *Member) sound(p *peer) bool {
+	return m.live(p) && p.History == m.history && m.keepsUp(p.address)
+}
+
+// reviseRoster adds the nodes that keep up and drops those that do not. That takes a majority of the
+// old roster, or a reader that is cut off would make itself a majority. After majorityFor it goes
+// ahead anyway: the log can be rebuilt from the primary, so the worst outcome is resets.
+func (m *Member) reviseRoster() {
+	r := m.reader
+	roster := []string{m.address}
+	for _, p := range m.mesh.peers {
+		if m.sound(p) || slices.Contains(r.lease.Roster, p.address) && m.keepsUp(p.address) && !p.Leaving {
+			roster = append(roster, p.address)
+		}
+	}
+	slices.Sort(roster)
+	if m.majorityAgrees() {
+		r.quorum.metAt = m.awake
+	} else if m.awake-r.quorum.metAt < majorityFor {
+		return
+	}
+	if r.wanted == nil && !slices.Equal(roster, r.lease.Roster) {
+		m.logger.Info("changing the roster", "from", r.lease.Roster, "to", roster)
+		wanted := r.lease
+		wanted.Roster = roster
+		r.wanted = &wanted
+	}
+}
+
+func (m *Member) majorityAgrees() bool {
+	voters := m.reader.lease.Roster
+	if len(voters) == 0 {
+		voters = []string{m.address}
+		for _, p := range m.livePeers(anyPeer) {
+			voters = append(voters, p.address)
+		}
+	}
+	votes := 0
+	for _, address := range voters {
+		m.meet(address)
+		if p := m.peer(address); p == nil || p.Leaving || m.sound(p) {
+			votes++
+		}
+	}
+	return 2*votes > len(voters)
+}
+
+// minFanout is the number of nodes that the reader feeds itself before the relay gets a second level.
+const minFanout = 4
+
+// arrange names the standby, and lays the live nodes out as a tree of at most two levels in which
+// nobody feeds more than about the square root of their number.
+func (m *Member) arrange() {
+	r := m.reader
+	peers := m.livePeers(anyPeer)
+	fanout := max(minFanout, int(math.Ceil(math.Sqrt(float64(len(peers))))))
+	r.parents = make(map[string]string, len(peers))
+	for i, p := range peers {
+		r.parents[p.address] = m.address
+		if i >= fanout {
+			r.parents[p.address] = peers[i%fanout].address
+		}
+	}
+	able := func(p *peer) bool { return m.sound(p) && !p.Unfit && !p.Disk.Backlogged }
+	if !able(m.peer(r.standby)) {
+		r.standby = ""
+		if i := slices.IndexFunc(peers, able); i >= 0 {
+			r.standby = peers[i].address
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/follow/entry"
+)
+
+// Besides the reader, only one node watches the control row: the standby that the reader names, or
+// else the first in line of those that hear no reader. That is what keeps the number of database
+// connections the same for a cluster of any size.
+
+// standing is a node's relation to the lease.
+type standing struct {
+	standby bool
+	// contactAt is when there was last a sign of a working reader.
+	contactAt time.Duration
+	// decodedFor is how long the reader has been in touch while no heartbeat arrived, counted from
+	// flowingAt. That is what a large transaction looks like. It runs down again as heartbeats arrive.
+	flowingAt, decodedFor time.Duration
+	// lonelyUntil spreads out the nodes that start together and cannot reach those that they join.
+	lonelyUntil, restUntil, unfitUntil time.Duration
+
+	// abandoned is the last term whose holder said that it had stopped.
+	abandoned uint64
+
+	call         *call
+	polledAt     time.Duration
+	pollNow      bool
+	reached      bool
+	failures     int
+	failingSince time.Duration
+	seen         Row
+	seenAt       time.Duration
+	patience     patience
+}
+
+func (m *Member) orphan() bool {
+	return m.reader == nil && m.awake-m.standing.contactAt >= silentAfter
+}
+
+func (m *Member) polling() bool { return m.awake-m.standing.polledAt < silentAfter }
+
+func (m *Member) unfit() bool {
+	s := &m.standing
+	return m.awake < s.unfitUntil || s.call != nil && m.awake-s.call.askedAt > slowCall
+}
+
+func (m *Member) noteLeader(p *peer, old Status) {
+	s := &m.standing
+	if p.Leading && p == m.leader() {
+		if m.orphan() {
+			s.flowingAt = m.awake
+		}
+		s.contactAt, s.standby = max(s.contactAt, p.heardAt), p.Standby
+		s.decodedFor = min(max(s.decodedFor, s.contactAt-s.flowingAt), longWorkFor)
+	}
+	if old.Term != 0 && p.Term == 0 {
+		s.abandoned, s.pollNow = old.Term, true
+	}
+}
+
+func (s *standing) noteProof(awake time.Duration) {
+	s.contactAt, s.flowingAt, s.decodedFor, s.patience = awake, awake, max(0, s.decodedFor-beatEvery), 0
+}
+
+func (m *Member) standBy() {
+	s := &m.standing
+	if s.standby && m.orphan() && m.unfit() {
+		s.standby = false
+	}
+	if s.call == nil && (s.pollNow || m.awake-s.polledAt >= beatEvery) && (s.standby || m.firstInLine()) {
+		if !m.polling() {
+			m.announceSoon()
+		}
+		s.polledAt, s.pollNow = m.awake, false
+		m.ask(Call{Kind: Read})
+	}
+}
+
+// firstInLine reports whether it falls to this node to find out what has become of the reader.
+func (m *Member) firstInLine() bool {
+	s := &m.standing
+	if !m.orphan() || m.awake < s.restUntil {
+		return false
+	}
+	own := lineRank(m.unfit(), m.polling(), m.history == 0)
+	var wait time.Duration
+	alone := true
+	for _, p := range m.mesh.peers {
+		wait = max(wait, settleFor)
+		if !m.live(p) {
+			if !p.gone && !p.Leaving && p.address < m.address {
+				wait += turnFor
+			}
+			continue
+		}
+		alone = false
+		if rank := lineRank(p.Unfit, p.Polling, p.History == 0); p.Orphan && (rank < own || rank == own && p.address < m.address) {
+			return false
+		}
+	}
+	if alone && m.awake < s.lonelyUntil {
+		return false
+	}
+	return m.polling() || m.awake-s.contactAt >= silentAfter+wait
+}
+
+// lineRank is lower for a better candidate. One that has started keeps its place, or each newcomer
+// would open another connection.
+func lineRank(unfit, polling, empty bool) int {
+	rank := 0
+	for _, worse := range []bool{unfit, !polling, empty} {
+		if rank *= 2; worse {
+			rank++
+		}
+	}
+	return rank
+}
+
+// consider decides, from a fresh look at the row, whether to take the lease.
+func (m *Member) consider(row Row, l lease, asked *call) {
+	s := &m.standing
+	if row.Beat.Term != s.seen.Beat.Term && s.seen.Beat.Term != 0 {
+		s.patience.grow()
+	}
+	beating := row.Beat.Term == s.seen.Beat.Term && row.Beat.Number > s.seen.Beat.Number
+	if row != s.seen {
+		s.seen, s.seenAt = row, m.awake
+	}
+	m.meet(l.Holder)
+	holder, stillFor := m.peer(l.Holder), asked.askedAt-s.seenAt
+	timeout := m.leaseTimeout(l)
+	ours := l
+	ours.Holder = m.address
+	switch {
+	case l.Holder == "", row.Beat.Term == s.abandoned,
+		stillFor >= goneLeaseFor && (holder == nil || holder.gone || m.live(holder) && holder.Term == 0),
+		stillFor >= timeout:
+		m.seize(row, ours)
+	case holder == nil || !m.orphan() || m.live(holder):
+	case m.outnumber(l):
+		if beating && m.awake-max(s.contactAt, holder.silentSince()) >= timeout {
+			// Seize alone could lose every race with the heartbeats. This stops them first.
+			m.logger.Warn("asking a reader that is cut off from most nodes to give way", "reader", l.Holder)
+			m.ask(Call{Kind: Swap, Old: row, Document: ours.document()})
+		}
+	case beating && (m.awake-s.contactAt > redialAfter || len(m.livePeers(anyPeer)) == 0):
+		m.rest(holder)
+	}
+}
+
+// leaseTimeout is longer while a takeover would throw away long work, which is also when a reader is
+// most likely to stall: a first copy, or a large transaction.
+func (m *Member) leaseTimeout(l lease) time.Duration {
+	s := &m.standing
+	if len(l.Roster) == 0 {
+		return max(s.patience.stretch(leaseFor), longWorkFor)
+	}
+	return max(s.patience.stretch(leaseFor), s.decodedFor)
+}
+
+func (m *Member) seize(row Row, l lease) {
+	m.ask(Call{Kind: Seize, Old: row, Beat: entry.Beat{Term: m.rand.Uint64()>>1 | 1}, Document: l.document()})
+}
+
+// outnumber reports whether more nodes would be served from here than the holder can be serving.
+func (m *Member) outnumber(l lease) bool {
+	starved := []string{m.address}
+	for _, p := range m.livePeers(func(p *peer) bool { return p.Orphan }) {
+		starved = append(starved, p.address)
+	}
+	served := 1
+	for _, address := range l.Roster {
+		if address != l.Holder && !slices.Contains(starved, address) {
+			served++
+		}
+	}
+	return len(starved) > served
+}
+
+// rest leaves the database alone for a while, because the reader works and this node is cut off.
+func (m *Member) rest(holder *peer) {
+	s := &m.standing
+	s.restUntil = m.awake + time.Second + m.jitter(2*turnFor*time.Duration(len(m.mesh.peers)))
+	// The standby that the reader named may not have heard that it was replaced.
+	s.standby = s.standby && m.awake-s.contactAt < redialAfter
+	if m.awake-holder.silentSince() >= redialAfter {
+		m.complain("cannot reach the node that reads the database: check its peer address and the cluster secret", "reader", holder.address)
+	}
+}

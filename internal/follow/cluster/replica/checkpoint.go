@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/follow/changelog"
+	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+	"github.com/fanlight/fanlight/internal/tables/store"
+)
+
+const (
+	checkpointName = "checkpoint"
+	// minCheckpointGapBytes keeps small tables from being written out again and again.
+	minCheckpointGapBytes = 32 << 20
+	compressBlockBytes    = 64 << 10
+)
+
+// header is the first line of a checkpoint. The store's own stream follows, compressed.
+type header struct {
+	History lsn.History
+	Mark    chain.Mark
+	Catalog json.RawMessage
+}
+
+func readHeader(source *bufio.Reader) (h header, err error) {
+	line, err := source.ReadBytes('\n')
+	if err != nil && !errors.Is(err, io.EOF) {
+		return h, err
+	}
+	if err := json.Unmarshal(line, &h); err != nil {
+		return h, fmt.Errorf("%w: the checkpoint's header: %w", changelog.ErrCorrupt, err)
+	}
+	return h, nil
+}
+
+// openHeader checks the whole file, because the node will offer it to peers and count toward a
+// majority on the strength of it.
+func openHeader(dir vfs.Dir) (h header, size int64, err error) {
+	file, err := changelog.OpenFile(dir, checkpointName)
+	if err != nil {
+		return h, 0, err
+	}
+	defer file.Close()
+	source := bufio.NewReaderSize(file, compressBlockBytes)
+	if h, err = readHeader(source); err == nil {
+		_, err = source.WriteTo(io.Discard)
+	}
+	return h, file.Size(), err
+}
+
+// Progress is told of each piece of a long job. An error from it ends the job.
+type Progress func(bytes int) error
+
+// Write implements io.Writer.
+func (p Progress) Write(data []byte) (int, error) { return len(data), p(len(data)) }
+
+func writeCheckpoint(dir vfs.Dir, history lsn.History, mark chain.Mark, snapshot store.Snapshot, progress Progress) (size int64, err error) {
+	catalog, err := snapshot.Catalog().Encode()
+	if err != nil {
+		return 0, err
+	}
+	count := Progress(func(bytes int) error { size += int64(bytes); return progress(bytes) })
+	err = changelog.WriteFile(dir, checkpointName, func(file io.Writer) error {
+		file = io.MultiWriter(file, count)
+		if err := json.NewEncoder(file).Encode(header{history, mark, catalog}); err != nil {
+			return err
+		}
+		compressor := s2.NewWriter(file, s2.WriterConcurrency(1), s2.WriterBlockSize(compressBlockBytes))
+		_, err := snapshot.WriteTo(compressor)
+		return errors.Join(err, compressor.Close())
+	})
+	return size, err
+}
+
+// Create replaces whatever a directory holds with the first copy of a history.
+func Create(dir vfs.Dir, options Options, history lsn.History, tables *store.Store, progress Progress) (*Replica, error) {
+	if err := erase(dir); err != nil {
+		return nil, err
+	}
+	pin := tables.PinHead()
+	defer pin.Release()
+	if _, err := writeCheckpoint(dir, history, chain.Origin(history, tables.Head()), pin.Snapshot(), progress); err != nil {
+		return nil, err
+	}
+	return Open(dir, options)
+}
+
+// Send writes the checkpoint for Receive. What it wrote is good only if the error is nil.
+func (r *Replica) Send(peer io.Writer) error {
+	return changelog.ReadFile(r.dir, checkpointName, func(file io.Reader) error {
+		_, err := io.Copy(peer, file)
+		return err
+	})
+}
+
+// Receive replaces whatever a directory holds with a checkpoint that a peer sends.
+func Receive(dir vfs.Dir, options Options, peer io.Reader) (*Replica, error) {
+	if err := erase(dir); err != nil {
+		return nil, err
+	}
+	err := changelog.WriteFile(dir, checkpointName, func(file io.Writer) error {
+		_, err := io.Copy(file, peer)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return Open(dir, options)
+}
+
+// Load builds the tables from the checkpoint.
+func (r *Replica) Load(progress Progress) (tables *store.Store, err error) {
+	file, err := changelog.OpenFile(r.dir, checkpointName)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	source := bufio.NewReaderSize(io.TeeReader(file, progress), compressBlockBytes)
+	if _, err := readHeader(source); err != nil {
+		return nil, err
+	}
+	return store.ReadFrom(s2.NewReader(source, s2.ReaderMaxBlockSize(compressBlockBytes)), r.options.Store)
+}
+
+// CheckpointBytes is the size of the checkpoint.
+func (r *Replica) CheckpointBytes() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.baseBytes
+}
+
+// Maintain writes a new checkpoint if one is due, and trims the log. It runs beside the writer of
+// the tables.
+func (r *Replica) Maintain(tables *store.Store, progress Progress) (wrote bool, err error) {
+	if target, due := r.checkpointTarget(tables); due {
+		if wrote, err = r.checkpoint(tables, target, progress); err != nil {
+			return false, err
+		}
+	}
+	// The log before the checkpoint is for peers that are behind, or still receiving the last one.
+	return wrote, r.log.Trim(min(r.base, r.log.Within(r.options.MaxLogBytes)))
+}
+
+// checkpointTarget aims at the oldest version of the tables, so that replaying the log from there
+// brings back all the history that clients can resume in. It aims later if the log would not fit.
+func (r *Replica) checkpointTarget(tables *store.Store) (target lsn.Position, due bool) {
+	limit := r.options.MaxLogBytes
+	_, durable := r.log.Bounds()
+	target = max(tables.Oldest(), r.log.Within(limit/2))
+	if r.log.BytesAfter(target) > limit/2 {
+		target = durable
+	}
+	target = min(target, durable, tables.Head())
+	// Checkpoints cost in proportion to the tables, so larger tables are written out less often.
+	gap := min(limit/4, max(minCheckpointGapBytes, r.baseBytes))
+	backlog := r.log.BytesAfter(r.base)
+	return target, target > r.base && (backlog-r.log.BytesAfter(target) >= gap || backlog > limit)
+}
+
+// checkpoint writes the tables as of the end of the batch that holds target. If they have moved on
+// meanwhile, or are in the middle of that batch, it leaves the work to the next call.
+func (r *Replica) checkpoint(tables *store.Store, target lsn.Position, progress Progress) (bool, error) {
+	pin, err := tables.Pin(target)
+	if errors.Is(err, store.ErrTooOld) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	defer pin.Release()
+	reader := r.log.Read(target - 1)
+	defer reader.Close()
+	batch, err := readBatch(reader)
+	if err != nil || batch.Last.Position > tables.Head() {
+		return false, err
+	}
+	mark := batch.Last
+	size, err := writeCheckpoint(r.dir, r.history, mark, pin.At(mark.Position), progress)
+	if err != nil {
+		return false, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.base, r.baseBytes = mark.Position, size
+	return true, nil
+}

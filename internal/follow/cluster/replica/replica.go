@@ -1,0 +1,197 @@
+// Package replica is one node's copy of one history: a checkpoint of the tables, and the log of
+// batches that follows it. It starts no goroutines. Its user calls Sync and Maintain,
+// each from one goroutine at a time.
+//
+// On disk, the log always reaches from the checkpoint or before to the checkpoint or after. A
+// directory without a checkpoint holds no replica, whatever else is in it.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/follow/changelog"
+	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+	"github.com/fanlight/fanlight/internal/tables/store"
+)
+
+// Options configure a Replica.
+type Options struct {
+	// MaxLogBytes bounds the log. Past it the replica is backlogged until a checkpoint lets it trim.
+	MaxLogBytes int64
+	Store       store.Options
+}
+
+func (o Options) segmentBytes() int64 { return min(changelog.DefaultSegmentBytes, o.MaxLogBytes/16) }
+
+// tailBytes is how much of the synced log also stays in memory, for readers that are nearly current.
+func (o Options) tailBytes() int64 { return min(16<<20, o.MaxLogBytes/8) }
+
+// unsyncedBytes is how far the disk may fall behind before the replica is backlogged.
+func (o Options) unsyncedBytes() int64 { return min(256<<20, o.MaxLogBytes/2) }
+
+// Replica is safe for concurrent use. Append and the methods that describe it never wait for the disk.
+type Replica struct {
+	dir     vfs.Dir
+	options Options
+	history lsn.History
+	log     *changelog.Log
+
+	mu      sync.Mutex
+	head    chain.Mark
+	catalog []byte // at head
+	// tail ends at head. Its last unsynced batches are not in the log yet.
+	tail                     []*chain.Batch
+	unsynced                 int
+	tailBytes, unsyncedBytes int64
+	ahead                    ahead
+	grown                    chan struct{}
+	base                     lsn.Position // of the checkpoint
+	baseBytes                int64
+}
+
+// Open recovers the replica in a directory. The error matches fs.ErrNotExist if there is none, and
+// changelog.ErrCorrupt if it cannot be trusted.
+func Open(dir vfs.Dir, options Options) (*Replica, error) {
+	header, size, err := openHeader(dir)
+	if err != nil {
+		return nil, err
+	}
+	base := header.Mark.Position
+	log, err := changelog.Open(dir, changelog.Options{Start: base, SegmentBytes: options.segmentBytes()})
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		dir: dir, options: options, history: header.History, log: log,
+		head: header.Mark, catalog: header.Catalog, base: base, baseBytes: size, grown: make(chan struct{}),
+	}
+	if err := r.recover(); err != nil {
+		log.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+// recover follows the chain from the checkpoint to the end of the log.
+func (r *Replica) recover() error {
+	start, end := r.log.Bounds()
+	if r.base < start || r.base > end {
+		return fmt.Errorf("%w: the checkpoint is at %s, but the log goes from %s to %s", changelog.ErrCorrupt, r.base, start, end)
+	}
+	reader := r.log.Read(r.base)
+	defer reader.Close()
+	for r.head.Position < end {
+		batch, err := readBatch(reader)
+		if err != nil {
+			return err
+		}
+		if batch.Prev != r.head {
+			return fmt.Errorf("%w: the log does not continue from %s", changelog.ErrCorrupt, r.head.Position)
+		}
+		r.advance(batch)
+	}
+	return nil
+}
+
+func (r *Replica) advance(batch *chain.Batch) {
+	r.head = batch.Last
+	if len(batch.Catalog) > 0 {
+		r.catalog = append([]byte(nil), batch.Catalog...) // The batch's own would keep its body alive.
+	}
+}
+
+// erase removes the replica in a directory, which must not be open.
+func erase(dir vfs.Dir) error {
+	if err := dir.Remove(checkpointName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := dir.Sync(); err != nil {
+		return err
+	}
+	return changelog.Remove(dir)
+}
+
+// History names the history that the replica holds.
+func (r *Replica) History() lsn.History { return r.history }
+
+// Head returns the end of the chain, and the catalog document there.
+func (r *Replica) Head() (chain.Mark, []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.head, r.catalog
+}
+
+// Bounds says how far back the log reaches, and how far it is synced.
+func (r *Replica) Bounds() (start, durable lsn.Position) { return r.log.Bounds() }
+
+// LogBytes is the size of the log on disk.
+func (r *Replica) LogBytes() int64 { return r.log.BytesAfter(0) }
+
+// Backlogged reports that the disk or the tables are too far behind. The caller then holds batches back.
+func (r *Replica) Backlogged() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	waiting := r.unsyncedBytes
+	if r.unsynced > 0 { // One huge transaction on its way to the disk is no backlog.
+		waiting -= int64(r.tail[len(r.tail)-r.unsynced].Bytes())
+	}
+	return waiting > r.options.unsyncedBytes() || r.log.BytesAfter(r.base) > r.options.MaxLogBytes
+}
+
+// Append adds a batch that continues the chain. Cursors see it at once, before it is synced: the
+// primary has it on disk already, so nobody can be shown a commit that a power cut takes back.
+func (r *Replica) Append(batch *chain.Batch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if batch.Prev != r.head {
+		panic(fmt.Sprintf("a batch after %v cannot follow %v", batch.Prev, r.head))
+	}
+	r.advance(batch)
+	r.tail = append(r.tail, batch)
+	r.unsynced++
+	r.tailBytes += int64(batch.Bytes())
+	r.unsyncedBytes += int64(batch.Bytes())
+	r.ahead.drop(batch)
+	r.wake()
+}
+
+func (r *Replica) wake() {
+	close(r.grown)
+	r.grown = make(chan struct{})
+}
+
+// Sync writes what has been appended to disk.
+func (r *Replica) Sync() error {
+	r.mu.Lock()
+	batches := r.tail[len(r.tail)-r.unsynced:]
+	r.mu.Unlock()
+	var header, body []byte
+	var bytes int64
+	for _, batch := range batches {
+		header, body = batch.Encode(header[:0])
+		if err := r.log.Append(batch.Last.Position, header, body); err != nil {
+			return err
+		}
+		bytes += int64(batch.Bytes())
+	}
+	if err := r.log.Sync(); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unsynced -= len(batches)
+	r.unsyncedBytes -= bytes
+	for r.tailBytes-r.unsyncedBytes > r.options.tailBytes() {
+		r.tailBytes -= int64(r.tail[0].Bytes())
+		r.tail[0], r.tail = nil, r.tail[1:]
+	}
+	return nil
+}
+
+// Close releases the log. It does not sync.
+func (r *Replica) Close() error { return r.log.Close() }

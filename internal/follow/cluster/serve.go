@@ -1,0 +1,67 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/follow/changelog"
+	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/follow/cluster/peer"
+	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+)
+
+// handler is the network's view of the Cluster.
+type handler struct{ *Cluster }
+
+func (h handler) Receive(status member.Status) {
+	h.tell(func(m *member.Member, now time.Duration) { m.Receive(now, status) })
+}
+
+func (h handler) Gone(address string) {
+	h.tell(func(m *member.Member, _ time.Duration) { m.Gone(address) })
+}
+
+func (h handler) Serve(ctx context.Context, request peer.Request, sender *peer.Sender) (err error) {
+	if request.Kind == peer.Question {
+		return h.answer(ctx, request.Question, sender)
+	}
+	held := h.holding.Load()
+	if held == nil || held.History() != request.History {
+		return errors.New("this node does not hold that history")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(held.ctx, cancel)()
+	if request.Kind == peer.Checkpoint {
+		err = held.Send(io.MultiWriter(sender, replica.Progress(func(bytes int) error {
+			h.metrics.sentBytes.Add(float64(bytes))
+			return ctx.Err()
+		})))
+	} else {
+		err = h.relay(ctx, held.Cursor(request.After), sender)
+	}
+	if errors.Is(err, changelog.ErrCorrupt) {
+		h.react(held, err)
+	}
+	return err
+}
+
+func (c *Cluster) relay(ctx context.Context, cursor *replica.Cursor, sender *peer.Sender) error {
+	defer cursor.Close()
+	writer := chain.NewWriter(func(header, body []byte) error {
+		c.metrics.sentBytes.Add(float64(len(header) + len(body)))
+		return sender.Frame(header, body)
+	})
+	return cursor.Each(ctx, func(batches []*chain.Batch) error {
+		for _, batch := range batches {
+			if err := writer.Batch(batch); err != nil {
+				return err
+			}
+		}
+		return sender.Flush()
+	}, func(parts []*entry.Part) error { return errors.Join(writer.Parts(parts), sender.Flush()) })
+}

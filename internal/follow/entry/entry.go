@@ -1,0 +1,86 @@
+// Package entry holds the unit of the change log: one whole transaction.
+package entry
+
+import (
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// Entry is a committed transaction. It is immutable, and every reader of the primary's log builds
+// the same one.
+type Entry struct {
+	Position lsn.Position
+	// CommitMicros is the primary's commit timestamp, in microseconds since the Unix epoch.
+	CommitMicros int64
+	// Ops apply in order. A row may be changed several times.
+	Ops []Op
+	// Beat is set on the commit of a heartbeat.
+	Beat Beat
+	// Parts holds the same ops again, if they were packed as they arrived. Append leaves it out.
+	Parts []*Part
+}
+
+// Beat identifies a heartbeat: the lease under which it was sent, and its number. Zero is none.
+type Beat struct {
+	Term, Number uint64
+}
+
+// OpKind says what an Op does. The numbers are stored on disk.
+type OpKind uint8
+
+// The kinds of Op.
+const (
+	Insert OpKind = iota + 1
+	Update
+	Delete
+	Truncate
+	SetCatalog
+	Replay // see NewReplay
+)
+
+// Op is one change inside a transaction.
+type Op struct {
+	Kind  OpKind
+	Table catalog.TableID
+	// Old identifies the row of a Delete, or of an Update that changes the key. It is as wide as
+	// the table, but only its key columns count. In a table without a key it is the whole row,
+	// and every Update has it.
+	Old value.Row
+	// New is the row after an Insert or an Update. An Update may have value.Unchanged in columns
+	// outside the key.
+	New value.Row
+	// Catalog is the catalog from a SetCatalog on.
+	Catalog *catalog.Catalog
+}
+
+// Change is the net effect of a transaction on one row. Old is empty for an insert, and New for a
+// delete. They are never equal.
+type Change struct {
+	Old, New value.Row
+}
+
+// TableChange is a Change to a row of a table. Both rows are whole.
+type TableChange struct {
+	Table catalog.TableID
+	// Same is columns that an update left alone. It is empty for other changes.
+	Same ColumnSet
+	Change
+}
+
+// Commit is what an Entry did to the tables.
+type Commit struct {
+	Position     lsn.Position
+	CommitMicros int64
+	// NowMicros is the greatest CommitMicros so far, and the value of now() at this position.
+	NowMicros int64
+	// Catalog is the catalog after the commit. It is the same pointer until it changes.
+	Catalog *catalog.Catalog
+	// Changes names each row at most once, in no particular order. A change of key is a delete and
+	// an insert. It holds nothing for the tables in Reshaped, those that are being copied again, and
+	// their backlog. It is complete for all others.
+	Changes []TableChange
+	// Reshaped lists the tables that the commit created, dropped or truncated, or whose columns or
+	// key it changed, or whose copy it began or ended. What was derived from them must be read again.
+	Reshaped []catalog.TableID
+}

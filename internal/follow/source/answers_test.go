@@ -1,0 +1,128 @@
+package source
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/exec"
+	"github.com/fanlight/fanlight/internal/sql/planner"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+const annsClaims = `{"sub": "ann", "role": "authenticated"}`
+
+// Each file in testdata/answers has one statement on each line. A line "? query" is planned on the
+// catalog that PostgreSQL logged, and must give PostgreSQL's rows or SQLSTATE. A line
+// "! words ? query" must be refused, with those words in the message.
+func TestAnswersOnPostgres(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t, "max_prepared_transactions=1")
+	for _, path := range must(filepath.Glob("testdata/answers/*.sql"))(t) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			if filepath.Base(path) == "icu.sql" {
+				needICU(t, server)
+			}
+			m := follow(t, server.NewDatabase(t), "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO authenticated")
+			for line := range strings.Lines(string(must(os.ReadFile(path))(t))) {
+				switch word, rest, _ := strings.Cut(strings.TrimSpace(line), " "); word {
+				case "", "--":
+				case "?":
+					wantEqual(t, rest, outcome(m.answer(rest)), outcome(m.databaseAnswer(rest)))
+				case "!":
+					words, sql, _ := strings.Cut(rest, " ? ")
+					m.wantRefusal(sql, words)
+				default:
+					m.exec(line)
+				}
+			}
+		})
+	}
+}
+
+func needICU(t *testing.T, server *pgtest.Server) {
+	var built bool
+	check(t, pgtest.Connect(t, server.URL()).QueryRow(t.Context(), "SELECT EXISTS (SELECT FROM pg_collation WHERE collname = 'en-x-icu')").Scan(&built))
+	if !built {
+		t.Skip("this PostgreSQL was built without ICU")
+	}
+}
+
+func TestPolicyErrorQuotesNoHiddenValue(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), `CREATE TABLE notes (id int PRIMARY KEY, team text); INSERT INTO notes VALUES (1, 'secret');
+		GRANT SELECT ON notes TO PUBLIC; ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY team ON notes USING (team::int = 1)`)
+	_, err := m.answer("SELECT id FROM notes")
+	if err == nil || sqlerr.From(err).Code != sqlerr.InvalidText || strings.Contains(err.Error(), "secret") {
+		t.Errorf("got %v, want 22P02 without the value", err)
+	}
+	if _, err := planner.Live(m.catalog(), "dropped", "SELECT 1"); err == nil {
+		t.Error("a role that does not exist may query")
+	}
+}
+
+func (m *mirror) wantRefusal(sql, words string) {
+	m.t.Helper()
+	rows, err := m.answer(sql)
+	if err == nil || sqlerr.From(err).Code != sqlerr.FeatureNotSupported || !strings.Contains(err.Error(), words) {
+		m.t.Errorf("%s: got %v, %v, want a refusal that names %s. PostgreSQL gives %v", sql, rows, err, words, outcome(m.databaseAnswer(sql)))
+	}
+}
+
+func outcome(rows []string, err error) []string {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return []string{"error " + failure.Code}
+	} else if err != nil {
+		return []string{"error " + string(sqlerr.From(err).Code)}
+	}
+	return slices.Sorted(slices.Values(rows))
+}
+
+// answer catches up, and runs a live query's plan on the copy.
+func (m *mirror) answer(sql string) (texts []string, err error) {
+	m.catchUp()
+	pin := m.tables.PinHead()
+	defer pin.Release()
+	q, err := planner.Live(pin.Snapshot().Catalog(), "authenticated", sql)
+	if err != nil {
+		return nil, err
+	}
+	session := must(q.Subscriber(nil, "authenticated", annsClaims, value.Null))(m.t)
+	args, err := q.Arguments(session)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := exec.Query(m.t.Context(), pin.Snapshot(), q, args, session)
+	for _, row := range rows {
+		cells := make([][]byte, len(q.Output))
+		for i, column := range q.Output {
+			if v := row.Value(column); !v.IsNull() {
+				cells[i] = value.AppendText([]byte{}, v)
+			}
+		}
+		texts = append(texts, rowText(cells))
+	}
+	return texts, err
+}
+
+func (m *mirror) databaseAnswer(sql string) (texts []string, err error) {
+	conn := must(pgconn.Connect(m.t.Context(), m.ownerURL))(m.t)
+	defer conn.Close(m.t.Context())
+	script := fmt.Sprintf("SET TimeZone = UTC; SET ROLE authenticated; SET request.jwt.claims = '%s'; %s", annsClaims, sql)
+	results, err := conn.Exec(m.t.Context(), script).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range results[len(results)-1].Rows {
+		texts = append(texts, rowText(row))
+	}
+	return texts, nil
+}

@@ -1,0 +1,98 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// A large transaction is sent early, while it runs, so that little of it is left at its commit.
+//
+// Three things make a node ask PostgreSQL for whole commits instead, until the transactions that were
+// open then have ended. Its sender can fail on one that has rolled back DDL, and would do so each
+// time. It can send wrong rows around a rollback to a savepoint, as decode.Decoder.Vet explains.
+// And open transactions may not fit in memory here, while the primary can keep them on disk.
+const (
+	beforeCommit = "proto_version '2', streaming 'on'"
+	atCommit     = "proto_version '1'"
+	// sendBlocks has PostgreSQL send a block whenever it holds this much of open transactions.
+	sendBlocks = "SET logical_decoding_work_mem = '256kB'"
+
+	maxEarlyBytes = 256 << 20
+	// lateFor is the least time with whole commits, because each new stream is a short pause.
+	lateFor = time.Minute
+
+	classInternalError = "XX"
+)
+
+// errReopen ends a stream whose successor will be sent in the other way.
+var errReopen = errors.New("the stream must be opened again")
+
+// sendsLate reports whether a new stream gets whole commits. A private slot may not outlive a failure.
+func (s *Source) sendsLate(cat *catalog.Catalog) bool {
+	return cat.Trigger != nil && (s.late.Load() || s.config.Private)
+}
+
+// streamOptions prepares a connection for a stream, and gives the options to start it with.
+func (s *Source) streamOptions(ctx context.Context, conn *pgconn.PgConn, cat *catalog.Catalog) (string, error) {
+	switch {
+	case s.sendsLate(cat):
+		return atCommit, nil
+	case cat.Trigger == nil:
+		return beforeCommit, nil
+	}
+	return beforeCommit, conn.Exec(ctx, sendBlocks).Close()
+}
+
+// checkEarly takes a message of PostgreSQL's before the decoder does.
+func (s *Source) checkEarly(ctx context.Context, decoder *decode.Decoder, message []byte, position lsn.Position) error {
+	if decoder.EarlyBytes() > s.maxEarlyBytes {
+		return s.turnLate(fmt.Errorf("open transactions have sent more than %d MiB", s.maxEarlyBytes>>20))
+	}
+	unsure, err := decoder.Vet(message, position)
+	if err != nil {
+		return s.turnLate(err)
+	}
+	if len(unsure) == 0 {
+		return nil
+	}
+	// The IDs get their upper bits from a recent one. A commit is in the log before its status says so.
+	const sql = `SELECT bool_and(coalesce(pg_xact_status((recent + (id - recent)::bit(32)::int)::text::xid8) <> 'aborted', false))
+		FROM unnest($1::bigint[]) id, CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) recent`
+	var kept bool
+	if err := s.pool.QueryRow(ctx, sql, unsure).Scan(&kept); err != nil || kept {
+		return err
+	}
+	return s.turnLate(errors.New("the database has sent changes that were rolled back"))
+}
+
+// checkFailure takes the error that ended a stream of PostgreSQL's.
+func (s *Source) checkFailure(err error) error {
+	if s.late.Load() || !strings.HasPrefix(sqlState(err), classInternalError) {
+		return err
+	}
+	return s.turnLate(err)
+}
+
+func (s *Source) turnLate(cause error) error {
+	s.late.Store(true)
+	return fmt.Errorf("%w, for whole commits only: %w", errReopen, cause)
+}
+
+// endLate ends a stream of whole commits once no transaction is left from before a position.
+func (st *Stream) endLate(ctx context.Context, opened lsn.Position) error {
+	slot, err := st.source.Slot(ctx, st.generation)
+	if err == nil && slot.Restart > opened {
+		st.source.late.Store(false)
+		st.stop(fmt.Errorf("%w, for large transactions before their commits", errReopen))
+	}
+	return err
+}

@@ -1,0 +1,152 @@
+package source
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+var earlySeeds = flag.Int("early-seeds", 3, "how many random histories to compare between the two ways of sending")
+
+func fill(table string, from, rows int) string {
+	return fmt.Sprintf("INSERT INTO %s (id, body) SELECT i, md5(i::text) FROM generate_series(%d, %d) i;", table, from, from+rows-1)
+}
+
+func TestALargeTransactionArrivesBeforeItsCommit(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	m.copy()
+	var offered atomic.Int64
+	m.stream = must(m.source.Stream(t.Context(), m.generation, m.tables.Head(), m.catalog(), func(*entry.Part) { offered.Add(1) }))(t)
+	defer m.stream.Close()
+	writer := pgtest.Connect(t, m.ownerURL)
+	must(writer.Exec(t.Context(), "BEGIN;"+fill("notes", 100, 20_000)))(t)
+	wantEqual(t, "entries before the commit", len(m.catchUp()), 0)
+	eventually(t, "parts of the open transaction", func() bool { return offered.Load() > 5 })
+	must(writer.Exec(t.Context(), "COMMIT"))(t)
+	wantEqual(t, "inserts", countOps(m.verify(), entry.Insert), 20_000)
+}
+
+func TestAHugeOpenTransactionIsLeftOnThePrimary(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	m.source.maxEarlyBytes = 1 << 20
+	m.copy()
+	check(t, m.connect())
+	writer := pgtest.Connect(t, m.ownerURL)
+	must(writer.Exec(t.Context(), "BEGIN;"+fill("notes", 100, 50_000)))(t)
+	m.catchUp()
+	opened := m.slot().Head
+	if check(t, m.stream.endLate(t.Context(), opened)); !m.source.late.Load() {
+		t.Fatal("the transaction is still sent early")
+	}
+	must(writer.Exec(t.Context(), "COMMIT"))(t)
+	wantEqual(t, "inserts", countOps(m.verify(), entry.Insert), 50_000)
+	eventually(t, "transactions to be sent early again", func() bool {
+		m.exec("CHECKPOINT")
+		m.catchUp()
+		m.confirm()
+		check(t, m.stream.endLate(t.Context(), opened))
+		return !m.source.late.Load()
+	})
+	m.exec(fill("notes", 100_000, 10))
+	wantEqual(t, "inserts", countOps(m.verify(), entry.Insert), 10)
+}
+
+// writer is a session that does random things to a table of its own, and some to an unpublished one.
+type writer struct {
+	conn       *pgx.Conn
+	table      string
+	open       bool
+	savepoints int
+}
+
+func (w *writer) next(random *rand.Rand, step int, migrates bool) string {
+	rows := []int{1, 300, 4000}[random.IntN(3)]
+	switch choice := random.IntN(16); {
+	case !w.open:
+		w.open, w.savepoints = true, 0
+		return "BEGIN"
+	case choice < 3:
+		w.open = false
+		return []string{"COMMIT", "COMMIT", "ROLLBACK"}[choice]
+	case choice < 5:
+		w.savepoints++
+		return fmt.Sprintf("SAVEPOINT s%d", w.savepoints)
+	case choice < 7 && w.savepoints > 0:
+		w.savepoints = 1 + random.IntN(w.savepoints)
+		return fmt.Sprintf("ROLLBACK TO s%d", w.savepoints)
+	case choice == 7 && w.savepoints > 0:
+		w.savepoints--
+		return fmt.Sprintf("RELEASE s%d", w.savepoints+1)
+	case choice == 8 && migrates:
+		return fmt.Sprintf("ALTER TABLE %s ADD c%d int DEFAULT %[2]d", w.table, step)
+	case choice == 9 && migrates:
+		return "TRUNCATE " + w.table
+	case choice == 10:
+		return fmt.Sprintf("INSERT INTO unpublished SELECT generate_series(1, %d)", rows)
+	case choice == 11:
+		return fmt.Sprintf("UPDATE %s SET body = (SELECT string_agg(md5(i::text), '') FROM generate_series(1, 3000) i) WHERE id %% 1000 = 0", w.table)
+	case choice == 12:
+		return fmt.Sprintf("UPDATE %s SET id = -id WHERE id %% 3 = 0", w.table)
+	}
+	return fill(w.table, step*10_000, rows)
+}
+
+// Nodes that read in different ways must build one log.
+func TestEntriesAreTheSameHoweverTheyAreSent(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	for seed := range *earlySeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { compareSending(t, server.NewDatabase(t), uint64(seed)) })
+	}
+}
+
+func compareSending(t *testing.T, url string, seed uint64) {
+	m := follow(t, url, notes+`; CREATE TABLE second (LIKE notes INCLUDING ALL); CREATE TABLE third (LIKE notes INCLUDING ALL);
+		CREATE TABLE unpublished (n int); ALTER EXTENSION plpgsql ADD TABLE unpublished`)
+	start, cat, random := m.tables.Head(), m.catalog(), rand.New(rand.NewPCG(seed, 0))
+	var writers []*writer
+	for _, table := range []string{"notes", "second", "third"} {
+		writers = append(writers, &writer{conn: pgtest.Connect(t, url), table: table})
+	}
+	var early []*entry.Entry
+	m.observe = func(e *entry.Entry) { early = append(early, e) }
+	for step := 1; step <= 120; step++ {
+		w := writers[random.IntN(len(writers))]
+		must(w.conn.Exec(t.Context(), w.next(random, step, w == writers[0])))(t)
+		if random.IntN(3) == 0 {
+			m.catchUp()
+		}
+		if !writers[0].open && m.source.late.Swap(false) {
+			m.stream.Close()
+			check(t, m.connect())
+		}
+	}
+	for _, w := range writers {
+		must(w.conn.Exec(t.Context(), "COMMIT"))(t)
+	}
+	m.verify()
+	m.stream.Close()
+	t.Logf("%d entries, and %d streams", len(early), m.streams)
+
+	m.source.late.Store(true)
+	stream := must(m.source.Stream(t.Context(), m.generation, start, cat, nil))(t)
+	defer stream.Close()
+	var late []*entry.Entry
+	for len(late) < len(early) {
+		late = append(late, must(stream.Next(t.Context()))(t)...)
+	}
+	for i, e := range early {
+		if string(entry.Append(nil, e)) != string(entry.Append(nil, late[i])) {
+			t.Fatalf("the entry at %s has %d ops, and from whole commits it is at %s with %d", e.Position, len(e.Ops), late[i].Position, len(late[i].Ops))
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package source
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
+)
+
+// Errors that call for something other than trying again.
+var (
+	// ErrHistory means that the log cannot continue from what the caller holds. Only Copy helps.
+	ErrHistory = errors.New("the tables must be copied again")
+	// ErrUnprepared means that the login or the database needs an operator.
+	ErrUnprepared = errors.New("the database is not ready for Fanlight")
+	// ErrConflict means that the control row is no longer as the caller saw it.
+	ErrConflict = errors.New("the control row has changed")
+)
+
+// The SQLSTATEs that the source tells apart.
+const (
+	stateBadLogin          = "28000"
+	stateBadPassword       = "28P01"
+	stateNoDatabase        = "3D000"
+	stateNoSchema          = "3F000"
+	stateNoPrivilege       = "42501"
+	stateNoObject          = "42704"
+	stateNoFunction        = "42883"
+	stateNoTable           = "42P01"
+	stateTooManyClients    = "53300"
+	statePrerequisiteUnmet = "55000"
+	stateInUse             = "55006"
+	stateLockTimeout       = "55P03"
+	stateCannotConnectNow  = "57P03"
+)
+
+// Busy reports whether the database is there, but has no connection to spare or is starting or stopping.
+func Busy(err error) bool {
+	state := sqlState(err)
+	return state == stateTooManyClients || state == stateCannotConnectNow
+}
+
+func sqlState(err error) string {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return refusal.Code
+	}
+	return ""
+}
+
+// explain says what was being done, and adds the remedy and the sentinel that the error calls for.
+func explain(doing string, err error) error {
+	if err == nil {
+		return nil
+	}
+	err = fmt.Errorf("%s: %w", doing, err)
+	if errors.Is(err, ErrHistory) || errors.Is(err, ErrUnprepared) {
+		return err
+	}
+	if errors.Is(err, decode.ErrDiverged) {
+		return fmt.Errorf("%w: %w", ErrHistory, err)
+	}
+	switch sqlState(err) {
+	case stateBadLogin, stateBadPassword, stateNoDatabase:
+		return fmt.Errorf("%w (check the URL): %w", ErrUnprepared, err)
+	case stateNoSchema, stateNoTable, stateNoFunction, stateNoPrivilege, statePrerequisiteUnmet:
+		return fmt.Errorf("%w (run fanlight setup, and use the URL that it prints): %w", ErrUnprepared, err)
+	}
+	return err
+}

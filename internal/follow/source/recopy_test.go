@@ -1,0 +1,368 @@
+package source
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/tables/store"
+)
+
+const allTablesAreLarge = "UPDATE fanlight.state SET resend_bytes = 0"
+
+// Both tables take several steps to copy. Every hundredth row of keyed has a value that updates leave out of the log.
+const largeTables = `
+	CREATE TYPE mood AS ENUM ('label 0', 'other');
+	CREATE TABLE keyed (id bigint PRIMARY KEY, n int, body text, mood mood);
+	ALTER TABLE keyed ALTER body SET STORAGE EXTERNAL;
+	CREATE INDEX ON keyed (n);
+	INSERT INTO keyed SELECT i, 0, CASE WHEN i % 100 = 0 THEN repeat(i::text, 3000) END, 'label 0' FROM generate_series(1, 10000) i;
+	CREATE TABLE keyless (a int, n int);
+	INSERT INTO keyless SELECT i % 500, 0 FROM generate_series(1, 5000) i`
+
+const rewriteKeyed = "ALTER TABLE keyed ALTER n TYPE int USING n + 1"
+
+func followLarge(t *testing.T) *mirror {
+	t.Helper()
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), largeTables)
+	m.exec(allTablesAreLarge)
+	return m
+}
+
+func (m *mirror) copying() bool { return len(m.catalog().Copying()) > 0 }
+
+// until applies entries one at a time, and returns those with ops once one satisfies done. The copy
+// makes at most one more step before the stream is read again.
+func (m *mirror) until(done func(*entry.Entry) bool) (changed []*entry.Entry) {
+	m.t.Helper()
+	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
+	defer cancel()
+	for found := false; !found; {
+		for _, e := range must(m.stream.Next(ctx))(m.t) {
+			if e.Position > m.tables.Head() {
+				must(m.tables.Apply(e))(m.t)
+				changed, found = append(changed, e), found || done(e)
+			}
+		}
+	}
+	return changed
+}
+
+// bringsRows reports whether an entry is a step with a table's rows.
+func (m *mirror) bringsRows(e *entry.Entry) bool {
+	return len(e.Ops) > 0 && e.Ops[0].Kind == entry.Insert && m.catalog().Table(e.Ops[0].Table).Copying != 0
+}
+
+func replays(e *entry.Entry) bool { return countOps([]*entry.Entry{e}, entry.Replay) > 0 }
+
+// takeOver starts another stream, with tables that have been through a checkpoint.
+func (m *mirror) takeOver() {
+	m.t.Helper()
+	m.stream.Close()
+	m.tables = reopened(m.t, m.tables)
+	check(m.t, m.connect())
+}
+
+func reopened(t *testing.T, tables *store.Store) *store.Store {
+	pin := tables.PinHead()
+	defer pin.Release()
+	var checkpoint bytes.Buffer
+	must(pin.Snapshot().WriteTo(&checkpoint))(t)
+	return must(store.ReadFrom(&checkpoint, store.Options{}))(t)
+}
+
+// write changes both tables in every way, until the returned function is called. A writer may lose a
+// deadlock, or find a key taken.
+func (m *mirror) write(writers int) (stop func()) {
+	ctx, cancel := context.WithCancel(m.t.Context())
+	var running sync.WaitGroup
+	for range writers {
+		conn := pgtest.Connect(m.t, m.ownerURL)
+		running.Go(func() {
+			for ctx.Err() == nil {
+				id, a := 50*rand.IntN(200), rand.IntN(500)
+				one := fmt.Sprintf("ctid = (SELECT min(ctid) FROM keyless WHERE a = %d)", a)
+				statements := []string{
+					fmt.Sprintf("UPDATE keyed SET n = n + 1 WHERE id IN (%d, %d)", id, -id),
+					fmt.Sprintf("UPDATE keyed SET id = -id WHERE id IN (%d, %d)", id, -id),
+					fmt.Sprintf("DELETE FROM keyed WHERE id = %d", id+1),
+					fmt.Sprintf("INSERT INTO keyed (id, n, mood) VALUES (%d, 0, enum_first(NULL::mood)) ON CONFLICT DO NOTHING", id+1),
+					"UPDATE keyless SET n = 1 - n WHERE " + one,
+					"DELETE FROM keyless WHERE " + one,
+					fmt.Sprintf("INSERT INTO keyless VALUES (%d, 0)", a),
+					fmt.Sprintf("SAVEPOINT s; DELETE FROM keyed WHERE id = %d; ROLLBACK TO s; UPDATE keyed SET n = 0 WHERE id = %[1]d; RELEASE s", id),
+					"SELECT pg_sleep(0.02)",
+				}
+				sql := "BEGIN;"
+				for range 3 {
+					sql += statements[rand.IntN(len(statements))] + ";"
+				}
+				if _, err := conn.Exec(m.t.Context(), sql+"COMMIT"); err != nil {
+					if state := sqlState(err); state != stateDeadlock && state != "23505" {
+						m.t.Errorf("%s: %v", sql, err)
+					}
+					_, _ = conn.Exec(m.t.Context(), "ROLLBACK")
+				}
+			}
+		})
+	}
+	stop = func() { cancel(); running.Wait() }
+	m.t.Cleanup(stop)
+	return stop
+}
+
+const stateDeadlock = "40P01"
+
+// migrate runs DDL again if it loses a deadlock with a writer.
+func (m *mirror) migrate(sql string) {
+	m.t.Helper()
+	conn := pgtest.Connect(m.t, m.ownerURL)
+	_, err := conn.Exec(m.t.Context(), sql)
+	for sqlState(err) == stateDeadlock {
+		_, err = conn.Exec(m.t.Context(), sql)
+	}
+	check(m.t, err)
+}
+
+func TestARewriteIsCopiedAfterItsCommit(t *testing.T) {
+	m := followLarge(t)
+	m.exec(rewriteKeyed)
+	changed := m.verify()
+	if rows := countOps(changed[:1], entry.Insert); rows > 0 {
+		t.Errorf("the migration's own commit has %d rows", rows)
+	}
+	for _, e := range changed {
+		if len(e.Ops) > stepOps {
+			t.Errorf("a step has %d ops", len(e.Ops))
+		}
+	}
+	if rows := countOps(changed, entry.Insert); rows != 10000 {
+		t.Errorf("%d rows were sent", rows)
+	}
+}
+
+// The store refuses any change that does not follow from its rows, so a change that was lost or
+// applied twice shows even if a later one would have hidden it.
+func TestCopiesUnderWritesMigrationsAndTakeovers(t *testing.T) {
+	m := followLarge(t)
+	for round := range 8 {
+		stop := m.write(4)
+		m.migrate([]string{rewriteKeyed, fmt.Sprintf("ALTER TYPE mood RENAME VALUE 'label %d' TO 'label %d'", round/2, round/2+1)}[round%2])
+		m.migrate("ALTER TABLE keyless ALTER n TYPE int USING 1 - n")
+		m.until(m.bringsRows)
+		switch round / 2 {
+		case 1:
+			m.takeOver()
+		case 2:
+			m.migrate(rewriteKeyed)
+		case 3:
+			m.migrate(fmt.Sprintf("ALTER TABLE keyed ADD added_%d int DEFAULT 7", round))
+			m.tables = reopened(t, m.tables)
+		}
+		eventually(t, "the copies to end", func() bool { m.catchUp(); return !m.copying() })
+		stop()
+		m.verify()
+	}
+}
+
+func TestChangesInTheMiddleOfACopy(t *testing.T) {
+	for name, sql := range map[string]string{
+		"truncate":        "UPDATE keyed SET n = 5 WHERE id > 9000; TRUNCATE keyed; INSERT INTO keyed VALUES (9999, 1)",
+		"drop":            "UPDATE keyed SET n = 5; DROP TABLE keyed",
+		"drop and create": "DROP TABLE keyed; CREATE TABLE keyed AS SELECT generate_series(1, 3000) AS id",
+		"columns":         "UPDATE keyed SET n = 5 WHERE id > 9000; ALTER TABLE keyed DROP body, ADD c int DEFAULT 3; ALTER TABLE keyed RENAME n TO m",
+		"rename":          "CREATE SCHEMA other; ALTER TABLE keyed SET SCHEMA other; UPDATE other.keyed SET id = -id WHERE id % 100 = 0",
+		"another key":     "UPDATE keyed SET n = id; ALTER TABLE keyed DROP CONSTRAINT keyed_pkey, ADD PRIMARY KEY (n); DELETE FROM keyed WHERE n = 7",
+		"small again":     "UPDATE fanlight.state SET resend_bytes = 1e9; UPDATE keyed SET n = 5 WHERE id = 1;" + rewriteKeyed + "; DELETE FROM keyed WHERE id = 2",
+		"vacuum full":     "VACUUM FULL keyed",
+		"unique":          "UPDATE keyed SET n = id; CREATE UNIQUE INDEX ON keyed (n); ALTER TABLE keyed ALTER n SET NOT NULL",
+		"not published":   "ALTER TABLE keyed DROP CONSTRAINT keyed_pkey; CREATE EXTENSION citext; ALTER EXTENSION citext ADD TABLE keyed",
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := followLarge(t)
+			m.exec(rewriteKeyed)
+			m.until(m.bringsRows)
+			m.exec(sql)
+			m.verify()
+		})
+	}
+}
+
+func TestALargeBacklogIsReplayedInStepsAndSurvivesATakeover(t *testing.T) {
+	m := followLarge(t)
+	m.exec(rewriteKeyed)
+	m.until(m.bringsRows)
+	m.exec("UPDATE keyed SET id = -id, n = n + 1")
+	if m.until(replays); !m.copying() {
+		t.Fatal("the whole backlog was replayed at once")
+	}
+	m.takeOver()
+	m.verify()
+}
+
+func TestACopyOutlivesACrashOfTheDatabase(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	m := follow(t, server.URL(), largeTables)
+	m.exec(allTablesAreLarge + ";" + rewriteKeyed)
+	m.until(m.bringsRows)
+	m.exec("UPDATE keyed SET id = -id WHERE id % 100 = 0")
+	server.Crash(t)
+	m.stream.Close()
+	server.Restart(t)
+	eventually(t, "a new stream", func() bool { return m.connect() == nil })
+	eventually(t, "a heartbeat", func() bool { _, err := m.tryCatchUp(); return err == nil })
+	m.verify()
+}
+
+// Transactions that are open across the snapshot, and across the end.
+func TestACopyWaitsForNoWriter(t *testing.T) {
+	m := followLarge(t)
+	m.stream.Close()
+	m.exec(rewriteKeyed)
+	var open []pgx.Tx
+	for id := range 2 {
+		open = append(open, must(pgtest.Connect(t, m.ownerURL).Begin(t.Context()))(t))
+		must(open[id].Exec(t.Context(), "UPDATE keyed SET id = -id WHERE id = $1", 100*(id+1)))(t)
+	}
+	check(t, m.connect())
+	m.until(m.bringsRows)
+	check(t, open[0].Commit(t.Context()))
+	m.until(func(*entry.Entry) bool { return !m.copying() })
+	check(t, open[1].Commit(t.Context()))
+	m.verify()
+}
+
+func TestEveryReaderBuildsTheSameCopy(t *testing.T) {
+	m := followLarge(t)
+	before := reopened(t, m.tables)
+	stop := m.write(2)
+	m.migrate(rewriteKeyed)
+	first := m.until(func(e *entry.Entry) bool { return replays(e) && !m.copying() })
+	stop()
+
+	m.tables = before
+	m.takeOver()
+	last := first[len(first)-1].Position
+	again := m.until(func(e *entry.Entry) bool { return e.Position >= last })
+	if !slices.EqualFunc(first, again[:len(first)], func(a, b *entry.Entry) bool { return bytes.Equal(entry.Append(nil, a), entry.Append(nil, b)) }) {
+		t.Error("the second reader built other entries")
+	}
+	m.verify()
+}
+
+func TestADeposedReadersStepsAreRefused(t *testing.T) {
+	m := followLarge(t)
+	m.stream.Close()
+	m.exec(rewriteKeyed)
+	old := attempt{recopier: newRecopier(m.source, m.catalog()), table: m.table("keyed").ID}
+	check(t, m.source.pool.QueryRow(t.Context(), "SELECT fanlight.begin_copy($1)", uint32(old.table)).Scan(&old.number))
+	check(t, m.connect())
+	m.until(m.bringsRows)
+	wantError(t, old.send(t.Context(), pack(entry.NewReplay(old.table, "1:1:", "1:1:", 0)), true), errSuperseded)
+	m.verify()
+}
+
+// The log would carry an open transaction's rows with the label that they were written under.
+func TestARenamedLabelWaitsForOpenWriters(t *testing.T) {
+	m := followLarge(t)
+	writer := must(pgtest.Connect(t, m.ownerURL).Begin(t.Context()))(t)
+	must(writer.Exec(t.Context(), "UPDATE keyed SET n = 1 WHERE id = 1"))(t)
+	var migration sync.WaitGroup
+	migration.Go(func() { m.exec("ALTER TYPE mood RENAME VALUE 'label 0' TO 'renamed'") })
+	for started := time.Now(); time.Since(started) < time.Second; {
+		m.catchUp()
+	}
+	check(t, writer.Commit(t.Context()))
+	migration.Wait()
+	m.verify()
+}
+
+func TestAReadGivesWayToAMigrationAndNotToWriters(t *testing.T) {
+	t.Parallel()
+	const rows = 2_000_000
+	m := prepare(t, pgtest.Start(t).URL(), fmt.Sprintf("CREATE TABLE long AS SELECT generate_series(1, %d) AS n", rows))
+	id := must(readCatalog(t.Context(), m.source.pool))(t).TableNamed("public", "long").ID
+	conn := pgtest.Connect(t, m.ownerURL)
+	readBeside := func(sql string) (read *tableRead, err error) {
+		var reader sync.WaitGroup
+		reader.Go(func() { read, err = m.source.readTable(t.Context(), id) })
+		for copying := false; !copying; {
+			const active = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'COPY%')"
+			check(t, conn.QueryRow(t.Context(), active).Scan(&copying))
+		}
+		must(conn.Exec(t.Context(), sql))(t)
+		reader.Wait()
+		return read, err
+	}
+	if read := must(readBeside("INSERT INTO long VALUES (0)"))(t); read.rows != rows {
+		t.Errorf("it read %d rows", read.rows)
+	}
+	_, err := readBeside("ALTER TABLE long ALTER n SET DEFAULT 1")
+	wantError(t, err, errRaced)
+}
+
+func TestTablesThatTheTriggerCannotReadAreCopiedAfterIt(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	t.Run("an index calls a user's function", func(t *testing.T) {
+		m := follow(t, server.NewDatabase(t), notes+`;
+			CREATE FUNCTION witness() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+				ASSERT current_user !~ '^fanlight'; RETURN 0; END $$;
+			ALTER FUNCTION witness OWNER TO anon; CREATE INDEX ON notes ((id + witness()))`)
+		m.exec("ALTER TABLE notes ALTER id TYPE bigint")
+		if changed := m.verify(); countOps(changed[:1], entry.Insert) > 0 {
+			t.Error("the trigger read the table")
+		}
+		m.exec("ALTER FUNCTION witness OWNER TO postgres; ALTER TABLE notes ALTER id TYPE int USING id + 1")
+		if changed := m.verify(); countOps(changed[:1], entry.Insert) == 0 {
+			t.Error("a superuser's function kept the trigger from reading the table")
+		}
+	})
+	t.Run("the migration's snapshot is old", func(t *testing.T) {
+		m := follow(t, server.NewDatabase(t), notes)
+		migration := must(pgtest.Connect(t, m.ownerURL).BeginTx(t.Context(), pgx.TxOptions{IsoLevel: pgx.RepeatableRead}))(t)
+		must(migration.Exec(t.Context(), "SELECT 1"))(t)
+		m.exec("INSERT INTO notes VALUES (2, 'b')")
+		must(migration.Exec(t.Context(), "ALTER TABLE notes DROP CONSTRAINT notes_pkey"))(t)
+		check(t, migration.Commit(t.Context()))
+		m.verify()
+	})
+}
+
+func TestAFirstCopyNeverJoinsACopyHalfway(t *testing.T) {
+	m := followLarge(t)
+	m.exec(rewriteKeyed)
+	m.until(m.bringsRows)
+	private := open(t, Config{URL: m.ownerURL, Private: true})
+	copied := make(chan *store.Store)
+	go func() {
+		tables, err := private.Copy(t.Context(), 0, store.Options{})
+		if err != nil {
+			t.Error(err)
+		}
+		copied <- tables
+	}()
+	m.verify()
+	if m.tables = <-copied; m.copying() || len(m.storedRows(m.table("keyed"))) != 10000 {
+		t.Fatal("a private copy has part of the table")
+	}
+
+	m.stream.Close()
+	m.exec(rewriteKeyed)
+	if m.copy(); m.copying() {
+		t.Fatal("a new history starts with a marked table")
+	}
+	check(t, m.connect())
+	m.verify()
+}

@@ -1,0 +1,99 @@
+package source
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// PostgreSQL's limit on the engine's role keeps ordinary connections to 6, and does not hold back
+// replication connections. So each of those needs one of two seats, whatever its node believes.
+//
+// An ordinary connection holds the seat during the login. It shows in pg_stat_activity before it counts
+// the others there, so of two that race, at least one sees both. Nobody evicts it, and if its node is
+// paused it lasts until the server has given up on the login, whose socket was opened first.
+const (
+	seats = 2
+	// seatPrefix has the length of NodePrefix. What follows it is the same for a seat and its stream.
+	seatPrefix = "fanlight seat "
+	// seatWait is for connections that were evicted, and have not yet gone.
+	seatWait = 500 * time.Millisecond
+
+	// The server allows that time once for the first message, and once for the password.
+	outlastLogin = `SELECT set_config('idle_session_timeout', ((2 * setting::int + 5) * 1000)::text, false)
+		FROM pg_settings WHERE name = 'authentication_timeout'`
+	listSeats = `SELECT substr(application_name, 15) FROM pg_stat_activity
+		WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight (node|seat) \w+ log'`
+)
+
+var errNoSeat = errors.New("two other nodes have a replication connection")
+
+// connectReplication opens a replication connection. The stand-in's own limit covers those.
+func (s *Source) connectReplication(ctx context.Context, cat *catalog.Catalog) (*pgconn.PgConn, error) {
+	if cat.Trigger == nil || s.config.Private {
+		return pgconn.ConnectConfig(ctx, s.replication)
+	}
+	config := s.replication.Copy()
+	name := config.RuntimeParams["application_name"] + " " + strings.ToLower(rand.Text()[:8])
+	config.RuntimeParams["application_name"] = name
+	var seat *pgx.Conn
+	leave := func() {
+		if seat != nil {
+			seat.Close(ctx)
+		}
+	}
+	defer leave()
+	config.AfterNetConnect = func(ctx context.Context, _ *pgconn.Config, socket net.Conn) (_ net.Conn, err error) {
+		leave() // The URL may allow several attempts.
+		seat, err = s.takeSeat(ctx, strings.TrimPrefix(name, NodePrefix))
+		return socket, err
+	}
+	return pgconn.ConnectConfig(ctx, config)
+}
+
+// takeSeat returns the connection that holds the seat. The caller closes it, also after an error.
+func (s *Source) takeSeat(ctx context.Context, name string) (*pgx.Conn, error) {
+	config := s.pool.Config().ConnConfig
+	config.RuntimeParams["application_name"] = seatPrefix + name
+	seat, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(seatWait); ; {
+		taken, err := countSeats(ctx, seat)
+		switch {
+		case err != nil:
+			return seat, err
+		case taken <= seats:
+			_, err = seat.Exec(ctx, outlastLogin)
+			return seat, err
+		case time.Now().After(deadline):
+			return seat, errNoSeat
+		}
+		if err := wait.Sleep(ctx, releasePoll); err != nil {
+			return seat, err
+		}
+	}
+}
+
+// countSeats looks twice, because one look can miss a seat just as it passes to its stream.
+func countSeats(ctx context.Context, conn *pgx.Conn) (int, error) {
+	taken := map[string]bool{}
+	for range 2 {
+		var name string
+		rows, _ := conn.Query(ctx, listSeats)
+		if _, err := pgx.ForEachRow(rows, []any{&name}, func() error { taken[name] = true; return nil }); err != nil {
+			return 0, err
+		}
+	}
+	return len(taken), nil
+}

@@ -1,0 +1,104 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+const (
+	countEngine  = "SELECT count(*) FROM pg_stat_activity WHERE usename LIKE 'fanlight%'"
+	countStreams = countEngine + " AND backend_type = 'walsender'"
+)
+
+// Each node takes itself for the reader, and some of them evict the others.
+func TestNoNumberOfReadersGetsANinthConnection(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	cat := must(readCatalog(t.Context(), m.source.pool))(t)
+	m.source.pool.Reset()
+	ctx, stop := context.WithCancel(t.Context())
+	var nodes sync.WaitGroup
+	var opened, refused atomic.Int64
+	for i := range 5 {
+		s := open(t, Config{URL: m.engineURL})
+		nodes.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Duration(i) * 70 * time.Millisecond) {
+				if i%2 == 0 {
+					_ = s.Evict(ctx) // Another node may have evicted this one.
+				}
+				conn, err := s.connectReplication(ctx, cat)
+				if err == nil {
+					opened.Add(1)
+					time.Sleep(800 * time.Millisecond)
+					conn.Close(ctx)
+				} else if errors.Is(err, errNoSeat) || Busy(err) {
+					refused.Add(1)
+				}
+			}
+		})
+	}
+	defer nodes.Wait()
+	defer stop()
+	owner := pgtest.Connect(t, m.ownerURL)
+	eventually(t, "streams to be opened and refused", func() bool {
+		var all, streams int
+		check(t, owner.QueryRow(ctx, "SELECT ("+countEngine+"), ("+countStreams+")").Scan(&all, &streams))
+		if all > 8 || streams > seats {
+			t.Fatalf("the nodes hold %d connections, of which %d are streams", all, streams)
+		}
+		return opened.Load() >= 6 && refused.Load() >= 6
+	})
+}
+
+// pausedConn stands for a node that is paused when it has a seat, and is about to log in.
+type pausedConn struct {
+	net.Conn
+	paused, resume chan struct{}
+}
+
+func (c *pausedConn) Write(data []byte) (int, error) {
+	if len(data) > 8 { // The request for TLS is shorter.
+		signal(c.paused)
+		<-c.resume
+	}
+	return c.Conn.Write(data)
+}
+
+func TestANodeThatIsPausedBeforeItsLoginKeepsItsSeat(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	ctx, cat := t.Context(), must(readCatalog(t.Context(), m.source.pool))(t)
+	sleeper := open(t, Config{URL: m.engineURL})
+	paused, resume, woke, dial := make(chan struct{}, 1), make(chan struct{}), make(chan error, 1), sleeper.replication.DialFunc
+	sleeper.replication.AfterConnect, sleeper.replication.ConnectTimeout = nil, patience
+	sleeper.replication.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		return &pausedConn{conn, paused, resume}, err
+	}
+	go func() {
+		conn, err := sleeper.connectReplication(ctx, cat)
+		if woke <- err; err == nil {
+			<-ctx.Done()
+			conn.Close(ctx)
+		}
+	}()
+	<-paused
+
+	time.Sleep(2500 * time.Millisecond) // Any other idle connection has ended by then.
+	check(t, m.source.Evict(ctx))
+	defer must(m.source.connectReplication(ctx, cat))(t).Close(ctx)
+	_, err := m.source.connectReplication(ctx, cat)
+	wantError(t, err, errNoSeat)
+
+	close(resume)
+	check(t, <-woke)
+	check(t, m.source.Evict(ctx))
+	defer must(m.source.connectReplication(ctx, cat))(t).Close(ctx)
+}

@@ -1,0 +1,59 @@
+package setup
+
+import (
+	"net/url"
+	"slices"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+func TestDescribeGivesAnyLoginTheCatalogOfNodes(t *testing.T) {
+	t.Parallel()
+	owner := pgtest.Start(t).URL()
+	pgtest.Exec(t, owner, `CREATE ROLE visitor LOGIN PASSWORD 'visitor'; CREATE ROLE staff;
+		CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE DOMAIN code AS text CHECK (VALUE <> '');
+		CREATE TABLE jobs (id int PRIMARY KEY, name code, mood mood); CREATE TABLE keyless (n int);
+		CREATE INDEX ON jobs (name DESC); CREATE VIEW names AS SELECT name FROM jobs; GRANT SELECT (id) ON jobs TO staff;
+		CREATE POLICY recent ON jobs TO staff USING (auth.role() = name AND now() > date '2020-02-03' + interval '1 day');
+		ALTER ROLE visitor SET DateStyle = 'German'; ALTER ROLE visitor SET IntervalStyle = 'iso_8601'`)
+	visitor, err := url.Parse(owner)
+	if err != nil {
+		t.Fatal(err)
+	}
+	visitor.User = url.UserPassword("visitor", "visitor")
+	describe := func(url string) *catalog.Catalog {
+		t.Helper()
+		cat, err := Describe(t.Context(), url)
+		if err != nil {
+			t.Fatal(err)
+		}
+		// What setup itself adds is left out.
+		cat.Trigger = nil
+		cat.Roles = slices.DeleteFunc(cat.Roles, func(r *catalog.Role) bool { return r.Name == "fanlight_postgres" })
+		return cat
+	}
+	ignoreEngine := cmpopts.IgnoreSliceElements(func(g catalog.Grant) bool { return g.Role == "fanlight_postgres" })
+
+	unprepared := describe(visitor.String())
+	if installed, err := Installed(t.Context(), owner); installed || err != nil {
+		t.Fatalf("describing left the database prepared: %v, %v", installed, err)
+	}
+	engine, err := Install(t.Context(), owner, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, login := range []string{owner, engine, visitor.String()} {
+		if diff := cmp.Diff(unprepared, describe(login), ignoreEngine); diff != "" {
+			t.Errorf("the catalog (-unprepared +prepared):\n%s", diff)
+		}
+	}
+	pgtest.Exec(t, owner, "GRANT staff TO visitor")
+	if !describe(owner).Authority("visitor").Has("staff") {
+		t.Error("a membership that no node has noticed yet is missing")
+	}
+}

@@ -1,0 +1,155 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
+)
+
+// A connection that was closed or evicted takes a moment to let go of its slot.
+const (
+	releaseWait = 2 * time.Second
+	releasePoll = 10 * time.Millisecond
+)
+
+// Slot is the state of a replication slot.
+type Slot struct {
+	Exists bool
+	Active bool
+	// Lost is set if the primary's cap has removed log that the slot needs.
+	Lost bool
+	// Confirmed is where a stream starts, and Restart is the oldest log that the slot keeps.
+	Confirmed, Restart lsn.Position
+	// Head is the primary's own position.
+	Head lsn.Position
+}
+
+var plainName = regexp.MustCompile(`^[a-z][a-z0-9_]{0,31}$`)
+
+// slotPrefix names the slots of one database. All databases of a server share the names.
+func slotPrefix(database string) string {
+	if !plainName.MatchString(database) {
+		database = fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(database)))
+	}
+	return "fanlight_" + database + "_"
+}
+
+// slotName gives each copy of the tables its own slot. A copy drops only the slots of
+// generations up to its own, so a reader that was deposed while paused cannot harm its successor.
+func (s *Source) slotName(generation uint64) string {
+	return s.slotPrefix + strconv.FormatUint(generation, 10)
+}
+
+// Slot reads the state of a generation's slot.
+func (s *Source) Slot(ctx context.Context, generation uint64) (Slot, error) {
+	var slot Slot
+	var confirmed, restart, status, head *string
+	err := s.pool.QueryRow(ctx, "SELECT active, confirmed_flush_lsn::text, restart_lsn::text, wal_status "+
+		"FROM pg_replication_slots WHERE slot_name = $1", s.slotName(generation)).Scan(&slot.Active, &confirmed, &restart, &status)
+	slot.Exists = err == nil
+	if slot.Exists || errors.Is(err, pgx.ErrNoRows) {
+		err = s.pool.QueryRow(ctx, "SELECT pg_current_wal_lsn()::text").Scan(&head)
+	}
+	slot.Lost = status != nil && *status == "lost"
+	err = errors.Join(err, parsePosition(&slot.Confirmed, confirmed), parsePosition(&slot.Restart, restart), parsePosition(&slot.Head, head))
+	return slot, explain("reading the slot's state", err)
+}
+
+// parsePosition leaves the position zero for NULL.
+func parsePosition(position *lsn.Position, text *string) (err error) {
+	if text != nil {
+		*position, err = lsn.Parse(*text)
+	}
+	return err
+}
+
+// continues returns ErrHistory unless a stream from the slot reaches the commits after head.
+func (slot Slot) continues(head lsn.Position) error {
+	switch {
+	case !slot.Exists:
+		return fmt.Errorf("%w: the replication slot is gone", ErrHistory)
+	case slot.Lost:
+		return fmt.Errorf("%w: the primary dropped log that the slot needed (see max_slot_wal_keep_size)", ErrHistory)
+	case slot.Confirmed > head:
+		return fmt.Errorf("%w: the slot starts at %s, and the log here ends at %s", ErrHistory, slot.Confirmed, head)
+	case slot.Head < head:
+		return fmt.Errorf("%w: the primary is back at %s, and the log here ends at %s", ErrHistory, slot.Head, head)
+	}
+	return nil
+}
+
+// markRestartPoint lets PostgreSQL release confirmed log sooner, which also shortens a takeover.
+func (s *Source) markRestartPoint(ctx context.Context, generation uint64) error {
+	_, err := s.pool.Exec(ctx, "SELECT fanlight.mark_restart_point($1)", s.slotName(generation))
+	return err
+}
+
+// generations lists the generations that have a slot.
+func (s *Source) generations(ctx context.Context) (generations []uint64, err error) {
+	rows, _ := s.pool.Query(ctx, "SELECT slot_name::text FROM pg_replication_slots WHERE database = $1", s.database)
+	names, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	for _, name := range names {
+		suffix, ours := strings.CutPrefix(name, s.slotPrefix)
+		if generation, err := strconv.ParseUint(suffix, 10, 64); ours && err == nil {
+			generations = append(generations, generation)
+		}
+	}
+	return generations, err
+}
+
+// dropThrough drops the slots of the generations up to last.
+func (s *Source) dropThrough(ctx context.Context, last uint64) error {
+	generations, err := s.generations(ctx)
+	if err != nil {
+		return err
+	}
+	return s.drop(ctx, slices.DeleteFunc(generations, func(g uint64) bool { return g > last }))
+}
+
+// dropStrays drops the slots that deposed readers created late, which would keep log for good. A
+// successor drops the current slot before it creates its own, so that is never taken for a stray.
+func (s *Source) dropStrays(ctx context.Context, current uint64) error {
+	generations, err := s.generations(ctx)
+	if err != nil || !slices.Contains(generations, current) {
+		return err
+	}
+	return s.drop(ctx, slices.DeleteFunc(generations, func(g uint64) bool { return g == current }))
+}
+
+// drop uses the pool, because PostgreSQL's limit on the role does not hold back replication connections.
+func (s *Source) drop(ctx context.Context, generations []uint64) error {
+	for _, generation := range generations {
+		name := s.slotName(generation)
+		err := whenReleased(ctx, func() error {
+			_, err := s.pool.Exec(ctx, "SELECT pg_drop_replication_slot($1)", name)
+			return err
+		})
+		if err != nil && sqlState(err) != stateNoObject {
+			return fmt.Errorf("dropping slot %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// whenReleased repeats a command for a short while if its slot is in use.
+func whenReleased(ctx context.Context, command func() error) error {
+	for deadline := time.Now().Add(releaseWait); ; {
+		if err := command(); sqlState(err) != stateInUse || time.Now().After(deadline) {
+			return err
+		}
+		if err := wait.Sleep(ctx, releasePoll); err != nil {
+			return err
+		}
+	}
+}

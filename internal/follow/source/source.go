@@ -1,0 +1,168 @@
+// Package source is the engine's only way to the database: the control row, the slot, the first
+// copy of the tables and the stream of commits. PostgreSQL and the stand-in get the same statements,
+// apart from the calls that stand in for what PostgreSQL does not log, such as changes to roles.
+package source
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+)
+
+const (
+	// copyWorkers is how many tables are copied at once. With one more connection for the control
+	// row and one for a seat, a node holds five of the role's six, and the next in line has room.
+	copyWorkers = 3
+
+	// maxIdle is shorter than idle_session_timeout, so the database ends only the connections of a
+	// node that is paused. Those would otherwise count against the role's limit for good.
+	maxIdle        = time.Second
+	connectTimeout = 5 * time.Second
+
+	// NodePrefix starts the application_name of every node's connections.
+	NodePrefix = "fanlight node "
+	// maxName is the length that PostgreSQL cuts names to.
+	maxName = 63
+)
+
+// settings make the text of values the same for every reader, and undo whatever the database or
+// the role sets that would get in the way.
+var settings = map[string]string{
+	"client_encoding":                     "UTF8",
+	"DateStyle":                           "ISO",
+	"IntervalStyle":                       "postgres",
+	"TimeZone":                            "UTC",
+	"extra_float_digits":                  "3",
+	"bytea_output":                        "hex",
+	"lc_monetary":                         "C",
+	"search_path":                         "pg_catalog",
+	"row_security":                        "off",
+	"synchronous_commit":                  "on",
+	"default_transaction_isolation":       "read committed",
+	"statement_timeout":                   "0",
+	"lock_timeout":                        "0",
+	"idle_in_transaction_session_timeout": "0",
+	"idle_session_timeout":                "2000",
+	"wal_sender_timeout":                  "10000",
+}
+
+// Config says which database to use, and as what.
+type Config struct {
+	URL string
+	// Node names this node in pg_stat_activity.
+	Node string
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+	// Private follows the database apart from the cluster, as an audit does. The slot is temporary
+	// and has a name of its own, so Stream can be called once after Copy.
+	Private bool
+	// KeepSlot makes a private slot last until Close, so a stream can be opened again after a failure.
+	KeepSlot bool
+	// Applied, if set, gives the position of the node's tables. The copy of a rewritten table keeps pace with it.
+	Applied func() lsn.Position
+}
+
+// Source is a bounded pool of connections to the database. It holds none while it is not used.
+// Its methods may be called concurrently, but only one Copy or Stream may run at a time.
+type Source struct {
+	config      Config
+	name        string // the application_name of pooled connections
+	database    string
+	slotPrefix  string
+	pool        *pgxpool.Pool
+	replication *pgconn.Config
+
+	// late is set while PostgreSQL is asked for whole commits.
+	late          atomic.Bool
+	maxEarlyBytes int
+
+	mu sync.Mutex
+	// slotHolder is the connection that a temporary slot lives in, between Copy and Stream.
+	slotHolder *pgconn.PgConn
+}
+
+// querier is the pool, or one transaction.
+type querier interface {
+	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
+}
+
+// Open checks the URL. It does not connect.
+func Open(config Config) (*Source, error) {
+	pooled, err := pgxpool.ParseConfig(config.URL)
+	if err != nil {
+		return nil, fmt.Errorf("reading the database URL: %w", err)
+	}
+	conn := &pooled.ConnConfig.Config
+	conn.Database = cmp.Or(conn.Database, conn.User)
+	conn.ConnectTimeout = cmp.Or(conn.ConnectTimeout, connectTimeout)
+	open := prometheus.NewGauge(prometheus.GaugeOpts{
+		Name: "fanlight_db_connections",
+		Help: "Connections to the database that this node has logged in on and not closed, replication included.",
+	})
+	if config.Registerer != nil {
+		if err := config.Registerer.Register(open); err != nil {
+			return nil, err
+		}
+	}
+
+	id := strings.ToLower(rand.Text()[:8])
+	s := &Source{config: config, name: NodePrefix + id, database: conn.Database, slotPrefix: slotPrefix(conn.Database), maxEarlyBytes: maxEarlyBytes}
+	if config.Private {
+		s.name, s.slotPrefix = "fanlight private "+id, slotPrefix("private_"+id)
+	}
+	maps.Copy(conn.RuntimeParams, settings)
+	s.replication = conn.Copy()
+	s.replication.DialFunc = paced(conn.DialFunc)
+	conn.DialFunc = unblocked(conn.DialFunc)
+	meter(conn, open)
+	meter(s.replication, open)
+	maps.Copy(s.replication.RuntimeParams, map[string]string{
+		"application_name":     s.name + " log",
+		"replication":          "database",
+		"idle_session_timeout": "0",
+	})
+	s.name = fmt.Sprintf("%.*s", maxName, fmt.Sprintf("%s %+q", s.name, config.Node))
+	conn.RuntimeParams["application_name"] = s.name
+
+	pooled.MinConns, pooled.MinIdleConns, pooled.MaxConns = 0, 0, copyWorkers+1
+	pooled.MaxConnIdleTime, pooled.HealthCheckPeriod = maxIdle, maxIdle/4
+	s.pool, err = pgxpool.NewWithConfig(context.Background(), pooled)
+	return s, err
+}
+
+// Close ends the connections, and with them a private slot. Streams must be closed first.
+func (s *Source) Close() {
+	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+	defer cancel()
+	if holder := s.swapSlotHolder(nil); holder != nil {
+		holder.Close(ctx)
+	}
+	if s.config.KeepSlot {
+		if err := s.dropThrough(ctx, math.MaxUint64); err != nil {
+			slog.Warn("a private slot was left behind", "prefix", s.slotPrefix, "error", err)
+		}
+	}
+	s.pool.Close()
+}
+
+func (s *Source) swapSlotHolder(conn *pgconn.PgConn) *pgconn.PgConn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	conn, s.slotHolder = s.slotHolder, conn
+	return conn
+}

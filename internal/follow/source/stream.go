@@ -1,0 +1,233 @@
+package source
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// The lengths of the replication protocol's two messages from the primary, without log data.
+const (
+	dataHeader      = 25
+	keepaliveLength = 18
+)
+
+// reportBytes is how much of one transaction arrives between two lines of progress.
+const reportBytes = 128 << 20
+
+var errClosed = errors.New("the stream was closed")
+
+// Stream is the primary's commits, in order.
+type Stream struct {
+	source     *Source
+	generation uint64
+	start      lsn.Position
+	conn       *pgconn.HijackedConn
+	socket     *pacedConn
+	queue      *queue
+	roles      *roleGate // nil if the log itself carries changes to roles
+	recopier   *recopier // nil if tables are never copied again, or not by this stream
+	stop       context.CancelCauseFunc
+	running    sync.WaitGroup
+
+	confirmed atomic.Uint64
+	// sent is the primary's position in its last keepalive, and pinged says that it wants a reply.
+	sent   atomic.Uint64
+	pinged chan struct{}
+	heard  atomic.Bool
+}
+
+// Stream follows a generation's slot from its confirmed position, for as long as ctx lasts. The
+// caller holds the log up to head, where cat is the catalog. Unless offer is nil, large transactions
+// are packed as they arrive, and it is called from several goroutines with each of their parts.
+//
+// Entries up to head have no Ops. They let the caller check that the primary made the same commits,
+// because a primary that was restored to its past uses positions again without any error.
+func (s *Source) Stream(ctx context.Context, generation uint64, head lsn.Position, cat *catalog.Catalog, offer func(*entry.Part)) (*Stream, error) {
+	conn, slot, err := s.startReplication(ctx, generation, head, cat)
+	if err != nil {
+		return nil, explain("opening the log", err)
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	st := &Stream{
+		source: s, generation: generation, start: slot.Confirmed, conn: conn, socket: meteredOf(conn.Conn).Conn.(*pacedConn),
+		queue: newQueue(), stop: stop, pinged: make(chan struct{}, 1),
+	}
+	if cat.Trigger != nil && !s.config.Private {
+		st.socket.narrow()
+		tail := newLogTail(s, slot)
+		st.roles = &roleGate{source: s, queue: st.queue, tail: tail, head: head, catalog: cat, doubt: cat.Doubt}
+		st.running.Go(func() {
+			stop(tail.run(ctx))
+			tail.end(context.Cause(ctx))
+		})
+		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
+		if s.sendsLate(cat) {
+			st.repeat(ctx, "see whether large transactions can be sent early", lateFor, func(ctx context.Context, _ uint64) error { return st.endLate(ctx, slot.Head) })
+		}
+		st.recopier = newRecopier(s, cat)
+		st.running.Go(func() { st.recopier.run(ctx) })
+	}
+	context.AfterFunc(ctx, func() { conn.Conn.Close() })
+	st.running.Go(func() {
+		stop(st.receive(ctx, decode.NewDecoder(head, cat, offer)))
+		st.queue.end(context.Cause(ctx))
+	})
+	st.running.Go(func() { stop(st.report(ctx)) })
+	st.running.Go(func() { stop(st.watch(ctx)) })
+	st.repeat(ctx, "drop the slots of other generations", sweepEvery, s.dropStrays)
+	return st, nil
+}
+
+// startReplication reads the slot's state after it has taken the slot, when nobody else can move it.
+func (s *Source) startReplication(ctx context.Context, generation uint64, head lsn.Position, cat *catalog.Catalog) (_ *pgconn.HijackedConn, slot Slot, err error) {
+	conn := s.swapSlotHolder(nil)
+	if conn == nil {
+		if conn, err = s.connectReplication(ctx, cat); err != nil {
+			return nil, slot, err
+		}
+	}
+	defer conn.Close(ctx)
+	options, err := s.streamOptions(ctx, conn, cat)
+	if err != nil {
+		return nil, slot, err
+	}
+	startErr := whenReleased(ctx, func() error { return requestLog(ctx, conn, s.slotName(generation), options) })
+	slot, err = s.Slot(ctx, generation)
+	if err == nil {
+		err = slot.continues(head)
+	}
+	if err != nil {
+		return nil, slot, err
+	}
+	if startErr != nil {
+		return nil, slot, startErr
+	}
+	hijacked, err := conn.Hijack()
+	return hijacked, slot, err
+}
+
+// requestLog asks for position 0/0, which means the confirmed position. After a refusal it leaves
+// the connection ready for another command, which pglogrepl's StartReplication does not.
+func requestLog(ctx context.Context, conn *pgconn.PgConn, slot, options string) error {
+	conn.Frontend().SendQuery(&pgproto3.Query{
+		String: "START_REPLICATION SLOT " + slot + " LOGICAL 0/0 (" + options + ", publication_names 'fanlight')",
+	})
+	if err := conn.Frontend().Flush(); err != nil {
+		return err
+	}
+	refusal := errors.New("the database sent no log")
+	for {
+		message, err := conn.ReceiveMessage(ctx)
+		if err != nil {
+			return err
+		}
+		switch message := message.(type) {
+		case *pgproto3.CopyBothResponse:
+			return nil
+		case *pgproto3.ErrorResponse:
+			refusal = pgconn.ErrorResponseToPgError(message)
+		case *pgproto3.ReadyForQuery:
+			return refusal
+		}
+	}
+}
+
+// Start is the position that the first entry follows.
+func (st *Stream) Start() lsn.Position { return st.start }
+
+// Next waits for entries, and returns all that are ready. Only one goroutine may call it. After an
+// error that is not ctx's own, the stream must be closed.
+func (st *Stream) Next(ctx context.Context) (entries []*entry.Entry, err error) {
+	if st.roles != nil {
+		entries, err = st.roles.next(ctx)
+	} else {
+		entries, err = st.queue.take(ctx)
+	}
+	if st.recopier != nil {
+		st.recopier.observe(entries)
+	}
+	return entries, explain("reading the log", err)
+}
+
+// Confirm lets the primary drop the log up to an entry's position. It does not wait.
+func (st *Stream) Confirm(position lsn.Position) { st.confirmed.Store(uint64(position)) }
+
+// Close ends the stream, and frees the slot for another.
+func (st *Stream) Close() {
+	st.stop(errClosed)
+	st.running.Wait()
+}
+
+// receive decodes messages until the connection fails.
+func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
+	for bytes := 0; ; {
+		st.socket.large.Store(bytes > narrowWindow && decoder.Amid())
+		data, position, err := st.nextData()
+		switch {
+		case st.roles == nil:
+		case err != nil:
+			err = st.source.checkFailure(err)
+		default:
+			err = st.source.checkEarly(ctx, decoder, data, position)
+		}
+		if err != nil {
+			return err
+		}
+		if bytes += len(data); bytes%reportBytes < len(data) {
+			slog.Info("reading a large transaction", "mib", bytes>>20)
+		}
+		if bytes%aheadBytes < len(data) && st.roles != nil {
+			signal(st.roles.tail.wanted) // The physical log of a large transaction is read beside it.
+		}
+		e, err := decoder.Feed(data)
+		if e != nil {
+			st.heard.Store(true)
+			err, bytes = st.queue.put(ctx, e, bytes), 0
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// nextData returns the next pgoutput message, which is valid until the next call, and its position.
+func (st *Stream) nextData() ([]byte, lsn.Position, error) {
+	for {
+		message, err := st.conn.Frontend.Receive()
+		if err != nil {
+			return nil, 0, err
+		}
+		switch message := message.(type) {
+		case *pgproto3.CopyData:
+			switch data := message.Data; {
+			case len(data) >= dataHeader && data[0] == pglogrepl.XLogDataByteID:
+				return data[dataHeader:], lsn.Position(binary.BigEndian.Uint64(data[1:])), nil
+			case len(data) >= keepaliveLength && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
+				st.sent.Store(binary.BigEndian.Uint64(data[1:]))
+				if data[keepaliveLength-1] != 0 {
+					signal(st.pinged)
+				}
+			default:
+				return nil, 0, errors.New("the database sent an unknown replication message")
+			}
+		case *pgproto3.ErrorResponse:
+			return nil, 0, pgconn.ErrorResponseToPgError(message)
+		case *pgproto3.NoticeResponse, *pgproto3.ParameterStatus:
+		default:
+			return nil, 0, errors.New("the database ended the stream")
+		}
+	}
+}

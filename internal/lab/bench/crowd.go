@@ -1,0 +1,168 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/base/wait"
+)
+
+const (
+	// connectingUsers is how many of a worker's users sign in at once.
+	connectingUsers = 64
+	// patience is how long a worker waits for its users while none of them gets any further.
+	patience = 30 * time.Second
+	// churnTries is how many users churn draws before it gives up on finding one who is not busy.
+	churnTries = 20
+)
+
+// crowd is the users of one worker.
+type crowd struct {
+	assignment *Assignment
+	users      []*user
+	tally      tally
+	measuring  atomic.Bool
+	// furthest is the highest position that any user has reached.
+	furthest atomic.Uint64
+
+	stopChurn context.CancelFunc
+	churning  sync.WaitGroup
+}
+
+func newCrowd(assignment *Assignment) *crowd {
+	return &crowd{assignment: assignment, stopChurn: func() {}, tally: tally{
+		firstResults: newDurations(), resumes: newDurations(), lags: newDurations(), failures: map[string]string{},
+		longestLags: map[int64]time.Duration{},
+	}}
+}
+
+func (c *crowd) saw(position client.Position) {
+	for {
+		old := c.furthest.Load()
+		if uint64(position) <= old || c.furthest.CompareAndSwap(old, uint64(position)) {
+			return
+		}
+	}
+}
+
+// connect signs every user in, and counts the users and the subscriptions that got a first result.
+func (c *crowd) connect(ctx context.Context) (Attendance, error) {
+	trust, err := trusting(c.assignment.Certificates)
+	if err != nil {
+		return Attendance{}, err
+	}
+	config := client.Config{Dial: c.tally.dial, TLS: trust, Merge: c.assignment.Merge}
+	var users, subscriptions, tried atomic.Int64
+	ctx, cancel := whileMoving(ctx, tried.Load)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(connectingUsers)
+	for i := range c.assignment.Users {
+		u, assigned, urls := &user{crowd: c}, &c.assignment.Users[i], c.assignment.URLs
+		c.users = append(c.users, u)
+		own, first := config, assigned.Node%len(urls)
+		own.URLs = slices.Concat(urls[first:], urls[:first])
+		group.Go(func() error {
+			defer tried.Add(1)
+			if err := u.connect(own, assigned); err != nil {
+				return err
+			}
+			if results := u.firstResults(ctx); results > 0 {
+				users.Add(1)
+				subscriptions.Add(int64(results))
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return Attendance{Users: int(users.Load()), Subscriptions: int(subscriptions.Load()), Problems: c.tally.problems()}, err
+}
+
+// whileMoving gives a context that ends when progress has stood still for too long.
+func whileMoving(ctx context.Context, progress func() int64) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for last, moved := progress(), time.Now(); time.Since(moved) < patience && wait.Sleep(ctx, time.Second) == nil; {
+			if now := progress(); now != last {
+				last, moved = now, time.Now()
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+// startChurn drops subscriptions and cuts connections at the workload's rates, until settle.
+func (c *crowd) startChurn(ctx context.Context) {
+	churning, stop := context.WithCancel(ctx)
+	c.stopChurn = stop
+	type place struct{ user, watch int }
+	var places []place
+	for i, u := range c.users {
+		for j := range u.watches {
+			places = append(places, place{i, j})
+		}
+	}
+	rates := c.assignment.Churn
+	c.repeat(churning, rates.ResubscribePercentPerS/100*float64(len(places)), func(r *rand.Rand) bool {
+		p := places[r.IntN(len(places))]
+		return c.users[p.user].resubscribe(p.watch)
+	})
+	c.repeat(churning, rates.ReconnectPercentPerS/100*float64(len(c.users)), func(r *rand.Rand) bool {
+		u, offline := c.users[r.IntN(len(c.users))], offlineTime(r)
+		if !u.cut() {
+			return false
+		}
+		go func() {
+			_ = wait.Sleep(churning, offline) // The end of churn brings everyone back at once.
+			u.comeBack(ctx)
+		}()
+		return true
+	})
+}
+
+// repeat makes try succeed at even intervals.
+func (c *crowd) repeat(ctx context.Context, perSecond float64, try func(*rand.Rand) bool) {
+	if perSecond == 0 {
+		return
+	}
+	r := rand.New(rand.NewPCG(c.assignment.Seed, uint64(perSecond*1e6)))
+	c.churning.Go(func() {
+		period := time.Duration(float64(time.Second) / perSecond)
+		for due := time.Now().Add(period); wait.Sleep(ctx, time.Until(due)) == nil; due = due.Add(period) {
+			for range churnTries {
+				if try(r) {
+					break
+				}
+			}
+		}
+	})
+}
+
+// settle ends churn and waits until every user is at a position, with all its results. It counts
+// the users who never get there.
+func (c *crowd) settle(ctx context.Context, position client.Position) (behind int) {
+	c.stopChurn()
+	c.churning.Wait()
+	var settled, late atomic.Int64
+	ctx, cancel := whileMoving(ctx, func() int64 { return settled.Load() + c.tally.deliveries.Load() })
+	defer cancel()
+	var group sync.WaitGroup
+	for _, u := range c.users {
+		group.Go(func() {
+			defer settled.Add(1)
+			if u.firstResults(ctx); u.client.WaitFor(ctx, position) != nil {
+				late.Add(1)
+			}
+		})
+	}
+	group.Wait()
+	return int(late.Load())
+}

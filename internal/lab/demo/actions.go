@@ -1,0 +1,148 @@
+package demo
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/serve/auth"
+)
+
+const (
+	tokenLifetime   = 10 * time.Minute
+	maxRequestBytes = 1 << 10
+	// customersPerRegion is as in the workload's seed.
+	customersPerRegion = 800
+)
+
+// user is someone that a visitor can be. The fields follow from the workload's seed and its queries.
+type user struct {
+	ID     int    `json:"id"`
+	Kind   string `json:"kind"`
+	Region int    `json:"region"`
+	// Cleared is the claim that shows confidential jobs.
+	Cleared bool   `json:"cleared"`
+	Skill   string `json:"skill,omitempty"`
+}
+
+var users = []user{
+	{ID: 10, Kind: "dispatcher", Region: 1},
+	{ID: 30, Kind: "dispatcher", Region: 1, Cleared: true},
+	{ID: 460, Kind: "dispatcher", Region: 2},
+	{ID: 1, Kind: "technician", Region: 1, Skill: "electrical"},
+	{ID: 2, Kind: "technician", Region: 1, Skill: "heating"},
+	{ID: 3, Kind: "technician", Region: 1, Skill: "network", Cleared: true},
+	{ID: 452, Kind: "technician", Region: 2, Skill: "plumbing"},
+}
+
+var titles = map[string][]string{
+	"electrical": {"Fuse box trips", "No power upstairs", "Sparking socket"},
+	"heating":    {"Boiler will not light", "Cold radiators", "Thermostat stuck"},
+	"network":    {"Router is down", "Cut fibre", "No signal in the office"},
+	"plumbing":   {"Burst pipe", "Blocked drain", "Leak under the sink"},
+}
+
+// request has the fields of all actions.
+type request struct {
+	User  int    `json:"user"`
+	Job   int64  `json:"job,string"`
+	Skill string `json:"skill"`
+	Node  int    `json:"node"`
+	On    bool   `json:"on"`
+}
+
+// refusal is an error of the visitor's.
+type refusal struct{ error }
+
+func refuse(format string, args ...any) error { return refusal{fmt.Errorf(format, args...)} }
+
+// action answers a request with JSON.
+type action func(context.Context, request) (any, error)
+
+func (a action) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var given request
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&given); err != nil {
+		http.Error(w, "the request is not valid: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	answer, err := a(r.Context(), given)
+	if _, refused := errors.AsType[refusal](err); refused {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	} else if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+	} else {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(answer) // It fails only if the visitor has gone.
+	}
+}
+
+// forUser makes an action that needs one of the demo's users.
+func forUser(do func(context.Context, user, request) (any, error)) action {
+	return func(ctx context.Context, r request) (any, error) {
+		i := slices.IndexFunc(users, func(u user) bool { return u.ID == r.User })
+		if i < 0 {
+			return nil, refuse("the demo has no user %d", r.User)
+		}
+		return do(ctx, users[i], r)
+	}
+}
+
+func (d *Demo) actions() map[string]action {
+	return map[string]action{
+		"state": func(ctx context.Context, _ request) (any, error) { return d.state(ctx), nil },
+		"node":  d.switchNode,
+		"traffic": func(ctx context.Context, r request) (any, error) {
+			err := d.setTraffic(r.On)
+			return d.state(ctx), err
+		},
+		"token": forUser(func(_ context.Context, u user, _ request) (any, error) {
+			claims := map[string]any{"sub": strconv.Itoa(u.ID), "role": "authenticated", "cleared": u.Cleared, "exp": time.Now().Add(tokenLifetime).Unix()}
+			return auth.Sign(d.cluster.JWTSecret, claims)
+		}),
+		"create": forUser(d.createJob),
+		"assign": forUser(func(ctx context.Context, u user, r request) (any, error) {
+			return d.write(ctx, "UPDATE jobs SET status = 'assigned', assignee_id = $1 WHERE id = $2 AND status = 'open'", u.ID, r.Job)
+		}),
+		"advance": forUser(func(ctx context.Context, u user, r request) (any, error) {
+			return d.write(ctx, "UPDATE jobs SET status = CASE status WHEN 'assigned' THEN 'started' ELSE 'done' END WHERE assignee_id = $1 AND id = $2", u.ID, r.Job)
+		}),
+		"access": forUser(func(ctx context.Context, u user, r request) (any, error) {
+			return d.write(ctx, "UPDATE region_members SET active = $1 WHERE user_id = $2", r.On, u.ID)
+		}),
+		"bulk": func(ctx context.Context, _ request) (any, error) {
+			return d.write(ctx, "UPDATE jobs SET due_at = due_at + interval '1 hour' WHERE status = 'open'")
+		},
+	}
+}
+
+func (d *Demo) createJob(ctx context.Context, u user, r request) (any, error) {
+	choices := titles[r.Skill]
+	if choices == nil {
+		return nil, refuse("the demo has no skill %q", r.Skill)
+	}
+	customer := (u.Region-1)*customersPerRegion + 1 + rand.N(customersPerRegion)
+	return d.write(ctx, `INSERT INTO jobs (region_id, customer_id, skill, priority, title, price, due_at)
+		VALUES ($1, $2, $3, 1, $4, $5, now() + interval '4 hours')`, u.Region, customer, r.Skill, choices[rand.N(len(choices))], 80+rand.N(300))
+}
+
+// written is what a page needs to wait for its own write.
+type written struct {
+	Rows     int64  `json:"rows"`
+	Position string `json:"position"`
+}
+
+func (d *Demo) write(ctx context.Context, sql string, args ...any) (w written, err error) {
+	tag, err := d.db.Exec(ctx, sql, args...)
+	if err != nil {
+		return w, err
+	}
+	w.Rows = tag.RowsAffected()
+	err = d.db.QueryRow(ctx, "SELECT pg_current_wal_lsn()::text").Scan(&w.Position)
+	return w, err
+}

@@ -1,0 +1,1 @@
+export * from "../../../../clients/js/src/index.js";

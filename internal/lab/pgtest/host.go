@@ -1,0 +1,58 @@
+package pgtest
+
+import (
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+)
+
+// findPrograms returns the directory of PostgreSQL's server programs, or skips the test.
+func findPrograms(t testing.TB) string {
+	t.Helper()
+	if dir := os.Getenv("FANLIGHT_TEST_POSTGRES_BIN"); dir != "" {
+		return dir
+	}
+	if initdb, err := exec.LookPath("initdb"); err == nil {
+		return filepath.Dir(initdb)
+	}
+	if debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); len(debian) > 0 {
+		return filepath.Dir(debian[len(debian)-1])
+	}
+	t.Skip("no PostgreSQL server is installed: install one, or set FANLIGHT_TEST_POSTGRES_BIN to the directory of its initdb")
+	return ""
+}
+
+// unprivileged returns the account to run the server under, which refuses to run as root.
+// Nil is the caller's own.
+func unprivileged(t testing.TB) *syscall.Credential {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	nobody, err := user.Lookup("nobody")
+	testkit.Check(t, err)
+	uid, err := strconv.ParseUint(nobody.Uid, 10, 32)
+	testkit.Check(t, err)
+	gid, err := strconv.ParseUint(nobody.Gid, 10, 32)
+	testkit.Check(t, err)
+	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
+}
+
+// freePort picks a port below those that the kernel hands out, so that no other socket is given it
+// before the server starts, or while it restarts.
+func freePort() int {
+	for {
+		port := 10000 + rand.IntN(20000)
+		if listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port)); err == nil {
+			listener.Close()
+			return port
+		}
+	}
+}

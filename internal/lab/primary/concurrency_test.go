@@ -1,0 +1,163 @@
+package primary
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/lab/primary/lock"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+func connect(t *testing.T, db *DB) *Session {
+	s, err := db.Connect(Client{User: Superuser})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.Close)
+	return s
+}
+
+func open(t *testing.T, dir vfs.Dir) *DB {
+	db, err := Open(dir, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { db.Close() })
+	return db
+}
+
+func number(t *testing.T, s *Session, sql string) int64 {
+	t.Helper()
+	result, err := s.Exec(sql)
+	if err != nil {
+		t.Fatalf("%s: %v", sql, err)
+	}
+	return result.Rows[0].Value(result.Output[0]).Int()
+}
+
+// Each of these transactions keeps the sum of the balances, in whatever order they lock rows.
+var transfers = []string{
+	`BEGIN; UPDATE accounts SET balance = balance - 3 WHERE id = %[1]d; UPDATE accounts SET balance = balance + 3 WHERE id = %[2]d`,
+	`BEGIN; UPDATE accounts SET balance = balance + 1; UPDATE accounts SET balance = balance - 12 WHERE id = %[1]d AND %[2]d >= 0`,
+	`BEGIN; WITH gone AS (DELETE FROM accounts WHERE id = %[1]d RETURNING *) INSERT INTO accounts (id, balance, code) SELECT id, balance, code + %[2]d * 100 FROM gone`,
+	`BEGIN; INSERT INTO accounts (id, balance) VALUES (%[1]d, 0) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 5;
+	 SAVEPOINT s; UPDATE accounts SET balance = 0 WHERE id = %[2]d; ROLLBACK TO s; UPDATE accounts SET balance = balance - 5 WHERE id = %[2]d`,
+	`BEGIN; ALTER TABLE accounts ADD COLUMN extra int DEFAULT %[1]d; UPDATE accounts SET extra = %[2]d WHERE id = 1; ALTER TABLE accounts DROP COLUMN extra`,
+}
+
+func TestConcurrentTransactionsLoseNothing(t *testing.T) {
+	dir := vfs.NewMemory()
+	db := open(t, dir)
+	reader := connect(t, db)
+	number(t, reader, `
+		CREATE TABLE accounts (id int PRIMARY KEY, balance int NOT NULL, code bigint UNIQUE);
+		INSERT INTO accounts SELECT g, 100, g FROM generate_series(0, 11) g;
+		CREATE TABLE commits (n int); INSERT INTO commits VALUES (0) RETURNING n`)
+	var committed atomic.Int64
+	var writers errgroup.Group
+	for seed := range uint64(6) {
+		s, rng := connect(t, db), rand.New(rand.NewPCG(seed, 1))
+		writers.Go(func() error {
+			for range 60 {
+				script := fmt.Sprintf(transfers[rng.IntN(4*len(transfers)-3)/4], rng.IntN(12), rng.IntN(12))
+				_, err := s.Exec(script + "; UPDATE commits SET n = n + 1; COMMIT")
+				if errors.Is(err, lock.ErrDeadlock) {
+					_, err = s.Exec("ROLLBACK")
+				} else {
+					committed.Add(1)
+				}
+				if err != nil {
+					return fmt.Errorf("%s: %w", script, err)
+				}
+			}
+			return nil
+		})
+	}
+	done := make(chan error, 1)
+	go func() { done <- writers.Wait() }()
+	const total = "SELECT sum(balance) + count(*) FROM accounts"
+	for len(done) == 0 {
+		if got := number(t, reader, total); got != 1212 {
+			t.Fatalf("a reader saw a total of %d", got)
+		}
+		time.Sleep(time.Millisecond)
+	}
+	if err := <-done; err != nil {
+		t.Fatal(err)
+	}
+	s := connect(t, open(t, dir.PowerCut(nil)))
+	if sum, count := number(t, s, total), number(t, s, "SELECT n FROM commits"); sum != 1212 || count != committed.Load() || count == 0 {
+		t.Errorf("recovered a total of %d and %d commits, want 1212 and %d", sum, count, committed.Load())
+	}
+}
+
+// These statements race over few keys, and often fail. Each takes three small numbers.
+var races = []string{
+	"INSERT INTO parent VALUES ($1, $2, 'N' || $3::int)",
+	"INSERT INTO parent VALUES ($1, $2, 'n' || $3::int) ON CONFLICT (id) DO UPDATE SET code = excluded.code",
+	"UPDATE parent SET id = $2 WHERE id = $1 OR code = $3",
+	"UPDATE parent SET code = $2, name = 'n' || $3::int WHERE id = $1",
+	"DELETE FROM parent WHERE id IN ($1, $2) AND code <> $3",
+	"INSERT INTO child VALUES ($1, $2), ($3, $2) ON CONFLICT DO NOTHING",
+	"UPDATE child SET parent = $2 WHERE id = (SELECT id FROM child WHERE id IN ($1, $3) LIMIT 1 FOR UPDATE SKIP LOCKED)",
+	"INSERT INTO note SELECT code FROM parent WHERE id IN ($1, $2, $3)",
+	"DELETE FROM note WHERE code IN ($1, $2, $3)",
+}
+
+func TestConstraintsHoldUnderRaces(t *testing.T) {
+	db := open(t, vfs.NewMemory())
+	reader := connect(t, db)
+	const violations = `SELECT
+		(SELECT 3 * count(*) - count(DISTINCT id) - count(DISTINCT code) - count(DISTINCT lower(name)) FROM parent) +
+		(SELECT count(*) FROM child WHERE parent NOT IN (SELECT id FROM parent)) +
+		(SELECT count(*) FROM note WHERE code NOT IN (SELECT code FROM parent))`
+	number(t, reader, `
+		CREATE TABLE parent (id int PRIMARY KEY, code int UNIQUE, name text); CREATE UNIQUE INDEX ON parent (lower(name));
+		CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES parent ON DELETE CASCADE ON UPDATE CASCADE);
+		CREATE TABLE note (code int REFERENCES parent (code) DEFERRABLE INITIALLY DEFERRED);`+violations)
+	start := db.Store().Head()
+	var writers errgroup.Group
+	for seed := range uint64(6) {
+		s, rng := connect(t, db), rand.New(rand.NewPCG(seed, 2))
+		writers.Go(func() error {
+			for range 300 {
+				if err := race(s, rng); err != nil {
+					return err
+				}
+				if result, err := s.Exec(violations); err != nil || result.Rows[0].Value(result.Output[0]).Int() != 0 {
+					return errors.Join(errors.New("a constraint is violated"), err)
+				}
+			}
+			return nil
+		})
+	}
+	if err := writers.Wait(); err != nil || db.Store().Head() == start {
+		t.Fatalf("from %s to %s: %v", start, db.Store().Head(), err)
+	}
+}
+
+// race runs one transaction. A violated constraint, a deadlock or a serialization failure is no error.
+func race(s *Session, rng *rand.Rand) error {
+	key := func() string { return strconv.Itoa(rng.IntN(8)) }
+	_, err := s.Exec([]string{"BEGIN", "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"}[rng.IntN(3)])
+	for n := rng.IntN(3); n >= 0 && err == nil; n-- {
+		_, err = s.Exec(races[rng.IntN(len(races))], key(), key(), key())
+		runtime.Gosched()
+	}
+	_, endErr := s.Exec("COMMIT")
+	if err = cmp.Or(err, endErr); err != nil && !slices.Contains([]sqlerr.Code{"23", "40"}, sqlerr.From(err).Code[:2]) {
+		return err
+	}
+	return nil
+}

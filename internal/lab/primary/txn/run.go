@@ -1,0 +1,203 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
+	"github.com/fanlight/fanlight/internal/lab/primary/overlay"
+	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/exec"
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/store"
+)
+
+// run is one attempt at one statement. It is the plan's access.Reader and its plan.Session.
+type run struct {
+	Host
+	tx     *Tx
+	ctx    context.Context
+	params []value.Value
+
+	pin      *store.Pin
+	snapshot store.Snapshot
+	catalog  *catalog.Catalog
+	// view is the tables as the statement began.
+	view     overlay.View
+	executor *exec.Executor
+	outputs  map[catalog.TableID]overlay.Rows
+
+	// changed counts the copies of each row that the statement has updated or deleted.
+	changed map[target]int
+	// copies counts the rows of tables without a key, where that was needed.
+	copies  map[catalog.TableID]map[value.Row]int
+	filters map[*unique]keyFilter
+}
+
+type target struct {
+	table catalog.TableID
+	row   value.Row
+}
+
+func (tx *Tx) begin(ctx context.Context, params []value.Value) *run {
+	r := &run{Host: tx.host, tx: tx, ctx: ctx, params: params, pin: tx.fixed}
+	if r.pin == nil {
+		r.pin = tx.storage.Tables.PinHead()
+	}
+	r.snapshot = r.pin.Snapshot()
+	r.catalog = cmp.Or(tx.writes.Catalog(), r.snapshot.Catalog())
+	r.view = tx.writes.View(&r.snapshot, r.snapshot.Catalog())
+	r.executor = exec.New(ctx, r, r)
+	return r
+}
+
+func (r *run) end() {
+	if r.pin != r.tx.fixed {
+		r.pin.Release()
+	}
+}
+
+// Param implements plan.Session.
+func (r *run) Param(index int) value.Value { return r.params[index] }
+
+// Read implements access.Reader.
+func (r *run) Read(request *access.Request, yield func(value.Row) bool) error {
+	if request.Table >= plan.FirstStepTable {
+		return r.outputs[request.Table].Read(request, yield)
+	}
+	if request.Table < ddl.FirstUserID {
+		if compute := r.SystemRows(r.catalog.Table(request.Table)); compute != nil {
+			rows, err := compute(r.catalog)
+			if err != nil {
+				return err
+			}
+			return overlay.Rows(rows).Read(request, yield)
+		}
+	}
+	return r.view.Read(request, yield)
+}
+
+// committed is the newest visible state, without the transaction's own changes.
+func (r *run) committed() store.Snapshot { return r.pin.At(r.tx.storage.Tables.Head()) }
+
+// latest is the newest visible state with all of the transaction's changes. Constraints are
+// checked against it, under the lock that keeps the answer true.
+func (r *run) latest() *overlay.View {
+	committed := r.committed()
+	return new(r.tx.writes.View(committed.Patient(r.await), committed.Catalog()))
+}
+
+// await waits for an index that the store builds.
+func (r *run) await(built <-chan struct{}) error {
+	select {
+	case <-built:
+		return nil
+	case <-r.ctx.Done():
+		return context.Cause(r.ctx)
+	}
+}
+
+// first finds a row with some values, or returns "".
+func first(reader access.Reader, table catalog.TableID, key []access.Equal) (found value.Row, err error) {
+	err = reader.Read(&access.Request{Table: table, Ranges: []access.Range{{Equal: key}}}, func(row value.Row) bool {
+		found = row
+		return false
+	})
+	return found, err
+}
+
+// scan calls visit with each row of a table until it fails.
+func (r *run) scan(reader access.Reader, table catalog.TableID, visit func(value.Row) error) (err error) {
+	request := &access.Request{Table: table, Ranges: []access.Range{{}}, Examined: func(int) error { return context.Cause(r.ctx) }}
+	readErr := reader.Read(request, func(row value.Row) bool {
+		err = visit(row)
+		return err == nil
+	})
+	return cmp.Or(err, readErr)
+}
+
+func (r *run) env(args []plan.Expr) *plan.Env {
+	env := r.executor.Env(nil)
+	env.Args = env.AppendArgs(nil, args)
+	return env
+}
+
+func (r *run) eval(scalar *plan.Scalar, row value.Row) (value.Value, error) {
+	env := r.env(scalar.Args)
+	env.Row = row
+	return scalar.Expr.Eval(env)
+}
+
+func (r *run) execute(p *plan.Write, each func([]value.Value) error) (result Result, err error) {
+	if len(p.Checks) > 0 {
+		if _, err := r.env(nil).AppendValues(nil, p.Checks); err != nil {
+			return Result{}, err
+		}
+	}
+	firstOp := len(r.tx.writes.Ops())
+	for _, step := range p.Steps {
+		s := &stepRun{run: r, Step: step, env: r.env(step.Args)}
+		if err := s.execute(); err != nil {
+			return Result{}, err
+		}
+		if result = (Result{Count: s.count, Rows: s.returned}); step.Output != 0 {
+			if r.outputs == nil {
+				r.outputs = map[catalog.TableID]overlay.Rows{}
+			}
+			r.outputs[step.Output] = s.returned
+		}
+	}
+	if err := r.enforceForeignKeys(p, firstOp); err != nil {
+		return Result{}, err
+	}
+	if p.Result != nil {
+		result, err = r.query(p.Result, each)
+	} else {
+		for i := range p.Columns {
+			result.Output = append(result.Output, i)
+		}
+	}
+	if result.Columns = p.Columns; err != nil || each == nil {
+		return result, err
+	}
+	return result, result.Each(each)
+}
+
+func (r *run) query(q *plan.Query, each func([]value.Value) error) (Result, error) {
+	result := Result{Output: q.Output}
+	args, err := q.Arguments(r)
+	if err != nil {
+		return result, err
+	}
+	if each == nil || q.Sorted > 0 {
+		result.Rows, err = r.executor.Query(q, args)
+		result.Count = len(result.Rows)
+		return result, err
+	}
+	values := make([]value.Value, len(q.Output))
+	err = r.executor.Each(q.Root, args, func(row value.Row) error {
+		result.Count++
+		return each(result.pick(values, row))
+	})
+	return result, err
+}
+
+func (r *Result) pick(values []value.Value, row value.Row) []value.Value {
+	for i, column := range r.Output {
+		values[i] = row.Value(column)
+	}
+	return values
+}
+
+// Each calls visit with the values of each row, which are valid during the call.
+func (r *Result) Each(visit func([]value.Value) error) error {
+	values := make([]value.Value, len(r.Output))
+	for _, row := range r.Rows {
+		if err := visit(r.pick(values, row)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

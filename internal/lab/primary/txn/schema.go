@@ -1,0 +1,175 @@
+package txn
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
+	"github.com/fanlight/fanlight/internal/lab/primary/lock"
+	"github.com/fanlight/fanlight/internal/lab/primary/password"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// Define runs a schema statement as a role, and returns its command tag. Transactions change the
+// schema one at a time.
+func (tx *Tx) Define(ctx context.Context, role string, stmt *pg.Node) (string, error) {
+	cat, err := tx.lockSchema(ctx)
+	if err != nil {
+		return "", err
+	}
+	result, err := ddl.Apply(cat, role, stmt)
+	if err != nil {
+		return "", err
+	}
+	if stmt.GetGrantStmt() == nil { // A grant changes nothing that a running writer relies on.
+		if err := tx.lockExclusively(ctx, affected(cat, result)); err != nil {
+			return "", err
+		}
+	}
+	// IDs that a rolled-back statement took are given out again.
+	for id := cat.StandIn.LastID + 1; id <= result.Catalog().StandIn.LastID; id++ {
+		tx.storage.Sequences.Forget(id)
+	}
+	for _, s := range result.Catalog().StandIn.Sequences {
+		if next, ok := result.Restarts[s.ID]; ok {
+			tx.restart(s, next)
+		}
+	}
+	for _, step := range result.Steps {
+		if err := tx.takeStep(ctx, step); err != nil {
+			return "", err
+		}
+	}
+	for role, text := range result.Passwords {
+		if err := tx.setPassword(ctx, role, text); err != nil {
+			return "", err
+		}
+	}
+	if result.Fill == "" {
+		return result.Tag, nil
+	}
+	fill, err := Prepare(result.Fill)
+	if err != nil {
+		return "", err
+	}
+	filled, err := tx.Run(ctx, fill, Call{Role: role})
+	return "SELECT " + strconv.Itoa(filled.Count), err
+}
+
+// lockSchema returns the catalog, which no other transaction can then change.
+func (tx *Tx) lockSchema(ctx context.Context) (*catalog.Catalog, error) {
+	if _, err := tx.lock(ctx, lockSeed(schemaLock, 0), lock.Exclusive); err != nil {
+		return nil, err
+	}
+	if tx.fixed != nil && tx.fixed.Snapshot().Catalog() != tx.storage.Catalog() {
+		return nil, errStale
+	}
+	tx.reshaped = true
+	return tx.Catalog(), nil
+}
+
+// affected lists the tables that a statement changes or checks.
+func affected(cat *catalog.Catalog, result *ddl.Result) (ids []catalog.TableID) {
+	before, after := cat.Clone(), result.Catalog().Clone() // Copies agree on what is nil and what is empty.
+	for _, t := range after.Tables {
+		old := before.Table(t.ID)
+		if reflect.DeepEqual(old, t) && !slices.ContainsFunc(result.Steps, func(s ddl.Step) bool { return s.Table == t.ID }) {
+			continue
+		}
+		ids = append(ids, t.ID)
+		for _, key := range t.ForeignKeys {
+			if old == nil || !slices.ContainsFunc(old.ForeignKeys, func(k *catalog.ForeignKey) bool { return reflect.DeepEqual(k, key) }) {
+				ids = append(ids, key.Table)
+			}
+		}
+	}
+	for _, t := range before.Tables {
+		if after.Table(t.ID) == nil {
+			ids = append(ids, t.ID)
+		}
+	}
+	return ids
+}
+
+func (tx *Tx) lockExclusively(ctx context.Context, tables []catalog.TableID) error {
+	for _, id := range tables {
+		if _, err := tx.lock(ctx, lockSeed(tableLock, id), lock.Exclusive); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (tx *Tx) restart(s *catalog.Sequence, next int64) {
+	tx.undo = append(tx.undo, tx.storage.Sequences.Set(s.ID, next-s.Increment))
+	tx.UseSequence(s.ID)
+}
+
+// takeStep logs a rewrite as a truncate, the new catalog, and an insert of each row.
+func (tx *Tx) takeStep(ctx context.Context, step ddl.Step) error {
+	r := tx.begin(ctx, nil)
+	defer r.end()
+	before := r.catalog
+	var rows []value.Row
+	if step.Rewrite != nil {
+		var err error
+		if rows, err = r.rewrite(step); err != nil {
+			return err
+		}
+		tx.truncate(step.Table)
+	}
+	if !reflect.DeepEqual(before.Clone(), step.Catalog.Clone()) {
+		tx.writes.Add(entry.Op{Kind: entry.SetCatalog, Catalog: step.Catalog})
+	}
+	for _, row := range rows {
+		tx.writes.Add(entry.Op{Kind: entry.Insert, Table: step.Table, New: row})
+	}
+	if step.Table == 0 {
+		return nil
+	}
+	proven := before.Table(step.Table)
+	if step.Rewrite != nil || reflect.DeepEqual(proven, step.Catalog.Table(step.Table)) {
+		proven = nil
+	}
+	return r.validate(tx.Catalog(), step.Table, proven)
+}
+
+func (r *run) rewrite(step ddl.Step) (rows []value.Row, err error) {
+	t, column := step.Catalog.Table(step.Table), step.Rewrite.Column
+	scalar, err := r.tx.expression(r.catalog, r.catalog.Table(step.Table), step.Rewrite.Expr, t.Columns[column].Type)
+	if err != nil {
+		return nil, err
+	}
+	var values []value.Value
+	err = r.scan(r.latest(), t.ID, func(row value.Row) (err error) {
+		values = row.AppendValues(values[:0])
+		values[column], err = r.eval(scalar, row)
+		rows = append(rows, value.NewRow(values...))
+		return err
+	})
+	return rows, err
+}
+
+// setPassword stores what SCRAM needs of a password, or removes it.
+func (tx *Tx) setPassword(ctx context.Context, role, text string) error {
+	sql, params := "DELETE FROM pg_authid WHERE rolname = $1", []value.Value{value.Text(role)}
+	if text != "" {
+		secret, err := password.Secret(text)
+		if err != nil {
+			return err
+		}
+		sql = "INSERT INTO pg_authid VALUES ($1, $2) ON CONFLICT (rolname) DO UPDATE SET rolpassword = $2"
+		params = append(params, value.Text(secret))
+	}
+	s, err := Prepare(sql)
+	if err != nil {
+		return err
+	}
+	return tx.runInternal(ctx, s, params...)
+}

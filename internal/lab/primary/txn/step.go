@@ -1,0 +1,292 @@
+package txn
+
+import (
+	"cmp"
+
+	"github.com/fanlight/fanlight/internal/lab/primary/lock"
+	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// stepRun executes one step of a statement.
+type stepRun struct {
+	*run
+	*plan.Step
+	env      *plan.Env
+	shape    *shape
+	count    int
+	returned []value.Row
+}
+
+// candidate is a row of a step's source, with the row that an update makes of it.
+type candidate struct{ source, updated value.Row }
+
+func (s *stepRun) execute() (err error) {
+	if s.Action == plan.Keep {
+		return s.readSource(s.done)
+	}
+	if s.shape, err = s.tx.shape(s.catalog, s.Table.ID); err != nil {
+		return err
+	}
+	switch s.Action {
+	case plan.Insert:
+		return s.insertRows()
+	case plan.Lock:
+		return s.lockRows()
+	default:
+		return s.changeRows()
+	}
+}
+
+func (s *stepRun) readSource(yield func(value.Row) error) error {
+	return s.executor.Each(s.Source.Plan, s.env.AppendArgs(nil, s.Source.Args), yield)
+}
+
+// done counts a row, and computes what it returns.
+func (s *stepRun) done(row value.Row) error {
+	if s.count++; len(s.Returning) == 0 && s.Output == 0 {
+		return nil
+	}
+	s.env.Row = row
+	returned, err := s.env.NewRow(s.Returning)
+	s.returned = append(s.returned, returned)
+	return err
+}
+
+func (s *stepRun) newRow(exprs []plan.Expr, from value.Row) (value.Row, error) {
+	s.env.Row = from
+	return s.env.NewRow(exprs)
+}
+
+func (s *stepRun) holds(condition plan.Expr, row value.Row) (bool, error) {
+	s.env.Row = row
+	return s.env.Holds(condition)
+}
+
+func (s *stepRun) pass(checks []plan.Check, row value.Row) error {
+	for _, check := range checks {
+		if ok, err := s.holds(check.Holds, row); !ok {
+			return cmp.Or(err, check.Err)
+		}
+	}
+	return nil
+}
+
+// admit checks a new row by itself. A policy's error comes before any other, as in PostgreSQL.
+func (s *stepRun) admit(checks []plan.Check, row value.Row) error {
+	err := s.pass(checks, row)
+	if err != nil && sqlerr.From(err).Code == sqlerr.InsufficientPrivilege {
+		return err
+	}
+	return cmp.Or(s.checkColumns(s.shape, row), err)
+}
+
+// targetOf is the table's row at the start of a row of the source.
+func (s *stepRun) targetOf(source value.Row) value.Row {
+	width := len(s.Table.Columns)
+	if source.Len() == width {
+		return source
+	}
+	var scratch [32]value.Value
+	return value.NewRow(source.AppendValues(scratch[:0])[:width]...)
+}
+
+// withTarget is a row of the source with another row of the table in the target's place.
+func withTarget(source, target value.Row) value.Row {
+	if source.Len() == target.Len() {
+		return target
+	}
+	values := source.AppendValues(nil)
+	target.AppendValues(values[:0])
+	return value.NewRow(values...)
+}
+
+// changeRows computes the new rows before it takes the first lock, so that a large update holds
+// its locks for as short a time as it can. A row whose computation fails is computed again under
+// its lock, where it may no longer qualify.
+func (s *stepRun) changeRows() error {
+	var candidates []candidate
+	err := s.readSource(func(source value.Row) error {
+		c := candidate{source: source}
+		if s.Action == plan.Update {
+			c.updated, _ = s.newRow(s.Row, source)
+		}
+		candidates = append(candidates, c)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	s.tx.writes.Grow(len(candidates))
+	if s.changed == nil {
+		s.changed = make(map[target]int, len(candidates))
+	}
+	for _, c := range candidates {
+		if err := s.changeRow(c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *stepRun) changeRow(c candidate) error {
+	old := s.targetOf(c.source)
+	key := target{s.Table.ID, old}
+	if left, err := s.hasUnchangedCopy(key); !left {
+		return err
+	}
+	source, err := s.lockTarget(c.source, old)
+	if source == "" {
+		return err
+	}
+	if s.changed[key]++; source != c.source {
+		old, c.updated = s.targetOf(source), ""
+	}
+	if s.Action == plan.Delete {
+		if err := s.write(s.shape, old, ""); err != nil {
+			return err
+		}
+		return s.done(source)
+	}
+	if c.updated == "" {
+		if c.updated, err = s.newRow(s.Row, source); err != nil {
+			return err
+		}
+	}
+	if err := s.update(s.Checks, old, c.updated); err != nil {
+		return err
+	}
+	return s.done(withTarget(source, c.updated))
+}
+
+func (s *stepRun) update(checks []plan.Check, old, updated value.Row) error {
+	if err := s.admit(checks, updated); err != nil {
+		return err
+	}
+	return s.write(s.shape, old, updated)
+}
+
+// hasUnchangedCopy reports whether the statement may still change a target. A join can yield one
+// many times, and a table without a key can hold it many times.
+func (s *stepRun) hasUnchangedCopy(t target) (bool, error) {
+	changed := s.changed[t]
+	if changed == 0 || s.Table.Key != nil {
+		return changed == 0, nil
+	}
+	if s.copies[t.table] == nil {
+		counts := map[value.Row]int{}
+		if err := s.scan(&s.view, t.table, func(row value.Row) error { counts[row]++; return nil }); err != nil {
+			return false, err
+		}
+		s.copies = map[catalog.TableID]map[value.Row]int{t.table: counts}
+	}
+	return changed < s.copies[t.table][t.row], nil
+}
+
+// lockTarget locks the target of a source's row. It returns that row with the target's newest
+// version, or "" if the step is to skip it.
+func (s *stepRun) lockTarget(source, old value.Row) (value.Row, error) {
+	current, err := s.lockRow(s.shape, old, s.Locking)
+	switch {
+	case err != nil || current == "":
+		return "", err
+	case current == old:
+		return source, nil
+	case s.tx.fixed != nil:
+		return "", errStale
+	}
+	source = withTarget(source, current)
+	if ok, err := s.holds(s.Recheck, source); !ok {
+		return "", err
+	}
+	return source, nil
+}
+
+// lockRow locks a row that was read in the statement's snapshot or later, and returns its newest
+// version. It returns "" for a row that SKIP LOCKED skips.
+func (r *run) lockRow(shape *shape, row value.Row, how *plan.Locking) (value.Row, error) {
+	t := shape.table
+	if t.Key == nil {
+		if r.tx.fixed == nil {
+			return row, nil // The lock on all rows was taken before the snapshot.
+		}
+		return row, r.checkUnwritten(shape)
+	}
+	key := keyOf(row, shape.sortedKey)
+	name := keyName(shape.rowSeed, key)
+	grant, ok := r.tx.locks.Try(&r.tx.owner, lock.Name(name), lock.Exclusive)
+	var err error
+	switch {
+	case ok:
+	case how != nil && how.SkipLocked:
+		return "", nil
+	case how != nil && how.NoWait:
+		return "", sqlerr.New(lockNotAvailable, "could not obtain lock on row in relation %q", t.Name)
+	default:
+		if grant, err = r.tx.lock(r.ctx, name, lock.Exclusive); err != nil {
+			return "", err
+		}
+	}
+	// A fixed snapshot may be older than a TRUNCATE, which takes no row's lock.
+	if grant.Written <= r.snapshot.Position() && r.tx.fixed == nil {
+		return row, nil
+	}
+	return r.newest(shape, key, grant)
+}
+
+// newest finds the present version of a locked row.
+func (r *run) newest(shape *shape, key []access.Equal, grant lock.Grant) (value.Row, error) {
+	if grant.Fresh && !r.tx.reshaped { // The transaction has not changed a committed row with this key.
+		if current := r.committedRow(shape.table, key); current != "" {
+			return current, nil
+		}
+	}
+	current, err := first(r.latest(), shape.table.ID, key)
+	if err == nil && current == "" {
+		err = errStale
+	}
+	return current, err
+}
+
+// checkUnwritten fails if rows of a table without a key may have changed since the snapshot.
+func (r *run) checkUnwritten(shape *shape) error {
+	grant, err := r.tx.lock(r.ctx, shape.rowSeed, lock.Exclusive)
+	if err == nil && grant.Written > r.snapshot.Position() {
+		return errStale
+	}
+	return err
+}
+
+// lockRows runs SELECT FOR UPDATE. It asks the source for more rows while skipped ones leave too few.
+func (s *stepRun) lockRows() error {
+	offset, count, err := (&plan.Limit{Count: s.Locking.Count, Offset: s.Locking.Offset}).Bounds(s.env)
+	if err != nil {
+		return err
+	}
+	locked, tried := 0, 0
+	for ask := offset + count; locked < offset+count; ask *= 2 {
+		s.env.Args[len(s.env.Args)-1] = value.Int(int64(ask))
+		var sources []value.Row
+		if err := s.readSource(func(source value.Row) error { sources = append(sources, source); return nil }); err != nil {
+			return err
+		}
+		for ; tried < len(sources) && locked < offset+count; tried++ {
+			source, err := s.lockTarget(sources[tried], s.targetOf(sources[tried]))
+			if source != "" {
+				if locked++; locked > offset {
+					err = s.done(source)
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if len(sources) < ask {
+			break
+		}
+	}
+	return nil
+}

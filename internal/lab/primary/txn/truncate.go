@@ -1,0 +1,50 @@
+package txn
+
+import (
+	"context"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
+	"github.com/fanlight/fanlight/internal/lab/primary/lock"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// Truncate runs TRUNCATE as a role.
+func (tx *Tx) Truncate(ctx context.Context, role string, stmt *pg.TruncateStmt) error {
+	for {
+		cat := tx.Catalog()
+		tables, err := ddl.Truncated(cat, role, stmt)
+		if err != nil {
+			return err
+		}
+		if err := tx.lockExclusively(ctx, tables); err != nil {
+			return err
+		}
+		if tx.Catalog() != cat {
+			continue
+		}
+		if tx.fixed != nil && tx.fixed.Snapshot().Catalog() != tx.storage.Catalog() {
+			return errStale
+		}
+		for _, id := range tables {
+			if _, err := tx.lock(ctx, lockSeed(rowLock, id), lock.Exclusive); err != nil {
+				return err
+			}
+			tx.truncate(id)
+		}
+		for _, s := range cat.StandIn.Sequences {
+			if stmt.RestartSeqs && slices.Contains(tables, s.Table) {
+				tx.restart(s, s.Start)
+			}
+		}
+		return nil
+	}
+}
+
+func (tx *Tx) truncate(id catalog.TableID) {
+	tx.reshaped = true
+	tx.writes.Add(entry.Op{Kind: entry.Truncate, Table: id})
+}

@@ -1,0 +1,192 @@
+// Package txn runs planned statements inside a transaction: snapshots, row locks, constraints,
+// savepoints and schema changes. It knows nothing of connections or settings.
+//
+// Readers take no locks. A writer holds until it ends:
+//   - its tables, shared, and those that their foreign keys join. A schema change holds them exclusively.
+//   - each row that it updates or deletes, by primary key. A table without one has a single lock for all rows.
+//   - each unique key that it adds or removes, and, shared, each key that it refers to.
+//
+// Locks are released only once the commit is visible, so whoever gets one next sees its effect.
+package txn
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/lab/primary/lock"
+	"github.com/fanlight/fanlight/internal/lab/primary/overlay"
+	"github.com/fanlight/fanlight/internal/lab/primary/storage"
+	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/store"
+)
+
+const (
+	notNullViolation     sqlerr.Code = "23502"
+	foreignKeyViolation  sqlerr.Code = "23503"
+	uniqueViolation      sqlerr.Code = "23505"
+	checkViolation       sqlerr.Code = "23514"
+	serializationFailure sqlerr.Code = "40001"
+	lockNotAvailable     sqlerr.Code = "55P03"
+)
+
+// Host is the session that a transaction belongs to.
+type Host interface {
+	Setting(name string) (text string, ok bool)
+	Now() value.Value
+	// Function is planner.Options.Function.
+	Function(name string, args []value.Type) *builtin.Func
+	// SystemRows computes a built-in table that is not stored. It is nil for any other.
+	SystemRows(t *catalog.Table) func(*catalog.Catalog) ([]value.Row, error)
+	// LockTimeout bounds each wait for a lock, unless it is zero.
+	LockTimeout() time.Duration
+}
+
+// Tx is the transactions of one session, one after another. One goroutine uses it at a time.
+type Tx struct {
+	storage *storage.Storage
+	locks   *lock.Table
+	host    Host
+	owner   lock.Owner
+	// shapes caches what writes need of each table in shapesOf.
+	shapes   map[catalog.TableID]*shape
+	shapesOf *catalog.Catalog
+	state
+}
+
+// state is what ends with a transaction.
+type state struct {
+	writes overlay.Writes
+	// fixed, if set, is the snapshot of every statement.
+	fixed *store.Pin
+	// reshaped is set once the transaction has changed the schema or truncated a table.
+	reshaped bool
+	// wroteBuiltIn is set once it has changed a row of a table that is not a user's.
+	wroteBuiltIn bool
+	// ahead is nil until it is large.
+	ahead     *storage.Ahead
+	sequences []catalog.TableID
+	deferred  []keyCheck
+	undo      []func()
+}
+
+// Mark is a place in a transaction to roll back to. The zero Mark is its start.
+type Mark struct{ ops, locks, deferred, undo int }
+
+// New returns a session's Tx.
+func New(storage *storage.Storage, locks *lock.Table, host Host) *Tx {
+	return &Tx{storage: storage, locks: locks, host: host}
+}
+
+// Fix makes all further statements read one snapshot, and takes over its pin.
+func (tx *Tx) Fix(pin *store.Pin) {
+	if tx.fixed != nil {
+		tx.fixed.Release()
+	}
+	tx.fixed = pin
+}
+
+// Visit makes statements read a past snapshot until leave is called, and takes over its pin.
+// They must not write.
+func (tx *Tx) Visit(pin *store.Pin) (leave func()) {
+	own := tx.state
+	tx.state = state{fixed: pin}
+	return func() {
+		pin.Release()
+		tx.state = own
+	}
+}
+
+// Fixed reports whether Fix was called.
+func (tx *Tx) Fixed() bool { return tx.fixed != nil }
+
+// Catalog is the catalog that a statement would now run under.
+func (tx *Tx) Catalog() *catalog.Catalog {
+	switch {
+	case tx.writes.Catalog() != nil:
+		return tx.writes.Catalog()
+	case tx.fixed != nil:
+		return tx.fixed.Snapshot().Catalog()
+	default:
+		return tx.storage.Catalog()
+	}
+}
+
+// UseSequence makes the commit log a sequence's value.
+func (tx *Tx) UseSequence(id catalog.TableID) {
+	if !slices.Contains(tx.sequences, id) {
+		tx.sequences = append(tx.sequences, id)
+	}
+}
+
+// Mark is the present place.
+func (tx *Tx) Mark() Mark {
+	return Mark{len(tx.writes.Ops()), tx.owner.Held(), len(tx.deferred), len(tx.undo)}
+}
+
+// RollBack takes back all that happened after a mark, and releases its locks.
+func (tx *Tx) RollBack(to Mark) {
+	tx.writes.RollBack(to.ops)
+	tx.checkAhead()
+	for _, undo := range slices.Backward(tx.undo[to.undo:]) {
+		undo()
+	}
+	tx.deferred, tx.undo = tx.deferred[:to.deferred], tx.undo[:to.undo]
+	tx.locks.Release(&tx.owner, to.locks, 0)
+}
+
+// Abort ends the transaction without effect.
+func (tx *Tx) Abort() {
+	tx.RollBack(Mark{})
+	tx.end(0)
+}
+
+// Commit ends the transaction. It returns once the changes are durable and visible.
+func (tx *Tx) Commit(ctx context.Context) error {
+	if len(tx.writes.Ops()) == 0 && len(tx.sequences) == 0 {
+		tx.end(0)
+		return nil
+	}
+	if err := tx.checkDeferred(ctx); err != nil {
+		tx.Abort()
+		return err
+	}
+	tx.checkAhead()
+	position, err := tx.storage.Commit(tx.writes.Finish(tx.storage.Catalog()), tx.sequences, tx.ahead)
+	tx.end(position)
+	return err
+}
+
+func (tx *Tx) end(committed lsn.Position) {
+	tx.locks.Release(&tx.owner, 0, committed)
+	tx.Fix(nil)
+	tx.state = state{}
+}
+
+// The kinds of lock, which keep their names apart.
+const (
+	schemaLock = iota + 1
+	tableLock
+	rowLock
+	keyLock
+)
+
+func lockSeed(kind int, table catalog.TableID) uint64 {
+	return value.Hash(uint64(kind), value.Int(int64(table)))
+}
+
+func (tx *Tx) lock(ctx context.Context, name uint64, mode lock.Mode) (lock.Grant, error) {
+	if grant, ok := tx.locks.Try(&tx.owner, lock.Name(name), mode); ok {
+		return grant, nil
+	}
+	if timeout := tx.host.LockTimeout(); timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, timeout, sqlerr.New(lockNotAvailable, "canceling statement due to lock timeout"))
+		defer cancel()
+	}
+	return tx.locks.Acquire(ctx, &tx.owner, lock.Name(name), mode)
+}

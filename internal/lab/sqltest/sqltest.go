@@ -1,0 +1,109 @@
+// Package sqltest gives tests a database in their own process: SQL goes in, and out come commits and
+// a store, as a node would have them.
+package sqltest
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/lab/primary"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/exec"
+	"github.com/fanlight/fanlight/internal/sql/planner"
+	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/store"
+)
+
+// DB is the stand-in without disk or sockets. It belongs to the test's goroutine.
+type DB struct {
+	// Store has every commit so far, and stays readable at all of them.
+	Store *store.Store
+
+	t       testing.TB
+	session *primary.Session
+	mu      sync.Mutex
+	entries []*entry.Entry // committed, and not yet in Store
+}
+
+// Open makes a database with the workloads' prelude, and runs statements in it.
+func Open(t testing.TB, statements ...string) *DB {
+	t.Helper()
+	db := &DB{t: t, Store: store.New(store.Options{Retain: 24 * time.Hour})}
+	standIn, err := primary.Open(vfs.NewMemory(), primary.Options{OnCommit: func(e *entry.Entry) {
+		db.mu.Lock()
+		defer db.mu.Unlock()
+		db.entries = append(db.entries, e)
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { standIn.Close() })
+	if db.session, err = standIn.Connect(primary.Client{User: primary.Superuser}); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(db.session.Close)
+	db.Exec(statements...)
+	return db
+}
+
+// Exec runs statements as the superuser, in one transaction unless they say otherwise, and gives
+// the commits. An error fails the test.
+func (db *DB) Exec(statements ...string) (commits []entry.Commit) {
+	db.t.Helper()
+	script := strings.Join(statements, ";\n")
+	if _, err := db.session.Exec(script); err != nil {
+		db.t.Fatalf("%v, in:\n%s", err, script)
+	}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	for _, e := range db.entries {
+		commit, err := db.Store.Apply(e)
+		if err != nil {
+			db.t.Fatal(err)
+		}
+		commits = append(commits, commit)
+	}
+	db.entries = nil
+	return commits
+}
+
+// Catalog is the current catalog.
+func (db *DB) Catalog() *catalog.Catalog {
+	pin := db.Store.PinHead()
+	defer pin.Release()
+	return pin.Snapshot().Catalog()
+}
+
+// Query plans a live query for a user, and gives its current result in PostgreSQL's text output,
+// with nil for NULL.
+func (db *DB) Query(role, claims, sql string, params ...*string) ([][]*string, error) {
+	pin := db.Store.PinHead()
+	defer pin.Release()
+	q, err := planner.Live(pin.Snapshot().Catalog(), role, sql)
+	if err != nil {
+		return nil, err
+	}
+	session, err := q.Subscriber(params, role, claims, value.TimestampTZ(time.UnixMicro(db.Store.NowMicros())))
+	if err != nil {
+		return nil, err
+	}
+	args, err := q.Arguments(session)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := exec.Query(db.t.Context(), pin.Snapshot(), q, args, session)
+	texts := make([][]*string, len(rows))
+	for i, row := range rows {
+		texts[i] = make([]*string, len(q.Output))
+		for j, column := range q.Output {
+			if v := row.Value(column); !v.IsNull() {
+				texts[i][j] = new(v.String())
+			}
+		}
+	}
+	return texts, err
+}

@@ -1,0 +1,202 @@
+package engine
+
+import (
+	"hash/maphash"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/fanlight/fanlight/internal/live/window"
+	"github.com/fanlight/fanlight/internal/sql/parse"
+)
+
+const (
+	// samplesPerSecond is about how often a user's share of a commit is timed, whatever the load.
+	samplesPerSecond = 256
+	// costMemory is the time in which a cost fades to 1/e.
+	costMemory = 30 * time.Second
+	// maxAccounts bounds the queries that are told apart, and maxAccountBytes the text that names one.
+	maxAccounts     = 1024
+	maxAccountBytes = 2000
+	maxKnownTexts   = 16 << 10
+	otherQueries    = "(other queries)"
+)
+
+// QueryCost is what the windows of one query cost, over about the last minute.
+type QueryCost struct {
+	// SQL has no literal and no comment.
+	SQL           string
+	Subscriptions int
+	// OpenCores is the time a second spent on computing first results, and CommitCores that on
+	// applying commits. Encoding and sending are in neither.
+	OpenCores, CommitCores    float64
+	OpensPerS, DeliveriesPerS float64
+}
+
+// ledger accounts for work by query. Timing every commit would cost more than many of them do, so
+// it times a random sample and scales that up.
+type ledger struct {
+	// skip is a mask of low bits: one advance in skip+1 is timed. It alone is read on the hot path.
+	skip atomic.Uint32
+	_    [60]byte
+
+	started time.Duration
+	seed    maphash.Seed
+	// names remembers the redacted form of each text, by its hash.
+	names *lru.Cache[uint64, string]
+
+	mu       sync.Mutex
+	accounts map[string]*account
+	sweptAt  time.Duration
+	// samples counts those since skip was last chosen, at periodStart.
+	samples     int
+	periodStart time.Duration
+}
+
+// account is one query's entry.
+type account struct {
+	sql           string
+	subscriptions atomic.Int64
+
+	// These are guarded by ledger.mu. They are sums as of fadedAt, in which the past fades.
+	openSeconds, commitSeconds, opens, deliveries float64
+	fadedAt                                       time.Duration
+}
+
+func newLedger() *ledger {
+	names, _ := lru.New[uint64, string](maxKnownTexts) // It fails only for a size below 1.
+	return &ledger{started: clock(), periodStart: clock(), seed: maphash.MakeSeed(), names: names, accounts: map[string]*account{}}
+}
+
+func (a *account) fade(now time.Duration) {
+	if now > a.fadedAt {
+		k := fading(now - a.fadedAt)
+		a.openSeconds, a.commitSeconds, a.opens, a.deliveries, a.fadedAt = k*a.openSeconds, k*a.commitSeconds, k*a.opens, k*a.deliveries, now
+	}
+}
+
+func fading(age time.Duration) float64 { return math.Exp(-float64(age) / float64(costMemory)) }
+
+// open records that a window was computed, and gives the account for its later work.
+func (l *ledger) open(sql string, took time.Duration) *account {
+	name, now := l.name(sql), clock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.accounts[name] == nil && !l.makeRoom(now) {
+		name = otherQueries
+	}
+	a := l.accounts[name]
+	if a == nil {
+		a = &account{sql: name, fadedAt: now}
+		l.accounts[name] = a
+	}
+	a.fade(now)
+	a.openSeconds, a.opens = a.openSeconds+took.Seconds(), a.opens+1
+	return a
+}
+
+func (l *ledger) name(sql string) string {
+	hash := maphash.String(l.seed, sql)
+	name, known := l.names.Get(hash)
+	if !known {
+		name, _ = parse.Redact(sql) // The text has been planned, so it can be scanned.
+		if len(name) > maxAccountBytes {
+			name = strings.ToValidUTF8(name[:maxAccountBytes], "") + "…"
+		}
+		l.names.Add(hash, name)
+	}
+	return name
+}
+
+// makeRoom reports whether another account fits, if need be after dropping those that are unused
+// and have had no new window for a while.
+func (l *ledger) makeRoom(now time.Duration) bool {
+	if len(l.accounts) >= maxAccounts && now-l.sweptAt > time.Second {
+		l.sweptAt = now
+		for name, a := range l.accounts {
+			if a.fade(now); a.subscriptions.Load() == 0 && a.opens < 0.5 {
+				delete(l.accounts, name)
+			}
+		}
+	}
+	return len(l.accounts) < maxAccounts
+}
+
+// advance is set.Advance, which it times now and then.
+func (l *ledger) advance(set *window.Set, p *window.Pass) []window.Outcome {
+	if skip := l.skip.Load(); rand.Uint32()&skip == 0 {
+		return l.sample(set, p, float64(skip)+1)
+	}
+	return set.Advance(p)
+}
+
+// sample stands for weight advances.
+func (l *ledger) sample(set *window.Set, p *window.Pass, weight float64) []window.Outcome {
+	pause, since := p.Pause, clock()
+	defer func() { p.Pause, p.Charge = pause, nil }()
+	if pause != nil {
+		p.Pause = func() {
+			before := clock()
+			pause()
+			since += clock() - before
+		}
+	}
+	p.Charge = func(w *window.Window) {
+		now := clock()
+		l.add(w, now, weight*(now-since).Seconds(), 0)
+		since = clock()
+	}
+	outcomes := set.Advance(p)
+	for _, outcome := range outcomes {
+		l.add(outcome.Window, since, 0, weight)
+	}
+	l.pace(since)
+	return outcomes
+}
+
+func (l *ledger) add(w *window.Window, now time.Duration, seconds, changes float64) {
+	if v, held := w.Tag.(*view); held {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		v.account.fade(now)
+		v.account.commitSeconds += seconds
+		v.account.deliveries += changes * float64(len(v.subscriptions))
+	}
+}
+
+// pace counts a sample, and chooses how many to skip by the rate of advances that they show.
+func (l *ledger) pace(now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	elapsed := now - l.periodStart
+	if l.samples++; elapsed <= 0 || elapsed < time.Second && l.samples < 2*samplesPerSecond {
+		return
+	}
+	perSample := float64(l.samples) * float64(l.skip.Load()+1) / max(elapsed, time.Second/4).Seconds() / samplesPerSecond
+	l.skip.Store(1<<bits.Len32(uint32(min(perSample/2, 1<<12))) - 1)
+	l.samples, l.periodStart = 0, now
+}
+
+// Costs lists the queries that have subscribers or had them lately, in no order.
+func (e *Engine) Costs() (costs []QueryCost) {
+	l, now := e.costs, clock()
+	seconds := costMemory.Seconds() * (1 - fading(max(now-l.started, time.Second)))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, a := range l.accounts {
+		a.fade(now)
+		if subscriptions := int(a.subscriptions.Load()); subscriptions > 0 || a.opens > fading(2*costMemory) {
+			costs = append(costs, QueryCost{
+				SQL: a.sql, Subscriptions: subscriptions, OpenCores: a.openSeconds / seconds, CommitCores: a.commitSeconds / seconds,
+				OpensPerS: a.opens / seconds, DeliveriesPerS: a.deliveries / seconds,
+			})
+		}
+	}
+	return costs
+}

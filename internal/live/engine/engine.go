@@ -1,0 +1,127 @@
+// Package engine drives the windows: it decides which goroutine applies which commit to which
+// user, and turns the outcomes into steps for connections.
+//
+// The windows and connections of one security context form a scope. A scope that is up to date is
+// attached to a shard, which applies each commit to all its scopes in turn. Anything that could
+// hold up other users takes the scope off its shard and gives it a runner of its own: a new
+// subscription, a resume, a migration, or a commit that proves expensive. The runner does the work,
+// catches up from the log, and attaches the scope again.
+package engine
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/window"
+	"github.com/fanlight/fanlight/internal/tables/store"
+)
+
+// Config sets up an Engine.
+type Config struct {
+	// Retain is how far back a connection can resume.
+	Retain time.Duration
+	Limits window.Limits
+	// Inherit lets narrower windows take their rows from wider ones.
+	Inherit bool
+	// Ready reports whether the node's tables are current. Nothing new starts while they are not.
+	Ready func() bool
+	// FreshAsOf gives the latest instant at which a position is known to have covered every commit.
+	FreshAsOf  func(lsn.History, lsn.Position) time.Time
+	Registerer prometheus.Registerer
+}
+
+// maxShards bounds the shards, since each of them wakes for every batch and probes every change.
+// Crews use the further cores of a large machine.
+const maxShards = 4
+
+// Engine implements delivery.Engine over the commits that it is given.
+type Engine struct {
+	config  Config
+	windows window.Config
+	pace    pace
+	plans   *planCache
+	costs   *ledger
+	turns   *turns
+	metrics *metrics
+	current atomic.Pointer[epoch]
+}
+
+// New makes an engine, which refuses connections until Install.
+func New(config Config) *Engine {
+	e := &Engine{
+		config:  config,
+		windows: window.Config{Limits: config.Limits, Inherit: config.Inherit, OnPanic: logPanic},
+		pace:    usualPace,
+		plans:   newPlanCache(),
+		costs:   newLedger(),
+		turns:   newTurns(spareCores()),
+	}
+	e.metrics = newMetrics(e)
+	return e
+}
+
+// spareCores is how many shards, or runners, can work at once. It leaves a quarter of the cores to
+// the log, the store and the collector.
+func spareCores() int { return max(1, runtime.GOMAXPROCS(0)*3/4) }
+
+func logPanic(value any, stack []byte) {
+	slog.Error("a query hit an internal error; please report it", "panic", value, "stack", string(stack))
+}
+
+// Install starts serving from a store's head. Connections to an earlier store are told to come
+// back, and then resume or reset as they would on any other node.
+func (e *Engine) Install(history lsn.History, tables *store.Store) {
+	e.replace(newEpoch(e, history, tables, min(spareCores(), maxShards)))
+}
+
+// Close ends all connections.
+func (e *Engine) Close() { e.replace(nil) }
+
+func (e *Engine) replace(next *epoch) {
+	if previous := e.current.Swap(next); previous != nil {
+		previous.end()
+	}
+}
+
+// Advance takes the commits that were just applied to the store. It never waits for a shard: one
+// that falls out of the retained log loses its connections.
+func (e *Engine) Advance(commits []entry.Commit) {
+	if ep := e.current.Load(); ep != nil && len(commits) > 0 {
+		ep.pin.Advance(ep.log.Append(commits))
+		observeSince(e.metrics.applied, commits[0].CommitMicros)
+	}
+}
+
+// Open implements delivery.Engine.
+func (e *Engine) Open(who delivery.Identity, options delivery.Options, sink delivery.Sink) (delivery.Session, error) {
+	ep := e.current.Load()
+	if ep == nil || !e.config.Ready() {
+		e.metrics.refusals.Inc()
+		return nil, refusal("this node is not up to date with the database")
+	}
+	s := &session{sink: sink, who: who, merge: options.Merge, subscriptions: map[uint32]*subscription{}}
+	s.ctx, s.cancel = context.WithCancel(ep.ctx)
+	if resume := options.Resume; resume != nil {
+		s.scope = ep.newScope(who.Context)
+		s.enqueue(priorityResume, func(r *runner) { r.resume(s, resume) })
+	} else {
+		s.scope = ep.join(who.Context, nil)
+		s.enqueue(priorityNew, func(r *runner) { r.scope.admit(s) })
+	}
+	return s, nil
+}
+
+// retryAfter is when a refused client should try again. The gateway adds jitter.
+const retryAfter = 500 * time.Millisecond
+
+func refusal(message string) *delivery.Refusal {
+	return &delivery.Refusal{Message: message, RetryAfter: retryAfter}
+}

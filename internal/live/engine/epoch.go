@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/live/window"
+	"github.com/fanlight/fanlight/internal/tables/store"
+)
+
+// maxSessionsPerScope bounds the connections that share windows. All anonymous visitors have one
+// security context, and must not all wait on one goroutine, or on one visitor's query.
+const maxSessionsPerScope = 64
+
+// epoch is all that the engine derives from one store.
+type epoch struct {
+	*Engine
+	ctx     context.Context
+	end     context.CancelFunc
+	history lsn.History
+	tables  *store.Store
+	log     *match.Log
+	// pin keeps the store readable as far back as the log goes.
+	pin *store.Pin
+
+	shards    []*shard
+	nextShard atomic.Uint64
+
+	mu sync.Mutex
+	// scopes holds the scope that each context's next connection joins.
+	scopes map[delivery.Context]*scope
+}
+
+func newEpoch(e *Engine, history lsn.History, tables *store.Store, shards int) *epoch {
+	ep := &epoch{Engine: e, history: history, tables: tables, pin: tables.PinHead(), scopes: map[delivery.Context]*scope{}}
+	ep.ctx, ep.end = context.WithCancel(context.Background())
+	start := ep.pin.Snapshot()
+	ep.log = match.NewLog(match.Mark{Position: start.Position(), NowMicros: tables.NowMicros(), Catalog: start.Catalog()}, e.config.Retain)
+	for range shards {
+		ep.shards = append(ep.shards, newShard(ep))
+	}
+	for _, s := range ep.shards {
+		s.mu.Lock()
+		go s.run()
+	}
+	return ep
+}
+
+// newScope makes a scope for one session, which no other will join.
+func (ep *epoch) newScope(context delivery.Context) *scope {
+	sc := &scope{epoch: ep, context: context, members: 1, slot: detached}
+	sc.shard = ep.shards[ep.nextShard.Add(1)%uint64(len(ep.shards))]
+	sc.set = window.NewSet(&ep.windows, &sc.router)
+	sc.set.Tag, sc.sessions = sc, sc.room[:0]
+	return sc
+}
+
+// join reserves a place for a session in a scope of its context. If none has room, the session's
+// own scope becomes the one that others join, or a new one if own is nil.
+func (ep *epoch) join(context delivery.Context, own *scope) *scope {
+	ep.mu.Lock()
+	defer ep.mu.Unlock()
+	if sc := ep.scopes[context]; sc != nil && sc.members < maxSessionsPerScope {
+		sc.members++
+		return sc
+	}
+	if own == nil {
+		own = ep.newScope(context)
+	}
+	ep.scopes[context] = own
+	return own
+}
+
+// leave gives up a session's place.
+func (ep *epoch) leave(sc *scope) {
+	ep.mu.Lock()
+	defer ep.mu.Unlock()
+	if sc.members--; sc.members == 0 && ep.scopes[sc.context] == sc {
+		delete(ep.scopes, sc.context)
+	}
+}

@@ -1,0 +1,171 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/window"
+)
+
+const (
+	// maxResumeWait is how long a node that is behind a client tries to get there, before it sends
+	// the client elsewhere.
+	maxResumeWait = time.Second
+	// maxDrainWait is how long a replay waits for a client to read.
+	maxDrainWait = 30 * time.Second
+)
+
+// resume builds a session's windows as they were at its position, in a scope of its own. If they are
+// what the client holds, catching up delivers every step that it missed.
+func (r *runner) resume(s *session, from *delivery.Resume) {
+	sc, ep := r.scope, r.scope.epoch
+	for _, resumed := range from.Subscriptions {
+		s.subscriptions[resumed.ID] = &subscription{session: s, Subscription: resumed.Subscription}
+	}
+	reason, arrived := from.Reset, time.Now()
+	switch {
+	case from.History != ep.history:
+		reason = delivery.ReasonHistory
+	case !r.waitForLog(s.ctx, from.Position):
+		r.turnAway(s, from.Position, arrived)
+		return
+	case ep.lost(from):
+		reason = delivery.ReasonHistory
+	case reason == "":
+		reason = r.rewind(s, from)
+	}
+	if s.closed {
+		return
+	}
+	if reason != "" {
+		r.restart(s, reason)
+		return
+	}
+	sc.admit(s)
+	s.replayTo = ep.log.Head().Position
+	if r.catchUp(s.replayTo); !s.closed {
+		r.rejoin(s)
+	}
+}
+
+func (r *runner) waitForLog(ctx context.Context, position lsn.Position) bool {
+	log := r.scope.epoch.log
+	ctx, cancel := context.WithTimeout(ctx, maxResumeWait)
+	defer cancel()
+	for log.Head().Position < position {
+		if r.wait(ctx, log.Beyond(position-1)) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// lost reports whether a client's position is from a past that the primary no longer has. If the
+// nodes' disks were restored with the primary's, only the commit's time shows that.
+func (ep *epoch) lost(from *delivery.Resume) bool {
+	mark, ok := ep.log.At(from.Position)
+	return ok && mark.CommitMicros != from.CommitMicros && mark.CommitMicros != 0 && from.CommitMicros != 0
+}
+
+// turnAway ends a session whose position the log has not reached. If the log is known to hold all that
+// had committed when the session arrived, then a restore has lost that position, and the cluster has
+// not noticed because its disks went back too. Positions never fall within a history, so the client is
+// reset to one that no node follows. Its next resume brings it back to the cluster's.
+func (r *runner) turnAway(s *session, position lsn.Position, arrived time.Time) {
+	sc, ep := r.scope, r.scope.epoch
+	r.catchUp(never)
+	if sc.at.Position >= position || !ep.config.FreshAsOf(ep.history, sc.at.Position).After(arrived) {
+		sc.close(s, refusal("this node is behind the client"))
+		return
+	}
+	r.open(s.inOrder(), delivery.ReasonHistory)
+	s.send(^ep.history, sc.at)
+	if !s.muted {
+		s.sink.Flush(^ep.history, sc.at.Position, sc.at.CommitMicros)
+	}
+	sc.close(s, refusal("the database has lost the client's position"))
+}
+
+// rewind opens the session's windows at its position. It gives a reason if they cannot be replayed.
+func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
+	mark, ok := r.scope.epoch.log.At(from.Position)
+	if mark.Position = from.Position; !ok || r.scope.epoch.outlived(mark.Position) || !r.repin(mark.Position) {
+		return delivery.ReasonExpired
+	}
+	if mark.Catalog.Doubts(s.who.Role) {
+		return delivery.ReasonRoles
+	}
+	r.scope.at = mark
+	for _, resumed := range from.Subscriptions {
+		sub := s.subscriptions[resumed.ID]
+		if err := r.acquire(sub); errors.Is(err, errCopying) {
+			continue // It was parked there, and the client holds an earlier result.
+		} else if err != nil {
+			if window.IsRefusal(err) { // Another node may have room, and spare the client a reset.
+				r.scope.close(s, refusal(err.Error()))
+			}
+			return delivery.ReasonMismatch
+		}
+		if resumed.NewToken && sub.query.ReadsTokenTimes {
+			return delivery.ReasonClaims
+		}
+		result := sub.result()
+		if !resumed.Holds(&result) {
+			return delivery.ReasonMismatch
+		}
+		if s.merge {
+			sub.sent = result
+		}
+	}
+	return ""
+}
+
+// outlived reports whether the first commit after a position is older than the retained time. The log
+// forgets many commits at once, so how far it happens to reach must not decide who can resume.
+func (ep *epoch) outlived(position lsn.Position) bool {
+	missed, _ := ep.log.After(position)
+	return len(missed.Commits) > 0 && ep.log.Head().NowMicros-missed.Commits[0].NowMicros > ep.config.Retain.Microseconds()
+}
+
+// pace holds a replay back until the client has read what it was sent.
+func (r *runner) pace(s *session) {
+	if s.sink.Backlog() <= maxBacklogBytes {
+		return
+	}
+	r.scope.flush(r.scope.at, clock())
+	ctx, cancel := context.WithTimeout(s.ctx, maxDrainWait)
+	defer cancel()
+	var err error
+	if r.idle(func() { err = s.sink.Drain(ctx) }); err != nil {
+		r.scope.close(s, refusal("the client is not reading"))
+	}
+}
+
+// rejoin has a resumed session share the windows of its context's other connections, if there are
+// any. Results are deterministic, so at one position both scopes have the same.
+func (r *runner) rejoin(s *session) {
+	own := r.scope
+	shared := own.epoch.join(own.context, own)
+	if shared == own {
+		return
+	}
+	r.abdicated = true
+	s.moveTo(shared, func(r *runner) {
+		r.drive(own, func() { r.catchUp(shared.at.Position) })
+		if s.closed {
+			own.epoch.leave(shared)
+			return
+		}
+		own.evict(s)
+		shared.admit(s)
+		for _, sub := range s.inOrder() {
+			if err := r.acquire(sub); err != nil && !errors.Is(err, errCopying) {
+				shared.end(sub, err)
+			}
+		}
+		s.send(shared.epoch.history, shared.at)
+	})
+}

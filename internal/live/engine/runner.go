@@ -1,0 +1,238 @@
+package engine
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/live/window"
+	"github.com/fanlight/fanlight/internal/tables/store"
+)
+
+// timeSlice is how long a runner works before it goes behind all other waiting runners.
+const timeSlice = 2 * time.Millisecond
+
+// runner drives a scope while it is off its shard. It works only while it has a turn.
+type runner struct {
+	scope    *scope
+	priority priority
+	pass     *window.Pass // while run runs
+	// pin keeps the tables readable from the scope's position on.
+	pin       *store.Pin
+	turnSince time.Duration
+	// worked is the length of its earlier turns.
+	worked time.Duration
+	// abdicated is set once the scope has been handed to another scope's runner.
+	abdicated bool
+}
+
+// passes saves a runner, which seldom lives a millisecond, from growing its scratch space anew.
+var passes = sync.Pool{New: func() any { return new(window.Pass) }}
+
+func newRunner(sc *scope, p priority) *runner { return &runner{scope: sc, priority: p} }
+
+func (r *runner) run() {
+	sc := r.scope
+	r.takeTurn() // Until it comes, the scope stays live on its shard.
+	defer sc.epoch.turns.release()
+	defer r.unpin()
+	r.pass = passes.Get().(*window.Pass)
+	defer passes.Put(r.pass)
+	r.pass.Pause = r.pause
+	for {
+		sc.shard.detach(sc)
+		if !sc.finishing.TryLock() {
+			r.idle(sc.finishing.Lock)
+		}
+		sc.finishing.Unlock()
+		for done := false; !done; {
+			if r.serve(); r.abdicated {
+				return
+			}
+			done = len(sc.sessions) == 0 || sc.shard.attach(sc, sc.flush(sc.at, clock()))
+		}
+		if sc.rest() {
+			return
+		}
+	}
+}
+
+// serve runs commands until there are none, each at the log's head. They may never run out, so it
+// flushes between them as often as a shard that is behind does.
+func (r *runner) serve() {
+	for flushedAt := clock(); !r.abdicated; {
+		if now := clock(); now-flushedAt > maxUnflushed {
+			r.scope.flush(r.scope.at, now)
+			flushedAt = now
+		}
+		s, c := r.scope.nextCommand()
+		if r.catchUp(never); c == nil {
+			for _, s := range r.scope.sessions {
+				r.attend(s)
+			}
+			return
+		}
+		if r.scope.inDoubt() { // The epoch has ended.
+			r.scope.close(s, refusal("this node is loading other tables"))
+		}
+		if !s.closed {
+			c(r)
+		}
+		r.pause()
+	}
+}
+
+// catchUp applies the log to the scope up to a position, or up to its present head. It goes further
+// if the scope is in doubt there.
+func (r *runner) catchUp(upTo lsn.Position) {
+	for r.moveUpTo(upTo); r.outwaitDoubt(); {
+		r.moveUpTo(never)
+	}
+}
+
+func (r *runner) moveUpTo(upTo lsn.Position) {
+	sc, log := r.scope, r.scope.epoch.log
+	if len(sc.sessions) > 0 && !r.replay(min(upTo, log.Head().Position)) {
+		for _, s := range slices.Clone(sc.sessions) {
+			sc.close(s, refusal("this node has moved on from the connection's position"))
+		}
+	}
+	if len(sc.sessions) > 0 {
+		return
+	}
+	// Without windows there is nothing to replay.
+	sc.at = log.Head()
+	for !r.repin(sc.at.Position) {
+		sc.at = log.Head()
+	}
+}
+
+// replay reports whether the scope can go on.
+func (r *runner) replay(upTo lsn.Position) bool {
+	sc, ep := r.scope, r.scope.epoch
+	if ep.ctx.Err() != nil || !r.repin(sc.at.Position) {
+		return false
+	}
+	for sc.at.Position < upTo && len(sc.sessions) > 0 {
+		run, ok := ep.log.After(sc.at.Position)
+		if !ok {
+			return false
+		}
+		run = run.UpTo(upTo)
+		for c := range sc.router.Replay(run) {
+			r.apply(c)
+		}
+		if sc.at = match.MarkOf(&run.Commits[len(run.Commits)-1]); sc.at.Position < upTo {
+			r.betweenRuns()
+		}
+	}
+	return true
+}
+
+// betweenRuns looks after the clients during a long catch-up. One that is resuming is sent its
+// steps in bulk, as fast as it reads. Others get theirs at once, and are never waited for.
+func (r *runner) betweenRuns() {
+	sc := r.scope
+	switch s := sc.sessions[0]; {
+	case sc.inDoubt():
+	case len(sc.sessions) == 1 && sc.at.Position < s.replayTo:
+		r.pace(s)
+	default:
+		sc.flush(sc.at, clock())
+	}
+	r.pause()
+}
+
+// apply delivers one commit that has been routed to the scope.
+func (r *runner) apply(c *entry.Commit) {
+	sc := r.scope
+	switch {
+	case sc.inDoubt() || c.Catalog.Doubts(sc.context.Role):
+		r.passOver(c)
+	case reshapes(c, sc.at):
+		r.reshape(c)
+	case sc.set.Touched():
+		r.readAt(match.MarkOf(c))
+		sc.advance(r.pass, c)
+	default:
+		return
+	}
+	sc.at = match.MarkOf(c)
+	sc.send(sc.at)
+}
+
+// drive has the runner work on another scope, which nothing else drives.
+func (r *runner) drive(other *scope, work func()) {
+	own, pin := r.scope, r.pin
+	r.scope, r.pin = other, nil
+	work()
+	r.unpin()
+	r.scope, r.pin = own, pin
+}
+
+// repin moves the pin to a position, and reports whether the tables can still be read there.
+func (r *runner) repin(position lsn.Position) bool {
+	if r.pin != nil && r.pin.Position() <= position {
+		r.pin.Advance(position)
+		return true
+	}
+	r.unpin()
+	var err error
+	r.pin, err = r.scope.epoch.tables.Pin(position)
+	return err == nil
+}
+
+func (r *runner) unpin() {
+	if r.pin != nil {
+		r.pin.Release()
+		r.pin = nil
+	}
+}
+
+// readAt points the pass at a position. A read that needs a new index waits for it, without a turn.
+func (r *runner) readAt(at match.Mark) {
+	r.pass.NowMicros = at.NowMicros
+	r.pass.Reader = r.pin.At(at.Position).Patient(func(built <-chan struct{}) error {
+		return r.wait(r.scope.epoch.ctx, built)
+	})
+}
+
+func (r *runner) takeTurn() {
+	r.scope.epoch.turns.acquire(r.priority)
+	r.turnSince = clock()
+}
+
+// pause lets others work once the time slice is used up.
+func (r *runner) pause() {
+	if clock()-r.turnSince > timeSlice {
+		r.priority = priorityLong
+		r.idle(runtime.Gosched)
+	}
+}
+
+// workTime is how long the runner has had a turn in all.
+func (r *runner) workTime() time.Duration { return r.worked + clock() - r.turnSince }
+
+// idle gives up the turn while block runs.
+func (r *runner) idle(block func()) {
+	r.worked = r.workTime()
+	r.scope.epoch.turns.release()
+	block()
+	r.takeTurn()
+}
+
+func (r *runner) wait(ctx context.Context, done <-chan struct{}) (err error) {
+	r.idle(func() {
+		select {
+		case <-done:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	})
+	return err
+}

@@ -1,0 +1,174 @@
+package engine
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/live/window"
+)
+
+const (
+	detached = -1
+	never    = lsn.Position(math.MaxUint64)
+)
+
+// scope is the windows of one security context and the connections that hold them. They all move
+// through the log together, driven by the scope's shard while it is attached and else by its runner.
+type scope struct {
+	epoch *epoch
+
+	// These are guarded by shard.mu.
+	slot      int // in shard.members, or detached
+	unflushed bool
+	// owes is set while the scope has yet to apply its shard's debt, and listed is for that to use.
+	owes, listed bool
+
+	// These belong to whoever drives the scope.
+	set      *window.Set
+	sessions []*session
+	room     [1]*session // for the first of those, as in view
+	// at is the last commit applied. The shard does not update it: see shard.markFor.
+	at match.Mark
+	// router is the set's while it is detached.
+	router window.Router
+
+	shard   *shard
+	context delivery.Context
+	members int // guarded by epoch.mu
+
+	// finishing is held by a shard's former goroutine while it completes a commit for the scope.
+	finishing sync.Mutex
+
+	mu      sync.Mutex
+	running bool
+	woken   bool
+	ready   []*session // with commands
+}
+
+// wake has a runner look at the scope, and run the session's commands if there is one.
+func (sc *scope) wake(p priority, s *session) {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	if sc.woken = true; s != nil {
+		sc.ready = append(sc.ready, s)
+	}
+	if !sc.running {
+		sc.running = true
+		go newRunner(sc, p).run()
+	}
+}
+
+// nextCommand takes the sessions' commands in turn.
+func (sc *scope) nextCommand() (*session, command) {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	for len(sc.ready) > 0 {
+		s := sc.ready[0]
+		sc.ready = sc.ready[1:]
+		if c := s.dequeue(sc); c != nil {
+			sc.ready = append(sc.ready, s)
+			return s, c
+		}
+	}
+	sc.ready, sc.woken = nil, false
+	return nil, nil
+}
+
+// rest ends the runner's watch, unless the scope was woken since its last command.
+func (sc *scope) rest() bool {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	sc.running = sc.woken
+	return !sc.running
+}
+
+func (sc *scope) admit(s *session) {
+	sc.sessions = append(sc.sessions, s)
+	s.unflushed = true
+}
+
+// evict takes a session and its subscriptions out of the scope.
+func (sc *scope) evict(s *session) {
+	for _, sub := range s.subscriptions {
+		sc.release(sub)
+	}
+	sc.sessions = slices.DeleteFunc(sc.sessions, func(other *session) bool { return other == s })
+	sc.epoch.leave(sc)
+}
+
+// close ends a session for good. With a refusal, its client is told to resume.
+func (sc *scope) close(s *session, why *delivery.Refusal) {
+	s.markClosed()
+	if sc.evict(s); why != nil {
+		sc.epoch.metrics.refusals.Inc()
+		s.sink.Refuse(why)
+	}
+}
+
+// advance applies the commit that the set was offered. The sessions' steps are left to send.
+func (sc *scope) advance(p *window.Pass, c *entry.Commit) {
+	for _, outcome := range sc.epoch.costs.advance(sc.set, p) {
+		v := outcome.Window.Tag.(*view)
+		if outcome.Err == nil {
+			for _, sub := range v.subscriptions {
+				sub.session.update(sub, c, outcome.Output, outcome.Edits)
+			}
+			continue
+		}
+		for len(v.subscriptions) > 0 {
+			sc.end(v.subscriptions[0], outcome.Err)
+		}
+	}
+}
+
+// send queues each session's step on its sink.
+func (sc *scope) send(at match.Mark) {
+	for _, s := range sc.sessions {
+		s.send(sc.epoch.history, at)
+	}
+}
+
+// flush flushes the sessions that need it, and returns when the next one will.
+func (sc *scope) flush(at match.Mark, now time.Duration) (due time.Duration) {
+	due = math.MaxInt64
+	for _, s := range sc.sessions {
+		due = min(due, s.flush(sc.epoch.history, at, now))
+	}
+	return due
+}
+
+// alarm is when a scope next needs its runner: at a position or at a time, whichever comes first.
+type alarm struct {
+	position lsn.Position
+	time     time.Duration
+}
+
+var noAlarm = alarm{position: never, time: math.MaxInt64}
+
+func (sc *scope) alarm() alarm {
+	a := noAlarm
+	for _, s := range sc.sessions {
+		for _, position := range s.awaited {
+			a.position = min(a.position, position)
+		}
+		for _, w := range s.waiting {
+			if w.After > sc.at.Position {
+				a.position = min(a.position, w.After)
+			} else if !w.copying {
+				a.time = clock() + admissionPoll
+			}
+		}
+	}
+	return a
+}
+
+var processStart = time.Now()
+
+// clock is monotonic time, in a form that is compact to store and compare.
+func clock() time.Duration { return time.Since(processStart) }

@@ -1,0 +1,220 @@
+package engine
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/live/window"
+	"github.com/fanlight/fanlight/internal/tables/store"
+)
+
+const (
+	// A shard that is behind applies commits for up to maxUnflushed before it flushes. Socket writes
+	// are half of its work, and the more steps share one, the sooner it catches up.
+	maxUnflushed = 40 * time.Millisecond
+	// sweepInterval is how often a shard looks for idle connections that are due a flush.
+	sweepInterval = 10 * time.Millisecond
+	// A shard that is behind puts those flushes off for up to maxDeferral. They are a quarter of its
+	// packets, and would go ahead of steps that are already late.
+	maxDeferral = 100 * time.Millisecond
+	// maxShardLag is how far behind the log a shard may be and still take new subscriptions.
+	maxShardLag = 2 * time.Second
+)
+
+// shard applies each commit to the scopes that are attached to it.
+//
+// Its goroutine is not for life. When one scope's share of a commit proves expensive, it is too late
+// to put that work down. So the goroutine keeps the scope, and starts another to carry on with the
+// shard. That is why the shard's place in its work is kept here and not on a stack.
+type shard struct {
+	epoch *epoch
+	// atMicros is at.NowMicros, for those who do not hold mu.
+	atMicros atomic.Int64
+
+	// mu is held throughout a batch, and passes from one of the shard's goroutines to the next.
+	mu      sync.Mutex
+	router  window.Router
+	members []member
+	pin     *store.Pin
+	// at is the last commit that all members have had.
+	at match.Mark
+
+	batch       []entry.Commit // starts with the commit in progress
+	routed      bool           // whether that commit has been offered
+	touched     []*window.Set  // those that have yet to apply it
+	commitStart time.Duration
+	// stepped counts the scopes that have applied it, and widened those of them that now watch more.
+	stepped, widened int
+	unflushed        []*scope
+	debt             debt
+	crew             crew
+
+	sweptAt time.Duration
+	until   lsn.Position // at most the first position of the members' alarms
+}
+
+// member is an attached scope, with what a sweep needs to know close at hand.
+type member struct {
+	scope *scope
+	due   time.Duration
+	alarm alarm
+}
+
+func newShard(ep *epoch) *shard {
+	return &shard{epoch: ep, pin: ep.tables.PinHead(), at: ep.log.Head(), until: never}
+}
+
+// run is entered with mu held.
+func (s *shard) run() {
+	w := s.newWorker(s.run)
+	for {
+		batch, began := s.batch, clock()
+		if !w.applyBacklog() {
+			return
+		}
+		if s.flush(); len(batch) > 0 {
+			observeSince(s.epoch.metrics.delivered, batch[0].CommitMicros)
+		}
+		if s.debt.commit != nil { // It gets at least half of the time, however busy the shard is.
+			now := clock()
+			s.payOff(now + max(now-began, s.epoch.pace.leastInstalment))
+			s.flush()
+		}
+		// With a debt, the log is beyond that position already, so there is no wait.
+		position := s.at.Position
+		if s.debt.commit != nil {
+			position = s.debt.before.Position
+		}
+		s.pin.Advance(position)
+		s.mu.Unlock()
+
+		select {
+		case <-s.epoch.log.Beyond(position):
+		case <-s.epoch.ctx.Done():
+		}
+
+		s.mu.Lock()
+		if s.epoch.ctx.Err() != nil {
+			s.releaseAll(never)
+			s.mu.Unlock()
+			return
+		}
+		s.takeBatch()
+	}
+}
+
+// lag is how far the shard is behind the log, in the primary's time.
+func (s *shard) lag() time.Duration {
+	return time.Duration(s.epoch.log.Head().NowMicros-s.atMicros.Load()) * time.Microsecond
+}
+
+func (s *shard) takeBatch() {
+	run, ok := s.epoch.log.After(s.at.Position)
+	if s.batch = run.Commits; !ok {
+		s.releaseAll(never)
+		s.batch, s.at = nil, s.epoch.log.Head()
+	}
+}
+
+// flush sends the batch's steps, and what else has come due.
+func (s *shard) flush() {
+	now := clock()
+	for _, sc := range s.unflushed {
+		if sc.unflushed {
+			s.flushMember(&s.members[sc.slot], now)
+		}
+	}
+	clear(s.unflushed)
+	s.unflushed = s.unflushed[:0]
+	if now < s.sweptAt+sweepInterval && s.at.Position < s.until {
+		return
+	}
+	s.sweptAt, s.until = now, never
+	due := now
+	if s.lag() > sweepInterval {
+		due -= maxDeferral
+	}
+	for i := range s.members {
+		m := &s.members[i]
+		if m.due <= due {
+			s.flushMember(m, now)
+		}
+		if m.alarm.position <= s.at.Position || m.alarm.time <= now {
+			m.alarm = noAlarm
+			m.scope.wake(priorityLive, nil)
+		}
+		s.until = min(s.until, m.alarm.position)
+	}
+}
+
+func (s *shard) flushMember(m *member, now time.Duration) {
+	m.scope.unflushed = false
+	m.due = m.scope.flush(s.markFor(m.scope), now)
+}
+
+// markFor is where an attached scope is: with the shard, unless it owes or was attached ahead of it.
+func (s *shard) markFor(sc *scope) match.Mark {
+	at := &s.at
+	if sc.owes {
+		at = &s.debt.before
+	}
+	if sc.at.Position > at.Position {
+		return sc.at
+	}
+	return *at
+}
+
+// attach takes on a scope, unless that is behind the shard or the shard has stopped.
+func (s *shard) attach(sc *scope, due time.Duration) bool {
+	alarm := sc.alarm()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if sc.at.Position < s.at.Position || s.epoch.ctx.Err() != nil {
+		return false
+	}
+	sc.set.Attach(&s.router, sc.at.Position)
+	sc.slot = len(s.members)
+	s.members = append(s.members, member{scope: sc, due: due, alarm: alarm})
+	s.until = min(s.until, alarm.position)
+	return true
+}
+
+// detach makes sure that a scope is off the shard.
+func (s *shard) detach(sc *scope) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if sc.owes {
+		s.settle([]*scope{sc}, forever)
+	}
+	if sc.slot != detached {
+		s.remove(sc)
+	}
+}
+
+func (s *shard) remove(sc *scope) { s.removeAt(sc, s.markFor(sc)) }
+
+func (s *shard) removeAt(sc *scope, at match.Mark) {
+	sc.at = at
+	sc.set.Attach(&sc.router, sc.at.Position)
+	last := s.members[len(s.members)-1]
+	s.members[sc.slot], last.scope.slot = last, sc.slot
+	s.members[len(s.members)-1] = member{}
+	s.members = s.members[:len(s.members)-1]
+	sc.slot, sc.unflushed, sc.owes = detached, false, false
+}
+
+// releaseAll leaves to runners the scopes that have not had the commit at a position.
+func (s *shard) releaseAll(position lsn.Position) {
+	s.settleAll()
+	for _, m := range slices.Backward(s.members) { // Removing one moves only the last.
+		if m.scope.at.Position < position {
+			s.remove(m.scope)
+			m.scope.wake(priorityLive, nil)
+		}
+	}
+}

@@ -1,0 +1,249 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/window"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+const (
+	// maxAdmissionWait is how long a subscription waits for the node before it is refused.
+	maxAdmissionWait = 5 * time.Second
+	// admissionPoll is how often it is tried meanwhile. The node needs its cores to catch up.
+	admissionPoll = 50 * time.Millisecond
+	// retryWhenFull is when to try again a query that the node had no memory or time for. Each try may be costly.
+	retryWhenFull = 2 * time.Second
+)
+
+// subscription is one connection's hold on a window.
+type subscription struct {
+	session *session
+	delivery.Subscription
+	// query and view are nil while it holds no window. Between steps, that means that it is parked.
+	query *plan.Query
+	view  *view
+	// sent is what a merging session's client holds, and behind says that the window has moved on.
+	sent   delivery.Result
+	behind bool
+	// only has the edits since sent, while it is behind by a single commit.
+	only delivery.Update
+}
+
+// view is a window and those who hold it.
+type view struct {
+	window        *window.Window
+	subscriptions []*subscription
+	// room is for the first subscription, so that a delivery misses the cache once less.
+	room    [1]*subscription
+	account *account
+}
+
+// waiter is a subscription that has not started, because of its position, the node, its socket or a copy.
+type waiter struct {
+	delivery.Subscription
+	// deadline is set once it has waited for the node, and not just for its position.
+	deadline time.Duration
+	// copying is set while it waits for a table to be copied again. Only a migration can end that.
+	copying bool
+}
+
+func (sub *subscription) result() delivery.Result {
+	result := sub.view.window.Result()
+	result.Columns = sub.query.Columns
+	return result
+}
+
+// bind plans a subscription under a catalog, with its session's claims.
+func (r *runner) bind(sub *subscription, cat *catalog.Catalog) (_ window.Spec, err error) {
+	defer catchPanic(&err) // Binding parses the client's parameters and evaluates its constants.
+	who := sub.session.who
+	query, err := r.scope.epoch.plans.get(cat, who.Role, sub.SQL)
+	if err != nil {
+		return window.Spec{}, err
+	}
+	spec, claims := window.Spec{Query: query}, who.Claims
+	if query.ReadsTokenTimes {
+		spec.Variant, claims = who.AllClaims, who.AllClaims
+	}
+	if spec.Args, err = query.Bind(sub.Params, who.Role, claims, r.pass.Pause); err == nil && cat.AnyCopying(query.Tables) {
+		err = errCopying
+	}
+	return spec, err
+}
+
+// acquire gives a subscription its window at the scope's position.
+func (r *runner) acquire(sub *subscription) error {
+	sc := r.scope
+	if err := sub.session.ctx.Err(); err != nil {
+		return err
+	}
+	spec, err := r.bind(sub, sc.at.Catalog)
+	if err != nil {
+		return err
+	}
+	r.readAt(sc.at)
+	before := r.workTime()
+	r.pass.Abandoned = sub.session.ctx.Err
+	w, err := sc.set.Open(r.pass, spec)
+	if r.pass.Abandoned = nil; err != nil {
+		return err
+	}
+	if w.Tag == nil {
+		v := &view{window: w, account: sc.epoch.costs.open(sub.SQL, r.workTime()-before)}
+		w.Tag, v.subscriptions = v, v.room[:0]
+	}
+	sub.query, sub.view = spec.Query, w.Tag.(*view)
+	sub.view.subscriptions = append(sub.view.subscriptions, sub)
+	sub.session.subscriptions[sub.ID] = sub
+	sc.epoch.metrics.subscriptions.Inc()
+	sub.view.account.subscriptions.Add(1)
+	return nil
+}
+
+// release lets go of a subscription's window. The subscription stays listed in its session.
+func (sc *scope) release(sub *subscription) {
+	v := sub.view
+	if v == nil {
+		return
+	}
+	sub.query, sub.view = nil, nil
+	sc.epoch.metrics.subscriptions.Dec()
+	v.account.subscriptions.Add(-1)
+	v.subscriptions = slices.DeleteFunc(v.subscriptions, func(other *subscription) bool { return other == sub })
+	if len(v.subscriptions) == 0 {
+		sc.set.Close(v.window)
+	}
+}
+
+// end adds a subscription's failure to its session's step.
+func (sc *scope) end(sub *subscription, err error) {
+	s := sub.session
+	sc.unsubscribe(s, sub.ID)
+	end := delivery.End{ID: sub.ID, Err: sqlerr.From(err)}
+	if window.IsRefusal(err) {
+		sc.epoch.metrics.refusals.Inc()
+		end.RetryAfter = retryWhenFull
+	}
+	s.step.Ends = append(s.step.Ends, end)
+}
+
+func (sc *scope) unsubscribe(s *session, id uint32) {
+	if sub := s.subscriptions[id]; sub != nil {
+		sc.release(sub)
+		delete(s.subscriptions, id)
+	}
+	s.waiting = slices.DeleteFunc(s.waiting, func(w waiter) bool { return w.ID == id })
+}
+
+// reset adds a subscription's whole result to its session's step.
+func (sub *subscription) reset(reason delivery.Reason) {
+	s, result := sub.session, sub.result()
+	s.step.Resets = append(s.step.Resets, delivery.Reset{ID: sub.ID, Reason: reason, Result: result})
+	if s.merge {
+		sub.sent, sub.behind = result, false
+	}
+}
+
+// start gives subscriptions without a window their whole results, in one step.
+func (r *runner) start(s *session, subscriptions []*subscription, reason delivery.Reason) {
+	r.open(subscriptions, reason)
+	s.send(r.scope.epoch.history, r.scope.at)
+}
+
+// open adds the whole results of subscriptions without a window to their session's step.
+func (r *runner) open(subscriptions []*subscription, reason delivery.Reason) {
+	for _, sub := range subscriptions {
+		switch err := r.acquire(sub); {
+		case errors.Is(err, errCopying):
+			r.scope.postpone(sub, reason)
+		case err != nil:
+			r.scope.end(sub, err)
+		default:
+			sub.reset(reason)
+		}
+	}
+}
+
+// subscribe starts a subscription, or has it wait. That is decided before any costly work.
+func (r *runner) subscribe(s *session, w waiter) {
+	sc := r.scope
+	// A node that is behind would start the subscription in the past, where a policy may still
+	// allow what it now forbids.
+	behind := !sc.epoch.config.Ready() || sc.shard.lag() > maxShardLag
+	switch now := clock(); {
+	case w.After > sc.at.Position:
+		s.waiting = append(s.waiting, w)
+	case behind && w.deadline != 0 && now > w.deadline:
+		sc.epoch.metrics.refusals.Inc()
+		err := &sqlerr.Error{Code: sqlerr.InsufficientResources, Message: "this node is behind the database"}
+		s.step.Ends = append(s.step.Ends, delivery.End{ID: w.ID, Err: err, RetryAfter: retryAfter})
+		s.send(sc.epoch.history, sc.at)
+	case behind || s.sink.Backlog() > maxBacklogBytes:
+		if behind && w.deadline == 0 {
+			w.deadline = now + maxAdmissionWait
+			// A shard looks at alarms only when the log moves, and it may have stopped.
+			time.AfterFunc(maxAdmissionWait+admissionPoll, func() { sc.wake(priorityLive, nil) })
+		}
+		s.waiting = append(s.waiting, w)
+	default:
+		r.start(s, []*subscription{{session: s, Subscription: w.Subscription}}, delivery.ReasonInitial)
+	}
+}
+
+// attend does what the session was waiting to do at the scope's position.
+func (r *runner) attend(s *session) {
+	waiting := s.waiting
+	s.waiting = nil
+	for _, w := range waiting {
+		w.copying = false
+		r.subscribe(s, w)
+	}
+	kept := s.awaited[:0]
+	for _, awaited := range s.awaited {
+		if awaited > r.scope.at.Position {
+			kept = append(kept, awaited)
+		} else {
+			s.unflushed = true
+		}
+	}
+	s.awaited = kept
+}
+
+// reidentify follows a token refresh.
+func (r *runner) reidentify(s *session, who delivery.Identity) {
+	before := s.who
+	if s.who = who; who.Context != before.Context {
+		r.restart(s, delivery.ReasonClaims)
+		return
+	}
+	var affected []*subscription
+	for _, sub := range s.inOrder() {
+		if !sub.parked() && sub.query.ReadsTokenTimes && who.AllClaims != before.AllClaims {
+			r.scope.release(sub)
+			affected = append(affected, sub)
+		}
+	}
+	r.start(s, affected, delivery.ReasonClaims)
+}
+
+// restart moves a session to a scope of its context, where all its subscriptions are reset at once.
+func (r *runner) restart(s *session, reason delivery.Reason) {
+	r.scope.evict(s)
+	s.mergeFrom = 0
+	s.moveTo(r.scope.epoch.join(s.who.Context, nil), func(r *runner) {
+		r.scope.admit(s)
+		r.start(s, s.inOrder(), reason)
+	})
+}
+
+func (s *session) inOrder() []*subscription {
+	return slices.SortedFunc(maps.Values(s.subscriptions), func(a, b *subscription) int { return cmp.Compare(a.ID, b.ID) })
+}

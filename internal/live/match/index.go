@@ -1,0 +1,185 @@
+package match
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// Index holds routes. A probe costs one hash lookup for each shape of route on the change's table,
+// and a logarithmic search among the routes with those values. It belongs to one goroutine.
+// The zero Index is empty.
+type Index struct {
+	tables map[catalog.TableID][]*shapeIndex
+	added  uint64 // how many routes were ever added
+	routes int
+}
+
+type shapeIndex struct {
+	shape
+	buckets map[uint64]bucket // by hash
+	known   filter
+}
+
+// bucket holds the routes with equal values, in one interval tree for each column that they span.
+// There is nearly always one.
+type bucket struct {
+	root       *Route
+	spanColumn int
+	next       *bucket
+}
+
+// Empty reports whether the index has no routes.
+func (x *Index) Empty() bool { return x.routes == 0 }
+
+// Add starts offering changes to a route.
+func (x *Index) Add(r *Route) {
+	s := x.find(r.shape)
+	if s == nil {
+		if x.tables == nil {
+			x.tables = map[catalog.TableID][]*shapeIndex{}
+		}
+		s = &shapeIndex{shape: r.shape, buckets: map[uint64]bucket{}}
+		x.tables[s.table] = append(x.tables[s.table], s)
+	}
+	x.added++
+	x.routes++
+	r.serial = x.added
+	s.buckets[r.hash] = s.buckets[r.hash].with(r)
+	if s.known.add(r.hash); s.known.worn() {
+		s.known.reset(len(s.buckets))
+		for hash := range s.buckets {
+			s.known.add(hash)
+		}
+	}
+}
+
+func (b bucket) with(r *Route) bucket {
+	switch {
+	case b.root == nil || b.spanColumn == r.spanColumn:
+		b.root, b.spanColumn = insert(b.root, r), r.spanColumn
+	case b.next == nil:
+		b.next = new(bucket{}.with(r))
+	default:
+		*b.next = b.next.with(r)
+	}
+	return b
+}
+
+// Remove takes out a route that was added.
+func (x *Index) Remove(r *Route) {
+	x.routes--
+	s := x.find(r.shape)
+	if b := s.buckets[r.hash].without(r); b.root != nil {
+		s.buckets[r.hash] = b
+		return
+	}
+	delete(s.buckets, r.hash)
+	if len(s.buckets) == 0 {
+		x.tables[s.table] = slices.DeleteFunc(x.tables[s.table], func(other *shapeIndex) bool { return other == s })
+	}
+}
+
+func (b bucket) without(r *Route) bucket {
+	if b.spanColumn != r.spanColumn {
+		if *b.next = b.next.without(r); b.next.root == nil {
+			b.next = nil
+		}
+		return b
+	}
+	if b.root = remove(b.root, r); b.root == nil && b.next != nil {
+		return *b.next
+	}
+	return b
+}
+
+func (x *Index) find(want shape) *shapeIndex {
+	for _, s := range x.tables[want.table] {
+		if s.shape == want {
+			return s
+		}
+	}
+	return nil
+}
+
+// maxDerived bounds the shapes on a table that compute columns for each of its changes.
+const maxDerived = 8
+
+// Derives reports whether routes on a table may use some derived columns.
+func (x *Index) Derives(table catalog.TableID, derived *access.Derived) bool {
+	count := 0
+	for _, s := range x.tables[table] {
+		if s.derived == derived {
+			return true
+		} else if s.derived != nil {
+			count++
+		}
+	}
+	return count < maxDerived
+}
+
+// Probe offers each change to the routes that its old or its new row lies in.
+func (x *Index) Probe(position lsn.Position, changes []entry.TableChange) {
+	var shapes []*shapeIndex
+	for i := range changes {
+		change := &changes[i]
+		if i == 0 || change.Table != changes[i-1].Table {
+			shapes = x.tables[change.Table]
+		}
+		if i%lookAhead == 0 && len(shapes) > 0 {
+			warm(changes[i:min(i+lookAhead, len(changes))])
+		}
+		for _, s := range shapes {
+			s.probe(position, change)
+		}
+	}
+}
+
+const lookAhead = 16
+
+// warm touches the rows of several changes in one go, so that their cache misses overlap.
+//
+//go:noinline
+func warm(changes []entry.TableChange) (sum byte) {
+	for i := range changes {
+		if row := cmp.Or(changes[i].New, changes[i].Old); row != "" {
+			sum += row[0] + row[len(row)/2]
+		}
+	}
+	return sum
+}
+
+func (s *shapeIndex) probe(position lsn.Position, change *entry.TableChange) {
+	if change.Same.Covers(s.set) {
+		s.offer(change.New, change.Old, position, change)
+		return
+	}
+	s.offer(change.Old, "", position, change)
+	s.offer(change.New, "", position, change)
+}
+
+// offer searches the bucket of a row, also for a second one with the same hash if that is set.
+func (s *shapeIndex) offer(row, second value.Row, position lsn.Position, change *entry.TableChange) {
+	row = s.extend(row)
+	hash, ok := s.hashExtended(row)
+	if !ok || !s.known.mayHave(hash) {
+		return
+	}
+	first, ok := s.buckets[hash]
+	for b := &first; ok && b != nil; b = b.next {
+		switch column := b.spanColumn; {
+		case column == noSpan:
+			stab(b.root, 0, position, change)
+		case column < row.Len():
+			stab(b.root, rank(row.Value(column)), position, change)
+			if second != "" && s.derived.Formula(column) == nil && !change.Same.Covers(entry.Columns(column)) {
+				stab(b.root, rank(second.Value(column)), position, change)
+			}
+		}
+	}
+}

@@ -1,0 +1,113 @@
+// Package match takes each change to the few readers that it can affect, so that the cost of a
+// commit follows what it changes and not how much is being watched.
+//
+// A reader describes what it watches as routes. An Index finds the routes of a change as it
+// happens, and a Log finds the past changes of some routes. Both may report a change that does not
+// belong, as they compare hashes and digests, and never miss one that does.
+package match
+
+import (
+	"math"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// Target receives changes. It may get the same one several times in a row, once for each route and
+// row image that matches, and must not change the index meanwhile.
+type Target interface {
+	Offer(position lsn.Position, change *entry.TableChange)
+}
+
+// Route is a Target's interest in a range of a table. It is in at most one Index at a time, and
+// must not be copied or changed meanwhile.
+type Route struct {
+	// The fields that a probe reads come first, to share a cache line.
+	low, high   uint64 // the ranks of the span's ends
+	maxHigh     uint64 // the greatest high in this subtree
+	left, right *Route
+	target      Target
+
+	serial     uint64 // breaks ties on low, and seeds the priority
+	hash       uint64 // of the equalities' values
+	shape      shape
+	spanColumn int // or noSpan
+}
+
+const noSpan = -1
+
+// maxEqualities bounds a shape. Further equalities are left to the target.
+const maxEqualities = 6
+
+// shape is the columns that a route tests for equality, without their values.
+type shape struct {
+	table   catalog.TableID
+	set     entry.ColumnSet
+	count   uint8
+	columns [maxEqualities]uint16
+	// derived extends the rows, if the route names derived columns.
+	derived *access.Derived
+}
+
+// NewRoute describes the rows of a table that lie in a range. A span also takes NULLs if it is
+// open at the top, where they sort, so that it can stand for the start of a descending order.
+func NewRoute(table catalog.TableID, r access.Range, target Target) Route {
+	route := Route{target: target, high: math.MaxUint64, shape: shape{table: table}, spanColumn: noSpan}
+	for i, eq := range r.Equal[:min(len(r.Equal), maxEqualities)] {
+		route.shape.columns[i] = uint16(eq.Column)
+		route.shape.set |= entry.Columns(eq.Column)
+		route.shape.count++
+		route.hash = value.Hash(route.hash, eq.Value)
+	}
+	if span := r.Span; span != nil {
+		route.spanColumn = span.Column
+		route.high = rank(span.High)
+		if !span.Low.IsNull() {
+			route.low = rank(span.Low)
+		}
+	}
+	return route
+}
+
+// Derive says which derived columns the range of a new route may name.
+func (r *Route) Derive(derived *access.Derived) {
+	if derived == nil {
+		return
+	}
+	r.shape.derived = derived
+	for _, f := range derived.Formulas {
+		r.shape.set |= entry.Columns(f.Reads...)
+	}
+}
+
+// extend gives a row as the shape's routes see it, or no row for one from before the table's last change.
+func (s *shape) extend(row value.Row) value.Row {
+	if s.derived != nil && row != "" && row.Len() != s.derived.Width {
+		return ""
+	}
+	return s.derived.Extend(row)
+}
+
+func rank(v value.Value) uint64 {
+	if v.IsNull() {
+		return math.MaxUint64
+	}
+	return value.Rank(v)
+}
+
+// hashRow hashes a row as NewRoute hashes a range. It fails for no row, and for one from before
+// the table had the columns.
+func (s *shape) hashRow(row value.Row) (hash uint64, ok bool) { return s.hashExtended(s.extend(row)) }
+
+func (s *shape) hashExtended(row value.Row) (hash uint64, ok bool) {
+	if row == "" || s.count > 0 && int(s.columns[s.count-1]) >= row.Len() {
+		return 0, false
+	}
+	for _, column := range s.columns[:s.count] {
+		hash = value.Hash(hash, row.Value(int(column)))
+	}
+	return hash, true
+}

@@ -1,0 +1,173 @@
+package window
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/sqlgen"
+)
+
+func addJobs(from, to int) string {
+	return fmt.Sprintf(`INSERT INTO jobs SELECT n, 1, n %% 4, n, 0 FROM generate_series(%d, %d) n`, from, to)
+}
+
+// growing keeps something for each job, and shows one row.
+const growing = `SELECT max(repeat(id::text, 50)) FROM jobs`
+
+// grow adds jobs a few at a time until a window ends. The executor has no limits, so it is not asked.
+func (h *harness) grow(r *held) {
+	h.t.Helper()
+	for from := 1000; r.err == nil; from += 50 {
+		if from > 50_000 {
+			h.fail("%s never ends", r)
+		}
+		for _, c := range h.db.Exec(addJobs(from, from+49)) {
+			h.apply(c)
+		}
+	}
+	h.close(r)
+}
+
+func TestGrowthOverManyCommitsEndsOnlyTheWindowThatGrew(t *testing.T) {
+	h := newBoard(t, 100)
+	h.config.HeldBytes = 1 << 20
+	for i := range 8 {
+		h.open(user(1), topOf("", i+1))
+	}
+	h.open(user(1), `SELECT count(*) FROM jobs`)
+	large := h.open(user(1), growing)
+	if h.grow(large); IsRefusal(large.err) || !strings.Contains(large.err.Error(), "limit of 1 MiB") {
+		t.Errorf("got error %v", large.err)
+	}
+	if h.commit(addJobs(-5, -1)); len(h.held) != 9 {
+		t.Errorf("%d of the 9 other windows are left", len(h.held))
+	}
+	h.closeAll()
+}
+
+func TestChurnIsNoGrowth(t *testing.T) {
+	h := newBoard(t, 300)
+	for _, sql := range []string{
+		growing, topOf("", 20), `SELECT id FROM jobs ORDER BY id`, `SELECT kind, rank() OVER (PARTITION BY kind ORDER BY id) FROM jobs`,
+		`SELECT j.id, (SELECT count(*) FROM jobs WHERE id = j.note) FROM jobs j LEFT JOIN jobs k ON k.id = j.score`,
+	} {
+		h.open(user(1), sql)
+	}
+	set := h.sets[user(1)]
+	held, bytes := set.heldBytes, set.bytes
+	for range 5 {
+		h.commit(`UPDATE jobs SET score = score + 1000, note = id, kind = id`)
+		h.commit(`DELETE FROM jobs`, `DELETE FROM members`)
+		h.commit(addJobs(1, 300), `INSERT INTO members VALUES (1, 1)`)
+	}
+	if set.heldBytes > held+held/20 || set.heldBytes < held-held/20 || set.bytes > bytes+bytes/10 || set.bytes < bytes-bytes/10 {
+		t.Errorf("the same rows counted for %d and %d bytes, and now for %d and %d", held, bytes, set.heldBytes, set.bytes)
+	}
+	h.closeAll()
+}
+
+func TestAFullNodeRefusesLargeUsersFirstAndEndsNoSmallOne(t *testing.T) {
+	h := newBoard(t, 1000)
+	h.commit(`INSERT INTO members SELECT generate_series(3, 2000), 1`)
+	h.config.NodeBytes = 4 << 20
+	fill := func(first int, sql string) (last int) {
+		for u := first; u < 2000; u++ {
+			if r := h.try(user(u), sqlgen.Query{SQL: sql}); r.err != nil && IsRefusal(r.err) {
+				return u
+			} else if r.err != nil {
+				t.Fatal(r.err)
+			}
+		}
+		t.Fatal("nobody was refused")
+		return 0
+	}
+	large := fill(1, growing)
+	all := fill(large, `SELECT id FROM jobs WHERE id = 1`)
+	if bytes := h.config.Counts.Bytes.Load(); large < 5 || all < large+100 || bytes > 4<<20 {
+		t.Errorf("%d large and %d small users hold %d bytes", large-1, all-large, bytes)
+	}
+
+	users := slices.Clone(h.held)
+	for from := 1001; from < 1500; from += 50 {
+		for _, c := range h.db.Exec(addJobs(from, from+49)) {
+			h.apply(c)
+		}
+	}
+	ended := 0
+	for i, r := range users {
+		if r.err != nil {
+			if ended++; i >= large-1 || !IsRefusal(r.err) {
+				t.Errorf("user %d ended with %v", i+1, r.err)
+			}
+			h.close(r)
+		}
+	}
+	if bytes := h.config.Counts.Bytes.Load(); ended == 0 || ended > large/2 || bytes > 4<<20 {
+		t.Errorf("%d of %d large users were ended, and the node holds %d bytes", ended, large-1, bytes)
+	}
+	h.commit(`UPDATE jobs SET score = 0 WHERE id = 1`)
+	h.closeAll()
+	h.open(user(1), growing)
+}
+
+func TestLargeStartsDoNotAllRunAtOnce(t *testing.T) {
+	h := newBoard(t, 300)
+	h.config.HeldBytes, h.config.NodeBytes = 4<<20, 16<<20
+	const crossJoin = `SELECT count(*) FROM jobs a, jobs b, jobs c`
+	var second, small *held
+	h.pass.Pause = func() {
+		if second == nil && h.config.Counts.WorkingBytes.Load() > 3<<20 {
+			other := &harness{t: t, db: h.db, config: h.config, pin: h.pin, sets: map[sqlgen.User]*Set{}}
+			other.pass.Reader = other
+			second, small = other.try(user(2), sqlgen.Query{SQL: crossJoin}), other.open(user(2), topOf("", 3))
+			other.close(small)
+		}
+	}
+	if first := h.try(user(1), sqlgen.Query{SQL: crossJoin}); IsRefusal(first.err) || second == nil || !IsRefusal(second.err) {
+		t.Errorf("the first got %v, and the second %+v", first.err, second)
+	}
+	h.closeAll()
+}
+
+func TestTheCountOfBytesIsNearTheHeap(t *testing.T) {
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	for _, sql := range []string{
+		topOf("", 10), `SELECT * FROM jobs`, growing, `SELECT id, count(*), min(score) FROM jobs GROUP BY id`,
+		`SELECT a.id, b.score FROM jobs a JOIN jobs b ON b.id = a.score + 1`,
+		`SELECT id, (SELECT max(kind) FROM jobs WHERE id = a.score + 1) FROM jobs a`,
+		`SELECT id, rank() OVER (PARTITION BY kind ORDER BY score) FROM jobs`,
+	} {
+		h := newBoard(t, 300)
+		h.commit(`INSERT INTO members SELECT generate_series(3, 200), 1`)
+		spec, err := h.spec(user(1), sqlgen.Query{SQL: sql})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var before int64
+		for u := range 200 {
+			if u == 1 {
+				before = heap() - h.config.Counts.Bytes.Load()
+			}
+			h.sets[user(u+1)] = NewSet(h.config, &h.router)
+			if spec.Args, err = spec.Query.Bind(nil, "authenticated", user(u+1).Claims, nil); err == nil {
+				_, err = h.sets[user(u+1)].Open(&h.pass, spec)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		used := heap() - before
+		if counted := h.config.Counts.Bytes.Load(); counted < used/2 || counted > used*2 {
+			t.Errorf("%s: counted %d bytes of %d", sql, counted, used)
+		}
+		t.Log(h.config.Counts.Bytes.Load(), used)
+	}
+}

@@ -1,0 +1,191 @@
+package window
+
+import (
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// Router offers commits to the sets that are attached to it. Route needs the router and all its sets to
+// itself. Between its calls, different sets may work on different goroutines. The zero Router is
+// ready to use.
+type Router struct {
+	mu      sync.Mutex // for those sets, to change index and timers
+	index   match.Index
+	timers  timers
+	touched []*Set
+	// offers is where the next offers are made. Those of a commit are not moved when it fills up.
+	offers []offer
+	// asking is set during Reaches, whose probe offers nothing.
+	asking bool
+}
+
+// offer is a list of the changes that a commit has for a scanner. A commit names each row at most
+// once, so their order does not matter.
+type offer struct {
+	change *entry.TableChange
+	next   *offer
+}
+
+// maxOffers bounds the offers that are made in one allocation.
+const maxOffers = 1 << 12
+
+func (r *Router) newOffer(c *entry.TableChange, next *offer) *offer {
+	if len(r.offers) == cap(r.offers) {
+		r.offers = make([]offer, 0, min(2*cap(r.offers)+4, maxOffers))
+	}
+	r.offers = append(r.offers, offer{c, next})
+	return &r.offers[len(r.offers)-1]
+}
+
+// forget drops what the last commit left, once its sets have advanced.
+func (r *Router) forget() {
+	clear(r.touched)
+	clear(r.offers)
+	r.touched, r.offers = r.touched[:0], r.offers[:0]
+}
+
+// Route offers a commit, and returns the sets that it may change. Each must Advance before the next
+// call, unless Postpone comes first. The slice is valid until the next call of this or Reaches.
+func (r *Router) Route(c *entry.Commit) []*Set {
+	r.forget()
+	r.index.Probe(c.Position, c.Changes)
+	r.timers.fire(c.NowMicros)
+	return r.touched
+}
+
+// Postpone lets the sets that have yet to Advance keep their offers while further commits are routed.
+// Each must still Advance before a commit that Reaches it. If it is then Widened, it may have missed
+// changes of the commits in between.
+func (r *Router) Postpone() { r.offers = nil }
+
+// Reaches lists the postponed sets that a commit would be offered to, some of them more than once.
+// It gives up, and reports so, if the commit sets off a timer.
+func (r *Router) Reaches(c *entry.Commit) (sets []*Set, known bool) {
+	r.forget()
+	r.asking = true
+	r.index.Probe(c.Position, c.Changes)
+	r.asking = false
+	return r.touched, !r.timers.dueBy(c.NowMicros)
+}
+
+// Replay is Route for one commit of a run after another. It may skip commits that reach no set and
+// leave the catalog and the tables' shapes alone.
+func (r *Router) Replay(run match.Run) iter.Seq[*entry.Commit] {
+	return func(yield func(*entry.Commit) bool) {
+		rest, end := run.Commits, run.Commits[len(run.Commits)-1].NowMicros
+		// Any commit can set off a timer, so none can be skipped once one is due within the run.
+		if !r.timers.dueBy(end) {
+			rest = nil
+			r.forget()
+			for c := range run.Replay(&r.index) {
+				if !yield(c) {
+					return
+				}
+				if r.forget(); r.timers.dueBy(end) {
+					rest = run.Commits[len(run.UpTo(c.Position).Commits):]
+					break
+				}
+			}
+		}
+		for i := range rest {
+			if r.Route(&rest[i]); !yield(&rest[i]) {
+				return
+			}
+		}
+	}
+}
+
+func (s *scanner) routeAt(i int32) *match.Route {
+	if i == 0 {
+		return &s.route
+	}
+	return &s.moreRoutes[i-1]
+}
+
+// setRoutes has the changes to the ranges offered, as far as an extent goes.
+func (s *scanner) setRoutes(order []value.Order, e extent) {
+	s.removeRoutes()
+	s.home.set.widened = true
+	if more := max(len(s.ranges)-1, 0); more != len(s.moreRoutes) {
+		s.home.resize(routeBytes * (more - len(s.moreRoutes)))
+		s.moreRoutes = make([]match.Route, more)
+	}
+	router := s.home.set.router
+	router.mu.Lock()
+	defer router.mu.Unlock()
+	derived := s.scan.Derived
+	if derived != nil && (!slices.ContainsFunc(s.ranges, s.needsDerived) || !router.index.Derives(s.scan.Table.ID, derived)) {
+		derived = nil
+	}
+	for _, r := range s.ranges {
+		if derived == nil {
+			r = s.scan.Derived.Without(r)
+		}
+		var span access.Span
+		if !e.complete && s.cut(&r, order, e.last.row, &span) {
+			r.Span = &span
+		}
+		route := s.routeAt(s.routes)
+		*route = match.NewRoute(s.scan.Table.ID, r, s)
+		route.Derive(derived)
+		router.index.Add(route)
+		s.routes++
+	}
+}
+
+// needsDerived reports whether a range is worth computing derived columns for every change of the table.
+func (s *scanner) needsDerived(r access.Range) bool {
+	plain := s.scan.Derived.Without(r)
+	identifies := func(eq access.Equal) bool { return eq.Value.Kind() != value.KindBool && !eq.Value.IsNull() }
+	return slices.ContainsFunc(r.Equal[len(plain.Equal):], identifies) || r.Span != plain.Span && !slices.ContainsFunc(plain.Equal, identifies)
+}
+
+func (s *scanner) removeRoutes() {
+	if s.routes == 0 {
+		return
+	}
+	router := s.home.set.router
+	router.mu.Lock()
+	defer router.mu.Unlock()
+	for ; s.routes > 0; s.routes-- {
+		router.index.Remove(s.routeAt(s.routes - 1))
+	}
+}
+
+// cut finds a span that bounds a range by the first key of the order that varies in it, so that a
+// top-10 is not woken by changes to the millions of rows below it.
+func (s *scanner) cut(r *access.Range, order []value.Order, lastRow value.Row, span *access.Span) (found bool) {
+	for _, key := range order {
+		if s.scan.Derived.Formula(key.Column) != nil {
+			break
+		}
+		last := lastRow.Value(key.Column)
+		if v, pinned := r.Pinned(key.Column); pinned {
+			if key.Compare(v, last) != 0 {
+				break
+			}
+			continue
+		}
+		// Routes rank NULL highest, which is where it sorts unless the order says otherwise.
+		nullsFit := key.NullsFirst == key.Descending || s.scan.Table.Columns[key.Column].NotNull
+		if last.IsNull() || !nullsFit || r.Span != nil && r.Span.Column != key.Column {
+			break
+		}
+		if span.Column = key.Column; r.Span != nil {
+			*span = *r.Span
+		}
+		if key.Descending {
+			span.Low = last
+		} else {
+			span.High = last
+		}
+		return true
+	}
+	return false
+}

@@ -1,0 +1,231 @@
+package window
+
+import (
+	"cmp"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// scanner is where a table's rows enter a Set. It is the only thing that is matched against the log,
+// reads the store or checks a policy. It holds no rows: a source or a leaf does that.
+//
+// Nor does it keep anything for a hidden row, as there may be millions. So when a cell that the
+// policy or the probes read changes, rows are read again: see revise.go. For the same reason it cannot
+// tell when a cell is no longer needed, and has everything read again once too many have gathered.
+type scanner struct {
+	// A change that finds the route goes on to the fields beside it.
+	route   match.Route
+	offered *offer
+	// reads, if set, is the only columns whose changes matter.
+	reads entry.ColumnSet
+	// routes counts route and moreRoutes, while they are in the router.
+	routes int32
+	home   *host
+	scan   *recipe
+
+	dependent dependent
+	maxLinks  int32
+	// lookedAt is the rows that reading everything took, and zero for a scanner with a limit.
+	lookedAt   int32
+	slot       int32 // in set.scanners
+	moreRoutes []match.Route
+	ranges     []access.Range
+}
+
+func (s *scanner) open(home *host, scan *recipe) {
+	set := home.set
+	s.home, s.scan, s.slot, s.dependent.owner = home, scan, int32(len(set.scanners)), s
+	set.scanners = append(set.scanners, s)
+}
+
+func (s *scanner) close() {
+	set := s.home.set
+	s.dependent.unlink(set)
+	s.removeRoutes()
+	last := set.scanners[len(set.scanners)-1]
+	set.scanners[s.slot], last.slot = last, s.slot
+	set.scanners[len(set.scanners)-1] = nil
+	set.scanners, s.offered = set.scanners[:len(set.scanners)-1], nil
+}
+
+// Offer implements match.Target.
+func (s *scanner) Offer(position lsn.Position, c *entry.TableChange) {
+	if s.reads != 0 && c.Same.Covers(s.reads) {
+		return
+	}
+	set := s.home.set
+	if router := set.router; router.asking {
+		if set.touched {
+			router.touched = append(router.touched, set)
+		}
+		return
+	}
+	if s.offered == nil {
+		if position <= set.routedAfter {
+			return
+		}
+		s.home.parent.markDirty()
+		set.touch()
+	} else if s.offered.change == c {
+		return
+	}
+	s.offered = set.router.newOffer(c, s.offered)
+}
+
+func (s *scanner) suspect() { s.home.parent.markDirty() }
+
+func (s *scanner) env(p *Pass, row value.Row) *plan.Env {
+	p.dependent = &s.dependent
+	return p.at(s.home.args, row)
+}
+
+// excuse starts work on rows that may be hidden. The caller gives its result to p.resume.
+func (s *scanner) excuse(p *Pass) (before bool) { return p.excuse(s.scan.Policy != nil) }
+
+func (s *scanner) findRanges(p *Pass) error {
+	s.ranges = nil
+	before := s.excuse(p)
+	open, err := s.env(p, "").Permits(s.scan.Gate)
+	if p.resume(before); !open || err != nil {
+		return err
+	}
+	s.ranges, err = plan.Ranges(s.env(p, ""), s.scan.Probes, func(sub *plan.Subplan, args []value.Value) ([]value.Value, error) {
+		// Unless the query narrows the scan, only a policy can have put the subplan here.
+		defer p.resume(p.excuse(!s.scan.Narrowed))
+		c, err := p.read(sub, args)
+		if err != nil {
+			return nil, err
+		}
+		p.keys = p.keys[:0]
+		for row := range c.rows.all() {
+			p.keys = append(p.keys, row.Value(0))
+		}
+		return p.keys, nil
+	})
+	p.keys = emptied(p.keys)
+	p.madeBytes += routeBytes * len(s.ranges)
+	return err
+}
+
+// dropRanges frees the ranges of a scanner that has read and routed all of them.
+func (s *scanner) dropRanges() {
+	if !s.scan.Narrowed && !s.revisable() {
+		s.ranges = nil
+	}
+}
+
+// wants reports whether a row from the log belongs to the scan. The rest is as for admits.
+func (s *scanner) wants(p *Pass, row value.Row, excused bool) (bool, error) {
+	if row == "" || s.scan.Narrowed && !inRanges(s.ranges, row) {
+		return false, nil
+	}
+	return s.admits(p, row, excused)
+}
+
+func inRanges(ranges []access.Range, row value.Row) bool {
+	for i := range ranges {
+		if ranges[i].Contains(row) {
+			return true
+		}
+	}
+	return false
+}
+
+// admits reports whether a row in the ranges belongs to the scan. The caller has excused the work,
+// and says whether it was before that.
+func (s *scanner) admits(p *Pass, row value.Row, excused bool) (bool, error) {
+	if p.excused && !excused && len(s.scan.Where) > 0 {
+		if p.undercounted = true; p.exact {
+			return s.admitsExactly(p, row)
+		}
+	}
+	env := s.env(p, row)
+	// A conjunct fails only on a failed argument. Even that must not give away a hidden row.
+	keep, whereErr := holdAll(env, s.scan.conjuncts[:len(s.scan.Where)], allConjuncts)
+	if !keep && whereErr == nil {
+		return false, nil
+	}
+	if visible, err := env.Permits(s.scan.Policy); !visible || err != nil {
+		return false, err
+	}
+	if whereErr != nil || len(s.scan.Filter) == 0 {
+		return whereErr == nil, whereErr
+	}
+	defer p.resume(p.resume(excused)) // The row is visible, so what it costs now counts.
+	return s.filter(p, env)
+}
+
+// admitsExactly is admits with the policy first, so that Where can be counted on the visible rows.
+func (s *scanner) admitsExactly(p *Pass, row value.Row) (bool, error) {
+	env := s.env(p, row)
+	visible, policyErr := env.Permits(s.scan.Policy)
+	if !visible && policyErr == nil {
+		return false, nil
+	}
+	defer p.resume(p.resume(!visible))
+	keep, err := holdAll(env, s.scan.conjuncts[:len(s.scan.Where)], allConjuncts)
+	switch {
+	case !keep && err == nil:
+		return false, p.examine(1)
+	case !keep || !visible:
+		return false, cmp.Or(policyErr, err)
+	default:
+		return s.filter(p, env)
+	}
+}
+
+func (s *scanner) filter(p *Pass, env *plan.Env) (bool, error) {
+	if len(s.scan.Filter) == 0 {
+		return true, nil
+	}
+	if err := p.examine(1); err != nil {
+		return false, err
+	}
+	return env.HoldsAll(s.scan.Filter)
+}
+
+// extended gives a change's rows with the scan's derived columns.
+func (s *scanner) extended(c *entry.TableChange) change {
+	if s.scan.Derived == nil || c.Old == c.New { // A revised row was read with them.
+		return c.Change
+	}
+	return change{Old: s.scan.Derived.Extend(c.Old), New: s.scan.Derived.Extend(c.New)}
+}
+
+// sift gives the part of a change that belongs to the scan, for an owner that holds no rows to
+// look the old one up in. So that is judged again, by the cells as they were before the commit.
+func (s *scanner) sift(p *Pass, b *batch, offered *entry.TableChange) (c change, err error) {
+	excused := s.excuse(p)
+	defer p.resume(excused)
+	c = s.extended(offered)
+	var was bool
+	if !b.revised {
+		was, err = s.wants(p, c.Old, excused)
+	} else if c.Old != "" && inRanges(b.before, c.Old) { // Any other row may need a cell that is new.
+		p.inThePast = true
+		was, err = s.admits(p, c.Old, true)
+		p.inThePast = false
+	}
+	is := was
+	if err == nil && (b.revised || !offered.Same.Covers(s.scan.filters)) {
+		is, err = s.wants(p, c.New, excused || c.Old == c.New)
+	}
+	if err != nil {
+		return change{}, err
+	}
+	if c.Old == c.New && was == is {
+		was, is = false, false
+	}
+	if !was {
+		c.Old = ""
+	}
+	if !is {
+		c.New = ""
+	}
+	return c, p.examine(1)
+}

@@ -1,0 +1,293 @@
+// Package window keeps query results current by incremental view maintenance.
+//
+// A Set holds all the windows of one security context, and nothing in it is reachable from another
+// Set. A commit goes in through a Router, and edits to results come out of Advance. The package
+// owns no socket, clock or goroutine.
+//
+// Start with cell.go for how a commit flows through the operators, scanner.go for how rows enter,
+// family.go for how windows inherit from each other, and page.go for the commonest window.
+package window
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+)
+
+// Limits bound what one Set may cost. A window that passes one fails with an error that names it.
+type Limits struct {
+	// ResultRows and ResultBytes bound each result.
+	ResultRows, ResultBytes int
+	// ExaminedRows bounds the rows that are looked at to open a window, or to apply one commit.
+	ExaminedRows int
+	// HeldBytes bounds the rows that the Set's windows use together, and those that one commit makes.
+	HeldBytes int
+	// NodeBytes bounds what all sets of a Config hold. Past it, work is refused for now. Zero is no bound.
+	NodeBytes int
+	// Time bounds the work of opening a window, or of applying one commit. Zero is no bound.
+	Time time.Duration
+}
+
+// Config is common to all sets of a node.
+type Config struct {
+	Limits
+	// Inherit lets narrower windows take their rows from wider ones. Results do not depend on it.
+	Inherit bool
+	// OnPanic is told of a broken invariant. The work fails, and no row of it is delivered.
+	OnPanic func(value any, stack []byte)
+	Counts  Counts
+}
+
+// Counts are kept up to date by all sets with one Config.
+type Counts struct {
+	Windows, ChildWindows atomic.Int64
+	// Rebuilds counts commits that failed incrementally, so that a set was computed afresh.
+	Rebuilds atomic.Int64
+	// Bytes is about what the sets hold, and WorkingBytes what long work in progress has made.
+	Bytes, WorkingBytes atomic.Int64
+
+	sets atomic.Int64 // those that hold anything
+}
+
+// Set is the windows of one security context, all at one position.
+type Set struct {
+	// Tag is the caller's.
+	Tag any
+
+	router      *Router
+	routedAfter lsn.Position
+	touched     bool
+	widened     bool
+	config      *Config
+
+	// heldBytes is what the user is charged for, and bytes what the node holds for it.
+	heldBytes, bytes, publishedBytes int
+
+	// These are empty between commits.
+	dirtySources *source
+	dirtyWindows *Window
+	idleCells    []*cell
+
+	cells    map[string]*cell
+	windows  map[string]*Window
+	scanners []*scanner
+	shared   []*source             // those that have kin, the oldest first
+	clocks   map[*clockOp]struct{} // those that wait for a time
+}
+
+// Outcome is what a commit did to a window.
+type Outcome struct {
+	Window *Window
+	// Output lists the columns of the edits' rows that make up the result.
+	Output []int
+	Edits  []delivery.Edit
+	// Err is set if the query now fails. The window is then closed.
+	Err error
+}
+
+// NewSet makes an empty set, attached to a router.
+func NewSet(config *Config, router *Router) *Set {
+	return &Set{config: config, router: router, windows: map[string]*Window{}}
+}
+
+// Attach moves the set to a router, which the caller has to itself. The set ignores that router's
+// commits up to a position, since it has already seen them.
+func (set *Set) Attach(router *Router, position lsn.Position) {
+	left := set.router
+	left.mu.Lock()
+	defer left.mu.Unlock()
+	for _, s := range set.scanners {
+		for i := range s.routes {
+			left.index.Remove(s.routeAt(i))
+			router.index.Add(s.routeAt(i))
+		}
+	}
+	// A set that leaves amid a commit takes its offers along, so their memory must not be used again.
+	if set.touched || left.index.Empty() {
+		left.offers = nil
+	}
+	for c := range set.clocks {
+		left.timers.remove(c)
+		router.timers.add(c)
+	}
+	set.router, set.routedAfter = router, position
+}
+
+func (set *Set) touch() {
+	if !set.touched {
+		set.touched = true
+		set.router.touched = append(set.router.touched, set)
+	}
+}
+
+// Touched reports whether the set was offered changes that it has not applied.
+func (set *Set) Touched() bool { return set.touched }
+
+// Widened reports whether the last Advance may have had the set watch anything that it did not before.
+func (set *Set) Widened() bool { return set.widened }
+
+// Open gives the window for a query, computed through p.Reader unless the set has it already.
+// The set must not be Touched.
+func (set *Set) Open(p *Pass, spec Spec) (*Window, error) {
+	key := spec.key()
+	if w := set.windows[key]; w != nil {
+		return w, nil
+	}
+	w := newWindow(set, spec, key)
+	if err := w.open(p, starting); err != nil {
+		set.publish()
+		return nil, err
+	}
+	set.windows[key] = w
+	set.config.Counts.Windows.Add(1)
+	return w, nil
+}
+
+// Close ends a window. Closing it again does nothing.
+func (set *Set) Close(w *Window) {
+	if set.windows[w.key] != w {
+		return
+	}
+	delete(set.windows, w.key)
+	set.config.Counts.Windows.Add(-1)
+	w.close()
+	set.publish()
+}
+
+// Advance applies the commit that the set was offered, as one unit, with p.Reader at that commit.
+// It returns the windows whose result changed or failed, valid until p is next used.
+func (set *Set) Advance(p *Pass) []Outcome {
+	for i := range p.outcomes {
+		p.editLists.give(p.outcomes[i].Edits)
+	}
+	clear(p.outcomes)
+	p.outcomes, set.widened = p.outcomes[:0], false
+	err := p.run(set, applying, func() error { return set.pullAll(p) })
+	for _, c := range p.changedCells {
+		p.recycle(c.delta)
+		c.delta = nil
+	}
+	clear(p.changedCells)
+	if p.changedCells = p.changedCells[:0]; err != nil {
+		set.rebuild(p, err)
+	}
+	for w := set.dirtyWindows; w != nil; w = set.dirtyWindows {
+		set.dirtyWindows, w.nextDirty, w.dirty = w.nextDirty, nil, false
+		o := Outcome{Window: w}
+		func() {
+			defer p.catchPanic(&o.Err)
+			o = w.finish(p)
+		}()
+		set.report(p, o)
+	}
+	set.touched = false
+	return p.outcomes
+}
+
+func (set *Set) report(p *Pass, o Outcome) {
+	if p.charge(o.Window); o.Err != nil {
+		o.Edits = nil
+		set.Close(o.Window)
+	}
+	if o.Err != nil || len(o.Edits) > 0 {
+		p.outcomes = append(p.outcomes, o)
+	} else {
+		p.editLists.give(o.Edits)
+	}
+}
+
+// pullAll runs the operators. It leaves the results alone, so that a failure can be made good.
+func (set *Set) pullAll(p *Pass) (err error) {
+	for s := set.dirtySources; s != nil; s = set.dirtySources {
+		set.dirtySources, s.nextDirty = s.nextDirty, nil
+		if err = s.refresh(p); err == nil {
+			err = s.shed(p)
+		}
+		if p.chargeSource(s); err != nil {
+			return err
+		}
+	}
+	for w := set.dirtyWindows; w != nil; w = w.nextDirty {
+		err = w.pull(p)
+		if p.charge(w); err != nil {
+			return err
+		}
+	}
+	set.closeIdleCells()
+	return nil
+}
+
+func (set *Set) closeIdleCells() {
+	for len(set.idleCells) > 0 { // Closing a cell may add more.
+		last := len(set.idleCells) - 1
+		c := set.idleCells[last]
+		if set.idleCells = slices.Delete(set.idleCells, last, last+1); c.readers == nil && set.cells[c.key] == c {
+			delete(set.cells, c.key)
+			c.close()
+		}
+		if len(set.idleCells) == 0 {
+			set.idleCells = emptied(set.idleCells)
+		}
+	}
+}
+
+// rebuild computes every window afresh, and reports how the results differ.
+//
+// An error amid a commit proves nothing: it may come from a row that existed only midway, or from
+// a subquery that nothing needs any longer. It also leaves shared operators half updated. So all
+// state is dropped, and a window fails only if its query fails when it is run from the start. The
+// smallest go first, so that if they no longer all fit, the one that fails is the one that grew.
+func (set *Set) rebuild(p *Pass, cause error) {
+	set.config.Counts.Rebuilds.Add(1)
+	if p.window != nil {
+		p.window.heldBytes += p.heldBytes
+	}
+	windows := slices.SortedFunc(maps.Values(set.windows), func(a, b *Window) int {
+		return cmp.Or(cmp.Compare(a.heldBytes, b.heldBytes), cmp.Compare(a.key, b.key))
+	})
+	outcomes, before := make([]Outcome, len(windows)), make([]delivery.Result, len(windows))
+	for i, w := range windows {
+		// A page reads its result from its source, which cannot be trusted after a panic.
+		if outcomes[i].Window = w; w.paged() && errors.Is(cause, errInternal) {
+			outcomes[i].Err = cause
+		} else {
+			before[i] = w.Result()
+		}
+	}
+	set.dropState()
+	for i, o := range outcomes {
+		if o.Err == nil {
+			o.Err = o.Window.open(p, restarting)
+		}
+		if o.Err == nil {
+			o.Output, o.Edits = Diff(before[i], o.Window.Result())
+		}
+		set.report(p, o)
+	}
+}
+
+// dropState leaves the set with windows that hold nothing. It relies on no operator's state.
+func (set *Set) dropState() {
+	for _, s := range set.scanners {
+		s.removeRoutes()
+	}
+	for c := range set.clocks {
+		c.close()
+	}
+	for _, w := range set.windows {
+		for _, t := range w.taps {
+			t.setInherits(false)
+		}
+		w.forget()
+		w.host, w.dirty, w.nextDirty, w.heldBytes = host{set: set}, false, nil, 0
+	}
+	set.heldBytes, set.bytes, set.dirtySources, set.dirtyWindows, set.idleCells = 0, 0, nil, nil, nil
+	set.cells, set.scanners, set.shared = nil, nil, nil
+	set.publish()
+}

@@ -1,0 +1,166 @@
+// Package auth turns a JWT into the identity that a connection is signed in as.
+package auth
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+// AnonymousRole is the role of a token that names none, as under PostgREST.
+const AnonymousRole = "anon"
+
+// DefaultRoles are the roles that a token may claim unless the operator lists others.
+var DefaultRoles = []string{AnonymousRole, "authenticated"}
+
+// timeClaims differ between the tokens of one sign-in, and so are no part of a security context.
+var timeClaims = []string{"exp", "iat", "nbf", "jti"}
+
+// commonClaims are alike in all tokens of a role, and so tell nothing about who bears one.
+var commonClaims = []string{"role", "iss", "aud"}
+
+// Config says which tokens are good. It needs Secrets, a JWKSURL, or both.
+type Config struct {
+	// Secrets verify HMAC signatures. List two while one replaces the other.
+	Secrets []string
+	// JWKSURL serves the public keys that verify all other signatures.
+	JWKSURL string
+	// Issuer and Audience, if set, must match the iss and aud claims.
+	Issuer, Audience string
+	// Roles may be claimed. Empty means DefaultRoles.
+	Roles []string
+}
+
+// Verifier checks tokens. It may be used from any goroutine.
+type Verifier struct {
+	keys   *keys
+	parser *jwt.Parser
+	roles  []string
+}
+
+// Grant is what a good token gives.
+type Grant struct {
+	delivery.Identity
+	// User is whose quota the token uses. It is empty for a token that any visitor may bear.
+	User string
+	// Expires is zero for a token that never does.
+	Expires time.Time
+}
+
+// NewVerifier fetches the JWKS, if there is one, and keeps it current until ctx ends.
+func NewVerifier(ctx context.Context, config Config) (*Verifier, error) {
+	keys, err := newKeys(ctx, config.Secrets, config.JWKSURL)
+	if err != nil {
+		return nil, err
+	}
+	options := []jwt.ParserOption{jwt.WithJSONNumber(), jwt.WithIssuer(config.Issuer)}
+	if config.Audience != "" {
+		options = append(options, jwt.WithAudience(config.Audience))
+	}
+	if len(config.Roles) == 0 {
+		config.Roles = DefaultRoles
+	}
+	return &Verifier{keys: keys, parser: jwt.NewParser(options...), roles: config.Roles}, nil
+}
+
+var errOtherSecret = errors.New("signature is invalid: the token was not signed with this node's secret")
+
+// Verify checks a token. It fails with a *delivery.Refusal if the token's key cannot be looked up
+// for now, and otherwise with SQLSTATE 28000.
+func (v *Verifier) Verify(ctx context.Context, token string) (Grant, error) {
+	claims := jwt.MapClaims{}
+	_, err := v.parser.ParseWithClaims(token, claims, func(t *jwt.Token) (any, error) { return v.keys.find(ctx, t) })
+	if refusal, ok := errors.AsType[*delivery.Refusal](err); ok {
+		return Grant{}, refusal
+	}
+	var grant Grant
+	switch {
+	case err == nil:
+		grant, err = v.grant(claims)
+	case errors.Is(err, jwt.ErrTokenExpired):
+		err = jwt.ErrTokenExpired
+	case errors.Is(err, jwt.ErrSignatureInvalid):
+		err = errOtherSecret
+	}
+	if err != nil {
+		return Grant{}, sqlerr.New(sqlerr.InvalidAuthorization, "invalid JWT: %v", err)
+	}
+	return grant, nil
+}
+
+func (v *Verifier) grant(claims jwt.MapClaims) (Grant, error) {
+	var grant Grant
+	switch role := claims["role"].(type) {
+	case nil:
+		grant.Role = AnonymousRole
+	case string:
+		grant.Role = role
+	default:
+		return grant, errors.New("the role claim is not a string")
+	}
+	if !slices.Contains(v.roles, grant.Role) {
+		return grant, fmt.Errorf("role %q may not be claimed: this node allows %s", grant.Role, strings.Join(v.roles, ", "))
+	}
+	expires, err := claims.GetExpirationTime()
+	if err != nil {
+		return grant, err
+	}
+	if expires != nil {
+		grant.Expires = expires.Time
+	}
+	if grant.AllClaims, err = canonical(claims); err != nil {
+		return grant, err
+	}
+	maps.DeleteFunc(claims, func(name string, _ any) bool { return slices.Contains(timeClaims, name) })
+	grant.Claims, err = canonical(claims)
+	grant.User = userOf(grant.Identity, claims)
+	return grant, err
+}
+
+// userOf is the role and the sub claim. Without that claim, a token that says anything of its bearer
+// is a user of its own. Its times count, because the other claims may be those of a whole tenant.
+func userOf(who delivery.Identity, claims jwt.MapClaims) string {
+	if sub := claims["sub"]; sub != nil && sub != "" {
+		return fmt.Sprintf("%q %v", who.Role, sub)
+	}
+	for name := range claims {
+		if who.Role != AnonymousRole && name != "sub" && !slices.Contains(commonClaims, name) {
+			return who.AllClaims
+		}
+	}
+	return ""
+}
+
+// canonical is JSON with sorted keys, no spaces, and each number as its issuer wrote it.
+func canonical(claims jwt.MapClaims) (string, error) {
+	var text strings.Builder
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(claims)
+	return strings.TrimSuffix(text.String(), "\n"), err
+}
+
+// Unverified reads a token's claims, and proves nothing about them.
+func Unverified(token string) (map[string]any, error) {
+	claims := jwt.MapClaims{}
+	_, _, err := jwt.NewParser(jwt.WithJSONNumber()).ParseUnverified(token, claims)
+	return claims, err
+}
+
+// Sign makes an HS256 token with exactly these claims.
+func Sign(secret string, claims map[string]any) (string, error) {
+	if secret == "" {
+		return "", errEmptySecret
+	}
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims(claims)).SignedString([]byte(secret))
+}

@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/serve/protocol/encode"
+)
+
+// connection is one client. It is the engine's delivery.Sink.
+type connection struct {
+	gateway *Gateway
+	// stream is the socket, or TLS over it.
+	stream net.Conn
+
+	// mu is held while encoding and writing, and never while waiting or calling the engine.
+	mu sync.Mutex
+	// queued is nil, or a pooled buffer with protocol.Headroom and then records.
+	queued  *[]byte
+	encoder encode.Encoder
+	// expires is when the token does, or zero.
+	expires  time.Time
+	upgraded bool
+	ended    bool
+
+	// socket lies next to all else that a step touches, because by the next one none of it is cached.
+	socket socket
+
+	// mu guards subscriptions too.
+	subscriptions subscriptions
+
+	// Only the reader uses these. It is one goroutine at a time: see parking.
+	input   *input
+	session delivery.Session
+	// resume starts the next one.
+	resume func()
+}
+
+func newConnection(g *Gateway, conn net.Conn) (*connection, error) {
+	c := &connection{gateway: g, subscriptions: subscriptions{secret: g.config.CursorSecret}}
+	if c.stream = &c.socket; g.config.TLS != nil {
+		c.stream = tls.Server(&c.socket, g.config.TLS)
+	}
+	return c, c.socket.open(g, conn)
+}
+
+// start signs the client in, and then reads on in a new goroutine, which leaves behind the stack
+// that the handshakes grew.
+func (c *connection) start(ctx context.Context) {
+	err := c.upgrade()
+	if err == nil {
+		err = c.signIn(ctx)
+	}
+	if err != nil {
+		c.close(err)
+		return
+	}
+	c.resume = func() { c.serve(ctx, c.serveRequest(ctx)) }
+	go c.serve(ctx, nil)
+}
+
+// serve passes a signed-in client's requests to its session, unless there has been an error. It
+// returns when it has parked the socket or closed the connection.
+func (c *connection) serve(ctx context.Context, err error) {
+	for ; err == nil; err = c.serveRequest(ctx) {
+		if err = c.expectInput(protocol.SilenceLimit); err != nil {
+			break
+		}
+		if err = c.input.peek(); errors.Is(err, errWouldWait) {
+			if c.socket.park(c.resume) {
+				return
+			}
+		} else if err != nil {
+			break
+		}
+	}
+	c.close(err)
+}
+
+func (c *connection) serveRequest(ctx context.Context) error {
+	request, err := c.input.next(c.gateway.config.Limits.requestBytes())
+	return c.handle(ctx, &request, err)
+}
+
+// expectInput gives the client this long to send something, or less if its token expires sooner.
+func (c *connection) expectInput(within time.Duration) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ended {
+		return errEnded
+	}
+	if !c.expires.IsZero() {
+		within = min(within, time.Until(c.expires))
+	}
+	return c.socket.SetReadDeadline(time.Now().Add(within))
+}
+
+// expired needs mu.
+func (c *connection) expired() bool { return !c.expires.IsZero() && !time.Now().Before(c.expires) }
+
+// end stops all output, tells the client why, and wakes the reader to clean up.
+func (c *connection) end(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.endLocked(err)
+}
+
+func (c *connection) endLocked(err error) {
+	if c.ended {
+		return
+	}
+	c.ended = true
+	// Dropping what is queued loses nothing: the client resumes from the last step that it got.
+	c.releaseQueued()
+	cause, notice := explain(err)
+	c.gateway.metrics.closed.WithLabelValues(cause).Inc()
+	if c.upgraded {
+		if notice != nil {
+			_ = protocol.WriteBatch(c.stream, protocol.AppendClose(newBatch(), notice))
+		}
+		_, _ = c.stream.Write(ws.CompiledCloseNormalClosure)
+	}
+	c.socket.finish()
+	_ = c.socket.SetReadDeadline(time.Unix(1, 0))
+}
+
+// close is the reader's last act.
+func (c *connection) close(err error) {
+	c.mu.Lock()
+	if failure := c.socket.failure(); failure != nil {
+		err = failure
+	} else if errors.Is(err, os.ErrDeadlineExceeded) && c.expired() {
+		err = errExpired
+	}
+	c.endLocked(err)
+	c.mu.Unlock()
+	if c.session != nil {
+		c.session.Close()
+	}
+	// Closing a socket with unread input resets it, and the client might never learn why it ended.
+	_ = c.socket.SetReadDeadline(time.Now().Add(c.gateway.config.Limits.Stall))
+	_, _ = io.CopyN(io.Discard, &c.socket, int64(c.gateway.config.Limits.queryBytes()))
+	c.socket.Close()
+	c.gateway.forget(c)
+}

@@ -1,0 +1,191 @@
+// Package gateway serves the engine to clients over WebSockets.
+//
+// On Linux an idle connection has no goroutine. One starts when a request arrives, and ends when there
+// is no more to read. Output needs none: the engine's own goroutine encodes a step into the connection's
+// buffer and writes it to the socket without blocking. Only while a socket is full does another
+// goroutine exist, to wait on it.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/auth"
+)
+
+const (
+	// drainGap is the time between clients that a node sends elsewhere, unless Limits.DrainTime is too
+	// short for that. Even one other node can resume them at this rate.
+	drainGap = time.Millisecond
+	// drainGrace is how long it then waits for them to hang up.
+	drainGrace = time.Second
+	// acceptPause follows an error in accepting, such as running out of files.
+	acceptPause = 50 * time.Millisecond
+)
+
+// Config is what a gateway needs. AlternateCursorSecret and the fields from TLS on may be left out.
+type Config struct {
+	Engine   delivery.Engine
+	Verifier *auth.Verifier
+	// CursorSecret signs cursors. Nodes that share it can resume each other's clients.
+	CursorSecret string
+	// AlternateCursorSecret verifies cursors too, while the secret is being replaced.
+	AlternateCursorSecret string
+	// FreshAsOf is the latest local instant at which a position was known to cover every commit, or
+	// zero. It is called at every flush.
+	FreshAsOf func(lsn.History, lsn.Position) time.Time
+	// Ready reports whether the node has caught up and is fresh. Clients leave one that is not for one that is.
+	Ready      func() bool
+	Registerer prometheus.Registerer
+
+	// TLS, if set, is required of every client.
+	TLS *tls.Config
+	// Origins are the web origins whose pages may connect, such as "https://app.example.com". Empty
+	// allows all, which is safe because a page must hold a token: no cookie signs it in.
+	Origins []string
+	// Allow fails for a query that clients may not subscribe to.
+	Allow func(sql string) error
+	// HTTP answers the requests that open no WebSocket. A response must end by itself in a drain.
+	HTTP   http.Handler
+	Limits Limits
+}
+
+// Gateway accepts clients and joins each to a session of the engine.
+type Gateway struct {
+	config  Config
+	metrics *metrics
+	poller  *poller
+	// clockZero is when the clock that clients see read zero. It is long enough ago that every
+	// instant that matters has a positive reading.
+	clockZero time.Time
+	// backlogBytes is the sum over all sockets.
+	backlogBytes atomic.Int64
+	quotas       quotas
+
+	mu          sync.Mutex
+	connections map[*connection]struct{}
+	// plain marks those that Config.HTTP serves.
+	plain map[*connection]bool
+	ended sync.WaitGroup
+}
+
+// New makes a gateway and registers its metrics.
+func New(config Config) (*Gateway, error) {
+	if config.CursorSecret == "" {
+		return nil, errors.New("the secret that signs cursors is empty")
+	}
+	var err error
+	if config.Limits, err = config.Limits.withDefaults(); err != nil {
+		return nil, err
+	}
+	if config.TLS != nil {
+		config.TLS = config.TLS.Clone()
+		// Small records would make several packets of one batch.
+		config.TLS.DynamicRecordSizingDisabled = true
+	}
+	g := &Gateway{config: config, clockZero: time.Now().Add(-time.Hour), connections: map[*connection]struct{}{}}
+	g.plain, g.quotas.users = map[*connection]bool{}, map[string]*usage{}
+	if g.poller, err = newPoller(); err != nil {
+		return nil, err
+	}
+	g.metrics = newMetrics(config.Registerer, g)
+	return g, nil
+}
+
+// Serve accepts TCP connections until ctx ends. Then it closes the listener, sends its clients to
+// other nodes a few at a time, and returns within about a second of Limits.DrainTime.
+// Keep the engine running until then.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	defer g.poller.close()
+	defer g.drain()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	for {
+		conn, err := listener.Accept()
+		if err == nil {
+			err = g.admit(context.WithoutCancel(ctx), conn)
+		}
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept clients: %w", err)
+		case err != nil:
+			slog.Warn("cannot accept a client", "error", err)
+			time.Sleep(acceptPause)
+		}
+	}
+}
+
+func (g *Gateway) admit(ctx context.Context, conn net.Conn) error {
+	c, err := newConnection(g, conn)
+	if err != nil {
+		conn.Close()
+		return err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.connections) >= g.config.Limits.Connections {
+		// Saying why would take a handshake, and a client goes elsewhere just the same.
+		conn.Close()
+		g.metrics.closed.WithLabelValues(causeFull).Inc()
+		return nil
+	}
+	g.connections[c] = struct{}{}
+	g.ended.Add(1)
+	go c.start(ctx)
+	return nil
+}
+
+func (g *Gateway) forget(c *connection) {
+	_ = c.chargeTo("", false) // No user has no quota.
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.connections, c)
+	delete(g.plain, c)
+	g.ended.Done()
+}
+
+func (g *Gateway) openConnections() []*connection {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Collect(maps.Keys(g.connections))
+}
+
+func (g *Gateway) drain() {
+	connections := g.openConnections()
+	g.mu.Lock()
+	connections = slices.DeleteFunc(connections, func(c *connection) bool { return g.plain[c] })
+	g.mu.Unlock()
+	gap := min(drainGap, g.config.Limits.DrainTime/time.Duration(cmp.Or(len(connections), 1)))
+	slog.Info("sending the clients to other nodes", "connections", len(connections), "over", (gap * time.Duration(len(connections))).String())
+	start := time.Now()
+	for i, c := range connections {
+		time.Sleep(time.Until(start.Add(time.Duration(i) * gap)))
+		c.end(errShutdown)
+	}
+	force := time.AfterFunc(drainGrace, func() {
+		for _, c := range g.openConnections() {
+			c.socket.Close()
+		}
+	})
+	defer force.Stop()
+	g.ended.Wait()
+}
+
+// clock is the reading at t of the clock that clients see, or zero for the zero time.
+func (g *Gateway) clock(t time.Time) time.Duration { return max(t.Sub(g.clockZero), 0) }

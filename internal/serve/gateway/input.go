@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"bufio"
+	"errors"
+	"time"
+
+	"github.com/gobwas/ws"
+	"golang.org/x/time/rate"
+
+	"github.com/fanlight/fanlight/internal/serve/protocol"
+)
+
+// readBufferBytes holds a ping. Larger requests are read past the buffer.
+const readBufferBytes = 128
+
+// input reads a connection's requests no faster than the limits allow. A client past them is not
+// refused: it is read later, and TCP makes it wait.
+type input struct {
+	connection *connection
+	buffered   *bufio.Reader
+	messages   *protocol.MessageReader
+	bytes      *rate.Limiter
+	requests   *rate.Limiter
+}
+
+func newInput(c *connection) *input {
+	limits := &c.gateway.config.Limits
+	in := &input{
+		connection: c,
+		bytes:      rate.NewLimiter(inputBytesPerSecond, 2*limits.queryBytes()),
+		requests:   rate.NewLimiter(requestsPerSecond, 4*limits.Subscriptions+4*refreshCost),
+	}
+	in.buffered = bufio.NewReaderSize(in, readBufferBytes)
+	in.messages = protocol.NewMessageReader(in.buffered, ws.StateServerSide, in.pong)
+	return in
+}
+
+// Read is the source of the messages.
+func (in *input) Read(p []byte) (int, error) {
+	n, err := in.connection.stream.Read(p)
+	if n > 0 {
+		in.charge(in.bytes, n)
+	}
+	return n, err
+}
+
+// peek fails with errWouldWait if no input is left above the socket, in this buffer or in that of TLS.
+func (in *input) peek() error {
+	socket := &in.connection.socket
+	socket.peeking = true
+	_, err := in.buffered.Peek(1)
+	socket.peeking = false
+	return err
+}
+
+func (in *input) charge(limiter *rate.Limiter, cost int) {
+	if delay := limiter.ReserveN(time.Now(), cost).Delay(); delay > 0 {
+		in.connection.gateway.metrics.throttled.Add(delay.Seconds())
+		time.Sleep(delay)
+	}
+}
+
+func (in *input) pong(payload []byte) {
+	in.charge(in.requests, 1)
+	c := in.connection
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.ended {
+		// A failed socket is closed, which the next read reports.
+		_, _ = c.stream.Write(ws.MustCompileFrame(ws.NewPongFrame(payload)))
+	}
+}
+
+// next reads a request of up to limit bytes. For a longer one it returns protocol.ErrTooLong, and
+// what could be read of its start.
+func (in *input) next(limit int) (protocol.Request, error) {
+	message, err := in.messages.Append(nil, limit)
+	if err != nil && !errors.Is(err, protocol.ErrTooLong) {
+		return protocol.Request{}, err
+	}
+	in.charge(in.requests, 1)
+	request, parseErr := protocol.ParseRequest(message)
+	if err != nil {
+		return request, err
+	}
+	return request, parseErr
+}

@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/nonblock"
+)
+
+// A client speaks about every 20 seconds. A goroutine that waited for it would hold a stack of 4 or
+// 8 KiB, which every collection scans, and shrinks for the next request to grow again. So the reader
+// parks its socket and ends, and whatever would have woken it starts another.
+
+// errWouldWait is temporary, so crypto/tls keeps what it has of a record and can be read again.
+var errWouldWait error = syscall.EAGAIN
+
+// parking is the part of a socket that stands in for a waiting reader.
+type parking struct {
+	// peeking makes Read fail with errWouldWait. Only the reader uses it.
+	peeking bool
+
+	// The socket's mu guards these.
+	deadline time.Time
+	alarm    *time.Timer
+	// resume is set while the socket is parked.
+	resume func()
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.peeking {
+		return 0, errWouldWait
+	}
+	if n := s.readArrived(p); n > 0 {
+		return n, nil
+	}
+	return s.TCPConn.Read(p)
+}
+
+// readArrived is the cheap way to read. It leaves waiting, errors and the end of input to package net.
+func (s *socket) readArrived(p []byte) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fd == closedFD || !time.Now().Before(s.deadline) {
+		return 0
+	}
+	n, _ := nonblock.Read(s.fd, p)
+	return n
+}
+
+// park has resume called on a new goroutine when there is input, the read deadline passes or the
+// socket is closed. If it reports false, the caller must read on.
+func (s *socket) park(resume func()) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fd == closedFD || !s.gateway.poller.watch(s) {
+		return false
+	}
+	s.resume = resume
+	if s.alarm == nil {
+		s.alarm = time.AfterFunc(time.Until(s.deadline), s.wake)
+	} else {
+		s.alarm.Reset(time.Until(s.deadline))
+	}
+	return true
+}
+
+// SetReadDeadline wakes a parked socket, whose reader then waits for the new deadline.
+func (s *socket) SetReadDeadline(t time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.wakeLocked()
+	s.deadline = t
+	return s.TCPConn.SetReadDeadline(t)
+}
+
+// wake does no harm if it comes for no reason: the reader then waits in Read.
+func (s *socket) wake() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wakeLocked()
+}
+
+func (s *socket) wakeLocked() {
+	if s.resume != nil {
+		s.alarm.Stop()
+		go s.resume()
+		s.resume = nil
+	}
+}

@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+func (c *connection) nextRequest(within time.Duration) (protocol.Request, error) {
+	if err := c.expectInput(within); err != nil {
+		return protocol.Request{}, err
+	}
+	return c.input.next(c.gateway.config.Limits.requestBytes())
+}
+
+// handle takes a request together with the error from reading it, since a query that is too long
+// ends only its own subscription.
+func (c *connection) handle(ctx context.Context, request *protocol.Request, readErr error) error {
+	switch {
+	case request.Kind == protocol.RequestSubscribe:
+		admitted, err := c.admit(request, readErr)
+		if admitted {
+			c.session.Subscribe(subscriptionOf(request))
+		}
+		return err
+	case errors.Is(readErr, protocol.ErrTooLong):
+		return protocol.Violation("request %d is too long", request.Kind)
+	case readErr != nil:
+		return readErr
+	case request.Kind == protocol.RequestUnsubscribe:
+		c.unsubscribe(request.ID)
+	case request.Kind == protocol.RequestRefresh:
+		return c.refresh(ctx, request.Token)
+	case request.Kind == protocol.RequestPing:
+		c.acknowledge(request.Position)
+		c.pong()
+	case request.Kind == protocol.RequestAwait:
+		c.session.Await(request.Position)
+	default:
+		return protocol.Violation("request %d came after signing in", request.Kind)
+	}
+	return nil
+}
+
+// admit records a subscription, or rejects it and says why.
+func (c *connection) admit(request *protocol.Request, readErr error) (admitted bool, err error) {
+	limits := &c.gateway.config.Limits
+	var excess string
+	if errors.Is(readErr, protocol.ErrTooLong) {
+		excess = fmt.Sprintf("the query is too long: the limits are %d bytes of SQL and %d of parameters", limits.SQLBytes, paramBytes)
+	} else if err = readErr; err == nil {
+		c.mu.Lock()
+		excess, err = c.subscriptions.add(request, limits)
+		c.mu.Unlock()
+	}
+	if excess != "" {
+		c.gateway.metrics.rejected.Inc()
+		c.reply(protocol.AppendReject(newBatch(), request.ID, protocol.NewError(sqlerr.ProgramLimitExceeded, excess, 0)))
+	}
+	return err == nil && excess == "" && c.allowed(request), err
+}
+
+// allowed takes back and rejects a subscription whose query is not allowed.
+func (c *connection) allowed(request *protocol.Request) bool {
+	if c.gateway.config.Allow == nil {
+		return true
+	}
+	err := c.gateway.config.Allow(request.SQL)
+	if err == nil {
+		return true
+	}
+	c.mu.Lock()
+	c.subscriptions.remove(request.ID)
+	c.mu.Unlock()
+	c.gateway.metrics.notAllowed.Inc()
+	c.reply(protocol.AppendReject(newBatch(), request.ID, protocol.NewError(sqlerr.From(err).Code, err.Error(), 0)))
+	return false
+}
+
+func subscriptionOf(request *protocol.Request) delivery.Subscription {
+	params := make([]*string, len(request.Params))
+	for i := range request.Params {
+		if cell := &request.Params[i]; !cell.Null {
+			params[i] = &cell.Text
+		}
+	}
+	return delivery.Subscription{ID: request.ID, SQL: request.SQL, Params: params, After: request.Position}
+}
+
+func (c *connection) unsubscribe(id uint32) {
+	c.mu.Lock()
+	live := c.subscriptions.remove(id)
+	c.mu.Unlock()
+	if live {
+		c.session.Unsubscribe(id)
+	}
+}
+
+func (c *connection) refresh(ctx context.Context, token string) error {
+	c.input.charge(c.input.requests, refreshCost)
+	who, err := c.acceptToken(ctx, token, false)
+	if err == nil {
+		c.session.Reidentify(who)
+	}
+	return err
+}
+
+// acknowledge only measures. A node keeps nothing for a client, which says where it is when it resumes.
+func (c *connection) acknowledge(applied lsn.Position) {
+	c.mu.Lock()
+	sent := c.encoder.Position
+	c.mu.Unlock()
+	if applied != 0 && applied <= sent {
+		c.gateway.metrics.clientLags.Observe(float64(sent - applied))
+	}
+}
+
+func (c *connection) pong() {
+	c.reply(protocol.AppendPong(newBatch(), c.gateway.clock(time.Now()), c.gateway.config.Ready()))
+}

@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/serve/protocol/encode"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+const (
+	// handshakeBytes bounds the HTTP request that opens a WebSocket, cookies included.
+	handshakeBytes = 64 << 10
+	// maxLifetime is the most of a token's life that a client is told of. It fits a JavaScript timer.
+	maxLifetime = 24 * 24 * time.Hour
+)
+
+var (
+	errOrigin       = ws.RejectConnectionError(ws.RejectionStatus(http.StatusForbidden), ws.RejectionReason("this origin is not allowed"))
+	errTokenTooLong = sqlerr.New(sqlerr.InvalidAuthorization, "invalid JWT: the limit is %d bytes", tokenBytes)
+)
+
+func (c *connection) upgrade() error {
+	if err := c.expectInput(c.gateway.config.Limits.Stall); err != nil {
+		return err
+	}
+	var request, response bytes.Buffer
+	_, err := ws.Upgrader{OnHeader: c.gateway.checkOrigin}.Upgrade(struct {
+		io.Reader
+		io.Writer
+	}{io.TeeReader(io.LimitReader(c.stream, handshakeBytes), &request), &response})
+	if c.gateway.config.HTTP != nil && isPlainHTTP(err) {
+		c.servePlain(request.Bytes())
+		return errEnded
+	}
+	if _, writeErr := response.WriteTo(c.stream); err != nil || writeErr != nil {
+		return cmp.Or(err, writeErr)
+	}
+	c.input = newInput(c)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.upgraded = true
+	return nil
+}
+
+func (g *Gateway) checkOrigin(header, origin []byte) error {
+	if len(g.config.Origins) == 0 || string(header) != "Origin" {
+		return nil
+	}
+	if slices.ContainsFunc(g.config.Origins, func(allowed string) bool { return strings.EqualFold(allowed, string(origin)) }) {
+		return nil
+	}
+	return errOrigin
+}
+
+// signIn opens the engine's session. It checks the token before it reads anything that is resumed,
+// so a stranger can make the node hold only a token's worth of memory.
+func (c *connection) signIn(ctx context.Context) error {
+	hello, err := c.readHello()
+	if err != nil {
+		return err
+	}
+	who, err := c.acceptToken(ctx, hello.Token, hello.History != 0)
+	if err != nil {
+		return err
+	}
+	c.subscriptions.bearer = c.subscriptions.latestBearer
+	options := delivery.Options{Merge: hello.Merge}
+	if hello.History != 0 {
+		if options.Resume, err = c.readResume(&hello); err != nil {
+			return err
+		}
+		c.gateway.metrics.resumed.Inc()
+	} else if hello.Resumes > 0 {
+		return protocol.Violation("a hello with no history resumes subscriptions")
+	}
+	session, err := c.gateway.config.Engine.Open(who, options, c)
+	if err == nil {
+		c.session = session
+	}
+	return err
+}
+
+// readHello answers the pings that come first, all within the deadline that upgrade set.
+func (c *connection) readHello() (protocol.Request, error) {
+	for {
+		request, err := c.input.next(tokenBytes)
+		switch {
+		case errors.Is(err, protocol.ErrTooLong):
+			return request, errTokenTooLong
+		case err != nil || request.Kind == protocol.RequestHello:
+			return request, err
+		case request.Kind != protocol.RequestPing:
+			return request, protocol.Violation("request %d came before the hello", request.Kind)
+		}
+		c.pong()
+	}
+}
+
+func (c *connection) acceptToken(ctx context.Context, token string, resumes bool) (delivery.Identity, error) {
+	if len(token) > tokenBytes {
+		return delivery.Identity{}, errTokenTooLong
+	}
+	grant, err := c.gateway.config.Verifier.Verify(ctx, token)
+	if err == nil {
+		err = c.chargeTo(grant.User, resumes)
+	}
+	if err != nil {
+		return delivery.Identity{}, err
+	}
+	var lifetime time.Duration
+	if !grant.Expires.IsZero() {
+		lifetime = min(max(time.Until(grant.Expires), time.Millisecond), maxLifetime)
+	}
+	c.mu.Lock()
+	c.expires, c.subscriptions.latestBearer = grant.Expires, bearerOf(grant.Identity)
+	c.mu.Unlock()
+	c.reply(protocol.AppendAccept(newBatch(), lifetime))
+	return grant.Identity, nil
+}
+
+// readResume reads what follows a hello. The engine does not know the connection yet, so nothing
+// else uses its encoder or its subscriptions.
+func (c *connection) readResume(hello *protocol.Request) (*delivery.Resume, error) {
+	c.encoder = encode.Encoder{History: hello.History, Position: hello.Position, CommitMicros: hello.CommitMicros}
+	resume := &delivery.Resume{History: hello.History, Position: hello.Position, CommitMicros: hello.CommitMicros}
+	for range hello.Resumes {
+		request, err := c.nextRequest(c.gateway.config.Limits.Stall)
+		if request.Kind != protocol.RequestResume {
+			return nil, cmp.Or(err, protocol.Violation("request %d came in place of a resume", request.Kind))
+		}
+		if admitted, err := c.admit(&request, err); err != nil {
+			return nil, err
+		} else if !admitted {
+			continue
+		}
+		reason, newToken := c.checkCursor(&request, hello.History, hello.Position)
+		resume.Reset = cmp.Or(resume.Reset, reason)
+		hash := request.Hash
+		resume.Subscriptions = append(resume.Subscriptions, delivery.Resumed{
+			Subscription: subscriptionOf(&request),
+			NewToken:     newToken,
+			Holds:        func(result *delivery.Result) bool { return encode.Hash(result) == hash },
+		})
+	}
+	return resume, nil
+}

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
+)
+
+const (
+	// fullBatchBytes is the size at which steps are sent without waiting for a flush.
+	fullBatchBytes = 16 << 10
+	// pooledBytes bounds the buffers that are kept for reuse.
+	pooledBytes = 4 * fullBatchBytes
+)
+
+// batches lends buffers from a connection's first step until its flush, so an idle one has none.
+var batches = sync.Pool{New: func() any { return new(newBatch()) }}
+
+func newBatch() []byte { return make([]byte, protocol.Headroom, 256) }
+
+// Step implements delivery.Sink.
+func (c *connection) Step(step *delivery.Step) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.tooFarBehind() {
+		c.endLocked(errSlow)
+	}
+	if c.ended {
+		return
+	}
+	batch := c.queue()
+	encoded, delivered, err := c.encoder.AppendStep(*batch, step, &c.subscriptions)
+	if err != nil {
+		slog.Error("ending a connection before a wrong step leaves", "error", err)
+		c.endLocked(errInternal)
+		return
+	}
+	*batch = encoded
+	c.gateway.metrics.delivered.Add(float64(delivered))
+	for i := range step.Resets {
+		c.gateway.metrics.resets.WithLabelValues(string(step.Resets[i].Reason)).Inc()
+	}
+	for _, end := range step.Ends {
+		c.subscriptions.remove(end.ID)
+	}
+	if len(encoded) >= fullBatchBytes {
+		c.flush(step.History, step.Position, step.CommitMicros)
+	}
+}
+
+func (c *connection) tooFarBehind() bool {
+	limits, backlog := &c.gateway.config.Limits, c.socket.backlog.Load()
+	return backlog > int64(limits.BacklogBytes) ||
+		backlog > smallBacklogBytes && c.gateway.backlogBytes.Load() > int64(limits.NodeBacklogBytes)
+}
+
+// Flush implements delivery.Sink.
+func (c *connection) Flush(history lsn.History, position lsn.Position, commitMicros int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.ended {
+		c.flush(history, position, commitMicros)
+	}
+}
+
+// Backlog implements delivery.Sink.
+func (c *connection) Backlog() int { return int(c.socket.backlog.Load()) }
+
+// Drain implements delivery.Sink.
+func (c *connection) Drain(ctx context.Context) error {
+	c.mu.Lock()
+	ended := c.ended
+	c.mu.Unlock()
+	if ended {
+		return errEnded
+	}
+	return c.socket.waitSmall(ctx)
+}
+
+// Refuse implements delivery.Sink.
+func (c *connection) Refuse(refusal *delivery.Refusal) { c.end(refusal) }
+
+// reply sends a record that has no place among the steps, ahead of any that are queued.
+func (c *connection) reply(batch []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.ended {
+		c.send(batch)
+	}
+}
+
+// The methods from here on need mu.
+
+func (c *connection) queue() *[]byte {
+	if c.queued == nil {
+		c.queued = batches.Get().(*[]byte)
+	}
+	return c.queued
+}
+
+func (c *connection) flush(history lsn.History, position lsn.Position, commitMicros int64) {
+	batch, freshAsOf := c.queue(), c.gateway.config.FreshAsOf(history, position)
+	*batch = c.encoder.AppendProgress(*batch, history, position, commitMicros, c.gateway.clock(freshAsOf))
+	c.send(*batch)
+	c.releaseQueued()
+}
+
+// send checks the token itself, because the reader's deadline may fire late.
+func (c *connection) send(batch []byte) {
+	if c.expired() {
+		c.endLocked(errExpired)
+	} else if err := protocol.WriteBatch(c.stream, batch); err != nil {
+		c.endLocked(err)
+	}
+}
+
+func (c *connection) releaseQueued() {
+	if c.queued != nil && cap(*c.queued) <= pooledBytes {
+		*c.queued = (*c.queued)[:protocol.Headroom]
+		batches.Put(c.queued)
+	}
+	c.queued = nil
+}

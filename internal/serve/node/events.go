@@ -1,0 +1,110 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/serve/watch"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+var errConnectionEnded = &client.Error{Code: string(codeCannotConnectNow), Message: "this node is stopping or is not up to date with the database: ask again"}
+
+// serveEvents streams one query's results as server-sent events, for trying a query with curl.
+//
+// It is an ordinary client of this node's own gateway. That costs two more sockets, and leaves
+// tokens, quotas, limits and staleness with the one implementation that they have.
+func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
+	config, query, err := n.readSubscription(r)
+	if err != nil {
+		writeFailure(w, err)
+		return
+	}
+	dialed := false
+	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		// Going on elsewhere is for the caller, whose connection is to this node alone. An error with
+		// no time to retry makes the client give up, and is the last event.
+		if dialed {
+			return nil, errConnectionEnded
+		}
+		dialed = true
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	_ = watch.Run(r.Context(), config, query, &eventStream{response: w, lines: watch.NewJSON(w)}) // The stream has had any error.
+}
+
+func (n *node) readSubscription(r *http.Request) (config client.Config, query client.Query, err error) {
+	bad := func(format string, args ...any) error { return sqlerr.New(sqlerr.ProtocolViolation, format, args...) }
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || token == "" {
+		return config, query, sqlerr.New(sqlerr.InvalidAuthorization, "send the user's token in the header Authorization: Bearer JWT")
+	}
+	// The gateway checks the token too, but a stranger must not make the node hold a form of megabytes.
+	token = strings.TrimSpace(token)
+	if _, err := n.verifier.Verify(r.Context(), token); err != nil {
+		return config, query, err
+	}
+	if err := r.ParseForm(); err != nil {
+		return config, query, bad("%v: encode each value, as curl's --data-urlencode does", err)
+	}
+	config = client.Config{URLs: []string{"ws://" + n.clientAddress}, Token: token}
+	if n.config.TLSCert != "" {
+		// The other end is this process's own listener, and the certificate need not name its address.
+		config.URLs[0], config.TLS = "wss://"+n.clientAddress, &tls.Config{InsecureSkipVerify: true}
+	}
+	for name, values := range r.Form {
+		switch name {
+		case "sql":
+			query.SQL = values[0]
+		case "param":
+			for _, value := range values {
+				query.Params = append(query.Params, client.Text(value))
+			}
+		case "after":
+			if err := query.After.UnmarshalText([]byte(values[0])); err != nil {
+				return config, query, bad("after: %v", err)
+			}
+		case "merge":
+			if config.Merge, err = strconv.ParseBool(values[0]); err != nil {
+				return config, query, bad("merge is %q, and must be true or false", values[0])
+			}
+		default:
+			return config, query, bad("%q is none of sql, param, after and merge", name)
+		}
+	}
+	if len(r.Form["sql"]) != 1 {
+		return config, query, bad("give one query, as sql")
+	}
+	return config, query, nil
+}
+
+// eventStream holds its headers back until the first event, so that an error gets its HTTP status.
+type eventStream struct {
+	response http.ResponseWriter
+	lines    watch.View
+	started  bool
+}
+
+func (s *eventStream) Show(event *watch.Event) error {
+	if !s.started && event.Err != nil {
+		writeFailure(s.response, sqlerr.New(sqlerr.Code(event.Err.Code), "%s", event.Err.Message))
+		return nil
+	}
+	if !s.started {
+		s.started = true
+		s.response.Header().Set("Content-Type", "text/event-stream")
+		s.response.Header().Set("Cache-Control", "no-store")
+		s.response.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold events back.
+	}
+	fmt.Fprintf(s.response, "event: %s\ndata: ", event.Kind)
+	err := s.lines.Show(event)
+	fmt.Fprintln(s.response)
+	return cmp.Or(err, http.NewResponseController(s.response).Flush())
+}

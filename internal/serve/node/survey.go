@@ -1,0 +1,135 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/serve/node/status"
+)
+
+const (
+	// reportTimeout is how long a peer has to report, and surveyLife how long the reports are reused,
+	// so that any number of dashboards cost the cluster no more than one.
+	reportTimeout = 2 * time.Second
+	surveyLife    = 500 * time.Millisecond
+)
+
+// question is what one node asks another for an operator. The empty one asks for a status.Report.
+type question struct {
+	// Explain asks for an explanation, if the user has a connection there.
+	Explain *ExplainRequest `json:"explain,omitempty"`
+}
+
+// answer is the cluster's Config.Answer.
+func (n *node) answer(ctx context.Context, text []byte) []byte {
+	// The admin address survives a fault in a report, and a node that is asked through it must too.
+	defer func() {
+		if v := recover(); v != nil {
+			slog.Error("answering a peer hit an internal error; please report it", "panic", v, "stack", string(debug.Stack()))
+		}
+	}()
+	select {
+	case <-n.started:
+	case <-ctx.Done():
+		return nil
+	}
+	var q question
+	var answer any
+	switch {
+	case json.Unmarshal(text, &q) != nil:
+	case q.Explain == nil:
+		answer = n.report()
+	default:
+		answer = n.explainIfConnected(ctx, q.Explain)
+	}
+	text, _ = json.Marshal(answer) // An empty answer counts as none.
+	return text
+}
+
+// askPeers puts a question to every live peer at once, and gives the answers by address.
+func askPeers[T any](ctx context.Context, n *node, q question) map[string]T {
+	text, _ := json.Marshal(q) // It holds only strings.
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	answers := map[string]T{}
+	for _, peer := range n.member.Status().Peers {
+		if !peer.Live {
+			continue
+		}
+		asking.Go(func() {
+			var answer *T
+			reply, err := n.member.Ask(ctx, peer.Address, text)
+			if err == nil {
+				err = json.Unmarshal(reply, &answer)
+			}
+			if err != nil {
+				slog.Debug("a peer did not answer", "peer", peer.Address, "error", err)
+			} else if answer != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[peer.Address] = *answer
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+func (n *node) state() status.State {
+	select {
+	case <-n.stopping:
+		return status.Draining
+	default:
+	}
+	if !n.member.Ready() {
+		return status.Behind
+	}
+	return status.Ready
+}
+
+func (n *node) report() status.Report {
+	var queries []status.Query
+	for _, cost := range n.engine.Costs() {
+		queries = append(queries, status.Query(cost))
+	}
+	view := n.member.Status()
+	return n.recorder.Report(status.Node{
+		Address: view.Address, State: n.state(), Role: view.Role, Upstream: view.Upstream, Version: n.config.Version,
+		History: view.History, Position: view.Applied,
+	}, queries)
+}
+
+// lastSurvey is the latest description of the cluster. Its lock is held while a new one is made.
+type lastSurvey struct {
+	sync.Mutex
+	cluster *status.Cluster
+	at      time.Time
+}
+
+// survey describes the whole cluster, as far as this node can reach it.
+func (n *node) survey() *status.Cluster {
+	last := &n.lastSurvey
+	last.Lock()
+	defer last.Unlock()
+	if time.Since(last.at) < surveyLife {
+		return last.cluster
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
+	defer cancel()
+	peers := n.member.Status().Peers
+	answers := askPeers[status.Report](ctx, n, question{})
+	reports := []status.Report{n.report()}
+	for _, peer := range peers {
+		report, answered := answers[peer.Address]
+		if !answered {
+			report.Node = status.Node{Address: peer.Address, State: status.Down, History: peer.History, Position: peer.Head}
+		}
+		reports = append(reports, report)
+	}
+	last.cluster, last.at = status.Merge(reports), time.Now()
+	return last.cluster
+}

@@ -1,0 +1,98 @@
+package encode
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// Hash equals protocol.Hash of what a client holds after a reset to this result.
+func Hash(result *delivery.Result) uint32 {
+	return crc32.ChecksumIEEE(appendResult(nil, result))
+}
+
+func appendResult(dst []byte, result *delivery.Result) []byte {
+	dst = appendCount(dst, len(result.Columns))
+	for _, column := range result.Columns {
+		dst = protocol.AppendColumn(dst, protocol.Column{Name: column.Name, Type: column.Type.String()})
+	}
+	// Stored sizes are near enough to spare a large result most of its copies as it grows.
+	size := 0
+	for _, row := range result.Rows {
+		for _, column := range result.Output {
+			size += 1 + len(row.Cell(column))
+		}
+	}
+	dst = appendCount(slices.Grow(dst, size), len(result.Rows))
+	for _, row := range result.Rows {
+		dst = appendRow(dst, row, result.Output)
+	}
+	return dst
+}
+
+// appendUpdate appends nothing if no edit shows.
+func appendUpdate(dst []byte, update *delivery.Update) []byte {
+	start := len(dst)
+	dst = appendItem(dst, protocol.ItemUpdate, update.ID)
+	edits := len(dst)
+	for i := range update.Edits {
+		switch edit := &update.Edits[i]; {
+		case edit.Old == "":
+			dst = appendRow(appendCount(append(dst, byte(protocol.EditInsert)), edit.To), edit.New, update.Output)
+		case edit.New == "":
+			dst = appendCount(append(dst, byte(protocol.EditRemove)), edit.From)
+		default:
+			dst = appendChange(dst, edit, update.Output)
+		}
+	}
+	if len(dst) == edits {
+		return dst[:start]
+	}
+	return append(dst, protocol.EndOfList)
+}
+
+func appendChange(dst []byte, edit *delivery.Edit, output []int) []byte {
+	start := len(dst)
+	dst = appendCount(appendCount(append(dst, byte(protocol.EditChange)), edit.From), edit.To)
+	cells := len(dst)
+	for i, column := range output {
+		if edit.Old.Cell(column) != edit.New.Cell(column) {
+			dst = appendCell(appendCount(dst, i+1), edit.New.Value(column))
+		}
+	}
+	if len(dst) == cells && edit.From == edit.To {
+		return dst[:start]
+	}
+	return append(dst, protocol.EndOfList)
+}
+
+func appendRow(dst []byte, row value.Row, output []int) []byte {
+	dst = appendCount(dst, len(output))
+	for _, column := range output {
+		dst = appendCell(dst, row.Value(column))
+	}
+	return dst
+}
+
+// appendCell prints a value in place. It leaves one byte for the length, and makes room afterwards
+// in the rare case that it needs more.
+func appendCell(dst []byte, v value.Value) []byte {
+	start := len(dst)
+	if dst = append(dst, 0); v.IsNull() {
+		return dst
+	}
+	dst = value.AppendText(dst, v)
+	var scratch [binary.MaxVarintLen64]byte
+	length := appendCount(scratch[:0], len(dst)-start)
+	if len(length) == 1 {
+		dst[start] = length[0]
+		return dst
+	}
+	return slices.Replace(dst, start, start+1, length...)
+}
+
+func appendCount(dst []byte, n int) []byte { return binary.AppendUvarint(dst, uint64(n)) }

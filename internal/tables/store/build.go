@@ -1,0 +1,188 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/store/tree"
+)
+
+const (
+	// inlineRows is the size of table up to which Apply builds a catalog's new index itself.
+	inlineRows = 4096
+	// A build catches up beside the writer until it has missed at most lastEdits.
+	lastEdits = 512
+	// The size of an entry is estimated as entryBytes more than the mean key of sampleRows.
+	sampleRows = 256
+	entryBytes = 10
+)
+
+// build is an index in the making. It is filled as of one position, while the writer collects the
+// edits of later commits.
+type build struct {
+	index  *index
+	done   chan struct{}
+	missed []tree.Entry // guarded by the writer's lock
+}
+
+// followCatalog drops and builds indexes for a schema that is about to be committed.
+func (s *Store) followCatalog(before, after *schema) {
+	for id, v := range after.views {
+		old := before.views[id]
+		v.dropIndexes(func(ix *index) bool {
+			return !v.canKeep(ix) || old != nil && old.declares(ix.columns) && !v.declares(ix.columns)
+		})
+		if v.building != nil && !v.canKeep(v.building.index) {
+			v.building = nil
+		}
+		for _, columns := range v.declared {
+			switch {
+			case v.hasIndex(columns):
+			case v.rows.Load() <= inlineRows:
+				ix := newIndex(v, columns)
+				ix.fill(v, s.horizon, s.Head())
+				v.addIndex(ix)
+			default:
+				v.advising.Lock()
+				s.startBuild(v, columns, nil)
+				v.advising.Unlock()
+			}
+		}
+	}
+}
+
+func (t *table) hasIndex(columns []value.Order) bool {
+	return slices.ContainsFunc(t.indexList(), func(ix *index) bool { return slices.Equal(ix.columns, columns) })
+}
+
+func (t *table) addIndex(ix *index) {
+	if !t.hasIndex(ix.columns) {
+		indexes := append(slices.Clone(t.indexList()), ix)
+		t.indexes.Store(&indexes)
+	}
+}
+
+// startBuild has an index built in the background, unless that is under way. v.advising is held.
+func (s *Store) startBuild(v *view, columns []value.Order, derived *access.Derived) (done <-chan struct{}) {
+	for _, b := range v.builds {
+		if slices.Equal(b.index.columns, columns) {
+			return b.done
+		}
+	}
+	b := &build{index: newIndex(v, columns), done: make(chan struct{})}
+	b.index.derive(derived)
+	v.builds = append(v.builds, b)
+	go func() {
+		s.run(b, v)
+		v.advising.Lock()
+		defer v.advising.Unlock()
+		v.builds = slices.DeleteFunc(v.builds, func(other *build) bool { return other == b })
+		close(b.done)
+	}()
+	return b.done
+}
+
+func (s *Store) run(b *build, v *view) {
+	s.builder.Lock()
+	defer s.builder.Unlock()
+	v, pin, at := s.admit(b, v)
+	if pin == nil {
+		return
+	}
+	defer pin.Release()
+	b.index.fill(v, pin.Position(), at)
+	for missed := s.finish(b, v, pin); missed != nil; missed = s.finish(b, v, pin) {
+		tree.Sort(missed)
+		b.index.tree.Apply(missed, pin.Position())
+	}
+}
+
+// admit starts collecting edits for a build. It gives the table's current view, a pin on the
+// horizon and the head. The pin is nil if the index is no longer possible or has no room.
+func (s *Store) admit(b *build, asked *view) (*view, *Pin, lsn.Position) {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	v := s.schema.Load().views[asked.definition.ID]
+	if v == nil || v.table != asked.table || !v.canKeep(b.index) || v.hasIndex(b.index.columns) {
+		return nil, nil, 0
+	}
+	if !v.declares(b.index.columns) {
+		if b.index.measure(v, s.Head()); !s.hasRoom(v, b.index) {
+			if s.dropIdleIndexes(crowdedSeconds); !s.hasRoom(v, b.index) {
+				return nil, nil, 0
+			}
+		}
+	}
+	v.building = b
+	s.pinning.Lock()
+	defer s.pinning.Unlock()
+	return v, s.addPin(s.horizon), s.Head()
+}
+
+// finish publishes the index, unless it has missed many edits. Then it gives those.
+func (s *Store) finish(b *build, v *view, pin *Pin) (missed []tree.Entry) {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	if v.building != b {
+		return nil
+	}
+	if missed, b.missed = b.missed, nil; len(missed) > lastEdits {
+		return missed
+	}
+	tree.Sort(missed)
+	b.index.tree.Apply(missed, pin.Position())
+	b.index.usedAt.Store(s.seconds.Load())
+	v.building = nil
+	v.addIndex(b.index)
+	return nil
+}
+
+func (ix *index) measure(v *view, at lsn.Position) {
+	var keys []byte
+	rows := 0
+	v.each(at, func(row value.Row) bool {
+		keys, rows = ix.appendColumns(keys, v, row), rows+1
+		return rows < sampleRows
+	})
+	ix.rowBytes = int64(entryBytes + len(keys)/max(rows, 1))
+}
+
+// fill gives an empty index the entries for every position from horizon to at.
+func (ix *index) fill(v *view, horizon, at lsn.Position) {
+	lives := make([]life, 0, v.rows.Load())
+	v.primary.tree.Entries(horizon, func(e tree.Entry) {
+		if e.End > at {
+			e.End = tree.Live
+		}
+		if e.Begin <= at {
+			lives = append(lives, life{e.Slot, e.End})
+		}
+	})
+	entries := gather(len(lives), lives, &batch{}, func(lives []life, b *batch, i int) { ix.addHistory(b, v, lives[i], horizon, at) })
+	tree.Sort(entries)
+	ix.tree.Apply(entries, horizon)
+}
+
+// life is a row's slot, and the position at which the row was deleted.
+type life struct {
+	slot uint32
+	end  lsn.Position
+}
+
+// addHistory adds an entry for each run of a row's versions that have one key.
+func (ix *index) addHistory(b *batch, v *view, l life, horizon, at lsn.Position) {
+	first := len(b.entries)
+	for version, end := v.version(l.slot, at), l.end; ; version, end = v.versions.at(version.older), version.begin() {
+		key := ix.key(b, v, v.stored(version), l.slot)
+		if last := len(b.entries) - 1; last >= first && b.entries[last].Key == key {
+			b.entries[last].Begin, b.text = version.begin(), b.text[:len(b.text)-len(key)]
+		} else {
+			b.entries = append(b.entries, tree.Entry{Key: key, Slot: l.slot, Begin: version.begin(), End: end})
+		}
+		if version.begin() <= horizon || version.older == none {
+			return
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/store/tree"
+)
+
+// schema is the catalog and the set of tables from one position on. A truncated table, or one
+// whose key changed, is a new table in a new schema, and the old one stays as it was.
+type schema struct {
+	since   lsn.Position
+	catalog *catalog.Catalog
+	views   map[catalog.TableID]*view
+	older   atomic.Pointer[schema]
+}
+
+// view is a table as one catalog describes it. Stored rows are not rewritten when columns come and
+// go, so they may be too short, or hold values in dropped columns.
+type view struct {
+	*table
+	definition *catalog.Table
+	// missing has, for each column, the value of rows that are too short for it.
+	missing []value.Value
+	dropped []int
+	// declared lists the columns of each index that the catalog asks for, besides the key.
+	declared [][]value.Order
+}
+
+// newView describes a table. It carries on the rows of old, unless that is nil or identifies them
+// by other columns.
+func newView(definition *catalog.Table, old *view) (*view, error) {
+	v := &view{definition: definition, missing: make([]value.Value, len(definition.Columns))}
+	if old != nil && len(old.missing) > len(v.missing) {
+		return nil, fmt.Errorf("table %s has fewer columns than it had", definition.Name)
+	}
+	if slices.ContainsFunc(definition.Key, v.lacks) {
+		return nil, fmt.Errorf("the key of table %s names a column that it lacks", definition.Name)
+	}
+	for i, column := range definition.Columns {
+		var err error
+		switch {
+		case column.Dropped:
+			v.dropped = append(v.dropped, i)
+		case old != nil && i < len(old.missing):
+			// PostgreSQL forgets the value when it rewrites a table, which sends no rows.
+			v.missing[i] = old.missing[i]
+		case column.Missing != nil:
+			if v.missing[i], err = value.Parse(column.Type, *column.Missing); err != nil {
+				return nil, fmt.Errorf("the default of %s.%s: %w", definition.Name, column.Name, err)
+			}
+		}
+	}
+	v.declareIndexes()
+	if old != nil && slices.Equal(old.definition.Key, definition.Key) && v.supports(old.primary) {
+		v.table = old.table
+	} else {
+		v.table = newTable(v)
+	}
+	return v, nil
+}
+
+func (v *view) declareIndexes() {
+	key := v.complete(nil)
+	for _, declared := range v.definition.Indexes {
+		if declared.Where != "" || slices.ContainsFunc(declared.Columns, v.lacksKey) {
+			continue
+		}
+		if columns := v.complete(declared.Columns); !slices.Equal(columns, key) && !v.declares(columns) {
+			v.declared = append(v.declared, columns)
+		}
+	}
+}
+
+// complete ends an index's columns with the table's key, which makes its entries unique.
+// It names each column once.
+func (v *view) complete(columns []value.Order) []value.Order {
+	columns = slices.Clone(columns)
+	for _, column := range v.definition.Key {
+		columns = append(columns, value.Order{Column: column})
+	}
+	var distinct []value.Order
+	for _, key := range columns {
+		if keyOn(distinct, key.Column) < 0 {
+			distinct = append(distinct, key)
+		}
+	}
+	return distinct
+}
+
+// keyOn finds the first key of an order that sorts by a column, or gives -1.
+func keyOn(order []value.Order, column int) int {
+	return slices.IndexFunc(order, func(key value.Order) bool { return key.Column == column })
+}
+
+func (v *view) declares(columns []value.Order) bool {
+	return slices.ContainsFunc(v.declared, func(declared []value.Order) bool { return slices.Equal(declared, columns) })
+}
+
+// automatic lists the indexes that exist only because reads wanted them.
+func (v *view) automatic() []*index {
+	return slices.DeleteFunc(slices.Clone(v.indexList()[1:]), func(ix *index) bool { return v.declares(ix.columns) })
+}
+
+func (v *view) lacks(column int) bool {
+	return column < 0 || column >= len(v.missing) || v.definition.Columns[column].Dropped
+}
+
+func (v *view) lacksKey(key value.Order) bool { return v.lacks(key.Column) }
+
+// supports reports whether every column of an index still exists.
+func (v *view) supports(ix *index) bool {
+	return !slices.ContainsFunc(ix.columns, v.lacksKey) && !slices.ContainsFunc(ix.hashed, v.lacks)
+}
+
+// emptied is the view after a TRUNCATE.
+func (v *view) emptied() *view {
+	empty := *v
+	empty.table = newTable(v)
+	return &empty
+}
+
+// sameShape reports whether two views give the same rows.
+func (v *view) sameShape(other *view) bool {
+	if !v.definition.Queried() || !other.definition.Queried() {
+		return v.definition.Queried() == other.definition.Queried()
+	}
+	return v.table == other.table && slices.EqualFunc(v.definition.Columns, other.definition.Columns,
+		func(a, b *catalog.Column) bool { return a.Dropped == b.Dropped && a.Type == b.Type })
+}
+
+// value reads a column that exists from a stored row.
+func (v *view) value(row value.Row, column int) value.Value {
+	if column >= row.Len() {
+		return v.missing[column]
+	}
+	return row.Value(column)
+}
+
+// fits reports whether a row has a value for every column, with NULL in the dropped ones.
+func (v *view) fits(row value.Row) bool {
+	fits := row.Len() == len(v.missing)
+	for _, column := range v.dropped {
+		fits = fits && row.Cell(column) == ""
+	}
+	return fits
+}
+
+// fit gives the row as it fits. That is the same string unless the table's columns have changed.
+func (v *view) fit(row value.Row) value.Row {
+	if v.fits(row) {
+		return row
+	}
+	var scratch [32]value.Value
+	values := append(row.AppendValues(scratch[:0]), v.missing[row.Len():]...)
+	for _, column := range v.dropped {
+		values[column] = value.Null
+	}
+	return value.NewRow(values...)
+}
+
+// row is the row in a slot at a position at which an index shows it.
+func (v *view) row(slot uint32, at lsn.Position) value.Row {
+	return v.fit(v.stored(v.version(slot, at)))
+}
+
+// each calls yield with every row at a position, until it returns false.
+func (v *view) each(at lsn.Position, yield func(value.Row) bool) {
+	var cursor tree.Cursor
+	defer cursor.Close()
+	cursor.Seek(v.primary.tree, "", string([]byte{pastAll}), at, false)
+	for slot, found := cursor.Next(); found && yield(v.row(slot, at)); {
+		slot, found = cursor.Next()
+	}
+}

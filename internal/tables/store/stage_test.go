@@ -1,0 +1,83 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// Whatever happens between Stage and Apply, a staged entry does what it would have done unstaged.
+func TestStagingChangesNoOutcome(t *testing.T) {
+	later := func(n int) entry.Op { // Only the key and one column are sent.
+		values := slices.Repeat([]value.Value{value.Unchanged}, jobColumns)
+		values[id], values[due] = value.Int(int64(n)), value.Int(99)
+		return update(value.NewRow(values...))
+	}
+	remove := func(n int) entry.Op { return entry.Op{Kind: entry.Delete, Table: jobs, Old: job(n, "", 0)} }
+	insert := func(n int) entry.Op { return entry.Op{Kind: entry.Insert, Table: jobs, New: job(n, "open", 5)} }
+	byAssignee := &access.Request{Table: jobs, Ranges: allJobs.Ranges, Order: jobsCatalog().Tables[0].Indexes[1].Columns}
+	for name, c := range map[string]struct {
+		first, between, second []entry.Op
+		guessed                bool
+	}{
+		"nothing between":            {[]entry.Op{later(1), remove(2)}, nil, []entry.Op{later(3)}, true},
+		"a row is changed":           {[]entry.Op{later(1)}, []entry.Op{update(job(1, "started", 1))}, []entry.Op{later(3)}, true},
+		"a row is made as it'll be":  {[]entry.Op{later(1)}, []entry.Op{later(1)}, []entry.Op{later(3)}, true},
+		"a row comes later":          {[]entry.Op{later(100)}, []entry.Op{insert(100)}, []entry.Op{later(3)}, true},
+		"a row is replaced":          {[]entry.Op{later(1)}, []entry.Op{remove(1), insert(100), insert(1)}, []entry.Op{later(3)}, true},
+		"the table is emptied":       {[]entry.Op{later(1)}, []entry.Op{{Kind: entry.Truncate, Table: jobs}, insert(1), insert(3)}, []entry.Op{later(3)}, true},
+		"a row is gone":              {[]entry.Op{later(1)}, []entry.Op{remove(1)}, []entry.Op{later(3)}, false},
+		"a row comes twice":          {[]entry.Op{update(job(1, "started", 1))}, nil, []entry.Op{later(1)}, false},
+		"twice, and changed between": {[]entry.Op{update(job(1, "started", 1))}, []entry.Op{update(job(1, "done", 2))}, []entry.Op{later(1)}, false},
+		"an insert":                  {[]entry.Op{later(1)}, nil, []entry.Op{insert(100)}, false},
+		"an insert that sorts first": {[]entry.Op{later(1)}, nil, []entry.Op{insert(-1)}, false},
+		"a delete, then an insert":   {[]entry.Op{remove(1)}, nil, []entry.Op{insert(-1)}, false},
+		"a delete that sorts first":  {[]entry.Op{later(5), remove(2)}, nil, []entry.Op{insert(100)}, false},
+		"it truncates":               {[]entry.Op{later(1)}, nil, []entry.Op{{Kind: entry.Truncate, Table: jobs}, insert(1)}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run := func(stage func(*Store, *entry.Part)) (rows []value.Row, changes []entry.TableChange, failed bool) {
+				s, parts := seeded(t, 10, time.Second), []*entry.Part{entry.NewPart(c.first), entry.NewPart(c.second)}
+				stage(s, parts[0])
+				commit(t, s, c.between...)
+				stage(s, parts[1])
+				got, err := s.Apply(&entry.Entry{Position: s.Head() + 1, Ops: slices.Concat(c.first, c.second), Parts: parts})
+				slices.SortFunc(got.Changes, func(a, b entry.TableChange) int { return cmp.Compare(a.Old+a.New, b.Old+b.New) })
+				head := s.PinHead().Snapshot()
+				return append(readAll(t, head, allJobs), readAll(t, head, byAssignee)...), got.Changes, err != nil
+			}
+			wantRows, wantChanges, wantFailed := run(func(*Store, *entry.Part) {})
+			var last *Store
+			rows, changes, failed := run(func(s *Store, part *entry.Part) {
+				s.Stage([]*entry.Part{part})
+				last, s.tx.sides = s, nil
+			})
+			if !slices.Equal(rows, wantRows) || !slices.Equal(changes, wantChanges) || failed != wantFailed {
+				t.Errorf("staged, it gave %v (failed: %v), and otherwise %v (%v)", changes, failed, wantChanges, wantFailed)
+			}
+			if guessed := cap(last.tx.sides) == 0; guessed != c.guessed { // Only netKeyed needs sides.
+				t.Errorf("guesses were used: %v", guessed)
+			}
+		})
+	}
+}
+
+// Guesses point into slabs and tables, and a transaction that is rolled back never uses them.
+func TestTheGuessesOfATransactionThatNeverCommitsAreDropped(t *testing.T) {
+	s := seeded(t, 10, time.Second)
+	stage := func(n int) { s.Stage([]*entry.Part{entry.NewPart([]entry.Op{update(job(n, "started", 1))})}) }
+	stage(1)
+	commitAt(t, s, 2, stagedSeconds*time.Second)
+	stage(2)
+	if commitAt(t, s, 3, 2*stagedSeconds*time.Second); len(s.tx.stage.guesses) != 2 {
+		t.Errorf("a transaction that is still arriving has guesses for %d of 2 parts", len(s.tx.stage.guesses))
+	}
+	if commitAt(t, s, 4, 3*stagedSeconds*time.Second); s.tx.stage.guesses != nil {
+		t.Error("the guesses are kept")
+	}
+}

@@ -1,0 +1,106 @@
+// Package store holds tables in memory, readable at every recent commit.
+//
+// One writer applies transactions. Readers take no lock: each reads at a position that was
+// complete before it began, and the writer only adds what later positions see. A row has a slot,
+// which leads to its versions, newest first. Indexes map keys to slots, and their entries carry the
+// interval in which the row had that key, so an update touches only indexes whose keys it changes.
+//
+// Rows lie in shared slabs. One that a read or a commit gives out is good for ever, but whoever
+// keeps it for long must copy it, or it keeps its whole slab alive.
+//
+// The horizon is the oldest position that can be read. Pins and Options.Retain hold it back, and
+// what only older positions could see is reused.
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// Options configure a Store.
+type Options struct {
+	// Retain is how far back, by commit time, positions stay readable without a pin.
+	Retain time.Duration
+}
+
+// Store is a database's tables and catalog over a range of positions.
+type Store struct {
+	head      atomic.Uint64
+	nowMicros atomic.Int64
+	schema    atomic.Pointer[schema] // the newest
+	// seconds is history's clock, for readers to mark the indexes that they use.
+	seconds atomic.Int64
+
+	pinning sync.Mutex
+	pins    map[*Pin]struct{}
+	horizon lsn.Position // changes under both pinning and writer
+
+	// writer is held for a whole Apply, and briefly by the builder of an index.
+	writer     sync.Mutex
+	history    history
+	tx         transaction
+	prefetcher prefetcher
+	wasteBytes int // a field so that tests can move rows all the time
+	// builder admits one background build at a time, which bounds their working memory.
+	builder sync.Mutex
+}
+
+// New makes a store without tables, at position 0.
+func New(options Options) *Store {
+	return newStore(&schema{catalog: &catalog.Catalog{Version: catalog.Version}}, 0, options)
+}
+
+func newStore(first *schema, nowMicros int64, options Options) *Store {
+	s := &Store{
+		pins:       map[*Pin]struct{}{},
+		horizon:    first.since,
+		wasteBytes: wasteBytes,
+		history:    history{retainMicros: options.Retain.Microseconds(), base: mark{position: first.since, nowMicros: nowMicros}},
+	}
+	s.schema.Store(first)
+	s.nowMicros.Store(nowMicros)
+	s.head.Store(uint64(first.since))
+	return s
+}
+
+// Head is the position of the last commit.
+func (s *Store) Head() lsn.Position { return lsn.Position(s.head.Load()) }
+
+// NowMicros is the last commit's NowMicros. It is 0 in a first copy, until a commit follows.
+func (s *Store) NowMicros() int64 { return s.nowMicros.Load() }
+
+// nowAt is the NowMicros of a pinned position. It waits for the writer.
+func (s *Store) nowAt(p lsn.Position) int64 {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	return s.history.last(func(m mark) bool { return m.position <= p }).nowMicros
+}
+
+// Oldest is the least position that Pin accepts now.
+func (s *Store) Oldest() lsn.Position {
+	s.pinning.Lock()
+	defer s.pinning.Unlock()
+	return s.horizon
+}
+
+// Stats describes the tables at about the head.
+type Stats struct {
+	Rows, RowBytes int64
+	// Indexes counts all indexes, and AutomaticIndexes those that the catalog does not ask for.
+	Indexes, AutomaticIndexes int
+}
+
+// Stats never waits for the writer.
+func (s *Store) Stats() (stats Stats) {
+	for _, v := range s.schema.Load().views {
+		stats.Rows += v.rows.Load()
+		stats.RowBytes += v.rowBytes.Load()
+		stats.Indexes += len(v.indexList())
+		stats.AutomaticIndexes += len(v.automatic())
+	}
+	return stats
+}

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/store/tree"
+)
+
+// table holds the versions of rows and the indexes over them.
+type table struct {
+	primary *index
+	// indexes starts with primary. Each covers every position from the horizon on, and leaves the
+	// list before the first commit that it misses.
+	indexes atomic.Pointer[[]*index]
+	// slots holds the number of each row's newest version.
+	slots    pool[atomic.Uint32]
+	versions pool[version]
+	slabs    slabs
+
+	rows, rowBytes atomic.Int64
+
+	// These belong to the writer.
+	retired  queue[retirement]
+	building *build
+
+	advising sync.Mutex
+	waste    map[string]int // rows examined in vain, by the index that would have spared them
+	builds   []*build       // asked for and not done
+}
+
+// change is the net effect of a transaction on a row. Both rows fit the view. Old is empty for an
+// insert, which gets its slot when it is written, and new for a delete.
+type change struct {
+	old, new               value.Row
+	slot                   uint32
+	oldVersion, newVersion uint32
+	oldPlace, newPlace     place
+	// same spares each index a look at both rows of an update. It is empty for other changes.
+	same entry.ColumnSet
+}
+
+func newTable(v *view) *table {
+	t := &table{primary: newPrimary(v)}
+	indexes := []*index{t.primary}
+	for _, columns := range v.declared {
+		indexes = append(indexes, newIndex(v, columns))
+	}
+	t.indexes.Store(&indexes)
+	return t
+}
+
+func (t *table) indexList() []*index { return *t.indexes.Load() }
+
+// write makes changes visible to positions from at on.
+func (v *view) write(changes []change, at, horizon lsn.Position, scratch *batch) {
+	v.writeVersions(changes, at, horizon)
+	for _, ix := range v.indexList() {
+		edits := ix.edits(v, changes, at, scratch)
+		tree.Sort(edits)
+		ix.tree.Apply(edits, horizon)
+	}
+	if b := v.building; b != nil {
+		b.missed = append(b.missed, b.index.edits(v, changes, at, &batch{})...)
+	}
+}
