@@ -53,26 +53,6 @@ type Trigger struct {
 	Snapshot string `json:"snapshot,omitempty"`
 }
 
-// Setting is the value that every session starts with. It is withheld if it may be a secret.
-type Setting struct {
-	Value    string `json:"value,omitempty"`
-	Withheld bool   `json:"withheld,omitempty"`
-}
-
-// Operator is a user's operator. Left is zero for a prefix operator.
-type Operator struct {
-	Schema string     `json:"schema"`
-	Name   string     `json:"name"`
-	Left   value.Type `json:"left,omitzero"`
-	Right  value.Type `json:"right"`
-}
-
-// Cast is a cast that calls a user's function.
-type Cast struct {
-	From value.Type `json:"from"`
-	To   value.Type `json:"to"`
-}
-
 // Collation says how text orders.
 type Collation struct {
 	Provider string `json:"provider"` // "libc", "icu" or "builtin"
@@ -209,47 +189,4 @@ type View struct {
 	Query           string    `json:"query"`
 	SecurityInvoker bool      `json:"security_invoker,omitempty"`
 	SecurityBarrier bool      `json:"security_barrier,omitempty"`
-}
-
-// Function is a user's function.
-type Function struct {
-	Object
-	Args       []Argument `json:"args,omitempty"`
-	Result     value.Type `json:"result"`
-	ReturnsSet bool       `json:"returns_set,omitempty"`
-	// Columns are the OUT or TABLE columns of a function that returns records.
-	Columns         []Argument `json:"columns,omitempty"`
-	Language        string     `json:"language"`
-	Body            string     `json:"body"`
-	Volatility      string     `json:"volatility"` // "immutable", "stable" or "volatile"
-	Strict          bool       `json:"strict,omitempty"`
-	SecurityDefiner bool       `json:"security_definer,omitempty"`
-	Variadic        bool       `json:"variadic,omitempty"`
-	// Settings holds the function's SET clauses, such as search_path.
-	Settings map[string]string `json:"settings,omitempty"`
-}
-
-// Argument is an argument or a result column of a function.
-type Argument struct {
-	Name    string     `json:"name,omitempty"`
-	Type    value.Type `json:"type"`
-	Default string     `json:"default,omitempty"`
-}
-
-// Enum is an enumerated type, with its labels in order.
-type Enum struct {
-	Schema string   `json:"schema"`
-	Name   string   `json:"name"`
-	Labels []string `json:"labels"`
-}
-
-// Domain is a named, constrained type.
-type Domain struct {
-	Schema  string     `json:"schema"`
-	Name    string     `json:"name"`
-	Type    value.Type `json:"type"`
-	NotNull bool       `json:"not_null,omitempty"`
-	Checks  []*Check   `json:"checks,omitempty"`
-	// Collation is nil for the database's own.
-	Collation *Collation `json:"collation,omitempty"`
 }

@@ -45,6 +45,6 @@ func describeScript(ctx context.Context, conn *pgx.Conn) (string, error) {
 		// Creating anything here would fire the event triggers each time.
 		return begin + "SELECT fanlight.catch_up();\n" + readDocument, err
 	}
-	return begin + strings.ReplaceAll(concatenate("unprepared", "tables", "settings", "document"), "fanlight.", "pg_temp.") +
+	return begin + strings.ReplaceAll(concatenate("unprepared", "types", "names", "tables", "settings", "document"), "fanlight.", "pg_temp.") +
 		"SELECT pg_temp.document()", err
 }

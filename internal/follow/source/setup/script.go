@@ -10,7 +10,7 @@ var files embed.FS
 
 // InstallScript is the SQL that Install runs, in one transaction. Running it again changes nothing.
 func InstallScript() string {
-	return script("check-schema", "check-triggers", "drop-triggers", "objects", "tables", "settings", "roles", "document", "sync", "copies", "triggers")
+	return script("check-schema", "check-triggers", "drop-triggers", "objects", "types", "names", "tables", "settings", "roles", "document", "sync", "copies", "triggers")
 }
 
 // UndoScript is the SQL that Undo runs.

@@ -1,11 +1,5 @@
 -- Which tables the log can follow, and what identifies their rows.
 
-CREATE OR REPLACE FUNCTION fanlight.is_user_schema(schema_name name) RETURNS boolean LANGUAGE sql IMMUTABLE
-  RETURN schema_name !~ '^pg_' AND schema_name NOT IN ('information_schema', 'fanlight');
-
-CREATE OR REPLACE FUNCTION fanlight.in_extension(class regclass, object oid) RETURNS boolean LANGUAGE sql STABLE
-  RETURN EXISTS (SELECT FROM pg_depend WHERE classid = class AND objid = object AND deptype = 'e');
-
 -- Index columns are numbered from 0 here, as in the catalog document. The result is NULL if the
 -- index has an expression or a generated column, because the engine stores neither.
 CREATE OR REPLACE FUNCTION fanlight.index_columns(index_id oid) RETURNS int[] LANGUAGE plpgsql STABLE AS $$
@@ -36,45 +30,6 @@ LATERAL (SELECT CASE
     THEN 'it has a virtual generated column and no key as its replica identity, so publishing it would make updates fail'
   END AS unsupported) u
 WHERE c.relkind IN ('r', 'p', 'm', 'f') AND fanlight.is_user_schema(n.nspname);
-
--- A type as the catalog document has it. A domain is its base type.
-CREATE OR REPLACE FUNCTION fanlight.type_of(type_id oid, typmod int) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  t record;
-  element jsonb;
-BEGIN
-  SELECT typname, typtype, typbasetype, typtypmod, typcollation, typelem, typsubscript, nspname INTO t
-  FROM pg_type JOIN pg_namespace n ON n.oid = typnamespace WHERE pg_type.oid = type_id;
-  IF t.nspname = 'pg_catalog' AND t.typname IN ('bool', 'int2', 'int4', 'int8', 'float4', 'float8', 'numeric',
-      'text', 'varchar', 'bpchar', 'name', 'bytea', 'uuid', 'date', 'time', 'timestamp', 'timestamptz',
-      'interval', 'json', 'jsonb', 'record') OR t.typname = 'citext' AND t.typtype = 'b' THEN
-    RETURN jsonb_build_object('base', t.typname, 'mod', nullif(typmod + 1, 0));
-  ELSIF t.typtype = 'd' THEN
-    RETURN fanlight.column_type(t.typbasetype, t.typtypmod, t.typcollation);
-  ELSIF t.typtype = 'e' THEN
-    RETURN jsonb_build_object('base', 'enum', 'name', t.nspname || '.' || t.typname);
-  ELSIF EXISTS (SELECT FROM pg_type WHERE oid = t.typelem AND typarray = type_id) THEN
-    element := fanlight.type_of(t.typelem, typmod);
-    IF element ->> 'base' <> 'opaque' AND NOT element ? 'array' THEN
-      RETURN element || '{"array": true}';
-    END IF;
-  END IF;
-  RETURN jsonb_build_object('base', 'opaque', 'name', t.nspname || '.' || t.typname,
-    'composite', nullif(t.typtype = 'c', false),
-    'structured', nullif(t.typtype = 'c' OR t.typsubscript = 'array_subscript_handler'::regproc
-      OR EXISTS (SELECT FROM pg_cast WHERE castsource = type_id AND casttarget = 'json'::regtype), false));
-END $$;
-
--- Text under a nondeterministic collation is opaque, because even its equality is special.
-CREATE OR REPLACE FUNCTION fanlight.column_type(type_id oid, typmod int, collation_id oid) RETURNS jsonb
-LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  IF collation_id >= 16384 AND NOT (SELECT collisdeterministic FROM pg_collation WHERE oid = collation_id) THEN
-    RETURN jsonb_build_object('base', 'opaque', 'name', format('text COLLATE %s', collation_id::regcollation),
-      'nondeterministic', true, 'structured', nullif((SELECT typcategory = 'A' FROM pg_type WHERE oid = type_id), false));
-  END IF;
-  RETURN fanlight.type_of(type_id, typmod);
-END $$;
 
 -- What the engine's copy of a table's rows depends on. If a fact has a new value, the rows read
 -- differently now although the log carried no change. Facts that only come or go, as with a new
