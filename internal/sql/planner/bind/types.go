@@ -1,9 +1,7 @@
 package bind
 
 import (
-	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -276,38 +274,5 @@ func (s *scope) typeCast(cast *pg.TypeCast) operand {
 	if domain == nil {
 		return o
 	}
-	if !o.explicit {
-		o.collation = cmp.Or(domain.Collation, o.collation)
-	}
-	return s.once(o, func(o operand) operand {
-		checked := o.expr
-		for _, check := range slices.Backward(s.domainChecks(domain, o)) {
-			checked = logical.If(check.Holds, checked, logical.Raise(check.Err))
-		}
-		return o.as(checked)
-	})
-}
-
-func (s *scope) domainChecks(domain *catalog.Domain, o operand) []plan.Check {
-	var checks []plan.Check
-	if domain.NotNull {
-		checks = append(checks, plan.Check{
-			Holds: logical.NotNull(o.expr), Err: sqlerr.New(notNullViolation, "domain %s does not allow null values", domain.Name),
-		})
-	}
-	inner := s.storedText().seeing(namespace{columns: []*column{{name: "value", operand: o}}}, "check constraints")
-	for _, check := range domain.Checks {
-		checks = append(checks, plan.Check{
-			Holds: inner.constraint(check),
-			Err:   sqlerr.New(checkViolation, "value for domain %s violates check constraint %q", domain.Name, check.Name),
-		})
-	}
-	return checks
-}
-
-// constraint is true unless a CHECK is false.
-func (s *scope) constraint(check *catalog.Check) expr {
-	return inside(s.Binder, "constraint "+strconv.Quote(check.Name), func() expr {
-		return &plan.Coalesce{Terms: []expr{s.condition(s.expression(check.Expr), "CHECK"), logical.True}}
-	})
+	return s.toDomain(o, domain)
 }
