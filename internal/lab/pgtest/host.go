@@ -21,6 +21,9 @@ func findPrograms(t testing.TB) string {
 		return dir
 	}
 	if initdb, err := exec.LookPath("initdb"); err == nil {
+		// The other programs lie beside the real file, and perhaps not beside a link to it.
+		initdb, err = filepath.EvalSymlinks(initdb)
+		testkit.Check(t, err)
 		return filepath.Dir(initdb)
 	}
 	if debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); len(debian) > 0 {

@@ -42,6 +42,8 @@ func (s *scope) untypedQuery(stmt *pg.SelectStmt) *query {
 		sel.over(outer.setOperation(stmt))
 	case len(stmt.GetValuesLists()) > 0:
 		sel.over(outer.valuesList(stmt.GetValuesLists()))
+		// PostgreSQL 15 uses this name when it prints the ORDER BY of a view or a policy.
+		sel.entries = []*entry{{name: "*VALUES*", columns: sel.columns}}
 	default:
 		from := outer.from(stmt.GetFromClause(), namespace{})
 		sel.rel, sel.namespace, sel.calls = from.rel, from.namespace, &calls{order: from.order, definitions: stmt.GetWindowClause()}

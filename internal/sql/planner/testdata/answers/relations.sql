@@ -41,6 +41,8 @@
 = n:numeric, column2:text | 1, a | 2.5, NULL | 3, c
 ? VALUES (2), (1) ORDER BY column1 LIMIT 1
 = column1:integer | 1
+? VALUES (2), (1) ORDER BY "*VALUES*".column1 DESC LIMIT 1
+= column1:integer | 2
 ? SELECT FROM orgs
 =  |  |  | 
 ? TABLE orgs
