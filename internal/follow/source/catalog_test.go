@@ -51,7 +51,7 @@ func TestCatalogDescribesTables(t *testing.T) {
 			{Name: jobs.Columns[0].Name, Type: value.Of(value.BaseOpaque), Dropped: true},
 			{Name: "id", Type: integer, NotNull: true, Grants: selectBy("anon")},
 			{Name: "region", Type: integer, NotNull: true},
-			{Name: "name", Type: must(value.LookupType("varchar", []int32{3}))(t), Collation: &catalog.Collation{Provider: "libc", Locale: "C"}},
+			{Name: "name", Type: must(value.LookupType("varchar", []int32{3}))(t), Domain: "public.code", Collation: &catalog.Collation{Provider: "libc", Locale: "C"}},
 			{Name: "moods", Type: value.Type{Base: value.BaseEnum, Array: true, Name: "public.mood"}},
 			{Name: "ip", Type: value.Type{Base: value.BaseOpaque, Name: "pg_catalog.inet"}},
 			{Name: "twice", Type: integer, Generated: "(id * 2)"},
@@ -90,8 +90,8 @@ func TestCatalogDescribesViewsAndFunctions(t *testing.T) {
 	public := slices.DeleteFunc(slices.Clone(m.catalog().Functions), func(f *catalog.Function) bool { return f.Schema != "public" })
 	wantEqual(t, "functions", public, []*catalog.Function{{
 		Object: catalog.Object{Schema: "public", Name: "near", Owner: "postgres", Grants: []catalog.Grant{{Role: "postgres", Privilege: "EXECUTE"}}},
-		Args:   []catalog.Argument{{Name: "origin", Type: integer}, {Name: "reach", Type: integer, Default: "5"}},
-		Result: integer, ReturnsSet: true, Columns: []catalog.Argument{{Name: "id", Type: integer}},
+		Args:   []catalog.Argument{{Name: "origin", Position: 1, Type: integer}, {Name: "reach", Position: 2, Type: integer, Default: "5"}},
+		Result: integer, ReturnsSet: true, Columns: []catalog.Argument{{Name: "id", Position: 3, Type: integer}},
 		Language: "sql", Body: "SELECT origin + reach", Volatility: "stable", Strict: true, SecurityDefiner: true,
 		Settings: map[string]string{"search_path": "public"},
 	}})

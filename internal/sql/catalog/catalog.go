@@ -139,7 +139,7 @@ type Column struct {
 	// Missing is the text of the value in rows that are older than the column. Nil is NULL.
 	Missing *string `json:"missing,omitempty"`
 	Grants  []Grant `json:"grants,omitempty"`
-	// Domain is the qualified name of the domain that Type is the base of. Only the stand-in sets it.
+	// Domain names the domain that Type is the base of, as DomainOf reads it.
 	Domain string `json:"domain,omitempty"`
 }
 

@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 )
 
 func find[T any](items []*T, matches func(*T) bool) *T {
@@ -43,6 +44,18 @@ func (c *Catalog) Enum(schema, name string) *Enum {
 // Domain finds a domain, or returns nil.
 func (c *Catalog) Domain(schema, name string) *Domain {
 	return find(c.Domains, func(d *Domain) bool { return d.Schema == schema && d.Name == name })
+}
+
+// DomainOf finds the domain that is written "schema.name", or "schema.name[]" for an array of it.
+// It returns nil if there is none.
+func (c *Catalog) DomainOf(written string) (domain *Domain, array bool) {
+	name, array := strings.CutSuffix(written, "[]")
+	for i := range len(name) {
+		if name[i] == '.' && domain == nil { // Either part may hold a dot.
+			domain = c.Domain(name[:i], name[i+1:])
+		}
+	}
+	return domain, array
 }
 
 // Overloads lists the functions with one name.

@@ -8,7 +8,11 @@ type Function struct {
 	Args       []Argument `json:"args,omitempty"`
 	Result     value.Type `json:"result"`
 	ReturnsSet bool       `json:"returns_set,omitempty"`
-	// Columns are the OUT or TABLE columns of a function that returns records.
+	// ResultDomain names the domain that Result is the base of, as DomainOf reads it.
+	ResultDomain string `json:"result_domain,omitempty"`
+	// ResultRow is the qualified name of the table, view or composite type whose rows it returns.
+	ResultRow string `json:"result_row,omitempty"`
+	// Columns are those of ResultRow, or else the OUT or TABLE parameters.
 	Columns         []Argument `json:"columns,omitempty"`
 	Language        string     `json:"language"`
 	Body            string     `json:"body"`
@@ -25,6 +29,12 @@ type Argument struct {
 	Name    string     `json:"name,omitempty"`
 	Type    value.Type `json:"type"`
 	Default string     `json:"default,omitempty"`
+	// Domain names the domain that Type is the base of, as DomainOf reads it.
+	Domain string `json:"domain,omitempty"`
+	// Position counts from 1 among all parameters. One that is INOUT is an argument and a column.
+	Position int `json:"position,omitempty"`
+	// Collation is that of a column of ResultRow, or nil for the database's own.
+	Collation *Collation `json:"collation,omitempty"`
 }
 
 // Enum is an enumerated type, with its labels in order.
@@ -41,6 +51,8 @@ type Domain struct {
 	Type    value.Type `json:"type"`
 	NotNull bool       `json:"not_null,omitempty"`
 	Checks  []*Check   `json:"checks,omitempty"`
+	// Over names the domain that it is defined over, as DomainOf reads it. Those constraints hold too.
+	Over string `json:"over,omitempty"`
 	// Collation is nil for the database's own.
 	Collation *Collation `json:"collation,omitempty"`
 }

@@ -41,7 +41,7 @@ func (c *change) createFunction(s *pg.CreateFunctionStmt) error {
 		c.cat.Functions = append(c.cat.Functions, f)
 	case !s.Replace:
 		return sqlerr.New(duplicateFunction, "function %q already exists with same argument types", f.Name)
-	case old.Result != f.Result || old.ReturnsSet != f.ReturnsSet || !slices.Equal(old.Columns, f.Columns):
+	case old.Result != f.Result || old.ReturnsSet != f.ReturnsSet || !slices.EqualFunc(old.Columns, f.Columns, sameColumn):
 		return sqlerr.New(invalidFunction, "cannot change return type of existing function")
 	default:
 		f.Object = old.Object
@@ -51,23 +51,32 @@ func (c *change) createFunction(s *pg.CreateFunctionStmt) error {
 	return nil
 }
 
+func sameColumn(a, b catalog.Argument) bool { return a.Name == b.Name && a.Type == b.Type }
+
 func sameFunction(a, b *catalog.Function) bool {
-	sameType := func(a, b catalog.Argument) bool { return a.Type == b.Type }
+	sameType := func(a, b catalog.Argument) bool { return a.Type == b.Type && a.Domain == b.Domain }
 	return nameOf(&a.Object) == nameOf(&b.Object) && slices.EqualFunc(a.Args, b.Args, sameType)
 }
 
-// signatureType resolves the type of an argument or a result, which has no modifier.
-func (c *change) signatureType(name *pg.TypeName) (value.Type, error) {
-	t, err := planner.ResolveType(c.cat, name)
-	t.Mod = 0
-	return t, err
+// signatureType resolves the type of an argument or a result. Only a domain gives it a modifier.
+func (c *change) signatureType(name *pg.TypeName) (t value.Type, domain string, err error) {
+	t, err = planner.ResolveType(c.cat, name)
+	switch n := dottedName(name.Names); {
+	case c.domain(n) == nil:
+		t.Mod = 0
+	case len(name.ArrayBounds) > 0:
+		domain = n.String() + "[]"
+	default:
+		domain = n.String()
+	}
+	return t, domain, err
 }
 
 func (c *change) setParameters(f *catalog.Function, parameters []*pg.Node) (err error) {
-	for _, node := range parameters {
+	for i, node := range parameters {
 		p := node.GetFunctionParameter()
-		arg := catalog.Argument{Name: p.Name}
-		if arg.Type, err = c.signatureType(p.ArgType); err != nil {
+		arg := catalog.Argument{Name: p.Name, Position: i + 1}
+		if arg.Type, arg.Domain, err = c.signatureType(p.ArgType); err != nil {
 			return err
 		}
 		if arg.Default, err = exprText(p.Defexpr); err != nil {
@@ -89,7 +98,7 @@ func (c *change) setResult(f *catalog.Function, result *pg.TypeName) (err error)
 	f.ReturnsSet, f.Result = result.GetSetof(), value.Of(value.BaseRecord)
 	switch {
 	case len(f.Columns) == 1:
-		f.Result = f.Columns[0].Type
+		f.Result, f.ResultDomain = f.Columns[0].Type, f.Columns[0].Domain
 		return nil
 	case len(f.Columns) > 1:
 		return nil
@@ -98,9 +107,10 @@ func (c *change) setResult(f *catalog.Function, result *pg.TypeName) (err error)
 	}
 	n := dottedName(result.Names)
 	if _, columns, err := c.relation(n); err == nil {
+		f.ResultRow = n.String()
 		for _, column := range columns {
 			if !column.Dropped {
-				f.Columns = append(f.Columns, catalog.Argument{Name: column.Name, Type: column.Type})
+				f.Columns = append(f.Columns, catalog.Argument{Name: column.Name, Type: column.Type, Domain: column.Domain, Collation: column.Collation})
 			}
 		}
 		return nil
@@ -110,7 +120,7 @@ func (c *change) setResult(f *catalog.Function, result *pg.TypeName) (err error)
 		return nil
 	}
 	result.Setof = false
-	f.Result, err = c.signatureType(result)
+	f.Result, f.ResultDomain, err = c.signatureType(result)
 	return err
 }
 

@@ -166,6 +166,8 @@ func (c *change) renameType(from name, to string) error {
 	for _, use := range c.typeNames() {
 		if *use == from.String() {
 			*use = renamed.String()
+		} else if *use == from.String()+"[]" {
+			*use = renamed.String() + "[]"
 		}
 	}
 	return c.editDefinitions(renamePaths(from, to, func(m proto.Message) []*pg.Node {
@@ -182,10 +184,10 @@ func (c *change) typeNames() (all []*string) {
 		}
 	}
 	for _, f := range c.cat.Functions {
-		all = append(all, &f.Result.Name)
+		all = append(all, &f.Result.Name, &f.ResultDomain)
 		for _, list := range [][]catalog.Argument{f.Args, f.Columns} {
 			for i := range list {
-				all = append(all, &list[i].Type.Name)
+				all = append(all, &list[i].Type.Name, &list[i].Domain)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ BEGIN
       ELSE jsonb_build_object(
         'name', attname,
         'type', fanlight.column_type(atttypid, atttypmod, attcollation),
+        'domain', fanlight.domain_of(atttypid),
         'not_null', nullif(attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
           WHERE conrelid = relation AND contype = 'n' AND NOT convalidated AND attnum = ANY (conkey)), false),
         'collation', (SELECT fanlight.describe_collation(to_jsonb(c)) FROM pg_collation c

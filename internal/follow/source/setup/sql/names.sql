@@ -4,7 +4,7 @@ CREATE OR REPLACE FUNCTION fanlight.describe_arguments(p pg_proc, modes "char"[]
 BEGIN
   RETURN (
     SELECT jsonb_agg(jsonb_build_object('name', name, 'type', fanlight.type_of(type, -1),
-      'default', pg_get_function_arg_default(p.oid, n::int)) ORDER BY n)
+      'domain', fanlight.domain_of(type), 'position', n, 'default', pg_get_function_arg_default(p.oid, n::int)) ORDER BY n)
     FROM unnest(coalesce(p.proallargtypes, p.proargtypes::oid[]), p.proargmodes, p.proargnames)
       WITH ORDINALITY a (type, mode, name, n)
     WHERE coalesce(mode, 'i') = ANY (modes));
@@ -19,9 +19,14 @@ SELECT p.oid, jsonb_build_object(
   'grants', fanlight.grants(coalesce(p.proacl, acldefault('f', p.proowner)), NULL),
   'args', fanlight.describe_arguments(p, '{i,b}'),
   'result', fanlight.type_of(CASE t.typtype WHEN 'c' THEN 'record'::regtype ELSE t.oid END, -1),
+  'result_domain', fanlight.domain_of(t.oid),
+  'result_row', (SELECT nspname || '.' || t.typname FROM pg_namespace WHERE oid = t.typnamespace AND t.typtype = 'c'),
   'returns_set', p.proretset,
   'columns', CASE t.typtype
-    WHEN 'c' THEN (SELECT jsonb_agg(jsonb_build_object('name', attname, 'type', fanlight.type_of(atttypid, atttypmod)) ORDER BY attnum)
+    WHEN 'c' THEN (SELECT jsonb_agg(jsonb_build_object('name', attname,
+                     'type', fanlight.column_type(atttypid, atttypmod, attcollation), 'domain', fanlight.domain_of(atttypid),
+                     'collation', (SELECT fanlight.describe_collation(to_jsonb(c)) FROM pg_collation c
+                       WHERE c.oid = attcollation AND c.collprovider <> 'd')) ORDER BY attnum)
                    FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped)
     ELSE fanlight.describe_arguments(p, '{o,b,t}') END,
   'language', l.lanname,
@@ -62,11 +67,12 @@ BEGIN
       FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE typtype = 'e' AND fanlight.is_user_schema(nspname)),
     'domains', (
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', typname, 'type', fanlight.type_of(t.oid, -1),
-        'not_null', typnotnull,
+        'over', fanlight.domain_of(typbasetype), 'not_null', typnotnull,
         'collation', (SELECT fanlight.describe_collation(to_jsonb(c)) FROM pg_collation c
           WHERE c.oid = typcollation AND c.collprovider <> 'd'),
         'checks', (SELECT jsonb_agg(jsonb_build_object('name', conname, 'expr', pg_get_expr(conbin, 0)) ORDER BY conname)
                    FROM pg_constraint WHERE contypid = t.oid AND contype = 'c')) ORDER BY t.oid)
-      FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE typtype = 'd' AND fanlight.is_user_schema(nspname))
+      FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+      WHERE typtype = 'd' AND (fanlight.is_user_schema(nspname) OR nspname = 'information_schema'))
   );
 END $$;

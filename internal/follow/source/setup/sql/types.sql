@@ -52,6 +52,14 @@ BEGIN
       OR EXISTS (SELECT FROM pg_cast WHERE castsource = type_id AND casttarget = 'json'::regtype), false));
 END $$;
 
+-- The name of a domain, with [] after it for an array of one. It is NULL for any other type.
+CREATE OR REPLACE FUNCTION fanlight.domain_of(type_id oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT nspname || '.' || d.typname || CASE d.oid WHEN type_id THEN '' ELSE '[]' END
+    FROM pg_type t JOIN pg_type d ON d.oid = CASE t.typtype WHEN 'd' THEN t.oid ELSE t.typelem END
+    JOIN pg_namespace n ON n.oid = d.typnamespace WHERE t.oid = type_id AND d.typtype = 'd');
+END $$;
+
 -- Text under a nondeterministic collation is opaque, because even its equality is special.
 CREATE OR REPLACE FUNCTION fanlight.column_type(type_id oid, typmod int, collation_id oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
