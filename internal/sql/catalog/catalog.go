@@ -15,30 +15,33 @@ const Public = "public"
 // TableID is a table's OID. It survives a rename, and a table that is created again gets a new one.
 type TableID uint32
 
-// Catalog is the whole description.
+// Catalog is the whole description. differences.go explains the doubt tags.
 type Catalog struct {
 	Version   int         `json:"version"`
 	Collation Collation   `json:"collation"`
 	Schemas   []*Schema   `json:"schemas"`
-	Roles     []*Role     `json:"roles"`
+	Roles     []*Role     `json:"roles" doubt:"roles"`
 	Tables    []*Table    `json:"tables"`
 	Views     []*View     `json:"views"`
 	Functions []*Function `json:"functions"`
 	Enums     []*Enum     `json:"enums"`
 	Domains   []*Domain   `json:"domains"`
 	// Settings holds the database's own search_path and custom settings, by their names in lower case.
-	Settings map[string]Setting `json:"settings,omitempty"`
+	Settings map[string]Setting `json:"settings,omitempty" doubt:"settings"`
 	// CITextSchema is where the operators of citext are. If it is empty, they are found everywhere.
 	CITextSchema string `json:"citext_schema,omitempty"`
 	// Operators and Casts are the application's own. They are listed so that they can be refused.
 	Operators []*Operator `json:"operators,omitempty"`
 	Casts     []Cast      `json:"casts,omitempty"`
 	// Trigger is set if an event trigger keeps the document, as on PostgreSQL.
-	Trigger *Trigger `json:"trigger,omitempty"`
+	Trigger *Trigger `json:"trigger,omitempty" doubt:"nobody"`
 	// Doubt is set by the reader of the log, never by the database.
-	Doubt *Doubt `json:"doubt,omitempty"`
+	Doubt *Doubt `json:"doubt,omitempty" doubt:"nobody"`
 
-	StandIn StandIn `json:"stand_in,omitzero"`
+	StandIn StandIn `json:"stand_in,omitzero" doubt:"nobody"`
+
+	// reads is set only in a view that Recording made.
+	reads *Reads
 }
 
 // Trigger holds what a reader of the log needs to notice changes to roles, which fire no trigger.

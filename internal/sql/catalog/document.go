@@ -24,8 +24,10 @@ func (c *Catalog) Encode() ([]byte, error) { return json.Marshal(c) }
 func (c *Catalog) Table(id TableID) *Table {
 	for _, t := range c.Tables {
 		if t.ID == id {
+			c.consult(t.Name)
 			return t
 		}
 	}
+	c.consultAnyName()
 	return nil
 }

@@ -1,22 +1,76 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
 
-// Doubt marks a catalog whose roles are not known, because PostgreSQL's changed again before a reader
-// could look. No result may be labelled with a position that has a doubt about its role.
+// Doubt names the parts of a catalog that may not be the database's at its position. No result and no
+// error may be labelled with that position if its planning consulted one of them. A nil Doubt has none.
 type Doubt struct {
-	// Roles lists the roles that may have had other answers, unless that is Everyone.
-	Roles    []string `json:"roles,omitempty"`
-	Everyone bool     `json:"everyone,omitempty"`
+	// Reason is for the reset that follows the doubt. It is one of the constants below.
+	Reason   string `json:"reason,omitempty"`
+	Everyone bool   `json:"everyone,omitempty"`
+	// Roles lists the roles whose own attributes, settings or memberships may differ. Those who inherit
+	// from them need not be listed.
+	Roles []string `json:"roles,omitempty"`
+	// Names lists objects and settings of any kind, without their schemas.
+	Names []string `json:"names,omitempty"`
 	// Answer is the commit that logged the roles again. The doubt ends there at the latest.
-	Answer lsn.Position `json:"answer"`
+	Answer lsn.Position `json:"answer,omitempty"`
 }
 
-// Doubts reports whether a role's answers are unknown under this catalog.
+// The reasons for a doubt.
+const (
+	ReasonSchema   = "schema"
+	ReasonRoles    = "roles"
+	ReasonSettings = "settings"
+)
+
+// Join gives what either doubts, and changes neither.
+func (d *Doubt) Join(other *Doubt) *Doubt {
+	if d == nil || other == nil {
+		return cmp.Or(d, other)
+	}
+	joined := &Doubt{
+		Reason: d.Reason, Everyone: d.Everyone || other.Everyone,
+		Roles: union(d.Roles, other.Roles), Names: union(d.Names, other.Names),
+	}
+	if d.Reason != other.Reason {
+		joined.Reason = ReasonSchema
+	}
+	return joined
+}
+
+func union(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+// Touches reports whether planning that made these reads may have come out otherwise.
+func (d *Doubt) Touches(r *Reads) bool {
+	return d != nil && (d.Everyone || d.touchesRole(r) || r.anyName && len(d.Names) > 0 || slices.ContainsFunc(d.Names, r.hasName))
+}
+
+func (d *Doubt) touchesRole(r *Reads) bool { return slices.ContainsFunc(d.Roles, r.hasRole) }
+
+// ReasonFor gives the reason to tell a subscription that the doubt touches.
+func (d *Doubt) ReasonFor(r *Reads) string {
+	if d.touchesRole(r) {
+		return ReasonRoles
+	}
+	return cmp.Or(d.Reason, ReasonRoles) // Catalog format 1 began with doubts about roles alone.
+}
+
+// Doubting gives the catalog with another doubt, or with none. The two share all else.
+func (c *Catalog) Doubting(d *Doubt) *Catalog {
+	doubting := *c
+	doubting.Doubt = d
+	return &doubting
+}
+
+// Doubts reports whether a role is itself in doubt under this catalog.
 func (c *Catalog) Doubts(role string) bool {
 	return c.Doubt != nil && (c.Doubt.Everyone || slices.Contains(c.Doubt.Roles, role))
 }

@@ -18,31 +18,43 @@ func (o *Object) Is(schema, name string) bool { return o.Name == name && o.Schem
 
 // Schema finds a schema, or returns nil.
 func (c *Catalog) Schema(name string) *Schema {
+	c.consult(name)
 	return find(c.Schemas, func(s *Schema) bool { return s.Name == name })
 }
 
 // Role finds a role, or returns nil.
 func (c *Catalog) Role(name string) *Role {
+	c.consultRole(name)
 	return find(c.Roles, func(r *Role) bool { return r.Name == name })
 }
 
 // TableNamed finds a table, or returns nil.
 func (c *Catalog) TableNamed(schema, name string) *Table {
+	c.consult(name)
 	return find(c.Tables, func(t *Table) bool { return t.Is(schema, name) })
 }
 
 // View finds a view, or returns nil.
 func (c *Catalog) View(schema, name string) *View {
+	c.consult(name)
 	return find(c.Views, func(v *View) bool { return v.Is(schema, name) })
 }
 
 // Enum finds an enumerated type, or returns nil.
 func (c *Catalog) Enum(schema, name string) *Enum {
+	c.consult(name)
 	return find(c.Enums, func(e *Enum) bool { return e.Schema == schema && e.Name == name })
+}
+
+// EnumOf finds an enumerated type by its qualified name, or returns nil.
+func (c *Catalog) EnumOf(qualified string) *Enum {
+	c.consultQualified(qualified)
+	return find(c.Enums, func(e *Enum) bool { return e.Schema+"."+e.Name == qualified })
 }
 
 // Domain finds a domain, or returns nil.
 func (c *Catalog) Domain(schema, name string) *Domain {
+	c.consult(name)
 	return find(c.Domains, func(d *Domain) bool { return d.Schema == schema && d.Name == name })
 }
 
@@ -60,6 +72,7 @@ func (c *Catalog) DomainOf(written string) (domain *Domain, array bool) {
 
 // Overloads lists the functions with one name.
 func (c *Catalog) Overloads(schema, name string) []*Function {
+	c.consult(name)
 	var found []*Function
 	for _, f := range c.Functions {
 		if f.Is(schema, name) {
@@ -67,6 +80,19 @@ func (c *Catalog) Overloads(schema, name string) []*Function {
 		}
 	}
 	return found
+}
+
+// OperatorsNamed lists the application's operators with one name, in all schemas.
+func (c *Catalog) OperatorsNamed(name string) []*Operator {
+	c.consult(name)
+	return slices.DeleteFunc(slices.Clone(c.Operators), func(op *Operator) bool { return op.Name != name })
+}
+
+// Setting finds one of the database's settings by its name in lower case.
+func (c *Catalog) Setting(name string) (setting Setting, isSet bool) {
+	c.consult(name)
+	setting, isSet = c.Settings[name]
+	return setting, isSet
 }
 
 // ColumnIndex finds a column that is not dropped, or returns -1.

@@ -19,7 +19,7 @@ const systemSchema = "pg_catalog"
 var storedPath = []string{"public"}
 
 func sessionPath(cat *catalog.Catalog) []string {
-	if setting, isSet := cat.Settings["search_path"]; isSet {
+	if setting, isSet := cat.Setting("search_path"); isSet {
 		return splitPath(setting.Value)
 	}
 	return []string{"$user", "public"}
@@ -88,8 +88,8 @@ func (s *scope) refuseUserOperator(name string, left, right value.Type) {
 		_, err := builtin.Cast(given, want, builtin.Implicit)
 		return err == nil
 	}
-	for _, op := range s.catalog.Operators {
-		if op.Name == name && fits(left, op.Left) && fits(right, op.Right) && slices.Contains(s.schemas(s.qualifier), op.Schema) {
+	for _, op := range s.catalog.OperatorsNamed(name) {
+		if fits(left, op.Left) && fits(right, op.Right) && slices.Contains(s.schemas(s.qualifier), op.Schema) {
 			refuse("the user-defined operator %s.%s", op.Schema, op.Name)
 		}
 	}

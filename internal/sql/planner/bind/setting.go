@@ -20,7 +20,7 @@ func (s *scope) setting(args []operand) operand {
 	if s.mode == Live {
 		refuseIf(!isConstant, "current_setting with a computed name")
 		refuseIf(name.Str() != "role" && !strings.Contains(name.Str(), "."), "the setting "+name.Str()+" in a live query")
-		if preset, isSet := s.catalog.Settings[name.Str()]; isSet && name.Str() != plan.ClaimsSetting {
+		if preset, isSet := s.catalog.Setting(name.Str()); isSet && name.Str() != plan.ClaimsSetting {
 			refuseIf(preset.Withheld, "the database's setting "+name.Str()+", which may be a secret,")
 			return operand{expr: &plan.Const{Value: value.Text(preset.Value)}, typ: textType}
 		}

@@ -166,10 +166,8 @@ func (s *scope) condition(node *pg.Node, construct string) expr {
 }
 
 func (b *Binder) labels(t value.Type) []string {
-	for _, enum := range b.catalog.Enums {
-		if enum.Schema+"."+enum.Name == t.Name {
-			return enum.Labels
-		}
+	if enum := b.catalog.EnumOf(t.Name); enum != nil {
+		return enum.Labels
 	}
 	return nil
 }

@@ -1,0 +1,48 @@
+package catalog
+
+// Reads holds every name and role that was looked up in a catalog, found or not. Whatever was worked
+// out from those look-ups is the same under any catalog that differs only by other names and roles.
+type Reads struct {
+	names, roles map[string]bool
+	// anyName is set after a look-up that an object of any name could have answered.
+	anyName bool
+}
+
+func (r *Reads) hasName(name string) bool { return r.names[name] }
+func (r *Reads) hasRole(role string) bool { return r.roles[role] }
+
+// Recording gives a view of the catalog, for one goroutine, whose methods add their look-ups to reads.
+func (c *Catalog) Recording() (view *Catalog, reads *Reads) {
+	recording := *c
+	recording.reads = &Reads{names: map[string]bool{}, roles: map[string]bool{Public: true}}
+	return &recording, recording.reads
+}
+
+// consult records a look-up by a name without its schema. Each method that reads a field with names
+// calls it, or one of those below, and a test checks that.
+func (c *Catalog) consult(name string) {
+	if c.reads != nil {
+		c.reads.names[name] = true
+	}
+}
+
+// consultQualified records a look-up by "schema.name", where either part may hold dots.
+func (c *Catalog) consultQualified(qualified string) {
+	for i := range len(qualified) {
+		if qualified[i] == '.' {
+			c.consult(qualified[i+1:])
+		}
+	}
+}
+
+func (c *Catalog) consultRole(role string) {
+	if c.reads != nil {
+		c.reads.roles[role] = true
+	}
+}
+
+func (c *Catalog) consultAnyName() {
+	if c.reads != nil {
+		c.reads.anyName = true
+	}
+}
