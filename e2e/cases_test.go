@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -85,15 +87,23 @@ type watcher struct {
 	query        client.Query
 	ordered      bool
 	subscription *client.Subscription
+	// exact is set on the stand-in, where even a migration delivers only one result.
+	exact bool
 
 	mutex sync.Mutex
 	// delivered has each result that came since the last step, in the form of outcome.
 	delivered []string
+	// resets counts those among them that were neither an update, a first result nor an error.
+	resets int
 }
+
+// migrates reports whether statements change the catalog.
+var migrates = regexp.MustCompile(`(?im)(^|;)\s*(CREATE|ALTER|DROP|GRANT|REVOKE|REASSIGN|TRUNCATE|DO)\b`).MatchString
 
 func runCase(t *testing.T, c *testCase, cluster *local.Cluster) {
 	watchers, owner := caseWatchers(t, c, cluster), pgtest.Connect(t, cluster.DB)
 	for step, expected := range c.Expect {
+		migrated := step > 0 && slices.ContainsFunc(c.Steps[step-1], migrates)
 		if step > 0 {
 			commit := []string{"COMMIT"}
 			if slices.Contains(c.Steps[step-1], "ROLLBACK") {
@@ -109,7 +119,8 @@ func runCase(t *testing.T, c *testCase, cluster *local.Cluster) {
 		var checks sync.WaitGroup
 		for i, w := range watchers {
 			checks.Go(func() {
-				if err := w.check(t, at, expected[i]); err != nil {
+				w.exact = cluster.Primary != nil
+				if err := w.check(t, at, expected[i], migrated); err != nil {
 					t.Errorf("step %d, subscription %d (%s): %v", step, i, w.query.SQL, err)
 				}
 			})
@@ -148,23 +159,41 @@ func recordDeliveries(e *client.Event) {
 			w.delivered = append(w.delivered, w.outcome(nil, change.Err.Code))
 		case client.ChangeUpdate, client.ChangeReset:
 			w.delivered = append(w.delivered, w.outcome(change.Rows, ""))
+			if change.Kind == client.ChangeReset && change.Reason != "initial" {
+				w.resets++
+			}
 		}
 		w.mutex.Unlock()
 	}
 }
 
+// reach gives the result at or past a position, which comes later than the connection's if it needs a reset.
+func (w *watcher) reach(ctx context.Context, at client.Position) (client.Result, error) {
+	if err := w.client.WaitFor(ctx, at); err != nil {
+		return client.Result{}, err
+	}
+	for {
+		changed := w.subscription.Changed()
+		if result, err := w.subscription.Wait(ctx); err != nil || result.Position >= at {
+			return result, err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return client.Result{}, fmt.Errorf("waiting for a reset: %w", ctx.Err())
+		}
+	}
+}
+
 // check waits for a step, and compares both the result and all that was delivered on the way.
 // A removal of a row that was never held makes the client fail with a protocol violation.
-func (w *watcher) check(t *testing.T, at client.Position, expected json.RawMessage) error {
+func (w *watcher) check(t *testing.T, at client.Position, expected json.RawMessage, mayReset bool) error {
 	if w.subscription == nil {
 		w.query.After = at
 		w.subscription = w.client.Subscribe(w.query)
 	}
 	ctx := bounded(t)
-	if err := w.client.WaitFor(ctx, at); err != nil {
-		return err
-	}
-	result, err := w.subscription.Wait(ctx)
+	result, err := w.reach(ctx, at)
 	got := w.outcome(result.Rows, "")
 	if failure, ok := errors.AsType[*client.Error](err); ok {
 		got, w.subscription = w.outcome(nil, failure.Code), nil
@@ -181,9 +210,16 @@ func (w *watcher) check(t *testing.T, at client.Position, expected json.RawMessa
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	delivered := w.delivered
-	w.delivered = nil
-	if len(delivered) > 1 || len(delivered) == 1 && delivered[0] != want {
+	delivered, resets := w.delivered, w.resets
+	w.delivered, w.resets = nil, 0
+	if resets > 0 && !mayReset {
+		return errors.New("a step that changed only rows came as a reset")
+	}
+	steps := len(delivered)
+	if !w.exact {
+		steps -= resets
+	}
+	if steps > 1 || slices.ContainsFunc(delivered, func(result string) bool { return result != want }) {
 		return fmt.Errorf("one transaction delivered %v, want only %s", delivered, want)
 	}
 	return nil

@@ -24,6 +24,8 @@ type comparison struct {
 	t        *testing.T
 	cluster  *local.Cluster
 	watchers map[*watcher]sqlgen.User
+	// unwatched is set if no node was connected for a moment since the last step.
+	unwatched bool
 }
 
 func newComparison(t *testing.T, db, schema string) *comparison {
@@ -58,11 +60,13 @@ func (c *comparison) step(sql string) {
 	conn, err := pgx.Connect(c.t.Context(), c.cluster.DB)
 	check(c.t, err)
 	defer conn.Close(c.t.Context())
+	mayReset := c.unwatched || migrates(sql)
+	c.unwatched = false
 	var checks sync.WaitGroup
 	for w, user := range c.watchers {
 		expected := c.ask(conn, user, w.query)
 		checks.Go(func() {
-			if err := w.check(c.t, at, expected); err != nil {
+			if err := w.check(c.t, at, expected, mayReset); err != nil {
 				c.t.Errorf("after %s\n%s as %s: %v", sql, w.query.SQL, user.Claims, err)
 			}
 		})
@@ -122,6 +126,8 @@ func TestApplicationOnPostgreSQL(t *testing.T) {
 	for i, sql := range parts[1:] {
 		if i%8 == 7 {
 			server.Restart(t)
+			c.unwatched = true
+			c.step("")
 		}
 		c.step(sql)
 	}

@@ -14,10 +14,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
-var (
-	rewriteRows   = flag.Int("rewrite-rows", 100_000, "the size of the table in TestRewriteOfALargeTable")
-	rewriteInline = flag.Bool("rewrite-inline", false, "have the migration send all rows itself, for comparison")
-)
+var rewriteRows = flag.Int("rewrite-rows", 100_000, "the size of the table in TestRewriteOfALargeTable")
 
 // delays collects durations from several goroutines.
 type delays struct {
@@ -68,9 +65,6 @@ func TestRewriteOfALargeTable(t *testing.T) {
 		CREATE TABLE counter AS SELECT 0 AS n;
 		GRANT SELECT ON orders, counter TO authenticated`, *rewriteRows))
 	startNodes(t, cluster)
-	if *rewriteInline {
-		pgtest.Exec(t, db, "UPDATE fanlight.state SET resend_bytes = 1e15")
-	}
 
 	const ordersSQL = "SELECT total FROM orders WHERE id = 1"
 	var others, duringCopy, writes, ignored delays
@@ -81,6 +75,8 @@ func TestRewriteOfALargeTable(t *testing.T) {
 		c := connect(t, client.Config{URLs: []string{node.URL}, Token: userToken(t, cluster.JWTSecret, "1"), OnEvent: func(e *client.Event) {
 			for _, change := range e.Changes {
 				switch {
+				case change.Subscription.Query().SQL != ordersSQL && change.Kind != client.ChangeUpdate && change.Reason != "initial":
+					t.Errorf("the other table's subscription got %+v", change)
 				case change.Kind == client.ChangeStale:
 					markedAt = time.Now()
 				case change.Subscription.Query().SQL == ordersSQL:

@@ -12,6 +12,8 @@ import (
 
 // database is what a test can do to either kind of primary.
 type database struct {
+	// exact is set for the stand-in, on which a change to the catalog is a step like any other.
+	exact              bool
 	dir                string
 	crash, stop, start func()
 	// aside runs a stopped primary at another address, while its argument runs.
@@ -27,7 +29,7 @@ func standIn(t *testing.T, config local.Config) (*local.Cluster, database) {
 	cluster, err := local.Start(bounded(t), config)
 	check(t, err)
 	primary := cluster.Primary
-	db := database{dir: primary.Dir, crash: primary.Kill, stop: primary.Stop, recycle: func() {}}
+	db := database{exact: true, dir: primary.Dir, crash: primary.Kill, stop: primary.Stop, recycle: func() {}}
 	db.start = func() {
 		check(t, primary.Start())
 		check(t, primary.WaitReady(bounded(t)))

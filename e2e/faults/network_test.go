@@ -61,13 +61,13 @@ var (
 )
 
 // Each round overlaps a cut, a migration, a large commit and a failure of a process. No more than
-// one disk is lost at a time, so none of it should cost a reset.
+// one disk is lost at a time, so none of it should cost a reset on the stand-in.
 func TestAMixOfFaults(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := prepare(t, kind, 5, nil)
 		links := r.reroute()
 		r.start(r.Nodes...)
-		v, run := r.viewBulk(), r.record(func(c *checker.Config) { c.Seed = *mixSeed })
+		v, run := r.viewBulk(), r.record(func(c *checker.Config) { c.Seed = *mixSeed }, r.mayReset(unwatched, changeTo("@.notes")))
 		random := rand.New(rand.NewPCG(*mixSeed, 0))
 		moment := func() time.Duration { return time.Duration(random.Int64N(int64(3 * time.Second))) }
 		pick := func() *local.Node {

@@ -45,7 +45,7 @@ func TestAPauseIsMarkedAndIdlenessIsNot(t *testing.T) {
 func TestThePrimaryRestarts(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := start(t, kind, 3)
-		run := r.record(func(c *checker.Config) { c.Rate = 100 })
+		run := r.record(rate(100), r.mayReset(unwatched))
 		for _, fail := range []func(){
 			r.db.crash,
 			func() { r.db.stop(); time.Sleep(pauseLength) },
@@ -69,8 +69,8 @@ func TestThePrimaryRestarts(t *testing.T) {
 // expectNewHistory is verdict for failures that must reset every subscriber.
 func expectNewHistory(t *testing.T, run *checker.Run) {
 	t.Helper()
-	if resets := verdict(t, run).Resets; resets["history"] == 0 || len(resets) > 1 {
-		t.Errorf("the resets are %v, want only some for a new history", resets)
+	if resets := verdict(t, run).Resets; resets["history"] == 0 || resets["expired"] > 0 {
+		t.Errorf("the resets are %v, want some for a new history and none for an expired one", resets)
 	}
 }
 
@@ -93,7 +93,7 @@ func (r *rig) announceRestore(run *checker.Run) {
 func TestARestoredPrimaryStartsANewHistory(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := start(t, kind, 3)
-		run := r.record()
+		run := r.record(r.mayReset(unwatched))
 		restore := r.backUp(run)
 		r.db.crash()
 		r.announceRestore(run)
@@ -109,7 +109,7 @@ func TestARestoredPrimaryStartsANewHistory(t *testing.T) {
 func TestAReaderThatSleptThroughARestoreJoinsTheNewHistory(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := start(t, kind, 3)
-		run := r.record()
+		run := r.record(r.mayReset(unwatched))
 		restore, reader := r.backUp(run), r.withRole("reader")
 		check(t, reader.Pause())
 		r.db.crash()
@@ -131,7 +131,7 @@ func TestAReaderThatSleptThroughARestoreJoinsTheNewHistory(t *testing.T) {
 func TestARestoreIsNoticedAfterThePrimaryHasOvertakenTheNodes(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := start(t, kind, 3)
-		run := r.record()
+		run := r.record(r.mayReset(unwatched))
 		restore := r.backUp(run)
 		for _, node := range r.Nodes {
 			node.Kill()
@@ -209,8 +209,8 @@ func TestARestoreOfEveryDiskStrandsNoClient(t *testing.T) {
 	})
 }
 
-// On PostgreSQL the table's rows go through the log again, and other tables' commits wait for them.
-func TestARewriteOfATableSkipsNothing(t *testing.T) {
+// On PostgreSQL the table is copied again. Subscriptions to the others keep every step.
+func TestARewriteOfATableIsAStepOrAReset(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := start(t, kind, 2)
 		v, run := r.viewBulk(), r.record()
@@ -218,7 +218,11 @@ func TestARewriteOfATableSkipsNothing(t *testing.T) {
 		r.withRole("reader").Kill()
 		r.sql("ALTER TABLE bulk ADD COLUMN filled float8 DEFAULT random(); " + bulkCommit)
 		r.settle(run)
-		r.expectCount(v, 2)
+		if r.db.exact {
+			r.expectCount(v, 2)
+		} else {
+			r.expectStepsOrResets(v, "0", "1", "2")
+		}
 		seamless(t, run)
 	})
 }

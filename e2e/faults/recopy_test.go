@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/lab/audit"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -90,17 +92,20 @@ func (s *shopper) all(state client.State) bool {
 	return !slices.ContainsFunc(s.Results(s.items...), func(r client.Result) bool { return r.State != state })
 }
 
-// writeItems changes values and keys of items, each time with the counter, until it is stopped.
-func (r *rig) writeItems() (stop func()) {
+// changeAnItem changes a value or a key, together with the counter.
+func changeAnItem() string {
+	change := []string{"n = n + 1", "id = -id", "shelf = 1 - shelf"}[rand.IntN(3)]
+	return fmt.Sprintf("UPDATE items SET %s WHERE id IN (%d, -%[2]d); "+countUp, change, 1000*rand.IntN(itemRows/1000))
+}
+
+// keepWriting commits one transaction after another, until it is stopped.
+func (r *rig) keepWriting(next func() string) (stop func()) {
 	ctx, cancel := context.WithCancel(r.t.Context())
 	conn := pgtest.Connect(r.t, r.DB)
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-			id := 1000 * rand.IntN(itemRows/1000)
-			change := []string{"n = n + 1", "id = -id", "shelf = 1 - shelf"}[rand.IntN(3)]
-			_, err := conn.Exec(r.t.Context(), fmt.Sprintf("UPDATE items SET %s WHERE id IN (%d, -%[2]d); UPDATE counter SET n = n + 1", change, id))
-			if err != nil && ctx.Err() == nil {
+			if _, err := conn.Exec(r.t.Context(), next()); err != nil && ctx.Err() == nil {
 				r.t.Errorf("a writer failed: %v", err)
 				return
 			}
@@ -111,22 +116,21 @@ func (r *rig) writeItems() (stop func()) {
 	return stop
 }
 
-// holdCopies keeps a copy from ending, as an open migration does, until the returned function is called.
-func (r *rig) holdCopies() (release func()) {
-	conn := pgtest.Connect(r.t, r.DB)
-	_, err := conn.Exec(r.t.Context(), "BEGIN; CREATE SCHEMA held")
-	check(r.t, err)
-	return func() {
-		_, err := conn.Exec(r.t.Context(), "ROLLBACK")
+// rewriteAndLock rewrites items, and keeps it from being read until the returned function is called.
+func (r *rig) rewriteAndLock() (release func()) {
+	migration, holder := pgtest.Connect(r.t, r.DB), pgtest.Connect(r.t, r.DB)
+	run := func(conn *pgx.Conn, sql string) {
+		_, err := conn.Exec(bounded(r.t), sql)
 		check(r.t, err)
 	}
-}
-
-// awaitSteps returns when the reader has sent some more steps of a copy.
-func (r *rig) awaitSteps() {
-	const sent = "SELECT last_value FROM fanlight.resend_n_seq"
-	from := r.sql(sent)
-	eventually(r.t, "steps of the copy", func() bool { return r.sql("SELECT ("+sent+") > 20 + "+from) == "t" })
+	run(migration, "BEGIN; "+rewriteItems)
+	locked := holder.PgConn().Exec(bounded(r.t), "BEGIN; LOCK items")
+	eventually(r.t, "the lock to be next in line", func() bool {
+		return r.sql(fmt.Sprintf("SELECT bool_or(NOT granted) FROM pg_locks WHERE pid = %d", holder.PgConn().PID())) == "t"
+	})
+	run(migration, "COMMIT")
+	check(r.t, locked.Close())
+	return func() { run(holder, "ROLLBACK") }
 }
 
 func TestALargeTableIsCopiedAgainWhileTheOthersGoOn(t *testing.T) {
@@ -141,26 +145,24 @@ func TestALargeTableIsCopiedAgainWhileTheOthersGoOn(t *testing.T) {
 		shoppers[name] = r.shop(client.Config{}, auditor)
 		eventually(t, "first results", func() bool { return shoppers[name].all(client.Live) })
 	}
-	run, stopWriting := r.record(), r.writeItems()
+	run, stopItems, stopCounter := r.record(), r.keepWriting(changeAnItem), r.keepWriting(func() string { return countUp })
 	markedStale := func(name string) {
 		eventually(t, name+" to be stale", func() bool { return shoppers[name].items[0].Result().Position < shoppers[name].Position() })
 	}
 
 	shoppers["away throughout"].Disconnect()
 	shoppers["back inside"].Disconnect()
-	r.sql(rewriteItems)
-	release := r.holdCopies()
-	r.awaitSteps()
+	release := r.rewriteAndLock()
 	for _, name := range []string{"away from inside", "away and back inside"} {
 		markedStale(name)
 		shoppers[name].Disconnect()
 	}
 
-	// The next reader starts the copy again. One node comes back from its checkpoint, and one with nothing.
+	// One node comes back from its checkpoint, and one with nothing.
 	killed := r.withRole("reader")
 	killed.Kill()
-	r.awaitSteps()
 	r.start(killed)
+	r.withRole("standby")
 	emptied := r.withRole("reader")
 	emptied.Kill()
 	check(t, os.RemoveAll(emptied.Dir))
@@ -183,13 +185,20 @@ func TestALargeTableIsCopiedAgainWhileTheOthersGoOn(t *testing.T) {
 		t.Errorf("the metric counts %v tables", copying)
 	}
 
+	// The next reader starts the copy again.
+	r.withRole("standby")
+	interrupted := r.withRole("reader")
 	release()
+	time.Sleep(200 * time.Millisecond)
+	interrupted.Kill()
+	r.start(interrupted)
 	eventually(t, "the copy to end", func() bool { return shoppers["online"].all(client.Live) })
 	shoppers["away throughout"].Reconnect()
 	shoppers["away from inside"].Reconnect()
 	shoppers["newcomer"] = newcomer
 	r.settle(run)
-	stopWriting()
+	stopItems()
+	stopCounter()
 	seamless(t, run)
 
 	var records []*audit.Record

@@ -10,21 +10,51 @@ import (
 	"github.com/fanlight/fanlight/internal/serve/auth"
 )
 
-func toggleMembership(r *rig) {
-	for range 10 {
-		r.sql("GRANT extra TO authenticated")
-		time.Sleep(200 * time.Millisecond)
-		r.sql("REVOKE extra FROM authenticated")
+// viewAsAnon is viewNow for a role that none of these tests changes.
+func (r *rig) viewAsAnon(sql string) *viewer {
+	r.t.Helper()
+	token, err := auth.Sign(r.JWTSecret, map[string]any{"role": "anon"})
+	check(r.t, err)
+	return r.viewNow(client.Config{Token: token}, sql)
+}
+
+// viewCounterAsAnon gives a bystander, which must get each countUp as a step.
+func (r *rig) viewCounterAsAnon() *viewer {
+	r.t.Helper()
+	r.sql(counterTable + "; GRANT SELECT ON counter TO anon")
+	return r.viewAsAnon(counterQuery)
+}
+
+// expectUndisturbed is expectCount for a viewer that must not even be reset to the rows that it has.
+func (r *rig) expectUndisturbed(v *viewer, last int) {
+	r.t.Helper()
+	r.expectCount(v, last)
+	for _, reason := range catalogReasons {
+		if resets := v.values("reset " + reason); len(resets) > 0 {
+			r.t.Errorf("a bystander got the reset %s at %q", reason, resets)
+		}
+	}
+}
+
+const toggles = 20
+
+// toggleMembership counts up with each change and after it.
+func toggleMembership(r *rig, afterEach func()) {
+	for i := range toggles {
+		r.sql([]string{"GRANT extra TO authenticated;", "REVOKE extra FROM authenticated;"}[i%2] + countUp)
+		r.sql(countUp)
+		afterEach()
 		time.Sleep(200 * time.Millisecond)
 	}
 }
 
-func TestAMembershipThatGivesNothingSkipsNoStep(t *testing.T) {
+func TestAMembershipThatGivesNothingLeavesNoSilentGap(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := start(t, kind, 2)
 		r.sql("CREATE ROLE extra")
-		run := r.record(func(c *checker.Config) { c.Rate, c.Users = 200, 1 })
-		toggleMembership(r)
+		other, run := r.viewCounterAsAnon(), r.record(func(c *checker.Config) { c.Rate, c.Users = 200, 1 }, r.mayReset(rolesChange))
+		toggleMembership(r, func() {})
+		r.expectUndisturbed(other, 2*toggles)
 		seamless(t, run)
 	})
 }
@@ -42,76 +72,78 @@ func whileAway(r *rig, statements ...string) {
 	r.start(r.Nodes...)
 }
 
-func TestANewPasswordSkipsNoStep(t *testing.T) {
+func TestAnotherRolesPasswordSkipsNoStep(t *testing.T) {
 	t.Parallel()
 	r := start(t, postgreSQL, 2)
 	r.sql("CREATE ROLE extra")
-	run := r.record(func(c *checker.Config) { c.Users = 1 })
+	run := r.record(rate(200))
+	for _, change := range []string{"ALTER ROLE extra PASSWORD 'x'", "CREATE ROLE intern", "ALTER ROLE extra PASSWORD 'y'", "DROP ROLE intern"} {
+		r.sql(change)
+		r.settle(run)
+	}
+	seamless(t, run)
+}
+
+func TestANewPasswordWhileAllNodesAreDownCostsNoMoreThanTheOutage(t *testing.T) {
+	t.Parallel()
+	r := start(t, postgreSQL, 2)
+	r.sql("CREATE ROLE extra")
+	run := r.record(func(c *checker.Config) { c.Users = 1 }, r.mayReset(unwatched))
 	whileAway(r, "ALTER ROLE extra PASSWORD 'x'; ALTER ROLE authenticated PASSWORD 'x'")
 	seamless(t, run)
 }
 
 const grantedRole = "CREATE ROLE extra; CREATE TABLE reports (id int PRIMARY KEY); GRANT SELECT ON reports TO extra"
 
-// Each change waits until the one before has been delivered, so a node sees the outcome of each.
-func TestAChangeOfRolesSkipsNoStep(t *testing.T) {
+func TestAChangeOfRolesIsAStepOrAReset(t *testing.T) {
 	t.Parallel()
-	r := start(t, postgreSQL, 2)
-	r.sql(grantedRole)
-	v, run := r.viewNow(client.Config{}, "SELECT 1"), r.record(func(c *checker.Config) { c.Rate = 200 })
-	for range 10 {
-		for _, change := range []string{"GRANT extra TO authenticated", "REVOKE extra FROM authenticated"} {
-			r.sql(change)
-			check(t, v.WaitFor(bounded(t), r.position()))
-			time.Sleep(200 * time.Millisecond)
-		}
-	}
-	seamless(t, run)
-}
-
-// These changes wait for nothing, so a node that is slow may have to reset their role. It may not merge.
-func TestChangesOfRolesThatDoNotWaitMergeNoStep(t *testing.T) {
-	t.Parallel()
-	r := start(t, postgreSQL, 2)
-	r.sql(grantedRole)
-	run := r.record(func(c *checker.Config) { c.Rate, c.RolesChange = 200, true })
-	toggleMembership(r)
-	resets := verdict(t, run).Resets
-	if delete(resets, "roles"); len(resets) > 0 {
-		t.Errorf("subscriptions were reset: %v", resets)
+	for name, waits := range map[string]bool{"one at a time": true, "without waiting": false} {
+		t.Run(name, func(t *testing.T) {
+			onBothDatabases(t, func(t *testing.T, kind databaseKind) {
+				r := start(t, kind, 2)
+				r.sql(grantedRole)
+				other, run := r.viewCounterAsAnon(), r.record(rate(200), r.mayReset(rolesChange))
+				toggleMembership(r, func() {
+					if waits {
+						check(t, other.WaitFor(bounded(t), r.position()))
+					}
+				})
+				r.expectUndisturbed(other, 2*toggles)
+				seamless(t, run)
+			})
+		})
 	}
 }
 
-func TestAChangeOfRolesWhileAllNodesAreDownSkipsNoStep(t *testing.T) {
-	t.Parallel()
-	r := start(t, postgreSQL, 2)
-	r.sql(grantedRole)
-	run := r.record(func(c *checker.Config) { c.Rate = 200 })
-	whileAway(r, "GRANT extra TO authenticated")
-	seamless(t, run)
+func TestAChangeOfRolesWhileAllNodesAreDownIsAStepOrAReset(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
+		r := start(t, kind, 2)
+		r.sql(grantedRole)
+		other, run := r.viewCounterAsAnon(), r.record(rate(200), r.mayReset(rolesChange))
+		whileAway(r, countUp, "GRANT extra TO authenticated", countUp)
+		r.expectUndisturbed(other, 2)
+		seamless(t, run)
+	})
 }
 
-// While the membership lasts, a restrictive policy hides the counter. No catalog has a trace of it afterwards.
-func TestAMembershipThatIsUndoneWhileAllNodesAreDownResetsOnlyItsRole(t *testing.T) {
+// While the membership lasts, a restrictive policy hides the gauge. No catalog has a live row of it afterwards.
+func TestAMembershipThatIsUndoneWhileAllNodesAreDownIsAReset(t *testing.T) {
 	t.Parallel()
 	r := start(t, postgreSQL, 2)
-	r.sql(counterTable + `; CREATE ROLE barred; GRANT SELECT ON counter TO anon; ALTER TABLE counter ENABLE ROW LEVEL SECURITY;
-		CREATE POLICY open ON counter USING (true); CREATE POLICY bar ON counter AS RESTRICTIVE TO barred USING (false)`)
-	anonymous, err := auth.Sign(r.JWTSecret, map[string]any{"role": "anon"})
-	check(t, err)
-	member, other := r.viewNow(client.Config{}, counterQuery), r.viewNow(client.Config{Token: anonymous}, counterQuery)
-	run := r.record(func(c *checker.Config) { c.Rate, c.RolesChange = 200, true })
-	whileAway(r, countUp, "GRANT barred TO authenticated", countUp, countUp, "REVOKE barred FROM authenticated", countUp)
+	r.sql(`CREATE ROLE barred; CREATE TABLE gauge (id int PRIMARY KEY, n int); INSERT INTO gauge VALUES (1, 0);
+		GRANT SELECT ON gauge TO anon, authenticated; ALTER TABLE gauge ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY open ON gauge USING (true); CREATE POLICY bar ON gauge AS RESTRICTIVE TO barred USING (false)`)
+	const gaugeQuery, both = "SELECT n FROM gauge", "UPDATE gauge SET n = n + 1;" + countUp
+	member, other, bystander := r.viewNow(client.Config{}, gaugeQuery), r.viewAsAnon(gaugeQuery), r.viewCounterAsAnon()
+	run := r.record(rate(200), r.mayReset(rolesChange))
+	whileAway(r, both, "GRANT barred TO authenticated", both, both, "REVOKE barred FROM authenticated", both)
 	for _, v := range []*viewer{member, other} {
-		check(t, v.WaitFor(bounded(t), r.position()))
+		r.expectStepsOrResets(v, "0", "1", "2", "3", "4")
 	}
-	if steps, resets := member.values("update"), member.values("reset roles"); !slices.Equal(steps, []string{"1", "4"}) || !slices.Equal(resets, []string{"3"}) {
-		t.Errorf("the member had the steps %v and the resets %v, want [1 4] and [3]", steps, resets)
+	// The 3 is there once the membership has gone, so only a reset may bring it.
+	if steps, resets := member.values("update"), member.values("reset roles"); slices.Contains(steps, "2") || slices.Contains(steps, "3") || slices.Contains(resets, "2") || len(resets) == 0 {
+		t.Errorf("the member had the steps %v and the resets %v", steps, resets)
 	}
-	if steps := other.values("update"); !slices.Equal(steps, []string{"1", "2", "3", "4"}) || len(other.seen("reset roles")) > 0 {
-		t.Errorf("another role had the steps %v, want all four and no reset", steps)
-	}
-	if resets := verdict(t, run).Resets; resets["roles"] == 0 || len(resets) > 1 {
-		t.Errorf("the resets are %v, want only some for roles", resets)
-	}
+	r.expectUndisturbed(bystander, 4)
+	seamless(t, run)
 }

@@ -142,7 +142,9 @@ func (c *wideCrowd) join(auditor *audit.Auditor) {
 // observe notes what the audit would accept, and what nothing here should cause.
 func (c *wideCrowd) observe(e *client.Event) {
 	for _, change := range e.Changes {
-		if change.Kind == client.ChangeEnd && change.Subscription.Query().SQL != revocable || change.Kind == client.ChangeReset && change.Reason != "initial" {
+		sql := change.Subscription.Query().SQL
+		migrated := !c.db.exact && sql != wideQueries[0] && slices.Contains(catalogReasons, change.Reason)
+		if change.Kind == client.ChangeEnd && sql != revocable || change.Kind == client.ChangeReset && change.Reason != "initial" && !migrated {
 			c.mutex.Lock()
 			c.unexpected = append(c.unexpected, fmt.Sprint(change.Kind, " at ", e.Position, ": ", change.Reason, change.Err))
 			c.mutex.Unlock()

@@ -37,8 +37,9 @@ type Config struct {
 	Users int
 	// Seed chooses the transactions.
 	Seed uint64
-	// RolesChange allows the reset roles, which PostgreSQL causes if its roles change twice in a row.
-	RolesChange bool
+	// MayReset, if set, says whether a change to PostgreSQL's catalog may reset a query for a reason.
+	// In its SQL, @ stands for the run's schema.
+	MayReset func(sql, reason string) bool
 }
 
 // Run is a workload that is being recorded.
@@ -251,14 +252,14 @@ func (r *Run) Finish(ctx context.Context) (*Report, error) {
 	}
 	for _, u := range r.users {
 		if poll(ctx, u.loaded) != nil {
-			r.report(Resumed, "%s has a subscription that got no answer", u.name)
+			r.report(Resumed, "%s has a subscription that got no answer, or no reset", u.name)
 		}
 	}
 	r.Close()
 	for _, w := range r.writers {
 		r.record.ledgers = append(r.record.ledgers, w.eras)
 	}
-	r.record.rolesChange = r.config.RolesChange
+	r.record.mayReset = r.config.MayReset
 	report := r.record.judge()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptTimeout)
 	defer cancel()

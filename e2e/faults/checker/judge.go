@@ -26,7 +26,7 @@ func (r *record) judge() *Report {
 		report.Commits += len(eras[len(eras)-1])
 	}
 	for _, t := range r.traces {
-		j := judge{record: r, trace: t, report: report, answers: answers, held: map[subscription]string{}, dropped: map[subscription]bool{}, broken: map[Promise]bool{}}
+		j := judge{record: r, trace: t, report: report, answers: answers, held: map[subscription]string{}, dropped: map[subscription]bool{}, behind: map[subscription]bool{}, broken: map[Promise]bool{}}
 		for i := range t.events {
 			j.follow(&t.events[i])
 		}
@@ -56,6 +56,8 @@ type judge struct {
 	held     map[subscription]string
 	dropped  map[subscription]bool
 	lastStep time.Time
+	// behind has the subscriptions that were marked stale on their own. They are not held until their reset.
+	behind map[subscription]bool
 }
 
 func (j *judge) fault(promise Promise, e *event, format string, args ...any) {
@@ -180,19 +182,31 @@ func (j *judge) apply(e *event, c change) {
 		j.fault(Resumed, e, "%q ended: %v", name, c.err)
 		delete(j.held, c.subscription)
 		return
+	case client.ChangeStale:
+		if held && c.rows != j.held[c.subscription] {
+			j.fault(Correct, e, "%q changed to %q as it turned stale", name, c.rows)
+		}
+		j.behind[c.subscription] = held || j.behind[c.subscription]
+		delete(j.held, c.subscription)
+		return
 	case client.ChangeReset:
-		if held {
-			j.report.Resets[c.reason]++
+		if held || j.behind[c.subscription] {
+			j.checkReason(e, c)
 		}
-		if held && !slices.Contains(resetReasons, c.reason) && (c.reason != "roles" || !j.record.rolesChange) {
-			j.fault(Resumed, e, "%q was reset for the reason %q", name, c.reason)
-		}
+		delete(j.behind, c.subscription)
 	case client.ChangeUpdate:
 		if !held {
 			j.fault(Resumed, e, "%q got an update before a result", name)
 		}
 	}
 	j.held[c.subscription] = c.rows
+}
+
+func (j *judge) checkReason(e *event, c change) {
+	j.report.Resets[c.reason]++
+	if !slices.Contains(resetReasons, c.reason) && (j.record.mayReset == nil || !j.record.mayReset(queries[c.query].sql, c.reason)) {
+		j.fault(Resumed, e, "%q was reset for the reason %q", queries[c.query].name, c.reason)
+	}
 }
 
 func (j *judge) count(e *event) {

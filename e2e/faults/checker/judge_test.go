@@ -62,6 +62,17 @@ func resetFor(t *trace, reason string) {
 	c.kind, c.reason = client.ChangeReset, reason
 }
 
+func forRoles(_, reason string) bool { return reason == "roles" }
+
+// leaveBehind makes event 10 mark a subscription that every commit changes as stale.
+func leaveBehind(t *trace) (next *change) {
+	latest := func(e int) *change {
+		return &t.events[e].changes[slices.IndexFunc(t.events[e].changes, func(c change) bool { return c.query == latestQuery })]
+	}
+	latest(10).kind, latest(10).rows = client.ChangeStale, latest(9).rows
+	return latest(11)
+}
+
 func TestPlantedFaultsAreFound(t *testing.T) {
 	const highAccounts = 4
 	for name, test := range map[string]struct {
@@ -91,15 +102,24 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 			t.merge, t.events[11].first = true, t.events[11].position
 			mergeSteps(t)
 		}, Unskipped},
-		"roles change, and a merge is silent": {func(r *record, t *trace) { r.rolesChange = true; mergeSteps(t) }, Unskipped},
+		"roles change, and a merge is silent": {func(r *record, t *trace) { r.mayReset = forRoles; mergeSteps(t) }, Unskipped},
 		"roles change, and a merge is named": {func(r *record, t *trace) {
-			r.rolesChange, t.events[11].first = true, t.events[10].position
+			r.mayReset, t.events[11].first = forRoles, t.events[10].position
 			mergeSteps(t)
 		}, Unskipped},
 		"a reset for roles, which do not change": {func(_ *record, t *trace) { resetFor(t, "roles") }, Resumed},
-		"roles change, and a reset says so":      {func(r *record, t *trace) { r.rolesChange = true; resetFor(t, "roles") }, ""},
-		"roles change, and a result mismatches":  {func(r *record, t *trace) { r.rolesChange = true; resetFor(t, "mismatch") }, Resumed},
-		"a delay is not marked":                  {func(_ *record, t *trace) { delay(t, flawlessCommits-1, 3*time.Second) }, Marked},
+		"roles change, and a reset says so":      {func(r *record, t *trace) { r.mayReset = forRoles; resetFor(t, "roles") }, ""},
+		"roles change, and a result mismatches":  {func(r *record, t *trace) { r.mayReset = forRoles; resetFor(t, "mismatch") }, Resumed},
+		"a stale result is reset": {func(r *record, t *trace) {
+			next := leaveBehind(t)
+			r.mayReset, next.kind, next.reason = forRoles, client.ChangeReset, "roles"
+		}, ""},
+		"a stale result is reset for no cause": {func(_ *record, t *trace) {
+			next := leaveBehind(t)
+			next.kind, next.reason = client.ChangeReset, "roles"
+		}, Resumed},
+		"a stale result goes on with no reset": {func(r *record, t *trace) { r.mayReset = forRoles; leaveBehind(t) }, Resumed},
+		"a delay is not marked":                {func(_ *record, t *trace) { delay(t, flawlessCommits-1, 3*time.Second) }, Marked},
 		"a delay is marked": {func(_ *record, t *trace) {
 			delay(t, 10, 3*time.Second)
 			t.events = slices.Insert(t.events, 10, event{at: t.events[9].at.Add(2 * time.Second), kind: client.EventStale})

@@ -19,8 +19,8 @@ type record struct {
 	stalls []span
 	// faults are those that needed no judging, such as a confirmed commit that is gone.
 	faults []Fault
-	// rolesChange is Config.RolesChange.
-	rolesChange bool
+	// mayReset is Config.MayReset.
+	mayReset func(sql, reason string) bool
 }
 
 type span struct{ from, to time.Time }

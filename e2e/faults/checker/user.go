@@ -96,10 +96,14 @@ func (u *user) observe(e *client.Event) {
 	u.add(seen)
 }
 
-// loaded reports whether every open subscription has had a result or an error.
+// loaded reports whether every open subscription has an error, or a result that was not left behind.
 func (u *user) loaded() bool {
+	position := u.client.Position()
 	for _, s := range u.open {
-		if s != nil && s.Result().State == client.Loading {
+		if s == nil {
+			continue
+		}
+		if result := s.Result(); result.State == client.Loading || result.Err == nil && result.Position < position {
 			return false
 		}
 	}
