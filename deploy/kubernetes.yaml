@@ -1,5 +1,5 @@
 # Three nodes. They take FANLIGHT_DB, FANLIGHT_CLUSTER_SECRET, FANLIGHT_ADMIN_PASSWORD and
-# FANLIGHT_JWT_SECRET or FANLIGHT_JWKS_URL from a Secret named fanlight.
+# FANLIGHT_JWT_SECRET or FANLIGHT_JWKS_URL with FANLIGHT_JWT_AUDIENCE from a Secret named fanlight.
 apiVersion: v1
 kind: Service
 metadata:

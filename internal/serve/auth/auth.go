@@ -35,7 +35,7 @@ type Config struct {
 	Secrets []string
 	// JWKSURL serves the public keys that verify all other signatures.
 	JWKSURL string
-	// Issuer and Audience, if set, must match the iss and aud claims.
+	// Issuer and Audience, if set, must match the iss and aud claims. A JWKSURL needs an Audience.
 	Issuer, Audience string
 	// Roles may be claimed. Empty means DefaultRoles.
 	Roles []string
@@ -57,8 +57,14 @@ type Grant struct {
 	Expires time.Time
 }
 
+var errNoAudience = errors.New("--jwks-url needs --jwt-audience, because a provider's keys also sign the tokens of other applications: " +
+	`give the aud claim of your tokens, which is "authenticated" on Supabase`)
+
 // NewVerifier fetches the JWKS, if there is one, and keeps it current until ctx ends.
 func NewVerifier(ctx context.Context, config Config) (*Verifier, error) {
+	if config.JWKSURL != "" && config.Audience == "" {
+		return nil, errNoAudience
+	}
 	keys, err := newKeys(ctx, config.Secrets, config.JWKSURL)
 	if err != nil {
 		return nil, err

@@ -108,7 +108,7 @@ func TestWhichTokensAreGood(t *testing.T) {
 func TestJWKSRotation(t *testing.T) {
 	key := func(id string) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32s", id)) }
 	public := func(id string) []byte { return key(id).Public().(ed25519.PublicKey) }
-	token := func(id string) string { return signText(t, jwt.SigningMethodEdDSA, key(id), id, `{}`) }
+	token := func(id string) string { return signText(t, jwt.SigningMethodEdDSA, key(id), id, `{"aud":"app"}`) }
 	var current atomic.Value
 	current.Store("first")
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -117,12 +117,20 @@ func TestJWKSRotation(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(map[string]any{"keys": []any{jwk}})
 	}))
 	defer server.Close()
-	v := verifier(t, Config{JWKSURL: server.URL})
+	if _, err := NewVerifier(t.Context(), Config{JWKSURL: server.URL, Issuer: "us"}); !errors.Is(err, errNoAudience) {
+		t.Errorf("a key set without an audience: %v", err)
+	}
+	v := verifier(t, Config{JWKSURL: server.URL, Audience: "app"})
+	for _, claims := range []string{`{}`, `{"aud":"another"}`} {
+		if _, err := v.Verify(t.Context(), signText(t, jwt.SigningMethodEdDSA, key("first"), "first", claims)); err == nil {
+			t.Errorf("a token with %s was accepted", claims)
+		}
+	}
 
 	if _, err := v.Verify(t.Context(), token("first")); err != nil {
 		t.Error(err)
 	}
-	if _, err := v.Verify(t.Context(), signText(t, jwt.SigningMethodHS256, public("first"), "first", `{}`)); err == nil {
+	if _, err := v.Verify(t.Context(), signText(t, jwt.SigningMethodHS256, public("first"), "first", `{"aud":"app"}`)); err == nil {
 		t.Error("a public key served as a secret")
 	}
 	current.Store("second")
@@ -135,7 +143,7 @@ func TestJWKSRotation(t *testing.T) {
 	}
 
 	server.Close()
-	if _, err := NewVerifier(t.Context(), Config{JWKSURL: server.URL}); err == nil {
+	if _, err := NewVerifier(t.Context(), Config{JWKSURL: server.URL, Audience: "app"}); err == nil {
 		t.Error("a JWKS that cannot be fetched was accepted")
 	}
 }
