@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -28,6 +29,9 @@ type connection struct {
 	// queued is nil, or a pooled buffer with protocol.Headroom and then records.
 	queued  *[]byte
 	encoder encode.Encoder
+	// spool is nil unless a large step is being sent, and spooledBytes is its part of the backlog.
+	spool        *spool
+	spooledBytes atomic.Int64
 	// expires is when the token does, or zero.
 	expires  time.Time
 	upgraded bool
@@ -124,6 +128,16 @@ func (c *connection) endLocked(err error) {
 	c.releaseQueued()
 	cause, notice := explain(err)
 	c.gateway.metrics.closed.WithLabelValues(cause).Inc()
+	if c.spool != nil {
+		c.spool.farewell = func() { c.sayFarewell(notice) }
+	} else {
+		c.sayFarewell(notice)
+	}
+	_ = c.socket.SetReadDeadline(time.Unix(1, 0))
+}
+
+// sayFarewell needs mu.
+func (c *connection) sayFarewell(notice *protocol.Error) {
 	if c.upgraded {
 		if notice != nil {
 			_ = protocol.WriteBatch(c.stream, protocol.AppendClose(newBatch(), notice))
@@ -131,7 +145,6 @@ func (c *connection) endLocked(err error) {
 		_, _ = c.stream.Write(ws.CompiledCloseNormalClosure)
 	}
 	c.socket.finish()
-	_ = c.socket.SetReadDeadline(time.Unix(1, 0))
 }
 
 // close is the reader's last act.

@@ -73,7 +73,7 @@ type Gateway struct {
 	// clockZero is when the clock that clients see read zero. It is long enough ago that every
 	// instant that matters has a positive reading.
 	clockZero time.Time
-	// backlogBytes is the sum over all sockets.
+	// backlogBytes is the memory that all sockets and spools hold.
 	backlogBytes atomic.Int64
 	quotas       quotas
 

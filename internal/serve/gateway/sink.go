@@ -8,6 +8,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/serve/protocol/encode"
 )
 
 const (
@@ -33,7 +34,7 @@ func (c *connection) Step(step *delivery.Step) {
 		return
 	}
 	batch := c.queue()
-	encoded, delivered, err := c.encoder.AppendStep(*batch, step, &c.subscriptions)
+	encoded, later, delivered, err := c.encoder.AppendStep(*batch, step, &c.subscriptions)
 	if err != nil {
 		slog.Error("ending a connection before a wrong step leaves", "error", err)
 		c.endLocked(errInternal)
@@ -47,14 +48,14 @@ func (c *connection) Step(step *delivery.Step) {
 	for _, end := range step.Ends {
 		c.subscriptions.remove(end.ID)
 	}
-	if len(encoded) >= fullBatchBytes {
-		c.flush(step.History, step.Position, step.CommitMicros)
+	if len(encoded) >= fullBatchBytes || later != nil {
+		c.flush(step.History, step.Position, step.CommitMicros, later)
 	}
 }
 
 func (c *connection) tooFarBehind() bool {
-	limits, backlog := &c.gateway.config.Limits, c.socket.backlog.Load()
-	return backlog > int64(limits.BacklogBytes) ||
+	limits, backlog := &c.gateway.config.Limits, c.Backlog()
+	return backlog > limits.BacklogBytes ||
 		backlog > smallBacklogBytes && c.gateway.backlogBytes.Load() > int64(limits.NodeBacklogBytes)
 }
 
@@ -63,20 +64,27 @@ func (c *connection) Flush(history lsn.History, position lsn.Position, commitMic
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.ended {
-		c.flush(history, position, commitMicros)
+		c.flush(history, position, commitMicros, nil)
 	}
 }
 
 // Backlog implements delivery.Sink.
-func (c *connection) Backlog() int { return int(c.socket.backlog.Load()) }
+func (c *connection) Backlog() int { return int(c.socket.backlog.Load() + c.spooledBytes.Load()) }
 
 // Drain implements delivery.Sink.
 func (c *connection) Drain(ctx context.Context) error {
 	c.mu.Lock()
-	ended := c.ended
+	ended, spool := c.ended, c.spool
 	c.mu.Unlock()
 	if ended {
 		return errEnded
+	}
+	if spool != nil {
+		select {
+		case <-spool.emptied:
+			return c.Drain(ctx)
+		case <-ctx.Done():
+		}
 	}
 	return c.socket.waitSmall(ctx)
 }
@@ -89,7 +97,7 @@ func (c *connection) reply(batch []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.ended {
-		c.send(batch)
+		c.send(batch, nil)
 	}
 }
 
@@ -102,17 +110,19 @@ func (c *connection) queue() *[]byte {
 	return c.queued
 }
 
-func (c *connection) flush(history lsn.History, position lsn.Position, commitMicros int64) {
+func (c *connection) flush(history lsn.History, position lsn.Position, commitMicros int64, later []encode.Later) {
 	batch, freshAsOf := c.queue(), c.gateway.config.FreshAsOf(history, position)
 	*batch = c.encoder.AppendProgress(*batch, history, position, commitMicros, c.gateway.clock(freshAsOf))
-	c.send(*batch)
+	c.send(*batch, later)
 	c.releaseQueued()
 }
 
 // send checks the token itself, because the reader's deadline may fire late.
-func (c *connection) send(batch []byte) {
+func (c *connection) send(batch []byte, later []encode.Later) {
 	if c.expired() {
 		c.endLocked(errExpired)
+	} else if later != nil || c.spool != nil {
+		c.enspool(batch, later)
 	} else if err := protocol.WriteBatch(c.stream, batch); err != nil {
 		c.endLocked(err)
 	}

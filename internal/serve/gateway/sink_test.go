@@ -8,6 +8,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 	"github.com/fanlight/fanlight/internal/serve/protocol"
@@ -50,6 +51,39 @@ func TestLargeResultPassesASmallBacklogLimit(t *testing.T) {
 				t.Fatalf("row %d differs", i)
 			}
 		}
+		testkit.Eventually(t, "the backlog is empty", func() bool { return n.Metric("fanlight_backlog_bytes") == 0 })
+	})
+}
+
+func TestAStepIsHeldOnceHoweverManySubscriptionsShareIt(t *testing.T) {
+	t.Parallel()
+	const subscriptions, bytes = 40, 1 << 20
+	overEachTransport(t, gateway.Limits{}, func(t *testing.T, n *gt.Node, p *peer, session *gt.Session) {
+		title := strings.Repeat("x", bytes)
+		step := gt.Prepend(1, title, 1)
+		for id := uint32(2); id <= subscriptions; id++ {
+			step.Updates = append(step.Updates, delivery.Update{ID: id, Output: []int{1}, Edits: step.Updates[0].Edits})
+		}
+		session.Send(step)
+		clear(step.Updates[0].Edits) // The engine uses its slices again.
+		session.Send(gt.Prepend(2, "after", 1))
+		session.Sink.Refuse(&delivery.Refusal{Message: "leaving", RetryAfter: time.Second})
+		if held, unsent := n.Metric("fanlight_backlog_bytes"), session.Sink.Backlog(); held > 2*bytes || unsent < subscriptions/2*bytes {
+			t.Errorf("%v bytes are held for a backlog of %d", held, unsent)
+		}
+		items := p.expect(protocol.RecordStep).Items
+		if len(items) != subscriptions {
+			t.Fatalf("the step has %d items", len(items))
+		}
+		for i, item := range items {
+			if item.ID != uint32(i+1) || len(item.Edits) != 1 || item.Edits[0].Row[0].Text != title {
+				t.Fatalf("item %d differs", i)
+			}
+		}
+		if next := p.expect(protocol.RecordStep); next.Position != 2 {
+			t.Errorf("the next step is at %v", next.Position)
+		}
+		p.expectClose("57P03")
 		testkit.Eventually(t, "the backlog is empty", func() bool { return n.Metric("fanlight_backlog_bytes") == 0 })
 	})
 }

@@ -119,18 +119,34 @@ func (r *MessageReader) AppendBatch(dst []byte) ([]byte, error) {
 // Headroom is the number of bytes before a batch that WriteBatch needs for a frame's header.
 const Headroom = 5
 
+const (
+	finalBinary  = 0x80 | byte(ws.OpBinary)
+	longerLength = 126 // the length is in the next two bytes
+)
+
+// WriteFullParts starts to write a batch that is still growing, and returns buf with what is left.
+func WriteFullParts(w io.Writer, buf []byte) ([]byte, error) {
+	rest, err := writeFullParts(w, buf)
+	if len(rest) == len(buf) {
+		return buf, err
+	}
+	return append(buf[:0], rest...), err
+}
+
+func writeFullParts(w io.Writer, buf []byte) (rest []byte, err error) {
+	for ; len(buf) > Headroom+PartBytes && err == nil; buf = buf[PartBytes:] {
+		copy(buf, []byte{finalBinary, longerLength, (1 + PartBytes) >> 8, (1 + PartBytes) & 0xff, MoreParts})
+		_, err = w.Write(buf[:Headroom+PartBytes])
+	}
+	return buf, err
+}
+
 // WriteBatch writes the batch in buf[Headroom:] with one write for each part, and no copy. It
 // spoils buf, because each part's header goes over the bytes before it.
 func WriteBatch(w io.Writer, buf []byte) error {
-	const (
-		finalBinary  = 0x80 | byte(ws.OpBinary)
-		longerLength = 126 // the length is in the next two bytes
-	)
-	for ; len(buf) > Headroom+PartBytes; buf = buf[PartBytes:] {
-		copy(buf, []byte{finalBinary, longerLength, (1 + PartBytes) >> 8, (1 + PartBytes) & 0xff, MoreParts})
-		if _, err := w.Write(buf[:Headroom+PartBytes]); err != nil {
-			return err
-		}
+	buf, err := writeFullParts(w, buf)
+	if err != nil {
+		return err
 	}
 	if size := 1 + len(buf) - Headroom; size < longerLength {
 		buf = buf[2:]
@@ -138,6 +154,6 @@ func WriteBatch(w io.Writer, buf []byte) error {
 	} else {
 		buf[0], buf[1], buf[2], buf[3], buf[4] = finalBinary, longerLength, byte(size>>8), byte(size), LastPart
 	}
-	_, err := w.Write(buf)
+	_, err = w.Write(buf)
 	return err
 }

@@ -29,25 +29,31 @@ type Encoder struct {
 }
 
 // AppendStep appends a step, or nothing if the client would see no change. It counts the results
-// that the step delivers, and allocates only for resets and ends, or to grow dst.
-func (e *Encoder) AppendStep(dst []byte, step *delivery.Step, signer Signer) (out []byte, delivered int, err error) {
+// that the step delivers, and allocates only for resets and ends, or to grow dst. Of a large step it
+// leaves most for later.
+func (e *Encoder) AppendStep(dst []byte, step *delivery.Step, signer Signer) (out []byte, later []Later, delivered int, err error) {
 	if step.History == e.History && step.Position < e.Position {
-		return dst, 0, fmt.Errorf("a step at %s follows position %s", step.Position, e.Position)
+		return dst, nil, 0, fmt.Errorf("a step at %s follows position %s", step.Position, e.Position)
 	}
 	before, start := *e, len(dst)
 	dst = e.appendStepHeader(dst, step)
-	items := len(dst)
+	items, end := len(dst), start+promptBytes
+	var left leftOut
 	for i := range step.Updates {
-		size := len(dst)
-		if dst = appendUpdate(dst, &step.Updates[i]); len(dst) > size {
+		update := &step.Updates[i]
+		size, shown := len(dst), false
+		if dst, shown = left.appendEdits(appendItem(dst, protocol.ItemUpdate, update.ID), update, end-size); shown {
+			dst = append(dst, protocol.EndOfList)
 			delivered++
+		} else {
+			dst = dst[:size]
 		}
 	}
 	for i := range step.Resets {
 		reset := &step.Resets[i]
 		if cursor := signer.Cursor(reset, step); cursor != "" {
 			dst = protocol.AppendString(appendItem(dst, protocol.ItemReset, reset.ID), string(reset.Reason))
-			dst = appendResult(protocol.AppendString(dst, cursor), &reset.Result)
+			dst = left.appendRows(appendHeading(protocol.AppendString(dst, cursor), &reset.Result), &reset.Result, end-len(dst))
 			delivered++
 		}
 	}
@@ -59,9 +65,9 @@ func (e *Encoder) AppendStep(dst []byte, step *delivery.Step, signer Signer) (ou
 	}
 	if len(dst) == items {
 		*e = before
-		return dst[:start], 0, nil
+		return dst[:start], nil, 0, nil
 	}
-	return append(dst, protocol.EndOfList), delivered, nil
+	return append(dst, protocol.EndOfList), left.list, delivered, nil
 }
 
 func (e *Encoder) appendStepHeader(dst []byte, step *delivery.Step) []byte {

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,7 +41,14 @@ func update(position lsn.Position, edits ...delivery.Edit) *delivery.Step {
 
 func roundTrip(t *testing.T, step *delivery.Step) *protocol.Record {
 	t.Helper()
-	batch, _, err := (&Encoder{History: 1, Position: 100}).AppendStep(nil, step, fixedSigner("cursor"))
+	batch, later, _, err := (&Encoder{History: 1, Position: 100}).AppendStep(nil, step, fixedSigner("cursor"))
+	for _, l := range slices.Backward(later) {
+		var left []byte
+		for i := range l.Len() {
+			left = l.Append(left, i)
+		}
+		batch = slices.Insert(batch, l.At, left...)
+	}
 	if err != nil || bytes.Contains(batch, []byte("secret")) {
 		t.Fatalf("got %q, %v", batch, err)
 	}
@@ -100,7 +108,7 @@ func TestHiddenChangeLeavesNoTrace(t *testing.T) {
 	step := update(200, delivery.Edit{Old: row(1, value.Null, "x"), New: row(1, value.Null, "y")})
 	step.CommitMicros = 5
 	step.Resets = []delivery.Reset{{ID: 2}}
-	batch, delivered, err := encoder.AppendStep(nil, step, fixedSigner(""))
+	batch, _, delivered, err := encoder.AppendStep(nil, step, fixedSigner(""))
 	if len(batch) > 0 || delivered > 0 || err != nil || encoder != (Encoder{History: 1, Position: 100}) {
 		t.Errorf("got %q, %d, %v, and the state %+v", batch, delivered, err, encoder)
 	}
@@ -117,7 +125,7 @@ func TestUpdatesDoNotAllocate(t *testing.T) {
 	now := value.TimestampTZ(time.Now())
 	step := update(200, delivery.Edit{New: row(1, now, "")}, delivery.Edit{Old: row(2, now, ""), New: row(2, value.Float8(0.1), "")})
 	encoder, buf := Encoder{History: 1}, make([]byte, 0, 1024)
-	if allocs := testing.AllocsPerRun(100, func() { _, _, _ = encoder.AppendStep(buf, step, fixedSigner("")) }); allocs > 0 {
+	if allocs := testing.AllocsPerRun(100, func() { _, _, _, _ = encoder.AppendStep(buf, step, fixedSigner("")) }); allocs > 0 {
 		t.Errorf("%v allocations", allocs)
 	}
 }
@@ -144,9 +152,9 @@ func TestDocumentedExample(t *testing.T) {
 	second.CommitMicros = 55
 	got := protocol.AppendPong([]byte{protocol.LastPart}, 1000*time.Millisecond, true)
 	got = protocol.AppendAccept(append(got, protocol.LastPart), 0)
-	got, _, _ = encoder.AppendStep(append(got, protocol.LastPart), first, fixedSigner("C"))
+	got, _, _, _ = encoder.AppendStep(append(got, protocol.LastPart), first, fixedSigner("C"))
 	got = encoder.AppendProgress(got, 1, 100, 50, 950*time.Millisecond)
-	got, _, _ = encoder.AppendStep(append(got, protocol.LastPart), second, fixedSigner("C"))
+	got, _, _, _ = encoder.AppendStep(append(got, protocol.LastPart), second, fixedSigner("C"))
 	got = encoder.AppendProgress(got, 1, 125, 56, 1050*time.Millisecond)
 	hash := Hash(&first.Resets[0].Result)
 

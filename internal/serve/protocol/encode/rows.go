@@ -12,47 +12,33 @@ import (
 
 // Hash equals protocol.Hash of what a client holds after a reset to this result.
 func Hash(result *delivery.Result) uint32 {
-	return crc32.ChecksumIEEE(appendResult(nil, result))
+	buf := appendHeading(make([]byte, 0, 512), result)
+	hash := crc32.ChecksumIEEE(buf)
+	for _, row := range result.Rows {
+		buf = appendRow(buf[:0], row, result.Output)
+		hash = crc32.Update(hash, crc32.IEEETable, buf)
+	}
+	return hash
 }
 
-func appendResult(dst []byte, result *delivery.Result) []byte {
+// appendHeading appends all of a result but its rows.
+func appendHeading(dst []byte, result *delivery.Result) []byte {
 	dst = appendCount(dst, len(result.Columns))
 	for _, column := range result.Columns {
 		dst = protocol.AppendColumn(dst, protocol.Column{Name: column.Name, Type: column.Type.String()})
 	}
-	// Stored sizes are near enough to spare a large result most of its copies as it grows.
-	size := 0
-	for _, row := range result.Rows {
-		for _, column := range result.Output {
-			size += 1 + len(row.Cell(column))
-		}
-	}
-	dst = appendCount(slices.Grow(dst, size), len(result.Rows))
-	for _, row := range result.Rows {
-		dst = appendRow(dst, row, result.Output)
-	}
-	return dst
+	return appendCount(dst, len(result.Rows))
 }
 
-// appendUpdate appends nothing if no edit shows.
-func appendUpdate(dst []byte, update *delivery.Update) []byte {
-	start := len(dst)
-	dst = appendItem(dst, protocol.ItemUpdate, update.ID)
-	edits := len(dst)
-	for i := range update.Edits {
-		switch edit := &update.Edits[i]; {
-		case edit.Old == "":
-			dst = appendRow(appendCount(append(dst, byte(protocol.EditInsert)), edit.To), edit.New, update.Output)
-		case edit.New == "":
-			dst = appendCount(append(dst, byte(protocol.EditRemove)), edit.From)
-		default:
-			dst = appendChange(dst, edit, update.Output)
-		}
+// appendEdit appends nothing if the edit does not show.
+func appendEdit(dst []byte, edit *delivery.Edit, output []int) []byte {
+	switch {
+	case edit.Old == "":
+		return appendRow(appendCount(append(dst, byte(protocol.EditInsert)), edit.To), edit.New, output)
+	case edit.New == "":
+		return appendCount(append(dst, byte(protocol.EditRemove)), edit.From)
 	}
-	if len(dst) == edits {
-		return dst[:start]
-	}
-	return append(dst, protocol.EndOfList)
+	return appendChange(dst, edit, output)
 }
 
 func appendChange(dst []byte, edit *delivery.Edit, output []int) []byte {
