@@ -1,6 +1,7 @@
 // Drizzle shapes a row only inside its drivers, so this file reads the fields of a query that they
 // read. It imports nothing of Drizzle. A test compares its rows with those of Drizzle's own driver.
 
+import { withMicroseconds } from "./timestamp.js";
 import type { Parsers } from "./values.js";
 
 /** A select or a relational query of Drizzle. */
@@ -74,10 +75,24 @@ function optionalColumns(shape: Shape, required: Record<string, boolean>): numbe
   return optional ? leaves.map((leaf) => leaf.column) : [];
 }
 
+/** Gives back the microseconds to the Dates that Drizzle made of some values. An object's are in the order of its keys. */
+function precise(made: unknown, values: unknown): unknown {
+  if (made instanceof Date) return typeof values === "string" ? withMicroseconds(made, values) : made;
+  if (made !== values && typeof made === "object" && made !== null && Array.isArray(values)) {
+    const members = made as Record<string, unknown>;
+    Object.keys(members).forEach((key, i) => {
+      const member = precise(members[key], values[i]);
+      if (member !== members[key]) members[key] = member;
+    });
+  }
+  return made;
+}
+
 function shaperOf(shape: Shape, required: Record<string, boolean>, depth: number): Shaper {
   if (!Array.isArray(shape)) {
     const { column, decoder } = shape;
-    return (values) => (values[column] === null ? null : decoder.mapFromDriverValue(values[column]));
+    return (values) =>
+      values[column] === null ? null : precise(decoder.mapFromDriverValue(values[column]), values[column]);
   }
   const optional = depth === 1 ? optionalColumns(shape, required) : [];
   const members = shape.map(([key, inner]) => [key, shaperOf(inner, required, depth + 1)] as const);
@@ -104,7 +119,7 @@ export function drizzleRows(query: DrizzleQuery): { variant: unknown; shaper(): 
       const prepared = internals.prepare("");
       return (values) => {
         const result = prepared.customResultMapper([values]);
-        return internals.mode === "first" ? result : (result as unknown[])[0];
+        return precise(internals.mode === "first" ? result : (result as unknown[])[0], values);
       };
     },
   };

@@ -1,32 +1,13 @@
 // Conversions between JavaScript's values and PostgreSQL's text forms.
 
 import type { Cell } from "./bytes.js";
+import { parseTimestamp, printTimestamp } from "./timestamp.js";
 
 /** Makes a value from PostgreSQL's text output. It is never called for NULL. */
 export type Parser = (text: string) => unknown;
 
 /** Parsers by PostgreSQL's name for the type, such as `numeric` or `timestamp with time zone`. */
 export type Parsers = { readonly [type: string]: Parser | undefined };
-
-/** The latest time that a Date can hold. It stands for `infinity`. */
-const endOfTime = 8.64e15;
-
-/** Reads a timestamp in UTC. Engines agree only on ISO's own format, which PostgreSQL's is not. */
-function parseTimestamp(text: string): Date {
-  if (text.endsWith("infinity")) return new Date(text[0] === "-" ? -endOfTime : endOfTime);
-  const yearEnd = text.indexOf("-");
-  const digit = (offset: number) => text.charCodeAt(yearEnd + offset) - 48;
-  const pair = (offset: number) => 10 * digit(offset) + digit(offset + 1);
-  let milliseconds = 0;
-  if (text[yearEnd + 15] === ".") {
-    for (let at = 16, scale = 100; scale >= 1 && digit(at) >= 0; at++, scale /= 10) milliseconds += scale * digit(at);
-  }
-  const year = Number(text.slice(0, yearEnd));
-  // Date.UTC reads the years 0 to 99 as 1900 to 1999, so the year is set apart. 2000 has every day.
-  const date = new Date(Date.UTC(2000, pair(1) - 1, pair(4), pair(7), pair(10), pair(13), milliseconds));
-  date.setUTCFullYear(text.endsWith("BC") ? 1 - year : year);
-  return date;
-}
 
 const parseBytes = (text: string) =>
   new Uint8Array(text.length / 2 - 1).map((_, i) => Number.parseInt(text.slice(2 * i + 2, 2 * i + 4), 16));
@@ -86,11 +67,12 @@ export function toCell(value: unknown): Cell {
   if (value instanceof Uint8Array) {
     return `\\x${Array.from(value, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
   }
+  if (value instanceof Date && !Number.isNaN(value.getTime())) return printTimestamp(value);
   if (Array.isArray(value)) return `{${Array.from(value, toElement).join(",")}}`;
   if (typeof value === "object") {
     const prototype: unknown = Object.getPrototypeOf(value);
     if (prototype === Object.prototype || prototype === null) return JSON.stringify(value);
-    // This covers Date, Temporal and the decimal libraries.
+    // This covers Temporal and the decimal libraries.
     const text = (value as { toJSON?(): unknown }).toJSON?.();
     if (typeof text === "string") return text;
   }

@@ -27,11 +27,30 @@ test("mistakes are named", () => {
   }
 });
 
+test("a timestamp goes back into a query as it came", () => {
+  const cases = [
+    ["2024-02-29 23:59:59.999999+00", "2024-02-29T23:59:59.999999Z"],
+    ["1969-12-31 23:59:59.0001", "1969-12-31T23:59:59.0001Z"],
+    ["2027-01-05 01:02:03+00", "2027-01-05T01:02:03.000Z"],
+    ["0044-03-15 12:00:00.01234+00 BC", "0044-03-15T12:00:00.01234Z BC"],
+    ["12027-01-05 00:00:00+00", "12027-01-05T00:00:00.000Z"],
+    ["-infinity", "-infinity"],
+  ] as const;
+  const parse = parserFor("timestamp with time zone", defaultParsers);
+  for (const [text, param] of cases) {
+    assert.ok(parse(text) instanceof Date);
+    assert.deepEqual(compile(sql`SELECT ${parse(text)}`).params, [param]);
+  }
+  const last = parse(cases[0][0]) as Date;
+  assert.equal(last.getTime(), Date.UTC(2024, 1, 29, 23, 59, 59, 999));
+  assert.equal(JSON.stringify(last), `"${cases[0][1]}"`);
+});
+
 test("text forms at the edges", () => {
   const stamp = "timestamp with time zone";
   const cases: [string, string, unknown][] = [
     [stamp, "2027-01-05 01:02:03.5+00", new Date("2027-01-05T01:02:03.500Z")],
-    [stamp, "2024-02-29 23:59:59.999999+00", new Date("2024-02-29T23:59:59.999Z")],
+    [stamp, "2024-02-29 23:59:59.999+00", new Date("2024-02-29T23:59:59.999Z")],
     [stamp, "0044-03-15 12:00:00.01+00 BC", new Date("-000043-03-15T12:00:00.010Z")],
     [stamp, "12027-01-05 00:00:00+00", new Date("+012027-01-05T00:00:00Z")],
     [stamp, "-infinity", new Date(-8.64e15)],

@@ -76,6 +76,24 @@ test("Drizzle's selects", async () => {
   assert.throws(() => client.subscribe(db.delete(people)), /only Drizzle's select/);
 });
 
+test("a page after the last row's time starts at the next row, also within a millisecond", async () => {
+  await write(`INSERT INTO tasks SELECT n, 2, 0, '{}', NULL, '2030-01-01'::timestamptz + n * interval '1 microsecond', '2030-01-01', false
+    FROM generate_series(11, 13) n`);
+  const after = (time: Date) => ({ where: gt(tasks.dueAt, time), orderBy: tasks.dueAt, limit: 1 });
+  const start = new Date("2029-01-01T00:00:00Z");
+  const [first] = await rowsOf(db.select().from(tasks).where(after(start).where).orderBy(tasks.dueAt).limit(1));
+  const [second] = await rowsOf(db.query.tasks.findMany(after(first!.dueAt)));
+  const [bob] = await rowsOf(
+    db.query.people.findMany({ where: eq(people.id, 2), with: { tasks: after(second!.dueAt) } }),
+  );
+  const third = bob!.tasks[0]!;
+  assert.deepEqual([first!.id, second!.id, third.id], [11n, 12n, 13n]);
+  assert.deepEqual(await rowsOf({ sql: "SELECT id FROM tasks WHERE due_at >= $1", params: [third.dueAt] }), [
+    { id: 13n },
+  ]);
+  await write("DELETE FROM tasks WHERE id > 10");
+});
+
 test("Drizzle's selects of one text differ by their keys and conversions", () => {
   const selections = [{ a: sql`1` }, { b: sql`1` }, { a: sql`1`.mapWith(Boolean) }, { a: sql`1` }];
   const keys = selections.map((fields) => compile(db.select(fields as { a: ReturnType<typeof sql> }).from(tasks)).key);

@@ -1,0 +1,55 @@
+// PostgreSQL's timestamps as Dates that lose nothing on their way back into a query.
+
+/** The latest time that a Date can hold. It stands for `infinity`. */
+const endOfTime = 8.64e15;
+
+/**
+ * A Date that keeps the microseconds, and prints them. A page that starts after the last row's time
+ * would otherwise skip or repeat the rows of that millisecond.
+ */
+class PreciseDate extends Date {
+  readonly #digits: string;
+
+  /** Libraries such as date-fns and Lodash copy a Date by calling its constructor with one argument. */
+  constructor(time: number | string | Date, digits = "") {
+    super(time);
+    this.#digits = digits;
+  }
+
+  override toISOString(): string {
+    return `${super.toISOString().slice(0, -1)}${this.#digits}Z`;
+  }
+}
+
+/** Adds to a Date the digits past the milliseconds of the text that it was read from. */
+export function withMicroseconds(date: Date, text: string): Date {
+  const point = text.indexOf(".");
+  let end = point + 1;
+  while (point >= 0 && text[end]! >= "0" && text[end]! <= "9") end++;
+  return end > point + 4 ? new PreciseDate(date, text.slice(point + 4, end)) : date;
+}
+
+/** The text that PostgreSQL reads as this time. It takes no sign before a year. */
+export function printTimestamp(date: Date): string {
+  if (Math.abs(date.getTime()) === endOfTime) return date.getTime() < 0 ? "-infinity" : "infinity";
+  const year = date.getUTCFullYear();
+  const rest = date.toISOString().replace(/^[-+]?\d+/, "");
+  return year > 0 ? String(year).padStart(4, "0") + rest : `${String(1 - year).padStart(4, "0")}${rest} BC`;
+}
+
+/** Reads a timestamp in UTC. Engines agree only on ISO's own format, which PostgreSQL's is not. */
+export function parseTimestamp(text: string): Date {
+  if (text.endsWith("infinity")) return new Date(text[0] === "-" ? -endOfTime : endOfTime);
+  const yearEnd = text.indexOf("-");
+  const digit = (offset: number) => text.charCodeAt(yearEnd + offset) - 48;
+  const pair = (offset: number) => 10 * digit(offset) + digit(offset + 1);
+  let milliseconds = 0;
+  if (text[yearEnd + 15] === ".") {
+    for (let at = 16, scale = 100; scale >= 1 && digit(at) >= 0; at++, scale /= 10) milliseconds += scale * digit(at);
+  }
+  const year = Number(text.slice(0, yearEnd));
+  // Date.UTC reads the years 0 to 99 as 1900 to 1999, so the year is set apart. 2000 has every day.
+  const date = new Date(Date.UTC(2000, pair(1) - 1, pair(4), pair(7), pair(10), pair(13), milliseconds));
+  date.setUTCFullYear(text.endsWith("BC") ? 1 - year : year);
+  return withMicroseconds(date, text);
+}
