@@ -98,6 +98,23 @@ func TestStatusShowsTheWholeClusterAndNobodysData(t *testing.T) {
 	wantParts(t, output(t, 1, "status", "--admin", strings.Replace(cluster.Nodes[0].URL, "ws", "http", 1)), "is it a node's admin address?")
 }
 
+func TestStatusShowsAListedPeerThatWasNeverHeard(t *testing.T) {
+	t.Parallel()
+	cluster := startLetters(t, local.Config{Nodes: 3}, nil)
+	restarted, down := cluster.Nodes[0], cluster.Nodes[2]
+	join := slices.Index(restarted.Command, "--join") + 1
+	peers := strings.Split(restarted.Command[join], ",")
+	restarted.Command[join] += "," + strings.Replace(peers[1], "127.0.0.1", "localhost", 1) // another name for a live node
+	down.Kill()
+	restarted.Stop()
+	check(t, restarted.Start())
+	check(t, restarted.WaitReady(t.Context()))
+	testkit.Eventually(t, "the one missing node is the only problem", func() bool {
+		c := clusterStatus(t, restarted)
+		return len(c.Nodes) == 3 && len(c.Problems) == 1 && strings.Contains(c.Problems[0], peers[2]+" is stopped")
+	})
+}
+
 func TestReadinessAndDeliveriesShowAtTheAdminAddress(t *testing.T) {
 	t.Parallel()
 	cluster := startLetters(t, local.Config{Nodes: 1}, nil)

@@ -33,8 +33,8 @@ type Consumer interface {
 	// Install replaces the tables. Commits follow from their head. They may be old, or even from
 	// another database, so nobody may be answered from them until Ready.
 	Install(lsn.History, *store.Store)
-	// Advance passes commits that were just applied, in order, heartbeats included. The consumer
-	// may keep the slice. If it blocks, only this node's tables fall behind.
+	// Advance passes commits that were just applied, in order, heartbeats included. The slice is
+	// used again, so the consumer copies those that it keeps. If it blocks, only this node's tables fall behind.
 	Advance([]entry.Commit)
 }
 

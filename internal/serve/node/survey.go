@@ -16,6 +16,8 @@ const (
 	// so that any number of dashboards cost the cluster no more than one.
 	reportTimeout = 2 * time.Second
 	surveyLife    = 500 * time.Millisecond
+	// unheardTimeout is shorter, because a machine that is off makes every survey wait that long.
+	unheardTimeout = 500 * time.Millisecond
 )
 
 // question is what one node asks another for an operator. The empty one asks for a status.Report.
@@ -52,26 +54,33 @@ func (n *node) answer(ctx context.Context, text []byte) []byte {
 
 // askPeers puts a question to every live peer at once, and gives the answers by address.
 func askPeers[T any](ctx context.Context, n *node, q question) map[string]T {
+	var live []string
+	for _, peer := range n.member.Status().Peers {
+		if peer.Live {
+			live = append(live, peer.Address)
+		}
+	}
+	return ask[T](ctx, n, live, q)
+}
+
+func ask[T any](ctx context.Context, n *node, addresses []string, q question) map[string]T {
 	text, _ := json.Marshal(q) // It holds only strings.
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	answers := map[string]T{}
-	for _, peer := range n.member.Status().Peers {
-		if !peer.Live {
-			continue
-		}
+	for _, address := range addresses {
 		asking.Go(func() {
 			var answer *T
-			reply, err := n.member.Ask(ctx, peer.Address, text)
+			reply, err := n.member.Ask(ctx, address, text)
 			if err == nil {
 				err = json.Unmarshal(reply, &answer)
 			}
 			if err != nil {
-				slog.Debug("a peer did not answer", "peer", peer.Address, "error", err)
+				slog.Debug("a peer did not answer", "peer", address, "error", err)
 			} else if answer != nil {
 				mu.Lock()
 				defer mu.Unlock()
-				answers[peer.Address] = *answer
+				answers[address] = *answer
 			}
 		})
 	}
@@ -120,16 +129,30 @@ func (n *node) survey() *status.Cluster {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
 	defer cancel()
-	peers := n.member.Status().Peers
+	view := n.member.Status()
 	answers := askPeers[status.Report](ctx, n, question{})
 	reports := []status.Report{n.report()}
-	for _, peer := range peers {
+	for _, peer := range view.Peers {
 		report, answered := answers[peer.Address]
 		if !answered {
 			report.Node = status.Node{Address: peer.Address, State: status.Down, History: peer.History, Position: peer.Head}
 		}
 		reports = append(reports, report)
 	}
-	last.cluster, last.at = status.Merge(reports), time.Now()
+	last.cluster, last.at = status.Merge(append(reports, n.absent(view.Unheard)...)), time.Now()
 	return last.cluster
+}
+
+// absent describes those of some addresses at which no node answers. One that does is a known node
+// under another name, or is about to be heard.
+func (n *node) absent(addresses []string) (reports []status.Report) {
+	ctx, cancel := context.WithTimeout(context.Background(), unheardTimeout)
+	defer cancel()
+	answers := ask[status.Report](ctx, n, addresses, question{})
+	for _, address := range addresses {
+		if _, answered := answers[address]; !answered {
+			reports = append(reports, status.Report{Node: status.Node{Address: address, State: status.Down}})
+		}
+	}
+	return reports
 }

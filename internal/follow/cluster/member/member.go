@@ -153,6 +153,8 @@ type View struct {
 	Roster    []string     `json:"roster,omitempty"`
 	Confirmed lsn.Position `json:"confirmed,omitempty"`
 	Peers     []PeerView   `json:"peers"`
+	// Unheard lists the addresses to join under which no peer has spoken. Each is down, or another name for a node.
+	Unheard []string `json:"unheard,omitempty"`
 }
 
 // PeerView is what a node last heard from a peer.
@@ -179,6 +181,8 @@ func (m *Member) View() View {
 	for _, p := range m.mesh.peers {
 		if p.Incarnation != 0 {
 			view.Peers = append(view.Peers, PeerView{p.address, m.live(p), p.History, p.Head, p.Disk.Durable})
+		} else if slices.Contains(m.join, p.address) {
+			view.Unheard = append(view.Unheard, p.address)
 		}
 	}
 	return view
