@@ -74,6 +74,9 @@ type Commit struct {
 	CommitMicros int64
 	// NowMicros is the greatest CommitMicros so far, and the value of now() at this position.
 	NowMicros int64
+	// ElapsedMicros is a clock for the time between commits. It follows CommitMicros, and goes on when the
+	// primary's clock is set back. Only its differences on one node mean anything.
+	ElapsedMicros int64
 	// Catalog is the catalog after the commit. It is the same pointer until it changes.
 	Catalog *catalog.Catalog
 	// Changes names each row at most once, in no particular order. A change of key is a delete and

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
@@ -272,5 +273,25 @@ func TestACommitThatReachesEveryoneIsOneStepForEach(t *testing.T) {
 		if c.want(1, "initial 1", "update 200", "update 100"); sub%50 == 0 {
 			c.want(2, "initial 1", "update 40000", "update 10000")
 		}
+	}
+}
+
+func TestTheLogIsTrimmedAfterThePrimarysClockIsSetBack(t *testing.T) {
+	h := newNotes(t, time.Second)
+	setBack, micros := h.commit(`INSERT INTO notes VALUES (2, NULL)`), h.db.Store.NowMicros()-time.Hour.Microseconds()
+	for range 5000 {
+		micros += 1000
+		commit, err := h.db.Store.Apply(&entry.Entry{Position: h.db.Store.Head() + 1, CommitMicros: micros})
+		if err != nil {
+			t.Fatal(err)
+		}
+		h.engine.Advance([]entry.Commit{commit})
+	}
+	log := h.engine.current.Load().log
+	if _, kept := log.At(setBack); kept {
+		t.Error("the log still has a commit of five seconds ago")
+	}
+	if _, kept := log.At(h.db.Store.Head() - 1000); !kept {
+		t.Error("the log has lost a commit of a second ago")
 	}
 }

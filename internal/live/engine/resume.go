@@ -127,7 +127,7 @@ func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
 // forgets many commits at once, so how far it happens to reach must not decide who can resume.
 func (ep *epoch) outlived(position lsn.Position) bool {
 	missed, _ := ep.log.After(position)
-	return len(missed.Commits) > 0 && ep.log.Head().NowMicros-missed.Commits[0].NowMicros > ep.config.Retain.Microseconds()
+	return len(missed.Commits) > 0 && ep.log.Head().ElapsedMicros-missed.Commits[0].ElapsedMicros > ep.config.Retain.Microseconds()
 }
 
 // pace holds a replay back until the client has read what it was sent.

@@ -54,7 +54,7 @@ func (r *runner) run() {
 			if r.serve(); r.abdicated {
 				return
 			}
-			done = len(sc.sessions) == 0 || sc.shard.attach(sc, sc.flush(sc.at, clock()))
+			done = len(sc.sessions) == 0 || sc.settle()
 		}
 		if sc.rest() {
 			return
@@ -124,7 +124,7 @@ func (r *runner) replay(upTo lsn.Position) bool {
 			return false
 		}
 		run = run.UpTo(upTo)
-		for c := range sc.router.Replay(run) {
+		for c := range sc.router.Replay(run, r.pause) {
 			r.apply(c)
 		}
 		if sc.at = match.MarkOf(&run.Commits[len(run.Commits)-1]); sc.at.Position < upTo {

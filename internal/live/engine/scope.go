@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -41,6 +42,9 @@ type scope struct {
 	shard   *shard
 	context delivery.Context
 	members int // guarded by epoch.mu
+
+	// solitary is set while a goroutine waits to wake the scope at the next commit.
+	solitary atomic.Bool
 
 	// finishing is held by a shard's former goroutine while it completes a commit for the scope.
 	finishing sync.Mutex

@@ -33,7 +33,7 @@ const (
 // shard. That is why the shard's place in its work is kept here and not on a stack.
 type shard struct {
 	epoch *epoch
-	// atMicros is at.NowMicros, for those who do not hold mu.
+	// atMicros is at.ElapsedMicros, for those who do not hold mu.
 	atMicros atomic.Int64
 
 	// mu is held throughout a batch, and passes from one of the shard's goroutines to the next.
@@ -110,7 +110,7 @@ func (s *shard) run() {
 
 // lag is how far the shard is behind the log, in the primary's time.
 func (s *shard) lag() time.Duration {
-	return time.Duration(s.epoch.log.Head().NowMicros-s.atMicros.Load()) * time.Microsecond
+	return time.Duration(s.epoch.log.Head().ElapsedMicros-s.atMicros.Load()) * time.Microsecond
 }
 
 func (s *shard) takeBatch() {

@@ -45,7 +45,7 @@ func (s *shard) newWorker(successor func()) *shardWorker {
 func (w *shardWorker) applyBacklog() bool {
 	s, start := w.shard, clock()
 	for w.applyBatch() {
-		s.atMicros.Store(s.at.NowMicros)
+		s.atMicros.Store(s.at.ElapsedMicros)
 		if s.lag() < 2*maxUnflushed || clock()-start > maxUnflushed {
 			return true
 		}

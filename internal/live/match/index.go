@@ -15,6 +15,9 @@ import (
 // and a logarithmic search among the routes with those values. It belongs to one goroutine.
 // The zero Index is empty.
 type Index struct {
+	// Pause, if set, is called now and then amid the changes of a wide commit.
+	Pause func()
+
 	tables map[catalog.TableID][]*shapeIndex
 	added  uint64 // how many routes were ever added
 	routes int
@@ -107,6 +110,34 @@ func (x *Index) find(want shape) *shapeIndex {
 	return nil
 }
 
+// Costlier reports whether one change can take more than so many hashes and offers.
+func (x *Index) Costlier(work int) bool {
+	if x.routes <= work {
+		return false
+	}
+	for _, shapes := range x.tables {
+		sum := 0
+		for _, s := range shapes {
+			fullest := 0
+			for _, b := range s.buckets {
+				fullest = max(fullest, b.size())
+			}
+			sum += fullest
+		}
+		if sum > work {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *bucket) size() int {
+	if b == nil {
+		return 0
+	}
+	return b.root.size() + b.next.size()
+}
+
 // maxDerived bounds the shapes on a table that compute columns for each of its changes.
 const maxDerived = 8
 
@@ -132,6 +163,9 @@ func (x *Index) Probe(position lsn.Position, changes []entry.TableChange) {
 			shapes = x.tables[change.Table]
 		}
 		if i%lookAhead == 0 && len(shapes) > 0 {
+			if i > 0 && x.Pause != nil {
+				x.Pause()
+			}
 			warm(changes[i:min(i+lookAhead, len(changes))])
 		}
 		for _, s := range shapes {

@@ -31,15 +31,16 @@ type Log struct {
 
 // Mark is a commit without its changes.
 type Mark struct {
-	Position     lsn.Position
-	CommitMicros int64
-	NowMicros    int64
-	Catalog      *catalog.Catalog
+	Position      lsn.Position
+	CommitMicros  int64
+	NowMicros     int64
+	ElapsedMicros int64
+	Catalog       *catalog.Catalog
 }
 
 // MarkOf strips a commit of its changes.
 func MarkOf(c *entry.Commit) Mark {
-	return Mark{Position: c.Position, CommitMicros: c.CommitMicros, NowMicros: c.NowMicros, Catalog: c.Catalog}
+	return Mark{Position: c.Position, CommitMicros: c.CommitMicros, NowMicros: c.NowMicros, ElapsedMicros: c.ElapsedMicros, Catalog: c.Catalog}
 }
 
 // NewLog starts a log after a commit. It keeps at least retain of the primary's time.
@@ -58,7 +59,7 @@ func (l *Log) Append(commits []entry.Commit) lsn.Position {
 		l.segments[len(l.segments)-1].add(commits[i], l.head.Catalog)
 		l.head = MarkOf(&commits[i])
 	}
-	for len(l.segments) > 1 && l.head.NowMicros-l.segments[0].last().NowMicros > l.retain.Microseconds() {
+	for len(l.segments) > 1 && l.head.ElapsedMicros-l.segments[0].last().ElapsedMicros > l.retain.Microseconds() {
 		l.oldest = MarkOf(l.segments[0].last())
 		l.segments[0] = nil
 		l.segments = l.segments[1:]

@@ -119,7 +119,7 @@ func randomLog(r *rand.Rand, commits int, retain time.Duration) (*Log, []entry.C
 	log := NewLog(Mark{}, retain)
 	all := make([]entry.Commit, commits)
 	for i := range all {
-		all[i] = entry.Commit{Position: lsn.Position(10 * (i + 1)), NowMicros: int64(1000 * (i + 1))}
+		all[i] = entry.Commit{Position: lsn.Position(10 * (i + 1)), ElapsedMicros: int64(1000 * (i + 1))}
 		n := r.IntN(3)
 		if r.IntN(1000) == 0 {
 			n = 3 * segmentChanges

@@ -59,6 +59,9 @@ func (r *Router) Route(c *entry.Commit) []*Set {
 	return r.touched
 }
 
+// Costlier reports whether routing one change can take more than so many hashes and offers.
+func (r *Router) Costlier(work int) bool { return r.index.Costlier(work) }
+
 // Postpone lets the sets that have yet to Advance keep their offers while further commits are routed.
 // Each must still Advance before a commit that Reaches it. If it is then Widened, it may have missed
 // changes of the commits in between.
@@ -75,9 +78,11 @@ func (r *Router) Reaches(c *entry.Commit) (sets []*Set, known bool) {
 }
 
 // Replay is Route for one commit of a run after another. It may skip commits that reach no set and
-// leave the catalog and the tables' shapes alone.
-func (r *Router) Replay(run match.Run) iter.Seq[*entry.Commit] {
+// leave the catalog and the tables' shapes alone. It calls pause, unless that is nil, amid a wide commit.
+func (r *Router) Replay(run match.Run, pause func()) iter.Seq[*entry.Commit] {
 	return func(yield func(*entry.Commit) bool) {
+		r.index.Pause = pause
+		defer func() { r.index.Pause = nil }()
 		rest, end := run.Commits, run.Commits[len(run.Commits)-1].NowMicros
 		// Any commit can set off a timer, so none can be skipped once one is due within the run.
 		if !r.timers.dueBy(end) {

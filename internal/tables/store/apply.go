@@ -59,6 +59,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	s.nowMicros.Store(commit.NowMicros)
 	s.head.Store(uint64(e.Position))
 	s.vacuum(e, max(len(e.Ops), superseded/opBytes))
+	commit.ElapsedMicros = s.history.elapsed
 	return commit, nil
 }
 
