@@ -55,21 +55,7 @@ func (s *scope) funcCall(c *pg.FuncCall) operand {
 	if q == nil {
 		return o
 	}
-	// A function that returns rows joins them to the query's own.
-	switch {
-	case s.calls != nil && (s.clause == "" || s.clause == "GROUP BY") && s.sameCall(in, s.calls.setCall):
-		q = s.calls.set
-	case s.calls == nil || s.clause != "":
-		refuse("a set-returning function in %s", s.clause)
-	case s.calls.set != nil:
-		refuse("more than one set-returning function in a select list")
-	default:
-		s.calls.set, s.calls.setCall = q, in
-	}
-	if len(q.columns) == 1 {
-		return s.use(q.columns[0])
-	}
-	return s.wholeRow(&entry{columns: q.columns})
+	return s.joinSet(in, q)
 }
 
 func (s *scope) sameCall(a, b invocation) bool {
@@ -172,7 +158,7 @@ func (s *scope) apply(f *builtin.Func, args ...operand) operand {
 }
 
 func (b *Binder) collated(f *builtin.Func, args ...operand) *builtin.Func {
-	return logical.Must(builtin.Collate(f, b.collationOf(operand{typ: textType}.from(args...))))
+	return b.underCollation(f, args)
 }
 
 func (s *scope) setFunction(name string, args []operand) *query {

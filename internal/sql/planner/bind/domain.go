@@ -13,7 +13,7 @@ import (
 
 // toDomain makes a value of a domain out of one of its base type, which must meet its constraints.
 func (s *scope) toDomain(o operand, domain *catalog.Domain) operand {
-	if !o.explicit {
+	if o.domain = domain.Schema + "." + domain.Name; o.derivation != explicit {
 		o.collation = cmp.Or(domain.Collation, o.collation)
 	}
 	return s.once(o, func(o operand) operand {

@@ -38,8 +38,10 @@ func (s *scope) expr(node *pg.Node) operand {
 	case *pg.Node_BooleanTest:
 		return s.booleanTest(n.BooleanTest)
 	case *pg.Node_CaseExpr:
+		defer s.withoutSets("CASE")()
 		return s.caseExpr(n.CaseExpr)
 	case *pg.Node_CoalesceExpr:
+		defer s.withoutSets("COALESCE")()
 		terms, common := s.unify(s.exprs(n.CoalesceExpr.GetArgs()))
 		return common.as(&plan.Coalesce{Terms: terms})
 	case *pg.Node_MinMaxExpr:

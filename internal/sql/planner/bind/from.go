@@ -60,7 +60,7 @@ func (s *scope) fromItem(node *pg.Node, before namespace) source {
 func derived(q *query, e *entry, alias *pg.Alias) source {
 	e.columns = q.columns
 	for _, c := range e.columns {
-		c.explicit = false
+		c.operand = c.exported()
 	}
 	e.rename(alias)
 	return source{rel: q.Rel, namespace: e.namespace(), order: q.Order}

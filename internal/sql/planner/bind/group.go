@@ -12,12 +12,13 @@ import (
 func (s *selection) group() {
 	having := logical.True
 	if node := s.stmt.GetHavingClause(); node != nil {
-		windows, set := s.calls.windowCount(), s.calls.set
-		having = s.condition(node, "HAVING")
+		windows, allowed := s.calls.windowCount(), s.withoutSets("HAVING")
+		o := s.expr(node)
+		allowed()
+		having = s.asCondition(o, "HAVING")
 		if s.calls.windowCount() > windows {
 			fail(windowingError, "window functions are not allowed in HAVING")
 		}
-		refuseIf(s.calls.set != set, "a set-returning function in HAVING")
 	} else if len(s.stmt.GetGroupClause())+len(s.calls.aggregates)+len(s.calls.groupings) == 0 {
 		return
 	}

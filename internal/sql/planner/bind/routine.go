@@ -25,7 +25,7 @@ type routine struct {
 func (r *routine) collated(c *column) *column {
 	if r.collation != nil && c.collatable() {
 		c = new(*c)
-		c.collation, c.explicit = r.collation, false
+		c.collation, c.derivation = r.collation, implicit
 	}
 	return c
 }

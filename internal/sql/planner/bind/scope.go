@@ -50,6 +50,8 @@ type scope struct {
 	calls *calls
 	// resolved counts the references to this level's columns.
 	resolved int
+	// setCalls counts the calls of set-returning functions at this level.
+	setCalls int
 }
 
 // namespace is the relations of a FROM clause.

@@ -18,6 +18,10 @@ const maxColumns = 1664
 type query struct {
 	logical.Query
 	columns []*column
+	// composite marks the rows of a function that are rows even if they have one column. They are
+	// those of the table or type rowType, if it has a name.
+	composite bool
+	rowType   string
 	// ordinality numbers the rows of a function.
 	ordinality expr
 }

@@ -27,9 +27,11 @@ var (
 type operand struct {
 	expr expr
 	typ  value.Type
-	// collation is nil for the database's own. It is explicit if COLLATE set it.
-	collation *catalog.Collation
-	explicit  bool
+	// collation is nil for the database's own.
+	collation  *catalog.Collation
+	derivation derivation
+	// domain names the domain that the value is of, as catalog.DomainOf reads it.
+	domain string
 	// shape has the names and types of a record's fields, if they are known.
 	shape []*column
 	// rowType is the qualified name of the table or view that a record is a row of.
@@ -42,24 +44,6 @@ func boolean(e expr) operand { return operand{expr: e, typ: boolType} }
 func (o operand) as(e expr) operand {
 	o.expr = e
 	return o
-}
-
-// from gives a result the collation of its inputs.
-func (o operand) from(inputs ...operand) operand {
-	for _, in := range inputs {
-		switch {
-		case in.collation == nil:
-		case in.explicit && o.explicit && *in.collation != *o.collation:
-			fail(collationMismatch, "collation mismatch between explicit collations %q and %q", o.collation.Locale, in.collation.Locale)
-		case o.collation == nil || in.explicit:
-			o.collation, o.explicit = in.collation, in.explicit
-		}
-	}
-	return o
-}
-
-func (o operand) collatable() bool {
-	return slices.Contains([]value.Base{value.BaseText, value.BaseVarchar, value.BaseChar, value.BaseName, value.BaseCIText, value.BaseUnknown}, o.typ.Base)
 }
 
 // result is an expression of type t that is computed from inputs.
@@ -158,7 +142,15 @@ func (b *Binder) unify(operands []operand) ([]expr, operand) {
 }
 
 func (s *scope) condition(node *pg.Node, construct string) expr {
+	sets := s.setCalls
 	o := s.expr(node)
+	if s.setCalls > sets {
+		fail(sqlerr.DatatypeMismatch, "argument of %s must not return a set", construct)
+	}
+	return s.asCondition(o, construct)
+}
+
+func (s *scope) asCondition(o operand, construct string) expr {
 	if o.typ != boolType && o.typ != unknownType {
 		fail(sqlerr.DatatypeMismatch, "argument of %s must be type boolean, not type %s", construct, o.typ)
 	}
@@ -170,22 +162,6 @@ func (b *Binder) labels(t value.Type) []string {
 		return enum.Labels
 	}
 	return nil
-}
-
-func (b *Binder) collationOf(o operand) catalog.Collation {
-	switch {
-	case o.collation != nil:
-		return *o.collation
-	case o.typ.Base == value.BaseName:
-		return catalog.Collation{Provider: "libc", Locale: "C"}
-	default:
-		return b.catalog.Collation
-	}
-}
-
-// sortKey is the function that puts an operand's values in order, or nil if they are.
-func (b *Binder) sortKey(o operand) *builtin.Func {
-	return logical.Must(builtin.SortKey(o.typ.Unmodified(), b.collationOf(o), b.labels(o.typ)))
 }
 
 func (s *scope) collate(clause *pg.CollateClause) operand {
@@ -210,7 +186,9 @@ func (s *scope) collate(clause *pg.CollateClause) operand {
 	}
 	// A collation that the user created is not in the catalog, so its rules are unknown.
 	logical.Must(builtin.SortKey(textType, collation, nil))
-	o.collation, o.explicit = &collation, true
+	if o.collation, o.derivation = &collation, explicit; name == "default" {
+		o.collation = nil
+	}
 	return o
 }
 

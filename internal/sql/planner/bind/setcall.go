@@ -1,0 +1,23 @@
+package bind
+
+// joinSet joins the rows of a function in the select list to the query's own, and gives its value.
+func (s *scope) joinSet(in invocation, q *query) operand {
+	switch s.setCalls++; {
+	case s.calls != nil && (s.clause == "" || s.clause == "GROUP BY") && s.sameCall(in, s.calls.setCall):
+		q = s.calls.set
+	case s.calls == nil || s.clause != "":
+		refuse("a set-returning function in %s", s.clause)
+	case s.calls.set != nil:
+		refuse("more than one set-returning function in a select list")
+	default:
+		s.calls.set, s.calls.setCall = q, in
+	}
+	return s.wholeRow(&entry{columns: q.columns, scalar: len(q.columns) == 1 && !q.composite, rowType: q.rowType})
+}
+
+// withoutSets starts a construct in which PostgreSQL allows no set-returning function. The
+// function that it returns ends it.
+func (s *scope) withoutSets(construct string) func() {
+	before := s.setCalls
+	return func() { refuseIf(s.setCalls > before, "a set-returning function in "+construct) }
+}
