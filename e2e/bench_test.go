@@ -60,6 +60,36 @@ func TestBenchOnTallyhouse(t *testing.T) {
 	}
 }
 
+func TestBenchCausesFaultsAndReportsTheWaits(t *testing.T) {
+	bench := startBench(t, "tallyhouse", "--users", "300", "--at-once", "--duration", "12s", "--fault", "kill:reader@1s+1s", "--fault", "pause:follower@6s")
+	var line struct {
+		Users, Missing, Wrong, Resets int
+		Faults                        []struct {
+			Node   string
+			ReadyS *float64 `json:"ready_s"`
+		}
+		Losses []struct {
+			Node  string
+			Users int
+			MaxMS float64 `json:"max_ms"`
+		}
+	}
+	bench.next(t, &line)
+	bench.exits(t, 0)
+	if line.Users != 300 || line.Missing+line.Wrong+line.Resets > 0 || len(line.Faults) != 2 || line.Faults[0].ReadyS == nil || line.Faults[1].ReadyS != nil {
+		t.Fatalf("got %+v\n%s", line, &bench.stderr)
+	}
+	lost := 0
+	for _, loss := range line.Losses {
+		if loss.Node == line.Faults[0].Node && loss.MaxMS > 0 {
+			lost += loss.Users
+		}
+	}
+	if lost < 90 {
+		t.Errorf("got %+v, want the waits of about 100 users of the killed node", line)
+	}
+}
+
 func TestBenchWithMerge(t *testing.T) {
 	if line := figures(t, startBench(t, "tallyhouse", "--nodes", "1", "--merge")); line["merge"] != true {
 		t.Errorf("got %v, want a run with merge", line)

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/lab/bench"
@@ -25,17 +26,19 @@ type benchCommand struct {
 	TPS      float64       `name:"tps" placeholder:"N" help:"Transactions a second, in place of the size's own."`
 	Users    int           `placeholder:"N" help:"Sign in only this many of the users, drawn at random."`
 	Merge    bool          `env:"FANLIGHT_BENCH_MERGE" help:"Have every connection ask for merged steps."`
+	AtOnce   bool          `help:"Sign all users in at the same moment."`
 	Set      []string      `placeholder:"NAME=N" help:"Replace variables of the size."`
 	With     []string      `type:"existingdir" placeholder:"DIR" help:"Add these folders' tables, subscriptions and timed transactions."`
 	Timeline string        `type:"path" placeholder:"FILE" help:"Write each second's figures here, by node and by worker, as lines of JSON."`
 	Seed     uint64        `placeholder:"N" help:"The seed of all random draws. By default it is fresh."`
 	JSON     bool          `help:"Print the figures as one line of JSON."`
 
-	Nodes     int    `group:"A cluster of its own" default:"3" help:"How many nodes to start."`
-	NodeCores int    `group:"A cluster of its own" placeholder:"N" help:"How many cores each node may use. By default, all."`
-	DB        string `group:"A cluster of its own" placeholder:"URL" env:"FANLIGHT_BENCH_DB" help:"Use this database, as a superuser, in place of a stand-in. The workload's tables stay in it."`
-	Dir       string `group:"A cluster of its own" placeholder:"DIR" env:"FANLIGHT_BENCH_DIR" help:"Keep the data and the logs here. A later run then needs no seeding."`
-	TLS       bool   `group:"A cluster of its own" help:"Serve the clients over TLS."`
+	Nodes     int           `group:"A cluster of its own" default:"3" help:"How many nodes to start."`
+	NodeCores int           `group:"A cluster of its own" placeholder:"N" help:"How many cores each node may use. By default, all."`
+	DB        string        `group:"A cluster of its own" placeholder:"URL" env:"FANLIGHT_BENCH_DB" help:"Use this database, as a superuser, in place of a stand-in. The workload's tables stay in it."`
+	Dir       string        `group:"A cluster of its own" placeholder:"DIR" env:"FANLIGHT_BENCH_DIR" help:"Keep the data and the logs here. A later run then needs no seeding."`
+	TLS       bool          `group:"A cluster of its own" help:"Serve the clients over TLS."`
+	Fault     []bench.Fault `group:"A cluster of its own" placeholder:"ACTION:NODE@TIME[+LENGTH]" help:"Kill, pause or stop the reader, a follower or a named node during the measurement, and bring it back after LENGTH."`
 
 	URL       []string `group:"A running cluster" env:"FANLIGHT_BENCH_URL" help:"Its nodes. It needs --db and --jwt-secret."`
 	JWTSecret string   `group:"A running cluster" placeholder:"SECRET" help:"The secret that its nodes check tokens with."`
@@ -54,6 +57,7 @@ Examples:
 
   fanlight bench --workload workloads/tallyhouse --size small --duration 25s
   fanlight bench --workload workloads/tallyhouse --size slice --nodes 1 --duration 65s --json
+  fanlight bench --workload workloads/tallyhouse --fault kill:reader@10s+5s --fault pause:follower@40s
   fanlight bench --workload workloads/tallyhouse --db $DB --url ws://a:7400,ws://b:7400 --jwt-secret $SECRET`
 }
 
@@ -65,6 +69,10 @@ func (c *benchCommand) Validate() error {
 		return errors.New("--url needs --db, the database that those nodes follow")
 	case len(c.URL) > 0 && c.JWTSecret == "":
 		return errors.New("--url needs --jwt-secret or FANLIGHT_JWT_SECRET, to sign the users' tokens")
+	case len(c.URL) > 0 && len(c.Fault) > 0:
+		return errors.New("--fault needs a cluster of the benchmark's own: with --url, cause the faults yourself")
+	case slices.ContainsFunc(c.Fault, func(f bench.Fault) bool { return f.End() >= c.Duration }):
+		return errors.New("each --fault must be over within --duration")
 	case c.WorkerListen != "" && c.WorkerSecret == "":
 		return errors.New("--worker-listen needs --worker-secret, because workers are sent the users' tokens")
 	}
@@ -104,7 +112,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	report, err := bench.Run(ctx, &bench.Config{
 		Workload: w, Size: c.Size, WarmUp: c.WarmUp, Duration: c.Duration, TPS: cmp.Or(c.TPS, w.TPS), Seed: cmp.Or(c.Seed, uint64(rand.Uint32())),
-		Users: c.Users, Merge: c.Merge, Timeline: timeline,
+		Users: c.Users, Merge: c.Merge, AtOnce: c.AtOnce, Faults: c.Fault, Timeline: timeline,
 		Config:    local.Config{Binary: binary, Nodes: c.Nodes, DB: c.DB, Dir: c.Dir, TLS: c.TLS},
 		NodeCores: c.NodeCores,
 		Running:   bench.Target{URLs: c.URL, Admins: c.Admin, JWTSecret: c.JWTSecret, Certificates: c.CA},

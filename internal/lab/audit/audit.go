@@ -28,6 +28,8 @@ type Report struct {
 	Audited int
 	// Confirmed counts those that were also compared with the primary's own answer.
 	Confirmed int
+	// Unanswered counts those that the primary was asked about and failed on, for a reason of its own.
+	Unanswered int
 	// Faults describes the first fault of each subscription, and each broken chain of positions.
 	Faults []string
 }
@@ -72,7 +74,9 @@ func (a *Auditor) Check(ctx context.Context, records []*Record) (Report, error) 
 	if err != nil {
 		return report, fmt.Errorf("the audit's copy of the log: %w", err)
 	}
-	report.Confirmed = a.admit(questions)
+	asked := len(questions)
+	questions = slices.DeleteFunc(questions, func(q question) bool { return q.unanswered })
+	report.Confirmed, report.Unanswered = a.admit(questions), asked-len(questions)
 	a.logger.Info("replaying the log", "commits", len(log))
 	if err := a.replay(ctx, log, judges); err != nil {
 		return report, err

@@ -276,3 +276,20 @@ func TestWhatSQLLeavesOpenIsNotHeldAgainstTheClient(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailureOfThePrimarysOwnIsNoOpinion(t *testing.T) {
+	about := func(sql string, position lsn.Position) question {
+		track := &Track{SQL: sql, Steps: []Step{{Kind: Update, Position: position}}}
+		return question{judge: &judge{record: &Record{User: User{Role: "authenticated", Claims: "{}"}}, track: track}, past: position != 0}
+	}
+	questions := []question{about("SELECT 1", 1<<40), about("SELECT 1 / 0", 0)}
+	if err := askPrimary(t.Context(), primarytest.Start(t).URL(), questions); err != nil {
+		t.Fatal(err)
+	}
+	if q := questions[0]; !q.unanswered || q.differs {
+		t.Errorf("a position that the primary lacks gives %+v", q)
+	}
+	if q := questions[1]; q.unanswered || q.answer.code != "22012" {
+		t.Errorf("the query's own error gives %+v", q)
+	}
+}

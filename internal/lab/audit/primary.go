@@ -26,6 +26,10 @@ const (
 	asOfSpanMicros = 20_000_000
 )
 
+// troubleClasses are those of SQLSTATEs that come from the primary's state and not from a query: a rollback,
+// too few resources, a lock, a cancellation, a system error and a snapshot that is too old.
+var troubleClasses = []string{"40", "53", "55", "57", "58", "72"}
+
 // question asks the primary for its own answer at a step.
 type question struct {
 	judge *judge
@@ -36,6 +40,8 @@ type question struct {
 	// differs is set if the answer is not the client's word for word. Only then is it kept.
 	differs bool
 	answer  answer
+	// unanswered is set if the primary failed for a reason of its own, which says nothing of the result.
+	unanswered bool
 }
 
 // finalQuestions asks about every final result.
@@ -108,7 +114,10 @@ func (q *question) ask(ctx context.Context, conn *pgconn.PgConn) error {
 	results, err := conn.ExecBatch(ctx, &batch).ReadAll()
 	var got answer
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && cmp.Or(failure.SeverityUnlocalized, failure.Severity) == "ERROR" {
-		got.code = sqlerr.Code(failure.Code)
+		if got.code = sqlerr.Code(failure.Code); slices.Contains(troubleClasses, failure.Code[:min(len(failure.Code), 2)]) {
+			q.unanswered = true
+			return nil
+		}
 	} else if err != nil {
 		return err
 	} else {

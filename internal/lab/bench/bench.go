@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
@@ -34,6 +35,10 @@ type Config struct {
 	Users int
 	// Merge makes every connection ask for merged steps.
 	Merge bool
+	// AtOnce signs all users in at the same moment.
+	AtOnce bool
+	// Faults are caused in the run's own nodes.
+	Faults []Fault
 	// Timeline, if not nil, is sent a line of JSON for each second of the measurement.
 	Timeline io.Writer
 
@@ -56,6 +61,8 @@ type run struct {
 	*Config
 	// died ends the run when one of its processes does.
 	died func(*local.Process)
+	// spared holds the IDs of the processes that faults have ended.
+	spared sync.Map
 
 	cluster *local.Cluster // nil for a running one
 	db      string
@@ -150,7 +157,7 @@ func (r *run) startDatabase(ctx context.Context) (err error) {
 		return err
 	}
 	r.db = r.cluster.DB
-	local.OnExit(ctx, r.cluster.Processes(), r.died)
+	r.watch(ctx, r.cluster.Processes()...)
 	return nil
 }
 
@@ -165,7 +172,7 @@ func (r *run) startNodes(ctx context.Context) error {
 	if err := r.cluster.StartNodes(ctx, env); err != nil {
 		return err
 	}
-	local.OnExit(ctx, r.cluster.Processes(), r.died)
+	r.watch(ctx, r.cluster.Processes()...)
 	r.target = Target{URLs: r.cluster.URLs(), JWTSecret: r.cluster.JWTSecret, Certificates: r.cluster.Certificate}
 	for _, node := range r.cluster.Nodes {
 		r.target.Admins = append(r.target.Admins, node.Admin)

@@ -46,6 +46,9 @@ func (r *run) collectDelays(ctx context.Context, report *Report, measured worklo
 		return err
 	}
 	report.setDelays(delays, slices.Concat(clocks.workers, clocks.later))
+	if report.Losses, err = r.collectLosses(ctx, clocks.period(measured), clocks); err != nil {
+		return err
+	}
 	next := 0
 	for _, t := range timed {
 		figures := TimedFigures{Name: t.Name, Runs: []TimedRun{}}

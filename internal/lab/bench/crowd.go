@@ -25,19 +25,24 @@ const (
 
 // crowd is the users of one worker.
 type crowd struct {
+	ctx        context.Context
 	assignment *Assignment
 	users      []*user
 	tally      tally
 	measuring  atomic.Bool
 	// furthest is the highest position that any user has reached.
 	furthest atomic.Uint64
+	// heard has, for each node, when any user last had a step or progress from it, in Unix microseconds.
+	heard []atomic.Int64
+	// recovering counts the outages that are about to be recorded.
+	recovering sync.WaitGroup
 
 	stopChurn context.CancelFunc
 	churning  sync.WaitGroup
 }
 
-func newCrowd(assignment *Assignment) *crowd {
-	return &crowd{assignment: assignment, stopChurn: func() {}, tally: tally{
+func newCrowd(ctx context.Context, assignment *Assignment) *crowd {
+	return &crowd{ctx: ctx, heard: make([]atomic.Int64, len(assignment.URLs)), assignment: assignment, stopChurn: func() {}, tally: tally{
 		firstResults: newDurations(), resumes: newDurations(), lags: newDurations(), failures: map[string]string{},
 		longestLags: map[int64]time.Duration{},
 	}}
@@ -58,12 +63,14 @@ func (c *crowd) connect(ctx context.Context) (Attendance, error) {
 	if err != nil {
 		return Attendance{}, err
 	}
-	config := client.Config{Dial: c.tally.dial, TLS: trust, Merge: c.assignment.Merge}
+	config := client.Config{TLS: trust, Merge: c.assignment.Merge}
 	var users, subscriptions, tried atomic.Int64
 	ctx, cancel := whileMoving(ctx, tried.Load)
 	defer cancel()
 	var group errgroup.Group
-	group.SetLimit(connectingUsers)
+	if !c.assignment.AtOnce {
+		group.SetLimit(connectingUsers)
+	}
 	for i := range c.assignment.Users {
 		u, assigned, urls := &user{crowd: c}, &c.assignment.Users[i], c.assignment.URLs
 		c.users = append(c.users, u)
@@ -82,7 +89,12 @@ func (c *crowd) connect(ctx context.Context) (Attendance, error) {
 		})
 	}
 	err = group.Wait()
-	return Attendance{Users: int(users.Load()), Subscriptions: int(subscriptions.Load()), Problems: c.tally.problems()}, err
+	attendance := Attendance{Users: int(users.Load()), Subscriptions: int(subscriptions.Load()), Problems: c.tally.problems()}
+	for _, u := range c.users {
+		attempts := int(u.attempts.Load())
+		attendance.Attempts, attendance.MostAttempts = attendance.Attempts+attempts, max(attendance.MostAttempts, attempts)
+	}
+	return attendance, err
 }
 
 // whileMoving gives a context that ends when progress has stood still for too long.

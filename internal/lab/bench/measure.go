@@ -53,7 +53,7 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 	if err := r.warmUp(ctx, report); err != nil {
 		return nil, err
 	}
-	start, end, err := r.hold(ctx, writer)
+	start, end, err := r.hold(ctx, writer, report)
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +85,7 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	r.Log.Info("measured, and not yet audited: " + string(figures))
+	defer report.judgeValidity()
 	return report, r.audit(ctx, report, outcomes)
 }
 
@@ -102,18 +103,25 @@ func (r *run) warmUp(ctx context.Context, report *Report) error {
 	start := time.Now()
 	attendances, err := callAll[Attendance](ctx, &r.fleet, "Connect", func(i int) any {
 		return &Assignment{
-			URLs: r.target.URLs, Certificates: r.target.Certificates, Users: shares[i], Merge: r.Merge,
+			URLs: r.target.URLs, Certificates: r.target.Certificates, Users: shares[i], Merge: r.Merge, AtOnce: r.AtOnce,
 			Churn: r.Workload.Churn, After: r.auditor.Position(), Seed: r.Seed + uint64(i) + 1,
 		}
 	})
 	if err != nil {
 		return err
 	}
+	report.SignInS = round(time.Since(start).Seconds())
 	var problems []string
+	attempts := 0
 	for _, a := range attendances {
+		attempts, report.SignInMostAttempts = attempts+a.Attempts, max(report.SignInMostAttempts, a.MostAttempts)
 		report.Users += a.Users
 		report.Subscriptions += a.Subscriptions
 		problems = append(problems, a.Problems...)
+	}
+	report.SignInAttempts, report.Missing = round(float64(attempts)/float64(len(r.users))), -report.Subscriptions
+	for _, u := range r.users {
+		report.Missing += len(u.Subscriptions)
 	}
 	if report.Subscriptions == 0 {
 		return errors.New(strings.Join(append([]string{"no subscription got a result"}, distinct(problems)...), "\n"))
@@ -151,12 +159,21 @@ func (r *run) read(ctx context.Context, writer *workload.Writer, measuring bool)
 }
 
 // hold keeps up the load for the run's duration, and gives the readings at both ends.
-func (r *run) hold(ctx context.Context, writer *workload.Writer) (start, end *reading, err error) {
+func (r *run) hold(ctx context.Context, writer *workload.Writer, report *Report) (start, end *reading, err error) {
 	r.monitor.forgetPeakMemory()
 	if start, err = r.read(ctx, writer, true); err != nil {
 		return nil, nil, err
 	}
 	writer.StartTimers()
+	stopFaults := r.sabotage(ctx, start.at)
+	defer func() {
+		var failure error
+		report.Faults, failure = stopFaults()
+		err = errors.Join(err, failure)
+		for node := range r.target.Admins {
+			report.NodeConnections = append(report.NodeConnections, int(r.monitor.latest(node)[metricConnections]))
+		}
+	}()
 	r.Log.Info("measuring", "for", r.Duration)
 	deadline := start.at.Add(r.Duration)
 	for end = start; ; {
@@ -208,6 +225,9 @@ func (r *run) audit(ctx context.Context, report *Report, outcomes []Outcome) err
 	}
 	if behind > 0 {
 		r.Log.Error("wrong: users never reached the last commit", "users", behind)
+	}
+	if found.Unanswered > 0 {
+		r.Log.Warn("the database could not answer some of the audit's questions, so only the executor judged them", "questions", found.Unanswered)
 	}
 	report.Audited, report.Confirmed, report.Wrong = found.Audited, found.Confirmed, len(found.Faults)+behind
 	return nil

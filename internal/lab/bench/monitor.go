@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
@@ -22,16 +23,22 @@ const (
 	metricDBConnections = "fanlight_db_connections"
 	metricWindows       = "fanlight_windows"
 	metricChildWindows  = "fanlight_child_windows"
+	metricConnections   = "fanlight_connections"
+	metricReader        = "fanlight_reader"
 )
 
 const (
-	scrapePeriod  = 500 * time.Millisecond
-	scrapeTimeout = 5 * time.Second
+	scrapePeriod = 500 * time.Millisecond
+	// scrapeTimeout is short, because a paused node holds up every reading for that long.
+	scrapeTimeout = 2 * time.Second
 )
 
 // monitor reads the nodes' metrics twice a second, and keeps what a single reading cannot show.
 type monitor struct {
 	admins []string
+
+	// readings holds the latest of each node. One that failed is nil.
+	readings atomic.Pointer[[]map[string]float64]
 
 	mutex sync.Mutex
 	// lastCPU is each node's last reading, which starts again from zero if the node restarts.
@@ -72,6 +79,7 @@ func (m *monitor) read(ctx context.Context) usage {
 		group.Go(func() { readings[i], errs[i] = scrape(ctx, admin) })
 	}
 	group.Wait()
+	m.readings.Store(&readings)
 	since := m.lastRead
 	m.lastRead = time.Now()
 	u, connections := &m.usage, 0.0
@@ -95,6 +103,9 @@ func (m *monitor) read(ctx context.Context) usage {
 	u.dbConnections = max(u.dbConnections, connections)
 	return *u
 }
+
+// latest gives a node's metrics without waiting for a reading in progress. There must have been one.
+func (m *monitor) latest(node int) map[string]float64 { return (*m.readings.Load())[node] }
 
 // spread shares out what a node used between two readings among the seconds between them.
 func (m *monitor) spread(node int, cpuSeconds float64, from, to time.Time) {

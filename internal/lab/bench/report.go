@@ -30,6 +30,13 @@ type Report struct {
 	Subscriptions int  `json:"subscriptions"`
 	Windows       *int `json:"windows"`
 	ChildWindows  *int `json:"child_windows"`
+	Missing       int  `json:"missing"`
+
+	SignInS            float64 `json:"sign_in_s"`
+	SignInAttempts     float64 `json:"sign_in_attempts"`
+	SignInMostAttempts int     `json:"sign_in_most_attempts"`
+	SignInStale        int64   `json:"sign_in_stale"`
+	SignInRefused      int64   `json:"sign_in_refused"`
 
 	TargetTPS      float64 `json:"target_tps"`
 	TPS            float64 `json:"tps"`
@@ -52,7 +59,9 @@ type Report struct {
 	ResumeP99MS      float64 `json:"resume_p99_ms"`
 	ClockErrorMS     float64 `json:"clock_error_ms"`
 
-	Timed []TimedFigures `json:"timed,omitempty"`
+	Timed  []TimedFigures `json:"timed,omitempty"`
+	Faults []FaultFigures `json:"faults,omitempty"`
+	Losses []Loss         `json:"losses,omitempty"`
 
 	Resets      int64 `json:"resets"`
 	Refused     int64 `json:"refused"`
@@ -66,6 +75,7 @@ type Report struct {
 	BytesPerDelivery float64  `json:"bytes_per_delivery"`
 	NodePeakRSSMB    *int     `json:"node_peak_rss_mb"`
 	DBConnections    *int     `json:"db_connections"`
+	NodeConnections  []int    `json:"node_connections,omitempty"`
 
 	ClientCores    float64 `json:"client_cores"`
 	ClientLoad     float64 `json:"client_load"`
@@ -110,6 +120,7 @@ func (r *Report) setRates(start, end, last *reading, members []*member, nodesKno
 	r.BytesPerDelivery = round(float64(during.Bytes) / float64(max(during.Deliveries, 1)))
 	// A subscription that ended for good during warm-up is missing from the measurement too.
 	r.Resets, r.Refused, r.Disconnects, r.Stale = misses.Resets, misses.Refused+last.clients().Failed, misses.Disconnects, misses.Stale
+	r.SignInStale, r.SignInRefused = start.clients().Stale, start.clients().Refused
 	r.ClientCores = round(during.CPU.Seconds() / seconds)
 	for i, m := range members {
 		used := end.workers[i].CPU - start.workers[i].CPU
@@ -148,6 +159,7 @@ func (r *Report) setDelays(workers []Delays, skews []skew) {
 }
 
 func (r *Report) judgeValidity() {
+	r.Invalid = nil
 	if r.TPS < leastShareOfRate*r.TargetTPS {
 		r.Invalid = append(r.Invalid, fmt.Sprintf("the primary reached %.0f of %.0f transactions a second", r.TPS, r.TargetTPS))
 	}
@@ -157,6 +169,15 @@ func (r *Report) judgeValidity() {
 	if r.ClientLagP99MS > milliseconds(mostClientLag) {
 		r.Invalid = append(r.Invalid, fmt.Sprintf("a worker's own timers were %.0f ms late at p99", r.ClientLagP99MS))
 	}
+	miss := func(count int64, what string) {
+		if count > 0 {
+			r.Invalid = append(r.Invalid, fmt.Sprintf("%s: %d", what, count))
+		}
+	}
+	miss(int64(r.Missing), "subscriptions without a first result")
+	miss(r.Refused, "refusals")
+	miss(r.Resets, "resets")
+	miss(int64(r.Wrong), "wrong results")
 	r.Valid = len(r.Invalid) == 0
 }
 
@@ -164,11 +185,23 @@ func (r *Report) judgeValidity() {
 func (r *Report) Print(to io.Writer) error {
 	w := tabwriter.NewWriter(to, 0, 0, 3, ' ', 0)
 	fmt.Fprintf(w, "load\t%d users, %d subscriptions, %d nodes, TLS %t, merge %t, %.0f s, seed %d\n", r.Users, r.Subscriptions, r.Nodes, r.TLS, r.Merge, r.DurationS, r.Seed)
+	fmt.Fprintf(w, "sign-in\t%.1f s, %.2f attempts a user and at most %d, %d refused, %d stale marks\n", r.SignInS, r.SignInAttempts, r.SignInMostAttempts, r.SignInRefused, r.SignInStale)
 	fmt.Fprintf(w, "writes\t%.0f tx/s of %.0f, %d retried, %d failed\n", r.TPS, r.TargetTPS, r.TxRetried, r.TxFailed)
 	fmt.Fprintf(w, "deliveries\t%.0f a second, %.0f bytes each\n", r.DeliveriesPerS, r.BytesPerDelivery)
 	fmt.Fprintf(w, "delay\tp50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms (clock error %.2f ms)\n", r.P50MS, r.P99MS, r.P999MS, r.MaxMS, r.ClockErrorMS)
 	for _, t := range r.Timed {
 		fmt.Fprintf(w, "%s\t%d commits of up to %d deliveries, the last after %.1f ms; other users waited up to %.1f ms\n", t.Name, len(t.Runs), t.Deliveries, t.LastMS, t.OthersMaxMS)
+	}
+	for _, f := range r.Faults {
+		back := "not back"
+		if f.ReadyS != nil {
+			back = fmt.Sprintf("ready %.1f s after its return", *f.ReadyS)
+		}
+		fmt.Fprintf(w, "fault\t%s hit %s at %.1f s, which was %s\n", f.Fault, f.Node, f.AtS, back)
+	}
+	for _, l := range r.Losses {
+		fmt.Fprintf(w, "loss\t%d users of %s at %.1f s waited p99 %.0f ms, max %.0f ms; the others had p99 %.1f ms, max %.1f ms\n",
+			l.Users, l.Node, l.AtS, l.P99MS, l.MaxMS, l.OthersP99MS, l.OthersMaxMS)
 	}
 	fmt.Fprintf(w, "first result\tp99 %.1f ms, of %d\n", r.FirstResultP99MS, r.FirstResults)
 	fmt.Fprintf(w, "resume\tp99 %.1f ms, of %d\n", r.ResumeP99MS, r.Resumes)

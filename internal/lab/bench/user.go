@@ -6,8 +6,10 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanlight/fanlight/client"
@@ -44,6 +46,13 @@ type user struct {
 	cutting, excused bool
 	connected        bool
 	node             int32
+
+	// attempts counts the user's dials.
+	attempts atomic.Int32
+	// outage is the one in progress, and recovering is set once it has got a connection.
+	outage     *Outage
+	recovering bool
+	outages    []Outage
 }
 
 // watch is one of a user's subscriptions, which churn drops and opens again.
@@ -61,6 +70,10 @@ func (u *user) connect(config client.Config, assigned *AssignedUser) (err error)
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	config.Token, config.OnEvent = assigned.Token, u.onEvent
+	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		u.attempts.Add(1)
+		return u.crowd.tally.dial(ctx, network, address)
+	}
 	if u.client, err = audit.NewClient(config, assigned.User, u.crowd.assignment.After); err != nil {
 		return err
 	}
@@ -140,9 +153,17 @@ func (u *user) onEvent(e *client.Event) {
 	u.crowd.saw(e.Position)
 	switch e.Kind {
 	case client.EventStep:
+		u.crowd.heard[u.node].Store(now.UnixMicro())
 		u.onStep(e, now)
+	case client.EventProgress:
+		u.crowd.heard[u.node].Store(now.UnixMicro())
 	case client.EventConnected:
 		u.connected, u.node = true, int32(slices.Index(u.crowd.assignment.URLs, e.URL))
+		u.crowd.heard[u.node].Store(now.UnixMicro())
+		if u.outage != nil && !u.recovering {
+			u.recovering = true
+			u.crowd.recovering.Go(u.endOutage)
+		}
 	case client.EventStale:
 		if !u.away {
 			tally.stale.Add(1)
@@ -166,9 +187,26 @@ func (u *user) onDisconnect(err error) {
 		if u.connected {
 			u.crowd.tally.disconnects.Add(1)
 			u.excused = false
+			if u.outage == nil {
+				u.outage = &Outage{Node: u.node, Period: Period{From: u.crowd.heard[u.node].Load()}, Attempts: -int(u.attempts.Load())}
+			}
 		}
 	}
 	u.connected, u.cutting = false, false
+}
+
+// endOutage waits until the user is where the others are now. A user who never gets there shows as
+// one who never reached the last commit.
+func (u *user) endOutage() {
+	err := u.client.WaitFor(u.crowd.ctx, client.Position(u.crowd.furthest.Load()))
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if err == nil {
+		u.outage.To = time.Now().UnixMicro()
+		u.outage.Attempts += int(u.attempts.Load())
+		u.outages = append(u.outages, *u.outage)
+	}
+	u.outage, u.recovering = nil, false
 }
 
 func (u *user) onStep(e *client.Event, now time.Time) {

@@ -7,7 +7,7 @@ import (
 )
 
 func TestBeingSentAwayByAStoppingNodeIsNoRefusal(t *testing.T) {
-	u := &user{crowd: new(crowd), connected: true}
+	u := &user{crowd: newCrowd(t.Context(), &Assignment{URLs: []string{"ws://node"}}), connected: true}
 	tally := &u.crowd.tally
 	u.onDisconnect(&client.Error{Code: "57P01"})
 	if refused, lost := tally.refused.Load(), tally.disconnects.Load(); refused != 0 || lost != 1 {

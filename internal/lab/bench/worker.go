@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/HdrHistogram/hdrhistogram-go"
+
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/lab/audit"
@@ -29,10 +31,10 @@ const (
 type Assignment struct {
 	URLs []string
 	// Certificates, as PEM, are trusted in place of the system's if there are any.
-	Certificates []byte
-	Users        []AssignedUser
-	Churn        workload.Churn
-	Merge        bool
+	Certificates  []byte
+	Users         []AssignedUser
+	Churn         workload.Churn
+	Merge, AtOnce bool
 	// After is the position at which the audit begins.
 	After client.Position
 	Seed  uint64
@@ -50,7 +52,9 @@ type AssignedUser struct {
 // Attendance counts the users and the subscriptions that got a first result.
 type Attendance struct {
 	Users, Subscriptions int
-	Problems             []string
+	// Attempts counts the connections that all users tried, and MostAttempts those of any one.
+	Attempts, MostAttempts int
+	Problems               []string
 }
 
 // Capacity is what a worker can carry.
@@ -137,7 +141,8 @@ func (w *Worker) Clock(_ Nothing, reply *time.Time) error {
 
 // Connect signs the users in, and waits for their first results.
 func (w *Worker) Connect(assignment *Assignment, reply *Attendance) (err error) {
-	w.crowd = newCrowd(assignment)
+	w.crowd = newCrowd(w.ctx, assignment)
+	limitMemory()
 	*reply, err = w.crowd.connect(w.ctx)
 	return err
 }
@@ -165,6 +170,7 @@ func (w *Worker) Finish(position client.Position, reply *Outcome) error {
 	for _, u := range w.crowd.users {
 		reply.Records = append(reply.Records, u.client.Finish())
 	}
+	w.crowd.recovering.Wait()
 	backdate(w.crowd.users)
 	return nil
 }
@@ -182,6 +188,20 @@ func (w *Worker) Delays(request *DelayRequest, reply *Delays) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	*reply = Delays{Steps: steps.Export(), FirstResults: t.firstResults.Export(), Resumes: t.resumes.Export(), Lags: t.lags.Export(), Bystanders: bystanders}
+	return nil
+}
+
+// Outages lists the times for which users were without a node.
+func (w *Worker) Outages(request *DelayRequest, reply *[]Outage) error {
+	for _, u := range w.crowd.users {
+		*reply = append(*reply, request.outagesOf(u)...)
+	}
+	return nil
+}
+
+// Spared gives, for each period, the delays of the users who had no outage in it.
+func (w *Worker) Spared(request *DelayRequest, reply *[]*hdrhistogram.Snapshot) error {
+	*reply = sparedDelays(w.crowd.users, request)
 	return nil
 }
 
