@@ -20,6 +20,10 @@ import (
 // AnonymousRole is the role of a token that names none, as under PostgREST.
 const AnonymousRole = "anon"
 
+// clockSkew is how far the issuer's clock may be ahead of the node's. A fresh token is then not yet valid,
+// and a client gives up on tokens that are refused. An expired token gets no such grace.
+const clockSkew = 30 * time.Second
+
 // DefaultRoles are the roles that a token may claim unless the operator lists others.
 var DefaultRoles = []string{AnonymousRole, "authenticated"}
 
@@ -69,7 +73,7 @@ func NewVerifier(ctx context.Context, config Config) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := []jwt.ParserOption{jwt.WithJSONNumber(), jwt.WithIssuer(config.Issuer)}
+	options := []jwt.ParserOption{jwt.WithJSONNumber(), jwt.WithLeeway(clockSkew), jwt.WithIssuer(config.Issuer)}
 	if config.Audience != "" {
 		options = append(options, jwt.WithAudience(config.Audience))
 	}
@@ -122,7 +126,9 @@ func (v *Verifier) grant(claims jwt.MapClaims) (Grant, error) {
 		return grant, err
 	}
 	if expires != nil {
-		grant.Expires = expires.Time
+		if grant.Expires = expires.Time; !time.Now().Before(grant.Expires) {
+			return grant, jwt.ErrTokenExpired
+		}
 	}
 	if grant.AllClaims, err = canonical(claims); err != nil {
 		return grant, err

@@ -2,6 +2,10 @@ package auth
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/sha1"
+	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -145,5 +149,42 @@ func TestJWKSRotation(t *testing.T) {
 	server.Close()
 	if _, err := NewVerifier(t.Context(), Config{JWKSURL: server.URL, Audience: "app"}); err == nil {
 		t.Error("a JWKS that cannot be fetched was accepted")
+	}
+}
+
+func TestAnIssuersClockMayBeALittleAhead(t *testing.T) {
+	v, now := verifier(t, Config{Secrets: []string{"s"}}), time.Now().Unix()
+	for claims, good := range map[string]bool{
+		fmt.Sprintf(`{"iat":%d,"nbf":%[1]d}`, now+10): true,
+		fmt.Sprintf(`{"nbf":%d}`, now+600):            false,
+		fmt.Sprintf(`{"exp":%d}`, now-1):              false,
+	} {
+		if _, err := v.Verify(t.Context(), hs256(t, "s", claims)); (err == nil) != good {
+			t.Errorf("%s gives %v", claims, err)
+		}
+	}
+}
+
+func TestAKeyWithAThumbprintInHexadecimal(t *testing.T) {
+	private, err := rsa.GenerateKey(rand.Reader, 2048)
+	if err != nil {
+		t.Fatal(err)
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, private.Public(), private)
+	if err != nil {
+		t.Fatal(err)
+	}
+	encode := base64.RawURLEncoding.EncodeToString
+	thumbprint := encode(fmt.Appendf(nil, "%X", sha1.Sum(certificate)))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(map[string]any{"keys": []any{map[string]any{
+			"kty": "RSA", "use": "sig", "alg": "RS256", "n": encode(private.N.Bytes()), "e": "AQAB",
+			"kid": thumbprint, "x5t": thumbprint, "x5c": [][]byte{certificate},
+		}}})
+	}))
+	defer server.Close()
+	v := verifier(t, Config{JWKSURL: server.URL, Audience: "app"})
+	if _, err := v.Verify(t.Context(), signText(t, jwt.SigningMethodRS256, private, thumbprint, `{"aud":["app","userinfo"]}`)); err != nil {
+		t.Error(err)
 	}
 }

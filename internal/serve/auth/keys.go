@@ -52,6 +52,9 @@ func newKeys(ctx context.Context, secrets []string, jwksURL string) (*keys, erro
 		RateLimitWaitMax:          jwksTimeout,
 		RefreshInterval:           jwksRefresh,
 		RefreshUnknownKID:         rate.NewLimiter(rate.Every(jwksLookupGap), 1),
+		// Only a key's own numbers verify anything. Its certificate's thumbprint is in hexadecimal in
+		// Auth0's older keys, and one key that fails the library's checks would void the whole set.
+		ValidationSkipAll: true,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("fetch the JWKS: %w", err)
