@@ -3,10 +3,15 @@
 package clients
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"path/filepath"
 	"regexp"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/lab/browsertest"
 	"github.com/fanlight/fanlight/internal/lab/jstest"
 	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
@@ -53,4 +58,24 @@ func TestTypeScriptOnACluster(t *testing.T) {
 	t.Setenv("FANLIGHT_TOKEN", token)
 	t.Setenv("OWNER_URL", cluster.DB)
 	runTests(t, "test/cluster")
+}
+
+// servePage bundles a script, and gives a function that opens it in a browser as a user of a cluster.
+func servePage(t *testing.T, source string) func(*testing.T, *local.Cluster, string) *browsertest.Page {
+	jstest.Build(t)
+	script := jstest.Run(t, "node_modules/.bin/esbuild", source, "--bundle", "--minify", "--log-level=error")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Only an isolated page gets a fine clock.
+		w.Header().Set("Cross-Origin-Opener-Policy", "same-origin")
+		w.Header().Set("Cross-Origin-Embedder-Policy", "require-corp")
+		if r.URL.Path == "/page.js" {
+			fmt.Fprint(w, script)
+		} else {
+			fmt.Fprint(w, `<!doctype html><body><script src="page.js"></script>`)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return func(t *testing.T, cluster *local.Cluster, token string) *browsertest.Page {
+		return browsertest.Open(t, server.URL+"?"+url.Values{"url": {cluster.Nodes[0].URL}, "token": {token}}.Encode())
+	}
 }

@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net/http"
-	"net/http/httptest"
-	"net/url"
 	"slices"
 	"testing"
 	"time"
@@ -22,7 +19,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/lab/audit"
 	"github.com/fanlight/fanlight/internal/lab/browsertest"
-	"github.com/fanlight/fanlight/internal/lab/jstest"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
@@ -39,19 +35,7 @@ const (
 
 // TestTiming times the TypeScript client in Chromium. It checks the results, and asserts no speed.
 func TestTiming(t *testing.T) {
-	jstest.Build(t)
-	script := jstest.Run(t, "node_modules/.bin/esbuild", "bench/page.tsx", "--bundle", "--minify", "--log-level=error")
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// Only an isolated page gets a fine clock.
-		w.Header().Set("Cross-Origin-Opener-Policy", "same-origin")
-		w.Header().Set("Cross-Origin-Embedder-Policy", "require-corp")
-		if r.URL.Path == "/page.js" {
-			fmt.Fprint(w, script)
-		} else {
-			fmt.Fprint(w, `<!doctype html><body><script src="page.js"></script>`)
-		}
-	}))
-	defer server.Close()
+	open := servePage(t, "bench/page.tsx")
 	cluster, token := startCluster(t)
 	pgtest.Exec(t, cluster.DB, fmt.Sprintf(`
 		CREATE TABLE items (id bigint PRIMARY KEY, title text, status text, priority int, price numeric(10, 2), due_at timestamptz);
@@ -64,7 +48,7 @@ func TestTiming(t *testing.T) {
 
 	for _, shown := range []int{50, items} {
 		t.Run(fmt.Sprint(shown, " rows on the page"), func(t *testing.T) {
-			page := browsertest.Open(t, server.URL+"?"+url.Values{"url": {cluster.Nodes[0].URL}, "token": {token}}.Encode())
+			page := open(t, cluster, token)
 			browsertest.Run(page, slowDown)
 			var first map[string]float64
 			page.Eval("firstResult()", &first)

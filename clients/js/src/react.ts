@@ -1,10 +1,28 @@
 "use client";
 
-import { createContext, createElement, type ReactNode, useCallback, useContext, useSyncExternalStore } from "react";
+import {
+  createContext,
+  createElement,
+  type ReactNode,
+  useCallback,
+  useContext,
+  useEffect,
+  useMemo,
+  useRef,
+  useSyncExternalStore,
+} from "react";
 import type { Client, SubscribeOptions } from "./client.js";
+import { type Page, Pages, type PagesResult } from "./pages.js";
 import { compile, type Query, type RowOf } from "./query.js";
 import { loading, type Result } from "./subscription.js";
 import { Views } from "./views.js";
+
+export type { Page, PagesResult };
+
+export interface KeepOptions {
+  /** While a changed query is `loading`, gives the rows of the one before in place of none. */
+  keepPrevious?: boolean | undefined;
+}
 
 const ClientContext = createContext<Client | undefined>(undefined);
 const viewsByClient = new WeakMap<Client, Views>();
@@ -27,6 +45,21 @@ function viewsOf(client: Client): Views {
   return views;
 }
 
+/** Rows are never kept for another client, whose user may not see them. */
+function usePrevious<R extends Result<unknown>>(views: Views, result: R, keep: boolean | undefined): R {
+  const last = useRef<{ views: Views; result: R }>(undefined);
+  useEffect(() => {
+    if (!keep) last.current = undefined;
+    else if (result.state !== "loading") last.current = { views, result };
+  }, [views, result, keep]);
+  const previous =
+    keep && result.state === "loading" && last.current?.views === views ? last.current.result : undefined;
+  return useMemo(
+    () => (previous ? { ...result, rows: previous.rows, columns: previous.columns } : result),
+    [result, previous],
+  );
+}
+
 /**
  * Keeps a query's result current. The query may be built anew in each render: it is subscribed to
  * again only when its text or its parameters differ. Without a query, the result stays `loading`.
@@ -37,7 +70,7 @@ function viewsOf(client: Client): Views {
  */
 export function useLiveQuery<Q extends Query>(
   query: Q | null | undefined | false,
-  options: SubscribeOptions = {},
+  options: SubscribeOptions & KeepOptions = {},
 ): Result<RowOf<Q>> {
   const views = viewsOf(useClient());
   const compiled = query ? compile(query) : undefined;
@@ -52,5 +85,30 @@ export function useLiveQuery<Q extends Query>(
     () => views.shown(key),
     () => loading,
   );
-  return result as Result<RowOf<Q>>;
+  return usePrevious(views, result, compiled && options.keepPrevious) as Result<RowOf<Q>>;
+}
+
+/**
+ * Keeps an endless list current, with no row missed or repeated. The query gives one page: the rows
+ * past `after` and up to `through`, in an order without ties. The list starts again when its first page's
+ * text or parameters differ.
+ *
+ * ```tsx
+ * const { rows, hasMore, loadMore } = useLivePages<Job>(
+ *   ({ after, through, limit }) => sql`SELECT id, title FROM jobs
+ *     WHERE ${after ? sql`id > ${after.id}` : sql`true`} AND ${through ? sql`id <= ${through.id}` : sql`true`}
+ *     ORDER BY id LIMIT ${limit}`,
+ * );
+ * ```
+ */
+export function useLivePages<Row>(
+  query: (page: Page<Row>) => Query,
+  { size = 50, keepPrevious }: KeepOptions & { /** The rows that each `loadMore` adds. */ size?: number } = {},
+): PagesResult<Row> {
+  const views = viewsOf(useClient());
+  const { key } = compile(query({ after: undefined, through: undefined, limit: size }));
+  // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
+  const pages = useMemo(() => new Pages(views, query, size), [views, key, size]);
+  const read = () => pages.result;
+  return usePrevious(views, useSyncExternalStore(pages.watch, read, read), keepPrevious) as PagesResult<Row>;
 }

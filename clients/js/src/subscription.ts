@@ -10,7 +10,7 @@ import type { Timer } from "./time.js";
  * A query's result. It never changes: a later state is another object, in which the rows that did not
  * change are the same objects.
  *
- * - `loading`: there are no rows yet. If no node has served the client for 3 seconds, `error` says why.
+ * - `loading`: there are no rows yet, or under a hook's `keepPrevious` those of the query before. If no node has served the client for 3 seconds, `error` says why.
  * - `live`: the rows are at most 2 seconds behind the database.
  * - `stale`: the rows were right, but may be older than that.
  * - `error`: the subscription has ended, and has no rows.

@@ -24,8 +24,10 @@ const Title = memo(({ job }: { job: Job }) => {
   return job.title;
 });
 
-function List({ status }: { status?: string }) {
-  const { state, rows } = useLiveQuery(!!status && sql<Job>`SELECT id, title FROM jobs WHERE status = ${status}`);
+function List({ status, keepPrevious }: { status?: string; keepPrevious?: boolean }) {
+  const { state, rows } = useLiveQuery(!!status && sql<Job>`SELECT id, title FROM jobs WHERE status = ${status}`, {
+    keepPrevious,
+  });
   return (
     <p>
       {state}[
@@ -153,4 +155,22 @@ test("on a server it is loading, and does not connect", async (t) => {
   assert.match(html, /^<p>loading/);
   assert.equal(world.sockets.length, 0);
   assert.throws(() => renderToString(<List />), /FanlightProvider/);
+});
+
+test("keepPrevious shows the last query's rows while the next loads, but never another client's", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  app.render(<List status="open" keepPrevious />);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "a"]));
+  await world.pass(20);
+  app.render(<List status="late" keepPrevious />);
+  app.render(<List status="done" keepPrevious />);
+  await world.pass(20);
+  assert.equal(app.page.textContent, "loading[a]");
+  node.step(reset(node.ids.at(-1)!, ["2", "b"]));
+  await world.pass(20);
+  assert.equal(app.page.textContent, "live[b]");
+  app.render(<List status="done" keepPrevious />, world.client());
+  assert.equal(app.page.textContent, "loading[]");
 });

@@ -1,0 +1,158 @@
+import { compile, type Query } from "./query.js";
+import { loading, type Result } from "./subscription.js";
+import type { Views } from "./views.js";
+
+/** A stretch of a list, in the list's order. An end that is not given is open. */
+export interface Page<Row> {
+  /** The page has only rows that sort after this one. */
+  readonly after: Row | undefined;
+  /** It has none that sort after this one. */
+  readonly through: Row | undefined;
+  readonly limit: number;
+}
+
+/** The start of a list. */
+export type PagesResult<Row> = Result<Row> & {
+  readonly hasMore: boolean;
+  /** Set from `loadMore` until its rows are there. */
+  readonly loadingMore: boolean;
+  /** Adds a page, unless there is none or one is being added. */
+  readonly loadMore: () => void;
+};
+
+/** A page between two rows is split once it has this many times the size, and read up to once more. */
+const splitFactor = 2;
+
+/** A list that is cut into pages at some rows. The last page is open at its end. */
+interface Layout {
+  readonly cuts: readonly unknown[];
+  readonly keys: readonly string[];
+  stop(): void;
+}
+
+/**
+ * Keeps the start of a list current, as pages that meet at fixed rows.
+ *
+ * Pages with offsets or limits alone would overlap or part when rows come and go. These cover the
+ * order without a gap whatever happens, and all stand at one position. When the cuts change, the old
+ * pages stay on show until all of the new ones have their rows.
+ */
+export class Pages {
+  result: PagesResult<unknown>;
+  private shown: Layout | undefined;
+  private next: Layout | undefined;
+  private results: readonly Result<unknown>[] = [];
+  private wantsMore = false;
+  private changed = () => {};
+
+  constructor(
+    private readonly views: Views,
+    private readonly query: (page: Page<never>) => Query,
+    private readonly size: number,
+  ) {
+    if (!Number.isInteger(size) || size < 1) throw new TypeError(`a page's size must be a positive integer: ${size}`);
+    this.result = { ...loading, hasMore: false, loadingMore: false, loadMore: this.loadMore };
+  }
+
+  /** Returns a function that stops watching. */
+  readonly watch = (changed: () => void): (() => void) => {
+    this.changed = changed;
+    this.shown = this.open(this.shown?.cuts ?? []);
+    this.update();
+    return () => {
+      this.changed = () => {};
+      this.shown?.stop();
+      this.next?.stop();
+      this.next = undefined;
+    };
+  };
+
+  private readonly loadMore = (): void => {
+    if (!this.result.hasMore || this.result.loadingMore) return;
+    this.wantsMore = true;
+    this.update();
+  };
+
+  private open(cuts: readonly unknown[]): Layout {
+    const queries = [...cuts, undefined].map((through, i) =>
+      compile(this.query({ after: cuts[i - 1], through, limit: this.limit(i < cuts.length) } as Page<never>)),
+    );
+    const keys = queries.map(({ key }) => key);
+    if (new Set(keys).size < keys.length) throw new TypeError("a page's query must use both `after` and `through`");
+    // A function is listed once, and two layouts share most of their views.
+    const update = () => this.update();
+    const stops = queries.map((query) => this.views.watch(query.key, query, {}, update));
+    const stop = () => {
+      for (const stop of stops.splice(0)) stop();
+    };
+    return { cuts, keys, stop };
+  }
+
+  /** The open page reads one row more than it shows, to know whether there are more. */
+  private limit(closed: boolean): number {
+    return closed ? (splitFactor + 1) * this.size : this.size + 1;
+  }
+
+  private resultsOf({ keys }: Layout): Result<unknown>[] {
+    return keys.map((key) => this.views.shown(key));
+  }
+
+  private update(): void {
+    let results = this.resultsOf(this.shown!);
+    for (;;) {
+      if (this.next) {
+        const next = this.resultsOf(this.next);
+        if (next.some(({ state }) => state === "loading")) break;
+        if (this.next.cuts.at(-1) !== this.shown!.cuts.at(-1)) this.wantsMore = false;
+        this.shown!.stop();
+        [this.shown, this.next, results] = [this.next, undefined, next];
+      }
+      const cuts = this.recut(results);
+      if (!cuts) break;
+      this.next = this.open(cuts);
+    }
+    const same = results.length === this.results.length && results.every((result, i) => result === this.results[i]);
+    if (same && this.result.loadingMore === this.wantsMore) return;
+    this.results = results;
+    this.result = { ...this.join(results), loadingMore: this.wantsMore, loadMore: this.loadMore };
+    this.changed();
+  }
+
+  /** Splits the pages that have grown, joins those that have shrunk, and adds one if that is wanted. */
+  private recut(results: readonly Result<unknown>[]): unknown[] | undefined {
+    if (results.some(({ state }) => state === "loading" || state === "error")) return undefined;
+    const old = this.shown!.cuts;
+    const cuts: unknown[] = [];
+    let run = 0;
+    old.forEach((cut, i) => {
+      const { rows } = results[i]!;
+      const large = rows.length > splitFactor * this.size;
+      if (large) cuts.push(rows[this.size - 1]);
+      run += rows.length;
+      if (!large && i + 1 < old.length && run + results[i + 1]!.rows.length <= this.size / 2) return;
+      cuts.push(cut);
+      run = 0;
+    });
+    const open = results.at(-1)!.rows;
+    this.wantsMore &&= open.length > this.size;
+    if (this.wantsMore) cuts.push(open[this.size - 1]);
+    return cuts.length === old.length && cuts.every((cut, i) => cut === old[i]) ? undefined : cuts;
+  }
+
+  /** The list ends early at a page that may lack rows, until that has been split or loaded again. */
+  private join(results: readonly Result<unknown>[]): Result<unknown> & { hasMore: boolean } {
+    const first = results.find(({ state }) => state === "error") ?? results[0]!;
+    if (first.state === "error" || first.state === "loading") return { ...first, hasMore: false };
+    const rows: unknown[] = [];
+    let { state } = first;
+    let hasMore = false;
+    for (let i = 0; i < results.length && !hasMore; i++) {
+      const page = results[i]!;
+      const closed = i + 1 < results.length;
+      if (page.state === "stale") state = "stale";
+      hasMore = page.state === "loading" || page.rows.length === this.limit(closed);
+      rows.push(...(closed ? page.rows : page.rows.slice(0, this.size)));
+    }
+    return { state, rows, columns: first.columns, error: undefined, hasMore };
+  }
+}
