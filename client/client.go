@@ -123,7 +123,7 @@ func (c *Client) Position() Position {
 }
 
 // Results copies the results of several of the client's subscriptions, all at one position. Only
-// one that is stale while its table is copied again has an earlier one.
+// one that is got ChangeStale has an earlier one.
 func (c *Client) Results(subscriptions ...*Subscription) []Result {
 	c.mu.Lock()
 	defer c.mu.Unlock()

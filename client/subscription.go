@@ -18,7 +18,7 @@ type Subscription struct {
 	cursor  string // empty unless a result is held
 	columns []Column
 	rows    []Row
-	// staleAt is where the rows were left while their table is copied again, and otherwise zero.
+	// staleAt is where the rows were left by a stale item, and otherwise zero.
 	staleAt Position
 	err     error
 	changed chan struct{} // made on demand

@@ -125,8 +125,8 @@ const (
 	ChangeReset   ChangeKind = "reset"   // a whole result arrived, for Reason
 	ChangeEnd     ChangeKind = "end"     // the subscription failed with Err
 	ChangeRefused ChangeKind = "refused" // it is loading, and will be sent again after Err.RetryAfter
-	// ChangeStale says that a migration rewrote a large table that the query reads. While that is copied
-	// again, the rows stay as they were before this step and the other subscriptions go on. A reset follows.
+	// ChangeStale says that the answer is not known for now, because of a migration or a change of roles.
+	// The rows stay as they were before this step and the other subscriptions go on. A reset or an end follows.
 	ChangeStale ChangeKind = "stale"
 )
 
@@ -134,7 +134,7 @@ const (
 type Change struct {
 	Subscription *Subscription
 	Kind         ChangeKind
-	// Reason is "initial", "expired", "history", "mismatch", "claims", "schema" or "copy".
+	// Reason is "initial", "expired", "history", "mismatch", "claims", "schema", "roles", "settings" or "copy".
 	Reason string
 	// Columns and Rows are the whole result after the step. They are right at Position, which is the
 	// step's unless Kind is ChangeStale.

@@ -24,7 +24,7 @@ export type Result<Row> = { readonly rows: readonly Row[]; readonly columns: rea
 /** One live result. */
 export interface Subscription<Row> {
   readonly result: Result<Row>;
-  /** Where the rows are right. It is the client's position, unless their table is being copied again. */
+  /** Where the rows are right. It is the client's position, unless a stale item has named them. */
   readonly position: Position;
   /** Calls the listener after each change of the rows or the state. Returns a function that stops that. */
   onChange(listener: (result: Result<Row>) => void): () => void;
@@ -70,7 +70,7 @@ export class LiveQuery implements Subscription<unknown> {
   /** Hears of each change without a result being made, which would copy the rows at the next step. */
   onTouch: (() => void) | undefined;
   private error: Error | undefined;
-  /** Set while the rows stand still, because their table is being copied again. */
+  /** Set while the rows stand still, because a stale item has named them. */
   private frozenAt: bigint | undefined;
   private cached: Result<unknown> | undefined;
   private notified: Result<unknown> = loading;

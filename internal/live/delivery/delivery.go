@@ -60,6 +60,8 @@ type Resumed struct {
 	Subscription
 	// NewToken is set if the result began under other AllClaims than the connection's.
 	NewToken bool
+	// Stale is set if the client was last told that the result is stale.
+	Stale bool
 	// Holds reports whether the client holds this result.
 	Holds func(*Result) bool
 }
@@ -118,7 +120,7 @@ type Step struct {
 	Updates []Update
 	Resets  []Reset
 	Ends    []End
-	// Stale lists subscriptions that read a table which is being copied again. Each keeps the result
+	// Stale lists subscriptions whose answers are not known at this position. Each keeps the result
 	// that it had before this step, and gets nothing more until a Reset or an End.
 	Stale []uint32
 }
@@ -166,7 +168,8 @@ const (
 	ReasonMismatch Reason = "mismatch" // the client's result or cursor is not what the node has
 	ReasonClaims   Reason = "claims"   // the security context changed
 	ReasonRoles    Reason = "roles"    // it is not known what the role could read at some commits
-	ReasonSchema   Reason = "schema"   // the result's columns changed
+	ReasonSchema   Reason = "schema"   // the columns changed, or something that the query names may have
+	ReasonSettings Reason = "settings" // a setting that the query depends on may have changed
 	ReasonCopy     Reason = "copy"     // the result was stale while a table was copied again
 )
 

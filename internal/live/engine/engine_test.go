@@ -13,14 +13,15 @@ import (
 
 const myNotes = `SELECT id FROM notes ORDER BY id`
 
-func newNotes(t *testing.T, retain time.Duration) *harness {
-	return newHarness(t, retain,
+func newNotes(t *testing.T, retain time.Duration, more ...string) *harness {
+	return newHarness(t, retain, append([]string{
 		`CREATE TABLE notes (id int PRIMARY KEY, author int, tier int NOT NULL DEFAULT 0)`,
 		`CREATE TABLE numbers (n int PRIMARY KEY)`,
 		`GRANT SELECT ON notes, numbers TO authenticated`,
 		`ALTER TABLE notes ENABLE ROW LEVEL SECURITY`,
 		`CREATE POLICY own ON notes USING ((author IS NULL OR author = (auth.jwt() ->> 'sub')::int) AND tier <= coalesce((auth.jwt() ->> 'tier')::int, 0))`,
-		`INSERT INTO notes VALUES (1, NULL)`)
+		`INSERT INTO notes VALUES (1, NULL)`,
+	}, more...)...)
 }
 
 func TestWindowsAreSharedOnlyWithinASecurityContext(t *testing.T) {
@@ -89,6 +90,7 @@ func TestANodeBehindTheClientNeverAnswersFromThePast(t *testing.T) {
 	c.subscribe(myNotes)
 	c.disconnect()
 	c.position += 1000
+	h.provenFrom.Store(uint64(never))
 	c.resume()
 	h.eventually("the client is sent elsewhere", c.refused)
 	if events := c.eventsOf(1); len(events) != 1 {

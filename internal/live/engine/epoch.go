@@ -25,7 +25,8 @@ type epoch struct {
 	tables  *store.Store
 	log     *match.Log
 	// pin keeps the store readable as far back as the log goes.
-	pin *store.Pin
+	pin        *store.Pin
+	migrations migrations
 
 	shards    []*shard
 	nextShard atomic.Uint64
@@ -38,6 +39,7 @@ type epoch struct {
 func newEpoch(e *Engine, history lsn.History, tables *store.Store, shards int) *epoch {
 	ep := &epoch{Engine: e, history: history, tables: tables, pin: tables.PinHead(), scopes: map[delivery.Context]*scope{}}
 	ep.ctx, ep.end = context.WithCancel(context.Background())
+	ep.migrations = newMigrations()
 	start := ep.pin.Snapshot()
 	ep.log = match.NewLog(match.Mark{Position: start.Position(), NowMicros: tables.NowMicros(), Catalog: start.Catalog()}, e.config.Retain)
 	for range shards {

@@ -26,19 +26,28 @@ type harness struct {
 	db     *sqltest.DB
 	engine *Engine
 	behind atomic.Bool
+	// provenFrom is the first position that is known to be fresh.
+	provenFrom atomic.Uint64
 }
 
 func newHarness(t *testing.T, retain time.Duration, schema ...string) *harness {
 	h := &harness{t: t, db: sqltest.Open(t, schema...)}
 	h.engine = New(Config{
 		Retain: retain, Inherit: true, Ready: func() bool { return !h.behind.Load() },
-		FreshAsOf: func(lsn.History, lsn.Position) time.Time { return time.Time{} },
+		FreshAsOf: h.freshAsOf,
 		Limits:    window.Limits{ResultRows: 10_000, ResultBytes: 16 << 20, ExaminedRows: 20_000_000, HeldBytes: 256 << 20},
 	})
 	h.engine.windows.OnPanic = func(v any, stack []byte) { t.Errorf("panic: %v\n%s", v, stack) }
 	h.engine.Install(1, h.db.Store)
 	t.Cleanup(h.engine.Close)
 	return h
+}
+
+func (h *harness) freshAsOf(_ lsn.History, position lsn.Position) time.Time {
+	if uint64(position) < h.provenFrom.Load() {
+		return time.Time{}
+	}
+	return time.Now()
 }
 
 func (h *harness) commit(statements ...string) lsn.Position {
@@ -79,6 +88,7 @@ type client struct {
 	commitMicros int64
 	queries      map[uint32]delivery.Subscription
 	results      map[uint32][]string
+	stale        map[uint32]bool
 	events       []event
 	refusal      *delivery.Refusal
 }
@@ -94,7 +104,7 @@ type event struct {
 type sink struct{ *client }
 
 func (h *harness) newClient(who delivery.Identity) *client {
-	return &client{h: h, who: who, queries: map[uint32]delivery.Subscription{}, results: map[uint32][]string{}}
+	return &client{h: h, who: who, queries: map[uint32]delivery.Subscription{}, results: map[uint32][]string{}, stale: map[uint32]bool{}}
 }
 
 func (h *harness) connect(who delivery.Identity) *client {
@@ -130,6 +140,7 @@ func (c *client) resume() {
 		resume.Subscriptions = append(resume.Subscriptions, delivery.Resumed{
 			Subscription: c.queries[id],
 			NewToken:     c.newToken,
+			Stale:        c.stale[id],
 			Holds:        func(r *delivery.Result) bool { return slices.Equal(held, resultText(r)) },
 		})
 	}
@@ -203,6 +214,10 @@ func (s *sink) Step(step *delivery.Step) {
 	}
 	s.moveTo(step.History, step.Position, step.CommitMicros)
 	record := func(id uint32, kind string) {
+		if kind == "update" && s.stale[id] {
+			s.h.t.Errorf("subscription %d is stale, and got an update at %v", id, step.Position)
+		}
+		s.stale[id] = kind == "stale"
 		s.events = append(s.events, event{id, step.Position, step.First, kind, slices.Clone(s.results[id])})
 	}
 	for _, u := range step.Updates {

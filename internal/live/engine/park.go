@@ -1,39 +1,89 @@
 package engine
 
 import (
+	"errors"
+
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
-// A subscription is parked at exactly those positions at which its plan reads a table that is being
-// copied again. It has no window there, and its client keeps an earlier result, marked as stale. That
-// depends only on the catalog, so a resume on any node finds it out without being told. Each migration
-// plans a parked subscription again, which ends it if its grant is gone, and resets it after the copy.
+// A subscription is parked at exactly those positions at which its answer is not known: its planning
+// consulted something that the catalog has a doubt about, or its plan reads a table that is being copied
+// again. It has no window there and gets neither rows nor an error of its own, while its client keeps an
+// earlier result. That depends only on the catalog, so a resume on any node finds it out. The first
+// commit at which it is known again resets or ends it.
+//
+// A doubt often lasts a few commits, so the client is told that the result is stale only when the
+// connection is about to move on without it. A copy takes longer, and is announced at once.
 
 const objectInUse = sqlerr.Code("55006")
 
-// errCopying is what binding such a plan gives, so no window is ever opened on part of a table.
-var errCopying = &sqlerr.Error{Code: objectInUse, Message: "a table that the query reads is being copied again"}
+// unknown is what binding gives at such a position, so no window is ever opened there.
+type unknown struct {
+	// reason is for the reset that follows.
+	reason delivery.Reason
+	// refusal is for those who cannot wait.
+	refusal *sqlerr.Error
+}
+
+func (u *unknown) Error() string { return u.refusal.Error() }
+func (u *unknown) Unwrap() error { return u.refusal }
+
+var errCopying = &unknown{delivery.ReasonCopy, &sqlerr.Error{Code: objectInUse, Message: "a table that the query reads is being copied again"}}
+
+func doubted(reason string) *unknown {
+	return &unknown{delivery.Reason(reason), &sqlerr.Error{Code: objectInUse, Message: "something that the query depends on is being changed"}}
+}
+
+// asUnknown is nil for any other error.
+func asUnknown(err error) *unknown {
+	u, _ := errors.AsType[*unknown](err)
+	return u
+}
 
 func (sub *subscription) parked() bool { return sub.view == nil }
 
-// park adds to the session's step that a subscription without a window is stale.
-func (sub *subscription) park() {
+// park takes a subscription without a window. Its client may have been told already.
+func (sub *subscription) park(why *unknown) {
 	s := sub.session
-	sub.sent, sub.behind = delivery.Result{}, false
-	s.step.Stale = append(s.step.Stale, sub.ID)
+	sub.unknown, sub.sent, sub.behind = why, delivery.Result{}, false
+	if why == errCopying {
+		sub.markStale()
+	} else {
+		s.unmarked = true
+	}
+}
+
+func (sub *subscription) markStale() {
+	if step := &sub.session.step; !sub.marked {
+		sub.marked, step.Stale = true, append(step.Stale, sub.ID)
+	}
+}
+
+// addStale adds to the step the parked subscriptions that the client still takes for live.
+func (s *session) addStale() {
+	if !s.unmarked {
+		return
+	}
+	s.unmarked = false
+	for _, sub := range s.inOrder() {
+		if sub.parked() {
+			sub.markStale()
+		}
+	}
 }
 
 // postpone takes a subscription that is due a whole result for some reason, and cannot have it yet.
-func (sc *scope) postpone(sub *subscription, reason delivery.Reason) {
+func (sc *scope) postpone(sub *subscription, reason delivery.Reason, why *unknown) {
 	switch s := sub.session; reason {
 	case delivery.ReasonInitial:
-		s.waiting = append(s.waiting, waiter{Subscription: sub.Subscription, copying: true})
+		s.waiting = append(s.waiting, waiter{Subscription: sub.Subscription, unknown: sub.planned.reads})
 	case delivery.ReasonExpired:
-		sub.park()
+		sub.marked = false
+		sub.park(why)
 	default:
 		// The client's rows are another user's or another history's, or may be wrong.
 		sc.unsubscribe(s, sub.ID)
-		s.step.Ends = append(s.step.Ends, delivery.End{ID: sub.ID, Err: errCopying, RetryAfter: retryAfter})
+		s.step.Ends = append(s.step.Ends, delivery.End{ID: sub.ID, Err: why.refusal, RetryAfter: retryAfter})
 	}
 }

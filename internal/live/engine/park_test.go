@@ -6,14 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 const allNumbers = `SELECT count(*) FROM numbers`
 
-// alterNotes commits a catalog in which notes is changed, as only PostgreSQL's trigger would change it.
+// alterNotes commits a catalog in which notes is changed, as only a reader of PostgreSQL's log would change it.
 func (h *harness) alterNotes(change func(*catalog.Table)) {
 	h.t.Helper()
 	cat := *h.db.Catalog()
@@ -21,13 +20,7 @@ func (h *harness) alterNotes(change func(*catalog.Table)) {
 	change(&table)
 	cat.Tables = slices.Clone(cat.Tables)
 	cat.Tables[slices.Index(cat.Tables, cat.Table(table.ID))] = &table
-	commit, err := h.db.Store.Apply(&entry.Entry{
-		Position: h.db.Store.Head() + 1, CommitMicros: h.db.Store.NowMicros(), Ops: []entry.Op{{Kind: entry.SetCatalog, Catalog: &cat}},
-	})
-	if err != nil {
-		h.t.Fatal(err)
-	}
-	h.engine.Advance([]entry.Commit{commit})
+	h.setCatalog(&cat)
 }
 
 func (h *harness) setCopying(number int64) {

@@ -22,8 +22,18 @@ const (
 
 // planCache plans each text once for a role and a catalog. A plan holds nothing of a user.
 type planCache struct {
-	small, large *lru.Cache[planKey, func() (*plan.Query, error)]
+	small, large *lru.Cache[planKey, func() *planned]
 }
+
+// planned is the outcome of planning: a query or an error, and what that depends on.
+type planned struct {
+	query *plan.Query
+	// err is an *unknown if the catalog has a doubt about one of the reads.
+	err   error
+	reads *catalog.Reads
+}
+
+func (p *planned) readsTokenTimes() bool { return p.query != nil && p.query.ReadsTokenTimes }
 
 type planKey struct {
 	catalog   *catalog.Catalog
@@ -32,34 +42,44 @@ type planKey struct {
 
 func newPlanCache() *planCache {
 	// These fail only for a size below 1.
-	small, _ := lru.New[planKey, func() (*plan.Query, error)](maxSmallPlans)
-	large, _ := lru.New[planKey, func() (*plan.Query, error)](maxLargePlans)
+	small, _ := lru.New[planKey, func() *planned](maxSmallPlans)
+	large, _ := lru.New[planKey, func() *planned](maxLargePlans)
 	return &planCache{small: small, large: large}
 }
 
-func (c *planCache) get(cat *catalog.Catalog, role, sql string) (*plan.Query, error) {
+func (c *planCache) get(cat *catalog.Catalog, role, sql string) *planned {
 	key := planKey{cat, role, sql}
-	if planned, ok := c.small.Get(key); ok {
-		return planned()
+	if outcome, ok := c.small.Get(key); ok {
+		return outcome()
 	}
-	if planned, ok := c.large.Get(key); ok {
-		return planned()
+	if outcome, ok := c.large.Get(key); ok {
+		return outcome()
 	}
-	planned := sync.OnceValues(key.plan)
-	if earlier, ok, _ := c.small.PeekOrAdd(key, planned); ok {
+	outcome := sync.OnceValue(key.plan)
+	if earlier, ok, _ := c.small.PeekOrAdd(key, outcome); ok {
 		return earlier()
 	}
-	query, err := planned()
-	if len(sql) > maxSmallSQLBytes || err == nil && query.Steps > maxSmallSteps {
-		c.large.Add(key, planned)
+	p := outcome()
+	if len(sql) > maxSmallSQLBytes || p.query != nil && p.query.Steps > maxSmallSteps {
+		c.large.Add(key, outcome)
 		c.small.Remove(key)
 	}
-	return query, err
+	return p
 }
 
-func (k planKey) plan() (query *plan.Query, err error) {
+func (k planKey) plan() *planned {
+	view, reads := k.catalog.Recording()
+	p := &planned{reads: reads}
+	p.query, p.err = k.planUnder(view)
+	if doubt := k.catalog.Doubt; doubt.Touches(reads) {
+		p.err = doubted(doubt.ReasonFor(reads))
+	}
+	return p
+}
+
+func (k planKey) planUnder(view *catalog.Catalog) (query *plan.Query, err error) {
 	defer catchPanic(&err)
-	return planner.Live(k.catalog, k.role, k.sql)
+	return planner.Live(view, k.role, k.sql)
 }
 
 // catchPanic, when deferred, turns a panic into an error. No text from a client may stop the node.

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"reflect"
 	"slices"
 
@@ -12,23 +11,21 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// reshapes reports whether a commit is a migration: one that may change what queries mean.
-func reshapes(c *entry.Commit, before match.Mark) bool {
-	return c.Catalog != before.Catalog || len(c.Reshaped) > 0
-}
-
-// reshape applies a migration. Every subscription is planned again, and those whose plan or tables
-// are no longer the same get new windows. The old ones go first, so that the commit's rows never
-// meet an old policy, and no new window inherits from an old one.
+// reshape applies a migration. The subscriptions that it touches are planned again, and those whose
+// plan or tables are no longer the same get new windows. The old ones go first, so that the commit's
+// rows never meet an old policy, and no new window inherits from an old one.
 func (r *runner) reshape(c *entry.Commit) {
 	sc := r.scope
+	m := sc.epoch.migrations.at(c, sc.at.Catalog)
 	held := map[*subscription]delivery.Result{}
 	var stale []*subscription
 	for _, s := range sc.sessions {
 		for _, sub := range s.inOrder() {
-			if sub.parked() {
+			switch {
+			case !m.touches(sub.planned.reads):
+			case sub.parked():
 				stale = append(stale, sub)
-			} else if !r.survives(sub, c) {
+			case !r.survives(sub, c):
 				held[sub] = sub.result()
 				stale = append(stale, sub)
 				sc.release(sub)
@@ -41,14 +38,12 @@ func (r *runner) reshape(c *entry.Commit) {
 	for _, sub := range stale {
 		before, wasLive := held[sub]
 		switch err := r.acquire(sub); {
-		case errors.Is(err, errCopying):
-			if wasLive {
-				sub.park()
-			}
+		case asUnknown(err) != nil:
+			sub.park(asUnknown(err))
 		case err != nil:
 			sc.end(sub, err)
 		case !wasLive:
-			sub.reset(delivery.ReasonCopy)
+			sub.reset(sub.unknown.reason)
 		case !slices.Equal(before.Columns, sub.query.Columns):
 			sub.reset(delivery.ReasonSchema)
 		default:

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -46,6 +45,7 @@ func (r *runner) resume(s *session, from *delivery.Resume) {
 	}
 	sc.admit(s)
 	s.replayTo = ep.log.Head().Position
+	s.send(ep.history, sc.at)
 	if r.catchUp(s.replayTo); !s.closed {
 		r.rejoin(s)
 	}
@@ -95,30 +95,47 @@ func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
 	if mark.Position = from.Position; !ok || r.scope.epoch.outlived(mark.Position) || !r.repin(mark.Position) {
 		return delivery.ReasonExpired
 	}
-	if mark.Catalog.Doubts(s.who.Role) {
-		return delivery.ReasonRoles
-	}
 	r.scope.at = mark
 	for _, resumed := range from.Subscriptions {
-		sub := s.subscriptions[resumed.ID]
-		if err := r.acquire(sub); errors.Is(err, errCopying) {
-			continue // It was parked there, and the client holds an earlier result.
-		} else if err != nil {
-			if window.IsRefusal(err) { // Another node may have room, and spare the client a reset.
-				r.scope.close(s, refusal(err.Error()))
-			}
-			return delivery.ReasonMismatch
+		if reason := r.reopen(s.subscriptions[resumed.ID], &resumed); reason != "" {
+			return reason
 		}
-		if resumed.NewToken && sub.query.ReadsTokenTimes {
-			return delivery.ReasonClaims
+	}
+	// Two readers of the log may doubt different spans. So the client may have come from a node that
+	// parked other subscriptions at this position than this one does.
+	for _, resumed := range from.Subscriptions {
+		switch sub := s.subscriptions[resumed.ID]; {
+		case sub.parked():
+			sub.marked = resumed.Stale
+			sub.park(sub.unknown)
+		case resumed.Stale:
+			sub.reset(delivery.ReasonSchema)
 		}
-		result := sub.result()
-		if !resumed.Holds(&result) {
-			return delivery.ReasonMismatch
+	}
+	return ""
+}
+
+// reopen opens the window of a resumed subscription, unless it is parked, and checks it.
+func (r *runner) reopen(sub *subscription, resumed *delivery.Resumed) delivery.Reason {
+	s, err := sub.session, r.acquire(sub)
+	if sub.unknown = asUnknown(err); err != nil && sub.unknown == nil {
+		if window.IsRefusal(err) { // Another node may have room, and spare the client a reset.
+			r.scope.close(s, refusal(err.Error()))
 		}
-		if s.merge {
-			sub.sent = result
-		}
+		return delivery.ReasonMismatch
+	}
+	if resumed.NewToken && sub.planned.readsTokenTimes() {
+		return delivery.ReasonClaims
+	}
+	if sub.parked() || resumed.Stale {
+		return "" // The client may hold an earlier result.
+	}
+	result := sub.result()
+	if !resumed.Holds(&result) {
+		return delivery.ReasonMismatch
+	}
+	if s.merge {
+		sub.sent = result
 	}
 	return ""
 }
@@ -162,7 +179,7 @@ func (r *runner) rejoin(s *session) {
 		own.evict(s)
 		shared.admit(s)
 		for _, sub := range s.inOrder() {
-			if err := r.acquire(sub); err != nil && !errors.Is(err, errCopying) {
+			if err := r.acquire(sub); err != nil && asUnknown(err) == nil {
 				shared.end(sub, err)
 			}
 		}

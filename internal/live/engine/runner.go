@@ -77,9 +77,6 @@ func (r *runner) serve() {
 			}
 			return
 		}
-		if r.scope.inDoubt() { // The epoch has ended.
-			r.scope.close(s, refusal("this node is loading other tables"))
-		}
 		if !s.closed {
 			c(r)
 		}
@@ -87,15 +84,8 @@ func (r *runner) serve() {
 	}
 }
 
-// catchUp applies the log to the scope up to a position, or up to its present head. It goes further
-// if the scope is in doubt there.
+// catchUp applies the log to the scope up to a position, or up to its present head.
 func (r *runner) catchUp(upTo lsn.Position) {
-	for r.moveUpTo(upTo); r.outwaitDoubt(); {
-		r.moveUpTo(never)
-	}
-}
-
-func (r *runner) moveUpTo(upTo lsn.Position) {
 	sc, log := r.scope, r.scope.epoch.log
 	if len(sc.sessions) > 0 && !r.replay(min(upTo, log.Head().Position)) {
 		for _, s := range slices.Clone(sc.sessions) {
@@ -138,11 +128,9 @@ func (r *runner) replay(upTo lsn.Position) bool {
 // steps in bulk, as fast as it reads. Others get theirs at once, and are never waited for.
 func (r *runner) betweenRuns() {
 	sc := r.scope
-	switch s := sc.sessions[0]; {
-	case sc.inDoubt():
-	case len(sc.sessions) == 1 && sc.at.Position < s.replayTo:
+	if s := sc.sessions[0]; len(sc.sessions) == 1 && sc.at.Position < s.replayTo {
 		r.pace(s)
-	default:
+	} else {
 		sc.flush(sc.at, clock())
 	}
 	r.pause()
@@ -152,8 +140,6 @@ func (r *runner) betweenRuns() {
 func (r *runner) apply(c *entry.Commit) {
 	sc := r.scope
 	switch {
-	case sc.inDoubt() || c.Catalog.Doubts(sc.context.Role):
-		r.passOver(c)
 	case reshapes(c, sc.at):
 		r.reshape(c)
 	case sc.set.Touched():

@@ -56,10 +56,7 @@ func TestAPanicWhileBindingEndsOnlyItsSubscription(t *testing.T) {
 	h := newNotes(t, time.Hour)
 	c := h.connect(user(1))
 	const broken = `SELECT 1`
-	query, err := h.engine.plans.get(h.engine.current.Load().log.Head().Catalog, c.who.Role, broken)
-	if err != nil {
-		t.Fatal(err)
-	}
+	query := h.engine.plans.get(h.engine.current.Load().log.Head().Catalog, c.who.Role, broken).query
 	query.Checks = []plan.Expr{nil}
 	c.want(c.subscribe(broken), "XX000")
 	c.want(c.subscribe(myNotes), "initial 1")

@@ -164,7 +164,7 @@ func (sc *scope) alarm() alarm {
 		for _, w := range s.waiting {
 			if w.After > sc.at.Position {
 				a.position = min(a.position, w.After)
-			} else if !w.copying {
+			} else if w.unknown == nil {
 				a.time = clock() + admissionPoll
 			}
 		}

@@ -22,6 +22,8 @@ type session struct {
 	sink      delivery.Sink
 	unflushed bool
 	merge     bool
+	// unmarked is set if a subscription may have been parked since the last step.
+	unmarked bool
 	// muted is set once a step has been dropped, after which nothing more may be sent.
 	muted     bool
 	flushedAt time.Duration

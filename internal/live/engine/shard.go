@@ -66,7 +66,9 @@ type member struct {
 }
 
 func newShard(ep *epoch) *shard {
-	return &shard{epoch: ep, pin: ep.tables.PinHead(), at: ep.log.Head(), until: never}
+	s := &shard{epoch: ep, pin: ep.tables.PinHead(), at: ep.log.Head(), until: never}
+	s.atMicros.Store(s.at.ElapsedMicros)
+	return s
 }
 
 // run is entered with mu held.
@@ -100,7 +102,7 @@ func (s *shard) run() {
 
 		s.mu.Lock()
 		if s.epoch.ctx.Err() != nil {
-			s.releaseAll(never)
+			s.releaseAll()
 			s.mu.Unlock()
 			return
 		}
@@ -116,7 +118,7 @@ func (s *shard) lag() time.Duration {
 func (s *shard) takeBatch() {
 	run, ok := s.epoch.log.After(s.at.Position)
 	if s.batch = run.Commits; !ok {
-		s.releaseAll(never)
+		s.releaseAll()
 		s.batch, s.at = nil, s.epoch.log.Head()
 	}
 }
@@ -208,11 +210,19 @@ func (s *shard) removeAt(sc *scope, at match.Mark) {
 	sc.slot, sc.unflushed, sc.owes = detached, false, false
 }
 
-// releaseAll leaves to runners the scopes that have not had the commit at a position.
-func (s *shard) releaseAll(position lsn.Position) {
+func (s *shard) releaseAll() { s.release(func(*scope) bool { return true }) }
+
+// releaseTouched releases the scopes that have yet to have a migration, and that it bears on.
+func (s *shard) releaseTouched(c *entry.Commit) {
+	m := s.epoch.migrations.at(c, s.at.Catalog)
+	s.release(func(sc *scope) bool { return sc.at.Position < c.Position && m.touchesScope(sc) })
+}
+
+// release leaves some scopes to runners.
+func (s *shard) release(picks func(*scope) bool) {
 	s.settleAll()
 	for _, m := range slices.Backward(s.members) { // Removing one moves only the last.
-		if m.scope.at.Position < position {
+		if picks(m.scope) {
 			s.remove(m.scope)
 			m.scope.wake(priorityLive, nil)
 		}

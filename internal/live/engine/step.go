@@ -48,6 +48,7 @@ func (s *session) send(history lsn.History, at match.Mark) {
 		s.muted = true
 	}
 	if !s.muted {
+		s.addStale()
 		s.addMerged() // The connection has one position, so what was held back goes too.
 		step.History, step.Position, step.CommitMicros = history, at.Position, at.CommitMicros
 		step.Replayed = at.Position <= s.replayTo && len(step.Updates) > 0
@@ -90,6 +91,8 @@ func (s *session) flush(history lsn.History, at match.Mark, now time.Duration) (
 		s.send(history, at)
 	}
 	if !s.muted && (s.unflushed || now >= s.flushedAt+protocol.ProgressEvery) {
+		s.addStale()
+		s.send(history, at)
 		s.sink.Flush(history, at.Position, at.CommitMicros)
 		s.unflushed, s.flushedAt = false, now
 	}

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -30,6 +29,11 @@ type subscription struct {
 	// query and view are nil while it holds no window. Between steps, that means that it is parked.
 	query *plan.Query
 	view  *view
+	// planned is from the last catalog that bore on it.
+	planned *planned
+	// unknown says why it is parked, and marked that its client knows.
+	unknown *unknown
+	marked  bool
 	// sent is what a merging session's client holds, and behind says that the window has moved on.
 	sent   delivery.Result
 	behind bool
@@ -46,13 +50,13 @@ type view struct {
 	account *account
 }
 
-// waiter is a subscription that has not started, because of its position, the node, its socket or a copy.
+// waiter is a subscription that has not started, because of its position, the node, its socket or the catalog.
 type waiter struct {
 	delivery.Subscription
 	// deadline is set once it has waited for the node, and not just for its position.
 	deadline time.Duration
-	// copying is set while it waits for a table to be copied again. Only a migration can end that.
-	copying bool
+	// unknown has its planning's reads while it would be parked. Only a migration can end that.
+	unknown *catalog.Reads
 }
 
 func (sub *subscription) result() delivery.Result {
@@ -65,10 +69,10 @@ func (sub *subscription) result() delivery.Result {
 func (r *runner) bind(sub *subscription, cat *catalog.Catalog) (_ window.Spec, err error) {
 	defer catchPanic(&err) // Binding parses the client's parameters and evaluates its constants.
 	who := sub.session.who
-	query, err := r.scope.epoch.plans.get(cat, who.Role, sub.SQL)
-	if err != nil {
-		return window.Spec{}, err
+	if sub.planned = r.scope.epoch.plans.get(cat, who.Role, sub.SQL); sub.planned.err != nil {
+		return window.Spec{}, sub.planned.err
 	}
+	query := sub.planned.query
 	spec, claims := window.Spec{Query: query}, who.Claims
 	if query.ReadsTokenTimes {
 		spec.Variant, claims = who.AllClaims, who.AllClaims
@@ -147,7 +151,7 @@ func (sc *scope) unsubscribe(s *session, id uint32) {
 func (sub *subscription) reset(reason delivery.Reason) {
 	s, result := sub.session, sub.result()
 	s.step.Resets = append(s.step.Resets, delivery.Reset{ID: sub.ID, Reason: reason, Result: result})
-	if s.merge {
+	if sub.unknown, sub.marked = nil, false; s.merge {
 		sub.sent, sub.behind = result, false
 	}
 }
@@ -162,8 +166,8 @@ func (r *runner) start(s *session, subscriptions []*subscription, reason deliver
 func (r *runner) open(subscriptions []*subscription, reason delivery.Reason) {
 	for _, sub := range subscriptions {
 		switch err := r.acquire(sub); {
-		case errors.Is(err, errCopying):
-			r.scope.postpone(sub, reason)
+		case asUnknown(err) != nil:
+			r.scope.postpone(sub, reason, asUnknown(err))
 		case err != nil:
 			r.scope.end(sub, err)
 		default:
@@ -175,15 +179,13 @@ func (r *runner) open(subscriptions []*subscription, reason delivery.Reason) {
 // subscribe starts a subscription, or has it wait. That is decided before any costly work.
 func (r *runner) subscribe(s *session, w waiter) {
 	sc := r.scope
-	// A node that is behind would start the subscription in the past, where a policy may still
-	// allow what it now forbids.
-	behind := !sc.epoch.config.Ready() || sc.shard.lag() > maxShardLag
+	behind := sc.inThePast() || sc.shard.lag() > maxShardLag
 	switch now := clock(); {
 	case w.After > sc.at.Position:
 		s.waiting = append(s.waiting, w)
 	case behind && w.deadline != 0 && now > w.deadline:
 		sc.epoch.metrics.refusals.Inc()
-		err := &sqlerr.Error{Code: sqlerr.InsufficientResources, Message: "this node is behind the database"}
+		err := &sqlerr.Error{Code: sqlerr.InsufficientResources, Message: behindMessage}
 		s.step.Ends = append(s.step.Ends, delivery.End{ID: w.ID, Err: err, RetryAfter: retryAfter})
 		s.send(sc.epoch.history, sc.at)
 	case behind || s.sink.Backlog() > maxBacklogBytes:
@@ -203,7 +205,7 @@ func (r *runner) attend(s *session) {
 	waiting := s.waiting
 	s.waiting = nil
 	for _, w := range waiting {
-		w.copying = false
+		w.unknown = nil
 		r.subscribe(s, w)
 	}
 	kept := s.awaited[:0]
@@ -219,18 +221,20 @@ func (r *runner) attend(s *session) {
 
 // reidentify follows a token refresh.
 func (r *runner) reidentify(s *session, who delivery.Identity) {
-	before := s.who
-	if s.who = who; who.Context != before.Context {
+	if who.Context != s.who.Context {
+		s.who = who
 		r.restart(s, delivery.ReasonClaims)
 		return
 	}
-	var affected []*subscription
-	for _, sub := range s.inOrder() {
-		if !sub.parked() && sub.query.ReadsTokenTimes && who.AllClaims != before.AllClaims {
-			r.scope.release(sub)
-			affected = append(affected, sub)
-		}
+	readsChange := func(sub *subscription) bool { return sub.planned.readsTokenTimes() && who.AllClaims != s.who.AllClaims }
+	if slices.ContainsFunc(s.inOrder(), readsChange) && !r.reachPresent(s) {
+		return
 	}
+	affected := slices.DeleteFunc(s.inOrder(), func(sub *subscription) bool { return sub.parked() || !readsChange(sub) })
+	for _, sub := range affected {
+		r.scope.release(sub)
+	}
+	s.who = who
 	r.start(s, affected, delivery.ReasonClaims)
 }
 
@@ -239,8 +243,10 @@ func (r *runner) restart(s *session, reason delivery.Reason) {
 	r.scope.evict(s)
 	s.mergeFrom = 0
 	s.moveTo(r.scope.epoch.join(s.who.Context, nil), func(r *runner) {
-		r.scope.admit(s)
-		r.start(s, s.inOrder(), reason)
+		if len(s.subscriptions) == 0 || r.reachPresent(s) {
+			r.scope.admit(s)
+			r.start(s, s.inOrder(), reason)
+		}
 	})
 }
 

@@ -61,7 +61,7 @@ func (w *shardWorker) applyBatch() bool {
 		c := &s.batch[0]
 		if !s.routed {
 			if reshapes(c, s.at) {
-				s.releaseAll(c.Position)
+				s.releaseTouched(c)
 			}
 			s.makeWayFor(c)
 			s.touched, s.routed, s.commitStart = s.router.Route(c), true, 0

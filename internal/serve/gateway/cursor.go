@@ -25,6 +25,9 @@ const (
 	cursorMACBytes   = 16
 	// cursorDomain keeps these MACs apart from any other use of the secret.
 	cursorDomain = "fanlight cursor 1"
+	// staleMark comes before the cursor of a result that is stale, since a resume does not say so, and the
+	// next node's log may not. It is not signed: all that it earns is a reset.
+	staleMark = "\x00"
 )
 
 type digest [sha256.Size]byte

@@ -64,6 +64,30 @@ func TestCursors(t *testing.T) {
 	}
 }
 
+func TestACursorSaysThatItsResultIsStale(t *testing.T) {
+	t.Parallel()
+	node := gt.Start(t)
+	p, session := signIn(t, node, gt.Token(t, "ann"))
+	p.subscribe(1, "q")
+	session.Answer(100, "a")
+	live := p.expect(protocol.RecordStep).Items[0].Cursor
+	session.Send(delivery.Step{Position: 200, Stale: []uint32{1}})
+	p.expect(protocol.RecordStep)
+	stale := p.expect(protocol.RecordCursor).Cursor
+	for _, test := range []struct {
+		cursor string
+		from   lsn.Position
+		reason delivery.Reason
+	}{{live, 200, ""}, {stale, 200, ""}, {stale, 199, delivery.ReasonMismatch}} {
+		p := dial(t, node, nil)
+		p.send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann"), History: gt.History, Position: test.from, Resumes: 1})
+		p.send(protocol.Request{Kind: protocol.RequestResume, ID: 1, SQL: "q", Cursor: test.cursor})
+		if resume := node.Session().Options.Resume; resume.Reset != test.reason || resume.Subscriptions[0].Stale != (test.cursor == stale) {
+			t.Errorf("from %v with the cursor %q: got %+v", test.from, test.cursor, resume)
+		}
+	}
+}
+
 func TestARenewedCursorOutlivesItsSecretAndAllowsNoMore(t *testing.T) {
 	t.Parallel()
 	const next = "the next one"

@@ -151,6 +151,7 @@ func (c *connection) readResume(hello *protocol.Request) (*delivery.Resume, erro
 		resume.Subscriptions = append(resume.Subscriptions, delivery.Resumed{
 			Subscription: subscriptionOf(&request),
 			NewToken:     newToken,
+			Stale:        strings.HasPrefix(request.Cursor, staleMark),
 			Holds:        func(result *delivery.Result) bool { return encode.Hash(result) == hash },
 		})
 	}

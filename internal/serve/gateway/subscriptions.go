@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
@@ -76,7 +77,21 @@ func (s *subscriptions) Cursor(reset *delivery.Reset, step *delivery.Step) strin
 	if reset.Reason == delivery.ReasonInitial || reset.Reason == delivery.ReasonClaims {
 		s.bearer = s.latestBearer
 	}
-	i, ok := s.find(reset.ID)
+	return s.sign(reset.ID, step)
+}
+
+// appendStaleCursors renews the cursors of the results that a step leaves stale.
+func (s *subscriptions) appendStaleCursors(batch []byte, step *delivery.Step) []byte {
+	for _, id := range step.Stale {
+		if cursor := s.sign(id, step); cursor != "" {
+			batch = protocol.AppendCursor(batch, id, staleMark+cursor)
+		}
+	}
+	return batch
+}
+
+func (s *subscriptions) sign(id uint32, step *delivery.Step) string {
+	i, ok := s.find(id)
 	if !ok {
 		return ""
 	}
@@ -86,14 +101,15 @@ func (s *subscriptions) Cursor(reset *delivery.Reset, step *delivery.Step) strin
 // checkCursor checks the cursor of a resume request that has been added. One that holds only under
 // the alternate secret is renewed, so that it outlives that secret. The new one vouches for no more.
 func (c *connection) checkCursor(request *protocol.Request, history lsn.History, from lsn.Position) (reason delivery.Reason, newToken bool) {
-	s, alternate, cursor := &c.subscriptions, c.gateway.config.AlternateCursorSecret, []byte(request.Cursor)
+	s, alternate, cursor := &c.subscriptions, c.gateway.config.AlternateCursorSecret, []byte(strings.TrimPrefix(request.Cursor, staleMark))
 	i, _ := s.find(request.ID)
 	g := &grounds{s.bearer, s.live[i].query, history}
 	if reason, newToken = g.check(s.secret, cursor, from); reason == "" || alternate == "" {
 		return reason, newToken
 	}
 	if reason, newToken = g.check(alternate, cursor, from); reason == "" {
-		c.reply(protocol.AppendCursor(newBatch(), request.ID, string(g.signAgain(s.secret, cursor))))
+		mark := strings.TrimSuffix(request.Cursor, string(cursor))
+		c.reply(protocol.AppendCursor(newBatch(), request.ID, mark+string(g.signAgain(s.secret, cursor))))
 	}
 	return reason, newToken
 }

@@ -49,15 +49,19 @@ func union(a, b []string) []string {
 }
 
 // Touches reports whether planning that made these reads may have come out otherwise.
-func (d *Doubt) Touches(r *Reads) bool {
-	return d != nil && (d.Everyone || d.touchesRole(r) || r.anyName && len(d.Names) > 0 || slices.ContainsFunc(d.Names, r.hasName))
-}
+func (d *Doubt) Touches(r *Reads) bool { return d != nil && d.Toucher()(r) }
 
-func (d *Doubt) touchesRole(r *Reads) bool { return slices.ContainsFunc(d.Roles, r.hasRole) }
+// Toucher gives Touches for use on many reads. Its cost does not grow with the doubt.
+func (d *Doubt) Toucher() func(*Reads) bool {
+	everyone, names, roles := d.Everyone, setOf(d.Names), setOf(d.Roles)
+	return func(r *Reads) bool {
+		return everyone || roles.meets(r.roles) || names.meets(r.names) || r.anyName && len(names) > 0
+	}
+}
 
 // ReasonFor gives the reason to tell a subscription that the doubt touches.
 func (d *Doubt) ReasonFor(r *Reads) string {
-	if d.touchesRole(r) {
+	if setOf(d.Roles).meets(r.roles) {
 		return ReasonRoles
 	}
 	return cmp.Or(d.Reason, ReasonRoles) // Catalog format 1 began with doubts about roles alone.

@@ -3,18 +3,37 @@ package catalog
 // Reads holds every name and role that was looked up in a catalog, found or not. Whatever was worked
 // out from those look-ups is the same under any catalog that differs only by other names and roles.
 type Reads struct {
-	names, roles map[string]bool
+	names, roles set
 	// anyName is set after a look-up that an object of any name could have answered.
 	anyName bool
 }
 
-func (r *Reads) hasName(name string) bool { return r.names[name] }
-func (r *Reads) hasRole(role string) bool { return r.roles[role] }
+type set map[string]bool
+
+func setOf(names []string) set {
+	s := make(set, len(names))
+	for _, name := range names {
+		s[name] = true
+	}
+	return s
+}
+
+func (s set) meets(other set) bool {
+	if len(s) > len(other) {
+		s, other = other, s
+	}
+	for name := range s {
+		if other[name] {
+			return true
+		}
+	}
+	return false
+}
 
 // Recording gives a view of the catalog, for one goroutine, whose methods add their look-ups to reads.
 func (c *Catalog) Recording() (view *Catalog, reads *Reads) {
 	recording := *c
-	recording.reads = &Reads{names: map[string]bool{}, roles: map[string]bool{Public: true}}
+	recording.reads = &Reads{names: set{}, roles: set{Public: true}}
 	return &recording, recording.reads
 }
 

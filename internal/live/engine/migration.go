@@ -1,0 +1,70 @@
+package engine
+
+import (
+	"slices"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// maxMigrations bounds those that are remembered for replays.
+const maxMigrations = 4096
+
+// reshapes reports whether a commit is a migration: one that may change what queries mean.
+func reshapes(c *entry.Commit, before match.Mark) bool {
+	return c.Catalog != before.Catalog || len(c.Reshaped) > 0
+}
+
+// migration tells which plans such a commit bears on. For all others it is an ordinary commit.
+type migration struct {
+	once sync.Once
+	// touches looks for all that differs across the commit, and all that is in doubt on either side.
+	touches func(*catalog.Reads) bool
+}
+
+type migrations struct {
+	recent *lru.Cache[lsn.Position, *migration]
+}
+
+func newMigrations() migrations {
+	recent, _ := lru.New[lsn.Position, *migration](maxMigrations) // This fails only for a size below 1.
+	return migrations{recent}
+}
+
+// at compares the catalogs once, for all shards and runners.
+func (all migrations) at(c *entry.Commit, before *catalog.Catalog) *migration {
+	m := new(migration)
+	if earlier, ok, _ := all.recent.PeekOrAdd(c.Position, m); ok {
+		m = earlier
+	}
+	m.once.Do(func() {
+		reshaped := new(catalog.Doubt)
+		for _, t := range slices.Concat(before.Tables, c.Catalog.Tables) {
+			if _, found := slices.BinarySearch(c.Reshaped, t.ID); found {
+				reshaped.Names = append(reshaped.Names, t.Name)
+			}
+		}
+		m.touches = catalog.Changes(before, c.Catalog).Join(reshaped).Join(before.Doubt).Join(c.Catalog.Doubt).Toucher()
+	})
+	return m
+}
+
+// touchesScope reports whether the scope has a subscription to plan again.
+func (m *migration) touchesScope(sc *scope) bool {
+	for _, s := range sc.sessions {
+		for _, sub := range s.subscriptions {
+			if m.touches(sub.planned.reads) {
+				return true
+			}
+		}
+		if slices.ContainsFunc(s.waiting, func(w waiter) bool { return w.unknown != nil && m.touches(w.unknown) }) {
+			return true
+		}
+	}
+	return false
+}
