@@ -29,6 +29,7 @@ func (p demoPage) waitLive() {
 // settle waits until both users have seen every commit so far.
 func (p demoPage) settle() {
 	p.t.Helper()
+	p.WaitFor(`!document.querySelector(".held")`)
 	at := position(p.t, p.db)
 	for _, pane := range []string{"#dispatcher", "#technician"} {
 		eventually(p.t, func() error {
@@ -106,6 +107,22 @@ func TestDemoInABrowser(t *testing.T) {
 	p.signIn("30", "2")
 	p.shows(job)
 	p.shows(secret, "#board")
+	p.act("#board tr:has(.tag) button", "Technician 2 is not cleared")
+	p.shows(secret, "#board")
+
+	t.Log("No row slides under the pointer, and a double click acts once.")
+	p.Eval(`aiming = setInterval(() => board.dispatchEvent(new PointerEvent("pointermove")), 100), board.dispatchEvent(new PointerEvent("pointermove"))`, nil)
+	steps := p.count("steps")
+	p.addJob(1, "Late arrival", false)
+	p.WaitText("#dispatcher footer", fmt.Sprint("steps ", steps+1))
+	if first := p.Text("#board tr:first-child"); !strings.Contains(first, secret) {
+		t.Fatalf("the first row has become %q", first)
+	}
+	p.Eval("clearInterval(aiming)", nil)
+	p.shows("Late arrival", "#board")
+	p.Eval(`board.querySelector("button").dispatchEvent(new MouseEvent("click", { detail: 2 }))`, nil)
+	p.WaitFor(`notice.textContent === ""`)
+	p.shows("Late arrival", "#board")
 	p.signIn("460", "1")
 	p.addJob(2, "Elsewhere", false)
 	p.shows("Elsewhere", "#board")
@@ -155,8 +172,16 @@ func TestDemoInABrowser(t *testing.T) {
 	p.WaitText("#"+node, "ready")
 	p.act("#create", "new electrical job in region 1")
 	p.Dark()
-	p.Resize(390, 800)
+	p.Resize(320, 800)
+	p.WaitFor("document.documentElement.scrollWidth <= 320")
 	p.Screenshot("demo-phone")
+
+	t.Log("A stale page claims no success.")
+	for i := range cluster.Nodes {
+		p.Eval(fmt.Sprintf(`fetch("api/node", { method: "POST", body: '{"node": %d}' })`, i), nil)
+	}
+	p.Click("#bulk")
+	p.WaitText("#notice", "this page is stale")
 }
 
 // TestDemoScreenshot makes the README's picture, if FANLIGHT_TEST_SCREENSHOTS names a directory.

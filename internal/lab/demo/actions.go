@@ -107,7 +107,7 @@ func (d *Demo) actions() map[string]action {
 		}),
 		"create": forUser(d.createJob),
 		"assign": forUser(func(ctx context.Context, u user, r request) (any, error) {
-			return d.write(ctx, "UPDATE jobs SET status = 'assigned', assignee_id = $1 WHERE id = $2 AND status = 'open'", u.ID, r.Job)
+			return d.write(ctx, "UPDATE jobs SET status = 'assigned', assignee_id = $1 WHERE id = $2 AND status = 'open' AND (NOT confidential OR $3)", u.ID, r.Job, u.Cleared)
 		}),
 		"advance": forUser(func(ctx context.Context, u user, r request) (any, error) {
 			return d.write(ctx, "UPDATE jobs SET status = CASE status WHEN 'assigned' THEN 'started' ELSE 'done' END WHERE assignee_id = $1 AND id = $2", u.ID, r.Job)

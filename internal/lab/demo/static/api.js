@@ -1,7 +1,5 @@
 // The application's own backend. It signs tokens and writes, and answers no query.
 
-import { find } from "./dom.js";
-
 /**
  * @typedef {{ id: number, kind: "dispatcher" | "technician", region: number, cleared: boolean, skill?: string }} User
  * @typedef {{ name: string, url: string, running: boolean, ready: boolean }} NodeState
@@ -12,6 +10,9 @@ import { find } from "./dom.js";
  * @typedef {{ user?: number, job?: string, skill?: string, node?: number, on?: boolean }} Request
  */
 
+/** The position of this page's latest write. */
+export let lastWrite = "";
+
 /**
  * @template {keyof Answers} Action
  * @param {Action} action
@@ -21,23 +22,10 @@ import { find } from "./dom.js";
 export async function post(action, request = {}) {
   const response = await fetch(`api/${action}`, { method: "POST", body: JSON.stringify(request) });
   if (!response.ok) throw new Error(await response.text());
-  return response.json();
+  const answer = await response.json();
+  lastWrite = answer.position ?? lastWrite;
+  return answer;
 }
-
-/**
- * Makes a handler that tells the visitor what came of an action.
- * @param {() => Promise<string>} action
- */
-export const reporting = (action) => async () => {
-  const notice = find("#notice");
-  try {
-    notice.textContent = await action();
-    notice.className = "";
-  } catch (error) {
-    notice.textContent = String(error);
-    notice.className = "failed";
-  }
-};
 
 export const nameOf = (/** @type {User} */ { kind, id }) =>
   `${kind === "dispatcher" ? "Dispatcher" : "Technician"} ${id}`;

@@ -1,6 +1,7 @@
-import { post, reporting } from "./api.js";
+import { post } from "./api.js";
 import { find, h } from "./dom.js";
 import { watchBoard, watchFeed } from "./jobs.js";
+import { confirmWith, reporting, showOutage } from "./notice.js";
 import { Pane } from "./pane.js";
 
 /** @import { NodeState, State } from "./api.js" */
@@ -15,6 +16,8 @@ const technician = new Pane(find("#technician"), usersOf("technician"), rotated,
 const dispatcher = new Pane(find("#dispatcher"), usersOf("dispatcher"), start.nodes, (pane) =>
   watchBoard(pane, () => technician.user),
 );
+
+confirmWith((position, signal) => Promise.all([technician, dispatcher].map((pane) => pane.reach(position, signal))));
 
 find("#create").onclick = reporting(async () => {
   const { region, id } = dispatcher.user;
@@ -65,8 +68,9 @@ function showState(state) {
 async function poll() {
   try {
     showState(await post("state"));
+    showOutage(false);
   } catch {
-    find("#notice").textContent = "fanlight dev does not answer.";
+    showOutage(true);
   }
   setTimeout(poll, pollMs);
 }

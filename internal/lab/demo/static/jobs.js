@@ -1,8 +1,10 @@
 // What the two kinds of user subscribe to. No query names a region: the policies see to that.
 
-import { nameOf, post, reporting } from "./api.js";
-import { find, h, list } from "./dom.js";
+import { nameOf, post } from "./api.js";
+import { find, h } from "./dom.js";
 import { sql } from "./fanlight.js";
+import { list } from "./list.js";
+import { reporting } from "./notice.js";
 
 /**
  * @import { User } from "./api.js"
@@ -36,6 +38,9 @@ const title = (/** @type {Job} */ job) =>
  * @param {User} technician
  */
 async function assign(job, technician) {
+  if (job.confidential && !technician.cleared) {
+    throw new Error(`“${job.title}” is confidential, and ${nameOf(technician)} is not cleared.`);
+  }
   const { rows } = await post("assign", { user: technician.id, job: String(job.id) });
   return rows ? `“${job.title}” went to ${nameOf(technician)}.` : `“${job.title}” was already taken.`;
 }

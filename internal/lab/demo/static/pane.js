@@ -1,7 +1,8 @@
-import { nameOf, post, reporting } from "./api.js";
+import { nameOf, post } from "./api.js";
 import { find, h } from "./dom.js";
 import { createClient, sql } from "./fanlight.js";
 import { logEvent, showQuery } from "./log.js";
+import { reporting } from "./notice.js";
 
 /**
  * @import { NodeState, User } from "./api.js"
@@ -55,6 +56,15 @@ export class Pane {
       this.#showStatus();
     });
     showQuery(name, query.sql);
+  }
+
+  /**
+   * Resolves once the pane shows a commit.
+   * @param {string} position
+   * @param {AbortSignal} signal
+   */
+  async reach(position, signal) {
+    await this.#client?.waitFor(position, { signal });
   }
 
   #connect() {
