@@ -79,7 +79,8 @@ func (s *shard) run() {
 		if !w.applyBacklog() {
 			return
 		}
-		if s.flush(); len(batch) > 0 {
+		// A node that is catching up with nobody on it delays nobody.
+		if s.flush(); len(batch) > 0 && (len(s.members) > 0 || s.lag() < maxShardLag && s.epoch.config.Ready()) {
 			observeSince(s.epoch.metrics.delivered, batch[0].CommitMicros)
 		}
 		if s.debt.commit != nil { // It gets at least half of the time, however busy the shard is.

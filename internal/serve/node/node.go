@@ -60,6 +60,7 @@ type node struct {
 	allow         func(sql string) error
 	tls           *tls.Config
 	clientAddress string
+	adminAddress  string
 	engine        *engine.Engine
 	member        *cluster.Cluster
 	recorder      *status.Recorder
@@ -108,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 	if n.member, err = cluster.Start(running, config.Cluster, n.engine); err != nil {
 		return err
 	}
-	n.clientAddress, n.recorder = clients.Addr().String(), status.NewRecorder(metrics, process)
+	n.clientAddress, n.adminAddress, n.recorder = clients.Addr().String(), operators.Addr().String(), status.NewRecorder(metrics, process)
 	close(n.started)
 
 	go n.recorder.Run(running)

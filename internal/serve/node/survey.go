@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"net"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -109,7 +110,25 @@ func (n *node) report() status.Report {
 	return n.recorder.Report(status.Node{
 		Address: view.Address, State: n.state(), Role: view.Role, Upstream: view.Upstream, Version: n.config.Version,
 		History: view.History, Position: view.Applied,
+		URL:   publicURL("ws", n.tls != nil, n.clientAddress, view.Address),
+		Admin: publicURL("http", n.config.AdminTLS, n.adminAddress, view.Address),
 	}, queries)
+}
+
+// publicURL is how a listener is reached from where the node's peers are, or empty if it is not.
+func publicURL(scheme string, secure bool, listener, advertised string) string {
+	host, port, _ := net.SplitHostPort(listener) // Both are addresses in use.
+	own, _, _ := net.SplitHostPort(advertised)
+	switch ip := net.ParseIP(host); {
+	case ip.IsUnspecified():
+		host = own
+	case ip.IsLoopback() && own != "localhost" && !net.ParseIP(own).IsLoopback():
+		return ""
+	}
+	if secure {
+		scheme += "s"
+	}
+	return scheme + "://" + net.JoinHostPort(host, port)
 }
 
 // lastSurvey is the latest description of the cluster. Its lock is held while a new one is made.

@@ -19,6 +19,8 @@ export interface Load {
 
 export interface Node extends Delay, Load {
   address: string;
+  url?: string;
+  admin?: string;
   state: "ready" | "behind" | "draining" | "down";
   role?: string;
   version?: string;

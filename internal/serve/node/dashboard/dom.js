@@ -33,14 +33,27 @@ export function byId(id) {
 }
 
 /**
- * Replaces an element's children, unless the reader is selecting text in them.
+ * Gives an element these children. What has not changed stays, and so does a selection or the focus in it.
  * @param {string} id
  * @param {...(Node | string)} children
  */
 export function fill(id, ...children) {
-  const parent = byId(id);
-  const selection = getSelection();
-  if (selection?.type !== "Range" || !parent.contains(selection.anchorNode)) parent.replaceChildren(...children);
+  patch(byId(id), element("div", "", ...children));
+}
+
+/**
+ * @param {Node} shown
+ * @param {Node} wanted
+ */
+function patch(shown, wanted) {
+  const children = [...wanted.childNodes];
+  children.forEach((child, i) => {
+    const old = shown.childNodes[i];
+    if (!old) shown.appendChild(child);
+    else if (old.cloneNode().isEqualNode(child.cloneNode())) patch(old, child);
+    else old.replaceWith(child);
+  });
+  while (shown.childNodes.length > children.length) shown.lastChild?.remove();
 }
 
 /**

@@ -17,9 +17,14 @@ function figure(title, cell) {
   return { title, cell: (node) => (node.state === "down" ? "–" : cell(node)) };
 }
 
+/** @param {Node} node */
+function linkTo({ address, admin }) {
+  return admin ? Object.assign(element("a", "", address), { href: admin, title: "This node's dashboard" }) : address;
+}
+
 /** @type {Column<Node>[]} */
 const nodeColumns = [
-  { title: "Node", className: "words", cell: (n) => n.address },
+  { title: "Node", className: "words", cell: linkTo },
   { title: "State", className: "words", cell: (n) => element("span", `badge ${n.state}`, n.state) },
   {
     title: "Role",
@@ -39,6 +44,7 @@ const nodeColumns = [
   figure("Pool", (n) => count(n.db_connections)),
   figure("Up", (n) => age(n.uptime_s)),
   figure("Version", (n) => n.version ?? ""),
+  { title: "Clients at", className: "words", cell: (n) => n.url ?? "–" },
 ];
 
 /** @param {Query} query */

@@ -55,7 +55,10 @@ type Delay struct {
 
 // Node is one node's figures. One that is Down has only its address, its state and its last position.
 type Node struct {
-	Address  string       `json:"address"`
+	Address string `json:"address"`
+	// URL is where clients connect, and Admin where operators do. One that is only on another machine's loopback is empty.
+	URL      string       `json:"url,omitempty"`
+	Admin    string       `json:"admin,omitempty"`
 	State    State        `json:"state"`
 	Role     member.Role  `json:"role,omitempty"`
 	Upstream string       `json:"upstream,omitempty"`

@@ -30,14 +30,14 @@ func (c *Cluster) String() string {
 	fmt.Fprintf(table, "Windows\t%d, of which %d are children\n", c.Windows, c.ChildWindows)
 	fmt.Fprintf(table, "Delay\tp50 %s, p99 %s on the slowest node\n", span(c.P50MS), span(c.P99MS))
 
-	fmt.Fprintln(table, "\nNODE\tSTATE\tROLE\tLAG\tP99\tCONNS\tSUBS\tWINDOWS\tCHILDREN\tCORES\tMEMORY\tLOG\tUP\tVERSION")
+	fmt.Fprintln(table, "\nNODE\tSTATE\tROLE\tLAG\tP99\tCONNS\tSUBS\tWINDOWS\tCHILDREN\tCORES\tMEMORY\tLOG\tUP\tVERSION\tCLIENTS AT")
 	for _, n := range c.Nodes {
 		if n.State == Down {
-			fmt.Fprintf(table, "%s\t%s%s\n", n.Address, n.State, strings.Repeat("\t-", 12))
+			fmt.Fprintf(table, "%s\t%s%s\n", n.Address, n.State, strings.Repeat("\t-", 13))
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%.2f\t%s\t%s\t%s\t%s\n", n.Address, n.State, n.Role, span(n.LagMS), span(n.P99MS),
-			n.Connections, n.Subscriptions, n.Windows, n.ChildWindows, n.Cores, size(n.MemoryBytes), size(n.LogBytes), time.Duration(n.UptimeS)*time.Second, n.Version)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%.2f\t%s\t%s\t%s\t%s\t%s\n", n.Address, n.State, n.Role, span(n.LagMS), span(n.P99MS),
+			n.Connections, n.Subscriptions, n.Windows, n.ChildWindows, n.Cores, size(n.MemoryBytes), size(n.LogBytes), time.Duration(n.UptimeS)*time.Second, n.Version, cmp.Or(n.URL, "-"))
 	}
 	if len(c.Queries) > 0 {
 		fmt.Fprintln(table, "\nCPU MS/S\tSUBS\tDELIVERIES/S\tCOSTLIEST QUERIES")
