@@ -25,6 +25,8 @@ type Identity struct {
 	// AllClaims is Claims with exp, iat, nbf and jti. It takes the place of Claims in the security
 	// context of queries that can read them.
 	AllClaims string
+	// Subject stands for the claims iss and sub. It is empty without a sub.
+	Subject string
 }
 
 // Engine serves connections.
@@ -82,7 +84,7 @@ type Subscription struct {
 type Session interface {
 	Subscribe(Subscription)
 	Unsubscribe(id uint32)
-	// Reidentify follows a token refresh. It resets the subscriptions whose context changed.
+	// Reidentify follows a token refresh. It resets the subscriptions that the new claims may change.
 	Reidentify(Identity)
 	// Await asks for a Flush as soon as the connection is at or past the position.
 	Await(lsn.Position)
@@ -123,6 +125,9 @@ type Step struct {
 	// Stale lists subscriptions whose answers are not known at this position. Each keeps the result
 	// that it had before this step, and gets nothing more until a Reset or an End.
 	Stale []uint32
+	// Kept lists subscriptions whose results carry on unchanged under another identity, KeptAs.
+	Kept   []uint32
+	KeptAs *Identity
 }
 
 // Update changes a result. Its edits apply in order.

@@ -40,7 +40,7 @@ func (s *session) update(sub *subscription, c *entry.Commit, output []int, edits
 // send queues the step in the making, if it has anything.
 func (s *session) send(history lsn.History, at match.Mark) {
 	step := &s.step
-	if len(step.Updates)+len(step.Resets)+len(step.Ends)+len(step.Stale) == 0 {
+	if len(step.Updates)+len(step.Resets)+len(step.Ends)+len(step.Stale) == 0 && step.KeptAs == nil {
 		return
 	}
 	// A session that is ending fails its work, and that is no verdict on the query.

@@ -219,25 +219,6 @@ func (r *runner) attend(s *session) {
 	s.awaited = kept
 }
 
-// reidentify follows a token refresh.
-func (r *runner) reidentify(s *session, who delivery.Identity) {
-	if who.Context != s.who.Context {
-		s.who = who
-		r.restart(s, delivery.ReasonClaims)
-		return
-	}
-	readsChange := func(sub *subscription) bool { return sub.planned.readsTokenTimes() && who.AllClaims != s.who.AllClaims }
-	if slices.ContainsFunc(s.inOrder(), readsChange) && !r.reachPresent(s) {
-		return
-	}
-	affected := slices.DeleteFunc(s.inOrder(), func(sub *subscription) bool { return sub.parked() || !readsChange(sub) })
-	for _, sub := range affected {
-		r.scope.release(sub)
-	}
-	s.who = who
-	r.start(s, affected, delivery.ReasonClaims)
-}
-
 // restart moves a session to a scope of its context, where all its subscriptions are reset at once.
 func (r *runner) restart(s *session, reason delivery.Reason) {
 	r.scope.evict(s)

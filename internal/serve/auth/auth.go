@@ -135,6 +135,9 @@ func (v *Verifier) grant(claims jwt.MapClaims) (Grant, error) {
 	}
 	maps.DeleteFunc(claims, func(name string, _ any) bool { return slices.Contains(timeClaims, name) })
 	grant.Claims, err = canonical(claims)
+	if sub := claims["sub"]; sub != nil && sub != "" {
+		grant.Subject = fmt.Sprintf("%#v %#v", claims["iss"], sub)
+	}
 	grant.User = userOf(grant.Identity, claims)
 	return grant, err
 }

@@ -70,6 +70,7 @@ func TestClaimsAreCanonicalAndExact(t *testing.T) {
 	want := delivery.Identity{
 		Context:   delivery.Context{Role: "authenticated", Claims: "{" + rest},
 		AllClaims: `{"exp":4000000000,"iat":1,"jti":"j","nbf":2,` + rest,
+		Subject:   `<nil> "9007199254740993"`,
 	}
 	if grant.Identity != want || !grant.Expires.Equal(time.Unix(4e9, 0)) {
 		t.Errorf("got %+v", grant)

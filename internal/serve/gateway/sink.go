@@ -40,7 +40,7 @@ func (c *connection) Step(step *delivery.Step) {
 		c.endLocked(errInternal)
 		return
 	}
-	*batch = c.subscriptions.appendStaleCursors(encoded, step)
+	*batch = c.subscriptions.appendCursors(encoded, step)
 	c.gateway.metrics.delivered.Add(float64(delivered))
 	for i := range step.Resets {
 		c.gateway.metrics.resets.WithLabelValues(string(step.Resets[i].Reason)).Inc()

@@ -80,8 +80,16 @@ func (s *subscriptions) Cursor(reset *delivery.Reset, step *delivery.Step) strin
 	return s.sign(reset.ID, step)
 }
 
-// appendStaleCursors renews the cursors of the results that a step leaves stale.
-func (s *subscriptions) appendStaleCursors(batch []byte, step *delivery.Step) []byte {
+// appendCursors renews the cursors of the results that a step leaves stale, or keeps under new claims.
+func (s *subscriptions) appendCursors(batch []byte, step *delivery.Step) []byte {
+	if step.KeptAs != nil {
+		s.bearer = bearerOf(*step.KeptAs)
+	}
+	for _, id := range step.Kept {
+		if cursor := s.sign(id, step); cursor != "" {
+			batch = protocol.AppendCursor(batch, id, cursor)
+		}
+	}
 	for _, id := range step.Stale {
 		if cursor := s.sign(id, step); cursor != "" {
 			batch = protocol.AppendCursor(batch, id, staleMark+cursor)
