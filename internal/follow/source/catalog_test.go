@@ -54,7 +54,7 @@ func TestCatalogDescribesTables(t *testing.T) {
 			{Name: "name", Type: must(value.LookupType("varchar", []int32{3}))(t), Domain: "public.code", Collation: &catalog.Collation{Provider: "libc", Locale: "C"}},
 			{Name: "moods", Type: value.Type{Base: value.BaseEnum, Array: true, Name: "public.mood"}},
 			{Name: "ip", Type: value.Type{Base: value.BaseOpaque, Name: "pg_catalog.inet"}},
-			{Name: "twice", Type: integer, Generated: "(id * 2)"},
+			{Name: "twice", Type: integer, Generated: "(id * 2)", Bindings: &catalog.Bindings{}},
 			{Name: "done", Type: value.Of(value.BaseBool), NotNull: true, Missing: &missing},
 		},
 		Key: []int{2, 1},
@@ -64,7 +64,10 @@ func TestCatalogDescribesTables(t *testing.T) {
 		},
 		RowSecurity: true,
 		Policies: []*catalog.Policy{
-			{Name: "mine", Command: "ALL", Restrictive: true, Roles: []string{"anon"}, Using: "((name)::text = auth.role())"},
+			{
+				Name: "mine", Command: "ALL", Restrictive: true, Roles: []string{"anon"}, Using: "((name)::text = auth.role())",
+				Bindings: &catalog.Bindings{Uses: []uint32{m.catalog().Overloads("auth", "role")[0].ID}},
+			},
 		},
 	})
 	wantEqual(t, "collation", m.catalog().Collation, catalog.Collation{Provider: "libc", Locale: "C.UTF-8"})
@@ -90,6 +93,7 @@ func TestCatalogDescribesViewsAndFunctions(t *testing.T) {
 	public := slices.DeleteFunc(slices.Clone(m.catalog().Functions), func(f *catalog.Function) bool { return f.Schema != "public" })
 	wantEqual(t, "functions", public, []*catalog.Function{{
 		Object: catalog.Object{Schema: "public", Name: "near", Owner: "postgres", Grants: []catalog.Grant{{Role: "postgres", Privilege: "EXECUTE"}}},
+		ID:     public[0].ID, Bindings: &catalog.Bindings{},
 		Args:   []catalog.Argument{{Name: "origin", Position: 1, Type: integer}, {Name: "reach", Position: 2, Type: integer, Default: "5"}},
 		Result: integer, ReturnsSet: true, Columns: []catalog.Argument{{Name: "id", Position: 3, Type: integer}},
 		Language: "sql", Body: "SELECT origin + reach", Volatility: "stable", Strict: true, SecurityDefiner: true,

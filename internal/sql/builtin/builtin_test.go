@@ -26,7 +26,7 @@ func TestCalls(t *testing.T) {
 		{"/(numeric, int4)", "0.33333333333333333333", []string{"1", "3"}},
 		{"*(float4, int4)", "0.30000000447034836", []string{"0.1", "3"}},
 		{"+(unknown, unknown)", "42725", []string{"1", "1"}},
-		{"+(text, int4)", "42883", []string{"1", "1"}},
+		{"+(text, int4)", "0A000", []string{"1", "1"}},
 		{"+(date, interval)", "2024-02-29 00:00:00", []string{"2024-01-31", "1 month"}},
 		{"||(unknown, int4)", "a1", []string{"a", "1"}},
 		{"||(int4[], unknown)", "{1,2}", []string{"{1}", "{2}"}},

@@ -4,19 +4,20 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // CastContext says where a cast stands. Each allows the casts of those before it.
-type CastContext int
+type CastContext = resolve.Context
 
 // The contexts.
 const (
-	Implicit CastContext = iota
-	Assignment
-	Explicit
-	never
+	Implicit   = resolve.Implicit
+	Assignment = resolve.Assignment
+	Explicit   = resolve.Explicit
+	never      = Explicit + 1
 )
 
 // maxParsedBytes bounds the computed text that becomes an array or jsonb, since reading those takes

@@ -113,12 +113,7 @@ func assumeOneType[T any](candidates []*overload[T], args []value.Type) []*overl
 func isOperator(name string) bool { return strings.Trim(name, "+-*/<>=~!@#%^&|`?") == "" }
 
 func noOverload(name string, args []value.Type) error {
-	for _, arg := range args {
-		if arg.Base == value.BaseOpaque {
-			return sqlerr.Unsupported("%s", describeCall(name, args))
-		}
-	}
-	return sqlerr.New(sqlerr.UndefinedFunction, "%s does not exist or is not supported", describeCall(name, args))
+	return sqlerr.Unsupported("the %s", describeCall(name, args))
 }
 
 func describeCall(name string, args []value.Type) string {

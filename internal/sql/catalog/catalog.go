@@ -28,11 +28,18 @@ type Catalog struct {
 	Domains   []*Domain   `json:"domains"`
 	// Settings holds the database's own search_path and custom settings, by their names in lower case.
 	Settings map[string]Setting `json:"settings,omitempty" doubt:"settings"`
-	// CITextSchema is where the operators of citext are. If it is empty, they are found everywhere.
+	// Release is PostgreSQL's major version. It is zero on the stand-in, whose stored text is as it was
+	// typed, and which has the functions of citext wherever they are asked for.
+	Release int `json:"release,omitempty"`
+	// CITextSchema is where citext is installed.
 	CITextSchema string `json:"citext_schema,omitempty"`
-	// Operators and Casts are the application's own. They are listed so that they can be refused.
-	Operators []*Operator `json:"operators,omitempty"`
-	Casts     []Cast      `json:"casts,omitempty"`
+	// These hold all else that is not built in and that a name can stand for, extensions' included.
+	Signatures []*Signature `json:"signatures,omitempty"`
+	Operators  []*Operator  `json:"operators,omitempty"`
+	Casts      []*Cast      `json:"casts,omitempty"`
+	Types      []*Type      `json:"types,omitempty"`
+	Relations  []*Relation  `json:"relations,omitempty"`
+	Orders     []*Order     `json:"orders,omitempty"`
 	// Trigger is set if an event trigger keeps the document, as on PostgreSQL.
 	Trigger *Trigger `json:"trigger,omitempty" doubt:"nobody"`
 	// Doubt is set by the reader of the log, never by the database.
@@ -136,7 +143,8 @@ type Column struct {
 	Identity  string     `json:"identity,omitempty"` // "always" or "by default"
 	// Generated is the expression of a generated column. The log carries NULL in its place, and
 	// plans compute it.
-	Generated string `json:"generated,omitempty"`
+	Generated string    `json:"generated,omitempty"`
+	Bindings  *Bindings `json:"bindings,omitempty"`
 	// Unsupported, if set, says why a generated column cannot be computed.
 	Unsupported string `json:"unsupported,omitempty"`
 	// Missing is the text of the value in rows that are older than the column. Nil is NULL.
@@ -159,8 +167,9 @@ type Index struct {
 
 // Check is a CHECK constraint.
 type Check struct {
-	Name string `json:"name"`
-	Expr string `json:"expr"`
+	Name     string    `json:"name"`
+	Expr     string    `json:"expr"`
+	Bindings *Bindings `json:"bindings,omitempty"`
 }
 
 // ForeignKey is a REFERENCES constraint. Its actions are named as in SQL, and empty is NO ACTION.
@@ -177,12 +186,13 @@ type ForeignKey struct {
 
 // Policy is a row security policy.
 type Policy struct {
-	Name        string   `json:"name"`
-	Command     string   `json:"command"` // "ALL", "SELECT", "INSERT", "UPDATE" or "DELETE"
-	Restrictive bool     `json:"restrictive,omitempty"`
-	Roles       []string `json:"roles"`
-	Using       string   `json:"using,omitempty"`
-	WithCheck   string   `json:"with_check,omitempty"`
+	Name        string    `json:"name"`
+	Command     string    `json:"command"` // "ALL", "SELECT", "INSERT", "UPDATE" or "DELETE"
+	Restrictive bool      `json:"restrictive,omitempty"`
+	Roles       []string  `json:"roles"`
+	Using       string    `json:"using,omitempty"`
+	WithCheck   string    `json:"with_check,omitempty"`
+	Bindings    *Bindings `json:"bindings,omitempty"`
 }
 
 // View is a stored query.
@@ -192,4 +202,5 @@ type View struct {
 	Query           string    `json:"query"`
 	SecurityInvoker bool      `json:"security_invoker,omitempty"`
 	SecurityBarrier bool      `json:"security_barrier,omitempty"`
+	Bindings        *Bindings `json:"bindings,omitempty"`
 }

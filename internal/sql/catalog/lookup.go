@@ -13,6 +13,15 @@ func find[T any](items []*T, matches func(*T) bool) *T {
 	return nil
 }
 
+func filter[T any](items []*T, matches func(*T) bool) (found []*T) {
+	for _, item := range items {
+		if matches(item) {
+			found = append(found, item)
+		}
+	}
+	return found
+}
+
 // Is reports whether the object has this schema and name.
 func (o *Object) Is(schema, name string) bool { return o.Name == name && o.Schema == schema }
 
@@ -73,19 +82,43 @@ func (c *Catalog) DomainOf(written string) (domain *Domain, array bool) {
 // Overloads lists the functions with one name.
 func (c *Catalog) Overloads(schema, name string) []*Function {
 	c.consult(name)
-	var found []*Function
-	for _, f := range c.Functions {
-		if f.Is(schema, name) {
-			found = append(found, f)
-		}
-	}
-	return found
+	return filter(c.Functions, func(f *Function) bool { return f.Is(schema, name) })
 }
 
-// OperatorsNamed lists the application's operators with one name, in all schemas.
+// SignaturesOf lists the signatures with one name.
+func (c *Catalog) SignaturesOf(schema, name string) []*Signature {
+	c.consult(name)
+	return filter(c.Signatures, func(s *Signature) bool { return s.Is(schema, name) })
+}
+
+// CastsFrom lists the casts from a type.
+func (c *Catalog) CastsFrom(typ string) []*Cast {
+	c.consult(typ)
+	return filter(c.Casts, func(cast *Cast) bool { return cast.Name == typ })
+}
+
+// OrderOf finds the operator class that a type was given, or returns nil.
+func (c *Catalog) OrderOf(typ string) *Order {
+	c.consult(typ)
+	return find(c.Orders, func(o *Order) bool { return o.Name == typ })
+}
+
+// Type finds one of Types, or returns nil.
+func (c *Catalog) Type(schema, name string) *Type {
+	c.consult(name)
+	return find(c.Types, func(t *Type) bool { return t.Name == name && t.Schema == schema })
+}
+
+// Relation finds one of Relations, or returns nil.
+func (c *Catalog) Relation(schema, name string) *Relation {
+	c.consult(name)
+	return find(c.Relations, func(r *Relation) bool { return r.Name == name && r.Schema == schema })
+}
+
+// OperatorsNamed lists the operators with one name, in all schemas.
 func (c *Catalog) OperatorsNamed(name string) []*Operator {
 	c.consult(name)
-	return slices.DeleteFunc(slices.Clone(c.Operators), func(op *Operator) bool { return op.Name != name })
+	return filter(c.Operators, func(op *Operator) bool { return op.Name == name })
 }
 
 // Setting finds one of the database's settings by its name in lower case.

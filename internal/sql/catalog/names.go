@@ -5,6 +5,10 @@ import "github.com/fanlight/fanlight/internal/sql/value"
 // Function is a user's function.
 type Function struct {
 	Object
+	// ID is the OID on PostgreSQL, and zero on the stand-in.
+	ID uint32 `json:"id,omitempty"`
+	// Bindings is for the defaults, and for a body in the standard's form.
+	Bindings   *Bindings  `json:"bindings,omitempty"`
 	Args       []Argument `json:"args,omitempty"`
 	Result     value.Type `json:"result"`
 	ReturnsSet bool       `json:"returns_set,omitempty"`
@@ -57,16 +61,90 @@ type Domain struct {
 	Collation *Collation `json:"collation,omitempty"`
 }
 
-// Operator is a user's operator. Left is zero for a prefix operator.
-type Operator struct {
-	Schema string     `json:"schema"`
-	Name   string     `json:"name"`
-	Left   value.Type `json:"left,omitzero"`
-	Right  value.Type `json:"right"`
+// Bindings records what PostgreSQL resolved the names in stored text to, where the text leaves that
+// open. Where it is nil, the text has to be resolved as if it were new.
+type Bindings struct {
+	// Uses has the IDs of its functions and operators that are not built in. No other can be meant,
+	// however well a later overload fits.
+	Uses []uint32 `json:"uses,omitempty"`
+	// Implies has those of the operators that stand behind syntax that shows none, such as USING.
+	Implies []uint32 `json:"implies,omitempty"`
 }
 
-// Cast is a cast that calls a user's function.
+// Signature declares a routine whose body is not described: an extension's function, an aggregate, a
+// procedure, or a built-in function that has been replaced or that not everyone may call.
+type Signature struct {
+	Object
+	ID   uint32 `json:"id"`
+	Kind string `json:"kind"` // as in package resolve
+	// Args names types as package resolve does.
+	Args     []string `json:"args,omitempty"`
+	Labels   []string `json:"labels,omitempty"`
+	Defaults int      `json:"defaults,omitempty"`
+	Variadic bool     `json:"variadic,omitempty"`
+	// Origin is the name of its extension, or BuiltIn, or else empty.
+	Origin string `json:"origin,omitempty"`
+	// Restricted is set if only Grants say who may call it. Otherwise everyone may.
+	Restricted bool `json:"restricted,omitempty"`
+}
+
+// BuiltIn is the origin of a function that is as PostgreSQL defines it.
+const BuiltIn = "pg_catalog"
+
+// Operator is an operator that is not built in. Left is zero for a prefix operator.
+type Operator struct {
+	Schema      string     `json:"schema"`
+	Name        string     `json:"name"`
+	ID          uint32     `json:"id,omitempty"`
+	Left        value.Type `json:"left,omitzero"`
+	Right       value.Type `json:"right"`
+	LeftDomain  string     `json:"left_domain,omitempty"`
+	RightDomain string     `json:"right_domain,omitempty"`
+	Calls       Reference  `json:"calls,omitzero"`
+	// Origin is the name of its extension, if it has one.
+	Origin string `json:"origin,omitempty"`
+}
+
+// Reference points to a function.
+type Reference struct {
+	Schema string `json:"schema"`
+	Name   string `json:"name"`
+	ID     uint32 `json:"id"`
+}
+
+// Cast is a cast that is neither built in nor one of citext's.
 type Cast struct {
-	From value.Type `json:"from"`
+	// Name is the type that it casts from, as package resolve names it.
+	Name string     `json:"name,omitempty"`
 	To   value.Type `json:"to"`
+	// Context and Method are the letters of pg_cast.
+	Context string `json:"context,omitempty"`
+	Method  string `json:"method,omitempty"`
+}
+
+// Type is a type that is not built in, and not among the enums, the domains or the rows of tables
+// and views. Arrays are left out.
+type Type struct {
+	Schema string `json:"schema"`
+	Name   string `json:"name"`
+	// Kind and Category are the letters of pg_type.
+	Kind      string `json:"kind"`
+	Category  string `json:"category"`
+	Preferred bool   `json:"preferred,omitempty"`
+	// Over is as in resolve.Info.
+	Over string `json:"over,omitempty"`
+}
+
+// Relation is a relation that cannot be read, but that hides others of its name later in a search path.
+type Relation struct {
+	Schema string `json:"schema"`
+	Name   string `json:"name"`
+	Kind   string `json:"kind"` // "sequence", "index", "composite type", or a description of any other
+}
+
+// Order says that an operator class of the application's or an extension's sorts or groups a type.
+type Order struct {
+	// Name is the type, as package resolve names it.
+	Name  string `json:"name"`
+	Class string `json:"class"`
 }

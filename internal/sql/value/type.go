@@ -41,6 +41,9 @@ type Type struct {
 	Composite        bool `json:"composite,omitempty"`
 	Structured       bool `json:"structured,omitempty"`
 	Nondeterministic bool `json:"nondeterministic,omitempty"`
+	// Naming marks an opaque type, such as regclass, whose text holds the present names of objects. That
+	// changes without a trace in the log, and differs by search path.
+	Naming bool `json:"naming,omitempty"`
 	// Mod is PostgreSQL's type modifier plus one, so that zero means none.
 	Mod int32 `json:"mod,omitempty"`
 	// Name is the qualified name of an enum or an opaque type.

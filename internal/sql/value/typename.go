@@ -50,6 +50,9 @@ var aliases = map[string]Base{
 // Of is the scalar type without a modifier.
 func Of(base Base) Type { return Type{Base: base} }
 
+// Known reports whether b is one of the scalar types that have a name of their own.
+func (b Base) Known() bool { return bases[b].display != "" }
+
 // Element is the type of an array's elements.
 func (t Type) Element() Type { t.Array = false; return t }
 

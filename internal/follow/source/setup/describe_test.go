@@ -48,7 +48,7 @@ func TestDescribeGivesAnyLoginTheCatalogOfNodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, login := range []string{owner, engine, visitor.String()} {
-		if diff := cmp.Diff(unprepared, describe(login), ignoreEngine); diff != "" {
+		if diff := cmp.Diff(unprepared, describe(login), ignoreEngine, cmpopts.IgnoreUnexported(catalog.Catalog{})); diff != "" {
 			t.Errorf("the catalog (-unprepared +prepared):\n%s", diff)
 		}
 	}

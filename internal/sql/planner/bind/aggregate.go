@@ -7,6 +7,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/resolve"
 )
 
 // calls collects the calls in a SELECT that make nodes of their own. A Var stands for each.
@@ -24,9 +25,6 @@ type calls struct {
 }
 
 func (s *scope) newAggregate(name string, args []operand) (logical.Aggregate, operand) {
-	if name == "min" || name == "max" {
-		args = s.asOperands(args...)
-	}
 	f := s.aggregateFunc(name, args)
 	a := logical.Aggregate{Var: &logical.Var{Name: name}, Func: f, Args: s.coerceAll(args, f.Args), Sequenced: f.Ordered}
 	return a, result(a.Var, f.Result, args...)
@@ -40,15 +38,26 @@ func (s *scope) aggregateFunc(name string, args []operand) *builtin.Aggregate {
 	return f
 }
 
-func (s *scope) aggregateCall(name string, c *pg.FuncCall) operand {
+// groupCall resolves the call of an aggregate or a window function, and casts its arguments.
+func (s *scope) groupCall(c *pg.FuncCall, kinds ...string) (chosen *callee, args []operand, returns resolve.Type) {
+	in := s.invocation(c)
+	choice := s.chooseFunction(in)
+	s.requireKind(choice, kinds...)
+	if choice.Of.kind == resolve.Aggregate && len(in.args) == 0 && !c.GetAggStar() {
+		fail(wrongObjectType, "%s(*) must be used to call a parameterless aggregate function", in.name)
+	}
+	args, returns = s.systemArgs(choice, in.args)
+	refuseIf(choice.Places != nil, "a named argument of "+in.name)
+	return choice.Of, args, returns
+}
+
+func (s *scope) aggregateCall(c *pg.FuncCall) operand {
 	own, all := s.resolved, s.resolvedAnywhere()
 	var a logical.Aggregate
 	o := within(s, "the arguments of an aggregate", func() (o operand) {
-		args := s.exprs(c.GetArgs())
-		if len(args) == 0 && !c.GetAggStar() {
-			fail(wrongObjectType, "%s(*) must be used to call a parameterless aggregate function", name)
-		}
-		a, o = s.newAggregate(name, args)
+		f, args, returns := s.groupCall(c, resolve.Aggregate)
+		a, o = s.newAggregate(f.Name.Name, args)
+		o = s.returning(o, returns, args)
 		if a.Distinct = c.GetAggDistinct(); a.Distinct {
 			a.Order = s.distinctOrder(a, args, c.GetAggOrder())
 		} else if a.Order = s.sortList(c.GetAggOrder()); !a.Sequenced {

@@ -12,6 +12,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -19,6 +20,9 @@ import (
 const (
 	ambiguousColumn        sqlerr.Code = "42702"
 	ambiguousFunction      sqlerr.Code = "42725"
+	ambiguousParameter     sqlerr.Code = "42P08"
+	cannotCoerce           sqlerr.Code = "42846"
+	indeterminateType      sqlerr.Code = "42P18"
 	duplicateAlias         sqlerr.Code = "42712"
 	duplicateColumn        sqlerr.Code = "42701"
 	generatedAlways        sqlerr.Code = "428C9"
@@ -82,6 +86,11 @@ type Binder struct {
 
 	authorities map[string]*catalog.Authority
 	parsed      map[string]*pg.Node
+
+	database  *database
+	rules     resolve.Rules
+	functions map[resolve.Name][]*callee
+	operators map[operatorUse]*choice
 }
 
 // New makes a Binder.
@@ -89,7 +98,9 @@ func New(cat *catalog.Catalog, options Options, mode Mode, budget *logical.Budge
 	b := &Binder{
 		catalog: cat, options: options, mode: mode, budget: budget,
 		authorities: map[string]*catalog.Authority{}, parsed: map[string]*pg.Node{},
+		database: newDatabase(cat), functions: map[resolve.Name][]*callee{}, operators: map[operatorUse]*choice{},
 	}
+	b.rules = resolve.Rules{Release: resolve.ReleaseOf(cat.Release), Database: b.database}
 	for _, t := range options.Params {
 		if t.Base == "" {
 			t = unknownType
@@ -127,6 +138,7 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 	b.finish()
 	bound.Policies = b.policies
 	for _, c := range columns {
+		c.refuseNames()
 		bound.Columns = append(bound.Columns, plan.ResultColumn{Name: c.name, Type: c.typ})
 	}
 	for i, t := range b.params {
@@ -162,6 +174,7 @@ func (b *Binder) Scalar(table *catalog.Table, sql string, want value.Type) (logi
 // Type resolves the name of a type.
 func (b *Binder) Type(name *pg.TypeName) value.Type {
 	t, _ := b.top().typeNamed(name)
+	refuseIf(t.Base == value.BaseOpaque, "the type "+t.String())
 	return t
 }
 

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -19,15 +21,21 @@ type invocation struct {
 	args         []operand
 	// labels has the name of each argument, or "" if it is given by position.
 	labels []string
+	// packed is set if VARIADIC precedes the last argument.
+	packed bool
 }
 
 func (s *scope) invocation(c *pg.FuncCall) invocation {
-	refuseIf(c.GetFuncVariadic(), "VARIADIC")
-	var in invocation
+	in := invocation{packed: c.GetFuncVariadic()}
 	in.schema, in.name = qualified(names(c.GetFuncname()))
-	for _, arg := range c.GetArgs() {
+	for i, arg := range c.GetArgs() {
 		named := arg.GetNamedArgExpr()
-		if named != nil {
+		switch {
+		case named == nil && i > 0 && in.labels[i-1] != "":
+			fail(sqlerr.SyntaxError, "positional argument cannot follow named argument")
+		case named != nil && slices.Contains(in.labels, named.GetName()):
+			fail(sqlerr.SyntaxError, "argument name %q used more than once", named.GetName())
+		case named != nil:
 			arg = named.GetArg()
 		}
 		in.args, in.labels = append(in.args, s.expr(arg)), append(in.labels, named.GetName())
@@ -36,19 +44,13 @@ func (s *scope) invocation(c *pg.FuncCall) invocation {
 }
 
 func (s *scope) funcCall(c *pg.FuncCall) operand {
-	schema, name := qualified(names(c.GetFuncname()))
-	switch system := schema == "" || schema == systemSchema; {
+	switch {
 	case c.GetAggWithinGroup():
-		refuseIf(!system || c.GetOver() != nil, name+" WITHIN GROUP")
-		return s.orderedSetCall(name, c)
+		return s.orderedSetCall(c)
 	case c.GetOver() != nil:
-		return s.windowCall(name, c)
-	case system && builtin.IsAggregate(name):
-		return s.aggregateCall(name, c)
-	case system && builtin.IsWindow(name):
-		fail(wrongObjectType, "window function %s requires an OVER clause", name)
-	case c.GetAggStar() || c.GetAggDistinct() || c.GetAggFilter() != nil || len(c.GetAggOrder()) > 0:
-		fail(wrongObjectType, "%s is not an aggregate function that Fanlight supports", name)
+		return s.windowCall(c)
+	case s.callsAggregate(c):
+		return s.aggregateCall(c)
 	}
 	in := s.invocation(c)
 	q, o := s.invoke(in)
@@ -58,6 +60,24 @@ func (s *scope) funcCall(c *pg.FuncCall) operand {
 	return s.joinSet(in, q)
 }
 
+// callsAggregate tells whether a call is that of an aggregate, whose arguments are bound in a way of their own.
+func (s *scope) callsAggregate(c *pg.FuncCall) bool {
+	if c.GetAggStar() || c.GetAggDistinct() || c.GetAggFilter() != nil || len(c.GetAggOrder()) > 0 {
+		return true
+	}
+	aggregates, others := false, false
+	schema, name := qualified(names(c.GetFuncname()))
+	for _, schema := range s.schemas(schema) {
+		for _, f := range s.functionsIn(resolve.Name{Schema: schema, Name: name}) {
+			aggregates, others = aggregates || f.kind == resolve.Aggregate, others || f.kind != resolve.Aggregate
+		}
+	}
+	if aggregates && others {
+		return s.chooseFunction(s.invocation(c)).Of.kind == resolve.Aggregate
+	}
+	return aggregates
+}
+
 func (s *scope) sameCall(a, b invocation) bool {
 	same := func(a, b operand) bool { return a.typ == b.typ && s.budget.Equal(a.expr, b.expr) }
 	return a.schema == b.schema && a.name == b.name && slices.Equal(a.labels, b.labels) && slices.EqualFunc(a.args, b.args, same)
@@ -65,34 +85,114 @@ func (s *scope) sameCall(a, b invocation) bool {
 
 // invoke calls a function. It gives a query if that returns rows, and otherwise its value.
 func (s *scope) invoke(in invocation) (*query, operand) {
-	f, args := s.userFunction(in)
-	if f != nil && (in.schema != "" || shadows(f, in)) {
-		return s.inline(f, args)
+	if in.schema == "" && in.name == "unnest" && len(in.args) > 1 && s.clause == "functions in FROM" {
+		return s.setFunction(in.name, in.args), operand{} // This is syntax, and no name.
 	}
-	var q *query
-	o, err := logical.Catch(func() (o operand) {
-		q, o = s.systemFunction(in)
-		return o
-	})
-	if err != nil && f != nil && sqlerr.From(err).Code == sqlerr.UndefinedFunction {
-		return s.inline(f, args)
+	found := s.candidatesFor(in)
+	if len(in.args) == 1 && in.labels[0] == "" && found.Exact(found.Args...) == nil {
+		if o, isCast := s.castCall(in); isCast {
+			return nil, o
+		}
 	}
-	return q, logical.Must(o, err)
-}
-
-// systemFunction calls a built-in function. An extension's may be named with any schema.
-func (s *scope) systemFunction(in invocation) (*query, operand) {
-	if in.schema != "" && in.schema != systemSchema && s.catalog.Schema(in.schema) == nil {
-		fail(invalidSchemaName, "schema %q does not exist", in.schema)
-	}
-	if slices.ContainsFunc(in.labels, func(label string) bool { return label != "" }) {
-		in.args = s.positional(in)
-	}
-	if s.options.Function != nil {
+	chosen, err := found.Function(s.rules)
+	if s.options.Function != nil && (err != nil || chosen.Of.own == nil) {
 		if f := s.options.Function(in.name, typesOf(in.args)); f != nil {
 			return nil, s.apply(f, in.args...)
 		}
 	}
+	if err != nil {
+		// f(row) is also row.f.
+		if len(in.args) == 1 && in.schema == "" && in.labels[0] == "" && findColumn(in.args[0].shape, in.name) != nil {
+			return nil, fieldNamed(in.args[0], in.name)
+		}
+		s.failChoice(err, "function "+dotted(in.schema, in.name)+s.spellAll(found.Args))
+	}
+	s.requireKind(chosen, resolve.Function)
+	if chosen.Of.own != nil {
+		return s.inline(chosen.Of.own, s.ownArgs(chosen, in.args))
+	}
+	var returns resolve.Type
+	in.args, returns = s.systemArgs(chosen, in.args)
+	if in.packed && chosen.Of.Variadic {
+		in.args = unpacked(in.args)
+	}
+	if chosen.Places != nil {
+		in.args = withDefaults(inPlaces(chosen, in.args, slices.Max(chosen.Places)+1))
+	}
+	q, o := s.systemFunction(in, returns)
+	if q == nil {
+		return nil, s.returning(o, returns, in.args)
+	} else if len(q.columns) == 1 {
+		q.columns[0].operand = s.returning(q.columns[0].operand, returns, in.args)
+	}
+	return q, o
+}
+
+// requireKind fails if a call has the form of another kind of routine than the one that it names.
+func (s *scope) requireKind(c *choice, kinds ...string) {
+	switch name, kind := c.Of.Name.Name, c.Of.kind; {
+	case slices.Contains(kinds, kind):
+	case kind == resolve.Aggregate && kinds[0] == resolve.Function:
+		fail(groupingError, "the aggregate function %s is not allowed in %s", name, cmp.Or(s.clause, "this place"))
+	case kind == resolve.Window:
+		fail(wrongObjectType, "window function %s requires an OVER clause, and nothing else", name)
+	case kind == resolve.OrderedSet:
+		fail(wrongObjectType, "WITHIN GROUP is required for ordered-set aggregate %s", name)
+	case kind == resolve.Procedure:
+		fail(wrongObjectType, "%s is a procedure", name)
+	default:
+		fail(wrongObjectType, "%s is no %s function", name, strings.Join(kinds, " or "))
+	}
+}
+
+// castCall reads a call such as date(x) as a cast, where PostgreSQL does.
+func (s *scope) castCall(in invocation) (o operand, isCast bool) {
+	arg, to := in.args[0], s.findType(in.schema, in.name)
+	_, isParam := arg.expr.(*plan.Param)
+	if to == "" || s.rules.Info(to).Kind == resolve.Composite || (arg.typ != unknownType || isParam) && !s.rules.CallsCast(s.typeOf(arg), to) {
+		return o, false
+	}
+	name := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode(in.schema), pg.MakeStrNode(in.name)}}
+	return s.castTo(name, func(value.Type) operand { return arg }), true
+}
+
+// computedField reads row.f as f(row), which is how PostgREST calls a computed field. The row is
+// computed only if there is such a function.
+func (s *scope) computedField(name string, like operand, row func() operand, written string) operand {
+	in := invocation{name: name, args: []operand{like}, labels: []string{""}}
+	chosen, err := s.candidatesFor(in).Function(s.rules)
+	if err != nil {
+		fail(sqlerr.UndefinedColumn, "column %s does not exist", written)
+	}
+	refuseIf(chosen.Of.kind != resolve.Function, "the "+chosen.Of.kind+" "+name+" as a column")
+	in.args[0] = row()
+	q, o := s.invoke(in)
+	refuseIf(q != nil, "the set-returning function "+name+" as a column")
+	return o
+}
+
+// unpacked puts the elements of ARRAY[...] in place of the last argument.
+func unpacked(args []operand) []operand {
+	last := args[len(args)-1]
+	array, ok := last.expr.(*plan.Call)
+	refuseIf(!ok || array.Func.Name != "array" || array.Func.Args[0].Array, "VARIADIC with a built-in function, other than before ARRAY[...],")
+	last.typ, last.domain = last.typ.Element(), ""
+	return append(args[:len(args)-1], logical.Each(array.Args, last.as)...)
+}
+
+// withDefaults fills the gaps between named arguments. Of the built-in functions that Fanlight has,
+// only make_interval can be left with any, and its defaults are zero.
+func withDefaults(args []operand) []operand {
+	for i, arg := range args {
+		if arg.expr == nil {
+			args[i] = operand{expr: &plan.Const{Value: value.Int(0)}, typ: int4Type}
+		}
+	}
+	return args
+}
+
+// systemFunction calls a built-in function, whose arguments have the types that it is declared with.
+func (s *scope) systemFunction(in invocation, returns resolve.Type) (*query, operand) {
 	switch name := in.name; {
 	case builtin.IsSetFunc(name):
 		return s.setFunction(name, in.args), operand{}
@@ -108,42 +208,12 @@ func (s *scope) systemFunction(in invocation) (*query, operand) {
 		return nil, s.setting(in.args)
 	case slices.Contains([]string{"set_config", "nextval", "setval", "currval", "pg_sleep", "clock_timestamp"}, name):
 		refuse("the volatile function %s", name)
-	case strings.HasPrefix(name, "regexp_"):
-		in.args = s.qualifiedBy(in.schema).asOperands(in.args...)
-	case slices.Contains([]string{"array", "subscript", "slice"}, name):
-		fail(sqlerr.UndefinedFunction, "function %s does not exist", name)
-	}
-	return nil, s.builtinOrCast(in)
-}
-
-// builtinOrCast also reads a call such as date(x) as a cast.
-func (s *scope) builtinOrCast(in invocation) operand {
-	f, err := builtin.Function(in.name, typesOf(in.args))
-	if err != nil && len(in.args) == 1 {
-		if t, err := value.LookupType(in.name, nil); err == nil {
-			return s.coerce(in.args[0], t, builtin.Explicit)
+	case len(in.args) == 1 && resolve.Type(name) == returns: // The function behind a cast.
+		if cast, _ := s.rules.Path(s.typeOf(in.args[0]), returns, resolve.Explicit); cast.Function == name {
+			return nil, s.coerce(in.args[0], s.held(returns), builtin.Explicit)
 		}
 	}
-	return s.apply(logical.Must(f, err), in.args...)
-}
-
-// positional orders named arguments, for the one built-in function that is often called with them.
-func (s *scope) positional(in invocation) []operand {
-	if in.name != "make_interval" {
-		fail(sqlerr.UndefinedFunction, "function %s does not exist with named arguments", in.name)
-	}
-	labels := []string{"years", "months", "weeks", "days", "hours", "mins", "secs"}
-	args := slices.Repeat([]operand{{expr: &plan.Const{Value: value.Int(0)}, typ: int4Type}}, len(labels))
-	for i, arg := range in.args {
-		if in.labels[i] != "" {
-			i = slices.Index(labels, in.labels[i])
-		}
-		if i < 0 || i >= len(args) {
-			fail(sqlerr.UndefinedFunction, "function make_interval has no such argument")
-		}
-		args[i] = arg
-	}
-	return args
+	return nil, s.builtin(in.name, in.args...)
 }
 
 func (s *scope) builtin(name string, args ...operand) operand {

@@ -91,7 +91,7 @@ func (b *Binder) collationOf(o operand) catalog.Collation {
 
 // sortKey is the function that puts an operand's values in order, or nil if they are.
 func (b *Binder) sortKey(o operand) *builtin.Func {
-	switch {
+	switch b.requireOrder(o); {
 	case !o.hasCollation():
 		return withoutCollation(&builtin.Func{Name: "sort key", Args: []value.Type{o.typ}})
 	case o.typ == recordType && o.shape != nil:

@@ -45,6 +45,6 @@ func (s *scope) domainChecks(domain *catalog.Domain, o operand) []plan.Check {
 // constraint is true unless a CHECK is false.
 func (s *scope) constraint(check *catalog.Check) expr {
 	return inside(s.Binder, "constraint "+strconv.Quote(check.Name), func() expr {
-		return &plan.Coalesce{Terms: []expr{s.condition(s.expression(check.Expr), "CHECK"), logical.True}}
+		return &plan.Coalesce{Terms: []expr{s.boundBy(check.Bindings).condition(s.expression(check.Expr), "CHECK"), logical.True}}
 	})
 }

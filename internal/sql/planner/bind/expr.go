@@ -211,10 +211,15 @@ func (s *scope) array(e *pg.A_ArrayExpr, want value.Type) operand {
 		return element
 	})
 	if len(elements) > 0 {
-		return s.builtin("array", elements...)
+		exprs, each := s.unify(elements)
+		array := s.builtin("array", logical.Each(exprs, each.as)...)
+		if each.typ.Array {
+			return array
+		}
+		return s.typed(array, s.typeOf(each).Array())
 	}
 	if !want.Array {
-		fail("42P18", "cannot determine type of empty array")
+		fail(indeterminateType, "cannot determine type of empty array")
 	}
 	return operand{expr: &plan.Const{Value: value.Array(nil)}, typ: want}
 }
@@ -222,7 +227,11 @@ func (s *scope) array(e *pg.A_ArrayExpr, want value.Type) operand {
 func (s *scope) indirection(e *pg.A_Indirection) operand {
 	o, steps := s.expr(e.GetArg()), e.GetIndirection()
 	for ; len(steps) > 0 && steps[0].GetString_() != nil; steps = steps[1:] {
-		o = fieldNamed(o, steps[0].GetString_().GetSval())
+		if name, row := steps[0].GetString_().GetSval(), o; o.shape != nil && findColumn(o.shape, name) == nil {
+			o = s.computedField(name, row, func() operand { return row }, name)
+		} else {
+			o = fieldNamed(o, name)
+		}
 	}
 	if len(steps) == 0 {
 		return o
@@ -236,9 +245,11 @@ func (s *scope) indirection(e *pg.A_Indirection) operand {
 		}
 		return o
 	}
+	refuseIf(o.typ.Base == value.BaseOpaque || o.typ == value.Of(value.BaseName), "a subscript of type "+o.typ.String())
 	if !o.typ.Array {
 		fail(sqlerr.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", o.typ)
 	}
+	whole := s.rules.Base(s.typeOf(o))
 	position := func(n *pg.Node, open int64) operand {
 		if n == nil {
 			return operand{expr: &plan.Const{Value: value.Int(open)}, typ: int4Type}
@@ -247,11 +258,12 @@ func (s *scope) indirection(e *pg.A_Indirection) operand {
 	}
 	if slices.ContainsFunc(indices, (*pg.A_Indices).GetIsSlice) {
 		refuseIf(len(indices) > 1, "a slice in several dimensions")
-		return s.builtin("slice", o, position(indices[0].GetLidx(), math.MinInt32), position(indices[0].GetUidx(), math.MaxInt32))
+		return s.typed(s.builtin("slice", o, position(indices[0].GetLidx(), math.MinInt32), position(indices[0].GetUidx(), math.MaxInt32)), whole)
 	}
 	args := []operand{o}
 	for _, index := range indices {
 		args = append(args, position(index.GetUidx(), 0))
 	}
-	return s.builtin("subscript", args...)
+	each, _ := whole.Element()
+	return s.typed(s.builtin("subscript", args...), each)
 }

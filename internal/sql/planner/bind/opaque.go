@@ -1,27 +1,150 @@
 package bind
 
 import (
+	"regexp"
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// refuseOpaque fails if a result would depend on more than the text of a value whose type is not known.
+// This file refuses what would depend on more than Fanlight knows of a type: the text of an opaque one,
+// and the built-in order and JSON form of any other.
+
+// typesInside lists the types of values and of all that they hold.
+func typesInside(operands ...operand) (types []value.Type) {
+	for _, o := range operands {
+		held := append([]value.Type{o.typ}, o.inner...)
+		for _, field := range o.shape {
+			held = append(held, typesInside(field.operand)...)
+		}
+		for _, t := range held {
+			if !slices.Contains(types, t) {
+				types = append(types, t)
+			}
+		}
+	}
+	return types
+}
+
+// refuseOpaque fails if a result would depend on more than the text of its inputs.
 func (o operand) refuseOpaque(inputs []operand) {
-	mayBecomeJSON := o.typ.Base == value.BaseJSON || o.typ.Base == value.BaseJSONB || o.typ == recordType.ArrayOf()
+	isJSON := o.typ.Base == value.BaseJSON || o.typ.Base == value.BaseJSONB
 	for _, in := range inputs {
+		if in.typ.Base != value.BaseOpaque && in.typ.Base != value.BaseRecord {
+			continue
+		}
 		if in.typ.Nondeterministic && o.collatable() {
 			refuse("an expression on %s, which is nondeterministic,", in.typ)
 		}
-		if mayBecomeJSON {
-			in.refuseStructured()
+		if isJSON || o.collatable() {
+			in.refuseNames()
+		}
+		for _, t := range typesInside(in) {
+			refuseIf(isJSON && t.Structured, "a value of type "+t.String()+" inside JSON")
 		}
 	}
 }
 
-func (o operand) refuseStructured() {
-	if o.typ.Structured {
-		refuse("a value of type %s inside JSON or an array of rows", o.typ)
+// refuseNames fails if the text of a value is wanted, and holds the names of objects.
+func (o operand) refuseNames() {
+	for _, t := range typesInside(o) {
+		if t.Naming {
+			refuse("the text of type %s, which changes with the names of objects,", t)
+		}
 	}
-	for _, field := range o.shape {
-		field.refuseStructured()
+}
+
+// refuseOwnJSON fails if a cast of the application's decides how a value appears in JSON.
+func (b *Binder) refuseOwnJSON(args []operand) {
+	for _, t := range typesInside(args...) {
+		if t.Base == value.BaseEnum || t.Base == value.BaseCIText {
+			if cast, _ := b.database.Cast(b.database.identify(t.Element(), ""), "json"); cast.Method == resolve.ByFunction {
+				refuse("the cast from %s to json", t.Element())
+			}
+		}
 	}
+}
+
+// refuseOwnOrder fails if an operator class that is not built in sorts or groups a type.
+func (b *Binder) refuseOwnOrder(t value.Type) {
+	for _, t := range []value.Type{t, t.Element()} {
+		if order := b.catalog.OrderOf(string(b.database.identify(t, ""))); order != nil {
+			refuse("sorting or grouping %s by the operator class %s", t, order.Class)
+		}
+	}
+}
+
+// requireEquality fails unless values can be grouped.
+func (b *Binder) requireEquality(o operand) {
+	for _, t := range typesInside(o) {
+		b.refuseOwnOrder(t)
+		if err := builtin.CheckEquality(t); err != nil {
+			logical.Fail(err)
+		}
+	}
+}
+
+// requireComparable fails unless the fields or elements of the sides of a comparison can be compared.
+func (b *Binder) requireComparable(sides ...operand) {
+	for _, o := range sides {
+		if o.typ.Base == value.BaseRecord || o.typ.Array {
+			b.requireEquality(o)
+		}
+	}
+}
+
+// requireOrder fails unless a sort key can put values in order.
+func (b *Binder) requireOrder(o operand) {
+	b.refuseOwnOrder(o.typ)
+	for _, t := range o.inner {
+		b.requireEquality(operand{typ: t})
+		refuseIf(t.Base == value.BaseEnum, "ordering rows that hold type "+t.String()+" and whose fields are not known")
+	}
+}
+
+// asPrinted matches literals that PostgreSQL prints just as they are, by the names of their types.
+var asPrinted = map[resolve.Type]*regexp.Regexp{
+	"void": regexp.MustCompile(`^$`), "tsvector": regexp.MustCompile(`^$`),
+	"inet":    regexp.MustCompile(`^((25[0-5]|(2[0-4]|1\d|[1-9])?\d)\.){3}(25[0-5]|(2[0-4]|1\d|[1-9])?\d)$`),
+	"macaddr": regexp.MustCompile(`^([0-9a-f]{2}:){5}[0-9a-f]{2}$`),
+}
+
+// toOpaque is coerce for a type whose input Fanlight cannot read. So a literal must be in its printed form.
+func (b *Binder) toOpaque(o operand, to value.Type) operand {
+	id, from := b.database.identify(to, ""), b.typeOf(o)
+	text, isConstant := logical.Constant(o.expr)
+	switch isLiteral := isConstant && o.typ == unknownType; {
+	case isConstant && text.IsNull() && (isLiteral || from == id):
+		return operand{expr: logical.Null, typ: to}
+	case from == id && o.typ.Base == value.BaseOpaque && o.typ.Array == to.Array:
+		return o
+	case isLiteral && !to.Array && (to.Nondeterministic && id == resolve.Text || b.isPrinted(id, text.Str())):
+		return operand{expr: o.expr, typ: to}
+	case o.typ == unknownType:
+		refuse("a literal or a parameter of type %s", b.spell(id))
+	}
+	refuse("a cast from %s to %s", b.spell(from), b.spell(id))
+	return o
+}
+
+func (b *Binder) isPrinted(t resolve.Type, text string) bool {
+	_, isArray := t.Element()
+	switch kind := b.rules.Info(t).Kind; {
+	case isArray || kind == resolve.Multirange:
+		return text == "{}"
+	case kind == resolve.Range:
+		return text == "empty" || text == "(,)" || (t == "int4range" || t == "int8range") && isIntegerRange(text)
+	default:
+		return asPrinted[t] != nil && asPrinted[t].MatchString(text)
+	}
+}
+
+var integerRange = regexp.MustCompile(`^\[(0|[1-9]\d{0,8}),([1-9]\d{0,8})?\)$`)
+
+func isIntegerRange(text string) bool {
+	bounds := integerRange.FindStringSubmatch(text)
+	return bounds != nil && (bounds[2] == "" || len(bounds[1]) < len(bounds[2]) || len(bounds[1]) == len(bounds[2]) && bounds[1] < bounds[2])
 }

@@ -29,73 +29,61 @@ func (s *scope) operation(e *pg.A_Expr) operand {
 	case pg.A_Expr_Kind_AEXPR_NULLIF:
 		return s.nullIf(s.expr(left), s.expr(right))
 	case pg.A_Expr_Kind_AEXPR_IN:
-		return negatedIf(name == "<>", s.in(left, right.GetList().GetItems()))
-	case pg.A_Expr_Kind_AEXPR_BETWEEN, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN:
-		return negatedIf(kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN, s.between(left, right, false))
-	case pg.A_Expr_Kind_AEXPR_BETWEEN_SYM, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM:
-		return negatedIf(kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM, s.between(left, right, true))
+		return s.in(comparisons[name], left, right.GetList().GetItems())
+	case pg.A_Expr_Kind_AEXPR_BETWEEN, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN, pg.A_Expr_Kind_AEXPR_BETWEEN_SYM, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM:
+		return s.between(kind, left, right)
 	}
 	switch {
 	case left == nil:
-		o := s.expr(right)
-		s.qualifiedBy(schema).refuseUserOperator(name, value.Type{}, o.typ)
-		return s.apply(logical.Must(builtin.Operator(name, value.Type{}, o.typ)), o)
+		return s.qualifiedBy(schema).operator(name, s.expr(right))
 	case left.GetRowExpr() != nil && right.GetRowExpr() != nil:
 		return s.qualifiedBy(schema).rowOperator(name, s.fields(left.GetRowExpr()), s.fields(right.GetRowExpr()))
 	case left.GetRowExpr() != nil && right.GetSubLink().GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK:
-		return s.rowSubquery(name, s.fields(left.GetRowExpr()), right.GetSubLink())
+		return s.rowSubquery(schema, name, s.fields(left.GetRowExpr()), right.GetSubLink())
 	default:
 		return s.qualifiedBy(schema).operator(name, s.expr(left), s.expr(right))
 	}
 }
 
-func negatedIf(negate bool, o operand) operand {
-	if !negate {
+// operator applies an operator to two operands, or a prefix one to one.
+func (s *scope) operator(name string, args ...operand) operand {
+	chosen := s.chooseOperator(name, s.identities(args)...)
+	if f := chosen.Of.own; f != nil && !f.ReturnsSet {
+		_, o := s.inline(f, s.ownArgs(chosen, args))
 		return o
 	}
-	return boolean(logical.Not(o.expr))
-}
-
-func (s *scope) operator(name string, left, right operand) operand {
+	args, returns := s.systemArgs(chosen, args)
 	if op, ok := comparisons[name]; ok {
-		return boolean(s.compare(op, left, right))
+		left, right := s.alike(args[0], args[1])
+		var key *builtin.Func
+		if orders(op) {
+			key = s.sortKey(left.from(right))
+		}
+		return boolean(&plan.Compare{Op: op, Left: call(key, left.expr), Right: call(key, right.expr)})
 	}
-	return s.apply(s.builtinOperator(name, left.typ, right.typ), left, right)
+	return s.returning(s.apply(builtinOperator(chosen.Of, typesOf(args)), args...), returns, args)
 }
 
-func (s *scope) builtinOperator(name string, left, right value.Type) *builtin.Func {
-	s.refuseUserOperator(name, left, right)
-	// Such a type may have a || of its own, which would win over the one for text.
-	if left.Base == value.BaseOpaque || right.Base == value.BaseOpaque {
-		refuse("operator %s %s %s", left, name, right)
-	}
-	return logical.Must(builtin.Operator(name, s.operandType(left), s.operandType(right)))
+func builtinOperator(c *callee, takes []value.Type) *builtin.Func {
+	return logical.Must(builtin.Function(c.Name.Name, takes))
 }
 
-// comparable casts the two sides of a comparison to one type.
-func (s *scope) comparable(op plan.Operator, left, right operand) (operand, operand) {
-	common := s.comparedAs(op, left.typ, right.typ)
+// alike casts the two sides of a built-in comparison to one type, in which they compare as they do there.
+func (s *scope) alike(left, right operand) (operand, operand) {
+	common := logical.Must(builtin.Comparable(left.typ, right.typ))
+	s.requireComparable(left, right)
 	return s.coerce(left, common, builtin.Implicit), s.coerce(right, common, builtin.Implicit)
-}
-
-func (s *scope) comparedAs(op plan.Operator, left, right value.Type) value.Type {
-	s.refuseUserOperator(op.String(), left, right)
-	common, err := builtin.Comparable(s.operandType(left), s.operandType(right))
-	if err != nil && sqlerr.From(err).Code == sqlerr.UndefinedFunction {
-		fail(sqlerr.UndefinedFunction, "operator does not exist: %s %s %s", left.Unmodified(), op, right.Unmodified())
-	}
-	return logical.Must(common, err)
 }
 
 func orders(op plan.Operator) bool { return op != plan.Equal && op != plan.NotEqual }
 
+// compare applies the operator that syntax such as USING stands for.
 func (s *scope) compare(op plan.Operator, left, right operand) expr {
-	left, right = s.comparable(op, left, right)
-	var key *builtin.Func
-	if orders(op) {
-		key = s.sortKey(left.from(right))
-	}
-	return &plan.Compare{Op: op, Left: call(key, left.expr), Right: call(key, right.expr)}
+	return s.implying().test(op, left, right)
+}
+
+func (s *scope) test(op plan.Operator, left, right operand) expr {
+	return s.asCondition(s.operator(op.String(), left, right), "a comparison")
 }
 
 func sameWidth(left, right int) {
@@ -123,17 +111,18 @@ func (s *scope) rowOperator(name string, left, right []operand) operand {
 
 func (s *scope) compareRows(op plan.Operator, left, right []operand) expr {
 	if len(left) == 1 {
-		return s.compare(op, left[0], right[0])
+		return s.test(op, left[0], right[0])
 	}
 	s.budget.Spend(len(left))
-	switch first, rest := s.compare(op, left[0], right[0]), s.compareRows(op, left[1:], right[1:]); op {
+	switch first, rest := s.test(op, left[0], right[0]), s.implying().compareRows(op, left[1:], right[1:]); op {
 	case plan.Equal:
 		return logical.And(first, rest)
 	case plan.NotEqual:
 		return logical.Or(first, rest)
 	default:
 		// The first conjunct bounds the leading column, which is what a keyset page needs.
-		c := first.(*plan.Compare)
+		c, builtIn := first.(*plan.Compare)
+		refuseIf(!builtIn || c.Op != op, "the application's operator "+op.String()+" on rows")
 		return logical.And(
 			&plan.Compare{Op: op | plan.Equal, Left: c.Left, Right: c.Right},
 			logical.Or(&plan.Compare{Op: op &^ plan.Equal, Left: c.Left, Right: c.Right}, rest))
@@ -159,67 +148,142 @@ func (s *scope) distinct(leftNode, rightNode *pg.Node) expr {
 	sameWidth(len(left), len(right))
 	terms := make([]expr, len(left))
 	for i := range terms {
-		a, b := s.comparable(plan.Equal, left[i], right[i])
+		both := s.equated(left[i], right[i])
+		a, b := s.alike(both[0], both[1])
 		terms[i] = call(isDistinct, a.expr, b.expr)
 	}
 	return logical.Or(terms...)
 }
 
+// equated casts two operands for the = behind a construct, which must be a built-in one.
+func (s *scope) equated(left, right operand) []operand {
+	args, _ := s.systemArgs(s.implying().chooseOperator("=", s.typeOf(left), s.typeOf(right)), []operand{left, right})
+	return args
+}
+
 func (s *scope) nullIf(left, right operand) operand {
-	// The result has the type that = takes on its left, and = has forms for mixed widths.
-	common := s.comparedAs(plan.Equal, left.typ, right.typ)
-	mixed := common.Kind() == value.KindInt || left.typ.Kind() == value.KindFloat4 || left.typ.Kind() == value.KindDate
-	if left.typ == unknownType || !mixed {
-		left = s.coerce(left, common, builtin.Implicit)
-	}
-	return s.once(left, func(left operand) operand {
-		return left.as(logical.If(s.compare(plan.Equal, left, right), logical.Null, left.expr))
+	// The result has the type that = takes on its left.
+	both := s.equated(left, right)
+	return s.once(both[0], func(left operand) operand {
+		a, b := s.alike(left, both[1])
+		return left.as(logical.If(&plan.Compare{Op: plan.Equal, Left: a.expr, Right: b.expr}, logical.Null, left.expr))
 	})
 }
 
-func (s *scope) in(leftNode *pg.Node, list []*pg.Node) operand {
+// in binds IN, whose operator is =, or NOT IN, whose operator is <>.
+func (s *scope) in(op plan.Operator, leftNode *pg.Node, list []*pg.Node) operand {
 	return s.onceEach(s.row(leftNode), func(left []operand) operand {
-		items := logical.Each(list, s.row)
-		if len(left) == 1 && len(items) > 1 && !slices.ContainsFunc(items, func(item []operand) bool { return len(item) != 1 }) {
-			all := slices.Concat(left, slices.Concat(items...))
-			if common, err := builtin.CommonType(typesOf(all)); err == nil {
-				common = s.comparedAs(plan.Equal, common, common)
-				exprs := s.coerceAll(all, slices.Repeat([]value.Type{common}, len(all)))
-				return boolean(&plan.In{Value: exprs[0], List: exprs[1:]})
+		// The items that read no column of this query take a common type. The others are compared one by one.
+		var fixed []operand
+		var terms []expr
+		var items, others [][]operand
+		for _, node := range list {
+			before := s.resolved
+			item := s.row(node)
+			if items = append(items, item); s.resolved == before && len(item) == 1 {
+				fixed = append(fixed, item[0])
+			} else {
+				others = append(others, item)
 			}
 		}
-		return boolean(logical.Or(logical.Each(items, func(item []operand) expr {
+		if len(left) == 1 && len(fixed) > 1 {
+			if term := s.inList(op, left[0], fixed); term != nil {
+				terms, items = append(terms, term), others
+			}
+		}
+		for _, item := range items {
 			s.reuse(1, left[0].expr)
-			return s.rowOperator("=", left, item).expr
-		})...))
+			terms = append(terms, s.rowOperator(op.String(), left, item).expr)
+		}
+		return boolean(joined(op, terms))
 	})
 }
 
-func (s *scope) between(subject, bounds *pg.Node, symmetric bool) operand {
+// joined combines the comparisons of IN or of NOT IN.
+func joined(op plan.Operator, terms []expr) expr {
+	if op == plan.NotEqual {
+		return logical.And(terms...)
+	}
+	return logical.Or(terms...)
+}
+
+// inList compares a value with items of a common type. It gives nil if they have none.
+func (s *scope) inList(op plan.Operator, left operand, items []operand) expr {
+	all := append([]operand{left}, items...)
+	id, err := s.commonType(all)
+	common := s.held(id, all...)
+	if err != nil || common.Array || common == recordType {
+		return nil
+	}
+	chosen := s.chooseOperator(op.String(), s.typeOf(left), id)
+	if chosen.Of.own != nil {
+		return joined(op, logical.Each(items, func(o operand) expr {
+			s.reuse(1, left.expr)
+			return s.test(op, left, s.typed(s.coerce(o, common, builtin.Implicit), id))
+		}))
+	}
+	takes, _ := s.systemTypes(chosen, []operand{left, s.typed(operand{typ: common}, id)})
+	compared := logical.Must(builtin.Comparable(takes[0], takes[1]))
+	as := func(o operand, types ...value.Type) expr {
+		for _, t := range types {
+			o = s.coerce(o, t, builtin.Implicit)
+		}
+		return o.expr
+	}
+	in := &plan.In{Value: as(left, takes[0], compared), List: logical.Each(items, func(o operand) expr { return as(o, common, takes[1], compared) })}
+	if op == plan.NotEqual {
+		return logical.Not(in)
+	}
+	return in
+}
+
+func (s *scope) between(kind pg.A_Expr_Kind, subject, bounds *pg.Node) operand {
+	low, high, both, either := plan.GreaterOrEqual, plan.LessOrEqual, logical.And, logical.Or
+	if kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN || kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM {
+		low, high, both, either = plan.Less, plan.Greater, either, both
+	}
 	return s.onceEach(s.exprs(append([]*pg.Node{subject}, bounds.GetList().GetItems()...)), func(o []operand) operand {
-		within := func(low, high operand) expr {
-			return logical.And(s.compare(plan.GreaterOrEqual, o[0], low), s.compare(plan.LessOrEqual, o[0], high))
+		test := func(op plan.Operator, bound operand) expr { return s.test(op, s.inferred(o[0]), s.inferred(bound)) }
+		ordered := both(test(low, o[1]), test(high, o[2]))
+		if kind == pg.A_Expr_Kind_AEXPR_BETWEEN_SYM || kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM {
+			return boolean(either(ordered, both(test(low, o[2]), test(high, o[1]))))
 		}
-		if symmetric {
-			return boolean(logical.Or(within(o[1], o[2]), within(o[2], o[1])))
-		}
-		return boolean(within(o[1], o[2]))
+		return boolean(ordered)
 	})
+}
+
+// inferred gives a parameter the type that it has been found to have since it was read.
+func (b *Binder) inferred(o operand) operand {
+	if param, ok := o.expr.(*plan.Param); ok && o.typ == unknownType {
+		o.typ = b.params[param.Index]
+	}
+	return o
 }
 
 // quantified binds `left op ANY (array)` or ALL.
 func (s *scope) quantified(name string, all bool, left, array operand) operand {
-	element := unknownType
+	element := array
 	if array.typ != unknownType {
-		if !array.typ.Array {
+		id, isArray := s.rules.Base(s.typeOf(array)).Element()
+		if !isArray {
 			fail(wrongObjectType, "op ANY/ALL (array) requires array on right side")
 		}
-		element = array.typ.Element()
+		refuseIf(!array.typ.Array, "ANY or ALL over type "+s.spell(id.Array()))
+		element.typ = array.typ.Element()
+		element = s.typed(element, id)
 	}
+	chosen := s.chooseOperator(name, s.typeOf(left), s.typeOf(element))
+	takes, returns := s.systemTypes(chosen, []operand{left, element})
+	if returns != "bool" {
+		fail(wrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
+	} else if takes[1].Array {
+		fail(sqlerr.UndefinedObject, "could not find array type for data type %s", takes[1])
+	}
+	left, array = s.coerce(left, takes[0], builtin.Implicit), s.coerce(array, takes[1].ArrayOf(), builtin.Implicit)
 	bound := &plan.Quantified{All: all}
-	var takes []value.Type
 	if op, ok := comparisons[name]; ok {
-		common := s.comparedAs(op, left.typ, element)
+		common := logical.Must(builtin.Comparable(takes[0], takes[1]))
+		s.requireComparable(left, array)
 		takes, bound.Op = []value.Type{common, common}, op
 		if orders(op) {
 			if key := s.sortKey(result(nil, common, left, array)); key != nil {
@@ -227,10 +291,7 @@ func (s *scope) quantified(name string, all bool, left, array operand) operand {
 			}
 		}
 	} else {
-		f := s.builtinOperator(name, left.typ, element)
-		if f.Result != boolType {
-			fail(wrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
-		}
+		f := builtinOperator(chosen.Of, takes)
 		takes, bound.Func = f.Args, s.collated(f, left, array)
 	}
 	bound.Value = s.coerce(left, takes[0], builtin.Implicit).expr

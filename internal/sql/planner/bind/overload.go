@@ -1,69 +1,328 @@
 package bind
 
 import (
+	"errors"
 	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/resolve"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// userFunction picks the overload that fits a call best, and orders the arguments for it. One that
-// is left to its default has no expression.
-func (s *scope) userFunction(in invocation) (*catalog.Function, []operand) {
-	var best *catalog.Function
-	var bestArgs []operand
-	bestScore, tied, variadic := -1, false, false
-	for _, schema := range s.schemas(in.schema) {
-		for _, f := range s.catalog.Overloads(schema, in.name) {
-			switch args, score := fit(f, in); {
-			case f.Variadic:
-				variadic = true
-			case score > bestScore:
-				best, bestArgs, bestScore, tied = f, args, score, false
-			case score == bestScore && score >= 0 && f.Schema == best.Schema:
-				tied = true
+// This file lists all that the name of a function or an operator can stand for, and has PostgreSQL's
+// rules choose. Whether Fanlight can run a candidate plays no part in that.
+
+// callee is a function, an aggregate or an operator. With neither system nor own, it is refused.
+type callee struct {
+	resolve.Name
+	*resolve.Signature
+	kind string
+	// id is zero if it is built in.
+	id uint32
+	// system is set if it is as PostgreSQL or citext defines it.
+	system *resolve.Routine
+	own    *catalog.Function
+	// origin is the extension that it belongs to.
+	origin string
+}
+
+type (
+	candidates = resolve.Candidates[*callee]
+	choice     = resolve.Candidate[*callee]
+)
+
+// knownExtensions have functions that Fanlight implements.
+var knownExtensions = []string{"citext", "pgcrypto", "uuid-ossp"}
+
+func builtIn(name resolve.Name, routines []*resolve.Routine) []*callee {
+	return logical.Each(routines, func(r *resolve.Routine) *callee {
+		return &callee{Name: name, Signature: &r.Signature, kind: r.Kind, system: r}
+	})
+}
+
+// builtInto lists what a schema has built in. On the stand-in each has the known extensions.
+func (b *Binder) builtInto(name resolve.Name, all map[resolve.Name][]*resolve.Routine) []*callee {
+	list := builtIn(name, all[name])
+	if b.catalog.Release == 0 {
+		for _, c := range builtIn(name, all[resolve.Name{Schema: resolve.Extensions, Name: name.Name}]) {
+			if !slices.ContainsFunc(list, c.takesSame) {
+				list = append(list, c)
 			}
 		}
 	}
-	refuseIf(best == nil && variadic, "the variadic function "+in.name)
-	if tied {
-		fail(ambiguousFunction, "function %s is not unique", in.name)
-	}
-	return best, bestArgs
+	return list
 }
 
-// fit scores an overload by its exact matches, and then by those that take a preferred type. The
-// score is negative if the call does not fit.
-func fit(f *catalog.Function, in invocation) (args []operand, score int) {
-	args = make([]operand, len(f.Args))
-	for i, arg := range in.args {
-		if label := in.labels[i]; label != "" {
-			i = slices.IndexFunc(f.Args, func(a catalog.Argument) bool { return a.Name == label })
-		}
-		if i < 0 || i >= len(args) || args[i].expr != nil {
-			return nil, -1
-		}
-		want := f.Args[i].Type.Unmodified()
-		if _, err := builtin.Cast(arg.typ, want, builtin.Implicit); err != nil && !arg.isRowOf(want) {
-			return nil, -1
-		}
-		args[i] = arg
-		if arg.typ.Unmodified() == want || arg.isRowOf(want) {
-			score += len(args) + 1
-		} else if want == textType || want == value.Of(value.BaseFloat8) {
-			score++
+func (c *callee) takesSame(other *callee) bool { return slices.Equal(c.Args, other.Args) }
+
+// recognize notes that a callee is one that a known extension defines.
+func (c *callee) recognize(all map[resolve.Name][]*resolve.Routine) *callee {
+	for _, r := range all[resolve.Name{Schema: resolve.Extensions, Name: c.Name.Name}] {
+		if slices.Contains(knownExtensions, c.origin) && slices.Equal(r.Args, c.Args) {
+			c.system = r
 		}
 	}
+	return c
+}
+
+func (b *Binder) functionsIn(name resolve.Name) []*callee {
+	list, known := b.functions[name]
+	if known {
+		return list
+	}
+	list = b.builtInto(name, b.rules.Functions)
+	// What the database describes takes the place of a built-in function.
+	add := func(c *callee) { list = append(slices.DeleteFunc(list, c.takesSame), c) }
+	for _, s := range b.catalog.SignaturesOf(name.Schema, name.Name) {
+		if s.Origin != catalog.BuiltIn {
+			c := &callee{Name: name, kind: s.Kind, id: s.ID, origin: s.Origin, Signature: &resolve.Signature{
+				Args: identities(s.Args), Labels: s.Labels, Defaults: s.Defaults, Variadic: s.Variadic,
+			}}
+			add(c.recognize(b.rules.Functions))
+		}
+	}
+	for _, f := range b.catalog.Overloads(name.Schema, name.Name) {
+		add(&callee{Name: name, kind: resolve.Function, id: f.ID, own: f, Signature: b.signatureOf(f)})
+	}
+	b.functions[name] = list
+	return list
+}
+
+func identities(names []string) []resolve.Type {
+	return logical.Each(names, func(name string) resolve.Type { return resolve.Type(name) })
+}
+
+func (b *Binder) signatureOf(f *catalog.Function) *resolve.Signature {
+	s := &resolve.Signature{Variadic: f.Variadic && len(f.Args) > 0}
+	for _, arg := range f.Args {
+		s.Args, s.Labels = append(s.Args, b.database.identify(arg.Type, arg.Domain)), append(s.Labels, arg.Name)
+		if arg.Default != "" {
+			s.Defaults++
+		}
+	}
+	return s
+}
+
+// ownOperators lists the operators of one name that are not built in, in all schemas.
+func (b *Binder) ownOperators(name string) []*callee {
+	return logical.Each(b.catalog.OperatorsNamed(name), func(op *catalog.Operator) *callee {
+		c := &callee{Name: resolve.Name{Schema: op.Schema, Name: name}, kind: resolve.Operator, id: op.ID, origin: op.Origin, Signature: &resolve.Signature{}}
+		if op.Left != (value.Type{}) {
+			c.Args = append(c.Args, b.database.identify(op.Left, op.LeftDomain))
+		}
+		c.Args = append(c.Args, b.database.identify(op.Right, op.RightDomain))
+		for _, f := range b.catalog.Overloads(op.Calls.Schema, op.Calls.Name) {
+			if f.ID == op.Calls.ID {
+				c.own = f
+			}
+		}
+		return c.recognize(b.rules.Operators)
+	})
+}
+
+// mayMean reports whether stored text can stand for a callee. Other text can stand for any.
+func (s *scope) mayMean(c *callee) bool {
+	switch {
+	case c.id < firstOwnID || !s.stored || s.bindings == nil:
+		return true
+	case s.implied && c.kind == resolve.Operator:
+		return slices.Contains(s.bindings.Implies, c.id)
+	default:
+		return slices.Contains(s.bindings.Uses, c.id)
+	}
+}
+
+// firstOwnID is the least OID of an object that is not built in.
+const firstOwnID = 16384
+
+func (s *scope) candidatesFor(in invocation) *candidates {
+	found := &candidates{Call: resolve.Call{Args: s.identities(in.args), Labels: in.labels, Packed: in.packed}}
+	for depth, schema := range s.existingSchemas(in.schema) {
+		for _, c := range s.functionsIn(resolve.Name{Schema: schema, Name: in.name}) {
+			if s.mayMean(c) {
+				found.Add(c, c.Signature, depth)
+			}
+		}
+	}
+	return found
+}
+
+func (s *scope) chooseFunction(in invocation) *choice {
+	chosen, err := s.candidatesFor(in).Function(s.rules)
+	if err != nil {
+		s.failChoice(err, "function "+dotted(in.schema, in.name)+s.spellAll(s.identities(in.args)))
+	}
+	return chosen
+}
+
+func (*Binder) failChoice(err error, what string) {
+	if errors.Is(err, resolve.ErrAmbiguous) {
+		fail(ambiguousFunction, "%s %v", what, err)
+	}
+	fail(sqlerr.UndefinedFunction, "%s %v", what, err)
+}
+
+// operatorUse is all that the choice of an operator depends on.
+type operatorUse struct {
+	name, schemas string
+	left, right   resolve.Type
+	bindings      *catalog.Bindings
+	implied       bool
+}
+
+// chooseOperator takes one type for a prefix operator, and otherwise two.
+func (s *scope) chooseOperator(name string, args ...resolve.Type) *choice {
+	schemas := s.existingSchemas(s.qualifier)
+	use := operatorUse{name: name, schemas: strings.Join(schemas, "\x00"), right: args[len(args)-1], implied: s.implied}
+	if len(args) == 2 {
+		use.left = args[0]
+	}
+	if s.stored {
+		use.bindings = s.bindings
+	}
+	if s.operators[use] == nil {
+		chosen, err := s.operatorsIn(schemas, name, args).Operator(s.rules)
+		if err != nil {
+			s.failChoice(err, "operator "+s.spellOperator(dotted(s.qualifier, name), args))
+		}
+		s.operators[use] = new(*chosen)
+	}
+	return s.operators[use]
+}
+
+func (s *scope) operatorsIn(schemas []string, name string, args []resolve.Type) *candidates {
+	found := &candidates{Call: resolve.Call{Args: args}}
+	own := slices.DeleteFunc(s.ownOperators(name), func(c *callee) bool { return !s.mayMean(c) })
+	if s.implied { // Those that it is bound to won, whatever the search path was.
+		schemas = append(logical.Each(own, func(c *callee) string { return c.Schema }), systemSchema)
+	}
+	for depth, schema := range schemas {
+		for _, c := range slices.Concat(s.builtInto(resolve.Name{Schema: schema, Name: name}, s.rules.Operators), own) {
+			if c.Schema == schema {
+				found.Add(c, c.Signature, depth)
+			}
+		}
+	}
+	return found
+}
+
+func (b *Binder) spellAll(types []resolve.Type) string {
+	return "(" + strings.Join(logical.Each(types, b.spell), ", ") + ")"
+}
+
+func (b *Binder) spellOperator(name string, args []resolve.Type) string {
+	return strings.Join(slices.Insert(logical.Each(args, b.spell), len(args)-1, name), " ")
+}
+
+// refuseCallee names what PostgreSQL would call.
+func (b *Binder) refuseCallee(c *callee) {
+	name := c.Name.Name
+	if c.id != 0 {
+		name = dotted(c.Schema, name)
+	}
+	what := name + b.spellAll(c.Args)
+	if c.kind == resolve.Operator {
+		what = b.spellOperator(name, c.Args)
+	}
+	if c.origin != "" {
+		what += " of the extension " + c.origin
+	}
+	refuse("the %s %s", strings.NewReplacer(resolve.OrderedSet, "aggregate", resolve.Window, "window function").Replace(c.kind), what)
+}
+
+// requireBuiltIn checks the privilege on a function whose body is not described.
+func (s *scope) requireBuiltIn(name resolve.Name, args []resolve.Type) {
+	for _, f := range s.catalog.SignaturesOf(name.Schema, name.Name) {
+		if f.Restricted && slices.Equal(identities(f.Args), args) {
+			s.require(s.user.May("EXECUTE", &f.Object), "function", f.Name)
+		}
+	}
+}
+
+// systemTypes gives how to hold each argument of a built-in callee, and the type of its result.
+func (s *scope) systemTypes(c *choice, args []operand) ([]value.Type, resolve.Type) {
+	if c.Of.system == nil {
+		s.refuseCallee(c.Of)
+	}
+	name := c.Of.Name
+	if c.Of.kind == resolve.Operator {
+		name.Name = c.Of.system.Calls
+	}
+	s.requireBuiltIn(name, c.Of.Args)
+	given := s.identities(args)
+	types := logical.Must(s.rules.Instantiate(given, c.Takes, c.Of.system.Result))
+	takes := make([]value.Type, len(args))
 	for i, arg := range args {
-		if arg.expr == nil && f.Args[i].Default == "" {
-			return nil, -1
+		if takes[i] = arg.typ; s.rules.Base(given[i]) != s.rules.Base(types[i]) && arg.typ.Base != value.BaseRecord {
+			takes[i] = s.held(types[i], args...)
+		}
+		if takes[i].Base == value.BaseOpaque && c.Takes[i] != resolve.Any && !c.Takes[i].Polymorphic() {
+			refuseIf(takes[i].Nondeterministic, "an expression on "+takes[i].String()+", which is nondeterministic,")
+			s.refuseCallee(c.Of)
 		}
 	}
-	return args, score
+	return takes, types[len(args)]
 }
 
-// isRowOf reports whether t is the type of the table's or view's row that o is.
-func (o operand) isRowOf(t value.Type) bool {
-	return o.typ == recordType && t.Composite && !t.Array && t.Name == o.rowType
+// systemArgs casts the arguments of a built-in callee to the types that it takes, and gives that of its result.
+func (s *scope) systemArgs(c *choice, args []operand) ([]operand, resolve.Type) {
+	takes, returns := s.systemTypes(c, args)
+	cast := make([]operand, len(args))
+	for i, arg := range args {
+		if param, ok := arg.expr.(*plan.Param); ok && takes[i] == unknownType {
+			fail(indeterminateType, "could not determine data type of parameter $%d", param.Index+1)
+		}
+		cast[i] = s.coerce(arg, takes[i], builtin.Implicit)
+		// These are written in SQL, with a cast.
+		if c.Takes[i].Polymorphic() && slices.Contains([]string{"textanycat", "anytextcat", "quote_literal", "quote_nullable"}, c.Of.function()) {
+			cast[i] = s.coerce(cast[i], textType, builtin.Explicit)
+		}
+	}
+	return cast, returns
+}
+
+// function is the name of the built-in function that it is or that it calls.
+func (c *callee) function() string {
+	if c.kind == resolve.Operator {
+		return c.system.Calls
+	}
+	return c.Name.Name
+}
+
+// ownArgs orders the arguments for one of the application's functions. One that is left to its
+// default has no expression.
+func (s *scope) ownArgs(c *choice, args []operand) []operand {
+	f := c.Of.own
+	if slices.ContainsFunc(c.Of.Args, resolve.Type.Polymorphic) {
+		refuse("the polymorphic function %s.%s", f.Schema, f.Name)
+	}
+	if last := len(f.Args) - 1; c.Spread {
+		each := logical.Each(args[last:], func(o operand) operand { return s.coerce(o, f.Args[last].Type.Element(), builtin.Implicit) })
+		args = append(args[:last:last], s.builtin("array", each...))
+	}
+	return inPlaces(c, args, len(f.Args))
+}
+
+func inPlaces(c *choice, args []operand, count int) []operand {
+	placed := make([]operand, count)
+	for i, arg := range args {
+		if c.Places != nil {
+			i = c.Places[i]
+		}
+		placed[i] = arg
+	}
+	return placed
+}
+
+// returning completes the result of a built-in callee, whose type is t.
+func (b *Binder) returning(o operand, t resolve.Type, args []operand) operand {
+	if o.typ.Base == value.BaseJSON || o.typ.Base == value.BaseJSONB {
+		b.refuseOwnJSON(args)
+	}
+	return b.typed(o, t)
 }

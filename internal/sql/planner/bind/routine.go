@@ -59,7 +59,7 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 	object := "function " + f.Schema + "." + f.Name
 	for i, arg := range f.Args {
 		if args[i].expr == nil {
-			args[i] = inside(s.Binder, object, func() operand { return s.storedText().expr(s.expression(arg.Default)) })
+			args[i] = inside(s.Binder, object, func() operand { return s.storedText().boundBy(f.Bindings).expr(s.expression(arg.Default)) })
 		}
 		if !args[i].isRowOf(arg.Type) {
 			args[i] = s.coerce(args[i], arg.Type.Unmodified(), builtin.Assignment)
@@ -185,7 +185,7 @@ func (s *scope) sqlBody() *query {
 	if upper := strings.ToUpper(body); !strings.HasPrefix(upper, "RETURN") && !strings.HasPrefix(upper, "BEGIN") {
 		return s.bodyQuery(s.statement(body))
 	}
-	s.stored = true
+	s.stored, s.bindings = true, s.routine.Bindings
 	node := s.statement("CREATE FUNCTION f() RETURNS int " + body).GetCreateFunctionStmt().GetSqlBody()
 	if node.GetList() != nil {
 		stmts := node.GetList().GetItems()[0].GetList().GetItems()

@@ -22,6 +22,10 @@ type context struct {
 	path         []string
 	// qualifier is the schema that the operator or function being applied was named with.
 	qualifier string
+	// implied is set for an operator that stored text does not show.
+	implied bool
+	// bindings is what the names of stored text were resolved to, if that is known.
+	bindings *catalog.Bindings
 	// fromUser marks the statement's own text. Its literals become arguments.
 	fromUser bool
 	// stored marks text whose names PostgreSQL resolved when it was created, so that using it
@@ -109,6 +113,13 @@ func (s *scope) seeing(names namespace, clause string) *scope {
 	inner := s.child()
 	inner.namespace, inner.clause = names, clause
 	return inner
+}
+
+// boundBy is the scope of stored text whose names PostgreSQL has resolved.
+func (s *scope) boundBy(bindings *catalog.Bindings) *scope {
+	inner := *s
+	inner.bindings = bindings
+	return &inner
 }
 
 // storedText is the scope of a policy, view, default or constraint.
@@ -202,15 +213,7 @@ func (s *scope) columnRef(ref *pg.ColumnRef) operand {
 		return s.use(c)
 	}
 	// row.f is also f(row), which is how PostgREST calls a computed field.
-	f, _ := s.userFunction(invocation{name: name, args: []operand{{expr: logical.Null, typ: recordType, rowType: e.rowType}}, labels: []string{""}})
-	if f == nil {
-		fail(sqlerr.UndefinedColumn, "column %s does not exist", strings.Join(parts, "."))
-	}
-	refuseIf(f.ReturnsSet, "the set-returning function "+name+" as a column")
-	args := make([]operand, len(f.Args))
-	args[0] = s.wholeRow(e)
-	_, o := s.inline(f, args)
-	return o
+	return s.computedField(name, operand{expr: logical.Null, typ: recordType, rowType: e.rowType}, func() operand { return s.wholeRow(e) }, strings.Join(parts, "."))
 }
 
 func (s *scope) bareName(name string) operand {

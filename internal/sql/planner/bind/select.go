@@ -288,9 +288,7 @@ func (s *scope) groupBy(r logical.Rel, columns []*column) *logical.Group {
 
 func (b *Binder) groupable(o operand) operand {
 	o = b.resolve(o)
-	if err := builtin.CheckEquality(o.typ); err != nil {
-		logical.Fail(err)
-	}
+	b.requireEquality(o)
 	return o
 }
 

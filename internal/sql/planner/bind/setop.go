@@ -64,9 +64,9 @@ func (s *scope) countSides(q *query, stmt *pg.SelectStmt) logical.Rel {
 	case stmt.GetOp() == pg.SetOperation_SETOP_INTERSECT:
 		copies = least(counts[0], counts[1])
 	case stmt.GetAll():
-		copies = s.operator("-", counts[0], counts[1])
+		copies = s.builtin("-", counts[0], counts[1])
 	default:
-		copies = s.operator("-", least(counts[0], one), counts[1])
+		copies = s.builtin("-", least(counts[0], one), counts[1])
 	}
 	if stmt.GetAll() {
 		return logical.Join(group, s.setFunction("generate_series", []operand{one, copies}).Rel)

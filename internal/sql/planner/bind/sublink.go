@@ -21,17 +21,19 @@ func (s *scope) subLink(link *pg.SubLink) operand {
 	case pg.SubLinkType_ARRAY_SUBLINK:
 		q := s.subquery(link)
 		gather, array := s.newAggregate("array_agg", []operand{onlyColumn(q)})
-		gather.Order = q.Order
+		if gather.Order = q.Order; !onlyColumn(q).typ.Array {
+			array = s.typed(array, s.typeOf(onlyColumn(q)).Array())
+		}
 		array = scalar(&logical.Group{Input: q.Rel, Aggregates: []logical.Aggregate{gather}}, array)
 		return array.as(&plan.Coalesce{Terms: []expr{array.expr, &plan.Const{Value: value.Array(nil)}}})
 	default:
-		name := "="
+		schema, name := "", "="
 		if parts := names(link.GetOperName()); len(parts) > 0 {
-			_, name = qualified(parts)
+			schema, name = qualified(parts)
 		}
 		return s.onceEach(s.row(link.GetTestexpr()), func(left []operand) operand {
 			q := s.subquery(link)
-			test := s.rowOperator(name, left, columnsFor(left, q)).expr
+			test := s.qualifiedBy(schema).rowOperator(name, left, columnsFor(left, q)).expr
 			if kind == pg.SubLinkType_ALL_SUBLINK {
 				return boolean(logical.Not(s.anyRow(q.Rel, logical.Not(test))))
 			}
@@ -64,9 +66,9 @@ func columnsFor(left []operand, q *query) []operand {
 	return logical.Each(q.columns, func(c *column) operand { return c.operand })
 }
 
-func (s *scope) rowSubquery(name string, left []operand, link *pg.SubLink) operand {
+func (s *scope) rowSubquery(schema, name string, left []operand, link *pg.SubLink) operand {
 	q := s.subquery(link)
-	return scalar(q.Rel, s.rowOperator(name, left, columnsFor(left, q)))
+	return scalar(q.Rel, s.qualifiedBy(schema).rowOperator(name, left, columnsFor(left, q)))
 }
 
 // conditionOf gives the condition of a SELECT without FROM, which needs no subplan.

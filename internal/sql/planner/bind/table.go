@@ -9,6 +9,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -20,12 +21,16 @@ func (s *scope) lookup(name *pg.RangeVar) (*catalog.Table, *catalog.View) {
 		if table != nil || view != nil {
 			return table, view
 		}
+		switch other := s.catalog.Relation(schema, name.GetRelname()); {
+		case other != nil && (other.Kind == "index" || other.Kind == "composite type"):
+			fail(wrongObjectType, "cannot open the %s %s.%s", other.Kind, schema, other.Name)
+		case other != nil:
+			refuse("the %s %s.%s", other.Kind, schema, other.Name)
+		case s.rules.Relations[resolve.Name{Schema: schema, Name: name.GetRelname()}]:
+			refuse("the system relation %s.%s", schema, name.GetRelname())
+		}
 	}
-	full := name.GetRelname()
-	if name.GetSchemaname() != "" {
-		full = name.GetSchemaname() + "." + full
-	}
-	fail(sqlerr.UndefinedTable, "relation %q does not exist", full)
+	fail(sqlerr.UndefinedTable, "relation %q does not exist", dotted(name.GetSchemaname(), name.GetRelname()))
 	return nil, nil
 }
 
@@ -110,7 +115,7 @@ func (s *scope) rowEntry(t *catalog.Table, row []*logical.Var) *entry {
 		if c.Dropped {
 			continue
 		}
-		named := &column{name: c.Name, operand: operand{expr: row[i], typ: c.Type, collation: c.Collation}}
+		named := &column{name: c.Name, operand: operand{expr: row[i], typ: c.Type, domain: c.Domain, collation: c.Collation}}
 		e.columns = append(e.columns, named)
 		if c.Generated != "" {
 			generated = append(generated, named)
@@ -134,7 +139,7 @@ func (s *scope) generate(e *entry, c *column) {
 			if definition.Unsupported != "" {
 				fail(sqlerr.FeatureNotSupported, "the value is not known: %s", definition.Unsupported)
 			}
-			return text.assign(text.expr(s.expression(definition.Generated)), c.typ, "the column")
+			return text.assign(text.boundBy(definition.Bindings).expr(s.expression(definition.Generated)), c.typ, "the column")
 		})
 	})
 	s.denial = denial
@@ -211,7 +216,7 @@ func (s *scope) policy(t *catalog.Table, row []*logical.Var, command string, cla
 			s.policies = append(s.policies, applied)
 		}
 		condition := inside(s.Binder, fmt.Sprintf("policy %q on table %s", p.Name, t.Name), func() expr {
-			return logical.Truth(text.condition(s.expression(clause(p)), "POLICY"))
+			return logical.Truth(text.boundBy(p.Bindings).condition(s.expression(clause(p)), "POLICY"))
 		})
 		if p.Restrictive {
 			restrictive = append(restrictive, condition)
@@ -236,7 +241,7 @@ func cheapFirst(conditions []expr) []expr {
 
 func (s *scope) view(v *catalog.View) *query {
 	s.requireAny("view", &v.Object, v.Columns)
-	body := s.storedText()
+	body := s.storedText().boundBy(v.Bindings)
 	if body.reader = s.authority(v.Owner); v.SecurityInvoker {
 		body.reader = s.user
 	}

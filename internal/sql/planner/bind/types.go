@@ -10,6 +10,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -34,6 +35,8 @@ type operand struct {
 	domain string
 	// shape has the names and types of a record's fields, if they are known.
 	shape []*column
+	// inner has the types of the values inside records whose fields are not known, at any depth.
+	inner []value.Type
 	// rowType is the qualified name of the table or view that a record is a row of.
 	rowType string
 }
@@ -49,7 +52,9 @@ func (o operand) as(e expr) operand {
 // result is an expression of type t that is computed from inputs.
 func result(e expr, t value.Type, inputs ...operand) operand {
 	o := operand{expr: e, typ: t}
-	o.refuseOpaque(inputs)
+	if o.refuseOpaque(inputs); t.Base == value.BaseRecord {
+		o.inner = typesInside(inputs...)
+	}
 	if o.collatable() {
 		return o.from(inputs...)
 	}
@@ -75,20 +80,22 @@ func (s *scope) constant(v value.Value, t value.Type) operand {
 }
 
 func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) operand {
-	if o.typ == to {
+	if o.domain = ""; o.typ == to {
 		return o
+	}
+	if to.Base == value.BaseOpaque {
+		return b.toOpaque(o, to)
 	}
 	if param, ok := o.expr.(*plan.Param); ok && o.typ == unknownType {
 		if b.params[param.Index] == unknownType {
 			b.params[param.Index] = to.Unmodified()
+		} else if b.params[param.Index] != to.Unmodified() {
+			fail(ambiguousParameter, "inconsistent types deduced for parameter $%d", param.Index+1)
 		}
 		o.typ = b.params[param.Index]
 		return b.coerce(o, to, context)
 	}
-	if slices.Contains(b.catalog.Casts, catalog.Cast{From: o.typ.Unmodified(), To: to.Unmodified()}) {
-		refuse("the user-defined cast from %s to %s", o.typ, to)
-	}
-	cast := logical.Must(builtin.Cast(o.typ, to, context))
+	cast := b.castFunction(o, to, context)
 	convert := func(e expr) expr {
 		if e = call(cast, e); to.Base == value.BaseEnum && o.typ.Name != to.Name {
 			return call(builtin.EnumCheck(to, b.labels(to)), e)
@@ -129,7 +136,7 @@ func (b *Binder) resolve(o operand) operand {
 
 // assign casts a value that is stored or returned. The place names what takes it.
 func (b *Binder) assign(o operand, to value.Type, place string) operand {
-	if _, err := builtin.Cast(o.typ, to, builtin.Assignment); err != nil {
+	if !b.converts(o, to, builtin.Assignment) {
 		fail(sqlerr.DatatypeMismatch, "%s is of type %s but expression is of type %s", place, to, o.typ)
 	}
 	return b.coerce(o, to, builtin.Assignment)
@@ -137,8 +144,26 @@ func (b *Binder) assign(o operand, to value.Type, place string) operand {
 
 // unify casts operands to their common type. It gives them, and an operand to model the result on.
 func (b *Binder) unify(operands []operand) ([]expr, operand) {
-	common := logical.Must(builtin.CommonType(typesOf(operands)))
-	return b.coerceAll(operands, slices.Repeat([]value.Type{common}, len(operands))), result(nil, common, operands...)
+	id := logical.Must(b.commonType(operands))
+	common := b.held(id, operands...)
+	if !slices.ContainsFunc(operands, func(o operand) bool { return o.typ != operands[0].typ || o.typ.Unmodified() != common }) {
+		common = operands[0].typ
+	}
+	return b.coerceAll(operands, slices.Repeat([]value.Type{common}, len(operands))), b.typed(result(nil, common, operands...), id)
+}
+
+func (b *Binder) commonType(operands []operand) (resolve.Type, error) {
+	types := b.identities(operands)
+	common, clashing := b.rules.Common(types)
+	if clashing != "" {
+		return "", sqlerr.New(sqlerr.DatatypeMismatch, "types %s and %s cannot be matched", b.spell(common), b.spell(clashing))
+	}
+	for _, t := range types {
+		if !b.rules.Converts(t, common, resolve.Implicit) {
+			return "", sqlerr.New(cannotCoerce, "could not convert type %s to %s", b.spell(t), b.spell(common))
+		}
+	}
+	return common, nil
 }
 
 func (s *scope) condition(node *pg.Node, construct string) expr {
@@ -212,41 +237,69 @@ func (s *scope) elementType(name *pg.TypeName) (value.Type, *catalog.Domain) {
 		}
 		return n.GetAConst().GetIval().GetIval()
 	})
-	t, err := value.LookupType(bare, mods)
-	if err == nil && (given == "" || given == systemSchema) {
+	id := s.findType(given, bare)
+	switch element, _ := id.Element(); {
+	case id == "":
+		fail(sqlerr.UndefinedObject, "type %q does not exist", dotted(given, bare))
+	case id == "regclass" && s.mode > Live: // The stand-in's nextval takes a name.
+		return textType, nil
+	case value.Base(element).Known():
+		return logical.Must(value.LookupType(bare, mods)), nil
+	}
+	t := s.held(id)
+	refuseIf(len(mods) > 0 && t.Base == value.BaseOpaque, "a modifier on type "+t.String())
+	if len(mods) > 0 {
+		fail(sqlerr.SyntaxError, "type modifier is not allowed for type %q", bare)
+	}
+	domain, array := s.catalog.DomainOf(string(id))
+	if domain == nil {
 		return t, nil
 	}
-	for _, schema := range s.schemas(given) {
-		if s.catalog.Enum(schema, bare) != nil {
-			return value.Type{Base: value.BaseEnum, Name: schema + "." + bare}, nil
+	refuseIf(array, "the type name "+bare)
+	return domain.Type, domain
+}
+
+// findType gives the type that a name stands for, or "". That of an array is its element's after a _.
+func (s *scope) findType(given, name string) resolve.Type {
+	in := func(schema, name string) resolve.Type {
+		if name == "citext" && s.hasCIText(schema) {
+			return "citext"
+		} else if s.database.typeIn(schema, name).Kind != 0 {
+			return typeID(schema, name)
 		}
-		if domain := s.catalog.Domain(schema, bare); domain != nil {
-			return domain.Type, domain
+		return s.rules.Types[resolve.Name{Schema: schema, Name: name}]
+	}
+	for _, schema := range s.existingSchemas(given) {
+		if t := in(schema, name); t != "" {
+			return t
+		}
+		if element, isArray := strings.CutPrefix(name, "_"); isArray && in(schema, element) != "" {
+			return in(schema, element).Array()
 		}
 	}
-	if bare == "regclass" && s.mode > Live {
-		return textType, nil
-	}
-	// An extension's type, such as citext, is in whichever schema the extension was put.
-	return logical.Must(t, err), nil
+	return ""
 }
 
 func (s *scope) typeCast(cast *pg.TypeCast) operand {
 	// PostgreSQL writes a whole row as name.*::its_table.
 	if ref := cast.GetArg().GetColumnRef(); isStar(ref) {
-		_, name := qualified(names(cast.GetTypeName().GetNames()))
-		if e := s.mustEntry(names(ref.GetFields()[:len(ref.GetFields())-1])); name == e.relation {
+		e, to := s.mustEntry(names(ref.GetFields()[:len(ref.GetFields())-1])), cast.GetTypeName()
+		if e.rowType != "" && len(to.GetArrayBounds()) == 0 && s.findType(qualified(names(to.GetNames()))) == resolve.Type(e.rowType) {
 			return s.wholeRow(e)
 		}
 	}
-	to, domain := s.typeNamed(cast.GetTypeName())
-	var o operand
-	if array := cast.GetArg().GetAArrayExpr(); array != nil && to.Array {
-		o = s.array(array, to)
-	} else {
-		o = s.expr(cast.GetArg())
-	}
-	o = s.coerce(o, to, builtin.Explicit)
+	return s.castTo(cast.GetTypeName(), func(to value.Type) operand {
+		if array := cast.GetArg().GetAArrayExpr(); array != nil && to.Array {
+			return s.array(array, to)
+		}
+		return s.expr(cast.GetArg())
+	})
+}
+
+// castTo is an explicit cast of a value, which may be made to suit the type.
+func (s *scope) castTo(name *pg.TypeName, arg func(to value.Type) operand) operand {
+	to, domain := s.typeNamed(name)
+	o := s.coerce(arg(to), to, builtin.Explicit)
 	if domain == nil {
 		return o
 	}

@@ -32,9 +32,15 @@ func (in *interpreter) declare(v parse.Variable) {
 // declared gives NULL as a named type, as a column's type or as a table's row.
 func (in *interpreter) declared(name string) operand {
 	reference, suffix, copied := strings.Cut(name, "%")
-	null, err := logical.Catch(func() operand { return in.expr(in.expression("NULL::" + reference)) })
-	if !copied && err == nil {
-		return null
+	if reference == `pg_catalog."integer"` { // The parser gives this to the subject of a CASE.
+		reference = "pg_catalog.int4"
+	}
+	var null operand
+	if !copied {
+		if null = in.expr(in.expression("NULL::" + reference)); !null.typ.Composite || null.typ.Array {
+			return null
+		}
+		refuseIf(in.catalog.Type(qualified(strings.SplitN(null.typ.Name, ".", 2))) != nil, "a variable of the composite type "+name)
 	}
 	parts := names(in.expression(reference).GetColumnRef().GetFields())
 	var field string
@@ -55,7 +61,7 @@ func (in *interpreter) declared(name string) operand {
 // convert assigns to a variable like `to` as PL/pgSQL does: a row field by field, and other values
 // through text if there is no cast.
 func (in *interpreter) convert(o, to operand) operand {
-	switch _, err := builtin.Cast(o.typ, to.typ, builtin.Assignment); {
+	switch {
 	case to.typ == recordType && o.expr == logical.Null:
 		return to.as(logical.Null)
 	case to.typ == recordType && to.shape == nil:
@@ -71,7 +77,7 @@ func (in *interpreter) convert(o, to operand) operand {
 			return row
 		}
 		return row.as(logical.If(&plan.IsNull{Value: o.expr}, logical.Null, row.expr))
-	case err != nil:
+	case !in.converts(o, to.typ, builtin.Assignment):
 		return in.coerce(in.coerce(o, textType, builtin.Explicit), to.typ, builtin.Explicit)
 	default:
 		return in.coerce(o, to.typ, builtin.Assignment)

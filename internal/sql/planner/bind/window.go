@@ -9,6 +9,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -30,17 +31,18 @@ func (c *calls) windowCount() (count int) {
 	return count
 }
 
-func (s *scope) windowCall(name string, c *pg.FuncCall) operand {
+func (s *scope) windowCall(c *pg.FuncCall) operand {
 	if s.calls == nil || s.clause != "" {
 		fail(windowingError, "window functions are not allowed in %s", s.clause)
 	}
 	refuseIf(c.GetAggDistinct() || len(c.GetAggOrder()) > 0, "DISTINCT or ORDER BY in a window function's arguments")
 	before, set := s.calls.windowCount(), s.calls.set
-	def, args := s.windowDef(c.GetOver()), s.exprs(c.GetArgs())
+	chosen, args, returns := s.groupCall(c, resolve.Window, resolve.Aggregate)
+	def, name := s.windowDef(c.GetOver()), chosen.Name.Name
 	var f *builtin.Window
 	var total *builtin.Aggregate
 	switch filter := c.GetAggFilter(); {
-	case builtin.IsAggregate(name):
+	case chosen.kind == resolve.Aggregate:
 		aggregate, frame := s.aggregateFunc(name, args), frameOf(def)
 		f = aggregate.Over(frame, filter != nil)
 		if frame == builtin.DefaultFrame && filter == nil && !aggregate.Ordered {
@@ -72,7 +74,7 @@ func (s *scope) windowCall(name string, c *pg.FuncCall) operand {
 	if total != nil && len(by)+len(order) == 0 && len(w.Calls) > known {
 		w.Totals = append(w.Totals, total)
 	}
-	return result(v, f.Result, args...)
+	return s.returning(result(v, f.Result, args...), returns, args)
 }
 
 func (s *scope) windowOver(by []expr, order []logical.Sort) *logical.Window {

@@ -15,6 +15,8 @@ BEGIN
           WHERE c.oid = attcollation AND c.collprovider <> 'd'),
         'generated', (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
           WHERE attgenerated <> '' AND adrelid = relation AND adnum = attnum),
+        'bindings', (SELECT fanlight.bindings('pg_attrdef', oid, adbin) FROM pg_attrdef
+          WHERE attgenerated <> '' AND adrelid = relation AND adnum = attnum),
         'unsupported', (SELECT 'it is stored, and a function that it calls may have been replaced since' FROM pg_attrdef d
           WHERE attgenerated = 's' AND adrelid = relation AND adnum = attnum AND EXISTS (SELECT FROM pg_depend
             WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_proc'::regclass
@@ -64,12 +66,14 @@ SELECT c.oid, fanlight.describe_relation(c, t.missing) || jsonb_build_object(
       'command', CASE polcmd WHEN 'r' THEN 'SELECT' ELSE 'ALL' END,
       'restrictive', NOT polpermissive,
       'roles', ARRAY(SELECT CASE role WHEN 0 THEN 'public' ELSE pg_get_userbyid(role) END FROM unnest(polroles) role),
+      'bindings', fanlight.bindings('pg_policy', oid, polqual),
       'using', pg_get_expr(polqual, polrelid)) ORDER BY polname)
     FROM pg_policy WHERE polrelid = c.oid AND polcmd IN ('r', '*'))) AS description
 FROM fanlight.user_tables u JOIN pg_class c ON c.oid = u.id LEFT JOIN fanlight.tables t ON t.id = u.id;
 
 CREATE OR REPLACE VIEW fanlight.described_views AS
-SELECT c.oid, fanlight.describe_relation(c, NULL) || jsonb_build_object('query', rtrim(pg_get_viewdef(c.oid), ';'))
+SELECT c.oid, fanlight.describe_relation(c, NULL) || jsonb_build_object('query', rtrim(pg_get_viewdef(c.oid), ';'),
+    'bindings', (SELECT fanlight.bindings('pg_rewrite', oid, ev_action) FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '1'))
   || coalesce((SELECT jsonb_object_agg(option_name, option_value::boolean) FROM pg_options_to_table(c.reloptions)
                WHERE option_name IN ('security_invoker', 'security_barrier')), '{}') AS description
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace

@@ -10,14 +10,39 @@ BEGIN
     WHERE coalesce(mode, 'i') = ANY (modes));
 END $$;
 
--- An extension's functions are left out: the engine has its own for citext, and cannot run others.
+CREATE OR REPLACE FUNCTION fanlight.extension_of(class regclass, object oid) RETURNS name LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+    WHERE classid = class AND objid = object AND deptype = 'e');
+END $$;
+
+-- What the names in an object's stored expression were resolved to. PostgreSQL prints no operator for
+-- USING, NULLIF, IS DISTINCT FROM, a simple CASE or the later fields of rows, so those come from its tree.
+CREATE OR REPLACE FUNCTION fanlight.bindings(class regclass, object oid, tree text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (
+    SELECT jsonb_build_object('uses', jsonb_agg(id ORDER BY id), 'implies', jsonb_agg(id ORDER BY id) FILTER (
+      WHERE CASE WHEN is_operator THEN
+        tree ~ format('\{(DISTINCT|NULLIF)EXPR :opno %1$s |:opnos \(o[ 0-9]* %1$s\M|\{OPEXPR :opno %1$s [^}]*\{CASETESTEXPR', id)
+        OR EXISTS (
+          SELECT FROM (VALUES (':usingClause (', ' :rtindex '), (':testexpr {BOOLEXPR', ' :operName ')) bounds (opening, closing),
+            string_to_table(tree, opening) WITH ORDINALITY parts (part, n)
+          WHERE n > 1 AND strpos(split_part(part, closing, 1), format(':opno %s ', id)) > 0) END))
+    FROM (SELECT DISTINCT refobjid::bigint, refclassid = 'pg_operator'::regclass FROM pg_depend
+      WHERE classid = class AND objid = object AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)) used (id, is_operator));
+END $$;
+
+-- The application's functions, with their bodies.
 CREATE OR REPLACE VIEW fanlight.described_functions AS
 SELECT p.oid, jsonb_build_object(
   'schema', n.nspname,
   'name', p.proname,
+  'id', p.oid::bigint,
+  'bindings', CASE WHEN p.prosqlbody IS NOT NULL OR p.pronargdefaults > 0
+    THEN fanlight.bindings('pg_proc', p.oid, concat(p.prosqlbody, p.proargdefaults)) END,
   'owner', pg_get_userbyid(p.proowner),
   'grants', fanlight.grants(coalesce(p.proacl, acldefault('f', p.proowner)), NULL),
-  'args', fanlight.describe_arguments(p, '{i,b}'),
+  'args', fanlight.describe_arguments(p, '{i,b,v}'),
   'result', fanlight.type_of(CASE t.typtype WHEN 'c' THEN 'record'::regtype ELSE t.oid END, -1),
   'result_domain', fanlight.domain_of(t.oid),
   'result_row', (SELECT nspname || '.' || t.typname FROM pg_namespace WHERE oid = t.typnamespace AND t.typtype = 'c'),
@@ -40,23 +65,91 @@ FROM pg_proc p
 JOIN pg_namespace n ON n.oid = p.pronamespace
 JOIN pg_language l ON l.oid = p.prolang
 JOIN pg_type t ON t.oid = p.prorettype
-WHERE p.oid >= 16384 AND p.prokind = 'f' AND t.typname NOT IN ('trigger', 'event_trigger')
+WHERE p.oid >= 16384 AND p.prokind = 'f' AND t.oid NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
   AND fanlight.is_user_schema(n.nspname) AND NOT fanlight.in_extension('pg_proc', p.oid);
+
+-- Every other routine that can win a call, or whose privileges count. Extensions bring thousands, so this
+-- calls no function for each. A built-in function counts as replaced if its body is text, which only
+-- polymorphic ones need.
+CREATE OR REPLACE VIEW fanlight.described_signatures AS
+WITH types AS MATERIALIZED (
+  SELECT jsonb_object_agg(oid, name) AS names FROM fanlight.type_names
+  WHERE oid IN (SELECT unnest(proargtypes) FROM pg_proc WHERE oid >= 16384 OR proacl IS NOT NULL OR prolang NOT IN (12, 13)))
+SELECT p.oid, jsonb_build_object(
+  'schema', nspname,
+  'name', proname,
+  'id', p.oid::bigint,
+  'kind', CASE prokind WHEN 'f' THEN 'function' WHEN 'w' THEN 'window' WHEN 'p' THEN 'procedure'
+    ELSE (SELECT CASE aggkind WHEN 'n' THEN 'aggregate' ELSE 'ordered-set' END FROM pg_aggregate WHERE aggfnoid = p.oid) END,
+  'args', ARRAY(SELECT names ->> type::text FROM unnest(proargtypes) type),
+  'labels', CASE WHEN proargnames IS NOT NULL THEN
+    ARRAY(SELECT label FROM unnest(proargnames, proargmodes) a (label, mode) WHERE coalesce(mode, 'i') IN ('i', 'b', 'v')) END,
+  'defaults', nullif(pronargdefaults, 0),
+  'variadic', nullif(provariadic <> 0, false),
+  'origin', CASE WHEN p.oid < 16384 AND NOT replaced THEN 'pg_catalog' ELSE extname END,
+  'restricted', nullif(restricted, false),
+  'grants', CASE WHEN restricted THEN fanlight.grants(proacl, NULL) END) AS description
+FROM types, pg_proc p
+JOIN pg_namespace n ON n.oid = pronamespace
+LEFT JOIN pg_depend d ON classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'
+LEFT JOIN pg_extension e ON e.oid = refobjid,
+LATERAL (SELECT
+  proacl IS NOT NULL AND NOT EXISTS (SELECT FROM aclexplode(proacl) WHERE grantee = 0) AS restricted,
+  prolang NOT IN (12, 13) AND prosqlbody IS NULL AND NOT proargtypes::oid[] && '{anyelement,anynonarray,anyarray}'::regtype[]::oid[] AS replaced) f
+WHERE CASE WHEN p.oid < 16384 THEN nspname = 'pg_catalog' AND (restricted OR replaced)
+  WHEN fanlight.is_user_schema(nspname)
+  THEN extname IS NOT NULL OR prokind <> 'f' OR prorettype IN ('trigger'::regtype, 'event_trigger'::regtype)
+  ELSE nspname IN ('pg_catalog', 'information_schema') END;
+
+-- The schemas that lasting objects of the application's or an extension's can be in.
+CREATE OR REPLACE VIEW fanlight.named_schemas AS
+SELECT oid, nspname, fanlight.is_user_schema(nspname) AS is_users FROM pg_namespace
+WHERE fanlight.is_user_schema(nspname) OR nspname IN ('pg_catalog', 'information_schema');
 
 CREATE OR REPLACE FUNCTION fanlight.described_names() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN jsonb_build_object(
     'functions', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_functions),
+    'signatures', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_signatures),
+    'release', current_setting('server_version_num')::int / 10000,
     'citext_schema', (SELECT nspname FROM pg_extension JOIN pg_namespace n ON n.oid = extnamespace WHERE extname = 'citext'),
     'operators', (
-      SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', oprname,
-        'left', CASE WHEN oprleft <> 0 THEN fanlight.type_of(oprleft, -1) END, 'right', fanlight.type_of(oprright, -1)) ORDER BY o.oid)
-      FROM pg_operator o JOIN pg_namespace n ON n.oid = oprnamespace
-      WHERE o.oid >= 16384 AND oprright <> 0 AND NOT fanlight.in_extension('pg_operator', o.oid)),
+      SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', oprname, 'id', o.oid::bigint,
+        'left', CASE WHEN oprleft <> 0 THEN fanlight.type_of(oprleft, -1) END, 'left_domain', fanlight.domain_of(oprleft),
+        'right', fanlight.type_of(oprright, -1), 'right_domain', fanlight.domain_of(oprright),
+        'calls', (SELECT jsonb_build_object('schema', nspname, 'name', proname, 'id', p.oid::bigint)
+          FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE p.oid = oprcode),
+        'origin', fanlight.extension_of('pg_operator', o.oid)) ORDER BY o.oid)
+      FROM pg_operator o JOIN fanlight.named_schemas n ON n.oid = oprnamespace WHERE o.oid >= 16384 AND oprright <> 0),
+    -- PostgreSQL ignores a cast from or to a domain.
     'casts', (
-      SELECT jsonb_agg(jsonb_build_object('from', fanlight.type_of(castsource, -1), 'to', fanlight.type_of(casttarget, -1)) ORDER BY oid)
-      FROM pg_cast c WHERE oid >= 16384 AND castmethod = 'f' AND NOT fanlight.in_extension('pg_cast', oid)
-        AND NOT EXISTS (SELECT FROM pg_type WHERE oid IN (castsource, casttarget) AND typtype IN ('d', 'm'))),
+      SELECT jsonb_agg(jsonb_build_object('name', (SELECT name FROM fanlight.type_names WHERE oid = castsource),
+        'to', fanlight.type_of(casttarget, -1), 'context', castcontext, 'method', castmethod) ORDER BY oid)
+      FROM pg_cast WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_type WHERE oid IN (castsource, casttarget)
+        AND (typtype = 'd' OR typname = 'citext' AND fanlight.extension_of('pg_cast', pg_cast.oid) = 'citext'
+          OR typnamespace NOT IN (SELECT oid FROM fanlight.named_schemas)))),
+    'types', (
+      SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', typname, 'kind', typtype, 'category', typcategory,
+        'preferred', nullif(typispreferred, false), 'over', CASE WHEN typtype IN ('d', 'r', 'm') THEN (
+          SELECT name FROM fanlight.type_names WHERE oid = coalesce(nullif(typbasetype, 0),
+            (SELECT CASE typtype WHEN 'r' THEN rngsubtype ELSE rngtypid END FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)))) END
+      ) ORDER BY t.oid)
+      FROM pg_type t JOIN fanlight.named_schemas n ON n.oid = typnamespace LEFT JOIN pg_class c ON c.oid = typrelid
+      WHERE t.oid >= 16384 AND typarray <> 0 AND (NOT is_users OR typtype IN ('b', 'r', 'm') OR relkind = 'c'
+        OR relkind = 'v' AND fanlight.in_extension('pg_class', c.oid))),
+    -- An index is listed only if it has the name of something that can be read.
+    'relations', (
+      SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', relname, 'kind', CASE
+        WHEN relkind = 'S' THEN 'sequence' WHEN relkind = 'c' THEN 'composite type' WHEN relkind IN ('i', 'I') THEN 'index'
+        WHEN is_users THEN 'extension''s view' ELSE 'system relation' END) ORDER BY c.oid)
+      FROM pg_class c JOIN fanlight.named_schemas n ON n.oid = relnamespace
+      WHERE c.oid >= 16384 AND CASE
+        WHEN relkind IN ('i', 'I') THEN relname IN (SELECT relname FROM pg_class WHERE relkind IN ('r', 'p', 'v') AND relpersistence <> 't')
+        ELSE NOT is_users OR relkind IN ('S', 'c') OR relkind = 'v' AND fanlight.in_extension('pg_class', c.oid) END),
+    'orders', (
+      SELECT jsonb_agg(jsonb_build_object('name', (SELECT name FROM fanlight.type_names WHERE oid = opcintype), 'class', opcname) ORDER BY c.oid)
+      FROM pg_opclass c JOIN pg_am m ON m.oid = opcmethod
+      WHERE c.oid >= 16384 AND opcdefault AND amname IN ('btree', 'hash') AND opcname <> 'citext_ops'),
     'schemas', (
       SELECT jsonb_agg(jsonb_build_object('name', nspname, 'owner', pg_get_userbyid(nspowner),
         'grants', fanlight.grants(coalesce(nspacl, acldefault('n', nspowner)), 'USAGE')) ORDER BY oid)
@@ -70,7 +163,8 @@ BEGIN
         'over', fanlight.domain_of(typbasetype), 'not_null', typnotnull,
         'collation', (SELECT fanlight.describe_collation(to_jsonb(c)) FROM pg_collation c
           WHERE c.oid = typcollation AND c.collprovider <> 'd'),
-        'checks', (SELECT jsonb_agg(jsonb_build_object('name', conname, 'expr', pg_get_expr(conbin, 0)) ORDER BY conname)
+        'checks', (SELECT jsonb_agg(jsonb_build_object('name', conname, 'expr', pg_get_expr(conbin, 0),
+                     'bindings', fanlight.bindings('pg_constraint', oid, conbin)) ORDER BY conname)
                    FROM pg_constraint WHERE contypid = t.oid AND contype = 'c')) ORDER BY t.oid)
       FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
       WHERE typtype = 'd' AND (fanlight.is_user_schema(nspname) OR nspname = 'information_schema'))

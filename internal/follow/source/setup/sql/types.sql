@@ -24,6 +24,26 @@ CREATE OR REPLACE FUNCTION fanlight.describe_collation(source jsonb) RETURNS jso
     'locale', coalesce(source ->> 'colllocale', source ->> 'colliculocale', source ->> 'collcollate',
       source ->> 'datlocale', source ->> 'daticulocale', source ->> 'datcollate'));
 
+-- Whether the text of a type's values has the names of objects in it, as that of regclass has.
+CREATE OR REPLACE FUNCTION fanlight.holds_names(type_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (
+    WITH RECURSIVE parts (id) AS (
+      SELECT type_id
+      UNION
+      SELECT part.id FROM parts JOIN pg_type t ON t.oid = parts.id, LATERAL (
+        VALUES (t.typelem), (t.typbasetype)
+        UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+        UNION ALL SELECT rngsubtype FROM pg_range WHERE t.typtype IN ('r', 'm') AND t.oid IN (rngtypid, rngmultitypid)) part (id))
+    SELECT bool_or((SELECT oid < 16384 AND typname ~ '^(reg|aclitem)' FROM pg_type WHERE oid = id)) FROM parts);
+END $$;
+
+-- Each type under the name that tells overloads apart. See Type in internal/sql/resolve.
+CREATE OR REPLACE VIEW fanlight.type_names AS
+SELECT t.oid, CASE WHEN nspname = 'pg_catalog' OR (coalesce(e.typname, t.typname), coalesce(e.typtype, t.typtype)) = ('citext', 'b')
+    THEN '' ELSE nspname || '.' END || coalesce(e.typname || '[]', t.typname) AS name
+FROM pg_type t JOIN pg_namespace n ON n.oid = t.typnamespace LEFT JOIN pg_type e ON e.oid = t.typelem AND e.typarray = t.oid;
+
 -- A type as the catalog document has it. A domain is its base type.
 CREATE OR REPLACE FUNCTION fanlight.type_of(type_id oid, typmod int) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -47,7 +67,7 @@ BEGIN
     END IF;
   END IF;
   RETURN jsonb_build_object('base', 'opaque', 'name', t.nspname || '.' || t.typname,
-    'composite', nullif(t.typtype = 'c', false),
+    'composite', nullif(t.typtype = 'c', false), 'naming', nullif(fanlight.holds_names(type_id), false),
     'structured', nullif(t.typtype = 'c' OR t.typsubscript = 'array_subscript_handler'::regproc
       OR EXISTS (SELECT FROM pg_cast WHERE castsource = type_id AND casttarget = 'json'::regtype), false));
 END $$;

@@ -26,18 +26,18 @@ CREATE TABLE tags (name varchar(10)); INSERT INTO tags VALUES ('Ann')
 CREATE FUNCTION upper(varchar) RETURNS text LANGUAGE sql AS $$ SELECT 'mine' $$; CREATE FUNCTION lower(text) RETURNS text LANGUAGE sql AS $$ SELECT 'mine' $$
 ? SELECT upper(name), upper(name::text), upper('x'), lower(name), lower(name::text), public.lower(name) FROM tags
 CREATE FUNCTION alike(varchar, varchar) RETURNS boolean LANGUAGE sql AS $$ SELECT $1::text ILIKE $2::text $$; CREATE OPERATOR = (FUNCTION = alike, LEFTARG = varchar, RIGHTARG = varchar)
-! operator public.= ? SELECT name = 'ann' FROM tags
-! operator public.= ? SELECT name IN ('ann', 'x') FROM tags
+? SELECT name = 'ann' FROM tags
+? SELECT name IN ('ann', 'x') FROM tags
 ? SELECT name::text = 'ann', 1 = 1 FROM tags
 CREATE FUNCTION never(int, int) RETURNS boolean LANGUAGE sql RETURN false; CREATE OPERATOR app.< (FUNCTION = never, LEFTARG = int, RIGHTARG = int)
 ALTER TABLE tags ENABLE ROW LEVEL SECURITY; CREATE POLICY odd ON tags USING (1 OPERATOR(app.<) 2)
-! operator app.< ? SELECT * FROM tags
+? SELECT * FROM tags
 ? SELECT 1 < 2
 CREATE TYPE level AS ENUM ('low'); CREATE FUNCTION caption(level) RETURNS text LANGUAGE sql RETURN 'Low'; CREATE CAST (level AS text) WITH FUNCTION caption(level)
 ! cast ? SELECT 'low'::level::text
 CREATE CAST (varchar AS level) WITH INOUT AS IMPLICIT
 ? SELECT 'low'::varchar::level
 CREATE FUNCTION concat(VARIADIC text[]) RETURNS text LANGUAGE sql RETURN 'mine'
-! variadic function concat ? SELECT public.concat('a', 'b')
-! variadic function concat ? SELECT concat('a'::text, 'b'::text)
+? SELECT public.concat('a', 'b')
+? SELECT concat('a'::text, 'b'::text)
 ? SELECT pg_catalog.concat('a', 'b')
