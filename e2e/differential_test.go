@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -11,17 +10,15 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/lab/local"
-	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
+	"github.com/fanlight/fanlight/internal/lab/sqltest"
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 0, "the first schema of the differential test")
-	seeds     = flag.Uint64("seeds", 4, "the number of its schemas")
+	firstSeed = flag.Uint64("seed", 0, "the first schema of the differential tests")
+	seeds     = flag.Uint64("seeds", 4, "the number of their schemas")
 	steps     = flag.Int("steps", 120, "the transactions or migrations on each")
 )
 
@@ -34,40 +31,69 @@ const (
 )
 
 // Every result that a client holds, live or replayed, is PostgreSQL's answer for that user after
-// that transaction, and no change of the answer is skipped.
+// that transaction, and no change of the answer is skipped but by a reset after a migration.
 func TestLiveResultsAgainstPostgreSQL(t *testing.T) {
-	server := pgtest.Start(t, "jit=off", "max_connections=1000")
-	var counts trialCounts
+	counts := newTrialCounts(t)
 	t.Cleanup(func() {
-		t.Logf("%d steps and %d comparisons, of which %d had rows and %d were changes; %d resumes; %d queries, of which %d were refused",
-			counts.steps.Load(), counts.comparisons.Load(), counts.nonEmpty.Load(), counts.changes.Load(),
-			counts.resumes.Load(), counts.queries.Load(), counts.refused.Load())
-		if counts.refused.Load()*100 > counts.queries.Load() {
+		if int64(counts.refusals.Total())*100 > counts.queries.Load() {
 			t.Error("more than a hundredth of the queries were refused")
 		}
 	})
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		tr := &trial{t: t, gen: sqlgen.New(seed), judge: sqltest.NewJudge(t), counts: counts}
+		tr.mayRefuse = func(sqltest.Answer) bool { return true }
+		tr.explain = func(sqlgen.Query) string { return tr.judge.Script() }
+		tr.commit = func(statements ...string) { check(t, tr.judge.Commit(statements...)) }
+		tr.run(seed)
+	})
+}
+
+func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			trial := startTrial(t, server.NewDatabase(t), seed, &counts)
-			for step := 1; step <= *steps; step++ {
-				trial.step(step)
-			}
+			test(t, seed)
 		})
 	}
 }
 
-type trialCounts struct{ steps, comparisons, nonEmpty, changes, resumes, queries, refused atomic.Int64 }
+type trialCounts struct {
+	steps, comparisons, nonEmpty, failed, changes, resets, resumes, queries, differences atomic.Int64
+	refusals                                                                             sqltest.Tally
+}
+
+func newTrialCounts(t *testing.T) *trialCounts {
+	c := &trialCounts{}
+	t.Cleanup(func() {
+		t.Logf("%d steps and %d comparisons, of which %d had rows, %d were errors and %d were changes; %d resets; %d resumes; %d queries, of which %d differed and %d were refused:%s",
+			c.steps.Load(), c.comparisons.Load(), c.nonEmpty.Load(), c.failed.Load(), c.changes.Load(), c.resets.Load(),
+			c.resumes.Load(), c.queries.Load(), c.differences.Load(), c.refusals.Total(), &c.refusals)
+	})
+	return c
+}
+
+type generator interface {
+	Schema() []string
+	User() sqlgen.User
+	Query() sqlgen.Query
+	Family() []sqlgen.Query
+	Transaction() []string
+	Migration() []string
+}
 
 // trial is one generated schema on PostgreSQL, with a cluster and a few subscribers.
 type trial struct {
-	t      *testing.T
-	gen    *sqlgen.Generator
-	rand   *rand.Rand
-	db     *pgconn.PgConn
-	users  []*trialUser
-	counts *trialCounts
-	script []string
+	t         *testing.T
+	gen       generator
+	judge     *sqltest.Judge
+	counts    *trialCounts
+	commit    func(statements ...string)
+	mayRefuse func(want sqltest.Answer) bool
+	// explain gives what it takes to repeat a query.
+	explain func(sqlgen.Query) string
+
+	rand  *rand.Rand
+	users []*trialUser
 	// at includes the last step, and nothing of the next.
 	at client.Position
 }
@@ -78,20 +104,18 @@ type trialUser struct {
 	queries []*trialQuery
 	// away is the number of steps for which the client stays offline.
 	away int
+	// migrated is set if there was a migration since the last comparison.
+	migrated bool
 }
 
-type trialQuery struct {
-	watcher
-	// answers has each different answer of PostgreSQL since the last comparison, and the one before.
-	answers []string
-	failed  bool
-}
-
-func startTrial(t *testing.T, db string, seed uint64, counts *trialCounts) *trial {
-	tr := &trial{t: t, gen: sqlgen.New(seed), rand: rand.New(rand.NewPCG(seed, 1)), db: pgtest.Connect(t, db).PgConn(), counts: counts}
-	tr.exec("CREATE TABLE ticks (n int)")
-	tr.write(tr.gen.Schema())
-	cluster := startDatabase(t, local.Config{Nodes: 2, DB: db})
+func (tr *trial) run(seed uint64) {
+	t := tr.t
+	tr.rand = rand.New(rand.NewPCG(seed, 1))
+	tr.judge.Exec("CREATE TABLE ticks (n int); GRANT SELECT ON ticks TO anon")
+	for _, sql := range tr.gen.Schema() {
+		tr.commit(sql)
+	}
+	cluster := startDatabase(t, local.Config{Nodes: 2, DB: tr.judge.URL()})
 	startNodes(t, cluster)
 	for i := range trialUsers {
 		u, urls := &trialUser{User: tr.gen.User()}, cluster.URLs()
@@ -100,40 +124,35 @@ func startTrial(t *testing.T, db string, seed uint64, counts *trialCounts) *tria
 		if i%2 == 1 {
 			slices.Reverse(urls)
 		}
-		u.client = connect(t, client.Config{URLs: urls, Token: sign(t, cluster.JWTSecret, claims), OnEvent: recordDeliveries})
+		u.client = connect(t, client.Config{URLs: urls, Token: sign(t, cluster.JWTSecret, claims), OnEvent: recordHistory})
 		tr.users = append(tr.users, u)
 	}
-	return tr
-}
-
-func (tr *trial) exec(sql string) []*pgconn.Result {
-	results, err := tr.db.Exec(tr.t.Context(), sql).ReadAll()
-	if err != nil {
-		tr.t.Fatalf("PostgreSQL: %v, in:\n%s", err, sql)
+	for step := 1; step <= *steps && !t.Failed(); step++ {
+		tr.step(step)
 	}
-	return results
 }
 
-// write commits a transaction. The log's position counts the server's other databases too, so a
-// second commit carries the clients past it sooner than the next heartbeat would.
+// write commits a transaction. A second commit carries the clients past it sooner than the next
+// heartbeat would.
 func (tr *trial) write(statements []string) {
-	tr.script = append(tr.script, "BEGIN; "+strings.Join(statements, ";\n")+"; COMMIT;")
-	results := tr.exec(tr.script[len(tr.script)-1] + "INSERT INTO ticks VALUES (1) RETURNING pg_current_wal_lsn() + 1")
+	tr.commit(statements...)
 	var err error
-	tr.at, err = client.ParsePosition(string(results[len(results)-1].Rows[0][0]))
+	tr.at, err = client.ParsePosition(string(tr.judge.Exec("INSERT INTO ticks VALUES (1) RETURNING pg_current_wal_lsn() + 1")[0].Rows[0][0]))
 	check(tr.t, err)
 }
 
 func (tr *trial) step(n int) {
-	if tr.counts.steps.Add(1); n%stepsPerMigration == 0 {
+	migrates := n%stepsPerMigration == 0
+	if tr.counts.steps.Add(1); migrates {
 		tr.write(tr.gen.Migration())
+		tr.judge.Reconnect()
 	} else {
 		tr.write(tr.gen.Transaction())
 	}
 	for _, u := range tr.users {
-		tr.exec(fmt.Sprintf("SET ROLE %s; SELECT set_config('request.jwt.claims', '%s', false)", u.Role, u.Claims))
+		u.migrated = u.migrated || migrates
 		for _, q := range u.queries {
-			tr.ask(q)
+			tr.ask(u, q)
 		}
 		if u.away == 1 || u.away > 0 && n == *steps {
 			u.away = 1
@@ -141,72 +160,59 @@ func (tr *trial) step(n int) {
 			tr.counts.resumes.Add(1)
 		}
 		if u.away = max(u.away-1, 0); u.away == 0 {
-			tr.compare(u)
+			for _, q := range u.queries {
+				tr.compare(u, q)
+			}
+			u.migrated = false
 			tr.vary(u)
 		}
 	}
-	tr.exec("RESET ROLE")
 }
 
-// ask adds PostgreSQL's answer to those that a subscription is to get, which an error ends.
-func (tr *trial) ask(q *trialQuery) {
-	if q.failed {
-		return
+// ask adds PostgreSQL's answer to those that a subscription is to get.
+func (tr *trial) ask(u *trialUser, q *trialQuery) {
+	a := tr.judge.Ask(u.User, q.generated)
+	if len(a.Rows) > maxResultRows {
+		a = sqltest.Answer{Code: "54000"}
 	}
-	params := make([][]byte, len(q.query.Params))
-	for i, param := range q.query.Params {
-		params[i] = []byte(param.Text)
-	}
-	result := tr.db.ExecParams(tr.t.Context(), q.query.SQL, params, nil, nil, nil).Read()
-	rows := make([]client.Row, len(result.Rows))
-	for i, cells := range result.Rows {
-		for _, cell := range cells {
-			rows[i] = append(rows[i], client.Cell{Text: string(cell), Null: cell == nil})
-		}
-	}
-	answer := q.outcome(rows, "")
-	if failure, ok := errors.AsType[*pgconn.PgError](result.Err); ok {
-		answer, q.failed = q.outcome(nil, failure.Code), true
-	} else if check(tr.t, result.Err); len(rows) > maxResultRows {
-		answer, q.failed = q.outcome(nil, "54000"), true
-	}
-	if tr.counts.comparisons.Add(1); len(rows) > 0 {
+	right := rightAnswer{text: a.Text(q.generated.Ordered), message: a.Message, mayRefuse: tr.mayRefuse(a)}
+	if tr.counts.comparisons.Add(1); a.Code != "" {
+		right.codes = tr.judge.RowErrors(u.User, q.generated)
+		tr.counts.failed.Add(1)
+	} else if len(a.Rows) > 0 {
 		tr.counts.nonEmpty.Add(1)
 	}
-	q.answers = slices.Compact(append(q.answers, answer))
+	if len(q.answers) > 0 && q.answers[len(q.answers)-1].text != right.text {
+		tr.counts.changes.Add(1)
+	}
+	q.answers = append(q.answers, right)
 }
 
-// compare checks that each subscription went through the same results as PostgreSQL's answers.
-// Equal neighbours count as one, since a result without ORDER BY may change its order alone.
-func (tr *trial) compare(u *trialUser) {
-	check(tr.t, u.client.WaitFor(bounded(tr.t), tr.at))
-	for _, q := range u.queries {
-		q.mutex.Lock()
-		delivered := slices.Compact(slices.Clone(q.delivered))
-		q.delivered = slices.Clone(delivered[max(len(delivered)-1, 0):])
-		q.mutex.Unlock()
-		failure, _ := errors.AsType[*client.Error](q.subscription.Result().Err)
-		if failure != nil && (failure.Code == "0A000" || failure.Code == "54001") {
-			tr.counts.refused.Add(1)
-			tr.t.Logf("refused: %v", failure)
-			last := len(delivered) - 1
-			delivered, q.answers, q.failed = delivered[:last], q.answers[:min(last, len(q.answers))], true
-		}
-		if !slices.Equal(delivered, q.answers) {
-			tr.t.Fatalf("%s\nwith %v, as %s, ending in %v\ndelivered:\n%s\nPostgreSQL:\n%s\nafter:\n%s", q.query.SQL, q.query.Params, u.Claims, failure,
-				strings.Join(delivered, "\n"), strings.Join(q.answers, "\n"), strings.Join(tr.script, "\n"))
-		}
-		if len(q.answers) > 1 {
-			tr.counts.changes.Add(int64(len(q.answers) - 1))
-			q.answers = q.answers[len(q.answers)-1:]
+// compare checks that a subscription went through the same results as PostgreSQL's answers.
+func (tr *trial) compare(u *trialUser, q *trialQuery) {
+	got := q.take(tr.t, tr.at)
+	if last := got[len(got)-1]; last.Code != "" {
+		if q.ended = true; last.refused() {
+			tr.counts.refusals.Add(last.Message)
 		}
 	}
+	for _, d := range got {
+		if d.reset != "" {
+			tr.counts.resets.Add(1)
+		}
+	}
+	if !follows(got, q.answers, u.migrated) {
+		tr.counts.differences.Add(1)
+		tr.t.Errorf("%s-- as %s with %v, after a migration: %t\n%s;\nFanlight:   %s\nPostgreSQL: %s", tr.explain(q.generated), u.Claims, q.query.Params, u.migrated,
+			q.query.SQL, strings.Join(texts(got), "\n            "), strings.Join(slices.Compact(texts(q.answers)), "\n            "))
+	}
+	q.answers = q.answers[len(q.answers)-1:]
 }
 
 // vary replaces some of a user's queries, and now and then takes the client offline.
 func (tr *trial) vary(u *trialUser) {
 	u.queries = slices.DeleteFunc(u.queries, func(q *trialQuery) bool {
-		if !q.failed && tr.rand.IntN(40) > 0 {
+		if !q.ended && tr.rand.IntN(40) > 0 {
 			return false
 		}
 		q.subscription.Close()
@@ -228,18 +234,15 @@ func (tr *trial) vary(u *trialUser) {
 }
 
 func (tr *trial) subscribe(u *trialUser, generated sqlgen.Query) {
-	q := &trialQuery{}
-	q.ordered, q.query = generated.Ordered, client.Query{SQL: generated.SQL, After: tr.at, Tag: &q.watcher}
+	q := &trialQuery{generated: generated}
+	q.client, q.query = u.client, client.Query{SQL: generated.SQL, After: tr.at, Tag: q}
 	for _, param := range generated.Params {
 		q.query.Params = append(q.query.Params, client.Text(*param))
 	}
-	tr.script = append(tr.script, fmt.Sprintf("-- %s subscribes with %v to %s", u.Claims, q.query.Params, generated.SQL))
+	tr.judge.Note(fmt.Sprintf("%s subscribes with %v to %s", u.Claims, q.query.Params, generated.SQL))
 	tr.counts.queries.Add(1)
 	q.subscription = u.client.Subscribe(q.query)
-	tr.ask(q)
-	// An error shows in the next comparison.
-	ctx := bounded(tr.t)
-	_, _ = q.subscription.Wait(ctx)
-	check(tr.t, ctx.Err())
+	tr.ask(u, q)
+	tr.compare(u, q)
 	u.queries = append(u.queries, q)
 }

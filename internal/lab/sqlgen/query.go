@@ -12,6 +12,9 @@ type Query struct {
 	Params []*string
 	// Ordered is set if SQL fixes the order of the rows.
 	Ordered bool
+	// ByRow is the same query over each row of its table alone, if rows can fail. SQL leaves open
+	// which row's error comes first.
+	ByRow []string
 }
 
 // query is a Query in the making.

@@ -4,14 +4,10 @@ import (
 	"flag"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
-	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -25,7 +21,6 @@ var (
 
 // The planner, the executor, the store and the stand-in's writes answer as PostgreSQL does.
 func TestAgainstPostgreSQL(t *testing.T) {
-	server := pgtest.Start(t, "jit=off")
 	var counts counts
 	t.Cleanup(func() {
 		t.Logf("%d steps and %d queries, of which %d had rows and %d were refused",
@@ -38,7 +33,7 @@ func TestAgainstPostgreSQL(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			g := sqlgen.New(seed)
-			p := pair{t: t, ours: Open(t), theirs: pgtest.Connect(t, server.NewDatabase(t)).PgConn(), counts: &counts}
+			p := pair{t: t, ours: Open(t), theirs: NewJudge(t), counts: &counts}
 			p.write(g.Schema())
 			for step := 0; step < *steps && !t.Failed(); step++ {
 				if counts.steps.Add(1); step%8 == 7 {
@@ -62,81 +57,37 @@ type counts struct{ steps, queries, nonEmpty, refused atomic.Int64 }
 type pair struct {
 	t      *testing.T
 	ours   *DB
-	theirs *pgconn.PgConn
+	theirs *Judge
 	counts *counts
-	script []string
 }
 
 func (p *pair) write(statements []string) {
-	p.script = append(p.script, statements...)
-	p.tell(strings.Join(statements, ";\n"))
+	if err := p.theirs.Commit(statements...); err != nil {
+		p.t.Fatalf("PostgreSQL: %v, in:\n%s", err, strings.Join(statements, ";\n"))
+	}
 	p.ours.Exec(statements...)
 }
 
-func (p *pair) tell(script string) {
-	if _, err := p.theirs.Exec(p.t.Context(), script).ReadAll(); err != nil {
-		p.t.Fatalf("PostgreSQL: %v, in:\n%s", err, script)
-	}
-}
-
 func (p *pair) compare(user sqlgen.User, queries []sqlgen.Query) {
-	become := fmt.Sprintf("SET ROLE %s; SELECT set_config('request.jwt.claims', '%s', false)", user.Role, user.Claims)
-	p.tell(become)
-	defer p.tell("RESET ROLE")
 	for _, q := range queries {
 		p.counts.queries.Add(1)
-		want := p.ask(q)
-		got, err := p.ours.Query(user.Role, user.Claims, q.SQL, q.Params...)
+		want := p.theirs.Ask(user, q)
+		got, err := query(p.t.Context(), p.ours.Store, user, q)
 		if err != nil && slices.Contains([]sqlerr.Code{sqlerr.FeatureNotSupported, logical.TooComplex}, sqlerr.From(err).Code) {
 			p.counts.refused.Add(1)
 			p.t.Logf("refused: %v", err)
 			continue
 		}
-		if len(want) > 0 {
+		if len(want.Rows) > 0 {
 			p.counts.nonEmpty.Add(1)
 		}
-		if got, want := format(got, q.Ordered), format(want, q.Ordered); err != nil || got != want {
-			p.t.Errorf("differs (error: %v)\nquery: %s\nparams: %s\ngot:\n%s\nwant:\n%s\nafter:\n%s;\n%s;",
-				err, q.SQL, format([][]*string{q.Params}, true), got, want, strings.Join(p.script, ";\n"), become)
+		if err != nil || got.Text(q.Ordered) != want.Text(q.Ordered) {
+			p.t.Errorf("%s-- as %s with %s\n%s;\nFanlight:   %s %v\nPostgreSQL: %s %s", p.theirs.Script(), user.Claims, parameters(q), q.SQL,
+				got.Text(q.Ordered), err, want.Text(q.Ordered), want.Message)
 		}
 	}
 }
 
-func (p *pair) ask(q sqlgen.Query) [][]*string {
-	params := make([][]byte, len(q.Params))
-	for i, param := range q.Params {
-		params[i] = []byte(*param)
-	}
-	var rows [][]*string
-	result := p.theirs.ExecParams(p.t.Context(), q.SQL, params, nil, nil, nil)
-	for result.NextRow() {
-		row := make([]*string, len(result.Values()))
-		for i, cell := range result.Values() {
-			if cell != nil {
-				row[i] = new(string(cell))
-			}
-		}
-		rows = append(rows, row)
-	}
-	if _, err := result.Close(); err != nil {
-		p.t.Fatalf("PostgreSQL: %v, in:\n%s", err, q.SQL)
-	}
-	return rows
-}
-
-func format(rows [][]*string, ordered bool) string {
-	lines := make([]string, len(rows))
-	for i, row := range rows {
-		for _, cell := range row {
-			if cell == nil {
-				lines[i] += " NULL"
-			} else {
-				lines[i] += " " + strconv.Quote(*cell)
-			}
-		}
-	}
-	if !ordered {
-		slices.Sort(lines)
-	}
-	return strings.Join(lines, "\n")
+func parameters(q sqlgen.Query) string {
+	return fmt.Sprintf("%q", logical.Each(q.Params, func(param *string) string { return *param }))
 }

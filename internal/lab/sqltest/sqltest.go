@@ -3,6 +3,7 @@
 package sqltest
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/lab/primary"
+	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/exec"
 	"github.com/fanlight/fanlight/internal/sql/planner"
@@ -81,29 +83,38 @@ func (db *DB) Catalog() *catalog.Catalog {
 // Query plans a live query for a user, and gives its current result in PostgreSQL's text output,
 // with nil for NULL.
 func (db *DB) Query(role, claims, sql string, params ...*string) ([][]*string, error) {
-	pin := db.Store.PinHead()
+	a, err := query(db.t.Context(), db.Store, sqlgen.User{Role: role, Claims: claims}, sqlgen.Query{SQL: sql, Params: params})
+	return a.Rows, err
+}
+
+// query answers with the planner and the plain executor.
+func query(ctx context.Context, tables *store.Store, user sqlgen.User, asked sqlgen.Query) (a Answer, err error) {
+	pin := tables.PinHead()
 	defer pin.Release()
-	q, err := planner.Live(pin.Snapshot().Catalog(), role, sql)
+	q, err := planner.Live(pin.Snapshot().Catalog(), user.Role, asked.SQL)
 	if err != nil {
-		return nil, err
+		return a, err
 	}
-	session, err := q.Subscriber(params, role, claims, value.TimestampTZ(time.UnixMicro(db.Store.NowMicros())))
+	session, err := q.Subscriber(asked.Params, user.Role, user.Claims, value.TimestampTZ(time.UnixMicro(tables.NowMicros())))
 	if err != nil {
-		return nil, err
+		return a, err
 	}
 	args, err := q.Arguments(session)
 	if err != nil {
-		return nil, err
+		return a, err
 	}
-	rows, err := exec.Query(db.t.Context(), pin.Snapshot(), q, args, session)
-	texts := make([][]*string, len(rows))
+	for _, c := range q.Columns {
+		a.Columns = append(a.Columns, c.Name+" "+c.Type.String())
+	}
+	rows, err := exec.Query(ctx, pin.Snapshot(), q, args, session)
+	a.Rows = make([][]*string, len(rows))
 	for i, row := range rows {
-		texts[i] = make([]*string, len(q.Output))
+		a.Rows[i] = make([]*string, len(q.Output))
 		for j, column := range q.Output {
 			if v := row.Value(column); !v.IsNull() {
-				texts[i][j] = new(v.String())
+				a.Rows[i][j] = new(v.String())
 			}
 		}
 	}
-	return texts, err
+	return a, err
 }
