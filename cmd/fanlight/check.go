@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/serve/check"
 )
 
@@ -17,7 +16,8 @@ type checkCommand struct {
 	Roles    []string `default:"anon,authenticated" placeholder:"ROLE" help:"Further roles to check the policies for: those that nodes allow (${default})."`
 	Policies bool     `default:"true" negatable:"" help:"Check every policy for reading, also those that none of the queries meets."`
 	JSON     bool     `name:"json" help:"Print one JSON object."`
-	Queries  []string `arg:"" optional:"" sep:"none" help:"Files of queries, directories of .sql files, - for stdin, or the SQL itself."`
+	settingFlags
+	Queries []string `arg:"" optional:"" sep:"none" help:"Files of queries, directories of .sql files, - for stdin, or the SQL itself."`
 }
 
 func (*checkCommand) Help() string {
@@ -39,7 +39,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cat, err := setup.Describe(ctx, c.DB)
+	cat, err := c.describe(ctx, c.DB)
 	if err != nil {
 		return err
 	}

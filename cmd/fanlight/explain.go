@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/serve/auth"
 	"github.com/fanlight/fanlight/internal/serve/check"
 	"github.com/fanlight/fanlight/internal/serve/node"
@@ -20,6 +19,7 @@ type explainCommand struct {
 	DB    string `name:"db" placeholder:"URL" help:"Without --admin, work from this database's schema alone, with any login. It need not be set up, and is not changed."`
 	Token string `placeholder:"JWT" help:"The user's token. With --db it is not verified, and the flags below add to its claims."`
 	claimFlags
+	settingFlags
 	Param literalValues `placeholder:"VALUE" help:"The value of $1, then of $2, and so on. With --db they can be left out."`
 	JSON  bool          `name:"json" help:"Print one JSON object."`
 	SQL   string        `arg:"" name:"sql" help:"The query."`
@@ -44,6 +44,8 @@ func (c *explainCommand) Validate() error {
 		return errors.New("give --admin to ask a node, or --db to work from the schema")
 	case c.Admin != "" && (c.Token == "" || c.Role != "" || c.Sub != "" || len(c.Claim) > 0 || c.Claims != "{}"):
 		return errors.New("--admin takes the user from --token alone, which the node verifies: fanlight token can sign one")
+	case c.Admin != "" && len(c.Setting) > 0:
+		return errors.New("--admin uses the database's own list of settings: change it with fanlight setup --setting")
 	}
 	return nil
 }
@@ -56,7 +58,7 @@ func (c *explainCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cat, err := setup.Describe(ctx, c.DB)
+	cat, err := c.describe(ctx, c.DB)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ type setupCommand struct {
 	EnginePassword string `help:"Password for the role that nodes log in as. Without it, the first run makes a random one and later runs keep it." placeholder:"PASSWORD"`
 	Print          bool   `help:"Print the SQL for review instead of running it."`
 	Undo           bool   `help:"Remove what setup and the nodes made. Stop the nodes first."`
+	settingFlags
 }
 
 func (*setupCommand) Help() string {
@@ -22,17 +23,25 @@ func (*setupCommand) Help() string {
 Examples:
 
   fanlight setup --db postgres://postgres:secret@localhost/app
+  fanlight setup --db postgres://postgres:secret@localhost/app --setting app.tenant_id=tenant_id
   fanlight setup --print > fanlight.sql
   fanlight setup --undo --db postgres://postgres:secret@localhost/app`
 }
 
 func (c *setupCommand) Run(ctx context.Context) error {
+	claims, err := c.claims()
 	switch {
+	case err != nil:
+		return err
 	case c.Print && c.Undo:
 		_, err := fmt.Print(setup.UndoScript())
 		return err
 	case c.Print:
-		_, err := fmt.Print(setup.InstallScript())
+		script := setup.InstallScript()
+		if claims != nil {
+			script += setup.MapSettingsScript(claims)
+		}
+		_, err := fmt.Print(script)
 		return err
 	case c.DB == "":
 		return errors.New("give the database with --db, or print the SQL with --print")
@@ -40,6 +49,9 @@ func (c *setupCommand) Run(ctx context.Context) error {
 		return setup.Undo(ctx, c.DB)
 	}
 	engineURL, err := setup.Install(ctx, c.DB, setup.Options{Password: c.EnginePassword, KeepPassword: true})
+	if err == nil && claims != nil {
+		err = setup.MapSettings(ctx, c.DB, claims)
+	}
 	if err != nil {
 		return err
 	}

@@ -81,7 +81,7 @@ func TestAChangeOfRolesActsAtItsOwnCommit(t *testing.T) {
 		"GRANT auditor TO clerk":                        func(c *catalog.Catalog) bool { return len(role(c, "clerk").Inherits) == 1 },
 		"REASSIGN OWNED BY clerk TO staff":              func(c *catalog.Catalog) bool { return c.TableNamed("public", "notes").Owner == "clerk" },
 		"REASSIGN OWNED BY clerk TO postgres":           func(c *catalog.Catalog) bool { return c.TableNamed("public", "notes").Owner == "clerk" },
-		"ALTER ROLE ALL SET search_path = public, auth": func(c *catalog.Catalog) bool { return len(c.Settings) == 0 },
+		"ALTER ROLE ALL SET search_path = public, auth": func(c *catalog.Catalog) bool { return !strings.Contains(c.Settings["search_path"].Value, "auth") },
 	} {
 		t.Run(change, func(t *testing.T) {
 			m := follow(t, server.NewDatabase(t), staff)

@@ -40,18 +40,33 @@ const (
 	maxName = 63
 )
 
-// settings make the text of values the same for every reader, and undo whatever the database or
-// the role sets that would get in the way.
+// style makes the text of values and names the same for every reader. Pooled connections set it
+// after logging in, since a startup parameter would hide the database's own value from the catalog.
+var style = map[string]string{
+	"DateStyle":          "ISO",
+	"IntervalStyle":      "postgres",
+	"TimeZone":           "UTC",
+	"extra_float_digits": "3",
+	"bytea_output":       "hex",
+	"lc_monetary":        "C",
+	"search_path":        "pg_catalog",
+	"row_security":       "off",
+
+	"array_nulls":                 "on",
+	"standard_conforming_strings": "on",
+}
+
+func setStyle(ctx context.Context, conn *pgx.Conn) error {
+	var script strings.Builder
+	for name, text := range style {
+		fmt.Fprintf(&script, "SET %s = '%s';", name, text)
+	}
+	return conn.PgConn().Exec(ctx, script.String()).Close()
+}
+
+// settings undo whatever the database or the role sets that would get in the way.
 var settings = map[string]string{
 	"client_encoding":                     "UTF8",
-	"DateStyle":                           "ISO",
-	"IntervalStyle":                       "postgres",
-	"TimeZone":                            "UTC",
-	"extra_float_digits":                  "3",
-	"bytea_output":                        "hex",
-	"lc_monetary":                         "C",
-	"search_path":                         "pg_catalog",
-	"row_security":                        "off",
 	"synchronous_commit":                  "on",
 	"default_transaction_isolation":       "read committed",
 	"statement_timeout":                   "0",
@@ -126,7 +141,9 @@ func Open(config Config) (*Source, error) {
 		s.name, s.slotPrefix = "fanlight private "+id, slotPrefix("private_"+id)
 	}
 	maps.Copy(conn.RuntimeParams, settings)
-	s.replication = conn.Copy()
+	delete(conn.RuntimeParams, "timezone") // It comes from PGTZ.
+	s.replication, pooled.AfterConnect = conn.Copy(), setStyle
+	maps.Copy(s.replication.RuntimeParams, style)
 	s.replication.DialFunc = paced(conn.DialFunc)
 	conn.DialFunc = unblocked(conn.DialFunc)
 	meter(conn, open)

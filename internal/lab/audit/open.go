@@ -88,7 +88,7 @@ func (e *evaluation) variant(ctx context.Context, change func(*pg.SelectStmt)) *
 		return other.run(ctx, nil, err)
 	}
 	change(statements[0].GetStmt().GetSelectStmt())
-	query, err := planner.Select(e.at.catalog, planner.Options{Role: e.record.Role, Params: e.query.Params}, statements[0].GetStmt())
+	query, err := planner.Select(e.at.catalog, planner.Options{Role: e.record.Role, Params: e.query.Params, Subscriber: true}, statements[0].GetStmt())
 	return other.run(ctx, query, err)
 }
 

@@ -67,6 +67,7 @@ var parameters = map[string]parameter{
 	"client_encoding":             only("UTF8", `UTF-?8|UNICODE|SQL_ASCII`),
 	"bytea_output":                only("hex", ""),
 	"standard_conforming_strings": only("on", ""),
+	"array_nulls":                 only("on", ""),
 	"transaction_timeout":         only("0", ""),
 	"session_replication_role":    only("origin", ""),
 	"server_encoding":             only("UTF8", ""),

@@ -12,6 +12,7 @@ import (
 type aggregateBody struct {
 	start   func(a *Aggregate, order []value.Order) Accumulator
 	ordered bool
+	depends dependence
 }
 
 // aggregate declares an aggregate that the order of its inputs cannot affect.
@@ -25,14 +26,16 @@ func LookupAggregate(name string, args []value.Type) (*Aggregate, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Aggregate{Name: name, Args: m.args, Result: m.results[0], Ordered: m.body.ordered}
-	a.New = func(distinct bool, order []value.Order) Accumulator {
-		if distinct {
-			return &distinctInputs{inner: m.body.start(a, order), width: len(a.Args), forms: map[string][]form{}}
-		}
-		return m.body.start(a, order)
-	}
+	a := &Aggregate{Name: name, Args: m.args, Result: m.results[0], Ordered: m.body.ordered, body: m.body, style: value.Plain}
+	a.New = a.start
 	return a, checkOperands(name, m.args)
+}
+
+func (a *Aggregate) start(distinct bool, order []value.Order) Accumulator {
+	if distinct {
+		return &distinctInputs{inner: a.body.start(a, order), width: len(a.Args), forms: map[string][]form{}}
+	}
+	return a.body.start(a, order)
 }
 
 // Keyed gives min or max in the order of a function from SortKey. Any other aggregate, and any

@@ -45,11 +45,11 @@ func defineArrays(r *registry) {
 	r.def("array_remove(compatible[], compatible) compatible[]", binary(removeElements)).takesNulls()
 	r.def("array_replace(compatible[], compatible, compatible) compatible[]", replaceElements).takesNulls()
 	for _, more := range []string{"", ", text"} {
-		r.def("array_to_string(element[], text"+more+") text", func(a []value.Value) (value.Value, error) {
+		r.printing("array_to_string(element[], text"+more+") text", asText, func(s *value.Style, a []value.Value) (value.Value, error) {
 			if a[0].IsNull() || a[1].IsNull() {
 				return value.Null, nil
 			}
-			return join(a[1].Str(), a[0].Elements(), optional(a, 2, value.Null))
+			return join(s, a[1].Str(), a[0].Elements(), optional(a, 2, value.Null))
 		}).takesNulls()
 		r.def("string_to_array(text, text"+more+") text[]", splitToArray).takesNulls()
 	}

@@ -21,9 +21,15 @@ type Func struct {
 	Volatile bool
 	// Eval must not keep or change args.
 	Eval func(args []value.Value) (value.Value, error)
+	// Style is set if In made the function compute something else.
+	Style *value.Style
 
 	// localized gives the Eval for a collation's rules on letters, if they matter.
 	localized func(collation.Letters) evalFunc
+	// restyle gives the Eval for a style, if depends says that settings matter.
+	restyle func(*value.Style) evalFunc
+	depends dependence
+	prints  bool
 }
 
 // SetFunc is one overload of a function that returns rows, such as generate_series or unnest.
@@ -34,6 +40,9 @@ type SetFunc struct {
 	Results []value.Type
 	// Eval calls yield with each row's values, which are valid during the call, until it fails.
 	Eval func(args []value.Value, yield func([]value.Value) error) error
+
+	styled  func(*value.Style) rowsFunc
+	depends dependence
 }
 
 // Aggregate is one overload of an aggregate function.
@@ -47,6 +56,9 @@ type Aggregate struct {
 	// New starts a group. With an order, each input is the arguments followed by the further
 	// values that the order's columns point to.
 	New func(distinct bool, order []value.Order) Accumulator
+
+	body  aggregateBody
+	style *value.Style
 }
 
 // Accumulator is an aggregate over a multiset of inputs. Its result depends only on that multiset,

@@ -42,7 +42,7 @@ func TestCalls(t *testing.T) {
 		{"cast(uuid) int4", "42846", nil},
 	} {
 		v, err := evaluate(t, c.declaration, c.args...)
-		got := castToText(v)
+		got := castToText(value.Plain, v)
 		if err != nil {
 			got = string(sqlerr.From(err).Code)
 		}

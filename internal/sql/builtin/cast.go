@@ -57,13 +57,45 @@ func (c conversion) then(next conversion) conversion {
 	}
 }
 
-func castsImplicitly(from, to value.Type) bool { return findCast(from, to).context == Implicit }
+func castsImplicitly(from, to value.Type) bool {
+	return findCast(value.Plain, from, to).context == Implicit
+}
 
 // Cast gives the function that turns a value of one type into another, with the modifier of the
 // second applied. It is nil if the value needs no change. It does not check the labels of an enum.
 func Cast(from, to value.Type, context CastContext) (*Func, error) {
-	c := findCast(from, to)
+	f, err := castIn(value.Plain, from, to, context)
+	if f != nil {
+		f.prints, f.depends = isString(to.Element()), always(castAspects(from, to))
+		f.restyle = func(s *value.Style) evalFunc {
+			styled, _ := castIn(s, from, to, context) // No style decides whether a cast exists.
+			return styled.Eval
+		}
+	}
+	return f, err
+}
+
+func castAspects(from, to value.Type) value.Aspects {
+	if from.Array && to.Array {
+		from, to = from.Element(), to.Element()
+	}
 	switch {
+	case from.Base == to.Base && from.Array == to.Array:
+		return 0
+	case isString(from) || from.Base == value.BaseUnknown:
+		return value.Reading(to)
+	case isString(to):
+		return value.Writing(from)
+	default:
+		return inZone([]value.Type{from, to})
+	}
+}
+
+func castIn(s *value.Style, from, to value.Type, context CastContext) (*Func, error) {
+	c := findCast(s, from, to)
+	switch {
+	case losesText(from) && from.Array == to.Array && isString(to.Element()):
+		return nil, sqlerr.Unsupported("a cast from %s to %s", from, to)
 	case c.context > context && (from.Base == value.BaseOpaque || to.Base == value.BaseOpaque):
 		return nil, sqlerr.Unsupported("a cast from %s to %s", from, to)
 	case c.context > context:
@@ -86,30 +118,33 @@ func Cast(from, to value.Type, context CastContext) (*Func, error) {
 	return &Func{Name: name, Args: []value.Type{from}, Result: to, Strict: true, Infallible: c.infallible, Eval: unary(c.convert)}, nil
 }
 
-func findCast(from, to value.Type) cast {
-	if to.Base != value.BaseInterval { // An interval's fields decide how its text is read.
+func findCast(s *value.Style, from, to value.Type) cast {
+	// An interval's fields decide how a literal is read, but not any other text.
+	if to.Base != value.BaseInterval || to.Array || from.Base != value.BaseUnknown {
 		to = to.Unmodified()
 	}
 	switch from = from.Unmodified(); {
 	case from == to.Unmodified():
 		return cast{}
 	case from == value.Of(value.BaseUnknown):
-		return inputCast(Implicit, to)
+		return inputCast(s, Implicit, to)
 	case from.Array && to.Array:
-		c := findCast(from.Element(), to.Element())
+		c := findCast(s, from.Element(), to.Element())
 		return cast{context: c.context, convert: c.convert.overArray()}
 	case isString(from) && isString(to):
 		return stringCast(from.Base, to.Base)
 	case isString(to):
-		return outputCast(from, to)
+		return outputCast(s, from, to)
 	case isString(from):
-		return inputCast(Explicit, to)
+		return inputCast(s, Explicit, to)
 	case from.Array || to.Array:
 		return noCast
 	case categoryOf(from) == categoryNumber && categoryOf(to) == categoryNumber:
 		return numberCast(from.Base, to.Base)
 	case from.Base == value.BaseJSONB && (categoryOf(to) == categoryNumber || to.Base == value.BaseBool):
 		return jsonbCast(to)
+	case isMoment(from) && (isMoment(to) || to.Base == value.BaseTime && from.Base != value.BaseDate):
+		return momentCast(s.Zone, from.Kind(), to.Kind())
 	}
 	if c, ok := otherCasts[[2]value.Base{from.Base, to.Base}]; ok {
 		return c
@@ -117,7 +152,7 @@ func findCast(from, to value.Type) cast {
 	return noCast
 }
 
-func inputCast(context CastContext, to value.Type) cast {
+func inputCast(s *value.Style, context CastContext, to value.Type) cast {
 	if kind := to.Kind(); kind == value.KindText && to.Base != value.BaseName && to.Base != value.BaseOpaque {
 		c := totalCast(context, func(v value.Value) value.Value { return value.Text(v.Str()) })
 		c.infallible = to.Base != value.BaseEnum
@@ -127,36 +162,24 @@ func inputCast(context CastContext, to value.Type) cast {
 		if context == Explicit && (to.Array || to.Base == value.BaseJSONB) && len(v.Str()) > maxParsedBytes {
 			return value.Null, sqlerr.New(sqlerr.ProgramLimitExceeded, "a text that is cast to %s exceeds the limit of 1 MiB", to)
 		}
-		return value.Parse(to, v.Str())
+		return s.Parse(to, v.Str())
 	}}
 }
 
-func outputCast(from, to value.Type) cast {
+func outputCast(s *value.Style, from, to value.Type) cast {
 	c := totalCast(Assignment, func(v value.Value) value.Value {
 		if v.Kind() == value.KindBool && to.Base != value.BaseName {
 			return makeString(to.Base, boolWord(v))
 		}
-		if from.Name == "pg_catalog.inet" && to.Base != value.BaseName {
-			return makeString(to.Base, withNetmask(v.Str()))
-		}
-		return makeString(to.Base, v.String())
+		return makeString(to.Base, s.Text(v))
 	})
+	if to.Base != value.BaseName {
+		c.convert = opaqueText(from).then(c.convert)
+	}
 	if from.Base == value.BaseRecord || from.Array {
 		c.convert, c.infallible = c.convert.then(bounded), false
 	}
 	return c
-}
-
-// withNetmask adds the mask that the output of a single address leaves out, and its cast does not.
-func withNetmask(inet string) string {
-	switch {
-	case strings.Contains(inet, "/"):
-		return inet
-	case strings.Contains(inet, ":"):
-		return inet + "/128"
-	default:
-		return inet + "/32"
-	}
 }
 
 func boolWord(v value.Value) string {
@@ -223,43 +246,34 @@ func jsonbCast(to value.Type) cast {
 }
 
 var otherCasts = map[[2]value.Base]cast{
-	{value.BaseInt4, value.BaseBool}:             totalCast(Explicit, func(v value.Value) value.Value { return value.Bool(v.Int() != 0) }),
-	{value.BaseBool, value.BaseInt4}:             totalCast(Explicit, func(v value.Value) value.Value { return value.Int(v.Int()) }),
-	{value.BaseJSON, value.BaseJSONB}:            {Assignment, func(v value.Value) (value.Value, error) { return value.Normalize(v.Document()) }, false},
-	{value.BaseJSONB, value.BaseJSON}:            totalCast(Assignment, func(v value.Value) value.Value { return value.JSON(v.Str()) }),
-	{value.BaseDate, value.BaseTimestamp}:        {Implicit, momentCast(value.KindTimestamp), false},
-	{value.BaseDate, value.BaseTimestampTZ}:      {Implicit, momentCast(value.KindTimestampTZ), false},
-	{value.BaseTimestamp, value.BaseTimestampTZ}: {Implicit, momentCast(value.KindTimestampTZ), true},
-	{value.BaseTimestampTZ, value.BaseTimestamp}: {Assignment, momentCast(value.KindTimestamp), true},
-	{value.BaseTimestamp, value.BaseDate}:        {Assignment, momentCast(value.KindDate), true},
-	{value.BaseTimestampTZ, value.BaseDate}:      {Assignment, momentCast(value.KindDate), true},
-	{value.BaseTimestamp, value.BaseTime}:        totalCast(Assignment, timeOfDay),
-	{value.BaseTimestampTZ, value.BaseTime}:      totalCast(Assignment, timeOfDay),
-	{value.BaseTime, value.BaseInterval}:         totalCast(Implicit, func(v value.Value) value.Value { return value.Interval(value.Span{Micros: v.Int()}) }),
-	{value.BaseInterval, value.BaseTime}:         {Assignment, func(v value.Value) (value.Value, error) { return addToTime(value.Time(0), v) }, false},
+	{value.BaseInt4, value.BaseBool}:     totalCast(Explicit, func(v value.Value) value.Value { return value.Bool(v.Int() != 0) }),
+	{value.BaseBool, value.BaseInt4}:     totalCast(Explicit, func(v value.Value) value.Value { return value.Int(v.Int()) }),
+	{value.BaseJSON, value.BaseJSONB}:    {Assignment, func(v value.Value) (value.Value, error) { return value.Normalize(v.Document()) }, false},
+	{value.BaseJSONB, value.BaseJSON}:    totalCast(Assignment, func(v value.Value) value.Value { return value.JSON(v.Str()) }),
+	{value.BaseTime, value.BaseInterval}: totalCast(Implicit, func(v value.Value) value.Value { return value.Interval(value.Span{Micros: v.Int()}) }),
+	{value.BaseInterval, value.BaseTime}: {Assignment, func(v value.Value) (value.Value, error) { return addToTime(value.Time(0), v) }, false},
 }
 
-// momentCast converts among dates and timestamps, in UTC.
-func momentCast(to value.Kind) conversion {
-	return func(v value.Value) (value.Value, error) {
-		days, micros := v.Split()
-		switch {
-		case v.Infinite() != 0:
-			return value.Infinity(to, v.Infinite()), nil
-		case to == value.KindDate:
-			return value.Date(days)
-		default:
-			return value.Timestamp(to, days, micros)
-		}
-	}
+func isMoment(t value.Type) bool {
+	return t.Base == value.BaseDate || t.Base == value.BaseTimestamp || t.Base == value.BaseTimestampTZ
 }
 
-func timeOfDay(v value.Value) value.Value {
-	if v.Infinite() != 0 {
-		return value.Null
+// momentCast converts a date or timestamp to another of those, or to its time of day.
+func momentCast(zone value.Zone, from, to value.Kind) cast {
+	if to == value.KindTime {
+		return totalCast(Assignment, func(v value.Value) value.Value {
+			if v.Infinite() != 0 {
+				return value.Null
+			}
+			_, micros, _ := zone.Local(v)
+			return value.Time(micros)
+		})
 	}
-	_, micros := v.Split()
-	return value.Time(micros)
+	context := Assignment
+	if from < to {
+		context = Implicit
+	}
+	return cast{context, func(v value.Value) (value.Value, error) { return convertMoment(zone, to, v) }, from != value.KindDate}
 }
 
 func numberCast(from, to value.Base) cast {

@@ -130,10 +130,15 @@ func defineCollections(r *registry) {
 		}
 		return &collection{width: 1, order: order, finish: makeArray}
 	}})
+	collectJSON := func(declaration string, finish styledFunc) {
+		r.aggregates.add(declaration, aggregateBody{ordered: true, depends: asJSON, start: func(a *Aggregate, order []value.Order) Accumulator {
+			return &collection{width: len(a.Args), order: order, finish: inStyle(a.style, finish)}
+		}})
+	}
 	for _, t := range jsonTypes {
 		name, finish := string(t), documentMaker(t)
-		collect(name+"_agg(element) "+name, func(a []value.Value) (value.Value, error) { return finish(jsonArray(a, "\n ")) })
-		collect(name+"_object_agg(any, any) "+name, func(a []value.Value) (value.Value, error) { return finish(jsonObject(t, a, " ")) })
+		collectJSON(name+"_agg(element) "+name, func(s *value.Style, a []value.Value) (value.Value, error) { return finish(jsonArray(s, a, "\n ")) })
+		collectJSON(name+"_object_agg(any, any) "+name, func(s *value.Style, a []value.Value) (value.Value, error) { return finish(jsonObject(s, t, a, " ")) })
 	}
 }
 

@@ -12,25 +12,32 @@ import (
 )
 
 func defineFormat(r *registry) {
-	r.def("format(text) text", format).takesNulls()
-	r.def("format(text, any...) text", format).takesNulls()
+	r.printing("format(text) text", asText, format).takesNulls()
+	r.printing("format(text, any...) text", asText, format).takesNulls()
 	for _, t := range []string{"text", "element"} {
-		r.def("quote_literal("+t+") text", quoteValue)
-		r.def("quote_nullable("+t+") text", quoteValue).takesNulls()
+		r.printing("quote_literal("+t+") text", asText, quoteValue)
+		r.printing("quote_nullable("+t+") text", asText, quoteValue).takesNulls()
 	}
 	for _, t := range []string{"timestamp", "timestamptz", "interval"} {
-		r.def("to_char("+t+", text) text", func(a []value.Value) (value.Value, error) { return template.FormatTime(a[0], a[1].Str()) })
+		depends := func(args []value.Type) value.Aspects { return inZone(args) | value.TimeLocale }
+		r.styled("to_char("+t+", text) text", depends, func(s *value.Style, a []value.Value) (value.Value, error) {
+			return template.FormatTime(s, a[0], a[1].Str())
+		})
 	}
 	for _, t := range []string{"int4", "int8", "numeric", "float4", "float8"} {
-		r.def("to_char("+t+", text) text", func(a []value.Value) (value.Value, error) { return template.FormatNumber(a[0], a[1].Str()) })
+		r.styled("to_char("+t+", text) text", always(value.NumberLocale), func(s *value.Style, a []value.Value) (value.Value, error) {
+			return template.FormatNumber(s, a[0], a[1].Str())
+		})
 	}
-	r.def("to_timestamp(text, text) timestamptz", func(a []value.Value) (value.Value, error) { return template.ParseTime(a[0].Str(), a[1].Str()) })
+	r.styled("to_timestamp(text, text) timestamptz", always(value.OwnZone), func(s *value.Style, a []value.Value) (value.Value, error) {
+		return template.ParseTime(s.Zone, a[0].Str(), a[1].Str())
+	})
 	r.def("to_date(text, text) date", func(a []value.Value) (value.Value, error) {
-		v, err := template.ParseTime(a[0].Str(), a[1].Str())
+		v, err := template.ParseTime(value.Zone{}, a[0].Str(), a[1].Str())
 		if err != nil {
 			return value.Null, err
 		}
-		return momentCast(value.KindDate)(v)
+		return convertMoment(value.Zone{}, value.KindDate, v)
 	})
 	for name, nulls := range map[string]bool{"num_nulls": true, "num_nonnulls": false} {
 		r.total(name+"(any...) int4", func(args []value.Value) value.Value {
@@ -45,11 +52,29 @@ func defineFormat(r *registry) {
 	}
 }
 
-func quoteValue(args []value.Value) (value.Value, error) {
+func quoteValue(s *value.Style, args []value.Value) (value.Value, error) {
 	if args[0].IsNull() {
 		return value.Text("NULL"), nil
 	}
-	return bounded(value.Text(quoteLiteral(castToText(args[0]))))
+	return bounded(value.Text(quoteLiteral(castToText(s, args[0]))))
+}
+
+// quoteOpaque makes quote_literal or quote_nullable go by the cast to text, as PostgreSQL's do.
+func quoteOpaque(f *Func) (*Func, error) {
+	toText, err := Cast(f.Args[0], value.Of(value.BaseText), Explicit)
+	if err != nil {
+		return nil, err
+	}
+	f.Eval = func(args []value.Value) (value.Value, error) {
+		if !args[0].IsNull() {
+			text, err := toText.Eval(args)
+			if args = []value.Value{text}; err != nil {
+				return value.Null, err
+			}
+		}
+		return quoteValue(value.Plain, args)
+	}
+	return f, nil
 }
 
 func quoteLiteral(s string) string {
@@ -63,7 +88,7 @@ func quoteLiteral(s string) string {
 // specifier matches what follows a percent sign: a position, a flag, a width and a type.
 var specifier = regexp.MustCompile(`^(?:([1-9]\d{0,5})\$)?(-*)(\d{0,6})([sLI*])`)
 
-func format(args []value.Value) (value.Value, error) {
+func format(s *value.Style, args []value.Value) (value.Value, error) {
 	if args[0].IsNull() {
 		return value.Null, nil
 	}
@@ -87,7 +112,7 @@ func format(args []value.Value) (value.Value, error) {
 		if position >= len(args) {
 			return value.Null, invalidParameter("too few arguments for format()")
 		}
-		text, err := formatArgument(args[position], parts[4])
+		text, err := formatArgument(s, args[position], parts[4])
 		if err != nil {
 			return value.Null, err
 		}
@@ -102,15 +127,15 @@ func format(args []value.Value) (value.Value, error) {
 	return value.Null, value.ErrTooLarge
 }
 
-func formatArgument(v value.Value, verb string) (string, error) {
+func formatArgument(s *value.Style, v value.Value, verb string) (string, error) {
 	switch {
 	case verb == "s":
-		return string(value.AppendText(nil, v)), nil
+		return string(s.AppendText(nil, v)), nil
 	case verb != "L":
 		return "", sqlerr.Unsupported("%%%s in format()", verb)
 	case v.IsNull():
 		return "NULL", nil
 	default:
-		return quoteLiteral(v.String()), nil
+		return quoteLiteral(s.Text(v)), nil
 	}
 }

@@ -14,10 +14,12 @@ const nullValueNotAllowed sqlerr.Code = "22004"
 func defineJSONBuilders(r *registry) {
 	for _, t := range jsonTypes {
 		name, finish := string(t), documentMaker(t)
-		r.def("to_"+name+"(element) "+name, func(a []value.Value) (value.Value, error) { return finish(appendJSON(nil, a[0]), nil) })
+		r.printing("to_"+name+"(element) "+name, asJSON, func(s *value.Style, a []value.Value) (value.Value, error) {
+			return finish(appendJSON(s, nil, a[0]), nil)
+		})
 		for _, args := range []string{"() ", "(any...) "} {
-			r.def(name+"_build_array"+args+name, func(a []value.Value) (value.Value, error) { return finish(jsonArray(a, "")) }).takesNulls()
-			r.def(name+"_build_object"+args+name, func(a []value.Value) (value.Value, error) { return finish(jsonObject(t, a, "")) }).takesNulls()
+			r.printing(name+"_build_array"+args+name, asJSON, func(s *value.Style, a []value.Value) (value.Value, error) { return finish(jsonArray(s, a, "")) }).takesNulls()
+			r.printing(name+"_build_object"+args+name, asJSON, func(s *value.Style, a []value.Value) (value.Value, error) { return finish(jsonObject(s, t, a, "")) }).takesNulls()
 		}
 		r.def(name+"_object(text[], text[]) "+name, func(a []value.Value) (value.Value, error) { return finish(zipObject(t, a[0], a[1])) })
 		r.def(name+"_strip_nulls("+name+") "+name, func(a []value.Value) (value.Value, error) {
@@ -25,11 +27,11 @@ func defineJSONBuilders(r *registry) {
 			return finish(appendWithoutNulls(nil, a[0].Document(), &steps))
 		})
 	}
-	toJSON := func(a []value.Value) (value.Value, error) {
-		return documentMaker(value.BaseJSON)(appendJSON(nil, a[0]), nil)
+	toJSON := func(s *value.Style, a []value.Value) (value.Value, error) {
+		return documentMaker(value.BaseJSON)(appendJSON(s, nil, a[0]), nil)
 	}
-	r.def("row_to_json(record) json", toJSON)
-	r.def("array_to_json(element[]) json", toJSON)
+	r.printing("row_to_json(record) json", asJSON, toJSON)
+	r.printing("array_to_json(element[]) json", asJSON, toJSON)
 }
 
 func documentMaker(t value.Base) func(text []byte, err error) (value.Value, error) {
@@ -48,26 +50,26 @@ func documentMaker(t value.Base) func(text []byte, err error) (value.Value, erro
 }
 
 // appendJSON is to_json.
-func appendJSON(dst []byte, v value.Value) []byte {
+func appendJSON(s *value.Style, dst []byte, v value.Value) []byte {
 	switch v.Kind() {
 	case value.KindNull:
 		return append(dst, "null"...)
 	case value.KindBool:
 		return append(dst, boolWord(v)...)
 	case value.KindInt, value.KindJSON, value.KindJSONB:
-		return value.AppendText(dst, v)
+		return s.AppendText(dst, v)
 	case value.KindFloat4, value.KindFloat8:
 		if !isInf(v.Float()) && !math.IsNaN(v.Float()) {
-			return value.AppendText(dst, v)
+			return s.AppendText(dst, v)
 		}
 	case value.KindNumeric:
 		if !v.Special() {
-			return value.AppendText(dst, v)
+			return s.AppendText(dst, v)
 		}
 	case value.KindDate, value.KindTimestamp, value.KindTimestampTZ:
-		return append(value.AppendISO8601(append(dst, '"'), v), '"')
+		return append(s.AppendISO8601(append(dst, '"'), v), '"')
 	case value.KindArray:
-		return value.AppendNested(dst, v, "[]", appendJSON)
+		return value.AppendNested(dst, v, "[]", func(dst []byte, element value.Value) []byte { return appendJSON(s, dst, element) })
 	case value.KindRecord:
 		dst = append(dst, '{')
 		names := v.Names()
@@ -75,15 +77,15 @@ func appendJSON(dst []byte, v value.Value) []byte {
 			if i > 0 {
 				dst = append(dst, ',')
 			}
-			dst = appendJSON(append(value.AppendJSONString(dst, names[i]), ':'), field)
+			dst = appendJSON(s, append(value.AppendJSONString(dst, names[i]), ':'), field)
 		}
 		return append(dst, '}')
 	}
-	return value.AppendJSONString(dst, v.String())
+	return value.AppendJSONString(dst, s.Text(v))
 }
 
 // jsonArray writes lineBreak after the comma before an array or record, as json_agg does.
-func jsonArray(items []value.Value, lineBreak string) ([]byte, error) {
+func jsonArray(s *value.Style, items []value.Value, lineBreak string) ([]byte, error) {
 	text := []byte{'['}
 	for i, item := range items {
 		if i > 0 {
@@ -91,7 +93,7 @@ func jsonArray(items []value.Value, lineBreak string) ([]byte, error) {
 				text = append(text, lineBreak...)
 			}
 		}
-		if text = appendJSON(text, item); len(text) > value.MaxBytes {
+		if text = appendJSON(s, text, item); len(text) > value.MaxBytes {
 			return nil, value.ErrTooLarge
 		}
 	}
@@ -99,7 +101,7 @@ func jsonArray(items []value.Value, lineBreak string) ([]byte, error) {
 }
 
 // jsonObject takes keys and values in turn. The margin stands inside the braces.
-func jsonObject(t value.Base, pairs []value.Value, margin string) ([]byte, error) {
+func jsonObject(s *value.Style, t value.Base, pairs []value.Value, margin string) ([]byte, error) {
 	if len(pairs)%2 != 0 {
 		return nil, invalidParameter("argument list must have even number of elements")
 	}
@@ -116,11 +118,11 @@ func jsonObject(t value.Base, pairs []value.Value, margin string) ([]byte, error
 			return nil, invalidParameter("key value must be scalar, not array, composite, or json")
 		default:
 			start := len(text)
-			if text = appendJSON(text, key); text[start] != '"' {
+			if text = appendJSON(s, text, key); text[start] != '"' {
 				text = value.AppendJSONString(text[:start], string(text[start:]))
 			}
 		}
-		if text = appendJSON(append(text, " : "...), pairs[i+1]); len(text) > value.MaxBytes {
+		if text = appendJSON(s, append(text, " : "...), pairs[i+1]); len(text) > value.MaxBytes {
 			return nil, value.ErrTooLarge
 		}
 	}
@@ -139,7 +141,7 @@ func zipObject(t value.Base, keys, values value.Value) ([]byte, error) {
 		}
 		pairs, list = append(pairs, key, list[0]), list[1:]
 	}
-	return jsonObject(t, pairs, "")
+	return jsonObject(value.Plain, t, pairs, "")
 }
 
 // appendWithoutNulls drops the members that are null, and all space.

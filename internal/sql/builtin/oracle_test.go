@@ -26,6 +26,7 @@ var (
 // oracle compares answers with those of a real PostgreSQL.
 type oracle struct {
 	*testing.T
+	style             *value.Style
 	conn              *pgconn.PgConn
 	random            *rand.Rand
 	samples           map[string][]string
@@ -60,7 +61,7 @@ func loadSamples(t testing.TB) map[string][]string {
 
 // newOracle needs PostgreSQL 18, since older releases lack functions and differ at the edges.
 func newOracle(t *testing.T, url string) *oracle {
-	o := &oracle{T: t, conn: pgtest.Connect(t, url).PgConn(), random: rand.New(rand.NewPCG(*seed, 0)), samples: loadSamples(t), reported: map[string]int{}}
+	o := &oracle{T: t, style: value.Plain, conn: pgtest.Connect(t, url).PgConn(), random: rand.New(rand.NewPCG(*seed, 0)), samples: loadSamples(t), reported: map[string]int{}}
 	if version := o.conn.ParameterStatus("server_version"); version < "18" {
 		t.Skipf("the comparison of built-in functions needs PostgreSQL 18, and this is %s", version)
 	}

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"strings"
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin/collation"
@@ -86,6 +87,9 @@ func Function(name string, args []value.Type) (*Func, error) {
 	f.Name, f.Args, f.Result = name, m.args, m.results[0]
 	if name == "array" && m.args[0].Array {
 		f.Eval = stackArrays
+	}
+	if strings.HasPrefix(name, "quote_") && m.args[0].Base == value.BaseOpaque {
+		return quoteOpaque(&f)
 	}
 	return &f, checkOperands(name, m.args)
 }

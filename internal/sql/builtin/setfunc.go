@@ -35,12 +35,8 @@ func defineSetFuncs(r *registry) {
 	r.rows("generate_series(numeric, numeric) numeric", numericSeries)
 	r.rows("generate_series(numeric, numeric, numeric) numeric", numericSeries)
 	for _, t := range timestampTypes {
-		r.rows(fmt.Sprintf("generate_series(%s, %[1]s, interval) %[1]s", t), func(a []value.Value, yield yieldFunc) error {
-			if a[2].Infinite() != 0 {
-				return invalidParameter("step size cannot be infinite")
-			}
-			return series(a[0], a[1], a[2], value.Interval(value.Span{}), addToTimestamp, yield)
-		})
+		r.setFuncs.add(fmt.Sprintf("generate_series(%s, %[1]s, interval) %[1]s", t),
+			SetFunc{Columns: []string{"generate_series"}, Eval: timeSeries(value.Plain), styled: timeSeries, depends: inZone})
 	}
 	r.rows("unnest(element[]) element", func(a []value.Value, yield yieldFunc) error { return unnest(a[0], yield) })
 	r.rows("generate_subscripts(element[], int4) int4", func(a []value.Value, yield yieldFunc) error {
@@ -68,6 +64,19 @@ func integerSeries(args []value.Value, yield yieldFunc) error {
 		}
 		return value.Null, nil
 	}, yield)
+}
+
+func timeSeries(s *value.Style) rowsFunc {
+	add := func(v, step value.Value) (value.Value, error) { return addToTimestamp(s.Zone, v, step) }
+	return func(a []value.Value, yield yieldFunc) error {
+		switch {
+		case slices.Contains(a, value.Null):
+			return nil
+		case a[2].Infinite() != 0:
+			return invalidParameter("step size cannot be infinite")
+		}
+		return series(a[0], a[1], a[2], value.Interval(value.Span{}), add, yield)
+	}
 }
 
 func numericSeries(args []value.Value, yield yieldFunc) error {

@@ -13,8 +13,8 @@ const substringError sqlerr.Code = "22011"
 
 func defineText(r *registry) {
 	for _, types := range []string{"(text, text) text", "(text, nonarray) text", "(nonarray, text) text"} {
-		r.def("||"+types, func(a []value.Value) (value.Value, error) {
-			return bounded(value.Text(castToText(a[0]) + castToText(a[1])))
+		r.printing("||"+types, asText, func(s *value.Style, a []value.Value) (value.Value, error) {
+			return bounded(value.Text(castToText(s, a[0]) + castToText(s, a[1])))
 		})
 	}
 	for name, change := range map[string]func(collation.Letters, string) string{
@@ -58,12 +58,12 @@ func defineText(r *registry) {
 		return integer(int(code) * min(size, 1))
 	})
 	r.def("chr(int4) text", unary(chr))
-	r.def("concat(any...) text", func(a []value.Value) (value.Value, error) { return join("", a, value.Null) }).takesNulls()
-	r.def("concat_ws(text, any...) text", func(a []value.Value) (value.Value, error) {
+	r.printing("concat(any...) text", asText, func(s *value.Style, a []value.Value) (value.Value, error) { return join(s, "", a, value.Null) }).takesNulls()
+	r.printing("concat_ws(text, any...) text", asText, func(s *value.Style, a []value.Value) (value.Value, error) {
 		if a[0].IsNull() {
 			return value.Null, nil
 		}
-		return join(a[0].Str(), a[1:], value.Null)
+		return join(s, a[0].Str(), a[1:], value.Null)
 	}).takesNulls()
 }
 
@@ -102,14 +102,14 @@ func defineTextParts(r *registry) {
 func byteLength(args []value.Value) value.Value { return integer(len(args[0].Str())) }
 
 // castToText is the text that a cast gives, which for two types is not their output.
-func castToText(v value.Value) string {
+func castToText(s *value.Style, v value.Value) string {
 	switch v.Kind() {
 	case value.KindBool:
 		return boolWord(v)
 	case value.KindChar:
 		return strings.TrimRight(v.Str(), " ")
 	default:
-		return v.String()
+		return s.Text(v)
 	}
 }
 
@@ -122,7 +122,7 @@ func offsetFromEitherEnd(s string, n int) int {
 }
 
 // join puts a separator between the texts of values. NULLs are left out unless a text stands for them.
-func join(separator string, values []value.Value, forNull value.Value) (value.Value, error) {
+func join(s *value.Style, separator string, values []value.Value, forNull value.Value) (value.Value, error) {
 	var text []byte
 	written := false
 	for _, v := range values {
@@ -134,7 +134,7 @@ func join(separator string, values []value.Value, forNull value.Value) (value.Va
 		if written {
 			text = append(text, separator...)
 		}
-		if text, written = value.AppendText(text, v), true; len(text) > value.MaxBytes {
+		if text, written = s.AppendText(text, v), true; len(text) > value.MaxBytes {
 			return value.Null, value.ErrTooLarge
 		}
 	}

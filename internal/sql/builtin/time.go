@@ -3,6 +3,7 @@ package builtin
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 	"time"
 
@@ -16,18 +17,18 @@ var errTimeField = sqlerr.New(value.DatetimeOverflow, "date/time field value out
 func defineTime(r *registry) {
 	for i, t := range timestampTypes {
 		other := timestampTypes[1-i]
-		r.def(fmt.Sprintf("timezone(text, %s) %s", t, other), binary(atTimeZone))
-		r.def(fmt.Sprintf("timezone(interval, %s) %s", t, other), binary(atTimeZone))
-		r.def(fmt.Sprintf("timezone(%s) %s", t, other), unary(momentCast(value.Of(other).Kind())))
-		r.def(fmt.Sprintf("age(%s, %[1]s) interval", t), binary(age))
+		r.styled(fmt.Sprintf("timezone(text, %s) %s", t, other), always(value.NamedZones), atTimeZone)
+		r.def(fmt.Sprintf("timezone(interval, %s) %s", t, other), inStyle(value.Plain, atTimeZone))
+		r.styled(fmt.Sprintf("timezone(%s) %s", t, other), always(value.OwnZone), convertingTo(value.Of(other).Kind()))
+		r.styled(fmt.Sprintf("age(%s, %[1]s) interval", t), inZone, inOwnZone(age))
 		r.def(fmt.Sprintf("date_bin(interval, %s, %[1]s) %[1]s", t), dateBin)
-		r.def(fmt.Sprintf("date(%s) date", t), unary(momentCast(value.KindDate))).Infallible = true
+		r.styled(fmt.Sprintf("date(%s) date", t), inZone, convertingTo(value.KindDate)).Infallible = true
 		for _, ends := range [][2]value.Base{{t, t}, {t, value.BaseInterval}, {value.BaseInterval, t}, {value.BaseInterval, value.BaseInterval}} {
-			r.def(fmt.Sprintf("overlaps(%s, %s, %[1]s, %[3]s) bool", t, ends[0], ends[1]), periodsOverlap).takesNulls()
+			r.styled(fmt.Sprintf("overlaps(%s, %s, %[1]s, %[3]s) bool", t, ends[0], ends[1]), inZone, periodsOverlap).takesNulls()
 		}
 	}
-	r.def("date_add(timestamptz, interval) timestamptz", binary(addToTimestamp))
-	r.def("date_subtract(timestamptz, interval) timestamptz", subtracting(addToTimestamp))
+	r.styled("date_add(timestamptz, interval) timestamptz", inZone, inOwnZone(addToTimestamp))
+	r.styled("date_subtract(timestamptz, interval) timestamptz", inZone, inOwnZone(subtractFromTimestamp))
 	r.total("uuid_extract_timestamp(uuid) timestamptz", func(a []value.Value) value.Value { return uuidTime(a[0].Str()) })
 	r.total("date(date) date", first)
 	for _, t := range []string{"date", "timestamp", "timestamptz", "interval"} {
@@ -38,19 +39,8 @@ func defineTime(r *registry) {
 	r.def("make_time(int4, int4, float8) time", makeTime)
 	const fields = "int4, int4, int4, int4, int4, float8"
 	r.def("make_timestamp("+fields+") timestamp", makeTimestamp)
-	for _, zone := range []string{"", ", text"} {
-		r.def("make_timestamptz("+fields+zone+") timestamptz", func(a []value.Value) (value.Value, error) {
-			local, err := makeTimestamp(a)
-			if err != nil {
-				return value.Null, err
-			}
-			zone := optional(a, 6, value.Text("UTC"))
-			if name := zone.Str(); name != "" && (name[0] == '+' || name[0] == '-') { // Here a bare offset counts eastwards.
-				return value.Parse(value.Of(value.BaseTimestampTZ), local.String()+" "+name)
-			}
-			return atTimeZone(zone, local)
-		})
-	}
+	r.styled("make_timestamptz("+fields+") timestamptz", always(value.OwnZone), makeInstant)
+	r.styled("make_timestamptz("+fields+", text) timestamptz", always(value.NamedZones), makeInstant)
 	parts := strings.Fields("int4 int4 int4 int4 int4 int4 float8")
 	for count := range len(parts) + 1 {
 		r.def("make_interval("+strings.Join(parts[:count], ", ")+") interval", makeInterval)
@@ -61,7 +51,8 @@ func defineTime(r *registry) {
 }
 
 // atTimeZone takes a zone's name, or its offset as an interval.
-func atTimeZone(zone, v value.Value) (value.Value, error) {
+func atTimeZone(s *value.Style, args []value.Value) (value.Value, error) {
+	zone, v := args[0], args[1]
 	if v.Infinite() != 0 {
 		return changeZone(value.Zone{}, v)
 	}
@@ -71,7 +62,7 @@ func atTimeZone(zone, v value.Value) (value.Value, error) {
 		}
 		return changeZone(value.FixedZone(zone.Int()/value.Second*value.Second), v)
 	}
-	z, err := value.LookupZone(zone.Str())
+	z, err := s.LookupZone(zone.Str())
 	if err != nil {
 		return value.Null, err
 	}
@@ -80,19 +71,30 @@ func atTimeZone(zone, v value.Value) (value.Value, error) {
 
 // changeZone turns an instant into the time on a zone's clocks, or the reverse.
 func changeZone(zone value.Zone, v value.Value) (value.Value, error) {
-	days, micros := v.Split()
-	to, offset := value.KindTimestamp, zone.OffsetAt(days, micros)
 	if v.Kind() == value.KindTimestamp {
-		to, offset = value.KindTimestampTZ, -zone.OffsetOfLocal(days, micros)
+		return convertMoment(zone, value.KindTimestampTZ, v)
 	}
+	return convertMoment(zone, value.KindTimestamp, v)
+}
+
+// convertMoment converts among dates and timestamps. A timestamptz is seen from the zone.
+func convertMoment(zone value.Zone, to value.Kind, v value.Value) (value.Value, error) {
 	if v.Infinite() != 0 {
 		return value.Infinity(to, v.Infinite()), nil
 	}
-	return value.Timestamp(to, days, micros+offset)
+	days, micros, _ := zone.Local(v)
+	if to == value.KindDate {
+		return value.Date(days)
+	}
+	return zone.Moment(to, days, micros)
+}
+
+func convertingTo(kind value.Kind) styledFunc {
+	return func(s *value.Style, a []value.Value) (value.Value, error) { return convertMoment(s.Zone, kind, a[0]) }
 }
 
 // age subtracts field by field. It borrows days from the month of the earlier time.
-func age(a, b value.Value) (value.Value, error) {
+func age(zone value.Zone, a, b value.Value) (value.Value, error) {
 	if a.Infinite() != 0 || b.Infinite() != 0 {
 		return subtractTimestamps(a, b)
 	}
@@ -100,9 +102,11 @@ func age(a, b value.Value) (value.Value, error) {
 	if sign < 0 {
 		a, b = b, a
 	}
-	later, earlier := a.Time(), b.Time()
+	laterDay, laterClock, _ := zone.Local(a)
+	earlierDay, earlierClock, _ := zone.Local(b)
+	later, earlier := value.Calendar(laterDay, 0), value.Calendar(earlierDay, 0)
 	months, days := 12*(later.Year()-earlier.Year())+int(later.Month()-earlier.Month()), later.Day()-earlier.Day()
-	micros := timeOfDay(a).Int() - timeOfDay(b).Int()
+	micros := laterClock - earlierClock
 	if micros < 0 {
 		days, micros = days-1, micros+value.Day
 	}
@@ -152,7 +156,7 @@ func uuidTime(id string) value.Value {
 }
 
 // periodsOverlap takes two periods, each as a start and an end or a length.
-func periodsOverlap(args []value.Value) (_ value.Value, err error) {
+func periodsOverlap(s *value.Style, args []value.Value) (_ value.Value, err error) {
 	ends := [4]value.Value(args)
 	for i := 1; i < len(ends) && err == nil; i += 2 {
 		switch {
@@ -160,7 +164,7 @@ func periodsOverlap(args []value.Value) (_ value.Value, err error) {
 		case ends[i-1].IsNull():
 			ends[i] = value.Null
 		default:
-			ends[i], err = addToTimestamp(ends[i-1], ends[i])
+			ends[i], err = addToTimestamp(s.Zone, ends[i-1], ends[i])
 		}
 	}
 	return overlaps(ends), err
@@ -235,6 +239,27 @@ func makeTimestamp(args []value.Value) (value.Value, error) {
 	}
 	return addToDate(date, clock)
 }
+
+func makeInstant(s *value.Style, args []value.Value) (value.Value, error) {
+	local, err := makeTimestamp(args)
+	if err != nil {
+		return value.Null, err
+	}
+	switch zone := optional(args, 6, value.Null); {
+	case zone.IsNull():
+		return changeZone(s.Zone, local)
+	case zone.Str() == "" || !strings.ContainsAny(zone.Str()[:1], "+-0123456789"):
+		return atTimeZone(s, []value.Value{zone, local})
+	}
+	// Here a bare offset counts eastwards.
+	v, err := value.Parse(value.Of(value.BaseTimestampTZ), local.String()+" "+args[6].Str())
+	if err != nil || !bareOffset.MatchString(args[6].Str()) {
+		return value.Null, invalidParameter("invalid numeric time zone %s", value.Excerpt(args[6].Str()))
+	}
+	return v, nil
+}
+
+var bareOffset = regexp.MustCompile(`^[+-]\d[\d:]*$`)
 
 func makeInterval(args []value.Value) (value.Value, error) {
 	var sum value.SpanSum

@@ -13,9 +13,11 @@ var timestampTypes = []value.Base{value.BaseTimestamp, value.BaseTimestampTZ}
 
 func defineTimeArithmetic(r *registry) {
 	for _, t := range timestampTypes {
-		r.def(fmt.Sprintf("+(%s, interval) %[1]s", t), binary(addToTimestamp))
-		r.def(fmt.Sprintf("+(interval, %s) %[1]s", t), swapped(addToTimestamp))
-		r.def(fmt.Sprintf("-(%s, interval) %[1]s", t), subtracting(addToTimestamp))
+		r.styled(fmt.Sprintf("+(%s, interval) %[1]s", t), inZone, inOwnZone(addToTimestamp))
+		r.styled(fmt.Sprintf("+(interval, %s) %[1]s", t), inZone, func(s *value.Style, a []value.Value) (value.Value, error) {
+			return addToTimestamp(s.Zone, a[1], a[0])
+		})
+		r.styled(fmt.Sprintf("-(%s, interval) %[1]s", t), inZone, inOwnZone(subtractFromTimestamp))
 		r.def(fmt.Sprintf("-(%s, %[1]s) interval", t), binary(subtractTimestamps))
 	}
 	r.def("+(date, int4) date", binary(addDays))
@@ -57,31 +59,49 @@ func infiniteSum(kind value.Kind, a, b int) (value.Value, error) {
 	return value.Infinity(kind, a+b), nil
 }
 
-// addToTimestamp adds months, then days, then the rest. A day past the month's end becomes its last.
-func addToTimestamp(v, interval value.Value) (value.Value, error) {
+// addToTimestamp adds months and then days on the zone's calendar, and then the rest. A day past
+// the month's end becomes its last.
+func addToTimestamp(zone value.Zone, v, interval value.Value) (_ value.Value, err error) {
 	if v.Infinite() != 0 || interval.Infinite() != 0 {
 		return infiniteSum(v.Kind(), v.Infinite(), interval.Infinite())
 	}
 	span := interval.Span()
-	days, micros := v.Split()
 	if span.Months != 0 {
-		year, month, day := v.Time().Date()
+		days, micros, _ := zone.Local(v)
+		year, month, day := value.Calendar(days, 0).Date()
 		months := int(month) + int(span.Months)
-		days = value.DaysOf(year, months, min(day, value.DaysInMonth(year, months)))
+		if v, err = zone.Moment(v.Kind(), value.DaysOf(year, months, min(day, value.DaysInMonth(year, months))), micros); err != nil {
+			return value.Null, err
+		}
 	}
-	return value.Timestamp(v.Kind(), days+int64(span.Days)+span.Micros/value.Day, micros+span.Micros%value.Day)
+	if span.Days != 0 {
+		days, micros, _ := zone.Local(v)
+		if v, err = zone.Moment(v.Kind(), days+int64(span.Days), micros); err != nil {
+			return value.Null, err
+		}
+	}
+	days, micros := v.Split()
+	return value.Timestamp(v.Kind(), days+span.Micros/value.Day, micros+span.Micros%value.Day)
+}
+
+func subtractFromTimestamp(zone value.Zone, v, interval value.Value) (value.Value, error) {
+	negated, err := negateInterval(interval)
+	if err != nil {
+		return value.Null, err
+	}
+	return addToTimestamp(zone, v, negated)
 }
 
 // addToDate adds an interval or a time of day.
 func addToDate(date, addend value.Value) (value.Value, error) {
-	midnight, err := momentCast(value.KindTimestamp)(date)
+	midnight, err := convertMoment(value.Zone{}, value.KindTimestamp, date)
 	if err != nil {
 		return value.Null, err
 	}
 	if addend.Kind() == value.KindTime {
 		addend = value.Interval(value.Span{Micros: addend.Int()})
 	}
-	return addToTimestamp(midnight, addend)
+	return addToTimestamp(value.Zone{}, midnight, addend)
 }
 
 func addToTime(v, interval value.Value) (value.Value, error) {

@@ -15,13 +15,19 @@ const julianEpoch = 2451545 // the Julian day of 2000-01-01
 // defineTimeParts declares what takes dates and times apart by the name of a unit.
 func defineTimeParts(r *registry) {
 	for _, t := range []string{"date", "time", "timestamp", "timestamptz", "interval"} {
-		r.def("extract(text, "+t+") numeric", binary(extract))
-		r.def("date_part(text, "+t+") float8", binary(datePart))
+		r.styled("extract(text, "+t+") numeric", inZone, inOwnZone(extract))
+		r.styled("date_part(text, "+t+") float8", inZone, inOwnZone(datePart))
 	}
 	for _, t := range timestampTypes {
-		r.def(fmt.Sprintf("date_trunc(text, %s) %[1]s", t), binary(truncateTimestamp))
+		r.styled(fmt.Sprintf("date_trunc(text, %s) %[1]s", t), inZone, inOwnZone(truncateTimestamp))
 	}
-	r.def("date_trunc(text, timestamptz, text) timestamptz", truncateInZone)
+	r.styled("date_trunc(text, timestamptz, text) timestamptz", always(value.NamedZones), func(s *value.Style, a []value.Value) (value.Value, error) {
+		zone, err := s.LookupZone(a[2].Str())
+		if err != nil {
+			return value.Null, err
+		}
+		return truncateTimestamp(zone.Whole(), a[0], a[1])
+	})
 	r.def("date_trunc(text, interval) interval", binary(truncateInterval))
 }
 
@@ -43,20 +49,20 @@ func unsupportedUnit(field string) error {
 
 func whole(n int64) value.Value { return value.Numeric(n, 0) }
 
-func datePart(field, v value.Value) (value.Value, error) {
+func datePart(zone value.Zone, field, v value.Value) (value.Value, error) {
 	if v.Kind() == value.KindDate {
 		var err error
-		if v, err = momentCast(value.KindTimestamp)(v); err != nil {
+		if v, err = convertMoment(zone, value.KindTimestamp, v); err != nil {
 			return value.Null, err
 		}
 	}
-	part, err := extract(field, v)
+	part, err := extract(zone, field, v)
 	if part.IsNull() {
 		return value.Null, err
 	}
 	// PostgreSQL adds these up in floats, and rounds at each step.
 	name, _ := fieldName(field)
-	_, micros := v.Split()
+	days, micros, _ := zone.Local(v)
 	if v.Kind() == value.KindInterval || v.Kind() == value.KindTime {
 		micros = v.Int()
 	}
@@ -68,7 +74,6 @@ func datePart(field, v value.Value) (value.Value, error) {
 	case name == "millisecond":
 		return value.Float8(seconds*1000 + fraction/1000), nil
 	case name == "julian":
-		days, _ := v.Split()
 		return value.Float8(float64(days+julianEpoch) + (float64(micros/value.Second)+fraction/1e6)/86400), nil
 	case name == "epoch" && v.Kind() == value.KindInterval:
 		return value.Float8(float64(micros)/1e6 + 365.25*86400*float64(span.Months/12) + 30*86400*float64(span.Months%12) + 86400*float64(span.Days)), nil
@@ -76,7 +81,7 @@ func datePart(field, v value.Value) (value.Value, error) {
 	return toFloat8(part)
 }
 
-func extract(spelling, v value.Value) (value.Value, error) {
+func extract(zone value.Zone, spelling, v value.Value) (value.Value, error) {
 	field, err := fieldName(spelling)
 	if err != nil {
 		return value.Null, err
@@ -84,7 +89,8 @@ func extract(spelling, v value.Value) (value.Value, error) {
 	var part value.Value
 	switch kind := v.Kind(); {
 	case strings.HasPrefix(field, "timezone") && kind == value.KindTimestampTZ:
-		part = whole(0)
+		_, _, offset := zone.Local(v)
+		part = whole(map[string]int64{"timezone": offset / value.Second, "timezone_hour": offset / value.Hour, "timezone_minute": offset % value.Hour / value.Minute}[field])
 	case kind == value.KindInterval:
 		part, err = intervalField(field, v.Span())
 	case kind == value.KindTime && field == "epoch":
@@ -92,7 +98,7 @@ func extract(spelling, v value.Value) (value.Value, error) {
 	case kind == value.KindTime:
 		part = clockField(field, v.Int())
 	default:
-		part, err = momentField(field, v)
+		part, err = momentField(zone, field, v)
 	}
 	switch {
 	case part.IsNull() && err == nil:
@@ -135,13 +141,13 @@ func clockField(field string, micros int64) value.Value {
 	return value.Null
 }
 
-func momentField(field string, v value.Value) (value.Value, error) {
-	days, micros := v.Split()
+func momentField(zone value.Zone, field string, v value.Value) (value.Value, error) {
+	days, micros, _ := zone.Local(v)
 	if v.Kind() == value.KindDate {
 		if field == "epoch" {
 			return whole(days*86400 + value.EpochSeconds), nil
 		}
-		return calendarField(field, v), nil
+		return calendarField(field, days), nil
 	}
 	switch field {
 	case "epoch":
@@ -153,7 +159,7 @@ func momentField(field string, v value.Value) (value.Value, error) {
 	if part := clockField(field, micros); !part.IsNull() {
 		return part, nil
 	}
-	return calendarField(field, v), nil
+	return calendarField(field, days), nil
 }
 
 // era numbers a span of years as historians do: the first starts with the year 1, and none is 0.
@@ -171,8 +177,8 @@ func floorDivide(a, b int) int {
 	return a / b
 }
 
-func calendarField(field string, v value.Value) value.Value {
-	t := v.Time()
+func calendarField(field string, days int64) value.Value {
+	t := value.Calendar(days, 0)
 	isoYear, isoWeek := t.ISOWeek()
 	var n int
 	switch field {
@@ -201,7 +207,6 @@ func calendarField(field string, v value.Value) value.Value {
 	case "doy":
 		n = t.YearDay()
 	case "julian":
-		days, _ := v.Split()
 		n = int(days) + julianEpoch
 	default:
 		return value.Null
@@ -244,16 +249,17 @@ func truncationUnit(spelling value.Value) (name string, length value.Span, err e
 	return name, length, err
 }
 
-func truncateTimestamp(unit, v value.Value) (value.Value, error) {
+// truncateTimestamp keeps the offset of the time itself for units under a day.
+func truncateTimestamp(zone value.Zone, unit, v value.Value) (value.Value, error) {
 	name, length, err := truncationUnit(unit)
 	if err != nil || v.Infinite() != 0 {
 		return v, err
 	}
-	days, micros := v.Split()
+	days, micros, offset := zone.Local(v)
 	if length.Micros != 0 {
-		return value.Timestamp(v.Kind(), days, micros-micros%length.Micros)
+		return value.Timestamp(v.Kind(), days, micros-micros%length.Micros-offset)
 	}
-	switch t, months := v.Time(), int(length.Months); name {
+	switch t, months := value.Calendar(days, 0), int(length.Months); name {
 	case "day":
 	case "week":
 		days -= int64(t.Weekday()+6) % 7
@@ -262,27 +268,7 @@ func truncateTimestamp(unit, v value.Value) (value.Value, error) {
 	default:
 		days = value.DaysOf(0, floorDivide(12*t.Year()+int(t.Month())-1, months)*months+1, 1)
 	}
-	return value.Timestamp(v.Kind(), days, 0)
-}
-
-// truncateInZone keeps the offset of the time itself for units under a day.
-func truncateInZone(args []value.Value) (value.Value, error) {
-	zone, err := value.LookupZone(args[2].Str())
-	if err != nil {
-		return value.Null, err
-	}
-	local, err := changeZone(zone, args[1])
-	if err != nil {
-		return value.Null, sqlerr.Unsupported("date_trunc in a zone at the very end of time")
-	}
-	truncated, err := truncateTimestamp(args[0], local)
-	if err != nil {
-		return value.Null, err
-	}
-	if _, length, _ := truncationUnit(args[0]); length.Micros != 0 {
-		zone = value.FixedZone(local.Int() - args[1].Int())
-	}
-	return changeZone(zone, truncated)
+	return zone.Moment(v.Kind(), days, 0)
 }
 
 func truncateInterval(unit, v value.Value) (value.Value, error) {

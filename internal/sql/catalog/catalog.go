@@ -26,8 +26,16 @@ type Catalog struct {
 	Functions []*Function `json:"functions"`
 	Enums     []*Enum     `json:"enums"`
 	Domains   []*Domain   `json:"domains"`
-	// Settings holds the database's own search_path and custom settings, by their names in lower case.
-	Settings map[string]Setting `json:"settings,omitempty" doubt:"settings"`
+	// Settings holds what every login starts with, by the settings' names in lower case. One that is
+	// missing has PostgreSQL's default, and UTC for its zone. RoleSettings prevail.
+	Settings     map[string]Setting            `json:"settings,omitempty" doubt:"settings"`
+	RoleSettings map[string]map[string]Setting `json:"role_settings,omitempty" doubt:"roles"`
+	// SettingClaims names the claims that custom settings stand for.
+	SettingClaims map[string]string `json:"setting_claims,omitempty" doubt:"settings"`
+	// StyledTypes lists, for opaque types, the types inside them whose text depends on settings.
+	StyledTypes map[string][]value.Base `json:"styled_types,omitempty"`
+	// Zones is how the database's time zones differ from the built-in ones. See value.PatchedZones.
+	Zones string `json:"zones,omitempty" doubt:"settings"`
 	// Release is PostgreSQL's major version. It is zero on the stand-in, whose stored text is as it was
 	// typed, and which has the functions of citext wherever they are asked for.
 	Release int `json:"release,omitempty"`

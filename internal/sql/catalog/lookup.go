@@ -121,13 +121,6 @@ func (c *Catalog) OperatorsNamed(name string) []*Operator {
 	return filter(c.Operators, func(op *Operator) bool { return op.Name == name })
 }
 
-// Setting finds one of the database's settings by its name in lower case.
-func (c *Catalog) Setting(name string) (setting Setting, isSet bool) {
-	c.consult(name)
-	setting, isSet = c.Settings[name]
-	return setting, isSet
-}
-
 // ColumnIndex finds a column that is not dropped, or returns -1.
 func (t *Table) ColumnIndex(name string) int {
 	return slices.IndexFunc(t.Columns, func(c *Column) bool { return c.Name == name && !c.Dropped })

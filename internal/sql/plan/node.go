@@ -21,6 +21,8 @@ import (
 type Query struct {
 	// Params are the inferred types of $1, $2 and so on.
 	Params []value.Type
+	// ParamStyle is how their text is read.
+	ParamStyle *value.Style
 	// Args compute the arguments of Root, from Const, Param and Setting alone.
 	Args []Expr
 	// Checks fail for parameters that the query refuses whatever the tables hold.

@@ -71,7 +71,7 @@ func (q *Query) Subscriber(params []*string, role, claims string, now value.Valu
 			continue
 		}
 		var err error
-		if user.params[i], err = value.Parse(q.Params[i], *text); err != nil {
+		if user.params[i], err = q.ParamStyle.Parse(q.Params[i], *text); err != nil {
 			return nil, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -31,7 +32,7 @@ func readsTokenTimes(e plan.Expr) bool {
 		}
 	case *plan.Call:
 		if name, ok := claimName(e); ok && isClaims(e.Args[0]) {
-			return slices.Contains(tokenTimes, name) || readTokenTimes(e.Args[1:])
+			return slices.Contains(tokenTimes, strings.ToLower(name)) || readTokenTimes(e.Args[1:])
 		}
 	}
 	return readTokenTimes(logical.Operands(e))
@@ -39,7 +40,8 @@ func readsTokenTimes(e plan.Expr) bool {
 
 // claimName gives the top-level key that a call picks out of its first argument.
 func claimName(e *plan.Call) (name string, ok bool) {
-	picks := slices.Contains([]string{"->", "->>", "#>", "#>>", "?", "subscript"}, e.Func.Name) || strings.Contains(e.Func.Name, "_extract_path")
+	picks := slices.Contains([]string{"->", "->>", "#>", "#>>", "?", "subscript"}, e.Func.Name) || strings.Contains(e.Func.Name, "_extract_path") ||
+		e.Func == builtin.Claim || e.Func == builtin.ClaimInAnyCase
 	if !picks || len(e.Args) < 2 {
 		return "", false
 	}

@@ -1,31 +1,38 @@
 package value
 
 import (
+	"fmt"
 	"math"
 	"math/big"
 	"strconv"
 )
 
-// AppendText is PostgreSQL's output function, in the zone UTC. It appends nothing for NULL.
-func AppendText(dst []byte, v Value) []byte {
+// AppendText writes a value in the Plain style.
+func AppendText(dst []byte, v Value) []byte { return Plain.AppendText(dst, v) }
+
+// AppendText is PostgreSQL's output function. It appends nothing for NULL.
+func (s *Style) AppendText(dst []byte, v Value) []byte {
 	switch v.kind {
 	case KindInt:
 		return strconv.AppendInt(dst, v.n, 10)
 	case KindBool:
 		return append(dst, "ft"[v.n&1])
 	case KindFloat4:
-		return appendFloat(dst, v.Float(), 32)
+		return s.appendFloat(dst, v.Float(), 32)
 	case KindFloat8:
-		return appendFloat(dst, v.Float(), 64)
+		return s.appendFloat(dst, v.Float(), 64)
 	case KindNumeric:
 		return appendNumeric(dst, v)
 	case KindDate, KindTimestamp, KindTimestampTZ:
-		return appendMoment(dst, v, ' ', "+00")
+		return s.appendMoment(dst, v)
 	case KindTime:
 		return appendClock(dst, uint64(v.n))
 	case KindInterval:
-		return appendInterval(dst, v)
+		return s.appendInterval(dst, v)
 	case KindBytes:
+		if s.EscapedBytes {
+			return appendEscaped(dst, v.s)
+		}
 		return appendHex(append(dst, `\x`...), v.s)
 	case KindUUID:
 		dst = appendHex(dst, v.s[:4])
@@ -34,16 +41,19 @@ func AppendText(dst []byte, v Value) []byte {
 		}
 		return appendHex(dst, v.s[12:])
 	case KindArray:
-		return append(dst, arrayText(v)...)
+		return append(dst, s.arrayText(v)...)
 	case KindRecord:
-		return append(dst, recordText(v)...)
+		return append(dst, s.recordText(v)...)
 	default:
 		return append(dst, v.s...)
 	}
 }
 
-// String is the value's text, or "NULL".
-func (v Value) String() string {
+// String is the value's Text in the Plain style.
+func (v Value) String() string { return Plain.Text(v) }
+
+// Text is a value's text, or "NULL".
+func (s *Style) Text(v Value) string {
 	switch v.kind {
 	case KindNull:
 		return "NULL"
@@ -51,7 +61,7 @@ func (v Value) String() string {
 		return v.s
 	}
 	var scratch [64]byte
-	return string(AppendText(scratch[:0], v))
+	return string(s.AppendText(scratch[:0], v))
 }
 
 func appendHex(dst []byte, s string) []byte {
@@ -62,10 +72,24 @@ func appendHex(dst []byte, s string) []byte {
 	return dst
 }
 
-func appendFloat(dst []byte, f float64, width int) []byte {
-	smallest, largest, exactBelow := 1e-4, 1e15, float64(1<<53)
+func appendEscaped(dst []byte, s string) []byte {
+	for i := range len(s) {
+		switch c := s[i]; {
+		case c == '\\':
+			dst = append(dst, c, c)
+		case c < ' ' || c > '~':
+			dst = append(dst, '\\', '0'+c>>6, '0'+c>>3&7, '0'+c&7)
+		default:
+			dst = append(dst, c)
+		}
+	}
+	return dst
+}
+
+func (s *Style) appendFloat(dst []byte, f float64, width int) []byte {
+	smallest, largest, exactBelow, sure := 1e-4, 1e15, float64(1<<53), 15
 	if width == 32 {
-		smallest, largest, exactBelow = float64(float32(1e-4)), 1e6, 1<<24
+		smallest, largest, exactBelow, sure = float64(float32(1e-4)), 1e6, 1<<24, 6
 	}
 	switch size := math.Abs(f); {
 	case math.IsNaN(f):
@@ -74,6 +98,8 @@ func appendFloat(dst []byte, f float64, width int) []byte {
 		return append(dst, "Infinity"...)
 	case math.IsInf(f, -1):
 		return append(dst, "-Infinity"...)
+	case s.RoundedFloats:
+		return fmt.Appendf(dst, "%.*g", max(sure+s.ExtraDigits, 1), f)
 	case f == 0 || smallest <= size && size < largest:
 		return strconv.AppendFloat(dst, f, 'f', -1, width)
 	case size < exactBelow:

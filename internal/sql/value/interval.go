@@ -3,7 +3,6 @@ package value
 import (
 	"encoding/binary"
 	"math"
-	"strconv"
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -84,35 +83,6 @@ func (s Span) Truncate(unit string) (truncated Span, ok bool) {
 	default:
 		return Span{Months: s.Months, Days: s.Days}, unit == "day"
 	}
-}
-
-func appendInterval(dst []byte, v Value) []byte {
-	if sign := v.Infinite(); sign != 0 {
-		return appendInfinity(dst, sign)
-	}
-	span, start, afterNegative := v.Span(), len(dst), false
-	for i, n := range [...]int32{span.Months / 12, span.Months % 12, span.Days} {
-		if n == 0 {
-			continue
-		}
-		if afterNegative && n > 0 {
-			dst = append(dst, '+')
-		}
-		dst = append(strconv.AppendInt(dst, int64(n), 10), [...]string{" year", " mon", " day"}[i]...)
-		if n != 1 {
-			dst = append(dst, 's')
-		}
-		dst, afterNegative = append(dst, ' '), n < 0
-	}
-	switch {
-	case span.Micros == 0 && len(dst) > start:
-		return dst[:len(dst)-1]
-	case span.Micros < 0:
-		return appendClock(append(dst, '-'), -uint64(span.Micros))
-	case afterNegative:
-		dst = append(dst, '+')
-	}
-	return appendClock(dst, uint64(span.Micros))
 }
 
 // SpanSum adds up the parts of an interval, and remembers whether one overflowed.

@@ -3,6 +3,7 @@ package value
 import (
 	"errors"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -11,6 +12,9 @@ import (
 
 const intervalFieldOverflow sqlerr.Code = "22015"
 
+// laterSign matches a sign after the first, other than the hyphen between years and months.
+var laterSign = regexp.MustCompile(`-.*(\+|\D-)`)
+
 // intervalParser reads PostgreSQL's, SQL's and ISO 8601's forms of an interval.
 type intervalParser struct {
 	typmod int32
@@ -18,12 +22,12 @@ type intervalParser struct {
 	seen   map[string]bool // units may not repeat
 }
 
-func parseInterval(text string, typmod int32) (Value, error) {
-	s := strings.ToLower(trimSpace(text))
+func (s *Style) parseInterval(text string, typmod int32) (Value, error) {
+	lower := strings.ToLower(trimSpace(text))
 	p := intervalParser{typmod: typmod, seen: map[string]bool{}}
 	var err error
-	switch body, negative := cutSign(s); {
-	case len(s) > maxMomentBytes:
+	switch body, negative := cutSign(lower); {
+	case len(lower) > maxMomentBytes:
 		err = errTimeFormat
 	case body == "infinity" && negative:
 		return Infinity(KindInterval, -1), nil
@@ -31,8 +35,12 @@ func parseInterval(text string, typmod int32) (Value, error) {
 		return Infinity(KindInterval, 1), nil
 	case strings.HasPrefix(text, "P"):
 		err = p.readISO8601(strings.ToLower(text[1:]))
+	case s.Intervals == StandardIntervals && strings.HasPrefix(strings.TrimLeft(lower, "@ "), "-") && !laterSign.MatchString(lower):
+		// By the standard, the only sign is that of every field.
+		err = p.readFields(strings.TrimLeft(lower, "@ ")[1:])
+		p.negate()
 	default:
-		err = p.readFields(s)
+		err = p.readFields(lower)
 	}
 	v, rangeErr := p.sum.Interval()
 	switch {
@@ -92,9 +100,13 @@ func (p *intervalParser) readFields(s string) error {
 		}
 	}
 	if ago {
-		p.sum.months, p.sum.days, p.sum.micros = -p.sum.months, -p.sum.days, -p.sum.micros
+		p.negate()
 	}
 	return nil
+}
+
+func (p *intervalParser) negate() {
+	p.sum.months, p.sum.days, p.sum.micros = -p.sum.months, -p.sum.days, -p.sum.micros
 }
 
 func (p *intervalParser) addField(number string, negative bool, unit string) error {

@@ -46,7 +46,7 @@ func AppendNested(dst []byte, v Value, brackets string, element func([]byte, Val
 	return dst
 }
 
-func arrayText(v Value) []byte {
+func (s *Style) arrayText(v Value) []byte {
 	var bounds []byte
 	shifted := false
 	if v.aux != 0 {
@@ -60,26 +60,26 @@ func arrayText(v Value) []byte {
 		text = append(append(text, bounds...), '=')
 	}
 	return AppendNested(text, v, "{}", func(dst []byte, element Value) []byte {
-		s := element.String()
-		if !element.IsNull() && strings.EqualFold(s, "null") || needsQuotes(s, "{}") {
-			return appendQuoted(dst, s, func(byte) byte { return '\\' })
+		item := s.Text(element)
+		if !element.IsNull() && strings.EqualFold(item, "null") || needsQuotes(item, "{}") {
+			return appendQuoted(dst, item, func(byte) byte { return '\\' })
 		}
-		return append(dst, s...)
+		return append(dst, item...)
 	})
 }
 
-func recordText(v Value) []byte {
+func (s *Style) recordText(v Value) []byte {
 	text := []byte{'('}
 	for i, field := range v.Elements() {
 		if i > 0 {
 			text = append(text, ',')
 		}
-		switch s := field.String(); {
+		switch item := s.Text(field); {
 		case field.IsNull():
-		case needsQuotes(s, "()"):
-			text = appendQuoted(text, s, func(c byte) byte { return c })
+		case needsQuotes(item, "()"):
+			text = appendQuoted(text, item, func(c byte) byte { return c })
 		default:
-			text = append(text, s...)
+			text = append(text, item...)
 		}
 	}
 	return append(text, ')')
@@ -134,6 +134,7 @@ func appendQuoted(dst []byte, s string, escape func(byte) byte) []byte {
 
 // arrayParser reads an array literal.
 type arrayParser struct {
+	style      *Style
 	text, rest string
 	element    Type
 	elements   []Value
@@ -143,8 +144,8 @@ type arrayParser struct {
 	measured   [MaxDimensions]bool
 }
 
-func parseArray(element Type, text string) (Value, error) {
-	p := arrayParser{text: text, rest: text, element: element}
+func (s *Style) parseArray(element Type, text string) (Value, error) {
+	p := arrayParser{style: s, text: text, rest: text, element: element}
 	declared, ok := p.bounds()
 	if !ok || !p.take('{') {
 		return Null, p.malformed()
@@ -241,9 +242,12 @@ func (p *arrayParser) item(depth int) error {
 	element := Null
 	if literal || !strings.EqualFold(token, "null") {
 		var err error
-		if element, err = Parse(p.element, token); err != nil {
+		if element, err = p.style.Parse(p.element, token); err != nil {
 			return err
 		}
+	} else if p.style.NoArrayNulls {
+		// Stored text has it for a true NULL all the same.
+		return sqlerr.Unsupported("NULL in an array literal, with array_nulls off,")
 	}
 	if p.size += len(element.s); p.size > len(p.text)+MaxBytes {
 		return ErrTooLarge

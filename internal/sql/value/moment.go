@@ -2,7 +2,6 @@ package value
 
 import (
 	"math"
-	"strconv"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -101,8 +100,10 @@ func splitDays(n int64) (days, micros int64) {
 }
 
 // Time is a finite date or timestamp as a Go time in UTC. The year 0 is 1 BC.
-func (v Value) Time() time.Time {
-	days, micros := v.Split()
+func (v Value) Time() time.Time { return Calendar(v.Split()) }
+
+// Calendar is Time for days and microseconds after 2000-01-01.
+func Calendar(days, micros int64) time.Time {
 	return time.Unix(EpochSeconds+days*secondsInEachDay, micros*1000).UTC()
 }
 
@@ -113,57 +114,3 @@ func DaysOf(year, month, day int) int64 {
 
 // DaysInMonth is the length of a month.
 func DaysInMonth(year, month int) int { return int(DaysOf(year, month+1, 1) - DaysOf(year, month, 1)) }
-
-// AppendISO8601 writes a date or timestamp as JSON functions do.
-func AppendISO8601(dst []byte, v Value) []byte { return appendMoment(dst, v, 'T', "+00:00") }
-
-func appendMoment(dst []byte, v Value, separator byte, zone string) []byte {
-	if sign := v.Infinite(); sign != 0 {
-		return appendInfinity(dst, sign)
-	}
-	year, month, day := v.Time().Date()
-	shown := uint64(max(year, 1-year))
-	dst = appendPair(appendPair(dst, shown/100), shown%100)
-	dst = appendPair(append(appendPair(append(dst, '-'), uint64(month)), '-'), uint64(day))
-	if v.kind != KindDate {
-		_, micros := v.Split()
-		dst = appendClock(append(dst, separator), uint64(micros))
-	}
-	if v.kind == KindTimestampTZ {
-		dst = append(dst, zone...)
-	}
-	if year <= 0 {
-		dst = append(dst, " BC"...)
-	}
-	return dst
-}
-
-func appendInfinity(dst []byte, sign int) []byte {
-	if sign < 0 {
-		dst = append(dst, '-')
-	}
-	return append(dst, "infinity"...)
-}
-
-// appendPair writes at least two digits.
-func appendPair(dst []byte, n uint64) []byte {
-	if n >= 100 {
-		return strconv.AppendUint(dst, n, 10)
-	}
-	return append(dst, byte('0'+n/10), byte('0'+n%10))
-}
-
-func appendClock(dst []byte, micros uint64) []byte {
-	seconds, fraction := micros/1e6, micros%1e6
-	dst = append(appendPair(dst, seconds/3600), ':')
-	dst = append(appendPair(dst, seconds/60%60), ':')
-	dst = appendPair(dst, seconds%60)
-	if fraction == 0 {
-		return dst
-	}
-	dst = appendPair(appendPair(appendPair(append(dst, '.'), fraction/1e4), fraction/100%100), fraction%100)
-	for dst[len(dst)-1] == '0' {
-		dst = dst[:len(dst)-1]
-	}
-	return dst
-}

@@ -13,16 +13,19 @@ import (
 
 const notInRepertoire sqlerr.Code = "22021"
 
-// Parse is PostgreSQL's input function for t, in the zone UTC, with t's modifier applied.
-// It accepts any label for an enum. The value may share memory with text.
-func Parse(t Type, text string) (Value, error) {
+// Parse reads a value in the Plain style.
+func Parse(t Type, text string) (Value, error) { return Plain.Parse(t, text) }
+
+// Parse is PostgreSQL's input function for t, with t's modifier applied. It accepts any label for
+// an enum. The value may share memory with text.
+func (s *Style) Parse(t Type, text string) (Value, error) {
 	if err := CheckText(text); err != nil {
 		return Null, err
 	}
 	if t.Array {
-		return parseArray(t.Element(), text)
+		return s.parseArray(t.Element(), text)
 	}
-	v, err := parseScalar(t, text)
+	v, err := s.parseScalar(t, text)
 	if err != nil {
 		return Null, err
 	}
@@ -37,7 +40,7 @@ func CheckText(s string) error {
 	return nil
 }
 
-func parseScalar(t Type, text string) (Value, error) {
+func (s *Style) parseScalar(t Type, text string) (Value, error) {
 	switch t.Base {
 	case BaseBool:
 		return parseBool(text)
@@ -64,9 +67,9 @@ func parseScalar(t Type, text string) (Value, error) {
 	case BaseUUID:
 		return parseUUID(text)
 	case BaseDate, BaseTime, BaseTimestamp, BaseTimestampTZ:
-		return parseMoment(t, text)
+		return s.parseMoment(t, text)
 	case BaseInterval:
-		return parseInterval(text, t.Mod-1)
+		return s.parseInterval(text, t.Mod-1)
 	case BaseJSON:
 		return JSON(text), checkJSON(text)
 	case BaseJSONB:

@@ -1,119 +1,223 @@
 package value
 
 import (
+	"cmp"
+	_ "embed"
+	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
-	_ "time/tzdata" // A node must know the zones even if its machine does not.
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 // Zone is a time zone. The zero Zone is UTC.
 type Zone struct {
-	location *time.Location
-	offset   int64 // in microseconds east, if location is nil
+	rules  *zoneRules
+	offset int64 // in microseconds east, if there are no rules
+	// abbreviation is what a fixed zone is called. With rules, the zone stands for whatever the
+	// abbreviation has last meant there.
+	abbreviation string
 }
 
-// abbreviations gives the minutes east of the common names in PostgreSQL's default set.
-var abbreviations = map[string]int64{
-	"z": 0, "zulu": 0, "ut": 0, "utc": 0, "uct": 0, "gmt": 0, "wet": 0,
-	"hst": -600, "akst": -540, "akdt": -480, "pst": -480, "pdt": -420, "mst": -420, "mdt": -360,
-	"cst": -360, "cdt": -300, "est": -300, "edt": -240, "ast": -240, "adt": -180, "nst": -210, "ndt": -150,
-	"brt": -180, "bst": 60, "cet": 60, "met": 60, "wat": 60, "cest": 120, "mest": 120, "eet": 120, "ist": 120,
-	"sast": 120, "eest": 180, "eat": 180, "pkt": 300, "hkt": 480, "awst": 480, "jst": 540, "kst": 540,
-	"acst": 570, "acdt": 630, "aest": 600, "aedt": 660, "nzst": 720, "nzdt": 780,
-}
+// abbreviationList is PostgreSQL's default set. Each name has its seconds east, or a zone.
+//
+//go:embed abbreviations.txt
+var abbreviationList string
 
-// locations caches zones under their proper names and in lower case. zoneName keeps out the other
-// paths that lead to a zone's file, so the cache is bounded.
-var (
-	zoneName  = regexp.MustCompile(`^[\w+-]+(/[\w+-]+)*$`)
-	locations sync.Map
-)
+var abbreviations = sync.OnceValue(func() map[string]string {
+	meanings := map[string]string{}
+	for pair := range slices.Chunk(strings.Fields(abbreviationList), 2) {
+		meanings[pair[0]] = pair[1]
+	}
+	return meanings
+})
+
+// posixZone matches a name, an offset that counts westwards, and any rule for summer time.
+var posixZone = regexp.MustCompile(`^(<[^>]*>|[^<\d,+-][^\d,+-]*|)([+-]?)(\d+)(?::(\d+)(?::(\d+))?)?([^\d,+:-].*)?$`)
 
 // FixedZone is the zone at an offset, in microseconds east of UTC.
 func FixedZone(offset int64) Zone { return Zone{offset: offset} }
 
-// LookupZone finds a zone by an abbreviation, an IANA name or a POSIX offset such as "UTC+3",
-// which counts westwards.
-func LookupZone(name string) (Zone, error) {
-	if location, ok := locations.Load(name); ok {
-		return Zone{location: location.(*time.Location)}, nil
+// LookupZone finds a zone by an abbreviation or a name, as AT TIME ZONE does.
+func (s *Style) LookupZone(name string) (Zone, error) {
+	name = strings.ToLower(name)
+	if zone, found, err := s.abbreviated(name); found {
+		return zone, err
 	}
-	lower := strings.ToLower(name)
-	if minutes, ok := abbreviations[lower]; ok {
-		return FixedZone(minutes * Minute), nil
-	}
-	if _, rest := cutWhile(lower, isAlpha); rest != "" {
-		hours, _, _ := strings.Cut(strings.TrimLeft(rest, "+-"), ":")
-		if west, ok := parseOffset(rest); ok && len(hours) <= 2 {
-			return FixedZone(-west), nil
-		}
-	}
-	location, err := time.LoadLocation(name)
-	if err != nil {
-		location, err = time.LoadLocation(titleCase(lower))
-	}
-	if err != nil || !zoneName.MatchString(lower) || strings.HasPrefix(lower, "local") {
-		return Zone{}, sqlerr.New(sqlerr.InvalidParameterValue, "time zone %s not recognized", Excerpt(name))
-	}
-	if name == location.String() || name == lower {
-		locations.Store(strings.Clone(name), location)
-	}
-	return Zone{location: location}, nil
+	return s.Zones.Named(name)
 }
 
-// titleCase restores the usual spelling of a zone's name.
-func titleCase(lower string) string {
-	name := []byte(lower)
-	area, _, _ := strings.Cut(lower, "/")
-	for i, c := range name {
-		if isAlpha(c) && (i == 0 || !isAlpha(name[i-1]) || area == "us" && i == 1 || area == "etc" && i > 3) {
-			name[i] = c &^ 0x20
+// abbreviated finds a zone by an abbreviation in lower case.
+func (s *Style) abbreviated(name string) (zone Zone, found bool, err error) {
+	if own := s.Zone.rules; s.ZoneNamesFirst && own != nil && own.named(name, 0) >= 0 {
+		offset := own.periods[own.named(name, 0)].Offset
+		if slices.ContainsFunc(own.periods, func(p ZonePeriod) bool { return p.Offset != offset && strings.EqualFold(p.Abbreviation, name) }) {
+			return Zone{rules: own, abbreviation: name}, true, nil
 		}
+		return FixedZone(offset * Second), true, nil
 	}
-	return string(name)
+	meaning, found := abbreviations()[name]
+	if s.OtherAbbreviations && meaning != "0" && !strings.Contains(name, "/") {
+		return Zone{}, true, sqlerr.Unsupported("the time zone %s, under this timezone_abbreviations,", Excerpt(name))
+	}
+	if seconds, err := strconv.ParseInt(meaning, 10, 32); !found || err == nil {
+		return FixedZone(seconds * Second), found, nil
+	}
+	zone, err = s.Zones.Named(meaning)
+	zone.abbreviation = name
+	return zone, true, err
 }
 
-// parseOffset reads +h, +hh, +hhmm, +hh:mm or +hh:mm:ss.
-func parseOffset(s string) (micros int64, ok bool) {
-	body, negative := cutSign(s)
-	if len(body) > 2 && !strings.Contains(body, ":") {
-		body = body[:len(body)-2] + ":" + body[len(body)-2:]
+// Named finds a zone by an IANA name or a POSIX offset such as "UTC+3", in any case.
+func (z *Zones) Named(name string) (Zone, error) {
+	name = strings.ToLower(name)
+	if name == "utc" || name == "etc/utc" {
+		return Zone{}, nil
 	}
-	unit := Hour
-	for part := range strings.SplitSeq(body, ":") {
-		n, err := strconv.ParseUint(part, 10, 8)
-		if err != nil || n > 59 || unit < Second {
-			return 0, false
+	if rules := z.rules(name); rules != nil {
+		return Zone{rules: rules}, nil
+	}
+	parts := posixZone.FindStringSubmatch(name)
+	if parts != nil && parts[6] != "" || strings.HasPrefix(name, "posix") || strings.HasPrefix(name, "right/") || strings.HasPrefix(name, ":") {
+		return Zone{}, sqlerr.Unsupported("the time zone %s", Excerpt(name))
+	}
+	if parts != nil {
+		hours, _ := strconv.ParseInt(parts[3], 10, 32)
+		minutes, _ := strconv.ParseInt(parts[4], 10, 32)
+		seconds, _ := strconv.ParseInt(parts[5], 10, 32)
+		if offset := hours*Hour + minutes*Minute + seconds*Second; hours < 168 && minutes < 60 && seconds <= 60 {
+			if parts[2] != "-" {
+				offset = -offset
+			}
+			return Zone{offset: offset, abbreviation: "<" + strings.ToUpper(strings.Trim(parts[1], "<>")) + ">"}, nil
 		}
-		micros += int64(n) * unit
-		unit /= 60
 	}
-	if negative {
-		return -micros, true
+	return Zone{}, sqlerr.New(sqlerr.InvalidParameterValue, "time zone %s not recognized", Excerpt(name))
+}
+
+// Setting finds the zone that a value of TimeZone stands for. There a bare number is hours east.
+func (z *Zones) Setting(text string) (Zone, error) {
+	if hours, err := strconv.ParseFloat(text, 64); err == nil {
+		offset := int64(hours*3600) * Second
+		return Zone{offset: offset, abbreviation: string(appendOffset(nil, offset, false))}, nil
 	}
-	return micros, true
+	if quoted, ok := strings.CutPrefix(strings.ToLower(text), "interval"); ok {
+		span, err := Parse(Of(BaseInterval), strings.Trim(quoted, " '"))
+		offset := span.Int() / Second * Second
+		return Zone{offset: offset, abbreviation: string(appendOffset(nil, offset, false))}, err
+	}
+	return z.Named(text)
+}
+
+// Whole gives the zone that an abbreviation of changing meaning belongs to, or else z.
+func (z Zone) Whole() Zone {
+	if z.rules != nil {
+		z.abbreviation = ""
+	}
+	return z
+}
+
+// String is equal for zones that behave alike.
+func (z Zone) String() string {
+	if z.rules != nil {
+		return z.rules.id
+	}
+	return fmt.Sprintf("%s%s", z.abbreviation, appendOffset(nil, z.offset, false))
+}
+
+func unixTime(days, micros int64) int64 {
+	carry, micros := splitDays(micros)
+	return listed(EpochSeconds + (days+carry)*secondsInEachDay + micros/Second)
 }
 
 // OffsetAt is the zone's offset, in microseconds east, at days and microseconds after 2000-01-01 UTC.
 func (z Zone) OffsetAt(days, micros int64) int64 {
-	if z.location == nil {
+	if z.rules == nil {
 		return z.offset
 	}
-	_, seconds := time.Unix(EpochSeconds+days*secondsInEachDay, micros*1000).In(z.location).Zone()
-	return int64(seconds) * Second
+	i := z.rules.at(unixTime(days, micros))
+	if z.abbreviation != "" {
+		if named := z.rules.named(z.abbreviation, i); named >= 0 {
+			i = named
+		}
+	}
+	return z.rules.periods[i].Offset * Second
+}
+
+// AbbreviationAt is what the zone's time is called at a moment.
+func (z Zone) AbbreviationAt(days, micros int64) string {
+	switch {
+	case z.rules != nil:
+		return z.rules.periods[z.rules.at(unixTime(days, micros))].Abbreviation
+	case z == Zone{}:
+		return "UTC"
+	default:
+		return strings.Trim(z.abbreviation, "<>")
+	}
 }
 
 // OffsetOfLocal is the offset for a time on the zone's own clocks. As in PostgreSQL, a skipped time
 // takes the offset from before the change, and a repeated one the offset from after it.
 func (z Zone) OffsetOfLocal(days, micros int64) int64 {
-	before, after := z.OffsetAt(days-1, micros), z.OffsetAt(days+1, micros)
-	if before == after || z.OffsetAt(days, micros-after) == after {
-		return after
+	if z.rules == nil {
+		return z.offset
 	}
-	return before
+	local, periods := unixTime(days, micros), z.rules.periods
+	i := z.rules.at(local - secondsInEachDay)
+	if i+1 < len(periods) && local-periods[i+1].Offset >= periods[i+1].Start {
+		i++
+	}
+	offset := periods[i].Offset * Second
+	if z.abbreviation != "" && z.rules.named(z.abbreviation, 0) >= 0 {
+		return z.OffsetAt(days, micros-offset)
+	}
+	return offset
+}
+
+// SpreadSince is how far the zone's offsets lie apart from a time on, in microseconds.
+func (z Zone) SpreadSince(t time.Time) int64 {
+	if z.rules == nil {
+		return 0
+	}
+	periods, byOffset := z.rules.periods[z.rules.at(t.Unix()):], func(a, b ZonePeriod) int { return cmp.Compare(a.Offset, b.Offset) }
+	return (slices.MaxFunc(periods, byOffset).Offset - slices.MinFunc(periods, byOffset).Offset) * Second
+}
+
+// Local gives the day and time that the zone's clocks show at a finite timestamptz, and their
+// offset. For a date or a timestamp it gives the value's own.
+func (z Zone) Local(v Value) (days, micros, offset int64) {
+	if days, micros = v.Split(); v.kind != KindTimestampTZ {
+		return days, micros, 0
+	}
+	offset = z.OffsetAt(days, micros)
+	carry, micros := splitDays(micros + offset)
+	return days + carry, micros, offset
+}
+
+// Moment is the inverse of Local. It makes a timestamp of either kind.
+func (z Zone) Moment(kind Kind, days, micros int64) (Value, error) {
+	if kind == KindTimestampTZ {
+		micros -= z.OffsetOfLocal(days, micros)
+	}
+	return Timestamp(kind, days, micros)
+}
+
+// appendOffset writes hours, then minutes if they are wanted or needed, and seconds if they are needed.
+func appendOffset(dst []byte, offset int64, withMinutes bool) []byte {
+	sign := byte('+')
+	if offset < 0 {
+		sign, offset = '-', -offset
+	}
+	dst = appendPair(append(dst, sign), uint64(offset/Hour))
+	if withMinutes || offset%Hour != 0 {
+		dst = appendPair(append(dst, ':'), uint64(offset%Hour/Minute))
+	}
+	if offset%Minute != 0 {
+		dst = appendPair(append(dst, ':'), uint64(offset%Minute/Second))
+	}
+	return dst
 }

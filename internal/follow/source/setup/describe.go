@@ -3,6 +3,7 @@ package setup
 import (
 	"context"
 	"fmt"
+	"maps"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -28,7 +29,12 @@ func Describe(ctx context.Context, url string) (*catalog.Catalog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the database's schema: %w", err)
 	}
-	return catalog.Decode(results[len(results)-1].Rows[0][0])
+	cat, err := catalog.Decode(results[len(results)-1].Rows[0][0])
+	if err == nil {
+		// This login's own settings may hide the server's, which the nodes' login does not. The defaults stand in.
+		maps.DeleteFunc(cat.Settings, func(name string, s catalog.Setting) bool { return s.Withheld && !strings.Contains(name, ".") })
+	}
+	return cat, err
 }
 
 func describeScript(ctx context.Context, conn *pgx.Conn) (string, error) {

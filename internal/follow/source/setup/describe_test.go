@@ -35,6 +35,10 @@ func TestDescribeGivesAnyLoginTheCatalogOfNodes(t *testing.T) {
 		// What setup itself adds is left out.
 		cat.Trigger = nil
 		cat.Roles = slices.DeleteFunc(cat.Roles, func(r *catalog.Role) bool { return r.Name == "fanlight_postgres" })
+		// So is what the visitor's own settings hide.
+		for _, name := range []string{"datestyle", catalog.DateStyleAtLogin, "intervalstyle"} {
+			delete(cat.Settings, name)
+		}
 		return cat
 	}
 	ignoreEngine := cmpopts.IgnoreSliceElements(func(g catalog.Grant) bool { return g.Role == "fanlight_postgres" })

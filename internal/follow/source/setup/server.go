@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 const connectTimeout = 10 * time.Second
@@ -28,8 +29,12 @@ func connect(ctx context.Context, ownerURL string) (*pgx.Conn, *url.URL, error) 
 	}
 	config.Database = cmp.Or(config.Database, config.User)
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
-	// The database's owner can set another path, and so choose which functions the superuser runs.
-	config.RuntimeParams["search_path"] = "pg_catalog"
+	// The database's owner can set another path, and so choose which functions this login runs. A
+	// startup parameter would hide the database's own value from the catalog.
+	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		return conn.Exec(ctx, "SET search_path = pg_catalog").Close()
+	}
+	delete(config.RuntimeParams, "timezone") // It comes from PGTZ.
 	conn, err := pgx.ConnectConfig(ctx, config)
 	return conn, address, err
 }

@@ -129,7 +129,7 @@ func (c *change) run(stmt *pg.Node) (err error) {
 	case *pg.Node_DropStmt:
 		c.Tag, err = "DROP "+objectWord(s.DropStmt.RemoveType), c.drop(s.DropStmt)
 	case *pg.Node_CommentStmt:
-		c.Tag = "COMMENT" // Nothing reads comments.
+		c.Tag, err = "COMMENT", c.comment(s.CommentStmt)
 	default:
 		err = sqlerr.Unsupported("%s, on the stand-in,", statementName(stmt))
 	}

@@ -14,10 +14,13 @@ import (
 var numberTemplate = regexp.MustCompile(`^(FM|fm)?([$€£¥#]*)(FM|fm)?([09][09,Gg]*)(?:([.Dd])([09]+))?([ %€]*)$`)
 
 // FormatNumber is to_char for any type of number.
-func FormatNumber(v value.Value, template string) (value.Value, error) {
+func FormatNumber(s *value.Style, v value.Value, template string) (value.Value, error) {
 	parts := numberTemplate.FindStringSubmatch(template)
 	if parts == nil || len(template) > 100 {
 		return value.Null, sqlerr.Unsupported("the template %s for a number", value.Excerpt(template))
+	}
+	if s.Foreign&value.NumberLocale != 0 && strings.ContainsAny(template, "GgDd") {
+		return value.Null, sqlerr.Unsupported("G or D in to_char, under this lc_numeric,")
 	}
 	w := numberWriter{fill: parts[1]+parts[3] == "", whole: parts[4], fraction: parts[6]}
 	text, err := w.digits(v)

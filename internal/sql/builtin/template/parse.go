@@ -28,7 +28,7 @@ type timeReader struct {
 }
 
 // ParseTime is to_timestamp, for the everyday keywords.
-func ParseTime(text, template string) (value.Value, error) {
+func ParseTime(zone value.Zone, text, template string) (value.Value, error) {
 	if len(template) > maxTemplateBytes {
 		return value.Null, errTooLong
 	}
@@ -50,7 +50,7 @@ func ParseTime(text, template string) (value.Value, error) {
 			return value.Null, err
 		}
 	}
-	return r.timestamp()
+	return r.timestamp(zone)
 }
 
 // skip passes over a literal. A separator matches any separator or none, and other text any character.
@@ -127,7 +127,7 @@ func (r *timeReader) choose(keyword, field string, first, last int, name func(in
 	return invalidField(keyword)
 }
 
-func (r *timeReader) timestamp() (value.Value, error) {
+func (r *timeReader) timestamp(zone value.Zone) (value.Value, error) {
 	f := r.fields
 	year, month, day, hour := f["year"], max(f["month"], 1), max(f["day"], 1), f["hour"]
 	if r.twelveHour {
@@ -140,5 +140,5 @@ func (r *timeReader) timestamp() (value.Value, error) {
 		return value.Null, sqlerr.New(value.DatetimeOverflow, "date/time field value out of range")
 	}
 	seconds := int64(3600*hour + 60*f["minute"] + f["second"])
-	return value.Timestamp(value.KindTimestampTZ, value.DaysOf(year, month, day), seconds*value.Second+int64(f["micros"]))
+	return zone.Moment(value.KindTimestampTZ, value.DaysOf(year, month, day), seconds*value.Second+int64(f["micros"]))
 }

@@ -25,11 +25,12 @@ type timeWriter struct {
 	kind             value.Kind
 	date             time.Time
 	year, month, day int
-	micros           int64
+	micros, offset   int64
+	abbreviation     string
 }
 
 // FormatTime is to_char for a timestamp or an interval.
-func FormatTime(v value.Value, template string) (value.Value, error) {
+func FormatTime(s *value.Style, v value.Value, template string) (value.Value, error) {
 	switch {
 	case len(template) > maxTemplateBytes:
 		return value.Null, errTooLong
@@ -41,8 +42,11 @@ func FormatTime(v value.Value, template string) (value.Value, error) {
 		span := v.Span()
 		w.year, w.month, w.day, w.micros = int(span.Months/12), int(span.Months%12), int(span.Days), span.Micros
 	} else {
-		w.date = v.Time()
-		_, w.micros = v.Split()
+		var days int64
+		days, w.micros, w.offset = s.Zone.Local(v)
+		if w.date = value.Calendar(days, 0); w.kind == value.KindTimestampTZ {
+			w.abbreviation = s.Zone.AbbreviationAt(v.Split())
+		}
 		w.year, w.month, w.day = positiveYear(w.date.Year()), int(w.date.Month()), w.date.Day()
 	}
 	var out strings.Builder
@@ -51,6 +55,8 @@ func FormatTime(v value.Value, template string) (value.Value, error) {
 		switch {
 		case !fill && (t.keyword == "FM" || t.keyword == "TM" || t.keyword == "TH"):
 			return value.Null, sqlerr.Unsupported("a modifier before %s in to_char", t.keyword)
+		case t.keyword == "TM" && s.Foreign&value.TimeLocale != 0:
+			return value.Null, sqlerr.Unsupported("TM in to_char, under this lc_time,")
 		case t.keyword == "FM" || t.keyword == "TM":
 			fill = false
 			continue
@@ -110,12 +116,15 @@ func (w *timeWriter) field(t token, fill bool) (string, error) {
 		}
 		return fmt.Sprintf("%0*d", width, n), nil
 	}
-	word, known := w.word(t.keyword)
+	word, known := w.word(t.keyword, fill)
 	if !known {
 		return "", sqlerr.Unsupported("the pattern %s in to_char, for this type,", t.keyword)
 	}
 	if fill && (t.keyword == "MONTH" || t.keyword == "DAY") {
 		word = fmt.Sprintf("%-9s", word)
+	}
+	if t.text == "TZ" { // It is not put in upper case.
+		return word, nil
 	}
 	return inCaseOf(t.text, word), nil
 }
@@ -191,7 +200,26 @@ func (w *timeWriter) dateNumber(keyword string) (n int64, width int, ok bool) {
 	return 0, 0, false
 }
 
-func (w *timeWriter) word(keyword string) (word string, ok bool) {
+func (w *timeWriter) zoneOffset(keyword string, fill bool) string {
+	sign, size := "+", w.offset
+	if size < 0 {
+		sign, size = "-", -size
+	}
+	hours, minutes := fmt.Sprintf("%02d", size/value.Hour), fmt.Sprintf("%02d", size%value.Hour/value.Minute)
+	if keyword == "OF" && !fill {
+		hours = strings.TrimPrefix(hours, "0")
+	}
+	switch {
+	case keyword == "TZM":
+		return minutes
+	case keyword == "TZH" || size%value.Hour == 0:
+		return sign + hours
+	default:
+		return sign + hours + ":" + minutes
+	}
+}
+
+func (w *timeWriter) word(keyword string, fill bool) (word string, ok bool) {
 	switch keyword {
 	case "FX":
 		return "", true
@@ -216,13 +244,9 @@ func (w *timeWriter) word(keyword string) (word string, ok bool) {
 	case "DY":
 		word = w.date.Weekday().String()[:3]
 	case "TZ":
-		if w.kind == value.KindTimestampTZ {
-			word = "UTC"
-		}
-	case "OF", "TZH":
-		word = "+00"
-	case "TZM":
-		word = "00"
+		word = w.abbreviation
+	case "OF", "TZH", "TZM":
+		word = w.zoneOffset(keyword, fill)
 	default:
 		return "", false
 	}

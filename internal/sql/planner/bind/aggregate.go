@@ -31,7 +31,10 @@ func (s *scope) newAggregate(name string, args []operand) (logical.Aggregate, op
 }
 
 func (s *scope) aggregateFunc(name string, args []operand) *builtin.Aggregate {
-	f := logical.Must(builtin.LookupAggregate(name, typesOf(args)))
+	f := logical.Must(logical.Must(builtin.LookupAggregate(name, typesOf(args))).In(s.style))
+	if f.Prints() {
+		s.checkHeldText(args)
+	}
 	if name == "min" || name == "max" {
 		return f.Keyed(s.sortKey(result(nil, f.Result, args...)))
 	}

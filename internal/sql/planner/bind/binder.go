@@ -61,6 +61,8 @@ type Options struct {
 	Role string
 	// Params are the types that the client gave. A missing or zero one is inferred.
 	Params []value.Type
+	// Subscriber makes current_setting work as in a live query, whatever the mode.
+	Subscriber bool
 	// Function, if set, is asked first for each built-in function. It returns nil to pass.
 	Function func(name string, args []value.Type) *builtin.Func
 }
@@ -83,6 +85,7 @@ type Binder struct {
 	policies []plan.TablePolicy
 	readsNow bool
 	nesting  int
+	settings settings
 
 	authorities map[string]*catalog.Authority
 	parsed      map[string]*pg.Node
@@ -113,6 +116,8 @@ func New(cat *catalog.Catalog, options Options, mode Mode, budget *logical.Budge
 // Statement is a bound statement.
 type Statement struct {
 	Params []value.Type
+	// ParamStyle is how their text is read.
+	ParamStyle *value.Style
 	// Checks validate the parameters.
 	Checks []plan.Expr
 	Steps  []*logical.Step
@@ -147,8 +152,11 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 			b.params[i] = textType
 		case value.BaseEnum:
 			bound.Checks = append(bound.Checks, call(builtin.EnumCheck(t, b.labels(t)), &plan.Param{Index: i}))
+		case value.BaseOpaque:
+			bound.Checks = append(bound.Checks, call(builtin.OpaqueCheck(t), &plan.Param{Index: i}))
 		}
 	}
+	bound.ParamStyle = b.paramStyle()
 	bound.Params, bound.Steps, bound.ReadsNow = b.params, b.steps, b.readsNow
 	return bound
 }
@@ -179,8 +187,9 @@ func (b *Binder) Type(name *pg.TypeName) value.Type {
 }
 
 func (b *Binder) top() *scope {
-	user := b.authority(b.options.Role)
-	return &scope{Binder: b, context: context{user: user, reader: user, path: sessionPath(b.catalog), fromUser: true}}
+	b.checkLogin()
+	user, path := b.authority(b.options.Role), splitPath(b.settingText("search_path"))
+	return &scope{Binder: b, context: context{user: user, reader: user, path: path, unfiltered: !b.settingIsOn("row_security"), fromUser: true}}
 }
 
 func (b *Binder) finish() {
@@ -215,8 +224,9 @@ func inside[T any](b *Binder, object string, bind func() T) T {
 	if b.nesting++; b.nesting > maxNesting {
 		fail(logical.TooComplex, "%s calls itself, or nests more than %d deep", object, maxNesting)
 	}
+	outer := b.settings
 	result, err := logical.Catch(bind)
-	b.nesting--
+	b.nesting, b.settings = b.nesting-1, outer
 	if err != nil {
 		e := sqlerr.From(err)
 		if e.Code == sqlerr.FeatureNotSupported || e.Code == sqlerr.UndefinedFunction || e.Code == sqlerr.UndefinedObject {

@@ -228,11 +228,11 @@ func (s *scope) apply(f *builtin.Func, args ...operand) operand {
 }
 
 func (b *Binder) collated(f *builtin.Func, args ...operand) *builtin.Func {
-	return b.underCollation(f, args)
+	return b.styled(b.underCollation(f, args), args...)
 }
 
 func (s *scope) setFunction(name string, args []operand) *query {
-	f := logical.Must(builtin.LookupSetFunc(name, typesOf(args)))
+	f := logical.Must(logical.Must(builtin.LookupSetFunc(name, typesOf(args))).In(s.style))
 	rows := &logical.Expand{Func: f, Args: s.coerceAll(args, f.Args), Vars: logical.NewVars(len(f.Results) + 1)}
 	q := &query{ordinality: rows.Vars[len(f.Results)]}
 	q.Rel = rows

@@ -76,6 +76,7 @@ func (s *scope) literal(c *pg.A_Const) operand {
 	case *pg.A_Const_Boolval:
 		return boolean(&plan.Const{Value: value.Bool(v.Boolval.GetBoolval())})
 	case *pg.A_Const_Sval:
+		s.checkString(v.Sval.GetSval())
 		return s.constant(value.Text(v.Sval.GetSval()), unknownType)
 	case *pg.A_Const_Bsval:
 		refuse("a bit string")

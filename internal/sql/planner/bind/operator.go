@@ -36,6 +36,11 @@ func (s *scope) operation(e *pg.A_Expr) operand {
 	switch {
 	case left == nil:
 		return s.qualifiedBy(schema).operator(name, s.expr(right))
+	case len(e.GetName()) == 1 && name == "=" && (left.GetAConst().GetIsnull() || right.GetAConst().GetIsnull()) && s.settingIsOn("transform_null_equals"):
+		if left.GetAConst().GetIsnull() {
+			left = right
+		}
+		return s.nullTest(&pg.NullTest{Arg: left, Nulltesttype: pg.NullTestType_IS_NULL})
 	case left.GetRowExpr() != nil && right.GetRowExpr() != nil:
 		return s.qualifiedBy(schema).rowOperator(name, s.fields(left.GetRowExpr()), s.fields(right.GetRowExpr()))
 	case left.GetRowExpr() != nil && right.GetSubLink().GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK:

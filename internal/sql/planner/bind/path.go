@@ -15,13 +15,6 @@ import (
 
 const systemSchema = resolve.System
 
-func sessionPath(cat *catalog.Catalog) []string {
-	if setting, isSet := cat.Setting("search_path"); isSet {
-		return splitPath(setting.Value)
-	}
-	return []string{"$user", "public"}
-}
-
 func splitPath(setting string) []string { return logical.Must(parse.Names(setting)) }
 
 // printed reports whether this is stored text as PostgreSQL prints it. That has the schema of each

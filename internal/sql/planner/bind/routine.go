@@ -70,7 +70,7 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 		return inside(s.Binder, object, func() *query { return s.enter(f, args).setBody() }), operand{}
 	}
 	return nil, s.onceEach(args, func(args []operand) operand {
-		return inside(s.Binder, object, s.enter(f, args).scalarBody)
+		return inside(s.Binder, object, func() operand { return s.enter(f, args).scalarBody() })
 	})
 }
 
@@ -83,17 +83,7 @@ func (s *scope) enter(f *catalog.Function, args []operand) *scope {
 	}
 	body := &scope{Binder: s.Binder, context: context{user: user, reader: user, path: s.path, unfiltered: s.unfiltered, routine: &routine{Function: f}}}
 	body.clause, body.routine.collation = "a function's body", operand{}.from(args...).collation
-	for name, setting := range f.Settings {
-		switch strings.ToLower(name) {
-		case "search_path":
-			body.path = splitPath(setting)
-		case "statement_timeout", "work_mem", "jit":
-		case "row_security":
-			body.unfiltered = !slices.Contains([]string{"on", "true"}, setting)
-		default:
-			refuse("SET %s", name)
-		}
-	}
+	body.enterSettings(f)
 	for i, arg := range args {
 		body.routine.args = append(body.routine.args, body.routine.collated(&column{name: f.Args[i].Name, operand: arg}))
 	}

@@ -1,31 +1,95 @@
 package bind
 
 import (
+	"slices"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// setting binds current_setting. A subscriber has a role, and custom settings of which only the
-// claims are set. The server's own settings are not in the log.
+// legacyClaims is where older releases of PostgREST put the claims, and below it each by itself.
+const legacyClaims = "request.jwt.claim"
+
+// setting binds current_setting.
 func (s *scope) setting(args []operand) operand {
 	exprs := append(s.coerceAll(args, []value.Type{textType, boolType}), logical.False)
+	sum := logical.Summarize(exprs[:2]...)
 	name, isConstant := logical.Constant(exprs[0])
-	if isConstant && !name.IsNull() {
-		name = value.Text(strings.ToLower(name.Str()))
-		exprs[0] = &plan.Const{Value: name}
+	subscriber := s.mode == Live || s.options.Subscriber
+	refuseIf(subscriber && !isConstant, "current_setting with a computed name")
+	refuseIf(s.mode < Writing && (len(sum.Reads) > 0 || !sum.Plain()), "current_setting with arguments from a row")
+	read := &plan.Setting{Name: exprs[0], Optional: exprs[1]}
+	if !isConstant || name.IsNull() {
+		return operand{expr: read, typ: textType}
 	}
-	if s.mode == Live {
-		refuseIf(!isConstant, "current_setting with a computed name")
-		refuseIf(name.Str() != "role" && !strings.Contains(name.Str(), "."), "the setting "+name.Str()+" in a live query")
-		if preset, isSet := s.catalog.Setting(name.Str()); isSet && name.Str() != plan.ClaimsSetting {
-			refuseIf(preset.Withheld, "the database's setting "+name.Str()+", which may be a secret,")
-			return operand{expr: &plan.Const{Value: value.Text(preset.Value)}, typ: textType}
+	lower := strings.ToLower(name.Str())
+	read.Name = textConstant(lower)
+	var known expr
+	if own, isSet := s.settings.own[lower]; isSet && strings.Contains(lower, ".") {
+		known = textConstant(own)
+	} else if subscriber {
+		// A name can also reach a function as its argument.
+		_, isLiteral := exprs[0].(*logical.Literal)
+		known = s.subscriberSetting(name.Str(), read, s.mode == Live && (s.fromUser || isLiteral))
+	} else {
+		known = read
+	}
+	if optional, ok := logical.Constant(read.Optional); !ok || optional.IsNull() {
+		known = logical.If(&plan.IsNull{Value: read.Optional}, logical.Null, known)
+	}
+	return operand{expr: known, typ: textType}
+}
+
+func textConstant(text string) expr { return &plan.Const{Value: value.Text(text)} }
+
+// subscriberSetting gives a setting's value from the token or from the role's login. Any other may be
+// one that the application's server sets for each request, so it must not be taken as unset.
+func (s *scope) subscriberSetting(written string, read *plan.Setting, chosenByUser bool) expr {
+	name := strings.ToLower(written)
+	switch {
+	case name == "role" || name == plan.ClaimsSetting:
+		return read
+	case name == legacyClaims:
+		return &plan.Setting{Name: textConstant(plan.ClaimsSetting), Optional: read.Optional}
+	case !strings.Contains(name, "."):
+		refuse("the setting %s in a live query", name)
+	}
+	claim := s.claimOf(written)
+	preset, isSet := s.loginSetting(name)
+	switch {
+	case preset.Withheld || preset.Value != "" && chosenByUser:
+		fail(sqlerr.FeatureNotSupported, "the setting %s is not supported here: it may hold a secret, so only a policy, view or function that names it can read it", name)
+	case claim == nil && preset.Value == "": // An empty default is there to be replaced.
+		fail(sqlerr.FeatureNotSupported, "the setting %s is not supported: the database gives it no value, and no claim is mapped to it. "+
+			"If your server sets it for each request, map it with: fanlight setup --setting %[1]s=CLAIM", name)
+	case claim == nil:
+		return textConstant(preset.Value)
+	case isSet:
+		return &plan.Coalesce{Terms: []expr{claim, textConstant(preset.Value)}}
+	}
+	return &plan.Coalesce{Terms: []expr{claim, read}}
+}
+
+// claimOf reads the claim that a setting stands for. It is nil if there is none.
+func (b *Binder) claimOf(written string) expr {
+	name := strings.ToLower(written)
+	claims := &plan.Setting{Name: textConstant(plan.ClaimsSetting), Optional: logical.True}
+	if claim, isMapped := b.catalog.ClaimOf(name); isMapped && claim != "*" {
+		keys := []string{claim}
+		if pointer, isPointer := strings.CutPrefix(claim, "/"); isPointer {
+			keys = logical.Each(strings.Split(pointer, "/"), strings.NewReplacer("~1", "/", "~0", "~").Replace)
+		}
+		return call(builtin.Claim, slices.Concat([]expr{claims}, logical.Each(keys, textConstant))...)
+	}
+	for end := strings.LastIndexByte(written, '.'); end > 0; end = strings.LastIndexByte(written[:end], '.') {
+		prefix := strings.ToLower(written[:end])
+		if _, isMapped := b.catalog.ClaimOf(prefix + ".*"); isMapped || prefix == legacyClaims {
+			return call(builtin.ClaimInAnyCase, claims, textConstant(written[end+1:]))
 		}
 	}
-	sum := logical.Summarize(exprs[:2]...)
-	refuseIf(s.mode < Writing && (len(sum.Reads) > 0 || !sum.Plain()), "current_setting with arguments from a row")
-	return operand{expr: &plan.Setting{Name: exprs[0], Optional: exprs[1]}, typ: textType}
+	return nil
 }

@@ -95,10 +95,13 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 		o.typ = b.params[param.Index]
 		return b.coerce(o, to, context)
 	}
-	cast := b.castFunction(o, to, context)
+	cast := b.styled(b.castFunction(o, to, context), o)
 	convert := func(e expr) expr {
 		if e = call(cast, e); to.Base == value.BaseEnum && o.typ.Name != to.Name {
 			return call(builtin.EnumCheck(to, b.labels(to)), e)
+		}
+		if to.Base == value.BaseOpaque && o.typ.Base != to.Base {
+			return call(builtin.OpaqueCheck(to), e)
 		}
 		return e
 	}

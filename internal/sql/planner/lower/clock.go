@@ -2,6 +2,8 @@ package lower
 
 import (
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -56,9 +58,9 @@ func comparesTime(e expr) bool {
 	return isShiftedTime(compare.Right) && !logical.Summarize(compare.Left).Time || isShiftedTime(compare.Left) && !logical.Summarize(compare.Right).Time
 }
 
-// isShiftedTime matches now(), plus or minus a constant interval that has a fixed length.
+// isShiftedTime matches now(), plus or minus constant intervals that have no months.
 func isShiftedTime(e expr) bool {
-	if call, ok := e.(*plan.Call); ok && (call.Func.Name == "+" || call.Func.Name == "-") && len(call.Args) == 2 {
+	if call, ok := e.(*plan.Call); ok && signOf(call) != "" {
 		shift, _ := logical.Constant(call.Args[1])
 		return shift.Kind() == value.KindInterval && shift.Span().Months == 0 && isShiftedTime(call.Args[0])
 	}
@@ -66,20 +68,55 @@ func isShiftedTime(e expr) bool {
 	return isTime
 }
 
+// signOf is "+" or "-" for a sum or a difference, in whichever zone, and otherwise empty.
+func signOf(call *plan.Call) string {
+	if name, _, _ := strings.Cut(call.Func.Name, " "); len(call.Args) == 2 && (name == "+" || name == "-") {
+		return name
+	}
+	return ""
+}
+
+// earliestTime is before any commit.
+var earliestTime = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// inUTC gives a shifted time with days of 24 hours, and how many microseconds that can be off
+// in a zone whose days vary.
+func inUTC(e expr) (plain expr, days int, leeway int64) {
+	call, ok := e.(*plan.Call)
+	if !ok {
+		return e, 0, 0
+	}
+	plain, days, leeway = inUTC(call.Args[0])
+	shift, _ := logical.Constant(call.Args[1])
+	span := shift.Span()
+	days += int(max(span.Days, -span.Days)) + int(max(span.Micros, -span.Micros)/value.Day) + 1
+	if span.Days != 0 && call.Func.Style != nil {
+		leeway += call.Func.Style.Zone.SpreadSince(earliestTime.AddDate(0, 0, -days))
+	}
+	return shifted(plain, signOf(call), call.Args[1]), days, leeway
+}
+
 func shifted(moment expr, sign string, by expr) expr {
 	f := logical.Must(builtin.Operator(sign, value.Of(value.BaseTimestampTZ), value.Of(value.BaseInterval)))
 	return &plan.Call{Func: f, Args: []expr{moment, by}}
 }
 
-// exactly is `moment op time`, where time passes isShiftedTime.
-func (l *Lowerer) exactly(moment expr, op plan.Operator, time expr) expr {
+// exactly is `moment op now`, where now passes isShiftedTime.
+func (l *Lowerer) exactly(moment expr, op plan.Operator, now expr) expr {
+	plain, _, leeway := inUTC(now)
+	if leeway != 0 {
+		// The difference changes only with the zone's clocks, which is at whole seconds.
+		instant := value.Of(value.BaseTimestampTZ)
+		difference := &plan.Call{Func: logical.Must(builtin.Operator("-", instant, instant)), Args: []expr{now, plain}}
+		moment = shifted(moment, "-", overClock(difference, false))
+	}
 	if l.summarize(moment).Subquery {
 		v := &logical.Var{}
 		computed := &logical.Compute{Input: &logical.Select{}, Defs: []logical.Def{{Var: v, Expr: moment}}}
-		return &logical.Subquery{Rel: computed, Result: l.exactly(v, op, time)}
+		return &logical.Subquery{Rel: computed, Result: l.exactly(v, op, plain)}
 	}
 	due := moment
-	for call, ok := time.(*plan.Call); ok; call, ok = call.Args[0].(*plan.Call) {
+	for call, ok := plain.(*plan.Call); ok; call, ok = call.Args[0].(*plan.Call) {
 		due = shifted(due, map[string]string{"+": "-", "-": "+"}[call.Func.Name], call.Args[1])
 	}
 	reached := &logical.Subquery{Rel: &logical.Clock{Reached: due}}
@@ -100,7 +137,11 @@ func looseBound(op plan.Operator, end expr) expr {
 	case !isShiftedTime(end):
 		return end
 	case op&plan.Greater != 0:
-		return overClock(end, true)
+		plain, _, leeway := inUTC(end)
+		if leeway != 0 {
+			plain = shifted(plain, "-", &plan.Const{Value: value.Interval(value.Span{Micros: leeway})})
+		}
+		return overClock(plain, true)
 	default:
 		return nil
 	}

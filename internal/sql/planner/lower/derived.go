@@ -68,10 +68,11 @@ func isConstant(e expr) bool {
 // costly matches the overloads of cheap functions that are not: a short numeric can have 100,000 digits.
 func costly(f *builtin.Func) bool {
 	numeric := func(t value.Type) bool { return t.Base == value.BaseNumeric }
-	if f.Name == "cast" && f.Args[0].Kind() == value.KindInt {
+	name, _, _ := strings.Cut(f.Name, " ")
+	if name == "cast" && f.Args[0].Kind() == value.KindInt {
 		return false
 	}
-	return f.Name != "abs" && slices.ContainsFunc(f.Args, numeric) || f.Name == "btrim" && len(f.Args) > 1 || f.Name == "cast" && f.Result.Kind() >= value.KindJSONB
+	return name != "abs" && slices.ContainsFunc(f.Args, numeric) || name == "btrim" && len(f.Args) > 1 || name == "cast" && f.Result.Kind() >= value.KindJSONB
 }
 
 // evaluated is false, once its argument has been.

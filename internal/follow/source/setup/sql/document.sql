@@ -98,12 +98,11 @@ BEGIN
   RETURN json_strip_nulls((jsonb_build_object(
     'version', 1,
     'trigger', jsonb_build_object('role_stamp', fanlight.role_stamp(), 'role_epoch', (SELECT role_epoch FROM fanlight.state),
-      'settings_stamp', (SELECT string_agg(version::text, ' ' ORDER BY setdatabase) FROM fanlight.settings),
+      'settings_stamp', fanlight.settings_stamp(),
       'snapshot', (SELECT snapshot FROM fanlight.state)),
     'collation', (SELECT fanlight.describe_collation(to_jsonb(d)) FROM pg_database d WHERE datname = current_database()),
     'roles', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_roles),
     'tables', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_tables),
-    'views', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_views),
-    'settings', (SELECT jsonb_object_agg(name, description) FROM fanlight.described_settings)
-  ) || fanlight.described_names())::json);
+    'views', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_views)
+  ) || fanlight.described_settings() || fanlight.described_names())::json);
 END $$;

@@ -56,7 +56,7 @@ END $$;
 CREATE OR REPLACE FUNCTION fanlight.role_stamp() RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT md5((role_epoch, (SELECT datdba FROM pg_database WHERE datname = current_database()),
-    ARRAY(SELECT version FROM fanlight.settings ORDER BY setdatabase),
+    fanlight.settings_stamp(),
     ARRAY(SELECT (oid, version) FROM fanlight.roles ORDER BY oid),
     ARRAY(SELECT (member, roleid, xmin) FROM pg_auth_members ORDER BY member, roleid, xmin::text))::text) FROM fanlight.state);
 END $$;

@@ -1,12 +1,123 @@
--- What ALTER DATABASE and ALTER ROLE ALL have set for every session here. The database's own prevail.
-CREATE OR REPLACE VIEW fanlight.settings AS
-SELECT setdatabase, xmin AS version, setconfig FROM pg_db_role_setting
-WHERE setrole = 0 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()));
+-- The settings that a login gets, as far as they bear on answers.
 
--- A custom setting often holds a secret, so only an empty value is given.
-CREATE OR REPLACE VIEW fanlight.described_settings AS
-SELECT DISTINCT ON (name) name, CASE WHEN name = 'search_path' OR option_value = ''
-  THEN jsonb_build_object('value', option_value) ELSE '{"withheld": true}' END AS description
-FROM fanlight.settings, pg_options_to_table(setconfig), lower(option_name) name
-WHERE name = 'search_path' OR strpos(name, '.') > 0
-ORDER BY name, setdatabase DESC;
+DROP VIEW IF EXISTS fanlight.described_settings, fanlight.settings;
+
+-- These and custom settings do. The planner has the same list.
+CREATE OR REPLACE FUNCTION fanlight.bearing_settings() RETURNS text[] LANGUAGE sql IMMUTABLE
+  RETURN '{search_path, timezone, timezone_abbreviations, datestyle, intervalstyle, extra_float_digits, bytea_output,
+    array_nulls, row_security, transform_null_equals, standard_conforming_strings, lc_monetary, lc_numeric, lc_time, role,
+    restrict_nonsystem_relation_kind, plpgsql.variable_conflict, plpgsql.extra_errors, plpgsql.check_asserts}'::text[];
+
+-- What ALTER DATABASE and ALTER ROLE have set for sessions here. A role's other settings disturb nobody.
+CREATE VIEW fanlight.settings AS
+SELECT setdatabase, setrole, xmin AS version, setconfig FROM pg_db_role_setting
+WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+  AND (setrole = 0 OR EXISTS (SELECT FROM pg_options_to_table(setconfig)
+    WHERE lower(option_name) = ANY (fanlight.bearing_settings()) OR strpos(option_name, '.') > 0));
+
+-- The comment on the schema maps settings to claims. Any login can read it, and dumps keep it.
+CREATE OR REPLACE VIEW fanlight.setting_claims AS
+SELECT d.xmin AS version, description FROM pg_description d JOIN pg_namespace n ON n.oid = objoid
+WHERE classoid = 'pg_namespace'::regclass AND nspname = 'fanlight';
+
+-- A session keeps the values of its login, so a new one must describe them when this changes.
+CREATE OR REPLACE FUNCTION fanlight.settings_stamp() RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN concat_ws(' ', (SELECT string_agg(version::text, ' ' ORDER BY setdatabase, setrole) FROM fanlight.settings),
+    (SELECT version FROM fanlight.setting_claims));
+END $$;
+
+-- The values that this session started with, and where each came from. Only a reset shows that
+-- for a setting that has been set since. The failure undoes the resets.
+CREATE OR REPLACE FUNCTION fanlight.login_settings(names text[]) RETURNS TABLE (name text, value text, source text)
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  sources jsonb;
+BEGIN
+  BEGIN
+    PERFORM set_config(s.name, NULL, true) FROM pg_settings s WHERE s.source = 'session' AND lower(s.name) = ANY (names);
+    -- This runs under the application's search path.
+    SELECT pg_catalog.jsonb_object_agg(s.name, s.source) INTO sources FROM pg_catalog.pg_settings s;
+    RAISE SQLSTATE 'FLNDO';
+  EXCEPTION WHEN SQLSTATE 'FLNDO' THEN
+  END;
+  RETURN QUERY SELECT lower(s.name), s.reset_val, sources ->> s.name FROM pg_settings s WHERE lower(s.name) = ANY (names);
+END $$;
+
+-- The same for a custom setting, which cannot be listed. It is NULL if there is none to be read.
+CREATE OR REPLACE FUNCTION fanlight.login_custom_setting(name text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  value text;
+BEGIN
+  IF current_setting(name, true) <> '' THEN
+    value := nullif(set_config(name, NULL, true), '');
+  END IF;
+  RAISE SQLSTATE 'FLNDO';
+EXCEPTION WHEN SQLSTATE 'FLNDO' OR insufficient_privilege OR cant_change_runtime_param THEN
+  RETURN value;
+END $$;
+
+-- The custom settings that policies, views and functions name. Stored expressions are searched as
+-- trees, since printing them waits for locks. There a text is a list of bytes, after four of length.
+CREATE OR REPLACE VIEW fanlight.named_settings AS
+WITH trees (tree) AS (
+  SELECT polqual::text FROM pg_policy
+  UNION ALL SELECT ev_action::text FROM pg_rewrite WHERE oid >= 16384
+  UNION ALL SELECT concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384
+), texts (text) AS (
+  SELECT (SELECT string_agg(chr(byte::int), '' ORDER BY n) FROM unnest(string_to_array(found[1], ' ')) WITH ORDINALITY b (byte, n))
+  FROM trees, regexp_matches(tree, ':consttype 25 [^][{}]*\[ \S+ \S+ \S+ \S+ ([1-9][0-9]+(?: [1-9][0-9]+)*) \]', 'g') found
+  WHERE tree ~ (':funcid (' || 'current_setting(text)'::regprocedure::oid || '|' || 'current_setting(text, boolean)'::regprocedure::oid || ') ')
+  UNION ALL SELECT found[1] FROM pg_proc, regexp_matches(prosrc, '''([\w$]+\.[\w$.]+)''', 'g') found
+  WHERE oid >= 16384 AND prosrc ~* 'current_setting')
+SELECT DISTINCT lower(text) AS name FROM texts WHERE text ~ '^[\w$]+(\.[\w$]+)+$';
+
+-- The types of columns whose text holds that of other types, with those of which it depends on settings.
+CREATE OR REPLACE VIEW fanlight.styled_types AS
+WITH RECURSIVE parts (whole, part) AS (
+  SELECT DISTINCT atttypid, atttypid FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
+  UNION SELECT whole, inner_type FROM parts JOIN pg_type t ON t.oid = part, LATERAL (
+    SELECT t.typbasetype UNION ALL SELECT t.typelem
+    UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+    UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
+    UNION ALL SELECT 'float8'::regtype WHERE t.typcategory = 'G' OR t.typname = 'cube') i (inner_type))
+SELECT described ->> 'name' AS name, holds FROM (
+  SELECT whole, array_agg(typname ORDER BY typname) AS holds FROM parts JOIN pg_type t ON t.oid = part
+  WHERE part < 16384 AND typname IN ('date', 'timestamp', 'timestamptz', 'interval', 'float4', 'float8', 'bytea', 'money') GROUP BY whole) s,
+  fanlight.type_of(whole, -1) described
+WHERE described ->> 'base' = 'opaque';
+
+-- The document's keys for settings. A custom setting often holds a secret, so its value is given only
+-- if the schema itself reads it. The server's own value is withheld if this session's login hides it.
+CREATE OR REPLACE FUNCTION fanlight.described_settings() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  bearing text[] := fanlight.bearing_settings();
+  named text[] := ARRAY(SELECT name FROM fanlight.named_settings);
+BEGIN
+  RETURN (
+    WITH login AS (
+      SELECT name, value, source IN ('default', 'environment variable', 'configuration file', 'command line') AS is_servers,
+        source IN ('global', 'database') AS is_everyones
+      FROM fanlight.login_settings(bearing)
+    ), altered AS (
+      SELECT DISTINCT ON (setrole, name) setrole, name, CASE WHEN name = ANY (bearing || named) OR option_value = ''
+        THEN jsonb_build_object('value', option_value) ELSE '{"withheld": true}' END AS description
+      FROM fanlight.settings, pg_options_to_table(setconfig), lower(option_name) name
+      WHERE name = ANY (bearing) OR strpos(name, '.') > 0
+      ORDER BY setrole, name, setdatabase DESC
+    ), servers (name, description) AS (
+      SELECT name, CASE WHEN is_servers THEN jsonb_build_object('value', value) ELSE '{"withheld": true}' END FROM login
+      UNION ALL SELECT name, jsonb_build_object('value', value) FROM unnest(named) name, fanlight.login_custom_setting(name) value
+      WHERE value IS NOT NULL AND name NOT IN (SELECT name FROM altered JOIN pg_roles r ON r.oid = setrole WHERE rolname = session_user)
+      -- DateStyle has two halves, and a value may give only one.
+      UNION ALL SELECT 'datestyle_at_login', jsonb_build_object('value', value) FROM login WHERE name = 'datestyle' AND (is_servers OR is_everyones)
+    )
+    SELECT jsonb_build_object(
+      'settings', (SELECT jsonb_object_agg(name, description) FROM servers)
+        || coalesce((SELECT jsonb_object_agg(name, description) FROM altered WHERE setrole = 0), '{}'),
+      'role_settings', (SELECT jsonb_object_agg(rolname, own) FROM pg_roles r
+        JOIN (SELECT setrole, jsonb_object_agg(name, description) AS own FROM altered GROUP BY setrole) a ON r.oid = setrole),
+      'setting_claims', (SELECT jsonb_object_agg(lower(pair[1]), pair[2])
+        FROM fanlight.setting_claims, regexp_matches(description, '^([^\s=]+)=(.+)$', 'gn') pair),
+      'styled_types', (SELECT jsonb_object_agg(name, holds) FROM fanlight.styled_types)));
+END $$;

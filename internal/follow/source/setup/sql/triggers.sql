@@ -3,7 +3,7 @@
 -- Commands that change nothing in the document, and must not wait for other DDL. In a database
 -- that was restored without its rows or without the engine's role, every command is ignored.
 CREATE OR REPLACE FUNCTION fanlight.is_ignored(tag text) RETURNS boolean LANGUAGE sql STABLE
-  RETURN tag IN ('COMMENT', 'SECURITY LABEL', 'REFRESH MATERIALIZED VIEW', 'REINDEX')
+  RETURN tag IN ('SECURITY LABEL', 'REFRESH MATERIALIZED VIEW', 'REINDEX') OR tag = 'COMMENT' AND current_query() !~* 'schema fanlight'
     OR tag ~ ' (SEQUENCE|TRIGGER|SUBSCRIPTION)$' AND tag <> 'DROP SEQUENCE'
     OR NOT EXISTS (SELECT FROM fanlight.state JOIN pg_roles ON rolname = engine WHERE NOT syncing);
 

@@ -19,7 +19,7 @@ DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET search_path = app, public, ext
 ? SELECT is_admin(), (SELECT count(*) FROM admins), (SELECT email = 'ann' FROM invites), * FROM status
 DO $$ BEGIN EXECUTE format('ALTER DATABASE %1$I RESET ALL; ALTER DATABASE %1$I SET app.Locked = on; ALTER DATABASE %1$I SET app.tenant = ''''; ALTER DATABASE %1$I SET request.jwt.claims = ''{}''', current_database()); END $$
 ! app.locked ? SELECT current_setting('app.locked', true) IS DISTINCT FROM 'on'
-? SELECT current_setting('app.tenant'), current_setting('app.other', true), auth.jwt() ->> 'sub', is_admin()
+? SELECT auth.jwt() ->> 'sub', is_admin()
 
 -- The application's own functions, operators and casts.
 CREATE TABLE tags (name varchar(10)); INSERT INTO tags VALUES ('Ann')

@@ -64,7 +64,7 @@
 = id:bigint | 2 | 3 | 5 | 6
 ? SELECT u FROM users u WHERE id = 3
 = u:text | (3,cy,,1,,)
-? SELECT current_setting('request.jwt.claim.sub', true), auth.jwt(), me()
+? SELECT current_setting('request.jwt.claim.missing', true), auth.jwt(), me()
 = current_setting:text, jwt:jsonb, me:integer | NULL, {"sub": "1"}, 1
 
 -- Errors.

@@ -1,0 +1,61 @@
+package source
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// The script is as for TestAnswersOnPostgres, but the answers are those of a login of the role. A
+// line "map setting=claim…" maps settings, and "request SQL" is what the application's server then runs first.
+func TestSettingsAreThoseOfALogin(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t, "timezone=America/New_York", "datestyle=SQL,DMY", "app.region=north", "app.server_secret=hush")
+	m := follow(t, server.URL(), "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO authenticated; ALTER ROLE authenticated LOGIN PASSWORD 'ann'")
+	request := ""
+	for line := range strings.Lines(string(must(os.ReadFile("testdata/logins/settings.sql"))(t))) {
+		switch word, rest, _ := strings.Cut(strings.TrimSpace(line), " "); word {
+		case "", "--":
+		case "?":
+			want := outcome(m.loginAnswer(request + ";" + rest))
+			if len(want) == 0 || want[0] == "error 42601" {
+				t.Errorf("%s shows nothing: %v", rest, want)
+			}
+			wantEqual(t, rest, outcome(m.answer(rest)), want)
+		case "!":
+			words, sql, _ := strings.Cut(rest, " ? ")
+			m.wantRefusal(sql, words)
+		case "map":
+			check(t, setup.MapSettings(t.Context(), m.ownerURL, must(catalog.ParseSettingClaims(strings.Fields(rest)))(t)))
+		case "request":
+			request = rest
+		default:
+			m.exec(line)
+		}
+	}
+	if document := string(must(m.catalog().Encode())(t)); strings.Contains(document, "hush") {
+		t.Error("the catalog holds a secret that nothing reads")
+	}
+}
+
+func (m *mirror) loginAnswer(sql string) (texts []string, err error) {
+	config := must(pgconn.ParseConfig(m.ownerURL))(m.t)
+	config.User, config.Password = "authenticated", "ann"
+	conn := must(pgconn.ConnectConfig(m.t.Context(), config))(m.t)
+	defer conn.Close(m.t.Context())
+	results, err := conn.Exec(m.t.Context(), fmt.Sprintf("SET request.jwt.claims = '%s'; %s", annsClaims, sql)).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range results[len(results)-1].Rows {
+		texts = append(texts, rowText(row))
+	}
+	return texts, nil
+}

@@ -1,0 +1,45 @@
+package builtin
+
+import (
+	"strings"
+
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// These take a token's claims as text and the keys of one of them, and give its text. The claim is
+// NULL if it is missing or null.
+var (
+	// Claim follows a path of keys.
+	Claim = claimFunc("claim", func(a, b string) bool { return a == b })
+	// ClaimInAnyCase is for a key that is part of a setting's name, in which case does not count.
+	ClaimInAnyCase = claimFunc("claim in any case", strings.EqualFold)
+)
+
+func claimFunc(name string, matches func(a, b string) bool) *Func {
+	return &Func{Name: name, Result: value.Of(value.BaseText), Strict: true, Infallible: true, Eval: func(args []value.Value) (value.Value, error) {
+		claims, err := value.ParseJSONB(args[0].Str())
+		if err != nil {
+			return value.Null, nil //nolint:nilerr // What is not JSON has no claims.
+		}
+		found := claims.Document()
+		for _, key := range args[1:] {
+			if found = member(found, key.Str(), matches); found == "" {
+				return value.Null, nil
+			}
+		}
+		return finisher(value.BaseText)(found, nil)
+	}}
+}
+
+// member prefers the key as it is written to any other that matches.
+func member(object value.Document, want string, matches func(a, b string) bool) (found value.Document) {
+	if object.Type() != value.JSONObject {
+		return ""
+	}
+	for quoted, item := range object.Items() {
+		if key, _ := quoted.Unquote(); key == want || found == "" && matches(key, want) {
+			found = item
+		}
+	}
+	return found
+}

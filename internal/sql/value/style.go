@@ -1,0 +1,174 @@
+package value
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Style holds the settings that say how values are read, written and placed in time. It never
+// changes once it is shared.
+type Style struct {
+	Zone  Zone
+	Zones *Zones
+	// ZoneNamesFirst lets Zone's own abbreviations hide the usual ones, as from PostgreSQL 18.
+	ZoneNamesFirst bool
+	// OtherAbbreviations is set if timezone_abbreviations is not the default set.
+	OtherAbbreviations bool
+
+	Order     DateOrder
+	Dates     DateFormat
+	Intervals IntervalFormat
+	// RoundedFloats have the digits that their type is sure of, plus ExtraDigits, which is not positive.
+	RoundedFloats bool
+	ExtraDigits   int
+	EscapedBytes  bool
+	NoArrayNulls  bool
+
+	// Foreign lists the locale aspects under which text is not as in C.
+	Foreign Aspects
+	// Unknown lists the aspects whose settings could not be read, or have a value that is not modelled.
+	Unknown Aspects
+}
+
+// Plain is PostgreSQL's default style in UTC. The log and the wire are always in it.
+var Plain = &Style{}
+
+// DateOrder says how the numbers of an ambiguous date are read.
+type DateOrder uint8
+
+// The orders of DateStyle.
+const (
+	MDY DateOrder = iota
+	DMY
+	YMD
+)
+
+// DateFormat says how dates and timestamps are written.
+type DateFormat uint8
+
+// The formats of DateStyle.
+const (
+	ISODates DateFormat = iota
+	SQLDates
+	PostgresDates
+	GermanDates
+)
+
+// IntervalFormat is a value of IntervalStyle.
+type IntervalFormat uint8
+
+// The values of IntervalStyle.
+const (
+	PostgresIntervals IntervalFormat = iota
+	VerboseIntervals
+	StandardIntervals
+	ISOIntervals
+)
+
+// Aspects is a set of the ways in which a Style can bear on an answer.
+type Aspects uint16
+
+// The aspects.
+const (
+	OwnZone Aspects = 1 << iota
+	NamedZones
+	DateInput
+	DateOutput
+	IntervalInput
+	IntervalOutput
+	FloatOutput
+	ByteaOutput
+	ArrayInput
+	MoneyLocale
+	NumberLocale
+	TimeLocale
+)
+
+var aspectSettings = [...]string{
+	"TimeZone", "timezone_abbreviations", "DateStyle", "DateStyle", "IntervalStyle", "IntervalStyle", "extra_float_digits",
+	"bytea_output", "array_nulls", "lc_monetary", "lc_numeric", "lc_time",
+}
+
+// Each lists the aspects one by one.
+func (a Aspects) Each() (each []Aspects) {
+	for ; a != 0; a &= a - 1 {
+		each = append(each, a&-a)
+	}
+	return each
+}
+
+// Setting names the setting behind the first of the aspects.
+func (a Aspects) Setting() string {
+	for i, name := range aspectSettings {
+		if a&(1<<i) != 0 {
+			return name
+		}
+	}
+	return ""
+}
+
+// Reading gives the aspects that bear on reading a type from text.
+func Reading(t Type) (a Aspects) {
+	if t.Array {
+		a = ArrayInput
+	}
+	switch t.Base {
+	case BaseTimestampTZ:
+		return a | OwnZone | NamedZones | DateInput
+	case BaseDate, BaseTime, BaseTimestamp:
+		return a | NamedZones | DateInput
+	case BaseInterval:
+		return a | IntervalInput
+	}
+	return a
+}
+
+// Writing gives the aspects that may bear on the text of some types.
+func Writing(types ...Type) (a Aspects) {
+	for _, t := range types {
+		switch t.Base {
+		case BaseTimestampTZ:
+			a |= OwnZone | DateOutput
+		case BaseDate, BaseTimestamp:
+			a |= DateOutput
+		case BaseInterval:
+			a |= IntervalOutput
+		case BaseFloat4, BaseFloat8:
+			a |= FloatOutput
+		case BaseBytea:
+			a |= ByteaOutput
+		case BaseRecord:
+			a |= OwnZone | DateOutput | IntervalOutput | FloatOutput | ByteaOutput
+		}
+	}
+	return a
+}
+
+// Differences describes how s differs from Plain in some aspects. Styles that behave differently in
+// them have different descriptions, and it is empty if s behaves as Plain does.
+func (s *Style) Differences(in Aspects) string {
+	var parts []string
+	note := func(aspects Aspects, differs bool, format string, args ...any) {
+		if in&aspects != 0 && differs {
+			parts = append(parts, fmt.Sprintf(format, args...))
+		}
+	}
+	ownNames := s.ZoneNamesFirst && s.Zone.rules != nil
+	note(OwnZone, s.Zone != Zone{}, "%v", s.Zone)
+	note(NamedZones, ownNames, "names of %v", s.Zone)
+	note(NamedZones, s.Zones != nil, "zones %v", s.Zones)
+	note(NamedZones, s.OtherAbbreviations, "other abbreviations")
+	note(DateOutput, s.Dates != ISODates, "%s", [...]string{"ISO", "SQL", "Postgres", "German"}[s.Dates])
+	order := [...]string{"MDY", "DMY", "YMD"}[s.Order]
+	note(DateInput, s.Order != MDY, "%s", order)
+	note(DateOutput, s.Order == DMY && s.Dates != ISODates, "day first")
+	note(IntervalInput, s.Intervals == StandardIntervals, "one sign")
+	note(IntervalOutput, s.Intervals != PostgresIntervals, "%s", [...]string{"postgres", "postgres_verbose", "sql_standard", "iso_8601"}[s.Intervals])
+	note(FloatOutput, s.RoundedFloats, "extra digits %d", s.ExtraDigits)
+	note(ByteaOutput, s.EscapedBytes, "escaped bytes")
+	note(ArrayInput, s.NoArrayNulls, "no array nulls")
+	for _, locale := range []Aspects{MoneyLocale, NumberLocale, TimeLocale} {
+		note(locale, s.Foreign&locale != 0, "own %s", locale.Setting())
+	}
+	return strings.Join(parts, ", ")
+}
