@@ -28,7 +28,7 @@ func TestAnswersOnPostgres(t *testing.T) {
 	server := pgtest.Start(t, "max_prepared_transactions=1")
 	for _, path := range must(filepath.Glob("testdata/answers/*.sql"))(t) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			if filepath.Base(path) == "icu.sql" {
+			if strings.HasPrefix(filepath.Base(path), "icu") {
 				needICU(t, server)
 			}
 			m := follow(t, server.NewDatabase(t), "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO authenticated")

@@ -1,8 +1,10 @@
 package parse
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -11,17 +13,22 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
-// Values of Parts.Level and Parts.Option, as PostgreSQL numbers them.
+// LevelError is the least Parts.Level at which a RAISE fails.
+const LevelError = 21
+
+// The values of Parts.Option that bear on an error's code and message, as PostgreSQL numbers them.
 const (
-	LevelError    = 21
-	OptionErrCode = 0
+	OptionErrCode = iota
+	OptionMessage
 )
 
 // Function is a PL/pgSQL body. These types read the parser's JSON, as far as Fanlight uses it.
 type Function struct {
-	// Variables are the arguments, then FOUND, then all that the body declares.
+	// Variables are the parameters, then FOUND, then all that the body declares.
 	Variables []Variable `json:"datums"`
 	Action    Statement  `json:"action"`
+	// Conflicts is the word after #variable_conflict, if the body has that option.
+	Conflicts string `json:"-"`
 }
 
 // Variable is a scalar, a record, or the list of targets of an INTO.
@@ -33,6 +40,7 @@ type Variable struct {
 				Name string `json:"typname"`
 			} `json:"PLpgSQL_type"`
 		} `json:"datatype"`
+		NotNull bool     `json:"notnull"`
 		Default Fragment `json:"default_val"`
 	} `json:"PLpgSQL_var"`
 	Record *struct {
@@ -58,8 +66,8 @@ type Statement map[string]Parts
 
 // Parts has the fields of every kind of statement.
 type Parts struct {
+	Label      string      `json:"label"`
 	Body       []Statement `json:"body"`
-	Exceptions *struct{}   `json:"exceptions"`
 	Expr       Fragment    `json:"expr"`
 	Variable   int         `json:"varno"`
 	SQL        Fragment    `json:"sqlstmt"`
@@ -71,11 +79,14 @@ type Parts struct {
 	ElsIfs     []Statement `json:"elsif_list"`
 	Statements []Statement `json:"stmts"`
 	Else       []Statement `json:"else_body"`
-	Level      int         `json:"elog_level"`
-	Condition  string      `json:"condname"`
-	Message    string      `json:"message"`
-	Options    []Statement `json:"options"`
-	Option     int         `json:"opt_type"`
+
+	// These are the parts of a RAISE.
+	Level     int         `json:"elog_level"`
+	Condition string      `json:"condname"`
+	Message   *string     `json:"message"`
+	Params    []Fragment  `json:"params"`
+	Options   []Statement `json:"options"`
+	Option    int         `json:"opt_type"`
 
 	// These are the parts of a CASE.
 	Subject         Fragment    `json:"t_expr"`
@@ -93,7 +104,8 @@ func (s Statement) Unwrap() (kind string, parts Parts) {
 	return kind, parts
 }
 
-// Procedure parses a CREATE FUNCTION statement in PL/pgSQL, whose body is given as well.
+// Procedure parses a CREATE FUNCTION statement in PL/pgSQL, whose body is given as well. It refuses
+// whatever a Function would not show.
 func Procedure(definition, body string) (*Function, error) {
 	for _, text := range []string{definition, body} {
 		if err := guard(text, MaxBytes); err != nil {
@@ -102,45 +114,148 @@ func Procedure(definition, body string) (*Function, error) {
 	}
 	tree, err := pg.ParsePlPgSqlToJSON(definition)
 	if err != nil {
-		return nil, syntaxError(err)
+		// The parser has no catalog, so it rejects some bodies that PostgreSQL has accepted.
+		return nil, sqlerr.Unsupported("a PL/pgSQL body that cannot be read (%v)", err)
 	}
+	var nodes any
 	var functions [1]struct {
 		Function Function `json:"PLpgSQL_function"`
 	}
-	if err := json.Unmarshal([]byte(tree), &functions); err != nil {
-		return nil, fmt.Errorf("reading a PL/pgSQL body: %w", err)
+	for _, into := range []any{&nodes, &functions} {
+		if err := json.Unmarshal([]byte(tree), into); err != nil {
+			return nil, sqlerr.Unsupported("a PL/pgSQL body that cannot be read (%v)", err)
+		}
 	}
-	return &functions[0].Function, checkDeclarations(body)
+	if err := checkNodes(nodes); err != nil {
+		return nil, err
+	}
+	return &functions[0].Function, functions[0].Function.readDeclarations(body)
 }
 
-// checkDeclarations refuses what the parser's JSON leaves out, which would otherwise be ignored.
-func checkDeclarations(body string) error {
+// modelled lists the kinds of node that a Function shows, each with those of its fields that the
+// types above hold or that cannot change what a body does once PostgreSQL has accepted it.
+var modelled = map[string]string{
+	"function":          "datums action",
+	"var":               "refname datatype isconst notnull default_val",
+	"type":              "typname",
+	"rec":               "refname dno",
+	"recfield":          "fieldname recparentno",
+	"row":               "refname fields",
+	"expr":              "query parseMode",
+	"stmt_block":        "label body",
+	"stmt_assign":       "varno expr",
+	"stmt_if":           "cond then_body elsif_list else_body",
+	"if_elsif":          "cond stmts",
+	"stmt_case":         "t_expr t_varno case_when_list have_else else_stmts",
+	"case_when":         "expr stmts",
+	"stmt_perform":      "expr",
+	"stmt_execsql":      "sqlstmt into strict target",
+	"stmt_return":       "expr",
+	"stmt_return_query": "query",
+	"stmt_raise":        "elog_level condname message params options",
+	"raise_option":      "opt_type expr",
+}
+
+// spelled has the SQL for the fields whose names do not say it.
+var spelled = map[string]string{
+	"exceptions": "EXCEPTION", "dynquery": "RETURN QUERY EXECUTE", "cursor_explicit_expr": "a cursor",
+	"cursor_explicit_argrow": "a cursor", "cursor_options": "a cursor",
+}
+
+// checkNodes refuses each field that is not modelled. A kind of statement that is not has its name
+// in the Function, to be refused where it is reached.
+func checkNodes(tree any) error {
+	children, _ := tree.([]any)
+	object, _ := tree.(map[string]any)
+	for _, key := range slices.Sorted(maps.Keys(object)) {
+		if kind, isNode := strings.CutPrefix(key, "PLpgSQL_"); isNode {
+			if modelled[kind] == "" && strings.HasPrefix(kind, "stmt_") {
+				continue
+			}
+			fields, _ := object[key].(map[string]any)
+			for _, field := range slices.Sorted(maps.Keys(fields)) {
+				if field != "lineno" && !slices.Contains(strings.Fields(modelled[kind]), field) {
+					return sqlerr.Unsupported("%s", cmp.Or(spelled[field], fmt.Sprintf("%s in the PL/pgSQL %s", field, kind)))
+				}
+			}
+		}
+		children = append(children, object[key])
+	}
+	for _, child := range children {
+		if err := checkNodes(child); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readDeclarations reads or refuses what the parser's JSON leaves out.
+func (f *Function) readDeclarations(body string) error {
 	tokens, err := scan(body)
 	if err != nil {
 		return err
 	}
 	var previous string
-	begun, place, inDefault := false, 0, false // place counts the tokens of one declaration
+	var declaration []string // up to its default
+	begun, inDefault := false, false
 	for t := range tokens {
 		word := strings.ToLower(t.text)
-		switch place++; {
+		switch {
 		case begun:
 			if word == "declare" && slices.Contains([]string{";", "begin", "then", "else", "loop", ">>"}, previous) {
 				return sqlerr.Unsupported("DECLARE in a nested block")
 			}
-		case word == ";" || word == "declare":
-			place, inDefault = 0, false
-		case word == "begin" && !inDefault:
-			begun = true
-		case inDefault:
-		case word == ":=" || word == "=" || word == "default":
-			if inDefault = true; previous == "record" {
-				return sqlerr.Unsupported("a default for a record variable")
+		case slices.Equal(declaration[max(len(declaration)-2, 0):], []string{"#", "variable_conflict"}):
+			f.Conflicts, declaration = word, nil
+		case word == "declare":
+			declaration = nil
+		case word == ";":
+			if err := checkDeclaration(declaration, inDefault); err != nil {
+				return err
 			}
-		case word == "alias" && place == 2, word == "collate":
-			return sqlerr.Unsupported("%s in a declaration", strings.ToUpper(word))
+			declaration, inDefault = nil, false
+		case inDefault:
+		case word == "begin":
+			begun = true
+		case word == ":=" || word == "=" || word == "default":
+			inDefault = true
+		case word != "constant":
+			declaration = append(declaration, word)
 		}
 		previous = word
 	}
 	return nil
+}
+
+func checkDeclaration(words []string, hasDefault bool) error {
+	switch {
+	case len(words) < 2:
+		return nil
+	case words[1] == "alias" && len(words) > 2 && words[2] == "for":
+		return sqlerr.Unsupported("ALIAS in a declaration")
+	case slices.Contains(words, "collate"):
+		return sqlerr.Unsupported("COLLATE in a declaration")
+	case words[1] == "record" && hasDefault:
+		return sqlerr.Unsupported("a default for a record variable")
+	case slices.Contains([]string{"r", "re", "rec", "reco", "recor"}, words[1]) && (len(words) == 2 || words[2] == "not"):
+		return sqlerr.Unsupported("a variable of the type %s, unless that is named with its schema,", words[1]) // The parser takes it for record.
+	}
+	return nil
+}
+
+// Assigned gives the expression of a PL/pgSQL assignment to a whole variable.
+func Assigned(assignment string) (string, error) {
+	scanned, err := pg.Scan(assignment)
+	if err != nil {
+		return "", syntaxError(err)
+	}
+	for _, t := range scanned.GetTokens() {
+		switch t.GetToken() {
+		case pg.Token_COLON_EQUALS, pg.Token_ASCII_61:
+			return assignment[t.GetEnd():], nil
+		case pg.Token_ASCII_46, pg.Token_ASCII_91:
+			return "", sqlerr.Unsupported("assigning to part of a variable")
+		}
+	}
+	return "", sqlerr.New(sqlerr.SyntaxError, "%q is not an assignment", assignment)
 }

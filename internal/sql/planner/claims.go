@@ -31,6 +31,9 @@ func readsTokenTimes(e plan.Expr) bool {
 			return false
 		}
 	case *plan.Call:
+		if logical.IsForce(e) {
+			return slices.ContainsFunc(e.Args, func(e plan.Expr) bool { return !isClaims(e) && readsTokenTimes(e) })
+		}
 		if name, ok := claimName(e); ok && isClaims(e.Args[0]) {
 			return slices.Contains(tokenTimes, strings.ToLower(name)) || readTokenTimes(e.Args[1:])
 		}

@@ -24,6 +24,19 @@ GRANT SELECT ON comments TO authenticated;
 ALTER TABLE comments ENABLE ROW LEVEL SECURITY;
 CREATE POLICY visible ON comments USING (project_id IN (SELECT id FROM projects));`
 
+const helpers = `
+CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+CREATE FUNCTION belongs(org int) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
+  AS $$ DECLARE who int := me(); BEGIN RETURN EXISTS (SELECT FROM members WHERE org_id = org AND user_id = who); END $$;
+CREATE FUNCTION leads(org int) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
+  AS $$ DECLARE held text; BEGIN SELECT role INTO held FROM members WHERE org_id = org AND user_id = me(); RETURN held = 'admin'; END $$;
+CREATE FUNCTION owns(owner int) RETURNS boolean LANGUAGE plpgsql
+  AS $$ DECLARE claims jsonb := auth.jwt(); who int := claims ->> 'sub'; BEGIN RETURN owner = who; END $$;
+CREATE FUNCTION is_me(owner positive) RETURNS boolean LANGUAGE sql STABLE AS $$ SELECT owner = me() $$;
+CREATE FUNCTION tasks_of(project int) RETURNS SETOF tasks LANGUAGE plpgsql
+  AS $$ DECLARE who int := me(); BEGIN RETURN QUERY SELECT * FROM tasks WHERE project_id = project AND owner_id <> who; END $$;
+CREATE FUNCTION signed_in() RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE claims jsonb := auth.jwt(); BEGIN RETURN true; END $$`
+
 func sample(t testing.TB, more ...string) *catalog.Catalog {
 	return sqltest.Open(t, append([]string{read(t, "testdata/schema.sql"), policies}, more...)...).Catalog()
 }
@@ -43,7 +56,7 @@ func TestPlans(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for file, cat := range map[string]*catalog.Catalog{"testdata/plans/tallyhouse.txt": tallyhouse, "testdata/plans/shapes.txt": sample(t)} {
+	for file, cat := range map[string]*catalog.Catalog{"testdata/plans/tallyhouse.txt": tallyhouse, "testdata/plans/shapes.txt": sample(t), "testdata/plans/helpers.txt": sample(t, helpers)} {
 		var got strings.Builder
 		for line := range strings.Lines(read(t, file)) {
 			if strings.HasPrefix(line, "-- ") {
@@ -83,8 +96,9 @@ func TestFingerprints(t *testing.T) {
 }
 
 func TestReadsTokenTimes(t *testing.T) {
-	cat := sample(t)
+	cat := sample(t, helpers)
 	for sql, want := range map[string]bool{
+		"SELECT signed_in()":                                             false,
 		"SELECT id FROM comments":                                        false,
 		"SELECT auth.uid(), auth.jwt() #>> '{app,exp}'":                  false,
 		"SELECT id FROM users WHERE auth.jwt() -> 'names' ? name":        false,

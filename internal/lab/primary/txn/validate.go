@@ -59,7 +59,8 @@ func (tx *Tx) checkRules(cat *catalog.Catalog, t *catalog.Table, isNew func(name
 	}
 	for _, column := range t.Columns {
 		if schema, name, ok := strings.Cut(column.Domain, "."); ok {
-			add(fmt.Sprintf("nullif(%s::%s.%s IS NULL, false)", ddl.Quote(column.Name), ddl.Quote(schema), ddl.Quote(name)), name)
+			// COALESCE gives the base type, so that the cast checks the value again.
+			add(fmt.Sprintf("nullif(coalesce(%s, NULL)::%s.%s IS NULL, false)", ddl.Quote(column.Name), ddl.Quote(schema), ddl.Quote(name)), name)
 		}
 	}
 	return rules, err

@@ -19,6 +19,7 @@ import (
 
 const (
 	ambiguousColumn        sqlerr.Code = "42702"
+	ambiguousAlias         sqlerr.Code = "42P09"
 	ambiguousFunction      sqlerr.Code = "42725"
 	ambiguousParameter     sqlerr.Code = "42P08"
 	cannotCoerce           sqlerr.Code = "42846"
@@ -130,6 +131,9 @@ type Statement struct {
 
 // Statement binds a SELECT, INSERT, UPDATE or DELETE.
 func (b *Binder) Statement(node *pg.Node) *Statement {
+	if b.mode != Writing {
+		vetted(node)
+	}
 	s := b.top()
 	bound := &Statement{}
 	var columns []*column

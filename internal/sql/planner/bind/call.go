@@ -235,7 +235,7 @@ func (s *scope) setFunction(name string, args []operand) *query {
 	f := logical.Must(logical.Must(builtin.LookupSetFunc(name, typesOf(args))).In(s.style))
 	rows := &logical.Expand{Func: f, Args: s.coerceAll(args, f.Args), Vars: logical.NewVars(len(f.Results) + 1)}
 	q := &query{ordinality: rows.Vars[len(f.Results)]}
-	q.Rel = rows
+	q.Rel, rows.Vars[len(f.Results)].Ordinal = rows, true
 	for i, t := range f.Results {
 		q.columns = append(q.columns, &column{name: f.Columns[i], operand: result(rows.Vars[i], t, args...)})
 	}
@@ -258,7 +258,7 @@ func valueFunctionName(f *pg.SQLValueFunction) string {
 func (s *scope) valueFunction(f *pg.SQLValueFunction) operand {
 	name := valueFunctionName(f)
 	if slices.Contains([]string{"current_user", "current_role", "user"}, name) {
-		return operand{expr: &plan.Const{Value: value.Text(s.user.Name)}, typ: value.Of(value.BaseName)}
+		return operand{expr: &plan.Const{Value: value.Text(s.user.Name)}, typ: value.Of(value.BaseName), collation: &collationC}
 	}
 	typeName, ok := map[string]string{
 		"current_date": "date", "current_timestamp": "timestamptz", "localtime": "time", "localtimestamp": "timestamp",

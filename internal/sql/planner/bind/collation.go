@@ -26,6 +26,9 @@ const (
 	lacking
 )
 
+// collationC is that of the type name.
+var collationC = catalog.Collation{Provider: "libc", Locale: "C"}
+
 var errNoCollation = sqlerr.New("42P22", "could not determine which collation to use: set one with COLLATE")
 
 func (o operand) collatable() bool {
@@ -83,7 +86,7 @@ func (b *Binder) collationOf(o operand) catalog.Collation {
 	case o.collation != nil:
 		return *o.collation
 	case o.typ.Base == value.BaseName:
-		return catalog.Collation{Provider: "libc", Locale: "C"}
+		return collationC
 	default:
 		return b.catalog.Collation
 	}
@@ -128,6 +131,23 @@ func (b *Binder) rowKey(fields []*column) *builtin.Func {
 			return value.Record(labels, values), err
 		},
 	}
+}
+
+// comparedWith is o as one side of a comparison. Even equality needs a collation, so it fails if
+// there is none, unless a side is NULL.
+func (b *Binder) comparedWith(o operand, others ...operand) expr {
+	for _, other := range others {
+		alike := func(a, c *column) bool {
+			return !a.collatable() || b.collationOf(a.operand) == b.collationOf(c.operand)
+		}
+		refuseIf(len(o.shape) == len(other.shape) && !slices.EqualFunc(o.shape, other.shape, alike), "comparing rows whose fields differ in collation")
+	}
+	if inputCollation(append([]operand{o}, others...)...).hasCollation() {
+		return o.expr
+	}
+	given := logical.Or(logical.Each(others, func(other operand) expr { return logical.NotNull(other.expr) })...)
+	b.reuse(2, o.expr, given)
+	return logical.If(logical.And(logical.NotNull(o.expr), given), logical.Raise(errNoCollation), o.expr)
 }
 
 // comparingText names the functions and operators that take a collation to compare text or to

@@ -14,27 +14,37 @@ import (
 // pushed into it, unless it writes, locks or is volatile.
 type cte struct {
 	definition *pg.CommonTableExpr
-	// read makes a copy. It is nil while the query itself is being bound.
+	// read makes a copy. It is nil until the query has been bound.
 	read func() *query
+	// define binds the query. It is nil once that has begun.
+	define func()
 }
 
-// with is a level below s that has the queries of a WITH clause.
+// with is a level below s that has the queries of a WITH clause. Each sees those before it, or all
+// of them under RECURSIVE.
 func (s *scope) with(clause *pg.WithClause) *scope {
-	var defined []string
+	var all []*cte
 	for _, node := range clause.GetCtes() {
 		c := &cte{definition: node.GetCommonTableExpr()}
 		name := c.definition.GetCtename()
-		if slices.Contains(defined, name) {
+		s.budget.Spend(len(all) / 8)
+		if slices.ContainsFunc(all, func(other *cte) bool { return other.definition.GetCtename() == name }) {
 			fail(duplicateAlias, "WITH query name %q specified more than once", name)
 		}
-		defined = append(defined, name)
-		next := s.child()
-		next.cte = c
-		if clause.GetRecursive() {
-			s = next
+		visible := s
+		c.define = func() {
+			if c.define = nil; clause.GetRecursive() {
+				visible = s
+			}
+			c.read = visible.define(c.definition)
 		}
-		c.read = s.define(c.definition)
-		s = next
+		all, s = append(all, c), s.child()
+		s.cte = c
+	}
+	for _, c := range all {
+		if c.define != nil {
+			c.define()
+		}
 	}
 	return s.child()
 }
@@ -51,24 +61,26 @@ func (s *scope) define(definition *pg.CommonTableExpr) func() *query {
 		}
 	}
 	// A query that nothing reads takes no privileges, so the first copy's denial waits for a reader.
-	steps, earlier := len(s.steps), s.denial
+	steps, earlier, calls := len(s.steps), s.denial, s.volatileCalls
 	first := s.query(stmt)
+	renameColumns(definition.GetCtename(), first.columns, definition.GetAliascolnames())
 	volatile := logical.SummarizeRel(first.Rel).Volatile
 	if len(s.steps) > steps || volatile && s.mode == Writing {
 		return s.keep(first)
 	}
 	denial := s.denial
 	s.denial = earlier
+	hint := definition.GetCtematerialized()
+	materialized := hint == pg.CTEMaterialize_CTEMaterializeAlways || s.volatileCalls > calls
 	return func() *query {
 		q := first
 		if first = nil; q == nil {
 			refuseIf(volatile, "reading a volatile WITH query twice")
-			return s.query(stmt)
-		}
-		if s.denial == nil {
+			q, materialized = s.query(stmt), materialized || hint != pg.CTEMaterialize_CTEMaterializeNever
+		} else if s.denial == nil {
 			s.denial = denial
 		}
-		return q
+		return s.checked(q, func(*column) bool { return materialized })
 	}
 }
 
@@ -82,6 +94,9 @@ func (s *scope) cteNamed(name *pg.RangeVar) *cte {
 }
 
 func (*scope) readCTE(c *cte) *query {
+	if c.define != nil {
+		c.define()
+	}
 	refuseIf(c.read == nil, "WITH RECURSIVE")
 	q := c.read()
 	renameColumns(c.definition.GetCtename(), q.columns, c.definition.GetAliascolnames())

@@ -38,12 +38,12 @@ func (s *scope) expr(node *pg.Node) operand {
 	case *pg.Node_BooleanTest:
 		return s.booleanTest(n.BooleanTest)
 	case *pg.Node_CaseExpr:
-		defer s.withoutSets("CASE")()
-		return s.caseExpr(n.CaseExpr)
+		return s.withoutSets("CASE", func() operand { return s.caseExpr(n.CaseExpr) })
 	case *pg.Node_CoalesceExpr:
-		defer s.withoutSets("COALESCE")()
-		terms, common := s.unify(s.exprs(n.CoalesceExpr.GetArgs()))
-		return common.as(&plan.Coalesce{Terms: terms})
+		return s.withoutSets("COALESCE", func() operand {
+			terms, common := s.unify(s.exprs(n.CoalesceExpr.GetArgs()))
+			return common.as(&plan.Coalesce{Terms: terms})
+		})
 	case *pg.Node_MinMaxExpr:
 		return s.extreme(n.MinMaxExpr)
 	case *pg.Node_FuncCall:

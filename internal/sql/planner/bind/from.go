@@ -1,10 +1,12 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -47,7 +49,7 @@ func (s *scope) fromItem(node *pg.Node, before namespace) source {
 			before = namespace{}
 		}
 		q := s.seeing(before, "").query(n.RangeSubselect.GetSubquery().GetSelectStmt())
-		return derived(s.checked(q), &entry{}, n.RangeSubselect.GetAlias())
+		return derived(s.checked(q, volatileColumn), &entry{}, n.RangeSubselect.GetAlias())
 	case *pg.Node_RangeFunction:
 		return s.seeing(before, "functions in FROM").rangeFunction(n.RangeFunction)
 	case *pg.Node_JoinExpr:
@@ -91,36 +93,50 @@ func (s *scope) rangeFunction(r *pg.RangeFunction) source {
 	name, _ := columnName(parts[0])
 	var q *query
 	var o operand
-	if c := parts[0].GetFuncCall(); c != nil && c.GetOver() == nil && !c.GetAggStar() {
-		q, o = s.invoke(s.invocation(c))
+	if c := parts[0].GetFuncCall(); c != nil && unread(c, "funcname", "args", "func_variadic", "funcformat") == "" && !builtin.IsAggregate(name) {
+		in := s.invocation(c)
+		s.outputName = ""
+		q, o = s.invoke(in)
 	} else {
-		o = s.expr(parts[0])
+		o, s.outputName = s.expr(parts[0]), ""
 	}
 	if q == nil {
-		q = &query{columns: []*column{{name: name, operand: s.resolve(o)}}, ordinality: logical.One}
-		if q.Rel = computeVolatile(&logical.Select{}, q.columns); o.shape != nil {
-			q.columns = s.expand(q.columns[0].operand)
+		q = &query{columns: []*column{{name: cmp.Or(s.outputName, name), operand: s.resolve(o)}}, ordinality: logical.One}
+		if q.Rel = computeVolatile(&logical.Select{}, q.columns); s.mayFail(q.columns[0].expr) {
+			q.Rel = logical.Filter(q.Rel, logical.Not(logical.Force(q.columns[0].expr)))
+		}
+		if o.shape != nil {
+			q.columns, q.composite, q.rowType = s.expand(q.columns[0].operand), true, o.rowType
 		}
 	}
+	for _, c := range q.columns {
+		refuseIf(!q.composite && (c.typ == recordType || c.typ.Composite), "a function in FROM that returns rows whose fields are not known")
+	}
 	// A function's only column takes the alias, unless the function gives it a name of its own.
-	e := &entry{name: name, scalar: len(q.columns) == 1 && !r.GetOrdinality()}
-	if len(q.columns) == 1 && q.columns[0].name == name && r.GetAlias() != nil {
+	single := len(q.columns) == 1 && !q.composite
+	e := &entry{name: name, scalar: single && !r.GetOrdinality()}
+	if single && q.columns[0].name == name && r.GetAlias() != nil {
 		q.columns[0].name = r.GetAlias().GetAliasname()
+	}
+	if !r.GetOrdinality() {
+		e.rowType = q.rowType
 	}
 	if r.GetOrdinality() {
 		refuseIf(q.ordinality == nil, "WITH ORDINALITY on a user's function")
 		q.columns = append(q.columns, &column{name: "ordinality", operand: operand{expr: q.ordinality, typ: int8Type}})
 	}
-	return derived(s.checked(q), e, r.GetAlias())
+	return derived(q, e, r.GetAlias())
 }
 
 func (s *scope) join(j *pg.JoinExpr, before namespace) source {
 	kind := j.GetJointype()
 	left := s.fromItem(j.GetLarg(), before)
-	if kind == pg.JoinType_JOIN_INNER || kind == pg.JoinType_JOIN_LEFT {
-		before = before.and(left.namespace)
+	right := s.fromItem(j.GetRarg(), before.and(left.namespace))
+	if kind == pg.JoinType_JOIN_RIGHT || kind == pg.JoinType_JOIN_FULL {
+		if s.reuse(1, append(exprsOf(right.columns), &logical.Subquery{Rel: right.rel})...).Reads.Meets(logical.SetOf(left.rel.Exposed())) {
+			fail(invalidColumnReference, "the combining JOIN type must be INNER or LEFT for a LATERAL reference")
+		}
 	}
-	right := s.fromItem(j.GetRarg(), before)
 	joined := source{namespace: left.and(right.namespace), order: left.order}
 
 	pairs := s.usingPairs(j, left, right)
@@ -157,6 +173,9 @@ func (*scope) usingPairs(j *pg.JoinExpr, left, right source) [][2]*column {
 			}
 		}
 	}
+	if len(slices.Compact(slices.Sorted(slices.Values(common)))) < len(common) {
+		fail(duplicateColumn, "a column name appears more than once in USING clause")
+	}
 	return logical.Each(common, func(name string) [2]*column {
 		pair := [2]*column{findColumn(left.columns, name), findColumn(right.columns, name)}
 		if slices.Contains(pair[:], nil) {
@@ -183,7 +202,7 @@ func (s *scope) mergeColumns(joined *namespace, pairs [][2]*column, j *pg.JoinEx
 	})
 	joined.columns = slices.Concat(merged, joined.columns)
 	if alias := j.GetJoinUsingAlias(); alias != nil {
-		joined.entries = append(joined.entries, &entry{name: alias.GetAliasname(), columns: merged})
+		joined.entries = append(joined.entries, &entry{name: alias.GetAliasname(), columns: merged, merged: true})
 	}
 }
 
@@ -257,15 +276,4 @@ func (s *scope) fullJoin(left, right logical.Rel, on expr, visible namespace) lo
 	}
 	union.Branches = []logical.Branch{matched, unmatched}
 	return union
-}
-
-// checked makes a subquery in a view or a function evaluate those columns that may raise an error,
-// even if nothing reads them. `FROM assert_member(org), secrets` is a way to guard rows.
-func (s *scope) checked(q *query) *query {
-	for _, c := range q.columns {
-		if !s.fromUser && s.reuse(2, c.expr).Raises {
-			q.Rel = logical.Filter(q.Rel, logical.Not(logical.Force(c.expr)))
-		}
-	}
-	return q
 }

@@ -12,30 +12,43 @@ import (
 func (s *selection) group() {
 	having := logical.True
 	if node := s.stmt.GetHavingClause(); node != nil {
-		windows, allowed := s.calls.windowCount(), s.withoutSets("HAVING")
-		o := s.expr(node)
-		allowed()
-		having = s.asCondition(o, "HAVING")
+		windows := s.calls.windowCount()
+		having = s.asCondition(s.withoutSets("HAVING", func() operand { return s.expr(node) }), "HAVING")
 		if s.calls.windowCount() > windows {
 			fail(windowingError, "window functions are not allowed in HAVING")
 		}
 	} else if len(s.stmt.GetGroupClause())+len(s.calls.aggregates)+len(s.calls.groupings) == 0 {
 		return
 	}
+	targets := len(s.targets)
 	sets := s.groupingSets(s.stmt.GetGroupClause())
 	keys := slices.Concat(sets...)
-	if set := s.calls.set; set != nil && logical.Summarize(keys...).Reads.Meets(logical.SetOf(set.Rel.Exposed())) {
+	if set := s.calls.set; set != nil && slices.ContainsFunc(keys, func(c *column) bool { return c.expands }) {
 		// Grouping by a function's rows expands them first.
 		refuseIf(len(s.calls.windows) > 0, "a window function together with grouping by a set-returning function")
-		s.rel, s.calls.set = logical.Join(s.rel, set.Rel), nil
+		s.rel, s.calls.set = logical.Join(s.rel, s.actualRel(set.Rel)), nil
+		for _, c := range s.targets {
+			c.expands = false
+		}
 	}
-	g := grouping{selection: s, node: &logical.Group{Input: s.rel, Aggregates: s.calls.aggregates}, own: logical.SetOf(s.rel.Exposed()), several: len(sets) > 1}
-	for _, key := range keys {
-		s.addKey(g.node, g.own, key)
+	g := &grouping{selection: s, node: &logical.Group{Input: s.rel}, own: logical.SetOf(s.rel.Exposed()), sets: sets, vars: map[*column]*logical.Var{}}
+	for v := range s.standIns {
+		g.own[v] = true
 	}
 	for _, c := range s.targets {
-		c.expr = g.rewrite(c.expr)
+		if slices.Contains(keys, c) {
+			g.add(c)
+		}
 	}
+	for _, c := range s.targets {
+		if v := g.vars[c]; v != nil {
+			c.expr = v
+		} else {
+			c.expr = g.rewrite(c.expr)
+		}
+	}
+	// A key that is not selected or sorted by is no target any longer.
+	s.targets = s.targets[:targets]
 	for _, w := range s.calls.windows {
 		w.Input = &logical.Select{}
 		*w = *g.rewriteRel(w).(*logical.Window)
@@ -44,16 +57,19 @@ func (s *selection) group() {
 		set.Rel = g.rewriteRel(set.Rel)
 	}
 	having = g.rewrite(having)
-	if s.rel, s.calls.order = g.node, nil; g.several || len(s.calls.groupings) > 0 {
-		s.rel = g.union(sets)
+	g.node.Keys = logical.Each(g.keys, func(key groupKey) logical.Def { return logical.Def{Var: key.Var, Expr: s.actual(key.Expr)} })
+	g.node.Aggregates = s.actualRel(&logical.Group{Input: &logical.Select{}, Aggregates: s.calls.aggregates}).(*logical.Group).Aggregates
+	if s.rel, s.calls.order = g.node, nil; len(sets) > 1 || len(s.calls.groupings) > 0 {
+		s.rel = g.union()
 	}
 	if having != logical.True {
 		s.rel = logical.Filter(s.rel, having)
 	}
 }
 
-func (s *selection) groupKeys(list []*pg.Node) []expr {
-	var keys []expr
+// groupKeys gives the targets that are keys. As in PostgreSQL, two are different keys even if they are written alike.
+func (s *selection) groupKeys(list []*pg.Node) []*column {
+	var keys []*column
 	for _, node := range list {
 		if row := node.GetRowExpr(); row.GetRowFormat() == pg.CoercionForm_COERCE_IMPLICIT_CAST {
 			keys = append(keys, s.groupKeys(row.GetArgs())...)
@@ -65,7 +81,7 @@ func (s *selection) groupKeys(list []*pg.Node) []expr {
 			c = s.listed(node, "GROUP BY")
 		}
 		if c == nil {
-			c = &column{operand: within(s.scope, "GROUP BY", func() operand { return s.expr(node) })}
+			c = s.listedAs(within(s.scope, "GROUP BY", func() *column { return s.item(node, "") }))
 		}
 		c.operand = s.groupable(c.operand)
 		if reads := s.reuse(1, c.expr).Reads; slices.ContainsFunc(s.calls.aggregates, func(a logical.Aggregate) bool { return reads[a.Var] }) {
@@ -73,50 +89,146 @@ func (s *selection) groupKeys(list []*pg.Node) []expr {
 		} else if slices.ContainsFunc(s.calls.windows, func(w *logical.Window) bool { return reads.Meets(logical.SetOf(w.Vars)) }) {
 			fail(windowingError, "window functions are not allowed in GROUP BY")
 		}
-		keys = append(keys, c.expr)
+		keys = append(keys, c)
 	}
 	return keys
+}
+
+// tellColumnsApart gives a Var of its own to each column in FROM that lacks one. A subquery's columns
+// are expressions, which must not be taken for keys that happen to be computed in the same way.
+func (s *selection) tellColumnsApart() {
+	s.standIns = map[*logical.Var]expr{}
+	own, first, done := logical.SetOf(s.rel.Exposed()), map[expr]expr{}, map[*column]bool{}
+	for _, e := range s.entries {
+		if e.merged {
+			continue
+		}
+		for _, c := range e.columns {
+			actual := c.expr
+			if v, _ := actual.(*logical.Var); !own[v] || first[v] != nil {
+				v = &logical.Var{Name: c.name}
+				s.standIns[v], c.expr = actual, v
+			}
+			if done[c] = true; first[actual] == nil {
+				first[actual] = c.expr
+			}
+		}
+	}
+	// What is left are the columns that USING merges, which are made of the others.
+	for _, c := range s.columns {
+		if !done[c] {
+			c.expr = logical.Replace(c.expr, func(e expr) expr { return first[e] })
+		}
+	}
+}
+
+// actual undoes tellColumnsApart.
+func (s *selection) actual(e expr) expr {
+	if len(s.standIns) == 0 {
+		return e
+	}
+	e = logical.Substitute(e, s.standIns)
+	s.reuse(1, e)
+	return e
+}
+
+func (s *selection) actualRel(r logical.Rel) logical.Rel {
+	return s.actual(&logical.Subquery{Rel: r}).(*logical.Subquery).Rel
 }
 
 // grouping rewrites expressions over rows into expressions over groups.
 type grouping struct {
 	*selection
+	// node has the keys of all the sets.
 	node *logical.Group
 	own  logical.Set
-	// several is set if there are several grouping sets, of whose keys node has all.
-	several bool
+	sets [][]*column
+	keys []groupKey
+	vars map[*column]*logical.Var
 }
 
-func (g grouping) rewriteRel(r logical.Rel) logical.Rel {
+// groupKey is a key of at least one grouping set. Without a target, a primary key in each of them determines it.
+type groupKey struct {
+	logical.Def
+	target *column
+	typed  operand
+}
+
+// add makes a target a key.
+func (g *grouping) add(c *column) {
+	i := g.find(c.expr)
+	if i >= 0 && len(g.sets) == 1 {
+		g.vars[c] = g.keys[i].Var
+		return
+	}
+	v, _ := c.expr.(*logical.Var)
+	if !g.own[v] || g.standIns[v] != nil || i >= 0 {
+		v = &logical.Var{}
+	}
+	g.vars[c], g.keys = v, append(g.keys, groupKey{Def: logical.Def{Var: v, Expr: c.expr}, target: c, typed: c.operand})
+}
+
+func (g *grouping) find(e expr) int {
+	return slices.IndexFunc(g.keys, func(key groupKey) bool { return g.budget.Equal(key.Expr, e) })
+}
+
+// keyFor finds the first key that is written like e, or gives nil.
+func (g *grouping) keyFor(e expr) *groupKey {
+	i := g.find(e)
+	if i < 0 {
+		return nil
+	}
+	// A cast or a COLLATE that changes no value has left no trace in e.
+	for _, other := range g.keys[i+1:] {
+		differs := other.typed.typ != g.keys[i].typed.typ || other.typed.derivation != g.keys[i].typed.derivation
+		refuseIf(differs && g.budget.Equal(other.Expr, e), "an expression on grouping sets whose keys differ only in a cast or a collation")
+	}
+	return &g.keys[i]
+}
+
+func (g *grouping) rewriteRel(r logical.Rel) logical.Rel {
 	return g.rewrite(&logical.Subquery{Rel: r}).(*logical.Subquery).Rel
 }
 
-func (g grouping) rewrite(e expr) expr {
+func (g *grouping) rewrite(e expr) expr {
 	return logical.Replace(e, func(e expr) expr {
 		if _, isConstant := logical.Constant(e); isConstant {
 			return e
 		}
-		if i := slices.IndexFunc(g.node.Keys, func(key logical.Def) bool { return g.budget.Equal(key.Expr, e) }); i >= 0 {
-			return g.node.Keys[i].Var
+		if key := g.keyFor(e); key != nil {
+			return key.Var
 		}
 		v, _ := e.(*logical.Var)
 		if !g.own[v] {
 			return nil
 		}
-		if g.several || !g.determined(v) {
+		if !g.determined(v) {
 			fail(groupingError, "column %q must appear in the GROUP BY clause or be used in an aggregate function", v.Name)
 		}
-		return g.addKey(g.node, g.own, v)
+		key := logical.Def{Var: v, Expr: v}
+		if g.standIns[v] != nil {
+			key.Var = &logical.Var{}
+		}
+		g.keys = append(g.keys, groupKey{Def: key})
+		return key.Var
 	})
 }
 
-// determined reports whether v belongs to a table whose primary key is among the keys.
-func (g grouping) determined(v *logical.Var) bool {
+// determined reports whether v belongs to a table whose primary key is among the keys of every set.
+func (g *grouping) determined(v *logical.Var) bool {
 	return slices.ContainsFunc(g.entries, func(e *entry) bool {
 		ungrouped := func(column int) bool {
-			return !slices.ContainsFunc(g.node.Keys, func(key logical.Def) bool { return key.Expr == e.row[column] })
+			return !slices.ContainsFunc(g.keys, func(key groupKey) bool { return key.Expr == e.row[column] && g.inEverySet(key) })
 		}
 		mine := slices.Contains(e.row, v) || e.present == v || slices.ContainsFunc(e.columns, func(c *column) bool { return c.expr == v })
 		return e.table != nil && mine && len(e.table.Key) > 0 && !slices.ContainsFunc(e.table.Key, ungrouped)
 	})
+}
+
+func (g *grouping) inEverySet(key groupKey) bool {
+	return !slices.ContainsFunc(g.sets, func(set []*column) bool { return !key.in(set) })
+}
+
+func (key groupKey) in(set []*column) bool {
+	return key.target == nil || slices.Contains(set, key.target)
 }

@@ -16,7 +16,7 @@ const maxGroupingSets = 64
 // groupingCall is a call of GROUPING.
 type groupingCall struct {
 	result *logical.Var
-	args   []expr
+	args   []operand
 }
 
 func (s *scope) groupingFunc(f *pg.GroupingFunc) operand {
@@ -24,14 +24,14 @@ func (s *scope) groupingFunc(f *pg.GroupingFunc) operand {
 		fail(groupingError, "grouping operations are not allowed in %s", s.clause)
 	}
 	refuseIf(len(f.GetArgs()) > 31, "GROUPING with more than 31 arguments")
-	bound := groupingCall{result: &logical.Var{}, args: logical.Each(s.exprs(f.GetArgs()), func(o operand) expr { return o.expr })}
+	bound := groupingCall{result: &logical.Var{}, args: s.exprs(f.GetArgs())}
 	s.calls.groupings = append(s.calls.groupings, bound)
 	return operand{expr: bound.result, typ: int4Type}
 }
 
 // groupingSets lists the sets of keys that a GROUP BY clause stands for. A plain one gives one.
-func (s *selection) groupingSets(list []*pg.Node) [][]expr {
-	sets := [][]expr{nil}
+func (s *selection) groupingSets(list []*pg.Node) [][]*column {
+	sets := [][]*column{nil}
 	for _, node := range list {
 		sets = product(sets, s.setsOf(node))
 		s.budget.Spend(len(sets) * len(sets[0]) / 8)
@@ -40,7 +40,7 @@ func (s *selection) groupingSets(list []*pg.Node) [][]expr {
 	return sets
 }
 
-func product(left, right [][]expr) (sets [][]expr) {
+func product(left, right [][]*column) (sets [][]*column) {
 	if len(left)*len(right) > maxGroupingSets {
 		fail(logical.TooComplex, "the query has more than %d grouping sets", maxGroupingSets)
 	}
@@ -52,43 +52,39 @@ func product(left, right [][]expr) (sets [][]expr) {
 	return sets
 }
 
-func (s *selection) setsOf(node *pg.Node) [][]expr {
+func (s *selection) setsOf(node *pg.Node) [][]*column {
 	set := node.GetGroupingSet()
 	if set == nil {
-		return [][]expr{s.groupKeys([]*pg.Node{node})}
+		return [][]*column{s.groupKeys([]*pg.Node{node})}
 	}
 	if set.GetKind() == pg.GroupingSetKind_GROUPING_SET_SETS {
 		return slices.Concat(logical.Each(set.GetContent(), s.setsOf)...)
 	}
-	sets := [][]expr{nil}
+	sets := [][]*column{nil}
 	for _, item := range slices.Backward(set.GetContent()) {
 		keys := s.groupKeys([]*pg.Node{item})
 		if set.GetKind() == pg.GroupingSetKind_GROUPING_SET_CUBE {
-			sets = product([][]expr{keys, nil}, sets)
+			sets = product([][]*column{keys, nil}, sets)
 		} else {
-			sets = append(product([][]expr{keys}, sets), nil)
+			sets = append(product([][]*column{keys}, sets), nil)
 		}
 	}
 	return sets
 }
 
 // union groups the input once for each set. A key that a set lacks is NULL there.
-func (g grouping) union(sets [][]expr) logical.Rel {
+func (g *grouping) union() logical.Rel {
 	union := &logical.Union{Vars: g.node.Exposed()}
 	for _, c := range g.calls.groupings {
 		union.Vars = append(union.Vars, c.result)
 	}
-	g.reuse(len(sets), &logical.Subquery{Rel: g.node})
-	all := slices.Concat(sets...)
-	among := func(keys []expr, e expr) bool {
-		return slices.ContainsFunc(keys, func(key expr) bool { return g.budget.Equal(key, e) })
-	}
-	for _, set := range sets {
+	g.reuse(len(g.sets), &logical.Subquery{Rel: g.node})
+	for _, set := range g.sets {
 		group := &logical.Group{Input: g.node.Input, Aggregates: g.node.Aggregates}
 		exprs := logical.Exprs(g.node.Exposed())
-		for i, key := range g.node.Keys {
-			if !g.several || among(set, key.Expr) {
-				group.Keys = append(group.Keys, key)
+		for i, key := range g.keys {
+			if key.in(set) {
+				group.Keys = append(group.Keys, g.node.Keys[i])
 			} else {
 				_, isConstant := logical.Constant(key.Expr)
 				refuseIf(isConstant, "a constant in only some grouping sets")
@@ -98,10 +94,7 @@ func (g grouping) union(sets [][]expr) logical.Rel {
 		for _, c := range g.calls.groupings {
 			var absent int64
 			for _, arg := range c.args {
-				if !among(all, arg) {
-					fail(groupingError, "arguments to GROUPING must be grouping expressions of the associated query level")
-				}
-				if absent *= 2; !among(set, arg) {
+				if absent *= 2; !g.groupingArgument(arg).in(set) {
 					absent++
 				}
 			}
@@ -110,4 +103,19 @@ func (g grouping) union(sets [][]expr) logical.Rel {
 		union.Branches = append(union.Branches, logical.Branch{Rel: group, Exprs: exprs})
 	}
 	return union
+}
+
+// groupingArgument finds the key that an argument of GROUPING stands for.
+func (g *grouping) groupingArgument(arg operand) groupKey {
+	var found []groupKey
+	for _, key := range g.keys {
+		if key.target != nil && (len(g.sets) == 1 || key.typed.typ == arg.typ) && g.budget.Equal(key.Expr, arg.expr) {
+			found = append(found, key)
+		}
+	}
+	if len(found) == 0 {
+		fail(groupingError, "arguments to GROUPING must be grouping expressions of the associated query level")
+	}
+	refuseIf(len(found) > 1, "GROUPING of an expression that is a key under several names")
+	return found[0]
 }

@@ -77,7 +77,8 @@ func builtinOperator(c *callee, takes []value.Type) *builtin.Func {
 func (s *scope) alike(left, right operand) (operand, operand) {
 	common := logical.Must(builtin.Comparable(left.typ, right.typ))
 	s.requireComparable(left, right)
-	return s.coerce(left, common, builtin.Implicit), s.coerce(right, common, builtin.Implicit)
+	left, right = s.coerce(left, common, builtin.Implicit), s.coerce(right, common, builtin.Implicit)
+	return left.as(s.comparedWith(left, right)), right
 }
 
 func orders(op plan.Operator) bool { return op != plan.Equal && op != plan.NotEqual }
@@ -177,6 +178,7 @@ func (s *scope) nullIf(left, right operand) operand {
 
 // in binds IN, whose operator is =, or NOT IN, whose operator is <>.
 func (s *scope) in(op plan.Operator, leftNode *pg.Node, list []*pg.Node) operand {
+	sets := s.setCalls
 	return s.onceEach(s.row(leftNode), func(left []operand) operand {
 		// The items that read no column of this query take a common type. The others are compared one by one.
 		var fixed []operand
@@ -198,6 +200,7 @@ func (s *scope) in(op plan.Operator, leftNode *pg.Node, list []*pg.Node) operand
 		}
 		for _, item := range items {
 			s.reuse(1, left[0].expr)
+			s.requireNoSet(sets, "IN")
 			terms = append(terms, s.rowOperator(op.String(), left, item).expr)
 		}
 		return boolean(joined(op, terms))
@@ -235,6 +238,7 @@ func (s *scope) inList(op plan.Operator, left operand, items []operand) expr {
 		}
 		return o.expr
 	}
+	left.expr = s.comparedWith(left, items...)
 	in := &plan.In{Value: as(left, takes[0], compared), List: logical.Each(items, func(o operand) expr { return as(o, common, takes[1], compared) })}
 	if op == plan.NotEqual {
 		return logical.Not(in)
@@ -247,7 +251,9 @@ func (s *scope) between(kind pg.A_Expr_Kind, subject, bounds *pg.Node) operand {
 	if kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN || kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM {
 		low, high, both, either = plan.Less, plan.Greater, either, both
 	}
+	sets := s.setCalls
 	return s.onceEach(s.exprs(append([]*pg.Node{subject}, bounds.GetList().GetItems()...)), func(o []operand) operand {
+		s.requireNoSet(sets, "BETWEEN")
 		test := func(op plan.Operator, bound operand) expr { return s.test(op, s.inferred(o[0]), s.inferred(bound)) }
 		ordered := both(test(low, o[1]), test(high, o[2]))
 		if kind == pg.A_Expr_Kind_AEXPR_BETWEEN_SYM || kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM {
@@ -289,6 +295,7 @@ func (s *scope) quantified(name string, all bool, left, array operand) operand {
 	if op, ok := comparisons[name]; ok {
 		common := logical.Must(builtin.Comparable(takes[0], takes[1]))
 		s.requireComparable(left, array)
+		left.expr = s.comparedWith(left, array)
 		takes, bound.Op = []value.Type{common, common}, op
 		if orders(op) {
 			if key := s.sortKey(result(nil, common, left, array)); key != nil {

@@ -14,11 +14,10 @@ import (
 )
 
 const (
-	raiseException sqlerr.Code = "P0001"
-	noDataFound    sqlerr.Code = "P0002"
-	tooManyRows    sqlerr.Code = "P0003"
-	caseNotFound   sqlerr.Code = "20000"
-	missingReturn  sqlerr.Code = "2F005"
+	noDataFound   sqlerr.Code = "P0002"
+	tooManyRows   sqlerr.Code = "P0003"
+	caseNotFound  sqlerr.Code = "20000"
+	missingReturn sqlerr.Code = "2F005"
 )
 
 // interpreter turns a PL/pgSQL body without loops into one expression. A variable stands for the
@@ -26,11 +25,12 @@ const (
 // each branch.
 type interpreter struct {
 	*scope
-	// declarations are the variables as they were at the start.
-	declarations []*column
+	declarations []declaration
+	// outputs numbers the variables that are OUT parameters.
+	outputs []int
 	// parts are the rows of each RETURN QUERY, under the condition that it is reached.
 	parts []*query
-	// checks evaluate what the latest statement computed, if that may raise an error.
+	// checks are what the statement in hand has computed.
 	checks []expr
 }
 
@@ -39,41 +39,72 @@ func (s *scope) procedure() expr { return (&interpreter{scope: s}).body() }
 func (s *scope) setProcedure() *query {
 	in := &interpreter{scope: s}
 	outcome := in.body()
-	refuseIf(len(in.parts) == 0, "returning a set other than by RETURN QUERY")
-	q := in.parts[0]
-	if len(in.parts) > 1 {
-		q = s.unionAll(in.parts...)
+	q := in.allParts()
+	if s.mayFail(outcome) {
+		ends := logical.Not(logical.Force(outcome))
+		if q.Rel = logical.Filter(q.Rel, ends); logical.Summarize(outcome).Explicit {
+			// A RAISE must be met even if no row is.
+			q.Rel = logical.Join(&logical.Limit{Input: logical.Filter(&logical.Select{}, ends)}, q.Rel)
+		}
 	}
-	if logical.Summarize(outcome).Raises {
-		q.Rel = logical.Join(&logical.Limit{Input: logical.Filter(&logical.Select{}, &plan.IsNull{Value: outcome})}, q.Rel)
+	return q
+}
+
+// allParts gives the rows of each RETURN QUERY in turn.
+func (in *interpreter) allParts() *query {
+	if len(in.parts) == 1 {
+		return in.parts[0]
+	}
+	q := &query{columns: in.resultColumns()}
+	union := &logical.Union{Vars: logical.NewVars(len(q.columns))}
+	for i, c := range q.columns {
+		c.expr = union.Vars[i]
+	}
+	if q.Rel = union; len(in.parts) == 0 {
+		q.Rel = &logical.Values{Vars: union.Vars}
+	}
+	var keys []logical.Sort
+	for _, part := range in.parts {
+		keys = append(keys, part.Order...)
+	}
+	before := 0
+	for i, part := range in.parts {
+		exprs := exprsOf(part.columns)
+		if len(keys) > 0 {
+			own := slices.Repeat([]expr{logical.Null}, len(keys))
+			before += copy(own[before:], logical.Keys(part.Order))
+			exprs = slices.Concat(exprs, []expr{&plan.Const{Value: value.Int(int64(i))}}, own)
+		}
+		union.Branches = append(union.Branches, logical.Branch{Rel: part.Rel, Exprs: exprs})
+	}
+	if len(keys) > 0 {
+		q.Order = append([]logical.Sort{{}}, keys...)
+		for i, v := range logical.NewVars(len(q.Order)) {
+			q.Order[i].Expr, union.Vars = v, append(union.Vars, v)
+		}
 	}
 	return q
 }
 
 func (in *interpreter) body() expr {
-	f := in.routine
-	refuseIf(strings.Contains(f.Body, "use_variable"), "#variable_conflict use_variable")
-	args := logical.Each(f.args, func(c *column) string {
-		if c.name == "" {
-			return "int"
-		}
-		return `"` + strings.ReplaceAll(c.name, `"`, `""`) + `" int`
-	})
-	returns := "int"
+	f, returns := in.routine, "int"
 	if f.ReturnsSet {
 		returns = "SETOF int"
 	}
-	// The parser needs the arguments' names, and not their types.
-	definition := fmt.Sprintf("CREATE FUNCTION f(%s) RETURNS %s LANGUAGE plpgsql AS '%s'", strings.Join(args, ", "), returns, strings.ReplaceAll(f.Body, "'", "''"))
+	definition := fmt.Sprintf("CREATE FUNCTION %s(%s) RETURNS %s LANGUAGE plpgsql AS '%s'", quoted(f.Name), in.takeParameters(), returns, strings.ReplaceAll(f.Body, "'", "''"))
 	in.budget.Spend(len(definition))
 	tree := logical.Must(parse.Procedure(definition, f.Body))
-	for _, variable := range tree.Variables[len(f.args):] {
+	_, block := tree.Action.Unwrap()
+	f.label, f.conflicts = block.Label, cmp.Or(tree.Conflicts, strings.ToLower(in.settingText("plpgsql.variable_conflict")))
+	for _, variable := range tree.Variables[f.parameters:] {
 		in.declare(variable)
 	}
-	in.declarations = slices.Concat(f.args, f.locals)
-	_, block := tree.Action.Unwrap()
-	refuseIf(block.Exceptions != nil, "EXCEPTION")
-	return in.run(append(block.Body, parse.Statement{"return": {}}), logical.True)
+	return in.after(in.takeChecks(), in.run(append(block.Body, parse.Statement{"return": {}}), logical.True))
+}
+
+func (in *interpreter) takeChecks() (checks []expr) {
+	checks, in.checks = in.checks, nil
+	return checks
 }
 
 func (in *interpreter) evaluate(sql string) operand {
@@ -92,54 +123,71 @@ func (in *interpreter) evaluate(sql string) operand {
 // run gives the value that statements return. They are reached if guard is true.
 func (in *interpreter) run(stmts []parse.Statement, guard expr) expr {
 	defer func(r *routine) { in.routine = r }(in.routine)
-	if in.routine.ReturnsSet {
-		return in.sequence(stmts, guard)
-	}
-	return in.denyWhenRun(func() expr { return in.sequence(stmts, guard) })
-}
-
-func (in *interpreter) sequence(stmts []parse.Statement, guard expr) expr {
-	for i, stmt := range stmts {
-		if len(in.checks) > 0 {
-			failed := logical.Or(in.checks...)
-			in.checks = nil
-			return logical.If(failed, logical.Null, in.run(stmts[i:], logical.And(guard, logical.Not(failed))))
-		}
-		in.budget.Spend(8)
-		kind, st := stmt.Unwrap()
-		switch rest := stmts[i+1:]; kind {
+	in.budget.Spend(8)
+	kind, st := stmts[0].Unwrap()
+	rest := stmts[1:]
+	next := func() expr { return in.run(rest, guard) }
+	ends := func(e expr) { next = func() expr { return e } }
+	parts := len(in.parts)
+	err := in.whenRun(func() {
+		switch kind {
 		case "block":
-			refuseIf(st.Exceptions != nil, "EXCEPTION")
-			return in.run(slices.Concat(st.Body, rest), guard)
+			rest = slices.Concat(st.Body, rest)
 		case "case":
-			return in.choose(st, rest, guard)
+			rest = slices.Concat(in.choose(st), rest)
 		case "if":
-			arms := append([]parse.Statement{{"if": {Cond: st.Cond, Statements: st.Then}}}, st.ElsIfs...)
-			return in.branch(arms, st.Else, rest, guard)
+			condition := logical.Truth(in.convert(in.evaluate(cmp.Or(st.Cond.Expr.Query, st.Expr.Expr.Query)), boolean(nil)).expr)
+			in.checks = nil // The branch evaluates it.
+			next = func() expr { return in.branch(condition, st, rest, guard) }
 		case "return":
-			return in.result(st)
+			ends(in.result(st))
 		case "raise":
-			if st.Level >= parse.LevelError {
-				return in.raise(st)
+			if e := in.raise(st); e != nil {
+				ends(e)
 			}
 		default:
 			in.step(kind, st, guard)
 		}
+	})
+	if checks := in.takeChecks(); err == nil {
+		return in.after(checks, next())
 	}
-	panic("bind: a PL/pgSQL body does not end in RETURN")
+	in.parts = in.parts[:parts]
+	return logical.Raise(err)
 }
 
 func (in *interpreter) result(st parse.Parts) expr {
-	switch {
+	result := in.scope.result()
+	switch sql := st.Expr.Expr.Query; {
 	case in.routine.ReturnsSet:
 		return logical.Null
-	case strings.HasSuffix(in.routine.Result.Name, ".void"):
-		return &plan.Const{Value: value.Text("")}
-	case st.Expr.Expr.Query == "":
-		refuseIf(len(in.routine.Columns) > 0, "an OUT parameter")
+	case in.routine.returnsVoid():
+		return void
+	case len(in.outputs) == 1:
+		return in.use(in.routine.variables[in.outputs[0]]).expr
+	case len(in.outputs) > 1:
+		for i, c := range result.shape {
+			c.expr = in.use(in.routine.variables[in.outputs[i]]).expr
+		}
+		return record(result.shape).expr
+	case sql == "":
 		return logical.Raise(sqlerr.New(missingReturn, "control reached end of function without RETURN"))
+	case result.typ != recordType:
+		return in.convert(in.evaluate(sql), result).expr
 	default:
-		return in.convert(in.evaluate(st.Expr.Expr.Query), in.routine.result()).expr
+		o := in.evaluate(sql)
+		if o.expr == logical.Null {
+			return o.expr
+		}
+		if o.typ != recordType && !o.typ.Composite {
+			err := sqlerr.New(sqlerr.DatatypeMismatch, "cannot return non-composite value from function returning composite type")
+			return logical.If(&plan.IsNull{Value: o.expr}, logical.Null, logical.Raise(err))
+		}
+		in.checks = append(in.checks, exprsOf(in.expand(o))...)
+		if result.shape == nil {
+			return o.expr
+		}
+		return in.sameRow(o, result).expr
 	}
 }
 
@@ -147,16 +195,10 @@ func (in *interpreter) result(st parse.Parts) expr {
 func (in *interpreter) step(kind string, st parse.Parts, guard expr) {
 	switch kind {
 	case "assign":
-		target, source, _ := strings.Cut(st.Expr.Expr.Query, "=")
-		refuseIf(strings.ContainsAny(target, ".["), "assigning to part of a variable")
-		in.set(st.Variable, in.evaluate(source))
+		in.assignText(st.Variable, logical.Must(parse.Assigned(st.Expr.Expr.Query)))
 	case "perform":
 		q := in.bodyQuery(in.statement(st.Expr.Expr.Query))
-		for _, c := range q.columns {
-			if in.reuse(2, c.expr, &logical.Subquery{Rel: q.Rel}); logical.Summarize(c.expr).Fallible {
-				in.checks = append(in.checks, exists(logical.Filter(q.Rel, logical.Force(c.expr))))
-			}
-		}
+		in.checks = append(in.checks, in.runThrough(q))
 		in.noteFound(q)
 	case "execsql":
 		q := in.bodyQuery(in.statement(st.SQL.Expr.Query))
@@ -166,14 +208,22 @@ func (in *interpreter) step(kind string, st parse.Parts, guard expr) {
 		in.selectInto(q, st.Target)
 		in.noteFound(q)
 	case "return_query":
-		refuseIf(st.Query.Expr.Query == "", "RETURN QUERY EXECUTE")
-		q := in.returned(in.bodyQuery(in.statement(st.Query.Expr.Query)))
+		q := in.bodyQuery(in.statement(st.Query.Expr.Query))
 		in.noteFound(q)
+		declared := in.resultColumns()
+		refuseIf(declared[0].typ == recordType, "a function that returns record and has no OUT parameters")
+		if !sameFields(q.columns, declared) {
+			in.checks = append(in.checks, logical.Raise(sqlerr.New(sqlerr.DatatypeMismatch, "structure of query does not match function result type")))
+			return
+		}
+		for i, c := range declared {
+			c.expr = q.columns[i].expr
+		}
 		in.reuse(1, guard)
-		q.Rel = logical.Filter(q.Rel, guard)
+		q.columns, q.Rel = declared, logical.Filter(q.Rel, guard)
 		in.parts = append(in.parts, q)
 	default:
-		refuse("the PL/pgSQL statement %s", strings.ToUpper(kind))
+		refuse("the PL/pgSQL statement %s", strings.ToUpper(strings.ReplaceAll(kind, "_", " ")))
 	}
 }
 
@@ -181,8 +231,8 @@ func (in *interpreter) requireOneRow(q *query) {
 	in.reuse(2, &logical.Subquery{Rel: q.Rel})
 	second := exists(&logical.Limit{Input: q.Rel, Count: logical.One, Offset: logical.One})
 	in.checks = append(in.checks,
-		logical.If(exists(q.Rel), logical.False, logical.Raise(sqlerr.New(noDataFound, "query returned no rows"))),
-		logical.If(second, logical.Raise(sqlerr.New(tooManyRows, "query returned more than one row")), logical.False))
+		logical.If(exists(q.Rel), logical.Null, logical.Raise(sqlerr.New(noDataFound, "query returned no rows"))),
+		logical.If(second, logical.Raise(sqlerr.New(tooManyRows, "query returned more than one row")), logical.Null))
 }
 
 func (in *interpreter) selectInto(q *query, target parse.Variable) {
@@ -195,9 +245,16 @@ func (in *interpreter) selectInto(q *query, target parse.Variable) {
 			numbers = append(numbers, field.Variable)
 		}
 	default:
-		refuse("a SELECT without INTO")
+		fail(sqlerr.SyntaxError, "query has no destination for result data")
 	}
-	values := in.firstRow(q)
+	values, earlier := in.firstRow(q), len(in.checks)
+	// A column that cannot fail by itself needs no check but that of the query.
+	var harmless []expr
+	for i, c := range q.columns {
+		if !in.mayFail(c.expr) {
+			harmless = append(harmless, values[i].expr)
+		}
+	}
 	if in.declarations[numbers[0]].typ == recordType {
 		row := logical.Each(q.columns, func(c *column) *column { return new(*c) })
 		for i, c := range row {
@@ -205,63 +262,67 @@ func (in *interpreter) selectInto(q *query, target parse.Variable) {
 		}
 		values = []operand{record(row)}
 	}
-	for i, number := range numbers {
-		o := operand{expr: logical.Null, typ: unknownType}
-		if i < len(values) {
-			o = values[i]
+	for i, o := range values {
+		if i >= len(numbers) {
+			in.checks = append(in.checks, o.expr)
+			continue
 		}
-		in.set(number, o)
+		in.set(numbers[i], o)
+		if o.domain != "" && o.domain == in.declarations[numbers[i]].domain { // The NULL of a missing row is of no domain.
+			in.checks = append(in.checks, logical.If(exists(q.Rel), logical.Null, logical.Force(in.guards(o.as(logical.Null), "", o.domain)...)))
+		}
 	}
+	for _, number := range numbers[min(len(values), len(numbers)):] {
+		in.set(number, operand{expr: logical.Null, typ: unknownType})
+	}
+	own := slices.DeleteFunc(slices.Clone(in.checks[earlier:]), func(e expr) bool { return slices.Contains(harmless, e) })
+	in.checks = slices.Concat(in.checks[:earlier], []expr{exists(q.Rel)}, own)
 }
 
 func (in *interpreter) noteFound(q *query) {
 	refuseIf(logical.SummarizeRel(q.Rel).Volatile, "a volatile query")
-	in.set(len(in.routine.args), boolean(exists(q.Rel))) // FOUND follows the arguments.
+	in.replace(in.routine.parameters, boolean(exists(q.Rel)))
 }
 
-// choose runs a CASE. The parser has each arm compare a hidden variable, which takes the subject's type.
-func (in *interpreter) choose(st parse.Parts, rest []parse.Statement, guard expr) expr {
+// choose restates a CASE as an IF. The parser has each arm compare a hidden variable, which takes
+// the subject's type.
+func (in *interpreter) choose(st parse.Parts) []parse.Statement {
 	if subject := st.Subject.Expr.Query; subject != "" {
 		o := in.resolve(in.evaluate(subject))
-		in.declarations[st.SubjectVariable] = &column{operand: o}
-		in.set(st.SubjectVariable, o)
-		st.Subject = parse.Fragment{}
-		return in.run(append([]parse.Statement{{"case": st}}, rest...), guard)
+		in.checks = append(in.checks, o.expr)
+		o.collation, o.derivation = in.ofType(o.typ, o.domain).collation, implicit
+		in.replace(st.SubjectVariable, in.routine.collated(o))
 	}
 	if !st.HasElse {
-		st.CaseElse = []parse.Statement{{"raise": {Level: parse.LevelError, Condition: string(caseNotFound), Message: "case not found"}}}
+		st.CaseElse = []parse.Statement{{"raise": {Level: parse.LevelError, Condition: string(caseNotFound), Message: new("case not found")}}}
 	}
-	return in.branch(st.Whens, st.CaseElse, rest, guard)
+	return chain(st.Whens, st.CaseElse)
 }
 
-func (in *interpreter) branch(arms, otherwise, rest []parse.Statement, guard expr) expr {
-	bound := &plan.Case{}
-	for _, wrapped := range arms {
-		_, arm := wrapped.Unwrap()
-		condition := logical.Truth(in.convert(in.evaluate(cmp.Or(arm.Cond.Expr.Query, arm.Expr.Expr.Query)), boolean(nil)).expr)
-		bound.Conditions = append(bound.Conditions, condition)
-		bound.Results = append(bound.Results, in.run(slices.Concat(arm.Statements, rest), logical.And(guard, condition)))
-		guard = logical.And(guard, logical.Not(logical.IsTrue(condition)))
+// chain makes an IF of the first arm, with the others as its ELSIFs.
+func chain(arms, otherwise []parse.Statement) []parse.Statement {
+	if len(arms) == 0 {
+		return otherwise
 	}
-	bound.Else = in.run(slices.Concat(otherwise, rest), guard)
-	return bound
+	_, arm := arms[0].Unwrap()
+	return []parse.Statement{{"if": {Cond: arm.Cond, Expr: arm.Expr, Then: arm.Statements, ElsIfs: arms[1:], Else: otherwise}}}
 }
 
-// raise leaves the message's placeholders as they are, since their values may be hidden ones.
-func (in *interpreter) raise(st parse.Parts) expr {
-	code, condition := raiseException, st.Condition
-	for _, option := range st.Options {
-		if _, parts := option.Unwrap(); parts.Option == parse.OptionErrCode {
-			condition = in.expression(parts.Expr.Expr.Query).GetAConst().GetSval().GetSval()
+func (in *interpreter) branch(condition expr, st parse.Parts, rest []parse.Statement, guard expr) expr {
+	then := in.run(slices.Concat(st.Then, rest), logical.And(guard, condition))
+	otherwise := in.run(slices.Concat(chain(st.ElsIfs, st.Else), rest), logical.And(guard, logical.Not(logical.IsTrue(condition))))
+	either := logical.If(condition, then, otherwise)
+	// A condition that makes no difference to whether a row passes would be simplified away.
+	if !in.routine.ReturnsSet && in.routine.Result == boolType && in.mayFail(condition) {
+		if alike(then, otherwise) || alike(logical.Not(then), logical.Not(otherwise)) {
+			return logical.After([]expr{condition}, either)
 		}
 	}
-	switch {
-	case condition == "insufficient_privilege":
-		code = sqlerr.InsufficientPrivilege
-	case len(condition) == len(code):
-		code = sqlerr.Code(condition)
-	case condition != "":
-		refuse("RAISE with the condition %s", condition)
-	}
-	return logical.Raise(sqlerr.New(code, "%s", st.Message))
+	return either
+}
+
+// alike reports whether two conditions are both always true, or both never.
+func alike(a, b expr) bool {
+	left, isConstant := logical.Constant(logical.Truth(a))
+	return isConstant && logical.Is(logical.Truth(b), left)
 }

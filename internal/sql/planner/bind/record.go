@@ -55,7 +55,7 @@ func (s *scope) fields(row *pg.RowExpr) []operand {
 func (s *scope) rowExpr(row *pg.RowExpr) operand {
 	var columns []*column
 	for i, o := range s.fields(row) {
-		columns = append(columns, &column{name: "f" + strconv.Itoa(i+1), operand: s.resolve(o)})
+		columns = append(columns, &column{name: "f" + strconv.Itoa(i+1), operand: s.resolve(o), untyped: o.typ == unknownType})
 	}
 	return record(columns)
 }
@@ -73,7 +73,7 @@ func fieldNamed(o operand, name string) operand {
 func (b *Binder) expand(o operand) []*column {
 	columns := make([]*column, len(o.shape))
 	for i, c := range o.shape {
-		columns[i] = &column{name: c.name, operand: c.as(field(o.expr, i))}
+		columns[i] = &column{name: c.name, operand: c.as(field(o.expr, i)), untyped: c.untyped}
 		b.reuse(1, columns[i].expr)
 	}
 	return columns
@@ -100,4 +100,30 @@ func field(e expr, index int) expr {
 		Name: fmt.Sprint("field ", index), Strict: true, Infallible: true,
 		Eval: func(args []value.Value) (value.Value, error) { return args[0].Elements()[index], nil },
 	}, e)
+}
+
+// sameFields reports whether columns have exactly the declared types, as they must where PostgreSQL
+// passes on a row and converts nothing.
+func sameFields(columns, declared []*column) bool {
+	return slices.EqualFunc(columns, declared, func(c, want *column) bool {
+		sameType := c.typ == want.typ || c.typ.Unmodified() == want.typ || c.isRowOf(want.typ)
+		return !c.untyped && c.domain == want.domain && (sameType || c.domain != "")
+	})
+}
+
+// sameRow gives a row the names of the row that a function is declared to return.
+func (s *scope) sameRow(o, declared operand) operand {
+	refuseIf(o.shape == nil, "returning a row whose fields are not known")
+	fields := s.expand(o)
+	row := logical.Raise(sqlerr.New(sqlerr.DatatypeMismatch, "returned record type does not match expected record type"))
+	if sameFields(fields, declared.shape) {
+		for i, c := range declared.shape {
+			fields[i].name = c.name
+		}
+		row = record(fields).expr
+	}
+	if !isRowCall(o.expr) {
+		row = logical.If(&plan.IsNull{Value: o.expr}, logical.Null, row)
+	}
+	return declared.as(row)
 }

@@ -1,76 +1,69 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
-	"strings"
-
-	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // routine is a call of a user's function whose body is being inlined.
 type routine struct {
 	*catalog.Function
-	args []*column
-	// locals are the variables of a PL/pgSQL body, as they are at the current statement.
-	locals []*column
-	// collation is that of the call's arguments together. Its text variables and its result take it.
-	collation *catalog.Collation
+	// variables start with the parameters. Those of a PL/pgSQL body are as they are at the current statement.
+	variables  []*column
+	parameters int
+	// label is that of a PL/pgSQL body's block, and conflicts says what a name stands for that is
+	// both a variable's and a column's.
+	label, conflicts string
+	// input has the collation of the call's arguments together, if any has one.
+	input *operand
 }
 
-func (r *routine) collated(c *column) *column {
-	if r.collation != nil && c.collatable() {
-		c = new(*c)
-		c.collation, c.derivation = r.collation, implicit
+// collated gives a parameter or a variable the collation of the call.
+func (r *routine) collated(o operand) operand {
+	if r.input != nil && r.input.hasCollation() && o.collatable() {
+		o.collation = r.input.collation
 	}
-	return c
-}
-
-// variable finds an argument or a local by its name, which may be qualified by the function's.
-func (r *routine) variable(parts []string) *column {
-	if r == nil || len(parts) > 2 || len(parts) == 2 && parts[0] != r.Name {
-		return nil
-	}
-	visible := r.args
-	if len(parts) == 1 {
-		visible = slices.Concat(r.args, r.locals)
-	}
-	for _, c := range slices.Backward(visible) {
-		if c.name == parts[len(parts)-1] {
-			return r.collated(c)
-		}
-	}
-	return nil
-}
-
-// conflicts reports whether a column's name is also a variable's, where the column does not win.
-func (r *routine) conflicts(name string) bool {
-	return r != nil && r.Language == "plpgsql" && r.variable([]string{name}) != nil && !strings.Contains(r.Body, "use_column")
+	return o
 }
 
 // inline puts a function's body in place of its call. It gives a query if the function returns a
 // set, and otherwise a value.
 func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 	s.require(s.user.May("EXECUTE", &f.Object), "function", f.Name)
+	if f.Volatility == "volatile" {
+		s.noteVolatile()
+	}
 	object := "function " + f.Schema + "." + f.Name
+	domains := make([]string, len(args))
 	for i, arg := range f.Args {
 		if args[i].expr == nil {
 			args[i] = inside(s.Binder, object, func() operand { return s.storedText().boundBy(f.Bindings).expr(s.expression(arg.Default)) })
 		}
-		if !args[i].isRowOf(arg.Type) {
-			args[i] = s.coerce(args[i], arg.Type.Unmodified(), builtin.Assignment)
+		if domains[i] = args[i].domain; !args[i].isRowOf(arg.Type) {
+			args[i] = s.coerce(args[i], arg.Type, builtin.Assignment)
+			args[i] = s.toDomain(args[i], arg.Domain, arg.Domain)
 		}
+	}
+	// The checks stand beside the arguments, so that a body's conditions on those can still be probed.
+	guards := func(args []operand) [][]expr {
+		all := make([][]expr, len(args))
+		for i, arg := range args {
+			all[i] = s.guards(arg, domains[i], arg.domain)
+		}
+		return all
 	}
 	if f.ReturnsSet {
 		refuseIf(slices.ContainsFunc(args, func(o operand) bool { return s.reuse(1, o.expr).Volatile }), "a volatile argument of "+object)
-		return inside(s.Binder, object, func() *query { return s.enter(f, args).setBody() }), operand{}
+		return inside(s.Binder, object, func() *query { return s.setResult(f, args, guards(args)) }), operand{}
 	}
 	return nil, s.onceEach(args, func(args []operand) operand {
-		return inside(s.Binder, object, func() operand { return s.enter(f, args).scalarBody() })
+		return inside(s.Binder, object, func() operand { return s.scalarResult(f, args, guards(args)) })
 	})
 }
 
@@ -81,152 +74,117 @@ func (s *scope) enter(f *catalog.Function, args []operand) *scope {
 	if f.SecurityDefiner {
 		user = s.authority(f.Owner)
 	}
-	body := &scope{Binder: s.Binder, context: context{user: user, reader: user, path: s.path, unfiltered: s.unfiltered, routine: &routine{Function: f}}}
-	body.clause, body.routine.collation = "a function's body", operand{}.from(args...).collation
+	r := &routine{Function: f, parameters: len(args), conflicts: useColumn}
+	body := &scope{Binder: s.Binder, context: context{user: user, reader: user, path: s.path, unfiltered: s.unfiltered, inPolicy: s.inPolicy, routine: r}}
+	body.clause, body.inPolicy = "a function's body", s.inPolicy || len(s.expanding) > 0
 	body.enterSettings(f)
+	if slices.ContainsFunc(args, operand.collatable) {
+		r.input = new(inputCollation(args...))
+	}
 	for i, arg := range args {
-		body.routine.args = append(body.routine.args, body.routine.collated(&column{name: f.Args[i].Name, operand: arg}))
+		// A body in the standard's form had its collations settled when it was created.
+		if arg.collation, arg.derivation = s.ofType(arg.typ, arg.domain).collation, implicit; !r.standard() {
+			arg = r.collated(arg)
+		}
+		r.variables = append(r.variables, &column{name: f.Args[i].Name, operand: arg})
 	}
 	return body
 }
 
-// skipped is true if the function is strict and an argument is NULL.
-//
-// It also evaluates arguments that may raise an error, and those of a SECURITY DEFINER function
-// that a user can make fail. Left to the body, they would fail only if it got that far, which would
-// tell of the rows there.
-func (r *routine) skipped() expr {
-	var terms []expr
-	for _, c := range r.args {
-		if r.Strict {
-			terms = append(terms, &plan.IsNull{Value: c.expr})
-		} else if sum := logical.Summarize(c.expr); sum.Raises || r.SecurityDefiner && sum.Fallible && (sum.Input || len(sum.Reads) > 0) {
-			terms = append(terms, logical.Force(c.expr))
+// entering lists what a call evaluates before the body, and says when a strict function skips that.
+func entering(f *catalog.Function, args []operand, guards [][]expr) (checks []expr, skip expr) {
+	var nulls []expr
+	for i, arg := range args {
+		if checks = append(append(checks, arg.expr), guards[i]...); f.Strict {
+			nulls = append(nulls, &plan.IsNull{Value: arg.expr})
 		}
 	}
-	return logical.Or(terms...)
+	return checks, logical.Or(nulls...)
 }
 
-func (s *scope) scalarBody() operand {
-	f := s.routine
-	o := f.result()
-	o.expr = s.denyWhenRun(func() expr {
-		if f.Language == "plpgsql" {
-			return s.procedure()
-		}
-		q := s.returned(s.sqlBody())
-		if o.shape != nil {
-			q.columns = []*column{{operand: record(q.columns)}}
-		}
-		return s.firstRow(q)[0].expr
-	})
-	if skip := f.skipped(); skip != logical.False {
-		return o.as(logical.If(skip, logical.Null, o.expr))
+func (s *scope) scalarResult(f *catalog.Function, args []operand, guards [][]expr) operand {
+	body := s.enter(f, args)
+	o := body.result()
+	if s.outputName = ""; len(f.Columns) == 1 {
+		s.outputName = f.Columns[0].Name
 	}
-	return o
+	if body.isExpression() {
+		o.expr = body.expansion(guards)
+		return o
+	}
+	if err := s.whenRun(func() { o.expr = body.scalarBody() }); err != nil {
+		o.expr = logical.Raise(err)
+	}
+	checks, skip := entering(f, args, guards)
+	if skip != logical.False {
+		o.expr = logical.If(skip, logical.Null, o.expr)
+	}
+	return o.as(s.after(checks, o.expr))
 }
 
-// result has the type of one result of the function.
-func (r *routine) result() operand {
-	if len(r.Columns) < 2 {
-		return r.collated(&column{operand: operand{typ: r.Result.Unmodified()}}).operand
+func (s *scope) scalarBody() expr {
+	if s.routine.Language == "plpgsql" {
+		return s.procedure()
 	}
-	return operand{typ: recordType, shape: logical.Each(r.Columns, func(c catalog.Argument) *column {
-		return &column{name: c.Name, operand: operand{typ: c.Type}}
-	})}
+	return s.sqlValue()
 }
 
-// denyWhenRun binds code that needs its privileges only if it is run, as a function's body does.
-// If one is missing, an expression that fails takes the code's place.
-func (b *Binder) denyWhenRun(bind func() expr) expr {
-	earlier := b.denial
-	b.denial = nil
-	defer func() { b.denial = earlier }()
-	if e := bind(); b.denial == nil {
-		return e
-	}
-	return logical.Raise(b.denial)
-}
-
-// firstRow gives the columns of a query's first row, or NULLs if it has none.
-func (s *scope) firstRow(q *query) []operand {
-	r := q.Rel
-	// The body of a volatile function runs for each call, where a subquery would run once.
-	if compute, ok := r.(*logical.Compute); ok && len(q.columns) == 1 && len(compute.Defs) == 1 {
-		if condition, _ := conditionOf(compute.Input); condition == logical.True {
-			return []operand{q.columns[0].as(compute.Defs[0].Expr)}
-		}
-	}
-	refuseIf(logical.SummarizeRel(r).Volatile, "a volatile query")
-	if len(q.columns) == 0 {
-		fail(invalidDefinition, "the query returns no columns")
-	}
-	if _, simple := conditionOf(r); !simple {
-		r = &logical.Limit{Input: r, Order: q.Order, Count: logical.One}
-	}
-	s.reuse(len(q.columns)-1, &logical.Subquery{Rel: r})
-	return logical.Each(q.columns, func(c *column) operand { return scalar(r, c.operand) })
-}
-
-// sqlBody binds the body of a function in SQL, which is quoted text or in the standard's form.
-func (s *scope) sqlBody() *query {
-	refuseIf(s.routine.Language != "sql", "language "+s.routine.Language)
-	body := strings.TrimSpace(s.routine.Body)
-	if upper := strings.ToUpper(body); !strings.HasPrefix(upper, "RETURN") && !strings.HasPrefix(upper, "BEGIN") {
-		return s.bodyQuery(s.statement(body))
-	}
-	s.stored, s.bindings = true, s.routine.Bindings
-	node := s.statement("CREATE FUNCTION f() RETURNS int " + body).GetCreateFunctionStmt().GetSqlBody()
-	if node.GetList() != nil {
-		stmts := node.GetList().GetItems()[0].GetList().GetItems()
-		refuseIf(len(stmts) != 1, "a body with several statements")
-		node = stmts[0]
-	}
-	if ret := node.GetReturnStmt(); ret != nil {
-		return s.query(&pg.SelectStmt{TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(ret.GetReturnval(), 0)}})
-	}
-	return s.bodyQuery(node)
-}
-
-func (s *scope) bodyQuery(node *pg.Node) *query {
-	if node.GetSelectStmt() == nil {
-		refuseNode(node)
-	}
-	return s.query(node.GetSelectStmt())
-}
-
-func (s *scope) setBody() *query {
-	f := s.routine
+func (s *scope) setResult(f *catalog.Function, args []operand, guards [][]expr) *query {
+	body := s.enter(f, args)
 	var q *query
 	if f.Language == "plpgsql" {
-		q = s.setProcedure()
+		q = body.setProcedure()
 	} else {
-		q = s.returned(s.sqlBody())
+		q = body.sqlRows()
 	}
-	q = s.checked(q)
-	if skip := f.skipped(); skip != logical.False {
-		q.Rel = logical.Filter(q.Rel, logical.Not(skip))
+	computed := everyColumn
+	checks, skip := entering(f, args, guards)
+	if body.isSubquery() {
+		computed, checks = volatileColumn, slices.Concat(guards...)
+	}
+	q = s.checked(q, computed)
+	if called := s.after(checks, logical.Not(skip)); !logical.Is(called, value.True) {
+		q.Rel = logical.Filter(q.Rel, called)
 	}
 	if f.SecurityDefiner {
 		q.Rel = &logical.Compute{Input: q.Rel, Barrier: true}
 	}
+	q.composite, q.rowType = body.routine.returnsRows(), f.ResultRow
 	return q
 }
 
-// returned gives a query's columns the names and types that the function declares.
-func (s *scope) returned(q *query) *query {
-	declared := s.routine.Columns
-	if len(declared) == 0 {
-		declared = []catalog.Argument{{Name: s.routine.Name, Type: s.routine.Result}}
+func (r *routine) returnsRows() bool { return r.ResultRow != "" || len(r.Columns) > 1 }
+
+func (r *routine) returnsVoid() bool { return r.Result.Name == "pg_catalog.void" }
+
+// result is NULL as the type of one result of the function.
+func (s *scope) result() operand {
+	r := s.routine
+	if r.returnsRows() {
+		return operand{expr: logical.Null, typ: recordType, rowType: r.ResultRow, shape: logical.Each(r.Columns, s.declaredColumn)}
 	}
-	if len(declared) > 1 && len(q.columns) == 1 && q.columns[0].shape != nil {
-		q.columns = s.expand(q.columns[0].operand)
+	o := s.ofType(r.Result, r.ResultDomain)
+	if r.input != nil && r.input.derivation != lacking && o.collatable() {
+		o.collation, o.derivation = r.input.collation, r.input.derivation
 	}
-	if len(declared) != len(q.columns) {
-		fail(invalidDefinition, "return type mismatch in function %s", s.routine.Name)
+	return o
+}
+
+func (b *Binder) declaredColumn(c catalog.Argument) *column {
+	o := b.ofType(c.Type, c.Domain)
+	o.collation = cmp.Or(c.Collation, o.collation)
+	return &column{name: c.Name, operand: o}
+}
+
+// resultColumns are the columns that the function has in FROM.
+func (s *scope) resultColumns() []*column {
+	r, o := s.routine, s.result()
+	switch {
+	case r.returnsRows():
+		return o.shape
+	case len(r.Columns) == 1:
+		return []*column{{name: cmp.Or(r.Columns[0].Name, r.Name), operand: o}}
+	default:
+		return []*column{{name: r.Name, operand: o}}
 	}
-	for i, c := range declared {
-		q.columns[i] = &column{name: c.Name, operand: s.assign(q.columns[i].operand, c.Type.Unmodified(), "the function's result")}
-	}
-	return q
 }

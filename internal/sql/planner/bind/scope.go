@@ -33,6 +33,8 @@ type context struct {
 	stored bool
 	// unfiltered is row_security = off, under which a table that has policies is an error.
 	unfiltered bool
+	// inPolicy marks the functions that a policy calls, and all that they use.
+	inPolicy bool
 	// routine is the function whose body this is.
 	routine *routine
 	// expanding lists the tables whose policies enclose this text. The last is reentered if it
@@ -56,6 +58,10 @@ type scope struct {
 	resolved int
 	// setCalls counts the calls of set-returning functions at this level.
 	setCalls int
+	// volatileCalls counts those of functions that are declared volatile, at this level and below.
+	volatileCalls int
+	// outputName is that of the only OUT parameter of the function that was last called at this level.
+	outputName string
 }
 
 // namespace is the relations of a FROM clause.
@@ -78,6 +84,8 @@ type entry struct {
 	nullable bool
 	// scalar marks a function's only result, which the entry's own name also stands for.
 	scalar bool
+	// merged marks the alias of a USING clause, whose columns are those of other entries.
+	merged bool
 	// These are set for a table.
 	table *catalog.Table
 	row   []*logical.Var
@@ -92,6 +100,16 @@ type column struct {
 	operand
 	// onUse checks the privilege to read the column.
 	onUse func()
+	// These mark an item of a select list that calls a function which is declared volatile, or which returns a set.
+	volatile, expands bool
+	// untyped marks a field of ROW that is a bare literal. It is held as text.
+	untyped bool
+}
+
+func (s *scope) noteVolatile() {
+	for level := s; level != nil; level = level.parent {
+		level.volatileCalls++
+	}
 }
 
 func (b *Binder) use(c *column) operand {
@@ -124,7 +142,7 @@ func (s *scope) boundBy(bindings *catalog.Bindings) *scope {
 
 // storedText is the scope of a policy, view, default or constraint.
 func (s *scope) storedText() *scope {
-	return &scope{Binder: s.Binder, context: context{user: s.user, reader: s.reader, path: s.path, stored: true, expanding: s.expanding, unfiltered: s.unfiltered}}
+	return &scope{Binder: s.Binder, context: context{user: s.user, reader: s.reader, path: s.path, stored: true, expanding: s.expanding, unfiltered: s.unfiltered, inPolicy: s.inPolicy}}
 }
 
 func (n namespace) and(other namespace) namespace {
@@ -168,11 +186,13 @@ func (s *scope) columnNamed(name string) *column {
 func (s *scope) entryNamed(qualifier []string) *entry {
 	schema, name := qualified(qualifier)
 	for level := s; level != nil; level = level.parent {
-		for _, e := range level.entries {
-			if e.name == name && (schema == "" || e.schema == schema) {
-				level.resolved++
-				return e
+		matches := func(e *entry) bool { return e.name == name && (schema == "" || e.schema == schema) }
+		if i := slices.IndexFunc(level.entries, matches); i >= 0 {
+			if slices.ContainsFunc(level.entries[i+1:], matches) {
+				fail(ambiguousAlias, "table reference %q is ambiguous", name)
 			}
+			level.resolved++
+			return level.entries[i]
 		}
 	}
 	return nil
@@ -194,19 +214,21 @@ func isStar(ref *pg.ColumnRef) bool {
 func (s *scope) columnRef(ref *pg.ColumnRef) operand {
 	parts := names(ref.GetFields())
 	qualifier, name := parts[:len(parts)-1], parts[len(parts)-1]
-	if len(qualifier) == 0 {
-		return s.bareName(name)
-	}
 	if isStar(ref) {
+		if row := s.routine.variable(qualifier); row != nil && row.typ == recordType && s.prefersVariable(qualifier, s.entryNamed(qualifier) != nil) {
+			return s.use(row)
+		}
 		return s.wholeRow(s.mustEntry(qualifier))
 	}
-	if s.entryNamed(qualifier) == nil {
-		if c := s.routine.variable(parts); c != nil {
-			return s.use(c)
+	if variable := s.variableRef(parts); variable != nil {
+		if taken := s.routine.conflicts != useVariable && s.namesColumn(qualifier, name); !taken || s.routine.conflicts != useColumn {
+			o := variable()
+			s.prefersVariable(parts, taken)
+			return o
 		}
-		if c := s.routine.variable(qualifier); c != nil {
-			return fieldNamed(s.use(c), name)
-		}
+	}
+	if len(qualifier) == 0 {
+		return s.bareName(name)
 	}
 	e := s.mustEntry(qualifier)
 	if c := findColumn(e.columns, name); c != nil {
@@ -216,29 +238,44 @@ func (s *scope) columnRef(ref *pg.ColumnRef) operand {
 	return s.computedField(name, operand{expr: logical.Null, typ: recordType, rowType: e.rowType}, func() operand { return s.wholeRow(e) }, strings.Join(parts, "."))
 }
 
+func (s *scope) namesColumn(qualifier []string, name string) bool {
+	if len(qualifier) == 0 {
+		return s.columnNamed(name) != nil || s.entryNamed([]string{name}) != nil
+	}
+	e := s.entryNamed(qualifier)
+	return e != nil && findColumn(e.columns, name) != nil
+}
+
+// prefersVariable reports whether a variable's name stands for it, given that a column or a table may have it too.
+func (s *scope) prefersVariable(parts []string, taken bool) bool {
+	if taken && s.routine.conflicts != useColumn && s.routine.conflicts != useVariable {
+		fail(ambiguousColumn, "column reference %q is ambiguous: it could also be a PL/pgSQL variable", strings.Join(parts, "."))
+	}
+	return !taken || s.routine.conflicts == useVariable
+}
+
 func (s *scope) bareName(name string) operand {
 	if c := s.columnNamed(name); c != nil {
-		if s.routine.conflicts(name) {
-			fail(ambiguousColumn, "column reference %q is ambiguous: it could also be a PL/pgSQL variable", name)
-		}
 		return s.use(c)
 	}
-	if e := s.entryNamed([]string{name}); e != nil {
-		return s.wholeRow(e)
-	}
-	c := s.routine.variable([]string{name})
-	if c == nil {
+	e := s.entryNamed([]string{name})
+	if e == nil {
 		fail(sqlerr.UndefinedColumn, "column %q does not exist", name)
 	}
-	return s.use(c)
+	return s.wholeRow(e)
 }
 
 // star lists the columns that * or name.* stands for.
 func (s *scope) star(ref *pg.ColumnRef) []*column {
 	columns := s.columns
-	if qualifier := names(ref.GetFields()[:len(ref.GetFields())-1]); len(qualifier) > 0 {
+	qualifier := names(ref.GetFields()[:len(ref.GetFields())-1])
+	switch row := s.routine.variable(qualifier); {
+	case row != nil && (row.typ == recordType || row.typ.Composite) && s.prefersVariable(qualifier, s.entryNamed(qualifier) != nil):
+		refuseIf(s.assignedRow(row).shape == nil || row.rowType == "", "expanding a record variable with *")
+		return s.expand(row.operand)
+	case len(qualifier) > 0:
 		columns = s.mustEntry(qualifier).columns
-	} else if len(s.entries) == 0 {
+	case len(s.entries) == 0:
 		fail(sqlerr.SyntaxError, "SELECT * with no tables specified is not valid")
 	}
 	return s.useAll(columns)
@@ -262,8 +299,8 @@ func (s *scope) wholeRow(e *entry) operand {
 func (s *scope) paramRef(number int) operand {
 	const maxParams = 1<<16 - 1
 	switch {
-	case s.routine != nil && number >= 1 && number <= len(s.routine.args):
-		return s.use(s.routine.args[number-1])
+	case s.routine != nil && number >= 1 && number <= s.routine.parameters:
+		return s.use(s.routine.variables[number-1])
 	case !s.fromUser || number < 1 || number > maxParams:
 		fail(undefinedParameter, "there is no parameter $%d", number)
 	}
@@ -288,7 +325,7 @@ func qualified(parts []string) (schema, name string) {
 // expression parses an expression from the catalog. A policy is bound for each use of its table.
 func (b *Binder) expression(sql string) *pg.Node {
 	if b.parsed[sql] == nil {
-		b.parsed[sql] = logical.Must(parse.Expression(sql))
+		b.parsed[sql] = vetted(logical.Must(parse.Expression(sql)))
 	}
 	return b.parsed[sql]
 }
@@ -299,7 +336,7 @@ func (b *Binder) statement(sql string) *pg.Node {
 	if b.parsed[key] == nil {
 		stmts := logical.Must(parse.Script(sql))
 		refuseIf(len(stmts) != 1, "a body with several statements")
-		b.parsed[key] = stmts[0].GetStmt()
+		b.parsed[key] = vetted(stmts[0].GetStmt())
 	}
 	return b.parsed[key]
 }

@@ -51,6 +51,9 @@ func (s *scope) untypedQuery(stmt *pg.SelectStmt) *query {
 	default:
 		from := outer.from(stmt.GetFromClause(), namespace{})
 		sel.rel, sel.namespace, sel.calls = from.rel, from.namespace, &calls{order: from.order, definitions: stmt.GetWindowClause()}
+		if len(stmt.GetGroupClause()) > 0 {
+			sel.tellColumnsApart()
+		}
 		sel.targets = sel.targetList(stmt.GetTargetList())
 	}
 	return sel.finish()
@@ -64,6 +67,8 @@ type selection struct {
 	// targets are the select list, whose length is visible, and then what else is sorted by.
 	targets []*column
 	visible int
+	// standIns has the expressions that tellColumnsApart has replaced.
+	standIns map[*logical.Var]expr
 }
 
 // over makes the selection that of all columns of q.
@@ -79,13 +84,20 @@ func (s *scope) targetList(list []*pg.Node) []*column {
 		if ref := target.GetVal().GetColumnRef(); isStar(ref) {
 			targets = append(targets, s.star(ref)...)
 		} else {
-			targets = append(targets, &column{name: targetName(target), operand: s.expr(target.GetVal())})
+			targets = append(targets, s.item(target.GetVal(), targetName(target)))
 		}
 		if len(targets) > maxColumns {
 			fail("54011", "target lists can have at most %d entries", maxColumns)
 		}
 	}
 	return targets
+}
+
+// item binds an item of a select list.
+func (s *scope) item(node *pg.Node, name string) *column {
+	volatile, sets := s.volatileCalls, s.setCalls
+	o := s.expr(node)
+	return &column{name: name, operand: o, volatile: s.volatileCalls > volatile, expands: s.setCalls > sets}
 }
 
 // within binds a clause that allows no aggregates, window functions or set-returning functions.
@@ -112,17 +124,19 @@ type sorted struct {
 func (s *selection) finish() *query {
 	s.visible = len(s.targets)
 	if s.stmt.GetWhereClause() != nil {
-		s.rel = logical.Filter(s.rel, s.where(s.stmt.GetWhereClause()))
+		s.rel = logical.Filter(s.rel, s.actual(s.where(s.stmt.GetWhereClause())))
 	}
 	items := logical.Each(s.stmt.GetSortClause(), func(n *pg.Node) sorted {
 		return sorted{target: s.target(n.GetSortBy().GetNode(), "ORDER BY"), by: n.GetSortBy()}
 	})
+	refuseIf(s.stmt.GetLarg() != nil && len(s.targets) > s.visible, "an expression in the ORDER BY of a set operation")
 	var distinctOn []*column
 	distinct := s.stmt.GetDistinctClause()
 	if len(distinct) > 0 && distinct[0].GetNode() != nil {
 		distinctOn = logical.Each(distinct, func(n *pg.Node) *column { return s.target(n, "DISTINCT ON") })
 	}
 
+	s.checkWindows()
 	s.group()
 	inherited := s.calls.order
 	for _, w := range s.calls.windows {
@@ -130,15 +144,21 @@ func (s *selection) finish() *query {
 			inherited = w.Order
 		}
 	}
-	if set := s.calls.set; set != nil {
+	sortedBy := append(logical.Each(items, func(item sorted) *column { return item.target }), distinctOn...)
+	// A function's rows come after the sort, and so after DISTINCT ON, unless one of those needs them.
+	set := s.calls.set
+	late := distinctOn != nil && len(items) > 0 && !slices.ContainsFunc(sortedBy, func(c *column) bool { return c.expands })
+	if set != nil && !late {
 		if s.rel = logical.Join(s.rel, set.Rel); inherited == nil {
 			inherited = set.Order
 		}
 	}
-	s.rel = computeVolatile(s.rel, append(logical.Each(items, func(item sorted) *column { return item.target }), distinctOn...))
+	s.rel = computeVolatile(s.rel, sortedBy)
 	switch {
 	case distinctOn != nil:
-		s.distinctOn(distinctOn, items, inherited)
+		if s.distinctOn(distinctOn, items, inherited); set != nil && late {
+			s.rel = logical.Join(s.rel, set.Rel)
+		}
 	case len(distinct) > 0:
 		s.distinct()
 		inherited = nil
@@ -158,6 +178,20 @@ func (s *selection) finish() *query {
 	}
 	q.Rel = computeVolatile(q.Rel, q.columns)
 	return q
+}
+
+// checkWindows binds the WINDOW clause, whose errors and aggregates count even where nothing uses it.
+func (s *selection) checkWindows() {
+	for i, node := range s.calls.definitions {
+		def, earlier := node.GetWindowDef(), s.calls.definitions[:i]
+		if slices.ContainsFunc(earlier, func(n *pg.Node) bool { return n.GetWindowDef().GetName() == def.GetName() }) {
+			fail(windowingError, "window %q is already defined", def.GetName())
+		}
+		s.budget.Spend(i / 8)
+		def = refined(def, earlier)
+		s.exprs(def.GetPartitionClause())
+		s.sortList(def.GetOrderClause())
+	}
 }
 
 // listed finds the column of the select list that a name or a position stands for, or returns nil.
@@ -193,29 +227,42 @@ func (s *selection) listed(node *pg.Node, clause string) *column {
 func (s *selection) target(node *pg.Node, clause string) *column {
 	c := s.listed(node, clause)
 	if c == nil {
-		o := s.expr(node)
-		s.budget.Spend(len(s.targets) / 8)
-		same := func(c *column) bool {
-			return c.typ == o.typ && c.collation == o.collation && s.budget.Equal(c.expr, o.expr)
-		}
-		if i := slices.IndexFunc(s.targets, same); i >= 0 {
-			c = s.targets[i]
-		} else {
-			c = &column{operand: o}
-			s.targets = append(s.targets, c)
-		}
+		c = s.listedAs(s.item(node, ""))
 	}
-	c.operand = s.resolve(c.operand)
+	c.operand = sortable(s.resolve(c.operand))
 	return c
+}
+
+// listedAs finds the first target that is written like c, or else adds c as one.
+func (s *selection) listedAs(c *column) *column {
+	s.budget.Spend(len(s.targets) / 8)
+	same := func(other *column) bool {
+		return other.typ == c.typ && other.derivation == c.derivation && s.collationOf(other.operand) == s.collationOf(c.operand) && s.budget.Equal(other.expr, c.expr)
+	}
+	if i := slices.IndexFunc(s.targets, same); i >= 0 {
+		return s.targets[i]
+	}
+	s.targets = append(s.targets, c)
+	return c
+}
+
+// sortable fails for a key of a sort or a group whose collations conflict.
+func sortable(o operand) operand {
+	if o.derivation == conflicting {
+		fail(collationMismatch, "collation mismatch between implicit collations")
+	}
+	return o
 }
 
 func (s *scope) sort(o operand, by *pg.SortBy) logical.Sort {
 	refuseIf(len(by.GetUseOp()) > 0, "ORDER BY with USING")
-	s.reuse(1, o.expr)
+	if s.reuse(1, o.expr); o.sortedAs != nil && o.derivation == implicit {
+		o.collation, o.derivation = o.sortedAs.collation, o.sortedAs.derivation
+	}
 	descending := by.GetSortbyDir() == pg.SortByDir_SORTBY_DESC
 	nulls := by.GetSortbyNulls()
 	return logical.Sort{
-		Expr: call(s.sortKey(o), o.expr), Descending: descending,
+		Expr: call(s.sortKey(sortable(o)), o.expr), Descending: descending,
 		NullsFirst: nulls == pg.SortByNulls_SORTBY_NULLS_FIRST || descending && nulls != pg.SortByNulls_SORTBY_NULLS_LAST,
 	}
 }
@@ -287,7 +334,7 @@ func (s *scope) groupBy(r logical.Rel, columns []*column) *logical.Group {
 }
 
 func (b *Binder) groupable(o operand) operand {
-	o = b.resolve(o)
+	o = sortable(b.resolve(o))
 	b.requireEquality(o)
 	return o
 }

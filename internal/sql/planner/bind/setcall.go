@@ -1,5 +1,7 @@
 package bind
 
+import "github.com/fanlight/fanlight/internal/sql/sqlerr"
+
 // joinSet joins the rows of a function in the select list to the query's own, and gives its value.
 func (s *scope) joinSet(in invocation, q *query) operand {
 	switch s.setCalls++; {
@@ -15,9 +17,17 @@ func (s *scope) joinSet(in invocation, q *query) operand {
 	return s.wholeRow(&entry{columns: q.columns, scalar: len(q.columns) == 1 && !q.composite, rowType: q.rowType})
 }
 
-// withoutSets starts a construct in which PostgreSQL allows no set-returning function. The
-// function that it returns ends it.
-func (s *scope) withoutSets(construct string) func() {
+// withoutSets binds a construct in which PostgreSQL allows no set-returning function.
+func (s *scope) withoutSets(construct string, bind func() operand) operand {
 	before := s.setCalls
-	return func() { refuseIf(s.setCalls > before, "a set-returning function in "+construct) }
+	o := bind()
+	refuseIf(s.setCalls > before, "a set-returning function in "+construct)
+	return o
+}
+
+// requireNoSet fails if a condition has called a set-returning function since there were so many calls.
+func (s *scope) requireNoSet(calls int, construct string) {
+	if s.setCalls > calls {
+		fail(sqlerr.DatatypeMismatch, "argument of %s must not return a set", construct)
+	}
 }

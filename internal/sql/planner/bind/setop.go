@@ -19,12 +19,15 @@ func (s *scope) setOperation(stmt *pg.SelectStmt) *query {
 	if len(left.columns) != len(right.columns) {
 		fail(sqlerr.SyntaxError, "each %s query must have the same number of columns", word)
 	}
-	q := s.unionAll(left, right)
+	q := s.unionAll(s.checked(left, volatileColumn), s.checked(right, volatileColumn))
 	switch {
 	case stmt.GetOp() != pg.SetOperation_SETOP_UNION:
 		q.Rel = s.countSides(q, stmt)
 	case !stmt.GetAll():
 		q.Rel = s.groupBy(q.Rel, q.columns)
+	}
+	for _, c := range q.columns {
+		c.operand = c.exported()
 	}
 	return q
 }
@@ -91,7 +94,12 @@ func (s *scope) valuesRows(lists []*pg.Node, item func(s *scope, position int, n
 }
 
 func (s *scope) valuesList(lists []*pg.Node) *query {
-	return s.values(s.valuesRows(lists, func(s *scope, _ int, node *pg.Node) operand { return s.expr(node) }))
+	calls := s.volatileCalls
+	q := s.values(s.valuesRows(lists, func(s *scope, _ int, node *pg.Node) operand { return s.expr(node) }))
+	for _, c := range q.columns {
+		c.volatile = s.volatileCalls > calls
+	}
+	return q
 }
 
 func (b *Binder) values(rows [][]operand) *query {

@@ -53,7 +53,7 @@ func onlyColumn(q *query) operand {
 	if len(q.columns) != 1 {
 		fail(sqlerr.SyntaxError, "subquery must return only one column")
 	}
-	return q.columns[0].operand
+	return q.columns[0].exported()
 }
 
 func columnsFor(left []operand, q *query) []operand {
@@ -63,7 +63,7 @@ func columnsFor(left []operand, q *query) []operand {
 	case len(q.columns) < len(left):
 		fail(sqlerr.SyntaxError, "subquery has too few columns")
 	}
-	return logical.Each(q.columns, func(c *column) operand { return c.operand })
+	return logical.Each(q.columns, func(c *column) operand { return c.exported() })
 }
 
 func (s *scope) rowSubquery(schema, name string, left []operand, link *pg.SubLink) operand {

@@ -36,7 +36,7 @@ func (s *scope) lookup(name *pg.RangeVar) (*catalog.Table, *catalog.View) {
 
 func (s *scope) rangeVar(name *pg.RangeVar) source {
 	if c := s.cteNamed(name); c != nil {
-		return derived(s.checked(s.readCTE(c)), &entry{name: name.GetRelname()}, name.GetAlias())
+		return derived(s.readCTE(c), &entry{name: name.GetRelname()}, name.GetAlias())
 	}
 	table, view := s.lookup(name)
 	if view != nil {
@@ -245,7 +245,7 @@ func (s *scope) view(v *catalog.View) *query {
 	if body.reader = s.authority(v.Owner); v.SecurityInvoker {
 		body.reader = s.user
 	}
-	q := inside(s.Binder, "view "+v.Name, func() *query { return body.checked(body.bodyQuery(s.statement(v.Query))) })
+	q := inside(s.Binder, "view "+v.Name, func() *query { return body.checked(body.bodyQuery(s.statement(v.Query)), volatileColumn) })
 	if v.SecurityBarrier {
 		q.Rel = &logical.Compute{Input: q.Rel, Barrier: true}
 	}

@@ -31,6 +31,9 @@ type operand struct {
 	// collation is nil for the database's own.
 	collation  *catalog.Collation
 	derivation derivation
+	// sortedAs, if set, has the collation in which the value sorts, where that is not the one in which
+	// it compares. PostgreSQL settles the second before it inlines a function, and the first after.
+	sortedAs *operand
 	// domain names the domain that the value is of, as catalog.DomainOf reads it.
 	domain string
 	// shape has the names and types of a record's fields, if they are known.
@@ -172,9 +175,7 @@ func (b *Binder) commonType(operands []operand) (resolve.Type, error) {
 func (s *scope) condition(node *pg.Node, construct string) expr {
 	sets := s.setCalls
 	o := s.expr(node)
-	if s.setCalls > sets {
-		fail(sqlerr.DatatypeMismatch, "argument of %s must not return a set", construct)
-	}
+	s.requireNoSet(sets, construct)
 	return s.asCondition(o, construct)
 }
 
@@ -220,16 +221,20 @@ func (s *scope) collate(clause *pg.CollateClause) operand {
 	return o
 }
 
-// typeNamed resolves a type. For a domain it gives the base type too.
-func (s *scope) typeNamed(name *pg.TypeName) (value.Type, *catalog.Domain) {
+// typeNamed resolves a type. For a domain, or an array of one, it gives the base type and the domain's name.
+func (s *scope) typeNamed(name *pg.TypeName) (t value.Type, written string) {
 	refuseIf(name.GetPctType(), "%TYPE")
 	t, domain := s.elementType(name)
-	if len(name.GetArrayBounds()) > 0 {
-		refuseIf(domain != nil && (domain.NotNull || len(domain.Checks) > 0), "an array of a domain with constraints")
-		t.Array = true
-		return t, nil
+	if domain != nil {
+		written = domain.Schema + "." + domain.Name
 	}
-	return t, domain
+	if len(name.GetArrayBounds()) > 0 {
+		refuseIf(t.Array, "an array of a domain over an array")
+		if t.Array = true; domain != nil {
+			written += "[]"
+		}
+	}
+	return t, written
 }
 
 func (s *scope) elementType(name *pg.TypeName) (value.Type, *catalog.Domain) {
@@ -302,9 +307,6 @@ func (s *scope) typeCast(cast *pg.TypeCast) operand {
 // castTo is an explicit cast of a value, which may be made to suit the type.
 func (s *scope) castTo(name *pg.TypeName, arg func(to value.Type) operand) operand {
 	to, domain := s.typeNamed(name)
-	o := s.coerce(arg(to), to, builtin.Explicit)
-	if domain == nil {
-		return o
-	}
-	return s.toDomain(o, domain)
+	o := arg(to)
+	return s.toDomain(s.coerce(o, to, builtin.Explicit), o.domain, domain)
 }

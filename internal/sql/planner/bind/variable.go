@@ -1,59 +1,194 @@
 package bind
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
-func (in *interpreter) declare(v parse.Variable) {
-	c := &column{operand: operand{expr: logical.Null}}
+const (
+	nullNotAllowed sqlerr.Code = "22004"
+	notAssigned    sqlerr.Code = "55000"
+)
+
+// The values of plpgsql.variable_conflict, other than the one that makes a conflict an error.
+const (
+	useColumn   = "use_column"
+	useVariable = "use_variable"
+)
+
+// variable finds a parameter or a variable by its name, which may be qualified by the function's or
+// by the block's label.
+func (r *routine) variable(parts []string) *column {
+	var visible []*column
 	switch {
-	case v.Record != nil:
-		c.name, c.typ = v.Record.Name, recordType
-	case v.Scalar == nil:
-	case len(in.routine.locals) == 0:
-		c.name, c.operand = "found", boolean(logical.False)
-	default:
-		c.name, c.operand = v.Scalar.Name, in.declared(strings.TrimSpace(v.Scalar.Type.Type.Name))
-		if initial := v.Scalar.Default.Expr.Query; initial != "" {
-			c.operand = in.check(in.convert(in.evaluate(initial), c.operand))
+	case r == nil || len(parts) == 0 || len(parts) > 2:
+	case len(parts) == 1:
+		visible = r.variables
+	case parts[0] == r.label:
+		visible = r.variables[r.parameters+1:]
+	case parts[0] == r.Name:
+		visible = r.variables[:min(r.parameters+1, len(r.variables))] // FOUND follows the parameters.
+	}
+	for _, c := range slices.Backward(visible) {
+		if c.name == parts[len(parts)-1] {
+			return c
 		}
 	}
-	in.routine.locals = append(in.routine.locals, c)
+	return nil
 }
 
-// declared gives NULL as a named type, as a column's type or as a table's row.
+// variableRef finds the variable, or the field of one, that a name stands for. It gives nil if there is none.
+func (s *scope) variableRef(parts []string) func() operand {
+	if c := s.routine.variable(parts); c != nil {
+		return func() operand { return s.use(c) }
+	}
+	row, name := s.routine.variable(parts[:len(parts)-1]), parts[len(parts)-1]
+	if row == nil || row.typ != recordType && !row.typ.Composite {
+		return nil
+	}
+	return func() operand { return fieldNamed(s.assignedRow(row), name) }
+}
+
+func (s *scope) assignedRow(c *column) operand {
+	if c.typ == recordType && c.shape == nil && c.expr == logical.Null {
+		fail(notAssigned, "record %q is not assigned yet", c.name)
+	}
+	return s.use(c)
+}
+
+// declaration is a variable's name and type.
+type declaration struct {
+	column
+	notNull bool
+}
+
+// declare adds a variable, and gives it its first value.
+func (in *interpreter) declare(v parse.Variable) {
+	var d declaration
+	d.expr = logical.Null
+	number := len(in.declarations)
+	switch {
+	case v.Record != nil:
+		d.name, d.typ = v.Record.Name, recordType
+	case v.Scalar == nil:
+	case number == in.routine.parameters:
+		d.name, d.operand = "found", boolean(logical.False)
+	default:
+		d.name, d.operand, d.notNull = v.Scalar.Name, in.declared(strings.TrimSpace(v.Scalar.Type.Type.Name)), v.Scalar.NotNull
+	}
+	in.declarations, in.routine.variables = append(in.declarations, d), append(in.routine.variables, &d.column)
+	if v.Scalar == nil || number == in.routine.parameters {
+		return
+	}
+	in.routine.variables[number] = &column{} // Its default cannot see it.
+	err := in.whenRun(func() {
+		if sql := v.Scalar.Default.Expr.Query; sql != "" {
+			in.assignText(number, sql)
+		} else {
+			in.set(number, operand{expr: logical.Null, typ: unknownType})
+		}
+	})
+	if err != nil {
+		in.checks, in.routine.variables[number] = append(in.checks, logical.Raise(err)), &d.column
+	}
+}
+
+// assignText assigns an expression to a variable.
+//
+// A setting that Fanlight does not have is refused only if the variable is read. Otherwise it is
+// there as a guard, which fails since a subscriber's session lacks the setting.
+func (in *interpreter) assignText(number int, sql string) {
+	o, refusal := logical.Catch(func() operand { return in.evaluate(sql) })
+	if refusal == nil {
+		in.set(number, o)
+		return
+	}
+	d := in.declarations[number]
+	name, optional := settingRead(in.statement("SELECT " + sql).GetSelectStmt())
+	if !strings.HasPrefix(refusal.Error(), "the setting "+name+" is not supported") || d.typ != textType || d.domain != "" || d.notNull {
+		logical.Fail(refusal)
+	}
+	if _, isSet := in.loginSetting(name); !isSet && !optional {
+		in.checks = append(in.checks, logical.Raise(sqlerr.New(sqlerr.UndefinedObject, "unrecognized configuration parameter %q: no claim is mapped to it", name)))
+	}
+	in.replace(number, d.operand)
+	in.routine.variables[number].onUse = func() { logical.Fail(refusal) }
+}
+
+// settingRead matches a call of current_setting with literals. The name is "" for anything else.
+func settingRead(stmt *pg.SelectStmt) (name string, optional bool) {
+	if len(stmt.GetTargetList()) != 1 || unread(stmt, "target_list", "limit_option", "op") != "" {
+		return "", false
+	}
+	c := stmt.GetTargetList()[0].GetResTarget().GetVal().GetFuncCall()
+	args := append(slices.Clip(c.GetArgs()), nil)
+	if !slices.Equal(names(c.GetFuncname()), []string{"current_setting"}) || len(args) < 2 || len(args) > 2 && args[1].GetAConst().GetBoolval() == nil {
+		return "", false
+	}
+	return strings.ToLower(args[0].GetAConst().GetSval().GetSval()), args[1].GetAConst().GetBoolval().GetBoolval()
+}
+
+// declared gives NULL as a named type, as a column's or a variable's type, or as a table's row.
 func (in *interpreter) declared(name string) operand {
 	reference, suffix, copied := strings.Cut(name, "%")
+	suffix = strings.ToLower(strings.TrimSpace(suffix))
+	refuseIf(copied && suffix != "type" && suffix != "rowtype", "the type "+name)
+	var parts []string
 	if reference == `pg_catalog."integer"` { // The parser gives this to the subject of a CASE.
-		reference = "pg_catalog.int4"
+		return in.ofType(int4Type, "")
 	}
-	var null operand
-	if !copied {
-		if null = in.expr(in.expression("NULL::" + reference)); !null.typ.Composite || null.typ.Array {
-			return null
+	if copied {
+		parts = names(in.expression(reference).GetColumnRef().GetFields())
+	} else {
+		typeName := in.expression("NULL::" + reference).GetTypeCast().GetTypeName()
+		t, domain := in.typeNamed(typeName)
+		if !t.Composite || t.Array {
+			return in.routine.collated(in.ofType(t, domain))
 		}
-		refuseIf(in.catalog.Type(qualified(strings.SplitN(null.typ.Name, ".", 2))) != nil, "a variable of the composite type "+name)
+		parts = strings.SplitN(t.Name, ".", 2)
+		refuseIf(domain != "" || in.catalog.Type(qualified(parts)) != nil, "a variable of the composite type "+name)
 	}
-	parts := names(in.expression(reference).GetColumnRef().GetFields())
 	var field string
-	if strings.EqualFold(suffix, "type") && len(parts) > 0 {
+	if suffix == "type" && len(parts) > 0 {
+		if c := in.routine.variable(parts); c != nil {
+			return in.declarations[slices.Index(in.routine.variables, c)].as(logical.Null)
+		}
 		parts, field = parts[:len(parts)-1], parts[len(parts)-1]
 	}
 	refuseIf(len(parts) == 0, "the type "+name)
-	schema, table := qualified(parts)
-	t, _ := in.lookup(&pg.RangeVar{Schemaname: schema, Relname: table})
-	refuseIf(t == nil, "the type "+name)
-	null = record(in.rowEntry(t, newRow(t)).columns).as(logical.Null)
+	null := in.rowOf(qualified(parts))
 	if field != "" {
 		return fieldNamed(null, field)
+	}
+	return null
+}
+
+// rowOf gives NULL as a row of a table or a view.
+func (s *scope) rowOf(schema, name string) operand {
+	var relation catalog.Object
+	var columns []*catalog.Column
+	if table, view := s.lookup(&pg.RangeVar{Schemaname: schema, Relname: name}); table != nil {
+		relation, columns = table.Object, table.Columns
+	} else {
+		relation, columns = view.Object, view.Columns
+	}
+	null := operand{expr: logical.Null, typ: recordType, rowType: relation.Schema + "." + relation.Name}
+	for _, c := range columns {
+		if !c.Dropped {
+			null.shape = append(null.shape, s.declaredColumn(catalog.Argument{Name: c.Name, Type: c.Type, Domain: c.Domain, Collation: c.Collation}))
+		}
 	}
 	return null
 }
@@ -61,42 +196,101 @@ func (in *interpreter) declared(name string) operand {
 // convert assigns to a variable like `to` as PL/pgSQL does: a row field by field, and other values
 // through text if there is no cast.
 func (in *interpreter) convert(o, to operand) operand {
+	from := o.domain
 	switch {
-	case to.typ == recordType && o.expr == logical.Null:
-		return to.as(logical.Null)
-	case to.typ == recordType && to.shape == nil:
-		return o
 	case to.typ == recordType:
-		refuseIf(len(o.shape) != len(to.shape), "assigning a row of another shape")
-		fields := in.expand(o)
-		for i, c := range to.shape {
-			fields[i] = &column{name: c.name, operand: in.convert(fields[i].operand, c.operand)}
-		}
-		row := record(fields)
-		if isRowCall(o.expr) {
-			return row
-		}
-		return row.as(logical.If(&plan.IsNull{Value: o.expr}, logical.Null, row.expr))
+		return in.convertRow(o, to)
 	case !in.converts(o, to.typ, builtin.Assignment):
-		return in.coerce(in.coerce(o, textType, builtin.Explicit), to.typ, builtin.Explicit)
-	default:
-		return in.coerce(o, to.typ, builtin.Assignment)
+		refuseIf(o.typ == recordType || o.typ == boolType, fmt.Sprintf("assigning %s to a variable of type %s", o.typ, to.typ))
+		o = in.coerce(in.coerce(o, textType, builtin.Explicit), to.typ.Unmodified(), builtin.Explicit)
 	}
+	o = in.coerce(o, to.typ, builtin.Assignment)
+	in.checks = append(append(in.checks, o.expr), in.guards(o, from, to.domain)...)
+	return to.as(o.expr)
 }
 
-// check has a value computed even if it is never used, in case it raises an error.
-func (in *interpreter) check(o operand) operand {
-	if in.reuse(2, o.expr).Raises {
-		in.checks = append(in.checks, logical.Force(o.expr))
+func (in *interpreter) convertRow(o, to operand) operand {
+	if o.expr == logical.Null && o.shape == nil {
+		return to.as(logical.Null)
 	}
-	return o
+	refuseIf(o.typ != recordType || o.shape == nil, "assigning a value whose fields are not known to a row")
+	if to.shape == nil {
+		in.checks = append(in.checks, exprsOf(in.expand(o))...)
+		o.shape = logical.Each(o.shape, func(c *column) *column { return &column{name: c.name, operand: c.exported()} })
+		return o
+	}
+	earlier, given := len(in.checks), in.expand(o)
+	fields := make([]*column, len(to.shape))
+	for i, c := range to.shape {
+		field := operand{expr: logical.Null, typ: unknownType}
+		if i < len(given) {
+			field = given[i].operand
+		}
+		fields[i] = &column{name: c.name, operand: in.convert(field, c.operand)}
+	}
+	in.checks = append(in.checks, exprsOf(given[min(len(fields), len(given)):])...)
+	if isRowCall(o.expr) {
+		return to.as(record(fields).expr)
+	}
+	absent := &plan.IsNull{Value: o.expr}
+	in.checks = append(in.checks[:earlier], logical.If(absent, logical.Null, logical.Force(slices.Clone(in.checks[earlier:])...)))
+	return to.as(logical.If(absent, logical.Null, record(fields).expr))
 }
 
-// set replaces a variable in a copy of the routine, which leaves other branches their own.
+// set assigns to a variable.
 func (in *interpreter) set(number int, o operand) {
+	d := in.declarations[number]
+	if o = in.convert(o, d.operand); d.notNull {
+		err := sqlerr.New(nullNotAllowed, "null value cannot be assigned to variable %q declared NOT NULL", d.name)
+		if v, isConstant := logical.Constant(o.expr); !isConstant || v.IsNull() {
+			in.checks = append(in.checks, logical.If(&plan.IsNull{Value: o.expr}, logical.Raise(err), logical.Null))
+		}
+	}
+	in.replace(number, o)
+}
+
+// replace changes a variable in a copy of the routine, which leaves other branches their own.
+func (in *interpreter) replace(number int, o operand) {
 	r := *in.routine
-	all := slices.Concat(r.args, r.locals)
-	all[number] = &column{name: all[number].name, operand: in.check(in.convert(o, in.declarations[number].operand))}
-	r.args, r.locals = all[:len(r.args)], all[len(r.args):]
+	r.variables = slices.Clone(r.variables)
+	r.variables[number] = &column{name: in.declarations[number].name, operand: o}
 	in.routine = &r
+}
+
+// takeParameters makes variables of the arguments and the OUT parameters, in the order in which they
+// were declared. It gives their list as the parser is to see it, which needs no types.
+func (in *interpreter) takeParameters() string {
+	r := in.routine
+	byPosition, modes := map[int]*column{}, map[int]string{}
+	for i, arg := range r.Args {
+		byPosition[cmp.Or(arg.Position, i+1)] = r.variables[i]
+	}
+	var outputs []int
+	for i, c := range r.Columns {
+		if r.ResultRow != "" {
+			break
+		}
+		position := cmp.Or(c.Position, len(r.Args)+i+1)
+		if outputs, modes[position] = append(outputs, position), "INOUT "; byPosition[position] == nil {
+			byPosition[position] = &column{name: c.Name, operand: r.collated(in.ofType(c.Type, c.Domain))}
+		}
+	}
+	r.variables, r.parameters = nil, len(byPosition)
+	var list []string
+	for _, position := range slices.Sorted(maps.Keys(byPosition)) {
+		c := byPosition[position]
+		if slices.Contains(outputs, position) {
+			in.outputs = append(in.outputs, len(r.variables))
+		}
+		r.variables, in.declarations = append(r.variables, c), append(in.declarations, declaration{column: *c})
+		list = append(list, modes[position]+quoted(c.name)+" int")
+	}
+	return strings.Join(list, ", ")
+}
+
+func quoted(name string) string {
+	if name == "" {
+		return ""
+	}
+	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
 }

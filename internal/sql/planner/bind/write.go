@@ -3,7 +3,6 @@ package bind
 import (
 	"slices"
 	"strconv"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -178,10 +177,7 @@ func (w *writer) checks(command string) []plan.Check {
 	var checks []plan.Check
 	t, row := w.table, w.overRow(w.table, w.step.New)
 	for _, c := range row.columns {
-		schema, name, _ := strings.Cut(t.Columns[t.ColumnIndex(c.name)].Domain, ".")
-		if domain := w.catalog.Domain(schema, name); domain != nil {
-			checks = append(checks, w.domainChecks(domain, c.operand)...)
-		}
+		checks = append(checks, w.domainChecks(t.Columns[t.ColumnIndex(c.name)].Domain, c.operand)...)
 	}
 	checks = append(checks, w.policyChecks(w.step.New, command, withCheck, "")...)
 	for _, check := range t.Checks {

@@ -17,6 +17,8 @@ type Expr = plan.Expr
 type Var struct {
 	unlowered
 	Name string
+	// Ordinal marks the number of a function's row. It breaks ties upward, whatever the order.
+	Ordinal bool
 }
 
 // Literal is a constant that the user wrote. Unlike a plan.Const, it becomes an argument, so that

@@ -132,7 +132,7 @@ func Truth(e Expr) Expr {
 func caseTruth(e *plan.Case) Expr {
 	results, otherwise := Each(e.Results, Truth), Truth(e.Else)
 	if Is(otherwise, value.False) {
-		for len(results) > 0 && Is(results[len(results)-1], value.False) {
+		for len(results) > 0 && Is(results[len(results)-1], value.False) && !IsForce(e.Conditions[len(results)-1]) {
 			results = results[:len(results)-1]
 		}
 	}

@@ -59,8 +59,9 @@ type Summary struct {
 	Subquery, Volatile, Fallible bool
 	// Input is set if they hold a Literal or parameter, and Session if they read a setting.
 	Input, Session bool
-	// Raises is set if they hold a Raise, and so may be a check of the user's rights.
-	Raises bool
+	// Explicit is set if they hold a Raise. Raises is set by a Force too: either may be a check of the
+	// user's rights.
+	Explicit, Raises bool
 	// Time is set if they hold a Time outside their subqueries.
 	Time bool
 }
@@ -140,7 +141,8 @@ func (s *Summary) read(v *Var) {
 func (s *Summary) call(f *builtin.Func) {
 	s.Volatile = s.Volatile || f.Volatile
 	s.Fallible = s.Fallible || !f.Infallible
-	s.Raises = s.Raises || strings.HasPrefix(f.Name, raisePrefix)
+	s.Explicit = s.Explicit || strings.HasPrefix(f.Name, raisePrefix)
+	s.Raises = s.Raises || s.Explicit || f == Evaluated
 }
 
 func (s *Summary) subquery(e *Subquery) {
@@ -153,7 +155,7 @@ func (s *Summary) subquery(e *Subquery) {
 	s.Size += e.summary.Size
 	s.Subquery, s.Fallible = true, true
 	s.Volatile = s.Volatile || e.summary.Volatile
-	s.Raises = s.Raises || e.summary.Raises
+	s.Explicit, s.Raises = s.Explicit || e.summary.Explicit, s.Raises || e.summary.Raises
 	s.Input = s.Input || e.summary.Input
 	s.Session = s.Session || e.summary.Session
 }

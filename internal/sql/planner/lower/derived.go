@@ -27,15 +27,16 @@ const (
 
 // cheap names the functions whose time and result are at most in proportion to their arguments.
 // A name that depends on a collation or an enum goes on after a space.
-var cheap = strings.Fields("sort lower upper btrim length -> ->> #> #>> cast date date_trunc abs + - * / enum")
+var cheap = strings.Fields("sort lower upper btrim length -> ->> #> #>> cast date date_trunc abs + - * / enum raise")
 
 // derivable reports whether e can be a derived column of a scan that has these columns.
 func (l *Lowerer) derivable(e expr, own logical.Set) bool {
 	sum := l.summarize(e)
-	return l.live && sum.Plain() && sum.Size <= maxDerivedSize && len(sum.Reads) > 0 && sum.Reads.Within(own) && isCheap(e)
+	return l.live && sum.Plain() && sum.Size <= maxDerivedSize && len(sum.Reads) > 0 && sum.Reads.Within(own) && isCheap(e, false)
 }
 
-func isCheap(e expr) bool {
+// isCheap takes the catalog's numbers too inside a check, as in a domain's VALUE > 0.
+func isCheap(e expr, inCheck bool) bool {
 	operands := logical.Operands(e)
 	switch e := e.(type) {
 	case *logical.Var:
@@ -43,10 +44,12 @@ func isCheap(e expr) bool {
 	case *logical.Literal, *plan.Const:
 		// A word is taken to be a JSON key, a unit or a status. A number may be one user's own.
 		v, _ := logical.Constant(e)
-		return v.Size() <= 64 && (v.IsNull() || slices.Contains([]value.Kind{value.KindText, value.KindBool, value.KindArray}, v.Kind()))
+		_, stored := e.(*plan.Const)
+		return v.Size() <= 64 && (inCheck && stored || v.IsNull() || slices.Contains([]value.Kind{value.KindText, value.KindBool, value.KindArray}, v.Kind()))
 	case *plan.Call:
 		name, _, _ := strings.Cut(e.Func.Name, " ")
-		if e.Func != evaluated && (!slices.Contains(cheap, name) || costly(e.Func)) {
+		inCheck = inCheck || logical.IsForce(e)
+		if e.Func != logical.Evaluated && (!slices.Contains(cheap, name) || costly(e.Func)) {
 			return false
 		}
 	case *plan.Case:
@@ -57,7 +60,7 @@ func isCheap(e expr) bool {
 	default:
 		return false
 	}
-	return !slices.ContainsFunc(operands, func(e expr) bool { return !isCheap(e) })
+	return !slices.ContainsFunc(operands, func(e expr) bool { return !isCheap(e, inCheck) })
 }
 
 func isConstant(e expr) bool {
@@ -75,12 +78,9 @@ func costly(f *builtin.Func) bool {
 	return name != "abs" && slices.ContainsFunc(f.Args, numeric) || name == "btrim" && len(f.Args) > 1 || name == "cast" && f.Result.Kind() >= value.KindJSONB
 }
 
-// evaluated is false, once its argument has been.
-var evaluated = &builtin.Func{Name: "evaluated", Infallible: true, Eval: func([]value.Value) (value.Value, error) { return value.False, nil }}
-
 // fails says whether e raises an error.
 func fails(e expr) expr {
-	return &plan.TrueOrFails{Value: &plan.Call{Func: evaluated, Args: []expr{e}}}
+	return &plan.TrueOrFails{Value: logical.Force(e)}
 }
 
 // canFail reports whether a derived column needs a second one that says so.
