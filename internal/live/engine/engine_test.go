@@ -13,7 +13,7 @@ import (
 
 const myNotes = `SELECT id FROM notes ORDER BY id`
 
-func newNotes(t *testing.T, retain time.Duration, more ...string) *harness {
+func newNotes(t testing.TB, retain time.Duration, more ...string) *harness {
 	return newHarness(t, retain, append([]string{
 		`CREATE TABLE notes (id int PRIMARY KEY, author int, tier int NOT NULL DEFAULT 0)`,
 		`CREATE TABLE numbers (n int PRIMARY KEY)`,

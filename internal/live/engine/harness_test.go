@@ -22,7 +22,7 @@ import (
 const patience = time.Minute
 
 type harness struct {
-	t      *testing.T
+	t      testing.TB
 	db     *sqltest.DB
 	engine *Engine
 	behind atomic.Bool
@@ -30,7 +30,7 @@ type harness struct {
 	provenFrom atomic.Uint64
 }
 
-func newHarness(t *testing.T, retain time.Duration, schema ...string) *harness {
+func newHarness(t testing.TB, retain time.Duration, schema ...string) *harness {
 	h := &harness{t: t, db: sqltest.Open(t, schema...)}
 	h.engine = New(Config{
 		Retain: retain, Inherit: true, Ready: func() bool { return !h.behind.Load() },

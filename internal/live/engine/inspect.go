@@ -95,7 +95,7 @@ func (sc *scope) visit(ctx context.Context, who delivery.Identity, sub *subscrip
 
 func (in *Inspection) measure(r *runner, sub *subscription) (err error) {
 	sc := r.scope
-	if in.Spec, err = r.bind(sub, sc.at.Catalog); err != nil {
+	if in.Spec, err = r.bindHere(sub); err != nil {
 		return err
 	}
 	r.readAt(sc.at)
@@ -116,7 +116,7 @@ func (in *Inspection) place(r *runner, sub *subscription) error {
 	if in.Connections = len(sc.sessions); in.Connections == 0 {
 		return nil
 	}
-	spec, err := r.bind(sub, sc.at.Catalog)
+	spec, err := r.bindHere(sub)
 	if err != nil {
 		return err
 	}

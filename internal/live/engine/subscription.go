@@ -83,13 +83,30 @@ func (r *runner) bind(sub *subscription, cat *catalog.Catalog) (_ window.Spec, e
 	return spec, err
 }
 
+// bindHere is bind at the scope's position. It also fails if the query reads what the node cannot handle.
+// That holds until the next commit that reshapes one of its tables.
+func (r *runner) bindHere(sub *subscription) (window.Spec, error) {
+	at := r.scope.at
+	spec, err := r.bind(sub, at.Catalog)
+	if err != nil {
+		return spec, err
+	}
+	tables := r.pin.At(at.Position)
+	for _, scan := range spec.Query.Scans {
+		if err := tables.Fault(scan.Table.ID, scan.Reads); err != nil {
+			return spec, err
+		}
+	}
+	return spec, nil
+}
+
 // acquire gives a subscription its window at the scope's position.
 func (r *runner) acquire(sub *subscription) error {
 	sc := r.scope
 	if err := sub.session.ctx.Err(); err != nil {
 		return err
 	}
-	spec, err := r.bind(sub, sc.at.Catalog)
+	spec, err := r.bindHere(sub)
 	if err != nil {
 		return err
 	}

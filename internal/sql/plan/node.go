@@ -42,6 +42,8 @@ type Query struct {
 	Columns []ResultColumn
 	// Tables lists every table that the plan reads, policies included.
 	Tables []catalog.TableID
+	// Scans lists every scan of those tables.
+	Scans []*Scan
 	// Policies lists the policies that are built in, to show them to people.
 	Policies []TablePolicy
 	// Steps is the work that planning took, which also bounds the plan's size.

@@ -47,7 +47,9 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 			horizon = e.Position // No earlier position has the table, so its entries need no intervals.
 		}
 		v.write(d.changes, e.Position, horizon, &tx.scratch)
+		v.tally = d.tally
 		if _, found := slices.BinarySearch(commit.Reshaped, d.table); !found && v.definition.Queried() {
+			v.blankUnreadable(d.changes)
 			commit.Changes = d.appendChanges(commit.Changes)
 		}
 	}
@@ -84,6 +86,8 @@ type draft struct {
 	ops   []*entry.Op
 	// changes is zero beyond its length, as netting grows into that memory without clearing it.
 	changes []change
+	// tally is the table's after the changes.
+	tally tally
 }
 
 func (tx *transaction) begin(base *schema, head lsn.Position) {
@@ -125,10 +129,12 @@ func (tx *transaction) prepare(e *entry.Entry) error {
 	}
 	for i := range tx.drafts {
 		d := &tx.drafts[i]
-		if tx.schema == tx.base && tx.stage.net(tx.schema, d, e.Parts) {
-			continue
+		if tx.schema != tx.base || !tx.stage.net(tx.schema, d, e.Parts) {
+			if err := tx.net(d); err != nil {
+				return err
+			}
 		}
-		if err := tx.net(d); err != nil {
+		if err := tx.assess(d); err != nil {
 			return err
 		}
 	}
@@ -145,8 +151,8 @@ func (tx *transaction) add(op *entry.Op) error {
 	}
 	d := tx.draft(op.Table)
 	if op.Kind == entry.Truncate {
-		tx.fork()
-		tx.schema.views[op.Table], d.ops = v.emptied(), nil
+		tx.replace(v.emptied())
+		d.ops = nil
 		return nil
 	}
 	if err := v.check(op); err != nil {
@@ -190,6 +196,11 @@ func (tx *transaction) fork() {
 	}
 }
 
+func (tx *transaction) replace(v *view) {
+	tx.fork()
+	tx.schema.views[v.definition.ID] = v
+}
+
 func (tx *transaction) setCatalog(c *catalog.Catalog) error {
 	views := make(map[catalog.TableID]*view, len(c.Tables))
 	for _, definition := range c.Tables {
@@ -214,6 +225,12 @@ func (tx *transaction) reinsert(d *draft) error {
 	if err := tx.net(d); err != nil {
 		return err
 	}
+	tx.insertAll(d)
+	return nil
+}
+
+// insertAll is reinsert for a draft that has its changes.
+func (tx *transaction) insertAll(d *draft) {
 	d.ops = nil
 	insert := func(row value.Row) { d.ops = append(d.ops, &entry.Op{Kind: entry.Insert, New: row}) }
 	replaced := map[value.Row]int{}
@@ -231,7 +248,6 @@ func (tx *transaction) reinsert(d *draft) error {
 		return true
 	})
 	d.changes = nil
-	return nil
 }
 
 // roomChanges is the number of changes that small commits allocate together.

@@ -19,6 +19,8 @@ type index struct {
 	// hashed is set in the primary index of a table without a key, which has no columns and finds
 	// rows by a hash of these.
 	hashed []int
+	// exact lists the columns whose bytes follow a key, in a table whose keys clash.
+	exact []int
 	// formulas compute the derived columns, from the table's columns in reads.
 	formulas []*access.Formula
 	reads    []int
@@ -28,7 +30,11 @@ type index struct {
 }
 
 func newIndex(v *view, columns []value.Order) *index {
-	return &index{tree: tree.New(), columns: columns, keyless: len(v.definition.Key) == 0}
+	ix := &index{tree: tree.New(), columns: columns, keyless: len(v.definition.Key) == 0}
+	if v.exact {
+		ix.exact = v.definition.Key
+	}
+	return ix
 }
 
 func newPrimary(v *view) *index {
@@ -91,6 +97,9 @@ func (ix *index) key(b *batch, v *view, row value.Row, slot uint32) string {
 	start := len(b.text)
 	if b.text = ix.appendColumns(b.text, v, row); ix.keyless {
 		b.text = value.AppendKey(b.text, value.Int(int64(slot)))
+	}
+	for _, column := range ix.exact {
+		b.text = value.AppendKey(b.text, value.Bytes(string(value.NewRow(v.value(row, column)))))
 	}
 	return tree.Borrow(b.text[start:])
 }

@@ -56,8 +56,10 @@ func (l *Loader) add(table catalog.TableID, rows []value.Row) error {
 		if row.Len() > len(v.missing) {
 			return fmt.Errorf("loading table %s: %w", v.definition.Name, errWideRow)
 		}
-		l.changes = append(l.changes, change{new: v.fit(row)})
+		row = v.fit(row)
+		l.changes = append(l.changes, change{new: row, unreadable: hasUnreadable(row)})
 	}
+	v.tally = v.tally.countUnreadable(l.changes)
 	v.writeVersions(l.changes, l.schema.since, l.schema.since)
 	return nil
 }
@@ -73,6 +75,7 @@ func (l *Loader) Finish() (*Store, error) {
 		if err := v.indexLoaded(l.schema.since); err != nil {
 			return nil, fmt.Errorf("loading table %s: %w", definition.Name, err)
 		}
+		v.faults = v.tally.faults(v)
 		rows += v.rows.Load()
 	}
 	if rows >= collectRows {
@@ -91,12 +94,26 @@ func (v *view) indexLoaded(at lsn.Position) error {
 			b.entries = append(b.entries, tree.Entry{Key: ix.key(b, v, v.row(slot, at), slot), Slot: slot, Begin: at, End: tree.Live})
 		})
 		tree.Sort(entries)
-		for i := 1; ix == v.primary && i < len(entries); i++ {
-			if entries[i-1].Key == entries[i].Key {
+		if ix == v.primary {
+			switch clashes := repeats(entries); {
+			case clashes > 0 && v.exact:
 				return errDuplicateKey
+			case clashes > 0:
+				v.exact, v.tally.clashes = true, clashes
+				v.startIndexes(v)
+				return v.indexLoaded(at)
 			}
 		}
 		ix.tree.Apply(entries, at)
 	}
 	return nil
+}
+
+func repeats(sorted []tree.Entry) (count int) {
+	for i := 1; i < len(sorted); i++ {
+		if sorted[i-1].Key == sorted[i].Key {
+			count++
+		}
+	}
+	return count
 }

@@ -25,6 +25,9 @@ func (tx *transaction) net(d *draft) (err error) {
 	} else {
 		err = tx.netKeyed(v, d)
 	}
+	if errors.Is(err, errDuplicateKey) && !v.exact {
+		return tx.netExactly(d)
+	}
 	if err != nil {
 		return fmt.Errorf("table %s: %w", v.definition.Name, err)
 	}
@@ -117,11 +120,11 @@ func (n netting) replayApart(start, end int) {
 	}
 }
 
-// compare empties a change that leaves its row as it was, and otherwise notes what stays the same.
+// compare empties a change that leaves its row as it was, and otherwise describes it.
 func (c *change) compare() {
 	if c.old == c.new {
 		*c = change{}
-	} else if c.old != "" && c.new != "" {
+	} else if c.unreadable = hasUnreadable(c.new); c.old != "" && c.new != "" {
 		c.same = entry.SameColumns(c.old, c.new)
 	}
 }
@@ -240,7 +243,7 @@ func (tx *transaction) netKeyless(v *view, d *draft) error {
 	for _, row := range rows {
 		copies := added[row]
 		for range copies {
-			d.changes = append(d.changes, change{new: row})
+			d.changes = append(d.changes, change{new: row, unreadable: hasUnreadable(row)})
 		}
 		if copies < 0 && !tx.deleteCopies(v, d, row, -copies) {
 			return errMissingRow

@@ -30,6 +30,10 @@ type view struct {
 	dropped []int
 	// declared lists the columns of each index that the catalog asks for, besides the key.
 	declared [][]value.Order
+	// exact and faults are described in fault.go. tally belongs to the writer, and is that of the head.
+	exact  bool
+	faults faults
+	tally  tally
 }
 
 // newView describes a table. It carries on the rows of old, unless that is nil or identifies them
@@ -42,8 +46,8 @@ func newView(definition *catalog.Table, old *view) (*view, error) {
 	if slices.ContainsFunc(definition.Key, v.lacks) {
 		return nil, fmt.Errorf("the key of table %s names a column that it lacks", definition.Name)
 	}
+	unreadable := map[int]int{}
 	for i, column := range definition.Columns {
-		var err error
 		switch {
 		case column.Dropped:
 			v.dropped = append(v.dropped, i)
@@ -51,14 +55,15 @@ func newView(definition *catalog.Table, old *view) (*view, error) {
 			// PostgreSQL forgets the value when it rewrites a table, which sends no rows.
 			v.missing[i] = old.missing[i]
 		case column.Missing != nil:
-			if v.missing[i], err = value.Parse(column.Type, *column.Missing); err != nil {
-				return nil, fmt.Errorf("the default of %s.%s: %w", definition.Name, column.Name, err)
+			if v.missing[i] = value.Stored(column.Type, *column.Missing); old != nil && v.missing[i].Err() != nil {
+				unreadable[i] = int(old.rows.Load())
 			}
 		}
 	}
 	v.declareIndexes()
 	if old != nil && slices.Equal(old.definition.Key, definition.Key) && v.supports(old.primary) {
-		v.table = old.table
+		v.table, v.exact, v.tally = old.table, old.exact, old.tally.plus(unreadable)
+		v.faults = v.tally.faults(v)
 	} else {
 		v.table = newTable(v)
 	}
@@ -120,9 +125,15 @@ func (v *view) supports(ix *index) bool {
 
 // emptied is the view after a TRUNCATE.
 func (v *view) emptied() *view {
-	empty := *v
-	empty.table = newTable(v)
-	return &empty
+	plain := *v
+	plain.exact = false
+	return plain.withoutRows()
+}
+
+// withoutRows gives a view that is not yet shared a new table.
+func (v *view) withoutRows() *view {
+	v.table, v.faults, v.tally = newTable(v), faults{}, tally{}
+	return v
 }
 
 // sameShape reports whether two views give the same rows.
@@ -130,7 +141,7 @@ func (v *view) sameShape(other *view) bool {
 	if !v.definition.Queried() || !other.definition.Queried() {
 		return v.definition.Queried() == other.definition.Queried()
 	}
-	return v.table == other.table && slices.EqualFunc(v.definition.Columns, other.definition.Columns,
+	return v.table == other.table && v.faults.equal(other.faults) && slices.EqualFunc(v.definition.Columns, other.definition.Columns,
 		func(a, b *catalog.Column) bool { return a.Dropped == b.Dropped && a.Type == b.Type })
 }
 

@@ -38,19 +38,25 @@ type change struct {
 	old, new               value.Row
 	slot                   uint32
 	oldVersion, newVersion uint32
+	unreadable             bool // whether new has such a value
 	oldPlace, newPlace     place
 	// same spares each index a look at both rows of an update. It is empty for other changes.
 	same entry.ColumnSet
 }
 
 func newTable(v *view) *table {
-	t := &table{primary: newPrimary(v)}
+	t := new(table)
+	t.startIndexes(v)
+	return t
+}
+
+func (t *table) startIndexes(v *view) {
+	t.primary = newPrimary(v)
 	indexes := []*index{t.primary}
 	for _, columns := range v.declared {
 		indexes = append(indexes, newIndex(v, columns))
 	}
 	t.indexes.Store(&indexes)
-	return t
 }
 
 func (t *table) indexList() []*index { return *t.indexes.Load() }

@@ -78,11 +78,7 @@ func (l *layout) tuple(r *reader, buffer []value.Value) []value.Value {
 		switch kind, text := r.field(); {
 		case f.column < 0:
 		case kind == fieldText:
-			v, err := l.parse(f, text)
-			if err != nil {
-				r.fail(fmt.Errorf("%w: %w", ErrDiverged, err))
-			}
-			values[f.column] = v
+			values[f.column] = value.Stored(f.typ, text)
 		case kind == fieldUnchanged:
 			values[f.column] = value.Unchanged
 		}

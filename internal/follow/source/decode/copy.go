@@ -42,11 +42,7 @@ func (c *Copy) Rows(text string) ([]value.Row, error) {
 			var text string
 			if text, line, more = strings.Cut(line, "\t"); text != `\N` {
 				f := &c.layout.fields[i]
-				v, err := c.layout.parse(f, unescape(text))
-				if err != nil {
-					return nil, err
-				}
-				d.new[f.column] = v
+				d.new[f.column] = value.Stored(f.typ, unescape(text))
 			}
 		}
 		if more {

@@ -143,7 +143,6 @@ func TestRowsThatDoNotFit(t *testing.T) {
 		"unknown table":  {describe(7, "public", "other"), changeOf('I', 7, tuple('N'))},
 		"unknown column": {describe(logID, "public", "log", "line", "more"), changeOf('I', logID, tuple('N', "a", "b"))},
 		"absent column":  {describe(jobsID, "public", "jobs", "id"), changeOf('I', jobsID, tuple('N', "1"))},
-		"bad value":      {changeOf('I', jobsID, tuple('N', "one", "a", null))},
 		"no old row":     {changeOf('U', logID, tuple('N', "a"))},
 		"bad catalog":    {changeOf('U', catalogID, tuple('N', `{"version": 1, "tables": [{"key": [3]}]}`))},
 	} {

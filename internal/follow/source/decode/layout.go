@@ -56,13 +56,3 @@ func newLayout(table *catalog.Table, names []string) (*layout, error) {
 	}
 	return l, nil
 }
-
-// parse reads a field's text. The error leaves out the text, because it goes to the log.
-func (l *layout) parse(f *field, text string) (value.Value, error) {
-	v, err := value.Parse(f.typ, text)
-	if err != nil {
-		return v, fmt.Errorf("column %q of table %q has a value that cannot be read as %s",
-			l.table.Columns[f.column].Name, l.table.Name, f.typ)
-	}
-	return v, nil
-}

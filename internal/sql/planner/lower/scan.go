@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -29,7 +28,7 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 		node.Probes = []plan.Probe{{}}
 		return rows
 	}
-	s.note(r.Table.ID)
+	s.note(node)
 
 	single, d := s.single(r, where), &deriver{prober: s.prober(r)}
 	if want.limited && !single {
@@ -71,9 +70,9 @@ func (c choice) trivial() bool {
 	return len(c) == 1 && c[0].unbounded() && len(c[0].when)+len(c[0].given) == 0
 }
 
-func (l *Lowerer) note(table catalog.TableID) {
-	if !slices.Contains(l.tables, table) {
-		l.tables = append(l.tables, table)
+func (l *Lowerer) note(scan *plan.Scan) {
+	if l.scans = append(l.scans, scan); !slices.Contains(l.tables, scan.Table.ID) {
+		l.tables = append(l.tables, scan.Table.ID)
 	}
 }
 

@@ -24,6 +24,7 @@ type Lowerer struct {
 	// live is set if windows will keep the plan. A plain executor stops early without being told.
 	live     bool
 	tables   []catalog.TableID
+	scans    []*plan.Scan
 	policies map[*logical.Scan][]choice
 	// derived has the expressions of each scan that probes have been found for.
 	derived  map[*logical.Scan][]expr

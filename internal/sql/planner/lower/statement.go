@@ -23,6 +23,7 @@ func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 		Identity: positions(rows.layout, rows.identity),
 		Output:   positions(rows.layout, q.Outputs),
 		Tables:   l.tables,
+		Scans:    l.scans,
 	}
 }
 

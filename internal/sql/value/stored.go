@@ -1,0 +1,48 @@
+package value
+
+import (
+	"crypto/sha256"
+	"strings"
+
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+// Stored reads what PostgreSQL printed for a value that it holds. That needs no modifier applied, and
+// includes a few values that its own input functions refuse.
+//
+// Any other text that Parse refuses gives a value of KindFailed, so that its row can still be kept, found
+// and deleted. Two of those are equal only if their texts are, and they show nothing of the text.
+func Stored(t Type, text string) Value {
+	v, err := parseStored(t.Unmodified(), text)
+	if err != nil {
+		return Failed(sqlerr.Unsupported("the stored value with the digest %x", sha256.Sum256([]byte(text))))
+	}
+	return v
+}
+
+// The least interval has no positive twin, and the last microseconds of time round up to beyond it.
+const (
+	leastClock, nearlyLeastClock = "-2562047788:00:54.775808", "-2562047788:00:54.775807"
+	endOfTime                    = "294277-01-01 00:00:00"
+)
+
+func parseStored(t Type, text string) (Value, error) {
+	v, err := Parse(t, text)
+	switch {
+	case err == nil:
+	case t.Array:
+		if texts, textErr := Parse(Type{Base: BaseText, Array: true}, text); textErr == nil {
+			return texts.MapElements(func(element Value) (Value, error) { return parseStored(t.Element(), element.s) })
+		}
+	case t.Base == BaseInterval && strings.HasSuffix(text, leastClock):
+		if v, err = Parse(t, strings.TrimSuffix(text, leastClock)+nearlyLeastClock); err == nil {
+			var sum SpanSum
+			sum.Add(v.Span(), 1)
+			sum.Add(Span{Micros: -1}, 1)
+			return sum.Interval()
+		}
+	case t.Base == BaseTimestamp && text == endOfTime, t.Base == BaseTimestampTZ && text == endOfTime+"+00":
+		return Value{kind: t.Kind(), n: endOfTimestamps * Day}, nil
+	}
+	return v, err
+}
