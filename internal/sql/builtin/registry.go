@@ -132,8 +132,11 @@ func IsSetFunc(name string) bool { return builtins().setFuncs[name] != nil }
 // IsAggregate reports whether a name is that of an aggregate.
 func IsAggregate(name string) bool { return builtins().aggregates[name] != nil }
 
-// IsWindow reports whether a name is that of a function that needs OVER.
-func IsWindow(name string) bool { return builtins().windows[name] != nil }
+// Implements reports whether any form of a function or an operator is implemented.
+func Implements(name string) bool {
+	r := builtins()
+	return r.funcs[name] != nil || r.setFuncs[name] != nil || r.aggregates[name] != nil || r.windows[name] != nil
+}
 
 // checkOperands refuses calls that resolve, but that would have to compare values that cannot be,
 // or to search without regard to case.
