@@ -293,3 +293,18 @@ func textArray(texts []string, null value.Value) (value.Value, error) {
 	}
 	return makeArray(elements)
 }
+
+// WithoutNullElements gives the form that the extension intarray has of an operator on arrays.
+func WithoutNullElements(f *Func) *Func {
+	checked := *f
+	checked.Name, checked.Infallible = "intarray "+f.Name, false
+	checked.Eval = func(args []value.Value) (value.Value, error) {
+		for _, array := range args {
+			if slices.ContainsFunc(array.Elements(), value.Value.IsNull) {
+				return value.Null, sqlerr.New("22004", "array must not contain nulls")
+			}
+		}
+		return f.Eval(args)
+	}
+	return &checked
+}

@@ -104,7 +104,9 @@ func (s *signature) bind(given []value.Type) (args, results []value.Type, err er
 	}
 	substitute := func(t value.Type) value.Type {
 		if isPolymorphic(t) {
-			return value.Type{Base: variable.Base, Name: variable.Name, Array: t.Array || variable.Array}
+			actual := variable.Unmodified()
+			actual.Array = actual.Array || t.Array
+			return actual
 		}
 		return t
 	}

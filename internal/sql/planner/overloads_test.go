@@ -20,8 +20,8 @@ var calls = flag.Int("calls", 12, "how many calls of each name and length TestOv
 
 // operands has values of each type, chosen so that a cast to a neighbouring type would show.
 var operands = []string{
-	"'2'", "'{2}'", "NULL", "true", "30000::int2", "2", "2::int2", "2::int8", "2.10", "2.1::float4", "2.1::float8",
-	"'2 '::text", "'aB'::text", "'2 '::varchar", "'2'::char(3)", "'aB'::name", "'Ab'::citext", "'2'::bytea",
+	"'2'", "'{}'", "NULL", "true", "2", "2::int2", "-3::int2", "2::int8", "2.10", "2.1::float4", "2.1::float8",
+	"'a '::text", "'aB'::text", "'a '::varchar", "'2'::char(3)", "'aB'::name", "'Ab'::citext", "'2'::bytea",
 	"'00000000-0000-0000-0000-000000000002'::uuid", "'2020-02-03'::date", "'02:03'::time", "'2020-02-03 04:05'::timestamp",
 	"'2020-02-03 04:05Z'::timestamptz", "'2 days 03:00'::interval", "'[2]'::json", "'[2]'::jsonb", "'{2}'::int[]", "'{2}'::int8[]",
 	"'{2}'::text[]", "'{2}'::varchar[]", "'2'::mood", "'{2}'::mood[]", "2::amount", "'aB'::word", "'2'::feeling", "'{2}'::amounts",

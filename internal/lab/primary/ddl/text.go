@@ -80,10 +80,14 @@ func OptionText(arg *pg.Node) string {
 func SettingText(set *pg.VariableSetStmt) string {
 	parts := make([]string, len(set.Args))
 	for i, arg := range set.Args {
-		parts[i] = OptionText(arg)
+		if parts[i] = OptionText(arg); set.Name == "search_path" && !plainName.MatchString(parts[i]) {
+			parts[i] = Quote(parts[i])
+		}
 	}
 	return strings.Join(parts, ", ")
 }
+
+var plainName = regexp.MustCompile(`^[a-z_][a-z0-9_]*$`)
 
 // OptionBool is the value of a boolean option.
 func OptionBool(option *pg.DefElem) (bool, error) {

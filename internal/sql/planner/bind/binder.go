@@ -80,7 +80,9 @@ type Binder struct {
 	// root is the statement, if it is a SELECT.
 	root   *pg.SelectStmt
 	params []value.Type
-	steps  []*logical.Step
+	// paramDomains has the domain of each parameter that was inferred to be of one.
+	paramDomains map[int]string
+	steps        []*logical.Step
 	// denial is the first privilege that is missing. PostgreSQL reports every other error first.
 	denial   error
 	policies []plan.TablePolicy
@@ -102,7 +104,7 @@ func New(cat *catalog.Catalog, options Options, mode Mode, budget *logical.Budge
 	b := &Binder{
 		catalog: cat, options: options, mode: mode, budget: budget,
 		authorities: map[string]*catalog.Authority{}, parsed: map[string]*pg.Node{},
-		database: newDatabase(cat), functions: map[resolve.Name][]*callee{}, operators: map[operatorUse]*choice{},
+		paramDomains: map[int]string{}, database: newDatabase(cat), functions: map[resolve.Name][]*callee{}, operators: map[operatorUse]*choice{},
 	}
 	b.rules = resolve.Rules{Release: resolve.ReleaseOf(cat.Release), Database: b.database}
 	for _, t := range options.Params {

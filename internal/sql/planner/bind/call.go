@@ -109,7 +109,7 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	}
 	s.requireKind(chosen, resolve.Function)
 	if chosen.Of.own != nil {
-		return s.inline(chosen.Of.own, s.ownArgs(chosen, in.args))
+		return s.inline(s.ownCall(chosen, in.args))
 	}
 	var returns resolve.Type
 	in.args, returns = s.systemArgs(chosen, in.args)

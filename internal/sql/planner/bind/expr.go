@@ -215,7 +215,8 @@ func (s *scope) array(e *pg.A_ArrayExpr, want value.Type) operand {
 		exprs, each := s.unify(elements)
 		array := s.builtin("array", logical.Each(exprs, each.as)...)
 		if each.typ.Array {
-			return array
+			refuseIf(!slices.ContainsFunc(elements, s.isPlainArray), "an array of a domain over an array")
+			return s.typed(array, s.rules.Base(s.typeOf(each)))
 		}
 		return s.typed(array, s.typeOf(each).Array())
 	}

@@ -195,3 +195,9 @@ func (b *Binder) spell(t resolve.Type) string {
 func (o operand) isRowOf(t value.Type) bool {
 	return o.typ == recordType && t.Composite && !t.Array && t.Name == o.rowType
 }
+
+// isPlainArray reports whether o is an array, and not of a domain over one.
+func (b *Binder) isPlainArray(o operand) bool {
+	_, isArray := b.typeOf(o).Element()
+	return isArray
+}

@@ -54,7 +54,7 @@ func (s *scope) operation(e *pg.A_Expr) operand {
 func (s *scope) operator(name string, args ...operand) operand {
 	chosen := s.chooseOperator(name, s.identities(args)...)
 	if f := chosen.Of.own; f != nil && !f.ReturnsSet {
-		_, o := s.inline(f, s.ownArgs(chosen, args))
+		_, o := s.inline(s.ownCall(chosen, args))
 		return o
 	}
 	args, returns := s.systemArgs(chosen, args)
@@ -70,7 +70,11 @@ func (s *scope) operator(name string, args ...operand) operand {
 }
 
 func builtinOperator(c *callee, takes []value.Type) *builtin.Func {
-	return logical.Must(builtin.Function(c.Name.Name, takes))
+	f := logical.Must(builtin.Function(c.Name.Name, takes))
+	if c.origin == "intarray" {
+		return builtin.WithoutNullElements(f)
+	}
+	return f
 }
 
 // alike casts the two sides of a built-in comparison to one type, in which they compare as they do there.
@@ -266,7 +270,7 @@ func (s *scope) between(kind pg.A_Expr_Kind, subject, bounds *pg.Node) operand {
 // inferred gives a parameter the type that it has been found to have since it was read.
 func (b *Binder) inferred(o operand) operand {
 	if param, ok := o.expr.(*plan.Param); ok && o.typ == unknownType {
-		o.typ = b.params[param.Index]
+		o.typ, o.domain = b.params[param.Index], b.paramDomains[param.Index]
 	}
 	return o
 }

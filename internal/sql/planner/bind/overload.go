@@ -121,6 +121,9 @@ func (b *Binder) ownOperators(name string) []*callee {
 				c.own = f
 			}
 		}
+		if c.origin == "intarray" && slices.Equal(c.Args, []resolve.Type{"int4[]", "int4[]"}) && slices.Contains([]string{"&&", "@>", "<@"}, name) {
+			c.system = &resolve.Routine{Result: "bool", Calls: op.Calls.Name}
+		}
 		return c.recognize(b.rules.Operators)
 	})
 }
@@ -238,8 +241,9 @@ func (b *Binder) refuseCallee(c *callee) {
 // requireBuiltIn checks the privilege on a function whose body is not described.
 func (s *scope) requireBuiltIn(name resolve.Name, args []resolve.Type) {
 	for _, f := range s.catalog.SignaturesOf(name.Schema, name.Name) {
-		if f.Restricted && slices.Equal(identities(f.Args), args) {
-			s.require(s.user.May("EXECUTE", &f.Object), "function", f.Name)
+		if slices.Equal(identities(f.Args), args) {
+			refuseIf(f.Origin == "", "the replaced function "+f.Name+s.spellAll(args))
+			s.require(!f.Restricted || s.user.May("EXECUTE", &f.Object), "function", f.Name)
 		}
 	}
 }
@@ -294,18 +298,50 @@ func (c *callee) function() string {
 	return c.Name.Name
 }
 
-// ownArgs orders the arguments for one of the application's functions. One that is left to its
+// ownCall orders the arguments for one of the application's functions. One that is left to its
 // default has no expression.
-func (s *scope) ownArgs(c *choice, args []operand) []operand {
+func (s *scope) ownCall(c *choice, args []operand) (*catalog.Function, []operand) {
 	f := c.Of.own
 	if slices.ContainsFunc(c.Of.Args, resolve.Type.Polymorphic) {
-		refuse("the polymorphic function %s.%s", f.Schema, f.Name)
+		f = s.instance(c, args)
+	}
+	for i, arg := range args {
+		s.inferDomain(arg, c.Takes[i])
 	}
 	if last := len(f.Args) - 1; c.Spread {
 		each := logical.Each(args[last:], func(o operand) operand { return s.coerce(o, f.Args[last].Type.Element(), builtin.Implicit) })
 		args = append(args[:last:last], s.builtin("array", each...))
 	}
-	return inPlaces(c, args, len(f.Args))
+	return f, inPlaces(c, args, len(f.Args))
+}
+
+// instance is a polymorphic function with the types that it has in one call.
+func (s *scope) instance(c *choice, args []operand) *catalog.Function {
+	f := new(*c.Of.own)
+	result := []catalog.Argument{{Type: f.Result, Domain: f.ResultDomain}}
+	f.Args, f.Columns = slices.Clone(f.Args), slices.Clone(f.Columns)
+	for _, declared := range [][]catalog.Argument{f.Args, f.Columns, result} {
+		for i, a := range declared {
+			t := s.database.identify(a.Type, a.Domain)
+			if !t.Polymorphic() {
+				continue
+			}
+			refuseIf(a.Default != "", "the polymorphic argument with a default of function "+f.Name)
+			t = logical.Must(s.rules.Instantiate(s.identities(args), c.Takes, t))[len(args)]
+			like := s.typed(operand{typ: s.held(t, args...)}, t)
+			refuseIf(like.typ.Base == value.BaseRecord || like.typ.Composite, "a row for the polymorphic function "+f.Name)
+			declared[i].Type, declared[i].Domain = like.typ, like.domain
+		}
+	}
+	f.Result, f.ResultDomain = result[0].Type, result[0].Domain
+	return f
+}
+
+// inferDomain notes that a parameter is of a domain, if this use is the one that decides its type.
+func (b *Binder) inferDomain(o operand, t resolve.Type) {
+	if param, ok := o.expr.(*plan.Param); ok && b.params[param.Index] == unknownType {
+		b.paramDomains[param.Index] = b.typed(o, t).domain
+	}
 }
 
 func inPlaces(c *choice, args []operand, count int) []operand {

@@ -178,6 +178,7 @@ func (s *scope) columnNamed(name string) *column {
 			level.resolved++
 			return c
 		}
+		refuseSystemColumn(name, level.entries...)
 	}
 	return nil
 }
@@ -234,7 +235,7 @@ func (s *scope) columnRef(ref *pg.ColumnRef) operand {
 	if c := findColumn(e.columns, name); c != nil {
 		return s.use(c)
 	}
-	// row.f is also f(row), which is how PostgREST calls a computed field.
+	refuseSystemColumn(name, e)
 	return s.computedField(name, operand{expr: logical.Null, typ: recordType, rowType: e.rowType}, func() operand { return s.wholeRow(e) }, strings.Join(parts, "."))
 }
 
@@ -307,7 +308,7 @@ func (s *scope) paramRef(number int) operand {
 	for len(s.params) < number {
 		s.params = append(s.params, value.Of(value.BaseUnknown))
 	}
-	return operand{expr: &plan.Param{Index: number - 1}, typ: s.params[number-1]}
+	return operand{expr: &plan.Param{Index: number - 1}, typ: s.params[number-1], domain: s.paramDomains[number-1]}
 }
 
 func names(nodes []*pg.Node) []string {

@@ -21,9 +21,10 @@ func (s *scope) subLink(link *pg.SubLink) operand {
 	case pg.SubLinkType_ARRAY_SUBLINK:
 		q := s.subquery(link)
 		gather, array := s.newAggregate("array_agg", []operand{onlyColumn(q)})
-		if gather.Order = q.Order; !onlyColumn(q).typ.Array {
-			array = s.typed(array, s.typeOf(onlyColumn(q)).Array())
-		}
+		gather.Order = q.Order
+		refuseIf(onlyColumn(q).typ.Array && !s.isPlainArray(onlyColumn(q)), "an array of a domain over an array")
+		each, _ := s.typeOf(onlyColumn(q)).Element()
+		array = s.typed(array, each.Array())
 		array = scalar(&logical.Group{Input: q.Rel, Aggregates: []logical.Aggregate{gather}}, array)
 		return array.as(&plan.Coalesce{Terms: []expr{array.expr, &plan.Const{Value: value.Array(nil)}}})
 	default:

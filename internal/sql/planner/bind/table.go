@@ -258,3 +258,11 @@ func (s *scope) view(v *catalog.View) *query {
 	}
 	return q
 }
+
+// refuseSystemColumn fails if a name is that of a column that every table has, and one is in sight.
+func refuseSystemColumn(name string, entries ...*entry) {
+	switch name {
+	case "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax":
+		refuseIf(slices.ContainsFunc(entries, func(e *entry) bool { return e.table != nil }), "the system column "+name)
+	}
+}

@@ -289,10 +289,10 @@ func (s *scope) findType(given, name string) resolve.Type {
 }
 
 func (s *scope) typeCast(cast *pg.TypeCast) operand {
-	// PostgreSQL writes a whole row as name.*::its_table.
+	// PostgreSQL writes a whole row as name.*::its_table, also under an alias that renames its columns.
 	if ref := cast.GetArg().GetColumnRef(); isStar(ref) {
 		e, to := s.mustEntry(names(ref.GetFields()[:len(ref.GetFields())-1])), cast.GetTypeName()
-		if e.rowType != "" && len(to.GetArrayBounds()) == 0 && s.findType(qualified(names(to.GetNames()))) == resolve.Type(e.rowType) {
+		if _, name := qualified(names(to.GetNames())); s.printed() && name == e.relation && e.rowType == "" {
 			return s.wholeRow(e)
 		}
 	}
@@ -308,5 +308,9 @@ func (s *scope) typeCast(cast *pg.TypeCast) operand {
 func (s *scope) castTo(name *pg.TypeName, arg func(to value.Type) operand) operand {
 	to, domain := s.typeNamed(name)
 	o := arg(to)
+	if o.isRowOf(to) && domain == "" {
+		return o
+	}
+	s.inferDomain(o, s.database.identify(to, domain))
 	return s.toDomain(s.coerce(o, to, builtin.Explicit), o.domain, domain)
 }
