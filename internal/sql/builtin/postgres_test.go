@@ -18,7 +18,7 @@ func TestAgainstPostgres(t *testing.T) {
 	pgtest.Exec(t, url, "CREATE EXTENSION citext")
 	for name, compare := range map[string]func(*oracle){
 		"input": compareInput, "binary": compareBinary, "order": compareOrder, "casts": compareCasts, "modifiers": compareModifiers,
-		"resolution": compareResolution, "common types": compareCommonTypes, "functions": compareFunctions,
+		"resolution": compareResolution, "functions": compareFunctions,
 		"set functions": compareSetFuncs, "aggregates": compareAggregates, "windows": compareWindows,
 		"patterns": comparePatterns,
 	} {
@@ -164,28 +164,12 @@ func compareResolution(o *oracle) {
 				}
 				sql = append(sql, strings.TrimSuffix("NULL::"+sqlName(types[i]), "::unknown"))
 			}
-			f, err := resolveCall(s.name, types)
+			f, err := Function(s.name, types)
 			// Overloads for types that Fanlight lacks can make a call without any known type ambiguous.
 			known := s.name != "overlaps" && slices.ContainsFunc(sql, func(arg string) bool { return arg != "NULL" })
 			if err == nil && known && !f.Volatile && f.Result != value.Of(value.BaseCIText).ArrayOf() && s.name != "array" && s.name != "subscript" && s.name != "slice" {
 				o.expect(s.name, "SELECT "+callSQL(s.name, sql)+" WHERE false", rowsOf(f.Result))
 			}
-		}
-	}
-}
-
-func resolveCall(name string, types []value.Type) (*Func, error) {
-	if isOperator(name) && len(types) == 2 {
-		return Operator(name, types[0], types[1])
-	}
-	return Function(name, types)
-}
-
-func compareCommonTypes(o *oracle) {
-	for _, a := range allTypes {
-		for _, b := range allTypes {
-			common, err := CommonType([]value.Type{a, value.Of(value.BaseUnknown), b})
-			o.expect("common", fmt.Sprintf("SELECT coalesce(NULL::%s, NULL, NULL::%s)", sqlName(a), sqlName(b)), answerOf(common, value.Null, err))
 		}
 	}
 }
@@ -199,7 +183,7 @@ func compareFunctions(o *oracle) {
 					types[i] = other
 				}
 			}
-			f, err := resolveCall(s.name, types)
+			f, err := Function(s.name, types)
 			if err != nil || f.Volatile {
 				continue
 			}
@@ -249,7 +233,7 @@ func comparePatterns(o *oracle) {
 			for i, t := range s.args {
 				sql = append(sql, quote(c[1+i])+"::"+sqlName(t))
 			}
-			f, _ := resolveCall(s.name, s.args)
+			f, _ := Function(s.name, s.args)
 			v, err := evaluate(o, c[0], c[1:]...)
 			o.expect(c[0], "SELECT "+callSQL(s.name, sql), answerOf(f.Result, v, err))
 		}

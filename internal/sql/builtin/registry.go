@@ -76,8 +76,8 @@ func optional(args []value.Value, i int, otherwise value.Value) value.Value {
 
 func integer(n int) value.Value { return value.Int(int64(n)) }
 
-// Function picks the overload of a scalar function for arguments of the given types, which may be
-// BaseUnknown. The caller casts each argument to its type in the result's Args.
+// Function finds what computes a scalar function, or an operator other than a comparison, for arguments
+// of the given types, which may be BaseUnknown. The caller casts each argument to its type in the result's Args.
 func Function(name string, args []value.Type) (*Func, error) {
 	m, err := builtins().funcs.resolve(name, args)
 	if err != nil {
@@ -92,24 +92,6 @@ func Function(name string, args []value.Type) (*Func, error) {
 		return quoteOpaque(&f)
 	}
 	return &f, checkOperands(name, m.args)
-}
-
-// Operator is Function for an operator other than a comparison. A prefix one has the zero left type.
-func Operator(name string, left, right value.Type) (*Func, error) {
-	if left == (value.Type{}) {
-		return Function(name, []value.Type{right})
-	}
-	// An operand of unknown type is first taken to have the type of the other.
-	known := left.Unmodified()
-	if left.Base == value.BaseUnknown {
-		known = right.Unmodified()
-	}
-	for _, c := range builtins().funcs[name] {
-		if (left.Base == value.BaseUnknown || right.Base == value.BaseUnknown) && len(c.args) == 2 && c.args[0] == known && c.args[1] == known {
-			left, right = known, known
-		}
-	}
-	return Function(name, []value.Type{left, right})
 }
 
 // LookupSetFunc is Function for a function that returns rows.

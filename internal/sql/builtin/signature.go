@@ -1,9 +1,10 @@
 package builtin
 
 import (
+	"slices"
 	"strings"
 
-	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -23,13 +24,18 @@ type signature struct {
 	args     []value.Type
 	variadic bool
 	results  []value.Type
+	declared resolve.Signature
 }
 
 func parseSignature(text string) signature {
 	name, rest, _ := strings.Cut(text, "(")
 	args, results, _ := strings.Cut(rest, ")")
 	args, variadic := strings.CutSuffix(args, "...")
-	return signature{name: name, args: parseTypes(args), variadic: variadic, results: parseTypes(results)}
+	s := signature{name: name, args: parseTypes(args), variadic: variadic, results: parseTypes(results)}
+	if s.declared = (resolve.Signature{Args: identities(s.args), Variadic: variadic}); variadic {
+		s.declared.Args[len(s.args)-1] += "[]"
+	}
+	return s
 }
 
 func parseTypes(list string) (types []value.Type) {
@@ -47,68 +53,67 @@ func isPolymorphic(t value.Type) bool {
 	return t.Base == anyElement || t.Base == anyEnum || t.Base == anyCompatible
 }
 
-// accepts reports whether implicit casts make the arguments fit.
-func (s *signature) accepts(args []value.Type) bool {
-	if len(args) < len(s.args) || len(args) > len(s.args) && !s.variadic {
-		return false
-	}
-	for i, arg := range args {
-		switch want := s.arg(i); {
-		case arg.Base == value.BaseUnknown && !arg.Array, want.Base == anyType, isPolymorphic(want):
-		case want.Base == anyNonArray && !arg.Array:
-		case !castsImplicitly(arg, want):
-			return false
-		}
-	}
-	_, ok := s.variable(args)
-	return ok
+// pseudoTypes has PostgreSQL's names for those above.
+var pseudoTypes = map[value.Type]resolve.Type{
+	{Base: anyNonArray}: "anynonarray", {Base: anyElement}: "anyelement", {Base: anyElement, Array: true}: "anyarray",
+	{Base: anyCompatible}: "anycompatible", {Base: anyCompatible, Array: true}: "anycompatiblearray",
 }
 
-// variable finds the type that the polymorphic arguments stand for. It is BaseUnknown if none tells.
-func (s *signature) variable(args []value.Type) (t value.Type, ok bool) {
-	var given []value.Type
-	exact, hasArray := false, false
-	for i, arg := range args {
-		want := s.arg(i)
-		if !isPolymorphic(want) {
-			continue
-		}
-		exact, hasArray = want.Base != anyCompatible, hasArray || want.Array
-		switch {
-		case arg.Base == value.BaseUnknown:
-		case want.Array && !arg.Array, want.Base == anyEnum && categoryOf(arg) != categoryEnum:
-			return t, false
-		case want.Array:
-			given = append(given, arg.Element().Unmodified())
-		default:
-			given = append(given, arg.Unmodified())
+func identity(t value.Type) resolve.Type {
+	id := resolve.Type(t.Base)
+	switch {
+	case pseudoTypes[t] != "":
+		return pseudoTypes[t]
+	case t.Name != "":
+		id += resolve.Type(" " + t.Name)
+	}
+	if t.Array {
+		return id.Array()
+	}
+	return id
+}
+
+func identities(types []value.Type) []resolve.Type {
+	ids := make([]resolve.Type, len(types))
+	for i, t := range types {
+		ids[i] = identity(t)
+	}
+	return ids
+}
+
+// variable finds the type that the polymorphic arguments stand for.
+func (s *signature) variable(given []value.Type, takes []resolve.Type) (value.Type, error) {
+	i := slices.IndexFunc(s.args, isPolymorphic)
+	if i < 0 {
+		return value.Type{}, nil
+	}
+	types, err := rules().Instantiate(identities(given), takes, identity(s.args[i].Element()))
+	if err != nil {
+		return value.Type{}, err
+	}
+	for _, arg := range given {
+		for _, t := range []value.Type{arg, arg.Element()} {
+			if identity(t) == types[len(given)] {
+				return t.Unmodified(), nil
+			}
 		}
 	}
-	if exact && len(given) == 0 {
-		return value.Of(value.BaseUnknown), true
-	}
-	t, err := CommonType(given)
-	for _, g := range given {
-		if exact && g != t {
-			return t, false
-		}
-	}
-	return t, err == nil && (!hasArray || !t.Array)
+	return value.Of(value.BaseText), nil
 }
 
 // bind gives the types that the arguments must be cast to, and those of the results.
-func (s *signature) bind(given []value.Type) (args, results []value.Type, err error) {
-	variable, _ := s.variable(given)
-	if variable.Base == value.BaseUnknown {
-		return nil, nil, sqlerr.New(sqlerr.DatatypeMismatch, "could not determine polymorphic type because input has type unknown")
+func (s *signature) bind(given []value.Type, takes []resolve.Type) (args, results []value.Type, err error) {
+	variable, err := s.variable(given, takes)
+	if err != nil {
+		return nil, nil, err
 	}
 	substitute := func(t value.Type) value.Type {
-		if isPolymorphic(t) {
-			actual := variable.Unmodified()
-			actual.Array = actual.Array || t.Array
-			return actual
+		if !isPolymorphic(t) {
+			return t
 		}
-		return t
+		actual := variable
+		actual.Array = actual.Array || t.Array
+		return actual
 	}
 	for i, arg := range given {
 		switch want := s.arg(i); {

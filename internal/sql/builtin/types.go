@@ -29,7 +29,7 @@ var numbers = []value.Base{value.BaseInt2, value.BaseInt4, value.BaseInt8, value
 
 func categoryOf(t value.Type) category {
 	switch {
-	case isPolymorphic(t) || t.Base == anyType || t.Base == anyNonArray || t.Base == value.BaseRecord || t.Base == value.BaseUnknown:
+	case t.Base == value.BaseRecord || t.Base == value.BaseUnknown:
 		return categoryPseudo
 	case t.Array:
 		return categoryArray
@@ -53,39 +53,6 @@ func categoryOf(t value.Type) category {
 }
 
 func isString(t value.Type) bool { return categoryOf(t) == categoryString }
-
-func isPreferred(t value.Type) bool {
-	return !t.Array && slices.Contains([]value.Base{value.BaseBool, value.BaseFloat8, value.BaseText, value.BaseTimestampTZ, value.BaseInterval}, t.Base)
-}
-
-// CommonType is the type of a CASE, COALESCE, UNION or VALUES column with inputs of these types.
-// It keeps a modifier only if all have it.
-func CommonType(types []value.Type) (value.Type, error) {
-	common := value.Of(value.BaseUnknown)
-	for _, t := range types {
-		switch t = t.Unmodified(); {
-		case t.Base == value.BaseUnknown || t == common:
-		case common.Base == value.BaseUnknown:
-			common = t
-		case categoryOf(t) != categoryOf(common):
-			return value.Type{}, sqlerr.New(sqlerr.DatatypeMismatch, "types %s and %s cannot be matched", common, t)
-		case !isPreferred(common) && castsImplicitly(common, t) && !castsImplicitly(t, common):
-			common = t
-		}
-	}
-	if common.Base == value.BaseUnknown {
-		return value.Of(value.BaseText), nil
-	}
-	for _, t := range types {
-		if !castsImplicitly(t, common) {
-			return value.Type{}, sqlerr.New(cannotCoerce, "could not convert type %s to %s", t, common)
-		}
-	}
-	if !slices.ContainsFunc(types, func(t value.Type) bool { return t != types[0] }) {
-		return types[0], nil
-	}
-	return common, nil
-}
 
 // CheckEquality fails for a type whose values cannot be compared.
 func CheckEquality(t value.Type) error {

@@ -120,6 +120,10 @@ func (s *scope) rowOperator(name string, left, right []operand) operand {
 }
 
 func (s *scope) compareRows(op plan.Operator, left, right []operand) expr {
+	// PostgreSQL also wants to find it in an operator class.
+	if chosen := s.chooseOperator(op.String(), s.typeOf(left[0]), s.typeOf(right[0])); chosen.Of.system == nil {
+		s.refuseCallee(chosen.Of)
+	}
 	if len(left) == 1 {
 		return s.test(op, left[0], right[0])
 	}
@@ -131,8 +135,7 @@ func (s *scope) compareRows(op plan.Operator, left, right []operand) expr {
 		return logical.Or(first, rest)
 	default:
 		// The first conjunct bounds the leading column, which is what a keyset page needs.
-		c, builtIn := first.(*plan.Compare)
-		refuseIf(!builtIn || c.Op != op, "the application's operator "+op.String()+" on rows")
+		c := first.(*plan.Compare)
 		return logical.And(
 			&plan.Compare{Op: op | plan.Equal, Left: c.Left, Right: c.Right},
 			logical.Or(&plan.Compare{Op: op &^ plan.Equal, Left: c.Left, Right: c.Right}, rest))

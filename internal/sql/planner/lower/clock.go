@@ -97,7 +97,7 @@ func inUTC(e expr) (plain expr, days int, leeway int64) {
 }
 
 func shifted(moment expr, sign string, by expr) expr {
-	f := logical.Must(builtin.Operator(sign, value.Of(value.BaseTimestampTZ), value.Of(value.BaseInterval)))
+	f := logical.Must(builtin.Function(sign, []value.Type{value.Of(value.BaseTimestampTZ), value.Of(value.BaseInterval)}))
 	return &plan.Call{Func: f, Args: []expr{moment, by}}
 }
 
@@ -107,7 +107,7 @@ func (l *Lowerer) exactly(moment expr, op plan.Operator, now expr) expr {
 	if leeway != 0 {
 		// The difference changes only with the zone's clocks, which is at whole seconds.
 		instant := value.Of(value.BaseTimestampTZ)
-		difference := &plan.Call{Func: logical.Must(builtin.Operator("-", instant, instant)), Args: []expr{now, plain}}
+		difference := &plan.Call{Func: logical.Must(builtin.Function("-", []value.Type{instant, instant})), Args: []expr{now, plain}}
 		moment = shifted(moment, "-", overClock(difference, false))
 	}
 	if l.summarize(moment).Subquery {

@@ -71,7 +71,8 @@ CREATE AGGREGATE array_agg(int[]) (sfunc = array_cat, stype = int[]); CREATE AGG
 -- The application's operators, also behind syntax that does not show them.
 CREATE FUNCTION same(email, email) RETURNS boolean RETURN lower($1) = lower($2); CREATE OPERATOR = (function = same, leftarg = email, rightarg = email); CREATE FUNCTION minus(email) RETURNS text RETURN reverse($1); CREATE OPERATOR - (function = minus, rightarg = email)
 ? SELECT home = 'ANN@X', home = 'ANN@X'::text, home <> 'ANN@X', work = 'ANN@Y', -home, home IN ('ANN@X'), home IN ('ANN@X', 'b'), home IN ('ANN@X'::email, 'b'::email), home NOT IN ('ANN@X') FROM people
-? SELECT CASE home WHEN 'ANN@X' THEN 1 END, home IN (SELECT 'ANN@X'::email), (home, 1) = ('ANN@X'::email, 1), (SELECT count(*) FROM people JOIN (SELECT 'ANN@X'::email AS home) o USING (home)) FROM people
+? SELECT CASE home WHEN 'ANN@X' THEN 1 END, home IN (SELECT 'ANN@X'::email), (SELECT count(*) FROM people JOIN (SELECT 'ANN@X'::email AS home) o USING (home)) FROM people
+! operator email public.= email ? SELECT (home, 1) = ('ANN@X'::email, 1) FROM people
 ! operator email public.= email ? SELECT home IS DISTINCT FROM 'ANN@X' FROM people
 ! operator email public.= email ? SELECT nullif(home, 'ANN@X') FROM people
 ! operator email public.= email ? SELECT home = ANY (ARRAY['ANN@X'::email]) FROM people
