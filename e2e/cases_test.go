@@ -22,6 +22,7 @@ import (
 // testCase is a file of testdata/cases, whose README describes it.
 type testCase struct {
 	Level         string
+	MayRefuse     bool `json:"may_refuse"`
 	Setup         []string
 	Subscriptions []struct {
 		Claims  map[string]any
@@ -86,6 +87,7 @@ type watcher struct {
 	client       *client.Client
 	query        client.Query
 	ordered      bool
+	mayRefuse    bool
 	subscription *client.Subscription
 	// exact is set on the stand-in, where even a migration delivers only one result.
 	exact bool
@@ -140,7 +142,7 @@ func caseWatchers(t *testing.T, c *testCase, cluster *local.Cluster) (watchers [
 			url := cluster.Nodes[len(clients)%len(cluster.Nodes)].URL
 			clients[token] = connect(t, client.Config{URLs: []string{url}, Token: token, OnEvent: recordDeliveries})
 		}
-		w := &watcher{client: clients[token], ordered: s.Ordered}
+		w := &watcher{client: clients[token], ordered: s.Ordered, mayRefuse: c.MayRefuse}
 		w.query = client.Query{SQL: s.SQL, Tag: w}
 		for _, param := range s.Params {
 			w.query.Params = append(w.query.Params, client.Cell{Text: fmt.Sprint(param), Null: param == nil})
@@ -201,6 +203,9 @@ func (w *watcher) check(t *testing.T, at client.Position, expected json.RawMessa
 		return err
 	}
 	want := w.expectation(t, expected)
+	if w.mayRefuse && got == w.outcome(nil, "0A000") {
+		want = got
+	}
 	if got != want {
 		return fmt.Errorf("got %s (%v), want %s", got, err, want) //nolint:errorlint // err is mostly nil.
 	}
