@@ -12,7 +12,7 @@ import (
 func evaluate(t testing.TB, declaration string, texts ...string) (value.Value, error) {
 	t.Helper()
 	s := parseSignature(declaration)
-	f, err := resolveCall(s.name, s.args)
+	f, err := Function(s.name, s.args)
 	if s.name == "cast" {
 		f, err = Cast(s.args[0], s.results[0], Explicit)
 	}
@@ -92,7 +92,7 @@ func FuzzFunctions(f *testing.F) {
 				args[i] = v
 			}
 		}
-		function, err := resolveCall(s.name, types)
+		function, err := Function(s.name, types)
 		if err != nil {
 			t.Skip(err)
 		}

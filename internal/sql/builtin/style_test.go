@@ -112,7 +112,7 @@ func compareStyledFunctions(o *oracle) {
 	for _, s := range signatures(builtins().funcs) {
 		for n := range *draws * len(s.args) {
 			types := o.instantiate(s)
-			f, err := resolveCall(s.name, types)
+			f, err := Function(s.name, types)
 			if err != nil || f.Volatile || !slices.Equal(types, f.Args) || n > 2 && f.depends == nil && value.Writing(append(types, f.Result)...)&value.OwnZone == 0 {
 				continue
 			}

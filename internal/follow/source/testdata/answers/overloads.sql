@@ -6,6 +6,7 @@ CREATE FUNCTION kind(int[]) RETURNS text RETURN 'ints'; CREATE FUNCTION kind(sco
 ? SELECT kind(home), kind(work), kind(name), kind(best), kind(every), kind(past), kind(mood), kind(feeling), kind(p), p.kind, (p).kind, kind('x'), kind(NULL) FROM people p
 ? SELECT kind(home || ''), kind(home::text), kind(name::email), kind(lower(home)), kind(best + 0), kind(+best), kind(every[1]), kind(past[1]), kind(every[1:1]), kind(past[1:1]), kind(home COLLATE "C") FROM people
 ? SELECT kind(coalesce(home, home)), kind(coalesce(home, 'x')), kind(coalesce(home, work)), kind(nullif(home, home)), kind(greatest(best, best)), kind(CASE WHEN true THEN home END), kind(CASE WHEN true THEN home ELSE home END) FROM people
+? SELECT kind(ARRAY[best]), kind(ARRAY[best, 1]), kind(ARRAY(SELECT best)), kind(every || best), kind(every || 1), kind(array_remove(every, best)), kind((SELECT home)), kind((ROW(home)).f1), kind(ARRAY[1]::score[]) FROM people
 ? SELECT kind(max(best)), kind(array_agg(best)), kind(mode() WITHIN GROUP (ORDER BY home)), kind(home), kind(first_value(home) OVER ()), kind(lag(home, 1, 'x') OVER ()) FROM people GROUP BY home
 ? SELECT kind(a), kind(b), kind(c), kind(unnest) FROM (SELECT home, home, best, every FROM people UNION SELECT home, 'x', best, every FROM people) u (a, b, c, d), unnest(d)
 ? WITH w AS (SELECT * FROM people) SELECT kind(home), kind(v.x) FROM w JOIN people USING (home), (VALUES ('a'::email), ('b'::email)) v (x)
@@ -14,6 +15,8 @@ CREATE VIEW contacts AS SELECT home, kind(home) AS a, kind(work) AS b, kind(home
 CREATE FUNCTION own_email() RETURNS email RETURN 'a'; CREATE FUNCTION emails() RETURNS SETOF email LANGUAGE sql AS $$ SELECT 'a'::email $$; CREATE FUNCTION passed(e email) RETURNS text LANGUAGE sql AS $$ SELECT kind(e) || kind($1) $$
 CREATE FUNCTION declared(t text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE e email := t; h people.home%TYPE; p people; BEGIN t := e; RETURN kind(e) || kind(t) || kind(h) || kind(p.best) || kind(p); END $$
 CREATE FUNCTION first_person() RETURNS people LANGUAGE sql AS $$ SELECT * FROM people $$; CREATE FUNCTION pairs(OUT e email, OUT s score) LANGUAGE sql AS $$ SELECT home, best FROM people $$
+? SELECT kind(own_email()), kind(emails()), passed('a'), declared('a')
+? SELECT kind(first_person()), kind((first_person()).home), kind(e), kind(s), kind(coalesce(first_person(), p)), kind(p::people) FROM pairs(), people p
 ? SELECT mood = feeling FROM people
 ? SELECT email('x'), score('1'), mood('sad'), text(best), int8(best), kind(email(name)), id(p) FROM people p
 ! array of a domain ? SELECT ARRAY[past, past] FROM people
@@ -39,6 +42,7 @@ CREATE FUNCTION total(VARIADIC n int[]) RETURNS text RETURN n::text; CREATE FUNC
 CREATE VIEW totals AS SELECT total(1, 2, 3) AS a, total(1, 2) AS b, jsonb_extract_path_text('{"a": {"b": 1}}', 'a', 'b'), concat('a', 1)
 ? SELECT * FROM totals
 CREATE FUNCTION or_else(anyelement, anyelement) RETURNS anyelement LANGUAGE sql AS $$ SELECT coalesce($1, $2) $$; CREATE FUNCTION head(anyarray) RETURNS anyelement LANGUAGE sql AS $$ SELECT $1[1] $$; CREATE FUNCTION listed(VARIADIC anycompatiblearray) RETURNS anycompatiblearray LANGUAGE sql AS $$ SELECT $1 $$
+? SELECT or_else(NULL, 1), or_else('a'::text, 'b'), head(ARRAY[2.5]), listed(1, 2.5), kind(head(every)), kind(or_else(home, 'x')) FROM people
 ? SELECT or_else(1, 2.5)
 ? SELECT or_else('a', 'b')
 
