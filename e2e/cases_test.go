@@ -95,8 +95,8 @@ type watcher struct {
 	mutex sync.Mutex
 	// delivered has each result that came since the last step, in the form of outcome.
 	delivered []string
-	// resets counts those among them that were neither an update, a first result nor an error.
-	resets int
+	// resets has the reasons of those among them that were neither an update, a first result nor an error.
+	resets []string
 }
 
 // migrates reports whether statements change the catalog.
@@ -162,7 +162,7 @@ func recordDeliveries(e *client.Event) {
 		case client.ChangeUpdate, client.ChangeReset:
 			w.delivered = append(w.delivered, w.outcome(change.Rows, ""))
 			if change.Kind == client.ChangeReset && change.Reason != "initial" {
-				w.resets++
+				w.resets = append(w.resets, change.Reason)
 			}
 		}
 		w.mutex.Unlock()
@@ -216,13 +216,14 @@ func (w *watcher) check(t *testing.T, at client.Position, expected json.RawMessa
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	delivered, resets := w.delivered, w.resets
-	w.delivered, w.resets = nil, 0
-	if resets > 0 && !mayReset {
-		return errors.New("a step that changed only rows came as a reset")
+	w.delivered, w.resets = nil, nil
+	// Tests that share a server add roles to it at any time.
+	if !mayReset && slices.ContainsFunc(resets, func(reason string) bool { return w.exact || reason != "roles" }) {
+		return fmt.Errorf("a step that changed only rows came with the resets %q", resets)
 	}
 	steps := len(delivered)
 	if !w.exact {
-		steps -= resets
+		steps -= len(resets)
 	}
 	if steps > 1 || slices.ContainsFunc(delivered, func(result string) bool { return result != want }) {
 		return fmt.Errorf("one transaction delivered %v, want only %s", delivered, want)
