@@ -13,14 +13,37 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// The script is as for TestAnswersOnPostgres, but the answers are those of a login of the role. A
-// line "map setting=claim…" maps settings, and "request SQL" is what the application's server then runs first.
 func TestSettingsAreThoseOfALogin(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t, "timezone=America/New_York", "datestyle=SQL,DMY", "app.region=north", "app.server_secret=hush")
-	m := follow(t, server.URL(), "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO authenticated; ALTER ROLE authenticated LOGIN PASSWORD 'ann'")
+	m := followAsLogin(t, server.URL(), "settings.sql")
+	if document := string(must(m.catalog().Encode())(t)); strings.Contains(document, "hush") {
+		t.Error("the catalog holds a secret that nothing reads")
+	}
+}
+
+func TestCaseFollowsTheDatabasesLocale(t *testing.T) {
+	t.Parallel()
+	for name, locale := range map[string]string{
+		"C": "LOCALE 'C'", "Unicode": "LOCALE 'C.UTF-8'", "mixed": "LC_COLLATE 'C' LC_CTYPE 'C.UTF-8'", "ICU": "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := pgtest.Start(t)
+			if name == "ICU" {
+				needICU(t, server)
+			}
+			followAsLogin(t, server.NewDatabase(t, "TEMPLATE template0", locale), "case.sql")
+		})
+	}
+}
+
+// followAsLogin runs a script that is as for TestAnswersOnPostgres, but the answers are those of a login of the
+// role. A line "map setting=claim…" maps settings, and "request SQL" is what the application's server then runs first.
+func followAsLogin(t *testing.T, url, script string) *mirror {
+	m := follow(t, url, "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO authenticated; ALTER ROLE authenticated LOGIN PASSWORD 'ann'")
 	request := ""
-	for line := range strings.Lines(string(must(os.ReadFile("testdata/logins/settings.sql"))(t))) {
+	for line := range strings.Lines(string(must(os.ReadFile("testdata/logins/" + script))(t))) {
 		switch word, rest, _ := strings.Cut(strings.TrimSpace(line), " "); word {
 		case "", "--":
 		case "?":
@@ -40,9 +63,7 @@ func TestSettingsAreThoseOfALogin(t *testing.T) {
 			m.exec(line)
 		}
 	}
-	if document := string(must(m.catalog().Encode())(t)); strings.Contains(document, "hush") {
-		t.Error("the catalog holds a secret that nothing reads")
-	}
+	return m
 }
 
 func (m *mirror) loginAnswer(sql string) (texts []string, err error) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 const (
@@ -73,7 +74,9 @@ func askPrimary(ctx context.Context, db string, questions []question) error {
 	if err != nil {
 		return err
 	}
-	maps.Copy(config.RuntimeParams, map[string]string{"TimeZone": "UTC", "DateStyle": "ISO", "IntervalStyle": "postgres", "extra_float_digits": "3", "bytea_output": "hex"})
+	// The database's zone and order of dates stay, since queries depend on them.
+	delete(config.RuntimeParams, "timezone")
+	maps.Copy(config.RuntimeParams, map[string]string{"DateStyle": "ISO", "IntervalStyle": "postgres", "extra_float_digits": "3", "bytea_output": "hex"})
 	var next atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for range min(len(questions)/questionsPerConnection+1, maxPrimaryConnections) {
@@ -129,12 +132,26 @@ func (q *question) ask(ctx context.Context, conn *pgconn.PgConn) error {
 	return nil
 }
 
+// inUTC writes a value of a type as the wire has it.
+func inUTC(typeOID uint32, text string) string {
+	instant := value.Of(value.BaseTimestampTZ)
+	for _, t := range []value.Type{instant, instant.ArrayOf()} {
+		if t.OID() != typeOID {
+			continue
+		}
+		if v, err := value.Parse(t, text); err == nil {
+			return v.String()
+		}
+	}
+	return text
+}
+
 func rowsOf(result *pgconn.Result) []Row {
 	rows := make([]Row, len(result.Rows))
 	for i, cells := range result.Rows {
 		var text []byte
-		for _, cell := range cells {
-			text = appendCell(text, client.Cell{Text: string(cell), Null: cell == nil})
+		for column, cell := range cells {
+			text = appendCell(text, client.Cell{Text: inUTC(result.FieldDescriptions[column].DataTypeOID, string(cell)), Null: cell == nil})
 		}
 		rows[i] = Row(text)
 	}

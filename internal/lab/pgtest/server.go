@@ -82,10 +82,10 @@ func Start(t testing.TB, settings ...string) *Server {
 func (s *Server) URL() string { return s.databaseURL("postgres") }
 
 // NewDatabase creates a database that holds only the prelude, and returns the superuser's URL.
-func (s *Server) NewDatabase(t testing.TB) string {
+func (s *Server) NewDatabase(t testing.TB, options ...string) string {
 	t.Helper()
 	name := fmt.Sprintf("test%d", s.databases.Add(1))
-	Exec(t, s.URL(), "CREATE DATABASE "+name)
+	Exec(t, s.URL(), "CREATE DATABASE "+name+" "+strings.Join(options, " "))
 	return s.databaseURL(name)
 }
 

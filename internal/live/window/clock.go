@@ -43,9 +43,9 @@ func (c *clockOp) pull(p *Pass, dst []change) ([]change, error) {
 		c.row = value.NewRow(value.TimestampTZ(now))
 		c.waitFor(now.Add(looseLife))
 	default:
-		now = now.Truncate(time.Second)
+		now = now.Truncate(c.node.Tick())
 		c.row = value.NewRow(value.TimestampTZ(now))
-		c.waitFor(now.Add(time.Second))
+		c.waitFor(now.Add(c.node.Tick()))
 	}
 	return appendChange(dst, change{Old: before, New: c.row}), nil
 }

@@ -41,3 +41,40 @@ func TestResultsFollowTheTimeAndWakeOnlyWhenDue(t *testing.T) {
 		t.Error("a closed window still waits for a time")
 	}
 }
+
+func TestADayAgoFollowsTheZonesClocks(t *testing.T) {
+	h := newHarness(t,
+		`CREATE TABLE posts (id int PRIMARY KEY, at timestamptz)`, `GRANT SELECT ON posts TO authenticated`,
+		`CREATE FUNCTION recent() RETURNS SETOF int LANGUAGE sql SET TimeZone = 'America/New_York'
+			AS $$ SELECT id FROM posts WHERE at > now() - interval '1 day' $$`,
+		`INSERT INTO posts VALUES (1, '2099-03-07 06:59:00.5+00'), (2, '2099-03-07 07:30+00'), (3, '2099-03-07 09:00:00.25+00'),
+			(4, '2099-10-31 05:30+00'), (5, '2099-10-31 06:30+00')`)
+	recent := h.open(user(1), `SELECT * FROM recent() ORDER BY 1`)
+	at := func(moment string, ids ...string) {
+		t.Helper()
+		now, err := time.Parse(time.RFC3339Nano, moment)
+		if err != nil {
+			t.Fatal(err)
+		}
+		h.tick(now.Sub(time.UnixMicro(h.pass.NowMicros)))
+		recent.want(t, ids...)
+	}
+	// The clocks go forward at 07:00 UTC, and a day is then 23 hours.
+	at("2099-03-08T06:59:00.4Z", "1", "2", "3", "4", "5")
+	at("2099-03-08T06:59:00.5Z", "2", "3", "4", "5")
+	at("2099-03-08T07:00:00Z", "3", "4", "5")
+	touched := h.touched
+	for range 50 {
+		h.tick(time.Second)
+	}
+	if h.touched != touched {
+		t.Errorf("commits before anything was due reached the user %d times", h.touched-touched)
+	}
+	at("2099-03-08T08:00:00.2Z", "3", "4", "5")
+	at("2099-03-08T08:00:00.25Z", "4", "5")
+	// They go back at 06:00 UTC, and a row that had gone returns.
+	at("2099-11-01T05:45:00Z", "5")
+	at("2099-11-01T06:00:00Z", "4", "5")
+	at("2099-11-01T06:30:00Z", "5")
+	at("2099-11-01T07:30:00Z")
+}

@@ -85,7 +85,9 @@ func castAspects(from, to value.Type) value.Aspects {
 	case isString(from) || from.Base == value.BaseUnknown:
 		return value.Reading(to)
 	case isString(to):
-		return value.Writing(from)
+		return value.Writing(from) | value.Reading(to)
+	case from.Base == value.BaseJSONB && to.Base != value.BaseJSON:
+		return value.Release18
 	default:
 		return inZone([]value.Type{from, to})
 	}
@@ -132,7 +134,7 @@ func findCast(s *value.Style, from, to value.Type) cast {
 		c := findCast(s, from.Element(), to.Element())
 		return cast{context: c.context, convert: c.convert.overArray()}
 	case isString(from) && isString(to):
-		return stringCast(from.Base, to.Base)
+		return stringCast(s, from.Base, to.Base)
 	case isString(to):
 		return outputCast(s, from, to)
 	case isString(from):
@@ -142,7 +144,7 @@ func findCast(s *value.Style, from, to value.Type) cast {
 	case categoryOf(from) == categoryNumber && categoryOf(to) == categoryNumber:
 		return numberCast(from.Base, to.Base)
 	case from.Base == value.BaseJSONB && (categoryOf(to) == categoryNumber || to.Base == value.BaseBool):
-		return jsonbCast(to)
+		return jsonbCast(s, to)
 	case isMoment(from) && (isMoment(to) || to.Base == value.BaseTime && from.Base != value.BaseDate):
 		return momentCast(s.Zone, from.Kind(), to.Kind())
 	}
@@ -169,9 +171,9 @@ func inputCast(s *value.Style, context CastContext, to value.Type) cast {
 func outputCast(s *value.Style, from, to value.Type) cast {
 	c := totalCast(Assignment, func(v value.Value) value.Value {
 		if v.Kind() == value.KindBool && to.Base != value.BaseName {
-			return makeString(to.Base, boolWord(v))
+			return makeString(s, to.Base, boolWord(v))
 		}
-		return makeString(to.Base, s.Text(v))
+		return makeString(s, to.Base, s.Text(v))
 	})
 	if to.Base != value.BaseName {
 		c.convert = opaqueText(from).then(c.convert)
@@ -197,21 +199,21 @@ func bounded(v value.Value) (value.Value, error) {
 	return v, nil
 }
 
-func makeString(base value.Base, s string) value.Value {
+func makeString(s *value.Style, base value.Base, text string) value.Value {
 	switch base {
 	case value.BaseChar:
-		return value.Char(s)
+		return value.Char(text)
 	case value.BaseCIText:
-		return value.CIText(s)
+		return s.Folding.CIText(text)
 	case value.BaseName:
-		name, _ := value.Parse(value.Of(base), s) // Any valid text is a name, once it is cut.
+		name, _ := value.Parse(value.Of(base), text) // Any valid text is a name, once it is cut.
 		return name
 	default:
-		return value.Text(s)
+		return value.Text(text)
 	}
 }
 
-func stringCast(from, to value.Base) cast {
+func stringCast(s *value.Style, from, to value.Base) cast {
 	context := Implicit
 	switch {
 	case to == value.BaseCIText, from == value.BaseCIText && to != value.BaseText && to != value.BaseVarchar,
@@ -220,21 +222,21 @@ func stringCast(from, to value.Base) cast {
 	}
 	switch {
 	case from == value.BaseChar:
-		return totalCast(context, func(v value.Value) value.Value { return makeString(to, strings.TrimRight(v.Str(), " ")) })
+		return totalCast(context, func(v value.Value) value.Value { return makeString(s, to, strings.TrimRight(v.Str(), " ")) })
 	case from != value.BaseCIText && (to == value.BaseText || to == value.BaseVarchar):
 		return cast{context: context}
 	default:
-		return totalCast(context, func(v value.Value) value.Value { return makeString(to, v.Str()) })
+		return totalCast(context, func(v value.Value) value.Value { return makeString(s, to, v.Str()) })
 	}
 }
 
-func jsonbCast(to value.Type) cast {
+func jsonbCast(s *value.Style, to value.Type) cast {
 	want, finish := value.JSONBoolean, conversion(nil)
 	if to.Base != value.BaseBool {
 		want, finish = value.JSONNumber, numberCast(value.BaseNumeric, to.Base).convert
 	}
 	convert := conversion(func(v value.Value) (value.Value, error) {
-		if found := v.Document().Type(); found != want && found != value.JSONNull {
+		if found := v.Document().Type(); found != want && (found != value.JSONNull || !s.Since(18)) {
 			return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "cannot cast jsonb %s to type %s", found, to)
 		}
 		return v.Tree().Scalar, nil

@@ -54,8 +54,8 @@ func SortKey(t value.Type, c catalog.Collation, enumLabels []string) (*Func, err
 		switch v.Kind() {
 		case value.KindChar:
 			text = strings.TrimRight(text, " ")
-		case value.KindCIText:
-			text = strings.ToLower(text)
+		case value.KindCIText, value.KindLocalCIText:
+			text = v.Folded()
 		}
 		key, err := appendKey(make([]byte, 0, 8*len(text)+8), text)
 		return value.Bytes(string(key)), err

@@ -59,7 +59,7 @@ func TestCostlyCallsAreRefused(t *testing.T) {
 		{"cast(text) numeric", []string{"0x" + strings.Repeat("f", 500000)}, overflow},
 		{"cast(text) numeric[]", []string{"{" + strings.Repeat("1e131071,", 1000) + "1}"}, limit},
 		{"cast(text) jsonb", []string{"[" + strings.Repeat("1e131071,", 1000) + "1]"}, limit},
-		{"cast(text) jsonb", []string{strings.Repeat("[", 500000)}, sqlerr.InvalidText},
+		{"cast(text) jsonb", []string{strings.Repeat("[", 500000)}, "54001"},
 		{"cast(json) jsonb", []string{"[" + strings.Repeat("1,", 1<<20) + "1]"}, limit},
 		{"jsonb_pretty(jsonb)", []string{deep}, limit},
 		{"jsonb_strip_nulls(jsonb)", []string{deep}, limit},

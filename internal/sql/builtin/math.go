@@ -26,7 +26,12 @@ func defineMath(r *registry) {
 	})
 	for _, name := range []string{"^", "pow", "power"} {
 		r.def(name+"(float8, float8) float8", floatPower)
-		r.def(name+"(numeric, numeric) numeric", binary(numeric.Power))
+		r.styled(name+"(numeric, numeric) numeric", always(value.Release16), func(s *value.Style, a []value.Value) (value.Value, error) {
+			if !s.Since(16) {
+				return numeric.PowerBefore16(a[0], a[1])
+			}
+			return numeric.Power(a[0], a[1])
+		})
 	}
 	r.def("sqrt(numeric) numeric", unary(numeric.Sqrt))
 	r.def("exp(numeric) numeric", unary(numeric.Exp))

@@ -32,7 +32,7 @@ func (f regexFunc) localized(letters collation.Letters) evalFunc {
 		if call.global && !f.allowGlobal {
 			return value.Null, invalidParameter(`this function does not support the "global" option`)
 		}
-		if args[0].Kind() == value.KindCIText {
+		if args[0].IsCIText() {
 			flags = "i" + flags
 		}
 		var err error

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"slices"
 	"strings"
 	"sync"
 
@@ -85,6 +86,9 @@ func Function(name string, args []value.Type) (*Func, error) {
 	}
 	f := *m.body
 	f.Name, f.Args, f.Result = name, m.args, m.results[0]
+	if f.Result == value.Of(value.BaseInterval) && !f.Infallible && slices.Contains([]string{"-", "*", "age"}, name) {
+		f.finiteBefore17()
+	}
 	if name == "array" && m.args[0].Array {
 		f.Eval = stackArrays
 	}

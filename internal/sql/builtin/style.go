@@ -33,6 +33,30 @@ func (r *registry) styled(declaration string, depends dependence, eval styledFun
 	return f
 }
 
+// finiteBefore17 marks a function that gives an infinite interval where older releases fail.
+func (f *Func) finiteBefore17() {
+	inner := *f
+	f.depends = func(args []value.Type) value.Aspects {
+		if inner.depends == nil {
+			return value.Release17
+		}
+		return inner.depends(args) | value.Release17
+	}
+	f.restyle = func(s *value.Style) evalFunc {
+		eval := inner.Eval
+		if inner.restyle != nil {
+			eval = inner.restyle(s)
+		}
+		return func(args []value.Value) (value.Value, error) {
+			v, err := eval(args)
+			if err == nil && v.Infinite() != 0 && !s.Since(17) {
+				return value.Null, value.ErrIntervalRange
+			}
+			return v, err
+		}
+	}
+}
+
 func inStyle(s *value.Style, eval styledFunc) evalFunc {
 	return func(args []value.Value) (value.Value, error) { return eval(s, args) }
 }

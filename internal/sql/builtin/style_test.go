@@ -36,12 +36,12 @@ func TestStylesAgainstPostgres(t *testing.T) {
 			value.Style{Dates: value.PostgresDates, Order: value.DMY, OtherAbbreviations: true}},
 		{"Europe/Moscow", "SET DateStyle = 'SQL'", value.Style{Dates: value.SQLDates}},
 		{"-7.5", "SET DateStyle = 'SQL'", value.Style{Dates: value.SQLDates}},
-		{"abc+3", "", value.Style{}},
+		{"utc+3", "", value.Style{}},
 	} {
 		t.Run(c.zone, func(t *testing.T) {
 			t.Parallel()
 			o, s := newOracle(t, url), &c.style
-			s.Zones, s.ZoneNamesFirst = value.PatchedZones(patches), true
+			s.Zones = value.PatchedZones(patches)
 			var err error
 			if s.Zone, err = s.Zones.Setting(c.zone); err != nil {
 				t.Fatal(err)
@@ -53,6 +53,8 @@ func TestStylesAgainstPostgres(t *testing.T) {
 			compareStyledCasts(o)
 			compareStyledFunctions(o)
 			compareMomentInput(o)
+			compareIntervalInput(o)
+			compareTemplateInput(o)
 		})
 	}
 }
@@ -140,5 +142,30 @@ func compareMomentInput(o *oracle) {
 		t := pick(o, parseTypes("date time timestamp timestamptz"))
 		v, err := o.style.Parse(t, text.String())
 		o.expectStyled("input of "+t.String(), "SELECT "+quote(text.String())+"::"+sqlName(t), t, v, err)
+	}
+}
+
+func compareIntervalInput(o *oracle) {
+	pieces := strings.Fields(`1 2 30 0 -1 +2 1.5 -0.25 .5 1-2 -1-2 1:30 -1:30:15.5 12:30.5 day days d hour h hrs m min mon months y year w s sec ms us
+		ago @ , at P T Y M D H S W P1Y PT1H P1.5D T2M 2147483648 decade x infinity - +`)
+	for range 100 * *draws {
+		var text strings.Builder
+		for range 1 + o.random.IntN(5) {
+			text.WriteString(pick(o, pieces) + pick(o, []string{" ", " ", " ", ""}))
+		}
+		t, input := value.Of(value.BaseInterval), strings.TrimSpace(text.String())
+		v, err := o.style.Parse(t, input)
+		o.expectStyled("input of interval", "SELECT "+quote(input)+"::interval", t, v, err)
+	}
+}
+
+func compareTemplateInput(o *oracle) {
+	f, _ := Function("to_timestamp", parseTypes("text text"))
+	f, _ = f.In(o.styles)
+	for range 100 * *draws {
+		text := strings.ReplaceAll(o.word("2024 24 1 01 12 31 0 - - / : . jan March Fri x 23 59 pm _ _", 6), "_", " ")
+		template := strings.ReplaceAll(o.word(`YYYY YY MM DD Mon Month Dy HH24 HH12 MI SS MS US AM - - / : _ _ FM T "a" 1`, 6), "_", " ")
+		v, err := call(f, value.Text(text), value.Text(template))
+		o.expectStyled("to_timestamp", "SELECT to_timestamp("+quote(text)+", "+quote(template)+")", f.Result, v, err)
 	}
 }

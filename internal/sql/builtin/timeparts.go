@@ -15,8 +15,12 @@ const julianEpoch = 2451545 // the Julian day of 2000-01-01
 // defineTimeParts declares what takes dates and times apart by the name of a unit.
 func defineTimeParts(r *registry) {
 	for _, t := range []string{"date", "time", "timestamp", "timestamptz", "interval"} {
-		r.styled("extract(text, "+t+") numeric", inZone, inOwnZone(extract))
-		r.styled("date_part(text, "+t+") float8", inZone, inOwnZone(datePart))
+		depends := inZone
+		if t == "interval" {
+			depends = always(value.Release18)
+		}
+		r.styled("extract(text, "+t+") numeric", depends, extract)
+		r.styled("date_part(text, "+t+") float8", depends, datePart)
 	}
 	for _, t := range timestampTypes {
 		r.styled(fmt.Sprintf("date_trunc(text, %s) %[1]s", t), inZone, inOwnZone(truncateTimestamp))
@@ -49,14 +53,15 @@ func unsupportedUnit(field string) error {
 
 func whole(n int64) value.Value { return value.Numeric(n, 0) }
 
-func datePart(zone value.Zone, field, v value.Value) (value.Value, error) {
+func datePart(s *value.Style, args []value.Value) (value.Value, error) {
+	zone, field, v := s.Zone, args[0], args[1]
 	if v.Kind() == value.KindDate {
 		var err error
 		if v, err = convertMoment(zone, value.KindTimestamp, v); err != nil {
 			return value.Null, err
 		}
 	}
-	part, err := extract(zone, field, v)
+	part, err := extract(s, []value.Value{field, v})
 	if part.IsNull() {
 		return value.Null, err
 	}
@@ -81,7 +86,8 @@ func datePart(zone value.Zone, field, v value.Value) (value.Value, error) {
 	return toFloat8(part)
 }
 
-func extract(zone value.Zone, spelling, v value.Value) (value.Value, error) {
+func extract(s *value.Style, args []value.Value) (value.Value, error) {
+	zone, spelling, v := s.Zone, args[0], args[1]
 	field, err := fieldName(spelling)
 	if err != nil {
 		return value.Null, err
@@ -92,7 +98,7 @@ func extract(zone value.Zone, spelling, v value.Value) (value.Value, error) {
 		_, _, offset := zone.Local(v)
 		part = whole(map[string]int64{"timezone": offset / value.Second, "timezone_hour": offset / value.Hour, "timezone_minute": offset % value.Hour / value.Minute}[field])
 	case kind == value.KindInterval:
-		part, err = intervalField(field, v.Span())
+		part, err = intervalField(s, field, v.Span())
 	case kind == value.KindTime && field == "epoch":
 		part = value.Numeric(v.Int(), 6)
 	case kind == value.KindTime:
@@ -214,7 +220,7 @@ func calendarField(field string, days int64) value.Value {
 	return whole(int64(n))
 }
 
-func intervalField(field string, span value.Span) (value.Value, error) {
+func intervalField(s *value.Style, field string, span value.Span) (value.Value, error) {
 	months, days := int64(span.Months), int64(span.Days)
 	switch field {
 	case "epoch": // A year has 365.25 days.
@@ -223,11 +229,14 @@ func intervalField(field string, span value.Span) (value.Value, error) {
 	case "day":
 		return whole(days), nil
 	case "week":
+		if !s.Since(18) {
+			return value.Null, nil
+		}
 		return whole(days / 7), nil
 	case "month":
 		return whole(months % 12), nil
 	case "quarter":
-		if months < 0 {
+		if months < 0 && s.Since(18) {
 			return whole(months%12/3 - 1), nil
 		}
 		return whole(months%12/3 + 1), nil

@@ -75,6 +75,8 @@ type Trigger struct {
 type Collation struct {
 	Provider string `json:"provider"` // "libc", "icu" or "builtin"
 	Locale   string `json:"locale"`
+	// CType is the libc locale for letters and their case, if it is another.
+	CType string `json:"ctype,omitempty"`
 }
 
 // Grant gives a role one privilege, named as in SQL: "SELECT", "USAGE", "EXECUTE" and so on.

@@ -1,8 +1,6 @@
 package exec
 
 import (
-	"time"
-
 	"fmt"
 
 	"github.com/fanlight/fanlight/internal/sql/access"
@@ -190,7 +188,7 @@ func yieldAll(rows []value.Row, yield sink) error {
 func (f *frame) clock(n *plan.Clock, yield sink) error {
 	now := f.x.session.Now()
 	if n.Reached == nil {
-		return yield(value.NewRow(value.TimestampTZ(now.Time().Truncate(time.Second))))
+		return yield(value.NewRow(value.TimestampTZ(now.Time().Truncate(n.Tick()))))
 	}
 	moment, err := n.Reached.Eval(&f.env)
 	if err != nil || moment.IsNull() || value.Compare(now, moment) < 0 {

@@ -91,6 +91,7 @@ func (p *printer) node(node Node, depth int) {
 		p.print("clock")
 		p.when(n.Reached != nil, " reached ", n.Reached)
 		p.when(n.Loose, " loose")
+		p.when(n.Step != 0, " every ", n.Step.String())
 	case *Union:
 		p.print("union")
 		inputs = n.Inputs

@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -95,21 +96,46 @@ func TestFingerprints(t *testing.T) {
 	}
 }
 
+// Supabase's helpers read a claim's own setting first, and the claims as a whole if that is empty.
+func TestSupabaseHelpersCostNoMore(t *testing.T) {
+	cat := sample(t, `CREATE FUNCTION their_uid() RETURNS int LANGUAGE sql STABLE AS $$ SELECT coalesce(
+			nullif(current_setting('request.jwt.claim.sub', true), ''), nullif(current_setting('request.jwt.claims', true), '')::jsonb ->> 'sub')::int $$`,
+		`CREATE FUNCTION their_jwt() RETURNS jsonb LANGUAGE sql STABLE AS $$ SELECT coalesce(
+			nullif(current_setting('request.jwt.claim', true), ''), nullif(current_setting('request.jwt.claims', true), ''))::jsonb $$`).Clone()
+	cat.SettingClaims = map[string]string{"app.user": "/ids/0~1a"}
+	plain := live(t, cat, "SELECT id FROM tasks WHERE points = me()")
+	for _, user := range []string{"their_uid()", "(their_jwt() ->> 'sub')::int", "current_setting('app.user')::int"} {
+		q := live(t, cat, "SELECT id FROM tasks WHERE points = "+user)
+		args, err := q.Bind(nil, "authenticated", `{"sub": "7", "ids": {"0/a": 7}}`, nil)
+		if q.Root.Fingerprint != plain.Root.Fingerprint || q.ReadsTokenTimes || fmt.Sprint(args, err) != "[7] <nil>" {
+			t.Errorf("%s gives %v, %v, reads the token's times: %v, and has the plan\n%s", user, args, err, q.ReadsTokenTimes, plan.Explain(q))
+		}
+	}
+}
+
 func TestReadsTokenTimes(t *testing.T) {
-	cat := sample(t, helpers)
+	cat := sample(t, helpers).Clone()
+	cat.SettingClaims = map[string]string{"app.user": "sub", "app.session": "jti", "jwt.claims.*": "*"}
 	for sql, want := range map[string]bool{
-		"SELECT signed_in()":                                             false,
-		"SELECT id FROM comments":                                        false,
-		"SELECT auth.uid(), auth.jwt() #>> '{app,exp}'":                  false,
-		"SELECT id FROM users WHERE auth.jwt() -> 'names' ? name":        false,
-		"SELECT coalesce(auth.jwt(), '{}') ->> 'a', auth.jwt() IS NULL":  false,
-		"SELECT current_setting('request.jwt.claims')::json ->> 'email'": false,
-		"SELECT auth.jwt() ->> 'exp'":                                    true,
-		"SELECT auth.jwt() #> '{iat}'":                                   true,
-		"SELECT auth.jwt() ->> $1":                                       true,
-		"SELECT auth.jwt() ->> name FROM users":                          true,
-		"SELECT auth.jwt()":                                              true,
-		"SELECT length(current_setting('Request.JWT.Claims'))":           true,
+		"SELECT signed_in()":                                                    false,
+		"SELECT id FROM comments":                                               false,
+		"SELECT auth.uid(), auth.jwt() #>> '{app,exp}'":                         false,
+		"SELECT id FROM users WHERE auth.jwt() -> 'names' ? name":               false,
+		"SELECT coalesce(auth.jwt(), '{}') ->> 'a', auth.jwt() IS NULL":         false,
+		"SELECT current_setting('request.jwt.claims')::json ->> 'email'":        false,
+		"SELECT current_setting('request.jwt.claim.sub', true)":                 false,
+		"SELECT current_setting('app.user'), current_setting('jwt.claims.org')": false,
+		"SELECT current_setting('request.jwt.claim', true)::jsonb ->> 'sub'":    false,
+		"SELECT current_setting('request.jwt.claim.EXP', true) IS NULL":         true,
+		"SELECT current_setting('request.jwt.claim')":                           true,
+		"SELECT current_setting('app.session', true) = ''":                      true,
+		"SELECT current_setting('jwt.claims.iat')":                              true,
+		"SELECT auth.jwt() ->> 'exp'":                                           true,
+		"SELECT auth.jwt() #> '{iat}'":                                          true,
+		"SELECT auth.jwt() ->> $1":                                              true,
+		"SELECT auth.jwt() ->> name FROM users":                                 true,
+		"SELECT auth.jwt()":                                                     true,
+		"SELECT length(current_setting('Request.JWT.Claims'))":                  true,
 	} {
 		if got := live(t, cat, sql).ReadsTokenTimes; got != want {
 			t.Errorf("ReadsTokenTimes is %v for %s", got, sql)

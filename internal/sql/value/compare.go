@@ -100,6 +100,8 @@ func appendScalarKey(dst []byte, v Value) []byte {
 			dst = utf8.AppendRune(dst, unicode.ToLower(r))
 		}
 		return append(dst, keyEnd)
+	case KindLocalCIText:
+		return append(append(append(dst, keyPresent), v.Folded()...), keyEnd)
 	case KindUUID:
 		return append(append(dst, keyPresent), v.s...)
 	case KindNumeric:

@@ -57,7 +57,7 @@ func (s *Style) Text(v Value) string {
 	switch v.kind {
 	case KindNull:
 		return "NULL"
-	case KindText, KindChar, KindCIText, KindJSON, KindJSONB:
+	case KindText, KindChar, KindCIText, KindLocalCIText, KindJSON, KindJSONB:
 		return v.s
 	}
 	var scratch [64]byte

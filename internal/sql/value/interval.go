@@ -51,25 +51,31 @@ var units = map[string]Span{
 	"century": {Months: 1200}, "millennium": {Months: 12000},
 }
 
-var unitSpellings = map[string]string{
-	"us": "microsecond", "usec": "microsecond", "usecond": "microsecond",
-	"ms": "millisecond", "msec": "millisecond", "msecond": "millisecond",
-	"s": "second", "sec": "second", "m": "minute", "min": "minute", "h": "hour", "hr": "hour",
-	"d": "day", "w": "week", "mon": "month", "qtr": "quarter", "y": "year", "yr": "year", "dec": "decade",
-	"c": "century", "cent": "century", "centuries": "century", "mil": "millennium", "millennia": "millennium",
-}
+// unitSpellings gives the unit for each of its spellings, cut to the ten letters that count.
+var unitSpellings = func() map[string]string {
+	spellings := map[string]string{}
+	for unit, others := range map[string]string{
+		"microsecond": "us usec usecs usecond useconds", "millisecond": "ms msec msecs msecond mseconds", "second": "s sec secs seconds",
+		"minute": "m min mins minutes", "hour": "h hr hrs hours", "day": "d days", "week": "w weeks", "month": "mon mons months",
+		"quarter": "qtr", "year": "y yr yrs years", "decade": "dec decs decades", "century": "c cent centuries", "millennium": "mil mils millennia",
+	} {
+		for _, spelling := range append(strings.Fields(others), unit) {
+			spellings[spelling[:min(len(spelling), maxUnitBytes)]] = unit
+		}
+	}
+	return spellings
+}()
 
-// LookupUnit gives the singular name and the length of a unit of time, however it is spelled.
+const maxUnitBytes = 10
+
+// LookupUnit gives the singular name and the length of a unit of time, however it is spelled. The
+// name of anything else is its text in lower case.
 func LookupUnit(spelling string) (name string, length Span, ok bool) {
-	name = strings.ToLower(spelling)
-	if len(name) > 2 && name != "centuries" {
-		name = strings.TrimSuffix(name, "s")
+	lower := strings.ToLower(spelling)
+	if name, ok = unitSpellings[lower[:min(len(lower), maxUnitBytes)]]; !ok {
+		return lower, Span{}, false
 	}
-	if proper, abbreviated := unitSpellings[name]; abbreviated {
-		name = proper
-	}
-	length, ok = units[name]
-	return name, length, ok
+	return name, units[name], true
 }
 
 // Truncate drops what is smaller than a unit from LookupUnit. It fails for weeks.
@@ -106,10 +112,18 @@ func (s *SpanSum) accumulate(total *int64, n, times int64) {
 	*total = sum
 }
 
+func (s *SpanSum) fits() bool {
+	return !s.overflow && s.months == int64(int32(s.months)) && s.days == int64(int32(s.days))
+}
+
+func (s *SpanSum) negated() SpanSum {
+	return SpanSum{months: -s.months, days: -s.days, micros: -s.micros, overflow: s.overflow || s.micros == math.MinInt64}
+}
+
 // Interval is the sum, which must be finite.
 func (s *SpanSum) Interval() (Value, error) {
 	v := Interval(Span{Months: int32(s.months), Days: int32(s.days), Micros: s.micros})
-	if s.overflow || s.months != int64(int32(s.months)) || s.days != int64(int32(s.days)) || v.Infinite() != 0 {
+	if !s.fits() || v.Infinite() != 0 {
 		return Null, ErrIntervalRange
 	}
 	return v, nil

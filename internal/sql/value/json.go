@@ -28,7 +28,13 @@ func (v Value) Document() Document { return Document(trimSpace(v.s)) }
 
 // checkJSON also bounds nesting, at maxTreeDepth.
 func checkJSON(text string) error {
-	if !json.Valid([]byte(text)) && !validDeepJSON(text) {
+	if json.Valid([]byte(text)) {
+		return nil
+	}
+	switch valid, tooDeep := validDeepJSON(text); {
+	case tooDeep:
+		return sqlerr.New("54001", "json nests more than %d levels deep", maxTreeDepth)
+	case !valid:
 		return sqlerr.New(sqlerr.InvalidText, "invalid input syntax for type json")
 	}
 	return nil
@@ -36,14 +42,14 @@ func checkJSON(text string) error {
 
 // validDeepJSON checks text that nests deeper than encoding/json allows, as a row in PostgreSQL may.
 // It checks a band of levels at a time, with "[]" in the place of what lies below.
-func validDeepJSON(text string) bool {
+func validDeepJSON(text string) (valid, tooDeep bool) {
 	const band = 5000
 	bands, depth := make([][]byte, 1), 0
 	quoted, escaped := false, false
 	for _, c := range []byte(text) {
 		if !quoted && (c == '[' || c == '{') {
 			if depth++; depth > maxTreeDepth {
-				return false
+				return false, true
 			} else if depth%band == 0 {
 				bands = append(bands, nil)
 			}
@@ -52,7 +58,7 @@ func validDeepJSON(text string) bool {
 		bands[top] = append(bands[top], c)
 		if !quoted && (c == ']' || c == '}') {
 			if depth == 0 || depth%band == 0 && !json.Valid(bands[top]) {
-				return false
+				return false, false
 			} else if depth%band == 0 {
 				bands = append(bands[:top-1], append(bands[top-1], "[]"...))
 			}
@@ -60,7 +66,7 @@ func validDeepJSON(text string) bool {
 		}
 		quoted, escaped = quoted != (c == '"' && !escaped), quoted && c == '\\' && !escaped
 	}
-	return depth == 0 && json.Valid(bands[0])
+	return depth == 0 && json.Valid(bands[0]), false
 }
 
 // The types of a Document, as jsonb_typeof names them.

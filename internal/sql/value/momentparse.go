@@ -98,29 +98,27 @@ func timeError(err error, t Type, text string) error {
 
 // parseClock reads h:m, h:m:s, h:m:s.f or m:s.f.
 func parseClock(s string) (micros int64, err error) {
-	whole, fraction, hasFraction := strings.Cut(s, ".")
-	parts := strings.Split(whole, ":")
-	if hasFraction {
-		f, err := strconv.ParseFloat("0."+fraction, 64)
-		if err != nil {
-			return 0, errTimeFormat
-		}
-		if micros = int64(math.RoundToEven(f * 1e6)); len(parts) == 2 {
-			parts = []string{"0", parts[0], parts[1]}
-		}
-	}
-	if len(parts) > 3 {
-		return 0, errTimeFormat
-	}
-	for i, part := range parts {
-		n, err := strconv.ParseInt("0"+part, 10, 64)
-		if errors.Is(err, strconv.ErrSyntax) {
-			return 0, errTimeFormat
-		}
-		micros += n * [...]int64{Hour, Minute, Second}[i]
-		if n > [...]int64{math.MaxInt64 / Hour, 59, 60}[i] || micros < 0 {
+	var n [3]int64
+	count := 0
+	for ; count == 0 || count < len(n) && startsWithOne(s, ":"); count++ {
+		var digits string
+		digits, s = cutWhile(s[min(count, 1):], isDigit)
+		if n[count], err = strconv.ParseInt("0"+digits, 10, 64-32*min(count, 1)); err != nil {
 			return 0, errTimeField
 		}
+	}
+	if fraction, hasFraction := strings.CutPrefix(s, "."); hasFraction {
+		fraction, s = cutWhile(fraction, isDigit)
+		f, _ := strconv.ParseFloat("0."+fraction, 64)
+		if micros = int64(math.RoundToEven(f * 1e6)); count == 2 {
+			n = [3]int64{0, n[0], n[1]}
+		}
+	}
+	switch micros += n[0]*Hour + n[1]*Minute + n[2]*Second; {
+	case s != "" || count < 2:
+		return 0, errTimeFormat
+	case n[0] > math.MaxInt64/Hour || n[1] > 59 || n[2] > 60 || micros < 0:
+		return 0, errTimeField
 	}
 	return micros, nil
 }

@@ -83,26 +83,28 @@ func (r *momentReader) field(f momentField, dated bool) error {
 	if f.shape == offsetShape {
 		return r.offset(f.text)
 	}
+	if r.timeOnly && f.shape == joinedShape { // Any mark still waits for the time.
+		if dated {
+			return r.date(f.text)
+		}
+		return r.zoned(f.text, false)
+	}
 	marked := r.mark != fillerWord
-	if r.mark == labelWord {
+	whole, _, pointed := strings.Cut(f.text, ".")
+	if _, err := strconv.ParseInt(whole, 10, 32); marked && f.shape == numberShape && errors.Is(err, strconv.ErrRange) {
+		return errTimeField
+	} else if r.mark == labelWord {
 		return errTimeFormat
 	}
 	r.mark = fillerWord
-	whole, _, pointed := strings.Cut(f.text, ".")
 	switch {
 	case f.shape == clockShape:
 		return r.clock(f.text)
-	case f.shape == joinedShape && (r.timeOnly && !dated || !r.timeOnly && (marked || r.has(monthPart|dayPart))):
-		if r.timeOnly && marked { // PostgreSQL still waits for the time.
-			r.mark, marked = timeMarkWord, false
-		}
+	case f.shape == joinedShape && (marked || r.has(monthPart|dayPart)):
 		return r.zoned(f.text, marked)
 	case f.shape == joinedShape:
 		return r.date(f.text)
 	case marked:
-		if _, err := strconv.ParseInt(whole, 10, 32); errors.Is(err, strconv.ErrRange) {
-			return errTimeField
-		}
 		return r.runTogether(f.text, true)
 	case pointed && (r.timeOnly && dated || !r.timeOnly && r.given&dateParts == 0):
 		return r.date(f.text)

@@ -41,6 +41,10 @@ func CheckText(s string) error {
 }
 
 func (s *Style) parseScalar(t Type, text string) (Value, error) {
+	// Digits could not be grouped, or have another base.
+	if !s.Since(16) && Reading(t)&Release16 != 0 && strings.ContainsAny(text, "_xXoObB") {
+		return Null, invalidText(t.String(), text)
+	}
 	switch t.Base {
 	case BaseBool:
 		return parseBool(text)
@@ -59,7 +63,7 @@ func (s *Style) parseScalar(t Type, text string) (Value, error) {
 	case BaseChar:
 		return Char(text), nil
 	case BaseCIText:
-		return CIText(text), nil
+		return s.Folding.CIText(text), nil
 	case BaseName:
 		return Text(clipName(text)), nil
 	case BaseBytea:

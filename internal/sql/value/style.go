@@ -8,10 +8,11 @@ import (
 // Style holds the settings that say how values are read, written and placed in time. It never
 // changes once it is shared.
 type Style struct {
+	// Release is PostgreSQL's major version, or zero for the latest.
+	Release int
+
 	Zone  Zone
 	Zones *Zones
-	// ZoneNamesFirst lets Zone's own abbreviations hide the usual ones, as from PostgreSQL 18.
-	ZoneNamesFirst bool
 	// OtherAbbreviations is set if timezone_abbreviations is not the default set.
 	OtherAbbreviations bool
 
@@ -23,6 +24,7 @@ type Style struct {
 	ExtraDigits   int
 	EscapedBytes  bool
 	NoArrayNulls  bool
+	Folding       Folding
 
 	// Foreign lists the locale aspects under which text is not as in C.
 	Foreign Aspects
@@ -32,6 +34,9 @@ type Style struct {
 
 // Plain is PostgreSQL's default style in UTC. The log and the wire are always in it.
 var Plain = &Style{}
+
+// Since reports whether values behave as they have since a release of PostgreSQL.
+func (s *Style) Since(release int) bool { return s.Release == 0 || s.Release >= release }
 
 // DateOrder says how the numbers of an ambiguous date are read.
 type DateOrder uint8
@@ -82,11 +87,16 @@ const (
 	MoneyLocale
 	NumberLocale
 	TimeLocale
+	CITextCase
+	// These stand for what a release of PostgreSQL has changed.
+	Release16
+	Release17
+	Release18
 )
 
 var aspectSettings = [...]string{
 	"TimeZone", "timezone_abbreviations", "DateStyle", "DateStyle", "IntervalStyle", "IntervalStyle", "extra_float_digits",
-	"bytea_output", "array_nulls", "lc_monetary", "lc_numeric", "lc_time",
+	"bytea_output", "array_nulls", "lc_monetary", "lc_numeric", "lc_time", "lc_ctype",
 }
 
 // Each lists the aspects one by one.
@@ -118,7 +128,11 @@ func Reading(t Type) (a Aspects) {
 	case BaseDate, BaseTime, BaseTimestamp:
 		return a | NamedZones | DateInput
 	case BaseInterval:
-		return a | IntervalInput
+		return a | IntervalInput | Release17
+	case BaseInt2, BaseInt4, BaseInt8, BaseNumeric:
+		return a | Release16
+	case BaseCIText:
+		return a | CITextCase
 	}
 	return a
 }
@@ -153,7 +167,7 @@ func (s *Style) Differences(in Aspects) string {
 			parts = append(parts, fmt.Sprintf(format, args...))
 		}
 	}
-	ownNames := s.ZoneNamesFirst && s.Zone.rules != nil
+	ownNames := s.Since(18) && s.Zone != Zone{}
 	note(OwnZone, s.Zone != Zone{}, "%v", s.Zone)
 	note(NamedZones, ownNames, "names of %v", s.Zone)
 	note(NamedZones, s.Zones != nil, "zones %v", s.Zones)
@@ -167,6 +181,10 @@ func (s *Style) Differences(in Aspects) string {
 	note(FloatOutput, s.RoundedFloats, "extra digits %d", s.ExtraDigits)
 	note(ByteaOutput, s.EscapedBytes, "escaped bytes")
 	note(ArrayInput, s.NoArrayNulls, "no array nulls")
+	note(CITextCase, s.Folding != SimpleFolding, "%s case", [...]string{"simple", "ASCII", "full", "Turkish"}[s.Folding])
+	for i, release := range []Aspects{Release16, Release17, Release18} {
+		note(release, !s.Since(16+i), "before release %d", 16+i)
+	}
 	for _, locale := range []Aspects{MoneyLocale, NumberLocale, TimeLocale} {
 		note(locale, s.Foreign&locale != 0, "own %s", locale.Setting())
 	}

@@ -44,6 +44,7 @@ const (
 	KindInterval
 	KindArray
 	KindRecord
+	KindLocalCIText // citext under the Folding in aux
 )
 
 // Value is one immutable SQL value. The zero Value is NULL.

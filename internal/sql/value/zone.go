@@ -53,12 +53,16 @@ func (s *Style) LookupZone(name string) (Zone, error) {
 
 // abbreviated finds a zone by an abbreviation in lower case.
 func (s *Style) abbreviated(name string) (zone Zone, found bool, err error) {
-	if own := s.Zone.rules; s.ZoneNamesFirst && own != nil && own.named(name, 0) >= 0 {
+	// From PostgreSQL 18, those of the session's zone hide the usual ones.
+	if own := s.Zone.rules; s.Since(18) && own != nil && own.named(name, 0) >= 0 {
 		offset := own.periods[own.named(name, 0)].Offset
 		if slices.ContainsFunc(own.periods, func(p ZonePeriod) bool { return p.Offset != offset && strings.EqualFold(p.Abbreviation, name) }) {
 			return Zone{rules: own, abbreviation: name}, true, nil
 		}
 		return FixedZone(offset * Second), true, nil
+	}
+	if s.Since(18) && s.Zone.rules == nil && strings.EqualFold(s.Zone.abbreviation, "<"+name+">") && name != "" {
+		return FixedZone(s.Zone.offset), true, nil
 	}
 	meaning, found := abbreviations()[name]
 	if s.OtherAbbreviations && meaning != "0" && !strings.Contains(name, "/") {
@@ -185,6 +189,22 @@ func (z Zone) SpreadSince(t time.Time) int64 {
 	}
 	periods, byOffset := z.rules.periods[z.rules.at(t.Unix()):], func(a, b ZonePeriod) int { return cmp.Compare(a.Offset, b.Offset) }
 	return (slices.MaxFunc(periods, byOffset).Offset - slices.MinFunc(periods, byOffset).Offset) * Second
+}
+
+// StepSince is the longest of step, a quarter of an hour and a second that divides all the zone's
+// offsets and changes from a time on. Steps are in microseconds.
+func (z Zone) StepSince(t time.Time, step int64) int64 {
+	if z.rules == nil {
+		return step
+	}
+	for i, p := range z.rules.periods[z.rules.at(t.Unix()):] {
+		for _, shorter := range []int64{15 * Minute, Second} {
+			if p.Offset*Second%step != 0 || i > 0 && p.Start*Second%step != 0 {
+				step = min(step, shorter)
+			}
+		}
+	}
+	return step
 }
 
 // Local gives the day and time that the zone's clocks show at a finite timestamptz, and their

@@ -32,6 +32,8 @@ var (
 	coarse = grid{startOf(1970), startOf(2045), 56 * day}
 )
 
+const setZoneSQL = "SELECT set_config('TimeZone', $1, true)"
+
 // changesSQL gives the first of some moments, and each at which the clocks differ from the one before.
 const changesSQL = `
 SELECT before, at, east, abbreviation FROM (
@@ -41,19 +43,10 @@ SELECT before, at, east, abbreviation FROM (
   WINDOW w AS (ORDER BY at)) pairs
 WHERE before IS NULL OR east <> was_east OR abbreviation <> was`
 
-// Database is a connection or a transaction.
-type Database interface {
-	Begin(ctx context.Context) (pgx.Tx, error)
-}
-
-// Survey gives the lines for value.PatchedZones. Any login can run it, and it changes nothing.
-func Survey(ctx context.Context, db Database) (string, error) {
-	tx, err := db.Begin(ctx)
-	if err != nil {
-		return "", err
-	}
-	defer tx.Rollback(ctx) //nolint:errcheck // It only restores the session's zone.
-	rules, err := observeAll(ctx, tx)
+// Survey gives the lines for value.PatchedZones. Any login can run it, in a transaction or not, and
+// it changes nothing.
+func Survey(ctx context.Context, conn *pgx.Conn) (string, error) {
+	rules, err := observeAll(ctx, conn)
 	if err != nil {
 		return "", fmt.Errorf("reading the database's time zones: %w", err)
 	}
@@ -71,13 +64,18 @@ func Survey(ctx context.Context, db Database) (string, error) {
 	return lines.String(), nil
 }
 
-func observeAll(ctx context.Context, tx pgx.Tx) (map[string][]value.ZonePeriod, error) {
+func observeAll(ctx context.Context, conn *pgx.Conn) (map[string][]value.ZonePeriod, error) {
 	// Some systems list every zone twice.
-	rows, _ := tx.Query(ctx, `SELECT name FROM pg_timezone_names WHERE name !~ '^(posix|right)/|\s'`, pgx.QueryExecModeExec)
+	rows, _ := conn.Query(ctx, `SELECT name FROM pg_timezone_names WHERE name !~ '^(posix|right)/|\s'`, pgx.QueryExecModeExec)
 	names, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, err
 	}
+	return observe(ctx, conn, names)
+}
+
+// observe gives the periods of some zones, by their names in lower case.
+func observe(ctx context.Context, conn *pgx.Conn, names []string) (map[string][]value.ZonePeriod, error) {
 	rules := map[string][]value.ZonePeriod{}
 	var unsure []*zone
 	zones := make([]*zone, len(names))
@@ -87,7 +85,7 @@ func observeAll(ctx context.Context, tx pgx.Tx) (map[string][]value.ZonePeriod, 
 			zones[i].confirm(periods)
 		}
 	}
-	if err := look(ctx, tx, zones, coarse); err != nil {
+	if err := look(ctx, conn, zones, coarse); err != nil {
 		return nil, err
 	}
 	for _, z := range zones {
@@ -97,7 +95,7 @@ func observeAll(ctx context.Context, tx pgx.Tx) (map[string][]value.ZonePeriod, 
 		}
 	}
 	for series := fine; len(unsure) > 0; series = (grid{fine.first, fine.first, 1}) {
-		if err := look(ctx, tx, unsure, series); err != nil {
+		if err := look(ctx, conn, unsure, series); err != nil {
 			return nil, err
 		}
 		unsure = slices.DeleteFunc(unsure, func(z *zone) bool { return !z.narrow() })
@@ -139,14 +137,15 @@ func (z *zone) narrow() bool {
 }
 
 // look observes some zones at their moments and along a series, in one round trip.
-func look(ctx context.Context, tx pgx.Tx, zones []*zone, series grid) error {
+func look(ctx context.Context, conn *pgx.Conn, zones []*zone, series grid) error {
 	var batch pgx.Batch
-	batch.Queue("SET LOCAL jit = off")
+	batch.Queue("SELECT set_config('jit', 'off', true)")
 	for _, z := range zones {
-		batch.Queue("SELECT set_config('TimeZone', $1, true)", z.name)
+		batch.Queue(setZoneSQL, z.name)
 		batch.Queue(changesSQL, series.first, series.last, series.step, z.moments).Query(z.record)
 	}
-	return tx.SendBatch(ctx, &batch).Close()
+	batch.Queue(setZoneSQL, conn.PgConn().ParameterStatus("TimeZone"))
+	return conn.SendBatch(ctx, &batch).Close()
 }
 
 func (z *zone) record(rows pgx.Rows) error {

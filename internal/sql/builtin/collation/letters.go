@@ -2,6 +2,7 @@
 package collation
 
 import (
+	"cmp"
 	"strings"
 	"unicode"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // Letters is a set of rules for which characters are letters, and for their case.
@@ -24,6 +26,7 @@ const (
 
 // LettersOf gives a collation's rules.
 func LettersOf(c catalog.Collation) (Letters, error) {
+	c.Locale = cmp.Or(c.CType, c.Locale)
 	switch languageOf(c.Locale) {
 	case "tr", "az", "lt", "el":
 		return "", sqlerr.Unsupported("changing case in the locale %q", c.Locale)
@@ -35,6 +38,20 @@ func LettersOf(c catalog.Collation) (Letters, error) {
 		return ASCII, nil
 	default:
 		return Simple, nil
+	}
+}
+
+// FoldingOf gives how citext ignores case in a database with this collation.
+func FoldingOf(c catalog.Collation) value.Folding {
+	switch locale := cmp.Or(c.CType, c.Locale); {
+	case languageOf(locale) == "tr" || languageOf(locale) == "az":
+		return value.TurkishFolding
+	case c.Provider == "icu" || locale == "PG_UNICODE_FAST":
+		return value.FullFolding
+	case locale == "C" || locale == "POSIX":
+		return value.ASCIIFolding
+	default:
+		return value.SimpleFolding
 	}
 }
 

@@ -28,6 +28,7 @@ const (
 
 var (
 	one          = value.Numeric(1, 0)
+	errMidway    = sqlerr.Unsupported("a numeric logarithm or power that is almost exactly midway between two results")
 	errPrecision = sqlerr.New(sqlerr.ProgramLimitExceeded, "a numeric logarithm or power needs more than %d digits", maxSeriesDigits)
 )
 
@@ -68,9 +69,12 @@ func lnMagnitude(v value.Value) int {
 	return len(distance.AppendDigits(nil)) - distance.Scale() - 1
 }
 
+// scaling picks the scale for a result of some magnitude.
+type scaling func(magnitude int, operands ...value.Value) int
+
 // approximate runs a computation whose result is near 10 to the power of magnitude, and rounds it to
 // the scale that PostgreSQL picks. It passes the operands as decimals.
-func approximate(magnitude int, compute func(e *apd.ErrDecimal, result *apd.Decimal, operands []*apd.Decimal), operands ...value.Value) (value.Value, error) {
+func approximate(magnitude int, resultScale scaling, compute func(e *apd.ErrDecimal, result *apd.Decimal, operands []*apd.Decimal), operands ...value.Value) (value.Value, error) {
 	scale := resultScale(magnitude, operands...)
 	precision, decimals := max(magnitude+scale, 1)+guardDigits, make([]*apd.Decimal, len(operands))
 	for i, operand := range operands {
@@ -88,7 +92,18 @@ func approximate(magnitude int, compute func(e *apd.ErrDecimal, result *apd.Deci
 	if err != nil {
 		return value.Null, err
 	}
+	if nearlyMidway(v.Coefficient(), PowerOfTen(v.Scale()), scale) {
+		return value.Null, errMidway
+	}
 	return v.Round(scale)
+}
+
+// nearlyMidway reports whether a ratio is within a millionth of a last digit of where rounding
+// turns. PostgreSQL works with about eight more digits, so its own errors may decide there.
+func nearlyMidway(top, bottom *big.Int, scale int) bool {
+	distance := new(big.Int).Mul(top, PowerOfTen(scale))
+	distance.Mod(distance, bottom).Lsh(distance, 1).Sub(distance, new(big.Int).Abs(bottom))
+	return distance.Sign() != 0 && distance.Mul(distance, big.NewInt(500_000)).CmpAbs(bottom) < 0
 }
 
 // Ln is the natural logarithm.
@@ -99,7 +114,7 @@ func Ln(v value.Value) (value.Value, error) {
 	case v.Special():
 		return v, nil
 	}
-	return approximate(lnMagnitude(v), func(e *apd.ErrDecimal, result *apd.Decimal, x []*apd.Decimal) { e.Ln(result, x[0]) }, v)
+	return approximate(lnMagnitude(v), resultScale, func(e *apd.ErrDecimal, result *apd.Decimal, x []*apd.Decimal) { e.Ln(result, x[0]) }, v)
 }
 
 // Log is the logarithm to a base.
@@ -114,7 +129,7 @@ func Log(base, v value.Value) (value.Value, error) {
 	case value.Compare(base, one) == 0:
 		return value.Null, ErrDivisionByZero
 	}
-	return approximate(lnMagnitude(v)-lnMagnitude(base), func(e *apd.ErrDecimal, result *apd.Decimal, x []*apd.Decimal) {
+	return approximate(lnMagnitude(v)-lnMagnitude(base), resultScale, func(e *apd.ErrDecimal, result *apd.Decimal, x []*apd.Decimal) {
 		e.Quo(result, e.Ln(new(apd.Decimal), x[1]), e.Ln(new(apd.Decimal), x[0]))
 	}, base, v)
 }
@@ -130,12 +145,25 @@ func Exp(v value.Value) (value.Value, error) {
 	case x <= -6000:
 		return value.Numeric(0, maxResultScale), nil
 	default:
-		return approximate(int(x*math.Log10E), func(e *apd.ErrDecimal, result *apd.Decimal, x []*apd.Decimal) { e.Exp(result, x[0]) }, v)
+		return approximate(int(x*math.Log10E), resultScale, func(e *apd.ErrDecimal, result *apd.Decimal, x []*apd.Decimal) { e.Exp(result, x[0]) }, v)
 	}
 }
 
 // Power is base to the power of exponent.
 func Power(base, exponent value.Value) (value.Value, error) {
+	return power(base, exponent, resultScale)
+}
+
+// PowerBefore16 is Power as older releases have it. There the scale of an integer power does not grow
+// to keep its digits.
+func PowerBefore16(base, exponent value.Value) (value.Value, error) {
+	if exponent.Special() || MinScale(exponent) != 0 || log10(exponent) > math.Log10(math.MaxInt32) {
+		return Power(base, exponent)
+	}
+	return power(base, exponent, func(int, ...value.Value) int { return resultScale(0, base) })
+}
+
+func power(base, exponent value.Value, resultScale scaling) (value.Value, error) {
 	integral := exponent.Special() || MinScale(exponent) == 0
 	switch {
 	case base != value.NumericNaN && exponent != value.NumericNaN && (base.Sign() == 0 && exponent.Sign() < 0 || base.Sign() < 0 && !integral):
@@ -161,17 +189,21 @@ func Power(base, exponent value.Value) (value.Value, error) {
 	case magnitude > value.MaxNumericDigits || magnitude > 2606 && !integral:
 		return value.Null, value.ErrNumericOverflow
 	case magnitude < -maxResultScale-1:
-		return value.Numeric(0, maxResultScale), nil
+		return value.Numeric(0, resultScale(-maxResultScale)), nil
 	case integral && small && math.Abs(float64(n))*float64(len(base.AppendDigits(nil))+base.Scale()) <= maxExactDigits:
 		top, bottom := new(big.Int).Exp(base.Coefficient(), big.NewInt(max(n, -n)), nil), PowerOfTen(base.Scale()*int(max(n, -n)))
 		if n < 0 {
 			top, bottom = bottom, top
 		}
-		return Ratio(top, bottom, resultScale(int(magnitude), base, exponent))
+		scale := resultScale(int(magnitude), base, exponent)
+		if max(n, -n) > 2 && nearlyMidway(top, bottom, scale) {
+			return value.Null, errMidway
+		}
+		return Ratio(top, bottom, scale)
 	case math.IsNaN(magnitude) || !small:
 		return value.Null, errPrecision
 	}
-	return approximate(int(magnitude), func(e *apd.ErrDecimal, result *apd.Decimal, x []*apd.Decimal) { e.Pow(result, x[0], x[1]) }, base, exponent)
+	return approximate(int(magnitude), resultScale, func(e *apd.ErrDecimal, result *apd.Decimal, x []*apd.Decimal) { e.Pow(result, x[0], x[1]) }, base, exponent)
 }
 
 // roughMagnitude repeats PostgreSQL's estimate to eight digits, whose rounding decides the scale of

@@ -158,8 +158,6 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 			b.params[i] = textType
 		case value.BaseEnum:
 			bound.Checks = append(bound.Checks, call(builtin.EnumCheck(t, b.labels(t)), &plan.Param{Index: i}))
-		case value.BaseOpaque:
-			bound.Checks = append(bound.Checks, call(builtin.OpaqueCheck(t), &plan.Param{Index: i}))
 		}
 	}
 	bound.ParamStyle = b.paramStyle()

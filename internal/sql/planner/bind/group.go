@@ -218,7 +218,8 @@ func (g *grouping) rewrite(e expr) expr {
 func (g *grouping) determined(v *logical.Var) bool {
 	return slices.ContainsFunc(g.entries, func(e *entry) bool {
 		ungrouped := func(column int) bool {
-			return !slices.ContainsFunc(g.keys, func(key groupKey) bool { return key.Expr == e.row[column] && g.inEverySet(key) })
+			stored := g.storedValue(e.row[column], e.table.Columns[column].Type)
+			return !slices.ContainsFunc(g.keys, func(key groupKey) bool { return g.budget.Equal(g.actual(key.Expr), stored) && g.inEverySet(key) })
 		}
 		mine := slices.Contains(e.row, v) || e.present == v || slices.ContainsFunc(e.columns, func(c *column) bool { return c.expr == v })
 		return e.table != nil && mine && len(e.table.Key) > 0 && !slices.ContainsFunc(e.table.Key, ungrouped)

@@ -1,8 +1,10 @@
 package bind
 
 import (
+	"net/netip"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
@@ -108,7 +110,6 @@ func (b *Binder) requireOrder(o operand) {
 // asPrinted matches literals that PostgreSQL prints just as they are, by the names of their types.
 var asPrinted = map[resolve.Type]*regexp.Regexp{
 	"void": regexp.MustCompile(`^$`), "tsvector": regexp.MustCompile(`^$`),
-	"inet":    regexp.MustCompile(`^((25[0-5]|(2[0-4]|1\d|[1-9])?\d)\.){3}(25[0-5]|(2[0-4]|1\d|[1-9])?\d)$`),
 	"macaddr": regexp.MustCompile(`^([0-9a-f]{2}:){5}[0-9a-f]{2}$`),
 }
 
@@ -137,9 +138,25 @@ func (b *Binder) isPrinted(t resolve.Type, text string) bool {
 		return text == "{}"
 	case kind == resolve.Range:
 		return text == "empty" || text == "(,)" || (t == "int4range" || t == "int8range") && isIntegerRange(text)
+	case t == "inet" || t == "cidr":
+		return isAddress(text, t == "cidr")
 	default:
 		return asPrinted[t] != nil && asPrinted[t].MatchString(text)
 	}
+}
+
+func isAddress(text string, network bool) bool {
+	address, err := netip.ParseAddr(text)
+	written := address.String()
+	if prefix, prefixErr := netip.ParsePrefix(text); prefixErr == nil {
+		if address, written = prefix.Addr(), prefix.String(); network && prefix != prefix.Masked() || !network && prefix.IsSingleIP() {
+			return false
+		}
+	} else if err != nil || network {
+		return false
+	}
+	// PostgreSQL writes the end of some addresses that start with zeros as IPv4.
+	return written == text && address.Zone() == "" && (!strings.HasPrefix(text, "::") || len(text) <= len("::1"))
 }
 
 var integerRange = regexp.MustCompile(`^\[(0|[1-9]\d{0,8}),([1-9]\d{0,8})?\)$`)

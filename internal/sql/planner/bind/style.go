@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/builtin/collation"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -19,7 +20,7 @@ var styleReaders = []struct {
 	read    func(b *Binder, s *value.Style, text string) bool
 }{
 	{value.OwnZone | value.NamedZones, "timezone", func(b *Binder, s *value.Style, text string) bool {
-		s.Zones, s.ZoneNamesFirst = value.PatchedZones(b.catalog.Zones), b.catalog.Release >= 18
+		s.Zones = value.PatchedZones(b.catalog.Zones)
 		var err error
 		s.Zone, err = s.Zones.Setting(text)
 		return err == nil
@@ -70,7 +71,10 @@ func (b *Binder) style(aspects value.Aspects) *value.Style {
 	if s := b.settings.styles[aspects]; s != nil {
 		return s
 	}
-	s := &value.Style{}
+	s := &value.Style{Release: b.catalog.Release}
+	if b.catalog.Release != 0 { // The stand-in's own keys fold as stored citext does.
+		s.Folding = collation.FoldingOf(b.catalog.Collation)
+	}
 	for _, reader := range styleReaders {
 		if reader.aspects&aspects == 0 {
 			continue
@@ -187,6 +191,19 @@ func (b *Binder) checkHeldText(args []operand) {
 			}
 		}
 	}
+}
+
+// storedValue gives a column's value as plans compute with it. That differs from the table's only for
+// citext, in a database whose locale folds case in another way.
+func (b *Binder) storedValue(e expr, t value.Type) expr {
+	if t.Base != value.BaseCIText {
+		return e
+	}
+	from := value.Type{Base: value.BaseText, Array: t.Array}
+	if refold := b.styled(logical.Must(builtin.Cast(from, t, builtin.Assignment))); refold.Style != nil {
+		return call(refold, e)
+	}
+	return e
 }
 
 // paramStyle is the style in which the parameters are read.

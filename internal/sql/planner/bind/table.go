@@ -115,7 +115,7 @@ func (s *scope) rowEntry(t *catalog.Table, row []*logical.Var) *entry {
 		if c.Dropped {
 			continue
 		}
-		named := &column{name: c.Name, operand: operand{expr: row[i], typ: c.Type, domain: c.Domain, collation: c.Collation}}
+		named := &column{name: c.Name, operand: operand{expr: s.storedValue(row[i], c.Type), typ: c.Type, domain: c.Domain, collation: c.Collation}}
 		e.columns = append(e.columns, named)
 		if c.Generated != "" {
 			generated = append(generated, named)

@@ -103,9 +103,6 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 		if e = call(cast, e); to.Base == value.BaseEnum && o.typ.Name != to.Name {
 			return call(builtin.EnumCheck(to, b.labels(to)), e)
 		}
-		if to.Base == value.BaseOpaque && o.typ.Base != to.Base {
-			return call(builtin.OpaqueCheck(to), e)
-		}
 		return e
 	}
 	text, isConstant := logical.Constant(o.expr)

@@ -11,6 +11,8 @@
 package logical
 
 import (
+	"time"
+
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -134,6 +136,7 @@ type Clock struct {
 	Vars    []*Var
 	Reached Expr
 	Loose   bool
+	Step    time.Duration
 }
 
 // Exposed implements Rel.

@@ -73,7 +73,7 @@ func rebuild(r Rel, rel func(Rel) Rel, expr func(Expr) Expr) Rel {
 	case *Values:
 		return &Values{Vars: r.Vars, Rows: Each(r.Rows, exprs)}
 	case *Clock:
-		return &Clock{Vars: r.Vars, Reached: expr(r.Reached), Loose: r.Loose}
+		return &Clock{Vars: r.Vars, Reached: expr(r.Reached), Loose: r.Loose, Step: r.Step}
 	case *Expand:
 		return &Expand{Func: r.Func, Args: exprs(r.Args), Vars: r.Vars}
 	case *Select:

@@ -29,14 +29,14 @@ func (l *Lowerer) clocked(e expr, independent bool) expr {
 	if !independent || holdsExact(e) {
 		return nil
 	}
-	if rounded := overClock(e, false); l.summarize(rounded.Result).Plain() {
+	if rounded := overClock(e, &logical.Clock{}); l.summarize(rounded.Result).Plain() {
 		return rounded
 	}
 	return nil
 }
 
-func overClock(e expr, loose bool) *logical.Subquery {
-	clock := &logical.Clock{Vars: logical.NewVars(1), Loose: loose}
+func overClock(e expr, clock *logical.Clock) *logical.Subquery {
+	clock.Vars = logical.NewVars(1)
 	return &logical.Subquery{Rel: clock, Result: logical.Replace(e, func(e expr) expr {
 		if _, isTime := e.(*logical.Time); isTime {
 			return clock.Vars[0]
@@ -79,21 +79,36 @@ func signOf(call *plan.Call) string {
 // earliestTime is before any commit.
 var earliestTime = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// inUTC gives a shifted time with days of 24 hours, and how many microseconds that can be off
-// in a zone whose days vary.
-func inUTC(e expr) (plain expr, days int, leeway int64) {
+// timeShift relates a shifted time in a zone whose days vary to the same shifts in UTC.
+type timeShift struct {
+	// plain has days of 24 hours.
+	plain expr
+	// days bounds how far the shifts reach.
+	days int
+	// The true time is at most leeway from plain, and the difference changes only when now() is a
+	// multiple of step. Both are in microseconds.
+	leeway, step int64
+}
+
+func inUTC(e expr) timeShift {
 	call, ok := e.(*plan.Call)
 	if !ok {
-		return e, 0, 0
+		return timeShift{plain: e, step: value.Hour}
 	}
-	plain, days, leeway = inUTC(call.Args[0])
-	shift, _ := logical.Constant(call.Args[1])
-	span := shift.Span()
-	days += int(max(span.Days, -span.Days)) + int(max(span.Micros, -span.Micros)/value.Day) + 1
+	t := inUTC(call.Args[0])
+	by, _ := logical.Constant(call.Args[1])
+	span := by.Span()
+	t.plain = shifted(t.plain, signOf(call), call.Args[1])
+	t.days += int(max(int64(span.Days), -int64(span.Days))+max(span.Micros, -span.Micros)/value.Day) + 1
 	if span.Days != 0 && call.Func.Style != nil {
-		leeway += call.Func.Style.Zone.SpreadSince(earliestTime.AddDate(0, 0, -days))
+		zone, since := call.Func.Style.Zone, earliestTime.AddDate(0, 0, -t.days)
+		t.leeway += zone.SpreadSince(since)
+		t.step = zone.StepSince(since, t.step)
 	}
-	return shifted(plain, signOf(call), call.Args[1]), days, leeway
+	if span.Micros%t.step != 0 {
+		t.step = value.Second
+	}
+	return t
 }
 
 func shifted(moment expr, sign string, by expr) expr {
@@ -103,12 +118,12 @@ func shifted(moment expr, sign string, by expr) expr {
 
 // exactly is `moment op now`, where now passes isShiftedTime.
 func (l *Lowerer) exactly(moment expr, op plan.Operator, now expr) expr {
-	plain, _, leeway := inUTC(now)
-	if leeway != 0 {
-		// The difference changes only with the zone's clocks, which is at whole seconds.
+	shift := inUTC(now)
+	plain := shift.plain
+	if shift.leeway != 0 {
 		instant := value.Of(value.BaseTimestampTZ)
 		difference := &plan.Call{Func: logical.Must(builtin.Function("-", []value.Type{instant, instant})), Args: []expr{now, plain}}
-		moment = shifted(moment, "-", overClock(difference, false))
+		moment = shifted(moment, "-", overClock(difference, &logical.Clock{Step: time.Duration(shift.step) * time.Microsecond}))
 	}
 	if l.summarize(moment).Subquery {
 		v := &logical.Var{}
@@ -137,11 +152,11 @@ func looseBound(op plan.Operator, end expr) expr {
 	case !isShiftedTime(end):
 		return end
 	case op&plan.Greater != 0:
-		plain, _, leeway := inUTC(end)
-		if leeway != 0 {
-			plain = shifted(plain, "-", &plan.Const{Value: value.Interval(value.Span{Micros: leeway})})
+		shift := inUTC(end)
+		if shift.leeway != 0 {
+			shift.plain = shifted(shift.plain, "-", &plan.Const{Value: value.Interval(value.Span{Micros: shift.leeway})})
 		}
-		return overClock(plain, true)
+		return overClock(shift.plain, &logical.Clock{Loose: true})
 	default:
 		return nil
 	}

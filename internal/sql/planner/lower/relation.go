@@ -34,7 +34,7 @@ func (s *scope) node(r logical.Rel, want request) stream {
 	case *logical.Select:
 		return s.join(r, want)
 	case *logical.Clock:
-		return stream{node: &plan.Clock{Reached: s.over(nil).expr(r.Reached), Loose: r.Loose}, layout: logical.Exprs(r.Vars)}
+		return stream{node: &plan.Clock{Reached: s.over(nil).expr(r.Reached), Loose: r.Loose, Step: r.Step}, layout: logical.Exprs(r.Vars)}
 	case *logical.Values:
 		return s.values(r, want)
 	case *logical.Expand:

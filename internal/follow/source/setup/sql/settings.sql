@@ -23,7 +23,7 @@ WHERE classoid = 'pg_namespace'::regclass AND nspname = 'fanlight';
 -- A session keeps the values of its login, so a new one must describe them when this changes.
 CREATE OR REPLACE FUNCTION fanlight.settings_stamp() RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN concat_ws(' ', (SELECT string_agg(version::text, ' ' ORDER BY setdatabase, setrole) FROM fanlight.settings),
+  RETURN concat_ws(' ', (SELECT string_agg(concat(version), ' ' ORDER BY setdatabase, setrole) FROM fanlight.settings),
     (SELECT version FROM fanlight.setting_claims));
 END $$;
 
@@ -61,13 +61,13 @@ END $$;
 -- trees, since printing them waits for locks. There a text is a list of bytes, after four of length.
 CREATE OR REPLACE VIEW fanlight.named_settings AS
 WITH trees (tree) AS (
-  SELECT polqual::text FROM pg_policy
-  UNION ALL SELECT ev_action::text FROM pg_rewrite WHERE oid >= 16384
+  SELECT concat(polqual) FROM pg_policy
+  UNION ALL SELECT concat(ev_action) FROM pg_rewrite WHERE oid >= 16384
   UNION ALL SELECT concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384
 ), texts (text) AS (
-  SELECT (SELECT string_agg(chr(byte::int), '' ORDER BY n) FROM unnest(string_to_array(found[1], ' ')) WITH ORDINALITY b (byte, n))
+  SELECT (SELECT string_agg(chr(to_number(byte, '999')::int), '' ORDER BY n) FROM unnest(string_to_array(found[1], ' ')) WITH ORDINALITY b (byte, n))
   FROM trees, regexp_matches(tree, ':consttype 25 [^][{}]*\[ \S+ \S+ \S+ \S+ ([1-9][0-9]+(?: [1-9][0-9]+)*) \]', 'g') found
-  WHERE tree ~ (':funcid (' || 'current_setting(text)'::regprocedure::oid || '|' || 'current_setting(text, boolean)'::regprocedure::oid || ') ')
+  WHERE tree ~ format(':funcid (%s|%s) ', 'current_setting(text)'::regprocedure::oid, 'current_setting(text, boolean)'::regprocedure::oid)
   UNION ALL SELECT found[1] FROM pg_proc, regexp_matches(prosrc, '''([\w$]+\.[\w$.]+)''', 'g') found
   WHERE oid >= 16384 AND prosrc ~* 'current_setting')
 SELECT DISTINCT lower(text) AS name FROM texts WHERE text ~ '^[\w$]+(\.[\w$]+)+$';

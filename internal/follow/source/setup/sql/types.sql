@@ -22,7 +22,9 @@ CREATE OR REPLACE FUNCTION fanlight.describe_collation(source jsonb) RETURNS jso
       ELSE CASE coalesce(source ->> 'collprovider', source ->> 'datlocprovider')
         WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END END,
     'locale', coalesce(source ->> 'colllocale', source ->> 'colliculocale', source ->> 'collcollate',
-      source ->> 'datlocale', source ->> 'daticulocale', source ->> 'datcollate'));
+      source ->> 'datlocale', source ->> 'daticulocale', source ->> 'datcollate'),
+    'ctype', CASE WHEN coalesce(source ->> 'collprovider', source ->> 'datlocprovider') = 'c'
+      THEN coalesce(nullif(source ->> 'collctype', source ->> 'collcollate'), nullif(source ->> 'datctype', source ->> 'datcollate')) END);
 
 -- Whether the text of a type's values has the names of objects in it, as that of regclass has.
 CREATE OR REPLACE FUNCTION fanlight.holds_names(type_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$

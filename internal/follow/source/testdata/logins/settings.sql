@@ -26,6 +26,15 @@ CREATE VIEW stored AS SELECT timestamptz '2030-02-01 00:00'::text AS at, date '0
 ! inet ? SELECT coalesce(address, '10.0.0.1/32') FROM events
 ? SELECT (id || '50')::interval minute::text, '150'::interval minute::text, '{150}'::interval minute[]::text FROM events
 
+-- What releases of PostgreSQL do differently.
+? SELECT 0.0163 ^ 3, 1000.5 ^ 4, 2.0 ^ -30, 0.022345 ^ 1.0, 1.5 ^ 0.5, extract(quarter FROM interval '-7 months')
+? SELECT (id || '_000')::int FROM events
+? SELECT 'null'::jsonb::int
+? SELECT extract(week FROM took) FROM events
+? SELECT (timestamptz 'infinity' - at)::text FROM events
+? SELECT 'infinity'::interval::text
+? SELECT timestamptz '1900-01-01 00:00 EWT'::text
+
 -- All roles, then the database, then the role, then the role in the database.
 ALTER ROLE ALL SET TimeZone = 'Asia/Kolkata'; ALTER ROLE ALL SET IntervalStyle = sql_standard
 ? SELECT at::text, took::text, interval '-1 day 2 hours'::text, (SELECT s::text FROM stored s) FROM events
