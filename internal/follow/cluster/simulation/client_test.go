@@ -34,6 +34,7 @@ type client struct {
 	commitMicros int64
 	// results has the rows of each query that has had a first result, by its place in queries.
 	results map[uint32][]pair
+	stale   map[uint32]bool
 	// damaged is set from when the client spoils a result until it is reset.
 	damaged bool
 }
@@ -55,7 +56,7 @@ func (w *world) withClients(t *testing.T, story func()) {
 // share windows.
 func (w *world) addClients() {
 	for i := range users + 2 {
-		c := &client{w: w, name: fmt.Sprint("client ", i), user: i % users, merge: i == users+1, results: map[uint32][]pair{}}
+		c := &client{w: w, name: fmt.Sprint("client ", i), user: i % users, merge: i == users+1, results: map[uint32][]pair{}, stale: map[uint32]bool{}}
 		w.clients = append(w.clients, c)
 		w.every(func() time.Duration { return w.between(50*ms, 250*ms) }, nil, c.tick)
 	}
@@ -123,7 +124,7 @@ func (c *client) hello() (options delivery.Options, missing []delivery.Subscript
 		}
 		rows = slices.Clone(rows)
 		holds := func(result *delivery.Result) bool { return slices.Equal(rows, pairsOf(result)) }
-		options.Resume.Subscriptions = append(options.Resume.Subscriptions, delivery.Resumed{Subscription: request, Holds: holds})
+		options.Resume.Subscriptions = append(options.Resume.Subscriptions, delivery.Resumed{Subscription: request, Stale: c.stale[request.ID], Holds: holds})
 	}
 	return options, missing
 }
@@ -147,13 +148,10 @@ func (c *client) receive(f *frame) {
 	}
 	c.apply(step)
 	c.history, c.at, c.commitMicros = step.History, to, step.CommitMicros
-	c.checkResults(to, "has the wrong rows")
-	c.w.tally.add(c, step)
-	for _, end := range step.Ends {
-		if _, held := c.results[end.ID]; held || end.RetryAfter == 0 {
-			c.violate("lost query %d: %v", end.ID, end.Err)
-		}
+	if c.checkDoubt(step, to); !to.doubted {
+		c.checkResults(to, "has the wrong rows")
 	}
+	c.w.tally.add(c, step)
 	if len(step.Ends) > 0 {
 		c.leave()
 	}
@@ -177,7 +175,15 @@ func (c *client) apply(step *delivery.Step) {
 		c.results[update.ID] = rows
 	}
 	for _, reset := range step.Resets {
-		c.results[reset.ID], c.damaged = pairsOf(&reset.Result), false
+		c.results[reset.ID], c.stale[reset.ID], c.damaged = pairsOf(&reset.Result), false, false
+	}
+	for _, id := range step.Stale {
+		c.stale[id] = true
+	}
+	for _, end := range step.Ends {
+		delete(c.results, end.ID)
+		delete(c.stale, end.ID)
+		c.damaged = false
 	}
 }
 
@@ -189,7 +195,7 @@ func (w *world) settleClients() {
 	head := w.primary.head()
 	for _, c := range w.clients {
 		caughtUp := func() bool {
-			return len(c.results) == len(queries) && c.at.at(head.Position) == head && c.connection != nil && c.connection.answered &&
+			return len(c.results) == len(queries) && !c.at.doubted && c.at.at(head.Position) == head && c.connection != nil && c.connection.answered &&
 				c.history == c.connection.held.History()
 		}
 		if !w.runUntil(2*silenceLimit, caughtUp) {

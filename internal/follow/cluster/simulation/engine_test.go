@@ -94,6 +94,7 @@ type connection struct {
 func (c *connection) Step(step *delivery.Step) {
 	kept := *step
 	kept.Updates, kept.Resets, kept.Ends = slices.Clone(step.Updates), slices.Clone(step.Resets), slices.Clone(step.Ends)
+	kept.Stale = slices.Clone(step.Stale)
 	for i := range kept.Updates {
 		kept.Updates[i].Edits = slices.Clone(kept.Updates[i].Edits)
 	}

@@ -41,6 +41,9 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"skips the first commit of a replay", "../../../live/engine/resume.go", "\tsc.admit(s)\n", "\tsc.admit(s)\n\tsc.at.Position = min(sc.at.Position+8, ep.log.Head().Position)\n"},
 	{"forgets what a merging client holds", "../../../live/engine/resume.go", "if s.merge {", "if false {"},
 	{"replays with today's rows", "../../../live/engine/runner.go", "r.readAt(match.MarkOf(c))", "r.readAt(sc.epoch.log.Head())"},
+	{"answers inside a doubt", "../../../live/engine/plans.go", "doubt.Touches(reads) {", "false {"},
+	{"moves on without a stale mark", "../../../live/engine/park.go", "s.unmarked = true", "s.unmarked = false"},
+	{"misses the end of a doubt", "../../../live/engine/migration.go", ".Join(before.Doubt)", ""},
 	{"answers before it has caught up", "../../../live/engine/engine.go", "ep == nil || !e.config.Ready()", "ep == nil"},
 	{"a checkpoint leaves no history to resume in", "../replica/checkpoint.go", "max(tables.Oldest(), r.log.Within(limit/2))", "durable"},
 }

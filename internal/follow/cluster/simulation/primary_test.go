@@ -124,7 +124,9 @@ func (p *primary) commit(beat entry.Beat) *commit {
 
 func (p *primary) write() {
 	c := p.commit(entry.Beat{})
-	if p.w.rng.IntN(300) == 0 {
+	if p.w.doubts {
+		p.followFromOutside(c)
+	} else if p.w.rng.IntN(300) == 0 {
 		c.inverted = !c.inverted
 		c.migrate("since " + c.Position.String())
 		c.Ops = append(c.Ops, entry.Op{Kind: entry.SetCatalog, Catalog: c.catalog})

@@ -30,10 +30,24 @@ func (c *client) checkMove(step *delivery.Step, to *commit) bool {
 		c.violate("was taken off its node's history at %s", step.Position)
 	case c.at != nil && step.History == c.history && step.Position < c.at.Position:
 		c.violate("went back from %s to %s", c.at.Position, step.Position)
-	case !c.checkResets(step, to) && len(c.results) > 0:
+	case c.checkEnds(step, to):
+	case (!c.checkResets(step, to) || endsDoubt(step, to)) && len(c.results) > 0:
 		c.checkNoGap(step, to)
 	}
 	return c.w.violation == nil
+}
+
+// checkEnds reports whether the step takes results away. That is right only in place of a reset that
+// is due at a doubted commit, and with a time to retry.
+func (c *client) checkEnds(step *delivery.Step, to *commit) (dropped bool) {
+	due := !c.connection.answered && to.doubted && (c.deserves(delivery.ReasonHistory, step, to) || c.damaged)
+	for _, end := range step.Ends {
+		_, held := c.results[end.ID]
+		if dropped = dropped || held; held && !due || end.RetryAfter == 0 {
+			c.violate("lost query %d: %v", end.ID, end.Err)
+		}
+	}
+	return dropped
 }
 
 // stranded reports that the primary was restored to before the client's position: it has made a
@@ -54,6 +68,9 @@ func (c *client) checkNoGap(step *delivery.Step, to *commit) {
 	if len(step.Updates) > 0 && step.Position == c.at.Position {
 		c.violate("got the commit at %s twice", step.Position)
 	}
+	if to.doubted && !c.connection.answered && c.deserves(delivery.ReasonExpired, step, to) {
+		return // Its results are stale, and the reset will follow.
+	}
 	if missed := to.after(c.at.Position); missed != nil && !c.connection.answered && c.connection.openedAt-missed.madeAt > retain+staleAfter {
 		c.violate("resumed from %s, which is past the history", c.at.Position)
 	}
@@ -61,7 +78,9 @@ func (c *client) checkNoGap(step *delivery.Step, to *commit) {
 		return // It asked for no more than the right rows at each position that it is told.
 	}
 	for between := to.at(step.Position - 1); between != nil && between.Position >= c.at.Position; between = between.parent {
-		c.checkResults(between, "missed a step")
+		if !between.doubted {
+			c.checkResults(between, "missed a step")
+		}
 	}
 }
 
@@ -74,13 +93,16 @@ func (c *client) checkResults(at *commit, failure string) {
 }
 
 // checkResets reports whether the step replaces the results that the client holds. It must replace
-// all or none, and only in answer to a resume.
+// all or none, and only in answer to a resume or at the end of a doubt.
 func (c *client) checkResets(step *delivery.Step, to *commit) bool {
 	replaced := 0
 	for _, reset := range step.Resets {
 		_, held := c.results[reset.ID]
 		if held {
 			replaced++
+		}
+		if held && endsDoubt(step, to) {
+			continue
 		}
 		if held && (c.connection.answered || !c.deserves(reset.Reason, step, to)) || !held && reset.Reason != delivery.ReasonInitial {
 			c.violate("was reset at %s for no good reason: %s", step.Position, reset.Reason)
@@ -115,14 +137,15 @@ func (c *client) deserves(reason delivery.Reason, step *delivery.Step, to *commi
 
 // tally counts what clients got, and digests it so that two runs can be compared.
 type tally struct {
-	steps, replayed, expired, histories int
-	digest                              uint32
+	steps, replayed, expired, histories, stale int
+	digest                                     uint32
 }
 
 func (t *tally) add(c *client, step *delivery.Step) {
 	if len(step.Updates) > 0 {
 		t.steps++
 	}
+	t.stale += len(step.Stale)
 	if step.Replayed {
 		t.replayed++
 	}
@@ -144,5 +167,6 @@ func (t *tally) sum(other tally) {
 	t.replayed += other.replayed
 	t.expired += other.expired
 	t.histories += other.histories
+	t.stale += other.stale
 	t.digest ^= other.digest
 }

@@ -26,6 +26,8 @@ type state struct {
 	// inverted is set while the policy shows users the items of other teams instead of their own.
 	inverted bool
 	catalog  *catalog.Catalog
+	// doubted is set while the catalog has a doubt that touches the queries. Its policy may then be wrong.
+	doubted bool
 }
 
 // migrate gives the policy a new name, by which catalogs are told apart.

@@ -42,9 +42,12 @@ func (w *world) settle(limit time.Duration) {
 }
 
 // simulate runs one seed, with clients.
-func simulate(t *testing.T, seed uint64) *world {
+func simulate(t *testing.T, seed uint64, options ...func(*world)) *world {
 	w := newWorld(seed, []int{1, 2, 3, 3, 3, 4, 5, 8}[seed/2%8])
 	w.logBytes = 8 << 10 << w.rng.IntN(6)
+	for _, option := range options {
+		option(w)
+	}
 	w.withClients(t, func() {
 		defer func() {
 			if problem := recover(); problem != nil {

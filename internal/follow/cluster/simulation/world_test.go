@@ -63,6 +63,8 @@ type world struct {
 	loss    float64
 	// logBytes is each node's bound on its log.
 	logBytes int64
+	// doubts makes the policy change inside spans of doubt, and not at exact commits.
+	doubts bool
 
 	// synced is the furthest that each machine has ever had on disk, for each history.
 	synced map[lsn.History][]lsn.Position
