@@ -1,8 +1,12 @@
 package builtin
 
 import (
+	"net/netip"
+	"regexp"
+	"strconv"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -31,3 +35,59 @@ func opaqueText(t value.Type) conversion {
 // losesText reports whether a cast to text shows more than the type's output, which is all that the
 // log has. The output of xml drops the declaration.
 func losesText(t value.Type) bool { return t.Base == value.BaseOpaque && t.Name == "pg_catalog.xml" }
+
+var (
+	macAddress   = regexp.MustCompile(`^[0-9a-f]{2}(:[0-9a-f]{2}){5}$`)
+	integerRange = regexp.MustCompile(`^(?:\(|\[(0|-?[1-9]\d{0,8})),(0|-?[1-9]\d{0,8})?\)$`)
+)
+
+// isOutput reports whether a text is surely valid for an opaque type, and is its own output.
+func isOutput(t value.Type, text string) bool {
+	name, builtIn := strings.CutPrefix(t.Name, "pg_catalog.")
+	switch {
+	case t.Nondeterministic:
+		return !t.Structured
+	case !builtIn:
+		return text == "" && (strings.HasSuffix(name, ".hstore") || strings.HasSuffix(name, ".ltree"))
+	case strings.HasPrefix(name, "_") || strings.HasSuffix(name, "multirange"):
+		return text == "{}"
+	case name == "inet" || name == "cidr":
+		return isAddress(text, name == "cidr")
+	case name == "macaddr":
+		return macAddress.MatchString(text)
+	case (name == "int4range" || name == "int8range") && integerRange.MatchString(text):
+		ends := integerRange.FindStringSubmatch(text)
+		low, lowErr := strconv.Atoi(ends[1])
+		high, highErr := strconv.Atoi(ends[2])
+		return lowErr != nil || highErr != nil || low < high
+	case strings.HasSuffix(name, "range"):
+		return text == "empty" || text == "(,)"
+	default:
+		return name == "tsvector" && text == ""
+	}
+}
+
+func isAddress(text string, network bool) bool {
+	address, err := netip.ParseAddr(text)
+	written := address.String()
+	if prefix, prefixErr := netip.ParsePrefix(text); prefixErr == nil {
+		if address, written = prefix.Addr(), prefix.String(); network && prefix != prefix.Masked() || !network && prefix.IsSingleIP() {
+			return false
+		}
+	} else if err != nil || network {
+		return false
+	}
+	// PostgreSQL writes the end of some addresses that start with zeros as IPv4.
+	return written == text && address.Zone() == "" && (!strings.HasPrefix(text, "::") || len(text) <= len("::1"))
+}
+
+// OpaqueCheck gives a function that passes on a value of an opaque type, or an array of them, if
+// that is already as PostgreSQL would write it. Fanlight cannot run the type's input function.
+func OpaqueCheck(t value.Type) *Func {
+	return elementwise("output", t, t.Element(), func(v value.Value) (value.Value, error) {
+		if !isOutput(t, v.Str()) {
+			return value.Null, sqlerr.Unsupported("reading %s as a value of type %s", value.Excerpt(v.Str()), t.Element())
+		}
+		return v, nil
+	})
+}

@@ -42,12 +42,13 @@ type Catalog struct {
 	// CITextSchema is where citext is installed.
 	CITextSchema string `json:"citext_schema,omitempty"`
 	// These hold all else that is not built in and that a name can stand for, extensions' included.
-	Signatures []*Signature `json:"signatures,omitempty"`
-	Operators  []*Operator  `json:"operators,omitempty"`
-	Casts      []*Cast      `json:"casts,omitempty"`
-	Types      []*Type      `json:"types,omitempty"`
-	Relations  []*Relation  `json:"relations,omitempty"`
-	Orders     []*Order     `json:"orders,omitempty"`
+	Signatures []*Signature      `json:"signatures,omitempty"`
+	Operators  []*Operator       `json:"operators,omitempty"`
+	Casts      []*Cast           `json:"casts,omitempty"`
+	Types      []*Type           `json:"types,omitempty"`
+	Relations  []*Relation       `json:"relations,omitempty"`
+	Collations []*NamedCollation `json:"collations,omitempty"`
+	Orders     []*Order          `json:"orders,omitempty"`
 	// Trigger is set if an event trigger keeps the document, as on PostgreSQL.
 	Trigger *Trigger `json:"trigger,omitempty" doubt:"nobody"`
 	// Doubt is set by the reader of the log, never by the database.

@@ -85,6 +85,11 @@ func (c *Catalog) Overloads(schema, name string) []*Function {
 	return filter(c.Functions, func(f *Function) bool { return f.Is(schema, name) })
 }
 
+// Function finds the function that a reference points to, or returns nil if its body is not described.
+func (c *Catalog) Function(r Reference) *Function {
+	return find(c.Overloads(r.Schema, r.Name), func(f *Function) bool { return f.ID == r.ID })
+}
+
 // SignaturesOf lists the signatures with one name.
 func (c *Catalog) SignaturesOf(schema, name string) []*Signature {
 	c.consult(name)
@@ -101,6 +106,12 @@ func (c *Catalog) CastsFrom(typ string) []*Cast {
 func (c *Catalog) OrderOf(typ string) *Order {
 	c.consult(typ)
 	return find(c.Orders, func(o *Order) bool { return o.Name == typ })
+}
+
+// CollationNamed finds one of Collations, or returns nil.
+func (c *Catalog) CollationNamed(schema, name string) *NamedCollation {
+	c.consult(name)
+	return find(c.Collations, func(n *NamedCollation) bool { return n.Name == name && n.Schema == schema })
 }
 
 // Type finds one of Types, or returns nil.

@@ -118,8 +118,9 @@ type Cast struct {
 	Name string     `json:"name,omitempty"`
 	To   value.Type `json:"to"`
 	// Context and Method are the letters of pg_cast.
-	Context string `json:"context,omitempty"`
-	Method  string `json:"method,omitempty"`
+	Context string    `json:"context,omitempty"`
+	Method  string    `json:"method,omitempty"`
+	Calls   Reference `json:"calls,omitzero"`
 }
 
 // Type is a type that is not built in, and not among the enums, the domains or the rows of tables
@@ -147,4 +148,13 @@ type Order struct {
 	// Name is the type, as package resolve names it.
 	Name  string `json:"name"`
 	Class string `json:"class"`
+}
+
+// NamedCollation is a collation that is not built in, or a built-in one that shares its name with such a one.
+type NamedCollation struct {
+	Schema string `json:"schema"`
+	Name   string `json:"name"`
+	// Rules is nil for the database's own.
+	Rules            *Collation `json:"rules,omitempty"`
+	Nondeterministic bool       `json:"nondeterministic,omitempty"`
 }

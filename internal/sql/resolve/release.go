@@ -46,6 +46,8 @@ type Routine struct {
 	Result Type
 	// Calls is the function behind an operator.
 	Calls string
+	// Uses names the functions that a body in SQL calls.
+	Uses []string
 }
 
 // Release lists what one major release of PostgreSQL has built in.
@@ -95,10 +97,10 @@ func (r *Release) add(kind string, name Name, rest []string) {
 	case "cast":
 		r.casts[[2]Type{Type(name.Schema), Type(name.Name)}] = Cast{Context: ContextOf(rest[0]), Method: Method(rest[1][0]), Function: strings.Trim(rest[2], "()")}
 	case Operator:
-		r.Operators[name] = append(r.Operators[name], &Routine{Signature{Args: list[Type](rest[0])}, kind, Type(rest[1]), rest[2]})
+		r.Operators[name] = append(r.Operators[name], &Routine{Signature: Signature{Args: list[Type](rest[0])}, Kind: kind, Result: Type(rest[1]), Calls: rest[2]})
 	default:
 		s := Signature{Args: list[Type](rest[0]), Defaults: number(rest[2]), Variadic: rest[3] == "t", Labels: list[string](rest[4])}
-		r.Functions[name] = append(r.Functions[name], &Routine{Signature: s, Kind: kind, Result: Type(rest[1])})
+		r.Functions[name] = append(r.Functions[name], &Routine{Signature: s, Kind: kind, Result: Type(rest[1]), Uses: rest[5:]})
 	}
 }
 

@@ -4,6 +4,7 @@
 package bind
 
 import (
+	"cmp"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -82,7 +83,9 @@ type Binder struct {
 	params []value.Type
 	// paramDomains has the domain of each parameter that was inferred to be of one.
 	paramDomains map[int]string
-	steps        []*logical.Step
+	// untyped is the error for a parameter without a type, which comes once all names are resolved.
+	untyped error
+	steps   []*logical.Step
 	// denial is the first privilege that is missing. PostgreSQL reports every other error first.
 	denial   error
 	policies []plan.TablePolicy
@@ -158,6 +161,8 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 			b.params[i] = textType
 		case value.BaseEnum:
 			bound.Checks = append(bound.Checks, call(builtin.EnumCheck(t, b.labels(t)), &plan.Param{Index: i}))
+		case value.BaseOpaque:
+			bound.Checks = append(bound.Checks, call(builtin.OpaqueCheck(t), &plan.Param{Index: i}))
 		}
 	}
 	bound.ParamStyle = b.paramStyle()
@@ -197,8 +202,8 @@ func (b *Binder) top() *scope {
 }
 
 func (b *Binder) finish() {
-	if b.denial != nil {
-		logical.Fail(b.denial)
+	if err := cmp.Or(b.untyped, b.denial); err != nil {
+		logical.Fail(err)
 	}
 }
 

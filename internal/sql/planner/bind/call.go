@@ -67,8 +67,8 @@ func (s *scope) callsAggregate(c *pg.FuncCall) bool {
 	}
 	aggregates, others := false, false
 	schema, name := qualified(names(c.GetFuncname()))
-	for _, schema := range s.schemas(schema) {
-		for _, f := range s.functionsIn(resolve.Name{Schema: schema, Name: name}) {
+	for _, in := range s.schemas("") {
+		for _, f := range s.functionsIn(resolve.Name{Schema: cmp.Or(schema, in), Name: name}) {
 			aggregates, others = aggregates || f.kind == resolve.Aggregate, others || f.kind != resolve.Aggregate
 		}
 	}

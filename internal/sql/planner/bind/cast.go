@@ -2,6 +2,7 @@ package bind
 
 import (
 	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -9,6 +10,17 @@ import (
 // converts reports whether PostgreSQL has a cast for a context.
 func (b *Binder) converts(o operand, to value.Type, context builtin.CastContext) bool {
 	return o.typ == to || b.rules.Converts(b.typeOf(o), b.database.identify(to, ""), context)
+}
+
+// cast is an explicit cast, which may call one of the application's functions.
+func (s *scope) cast(o operand, to value.Type) operand {
+	from, target := s.rules.Base(s.typeOf(o)), s.database.identify(to, "")
+	if own := s.database.ownCast(from, target); own != nil {
+		if f := s.catalog.Function(own.Calls); f != nil && len(f.Args) == 1 && f.Result == to.Unmodified() {
+			_, o = s.inline(f, []operand{o})
+		}
+	}
+	return s.coerce(o, to, builtin.Explicit)
 }
 
 // castFunction finds what computes the cast that PostgreSQL would apply. It is nil if nothing changes.
@@ -26,21 +38,35 @@ func (b *Binder) castFunction(o operand, to value.Type, context builtin.CastCont
 	switch {
 	case cast.Own && cast.Method == resolve.ThroughText && b.rules.IsString(from) != b.rules.IsString(target) && (to.Mod == 0 || context == builtin.Explicit):
 		context = builtin.Explicit // It only allows elsewhere what an explicit cast does anyway.
-	case cast.Own, from == "xml": // The cast of xml keeps a declaration that its output drops.
+	case cast.Own:
 		refuse("the cast from %s to %s", b.spell(from), b.spell(target))
 	case cast.Function != "":
 		b.refuseAlteredCast(cast.Function, from)
 	}
+	if to.Mod != 0 {
+		element, _ := target.Element()
+		b.refuseAlteredCast(string(element), element)
+	}
 	f, err := builtin.Cast(o.typ, to, context)
-	refuseIf(err != nil, "a cast from "+b.spell(from)+" to "+b.spell(target))
+	if err != nil {
+		refuse("a cast from %s to %s", b.spell(from), b.spell(target))
+	}
 	return f
 }
 
 // refuseAlteredCast refuses a cast whose function has been replaced, or that not everyone may call.
 func (b *Binder) refuseAlteredCast(function string, from resolve.Type) {
-	for _, f := range b.catalog.SignaturesOf(systemSchema, function) {
-		if f.ID < firstOwnID && resolve.Type(f.Args[0]) == from {
-			refuse("a cast through %s%s, whose definition or privileges were changed,", function, b.spellAll(identities(f.Args)))
+	if f := b.altered(function, func(f *catalog.Signature) bool { return resolve.Type(f.Args[0]) == from }); f != nil {
+		refuse("a cast through %s%s, whose definition or privileges were changed,", function, b.spellAll(identities(f.Args)))
+	}
+}
+
+// altered finds a built-in function that has been replaced, or that not everyone may call.
+func (b *Binder) altered(name string, matches func(*catalog.Signature) bool) *catalog.Signature {
+	for _, f := range b.catalog.SignaturesOf(systemSchema, name) {
+		if f.ID < firstOwnID && (matches == nil || matches(f)) {
+			return f
 		}
 	}
+	return nil
 }

@@ -73,6 +73,13 @@ func (d *database) typeIn(schema, name string) resolve.Info {
 }
 
 func (d *database) Cast(from, to resolve.Type) (resolve.Cast, bool) {
+	if c := d.ownCast(from, to); c != nil {
+		return resolve.Cast{Context: resolve.ContextOf(c.Context), Method: resolve.Method(c.Method[0]), Own: true}, true
+	}
+	return resolve.Cast{}, false
+}
+
+func (d *database) ownCast(from, to resolve.Type) *catalog.Cast {
 	casts, known := d.casts[from]
 	if !known {
 		casts = d.catalog.CastsFrom(string(from))
@@ -80,10 +87,10 @@ func (d *database) Cast(from, to resolve.Type) (resolve.Cast, bool) {
 	}
 	for _, c := range casts {
 		if d.identify(c.To, "") == to {
-			return resolve.Cast{Context: resolve.ContextOf(c.Context), Method: resolve.Method(c.Method[0]), Own: true}, true
+			return c
 		}
 	}
-	return resolve.Cast{}, false
+	return nil
 }
 
 func (d *database) Inherits(child, parent resolve.Type) bool {

@@ -1,10 +1,7 @@
 package bind
 
 import (
-	"net/netip"
-	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
@@ -107,61 +104,18 @@ func (b *Binder) requireOrder(o operand) {
 	}
 }
 
-// asPrinted matches literals that PostgreSQL prints just as they are, by the names of their types.
-var asPrinted = map[resolve.Type]*regexp.Regexp{
-	"void": regexp.MustCompile(`^$`), "tsvector": regexp.MustCompile(`^$`),
-	"macaddr": regexp.MustCompile(`^([0-9a-f]{2}:){5}[0-9a-f]{2}$`),
-}
-
-// toOpaque is coerce for a type whose input Fanlight cannot read. So a literal must be in its printed form.
-func (b *Binder) toOpaque(o operand, to value.Type) operand {
+// alreadyOpaque reports whether a value needs no conversion to an opaque type, and gives it as one.
+func (b *Binder) alreadyOpaque(o operand, to value.Type) (operand, bool) {
 	id, from := b.database.identify(to, ""), b.typeOf(o)
 	text, isConstant := logical.Constant(o.expr)
-	switch isLiteral := isConstant && o.typ == unknownType; {
-	case isConstant && text.IsNull() && (isLiteral || from == id):
-		return operand{expr: logical.Null, typ: to}
-	case from == id && o.typ.Base == value.BaseOpaque && o.typ.Array == to.Array:
-		return o
-	case isLiteral && !to.Array && (to.Nondeterministic && id == resolve.Text || b.isPrinted(id, text.Str())):
-		return operand{expr: o.expr, typ: to}
-	case o.typ == unknownType:
-		refuse("a literal or a parameter of type %s", b.spell(id))
+	if isConstant && text.IsNull() && (from == resolve.Unknown || from == id) {
+		return operand{expr: logical.Null, typ: to}, true
 	}
-	refuse("a cast from %s to %s", b.spell(from), b.spell(id))
-	return o
-}
-
-func (b *Binder) isPrinted(t resolve.Type, text string) bool {
-	_, isArray := t.Element()
-	switch kind := b.rules.Info(t).Kind; {
-	case isArray || kind == resolve.Multirange:
-		return text == "{}"
-	case kind == resolve.Range:
-		return text == "empty" || text == "(,)" || (t == "int4range" || t == "int8range") && isIntegerRange(text)
-	case t == "inet" || t == "cidr":
-		return isAddress(text, t == "cidr")
-	default:
-		return asPrinted[t] != nil && asPrinted[t].MatchString(text)
+	if isConstant && from == resolve.Unknown && !to.Array {
+		// These are printed as they are written, whatever the type holds.
+		_, isArray := id.Element()
+		kind := b.rules.Info(id).Kind
+		return operand{expr: o.expr, typ: to}, text.Str() == "{}" && (isArray || kind == resolve.Multirange) || text.Str() == "empty" && kind == resolve.Range
 	}
-}
-
-func isAddress(text string, network bool) bool {
-	address, err := netip.ParseAddr(text)
-	written := address.String()
-	if prefix, prefixErr := netip.ParsePrefix(text); prefixErr == nil {
-		if address, written = prefix.Addr(), prefix.String(); network && prefix != prefix.Masked() || !network && prefix.IsSingleIP() {
-			return false
-		}
-	} else if err != nil || network {
-		return false
-	}
-	// PostgreSQL writes the end of some addresses that start with zeros as IPv4.
-	return written == text && address.Zone() == "" && (!strings.HasPrefix(text, "::") || len(text) <= len("::1"))
-}
-
-var integerRange = regexp.MustCompile(`^\[(0|[1-9]\d{0,8}),([1-9]\d{0,8})?\)$`)
-
-func isIntegerRange(text string) bool {
-	bounds := integerRange.FindStringSubmatch(text)
-	return bounds != nil && (bounds[2] == "" || len(bounds[1]) < len(bounds[2]) || len(bounds[1]) == len(bounds[2]) && bounds[1] < bounds[2])
+	return o, from == id && o.typ.Base == value.BaseOpaque && o.typ.Array == to.Array
 }

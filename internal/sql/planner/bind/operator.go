@@ -270,14 +270,6 @@ func (s *scope) between(kind pg.A_Expr_Kind, subject, bounds *pg.Node) operand {
 	})
 }
 
-// inferred gives a parameter the type that it has been found to have since it was read.
-func (b *Binder) inferred(o operand) operand {
-	if param, ok := o.expr.(*plan.Param); ok && o.typ == unknownType {
-		o.typ, o.domain = b.params[param.Index], b.paramDomains[param.Index]
-	}
-	return o
-}
-
 // quantified binds `left op ANY (array)` or ALL.
 func (s *scope) quantified(name string, all bool, left, array operand) operand {
 	element := array

@@ -7,7 +7,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
-	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -116,11 +115,7 @@ func (b *Binder) ownOperators(name string) []*callee {
 			c.Args = append(c.Args, b.database.identify(op.Left, op.LeftDomain))
 		}
 		c.Args = append(c.Args, b.database.identify(op.Right, op.RightDomain))
-		for _, f := range b.catalog.Overloads(op.Calls.Schema, op.Calls.Name) {
-			if f.ID == op.Calls.ID {
-				c.own = f
-			}
-		}
+		c.own = b.catalog.Function(op.Calls)
 		if c.origin == "intarray" && slices.Equal(c.Args, []resolve.Type{"int4[]", "int4[]"}) && slices.Contains([]string{"&&", "@>", "<@"}, name) {
 			c.system = &resolve.Routine{Result: "bool", Calls: op.Calls.Name}
 		}
@@ -258,6 +253,9 @@ func (s *scope) systemTypes(c *choice, args []operand) ([]value.Type, resolve.Ty
 		name.Name = c.Of.system.Calls
 	}
 	s.requireBuiltIn(name, c.Of.Args)
+	for _, used := range c.Of.system.Uses {
+		refuseIf(s.altered(used, nil) != nil, "the function "+name.Name+s.spellAll(c.Of.Args)+", which calls "+used+", whose definition or privileges were changed,")
+	}
 	given := s.identities(args)
 	types := logical.Must(s.rules.Instantiate(given, c.Takes, c.Of.system.Result))
 	takes := make([]value.Type, len(args))
@@ -278,13 +276,13 @@ func (s *scope) systemArgs(c *choice, args []operand) ([]operand, resolve.Type) 
 	takes, returns := s.systemTypes(c, args)
 	cast := make([]operand, len(args))
 	for i, arg := range args {
-		if param, ok := arg.expr.(*plan.Param); ok && takes[i] == unknownType {
-			fail(indeterminateType, "could not determine data type of parameter $%d", param.Index+1)
+		if takes[i] == unknownType {
+			s.leaveUntyped(arg)
 		}
 		cast[i] = s.coerce(arg, takes[i], builtin.Implicit)
 		// These are written in SQL, with a cast.
 		if c.Takes[i].Polymorphic() && slices.Contains([]string{"textanycat", "anytextcat", "quote_literal", "quote_nullable"}, c.Of.function()) {
-			cast[i] = s.coerce(cast[i], textType, builtin.Explicit)
+			cast[i] = s.cast(cast[i], textType)
 		}
 	}
 	return cast, returns
@@ -335,13 +333,6 @@ func (s *scope) instance(c *choice, args []operand) *catalog.Function {
 	}
 	f.Result, f.ResultDomain = result[0].Type, result[0].Domain
 	return f
-}
-
-// inferDomain notes that a parameter is of a domain, if this use is the one that decides its type.
-func (b *Binder) inferDomain(o operand, t resolve.Type) {
-	if param, ok := o.expr.(*plan.Param); ok && b.params[param.Index] == unknownType {
-		b.paramDomains[param.Index] = b.typed(o, t).domain
-	}
 }
 
 func inPlaces(c *choice, args []operand, count int) []operand {

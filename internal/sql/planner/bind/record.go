@@ -55,6 +55,7 @@ func (s *scope) fields(row *pg.RowExpr) []operand {
 func (s *scope) rowExpr(row *pg.RowExpr) operand {
 	var columns []*column
 	for i, o := range s.fields(row) {
+		s.leaveUntyped(o)
 		columns = append(columns, &column{name: "f" + strconv.Itoa(i+1), operand: s.resolve(o), untyped: o.typ == unknownType})
 	}
 	return record(columns)

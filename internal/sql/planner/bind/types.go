@@ -2,7 +2,6 @@ package bind
 
 import (
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -87,7 +86,9 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 		return o
 	}
 	if to.Base == value.BaseOpaque {
-		return b.toOpaque(o, to)
+		if held, ok := b.alreadyOpaque(o, to); ok {
+			return held
+		}
 	}
 	if param, ok := o.expr.(*plan.Param); ok && o.typ == unknownType {
 		if b.params[param.Index] == unknownType {
@@ -102,6 +103,9 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 	convert := func(e expr) expr {
 		if e = call(cast, e); to.Base == value.BaseEnum && o.typ.Name != to.Name {
 			return call(builtin.EnumCheck(to, b.labels(to)), e)
+		}
+		if to.Base == value.BaseOpaque {
+			return call(builtin.OpaqueCheck(to), e)
 		}
 		return e
 	}
@@ -188,126 +192,4 @@ func (b *Binder) labels(t value.Type) []string {
 		return enum.Labels
 	}
 	return nil
-}
-
-func (s *scope) collate(clause *pg.CollateClause) operand {
-	o := s.expr(clause.GetArg())
-	if !o.collatable() {
-		fail(sqlerr.DatatypeMismatch, "collations are not supported by type %s", o.typ)
-	}
-	schema, name := qualified(names(clause.GetCollname()))
-	refuseIf(schema != "" && schema != systemSchema, "the collation "+schema+"."+name)
-	collation := catalog.Collation{Provider: "libc", Locale: name}
-	switch locale, icu := strings.CutSuffix(name, "-x-icu"); {
-	case name == "default":
-		collation = s.catalog.Collation
-	case name == "ucs_basic":
-		collation.Locale = "C"
-	case name == "pg_c_utf8":
-		collation = catalog.Collation{Provider: "builtin", Locale: "C.UTF-8"}
-	case name == "unicode":
-		collation = catalog.Collation{Provider: "icu", Locale: "und"}
-	case icu:
-		collation = catalog.Collation{Provider: "icu", Locale: locale}
-	}
-	// A collation that the user created is not in the catalog, so its rules are unknown.
-	logical.Must(builtin.SortKey(textType, collation, nil))
-	if o.collation, o.derivation = &collation, explicit; name == "default" {
-		o.collation = nil
-	}
-	return o
-}
-
-// typeNamed resolves a type. For a domain, or an array of one, it gives the base type and the domain's name.
-func (s *scope) typeNamed(name *pg.TypeName) (t value.Type, written string) {
-	refuseIf(name.GetPctType(), "%TYPE")
-	t, domain := s.elementType(name)
-	if domain != nil {
-		written = domain.Schema + "." + domain.Name
-	}
-	if len(name.GetArrayBounds()) > 0 {
-		refuseIf(t.Array, "an array of a domain over an array")
-		if t.Array = true; domain != nil {
-			written += "[]"
-		}
-	}
-	return t, written
-}
-
-func (s *scope) elementType(name *pg.TypeName) (value.Type, *catalog.Domain) {
-	given, bare := qualified(names(name.GetNames()))
-	mods := logical.Each(name.GetTypmods(), func(n *pg.Node) int32 {
-		if n.GetAConst().GetIval() == nil {
-			fail(sqlerr.SyntaxError, "type modifiers must be simple constants")
-		}
-		return n.GetAConst().GetIval().GetIval()
-	})
-	id := s.findType(given, bare)
-	switch element, _ := id.Element(); {
-	case id == "":
-		fail(sqlerr.UndefinedObject, "type %q does not exist", dotted(given, bare))
-	case id == "regclass" && s.mode > Live: // The stand-in's nextval takes a name.
-		return textType, nil
-	case value.Base(element).Known():
-		return logical.Must(value.LookupType(bare, mods)), nil
-	}
-	t := s.held(id)
-	refuseIf(len(mods) > 0 && t.Base == value.BaseOpaque, "a modifier on type "+t.String())
-	if len(mods) > 0 {
-		fail(sqlerr.SyntaxError, "type modifier is not allowed for type %q", bare)
-	}
-	domain, array := s.catalog.DomainOf(string(id))
-	if domain == nil {
-		return t, nil
-	}
-	refuseIf(array, "the type name "+bare)
-	return domain.Type, domain
-}
-
-// findType gives the type that a name stands for, or "". That of an array is its element's after a _.
-func (s *scope) findType(given, name string) resolve.Type {
-	in := func(schema, name string) resolve.Type {
-		if name == "citext" && s.hasCIText(schema) {
-			return "citext"
-		} else if s.database.typeIn(schema, name).Kind != 0 {
-			return typeID(schema, name)
-		}
-		return s.rules.Types[resolve.Name{Schema: schema, Name: name}]
-	}
-	for _, schema := range s.existingSchemas(given) {
-		if t := in(schema, name); t != "" {
-			return t
-		}
-		if element, isArray := strings.CutPrefix(name, "_"); isArray && in(schema, element) != "" {
-			return in(schema, element).Array()
-		}
-	}
-	return ""
-}
-
-func (s *scope) typeCast(cast *pg.TypeCast) operand {
-	// PostgreSQL writes a whole row as name.*::its_table, also under an alias that renames its columns.
-	if ref := cast.GetArg().GetColumnRef(); isStar(ref) {
-		e, to := s.mustEntry(names(ref.GetFields()[:len(ref.GetFields())-1])), cast.GetTypeName()
-		if _, name := qualified(names(to.GetNames())); s.printed() && name == e.relation && e.rowType == "" {
-			return s.wholeRow(e)
-		}
-	}
-	return s.castTo(cast.GetTypeName(), func(to value.Type) operand {
-		if array := cast.GetArg().GetAArrayExpr(); array != nil && to.Array {
-			return s.array(array, to)
-		}
-		return s.expr(cast.GetArg())
-	})
-}
-
-// castTo is an explicit cast of a value, which may be made to suit the type.
-func (s *scope) castTo(name *pg.TypeName, arg func(to value.Type) operand) operand {
-	to, domain := s.typeNamed(name)
-	o := arg(to)
-	if o.isRowOf(to) && domain == "" {
-		return o
-	}
-	s.inferDomain(o, s.database.identify(to, domain))
-	return s.toDomain(s.coerce(o, to, builtin.Explicit), o.domain, domain)
 }

@@ -28,7 +28,9 @@ LEFT JOIN types l ON l.oid = oprleft JOIN types r ON r.oid = oprright JOIN types
 UNION ALL
 SELECT concat_ws(' ',
   CASE WHEN aggkind <> 'n' THEN 'ordered-set' WHEN prokind = 'a' THEN 'aggregate' WHEN prokind = 'w' THEN 'window' ELSE 'function' END,
-  n.nspname, proname, format('(%s)', args), result.type, pronargdefaults, provariadic <> 0, format('(%s)', labels))
+  n.nspname, proname, format('(%s)', args), result.type, pronargdefaults, provariadic <> 0, format('(%s)', labels),
+  (SELECT string_agg(DISTINCT called[1], ' ' ORDER BY called[1]) FROM regexp_matches(pg_get_function_sqlbody(p.oid), '(\w+)"?\(', 'g') called
+   WHERE n.nspname = 'pg_catalog' AND called[1] IN (SELECT proname FROM pg_proc)))
 FROM pg_proc p JOIN schemas n ON n.oid = pronamespace JOIN types result ON result.oid = prorettype
 LEFT JOIN pg_aggregate ON aggfnoid = p.oid, LATERAL (
   SELECT string_agg(type, ',' ORDER BY place) AS args, string_agg(label, ',' ORDER BY place) AS labels

@@ -16,6 +16,12 @@ BEGIN
     WHERE classid = class AND objid = object AND deptype = 'e');
 END $$;
 
+CREATE OR REPLACE FUNCTION fanlight.reference(function_id oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT jsonb_build_object('schema', nspname, 'name', proname, 'id', p.oid::bigint)
+    FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE p.oid = function_id);
+END $$;
+
 -- What the names in an object's stored expression were resolved to. PostgreSQL prints no operator for
 -- USING, NULLIF, IS DISTINCT FROM, a simple CASE or the later fields of rows, so those come from its tree.
 CREATE OR REPLACE FUNCTION fanlight.bindings(class regclass, object oid, tree text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
@@ -117,14 +123,14 @@ BEGIN
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', oprname, 'id', o.oid::bigint,
         'left', CASE WHEN oprleft <> 0 THEN fanlight.type_of(oprleft, -1) END, 'left_domain', fanlight.domain_of(oprleft),
         'right', fanlight.type_of(oprright, -1), 'right_domain', fanlight.domain_of(oprright),
-        'calls', (SELECT jsonb_build_object('schema', nspname, 'name', proname, 'id', p.oid::bigint)
-          FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE p.oid = oprcode),
+        'calls', fanlight.reference(oprcode),
         'origin', fanlight.extension_of('pg_operator', o.oid)) ORDER BY o.oid)
       FROM pg_operator o JOIN fanlight.named_schemas n ON n.oid = oprnamespace WHERE o.oid >= 16384 AND oprright <> 0),
     -- PostgreSQL ignores a cast from or to a domain.
     'casts', (
       SELECT jsonb_agg(jsonb_build_object('name', (SELECT name FROM fanlight.type_names WHERE oid = castsource),
-        'to', fanlight.type_of(casttarget, -1), 'context', castcontext, 'method', castmethod) ORDER BY oid)
+        'to', fanlight.type_of(casttarget, -1), 'context', castcontext, 'method', castmethod,
+        'calls', fanlight.reference(castfunc)) ORDER BY oid)
       FROM pg_cast WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_type WHERE oid IN (castsource, casttarget)
         AND (typtype = 'd' OR typname = 'citext' AND fanlight.extension_of('pg_cast', pg_cast.oid) = 'citext'
           OR typnamespace NOT IN (SELECT oid FROM fanlight.named_schemas)))),
@@ -146,6 +152,12 @@ BEGIN
       WHERE c.oid >= 16384 AND CASE
         WHEN relkind IN ('i', 'I') THEN relname IN (SELECT relname FROM pg_class WHERE relkind IN ('r', 'p', 'v') AND relpersistence <> 't')
         ELSE NOT is_users OR relkind IN ('S', 'c') OR relkind = 'v' AND fanlight.in_extension('pg_class', c.oid) END),
+    'collations', (
+      SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', collname, 'nondeterministic', nullif(NOT collisdeterministic, false),
+        'rules', CASE WHEN collprovider <> 'd' THEN fanlight.describe_collation(to_jsonb(c)) END) ORDER BY c.oid)
+      FROM pg_collation c JOIN fanlight.named_schemas n ON n.oid = collnamespace
+      WHERE collname IN (SELECT collname FROM pg_collation WHERE oid >= 16384)
+        AND collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding()))),
     'orders', (
       SELECT jsonb_agg(jsonb_build_object('name', (SELECT name FROM fanlight.type_names WHERE oid = opcintype), 'class', opcname) ORDER BY c.oid)
       FROM pg_opclass c JOIN pg_am m ON m.oid = opcmethod

@@ -34,7 +34,7 @@ ALTER TABLE tags ENABLE ROW LEVEL SECURITY; CREATE POLICY odd ON tags USING (1 O
 ? SELECT * FROM tags
 ? SELECT 1 < 2
 CREATE TYPE level AS ENUM ('low'); CREATE FUNCTION caption(level) RETURNS text LANGUAGE sql RETURN 'Low'; CREATE CAST (level AS text) WITH FUNCTION caption(level)
-! cast ? SELECT 'low'::level::text
+? SELECT 'low'::level::text
 CREATE CAST (varchar AS level) WITH INOUT AS IMPLICIT
 ? SELECT 'low'::varchar::level
 CREATE FUNCTION concat(VARIADIC text[]) RETURNS text LANGUAGE sql RETURN 'mine'

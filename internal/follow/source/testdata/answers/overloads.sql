@@ -85,11 +85,11 @@ CREATE CAST (varchar AS mood) WITH INOUT AS IMPLICIT; CREATE FUNCTION cheer(mood
 ? SELECT cheer('sad'::varchar), mood('sad'::varchar)
 ? SELECT cheer('sad'::text)
 CREATE FUNCTION caption(mood) RETURNS text RETURN 'Hidden'; CREATE CAST (mood AS text) WITH FUNCTION caption(mood)
-! cast from mood to text ? SELECT mood || '!' FROM people
-! cast from mood to text ? SELECT '!' || feeling FROM people
-! cast from mood to text ? SELECT quote_literal(mood) FROM people
+? SELECT mood || '!' FROM people
+? SELECT '!' || feeling FROM people
+? SELECT quote_literal(mood) FROM people
 ! cast from mood to text ? SELECT ARRAY[mood]::text[] FROM people
-? SELECT concat(mood), format('%s', mood), ARRAY[mood]::text, mood::varchar, to_json(mood), array_to_string(ARRAY[mood], '') FROM people
+? SELECT mood::text, 'sad'::mood::email, NULL::mood::text, concat(mood), format('%s', mood), ARRAY[mood]::text, mood::varchar, to_json(mood), array_to_string(ARRAY[mood], '') FROM people
 CREATE FUNCTION withheld(mood) RETURNS json RETURN '0'::json; CREATE CAST (mood AS json) WITH FUNCTION withheld(mood)
 ! cast from mood to json ? SELECT to_jsonb(p) FROM people p
 ! cast from mood to json ? SELECT json_agg(feeling) FROM people
@@ -98,7 +98,7 @@ CREATE FUNCTION withheld(mood) RETURNS json RETURN '0'::json; CREATE CAST (mood 
 ! cast from mood to json ? SELECT to_json(array_agg(coalesce(p, p))) FROM people p
 ? SELECT to_json(id), array_agg(p) FROM people p GROUP BY id
 CREATE FUNCTION title(people) RETURNS text RETURN 'a person'; CREATE CAST (people AS text) WITH FUNCTION title(people)
-! cast from people to text ? SELECT p::text FROM people p
+? SELECT p::text FROM people p
 CREATE FUNCTION backwards(varchar, varchar) RETURNS int RETURN bttextcmp($2, $1); CREATE FUNCTION after(varchar, varchar) RETURNS boolean RETURN $1::text > $2::text; CREATE OPERATOR <<< (function = after, leftarg = varchar, rightarg = varchar)
 CREATE OPERATOR CLASS reversed DEFAULT FOR TYPE varchar USING btree AS OPERATOR 1 <<<, FUNCTION 1 backwards(varchar, varchar)
 ! operator class reversed ? SELECT id FROM people ORDER BY name
@@ -108,13 +108,16 @@ CREATE OPERATOR CLASS reversed DEFAULT FOR TYPE varchar USING btree AS OPERATOR 
 ? SELECT name < 'b', name = 'Ann', max(name) FROM people GROUP BY 1, 2
 
 -- Built-in functions that were withdrawn or replaced.
-REVOKE EXECUTE ON FUNCTION md5(text), textlike, sum(int), unnest(anyarray), int8(numeric) FROM PUBLIC
+REVOKE EXECUTE ON FUNCTION md5(text), textlike, sum(int), unnest(anyarray), int8(numeric), round(numeric, int), pg_catalog.varchar(varchar, int, boolean) FROM PUBLIC
 ? SELECT md5(name) FROM people
 ? SELECT md5('a'::bytea), sum(id::int8) FROM people
 ? SELECT home LIKE 'a' FROM people
 ? SELECT sum(id) FROM people
 ? SELECT unnest(every) FROM people
 ! int8(numeric) ? SELECT (id + 0.5)::int8 FROM people
+! varchar(character varying, integer, boolean) ? SELECT ARRAY[home]::varchar(2)[] FROM people
+! varchar(character varying, integer, boolean) ? SELECT 'abc'::varchar(2)
+! round(numeric), which calls ? SELECT round(id + 0.5) FROM people
 GRANT EXECUTE ON FUNCTION md5(text) TO authenticated
 ? SELECT md5(name) FROM people
 CREATE OR REPLACE FUNCTION pg_catalog.initcap(text) RETURNS text LANGUAGE sql AS $$ SELECT 'mine' $$; CREATE FUNCTION pg_catalog.reverse(varchar) RETURNS text RETURN 'mine'

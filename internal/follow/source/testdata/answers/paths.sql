@@ -13,6 +13,10 @@ CREATE FUNCTION a.lower(text) RETURNS text RETURN 'mine'; CREATE FUNCTION a.neve
 CREATE FUNCTION first() RETURNS text LANGUAGE sql SET search_path = a AS $$ SELECT concat(lower('A'), 1 = 1, '2020-1-1'::date, 1 IN (1, 2)) $$
 CREATE FUNCTION last() RETURNS text LANGUAGE sql SET search_path = a, pg_catalog AS $$ SELECT concat(lower('A'), 1 = 1, '2020-1-1'::date, 1 IN (1, 2), CASE 1 WHEN 1 THEN 'x' END, trim('a'), rolname) FROM pg_roles $$
 ? SELECT first(), last()
+CREATE COLLATION a."C" (locale = 'C.UTF-8'); CREATE COLLATION public."C.utf8" FROM "C"; CREATE COLLATION public."C.UTF-8" FROM "C"; CREATE COLLATION plain FROM "C"
+CREATE FUNCTION shout() RETURNS text LANGUAGE sql SET search_path = a, pg_catalog AS $$ SELECT upper('é' COLLATE "C") $$; CREATE VIEW quiet AS SELECT upper('é' COLLATE plain)
+? SELECT shout(), upper('é' COLLATE "C"), upper('é' COLLATE a."C"), upper('é' COLLATE "C.utf8"), upper('é' COLLATE "C.UTF-8"), * FROM quiet
+? SELECT 'a' COLLATE a.plain
 
 -- Whatever has the name first hides the rest.
 CREATE TABLE counts (n int); CREATE TABLE keys (n int); CREATE TABLE pairs (n int); CREATE TABLE pg_user (n int); CREATE TABLE tables (n int); CREATE TABLE masked (n int)
@@ -26,7 +30,7 @@ CREATE FUNCTION standard() RETURNS int8 LANGUAGE sql SET search_path = informati
 ! view authenticated.masked ? SELECT count(*) FROM masked
 ? SELECT count(*) FROM public.counts, public.keys, public.pairs, public.pg_user, tables, public.masked
 CREATE TYPE path AS ENUM ('left'); CREATE TYPE level AS ENUM ('low'); CREATE TABLE authenticated.level (n int); CREATE DOMAIN citext AS text; CREATE DOMAIN "integer" AS text
-! type path ? SELECT 'left'::path
+! path ? SELECT 'left'::path
 ! type authenticated.level ? SELECT 'low'::level
 ? SELECT 'left'::public.path, 'low'::public.level, '{low}'::public._level, 'A'::citext = 'a', 'x'::"integer"
 ? SELECT 1::public.int4
@@ -68,10 +72,10 @@ CREATE TABLE lists (a int[], b int8[], t text); INSERT INTO lists VALUES ('{1,2}
 CREATE TYPE audit AS (source regclass); CREATE TABLE things (id int PRIMARY KEY, ages int4range, ip inet, net cidr, mac macaddr, cost money, ips inet[], page xml, source regclass, kinds regtype[], audit audit, rights aclitem, ratio numrange)
 INSERT INTO things VALUES (1, NULL, '10.0.0.1', NULL, NULL, NULL, NULL, '<?xml version="1.0"?><a/>', 'things', '{int}', '(things)', 'postgres=r/postgres', '[1.0,2]')
 ? SELECT coalesce(ages, '[0,100)'), coalesce(ages, 'empty'), coalesce(ips, '{}'), coalesce(ip, '0.0.0.0'), CASE WHEN id = 2 THEN ip END, coalesce(NULL::inet, ip::inet), ip || '', quote_literal(ip), page FROM things
-! literal or a parameter of type int4range ? SELECT coalesce(ages, '[0,99]') FROM things
-! literal or a parameter of type macaddr ? SELECT mac FROM things UNION ALL SELECT '08-00-2B-01-02-03'
-! literal or a parameter of type money ? SELECT CASE WHEN true THEN '1' ELSE cost END FROM things
-! literal or a parameter of type int4range ? SELECT lag(ages, 1, '[1,1]') OVER () FROM things
+! int4range ? SELECT coalesce(ages, '[0,99]') FROM things
+! macaddr ? SELECT mac FROM things UNION ALL SELECT '08-00-2B-01-02-03'
+! money ? SELECT CASE WHEN true THEN '1' ELSE cost END FROM things
+! int4range ? SELECT lag(ages, 1, '[1,1]') OVER () FROM things
 ! cast from cidr to inet ? SELECT coalesce(ip, net) FROM things
 ! cast from xml ? SELECT page::text FROM things
 ! numrange ? SELECT ROW(ratio) = r FROM things, LATERAL (SELECT ROW(ratio)) s (r)
