@@ -3,8 +3,6 @@ package catalog
 import (
 	"reflect"
 	"testing"
-
-	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 func small() *Catalog {
@@ -37,7 +35,7 @@ func TestDifferences(t *testing.T) {
 		"a membership":  {func(c *Catalog) { c.Roles[0].Inherits = nil }, &Doubt{Reason: ReasonRoles, Roles: []string{"clerk"}}},
 		"a setting":     {func(c *Catalog) { c.Settings = nil }, &Doubt{Reason: ReasonSettings, Names: []string{"app.mode"}}},
 		"the collation": {func(c *Catalog) { c.Collation.Locale = "C" }, &Doubt{Reason: ReasonSchema, Everyone: true}},
-		"a cast":        {func(c *Catalog) { c.Casts = []*Cast{{Name: "int4", To: value.Of(value.BaseText)}} }, names("int4")},
+		"a cast":        {func(c *Catalog) { c.Casts = []*Cast{{Name: "int4", Target: "text"}} }, names("int4")},
 		"two kinds": {
 			func(c *Catalog) { c.Roles[2].BypassRLS, c.Tables[1].Owner = true, "guest" },
 			&Doubt{Reason: ReasonSchema, Roles: []string{"guest"}, Names: []string{"sites"}},

@@ -91,16 +91,14 @@ type Signature struct {
 // BuiltIn is the origin of a function that is as PostgreSQL defines it.
 const BuiltIn = "pg_catalog"
 
-// Operator is an operator that is not built in. Left is zero for a prefix operator.
+// Operator is an operator that is not built in.
 type Operator struct {
-	Schema      string     `json:"schema"`
-	Name        string     `json:"name"`
-	ID          uint32     `json:"id,omitempty"`
-	Left        value.Type `json:"left,omitzero"`
-	Right       value.Type `json:"right"`
-	LeftDomain  string     `json:"left_domain,omitempty"`
-	RightDomain string     `json:"right_domain,omitempty"`
-	Calls       Reference  `json:"calls,omitzero"`
+	Schema string `json:"schema"`
+	Name   string `json:"name"`
+	ID     uint32 `json:"id,omitempty"`
+	// Args names types as package resolve does. A prefix operator has one.
+	Args  []string  `json:"args,omitempty"`
+	Calls Reference `json:"calls,omitzero"`
 	// Origin is the name of its extension, if it has one.
 	Origin string `json:"origin,omitempty"`
 }
@@ -114,9 +112,9 @@ type Reference struct {
 
 // Cast is a cast that is neither built in nor one of citext's.
 type Cast struct {
-	// Name is the type that it casts from, as package resolve names it.
-	Name string     `json:"name,omitempty"`
-	To   value.Type `json:"to"`
+	// Name is the type that it casts from, and Target the one that it casts to, as package resolve names them.
+	Name   string `json:"name,omitempty"`
+	Target string `json:"target,omitempty"`
 	// Context and Method are the letters of pg_cast.
 	Context string    `json:"context,omitempty"`
 	Method  string    `json:"method,omitempty"`

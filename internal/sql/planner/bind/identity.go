@@ -86,7 +86,7 @@ func (d *database) ownCast(from, to resolve.Type) *catalog.Cast {
 		d.casts[from] = casts
 	}
 	for _, c := range casts {
-		if d.identify(c.To, "") == to {
+		if resolve.Type(c.Target) == to {
 			return c
 		}
 	}

@@ -110,12 +110,10 @@ func (b *Binder) signatureOf(f *catalog.Function) *resolve.Signature {
 // ownOperators lists the operators of one name that are not built in, in all schemas.
 func (b *Binder) ownOperators(name string) []*callee {
 	return logical.Each(b.catalog.OperatorsNamed(name), func(op *catalog.Operator) *callee {
-		c := &callee{Name: resolve.Name{Schema: op.Schema, Name: name}, kind: resolve.Operator, id: op.ID, origin: op.Origin, Signature: &resolve.Signature{}}
-		if op.Left != (value.Type{}) {
-			c.Args = append(c.Args, b.database.identify(op.Left, op.LeftDomain))
+		c := &callee{
+			Name: resolve.Name{Schema: op.Schema, Name: name}, Signature: &resolve.Signature{Args: identities(op.Args)},
+			kind: resolve.Operator, id: op.ID, origin: op.Origin, own: b.catalog.Function(op.Calls),
 		}
-		c.Args = append(c.Args, b.database.identify(op.Right, op.RightDomain))
-		c.own = b.catalog.Function(op.Calls)
 		if c.origin == "intarray" && slices.Equal(c.Args, []resolve.Type{"int4[]", "int4[]"}) && slices.Contains([]string{"&&", "@>", "<@"}, name) {
 			c.system = &resolve.Routine{Result: "bool", Calls: op.Calls.Name}
 		}

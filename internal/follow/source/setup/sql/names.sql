@@ -121,15 +121,15 @@ BEGIN
     'citext_schema', (SELECT nspname FROM pg_extension JOIN pg_namespace n ON n.oid = extnamespace WHERE extname = 'citext'),
     'operators', (
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', oprname, 'id', o.oid::bigint,
-        'left', CASE WHEN oprleft <> 0 THEN fanlight.type_of(oprleft, -1) END, 'left_domain', fanlight.domain_of(oprleft),
-        'right', fanlight.type_of(oprright, -1), 'right_domain', fanlight.domain_of(oprright),
+        'args', array_remove(ARRAY[(SELECT name FROM fanlight.type_names WHERE oid = oprleft),
+          (SELECT name FROM fanlight.type_names WHERE oid = oprright)], NULL),
         'calls', fanlight.reference(oprcode),
         'origin', fanlight.extension_of('pg_operator', o.oid)) ORDER BY o.oid)
       FROM pg_operator o JOIN fanlight.named_schemas n ON n.oid = oprnamespace WHERE o.oid >= 16384 AND oprright <> 0),
     -- PostgreSQL ignores a cast from or to a domain.
     'casts', (
       SELECT jsonb_agg(jsonb_build_object('name', (SELECT name FROM fanlight.type_names WHERE oid = castsource),
-        'to', fanlight.type_of(casttarget, -1), 'context', castcontext, 'method', castmethod,
+        'target', (SELECT name FROM fanlight.type_names WHERE oid = casttarget), 'context', castcontext, 'method', castmethod,
         'calls', fanlight.reference(castfunc)) ORDER BY oid)
       FROM pg_cast WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_type WHERE oid IN (castsource, casttarget)
         AND (typtype = 'd' OR typname = 'citext' AND fanlight.extension_of('pg_cast', pg_cast.oid) = 'citext'
