@@ -44,9 +44,24 @@ func (s *scope) guards(o operand, from, domain string) []expr {
 	if from == domain {
 		return nil
 	}
-	return logical.Each(s.domainChecks(domain, o), func(check plan.Check) expr {
-		return logical.If(check.Holds, logical.Null, logical.Raise(check.Err))
+	var guards []expr
+	for _, check := range s.domainChecks(domain, o) {
+		if !alwaysHolds(check.Holds) {
+			guards = append(guards, logical.If(check.Holds, logical.Null, logical.Raise(check.Err)))
+		}
+	}
+	return guards
+}
+
+// alwaysHolds reports whether a condition on constants alone is true, as most constraints are for NULL.
+func alwaysHolds(condition expr) bool {
+	if sum := logical.Summarize(condition); !sum.Plain() || sum.Input || sum.Session || len(sum.Reads) > 0 || sum.Size > 64 {
+		return false
+	}
+	holds, _ := logical.Catch(func() bool {
+		return logical.Must((&plan.Env{Meter: plan.Meter{MaxBytes: 1 << 16}}).Holds(condition))
 	})
+	return holds
 }
 
 // domainChecks lists the constraints of a domain and of those below it, in PostgreSQL's order.

@@ -3,6 +3,7 @@ package logical
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -26,6 +27,9 @@ func RaiseWith(name string, fail func([]value.Value) error, args ...Expr) Expr {
 	eval := func(args []value.Value) (value.Value, error) { return value.Null, fail(args) }
 	return &plan.Call{Func: &builtin.Func{Name: raisePrefix + name, Eval: eval}, Args: args}
 }
+
+// IsRaise reports whether a call always fails.
+func IsRaise(e *plan.Call) bool { return strings.HasPrefix(e.Func.Name, raisePrefix) }
 
 // Evaluated is the function behind Force.
 var Evaluated = &builtin.Func{Name: "evaluated", Infallible: true, Eval: func([]value.Value) (value.Value, error) { return value.False, nil }}

@@ -126,11 +126,8 @@ func (p prober) implied(e expr) choice {
 	case *plan.Or:
 		return p.branches(e.Terms, slices.Repeat([]expr{logical.True}, len(e.Terms)), logical.False)
 	case *plan.Case:
-		if len(e.Conditions) == 1 && logical.IsForce(e.Conditions[0]) {
-			if passing := p.implied(e.Else); len(passing) > 0 {
-				return p.any([]choice{p.failing(e.Conditions[0]), passing})
-			}
-			return anything()
+		if isChecked(e) {
+			return p.checked(e)
 		}
 		return p.branches(e.Conditions, e.Results, e.Else)
 	}
@@ -155,26 +152,6 @@ func (p prober) implied(e expr) choice {
 		return found
 	}
 	return anything()
-}
-
-// failing finds the rows on which the checks of a logical.After fail, so that they are read and raise
-// the error. Where that would take reading all rows it finds none: the checks are then like any
-// condition that a probe spares a row.
-func (p prober) failing(force expr) (found choice) {
-	for _, check := range logical.Operands(force) {
-		switch sum := p.summarize(check); {
-		case sum.Volatile:
-		case !sum.Reads.Meets(p.own) && sum.Subquery:
-			found = append(found, probe{given: []expr{fails(check)}})
-		case !sum.Reads.Meets(p.own):
-			found = append(found, probe{when: []expr{logical.Force(check)}})
-		default:
-			if column, ok := p.column(fails(check)); ok {
-				found = append(found, probe{keys: []key{{column: column, values: []expr{logical.True}}}, rating: broad, exceptional: true})
-			}
-		}
-	}
-	return found
 }
 
 // byCases restates `x IS NOT DISTINCT FROM $1` and `x = coalesce($1, …)` as a disjunction on

@@ -136,12 +136,6 @@ func (p prober) gate(conditions []expr) expr {
 		return nil
 	}
 	useful := false
-	relaxFailure := func(force expr) expr {
-		if p.reads(force, p.own) {
-			return logical.False
-		}
-		return &plan.TrueOrFails{Value: force}
-	}
 	var relax func(e expr) expr
 	relax = func(e expr) expr {
 		switch e := e.(type) {
@@ -150,8 +144,8 @@ func (p prober) gate(conditions []expr) expr {
 		case *plan.Or:
 			return logical.Or(logical.Each(e.Terms, relax)...)
 		}
-		if checked, ok := e.(*plan.Case); ok && len(checked.Conditions) == 1 && logical.IsForce(checked.Conditions[0]) {
-			return logical.Or(relax(checked.Else), relaxFailure(logical.Substitute(checked.Conditions[0], pins)))
+		if checked, ok := e.(*plan.Case); ok && isChecked(checked) {
+			return logical.Or(relax(checked.Else), p.mayFail(logical.Substitute(checked.Conditions[0], pins)))
 		}
 		pinned := logical.Substitute(e, pins)
 		changed := pinned != e

@@ -319,3 +319,17 @@ CREATE FUNCTION own_default(a int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE a 
 ? SELECT tenant(1)
 ! app.a ? SELECT tenant_read()
 ! app.a ? SELECT tenant_out()
+
+-- Guards that depend on the row, in policies.
+CREATE TABLE seats (org int, who text, level int, PRIMARY KEY (org, who)); INSERT INTO seats VALUES (7, 'ann', 2); INSERT INTO docs VALUES (2, 8)
+CREATE FUNCTION seated(o int) RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE held int NOT NULL := 0; BEGIN SELECT level INTO held FROM seats WHERE org = o AND who = auth.jwt() ->> 'sub'; RETURN held > 1; END $$
+CREATE FUNCTION assert_seat(o int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN IF NOT EXISTS (SELECT FROM seats WHERE org = o) THEN RAISE 'no seat'; END IF; END $$
+CREATE FUNCTION is_seven(o int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN PERFORM assert_seat(o); RETURN o = 7; END $$
+ALTER POLICY org ON docs USING (seated(org))
+? SELECT id FROM docs
+? SELECT id FROM docs WHERE org = 8
+ALTER POLICY org ON docs USING (is_seven(org))
+? SELECT id FROM docs
+? SELECT id FROM docs WHERE org = 8
+INSERT INTO seats VALUES (8, 'ann', 0)
+? SELECT id FROM docs

@@ -1,0 +1,63 @@
+# Running function bodies exactly
+
+## The problem
+
+A PL/pgSQL body becomes one expression, in which a variable stands for what was assigned to it. That is what lets a
+helper's subquery supply a scan's keys. It also meant that a value which nothing read was never computed. Authors
+use exactly that for guards: `DECLARE tenant text := current_setting('app.tenant')`, `SELECT … INTO` a `NOT NULL`
+variable, an argument of a domain. PostgreSQL failed, and Fanlight showed rows. Fifteen recorded inputs showed this and
+related faults. The earlier rule, to evaluate whatever holds a `RAISE`, covered one kind of guard.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Interpret bodies at run time, statement by statement | Exact, but a policy would be opaque to the prober, and every subscription would read its whole table. Not built. |
+| Refuse bodies with a value that is not read | `who := auth.uid()` before a subquery is one, and is the most common helper. Not built. |
+| Put each check inside its value, as `CASE WHEN ok THEN v ELSE raise END` | Domain casts were made this way. It hides the column from the prober, and an unread value is still skipped. |
+| Put checks in front of what follows (`logical.After`) | Chosen. |
+
+A check is dropped if it cannot fail, or if what follows starts by computing it. The prober looks through the rest, and
+adds a probe for the rows on which a check fails: all rows, behind a guard, if it reads none, and a derived column if it is
+a simple expression of the row. The golden plans of Tallyhouse and of the other shapes did not change. `plans/helpers.txt`
+has five helpers with guards: three keep a plain plan or gain only a guard, and two gain one probe that is normally empty.
+
+A check that needs both the row and a claim or a subquery has no cheap probe. At first it ran only on the rows that the other
+probes found. That turned PostgreSQL's error into fewer rows once a `NOT NULL` variable met a missing membership. Now an explicit
+guard of that kind reads all rows, as `IF NOT FOUND THEN RAISE` always did. Only what can fail on bad data alone is spared.
+
+## What PostgreSQL does not compute
+
+Forcing too much is a wrong answer as well. The old rule raised errors from a view's unread column where PostgreSQL gives
+rows. So the binder follows PostgreSQL's planner in three places: an SQL function that it would inline computes only the
+arguments that it uses, a subquery computes only the unread columns that call a function declared `VOLATILE`, and a `WITH`
+query computes all of them if it is materialized.
+
+## Wrong guesses
+
+Each was found by comparing with PostgreSQL 18.
+
+- A function that returns a domain with a collation does not have that collation if an argument has one, even the default.
+- An inlined function's column compares in the declared collation, and sorts in that of its body.
+- `SELECT … INTO` that finds no row checks NULL against the variable's domain, though the column is of that domain.
+- `RETURN ROW(1, 'a')` fails for a result of `(int, text)`: the literal has no type.
+- A record variable without the field does not yield to a table of the same name.
+- `IF f(x) THEN RETURN true; END IF; RETURN true` was simplified to true in a policy, with any `RAISE` in `f`.
+
+## Settings in guards
+
+A custom setting that no claim is mapped to is refused, since the application's server may set it. If it is only
+assigned to a variable that nothing reads, its value cannot matter. Then it gives PostgreSQL's `42704` where it is
+required, which shows nothing, and is ignored where it is optional.
+
+## Nothing ignored
+
+The parse tree is read through generated getters, so reads cannot be traced at run time without wrapping every node type. Instead
+`bind/fields.go` and `parse/procedure.go` list the fields that are read, and any other that is set is refused. A test
+checks that each field listed for SQL has a reader. What the PL/pgSQL parser leaves out of its output is looked for in the tokens.
+
+## Grouping keys
+
+Keys were matched by their bound expressions, in which a subquery's columns are already expanded. Computing those columns
+below the group would tell them apart, but would evaluate `10 / b` for rows that a `CASE` in an aggregate guards. So they
+get stand-in variables while the query is bound, and the expressions are put back afterwards.
