@@ -16,7 +16,9 @@ import (
 
 func (s *scope) exprs(nodes []*pg.Node) []operand { return logical.Each(nodes, s.expr) }
 
-func (s *scope) expr(node *pg.Node) operand {
+func (s *scope) expr(node *pg.Node) operand { return s.asKey(node, s.byKind(node)) }
+
+func (s *scope) byKind(node *pg.Node) operand {
 	s.budget.Spend(1)
 	switch n := node.GetNode().(type) {
 	case *pg.Node_AConst:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
@@ -101,30 +102,39 @@ func unread(node proto.Message, fields ...string) string {
 	return ""
 }
 
-// walk visits each node of a tree, in the order of its fields.
-func walk(tree proto.Message, visit func(proto.Message)) {
-	message := tree.ProtoReflect()
-	fields := message.Descriptor().Fields()
-	child := func(field protoreflect.FieldDescriptor) {
+// eachField visits the fields of a node that are set, in order, and each item of a list by itself.
+func eachField(node proto.Message, visit func(protoreflect.FieldDescriptor, protoreflect.Value)) {
+	message := node.ProtoReflect()
+	one := func(field protoreflect.FieldDescriptor) {
 		switch {
-		case field == nil || field.Message() == nil || !message.Has(field):
+		case field == nil || !message.Has(field):
 		case field.IsList():
 			list := message.Get(field).List()
 			for i := range list.Len() {
-				walk(list.Get(i).Message().Interface(), visit)
+				visit(field, list.Get(i))
 			}
 		default:
-			walk(message.Get(field).Message().Interface(), visit)
+			visit(field, message.Get(field))
 		}
 	}
-	if message.Descriptor().Name() == "Node" { // It is one of hundreds of kinds.
-		child(message.WhichOneof(message.Descriptor().Oneofs().Get(0)))
+	if _, wraps := node.(*pg.Node); wraps { // It is one of hundreds of kinds.
+		one(message.WhichOneof(message.Descriptor().Oneofs().Get(0)))
 		return
 	}
-	visit(tree)
+	fields := message.Descriptor().Fields()
 	for i := range fields.Len() {
-		child(fields.Get(i))
+		one(fields.Get(i))
 	}
+}
+
+// walk visits each node of a tree.
+func walk(tree proto.Message, visit func(proto.Message)) {
+	visit(tree)
+	eachField(tree, func(field protoreflect.FieldDescriptor, v protoreflect.Value) {
+		if field.Message() != nil {
+			walk(v.Message().Interface(), visit)
+		}
+	})
 }
 
 // holds reports whether a tree has a node of the kind T.

@@ -32,7 +32,10 @@ func (s *selection) group() {
 		}
 	}
 	g := &grouping{selection: s, node: &logical.Group{Input: s.rel}, own: logical.SetOf(s.rel.Exposed()), sets: sets, vars: map[*column]*logical.Var{}}
-	for v := range s.standIns {
+	if s.standIns != nil {
+		g.actuals, g.written = s.standIns.actuals, s.standIns.written
+	}
+	for v := range g.actuals {
 		g.own[v] = true
 	}
 	for _, c := range s.targets {
@@ -71,8 +74,8 @@ func (s *selection) group() {
 func (s *selection) groupKeys(list []*pg.Node) []*column {
 	var keys []*column
 	for _, node := range list {
-		if row := node.GetRowExpr(); row.GetRowFormat() == pg.CoercionForm_COERCE_IMPLICIT_CAST {
-			keys = append(keys, s.groupKeys(row.GetArgs())...)
+		if isKeyList(node) {
+			keys = append(keys, s.groupKeys(node.GetRowExpr().GetArgs())...)
 			continue
 		}
 		// Unlike in ORDER BY, the name of an input column comes before that of an output.
@@ -84,7 +87,9 @@ func (s *selection) groupKeys(list []*pg.Node) []*column {
 			c = s.listedAs(within(s.scope, "GROUP BY", func() *column { return s.item(node, "") }))
 		}
 		c.operand = s.groupable(c.operand)
-		if reads := s.reuse(1, c.expr).Reads; slices.ContainsFunc(s.calls.aggregates, func(a logical.Aggregate) bool { return reads[a.Var] }) {
+		reads := s.reuse(1, s.actual(c.expr)).Reads
+		if slices.ContainsFunc(s.calls.aggregates, func(a logical.Aggregate) bool { return reads[a.Var] }) ||
+			slices.ContainsFunc(s.calls.groupings, func(c groupingCall) bool { return reads[c.result] }) {
 			fail(groupingError, "aggregate functions are not allowed in GROUP BY")
 		} else if slices.ContainsFunc(s.calls.windows, func(w *logical.Window) bool { return reads.Meets(logical.SetOf(w.Vars)) }) {
 			fail(windowingError, "window functions are not allowed in GROUP BY")
@@ -92,48 +97,6 @@ func (s *selection) groupKeys(list []*pg.Node) []*column {
 		keys = append(keys, c)
 	}
 	return keys
-}
-
-// tellColumnsApart gives a Var of its own to each column in FROM that lacks one. A subquery's columns
-// are expressions, which must not be taken for keys that happen to be computed in the same way.
-func (s *selection) tellColumnsApart() {
-	s.standIns = map[*logical.Var]expr{}
-	own, first, done := logical.SetOf(s.rel.Exposed()), map[expr]expr{}, map[*column]bool{}
-	for _, e := range s.entries {
-		if e.merged {
-			continue
-		}
-		for _, c := range e.columns {
-			actual := c.expr
-			if v, _ := actual.(*logical.Var); !own[v] || first[v] != nil {
-				v = &logical.Var{Name: c.name}
-				s.standIns[v], c.expr = actual, v
-			}
-			if done[c] = true; first[actual] == nil {
-				first[actual] = c.expr
-			}
-		}
-	}
-	// What is left are the columns that USING merges, which are made of the others.
-	for _, c := range s.columns {
-		if !done[c] {
-			c.expr = logical.Replace(c.expr, func(e expr) expr { return first[e] })
-		}
-	}
-}
-
-// actual undoes tellColumnsApart.
-func (s *selection) actual(e expr) expr {
-	if len(s.standIns) == 0 {
-		return e
-	}
-	e = logical.Substitute(e, s.standIns)
-	s.reuse(1, e)
-	return e
-}
-
-func (s *selection) actualRel(r logical.Rel) logical.Rel {
-	return s.actual(&logical.Subquery{Rel: r}).(*logical.Subquery).Rel
 }
 
 // grouping rewrites expressions over rows into expressions over groups.
@@ -145,13 +108,14 @@ type grouping struct {
 	sets [][]*column
 	keys []groupKey
 	vars map[*column]*logical.Var
+	// These are those of the stand-ins, if there are any.
+	actuals, written map[*logical.Var]expr
 }
 
 // groupKey is a key of at least one grouping set. Without a target, a primary key in each of them determines it.
 type groupKey struct {
 	logical.Def
 	target *column
-	typed  operand
 }
 
 // add makes a target a key.
@@ -162,28 +126,35 @@ func (g *grouping) add(c *column) {
 		return
 	}
 	v, _ := c.expr.(*logical.Var)
-	if !g.own[v] || g.standIns[v] != nil || i >= 0 {
+	if !g.own[v] || g.actuals[v] != nil || i >= 0 {
 		v = &logical.Var{}
 	}
-	g.vars[c], g.keys = v, append(g.keys, groupKey{Def: logical.Def{Var: v, Expr: c.expr}, target: c, typed: c.operand})
+	g.vars[c], g.keys = v, append(g.keys, groupKey{Def: logical.Def{Var: v, Expr: c.expr}, target: c})
 }
 
 func (g *grouping) find(e expr) int {
 	return slices.IndexFunc(g.keys, func(key groupKey) bool { return g.budget.Equal(key.Expr, e) })
 }
 
-// keyFor finds the first key that is written like e, or gives nil.
+// keyFor finds the first key that e is, or gives nil. It may be spelled in another way, as with a
+// function's schema, unless it can be computed from other keys.
 func (g *grouping) keyFor(e expr) *groupKey {
-	i := g.find(e)
+	if i := g.find(e); i >= 0 {
+		return &g.keys[i]
+	}
+	i := slices.IndexFunc(g.keys, func(key groupKey) bool {
+		v, _ := key.Expr.(*logical.Var)
+		return g.written[v] != nil && g.budget.Equal(g.written[v], e)
+	})
 	if i < 0 {
 		return nil
 	}
-	// A cast or a COLLATE that changes no value has left no trace in e.
-	for _, other := range g.keys[i+1:] {
-		differs := other.typed.typ != g.keys[i].typed.typ || other.typed.derivation != g.keys[i].typed.derivation
-		refuseIf(differs && g.budget.Equal(other.Expr, e), "an expression on grouping sets whose keys differ only in a cast or a collation")
+	for v := range g.reuse(1, e).Reads {
+		if g.own[v] && g.find(v) < 0 {
+			return &g.keys[i]
+		}
 	}
-	return &g.keys[i]
+	return nil
 }
 
 func (g *grouping) rewriteRel(r logical.Rel) logical.Rel {
@@ -206,7 +177,7 @@ func (g *grouping) rewrite(e expr) expr {
 			fail(groupingError, "column %q must appear in the GROUP BY clause or be used in an aggregate function", v.Name)
 		}
 		key := logical.Def{Var: v, Expr: v}
-		if g.standIns[v] != nil {
+		if g.actuals[v] != nil {
 			key.Var = &logical.Var{}
 		}
 		g.keys = append(g.keys, groupKey{Def: key})

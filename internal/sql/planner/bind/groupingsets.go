@@ -20,11 +20,14 @@ type groupingCall struct {
 }
 
 func (s *scope) groupingFunc(f *pg.GroupingFunc) operand {
+	own, all := s.resolved, s.resolvedAnywhere()
+	args := s.exprs(f.GetArgs())
+	refuseIf(s.resolved == own && s.resolvedAnywhere() > all, "GROUPING of the columns of an outer query")
 	if s.calls == nil || s.clause != "" {
 		fail(groupingError, "grouping operations are not allowed in %s", s.clause)
 	}
 	refuseIf(len(f.GetArgs()) > 31, "GROUPING with more than 31 arguments")
-	bound := groupingCall{result: &logical.Var{}, args: s.exprs(f.GetArgs())}
+	bound := groupingCall{result: &logical.Var{}, args: args}
 	s.calls.groupings = append(s.calls.groupings, bound)
 	return operand{expr: bound.result, typ: int4Type}
 }
@@ -107,15 +110,11 @@ func (g *grouping) union() logical.Rel {
 
 // groupingArgument finds the key that an argument of GROUPING stands for.
 func (g *grouping) groupingArgument(arg operand) groupKey {
-	var found []groupKey
-	for _, key := range g.keys {
-		if key.target != nil && (len(g.sets) == 1 || key.typed.typ == arg.typ) && g.budget.Equal(key.Expr, arg.expr) {
-			found = append(found, key)
-		}
-	}
-	if len(found) == 0 {
+	key := g.keyFor(arg.expr)
+	if key == nil || key.target == nil {
 		fail(groupingError, "arguments to GROUPING must be grouping expressions of the associated query level")
 	}
-	refuseIf(len(found) > 1, "GROUPING of an expression that is a key under several names")
-	return found[0]
+	twice := slices.ContainsFunc(g.keys, func(other groupKey) bool { return other.Var != key.Var && other.Expr == key.Expr })
+	refuseIf(twice, "GROUPING of an expression that is a key under several names")
+	return *key
 }

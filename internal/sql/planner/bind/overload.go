@@ -277,13 +277,21 @@ func (s *scope) systemArgs(c *choice, args []operand) ([]operand, resolve.Type) 
 		if takes[i] == unknownType {
 			s.leaveUntyped(arg)
 		}
-		cast[i] = s.coerce(arg, takes[i], builtin.Implicit)
+		cast[i] = s.asLiteralOf(s.coerce(arg, takes[i], builtin.Implicit), arg, s.taken(c, args, i))
 		// These are written in SQL, with a cast.
 		if c.Takes[i].Polymorphic() && slices.Contains([]string{"textanycat", "anytextcat", "quote_literal", "quote_nullable"}, c.Of.function()) {
 			cast[i] = s.cast(cast[i], textType)
 		}
 	}
 	return cast, returns
+}
+
+// taken is the type that a callee takes an argument of unknown type as.
+func (s *scope) taken(c *choice, args []operand, i int) resolve.Type {
+	if args[i].typ != unknownType || !c.Takes[i].Polymorphic() {
+		return resolve.Text
+	}
+	return logical.Must(s.rules.Instantiate(s.identities(args), c.Takes, c.Takes[i]))[len(args)]
 }
 
 // function is the name of the built-in function that it is or that it calls.

@@ -36,11 +36,15 @@ type interpreter struct {
 
 func (s *scope) procedure() expr { return (&interpreter{scope: s}).body() }
 
-func (s *scope) setProcedure() *query {
+// setProcedure gives the rows of a body, which is run only if called is true.
+func (s *scope) setProcedure(called expr) *query {
 	in := &interpreter{scope: s}
 	outcome := in.body()
 	q := in.allParts()
 	if s.mayFail(outcome) {
+		if !logical.Is(called, value.True) {
+			outcome = logical.If(called, outcome, logical.Null)
+		}
 		ends := logical.Not(logical.Force(outcome))
 		if q.Rel = logical.Filter(q.Rel, ends); logical.Summarize(outcome).Explicit {
 			// A RAISE must be met even if no row is.

@@ -42,12 +42,16 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 	object := "function " + f.Schema + "." + f.Name
 	domains := make([]string, len(args))
 	for i, arg := range f.Args {
-		if args[i].expr == nil {
+		defaulted := args[i].expr == nil
+		if defaulted {
 			args[i] = inside(s.Binder, object, func() operand { return s.storedText().boundBy(f.Bindings).expr(s.expression(arg.Default)) })
 		}
 		if domains[i] = args[i].domain; !args[i].isRowOf(arg.Type) {
 			args[i] = s.coerce(args[i], arg.Type, builtin.Assignment)
 			args[i] = s.toDomain(args[i], arg.Domain, arg.Domain)
+		}
+		if defaulted { // It has no say in the call's collation.
+			args[i].collation, args[i].derivation = nil, lacking
 		}
 	}
 	// The checks stand beside the arguments, so that a body's conditions on those can still be probed.
@@ -62,9 +66,31 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 		refuseIf(slices.ContainsFunc(args, func(o operand) bool { return s.reuse(1, o.expr).Volatile }), "a volatile argument of "+object)
 		return inside(s.Binder, object, func() *query { return s.setResult(f, args, guards(args)) }), operand{}
 	}
-	return nil, s.onceEach(args, func(args []operand) operand {
-		return inside(s.Binder, object, func() operand { return s.scalarResult(f, args, guards(args)) })
+	return nil, s.sharingLarge(f, args, func(args []operand) operand {
+		return s.onceEach(args, func(args []operand) operand {
+			return inside(s.Binder, object, func() operand { return s.scalarResult(f, args, guards(args)) })
+		})
 	})
+}
+
+// maxCopied is the size up to which an argument is copied to each place that reads it, where it may
+// give a probe. Beyond that, calls within calls would grow exponentially.
+const maxCopied = 200
+
+// sharingLarge has each large argument computed once, ahead of a call that PostgreSQL would not expand.
+func (b *Binder) sharingLarge(f *catalog.Function, args []operand, call func([]operand) operand) operand {
+	var shared []logical.Def
+	for i, arg := range args {
+		if sum := b.reuse(1, arg.expr); sum.Size > maxCopied && !expandable(f) && !sum.Time && !isRowCall(arg.expr) {
+			v := &logical.Var{}
+			shared, args[i].expr = append(shared, logical.Def{Var: v, Expr: arg.expr}), v
+		}
+	}
+	o := call(args)
+	for _, def := range slices.Backward(shared) {
+		o.expr = &logical.Let{Var: def.Var, Value: def.Expr, Body: o.expr}
+	}
+	return o
 }
 
 // enter is the scope of a function's body. The caller's tables and policies in progress are not
@@ -131,20 +157,20 @@ func (s *scope) scalarBody() expr {
 
 func (s *scope) setResult(f *catalog.Function, args []operand, guards [][]expr) *query {
 	body := s.enter(f, args)
-	var q *query
-	if f.Language == "plpgsql" {
-		q = body.setProcedure()
-	} else {
-		q = body.sqlRows()
-	}
 	computed := everyColumn
 	checks, skip := entering(f, args, guards)
 	if body.isSubquery() {
 		computed, checks = volatileColumn, slices.Concat(guards...)
 	}
-	q = s.checked(q, computed)
-	if called := s.after(checks, logical.Not(skip)); !logical.Is(called, value.True) {
-		q.Rel = logical.Filter(q.Rel, called)
+	called := s.after(checks, logical.Not(skip))
+	var q *query
+	if f.Language == "plpgsql" {
+		q = body.setProcedure(called)
+	} else {
+		q = body.sqlRows()
+	}
+	if q = s.checked(q, computed); !logical.Is(called, value.True) {
+		q.Rel = logical.Join(logical.Filter(&logical.Select{}, called), q.Rel)
 	}
 	if f.SecurityDefiner {
 		q.Rel = &logical.Compute{Input: q.Rel, Barrier: true}

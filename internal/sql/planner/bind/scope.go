@@ -60,6 +60,8 @@ type scope struct {
 	setCalls int
 	// volatileCalls counts those of functions that are declared volatile, at this level and below.
 	volatileCalls int
+	// standIns is set for a query with GROUP BY.
+	standIns *standIns
 	// outputName is that of the only OUT parameter of the function that was last called at this level.
 	outputName string
 }

@@ -22,6 +22,8 @@ type query struct {
 	// those of the table or type rowType, if it has a name.
 	composite bool
 	rowType   string
+	// present, if set, is NULL where such a row is NULL as a whole.
+	present expr
 	// ordinality numbers the rows of a function.
 	ordinality expr
 }
@@ -52,7 +54,7 @@ func (s *scope) untypedQuery(stmt *pg.SelectStmt) *query {
 		from := outer.from(stmt.GetFromClause(), namespace{})
 		sel.rel, sel.namespace, sel.calls = from.rel, from.namespace, &calls{order: from.order, definitions: stmt.GetWindowClause()}
 		if len(stmt.GetGroupClause()) > 0 {
-			sel.tellColumnsApart()
+			sel.prepareGroups()
 		}
 		sel.targets = sel.targetList(stmt.GetTargetList())
 	}
@@ -67,8 +69,6 @@ type selection struct {
 	// targets are the select list, whose length is visible, and then what else is sorted by.
 	targets []*column
 	visible int
-	// standIns has the expressions that tellColumnsApart has replaced.
-	standIns map[*logical.Var]expr
 }
 
 // over makes the selection that of all columns of q.
@@ -189,8 +189,11 @@ func (s *selection) checkWindows() {
 		}
 		s.budget.Spend(i / 8)
 		def = refined(def, earlier)
+		calls := s.calls.windowCount()
 		s.exprs(def.GetPartitionClause())
-		s.sortList(def.GetOrderClause())
+		if s.sortList(def.GetOrderClause()); s.calls.windowCount() > calls {
+			fail(windowingError, "window functions are not allowed in window definitions")
+		}
 	}
 }
 

@@ -14,7 +14,9 @@ func (s *scope) joinSet(in invocation, q *query) operand {
 	default:
 		s.calls.set, s.calls.setCall = q, in
 	}
-	return s.wholeRow(&entry{columns: q.columns, scalar: len(q.columns) == 1 && !q.composite, rowType: q.rowType})
+	return s.wholeRow(&entry{
+		columns: q.columns, scalar: len(q.columns) == 1 && !q.composite, rowType: q.rowType, nullable: q.present != nil, present: q.present,
+	})
 }
 
 // withoutSets binds a construct in which PostgreSQL allows no set-returning function.

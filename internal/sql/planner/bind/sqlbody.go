@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -49,18 +50,18 @@ func (s *scope) bodyQuery(node *pg.Node) *query {
 
 // expandable reports whether PostgreSQL's planner may put the body in place of the call. It then
 // computes only the arguments and columns that are used.
-func (r *routine) expandable() bool {
-	return r.Language == "sql" && !r.SecurityDefiner && !r.Strict && len(r.Settings) == 0
+func expandable(f *catalog.Function) bool {
+	return f.Language == "sql" && !f.SecurityDefiner && !f.Strict && len(f.Settings) == 0
 }
 
 // isSubquery reports whether PostgreSQL takes a function that returns a set as a subquery.
 func (s *scope) isSubquery() bool {
-	return s.routine.expandable() && s.routine.Volatility != "volatile"
+	return expandable(s.routine.Function) && s.routine.Volatility != "volatile"
 }
 
 // isExpression reports whether PostgreSQL takes a function as the expression that it selects.
 func (s *scope) isExpression() bool {
-	if !s.routine.expandable() || s.routine.Result == recordType {
+	if !expandable(s.routine.Function) || s.routine.Result == recordType {
 		return false
 	}
 	stmt := s.sqlStatement().GetSelectStmt()
@@ -146,7 +147,10 @@ func (s *scope) sqlRows() *query {
 	result := s.result()
 	refuseIf(result.typ == recordType && result.shape == nil, "a function that returns record and has no OUT parameters")
 	if result.shape != nil && isWholeResult(q, result) {
-		q.columns = s.expand(s.returnedRow(q.columns[0].operand, result))
+		row := s.returnedRow(q.columns[0].operand, result)
+		if q.columns = s.expand(row); !isRowCall(row.expr) {
+			q.present = row.expr
+		}
 		return q
 	}
 	inner := q.columns

@@ -156,7 +156,8 @@ func (b *Binder) unify(operands []operand) ([]expr, operand) {
 	if !slices.ContainsFunc(operands, func(o operand) bool { return o.typ != operands[0].typ || o.typ.Unmodified() != common }) {
 		common = operands[0].typ
 	}
-	return b.coerceAll(operands, slices.Repeat([]value.Type{common}, len(operands))), b.typed(result(nil, common, operands...), id)
+	cast := func(o operand) expr { return b.asLiteralOf(b.coerce(o, common, builtin.Implicit), o, id).expr }
+	return logical.Each(operands, cast), b.typed(result(nil, common, operands...), id)
 }
 
 func (b *Binder) commonType(operands []operand) (resolve.Type, error) {

@@ -2,7 +2,6 @@ package bind
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 const (
@@ -93,15 +93,19 @@ func (in *interpreter) declare(v parse.Variable) {
 		return
 	}
 	in.routine.variables[number] = &column{} // Its default cannot see it.
+	earlier := len(in.checks)
 	err := in.whenRun(func() {
 		if sql := v.Scalar.Default.Expr.Query; sql != "" {
+			if d.typ.Base == value.BaseInterval && d.domain == "" && in.expression(sql).GetAConst().GetSval() != nil {
+				sql = "(" + sql + "\n)::interval" // A default is read before its fields are applied.
+			}
 			in.assignText(number, sql)
 		} else {
 			in.set(number, operand{expr: logical.Null, typ: unknownType})
 		}
 	})
 	if err != nil {
-		in.checks, in.routine.variables[number] = append(in.checks, logical.Raise(err)), &d.column
+		in.checks, in.routine.variables[number] = append(in.checks[:earlier], logical.Raise(err)), &d.column
 	}
 }
 
@@ -201,8 +205,10 @@ func (in *interpreter) convert(o, to operand) operand {
 	case to.typ == recordType:
 		return in.convertRow(o, to)
 	case !in.converts(o, to.typ, builtin.Assignment):
-		refuseIf(o.typ == recordType || o.typ == boolType, fmt.Sprintf("assigning %s to a variable of type %s", o.typ, to.typ))
-		o = in.coerce(in.coerce(o, textType, builtin.Explicit), to.typ.Unmodified(), builtin.Explicit)
+		if o.typ != textType {
+			o = operand{expr: in.outputText(o), typ: textType}
+		}
+		o = in.coerce(o, to.typ.Unmodified(), builtin.Explicit)
 	}
 	o = in.coerce(o, to.typ, builtin.Assignment)
 	in.checks = append(append(in.checks, o.expr), in.guards(o, from, to.domain)...)

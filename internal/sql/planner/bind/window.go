@@ -15,6 +15,7 @@ import (
 
 // The bits of WindowDef.FrameOptions. The bit for a frame's end follows that for its start.
 const (
+	frameWritten    = 0x1
 	frameRange      = 0x2
 	frameRows       = 0x4
 	startFirst      = 0x20
@@ -122,6 +123,9 @@ func refined(def *pg.WindowDef, definitions []*pg.Node) *pg.WindowDef {
 	base := namedWindow(def.GetRefname(), definitions)
 	if len(def.GetPartitionClause()) > 0 || len(def.GetOrderClause()) > 0 && len(base.GetOrderClause()) > 0 {
 		fail(windowingError, "cannot override PARTITION BY or ORDER BY clause of window %q", def.GetRefname())
+	}
+	if base.GetFrameOptions()&frameWritten != 0 {
+		fail(windowingError, "cannot copy window %q because it has a frame clause", def.GetRefname())
 	}
 	return &pg.WindowDef{
 		PartitionClause: base.GetPartitionClause(), OrderClause: slices.Concat(base.GetOrderClause(), def.GetOrderClause()),

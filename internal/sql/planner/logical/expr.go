@@ -132,7 +132,8 @@ func (m *matcher) expr(a, b Expr) bool {
 	case *Var:
 		return m.renamed[a] == b
 	case *Let:
-		return false
+		b := b.(*Let)
+		return m.expr(a.Value, b.Value) && !Summarize(a.Value).Volatile && m.rename([]*Var{a.Var}, []*Var{b.Var}) && m.expr(a.Body, b.Body)
 	case *Subquery:
 		b := b.(*Subquery)
 		return m.rel(a.Rel, b.Rel) && m.expr(a.Result, b.Result)
@@ -146,26 +147,44 @@ func (m *matcher) rel(a, b Rel) bool {
 	switch a := a.(type) {
 	case *Scan:
 		b, ok := b.(*Scan)
-		if !ok || a.Table != b.Table || a.As != b.As {
-			return false
-		}
-		if m.renamed == nil {
-			m.renamed = map[*Var]*Var{}
-		}
-		for i, v := range a.Vars {
-			m.renamed[v] = b.Vars[i]
-		}
-		return true
+		return ok && a.Table == b.Table && a.As == b.As && m.rename(a.Vars, b.Vars)
 	case *Select:
 		b, ok := b.(*Select)
 		sameItem := func(a, b Item) bool { return a.Outer == b.Outer && m.rel(a.Rel, b.Rel) }
 		return ok && slices.EqualFunc(a.Items, b.Items, sameItem) && slices.EqualFunc(a.Where, b.Where, m.expr)
 	case *Limit:
 		b, ok := b.(*Limit)
-		return ok && len(a.Order)+len(b.Order) == 0 && m.rel(a.Input, b.Input) && m.expr(a.Count, b.Count) && m.expr(a.Offset, b.Offset)
+		return ok && m.rel(a.Input, b.Input) && slices.EqualFunc(a.Order, b.Order, m.sort) && m.expr(a.Count, b.Count) && m.expr(a.Offset, b.Offset)
+	case *Expand:
+		b, ok := b.(*Expand)
+		return ok && a.Func.Name == b.Func.Name && slices.Equal(a.Func.Args, b.Func.Args) && slices.EqualFunc(a.Args, b.Args, m.expr) && m.rename(a.Vars, b.Vars)
+	case *Group:
+		b, ok := b.(*Group)
+		sameKey := func(a, b Def) bool { return m.expr(a.Expr, b.Expr) }
+		return ok && m.rel(a.Input, b.Input) && slices.EqualFunc(a.Keys, b.Keys, sameKey) && slices.EqualFunc(a.Aggregates, b.Aggregates, m.aggregate) &&
+			m.rename(a.Exposed(), b.Exposed())
 	default:
 		return false
 	}
+}
+
+func (m *matcher) rename(a, b []*Var) bool {
+	if m.renamed == nil {
+		m.renamed = map[*Var]*Var{}
+	}
+	for i, v := range a {
+		m.renamed[v] = b[i]
+	}
+	return true
+}
+
+func (m *matcher) sort(a, b Sort) bool {
+	return a.Descending == b.Descending && a.NullsFirst == b.NullsFirst && m.expr(a.Expr, b.Expr)
+}
+
+func (m *matcher) aggregate(a, b Aggregate) bool {
+	return a.Func.Name == b.Func.Name && a.Func.Result == b.Func.Result && a.Distinct == b.Distinct &&
+		slices.EqualFunc(a.Args, b.Args, m.expr) && m.expr(a.Filter, b.Filter) && slices.EqualFunc(a.Order, b.Order, m.sort)
 }
 
 func sameOperation(a, b Expr) bool {

@@ -89,16 +89,24 @@ func (s *scope) argument(e expr) plan.Expr {
 }
 
 // sessionArgs finishes the arguments of the outermost scope.
-func (s *scope) sessionArgs() []plan.Expr { return logical.Each(s.args, closed) }
+func (s *scope) sessionArgs() []plan.Expr {
+	return logical.Each(s.args, func(e expr) plan.Expr { return closed(e, nil) })
+}
 
-func closed(e expr) plan.Expr {
+// closed lowers an expression that reads no Vars but those of the Lets around it.
+func closed(e expr, lets []*logical.Var) plan.Expr {
 	switch e := e.(type) {
 	case *logical.Literal:
 		return &plan.Const{Value: e.Value}
+	case *logical.Let:
+		return &plan.Let{Value: closed(e.Value, lets), Body: closed(e.Body, append([]*logical.Var{e.Var}, lets...))}
 	case *logical.Var:
+		if depth := slices.Index(lets, e); depth >= 0 {
+			return &plan.Local{Depth: depth}
+		}
 		logical.Fail(sqlerr.New(sqlerr.Internal, "the plan lost column %q", e.Name))
 	}
-	return plan.Rewrite(e, closed)
+	return plan.Rewrite(e, func(e expr) expr { return closed(e, lets) })
 }
 
 // frame lowers the expressions that read one row.

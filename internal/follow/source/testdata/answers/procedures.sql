@@ -333,3 +333,18 @@ ALTER POLICY org ON docs USING (is_seven(org))
 ? SELECT id FROM docs WHERE org = 8
 INSERT INTO seats VALUES (8, 'ann', 0)
 ? SELECT id FROM docs
+
+-- A strict function is not entered with NULL, and a function that may not be called is not run.
+CREATE FUNCTION strict_rows(x int) RETURNS SETOF int LANGUAGE plpgsql STRICT AS $$ BEGIN IF x IS NULL THEN RAISE 'no'; END IF; RETURN QUERY SELECT id FROM t WHERE id = x; END $$
+? SELECT * FROM strict_rows(NULL)
+? SELECT * FROM t, strict_rows(n)
+CREATE FUNCTION forbidden() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$; REVOKE EXECUTE ON FUNCTION forbidden FROM PUBLIC
+CREATE FUNCTION calls_forbidden() RETURNS int LANGUAGE plpgsql AS $$ DECLARE v int := forbidden(); BEGIN RETURN 1; END $$
+? SELECT calls_forbidden()
+
+-- Calls within calls do not grow exponentially.
+CREATE FUNCTION step(x int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE y int NOT NULL := x + 1; BEGIN IF y > 500 THEN RAISE 'large'; END IF; RETURN greatest(y, x, -y); END $$
+CREATE FUNCTION steps(x int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE y int := step(step(x)); BEGIN RETURN step(y) + 0 * (SELECT count(*) FROM t WHERE id < y); END $$
+? SELECT step(step(step(step(step(step(step(step(step(step(1))))))))))
+? SELECT steps(steps(steps(steps(id)))) FROM t
+? SELECT id FROM t WHERE steps(steps(steps(id * 200))) > 0

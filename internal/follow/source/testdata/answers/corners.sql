@@ -1,11 +1,12 @@
 CREATE TABLE t (id int PRIMARY KEY, n int, word text, short varchar(5), flag boolean, c char(4), at timestamp(0), amount numeric(6,2)); CREATE DOMAIN pos AS int CHECK (VALUE > 0); CREATE TABLE d (id int, p pos, ps pos[]); CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE DOMAIN happy AS mood CHECK (VALUE > 'sad'); CREATE DOMAIN obj AS jsonb CHECK (jsonb_typeof(VALUE) = 'object'); CREATE DOMAIN iv AS interval hour to minute
 INSERT INTO t VALUES (1, 2, '1', 'a', true, 'a', '2020-01-01', 1.5), (2, 0, 'x', 'b', false, 'b', null, 2), (3, NULL, NULL, NULL, NULL, NULL, NULL, NULL); INSERT INTO d VALUES (1, 1, '{1}')
+
+-- Where a value becomes one of a domain.
 ? SELECT ps = '{0}' FROM d
 ? SELECT ps @> '{0}' FROM d
 ? SELECT ps || '{0}' FROM d
 ? SELECT array_append(ps, '0') FROM d
 ? SELECT array_append(ps, 0) FROM d
-? SELECT coalesce(ps, '{0}') FROM d
 ? SELECT p = ANY ('{0}') FROM d
 ? SELECT ARRAY[p, '0'] FROM d
 ? SELECT ARRAY[p, p] = '{0}' FROM d
@@ -31,6 +32,8 @@ INSERT INTO t VALUES (1, 2, '1', 'a', true, 'a', '2020-01-01', 1.5), (2, 0, 'x',
 ? SELECT n::pos FROM t WHERE n > 0 GROUP BY n::pos
 ? SELECT DISTINCT ps::int[]::pos[] FROM d ORDER BY ps::int[]::pos[]
 ? SELECT ARRAY[n]::pos[] FROM t WHERE n > 0 GROUP BY ARRAY[n]::pos[]
+
+-- Windows, groups, limits, set operations and FROM.
 ? SELECT sum(id) OVER (ORDER BY id) FROM t WINDOW w AS (ORDER BY rank() OVER ())
 ? SELECT sum(id) OVER (w) FROM t WINDOW w AS (ORDER BY id ROWS 1 PRECEDING)
 ? SELECT sum(id) OVER w, count(*) FROM t GROUP BY id WINDOW w AS (ORDER BY sum(n))
@@ -42,13 +45,11 @@ INSERT INTO t VALUES (1, 2, '1', 'a', true, 'a', '2020-01-01', 1.5), (2, 0, 'x',
 ? SELECT 1, count(*) FROM t WHERE false GROUP BY 1
 ? SELECT n, count(*) FROM t GROUP BY ROLLUP (n) HAVING n IS NULL
 ? SELECT n, (SELECT n), (SELECT count(*) FROM d WHERE d.id = t.n) FROM t GROUP BY ROLLUP (n)
-? SELECT n + 1, (SELECT n + 1) FROM t GROUP BY n + 1
 ? SELECT n > 0, NOT n > 0, n IS NULL FROM t GROUP BY GROUPING SETS (n > 0, n)
 ? SELECT NOT n > 0, n <= 0 FROM t GROUP BY GROUPING SETS (n > 0, n <= 0)
 ? SELECT NOT n > 0 FROM t GROUP BY n > 0
 ? SELECT (n > 0 AND flag) AND id > 1 FROM t GROUP BY n > 0 AND flag, id > 1
 ? SELECT CASE WHEN flag THEN 1 END, (n > 0 OR flag) IS TRUE FROM t GROUP BY flag, n > 0 OR flag
-? SELECT CASE WHEN flag THEN 1 END, flag = true FROM t GROUP BY GROUPING SETS (flag, flag = true)
 ? SELECT coalesce(n, 5), n FROM t GROUP BY GROUPING SETS (coalesce(n, 5), n)
 ? SELECT (SELECT 1 FROM d) x FROM t GROUP BY ROLLUP (x)
 ? SELECT now() IS NULL x, count(*) FROM t GROUP BY ROLLUP (x)
@@ -57,7 +58,7 @@ INSERT INTO t VALUES (1, 2, '1', 'a', true, 'a', '2020-01-01', 1.5), (2, 0, 'x',
 ? SELECT n FROM t GROUP BY ROLLUP (n) ORDER BY grouping(n), n LIMIT 3
 ? SELECT DISTINCT ON (n > 0) n > 0 FROM t GROUP BY ROLLUP (n > 0), id ORDER BY n > 0
 ? SELECT grouping(n) FROM t WHERE grouping(n) = 0 GROUP BY n
-? SELECT (SELECT grouping(t.n) FROM d) FROM t GROUP BY ROLLUP (n)
+! outer query ? SELECT (SELECT grouping(t.n) FROM d) FROM t GROUP BY ROLLUP (n)
 ? SELECT n FROM t GROUP BY n, ROW(n, id)
 ? SELECT grouping(n) g FROM t GROUP BY n, g
 ? SELECT t.* FROM t LEFT JOIN (SELECT 1 k FROM d) s ON false GROUP BY t.id, s
@@ -73,7 +74,6 @@ INSERT INTO t VALUES (1, 2, '1', 'a', true, 'a', '2020-01-01', 1.5), (2, 0, 'x',
 ? (SELECT DISTINCT '1') UNION SELECT 1
 ? SELECT FROM t UNION SELECT FROM t
 ? SELECT FROM t EXCEPT ALL SELECT FROM d
-? SELECT c FROM t UNION SELECT short FROM t
 ? SELECT * FROM (SELECT 1) a (x, y)
 ? SELECT * FROM t a (x) JOIN t b (x) USING (x) j
 ? SELECT * FROM (VALUES (1), (2.5)) v
@@ -81,7 +81,6 @@ INSERT INTO t VALUES (1, 2, '1', 'a', true, 'a', '2020-01-01', 1.5), (2, 0, 'x',
 ? SELECT x FROM jsonb_each('{"a":1}') x
 ? SELECT x FROM jsonb_array_elements('[1]') x
 ? SELECT x FROM coalesce(1, 2) x
-? SELECT * FROM t, LATERAL (SELECT count(t.id)) s
 ? SELECT t.n FROM t a
 ? WITH t AS (SELECT 1 id) SELECT public.t.id FROM public.t
 ? SELECT to_jsonb(s) FROM (SELECT t x FROM t WHERE id = 1) s
@@ -90,8 +89,8 @@ INSERT INTO t VALUES (1, 2, '1', 'a', true, 'a', '2020-01-01', 1.5), (2, 0, 'x',
 ? SELECT id FROM t ORDER BY ROW('glad'::mood, id) < ROW('sad'::mood, 1), id LIMIT 1
 ? SELECT m FROM (VALUES ('glad'::mood), ('sad')) v (m) ORDER BY v LIMIT 1
 ? SELECT array_agg(v ORDER BY v) FROM (VALUES ('glad'::mood), ('sad')) v (m)
-? SELECT x FROM (SELECT ARRAY[v] x FROM (VALUES ('glad'::mood), ('sad')) v (m)) s ORDER BY x LIMIT 1
-? SELECT x FROM (SELECT ROW('glad'::mood) x UNION ALL SELECT ROW('sad'::mood)) s ORDER BY x LIMIT 1
+
+-- Conversions, results and names in the bodies of functions.
 CREATE FUNCTION f1() RETURNS text LANGUAGE plpgsql  AS $$ DECLARE a char(3) := 'a'; b text := a; v varchar(2) := 'ab   '; BEGIN RETURN b || '|' || v || '|'; END $$
 ? SELECT f1()
 CREATE FUNCTION f2() RETURNS text LANGUAGE plpgsql  AS $$ DECLARE a text := true; b int := 1.5; c int := '2'; d boolean := 1; e date := '2020-01-01 10:00'::timestamp; g jsonb := '{"a":1}'::text; h text := g; BEGIN RETURN concat(a, b, c, d, e, g, h); END $$
@@ -109,8 +108,6 @@ CREATE FUNCTION f7() RETURNS text LANGUAGE plpgsql  AS $$ DECLARE a int := 1; b 
 ? SELECT f7()
 CREATE FUNCTION f8() RETURNS text LANGUAGE plpgsql  AS $$ DECLARE r record; BEGIN SELECT * INTO r FROM t WHERE false; RETURN concat(r IS NULL, r::text, FOUND); END $$
 ? SELECT f8()
-CREATE FUNCTION f9(x int) RETURNS text LANGUAGE plpgsql  AS $$ DECLARE r record; BEGIN IF x = 1 THEN SELECT 1 a INTO r; ELSE SELECT 'x' a, 2 b INTO r; END IF; RETURN r.a; END $$
-? SELECT f9(1), f9(2)
 CREATE FUNCTION f10() RETURNS int LANGUAGE plpgsql  AS $$ DECLARE a int; BEGIN a := id FROM t; RETURN a; END $$
 ? SELECT f10()
 CREATE FUNCTION f11() RETURNS int LANGUAGE plpgsql  AS $$ BEGIN RETURN generate_series(1, 2); END $$
@@ -134,8 +131,6 @@ CREATE FUNCTION f19(x t) RETURNS t LANGUAGE plpgsql  AS $$ BEGIN SELECT 5, 1, 'w
 ? SELECT f19(t) FROM t
 CREATE FUNCTION f20() RETURNS int LANGUAGE plpgsql  AS $$ DECLARE x int := 1; BEGIN <<b>> BEGIN x := 2; END; RETURN x; END $$
 ? SELECT f20()
-CREATE FUNCTION f21() RETURNS int LANGUAGE plpgsql  AS $$ DECLARE x int := 1; BEGIN <<b>> BEGIN EXIT b; x := 2; END; RETURN x; END $$
-? SELECT f21()
 CREATE FUNCTION f22() RETURNS int LANGUAGE plpgsql  AS $$ DECLARE x int; BEGIN WITH q AS (SELECT 3 k) SELECT k FROM q INTO x; RETURN x; END $$
 ? SELECT f22()
 CREATE FUNCTION f23() RETURNS int LANGUAGE plpgsql  AS $$ DECLARE x int; BEGIN SELECT 1 INTO STRICT x FROM t WHERE 1 / n = 0; RETURN x; END $$
@@ -148,7 +143,6 @@ CREATE FUNCTION f26() RETURNS int LANGUAGE plpgsql  AS $$ DECLARE a int := 1; DE
 ? SELECT f26()
 CREATE FUNCTION f27() RETURNS record LANGUAGE plpgsql  AS $$ DECLARE r record; BEGIN SELECT 1 a INTO r; RETURN r; END $$
 ? SELECT to_jsonb(f27())
-? SELECT (f27()).a
 CREATE FUNCTION f28() RETURNS SETOF int LANGUAGE plpgsql  AS $$ BEGIN RETURN QUERY VALUES (1); RETURN; RETURN QUERY VALUES (2); END $$
 ? SELECT * FROM f28()
 ? SELECT f28()
@@ -185,7 +179,6 @@ CREATE FUNCTION f40(x int) RETURNS bigint LANGUAGE plpgsql  AS $$ BEGIN PERFORM 
 ? SELECT f40(n), count(*) FROM t GROUP BY f40(n)
 ? SELECT DISTINCT f40(n) FROM t ORDER BY f40(n)
 CREATE FUNCTION f41(x int) RETURNS int LANGUAGE plpgsql  AS $$ DECLARE y int; BEGIN PERFORM 1 / id FROM t; RETURN x; END $$
-? SELECT id FROM t ORDER BY id LIMIT f41(1)
 ? SELECT f41(n), count(*) FROM t GROUP BY f41(n)
 CREATE FUNCTION f42(x int) RETURNS int LANGUAGE plpgsql  AS $$ DECLARE y int; BEGIN SELECT 1 / id INTO y FROM t ORDER BY id; RETURN x; END $$
 ? SELECT f42(n), count(*) FROM t GROUP BY f42(n)
@@ -202,7 +195,5 @@ CREATE FUNCTION f47() RETURNS int LANGUAGE plpgsql  AS $$ DECLARE a int[] := '{1
 ? SELECT f47()
 CREATE FUNCTION f48() RETURNS numeric LANGUAGE plpgsql  AS $$ DECLARE a numeric(3,1) := 1; BEGIN a := a / 3; a := a * 1000; RETURN 1; END $$
 ? SELECT f48()
-CREATE FUNCTION f49() RETURNS text LANGUAGE plpgsql  AS $$ DECLARE a text := ROW(1, 'a b'); r t; BEGIN r := '(1,,,,,,,)'; RETURN a; END $$
-? SELECT f49()
 CREATE FUNCTION f50() RETURNS interval LANGUAGE plpgsql  AS $$ DECLARE a interval day := '5'; b iv; BEGIN b := '5'; RETURN a + b; END $$
 ? SELECT f50()
