@@ -34,6 +34,9 @@ type Catalog struct {
 	SettingClaims map[string]string `json:"setting_claims,omitempty" doubt:"settings"`
 	// StyledTypes lists, for opaque types, the types inside them whose text depends on settings.
 	StyledTypes map[string][]value.Base `json:"styled_types,omitempty"`
+	// Glibc is the release of the database's C library, such as "2.36", or "none" if it is another.
+	// It is empty if it is not known.
+	Glibc string `json:"glibc,omitempty"`
 	// Zones is how the database's time zones differ from the built-in ones. See value.PatchedZones.
 	Zones string `json:"zones,omitempty" doubt:"settings"`
 	// Release is PostgreSQL's major version. It is zero on the stand-in, whose stored text is as it was

@@ -1,13 +1,26 @@
 package collation
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 // KeyFunc appends bytes that order as the text does in a collation, and are equal only for equal text.
 type KeyFunc func(dst []byte, text string) ([]byte, error)
+
+// CheckLibrary refuses a libc collation if the database's C library orders text unlike glibc from
+// release 2.28, which nodes have. The orders changed wholesale in that release.
+func CheckLibrary(c catalog.Collation, glibc string) error {
+	var major, minor int
+	_, err := fmt.Sscanf(glibc, "%d.%d", &major, &minor)
+	if c.Provider != "libc" || !libcName.MatchString(c.Locale) || glibc == "" || err == nil && major == 2 && minor >= 28 {
+		return nil
+	}
+	return sqlerr.Unsupported("ordering text in the locale %q, on a database without glibc 2.28 or later,", c.Locale)
+}
 
 // Order gives a collation's KeyFunc, or nil if it orders text by its bytes.
 func Order(c catalog.Collation) (KeyFunc, error) {

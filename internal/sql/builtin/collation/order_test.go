@@ -101,3 +101,14 @@ func TestUnmatchedOrdersAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherCLibraryIsRefused(t *testing.T) {
+	for glibc, refused := range map[string]bool{"2.17": true, "2.26-59.amzn2": true, "none": true, "1539.5,1539.5": true, "2.28": false, "2.41": false, "": false} {
+		if err := CheckLibrary(catalog.Collation{Provider: "libc", Locale: "en_US.UTF-8"}, glibc); (err != nil) != refused {
+			t.Errorf("with glibc %q, got %v", glibc, err)
+		}
+		if err := CheckLibrary(catalog.Collation{Provider: "libc", Locale: "C.UTF-8"}, glibc); err != nil {
+			t.Errorf("with glibc %q, the order of bytes gives %v", glibc, err)
+		}
+	}
+}

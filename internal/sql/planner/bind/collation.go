@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/builtin/collation"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -100,7 +101,11 @@ func (b *Binder) sortKey(o operand) *builtin.Func {
 	case o.typ == recordType && o.shape != nil:
 		return b.rowKey(o.shape)
 	default:
-		return logical.Must(builtin.SortKey(o.typ.Unmodified(), b.collationOf(o), b.labels(o.typ)))
+		key := logical.Must(builtin.SortKey(o.typ.Unmodified(), b.collationOf(o), b.labels(o.typ)))
+		if err := collation.CheckLibrary(b.collationOf(o), b.catalog.Glibc); err != nil && key != nil && o.collatable() {
+			logical.Fail(err)
+		}
+		return key
 	}
 }
 

@@ -119,5 +119,9 @@ BEGIN
         JOIN (SELECT setrole, jsonb_object_agg(name, description) AS own FROM altered GROUP BY setrole) a ON r.oid = setrole),
       'setting_claims', (SELECT jsonb_object_agg(lower(pair[1]), pair[2])
         FROM fanlight.setting_claims, regexp_matches(description, '^([^\s=]+)=(.+)$', 'gn') pair),
+      'glibc', coalesce((SELECT coalesce(pg_database_collation_actual_version(oid), 'none') FROM pg_database
+          WHERE datname = current_database() AND datlocprovider = 'c' AND datcollate !~* '^(C|POSIX)(\.|$)'),
+        (SELECT coalesce(pg_collation_actual_version(oid), 'none') FROM pg_collation
+          WHERE collprovider = 'c' AND collcollate !~* '^(C|POSIX)(\.|$)' ORDER BY oid LIMIT 1)),
       'styled_types', (SELECT jsonb_object_agg(name, holds) FROM fanlight.styled_types)));
 END $$;
