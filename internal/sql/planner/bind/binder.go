@@ -268,3 +268,8 @@ func refuseNode(node *pg.Node) {
 	name := strings.TrimSuffix(strings.TrimSuffix(string(field.Name()), "_stmt"), "_expr")
 	refuse("%s", strings.ToUpper(strings.ReplaceAll(strings.TrimPrefix(name, "range_"), "_", " ")))
 }
+
+// before reports whether the database is older than a major release of PostgreSQL.
+func (b *Binder) before(release int) bool {
+	return b.catalog.Release != 0 && b.catalog.Release < release
+}

@@ -164,6 +164,9 @@ var comparingText = strings.Fields(`~~ !~~ ~~* !~~* ~ !~ ~* !~* ^@ @> <@ && lowe
 func (b *Binder) underCollation(f *builtin.Func, args []operand) *builtin.Func {
 	input := inputCollation(args...)
 	collated := logical.Must(builtin.Collate(f, b.collationOf(input)))
+	if (f.Name == "~~" || f.Name == "!~~") && b.before(18) {
+		return collated
+	}
 	if !input.hasCollation() && (collated != f || slices.Contains(comparingText, f.Name) || strings.HasPrefix(f.Name, "regexp_")) {
 		return withoutCollation(f)
 	}

@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 )
 
@@ -169,6 +170,9 @@ func (g *grouping) rewrite(e expr) expr {
 		if key := g.keyFor(e); key != nil {
 			return key.Var
 		}
+		if pushed := g.pushedNot(e); pushed != nil {
+			return pushed
+		}
 		v, _ := e.(*logical.Var)
 		if !g.own[v] {
 			return nil
@@ -183,6 +187,25 @@ func (g *grouping) rewrite(e expr) expr {
 		g.keys = append(g.keys, groupKey{Def: key})
 		return key.Var
 	})
+}
+
+// pushedNot rewrites NOT of a key as PostgreSQL before 18 does, which moves it inward before it looks
+// for keys. It gives nil for anything else.
+func (g *grouping) pushedNot(e expr) expr {
+	not, ok := e.(*plan.Not)
+	if !ok || len(g.sets) == 1 || !g.before(18) {
+		return nil
+	}
+	key, _ := not.Value.(*logical.Var)
+	if g.written[key] == nil {
+		return nil
+	}
+	inward := logical.Not(g.written[key])
+	if _, stays := inward.(*plan.Not); stays {
+		return nil
+	}
+	pushed, _ := logical.Catch(func() expr { return g.rewrite(inward) })
+	return pushed
 }
 
 // determined reports whether v belongs to a table whose primary key is among the keys of every set.

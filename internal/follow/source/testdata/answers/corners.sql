@@ -45,6 +45,8 @@ INSERT INTO t VALUES (1, 2, '1', 'a', true, 'a', '2020-01-01', 1.5), (2, 0, 'x',
 ? SELECT 1, count(*) FROM t WHERE false GROUP BY 1
 ? SELECT n, count(*) FROM t GROUP BY ROLLUP (n) HAVING n IS NULL
 ? SELECT n, (SELECT n), (SELECT count(*) FROM d WHERE d.id = t.n) FROM t GROUP BY ROLLUP (n)
+? SELECT n > 0, NOT n > 0, n IS NULL FROM t GROUP BY GROUPING SETS (n > 0, n)
+? SELECT NOT n > 0, n <= 0 FROM t GROUP BY GROUPING SETS (n > 0, n <= 0)
 ? SELECT NOT n > 0 FROM t GROUP BY n > 0
 ? SELECT (n > 0 AND flag) AND id > 1 FROM t GROUP BY n > 0 AND flag, id > 1
 ? SELECT CASE WHEN flag THEN 1 END, (n > 0 OR flag) IS TRUE FROM t GROUP BY flag, n > 0 OR flag

@@ -14,6 +14,7 @@ INSERT INTO t VALUES (1, 'a', 'a', 'a'), (2, 'B', 'B', 'B'), (3, NULL, NULL, NUL
 ? SELECT en IN (SELECT c FROM t) FROM t
 ? SELECT 1 FROM t JOIN (SELECT c en FROM t) s USING (en)
 ? SELECT en = current_user FROM t
+? SELECT en LIKE c FROM t
 ? SELECT en ~ c FROM t
 ? SELECT lower(en || c) FROM t
 ? SELECT strpos(en, c) FROM t
