@@ -22,6 +22,11 @@ func TestSettingsAreThoseOfALogin(t *testing.T) {
 	}
 }
 
+func TestEveryKindOfExpressionFollowsTheSettings(t *testing.T) {
+	t.Parallel()
+	followAsLogin(t, pgtest.Start(t, "timezone=America/New_York", "datestyle=SQL,DMY", "app.region=north").URL(), "expressions.sql")
+}
+
 func TestCaseFollowsTheDatabasesLocale(t *testing.T) {
 	t.Parallel()
 	for name, locale := range map[string]string{

@@ -74,8 +74,8 @@ func nameIn(styles Styles, name string, depends dependence, args []value.Type) (
 	}
 	aspects := depends(args)
 	s := styles(aspects)
-	if unknown := aspects & s.Unknown; unknown != 0 {
-		return "", nil, UnknownSetting(describeCall(name, args), unknown.Setting())
+	if aspects&s.Unknown != 0 {
+		return "", nil, UnknownSetting(describeCall(name, args), s.Unknown.Setting())
 	}
 	if differences := s.Differences(aspects); differences != "" {
 		name += " with (" + differences + ")"

@@ -174,19 +174,18 @@ func (b *Binder) styled(f *builtin.Func, args ...operand) *builtin.Func {
 // checkHeldText refuses to print a value of an opaque type, which is held as its text in the plain
 // style, if the settings would change that text.
 func (b *Binder) checkHeldText(args []operand) {
-	for _, o := range args {
-		b.checkHeldText(logical.Each(o.shape, func(c *column) operand { return c.operand }))
-		if o.typ.Base != value.BaseOpaque {
+	for _, t := range typesInside(args...) {
+		if t.Base != value.BaseOpaque {
 			continue
 		}
-		for _, held := range b.catalog.HeldTypes(o.typ.Name) {
+		for _, held := range b.catalog.HeldTypes(t.Name) {
 			aspects := value.Writing(value.Of(held))
 			if held == "money" {
 				aspects = value.MoneyLocale
 			}
 			for _, aspect := range aspects.Each() {
 				if s := b.style(aspect); s.Unknown != 0 || s.Differences(aspect) != "" {
-					refuse("the text of type %s, under this %s,", o.typ, aspect.Setting())
+					refuse("the text of type %s, under this %s,", t, aspect.Setting())
 				}
 			}
 		}
@@ -213,8 +212,8 @@ func (b *Binder) paramStyle() *value.Style {
 		aspects |= value.Reading(t)
 	}
 	s := b.style(aspects)
-	if unknown := s.Unknown & aspects; unknown != 0 {
-		logical.Fail(builtin.UnknownSetting("a parameter", unknown.Setting()))
+	if s.Unknown&aspects != 0 {
+		logical.Fail(builtin.UnknownSetting("a parameter", s.Unknown.Setting()))
 	}
 	return s
 }

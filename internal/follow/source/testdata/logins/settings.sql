@@ -46,6 +46,7 @@ ALTER ROLE authenticated IN DATABASE postgres SET TimeZone = 'UTC+3'; ALTER ROLE
 ? SELECT at::text FROM events
 ALTER ROLE authenticated IN DATABASE postgres SET TimeZone = 'CET-1CEST,M3.5.0,M10.5.0/3'
 ! TimeZone ? SELECT at::date FROM events
+! TimeZone ? SELECT at AT TIME ZONE 'CET' FROM events
 ? SELECT id, day::text, took::text FROM events
 ALTER ROLE authenticated IN DATABASE postgres RESET ALL; ALTER ROLE authenticated RESET ALL; ALTER ROLE ALL RESET ALL; ALTER DATABASE postgres RESET ALL
 ? SELECT at::text, took::text FROM events
