@@ -69,6 +69,8 @@ type Bindings struct {
 	Uses []uint32 `json:"uses,omitempty"`
 	// Implies has those of the operators that stand behind syntax that shows none, such as USING.
 	Implies []uint32 `json:"implies,omitempty"`
+	// Casts has the functions behind its casts, which it keeps if those are dropped. A later cast is not its own.
+	Casts []*Cast `json:"casts,omitempty"`
 }
 
 // Signature declares a routine whose body is not described: an extension's function, an aggregate, a

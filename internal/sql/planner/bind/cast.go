@@ -14,12 +14,35 @@ func (b *Binder) converts(o operand, to value.Type, context builtin.CastContext)
 
 // cast is an explicit cast, which may call one of the application's functions.
 func (s *scope) cast(o operand, to value.Type) operand {
-	from, target := s.rules.Base(s.typeOf(o)), s.database.identify(to, "")
-	if own := s.database.ownCast(from, target); own != nil {
-		if f := s.catalog.Function(own.Calls); f != nil && len(f.Args) == 1 && f.Result == to.Unmodified() {
-			_, o = s.inline(f, []operand{o})
+	if !s.printed() || s.bindings == nil {
+		return s.presentCast(o, to)
+	}
+	from, _ := s.rules.Base(s.typeOf(o)).Element()
+	target, _ := s.database.identify(to, "").Element()
+	for _, bound := range s.bindings.Casts {
+		takes, _ := resolve.Type(bound.Name).Element()
+		gives, _ := s.rules.Base(resolve.Type(bound.Target)).Element()
+		if way, found := s.rules.Path(from, takes, resolve.Implicit); found && way.Method == resolve.Relabel && gives == target {
+			return s.castBy(bound, o, to)
 		}
 	}
+	return s.coerce(o, to, builtin.Explicit)
+}
+
+// presentCast is cast for text that is resolved anew at each use.
+func (s *scope) presentCast(o operand, to value.Type) operand {
+	if own := s.database.ownCast(s.rules.Base(s.typeOf(o)), s.database.identify(to, "")); own != nil && own.Calls.ID != 0 {
+		return s.castBy(own, o, to)
+	}
+	return s.coerce(o, to, builtin.Explicit)
+}
+
+func (s *scope) castBy(cast *catalog.Cast, o operand, to value.Type) operand {
+	f := s.catalog.Function(cast.Calls)
+	if f == nil || len(f.Args) != 1 || f.Result != to.Unmodified() || f.Args[0].Type.Array != o.typ.Array {
+		refuse("the cast from %s to %s", s.spell(resolve.Type(cast.Name)), s.spell(resolve.Type(cast.Target)))
+	}
+	_, o = s.inline(f, []operand{o})
 	return s.coerce(o, to, builtin.Explicit)
 }
 

@@ -23,7 +23,8 @@ BEGIN
 END $$;
 
 -- What the names in an object's stored expression were resolved to. PostgreSQL prints no operator for
--- USING, NULLIF, IS DISTINCT FROM, a simple CASE or the later fields of rows, so those come from its tree.
+-- USING, NULLIF, IS DISTINCT FROM, a simple CASE or the later fields of rows, and no function for a cast.
+-- So those come from its tree.
 CREATE OR REPLACE FUNCTION fanlight.bindings(class regclass, object oid, tree text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (
@@ -33,7 +34,13 @@ BEGIN
         OR EXISTS (
           SELECT FROM (VALUES (':usingClause (', ' :rtindex '), (':testexpr {BOOLEXPR', ' :operName ')) bounds (opening, closing),
             string_to_table(tree, opening) WITH ORDINALITY parts (part, n)
-          WHERE n > 1 AND strpos(split_part(part, closing, 1), format(':opno %s ', id)) > 0) END))
+          WHERE n > 1 AND strpos(split_part(part, closing, 1), format(':opno %s ', id)) > 0) END),
+      'casts', jsonb_agg((
+        SELECT jsonb_build_object('name', (SELECT name FROM fanlight.type_names WHERE oid = proargtypes[0]),
+          'target', (SELECT name FROM fanlight.type_names WHERE oid = prorettype), 'calls', fanlight.reference(p.oid))
+        FROM pg_proc p WHERE p.oid = id::oid) ORDER BY id)
+        FILTER (WHERE NOT is_operator AND tree ~ format(':funcid %s [^{]*:funcformat [12] ', id)
+          AND fanlight.extension_of('pg_proc', id::oid) IS DISTINCT FROM 'citext'))
     FROM (SELECT DISTINCT refobjid::bigint, refclassid = 'pg_operator'::regclass FROM pg_depend
       WHERE classid = class AND objid = object AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)) used (id, is_operator));
 END $$;

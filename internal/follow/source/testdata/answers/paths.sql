@@ -51,12 +51,21 @@ SET search_path = public, extensions; CREATE VIEW v1 AS SELECT count(*) FROM l J
 SET search_path = public, extensions; CREATE FUNCTION joined() RETURNS int8 RETURN (SELECT count(*) FROM l JOIN r USING (h)); CREATE TABLE g (a citext, b citext, same int GENERATED ALWAYS AS (CASE a WHEN b THEN 1 END) STORED); INSERT INTO g VALUES ('a', 'A')
 SET search_path = public; CREATE FUNCTION apart() RETURNS int8 RETURN (SELECT count(*) FROM l JOIN r USING (h)); ALTER TABLE g ADD equal int GENERATED ALWAYS AS (CASE a WHEN b THEN 1 END) STORED
 ? SELECT joined(), apart(), * FROM g
+CREATE VIEW casts AS SELECT true::extensions.citext AS a, 'a'::char(2)::extensions.citext AS b
+? TABLE casts
 ? SELECT count(*), min(h), max(l.h) OVER (), 'ANN' IN (SELECT h FROM l), 'ANN' OPERATOR(extensions.=) ANY (SELECT h FROM l) FROM l JOIN r USING (h) GROUP BY l.h
 SET search_path = a, pg_catalog; CREATE VIEW public.mine AS SELECT lower('A'), 1 = 1 AS a, CASE 1 WHEN 1 THEN 1 END AS b, (SELECT count(*) FROM public.l JOIN public.r USING (n))
 ? TABLE mine
 CREATE FUNCTION label(anyelement) RETURNS text LANGUAGE sql AS $$ SELECT 'any' $$; CREATE FUNCTION pad(int, int DEFAULT 0) RETURNS text RETURN 'two'; CREATE VIEW early AS SELECT label(1), pad(1), concat('a'::text, 'b'::text), 'a'::varchar IS DISTINCT FROM 'b'::varchar AS d, CASE 'a'::varchar WHEN 'b'::varchar THEN 1 END AS c
 CREATE FUNCTION label(int) RETURNS text RETURN 'int'; CREATE FUNCTION pad(int) RETURNS text RETURN 'one'; CREATE FUNCTION concat(text, text) RETURNS text RETURN 'mine'; CREATE FUNCTION yes(varchar, varchar) RETURNS boolean RETURN true; CREATE OPERATOR = (function = yes, leftarg = varchar, rightarg = varchar)
 ? TABLE early
+CREATE TYPE mood AS ENUM ('sad'); CREATE FUNCTION caption(mood) RETURNS text RETURN 'Hidden'; CREATE VIEW before AS SELECT 'sad'::mood::text; CREATE VIEW joined AS SELECT 'sad'::mood || '!'; CREATE CAST (mood AS text) WITH FUNCTION caption(mood)
+CREATE VIEW during AS SELECT 'sad'::mood::text AS a, 1::text AS b; CREATE VIEW listed AS SELECT array_agg('sad'::mood)::text[]
+! cast from mood to text ? TABLE before
+? SELECT * FROM during, joined
+DROP CAST (mood AS text)
+? SELECT * FROM before, during, joined
+! cast from mood to text ? TABLE listed
 
 -- Extensions.
 CREATE EXTENSION intarray; CREATE EXTENSION hstore; CREATE EXTENSION pg_trgm; CREATE EXTENSION fuzzystrmatch SCHEMA authenticated; CREATE FUNCTION soundex(text) RETURNS text RETURN 'mine'
