@@ -71,6 +71,9 @@ type Bindings struct {
 	Implies []uint32 `json:"implies,omitempty"`
 	// Casts has the functions behind its casts, which it keeps if those are dropped. A later cast is not its own.
 	Casts []*Cast `json:"casts,omitempty"`
+	// Coerced has the domains that it converts to implicitly, though it shows a cast. The value is
+	// true if it casts to that domain explicitly too.
+	Coerced map[string]bool `json:"coerced,omitempty"`
 }
 
 // Signature declares a routine whose body is not described: an extension's function, an aggregate, a

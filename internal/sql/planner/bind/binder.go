@@ -85,7 +85,9 @@ type Binder struct {
 	paramDomains map[int]string
 	// untyped is the error for a parameter without a type, which comes once all names are resolved.
 	untyped error
-	steps   []*logical.Step
+	// tested has the subjects of IS NULL. A parameter among them needs another use that gives it a type.
+	tested []operand
+	steps  []*logical.Step
 	// denial is the first privilege that is missing. PostgreSQL reports every other error first.
 	denial   error
 	policies []plan.TablePolicy
@@ -202,6 +204,9 @@ func (b *Binder) top() *scope {
 }
 
 func (b *Binder) finish() {
+	for _, o := range b.tested {
+		b.leaveUntyped(b.inferred(o))
+	}
 	if err := cmp.Or(b.untyped, b.denial); err != nil {
 		logical.Fail(err)
 	}

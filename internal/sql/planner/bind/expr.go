@@ -142,6 +142,7 @@ func (s *scope) logic(e *pg.BoolExpr) operand {
 
 func (s *scope) nullTest(test *pg.NullTest) operand {
 	o, wantNull := s.expr(test.GetArg()), test.GetNulltesttype() == pg.NullTestType_IS_NULL
+	s.tested = append(s.tested, o)
 	refuseIf(o.typ.Composite, "IS NULL on type "+o.typ.Name)
 	switch {
 	case o.typ == recordType:
@@ -209,7 +210,7 @@ func (s *scope) array(e *pg.A_ArrayExpr, want value.Type) operand {
 		}
 		element := s.expr(n)
 		if want.Array && !element.typ.Array {
-			return s.coerce(element, want.Element(), builtin.Explicit)
+			return s.cast(element, want.Element())
 		}
 		return element
 	})

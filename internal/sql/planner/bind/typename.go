@@ -18,6 +18,7 @@ import (
 
 func (s *scope) collate(clause *pg.CollateClause) operand {
 	o := s.expr(clause.GetArg())
+	refuseIf(o.typ.Nondeterministic, "COLLATE on "+o.typ.String()+", which is nondeterministic,")
 	if !o.collatable() {
 		fail(sqlerr.DatatypeMismatch, "collations are not supported by type %s", o.typ)
 	}
@@ -141,10 +142,29 @@ func (s *scope) typeCast(cast *pg.TypeCast) operand {
 // castTo is an explicit cast of a value, which may be made to suit the type.
 func (s *scope) castTo(name *pg.TypeName, arg func(to value.Type) operand) operand {
 	to, domain := s.typeNamed(name)
-	o := arg(to)
+	coerces, loose := s.onlyCoerces(to, domain), to
+	if coerces {
+		loose = to.Unmodified()
+	}
+	o := arg(loose)
 	if o.isRowOf(to) && domain == "" {
 		return o
 	}
 	s.inferDomain(o, s.database.identify(to, domain))
-	return s.toDomain(s.cast(o, to), o.domain, domain)
+	converted := s.cast(o, loose)
+	if coerces {
+		converted = s.coerce(converted, to, builtin.Implicit)
+	}
+	return s.toDomain(converted, o.domain, domain)
+}
+
+// onlyCoerces reports whether a cast that stored text shows is really an implicit conversion to a
+// domain of limited length. That fails for a string that a cast would cut.
+func (s *scope) onlyCoerces(to value.Type, domain string) bool {
+	if !s.printed() || s.bindings == nil || to.Mod == 0 || to.Base != value.BaseVarchar && to.Base != value.BaseChar {
+		return false
+	}
+	alsoCasts, coerces := s.bindings.Coerced[strings.TrimSuffix(domain, "[]")]
+	refuseIf(alsoCasts, "both a cast and an implicit conversion to the domain "+domain)
+	return coerces
 }

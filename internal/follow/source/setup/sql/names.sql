@@ -24,13 +24,13 @@ END $$;
 
 -- What the names in an object's stored expression were resolved to. PostgreSQL prints no operator for
 -- USING, NULLIF, IS DISTINCT FROM, a simple CASE or the later fields of rows, and no function for a cast.
--- So those come from its tree.
+-- It prints an implicit conversion as a cast. So those come from its tree.
 CREATE OR REPLACE FUNCTION fanlight.bindings(class regclass, object oid, tree text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (
     SELECT jsonb_build_object('uses', jsonb_agg(id ORDER BY id), 'implies', jsonb_agg(id ORDER BY id) FILTER (
       WHERE CASE WHEN is_operator THEN
-        tree ~ format('\{(DISTINCT|NULLIF)EXPR :opno %1$s |:opnos \(o[ 0-9]* %1$s\M|\{OPEXPR :opno %1$s [^}]*\{CASETESTEXPR', id)
+        tree ~ format('[{](DISTINCT|NULLIF)EXPR :opno %1$s |:opnos [(]o[ 0-9]* %1$s[ )]|[{]OPEXPR :opno %1$s [^}]*[{]CASETESTEXPR', id)
         OR EXISTS (
           SELECT FROM (VALUES (':usingClause (', ' :rtindex '), (':testexpr {BOOLEXPR', ' :operName ')) bounds (opening, closing),
             string_to_table(tree, opening) WITH ORDINALITY parts (part, n)
@@ -40,7 +40,12 @@ BEGIN
           'target', (SELECT name FROM fanlight.type_names WHERE oid = prorettype), 'calls', fanlight.reference(p.oid))
         FROM pg_proc p WHERE p.oid = id::oid) ORDER BY id)
         FILTER (WHERE NOT is_operator AND tree ~ format(':funcid %s [^{]*:funcformat [12] ', id)
-          AND fanlight.extension_of('pg_proc', id::oid) IS DISTINCT FROM 'citext'))
+          AND fanlight.extension_of('pg_proc', id::oid) IS DISTINCT FROM 'citext'),
+      'coerced', CASE WHEN strpos(tree, ':coercionformat 2') > 0 THEN (
+        SELECT jsonb_object_agg(name, explicit) FROM (
+          SELECT name, bool_or(parts[2] = '1') AS explicit
+          FROM regexp_matches(tree, ':resulttype ([0-9]+) [^{}]*:coercionformat ([12]) ', 'g') parts
+          JOIN fanlight.type_names ON oid = to_number(parts[1], '9999999999')::int8::oid GROUP BY name HAVING bool_or(parts[2] = '2')) domains) END)
     FROM (SELECT DISTINCT refobjid::bigint, refclassid = 'pg_operator'::regclass FROM pg_depend
       WHERE classid = class AND objid = object AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)) used (id, is_operator));
 END $$;
@@ -94,7 +99,7 @@ SELECT p.oid, jsonb_build_object(
   'id', p.oid::bigint,
   'kind', CASE prokind WHEN 'f' THEN 'function' WHEN 'w' THEN 'window' WHEN 'p' THEN 'procedure'
     ELSE (SELECT CASE aggkind WHEN 'n' THEN 'aggregate' ELSE 'ordered-set' END FROM pg_aggregate WHERE aggfnoid = p.oid) END,
-  'args', ARRAY(SELECT names ->> type::text FROM unnest(proargtypes) type),
+  'args', ARRAY(SELECT names ->> concat(type) FROM unnest(proargtypes) type),
   'labels', CASE WHEN proargnames IS NOT NULL THEN
     ARRAY(SELECT label FROM unnest(proargnames, proargmodes) a (label, mode) WHERE coalesce(mode, 'i') IN ('i', 'b', 'v')) END,
   'defaults', nullif(pronargdefaults, 0),
@@ -124,7 +129,7 @@ BEGIN
   RETURN jsonb_build_object(
     'functions', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_functions),
     'signatures', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_signatures),
-    'release', current_setting('server_version_num')::int / 10000,
+    'release', to_number(current_setting('server_version_num'), '999999')::int / 10000,
     'citext_schema', (SELECT nspname FROM pg_extension JOIN pg_namespace n ON n.oid = extnamespace WHERE extname = 'citext'),
     'operators', (
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', oprname, 'id', o.oid::bigint,

@@ -88,7 +88,8 @@ CREATE FUNCTION caption(mood) RETURNS text RETURN 'Hidden'; CREATE CAST (mood AS
 ? SELECT mood || '!' FROM people
 ? SELECT '!' || feeling FROM people
 ? SELECT quote_literal(mood) FROM people
-! cast from mood to text ? SELECT ARRAY[mood]::text[] FROM people
+? SELECT ARRAY[mood]::text[] FROM people
+! cast from mood to text ? SELECT array_agg(mood)::text[] FROM people
 ? SELECT mood::text, 'sad'::mood::email, NULL::mood::text, concat(mood), format('%s', mood), ARRAY[mood]::text, mood::varchar, to_json(mood), array_to_string(ARRAY[mood], '') FROM people
 CREATE FUNCTION withheld(mood) RETURNS json RETURN '0'::json; CREATE CAST (mood AS json) WITH FUNCTION withheld(mood)
 ! cast from mood to json ? SELECT to_jsonb(p) FROM people p

@@ -66,6 +66,13 @@ CREATE VIEW during AS SELECT 'sad'::mood::text AS a, 1::text AS b; CREATE VIEW l
 DROP CAST (mood AS text)
 ? SELECT * FROM before, during, joined
 ! cast from mood to text ? TABLE listed
+CREATE DOMAIN code AS varchar(2); CREATE FUNCTION one(code) RETURNS text RETURN $1; CREATE FUNCTION many(code[]) RETURNS text RETURN $1[1]
+CREATE VIEW fitted AS SELECT one(h::text) FROM l; CREATE VIEW cut AS SELECT one(h::code) FROM l; CREATE VIEW mixed AS SELECT one(h::text), h::code FROM l
+CREATE VIEW all_fitted AS SELECT many(ARRAY[h::text]) FROM l; CREATE VIEW all_cut AS SELECT many(string_to_array(h, ',')::code[]) FROM l; CREATE VIEW short AS SELECT one('a')
+? TABLE fitted
+? TABLE all_fitted
+? SELECT * FROM cut, all_cut, short
+! both a cast and an implicit conversion ? TABLE mixed
 
 -- Extensions.
 CREATE EXTENSION intarray; CREATE EXTENSION hstore; CREATE EXTENSION pg_trgm; CREATE EXTENSION fuzzystrmatch SCHEMA authenticated; CREATE FUNCTION soundex(text) RETURNS text RETURN 'mine'
