@@ -79,7 +79,7 @@ func (b *Binder) castFunction(o operand, to value.Type, context builtin.CastCont
 
 // refuseAlteredCast refuses a cast whose function has been replaced, or that not everyone may call.
 func (b *Binder) refuseAlteredCast(function string, from resolve.Type) {
-	if f := b.altered(function, func(f *catalog.Signature) bool { return resolve.Type(f.Args[0]) == from }); f != nil {
+	if f := b.altered(function, func(f *catalog.Signature) bool { return len(f.Args) > 0 && resolve.Type(f.Args[0]) == from }); f != nil {
 		refuse("a cast through %s%s, whose definition or privileges were changed,", function, b.spellAll(identities(f.Args)))
 	}
 }
