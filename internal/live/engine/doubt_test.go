@@ -111,6 +111,35 @@ func TestWhatADoubtTouches(t *testing.T) {
 	}
 }
 
+func TestNoConnectionGetsARowWhileItsRoleIsInDoubt(t *testing.T) {
+	for _, merge := range []bool{false, true} {
+		h := newNotes(t, time.Hour)
+		live, away, newcomer := h.newClient(user(1)), h.connect(user(1)), h.connect(user(1))
+		live.merge = merge
+		live.open(nil)
+		id := live.subscribe(myNotes)
+		away.subscribe(myNotes)
+		away.sync()
+		away.disconnect()
+
+		h.setDoubt(aboutRoles("authenticated"))
+		h.commit(`INSERT INTO notes VALUES (3, 1)`)
+		away.resume()
+		newcomer.request(delivery.Subscription{SQL: myNotes})
+		for _, c := range []*client{live, away} {
+			c.want(id, "initial 1", "stale 1")
+		}
+		newcomer.want(id)
+
+		h.commit(`UPDATE notes SET id = 4 WHERE id = 3`)
+		h.setDoubt(nil)
+		newcomer.want(id, "initial 1 4")
+		for _, c := range []*client{live, away} {
+			c.want(id, "initial 1", "stale 1", "roles 1 4")
+		}
+	}
+}
+
 func TestAShortDoubtMarksNothingStale(t *testing.T) {
 	h := newNotes(t, time.Hour)
 	c := h.connect(user(1))

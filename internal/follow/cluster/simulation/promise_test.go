@@ -78,7 +78,8 @@ func (c *client) checkNoGap(step *delivery.Step, to *commit) {
 		return // It asked for no more than the right rows at each position that it is told.
 	}
 	for between := to.at(step.Position - 1); between != nil && between.Position >= c.at.Position; between = between.parent {
-		if !between.doubted {
+		// Only a stale mark or a reset excuses the steps of a doubted span.
+		if !between.doubted || !to.doubted && !endsDoubt(step, to) {
 			c.checkResults(between, "missed a step")
 		}
 	}
@@ -101,7 +102,7 @@ func (c *client) checkResets(step *delivery.Step, to *commit) bool {
 		if held {
 			replaced++
 		}
-		if held && endsDoubt(step, to) {
+		if held && reset.Reason == delivery.ReasonSchema && endsDoubt(step, to) {
 			continue
 		}
 		if held && (c.connection.answered || !c.deserves(reset.Reason, step, to)) || !held && reset.Reason != delivery.ReasonInitial {
