@@ -69,7 +69,7 @@ func assign(users []workload.User, rooms []int, config *Config, jwtSecret string
 		if err != nil {
 			return nil, err
 		}
-		assigned := AssignedUser{User: audit.User{Role: roleOf(users[i]), Claims: string(text)}, Node: rank, Subscriptions: users[i].Subscriptions}
+		assigned := AssignedUser{User: audit.User{Role: roleOf(users[i]), Claims: string(text)}, Node: rank, Subscriptions: users[i].Subscriptions, Places: users[i].Places}
 		if assigned.Token, err = auth.Sign(jwtSecret, claims); err != nil {
 			return nil, err
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/lab/workload"
 )
 
 const (
@@ -71,8 +72,10 @@ func (c *crowd) connect(ctx context.Context) (Attendance, error) {
 	if !c.assignment.AtOnce {
 		group.SetLimit(connectingUsers)
 	}
+	r := rand.New(rand.NewPCG(c.assignment.Seed, 0))
 	for i := range c.assignment.Users {
-		u, assigned, urls := &user{crowd: c}, &c.assignment.Users[i], c.assignment.URLs
+		assigned, urls := &c.assignment.Users[i], c.assignment.URLs
+		u := &user{crowd: c, places: assigned.Places, at: c.assignment.Screens.Next(r, assigned.Places, workload.Nowhere)}
 		c.users = append(c.users, u)
 		own, first := config, assigned.Node%len(urls)
 		own.URLs = slices.Concat(urls[first:], urls[:first])
@@ -90,7 +93,9 @@ func (c *crowd) connect(ctx context.Context) (Attendance, error) {
 	}
 	err = group.Wait()
 	attendance := Attendance{Users: int(users.Load()), Subscriptions: int(subscriptions.Load()), Problems: c.tally.problems()}
+	attendance.Missing = -attendance.Subscriptions
 	for _, u := range c.users {
+		attendance.Missing += len(u.watches) + len(u.screen)
 		attempts := int(u.attempts.Load())
 		attendance.Attempts, attendance.MostAttempts = attendance.Attempts+attempts, max(attendance.MostAttempts, attempts)
 	}
@@ -111,21 +116,24 @@ func whileMoving(ctx context.Context, progress func() int64) (context.Context, c
 	return ctx, cancel
 }
 
-// startChurn drops subscriptions and cuts connections at the workload's rates, until settle.
+// startChurn drops subscriptions, moves users and cuts connections at the workload's rates, until settle.
 func (c *crowd) startChurn(ctx context.Context) {
 	churning, stop := context.WithCancel(ctx)
 	c.stopChurn = stop
-	type place struct{ user, watch int }
-	var places []place
+	type slot struct{ user, watch int }
+	var slots []slot
 	for i, u := range c.users {
 		for j := range u.watches {
-			places = append(places, place{i, j})
+			slots = append(slots, slot{i, j})
 		}
 	}
 	rates := c.assignment.Churn
-	c.repeat(churning, rates.ResubscribePercentPerS/100*float64(len(places)), func(r *rand.Rand) bool {
-		p := places[r.IntN(len(places))]
-		return c.users[p.user].resubscribe(p.watch)
+	c.repeat(churning, rates.ResubscribePercentPerS/100*float64(len(slots)), func(r *rand.Rand) bool {
+		s := slots[r.IntN(len(slots))]
+		return c.users[s.user].resubscribe(s.watch)
+	})
+	c.repeat(churning, rates.MovePercentPerS/100*float64(len(c.users)), func(r *rand.Rand) bool {
+		return c.users[r.IntN(len(c.users))].move(r)
 	})
 	c.repeat(churning, rates.ReconnectPercentPerS/100*float64(len(c.users)), func(r *rand.Rand) bool {
 		u, offline := c.users[r.IntN(len(c.users))], offlineTime(r)

@@ -104,7 +104,7 @@ func (r *run) warmUp(ctx context.Context, report *Report) error {
 	attendances, err := callAll[Attendance](ctx, &r.fleet, "Connect", func(i int) any {
 		return &Assignment{
 			URLs: r.target.URLs, Certificates: r.target.Certificates, Users: shares[i], Merge: r.Merge, AtOnce: r.AtOnce,
-			Churn: r.Workload.Churn, After: r.auditor.Position(), Seed: r.Seed + uint64(i) + 1,
+			Churn: r.Workload.Churn, Screens: r.Workload.Screens, After: r.auditor.Position(), Seed: r.Seed + uint64(i) + 1,
 		}
 	})
 	if err != nil {
@@ -117,12 +117,10 @@ func (r *run) warmUp(ctx context.Context, report *Report) error {
 		attempts, report.SignInMostAttempts = attempts+a.Attempts, max(report.SignInMostAttempts, a.MostAttempts)
 		report.Users += a.Users
 		report.Subscriptions += a.Subscriptions
+		report.Missing += a.Missing
 		problems = append(problems, a.Problems...)
 	}
-	report.SignInAttempts, report.Missing = round(float64(attempts)/float64(len(r.users))), -report.Subscriptions
-	for _, u := range r.users {
-		report.Missing += len(u.Subscriptions)
-	}
+	report.SignInAttempts = round(float64(attempts) / float64(len(r.users)))
 	if report.Subscriptions == 0 {
 		return errors.New(strings.Join(append([]string{"no subscription got a result"}, distinct(problems)...), "\n"))
 	}

@@ -43,6 +43,7 @@ type Report struct {
 	TxRetried      int64   `json:"tx_retried"`
 	TxFailed       int64   `json:"tx_failed"`
 	DeliveriesPerS float64 `json:"deliveries_per_s"`
+	MovesPerS      float64 `json:"moves_per_s"`
 
 	Samples          int64   `json:"samples"`
 	P50MS            float64 `json:"p50_ms"`
@@ -117,6 +118,7 @@ func (r *Report) setRates(start, end, last *reading, members []*member, nodesKno
 
 	during, misses := end.clients().plus(-1, start.clients()), last.clients().plus(-1, start.clients())
 	r.DeliveriesPerS = round(float64(during.Deliveries) / seconds)
+	r.MovesPerS = round(float64(during.Moves) / seconds)
 	r.BytesPerDelivery = round(float64(during.Bytes) / float64(max(during.Deliveries, 1)))
 	// A subscription that ended for good during warm-up is missing from the measurement too.
 	r.Resets, r.Refused, r.Disconnects, r.Stale = misses.Resets, misses.Refused+last.clients().Failed, misses.Disconnects, misses.Stale
@@ -202,6 +204,9 @@ func (r *Report) Print(to io.Writer) error {
 	for _, l := range r.Losses {
 		fmt.Fprintf(w, "loss\t%d users of %s at %.1f s waited p99 %.0f ms, max %.0f ms; the others had p99 %.1f ms, max %.1f ms\n",
 			l.Users, l.Node, l.AtS, l.P99MS, l.MaxMS, l.OthersP99MS, l.OthersMaxMS)
+	}
+	if r.MovesPerS > 0 {
+		fmt.Fprintf(w, "screens\t%.0f moves a second\n", r.MovesPerS)
 	}
 	fmt.Fprintf(w, "first result\tp99 %.1f ms, of %d\n", r.FirstResultP99MS, r.FirstResults)
 	fmt.Fprintf(w, "resume\tp99 %.1f ms, of %d\n", r.ResumeP99MS, r.Resumes)

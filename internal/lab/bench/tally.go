@@ -14,7 +14,7 @@ const lagProbePeriod = 5 * time.Millisecond
 
 // tally counts what one worker's users see.
 type tally struct {
-	deliveries, bytes, resets, refused, failed, disconnects, stale atomic.Int64
+	deliveries, bytes, moves, resets, refused, failed, disconnects, stale atomic.Int64
 
 	mutex                 sync.Mutex
 	firstResults, resumes durations
@@ -31,6 +31,8 @@ type tally struct {
 type Counts struct {
 	// Deliveries counts updates of one subscription by one commit, and Bytes all that the sockets read.
 	Deliveries, Bytes int64
+	// Moves counts the times that a user went to another place.
+	Moves int64
 	// Refused counts refusals for now. Failed counts subscriptions and connections that ended for good.
 	Resets, Refused, Failed, Disconnects, Stale int64
 	CPU                                         time.Duration
@@ -39,7 +41,7 @@ type Counts struct {
 // plus gives c + sign * other.
 func (c Counts) plus(sign int64, other Counts) Counts {
 	return Counts{
-		Deliveries: c.Deliveries + sign*other.Deliveries, Bytes: c.Bytes + sign*other.Bytes,
+		Deliveries: c.Deliveries + sign*other.Deliveries, Bytes: c.Bytes + sign*other.Bytes, Moves: c.Moves + sign*other.Moves,
 		Resets: c.Resets + sign*other.Resets, Refused: c.Refused + sign*other.Refused, Failed: c.Failed + sign*other.Failed,
 		Disconnects: c.Disconnects + sign*other.Disconnects, Stale: c.Stale + sign*other.Stale,
 		CPU: c.CPU + time.Duration(sign)*other.CPU,
@@ -50,7 +52,7 @@ func (t *tally) counts() (Counts, error) {
 	var used syscall.Rusage
 	err := syscall.Getrusage(syscall.RUSAGE_SELF, &used)
 	return Counts{
-		Deliveries: t.deliveries.Load(), Bytes: t.bytes.Load(), Resets: t.resets.Load(), Refused: t.refused.Load(),
+		Deliveries: t.deliveries.Load(), Bytes: t.bytes.Load(), Moves: t.moves.Load(), Resets: t.resets.Load(), Refused: t.refused.Load(),
 		Failed: t.failed.Load(), Disconnects: t.disconnects.Load(), Stale: t.stale.Load(),
 		CPU: time.Duration(used.Utime.Nano() + used.Stime.Nano()),
 	}, err

@@ -34,9 +34,13 @@ type user struct {
 	crowd  *crowd
 	client *audit.Client
 
-	mutex   sync.Mutex
-	watches []*watch
-	samples []sample
+	places []workload.Place
+
+	mutex sync.Mutex
+	// watches stay open wherever the user goes. screen has those of places[at].
+	watches, screen []*watch
+	at              int
+	samples         []sample
 	// spans has one for each sample, under merge.
 	spans []span
 	// away is set from a cut until the user has caught up.
@@ -77,12 +81,23 @@ func (u *user) connect(config client.Config, assigned *AssignedUser) (err error)
 	if u.client, err = audit.NewClient(config, assigned.User, u.crowd.assignment.After); err != nil {
 		return err
 	}
-	for _, s := range assigned.Subscriptions {
+	u.watches = u.openAll(assigned.Subscriptions)
+	u.screen = u.openAll(u.crowd.assignment.Screens.Subscriptions(u.places, u.at))
+	return nil
+}
+
+func (u *user) openAll(subscriptions []workload.Subscription) (watches []*watch) {
+	for _, s := range subscriptions {
 		w := &watch{Subscription: s}
-		u.watches = append(u.watches, w)
+		watches = append(watches, w)
 		u.open(w)
 	}
-	return nil
+	return watches
+}
+
+// waiting reports whether any of the watches has no first result yet.
+func waiting(watches []*watch) bool {
+	return slices.ContainsFunc(watches, func(w *watch) bool { return !w.opened.IsZero() })
 }
 
 func (u *user) open(w *watch) {
@@ -93,7 +108,7 @@ func (u *user) open(w *watch) {
 // firstResults waits for the user's subscriptions, and counts those that have a result. Churn must
 // not be running.
 func (u *user) firstResults(ctx context.Context) (results int) {
-	for _, w := range u.watches {
+	for _, w := range slices.Concat(u.watches, u.screen) {
 		if _, err := w.subscription.Wait(ctx); err == nil {
 			results++
 		}
@@ -114,17 +129,30 @@ func (u *user) resubscribe(index int) bool {
 	return true
 }
 
+// move drops the subscriptions of the user's screen and opens those of another place, unless the user
+// is busy or has nowhere to go. So every first result is waited for, however slow.
+func (u *user) move(r *rand.Rand) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	screens := u.crowd.assignment.Screens
+	next := screens.Next(r, u.places, u.at)
+	if u.away || waiting(u.screen) || next == workload.Nowhere {
+		return false
+	}
+	for _, w := range u.screen {
+		u.client.Drop(w.subscription)
+	}
+	u.at, u.screen = next, u.openAll(screens.Subscriptions(u.places, next))
+	u.crowd.tally.moves.Add(1)
+	return true
+}
+
 // cut takes the user offline, unless it is busy. The caller then calls comeBack.
 func (u *user) cut() bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if u.away || !u.connected {
+	if u.away || !u.connected || waiting(u.watches) || waiting(u.screen) {
 		return false
-	}
-	for _, w := range u.watches {
-		if !w.opened.IsZero() {
-			return false
-		}
 	}
 	u.away, u.cutting, u.excused = true, true, true
 	u.client.Disconnect()

@@ -34,6 +34,7 @@ type Assignment struct {
 	Certificates  []byte
 	Users         []AssignedUser
 	Churn         workload.Churn
+	Screens       workload.Screens
 	Merge, AtOnce bool
 	// After is the position at which the audit begins.
 	After client.Position
@@ -47,11 +48,14 @@ type AssignedUser struct {
 	// Node, modulo the number of URLs, is where the user connects first.
 	Node          int
 	Subscriptions []workload.Subscription
+	Places        []workload.Place
 }
 
 // Attendance counts the users and the subscriptions that got a first result.
 type Attendance struct {
 	Users, Subscriptions int
+	// Missing counts the subscriptions that got none.
+	Missing int
 	// Attempts counts the connections that all users tried, and MostAttempts those of any one.
 	Attempts, MostAttempts int
 	Problems               []string

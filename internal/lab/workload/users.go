@@ -14,8 +14,11 @@ import (
 
 // User is a signed-in user.
 type User struct {
-	Claims        map[string]any
+	Claims map[string]any
+	// Subscriptions stay open on every screen.
 	Subscriptions []Subscription
+	// Places are where the user may go. It is at one of them at a time.
+	Places []Place
 }
 
 // Subscription is one of a user's live queries.
@@ -36,12 +39,9 @@ func (w *Workload) Users(ctx context.Context, db string) ([]User, error) {
 		return nil, fmt.Errorf(`%s, "users": %w`, manifestFile, err)
 	}
 	for _, q := range w.queries {
-		result := conn.ExecParams(ctx, q.For, nil, nil, nil, nil).Read()
-		if result.Err == nil && len(result.Rows) > 0 && len(result.Rows[0]) == 0 {
-			result.Err = errors.New("its first column must be a user's sub")
-		}
-		if result.Err != nil {
-			return nil, fmt.Errorf(`%s, "for" of %q: %w`, manifestFile, q.Name, result.Err)
+		result, err := rowsFor(ctx, conn, q.Name, q.For)
+		if err != nil {
+			return nil, err
 		}
 		for _, row := range result.Rows {
 			// A row for someone who is not signed in subscribes to nothing.
@@ -50,7 +50,34 @@ func (w *Workload) Users(ctx context.Context, db string) ([]User, error) {
 			}
 		}
 	}
+	for number, screen := range w.Screens {
+		result, err := rowsFor(ctx, conn, screen.Name, screen.For)
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range result.Rows {
+			place, err := screen.place(number, result.FieldDescriptions, row)
+			if err != nil {
+				return nil, err
+			}
+			for _, i := range bySub[string(row[0])] {
+				users[i].Places = append(users[i].Places, place)
+			}
+		}
+	}
 	return users, nil
+}
+
+// rowsFor runs the "for" query of a subscription or a screen.
+func rowsFor(ctx context.Context, conn *pgconn.PgConn, name, sql string) (*pgconn.Result, error) {
+	result := conn.ExecParams(ctx, sql, nil, nil, nil, nil).Read()
+	if result.Err == nil && len(result.Rows) > 0 && len(result.Rows[0]) == 0 {
+		result.Err = errors.New("its first column must be a user's sub")
+	}
+	if result.Err != nil {
+		return nil, fmt.Errorf(`%s, "for" of %q: %w`, manifestFile, name, result.Err)
+	}
+	return result, nil
 }
 
 // readUsers also gives the places of the users who have each sub.

@@ -30,6 +30,7 @@ type Workload struct {
 	// NodeMemoryMB is each node's memory budget, or zero.
 	NodeMemoryMB int64
 	Churn        Churn
+	Screens      Screens
 
 	sizes map[string]number
 	// parts has the workload's own tables, and then those of each addition.
@@ -49,6 +50,7 @@ type part struct {
 type Churn struct {
 	ResubscribePercentPerS float64 `json:"resubscribe_percent_per_s"`
 	ReconnectPercentPerS   float64 `json:"reconnect_percent_per_s"`
+	MovePercentPerS        float64 `json:"move_percent_per_s"`
 }
 
 type query struct {
@@ -82,6 +84,7 @@ type manifest struct {
 	Sizes         map[string]map[string]json.Number `json:"sizes"`
 	Users         string                            `json:"users"`
 	Subscriptions []query                           `json:"subscriptions"`
+	Screens       Screens                           `json:"screens"`
 	Transactions  []transaction                     `json:"transactions"`
 	Churn         Churn                             `json:"churn"`
 }
@@ -100,6 +103,9 @@ func Read(folder fs.FS, size string, settings ...string) (*Workload, error) {
 	if err := w.readLoad(folder, m); err != nil {
 		return nil, err
 	}
+	if err := w.readScreens(m); err != nil {
+		return nil, fmt.Errorf("%s: %w", manifestFile, err)
+	}
 	if len(w.weighted) == 0 {
 		w.TPS = 0
 	} else if w.TPS <= 0 {
@@ -116,7 +122,7 @@ func (w *Workload) Add(folder fs.FS) error {
 		return err
 	}
 	weighted := slices.ContainsFunc(m.Transactions, func(t transaction) bool { return t.Weight != 0 })
-	if weighted || m.Sizes != nil || m.Users != "" || m.Churn != (Churn{}) {
+	if weighted || m.Sizes != nil || m.Users != "" || m.Screens != nil || m.Churn != (Churn{}) {
 		return fmt.Errorf(`%s: an addition has only "subscriptions", and "transactions" without a "weight"`, manifestFile)
 	}
 	for i := range m.Transactions {
@@ -187,11 +193,11 @@ func (w *Workload) readBasics(m *manifest, size string, settings []string) (err 
 		}
 	}
 	w.TPS, w.NodeMemoryMB = w.sizes["tps"].float(), int64(w.sizes["node_memory_mb"].float())
-	if w.Churn.ResubscribePercentPerS < 0 || w.Churn.ReconnectPercentPerS < 0 {
+	if min(w.Churn.ResubscribePercentPerS, w.Churn.ReconnectPercentPerS, w.Churn.MovePercentPerS) < 0 {
 		return errors.New(`"churn" has a negative rate`)
 	}
-	if m.Users == "" || len(m.Subscriptions) == 0 {
-		return errors.New(`"users" and "subscriptions" are both required`)
+	if m.Users == "" || len(m.Subscriptions)+len(m.Screens) == 0 {
+		return errors.New(`"users" is required, and either "subscriptions" or "screens"`)
 	}
 	if w.users, err = substitute(m.Users, w.sizes); err != nil {
 		return fmt.Errorf(`"users": %w`, err)

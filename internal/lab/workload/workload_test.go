@@ -24,6 +24,8 @@ const testManifest = `{
 	"sizes": {"tiny": {"rows": 2, "tps": 400}},
 	"users": "SELECT id AS sub, true AS ok, id * 1.5 AS n, ARRAY[id, NULL] AS ids, '{\"a\": 1}'::jsonb AS meta, NULL AS none FROM t WHERE id < :rows",
 	"subscriptions": [{"name": "mine", "sql": "SELECT $1, $2 LIMIT :rows", "for": "SELECT id, 'a,b', NULL FROM t"}],
+	"screens": [{"name": "page", "weight": 1, "for": "SELECT id, n, n * 2 AS twice FROM t, generate_series(1, :rows) n ORDER BY n",
+		"subscriptions": [{"name": "body", "sql": "SELECT $1, $2, :rows", "params": ["twice", "n"]}]}],
 	"transactions": [{"script": "a.sql", "weight": 3}, {"script": "./b.sql", "weight": 1}, {"script": "timed.sql", "every_s": 0.05}]
 }`
 
@@ -77,7 +79,8 @@ func TestBadFoldersNameTheFileAndTheMistake(t *testing.T) {
 		`workload.json: there is no size "tiny": choose from big`: manifest("tiny", "big"),
 		"workload.json: line 2: invalid character":                manifest("{", "["),
 		`needs a positive "tps"`:                                  manifest("tps", "rate"),
-		`"a.sql" needs either a positive "weight"`:                manifest("weight", "wait"),
+		`"a.sql" needs either a positive "weight"`:                manifest(`"weight": 3`, `"wait": 3`),
+		`screen "page" needs a positive "weight"`:                 manifest("weight", "wait"),
 		`"mine" needs both "sql" and "for"`:                       manifest(`"for"`, `"four"`),
 		"open c.sql":                                              manifest("a.sql", "c.sql"),
 		"seed.sql: line 2: the size has no variable :row":         {"seed.sql": "SELECT\n:row"},
@@ -159,6 +162,21 @@ func TestOnPostgreSQL(t *testing.T) {
 		want := []Subscription{{Name: "mine", SQL: "SELECT $1, $2 LIMIT 2", Params: []client.Cell{client.Text("a,b"), client.Null}}}
 		if diff := cmp.Diff(want, users[0].Subscriptions); diff != "" {
 			t.Error(diff)
+		}
+	})
+
+	t.Run("a screen's subscriptions take its columns by name", func(t *testing.T) {
+		db := server.NewDatabase(t)
+		w := loaded(t, db, nil)
+		users, err := w.Users(t.Context(), db)
+		testkit.Check(t, err)
+		want := []Subscription{{Name: "body", SQL: "SELECT $1, $2, 2", Params: []client.Cell{client.Text("4"), client.Text("2")}}}
+		if diff := cmp.Diff(want, w.Screens.Subscriptions(users[0].Places, 1)); diff != "" {
+			t.Error(diff)
+		}
+		w = loaded(t, db, map[string]string{"workload.json": strings.Replace(testManifest, "AS twice", "AS double", 1)})
+		if _, err := w.Users(t.Context(), db); err == nil || !strings.Contains(err.Error(), `no column "twice"`) {
+			t.Errorf("got %v, want a mention of the column", err)
 		}
 	})
 

@@ -1,0 +1,11 @@
+\set team least(random(0, :users / 10 - 1), random(0, :users / 10 - 1))
+\set project :team * 4 + random_zipfian(0, 3, 1.2)
+\set issue :project * 1000 + random_zipfian(0, 7, 1.1)
+\set user :team * 10 + random(0, 9)
+\set salt random(0, 1000000000)
+BEGIN;
+UPDATE issues SET assignee_id = near(:team, :salt, 1), updated_at = now() WHERE id = id_of('issue', :issue);
+INSERT INTO notifications (user_id, issue_id, actor_id, reason) VALUES (near(:team, :salt, 1), id_of('issue', :issue), id_of('user', :user), 'assigned');
+INSERT INTO activity (org_id, project_id, issue_id, actor_id, verb)
+VALUES (id_of('org', org_of(:team)), id_of('project', :project), id_of('issue', :issue), id_of('user', :user), 'assigned');
+COMMIT;
