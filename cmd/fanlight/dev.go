@@ -28,7 +28,7 @@ const (
 type devCommand struct {
 	Nodes     int    `default:"3" help:"How many nodes to start."`
 	Empty     bool   `help:"Leave out the demo and its tables. A database that has tables of your own needs this."`
-	DB        string `placeholder:"URL" env:"FANLIGHT_DEV_DB" help:"Use this PostgreSQL, as a superuser, in place of a stand-in, and run setup on it."`
+	DB        string `placeholder:"URL" env:"FANLIGHT_DEV_DB" help:"Use this PostgreSQL, as its owner, in place of a stand-in, and run setup on it."`
 	Dir       string `placeholder:"DIR" env:"FANLIGHT_DEV_DIR" help:"Keep the data, the logs and the secrets here. By default they are removed at the end."`
 	Port      int    `default:"7400" help:"The first node's port. The others follow it, and 0 picks free ones."`
 	JWTSecret string `name:"jwt-secret" placeholder:"SECRET" env:"FANLIGHT_DEV_JWT_SECRET" help:"The secret that verifies tokens, of 32 bytes or more. By default it is a random one."`

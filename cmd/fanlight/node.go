@@ -18,7 +18,7 @@ import (
 )
 
 type nodeCommand struct {
-	DB  string `name:"db" required:"" placeholder:"URL" help:"The database, as the role that fanlight setup made."`
+	DB  string `name:"db" required:"" placeholder:"URL" help:"The database, with the URL that fanlight setup printed."`
 	Dir string `required:"" type:"path" placeholder:"DIR" help:"Where this node keeps its log and checkpoints. They hold unfiltered rows."`
 
 	Listen         string        `group:"Clients" default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"The WebSocket address (${default})."`
@@ -149,7 +149,7 @@ func (c *nodeCommand) config() node.Config {
 		Listen: c.Listen, Admin: c.Admin, AdminPassword: c.AdminPassword, Origins: c.Origins, History: c.History, Inherit: c.Inherit,
 		TLSCert: c.TLSCert, TLSKey: c.TLSKey, AdminTLS: c.AdminTLS, AllowedQueries: c.AllowedQueries, Version: version,
 		Cluster: cluster.Config{
-			DB: c.DB, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, MaxLogBytes: c.MaxLogMiB << 20,
+			DB: c.DB, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, MaxLogBytes: c.MaxLogMiB << 20,
 			Secret: c.ClusterSecret, AlternateSecret: c.AlternateClusterSecret,
 		},
 		Auth: auth.Config{JWKSURL: c.JWKSURL, Issuer: c.JWTIssuer, Audience: c.JWTAudience, Roles: c.Roles},

@@ -10,10 +10,11 @@ import (
 )
 
 type setupCommand struct {
-	DB             string `env:"FANLIGHT_SETUP_DB" help:"URL of the PostgreSQL database, with a superuser's login." placeholder:"URL"`
-	EnginePassword string `help:"Password for the role that nodes log in as. Without it, the first run makes a random one and later runs keep it." placeholder:"PASSWORD"`
-	Print          bool   `help:"Print the SQL for review instead of running it."`
-	Undo           bool   `help:"Remove what setup and the nodes made. Stop the nodes first."`
+	DB             string   `env:"FANLIGHT_SETUP_DB" help:"URL of the PostgreSQL database, with its owner's login." placeholder:"URL"`
+	EnginePassword string   `help:"Password for the role that nodes log in as. Without it, the first run makes a random one and later runs keep it." placeholder:"PASSWORD"`
+	LeaveOut       []string `help:"Tables never to publish, though a client's role can reach them. * stands for any text. It replaces the last list, and '' clears that." placeholder:"SCHEMA.TABLE"`
+	Print          bool     `help:"Print the SQL for review instead of running it."`
+	Undo           bool     `help:"Remove what setup and the nodes made. Stop the nodes first."`
 	settingFlags
 }
 
@@ -22,10 +23,11 @@ func (*setupCommand) Help() string {
 
 Examples:
 
-  fanlight setup --db postgres://postgres:secret@localhost/app
-  fanlight setup --db postgres://postgres:secret@localhost/app --setting app.tenant_id=tenant_id
+  fanlight setup --db postgres://owner:secret@localhost/app
+  fanlight setup --db postgres://owner:secret@localhost/app --leave-out 'public.events,archive.*'
+  fanlight setup --db postgres://owner:secret@localhost/app --setting app.tenant_id=tenant_id
   fanlight setup --print > fanlight.sql
-  fanlight setup --undo --db postgres://postgres:secret@localhost/app`
+  fanlight setup --undo --db postgres://owner:secret@localhost/app`
 }
 
 func (c *setupCommand) Run(ctx context.Context) error {
@@ -37,18 +39,21 @@ func (c *setupCommand) Run(ctx context.Context) error {
 		_, err := fmt.Print(setup.UndoScript())
 		return err
 	case c.Print:
-		script := setup.InstallScript()
+		script, err := setup.InstallScript(c.LeaveOut)
+		if err != nil {
+			return err
+		}
 		if claims != nil {
 			script += setup.MapSettingsScript(claims)
 		}
-		_, err := fmt.Print(script)
+		_, err = fmt.Print(script)
 		return err
 	case c.DB == "":
 		return errors.New("give the database with --db, or print the SQL with --print")
 	case c.Undo:
 		return setup.Undo(ctx, c.DB)
 	}
-	engineURL, err := setup.Install(ctx, c.DB, setup.Options{Password: c.EnginePassword, KeepPassword: true})
+	engineURL, err := setup.Install(ctx, c.DB, setup.Options{Password: c.EnginePassword, KeepPassword: true, LeaveOut: c.LeaveOut})
 	if err == nil && claims != nil {
 		err = setup.MapSettings(ctx, c.DB, claims)
 	}

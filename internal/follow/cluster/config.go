@@ -22,6 +22,8 @@ const (
 type Config struct {
 	// DB is the URL of the primary, with the engine's role.
 	DB string
+	// Roles are those that clients may claim, as in source.Config.
+	Roles []string
 	// Dir holds the node's checkpoint and log.
 	Dir string
 	// PeerListen is where the node listens for peers. Advertise is where they find it, if elsewhere.

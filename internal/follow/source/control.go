@@ -3,6 +3,8 @@ package source
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -19,7 +21,11 @@ type Control struct {
 	Document string
 }
 
-const controlColumns = "version, term, beat, document"
+const (
+	controlColumns = "version, term, beat, document"
+	// controlMemory is how long a row that was read is good enough to put back.
+	controlMemory = 10 * time.Second
+)
 
 // Control reads the control row.
 func (s *Source) Control(ctx context.Context) (Control, error) {
@@ -46,13 +52,45 @@ func (s *Source) Heartbeat(ctx context.Context, beat entry.Beat) (Control, error
 		beat.Term, beat.Number)
 }
 
-func (s *Source) control(ctx context.Context, sql string, args ...any) (Control, error) {
-	var c Control
-	err := s.pool.QueryRow(ctx, sql, args...).Scan(&c.Version, &c.Beat.Term, &c.Beat.Number, &c.Document)
+func (s *Source) control(ctx context.Context, sql string, args ...any) (c Control, err error) {
+	query := func() error {
+		return s.pool.QueryRow(ctx, sql, args...).Scan(&c.Version, &c.Beat.Term, &c.Beat.Number, &c.Document)
+	}
+	if err = query(); errors.Is(err, pgx.ErrNoRows) {
+		if err = s.restoreControl(ctx); err == nil {
+			err = query()
+		}
+	}
 	if errors.Is(err, pgx.ErrNoRows) {
 		return Control{}, ErrConflict
 	}
+	if err == nil {
+		s.mu.Lock()
+		s.lastControl, s.lastControlAt = c, time.Now()
+		s.mu.Unlock()
+	}
 	return c, explain("using the control row", err)
+}
+
+// restoreControl puts the row back if it is gone, as after a script that truncates every table. A node
+// that has not seen it lately puts back an empty one, which starts a new history.
+//
+// It names the key, so that it fails on a table that a restore has yet to fill.
+func (s *Source) restoreControl(ctx context.Context) error {
+	var there int
+	if err := s.pool.QueryRow(ctx, "SELECT id FROM fanlight.control WHERE id = 1").Scan(&there); !errors.Is(err, pgx.ErrNoRows) {
+		return err
+	}
+	var c Control
+	s.mu.Lock()
+	if time.Since(s.lastControlAt) < controlMemory {
+		c = s.lastControl
+	}
+	s.mu.Unlock()
+	slog.Warn("the row in fanlight.control was deleted, and is put back")
+	_, err := s.pool.Exec(ctx, "INSERT INTO fanlight.control (id, "+controlColumns+") VALUES (1, $1, $2, $3, $4) ON CONFLICT (id) DO NOTHING",
+		c.Version, c.Beat.Term, c.Beat.Number, c.Document)
+	return err
 }
 
 // Evict ends the connections of every other node, and any node's stream, this one's included.

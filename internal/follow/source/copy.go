@@ -2,56 +2,41 @@ package source
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
-// errRaced means that DDL or a change of roles came between the snapshot and reading at it.
-var errRaced = errors.New("the schema changed while the tables were being copied")
-
 // Copy creates a generation's slot, and copies every table as it was at the slot's first position,
-// which becomes the store's head. Writers are not held up. It drops the slots of that generation and
-// earlier ones.
+// which becomes the store's head. Writers are not held up, and a table that a migration wants is only
+// marked, for the stream to copy. It drops the slots of that generation and earlier ones.
 func (s *Source) Copy(ctx context.Context, generation uint64, options store.Options) (*store.Store, error) {
-	for {
-		started := time.Now()
-		tables, err := s.copyOnce(ctx, generation, options)
-		if err == nil {
-			slog.Info("copied the tables", "position", tables.Head(), "took", time.Since(started).Round(time.Millisecond))
-		}
-		if !errors.Is(err, errRaced) {
-			return tables, explain("copying the tables", err)
-		}
-		slog.Info("copying the tables again", "reason", err)
+	started := time.Now()
+	tables, err := s.copyAll(ctx, generation, options)
+	if err == nil {
+		slog.Info("copied the tables", "position", tables.Head(), "took", time.Since(started).Round(time.Millisecond))
 	}
+	return tables, explain("copying the tables", err)
 }
 
-func (s *Source) copyOnce(ctx context.Context, generation uint64, options store.Options) (*store.Store, error) {
-	cat, err := readCatalog(ctx, s.pool)
-	if err == nil && cat.Trigger != nil {
-		err = s.logRoles(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
+func (s *Source) copyAll(ctx context.Context, generation uint64, options store.Options) (*store.Store, error) {
 	if err := s.dropThrough(ctx, generation); err != nil {
 		return nil, err
 	}
-	if err := s.settleCopies(ctx); err != nil {
+	published, err := s.publishFirst(ctx)
+	if err != nil {
 		return nil, err
 	}
 	// The snapshot can be imported only while this connection stays open and idle.
-	conn, err := s.connectReplication(ctx, cat)
+	conn, err := s.connectReplication(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +56,7 @@ func (s *Source) copyOnce(ctx context.Context, generation uint64, options store.
 	if err != nil {
 		return nil, err
 	}
-	c := &copier{pool: s.pool, snapshot: slot.SnapshotName}
+	c := &copier{source: s, snapshot: slot.SnapshotName, published: published}
 	tables, err := c.run(ctx, position, options)
 	if err != nil || !temporary {
 		return tables, err
@@ -84,24 +69,24 @@ func (s *Source) copyOnce(ctx context.Context, generation uint64, options store.
 	return tables, nil
 }
 
-// settleCopies returns when no table is being copied again. A stream cannot join such a copy halfway,
-// because it would lack the backlog. The cluster's own copy replaces it, and any other waits for its end.
-func (s *Source) settleCopies(ctx context.Context) error {
-	for {
-		cat, err := readCatalog(ctx, s.pool)
-		switch {
-		case err != nil || len(cat.Copying()) == 0:
-			return err
-		case !s.config.Private:
-			return s.abandonCopies(ctx)
-		}
-		if err := wait.Sleep(ctx, minRecopyPause); err != nil {
-			return err
-		}
+// publishFirst publishes the tables, and gives the version of each one's publication. For the stand-in it gives nil.
+func (s *Source) publishFirst(ctx context.Context) (map[catalog.TableID]string, error) {
+	if is, err := s.onPostgreSQL(ctx); err != nil || !is {
+		return nil, err
 	}
+	if err := (&publisher{Source: s}).prepare(ctx); err != nil {
+		return nil, err
+	}
+	published := map[catalog.TableID]string{}
+	var table uint32
+	var version string
+	rows, _ := s.pool.Query(ctx, "SELECT id, version FROM fanlight.members")
+	_, err := pgx.ForEachRow(rows, []any{&table, &version}, func() error { published[catalog.TableID(table)] = version; return nil })
+	return published, err
 }
 
-func readCatalog(ctx context.Context, db querier) (*catalog.Catalog, error) {
+// readCatalog reads the stand-in's catalog.
+func readCatalog(ctx context.Context, db *pgx.Conn) (*catalog.Catalog, error) {
 	var document string
 	if err := db.QueryRow(ctx, "SELECT document FROM fanlight.catalog WHERE id = 1").Scan(&document); err != nil {
 		return nil, err

@@ -26,6 +26,8 @@ const (
 	stateNoDatabase        = "3D000"
 	stateNoSchema          = "3F000"
 	stateNoPrivilege       = "42501"
+	stateNoColumn          = "42703"
+	stateWrongKind         = "42809"
 	stateNoObject          = "42704"
 	stateNoFunction        = "42883"
 	stateNoTable           = "42P01"

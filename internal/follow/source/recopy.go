@@ -4,50 +4,70 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-const (
-	// stepOps is how many rows or changes go into one commit, and so what another commit can be behind.
-	stepOps = 1024
-	// maxStepBytes keeps a step within what PostgreSQL can log. Only a huge row comes near it.
-	maxStepBytes = 256 << 20
-	appliedPoll  = 500 * time.Microsecond
-	// An attempt that failed is followed by another after a pause between these.
-	minRecopyPause, maxRecopyPause = 100 * time.Millisecond, 5 * time.Second
-)
+// An attempt that failed, or must wait for writers, is followed by another after a pause between these.
+const minRecopyPause, maxRecopyPause = 5 * time.Millisecond, 5 * time.Second
 
-var errSuperseded = errors.New("a migration or another reader has ended this attempt")
+// gate is what the recopier needs of the fence.
+type gate interface {
+	Catalog() (*catalog.Catalog, <-chan struct{})
+	Send(ctx context.Context, steps ...fence.Step) (lsn.Position, error)
+}
 
-// recopier copies again the tables that the catalog marks, beside the stream and through it.
+// recopier copies the tables that the catalog marks, beside the stream.
 //
-// It reads a table at one snapshot, and sends the rows back to the primary in small commits. After
-// them come Replay ops for the changes since that snapshot, which package entry explains. The last of
-// these commits clears the mark. So all that nodes need is in the log, and every reader builds the
-// same entries. The recopier's own state may be lost at any time: the next attempt starts afresh.
+// It reads a table at one snapshot, and has the fence attach the rows to commits. After them come
+// Replay ops for the changes since that snapshot, which package entry explains. The last step clears
+// the mark. So all that nodes need is in their log. The recopier's own state may be lost at any time:
+// the next attempt starts afresh.
 //
+// Small tables go many to a commit. Large ones go one at a time beside those, in many commits.
 // It takes no lock that a writer would wait for.
 type recopier struct {
 	source *Source
-	moved  chan struct{}
+	fence  gate
+	// jobs has one for each mark, and belongs to run.
+	jobs map[catalog.TableID]*job
 
-	// These describe the stream up to taken.
-	mu      sync.Mutex
-	taken   lsn.Position
-	copying []catalog.TableID
+	mu sync.Mutex
 	// backlog counts each table's changes that wait, leaving out those from before the stream. It
 	// only sizes the steps.
 	backlog map[catalog.TableID]int
 }
 
-func newRecopier(s *Source, cat *catalog.Catalog) *recopier {
-	return &recopier{source: s, moved: make(chan struct{}, 1), copying: cat.Copying(), backlog: map[catalog.TableID]int{}}
+// job is the copy that one mark asks for.
+type job struct {
+	table *catalog.Table
+	// writers are the transactions that had written the table by the time of the mark. The log may lack
+	// their changes, or have them under an enum's old labels, so the snapshot must see them end.
+	writers []uint32
+	watched bool // writers has been filled in
+	large   bool
+	running bool
+	pause   time.Duration
+	due     time.Time
+}
+
+// outcome is how the attempt at a large table ended.
+type outcome struct {
+	job *job
+	err error
+}
+
+func newRecopier(s *Source, fence gate) *recopier {
+	return &recopier{source: s, fence: fence, backlog: map[catalog.TableID]int{}}
 }
 
 // observe takes the entries that the stream has handed on.
@@ -55,185 +75,141 @@ func (r *recopier) observe(entries []*entry.Entry) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, e := range entries {
-		r.taken = e.Position
 		for i := range e.Ops {
 			switch op := &e.Ops[i]; {
-			case op.Kind == entry.SetCatalog:
-				if r.copying = op.Catalog.Copying(); len(r.copying) == 0 {
-					clear(r.backlog)
-				}
-				signal(r.moved)
+			case op.Kind == entry.SetCatalog && len(r.backlog) > 0:
+				copying := op.Catalog.Copying()
+				maps.DeleteFunc(r.backlog, func(id catalog.TableID, _ int) bool { return !slices.Contains(copying, id) })
 			case op.Table == catalog.BacklogID:
 				r.backlog[entry.DeferredTable(op.New)]++
 			}
 		}
 	}
-	if len(r.copying) > 0 {
-		signal(r.moved)
-	}
 }
 
-// await returns when a condition on the fields under mu holds.
-func (r *recopier) await(ctx context.Context, holds func() bool) error {
-	for {
-		r.mu.Lock()
-		held := holds()
-		r.mu.Unlock()
-		if held {
-			return nil
+// subtract notes that changes have left a table's backlog, and gives the number that wait.
+func (r *recopier) subtract(table catalog.TableID, changes int) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	waiting := max(0, r.backlog[table]-changes)
+	r.backlog[table] = waiting
+	return waiting
+}
+
+// run copies the marked tables until ctx ends.
+func (r *recopier) run(ctx context.Context) {
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	ended, busy := make(chan outcome, 1), false
+	for ctx.Err() == nil {
+		cat, changed := r.fence.Catalog()
+		r.plan(cat)
+		ready := r.ready(ctx)
+		r.copySmall(ctx, slices.DeleteFunc(slices.Clone(ready), func(j *job) bool { return j.large }))
+		if i := slices.IndexFunc(ready, func(j *job) bool { return j.large }); i >= 0 && !busy {
+			j, table := ready[i], ready[i].table
+			busy, j.running = true, true
+			beside.Go(func() { ended <- outcome{j, r.copyLarge(ctx, table)} })
 		}
 		select {
-		case <-r.moved:
+		case o := <-ended:
+			busy, o.job.running = false, false
+			o.job.settle(ctx, o.err)
+		case <-r.nextDue(busy):
+		case <-changed:
 		case <-ctx.Done():
-			return ctx.Err()
 		}
 	}
 }
 
-// run copies the marked tables in turn, until ctx ends.
-func (r *recopier) run(ctx context.Context) {
-	var tables []catalog.TableID
-	for pause := minRecopyPause; r.await(ctx, func() bool { tables = r.copying; return len(tables) > 0 }) == nil; {
-		for _, table := range tables {
-			switch err := r.copy(ctx, table); {
-			case ctx.Err() != nil:
-				return
-			case err == nil:
-				pause = minRecopyPause
-			case errors.Is(err, errSuperseded) || errors.Is(err, errRaced) || sqlState(err) == stateLockTimeout:
-				_ = wait.Sleep(ctx, minRecopyPause)
-			default:
-				slog.Warn("could not copy a table again, and will retry", "table_id", table, "error", explain("copying", err))
-				_ = wait.Sleep(ctx, pause)
-				pause = min(2*pause, maxRecopyPause)
-			}
-		}
-	}
-}
-
-// attempt is one try at copying a table. The primary refuses its steps once it is not the latest.
-type attempt struct {
-	*recopier
-	table  catalog.TableID
-	number int64
-}
-
-func (r *recopier) copy(ctx context.Context, table catalog.TableID) error {
-	started := time.Now()
-	var number *int64
-	if err := r.source.pool.QueryRow(ctx, "SELECT fanlight.begin_copy($1)", uint32(table)).Scan(&number); err != nil {
-		return err
-	}
-	if number == nil {
-		return errSuperseded
-	}
-	// The snapshot is taken only now, when no earlier attempt can take more from the backlog.
-	read, err := r.source.readTable(ctx, table)
-	if err != nil {
-		return err
-	}
-	slog.Info("copying a table again", "table", read.name, "rows", read.rows)
-	a := attempt{recopier: r, table: table, number: *number}
-	if err := a.sendRows(ctx, read.steps); err != nil {
-		return err
-	}
-	if err := a.replay(ctx, read.snapshot); err != nil {
-		return err
-	}
-	slog.Info("copied a table again", "table", read.name, "took", time.Since(started).Round(time.Millisecond))
-	return nil
-}
-
-// sendRows replaces what earlier attempts left in the table. It lets go of each step that it has sent.
-func (a attempt) sendRows(ctx context.Context, steps [][]byte) error {
-	if err := a.step(ctx, pack(entry.Op{Kind: entry.Truncate, Table: a.table})); err != nil {
-		return err
-	}
-	for i, ops := range steps {
-		if len(ops) > maxStepBytes {
-			slog.Warn("a row is too large to send through the log, so all tables are copied again", "table_id", a.table)
-			return errors.Join(a.source.abandonCopies(ctx), errSuperseded)
-		}
-		if err := a.step(ctx, ops); err != nil {
-			return err
-		}
-		steps[i] = nil
-	}
-	return nil
-}
-
-// replay works off the backlog, and ends the copy with what is left when that is little.
-func (a attempt) replay(ctx context.Context, copied string) error {
-	limit := stepOps
-	for waiting := a.subtract(0); ; {
-		if waiting <= limit {
-			// This waits for open migrations, and meanwhile the backlog must not pile up.
-			if err := a.send(ctx, pack(entry.NewReplay(a.table, copied, copied, 0)), true); sqlState(err) != stateLockTimeout {
-				return err
-			}
-			waiting = a.subtract(0)
+// plan keeps a job for each mark on a published table.
+func (r *recopier) plan(cat *catalog.Catalog) {
+	jobs := map[catalog.TableID]*job{}
+	for _, table := range cat.Tables {
+		if table.Copying == 0 || table.Publication == "" {
 			continue
 		}
-		var settled string
-		if err := a.source.pool.QueryRow(ctx, "SELECT pg_current_snapshot()::text").Scan(&settled); err != nil {
-			return err
+		j := r.jobs[table.ID]
+		if j == nil || j.table.Copying != table.Copying || j.table.Publication != table.Publication {
+			j = &job{pause: minRecopyPause}
 		}
-		if err := a.step(ctx, pack(entry.NewReplay(a.table, copied, settled, limit))); err != nil {
-			return err
-		}
-		before := waiting
-		if waiting = a.subtract(limit); waiting >= before {
-			limit *= 2 // The table is written faster than this.
-		}
+		j.table, jobs[table.ID] = table, j
 	}
+	r.jobs = jobs
 }
 
-// subtract notes that changes have left the backlog, and gives the number that wait.
-func (a attempt) subtract(changes int) int {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.backlog[a.table] = max(0, a.backlog[a.table]-changes)
-	return a.backlog[a.table]
-}
-
-// step sends ops, and then rests for half as long as they took to be applied. So the copy slows down
-// when the primary, the stream or the tables do, and a node that is slower than this one keeps up too.
-func (a attempt) step(ctx context.Context, ops []byte) error {
-	for {
-		started := time.Now()
-		err := a.send(ctx, ops, false)
-		if err == nil {
-			return wait.Sleep(ctx, min(time.Since(started)/2, time.Second))
-		}
-		if sqlState(err) != stateLockTimeout {
-			return err // It may have committed all the same, so it cannot be sent again.
+// nextDue fires when a job has had its pause. It is nil if none is to come.
+func (r *recopier) nextDue(busy bool) <-chan time.Time {
+	var due []time.Time
+	for _, j := range r.jobs {
+		if !j.large || !busy {
+			due = append(due, j.due)
 		}
 	}
+	if len(due) == 0 {
+		return nil
+	}
+	return time.After(time.Until(slices.MinFunc(due, time.Time.Compare)))
 }
 
-// send commits ops on the primary, and waits until the stream and the tables have got that far.
-func (a attempt) send(ctx context.Context, ops []byte, last bool) error {
-	var text *string
-	if err := a.source.pool.QueryRow(ctx, "SELECT fanlight.send_copy($1, $2, $3, $4)", uint32(a.table), a.number, ops, last).Scan(&text); err != nil {
-		return err
+// listWriters gives the transactions that have written each table, and are open. A transaction holds
+// the lock on its own ID until others can see its commit, also while it is prepared.
+const listWriters = `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+	SELECT w.relation, array_agg(x.transactionid::text::oid) FROM locks w JOIN locks x USING (virtualtransaction)
+	WHERE w.database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND w.relation = ANY ($1)
+		AND w.mode = 'RowExclusiveLock' AND x.locktype = 'transactionid' AND x.mode = 'ExclusiveLock'
+	GROUP BY 1`
+
+// ready gives the jobs that can be tried now, those that have waited longest first.
+func (r *recopier) ready(ctx context.Context) (ready []*job) {
+	var tables []uint32
+	for id, j := range r.jobs {
+		if !j.running && !j.due.After(time.Now()) {
+			ready, tables = append(ready, j), append(tables, uint32(id))
+		}
 	}
-	if text == nil {
-		return errSuperseded
+	if len(ready) == 0 {
+		return nil
 	}
-	position, err := lsn.Parse(*text)
-	if err != nil {
-		return err
-	}
-	err = a.await(ctx, func() bool { return a.taken > position })
-	for applied := a.source.config.Applied; err == nil && applied != nil && applied() <= position; {
-		err = wait.Sleep(ctx, appliedPoll)
-	}
-	return err
+	open := map[catalog.TableID][]uint32{}
+	var table uint32
+	var writers []uint32
+	rows, _ := r.source.pool.Query(ctx, listWriters, tables)
+	_, err := pgx.ForEachRow(rows, []any{&table, &writers}, func() error { open[catalog.TableID(table)] = slices.Clone(writers); return nil })
+	ready = slices.DeleteFunc(ready, func(j *job) bool {
+		if err != nil {
+			j.settle(ctx, err)
+		} else if j.awaits(open[j.table.ID]) {
+			j.settle(ctx, errRaced)
+		}
+		return err != nil || len(j.writers) > 0
+	})
+	slices.SortFunc(ready, func(a, b *job) int { return a.due.Compare(b.due) })
+	return ready
 }
 
-func pack(ops ...entry.Op) []byte { return entry.NewPart(ops).Bytes }
+// awaits takes the table's open writers, and reports whether any of them was open at the first call.
+func (j *job) awaits(open []uint32) bool {
+	if j.watched {
+		open = slices.DeleteFunc(open, func(id uint32) bool { return !slices.Contains(j.writers, id) })
+	}
+	j.writers, j.watched = open, true
+	return len(open) > 0
+}
 
-func (s *Source) abandonCopies(ctx context.Context) error {
-	_, err := s.pool.Exec(ctx, "SELECT fanlight.abandon_copies()")
-	return err
+// settle takes the end of an attempt. After a success, the next catalog has no mark for the job.
+func (j *job) settle(ctx context.Context, err error) {
+	longest := maxRecopyPause
+	switch {
+	case errors.Is(err, errLarge):
+		j.large = true
+		return
+	case err == nil, ctx.Err() != nil, errors.Is(err, errRaced), errors.Is(err, fence.ErrSuperseded):
+		longest = 2 * yieldPoll
+	case j.pause == maxRecopyPause:
+		slog.Warn("could not copy a table, and will retry", "table", tableName(j.table), "error", explain("copying", err))
+	default:
+		j.pause = min(4*j.pause, maxRecopyPause)
+	}
+	j.due, j.pause = time.Now().Add(min(j.pause, longest)), min(2*j.pause, longest)
 }

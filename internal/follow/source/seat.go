@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
-	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // PostgreSQL's limit on the engine's role keeps ordinary connections to 6, and does not hold back
@@ -38,8 +37,12 @@ const (
 var errNoSeat = errors.New("two other nodes have a replication connection")
 
 // connectReplication opens a replication connection. The stand-in's own limit covers those.
-func (s *Source) connectReplication(ctx context.Context, cat *catalog.Catalog) (*pgconn.PgConn, error) {
-	if cat.Trigger == nil || s.config.Private {
+func (s *Source) connectReplication(ctx context.Context) (*pgconn.PgConn, error) {
+	onPostgreSQL, err := s.onPostgreSQL(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !onPostgreSQL || s.config.Private {
 		return pgconn.ConnectConfig(ctx, s.replication)
 	}
 	config := s.replication.Copy()

@@ -1,6 +1,6 @@
 // Package source is the engine's only way to the database: the control row, the slot, the first
 // copy of the tables and the stream of commits. PostgreSQL and the stand-in get the same statements,
-// apart from the calls that stand in for what PostgreSQL does not log, such as changes to roles.
+// apart from those that make up for what PostgreSQL does not log, such as changes to its catalog.
 package source
 
 import (
@@ -40,47 +40,14 @@ const (
 	maxName = 63
 )
 
-// style makes the text of values and names the same for every reader. Pooled connections set it
-// after logging in, since a startup parameter would hide the database's own value from the catalog.
-var style = map[string]string{
-	"DateStyle":          "ISO",
-	"IntervalStyle":      "postgres",
-	"TimeZone":           "UTC",
-	"extra_float_digits": "3",
-	"bytea_output":       "hex",
-	"lc_monetary":        "C",
-	"search_path":        "pg_catalog",
-	"row_security":       "off",
-
-	"array_nulls":                 "on",
-	"standard_conforming_strings": "on",
-}
-
-func setStyle(ctx context.Context, conn *pgx.Conn) error {
-	var script strings.Builder
-	for name, text := range style {
-		fmt.Fprintf(&script, "SET %s = '%s';", name, text)
-	}
-	return conn.PgConn().Exec(ctx, script.String()).Close()
-}
-
-// settings undo whatever the database or the role sets that would get in the way.
-var settings = map[string]string{
-	"client_encoding":                     "UTF8",
-	"synchronous_commit":                  "on",
-	"default_transaction_isolation":       "read committed",
-	"statement_timeout":                   "0",
-	"lock_timeout":                        "0",
-	"idle_in_transaction_session_timeout": "0",
-	"idle_session_timeout":                "2000",
-	"wal_sender_timeout":                  "10000",
-}
-
 // Config says which database to use, and as what.
 type Config struct {
 	URL string
 	// Node names this node in pg_stat_activity.
 	Node string
+	// Roles are those that clients may claim. On PostgreSQL, only the tables that they can reach are
+	// published. Nil keeps those of the last source that gave any, or else anon and authenticated.
+	Roles []string
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// Private follows the database apart from the cluster, as an audit does. The slot is temporary
@@ -109,6 +76,9 @@ type Source struct {
 	mu sync.Mutex
 	// slotHolder is the connection that a temporary slot lives in, between Copy and Stream.
 	slotHolder *pgconn.PgConn
+	// lastControl is the control row as it was at lastControlAt.
+	lastControl   Control
+	lastControlAt time.Time
 }
 
 // querier is the pool, or one transaction.
@@ -140,14 +110,13 @@ func Open(config Config) (*Source, error) {
 	if config.Private {
 		s.name, s.slotPrefix = "fanlight private "+id, slotPrefix("private_"+id)
 	}
-	maps.Copy(conn.RuntimeParams, settings)
 	delete(conn.RuntimeParams, "timezone") // It comes from PGTZ.
-	s.replication, pooled.AfterConnect = conn.Copy(), setStyle
-	maps.Copy(s.replication.RuntimeParams, style)
+	s.replication = conn.Copy()
 	s.replication.DialFunc = paced(conn.DialFunc)
 	conn.DialFunc = unblocked(conn.DialFunc)
 	meter(conn, open)
 	meter(s.replication, open)
+	configure(conn, s.replication)
 	maps.Copy(s.replication.RuntimeParams, map[string]string{
 		"application_name":     s.name + " log",
 		"replication":          "database",

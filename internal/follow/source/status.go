@@ -28,39 +28,59 @@ var errAbandoned = errors.New("the connection is dead: the primary has ended thi
 //
 // A keepalive's position is never confirmed, because it may lie past a commit that no node has on
 // disk. It is only echoed as received, beside a flush position of zero, which confirms nothing.
-// Without that echo PostgreSQL would never finish shutting down.
+// Without that echo PostgreSQL would never finish shutting down. Every report ends with such a zero,
+// since a sender that has a flush position can be picked as a synchronous standby in a real one's place.
 func (st *Stream) report(ctx context.Context) error {
 	ticker := time.NewTicker(reportEvery)
 	defer ticker.Stop()
+	var passed <-chan struct{}
+	if st.guard != nil {
+		passed = st.guard.passed
+	}
 	for {
 		var flushed uint64
 		select {
 		case <-ticker.C:
-			flushed = st.confirmed.Load()
+			if st.guard == nil {
+				flushed = st.confirmed.Load()
+			}
+		case <-passed:
+			flushed = st.guard.safe.Load()
 		case <-st.pinged:
 		case <-ctx.Done():
 			return nil
 		}
-		if flushed <= uint64(st.start) {
-			flushed = 0 // Some releases would move the slot back.
+		var messages []byte
+		if flushed > uint64(st.start) { // Some releases would move the slot back.
+			messages = appendStatus(messages, flushed, flushed)
 		}
-		if err := st.sendStatus(max(st.sent.Load(), flushed), flushed); err != nil {
+		if _, err := st.conn.Conn.Write(appendStatus(messages, max(st.sent.Load(), flushed), 0)); err != nil {
 			return err
 		}
 	}
 }
 
-// sendStatus is not pglogrepl's, which replaces a zero flush position with the received one.
-func (st *Stream) sendStatus(received, flushed uint64) error {
+// appendStatus is not pglogrepl's, which replaces a zero flush position with the received one.
+func appendStatus(messages []byte, received, flushed uint64) []byte {
 	status := []byte{pglogrepl.StandbyStatusUpdateByteID}
 	for _, field := range []uint64{received, flushed, flushed, 0 /* the clock */} {
 		status = binary.BigEndian.AppendUint64(status, field)
 	}
-	message, err := (&pgproto3.CopyData{Data: append(status, 0 /* wants no reply */)}).Encode(nil)
-	if err == nil {
-		_, err = st.conn.Conn.Write(message)
+	messages, _ = (&pgproto3.CopyData{Data: append(status, 0 /* wants no reply */)}).Encode(messages) // It fails only if too long.
+	return messages
+}
+
+// keepTables starts what a stream from PostgreSQL does beside reading. It precedes report.
+func (st *Stream) keepTables(ctx context.Context) {
+	s := st.source
+	st.recopier, st.guard = newRecopier(s, st.fence), &confirmGuard{passed: make(chan struct{}, 1)}
+	st.running.Go(func() { st.recopier.run(ctx) })
+	st.running.Go(func() { st.guard.run(ctx, s.pool, &st.confirmed) })
+	if !s.config.Private {
+		changes := func() <-chan struct{} { _, changed := st.fence.Catalog(); return changed }
+		st.running.Go(func() { (&publisher{Source: s}).run(ctx, changes) })
+		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
 	}
-	return err
 }
 
 // watch notices a connection that died without a sign. Silence alone proves nothing, since a sender

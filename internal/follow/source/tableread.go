@@ -3,8 +3,8 @@ package source
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,52 +12,51 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
-	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-const (
-	// stepTextBytes is about the most of a table's text that goes into one step.
-	stepTextBytes = 128 << 10
-	// yieldPoll is how long a read can keep a migration waiting, and the application behind that.
-	yieldPoll = 50 * time.Millisecond
+// yieldPoll is how long a read can keep a migration waiting, and the application behind that.
+const yieldPoll = 50 * time.Millisecond
+
+var (
+	// errRaced means that a migration has the table, wants it, or has changed it since it was described.
+	errRaced = errors.New("a migration came between")
+	// errLarge means that a table is over a read's maxBytes.
+	errLarge = errors.New("the table is large")
 )
 
-// tableRead is all rows of one table at one snapshot.
+// tableRead reads all rows of one of PostgreSQL's tables at one snapshot. It goes at full speed, so that
+// its lock and its snapshot are held only briefly, and gives way to anyone who wants the table to itself.
 type tableRead struct {
-	name     string
-	snapshot string
-	rows     int
-	// steps holds packed Inserts.
-	steps [][]byte
+	table *catalog.Table
+	// exported, if set, is the snapshot to read at. Otherwise the read takes its own.
+	exported string
+	// maxBytes is zero for no limit.
+	maxBytes int64
+	chunking
+	take func([]value.Row)
 }
 
-// readTable reads a table at full speed, so that its lock and its snapshot are held only briefly. It
-// gives way with errRaced to anyone who wants the table to itself. COPY plans no query, so it runs
-// none of the functions that the table's indexes call.
-func (s *Source) readTable(ctx context.Context, id catalog.TableID) (*tableRead, error) {
-	cat, err := readCatalog(ctx, s.pool)
-	if err != nil {
-		return nil, err
-	}
-	if cat.Table(id) == nil {
-		return nil, errRaced
-	}
-	read := &tableRead{name: tableName(cat.Table(id))}
+// read returns the text of the snapshot. After an error, take may have had some of the rows.
+func (s *Source) read(ctx context.Context, t tableRead) (snapshot string, err error) {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	reading, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	watcher.Go(func() { stop(s.awaitRival(ctx, reading, id)) })
-	err = s.pool.AcquireFunc(reading, func(conn *pgxpool.Conn) error { return read.fill(reading, conn.Conn(), id) })
+	watcher.Go(func() { stop(s.awaitRival(ctx, reading, t.table.ID)) })
+	err = s.pool.AcquireFunc(reading, func(conn *pgxpool.Conn) error {
+		snapshot, err = t.run(reading, conn.Conn())
+		_, _ = conn.Exec(reading, "ROLLBACK") // The pool discards a connection that is left inside a transaction.
+		return err
+	})
 	if err != nil && reading.Err() != nil {
-		return nil, context.Cause(reading)
+		return "", context.Cause(reading)
 	}
-	if state := sqlState(err); state == stateNoTable || state == stateNoSchema {
-		return nil, errors.Join(errRaced, err)
+	if slices.Contains([]string{stateNoTable, stateNoSchema, stateNoColumn, stateWrongKind, stateLockTimeout}, sqlState(err)) {
+		return "", errors.Join(errRaced, err)
 	}
-	return read, err
+	return snapshot, err
 }
 
 // awaitRival returns errRaced when someone waits to lock out the table's readers, or nil after the read.
@@ -76,52 +75,52 @@ func (s *Source) awaitRival(ctx, reading context.Context, id catalog.TableID) er
 	return nil
 }
 
-// fill leaves the connection inside its transaction after an error, and the pool then discards it.
-func (t *tableRead) fill(ctx context.Context, conn *pgx.Conn, id catalog.TableID) error {
-	// The lock comes before the snapshot, to which a table that was rewritten later would look empty.
-	if _, err := conn.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = '250ms'; "+
-		"LOCK TABLE ONLY "+t.name+" IN ACCESS SHARE MODE"); err != nil {
-		return err
+// inspectTable gives a row only if the table still has the file that it has in the snapshot, to which a
+// truncated or rewritten one looks empty. COPY finds columns by their latest names, so those are given.
+const inspectTable = `SELECT pg_current_snapshot()::text, pg_table_size(c.oid),
+		ARRAY(SELECT CASE WHEN attisdropped THEN '' ELSE (pg_identify_object_as_address(c.tableoid, c.oid, attnum)).object_names[3] END
+			FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
+		ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')
+	FROM pg_class c WHERE c.oid = $1 AND c.oid = to_regclass($2) AND relfilenode = pg_relation_filenode(c.oid)`
+
+func (t *tableRead) run(ctx context.Context, conn *pgx.Conn) (snapshot string, err error) {
+	name := tableName(t.table)
+	// The lock comes before a snapshot of the read's own.
+	if _, err := conn.Exec(ctx, beginAt(t.exported)+"; LOCK TABLE ONLY "+name+" IN ACCESS SHARE MODE NOWAIT"); err != nil {
+		return "", err
 	}
-	cat, err := readCatalog(ctx, conn)
-	if err != nil {
-		return err
+	var bytes int64
+	var names, generated []string
+	err = conn.QueryRow(ctx, inspectTable, uint32(t.table.ID), name).Scan(&snapshot, &bytes, &names, &generated)
+	same := slices.EqualFunc(t.table.Columns, names, func(c *catalog.Column, name string) bool { return c.Dropped && name == "" || c.Name == name })
+	switch {
+	case errors.Is(err, pgx.ErrNoRows), err == nil && !same:
+		return "", errRaced
+	case err != nil:
+		return "", err
+	case t.maxBytes > 0 && bytes > t.maxBytes:
+		return "", errLarge
 	}
-	table := cat.Table(id)
-	if table == nil || tableName(table) != t.name {
-		return errRaced
-	}
-	// The node is serving, so most of its cores are left alone.
-	decoders := (runtime.GOMAXPROCS(0) + 3) / 4
-	var mu sync.Mutex
-	err = copyTable(ctx, conn, table, stepTextBytes, decoders, func(rows []value.Row) {
-		for run := range slices.Chunk(rows, stepOps) {
-			step := packInserts(id, run)
-			mu.Lock()
-			t.steps, t.rows = append(t.steps, step), t.rows+len(run)
-			mu.Unlock()
-		}
-	})
-	if err != nil {
-		return err
+	if err := copyTable(ctx, conn.PgConn(), t.table, generated, t.chunking, t.take); err != nil {
+		return "", err
 	}
 	// The lock does not stop a rename of the schema, after which the name may be another table's.
-	var same bool
-	err = conn.QueryRow(ctx, "SELECT pg_current_snapshot()::text, to_regclass($1)::oid IS NOT DISTINCT FROM $2", t.name, uint32(id)).Scan(&t.snapshot, &same)
-	if err != nil {
-		return err
+	err = conn.QueryRow(ctx, "SELECT to_regclass($1)::oid IS NOT DISTINCT FROM $2", name, uint32(t.table.ID)).Scan(&same)
+	if err == nil && !same {
+		err = errRaced
 	}
-	if !same {
-		return errRaced
-	}
-	_, err = conn.Exec(ctx, "ROLLBACK")
-	return err
+	return snapshot, err
 }
 
-func packInserts(table catalog.TableID, rows []value.Row) []byte {
-	ops := make([]entry.Op, len(rows))
-	for i, row := range rows {
-		ops[i] = entry.Op{Kind: entry.Insert, Table: table, New: row}
+// beginAt starts a transaction at an exported snapshot, or at one of its own if that is empty.
+func beginAt(exported string) string {
+	sql := "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+	if exported != "" {
+		sql += "; SET TRANSACTION SNAPSHOT '" + strings.ReplaceAll(exported, "'", "''") + "'"
 	}
-	return pack(ops...)
+	return sql
+}
+
+func tableName(table *catalog.Table) string {
+	return pgx.Identifier{table.Schema, table.Name}.Sanitize()
 }

@@ -58,8 +58,8 @@ func checkVacant(ctx context.Context, db string) error {
 	}
 }
 
-// install runs setup on the caller's database. If the engine's role already has a password, other
-// nodes may depend on it, so it stays and ours log in as the owner.
+// install runs setup on the caller's database. If the engine's role is already there, other
+// nodes may depend on its password, so it stays and ours log in as the owner.
 func (c *Cluster) install(ctx context.Context) error {
 	before, err := setup.Installed(ctx, c.DB)
 	if err != nil {

@@ -23,6 +23,20 @@ const (
 // Queried reports whether the table's rows are there for queries to read.
 func (t *Table) Queried() bool { return t.Copying == 0 && t.ID != BacklogID }
 
+// Marking gives a copy of the catalog in which some more tables are being copied again.
+func (c *Catalog) Marking(tables []TableID) *Catalog {
+	marked := *c
+	marked.Tables = slices.Clone(c.Tables)
+	for i, t := range marked.Tables {
+		if slices.Contains(tables, t.ID) {
+			marked.Tables[i] = new(*t)
+			marked.Tables[i].Copying = 1
+		}
+	}
+	marked.FitBacklog()
+	return &marked
+}
+
 // Copying lists the tables that are being copied again.
 func (c *Catalog) Copying() (tables []TableID) {
 	for _, t := range c.Tables {

@@ -37,6 +37,18 @@ func NewLoader(c *catalog.Catalog, position lsn.Position, options Options) *Load
 	return l
 }
 
+// Amend takes a catalog that differs from the first only in marking more tables as being copied. It
+// drops their rows. No Add may run beside it or after it.
+func (l *Loader) Amend(c *catalog.Catalog) {
+	l.schema.catalog = c
+	for _, definition := range c.Tables {
+		if !definition.Queried() {
+			v, err := newView(definition, nil)
+			l.schema.views[definition.ID], l.err = v, cmp.Or(l.err, err)
+		}
+	}
+}
+
 // Add copies rows, which may come in any order and from any goroutine.
 func (l *Loader) Add(table catalog.TableID, rows ...value.Row) {
 	l.mu.Lock()

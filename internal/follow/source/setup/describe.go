@@ -38,19 +38,11 @@ func Describe(ctx context.Context, url string) (*catalog.Catalog, error) {
 }
 
 func describeScript(ctx context.Context, conn *pgx.Conn) (string, error) {
-	if isStandIn(conn) {
+	if IsStandIn(conn.PgConn()) {
 		return readDocument, nil
 	}
 	if err := checkServer(ctx, conn, recentServer); err != nil {
 		return "", err
 	}
-	var prepared bool
-	err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
-		WHERE nspname = 'fanlight' AND proname = 'catch_up' AND has_function_privilege(p.oid, 'EXECUTE'))`).Scan(&prepared)
-	if prepared {
-		// Creating anything here would fire the event triggers each time.
-		return begin + "SELECT fanlight.catch_up();\n" + readDocument, err
-	}
-	return begin + strings.ReplaceAll(concatenate("unprepared", "types", "names", "tables", "settings", "document"), "fanlight.", "pg_temp.") +
-		"SELECT pg_temp.document()", err
+	return begin() + strings.ReplaceAll(concatenate("unprepared")+description(), "fanlight.", "pg_temp.") + "SELECT pg_temp.document()", nil
 }

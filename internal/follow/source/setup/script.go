@@ -2,6 +2,7 @@ package setup
 
 import (
 	"embed"
+	"fmt"
 	"strings"
 )
 
@@ -9,21 +10,50 @@ import (
 var files embed.FS
 
 // InstallScript is the SQL that Install runs, in one transaction. Running it again changes nothing.
-func InstallScript() string {
-	return script("check-schema", "check-triggers", "drop-triggers", "objects", "types", "names", "tables", "settings", "roles", "document", "sync", "copies", "triggers")
+// leaveOut is as in Options.
+func InstallScript(leaveOut []string) (string, error) {
+	choice, err := leaveOutStatement(leaveOut)
+	return begin() + concatenate("check-schema", "upgrade", "objects", "reach") + description() +
+		concatenate("publish", "engine") + choice + "COMMIT;\n", err
 }
 
 // UndoScript is the SQL that Undo runs.
-func UndoScript() string { return script("check-schema", "drop-triggers", "undo") }
+func UndoScript() string {
+	return begin() + concatenate("check-schema", "upgrade", "undo") + "COMMIT;\n"
+}
 
-const begin = `BEGIN ISOLATION LEVEL READ COMMITTED;
+// description creates all that the catalog document takes, apart from fanlight.reached.
+func description() string {
+	return concatenate("options", "types", "names", "coverage", "tables", "settings", "roles", "document")
+}
+
+// begin starts each script. The only locks that one can wait for are on Fanlight's own objects.
+func begin() string {
+	return `BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE;
 SET LOCAL search_path = pg_catalog, pg_temp;
 SET LOCAL client_min_messages = warning;
+SET LOCAL standard_conforming_strings = on;
+SET LOCAL lock_timeout = '250ms';
 
-`
+DO $$
+` + concatenate("spare-triggers") + "$$;\n\n"
+}
 
-func script(names ...string) string { return begin + concatenate(names...) + "COMMIT;\n" }
+func leaveOutStatement(patterns []string) (string, error) {
+	if patterns == nil {
+		return "", nil
+	}
+	literals := make([]string, len(patterns))
+	for i, pattern := range patterns {
+		if !strings.Contains(pattern, ".") {
+			return "", fmt.Errorf("cannot leave out %q: give SCHEMA.TABLE, in which * stands for any text", pattern)
+		}
+		literals[i] = "'" + strings.ReplaceAll(pattern, "'", "''") + "'"
+	}
+	return "SELECT FROM fanlight.set_option('left_out', ARRAY[" + strings.Join(literals, ", ") + "]::text[]);\n\n", nil
+}
 
+// concatenate joins files, and replaces each line "-- include NAME" with that file.
 func concatenate(names ...string) string {
 	var all strings.Builder
 	for _, name := range names {
@@ -31,7 +61,12 @@ func concatenate(names ...string) string {
 		if err != nil {
 			panic(err)
 		}
-		all.Write(append(sql, '\n'))
+		for line := range strings.Lines(string(sql) + "\n") {
+			if included, ok := strings.CutPrefix(line, "-- include "); ok {
+				line = concatenate(strings.TrimSpace(included))
+			}
+			all.WriteString(line)
+		}
 	}
 	return all.String()
 }

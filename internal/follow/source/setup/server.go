@@ -15,6 +15,11 @@ import (
 
 const connectTimeout = 10 * time.Second
 
+const (
+	stateNoPrivilege = "42501"
+	stateLockTimeout = "55P03"
+)
+
 // slotCap is how much log a slot may keep, on a server that had no limit.
 const slotCap = "10GB"
 
@@ -35,6 +40,7 @@ func connect(ctx context.Context, ownerURL string) (*pgx.Conn, *url.URL, error) 
 		return conn.Exec(ctx, "SET search_path = pg_catalog").Close()
 	}
 	delete(config.RuntimeParams, "timezone") // It comes from PGTZ.
+	config.RuntimeParams["default_transaction_read_only"] = "off"
 	conn, err := pgx.ConnectConfig(ctx, config)
 	return conn, address, err
 }
@@ -49,17 +55,15 @@ var recentServer = requirement{"current_setting('server_version_num')::int >= 15
 var requirements = []requirement{
 	recentServer,
 	{"current_setting('server_version_num')::int < 190000",
-		"the server is too new: Fanlight knows the log of PostgreSQL 15 to 18"},
-	{"current_setting('is_superuser')::boolean",
-		"the login is not a superuser: only a superuser can create event triggers"},
+		"the server is too new: Fanlight knows PostgreSQL 15 to 18"},
+	{"has_database_privilege(current_database(), 'CREATE')",
+		"the login may not create a schema or a publication: use the database's owner"},
 	{"NOT pg_is_in_recovery()",
 		"the server is a standby: use the primary"},
 	{"current_setting('server_encoding') = 'UTF8'",
 		"server_encoding is not UTF8: use a database with ENCODING 'UTF8'"},
 	{"current_setting('wal_level') = 'logical'",
 		"wal_level is not logical: run ALTER SYSTEM SET wal_level = logical, and restart the server"},
-	{"strpos(current_setting('synchronous_standby_names'), '*') = 0",
-		"synchronous_standby_names has *, which would count a node as a standby: list the standbys by name"},
 	{`current_setting('max_replication_slots')::int > (SELECT count(*) FROM pg_replication_slots
 	    WHERE database IS DISTINCT FROM current_database() OR slot_name NOT LIKE 'fanlight\_%')`,
 		"max_replication_slots leaves no slot free: raise it, and restart the server"},
@@ -75,10 +79,35 @@ func Check(ctx context.Context, ownerURL string) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	if isStandIn(conn) {
+	if IsStandIn(conn.PgConn()) {
 		return nil
 	}
-	return checkServer(ctx, conn, requirements...)
+	return checkSuitable(ctx, conn)
+}
+
+func checkSuitable(ctx context.Context, conn *pgx.Conn) error {
+	return errors.Join(checkServer(ctx, conn, requirements...), checkReplication(ctx, conn))
+}
+
+// checkReplication tries a login, because managed services allow replication in ways of their own.
+func checkReplication(ctx context.Context, conn *pgx.Conn) error {
+	config := &conn.Config().Config
+	config.RuntimeParams["replication"] = "database"
+	sender, err := pgconn.ConnectConfig(ctx, config)
+	switch {
+	case err == nil:
+		return sender.Close(ctx)
+	case sqlState(err) == stateNoPrivilege:
+		return fmt.Errorf("the login may not replicate: give it REPLICATION, or your service's role for that: %w", err)
+	}
+	return nil // The requirements name the settings that would refuse it too.
+}
+
+func sqlState(err error) string {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return refusal.Code
+	}
+	return ""
 }
 
 // checkServer names every requirement that the server does not meet.
@@ -99,21 +128,22 @@ func checkServer(ctx context.Context, conn *pgx.Conn, requirements ...requiremen
 // capSlots keeps a stopped cluster from filling the primary's disk. The setting covers every slot
 // of the server, so where others have slots it is the operator's to choose.
 func capSlots(ctx context.Context, conn *pgx.Conn) error {
-	var unlimited, notOurs bool
+	var unlimited, ours bool
 	err := conn.QueryRow(ctx, `SELECT current_setting('max_slot_wal_keep_size') = '-1',
-		current_setting('allow_alter_system', true) IS NOT DISTINCT FROM 'off'
-		OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_name NOT LIKE 'fanlight\_%')`).Scan(&unlimited, &notOurs)
+		NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name NOT LIKE 'fanlight\_%')`).Scan(&unlimited, &ours)
 	if err != nil || !unlimited {
 		return err
 	}
-	if notOurs {
-		slog.Warn("max_slot_wal_keep_size is unlimited: set it, or the log fills the disk while all nodes are down")
-		return nil
+	refusal := errors.New("the server has other slots")
+	if ours {
+		if _, refusal = conn.Exec(ctx, "ALTER SYSTEM SET max_slot_wal_keep_size = '"+slotCap+"'"); refusal == nil {
+			_, refusal = conn.Exec(ctx, "SELECT pg_reload_conf()")
+		}
 	}
-	if _, err := conn.Exec(ctx, "ALTER SYSTEM SET max_slot_wal_keep_size = '"+slotCap+"'"); err != nil {
-		return err
+	if refusal != nil {
+		slog.Warn("max_slot_wal_keep_size is unlimited: set it, or the log fills the disk while all nodes are down", "reason", refusal)
+	} else {
+		slog.Info("limited the log that a slot may keep", "max_slot_wal_keep_size", slotCap)
 	}
-	slog.Info("limited the log that a slot may keep", "max_slot_wal_keep_size", slotCap)
-	_, err = conn.Exec(ctx, "SELECT pg_reload_conf()")
-	return err
+	return nil
 }

@@ -1,50 +1,83 @@
 // Package setup prepares a PostgreSQL database for Fanlight, and undoes that.
 //
 // The work is done by the SQL in the sql directory, so that what is printed for review is what runs.
+// It touches none of the application's tables: the node that reads the log publishes those.
 package setup
 
 import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"log/slog"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
 )
+
+// A script that met a lock is run again after lockPause, for up to lockPatience.
+const lockPause, lockPatience = 250 * time.Millisecond, time.Minute
 
 // Options adjusts Install.
 type Options struct {
 	// Password is for the engine's role. If it is empty, a random one is set.
 	Password string
-	// KeepPassword leaves alone a password that the role already has, unless Password is set.
+	// KeepPassword leaves alone the password of a role that is already there, unless Password is set.
 	// The URL that Install returns then has none.
 	KeepPassword bool
+	// LeaveOut lists tables that are never published, as SCHEMA.TABLE, in which * stands for any text.
+	// Nil keeps the list of an earlier run.
+	LeaveOut []string
 }
 
-// Install prepares the database at ownerURL, which must log in a superuser, and returns the URL
-// for nodes. It may be repeated, also while nodes run. The stand-in needs nothing, and for it
-// ownerURL is returned.
+// Install prepares the database at ownerURL, and returns the URL for nodes. That is ownerURL itself if
+// its login may not make a role for them, and for the stand-in, which needs nothing. It may be
+// repeated, also while nodes run.
 func Install(ctx context.Context, ownerURL string, options Options) (engineURL string, err error) {
+	script, err := InstallScript(options.LeaveOut)
+	if err != nil {
+		return "", err
+	}
 	conn, address, err := connect(ctx, ownerURL)
 	if err != nil {
 		return "", err
 	}
 	defer conn.Close(ctx)
-	if isStandIn(conn) {
+	if IsStandIn(conn.PgConn()) {
 		return ownerURL, nil
 	}
-	if err := checkServer(ctx, conn, requirements...); err != nil {
+	if err := checkSuitable(ctx, conn); err != nil {
 		return "", err
 	}
-	if _, err := conn.Exec(ctx, InstallScript()); err != nil {
+	var earlierRoles []string
+	if err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT rolname::text FROM pg_roles WHERE rolreplication)").Scan(&earlierRoles); err != nil {
+		return "", err
+	}
+	if err := run(ctx, conn, script); err != nil {
 		return "", fmt.Errorf("preparing the database: %w", err)
 	}
 	if err := capSlots(ctx, conn); err != nil {
 		return "", fmt.Errorf("limiting the log that a slot keeps: %w", err)
 	}
-	if address.User, err = setLogin(ctx, conn, options); err != nil {
-		return "", fmt.Errorf("setting the engine's password: %w", err)
+	var role *string
+	var old bool
+	if err := conn.QueryRow(ctx, "SELECT e[1], e && $1 FROM fanlight.option('engine') e", earlierRoles).Scan(&role, &old); err != nil {
+		return "", err
+	}
+	switch {
+	case role == nil:
+		slog.Info("nodes will use this login, since it may not make a role with REPLICATION, BYPASSRLS and pg_read_all_data")
+		return ownerURL, nil
+	case old && options.KeepPassword && options.Password == "":
+		address.User = url.User(*role)
+	default:
+		if address.User, err = setPassword(ctx, conn, *role, options.Password); err != nil {
+			return "", fmt.Errorf("setting the engine's password: %w", err)
+		}
 	}
 	query := address.Query()
 	query.Del("user")
@@ -54,7 +87,7 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	return address.String(), nil
 }
 
-// Undo removes the schema, triggers, publication, slots and role that Install and the nodes made.
+// Undo removes the schema, publications, slots and role that Install and the nodes made.
 // It does nothing to a database that has none.
 func Undo(ctx context.Context, ownerURL string) error {
 	conn, _, err := connect(ctx, ownerURL)
@@ -62,13 +95,28 @@ func Undo(ctx context.Context, ownerURL string) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	if isStandIn(conn) {
+	if IsStandIn(conn.PgConn()) {
 		return nil
 	}
-	if _, err := conn.Exec(ctx, UndoScript()); err != nil {
+	if err := run(ctx, conn, UndoScript()); err != nil {
 		return fmt.Errorf("undoing the setup, for which all nodes must be stopped: %w", err)
 	}
 	return nil
+}
+
+// run repeats a script while it meets locks, such as pg_dump's.
+func run(ctx context.Context, conn *pgx.Conn, script string) error {
+	for deadline := time.Now().Add(lockPatience); ; {
+		if _, err := conn.Exec(ctx, script); sqlState(err) != stateLockTimeout || time.Now().After(deadline) {
+			return err
+		}
+		if _, err := conn.Exec(ctx, "ROLLBACK"); err != nil {
+			return err
+		}
+		if err := wait.Sleep(ctx, lockPause); err != nil {
+			return err
+		}
+	}
 }
 
 // Installed reports whether the database is prepared, as the stand-in always is.
@@ -78,31 +126,21 @@ func Installed(ctx context.Context, ownerURL string) (installed bool, err error)
 		return false, err
 	}
 	defer conn.Close(ctx)
-	if isStandIn(conn) {
+	if IsStandIn(conn.PgConn()) {
 		return true, nil
 	}
-	err = conn.QueryRow(ctx, "SELECT to_regclass('fanlight.state') IS NOT NULL").Scan(&installed)
+	err = conn.QueryRow(ctx, "SELECT to_regnamespace('fanlight') IS NOT NULL").Scan(&installed)
 	return installed, err
 }
 
-// isStandIn reports whether the database keeps the catalog document by itself.
-func isStandIn(conn *pgx.Conn) bool {
-	return strings.Contains(conn.PgConn().ParameterStatus("server_version"), "Fanlight stand-in")
+// IsStandIn reports whether the database is the stand-in, whose log carries its catalog.
+func IsStandIn(conn *pgconn.PgConn) bool {
+	return strings.Contains(conn.ParameterStatus("server_version"), "Fanlight stand-in")
 }
 
-func setLogin(ctx context.Context, conn *pgx.Conn, options Options) (*url.Userinfo, error) {
-	var role string
-	var hasPassword bool
-	err := conn.QueryRow(ctx, "SELECT rolname, rolpassword IS NOT NULL FROM fanlight.state JOIN pg_authid ON rolname = engine").
-		Scan(&role, &hasPassword)
-	if err != nil {
-		return nil, err
-	}
-	password := options.Password
+// setPassword makes a random password if it is given none.
+func setPassword(ctx context.Context, conn *pgx.Conn, role, password string) (*url.Userinfo, error) {
 	if password == "" {
-		if hasPassword && options.KeepPassword {
-			return url.User(role), nil
-		}
 		password = rand.Text()
 	}
 	verifier, err := scramVerifier(password)

@@ -1,8 +1,17 @@
--- The triggers run what is in the schema as a superuser, and undoing the setup drops all of it.
+-- The setup runs what is in the schema, and undoing it drops all of that. A dump that left out the
+-- schema still has both publications.
 DO $$
+DECLARE
+  maker record;
 BEGIN
-  IF EXISTS (SELECT FROM pg_namespace JOIN pg_authid owner ON owner.oid = nspowner
-             WHERE nspname = 'fanlight' AND (NOT rolsuper OR to_regclass('fanlight.state') IS NULL)) THEN
+  SELECT rolname, rolsuper, n.oid AS schema INTO maker FROM pg_namespace n JOIN pg_roles r ON r.oid = nspowner WHERE nspname = 'fanlight';
+  IF NOT FOUND THEN
+    IF ARRAY(SELECT pubname FROM pg_publication WHERE pubname IN ('fanlight', 'fanlight_by_index')) = '{fanlight}' THEN
+      RAISE duplicate_object USING MESSAGE = 'the publication fanlight was not made by fanlight setup: rename it or drop it';
+    END IF;
+  ELSIF NOT EXISTS (SELECT FROM pg_proc WHERE pronamespace = maker.schema AND proname = 'mark_restart_point') THEN
     RAISE duplicate_schema USING MESSAGE = 'the schema fanlight was not made by fanlight setup: rename it or drop it';
+  ELSIF maker.rolname <> current_user AND NOT (maker.rolsuper AND current_setting('is_superuser')::boolean) THEN
+    RAISE insufficient_privilege USING MESSAGE = format('the schema fanlight belongs to %I: log in as that role', maker.rolname);
   END IF;
 END $$;

@@ -1,28 +1,26 @@
+-- A replica identity of FULL stays, because the application may have come to rely on it.
 DO $$
 DECLARE
   engine name;
-  t record;
 BEGIN
-  IF to_regclass('fanlight.state') IS NULL THEN
+  IF to_regnamespace('fanlight') IS NULL AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'fanlight_by_index')
+    AND coalesce(current_setting('fanlight.engine', true), '') = '' THEN
     RETURN;
   END IF;
-  engine := (SELECT state.engine FROM fanlight.state);
-  PERFORM pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE usename = engine AND datname = current_database();
-  PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-  WHERE database = current_database() AND starts_with(slot_name, 'fanlight_') AND NOT temporary;
-
-  DROP PUBLICATION IF EXISTS fanlight;
-  FOR t IN SELECT id, old_identity FROM fanlight.tables JOIN pg_class c ON c.oid = id
-           WHERE old_identity IS NOT NULL AND c.relreplident = 'f'
-  LOOP
-    EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', t.id::regclass,
-      CASE t.old_identity WHEN 'd' THEN 'DEFAULT' ELSE 'NOTHING' END);
-  END LOOP;
-  DROP SCHEMA fanlight CASCADE;
+  IF to_regproc('fanlight.option') IS NOT NULL THEN
+    engine := (fanlight.option('engine'))[1];
+  END IF;
+  engine := coalesce(engine, nullif(current_setting('fanlight.engine', true), ''));
+  PERFORM pg_terminate_backend(pid, 10000) FROM pg_stat_activity
+  WHERE datname = current_database() AND application_name ~ '^fanlight (node|seat|private) ' AND pg_has_role(usesysid, 'USAGE');
+  DROP PUBLICATION IF EXISTS fanlight, fanlight_by_index;
+  DROP SCHEMA IF EXISTS fanlight CASCADE;
   -- A copy of another database names that one's role, until the setup has run in it.
   IF EXISTS (SELECT FROM pg_roles WHERE rolname = engine)
     AND engine NOT IN (SELECT ('fanlight_' || datname)::name FROM pg_database WHERE datname <> current_database()) THEN
-    EXECUTE format('DROP OWNED BY %I', engine);
+    EXECUTE format('REVOKE ALL ON DATABASE %I FROM %I', current_database(), engine);
     EXECUTE format('DROP ROLE %I', engine);
   END IF;
+  PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+  WHERE database = current_database() AND starts_with(slot_name, 'fanlight_') AND NOT temporary;
 END $$;

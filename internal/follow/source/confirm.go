@@ -1,0 +1,48 @@
+package source
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+)
+
+// confirmGuard keeps a node from standing in for a synchronous standby.
+//
+// A sender whose name matches synchronous_standby_names, as any does a *, releases the commits that
+// wait at or before a position that its node confirms. While that may be so, a position is passed on
+// only once every transaction that had begun by then has ended. The slot keeps their log in any case.
+type confirmGuard struct {
+	// safe may be confirmed to the primary, and passed says that it has moved.
+	safe   atomic.Uint64
+	passed chan struct{}
+}
+
+// askStandbys gives a new transaction ID if the setting may match a node, and the oldest ID that is running.
+const askStandbys = `SELECT CASE WHEN current_setting('synchronous_standby_names') ~* '\*|fanlight' THEN pg_current_xact_id()::text::bigint END,
+	pg_snapshot_xmin(pg_current_snapshot())::text::bigint`
+
+// run passes on the positions that the stream's user confirms, until ctx ends.
+func (g *confirmGuard) run(ctx context.Context, db querier, confirmed *atomic.Uint64) {
+	// held is safe once the transactions before heldUntil have ended.
+	var held uint64
+	var heldUntil int64
+	for wait.Sleep(ctx, reportEvery) == nil {
+		position := confirmed.Load()
+		var next *int64
+		var oldest int64
+		if position == g.safe.Load() || db.QueryRow(ctx, askStandbys).Scan(&next, &oldest) != nil {
+			continue // Heartbeats report a database that does not answer.
+		}
+		switch {
+		case next == nil:
+			held, heldUntil = position, 0
+		case oldest < heldUntil:
+			continue
+		}
+		if g.safe.Store(held); next != nil {
+			held, heldUntil = position, *next
+		}
+		signal(g.passed)
+	}
+}

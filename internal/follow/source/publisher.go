@@ -1,0 +1,164 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+)
+
+const (
+	// inspectEvery is how long PostgreSQL can refuse updates of a table that lost its key, if no new
+	// catalog tells of that sooner.
+	inspectEvery = 250 * time.Millisecond
+	// reviewEvery is for what no catalog shows, such as a table that someone added to a publication.
+	reviewEvery = 10 * time.Second
+	// restoreGrace is how long a script that dropped a publication has to create it again.
+	restoreGrace = time.Second
+	// publishBatch bounds the tables that one transaction locks.
+	publishBatch = 128
+	// patientTables is how many busy tables one pass queues for.
+	patientTables = 2
+	// A pass that left something undone is followed by another after a pause between these.
+	minPublishPause, maxPublishPause = 20 * time.Millisecond, time.Second
+	// firstPublishWait is how long a copy of all tables waits for busy ones. They are copied later otherwise.
+	firstPublishWait = 500 * time.Millisecond
+)
+
+// publisher keeps the publications as the view fanlight.coverage wants them. No answer depends on it:
+// a table that is not published whole is marked in the catalog, whatever the publisher does. So two
+// may run at once, and it keeps nothing that a successor would need.
+type publisher struct {
+	*Source
+	// missingSince is when a publication, or a table of Fanlight's in one, was first found missing.
+	missingSince time.Time
+	// stuck holds the tables that had a chore in the last pass.
+	stuck []uint32
+}
+
+// run makes a pass whenever the catalog changes, until ctx ends.
+func (p *publisher) run(ctx context.Context, changes func() <-chan struct{}) {
+	for pause := minPublishPause; ctx.Err() == nil; {
+		changed, next := changes(), reviewEvery
+		done, err := p.pass(ctx)
+		if err != nil && ctx.Err() == nil && pause == maxPublishPause {
+			slog.Warn("could not publish tables, and will retry", "error", explain("publishing", err))
+			pause = reviewEvery / 2
+		}
+		if done {
+			pause = minPublishPause
+		} else {
+			next, pause = pause, min(2*pause, maxPublishPause)
+		}
+		p.rest(ctx, next, changed)
+	}
+}
+
+// rest returns early if the catalog changes, or if the publications need an urgent repair.
+func (p *publisher) rest(ctx context.Context, most time.Duration, changed <-chan struct{}) {
+	for over, due := time.After(most), false; !due; {
+		select {
+		case <-time.After(inspectEvery):
+			_ = p.pool.QueryRow(ctx, "SELECT fanlight.needs_repair(only_creating => false)").Scan(&due) // The next pass reports a failure.
+		case <-over:
+			return
+		case <-changed:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// prepare returns when the publications exist, and hold the tables that could be added in a short while.
+func (p *publisher) prepare(ctx context.Context) error {
+	for deadline := time.Now().Add(firstPublishWait); ; {
+		done, err := p.pass(ctx)
+		switch late := time.Now().After(deadline); {
+		case done:
+			return nil
+		case late && p.missingSince.IsZero() && len(p.stuck) > 0:
+			slog.Info("some tables cannot be published yet, and will be copied later", "tables", len(p.stuck), "error", err)
+			return nil
+		case late && err != nil:
+			return err
+		}
+		if err := wait.Sleep(ctx, minPublishPause); err != nil {
+			return err
+		}
+	}
+}
+
+// pass does what can be done now, and reports whether it found nothing to do.
+func (p *publisher) pass(ctx context.Context) (done bool, err error) {
+	if p.config.Roles != nil {
+		_, err = p.pool.Exec(ctx, "SELECT fanlight.serve_roles($1)", p.config.Roles)
+	}
+	var drop, identify, add []uint32
+	var restoring bool
+	if listErr := p.pool.QueryRow(ctx, `SELECT array_agg(id) FILTER (WHERE chore = 'drop'), array_agg(id) FILTER (WHERE chore = 'identify'),
+		array_agg(id) FILTER (WHERE chore <> 'drop'),
+		EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore')
+		FROM fanlight.chores()`).Scan(&drop, &identify, &add, &restoring); listErr != nil {
+		p.stuck = nil
+		return false, errors.Join(err, listErr)
+	}
+	// Dropping comes first, since it is what ends the refusal of a table's updates.
+	err = errors.Join(err, p.each(ctx, "drop_tables", drop, publishBatch), p.repair(ctx, restoring))
+	// pg_restore would fail to add a table that is there, and gives tables their keys last.
+	if !restoring {
+		err = errors.Join(err, p.each(ctx, "identify", identify, 1), p.each(ctx, "add_tables", add, publishBatch))
+	}
+	p.stuck = slices.Concat(drop, add)
+	return err == nil && len(p.stuck) == 0 && p.missingSince.IsZero(), err
+}
+
+// each calls a function for the tables that are free. For a few that were not in the last pass either,
+// it queues briefly, since a busy table may never be free.
+func (p *publisher) each(ctx context.Context, function string, tables []uint32, batch int) (err error) {
+	call := func(tables []uint32, patient bool) {
+		_, callErr := p.pool.Exec(ctx, "SELECT fanlight."+function+"($1, $2)", tables, patient)
+		err = errors.Join(err, callErr)
+	}
+	rand.Shuffle(len(tables), func(i, j int) { tables[i], tables[j] = tables[j], tables[i] })
+	var others []uint32
+	for i, table := range tables {
+		if i-len(others) < patientTables && slices.Contains(p.stuck, table) {
+			call([]uint32{table}, true)
+		} else {
+			others = append(others, table)
+		}
+	}
+	for run := range slices.Chunk(others, batch) {
+		call(run, false)
+	}
+	return err
+}
+
+func (p *publisher) repair(ctx context.Context, restoring bool) error {
+	mayCreate := !restoring && !p.missingSince.IsZero() && time.Since(p.missingSince) >= restoreGrace
+	rows, _ := p.pool.Query(ctx, "SELECT fanlight.repair($1)", mayCreate)
+	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
+	}
+	for _, statement := range statements {
+		slog.Warn("repaired a publication", "statement", statement)
+	}
+	var missing bool
+	if err := p.pool.QueryRow(ctx, "SELECT fanlight.needs_repair(only_creating => true)").Scan(&missing); err != nil {
+		return err
+	}
+	if !missing {
+		p.missingSince = time.Time{}
+	} else if p.missingSince.IsZero() {
+		p.missingSince = time.Now()
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package source
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/follow/source/fence"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+const (
+	// stepOps is about how many rows or changes go into one commit, and so what another commit can be behind.
+	stepOps = 1024
+	// stepTextBytes is about the most of a table's text that goes into one step.
+	stepTextBytes = 128 << 10
+	// smallBytes is the size on disk up to which a table goes in one step.
+	smallBytes  = 256 << 10
+	appliedPoll = 500 * time.Microsecond
+)
+
+// copySmall copies the tables that are small, several to a commit, and notes which are large.
+func (r *recopier) copySmall(ctx context.Context, jobs []*job) {
+	var steps []fence.Step
+	var sent []*job
+	ops := 0
+	for i, j := range jobs {
+		if step, err := r.readSmall(ctx, j.table); err != nil {
+			j.settle(ctx, err)
+		} else {
+			steps, sent, ops = append(steps, step), append(sent, j), ops+len(step.Ops)
+		}
+		// A commit that clears a mark carries a whole catalog, so these are larger than others.
+		if len(steps) > 0 && (ops >= 8*stepOps || i == len(jobs)-1) {
+			err := r.send(ctx, steps...)
+			for _, j := range sent {
+				j.settle(ctx, err)
+			}
+			steps, sent, ops = nil, nil, 0
+		}
+	}
+}
+
+func (r *recopier) readSmall(ctx context.Context, table *catalog.Table) (fence.Step, error) {
+	if r.subtract(table.ID, 0) > stepOps {
+		return fence.Step{}, errLarge
+	}
+	ops := []entry.Op{{Kind: entry.Truncate, Table: table.ID}}
+	snapshot, err := r.source.read(ctx, tableRead{table: table, maxBytes: smallBytes, chunking: chunking{stepTextBytes, 1}, take: func(rows []value.Row) {
+		ops = append(ops, inserts(table.ID, rows)...)
+	}})
+	return lastStep(table, snapshot, ops...), err
+}
+
+// copyLarge holds the rows compressed, and lets go of each step that it has sent.
+func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
+	started := time.Now()
+	var mu sync.Mutex
+	// The first step removes what earlier attempts left.
+	steps, count := [][]byte{entry.NewPart([]entry.Op{{Kind: entry.Truncate, Table: table.ID}}).Bytes}, 0
+	// The node is serving, so most of its cores are left alone.
+	decoders := (runtime.GOMAXPROCS(0) + 3) / 4
+	snapshot, err := r.source.read(ctx, tableRead{table: table, chunking: chunking{stepTextBytes, decoders}, take: func(rows []value.Row) {
+		for run := range slices.Chunk(rows, stepOps) {
+			step := entry.NewPart(inserts(table.ID, run)).Bytes
+			mu.Lock()
+			steps, count = append(steps, step), count+len(run)
+			mu.Unlock()
+		}
+	}})
+	if err != nil {
+		return err
+	}
+	slog.Info("copying a table again", "table", tableName(table), "rows", count)
+	for i := range steps {
+		ops, err := (&entry.Part{Bytes: steps[i]}).Ops()
+		if err == nil {
+			err = r.step(ctx, table, ops...)
+		}
+		if err != nil {
+			return err
+		}
+		steps[i] = nil
+	}
+	if err := r.replay(ctx, table, snapshot); err != nil {
+		return err
+	}
+	slog.Info("copied a table again", "table", tableName(table), "took", time.Since(started).Round(time.Millisecond))
+	return nil
+}
+
+// replay works off the backlog, and ends the copy with what is left when that is little.
+func (r *recopier) replay(ctx context.Context, table *catalog.Table, copied string) error {
+	for limit, waiting := stepOps, r.subtract(table.ID, 0); waiting > limit; {
+		var settled string
+		if err := r.source.pool.QueryRow(ctx, "SELECT pg_current_snapshot()::text").Scan(&settled); err != nil {
+			return err
+		}
+		if err := r.step(ctx, table, entry.NewReplay(table.ID, copied, settled, limit)); err != nil {
+			return err
+		}
+		before := waiting
+		if waiting = r.subtract(table.ID, limit); waiting >= before {
+			limit *= 2 // The table is written faster than this.
+		}
+	}
+	return r.send(ctx, lastStep(table, copied))
+}
+
+// lastStep follows ops with all that is left of the table's backlog, and clears its mark.
+func lastStep(table *catalog.Table, copied string, ops ...entry.Op) fence.Step {
+	return fence.Step{Table: table.ID, Mark: table.Copying, Ops: append(ops, entry.NewReplay(table.ID, copied, copied, 0)), Last: true}
+}
+
+// step sends ops, and then rests for half as long as they took to be applied. So the copy slows down
+// when the primary, the stream or the tables do, and a node that is slower than this one keeps up too.
+func (r *recopier) step(ctx context.Context, table *catalog.Table, ops ...entry.Op) error {
+	started := time.Now()
+	if err := r.send(ctx, fence.Step{Table: table.ID, Mark: table.Copying, Ops: ops}); err != nil {
+		return err
+	}
+	return wait.Sleep(ctx, min(time.Since(started)/2, time.Second))
+}
+
+// send waits until the node's tables have the steps.
+func (r *recopier) send(ctx context.Context, steps ...fence.Step) error {
+	position, err := r.fence.Send(ctx, steps...)
+	for applied := r.source.config.Applied; err == nil && applied != nil && applied() < position; {
+		err = wait.Sleep(ctx, appliedPoll)
+	}
+	return err
+}
+
+func inserts(table catalog.TableID, rows []value.Row) []entry.Op {
+	ops := make([]entry.Op, len(rows))
+	for i, row := range rows {
+		ops[i] = entry.Op{Kind: entry.Insert, Table: table, New: row}
+	}
+	return ops
+}

@@ -1,0 +1,83 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+)
+
+// loginSettings hold from a connection's first moment.
+var loginSettings = map[string]string{
+	"client_encoding":      "UTF8",
+	"idle_session_timeout": "2000",
+	"wal_sender_timeout":   "10000",
+}
+
+// settings make the text of values the same for every reader, and undo whatever the database or
+// the role sets that would get in the way. Nothing that a node writes is worth waiting for a standby.
+var settings = map[string]string{
+	"DateStyle":                           "ISO",
+	"IntervalStyle":                       "postgres",
+	"TimeZone":                            "UTC",
+	"extra_float_digits":                  "3",
+	"bytea_output":                        "hex",
+	"lc_monetary":                         "C",
+	"search_path":                         "pg_catalog",
+	"standard_conforming_strings":         "on",
+	"array_nulls":                         "on",
+	"row_security":                        "off",
+	"jit":                                 "off",
+	"synchronous_commit":                  "local",
+	"default_transaction_isolation":       "read committed",
+	"default_transaction_read_only":       "off",
+	"statement_timeout":                   "0",
+	"lock_timeout":                        "0",
+	"idle_in_transaction_session_timeout": "0",
+}
+
+// postgresSettings are those that the stand-in or older releases lack.
+const postgresSettings = `SET quote_all_identifiers = off;
+	SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) IS NOT NULL`
+
+// configure gives connections their settings. Pooled ones get most of them after the login, which
+// leaves the database's own values for the catalog to be read from.
+func configure(pooled, replication *pgconn.Config) {
+	var set strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		fmt.Fprintf(&set, "SET %s = '%s';", name, settings[name])
+	}
+	afterLogin(pooled, set.String())
+	maps.Copy(replication.RuntimeParams, settings)
+	afterLogin(replication, "")
+}
+
+func afterLogin(config *pgconn.Config, sql string) {
+	maps.Copy(config.RuntimeParams, loginSettings)
+	before := config.AfterConnect
+	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		all := sql
+		if !setup.IsStandIn(conn) {
+			all += postgresSettings
+		}
+		if err := before(ctx, conn); err != nil || all == "" {
+			return err
+		}
+		return conn.Exec(ctx, all).Close()
+	}
+}
+
+// onPostgreSQL tells PostgreSQL from the stand-in.
+func (s *Source) onPostgreSQL(ctx context.Context) (is bool, err error) {
+	err = s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		is = !setup.IsStandIn(conn.Conn().PgConn())
+		return nil
+	})
+	return is, err
+}

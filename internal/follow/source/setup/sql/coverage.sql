@@ -1,0 +1,97 @@
+-- Which tables are to be published, why the others are not, and how far the publications agree.
+
+-- From version 18 the log has stored generated columns. Their first copy takes a query, and planning one
+-- runs the constant parts of the table's index and statistics expressions, as the engine. So if a less
+-- trusted role wrote a function in those, nodes compute the columns, as they do before 18.
+CREATE OR REPLACE FUNCTION fanlight.logs_generated(table_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN current_setting('server_version_num')::int >= 180000 AND NOT EXISTS (
+    SELECT FROM pg_depend d
+    LEFT JOIN pg_operator o ON d.refclassid = 'pg_operator'::regclass AND o.oid = d.refobjid
+    JOIN pg_proc p ON p.oid = CASE d.refclassid WHEN 'pg_proc'::regclass THEN d.refobjid ELSE o.oprcode::oid END
+    WHERE NOT pg_has_role(p.proowner, fanlight.publisher(), 'USAGE') AND (d.classid, d.objid) IN (
+      SELECT tableoid, oid FROM pg_statistic_ext WHERE stxrelid = table_id
+      UNION ALL SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = table_id));
+END $$;
+
+-- A publication is whole if it sends every change of its members, under their own names.
+CREATE OR REPLACE VIEW fanlight.publications AS
+SELECT oid AS id, pubname AS name, xmin AS version, puballtables AS all_tables, pubupdate OR pubdelete AS needs_identity,
+  pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's' AS whole
+FROM pg_publication p WHERE pubname IN ('fanlight', 'fanlight_by_index');
+
+CREATE OR REPLACE VIEW fanlight.members AS
+SELECT prrelid AS id, p.name AS publication, p.whole, p.needs_identity, prqual IS NOT NULL OR prattrs IS NOT NULL AS filtered,
+  concat_ws(' ', p.id, p.version, r.oid, r.xmin) AS version
+FROM pg_publication_rel r JOIN fanlight.publications p ON p.id = prpubid;
+
+-- What publishing a table takes. PostgreSQL refuses updates of a published table that is not identified.
+-- DROP INDEX CONCURRENTLY can bring that about, and keeps others from changing the table meanwhile. So a
+-- table that is identified by an index has a publication for its home that can be switched off instead.
+CREATE OR REPLACE VIEW fanlight.fitness AS
+SELECT c.oid AS id, c.relkind AS kind, nspname AS schema, relname AS name, u.identified,
+  CASE relreplident WHEN 'i' THEN 'fanlight_by_index' ELSE 'fanlight' END::name AS home,
+  pg_has_role(fanlight.publisher(), relowner, 'USAGE') IS NOT false AS owned,
+  CASE
+    WHEN relkind = 'm' THEN 'it is a materialized view, whose changes are not in the log'
+    WHEN relkind = 'f' THEN 'it is a foreign table, whose changes are not in the log'
+    WHEN relkind = 'r' AND relpersistence <> 'p' THEN 'it is unlogged, so its changes are not in the log'
+    WHEN fanlight.in_extension('pg_class', c.oid) THEN 'it belongs to an extension'
+    WHEN relkind = 'p' THEN NULL
+    WHEN g.virtual IS NOT NULL AND (relreplident = 'f' OR NOT u.identified) THEN format(
+      'it has the virtual generated column %s and no key as its replica identity, so publishing it would make updates fail', g.virtual)
+    WHEN g.stored IS NOT NULL AND (relreplident = 'f' OR NOT u.identified) AND current_setting('server_version_num')::int < 180000 THEN format(
+      'it has the generated column %s and no key of other columns as its replica identity, so publishing it would make updates fail '
+      'after an upgrade to PostgreSQL 18', g.stored)
+  END AS hazard
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+LEFT JOIN (
+  SELECT attrelid, min(attname) FILTER (WHERE attgenerated = 's') AS stored, min(attname) FILTER (WHERE attgenerated = 'v') AS virtual,
+    array_agg(attnum) AS numbers
+  FROM pg_attribute WHERE attrelid >= 16384 AND attgenerated <> '' AND NOT attisdropped GROUP BY attrelid) g ON g.attrelid = c.oid
+LEFT JOIN pg_index i ON indrelid = c.oid AND indisvalid AND indimmediate
+  AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END,
+LATERAL (SELECT relreplident = 'f' OR indexrelid IS NOT NULL
+  AND CASE WHEN (indkey::int2[])[:indnkeyatts - 1] && g.numbers THEN fanlight.logs_generated(c.oid) ELSE true END AS identified) u
+WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm', 'f') AND relpersistence <> 't';
+
+-- The tables that the operator's patterns name, with their descendants.
+CREATE OR REPLACE FUNCTION fanlight.left_out() RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY WITH RECURSIVE family (id) AS (
+    SELECT c.oid FROM unnest(fanlight.option('left_out')) pattern
+    JOIN (pg_class c JOIN pg_namespace n ON n.oid = relnamespace) ON c.oid >= 16384 AND relkind IN ('r', 'p')
+      AND nspname || '.' || relname LIKE replace(regexp_replace(pattern, '([\\%_])', '\\\1', 'g'), '*', '%')
+    UNION SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = id)
+  SELECT id FROM family;
+END $$;
+
+-- `refusal` says why a table is not followed. `publication` is NULL unless the log has all of the
+-- table's changes. It takes a new value whenever some of them may have been left out.
+-- After a migration the catalogs' statistics are far too low, and nested loops would take seconds.
+CREATE OR REPLACE FUNCTION fanlight.cover() RETURNS TABLE (id oid, kind "char", identified boolean, home name, refusal text, publication text)
+LANGUAGE plpgsql STABLE SET jit = off SET enable_nestloop = off AS $$
+BEGIN
+  RETURN QUERY
+  SELECT f.id, f.kind, f.identified, f.home, CASE
+      WHEN f.hazard IS NOT NULL THEN f.hazard
+      WHEN f.id IN (SELECT fanlight.left_out()) THEN 'it is left out, by fanlight setup --leave-out'
+      WHEN f.id NOT IN (SELECT fanlight.reached()) THEN 'it is not published, since none of the reading node''s --roles can reach it'
+      WHEN f.kind = 'p' THEN NULL
+      WHEN NOT f.owned AND (m.version IS NULL OR NOT has_table_privilege(e.reader, f.id, 'SELECT'))
+        THEN format('only its owner can publish it, and fanlight setup was run as %I', pg_get_userbyid(fanlight.publisher()))
+      WHEN NOT (has_table_privilege(e.reader, c.oid, 'SELECT') AND has_schema_privilege(e.reader, relnamespace, 'USAGE'))
+        THEN format('the nodes'' role %I may not read it', e.name)
+      WHEN relrowsecurity AND NOT e.bypasses AND (relforcerowsecurity OR NOT pg_has_role(e.reader, relowner, 'USAGE'))
+        THEN format('its row security would filter the copy, since the nodes'' role %I lacks BYPASSRLS', e.name)
+    END AS refusal,
+    m.version AS publication
+  FROM fanlight.fitness f JOIN pg_class c ON c.oid = f.id
+  LEFT JOIN fanlight.members m ON m.id = f.id AND m.publication = f.home AND m.whole AND NOT m.filtered AND f.identified
+  LEFT JOIN (
+    SELECT oid AS reader, rolname AS name, rolsuper OR rolbypassrls AS bypasses FROM pg_roles
+    WHERE rolname = (fanlight.option('engine'))[1] OR oid = fanlight.publisher() ORDER BY oid = fanlight.publisher() LIMIT 1) e ON true
+  WHERE fanlight.is_user_schema(f.schema);
+END $$;
+
+CREATE OR REPLACE VIEW fanlight.coverage AS SELECT * FROM fanlight.cover();

@@ -1,0 +1,131 @@
+-- Keeping the publications as fanlight.coverage wants them. The node that reads the log calls each
+-- function in a transaction of its own. None waits for a lock long enough to be part of a deadlock.
+
+-- Every name in the statement must be qualified.
+CREATE OR REPLACE FUNCTION fanlight.run(statement text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+-- include spare-triggers
+  EXECUTE statement;
+END $$;
+
+CREATE OR REPLACE FUNCTION fanlight.set_option(option_name text, list text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF fanlight.option(option_name) <> list THEN
+    PERFORM fanlight.run(format('CREATE OR REPLACE FUNCTION fanlight.%I() RETURNS pg_catalog.jsonb LANGUAGE sql AS %L', 'option_' || option_name,
+      'SELECT $list$' || replace(to_jsonb(list)::text, '$', '\u0024') || '$list$::pg_catalog.jsonb'));
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION fanlight.serve_roles(roles text[]) RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' AS $$
+  SELECT fanlight.set_option('roles', ARRAY(SELECT DISTINCT unnest(roles) ORDER BY 1))
+$$;
+
+-- What is to be done for each table: identify, add or drop.
+CREATE OR REPLACE FUNCTION fanlight.chores() RETURNS TABLE (id oid, chore text) LANGUAGE sql STABLE SET enable_nestloop = off AS $$
+  WITH wanted AS MATERIALIZED (SELECT id, identified, home FROM fanlight.coverage WHERE kind = 'r' AND refusal IS NULL)
+  SELECT id, CASE WHEN identified THEN 'add' ELSE 'identify' END AS chore FROM wanted
+  WHERE NOT identified OR (id, home) NOT IN (SELECT id, publication FROM fanlight.members WHERE NOT filtered)
+  UNION ALL
+  SELECT DISTINCT m.id, 'drop' FROM fanlight.members m JOIN pg_class c ON c.oid = m.id LEFT JOIN wanted w USING (id)
+  WHERE relnamespace <> 'fanlight'::regnamespace AND (m.filtered OR m.publication IS DISTINCT FROM w.home OR NOT w.identified)
+$$;
+
+-- Locks the tables that are free, and gives those. Unless it is patient, it never even queues for a lock.
+CREATE OR REPLACE FUNCTION fanlight.lock_tables(ids oid[], mode text, patient boolean) RETURNS SETOF oid LANGUAGE plpgsql AS $$
+DECLARE
+  t record;
+BEGIN
+  FOR t IN SELECT c.oid, format('%I.%I', nspname, relname) AS name FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (ids)
+  LOOP
+    BEGIN
+      EXECUTE format('LOCK TABLE ONLY %s IN %s MODE %s', t.name, mode, CASE WHEN NOT patient THEN 'NOWAIT' END);
+      IF to_regclass(t.name) = t.oid THEN
+        RETURN NEXT t.oid;
+      END IF;
+    EXCEPTION
+      WHEN lock_not_available OR undefined_table OR invalid_schema_name THEN NULL;
+      WHEN insufficient_privilege THEN RETURN NEXT t.oid;  -- A table that was given away can still be dropped from a publication.
+    END;
+  END LOOP;
+END $$;
+
+-- Gives tables without a key the replica identity FULL. That is never undone, since the application
+-- may ask for the same later, which leaves no trace.
+CREATE OR REPLACE FUNCTION fanlight.identify(ids oid[], patient boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET enable_nestloop = off AS $$
+DECLARE
+  locked oid[] := ARRAY(SELECT fanlight.lock_tables(ids, 'ACCESS EXCLUSIVE', patient));
+BEGIN
+  PERFORM fanlight.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', id::regclass))
+  FROM fanlight.fitness WHERE id = ANY (locked) AND kind = 'r' AND NOT identified AND hazard IS NULL;
+END $$;
+
+-- The lock keeps out only DDL and VACUUM. What an open transaction wrote before this commit is not
+-- sent, so a table's copy waits for those. Before 15.13, 16.9 and 17.5 it could make the sender leave
+-- out later ones too, so there the table must have no writer.
+CREATE OR REPLACE FUNCTION fanlight.add_tables(ids oid[], patient boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET enable_nestloop = off AS $$
+DECLARE
+  flawed boolean := current_setting('server_version_num')::int <@ '{[150000,150013), [160000,160009), [170000,170005)}'::int4multirange;
+  locked oid[] := ARRAY(SELECT fanlight.lock_tables(ids, CASE WHEN flawed THEN 'SHARE ROW EXCLUSIVE' ELSE 'SHARE UPDATE EXCLUSIVE' END, patient));
+BEGIN
+  PERFORM fanlight.run(format('ALTER PUBLICATION %I ADD TABLE %s', home, string_agg('ONLY ' || id::regclass, ', ')))
+  FROM fanlight.fitness f WHERE id = ANY (locked) AND kind = 'r' AND identified AND hazard IS NULL
+    AND home IN (SELECT name FROM fanlight.publications) AND id NOT IN (SELECT m.id FROM fanlight.members m)
+  GROUP BY home;
+END $$;
+
+CREATE OR REPLACE FUNCTION fanlight.drop_tables(ids oid[], patient boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET enable_nestloop = off AS $$
+DECLARE
+  locked oid[] := ARRAY(SELECT fanlight.lock_tables(ids, 'SHARE UPDATE EXCLUSIVE', patient));
+BEGIN
+  PERFORM fanlight.run(format('ALTER PUBLICATION %I DROP TABLE %s', publication, string_agg('ONLY ' || id::regclass, ', ')))
+  FROM fanlight.members WHERE id = ANY (locked) GROUP BY publication;
+END $$;
+
+-- The members whose updates PostgreSQL refuses, or would if their publication were whole.
+CREATE OR REPLACE VIEW fanlight.unidentified AS
+SELECT m.id, m.publication, m.needs_identity FROM fanlight.members m JOIN pg_class c ON c.oid = m.id
+LEFT JOIN pg_index ON indrelid = m.id AND indisvalid AND indimmediate AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END
+WHERE relkind = 'r' AND relreplident <> 'f' AND indexrelid IS NULL AND relnamespace <> 'fanlight'::regnamespace;
+
+-- The statements that would put right the publications themselves, and the place of Fanlight's own tables
+-- in them. Those that create something are apart, because a restore that is under way would do the same.
+CREATE OR REPLACE VIEW fanlight.repairs AS
+WITH wanted AS (
+  SELECT name, p.id, all_tables, whole, needs_identity,
+    name = 'fanlight_by_index' AND EXISTS (SELECT FROM fanlight.unidentified WHERE publication = 'fanlight_by_index') AS off,
+    'publish = ''insert, update, delete, truncate'', publish_via_partition_root = false'
+      || CASE WHEN current_setting('server_version_num')::int >= 180000 THEN ', publish_generated_columns = stored' ELSE '' END AS options
+  FROM unnest('{fanlight,fanlight_by_index}'::name[]) name LEFT JOIN fanlight.publications p USING (name))
+SELECT 1 AS step, true AS creates, format('CREATE PUBLICATION %I WITH (%s)', name, options) AS statement FROM wanted WHERE id IS NULL
+UNION ALL SELECT 2, false, format('DROP PUBLICATION %I', name) FROM wanted WHERE all_tables
+UNION ALL SELECT 3, false, format('ALTER PUBLICATION %I SET (publish = '''')', name) FROM wanted WHERE off AND needs_identity
+UNION ALL SELECT 4, false, format('ALTER PUBLICATION %I DROP TABLES IN SCHEMA %s', name, pnnspid::regnamespace)
+  FROM wanted JOIN pg_publication_namespace ON pnpubid = id
+UNION ALL SELECT 5, false, format('ALTER PUBLICATION %I SET (%s)', name, options) FROM wanted WHERE NOT off AND NOT whole
+UNION ALL SELECT 6, m.id IS NULL, format('ALTER PUBLICATION fanlight %s TABLE fanlight.%I', CASE WHEN m.filtered THEN 'DROP' ELSE 'ADD' END, relname)
+  FROM pg_class c LEFT JOIN fanlight.members m ON m.id = c.oid AND publication = 'fanlight'
+  WHERE c.oid >= 16384 AND relnamespace = 'fanlight'::regnamespace AND relkind = 'r' AND m.filtered IS NOT false;
+
+CREATE OR REPLACE FUNCTION fanlight.needs_repair(only_creating boolean) RETURNS boolean LANGUAGE plpgsql STABLE SET enable_nestloop = off AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM fanlight.repairs WHERE creates OR NOT only_creating)
+    OR NOT only_creating AND EXISTS (SELECT FROM fanlight.unidentified WHERE needs_identity);
+END $$;
+
+-- Runs the repairs, and gives those that it ran.
+CREATE OR REPLACE FUNCTION fanlight.repair(may_create boolean) RETURNS SETOF text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET enable_nestloop = off AS $$
+DECLARE
+  due text;
+BEGIN
+  LOOP
+    SELECT statement INTO due FROM fanlight.repairs WHERE may_create OR NOT creates ORDER BY step LIMIT 1;
+    EXIT WHEN due IS NULL;
+    PERFORM fanlight.run(due);
+    RETURN NEXT due;
+  END LOOP;
+END $$;

@@ -1,0 +1,24 @@
+-- Removes what the release with event triggers installed, apart from the engine's role and its password.
+-- Nodes then copy the tables again.
+DO $$
+DECLARE
+  engine name;
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_proc WHERE pronamespace = to_regnamespace('fanlight') AND proname = 'before_ddl') THEN
+    RETURN;
+  END IF;
+  IF EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'fanlight node %') THEN
+    RAISE object_in_use USING MESSAGE = 'nodes of the last release are connected: stop them all first';
+  END IF;
+  DROP EVENT TRIGGER IF EXISTS fanlight_before_ddl, fanlight_after_ddl, fanlight_after_drop, fanlight_before_rewrite;
+  SELECT rolname INTO engine FROM fanlight.state JOIN pg_roles ON rolname = state.engine;
+  DROP PUBLICATION IF EXISTS fanlight;
+  DROP SCHEMA fanlight CASCADE;
+  IF engine NOT IN (SELECT ('fanlight_' || datname)::name FROM pg_database WHERE datname <> current_database()) THEN
+    EXECUTE format('DROP OWNED BY %I', engine);
+    EXECUTE format('ALTER ROLE %I RESET ALL', engine);
+    PERFORM set_config('fanlight.engine', engine, true);
+  END IF;
+  PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+  WHERE database = current_database() AND starts_with(slot_name, 'fanlight_') AND NOT temporary;
+END $$;
