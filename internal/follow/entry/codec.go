@@ -22,11 +22,15 @@ var errTruncated = errors.New("it ends early")
 // Append appends the bytes of an entry. Equal entries give equal bytes, so they can be hashed.
 // Whoever stores or sends the bytes adds a format version and a checksum.
 //
-// The layout is varints for the position, an unused number, the time, the beat and the number of ops. Each op is its
+// The layout is varints for the position, 1 if it is replicated, the time, the beat and the number of ops. Each op is its
 // kind and table, then the length and bytes of each field that the kind uses.
 func Append(dst []byte, e *Entry) []byte {
 	dst = binary.AppendUvarint(dst, uint64(e.Position))
-	dst = binary.AppendUvarint(append(dst, 0), uint64(e.CommitMicros))
+	var replicated byte
+	if e.Replicated {
+		replicated = 1
+	}
+	dst = binary.AppendUvarint(append(dst, replicated), uint64(e.CommitMicros))
 	dst = binary.AppendUvarint(dst, e.Beat.Term)
 	dst = binary.AppendUvarint(dst, e.Beat.Number)
 	dst = binary.AppendUvarint(dst, uint64(len(e.Ops)))
@@ -90,9 +94,9 @@ func carve[T any](buffer *[]T, count int) []T {
 func (a *Arena) Decode(data []byte) (*Entry, error) {
 	d := decoder{rest: data}
 	e := &carve(&a.entries, 1)[0]
-	position, _ := d.number(), d.number()
 	*e = Entry{
-		Position:     lsn.Position(position),
+		Position:     lsn.Position(d.number()),
+		Replicated:   d.number() == 1,
 		CommitMicros: int64(d.number()),
 		Beat:         Beat{Term: d.number(), Number: d.number()},
 	}

@@ -7,12 +7,17 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// Entry is a committed transaction. It is immutable, and every reader of the primary's log builds
-// the same one.
+// Entry is a committed transaction. It is immutable. Readers of the primary's log that start from the
+// same entries build the same next one, unless it has a Reader.
 type Entry struct {
 	Position lsn.Position
 	// CommitMicros is the primary's commit timestamp, in microseconds since the Unix epoch.
 	CommitMicros int64
+	// Replicated is set if the commit came from another server, whose clock CommitMicros is then from.
+	Replicated bool
+	// Reader is not zero if a reader put something of its own into the entry, such as a doubt. Each has
+	// another number. Append leaves it out.
+	Reader uint64
 	// Ops apply in order. A row may be changed several times.
 	Ops []Op
 	// Beat is set on the commit of a heartbeat.
@@ -72,7 +77,7 @@ type TableChange struct {
 type Commit struct {
 	Position     lsn.Position
 	CommitMicros int64
-	// NowMicros is the greatest CommitMicros so far, and the value of now() at this position.
+	// NowMicros is the greatest time of the primary's own commits so far, and the value of now() at this position.
 	NowMicros int64
 	// ElapsedMicros is a clock for the time between commits. It follows CommitMicros, and goes on when the
 	// primary's clock is set back. Only its differences on one node mean anything.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/queue"
 )
 
 // confirmGuard keeps a node from standing in for a synchronous standby.
@@ -43,6 +44,6 @@ func (g *confirmGuard) run(ctx context.Context, db querier, confirmed *atomic.Ui
 		if g.safe.Store(held); next != nil {
 			held, heldUntil = position, *next
 		}
-		signal(g.passed)
+		queue.Signal(g.passed)
 	}
 }

@@ -11,18 +11,23 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // A large transaction is sent early, while it runs, so that little of it is left at its commit.
 //
-// Three things make a node ask PostgreSQL for whole commits instead, until the transactions that were
+// Four things make a node ask PostgreSQL for whole commits instead, until the transactions that were
 // open then have ended. Its sender can fail on one that has rolled back DDL, and would do so each
-// time. It can send wrong rows around a rollback to a savepoint, as decode.Decoder.Vet explains.
-// And open transactions may not fit in memory here, while the primary can keep them on disk.
+// time. It can send rows that were rolled back, as decode.Decoder.Vet explains, or rows in an old form,
+// as fence.ErrOpenDuringChange does. And open transactions may not fit in memory here, while the primary
+// can keep them on disk.
 const (
 	beforeCommit = "proto_version '2', streaming 'on'"
 	atCommit     = "proto_version '1'"
+	// The second publication is for tables whose rows an index identifies.
+	fromStandIn    = ", publication_names 'fanlight'"
+	fromPostgreSQL = ", publication_names 'fanlight,fanlight_by_index'"
 	// sendBlocks has PostgreSQL send a block whenever it holds this much of open transactions.
 	sendBlocks = "SET logical_decoding_work_mem = '256kB'"
 
@@ -36,20 +41,16 @@ const (
 // errReopen ends a stream whose successor will be sent in the other way.
 var errReopen = errors.New("the stream must be opened again")
 
-// sendsLate reports whether a new stream gets whole commits. A private slot may not outlive a failure.
-func (s *Source) sendsLate(cat *catalog.Catalog) bool {
-	return cat.Trigger != nil && (s.late.Load() || s.config.Private)
-}
-
-// streamOptions prepares a connection for a stream, and gives the options to start it with.
+// streamOptions prepares a connection for a stream, and gives the options to start it with. A private
+// slot may not outlive a failure, so it always gets whole commits.
 func (s *Source) streamOptions(ctx context.Context, conn *pgconn.PgConn, cat *catalog.Catalog) (string, error) {
 	switch {
-	case s.sendsLate(cat):
-		return atCommit, nil
-	case cat.Trigger == nil:
-		return beforeCommit, nil
+	case !cat.OnPostgreSQL():
+		return beforeCommit + fromStandIn, nil
+	case s.late.Load() || s.config.Private:
+		return atCommit + fromPostgreSQL, nil
 	}
-	return beforeCommit, conn.Exec(ctx, sendBlocks).Close()
+	return beforeCommit + fromPostgreSQL, conn.Exec(ctx, sendBlocks).Close()
 }
 
 // checkEarly takes a message of PostgreSQL's before the decoder does.
@@ -57,10 +58,7 @@ func (s *Source) checkEarly(ctx context.Context, decoder *decode.Decoder, messag
 	if decoder.EarlyBytes() > s.maxEarlyBytes {
 		return s.turnLate(fmt.Errorf("open transactions have sent more than %d MiB", s.maxEarlyBytes>>20))
 	}
-	unsure, err := decoder.Vet(message, position)
-	if err != nil {
-		return s.turnLate(err)
-	}
+	unsure := decoder.Vet(message, position)
 	if len(unsure) == 0 {
 		return nil
 	}
@@ -76,10 +74,24 @@ func (s *Source) checkEarly(ctx context.Context, decoder *decode.Decoder, messag
 
 // checkFailure takes the error that ended a stream of PostgreSQL's.
 func (s *Source) checkFailure(err error) error {
+	if sqlState(err) == stateNoObject { // Before version 18, no sender gets past the time without a publication.
+		return fmt.Errorf("%w: %w", ErrHistory, err)
+	}
 	if s.late.Load() || !strings.HasPrefix(sqlState(err), classInternalError) {
 		return err
 	}
 	return s.turnLate(err)
+}
+
+// checkFence takes the error that ended a fence.
+func (s *Source) checkFence(err error) error {
+	switch {
+	case errors.Is(err, fence.ErrOpenDuringChange):
+		return s.turnLate(err)
+	case errors.Is(err, fence.ErrBlind):
+		return fmt.Errorf("%w: %w", ErrUnprepared, err)
+	}
+	return err
 }
 
 func (s *Source) turnLate(cause error) error {

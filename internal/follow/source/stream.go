@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,9 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/fence"
+	"github.com/fanlight/fanlight/internal/follow/source/queue"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -36,11 +40,15 @@ type Stream struct {
 	start      lsn.Position
 	conn       *pgconn.HijackedConn
 	socket     *pacedConn
-	queue      *queue
-	roles      *roleGate // nil if the log itself carries changes to roles
-	recopier   *recopier // nil if tables are never copied again, or not by this stream
+	entries    *queue.Queue[*entry.Entry]
 	stop       context.CancelCauseFunc
 	running    sync.WaitGroup
+
+	// These are nil on the stand-in, whose log carries its catalog.
+	commits  *queue.Queue[*decode.Commit]
+	fence    *fence.Fence
+	recopier *recopier
+	guard    *confirmGuard
 
 	confirmed atomic.Uint64
 	// sent is the primary's position in its last keepalive, and pinged says that it wants a reply.
@@ -63,28 +71,26 @@ func (s *Source) Stream(ctx context.Context, generation uint64, head lsn.Positio
 	ctx, stop := context.WithCancelCause(ctx)
 	st := &Stream{
 		source: s, generation: generation, start: slot.Confirmed, conn: conn, socket: meteredOf(conn.Conn).Conn.(*pacedConn),
-		queue: newQueue(), stop: stop, pinged: make(chan struct{}, 1),
+		entries: queue.New[*entry.Entry](), stop: stop, pinged: make(chan struct{}, 1),
 	}
-	if cat.Trigger != nil && !s.config.Private {
-		st.socket.narrow()
-		tail := newLogTail(s, slot)
-		st.roles = &roleGate{source: s, queue: st.queue, tail: tail, head: head, catalog: cat, doubt: cat.Doubt}
-		st.running.Go(func() {
-			stop(tail.run(ctx))
-			tail.end(context.Cause(ctx))
-		})
-		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
-		if s.sendsLate(cat) {
+	decoder := decode.NewDecoder(head, cat, offer)
+	if cat.OnPostgreSQL() {
+		if !s.config.Private {
+			st.socket.narrow()
+		}
+		if s.late.Load() {
 			st.repeat(ctx, "see whether large transactions can be sent early", lateFor, func(ctx context.Context, _ uint64) error { return st.endLate(ctx, slot.Head) })
 		}
-		st.recopier = newRecopier(s, cat)
-		st.running.Go(func() { st.recopier.run(ctx) })
+		st.commits = queue.New[*decode.Commit]()
+		st.fence = fence.New(fence.Config{Pool: s.pool, Head: head, Catalog: cat, In: st.commits, Out: st.entries, Expect: decoder.Expect})
+		st.running.Go(func() { stop(s.checkFence(st.fence.Run(ctx))) })
+		st.keepTables(ctx)
 	}
-	context.AfterFunc(ctx, func() { conn.Conn.Close() })
-	st.running.Go(func() {
-		stop(st.receive(ctx, decode.NewDecoder(head, cat, offer)))
-		st.queue.end(context.Cause(ctx))
+	context.AfterFunc(ctx, func() {
+		conn.Conn.Close()
+		st.entries.End(context.Cause(ctx))
 	})
+	st.running.Go(func() { stop(st.receive(ctx, decoder)) })
 	st.running.Go(func() { stop(st.report(ctx)) })
 	st.running.Go(func() { stop(st.watch(ctx)) })
 	st.repeat(ctx, "drop the slots of other generations", sweepEvery, s.dropStrays)
@@ -95,11 +101,14 @@ func (s *Source) Stream(ctx context.Context, generation uint64, head lsn.Positio
 func (s *Source) startReplication(ctx context.Context, generation uint64, head lsn.Position, cat *catalog.Catalog) (_ *pgconn.HijackedConn, slot Slot, err error) {
 	conn := s.swapSlotHolder(nil)
 	if conn == nil {
-		if conn, err = s.connectReplication(ctx, cat); err != nil {
+		if conn, err = s.connectReplication(ctx); err != nil {
 			return nil, slot, err
 		}
 	}
 	defer conn.Close(ctx)
+	if cat.OnPostgreSQL() == setup.IsStandIn(conn) {
+		return nil, slot, fmt.Errorf("%w: the copy here is from another kind of database, or from before an upgrade", ErrHistory)
+	}
 	options, err := s.streamOptions(ctx, conn, cat)
 	if err != nil {
 		return nil, slot, err
@@ -123,7 +132,7 @@ func (s *Source) startReplication(ctx context.Context, generation uint64, head l
 // the connection ready for another command, which pglogrepl's StartReplication does not.
 func requestLog(ctx context.Context, conn *pgconn.PgConn, slot, options string) error {
 	conn.Frontend().SendQuery(&pgproto3.Query{
-		String: "START_REPLICATION SLOT " + slot + " LOGICAL 0/0 (" + options + ", publication_names 'fanlight')",
+		String: "START_REPLICATION SLOT " + slot + " LOGICAL 0/0 (" + options + ")",
 	})
 	if err := conn.Frontend().Flush(); err != nil {
 		return err
@@ -150,12 +159,8 @@ func (st *Stream) Start() lsn.Position { return st.start }
 
 // Next waits for entries, and returns all that are ready. Only one goroutine may call it. After an
 // error that is not ctx's own, the stream must be closed.
-func (st *Stream) Next(ctx context.Context) (entries []*entry.Entry, err error) {
-	if st.roles != nil {
-		entries, err = st.roles.next(ctx)
-	} else {
-		entries, err = st.queue.take(ctx)
-	}
+func (st *Stream) Next(ctx context.Context) ([]*entry.Entry, error) {
+	entries, err := st.entries.Take(ctx)
 	if st.recopier != nil {
 		st.recopier.observe(entries)
 	}
@@ -177,7 +182,7 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
 		st.socket.large.Store(bytes > narrowWindow && decoder.Amid())
 		data, position, err := st.nextData()
 		switch {
-		case st.roles == nil:
+		case st.fence == nil:
 		case err != nil:
 			err = st.source.checkFailure(err)
 		default:
@@ -189,18 +194,22 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
 		if bytes += len(data); bytes%reportBytes < len(data) {
 			slog.Info("reading a large transaction", "mib", bytes>>20)
 		}
-		if bytes%aheadBytes < len(data) && st.roles != nil {
-			signal(st.roles.tail.wanted) // The physical log of a large transaction is read beside it.
-		}
-		e, err := decoder.Feed(data)
-		if e != nil {
+		c, err := decoder.Feed(data)
+		if c != nil && err == nil {
 			st.heard.Store(true)
-			err, bytes = st.queue.put(ctx, e, bytes), 0
+			err, bytes = st.put(ctx, c, bytes), 0
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+func (st *Stream) put(ctx context.Context, c *decode.Commit, bytes int) error {
+	if st.fence == nil {
+		return st.entries.Put(ctx, bytes, c.Entry)
+	}
+	return st.commits.Put(ctx, bytes, c)
 }
 
 // nextData returns the next pgoutput message, which is valid until the next call, and its position.
@@ -218,7 +227,7 @@ func (st *Stream) nextData() ([]byte, lsn.Position, error) {
 			case len(data) >= keepaliveLength && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
 				st.sent.Store(binary.BigEndian.Uint64(data[1:]))
 				if data[keepaliveLength-1] != 0 {
-					signal(st.pinged)
+					queue.Signal(st.pinged)
 				}
 			default:
 				return nil, 0, errors.New("the database sent an unknown replication message")

@@ -64,7 +64,7 @@ func follow(ctx context.Context, db string) (*follower, error) {
 	pin := tables.PinHead()
 	defer pin.Release()
 	f := &follower{db: db, source: from, tables: tables, start: tables.Head(), head: tables.Head(), catalog: pin.Snapshot().Catalog(), stopped: make(chan struct{})}
-	f.standIn = f.catalog.Trigger == nil
+	f.standIn = !f.catalog.OnPostgreSQL()
 	ctx, f.stop = context.WithCancel(context.WithoutCancel(ctx))
 	go f.run(ctx)
 	return f, nil

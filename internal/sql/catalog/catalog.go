@@ -52,8 +52,8 @@ type Catalog struct {
 	Relations  []*Relation       `json:"relations,omitempty"`
 	Collations []*NamedCollation `json:"collations,omitempty"`
 	Orders     []*Order          `json:"orders,omitempty"`
-	// Trigger is set if an event trigger keeps the document, as on PostgreSQL.
-	Trigger *Trigger `json:"trigger,omitempty" doubt:"nobody"`
+	// Stamp is set on PostgreSQL.
+	Stamp *Stamp `json:"stamp,omitempty" doubt:"nobody"`
 	// Doubt is set by the reader of the log, never by the database.
 	Doubt *Doubt `json:"doubt,omitempty" doubt:"nobody"`
 
@@ -61,18 +61,6 @@ type Catalog struct {
 
 	// reads is set only in a view that Recording made.
 	reads *Reads
-}
-
-// Trigger holds what a reader of the log needs to notice changes to roles, which fire no trigger.
-type Trigger struct {
-	// RoleStamp is a digest of the roles that the document describes.
-	RoleStamp string `json:"role_stamp"`
-	// RoleEpoch rises when the document catches up with a change of owners.
-	RoleEpoch int `json:"role_epoch"`
-	// SettingsStamp has the versions of the rows that Settings comes from.
-	SettingsStamp string `json:"settings_stamp,omitempty"`
-	// Snapshot is set if a reader asked for the document. It has the changes of all that this sees.
-	Snapshot string `json:"snapshot,omitempty"`
 }
 
 // Collation says how text orders.
@@ -140,6 +128,9 @@ type Table struct {
 	Partitioned bool `json:"partitioned,omitempty"`
 	// Unsupported, if set, says why queries on the table are refused.
 	Unsupported string `json:"unsupported,omitempty"`
+	// Publication changes whenever PostgreSQL may have left some of the table's changes out of the log.
+	// It is empty for as long as it does.
+	Publication string `json:"publication,omitempty"`
 	// Copying is not zero while the table is being copied again. It then holds only some of its rows,
 	// and no query may read it. Each migration that voids the rows gives it another number.
 	Copying int64 `json:"copying,omitempty"`

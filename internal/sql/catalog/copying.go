@@ -52,8 +52,10 @@ func (c *Catalog) AnyCopying(tables []TableID) bool {
 	return slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.Copying != 0 && slices.Contains(tables, t.ID) })
 }
 
-// AddBacklog completes a catalog that the database sent, before it is shared.
-func (c *Catalog) AddBacklog() {
+// FitBacklog gives a catalog the backlog if it needs one, and otherwise none. It is called before the
+// catalog is shared, and changes the list of tables in place.
+func (c *Catalog) FitBacklog() {
+	c.Tables = slices.DeleteFunc(c.Tables, func(t *Table) bool { return t.ID == BacklogID })
 	if len(c.Copying()) == 0 {
 		return
 	}

@@ -3,8 +3,6 @@ package catalog
 import (
 	"cmp"
 	"slices"
-
-	"github.com/fanlight/fanlight/internal/base/lsn"
 )
 
 // Doubt names the parts of a catalog that may not be the database's at its position. No result and no
@@ -18,8 +16,6 @@ type Doubt struct {
 	Roles []string `json:"roles,omitempty"`
 	// Names lists objects and settings of any kind, without their schemas.
 	Names []string `json:"names,omitempty"`
-	// Answer is the commit that logged the roles again. The doubt ends there at the latest.
-	Answer lsn.Position `json:"answer,omitempty"`
 }
 
 // The reasons for a doubt.
@@ -72,9 +68,4 @@ func (c *Catalog) Doubting(d *Doubt) *Catalog {
 	doubting := *c
 	doubting.Doubt = d
 	return &doubting
-}
-
-// Doubts reports whether a role is itself in doubt under this catalog.
-func (c *Catalog) Doubts(role string) bool {
-	return c.Doubt != nil && (c.Doubt.Everyone || slices.Contains(c.Doubt.Roles, role))
 }

@@ -33,7 +33,9 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	}
 	commit := entry.Commit{Position: e.Position, CommitMicros: e.CommitMicros, Catalog: tx.schema.catalog}
 	commit.Changes = tx.roomForChanges()
-	commit.NowMicros = max(s.NowMicros(), e.CommitMicros)
+	if commit.NowMicros = s.NowMicros(); !e.Replicated {
+		commit.NowMicros = max(commit.NowMicros, e.CommitMicros)
+	}
 	if tx.schema != before {
 		commit.Reshaped = reshaped(before, tx.schema)
 		s.followCatalog(before, tx.schema)

@@ -22,7 +22,7 @@ func TestABacklogIsReplayedHoweverItsCommitsAreGrouped(t *testing.T) {
 		cat := &catalog.Catalog{Version: catalog.Version, Tables: []*catalog.Table{{
 			ID: table, Key: []int{0}, Copying: number, Columns: []*catalog.Column{{Name: "id", Type: integer}, {Name: "n", Type: integer}},
 		}}}
-		cat.AddBacklog()
+		cat.FitBacklog()
 		return entry.Op{Kind: entry.SetCatalog, Catalog: cat}
 	}
 	row := func(id, n int64) value.Row { return value.NewRow(value.Int(id), value.Int(n)) }

@@ -68,7 +68,7 @@ func (h *history) forget(horizon lsn.Position) {
 }
 
 func (h *history) record(e *entry.Entry, nowMicros int64, ops int) {
-	if step := e.CommitMicros - h.lastMicros; step > 0 || step < -setBackMicros {
+	if step := e.CommitMicros - h.lastMicros; !e.Replicated && (step > 0 || step < -setBackMicros) {
 		h.elapsed, h.lastMicros = h.elapsed+max(step, 0), e.CommitMicros
 	}
 	h.recent.push(mark{e.Position, h.elapsed, nowMicros})

@@ -17,6 +17,8 @@ import (
 var (
 	ErrGap  = errors.New("commits are missing")
 	ErrFork = errors.New("the commits differ from those held")
+	// ErrRetold means that the commits are those held, but another reader has put other things into them.
+	ErrRetold = errors.New("another reader has given another account of the commits held")
 )
 
 const (
@@ -49,6 +51,7 @@ type Item struct {
 	Position     lsn.Position
 	CommitMicros int64
 	bytes, parts int
+	reader       uint64
 }
 
 // Run is what the reader got from the primary at one time. It is not yet linked to a chain.
@@ -72,7 +75,7 @@ func NewRun(entries []*entry.Entry, scratch []byte) (run *Run, _ []byte, err err
 			inBody.Ops, run.batch.Parts = nil, append(run.batch.Parts, parts...)
 		}
 		scratch = entry.Append(scratch, &inBody)
-		run.batch.Items[i] = Item{e.Position, e.CommitMicros, len(scratch) - start, len(parts)}
+		run.batch.Items[i] = Item{e.Position, e.CommitMicros, len(scratch) - start, len(parts), e.Reader}
 		if e.Beat != (entry.Beat{}) {
 			run.Beat, run.BeatPosition = e.Beat, e.Position
 		}
@@ -128,13 +131,15 @@ func (b *Batch) After(head Mark) (*Batch, error) {
 	if b.Prev.Position > head.Position {
 		return nil, ErrGap
 	}
-	mark := b.Prev
-	for i, item := range b.Items[:len(b.Items)-1] {
-		if mark = mark.next(item); mark == head {
-			rest := *b
-			rest.Prev, rest.Items = head, b.Items[i+1:]
-			return &rest, nil
-		}
+	rest := *b
+	for rest.Prev.Position < head.Position && len(rest.Items) > 1 {
+		rest.Prev, rest.Items = rest.Prev.next(rest.Items[0]), rest.Items[1:]
+	}
+	switch {
+	case rest.Prev == head:
+		return &rest, nil
+	case rest.Prev.Position == head.Position && rest.Prev.CommitMicros == head.CommitMicros && !head.IsOrigin():
+		return nil, ErrRetold
 	}
 	return nil, ErrFork
 }

@@ -36,6 +36,9 @@ func (b *Batch) appendHeader(dst []byte, appendPart func([]byte, *entry.Part) []
 	dst = binary.AppendUvarint(dst, uint64(len(b.Items)))
 	last := Item{Position: b.Prev.Position, CommitMicros: b.Prev.CommitMicros}
 	for _, item := range b.Items {
+		if item.reader != 0 { // No item is at a distance of zero from the one before.
+			dst = binary.AppendUvarint(append(dst, 0), item.reader)
+		}
 		dst = binary.AppendUvarint(dst, uint64(item.Position-last.Position))
 		// Timestamps can step back. The difference then wraps around, here and in Decode.
 		dst = binary.AppendUvarint(dst, uint64(item.CommitMicros-last.CommitMicros))
@@ -61,7 +64,11 @@ func decode(data []byte, readPart func(*decoder) *entry.Part) (*Batch, error) {
 	b.Items = make([]Item, d.size(len(d.rest)/4))
 	last, total, parts := Item{Position: b.Prev.Position, CommitMicros: b.Prev.CommitMicros}, 0, len(b.Parts)
 	for i := range b.Items {
-		item := Item{last.Position + lsn.Position(d.number()), last.CommitMicros + int64(d.number()), d.size(MaxBytes - total), d.size(parts)}
+		distance, reader := d.number(), uint64(0)
+		if distance == 0 {
+			reader, distance = d.number(), d.number()
+		}
+		item := Item{last.Position + lsn.Position(distance), last.CommitMicros + int64(d.number()), d.size(MaxBytes - total), d.size(parts), reader}
 		d.failed = d.failed || item.Position <= last.Position
 		b.Items[i], last, total, parts = item, item, total+item.bytes, parts-item.parts
 	}

@@ -16,6 +16,9 @@ import (
 // A commit is identified by its position and its timestamp. The position alone is not enough,
 // because a primary that is restored to its past uses the same positions again. The rows are left
 // out so that a new reader can recognise a commit without the catalog of that time.
+//
+// The hash also covers which reader put doubts or copies into which commits. Two readers' accounts of
+// the same commits are each right, but a chain that starts with one and ends with the other may not be.
 type Mark struct {
 	Position lsn.Position
 	// CommitMicros is the timestamp of the commit at Position. It is zero at an origin.
@@ -33,7 +36,7 @@ func (m Mark) IsOrigin() bool { return m.CommitMicros == 0 }
 
 func (m Mark) next(item Item) Mark {
 	var buffer [24]byte
-	binary.LittleEndian.PutUint64(buffer[:], m.Hash)
+	binary.LittleEndian.PutUint64(buffer[:], m.Hash^item.reader)
 	binary.LittleEndian.PutUint64(buffer[8:], uint64(item.Position))
 	binary.LittleEndian.PutUint64(buffer[16:], uint64(item.CommitMicros))
 	return Mark{item.Position, item.CommitMicros, xxhash.Sum64(buffer[:])}

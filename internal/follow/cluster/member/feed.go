@@ -101,6 +101,9 @@ func (m *Member) Ended(id uint64, err error) {
 	switch kind := m.feed.Kind; {
 	case errors.Is(err, chain.ErrFork), kind == Stream && errors.Is(err, ErrHistory):
 		m.fork(err.Error())
+	case errors.Is(err, chain.ErrRetold):
+		m.logger.Info("this node's log ends with an earlier reader's doubts, so it will fetch the tables from a peer")
+		m.hold(0, chain.Mark{})
 	case kind == Copy && errors.Is(err, ErrRefused):
 		m.host.Stop(err)
 	case kind == Copy:

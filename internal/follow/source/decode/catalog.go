@@ -19,6 +19,5 @@ func Catalog(document string) (*catalog.Catalog, error) {
 			return nil, errors.New("the catalog describes a table wrongly")
 		}
 	}
-	cat.AddBacklog()
 	return cat, nil
 }

@@ -62,9 +62,9 @@ func (d *rowDecoder) row(values []value.Value) value.Row {
 	return value.Row(d.encoded)
 }
 
-// blank returns a NULL for each column of the table, reusing buffer.
+// blank returns a row without any sent value, reusing buffer.
 func (l *layout) blank(buffer []value.Value) []value.Value {
-	return append(buffer[:0], make([]value.Value, len(l.table.Columns))...)
+	return append(append(buffer[:0], make([]value.Value, len(l.table.Columns)-len(l.later))...), l.later...)
 }
 
 func (l *layout) tuple(r *reader, buffer []value.Value) []value.Value {

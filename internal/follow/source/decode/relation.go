@@ -1,7 +1,7 @@
 package decode
 
 import (
-	"fmt"
+	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -9,25 +9,30 @@ import (
 // Schema holds Fanlight's own tables, whose rows never reach the store.
 const Schema = "fanlight"
 
-// The names of Fanlight's own tables.
+// The names of Fanlight's own tables. Only the stand-in has the catalog in one.
 const (
 	catalogTable = "catalog"
 	controlTable = "control"
-	// Truncating recopyTable asks for a new copy of everything.
-	recopyTable = "recopy"
-	// A table's rows pass through resendTable when DDL changed them unlogged.
-	resendTable = "resend"
 )
+
+// identityFull is the replica identity of a table whose updates and deletes carry the whole old row.
+const identityFull = 'f'
 
 // relation is what a Relation message said.
 type relation struct {
 	// own is the name of one of Fanlight's own tables. Otherwise the changes belong to table.
-	own     string
-	table   catalog.TableID
-	columns []string
-	// layout holds for as long as the catalog is layoutOf.
-	layout   *layout
-	layoutOf *catalog.Catalog
+	own          string
+	table        catalog.TableID
+	sendsOldRows bool
+	columns      []sentColumn
+	// layout is the last that was asked for.
+	layout atomic.Pointer[layout]
+}
+
+type sentColumn struct {
+	name  string
+	typ   uint32
+	inKey bool
 }
 
 func readRelation(r *reader) (id uint32, rel *relation) {
@@ -36,51 +41,36 @@ func readRelation(r *reader) (id uint32, rel *relation) {
 	if schema, name := r.name(), r.name(); schema == Schema {
 		rel.own = name
 	}
-	r.byte() // replica identity
+	rel.sendsOldRows = r.byte() == identityFull
 	for n := r.number(2); n > 0 && r.err == nil; n-- {
-		r.byte() // flags
-		rel.columns = append(rel.columns, r.name())
-		r.take(8) // type and modifier
+		rel.columns = append(rel.columns, sentColumn{inKey: r.byte()&1 != 0, name: r.name(), typ: uint32(r.number(4))})
+		r.take(4) // the type's modifier
 	}
 	return id, rel
 }
 
-func (rel *relation) layoutIn(cat *catalog.Catalog) (*layout, error) {
-	if rel.layoutOf == cat {
-		return rel.layout, nil
+func (rel *relation) layoutIn(cat *catalog.Catalog) *layout {
+	l := rel.layout.Load()
+	if l == nil || l.catalog != cat {
+		l = newLayout(cat, rel)
+		rel.layout.Store(l)
 	}
-	table, err := findTable(cat, rel.table)
-	if err != nil {
-		return nil, err
-	}
-	l, err := newLayout(table, rel.columns)
-	if err != nil {
-		return nil, err
-	}
-	rel.layout, rel.layoutOf = l, cat
-	return l, nil
-}
-
-func findTable(cat *catalog.Catalog, id catalog.TableID) (*catalog.Table, error) {
-	if table := cat.Table(id); table != nil {
-		return table, nil
-	}
-	return nil, fmt.Errorf("%w: the catalog has no table %d", ErrDiverged, id)
+	return l
 }
 
 // newFields reads the new row of a change to one of Fanlight's own tables. It leaves out fields
 // that are NULL or unchanged, and a delete has none.
-func (rel *relation) newFields(message []byte) (map[string]string, error) {
-	r := reader{rest: string(message[changeHeader:])}
+func (rel *relation) newFields(message string) (map[string]string, error) {
+	r := reader{rest: message[changeHeader:]}
 	fields := make(map[string]string, len(rel.columns))
 	for r.rest != "" {
 		tag := r.byte()
 		if r.number(2) != uint64(len(rel.columns)) {
 			return nil, errMalformed
 		}
-		for _, name := range rel.columns {
+		for _, column := range rel.columns {
 			if kind, text := r.field(); tag == tupleNew && kind == fieldText {
-				fields[name] = text
+				fields[column.name] = text
 			}
 		}
 	}

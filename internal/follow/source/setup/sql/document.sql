@@ -1,6 +1,6 @@
 -- The catalog document. Every list is ordered, so an unchanged database gives the same text.
 
-CREATE OR REPLACE FUNCTION fanlight.describe_columns(relation oid, missing jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION fanlight.describe_columns(relation oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (
     SELECT jsonb_agg(CASE WHEN attisdropped
@@ -13,36 +13,36 @@ BEGIN
           WHERE conrelid = relation AND contype = 'n' AND NOT convalidated AND attnum = ANY (conkey)), false),
         'collation', (SELECT fanlight.describe_collation(to_jsonb(c)) FROM pg_collation c
           WHERE c.oid = attcollation AND c.collprovider <> 'd'),
-        'generated', (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
-          WHERE attgenerated <> '' AND adrelid = relation AND adnum = attnum),
+        'generated', (SELECT fanlight.printed('expression', adrelid, adbin) FROM pg_attrdef
+          WHERE computed AND adrelid = relation AND adnum = attnum),
         'bindings', (SELECT fanlight.bindings('pg_attrdef', oid, adbin) FROM pg_attrdef
-          WHERE attgenerated <> '' AND adrelid = relation AND adnum = attnum),
+          WHERE computed AND adrelid = relation AND adnum = attnum),
         'unsupported', (SELECT 'it is stored, and a function that it calls may have been replaced since' FROM pg_attrdef d
-          WHERE attgenerated = 's' AND adrelid = relation AND adnum = attnum AND EXISTS (SELECT FROM pg_depend
+          WHERE computed AND attgenerated = 's' AND adrelid = relation AND adnum = attnum AND EXISTS (SELECT FROM pg_depend
             WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_proc'::regclass
               AND NOT fanlight.in_extension('pg_proc', refobjid))),
-        'missing', missing -> attnum::text,
+        'missing', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END,
         'grants', CASE WHEN attacl IS NOT NULL THEN fanlight.grants(attacl, NULL) END)
       END ORDER BY attnum)
-    FROM pg_attribute WHERE attrelid = relation AND attnum > 0);
+    FROM pg_attribute, fanlight.is_computed(attrelid, attgenerated) computed WHERE attrelid = relation AND attnum > 0);
 END $$;
 
-CREATE OR REPLACE FUNCTION fanlight.describe_relation(c pg_class, missing jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION fanlight.describe_relation(c pg_class) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN jsonb_build_object(
     'schema', (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace),
     'name', c.relname,
     'owner', pg_get_userbyid(c.relowner),
     'grants', fanlight.grants(coalesce(c.relacl, acldefault('r', c.relowner)), 'SELECT'),
-    'columns', fanlight.describe_columns(c.oid, missing));
+    'columns', fanlight.describe_columns(c.oid));
 END $$;
 
 CREATE OR REPLACE VIEW fanlight.described_tables AS
-SELECT c.oid, fanlight.describe_relation(c, t.missing) || jsonb_build_object(
+SELECT c.oid, c.relname AS name, fanlight.describe_relation(c) || jsonb_build_object(
   'id', c.oid::bigint,
-  'key', u.key,
-  'unsupported', u.unsupported,
-  'copying', t.copying,
+  'key', (SELECT fanlight.index_columns(indexrelid) FROM pg_index
+    WHERE c.relkind = 'r' AND indrelid = c.oid AND indisvalid AND indimmediate
+      AND CASE c.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END),
   'partitioned', c.relkind = 'p',
   'children', (SELECT jsonb_agg(inhrelid::bigint ORDER BY inhrelid) FROM pg_inherits
     WHERE inhparent = c.oid AND NOT inhdetachpending
@@ -53,12 +53,12 @@ SELECT c.oid, fanlight.describe_relation(c, t.missing) || jsonb_build_object(
     SELECT jsonb_agg(jsonb_build_object(
       'name', x.relname,
       'unique', i.indisunique,
-      'where', pg_get_expr(i.indpred, i.indrelid),
+      'where', CASE WHEN i.indpred IS NOT NULL THEN fanlight.printed('expression', i.indrelid, i.indpred) END,
       'columns', (SELECT jsonb_agg(jsonb_build_object('column', number,
           'descending', i.indoption[n - 1] & 1 > 0, 'nulls_first', i.indoption[n - 1] & 2 > 0) ORDER BY n)
         FROM unnest(numbers) WITH ORDINALITY k (number, n))) ORDER BY x.oid)
     FROM pg_index i JOIN pg_class x ON x.oid = i.indexrelid, fanlight.index_columns(i.indexrelid) numbers
-    WHERE u.followed AND i.indrelid = c.oid AND i.indisvalid AND numbers IS NOT NULL
+    WHERE c.relkind = 'r' AND i.indrelid = c.oid AND i.indisvalid AND numbers IS NOT NULL
       AND x.relam = (SELECT oid FROM pg_am WHERE amname = 'btree')),
   'policies', (
     SELECT jsonb_agg(jsonb_build_object(
@@ -67,42 +67,40 @@ SELECT c.oid, fanlight.describe_relation(c, t.missing) || jsonb_build_object(
       'restrictive', NOT polpermissive,
       'roles', ARRAY(SELECT CASE role WHEN 0 THEN 'public' ELSE pg_get_userbyid(role) END FROM unnest(polroles) role),
       'bindings', fanlight.bindings('pg_policy', oid, polqual),
-      'using', pg_get_expr(polqual, polrelid)) ORDER BY polname)
+      'using', CASE WHEN polqual IS NOT NULL THEN fanlight.printed('expression', polrelid, polqual) END) ORDER BY polname)
     FROM pg_policy WHERE polrelid = c.oid AND polcmd IN ('r', '*'))) AS description
-FROM fanlight.user_tables u JOIN pg_class c ON c.oid = u.id LEFT JOIN fanlight.tables t ON t.id = u.id;
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p', 'm', 'f') AND fanlight.is_user_schema(n.nspname);
 
 CREATE OR REPLACE VIEW fanlight.described_views AS
-SELECT c.oid, fanlight.describe_relation(c, NULL) || jsonb_build_object('query', rtrim(pg_get_viewdef(c.oid), ';'),
+SELECT c.oid, c.relname AS name, fanlight.describe_relation(c) || jsonb_build_object('query', rtrim(fanlight.printed('view', c.oid, NULL), ';'),
     'bindings', (SELECT fanlight.bindings('pg_rewrite', oid, ev_action) FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '1'))
   || coalesce((SELECT jsonb_object_agg(option_name, option_value::boolean) FROM pg_options_to_table(c.reloptions)
                WHERE option_name IN ('security_invoker', 'security_barrier')), '{}') AS description
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind = 'v' AND fanlight.is_user_schema(n.nspname) AND NOT fanlight.in_extension('pg_class', c.oid);
 
--- Before PostgreSQL 16, a membership has no inherit_option, and the member's own setting decides.
-CREATE OR REPLACE VIEW fanlight.described_roles AS
-SELECT r.oid, jsonb_build_object(
-  'id', r.oid::bigint,
-  'name', r.rolname,
-  'superuser', r.rolsuper,
-  'bypass_rls', r.rolbypassrls,
-  'inherits', ARRAY(
-    SELECT pg_get_userbyid(roleid) FROM pg_auth_members m
-    WHERE member = r.oid AND coalesce((to_jsonb(m) -> 'inherit_option')::boolean, r.rolinherit)
-    UNION SELECT 'pg_database_owner' FROM pg_database WHERE datname = current_database() AND datdba = r.oid
-    ORDER BY 1)) AS description
-FROM fanlight.roles r;
-
-CREATE OR REPLACE FUNCTION fanlight.document() RETURNS text LANGUAGE plpgsql STABLE AS $$
+-- The document's fields for the tables and views with some names, or with NULL for all, and the fields that
+-- are cheap. The caller adds what fanlight.coverage says of each table.
+CREATE OR REPLACE FUNCTION fanlight.described_relations(names text[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN json_strip_nulls((jsonb_build_object(
+  RETURN jsonb_build_object(
     'version', 1,
-    'trigger', jsonb_build_object('role_stamp', fanlight.role_stamp(), 'role_epoch', (SELECT role_epoch FROM fanlight.state),
-      'settings_stamp', fanlight.settings_stamp(),
-      'snapshot', (SELECT snapshot FROM fanlight.state)),
     'collation', (SELECT fanlight.describe_collation(to_jsonb(d)) FROM pg_database d WHERE datname = current_database()),
     'roles', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_roles),
-    'tables', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_tables),
-    'views', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_views)
-  ) || fanlight.described_settings() || fanlight.described_names())::json);
+    'tables', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_tables WHERE names IS NULL OR name IN (SELECT unnest(names))),
+    'views', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_views WHERE names IS NULL OR name IN (SELECT unnest(names))));
+END $$;
+
+-- The whole document, for those who do not follow the database.
+CREATE OR REPLACE FUNCTION fanlight.document() RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  document jsonb := fanlight.described_relations(NULL) || fanlight.described_names() || fanlight.described_settings();
+BEGIN
+  IF strpos(document::text, fanlight.unprinted()) > 0 THEN
+    RAISE lock_not_available USING MESSAGE = 'a migration has locked a table: try again when it has ended';
+  END IF;
+  RETURN jsonb_strip_nulls(document || jsonb_build_object('tables', (
+    SELECT jsonb_agg(t || jsonb_build_object('unsupported', refusal) ORDER BY id)
+    FROM jsonb_array_elements(nullif(document -> 'tables', 'null')) t JOIN fanlight.coverage ON id = (t ->> 'id')::oid)));
 END $$;

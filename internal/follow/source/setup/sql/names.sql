@@ -73,7 +73,7 @@ SELECT p.oid, jsonb_build_object(
                    FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped)
     ELSE fanlight.describe_arguments(p, '{o,b,t}') END,
   'language', l.lanname,
-  'body', CASE WHEN p.prosqlbody IS NULL THEN p.prosrc ELSE pg_get_function_sqlbody(p.oid) END,
+  'body', CASE WHEN p.prosqlbody IS NULL THEN p.prosrc ELSE fanlight.printed('function', p.oid, NULL) END,
   'volatility', CASE p.provolatile WHEN 'i' THEN 'immutable' WHEN 's' THEN 'stable' ELSE 'volatile' END,
   'strict', p.proisstrict,
   'variadic', p.provariadic <> 0,

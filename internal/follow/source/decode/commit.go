@@ -1,0 +1,102 @@
+package decode
+
+import (
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// Commit is an entry together with the messages that it was made from, so that it can be made again
+// under another catalog. The entry does not keep those in memory.
+type Commit struct {
+	*entry.Entry
+	Transaction uint32
+	// SentFrom is where the transaction's first change is, if it was sent before its commit.
+	SentFrom lsn.Position
+	// Misfits lists the tables of PostgreSQL's that had changes which Ops lacks. They must be copied again.
+	Misfits []Misfit
+
+	runs    []*run
+	catalog *catalog.Catalog
+}
+
+// Misfit says why a table's change could not be read.
+type Misfit struct {
+	Table catalog.TableID
+	Err   error
+}
+
+// Bytes is the size of the commit's messages.
+func (c *Commit) Bytes() (bytes int) {
+	for _, r := range c.runs {
+		bytes += len(r.messages)
+	}
+	return bytes
+}
+
+// Resolve makes Ops, Parts and Misfits those under a catalog. It is free if they are so already.
+func (c *Commit) Resolve(cat *catalog.Catalog) (err error) {
+	if c.catalog != cat {
+		_, err = c.resolve(cat)
+	}
+	return err
+}
+
+// resolve gives the catalog after the commit.
+func (c *Commit) resolve(cat *catalog.Catalog) (*catalog.Catalog, error) {
+	c.catalog, c.Ops, c.Parts, c.Misfits = cat, nil, nil, nil
+	cat = c.decodeRuns(cat)
+	count := 0
+	for _, r := range c.runs {
+		if r.err != nil {
+			return cat, r.err
+		}
+		if count += len(r.ops); r.beat.Number > 0 {
+			c.Beat = r.beat
+		}
+		if c.Misfits = append(c.Misfits, r.misfits...); r.part != nil {
+			c.Parts = append(c.Parts, r.part)
+		}
+	}
+	if len(c.runs) == 1 {
+		c.Ops = slices.Clip(c.runs[0].ops)
+		return cat, nil
+	}
+	c.Ops = slices.Grow(c.Ops, count)
+	for _, r := range c.runs {
+		c.Ops = append(c.Ops, r.ops...)
+	}
+	return cat, nil
+}
+
+// decodeRuns decodes each run under the catalog that the one before it leaves, unless that has been done.
+func (c *Commit) decodeRuns(cat *catalog.Catalog) *catalog.Catalog {
+	var others transaction
+	defer others.settle()
+	for _, r := range c.runs {
+		switch under := cat; {
+		case r.before == cat:
+			cat = r.after
+		case len(c.runs) == 1 || r.setsCatalog():
+			if r.decode(cat); r.err != nil {
+				return under
+			}
+			cat = r.after
+		default:
+			if others.workers == nil {
+				others.workers = newWorkers()
+			}
+			others.workers.Go(func() error { r.decode(under); return nil })
+		}
+	}
+	return cat
+}
+
+// keepOnlyBeats drops the changes of a commit that the caller holds already.
+func (c *Commit) keepOnlyBeats() {
+	c.runs = slices.DeleteFunc(c.runs, func(r *run) bool {
+		return slices.ContainsFunc(r.changes, func(c change) bool { return c.relation.own != controlTable })
+	})
+}

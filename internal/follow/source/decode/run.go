@@ -1,0 +1,118 @@
+package decode
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// run is consecutive changes of a transaction as they were sent, and what they gave under one catalog.
+// The messages are kept until the commit is released, because that catalog may have been the wrong one.
+type run struct {
+	messages string
+	changes  []change
+	// offer is set if the run is to be packed.
+	offer func(*entry.Part)
+
+	outcome
+}
+
+// change is an Insert, Update or Delete message, or the truncation of its table if that is empty.
+type change struct {
+	relation *relation
+	end      int // in messages
+}
+
+type outcome struct {
+	// before is the catalog that the run was decoded under. It is after too, unless the run sets another.
+	before, after *catalog.Catalog
+	ops           []entry.Op
+	part          *entry.Part
+	beat          entry.Beat
+	misfits       []Misfit
+	err           error
+}
+
+var rowDecoders = sync.Pool{New: func() any { return new(rowDecoder) }}
+
+func (r *run) setsCatalog() bool {
+	return slices.ContainsFunc(r.changes, func(c change) bool { return c.relation.own == catalogTable })
+}
+
+func (r *run) decode(cat *catalog.Catalog) {
+	d := rowDecoders.Get().(*rowDecoder)
+	defer rowDecoders.Put(d)
+	r.outcome = outcome{before: cat, after: cat}
+	for i, start := 0, 0; i < len(r.changes) && r.err == nil; i++ {
+		c := r.changes[i]
+		switch message := r.messages[start:c.end]; {
+		case c.relation.own == "":
+			r.addChange(d, c.relation, message)
+		case message == "":
+		case c.relation.own == controlTable:
+			r.err = r.setBeat(c.relation, message)
+		case c.relation.own == catalogTable && !cat.OnPostgreSQL():
+			r.err = r.setCatalog(c.relation, message)
+		}
+		start = c.end
+	}
+	if r.offer != nil && r.err == nil && len(r.ops) > 0 {
+		r.part = entry.NewPart(r.ops)
+		r.offer(r.part)
+	}
+}
+
+func (r *run) addChange(d *rowDecoder, rel *relation, message string) {
+	l := rel.layoutIn(r.after)
+	if l.ignored {
+		return
+	}
+	op, err := entry.Op{Kind: entry.Truncate, Table: rel.table}, l.err
+	if err == nil && message != "" {
+		op, err = d.change(l, message)
+	}
+	switch {
+	case err == nil:
+		if r.ops == nil {
+			r.ops = make([]entry.Op, 0, len(r.changes))
+		}
+		r.ops = append(r.ops, op)
+	case !errors.Is(err, ErrDiverged) || !r.after.OnPostgreSQL():
+		r.err = err
+	case !slices.ContainsFunc(r.misfits, func(m Misfit) bool { return m.Table == rel.table }):
+		r.misfits = append(r.misfits, Misfit{rel.table, err})
+	}
+}
+
+// setBeat reads a change to the control row. Any other change than a heartbeat repeats the last beat,
+// which is sound: that beat was sent before this commit too.
+func (r *run) setBeat(rel *relation, message string) error {
+	fields, err := rel.newFields(message)
+	if err != nil || len(fields) == 0 {
+		return err
+	}
+	term, termErr := strconv.ParseUint(fields["term"], 10, 64)
+	number, numberErr := strconv.ParseUint(fields["beat"], 10, 64)
+	if number > 0 {
+		r.beat = entry.Beat{Term: term, Number: number}
+	}
+	return errors.Join(termErr, numberErr)
+}
+
+func (r *run) setCatalog(rel *relation, message string) error {
+	fields, err := rel.newFields(message)
+	document, changed := fields["document"]
+	if err != nil || !changed {
+		return err
+	}
+	if r.after, err = Catalog(document); err != nil {
+		return fmt.Errorf("%w: %w", ErrDiverged, err)
+	}
+	r.ops = append(r.ops, entry.Op{Kind: entry.SetCatalog, Catalog: r.after})
+	return nil
+}

@@ -1,0 +1,188 @@
+package fence
+
+import (
+	"log/slog"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// account writes what the fence knows into the commits that pass it. It does no I/O.
+type account struct {
+	reader uint64
+	// catalog is the latest that is known, and logged the latest in an entry. Unless due is set, they
+	// differ only in ways that no node needs to know. An old stamp only makes the next reader doubt more.
+	catalog, logged *catalog.Catalog
+	due             bool
+	// voided lists the tables whose stored rows are to be dropped before the next catalog.
+	voided []catalog.TableID
+	// copying lists the marked tables of catalog, and lastMark is the greatest mark so far.
+	copying  []catalog.TableID
+	lastMark int64
+	spans    []span
+}
+
+// span is a doubt that lasts until a position. It also lasts for at least one commit, so that a change
+// never reaches a subscriber as part of another commit's step, or not at all.
+type span struct {
+	doubt *catalog.Doubt
+	until lsn.Position
+	shown bool
+}
+
+func newAccount(cat *catalog.Catalog, reader uint64) *account {
+	a := &account{reader: reader, logged: cat}
+	for _, table := range cat.Tables {
+		a.lastMark = max(a.lastMark, table.Copying)
+	}
+	a.set(cat)
+	return a
+}
+
+func (a *account) set(cat *catalog.Catalog) { a.catalog, a.copying = cat, cat.Copying() }
+
+// learn takes a catalog that was just described, and what may have been otherwise until a position.
+func (a *account) learn(cat *catalog.Catalog, doubt *catalog.Doubt, until lsn.Position) {
+	a.lastMark++
+	markTables(a.catalog, cat, a.lastMark)
+	tables := tablesByID(cat)
+	for _, old := range a.catalog.Tables {
+		if now := tables[old.ID]; now != nil && followed(old) && (now.Copying == a.lastMark || !followed(now)) {
+			a.voided = append(a.voided, old.ID)
+		}
+	}
+	if cat.Stamp.Changed = a.catalog.Stamp.Changed; doubt != nil {
+		a.spans = append(a.spans, span{doubt: doubt, until: until})
+	}
+	if doubt != nil || len(a.voided) > 0 || catalog.Changes(a.catalog, cat) != nil || !slices.Equal(cat.Stamp.Unread, a.catalog.Stamp.Unread) {
+		a.due, cat.Stamp.Changed = true, until
+	}
+	a.due = a.due || cat.Stamp.LoadedMicros != a.catalog.Stamp.LoadedMicros
+	a.set(a.doubting(cat))
+}
+
+// doubting gives a catalog with the doubts that last.
+func (a *account) doubting(cat *catalog.Catalog) *catalog.Catalog {
+	doubt := unreadDoubt(cat.Stamp)
+	for _, s := range a.spans {
+		doubt = doubt.Join(s.doubt)
+	}
+	cat = cat.Doubting(doubt)
+	cat.Stamp = new(*cat.Stamp)
+	cat.Stamp.Rows = maps.Clone(cat.Stamp.Rows)
+	for _, table := range cat.Tables {
+		if rows := cat.Stamp.Rows[table.ID]; rows != nil && rows.Earlier != nil && (doubt == nil || !slices.Contains(doubt.Names, table.Name)) {
+			cat.Stamp.Rows[table.ID] = new(*rows)
+			cat.Stamp.Rows[table.ID].Earlier = nil
+		}
+	}
+	return cat
+}
+
+// waits reports whether there is something to log that no commit up to a position can carry.
+func (a *account) waits(position lsn.Position) bool {
+	return a.due || slices.ContainsFunc(a.spans, func(s span) bool { return s.until < position })
+}
+
+// pass makes the entry of the next commit, with the steps of copies after its own changes.
+func (a *account) pass(c *decode.Commit, steps []Step) (*entry.Entry, error) {
+	a.endSpans(c.Position)
+	if err := c.Resolve(a.catalog); err != nil {
+		return nil, err
+	}
+	e := c.Entry
+	if len(c.Misfits) > 0 {
+		a.markMisfits(c.Misfits)
+		e.Reader = a.reader
+	}
+	ops := a.log(nil)
+	if len(ops) == 0 && len(steps) == 0 && !slices.ContainsFunc(e.Ops, a.defers) {
+		return e, nil
+	}
+	if len(ops)+len(steps) > 0 {
+		e.Reader = a.reader
+	}
+	// This is left until now, because a copy may end while a transaction is open.
+	for i, op := range e.Ops {
+		if a.defers(op) {
+			op = entry.Defer(&op, e.Position, i, c.Transaction)
+		}
+		ops = append(ops, op)
+	}
+	e.Ops, e.Parts = a.log(a.takeSteps(ops, steps)), nil
+	return e, nil
+}
+
+func (a *account) defers(op entry.Op) bool { return slices.Contains(a.copying, op.Table) }
+
+func (a *account) endSpans(position lsn.Position) {
+	if len(a.spans) == 0 {
+		return
+	}
+	before := len(a.spans)
+	a.spans = slices.DeleteFunc(a.spans, func(s span) bool { return s.shown && s.until < position })
+	for i := range a.spans {
+		a.spans[i].shown = true
+	}
+	if len(a.spans) < before {
+		cat := a.doubting(a.catalog)
+		a.due = a.due || !reflect.DeepEqual(cat.Doubt, a.catalog.Doubt)
+		a.set(cat)
+	}
+}
+
+// markMisfits starts new copies of tables whose changes are missing from a commit. A copy that starts
+// now has them. Nodes need not hear that one has started again.
+func (a *account) markMisfits(misfits []decode.Misfit) {
+	var ids []catalog.TableID
+	for _, m := range misfits {
+		if !slices.Contains(a.copying, m.Table) && !slices.Contains(ids, m.Table) {
+			slog.Info("a table will be copied again", "reason", m.Err)
+			a.voided, a.due = append(a.voided, m.Table), true
+		}
+		ids = append(ids, m.Table)
+	}
+	a.lastMark++
+	a.set(withMarks(a.catalog, a.lastMark, ids...))
+}
+
+// log adds the catalog if nodes need it. Void rows go first, since they may not fit it.
+func (a *account) log(ops []entry.Op) []entry.Op {
+	if !a.due {
+		return ops
+	}
+	for _, table := range a.logged.Tables {
+		if slices.Contains(a.voided, table.ID) {
+			ops = append(ops, entry.Op{Kind: entry.Truncate, Table: table.ID})
+		}
+	}
+	a.logged, a.due, a.voided = a.catalog, false, nil
+	return append(ops, entry.Op{Kind: entry.SetCatalog, Catalog: a.catalog})
+}
+
+func (a *account) current(s Step) bool {
+	table := a.catalog.Table(s.Table)
+	return table != nil && table.Copying == s.Mark && s.Mark != 0
+}
+
+func (a *account) takeSteps(ops []entry.Op, steps []Step) []entry.Op {
+	var copied []catalog.TableID
+	for i, s := range steps {
+		if steps[i].taken = a.current(s); !steps[i].taken {
+			continue
+		}
+		if ops = append(ops, s.Ops...); s.Last {
+			copied = append(copied, s.Table)
+		}
+	}
+	if len(copied) > 0 {
+		a.due = true
+		a.set(withMarks(a.catalog, 0, copied...))
+	}
+	return ops
+}

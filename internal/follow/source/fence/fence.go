@@ -1,0 +1,242 @@
+// Package fence follows PostgreSQL's catalog from outside, since the logical log leaves it out.
+//
+// No commit passes until a session has checked that nothing in the catalog has changed since it last
+// looked. That is a tick, and costs one round trip for all commits that wait. If it raises an alarm,
+// a look compares the catalog's stamp with the database, and describes again what has changed.
+//
+// Nobody can tell at which commits between two looks a change held. So the new catalog goes into the
+// first commit that has not passed, with a doubt that names all that may have been otherwise. The doubt
+// ends at the first commit that was made after the look. Comparing stamps alone would leak: what is added
+// and removed again leaves no version, and a commit is in the log before it is visible.
+//
+// A fence starts with a look against the stamp at its head, so it needs nothing else from the one before.
+package fence
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/time/rate"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/queue"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+const (
+	// idleEvery is the most time between ticks.
+	idleEvery = 100 * time.Millisecond
+	// A commit that has not wholly ended is asked about again at once, and then after pauses up to maxPause.
+	maxPause = 10 * time.Millisecond
+	// After a burst, a migration's statements are described together, once in describeEvery.
+	describeEvery = 25 * time.Millisecond
+	describeBurst = 4
+)
+
+// ErrOpenDuringChange means that a commit must be read again whole. PostgreSQL may print the rows of a
+// transaction that it sends early as their tables and types were before a migration.
+var ErrOpenDuringChange = errors.New("a large transaction was open during a change to the catalog")
+
+// Config connects a fence.
+type Config struct {
+	// Pool gives the fence one connection for as long as it runs, and others for a moment.
+	Pool *pgxpool.Pool
+	// Catalog is the one at Head. Commits up to there pass as they are.
+	Head    lsn.Position
+	Catalog *catalog.Catalog
+	In      *queue.Queue[*decode.Commit]
+	Out     *queue.Queue[*entry.Entry]
+	// Expect is told each catalog under which the next commits will probably pass.
+	Expect func(*catalog.Catalog)
+}
+
+// Fence turns commits into entries that have the catalog, its doubts and the copies of tables.
+type Fence struct {
+	config Config
+	pool   *pgxpool.Pool
+	nudger nudger
+	pace   *rate.Limiter
+
+	watch   *watch
+	account *account
+	// held has arrived and not passed. blocked counts the ticks since the last that passed any of it.
+	held      []*decode.Commit
+	heldBytes int
+	blocked   int
+	// tickedAt and lookedAt are zero at first.
+	tickedAt, lookedAt time.Time
+	// rolesUnsure is set if the last look may have hidden a change to a role from its probe.
+	rolesUnsure bool
+
+	mu      sync.Mutex
+	passed  *catalog.Catalog
+	changed chan struct{}
+	parcels []*parcel
+}
+
+// New makes a fence, which does nothing until Run.
+func New(config Config) *Fence {
+	return &Fence{
+		config: config, pool: config.Pool, nudger: newNudger(), pace: rate.NewLimiter(rate.Every(describeEvery), describeBurst),
+		account: newAccount(config.Catalog, rand.Uint64()|1), passed: config.Catalog, changed: make(chan struct{}),
+	}
+}
+
+// Catalog gives the latest catalog that is known, and a channel that is closed when there is another.
+// A mark is given only once a snapshot would see every change that the table's backlog lacks, apart from
+// those of open transactions.
+func (f *Fence) Catalog() (*catalog.Catalog, <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.passed, f.changed
+}
+
+func (f *Fence) announce() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if cat := f.account.catalog; cat != f.passed {
+		close(f.changed)
+		f.passed, f.changed = cat, make(chan struct{})
+		f.config.Expect(cat)
+	}
+}
+
+// Run passes commits until ctx ends or something fails.
+func (f *Fence) Run(ctx context.Context) error {
+	var nudging sync.WaitGroup
+	defer nudging.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	nudging.Go(func() { f.nudger.run(ctx, f.pool) })
+
+	pooled, err := f.pool.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer pooled.Release()
+	defer pooled.Conn().Close(ctx) // Its settings are no use to others.
+	if f.watch, err = newWatch(ctx, pooled.Conn()); err != nil {
+		return err
+	}
+	for timer := time.NewTimer(idleEvery); err == nil; {
+		if err = f.round(ctx); err == nil {
+			err = f.receive(ctx, timer)
+		}
+	}
+	return err
+}
+
+// receive returns when it is time for the next tick.
+func (f *Fence) receive(ctx context.Context, timer *time.Timer) error {
+	pause := idleEvery
+	if len(f.held) > 0 {
+		pause = min(time.Duration(f.blocked*f.blocked)*20*time.Microsecond, maxPause)
+	}
+	filled := f.config.In.Filled()
+	for waited := false; ; waited = true {
+		if f.heldBytes >= queue.MaxBytes {
+			filled = nil
+		} else {
+			commits, err := f.config.In.Poll()
+			for _, c := range commits {
+				f.held, f.heldBytes = append(f.held, c), f.heldBytes+c.Bytes()
+			}
+			if err != nil || len(commits) > 0 && f.blocked < 10 {
+				return err
+			}
+		}
+		if pause == 0 {
+			return nil
+		}
+		if !waited {
+			timer.Reset(pause)
+		}
+		select {
+		case <-filled:
+		case <-timer.C:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// round ticks, looks if it must, and passes the commits that this has cleared.
+func (f *Fence) round(ctx context.Context) error {
+	t, err := f.watch.tick(ctx)
+	if err != nil {
+		return err
+	}
+	gap := time.Since(f.tickedAt)
+	f.tickedAt = time.Now()
+	if t.raised() || f.rolesUnsure || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery {
+		if err := f.look(ctx, &t.alarm, gap); err != nil {
+			return err
+		}
+	}
+	return f.pass(ctx, f.cleared(&t))
+}
+
+// cleared counts the held commits that a tick answers for.
+//
+// A commit's own changes to the catalog are noticed once it has wholly ended. Another transaction may have
+// logged a change before it, and still be ending. That change acts later, which nobody can tell, unless
+// its client is then given this commit's position as the end of the log.
+func (f *Fence) cleared(t *tick) int {
+	n := slices.IndexFunc(f.held, func(c *decode.Commit) bool {
+		return c.Position > f.config.Head && (slices.Contains(t.running, c.Transaction) || len(t.running) > 0 && c.Position >= t.written)
+	})
+	switch {
+	case n < 0:
+		f.blocked = 0
+		return len(f.held)
+	case n > 0:
+		f.blocked = 0
+	default:
+		if f.blocked++; f.blocked == 2 && !slices.Contains(t.running, f.held[0].Transaction) || f.blocked%100 == 0 {
+			f.nudger.wantPosition()
+		}
+	}
+	return n
+}
+
+func (f *Fence) pass(ctx context.Context, n int) (err error) {
+	entries, bytes, waited := make([]*entry.Entry, 0, n), 0, false
+	var sent []func()
+	for _, c := range f.held[:n] {
+		e := c.Entry
+		if c.Position > f.config.Head {
+			if c.SentFrom != 0 && c.SentFrom <= f.account.catalog.Stamp.Changed {
+				err = ErrOpenDuringChange
+				break
+			}
+			var steps []Step
+			if p := f.parcelFor(c); p != nil {
+				steps, sent = p.steps, append(sent, func() { p.sent <- c.Position })
+			}
+			if e, err = f.account.pass(c, steps); err != nil {
+				break
+			}
+			waited = f.account.waits(c.Position)
+		}
+		entries, bytes = append(entries, e), bytes+c.Bytes()
+	}
+	f.held, f.heldBytes = slices.Delete(f.held, 0, n), f.heldBytes-bytes
+	if f.announce(); waited {
+		f.nudger.wantEntry()
+	}
+	if len(entries) > 0 {
+		err = errors.Join(err, f.config.Out.Put(ctx, bytes, entries...))
+	}
+	for _, tell := range sent {
+		tell()
+	}
+	return err
+}

@@ -1,0 +1,116 @@
+package fence
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// reloadGap is the longest time between ticks in which the server is taken to have read its
+// configuration only once. A reload has no position, since each session acts on it in its own time.
+const reloadGap = 5 * idleEvery
+
+const (
+	beginLook = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+	// roleScans counts the times that this session has looked a role up by name, and not found it cached.
+	roleScans = "pg_stat_get_xact_numscans('pg_authid_rolname_index'::regclass)"
+)
+
+// look finds out what an alarm was about. gap is the time between its tick and the one before.
+func (f *Fence) look(ctx context.Context, a *alarm, gap time.Duration) error {
+	if short := 1 - f.pace.Tokens(); short > 0 {
+		if err := wait.Sleep(ctx, time.Duration(short*float64(describeEvery))); err != nil {
+			return err
+		}
+	}
+	conn, first := f.watch.conn, f.lookedAt.IsZero()
+	tables, err := f.watch.touched(ctx, a)
+	if err != nil {
+		return err
+	}
+	if _, err := conn.Exec(ctx, beginLook); err != nil {
+		return err
+	}
+	var scans, laterScans int64
+	var versioned bool
+	if err := conn.QueryRow(ctx, "SELECT "+roleScans+", EXISTS (SELECT FROM fanlight.role_versions())").Scan(&scans, &versioned); err != nil {
+		return err
+	}
+	found, err := f.find(ctx, tables, a.stirred)
+	if err != nil {
+		return err
+	}
+	// Without versions, only the probe shows that a role's attributes were switched and switched back.
+	if found.unwatched = !versioned && (first || f.rolesUnsure); !versioned && !first {
+		found.changes.add(kindRole, a.roles...)
+	}
+	reloaded := f.watch.loadedMicros > found.before.Stamp.LoadedMicros
+	found.unsettled = reloaded && gap > reloadGap
+	if first || reloaded || len(found.changes[kindSettings]) > 0 {
+		f.pool.Reset() // A session keeps the settings of its login.
+	}
+	if len(found.changes) > 0 || found.unwatched || reloaded || len(found.before.Stamp.Unread) > 0 || first && found.before.Doubt != nil {
+		if err := f.learn(ctx, found, first); err != nil {
+			return err
+		}
+	}
+	if err := conn.QueryRow(ctx, "SELECT "+roleScans).Scan(&laterScans); err != nil {
+		return err
+	}
+	f.rolesUnsure, f.lookedAt = laterScans != scans, time.Now()
+	_, err = conn.Exec(ctx, "COMMIT")
+	return err
+}
+
+func (f *Fence) find(ctx context.Context, tables []uint32, stirred []string) (found *finding, err error) {
+	found = &finding{before: f.account.catalog}
+	if found.changes, err = f.watch.graves(ctx, tables, stirred); err != nil {
+		return nil, err
+	}
+	if _, err = f.watch.conn.Exec(ctx, anyPlan); err != nil {
+		return nil, err
+	}
+	if found.versions, err = readVersions(ctx, f.watch.conn); err != nil {
+		return nil, err
+	}
+	found.changes.addVersions(found.before.Stamp.Versions, found.versions)
+	return found, nil
+}
+
+// learn describes what has changed. The first time, it also takes over the doubt at the head.
+func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
+	type answer struct {
+		fields
+		err error
+	}
+	answers := make(chan answer, 1)
+	go func() {
+		read, err := readFields(ctx, f.pool, settingsSQL)
+		answers <- answer{read, err}
+	}()
+	stamp := &catalog.Stamp{Versions: found.versions, LoadedMicros: max(f.watch.loadedMicros, found.before.Stamp.LoadedMicros)}
+	cat, err := describe(ctx, f.watch.conn, found.before, stamp, found.scope(), func() (fields, error) {
+		a := <-answers
+		return a.fields, a.err
+	})
+	if err != nil {
+		return err
+	}
+	slices.Sort(stamp.Unread)
+	until, err := insertPosition(ctx, f.watch.conn)
+	if err != nil {
+		return err
+	}
+	doubt := found.doubt(cat)
+	if first {
+		doubt = doubt.Join(found.before.Doubt)
+	}
+	if f.account.learn(cat, doubt, until); f.account.due {
+		f.pace.Reserve()
+		f.nudger.wantEntry()
+	}
+	return nil
+}

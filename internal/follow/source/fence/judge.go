@@ -1,0 +1,122 @@
+package fence
+
+import (
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// databaseOwner is the role that the database's owner is a member of.
+const databaseOwner = "pg_database_owner"
+
+// finding is what a look knows before it describes anything.
+type finding struct {
+	before   *catalog.Catalog
+	versions map[string]int64
+	changes  changes
+	// unwatched is set if roles may have had other attributes unseen, and unsettled if the server may
+	// have had another configuration.
+	unwatched, unsettled bool
+}
+
+func (f *finding) cameOrWent(kind string) func(name string) bool {
+	return func(name string) bool { return cameOrWent(f.before.Stamp.Versions, f.versions, kind, name) }
+}
+
+// scope gives what must be described again. That includes all that is in doubt, since it may have
+// been printed while a name in it was changing.
+func (f *finding) scope() scope {
+	c := f.changes
+	if len(c[kindSetup]) > 0 {
+		return scope{all: true}
+	}
+	renamedRoles := slices.DeleteFunc(slices.Clone(c[kindRole]), func(name string) bool { return !f.cameOrWent(kindRole)(name) })
+	changed := slices.Concat(c[kindRelation], c[kindName], c[kindCast], renamedRoles)
+	var doubted []string
+	if f.before.Doubt != nil {
+		doubted = f.before.Doubt.Names
+	}
+	s := scope{relations: slices.Concat(c[kindRelation], c[kindDetail], doubted)}
+	s.names = len(c[kindName])+len(c[kindCast])+len(c[kindOrder]) > 0 ||
+		slices.ContainsFunc(c[kindRelation], f.cameOrWent(kindRelation)) || slices.ContainsFunc(c[kindOther], f.cameOrWent(kindOther))
+	if len(changed) > 0 {
+		s.relations = append(s.relations, relationsWhere(f.before, mentions(changed))...)
+	}
+	if !s.names && len(changed)+len(doubted) > 0 {
+		rest := *f.before
+		rest.Tables, rest.Views, rest.Roles, rest.Stamp, rest.Doubt = nil, nil, nil, nil, nil
+		s.names = mentions(slices.Concat(changed, doubted))(asJSON(&rest))
+	}
+	return s
+}
+
+// doubt gives all that may have been otherwise than in after, at any time since before.
+func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
+	c := f.changes
+	// Nothing but an error can have come from a table that is not followed.
+	read := map[string]bool{}
+	for _, cat := range []*catalog.Catalog{f.before, after} {
+		for _, table := range cat.Tables {
+			read[table.Name] = read[table.Name] || table.Unsupported == ""
+		}
+		for _, view := range cat.Views {
+			read[view.Name] = true
+		}
+	}
+	schema := catalog.Doubt{Reason: catalog.ReasonSchema, Names: slices.Concat(c[kindName], c[kindOrder], f.before.Stamp.Unread,
+		slices.DeleteFunc(slices.Clone(c[kindRelation]), func(name string) bool { return !read[name] }))}
+	schema.Names = slices.DeleteFunc(schema.Names, func(name string) bool { return slices.Contains(after.Stamp.Unread, name) })
+	// Planning does not record the types that it casts, unless they are new.
+	schema.Everyone = slices.ContainsFunc(c[kindCast], func(name string) bool { return !f.cameOrWent(kindName)(name) })
+
+	roles := catalog.Doubt{Reason: catalog.ReasonRoles, Roles: c[kindRole]}
+	if len(c[kindOwner]) > 0 {
+		roles.Roles = append(roles.Roles, databaseOwner)
+		roles.Names = relationsWhere(after, mentions([]string{databaseOwner}))
+	}
+	settings := catalog.Doubt{Reason: catalog.ReasonSettings, Everyone: f.unsettled || slices.Contains(c[kindSettings], "")}
+	if !settings.Everyone {
+		settings.Roles = c[kindSettings]
+	}
+	doubt := catalog.Differences(withoutMarks(f.before), withoutMarks(after))
+	for _, d := range []*catalog.Doubt{&schema, &roles, &settings, f.attributeDoubt(after)} {
+		if d != nil && (d.Everyone || len(d.Names)+len(d.Roles) > 0) {
+			doubt = doubt.Join(d)
+		}
+	}
+	return doubt
+}
+
+// attributeDoubt gives what a role's attributes bear on, if they may have been switched and switched back.
+// Any role may have bypassed row security. Only a superuser can have lost more than that, or before
+// version 16 a role that inherits.
+func (f *finding) attributeDoubt(after *catalog.Catalog) *catalog.Doubt {
+	if !f.unwatched {
+		return nil
+	}
+	doubt := &catalog.Doubt{Reason: catalog.ReasonRoles}
+	for _, table := range after.Tables {
+		if table.RowSecurity {
+			doubt.Names = append(doubt.Names, table.Name)
+		}
+	}
+	for _, role := range after.Roles {
+		if role.Superuser || len(role.Inherits) > 0 && after.Release < 16 {
+			doubt.Roles = append(doubt.Roles, role.Name)
+		}
+	}
+	return doubt
+}
+
+// withoutMarks leaves out what only says whether rows are there, which parks their readers by itself.
+func withoutMarks(cat *catalog.Catalog) *catalog.Catalog {
+	bare := *cat
+	bare.Tables = make([]*catalog.Table, 0, len(cat.Tables))
+	for _, table := range cat.Tables {
+		if table.ID != catalog.BacklogID {
+			table = new(*table)
+			table.Copying, table.Publication, bare.Tables = 0, "", append(bare.Tables, table)
+		}
+	}
+	return &bare
+}

@@ -1,0 +1,104 @@
+package fence
+
+import (
+	"context"
+	_ "embed"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+var (
+	//go:embed sql/touched.sql
+	touchedSQL string
+	//go:embed sql/graves.sql
+	gravesSQL string
+	//go:embed sql/versions.sql
+	versionsSQL string
+)
+
+// The kinds of thing that sql/versions.sql and sql/graves.sql name.
+const (
+	kindRelation    = "relation"    // a table or a view
+	kindDetail      = "detail"      // of a table, such as an index
+	kindOther       = "other"       // an index or a sequence, by its own name
+	kindName        = "name"        // a function, type, operator, collation or schema
+	kindCast        = "cast"        // by a type's name
+	kindOrder       = "order"       // by a type's name
+	kindRole        = "role"        // with its memberships
+	kindOwner       = "owner"       // of the database
+	kindSettings    = "settings"    // of a role, or without a name of everyone
+	kindSetup       = "setup"       // what describes the database, and the operator's options
+	kindPublication = "publication" // any
+)
+
+// anyPlan undoes byIndex for one transaction.
+const anyPlan = "SET LOCAL enable_seqscan = on; SET LOCAL enable_bitmapscan = on"
+
+// changes has, by kind, the bare names of what has changed, or may have changed and changed back.
+type changes map[string][]string
+
+func (c changes) add(kind string, names ...string) {
+	if len(names) > 0 {
+		c[kind] = append(c[kind], names...)
+	}
+}
+
+// addVersions adds what differs between two stamps.
+func (c changes) addVersions(before, after map[string]int64) {
+	add := func(key string) {
+		kind, name, _ := strings.Cut(key, " ")
+		c.add(kind, name)
+	}
+	for key, version := range before {
+		if now, found := after[key]; !found || now != version {
+			add(key)
+		}
+	}
+	for key := range after {
+		if _, found := before[key]; !found {
+			add(key)
+		}
+	}
+}
+
+// cameOrWent reports whether only one of two stamps has a name.
+func cameOrWent(before, after map[string]int64, kind, name string) bool {
+	_, was := before[kind+" "+name]
+	_, is := after[kind+" "+name]
+	return was != is
+}
+
+func readVersions(ctx context.Context, conn *pgx.Conn) (map[string]int64, error) {
+	versions := map[string]int64{}
+	var key string
+	var version int64
+	rows, _ := conn.Query(ctx, versionsSQL)
+	_, err := pgx.ForEachRow(rows, []any{&key, &version}, func() error { versions[key] = version; return nil })
+	return versions, err
+}
+
+// touched lists the tables that may have changed since it was last called. That must be before the
+// snapshot of their versions is taken.
+func (w *watch) touched(ctx context.Context, a *alarm) (tables []uint32, err error) {
+	if slices.Contains(a.stirred, "relations") {
+		err = w.conn.QueryRow(ctx, touchedSQL).Scan(&tables)
+	}
+	return tables, err
+}
+
+// graves finds what may have come and gone. It is called inside the transaction that reads the versions,
+// so whatever that cannot see is a grave.
+func (w *watch) graves(ctx context.Context, tables []uint32, stirred []string) (found changes, err error) {
+	// A scan also counts the graves that nobody needs, and clears them for the next.
+	for range 2 {
+		found = changes{}
+		var kind, name string
+		rows, _ := w.conn.Query(ctx, gravesSQL, tables, stirred)
+		if _, err = pgx.ForEachRow(rows, []any{&kind, &name}, func() error { found.add(kind, name); return nil }); err != nil || len(found) == 0 {
+			break
+		}
+	}
+	return found, err
+}

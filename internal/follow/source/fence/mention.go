@@ -1,0 +1,65 @@
+package fence
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// A description has the names of other objects in it, and sometimes their parts, such as a domain's
+// base type. So it is read again when anything that it mentions has changed.
+
+// mentions gives a test of whether a description, as JSON, may hold one of the names.
+func mentions(names []string) func(text []byte) bool {
+	words := map[string]bool{}
+	var wordless [][]byte
+	for _, name := range names {
+		text := asJSON(name)
+		if parts := bytes.FieldsFunc(text, endsWord); len(parts) > 0 {
+			words[string(parts[0])] = true
+		} else {
+			wordless = append(wordless, text[1:len(text)-1])
+		}
+	}
+	return func(text []byte) bool {
+		for word := range bytes.FieldsFuncSeq(text, endsWord) {
+			if words[string(word)] {
+				return true
+			}
+		}
+		return slices.ContainsFunc(wordless, func(name []byte) bool { return bytes.Contains(text, name) })
+	}
+}
+
+func endsWord(r rune) bool {
+	return r < 0x80 && r != '_' && (r < '0' || r > '9') && (r < 'a' || r > 'z') && (r < 'A' || r > 'Z')
+}
+
+// asJSON leaves the characters of operators as they are.
+func asJSON(described any) []byte {
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(described); err != nil {
+		panic(err) // A catalog holds only strings, integers and booleans.
+	}
+	return bytes.TrimSpace(text.Bytes())
+}
+
+// relationsWhere names the tables and views whose descriptions pass a test.
+func relationsWhere(cat *catalog.Catalog, test func(text []byte) bool) []string {
+	return slices.Concat(
+		namesWhere(cat.Tables, func(t *catalog.Table) string { return t.Name }, test),
+		namesWhere(cat.Views, func(v *catalog.View) string { return v.Name }, test))
+}
+
+func namesWhere[T any](objects []T, name func(T) string, test func(text []byte) bool) (names []string) {
+	for _, object := range objects {
+		if test(asJSON(object)) {
+			names = append(names, name(object))
+		}
+	}
+	return names
+}

@@ -1,0 +1,48 @@
+-- A digest of the catalogs' rows for each kind of thing and bare name. A row's xmin changes with every
+-- update, also one that restores it. VACUUM, ANALYZE and CREATE INDEX write to pg_class in place.
+WITH relations AS MATERIALIZED (
+  SELECT oid, xmin, relname, relkind FROM pg_class
+  WHERE oid >= 16384 AND relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace
+), types AS MATERIALIZED (
+  SELECT oid, xmin, typname FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND (typarray <> 0 OR typelem = 0)
+    AND typnamespace NOT IN (SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp'))
+), database AS (
+  SELECT oid, xmin FROM pg_database WHERE datname = current_database()
+), rows (kind, name, id, version) AS (
+  SELECT CASE WHEN relkind IN ('r', 'p', 'v', 'm', 'f') THEN 'relation' WHEN relkind = 'c' THEN 'name' ELSE 'other' END,
+    relname, oid::int8, xmin FROM relations
+  UNION ALL SELECT CASE relkind WHEN 'c' THEN 'name' ELSE 'relation' END, relname, (r.oid::int8 << 16) + attnum, a.xmin
+    FROM relations r JOIN pg_attribute a ON attrelid = r.oid WHERE attrelid >= 16384 AND attnum > 0 AND relkind IN ('r', 'p', 'v', 'c')
+  UNION ALL SELECT 'relation', relname, p.oid::int8, p.xmin FROM relations r JOIN pg_policy p ON polrelid = r.oid
+  UNION ALL SELECT 'relation', relname, w.oid::int8, w.xmin FROM relations r JOIN pg_rewrite w ON ev_class = r.oid WHERE ev_type = '1'
+  UNION ALL SELECT 'relation', r.relname, child.oid::int8, i.xmin FROM relations r JOIN pg_inherits i ON inhparent = r.oid
+    JOIN relations child ON child.oid = inhrelid WHERE r.relkind <> 'I'
+  UNION ALL SELECT 'detail', relname, indexrelid::int8, i.xmin FROM relations r JOIN pg_index i ON indrelid = r.oid
+  UNION ALL SELECT 'detail', r.relname, -x.oid::int8, x.xmin FROM relations r JOIN pg_index ON indrelid = r.oid JOIN relations x ON x.oid = indexrelid
+  UNION ALL SELECT 'detail', relname, c.oid::int8, c.xmin FROM relations r JOIN pg_constraint c ON conrelid = r.oid WHERE contype = 'n'
+  UNION ALL SELECT 'detail', relname, s.oid::int8, s.xmin FROM relations r JOIN pg_statistic_ext s ON stxrelid = r.oid
+
+  UNION ALL SELECT 'name', typname, oid::int8, xmin FROM types
+  UNION ALL SELECT 'name', typname, e.oid::int8, e.xmin FROM types t JOIN pg_enum e ON enumtypid = t.oid
+  UNION ALL SELECT 'name', typname, c.oid::int8, c.xmin FROM types t JOIN pg_constraint c ON contypid = t.oid
+  UNION ALL SELECT CASE WHEN nspname = 'fanlight' THEN 'setup' ELSE 'name' END, CASE WHEN nspname = 'fanlight' THEN '' ELSE proname END, p.oid::int8, p.xmin
+    FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+    WHERE (p.oid >= 16384 OR proacl IS NOT NULL OR prolang NOT IN (12, 13) AND prosqlbody IS NULL) AND NOT starts_with(nspname, 'pg_temp')
+  UNION ALL SELECT 'name', oprname, oid::int8, xmin FROM pg_operator WHERE oid >= 16384
+  UNION ALL SELECT 'name', collname, oid::int8, xmin FROM pg_collation WHERE oid >= 16384
+  UNION ALL SELECT 'name', nspname, oid::int8, xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_')
+  -- Casts and orders count for the type that they came with, which is the newer one.
+  UNION ALL SELECT 'cast', typname, c.oid::int8, c.xmin FROM pg_cast c JOIN pg_type t ON t.oid = greatest(castsource, casttarget) WHERE c.oid >= 16384
+  UNION ALL SELECT 'order', typname, c.oid::int8, c.xmin FROM pg_opclass c JOIN pg_type t ON t.oid = opcintype WHERE c.oid >= 16384
+
+  UNION ALL SELECT 'role', rolname, hashtext((r.oid, rolsuper, rolinherit, rolbypassrls)::text), coalesce(v.version, '0')
+    FROM pg_roles r LEFT JOIN fanlight.role_versions() v ON v.id = r.oid
+  UNION ALL SELECT 'role', rolname, (roleid::int8 << 31) + grantor::int8, m.xmin FROM pg_roles r JOIN pg_auth_members m ON member = r.oid
+  UNION ALL SELECT 'owner', '', oid::int8, xmin FROM database
+  UNION ALL SELECT 'settings', coalesce(rolname, ''), setdatabase::int8, s.xmin FROM pg_db_role_setting s LEFT JOIN pg_roles r ON r.oid = setrole
+    WHERE setdatabase IN (0, (SELECT oid FROM database))
+  UNION ALL SELECT 'setup', '', 0, xmin FROM pg_description WHERE (objoid, classoid) = (to_regnamespace('fanlight'), 'pg_namespace'::regclass)
+  UNION ALL SELECT 'publication', '', oid::int8, xmin FROM pg_publication
+  UNION ALL SELECT 'publication', '', oid::int8, xmin FROM pg_publication_rel
+)
+SELECT kind || ' ' || name, bit_xor(hashint8extended(version::text::int8, id)) FROM rows GROUP BY kind, name

@@ -1,0 +1,147 @@
+package fence
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+)
+
+var (
+	//go:embed sql/running.sql
+	runningSQL string
+	//go:embed sql/probes.sql
+	probesSQL string
+)
+
+// byIndex makes a session read the catalogs through their indexes, which graves are counted in.
+const byIndex = "SET enable_seqscan = off; SET enable_bitmapscan = off; SET plan_cache_mode = force_generic_plan; SET jit = off; " +
+	"SET max_parallel_workers_per_gather = 0; SET search_path = pg_catalog"
+
+// ErrBlind means that the probes cannot work on this server.
+var ErrBlind = errors.New("changes to the schema cannot be noticed: the setting track_counts must be on")
+
+// watch is a session that notices changes to the catalogs. It sees only what happens while it lasts.
+type watch struct {
+	conn            *pgx.Conn
+	running, probes *pgconn.StatementDescription
+
+	// These are from the last tick.
+	digest                         string
+	loadedMicros                   int64
+	settings, types, casts, checks graveCount
+}
+
+// tick is what one round trip found.
+type tick struct {
+	// written is the end of the log, and running lists the transactions that had not wholly ended after that.
+	written lsn.Position
+	running []uint32
+	// The rest was read after those.
+	alarm
+}
+
+// alarm says what may have changed since the tick before. A session's first tick raises every alarm.
+type alarm struct {
+	// stirred lists the kinds of thing, as sql/graves.sql names them, that may have come and gone.
+	stirred []string
+	// roles lists those whose own rows may have changed.
+	roles []string
+	// other is set if a small catalog has changed, and reloaded if the server has read its configuration.
+	other, reloaded bool
+}
+
+func (a *alarm) raised() bool { return len(a.stirred)+len(a.roles) > 0 || a.other || a.reloaded }
+
+func newWatch(ctx context.Context, conn *pgx.Conn) (w *watch, err error) {
+	w = &watch{conn: conn}
+	if _, err = conn.Exec(ctx, byIndex); err != nil {
+		return nil, err
+	}
+	if w.running, err = conn.Prepare(ctx, "running", runningSQL); err != nil {
+		return nil, err
+	}
+	w.probes, err = conn.Prepare(ctx, "probes", probesSQL)
+	return w, err
+}
+
+// tick runs two transactions, because a session learns of changes when it starts one.
+func (w *watch) tick(ctx context.Context) (t tick, err error) {
+	pipeline := w.conn.PgConn().StartPipeline(ctx)
+	for _, statement := range []*pgconn.StatementDescription{w.running, w.probes} {
+		pipeline.SendQueryPrepared(statement.Name, nil, nil, []int16{pgx.BinaryFormatCode})
+		pipeline.SendPipelineSync()
+	}
+	var counts, relations, functions, operators, memberships bool
+	var settings, types, casts, checks, loadedMicros int64
+	var digest string
+	err = pipeline.Flush()
+	if err == nil {
+		err = w.scan(pipeline, (*uint64)(&t.written), &t.running)
+	}
+	if err == nil {
+		err = w.scan(pipeline, &counts, &relations, &functions, &operators, &memberships, &t.roles,
+			&settings, &types, &casts, &checks, &digest, &loadedMicros)
+	}
+	if err = errors.Join(err, pipeline.Close()); err != nil {
+		return t, err
+	}
+	if first := w.digest == ""; !counts || first && (!relations || !functions || !operators || !memberships || len(t.roles) == 0) {
+		return t, ErrBlind
+	}
+	note := func(kind string, stirred bool) {
+		if stirred {
+			t.stirred = append(t.stirred, kind)
+		}
+	}
+	note("relations", relations)
+	note("functions", functions)
+	note("operators", operators)
+	note("memberships", memberships)
+	note("settings", w.settings.stirred(settings, t.running))
+	note("types", w.types.stirred(types, t.running))
+	note("casts", w.casts.stirred(casts, t.running))
+	note("checks", w.checks.stirred(checks, t.running))
+	t.other, t.reloaded = digest != w.digest, loadedMicros != w.loadedMicros
+	w.digest, w.loadedMicros = digest, loadedMicros
+	return t, nil
+}
+
+// scan reads the one row of a pipeline's next transaction.
+func (w *watch) scan(pipeline *pgconn.Pipeline, into ...any) error {
+	result, err := pipeline.GetResults()
+	if err != nil {
+		return err
+	}
+	rows := pgx.RowsFromResultReader(w.conn.TypeMap(), result.(*pgconn.ResultReader))
+	if _, err = pgx.ForEachRow(rows, into, func() error { return nil }); err == nil {
+		_, err = pipeline.GetResults()
+	}
+	return err
+}
+
+// graveCount follows the graves of a catalog that has no probe. A row that is not yet committed looks
+// like one, so the count may stay as it is while that row lives and dies between two ticks.
+type graveCount struct {
+	count int64
+	rose  bool
+	// writers were running when it last rose.
+	writers []uint32
+}
+
+// stirred takes the next tick's count, and reports whether a row may have come and gone since the last.
+func (g *graveCount) stirred(count int64, running []uint32) bool {
+	before := len(g.writers)
+	g.writers = slices.DeleteFunc(g.writers, func(id uint32) bool { return !slices.Contains(running, id) })
+	stirred := count != g.count || g.rose || len(g.writers) < before
+	if g.rose {
+		g.writers = slices.Clone(running)
+	}
+	g.count, g.rose = count, count > g.count
+	return stirred && count != 0
+}

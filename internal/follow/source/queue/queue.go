@@ -1,0 +1,93 @@
+// Package queue hands the commits of a stream from one goroutine to the next, in bounded memory.
+package queue
+
+import (
+	"context"
+	"sync"
+)
+
+// MaxBytes bounds what is put and not yet taken. When it is reached the socket is left unread, and
+// the log waits on the primary. One transaction may be larger.
+const MaxBytes = 32 << 20
+
+// Queue is for one goroutine that puts and one that takes, all that is ready at a time.
+type Queue[T any] struct {
+	filled, drained chan struct{}
+
+	mu    sync.Mutex
+	items []T
+	bytes int
+	err   error
+}
+
+// New makes an empty queue.
+func New[T any]() *Queue[T] {
+	return &Queue[T]{filled: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
+}
+
+// Signal wakes whoever waits on a channel with room for one, now or later.
+func Signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Put adds items, and then waits until there is room for more.
+func (q *Queue[T]) Put(ctx context.Context, bytes int, items ...T) error {
+	q.mu.Lock()
+	q.items = append(q.items, items...)
+	q.bytes += bytes
+	full := q.bytes >= MaxBytes
+	q.mu.Unlock()
+	Signal(q.filled)
+	if !full {
+		return nil
+	}
+	select {
+	case <-q.drained:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// End makes Poll and Take return err once the items are used up.
+func (q *Queue[T]) End(err error) {
+	q.mu.Lock()
+	q.err = err
+	q.mu.Unlock()
+	Signal(q.filled)
+}
+
+// Filled is signalled when Poll may have something new.
+func (q *Queue[T]) Filled() <-chan struct{} { return q.filled }
+
+// Poll takes what is ready, which may be nothing.
+func (q *Queue[T]) Poll() ([]T, error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	items := q.items
+	if len(items) == 0 {
+		return nil, q.err
+	}
+	if q.bytes >= MaxBytes {
+		Signal(q.drained)
+	}
+	q.items, q.bytes = nil, 0
+	return items, nil
+}
+
+// Take waits for at least one item.
+func (q *Queue[T]) Take(ctx context.Context) ([]T, error) {
+	for {
+		if items, err := q.Poll(); len(items) > 0 || err != nil {
+			return items, err
+		}
+		select {
+		case <-q.filled:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

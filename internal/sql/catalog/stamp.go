@@ -1,0 +1,43 @@
+package catalog
+
+import "github.com/fanlight/fanlight/internal/base/lsn"
+
+// Stamp says which state of PostgreSQL's own catalogs a Catalog describes. Any reader of the log can
+// compare it with the database, and so knows what has changed since, or has changed and changed back.
+type Stamp struct {
+	// Versions has a digest for each kind of thing and bare name, such as "relation notes".
+	Versions map[string]int64 `json:"versions"`
+	// Rows has an item for each table that is followed.
+	Rows map[TableID]*Rows `json:"rows,omitempty"`
+	// Spellings has what decides the text of the values of each enumerated or composite type in those
+	// tables, by the type's OID. A new item leaves the old values as they were.
+	Spellings map[uint32][]string `json:"spellings,omitempty"`
+	// Unread lists the names of objects that could not be described, because someone held a lock.
+	Unread []string `json:"unread,omitempty"`
+	// LoadedMicros is when the server last read its configuration, in Unix microseconds.
+	LoadedMicros int64 `json:"loaded_micros"`
+	// Changed is a position after every change that was found.
+	Changed lsn.Position `json:"changed,omitempty"`
+}
+
+// Rows is what the stored rows of a table depend on.
+type Rows struct {
+	// File changes with each rewrite, and Columns with each change to any column.
+	File    uint32 `json:"file"`
+	Columns int64  `json:"columns"`
+	// Types has the OID of each column's type, or zero for a column that the log leaves out.
+	Types []uint32 `json:"types"`
+	// Earlier is set while the table's columns are in doubt. It is Types as it was before that.
+	Earlier []uint32 `json:"earlier,omitzero"`
+	// Spelled lists the types whose Spellings the rows depend on.
+	Spelled []uint32 `json:"spelled,omitempty"`
+}
+
+// SameValues reports whether two of PostgreSQL's types, given by OID, have the same text for the same bytes.
+func SameValues(a, b uint32) bool {
+	const text, varchar = 25, 1043
+	return a == b || a == text && b == varchar || a == varchar && b == text
+}
+
+// OnPostgreSQL reports whether the catalog was read from outside. The stand-in logs its own.
+func (c *Catalog) OnPostgreSQL() bool { return c.Stamp != nil }
