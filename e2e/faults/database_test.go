@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -89,4 +90,27 @@ func query(ctx context.Context, db, statements string) (string, error) {
 		return "", err
 	}
 	return string(results[len(results)-1].Rows[0][0]), nil
+}
+
+// session is a connection whose transaction stays open between statements.
+type session struct {
+	*rig
+	conn *pgconn.PgConn
+}
+
+func (r *rig) session() session { return session{r, pgtest.Connect(r.t, r.DB).PgConn()} }
+
+func (s session) run(sql string) {
+	s.t.Helper()
+	check(s.t, s.conn.Exec(bounded(s.t), sql).Close())
+}
+
+// block starts statements that wait for a lock, and returns what waits for their end.
+func (s session) block(sql string) (finish func()) {
+	s.t.Helper()
+	running := s.conn.Exec(bounded(s.t), sql)
+	eventually(s.t, "a wait for a lock", func() bool {
+		return s.sql(fmt.Sprintf("SELECT bool_or(NOT granted) FROM pg_locks WHERE pid = %d", s.conn.PID())) == "t"
+	})
+	return func() { check(s.t, running.Close()) }
 }

@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/lab/audit"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -118,19 +116,12 @@ func (r *rig) keepWriting(next func() string) (stop func()) {
 
 // rewriteAndLock rewrites items, and keeps it from being read until the returned function is called.
 func (r *rig) rewriteAndLock() (release func()) {
-	migration, holder := pgtest.Connect(r.t, r.DB), pgtest.Connect(r.t, r.DB)
-	run := func(conn *pgx.Conn, sql string) {
-		_, err := conn.Exec(bounded(r.t), sql)
-		check(r.t, err)
-	}
-	run(migration, "BEGIN; "+rewriteItems)
-	locked := holder.PgConn().Exec(bounded(r.t), "BEGIN; LOCK items")
-	eventually(r.t, "the lock to be next in line", func() bool {
-		return r.sql(fmt.Sprintf("SELECT bool_or(NOT granted) FROM pg_locks WHERE pid = %d", holder.PgConn().PID())) == "t"
-	})
-	run(migration, "COMMIT")
-	check(r.t, locked.Close())
-	return func() { run(holder, "ROLLBACK") }
+	migration, holder := r.session(), r.session()
+	migration.run("BEGIN; " + rewriteItems)
+	locked := holder.block("BEGIN; LOCK items")
+	migration.run("COMMIT")
+	locked()
+	return func() { holder.run("ROLLBACK") }
 }
 
 func TestALargeTableIsCopiedAgainWhileTheOthersGoOn(t *testing.T) {

@@ -1,0 +1,103 @@
+package host
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestNodesFollowWhateverTheSessionDefaults(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{
+		"ALTER DATABASE postgres SET default_transaction_read_only = on",
+		"ALTER ROLE ALL SET default_transaction_read_only = on",
+		"ALTER SYSTEM SET default_transaction_read_only = on",
+		"ALTER DATABASE postgres SET default_transaction_isolation = serializable",
+		"ALTER DATABASE postgres SET statement_timeout = '1ms'",
+		"ALTER DATABASE postgres SET idle_session_timeout = '50ms'",
+		"ALTER DATABASE postgres SET synchronous_commit = off",
+		"ALTER DATABASE postgres SET client_encoding = LATIN1",
+	} {
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			s := startSite(t, "")
+			notes := s.view(notesQuery)
+			s.sqlAs(s.admin, change)
+			s.sqlAs(s.admin, "SELECT pg_reload_conf(); SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name LIKE 'fanlight%'")
+			s.sql("SET synchronous_commit = on; INSERT INTO notes VALUES (2, 'second');" + tags)
+			notes.agree()
+			s.view(tagsQuery)
+		})
+	}
+}
+
+// No standby exists, so a commit must wait, and nobody may see it, until the setting is taken back.
+func TestANodeIsNoSynchronousStandbyAndWaitsForOne(t *testing.T) {
+	t.Parallel()
+	for _, names := range []string{"*", "ANY 1 (absent, *)", `FIRST 1 ("*")`, "absent"} {
+		t.Run(names, func(t *testing.T) {
+			t.Parallel()
+			s := startSite(t, "")
+			notes, writer := s.view(notesQuery), s.session("")
+			configure := func(names string) {
+				s.sqlAs(s.admin, "ALTER SYSTEM SET synchronous_standby_names = '"+names+"'")
+				s.sqlAs(s.admin, "SELECT pg_reload_conf()")
+				time.Sleep(time.Second) // The checkpointer tells the other processes.
+			}
+			configure(names)
+			commit := writer.conn.Exec(bounded(t), "INSERT INTO notes VALUES (2, 'unconfirmed')")
+			writer.awaitWait("SyncRep")
+			time.Sleep(3 * time.Second)
+			if !writer.waitsFor("SyncRep") {
+				t.Error("the commit was acknowledged")
+			}
+			if sent, _ := notes.history(); slices.ContainsFunc(sent, func(rows string) bool { return strings.Contains(rows, "unconfirmed") }) {
+				t.Errorf("the subscriber got %q while the commit waited", sent)
+			}
+			configure("")
+			check(t, commit.Close())
+			notes.agree()
+		})
+	}
+}
+
+// A logical subscription gives its commits the time of the server that they came from.
+func TestAnOriginsClockDoesNotMoveNow(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		offset, write string
+		nodesDown     bool
+	}{
+		"ahead":                        {offset: "2 hours", write: beat},
+		"far ahead, in the same table": {offset: "100 years", write: "INSERT INTO releases VALUES (4, now() - interval '1 hour')"},
+		"ahead, in a large commit":     {offset: "2 hours", write: "INSERT INTO notes SELECT i, 'bulk' FROM generate_series(2, 30000) i"},
+		"ahead, with a migration":      {offset: "2 hours", write: "ALTER TABLE releases ADD note text;" + beat},
+		"ahead, while nodes are down":  {offset: "2 hours", write: beat, nodesDown: true},
+		"behind":                       {offset: "-2 days", write: beat},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startSite(t, `CREATE TABLE releases (id int PRIMARY KEY, public_from timestamptz); GRANT SELECT ON releases TO authenticated;
+				INSERT INTO releases VALUES (1, now() - interval '1 day'), (2, now() + interval '1 hour');
+				ALTER TABLE releases ENABLE ROW LEVEL SECURITY; CREATE POLICY embargo ON releases USING (public_from <= now())`)
+			const query = "SELECT id FROM releases ORDER BY id"
+			releases := s.view(query)
+			if test.nodesDown {
+				s.stopNodes()
+			}
+			s.sqlAs(s.admin, "SELECT pg_replication_origin_create('branch')")
+			s.sqlAs(s.admin, "SELECT pg_replication_origin_session_setup('branch'); SELECT pg_replication_origin_xact_setup('0/1', now() + interval '"+test.offset+"');"+test.write)
+			if test.nodesDown {
+				s.startNodes()
+			}
+			releases.agree()
+			s.sql("INSERT INTO releases VALUES (3, now() - interval '1 second')")
+			releases.agree()
+			s.view(query)
+			if sent, _ := releases.history(); slices.ContainsFunc(sent, func(ids string) bool { return strings.Contains(ids, "2") || !strings.HasPrefix(ids, "1") }) {
+				t.Errorf("the subscriber got %q", sent)
+			}
+		})
+	}
+}

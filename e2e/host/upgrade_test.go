@@ -1,0 +1,136 @@
+package host
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/client"
+)
+
+// released is the last release that followed PostgreSQL with event triggers.
+const released = "4179e3395bb2d7a9c76627d6fa6998382d9e2ac4"
+
+func buildReleased(t *testing.T) (binary string) {
+	source, err := exec.CommandContext(t.Context(), "git", "-C", program.Root, "archive", released).Output()
+	if err != nil {
+		t.Skipf("this test builds the commit %.7s, which git cannot find here: %v", released, err)
+	}
+	dir := t.TempDir()
+	binary = filepath.Join(dir, "fanlight")
+	unpack := exec.CommandContext(t.Context(), "tar", "-x", "-C", dir)
+	unpack.Stdin = bytes.NewReader(source)
+	for _, command := range []*exec.Cmd{unpack, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "-trimpath", "-buildvcs=false", "-o", binary, "./cmd/fanlight")} {
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v\n%s", command.Args, err, output)
+		}
+	}
+	return binary
+}
+
+const upgradedSchema = dumpedSchema + teamSchema + `
+	CREATE TABLE cards (number text); INSERT INTO cards VALUES ('1');
+	CREATE TABLE bulk (id int PRIMARY KEY, body text); INSERT INTO bulk SELECT i, md5(i::text) FROM generate_series(1, 20000) i; GRANT SELECT ON bulk TO authenticated`
+
+// The changelog's steps are to stop the nodes, run setup, and start the new nodes as the old ones were started.
+func TestAnUpgradeFromEventTriggers(t *testing.T) {
+	t.Parallel()
+	old := buildReleased(t)
+	for name, stop := range map[string]func(*site){
+		"stopped": (*site).stopNodes,
+		"killed": func(s *site) {
+			for _, node := range s.cluster.Nodes {
+				node.Kill()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, upgradedSchema)
+			application := s.owner
+			s.owner, s.binary = s.admin, old
+			s.start(3)
+			watch := s.watch(old, eventsQuery)
+			var views []*view
+			for _, query := range []string{eventsQuery, notesQuery, "SELECT * FROM audit ORDER BY 1", "SELECT * FROM slugs", "SELECT count(*), max(body) FROM bulk"} {
+				views = append(views, s.view(query))
+			}
+			write := func(n int) {
+				s.sqlAs(application, fmt.Sprintf(`INSERT INTO notes VALUES (%d, 'note'); INSERT INTO audit VALUES ('%[1]d'); UPDATE slugs SET slug = '%[1]d';
+					UPDATE cards SET number = '%[1]d'; DELETE FROM bulk WHERE id %% 100 = %[1]d; UPDATE events SET what = '%[1]d' WHERE id = 1`, n))
+			}
+			agree := func() {
+				t.Helper()
+				for _, v := range views {
+					v.agree()
+				}
+				watch(s.answer(eventsQuery))
+			}
+			write(2)
+			agree()
+
+			stop(s)
+			write(3)
+			s.binary = program.Path(t)
+			s.fanlight("setup", "--db", s.owner)
+			write(4)
+			s.sqlAs(application, "ALTER POLICY joined ON events USING (team = 1);"+secret)
+			s.startNodes()
+			agree()
+			write(5)
+			s.sqlAs(application, tags)
+			agree()
+			s.view(tagsQuery)
+			if sent, _ := views[0].history(); strings.Contains(strings.Join(sent, ""), "secret") {
+				t.Errorf("the subscriber got %q", sent)
+			}
+
+			fresh := newSite(t, upgradedSchema+";"+tags)
+			fresh.owner = fresh.admin
+			fresh.start(1).view(tagsQuery)
+			const published = "SELECT pubname, schemaname, tablename FROM pg_publication_tables ORDER BY 1, 2, 3"
+			for _, query := range []string{additions, published, "SELECT count(*) FROM pg_replication_slots WHERE NOT temporary"} {
+				if got, want := s.sql(query), fresh.sql(query); got != want {
+					t.Errorf("the upgraded database has\n%s\nand a new one\n%s", got, want)
+				}
+			}
+			s.session("").take(step{sql: "SELECT count(*) FROM pg_event_trigger", want: "0"})
+		})
+	}
+}
+
+// watch runs a binary's watch command, and returns what waits for it to show some rows.
+func (s *site) watch(binary, query string) (await func(rows string)) {
+	command := exec.CommandContext(s.t.Context(), binary, "watch", "--json", "--url", strings.Join(s.cluster.URLs(), ","), "--token", s.token(), query)
+	output, err := command.StdoutPipe()
+	check(s.t, err)
+	check(s.t, command.Start())
+	s.t.Cleanup(func() { _ = command.Wait() }) // It is killed.
+	v := &view{}
+	go func() {
+		for lines := json.NewDecoder(output); ; {
+			var line struct{ Rows [][]string }
+			if lines.Decode(&line) != nil {
+				return
+			}
+			change := client.Change{Kind: client.ChangeUpdate}
+			for _, cells := range line.Rows {
+				change.Rows = append(change.Rows, client.Row{client.Text(strings.Join(cells, " "))})
+			}
+			if line.Rows != nil {
+				v.observe(&client.Event{Changes: []client.Change{change}})
+			}
+		}
+	}()
+	return func(rows string) {
+		s.t.Helper()
+		eventually(s.t, "watch to show "+rows, func() bool {
+			sent, _ := v.history()
+			return len(sent) > 0 && sent[len(sent)-1] == rows
+		})
+	}
+}
