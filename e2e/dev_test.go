@@ -197,7 +197,7 @@ func TestDevKeepsItsDirAndHasTheDemo(t *testing.T) {
 func TestDevLeavesAnotherClustersSetupAlone(t *testing.T) {
 	db := pgtest.Start(t).URL()
 	password := func() (verifier string) {
-		check(t, pgtest.Connect(t, db).QueryRow(t.Context(), "SELECT rolpassword FROM fanlight.state JOIN pg_authid ON rolname = engine").Scan(&verifier))
+		check(t, pgtest.Connect(t, db).QueryRow(t.Context(), "SELECT rolpassword FROM pg_authid WHERE rolname = ANY (fanlight.option('engine'))").Scan(&verifier))
 		return verifier
 	}
 	fanlight(t, "setup", "--db", db).exits(t, 0)

@@ -60,7 +60,8 @@ func newRow(t *catalog.Table) []*logical.Var {
 }
 
 func (b *Binder) newScan(t *catalog.Table) *logical.Scan {
-	if t.Unsupported != "" {
+	// A table that no client may read is not published, and its query gets PostgreSQL's own error.
+	if t.Unsupported != "" && b.denial == nil {
 		fail(sqlerr.FeatureNotSupported, "table %s is not supported: %s", t.Name, t.Unsupported)
 	}
 	b.budget.Spend(8 + len(t.Columns)/4)
@@ -144,7 +145,8 @@ func (s *scope) generate(e *entry, c *column) {
 	})
 	s.denial = denial
 	if err != nil {
-		c.onUse = func() { logical.Fail(err) }
+		// PostgreSQL has accepted the expression, so whatever is wrong with it is a limit of the planner.
+		c.onUse = func() { fail(sqlerr.FeatureNotSupported, "%s", err) }
 	} else {
 		c.expr = computed.expr
 	}
