@@ -45,8 +45,8 @@ func TestCatalogDescribesTables(t *testing.T) {
 	jobs, integer, missing := m.table("jobs"), value.Of(value.BaseInt4), "f"
 	wantEqual(t, "jobs", jobs, &catalog.Table{
 		Object: catalog.Object{Schema: "public", Name: "jobs", Owner: "postgres",
-			Grants: selectBy("authenticated", "fanlight_postgres", "pg_read_all_data", "postgres")},
-		ID: jobs.ID,
+			Grants: selectBy("authenticated", "pg_read_all_data", "postgres")},
+		ID: jobs.ID, Publication: jobs.Publication,
 		Columns: []*catalog.Column{
 			{Name: jobs.Columns[0].Name, Type: value.Of(value.BaseOpaque), Dropped: true},
 			{Name: "id", Type: integer, NotNull: true, Grants: selectBy("anon")},

@@ -94,7 +94,7 @@ func TestConcurrentMigrations(t *testing.T) {
 		}[random.IntN(4)], writer, random.IntN(1000))
 	})
 	for commits := 0; commits < 60; {
-		commits += len(m.catchUp())
+		commits += len(m.beatAndApply())
 	}
 	stop()
 	m.verify()

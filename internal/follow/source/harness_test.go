@@ -76,7 +76,7 @@ func prepare(t *testing.T, ownerURL, schema string) *mirror {
 	if m.engineURL == ownerURL { // The stand-in has the engine's role built in.
 		m.engineURL = strings.Replace(ownerURL, "//postgres:", "//fanlight:", 1)
 	}
-	m.source = open(t, Config{URL: m.engineURL, Node: "first"})
+	m.source = open(t, Config{URL: m.engineURL, Node: "first", Roles: []string{"postgres"}})
 	m.beat = must(m.source.Seize(t.Context(), Control{}, 7, "first"))(t).Beat
 	return m
 }
@@ -126,10 +126,29 @@ func (m *mirror) table(name string) *catalog.Table {
 	return table
 }
 
-// tryCatchUp applies every commit so far, and returns the entries that had ops.
+// tryCatchUp applies every commit so far, and goes on until no doubt or copy is left. It returns the entries that had ops.
 func (m *mirror) tryCatchUp() (changed []*entry.Entry, err error) {
 	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
 	defer cancel()
+	for done := false; !done && err == nil; done = m.catalog().Doubt == nil && !m.copying() {
+		var more []*entry.Entry
+		more, err = m.tryBeat(ctx)
+		changed = append(changed, more...)
+	}
+	return changed, err
+}
+
+// beatAndApply applies every commit so far, and returns the entries that had ops.
+func (m *mirror) beatAndApply() []*entry.Entry {
+	m.t.Helper()
+	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
+	defer cancel()
+	return must(m.tryBeat(ctx))(m.t)
+}
+
+func (m *mirror) copying() bool { return len(m.catalog().Copying()) > 0 }
+
+func (m *mirror) tryBeat(ctx context.Context) (changed []*entry.Entry, err error) {
 	m.beat.Number++
 	if _, err := m.source.Heartbeat(ctx, m.beat); err != nil {
 		return nil, err
@@ -175,15 +194,10 @@ func (m *mirror) catchUp() []*entry.Entry {
 	return must(m.tryCatchUp())(m.t)
 }
 
-// verify catches up, waits for copies to end, and compares the text of every stored value with the database's.
+// verify catches up, and compares the text of every stored value with the database's.
 func (m *mirror) verify() []*entry.Entry {
 	m.t.Helper()
 	changed := m.catchUp()
-	for deadline := time.Now().Add(patience); len(m.catalog().Copying()) > 0; {
-		if changed = append(changed, m.catchUp()...); time.Now().After(deadline) {
-			m.t.Fatal("a table is still being copied")
-		}
-	}
 	config := must(pgx.ParseConfig(m.ownerURL))(m.t)
 	config.RuntimeParams = map[string]string{
 		"TimeZone": "UTC", "DateStyle": "ISO", "IntervalStyle": "postgres", "extra_float_digits": "1", "bytea_output": "hex",

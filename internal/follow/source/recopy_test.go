@@ -39,8 +39,6 @@ func followLarge(t *testing.T) *mirror {
 	return m
 }
 
-func (m *mirror) copying() bool { return len(m.catalog().Copying()) > 0 }
-
 // until applies entries one at a time, and returns those with ops once one satisfies done. The copy
 // makes at most one more step before the stream is read again.
 func (m *mirror) until(done func(*entry.Entry) bool) (changed []*entry.Entry) {
@@ -169,7 +167,7 @@ func TestCopiesUnderWritesMigrationsAndTakeovers(t *testing.T) {
 			m.migrate(fmt.Sprintf("ALTER TABLE keyed ADD added_%d int DEFAULT 7", round))
 			m.tables = reopened(t, m.tables)
 		}
-		eventually(t, "the copies to end", func() bool { m.catchUp(); return !m.copying() })
+		eventually(t, "the copies to end", func() bool { m.beatAndApply(); return !m.copying() })
 		stop()
 		m.verify()
 	}
@@ -281,7 +279,7 @@ func TestARenamedLabelWaitsForOpenWriters(t *testing.T) {
 	var migration sync.WaitGroup
 	migration.Go(func() { m.exec("ALTER TYPE mood RENAME VALUE 'label 0' TO 'renamed'") })
 	for started := time.Now(); time.Since(started) < time.Second; {
-		m.catchUp()
+		m.beatAndApply()
 	}
 	check(t, writer.Commit(t.Context()))
 	migration.Wait()

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -46,6 +48,7 @@ type Server struct {
 	process   *os.Process
 	exited    chan struct{}
 	databases atomic.Int32
+	owner     sync.Once
 }
 
 // Start runs a new server in the C.UTF-8 locale, ready for logical replication, with the
@@ -89,15 +92,27 @@ func (s *Server) NewDatabase(t testing.TB, options ...string) string {
 	return s.databaseURL(name)
 }
 
+// NewOwnedDatabase is NewDatabase for a database that belongs to the role app, as on a managed service.
+// That role may replicate and make roles, and is no superuser. It returns both logins.
+func (s *Server) NewOwnedDatabase(t testing.TB) (superuser, owner string) {
+	t.Helper()
+	superuser = s.NewDatabase(t)
+	s.owner.Do(func() {
+		Exec(t, superuser, "CREATE ROLE app LOGIN REPLICATION BYPASSRLS CREATEROLE PASSWORD '"+s.password+"'")
+	})
+	Exec(t, superuser, "ALTER DATABASE "+path.Base(superuser)+" OWNER TO app; ALTER SCHEMA auth OWNER TO app")
+	return superuser, strings.Replace(superuser, "//postgres:", "//app:", 1)
+}
+
 // WriteFile stores a file that only the server may read, such as a TLS key, and returns its path.
 func (s *Server) WriteFile(t testing.TB, name string, content []byte) string {
 	t.Helper()
-	path := filepath.Join(s.dir, name)
-	testkit.Check(t, os.WriteFile(path, content, 0o600))
+	file := filepath.Join(s.dir, name)
+	testkit.Check(t, os.WriteFile(file, content, 0o600))
 	if s.account != nil {
-		testkit.Check(t, os.Chown(path, int(s.account.Uid), int(s.account.Gid)))
+		testkit.Check(t, os.Chown(file, int(s.account.Uid), int(s.account.Gid)))
 	}
-	return path
+	return file
 }
 
 // Run runs one of PostgreSQL's programs, such as pg_dump, and returns its output.

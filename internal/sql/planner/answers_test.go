@@ -61,6 +61,7 @@ func TestAnswersWithPostgreSQLsCatalog(t *testing.T) {
 		if _, err := setup.Install(t.Context(), url, setup.Options{}); err != nil {
 			t.Fatal(err)
 		}
+		pgtest.Exec(t, url, "SELECT fanlight.serve_roles('{postgres}')")
 		return deparsed{fanlight{sqltest.Open(t)}, postgres{t, pgtest.Connect(t, url).PgConn()}}
 	})
 }
@@ -214,11 +215,11 @@ func (db deparsed) ask(u user, sql string, params []string) answer {
 			sql = "TABLE public.asked"
 		}
 	}
-	results, err := db.theirs.conn.Exec(t.Context(), "SELECT document FROM fanlight.catalog").ReadAll()
+	results, err := db.theirs.conn.Exec(t.Context(), "SET LOCAL search_path = pg_catalog; SELECT fanlight.document()").ReadAll()
 	if err != nil {
 		t.Fatal(err)
 	}
-	cat, err := catalog.Decode(results[0].Rows[0][0])
+	cat, err := catalog.Decode(results[1].Rows[0][0])
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -33,7 +33,6 @@ func TestDescribeGivesAnyLoginTheCatalogOfNodes(t *testing.T) {
 			t.Fatal(err)
 		}
 		// What setup itself adds is left out.
-		cat.Trigger = nil
 		cat.Roles = slices.DeleteFunc(cat.Roles, func(r *catalog.Role) bool { return r.Name == "fanlight_postgres" })
 		// So is what the visitor's own settings hide.
 		for _, name := range []string{"datestyle", catalog.DateStyleAtLogin, "intervalstyle"} {
@@ -41,7 +40,6 @@ func TestDescribeGivesAnyLoginTheCatalogOfNodes(t *testing.T) {
 		}
 		return cat
 	}
-	ignoreEngine := cmpopts.IgnoreSliceElements(func(g catalog.Grant) bool { return g.Role == "fanlight_postgres" })
 
 	unprepared := describe(visitor.String())
 	if installed, err := Installed(t.Context(), owner); installed || err != nil {
@@ -52,7 +50,7 @@ func TestDescribeGivesAnyLoginTheCatalogOfNodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, login := range []string{owner, engine, visitor.String()} {
-		if diff := cmp.Diff(unprepared, describe(login), ignoreEngine, cmpopts.IgnoreUnexported(catalog.Catalog{})); diff != "" {
+		if diff := cmp.Diff(unprepared, describe(login), cmpopts.IgnoreUnexported(catalog.Catalog{})); diff != "" {
 			t.Errorf("the catalog (-unprepared +prepared):\n%s", diff)
 		}
 	}

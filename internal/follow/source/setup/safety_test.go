@@ -10,47 +10,22 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
-// ownedDatabase makes a database that belongs to the ordinary role app, and returns both logins.
-func ownedDatabase(t *testing.T, server *pgtest.Server) (superuser, app string) {
-	t.Helper()
-	superuser = server.NewDatabase(t)
-	address, _ := url.Parse(superuser)
-	pgtest.Exec(t, superuser, `DO $$ BEGIN CREATE ROLE app LOGIN PASSWORD 'app'; EXCEPTION WHEN duplicate_object THEN END $$;
-		ALTER DATABASE `+address.Path[1:]+` OWNER TO app; ALTER SCHEMA auth OWNER TO app`)
-	address.User = url.UserPassword("app", "app")
-	return superuser, address.String()
-}
-
-// Rails, Django and Prisma write these, each outside a transaction.
-func TestConcurrentMigrationsWork(t *testing.T) {
-	t.Parallel()
-	db, app := ownedDatabase(t, pgtest.Start(t))
-	install(t, db, Options{})
-	for _, sql := range []string{
-		"CREATE TABLE notes (id int PRIMARY KEY, n int)",
-		"CREATE UNIQUE INDEX CONCURRENTLY by_n ON notes (n)",
-		"REINDEX INDEX CONCURRENTLY by_n",
-		"DROP INDEX CONCURRENTLY by_n",
-		"CREATE INDEX CONCURRENTLY by_n ON notes (n)",
-	} {
-		pgtest.Exec(t, app, sql)
-	}
-	pgtest.Exec(t, db, "REASSIGN OWNED BY app TO postgres")
-	pgtest.Exec(t, db, "DROP INDEX CONCURRENTLY by_n")
-	const state = `SELECT (document LIKE '%by_n%', document::json -> 'trigger' ->> 'role_epoch' <> '0') FROM fanlight.catalog`
-	if got := queryText(t, pgtest.Connect(t, db), state); got != "(f,t)" {
-		t.Errorf("(the index is listed, the new owner was noticed) = %s, want (f,t)", got)
-	}
-}
-
-func TestOwnerCanStillDump(t *testing.T) {
+func TestDumpsRestore(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
-	db, app := ownedDatabase(t, server)
-	pgtest.Exec(t, app, "CREATE TABLE notes (id int); INSERT INTO notes VALUES (1)")
-	install(t, db, Options{})
-	pgtest.Exec(t, db, "CREATE ROLE backup LOGIN PASSWORD 'app'; GRANT SELECT ON notes TO backup")
-	server.Run(t, "pg_dump", "--exclude-schema=fanlight", strings.Replace(app, "//app:", "//backup:", 1))
+	db, app := server.NewOwnedDatabase(t)
+	pgtest.Exec(t, app, "CREATE TABLE notes (id int); INSERT INTO notes VALUES (1); GRANT SELECT ON notes TO anon")
+	pgtest.Exec(t, install(t, db, Options{}), publishAll)
+	pgtest.Exec(t, db, "CREATE ROLE backup LOGIN PASSWORD 'backup'; GRANT SELECT ON notes TO backup")
+	backup, _ := url.Parse(db)
+	backup.User = url.UserPassword("backup", "backup")
+	partial := server.Run(t, "pg_dump", "--format=custom", "--exclude-schema=fanlight", "--exclude-schema=auth", backup.String())
+	bare := server.NewDatabase(t)
+	server.Run(t, "pg_restore", "--dbname="+bare, server.WriteFile(t, "partial", partial))
+	pgtest.Exec(t, bare, "UPDATE notes SET id = 2")
+	if err := Undo(t.Context(), bare); err != nil || queryText(t, pgtest.Connect(t, bare), "SELECT count(*) FROM pg_publication") != "0" {
+		t.Errorf("undoing the setup in a dump without its schema left a publication: %v", err)
+	}
 	dump := server.Run(t, "pg_dump", "--format=custom", app)
 
 	// A copy on the same server, such as a staging database, must not share the engine's login.
@@ -60,7 +35,7 @@ func TestOwnerCanStillDump(t *testing.T) {
 	pgtest.Exec(t, restored, "ALTER TABLE notes ADD n int; UPDATE notes SET n = 2")
 	first := install(t, db, Options{})
 	second := pgtest.Connect(t, install(t, restored, Options{}))
-	if got := queryText(t, second, "SELECT (current_user, id, n) FROM public.notes"); got != "(fanlight_test2,1,2)" {
+	if got := queryText(t, second, "SELECT (current_user, id, n) FROM public.notes"); got != "(fanlight_test3,1,2)" {
 		t.Errorf("the copy's engine reads %s", got)
 	}
 	if err := Undo(t.Context(), restored); err != nil {
@@ -74,25 +49,27 @@ const witness = `CREATE FUNCTION witness() RETURNS int LANGUAGE plpgsql IMMUTABL
 	IF (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user) THEN RAISE 'ran as a superuser'; END IF;
 	RETURN 0; END $$;`
 
-// Planning a query computes the constant parts of its table's indexes and statistics.
-func TestTriggersRunNoCodeOfTheApplication(t *testing.T) {
+// Such a function finds its table by the usual search path, and may belong to an ordinary role.
+func TestTheApplicationsEventTriggersFailNothing(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
-	for _, use := range []string{
-		"CREATE INDEX ON notes ((id + witness()))",
-		"CREATE INDEX ON notes (id) WHERE id > witness()",
-		"CREATE STATISTICS spread ON (id + witness()) FROM notes",
-		"CREATE FUNCTION plus(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN witness();" +
-			"CREATE OPERATOR ## (FUNCTION = plus, RIGHTARG = int); CREATE INDEX ON notes ((id + ## 1))",
-	} {
-		db, app := ownedDatabase(t, server)
-		install(t, db, Options{})
-		pgtest.Exec(t, db, "SELECT pg_create_logical_replication_slot('fanlight_' || current_database(), 'pgoutput')")
-		conn := pgtest.Connect(t, app)
-		for _, sql := range []string{witness + "CREATE TABLE notes (id int NOT NULL);" + use, "ALTER TABLE notes ADD PRIMARY KEY (id)"} {
-			if _, err := conn.Exec(t.Context(), sql); err != nil {
-				t.Errorf("%s: %v", use, err)
-			}
+	for _, asOwner := range []bool{false, true} {
+		db, app := server.NewOwnedDatabase(t)
+		pgtest.Exec(t, app, witness+`CREATE TABLE ddl_log (n int); CREATE TABLE notes (n int); GRANT SELECT ON notes TO anon;
+			CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO ddl_log VALUES (witness()); END $$`)
+		pgtest.Exec(t, db, "CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl()")
+		if asOwner {
+			db = app
+		}
+		pgtest.Exec(t, install(t, db, Options{}), publishAll)
+		if got := queryText(t, pgtest.Connect(t, db), "SELECT count(*) FROM pg_publication_tables WHERE tablename = 'notes'"); got != "1" {
+			t.Error("the table was not published")
+		}
+		if _, err := Describe(t.Context(), db); err != nil {
+			t.Error(err)
+		}
+		if err := Undo(t.Context(), db); err != nil {
+			t.Error(err)
 		}
 	}
 }
@@ -105,7 +82,7 @@ func TestSetupTakesOverNothing(t *testing.T) {
 		"CREATE SCHEMA fanlight; CREATE TABLE fanlight.state (engine name); INSERT INTO fanlight.state VALUES ('absent')": "schema fanlight",
 		"CREATE PUBLICATION fanlight": "publication fanlight",
 	} {
-		db, app := ownedDatabase(t, server)
+		db, app := server.NewOwnedDatabase(t)
 		pgtest.Exec(t, app, sql)
 		if _, err := Install(t.Context(), db, Options{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want an error that names the %s", sql, err, want)
@@ -127,17 +104,8 @@ func TestSetupTakesOverNothing(t *testing.T) {
 
 func TestSetupIgnoresTheDatabasesSearchPath(t *testing.T) {
 	t.Parallel()
-	db, app := ownedDatabase(t, pgtest.Start(t))
+	db, app := pgtest.Start(t).NewOwnedDatabase(t)
 	pgtest.Exec(t, app, witness+`CREATE FUNCTION pg_is_in_recovery() RETURNS boolean LANGUAGE sql RETURN witness() > 0;
 		ALTER DATABASE test1 SET search_path = public, pg_catalog`)
 	install(t, db, Options{})
-}
-
-// The reader would count as a synchronous standby, in the place of a real one.
-func TestWildcardStandbyIsRefused(t *testing.T) {
-	t.Parallel()
-	db := pgtest.Start(t, "synchronous_standby_names=ANY 1 (*)", "synchronous_commit=local").URL()
-	if _, err := Install(t.Context(), db, Options{}); err == nil || !strings.Contains(err.Error(), "synchronous_standby_names") {
-		t.Errorf("got %v, want it to name synchronous_standby_names", err)
-	}
 }

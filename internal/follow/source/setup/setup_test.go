@@ -2,6 +2,7 @@ package setup
 
 import (
 	"net/url"
+	"os"
 	"strings"
 	"testing"
 
@@ -28,18 +29,31 @@ func queryText(t *testing.T, conn *pgx.Conn, sql string) string {
 	return text
 }
 
+// publishAll does what the node that reads the log would.
+const publishAll = `SELECT fanlight.identify(ARRAY(SELECT id FROM fanlight.chores()), true);
+	SELECT fanlight.add_tables(ARRAY(SELECT id FROM fanlight.chores()), true)`
+
+// objects lists what a setup could leave behind.
+const objects = `SELECT (
+	ARRAY(SELECT (relname, ARRAY(SELECT aclexplode(coalesce(relacl, acldefault('r', relowner))))) FROM pg_class WHERE oid >= 16384 ORDER BY oid),
+	ARRAY(SELECT (nspname, nspacl) FROM pg_namespace ORDER BY oid), ARRAY(SELECT rolname FROM pg_roles ORDER BY oid),
+	ARRAY(SELECT proname FROM pg_proc WHERE oid >= 16384 ORDER BY oid),
+	ARRAY(SELECT evtname FROM pg_event_trigger), ARRAY(SELECT pubname FROM pg_publication ORDER BY oid),
+	ARRAY(SELECT slot_name FROM pg_replication_slots))`
+
 func TestInstallAgainChangesNothing(t *testing.T) {
 	t.Parallel()
 	db := pgtest.Start(t).URL()
-	pgtest.Exec(t, db, "CREATE TABLE keyed (id int PRIMARY KEY); CREATE TABLE keyless (n int)")
+	pgtest.Exec(t, db, "CREATE TABLE keyed (id int PRIMARY KEY); CREATE TABLE keyless (n int); GRANT SELECT ON keyed, keyless TO anon")
 	conn := pgtest.Connect(t, db)
-	first := install(t, db, Options{KeepPassword: true})
-	const state = "SELECT (xmin, document) FROM fanlight.catalog"
+	first := install(t, db, Options{KeepPassword: true, LeaveOut: []string{"it's.$list$*"}})
+	pgtest.Exec(t, first, publishAll)
+	const state = "(" + objects + "), fanlight.option('left_out'), ARRAY(SELECT version FROM fanlight.members ORDER BY id)"
 	before := queryText(t, conn, state)
 
 	second := install(t, db, Options{KeepPassword: true})
-	if after := queryText(t, conn, state); after != before {
-		t.Errorf("the catalog row changed from\n%s\nto\n%s", before, after)
+	if after := queryText(t, conn, state); after != before || !strings.Contains(after, "it's.$list$*") {
+		t.Errorf("the database changed from\n%s\nto\n%s", before, after)
 	}
 	if address, _ := url.Parse(second); address.User.String() != "fanlight_postgres" {
 		t.Errorf("the second URL logs in as %s, want no password", address.User)
@@ -51,33 +65,89 @@ func TestInstallAgainChangesNothing(t *testing.T) {
 	}
 }
 
-func TestUndoLeavesNothing(t *testing.T) {
+func TestUndoLeavesOnlyFullIdentities(t *testing.T) {
 	t.Parallel()
-	db := pgtest.Start(t).URL()
-	pgtest.Exec(t, db, `CREATE TABLE keyless (n int);
-		CREATE TABLE silent (id int PRIMARY KEY); ALTER TABLE silent REPLICA IDENTITY NOTHING;
-		CREATE TABLE whole (n int); ALTER TABLE whole REPLICA IDENTITY FULL`)
-	conn := pgtest.Connect(t, db)
-	const state = `SELECT (
-		ARRAY(SELECT (relname, relreplident, ARRAY(SELECT aclexplode(coalesce(relacl, acldefault('r', relowner)))))
-		      FROM pg_class WHERE oid >= 16384 ORDER BY oid),
-		ARRAY(SELECT (nspname, nspacl) FROM pg_namespace ORDER BY oid), ARRAY(SELECT rolname FROM pg_roles ORDER BY oid),
-		ARRAY(SELECT evtname FROM pg_event_trigger), ARRAY(SELECT pubname FROM pg_publication),
-		ARRAY(SELECT slot_name FROM pg_replication_slots))`
-	before := queryText(t, conn, state)
-	pgtest.Connect(t, install(t, db, Options{}))
-	pgtest.Exec(t, db, "SELECT pg_create_logical_replication_slot('fanlight_postgres_1', 'pgoutput')")
-
-	for _, want := range []bool{true, false} {
-		if got, err := Installed(t.Context(), db); got != want || err != nil {
-			t.Errorf("Installed = %v, %v; want %v", got, err, want)
+	server := pgtest.Start(t)
+	for _, asOwner := range []bool{false, true} {
+		db, owner := server.NewOwnedDatabase(t)
+		if asOwner {
+			db = owner
 		}
+		pgtest.Exec(t, owner, `CREATE TABLE keyless (n int); CREATE TABLE keyed (id int PRIMARY KEY);
+			CREATE TABLE silent (id int PRIMARY KEY); ALTER TABLE silent REPLICA IDENTITY NOTHING;
+			GRANT SELECT ON keyless, keyed, silent TO anon; CREATE TABLE unreached (n int)`)
+		conn := pgtest.Connect(t, db)
+		before := queryText(t, conn, objects)
+		pgtest.Exec(t, install(t, db, Options{}), publishAll)
+		pgtest.Exec(t, db, "SELECT pg_create_logical_replication_slot('fanlight_test_1', 'pgoutput')")
+
+		for _, want := range []bool{true, false} {
+			if got, err := Installed(t.Context(), db); got != want || err != nil {
+				t.Errorf("Installed = %v, %v; want %v", got, err, want)
+			}
+			if err := Undo(t.Context(), db); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if after := queryText(t, conn, objects); after != before {
+			t.Errorf("before the setup:\n%s\nafter undoing it:\n%s", before, after)
+		}
+		const full = "ARRAY(SELECT relname FROM pg_class WHERE relreplident = 'f' ORDER BY 1)"
+		if got := queryText(t, conn, full); got != "{keyless,silent}" {
+			t.Errorf("the tables with REPLICA IDENTITY FULL are %s", got)
+		}
+	}
+}
+
+func TestAnOwnerGetsARoleForNodesOnlyIfItMayMakeOne(t *testing.T) {
+	t.Parallel()
+	superuser, owner := pgtest.Start(t).NewOwnedDatabase(t)
+	conn := pgtest.Connect(t, superuser)
+	if engine := install(t, owner, Options{}); engine != owner || queryText(t, conn, "to_regrole('fanlight_test1') IS NULL") != "true" {
+		t.Errorf("nodes got %s, or a role was left half made", engine)
+	}
+	pgtest.Exec(t, superuser, "GRANT pg_read_all_data TO app WITH ADMIN OPTION")
+	want := queryText(t, conn, "CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'app' ELSE 'fanlight_test1' END")
+	if got := queryText(t, pgtest.Connect(t, install(t, owner, Options{})), "current_user"); got != want {
+		t.Errorf("nodes log in as %s, want %s", got, want)
+	}
+	if _, err := Install(t.Context(), superuser, Options{}); err == nil || !strings.Contains(err.Error(), "belongs to app") {
+		t.Errorf("a superuser would run the owner's functions: %v", err)
+	}
+	if err := Undo(t.Context(), owner); err != nil || queryText(t, conn, "to_regrole('fanlight_test1') IS NULL") != "true" {
+		t.Errorf("undoing it left the role: %v", err)
+	}
+}
+
+func TestTheLastReleasesSetupIsRemoved(t *testing.T) {
+	t.Parallel()
+	released, err := os.ReadFile("testdata/4179e33.sql")
+	if err != nil {
+		t.Fatal(err)
+	}
+	db := pgtest.Start(t).URL()
+	pgtest.Exec(t, db, "CREATE TABLE notes (id int PRIMARY KEY); GRANT SELECT ON notes TO anon; INSERT INTO notes VALUES (7)")
+	conn := pgtest.Connect(t, db)
+	before := queryText(t, conn, objects)
+	engine := install(t, db, Options{Password: "kept"})
+	fresh := queryText(t, conn, objects)
+	for _, upgrade := range []bool{true, false} {
 		if err := Undo(t.Context(), db); err != nil {
 			t.Fatal(err)
 		}
-	}
-	if after := queryText(t, conn, state); after != before {
-		t.Errorf("before the setup:\n%s\nafter undoing it:\n%s", before, after)
+		pgtest.Exec(t, db, string(released)+"ALTER ROLE fanlight_postgres PASSWORD 'kept'")
+		pgtest.Exec(t, db, "SELECT pg_create_logical_replication_slot('fanlight_postgres_3', 'pgoutput')")
+		want := before
+		if upgrade {
+			install(t, db, Options{KeepPassword: true})
+			pgtest.Exec(t, engine, "SELECT FROM public.notes")
+			want = fresh
+		} else if err := Undo(t.Context(), db); err != nil {
+			t.Fatal(err)
+		}
+		if got := queryText(t, conn, objects); got != want {
+			t.Errorf("upgrade %v: the database has\n%s\nwant\n%s", upgrade, got, want)
+		}
 	}
 }
 
@@ -91,13 +161,12 @@ func TestPrivileges(t *testing.T) {
 	install(t, db, Options{})
 	conn := pgtest.Connect(t, db)
 	for _, sql := range []string{
-		"SET LOCAL ROLE anon; SELECT FROM fanlight.catalog",
+		"SET LOCAL ROLE anon; SELECT FROM fanlight.coverage",
 		"SET LOCAL ROLE anon; UPDATE fanlight.control SET term = 1",
-		"SET LOCAL ROLE anon; SELECT fanlight.catch_up()",
-		"SET LOCAL ROLE fanlight_postgres; UPDATE fanlight.catalog SET document = ''",
-		"SET LOCAL ROLE fanlight_postgres; SELECT fanlight.resend_rows('notes'::regclass)",
+		"SET LOCAL ROLE anon; SELECT fanlight.serve_roles('{postgres}')",
+		"SET LOCAL ROLE fanlight_postgres; SELECT fanlight.run('DELETE FROM public.notes')",
+		"SET LOCAL ROLE fanlight_postgres; SELECT fanlight.set_option('left_out', '{a.b}')",
 		"SET LOCAL ROLE fanlight_postgres; DELETE FROM notes",
-		"SET LOCAL ROLE fanlight_postgres; SELECT FROM pg_authid",
 	} {
 		if _, err := conn.Exec(t.Context(), sql); err == nil || !strings.Contains(err.Error(), "permission denied") {
 			t.Errorf("%s: got %v, want permission denied", sql, err)
@@ -112,52 +181,32 @@ func TestWrongSettingsAreNamed(t *testing.T) {
 	address, _ := url.Parse(db)
 	address.User = url.UserPassword("plain", "plain")
 	_, err := Install(t.Context(), address.String(), Options{})
-	for _, want := range []string{"wal_level", "max_replication_slots", "superuser"} {
+	for _, want := range []string{"wal_level", "max_replication_slots", "REPLICATION", "owner"} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want it to name %s", err, want)
 		}
 	}
-}
-
-// An open migration holds the catalog. The application's own work must not queue behind it.
-func TestApplicationDoesNotWaitForMigration(t *testing.T) {
-	t.Parallel()
-	db := pgtest.Start(t).URL()
-	pgtest.Exec(t, db, "CREATE MATERIALIZED VIEW totals AS SELECT 1 AS n")
-	install(t, db, Options{})
-	if _, err := pgtest.Connect(t, db).Exec(t.Context(), "BEGIN; CREATE TABLE pending (id int)"); err != nil {
-		t.Fatal(err)
-	}
-	conn := pgtest.Connect(t, db)
-	for _, sql := range []string{
-		"SET lock_timeout = '5s'",
-		"CREATE TEMP TABLE scratch (id serial PRIMARY KEY)",
-		"CREATE INDEX ON scratch (id)",
-		"SELECT 1 AS n INTO TEMP other",
-		"DROP TABLE scratch, other",
-		"REFRESH MATERIALIZED VIEW totals",
-	} {
-		if _, err := conn.Exec(t.Context(), sql); err != nil {
-			t.Errorf("%s: %v", sql, err)
-		}
+	if _, err := Install(t.Context(), db, Options{LeaveOut: []string{"notes"}}); err == nil || !strings.Contains(err.Error(), "SCHEMA.TABLE") {
+		t.Errorf("a table with no schema gave %v", err)
 	}
 }
 
-// A dump has the triggers, but often not the engine's role, or no rows at all.
-func TestRestoredDatabaseStillMigrates(t *testing.T) {
+// A restored database often lacks the engine's role, or has no rows at all.
+func TestSetupMendsARestoredDatabase(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	for _, loss := range []string{
-		"UPDATE fanlight.state SET engine = 'fanlight_absent'",
-		"TRUNCATE fanlight.state, fanlight.catalog, fanlight.control, fanlight.tables",
+		"SELECT fanlight.set_option('engine', '{fanlight_absent}')",
+		"TRUNCATE fanlight.control",
+		"DROP SCHEMA fanlight CASCADE",
+		"DROP PUBLICATION fanlight",
 	} {
 		db := server.NewDatabase(t)
 		install(t, db, Options{})
 		pgtest.Exec(t, db, loss)
-		pgtest.Exec(t, db, "CREATE TABLE keyless (n int); INSERT INTO keyless VALUES (1); UPDATE keyless SET n = 2")
 		engine := pgtest.Connect(t, install(t, db, Options{}))
-		if got := queryText(t, engine, `SELECT n FROM public.keyless, fanlight.catalog WHERE document LIKE '%"keyless"%'`); got != "2" {
-			t.Errorf("%s: after a new setup the engine reads %s, want 2", loss, got)
+		if got := queryText(t, engine, "SELECT term FROM fanlight.control, fanlight.members"); got != "0" {
+			t.Errorf("%s: after a new setup the engine reads %s, want 0", loss, got)
 		}
 	}
 }

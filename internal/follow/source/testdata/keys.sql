@@ -1,4 +1,4 @@
--- Whatever identifies a table's rows, the application's updates keep working.
+-- Whatever identifies a table's rows, the application's updates work once the reader has seen it.
 CREATE TABLE keyless (a int, b text, twice int GENERATED ALWAYS AS (a * 2) STORED);
 CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE, b text);
 CREATE TABLE computed (a int, id int GENERATED ALWAYS AS (a + 1) STORED PRIMARY KEY);
@@ -24,9 +24,13 @@ ALTER TABLE keyless ADD PRIMARY KEY (a); UPDATE keyless SET a = a + 10;
 -- step resends
 ALTER TABLE keyless DROP CONSTRAINT keyless_pkey; UPDATE keyless SET a = 0;
 -- step resends
-DROP INDEX by_index_b; UPDATE by_index SET c = 9;
+DROP INDEX by_index_b;
 -- step
-ALTER TABLE by_index REPLICA IDENTITY NOTHING; UPDATE by_index SET c = 10; DELETE FROM no_columns;
+UPDATE by_index SET c = 9;
+-- step resends
+ALTER TABLE by_index REPLICA IDENTITY NOTHING;
+-- step
+UPDATE by_index SET c = 10; DELETE FROM no_columns;
 -- step resends
 ALTER TABLE keyless ALTER twice DROP EXPRESSION;
 -- step resends
