@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
@@ -105,7 +107,7 @@ func TestConcurrentMigrations(t *testing.T) {
 	}
 }
 
-// PostgreSQL shows an old snapshot some changes that came after it. A copy must not use such a one.
+// PostgreSQL shows an old snapshot some changes that came after it. A copy must leave such a table for later.
 func TestCopyNoticesLaterChanges(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
@@ -116,19 +118,35 @@ func TestCopyNoticesLaterChanges(t *testing.T) {
 		"ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME TO b",
 		"ALTER TABLE a RENAME x TO z; ALTER TABLE a RENAME y TO x; ALTER TABLE a RENAME z TO y",
 		"ALTER TABLE a DROP x",
-		"ALTER TYPE mood RENAME VALUE 'sad' TO 'low'",
+		"BEGIN; LOCK a",
 	} {
 		m := prepare(t, server.NewDatabase(t), `CREATE TYPE mood AS ENUM ('sad', 'glad');
 			CREATE TABLE a (x mood, y mood); CREATE TABLE b (LIKE a); INSERT INTO a VALUES ('sad', 'glad')`)
+		c := &copier{source: m.source, published: must(m.source.publishFirst(t.Context()))(t)}
 		exporter := must(pgtest.Connect(t, m.ownerURL).BeginTx(t.Context(), pgx.TxOptions{IsoLevel: pgx.RepeatableRead}))(t)
-		c := &copier{pool: m.source.pool}
 		check(t, exporter.QueryRow(t.Context(), "SELECT pg_export_snapshot()").Scan(&c.snapshot))
-		m.exec(change)
-		if _, err := c.run(t.Context(), 1, store.Options{}); err != errRaced { //nolint:errorlint // It must not be wrapped in another failure.
-			t.Errorf("%s: got %v, want %v", change, err, errRaced)
+		must(pgtest.Connect(t, m.ownerURL).Exec(t.Context(), change))(t)
+		if m.tables = must(c.run(t.Context(), 1, store.Options{}))(t); m.table("a").Copying == 0 {
+			t.Errorf("%s: the table was taken for copied", change)
 		}
 		check(t, exporter.Rollback(t.Context()))
 	}
+}
+
+// COPY prints an enum's latest labels, whatever its snapshot.
+func TestALabelThatIsRenamedDuringTheFirstCopyIsNoticed(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), "CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE a (x mood PRIMARY KEY); INSERT INTO a VALUES ('sad')")
+	c := &copier{source: m.source, published: must(m.source.publishFirst(t.Context()))(t)}
+	sender := must(m.source.connectReplication(t.Context()))(t)
+	slot := must(pglogrepl.CreateReplicationSlot(t.Context(), sender, m.source.slotName(0), "pgoutput",
+		pglogrepl.CreateReplicationSlotOptions{SnapshotAction: "EXPORT_SNAPSHOT"}))(t)
+	m.exec("DELETE FROM a; INSERT INTO a VALUES ('sad'); ALTER TYPE mood RENAME VALUE 'sad' TO 'low'")
+	c.snapshot = slot.SnapshotName
+	m.tables = must(c.run(t.Context(), must(lsn.Parse(slot.ConsistentPoint))(t), store.Options{}))(t)
+	check(t, sender.Close(t.Context()))
+	check(t, m.connect())
+	m.verify()
 }
 
 func TestPrivateFollowerLeavesNoSlot(t *testing.T) {

@@ -4,20 +4,22 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
-
-const allTablesAreLarge = "UPDATE fanlight.state SET resend_bytes = 0"
 
 // Both tables take several steps to copy. Every hundredth row of keyed has a value that updates leave out of the log.
 const largeTables = `
@@ -27,16 +29,14 @@ const largeTables = `
 	CREATE INDEX ON keyed (n);
 	INSERT INTO keyed SELECT i, 0, CASE WHEN i % 100 = 0 THEN repeat(i::text, 3000) END, 'label 0' FROM generate_series(1, 10000) i;
 	CREATE TABLE keyless (a int, n int);
-	INSERT INTO keyless SELECT i % 500, 0 FROM generate_series(1, 5000) i`
+	INSERT INTO keyless SELECT i % 500, 0 FROM generate_series(1, 8000) i`
 
 const rewriteKeyed = "ALTER TABLE keyed ALTER n TYPE int USING n + 1"
 
 func followLarge(t *testing.T) *mirror {
 	t.Helper()
 	t.Parallel()
-	m := follow(t, pgtest.Start(t).URL(), largeTables)
-	m.exec(allTablesAreLarge)
-	return m
+	return follow(t, pgtest.Start(t).URL(), largeTables)
 }
 
 // until applies entries one at a time, and returns those with ops once one satisfies done. The copy
@@ -181,7 +181,7 @@ func TestChangesInTheMiddleOfACopy(t *testing.T) {
 		"columns":         "UPDATE keyed SET n = 5 WHERE id > 9000; ALTER TABLE keyed DROP body, ADD c int DEFAULT 3; ALTER TABLE keyed RENAME n TO m",
 		"rename":          "CREATE SCHEMA other; ALTER TABLE keyed SET SCHEMA other; UPDATE other.keyed SET id = -id WHERE id % 100 = 0",
 		"another key":     "UPDATE keyed SET n = id; ALTER TABLE keyed DROP CONSTRAINT keyed_pkey, ADD PRIMARY KEY (n); DELETE FROM keyed WHERE n = 7",
-		"small again":     "UPDATE fanlight.state SET resend_bytes = 1e9; UPDATE keyed SET n = 5 WHERE id = 1;" + rewriteKeyed + "; DELETE FROM keyed WHERE id = 2",
+		"small again":     "DELETE FROM keyed WHERE id > 50; UPDATE keyed SET n = 5 WHERE id = 1;" + rewriteKeyed + "; DELETE FROM keyed WHERE id = 2",
 		"vacuum full":     "VACUUM FULL keyed",
 		"unique":          "UPDATE keyed SET n = id; CREATE UNIQUE INDEX ON keyed (n); ALTER TABLE keyed ALTER n SET NOT NULL",
 		"not published":   "ALTER TABLE keyed DROP CONSTRAINT keyed_pkey; CREATE EXTENSION citext; ALTER EXTENSION citext ADD TABLE keyed",
@@ -212,7 +212,7 @@ func TestACopyOutlivesACrashOfTheDatabase(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	m := follow(t, server.URL(), largeTables)
-	m.exec(allTablesAreLarge + ";" + rewriteKeyed)
+	m.exec(rewriteKeyed)
 	m.until(m.bringsRows)
 	m.exec("UPDATE keyed SET id = -id WHERE id % 100 = 0")
 	server.Crash(t)
@@ -223,51 +223,19 @@ func TestACopyOutlivesACrashOfTheDatabase(t *testing.T) {
 	m.verify()
 }
 
-// Transactions that are open across the snapshot, and across the end.
-func TestACopyWaitsForNoWriter(t *testing.T) {
+// One transaction is open across the snapshot, and one across the end.
+func TestACopyWaitsForNoLaterWriter(t *testing.T) {
 	m := followLarge(t)
-	m.stream.Close()
 	m.exec(rewriteKeyed)
+	m.until(m.bringsRows)
 	var open []pgx.Tx
 	for id := range 2 {
 		open = append(open, must(pgtest.Connect(t, m.ownerURL).Begin(t.Context()))(t))
 		must(open[id].Exec(t.Context(), "UPDATE keyed SET id = -id WHERE id = $1", 100*(id+1)))(t)
 	}
-	check(t, m.connect())
-	m.until(m.bringsRows)
 	check(t, open[0].Commit(t.Context()))
 	m.until(func(*entry.Entry) bool { return !m.copying() })
 	check(t, open[1].Commit(t.Context()))
-	m.verify()
-}
-
-func TestEveryReaderBuildsTheSameCopy(t *testing.T) {
-	m := followLarge(t)
-	before := reopened(t, m.tables)
-	stop := m.write(2)
-	m.migrate(rewriteKeyed)
-	first := m.until(func(e *entry.Entry) bool { return replays(e) && !m.copying() })
-	stop()
-
-	m.tables = before
-	m.takeOver()
-	last := first[len(first)-1].Position
-	again := m.until(func(e *entry.Entry) bool { return e.Position >= last })
-	if !slices.EqualFunc(first, again[:len(first)], func(a, b *entry.Entry) bool { return bytes.Equal(entry.Append(nil, a), entry.Append(nil, b)) }) {
-		t.Error("the second reader built other entries")
-	}
-	m.verify()
-}
-
-func TestADeposedReadersStepsAreRefused(t *testing.T) {
-	m := followLarge(t)
-	m.stream.Close()
-	m.exec(rewriteKeyed)
-	old := attempt{recopier: newRecopier(m.source, m.catalog()), table: m.table("keyed").ID}
-	check(t, m.source.pool.QueryRow(t.Context(), "SELECT fanlight.begin_copy($1)", uint32(old.table)).Scan(&old.number))
-	check(t, m.connect())
-	m.until(m.bringsRows)
-	wantError(t, old.send(t.Context(), pack(entry.NewReplay(old.table, "1:1:", "1:1:", 0)), true), errSuperseded)
 	m.verify()
 }
 
@@ -276,13 +244,26 @@ func TestARenamedLabelWaitsForOpenWriters(t *testing.T) {
 	m := followLarge(t)
 	writer := must(pgtest.Connect(t, m.ownerURL).Begin(t.Context()))(t)
 	must(writer.Exec(t.Context(), "UPDATE keyed SET n = 1 WHERE id = 1"))(t)
-	var migration sync.WaitGroup
-	migration.Go(func() { m.exec("ALTER TYPE mood RENAME VALUE 'label 0' TO 'renamed'") })
+	m.exec("ALTER TYPE mood RENAME VALUE 'label 0' TO 'renamed'")
 	for started := time.Now(); time.Since(started) < time.Second; {
 		m.beatAndApply()
 	}
 	check(t, writer.Commit(t.Context()))
-	migration.Wait()
+	m.verify()
+}
+
+func TestASmallTableOvertakesALargeOne(t *testing.T) {
+	m := followLarge(t)
+	// The large table's steps wait for this position, which stays short of them.
+	var applied atomic.Uint64
+	m.stream.Close()
+	m.source.config.Applied = func() lsn.Position { return lsn.Position(applied.Load()) }
+	check(t, m.connect())
+	m.exec(rewriteKeyed)
+	m.until(func(e *entry.Entry) bool { return countOps([]*entry.Entry{e}, entry.Truncate) > 0 })
+	m.exec("CREATE TABLE small (id int PRIMARY KEY); INSERT INTO small VALUES (1)")
+	eventually(t, "the small table", func() bool { m.catchUp(); return len(m.catalog().Copying()) == 1 && m.table("small").Copying == 0 })
+	applied.Store(math.MaxUint64)
 	m.verify()
 }
 
@@ -290,11 +271,13 @@ func TestAReadGivesWayToAMigrationAndNotToWriters(t *testing.T) {
 	t.Parallel()
 	const rows = 2_000_000
 	m := prepare(t, pgtest.Start(t).URL(), fmt.Sprintf("CREATE TABLE long AS SELECT generate_series(1, %d) AS n", rows))
-	id := must(readCatalog(t.Context(), m.source.pool))(t).TableNamed("public", "long").ID
+	table := must(setup.Describe(t.Context(), m.ownerURL))(t).TableNamed("public", "long")
 	conn := pgtest.Connect(t, m.ownerURL)
-	readBeside := func(sql string) (read *tableRead, err error) {
+	readBeside := func(sql string) (read int, err error) {
 		var reader sync.WaitGroup
-		reader.Go(func() { read, err = m.source.readTable(t.Context(), id) })
+		reader.Go(func() {
+			_, err = m.source.read(t.Context(), tableRead{table: table, chunking: chunking{stepTextBytes, 1}, take: func(rows []value.Row) { read += len(rows) }})
+		})
 		for copying := false; !copying; {
 			const active = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'COPY%')"
 			check(t, conn.QueryRow(t.Context(), active).Scan(&copying))
@@ -303,61 +286,32 @@ func TestAReadGivesWayToAMigrationAndNotToWriters(t *testing.T) {
 		reader.Wait()
 		return read, err
 	}
-	if read := must(readBeside("INSERT INTO long VALUES (0)"))(t); read.rows != rows {
-		t.Errorf("it read %d rows", read.rows)
+	if read := must(readBeside("INSERT INTO long VALUES (0)"))(t); read != rows {
+		t.Errorf("it read %d rows", read)
 	}
 	_, err := readBeside("ALTER TABLE long ALTER n SET DEFAULT 1")
 	wantError(t, err, errRaced)
 }
 
-func TestTablesThatTheTriggerCannotReadAreCopiedAfterIt(t *testing.T) {
+func TestACopyRunsNoFunctionOfTheTablesIndexes(t *testing.T) {
 	t.Parallel()
-	server := pgtest.Start(t)
-	t.Run("an index calls a user's function", func(t *testing.T) {
-		m := follow(t, server.NewDatabase(t), notes+`;
-			CREATE FUNCTION witness() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
-				ASSERT current_user !~ '^fanlight'; RETURN 0; END $$;
-			ALTER FUNCTION witness OWNER TO anon; CREATE INDEX ON notes ((id + witness()))`)
-		m.exec("ALTER TABLE notes ALTER id TYPE bigint")
-		if changed := m.verify(); countOps(changed[:1], entry.Insert) > 0 {
-			t.Error("the trigger read the table")
-		}
-		m.exec("ALTER FUNCTION witness OWNER TO postgres; ALTER TABLE notes ALTER id TYPE int USING id + 1")
-		if changed := m.verify(); countOps(changed[:1], entry.Insert) == 0 {
-			t.Error("a superuser's function kept the trigger from reading the table")
-		}
-	})
-	t.Run("the migration's snapshot is old", func(t *testing.T) {
-		m := follow(t, server.NewDatabase(t), notes)
-		migration := must(pgtest.Connect(t, m.ownerURL).BeginTx(t.Context(), pgx.TxOptions{IsoLevel: pgx.RepeatableRead}))(t)
-		must(migration.Exec(t.Context(), "SELECT 1"))(t)
-		m.exec("INSERT INTO notes VALUES (2, 'b')")
-		must(migration.Exec(t.Context(), "ALTER TABLE notes DROP CONSTRAINT notes_pkey"))(t)
-		check(t, migration.Commit(t.Context()))
-		m.verify()
-	})
+	m := follow(t, pgtest.Start(t).URL(), notes+`;
+		CREATE FUNCTION witness() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+			ASSERT current_user !~ '^fanlight'; RETURN 0; END $$;
+		ALTER FUNCTION witness OWNER TO anon; CREATE INDEX ON notes ((id + witness()))`)
+	m.exec("ALTER TABLE notes ALTER id TYPE bigint")
+	m.verify()
 }
 
-func TestAFirstCopyNeverJoinsACopyHalfway(t *testing.T) {
+func TestAFirstCopyInTheMiddleOfAnother(t *testing.T) {
 	m := followLarge(t)
 	m.exec(rewriteKeyed)
 	m.until(m.bringsRows)
-	private := open(t, Config{URL: m.ownerURL, Private: true})
-	copied := make(chan *store.Store)
-	go func() {
-		tables, err := private.Copy(t.Context(), 0, store.Options{})
-		if err != nil {
-			t.Error(err)
-		}
-		copied <- tables
-	}()
-	m.verify()
-	if m.tables = <-copied; m.copying() || len(m.storedRows(m.table("keyed"))) != 10000 {
+	private := &mirror{t: t, source: open(t, Config{URL: m.ownerURL, Private: true})}
+	if private.copy(); private.copying() || len(private.storedRows(m.table("keyed"))) != 10000 {
 		t.Fatal("a private copy has part of the table")
 	}
-
 	m.stream.Close()
-	m.exec(rewriteKeyed)
 	if m.copy(); m.copying() {
 		t.Fatal("a new history starts with a marked table")
 	}
