@@ -60,8 +60,8 @@ type job struct {
 	due     time.Time
 }
 
-// outcome is how the attempt at a large table ended.
-type outcome struct {
+// largeEnd is how the attempt at a large table ended.
+type largeEnd struct {
 	job *job
 	err error
 }
@@ -100,7 +100,7 @@ func (r *recopier) subtract(table catalog.TableID, changes int) int {
 func (r *recopier) run(ctx context.Context) {
 	var beside sync.WaitGroup
 	defer beside.Wait()
-	ended, busy := make(chan outcome, 1), false
+	ended, busy := make(chan largeEnd, 1), false
 	for ctx.Err() == nil {
 		cat, changed := r.fence.Catalog()
 		r.plan(cat)
@@ -109,7 +109,7 @@ func (r *recopier) run(ctx context.Context) {
 		if i := slices.IndexFunc(ready, func(j *job) bool { return j.large }); i >= 0 && !busy {
 			j, table := ready[i], ready[i].table
 			busy, j.running = true, true
-			beside.Go(func() { ended <- outcome{j, r.copyLarge(ctx, table)} })
+			beside.Go(func() { ended <- largeEnd{j, r.copyLarge(ctx, table)} })
 		}
 		select {
 		case o := <-ended:

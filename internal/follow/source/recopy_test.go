@@ -262,7 +262,7 @@ func TestASmallTableOvertakesALargeOne(t *testing.T) {
 	m.exec(rewriteKeyed)
 	m.until(func(e *entry.Entry) bool { return countOps([]*entry.Entry{e}, entry.Truncate) > 0 })
 	m.exec("CREATE TABLE small (id int PRIMARY KEY); INSERT INTO small VALUES (1)")
-	eventually(t, "the small table", func() bool { m.catchUp(); return len(m.catalog().Copying()) == 1 && m.table("small").Copying == 0 })
+	eventually(t, "the small table", func() bool { m.beatAndApply(); return len(m.catalog().Copying()) == 1 && m.table("small").Copying == 0 })
 	applied.Store(math.MaxUint64)
 	m.verify()
 }

@@ -104,6 +104,8 @@ func Prelude(ctx context.Context, db string) error {
 	err = conn.Exec(ctx, "SELECT auth.jwt()").Close()
 	if code := codeOf(err); code == invalidSchemaName {
 		err = conn.Exec(ctx, workloads.Prelude).Close()
+	} else if code == sqlerr.InsufficientPrivilege {
+		return nil // The schema is another role's, as on a managed service.
 	} else if code == sqlerr.UndefinedFunction {
 		slog.Warn("the schema auth is yours, so auth.jwt() was not added: in policies, write current_setting('request.jwt.claims', true)::jsonb for it")
 		roles, _, _ := strings.Cut(workloads.Prelude, "CREATE SCHEMA auth;")
