@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
 )
 
 // Control is the one row on the primary that settles what the cluster must agree on.
@@ -46,10 +47,15 @@ func (s *Source) Seize(ctx context.Context, old Control, term uint64, document s
 }
 
 // Heartbeat makes a commit whose entry has beat, or returns ErrConflict if that term is over.
-// Numbers start at 1. A later Swap in the term repeats the last beat in its own entry.
+// Numbers start at 1. On the stand-in, a later Swap in the term repeats the last beat in its own entry.
 func (s *Source) Heartbeat(ctx context.Context, beat entry.Beat) (Control, error) {
-	return s.control(ctx, "UPDATE fanlight.control SET beat = $2 WHERE id = 1 AND term = $1 RETURNING "+controlColumns,
-		beat.Term, beat.Number)
+	sql := "UPDATE fanlight.control SET beat = $2 WHERE id = 1 AND term = $1 RETURNING " + controlColumns
+	if is, err := s.onPostgreSQL(ctx); err != nil {
+		return Control{}, explain("using the control row", err)
+	} else if is {
+		sql = "WITH c AS (" + sql + ") SELECT c.* FROM c, pg_logical_emit_message(true, '" + decode.BeatPrefix + "', term || ' ' || beat)"
+	}
+	return s.control(ctx, sql, beat.Term, beat.Number)
 }
 
 func (s *Source) control(ctx context.Context, sql string, args ...any) (c Control, err error) {

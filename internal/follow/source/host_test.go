@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -103,6 +104,19 @@ func TestATruncatedControlRowIsPutBack(t *testing.T) {
 	m.stream.Close()
 	m.exec("TRUNCATE fanlight.control")
 	wantEqual(t, "a newcomer's row", must(open(t, Config{URL: m.engineURL}).Control(t.Context()))(t), Control{})
+}
+
+func TestOthersLogicalMessagesMakeNoEntry(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), notes)
+	m.catchUp()
+	var beats []entry.Beat
+	m.observe = func(e *entry.Entry) { beats = append(beats, e.Beat) }
+	m.exec("SELECT pg_logical_emit_message(true, 'outbox', '1 1'), pg_logical_emit_message(false, 'fanlight beat', '1 1')")
+	m.exec("SELECT pg_logical_emit_message(true, 'outbox', repeat('x', 1000)) FROM generate_series(1, 1000)")
+	m.exec("SELECT pg_logical_emit_message(true, 'fanlight beat', 'nonsense'); INSERT INTO notes VALUES (2, 'b')")
+	m.verify()
+	wantEqual(t, "the entries' beats", beats, []entry.Beat{{}, m.beat})
 }
 
 func TestAReadOnlyDefaultIsOverridden(t *testing.T) {

@@ -102,16 +102,16 @@ func TestAnEditedPublicationIsRepaired(t *testing.T) {
 	server := pgtest.Start(t)
 	const alter = "ALTER PUBLICATION fanlight "
 	for name, edit := range map[string]string{
-		"no deletes":     alter + "SET (publish = 'insert, update, truncate')",
-		"nothing":        alter + "SET (publish = '')",
-		"dropped table":  alter + "DROP TABLE notes",
-		"no control row": alter + "DROP TABLE fanlight.control",
-		"row filter":     alter + "SET TABLE notes WHERE (id > 5), events_low, fanlight.control WHERE (id = 2)",
-		"column list":    alter + "SET TABLE notes (id), events_low, fanlight.control",
-		"by the root":    alter + "SET (publish_via_partition_root = true);" + alter + "ADD TABLES IN SCHEMA public",
-		"more tables":    alter + "ADD TABLE private",
-		"renamed":        alter + "RENAME TO other; DROP PUBLICATION other",
-		"all tables":     "DROP PUBLICATION fanlight; CREATE PUBLICATION fanlight FOR ALL TABLES",
+		"no deletes":    alter + "SET (publish = 'insert, update, truncate')",
+		"nothing":       alter + "SET (publish = '')",
+		"dropped table": alter + "DROP TABLE notes",
+		"control row":   alter + "ADD TABLE fanlight.control",
+		"row filter":    alter + "SET TABLE notes WHERE (id > 5), events_low",
+		"column list":   alter + "SET TABLE notes (id), events_low",
+		"by the root":   alter + "SET (publish_via_partition_root = true);" + alter + "ADD TABLES IN SCHEMA public",
+		"more tables":   alter + "ADD TABLE private",
+		"renamed":       alter + "RENAME TO other; DROP PUBLICATION other",
+		"all tables":    "DROP PUBLICATION fanlight; CREATE PUBLICATION fanlight FOR ALL TABLES",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -36,7 +36,7 @@ const (
 // may run at once, and it keeps nothing that a successor would need.
 type publisher struct {
 	*Source
-	// missingSince is when a publication, or a table of Fanlight's in one, was first found missing.
+	// missingSince is when a publication was first found missing.
 	missingSince time.Time
 	// stuck holds the tables that had a chore in the last pass.
 	stuck []uint32

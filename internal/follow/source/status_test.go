@@ -8,19 +8,14 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
-
-func (q *queue) queuedBytes() int {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.bytes
-}
 
 // Neither side takes the other for dead while no commit gets through, and memory stays bounded.
 func TestUnreadStreamWaits(t *testing.T) {
 	t.Parallel()
-	const commits, rowBytes = 50, 1 << 20
+	const commits, rowBytes = 170, 1 << 20
 	m := prepare(t, pgtest.Start(t).URL(), notes)
 	m.source.replication.RuntimeParams["wal_sender_timeout"] = "3s"
 	m.copy()
@@ -29,9 +24,9 @@ func TestUnreadStreamWaits(t *testing.T) {
 	for i := range commits {
 		must(conn.Exec(t.Context(), "INSERT INTO notes VALUES ($1, repeat('x', $2))", i+2, rowBytes))(t)
 	}
-	eventually(t, "a full queue", func() bool { return m.stream.queue.queuedBytes() >= maxQueuedBytes })
+	eventually(t, "a full queue", func() bool { return m.stream.entries.Bytes() >= queue.MaxBytes })
 	time.Sleep(2*quietLimit + time.Second)
-	if got := m.stream.queue.queuedBytes(); got > maxQueuedBytes+2*rowBytes {
+	if got := m.stream.entries.Bytes() + m.stream.commits.Bytes(); got > 4*(queue.MaxBytes+rowBytes) {
 		t.Errorf("the queue holds %d bytes", got)
 	}
 	wantEqual(t, "inserts", countOps(m.catchUp(), entry.Insert), commits)

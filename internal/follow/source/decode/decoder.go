@@ -23,6 +23,7 @@ const (
 	messageTruncate = 'T'
 	messageType     = 'Y'
 	messageOrigin   = 'O'
+	messageLogical  = 'M'
 )
 
 // changeHeader is the length of a change's kind and relation ID.
@@ -79,7 +80,9 @@ func (d *Decoder) Feed(message []byte) (*Commit, error) {
 	case messageBegin:
 		return nil, d.begin(message)
 	case messageCommit:
-		d.begun = false
+		if d.begun = false; !d.tx.matters && d.catalog.Load().OnPostgreSQL() {
+			return nil, nil
+		}
 		return d.commit(&d.tx, message[1:])
 	}
 	return nil, d.add(&d.tx, message)
@@ -94,7 +97,7 @@ func (d *Decoder) begin(message []byte) error {
 	if len(message) < 21 {
 		return errMalformed
 	}
-	d.begun = true
+	d.begun, d.tx.matters, d.tx.replicated = true, false, false
 	d.tx.id = binary.BigEndian.Uint32(message[17:])
 	d.tx.known = lsn.Position(binary.BigEndian.Uint64(message[1:])) < d.head
 	return nil
@@ -121,6 +124,9 @@ func (d *Decoder) add(tx *transaction, message []byte) error {
 	case messageOrigin:
 		tx.replicated = true
 		return nil
+	case messageLogical:
+		d.addMessage(tx, message)
+		return nil
 	case messageType:
 		return nil
 	}
@@ -135,7 +141,7 @@ func (d *Decoder) addChange(tx *transaction, id uint32, message []byte) error {
 	if rel == nil {
 		return fmt.Errorf("%w: relation %d was not described", errMalformed, id)
 	}
-	if !tx.known || rel.own == controlTable {
+	if tx.matters = true; !tx.known || rel.own == controlTable {
 		tx.add(rel, message, d.catalog.Load())
 	}
 	return nil

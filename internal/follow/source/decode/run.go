@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
@@ -87,21 +86,6 @@ func (r *run) addChange(d *rowDecoder, rel *relation, message string) {
 	case !slices.ContainsFunc(r.misfits, func(m Misfit) bool { return m.Table == rel.table }):
 		r.misfits = append(r.misfits, Misfit{rel.table, err})
 	}
-}
-
-// setBeat reads a change to the control row. Any other change than a heartbeat repeats the last beat,
-// which is sound: that beat was sent before this commit too.
-func (r *run) setBeat(rel *relation, message string) error {
-	fields, err := rel.newFields(message)
-	if err != nil || len(fields) == 0 {
-		return err
-	}
-	term, termErr := strconv.ParseUint(fields["term"], 10, 64)
-	number, numberErr := strconv.ParseUint(fields["beat"], 10, 64)
-	if number > 0 {
-		r.beat = entry.Beat{Term: term, Number: number}
-	}
-	return errors.Join(termErr, numberErr)
 }
 
 func (r *run) setCatalog(rel *relation, message string) error {

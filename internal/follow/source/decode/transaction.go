@@ -20,6 +20,8 @@ type transaction struct {
 	id uint32
 	// known is set if it ends at or before the decoder's head.
 	known, replicated bool
+	// matters is set unless it has only others' logical messages, which make no entry.
+	matters bool
 	// relations, unless nil, holds those that were described inside it.
 	relations map[uint32]*relation
 	offer     func(*entry.Part)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 )
 
@@ -26,7 +27,7 @@ func (n nudger) run(ctx context.Context, pool *pgxpool.Pool) {
 		var sql string
 		select {
 		case <-n.entry:
-			sql = "UPDATE fanlight.control SET id = id"
+			sql = "SELECT pg_logical_emit_message(true, '" + decode.BeatPrefix + "', '')"
 		case <-n.position:
 			sql = "SELECT pg_logical_emit_message(true, 'fanlight', '')"
 		case <-ctx.Done():

@@ -60,6 +60,13 @@ func (q *Queue[T]) End(err error) {
 	Signal(q.filled)
 }
 
+// Bytes is the size of what waits.
+func (q *Queue[T]) Bytes() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes
+}
+
 // Filled is signalled when Poll may have something new.
 func (q *Queue[T]) Filled() <-chan struct{} { return q.filled }
 

@@ -58,6 +58,8 @@ var requirements = []requirement{
 		"the server is too new: Fanlight knows PostgreSQL 15 to 18"},
 	{"has_database_privilege(current_database(), 'CREATE')",
 		"the login may not create a schema or a publication: use the database's owner"},
+	{"(SELECT bool_and(has_function_privilege(oid, 'EXECUTE')) FROM pg_proc WHERE proname = 'pg_logical_emit_message')",
+		"the login may not call pg_logical_emit_message, which heartbeats need: grant EXECUTE on it to PUBLIC"},
 	{"NOT pg_is_in_recovery()",
 		"the server is a standby: use the primary"},
 	{"current_setting('server_encoding') = 'UTF8'",

@@ -35,9 +35,9 @@ const publishAll = `SELECT fanlight.identify(ARRAY(SELECT id FROM fanlight.chore
 
 // objects lists what a setup could leave behind.
 const objects = `SELECT (
-	ARRAY(SELECT (relname, ARRAY(SELECT aclexplode(coalesce(relacl, acldefault('r', relowner))))) FROM pg_class WHERE oid >= 16384 ORDER BY oid),
+	ARRAY(SELECT concat(relname, coalesce(relacl, acldefault('r', relowner))) FROM pg_class WHERE oid >= 16384 AND relname !~ '^pg_toast' ORDER BY 1),
 	ARRAY(SELECT (nspname, nspacl) FROM pg_namespace ORDER BY oid), ARRAY(SELECT rolname FROM pg_roles ORDER BY oid),
-	ARRAY(SELECT proname FROM pg_proc WHERE oid >= 16384 ORDER BY oid),
+	ARRAY(SELECT proname FROM pg_proc WHERE oid >= 16384 ORDER BY 1),
 	ARRAY(SELECT evtname FROM pg_event_trigger), ARRAY(SELECT pubname FROM pg_publication ORDER BY oid),
 	ARRAY(SELECT slot_name FROM pg_replication_slots))`
 
@@ -205,7 +205,7 @@ func TestSetupMendsARestoredDatabase(t *testing.T) {
 		install(t, db, Options{})
 		pgtest.Exec(t, db, loss)
 		engine := pgtest.Connect(t, install(t, db, Options{}))
-		if got := queryText(t, engine, "SELECT term FROM fanlight.control, fanlight.members"); got != "0" {
+		if got := queryText(t, engine, "SELECT term FROM fanlight.control WHERE NOT fanlight.needs_repair(false)"); got != "0" {
 			t.Errorf("%s: after a new setup the engine reads %s, want 0", loss, got)
 		}
 	}

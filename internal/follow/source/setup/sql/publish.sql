@@ -27,8 +27,8 @@ CREATE OR REPLACE FUNCTION fanlight.chores() RETURNS TABLE (id oid, chore text) 
   SELECT id, CASE WHEN identified THEN 'add' ELSE 'identify' END AS chore FROM wanted
   WHERE NOT identified OR (id, home) NOT IN (SELECT id, publication FROM fanlight.members WHERE NOT filtered)
   UNION ALL
-  SELECT DISTINCT m.id, 'drop' FROM fanlight.members m JOIN pg_class c ON c.oid = m.id LEFT JOIN wanted w USING (id)
-  WHERE relnamespace <> 'fanlight'::regnamespace AND (m.filtered OR m.publication IS DISTINCT FROM w.home OR NOT w.identified)
+  SELECT DISTINCT m.id, 'drop' FROM fanlight.members m LEFT JOIN wanted w USING (id)
+  WHERE m.filtered OR m.publication IS DISTINCT FROM w.home OR NOT w.identified
 $$;
 
 -- Locks the tables that are free, and gives those. Unless it is patient, it never even queues for a lock.
@@ -89,10 +89,10 @@ END $$;
 CREATE OR REPLACE VIEW fanlight.unidentified AS
 SELECT m.id, m.publication, m.needs_identity FROM fanlight.members m JOIN pg_class c ON c.oid = m.id
 LEFT JOIN pg_index ON indrelid = m.id AND indisvalid AND indimmediate AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END
-WHERE relkind = 'r' AND relreplident <> 'f' AND indexrelid IS NULL AND relnamespace <> 'fanlight'::regnamespace;
+WHERE relkind = 'r' AND relreplident <> 'f' AND indexrelid IS NULL;
 
--- The statements that would put right the publications themselves, and the place of Fanlight's own tables
--- in them. Those that create something are apart, because a restore that is under way would do the same.
+-- The statements that would put right the publications themselves. Those that create one are apart,
+-- because a restore that is under way would do the same.
 CREATE OR REPLACE VIEW fanlight.repairs AS
 WITH wanted AS (
   SELECT name, p.id, all_tables, whole, needs_identity,
@@ -105,10 +105,7 @@ UNION ALL SELECT 2, false, format('DROP PUBLICATION %I', name) FROM wanted WHERE
 UNION ALL SELECT 3, false, format('ALTER PUBLICATION %I SET (publish = '''')', name) FROM wanted WHERE off AND needs_identity
 UNION ALL SELECT 4, false, format('ALTER PUBLICATION %I DROP TABLES IN SCHEMA %s', name, pnnspid::regnamespace)
   FROM wanted JOIN pg_publication_namespace ON pnpubid = id
-UNION ALL SELECT 5, false, format('ALTER PUBLICATION %I SET (%s)', name, options) FROM wanted WHERE NOT off AND NOT whole
-UNION ALL SELECT 6, m.id IS NULL, format('ALTER PUBLICATION fanlight %s TABLE fanlight.%I', CASE WHEN m.filtered THEN 'DROP' ELSE 'ADD' END, relname)
-  FROM pg_class c LEFT JOIN fanlight.members m ON m.id = c.oid AND publication = 'fanlight'
-  WHERE c.oid >= 16384 AND relnamespace = 'fanlight'::regnamespace AND relkind = 'r' AND m.filtered IS NOT false;
+UNION ALL SELECT 5, false, format('ALTER PUBLICATION %I SET (%s)', name, options) FROM wanted WHERE NOT off AND NOT whole;
 
 CREATE OR REPLACE FUNCTION fanlight.needs_repair(only_creating boolean) RETURNS boolean LANGUAGE plpgsql STABLE SET enable_nestloop = off AS $$
 BEGIN

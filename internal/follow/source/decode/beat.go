@@ -1,0 +1,60 @@
+package decode
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/fanlight/fanlight/internal/follow/entry"
+)
+
+// BeatPrefix marks the logical messages that are heartbeats on PostgreSQL. Their text is the term and the
+// number, or empty for a commit that only has to be in the stream.
+//
+// The control row is not published there, because pg_dump 18 would name it in a dump that leaves out
+// its schema. Any login can send such a message, but only a node knows the term.
+const BeatPrefix = "fanlight beat"
+
+// beatMessages stands in for the control row's relation.
+var beatMessages = &relation{own: controlTable}
+
+// readMessage gives the text of a logical message, if it is a heartbeat.
+func readMessage(message string) (text string, isBeat bool) {
+	r := reader{rest: message[1:]}
+	transactional := r.byte() == 1
+	r.take(8) // position
+	prefix := r.name()
+	r.take(4) // length
+	return r.rest, transactional && prefix == BeatPrefix && r.err == nil
+}
+
+// addMessage takes a logical message, which may be the application's, and outside any transaction.
+func (d *Decoder) addMessage(tx *transaction, message []byte) {
+	if _, isBeat := readMessage(string(message[:min(len(message), 64)])); isBeat {
+		tx.add(beatMessages, message, d.catalog.Load())
+		tx.matters = true
+	}
+}
+
+// setBeat reads a heartbeat's message, or a change to the stand-in's control row. Any other change than
+// a heartbeat repeats the last beat, which is sound: that beat was sent before this commit too.
+func (r *run) setBeat(rel *relation, message string) error {
+	var beat entry.Beat
+	if rel == beatMessages {
+		text, _ := readMessage(message)
+		_, _ = fmt.Sscan(text, &beat.Term, &beat.Number) // Other text is no beat.
+	} else if fields, err := rel.newFields(message); err != nil || len(fields) == 0 {
+		return err
+	} else {
+		term, termErr := strconv.ParseUint(fields["term"], 10, 64)
+		number, numberErr := strconv.ParseUint(fields["beat"], 10, 64)
+		if err := errors.Join(termErr, numberErr); err != nil {
+			return err
+		}
+		beat = entry.Beat{Term: term, Number: number}
+	}
+	if beat.Number > 0 {
+		r.beat = beat
+	}
+	return nil
+}
