@@ -38,7 +38,7 @@ const objects = `SELECT (
 	ARRAY(SELECT concat(relname, coalesce(relacl, acldefault('r', relowner))) FROM pg_class WHERE oid >= 16384 AND relname !~ '^pg_toast' ORDER BY 1),
 	ARRAY(SELECT (nspname, nspacl) FROM pg_namespace ORDER BY oid), ARRAY(SELECT rolname FROM pg_roles ORDER BY oid),
 	ARRAY(SELECT proname FROM pg_proc WHERE oid >= 16384 ORDER BY 1),
-	ARRAY(SELECT evtname FROM pg_event_trigger), ARRAY(SELECT pubname FROM pg_publication ORDER BY oid),
+	ARRAY(SELECT evtname FROM pg_event_trigger), ARRAY(SELECT pubname FROM pg_publication ORDER BY 1),
 	ARRAY(SELECT slot_name FROM pg_replication_slots))`
 
 func TestInstallAgainChangesNothing(t *testing.T) {
