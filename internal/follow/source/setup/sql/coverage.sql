@@ -90,7 +90,7 @@ BEGIN
   LEFT JOIN fanlight.members m ON m.id = f.id AND m.publication = f.home AND m.whole AND NOT m.filtered AND f.identified
   LEFT JOIN (
     SELECT oid AS reader, rolname AS name, rolsuper OR rolbypassrls AS bypasses FROM pg_roles
-    WHERE rolname = (fanlight.option('engine'))[1] OR oid = fanlight.publisher() ORDER BY oid = fanlight.publisher() LIMIT 1) e ON true
+    WHERE (rolname = (fanlight.option('engine'))[1] OR oid = fanlight.publisher()) IS TRUE ORDER BY oid = fanlight.publisher() LIMIT 1) e ON true
   WHERE fanlight.is_user_schema(f.schema);
 END $$;
 

@@ -6,7 +6,8 @@ CREATE OR REPLACE FUNCTION fanlight.reached() RETURNS SETOF oid LANGUAGE plpgsql
 SET jit = off SET enable_nestloop = on SET enable_seqscan = off AS $$
 DECLARE
   roles text[] := coalesce(nullif(fanlight.option('roles'), '{}'), '{anon,authenticated}');
-  clients oid[] := ARRAY(SELECT oid FROM pg_roles WHERE rolname = ANY (roles));
+  -- The fence takes a scan of the index on roles' names for a sign that they have changed.
+  clients oid[] := ARRAY(SELECT oid FROM pg_roles WHERE (rolname = ANY (roles)) IS TRUE);
   -- These hold relations, functions and operators alike. If two share an OID, both count.
   reached oid[];
   latest oid[];
