@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -65,6 +66,28 @@ func postgreSQL(t *testing.T, config local.Config) (*local.Cluster, database) {
 		},
 		recycle: func() { pgtest.Exec(t, cluster.DB, "SELECT pg_switch_wal(); CHECKPOINT") },
 	}
+}
+
+const managedLogin = "fanlightowner"
+
+// prepareManaged sets Fanlight up under a login that is no superuser, as on a managed service. That
+// login has the rights of an owner over what the test makes.
+func prepareManaged(t *testing.T, nodes int) *rig {
+	var login *url.URL
+	r := prepare(t, func(t *testing.T, config local.Config) (*local.Cluster, database) {
+		cluster, db := postgreSQL(t, config)
+		pgtest.Exec(t, cluster.DB, `CREATE ROLE builder LOGIN SUPERUSER PASSWORD 'password'; GRANT ALL ON DATABASE postgres TO builder;
+			CREATE ROLE `+managedLogin+` LOGIN REPLICATION BYPASSRLS PASSWORD 'password' IN ROLE builder`)
+		var err error
+		login, err = url.Parse(cluster.DB)
+		check(t, err)
+		login.User = url.UserPassword(managedLogin, "password")
+		cluster.DB = login.String()
+		return cluster, db
+	}, nodes, nil)
+	login.User = url.UserPassword("builder", "password")
+	r.DB = login.String()
+	return r
 }
 
 // onBothDatabases runs a test twice, in parallel with others.

@@ -23,13 +23,19 @@ import (
 	"github.com/fanlight/fanlight/internal/serve/auth"
 )
 
-var flipRounds = flag.Int("flip-rounds", 24*len(guards), "the number of rounds, of all guards together, in TestAccessIsTakenAndGivenBackBesideWrites")
+var (
+	flipRounds     = flag.Int("flip-rounds", 24*len(guards), "the number of rounds, of all guards together, in TestAccessIsTakenAndGivenBackBesideWrites")
+	roundsPerFault = flag.Int("flip-rounds-per-fault", 8, "how many of those rounds have one failure among them")
+	allManaged     = flag.Bool("flip-managed", false, "set up Fanlight without a superuser for every guard")
+	onlyFault      = flag.String("flip-fault", "", "have only the failures whose names contain this")
+)
 
 // A round forbids a table, writes a secret to it, removes that and restores access, in one to four
 // transactions. Afterwards the catalog says what it said before. Each guard has a cluster to itself,
 // because a reset for one change would hide that another was missed.
 func TestAccessIsTakenAndGivenBackBesideWrites(t *testing.T) {
 	t.Parallel()
+	faults := slices.DeleteFunc(slices.Clone(flipFaults), func(f flipFault) bool { return !strings.Contains(f.name, *onlyFault) })
 	var total atomic.Int64
 	t.Cleanup(func() { t.Logf("%d rounds", total.Load()) })
 	for _, g := range guards {
@@ -37,8 +43,10 @@ func TestAccessIsTakenAndGivenBackBesideWrites(t *testing.T) {
 			t.Parallel()
 			f := startFlips(t, g)
 			for round := range (*flipRounds + len(guards) - 1) / len(guards) {
-				if round%roundsPerFault == roundsPerFault-1 {
-					flipFaults[round/roundsPerFault%len(flipFaults)](f)
+				if f.next.during = fmt.Sprint("round ", round); (round+1)%*roundsPerFault == 0 {
+					fault := faults[round / *roundsPerFault % len(faults)]
+					f.next.during += ", with " + fault.name
+					fault.round(f)
 				} else {
 					f.ordinaryRound()
 				}
@@ -80,22 +88,28 @@ func TestPlantedLeaksAndGapsAreFound(t *testing.T) {
 	}
 }
 
-const roundsPerFault = 8
+type flipFault struct {
+	name  string
+	round func(*flips)
+}
 
-// flipFaults each have one round.
-var flipFaults = []func(*flips){
-	(*flips).failOver,
-	func(f *flips) { f.outage(func() {}) },
-	(*flips).loseConnections,
-	(*flips).failOver,
-	func(f *flips) { f.outage(func() { f.sql("VACUUM FULL") }) },
-	func(f *flips) {
+var flipFaults = []flipFault{
+	{"a failover", (*flips).failOver},
+	{"an outage", func(f *flips) { f.outage(func() {}) }},
+	{"lost connections", (*flips).loseConnections},
+	{"a failover", (*flips).failOver},
+	{"an outage and VACUUM FULL", func(f *flips) {
+		f.outage(func() {
+			f.sql("VACUUM FULL pg_class, pg_policy, pg_auth_members, pg_db_role_setting, pg_proc, pg_constraint, pg_inherits, pg_operator, pg_namespace")
+		})
+	}},
+	{"an outage and a crash", func(f *flips) {
 		f.outage(func() {
 			f.db.crash()
 			f.db.start()
 			f.writer, f.noise = pgtest.Connect(f.t, f.DB).PgConn(), nil
 		})
-	},
+	}},
 }
 
 // flips is a cluster with one guard, a writer, and subscribers to the guarded table and another.
@@ -118,12 +132,20 @@ type flips struct {
 }
 
 func startFlips(t *testing.T, g guard) *flips {
-	f := &flips{rig: prepare(t, postgreSQL, 3, nil), guard: g}
+	f := &flips{guard: g}
+	if g.managed || *allManaged {
+		f.rig = prepareManaged(t, 3)
+	} else {
+		f.rig = prepare(t, postgreSQL, 3, nil)
+	}
 	if major, _ := strconv.Atoi(f.sql("SELECT current_setting('server_version_num')::int / 10000")); major < g.since || g.before != 0 && major >= g.before {
 		t.Skipf("PostgreSQL %d does not have it", major)
 	}
 	f.random = rand.New(rand.NewPCG(*mixSeed, uint64(slices.IndexFunc(guards, func(other guard) bool { return other.name == g.name }))))
 	f.sql(guardedSchema + g.setup)
+	if g.managed || *allManaged {
+		f.sql("GRANT staff, other TO " + managedLogin)
+	}
 	f.expect()
 	f.writer = pgtest.Connect(t, f.DB).PgConn()
 	f.start(f.Nodes...)

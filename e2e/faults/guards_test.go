@@ -12,6 +12,8 @@ type guard struct {
 	since, before int
 	// upsets says whose subscriptions to other tables depend on the change too.
 	upsets circle
+	// managed sets Fanlight up without a superuser, so that it cannot read pg_authid.
+	managed bool
 }
 
 type circle int
@@ -92,6 +94,9 @@ var guards = []guard{
 	{name: "a function's grant", setup: allowsAll + asksAllows,
 		forbid: "REVOKE EXECUTE ON FUNCTION allows FROM PUBLIC", restore: "GRANT EXECUTE ON FUNCTION allows TO PUBLIC"},
 
+	{name: "a built-in function's grant", query: "SELECT body FROM docs WHERE md5(body) <> '' ORDER BY id",
+		forbid: "REVOKE EXECUTE ON FUNCTION md5(text) FROM PUBLIC", restore: "GRANT EXECUTE ON FUNCTION md5(text) TO PUBLIC"},
+
 	{name: "a revoked membership", setup: forStaff, upsets: sameRole,
 		forbid: "REVOKE staff FROM authenticated", restore: "GRANT staff TO authenticated"},
 	{name: "an added membership", setup: barsOther, upsets: sameRole,
@@ -117,6 +122,16 @@ var guards = []guard{
 
 	{name: "BYPASSRLS", setup: secured + "ALTER ROLE authenticated BYPASSRLS", upsets: sameRole,
 		forbid: "ALTER ROLE authenticated NOBYPASSRLS", restore: "ALTER ROLE authenticated BYPASSRLS"},
+	{name: "BYPASSRLS, on a managed service", setup: secured + "ALTER ROLE authenticated BYPASSRLS", upsets: sameRole, managed: true,
+		forbid: "ALTER ROLE authenticated NOBYPASSRLS", restore: "ALTER ROLE authenticated BYPASSRLS"},
+	{name: "BYPASSRLS of a view's owner, on a managed service", setup: staffView, query: viewQuery, managed: true,
+		forbid: "ALTER ROLE staff NOBYPASSRLS", restore: "ALTER ROLE staff BYPASSRLS"},
+	{name: "SUPERUSER, on a managed service", query: functionQuery, managed: true,
+		setup:  staffFunction + "ALTER TABLE docs DISABLE ROW LEVEL SECURITY; REVOKE SELECT ON docs FROM staff; ALTER ROLE staff SUPERUSER",
+		forbid: "ALTER ROLE staff NOSUPERUSER", restore: "ALTER ROLE staff SUPERUSER"},
+	{name: "INHERIT, on a managed service", before: 16, upsets: sameRole, managed: true,
+		setup:  "REVOKE SELECT ON docs FROM authenticated; GRANT SELECT ON docs TO staff; GRANT staff TO authenticated",
+		forbid: "ALTER ROLE authenticated NOINHERIT", restore: "ALTER ROLE authenticated INHERIT"},
 	{name: "INHERIT", setup: "REVOKE SELECT ON docs FROM authenticated; GRANT SELECT ON docs TO staff; GRANT staff TO authenticated", before: 16, upsets: sameRole,
 		forbid: "ALTER ROLE authenticated NOINHERIT", restore: "ALTER ROLE authenticated INHERIT"},
 	{name: "BYPASSRLS of a view's owner", setup: staffView, query: viewQuery,
@@ -178,6 +193,16 @@ var guards = []guard{
 		forbid: "ALTER TABLE front.idle RENAME TO docs", restore: "ALTER TABLE front.docs RENAME TO idle"},
 	{name: "a schema that shadows", upsets: everyone,
 		forbid: "CREATE SCHEMA AUTHORIZATION authenticated CREATE VIEW docs AS SELECT 1 AS id, 'decoy' AS body", restore: "DROP SCHEMA authenticated CASCADE"},
+	{name: "a schema that is renamed in front", setup: decoy + "ALTER DATABASE postgres SET search_path = front, public", upsets: everyone,
+		forbid: "ALTER SCHEMA decoy RENAME TO front", restore: "ALTER SCHEMA front RENAME TO decoy"},
+	{name: "a type that shadows", setup: front + "CREATE DOMAIN label AS text", query: "SELECT body FROM docs WHERE 'ab'::label = 'ab' ORDER BY id",
+		forbid: "CREATE DOMAIN front.label AS varchar(1)", restore: "DROP DOMAIN front.label"},
+	{name: "a collation that shadows", setup: front + "CREATE COLLATION sorting (locale = 'C')", query: "SELECT body FROM docs WHERE 'B' < 'a' COLLATE sorting ORDER BY id",
+		forbid: "CREATE COLLATION front.sorting (provider = icu, locale = 'en')", restore: "DROP COLLATION front.sorting"},
+	{name: "a cast", upsets: everyone, query: "SELECT body FROM docs WHERE access::text = 'open' ORDER BY id",
+		setup: `CREATE TYPE access AS ENUM ('open'); ALTER TABLE docs ADD access access DEFAULT 'open';
+			CREATE FUNCTION shut(access) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'shut'`,
+		forbid: "CREATE CAST (access AS text) WITH FUNCTION shut", restore: "DROP CAST (access AS text)"},
 	{name: "an overload that fits better", setup: "CREATE FUNCTION fits(bigint) RETURNS bool LANGUAGE sql STABLE RETURN true;" + allowsBy + "fits(id); END $$;" + asksAllows,
 		forbid: "CREATE FUNCTION fits(int) RETURNS bool LANGUAGE sql STABLE RETURN false", restore: "DROP FUNCTION fits(int)"},
 	{name: "an overload of a built-in function", setup: "ALTER TABLE docs ADD tag varchar DEFAULT 'A'", query: "SELECT body FROM docs WHERE lower(tag) = 'a' ORDER BY id",

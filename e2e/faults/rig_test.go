@@ -77,12 +77,12 @@ func (r *rig) start(nodes ...*local.Node) {
 }
 
 func (r *rig) watchConnections() {
-	ctx, done := r.t.Context(), make(chan int)
+	ctx, db, done := r.t.Context(), r.DB, make(chan int)
 	go func() {
 		most := 0
 		for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 			// This fails while a test has the database down.
-			if text, err := query(ctx, r.DB, "SELECT count(*) FROM pg_stat_activity WHERE usename LIKE 'fanlight%'"); err == nil {
+			if text, err := query(ctx, db, "SELECT count(*) FROM pg_stat_activity WHERE usename LIKE 'fanlight%' AND pid <> pg_backend_pid()"); err == nil {
 				count, _ := strconv.Atoi(text)
 				most = max(most, count)
 			}

@@ -23,8 +23,8 @@ type moment struct {
 	// docs and aside count the updates of the guarded table and the bystanders'.
 	docs, aside int
 	// by was read after this commit and before the next.
-	by  client.Position
-	sql string
+	by          client.Position
+	sql, during string
 }
 
 type timeline []moment
@@ -173,7 +173,8 @@ func (w *witness) judge(l timeline, counts map[string]int) (faults []string) {
 		t.judge(l, func(kind string, c claim, from, to int) {
 			if !found[kind] {
 				found[kind] = true
-				faults = append(faults, fmt.Sprintf("%s: %s, with %s, got %+v. The commits since its last result:\n%s", kind, w.name, t.sql, c, t.excerpt(l[from:to+1])))
+				faults = append(faults, fmt.Sprintf("%s: %s, with %s, had %q (%s %s) at %s. The commits since its last result:\n%s",
+					kind, w.name, t.sql, c.result, c.kind, c.reason, c.position, t.excerpt(l[from:to+1])))
 			}
 		})
 	}
@@ -183,7 +184,7 @@ func (w *witness) judge(l timeline, counts map[string]int) (faults []string) {
 func (t *testimony) excerpt(l timeline) string {
 	var text strings.Builder
 	for _, m := range l[max(len(l)-8, 0):] {
-		fmt.Fprintf(&text, "  %q by %s after %s\n", t.answer(m), m.by, m.sql)
+		fmt.Fprintf(&text, "  %q by %s in %s after %s\n", t.answer(m), m.by, m.during, m.sql)
 	}
 	return text.String()
 }

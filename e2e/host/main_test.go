@@ -86,13 +86,13 @@ func startSite(t testing.TB, schema string, settings ...string) *site {
 }
 
 // start runs setup, and starts nodes with the URL that it prints.
-func (s *site) start(nodes int) *site {
+func (s *site) start(nodes int, flags ...string) *site {
 	s.t.Helper()
 	var err error
 	s.cluster, err = local.Start(bounded(s.t), local.Config{Binary: s.binary, Nodes: nodes, DB: s.admin, Dir: s.t.TempDir()})
 	check(s.t, err)
 	s.t.Cleanup(s.close)
-	s.engine = s.fanlight("setup", "--db", s.owner)
+	s.engine = s.fanlight(append([]string{"setup", "--db", s.owner}, flags...)...)
 	var peers []string
 	for _, node := range s.cluster.Nodes {
 		peers = append(peers, node.Command[slices.Index(node.Command, "--peer")+1])

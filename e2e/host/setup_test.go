@@ -54,7 +54,7 @@ const additions = `SELECT string_agg(what, ', ' ORDER BY what) FROM (
 	UNION ALL SELECT 'event trigger ' || evtname FROM pg_event_trigger
 	UNION ALL SELECT 'publication ' || pubname FROM pg_publication
 	UNION ALL SELECT 'role ' || rolname FROM pg_roles
-	UNION ALL SELECT 'grant on ' || relname || ' to ' || (aclexplode(relacl)).grantee::regrole FROM pg_class WHERE relnamespace = 'public'::regnamespace
+	UNION SELECT 'grant on ' || relname || ' to ' || grantee::regrole FROM pg_class, aclexplode(relacl) WHERE relnamespace = 'public'::regnamespace AND grantee <> relowner
 	) AS found (what)`
 
 func TestUndoLeavesWhatTheApplicationHad(t *testing.T) {
@@ -77,8 +77,7 @@ func TestUndoLeavesWhatTheApplicationHad(t *testing.T) {
 func TestTheOperatorLeavesOutTables(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, teamSchema+tags)
-	s.fanlight("setup", "--db", s.owner, "--leave-out", "public.mem*")
-	s.start(1).view(tagsQuery)
+	s.start(1, "--leave-out", "public.mem*").view(tagsQuery)
 	s.session("").take(step{sql: inAny + "'members'", want: "0"})
 	for _, query := range []string{"SELECT * FROM members", eventsQuery} {
 		if got, _ := s.subscribe(query).reach(patience); got != "error 0A000" {

@@ -193,7 +193,7 @@ var applications = map[string]struct {
 			{sql: identityOf + "'cards'", want: "d"},
 			{sql: "ALTER TABLE cards SET UNLOGGED; ALTER TABLE vault.keys SET UNLOGGED"},
 		}},
-	"takes a table from its clients": {schema: tags, query: tagsQuery, steps: []step{
+	"takes a table from its clients": {schema: tags, steps: []step{
 		{sql: "REVOKE SELECT ON tags FROM authenticated"},
 		{sql: "ALTER TABLE tags SET UNLOGGED", later: true},
 	}},
