@@ -52,12 +52,17 @@ func copyStatement(table *catalog.Table, columns, generated []string) string {
 		quoted[i] = pgx.Identifier{name}.Sanitize()
 	}
 	switch list := strings.Join(quoted, ", "); {
-	case slices.ContainsFunc(columns, func(name string) bool { return slices.Contains(generated, name) }):
+	case selects(table, generated):
 		return "COPY (SELECT " + list + " FROM ONLY " + tableName(table) + ") TO STDOUT"
 	case list != "":
 		return "COPY " + tableName(table) + " (" + list + ") TO STDOUT"
 	}
 	return "COPY " + tableName(table) + " TO STDOUT"
+}
+
+// selects reports whether nodes store a column that PostgreSQL generates.
+func selects(table *catalog.Table, generated []string) bool {
+	return slices.ContainsFunc(table.Columns, func(c *catalog.Column) bool { return c.Generated == "" && slices.Contains(generated, c.Name) })
 }
 
 // lineChunker gathers writes into chunks that end with a line.

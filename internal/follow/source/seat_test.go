@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -21,7 +22,6 @@ const (
 func TestNoNumberOfReadersGetsANinthConnection(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), notes)
-	cat := must(readCatalog(t.Context(), m.source.pool))(t)
 	m.source.pool.Reset()
 	ctx, stop := context.WithCancel(t.Context())
 	var nodes sync.WaitGroup
@@ -33,7 +33,7 @@ func TestNoNumberOfReadersGetsANinthConnection(t *testing.T) {
 				if i%2 == 0 {
 					_ = s.Evict(ctx) // Another node may have evicted this one.
 				}
-				conn, err := s.connectReplication(ctx, cat)
+				conn, err := s.connectReplication(ctx)
 				if err == nil {
 					opened.Add(1)
 					time.Sleep(800 * time.Millisecond)
@@ -65,7 +65,7 @@ type pausedConn struct {
 
 func (c *pausedConn) Write(data []byte) (int, error) {
 	if len(data) > 8 { // The request for TLS is shorter.
-		signal(c.paused)
+		queue.Signal(c.paused)
 		<-c.resume
 	}
 	return c.Conn.Write(data)
@@ -74,7 +74,7 @@ func (c *pausedConn) Write(data []byte) (int, error) {
 func TestANodeThatIsPausedBeforeItsLoginKeepsItsSeat(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), notes)
-	ctx, cat := t.Context(), must(readCatalog(t.Context(), m.source.pool))(t)
+	ctx := t.Context()
 	sleeper := open(t, Config{URL: m.engineURL})
 	paused, resume, woke, dial := make(chan struct{}, 1), make(chan struct{}), make(chan error, 1), sleeper.replication.DialFunc
 	sleeper.replication.AfterConnect, sleeper.replication.ConnectTimeout = nil, patience
@@ -83,7 +83,7 @@ func TestANodeThatIsPausedBeforeItsLoginKeepsItsSeat(t *testing.T) {
 		return &pausedConn{conn, paused, resume}, err
 	}
 	go func() {
-		conn, err := sleeper.connectReplication(ctx, cat)
+		conn, err := sleeper.connectReplication(ctx)
 		if woke <- err; err == nil {
 			<-ctx.Done()
 			conn.Close(ctx)
@@ -93,12 +93,12 @@ func TestANodeThatIsPausedBeforeItsLoginKeepsItsSeat(t *testing.T) {
 
 	time.Sleep(2500 * time.Millisecond) // Any other idle connection has ended by then.
 	check(t, m.source.Evict(ctx))
-	defer must(m.source.connectReplication(ctx, cat))(t).Close(ctx)
-	_, err := m.source.connectReplication(ctx, cat)
+	defer must(m.source.connectReplication(ctx))(t).Close(ctx)
+	_, err := m.source.connectReplication(ctx)
 	wantError(t, err, errNoSeat)
 
 	close(resume)
 	check(t, <-woke)
 	check(t, m.source.Evict(ctx))
-	defer must(m.source.connectReplication(ctx, cat))(t).Close(ctx)
+	defer must(m.source.connectReplication(ctx))(t).Close(ctx)
 }

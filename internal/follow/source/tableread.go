@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -100,6 +101,12 @@ func (t *tableRead) run(ctx context.Context, conn *pgx.Conn) (snapshot string, e
 		return "", err
 	case t.maxBytes > 0 && bytes > t.maxBytes:
 		return "", errLarge
+	}
+	if selects(t.table, generated) {
+		// An index may have been made since the table was described.
+		if err := conn.QueryRow(ctx, "SELECT fanlight.logs_generated($1)", uint32(t.table.ID)).Scan(&same); err != nil || !same {
+			return "", cmp.Or(err, errRaced)
+		}
 	}
 	if err := copyTable(ctx, conn.PgConn(), t.table, generated, t.chunking, t.take); err != nil {
 		return "", err
