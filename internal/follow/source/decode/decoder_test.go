@@ -19,7 +19,6 @@ const (
 	logID     = 101
 	controlID = 102
 	catalogID = 103
-	resendID  = 104
 
 	// In a tuple, these texts stand for the fields that have none.
 	null      = "\x00null"
@@ -79,7 +78,7 @@ func truncation(id uint32) []byte {
 }
 
 // decodeCommit feeds messages as one transaction that ends at 20, to a decoder whose head is 10.
-func decodeCommit(messages ...[]byte) (e *entry.Entry, err error) {
+func decodeCommit(messages ...[]byte) (e *Commit, err error) {
 	d := NewDecoder(10, testCatalog(), nil)
 	for _, message := range slices.Concat([][]byte{
 		begin(10),
@@ -87,7 +86,6 @@ func decodeCommit(messages ...[]byte) (e *entry.Entry, err error) {
 		describe(logID, "public", "log", "line"),
 		describe(controlID, Schema, controlTable, "term", "beat", "document"),
 		describe(catalogID, Schema, catalogTable, "document"),
-		describe(resendID, Schema, resendTable, "table_id", "lines"),
 	}, messages, [][]byte{commit(20)}) {
 		if e, err = d.Feed(message); err != nil {
 			return nil, err
@@ -119,9 +117,6 @@ var changeCases = []struct {
 		entry.Op{Kind: entry.Update, Table: logID, Old: value.NewRow(value.Text("a")), New: value.NewRow(value.Text("a"))}},
 	{"delete", changeOf('D', jobsID, tuple('K', "1", null, null)),
 		entry.Op{Kind: entry.Delete, Table: jobsID, Old: job(1, value.Null)}},
-	{"rows sent again", changeOf('I', resendID, tuple('N', "100", "1\ta\n")),
-		entry.Op{Kind: entry.Insert, Table: jobsID, New: job(1, value.Text("a"))}},
-	{"old rows void", changeOf('I', resendID, tuple('N', "100", null)), entry.Op{Kind: entry.Truncate, Table: jobsID}},
 	{"truncate", truncation(logID), entry.Op{Kind: entry.Truncate, Table: logID}},
 }
 
@@ -155,7 +150,7 @@ func TestRowsThatDoNotFit(t *testing.T) {
 func TestHeartbeat(t *testing.T) {
 	e, err := decodeCommit(changeOf('U', controlID, tuple('N', "7", "42", unchanged)))
 	want := &entry.Entry{Position: 20, CommitMicros: 946684800e6, Beat: entry.Beat{Term: 7, Number: 42}}
-	if err != nil || !reflect.DeepEqual(e, want) {
+	if err != nil || !reflect.DeepEqual(e.Entry, want) {
 		t.Errorf("got %+v, %v; want %+v", e, err, want)
 	}
 }
@@ -176,9 +171,6 @@ func TestLargeTransactionKeepsItsOrder(t *testing.T) {
 		case i == altered:
 			messages = append(messages, changeOf('U', catalogID, tuple('N', string(document))), describe(logID, "public", "log", "n", "line"))
 			want = append(want, "")
-		case i%5000 == 0:
-			messages = append(messages, changeOf('I', resendID, tuple('N', "101", "y\t"+text+"\n")))
-			want = append(want, value.NewRow(value.Text("y"), value.Int(int64(i))))
 		default:
 			messages, want = append(messages, changeOf('I', logID, tuple('N', text, "x"))), append(want, value.NewRow(value.Text("x"), value.Int(int64(i))))
 		}

@@ -1,0 +1,298 @@
+package fence
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/queue"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+var check = testkit.Check
+
+const (
+	roles  = `CREATE ROLE staff; CREATE ROLE clerk IN ROLE staff; CREATE ROLE auditor BYPASSRLS; CREATE ROLE barred`
+	schema = `CREATE SCHEMA early; CREATE TYPE mood AS ENUM ('sad'); CREATE TYPE pair AS (x int); CREATE DOMAIN code AS text;
+		CREATE TYPE moods AS RANGE (subtype = mood, multirange_type_name = spells);
+		CREATE TABLE notes (id int PRIMARY KEY, a text, b varchar(9), at timestamp); ALTER TABLE notes ENABLE ROW LEVEL SECURITY, OWNER TO clerk;
+		CREATE TABLE teams (id int PRIMARY KEY, code code); CREATE TABLE diary (id int PRIMARY KEY, spells spells, pairs pair[]);
+		CREATE TABLE visits (yr int PRIMARY KEY) PARTITION BY LIST (yr); CREATE TABLE visits_30 PARTITION OF visits FOR VALUES IN (2030);
+		CREATE FUNCTION shown(id int) RETURNS boolean LANGUAGE sql RETURN id > 0;
+		CREATE POLICY seen ON notes USING (shown(id) AND id IN (SELECT id FROM teams)); CREATE VIEW recent AS SELECT id FROM teams;
+		GRANT SELECT ON ALL TABLES IN SCHEMA public TO authenticated; CREATE TABLE private (id int)`
+)
+
+// rig is a fence that ticks only when it is told to, on a database of its own.
+type rig struct {
+	*Fence
+	t     *testing.T
+	url   string
+	owner *pgx.Conn
+}
+
+// newRig prepares a database. Unless versioned is set, the fence may not read pg_authid.
+func newRig(t *testing.T, server *pgtest.Server, versioned bool) *rig {
+	r := &rig{t: t, url: server.NewDatabase(t)}
+	r.owner = pgtest.Connect(t, r.url)
+	r.exec(roles, schema)
+	engineURL, err := setup.Install(t.Context(), r.url, setup.Options{})
+	check(t, err)
+	config, err := pgxpool.ParseConfig(engineURL)
+	check(t, err)
+	if engine := config.ConnConfig.User; !versioned {
+		r.exec("REVOKE pg_read_all_data FROM "+engine, "GRANT USAGE ON SCHEMA fanlight TO "+engine,
+			"GRANT SELECT ON ALL TABLES IN SCHEMA public, fanlight TO "+engine)
+	}
+	r.exec("SELECT fanlight.repair(true); SELECT fanlight.add_tables(ARRAY(SELECT id FROM fanlight.chores()), true)",
+		"SELECT pg_create_logical_replication_slot(current_database(), 'pgoutput')")
+	pool, err := pgxpool.NewWithConfig(t.Context(), config)
+	check(t, err)
+	t.Cleanup(pool.Close)
+	r.Fence = &Fence{pool: pool}
+	r.start(r.truth())
+	r.findings()
+	return r
+}
+
+func (r *rig) close() {
+	r.exec("SELECT pg_drop_replication_slot(current_database())", "DROP OWNED BY staff, clerk, auditor, barred CASCADE",
+		"DROP ROLE IF EXISTS staff, clerk, auditor, barred, visitor", "ALTER ROLE ALL RESET ALL")
+}
+
+func (r *rig) exec(statements ...string) {
+	r.t.Helper()
+	for _, sql := range statements {
+		_, err := r.owner.Exec(r.t.Context(), strings.ReplaceAll(sql, "THIS", r.owner.Config().Database))
+		check(r.t, err)
+	}
+}
+
+func (r *rig) connect() *pgx.Conn {
+	conn, err := pgx.ConnectConfig(r.t.Context(), r.pool.Config().ConnConfig)
+	check(r.t, err)
+	r.t.Cleanup(func() { conn.Close(r.t.Context()) })
+	return conn
+}
+
+// truth describes the whole database afresh.
+func (r *rig) truth() *catalog.Catalog {
+	conn := r.connect()
+	defer conn.Close(r.t.Context())
+	_, err := conn.Exec(r.t.Context(), "SET search_path = pg_catalog; "+beginLook)
+	check(r.t, err)
+	cat, err := Describe(r.t.Context(), conn)
+	check(r.t, err)
+	return cat
+}
+
+// start replaces the fence with one that knows only a stored catalog.
+func (r *rig) start(cat *catalog.Catalog) {
+	if r.watch != nil {
+		r.watch.conn.Close(r.t.Context())
+	}
+	r.Fence = New(Config{Pool: r.pool, Catalog: cat.Clone(), In: queue.New[*decode.Commit](), Out: queue.New[*entry.Entry](), Expect: func(*catalog.Catalog) {}})
+	var err error
+	r.watch, err = newWatch(r.t.Context(), r.connect())
+	check(r.t, err)
+}
+
+// findings ticks, and tells what is then in doubt or marked. It ends the doubts and the copies.
+func (r *rig) findings() string {
+	r.t.Helper()
+	check(r.t, r.round(r.t.Context()))
+	cat := r.account.catalog
+	var found []string
+	if d := cat.Doubt; d != nil && d.Everyone {
+		found = []string{"everyone"}
+	} else if d != nil {
+		found = slices.Compact(slices.Sorted(slices.Values(d.Names)))
+		for _, role := range slices.Compact(slices.Sorted(slices.Values(d.Roles))) {
+			found = append(found, "@"+role)
+		}
+	}
+	for _, id := range cat.Copying() {
+		found = append(found, "+"+cat.Table(id).Name)
+	}
+	r.account.spans = nil
+	r.account.set(r.account.doubting(withMarks(cat, 0, cat.Copying()...)))
+	return strings.Join(found, " ")
+}
+
+// Each case has what must be found, and then its transactions, all between two ticks. A name is in doubt,
+// so is a role after @, and a table after + must be copied again.
+var lookCases = [][]string{
+	{"", "INSERT INTO notes VALUES (1)", "ANALYZE", "VACUUM (FREEZE)"},
+	{"", "CREATE INDEX ON notes (a) WHERE id > 0", "CREATE INDEX CONCURRENTLY ON teams (code)", "REINDEX TABLE diary"},
+	{"", "CREATE TEMP TABLE notes (mood int)", "CREATE TEMP TABLE mood ()", "DROP TABLE pg_temp.notes", "TRUNCATE private"},
+	{"", "BEGIN; DROP POLICY seen ON notes; CREATE POLICY other ON teams; GRANT barred TO clerk; ROLLBACK"},
+	{"", "COMMENT ON TABLE notes IS 'x'", "ALTER DATABASE template1 SET work_mem = 100"},
+
+	// These leave no version behind.
+	{"notes", "CREATE POLICY bar ON notes AS RESTRICTIVE USING (false)", "DROP POLICY bar ON notes"},
+	{"notes", "CREATE POLICY bar ON notes USING (true)", "DROP POLICY bar ON notes", "VACUUM FULL pg_policy"},
+	{"visits", "CREATE TABLE visits_31 PARTITION OF visits FOR VALUES IN (2031)", "DROP TABLE visits_31"},
+	{"@clerk", "GRANT barred TO clerk", "REVOKE barred FROM clerk"},
+	{"@auditor", "CREATE ROLE bridge IN ROLE barred ROLE auditor", "DROP ROLE bridge"},
+	{"@clerk", "ALTER ROLE clerk SET app.x = 1", "ALTER ROLE clerk RESET ALL"},
+	{"everyone", "ALTER DATABASE THIS SET search_path = early", "ALTER DATABASE THIS RESET ALL"},
+	{"everyone", "ALTER ROLE ALL SET app.x = 1", "ALTER ROLE ALL RESET ALL"},
+	{"everyone", "CREATE CAST (int AS date) WITHOUT FUNCTION AS IMPLICIT", "DROP CAST (int AS date)"},
+	{"code", "ALTER DOMAIN code ADD CONSTRAINT short CHECK (VALUE < 'b')", "ALTER DOMAIN code DROP CONSTRAINT short"},
+	{"teams", "CREATE TABLE early.teams ()", "DROP TABLE early.teams"},
+	{"teams", "ALTER TABLE private SET SCHEMA early", "ALTER TABLE early.private RENAME TO teams", "ALTER TABLE early.teams RENAME TO private",
+		"ALTER TABLE early.private SET SCHEMA public"},
+	{"mood", "CREATE DOMAIN early.mood AS int", "DROP DOMAIN early.mood"},
+	{"lower", "CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql RETURN ''", "DROP FUNCTION lower(varchar)"},
+	{"=", "CREATE OPERATOR = (leftarg = int, rightarg = int, function = int4ne)", "DROP OPERATOR public.= (int, int)"},
+
+	// These are restored.
+	{"notes", "REVOKE SELECT ON notes FROM authenticated", "GRANT SELECT ON notes TO authenticated"},
+	{"notes", "GRANT SELECT (a) ON notes TO anon", "REVOKE SELECT (a) ON notes FROM anon"},
+	{"notes", "REASSIGN OWNED BY clerk TO barred", "REASSIGN OWNED BY barred TO clerk"},
+	{"notes", "ALTER POLICY seen ON notes TO barred", "ALTER POLICY seen ON notes TO PUBLIC"},
+	{"recent", "CREATE OR REPLACE VIEW recent AS SELECT -id AS id FROM teams", "CREATE OR REPLACE VIEW recent AS SELECT id FROM teams"},
+	{"shown", "ALTER FUNCTION shown SECURITY DEFINER", "ALTER FUNCTION shown SECURITY INVOKER"},
+	{"md5", "REVOKE EXECUTE ON FUNCTION md5(text) FROM PUBLIC", "GRANT EXECUTE ON FUNCTION md5(text) TO PUBLIC"},
+	{"early", "GRANT USAGE ON SCHEMA early TO anon", "REVOKE USAGE ON SCHEMA early FROM anon"},
+	{"@auditor", "ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS"},
+	{"@clerk", "REVOKE staff FROM clerk", "GRANT staff TO clerk"},
+	{"@pg_database_owner", "ALTER DATABASE THIS OWNER TO clerk", "ALTER DATABASE THIS OWNER TO postgres"},
+
+	// These last, and others' descriptions mention them.
+	{"notes shown visible", "ALTER FUNCTION shown RENAME TO visible"},
+	{"groups notes recent teams", "ALTER TABLE teams RENAME TO groups"},
+	{"fresh", "CREATE DOMAIN fresh AS int"},
+	{"private +private", "GRANT SELECT ON private TO anon"},
+	{"@visitor", "CREATE ROLE visitor"},
+
+	// Only these make stored rows read differently.
+	{"notes", "ALTER TABLE notes ADD c int DEFAULT 1, DROP a, ALTER b TYPE text"},
+	{"notes", "TRUNCATE notes", "VACUUM FULL notes"},
+	{"mood", "ALTER TYPE mood ADD VALUE 'glad' BEFORE 'sad'"},
+	{"notes +notes", "ALTER TABLE notes ALTER a TYPE text USING upper(a)"},
+	{"notes +notes", "SET TimeZone = UTC; ALTER TABLE notes ALTER at TYPE timestamptz"},
+	{"notes +notes", "ALTER TABLE notes ADD r float8 DEFAULT random()"},
+	{"teams +teams", "ALTER TABLE teams DROP CONSTRAINT teams_pkey, ADD PRIMARY KEY (code)"},
+	{"mood +diary", "ALTER TYPE mood RENAME VALUE 'sad' TO 'low'", "ALTER TYPE mood RENAME VALUE 'low' TO 'sad'"},
+	{"pair +diary", "ALTER TYPE pair ADD ATTRIBUTE y int"},
+	{"+teams", "ALTER PUBLICATION fanlight DROP TABLE teams", "ALTER PUBLICATION fanlight ADD TABLE teams"},
+	{"+notes +teams +diary +visits_30", "ALTER PUBLICATION fanlight SET (publish = 'insert')",
+		"ALTER PUBLICATION fanlight SET (publish = 'insert, update, delete, truncate')"},
+}
+
+// A new fence must find the same as one that watched. Both end with the catalog that a whole description gives.
+func TestLooksFindAllThatMayHaveChangedAndNoMore(t *testing.T) {
+	for _, mode := range []struct{ watched, versioned bool }{{true, true}, {false, true}, {true, false}} {
+		t.Run(fmt.Sprintf("%+v", mode), func(t *testing.T) {
+			t.Parallel()
+			server := pgtest.Start(t, "autovacuum=off")
+			for _, c := range lookCases {
+				t.Run(c[1], func(t *testing.T) {
+					r := newRig(t, server, mode.versioned)
+					defer r.close()
+					if r.exec(c[1:]...); !mode.watched {
+						r.start(r.account.catalog)
+					}
+					if got := r.findings(); got != c[0] {
+						t.Errorf("found %q, want %q", got, c[0])
+					}
+					if d := catalog.Changes(withoutMarks(r.truth()), withoutMarks(r.account.catalog)); d != nil {
+						t.Errorf("the catalog is wrong in %+v", d)
+					}
+				})
+			}
+		})
+	}
+}
+
+func TestAnUnwatchedSpanDoubtsWhatAttributesBearOnUnlessRolesHaveVersions(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t), false)
+	r.start(r.account.catalog)
+	got := strings.Fields(r.findings())
+	if !slices.Contains(got, "notes") || !slices.Contains(got, "@postgres") || slices.Contains(got, "teams") || slices.Contains(got, "@anon") {
+		t.Errorf("found %q", got)
+	}
+	if inherits := slices.Contains(got, "@clerk"); inherits != (r.account.catalog.Release < 16) {
+		t.Errorf("found %q on version %d", got, r.account.catalog.Release)
+	}
+}
+
+// The row is inserted before one tick and commits after it, so the count of graves never changes.
+func TestASettingThatLivesBetweenTwoTicksIsFound(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t), true)
+	r.exec("BEGIN; ALTER DATABASE THIS SET app.x = 1")
+	for range 3 {
+		r.findings()
+	}
+	if got := r.findings(); got != "" {
+		t.Errorf("found %q while nothing happened", got)
+	}
+	if r.exec("COMMIT", "ALTER DATABASE THIS RESET ALL"); r.findings() != "everyone" {
+		t.Error("nobody is in doubt")
+	}
+}
+
+func TestAReloadDoubtsOnlyWhatItChangedIfItWasWatched(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t), true)
+	reload := func(setting, value string) {
+		r.exec(fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", setting, value), "SELECT pg_reload_conf()")
+		testkit.Eventually(t, "the reload", func() (done bool) {
+			check(t, r.watch.conn.QueryRow(t.Context(), "SELECT current_setting($1) = $2", setting, value).Scan(&done))
+			return done
+		})
+		r.tickedAt = r.tickedAt.AddDate(1, 0, 0) // However slow this machine is.
+	}
+	if reload("work_mem", "5MB"); r.findings() != "" {
+		t.Error("a setting that bears on no answer raised a doubt")
+	}
+	if reload("TimeZone", "Asia/Tokyo"); r.findings() == "" {
+		t.Error("a new time zone raised no doubt")
+	}
+	if r.start(r.account.catalog); r.findings() != "" {
+		t.Error("a new fence doubts reloads that the last one saw")
+	}
+	reload("TimeZone", "UTC")
+	reload("TimeZone", "Asia/Tokyo")
+	if r.start(r.account.catalog); r.findings() != "everyone" {
+		t.Error("reloads that nobody saw raised no doubt")
+	}
+}
+
+func TestALockedTableStaysInDoubtAndHoldsUpNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t), true)
+	r.exec("ALTER POLICY seen ON notes USING (id NOT IN (SELECT id FROM teams))", "GRANT SELECT ON diary TO anon", "BEGIN; LOCK TABLE teams")
+	if got := r.findings(); got != "diary notes" {
+		t.Errorf("found %q", got)
+	}
+	if r.start(r.account.catalog); r.findings() != "notes" {
+		t.Error("the next fence trusts a policy that nobody has read")
+	}
+	r.exec("COMMIT")
+	testkit.Eventually(t, "the policy to be read", func() bool { r.findings(); return r.account.catalog.Doubt == nil })
+	if using := r.account.catalog.TableNamed("public", "notes").Policies[0].Using; !strings.Contains(using, "NOT") {
+		t.Errorf("the policy is %s", using)
+	}
+}
+
+func TestAFenceRefusesToRunBlind(t *testing.T) {
+	t.Parallel()
+	w, err := newWatch(t.Context(), pgtest.Connect(t, pgtest.Start(t, "track_counts=off").URL()))
+	check(t, err)
+	if _, err = w.tick(t.Context()); err == nil || !strings.Contains(err.Error(), "track_counts") {
+		t.Errorf("got %v", err)
+	}
+}
