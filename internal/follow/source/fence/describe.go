@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	_ "embed"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -14,9 +13,6 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
-
-//go:embed sql/rows.sql
-var rowsSQL string
 
 // lockedText is what fanlight.printed gives in place of a definition that it would have to wait for.
 const lockedText = "(locked, Fanlight will read it later)"

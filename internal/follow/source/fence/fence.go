@@ -72,8 +72,6 @@ type Fence struct {
 	blocked   int
 	// tickedAt and lookedAt are zero at first.
 	tickedAt, lookedAt time.Time
-	// rolesUnsure is set if the last look may have hidden a change to a role from its probe.
-	rolesUnsure bool
 
 	mu      sync.Mutex
 	passed  *catalog.Catalog
@@ -176,7 +174,7 @@ func (f *Fence) round(ctx context.Context) error {
 	}
 	gap := time.Since(f.tickedAt)
 	f.tickedAt = time.Now()
-	if t.raised() || f.rolesUnsure || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery {
+	if t.raised() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery {
 		if err := f.look(ctx, &t.alarm, gap); err != nil {
 			return err
 		}

@@ -13,11 +13,7 @@ import (
 // configuration only once. A reload has no position, since each session acts on it in its own time.
 const reloadGap = 5 * idleEvery
 
-const (
-	beginLook = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
-	// roleScans counts the times that this session has looked a role up by name, and not found it cached.
-	roleScans = "pg_stat_get_xact_numscans('pg_authid_rolname_index'::regclass)"
-)
+const beginLook = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 
 // look finds out what an alarm was about. gap is the time between its tick and the one before.
 func (f *Fence) look(ctx context.Context, a *alarm, gap time.Duration) error {
@@ -34,9 +30,8 @@ func (f *Fence) look(ctx context.Context, a *alarm, gap time.Duration) error {
 	if _, err := conn.Exec(ctx, beginLook); err != nil {
 		return err
 	}
-	var scans, laterScans int64
 	var versioned bool
-	if err := conn.QueryRow(ctx, "SELECT "+roleScans+", EXISTS (SELECT FROM fanlight.role_versions())").Scan(&scans, &versioned); err != nil {
+	if err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM fanlight.role_versions())").Scan(&versioned); err != nil {
 		return err
 	}
 	found, err := f.find(ctx, tables, a.stirred)
@@ -44,7 +39,7 @@ func (f *Fence) look(ctx context.Context, a *alarm, gap time.Duration) error {
 		return err
 	}
 	// Without versions, only the probe shows that a role's attributes were switched and switched back.
-	if found.unwatched = !versioned && (first || f.rolesUnsure); !versioned && !first {
+	if found.unwatched = !versioned && first; !versioned && !first {
 		found.changes.add(kindRole, a.roles...)
 	}
 	reloaded := f.watch.loadedMicros > found.before.Stamp.LoadedMicros
@@ -57,10 +52,7 @@ func (f *Fence) look(ctx context.Context, a *alarm, gap time.Duration) error {
 			return err
 		}
 	}
-	if err := conn.QueryRow(ctx, "SELECT "+roleScans).Scan(&laterScans); err != nil {
-		return err
-	}
-	f.rolesUnsure, f.lookedAt = laterScans != scans, time.Now()
+	f.lookedAt = time.Now()
 	_, err = conn.Exec(ctx, "COMMIT")
 	return err
 }

@@ -30,8 +30,7 @@ func (f *finding) scope() scope {
 	if len(c[kindSetup]) > 0 {
 		return scope{all: true}
 	}
-	renamedRoles := slices.DeleteFunc(slices.Clone(c[kindRole]), func(name string) bool { return !f.cameOrWent(kindRole)(name) })
-	changed := slices.Concat(c[kindRelation], c[kindName], c[kindCast], renamedRoles)
+	changed := slices.Concat(c[kindRelation], c[kindName], c[kindCast], c[kindRoleName])
 	var doubted []string
 	if f.before.Doubt != nil {
 		doubted = f.before.Doubt.Names

@@ -2,20 +2,10 @@ package fence
 
 import (
 	"context"
-	_ "embed"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
-)
-
-var (
-	//go:embed sql/touched.sql
-	touchedSQL string
-	//go:embed sql/graves.sql
-	gravesSQL string
-	//go:embed sql/versions.sql
-	versionsSQL string
 )
 
 // The kinds of thing that sql/versions.sql and sql/graves.sql name.
@@ -27,6 +17,7 @@ const (
 	kindCast        = "cast"        // by a type's name
 	kindOrder       = "order"       // by a type's name
 	kindRole        = "role"        // with its memberships
+	kindRoleName    = "rolename"    // which role has it
 	kindOwner       = "owner"       // of the database
 	kindSettings    = "settings"    // of a role, or without a name of everyone
 	kindSetup       = "setup"       // what describes the database, and the operator's options

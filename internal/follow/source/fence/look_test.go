@@ -149,7 +149,7 @@ var lookCases = [][]string{
 	{"everyone", "CREATE CAST (int AS date) WITHOUT FUNCTION AS IMPLICIT", "DROP CAST (int AS date)"},
 	{"code", "ALTER DOMAIN code ADD CONSTRAINT short CHECK (VALUE < 'b')", "ALTER DOMAIN code DROP CONSTRAINT short"},
 	{"teams", "CREATE TABLE early.teams ()", "DROP TABLE early.teams"},
-	{"teams", "ALTER TABLE private SET SCHEMA early", "ALTER TABLE early.private RENAME TO teams", "ALTER TABLE early.teams RENAME TO private",
+	{"private teams", "ALTER TABLE private SET SCHEMA early", "ALTER TABLE early.private RENAME TO teams", "ALTER TABLE early.teams RENAME TO private",
 		"ALTER TABLE early.private SET SCHEMA public"},
 	{"mood", "CREATE DOMAIN early.mood AS int", "DROP DOMAIN early.mood"},
 	{"lower", "CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql RETURN ''", "DROP FUNCTION lower(varchar)"},
@@ -171,6 +171,7 @@ var lookCases = [][]string{
 	// These last, and others' descriptions mention them.
 	{"notes shown visible", "ALTER FUNCTION shown RENAME TO visible"},
 	{"groups notes recent teams", "ALTER TABLE teams RENAME TO groups"},
+	{"notes @barred @clerk", "ALTER ROLE clerk RENAME TO x; ALTER ROLE barred RENAME TO clerk; ALTER ROLE x RENAME TO barred"},
 	{"fresh", "CREATE DOMAIN fresh AS int"},
 	{"private +private", "GRANT SELECT ON private TO anon"},
 	{"@visitor", "CREATE ROLE visitor"},
@@ -195,7 +196,7 @@ func TestLooksFindAllThatMayHaveChangedAndNoMore(t *testing.T) {
 	for _, mode := range []struct{ watched, versioned bool }{{true, true}, {false, true}, {true, false}} {
 		t.Run(fmt.Sprintf("%+v", mode), func(t *testing.T) {
 			t.Parallel()
-			server := pgtest.Start(t, "autovacuum=off")
+			server := pgtest.Start(t, "autovacuum=off", "enable_indexscan=off", "enable_indexonlyscan=off")
 			for _, c := range lookCases {
 				t.Run(c[1], func(t *testing.T) {
 					r := newRig(t, server, mode.versioned)
@@ -225,6 +226,20 @@ func TestAnUnwatchedSpanDoubtsWhatAttributesBearOnUnlessRolesHaveVersions(t *tes
 	}
 	if inherits := slices.Contains(got, "@clerk"); inherits != (r.account.catalog.Release < 16) {
 		t.Errorf("found %q on version %d", got, r.account.catalog.Release)
+	}
+}
+
+// Looking a role up by name would put it back into the cache that its probe watches.
+func TestDescribingHidesNoChangeFromTheProbes(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t), false)
+	r.exec("SELECT fanlight.serve_roles('{authenticated, auditor}'); COMMENT ON SCHEMA fanlight IS 'Describe everything again.'")
+	seen, err := r.watch.tick(t.Context())
+	check(t, err)
+	r.exec("ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS")
+	check(t, r.look(t.Context(), &seen.alarm, 0))
+	if got := r.findings(); !strings.Contains(got, "@auditor") {
+		t.Errorf("found %q", got)
 	}
 }
 
@@ -258,14 +273,14 @@ func TestAReloadDoubtsOnlyWhatItChangedIfItWasWatched(t *testing.T) {
 	if reload("work_mem", "5MB"); r.findings() != "" {
 		t.Error("a setting that bears on no answer raised a doubt")
 	}
-	if reload("TimeZone", "Asia/Tokyo"); r.findings() == "" {
-		t.Error("a new time zone raised no doubt")
+	if reload("bytea_output", "escape"); r.findings() == "" {
+		t.Error("a new style raised no doubt")
 	}
 	if r.start(r.account.catalog); r.findings() != "" {
 		t.Error("a new fence doubts reloads that the last one saw")
 	}
-	reload("TimeZone", "UTC")
-	reload("TimeZone", "Asia/Tokyo")
+	reload("bytea_output", "hex")
+	reload("bytea_output", "escape")
 	if r.start(r.account.catalog); r.findings() != "everyone" {
 		t.Error("reloads that nobody saw raised no doubt")
 	}

@@ -2,7 +2,6 @@ package fence
 
 import (
 	"context"
-	_ "embed"
 	"errors"
 	"slices"
 
@@ -11,17 +10,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
-
-var (
-	//go:embed sql/running.sql
-	runningSQL string
-	//go:embed sql/probes.sql
-	probesSQL string
-)
-
-// byIndex makes a session read the catalogs through their indexes, which graves are counted in.
-const byIndex = "SET enable_seqscan = off; SET enable_bitmapscan = off; SET plan_cache_mode = force_generic_plan; SET jit = off; " +
-	"SET max_parallel_workers_per_gather = 0; SET search_path = pg_catalog"
 
 // ErrBlind means that the probes cannot work on this server.
 var ErrBlind = errors.New("changes to the schema cannot be noticed: the setting track_counts must be on")

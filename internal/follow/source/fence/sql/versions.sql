@@ -38,6 +38,7 @@ WITH relations AS MATERIALIZED (
   UNION ALL SELECT 'role', rolname, hashtext((r.oid, rolsuper, rolinherit, rolbypassrls)::text), coalesce(v.version, '0')
     FROM pg_roles r LEFT JOIN fanlight.role_versions() v ON v.id = r.oid
   UNION ALL SELECT 'role', rolname, (roleid::int8 << 31) + grantor::int8, m.xmin FROM pg_roles r JOIN pg_auth_members m ON member = r.oid
+  UNION ALL SELECT 'rolename', rolname, oid::int8, '0' FROM pg_roles
   UNION ALL SELECT 'owner', '', oid::int8, xmin FROM database
   UNION ALL SELECT 'settings', coalesce(rolname, ''), setdatabase::int8, s.xmin FROM pg_db_role_setting s LEFT JOIN pg_roles r ON r.oid = setrole
     WHERE setdatabase IN (0, (SELECT oid FROM database))

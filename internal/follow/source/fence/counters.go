@@ -1,0 +1,50 @@
+package fence
+
+import (
+	"embed"
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+//go:embed sql
+var files embed.FS
+
+// The statements, by the names of their files.
+var (
+	runningSQL, probesSQL = statement("running"), statement("probes")
+	touchedSQL, gravesSQL = statement("touched"), statement("graves")
+	versionsSQL, rowsSQL  = statement("versions"), statement("rows")
+	counted               = regexp.MustCompile(`(SCANS|GRAVES)\{([\w ]+): ([^}]+)\}`)
+)
+
+// byIndex makes a session read the catalogs through their indexes, whatever the database sets.
+const byIndex = `SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_indexscan = on; SET enable_indexonlyscan = on;
+	SET plan_cache_mode = force_generic_plan; SET jit = off; SET max_parallel_workers_per_gather = 0; SET search_path = pg_catalog`
+
+// statement reads a file, and writes out the two ways in which it can use a session's own statistics.
+// Both rely on operands being evaluated from left to right.
+//
+//	SCANS{index: expression}  is how often evaluating the expression scanned the index.
+//	GRAVES{indexes: query}    is how many more index entries the query read than the rows that it counted.
+//
+// A grave is an entry whose row was deleted or replaced, or cannot be seen yet. The indexes are all
+// that the planner might choose.
+func statement(name string) string {
+	text, err := files.ReadFile("sql/" + name + ".sql")
+	if err != nil {
+		panic(err)
+	}
+	return counted.ReplaceAllStringFunc(string(text), func(use string) string {
+		parts := counted.FindStringSubmatch(use)
+		counter, work := "tuples_returned", "("+parts[3]+")"
+		if parts[1] == "SCANS" {
+			counter, work = "numscans", "0 * num_nulls"+work
+		}
+		var counts []string
+		for index := range strings.FieldsSeq(parts[2]) {
+			counts = append(counts, fmt.Sprintf("pg_stat_get_xact_%s('%s'::regclass)", counter, index))
+		}
+		return fmt.Sprintf("(-(%s) - %s + (%[1]s))", strings.Join(counts, " + "), work)
+	})
+}
