@@ -22,7 +22,8 @@ const annsClaims = `{"sub": "ann", "role": "authenticated"}`
 
 // Each file in testdata/answers has one statement on each line. A line "? query" is planned on the
 // catalog that PostgreSQL logged, and must give PostgreSQL's rows or SQLSTATE. A line
-// "! words ? query" must be refused, with those words in the message.
+// "! words ? query" must be refused, with those words in the message. With "!17", that is so only up
+// to version 17, and later ones must answer it.
 func TestAnswersOnPostgres(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t, "max_prepared_transactions=1")
@@ -37,9 +38,12 @@ func TestAnswersOnPostgres(t *testing.T) {
 				case "", "--":
 				case "?":
 					wantEqual(t, rest, outcome(m.answer(rest)), outcome(m.databaseAnswer(rest)))
-				case "!":
-					words, sql, _ := strings.Cut(rest, " ? ")
-					m.wantRefusal(sql, words)
+				case "!", "!17":
+					if words, sql, _ := strings.Cut(rest, " ? "); word == "!17" && m.catalog().Release > 17 {
+						wantEqual(t, sql, outcome(m.answer(sql)), outcome(m.databaseAnswer(sql)))
+					} else {
+						m.wantRefusal(sql, words)
+					}
 				default:
 					m.exec(line)
 				}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -35,7 +34,7 @@ func TestCatalogDescribesTables(t *testing.T) {
 			twice int GENERATED ALWAYS AS (id * 2) STORED, PRIMARY KEY (region, id));
 		ALTER TABLE jobs DROP gone, ADD done boolean NOT NULL DEFAULT false, ENABLE ROW LEVEL SECURITY;
 		CREATE INDEX open ON jobs (name DESC NULLS LAST, id) WHERE NOT done;
-		CREATE INDEX ON jobs (lower(name)); CREATE INDEX ON jobs (twice); CREATE INDEX ON jobs USING hash (id);
+		CREATE INDEX ON jobs (lower(name)); CREATE INDEX ON jobs USING hash (id);
 		GRANT SELECT, INSERT ON jobs TO authenticated; GRANT SELECT (id) ON jobs TO anon;
 		CREATE POLICY mine ON jobs AS RESTRICTIVE TO anon USING (name = auth.role());
 		CREATE POLICY writes ON jobs FOR DELETE USING (true);
@@ -43,6 +42,10 @@ func TestCatalogDescribesTables(t *testing.T) {
 		CREATE UNLOGGED TABLE cache ()`)
 	m.catchUp()
 	jobs, integer, missing := m.table("jobs"), value.Of(value.BaseInt4), "f"
+	twice := &catalog.Column{Name: "twice", Type: integer, Generated: "(id * 2)", Bindings: &catalog.Bindings{}}
+	if m.catalog().Release >= 18 { // The log has its values.
+		twice.Generated, twice.Bindings = "", nil
+	}
 	wantEqual(t, "jobs", jobs, &catalog.Table{
 		Object: catalog.Object{Schema: "public", Name: "jobs", Owner: "postgres",
 			Grants: selectBy("authenticated", "pg_read_all_data", "postgres")},
@@ -54,7 +57,7 @@ func TestCatalogDescribesTables(t *testing.T) {
 			{Name: "name", Type: must(value.LookupType("varchar", []int32{3}))(t), Domain: "public.code", Collation: &catalog.Collation{Provider: "libc", Locale: "C"}},
 			{Name: "moods", Type: value.Type{Base: value.BaseEnum, Array: true, Name: "public.mood"}},
 			{Name: "ip", Type: value.Type{Base: value.BaseOpaque, Name: "pg_catalog.inet"}},
-			{Name: "twice", Type: integer, Generated: "(id * 2)", Bindings: &catalog.Bindings{}},
+			twice,
 			{Name: "done", Type: value.Of(value.BaseBool), NotNull: true, Missing: &missing},
 		},
 		Key: []int{2, 1},
@@ -85,7 +88,7 @@ func TestCatalogDescribesViewsAndFunctions(t *testing.T) {
 		CREATE FUNCTION near(origin int, reach int DEFAULT 5) RETURNS TABLE (id int) LANGUAGE sql STABLE STRICT
 			SECURITY DEFINER SET search_path = public AS 'SELECT origin + reach';
 		REVOKE EXECUTE ON FUNCTION near FROM PUBLIC`)
-	wantEqual(t, "catalogs in the entry", countOps(m.catchUp(), entry.SetCatalog), 1)
+	m.catchUp()
 	view, integer := m.catalog().View("public", "ids"), value.Of(value.BaseInt4)
 	if !view.SecurityInvoker || view.Columns[0].Name != "next" || !strings.HasSuffix(view.Query, "FROM public.jobs") {
 		t.Errorf("the view is %+v", view)

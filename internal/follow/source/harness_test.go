@@ -154,11 +154,7 @@ func (m *mirror) tryBeat(ctx context.Context) (changed []*entry.Entry, err error
 		return nil, err
 	}
 	for done := false; !done; {
-		entries, err := m.stream.Next(ctx)
-		if errors.Is(err, errReopen) {
-			m.stream.Close()
-			err = m.connect()
-		}
+		entries, err := m.next(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -169,6 +165,16 @@ func (m *mirror) tryBeat(ctx context.Context) (changed []*entry.Entry, err error
 		}
 	}
 	return changed, nil
+}
+
+// next opens the stream again if it asks for that.
+func (m *mirror) next(ctx context.Context) ([]*entry.Entry, error) {
+	entries, err := m.stream.Next(ctx)
+	if errors.Is(err, errReopen) {
+		m.stream.Close()
+		err = m.connect()
+	}
+	return entries, err
 }
 
 func (m *mirror) apply(entries []*entry.Entry) (changed []*entry.Entry, err error) {

@@ -46,7 +46,7 @@ func (m *mirror) until(done func(*entry.Entry) bool) (changed []*entry.Entry) {
 	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
 	defer cancel()
 	for found := false; !found; {
-		for _, e := range must(m.stream.Next(ctx))(m.t) {
+		for _, e := range must(m.next(ctx))(m.t) {
 			if e.Position > m.tables.Head() {
 				must(m.tables.Apply(e))(m.t)
 				changed, found = append(changed, e), found || done(e)

@@ -8,6 +8,8 @@ ALTER TABLE t ADD c text DEFAULT 'old'; INSERT INTO t VALUES (4, 'four', NULL, '
 ALTER TABLE t RENAME "a b" TO b; UPDATE t SET b = 'uno' WHERE id = 1;
 -- step
 ALTER TABLE t ALTER c SET DEFAULT 'other', ALTER b TYPE text;
+-- step resends
+VACUUM FULL t; -- It also changes the column c, which had a missing value.
 -- step
 VACUUM FULL t;
 -- step

@@ -12,7 +12,7 @@ REVOKE pg_read_all_data FROM authenticated
 CREATE FUNCTION slug(text) RETURNS text LANGUAGE sql IMMUTABLE RETURN lower($1)
 CREATE TABLE posts (title text PRIMARY KEY, slug text GENERATED ALWAYS AS (slug(title)) STORED); INSERT INTO posts VALUES ('Hello')
 CREATE OR REPLACE FUNCTION slug(text) RETURNS text LANGUAGE sql IMMUTABLE RETURN upper($1)
-! generated column slug ? SELECT slug FROM posts
+!17 generated column slug ? SELECT slug FROM posts
 ? SELECT title FROM posts
 
 -- Partitions and children are read under the parent's policies.
@@ -25,7 +25,7 @@ CREATE UNLOGGED TABLE events_31 PARTITION OF events FOR VALUES IN (2031)
 ! unlogged ? SELECT * FROM events
 CREATE TABLE base (n int, twice int GENERATED ALWAYS AS (n * 2) STORED); CREATE TABLE heir (n int, twice int GENERATED ALWAYS AS (n * 3) STORED); INSERT INTO heir VALUES (1)
 DO $$ BEGIN ALTER TABLE heir INHERIT base; EXCEPTION WHEN datatype_mismatch THEN CREATE TABLE plain (n int, twice int); ALTER TABLE base RENAME TO unused; ALTER TABLE plain RENAME TO base; ALTER TABLE heir INHERIT base; END $$
-! heir ? SELECT * FROM base
+!17 heir ? SELECT * FROM base
 
 -- A prepared transaction acts when it is committed.
 CREATE TABLE ledger (id int PRIMARY KEY DEFERRABLE); INSERT INTO ledger VALUES (1), (2)
