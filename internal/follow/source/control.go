@@ -53,7 +53,7 @@ func (s *Source) Heartbeat(ctx context.Context, beat entry.Beat) (Control, error
 	if is, err := s.onPostgreSQL(ctx); err != nil {
 		return Control{}, explain("using the control row", err)
 	} else if is {
-		sql = "WITH c AS (" + sql + ") SELECT c.* FROM c, pg_logical_emit_message(true, '" + decode.BeatPrefix + "', term || ' ' || beat)"
+		sql = "WITH c AS (" + sql + ") SELECT c.* FROM c, pg_logical_emit_message(true, '" + decode.BeatPrefix + "', concat(term, ' ', beat))"
 	}
 	return s.control(ctx, sql, beat.Term, beat.Number)
 }

@@ -225,7 +225,9 @@ func (st *Stream) nextData() ([]byte, lsn.Position, error) {
 			case len(data) >= dataHeader && data[0] == pglogrepl.XLogDataByteID:
 				return data[dataHeader:], lsn.Position(binary.BigEndian.Uint64(data[1:])), nil
 			case len(data) >= keepaliveLength && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
-				st.sent.Store(binary.BigEndian.Uint64(data[1:]))
+				if sent := binary.BigEndian.Uint64(data[1:]); st.sent.Swap(sent) != sent && st.fence != nil {
+					st.fence.Stir()
+				}
 				if data[keepaliveLength-1] != 0 {
 					queue.Signal(st.pinged)
 				}

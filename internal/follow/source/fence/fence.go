@@ -33,6 +33,8 @@ import (
 const (
 	// idleEvery is the most time between ticks.
 	idleEvery = 100 * time.Millisecond
+	// stirredEvery takes its place while the log moves without commits for the stream, as it does for DDL.
+	stirredEvery = 10 * time.Millisecond
 	// A commit that has not wholly ended is asked about again at once, and then after pauses up to maxPause.
 	maxPause = 10 * time.Millisecond
 	// After a burst, a migration's statements are described together, once in describeEvery.
@@ -59,10 +61,11 @@ type Config struct {
 
 // Fence turns commits into entries that have the catalog, its doubts and the copies of tables.
 type Fence struct {
-	config Config
-	pool   *pgxpool.Pool
-	nudger nudger
-	pace   *rate.Limiter
+	config  Config
+	pool    *pgxpool.Pool
+	nudger  nudger
+	stirred chan struct{}
+	pace    *rate.Limiter
 
 	watch   *watch
 	account *account
@@ -83,7 +86,7 @@ type Fence struct {
 func New(config Config) *Fence {
 	return &Fence{
 		config: config, pool: config.Pool, nudger: newNudger(), pace: rate.NewLimiter(rate.Every(describeEvery), describeBurst),
-		account: newAccount(config.Catalog, rand.Uint64()|1), passed: config.Catalog, changed: make(chan struct{}),
+		account: newAccount(config.Catalog, rand.Uint64()|1), passed: config.Catalog, changed: make(chan struct{}), stirred: make(chan struct{}, 1),
 	}
 }
 
@@ -95,6 +98,9 @@ func (f *Fence) Catalog() (*catalog.Catalog, <-chan struct{}) {
 	defer f.mu.Unlock()
 	return f.passed, f.changed
 }
+
+// Stir says that the primary's log has moved. Nothing depends on it but time.
+func (f *Fence) Stir() { queue.Signal(f.stirred) }
 
 func (f *Fence) announce() {
 	f.mu.Lock()
@@ -158,6 +164,10 @@ func (f *Fence) receive(ctx context.Context, timer *time.Timer) error {
 		}
 		select {
 		case <-filled:
+		case <-f.stirred:
+			if pause > stirredEvery {
+				timer.Reset(stirredEvery - time.Since(f.tickedAt))
+			}
 		case <-timer.C:
 			return nil
 		case <-ctx.Done():

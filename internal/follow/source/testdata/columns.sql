@@ -26,7 +26,7 @@ ALTER TABLE t ADD r float8 DEFAULT random();
 ALTER TABLE t ALTER at TYPE timestamptz;
 -- step resends
 BEGIN ISOLATION LEVEL SERIALIZABLE; ALTER TABLE t ALTER id TYPE bigint USING id * 100; COMMIT;
--- step
+-- step resends
 ALTER TABLE t DROP b; ALTER TABLE t ADD b int; UPDATE t SET b = 1 WHERE id = 100;
 -- step resends
 SET session_replication_role = replica; ALTER TABLE t ADD s serial;

@@ -22,7 +22,9 @@ ALTER TABLE keyless DROP b; DELETE FROM keyless WHERE a IS NULL;
 -- step resends
 ALTER TABLE keyless ADD PRIMARY KEY (a); UPDATE keyless SET a = a + 10;
 -- step resends
-ALTER TABLE keyless DROP CONSTRAINT keyless_pkey; UPDATE keyless SET a = 0;
+ALTER TABLE keyless DROP CONSTRAINT keyless_pkey;
+-- step
+UPDATE keyless SET a = 0;
 -- step resends
 DROP INDEX by_index_b;
 -- step

@@ -70,7 +70,7 @@ DECLARE
   flawed boolean := current_setting('server_version_num')::int <@ '{[150000,150013), [160000,160009), [170000,170005)}'::int4multirange;
   locked oid[] := ARRAY(SELECT fanlight.lock_tables(ids, CASE WHEN flawed THEN 'SHARE ROW EXCLUSIVE' ELSE 'SHARE UPDATE EXCLUSIVE' END, patient));
 BEGIN
-  PERFORM fanlight.run(format('ALTER PUBLICATION %I ADD TABLE %s', home, string_agg('ONLY ' || id::regclass, ', ')))
+  PERFORM fanlight.run(format('ALTER PUBLICATION %I ADD TABLE %s', home, string_agg(format('ONLY %s', id::regclass), ', ')))
   FROM fanlight.fitness f WHERE id = ANY (locked) AND kind = 'r' AND identified AND hazard IS NULL
     AND home IN (SELECT name FROM fanlight.publications) AND id NOT IN (SELECT m.id FROM fanlight.members m)
   GROUP BY home;
@@ -81,7 +81,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock
 DECLARE
   locked oid[] := ARRAY(SELECT fanlight.lock_tables(ids, 'SHARE UPDATE EXCLUSIVE', patient));
 BEGIN
-  PERFORM fanlight.run(format('ALTER PUBLICATION %I DROP TABLE %s', publication, string_agg('ONLY ' || id::regclass, ', ')))
+  PERFORM fanlight.run(format('ALTER PUBLICATION %I DROP TABLE %s', publication, string_agg(format('ONLY %s', id::regclass), ', ')))
   FROM fanlight.members WHERE id = ANY (locked) GROUP BY publication;
 END $$;
 
