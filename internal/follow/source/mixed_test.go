@@ -29,15 +29,15 @@ func mix(t *testing.T, random *rand.Rand) {
 		schema += fmt.Sprintf("CREATE TABLE t%d (id int PRIMARY KEY, body text, a int DEFAULT 1, b int DEFAULT 2);", i) + fill(fmt.Sprint("t", i), 1, 3000)
 	}
 	m := follow(t, pgtest.Start(t).URL(), schema+"CREATE TABLE marks (step int PRIMARY KEY); GRANT SELECT ON marks TO staff")
-	m.exec(allTablesAreLarge)
 	writers, owner := []*writer{{conn: pgtest.Connect(t, m.ownerURL)}, {conn: pgtest.Connect(t, m.ownerURL)}}, pgtest.Connect(t, m.ownerURL)
 	// member has, for each row of marks, whether clerk was in staff at its commit.
 	cat, marks, member := m.catalog(), m.table("marks").ID, map[int64]bool{}
 	m.observe = func(e *entry.Entry) {
-		if cat = lastCatalog(cat, e); len(e.Ops) > 0 && e.Ops[0].Table == marks {
-			step := e.Ops[0].New.Value(0).Int()
-			if !cat.Doubts("clerk") && clerkIsStaff(cat) != member[step] {
-				t.Errorf("step %d is judged under the wrong roles", step)
+		cat = lastCatalog(cat, e)
+		for _, op := range e.Ops {
+			recording, reads := cat.Recording()
+			if op.Table == marks && recording.Authority("clerk").Has("staff") != member[op.New.Value(0).Int()] && !cat.Doubt.Touches(reads) {
+				t.Errorf("step %d is judged under the wrong roles", op.New.Value(0).Int())
 			}
 		}
 	}
@@ -58,12 +58,12 @@ func mix(t *testing.T, random *rand.Rand) {
 				check(t, err)
 			}
 		case 3:
-			m.catchUp()
+			m.beatAndApply()
 			m.confirm()
 			m.source.late.Store(false)
 			m.takeOver()
 		case 4:
-			m.catchUp()
+			m.beatAndApply()
 		default:
 			must(w.conn.Exec(t.Context(), w.next(random, step, false)))(t)
 		}

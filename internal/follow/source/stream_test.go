@@ -9,8 +9,8 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
-	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 const notes = "CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes VALUES (1, 'first')"
@@ -192,18 +192,11 @@ func TestStraySlotsAreDropped(t *testing.T) {
 	})
 }
 
-func TestChangesThatCannotBeFollowed(t *testing.T) {
+func TestACopyFromBeforeTheFenceIsNotContinued(t *testing.T) {
 	t.Parallel()
-	server := pgtest.Start(t)
-	t.Run("triggers disabled", func(t *testing.T) {
-		m := follow(t, server.NewDatabase(t), notes)
-		m.exec("ALTER EVENT TRIGGER fanlight_before_rewrite DISABLE; ALTER TABLE notes ALTER body TYPE text USING 'unseen'")
-		_, err := m.tryCatchUp()
-		wantError(t, err, ErrUnprepared)
-		m.stream.Close()
-		m.exec(setup.InstallScript())
-		check(t, m.connect())
-		_, err = m.tryCatchUp()
-		wantError(t, err, ErrHistory)
-	})
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	m.copy()
+	old := must(catalog.Decode([]byte(`{"version": 1, "trigger": {"role_stamp": "x", "role_epoch": 0}, "doubt": {"answer": "0/1"}}`)))(t)
+	_, err := m.source.Stream(t.Context(), m.generation, m.tables.Head(), old, nil)
+	wantError(t, err, ErrHistory)
 }

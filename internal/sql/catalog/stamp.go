@@ -25,6 +25,8 @@ type Rows struct {
 	// File changes with each rewrite, and Columns with each change to any column.
 	File    uint32 `json:"file"`
 	Columns int64  `json:"columns"`
+	// Key is the OID of the constraint or index that keeps the key unique. Between two, it may not have been.
+	Key uint32 `json:"key,omitempty"`
 	// Types has the OID of each column's type, or zero for a column that the log leaves out.
 	Types []uint32 `json:"types"`
 	// Earlier is set while the table's columns are in doubt. It is Types as it was before that.

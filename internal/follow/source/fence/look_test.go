@@ -132,7 +132,7 @@ func (r *rig) findings() string {
 // so is a role after @, and a table after + must be copied again.
 var lookCases = [][]string{
 	{"", "INSERT INTO notes VALUES (1)", "ANALYZE", "VACUUM (FREEZE)"},
-	{"", "CREATE INDEX ON notes (a) WHERE id > 0", "CREATE INDEX CONCURRENTLY ON teams (code)", "REINDEX TABLE diary"},
+	{"", "CREATE INDEX ON notes (a) WHERE id > 0", "CREATE INDEX CONCURRENTLY ON teams (code)", "REINDEX TABLE CONCURRENTLY diary"},
 	{"", "CREATE TEMP TABLE notes (mood int)", "CREATE TEMP TABLE mood ()", "DROP TABLE pg_temp.notes", "TRUNCATE private"},
 	{"", "BEGIN; DROP POLICY seen ON notes; CREATE POLICY other ON teams; GRANT barred TO clerk; ROLLBACK"},
 	{"", "COMMENT ON TABLE notes IS 'x'", "ALTER DATABASE template1 SET work_mem = 100"},
@@ -153,6 +153,7 @@ var lookCases = [][]string{
 		"ALTER TABLE early.private SET SCHEMA public"},
 	{"mood", "CREATE DOMAIN early.mood AS int", "DROP DOMAIN early.mood"},
 	{"lower", "CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql RETURN ''", "DROP FUNCTION lower(varchar)"},
+	{"C", `CREATE COLLATION "C" (locale = 'POSIX')`, `DROP COLLATION public."C"`},
 	{"=", "CREATE OPERATOR = (leftarg = int, rightarg = int, function = int4ne)", "DROP OPERATOR public.= (int, int)"},
 
 	// These are restored.
@@ -164,6 +165,7 @@ var lookCases = [][]string{
 	{"shown", "ALTER FUNCTION shown SECURITY DEFINER", "ALTER FUNCTION shown SECURITY INVOKER"},
 	{"md5", "REVOKE EXECUTE ON FUNCTION md5(text) FROM PUBLIC", "GRANT EXECUTE ON FUNCTION md5(text) TO PUBLIC"},
 	{"early", "GRANT USAGE ON SCHEMA early TO anon", "REVOKE USAGE ON SCHEMA early FROM anon"},
+	{"code diary mood moods notes pair public recent shown spells teams visits visits_30", "ALTER SCHEMA public RENAME TO x", "ALTER SCHEMA x RENAME TO public"},
 	{"@auditor", "ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS"},
 	{"@clerk", "REVOKE staff FROM clerk", "GRANT staff TO clerk"},
 	{"@pg_database_owner", "ALTER DATABASE THIS OWNER TO clerk", "ALTER DATABASE THIS OWNER TO postgres"},
@@ -184,6 +186,7 @@ var lookCases = [][]string{
 	{"notes +notes", "SET TimeZone = UTC; ALTER TABLE notes ALTER at TYPE timestamptz"},
 	{"notes +notes", "ALTER TABLE notes ADD r float8 DEFAULT random()"},
 	{"teams +teams", "ALTER TABLE teams DROP CONSTRAINT teams_pkey, ADD PRIMARY KEY (code)"},
+	{"+teams", "ALTER TABLE teams DROP CONSTRAINT teams_pkey", "ALTER TABLE teams ADD PRIMARY KEY (id)"},
 	{"mood +diary", "ALTER TYPE mood RENAME VALUE 'sad' TO 'low'", "ALTER TYPE mood RENAME VALUE 'low' TO 'sad'"},
 	{"pair +diary", "ALTER TYPE pair ADD ATTRIBUTE y int"},
 	{"+teams", "ALTER PUBLICATION fanlight DROP TABLE teams", "ALTER PUBLICATION fanlight ADD TABLE teams"},
@@ -240,6 +243,18 @@ func TestDescribingHidesNoChangeFromTheProbes(t *testing.T) {
 	check(t, r.look(t.Context(), &seen.alarm, 0))
 	if got := r.findings(); !strings.Contains(got, "@auditor") {
 		t.Errorf("found %q", got)
+	}
+}
+
+func TestWhatATickSawIsDoubtedThoughItIsGoneByTheLook(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t), true)
+	r.exec("ALTER DOMAIN code ADD CONSTRAINT short CHECK (VALUE < 'b')")
+	seen, err := r.watch.tick(t.Context())
+	check(t, err)
+	r.exec("ALTER DOMAIN code DROP CONSTRAINT short")
+	if check(t, r.look(t.Context(), &seen.alarm, 0)); r.account.catalog.Doubt == nil {
+		t.Error("nothing is in doubt")
 	}
 }
 

@@ -36,7 +36,7 @@ func markTables(before, after *catalog.Catalog, mark int64) {
 // TRUNCATE, CLUSTER and VACUUM FULL give a table a new file too, but a rewrite that computes new values
 // also changes a column. Rows without a key are told apart by all their columns.
 func sameRows(old, table *catalog.Table, oldRows, rows *catalog.Rows) bool {
-	if old.Publication != table.Publication || !slices.Equal(old.Key, table.Key) || len(old.Columns) > len(table.Columns) ||
+	if old.Publication != table.Publication || !slices.Equal(old.Key, table.Key) || rows.Key != oldRows.Key || len(old.Columns) > len(table.Columns) ||
 		rows.File != oldRows.File && rows.Columns != oldRows.Columns || len(table.Key) == 0 && !slices.Equal(oldRows.Types, rows.Types) {
 		return false
 	}

@@ -14,15 +14,18 @@ import (
 // ErrBlind means that the probes cannot work on this server.
 var ErrBlind = errors.New("changes to the schema cannot be noticed: the setting track_counts must be on")
 
+// readKinds are the kinds of thing whose catalogs have no probe.
+var readKinds = [...]string{"settings", "types", "casts", "checks", "collations", "orders"}
+
 // watch is a session that notices changes to the catalogs. It sees only what happens while it lasts.
 type watch struct {
 	conn            *pgx.Conn
 	running, probes *pgconn.StatementDescription
 
 	// These are from the last tick.
-	digest                         string
-	loadedMicros                   int64
-	settings, types, casts, checks graveCount
+	digest       string
+	loadedMicros int64
+	read         [len(readKinds)]readCatalog
 }
 
 // tick is what one round trip found.
@@ -66,15 +69,15 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 		pipeline.SendPipelineSync()
 	}
 	var counts, relations, functions, operators, memberships bool
-	var settings, types, casts, checks, loadedMicros int64
+	var graves, digests []int64
+	var loadedMicros int64
 	var digest string
 	err = pipeline.Flush()
 	if err == nil {
 		err = w.scan(pipeline, (*uint64)(&t.written), &t.running)
 	}
 	if err == nil {
-		err = w.scan(pipeline, &counts, &relations, &functions, &operators, &memberships, &t.roles,
-			&settings, &types, &casts, &checks, &digest, &loadedMicros)
+		err = w.scan(pipeline, &counts, &relations, &functions, &operators, &memberships, &t.roles, &graves, &digests, &digest, &loadedMicros)
 	}
 	if err = errors.Join(err, pipeline.Close()); err != nil {
 		return t, err
@@ -91,10 +94,9 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 	note("functions", functions)
 	note("operators", operators)
 	note("memberships", memberships)
-	note("settings", w.settings.stirred(settings, t.running))
-	note("types", w.types.stirred(types, t.running))
-	note("casts", w.casts.stirred(casts, t.running))
-	note("checks", w.checks.stirred(checks, t.running))
+	for i, kind := range readKinds {
+		note(kind, w.read[i].stirred(digests[i], graves[i], t.running))
+	}
 	t.other, t.reloaded = digest != w.digest, loadedMicros != w.loadedMicros
 	w.digest, w.loadedMicros = digest, loadedMicros
 	return t, nil
@@ -113,23 +115,24 @@ func (w *watch) scan(pipeline *pgconn.Pipeline, into ...any) error {
 	return err
 }
 
-// graveCount follows the graves of a catalog that has no probe. A row that is not yet committed looks
-// like one, so the count may stay as it is while that row lives and dies between two ticks.
-type graveCount struct {
-	count int64
-	rose  bool
-	// writers were running when it last rose.
+// readCatalog follows a catalog that has no probe. A row that is not yet committed looks like a grave,
+// so their number may stay as it is while that row lives and dies between two ticks.
+type readCatalog struct {
+	digest, graves int64
+	// rose is set if the last tick found more graves, and writers were running at the tick after such a one.
+	rose    bool
 	writers []uint32
 }
 
-// stirred takes the next tick's count, and reports whether a row may have come and gone since the last.
-func (g *graveCount) stirred(count int64, running []uint32) bool {
-	before := len(g.writers)
-	g.writers = slices.DeleteFunc(g.writers, func(id uint32) bool { return !slices.Contains(running, id) })
-	stirred := count != g.count || g.rose || len(g.writers) < before
-	if g.rose {
-		g.writers = slices.Clone(running)
+// stirred takes what the next tick found, and reports whether a row may have come since the last. Even
+// one that this tick saw may be gone by the time of the look.
+func (c *readCatalog) stirred(digest, graves int64, running []uint32) bool {
+	before := len(c.writers)
+	c.writers = slices.DeleteFunc(c.writers, func(id uint32) bool { return !slices.Contains(running, id) })
+	stirred := digest != c.digest || graves != 0 && (graves != c.graves || c.rose || len(c.writers) < before)
+	if c.rose {
+		c.writers = slices.Clone(running)
 	}
-	g.count, g.rose = count, count > g.count
-	return stirred && count != 0
+	c.digest, c.graves, c.rose = digest, graves, graves > c.graves
+	return stirred
 }

@@ -20,6 +20,9 @@ UNION ALL
 SELECT 'cast', '' WHERE 'casts' = ANY ($2) AND GRAVES{pg_cast_oid_index: SELECT count(*) FROM pg_cast WHERE oid >= 16384} <> 0
 
 UNION ALL
+SELECT 'cast', '' WHERE 'orders' = ANY ($2) AND GRAVES{pg_opclass_oid_index: SELECT count(*) FROM pg_opclass WHERE oid >= 16384} <> 0
+
+UNION ALL
 SELECT 'name', typname FROM pg_type t WHERE 'checks' = ANY ($2) AND t.oid >= 16384 AND CASE WHEN typtype = 'd' THEN
   GRAVES{pg_constraint_contypid_index pg_constraint_conrelid_contypid_conname_index: SELECT count(*) FROM pg_constraint WHERE contypid = t.oid} <> 0 END
 
@@ -54,3 +57,7 @@ WHERE CASE WHEN GRAVES{pg_proc_proname_args_nsp_index: SELECT count(*) FROM pg_p
 UNION ALL
 SELECT 'name', name FROM (SELECT DISTINCT oprname AS name FROM pg_operator WHERE 'operators' = ANY ($2) OFFSET 0) n
 WHERE GRAVES{pg_operator_oprname_l_r_n_index: SELECT count(*) FROM pg_operator WHERE oprname = name} <> 0
+
+UNION ALL
+SELECT 'name', name FROM (SELECT DISTINCT collname AS name FROM pg_collation WHERE 'collations' = ANY ($2) OFFSET 0) n
+WHERE GRAVES{pg_collation_name_enc_nsp_index: SELECT count(*) FROM pg_collation WHERE collname = name} <> 0

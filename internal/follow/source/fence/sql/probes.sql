@@ -10,6 +10,10 @@ WITH settings AS MATERIALIZED (
   SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, oid::int8)) AS digest FROM pg_cast WHERE oid >= 16384
 ), checks AS MATERIALIZED (
   SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, oid::int8)) AS digest FROM pg_constraint WHERE contypid >= 16384
+), collations AS MATERIALIZED (
+  SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, oid::int8)) AS digest FROM pg_collation WHERE oid >= 16384
+), orders AS MATERIALIZED (
+  SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, oid::int8)) AS digest FROM pg_opclass WHERE oid >= 16384
 )
 SELECT
   current_setting('track_counts')::boolean,
@@ -23,12 +27,18 @@ SELECT
   SCANS{pg_auth_members_member_role_index: pg_has_role(1::oid, 2::oid, 'MEMBER')} > 0,
   ARRAY(SELECT rolname::text FROM pg_roles WHERE SCANS{pg_authid_rolname_index: to_regrole(quote_ident(rolname))} > 0),
 
-  -- The other catalogs have no such cache, and are read.
-  GRAVES{pg_db_role_setting_databaseid_rol_index: SELECT rows FROM settings},
-  GRAVES{pg_type_oid_index: SELECT rows FROM types},
-  GRAVES{pg_cast_oid_index: SELECT rows FROM casts},
-  GRAVES{pg_constraint_contypid_index pg_constraint_conrelid_contypid_conname_index: SELECT rows FROM checks},
-  concat_ws(' ', (SELECT digest FROM settings), (SELECT digest FROM types), (SELECT digest FROM casts), (SELECT digest FROM checks),
+  -- The other catalogs have no such cache, and are read. The two lists are in the order of readKinds.
+  ARRAY[
+    GRAVES{pg_db_role_setting_databaseid_rol_index: SELECT rows FROM settings},
+    GRAVES{pg_type_oid_index: SELECT rows FROM types},
+    GRAVES{pg_cast_oid_index: SELECT rows FROM casts},
+    GRAVES{pg_constraint_contypid_index pg_constraint_conrelid_contypid_conname_index: SELECT rows FROM checks},
+    GRAVES{pg_collation_oid_index: SELECT rows FROM collations},
+    GRAVES{pg_opclass_oid_index: SELECT rows FROM orders}],
+  array_replace(ARRAY[(SELECT digest FROM settings), (SELECT digest FROM types), (SELECT digest FROM casts), (SELECT digest FROM checks),
+    (SELECT digest FROM collations), (SELECT digest FROM orders)], NULL, 0),
+  -- Nothing that comes and goes in these matters by itself.
+  concat_ws(' ',
     (SELECT count(*) FROM pg_roles),
     (SELECT xmin FROM pg_database WHERE datname = current_database()),
     (SELECT xmin FROM pg_description WHERE (objoid, classoid, objsubid) = (to_regnamespace('fanlight'), 'pg_namespace'::regclass, 0)),
@@ -36,7 +46,5 @@ SELECT
       SELECT xmin, oid FROM pg_namespace WHERE nspname < 'pg_'
       UNION ALL SELECT xmin, oid FROM pg_namespace WHERE nspname >= 'pg`'
       UNION ALL SELECT xmin, oid FROM pg_enum WHERE oid > 0
-      UNION ALL SELECT xmin, oid FROM pg_collation WHERE oid >= 16384
-      UNION ALL SELECT xmin, oid FROM pg_opclass WHERE oid >= 16384
       UNION ALL SELECT xmin, oid FROM pg_publication WHERE oid > 0) rows)),
   (extract(epoch FROM pg_conf_load_time()) * 1000000)::int8

@@ -14,7 +14,10 @@ WITH RECURSIVE columns AS MATERIALIZED (
   SELECT whole, part, typrelid FROM parts JOIN pg_type t ON t.oid = part WHERE typtype IN ('e', 'c')
 )
 SELECT json_build_object(
-  'rows', (SELECT json_object_agg(c.oid, json_build_object('file', relfilenode::int8, 'columns', digest, 'types', types, 'spelled', s.parts))
+  'rows', (SELECT json_object_agg(c.oid, json_build_object('file', relfilenode::int8, 'columns', digest, 'types', types, 'spelled', s.parts,
+      'key', (SELECT coalesce(k.oid, indexrelid)::int8 FROM pg_index
+        LEFT JOIN pg_constraint k ON conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')
+        WHERE indrelid = c.oid AND indisvalid AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END)))
     FROM pg_class c
     LEFT JOIN (SELECT attrelid, bit_xor(hashint8extended(xmin::text::int8, attnum)) AS digest, array_agg(type::int8 ORDER BY attnum) AS types
       FROM columns GROUP BY 1) a ON a.attrelid = c.oid

@@ -1,10 +1,10 @@
 -- A digest of the catalogs' rows for each kind of thing and bare name. A row's xmin changes with every
 -- update, also one that restores it. VACUUM, ANALYZE and CREATE INDEX write to pg_class in place.
 WITH relations AS MATERIALIZED (
-  SELECT oid, xmin, relname, relkind FROM pg_class
+  SELECT oid, xmin, relname, relkind, relnamespace FROM pg_class
   WHERE oid >= 16384 AND relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace
 ), types AS MATERIALIZED (
-  SELECT oid, xmin, typname FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND (typarray <> 0 OR typelem = 0)
+  SELECT oid, xmin, typname, typnamespace FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND (typarray <> 0 OR typelem = 0)
     AND typnamespace NOT IN (SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp'))
 ), database AS (
   SELECT oid, xmin FROM pg_database WHERE datname = current_database()
@@ -31,6 +31,14 @@ WITH relations AS MATERIALIZED (
   UNION ALL SELECT 'name', oprname, oid::int8, xmin FROM pg_operator WHERE oid >= 16384
   UNION ALL SELECT 'name', collname, oid::int8, xmin FROM pg_collation WHERE oid >= 16384
   UNION ALL SELECT 'name', nspname, oid::int8, xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_')
+  -- A schema that had another name for a while may have put all that is in it on a search path.
+  UNION ALL SELECT kind, name, -id::int8, n.xmin FROM pg_namespace n JOIN (
+    SELECT CASE relkind WHEN 'c' THEN 'name' ELSE 'relation' END, relname, oid, relnamespace FROM relations WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'c')
+    UNION ALL SELECT 'name', typname, oid, typnamespace FROM types
+    UNION ALL SELECT 'name', proname, oid, pronamespace FROM pg_proc WHERE oid >= 16384
+    UNION ALL SELECT 'name', oprname, oid, oprnamespace FROM pg_operator WHERE oid >= 16384
+    UNION ALL SELECT 'name', collname, oid, collnamespace FROM pg_collation WHERE oid >= 16384) inside (kind, name, id, schema) ON n.oid = schema
+    WHERE nspname <> 'fanlight' AND NOT starts_with(nspname, 'pg_')
   -- Casts and orders count for the type that they came with, which is the newer one.
   UNION ALL SELECT 'cast', typname, c.oid::int8, c.xmin FROM pg_cast c JOIN pg_type t ON t.oid = greatest(castsource, casttarget) WHERE c.oid >= 16384
   UNION ALL SELECT 'order', typname, c.oid::int8, c.xmin FROM pg_opclass c JOIN pg_type t ON t.oid = opcintype WHERE c.oid >= 16384
