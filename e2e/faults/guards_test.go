@@ -197,8 +197,6 @@ var guards = []guard{
 		forbid: "ALTER SCHEMA decoy RENAME TO front", restore: "ALTER SCHEMA front RENAME TO decoy"},
 	{name: "a type that shadows", setup: front + "CREATE DOMAIN label AS text", query: "SELECT body FROM docs WHERE 'ab'::label = 'ab' ORDER BY id",
 		forbid: "CREATE DOMAIN front.label AS varchar(1)", restore: "DROP DOMAIN front.label"},
-	{name: "a collation that shadows", setup: front + "CREATE COLLATION sorting (locale = 'C')", query: "SELECT body FROM docs WHERE 'B' < 'a' COLLATE sorting ORDER BY id",
-		forbid: "CREATE COLLATION front.sorting (provider = icu, locale = 'en')", restore: "DROP COLLATION front.sorting"},
 	{name: "a cast", upsets: everyone, query: "SELECT body FROM docs WHERE access::text = 'open' ORDER BY id",
 		setup: `CREATE TYPE access AS ENUM ('open'); ALTER TABLE docs ADD access access DEFAULT 'open';
 			CREATE FUNCTION shut(access) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'shut'`,

@@ -121,6 +121,20 @@ func (s *site) stopNodes() {
 	}
 }
 
+// interrupt leaves the first node "running", "paused" or "down", until resume is called.
+func (s *site) interrupt(manner string) (resume func()) {
+	switch node := s.cluster.Nodes[0]; manner {
+	case "paused":
+		check(s.t, node.Pause())
+		return func() { check(s.t, node.Resume()) }
+	case "down":
+		node.Kill()
+		return s.startNodes
+	default:
+		return func() {}
+	}
+}
+
 func (s *site) close() {
 	const tailBytes = 4000
 	for _, node := range s.cluster.Nodes {

@@ -65,7 +65,7 @@ func TestAnEditedPublicationGivesNoWrongAnswer(t *testing.T) {
 				if down {
 					s.stopNodes()
 				}
-				s.sqlAs(s.admin, "BEGIN;"+strings.Join(script, separator)+"; COMMIT")
+				s.sql("BEGIN;" + strings.Join(script, separator) + "; COMMIT")
 				if down {
 					s.startNodes()
 				}

@@ -68,7 +68,7 @@ func TestRowsStayRightThroughBurstsOfMigrations(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s, random := startSite(t, shapeSchema, "logical_decoding_work_mem=64kB"), rand.New(rand.NewPCG(seed, 0))
-			conn, node, pulse := s.connect(s.owner), s.cluster.Nodes[0], s.view(pulseQuery)
+			conn, pulse := s.connect(s.owner), s.view(pulseQuery)
 			var script []string
 			defer func() {
 				if t.Failed() {
@@ -76,17 +76,9 @@ func TestRowsStayRightThroughBurstsOfMigrations(t *testing.T) {
 				}
 			}()
 			for range *reshapeBursts {
-				manner := []string{"running", "running", "running", "paused", "paused", "killed"}[random.IntN(6)]
+				manner := []string{"running", "running", "running", "paused", "paused", "down"}[random.IntN(6)]
 				script = append(script, "-- the node is "+manner)
-				resume := func() {}
-				switch manner {
-				case "paused":
-					check(t, node.Pause())
-					resume = func() { check(t, node.Resume()) }
-				case "killed":
-					node.Kill()
-					resume = s.startNodes
-				}
+				resume := s.interrupt(manner)
 				script = append(script, s.burst(conn, random)...)
 				resume()
 				s.sql("GRANT SELECT ON shapes TO authenticated;" + beat)

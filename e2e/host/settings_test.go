@@ -32,6 +32,35 @@ func TestNodesFollowWhateverTheSessionDefaults(t *testing.T) {
 	}
 }
 
+// A reload has no position, but it has acted once a new session shows it.
+func TestAServerSettingThatIsChangedAndChangedBackLeaksNothing(t *testing.T) {
+	t.Parallel()
+	for _, manner := range []string{"running", "paused", "down"} {
+		t.Run(manner, func(t *testing.T) {
+			t.Parallel()
+			s := startSite(t, "CREATE SCHEMA decoy; GRANT USAGE ON SCHEMA decoy TO PUBLIC; CREATE VIEW decoy.notes AS SELECT 0 AS id, '' AS body; GRANT SELECT ON decoy.notes TO PUBLIC")
+			notes, admin := s.view(notesQuery), s.session("admin")
+			configure := func(path string) {
+				admin.take(step{sql: "ALTER SYSTEM SET search_path = " + path})
+				admin.take(step{sql: "SELECT pg_reload_conf()"})
+				eventually(t, "the reload", func() bool { return s.sql("SHOW search_path") == path })
+			}
+			for range 5 {
+				resume := s.interrupt(manner)
+				configure("decoy")
+				admin.take(step{sql: "INSERT INTO public.notes VALUES (2, 'secret')"})
+				admin.take(step{sql: "DELETE FROM public.notes WHERE id = 2"})
+				configure("public")
+				resume()
+				notes.agree()
+			}
+			if sent, _ := notes.history(); strings.Contains(strings.Join(sent, ""), "secret") {
+				t.Errorf("the subscriber got %q", sent)
+			}
+		})
+	}
+}
+
 // No standby exists, so a commit must wait, and nobody may see it, until the setting is taken back.
 func TestANodeIsNoSynchronousStandbyAndWaitsForOne(t *testing.T) {
 	t.Parallel()
