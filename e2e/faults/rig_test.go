@@ -55,6 +55,7 @@ func (r *rig) close() {
 	for _, p := range r.Processes() {
 		p.Kill()
 	}
+	check(r.t, r.Close()) // That frees its ports.
 	for _, p := range r.Processes() {
 		log, _ := os.ReadFile(p.Log) // A node that never started has none.
 		if at := crashPattern.FindIndex(log); at != nil {
