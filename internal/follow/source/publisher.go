@@ -23,8 +23,10 @@ const (
 	restoreGrace = time.Second
 	// publishBatch bounds the tables that one transaction locks.
 	publishBatch = 128
-	// patientTables is how many busy tables one pass queues for.
+	// Others wait behind the publisher while it queues for a lock. So it does that for only patientTables
+	// in a pass, and in only one pass in patientEvery.
 	patientTables = 2
+	patientEvery  = 200 * time.Millisecond
 	// A pass that left something undone is followed by another after a pause between these.
 	minPublishPause, maxPublishPause = 20 * time.Millisecond, time.Second
 	// firstPublishWait is how long a copy of all tables waits for busy ones. They are copied later otherwise.
@@ -39,7 +41,8 @@ type publisher struct {
 	// missingSince is when a publication was first found missing.
 	missingSince time.Time
 	// stuck holds the tables that had a chore in the last pass.
-	stuck []uint32
+	stuck     []uint32
+	patientAt time.Time
 }
 
 // run makes a pass whenever the catalog changes, until ctx ends.
@@ -119,7 +122,7 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 	return err == nil && len(p.stuck) == 0 && p.missingSince.IsZero(), err
 }
 
-// each calls a function for the tables that are free. For a few that were not in the last pass either,
+// each calls a function for the tables that are free. For a few that are left from the last pass,
 // it queues briefly, since a busy table may never be free.
 func (p *publisher) each(ctx context.Context, function string, tables []uint32, batch int) (err error) {
 	call := func(tables []uint32, patient bool) {
@@ -128,9 +131,11 @@ func (p *publisher) each(ctx context.Context, function string, tables []uint32, 
 	}
 	rand.Shuffle(len(tables), func(i, j int) { tables[i], tables[j] = tables[j], tables[i] })
 	var others []uint32
+	mayQueue := time.Since(p.patientAt) >= patientEvery
 	for i, table := range tables {
-		if i-len(others) < patientTables && slices.Contains(p.stuck, table) {
+		if mayQueue && i-len(others) < patientTables && slices.Contains(p.stuck, table) {
 			call([]uint32{table}, true)
+			p.patientAt = time.Now()
 		} else {
 			others = append(others, table)
 		}

@@ -17,8 +17,12 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// An attempt that failed, or must wait for writers, is followed by another after a pause between these.
-const minRecopyPause, maxRecopyPause = 5 * time.Millisecond, 5 * time.Second
+const (
+	// An attempt that failed, or must wait for writers, is followed by another after a pause between these.
+	minRecopyPause, maxRecopyPause = 5 * time.Millisecond, 5 * time.Second
+	// The backlog of a table that waits is looked at once in trimEvery, and dropped if it is over trimOps.
+	trimEvery, trimOps = 250 * time.Millisecond, 4 * stepOps
+)
 
 // gate is what the recopier needs of the fence.
 type gate interface {
@@ -104,6 +108,7 @@ func (r *recopier) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		cat, changed := r.fence.Catalog()
 		r.plan(cat)
+		r.trimBacklogs(ctx)
 		ready := r.ready(ctx)
 		r.copySmall(ctx, slices.DeleteFunc(slices.Clone(ready), func(j *job) bool { return j.large }))
 		if i := slices.IndexFunc(ready, func(j *job) bool { return j.large }); i >= 0 && !busy {
@@ -138,18 +143,28 @@ func (r *recopier) plan(cat *catalog.Catalog) {
 	r.jobs = jobs
 }
 
-// nextDue fires when a job has had its pause. It is nil if none is to come.
+// nextDue fires when a job has had its pause, or backlogs may need trimming. It is nil if there is no job.
 func (r *recopier) nextDue(busy bool) <-chan time.Time {
-	var due []time.Time
-	for _, j := range r.jobs {
-		if !j.large || !busy {
-			due = append(due, j.due)
-		}
-	}
-	if len(due) == 0 {
+	if len(r.jobs) == 0 {
 		return nil
 	}
-	return time.After(time.Until(slices.MinFunc(due, time.Time.Compare)))
+	soonest := trimEvery
+	for _, j := range r.jobs {
+		if !j.large || !busy {
+			soonest = min(soonest, time.Until(j.due))
+		}
+	}
+	return time.After(soonest)
+}
+
+// trimBacklogs bounds the backlog of each table that waits for its turn or for a writer. Its snapshot is
+// yet to come, and will have those changes.
+func (r *recopier) trimBacklogs(ctx context.Context) {
+	for _, j := range r.jobs {
+		if waiting := r.subtract(j.table.ID, 0); !j.running && waiting > trimOps && r.replayStep(ctx, j.table, "", waiting) == nil {
+			r.subtract(j.table.ID, waiting)
+		}
+	}
 }
 
 // listWriters gives the transactions that have written each table, and are open. A transaction holds

@@ -17,6 +17,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
@@ -39,9 +40,9 @@ func followLarge(t *testing.T) *mirror {
 	return follow(t, pgtest.Start(t).URL(), largeTables)
 }
 
-// until applies entries one at a time, and returns those with ops once one satisfies done. The copy
+// until applies entries one at a time, and returns once one satisfies done. The copy
 // makes at most one more step before the stream is read again.
-func (m *mirror) until(done func(*entry.Entry) bool) (changed []*entry.Entry) {
+func (m *mirror) until(done func(*entry.Entry) bool) {
 	m.t.Helper()
 	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
 	defer cancel()
@@ -49,11 +50,10 @@ func (m *mirror) until(done func(*entry.Entry) bool) (changed []*entry.Entry) {
 		for _, e := range must(m.next(ctx))(m.t) {
 			if e.Position > m.tables.Head() {
 				must(m.tables.Apply(e))(m.t)
-				changed, found = append(changed, e), found || done(e)
+				found = found || done(e)
 			}
 		}
 	}
-	return changed
 }
 
 // bringsRows reports whether an entry is a step with a table's rows.
@@ -247,6 +247,21 @@ func TestARenamedLabelWaitsForOpenWriters(t *testing.T) {
 	m.exec("ALTER TYPE mood RENAME VALUE 'label 0' TO 'renamed'")
 	for started := time.Now(); time.Since(started) < time.Second; {
 		m.beatAndApply()
+	}
+	check(t, writer.Commit(t.Context()))
+	m.verify()
+}
+
+func TestTheBacklogOfATableThatWaitsIsBounded(t *testing.T) {
+	m := followLarge(t)
+	writer := must(pgtest.Connect(t, m.ownerURL).Begin(t.Context()))(t)
+	must(writer.Exec(t.Context(), "UPDATE keyed SET n = 1 WHERE id = 1"))(t)
+	m.exec("ALTER TYPE mood RENAME VALUE 'label 0' TO 'renamed'")
+	m.beatAndApply()
+	m.exec("UPDATE keyed SET id = -id WHERE id > 1")
+	m.until(replays)
+	if rows := m.storedRows(m.catalog().Table(catalog.BacklogID)); len(rows) > 0 {
+		t.Errorf("%d changes still wait", len(rows))
 	}
 	check(t, writer.Commit(t.Context()))
 	m.verify()

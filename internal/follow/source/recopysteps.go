@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"runtime"
@@ -98,11 +99,7 @@ func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
 // replay works off the backlog, and ends the copy with what is left when that is little.
 func (r *recopier) replay(ctx context.Context, table *catalog.Table, copied string) error {
 	for limit, waiting := stepOps, r.subtract(table.ID, 0); waiting > limit; {
-		var settled string
-		if err := r.source.pool.QueryRow(ctx, "SELECT pg_current_snapshot()::text").Scan(&settled); err != nil {
-			return err
-		}
-		if err := r.step(ctx, table, entry.NewReplay(table.ID, copied, settled, limit)); err != nil {
+		if err := r.replayStep(ctx, table, copied, limit); err != nil {
 			return err
 		}
 		before := waiting
@@ -111,6 +108,15 @@ func (r *recopier) replay(ctx context.Context, table *catalog.Table, copied stri
 		}
 	}
 	return r.send(ctx, lastStep(table, copied))
+}
+
+// replayStep takes changes from the backlog, and applies those that copied did not see. If that is empty it applies none.
+func (r *recopier) replayStep(ctx context.Context, table *catalog.Table, copied string, limit int) error {
+	var settled string
+	if err := r.source.pool.QueryRow(ctx, "SELECT pg_current_snapshot()::text").Scan(&settled); err != nil {
+		return err
+	}
+	return r.step(ctx, table, entry.NewReplay(table.ID, cmp.Or(copied, settled), settled, limit))
 }
 
 // lastStep follows ops with all that is left of the table's backlog, and clears its mark.

@@ -17,6 +17,7 @@ import (
 var loginSettings = map[string]string{
 	"client_encoding":      "UTF8",
 	"idle_session_timeout": "2000",
+	"statement_timeout":    "0",
 	"wal_sender_timeout":   "10000",
 }
 
@@ -37,7 +38,6 @@ var settings = map[string]string{
 	"synchronous_commit":                  "local",
 	"default_transaction_isolation":       "read committed",
 	"default_transaction_read_only":       "off",
-	"statement_timeout":                   "0",
 	"lock_timeout":                        "0",
 	"idle_in_transaction_session_timeout": "0",
 }

@@ -15,7 +15,7 @@ func MapSettingsScript(claims map[string]string) string {
 		lines = append(lines, setting+"="+claims[setting])
 	}
 	escape := strings.NewReplacer(`\`, `\\`, `'`, `''`, "\n", `\n`)
-	return "COMMENT ON SCHEMA fanlight IS E'" + escape.Replace(strings.Join(lines, "\n")) + "';\n"
+	return begin() + "COMMENT ON SCHEMA fanlight IS E'" + escape.Replace(strings.Join(lines, "\n")) + "';\nCOMMIT;\n"
 }
 
 // MapSettings replaces a prepared database's list of the custom settings that stand for claims.
@@ -26,7 +26,7 @@ func MapSettings(ctx context.Context, ownerURL string, claims map[string]string)
 		return err
 	}
 	defer conn.Close(ctx)
-	if _, err := conn.Exec(ctx, MapSettingsScript(claims)); err != nil {
+	if err := run(ctx, conn, MapSettingsScript(claims)); err != nil {
 		return fmt.Errorf("mapping settings to claims: %w", err)
 	}
 	return nil

@@ -44,5 +44,6 @@ func describeScript(ctx context.Context, conn *pgx.Conn) (string, error) {
 	if err := checkServer(ctx, conn, recentServer); err != nil {
 		return "", err
 	}
-	return begin() + strings.ReplaceAll(concatenate("unprepared")+description(), "fanlight.", "pg_temp.") + "SELECT pg_temp.document()", nil
+	return begin() + strings.ReplaceAll(concatenate("unprepared")+description(), "fanlight.", "pg_temp.") +
+		"SET LOCAL search_path = pg_catalog, pg_temp; SELECT pg_temp.document()", nil
 }

@@ -109,3 +109,21 @@ func TestSetupIgnoresTheDatabasesSearchPath(t *testing.T) {
 		ALTER DATABASE test1 SET search_path = public, pg_catalog`)
 	install(t, db, Options{})
 }
+
+func TestSetupIgnoresTheDatabasesDefaults(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).URL()
+	conn := pgtest.Connect(t, db)
+	sql := "CREATE CAST (smallint AS text) WITH INOUT AS IMPLICIT; CREATE CAST (bigint AS text) WITH INOUT AS IMPLICIT; CREATE TABLE a_b (); GRANT SELECT ON a_b TO anon;"
+	for _, setting := range []string{"standard_conforming_strings = off", "default_transaction_read_only = on", "statement_timeout = 1", "client_encoding = LATIN1"} {
+		sql += "ALTER DATABASE postgres SET " + setting + ";"
+	}
+	pgtest.Exec(t, db, sql)
+	install(t, db, Options{LeaveOut: []string{"public.a_b", "größe.*"}})
+	if got := queryText(t, conn, "SELECT (fanlight.option('left_out'), refusal IS NULL) FROM fanlight.coverage"); got != `("{public.a_b,größe.*}",f)` {
+		t.Errorf("(the list, whether the table is wanted) = %s", got)
+	}
+	if _, err := Describe(t.Context(), db); err != nil {
+		t.Error(err)
+	}
+}

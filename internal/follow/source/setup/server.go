@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/url"
 	"time"
 
@@ -35,12 +36,15 @@ func connect(ctx context.Context, ownerURL string) (*pgx.Conn, *url.URL, error) 
 	config.Database = cmp.Or(config.Database, config.User)
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
 	// The database's owner can set another path, and so choose which functions this login runs. A
-	// startup parameter would hide the database's own value from the catalog.
+	// startup parameter would hide the database's own value from the catalog. A script's own SET would
+	// come too late for its strings.
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		return conn.Exec(ctx, "SET search_path = pg_catalog").Close()
+		return conn.Exec(ctx, "SET search_path = pg_catalog; SET standard_conforming_strings = on").Close()
 	}
 	delete(config.RuntimeParams, "timezone") // It comes from PGTZ.
-	config.RuntimeParams["default_transaction_read_only"] = "off"
+	maps.Copy(config.RuntimeParams, map[string]string{
+		"default_transaction_read_only": "off", "client_encoding": "UTF8", "statement_timeout": "0", "idle_session_timeout": "0",
+	})
 	conn, err := pgx.ConnectConfig(ctx, config)
 	return conn, address, err
 }
@@ -94,7 +98,7 @@ func checkSuitable(ctx context.Context, conn *pgx.Conn) error {
 // checkReplication tries a login, because managed services allow replication in ways of their own.
 func checkReplication(ctx context.Context, conn *pgx.Conn) error {
 	config := &conn.Config().Config
-	config.RuntimeParams["replication"] = "database"
+	config.RuntimeParams["replication"], config.AfterConnect = "database", nil
 	sender, err := pgconn.ConnectConfig(ctx, config)
 	switch {
 	case err == nil:
