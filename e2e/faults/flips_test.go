@@ -73,7 +73,7 @@ func TestPlantedLeaksAndGapsAreFound(t *testing.T) {
 			// The timeline has two commits where the database has one.
 			f.next.docs++
 			f.timeline = append(f.timeline, f.next)
-			f.timeline[len(f.timeline)-1].by = f.timeline[0].by + 1
+			f.timeline[len(f.timeline)-1].by = f.position()
 		},
 		aNeedless: func(f *flips) { f.sql("ALTER TABLE aside.counter ALTER n TYPE bigint") },
 	} {
@@ -107,6 +107,7 @@ var flipFaults = []flipFault{
 		f.outage(func() {
 			f.db.crash()
 			f.db.start()
+			f.next.restarts++
 			f.writer, f.noise = pgtest.Connect(f.t, f.DB).PgConn(), nil
 		})
 	}},

@@ -67,7 +67,9 @@ func TestAMixOfFaults(t *testing.T) {
 		r := prepare(t, kind, 5, nil)
 		links := r.reroute()
 		r.start(r.Nodes...)
-		v, run := r.viewBulk(), r.record(func(c *checker.Config) { c.Seed = *mixSeed }, r.mayReset(unwatched, changeTo("@.notes")))
+		restarted := false
+		onceRestarted := func(sql, reason string) bool { return restarted && restart(sql, reason) }
+		v, run := r.viewBulk(), r.record(func(c *checker.Config) { c.Seed = *mixSeed }, r.mayReset(unwatched, changeTo("@.notes"), onceRestarted))
 		random := rand.New(rand.NewPCG(*mixSeed, 0))
 		moment := func() time.Duration { return time.Duration(random.Int64N(int64(3 * time.Second))) }
 		pick := func() *local.Node {
@@ -90,6 +92,7 @@ func TestAMixOfFaults(t *testing.T) {
 			default:
 				r.db.crash()
 				r.db.start()
+				restarted = true
 			}
 			time.Sleep(moment())
 			setCut(cut.ways(links[isolated]), false)
@@ -102,7 +105,11 @@ func TestAMixOfFaults(t *testing.T) {
 			check(t, r.WaitReady(bounded(t)))
 			r.settle(run)
 		}
-		r.expectCount(v, *mixRounds)
+		if restarted && !r.db.exact {
+			r.expectStepsOrResets(v, counting(*mixRounds)...)
+		} else {
+			r.expectCount(v, *mixRounds)
+		}
 		seamless(t, run)
 	})
 }

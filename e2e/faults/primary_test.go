@@ -45,7 +45,7 @@ func TestAPauseIsMarkedAndIdlenessIsNot(t *testing.T) {
 func TestThePrimaryRestarts(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := start(t, kind, 3)
-		run := r.record(rate(100), r.mayReset(unwatched))
+		run := r.record(rate(100), r.mayReset(restart))
 		for _, fail := range []func(){
 			r.db.crash,
 			func() { r.db.stop(); time.Sleep(pauseLength) },
@@ -93,7 +93,7 @@ func (r *rig) announceRestore(run *checker.Run) {
 func TestARestoredPrimaryStartsANewHistory(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := start(t, kind, 3)
-		run := r.record(r.mayReset(unwatched))
+		run := r.record(r.mayReset(restart))
 		restore := r.backUp(run)
 		r.db.crash()
 		r.announceRestore(run)
@@ -109,7 +109,7 @@ func TestARestoredPrimaryStartsANewHistory(t *testing.T) {
 func TestAReaderThatSleptThroughARestoreJoinsTheNewHistory(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := start(t, kind, 3)
-		run := r.record(r.mayReset(unwatched))
+		run := r.record(r.mayReset(restart))
 		restore, reader := r.backUp(run), r.withRole("reader")
 		check(t, reader.Pause())
 		r.db.crash()
@@ -131,7 +131,7 @@ func TestAReaderThatSleptThroughARestoreJoinsTheNewHistory(t *testing.T) {
 func TestARestoreIsNoticedAfterThePrimaryHasOvertakenTheNodes(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := start(t, kind, 3)
-		run := r.record(r.mayReset(unwatched))
+		run := r.record(r.mayReset(restart))
 		restore := r.backUp(run)
 		for _, node := range r.Nodes {
 			node.Kill()

@@ -22,6 +22,9 @@ func unwatched(sql, reason string) bool {
 	return reason == "roles" && (strings.Contains(sql, "@.notes") || strings.Contains(sql, "@.members"))
 }
 
+// restart is one of PostgreSQL. Nobody can tell which configuration it had while no node was connected.
+func restart(_, reason string) bool { return slices.Contains(catalogReasons, reason) }
+
 func changeTo(table string) cause {
 	return func(sql, reason string) bool {
 		return strings.Contains(sql, table) && slices.Contains(catalogReasons, reason)

@@ -24,15 +24,19 @@ func (r *rig) viewBulk() *viewer {
 	return r.viewNow(client.Config{}, "SELECT sum(n)::float8 / 40000 FROM bulk")
 }
 
+// counting gives the numbers from 0 to the last.
+func counting(last int) (numbers []string) {
+	for n := range last + 1 {
+		numbers = append(numbers, strconv.Itoa(n))
+	}
+	return numbers
+}
+
 // expectCount checks that a viewer's result went from 0 to a number, one step at a time.
 func (r *rig) expectCount(v *viewer, last int) {
 	r.t.Helper()
 	check(r.t, v.WaitFor(bounded(r.t), r.position()))
-	var want []string
-	for n := range last {
-		want = append(want, strconv.Itoa(n+1))
-	}
-	if got := v.values("update"); !slices.Equal(got, want) {
+	if got := v.values("update"); !slices.Equal(got, counting(last)[1:]) {
 		r.t.Errorf("the steps were %q, want 1 to %d; the resets past the history were %q", got, last, v.values("reset expired"))
 	}
 }

@@ -84,12 +84,12 @@ func TestAnotherRolesPasswordSkipsNoStep(t *testing.T) {
 	seamless(t, run)
 }
 
-func TestANewPasswordWhileAllNodesAreDownCostsNoMoreThanTheOutage(t *testing.T) {
+func TestAnotherRolesPasswordWhileAllNodesAreDownCostsNoMoreThanTheOutage(t *testing.T) {
 	t.Parallel()
 	r := start(t, postgreSQL, 2)
 	r.sql("CREATE ROLE extra")
 	run := r.record(func(c *checker.Config) { c.Users = 1 }, r.mayReset(unwatched))
-	whileAway(r, "ALTER ROLE extra PASSWORD 'x'; ALTER ROLE authenticated PASSWORD 'x'")
+	whileAway(r, "ALTER ROLE extra PASSWORD 'x'")
 	seamless(t, run)
 }
 

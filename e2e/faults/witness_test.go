@@ -22,6 +22,8 @@ type moment struct {
 	forbidden bool
 	// docs and aside count the updates of the guarded table and the bystanders'.
 	docs, aside int
+	// restarts counts PostgreSQL's. After one, any subscription may be reset.
+	restarts int
 	// by was read after this commit and before the next.
 	by          client.Position
 	sql, during string
@@ -196,9 +198,13 @@ func (t *testimony) judge(l timeline, fault func(kind string, c claim, from, to 
 	for _, c := range t.claims {
 		lowest, highest := l.at(max(c.position, after))
 		before, unbroken := held, holds
+		mayReset := func(reason string) bool {
+			restarted := l[highest].restarts > l[known].restarts
+			return t.mayReset(reason) || restarted && restart(t.sql, reason)
+		}
 		switch c.kind {
 		case client.ChangeStale, client.ChangeRefused:
-			if holds = false; c.kind == client.ChangeStale && !slices.ContainsFunc(catalogReasons, t.mayReset) {
+			if holds = false; c.kind == client.ChangeStale && !slices.ContainsFunc(catalogReasons, mayReset) {
 				fault(aNeedless, c, known, highest)
 			}
 		case client.ChangeEnd:
@@ -208,7 +214,7 @@ func (t *testimony) judge(l timeline, fault func(kind string, c claim, from, to 
 				fault(aWrongClaim, c, known, highest)
 			}
 		case client.ChangeReset:
-			if c.reason != "initial" && !t.mayReset(c.reason) || c.reason == "initial" && holds {
+			if c.reason != "initial" && !mayReset(c.reason) || c.reason == "initial" && holds {
 				fault(aNeedless, c, known, highest)
 			}
 			held, holds, unbroken = c.result, true, false

@@ -82,7 +82,7 @@ func (a *Auditor) Check(ctx context.Context, records []*Record) (Report, error) 
 		return report, err
 	}
 	for _, j := range judges {
-		if report.Audited += j.next; j.fault != "" {
+		if report.Audited += j.next - int(j.unjudged.Load()); j.fault != "" {
 			report.Faults = append(report.Faults, j.fault)
 		}
 	}

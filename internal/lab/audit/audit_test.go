@@ -147,13 +147,16 @@ func TestAuditOnPostgreSQL(t *testing.T) {
 
 // A change of policy that only the primary knows stands for a fault in the code that the audit shares with the engine.
 func TestThePrimaryOverrulesTheExecutor(t *testing.T) {
-	db := pgtest.Start(t).URL()
+	const write = "UPDATE docs SET rank = -1 WHERE id = 5"
+	server := pgtest.Start(t)
+	db, twin := server.URL(), server.NewDatabase(t)
 	pgtest.Exec(t, db, schema)
+	pgtest.Exec(t, twin, schema+"; ALTER TABLE docs DISABLE ROW LEVEL SECURITY;"+write)
 	_, err := setup.Install(t.Context(), db, setup.Options{})
 	testkit.Check(t, err)
 	auditor := startAuditor(t, db)
-	// A write to the system catalog fires no trigger, so nobody is told that the policy is off.
-	pgtest.Exec(t, db, "UPDATE pg_class SET relrowsecurity = false WHERE relname = 'docs'; UPDATE docs SET rank = -1 WHERE id = 5")
+	auditor.db = twin // It follows one database, and asks the other.
+	pgtest.Exec(t, db, write)
 	for auditor.lastWrite().Position == 0 {
 		time.Sleep(time.Millisecond)
 	}

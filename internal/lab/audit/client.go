@@ -127,7 +127,7 @@ func (c *Client) observe(e *client.Event) {
 		if change.Kind == client.ChangeStale {
 			t.add(Step{Kind: Dropped, Position: change.Position})
 			t.held, t.holds = t.held[:0], false
-			t.add(Step{Kind: Stale, Position: e.Position, Code: beingCopied})
+			t.add(Step{Kind: Stale, Position: e.Position, Code: unknown})
 			continue
 		}
 		t.held, t.holds = append(t.held[:0], change.Rows...), change.Err == nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
@@ -25,6 +26,9 @@ type judge struct {
 	next int
 	// carried is what the last evaluation of the last stretch read.
 	carried *reads
+
+	// unjudged counts the steps whose answer the audit or the cluster did not know.
+	unjudged atomic.Int64
 
 	mutex   sync.Mutex
 	fault   string
@@ -119,7 +123,7 @@ func (h *hearing) surelyUnchanged(s *stretch, from, until lsn.Position) bool {
 // checkHeld checks the step's result at a later position.
 func (h *hearing) checkHeld(ctx context.Context, s *stretch, position lsn.Position) bool {
 	held := h.track.answer(h.step)
-	if want := h.evaluate(ctx, s, position); !want.allows(ctx, held) {
+	if want := h.evaluate(ctx, s, position); want.code != unknown && !want.allows(ctx, held) {
 		return h.fail(h.step, position, "a step is missing: since %s the client held %s", h.track.Steps[h.step].Position, difference(held, want.answer))
 	}
 	return true
@@ -134,6 +138,10 @@ func (h *hearing) checkStep(ctx context.Context, s *stretch) bool {
 		return false
 	}
 	got, want := h.track.answer(h.step), h.evaluate(ctx, s, step.Position)
+	if step.Kind == Stale && want.at.catalog.OnPostgreSQL() || step.Kind != Final && want.code == unknown {
+		h.unjudged.Add(1)
+		return true
+	}
 	if !want.allows(ctx, got) {
 		return h.fail(h.step, step.Position, "the client held %s", difference(got, want.answer))
 	}

@@ -29,14 +29,20 @@ func (p *plans) get(key planKey) (*plan.Query, error) {
 	cached, ok := p.cache.Load(key)
 	if !ok {
 		cached, _ = p.cache.LoadOrStore(key, sync.OnceValues(func() (*plan.Query, error) {
-			return planner.Live(key.catalog, key.role, key.sql)
+			view, reads := key.catalog.Recording()
+			query, err := planner.Live(view, key.role, key.sql)
+			if key.catalog.Doubt.Touches(reads) {
+				return nil, sqlerr.New(unknown, "the audit's catalog is in doubt")
+			}
+			return query, err
 		}))
 	}
 	return cached.(func() (*plan.Query, error))()
 }
 
-// beingCopied is the answer to a query that reads a table while that is copied again. No result is right then.
-const beingCopied = sqlerr.Code("55006")
+// unknown is the answer to a query while the catalog is in doubt about it, or a table that it reads is being
+// copied. The audit follows PostgreSQL by itself, so its spans of that are not the cluster's.
+const unknown = sqlerr.Code("55006")
 
 // moment is the database at one position.
 type moment struct {
@@ -73,7 +79,7 @@ func (e *evaluation) run(ctx context.Context, query *plan.Query, err error) *eva
 		args, err = query.Arguments(session)
 	}
 	if err == nil && e.at.catalog.AnyCopying(query.Tables) {
-		err = sqlerr.New(beingCopied, "the audit's copy has only some of the rows")
+		err = sqlerr.New(unknown, "the audit's copy has only some of the rows")
 	}
 	if err == nil {
 		e.whole, err = exec.Query(ctx, e.at.reader, query, args, session)

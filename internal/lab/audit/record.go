@@ -72,7 +72,7 @@ type Step struct {
 	CommitMicros int64
 	// Result lists places in the track's Rows.
 	Result []int32
-	// Code is the error of a Failure, or beingCopied for Stale.
+	// Code is the error of a Failure, or unknown for Stale.
 	Code sqlerr.Code
 }
 
@@ -91,7 +91,7 @@ const (
 	Dropped
 	// Final is the result that a subscription held after the last write.
 	Final
-	// Stale claims that the query reads a table that is being copied again. It follows a Dropped for the
+	// Stale says that the cluster does not know the answer, which only PostgreSQL can cause. It follows a Dropped for the
 	// result that was left behind, and like a Reset it claims nothing about earlier positions.
 	Stale
 )
