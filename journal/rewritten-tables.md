@@ -3,6 +3,8 @@
 All figures are from PostgreSQL 18 over loopback, on a 32-core virtual machine that was busy with
 other work. The table has a million rows of six columns.
 
+The trigger that this page describes is gone. [Publishing](publishing.md) says what became of the copy.
+
 ## Problem
 
 `ALTER COLUMN … TYPE`, a volatile default, `CREATE TABLE AS`, `SET LOGGED` and a renamed enum label
