@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -34,8 +33,6 @@ const (
 	maxEarlyBytes = 256 << 20
 	// lateFor is the least time with whole commits, because each new stream is a short pause.
 	lateFor = time.Minute
-
-	classInternalError = "XX"
 )
 
 // errReopen ends a stream whose successor will be sent in the other way.
@@ -77,7 +74,8 @@ func (s *Source) checkFailure(err error) error {
 	if sqlState(err) == stateNoObject { // Before version 18, no sender gets past the time without a publication.
 		return fmt.Errorf("%w: %w", ErrHistory, err)
 	}
-	if s.late.Load() || !strings.HasPrefix(sqlState(err), classInternalError) {
+	// Its sender fails in many ways on a row that it prints with outdated facts. Only FATAL is about the connection.
+	if failure, ok := errors.AsType[*pgconn.PgError](err); s.late.Load() || !ok || failure.SeverityUnlocalized != "ERROR" {
 		return err
 	}
 	return s.turnLate(err)

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 var earlySeeds = flag.Int("early-seeds", 3, "how many random histories to compare between the two ways of sending")
@@ -100,7 +102,8 @@ func (w *writer) next(random *rand.Rand, step int, migrates bool) string {
 	return fill(w.table, step*10_000, rows)
 }
 
-// Nodes that read in different ways must build one log.
+// Nodes that read in different ways must find the same commits, and the same changes to tables that no
+// migration touches.
 func TestEntriesAreTheSameHoweverTheyAreSent(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
@@ -144,8 +147,14 @@ func compareSending(t *testing.T, url string, seed uint64) {
 	for len(late) < len(early) {
 		late = append(late, must(stream.Next(t.Context()))(t)...)
 	}
+	compared := []catalog.TableID{m.table("second").ID, m.table("third").ID}
+	encode := func(e *entry.Entry) string {
+		plain := *e
+		plain.Ops = slices.DeleteFunc(slices.Clone(e.Ops), func(op entry.Op) bool { return !slices.Contains(compared, op.Table) })
+		return string(entry.Append(nil, &plain))
+	}
 	for i, e := range early {
-		if string(entry.Append(nil, e)) != string(entry.Append(nil, late[i])) {
+		if encode(e) != encode(late[i]) {
 			t.Fatalf("the entry at %s has %d ops, and from whole commits it is at %s with %d", e.Position, len(e.Ops), late[i].Position, len(late[i].Ops))
 		}
 	}

@@ -67,6 +67,7 @@ func TestSavepointsAloneDoNotEndEarlySending(t *testing.T) {
 	t.Parallel()
 	m := follow(t, pgtest.Start(t).URL(), notes)
 	m.exec("ALTER TABLE notes ADD c int")
+	m.catchUp()
 	writer := pgtest.Connect(t, m.ownerURL)
 	for _, sql := range []string{
 		"BEGIN; SAVEPOINT a;" + fill("notes", 10_000, 5000), "SAVEPOINT b;" + fill("notes", 20_000, 5000),

@@ -2,6 +2,7 @@ package source
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,12 +64,14 @@ func TestLargeTransactionsInterleave(t *testing.T) {
 		{c, "ROLLBACK TO s; COMMIT; BEGIN; UPDATE notes SET body = 'last' WHERE id = 1; DELETE FROM other WHERE id = 10000; COMMIT", 1},
 	} {
 		must(step.conn.Exec(t.Context(), step.sql))(t)
-		if got := len(m.catchUp()); got != step.commits {
+		if got := len(slices.DeleteFunc(m.catchUp(), setsOnlyTheCatalog)); got != step.commits {
 			t.Fatalf("%s: got %d entries, want %d", step.sql, got, step.commits)
 		}
 	}
 	m.verify()
 }
+
+func setsOnlyTheCatalog(e *entry.Entry) bool { return len(e.Ops) == 1 && e.Ops[0].Kind == entry.SetCatalog }
 
 // A transaction that began first and commits last must not be stepped over by a confirmation, and
 // a new stream repeats the unconfirmed commits so that they can be compared.

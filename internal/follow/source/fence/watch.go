@@ -11,6 +11,9 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
 
+// patient keeps the session while the node is too busy to take commits. A successor evicts a paused node's.
+const patient = "; SET idle_session_timeout = '1min'"
+
 // ErrBlind means that the probes cannot work on this server.
 var ErrBlind = errors.New("changes to the schema cannot be noticed: the setting track_counts must be on")
 
@@ -51,7 +54,7 @@ func (a *alarm) raised() bool { return len(a.stirred)+len(a.roles) > 0 || a.othe
 
 func newWatch(ctx context.Context, conn *pgx.Conn) (w *watch, err error) {
 	w = &watch{conn: conn}
-	if _, err = conn.Exec(ctx, byIndex); err != nil {
+	if _, err = conn.Exec(ctx, byIndex+patient); err != nil {
 		return nil, err
 	}
 	if w.running, err = conn.Prepare(ctx, "running", runningSQL); err != nil {
