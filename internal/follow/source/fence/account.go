@@ -62,7 +62,6 @@ func (a *account) learn(cat *catalog.Catalog, doubt *catalog.Doubt, until lsn.Po
 	if doubt != nil || len(a.voided) > 0 || catalog.Changes(a.catalog, cat) != nil || !slices.Equal(cat.Stamp.Unread, a.catalog.Stamp.Unread) {
 		a.due, cat.Stamp.Changed = true, until
 	}
-	a.due = a.due || cat.Stamp.LoadedMicros != a.catalog.Stamp.LoadedMicros
 	a.set(a.doubting(cat))
 }
 

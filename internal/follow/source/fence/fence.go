@@ -182,10 +182,9 @@ func (f *Fence) round(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	gap := time.Since(f.tickedAt)
 	f.tickedAt = time.Now()
 	if t.raised() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery {
-		if err := f.look(ctx, &t.alarm, gap); err != nil {
+		if err := f.look(ctx, &t.alarm); err != nil {
 			return err
 		}
 	}

@@ -9,14 +9,10 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// reloadGap is the longest time between ticks in which the server is taken to have read its
-// configuration only once. A reload has no position, since each session acts on it in its own time.
-const reloadGap = 5 * idleEvery
-
 const beginLook = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 
-// look finds out what an alarm was about. gap is the time between its tick and the one before.
-func (f *Fence) look(ctx context.Context, a *alarm, gap time.Duration) error {
+// look finds out what an alarm was about.
+func (f *Fence) look(ctx context.Context, a *alarm) error {
 	if short := 1 - f.pace.Tokens(); short > 0 {
 		if err := wait.Sleep(ctx, time.Duration(short*float64(describeEvery))); err != nil {
 			return err
@@ -42,12 +38,12 @@ func (f *Fence) look(ctx context.Context, a *alarm, gap time.Duration) error {
 	if found.unwatched = !versioned && first; !versioned && !first {
 		found.changes.add(kindRole, a.roles...)
 	}
-	reloaded := f.watch.loadedMicros > found.before.Stamp.LoadedMicros
-	found.unsettled = reloaded && gap > reloadGap
-	if first || reloaded || len(found.changes[kindSettings]) > 0 {
+	// Nothing counts reloads, so one that seems to change nothing may have been the second of two.
+	found.reloaded = f.watch.loadedMicros > found.before.Stamp.LoadedMicros
+	if first || found.reloaded || len(found.changes[kindSettings]) > 0 {
 		f.pool.Reset() // A session keeps the settings of its login.
 	}
-	if len(found.changes) > 0 || found.unwatched || reloaded || len(found.before.Stamp.Unread) > 0 || first && found.before.Doubt != nil {
+	if len(found.changes) > 0 || found.unwatched || found.reloaded || len(found.before.Stamp.Unread) > 0 || first && found.before.Doubt != nil {
 		if err := f.learn(ctx, found, first); err != nil {
 			return err
 		}

@@ -14,9 +14,9 @@ type finding struct {
 	before   *catalog.Catalog
 	versions map[string]int64
 	changes  changes
-	// unwatched is set if roles may have had other attributes unseen, and unsettled if the server may
+	// unwatched is set if roles may have had other attributes unseen, and reloaded if the server may
 	// have had another configuration.
-	unwatched, unsettled bool
+	unwatched, reloaded bool
 }
 
 func (f *finding) cameOrWent(kind string) func(name string) bool {
@@ -73,7 +73,7 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 		roles.Roles = append(roles.Roles, databaseOwner)
 		roles.Names = relationsWhere(after, mentions([]string{databaseOwner}))
 	}
-	settings := catalog.Doubt{Reason: catalog.ReasonSettings, Everyone: f.unsettled || slices.Contains(c[kindSettings], "")}
+	settings := catalog.Doubt{Reason: catalog.ReasonSettings, Everyone: f.reloaded || slices.Contains(c[kindSettings], "")}
 	if !settings.Everyone {
 		settings.Roles = c[kindSettings]
 	}

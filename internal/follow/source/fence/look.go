@@ -2,8 +2,10 @@ package fence
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -73,9 +75,28 @@ func readVersions(ctx context.Context, conn *pgx.Conn) (map[string]int64, error)
 // touched lists the tables that may have changed since it was last called. That must be before the
 // snapshot of their versions is taken.
 func (w *watch) touched(ctx context.Context, a *alarm) (tables []uint32, err error) {
-	if slices.Contains(a.stirred, "relations") {
-		err = w.conn.QueryRow(ctx, touchedSQL).Scan(&tables)
+	if !slices.Contains(a.stirred, "relations") {
+		return nil, nil
 	}
+	var partitioned []uint32
+	if err := w.conn.QueryRow(ctx, touchedSQL).Scan(&tables, &partitioned); err != nil {
+		return nil, err
+	}
+	// A prepared statement is planned again after a change to a relation whose OID is a constant in it.
+	var batch pgx.Batch
+	planned := make(map[uint32]time.Time, len(partitioned))
+	for _, id := range partitioned {
+		batch.Queue(fmt.Sprintf("SELECT fanlight.planned_at(), '%d'::oid", id)).QueryRow(func(row pgx.Row) error {
+			var at time.Time
+			err := row.Scan(&at, nil)
+			if planned[id] = at; !at.Equal(w.planned[id]) {
+				tables = append(tables, id)
+			}
+			return err
+		})
+	}
+	err = w.conn.SendBatch(ctx, &batch).Close()
+	w.planned = planned
 	return tables, err
 }
 

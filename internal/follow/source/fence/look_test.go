@@ -240,7 +240,7 @@ func TestDescribingHidesNoChangeFromTheProbes(t *testing.T) {
 	seen, err := r.watch.tick(t.Context())
 	check(t, err)
 	r.exec("ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS")
-	check(t, r.look(t.Context(), &seen.alarm, 0))
+	check(t, r.look(t.Context(), &seen.alarm))
 	if got := r.findings(); !strings.Contains(got, "@auditor") {
 		t.Errorf("found %q", got)
 	}
@@ -253,7 +253,7 @@ func TestWhatATickSawIsDoubtedThoughItIsGoneByTheLook(t *testing.T) {
 	seen, err := r.watch.tick(t.Context())
 	check(t, err)
 	r.exec("ALTER DOMAIN code DROP CONSTRAINT short")
-	if check(t, r.look(t.Context(), &seen.alarm, 0)); r.account.catalog.Doubt == nil {
+	if check(t, r.look(t.Context(), &seen.alarm)); r.account.catalog.Doubt == nil {
 		t.Error("nothing is in doubt")
 	}
 }
@@ -274,30 +274,53 @@ func TestASettingThatLivesBetweenTwoTicksIsFound(t *testing.T) {
 	}
 }
 
-func TestAReloadDoubtsOnlyWhatItChangedIfItWasWatched(t *testing.T) {
+func TestEachReloadIsDoubtedOnce(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t), true)
-	reload := func(setting, value string) {
-		r.exec(fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", setting, value), "SELECT pg_reload_conf()")
+	reload := func(style string) {
+		r.exec("ALTER SYSTEM SET bytea_output = "+style, "SELECT pg_reload_conf()")
 		testkit.Eventually(t, "the reload", func() (done bool) {
-			check(t, r.watch.conn.QueryRow(t.Context(), "SELECT current_setting($1) = $2", setting, value).Scan(&done))
+			check(t, r.watch.conn.QueryRow(t.Context(), "SELECT current_setting('bytea_output') = $1", style).Scan(&done))
 			return done
 		})
-		r.tickedAt = r.tickedAt.AddDate(1, 0, 0) // However slow this machine is.
 	}
-	if reload("work_mem", "5MB"); r.findings() != "" {
-		t.Error("a setting that bears on no answer raised a doubt")
+	for _, watched := range []bool{true, false} {
+		reload("escape")
+		if reload("hex"); !watched {
+			r.start(r.account.catalog)
+		}
+		if r.findings() != "everyone" {
+			t.Error("two reloads raised no doubt")
+		}
+		if r.start(r.account.catalog); r.findings() != "" {
+			t.Error("a new fence doubts reloads that the last one saw")
+		}
 	}
-	if reload("bytea_output", "escape"); r.findings() == "" {
-		t.Error("a new style raised no doubt")
+}
+
+func TestOldGravesCountOnlyWhenTheirOwnTableChanges(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	const both = "CREATE POLICY bar ON notes USING (true); CREATE POLICY bar ON visits USING (true)"
+	for range 2 {
+		if r.exec(both, "DROP POLICY bar ON notes; DROP POLICY bar ON visits"); r.findings() != "notes visits" {
+			t.Error("a policy went unnoticed")
+		}
+		r.exec("ANALYZE teams; TRUNCATE private")
+		if got := r.findings(); got != "" {
+			t.Errorf("found %q", got)
+		}
 	}
-	if r.start(r.account.catalog); r.findings() != "" {
-		t.Error("a new fence doubts reloads that the last one saw")
+}
+
+func TestTheApplicationsCastsDisturbNoLook(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t), true)
+	for _, from := range []string{"int2", "int4", "int8", "oid", "xid"} {
+		r.exec("CREATE CAST (" + from + " AS text) WITH INOUT AS IMPLICIT")
 	}
-	reload("bytea_output", "hex")
-	reload("bytea_output", "escape")
 	if r.start(r.account.catalog); r.findings() != "everyone" {
-		t.Error("reloads that nobody saw raised no doubt")
+		t.Error("nobody is in doubt")
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -24,6 +25,8 @@ var readKinds = [...]string{"settings", "types", "casts", "checks", "collations"
 type watch struct {
 	conn            *pgx.Conn
 	running, probes *pgconn.StatementDescription
+	// planned has when the probe of each partitioned table was last planned.
+	planned map[uint32]time.Time
 
 	// These are from the last tick.
 	digest       string

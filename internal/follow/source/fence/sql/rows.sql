@@ -24,7 +24,7 @@ SELECT json_build_object(
     LEFT JOIN (SELECT attrelid, array_agg(DISTINCT part::int8) AS parts FROM columns JOIN spelled ON whole = type GROUP BY 1) s ON s.attrelid = c.oid
     WHERE c.oid = ANY ($1)),
   'spellings', (SELECT json_object_agg(part, ARRAY(
-      SELECT oid || ' ' || xmin FROM pg_enum WHERE enumtypid = part
+      SELECT concat(oid, ' ', xmin) FROM pg_enum WHERE enumtypid = part
       UNION ALL SELECT array_agg(atttypid ORDER BY attnum)::text FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 HAVING typrelid <> 0
       ORDER BY 1))
     FROM (SELECT DISTINCT part, typrelid FROM spelled) s))

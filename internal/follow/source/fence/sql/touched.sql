@@ -1,5 +1,6 @@
--- The tables that may have changed since this session last asked, by a probe like those of probes.sql.
--- A partitioned table has no file, so it always counts.
-SELECT ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relpersistence = 'p' AND CASE relkind
-  WHEN 'r' THEN SCANS{pg_class_tblspc_relfilenode_index: pg_filenode_relation(reltablespace, relfilenode)} > 0
-  ELSE relkind = 'p' END)
+-- The tables that may have changed since this session last asked, by a probe like those of probes.sql,
+-- and then the partitioned tables, which have no file to ask about.
+SELECT array_agg(oid) FILTER (WHERE CASE relkind WHEN 'r' THEN
+    SCANS{pg_class_tblspc_relfilenode_index: pg_filenode_relation(reltablespace, relfilenode)} > 0 END),
+  array_agg(oid) FILTER (WHERE relkind = 'p')
+FROM pg_class WHERE oid >= 16384 AND relpersistence = 'p'

@@ -1,4 +1,4 @@
--- Which of a table's columns nodes store.
+-- Which of a table's columns nodes store, and whether it has changed.
 
 -- Whether nodes compute a column, given its attgenerated, because the log does not carry it.
 CREATE OR REPLACE FUNCTION fanlight.is_computed(table_id oid, generated "char") RETURNS boolean LANGUAGE sql STABLE
@@ -14,4 +14,10 @@ BEGIN
     LEFT JOIN LATERAL (SELECT attnum, attgenerated FROM pg_attribute WHERE attrelid = i.indrelid AND attnum = i.indkey[n]) a ON true
     WHERE i.indexrelid = index_id
     HAVING bool_and(NOT fanlight.is_computed(i.indrelid, a.attgenerated)));
+END $$;
+
+-- When the calling statement was planned. It claims to be immutable, so that only planning calls it.
+CREATE OR REPLACE FUNCTION fanlight.planned_at() RETURNS timestamptz LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN clock_timestamp();
 END $$;
