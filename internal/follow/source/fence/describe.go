@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/zones"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -31,6 +32,9 @@ func Describe(ctx context.Context, conn *pgx.Conn) (*catalog.Catalog, error) {
 	settings := func() (fields, error) { return readFields(ctx, conn, settingsSQL) }
 	cat, err := describe(ctx, conn, &catalog.Catalog{}, stamp, scope{all: true}, settings)
 	if err != nil {
+		return nil, err
+	}
+	if cat.Zones, err = zones.Survey(ctx, conn); err != nil {
 		return nil, err
 	}
 	for _, table := range cat.Tables {

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/fanlight/fanlight/internal/follow/source/zones"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -86,6 +89,16 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	})
 	if err != nil {
 		return err
+	}
+	// Nothing shows that the zone files have changed, so they are surveyed whenever the server starts or reloads.
+	if stamp.LoadedMicros > found.before.Stamp.LoadedMicros {
+		err := f.pool.AcquireFunc(ctx, func(c *pgxpool.Conn) (err error) {
+			cat.Zones, err = zones.Survey(ctx, c.Conn())
+			return err
+		})
+		if err != nil {
+			return err
+		}
 	}
 	slices.Sort(stamp.Unread)
 	until, err := insertPosition(ctx, f.watch.conn)
