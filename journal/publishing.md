@@ -80,3 +80,11 @@ I had taken the 190 ms for the cost of describing twice. It was two idle waits: 
 
 Version 18 logs stored ones, but `COPY` still cannot name them. `COPY (SELECT …)` plans a query, and planning runs the constant
 parts of index expressions as the engine. So a table whose indexes call a less trusted role's function keeps computed columns.
+
+## A takeover that held the slot for seconds
+
+Once in 54 pauses of the reader under load, clients waited 5.7 s and the slot stood still. I first blamed the standby's patience, which
+explains only the first 2.7 s. A paused node reads nothing, so its sender's socket fills. When the next reader terminates that
+sender, it blocks in sending its last error, and keeps the slot. The reader waited 2 s for the slot, gave up, and evicted
+again, and only that second signal freed it. `TestEvictionEndsASenderWhoseSocketIsFull` failed on 15 and 18. Eviction now signals
+again every 10 ms. That fits the recorded case, whose logs I did not have.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 )
@@ -26,6 +27,8 @@ const (
 	controlColumns = "version, term, beat, document"
 	// controlMemory is how long a row that was read is good enough to put back.
 	controlMemory = 10 * time.Second
+	// evictWait is how long a connection that was told to end is told again.
+	evictWait = 500 * time.Millisecond
 )
 
 // Control reads the control row.
@@ -101,8 +104,24 @@ func (s *Source) restoreControl(ctx context.Context) error {
 
 // Evict ends the connections of every other node, and any node's stream, this one's included.
 // A new reader calls it first, because a paused one still holds the slot.
+//
+// A sender whose socket is full gets stuck in saying that it ends, and keeps the slot. Another signal
+// frees it, so those that linger get more.
 func (s *Source) Evict(ctx context.Context) error {
-	_, err := s.pool.Exec(ctx, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity "+
-		"WHERE datname = $1 AND application_name LIKE '"+NodePrefix+"%' AND application_name <> $2", s.database, s.name)
+	const sql = "SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity " +
+		"WHERE datname = $1 AND application_name LIKE '" + NodePrefix + "%' AND application_name <> $2"
+	end := func(sql string, args ...any) ([]int32, error) {
+		rows, _ := s.pool.Query(ctx, sql, append([]any{s.database, s.name}, args...)...)
+		return pgx.CollectRows(rows, func(row pgx.CollectableRow) (pid int32, err error) {
+			err = row.Scan(&pid, nil)
+			return pid, err
+		})
+	}
+	pids, err := end(sql)
+	for deadline := time.Now().Add(evictWait); err == nil && len(pids) > 0 && time.Now().Before(deadline); {
+		if err = wait.Sleep(ctx, releasePoll); err == nil {
+			pids, err = end(sql+" AND pid = ANY ($3)", pids)
+		}
+	}
 	return explain("ending other nodes' connections", err)
 }

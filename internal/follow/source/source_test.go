@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -62,6 +63,25 @@ func testNextReaderEvictsTheLast(t *testing.T, db string) {
 		t.Errorf("the evicted stream gave %d entries", len(entries))
 	}
 	check(t, bystander.Ping(t.Context()))
+}
+
+// A sender that is told to end first tries to say so, which it cannot while its paused node reads nothing.
+func TestEvictionEndsASenderWhoseSocketIsFull(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	m.copy()
+	paused, _, err := m.source.startReplication(t.Context(), m.generation, m.tables.Head(), m.catalog())
+	check(t, err)
+	defer paused.Conn.Close()
+	m.exec("INSERT INTO notes SELECT i, repeat('x', 1000) FROM generate_series(2, 50000) i")
+	eventually(t, "the sender to wait", func() bool {
+		return m.ask("SELECT wait_event = 'WalSenderWriteData' FROM pg_stat_activity WHERE backend_type = 'walsender'") == "true"
+	})
+	time.Sleep(500 * time.Millisecond)
+	m.source = open(t, Config{URL: m.engineURL, Node: "next"})
+	check(t, m.source.Evict(t.Context()))
+	check(t, m.connect())
+	m.verify()
 }
 
 // Connections that are never used again stand for nodes that were paused while they held them.
