@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -22,12 +23,12 @@ func sample() *Entry {
 }
 
 func TestRoundTrip(t *testing.T) {
-	for _, want := range []*Entry{sample(), {Position: 1}} {
+	for _, want := range []*Entry{sample(), {Position: 1}, {Position: 2, Replicated: true}} {
 		got, err := Decode(Append(nil, want))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if diff := cmp.Diff(want, got); diff != "" {
+		if diff := cmp.Diff(want, got, cmpopts.IgnoreUnexported(catalog.Catalog{})); diff != "" {
 			t.Error(diff)
 		}
 	}

@@ -71,7 +71,9 @@ func TestLargeTransactionsInterleave(t *testing.T) {
 	m.verify()
 }
 
-func setsOnlyTheCatalog(e *entry.Entry) bool { return len(e.Ops) == 1 && e.Ops[0].Kind == entry.SetCatalog }
+func setsOnlyTheCatalog(e *entry.Entry) bool {
+	return len(e.Ops) == 1 && e.Ops[0].Kind == entry.SetCatalog
+}
 
 // A transaction that began first and commits last must not be stepped over by a confirmation, and
 // a new stream repeats the unconfirmed commits so that they can be compared.

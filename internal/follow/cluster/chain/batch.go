@@ -17,7 +17,8 @@ import (
 var (
 	ErrGap  = errors.New("commits are missing")
 	ErrFork = errors.New("the commits differ from those held")
-	// ErrRetold means that the commits are those held, but another reader has put other things into them.
+	// ErrRetold means that the last commit held is the primary's, but what led up to it is told in another
+	// way. A reader has put other things into the commits, so the batch's chain must be taken whole.
 	ErrRetold = errors.New("another reader has given another account of the commits held")
 )
 

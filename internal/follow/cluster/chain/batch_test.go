@@ -70,15 +70,20 @@ func TestGapsAndForks(t *testing.T) {
 	batch := link(t, at20, commits(30, 50, 1))
 	restored := commits(10, 40, 1)
 	restored[0].CommitMicros++
+	again, doubted := commits(10, 40, 1), commits(10, 40, 1)
+	again[3].CommitMicros++
+	doubted[2].Reader = 5
 	for name, test := range map[string]struct {
 		head Mark
 		want error
 	}{
 		"a gap":                          {link(t, origin, commits(10, 10, 1)).Last, ErrGap},
-		"another history":                {link(t, Origin(8, 0), commits(10, 20, 1)).Last, ErrFork},
-		"an earlier commit differs":      {link(t, origin, restored).Last, ErrFork},
+		"another history":                {link(t, Origin(8, 0), commits(10, 20, 1)).Last, ErrRetold},
+		"an earlier commit differs":      {link(t, origin, restored).Last, ErrRetold},
+		"a position is used again":       {link(t, origin, again).Last, ErrFork},
+		"another reader's doubt":         {link(t, origin, doubted).Last, ErrRetold},
 		"a commit that the batch lacks":  {link(t, at20, commits(35, 35, 1)).Last, ErrFork},
-		"a commit missing from the head": {link(t, at20, commits(40, 40, 1)).Last, ErrFork},
+		"a commit missing from the head": {link(t, at20, commits(40, 40, 1)).Last, ErrRetold},
 	} {
 		if _, err := batch.After(test.head); !errors.Is(err, test.want) {
 			t.Errorf("%s: got %v", name, err)
