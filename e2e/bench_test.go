@@ -38,7 +38,7 @@ func figures(t *testing.T, bench *process) map[string]any {
 			t.Errorf("%s is %v, want a number", name, line[name])
 		}
 	}
-	if line["wrong"] != 0.0 || line["resets"].(float64) > line["subscriptions"].(float64) || line["tx_failed"] != 0.0 || line["db_connections"].(float64) > 8 {
+	if line["wrong"] != 0.0 || line["resets"] != 0.0 || line["tx_failed"] != 0.0 || line["db_connections"].(float64) > 8 {
 		t.Errorf("want nothing wrong, reset or failed, and at most 8 database connections")
 	}
 	if line["confirmed"].(float64) < line["subscriptions"].(float64) {
@@ -187,7 +187,7 @@ func TestBenchAcrossARestartOfPostgreSQL(t *testing.T) {
 	var line map[string]any
 	bench.next(t, &line)
 	bench.exits(t, 0)
-	if line["wrong"] != 0.0 || line["resets"] != 0.0 || line["tx_failed"] == 0.0 || line["confirmed"].(float64) < 4800 {
+	if line["wrong"] != 0.0 || line["resets"].(float64) > line["subscriptions"].(float64) || line["tx_failed"] == 0.0 || line["confirmed"].(float64) < 4800 {
 		t.Errorf("got %v, want writes that failed, and every result right, with at most the one reset for unseen settings", line)
 	}
 }
@@ -197,7 +197,7 @@ func TestBenchFailsWhenResultsAreWrong(t *testing.T) {
 	bench := startBench(t, "chat", "--db", db, "--nodes", "1", "--duration", "5s")
 	bench.waitUntilMeasuring(t)
 	// Nodes have built-in functions of their own, so they go on with the one that was called left.
-	pgtest.Exec(t, db, `ALTER FUNCTION pg_catalog."left" RENAME TO was_left; ALTER FUNCTION pg_catalog."right" RENAME TO "left"`)
+	pgtest.Exec(t, db, `ALTER FUNCTION pg_catalog."left" RENAME TO was_left; ALTER FUNCTION pg_catalog.repeat RENAME TO "left"`)
 	var line struct{ Wrong int }
 	bench.next(t, &line)
 	bench.exits(t, 1)

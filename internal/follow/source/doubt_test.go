@@ -100,9 +100,9 @@ func (h *history) extend(steps int, between func()) {
 	}
 }
 
-// judge compares the catalog at each step of a log with PostgreSQL's. It gives the last catalog, and counts
-// the steps and the answers that were not in doubt.
-func (h *history) judge(cat *catalog.Catalog, entries []*entry.Entry) (_ *catalog.Catalog, steps, sure int) {
+// judge compares the catalog at each step of a log with PostgreSQL's. It counts the steps, and
+// the answers that were not in doubt.
+func (h *history) judge(cat *catalog.Catalog, entries []*entry.Entry) (steps, sure int) {
 	h.t.Helper()
 	table := cat.TableNamed("public", "steps").ID
 	for _, e := range entries {
@@ -121,7 +121,7 @@ func (h *history) judge(cat *catalog.Catalog, entries []*entry.Entry) (_ *catalo
 			steps++
 		}
 	}
-	return cat, steps, sure
+	return steps, sure
 }
 
 func lastCatalog(cat *catalog.Catalog, entries ...*entry.Entry) *catalog.Catalog {
@@ -160,7 +160,7 @@ func TestTheCatalogIsRightOrDoubtedAtEveryCommit(t *testing.T) {
 				}
 			})
 			h.verify()
-			_, found, sure := h.judge(first, entries)
+			found, sure := h.judge(first, entries)
 			if t.Logf("%d of %d answers were not in doubt", sure, steps*5); found != steps || sure < steps*5/3 {
 				t.Errorf("that is under a third, or only %d of %d steps were found", found, steps)
 			}
@@ -212,7 +212,7 @@ func TestTwoReadersLogsAreSplicedAtEveryCommit(t *testing.T) {
 				continue
 			}
 			check(t, err)
-			if _, found, _ := h.judge(cat, slices.Concat(first[:held], must(rest.Entries(new(entry.Arena)))(t))); found != steps {
+			if found, _ := h.judge(cat, slices.Concat(first[:held], must(rest.Entries(new(entry.Arena)))(t))); found != steps {
 				t.Fatalf("spliced after %d commits, the log of a reader from %d has %d steps", held, start, found)
 			}
 			joined++

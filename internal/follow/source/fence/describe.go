@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -21,11 +22,12 @@ const lockedText = "(locked, Fanlight will read it later)"
 // Describe gives the catalog at the snapshot of the transaction that conn is in. It marks the tables
 // that cannot be copied at that snapshot. The session must be new, since it shows the settings.
 func Describe(ctx context.Context, conn *pgx.Conn) (*catalog.Catalog, error) {
-	stamp := &catalog.Stamp{}
-	err := conn.QueryRow(ctx, "SELECT (extract(epoch FROM pg_conf_load_time()) * 1000000)::int8 FROM set_config('jit', 'off', true)").Scan(&stamp.LoadedMicros)
+	var loaded time.Time
+	err := conn.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded)
 	if err != nil {
 		return nil, err
 	}
+	stamp := &catalog.Stamp{LoadedMicros: loaded.UnixMicro()}
 	if stamp.Versions, err = readVersions(ctx, conn); err != nil {
 		return nil, err
 	}

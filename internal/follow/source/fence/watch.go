@@ -76,14 +76,14 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 	}
 	var counts, relations, functions, operators, memberships bool
 	var graves, digests []int64
-	var loadedMicros int64
+	var loaded time.Time
 	var digest string
 	err = pipeline.Flush()
 	if err == nil {
 		err = w.scan(pipeline, (*uint64)(&t.written), &t.running)
 	}
 	if err == nil {
-		err = w.scan(pipeline, &counts, &relations, &functions, &operators, &memberships, &t.roles, &graves, &digests, &digest, &loadedMicros)
+		err = w.scan(pipeline, &counts, &relations, &functions, &operators, &memberships, &t.roles, &graves, &digests, &digest, &loaded)
 	}
 	if err = errors.Join(err, pipeline.Close()); err != nil {
 		return t, err
@@ -103,8 +103,8 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 	for i, kind := range readKinds {
 		note(kind, w.read[i].stirred(digests[i], graves[i], t.running))
 	}
-	t.other, t.reloaded = digest != w.digest, loadedMicros != w.loadedMicros
-	w.digest, w.loadedMicros = digest, loadedMicros
+	t.other, t.reloaded = digest != w.digest, loaded.UnixMicro() != w.loadedMicros
+	w.digest, w.loadedMicros = digest, loaded.UnixMicro()
 	return t, nil
 }
 

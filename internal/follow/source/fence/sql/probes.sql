@@ -47,4 +47,4 @@ SELECT
       UNION ALL SELECT xmin, oid FROM pg_namespace WHERE nspname >= 'pg`'
       UNION ALL SELECT xmin, oid FROM pg_enum WHERE oid > 0
       UNION ALL SELECT xmin, oid FROM pg_publication WHERE oid > 0) rows)),
-  (extract(epoch FROM pg_conf_load_time()) * 1000000)::int8
+  pg_conf_load_time()
