@@ -108,8 +108,8 @@ CREATE OPERATOR CLASS reversed DEFAULT FOR TYPE varchar USING btree AS OPERATOR 
 ! operator class reversed ? SELECT ARRAY[name] = ARRAY[name] FROM people
 ? SELECT name < 'b', name = 'Ann', max(name) FROM people GROUP BY 1, 2
 
--- Built-in functions that were withdrawn or replaced.
-REVOKE EXECUTE ON FUNCTION md5(text), textlike, sum(int), unnest(anyarray), int8(numeric), round(numeric, int), pg_catalog.varchar(varchar, int, boolean) FROM PUBLIC
+-- Built-in functions that were withdrawn or replaced. Nodes call some of them too.
+REVOKE EXECUTE ON FUNCTION md5(text), textlike, sum(int), unnest(anyarray), int8(numeric), round(numeric, int), pg_catalog.varchar(varchar, int, boolean) FROM PUBLIC; GRANT EXECUTE ON FUNCTION textlike, sum(int), unnest(anyarray), int8(numeric) TO pg_read_all_data
 ? SELECT md5(name) FROM people
 ? SELECT md5('a'::bytea), sum(id::int8) FROM people
 ? SELECT home LIKE 'a' FROM people
