@@ -43,6 +43,10 @@ Each was found by comparing with PostgreSQL 18.
 - `RETURN ROW(1, 'a')` fails for a result of `(int, text)`: the literal has no type.
 - A record variable without the field does not yield to a table of the same name.
 - `IF f(x) THEN RETURN true; END IF; RETURN true` was simplified to true in a policy, with any `RAISE` in `f`.
+- Stored text shows the implicit cast of an argument to a domain as an explicit one, which cuts text where the implicit one fails.
+  The catalog now says which it was, from PostgreSQL's own tree.
+- A probe's guard had its conjuncts reordered, so `IF NOT EXISTS (…) THEN RAISE` before a condition on the row failed for everyone.
+  The generator of catalogs found these last two.
 
 ## Settings in guards
 

@@ -28,8 +28,9 @@ type interpreter struct {
 	declarations []declaration
 	// outputs numbers the variables that are OUT parameters.
 	outputs []int
-	// parts are the rows of each RETURN QUERY, under the condition that it is reached.
-	parts []*query
+	// parts are the rows of each RETURN QUERY, and reached has the condition under which it is run.
+	parts   []*query
+	reached []expr
 	// checks are what the statement in hand has computed.
 	checks []expr
 }
@@ -40,16 +41,25 @@ func (s *scope) procedure() expr { return (&interpreter{scope: s}).body() }
 func (s *scope) setProcedure(called expr) *query {
 	in := &interpreter{scope: s}
 	outcome := in.body()
+	whenCalled := func(e expr) expr {
+		if logical.Is(called, value.True) {
+			return e
+		}
+		return logical.If(called, e, logical.False)
+	}
+	// A body that may fail is run before anything else can rule its rows out.
+	fails := s.mayFail(outcome)
+	for i, part := range in.parts {
+		if guard := in.reached[i]; fails {
+			s.reuse(1, outcome, called)
+			part.Rel = logical.Filter(part.Rel, whenCalled(logical.After([]expr{outcome}, guard)))
+		} else {
+			part.Rel = logical.Filter(part.Rel, guard)
+		}
+	}
 	q := in.allParts()
-	if s.mayFail(outcome) {
-		if !logical.Is(called, value.True) {
-			outcome = logical.If(called, outcome, logical.Null)
-		}
-		ends := logical.Not(logical.Force(outcome))
-		if q.Rel = logical.Filter(q.Rel, ends); logical.Summarize(outcome).Explicit {
-			// A RAISE must be met even if no row is.
-			q.Rel = logical.Join(&logical.Limit{Input: logical.Filter(&logical.Select{}, ends)}, q.Rel)
-		}
+	if fails && (len(in.parts) == 0 || logical.Summarize(outcome).Explicit) { // It must fail even if there is no row.
+		q.Rel = logical.Join(&logical.Limit{Input: logical.Filter(&logical.Select{}, whenCalled(logical.Not(logical.Force(outcome))))}, q.Rel)
 	}
 	return q
 }
@@ -156,7 +166,7 @@ func (in *interpreter) run(stmts []parse.Statement, guard expr) expr {
 	if checks := in.takeChecks(); err == nil {
 		return in.after(checks, next())
 	}
-	in.parts = in.parts[:parts]
+	in.parts, in.reached = in.parts[:parts], in.reached[:parts]
 	return logical.Raise(err)
 }
 
@@ -224,8 +234,7 @@ func (in *interpreter) step(kind string, st parse.Parts, guard expr) {
 			c.expr = q.columns[i].expr
 		}
 		in.reuse(1, guard)
-		q.columns, q.Rel = declared, logical.Filter(q.Rel, guard)
-		in.parts = append(in.parts, q)
+		q.columns, in.parts, in.reached = declared, append(in.parts, q), append(in.reached, guard)
 	default:
 		refuse("the PL/pgSQL statement %s", strings.ToUpper(strings.ReplaceAll(kind, "_", " ")))
 	}

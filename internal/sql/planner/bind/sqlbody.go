@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"regexp"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -65,8 +66,14 @@ func (s *scope) isExpression() bool {
 		return false
 	}
 	stmt := s.sqlStatement().GetSelectStmt()
-	return len(stmt.GetTargetList()) == 1 && unread(stmt, "target_list", "limit_option", "op") == "" && !holds[*pg.SubLink](stmt)
+	if len(stmt.GetTargetList()) != 1 || unread(stmt, "target_list", "limit_option", "op") != "" {
+		return false
+	}
+	// A subquery has one of these words, which spares most bodies the walk.
+	return !queryWords.MatchString(strings.TrimSpace(s.routine.Body)) || !holds[*pg.SubLink](stmt)
 }
+
+var queryWords = regexp.MustCompile(`(?is).(select|values|table)`)
 
 // expansion is the value of a function that isExpression. An argument is checked where it is used.
 func (s *scope) expansion(guards [][]expr) (e expr) {

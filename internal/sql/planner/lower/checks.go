@@ -39,6 +39,19 @@ func (p prober) checked(e *plan.Case) choice {
 	return p.any([]choice{failing, passing})
 }
 
+// unlessFailing keeps probes from raising the errors of their operands, which an earlier branch may
+// rule out. All rows are read instead, and those that get as far raise them.
+func (p prober) unlessFailing(c choice) (safe choice) {
+	for _, one := range c {
+		if risky, _ := partition(one.operands(), logical.MayFail); len(risky) > 0 {
+			failing := &plan.TrueOrFails{Value: logical.Force(risky...)}
+			one.when, safe = append(slices.Clip(one.when), logical.Not(failing)), append(safe, probe{when: []expr{failing}})
+		}
+		safe = append(safe, one)
+	}
+	return safe
+}
+
 // mayFail is a condition that reads no row, and is true if checks may fail on one.
 func (p prober) mayFail(checks expr) expr {
 	switch {

@@ -177,10 +177,14 @@ func (p prober) byCases(e expr) expr {
 func (p prober) branches(conditions, results []expr, otherwise expr) choice {
 	var alternatives []choice
 	var passed probe
+	afterSubquery := false
 	add := func(parts ...expr) {
-		found := p.implied(logical.And(parts...))
+		found := p.implied(p.inOrder(parts))
 		if len(passed.when) > 0 && !found.trivial() && p.summarize(parts...).Fallible {
 			found = logical.Each(found, func(one probe) probe { return p.merge(passed, one) })
+		}
+		if afterSubquery {
+			found = p.unlessFailing(found)
 		}
 		alternatives = append(alternatives, found)
 	}
@@ -188,10 +192,22 @@ func (p prober) branches(conditions, results []expr, otherwise expr) choice {
 		add(condition, results[i])
 		if p.fixed(condition, p.own) {
 			passed.when = append(passed.when, logical.Not(logical.IsTrue(condition)))
+		} else if !p.reads(condition, p.own) {
+			afterSubquery = true
 		}
 	}
 	add(otherwise)
 	return p.any(alternatives)
+}
+
+// inOrder is the conjunction of a branch's condition and result. If neither reads a row it becomes a
+// guard, whose conjuncts would be reordered, so that a result that fails would do so before a subquery rules it out.
+func (p prober) inOrder(parts []expr) expr {
+	both := logical.And(parts...)
+	if sum := p.summarize(both); sum.Subquery && !sum.Reads.Meets(p.own) && len(parts) > 1 && logical.MayFail(parts[1]) {
+		return &plan.TrueOrFails{Value: both}
+	}
+	return both
 }
 
 // any combines what the terms of a disjunction imply.

@@ -127,3 +127,18 @@ CREATE POLICY mine ON graded USING (mine(owner, grade))
 ? SELECT id FROM graded
 UPDATE graded SET grade = 0 WHERE id = 2
 ? SELECT id FROM graded
+
+-- Stored text shows an implicit cast as an explicit one, which would cut the text and not fail.
+CREATE FUNCTION is_abc(x code) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN x = 'abc'; END $$
+CREATE FUNCTION first_of(x code[]) RETURNS text LANGUAGE sql RETURN x[1]
+CREATE VIEW passed AS SELECT id FROM t WHERE is_abc(word); CREATE VIEW cut AS SELECT id FROM t WHERE is_abc(word::code)
+CREATE VIEW passed_list AS SELECT first_of(ARRAY[word] || word) FROM t; CREATE VIEW mixed AS SELECT word::code FROM t WHERE is_abc(word)
+CREATE FUNCTION passes(x text) RETURNS boolean LANGUAGE sql RETURN is_abc(x)
+ALTER POLICY mine ON graded USING (is_abc('abc' || owner))
+? SELECT * FROM passed
+? SELECT * FROM cut
+? SELECT * FROM passed_list
+? SELECT passes('abc  '), passes('ab')
+? SELECT passes('abcd')
+? SELECT id FROM graded
+! implicit conversion ? SELECT * FROM mixed

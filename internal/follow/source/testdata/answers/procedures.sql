@@ -348,3 +348,21 @@ CREATE FUNCTION steps(x int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE y int :=
 ? SELECT step(step(step(step(step(step(step(step(step(step(1))))))))))
 ? SELECT steps(steps(steps(steps(id)))) FROM t
 ? SELECT id FROM t WHERE steps(steps(steps(id * 200))) > 0
+
+-- What a subquery rules out does not fail.
+CREATE FUNCTION member_first(o int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN IF NOT EXISTS (SELECT FROM seats WHERE who = auth.jwt() ->> 'sub') THEN RAISE 'no'; END IF; RETURN o = 7; END $$
+CREATE FUNCTION member_else(o int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN IF EXISTS (SELECT FROM seats WHERE who = auth.jwt() ->> 'sub') THEN RETURN o = 7; END IF; RAISE 'no'; END $$
+CREATE FUNCTION member_or_number(o int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN IF EXISTS (SELECT FROM seats WHERE who = auth.jwt() ->> 'sub') THEN RETURN true; END IF; RETURN o = (auth.jwt() ->> 'sub')::int; END $$
+CREATE FUNCTION number_if_member(o int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN IF NOT EXISTS (SELECT FROM seats WHERE who = auth.jwt() ->> 'sub') THEN RETURN o = (auth.jwt() ->> 'sub')::int; END IF; RETURN o = 8; END $$
+CREATE FUNCTION nested_rows(x int) RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN IF EXISTS (SELECT FROM seats WHERE level = 9) THEN IF 1 / x > 0 THEN RETURN QUERY SELECT id FROM t; END IF; RETURN QUERY SELECT id FROM t WHERE id = 1 / x; END IF; END $$
+CREATE FUNCTION raise_first(x int) RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN IF x = 0 THEN RAISE 'no'; END IF; RETURN QUERY SELECT id FROM t WHERE id = 1 / x; END $$
+? SELECT id FROM t WHERE member_first(id + 6)
+? SELECT id FROM t WHERE member_first(n)
+? SELECT id FROM t WHERE NOT member_first(n)
+? SELECT id FROM t WHERE member_else(n)
+? SELECT id FROM t WHERE member_or_number(id)
+? SELECT org FROM seats WHERE number_if_member(org)
+? SELECT * FROM nested_rows(0)
+? SELECT * FROM raise_first(0) r ORDER BY r LIMIT 1
+? SELECT id FROM t WHERE CASE WHEN EXISTS (SELECT FROM seats) THEN true ELSE id = (auth.jwt() ->> 'sub')::int END
+? SELECT id FROM t WHERE CASE WHEN NOT EXISTS (SELECT FROM seats) THEN (auth.jwt() ->> 'sub')::int = 1 ELSE id = 2 END
