@@ -9,13 +9,15 @@ import (
 )
 
 // MapSettingsScript is the SQL that MapSettings runs.
-func MapSettingsScript(claims map[string]string) string {
+func MapSettingsScript(claims map[string]string) string { return begin() + comment(claims) + "COMMIT;\n" }
+
+func comment(claims map[string]string) string {
 	var lines []string
 	for _, setting := range slices.Sorted(maps.Keys(claims)) {
 		lines = append(lines, setting+"="+claims[setting])
 	}
 	escape := strings.NewReplacer(`\`, `\\`, `'`, `''`, "\n", `\n`)
-	return begin() + "COMMENT ON SCHEMA fanlight IS E'" + escape.Replace(strings.Join(lines, "\n")) + "';\nCOMMIT;\n"
+	return "COMMENT ON SCHEMA fanlight IS E'" + escape.Replace(strings.Join(lines, "\n")) + "';\n"
 }
 
 // MapSettings replaces a prepared database's list of the custom settings that stand for claims.
@@ -26,7 +28,12 @@ func MapSettings(ctx context.Context, ownerURL string, claims map[string]string)
 		return err
 	}
 	defer conn.Close(ctx)
-	if err := run(ctx, conn, MapSettingsScript(claims)); err != nil {
+	if IsStandIn(conn.PgConn()) {
+		_, err = conn.Exec(ctx, comment(claims))
+	} else {
+		err = run(ctx, conn, MapSettingsScript(claims))
+	}
+	if err != nil {
 		return fmt.Errorf("mapping settings to claims: %w", err)
 	}
 	return nil
