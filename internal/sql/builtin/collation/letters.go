@@ -78,7 +78,7 @@ func (l Letters) Upper(s string) string {
 // Title puts the first letter of each word in upper case, and the others in lower case.
 func (l Letters) Title(s string) string {
 	if l == Full {
-		return cases.Title(language.Und).String(s)
+		return fullTitle(s)
 	}
 	inWord := false
 	return strings.Map(func(r rune) rune {
