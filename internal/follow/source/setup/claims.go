@@ -9,7 +9,9 @@ import (
 )
 
 // MapSettingsScript is the SQL that MapSettings runs.
-func MapSettingsScript(claims map[string]string) string { return begin() + comment(claims) + "COMMIT;\n" }
+func MapSettingsScript(claims map[string]string) string {
+	return begin() + comment(claims) + "COMMIT;\n"
+}
 
 func comment(claims map[string]string) string {
 	var lines []string
