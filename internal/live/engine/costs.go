@@ -37,6 +37,26 @@ type QueryCost struct {
 	// applying commits. Encoding and sending are in neither.
 	OpenCores, CommitCores    float64
 	OpensPerS, DeliveriesPerS float64
+	// RowsPerS is the rows looked at for both, and Bytes the memory that the live windows took when
+	// they opened. Each includes the policies.
+	RowsPerS float64
+	Bytes    int64
+}
+
+// expense is what some work has cost.
+type expense struct {
+	time        time.Duration
+	rows, bytes int
+}
+
+// spent is a reading, to subtract from a later one.
+func (r *runner) spent() expense {
+	return expense{time: r.workTime(), rows: r.pass.LookedAt(), bytes: r.scope.set.Bytes()}
+}
+
+// minus gives no bytes for a window that freed some by becoming a parent.
+func (e expense) minus(before expense) expense {
+	return expense{time: e.time - before.time, rows: e.rows - before.rows, bytes: max(e.bytes-before.bytes, 0)}
 }
 
 // ledger accounts for work by query. Timing every commit would cost more than many of them do, so
@@ -61,12 +81,12 @@ type ledger struct {
 
 // account is one query's entry.
 type account struct {
-	sql           string
-	subscriptions atomic.Int64
+	sql                  string
+	subscriptions, bytes atomic.Int64
 
 	// These are guarded by ledger.mu. They are sums as of fadedAt, in which the past fades.
-	openSeconds, commitSeconds, opens, deliveries float64
-	fadedAt                                       time.Duration
+	openSeconds, commitSeconds, opens, deliveries, rows float64
+	fadedAt                                             time.Duration
 }
 
 func newLedger() *ledger {
@@ -77,14 +97,15 @@ func newLedger() *ledger {
 func (a *account) fade(now time.Duration) {
 	if now > a.fadedAt {
 		k := fading(now - a.fadedAt)
-		a.openSeconds, a.commitSeconds, a.opens, a.deliveries, a.fadedAt = k*a.openSeconds, k*a.commitSeconds, k*a.opens, k*a.deliveries, now
+		a.openSeconds, a.commitSeconds, a.fadedAt = k*a.openSeconds, k*a.commitSeconds, now
+		a.opens, a.deliveries, a.rows = k*a.opens, k*a.deliveries, k*a.rows
 	}
 }
 
 func fading(age time.Duration) float64 { return math.Exp(-float64(age) / float64(costMemory)) }
 
 // open records that a window was computed, and gives the account for its later work.
-func (l *ledger) open(sql string, took time.Duration) *account {
+func (l *ledger) open(sql string, cost expense) *account {
 	name, now := l.name(sql), clock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -97,7 +118,8 @@ func (l *ledger) open(sql string, took time.Duration) *account {
 		l.accounts[name] = a
 	}
 	a.fade(now)
-	a.openSeconds, a.opens = a.openSeconds+took.Seconds(), a.opens+1
+	a.openSeconds, a.opens, a.rows = a.openSeconds+cost.time.Seconds(), a.opens+1, a.rows+float64(cost.rows)
+	a.bytes.Add(int64(cost.bytes))
 	return a
 }
 
@@ -138,7 +160,7 @@ func (l *ledger) advance(set *window.Set, p *window.Pass) []window.Outcome {
 
 // sample stands for weight advances.
 func (l *ledger) sample(set *window.Set, p *window.Pass, weight float64) []window.Outcome {
-	pause, since := p.Pause, clock()
+	pause, since, looked := p.Pause, clock(), p.LookedAt()
 	defer func() { p.Pause, p.Charge = pause, nil }()
 	if pause != nil {
 		p.Pause = func() {
@@ -149,23 +171,24 @@ func (l *ledger) sample(set *window.Set, p *window.Pass, weight float64) []windo
 	}
 	p.Charge = func(w *window.Window) {
 		now := clock()
-		l.add(w, now, weight*(now-since).Seconds(), 0)
-		since = clock()
+		l.add(w, now, weight*(now-since).Seconds(), weight*float64(p.LookedAt()-looked), 0)
+		since, looked = clock(), p.LookedAt()
 	}
 	outcomes := set.Advance(p)
 	for _, outcome := range outcomes {
-		l.add(outcome.Window, since, 0, weight)
+		l.add(outcome.Window, since, 0, 0, weight)
 	}
 	l.pace(since)
 	return outcomes
 }
 
-func (l *ledger) add(w *window.Window, now time.Duration, seconds, changes float64) {
+func (l *ledger) add(w *window.Window, now time.Duration, seconds, rows, changes float64) {
 	if v, held := w.Tag.(*view); held {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		v.account.fade(now)
 		v.account.commitSeconds += seconds
+		v.account.rows += rows
 		v.account.deliveries += changes * float64(len(v.subscriptions))
 	}
 }
@@ -194,7 +217,7 @@ func (e *Engine) Costs() (costs []QueryCost) {
 		if subscriptions := int(a.subscriptions.Load()); subscriptions > 0 || a.opens > fading(2*costMemory) {
 			costs = append(costs, QueryCost{
 				SQL: a.sql, Subscriptions: subscriptions, OpenCores: a.openSeconds / seconds, CommitCores: a.commitSeconds / seconds,
-				OpensPerS: a.opens / seconds, DeliveriesPerS: a.deliveries / seconds,
+				OpensPerS: a.opens / seconds, DeliveriesPerS: a.deliveries / seconds, RowsPerS: a.rows / seconds, Bytes: a.bytes.Load(),
 			})
 		}
 	}

@@ -40,6 +40,28 @@ func TestWorkIsChargedToTheQueryThatCausedIt(t *testing.T) {
 	})
 }
 
+func TestWhatAPolicyCostsIsShown(t *testing.T) {
+	const (
+		rows = 5000
+		// Each row of numbers is one that the policy must know, and the result has only one row.
+		sql = `SELECT id FROM docs`
+	)
+	h := newNotes(t, time.Hour, `CREATE TABLE docs (id int PRIMARY KEY)`, `GRANT SELECT ON docs TO authenticated`, `INSERT INTO docs VALUES (1)`,
+		fmt.Sprintf(`INSERT INTO numbers SELECT generate_series(1, %d)`, rows), `ALTER TABLE docs ENABLE ROW LEVEL SECURITY`,
+		`CREATE POLICY costly ON docs USING (length((SELECT string_agg(md5(n::text || auth.jwt()::text), '' ORDER BY n) FROM numbers)) + id > 0)`)
+	in, err := h.engine.Inspect(t.Context(), user(1), delivery.Subscription{SQL: sql})
+	if err != nil || in.Rows != 1 || in.Bytes < 32*rows || in.HeldBytes > 4096 {
+		t.Errorf("got %+v, %v, want the policy's rows in Bytes alone", in, err)
+	}
+	c := h.connect(user(1))
+	c.subscribe(sql)
+	if costs := h.engine.Costs(); len(costs) != 1 || costs[0].Bytes < 32*rows || costs[0].RowsPerS < rows*costs[0].OpensPerS {
+		t.Errorf("got %+v, want the policy's rows and bytes", costs)
+	}
+	c.disconnect()
+	h.eventually("the query holds nothing", func() bool { return h.engine.Costs()[0].Bytes == 0 })
+}
+
 func TestSamplingKeepsItsRateAtAnyLoad(t *testing.T) {
 	l := newLedger()
 	now := l.periodStart
@@ -61,7 +83,7 @@ func TestSamplingKeepsItsRateAtAnyLoad(t *testing.T) {
 func TestQueriesPastTheBoundShareAnAccount(t *testing.T) {
 	l := newLedger()
 	for i := range maxAccounts + 50 {
-		l.open(fmt.Sprintf("SELECT a AS name%d", i), time.Millisecond).subscriptions.Add(1)
+		l.open(fmt.Sprintf("SELECT a AS name%d", i), expense{time: time.Millisecond}).subscriptions.Add(1)
 	}
 	if other := l.accounts[otherQueries]; len(l.accounts) != maxAccounts+1 || other.subscriptions.Load() != 50 {
 		t.Errorf("there are %d accounts", len(l.accounts))

@@ -27,6 +27,8 @@ type Inspection struct {
 	Reads                         []Read
 	Rows, ExaminedRows, HeldBytes int
 	Took                          time.Duration
+	// Bytes is all that the node held for it. HeldBytes leaves out what the policies need.
+	Bytes int
 
 	// Connections counts the user's own among those whose windows were looked at.
 	Connections int
@@ -107,7 +109,7 @@ func (in *Inspection) measure(r *runner, sub *subscription) (err error) {
 	}
 	defer sc.set.Close(w)
 	in.Took, in.Position, in.Catalog = r.workTime()-before, sc.at.Position, sc.at.Catalog
-	in.Rows, in.HeldBytes = len(w.Result().Rows), w.HeldBytes()
+	in.Rows, in.HeldBytes, in.Bytes = len(w.Result().Rows), w.HeldBytes(), sc.set.Bytes()
 	return nil
 }
 

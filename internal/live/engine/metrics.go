@@ -31,6 +31,9 @@ func newMetrics(e *Engine) *metrics {
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "fanlight_window_rebuilds_total", Help: "Commits after which a user's windows were computed afresh because of an error.",
 	}, func() float64 { return float64(counts.Rebuilds.Load()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "fanlight_rows_looked_at_total", Help: "Rows that windows and their policies have looked at, once for each operator.",
+	}, func() float64 { return float64(counts.LookedAt.Load()) })
 	delay := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "fanlight_commit_delay_seconds", Help: "Time from the oldest commit of a batch until a stage is done with it. It includes the difference between the primary's clock and the node's.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),

@@ -48,6 +48,8 @@ type view struct {
 	// room is for the first subscription, so that a delivery misses the cache once less.
 	room    [1]*subscription
 	account *account
+	// openedBytes is what the window added to its account.
+	openedBytes int
 }
 
 // waiter is a subscription that has not started, because of its position, the node, its socket or the catalog.
@@ -111,14 +113,15 @@ func (r *runner) acquire(sub *subscription) error {
 		return err
 	}
 	r.readAt(sc.at)
-	before := r.workTime()
+	before := r.spent()
 	r.pass.Abandoned = sub.session.ctx.Err
 	w, err := sc.set.Open(r.pass, spec)
 	if r.pass.Abandoned = nil; err != nil {
 		return err
 	}
 	if w.Tag == nil {
-		v := &view{window: w, account: sc.epoch.costs.open(sub.SQL, r.workTime()-before)}
+		cost := r.spent().minus(before)
+		v := &view{window: w, account: sc.epoch.costs.open(sub.SQL, cost), openedBytes: cost.bytes}
 		w.Tag, v.subscriptions = v, v.room[:0]
 	}
 	sub.query, sub.view = spec.Query, w.Tag.(*view)
@@ -140,6 +143,7 @@ func (sc *scope) release(sub *subscription) {
 	v.account.subscriptions.Add(-1)
 	v.subscriptions = slices.DeleteFunc(v.subscriptions, func(other *subscription) bool { return other == sub })
 	if len(v.subscriptions) == 0 {
+		v.account.bytes.Add(-int64(v.openedBytes))
 		sc.set.Close(v.window)
 	}
 }

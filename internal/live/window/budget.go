@@ -53,6 +53,7 @@ type budget struct {
 func (p *Pass) begin(set *Set, kind work) {
 	p.set, p.window, p.env.Subqueries = set, nil, (*subqueries)(p)
 	p.env.Meter = plan.Meter{MaxTime: set.config.Time, MaxBytes: set.config.HeldBytes, Pause: p.Pause}
+	p.lookedBefore += p.lookedAt
 	p.budget = budget{kind: kind, bytesBefore: set.bytes, nextPause: rowsPerPause}
 	if kind != applying { // A commit mostly replaces rows, so only what it leaves is added up.
 		p.heldBefore = set.heldBytes
@@ -62,6 +63,7 @@ func (p *Pass) begin(set *Set, kind work) {
 // end gives the verdict on the work.
 func (p *Pass) end(err error) error {
 	set := p.set
+	set.config.Counts.LookedAt.Add(int64(p.lookedAt))
 	if p.reportedBytes > 0 {
 		set.config.Counts.WorkingBytes.Add(-int64(p.reportedBytes))
 		p.reportedBytes = 0

@@ -22,6 +22,13 @@ func (w *Window) Children() (children []*Window) {
 // HeldBytes is what the window counts towards Limits.HeldBytes.
 func (w *Window) HeldBytes() int { return w.heldBytes }
 
+// Bytes is about what the node holds for the set, with all that its policies need.
+func (set *Set) Bytes() int { return set.bytes }
+
+// LookedAt counts the rows that all work with this Pass has looked at, hidden ones too. A row counts
+// once for each operator that handles it.
+func (p *Pass) LookedAt() int { return p.lookedBefore + p.lookedAt }
+
 // charge reports the work since the last charge as a window's.
 func (p *Pass) charge(w *Window) {
 	if p.Charge != nil {

@@ -40,6 +40,8 @@ type Pass struct {
 	// such cell makes a mappedRow.
 	dependent *dependent
 	budget
+	// lookedBefore is the lookedAt of all earlier budgets.
+	lookedBefore int
 	// exact has scans check the policy first.
 	exact bool
 

@@ -51,6 +51,8 @@ type Counts struct {
 	Rebuilds atomic.Int64
 	// Bytes is about what the sets hold, and WorkingBytes what long work in progress has made.
 	Bytes, WorkingBytes atomic.Int64
+	// LookedAt sums Pass.LookedAt over all finished work.
+	LookedAt atomic.Int64
 
 	sets atomic.Int64 // those that hold anything
 }

@@ -28,6 +28,8 @@ type Live struct {
 	OpenMS       float64 `json:"open_ms"`
 	ExaminedRows int     `json:"examined_rows"`
 	HeldBytes    int     `json:"held_bytes"`
+	// Bytes is all the memory that it takes. HeldBytes is what counts towards the user's limit.
+	Bytes int `json:"bytes"`
 }
 
 // Route is the changes of a table that reach a window, and the index that it reads them by.
@@ -78,7 +80,9 @@ func (l *Live) write(out *strings.Builder, scans []Scan) {
 	}
 	section(out, "Routes", routes, func(_ int, text string) string { return text })
 	section(out, "Window", l.family(), func(_ int, text string) string { return text })
-	fmt.Fprintf(out, "Cost: %.2f ms to start with no parent, %s looked at, %.1f KiB of rows\n", l.OpenMS, counted(l.ExaminedRows, "row"), float64(l.HeldBytes)/1024)
+	fmt.Fprintf(out, "Cost: %.2f ms to start with no parent, %s looked at, %.1f KiB of memory, all with its policies\n",
+		l.OpenMS, counted(l.ExaminedRows, "row"), float64(l.Bytes)/1024)
+	fmt.Fprintf(out, "Towards the user's limit: %.1f KiB of rows\n", float64(l.HeldBytes)/1024)
 }
 
 func (l *Live) family() []string {

@@ -76,7 +76,7 @@ func (n *node) explainHere(ctx context.Context, who delivery.Identity, request *
 	explanation.Live = &check.Live{
 		Node: n.member.Status().Address, Position: in.Position, Rows: in.Rows, Routes: routes(in),
 		Connections: in.Connections, Subscribed: in.Live, Child: in.Child, Parent: in.Parent, Children: in.Children,
-		OpenMS: float64(in.Took.Microseconds()) / 1000, ExaminedRows: in.ExaminedRows, HeldBytes: in.HeldBytes,
+		OpenMS: float64(in.Took.Microseconds()) / 1000, ExaminedRows: in.ExaminedRows, HeldBytes: in.HeldBytes, Bytes: in.Bytes,
 	}
 	return explanation, nil
 }

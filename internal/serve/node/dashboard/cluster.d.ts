@@ -36,6 +36,8 @@ export interface Query {
   commit_cores: number;
   opens_per_s: number;
   deliveries_per_s: number;
+  rows_per_s: number;
+  bytes: number;
 }
 
 export interface Point extends Delay {

@@ -64,6 +64,8 @@ function queryColumns(queries) {
     { title: "Query", className: "sql", cell: (q) => element("span", "", q.sql) },
     { title: "CPU, ms/s", className: "words", cell: (q) => element("span", "", bar(q), count(1000 * cores(q))) },
     { title: "On first results", cell: (q) => share(q.open_cores, cores(q)) },
+    { title: "Rows/s", cell: (q) => count(q.rows_per_s) },
+    { title: "Memory", cell: (q) => size(q.bytes) },
     { title: "Subscriptions", cell: (q) => count(q.subscriptions) },
     { title: "New/s", cell: (q) => count(q.opens_per_s) },
     { title: "Deliveries/s", cell: (q) => count(q.deliveries_per_s) },

@@ -83,6 +83,8 @@ type Query struct {
 	CommitCores    float64 `json:"commit_cores"`
 	OpensPerS      float64 `json:"opens_per_s"`
 	DeliveriesPerS float64 `json:"deliveries_per_s"`
+	RowsPerS       float64 `json:"rows_per_s"`
+	Bytes          int64   `json:"bytes"`
 }
 
 // Cores is the query's whole cost.
@@ -174,12 +176,22 @@ func (q Query) plus(other Query) Query {
 	q.CommitCores += other.CommitCores
 	q.OpensPerS += other.OpensPerS
 	q.DeliveriesPerS += other.DeliveriesPerS
+	q.RowsPerS += other.RowsPerS
+	q.Bytes += other.Bytes
 	return q
 }
 
+// costliest keeps the n queries that take the most time, and any other that holds a large share of the memory.
 func costliest(queries []Query, n int) []Query {
 	slices.SortFunc(queries, func(a, b Query) int { return cmp.Or(cmp.Compare(b.Cores(), a.Cores()), cmp.Compare(a.SQL, b.SQL)) })
-	return queries[:min(n, len(queries))]
+	const largeShare = 5
+	var bytes int64
+	for _, q := range queries {
+		bytes += q.Bytes
+	}
+	n = min(n, len(queries))
+	large := slices.DeleteFunc(queries[n:], func(q Query) bool { return q.Bytes <= bytes/largeShare })
+	return queries[:n+len(large)]
 }
 
 // addTimeline lines up the ends, which needs no clocks to agree and is off by at most a Period.

@@ -40,6 +40,13 @@ func TestMergeAddsLoadsAndTakesTheWorstDelay(t *testing.T) {
 	}
 }
 
+func TestAnIdleQueryIsListedIfItHoldsMuchOfTheMemory(t *testing.T) {
+	busy, small, large := Query{SQL: "busy", CommitCores: 2, Bytes: 60}, Query{SQL: "small", CommitCores: 1, Bytes: 10}, Query{SQL: "large", Bytes: 30}
+	if got := costliest([]Query{large, small, busy}, 1); !slices.Equal(got, []Query{busy, large}) {
+		t.Errorf("got %v", got)
+	}
+}
+
 func TestTheTimelineShowsEachPeriodAlone(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	delay := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{

@@ -3,6 +3,7 @@ package status
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -40,14 +41,14 @@ func (c *Cluster) String() string {
 			n.Connections, n.Subscriptions, n.Windows, n.ChildWindows, n.Cores, size(n.MemoryBytes), size(n.LogBytes), time.Duration(n.UptimeS)*time.Second, n.Version, cmp.Or(n.URL, "-"))
 	}
 	if len(c.Queries) > 0 {
-		fmt.Fprintln(table, "\nCPU MS/S\tSUBS\tDELIVERIES/S\tCOSTLIEST QUERIES")
+		fmt.Fprintln(table, "\nCPU MS/S\tROWS/S\tMEMORY\tSUBS\tDELIVERIES/S\tCOSTLIEST QUERIES")
 	}
-	for _, q := range c.Queries[:min(printedQueries, len(c.Queries))] {
+	for _, q := range costliest(slices.Clone(c.Queries), printedQueries) {
 		sql := []rune(q.SQL)
 		if len(sql) > printedSQL {
 			sql = append(sql[:printedSQL-1], '…')
 		}
-		fmt.Fprintf(table, "%.2f\t%d\t%.0f\t%s\n", 1000*q.Cores(), q.Subscriptions, q.DeliveriesPerS, string(sql))
+		fmt.Fprintf(table, "%.2f\t%.0f\t%s\t%d\t%.0f\t%s\n", 1000*q.Cores(), q.RowsPerS, size(q.Bytes), q.Subscriptions, q.DeliveriesPerS, string(sql))
 	}
 	table.Flush()
 	return out.String()
