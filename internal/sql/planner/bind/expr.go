@@ -231,6 +231,12 @@ func (s *scope) array(e *pg.A_ArrayExpr, want value.Type) operand {
 
 func (s *scope) indirection(e *pg.A_Indirection) operand {
 	o, steps := s.expr(e.GetArg()), e.GetIndirection()
+	// A field that is taken straight from a relation's row goes by the name that its alias gives it.
+	if parts := names(e.GetArg().GetColumnRef().GetFields()); o.rowType != "" && len(parts) > 0 && steps[0].GetString_() != nil {
+		if from := s.entryNamed(parts[:1]); from != nil && from.fields != nil && (isStar(e.GetArg().GetColumnRef()) || len(parts) == 1 && s.columnNamed(parts[0]) == nil) {
+			o, steps = s.columnRef(&pg.ColumnRef{Fields: []*pg.Node{pg.MakeStrNode(parts[0]), steps[0]}}), steps[1:]
+		}
+	}
 	for ; len(steps) > 0 && steps[0].GetString_() != nil; steps = steps[1:] {
 		if name, row := steps[0].GetString_().GetSval(), o; o.shape != nil && findColumn(o.shape, name) == nil {
 			o = s.computedField(name, row, func() operand { return row }, name)
@@ -250,7 +256,7 @@ func (s *scope) indirection(e *pg.A_Indirection) operand {
 		}
 		return o
 	}
-	refuseIf(o.typ.Base == value.BaseOpaque || o.typ == value.Of(value.BaseName), "a subscript of type "+o.typ.String())
+	refuseIf(o.typ.Base == value.BaseOpaque && !o.typ.Array || o.typ == value.Of(value.BaseName), "a subscript of type "+o.typ.String())
 	if !o.typ.Array {
 		fail(sqlerr.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", o.typ)
 	}

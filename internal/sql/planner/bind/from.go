@@ -71,9 +71,10 @@ func derived(q *query, e *entry, alias *pg.Alias) source {
 func (e *entry) rename(alias *pg.Alias) {
 	if alias != nil {
 		e.name, e.schema = alias.GetAliasname(), ""
-		if renameColumns(e.name, e.columns, alias.GetColnames()); len(alias.GetColnames()) > 0 {
-			e.rowType = ""
+		if e.rowType != "" && len(alias.GetColnames()) > 0 {
+			e.fields = logical.Each(e.columns, func(c *column) string { return c.name })
 		}
+		renameColumns(e.name, e.columns, alias.GetColnames())
 	}
 }
 

@@ -160,10 +160,17 @@ func (b *Binder) typed(o operand, t resolve.Type) operand {
 func (b *Binder) held(t resolve.Type, models ...operand) value.Type {
 	t = b.rules.Base(t)
 	var like value.Type
+	best := -1
 	for _, o := range models {
-		// What NULL is cast to says less of an opaque type than a column does.
-		if b.rules.Base(b.typeOf(o)) == t && (like.Base == "" || o.expr != logical.Null && !like.Structured && !like.Naming) {
-			like = o.typ.Unmodified()
+		// A column says more of an opaque type than a cast to it does, and that more than NULL.
+		rank := 1
+		if o.expr == logical.Null {
+			rank = 0
+		} else if o.typ.Structured || o.typ.Naming {
+			rank = 2
+		}
+		if rank > best && b.rules.Base(b.typeOf(o)) == t {
+			like, best = o.typ.Unmodified(), rank
 		}
 	}
 	return cmp.Or(like, b.usuallyHeld(t))

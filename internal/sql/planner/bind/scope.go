@@ -76,10 +76,10 @@ type namespace struct {
 // entry is a relation that has a name.
 type entry struct {
 	name, schema string
-	// relation is the name of the table or view, whatever its alias.
-	relation string
-	// rowType is its qualified name, unless an alias renamed its columns.
+	// rowType is its qualified name.
 	rowType string
+	// fields has the names that a whole row keeps, if an alias renamed the columns.
+	fields  []string
 	columns []*column
 	// present is not NULL unless an outer join padded the row. It is nil if nothing is known yet.
 	present  expr
@@ -238,7 +238,11 @@ func (s *scope) columnRef(ref *pg.ColumnRef) operand {
 		return s.use(c)
 	}
 	refuseSystemColumn(name, e)
-	return s.computedField(name, operand{expr: logical.Null, typ: recordType, rowType: e.rowType}, func() operand { return s.wholeRow(e) }, strings.Join(parts, "."))
+	like := operand{expr: logical.Null, typ: recordType, rowType: e.rowType}
+	if e.scalar {
+		like = e.columns[0].operand
+	}
+	return s.computedField(name, like, func() operand { return s.wholeRow(e) }, strings.Join(parts, "."))
 }
 
 func (s *scope) namesColumn(qualifier []string, name string) bool {
@@ -292,7 +296,11 @@ func (s *scope) wholeRow(e *entry) operand {
 	if e.scalar {
 		return s.use(e.columns[0])
 	}
-	row := record(s.useAll(e.columns))
+	fields := s.useAll(e.columns)
+	for i, name := range e.fields {
+		fields[i].name = name
+	}
+	row := record(fields)
 	if row.rowType = e.rowType; e.nullable {
 		row.expr = logical.If(&plan.IsNull{Value: e.present}, logical.Null, row.expr)
 	}

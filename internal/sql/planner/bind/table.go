@@ -40,7 +40,7 @@ func (s *scope) rangeVar(name *pg.RangeVar) source {
 	}
 	table, view := s.lookup(name)
 	if view != nil {
-		return derived(s.view(view), &entry{name: view.Name, schema: view.Schema, relation: view.Name, rowType: view.Schema + "." + view.Name}, name.GetAlias())
+		return derived(s.view(view), &entry{name: view.Name, schema: view.Schema, rowType: view.Schema + "." + view.Name}, name.GetAlias())
 	}
 	s.requireAny("table", &table.Object, table.Columns)
 	rel, row := s.rowsOf(table, name.GetInh())
@@ -110,7 +110,7 @@ func generatesAlike(parent, child *catalog.Table) bool {
 
 // rowEntry names the columns of a table's row, for text that needs no privilege to read them.
 func (s *scope) rowEntry(t *catalog.Table, row []*logical.Var) *entry {
-	e := &entry{name: t.Name, schema: t.Schema, relation: t.Name, rowType: t.Schema + "." + t.Name, table: t, row: row}
+	e := &entry{name: t.Name, schema: t.Schema, rowType: t.Schema + "." + t.Name, table: t, row: row}
 	var generated []*column
 	for i, c := range t.Columns {
 		if c.Dropped {

@@ -124,13 +124,6 @@ func (s *scope) findType(given, name string) resolve.Type {
 }
 
 func (s *scope) typeCast(cast *pg.TypeCast) operand {
-	// PostgreSQL writes a whole row as name.*::its_table, also under an alias that renames its columns.
-	if ref := cast.GetArg().GetColumnRef(); isStar(ref) {
-		e, to := s.mustEntry(names(ref.GetFields()[:len(ref.GetFields())-1])), cast.GetTypeName()
-		if _, name := qualified(names(to.GetNames())); s.printed() && name == e.relation && e.rowType == "" {
-			return s.wholeRow(e)
-		}
-	}
 	return s.castTo(cast.GetTypeName(), func(to value.Type) operand {
 		if array := cast.GetArg().GetAArrayExpr(); array != nil && to.Array {
 			return s.array(array, to)

@@ -17,6 +17,8 @@ CREATE FUNCTION declared(t text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE e e
 CREATE FUNCTION first_person() RETURNS people LANGUAGE sql AS $$ SELECT * FROM people $$; CREATE FUNCTION pairs(OUT e email, OUT s score) LANGUAGE sql AS $$ SELECT home, best FROM people $$
 ? SELECT kind(own_email()), kind(emails()), passed('a'), declared('a')
 ? SELECT kind(first_person()), kind((first_person()).home), kind(e), kind(s), kind(coalesce(first_person(), p)), kind(p::people) FROM pairs(), people p
+CREATE VIEW renamed AS SELECT to_json(k.*), kind(k) FROM people k (a, b)
+? SELECT to_json(k), kind(k), (k).a, (k.*).b, renamed.*, g.kind, to_json(f) FROM people k (a, b), renamed, generate_series(1, 1) g, first_person() f (c)
 ? SELECT mood = feeling FROM people
 ? SELECT email('x'), score('1'), mood('sad'), text(best), int8(best), kind(email(name)), id(p) FROM people p
 ! array of a domain ? SELECT ARRAY[past, past] FROM people

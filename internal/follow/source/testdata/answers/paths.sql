@@ -88,6 +88,8 @@ CREATE TABLE lists (a int[], b int8[], t text); INSERT INTO lists VALUES ('{1,2}
 CREATE TYPE audit AS (source regclass); CREATE TABLE things (id int PRIMARY KEY, ages int4range, ip inet, net cidr, mac macaddr, cost money, ips inet[], page xml, source regclass, kinds regtype[], audit audit, rights aclitem, ratio numrange)
 INSERT INTO things VALUES (1, NULL, '10.0.0.1', NULL, NULL, NULL, NULL, '<?xml version="1.0"?><a/>', 'things', '{int}', '(things)', 'postgres=r/postgres', '[1.0,2]')
 ? SELECT coalesce(ages, '[0,100)'), coalesce(ages, 'empty'), coalesce(ips, '{}'), coalesce(ip, '0.0.0.0'), CASE WHEN id = 2 THEN ip END, coalesce(NULL::inet, ip::inet), ip || '', quote_literal(ip), page FROM things
+CREATE VIEW optional AS SELECT CASE WHEN id = 1 THEN ips END AS a, CASE WHEN id = 1 THEN ages END AS b, coalesce(ip, '0.0.0.0'), (ARRAY[ip, NULL])[1] FROM things
+? TABLE optional
 ! int4range ? SELECT coalesce(ages, '[0,99]') FROM things
 ! macaddr ? SELECT mac FROM things UNION ALL SELECT '08-00-2B-01-02-03'
 ! money ? SELECT CASE WHEN true THEN '1' ELSE cost END FROM things
