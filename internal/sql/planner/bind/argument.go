@@ -61,7 +61,7 @@ func (s *scope) systemArgs(c *choice, args []operand) ([]operand, resolve.Type) 
 		cast[i] = s.asLiteralOf(s.coerce(arg, takes[i], builtin.Implicit), arg, s.taken(c, args, i))
 		// These are written in SQL, with a cast.
 		if c.Takes[i].Polymorphic() && slices.Contains([]string{"textanycat", "anytextcat", "quote_literal", "quote_nullable"}, c.Of.function()) {
-			cast[i] = s.presentCast(cast[i], textType)
+			cast[i] = s.asText(cast[i], c.Of.function() != "quote_nullable")
 		}
 	}
 	return cast, returns

@@ -3,6 +3,8 @@ package bind
 import (
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -35,6 +37,18 @@ func (s *scope) presentCast(o operand, to value.Type) operand {
 		return s.castBy(own, o, to)
 	}
 	return s.coerce(o, to, builtin.Explicit)
+}
+
+// asText is the cast to text in the body of a built-in function. If that is strict, NULL does not
+// reach a cast of the application's, which might make something of it.
+func (s *scope) asText(o operand, strict bool) operand {
+	if !strict || s.database.ownCast(s.rules.Base(s.typeOf(o)), resolve.Text) == nil {
+		return s.presentCast(o, textType)
+	}
+	return s.once(o, func(o operand) operand {
+		text := s.presentCast(o, textType)
+		return text.as(logical.If(&plan.IsNull{Value: o.expr}, logical.Null, text.expr))
+	})
 }
 
 func (s *scope) castBy(cast *catalog.Cast, o operand, to value.Type) operand {

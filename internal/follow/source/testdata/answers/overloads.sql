@@ -92,7 +92,7 @@ CREATE FUNCTION caption(mood) RETURNS text RETURN 'Hidden'; CREATE CAST (mood AS
 ? SELECT quote_literal(mood) FROM people
 ? SELECT ARRAY[mood]::text[] FROM people
 ! cast from mood to text ? SELECT array_agg(mood)::text[] FROM people
-? SELECT mood::text, 'sad'::mood::email, NULL::mood::text, concat(mood), format('%s', mood), ARRAY[mood]::text, mood::varchar, to_json(mood), array_to_string(ARRAY[mood], '') FROM people
+? SELECT NULL::mood || '!', quote_literal(NULL::mood), quote_nullable(NULL::mood), mood::text, 'sad'::mood::email, NULL::mood::text, concat(mood), format('%s', mood), ARRAY[mood]::text, mood::varchar, to_json(mood), array_to_string(ARRAY[mood], '') FROM people
 CREATE FUNCTION withheld(mood) RETURNS json RETURN '0'::json; CREATE CAST (mood AS json) WITH FUNCTION withheld(mood)
 ! cast from mood to json ? SELECT to_jsonb(p) FROM people p
 ! cast from mood to json ? SELECT json_agg(feeling) FROM people
