@@ -226,6 +226,12 @@ func (db deparsed) ask(u user, sql string, params []string) answer {
 	for _, table := range cat.Tables {
 		if ours := db.ours.Catalog().TableNamed(table.Schema, table.Name); ours != nil {
 			table.ID = ours.ID
+			// PostgreSQL 18 logs the values of stored generated columns, which the stand-in's rows lack.
+			for i, c := range table.Columns {
+				if c.Generated == "" {
+					c.Generated = ours.Columns[i].Generated
+				}
+			}
 		}
 	}
 	return db.ours.askWith(cat, u, sql, params)

@@ -19,8 +19,8 @@ BEGIN
           WHERE computed AND adrelid = relation AND adnum = attnum),
         'unsupported', (SELECT 'it is stored, and a function that it calls may have been replaced since' FROM pg_attrdef d
           WHERE computed AND attgenerated = 's' AND adrelid = relation AND adnum = attnum AND EXISTS (SELECT FROM pg_depend
-            WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_proc'::regclass
-              AND NOT fanlight.in_extension('pg_proc', refobjid))),
+            WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+              AND NOT fanlight.in_extension(refclassid, refobjid))),
         'missing', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END,
         'grants', CASE WHEN attacl IS NOT NULL THEN fanlight.grants(attacl, NULL) END)
       END ORDER BY attnum)

@@ -48,7 +48,7 @@ SET search_path = public; SELECT hidden('off_path'); SET search_path = public, e
 ? TABLE on_path
 SET search_path = public, extensions; CREATE VIEW v1 AS SELECT count(*) FROM l JOIN r USING (h); CREATE VIEW v2 AS SELECT CASE l.h WHEN r.h THEN 1 END FROM l, r; CREATE VIEW v3 AS SELECT (n, h) IN (TABLE r) FROM l; CREATE VIEW v4 AS SELECT (l.n, l.h) <= (r.n, r.h) FROM l, r; CREATE VIEW v5 AS SELECT nullif(l.h, r.h) FROM l, r
 ? SELECT * FROM v1, v2, v3, v4, v5
-SET search_path = public, extensions; CREATE FUNCTION joined() RETURNS int8 RETURN (SELECT count(*) FROM l JOIN r USING (h)); CREATE TABLE g (a citext, b citext, same int GENERATED ALWAYS AS (CASE a WHEN b THEN 1 END) STORED); INSERT INTO g VALUES ('a', 'A')
+SET search_path = public, extensions; CREATE FUNCTION joined() RETURNS int8 RETURN (SELECT count(*) FROM l JOIN r USING (h)); CREATE TABLE g (id int PRIMARY KEY, a citext, b citext, same int GENERATED ALWAYS AS (CASE a WHEN b THEN 1 END) STORED); INSERT INTO g VALUES (1, 'a', 'A')
 SET search_path = public; CREATE FUNCTION apart() RETURNS int8 RETURN (SELECT count(*) FROM l JOIN r USING (h)); ALTER TABLE g ADD equal int GENERATED ALWAYS AS (CASE a WHEN b THEN 1 END) STORED
 ? SELECT joined(), apart(), * FROM g
 CREATE VIEW casts AS SELECT true::extensions.citext AS a, 'a'::char(2)::extensions.citext AS b
@@ -66,6 +66,9 @@ CREATE VIEW during AS SELECT 'sad'::mood::text AS a, 1::text AS b; CREATE VIEW l
 DROP CAST (mood AS text)
 ? SELECT * FROM before, during, joined
 ! cast from mood to text ? TABLE listed
+CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN $1 * 2; CREATE OPERATOR !!! (function = twice, rightarg = int); CREATE TABLE kept (id int PRIMARY KEY, n int GENERATED ALWAYS AS (!!! id) STORED); INSERT INTO kept VALUES (1)
+CREATE OR REPLACE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 0
+!17 may have been replaced ? SELECT n FROM kept
 CREATE DOMAIN code AS varchar(2); CREATE FUNCTION one(code) RETURNS text RETURN $1; CREATE FUNCTION many(code[]) RETURNS text RETURN $1[1]
 CREATE VIEW fitted AS SELECT one(h::text) FROM l; CREATE VIEW cut AS SELECT one(h::code) FROM l; CREATE VIEW mixed AS SELECT one(h::text), h::code FROM l
 CREATE VIEW all_fitted AS SELECT many(ARRAY[h::text]) FROM l; CREATE VIEW all_cut AS SELECT many(string_to_array(h, ',')::code[]) FROM l; CREATE VIEW short AS SELECT one('a')
