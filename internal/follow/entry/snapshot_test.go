@@ -18,3 +18,15 @@ func FuzzParseSnapshot(f *testing.F) {
 		}
 	})
 }
+
+func TestSnapshotsSeeAcrossWraparound(t *testing.T) {
+	s, err := ParseSnapshot("4294967290:4294967300:4294967290,4294967299")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for id, want := range map[uint32]bool{4294967289: true, 4294967290: false, 4294967295: true, 3: false, 4: false, 5: false} {
+		if s.Sees(id) != want {
+			t.Errorf("it sees %d: %v", id, !want)
+		}
+	}
+}

@@ -24,7 +24,7 @@ ALTER TABLE events ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON events USING 
 CREATE UNLOGGED TABLE events_31 PARTITION OF events FOR VALUES IN (2031)
 ! unlogged ? SELECT * FROM events
 CREATE TABLE base (n int PRIMARY KEY, twice int GENERATED ALWAYS AS (n * 2) STORED); CREATE TABLE heir (n int PRIMARY KEY, twice int GENERATED ALWAYS AS (n * 3) STORED); INSERT INTO heir VALUES (1)
-DO $$ BEGIN ALTER TABLE heir INHERIT base; EXCEPTION WHEN datatype_mismatch THEN CREATE TABLE plain (n int, twice int); ALTER TABLE base RENAME TO unused; ALTER TABLE plain RENAME TO base; ALTER TABLE heir INHERIT base; END $$
+DO $$ BEGIN ALTER TABLE heir INHERIT base; EXCEPTION WHEN datatype_mismatch THEN CREATE TABLE plain (n int PRIMARY KEY, twice int); ALTER TABLE base RENAME TO unused; ALTER TABLE plain RENAME TO base; ALTER TABLE heir INHERIT base; END $$
 !17 heir ? SELECT * FROM base
 
 -- A prepared transaction acts when it is committed.
