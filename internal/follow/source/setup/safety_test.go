@@ -115,6 +115,7 @@ func TestSetupIgnoresTheDatabasesDefaults(t *testing.T) {
 	db := pgtest.Start(t).URL()
 	conn := pgtest.Connect(t, db)
 	sql := "CREATE CAST (smallint AS text) WITH INOUT AS IMPLICIT; CREATE CAST (bigint AS text) WITH INOUT AS IMPLICIT; CREATE TABLE a_b (); GRANT SELECT ON a_b TO anon;"
+	sql += "CREATE FUNCTION flat(jsonb) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RAISE 'ran the cast'; END $$; CREATE CAST (jsonb AS text) WITH FUNCTION flat;"
 	for _, setting := range []string{"standard_conforming_strings = off", "default_transaction_read_only = on", "statement_timeout = 1", "client_encoding = LATIN1"} {
 		sql += "ALTER DATABASE postgres SET " + setting + ";"
 	}

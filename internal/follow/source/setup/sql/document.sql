@@ -97,7 +97,7 @@ CREATE OR REPLACE FUNCTION fanlight.document() RETURNS text LANGUAGE plpgsql STA
 DECLARE
   document jsonb := fanlight.described_relations(NULL) || fanlight.described_names() || fanlight.described_settings();
 BEGIN
-  IF strpos(document::text, fanlight.unprinted()) > 0 THEN
+  IF strpos(concat(document), fanlight.unprinted()) > 0 THEN
     RAISE lock_not_available USING MESSAGE = 'a migration has locked a table: try again when it has ended';
   END IF;
   RETURN jsonb_strip_nulls(document || jsonb_build_object('tables', (

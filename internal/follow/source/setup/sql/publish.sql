@@ -12,7 +12,7 @@ CREATE OR REPLACE FUNCTION fanlight.set_option(option_name text, list text[]) RE
 BEGIN
   IF fanlight.option(option_name) <> list THEN
     PERFORM fanlight.run(format('CREATE OR REPLACE FUNCTION fanlight.%I() RETURNS pg_catalog.jsonb LANGUAGE sql AS %L', 'option_' || option_name,
-      'SELECT $list$' || replace(to_jsonb(list)::text, '$', '\u0024') || '$list$::pg_catalog.jsonb'));
+      'SELECT $list$' || replace(concat(to_jsonb(list)), '$', '\u0024') || '$list$::pg_catalog.jsonb'));
   END IF;
 END $$;
 
