@@ -57,11 +57,22 @@ func (s *scope) setProcedure(called expr) *query {
 			part.Rel = logical.Filter(part.Rel, guard)
 		}
 	}
-	q := in.allParts()
-	if fails && (len(in.parts) == 0 || logical.Summarize(outcome).Explicit) { // It must fail even if there is no row.
-		q.Rel = logical.Join(&logical.Limit{Input: logical.Filter(&logical.Select{}, whenCalled(logical.Not(logical.Force(outcome))))}, q.Rel)
+	sum := logical.Summarize(outcome, called)
+	if !fails || !sum.Explicit && len(in.parts) > 0 {
+		return in.allParts()
 	}
-	return q
+	// It must fail even if there is no row.
+	run := whenCalled(logical.Force(outcome))
+	if len(sum.Reads) == 0 && len(in.parts) > 0 {
+		q := in.allParts()
+		q.Rel = logical.Join(&logical.Limit{Input: logical.Filter(&logical.Select{}, logical.Not(run))}, q.Rel)
+		return q
+	}
+	// A join might leave out the rows that it reads first, so it is a part of its own that has no rows.
+	none := &query{columns: in.resultColumns()}
+	none.Rel = &logical.Limit{Input: logical.Filter(&logical.Select{}, run)}
+	in.parts = append(in.parts, none)
+	return in.allParts()
 }
 
 // allParts gives the rows of each RETURN QUERY in turn.

@@ -339,7 +339,7 @@ func (s *scope) groupBy(r logical.Rel, columns []*column) *logical.Group {
 func (b *Binder) groupable(o operand) operand {
 	o = sortable(b.resolve(o))
 	b.requireEquality(o)
-	return o
+	return o.as(b.comparedWith(o, o))
 }
 
 // addKey gives the Var that stands for e as a key of a group whose input has the columns own.

@@ -74,3 +74,4 @@ CREATE FUNCTION inlined_scalar(x t) RETURNS text LANGUAGE sql STABLE AS 'SELECT 
 ? SELECT id FROM t ORDER BY inlined_scalar(t) LIMIT 1
 CREATE FUNCTION defaulted(n int, x english DEFAULT 'a') RETURNS text LANGUAGE plpgsql AS $$ DECLARE v text := 'a'; BEGIN RETURN concat(x < 'B', v < 'B'); END $$
 ? SELECT defaulted(1), defaulted(1, 'a'), defaulted(1) = c FROM t
+? SELECT count(*) FROM (SELECT en || c FROM t) s (x) GROUP BY x

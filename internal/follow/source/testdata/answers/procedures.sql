@@ -366,3 +366,10 @@ CREATE FUNCTION raise_first(x int) RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGI
 ? SELECT * FROM raise_first(0) r ORDER BY r LIMIT 1
 ? SELECT id FROM t WHERE CASE WHEN EXISTS (SELECT FROM seats) THEN true ELSE id = (auth.jwt() ->> 'sub')::int END
 ? SELECT id FROM t WHERE CASE WHEN NOT EXISTS (SELECT FROM seats) THEN (auth.jwt() ->> 'sub')::int = 1 ELSE id = 2 END
+? SELECT * FROM t, raise_first(n + 9 * (id % 2)) r
+? SELECT * FROM t, raise_first(id) r
+? SELECT * FROM t LEFT JOIN raise_first(id - 3) r ON r = 9
+? SELECT t.id, to_jsonb(r) FROM t, broken_rows(t.id) r
+CREATE FUNCTION wrong_rows(x int) RETURNS TABLE (a int, b int) LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY SELECT word FROM t WHERE id = x; END $$
+? SELECT t.id, to_jsonb(r) FROM t, wrong_rows(t.id) r
+? SELECT 1 FROM t, wrong_rows(t.id) r WHERE t.id = 9
