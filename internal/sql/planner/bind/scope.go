@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -318,7 +319,14 @@ func (s *scope) paramRef(number int) operand {
 	for len(s.params) < number {
 		s.params = append(s.params, value.Of(value.BaseUnknown))
 	}
-	return operand{expr: &plan.Param{Index: number - 1}, typ: s.params[number-1], domain: s.paramDomains[number-1]}
+	o := operand{expr: &plan.Param{Index: number - 1}, typ: s.params[number-1]}
+	if written := s.paramDomains[number-1]; written != "" {
+		domain, array := s.domainOf(written)
+		t := domain.Type
+		t.Array = t.Array || array
+		return s.toDomain(s.coerce(o, t, builtin.Implicit), "", written)
+	}
+	return o
 }
 
 func names(nodes []*pg.Node) []string {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -142,6 +143,9 @@ func (s *scope) castTo(name *pg.TypeName, arg func(to value.Type) operand) opera
 	o := arg(loose)
 	if o.isRowOf(to) && domain == "" {
 		return o
+	}
+	if _, isParam := o.expr.(*plan.Param); isParam && domain != "" && s.inferred(o).typ == unknownType && to.Base != value.BaseInterval {
+		coerces, loose = true, to.Unmodified() // It is read as the domain, and not cast to it.
 	}
 	s.inferDomain(o, s.database.identify(to, domain))
 	converted := s.cast(o, loose)

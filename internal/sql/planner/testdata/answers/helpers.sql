@@ -66,3 +66,14 @@ CREATE FUNCTION has_one(org int) RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE 
 = s:text, count:bigint | todo, 1 | doing, 0 | done, 0
 ? SELECT enum_range(stage)::text FROM tasks WHERE id = 1
 = enum_range:text | {todo,doing,done}
+
+-- A parameter that is cast to a domain is read as one, wherever it is used.
+CREATE DOMAIN code AS varchar(2); CREATE DOMAIN price AS numeric(4, 1) CHECK (VALUE > 0)
+? SELECT $1::code::text <- ab
+= text:text | ab
+? SELECT $1::code::text <- abc
+= error 22001
+? SELECT $1::price + 0, $1 + 0 <- 1.26
+= ?column?:numeric, ?column?:numeric | 1.3, 1.3
+? SELECT $1::price + 0, $1 + 0 <- 0.01
+= error 23514
