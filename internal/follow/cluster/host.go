@@ -48,6 +48,11 @@ func (h host) Call(call member.Call) {
 				m.Answered(now, member.Row(row))
 			}
 		})
+		if err == nil && call.Kind == member.Read {
+			ctx, cancel := context.WithTimeout(h.ctx, callTimeout)
+			defer cancel()
+			h.database.StandBy(ctx)
+		}
 	})
 }
 

@@ -20,6 +20,7 @@ import (
 // marked, for the stream to copy. It drops the slots of that generation and earlier ones.
 func (s *Source) Copy(ctx context.Context, generation uint64, options store.Options) (*store.Store, error) {
 	started := time.Now()
+	s.lookout.Close() // The copy needs its connection.
 	tables, err := s.copyAll(ctx, generation, options)
 	if err == nil {
 		slog.Info("copied the tables", "position", tables.Head(), "took", time.Since(started).Round(time.Millisecond))

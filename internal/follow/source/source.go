@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/fence"
 )
 
 const (
@@ -67,6 +68,7 @@ type Source struct {
 	database    string
 	slotPrefix  string
 	pool        *pgxpool.Pool
+	lookout     *fence.Lookout
 	replication *pgconn.Config
 
 	// late is set while PostgreSQL is asked for whole commits.
@@ -128,7 +130,16 @@ func Open(config Config) (*Source, error) {
 	pooled.MinConns, pooled.MinIdleConns, pooled.MaxConns = 0, 0, copyWorkers+1
 	pooled.MaxConnIdleTime, pooled.HealthCheckPeriod = maxIdle, maxIdle/4
 	s.pool, err = pgxpool.NewWithConfig(context.Background(), pooled)
+	s.lookout = fence.NewLookout(s.pool)
 	return s, err
+}
+
+// StandBy is for a node that may have to read the log next, which calls it a few times a second. On PostgreSQL
+// it may hold one connection meanwhile, so that taking over resets no subscriber.
+func (s *Source) StandBy(ctx context.Context) {
+	if is, err := s.onPostgreSQL(ctx); is && err == nil {
+		s.lookout.Keep(ctx)
+	}
 }
 
 // Close ends the connections, and with them a private slot. Streams must be closed first.
@@ -143,6 +154,7 @@ func (s *Source) Close() {
 			slog.Warn("a private slot was left behind", "prefix", s.slotPrefix, "error", err)
 		}
 	}
+	s.lookout.Close()
 	s.pool.Close()
 }
 

@@ -82,7 +82,7 @@ func (s *Source) Stream(ctx context.Context, generation uint64, head lsn.Positio
 			st.repeat(ctx, "see whether large transactions can be sent early", lateFor, func(ctx context.Context, _ uint64) error { return st.endLate(ctx, slot.Head) })
 		}
 		st.commits = queue.New[*decode.Commit]()
-		st.fence = fence.New(fence.Config{Pool: s.pool, Head: head, Catalog: cat, In: st.commits, Out: st.entries, Expect: decoder.Expect})
+		st.fence = fence.New(fence.Config{Lookout: s.lookout, Head: head, Catalog: cat, In: st.commits, Out: st.entries, Expect: decoder.Expect})
 		st.running.Go(func() { stop(s.checkFence(st.fence.Run(ctx))) })
 		st.keepTables(ctx)
 	}

@@ -13,6 +13,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -40,6 +41,8 @@ const (
 	// After a burst, a migration's statements are described together, once in describeEvery.
 	describeEvery = 25 * time.Millisecond
 	describeBurst = 4
+	// lastAnswerWait is how long a fence that is stopped waits for the database.
+	lastAnswerWait = 100 * time.Millisecond
 )
 
 // ErrOpenDuringChange means that a commit must be read again whole. PostgreSQL may print the rows of a
@@ -48,8 +51,8 @@ var ErrOpenDuringChange = errors.New("a large transaction was open during a chan
 
 // Config connects a fence.
 type Config struct {
-	// Pool gives the fence one connection for as long as it runs, and others for a moment.
-	Pool *pgxpool.Pool
+	// Lookout gives the fence one connection for as long as it runs, and its pool others for a moment.
+	Lookout *Lookout
 	// Catalog is the one at Head. Commits up to there pass as they are.
 	Head    lsn.Position
 	Catalog *catalog.Catalog
@@ -85,7 +88,7 @@ type Fence struct {
 // New makes a fence, which does nothing until Run.
 func New(config Config) *Fence {
 	return &Fence{
-		config: config, pool: config.Pool, nudger: newNudger(), pace: rate.NewLimiter(rate.Every(describeEvery), describeBurst),
+		config: config, pool: config.Lookout.pool, nudger: newNudger(), pace: rate.NewLimiter(rate.Every(describeEvery), describeBurst),
 		account: newAccount(config.Catalog, rand.Uint64()|1), passed: config.Catalog, changed: make(chan struct{}), stirred: make(chan struct{}, 1),
 	}
 }
@@ -120,21 +123,23 @@ func (f *Fence) Run(ctx context.Context) error {
 	defer stop()
 	nudging.Go(func() { f.nudger.run(ctx, f.pool) })
 
-	pooled, err := f.pool.Acquire(ctx)
-	if err != nil {
-		return err
-	}
-	defer pooled.Release()
-	defer pooled.Conn().Close(ctx) // Its settings are no use to others.
-	if f.watch, err = newWatch(ctx, pooled.Conn()); err != nil {
-		return err
-	}
-	for timer := time.NewTimer(idleEvery); err == nil; {
-		if err = f.round(ctx); err == nil {
-			err = f.receive(ctx, timer)
+	// A query that is cancelled ends its session, which the next fence could use.
+	asking, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	context.AfterFunc(ctx, func() { time.AfterFunc(lastAnswerWait, giveUp) })
+	return f.config.Lookout.lend(ctx, func(w *watch) (err error) {
+		f.watch = w
+		for timer := time.NewTimer(idleEvery); err == nil && ctx.Err() == nil; {
+			var cleared int
+			if cleared, err = f.round(asking); err == nil {
+				err = f.pass(ctx, cleared)
+			}
+			if err == nil {
+				err = f.receive(ctx, timer)
+			}
 		}
-	}
-	return err
+		return cmp.Or(err, context.Cause(ctx))
+	})
 }
 
 // receive returns when it is time for the next tick.
@@ -176,19 +181,17 @@ func (f *Fence) receive(ctx context.Context, timer *time.Timer) error {
 	}
 }
 
-// round ticks, looks if it must, and passes the commits that this has cleared.
-func (f *Fence) round(ctx context.Context) error {
+// round ticks, looks if it must, and counts the commits that this has cleared.
+func (f *Fence) round(ctx context.Context) (int, error) {
 	t, err := f.watch.tick(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	f.tickedAt = time.Now()
-	if t.raised() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery {
-		if err := f.look(ctx, &t.alarm); err != nil {
-			return err
-		}
+	if t.raised() || f.lookedAt.IsZero() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery {
+		err = f.look(ctx, &t.alarm)
 	}
-	return f.pass(ctx, f.cleared(&t))
+	return f.cleared(&t), err
 }
 
 // cleared counts the held commits that a tick answers for.

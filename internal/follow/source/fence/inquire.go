@@ -22,15 +22,17 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 		}
 	}
 	conn, first := f.watch.conn, f.lookedAt.IsZero()
-	tables, err := f.watch.touched(ctx, a)
+	if first { // The stamp is older than anything that the session has seen.
+		a.stirred = slices.Concat(probedKinds[:], readKinds[:])
+	}
+	tables, err := f.watch.touched(ctx, a, first)
 	if err != nil {
 		return err
 	}
 	if _, err := conn.Exec(ctx, beginLook); err != nil {
 		return err
 	}
-	var versioned bool
-	if err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM fanlight.role_versions())").Scan(&versioned); err != nil {
+	if err := f.watch.askVersioned(ctx); err != nil {
 		return err
 	}
 	found, err := f.find(ctx, tables, a.stirred)
@@ -38,8 +40,12 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 		return err
 	}
 	// Without versions, only the probe shows that a role's attributes were switched and switched back.
-	if found.unwatched = !versioned && first; !versioned && !first {
-		found.changes.add(kindRole, a.roles...)
+	if roles, watched := a.roles, true; !f.watch.versioned {
+		if first {
+			roles, watched = f.watch.rolesSince(f.config.Head)
+		}
+		found.changes.add(kindRole, roles...)
+		found.unwatched = !watched
 	}
 	// Nothing counts reloads, so one that seems to change nothing may have been the second of two.
 	found.reloaded = f.watch.loadedMicros > found.before.Stamp.LoadedMicros

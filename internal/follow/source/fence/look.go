@@ -72,14 +72,14 @@ func readVersions(ctx context.Context, conn *pgx.Conn) (map[string]int64, error)
 	return versions, err
 }
 
-// touched lists the tables that may have changed since it was last called. That must be before the
+// touched lists the tables that may have changed since it was last called, or else all. That must be before the
 // snapshot of their versions is taken.
-func (w *watch) touched(ctx context.Context, a *alarm) (tables []uint32, err error) {
+func (w *watch) touched(ctx context.Context, a *alarm, all bool) (tables []uint32, err error) {
 	if !slices.Contains(a.stirred, "relations") {
 		return nil, nil
 	}
 	var partitioned []uint32
-	if err := w.conn.QueryRow(ctx, touchedSQL).Scan(&tables, &partitioned); err != nil {
+	if err := w.conn.QueryRow(ctx, touchedSQL, all).Scan(&tables, &partitioned); err != nil {
 		return nil, err
 	}
 	// A prepared statement is planned again after a change to a relation whose OID is a constant in it.
@@ -89,7 +89,7 @@ func (w *watch) touched(ctx context.Context, a *alarm) (tables []uint32, err err
 		batch.Queue(fmt.Sprintf("SELECT fanlight.planned_at(), '%d'::oid", id)).QueryRow(func(row pgx.Row) error {
 			var at time.Time
 			err := row.Scan(&at, nil)
-			if planned[id] = at; !at.Equal(w.planned[id]) {
+			if planned[id] = at; all || !at.Equal(w.planned[id]) {
 				tables = append(tables, id)
 			}
 			return err

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
@@ -100,16 +101,24 @@ func (r *rig) start(cat *catalog.Catalog) {
 	if r.watch != nil {
 		r.watch.conn.Close(r.t.Context())
 	}
-	r.Fence = New(Config{Pool: r.pool, Catalog: cat.Clone(), In: queue.New[*decode.Commit](), Out: queue.New[*entry.Entry](), Expect: func(*catalog.Catalog) {}})
+	r.Fence = r.fenceFrom(cat, 0)
 	var err error
 	r.watch, err = newWatch(r.t.Context(), r.connect())
 	check(r.t, err)
 }
 
+func (r *rig) fenceFrom(cat *catalog.Catalog, head lsn.Position) *Fence {
+	return New(Config{
+		Lookout: NewLookout(r.pool), Head: head, Catalog: cat.Clone(),
+		In: queue.New[*decode.Commit](), Out: queue.New[*entry.Entry](), Expect: func(*catalog.Catalog) {},
+	})
+}
+
 // findings ticks, and tells what is then in doubt or marked. It ends the doubts and the copies.
 func (r *rig) findings() string {
 	r.t.Helper()
-	check(r.t, r.round(r.t.Context()))
+	_, err := r.round(r.t.Context())
+	check(r.t, err)
 	cat := r.account.catalog
 	var found []string
 	if d := cat.Doubt; d != nil && d.Everyone {
@@ -232,6 +241,31 @@ func TestAnUnwatchedSpanDoubtsWhatAttributesBearOnUnlessRolesHaveVersions(t *tes
 	}
 }
 
+// The session of the next in line has used up its probes, and has seen one change that the head knows of.
+func TestAFenceThatWasKeptReadyDoubtsOnlyWhatChangedSinceItsHead(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t), false)
+	next := NewLookout(r.pool)
+	defer next.Close()
+	next.Keep(t.Context())
+	r.exec("ALTER ROLE staff PASSWORD 'x'")
+	next.Keep(t.Context())
+	r.findings()
+	r.exec("INSERT INTO notes VALUES (1)")
+	head, err := insertPosition(t.Context(), r.owner)
+	check(t, err)
+	r.exec("ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS", "CREATE POLICY bar ON teams", "DROP POLICY bar ON teams")
+	next.Keep(t.Context())
+	r.Fence = r.fenceFrom(r.account.catalog, head)
+	check(t, next.lend(t.Context(), func(w *watch) error {
+		r.watch = w
+		if got := r.findings(); got != "teams @auditor" {
+			t.Errorf("found %q", got)
+		}
+		return nil
+	}))
+}
+
 // Looking a role up by name would put it back into the cache that its probe watches.
 func TestDescribingHidesNoChangeFromTheProbes(t *testing.T) {
 	t.Parallel()
@@ -343,7 +377,10 @@ func TestALockedTableStaysInDoubtAndHoldsUpNothing(t *testing.T) {
 
 func TestAFenceRefusesToRunBlind(t *testing.T) {
 	t.Parallel()
-	w, err := newWatch(t.Context(), pgtest.Connect(t, pgtest.Start(t, "track_counts=off").URL()))
+	url := pgtest.Start(t, "track_counts=off").URL()
+	_, err := setup.Install(t.Context(), url, setup.Options{})
+	check(t, err)
+	w, err := newWatch(t.Context(), pgtest.Connect(t, url))
 	check(t, err)
 	if _, err = w.tick(t.Context()); err == nil || !strings.Contains(err.Error(), "track_counts") {
 		t.Errorf("got %v", err)

@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,13 +19,21 @@ const patient = "; SET idle_session_timeout = '1min'"
 // ErrBlind means that the probes cannot work on this server.
 var ErrBlind = errors.New("changes to the schema cannot be noticed: the setting track_counts must be on")
 
-// readKinds are the kinds of thing whose catalogs have no probe.
-var readKinds = [...]string{"settings", "types", "casts", "checks", "collations", "orders"}
+// The kinds of thing that may come and go, by whether their catalogs have a probe or are read.
+var (
+	probedKinds = [...]string{"relations", "functions", "operators", "memberships"}
+	readKinds   = [...]string{"settings", "types", "casts", "checks", "collations", "orders"}
+)
 
 // watch is a session that notices changes to the catalogs. It sees only what happens while it lasts.
 type watch struct {
 	conn            *pgx.Conn
 	running, probes *pgconn.StatementDescription
+	// versioned is set if the session could read the roles' versions when it last tried.
+	versioned bool
+	// since is a position after the first tick, and stirredRoles has one after the last change to each role since.
+	since        lsn.Position
+	stirredRoles map[string]lsn.Position
 	// planned has when the probe of each partitioned table was last planned.
 	planned map[uint32]time.Time
 
@@ -43,7 +52,7 @@ type tick struct {
 	alarm
 }
 
-// alarm says what may have changed since the tick before. A session's first tick raises every alarm.
+// alarm says what may have changed since the tick before.
 type alarm struct {
 	// stirred lists the kinds of thing, as sql/graves.sql names them, that may have come and gone.
 	stirred []string
@@ -53,18 +62,59 @@ type alarm struct {
 	other, reloaded bool
 }
 
+func (a *alarm) note(kind string, stirred bool) {
+	if stirred {
+		a.stirred = append(a.stirred, kind)
+	}
+}
+
 func (a *alarm) raised() bool { return len(a.stirred)+len(a.roles) > 0 || a.other || a.reloaded }
 
 func newWatch(ctx context.Context, conn *pgx.Conn) (w *watch, err error) {
-	w = &watch{conn: conn}
+	w = &watch{conn: conn, stirredRoles: map[string]lsn.Position{}}
 	if _, err = conn.Exec(ctx, byIndex+patient); err != nil {
 		return nil, err
 	}
 	if w.running, err = conn.Prepare(ctx, "running", runningSQL); err != nil {
 		return nil, err
 	}
-	w.probes, err = conn.Prepare(ctx, "probes", probesSQL)
-	return w, err
+	if w.probes, err = conn.Prepare(ctx, "probes", probesSQL); err != nil {
+		return nil, err
+	}
+	return w, w.askVersioned(ctx)
+}
+
+func (w *watch) askVersioned(ctx context.Context) error {
+	return w.conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM fanlight.role_versions())").Scan(&w.versioned)
+}
+
+// noteRoles takes the roles whose probes have fired. At the first tick that is all of them.
+func (w *watch) noteRoles(ctx context.Context, roles []string) error {
+	if len(roles) == 0 {
+		return nil
+	}
+	position, err := insertPosition(ctx, w.conn)
+	if err != nil {
+		w.conn.Close(ctx) // It can no longer vouch for them.
+		return err
+	}
+	if w.since == 0 {
+		w.since = position
+		return nil
+	}
+	for _, name := range roles {
+		w.stirredRoles[name] = position
+	}
+	return nil
+}
+
+// rolesSince gives the roles that may have changed since a commit passed a fence, unless the session is too young to know.
+func (w *watch) rolesSince(commit lsn.Position) (roles []string, known bool) {
+	if w.since >= commit {
+		return nil, false
+	}
+	maps.DeleteFunc(w.stirredRoles, func(_ string, at lsn.Position) bool { return at < commit })
+	return slices.Collect(maps.Keys(w.stirredRoles)), true
 }
 
 // tick runs two transactions, because a session learns of changes when it starts one.
@@ -74,7 +124,8 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 		pipeline.SendQueryPrepared(statement.Name, nil, nil, []int16{pgx.BinaryFormatCode})
 		pipeline.SendPipelineSync()
 	}
-	var counts, relations, functions, operators, memberships bool
+	var counts bool
+	var probed [len(probedKinds)]bool
 	var graves, digests []int64
 	var loaded time.Time
 	var digest string
@@ -83,29 +134,24 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 		err = w.scan(pipeline, (*uint64)(&t.written), &t.running)
 	}
 	if err == nil {
-		err = w.scan(pipeline, &counts, &relations, &functions, &operators, &memberships, &t.roles, &graves, &digests, &digest, &loaded)
+		err = w.scan(pipeline, &counts, &probed[0], &probed[1], &probed[2], &probed[3], &t.roles, &graves, &digests, &digest, &loaded)
 	}
 	if err = errors.Join(err, pipeline.Close()); err != nil {
+		w.conn.Close(ctx) // It may have used up a probe.
 		return t, err
 	}
-	if first := w.digest == ""; !counts || first && (!relations || !functions || !operators || !memberships || len(t.roles) == 0) {
+	if first := w.digest == ""; !counts || first && (slices.Contains(probed[:], false) || len(t.roles) == 0) {
 		return t, ErrBlind
 	}
-	note := func(kind string, stirred bool) {
-		if stirred {
-			t.stirred = append(t.stirred, kind)
-		}
+	for i, fired := range probed {
+		t.note(probedKinds[i], fired)
 	}
-	note("relations", relations)
-	note("functions", functions)
-	note("operators", operators)
-	note("memberships", memberships)
 	for i, kind := range readKinds {
-		note(kind, w.read[i].stirred(digests[i], graves[i], t.running))
+		t.note(kind, w.read[i].stirred(digests[i], graves[i], t.running))
 	}
 	t.other, t.reloaded = digest != w.digest, loaded.UnixMicro() != w.loadedMicros
 	w.digest, w.loadedMicros = digest, loaded.UnixMicro()
-	return t, nil
+	return t, w.noteRoles(ctx, t.roles)
 }
 
 // scan reads the one row of a pipeline's next transaction.

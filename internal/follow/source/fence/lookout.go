@@ -1,0 +1,113 @@
+package fence
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+// lookoutIdle is how long a session is kept for a fence that may come.
+const lookoutIdle = 2 * time.Second
+
+// Lookout owns the session that a node's fences watch with, one after another.
+//
+// A login that may not read the roles' versions learns of a change to a role's attributes only through a
+// session that was open at the time. So the session is kept between two fences, and the node that is next
+// in line keeps one too. Their first fence then resets nobody for roles that did not change.
+type Lookout struct {
+	pool *pgxpool.Pool
+
+	// mu is held for as long as a fence runs.
+	mu      sync.Mutex
+	session *pgxpool.Conn
+	watch   *watch
+	idle    *time.Timer
+	// needless is set while the last session could read the versions.
+	needless bool
+}
+
+// NewLookout holds no connection until it is used.
+func NewLookout(pool *pgxpool.Pool) *Lookout { return &Lookout{pool: pool} }
+
+// Keep keeps the session for a while longer, if one is needed. It gives way to a running fence.
+func (l *Lookout) Keep(ctx context.Context) {
+	if !l.mu.TryLock() {
+		return
+	}
+	defer l.mu.Unlock()
+	if !l.needless {
+		_ = l.open(ctx) // A fence will report whatever went wrong.
+		l.rest()
+	}
+}
+
+// Close ends the session. It waits for a fence that has it. The Lookout can be used again.
+func (l *Lookout) Close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.drop()
+}
+
+// lend runs a fence.
+func (l *Lookout) lend(ctx context.Context, run func(*watch) error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer l.rest()
+	if err := l.open(ctx); err != nil {
+		return err
+	}
+	return run(l.watch)
+}
+
+// open ticks, on a new session if the last has ended.
+func (l *Lookout) open(ctx context.Context) (err error) {
+	if l.idle != nil {
+		l.idle.Stop()
+	}
+	if l.watch != nil {
+		if _, err := l.watch.tick(ctx); err == nil {
+			return nil
+		}
+		l.drop()
+	}
+	if l.session, err = l.pool.Acquire(ctx); err != nil {
+		return err
+	}
+	if l.watch, err = newWatch(ctx, l.session.Conn()); err == nil {
+		_, err = l.watch.tick(ctx)
+	}
+	if err != nil {
+		l.drop()
+	}
+	return err
+}
+
+// rest keeps the session only if it is needed and sound.
+func (l *Lookout) rest() {
+	if l.watch == nil {
+		return
+	}
+	conn := l.watch.conn.PgConn()
+	if l.needless = l.watch.versioned; l.needless || conn.IsClosed() || conn.TxStatus() != 'I' {
+		l.drop()
+		return
+	}
+	l.idle = time.AfterFunc(lookoutIdle, func() {
+		if l.mu.TryLock() {
+			defer l.mu.Unlock()
+			l.drop()
+		}
+	})
+}
+
+func (l *Lookout) drop() {
+	if l.session != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		l.session.Conn().Close(ctx) // Its settings are no use to others.
+		l.session.Release()
+	}
+	l.session, l.watch = nil, nil
+}
