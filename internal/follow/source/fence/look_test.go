@@ -36,13 +36,13 @@ const (
 // rig is a fence that ticks only when it is told to, on a database of its own.
 type rig struct {
 	*Fence
-	t     *testing.T
+	t     testing.TB
 	url   string
 	owner *pgx.Conn
 }
 
 // newRig prepares a database. Unless versioned is set, the fence may not read pg_authid.
-func newRig(t *testing.T, server *pgtest.Server, versioned bool) *rig {
+func newRig(t testing.TB, server *pgtest.Server, versioned bool) *rig {
 	r := &rig{t: t, url: server.NewDatabase(t)}
 	r.owner = pgtest.Connect(t, r.url)
 	r.exec(roles, schema)
