@@ -1,5 +1,7 @@
 # Changes to roles on PostgreSQL
 
+This design was replaced: see [following-from-outside.md](following-from-outside.md).
+
 ## Problem
 
 `REVOKE staff FROM clerk`, `ALTER ROLE … NOBYPASSRLS` and `REASSIGN OWNED` fire no event trigger and

@@ -1,0 +1,92 @@
+# Following PostgreSQL's catalog from outside
+
+## Problem
+
+The logical log has no DDL, grants, roles or settings. The first release put them there with four event
+triggers, and read the physical log for what fires none ([role-changes.md](role-changes.md)). Each change
+acted at its exact commit. Checks from outside showed the price:
+
+- Event triggers and the physical log need a superuser, which no managed service gives.
+- Every statement rebuilt the whole document inside the application's transaction. A migration took 194 to
+  298 times as long, and `CREATE EXTENSION` over 310 times.
+- One row lock for all DDL deadlocked migrations, and failed them under `REPEATABLE READ`.
+- It still leaked: `REASSIGN OWNED` beside a waiting `DROP`, an edited publication, a reloaded setting.
+
+No patch helps with the first, so the triggers went, and with them the exact step at a migration.
+
+## Options
+
+The first three rows are a prototype's figures, for a writer that forbade a row, wrote it and restored access.
+
+| option | outcome |
+|---|---|
+| Compare a stamp of the catalogs' row versions before each batch. | 13 to 20% of forbidden rows leaked. A commit is decoded before it is visible, and a policy that is added and dropped leaves no version. |
+| The same, waiting for visibility. | 14 to 80% for what is added and dropped. |
+| Wait for the transaction's own lock, probe the session's caches, and count dead index entries. | None in 32,593 rounds. Chosen. |
+| A trigger that only emits a message. | It needs a superuser, and misses roles. |
+| Gaps in transaction IDs; statistics counters. | DDL can share a transaction with writes; counters lag by 10 s. |
+
+## What we changed in the prototype
+
+**New objects.** Its probe was a prepared statement that named each known object, so a new one fired nothing.
+PostgreSQL forgets "no relation has this file" at *any* change to a relation, and every cached list at any change to
+its catalog. Four look-ups therefore cover all relations, functions, operators and memberships, whatever their
+number. Types, casts and the other small catalogs have no such cache and are read at each tick.
+
+**Stamps by bare name**, since planning records the bare names that it looked up ([doubts.md](doubts.md)). A
+description is read again if its own name changed, or if its text mentions one that did.
+
+**The new catalog goes into the span's first commit**, not its last. Rows of the span then decode into it, by place
+and not by name: two swapped names prove nothing. If columns both came and went, the table is copied again.
+
+**Role attributes.** `pg_roles` has no version. Members of `pg_read_all_data` can read `pg_authid`, which has. For other
+logins the next in line keeps a session with the probe, and takes over with it. Only if no session lasted do readers of
+tables with policies get a reset.
+
+**Two readers' logs.** They doubt different spans and copy different tables.
+
+| option | why not |
+|---|---|
+| Repeat the catalog at each commit of a span. | Megabytes, and no help where one reader has marked a table and the other has not. |
+| A node adopts its new upstream's catalog at the splice. | It could clear the mark of a table whose rows it has only half of. |
+| Put each verdict into PostgreSQL's log, so that all readers agree. | "Nothing changed" would need a commit before every batch. |
+| **Hash which reader added something to which commit.** A node whose chain differs fetches a checkpoint. | It costs a fetch, if a node is ahead of the new reader across a migration. |
+
+That freed copies too: their rows are attached to commits in the reader, and no longer pass through PostgreSQL's log.
+
+## Wrong guesses
+
+- That a reload within 500 ms of the last tick was the only one. Two reloads around a write leaked in 4 of 5 rounds.
+  Nothing counts reloads, so each reload and each restart now resets everyone.
+- That graves need searching only when their number moves. A tick saw a constraint alive, and it was gone by the look:
+  one leak in about 200 rounds.
+- That a scan of the roles' name index during a look meant a used-up probe. Plain queries scan it too, and doubted
+  for ever. A test now checks that describing hides nothing.
+- That the planner would use the index being counted. A database can set `enable_indexscan = off`.
+- That a renamed role shows as a name that came or went. Two can swap. A schema can be renamed onto the path and back,
+  and a key can be dropped and added again around a duplicate.
+- That a stale sender only misprints. With a new enum label it fails, so any failure of it now turns to whole commits.
+
+The leaks were found by tests written from the contract by someone who had not written the fence.
+
+## Cost
+
+`BenchmarkRound` on PostgreSQL 18, on a 32-core machine with a load average of 40 to 180. Commits wait for one round.
+
+| round | 200 tables | 5,000 |
+|---|---|---|
+| nothing changed | 0.35 to 0.38 ms | 1.5 to 2.1 ms |
+| a temporary table, with a whole look | 5 to 9 ms | 80 ms |
+| the same, ruled out first | 2.3 ms | 21 ms |
+| a changed policy or function | 27 to 45 ms | 200 to 300 ms |
+
+The quiet round grows with the tables because a new domain fires no probe, so `pg_type` is read. A floor under the OID
+counter would bound that, and was not built.
+
+## What is left
+
+- A change to a table's row in `pg_class` cannot be told from a revoked and restored grant. So `TRUNCATE`, `VACUUM FULL` and a
+  new column reset its readers. An index, `VACUUM` and `ANALYZE` do not, unless a policy of the table was dropped so lately that
+  the slot still holds its grave.
+- Settings, types, casts, domain checks, collations and operator classes are watched by the number of their graves. A row that
+  comes and goes between two ticks is missed if exactly as many old graves are cleared between the same two.
