@@ -53,26 +53,19 @@ func (s *scope) systemTypes(c *choice, args []operand) ([]value.Type, resolve.Ty
 // systemArgs casts the arguments of a built-in callee to the types that it takes, and gives that of its result.
 func (s *scope) systemArgs(c *choice, args []operand) ([]operand, resolve.Type) {
 	takes, returns := s.systemTypes(c, args)
+	types := logical.Must(s.rules.Instantiate(s.identities(args), c.Takes))
 	cast := make([]operand, len(args))
 	for i, arg := range args {
 		if takes[i] == unknownType {
 			s.leaveUntyped(arg)
 		}
-		cast[i] = s.asLiteralOf(s.coerce(arg, takes[i], builtin.Implicit), arg, s.taken(c, args, i))
+		cast[i] = s.convertImplicitly(arg, takes[i], types[i])
 		// These are written in SQL, with a cast.
 		if c.Takes[i].Polymorphic() && slices.Contains([]string{"textanycat", "anytextcat", "quote_literal", "quote_nullable"}, c.Of.function()) {
 			cast[i] = s.asText(cast[i], c.Of.function() != "quote_nullable")
 		}
 	}
 	return cast, returns
-}
-
-// taken is the type that a callee takes an argument of unknown type as.
-func (s *scope) taken(c *choice, args []operand, i int) resolve.Type {
-	if args[i].typ != unknownType || !c.Takes[i].Polymorphic() {
-		return resolve.Text
-	}
-	return logical.Must(s.rules.Instantiate(s.identities(args), c.Takes, c.Takes[i]))[len(args)]
 }
 
 // function is the name of the built-in function that it is or that it calls.

@@ -107,3 +107,15 @@ func (b *Binder) altered(name string, matches func(*catalog.Signature) bool) *ca
 	}
 	return nil
 }
+
+// convertImplicitly casts to the type that was chosen for a value, held as `to`. If that is a domain or an
+// array of one, its modifier and constraints apply.
+func (s *scope) convertImplicitly(o operand, to value.Type, chosen resolve.Type) operand {
+	domain := s.typed(operand{typ: to}, chosen).domain
+	if domain == "" || domain == o.domain || chosen == s.rules.Base(s.typeOf(o)) {
+		return s.coerce(o, to, builtin.Implicit)
+	}
+	d, _ := s.domainOf(domain)
+	to.Mod = d.Type.Mod
+	return s.toDomain(s.coerce(o, to, builtin.Implicit), o.domain, domain)
+}

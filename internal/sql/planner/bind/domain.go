@@ -7,7 +7,6 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
-	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -37,18 +36,6 @@ func (s *scope) toDomain(o operand, from, domain string) operand {
 		return o
 	}
 	return s.once(o, func(o operand) operand { return o.as(logical.After(s.guards(o, from, domain), o.expr)) })
-}
-
-// asLiteralOf checks a literal or a parameter that has taken a type from the values beside it, which may be a domain.
-func (b *Binder) asLiteralOf(o, literal operand, t resolve.Type) operand {
-	if literal.typ != unknownType || literal.expr == logical.Null {
-		return o
-	}
-	domain := b.typed(o, t).domain
-	if domain == "" {
-		return o
-	}
-	return b.top().toDomain(o, "", domain)
 }
 
 // guards lists the expressions that fail unless o may become a value of a domain. As in PostgreSQL,

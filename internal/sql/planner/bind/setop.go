@@ -32,12 +32,12 @@ func (s *scope) setOperation(stmt *pg.SelectStmt) *query {
 	return q
 }
 
-func (b *Binder) unionAll(parts ...*query) *query {
+func (s *scope) unionAll(parts ...*query) *query {
 	union := &logical.Union{Vars: logical.NewVars(len(parts[0].columns))}
 	union.Branches = logical.Each(parts, func(part *query) logical.Branch { return logical.Branch{Rel: part.Rel} })
 	q := &query{}
 	for i, v := range union.Vars {
-		exprs, common := b.unify(logical.Each(parts, func(part *query) operand { return part.columns[i].operand }))
+		exprs, common := s.unify(logical.Each(parts, func(part *query) operand { return part.columns[i].operand }))
 		for j, e := range exprs {
 			union.Branches[j].Exprs = append(union.Branches[j].Exprs, e)
 		}
@@ -102,7 +102,7 @@ func (s *scope) valuesList(lists []*pg.Node) *query {
 	return q
 }
 
-func (b *Binder) values(rows [][]operand) *query {
+func (s *scope) values(rows [][]operand) *query {
 	single := func(row []operand) *query {
 		q := &query{}
 		for i, o := range row {
@@ -112,9 +112,9 @@ func (b *Binder) values(rows [][]operand) *query {
 		return q
 	}
 	if len(rows) == 1 {
-		return single(logical.Each(rows[0], b.resolve))
+		return single(logical.Each(rows[0], s.resolve))
 	}
-	q := b.unionAll(logical.Each(rows, single)...)
+	q := s.unionAll(logical.Each(rows, single)...)
 	union := q.Rel.(*logical.Union)
 	exprs := logical.Each(union.Branches, func(branch logical.Branch) []expr { return branch.Exprs })
 	if !logical.Summarize(slices.Concat(exprs...)...).Subquery {

@@ -150,14 +150,14 @@ func (b *Binder) assign(o operand, to value.Type, place string) operand {
 }
 
 // unify casts operands to their common type. It gives them, and an operand to model the result on.
-func (b *Binder) unify(operands []operand) ([]expr, operand) {
-	id := logical.Must(b.commonType(operands))
-	common := b.held(id, operands...)
+func (s *scope) unify(operands []operand) ([]expr, operand) {
+	id := logical.Must(s.commonType(operands))
+	common := s.held(id, operands...)
 	if !slices.ContainsFunc(operands, func(o operand) bool { return o.typ != operands[0].typ || o.typ.Unmodified() != common }) {
 		common = operands[0].typ
 	}
-	cast := func(o operand) expr { return b.asLiteralOf(b.coerce(o, common, builtin.Implicit), o, id).expr }
-	return logical.Each(operands, cast), b.typed(result(nil, common, operands...), id)
+	cast := func(o operand) expr { return s.convertImplicitly(o, common, id).expr }
+	return logical.Each(operands, cast), s.typed(result(nil, common, operands...), id)
 }
 
 func (b *Binder) commonType(operands []operand) (resolve.Type, error) {

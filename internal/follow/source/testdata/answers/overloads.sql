@@ -23,6 +23,9 @@ CREATE VIEW renamed AS SELECT to_json(k.*), kind(k) FROM people k (a, b)
 ? SELECT email('x'), score('1'), mood('sad'), text(best), int8(best), kind(email(name)), id(p) FROM people p
 ! array of a domain ? SELECT ARRAY[past, past] FROM people
 ! array of a domain ? SELECT ARRAY(SELECT past FROM people)
+CREATE DOMAIN tenth AS numeric(4,1) CHECK (VALUE < 5); CREATE TABLE parts (id int PRIMARY KEY, ints int[], tenths tenth[]); INSERT INTO parts VALUES (1, '{1}', NULL)
+? SELECT coalesce(tenths, ints), coalesce(tenths, '{1}'), lag(tenths, 0, ints) OVER (), lag(tenths, 1, ints) OVER (), array_append(tenths, '1') FROM parts
+? SELECT tenths FROM parts UNION ALL SELECT ints || 7 FROM parts
 
 -- Exact matches, preferred types, the category of literals, defaults, names and VARIADIC.
 CREATE FUNCTION size(int8) RETURNS text RETURN 'int8'; CREATE FUNCTION size(numeric) RETURNS text RETURN 'numeric'; CREATE FUNCTION width(numeric) RETURNS text RETURN 'numeric'; CREATE FUNCTION width(float8) RETURNS text RETURN 'float8'
