@@ -86,3 +86,26 @@ func TestAPositionIncludesTheMigrationsBeforeIt(t *testing.T) {
 		})
 	}
 }
+
+// None of these changes what a query gives.
+func TestHousekeepingResetsNobody(t *testing.T) {
+	t.Parallel()
+	for _, chore := range []string{
+		"ANALYZE", "VACUUM (FREEZE)", "CREATE INDEX CONCURRENTLY ON notes (body)", "REINDEX TABLE CONCURRENTLY notes", "COMMENT ON TABLE notes IS 'kept'",
+		"CREATE TEMP TABLE notes (id int PRIMARY KEY); DROP TABLE notes", "REFRESH MATERIALIZED VIEW lengths", "CREATE DATABASE other",
+		"BEGIN; CREATE POLICY bar ON notes AS RESTRICTIVE USING (false); ROLLBACK; ANALYZE notes",
+	} {
+		t.Run(chore, func(t *testing.T) {
+			t.Parallel()
+			s := startSite(t, `ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON notes USING (auth.jwt() ->> 'sub' = 'ann');
+				CREATE MATERIALIZED VIEW lengths AS SELECT length(body) FROM notes`)
+			notes := s.view(notesQuery)
+			s.sql(chore)
+			s.sql("INSERT INTO notes VALUES (2, 'second')")
+			notes.agree()
+			if _, resets := notes.history(); len(resets) > 0 {
+				t.Errorf("the subscription got the resets %q", resets)
+			}
+		})
+	}
+}
