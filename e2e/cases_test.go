@@ -217,8 +217,7 @@ func (w *watcher) check(t *testing.T, at client.Position, expected json.RawMessa
 	defer w.mutex.Unlock()
 	delivered, resets := w.delivered, w.resets
 	w.delivered, w.resets = nil, nil
-	// Tests that share a server add roles to it at any time.
-	if !mayReset && slices.ContainsFunc(resets, func(reason string) bool { return w.exact || reason != "roles" }) {
+	if !mayReset && len(resets) > 0 {
 		return fmt.Errorf("a step that changed only rows came with the resets %q", resets)
 	}
 	steps := len(delivered)
