@@ -139,13 +139,19 @@ func startFlips(t *testing.T, g guard) *flips {
 	} else {
 		f.rig = prepare(t, postgreSQL, 3, nil)
 	}
-	if major, _ := strconv.Atoi(f.sql("SELECT current_setting('server_version_num')::int / 10000")); major < g.since || g.before != 0 && major >= g.before {
+	major, err := strconv.Atoi(f.sql("SELECT current_setting('server_version_num')::int / 10000"))
+	check(t, err)
+	if major < g.since || g.before != 0 && major >= g.before {
 		t.Skipf("PostgreSQL %d does not have it", major)
 	}
 	f.random = rand.New(rand.NewPCG(*mixSeed, uint64(slices.IndexFunc(guards, func(other guard) bool { return other.name == g.name }))))
 	f.sql(guardedSchema + g.setup)
 	if g.managed || *allManaged {
 		f.sql("GRANT staff, other TO " + managedLogin)
+		// Before version 16 a member's INHERIT bears on all its queries, and may have been switched during a failover.
+		if major < 16 && f.sql("SELECT count(*) FROM pg_auth_members WHERE member = 'authenticated'::regrole") != "0" {
+			f.guard.upsets = max(g.upsets, sameRole)
+		}
 	}
 	f.expect()
 	f.writer = pgtest.Connect(t, f.DB).PgConn()
