@@ -83,6 +83,16 @@ The leaks were found by tests written from the contract by someone who had not w
 The quiet round grows with the tables because a new domain fires no probe, so `pg_type` is read. A floor under the OID
 counter would bound that, and was not built.
 
+From commit to client, with Tallyhouse's `slice` at 20,000 transactions a second (`history=1`, 1,000 users, one node, 10 s), in
+alternate runs under a load average of 48 to 71:
+
+| | p50 | p99 |
+|---|---|---|
+| triggers | 4.1, 2.5, 7.6 ms | 28, 13, 223 ms |
+| the fence | 6.5, 3.7, 3.8 ms | 37, 26, 22 ms |
+
+Nothing was wrong or reset. The noise is larger than the 1 ms that we allowed ourselves, so this does not show that we kept to it.
+
 ## What is left
 
 - A change to a table's row in `pg_class` cannot be told from a revoked and restored grant. So `TRUNCATE`, `VACUUM FULL` and a

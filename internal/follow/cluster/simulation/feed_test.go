@@ -279,6 +279,10 @@ func (p *primary) runAfter(after, known lsn.Position) *chain.Run {
 		if e.Position <= known {
 			e.Ops = nil
 		}
+		// As on PostgreSQL, readers that started at different commits tell of a migration in different ways.
+		if slices.ContainsFunc(e.Ops, func(op entry.Op) bool { return op.Kind == entry.SetCatalog }) {
+			e.Reader = uint64(known) + 1
+		}
 		entries = append(entries, &e)
 	}
 	if len(entries) == 0 {
