@@ -34,6 +34,7 @@ type shapeIndex struct {
 type bucket struct {
 	root       *Route
 	spanColumn int
+	routes     int // in that tree
 	next       *bucket
 }
 
@@ -65,7 +66,7 @@ func (x *Index) Add(r *Route) {
 func (b bucket) with(r *Route) bucket {
 	switch {
 	case b.root == nil || b.spanColumn == r.spanColumn:
-		b.root, b.spanColumn = insert(b.root, r), r.spanColumn
+		b.root, b.spanColumn, b.routes = insert(b.root, r), r.spanColumn, b.routes+1
 	case b.next == nil:
 		b.next = new(bucket{}.with(r))
 	default:
@@ -95,7 +96,7 @@ func (b bucket) without(r *Route) bucket {
 		}
 		return b
 	}
-	if b.root = remove(b.root, r); b.root == nil && b.next != nil {
+	if b.root, b.routes = remove(b.root, r), b.routes-1; b.root == nil && b.next != nil {
 		return *b.next
 	}
 	return b
@@ -135,7 +136,7 @@ func (b *bucket) size() int {
 	if b == nil {
 		return 0
 	}
-	return b.root.size() + b.next.size()
+	return b.routes + b.next.size()
 }
 
 // maxDerived bounds the shapes on a table that compute columns for each of its changes.
@@ -156,11 +157,11 @@ func (x *Index) Derives(table catalog.TableID, derived *access.Derived) bool {
 
 // Probe offers each change to the routes that its old or its new row lies in.
 func (x *Index) Probe(position lsn.Position, changes []entry.TableChange) {
+	p := probing{position: position, changes: changes, wide: len(changes) > fewChanges}
 	var shapes []*shapeIndex
 	for i := range changes {
-		change := &changes[i]
-		if i == 0 || change.Table != changes[i-1].Table {
-			shapes = x.tables[change.Table]
+		if i == 0 || changes[i].Table != changes[i-1].Table {
+			shapes = x.tables[changes[i].Table]
 		}
 		if i%lookAhead == 0 && len(shapes) > 0 {
 			if i > 0 && x.Pause != nil {
@@ -168,10 +169,21 @@ func (x *Index) Probe(position lsn.Position, changes []entry.TableChange) {
 			}
 			warm(changes[i:min(i+lookAhead, len(changes))])
 		}
-		for _, s := range shapes {
-			s.probe(position, change)
-		}
+		p.probe(shapes, i)
 	}
+	p.finish()
+}
+
+// probeSome is Probe for the changes with some numbers, of which the commit's first has start.
+func (x *Index) probeSome(c *entry.Commit, numbers []uint32, start uint32) {
+	p := probing{position: c.Position, changes: c.Changes, wide: len(numbers) > fewChanges}
+	for i, number := range numbers {
+		if i%lookAhead == lookAhead-1 && x.Pause != nil {
+			x.Pause()
+		}
+		p.probe(x.tables[c.Changes[number-start].Table], int(number-start))
+	}
+	p.finish()
 }
 
 const lookAhead = 16
@@ -188,17 +200,21 @@ func warm(changes []entry.TableChange) (sum byte) {
 	return sum
 }
 
-func (s *shapeIndex) probe(position lsn.Position, change *entry.TableChange) {
-	if change.Same.Covers(s.set) {
-		s.offer(change.New, change.Old, position, change)
-		return
+func (p *probing) probe(shapes []*shapeIndex, number int) {
+	change := &p.changes[number]
+	p.number = number
+	for _, s := range shapes {
+		if change.Same.Covers(s.set) {
+			p.search(s, change.New, change.Old)
+		} else {
+			p.search(s, change.Old, "")
+			p.search(s, change.New, "")
+		}
 	}
-	s.offer(change.Old, "", position, change)
-	s.offer(change.New, "", position, change)
 }
 
-// offer searches the bucket of a row, also for a second one with the same hash if that is set.
-func (s *shapeIndex) offer(row, second value.Row, position lsn.Position, change *entry.TableChange) {
+// search looks in the bucket of a row, also for a second one with the same hash if that is set.
+func (p *probing) search(s *shapeIndex, row, second value.Row) {
 	row = s.extend(row)
 	hash, ok := s.hashExtended(row)
 	if !ok || !s.known.mayHave(hash) {
@@ -208,11 +224,11 @@ func (s *shapeIndex) offer(row, second value.Row, position lsn.Position, change 
 	for b := &first; ok && b != nil; b = b.next {
 		switch column := b.spanColumn; {
 		case column == noSpan:
-			stab(b.root, 0, position, change)
+			p.hit(b, 0)
 		case column < row.Len():
-			stab(b.root, rank(row.Value(column)), position, change)
-			if second != "" && s.derived.Formula(column) == nil && !change.Same.Covers(entry.Columns(column)) {
-				stab(b.root, rank(second.Value(column)), position, change)
+			p.hit(b, rank(row.Value(column)))
+			if second != "" && s.derived.Formula(column) == nil && !p.changes[p.number].Same.Covers(entry.Columns(column)) {
+				p.hit(b, rank(second.Value(column)))
 			}
 		}
 	}

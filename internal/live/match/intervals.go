@@ -96,11 +96,3 @@ func stab(r *Route, rank uint64, position lsn.Position, change *entry.TableChang
 		}
 	}
 }
-
-// size counts the routes of a tree.
-func (r *Route) size() int {
-	if r == nil {
-		return 0
-	}
-	return 1 + r.left.size() + r.right.size()
-}

@@ -27,6 +27,12 @@ func (w *watcher) Offer(_ lsn.Position, c *entry.TableChange) {
 	}
 }
 
+func (w *watcher) OfferMany(position lsn.Position, s Stretch) {
+	for i := range s.Len() {
+		w.Offer(position, &s.Changes()[s.Number(i)])
+	}
+}
+
 func (w *watcher) wants(c *entry.TableChange) bool {
 	return c.Table == w.table && (c.Old != "" && w.rng.Contains(c.Old) || c.New != "" && w.rng.Contains(c.New))
 }
@@ -99,6 +105,52 @@ func TestIndexOffersExactlyTheRoutesThatAChangeLiesIn(t *testing.T) {
 	}
 	if hits == 0 || index.keys() != 0 {
 		t.Errorf("%d hits, and %d keys left in an empty index", hits, index.keys())
+	}
+}
+
+func TestAWideCommitReachesCrowdedRoutesExactly(t *testing.T) {
+	r := rand.New(rand.NewPCG(4, 4))
+	var index Index
+	watchers := make([]*watcher, 1500)
+	for i := range watchers {
+		watchers[i] = randomWatcher(r)
+		index.Add(watchers[i].route)
+	}
+	c := entry.Commit{Position: 1}
+	for range 300 {
+		c.Changes = append(c.Changes, randomChange(r))
+	}
+	index.Probe(c.Position, c.Changes)
+	for _, w := range watchers {
+		w.check(t, []entry.Commit{c}, &c)
+	}
+}
+
+// counter counts the calls that it gets.
+type counter int
+
+func (c *counter) Offer(lsn.Position, *entry.TableChange) { *c++ }
+func (c *counter) OfferMany(lsn.Position, Stretch)        { *c++ }
+
+func TestACrowdIsOfferedAWideCommitOnceARoute(t *testing.T) {
+	const routes = 200
+	var index Index
+	var calls counter
+	for i := range routes {
+		index.Add(new(NewRoute(0, access.Range{Span: &access.Span{Low: value.Int(int64(i))}}, &calls)))
+	}
+	log := NewLog(Mark{}, time.Hour)
+	wide := entry.Commit{Position: 9}
+	for i := range 4 * segmentChanges {
+		wide.Changes = append(wide.Changes, entry.TableChange{Change: entry.Change{New: value.NewRow(value.Int(int64(i)))}})
+	}
+	log.Append([]entry.Commit{{Position: 1}, {Position: 2}, wide})
+	if index.Probe(wide.Position, wide.Changes); calls != routes {
+		t.Errorf("a probe made %d offers", calls)
+	}
+	run, _ := log.After(0)
+	if calls = 0; len(slices.Collect(run.Replay(&index))) != 1 || calls != routes {
+		t.Errorf("a replay by key made %d offers", calls)
 	}
 }
 

@@ -16,10 +16,13 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// Target receives changes. It may get the same one several times in a row, once for each route and
-// row image that matches, and must not change the index meanwhile.
+// Target receives changes, and must not change the index meanwhile.
 type Target interface {
+	// Offer may get the same change several times in a row, once for each route and row image that matches.
 	Offer(position lsn.Position, change *entry.TableChange)
+	// OfferMany follows a commit's calls of Offer, at most once for each route. Other routes may
+	// have brought some of the changes already.
+	OfferMany(position lsn.Position, changes Stretch)
 }
 
 // Route is a Target's interest in a range of a table. It is in at most one Index at a time, and

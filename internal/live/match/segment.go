@@ -150,10 +150,9 @@ func (r Run) search(x *Index, yield func(*entry.Commit) bool) {
 	for len(numbers) > 0 {
 		i := sort.Search(len(s.ends), func(i int) bool { return s.ends[i] > numbers[0] })
 		c := &s.commits[i]
-		for ; len(numbers) > 0 && numbers[0] < s.ends[i]; numbers = numbers[1:] {
-			at := numbers[0] - s.start(i)
-			x.Probe(c.Position, c.Changes[at:at+1])
-		}
+		own, _ := slices.BinarySearch(numbers, s.ends[i])
+		x.probeSome(c, numbers[:own], s.start(i))
+		numbers = numbers[own:]
 		added := x.added
 		if !yield(c) {
 			return

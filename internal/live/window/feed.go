@@ -32,8 +32,8 @@ func (s *source) feed(p *Pass, b *batch) error {
 		t.wake()
 		return s.startFeeding(p, t)
 	}
-	for offered := b.offered; offered != nil; offered = offered.next {
-		c, err := s.sift(p, b, offered.change)
+	for offered := range b.all {
+		c, err := s.sift(p, b, offered)
 		if err == nil && c != (change{}) {
 			t.rows += rowsAdded(c)
 			t.wake()

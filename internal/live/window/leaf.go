@@ -65,13 +65,19 @@ func (l *leafCell) follow(p *Pass, dst []change) ([]change, error) {
 		defer p.resume(s.excuse(p))
 		return l.readAll(p, dst)
 	}
-	for offered := b.offered; offered != nil && err == nil; offered = offered.next {
-		var c change
-		if c, err = s.sift(p, &b, offered.change); err == nil {
+	if err != nil {
+		return nil, err
+	}
+	for offered := range b.all {
+		c, err := s.sift(p, &b, offered)
+		if err == nil {
 			dst, err = l.appendMapped(p, dst, c)
 		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	return dst, err
+	return dst, nil
 }
 
 // readAll takes back all the cell's rows, and gives those that the scan has now.

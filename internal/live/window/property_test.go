@@ -114,6 +114,25 @@ func TestRandomFamiliesOverLongRanges(t *testing.T) {
 	})
 }
 
+// Many users watch the same ranges, so wide commits come in stretches that they share.
+func TestRandomCrowds(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64, c *coverage) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		h := newHarness(t, append(slices.Clone(boardSchema),
+			`INSERT INTO members SELECT u, g FROM generate_series(1, 12) u, generate_series(1, 3) g WHERE u <> g`,
+			`INSERT INTO jobs SELECT n, 1 + n % 3, n * n % 23, nullif(n * 37 % 101, 0), n % 7 FROM generate_series(1, 900) n`)...)
+		for step := range 16 {
+			q := sqlgen.Query{SQL: randomBoardQuery(r)}
+			for u := range 12 {
+				c.open(h, user(1+u), q)
+			}
+			c.closeSome(h, r, 48)
+			h.commit(randomBoardWrite(r, step), randomBoardWrite(r, 100+step))
+		}
+		c.finish(h)
+	})
+}
+
 func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
 func randomBoardQuery(r *rand.Rand) string {

@@ -24,7 +24,9 @@ var minRevisedRows int32 = 128
 type batch struct {
 	// readAgain says that the owner must read all the ranges again, and nothing else is set.
 	readAgain bool
-	offered   *offer
+	offered   offers
+	// reads is the scanner's.
+	reads entry.ColumnSet
 	// revised says that cells have changed. The offers then include a change from each row to itself
 	// that must be judged again, and before is the ranges as they were.
 	revised bool
@@ -33,7 +35,7 @@ type batch struct {
 
 // take gives the work of the commit in progress.
 func (s *scanner) take(p *Pass) (b batch, err error) {
-	b.offered, s.offered = s.offered, nil
+	b.offered, b.reads, s.offered = s.offered, s.reads, offers{}
 	changed, err := s.dependent.changed(p)
 	if crowded := s.dependent.links() > int(s.maxLinks); err != nil || !changed && !crowded {
 		return b, err
@@ -58,16 +60,16 @@ func (s *scanner) revise(p *Pass, b *batch) error {
 	if !known || err != nil {
 		return err
 	}
-	rows, err := s.unchangedRows(p, affected, b.offered, len(before))
+	rows, err := s.unchangedRows(p, affected, b, len(before))
 	if errors.Is(err, errTrial) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	offers := make([]offer, len(rows))
+	revised := make([]offer, len(rows))
 	for i := range rows {
-		offers[i] = offer{&rows[i], b.offered}
-		b.offered = &offers[i]
+		revised[i] = offer{&rows[i], b.offered.first}
+		b.offered.first = &revised[i]
 	}
 	b.revised, b.before = true, before
 	s.setRoutes(nil, wholeExtent)
@@ -76,13 +78,13 @@ func (s *scanner) revise(p *Pass, b *batch) error {
 
 // unchangedRows reads the rows of some ranges that the commit left alone. It fails with errTrial
 // if they are too many, or no index finds them.
-func (s *scanner) unchangedRows(p *Pass, ranges []access.Range, offered *offer, compared int) (rows []entry.TableChange, err error) {
+func (s *scanner) unchangedRows(p *Pass, ranges []access.Range, b *batch, compared int) (rows []entry.TableChange, err error) {
 	if len(ranges) == 0 {
 		return nil, nil
 	}
 	changed := map[value.Row]bool{}
-	for o := offered; o != nil; o = o.next {
-		changed[s.scan.Derived.Extend(o.change.New)] = true
+	for c := range b.all {
+		changed[s.scan.Derived.Extend(c.New)] = true
 	}
 	// Each row is then compared with some ranges, and sixteen of those cost about as much as reading it.
 	most := int(s.lookedAt)*8/(16+compared) + spareRevisedRows

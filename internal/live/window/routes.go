@@ -25,13 +25,6 @@ type Router struct {
 	asking bool
 }
 
-// offer is a list of the changes that a commit has for a scanner. A commit names each row at most
-// once, so their order does not matter.
-type offer struct {
-	change *entry.TableChange
-	next   *offer
-}
-
 // maxOffers bounds the offers that are made in one allocation.
 const maxOffers = 1 << 12
 

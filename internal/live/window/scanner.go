@@ -3,7 +3,6 @@ package window
 import (
 	"cmp"
 
-	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/sql/access"
@@ -20,7 +19,7 @@ import (
 type scanner struct {
 	// A change that finds the route goes on to the fields beside it.
 	route   match.Route
-	offered *offer
+	offered offers
 	// reads, if set, is the only columns whose changes matter.
 	reads entry.ColumnSet
 	// routes counts route and moreRoutes, while they are in the router.
@@ -50,31 +49,7 @@ func (s *scanner) close() {
 	last := set.scanners[len(set.scanners)-1]
 	set.scanners[s.slot], last.slot = last, s.slot
 	set.scanners[len(set.scanners)-1] = nil
-	set.scanners, s.offered = set.scanners[:len(set.scanners)-1], nil
-}
-
-// Offer implements match.Target.
-func (s *scanner) Offer(position lsn.Position, c *entry.TableChange) {
-	if s.reads != 0 && c.Same.Covers(s.reads) {
-		return
-	}
-	set := s.home.set
-	if router := set.router; router.asking {
-		if set.touched {
-			router.touched = append(router.touched, set)
-		}
-		return
-	}
-	if s.offered == nil {
-		if position <= set.routedAfter {
-			return
-		}
-		s.home.parent.markDirty()
-		set.touch()
-	} else if s.offered.change == c {
-		return
-	}
-	s.offered = set.router.newOffer(c, s.offered)
+	set.scanners, s.offered = set.scanners[:len(set.scanners)-1], offers{}
 }
 
 func (s *scanner) suspect() { s.home.parent.markDirty() }

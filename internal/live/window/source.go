@@ -110,16 +110,17 @@ func (s *source) refresh(p *Pass) error {
 	case b.readAgain:
 		return s.readAgain(p)
 	}
-	for offered, warmed := b.offered, 0; offered != nil && err == nil; offered, warmed = offered.next, warmed-1 {
-		if warmed == 0 {
-			warmed, _ = s.warmRows(offered)
-		}
+	s.warmRows(b.offered)
+	for offered := range b.all {
 		var m shift
-		if err = s.apply(p, &b, offered.change, &m); err == nil && m.change != (change{}) {
+		if err = s.apply(p, &b, offered, &m); err == nil && m.change != (change{}) {
 			err = s.deliver(p, &m)
 		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // apply makes a change from the log, and fills in the shift if it concerns the source.

@@ -78,17 +78,17 @@ func (s *source) warm() (sum byte) {
 // fewOffers is how many changes are applied to a source without reading ahead for their rows.
 const fewOffers = 3
 
-// warmRows reads ahead for the rows of some of the changes, and says for how many.
+// warmRows reads ahead for the rows of the first changes.
 //
 //go:noinline
-func (s *source) warmRows(offered *offer) (count int, sum byte) {
-	for o := offered; o != nil && count < maxWarmed; o = o.next {
-		count++
-	}
+func (s *source) warmRows(offered offers) (sum byte) {
+	count := offered.len()
 	if count <= fewOffers {
-		return count, 0
+		return 0
 	}
-	for o, i := offered, 0; i < count; o, i = o.next, i+1 {
+	count = min(count, maxWarmed)
+	// A stretch has other readers, so its rows are in the cache.
+	for o, i := offered.first, 0; o != nil && i < count; o, i = o.next, i+1 {
 		sum += warmRow(o.change.Old) + warmRow(o.change.New)
 	}
 	if s.rows.len <= 4*count {
@@ -96,5 +96,5 @@ func (s *source) warmRows(offered *offer) (count int, sum byte) {
 			sum += warmRow(row)
 		}
 	}
-	return count, sum
+	return sum
 }

@@ -1,0 +1,143 @@
+package match
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+)
+
+// Offering each change to each route would cost rows times routes. So a bucket of more than fewRoutes
+// gathers its changes from a commit of more than fewChanges, and each route gets a stretch of that list.
+const fewRoutes, fewChanges = 8, 32
+
+// crowd is one commit's changes for the routes of one bucket. It does not change once it is offered.
+type crowd struct {
+	changes []entry.TableChange // all of the commit's
+	hits    []hit               // by rank
+	// same is the columns that all of them left alone.
+	same entry.ColumnSet
+	// repeats is set if a change is listed for both of its rows.
+	repeats bool
+}
+
+// hit is a change, with the rank of one of its rows in the column that the routes span.
+type hit struct {
+	rank   uint64
+	number int
+}
+
+// Stretch is the changes of one commit that lie in a route. Other routes have the same memory.
+type Stretch struct {
+	crowd    *crowd
+	from, to int
+}
+
+// Len counts the changes, and those that Repeats tells of twice.
+func (s Stretch) Len() int { return s.to - s.from }
+
+// Number is the place of a change in Changes.
+func (s Stretch) Number(i int) int { return s.crowd.hits[s.from+i].number }
+
+// Changes is all changes of the commit.
+func (s Stretch) Changes() []entry.TableChange { return s.crowd.changes }
+
+// Same is columns that every change left alone.
+func (s Stretch) Same() entry.ColumnSet { return s.crowd.same }
+
+// Repeats reports whether a change may be listed twice.
+func (s Stretch) Repeats() bool { return s.crowd.repeats }
+
+// probing is a probe in progress.
+type probing struct {
+	position lsn.Position
+	changes  []entry.TableChange
+	number   int // of the change in hand
+	wide     bool
+	// gathered has the crowds in the order of their first changes, and byRoot finds them.
+	gathered []*gathering
+	byRoot   map[*Route]*gathering
+	last     *gathering
+}
+
+type gathering struct {
+	crowd
+	root   *Route
+	minLow uint64
+}
+
+// hit offers the change in hand to those of a bucket's routes that hold a rank, now or in finish.
+func (p *probing) hit(b *bucket, rank uint64) {
+	change := &p.changes[p.number]
+	if !p.wide || b.routes <= fewRoutes {
+		stab(b.root, rank, p.position, change)
+		return
+	}
+	if rank > b.root.maxHigh {
+		return
+	}
+	g := p.gatheringAt(b.root)
+	if rank < g.minLow {
+		return
+	}
+	h := hit{rank, p.number}
+	if n := len(g.hits); n > 0 && g.hits[n-1].number == h.number {
+		if g.hits[n-1] == h {
+			return
+		}
+		g.repeats = true
+	}
+	g.hits, g.same = append(g.hits, h), g.same&change.Same
+}
+
+func (p *probing) gatheringAt(root *Route) *gathering {
+	if p.last != nil && p.last.root == root {
+		return p.last
+	}
+	if p.last = p.byRoot[root]; p.last != nil {
+		return p.last
+	}
+	least := root
+	for least.left != nil {
+		least = least.left
+	}
+	if p.byRoot == nil {
+		p.byRoot = map[*Route]*gathering{}
+	}
+	p.last = &gathering{crowd: crowd{changes: p.changes, same: ^entry.ColumnSet(0)}, root: root, minLow: least.low}
+	p.byRoot[root], p.gathered = p.last, append(p.gathered, p.last)
+	return p.last
+}
+
+// finish offers what was gathered.
+func (p *probing) finish() {
+	for _, g := range p.gathered {
+		if len(g.hits) > 0 {
+			slices.SortFunc(g.hits, func(a, b hit) int { return cmp.Compare(a.rank, b.rank) })
+			g.offer(g.root, p.position)
+		}
+		g.root = nil
+	}
+}
+
+// offer gives each route of a tree its stretch.
+func (c *crowd) offer(r *Route, position lsn.Position) {
+	least, greatest := c.hits[0].rank, c.hits[len(c.hits)-1].rank
+	for ; r != nil && least <= r.maxHigh; r = r.right {
+		if c.offer(r.left, position); greatest < r.low {
+			return
+		}
+		s := Stretch{crowd: c, to: len(c.hits)}
+		if least < r.low {
+			s.from = sort.Search(len(c.hits), func(i int) bool { return c.hits[i].rank >= r.low })
+		}
+		if greatest > r.high {
+			s.to = sort.Search(len(c.hits), func(i int) bool { return c.hits[i].rank > r.high })
+		}
+		if s.from < s.to {
+			r.target.OfferMany(position, s)
+		}
+	}
+}

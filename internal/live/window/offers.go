@@ -1,0 +1,134 @@
+package window
+
+import (
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/live/match"
+)
+
+// offers is the changes that a commit has for a scanner. A commit names each row at most once, so
+// their order does not matter. One may be both an offer and in any number of stretches.
+type offers struct {
+	first     *offer
+	stretches *stretchOffer
+}
+
+type offer struct {
+	change *entry.TableChange
+	next   *offer
+}
+
+type stretchOffer struct {
+	match.Stretch
+	next *stretchOffer
+}
+
+// Offer implements match.Target.
+func (s *scanner) Offer(position lsn.Position, c *entry.TableChange) {
+	if first := s.offered.first; (first == nil || first.change != c) && s.accepts(position, c.Same) {
+		s.offered.first = s.home.set.router.newOffer(c, first)
+	}
+}
+
+// OfferMany implements match.Target.
+func (s *scanner) OfferMany(position lsn.Position, stretch match.Stretch) {
+	if s.accepts(position, stretch.Same()) {
+		s.offered.stretches = &stretchOffer{stretch, s.offered.stretches}
+	}
+}
+
+// accepts reports whether to keep an offer that leaves some columns alone, and marks all above the first.
+func (s *scanner) accepts(position lsn.Position, same entry.ColumnSet) bool {
+	if s.reads != 0 && same.Covers(s.reads) {
+		return false
+	}
+	set := s.home.set
+	if router := set.router; router.asking {
+		if set.touched {
+			router.touched = append(router.touched, set)
+		}
+		return false
+	}
+	if s.offered == (offers{}) {
+		if position <= set.routedAfter {
+			return false
+		}
+		s.home.parent.markDirty()
+		set.touch()
+	}
+	return true
+}
+
+// len counts the changes, some of them more than once.
+func (o offers) len() (n int) {
+	for one := o.first; one != nil; one = one.next {
+		n++
+	}
+	for s := o.stretches; s != nil; s = s.next {
+		n += s.Len()
+	}
+	return n
+}
+
+// all yields each of the batch's changes once. It makes no list of them, as thousands of users may
+// be amid the same wide commit.
+func (b *batch) all(yield func(*entry.TableChange) bool) {
+	var given map[*entry.TableChange]bool
+	if b.offered.first != nil && b.offered.stretches != nil {
+		given = map[*entry.TableChange]bool{}
+	}
+	for o := b.offered.first; o != nil; o = o.next {
+		if given != nil {
+			given[o.change] = true
+		}
+		if !yield(o.change) {
+			return
+		}
+	}
+	if s := b.offered.stretches; s != nil {
+		changes := s.Changes()
+		s.numbers(func(number int) bool {
+			c := &changes[number]
+			return b.reads != 0 && c.Same.Covers(b.reads) || given[c] || yield(c)
+		})
+	}
+}
+
+// numbers yields the number of each change in a list of stretches once.
+func (s *stretchOffer) numbers(yield func(int) bool) {
+	total, width := offers{stretches: s}.len(), len(s.Changes())
+	switch {
+	case s.next == nil && !s.Repeats():
+		s.each(yield)
+	case total*64 < width || total <= fewNumbers: // A list is smaller than a bit for each change.
+		numbers := make([]int, 0, fewNumbers)
+		s.each(func(number int) bool {
+			numbers = append(numbers, number)
+			return true
+		})
+		slices.Sort(numbers)
+		slices.Values(slices.Compact(numbers))(yield)
+	default:
+		seen := make([]uint64, width/64+1)
+		s.each(func(number int) bool {
+			word, bit := &seen[number/64], uint64(1)<<(number%64)
+			repeated := *word&bit != 0
+			*word |= bit
+			return repeated || yield(number)
+		})
+	}
+}
+
+const fewNumbers = 64
+
+func (s *stretchOffer) each(yield func(int) bool) {
+	for ; s != nil; s = s.next {
+		for i := range s.Len() {
+			if !yield(s.Number(i)) {
+				return
+			}
+		}
+	}
+}
