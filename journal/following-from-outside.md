@@ -57,7 +57,8 @@ That freed copies too: their rows are attached to commits in the reader, and no 
 ## Wrong guesses
 
 - That a reload within 500 ms of the last tick was the only one. Two reloads around a write leaked in 4 of 5 rounds.
-  Nothing counts reloads, so each reload and each restart now resets everyone.
+  Nothing counts reloads, so everyone is reset if a commit with rows lies between the last tick and the reload or restart.
+  Resetting at every reload was simpler, but an edit of `pg_hba.conf` on a quiet database then cost a reset too.
 - That graves need searching only when their number moves. A tick saw a constraint alive, and it was gone by the look:
   one leak in about 200 rounds.
 - That a scan of the roles' name index during a look meant a used-up probe. Plain queries scan it too, and doubted

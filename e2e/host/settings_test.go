@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -58,6 +59,21 @@ func TestAServerSettingThatIsChangedAndChangedBackLeaksNothing(t *testing.T) {
 				t.Errorf("the subscriber got %q", sent)
 			}
 		})
+	}
+}
+
+func TestAReloadOrARestartBetweenWritesResetsNobody(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	s.sqlAs(s.admin, "GRANT pg_read_all_data TO app WITH ADMIN OPTION") // Nodes can then vouch for the roles too.
+	notes := s.start(1).view(notesQuery)
+	for i, event := range []func(){func() { s.sqlAs(s.admin, "SELECT pg_reload_conf(), pg_sleep(1)") }, func() { s.server.Restart(t) }} {
+		event()
+		s.sql(fmt.Sprintf("INSERT INTO notes VALUES (%d, 'later')", 2+i))
+		notes.agree()
+	}
+	if _, resets := notes.history(); slices.ContainsFunc(resets, func(reason string) bool { return reason != "initial" }) {
+		t.Errorf("the subscriber was reset for %q", resets)
 	}
 }
 

@@ -25,6 +25,7 @@ type account struct {
 	copying  []catalog.TableID
 	lastMark int64
 	spans    []span
+	reload   *reload
 }
 
 // span is a doubt that lasts until a position. It also lasts for at least one commit, so that a change
@@ -94,6 +95,7 @@ func (a *account) pass(c *decode.Commit, steps []Step) (*entry.Entry, error) {
 	if err := c.Resolve(a.catalog); err != nil {
 		return nil, err
 	}
+	a.judgeReload(c, len(steps) > 0)
 	e := c.Entry
 	if len(c.Misfits) > 0 {
 		a.markMisfits(c.Misfits)

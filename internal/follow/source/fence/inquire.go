@@ -50,7 +50,6 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 		found.changes.add(kindRole, roles...)
 		found.unwatched = !watched
 	}
-	// Nothing counts reloads, so one that seems to change nothing may have been the second of two.
 	found.reloaded = f.watch.loadedMicros > found.before.Stamp.LoadedMicros
 	if first || found.reloaded || len(found.changes[kindSettings]) > 0 {
 		f.pool.Reset() // A session keeps the settings of its login.
@@ -100,10 +99,13 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		return err
 	}
 	// Nothing shows that the zone files have changed, so they are surveyed whenever the server starts or reloads.
-	if stamp.LoadedMicros > found.before.Stamp.LoadedMicros {
+	var loaded time.Time
+	if found.reloaded {
 		err := f.pool.AcquireFunc(ctx, func(c *pgxpool.Conn) (err error) {
-			cat.Zones, err = zones.Survey(ctx, c.Conn())
-			return err
+			if cat.Zones, err = zones.Survey(ctx, c.Conn()); err != nil {
+				return err
+			}
+			return c.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded)
 		})
 		if err != nil {
 			return err
@@ -117,6 +119,9 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	doubt := found.doubt(cat)
 	if first {
 		doubt = doubt.Join(found.before.Doubt)
+	}
+	if found.reloaded {
+		f.account.suspect(loaded.UnixMicro(), until)
 	}
 	if f.account.learn(cat, doubt, until); f.account.due {
 		f.pace.Reserve()

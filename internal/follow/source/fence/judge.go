@@ -14,8 +14,8 @@ type finding struct {
 	before   *catalog.Catalog
 	versions map[string]int64
 	changes  changes
-	// unwatched is set if roles may have had other attributes unseen, and reloaded if the server may
-	// have had another configuration.
+	// unwatched is set if roles may have had other attributes unseen, and reloaded if the server has
+	// read its configuration again.
 	unwatched, reloaded bool
 }
 
@@ -73,7 +73,7 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 		roles.Roles = append(roles.Roles, databaseOwner)
 		roles.Names = relationsWhere(after, mentions([]string{databaseOwner}))
 	}
-	settings := catalog.Doubt{Reason: catalog.ReasonSettings, Everyone: f.reloaded || slices.Contains(c[kindSettings], "")}
+	settings := catalog.Doubt{Reason: catalog.ReasonSettings, Everyone: slices.Contains(c[kindSettings], "")}
 	if !settings.Everyone {
 		settings.Roles = c[kindSettings]
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -319,15 +320,26 @@ func TestEachReloadIsDoubtedOnce(t *testing.T) {
 			return done
 		})
 	}
+	write := func() *decode.Commit {
+		return &decode.Commit{Entry: &entry.Entry{CommitMicros: time.Now().UnixMicro(), Ops: []entry.Op{{Kind: entry.Insert}}}}
+	}
+	r.account.due = false
 	for _, watched := range []bool{true, false} {
 		reload("escape")
+		between := write()
 		if reload("hex"); !watched {
 			r.start(r.account.catalog)
 		}
-		if r.findings() != "everyone" {
-			t.Error("two reloads raised no doubt")
+		after := write()
+		r.findings()
+		if r.account.judgeReload(after, false); r.account.catalog.Doubt != nil {
+			t.Error("a write after both reloads raised a doubt")
 		}
-		if r.start(r.account.catalog); r.findings() != "" {
+		if r.account.judgeReload(between, false); r.findings() != "everyone" {
+			t.Error("a write between two reloads raised no doubt")
+		}
+		r.account.due = false
+		if r.start(r.account.catalog); r.findings() != "" || r.account.reload != nil {
 			t.Error("a new fence doubts reloads that the last one saw")
 		}
 	}

@@ -1,0 +1,34 @@
+package fence
+
+import (
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// reload is a reading of the server's configuration, as at a restart. Nothing counts those, so one that
+// seems to change nothing may have been the second of two. That matters only if rows were written
+// between the last tick and the reload, which shows as the commits up to a position pass.
+type reload struct {
+	micros int64
+	until  lsn.Position
+}
+
+// suspect takes the time since which the settings that were just described have held.
+func (a *account) suspect(loadedMicros int64, until lsn.Position) {
+	a.reload = &reload{micros: loadedMicros, until: until}
+}
+
+// judgeReload starts a doubt of everyone if a commit may have been made under other settings. It also
+// does if the new stamp is about to be logged early, since the next reader would then suspect nothing.
+func (a *account) judgeReload(c *decode.Commit, copies bool) {
+	switch r := a.reload; {
+	case r == nil:
+	case c.Position > r.until:
+		a.reload, a.due = nil, true
+	case a.due || copies || len(c.Misfits) > 0 || len(c.Ops) > 0 && (c.Replicated || c.CommitMicros <= r.micros):
+		a.spans = append(a.spans, span{doubt: &catalog.Doubt{Reason: catalog.ReasonSettings, Everyone: true}, until: r.until, shown: true})
+		a.reload, a.due = nil, true
+		a.set(a.doubting(a.catalog))
+	}
+}
