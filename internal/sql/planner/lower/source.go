@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -61,36 +62,94 @@ func (p prober) sourced(column int, from source) choice {
 	return choice{{keys: []key{{column: column, from: &from}}, rating: r}}
 }
 
-// throughRows finds a source, given that a correlated relation has a row. It gives nil if there is
-// none, or if the source would itself read a whole table.
+// throughRows finds the narrowest source, given that a correlated relation has a row. It gives nil
+// if there is none, or if the source would itself read a whole table.
 func (p prober) throughRows(r logical.Rel) choice {
-	found, rows := p.keysOfRows(r)
-	if found == nil || p.rate(rows, nil) < indirect {
-		return nil
+	if found := p.keysOfRows(r); len(found) > 0 && found[0].rating >= indirect {
+		return found[0].probes
 	}
-	return found
+	return nil
 }
 
-// keysOfRows is throughRows whatever the source costs. It also gives the source's rows.
-func (p prober) keysOfRows(r logical.Rel) (choice, *logical.Select) {
+// keyed is a way to probe a scan by keys, with how narrowly the keys themselves are found.
+type keyed struct {
+	probes choice
+	rows   *logical.Select
+	rating rating
+}
+
+// keysOfRows gives a source for each column that a relation is correlated on, the narrowest first.
+func (p prober) keysOfRows(r logical.Rel) (found []keyed) {
 	original := p.reduceOuter(logical.Join(unlimited(r)))
 	loose, dropped := p.decorrelate(original, p.own)
 	inner := logical.SetOf(loose.Exposed())
-	var found choice
 	for _, condition := range original.Where {
 		v, op, other := comparison(p.onColumn(condition), p.own)
 		if op != plan.Equal {
 			continue
 		}
-		if sum := p.summarize(other); sum.Fallible || !sum.Reads.Meets(inner) || sum.Reads.Meets(dropped) {
+		sum := p.summarize(other)
+		if sum.Fallible || !sum.Reads.Meets(inner) || sum.Reads.Meets(dropped) {
 			continue
 		}
+		column, rows := slices.Index(p.scan.Vars, v), p.bearingOn(loose, sum.Reads)
 		// Of several correlated columns, the last is usually the most specific, as in (org, project).
-		if column := slices.Index(p.scan.Vars, v); found == nil || identifies(p.scan.Table, column) {
-			found = p.sourced(column, source{loose, other})
+		at := len(found)
+		if identifies(p.scan.Table, column) {
+			at = 0
+		}
+		found = slices.Insert(found, at, keyed{p.sourced(column, source{rows, other}), rows, p.rate(rows, nil)})
+	}
+	slices.SortStableFunc(found, func(a, b keyed) int { return cmp.Compare(b.rating, a.rating) })
+	return found
+}
+
+// bearingOn loosens a join to the items that narrow some of its columns. An item that no condition
+// connects to them would only multiply the rows, and one that is merely looked up would cost a cell for each.
+func (l *Lowerer) bearingOn(r *logical.Select, columns logical.Set) *logical.Select {
+	if len(r.Items) < 2 {
+		return r
+	}
+	own, reached := logical.SetOf(r.Exposed()), logical.Set{}
+	var links []logical.Set
+	for _, item := range r.Items {
+		links = append(links, logical.SetOf(item.Rel.Exposed()).With(&logical.Subquery{Rel: item.Rel}))
+	}
+	for _, e := range r.Where {
+		links = append(links, l.summarize(e).Reads)
+	}
+	for next := []logical.Set{columns}; len(next) > 0; {
+		for _, link := range next {
+			maps.Copy(reached, link)
+		}
+		maps.DeleteFunc(reached, func(v *logical.Var, _ bool) bool { return !own[v] })
+		l.budget.Spend(len(links))
+		next, links = partition(links, reached.Meets)
+	}
+	maps.DeleteFunc(own, func(v *logical.Var, _ bool) bool { return reached[v] })
+	r = l.withoutColumns(r, own)
+	for _, item := range slices.Backward(r.Items) {
+		vars := logical.SetOf(item.Rel.Exposed())
+		if _, isScan := item.Rel.(*logical.Scan); !isScan || vars.Meets(columns) {
+			continue
+		}
+		rest := l.withoutColumns(r, vars)
+		if len(rest.Where) == len(r.Where)-1 && !l.summarizeRel(rest).Reads.Meets(vars) && l.rate(rest, nil) >= selective {
+			r = rest
 		}
 	}
-	return found, loose
+	return r
+}
+
+// withoutColumns leaves out the items of a join whose columns are vars, or that have none, and the conditions on them.
+func (l *Lowerer) withoutColumns(r *logical.Select, vars logical.Set) *logical.Select {
+	rest := &logical.Select{}
+	_, rest.Items = partition(r.Items, func(item logical.Item) bool {
+		columns := item.Rel.Exposed()
+		return len(columns) == 0 || vars[columns[0]]
+	})
+	_, rest.Where = partition(r.Where, func(e expr) bool { return l.reads(e, vars) })
+	return rest
 }
 
 // unlimited gives a relation that has a row whenever r has.

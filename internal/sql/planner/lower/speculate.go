@@ -31,10 +31,11 @@ func (p prober) speculate(c choice, conditions []expr, limited bool) choice {
 		if !ok || sub.Result != nil || p.summarize(e).Volatile {
 			continue
 		}
-		found, rows := p.keysOfRows(sub.Rel)
-		if found == nil || c[0].hasKey(found[0].keys[0].column) {
+		sources := p.keysOfRows(sub.Rel)
+		if len(sources) == 0 || c[0].hasKey(sources[0].probes[0].keys[0].column) {
 			continue
 		}
+		found, rows := sources[0].probes, sources[0].rows
 		// Without a probe, the rows are cheap to count only if all are wanted, and worth it only to
 		// spare reading a whole table.
 		if p.rate(rows, nil) == everything && (len(rows.Where) > 0 || len(rows.Items) > 1 || c[0].rating == broad) {
