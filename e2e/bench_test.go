@@ -92,7 +92,7 @@ func TestBenchCausesFaultsAndReportsTheWaits(t *testing.T) {
 
 func TestBenchMovesUsersBetweenScreens(t *testing.T) {
 	line := figures(t, startBench(t, "issue_board", "--nodes", "1"))
-	if line["missing"] != 0.0 || line["moves_per_s"].(float64) < 6 || line["first_results"].(float64) < 30 {
+	if line["missing"] != 0.0 || line["moves_per_s"].(float64) < 6 || line["first_results"].(float64) < 30 || len(line["queries"].([]any)) < 3 {
 		t.Errorf("got %v, want about 12 moves a second, each with its first results", line)
 	}
 }

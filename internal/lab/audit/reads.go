@@ -15,7 +15,9 @@ import (
 type reads struct {
 	access.Reader
 	catalog *catalog.Catalog
-	ranges  map[catalog.TableID][]access.Range
+	// noted has each range under its first equality, and columns lists those for each table.
+	noted   map[shelf][]noted
+	columns map[catalog.TableID][]int
 	// rows counts the rows that were read, and now is set if the time was too.
 	rows int
 	now  bool
@@ -23,36 +25,74 @@ type reads struct {
 	due lsn.Position
 }
 
+// shelf is a table's ranges that want one value in a column, or with noColumn those that have no equality.
+type shelf struct {
+	table  catalog.TableID
+	column int
+	hash   uint64
+}
+
+const noColumn = -1
+
+// noted is a range that was read. If the read stopped early, last is the row at which it did.
+type noted struct {
+	access.Range
+	order []value.Order
+	last  value.Row
+}
+
 func newReads(at moment) *reads {
-	return &reads{Reader: at.reader, catalog: at.catalog, ranges: map[catalog.TableID][]access.Range{}}
+	return &reads{Reader: at.reader, catalog: at.catalog, noted: map[shelf][]noted{}, columns: map[catalog.TableID][]int{}}
 }
 
 // Read implements access.Reader.
 func (r *reads) Read(request *access.Request, yield func(value.Row) bool) error {
-	for _, asked := range request.Ranges {
+	// The executor may reuse the request's memory.
+	table, order, ranges := request.Table, slices.Clone(request.Order), make([]access.Range, len(request.Ranges))
+	for i, asked := range request.Ranges {
 		asked = request.Derived.Without(asked)
-		// The executor may reuse the request's memory.
-		kept := access.Range{Equal: slices.Clone(asked.Equal)}
-		if asked.Span != nil {
-			kept.Span = new(*asked.Span)
+		if ranges[i].Equal = slices.Clone(asked.Equal); asked.Span != nil {
+			ranges[i].Span = new(*asked.Span)
 		}
-		r.ranges[request.Table] = append(r.ranges[request.Table], kept)
 	}
-	return r.Reader.Read(request, func(row value.Row) bool {
+	// A commit's rows have no derived columns to be ordered by.
+	stored := request.Derived == nil
+	var last value.Row
+	err := r.Reader.Read(request, func(row value.Row) bool {
 		r.rows++
-		return yield(row)
+		more := yield(row)
+		if !more && stored {
+			last = row
+		}
+		return more
 	})
+	for _, read := range ranges {
+		at := shelf{table: table, column: noColumn}
+		if len(read.Equal) > 0 {
+			at.column, at.hash = read.Equal[0].Column, value.Hash(0, read.Equal[0].Value)
+		}
+		if r.noted[at] = append(r.noted[at], noted{Range: read, order: order, last: last}); !slices.Contains(r.columns[table], at.column) {
+			r.columns[table] = append(r.columns[table], at.column)
+		}
+	}
+	return err
 }
 
 // touchedBy reports whether the commit may change what was read.
 func (r *reads) touchedBy(commit *entry.Commit) bool {
-	if commit.Catalog != r.catalog || len(commit.Reshaped) > 0 {
-		return true
-	}
-	for _, change := range commit.Changes {
-		ranges := r.ranges[change.Table]
-		for i := range ranges {
-			if change.Old != "" && ranges[i].Contains(change.Old) || change.New != "" && ranges[i].Contains(change.New) {
+	return commit.Catalog != r.catalog || len(commit.Reshaped) > 0 || slices.ContainsFunc(commit.Changes, func(change entry.TableChange) bool {
+		return change.Old != "" && r.covers(change.Table, change.Old) || change.New != "" && r.covers(change.Table, change.New)
+	})
+}
+
+func (r *reads) covers(table catalog.TableID, row value.Row) bool {
+	for _, column := range r.columns[table] {
+		at := shelf{table: table, column: column}
+		if column != noColumn {
+			at.hash = value.Hash(0, row.Value(column))
+		}
+		for _, read := range r.noted[at] {
+			if read.Contains(row) && (read.last == "" || value.CompareRows(read.order, row, read.last) <= 0) {
 				return true
 			}
 		}

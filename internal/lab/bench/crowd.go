@@ -44,7 +44,7 @@ type crowd struct {
 
 func newCrowd(ctx context.Context, assignment *Assignment) *crowd {
 	return &crowd{ctx: ctx, heard: make([]atomic.Int64, len(assignment.URLs)), assignment: assignment, stopChurn: func() {}, tally: tally{
-		firstResults: newDurations(), resumes: newDurations(), lags: newDurations(), failures: map[string]string{},
+		firstResults: namedDurations{}, resumes: newDurations(), lags: newDurations(), failures: map[string]string{},
 		longestLags: map[int64]time.Duration{},
 	}}
 }

@@ -33,7 +33,9 @@ type DelayRequest struct {
 
 // Delays is what a worker measured.
 type Delays struct {
-	Steps, FirstResults, Resumes, Lags *hdrhistogram.Snapshot
+	Steps, Resumes, Lags *hdrhistogram.Snapshot
+	// FirstResults are by the subscription's name.
+	FirstResults map[string]*hdrhistogram.Snapshot
 	// Bystanders has, for each of the Bulks, the longest delay of a user whom it did not touch,
 	// among steps that were on their way while it was.
 	Bystanders []time.Duration

@@ -27,6 +27,24 @@ func (d durations) ms(percentile float64) float64 {
 	return float64(d.ValueAtPercentile(percentile)) / 1000
 }
 
+// namedDurations has a histogram for each name.
+type namedDurations map[string]durations
+
+func (n namedDurations) of(name string) durations {
+	if _, found := n[name]; !found {
+		n[name] = newDurations()
+	}
+	return n[name]
+}
+
+func (n namedDurations) export() map[string]*hdrhistogram.Snapshot {
+	snapshots := map[string]*hdrhistogram.Snapshot{}
+	for name, d := range n {
+		snapshots[name] = d.Export()
+	}
+	return snapshots
+}
+
 func milliseconds(d time.Duration) float64 { return round(float64(d) / float64(time.Millisecond)) }
 
 func round(f float64) float64 { return math.Round(f*1000) / 1000 }

@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -60,9 +62,10 @@ type Report struct {
 	ResumeP99MS      float64 `json:"resume_p99_ms"`
 	ClockErrorMS     float64 `json:"clock_error_ms"`
 
-	Timed  []TimedFigures `json:"timed,omitempty"`
-	Faults []FaultFigures `json:"faults,omitempty"`
-	Losses []Loss         `json:"losses,omitempty"`
+	Queries []QueryFigures `json:"queries,omitempty"`
+	Timed   []TimedFigures `json:"timed,omitempty"`
+	Faults  []FaultFigures `json:"faults,omitempty"`
+	Losses  []Loss         `json:"losses,omitempty"`
 
 	Resets      int64 `json:"resets"`
 	Refused     int64 `json:"refused"`
@@ -85,6 +88,17 @@ type Report struct {
 	Valid   bool     `json:"valid"`
 	Invalid []string `json:"invalid,omitempty"`
 }
+
+// QueryFigures describes the first results of the subscriptions with one name.
+type QueryFigures struct {
+	Name             string  `json:"name"`
+	FirstResults     int64   `json:"first_results"`
+	FirstResultP50MS float64 `json:"first_result_p50_ms"`
+	FirstResultP99MS float64 `json:"first_result_p99_ms"`
+}
+
+// printedQueries is how many of the slowest Print names.
+const printedQueries = 3
 
 // TimedFigures describes a transaction that runs at set times. Each figure is the most of any run.
 type TimedFigures struct {
@@ -145,10 +159,13 @@ func (r *Report) addBulks(runs []TimedRun) {
 }
 
 func (r *Report) setDelays(workers []Delays, skews []skew) {
-	steps, firstResults, resumes := newDurations(), newDurations(), newDurations()
+	steps, firstResults, resumes, queries := newDurations(), newDurations(), newDurations(), namedDurations{}
 	for i, d := range workers {
 		steps.merge(d.Steps)
-		firstResults.merge(d.FirstResults)
+		for name, snapshot := range d.FirstResults {
+			firstResults.merge(snapshot)
+			queries.of(name).merge(snapshot)
+		}
 		resumes.merge(d.Resumes)
 		lags := newDurations()
 		lags.merge(d.Lags)
@@ -158,6 +175,10 @@ func (r *Report) setDelays(workers []Delays, skews []skew) {
 	r.Samples, r.P50MS, r.P99MS, r.P999MS, r.MaxMS = steps.TotalCount(), steps.ms(50), steps.ms(99), steps.ms(99.9), steps.ms(100)
 	r.FirstResults, r.FirstResultP99MS = firstResults.TotalCount(), firstResults.ms(99)
 	r.Resumes, r.ResumeP99MS = resumes.TotalCount(), resumes.ms(99)
+	for name, d := range queries {
+		r.Queries = append(r.Queries, QueryFigures{Name: name, FirstResults: d.TotalCount(), FirstResultP50MS: d.ms(50), FirstResultP99MS: d.ms(99)})
+	}
+	slices.SortFunc(r.Queries, func(a, b QueryFigures) int { return cmp.Compare(b.FirstResultP99MS, a.FirstResultP99MS) })
 }
 
 func (r *Report) judgeValidity() {
@@ -209,6 +230,9 @@ func (r *Report) Print(to io.Writer) error {
 		fmt.Fprintf(w, "screens\t%.0f moves a second\n", r.MovesPerS)
 	}
 	fmt.Fprintf(w, "first result\tp99 %.1f ms, of %d\n", r.FirstResultP99MS, r.FirstResults)
+	for _, q := range r.Queries[:min(printedQueries, len(r.Queries))] {
+		fmt.Fprintf(w, "  %s\tp50 %.1f ms, p99 %.1f ms, of %d\n", q.Name, q.FirstResultP50MS, q.FirstResultP99MS, q.FirstResults)
+	}
 	fmt.Fprintf(w, "resume\tp99 %.1f ms, of %d\n", r.ResumeP99MS, r.Resumes)
 	fmt.Fprintf(w, "misses\t%d resets, %d refused, %d lost connections, %d stale marks\n", r.Resets, r.Refused, r.Disconnects, r.Stale)
 	if r.EngineCores != nil {

@@ -16,8 +16,10 @@ const lagProbePeriod = 5 * time.Millisecond
 type tally struct {
 	deliveries, bytes, moves, resets, refused, failed, disconnects, stale atomic.Int64
 
-	mutex                 sync.Mutex
-	firstResults, resumes durations
+	mutex sync.Mutex
+	// firstResults are by the subscription's name.
+	firstResults namedDurations
+	resumes      durations
 	// lags are how late the worker's own timers fire, which is how long it keeps ready work waiting.
 	lags durations
 	// longestLags has the most of each second of the worker's Unix time.
@@ -58,15 +60,17 @@ func (t *tally) counts() (Counts, error) {
 	}, err
 }
 
-func (t *tally) add(to durations, d time.Duration) {
+func (t *tally) answered(name string, d time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	to.add(d, 1)
+	t.firstResults.of(name).add(d, 1)
 }
 
-func (t *tally) answered(d time.Duration) { t.add(t.firstResults, d) }
-
-func (t *tally) resumed(d time.Duration) { t.add(t.resumes, d) }
+func (t *tally) resumed(d time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.resumes.add(d, 1)
+}
 
 func (t *tally) fail(what string, err error) {
 	t.failed.Add(1)

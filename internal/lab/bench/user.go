@@ -271,7 +271,7 @@ func (u *user) onChange(change *client.Change, now time.Time) {
 		tally.resets.Add(1)
 	default:
 		if w.measured {
-			tally.answered(now.Sub(w.opened))
+			tally.answered(w.Name, now.Sub(w.opened))
 		}
 		w.opened = time.Time{}
 	}

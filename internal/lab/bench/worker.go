@@ -191,7 +191,7 @@ func (w *Worker) Delays(request *DelayRequest, reply *Delays) error {
 	t := &w.crowd.tally
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	*reply = Delays{Steps: steps.Export(), FirstResults: t.firstResults.Export(), Resumes: t.resumes.Export(), Lags: t.lags.Export(), Bystanders: bystanders}
+	*reply = Delays{Steps: steps.Export(), FirstResults: t.firstResults.export(), Resumes: t.resumes.Export(), Lags: t.lags.Export(), Bystanders: bystanders}
 	return nil
 }
 
