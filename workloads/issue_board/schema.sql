@@ -241,7 +241,8 @@ CREATE POLICY "author, invited, team or admin" ON documents FOR SELECT TO authen
       OR EXISTS (SELECT 1 FROM team_members t WHERE t.team_id = documents.team_id AND t.user_id = (SELECT auth.uid()))
       OR EXISTS (SELECT 1 FROM org_members m WHERE m.org_id = documents.org_id AND m.user_id = (SELECT auth.uid()) AND m.role = 'admin'));
 
-CREATE SEQUENCE issue_numbers START 10000000;
+-- It numbers new issues and people.
+CREATE SEQUENCE arrivals START 10000000;
 
 -- The rest serves only the seed and the scripts, which count everything from 0. Team t has the people 10t to 10t + 9 and the
 -- projects 4t to 4t + 3. Issue 1000p + k is the one in project p that has k newer ones. An org has its first team's number.
