@@ -77,7 +77,7 @@ func Explain(cat *catalog.Catalog, s Subscription) (*Explanation, error) {
 		e.Parameters = append(e.Parameters, t.String())
 	}
 	for _, c := range q.Columns {
-		e.Columns = append(e.Columns, Column{Name: c.Name, Type: c.Type.String()})
+		e.Columns = append(e.Columns, Column{Name: c.Name, Type: c.Type.ColumnName()})
 	}
 	for _, p := range q.Policies {
 		e.Policies = append(e.Policies, Policy{Table: qualified(p.Table), Name: p.Name, Restrictive: p.Restrictive, Using: oneLine(p.Using)})

@@ -69,6 +69,8 @@ type Collation struct {
 	Locale   string `json:"locale"`
 	// CType is the libc locale for letters and their case, if it is another.
 	CType string `json:"ctype,omitempty"`
+	// ID is set for the application's own, which conflicts even with another that orders alike.
+	ID uint32 `json:"id,omitempty"`
 }
 
 // Grant gives a role one privilege, named as in SQL: "SELECT", "USAGE", "EXECUTE" and so on.

@@ -104,6 +104,15 @@ func (t Type) String() string {
 	return name
 }
 
+// ColumnName is the type's name as clients get it, which leaves out a collation.
+func (t Type) ColumnName() string {
+	name := t.String()
+	if t.Nondeterministic {
+		name, _, _ = strings.Cut(name, " COLLATE ")
+	}
+	return name
+}
+
 // LookupType finds a built-in type by its unqualified internal name or its name in SQL. The
 // modifiers are as PostgreSQL's parser gives them: an interval has a field mask, then a precision.
 func LookupType(name string, mods []int32) (Type, error) {

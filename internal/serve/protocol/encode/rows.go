@@ -25,7 +25,7 @@ func Hash(result *delivery.Result) uint32 {
 func appendHeading(dst []byte, result *delivery.Result) []byte {
 	dst = appendCount(dst, len(result.Columns))
 	for _, column := range result.Columns {
-		dst = protocol.AppendColumn(dst, protocol.Column{Name: column.Name, Type: column.Type.String()})
+		dst = protocol.AppendColumn(dst, protocol.Column{Name: column.Name, Type: column.Type.ColumnName()})
 	}
 	return appendCount(dst, len(result.Rows))
 }

@@ -85,7 +85,9 @@ func (o operand) from(inputs ...operand) operand {
 func (b *Binder) collationOf(o operand) catalog.Collation {
 	switch {
 	case o.collation != nil:
-		return *o.collation
+		rules := *o.collation
+		rules.ID = 0
+		return rules
 	case o.typ.Base == value.BaseName:
 		return collationC
 	default:

@@ -167,6 +167,9 @@ func (g *grouping) rewrite(e expr) expr {
 		if _, isConstant := logical.Constant(e); isConstant {
 			return e
 		}
+		if v, ok := e.(*logical.Var); ok && g.standIns != nil && g.standIns.nested[v] != nil {
+			return g.rewrite(g.standIns.nested[v])
+		}
 		if key := g.keyFor(e); key != nil {
 			return key.Var
 		}

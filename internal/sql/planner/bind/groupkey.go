@@ -17,6 +17,8 @@ import (
 type standIns struct {
 	// actuals has what each stands for, and written has that with other stand-ins left in.
 	actuals, written map[*logical.Var]expr
+	// nested has the column for each Var by which a subquery reads one.
+	nested map[*logical.Var]expr
 	// keys has a Var for each form that a key has, once it has been bound.
 	keys map[int]*logical.Var
 	// forms numbers the trees that are written alike.
@@ -27,7 +29,7 @@ type standIns struct {
 func (s *selection) prepareGroups() {
 	s.standIns = &standIns{
 		actuals: map[*logical.Var]expr{}, written: map[*logical.Var]expr{}, keys: map[int]*logical.Var{},
-		forms: map[string]int{}, formOf: map[proto.Message]int{},
+		nested: map[*logical.Var]expr{}, forms: map[string]int{}, formOf: map[proto.Message]int{},
 	}
 	s.tellColumnsApart()
 	var listed []*pg.ResTarget
@@ -160,6 +162,32 @@ func (s *scope) asKey(node *pg.Node, o operand) operand {
 		s.standIns.keys[form], s.standIns.written[v], s.standIns.actuals[v] = v, o.expr, s.actual(o.expr)
 	}
 	return o.as(v)
+}
+
+// useGrouped reads a column. A subquery reads one of a grouped query through a stand-in, since the
+// column itself must then be a key, and no expression on it counts as one.
+func (s *scope) useGrouped(c *column) operand {
+	o := s.use(c)
+	for level := s.parent; level != nil; level = level.parent {
+		has := func(e *entry) bool { return slices.Contains(e.columns, c) }
+		if level.standIns != nil && level.clause == "" && (slices.Contains(level.columns, c) || slices.ContainsFunc(level.entries, has)) {
+			return o.as(level.nestedVar(c.name, o.expr))
+		}
+	}
+	return o
+}
+
+// nestedVar is the same for each use of a column, so that subqueries that are written alike stay equal.
+func (s *scope) nestedVar(name string, e expr) *logical.Var {
+	s.budget.Spend(len(s.standIns.nested) / 64)
+	for v, column := range s.standIns.nested {
+		if column == e {
+			return v
+		}
+	}
+	v := &logical.Var{Name: name}
+	s.standIns.nested[v], s.standIns.actuals[v] = e, s.actual(e)
+	return v
 }
 
 // actual puts back what the stand-ins in e stand for.

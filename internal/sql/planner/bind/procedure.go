@@ -121,6 +121,7 @@ func (in *interpreter) body() expr {
 	tree := logical.Must(parse.Procedure(definition, f.Body))
 	_, block := tree.Action.Unwrap()
 	f.label, f.conflicts = block.Label, cmp.Or(tree.Conflicts, strings.ToLower(in.settingText("plpgsql.variable_conflict")))
+	f.fields = &fieldTypes{seen: map[[2]string]value.Type{}}
 	for _, variable := range tree.Variables[f.parameters:] {
 		in.declare(variable)
 	}
@@ -150,6 +151,7 @@ func (in *interpreter) run(stmts []parse.Statement, guard expr) expr {
 	defer func(r *routine) { in.routine = r }(in.routine)
 	in.budget.Spend(8)
 	kind, st := stmts[0].Unwrap()
+	in.routine.fields.statement = fmt.Sprint(kind, st.Variable, cmp.Or(st.Cond.Expr.Query, st.Expr.Expr.Query, st.SQL.Expr.Query, st.Query.Expr.Query, st.Subject.Expr.Query))
 	rest := stmts[1:]
 	next := func() expr { return in.run(rest, guard) }
 	ends := func(e expr) { next = func() expr { return e } }

@@ -22,6 +22,8 @@ type routine struct {
 	label, conflicts string
 	// input has the collation of the call's arguments together, if any has one.
 	input *operand
+	// fields has the types that a PL/pgSQL body's statements have found in fields of records.
+	fields *fieldTypes
 }
 
 // collated gives a parameter or a variable the collation of the call.
@@ -81,7 +83,7 @@ const maxCopied = 200
 func (b *Binder) sharingLarge(f *catalog.Function, args []operand, call func([]operand) operand) operand {
 	var shared []logical.Def
 	for i, arg := range args {
-		if sum := b.reuse(1, arg.expr); sum.Size > maxCopied && !expandable(f) && !sum.Time && !isRowCall(arg.expr) {
+		if sum := b.reuse(1, arg.expr); sum.Size > maxCopied && !expandable(f) && !isRowCall(arg.expr) {
 			v := &logical.Var{}
 			shared, args[i].expr = append(shared, logical.Def{Var: v, Expr: arg.expr}), v
 		}
@@ -143,7 +145,11 @@ func (s *scope) scalarResult(f *catalog.Function, args []operand, guards [][]exp
 	}
 	checks, skip := entering(f, args, guards)
 	if skip != logical.False {
-		o.expr = logical.If(skip, logical.Null, o.expr)
+		o.expr = logical.If(skip, body.skipped(), o.expr)
+		// The test for NULL computes the arguments, but a filter may be simplified or probed without it.
+		if f.Result == boolType && slices.ContainsFunc(args, func(arg operand) bool { return s.reuse(1, arg.expr).Raises }) {
+			return o.as(logical.After(checks, o.expr))
+		}
 	}
 	return o.as(s.after(checks, o.expr))
 }

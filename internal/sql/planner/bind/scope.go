@@ -236,7 +236,7 @@ func (s *scope) columnRef(ref *pg.ColumnRef) operand {
 	}
 	e := s.mustEntry(qualifier)
 	if c := findColumn(e.columns, name); c != nil {
-		return s.use(c)
+		return s.useGrouped(c)
 	}
 	refuseSystemColumn(name, e)
 	like := operand{expr: logical.Null, typ: recordType, rowType: e.rowType}
@@ -264,7 +264,7 @@ func (s *scope) prefersVariable(parts []string, taken bool) bool {
 
 func (s *scope) bareName(name string) operand {
 	if c := s.columnNamed(name); c != nil {
-		return s.use(c)
+		return s.useGrouped(c)
 	}
 	e := s.entryNamed([]string{name})
 	if e == nil {

@@ -33,6 +33,9 @@ var modelled = map[string]string{
 var harmless = regexp.MustCompile(`^(enable_\w+|jit\w*|geqo\w*|log_\w+|m(ax|in)_parallel_\w+|\w+_(timeout|cost|mem|collapse_limit)|` +
 	`client_min_messages|plan_cache_mode|effective_cache_size|hash_mem_multiplier|synchronous_commit|application_name|escape_string_warning)$`)
 
+// privileged matches those among them, and among the modelled ones, that only a superuser may set.
+var privileged = regexp.MustCompile(`^(log_\w+|jit_(debugging|profiling)_support|jit_dump_bitcode|deadlock_timeout|plpgsql\.variable_conflict)$`)
+
 // loginSetting is a setting as a login of the statement's role has it.
 func (b *Binder) loginSetting(name string) (catalog.Setting, bool) {
 	if setting, isSet := b.catalog.RoleSetting(b.options.Role, name); isSet {
@@ -83,6 +86,7 @@ func (s *scope) enterSettings(f *catalog.Function) {
 		name, text := strings.ToLower(written), f.Settings[written]
 		_, isModelled := modelled[name]
 		refuseIf(!isModelled && !strings.Contains(name, ".") && !harmless.MatchString(name), "SET "+written)
+		refuseIf(privileged.MatchString(name) && !s.user.Superuser, "SET "+written+", in a function that does not run as a superuser,")
 		switch s.settings.own[name] = text; name {
 		case "search_path":
 			s.path = splitPath(text)

@@ -58,7 +58,28 @@ func (s *scope) variableRef(parts []string) func() operand {
 	if row == nil || row.typ != recordType && !row.typ.Composite {
 		return nil
 	}
-	return func() operand { return fieldNamed(s.assignedRow(row), name) }
+	return func() operand {
+		o := fieldNamed(s.assignedRow(row), name)
+		s.routine.fields.note(row.name+"."+name, o.typ)
+		return o
+	}
+}
+
+// fieldTypes notices a field that has another type each time a statement runs. PostgreSQL's answer
+// then depends on which a session met first.
+type fieldTypes struct {
+	// statement is the text in hand.
+	statement string
+	seen      map[[2]string]value.Type
+}
+
+func (f *fieldTypes) note(field string, t value.Type) {
+	if f == nil {
+		return
+	}
+	earlier, seen := f.seen[[2]string{f.statement, field}]
+	refuseIf(seen && earlier != t.Unmodified(), "the field "+field+", whose type depends on what the record was assigned,")
+	f.seen[[2]string{f.statement, field}] = t.Unmodified()
 }
 
 func (s *scope) assignedRow(c *column) operand {

@@ -23,6 +23,7 @@ CREATE OR REPLACE FUNCTION fanlight.describe_collation(source jsonb) RETURNS jso
         WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END END,
     'locale', coalesce(source ->> 'colllocale', source ->> 'colliculocale', source ->> 'collcollate',
       source ->> 'datlocale', source ->> 'daticulocale', source ->> 'datcollate'),
+    'id', CASE WHEN source ? 'collname' AND (source ->> 'oid')::oid >= 16384 THEN (source ->> 'oid')::bigint END,
     'ctype', CASE WHEN coalesce(source ->> 'collprovider', source ->> 'datlocprovider') = 'c'
       THEN coalesce(nullif(source ->> 'collctype', source ->> 'collcollate'), nullif(source ->> 'datctype', source ->> 'datcollate')) END);
 
@@ -87,7 +88,8 @@ CREATE OR REPLACE FUNCTION fanlight.column_type(type_id oid, typmod int, collati
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF collation_id >= 16384 AND NOT (SELECT collisdeterministic FROM pg_collation WHERE oid = collation_id) THEN
-    RETURN jsonb_build_object('base', 'opaque', 'name', format('text COLLATE %s', collation_id::regcollation),
+    RETURN jsonb_build_object('base', 'opaque', 'name', format('%s COLLATE %s',
+        (SELECT format_type(coalesce(nullif(typbasetype, 0), oid), NULL) FROM pg_type WHERE oid = type_id), collation_id::regcollation),
       'nondeterministic', true, 'structured', nullif((SELECT typcategory = 'A' FROM pg_type WHERE oid = type_id), false));
   END IF;
   RETURN fanlight.type_of(type_id, typmod);
