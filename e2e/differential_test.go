@@ -13,6 +13,7 @@ import (
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
+	"github.com/fanlight/fanlight/internal/lab/sqlgen/catgen"
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
 )
 
@@ -44,6 +45,19 @@ func TestLiveResultsAgainstPostgreSQL(t *testing.T) {
 		tr.mayRefuse = func(sqltest.Answer) bool { return true }
 		tr.explain = func(sqlgen.Query) string { return tr.judge.Script() }
 		tr.commit = func(statements ...string) { check(t, tr.judge.Commit(statements...)) }
+		tr.run(seed)
+	})
+}
+
+// The same holds for generated catalogs, where only unusual constructs may be refused.
+func TestLiveCatalogsAgainstPostgreSQL(t *testing.T) {
+	counts := newTrialCounts(t)
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		g := catgen.New(seed)
+		tr := &trial{t: t, gen: g, judge: sqltest.NewJudge(t, g.ServerSettings()...), counts: counts}
+		tr.mayRefuse = func(want sqltest.Answer) bool { return g.MayRefuse(want.Code) }
+		tr.explain = func(q sqlgen.Query) string { return fmt.Sprintf("-- %s\n%s", g, tr.judge.Case(q)) }
+		tr.commit = tr.judge.Try
 		tr.run(seed)
 	})
 }
@@ -150,7 +164,9 @@ func (tr *trial) step(n int) {
 		tr.write(tr.gen.Transaction())
 	}
 	for _, u := range tr.users {
-		u.migrated = u.migrated || migrates
+		// A node that sees a migration's traces twice cannot tell that from two, so its doubt may cover the next step.
+		u.migrated = u.migrated || migrates || n > 1 && n%stepsPerMigration == 1
+		u.queries = slices.DeleteFunc(u.queries, func(q *trialQuery) bool { return q.ended })
 		for _, q := range u.queries {
 			tr.ask(u, q)
 		}
@@ -192,7 +208,7 @@ func (tr *trial) ask(u *trialUser, q *trialQuery) {
 func (tr *trial) compare(u *trialUser, q *trialQuery) {
 	got := q.take(tr.t, tr.at)
 	if last := got[len(got)-1]; last.Code != "" {
-		if q.ended = true; last.refused() {
+		if q.ended = true; last.Refused() {
 			tr.counts.refusals.Add(last.Message)
 		}
 	}

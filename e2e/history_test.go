@@ -31,8 +31,6 @@ type delivery struct {
 	reset string
 }
 
-func (d delivery) refused() bool { return d.Code == "0A000" || d.Code == "54001" }
-
 func (d delivery) String() string { return strings.TrimSpace(d.text + " " + d.Message + d.reset) }
 
 // rightAnswer is PostgreSQL's answer after one step.
@@ -46,7 +44,7 @@ type rightAnswer struct {
 func (a rightAnswer) String() string { return a.text + " " + a.message }
 
 func (a rightAnswer) accepts(d delivery) bool {
-	return d.text == a.text || slices.Contains(a.codes, d.Code) || d.refused() && a.mayRefuse
+	return d.text == a.text || slices.Contains(a.codes, d.Code) || d.Refused() && a.mayRefuse
 }
 
 func texts[T fmt.Stringer](items []T) (lines []string) {

@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/url"
@@ -27,6 +28,9 @@ type Answer struct {
 	// Code is the SQLSTATE of an error, and Message its text.
 	Code, Message string
 }
+
+// Refused reports whether Fanlight declined the query, as unsupported or as too complex.
+func (a Answer) Refused() bool { return a.Code == "0A000" || a.Code == "54001" }
 
 // Text is equal for answers that count as equal.
 func (a Answer) Text(ordered bool) string {
@@ -68,7 +72,8 @@ const fixedSettings = `SET search_path = public; SET TimeZone = UTC; SET DateSty
 
 // NewJudge starts a server of its own, since roles and their settings belong to a whole server.
 func NewJudge(t testing.TB, settings ...string) *Judge {
-	url := pgtest.Start(t, append(settings, "jit=off")...).URL()
+	// Without a cap on slots, the setup would set one, and that change may reset the first subscriptions.
+	url := pgtest.Start(t, append(settings, "jit=off", "max_slot_wal_keep_size=10GB")...).URL()
 	j := &Judge{t: t, url: url, owner: pgtest.Connect(t, url), sessions: map[string]*pgconn.PgConn{}, typeNames: map[uint32]string{}, printed: map[string]string{}}
 	j.Exec(fixedSettings + "; ALTER ROLE anon LOGIN PASSWORD 'judge'; ALTER ROLE authenticated LOGIN PASSWORD 'judge'")
 	t.Cleanup(j.Reconnect)
@@ -158,9 +163,16 @@ func (j *Judge) RowErrors(user sqlgen.User, q sqlgen.Query) (codes []string) {
 }
 
 // styledTypes print differently under some settings. Clients get them in UTC and the default styles.
-var styledTypes = []string{"date", "timestamp without time zone", "timestamp with time zone", "interval", "real", "double precision"}
+var styledTypes = map[string]uint32{
+	"date": pgtype.DateOID, "timestamp without time zone": pgtype.TimestampOID, "timestamp with time zone": pgtype.TimestamptzOID,
+	"interval": pgtype.IntervalOID, "real": pgtype.Float4OID, "double precision": pgtype.Float8OID,
+}
 
 func (j *Judge) ask(session *pgconn.PgConn, q sqlgen.Query) (a Answer, err error) {
+	// A function's plan keeps the literals as they were read under an earlier caller's settings.
+	if err := session.Exec(j.t.Context(), "DISCARD PLANS").Close(); err != nil {
+		return a, err
+	}
 	statement, err := session.Prepare(j.t.Context(), "", q.SQL, nil)
 	if err != nil {
 		return a, err
@@ -168,7 +180,7 @@ func (j *Judge) ask(session *pgconn.PgConn, q sqlgen.Query) (a Answer, err error
 	formats := make([]int16, len(statement.Fields))
 	for i, field := range statement.Fields {
 		name := j.typeName(field.DataTypeOID)
-		if a.Columns = append(a.Columns, field.Name+" "+name); slices.Contains(styledTypes, strings.TrimSuffix(name, "[]")) {
+		if a.Columns = append(a.Columns, field.Name+" "+name); styledTypes[strings.TrimSuffix(name, "[]")] != 0 {
 			formats[i] = pgtype.BinaryFormatCode
 		}
 	}
@@ -181,7 +193,7 @@ func (j *Judge) ask(session *pgconn.PgConn, q sqlgen.Query) (a Answer, err error
 		row := make([]*string, len(cells))
 		for i, cell := range cells {
 			if cell != nil && formats[i] == pgtype.BinaryFormatCode {
-				row[i] = new(j.print(statement.Fields[i].DataTypeOID, cell))
+				row[i] = new(j.print(j.typeName(statement.Fields[i].DataTypeOID), cell))
 			} else if cell != nil {
 				row[i] = new(string(cell))
 			}
@@ -192,24 +204,28 @@ func (j *Judge) ask(session *pgconn.PgConn, q sqlgen.Query) (a Answer, err error
 }
 
 // print gives the text of a binary value under the fixed settings.
-func (j *Judge) print(oid uint32, binary []byte) string {
-	key := fmt.Sprint(oid, " ", string(binary))
+func (j *Judge) print(typeName string, cell []byte) string {
+	if element, isArray := strings.CutSuffix(typeName, "[]"); isArray {
+		binary.BigEndian.PutUint32(cell[8:], styledTypes[element]) // The header may name a domain.
+	}
+	key := typeName + " " + string(cell)
 	if _, known := j.printed[key]; !known {
-		result := j.owner.PgConn().ExecParams(j.t.Context(), "SELECT $1", [][]byte{binary}, []uint32{oid}, []int16{pgtype.BinaryFormatCode}, nil).Read()
+		result := j.owner.PgConn().ExecParams(j.t.Context(), "SELECT $1::"+typeName, [][]byte{cell}, nil, []int16{pgtype.BinaryFormatCode}, nil).Read()
 		testkit.Check(j.t, result.Err)
 		j.printed[key] = string(result.Rows[0][0])
 	}
 	return j.printed[key]
 }
 
-// typeName names a type as clients get it: a domain by its base type, also in an array.
+// typeName names a type as clients get it: a domain by its base type, also in an array, and citext
+// without its schema.
 func (j *Judge) typeName(oid uint32) string {
 	if j.typeNames[oid] == "" {
 		j.typeNames[oid] = string(j.Exec(fmt.Sprintf(`WITH RECURSIVE chain(type, is_array, depth) AS (
 			SELECT %d::oid, false, 0
 			UNION ALL SELECT CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, is_array OR typtype <> 'd', depth + 1
 			FROM chain JOIN pg_type ON oid = type WHERE typtype = 'd' OR typcategory = 'A')
-			SELECT concat(format_type(type, NULL), CASE WHEN is_array THEN '[]' END) FROM chain ORDER BY depth DESC LIMIT 1`, oid))[0].Rows[0][0])
+			SELECT concat(regexp_replace(format_type(type, NULL), '.*[.]citext', 'citext'), CASE WHEN is_array THEN '[]' END) FROM chain ORDER BY depth DESC LIMIT 1`, oid))[0].Rows[0][0])
 	}
 	return j.typeNames[oid]
 }

@@ -3,6 +3,7 @@
 package sqltest
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync"
@@ -95,7 +96,9 @@ func query(ctx context.Context, tables *store.Store, user sqlgen.User, asked sql
 	if err != nil {
 		return a, err
 	}
-	session, err := q.Subscriber(asked.Params, user.Role, user.Claims, value.TimestampTZ(time.UnixMicro(tables.NowMicros())))
+	// A fresh copy has no commit yet to take the time from.
+	now := cmp.Or(tables.NowMicros(), time.Now().UnixMicro())
+	session, err := q.Subscriber(asked.Params, user.Role, user.Claims, value.TimestampTZ(time.UnixMicro(now)))
 	if err != nil {
 		return a, err
 	}
@@ -104,7 +107,7 @@ func query(ctx context.Context, tables *store.Store, user sqlgen.User, asked sql
 		return a, err
 	}
 	for _, c := range q.Columns {
-		a.Columns = append(a.Columns, c.Name+" "+c.Type.String())
+		a.Columns = append(a.Columns, c.Name+" "+c.Type.ColumnName())
 	}
 	rows, err := exec.Query(ctx, pin.Snapshot(), q, args, session)
 	a.Rows = make([][]*string, len(rows))

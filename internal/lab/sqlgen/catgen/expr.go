@@ -13,16 +13,16 @@ var forms = map[kind][]string{
 	number: {
 		"(<number> + {number})", "({number} - <number>)", "(<number> * 2)", "(6 / <number>)", "abs(<number>)", "round(<number>, 1)", "round(<number>)",
 		"length(<string>)", "octet_length(<string>)", "cardinality(<array>)", "(<array>)[1]", "(<json> ->> 'k')::[number]", "<string>::[number]",
-		"extract(hour FROM <moment>)", "extract(epoch FROM <moment>)", "extract(timezone FROM <moment>)", "extract(dow FROM <moment>)",
-		"date_part('day', <moment>)", "extract(epoch FROM <span>)", "<truth>::int", "pg_catalog.abs(<number>)",
-		"round(extract(epoch FROM localtimestamp - (now() AT TIME ZONE 'UTC')), -1)", "(current_date - now()::date)", "extract(doy FROM <moment>)",
+		"extract(hour FROM <moment> + interval '0')", "extract(epoch FROM <moment>)", "extract(timezone FROM <moment>::timestamptz)", "extract(dow FROM <moment>)",
+		"date_part('day', <moment>)", "extract(epoch FROM <span>)", "<truth>::int", "pg_catalog.abs(<number>)", "(ARRAY[<number>, {number}])[1]",
+		"round(extract(epoch FROM localtimestamp - (now() AT TIME ZONE 'UTC')), -1)", "(current_date - now()::pg_catalog.date)", "extract(doy FROM <moment>)",
 	},
 	str: {
 		"(<string> || {string})", "({string} || <number>)", "(<moment> || {string})", "lower(<string>)", "upper(<string>)", "trim(<string>)",
 		"left(<string>, 2)", "concat(<string>, {number})", "concat(<moment>, {span})", "format('%s|%L', <moment>, {number})", "(<json> ->> 's')",
 		"<number>::[string]", "<moment>::text", "<span>::text", "<array>::text", "<truth>::[string]", "text(<number>)", "array_to_string(<array>, '+')",
 		"to_char(<moment>, 'YYYY-MM-DD HH24:MI TZ OF')", "ROW(<moment>, {string})::text", "ARRAY[<moment>]::text", "<moment>::time::text",
-		"pg_catalog.lower(<string>)", "quote_literal(<moment>)", "({string} || mood)", "mood::[string]",
+		"pg_catalog.lower(<string>)", "quote_literal(<moment>)", "({string} || mood)", "mood::[string]", "(ARRAY[<string>, {string}])[1]",
 	},
 	moment: {
 		"(<moment> + {span})", "({moment} - <span>)", "date_trunc('day', <moment>)", "date_trunc('hour', <moment>)", "date_trunc('month', <moment>)",
@@ -40,7 +40,7 @@ var forms = map[kind][]string{
 		"(<string> IS NOT DISTINCT FROM {string})", "(<number> = ANY ({array}))", "(<array> && {array})", "(<array> @> {array})", "(<number> IS NULL)", "(NOT <truth>)",
 		"(({number}, {string}) < ({number}, {string}))", "(<number> IN (SELECT owner FROM public.things))", "(<number> OPERATOR(pg_catalog.=) {number})",
 		"(<moment> < now())", "(<moment> > current_date - 7)", "(<moment> >= '2024-11-03 01:30')", "(<moment> IN ({moment}, '2024-03-10 02:30'))",
-		"(<string> = ANY (ARRAY[{string}, 'a']))", "(<number> <> ALL (SELECT id FROM public.things WHERE owner = 1))", "(mood > 'sad')",
+		"(<string> = ANY (ARRAY[{string}, 'a']))", "({number} <> ALL (SELECT id FROM public.things WHERE owner = 1))", "(mood > 'sad')",
 	},
 	array: {"ARRAY[<number>, {number}]", "(<array> || {array})", "array_append(<array>, {number})", "<array>::[number][]", "(<array>)[1:1]"},
 	doc: {
@@ -51,7 +51,7 @@ var forms = map[kind][]string{
 
 // generalForms suit any kind T.
 var generalForms = []string{
-	"<T>::[T]", "<T>::[T]", "CAST(<T> AS [T])", "<T>::[T]", "coalesce({T}, {T})", "nullif(<T>, {T})", "(SELECT <T>)", "(ARRAY[<T>, {T}])[1]",
+	"<T>::[T]", "<T>::[T]", "CAST(<T> AS [T])", "<T>::[T]", "coalesce({T}, {T})", "nullif(<T>, {T})", "(SELECT <T>)",
 	"CASE WHEN {truth} THEN {T} ELSE {T} END", "CASE {number} WHEN {number} THEN {T} END",
 }
 
@@ -74,6 +74,7 @@ var featureForms = []struct {
 	{styles, span, []string{"'-1 2:03:04'::interval"}},
 	{styles, truth, []string{"({number} = NULL)"}},
 	{extensions, truth, []string{"(<array> <@ {array})", "(<string> ~ 'A')", "(<string> = upper({string}))"}},
+	{oddities, array, []string{"(ARRAY[<array>, {array}])[1]"}},
 	{oddities, str, []string{"address::text", "concat(period, address)", "to_json(address)::text", "ARRAY[address]::text", "(price || <string>)", "'[1,2]'::int4range::text"}},
 	{oddities, str, []string{"tag(<number>)", "pair(<string>, {string})", "current_schema", "current_schemas(true)::text", "current_user::text", "pg_typeof(<number>)::text"}},
 }
@@ -92,10 +93,19 @@ type writer struct {
 	callable []function
 	// params is nil where there can be none.
 	params *[]*string
+	// fromRow starts each chain at a column, so that PostgreSQL tries no part of it while it plans.
+	fromRow bool
+	// inBody is set where PostgreSQL may plan with the values of arguments and variables.
+	inBody bool
 }
 
 func (g *Generator) over(s scope) *writer {
 	return &writer{Generator: g, scope: s, callable: g.helpers}
+}
+
+// overRows writes expressions that need a row of things to fail.
+func (w *writer) overRows() *writer {
+	return &writer{Generator: w.Generator, scope: w.columns, callable: w.callable, fromRow: true}
 }
 
 func (w *writer) any() string { return w.of(pick(w.Generator, kinds...)) }
@@ -107,6 +117,8 @@ func (w *writer) condition() string { return w.form(truth, pick(w.Generator, 1, 
 func (w *writer) expr(k kind, depth int) string {
 	functions := filter(slices.Concat(w.callable, w.named), func(f function) bool { return f.result.kind == k })
 	switch {
+	case depth == 0 && w.fromRow:
+		return w.column(k).name
 	case depth == 0:
 		return w.leaf(k)
 	case len(functions) > 0 && w.chance(45):
@@ -140,6 +152,9 @@ func (w *writer) form(k kind, depth int) string {
 		case '<':
 			return w.expr(wanted, depth-1)
 		case '{':
+			if depth > 1 {
+				return w.beside(wanted)
+			}
 			return w.leaf(wanted)
 		default:
 			t := w.typeOf(wanted)
@@ -158,7 +173,7 @@ func (w *writer) call(f function, depth int) string {
 	fitting := w.chance(20) || strings.HasPrefix(f.name, "helper") && w.chance(85)
 	return w.spell(f.schema, f.name) + "(" + list(args, func(i int, t sqlType) (arg string) {
 		switch exact := filter(w.scope, func(c column) bool { return c.typ == t }); {
-		case len(exact) > 0 && w.chance(50):
+		case len(exact) > 0 && (i == deep || !w.inBody) && w.chance(50):
 			arg = pick(w.Generator, exact...).name
 		case fitting && i == deep:
 			arg = w.expr(t.kind, depth-1) + "::" + t.qualified()
@@ -167,7 +182,7 @@ func (w *writer) call(f function, depth int) string {
 		case i == deep:
 			arg = w.expr(t.kind, depth-1)
 		default:
-			arg = w.leaf(t.kind)
+			arg = w.beside(t.kind)
 		}
 		if named {
 			return fmt.Sprintf("a%d => %s", i+1, arg)
@@ -185,6 +200,15 @@ var (
 // column is one of a kind, in a scope that has all kinds.
 func (w *writer) column(k kind) column {
 	return pick(w.Generator, filter(w.scope, func(c column) bool { return c.typ.kind == k })...)
+}
+
+// beside is a leaf next to an operand that can fail. In a body it is no variable, since one that is
+// NULL lets PostgreSQL drop a strict call, with the other operand.
+func (w *writer) beside(k kind) string {
+	if w.inBody {
+		return w.over(nil).leaf(k)
+	}
+	return w.leaf(k)
 }
 
 // leaf is a column, a claim, a parameter or a literal.

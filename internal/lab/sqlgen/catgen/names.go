@@ -139,7 +139,7 @@ func (g *Generator) oddity() string {
 	head := "CREATE FUNCTION " + g.anySchema() + "." + pick(g, "tag", "pair", "lower", "abs")
 	tail := fmt.Sprintf(" RETURNS text LANGUAGE sql STABLE AS $$ SELECT pg_catalog.concat('f%d', $1) $$", g.next())
 	// Functions behind a call, an operator, a cast and a type modifier, which the node's own login can do without.
-	builtin := pick(g, "abs(int)", "round(numeric, int)", "numeric_mul(numeric, numeric)", "date(timestamptz)", "numeric(numeric, int)", "jsonb_build_object(VARIADIC \"any\")")
+	builtin := pick(g, "abs(int)", "round(numeric, int)", "numeric_mul(numeric, numeric)", "date(timestamptz)", "numeric(numeric, int)", "initcap(text)")
 	return pick(g, head+"(anyelement)"+tail, head+"(anycompatible, anycompatible)"+tail, head+"(VARIADIC "+pick(g, "int", "text", "numeric")+"[])"+tail,
 		strings.Replace(head, "FUNCTION", "PROCEDURE", 1)+"("+g.anyType().qualified()+") LANGUAGE sql AS 'SELECT 1'",
 		"CREATE DOMAIN "+g.anySchema()+"."+pick(g, "text AS varchar(2)", "date AS timestamp", "tag AS varchar(2)", "jsonb AS json"),

@@ -2,10 +2,15 @@ package catgen
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 )
+
+// filtering matches a query that filters or sorts by an expression.
+var filtering = regexp.MustCompile(`^SELECT id FROM (?:@ t WHERE (.*) ORDER BY id$|\(SELECT id, (.*) AS k FROM @ t\) s ORDER BY k.*)`)
 
 // Query is a random query, with one expression that can fail.
 func (g *Generator) Query() sqlgen.Query {
@@ -16,9 +21,11 @@ func (g *Generator) Query() sqlgen.Query {
 	w := g.over(g.columns)
 	w.params = &q.Params
 	sql, relation := w.query()
+	// PostgreSQL tries parts of a filter and prepares a sort before it reads a row, and so may raise a later error first.
+	single := filtering.ReplaceAllString(sql, "SELECT $1$2 FROM @ t")
 	q.SQL, q.Ordered = strings.Replace(sql, "FROM @", "FROM "+relation, 1), strings.Contains(sql, " ORDER BY ")
 	for id := 1; id <= maxRows && relation != ""; id++ {
-		q.ByRow = append(q.ByRow, strings.Replace(sql, "FROM @", fmt.Sprintf("FROM (SELECT * FROM %s WHERE id OPERATOR(pg_catalog.=) %d)", relation, id), 1))
+		q.ByRow = append(q.ByRow, strings.Replace(single, "FROM @", fmt.Sprintf("FROM (SELECT * FROM %s WHERE id OPERATOR(pg_catalog.=) %d)", relation, id), 1))
 	}
 	return q
 }
@@ -61,7 +68,7 @@ func (w *writer) query() (sql, relation string) {
 	case kind < 38:
 		return fmt.Sprintf("SELECT %s FROM %s t WHERE id OPERATOR(pg_catalog.=) %d", pick(g, "t.caption", "public.caption(t)"), things, 1+w.rand.IntN(steadyRows)), ""
 	case kind < 39:
-		return "SELECT t.id, to_jsonb(r) FROM @ t LEFT JOIN LATERAL " + pick(g, w.sets...) + "(t.owner) r ON true", things
+		return "SELECT t.id, to_jsonb(r) FROM @ t " + pick(g, "CROSS JOIN ", "CROSS JOIN LATERAL ") + pick(g, w.sets...) + "(t.owner) r", things
 	case kind < 40:
 		return w.level(), ""
 	default:
@@ -73,6 +80,9 @@ func (w *writer) query() (sql, relation string) {
 func (w *writer) meeting() string {
 	a := pick(w.Generator, w.columns...)
 	b := w.column(a.typ.kind)
+	if w.has(extensions) && a.typ.kind == str && a.typ.name != "text" {
+		b = w.columns[slices.IndexFunc(w.columns, func(c column) bool { return c.typ.name == "text" })] // USING of char and citext is an internal error.
+	}
 	return fmt.Sprintf(pick(w.Generator,
 		"SELECT %s FROM %[3]s UNION ALL SELECT %[2]s FROM %[3]s",
 		"SELECT count(*) FROM (SELECT %s FROM %[3]s INTERSECT SELECT %[2]s FROM %[3]s) s",

@@ -33,20 +33,21 @@ func (g *Generator) replaceHelper() string { return g.helper(g.rand.IntN(len(g.h
 
 func (g *Generator) helper(index int) string {
 	f := g.helpers[index]
-	w := &writer{Generator: g, callable: g.helpers[:index]}
+	w := &writer{Generator: g, callable: g.helpers[:index], inBody: true}
 	for i, t := range f.args {
 		w.scope = append(w.scope, column{fmt.Sprint("a", i+1), t})
 	}
 	head := fmt.Sprintf("%sCREATE OR REPLACE FUNCTION %s.%s(%s) RETURNS %s%s", g.somePath(), f.schema, f.name, g.parameters(f), f.result.qualified(), g.attributes())
 	if g.sometimes(guards, 70) {
-		return head + " LANGUAGE plpgsql AS $$ " + w.procedure(f.result) + " $$"
+		return head + " LANGUAGE plpgsql AS $$ " + w.procedure(f.result, strings.Contains(head, "SET search_path")) + " $$"
 	}
 	// If PostgreSQL inlines a function, it skips the arguments that the body does not reach, and their
-	// errors. A function with a setting is never inlined, nor is a strict one that might skip any.
+	// errors, and it checks a strict one's NULL against the result's domain. A setting prevents inlining.
 	result := w.expr(f.result.kind, pick(g, 0, 1, 1, 2))
 	unread := slices.ContainsFunc(w.scope, func(c column) bool { return !strings.Contains(result, c.name) })
-	if !strings.Contains(head, "STRICT") && (unread || branching.MatchString(result)) {
-		head += pick(g, " STRICT", " SET work_mem = '8MB'")
+	strict := strings.Contains(head, "STRICT")
+	if !strict && (unread || branching.MatchString(result)) || strict && f.result.schema != "" {
+		head += " SET work_mem = '8MB'"
 	}
 	switch kind := g.rand.IntN(10); {
 	case kind < 2:
@@ -56,7 +57,7 @@ func (g *Generator) helper(index int) string {
 	case kind < 5 && f.result.kind == str && g.has(paths):
 		return head + " LANGUAGE sql AS $$ SELECT v FROM place $$"
 	case kind < 5:
-		return fmt.Sprintf("%s LANGUAGE sql AS $$ SELECT %s FROM %s WHERE %s ORDER BY id LIMIT 1 $$", head, g.over(g.columns).leaf(f.result.kind), things, w.lookup())
+		return fmt.Sprintf("%s LANGUAGE sql AS $$ SELECT %s FROM %s WHERE id = %s $$", head, g.over(g.columns).leaf(f.result.kind), things, w.leaf(number))
 	default:
 		return head + " LANGUAGE sql AS $$ SELECT " + result + " $$"
 	}
@@ -75,12 +76,16 @@ func (w *writer) lookup() string {
 	return pick(w.Generator, "id", "id", "owner") + " = " + w.leaf(number)
 }
 
-// procedure is a body in PL/pgSQL.
-func (w *writer) procedure(result sqlType) string {
+// procedure is a body in PL/pgSQL. A session looks up the types of variables only once, so they
+// name their schemas unless the function has a path of its own.
+func (w *writer) procedure(result sqlType, ownPath bool) string {
 	var declarations, statements string
 	for i := range w.rand.IntN(3) {
 		v := column{fmt.Sprint("v", i+1), pick(w.Generator, w.anyType(), w.typeOf(result.kind))}
-		declared := w.spell(v.typ.schema, v.typ.name)
+		declared := v.typ.qualified()
+		if ownPath {
+			declared = w.spell(v.typ.schema, v.typ.name)
+		}
 		if w.chance(20) {
 			like := pick(w.Generator, w.columns...)
 			v.typ, declared = like.typ, things+"."+like.name+"%TYPE"
@@ -137,7 +142,8 @@ func (w *writer) statement(result sqlType, depth int) string {
 		return fmt.Sprintf("SELECT %s INTO %s%s FROM %s WHERE %s ORDER BY id; ", w.over(w.columns).leaf(target.typ.kind), w.maybe(25, "STRICT "), target.name, things, w.lookup()) +
 			w.maybe(40, "IF NOT FOUND THEN "+branch()+"END IF; ")
 	case kind < 17:
-		return "PERFORM " + w.any() + w.maybe(50, " FROM "+things+" WHERE "+w.lookup()) + "; " + w.maybe(30, "IF NOT FOUND THEN "+branch()+"END IF; ")
+		performed := pick(w.Generator, w.any(), w.overRows().any()+" FROM "+things+" WHERE id = "+w.leaf(number))
+		return "PERFORM " + performed + "; " + w.maybe(30, "IF NOT FOUND THEN "+branch()+"END IF; ")
 	case kind < 18 && depth > 0:
 		field := "r." + w.over(w.columns).column(target.typ.kind).name
 		return fmt.Sprintf("SELECT * INTO r FROM %s WHERE %s ORDER BY id; ", things, w.lookup()) +
@@ -154,27 +160,29 @@ func (g *Generator) setFunction() string {
 	name, c := fmt.Sprint(g.anySchema(), ".rows", g.next()), pick(g, g.columns...)
 	g.sets = append(g.sets, name)
 	declared, query := pick(g, c.typ, c.typ, g.typeOf(c.typ.kind)).qualified(), "SELECT t.id, t."+c.name
-	var prelude, result string
+	var result string
 	switch g.rand.IntN(5) {
 	case 0:
 		result, query = "SETOF "+declared, "SELECT t."+c.name
 	case 1:
 		result = fmt.Sprint("SETOF public.shape", g.next())
-		prelude = "CREATE TYPE " + strings.TrimPrefix(result, "SETOF ") + " AS (id int, v " + declared + "); "
+		shape := "CREATE TYPE " + strings.TrimPrefix(result, "SETOF ") + " AS (id int, v " + declared + ")"
 		if !g.has(oddities) {
-			prelude = "CREATE TABLE " + strings.TrimPrefix(result, "SETOF ") + " (id int PRIMARY KEY, v " + declared + "); "
+			shape = "CREATE TABLE " + strings.TrimPrefix(result, "SETOF ") + " (id int PRIMARY KEY, v " + declared + ")"
 		}
+		g.add(shape)
 	case 2:
 		result, query = "TABLE (v "+declared+")", "SELECT t."+c.name
 	default:
 		result, query = "TABLE (id int, v "+declared+")", pick(g, query, query, query, "SELECT id, "+c.name)
 	}
-	query += " FROM " + things + " t WHERE t.owner = who"
+	// Only one row may have to be converted, since each might fail in its own way.
+	query += " FROM " + things + " t WHERE " + map[bool]string{true: "t.owner = who", false: "t.id = who"}[declared == c.typ.qualified()]
 	body := "sql AS $$ " + query + " $$"
 	if g.sometimes(guards, 60) {
 		body = "plpgsql AS $$ BEGIN " + g.maybe(50, "IF who IS NULL OR who = 2 THEN "+pick(g, "RETURN; ", "RAISE 'no'; ")+"END IF; ") + "RETURN QUERY " + query + "; END $$"
 	}
-	return prelude + "CREATE FUNCTION " + name + "(who int) RETURNS " + result + g.attributes() + " LANGUAGE " + body
+	return "CREATE FUNCTION " + name + "(who int) RETURNS " + result + g.attributes() + " LANGUAGE " + body
 }
 
 // rowFunction makes or replaces a function that takes a row, and can be called as its field.
@@ -183,12 +191,14 @@ func (g *Generator) rowFunction() string {
 	for _, c := range g.columns {
 		fields = append(fields, column{"(a1)." + c.name, c.typ})
 	}
-	return "CREATE OR REPLACE FUNCTION public.caption(a1 " + things + ") RETURNS text" + g.attributes() + " LANGUAGE sql AS $$ SELECT " + g.over(fields).of(str) + " $$"
+	w := g.over(fields)
+	w.inBody = true
+	return "CREATE OR REPLACE FUNCTION public.caption(a1 " + things + ") RETURNS text" + g.attributes() + " LANGUAGE sql AS $$ SELECT " + w.of(str) + " $$"
 }
 
 // privilege changes who may call a helper, or whom it runs as.
 func (g *Generator) privilege() string {
 	f := pick(g, g.helpers...).signature()
 	return pick(g, "REVOKE EXECUTE ON FUNCTION "+f+" FROM PUBLIC; GRANT EXECUTE ON FUNCTION "+f+" TO authenticated", "ALTER FUNCTION "+f+" OWNER TO anon",
-		"ALTER FUNCTION "+f+" RESET ALL STRICT", "ALTER FUNCTION "+f+set(g.anySetting()))
+		"ALTER FUNCTION "+f+" SECURITY DEFINER", "ALTER FUNCTION "+f+set(g.anySetting()))
 }

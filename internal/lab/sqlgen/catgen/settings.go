@@ -4,7 +4,7 @@ package catgen
 // with offsets that are no whole hours or minutes.
 var zoneNames = []string{
 	"America/New_York", "America/New_York", "Europe/London", "europe/berlin", "Australia/Lord_Howe", "America/Sao_Paulo", "Pacific/Apia",
-	"Asia/Kathmandu", "America/St_Johns", "Africa/Monrovia", "Pacific/Kiritimati", "Etc/GMT+5", "UTC",
+	"Asia/Kathmandu", "America/St_Johns", "Africa/Monrovia", "Pacific/Kiritimati", "Asia/Kolkata", "Etc/GMT+5", "UTC",
 }
 
 var oddZones = []string{"UTC+3", "-7", "5.5", "<+0545>-05:45", "AAA5BBB,M3.2.0,M11.1.0", "CET"}

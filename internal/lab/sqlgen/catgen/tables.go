@@ -104,7 +104,7 @@ func (g *Generator) Transaction() []string {
 }
 
 func (g *Generator) policy(table string) string {
-	return g.somePath() + "ALTER POLICY readers ON " + table + " USING (" + g.over(g.columns).condition() + ")"
+	return g.somePath() + "ALTER POLICY readers ON " + table + " USING (" + g.over(nil).overRows().condition() + ")"
 }
 
 func (g *Generator) addViews() {

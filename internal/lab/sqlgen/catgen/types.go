@@ -60,7 +60,7 @@ var literals = map[kind][]string{
 	},
 	span:  {"1 day", "24 hours", "1 month", "-1 day", "90 minutes 30.6 seconds", "1 year 2 months -3 days 04:05:06.7", "-2 hours", "0"},
 	truth: {"true", "true", "false"},
-	array: {"{1}", "{1,2}", "{}", "{0,2}", "{3,1,1}", "{2,NULL}", "{-1,200}"},
+	array: {"{1}", "{1,2}", "{}", "{0,2}", "{3,1,1}", "{2,NULL}", "{200}"},
 	doc:   {`{"k": 1}`, `{"k": 2, "s": "a"}`, `{}`, `{"k": null}`, `{"k": -1.5, "s": "abcdef"}`},
 }
 
