@@ -66,6 +66,8 @@ That freed copies too: their rows are attached to commits in the reader, and no 
 - That the planner would use the index being counted. A database can set `enable_indexscan = off`.
 - That a renamed role shows as a name that came or went. Two can swap. A schema can be renamed onto the path and back,
   and a key can be dropped and added again around a duplicate.
+- That a cheap test could rule out temporary tables and spare the look (2.3 ms in place of 5 to 9). It counted graves only in
+  schemas that still exist, so a shadowing view in a schema that came and went leaked. We took it out again.
 - That a stale sender only misprints. With a new enum label it fails, so any failure of it now turns to whole commits.
 
 The leaks were found by tests written from the contract by someone who had not written the fence.
@@ -78,7 +80,6 @@ The leaks were found by tests written from the contract by someone who had not w
 |---|---|---|
 | nothing changed | 0.35 to 0.38 ms | 1.5 to 2.1 ms |
 | a temporary table, with a whole look | 5 to 9 ms | 80 ms |
-| the same, ruled out first | 2.3 ms | 21 ms |
 | a changed policy or function | 27 to 45 ms | 200 to 300 ms |
 
 The quiet round grows with the tables because a new domain fires no probe, so `pg_type` is read. A floor under the OID

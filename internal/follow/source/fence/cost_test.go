@@ -14,9 +14,7 @@ func BenchmarkRound(b *testing.B) {
 		for i := range tables {
 			r.exec(fmt.Sprintf("CREATE TABLE t%d (id int PRIMARY KEY, a text, b int); CREATE POLICY p ON t%[1]d USING (b > 0)", i))
 		}
-		for range 3 {
-			r.exec("CHECKPOINT", "SELECT pg_replication_slot_advance(current_database(), pg_current_wal_lsn())", "VACUUM ANALYZE")
-		}
+		r.exec("VACUUM ANALYZE")
 		r.findings()
 		for _, kind := range [][2]string{
 			{"quiet", ""}, {"temporary", "CREATE TEMP TABLE scratch (); DROP TABLE scratch"},

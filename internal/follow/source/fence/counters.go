@@ -15,7 +15,6 @@ var (
 	runningSQL, probesSQL = statement("running"), statement("probes")
 	touchedSQL, gravesSQL = statement("touched"), statement("graves")
 	versionsSQL, rowsSQL  = statement("versions"), statement("rows")
-	lastingSQL            = statement("lasting")
 	counted               = regexp.MustCompile(`(SCANS|GRAVES)\{([\w ]+): ([^}]+)\}`)
 )
 

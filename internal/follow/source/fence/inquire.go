@@ -29,9 +29,6 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	if err != nil {
 		return err
 	}
-	if harmless, err := f.watch.onlyTemporary(ctx, a, tables); err != nil || harmless && len(f.account.catalog.Stamp.Unread) == 0 {
-		return err
-	}
 	if _, err := conn.Exec(ctx, beginLook); err != nil {
 		return err
 	}

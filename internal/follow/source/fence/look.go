@@ -100,19 +100,6 @@ func (w *watch) touched(ctx context.Context, a *alarm, all bool) (tables []uint3
 	return tables, err
 }
 
-// onlyTemporary reports whether an alarm was about nothing but temporary tables, which some applications
-// make all the time. Like touched, it must precede the snapshot of the versions.
-func (w *watch) onlyTemporary(ctx context.Context, a *alarm, touched []uint32) (bool, error) {
-	if !slices.Contains(a.stirred, "relations") && !slices.Contains(a.stirred, "types") {
-		return false, nil
-	}
-	var graves bool
-	before := w.lasting
-	err := w.conn.QueryRow(ctx, lastingSQL).Scan(&graves, &w.lasting)
-	return !graves && w.lasting == before && len(touched)+len(a.roles) == 0 && !a.other && !a.reloaded &&
-		!slices.ContainsFunc(a.stirred, func(kind string) bool { return kind != "relations" && kind != "types" }), err
-}
-
 // graves finds what may have come and gone. It is called inside the transaction that reads the versions,
 // so whatever that cannot see is a grave.
 func (w *watch) graves(ctx context.Context, tables []uint32, stirred []string) (found changes, err error) {

@@ -172,7 +172,6 @@ var lookCases = [][]string{
 	{"notes", "REASSIGN OWNED BY clerk TO barred", "REASSIGN OWNED BY barred TO clerk"},
 	{"notes", "ALTER POLICY seen ON notes TO barred", "ALTER POLICY seen ON notes TO PUBLIC"},
 	{"recent", "CREATE OR REPLACE VIEW recent AS SELECT -id AS id FROM teams", "CREATE OR REPLACE VIEW recent AS SELECT id FROM teams"},
-	{"recent", "GRANT SELECT (id) ON recent TO anon", "REVOKE SELECT (id) ON recent FROM anon"},
 	{"shown", "ALTER FUNCTION shown SECURITY DEFINER", "ALTER FUNCTION shown SECURITY INVOKER"},
 	{"md5", "REVOKE EXECUTE ON FUNCTION md5(text) FROM PUBLIC", "GRANT EXECUTE ON FUNCTION md5(text) TO PUBLIC"},
 	{"early", "GRANT USAGE ON SCHEMA early TO anon", "REVOKE USAGE ON SCHEMA early FROM anon"},
@@ -341,24 +340,6 @@ func TestEachReloadIsDoubtedOnce(t *testing.T) {
 		r.account.due = false
 		if r.start(r.account.catalog); r.findings() != "" || r.account.reload != nil {
 			t.Error("a new fence doubts reloads that the last one saw")
-		}
-	}
-}
-
-func TestTemporaryTablesCostNoLook(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
-	testkit.Eventually(t, "the setup's graves to go", func() bool {
-		before := r.lookedAt
-		r.exec("CREATE TEMP TABLE notes (mood text); DROP TABLE pg_temp.notes", "CHECKPOINT",
-			"SELECT pg_replication_slot_advance(current_database(), pg_current_wal_lsn())")
-		return r.findings() == "" && r.lookedAt.Equal(before)
-	})
-	for _, c := range lookCases {
-		if strings.Contains(c[1], "recent") {
-			if r.exec(c[1:]...); !strings.Contains(r.findings(), c[0]) {
-				t.Errorf("%s went unnoticed", c[1])
-			}
 		}
 	}
 }

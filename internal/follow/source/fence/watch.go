@@ -34,8 +34,6 @@ type watch struct {
 	// since is a position after the first tick, and stirredRoles has one after the last change to each role since.
 	since        lsn.Position
 	stirredRoles map[string]lsn.Position
-	// lasting is the last digest of sql/lasting.sql.
-	lasting int64
 	// planned has when the probe of each partitioned table was last planned.
 	planned map[uint32]time.Time
 
@@ -148,11 +146,10 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 	for i, fired := range probed {
 		t.note(probedKinds[i], fired)
 	}
-	t.other, t.reloaded = digest != w.digest, loaded.UnixMicro() != w.loadedMicros
 	for i, kind := range readKinds {
-		t.other = t.other || digests[i] != w.read[i].digest
 		t.note(kind, w.read[i].stirred(digests[i], graves[i], t.running))
 	}
+	t.other, t.reloaded = digest != w.digest, loaded.UnixMicro() != w.loadedMicros
 	w.digest, w.loadedMicros = digest, loaded.UnixMicro()
 	return t, w.noteRoles(ctx, t.roles)
 }
