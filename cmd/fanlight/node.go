@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/follow/cluster"
+	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/serve/auth"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
@@ -60,6 +61,8 @@ type nodeCommand struct {
 	MaxExaminedRows      int           `group:"Limits" default:"20000000" help:"The rows that a query may look at, to start or for one commit."`
 	MaxQueryTime         time.Duration `group:"Limits" default:"5s" help:"How long a query may compute, to start or for one commit. Waiting for its turn does not count."`
 	Inherit              bool          `group:"Limits" default:"true" negatable:"" help:"Let a user's narrower windows take their rows from wider ones."`
+	Share                bool          `group:"Limits" default:"true" negatable:"" help:"Do work that reads no claim once for all users."`
+	ShareFromRows        int           `group:"Limits" default:"256" help:"The least rows for which an aggregate is added up once for all users."`
 }
 
 func (*nodeCommand) Help() string {
@@ -161,6 +164,9 @@ func (c *nodeCommand) config() node.Config {
 			SQLBytes: c.MaxSQLBytes, Subscriptions: c.MaxSubscriptions, UserConnections: c.MaxUserConnections, UserSubscriptions: c.MaxUserSubscriptions,
 			DrainTime: c.DrainTime,
 		},
+	}
+	if c.Share {
+		config.Summaries = summary.Limits{MinRows: c.ShareFromRows, MaxBytes: config.WindowLimits.NodeBytes / 8}
 	}
 	for _, secret := range []string{c.JWTSecret, c.PreviousJWTSecret} {
 		if secret != "" {

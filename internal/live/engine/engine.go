@@ -20,6 +20,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
@@ -31,6 +32,8 @@ type Config struct {
 	Limits window.Limits
 	// Inherit lets narrower windows take their rows from wider ones.
 	Inherit bool
+	// Summaries says which aggregates are added up once for all users. None is if it has no bytes.
+	Summaries summary.Limits
 	// Ready reports whether the node's tables are current. Nothing new starts while they are not.
 	Ready func() bool
 	// FreshAsOf gives the latest instant at which a position is known to have covered every commit.
@@ -96,6 +99,7 @@ func (e *Engine) replace(next *epoch) {
 func (e *Engine) Advance(commits []entry.Commit) {
 	if ep := e.current.Load(); ep != nil && len(commits) > 0 {
 		ep.pin.Advance(ep.log.Append(commits))
+		ep.summaries.Tend()
 		observeSince(e.metrics.applied, commits[0].CommitMicros)
 	}
 }

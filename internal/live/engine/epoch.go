@@ -8,6 +8,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
@@ -27,6 +28,7 @@ type epoch struct {
 	// pin keeps the store readable as far back as the log goes.
 	pin        *store.Pin
 	migrations migrations
+	summaries  *summary.Registry
 
 	shards    []*shard
 	nextShard atomic.Uint64
@@ -42,6 +44,7 @@ func newEpoch(e *Engine, history lsn.History, tables *store.Store, shards int) *
 	ep.migrations = newMigrations()
 	start := ep.pin.Snapshot()
 	ep.log = match.NewLog(match.Mark{Position: start.Position(), NowMicros: tables.NowMicros(), Catalog: start.Catalog()}, e.config.Retain)
+	ep.summaries = summary.NewRegistry(ep.log, e.config.Summaries)
 	for range shards {
 		ep.shards = append(ep.shards, newShard(ep))
 	}
@@ -58,6 +61,9 @@ func (ep *epoch) newScope(context delivery.Context) *scope {
 	sc.shard = ep.shards[ep.nextShard.Add(1)%uint64(len(ep.shards))]
 	sc.set = window.NewSet(&ep.windows, &sc.router)
 	sc.set.Tag, sc.sessions = sc, sc.room[:0]
+	if ep.config.Summaries.MaxBytes > 0 {
+		sc.set.Summaries = ep.summaries
+	}
 	return sc
 }
 

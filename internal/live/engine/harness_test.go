@@ -14,6 +14,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -35,6 +36,7 @@ func newHarness(t testing.TB, retain time.Duration, schema ...string) *harness {
 	h.engine = New(Config{
 		Retain: retain, Inherit: true, Ready: func() bool { return !h.behind.Load() },
 		FreshAsOf: h.freshAsOf,
+		Summaries: summary.Limits{MinRows: 2, MaxBytes: 64 << 20},
 		Limits:    window.Limits{ResultRows: 10_000, ResultBytes: 16 << 20, ExaminedRows: 20_000_000, HeldBytes: 256 << 20},
 	})
 	h.engine.windows.OnPanic = func(v any, stack []byte) { t.Errorf("panic: %v\n%s", v, stack) }

@@ -23,7 +23,14 @@ func newMetrics(e *Engine) *metrics {
 	counts := &e.windows.Counts
 	gauge("fanlight_windows", "Live windows.", func() float64 { return float64(counts.Windows.Load()) })
 	gauge("fanlight_child_windows", "Live windows that inherit from a wider one.", func() float64 { return float64(counts.ChildWindows.Load()) })
-	gauge("fanlight_window_bytes", "About what windows hold, with long work in progress.", func() float64 { return float64(counts.Bytes.Load() + counts.WorkingBytes.Load()) })
+	gauge("fanlight_window_bytes", "About what windows and summaries hold, with long work in progress.", func() float64 {
+		_, shared := e.summaries()
+		return float64(counts.Bytes.Load() + counts.WorkingBytes.Load() + int64(shared))
+	})
+	gauge("fanlight_summaries", "Ranges whose totals are kept once for all users.", func() float64 {
+		count, _ := e.summaries()
+		return float64(count)
+	})
 	gauge("fanlight_window_limit_bytes", "The bytes at which the node refuses new windows.", func() float64 { return float64(e.config.Limits.NodeBytes) })
 	gauge("fanlight_waiting_runners", "Users whose subscribe, resume or catch-up waits for a core.", func() float64 { return float64(e.turns.queued()) })
 	gauge("fanlight_shard_lag_seconds", "How far the slowest shard is behind this node's log.", func() float64 { return e.shardLag().Seconds() })
@@ -55,6 +62,13 @@ func (e *Engine) shardLag() (lag time.Duration) {
 		}
 	}
 	return lag
+}
+
+func (e *Engine) summaries() (count, bytes int) {
+	if ep := e.current.Load(); ep != nil {
+		return ep.summaries.Size()
+	}
+	return 0, 0
 }
 
 func (e *Engine) tablesCopying() int {

@@ -43,7 +43,7 @@ func (r *runner) run() {
 	defer r.unpin()
 	r.pass = passes.Get().(*window.Pass)
 	defer passes.Put(r.pass)
-	r.pass.Pause = r.pause
+	r.pass.Pause, r.pass.Await = r.pause, r.await
 	for {
 		sc.shard.detach(sc)
 		if !sc.finishing.TryLock() {
@@ -183,9 +183,7 @@ func (r *runner) unpin() {
 // readAt points the pass at a position. A read that needs a new index waits for it, without a turn.
 func (r *runner) readAt(at match.Mark) {
 	r.pass.NowMicros = at.NowMicros
-	r.pass.Reader = r.pin.At(at.Position).Patient(func(built <-chan struct{}) error {
-		return r.wait(r.scope.epoch.ctx, built)
-	})
+	r.pass.Reader = r.pin.At(at.Position).Patient(r.await)
 }
 
 func (r *runner) takeTurn() {
@@ -211,6 +209,8 @@ func (r *runner) idle(block func()) {
 	block()
 	r.takeTurn()
 }
+
+func (r *runner) await(done <-chan struct{}) error { return r.wait(r.scope.epoch.ctx, done) }
 
 func (r *runner) wait(ctx context.Context, done <-chan struct{}) (err error) {
 	r.idle(func() {

@@ -36,7 +36,7 @@ type shardWorker struct {
 
 func (s *shard) newWorker(successor func()) *shardWorker {
 	w := &shardWorker{shard: s, successor: successor}
-	w.pass.Reader, w.pass.Pause = &w.snapshot, w.handOver
+	w.pass.Reader, w.pass.Pause, w.pass.Await = &w.snapshot, w.handOver, w.await
 	return w
 }
 
@@ -123,6 +123,11 @@ func (w *shardWorker) step(sc *scope, c *entry.Commit) bool {
 	sc.finishing.Unlock()
 	sc.wake(w.straggler.priority, nil)
 	return false
+}
+
+func (w *shardWorker) await(done <-chan struct{}) error {
+	w.handOver()
+	return w.straggler.await(done)
 }
 
 // handOver is called amid long work on a scope. The first time, it takes the scope off the shard

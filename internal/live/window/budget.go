@@ -41,6 +41,8 @@ type budget struct {
 	// what is excused.
 	examinedRows, heldBytes int
 	lookedAt, madeBytes     int
+	// sparedRows is at least what lookedAt would also have, if no work were shared.
+	sparedRows int
 	// heldBefore and bytesBefore are what the set had at the start.
 	heldBefore, bytesBefore int
 	// reportedBytes is how much of madeBytes the node has counted.
@@ -84,11 +86,14 @@ var errInexact = errors.New("window: only exact counts can tell whether the quer
 
 // doubt fails a window's computation once what was excused might put it past a limit.
 func (p *Pass) doubt() error {
-	if p.undercounted && !p.exact && p.kind != applying && (p.lookedAt > p.set.config.ExaminedRows || p.env.Meter.Overdue()) {
+	if p.undercounted && !p.exact && p.kind != applying && (p.lookedAt+p.sparedRows > p.set.config.ExaminedRows || p.env.Meter.Overdue()) {
 		return errInexact
 	}
 	return nil
 }
+
+// spare accounts for rows that shared work has made it needless to look at.
+func (p *Pass) spare(rows int) { p.sparedRows, p.undercounted = p.sparedRows+rows, true }
 
 // excuse excuses what follows, if asked to. The caller gives its result to resume.
 func (p *Pass) excuse(asked bool) (before bool) { return p.resume(p.excused || asked) }

@@ -1,23 +1,35 @@
 package window
 
-import "github.com/fanlight/fanlight/internal/sql/value"
+import (
+	"errors"
+
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
 
 // An aggregate may count thousands of rows to show one. If it stands right on a scan, its source
 // holds none of them. It judges both rows of each change, and feeds those that pass to the group.
 // When it must read everything again, it has nothing to compare with, so the group counts afresh.
 
-// startFeeding has a new source give all its rows to a tap's group, in place of what that has counted.
+// startFeeding has a source give all its rows to a tap's group, in place of what that has counted.
 func (s *source) startFeeding(p *Pass, t *tap) error {
 	s.feeding, s.reads = true, s.scan.reads
-	p.recycle(t.pending)
-	t.pending, t.rows, t.extent = nil, 0, wholeExtent
-	t.group.clear()
+	if err := s.takeTotals(p, t); !errors.Is(err, errUnshared) {
+		return err
+	}
+	s.emptyGroup(p, t)
 	w := everything
 	w.each = t
 	rows, _, err := s.read(p, w)
 	p.items.give(rows)
 	s.setExtent(wholeExtent)
+	t.group.shareAt = 2 * t.rows
 	return err
+}
+
+func (s *source) emptyGroup(p *Pass, t *tap) {
+	p.recycle(t.pending)
+	t.pending, t.rows, t.extent = nil, 0, wholeExtent
+	t.group.clear()
 }
 
 // takeRow implements rowTaker.
@@ -28,9 +40,21 @@ func (t *tap) takeRow(p *Pass, row value.Row) error {
 
 func (s *source) feed(p *Pass, b *batch) error {
 	t := s.taps[0]
-	if b.readAgain {
+	switch {
+	case b.readAgain:
 		t.wake()
 		return s.startFeeding(p, t)
+	case t.group.merged:
+		if err := s.followTotals(p, t); !errors.Is(err, errUnshared) {
+			return err
+		}
+		defer p.resume(p.excuse(true))
+		t.wake()
+		return s.startFeeding(p, t)
+	case s.wantsTotals(p, t, b):
+		if err := s.switchToTotals(p, t); !errors.Is(err, errUnshared) {
+			return err
+		}
 	}
 	for offered := range b.all {
 		c, err := s.sift(p, b, offered)
@@ -50,8 +74,11 @@ func (s *source) feed(p *Pass, b *batch) error {
 const maxFedParent = 4096
 
 // canHold reports whether the source holds its rows, or might for the sake of a tap. One that has a
-// limit is better off with a few rows of its own.
+// limit is better off with a few rows of its own, and a group that has totals can take no rows.
 func (s *source) canHold(t *tap) bool {
+	if s.summaries != nil || t.group != nil && t.group.merged {
+		return false
+	}
 	return !s.feeding || t.order == nil && s.taps[0].rows <= maxFedParent
 }
 

@@ -1,9 +1,11 @@
 package window
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -19,6 +21,12 @@ type groupOp struct {
 	touched []*group
 	// keptBytes is what the accumulators hold of their inputs.
 	keptBytes int
+	// merged says that they have totals, which no change to a row can be applied to. The user is then
+	// charged for sparedBytes in place of keptBytes.
+	merged      bool
+	sparedBytes int
+	// shareAt is the number of rows at which a source that feeds the group next asks for totals.
+	shareAt int
 }
 
 type group struct {
@@ -76,7 +84,8 @@ func (o *groupOp) clear() {
 		o.markTouched(g)
 	}
 	o.resize(-o.keptBytes)
-	o.keptBytes = 0
+	o.charge(-o.sparedBytes)
+	o.keptBytes, o.sparedBytes, o.merged = 0, 0, false
 }
 
 func (o *groupOp) empty(g *group) {
@@ -112,24 +121,32 @@ func (g *group) bytes() int {
 	return operatorBytes + 2*len(g.key) + accumulatorBytes*len(g.accumulators)
 }
 
-// count adds a row to its group, or with sign -1 removes it. It keeps no part of the row's memory.
-func (o *groupOp) count(p *Pass, row value.Row, sign int) (err error) {
-	if row == "" {
-		return nil
-	}
-	env := p.at(o.args, row)
-	if p.values, err = env.AppendValues(p.values[:0], o.node.Keys); err != nil {
-		return err
+// join counts some rows into the group that one of them belongs to. It leaves that row in p.env.
+func (o *groupOp) join(p *Pass, row value.Row, rows int) (_ *group, err error) {
+	if p.values, err = p.at(o.args, row).AppendValues(p.values[:0], o.node.Keys); err != nil {
+		return nil, err
 	}
 	p.key = p.key[:0]
 	for _, v := range p.values {
 		p.key = value.AppendKey(p.key, v)
 	}
-	before := o.bytes
 	keyBytes := len(p.key)
 	p.key = value.AppendRow(p.key, p.values)
 	g := o.touch(p.key, keyBytes)
-	g.countForm(p.key[keyBytes:], sign)
+	g.countForm(p.key[keyBytes:], rows)
+	return g, nil
+}
+
+// count adds a row to its group, or with sign -1 removes it. It keeps no part of the row's memory.
+func (o *groupOp) count(p *Pass, row value.Row, sign int) error {
+	if row == "" {
+		return nil
+	}
+	before := o.bytes
+	g, err := o.join(p, row, sign)
+	if err != nil {
+		return err
+	}
 	for i := range o.node.Aggregates {
 		bytes, err := p.accumulate(&o.node.Aggregates[i], g.accumulators[i], sign)
 		o.keptBytes += sign * bytes
@@ -143,6 +160,45 @@ func (o *groupOp) count(p *Pass, row value.Row, sign int) (err error) {
 	return p.hold(max(o.bytes-before, 0))
 }
 
+// merge applies a change to a total.
+func (o *groupOp) merge(p *Pass, c summary.Change) error {
+	bytes, spared := o.bytes, o.sparedBytes
+	if err := cmp.Or(o.mergeTotal(p, c.Old, -1), o.mergeTotal(p, c.New, +1)); err != nil {
+		return err
+	}
+	if spared = o.sparedBytes - spared; spared > 0 {
+		p.spare(spared >> 10)
+		if !p.excused {
+			p.heldBytes += spared
+		}
+	}
+	o.charge(spared)
+	return p.hold(o.bytes - bytes)
+}
+
+func (o *groupOp) mergeTotal(p *Pass, total *summary.Total, sign int) error {
+	if total == nil {
+		return nil
+	}
+	g, err := o.join(p, total.Sample, sign*total.Rows)
+	if err != nil {
+		return err
+	}
+	shape := summary.ShapeOf(o.node)
+	for i, part := range total.Parts {
+		if filter := o.node.Aggregates[i].Filter; filter != nil && !shape.Filters(i) {
+			if keep, err := p.env.Holds(filter); err != nil {
+				return err
+			} else if !keep {
+				continue
+			}
+		}
+		g.accumulators[i].(builtin.Divisible).Merge(part.Accumulator, sign)
+		o.sparedBytes += sign * (rowOverheadBytes*part.Inputs + part.InputBytes)
+	}
+	return nil
+}
+
 // accumulate feeds the current row to one aggregate, and gives the bytes that this may keep of it.
 func (p *Pass) accumulate(a *plan.Aggregate, accumulator builtin.Accumulator, sign int) (bytes int, err error) {
 	if keep, err := p.env.Holds(a.Filter); !keep || err != nil {
@@ -151,7 +207,7 @@ func (p *Pass) accumulate(a *plan.Aggregate, accumulator builtin.Accumulator, si
 	if p.values, err = p.env.AppendValues(p.values[:0], a.Inputs); err != nil {
 		return 0, err
 	}
-	for i := 0; i < len(p.values) && keepsInputs(a); i++ {
+	for i := 0; i < len(p.values) && a.KeepsInputs(); i++ {
 		if bytes += rowOverheadBytes + p.values[i].Size(); sign > 0 {
 			p.values[i] = p.values[i].Clone()
 		}
@@ -164,21 +220,10 @@ func (p *Pass) accumulate(a *plan.Aggregate, accumulator builtin.Accumulator, si
 	return bytes, nil
 }
 
-// keepsInputs is false for the aggregates that are known to keep only totals.
-func keepsInputs(a *plan.Aggregate) bool {
-	switch a.Func.Name {
-	case "count", "sum", "avg", "bool_and", "bool_or", "every", "bit_and", "bit_or", "bit_xor",
-		"stddev", "stddev_pop", "stddev_samp", "variance", "var_pop", "var_samp":
-		return a.Distinct
-	default:
-		return true
-	}
-}
-
-func (g *group) countForm(keys []byte, sign int) {
+func (g *group) countForm(keys []byte, rows int) {
 	for i := range g.forms {
 		if string(g.forms[i].keys) == string(keys) {
-			if g.forms[i].rows += sign; g.forms[i].rows == 0 {
+			if g.forms[i].rows += rows; g.forms[i].rows == 0 {
 				g.forms = slices.Delete(g.forms, i, i+1)
 			}
 			return
@@ -188,7 +233,7 @@ func (g *group) countForm(keys []byte, sign int) {
 	if written != string(keys) {
 		written = string(keys)
 	}
-	g.forms = append(g.forms, form{keys: value.Row(written), rows: 1})
+	g.forms = append(g.forms, form{keys: value.Row(written), rows: rows})
 }
 
 func (o *groupOp) emit(p *Pass, dst []change, g *group) ([]change, error) {

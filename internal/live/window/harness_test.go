@@ -5,11 +5,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -25,8 +29,11 @@ type harness struct {
 	router Router
 	pass   Pass
 	pin    *store.Pin
-	sets   map[sqlgen.User]*Set
-	held   []*held
+	// These are nil unless share was called.
+	log       *match.Log
+	summaries *summary.Registry
+	sets      map[sqlgen.User]*Set
+	held      []*held
 
 	// reads counts the store's reads, and touched the sets that commits reached.
 	reads, touched, steps int
@@ -54,6 +61,15 @@ func newHarness(t testing.TB, schema ...string) *harness {
 	return h
 }
 
+// share has the users who are yet to come share the totals of ranges with so many rows.
+func (h *harness) share(minRows int) {
+	h.log = match.NewLog(match.Mark{Position: h.Position(), Catalog: h.pin.Snapshot().Catalog()}, time.Minute)
+	h.summaries = summary.NewRegistry(h.log, summary.Limits{MinRows: minRows, MaxBytes: 64 << 20})
+}
+
+// Position implements positioned.
+func (h *harness) Position() lsn.Position { return h.pin.Position() }
+
 // Read implements access.Reader.
 func (h *harness) Read(request *access.Request, yield func(value.Row) bool) error {
 	h.reads++
@@ -78,6 +94,7 @@ func (h *harness) try(u sqlgen.User, q sqlgen.Query) *held {
 	h.t.Helper()
 	if h.sets[u] == nil {
 		h.sets[u] = NewSet(h.config, &h.router)
+		h.sets[u].Summaries = h.summaries
 	}
 	r := &held{user: u, query: q}
 	spec, err := h.spec(u, q)
@@ -133,6 +150,9 @@ func (h *harness) commit(statements ...string) {
 
 func (h *harness) apply(c entry.Commit) {
 	h.pin.Advance(c.Position)
+	if h.log != nil {
+		h.log.Append([]entry.Commit{c})
+	}
 	h.pass.NowMicros = c.NowMicros
 	for _, set := range h.router.Route(&c) {
 		h.touched++

@@ -31,6 +31,8 @@ type Pass struct {
 	Charge func(*Window)
 	// Abandoned, if set, is called now and then during a long Open. Its error ends that.
 	Abandoned func() error
+	// Await, if set, waits for shared work that another set is doing. It may move the set, as Pause may.
+	Await func(done <-chan struct{}) error
 
 	set *Set
 	// window is the one that is being computed or pulled.

@@ -78,7 +78,9 @@ func TestRandomQueries(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64, c *coverage) {
 		g, r := sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0))
 		h := newHarness(t, g.Schema()...)
-		h.config.Inherit = seed%4 != 3
+		if h.config.Inherit = seed%4 != 3; seed%3 != 0 {
+			h.share(int(seed%3*4 - 3))
+		}
 		for step := range 50 {
 			u := g.User()
 			queries := []sqlgen.Query{g.Query()}
@@ -103,6 +105,9 @@ func TestRandomFamiliesOverLongRanges(t *testing.T) {
 		h := newHarness(t, append(slices.Clone(boardSchema),
 			`INSERT INTO members SELECT u, g FROM generate_series(1, 2) u, generate_series(1, 3) g WHERE u <> g`,
 			`INSERT INTO jobs SELECT n, 1 + n % 3, n * n % 23, nullif(n * 37 % 101, 0), n % 7 FROM generate_series(1, 900) n`)...)
+		if seed%2 == 1 {
+			h.share(200)
+		}
 		for step := range 60 {
 			for range 2 {
 				c.open(h, user(1+r.IntN(2)), sqlgen.Query{SQL: randomBoardQuery(r)})
@@ -121,6 +126,9 @@ func TestRandomCrowds(t *testing.T) {
 		h := newHarness(t, append(slices.Clone(boardSchema),
 			`INSERT INTO members SELECT u, g FROM generate_series(1, 12) u, generate_series(1, 3) g WHERE u <> g`,
 			`INSERT INTO jobs SELECT n, 1 + n % 3, n * n % 23, nullif(n * 37 % 101, 0), n % 7 FROM generate_series(1, 900) n`)...)
+		if seed%2 == 1 {
+			h.share(16)
+		}
 		for step := range 16 {
 			q := sqlgen.Query{SQL: randomBoardQuery(r)}
 			for u := range 12 {

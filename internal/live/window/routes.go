@@ -144,7 +144,12 @@ func (s *scanner) needsDerived(r access.Range) bool {
 	return slices.ContainsFunc(r.Equal[len(plain.Equal):], identifies) || r.Span != plain.Span && !slices.ContainsFunc(plain.Equal, identifies)
 }
 
+// removeRoutes also lets go of the summaries, which the scanner can no longer follow.
 func (s *scanner) removeRoutes() {
+	if s.summaries != nil {
+		s.summaries.close()
+		s.summaries = nil
+	}
 	if s.routes == 0 {
 		return
 	}

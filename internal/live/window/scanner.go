@@ -34,6 +34,8 @@ type scanner struct {
 	slot       int32 // in set.scanners
 	moreRoutes []match.Route
 	ranges     []access.Range
+	// summaries is set while a group has their totals: see totals.go.
+	summaries *summaries
 }
 
 func (s *scanner) open(home *host, scan *recipe) {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/summary"
 )
 
 // Limits bound what one Set may cost. A window that passes one fails with an error that names it.
@@ -61,6 +62,8 @@ type Counts struct {
 type Set struct {
 	// Tag is the caller's.
 	Tag any
+	// Summaries, if set, lets aggregates take the node's totals. Results do not depend on it.
+	Summaries *summary.Registry
 
 	router      *Router
 	routedAfter lsn.Position

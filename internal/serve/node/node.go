@@ -19,6 +19,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/cluster"
 	"github.com/fanlight/fanlight/internal/live/engine"
+	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/serve/auth"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
@@ -44,6 +45,7 @@ type Config struct {
 
 	Cluster       cluster.Config
 	Auth          auth.Config
+	Summaries     summary.Limits
 	WindowLimits  window.Limits
 	GatewayLimits gateway.Limits
 }
@@ -98,7 +100,7 @@ func Run(ctx context.Context, config Config) error {
 
 	config.Cluster.Retain, config.Cluster.Registerer, config.Cluster.Answer = config.History+historyMargin, metrics, n.answer
 	n.engine = engine.New(engine.Config{
-		Retain: config.Cluster.Retain, Limits: config.WindowLimits, Inherit: config.Inherit,
+		Retain: config.Cluster.Retain, Limits: config.WindowLimits, Inherit: config.Inherit, Summaries: config.Summaries,
 		// The member is first used for a connection, long after it is set.
 		Ready: func() bool { return n.member.Ready() }, Registerer: metrics,
 		FreshAsOf: func(history lsn.History, position lsn.Position) time.Time {

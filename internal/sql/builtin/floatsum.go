@@ -25,6 +25,11 @@ func (d *dyadic) add(f float64, squared bool, times int64) {
 		d.term.Mul(&d.term, &d.term)
 		exponent *= 2
 	}
+	d.addTerm(exponent, times)
+}
+
+// addTerm adds term times two to the power of an exponent, or subtracts it if times is negative.
+func (d *dyadic) addTerm(exponent int, times int64) {
 	if exponent < d.exponent {
 		d.mantissa.Lsh(&d.mantissa, uint(d.exponent-exponent))
 		d.exponent = exponent

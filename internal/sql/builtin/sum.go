@@ -132,13 +132,7 @@ func (s *decimalSum) change(v value.Value, times int64) {
 	if !v.Special() {
 		class = value.Numeric(0, v.Scale())
 	}
-	i := 0
-	for i < len(s.subtotals) && s.subtotals[i].class != class {
-		i++
-	}
-	if i == len(s.subtotals) {
-		s.subtotals = append(s.subtotals, subtotal{class: class})
-	}
+	i := s.subtotalOf(class)
 	part := &s.subtotals[i]
 	if n, small := v.Small(); small {
 		part.sum.add(n, times)
@@ -149,6 +143,17 @@ func (s *decimalSum) change(v value.Value, times int64) {
 	if part.count += times; part.count == 0 {
 		s.subtotals = slices.Delete(s.subtotals, i, i+1)
 	}
+}
+
+// subtotalOf finds or makes the subtotal of a class.
+func (s *decimalSum) subtotalOf(class value.Value) int {
+	for i := range s.subtotals {
+		if s.subtotals[i].class == class {
+			return i
+		}
+	}
+	s.subtotals = append(s.subtotals, subtotal{class: class})
+	return len(s.subtotals) - 1
 }
 
 func (s *decimalSum) Result() (value.Value, error) {

@@ -41,6 +41,17 @@ func bound(env *Env, e Expr, absent int, code sqlerr.Code, clause string) (int, 
 	}
 }
 
+// KeepsInputs is false for the aggregates that are known to keep only totals.
+func (a *Aggregate) KeepsInputs() bool {
+	switch a.Func.Name {
+	case "count", "sum", "avg", "bool_and", "bool_or", "every", "bit_and", "bit_or", "bit_xor",
+		"stddev", "stddev_pop", "stddev_samp", "variance", "var_pop", "var_samp":
+		return a.Distinct
+	default:
+		return true
+	}
+}
+
 // Rows yields the node's rows for the input row in env.Row, until yield fails. Yield may use env.
 func (n *Expand) Rows(env *Env, yield func(value.Row) error) error {
 	args, err := env.AppendValues(make([]value.Value, 0, len(n.Args)), n.Args)

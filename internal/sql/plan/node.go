@@ -202,6 +202,9 @@ type Group struct {
 	Input      Node
 	Keys       []Expr
 	Aggregates []Aggregate
+	// Common is for the subplan that the group stands in. MarkCommon sets it.
+	Common Common
+	Memo   Memo
 }
 
 // Aggregate is one call of an aggregate function.

@@ -64,6 +64,7 @@ func result(l *lower.Lowerer, bound *bind.Statement) *plan.Query {
 	q.Params, q.Checks, q.Columns, q.Policies = bound.Params, bound.Checks, bound.Columns, bound.Policies
 	q.ParamStyle = bound.ParamStyle
 	q.ReadsNow, q.ReadsTokenTimes = bound.ReadsNow, readTokenTimes(q.Args)
+	plan.MarkCommon(q)
 	return q
 }
 

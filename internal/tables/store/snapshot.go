@@ -60,6 +60,8 @@ type patient struct {
 	wait     waiter
 }
 
+func (p *patient) Position() lsn.Position { return p.snapshot.position }
+
 func (p *patient) Read(request *access.Request, yield func(value.Row) bool) error {
 	return p.snapshot.read(request, p.wait, yield)
 }

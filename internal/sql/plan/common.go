@@ -1,0 +1,103 @@
+package plan
+
+import "slices"
+
+// Common says which arguments of a subplan follow from the query's parameters and literals alone. The
+// others may come from the claims, or from a row that a policy has passed. Nil says that none does.
+type Common []bool
+
+// Has reports whether an expression reads only the row, constants and common arguments.
+func (c Common) Has(e Expr) bool {
+	switch e := e.(type) {
+	case *Arg:
+		return e.Index < len(c) && c[e.Index]
+	case *Setting, *Now, *Subquery:
+		return false
+	}
+	has := true
+	Rewrite(e, func(operand Expr) Expr {
+		has = has && c.Has(operand)
+		return operand
+	})
+	return has
+}
+
+// MarkCommon sets the Common of each Group of a finished query.
+func MarkCommon(q *Query) {
+	marker{}.apply(Apply{Plan: q.Root, Args: q.Args}, nil)
+}
+
+// marker has what is common to all uses of each subplan so far.
+type marker map[*Subplan]Common
+
+func (m marker) apply(a Apply, outer Common) {
+	before, seen := m[a.Plan]
+	inner := make(Common, len(a.Args))
+	for i, arg := range a.Args {
+		inner[i] = outer.Has(arg) && (!seen || before[i])
+		EachColumn(func(int) { inner[i] = false }, arg)
+	}
+	if !seen || !slices.Equal(before, inner) {
+		m[a.Plan] = inner
+		m.node(a.Plan.Node, inner)
+	}
+}
+
+func (m marker) node(node Node, common Common) {
+	switch n := node.(type) {
+	case *Scan:
+		m.scan(n)
+	case *Map:
+		m.exprs(common, n.Where)
+		m.exprs(common, n.Columns...)
+		m.node(n.Input, common)
+	case *Join:
+		m.apply(n.Right, common)
+		m.node(n.Left, common)
+	case *Lookup:
+		m.apply(n.From, common)
+	case *Expand:
+		m.node(n.Input, common)
+	case *Group:
+		n.Common = common
+		m.node(n.Input, common)
+	case *Partition:
+		m.node(n.Input, common)
+	case *Limit:
+		m.node(n.Input, common)
+	case *Union:
+		for _, input := range n.Inputs {
+			m.node(input, common)
+		}
+	}
+}
+
+// scan leaves nothing common in the subplans that a scan reads, in case the query reads them too.
+func (m marker) scan(n *Scan) {
+	m.exprs(nil, n.Policy, n.Gate)
+	for _, probe := range n.Probes {
+		for _, given := range probe.Given {
+			m.apply(given, nil)
+		}
+		for _, key := range probe.Keys {
+			if key.From != nil {
+				m.apply(*key.From, nil)
+			}
+		}
+		if probe.Span != nil {
+			m.exprs(nil, probe.Span.Low, probe.Span.High)
+		}
+	}
+}
+
+func (m marker) exprs(common Common, exprs ...Expr) {
+	for _, e := range exprs {
+		if subquery, ok := e.(*Subquery); ok {
+			m.apply(subquery.Apply, common)
+		}
+		Rewrite(e, func(operand Expr) Expr {
+			m.exprs(common, operand)
+			return operand
+		})
+	}
+}
