@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -21,6 +22,8 @@ const (
 	reviewEvery = 10 * time.Second
 	// restoreGrace is how long a script that dropped a publication has to create it again.
 	restoreGrace = time.Second
+	// settleFor is how long a table must have been left alone before it is altered. See settled.
+	settleFor = time.Second
 	// publishBatch bounds the tables that one transaction locks.
 	publishBatch = 128
 	// Others wait behind the publisher while it queues for a lock. So it does that for only patientTables
@@ -43,10 +46,14 @@ type publisher struct {
 	// stuck holds the tables that had a chore in the last pass.
 	stuck     []uint32
 	patientAt time.Time
+	// seen has when each version of a table that is to be altered was first seen. It is nil before a first copy,
+	// which is no reaction to a migration.
+	seen map[string]time.Time
 }
 
 // run makes a pass whenever the catalog changes, until ctx ends.
 func (p *publisher) run(ctx context.Context, changes func() <-chan struct{}) {
+	p.seen = map[string]time.Time{}
 	for pause := minPublishPause; ctx.Err() == nil; {
 		changed, next := changes(), reviewEvery
 		done, err := p.pass(ctx)
@@ -116,10 +123,33 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 	err = errors.Join(err, p.each(ctx, "drop_tables", drop, publishBatch), p.repair(ctx, restoring))
 	// pg_restore would fail to add a table that is there, and gives tables their keys last.
 	if !restoring {
-		err = errors.Join(err, p.each(ctx, "identify", identify, 1), p.each(ctx, "add_tables", add, publishBatch))
+		identify, settleErr := p.settled(ctx, identify)
+		err = errors.Join(err, settleErr, p.each(ctx, "identify", identify, 1), p.each(ctx, "add_tables", add, publishBatch))
 	}
 	p.stuck = slices.Concat(drop, add)
 	return err == nil && len(p.stuck) == 0 && p.missingSince.IsZero(), err
+}
+
+// settled leaves out the tables that a migration may still be at work on. Before PostgreSQL 18, GRANT and
+// REVOKE take no lock, and fail if the table's row in pg_class is changed at the same moment.
+func (p *publisher) settled(ctx context.Context, tables []uint32) (settled []uint32, err error) {
+	if p.seen == nil || len(tables) == 0 {
+		return tables, nil
+	}
+	rows, _ := p.pool.Query(ctx, `SELECT oid, concat_ws(' ', oid, xmin, xmax), current_setting('server_version_num')::int >= 180000
+		FROM pg_class WHERE oid = ANY ($1)`, tables)
+	var id uint32
+	var version string
+	var grantLocks bool
+	seen := map[string]time.Time{}
+	_, err = pgx.ForEachRow(rows, []any{&id, &version, &grantLocks}, func() error {
+		if seen[version] = cmp.Or(p.seen[version], time.Now()); grantLocks || time.Since(seen[version]) >= settleFor {
+			settled = append(settled, id)
+		}
+		return nil
+	})
+	p.seen = seen
+	return settled, err
 }
 
 // each calls a function for the tables that are free. For a few that are left from the last pass,
