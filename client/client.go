@@ -35,9 +35,10 @@ type Config struct {
 	RefreshToken func(context.Context) (string, error)
 	// Merge lets one step cover several commits, which suits slow links and very hot results.
 	Merge bool
-	// TLS configures wss:// connections. Nil means the defaults of crypto/tls.
+	// TLS configures wss:// connections. Nil means the defaults of crypto/tls. Without a
+	// ClientSessionCache, the client resumes its last session on whichever node it goes to.
 	TLS *tls.Config
-	// Dial, if set, opens the network connections.
+	// Dial, if set, opens the network connections. Calls may overlap.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// OnEvent, if set, is called for each event, in order, on the client's goroutine. No later step is
 	// applied until it returns, so it must not call Client.Close or a method that waits.
@@ -47,10 +48,13 @@ type Config struct {
 // Client is one user's connection to a cluster. Its methods may be called from any goroutine.
 type Client struct {
 	config Config
+	tls    *tls.Config
 	stop   context.CancelFunc
 	done   chan struct{}
 	// wake makes the client's goroutine look again at offline, while it has no link.
 	wake chan struct{}
+	// fetchingToken keeps attempts that overlap from each asking for a token.
+	fetchingToken sync.Mutex
 
 	// Only the client's goroutine uses these.
 	nodes   *nodes
@@ -97,6 +101,7 @@ func New(config Config) (*Client, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
 		config:        config,
+		tls:           withTicket(config.TLS),
 		stop:          stop,
 		done:          make(chan struct{}),
 		wake:          make(chan struct{}, 1),
@@ -178,6 +183,12 @@ func (c *Client) Disconnect() { c.setOffline(true) }
 
 // Reconnect follows Disconnect. The client connects at once, and catches up.
 func (c *Client) Reconnect() { c.setOffline(false) }
+
+func (c *Client) isOffline() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.offline
+}
 
 func (c *Client) setOffline(offline bool) {
 	c.mu.Lock()

@@ -3,7 +3,6 @@ package client
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"io"
 	"net"
 	"sync"
@@ -18,7 +17,9 @@ const readBufferBytes = 1024
 
 // link is one WebSocket. Sending never blocks: a goroutine exists while there is something to write.
 type link struct {
-	conn net.Conn
+	node   *node
+	timing Timing
+	conn   net.Conn
 	// early has the bytes that arrived with the handshake's answer.
 	early []byte
 
@@ -28,24 +29,10 @@ type link struct {
 	cause   error
 }
 
-func (c *Client) dial(ctx context.Context, url string) (*link, error) {
-	conn, buffered, _, err := ws.Dialer{NetDial: c.config.Dial, TLSConfig: c.config.TLS}.Dial(ctx, url)
-	if err != nil {
-		return nil, err
-	}
-	l := &link{conn: conn}
-	if buffered != nil {
-		early, _ := buffered.Peek(buffered.Buffered())
-		l.early = bytes.Clone(early)
-		ws.PutReader(buffered)
-	}
-	return l, nil
-}
-
 // messages reads the link's messages from source, which is its conn or a wrapper of it.
 func (l *link) messages(source io.Reader) *protocol.MessageReader {
 	if len(l.early) > 0 {
-		source = io.MultiReader(bytes.NewReader(l.early), source)
+		source, l.early = io.MultiReader(bytes.NewReader(l.early), source), nil
 	}
 	return protocol.NewMessageReader(bufio.NewReaderSize(source, readBufferBytes), ws.StateClientSide, func(payload []byte) {
 		l.sendFrame(ws.NewPongFrame(payload))

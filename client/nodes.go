@@ -1,44 +1,57 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/url"
-	"os"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 const (
 	// failoverSpread is the time over which a dead node's clients reach the others.
 	failoverSpread = 400 * time.Millisecond
+	// The wait after a failed attempt doubles from firstBackoff: up to untriedBackoff while some node
+	// has not failed, and then up to maxBackoff.
 	firstBackoff   = 100 * time.Millisecond
+	untriedBackoff = 500 * time.Millisecond
 	maxBackoff     = 2 * time.Second
-	// silentBackoff keeps a client from a silent node while there are others, because each attempt
-	// at it costs a whole timeout.
+	// silentBackoff keeps a client from a silent node while there are others.
 	silentBackoff = 3 * time.Second
-	// The timeout of an attempt grows with each one that ran out, so that a slow link gets through.
-	firstDialTimeout = 1500 * time.Millisecond
-	maxDialTimeout   = 15 * time.Second
+	// An attempt that has had no answer gets another beside it: after firstHedge, or twice that if no
+	// node has served the client yet, and then after three times as long each time, up to maxHedge.
+	firstHedge = time.Second
+	maxHedge   = 10 * time.Second
 )
 
 // node is what a client remembers about one URL.
 type node struct {
-	url       string
+	url string
+	// address is the url as it is dialled.
+	address   string
+	name      protocol.Name
 	failures  int
-	timeouts  int
+	dialing   int
 	notBefore time.Time
 }
 
-func (n *node) dialTimeout() time.Duration {
-	return min(firstDialTimeout*time.Duration(1+n.timeouts), maxDialTimeout)
-}
-
-// nodes chooses where and when to connect.
+// nodes chooses where and when to connect. The waits are the client's and not each URL's, so the work
+// that it offers a struggling cluster falls however many URLs it has.
 type nodes struct {
 	all []*node
 	// preferred, if set, is tried next and at once.
 	preferred *node
+	// due is the earliest time for the next attempt.
+	due      time.Time
+	failures int
+	// dialing counts the attempts under way.
+	dialing int
+	served  bool
 }
 
 func newNodes(urls []string) (*nodes, error) {
@@ -47,69 +60,104 @@ func newNodes(urls []string) (*nodes, error) {
 	}
 	ns := &nodes{}
 	for _, address := range urls {
-		if u, err := url.Parse(address); err != nil || u.Host == "" || u.Scheme != "ws" && u.Scheme != "wss" {
+		u, err := url.Parse(address)
+		if err != nil || u.Host == "" || u.Scheme != "ws" && u.Scheme != "wss" {
 			return nil, fmt.Errorf("%q is not a node's URL: want ws://HOST:PORT or wss://HOST:PORT", address)
 		}
-		ns.all = append(ns.all, &node{url: address})
+		u.RawQuery = strings.TrimPrefix(u.RawQuery+"&"+protocol.AdviceParameter+"=1", "&")
+		ns.all = append(ns.all, &node{url: address, address: u.String(), name: protocol.NameOf(u)})
 	}
 	ns.preferred = ns.all[0]
 	return ns, nil
 }
 
-// next is the node that may be tried soonest, and when. Ties are broken at random.
-func (ns *nodes) next() (*node, time.Time) {
-	if n := ns.preferred; n != nil {
-		ns.preferred = nil
-		return n, time.Time{}
+// next is the node to try, and in how long. Ties are broken at random.
+func (ns *nodes) next(now time.Time) (*node, time.Duration) {
+	if ns.preferred != nil {
+		return ns.preferred, 0
 	}
+	wait := func(n *node) time.Duration { return max(ns.due.Sub(now), n.notBefore.Sub(now), 0) }
 	var best *node
 	for _, i := range rand.Perm(len(ns.all)) {
-		if n := ns.all[i]; best == nil || n.notBefore.Before(best.notBefore) {
+		if n := ns.all[i]; best == nil || cmp.Or(n.dialing-best.dialing, cmp.Compare(wait(n), wait(best)), n.failures-best.failures) < 0 {
 			best = n
 		}
 	}
-	return best, best.notBefore
+	return best, wait(best)
 }
 
-// other is a random node besides n. If there is none it is n, whose URL may be a load balancer's.
-func (ns *nodes) other(n *node) *node {
-	for _, i := range rand.Perm(len(ns.all)) {
-		if ns.all[i] != n {
-			return ns.all[i]
-		}
+// started follows the start of an attempt, and plans another in case that one gets no answer.
+func (ns *nodes) started(n *node, now time.Time) {
+	hedge := firstHedge
+	if !ns.served {
+		hedge *= 2
 	}
-	return n
+	for range ns.dialing {
+		hedge = min(3*hedge, maxHedge)
+	}
+	ns.preferred, ns.due = nil, now.Add(hedge+rand.N(hedge/2))
+	ns.dialing++
+	n.dialing++
+}
+
+// ended follows the failure of an attempt that was started.
+func (ns *nodes) ended(n *node) {
+	ns.dialing--
+	n.dialing--
+}
+
+// abandon follows the end of all attempts.
+func (ns *nodes) abandon() {
+	ns.dialing, ns.due = 0, time.Time{}
+	for _, n := range ns.all {
+		n.dialing = 0
+	}
 }
 
 // lost follows the end of a connection that worked. What was known of the nodes is old by now.
-// A node that fails loses all its clients at once, but one that sends them away paces them itself.
-func (ns *nodes) lost(err error, now time.Time) {
-	start := now
-	if _, sentAway := errors.AsType[*Error](err); !sentAway {
-		start = now.Add(rand.N(failoverSpread))
-	}
+func (ns *nodes) lost() {
+	ns.served, ns.failures = true, 0
 	for _, n := range ns.all {
-		*n = node{url: n.url, notBefore: start}
+		n.failures, n.notBefore = 0, time.Time{}
 	}
 }
 
-// failed keeps the client away from n for a while.
-func (ns *nodes) failed(n *node, err error, now time.Time) {
-	delay := jitter(min(firstBackoff<<min(n.failures, 8), maxBackoff))
+// failed follows the end of a connection or an attempt at n, which had served the client or not.
+func (ns *nodes) failed(n *node, err error, served bool, now time.Time) {
 	n.failures++
-	if refusal, ok := errors.AsType[*Error](err); ok {
-		delay = max(delay, refusal.RetryAfter)
+	n.notBefore = now.Add(jitter(firstBackoff))
+	refusal, refused := errors.AsType[*Error](err)
+	if refused {
+		n.notBefore = now.Add(refusal.RetryAfter)
+	} else if errors.Is(err, errSilent) && len(ns.all) > 1 {
+		n.notBefore = now.Add(silentBackoff)
 	}
-	if errors.Is(err, errSilent) || os.IsTimeout(err) {
-		n.timeouts++
-		if len(ns.all) > 1 {
-			delay = silentBackoff
+	switch {
+	case served && refused: // A node that sends its clients away paces them itself.
+	case served:
+		ns.due = now.Add(rand.N(failoverSpread))
+	case ns.dialing == 0: // Otherwise the next attempt has been planned.
+		longest := maxBackoff
+		if slices.ContainsFunc(ns.all, func(n *node) bool { return n.failures == 0 }) {
+			longest = untriedBackoff
+		}
+		ns.due = now.Add(jitter(min(firstBackoff<<min(ns.failures, 8), longest)))
+		ns.failures++
+	}
+}
+
+// others gives some nodes besides n, in random order. If there is none it gives n each time, whose URL
+// may be a load balancer's.
+func (ns *nodes) others(n *node, count int) (others []*node) {
+	for _, i := range rand.Perm(len(ns.all)) {
+		if ns.all[i] != n {
+			others = append(others, ns.all[i])
 		}
 	}
-	if n.notBefore.After(now) {
-		now = n.notBefore
+	if len(others) == 0 {
+		others = ns.all
 	}
-	n.notBefore = now.Add(delay)
+	return slices.Repeat(others, 1+count/len(others))[:count]
 }
 
 // jitter is between half of d and all of it.

@@ -24,40 +24,55 @@ const maxTokenRefusals = 3
 func (c *Client) run(ctx context.Context) {
 	defer close(c.done)
 	refusals := 0
+	var next *link // the one that the last session moved to
 	for {
-		n, at := c.nodes.next()
-		s, err := c.connect(ctx, n, at)
+		a := attempt{link: next}
+		if next == nil {
+			a = c.connect(ctx)
+		} else {
+			a.node, next = next.node, nil
+		}
+		n, err := a.node, a.err
+		var s *session
 		if err == nil {
-			err = s.serve(ctx)
-			if s.serving {
+			s = &session{client: c, node: n, link: a.link}
+			if err = s.serve(ctx); s.serving {
 				refusals, c.wantReset = 0, errors.Is(err, protocol.ErrViolation)
-				c.nodes.lost(err, time.Now())
+				c.nodes.lost()
 			}
 		}
+		if moved, ok := errors.AsType[*move](err); ok {
+			next, err = moved.to, moved.why
+		}
 		if ctx.Err() != nil {
+			if next != nil {
+				_ = next.drop(ErrClosed)
+			}
 			c.finish(ErrClosed)
 			return
 		}
-		if e, ok := errors.AsType[*Error](err); ok && e.RetryAfter == 0 {
+		if e := finalError(err); e != nil {
 			if refusals++; refusals == maxTokenRefusals || !c.forgetToken(e, s) {
 				c.finish(e)
 				c.emit(Event{Kind: EventFailed, URL: n.url, Err: e})
 				return
 			}
 		}
-		c.planNext(n, err)
+		if errors.Is(err, errOffline) {
+			c.nodes.preferred = n
+		} else if next == nil {
+			c.nodes.failed(n, err, s != nil && s.serving, time.Now())
+		}
 		c.emit(Event{Kind: EventDisconnected, URL: n.url, Err: err})
 	}
 }
 
-func (c *Client) planNext(n *node, err error) {
-	if moved, ok := errors.AsType[*fresherNode](err); ok {
-		c.nodes.preferred = moved.node
-	} else if errors.Is(err, errOffline) {
-		c.nodes.preferred = n
-	} else {
-		c.nodes.failed(n, err, time.Now())
+// finalError is nil unless err says that trying again would not help.
+func finalError(err error) *Error {
+	if e, ok := errors.AsType[*Error](err); ok && e.RetryAfter == 0 {
+		return e
 	}
+	return nil
 }
 
 // forgetToken reports whether a new token may mend the error that ended a session, and if so sees
@@ -81,82 +96,27 @@ func (c *Client) finish(err error) {
 	}
 }
 
-// connect waits until the client is online and the time has come, and signs in at n.
-func (c *Client) connect(ctx context.Context, n *node, at time.Time) (*session, error) {
-	s := &session{client: c, node: n}
-	dialed := make(chan error, 1)
-	// The dial has a goroutine of its own so that this one can mark results stale meanwhile. It also
-	// keeps the handshake's large stack out of a goroutine that lives long.
-	go func() { dialed <- s.open(ctx, at) }()
-	for {
-		var turnsStale <-chan time.Time
-		if left := c.markStaleness(time.Now()); left > 0 {
-			turnsStale = time.After(left)
-		}
-		select {
-		case err := <-dialed:
-			if err != nil {
-				return nil, err
-			}
-			return s, nil
-		case <-turnsStale:
-		}
-	}
-}
-
-// open makes the session's link and sends the hello.
-func (s *session) open(ctx context.Context, at time.Time) error {
-	c := s.client
-	if err := c.waitOnline(ctx, at); err != nil {
-		return err
-	}
-	if err := c.ensureToken(ctx); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, s.node.dialTimeout())
-	defer cancel()
-	start := time.Now()
-	l, err := c.dial(ctx, s.node.url)
-	if err != nil {
-		return err
-	}
-	s.link, s.heard = l, time.Now()
-	s.patience = max(minPatience, s.heard.Sub(start))
+// open makes the session's link the client's, and sends the hello.
+func (s *session) open() error {
+	c, timing := s.client, &s.link.timing
+	s.opened, s.heard = time.Now(), time.Now()
+	s.slowness = timing.TCP + timing.TLS + timing.Upgrade
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.offline {
-		return l.drop(errOffline)
+		return errOffline
 	}
 	s.decoder = protocol.Decoder{History: c.history, Position: c.position, CommitMicros: c.commitMicros}
 	s.ping(s.heard)
-	c.link = l
+	c.link = s.link
 	c.sayHello()
 	return nil
 }
 
-func (c *Client) waitOnline(ctx context.Context, at time.Time) error {
-	for {
-		c.mu.Lock()
-		offline := c.offline
-		c.mu.Unlock()
-		var due <-chan time.Time
-		if !offline {
-			if !time.Now().Before(at) {
-				return nil
-			}
-			due = time.After(time.Until(at))
-		}
-		select {
-		case <-due:
-		case <-c.wake:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
 func (c *Client) ensureToken(ctx context.Context) error {
+	c.fetchingToken.Lock()
+	defer c.fetchingToken.Unlock()
 	c.mu.Lock()
 	missing := c.token == "" && c.config.RefreshToken != nil
 	c.mu.Unlock()

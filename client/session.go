@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
@@ -16,6 +17,10 @@ const (
 	quietLimit = 1400 * time.Millisecond
 	// minPatience is how long a pinged node may stay silent.
 	minPatience = 1400 * time.Millisecond
+	// patientTrips is how many round trips it may take instead, on a slow link.
+	patientTrips = 4
+	// lastLook is the time to read what arrived while the client itself was held up.
+	lastLook = 20 * time.Millisecond
 	// stalePingEvery is the time between pings while results are stale. A better bound on the node's
 	// clock may be all that they need.
 	stalePingEvery = time.Second
@@ -34,6 +39,7 @@ type session struct {
 	decoder protocol.Decoder
 	// serving is set once the node has sent a position.
 	serving bool
+	opened  time.Time
 
 	clock nodeClock
 	// freshAsOf is the latest reading of the node's clock in a progress record.
@@ -43,17 +49,27 @@ type session struct {
 	awaitingPong  bool
 	// suspected is when the node was found quiet, or zero if it has spoken since.
 	suspected time.Time
-	patience  time.Duration
+	// slowness is the least of how long connecting took and patientTrips pings. The first alone may
+	// have been a wait in a storm, which says nothing of the link.
+	slowness time.Duration
+	// overdue is set during the last look.
+	overdue bool
 
 	stopRefresh context.CancelFunc
-	nextProbe   time.Time
+	// nextProbe is the earliest for a look at another node, and toldToStay if the node advises against it.
+	nextProbe, toldToStay time.Time
+	looking               atomic.Int32
 }
 
 // serve reads the link until it ends, and returns why.
 func (s *session) serve(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	err := s.link.drop(s.readBatches(ctx))
+	err := s.open()
+	if err == nil {
+		err = s.readBatches(ctx)
+	}
+	err = s.link.drop(err)
 	s.client.mu.Lock()
 	defer s.client.mu.Unlock()
 	s.client.link = nil
@@ -95,7 +111,7 @@ func (s *session) Read(p []byte) (int, error) {
 		}
 		n, err := s.link.conn.Read(p)
 		if n > 0 {
-			s.heard, s.suspected = time.Now(), time.Time{}
+			s.heard, s.suspected, s.overdue = time.Now(), time.Time{}, false
 			return n, nil
 		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -118,8 +134,12 @@ func (s *session) tick(now time.Time) (time.Time, error) {
 	}
 	next := s.heard.Add(quietLimit)
 	if quiet {
-		if next = s.suspected.Add(s.patience); !now.Before(next) {
-			return next, errSilent
+		if next = s.suspected.Add(max(minPatience, s.slowness)); !now.Before(next) {
+			if s.overdue {
+				return next, errSilent
+			}
+			s.overdue = true
+			return time.Now().Add(lastLook), nil
 		}
 	}
 	if turnsStale := now.Add(left); left > 0 && turnsStale.Before(next) {
@@ -139,16 +159,17 @@ func (s *session) handle(ctx context.Context, record *protocol.Record) error {
 	case protocol.RecordStep, protocol.RecordProgress:
 		if !s.serving {
 			s.serving = true
-			c.emit(Event{Kind: EventConnected, URL: s.node.url})
+			s.link.timing.SignIn = s.heard.Sub(s.opened)
+			c.emit(Event{Kind: EventConnected, URL: s.node.url, Timing: s.link.timing})
 		}
 		return s.advance(record)
 	case protocol.RecordPong:
-		s.awaitingPong = false
+		s.awaitingPong, s.slowness = false, min(s.slowness, patientTrips*s.heard.Sub(s.pinged))
 		s.clock.sync(s.pinged, record.Clock, s.heard)
 		s.confirm()
-		if !record.Ready && c.stale {
-			s.probe(ctx)
-		}
+		s.probe(ctx, record.Standing)
+	case protocol.RecordAdvice:
+		s.follow(ctx, record.Advice)
 	case protocol.RecordAccept:
 		s.planRefresh(ctx, record.Lifetime)
 	case protocol.RecordReject:

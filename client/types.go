@@ -114,6 +114,18 @@ type Event struct {
 
 	URL string
 	Err error
+	// Timing comes with EventConnected.
+	Timing Timing
+}
+
+// Timing is how long each part of making a connection took.
+type Timing struct {
+	// TCP includes looking up the name. TLS and Upgrade include any wait in a busy node's queue.
+	TCP, TLS, Upgrade time.Duration
+	// SignIn runs from the hello to the node's first position.
+	SignIn time.Duration
+	// TLSResumed says that the handshake needed no certificate.
+	TLSResumed bool
 }
 
 // ChangeKind says what a step did to a subscription.

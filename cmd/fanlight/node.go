@@ -23,6 +23,7 @@ type nodeCommand struct {
 	Dir string `required:"" type:"path" placeholder:"DIR" help:"Where this node keeps its log and checkpoints. They hold unfiltered rows."`
 
 	Listen         string        `group:"Clients" default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"The WebSocket address (${default})."`
+	PublicURL      string        `group:"Clients" name:"public-url" placeholder:"URL" help:"This node's URL in its clients' lists, if not its advertised host with the port of --listen."`
 	TLSCert        string        `group:"Clients" name:"tls-cert" and:"tls" type:"existingfile" placeholder:"FILE" help:"A PEM certificate. With it, clients must use wss://. It is read again when it changes."`
 	TLSKey         string        `group:"Clients" name:"tls-key" and:"tls" type:"existingfile" placeholder:"FILE" help:"The certificate's PEM key."`
 	Origins        []string      `group:"Clients" placeholder:"ORIGIN" help:"The web origins that may connect, such as https://app.example.com. The default is any."`
@@ -125,6 +126,9 @@ func (c *nodeCommand) Validate() error {
 	if len(c.Roles) == 0 {
 		problems = append(problems, errors.New("--roles must name a role"))
 	}
+	if u, err := url.Parse(c.PublicURL); c.PublicURL != "" && (err != nil || u.Host == "" || u.Scheme != "ws" && u.Scheme != "wss") {
+		problems = append(problems, fmt.Errorf("--public-url is %q: want ws://HOST:PORT or wss://HOST:PORT", c.PublicURL))
+	}
 	for _, origin := range c.Origins {
 		// A browser sends nothing but the scheme and the host, so anything else could never match.
 		if u, err := url.Parse(origin); err != nil || u.Host == "" || !strings.EqualFold(origin, u.Scheme+"://"+u.Host) {
@@ -149,7 +153,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 
 func (c *nodeCommand) config() node.Config {
 	config := node.Config{
-		Listen: c.Listen, Admin: c.Admin, AdminPassword: c.AdminPassword, Origins: c.Origins, History: c.History, Inherit: c.Inherit,
+		Listen: c.Listen, PublicURL: c.PublicURL, Admin: c.Admin, AdminPassword: c.AdminPassword, Origins: c.Origins, History: c.History, Inherit: c.Inherit,
 		TLSCert: c.TLSCert, TLSKey: c.TLSKey, AdminTLS: c.AdminTLS, AllowedQueries: c.AllowedQueries, Version: version,
 		Cluster: cluster.Config{
 			DB: c.DB, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, MaxLogBytes: c.MaxLogMiB << 20,

@@ -1,15 +1,16 @@
 import { asError, badToken, type FanlightError } from "./errors.js";
-import { probe, type WebSocketClass } from "./link.js";
+import { Link, type WebSocketClass } from "./link.js";
+import { Scout } from "./move.js";
 import { type Node, Nodes } from "./nodes.js";
 import { refresh } from "./requests.js";
 import { type Ending, Session, type SessionOwner } from "./session.js";
-import { jitter, type Timer } from "./time.js";
+import type { Timer } from "./time.js";
 import { type TokenSource, Tokens } from "./token.js";
 
 /** How many tokens in a row nodes may refuse before the client gives up. */
 const maxTokenRefusals = 3;
-/** The longest time between looks at other nodes, and how long each may take. */
-const probeEveryMs = 3000;
+/** How long an attempt may take. It may be in a busy node's queue, where starting again would only add work. */
+const attemptLimitMs = 45_000;
 
 /** Where and as whom a client connects. */
 export interface ConnectionOptions {
@@ -39,14 +40,14 @@ export class Connection {
   private readonly Socket: WebSocketClass;
   private running = false;
   private session: Session | undefined;
-  /** The wait before the next session, or for its token. */
+  /** The attempts under way. The first to open gets the session. */
+  private readonly dialing = new Set<Link>();
+  /** The wait before the next attempt, or for its token. */
   private attempt: { timer: Timer; waitMs: number } | undefined;
   private refusals = 0;
   private wantReset = false;
   /** How many open sockets have fallen silent of late. */
   private silences = 0;
-  private nextProbe = 0;
-  private stopProbe: (() => void) | undefined;
 
   constructor(
     options: ConnectionOptions,
@@ -59,7 +60,7 @@ export class Connection {
 
   /** The node that serves the client. */
   get url(): string | undefined {
-    return this.session?.served ? this.session.node.url : undefined;
+    return this.session?.served ? this.session.link.node.url : undefined;
   }
 
   /** With no open socket it does nothing, because the next hello says it all again. */
@@ -78,7 +79,7 @@ export class Connection {
 
   stop(): void {
     this.running = false;
-    this.cancelAttempt();
+    this.abandon();
     this.tokens.stop();
     this.session?.end({ why: "left", error: new Error("the client was taken offline") });
   }
@@ -87,7 +88,6 @@ export class Connection {
   wake(): void {
     this.session?.check();
     if (!this.attempt || this.attempt.waitMs <= 0) return;
-    this.cancelAttempt();
     this.nodes.forget();
     this.plan();
   }
@@ -97,21 +97,52 @@ export class Connection {
     this.attempt = undefined;
   }
 
+  private abandon(): void {
+    this.cancelAttempt();
+    for (const link of this.dialing) link.close();
+    this.dialing.clear();
+    this.nodes.abandon();
+  }
+
   private plan(): void {
+    this.cancelAttempt();
     const [node, waitMs] = this.nodes.next();
     const dial = async () => {
       attempt.waitMs = 0;
       try {
         await this.tokens.ensure();
-        if (this.attempt !== attempt) return;
-        this.session = new Session(this.Socket, node, this.silences, this.sessionOwner(node));
-        this.attempt = undefined;
+        if (this.attempt === attempt) this.dial(node);
       } catch (error) {
         if (this.attempt === attempt) this.ended(node, { why: "broken", error: asError(error) });
       }
     };
     const attempt = { timer: setTimeout(dial, Math.max(waitMs, 0)), waitMs };
     this.attempt = attempt;
+  }
+
+  private dial(node: Node): void {
+    const link: Link = new Link(this.Socket, node, attemptLimitMs, {
+      opened: () => {
+        this.dialing.delete(link);
+        this.abandon();
+        this.begin(link);
+      },
+      broke: (error) => {
+        this.dialing.delete(link);
+        node.dialing--;
+        this.ended(node, { why: "broken", error });
+      },
+    });
+    this.dialing.add(link);
+    this.nodes.started(node);
+    this.plan();
+  }
+
+  private begin(link: Link): void {
+    const scout = new Scout(this.Socket, this.nodes, link.node, (to, error) => session.end({ why: "left", error, to }));
+    const session = new Session(link, this.silences, scout, this.sessionOwner(link.node));
+    this.session = session;
+    session.start();
   }
 
   private sessionOwner(node: Node): SessionOwner {
@@ -127,46 +158,32 @@ export class Connection {
       accepted: (lifetimeMs) => tokens.accepted(lifetimeMs),
       rejected: (id, error) => owner.rejected(id, error),
       renewed: (id, cursor) => owner.renewed(id, cursor),
-      behind: () => this.probe(node),
       ended: (ending) => this.ended(node, ending),
     };
   }
 
-  /** A client cannot tell a node that is cut off from a primary that is down, so it leaves only for a node that is ready. */
-  private probe(node: Node): void {
-    const other = this.nodes.other(node);
-    if (performance.now() < this.nextProbe) return;
-    this.nextProbe = performance.now() + jitter(probeEveryMs);
-    this.stopProbe?.();
-    this.stopProbe = probe(this.Socket, other.url, probeEveryMs, () => {
-      this.nodes.preferred = other;
-      this.session?.end({ why: "left", error: new Error("the node is behind, and another one is not") });
-    });
-  }
-
   private ended(node: Node, ending: Ending): void {
     const { nodes } = this;
-    if (this.session?.served) {
+    const served = !!this.session?.served;
+    if (served) {
       this.refusals = 0;
       this.wantReset = ending.why === "violation";
-      nodes.forget();
-      // A node that sends its clients away paces them itself.
-      if (ending.why !== "refused") nodes.spread();
+      nodes.lost();
     }
     if (this.session) this.silences = this.session.silences;
-    this.session = this.attempt = undefined;
-    this.stopProbe?.();
+    this.session = undefined;
     this.tokens.stop();
 
-    if (ending.why === "refused" && !ending.error.retryAfterMs && !this.mendToken(ending.error)) {
+    const retryAfterMs = ending.why === "refused" ? ending.error.retryAfterMs : undefined;
+    if (ending.why === "refused" && !retryAfterMs && !this.mendToken(ending.error)) {
       this.running = false;
       this.owner.failed(node.url, ending.error);
       return;
     }
-    if (ending.why === "left") nodes.preferred ??= node;
-    else if (ending.why === "silent") nodes.timedOut(node);
-    else nodes.failed(node, ending.why === "refused" ? ending.error.retryAfterMs : 0);
-    if (this.running) this.plan();
+    if (ending.why !== "left") nodes.failed(node, served, ending.why === "silent", retryAfterMs);
+    else if (ending.to) this.begin(ending.to);
+    else nodes.preferred = node;
+    if (this.running && !this.session) this.plan();
     this.owner.disconnected(node.url, ending.error);
   }
 

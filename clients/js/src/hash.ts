@@ -13,6 +13,8 @@ function extend(before: number, bytes: Uint8Array): number {
   return crc;
 }
 
+export const crc32 = (bytes: Uint8Array): number => ~extend(-1, bytes) >>> 0;
+
 /** The CRC-32 of a result as a reset encodes it. A node compares it with its own before it replays. */
 export function hashResult(columns: readonly Column[], rows: readonly (readonly Cell[])[]): number {
   const out = new Writer().uint(columns.length);

@@ -1,25 +1,45 @@
-import { Decoder, nowhere } from "./records.js";
-import { ping } from "./requests.js";
+import type { Node } from "./nodes.js";
+import type { Timer } from "./time.js";
 
 /** The class `WebSocket`, or one like it, such as the default export of the package `ws`. */
 export type WebSocketClass = new (url: string) => object;
 
 export interface LinkHandlers {
-  opened(): void;
-  received(message: unknown): void;
-  broke(): void;
+  opened?(): void;
+  received?(message: unknown): void;
+  /** The link has closed itself. */
+  broke(error: Error): void;
 }
 
-/** One WebSocket. No handler is called after `close`. */
+/** One WebSocket. It breaks unless it is kept within a time. No handler is called after `close`. */
 export class Link {
+  /** How long it took to open. */
+  dialMs = 0;
   private readonly socket: WebSocket;
+  private readonly timer: Timer;
 
-  constructor(Socket: WebSocketClass, url: string, handlers: LinkHandlers) {
-    this.socket = new Socket(url) as WebSocket;
+  constructor(
+    Socket: WebSocketClass,
+    readonly node: Node,
+    limitMs: number,
+    private handlers: LinkHandlers,
+  ) {
+    const started = performance.now();
+    this.socket = new Socket(node.address) as WebSocket;
     this.socket.binaryType = "arraybuffer";
-    this.socket.onopen = () => handlers.opened();
-    this.socket.onmessage = (event) => handlers.received(event.data);
-    this.socket.onclose = this.socket.onerror = () => handlers.broke();
+    this.socket.onopen = () => {
+      this.dialMs = performance.now() - started;
+      this.handlers.opened?.();
+    };
+    this.socket.onmessage = (event) => this.handlers.received?.(event.data);
+    this.socket.onclose = this.socket.onerror = () => this.break(`the connection to ${node.url} failed`);
+    this.timer = setTimeout(() => this.break(`${node.url} is silent`), limitMs);
+  }
+
+  /** Hands an open link on, for as long as it lasts. */
+  keep(handlers: LinkHandlers): void {
+    clearTimeout(this.timer);
+    this.handlers = handlers;
   }
 
   send(message: Uint8Array): void {
@@ -27,35 +47,14 @@ export class Link {
   }
 
   close(): void {
+    clearTimeout(this.timer);
     // The package ws throws an error event that has no handler.
     this.socket.onopen = this.socket.onmessage = this.socket.onclose = this.socket.onerror = () => {};
     this.socket.close();
   }
-}
 
-/** Asks a node whether it is ready, without signing in. Returns a function that gives up. */
-export function probe(Socket: WebSocketClass, url: string, timeoutMs: number, isReady: () => void): () => void {
-  const stop = () => {
-    clearTimeout(timer);
-    link.close();
-  };
-  const link = new Link(Socket, url, {
-    opened: () => link.send(ping(0n)),
-    received(message) {
-      stop();
-      if (saysReady(message)) isReady();
-    },
-    broke: stop,
-  });
-  const timer = setTimeout(stop, timeoutMs);
-  return stop;
-}
-
-function saysReady(message: unknown): boolean {
-  try {
-    const [record] = new Decoder(nowhere).records(message);
-    return record?.kind === "pong" && record.ready;
-  } catch {
-    return false;
+  private break(why: string): void {
+    this.close();
+    this.handlers.broke(new Error(why));
   }
 }

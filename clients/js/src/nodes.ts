@@ -1,88 +1,129 @@
+import { crc32 } from "./hash.js";
 import { jitter } from "./time.js";
 
 /** The time over which a dead node's clients reach the others. */
-const failoverSpreadMs = 400;
+export const failoverSpreadMs = 400;
+/** The wait after a failed attempt doubles from this: up to the second while some node has not failed, and then up to the third. */
 const firstBackoffMs = 100;
+const untriedBackoffMs = 500;
 const maxBackoffMs = 2000;
-/** Keeps a client from a silent node while there are others, because each attempt at it costs a whole timeout. */
+/** Keeps a client from a silent node while there are others. */
 const silentBackoffMs = 3000;
-const firstDialTimeoutMs = 1500;
-const maxDialTimeoutMs = 15_000;
+/**
+ * An attempt that has had no answer gets another beside it: after this long, or twice that if no node
+ * has served the client yet, and then after three times as long each time.
+ */
+const firstHedgeMs = 1000;
+const maxHedgeMs = 10_000;
 
 /** What a client remembers about one URL. Times are on the monotonic clock. */
 export class Node {
+  /** The URL as it is dialled. */
+  readonly address: string;
+  /** What advice calls the node. */
+  readonly name: number;
   failures = 0;
-  timeouts = 0;
-  /** The end of the client's own backoff. */
+  /** The attempts under way. */
+  dialing = 0;
+  /** The end of the client's own avoidance. */
   notBefore = 0;
   /** The end of the time that the node asked for. */
   refusedUntil = 0;
 
-  constructor(readonly url: string) {}
-
-  get due(): number {
-    return Math.max(this.notBefore, this.refusedUntil);
-  }
-
-  /** It grows with each attempt that ran out, so that a slow link gets through. */
-  get dialTimeoutMs(): number {
-    return Math.min(firstDialTimeoutMs * (1 + this.timeouts), maxDialTimeoutMs);
+  constructor(readonly url: string) {
+    const [, secure, host] = /^ws(s?):\/\/(?:[^/?@]*@)?([^/?\s]+)/.exec(url) ?? [];
+    if (!host) throw new TypeError(`${url} is not a node's URL: want ws://HOST:PORT or wss://HOST:PORT`);
+    const hostAndPort = /:\d+$/.test(host) ? host : `${host}:${secure ? 443 : 80}`;
+    this.name = crc32(new TextEncoder().encode(hostAndPort.toLowerCase()));
+    this.address = `${url}${url.includes("?") ? "&" : "?"}advice=1`;
   }
 }
 
-const pick = <T>(list: readonly T[]): T | undefined => list[Math.floor(Math.random() * list.length)];
+const shuffled = <T>(list: readonly T[]): T[] =>
+  list
+    .map((item) => [Math.random(), item] as const)
+    .sort(([a], [b]) => a - b)
+    .map(([, item]) => item);
 
-/** Chooses where and when to connect. */
+/**
+ * Chooses where and when to connect. The waits are the client's and not each URL's, so the work that
+ * it offers a struggling cluster falls however many URLs it has.
+ */
 export class Nodes {
   /** If set, it is tried next and at once. */
   preferred: Node | undefined;
-  private readonly all: readonly Node[];
+  readonly all: readonly Node[];
+  /** The earliest time for the next attempt. */
+  private due = 0;
+  private failures = 0;
+  private served = false;
 
   constructor(urls: readonly string[]) {
     if (urls.length === 0) throw new TypeError("no URL: a client needs the address of at least one node");
-    this.all = urls.map((url) => {
-      if (/^wss?:\/\/[^/\s]/.test(url)) return new Node(url);
-      throw new TypeError(`${url} is not a node's URL: want ws://HOST:PORT or wss://HOST:PORT`);
-    });
+    this.all = urls.map((url) => new Node(url));
     this.preferred = this.all[0];
   }
 
-  /** The node that may be tried soonest, and in how long. Ties are broken at random. */
+  private get dialing(): number {
+    return this.all.reduce((sum, node) => sum + node.dialing, 0);
+  }
+
+  /** The node to try, and in how long. Ties are broken at random. */
   next(): [node: Node, waitMs: number] {
     const { preferred } = this;
     this.preferred = undefined;
     if (preferred) return [preferred, 0];
-    const due = Math.min(...this.all.map((node) => node.due));
-    return [pick(this.all.filter((node) => node.due === due))!, due - performance.now()];
-  }
-
-  /** An only URL may be a load balancer's, and lead to another node the next time. */
-  other(node: Node): Node {
-    return pick(this.all.filter((other) => other !== node)) ?? node;
-  }
-
-  /** Follows the end of a connection that worked, when what was known of the nodes is old. */
-  forget(): void {
-    for (const node of this.all) node.failures = node.timeouts = node.notBefore = 0;
-  }
-
-  /** A node that fails loses all its clients at once, so each waits for a random time. */
-  spread(): void {
-    const start = performance.now() + Math.random() * failoverSpreadMs;
-    for (const node of this.all) node.notBefore = start;
-  }
-
-  /** Keeps the client away from a node for a while. */
-  failed(node: Node, retryAfterMs: number): void {
     const at = performance.now();
-    node.notBefore =
-      Math.max(node.notBefore, at) + jitter(Math.min(firstBackoffMs * 2 ** node.failures++, maxBackoffMs));
-    node.refusedUntil = at + retryAfterMs;
+    const wait = (node: Node) => Math.max(this.due, node.notBefore, node.refusedUntil, at) - at;
+    const [best] = shuffled(this.all).sort(
+      (a, b) => a.dialing - b.dialing || wait(a) - wait(b) || a.failures - b.failures,
+    );
+    return [best!, wait(best!)];
   }
 
-  timedOut(node: Node): void {
-    node.timeouts++;
-    this.failed(node, 0);
-    if (this.all.length > 1) node.notBefore = performance.now() + silentBackoffMs;
+  /** Follows the start of an attempt, and plans another in case that one gets no answer. */
+  started(node: Node): void {
+    const hedgeMs = Math.min(firstHedgeMs * (this.served ? 1 : 2) * 3 ** this.dialing, maxHedgeMs);
+    this.due = performance.now() + hedgeMs * (1 + Math.random() / 2);
+    node.dialing++;
+  }
+
+  /** Follows the end of all attempts. */
+  abandon(): void {
+    this.due = 0;
+    for (const node of this.all) node.dialing = 0;
+  }
+
+  /** Some nodes besides one, in random order. An only URL may be a load balancer's, and lead to another node each time. */
+  others(node: Node, count: number): Node[] {
+    const others = shuffled(this.all.filter((other) => other !== node));
+    return Array.from({ length: count }, (_, i) => others[i % others.length] ?? node);
+  }
+
+  /** Follows the end of a connection that worked. */
+  lost(): void {
+    this.served = true;
+    this.forget();
+  }
+
+  /** What was known of the nodes is old. */
+  forget(): void {
+    this.failures = this.due = 0;
+    for (const node of this.all) node.failures = node.notBefore = 0;
+  }
+
+  /** Follows the end of a connection or an attempt at a node, which had served the client or not. */
+  failed(node: Node, served: boolean, silent: boolean, retryAfterMs: number | undefined): void {
+    const at = performance.now();
+    node.failures++;
+    node.notBefore = at + (silent && this.all.length > 1 ? silentBackoffMs : jitter(firstBackoffMs));
+    node.refusedUntil = at + (retryAfterMs ?? 0);
+    if (served) {
+      // A node that fails loses all its clients at once, but one that sends them away paces them itself.
+      if (retryAfterMs === undefined) this.due = at + Math.random() * failoverSpreadMs;
+    } else if (this.dialing === 0) {
+      const longestMs = this.all.some((other) => other.failures === 0) ? untriedBackoffMs : maxBackoffMs;
+      this.due = at + jitter(Math.min(firstBackoffMs * 2 ** this.failures++, longestMs));
+    }
   }
 }

@@ -53,11 +53,25 @@ export interface Progress extends Place {
   freshAsOf: number;
 }
 
+/** Asks the client to move between two nodes. If it knows them by other names, it looks at so many. */
+export interface Advice {
+  kind: "advice";
+  from: number;
+  to: number;
+  looks: number;
+}
+
+/** The flags of a pong's standing. */
+export const readyFlag = 1;
+export const roomFlag = 2;
+export const stayFlag = 4;
+
 export type NodeRecord =
+  | Advice
   | Step
   | Progress
   | { kind: "history" }
-  | { kind: "pong"; clock: number; ready: boolean }
+  | { kind: "pong"; clock: number; standing: number }
   | { kind: "accept"; lifetimeMs: number }
   | { kind: "reject"; id: number; error: FanlightError }
   | { kind: "close"; error: FanlightError }
@@ -111,7 +125,7 @@ export class Decoder {
         return { kind: "history" };
       }
       case 4:
-        return { kind: "pong", clock: input.uint(), ready: input.byte() === 1 };
+        return { kind: "pong", clock: input.uint(), standing: input.byte() };
       case 5:
         return { kind: "accept", lifetimeMs: input.uint() };
       case 6:
@@ -120,6 +134,8 @@ export class Decoder {
         return { kind: "close", error: readError(input) };
       case 8:
         return { kind: "cursor", id: input.uint(), cursor: input.opaque() };
+      case 9:
+        return { kind: "advice", from: input.uint(), to: input.uint(), looks: input.uint() };
     }
     throw new Violation(`unknown record ${kind}`);
   }

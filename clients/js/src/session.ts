@@ -1,7 +1,7 @@
 import { asError, type FanlightError } from "./errors.js";
 import { type Freshness, NodeClock } from "./freshness.js";
-import { Link, type WebSocketClass } from "./link.js";
-import type { Node } from "./nodes.js";
+import type { Link } from "./link.js";
+import type { Scout } from "./move.js";
 import { Decoder, type NodeRecord, type Place, type Progress, type Step } from "./records.js";
 import { ping } from "./requests.js";
 import { type Moment, never, now, since, type Timer } from "./time.js";
@@ -11,6 +11,8 @@ const quietLimitMs = 1400;
 /** How long a pinged node may stay silent. */
 const minPatienceMs = 1400;
 const maxPatienceMs = 15_000;
+/** How many round trips it may take instead, on a slow link. */
+const patientTrips = 4;
 /** After this long on one socket, earlier silences are forgotten. */
 const settledAfterMs = 60_000;
 /** The time between pings while results are stale. A better bound on the node's clock may be all that they need. */
@@ -25,7 +27,7 @@ export type Ending =
   | { why: "refused"; error: FanlightError }
   | { why: "broken" | "silent" | "violation"; error: Error }
   /** The client's own choice, which is nothing against the node. */
-  | { why: "left"; error: Error };
+  | { why: "left"; error: Error; to?: Link };
 
 /** What a session works for. */
 export interface SessionOwner {
@@ -40,19 +42,16 @@ export interface SessionOwner {
   accepted(lifetimeMs: number): void;
   rejected(id: number, error: FanlightError): void;
   renewed(id: number, cursor: Uint8Array): void;
-  /** The results are stale, and the node says that it is not ready. */
-  behind(): void;
   ended(ending: Ending): void;
 }
 
 /** The life of one socket: it hands records to its owner, keeps the node's clock, and notices silence. */
 export class Session {
   served = false;
-  private readonly link: Link;
   /** Set while the socket is open. */
   private decoder: Decoder | undefined;
   private over = false;
-  private timer: Timer;
+  private timer: Timer | undefined;
 
   private readonly clock = new NodeClock();
   /** The latest reading of the node's clock in a progress record. */
@@ -63,31 +62,37 @@ export class Session {
   /** When the node was found quiet, unless it has spoken since. */
   private suspected: Moment | undefined;
   private readonly started = performance.now();
-  private dialMs = 0;
+  /** The least of how long connecting took and some pings. The first alone may have been a wait in a storm. */
+  private slownessMs = 0;
 
   /**
    * `silences` counts the recent sockets that fell silent, and each doubles the patience. A WebSocket
    * shows nothing of a message until all of it is in, so a very slow link looks like a silent node.
    */
   constructor(
-    Socket: WebSocketClass,
-    readonly node: Node,
+    readonly link: Link,
     public silences: number,
+    private readonly scout: Scout,
     private readonly owner: SessionOwner,
-  ) {
-    this.link = new Link(Socket, node.url, {
-      opened: () => this.opened(),
+  ) {}
+
+  /** Takes over the link, which is open, and has the owner send the hello. */
+  start(): void {
+    this.link.keep({
       received: (message) => this.received(message),
-      broke: () => this.end({ why: "broken", error: new Error(`the connection to ${node.url} failed`) }),
+      broke: (error) => this.end({ why: "broken", error }),
     });
-    this.timer = setTimeout(() => this.endInSilence(), node.dialTimeoutMs);
+    this.slownessMs = this.link.dialMs;
+    this.decoder = new Decoder(this.owner.place);
+    this.ping(this.heard);
+    this.owner.opened();
+    this.tick();
   }
 
   get open(): boolean {
     return !!this.decoder;
   }
 
-  /** Before the socket is open it does nothing, because the hello says it all. */
   send(request: Uint8Array): void {
     if (this.open) this.link.send(request);
   }
@@ -105,22 +110,13 @@ export class Session {
     this.decoder = undefined;
     clearTimeout(this.timer);
     this.link.close();
+    this.scout.stop();
     this.owner.ended(ending);
   }
 
   private endInSilence(): void {
-    if (this.open) this.silences++;
-    this.end({ why: "silent", error: new Error(`${this.node.url} is silent`) });
-  }
-
-  private opened(): void {
-    const at = now();
-    this.dialMs = at.monotonic - this.started;
-    this.heard = at;
-    this.decoder = new Decoder(this.owner.place);
-    this.ping(at);
-    this.owner.opened();
-    this.tick();
+    this.silences++;
+    this.end({ why: "silent", error: new Error(`${this.link.node.url} is silent`) });
   }
 
   private received(message: unknown): void {
@@ -155,9 +151,13 @@ export class Session {
         break;
       case "pong":
         this.awaitingPong = false;
+        this.slownessMs = Math.min(this.slownessMs, patientTrips * since(this.pinged, this.heard));
         this.clock.sync(this.pinged, record.clock, this.heard);
         this.confirm(0);
-        if (!record.ready && owner.freshness.stale) owner.behind();
+        this.scout.probe(record.standing, owner.freshness.stale);
+        break;
+      case "advice":
+        this.scout.follow(record, owner.freshness.stale);
         break;
       case "accept":
         owner.accepted(record.lifetimeMs);
@@ -197,7 +197,7 @@ export class Session {
     if (quietMs >= quietLimitMs) this.suspected ??= at;
     this.pingIfDue(at);
     if (!this.suspected && at.monotonic - this.started >= settledAfterMs) this.silences = 0;
-    const patienceMs = Math.max(Math.min(minPatienceMs * 2 ** this.silences, maxPatienceMs), this.dialMs);
+    const patienceMs = Math.max(Math.min(minPatienceMs * 2 ** this.silences, maxPatienceMs), this.slownessMs);
     const waitMs = this.suspected ? this.suspected.monotonic + patienceMs - at.monotonic : quietLimitMs - quietMs;
     if (waitMs <= 0) this.endInSilence();
     else this.timer = setTimeout(() => this.tick(), waitMs);

@@ -45,7 +45,12 @@ export class FakeSocket {
   cursor = "";
   private hasHistory = false;
 
-  constructor(readonly url: string) {}
+  /** Without the query, which the client adds. */
+  readonly url: string;
+
+  constructor(address: string) {
+    this.url = address.split("?")[0]!;
+  }
 
   send(message: Uint8Array): void {
     const input = new Reader(message);

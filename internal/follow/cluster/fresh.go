@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,14 @@ func (c *Cluster) FreshAsOf(history lsn.History, position lsn.Position) time.Tim
 // staleness is how far behind the primary the consumer may be.
 func (c *Cluster) staleness(h *holding) time.Duration {
 	return time.Since(c.FreshAsOf(h.History(), lsn.Position(h.applied.Load())))
+}
+
+// Staleness is how far behind the primary the consumer may be. Without tables it is for ever.
+func (c *Cluster) Staleness() time.Duration {
+	if h := c.holding.Load(); h != nil {
+		return c.staleness(h)
+	}
+	return math.MaxInt64
 }
 
 // Ready reports whether the consumer has caught up and is fresh now. Until then its tables may show

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/fanlight/fanlight/client"
 )
 
 const (
@@ -26,6 +28,9 @@ type Outage struct {
 	// where the others were when it got another. A worker keeps it on its own clock.
 	Period
 	Attempts int
+	// Connected is the time until a node served the user, and Timing has its parts.
+	Connected time.Duration
+	Timing    client.Timing
 }
 
 // Loss describes what users saw when they lost a node.
@@ -38,11 +43,23 @@ type Loss struct {
 	P99MS    float64 `json:"p99_ms"`
 	MaxMS    float64 `json:"max_ms"`
 	Attempts int     `json:"attempts"`
+	// PhasesP99MS has each part of their waits, and TLSResumed the users whose handshake was a short one.
+	PhasesP99MS map[string]float64 `json:"phases_p99_ms"`
+	TLSResumed  int                `json:"tls_resumed"`
 	// These are the delays meanwhile of the users who kept their nodes.
 	OthersP99MS float64 `json:"others_p99_ms"`
 	OthersMaxMS float64 `json:"others_max_ms"`
 
 	period Period
+}
+
+// phases splits the wait. It is noticing until the attempt that worked began, which includes any that did not.
+func (o *Outage) phases() map[string]time.Duration {
+	t := o.Timing
+	return map[string]time.Duration{
+		"noticing": o.Connected - t.TCP - t.TLS - t.Upgrade - t.SignIn, "tcp": t.TCP, "tls": t.TLS, "upgrade": t.Upgrade, "sign_in": t.SignIn,
+		"replay": time.Duration(o.To-o.From)*time.Microsecond - o.Connected,
+	}
 }
 
 // outagesOf gives the user's outages on the primary's clock.
@@ -77,14 +94,27 @@ func groupOutages(outages []Outage, measured Period, urls []string) (losses []Lo
 	outages = slices.DeleteFunc(outages, func(o Outage) bool { return o.To < measured.From || o.From > measured.To })
 	slices.SortFunc(outages, func(a, b Outage) int { return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.From, b.From)) })
 	for len(outages) > 0 {
-		first, waits := outages[0], newDurations()
+		first, waits, phases := outages[0], newDurations(), map[string]durations{}
 		loss := Loss{Node: urls[first.Node], AtS: round(float64(first.From-measured.From) / 1e6), period: Period{first.From, first.From + leastLoss.Microseconds()}}
 		for last := first.From; len(outages) > 0 && outages[0].Node == first.Node && outages[0].From-last < lossGap.Microseconds(); outages = outages[1:] {
 			o := outages[0]
 			waits.add(time.Duration(o.To-o.From)*time.Microsecond, 1)
+			for name, took := range o.phases() {
+				if _, ok := phases[name]; !ok {
+					phases[name] = newDurations()
+				}
+				phases[name].add(max(took, 0), 1)
+			}
+			if o.Timing.TLSResumed {
+				loss.TLSResumed++
+			}
 			last, loss.Attempts, loss.period.To = o.From, max(loss.Attempts, o.Attempts), max(loss.period.To, o.To)
 		}
 		loss.Users, loss.P50MS, loss.P99MS, loss.MaxMS = int(waits.TotalCount()), waits.ms(50), waits.ms(99), waits.ms(100)
+		loss.PhasesP99MS = map[string]float64{}
+		for name, took := range phases {
+			loss.PhasesP99MS[name] = took.ms(99)
+		}
 		losses = append(losses, loss)
 	}
 	slices.SortStableFunc(losses, func(a, b Loss) int { return cmp.Compare(b.Users, a.Users) })

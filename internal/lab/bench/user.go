@@ -189,7 +189,7 @@ func (u *user) onEvent(e *client.Event) {
 		u.connected, u.node = true, int32(slices.Index(u.crowd.assignment.URLs, e.URL))
 		u.crowd.heard[u.node].Store(now.UnixMicro())
 		if u.outage != nil && !u.recovering {
-			u.recovering = true
+			u.recovering, u.outage.Connected, u.outage.Timing = true, now.Sub(time.UnixMicro(u.outage.From)), e.Timing
 			u.crowd.recovering.Go(u.endOutage)
 		}
 	case client.EventStale:
@@ -210,7 +210,9 @@ func (u *user) onDisconnect(err error) {
 	if told, ok := errors.AsType[*client.Error](err); ok && (told.Code != codeShutdown || !u.connected) {
 		u.crowd.tally.refused.Add(1)
 	}
-	if !u.cutting {
+	if errors.Is(err, client.ErrMoved) {
+		u.excused = false // Nothing was lost, and the replay counts as delay.
+	} else if !u.cutting {
 		u.crowd.tally.noteDisconnect(err)
 		if u.connected {
 			u.crowd.tally.disconnects.Add(1)

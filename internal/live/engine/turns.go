@@ -1,6 +1,9 @@
 package engine
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // priority is the order in which waiting runners get a turn.
 type priority int
@@ -16,21 +19,26 @@ const (
 // longShare gives one turn in so many to long work, which would otherwise starve in a storm.
 const longShare = 8
 
+// heldBackGap keeps long work from starving new subscriptions that are held back.
+const heldBackGap = 2 * time.Millisecond
+
 // turns limits how many runners work at once. A scope has one runner at most, so the queues are
 // bounded by the connections.
 type turns struct {
-	mu      sync.Mutex
-	free    int
-	granted int
-	waiting [priorities][]chan struct{}
+	mu        sync.Mutex
+	all, free int
+	// heldBack is set while other work needs the cores. newAt is when a new subscription last got a turn.
+	heldBack bool
+	newAt    time.Duration
+	granted  int
+	waiting  [priorities][]chan struct{}
 }
 
-func newTurns(n int) *turns { return &turns{free: n} }
+func newTurns(n int) *turns { return &turns{all: n, free: n} }
 
 func (t *turns) acquire(p priority) {
 	t.mu.Lock()
-	if t.free > 0 {
-		t.free--
+	if t.take(p) {
 		t.mu.Unlock()
 		return
 	}
@@ -43,24 +51,57 @@ func (t *turns) acquire(p priority) {
 func (t *turns) release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.granted++; t.granted%longShare == 0 && t.grant(priorityLong) {
-		return
+	t.free++
+	if t.granted++; t.granted%longShare == 0 {
+		t.grant(priorityLong)
 	}
+	t.grantAll()
+}
+
+func (t *turns) holdBack(hold bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.heldBack = hold
+	t.grantAll()
+}
+
+// take takes a turn if there is one for the priority. A held-back subscription gets one while less than
+// a third of them are in use, or after heldBackGap.
+func (t *turns) take(p priority) bool {
+	if t.free == 0 {
+		return false
+	}
+	if p == priorityNew && t.heldBack {
+		if t.all-t.free >= max(1, t.all/3) && clock()-t.newAt < heldBackGap {
+			return false
+		}
+		t.newAt = clock()
+	}
+	t.free--
+	return true
+}
+
+func (t *turns) grantAll() {
 	for p := range priorities {
-		if t.grant(p) {
-			return
+		for granted := true; granted; {
+			granted = t.grant(p)
 		}
 	}
-	t.free++
 }
 
 func (t *turns) grant(p priority) bool {
-	if len(t.waiting[p]) == 0 {
+	if len(t.waiting[p]) == 0 || !t.take(p) {
 		return false
 	}
 	close(t.waiting[p][0])
 	t.waiting[p] = t.waiting[p][1:]
 	return true
+}
+
+func (t *turns) queuedAt(p priority) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.waiting[p])
 }
 
 func (t *turns) queued() (n int) {

@@ -44,8 +44,9 @@ type connection struct {
 	subscriptions subscriptions
 
 	// Only the reader uses these. It is one goroutine at a time: see parking.
-	input   *input
-	session delivery.Session
+	input       *input
+	session     delivery.Session
+	takesAdvice bool
 	// resume starts the next one.
 	resume func()
 }
@@ -69,6 +70,7 @@ func (c *connection) start(ctx context.Context) {
 		c.close(err)
 		return
 	}
+	c.offerAdvice()
 	c.resume = func() { c.serve(ctx, c.serveRequest(ctx)) }
 	go c.serve(ctx, nil)
 }

@@ -20,15 +20,16 @@ const (
 
 // Why connections end, as the metrics name it.
 const (
-	causeClient   = "client"
-	causeSilent   = "silent"
-	causeSlow     = "slow"
-	causeToken    = "token"
-	causeProtocol = "protocol"
-	causeRefused  = "refused"
-	causeFull     = "full"
-	causeShutdown = "shutdown"
-	causeInternal = "internal"
+	causeClient    = "client"
+	causeSilent    = "silent"
+	causeSlow      = "slow"
+	causeToken     = "token"
+	causeProtocol  = "protocol"
+	causeRefused   = "refused"
+	causeFull      = "full"
+	causeAbandoned = "abandoned"
+	causeShutdown  = "shutdown"
+	causeInternal  = "internal"
 )
 
 var (
@@ -58,6 +59,8 @@ func explain(err error) (cause string, notice *protocol.Error) {
 		return causeSlow, protocol.NewError(sqlerr.InsufficientResources, err.Error(), time.Second)
 	case errors.Is(err, errInternal):
 		return causeInternal, protocol.NewError(sqlerr.Internal, err.Error(), time.Second)
+	case errors.Is(err, errAbandoned):
+		return causeAbandoned, nil
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return causeSilent, nil
 	default:

@@ -42,14 +42,14 @@ const (
 type Config struct {
 	Engine   delivery.Engine
 	Verifier *auth.Verifier
-	// CursorSecret signs cursors. Nodes that share it can resume each other's clients.
+	// CursorSecret signs cursors and seals TLS tickets. Nodes that share it can resume each other's clients.
 	CursorSecret string
 	// AlternateCursorSecret verifies cursors too, while the secret is being replaced.
 	AlternateCursorSecret string
 	// FreshAsOf is the latest local instant at which a position was known to cover every commit, or
 	// zero. It is called at every flush.
 	FreshAsOf func(lsn.History, lsn.Position) time.Time
-	// Ready reports whether the node has caught up and is fresh. Clients leave one that is not for one that is.
+	// Ready reports whether the node's tables and deliveries are fresh. Clients leave one that is not for one that is.
 	Ready      func() bool
 	Registerer prometheus.Registerer
 
@@ -70,6 +70,8 @@ type Gateway struct {
 	config  Config
 	metrics *metrics
 	poller  *poller
+	gate    *gate
+	load    atomic.Pointer[Load]
 	// clockZero is when the clock that clients see read zero. It is long enough ago that every
 	// instant that matters has a positive reading.
 	clockZero time.Time
@@ -81,7 +83,9 @@ type Gateway struct {
 	connections map[*connection]struct{}
 	// plain marks those that Config.HTTP serves.
 	plain map[*connection]bool
-	ended sync.WaitGroup
+	// advisable has those that have signed in and take advice.
+	advisable map[*connection]advised
+	ended     sync.WaitGroup
 }
 
 // New makes a gateway and registers its metrics.
@@ -97,9 +101,12 @@ func New(config Config) (*Gateway, error) {
 		config.TLS = config.TLS.Clone()
 		// Small records would make several packets of one batch.
 		config.TLS.DynamicRecordSizingDisabled = true
+		shareTickets(config.TLS, config.CursorSecret, config.AlternateCursorSecret)
 	}
 	g := &Gateway{config: config, clockZero: time.Now().Add(-time.Hour), connections: map[*connection]struct{}{}}
 	g.plain, g.quotas.users = map[*connection]bool{}, map[string]*usage{}
+	g.advisable, g.gate = map[*connection]advised{}, newGate(func() bool { return g.load.Load().Pressed })
+	g.SetLoad(Load{})
 	if g.poller, err = newPoller(); err != nil {
 		return nil, err
 	}
@@ -157,6 +164,7 @@ func (g *Gateway) forget(c *connection) {
 	defer g.mu.Unlock()
 	delete(g.connections, c)
 	delete(g.plain, c)
+	delete(g.advisable, c)
 	g.ended.Done()
 }
 

@@ -8,17 +8,19 @@ import (
 )
 
 type metrics struct {
-	delivered  prometheus.Counter
-	sentBytes  prometheus.Counter
-	writes     prometheus.Counter
-	throttled  prometheus.Counter
-	rejected   prometheus.Counter
-	overQuota  prometheus.Counter
-	notAllowed prometheus.Counter
-	resumed    prometheus.Counter
-	resets     *prometheus.CounterVec
-	closed     *prometheus.CounterVec
-	clientLags prometheus.Histogram
+	delivered      prometheus.Counter
+	sentBytes      prometheus.Counter
+	writes         prometheus.Counter
+	throttled      prometheus.Counter
+	rejected       prometheus.Counter
+	overQuota      prometheus.Counter
+	notAllowed     prometheus.Counter
+	resumed        prometheus.Counter
+	resets         *prometheus.CounterVec
+	closed         *prometheus.CounterVec
+	advised        prometheus.Counter
+	clientLags     prometheus.Histogram
+	handshakeWaits prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
@@ -30,9 +32,10 @@ func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanlight_connections", Help: "Open client connections."}, func() float64 {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		return float64(len(g.connections) - len(g.plain))
+		return float64(g.Connections())
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanlight_waiting_handshakes", Help: "Handshakes that wait for a core."}, func() float64 {
+		return float64(g.Handshakes())
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanlight_backlog_bytes", Help: "Output that clients' sockets have not yet taken."}, func() float64 {
 		return float64(g.backlogBytes.Load())
@@ -48,6 +51,10 @@ func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
 		resumed:    counter("fanlight_resumes_total", "Connections that opened with a position to continue from."),
 		resets:     counters("fanlight_resets_total", "reason", "Whole results sent."),
 		closed:     counters("fanlight_connections_closed_total", "cause", "Client connections that ended."),
+		advised:    counter("fanlight_moves_advised_total", "Clients that were asked to move to a node with more room."),
+		handshakeWaits: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "fanlight_handshake_wait_seconds", Help: "How long handshakes waited for a core before they began.", Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
+		}),
 		clientLags: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "fanlight_acknowledged_lag_bytes",
 			Help:    "How far, in bytes of the primary's log, clients' acknowledgements were behind what they had been sent.",

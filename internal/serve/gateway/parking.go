@@ -18,6 +18,8 @@ var errWouldWait error = syscall.EAGAIN
 type parking struct {
 	// peeking makes Read fail with errWouldWait. Only the reader uses it.
 	peeking bool
+	// handshake is set until the WebSocket is open. Only the reader uses it.
+	handshake *handshake
 
 	// The socket's mu guards these.
 	deadline time.Time
@@ -29,6 +31,9 @@ type parking struct {
 func (s *socket) Read(p []byte) (int, error) {
 	if s.peeking {
 		return 0, errWouldWait
+	}
+	if s.handshake != nil {
+		return s.handshake.read(p)
 	}
 	if n := s.readArrived(p); n > 0 {
 		return n, nil

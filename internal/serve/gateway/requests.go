@@ -122,5 +122,5 @@ func (c *connection) acknowledge(applied lsn.Position) {
 }
 
 func (c *connection) pong() {
-	c.reply(protocol.AppendPong(newBatch(), c.gateway.clock(time.Now()), c.gateway.config.Ready()))
+	c.reply(protocol.AppendPong(newBatch(), c.gateway.clock(time.Now()), c.standing()))
 }

@@ -36,10 +36,13 @@ func (c *connection) upgrade() error {
 		return err
 	}
 	var request, response bytes.Buffer
-	_, err := ws.Upgrader{OnHeader: c.gateway.checkOrigin}.Upgrade(struct {
+	c.socket.handshake = &handshake{socket: &c.socket}
+	_, err := ws.Upgrader{OnRequest: c.noteRequest, OnHeader: c.gateway.checkOrigin}.Upgrade(struct {
 		io.Reader
 		io.Writer
 	}{io.TeeReader(io.LimitReader(c.stream, handshakeBytes), &request), &response})
+	c.socket.handshake.leave()
+	c.socket.handshake = nil
 	if c.gateway.config.HTTP != nil && isPlainHTTP(err) {
 		c.servePlain(request.Bytes())
 		return errEnded
@@ -70,6 +73,9 @@ func (c *connection) signIn(ctx context.Context) error {
 	hello, err := c.readHello()
 	if err != nil {
 		return err
+	}
+	if c.gateway.load.Load().TurnAway {
+		return errOverloaded
 	}
 	who, err := c.acceptToken(ctx, hello.Token, hello.History != 0)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/serve/watch"
@@ -27,14 +28,13 @@ func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
 		writeFailure(w, err)
 		return
 	}
-	dialed := false
+	var dialed atomic.Bool
 	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		// Going on elsewhere is for the caller, whose connection is to this node alone. An error with
 		// no time to retry makes the client give up, and is the last event.
-		if dialed {
+		if dialed.Swap(true) {
 			return nil, errConnectionEnded
 		}
-		dialed = true
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}
 	_ = watch.Run(r.Context(), config, query, &eventStream{response: w, lines: watch.NewJSON(w)}) // The stream has had any error.

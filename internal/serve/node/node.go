@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,6 +31,8 @@ import (
 type Config struct {
 	// Listen is the address for clients, and Admin the one for operators.
 	Listen, Admin string
+	// PublicURL is how clients name this node, if not by its advertised host and the port of Listen.
+	PublicURL string
 	// AdminPassword guards all of the admin address but its health checks.
 	AdminPassword string
 	// TLSCert and TLSKey are PEM files for clients, and with AdminTLS for operators too.
@@ -67,6 +70,7 @@ type node struct {
 	member        *cluster.Cluster
 	recorder      *status.Recorder
 	lastSurvey    lastSurvey
+	overloaded    atomic.Bool
 	// started is closed once all of the above is set, and stopping when the node begins to drain.
 	started  chan struct{}
 	stopping <-chan struct{}
@@ -156,12 +160,13 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener, metrics 
 		http.Error(w, "this is a Fanlight node's address for clients, not its dashboard. It wants a WebSocket, so a proxy must pass on the headers Upgrade and Connection", http.StatusUpgradeRequired)
 	})
 	front, err := gateway.New(gateway.Config{
-		Engine: n.engine, Verifier: n.verifier, FreshAsOf: n.member.FreshAsOf, Ready: n.member.Ready,
+		Engine: n.engine, Verifier: n.verifier, FreshAsOf: n.member.FreshAsOf, Ready: n.ready,
 		CursorSecret: n.config.Cluster.Secret, AlternateCursorSecret: n.config.Cluster.AlternateSecret,
 		TLS: n.tls, Origins: n.config.Origins, Allow: n.allow, HTTP: plain, Limits: n.config.GatewayLimits, Registerer: metrics,
 	})
 	if err != nil {
 		return err
 	}
+	go n.watchLoad(ctx, front, metrics)
 	return front.Serve(ctx, listener)
 }

@@ -95,7 +95,7 @@ func (n *node) state() status.State {
 		return status.Draining
 	default:
 	}
-	if !n.member.Ready() {
+	if !n.ready() {
 		return status.Behind
 	}
 	return status.Ready
@@ -110,7 +110,7 @@ func (n *node) report() status.Report {
 	return n.recorder.Report(status.Node{
 		Address: view.Address, State: n.state(), Role: view.Role, Upstream: view.Upstream, Version: n.config.Version,
 		History: view.History, Position: view.Applied,
-		URL:   publicURL("ws", n.tls != nil, n.clientAddress, view.Address),
+		URL:   n.clientURL(view.Address),
 		Admin: publicURL("http", n.config.AdminTLS, n.adminAddress, view.Address),
 	}, queries)
 }

@@ -44,7 +44,7 @@ func (d *Decoder) Next(batch []byte) (record *Record, rest []byte, err error) {
 		}
 		d.History, d.Position = history, 0
 	case RecordPong:
-		r.Clock, r.Ready = in.duration(), in.upTo(1) == 1
+		r.Clock, r.Standing = in.duration(), Standing(in.byte())
 	case RecordAccept:
 		r.Lifetime = in.duration()
 	case RecordReject:
@@ -55,6 +55,8 @@ func (d *Decoder) Next(batch []byte) (record *Record, rest []byte, err error) {
 		if r.ID, r.Cursor = in.uint32(), in.string(); r.Cursor == "" {
 			in.fail("a cursor is empty")
 		}
+	case RecordAdvice:
+		r.Advice = Advice{From: Name(in.uint32()), To: Name(in.uint32()), Looks: in.place()}
 	default:
 		in.fail("unknown record %d", r.Kind)
 	}

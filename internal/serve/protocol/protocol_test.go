@@ -58,11 +58,11 @@ func FuzzParseRequest(f *testing.F) {
 
 func TestRepliesRoundTrip(t *testing.T) {
 	e := &Error{Code: "53000", Message: "busy", RetryAfter: time.Second}
-	batch := AppendClose(AppendReject(AppendAccept(AppendPong(nil, time.Hour, true), time.Microsecond), 4, e), e)
+	batch := AppendClose(AppendReject(AppendAccept(AppendPong(nil, time.Hour, Ready), time.Microsecond), 4, e), e)
 	batch = AppendCursor(batch, 5, "\xff")
 	var decoder Decoder
 	for _, want := range []Record{
-		{Kind: RecordPong, Clock: time.Hour, Ready: true},
+		{Kind: RecordPong, Clock: time.Hour, Standing: Ready},
 		{Kind: RecordAccept, Lifetime: time.Millisecond},
 		{Kind: RecordReject, ID: 4, Err: e},
 		{Kind: RecordClose, Err: e},

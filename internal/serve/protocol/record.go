@@ -15,11 +15,12 @@ const (
 	RecordStep     RecordKind = 1 + iota // Replayed, First, CommitMicros, Items
 	RecordProgress                       // CommitMicros, Clock
 	RecordHistory                        // History
-	RecordPong                           // Clock, Ready
+	RecordPong                           // Clock, Standing
 	RecordAccept                         // Lifetime
 	RecordReject                         // ID, Err
 	RecordClose                          // Err
 	RecordCursor                         // ID, Cursor
+	RecordAdvice                         // Advice
 )
 
 // The flags of a step.
@@ -65,9 +66,9 @@ type Record struct {
 	Items        []Item
 	// Clock is a reading of the node's monotonic clock. In a pong it is the time now. In progress it
 	// is when Position was last known to cover every commit, or zero for never.
-	Clock time.Duration
-	// Ready says that the node has caught up and is fresh.
-	Ready bool
+	Clock    time.Duration
+	Standing Standing
+	Advice   Advice
 	// Lifetime is how long the accepted token still holds, or zero for ever.
 	Lifetime time.Duration
 	ID       uint32
@@ -103,8 +104,8 @@ type ChangedCell struct {
 }
 
 // AppendPong appends the answer to a ping.
-func AppendPong(dst []byte, clock time.Duration, ready bool) []byte {
-	return append(appendDuration(append(dst, byte(RecordPong)), clock), flag(ready))
+func AppendPong(dst []byte, clock time.Duration, standing Standing) []byte {
+	return append(appendDuration(append(dst, byte(RecordPong)), clock), byte(standing))
 }
 
 // AppendAccept appends the answer to a good token.

@@ -62,6 +62,7 @@ type Member struct {
 	feed     feed
 	reader   *reader // nil unless this node believes that it holds the lease
 	leaving  bool
+	load     Load
 
 	complainAt time.Duration
 }

@@ -35,6 +35,7 @@ type Status struct {
 	// Loading is set while the sender receives a checkpoint or a large batch.
 	Loading bool
 	Leaving bool
+	Load    Load
 	// Peers is sent now and then, so that every node comes to know every other.
 	Peers []string
 
@@ -203,7 +204,7 @@ func (m *Member) status(withPeers bool) Status {
 	status := Status{
 		From: m.address, Incarnation: m.incarnation, Stamp: m.now,
 		History: m.history, Head: m.head.Position, Disk: m.disk, Forked: m.forked,
-		Orphan: m.orphan(), Polling: m.polling(), Unfit: m.unfit(), Leaving: m.leaving,
+		Orphan: m.orphan(), Polling: m.polling(), Unfit: m.unfit(), Leaving: m.leaving, Load: m.load,
 		Loading: m.feed.Kind == Fetch || m.feed.partial,
 	}
 	if r := m.reader; r != nil {

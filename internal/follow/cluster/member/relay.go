@@ -14,6 +14,10 @@ type relay struct {
 	best     trail
 	retryAt  time.Duration
 	patience patience
+	// hops grows with each upstream that was left for lag, until the node keeps up. If none of them
+	// helped, the node itself is slow, and each change costs it more. behindAt is when it last lagged.
+	hops     patience
+	behindAt time.Duration
 	// suppliedAt is when this node last had no need of a checkpoint.
 	suppliedAt time.Duration
 }
@@ -46,8 +50,14 @@ func (m *Member) watchLag() {
 	if m.disk.Backlogged {
 		m.feed.activeAt = m.awake // The feed is waiting for this node.
 	}
-	if m.disk.Backlogged || m.relay.best.at(m.awake-lagFor) <= m.head.Position {
+	level := m.relay.best.at(m.awake-lagFor) <= m.head.Position
+	if m.disk.Backlogged || level {
 		m.feed.levelAt = m.awake
+	}
+	if !level {
+		m.relay.behindAt = m.awake
+	} else if m.awake-m.relay.behindAt > slowFor {
+		m.relay.hops = 0
 	}
 }
 
@@ -120,15 +130,19 @@ func (m *Member) steer(upstreams []*peer) {
 	switch {
 	case f.Kind != Follow:
 		restart = true
-	case lagging > 0 && quiet > m.relay.patience.stretch(timeout):
+	case lagging > 0 && quiet > m.quietLimit(upstream, timeout):
 		m.relay.patience.grow()
+		m.relay.hops.grow()
 		m.shun(f.Peer, shunFor)
 		restart = true
 	case f.partial && quiet < silentAfter:
 		return // Starting a large batch again would be slower than any upstream.
-	case lagging > slowFor && f.linked && timeout == lagFor:
+	case lagging > m.relay.hops.stretch(slowFor) && f.linked && timeout == lagFor:
+		m.relay.hops.grow()
 		m.shun(f.Peer, shunFor)
 	case !m.live(upstream):
+	case m.relay.hops > 1 && f.linked && upstream.Head > m.head.Position:
+		return // The tree can wait until the node has caught up.
 	case !f.linked && upstream.Head > m.head.Position:
 		return // It has not had its chance yet.
 	default:
@@ -140,6 +154,14 @@ func (m *Member) steer(upstreams []*peer) {
 		m.logger.Debug("following", "peer", best.address, "after", m.head.Position)
 		m.start(Feed{Kind: Follow, History: m.history, Peer: best.address})
 	}
+}
+
+// quietLimit is how long an upstream may send nothing while others have more.
+func (m *Member) quietLimit(upstream *peer, timeout time.Duration) time.Duration {
+	if m.live(upstream) && m.feed.linked && timeout == lagFor {
+		return max(m.relay.patience, m.relay.hops).stretch(timeout)
+	}
+	return m.relay.patience.stretch(timeout)
 }
 
 // fetch takes a checkpoint if a peer has what this node lacks, and no log reaches back far enough.

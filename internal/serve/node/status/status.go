@@ -26,7 +26,7 @@ type State string
 // The states.
 const (
 	Ready State = "ready"
-	// Behind is a node that is starting, or is more than 2 seconds behind the database.
+	// Behind is a node that is starting, or whose tables or deliveries are more than 2 seconds behind the database.
 	Behind   State = "behind"
 	Draining State = "draining"
 	// Down is a node that is out of touch with the one that was asked, or did not answer it.

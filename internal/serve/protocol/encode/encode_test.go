@@ -150,7 +150,7 @@ func TestDocumentedExample(t *testing.T) {
 	first.Resets = []delivery.Reset{{ID: 1, Reason: delivery.ReasonInitial, Result: delivery.Result{Columns: columns, Output: output, Rows: []value.Row{before}}}}
 	second := update(120, delivery.Edit{Old: before, New: after})
 	second.CommitMicros = 55
-	got := protocol.AppendPong([]byte{protocol.LastPart}, 1000*time.Millisecond, true)
+	got := protocol.AppendPong([]byte{protocol.LastPart}, 1000*time.Millisecond, protocol.Ready)
 	got = protocol.AppendAccept(append(got, protocol.LastPart), 0)
 	got, _, _, _ = encoder.AppendStep(append(got, protocol.LastPart), first, fixedSigner("C"))
 	got = encoder.AppendProgress(got, 1, 100, 50, 950*time.Millisecond)

@@ -1,0 +1,133 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/gobwas/ws"
+)
+
+// attemptLimit is how long an attempt may take. It is long because the attempt may be in a busy node's
+// queue, where starting again would only add work. A silent node costs the time until the next attempt.
+const attemptLimit = 45 * time.Second
+
+// attempt is the outcome of a dial.
+type attempt struct {
+	node *node
+	link *link
+	err  error
+}
+
+// connect makes attempts until one opens a link, and then gives up the others. It fails if the client
+// is closed or taken offline, or with an error that no attempt could mend.
+func (c *Client) connect(ctx context.Context) attempt {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer c.nodes.abandon()
+	outcomes := make(chan attempt)
+	for {
+		var turnsStale, due <-chan time.Time
+		if left := c.markStaleness(time.Now()); left > 0 {
+			turnsStale = time.After(left)
+		}
+		n, wait := c.nodes.next(time.Now())
+		switch offline := c.isOffline(); {
+		case offline && c.nodes.dialing > 0:
+			return attempt{node: n, err: errOffline}
+		case offline:
+		case wait > 0:
+			due = time.After(wait)
+		default:
+			c.nodes.started(n, time.Now())
+			// A goroutine of its own also keeps the handshake's large stack out of one that lives long.
+			go c.attempt(ctx, n, outcomes)
+			continue
+		}
+		select {
+		case a := <-outcomes:
+			if a.err == nil || finalError(a.err) != nil || ctx.Err() != nil {
+				return a
+			}
+			c.nodes.ended(a.node)
+			c.nodes.failed(a.node, a.err, false, time.Now())
+			c.emit(Event{Kind: EventDisconnected, URL: a.node.url, Err: a.err})
+		case <-ctx.Done():
+			return attempt{node: n, err: ctx.Err()}
+		case <-due:
+		case <-turnsStale:
+		case <-c.wake:
+		}
+	}
+}
+
+func (c *Client) attempt(ctx context.Context, n *node, outcomes chan<- attempt) {
+	limited, cancel := context.WithTimeout(ctx, attemptLimit)
+	defer cancel()
+	a := attempt{node: n, err: c.ensureToken(limited)}
+	if a.err == nil {
+		a.link, a.err = c.dial(limited, n)
+	}
+	select {
+	case outcomes <- a:
+	case <-ctx.Done():
+		if a.link != nil {
+			_ = a.link.drop(ErrClosed)
+		}
+	}
+}
+
+func (c *Client) dial(ctx context.Context, n *node) (*link, error) {
+	l, last := &link{node: n}, time.Now()
+	lap := func() time.Duration {
+		since := time.Since(last)
+		last = last.Add(since)
+		return since
+	}
+	dialer := ws.Dialer{NetDial: c.config.Dial, TLSConfig: c.tls, WrapConn: func(conn net.Conn) net.Conn {
+		l.timing.TCP = lap()
+		// A failed handshake gives its error again at the first write.
+		if secure, ok := conn.(*tls.Conn); ok && secure.HandshakeContext(ctx) == nil {
+			l.timing.TLS, l.timing.TLSResumed = lap(), secure.ConnectionState().DidResume
+		}
+		return conn
+	}}
+	conn, buffered, _, err := dialer.Dial(ctx, n.address)
+	if err != nil {
+		return nil, err
+	}
+	l.conn, l.timing.Upgrade = conn, lap()
+	if buffered != nil {
+		early, _ := buffered.Peek(buffered.Buffered())
+		l.early = bytes.Clone(early)
+		ws.PutReader(buffered)
+	}
+	return l, nil
+}
+
+// withTicket has a configuration resume sessions, unless it has a cache of its own, or a check of
+// certificates that resuming would skip.
+func withTicket(config *tls.Config) *tls.Config {
+	config = cmp.Or(config, &tls.Config{}).Clone()
+	if config.ClientSessionCache == nil && config.VerifyPeerCertificate == nil {
+		config.ClientSessionCache = &lastTicket{}
+	}
+	return config
+}
+
+// lastTicket offers the latest session to every node, since they all share their keys for tickets.
+// crypto/tls uses it only if the session's certificate covers the new node's name too.
+type lastTicket struct {
+	session atomic.Pointer[tls.ClientSessionState]
+}
+
+func (t *lastTicket) Get(string) (*tls.ClientSessionState, bool) {
+	session := t.session.Load()
+	return session, session != nil
+}
+
+func (t *lastTicket) Put(_ string, session *tls.ClientSessionState) { t.session.Store(session) }

@@ -1,0 +1,109 @@
+// A client leaves a node that still answers only for a link that is already open, and whose node has
+// just said that it is better. So a move that would not help costs a handshake and nothing else.
+
+import { Link, type WebSocketClass } from "./link.js";
+import { failoverSpreadMs, type Node, type Nodes } from "./nodes.js";
+import { type Advice, Decoder, nowhere, readyFlag, roomFlag, stayFlag } from "./records.js";
+import { ping } from "./requests.js";
+import { jitter, type Timer } from "./time.js";
+
+/** The longest time between a stale client's looks at other nodes. Looks that are still under way stretch it. */
+const probeEveryMs = 3000;
+/** It takes that one's place if the node says to stay. */
+const stayForMs = 30_000;
+const lookLimitMs = 15_000;
+/** Bounds the looks that one piece of advice causes. */
+const maxLooks = 32;
+
+/** One look after another, at a list of nodes. */
+interface Search {
+  timer?: Timer;
+  link?: Link;
+}
+
+/** Looks for a better node than that of one session. */
+export class Scout {
+  private readonly searches = new Set<Search>();
+  private nextProbe = 0;
+  /** The end of the time for which it heeds the node's advice to stay, or 0. */
+  private toldToStay = 0;
+
+  constructor(
+    private readonly Socket: WebSocketClass,
+    private readonly nodes: Nodes,
+    private readonly node: Node,
+    private readonly found: (link: Link, why: Error) => void,
+  ) {}
+
+  /** Takes a pong. A client cannot tell a node that is cut off from a primary that is down, so it leaves only for a node that is ready. */
+  probe(standing: number, stale: boolean): void {
+    const at = performance.now();
+    if (standing & readyFlag || !stale) {
+      this.toldToStay = 0;
+      return;
+    }
+    if (standing & stayFlag) {
+      this.toldToStay ||= at + jitter(stayForMs);
+      if (at < this.toldToStay) return;
+    }
+    if (at < this.nextProbe) return;
+    this.toldToStay = 0;
+    this.nextProbe = at + jitter(probeEveryMs * (1 + 2 * this.searches.size));
+    this.look(this.nodes.others(this.node, 1), stale);
+  }
+
+  /** If the client knows its own node by the advice's name, then it would know the other one too. */
+  follow({ from, to, looks }: Advice, stale: boolean): void {
+    const named = this.nodes.all.find((node) => node.name === to);
+    if (named && to !== from) this.look([named], stale);
+    else if (this.node.name !== from || to === from)
+      this.look(this.nodes.others(this.node, Math.min(looks, maxLooks)), stale);
+  }
+
+  stop(): void {
+    for (const { timer, link } of this.searches) {
+      clearTimeout(timer);
+      link?.close();
+    }
+    this.searches.clear();
+  }
+
+  /** Tries nodes in turn until one is better. For stale results any ready node is. */
+  private look([node, ...rest]: Node[], stale: boolean): void {
+    if (!node) return;
+    const wanted = stale ? readyFlag : readyFlag | roomFlag;
+    const why = stale ? "the node is behind, and another one is not" : "the client moved to a node with more room";
+    const next = () => {
+      this.searches.delete(search);
+      this.look(rest, stale);
+    };
+    const received = (message: unknown) => {
+      if ((standingIn(message) & wanted) === wanted) {
+        this.searches.delete(search);
+        this.found(search.link!, new Error(why));
+      } else {
+        search.link?.close();
+        next();
+      }
+    };
+    const dial = () => {
+      const opened = () => search.link?.send(ping(0n));
+      try {
+        search.link = new Link(this.Socket, node, lookLimitMs, { opened, received, broke: next });
+      } catch {
+        next(); // A browser throws for a URL that the page may not use.
+      }
+    };
+    const search: Search = { timer: setTimeout(dial, Math.random() * failoverSpreadMs) };
+    this.searches.add(search);
+  }
+}
+
+function standingIn(message: unknown): number {
+  try {
+    const [record] = new Decoder(nowhere).records(message);
+    return record?.kind === "pong" ? record.standing : 0;
+  } catch {
+    return 0;
+  }
+}

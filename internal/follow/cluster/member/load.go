@@ -1,0 +1,29 @@
+package member
+
+// Load is what a node tells its peers about its clients. A Member only carries it.
+type Load struct {
+	// Known is false until the node has said, and from a release that does not.
+	Known bool
+	// Name stands for the address at which clients reach the node.
+	Name        uint32
+	Connections int
+	// Ready says that its tables and its deliveries are fresh, and Room that it asks for more clients.
+	Ready, Room bool
+}
+
+// SetLoad sets what the next statuses say.
+func (m *Member) SetLoad(load Load) { m.load = load }
+
+// PeerLoads gives the loads of the live peers, and whether with this node they are most of those it knows.
+func (m *Member) PeerLoads() (loads []Load, majority bool) {
+	known := 1
+	for _, p := range m.mesh.peers {
+		if m.live(p) {
+			loads = append(loads, p.Load)
+		}
+		if m.live(p) || !p.gone && !p.Leaving {
+			known++
+		}
+	}
+	return loads, 2*(1+len(loads)) > known
+}

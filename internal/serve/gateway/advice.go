@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"bytes"
+	"net/url"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
+)
+
+// firstAdviceGap is how long a client that has not followed advice gets no more. It grows fourfold each
+// time, up to maxAdviceGap, since such a client probably has nowhere to go.
+const (
+	firstAdviceGap = 20 * time.Second
+	maxAdviceGap   = time.Hour
+)
+
+var errOverloaded = &delivery.Refusal{Message: "this node is overloaded, and another one is not", RetryAfter: time.Second}
+
+// Load is how the node stands, by itself and among the others.
+type Load struct {
+	// Pressed slows handshakes, because the log or the connected users need the cores.
+	Pressed bool
+	// TurnAway refuses every hello.
+	TurnAway bool
+	// Standing has a pong's flags besides protocol.Ready.
+	Standing protocol.Standing
+}
+
+// advised says when a connection may next be given advice.
+type advised struct {
+	notBefore time.Time
+	gap       time.Duration
+}
+
+// SetLoad replaces the Load, which starts as the zero one.
+func (g *Gateway) SetLoad(load Load) { g.load.Store(&load) }
+
+// Connections counts the clients' connections, with those that have yet to sign in.
+func (g *Gateway) Connections() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.connections) - len(g.plain)
+}
+
+// Handshakes counts those that wait for a core.
+func (g *Gateway) Handshakes() int { return g.gate.waiting() }
+
+// Advise gives advice to up to count clients among those that take it. It ends no connection: a client
+// goes only once it has a better one.
+func (g *Gateway) Advise(count int, advice protocol.Advice) {
+	var chosen []*connection
+	now := time.Now()
+	g.mu.Lock()
+	for c, last := range g.advisable {
+		if len(chosen) == count {
+			break
+		}
+		if now.After(last.notBefore) {
+			gap := min(max(4*last.gap, firstAdviceGap), maxAdviceGap)
+			chosen, g.advisable[c] = append(chosen, c), advised{now.Add(gap), gap}
+		}
+	}
+	g.mu.Unlock()
+	for _, c := range chosen {
+		c.reply(protocol.AppendAdvice(newBatch(), advice))
+	}
+	g.metrics.advised.Add(float64(len(chosen)))
+}
+
+// noteRequest reads the URI that opens a WebSocket.
+func (c *connection) noteRequest(uri []byte) error {
+	_, query, _ := bytes.Cut(uri, []byte("?"))
+	values, _ := url.ParseQuery(string(query)) // It skips what it cannot read, which may be a proxy's.
+	c.takesAdvice = values.Has(protocol.AdviceParameter)
+	return nil
+}
+
+// offerAdvice follows signing in.
+func (c *connection) offerAdvice() {
+	if g := c.gateway; c.takesAdvice {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.advisable[c] = advised{}
+	}
+}
+
+func (c *connection) standing() (standing protocol.Standing) {
+	if c.takesAdvice {
+		standing = c.gateway.load.Load().Standing
+	}
+	if c.gateway.config.Ready() {
+		standing |= protocol.Ready
+	}
+	return standing
+}

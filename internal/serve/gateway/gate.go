@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// Once the oldest newcomer has waited for longQueue, the newest goes first. In order of arrival, an
+	// impatient client would reach the front just as it gave up, and no handshake would ever finish.
+	longQueue = 500 * time.Millisecond
+	// sweepEvery is how often the queue is cleared of clients that have gone, whose sockets take up room.
+	sweepEvery = 250 * time.Millisecond
+	// While the node is pressed, a place rests for restRatio times as long as it was used. Rests are
+	// saved up to leastRest, since timers are coarse. maxUse leaves out time spent waiting for a core.
+	restRatio = 3
+	leastRest = 5 * time.Millisecond
+	maxUse    = 10 * time.Millisecond
+)
+
+var errAbandoned = errors.New("the client gave up before its handshake")
+
+// gate bounds the cores that handshakes take. A handshake holds a place only while it computes, so
+// an idle or slow socket holds none, and one that has begun goes ahead of all newcomers.
+type gate struct {
+	pressed func() bool
+
+	mu   sync.Mutex
+	free int
+	// begun and newcomers are in order of arrival.
+	begun, newcomers []*handshake
+	owedRest         time.Duration
+	sweeping         bool
+}
+
+func newGate(pressed func() bool) *gate {
+	return &gate{pressed: pressed, free: max(1, runtime.GOMAXPROCS(0)/2)}
+}
+
+// handshake is a socket's passage through the gate. Only its reader calls its methods.
+type handshake struct {
+	socket *socket
+	begun  bool
+	// queued is when it last asked for a place, and entered when it got the one that it holds, or zero.
+	queued, entered time.Time
+	granted         chan bool
+}
+
+// read gives up the place whenever it must wait for the client.
+func (h *handshake) read(p []byte) (int, error) {
+	if !h.entered.IsZero() {
+		if n := h.socket.readArrived(p); n > 0 {
+			return n, nil
+		}
+		h.leave()
+	}
+	n, err := h.socket.TCPConn.Read(p)
+	if err != nil {
+		return n, err
+	}
+	return n, h.enter()
+}
+
+func (h *handshake) enter() error {
+	g := h.socket.gateway
+	h.queued = time.Now()
+	if !g.gate.enter(h) {
+		return errAbandoned
+	}
+	h.entered = time.Now()
+	waited := h.entered.Sub(h.queued)
+	if !h.begun {
+		g.metrics.handshakeWaits.Observe(waited.Seconds())
+	}
+	// It may have given up in the kernel's queue too. But without TLS there is little to save, and a
+	// plain request may close its half as soon as it is sent.
+	if !h.begun && (g.config.TLS != nil || waited > longQueue) && h.socket.hungUp() {
+		return errAbandoned
+	}
+	h.begun = true
+	return h.socket.extendDeadline(waited)
+}
+
+func (h *handshake) leave() {
+	if !h.entered.IsZero() {
+		h.socket.gateway.gate.leave(time.Since(h.entered))
+		h.entered = time.Time{}
+	}
+}
+
+// enter waits for a place. It reports false if the client has gone meanwhile.
+func (g *gate) enter(h *handshake) bool {
+	g.mu.Lock()
+	if g.free > 0 {
+		g.free--
+		g.mu.Unlock()
+		return true
+	}
+	h.granted = make(chan bool, 1)
+	if h.begun {
+		g.begun = append(g.begun, h)
+	} else if g.newcomers = append(g.newcomers, h); !g.sweeping {
+		g.sweeping = true
+		time.AfterFunc(longQueue, g.sweep)
+	}
+	g.mu.Unlock()
+	return <-h.granted
+}
+
+func (g *gate) leave(used time.Duration) {
+	var rest time.Duration
+	if g.pressed() {
+		g.mu.Lock()
+		if g.owedRest += restRatio * min(used, maxUse); g.owedRest >= leastRest {
+			rest, g.owedRest = g.owedRest, 0
+		}
+		g.mu.Unlock()
+	}
+	if rest > 0 {
+		time.AfterFunc(rest, g.pass)
+	} else {
+		g.pass()
+	}
+}
+
+// pass gives a place to whoever is next.
+func (g *gate) pass() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var next *handshake
+	switch last := len(g.newcomers) - 1; {
+	case len(g.begun) > 0:
+		next, g.begun[0], g.begun = g.begun[0], nil, g.begun[1:]
+	case last < 0:
+		g.free++
+		return
+	case time.Since(g.newcomers[0].queued) > longQueue:
+		next, g.newcomers[last], g.newcomers = g.newcomers[last], nil, g.newcomers[:last]
+	default:
+		next, g.newcomers[0], g.newcomers = g.newcomers[0], nil, g.newcomers[1:]
+	}
+	next.granted <- true
+}
+
+// sweep ends the long waits of clients that have gone. It does not hold mu while it asks the kernel.
+func (g *gate) sweep() {
+	g.mu.Lock()
+	waiting := slices.DeleteFunc(slices.Clone(g.newcomers), func(h *handshake) bool { return time.Since(h.queued) < longQueue })
+	g.mu.Unlock()
+	gone := map[*handshake]bool{}
+	for _, h := range waiting {
+		if h.socket.hungUp() {
+			gone[h] = true
+		}
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.newcomers = slices.DeleteFunc(g.newcomers, func(h *handshake) bool {
+		if gone[h] {
+			h.granted <- false
+		}
+		return gone[h]
+	})
+	if g.sweeping = len(g.newcomers) > 0; g.sweeping {
+		time.AfterFunc(sweepEvery, g.sweep)
+	}
+}
+
+func (g *gate) waiting() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.begun) + len(g.newcomers)
+}
+
+// hungUp reports whether the socket is closed at either end, even if input is still unread.
+func (s *socket) hungUp() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.fd == closedFD || peerHungUp(s.fd)
+}
+
+// extendDeadline keeps the node's own delay from counting against the client. It leaves alone a
+// deadline that had passed before, which is how a connection is ended.
+func (s *socket) extendDeadline(by time.Duration) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.deadline = s.deadline.Add(by)
+	return s.TCPConn.SetReadDeadline(s.deadline)
+}

@@ -1,0 +1,168 @@
+// Package balance decides whether a node is overloaded, whether it wants more clients, and how many of
+// its own it should advise to move. It is pure: readings go in, and a Verdict comes out.
+//
+// Nothing here can flap, for three reasons. Each state has a gap between where it starts and where it
+// ends. Clients move only to a node that is asking for them, and it stops asking below the mean. And a
+// node that was overloaded does not ask for a long time.
+package balance
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
+)
+
+// Every is how often a node takes a Reading.
+const Every = 50 * time.Millisecond
+
+const (
+	// A node is pressed while its deliveries or its tables are this far behind. Tables are known to be
+	// fresh only as of a heartbeat, so they get longer.
+	pressedLag       = 50 * time.Millisecond
+	pressedStaleness = 400 * time.Millisecond
+	// A node is overloaded once its deliveries have been stale for overloadAfter, and until they are
+	// within recoveredLag. One commit after a quiet time looks late for a moment.
+	overloadAfter = 500 * time.Millisecond
+	recoveredLag  = 500 * time.Millisecond
+	// waryFor is how long it then asks for no clients.
+	waryFor = 5 * time.Minute
+	// It sheds its clients at the rate that would take shedTime for all, so that it stops at about as
+	// many as it can carry, and does not sink the next node with them.
+	shedTime = 10 * time.Second
+
+	// A node asks for clients once it has been short of the mean for shortAfter, by a part in startShort
+	// and leastShort more. It stops within a part in stopShort.
+	shortAfter = 2 * time.Second
+	startShort = 10
+	leastShort = 50
+	stopShort  = 50
+	// It gets them at the rate that would fill it in fillTime, and near the mean, that of a fillEnd.
+	fillTime = 30 * time.Second
+	fillEnd  = 2 * time.Second
+)
+
+// Reading is what a node knows at one moment.
+type Reading struct {
+	// Now is on any monotonic clock.
+	Now time.Duration
+	// Fresh says that the tables are, and that the node is not stopping. Staleness is their age.
+	Fresh     bool
+	Staleness time.Duration
+	// Lag is how far deliveries are behind the tables.
+	Lag         time.Duration
+	Connections int
+	// Peers are those that the node hears, and Majority says that with it they are most that it knows.
+	Peers    []member.Load
+	Majority bool
+}
+
+// Verdict is what a node does until the next Reading.
+type Verdict struct {
+	// Load is for its peers.
+	Load member.Load
+	// Pressed says that the log and the connected users need the cores.
+	Pressed    bool
+	Overloaded bool
+	// TurnAway says that newcomers are better off at another node.
+	TurnAway bool
+	// Standing has a pong's flags besides protocol.Ready.
+	Standing protocol.Standing
+	// Advised is how many clients get Advice now.
+	Advised int
+	Advice  protocol.Advice
+}
+
+// Balancer is one node's state. Only Name must be set.
+type Balancer struct {
+	Name protocol.Name
+
+	last               time.Duration
+	overloaded, asking bool
+	// timelyAt and filledAt are when the node was last neither late, nor short of clients.
+	timelyAt, filledAt, waryUntil time.Duration
+	// owed is the clients that it should have advised, which is less than one.
+	owed float64
+}
+
+// Judge takes the next Reading.
+func (b *Balancer) Judge(r Reading) Verdict {
+	elapsed := min(r.Now-b.last, 4*Every)
+	b.last = r.Now
+	b.judgeLateness(r)
+	v := Verdict{Pressed: r.Lag > pressedLag || r.Staleness > pressedStaleness, Overloaded: b.overloaded}
+	v.Load = member.Load{Known: true, Name: uint32(b.Name), Connections: r.Connections, Ready: r.Fresh && !b.overloaded}
+
+	var ready []member.Load
+	allKnown, total := true, r.Connections
+	for _, peer := range r.Peers {
+		if allKnown = allKnown && peer.Known; peer.Ready {
+			ready, total = append(ready, peer), total+peer.Connections
+		}
+	}
+	mean := float64(total) / float64(1+len(ready))
+	b.judgeShortage(r, v.Load.Ready, mean)
+	if v.Load.Room = b.asking && !v.Pressed; v.Load.Room {
+		v.Standing |= protocol.Room
+	}
+	if r.Majority && allKnown && (len(ready) == 0 || r.Fresh) {
+		v.Standing |= protocol.Stay
+	}
+	v.TurnAway = b.overloaded && len(ready) > 0
+
+	var targets []member.Load
+	var perSecond float64
+	if v.TurnAway {
+		targets, perSecond = ready, max(float64(r.Connections)/shedTime.Seconds(), 1)
+	} else if v.Load.Ready {
+		targets, perSecond = share(r.Connections, ready, mean)
+	}
+	if b.owed += perSecond * elapsed.Seconds(); b.owed >= 1 && len(targets) > 0 {
+		v.Advised = int(b.owed)
+		b.owed -= float64(v.Advised)
+		to := targets[rand.IntN(len(targets))]
+		v.Advice = protocol.Advice{From: b.Name, To: protocol.Name(to.Name), Looks: 1 + len(r.Peers)/len(targets)}
+	}
+	return v
+}
+
+func (b *Balancer) judgeLateness(r Reading) {
+	if r.Lag < protocol.StaleAfter || !r.Fresh { // Catching up with the log is not the clients' doing.
+		b.timelyAt = r.Now
+	}
+	b.overloaded = r.Now-b.timelyAt >= overloadAfter || b.overloaded && r.Lag > recoveredLag
+	if b.overloaded && r.Connections > leastShort {
+		b.waryUntil = r.Now + waryFor
+	}
+}
+
+func (b *Balancer) judgeShortage(r Reading, ready bool, mean float64) {
+	short := mean - float64(r.Connections)
+	enough := mean/startShort + leastShort
+	if b.asking {
+		enough = mean/stopShort + 1
+	}
+	if !ready || r.Now < b.waryUntil || short <= enough {
+		b.filledAt = r.Now
+	}
+	b.asking = r.Now-b.filledAt >= shortAfter
+}
+
+// share gives the peers that ask for clients, and this node's part of the rate at which they get them.
+// Nodes give in proportion to what they have beyond the mean.
+func share(own int, ready []member.Load, mean float64) (targets []member.Load, perSecond float64) {
+	excess := float64(own) - mean
+	if excess <= 0 {
+		return nil, 0
+	}
+	allExcess := excess
+	for _, peer := range ready {
+		short := mean - float64(peer.Connections)
+		if allExcess += max(-short, 0); peer.Room && short > 0 {
+			targets = append(targets, peer)
+			perSecond += min(mean/fillTime.Seconds(), short/fillEnd.Seconds())
+		}
+	}
+	return targets, perSecond * excess / allExcess
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net/url"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/serve/gateway"
+	"github.com/fanlight/fanlight/internal/serve/node/balance"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
+)
+
+// manyResumes is how many may wait for a core before handshakes give way to them.
+const manyResumes = 256
+
+// ready reports whether both the tables and the deliveries are fresh.
+func (n *node) ready() bool { return n.member.Ready() && !n.overloaded.Load() }
+
+// watchLoad keeps the node's work in order until ctx ends: the log and connected users first, then
+// resumes, handshakes and new subscriptions. It also tells peers and clients where there is room.
+func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics prometheus.Registerer) {
+	overloaded := promauto.With(metrics).NewGauge(prometheus.GaugeOpts{Name: "fanlight_overloaded", Help: "1 while the node is not ready because its deliveries are late."})
+	var balancer balance.Balancer
+	if own, err := url.Parse(n.clientURL(n.member.Status().Address)); err == nil {
+		balancer.Name = protocol.NameOf(own)
+	}
+	for started := time.Now(); ; {
+		reading := balance.Reading{
+			Now: time.Since(started), Fresh: n.member.Ready() && ctx.Err() == nil, Staleness: n.member.Staleness(),
+			Lag: n.engine.Lag(), Connections: front.Connections(),
+		}
+		reading.Peers, reading.Majority = n.member.PeerLoads()
+		verdict := balancer.Judge(reading)
+		n.member.SetLoad(verdict.Load)
+		n.engine.HoldBackNew(verdict.Pressed || front.Handshakes() > 0)
+		front.SetLoad(gateway.Load{Pressed: verdict.Pressed || n.engine.WaitingResumes() > manyResumes, TurnAway: verdict.TurnAway, Standing: verdict.Standing})
+		if verdict.Advised > 0 {
+			front.Advise(verdict.Advised, verdict.Advice)
+		}
+		switch was := n.overloaded.Swap(verdict.Overloaded); {
+		case verdict.Overloaded && !was:
+			overloaded.Set(1)
+			slog.Warn("deliveries are late, so this node is not ready", "lag", reading.Lag.String(), "connections", reading.Connections)
+		case was && !verdict.Overloaded:
+			overloaded.Set(0)
+			slog.Info("deliveries have caught up", "connections", reading.Connections)
+		}
+		if ctx.Err() != nil { // The last reading told the peers that the node is stopping.
+			return
+		}
+		_ = wait.Sleep(ctx, balance.Every)
+	}
+}
+
+// clientURL is where clients reach the node that its peers know by an address.
+func (n *node) clientURL(advertised string) string {
+	if n.config.PublicURL != "" {
+		return n.config.PublicURL
+	}
+	return publicURL("ws", n.tls != nil, n.clientAddress, advertised)
+}
