@@ -3,7 +3,11 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,6 +16,7 @@ import (
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/gateway"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 	"github.com/fanlight/fanlight/internal/serve/protocol"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -197,5 +202,38 @@ func TestTokenIsRefreshedBeforeItExpires(t *testing.T) {
 	c.SetToken(gt.Token(t, "bob"))
 	if who := gt.Expect[delivery.Identity](session); !strings.Contains(who.Claims, "bob") {
 		t.Errorf("got %v", who)
+	}
+}
+
+func TestTLSIsResumedOnAnotherNode(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewTLSServer(nil) // It lends its certificate, which is for loopback and for example.com.
+	server.Close()
+	secure := func(config *gateway.Config) { config.TLS = &tls.Config{Certificates: server.TLS.Certificates} }
+	first, second := gt.Start(t, secure), gt.Start(t, secure)
+	timings := make(chan client.Timing, 2)
+	c, err := client.New(client.Config{
+		URLs: []string{first.URL, "wss://example.com"}, Token: gt.Token(t, "ann"), TLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address != first.Address {
+				address = second.Address
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		},
+		OnEvent: func(e *client.Event) {
+			if e.Kind == client.EventConnected {
+				timings <- e.Timing
+			}
+		},
+	})
+	gt.Check(t, err)
+	defer c.Close()
+	for _, n := range []*gt.Node{first, second} {
+		session := n.Session()
+		session.Send(delivery.Step{Position: 1})
+		if timing := gt.Receive(t, timings); timing.TLSResumed != (n == second) || timing.TLS == 0 {
+			t.Errorf("got %+v at %s", timing, n.URL)
+		}
+		session.Sink.Refuse(&delivery.Refusal{RetryAfter: time.Hour})
 	}
 }

@@ -18,6 +18,11 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} is often more than 2 seconds behind the database."}
+      - alert: FanlightNodeOverloaded
+        expr: avg_over_time(fanlight_overloaded[5m]) > 0.1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} often delivers more than 2 seconds late."}
       - alert: FanlightPeersLost
         expr: fanlight_live_peers < scalar(sum(up{job="fanlight"})) - 1
         for: 2m

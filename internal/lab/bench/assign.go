@@ -54,7 +54,8 @@ func draw(users []workload.User, count int, seed uint64) ([]workload.User, error
 
 // assign signs the users' tokens, draws those to audit closely, and deals them out evenly to the
 // workers that have room. Both a user's node and its worker are drawn at random, so that no pattern
-// in a workload's ids can line up with them.
+// in a workload's ids can line up with them. Each worker has users of every node, so that a node's
+// failure does not leave all of its handshakes to one machine.
 func assign(users []workload.User, rooms []int, config *Config, jwtSecret string) ([][]AssignedUser, error) {
 	stepped := auditedUsers
 	if len(users) <= auditAllUpTo || config.Size == "small" {
@@ -69,7 +70,7 @@ func assign(users []workload.User, rooms []int, config *Config, jwtSecret string
 		if err != nil {
 			return nil, err
 		}
-		assigned := AssignedUser{User: audit.User{Role: roleOf(users[i]), Claims: string(text)}, Node: rank, Subscriptions: users[i].Subscriptions, Places: users[i].Places}
+		assigned := AssignedUser{User: audit.User{Role: roleOf(users[i]), Claims: string(text)}, Subscriptions: users[i].Subscriptions, Places: users[i].Places}
 		if assigned.Token, err = auth.Sign(jwtSecret, claims); err != nil {
 			return nil, err
 		}
@@ -81,6 +82,7 @@ func assign(users []workload.User, rooms []int, config *Config, jwtSecret string
 		for len(shares[worker]) == rooms[worker] {
 			worker = (worker + 1) % len(rooms)
 		}
+		assigned.Node = worker + len(shares[worker])
 		shares[worker] = append(shares[worker], assigned)
 		worker = (worker + 1) % len(rooms)
 	}

@@ -105,6 +105,23 @@ func TestUsersAreDealtOutWithinEachWorkersRoom(t *testing.T) {
 	}
 }
 
+func TestEachWorkerHasUsersOfEveryNode(t *testing.T) {
+	const nodes = 4
+	shares, err := assign(make([]workload.User, 160), slices.Repeat([]int{100}, nodes), &Config{Seed: 1}, local.NewSecret())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for worker, share := range shares {
+		var counts [nodes]int
+		for _, u := range share {
+			counts[u.Node%nodes]++
+		}
+		if counts != [nodes]int{10, 10, 10, 10} {
+			t.Errorf("worker %d has %v", worker, counts)
+		}
+	}
+}
+
 func TestOfflineTimesAreLogUniform(t *testing.T) {
 	r, times := rand.New(rand.NewPCG(1, 1)), make([]time.Duration, 10_000)
 	for i := range times {

@@ -30,6 +30,7 @@ const (
 type Node struct {
 	URL     string
 	Address string
+	Gateway *gateway.Gateway
 	// Stop drains the gateway, and returns when it has.
 	Stop func()
 	// Behind makes the node say that it is not ready, and has never been fresh.
@@ -58,7 +59,7 @@ func Start(t testing.TB, adjust ...func(*gateway.Config)) *Node {
 	Check(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	Check(t, err)
-	n.Address = listener.Addr().String()
+	n.Gateway, n.Address = g, listener.Addr().String()
 	if n.URL = "ws://" + n.Address; config.TLS != nil {
 		n.URL = "wss://" + n.Address
 	}

@@ -1,0 +1,16 @@
+package engine
+
+import "testing"
+
+func TestHeldBackSubscriptionsLeaveTurnsToOtherWork(t *testing.T) {
+	turns := newTurns(3)
+	turns.holdBack(true)
+	turns.acquire(priorityNew)
+	turns.newAt = clock() + forever/2 // The gap never passes.
+	if turns.take(priorityNew) || !turns.take(priorityResume) {
+		t.Error("a resume and no second subscription must get a turn")
+	}
+	if turns.holdBack(false); !turns.take(priorityNew) {
+		t.Error("a subscription is still held back")
+	}
+}

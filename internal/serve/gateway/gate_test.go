@@ -1,0 +1,120 @@
+package gateway_test
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/gobwas/ws"
+
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/serve/gateway"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
+)
+
+func TestIdleAndSlowSocketsHoldNoPlace(t *testing.T) {
+	t.Parallel()
+	serverTLS, clientTLS := withTLS()
+	n := gt.Start(t, serverTLS, withLimits(gateway.Limits{Stall: 10 * gt.Patience}))
+	for i := range 3 * runtime.GOMAXPROCS(0) {
+		conn, err := net.Dial("tcp", n.Address)
+		gt.Check(t, err)
+		defer conn.Close()
+		// They stop before the handshake, inside its first record, and after it.
+		switch i % 3 {
+		case 1:
+			_, err = conn.Write([]byte{22, 3, 1})
+		case 2:
+			err = tls.Client(conn, &tls.Config{InsecureSkipVerify: true}).Handshake()
+		}
+		gt.Check(t, err)
+	}
+	dial(t, n, clientTLS).send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann")})
+	n.Session()
+}
+
+func TestClientsThatGaveUpCostNoHandshake(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells of a hang-up behind unread input")
+	}
+	const quitters = 20
+	places := max(1, runtime.GOMAXPROCS(0)/2)
+	serverTLS, clientTLS := withTLS()
+	var begun atomic.Int64
+	finish := make(chan struct{})
+	n := gt.Start(t, serverTLS, func(config *gateway.Config) {
+		config.TLS.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			begun.Add(1)
+			<-finish
+			return nil, nil
+		}
+	})
+	var dialers sync.WaitGroup
+	var opened atomic.Int64
+	start := func(ctx context.Context, count int) {
+		for range count {
+			dialers.Go(func() {
+				if conn, _, _, err := (ws.Dialer{TLSConfig: clientTLS}).Dial(ctx, n.URL); err == nil {
+					opened.Add(1)
+					conn.Close()
+				}
+			})
+		}
+	}
+	start(t.Context(), places+1)
+	testkit.Eventually(t, "the places are taken", func() bool { return n.Metric("fanlight_waiting_handshakes") == 1 })
+	ctx, quit := context.WithCancel(t.Context())
+	start(ctx, quitters)
+	testkit.Eventually(t, "the others wait", func() bool { return n.Metric("fanlight_waiting_handshakes") == 1+quitters })
+	quit()
+	testkit.Eventually(t, "they are dropped", func() bool { return n.Metric("fanlight_connections_closed_total", "abandoned") == quitters })
+	close(finish)
+	dialers.Wait()
+	if want := int64(places + 1); begun.Load() != want || opened.Load() != want {
+		t.Errorf("%d handshakes began and %d ended, want %d", begun.Load(), opened.Load(), want)
+	}
+}
+
+func TestTicketsAreSharedUnderTheClusterSecret(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		secret, alternate string
+		version           uint16
+		resumes           bool
+	}{
+		"the same secret":       {"old", "", tls.VersionTLS13, true},
+		"while it is replaced":  {"new", "old", tls.VersionTLS13, true},
+		"another secret":        {"new", "", tls.VersionTLS13, false},
+		"not with TLS 1.2 ever": {"old", "", tls.VersionTLS12, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			serverTLS, clientTLS := withTLS()
+			clientTLS.ClientSessionCache, clientTLS.MaxVersion = tls.NewLRUClientSessionCache(1), test.version
+			dial(t, gt.Start(t, serverTLS, func(c *gateway.Config) { c.CursorSecret = "old" }), clientTLS)
+			other := gt.Start(t, serverTLS, func(c *gateway.Config) { c.CursorSecret, c.AlternateCursorSecret = test.secret, test.alternate })
+			if resumed := dial(t, other, clientTLS).conn.(*tls.Conn).ConnectionState().DidResume; resumed != test.resumes {
+				t.Errorf("resumed: %v", resumed)
+			}
+		})
+	}
+}
+
+func TestAClientThatAskedForNoAdviceGetsNone(t *testing.T) {
+	t.Parallel()
+	n := gt.Start(t)
+	p, _ := signIn(t, n, gt.Token(t, "ann"))
+	n.Gateway.SetLoad(gateway.Load{Standing: protocol.Room | protocol.Stay})
+	for range 2 {
+		n.Gateway.Advise(1, protocol.Advice{To: 1})
+		p.send(protocol.Request{Kind: protocol.RequestPing})
+		if pong := p.expect(protocol.RecordPong); pong.Standing != protocol.Ready {
+			t.Errorf("got %+v", pong)
+		}
+	}
+}

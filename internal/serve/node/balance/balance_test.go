@@ -1,0 +1,142 @@
+package balance
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
+)
+
+// model is a node whose deliveries fall behind while it has more clients than it can carry.
+type model struct {
+	Balancer
+	connections, capacity int
+	lag                   time.Duration
+	verdict               Verdict
+}
+
+// fleet has clients that follow advice half a second after they get it, if the other node still suits them.
+type fleet struct {
+	nodes   []*model
+	now     time.Duration
+	advised []advised
+	moves   int
+}
+
+type advised struct {
+	at       time.Duration
+	from, to *model
+}
+
+func newFleet(connections ...int) *fleet {
+	f := &fleet{}
+	for i, count := range connections {
+		f.nodes = append(f.nodes, &model{Balancer: Balancer{Name: protocol.Name(i)}, connections: count, capacity: 20_000})
+	}
+	return f
+}
+
+func (f *fleet) run(length time.Duration) {
+	for end := f.now + length; f.now < end; f.now += Every {
+		var loads []member.Load
+		for _, n := range f.nodes {
+			loads = append(loads, n.verdict.Load)
+		}
+		for i, n := range f.nodes {
+			n.lag = max(n.lag+Every*time.Duration(n.connections-n.capacity)/time.Duration(n.capacity), 0)
+			peers := slices.Delete(slices.Clone(loads), i, i+1)
+			n.verdict = n.Judge(Reading{Now: f.now, Fresh: true, Lag: n.lag, Connections: n.connections, Peers: peers, Majority: true})
+			for range n.verdict.Advised {
+				f.advised = append(f.advised, advised{f.now + 500*time.Millisecond, n, f.nodes[n.verdict.Advice.To]})
+			}
+		}
+		for ; len(f.advised) > 0 && f.advised[0].at <= f.now; f.advised = f.advised[1:] {
+			if a := f.advised[0]; a.to.verdict.Load.Room || a.to.verdict.Load.Ready && a.from.lag > protocol.StaleAfter {
+				a.from.connections--
+				a.to.connections++
+				f.moves++
+			}
+		}
+	}
+}
+
+func (f *fleet) mustRest(t *testing.T, length time.Duration) {
+	t.Helper()
+	moves := f.moves
+	if f.run(length); f.moves != moves {
+		t.Errorf("%d more clients moved", f.moves-moves)
+	}
+}
+
+func TestEmptyNodesGetTheirShareAndNoMore(t *testing.T) {
+	for _, test := range []struct{ nodes, empty, share int }{{2, 1, 200}, {3, 1, 12_500}, {20, 1, 12_500}, {20, 5, 12_500}, {50, 1, 16_800}} {
+		each := test.share * test.nodes / (test.nodes - test.empty)
+		f := newFleet(slices.Concat(make([]int, test.empty), slices.Repeat([]int{each}, test.nodes-test.empty))...)
+		f.run(time.Minute)
+		for i, n := range f.nodes {
+			if n.connections < test.share*95/100 || n.connections > test.share*105/100 {
+				t.Errorf("%+v: node %d has %d", test, i, n.connections)
+			}
+		}
+		if f.moves > test.empty*test.share {
+			t.Errorf("%+v: %d moves", test, f.moves)
+		}
+		f.mustRest(t, time.Minute)
+	}
+}
+
+func TestSmallDifferencesMoveNobody(t *testing.T) {
+	newFleet(0, 90).mustRest(t, time.Minute)
+	newFleet(11_500, 12_500, 13_500).mustRest(t, time.Minute)
+}
+
+func TestAWeakNodeShedsSomeClientsAndDoesNotAskThemBack(t *testing.T) {
+	f := newFleet(10_000, 10_000, 10_000)
+	weak := f.nodes[0]
+	weak.capacity = 7000
+	f.run(6 * time.Second)
+	if v := weak.verdict; !v.Overloaded || !v.TurnAway || v.Load.Ready || v.Standing != protocol.Stay {
+		t.Errorf("got %+v", v)
+	}
+	f.run(time.Minute)
+	if !weak.verdict.Load.Ready || weak.connections < 2000 {
+		t.Errorf("it ends with %+v", weak.verdict)
+	}
+	f.mustRest(t, 3*time.Minute)
+}
+
+func TestNobodyMovesOrIsTurnedAwayWhenAllAreOverloaded(t *testing.T) {
+	f := newFleet(40_000, 40_000, 40_000)
+	f.mustRest(t, time.Minute)
+	if v := f.nodes[0].verdict; !v.Overloaded || v.TurnAway || v.Standing != protocol.Stay {
+		t.Errorf("got %+v", v)
+	}
+}
+
+func TestAStaleNodeSaysToStayOnlyIfItKnowsOfNothingBetter(t *testing.T) {
+	stale, ready := member.Load{Known: true}, member.Load{Known: true, Ready: true}
+	for name, test := range map[string]struct {
+		reading Reading
+		want    protocol.Standing
+	}{
+		"all are stale":         {Reading{Peers: []member.Load{stale}, Majority: true}, protocol.Stay},
+		"it is cut off":         {Reading{Peers: []member.Load{stale}}, 0},
+		"another is ready":      {Reading{Peers: []member.Load{stale, ready}, Majority: true}, 0},
+		"another does not tell": {Reading{Peers: []member.Load{{}}, Majority: true}, 0},
+	} {
+		if got := new(Balancer).Judge(test.reading).Standing; got != test.want {
+			t.Errorf("%s: got %d", name, got)
+		}
+	}
+}
+
+func TestOneLateCommitIsNoOverload(t *testing.T) {
+	var b Balancer
+	for i, lag := range []time.Duration{0, time.Minute, time.Minute, 0} {
+		if b.Judge(Reading{Now: time.Hour + time.Duration(i)*Every, Fresh: true, Lag: lag}).Overloaded {
+			t.Errorf("reading %d", i)
+		}
+	}
+}
