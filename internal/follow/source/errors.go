@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/pooler"
 )
 
 // Errors that call for something other than trying again.
@@ -62,6 +63,9 @@ func explain(doing string, err error) error {
 	}
 	if errors.Is(err, decode.ErrDiverged) {
 		return fmt.Errorf("%w: %w", ErrHistory, err)
+	}
+	if err = pooler.Explain(err); errors.Is(err, pooler.ErrPooler) {
+		return fmt.Errorf("%w: %w", ErrUnprepared, err)
 	}
 	switch sqlState(err) {
 	case stateBadLogin, stateBadPassword, stateNoDatabase:

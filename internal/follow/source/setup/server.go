@@ -12,6 +12,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/follow/source/pooler"
 )
 
 const connectTimeout = 10 * time.Second
@@ -46,7 +48,7 @@ func connect(ctx context.Context, ownerURL string) (*pgx.Conn, *url.URL, error) 
 		"default_transaction_read_only": "off", "client_encoding": "UTF8", "statement_timeout": "0", "idle_session_timeout": "0",
 	})
 	conn, err := pgx.ConnectConfig(ctx, config)
-	return conn, address, err
+	return conn, address, pooler.Explain(err)
 }
 
 // requirement is a SQL condition on the server, with what to do if it is false.
