@@ -56,7 +56,11 @@ func (w *writer) query() (sql, relation string) {
 	case kind < 28:
 		return "SELECT " + fmt.Sprintf(pick(g, "count(%s)", "count(DISTINCT %s)", "array_agg(%s ORDER BY id)", "jsonb_agg(%s ORDER BY id)"), key()) + " FROM @ t", things
 	case kind < 30 && w.has(aggregates):
-		return "SELECT " + pick(g, "sum", "max", "min", "count", "tag") + "(" + w.leaf(pick(g, number, str)) + ") FROM @ t", things
+		// The last digits of a sum of floats depend on the order of the rows.
+		exact := filter(w.columns, func(c column) bool {
+			return c.typ.kind == str || c.typ.kind == number && c.typ.schema == "" && c.typ.name != "real" && c.typ.name != "float8"
+		})
+		return "SELECT " + pick(g, "sum", "max", "min", "count", "tag") + "(" + pick(g, exact...).name + ") FROM @ t", things
 	case kind < 32:
 		return "SELECT id, owner FROM @ t ORDER BY id", pick(g, guarded...)
 	case kind < 34:

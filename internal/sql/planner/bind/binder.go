@@ -102,6 +102,8 @@ type Binder struct {
 	rules     resolve.Rules
 	functions map[resolve.Name][]*callee
 	operators map[operatorUse]*choice
+	// conflictInCall is set once a call that PostgreSQL may expand has given text without a collation.
+	conflictInCall bool
 }
 
 // New makes a Binder.

@@ -99,6 +99,7 @@ func (b *Binder) collationOf(o operand) catalog.Collation {
 func (b *Binder) sortKey(o operand) *builtin.Func {
 	switch b.requireOrder(o); {
 	case !o.hasCollation():
+		b.refuseConflictInCall(o)
 		return withoutCollation(&builtin.Func{Name: "sort key", Args: []value.Type{o.typ}})
 	case o.typ == recordType && o.shape != nil:
 		return b.rowKey(o.shape)
@@ -109,6 +110,12 @@ func (b *Binder) sortKey(o operand) *builtin.Func {
 		}
 		return key
 	}
+}
+
+// refuseConflictInCall refuses to sort or group by what may take the collation of a function's body,
+// as it does if PostgreSQL expands the call.
+func (b *Binder) refuseConflictInCall(o operand) {
+	refuseIf(b.conflictInCall && !o.hasCollation(), "sorting or grouping by a function's result, where its arguments differ in collation,")
 }
 
 // rowKey is the sort key of a row, each of whose fields has an order of its own.

@@ -136,12 +136,15 @@ func (s *scope) scalarResult(f *catalog.Function, args []operand, guards [][]exp
 	if s.outputName = ""; len(f.Columns) == 1 {
 		s.outputName = f.Columns[0].Name
 	}
+	s.conflictInCall = s.conflictInCall || o.derivation == conflicting && triesExpanding(f)
 	if body.isExpression() {
 		o.expr = body.expansion(guards)
 		return o
 	}
 	if err := s.whenRun(func() { o.expr = body.scalarBody() }); err != nil {
-		o.expr = logical.Raise(err)
+		if o.expr = logical.Raise(err); triesExpanding(f) && !slices.ContainsFunc(args, isNullConstant) {
+			return o
+		}
 	}
 	checks, skip := entering(f, args, guards)
 	if skip != logical.False {
@@ -152,6 +155,11 @@ func (s *scope) scalarResult(f *catalog.Function, args []operand, guards [][]exp
 		}
 	}
 	return o.as(s.after(checks, o.expr))
+}
+
+func isNullConstant(o operand) bool {
+	v, isConstant := logical.Constant(o.expr)
+	return isConstant && v.IsNull()
 }
 
 func (s *scope) scalarBody() expr {

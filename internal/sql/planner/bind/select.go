@@ -339,6 +339,7 @@ func (s *scope) groupBy(r logical.Rel, columns []*column) *logical.Group {
 func (b *Binder) groupable(o operand) operand {
 	o = sortable(b.resolve(o))
 	b.requireEquality(o)
+	b.refuseConflictInCall(o)
 	return o.as(b.comparedWith(o, o))
 }
 

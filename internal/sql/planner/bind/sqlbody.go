@@ -52,8 +52,12 @@ func (s *scope) bodyQuery(node *pg.Node) *query {
 
 // expandable reports whether PostgreSQL's planner may put the body in place of the call. It then
 // computes only the arguments and columns that are used.
-func expandable(f *catalog.Function) bool {
-	return f.Language == "sql" && !f.SecurityDefiner && !f.Strict && len(f.Settings) == 0
+func expandable(f *catalog.Function) bool { return triesExpanding(f) && !f.Strict }
+
+// triesExpanding reports whether the planner reads the body, which then fails even where a strict
+// function would not be called. It expands a strict one only if the body is strict too.
+func triesExpanding(f *catalog.Function) bool {
+	return f.Language == "sql" && !f.SecurityDefiner && len(f.Settings) == 0
 }
 
 // isSubquery reports whether PostgreSQL takes a function that returns a set as a subquery.
@@ -67,12 +71,11 @@ func (s *scope) isExpression() bool { return expandable(s.routine.Function) && s
 // skipped is the result of a strict function for a NULL argument. PostgreSQL may expand one all the
 // same, and then checks that NULL against the result's domain.
 func (s *scope) skipped() expr {
-	lenient := *s.routine.Function
-	lenient.Strict = false
-	if lenient.ResultDomain == "" || !expandable(&lenient) || !s.selectsExpression() || len(s.guards(s.result(), "", lenient.ResultDomain)) == 0 {
+	f := s.routine.Function
+	if f.ResultDomain == "" || !triesExpanding(f) || !s.selectsExpression() || len(s.guards(s.result(), "", f.ResultDomain)) == 0 {
 		return logical.Null
 	}
-	return logical.Raise(sqlerr.New(sqlerr.FeatureNotSupported, "a NULL argument of the strict function %s, whose result's domain forbids NULL, is not supported", lenient.Name))
+	return logical.Raise(sqlerr.New(sqlerr.FeatureNotSupported, "a NULL argument of the strict function %s, whose result's domain forbids NULL, is not supported", f.Name))
 }
 
 func (s *scope) selectsExpression() bool {

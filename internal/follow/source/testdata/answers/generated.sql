@@ -24,3 +24,9 @@ CREATE FUNCTION as_owner() RETURNS int LANGUAGE plpgsql SECURITY DEFINER SET plp
 CREATE DOMAIN early AS text CHECK (VALUE < 'c')
 CREATE FUNCTION always(a early) RETURNS boolean LANGUAGE sql STABLE STRICT SECURITY DEFINER AS 'SELECT true'
 ? SELECT id FROM t WHERE NOT always(c::early)
+SET check_function_bodies = off; CREATE FUNCTION broken(a int) RETURNS int LANGUAGE sql STABLE STRICT AS 'SELECT missing(a)'
+? SELECT broken(n) FROM t WHERE id = 2
+? SELECT broken(NULL)
+CREATE FUNCTION joined(a text, b text) RETURNS text LANGUAGE sql STABLE AS 'SELECT concat(a, b)'
+? SELECT joined(c, o) FROM t ORDER BY id
+! collation ? SELECT count(*) FROM (SELECT joined(c, o) AS k FROM t) s GROUP BY k
