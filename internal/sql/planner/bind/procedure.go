@@ -293,10 +293,10 @@ func (in *interpreter) selectInto(q *query, target parse.Variable) {
 			in.checks = append(in.checks, o.expr)
 			continue
 		}
-		in.set(numbers[i], o)
 		if o.domain != "" && o.domain == in.declarations[numbers[i]].domain { // The NULL of a missing row is of no domain.
 			in.checks = append(in.checks, logical.If(exists(q.Rel), logical.Null, logical.Force(in.guards(o.as(logical.Null), "", o.domain)...)))
 		}
+		in.set(numbers[i], o)
 	}
 	for _, number := range numbers[min(len(values), len(numbers)):] {
 		in.set(number, operand{expr: logical.Null, typ: unknownType})

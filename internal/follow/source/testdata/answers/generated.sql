@@ -30,3 +30,5 @@ SET check_function_bodies = off; CREATE FUNCTION broken(a int) RETURNS int LANGU
 CREATE FUNCTION joined(a text, b text) RETURNS text LANGUAGE sql STABLE AS 'SELECT concat(a, b)'
 ? SELECT joined(c, o) FROM t ORDER BY id
 ! collation ? SELECT count(*) FROM (SELECT joined(c, o) AS k FROM t) s GROUP BY k
+CREATE FUNCTION absent() RETURNS text LANGUAGE plpgsql AS $$ DECLARE v present NOT NULL := 'a'; BEGIN SELECT c::present INTO v FROM t WHERE id = 9; RETURN v; END $$
+? SELECT absent()
