@@ -5,6 +5,8 @@ package sqltest
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"reflect"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/exec"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store"
@@ -88,7 +91,7 @@ func (db *DB) Query(role, claims, sql string, params ...*string) ([][]*string, e
 	return a.Rows, err
 }
 
-// query answers with the planner and the plain executor.
+// query answers with the planner and the plain executor. It panics unless all plans give the same rows.
 func query(ctx context.Context, tables *store.Store, user sqlgen.User, asked sqlgen.Query) (a Answer, err error) {
 	pin := tables.PinHead()
 	defer pin.Release()
@@ -109,15 +112,34 @@ func query(ctx context.Context, tables *store.Store, user sqlgen.User, asked sql
 	for _, c := range q.Columns {
 		a.Columns = append(a.Columns, c.Name+" "+c.Type.ColumnName())
 	}
-	rows, err := exec.Query(ctx, pin.Snapshot(), q, args, session)
-	a.Rows = make([][]*string, len(rows))
+	// As in a window, the query fails only if all its plans do.
+	var failures []error
+	for i, way := range q.Plans() {
+		rows, err := exec.Query(ctx, pin.Snapshot(), way, args, session)
+		switch texts := visible(rows, way.Output); {
+		case err != nil:
+			failures = append(failures, err)
+		case a.Rows == nil:
+			a.Rows = texts
+		case !reflect.DeepEqual(a.Rows, texts):
+			panic(fmt.Sprintf("plan %d gives other rows than an earlier one, for %s\n%s\n%s", i, asked.SQL, plan.Explain(q), plan.Explain(way)))
+		}
+	}
+	if a.Rows == nil {
+		return a, failures[0]
+	}
+	return a, nil
+}
+
+func visible(rows []value.Row, output []int) [][]*string {
+	texts := make([][]*string, len(rows))
 	for i, row := range rows {
-		a.Rows[i] = make([]*string, len(q.Output))
-		for j, column := range q.Output {
+		texts[i] = make([]*string, len(output))
+		for j, column := range output {
 			if v := row.Value(column); !v.IsNull() {
-				a.Rows[i][j] = new(v.String())
+				texts[i][j] = new(v.String())
 			}
 		}
 	}
-	return a, err
+	return texts
 }

@@ -97,7 +97,7 @@ func TestEveryStepUnderChurn(t *testing.T) {
 
 func churn(t *testing.T, g *sqlgen.Generator, r *rand.Rand, p pace) {
 	h := newHarness(t, time.Hour, g.Schema()...)
-	h.engine.pace = p
+	h.engine.pace, h.engine.windows.AlwaysChoose = p, true
 	var online, offline []*client
 	for range 6 {
 		u := g.User()

@@ -50,6 +50,12 @@ type budget struct {
 	nextPause     int
 	// trialEnd, if not zero, ends the work with errTrial once lookedAt passes it.
 	trialEnd int
+	// allowance, if not zero, ends the work with errOutrun once its cost passes that: see choose.go.
+	allowance int
+	outran    bool
+	// spent is the cost of a window that has been computed.
+	spent   int
+	grownAt struct{ bytes, lookedAt int }
 }
 
 func (p *Pass) begin(set *Set, kind work) {
@@ -57,6 +63,7 @@ func (p *Pass) begin(set *Set, kind work) {
 	p.env.Meter = plan.Meter{MaxTime: set.config.Time, MaxBytes: set.config.HeldBytes, Pause: p.Pause}
 	p.lookedBefore += p.lookedAt
 	p.budget = budget{kind: kind, bytesBefore: set.bytes, nextPause: rowsPerPause}
+	p.grownAt.bytes = set.bytes
 	if kind != applying { // A commit mostly replaces rows, so only what it leaves is added up.
 		p.heldBefore = set.heldBytes
 	}
@@ -69,6 +76,9 @@ func (p *Pass) end(err error) error {
 	if p.reportedBytes > 0 {
 		set.config.Counts.WorkingBytes.Add(-int64(p.reportedBytes))
 		p.reportedBytes = 0
+	}
+	if p.outran {
+		return errOutrun
 	}
 	if err = cmp.Or(p.doubt(), p.env.Meter.Err(), err); err != nil {
 		return err
@@ -131,6 +141,9 @@ func (p *Pass) examine(rows int) error {
 func (p *Pass) look(rows int) error {
 	if p.lookedAt += rows; p.trialEnd > 0 && p.lookedAt > p.trialEnd {
 		return errTrial
+	}
+	if p.outruns() {
+		return errOutrun
 	}
 	if p.lookedAt < p.nextPause {
 		return nil

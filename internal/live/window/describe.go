@@ -31,7 +31,7 @@ func (p *Pass) LookedAt() int { return p.lookedBefore + p.lookedAt }
 
 // charge reports the work since the last charge as a window's.
 func (p *Pass) charge(w *Window) {
-	if p.Charge != nil {
+	if p.grow(w); p.Charge != nil {
 		p.Charge(w)
 	}
 }
@@ -39,10 +39,10 @@ func (p *Pass) charge(w *Window) {
 // chargeSource reports the work on a shared source as its founder's, or else as one child's.
 func (p *Pass) chargeSource(s *source) {
 	switch {
-	case p.Charge == nil || len(s.taps) == 0:
+	case len(s.taps) == 0:
 	case s.founder() != nil:
-		p.Charge(s.founder().window)
+		p.charge(s.founder().window)
 	default:
-		p.Charge(s.taps[0].window)
+		p.charge(s.taps[0].window)
 	}
 }

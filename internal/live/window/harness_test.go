@@ -15,6 +15,8 @@ import (
 	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store"
@@ -34,10 +36,18 @@ type harness struct {
 	summaries *summary.Registry
 	sets      map[sqlgen.User]*Set
 	held      []*held
+	// plans are shared, as on a node. variant keeps new windows apart from equal ones.
+	plans   map[planKey]*plan.Query
+	variant string
 
 	// reads counts the store's reads, and touched the sets that commits reached.
 	reads, touched, steps int
 	script                []string
+}
+
+type planKey struct {
+	catalog   *catalog.Catalog
+	role, sql string
 }
 
 // held is a subscriber's copy of a result.
@@ -81,12 +91,20 @@ func user(sub int) sqlgen.User {
 }
 
 func (h *harness) spec(u sqlgen.User, q sqlgen.Query) (Spec, error) {
-	query, err := planner.Live(h.pin.Snapshot().Catalog(), u.Role, q.SQL)
-	if err != nil {
-		return Spec{}, err
+	key := planKey{h.pin.Snapshot().Catalog(), u.Role, q.SQL}
+	query := h.plans[key]
+	if query == nil {
+		var err error
+		if query, err = planner.Live(key.catalog, key.role, key.sql); err != nil {
+			return Spec{}, err
+		}
+		if h.plans == nil {
+			h.plans = map[planKey]*plan.Query{}
+		}
+		h.plans[key] = query
 	}
 	args, err := query.Bind(q.Params, u.Role, u.Claims, nil)
-	return Spec{Query: query, Args: args}, err
+	return Spec{Query: query, Args: args, Variant: h.variant}, err
 }
 
 // try subscribes, and leaves a failure in the result's err.
@@ -104,8 +122,9 @@ func (h *harness) try(u sqlgen.User, q sqlgen.Query) *held {
 	if r.err = err; err != nil {
 		return r
 	}
-	for _, row := range r.window.Result().Rows {
-		r.rows = append(r.rows, rowText(row, spec.Query.Output))
+	result := r.window.Result()
+	for _, row := range result.Rows {
+		r.rows = append(r.rows, rowText(row, result.Output))
 	}
 	h.held = append(h.held, r)
 	h.script = append(h.script, fmt.Sprintf("-- %s opens %s", u.Claims, r))

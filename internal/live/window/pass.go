@@ -48,6 +48,7 @@ type Pass struct {
 	exact bool
 
 	outcomes     []Outcome
+	outgrown     []*Window
 	changedCells []*cell
 	editLists    spares[delivery.Edit]
 	changes      spares[change]

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -57,8 +58,10 @@ func (s *scanner) read(p *Pass, w wanted) (rows []item, reached extent, err erro
 	if !w.after.empty() {
 		r.request.After = appendKeys(make([]value.Value, 0, len(w.order)), w.after.last.row, w.order)
 	}
-	r.excused = s.excuse(p)
-	err = p.Reader.Read(&r.request, r.yield)
+	r.request.Most, r.excused = p.mostRows(), s.excuse(p)
+	if err = p.Reader.Read(&r.request, r.yield); errors.Is(err, access.ErrTooMany) {
+		p.outran = true
+	}
 	if p.resume(r.excused); r.err != nil {
 		err = r.err
 	}

@@ -40,6 +40,10 @@ type Config struct {
 	Limits
 	// Inherit lets narrower windows take their rows from wider ones. Results do not depend on it.
 	Inherit bool
+	// These are for tests, and results depend on neither. ForcedPlan, if positive, has every window run that
+	// plan, counting from 1 and around. AlwaysChoose has even the smallest windows seek better plans.
+	ForcedPlan   int
+	AlwaysChoose bool
 	// OnPanic is told of a broken invariant. The work fails, and no row of it is delivered.
 	OnPanic func(value any, stack []byte)
 	Counts  Counts
@@ -50,6 +54,8 @@ type Counts struct {
 	Windows, ChildWindows atomic.Int64
 	// Rebuilds counts commits that failed incrementally, so that a set was computed afresh.
 	Rebuilds atomic.Int64
+	// PlanChanges counts the live windows that have moved to another plan.
+	PlanChanges atomic.Int64
 	// Bytes is about what the sets hold, and WorkingBytes what long work in progress has made.
 	Bytes, WorkingBytes atomic.Int64
 	// LookedAt sums Pass.LookedAt over all finished work.
@@ -145,7 +151,7 @@ func (set *Set) Open(p *Pass, spec Spec) (*Window, error) {
 		return w, nil
 	}
 	w := newWindow(set, spec, key)
-	if err := w.open(p, starting); err != nil {
+	if err := w.choose(p, starting); err != nil {
 		set.publish()
 		return nil, err
 	}
@@ -191,6 +197,7 @@ func (set *Set) Advance(p *Pass) []Outcome {
 		}()
 		set.report(p, o)
 	}
+	set.moveOutgrown(p)
 	set.touched = false
 	return p.outcomes
 }
@@ -201,7 +208,7 @@ func (set *Set) report(p *Pass, o Outcome) {
 		set.Close(o.Window)
 	}
 	if o.Err != nil || len(o.Edits) > 0 {
-		p.outcomes = append(p.outcomes, o)
+		p.outcomes, o.Window.choice.futile = append(p.outcomes, o), 0
 	} else {
 		p.editLists.give(o.Edits)
 	}
@@ -268,7 +275,7 @@ func (set *Set) rebuild(p *Pass, cause error) {
 	set.dropState()
 	for i, o := range outcomes {
 		if o.Err == nil {
-			o.Err = o.Window.open(p, restarting)
+			o.Err = o.Window.choose(p, restarting)
 		}
 		if o.Err == nil {
 			o.Output, o.Edits = Diff(before[i], o.Window.Result())

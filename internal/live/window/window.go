@@ -40,7 +40,9 @@ type Window struct {
 	// Tag is the caller's.
 	Tag any
 
+	// spec has the plan that the window runs.
 	spec      Spec
+	choice    choice
 	nextDirty *Window
 	dirty     bool
 	// repeats is at least how often the result shows one column.
@@ -77,7 +79,7 @@ func newWindow(set *Set, spec Spec, key string) *Window {
 	} else {
 		w = new(Window)
 	}
-	w.set, w.spec, w.key, w.repeats = set, spec, key, 1
+	w.set, w.spec, w.key, w.repeats, w.choice.query = set, spec, key, 1, spec.Query
 	var seen entry.ColumnSet
 	for _, column := range spec.Query.Output {
 		if seen&entry.Columns(column) != 0 {
@@ -117,14 +119,14 @@ func (w *Window) markDirty() {
 	}
 }
 
-// open computes the window. If it fails, the rest of the set is as it was.
-func (w *Window) open(p *Pass, kind work) error {
+// open computes the window by its plan, within an allowance unless that is zero. If it fails, the rest of the set is as it was.
+func (w *Window) open(p *Pass, kind work, allowance int) error {
 	defer func() { p.exact = false }()
 	for inherit := w.set.config.Inherit; ; {
-		switch inherited, err := w.compute(p, kind, inherit); {
+		switch inherited, err := w.compute(p, kind, allowance, inherit); {
 		case errors.Is(err, errInexact):
 			p.exact = true
-		case err != nil && inherited && !IsRefusal(err):
+		case err != nil && inherited && !IsRefusal(err) && !errors.Is(err, errOutrun):
 			inherit = false // Extending a parent reads rows that the query would not reach. They must not fail it.
 		default:
 			return err
@@ -132,7 +134,7 @@ func (w *Window) open(p *Pass, kind work) error {
 	}
 }
 
-func (w *Window) compute(p *Pass, kind work, inherit bool) (inherited bool, err error) {
+func (w *Window) compute(p *Pass, kind work, allowance int, inherit bool) (inherited bool, err error) {
 	w.host, w.taps = host{set: w.set, parent: w, args: w.spec.Args, payer: w}, w.firstTap[:0]
 	w.rows, w.resultBytes = sortedRows{keys: &w.spec.Query.Order}, w.set.config.ResultBytes+1
 	b := builder{host: &w.host}
@@ -140,7 +142,7 @@ func (w *Window) compute(p *Pass, kind work, inherit bool) (inherited bool, err 
 		b.window = w
 	}
 	err = p.run(w.set, kind, func() error {
-		p.window = w
+		p.window, p.allowance = w, allowance
 		if err := p.hold(2 * len(w.key)); err != nil { // The key repeats the arguments.
 			return err
 		}
@@ -151,6 +153,10 @@ func (w *Window) compute(p *Pass, kind work, inherit bool) (inherited bool, err 
 		if err := w.measure(); err != nil {
 			return err
 		}
+		if p.outruns() {
+			return errOutrun
+		}
+		p.spent, p.allowance = p.cost(), 0
 		for _, t := range w.taps {
 			t.gather(p)
 		}
@@ -219,9 +225,14 @@ func (w *Window) pull(p *Pass) (err error) {
 	return err
 }
 
+// oversized is the error of a result that is too large, as it would be by any plan.
+type oversized struct{ error }
+
+func (e oversized) Unwrap() error { return e.error }
+
 func (w *Window) checkRows(rows int) error {
 	if limit := w.set.config.ResultRows; rows > limit {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the result has more than the limit of %d rows: add a LIMIT", limit)
+		return oversized{sqlerr.New(sqlerr.ProgramLimitExceeded, "the result has more than the limit of %d rows: add a LIMIT", limit)}
 	}
 	return nil
 }
@@ -243,7 +254,7 @@ func (w *Window) measure() error {
 		}
 	}
 	if w.resultBytes > limit {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the result is larger than the limit of %d bytes", limit)
+		return oversized{sqlerr.New(sqlerr.ProgramLimitExceeded, "the result is larger than the limit of %d bytes", limit)}
 	}
 	return nil
 }

@@ -40,6 +40,10 @@ type Query struct {
 	// The other columns may hold what the user must not read.
 	Output  []int
 	Columns []ResultColumn
+	// Alternatives are other plans for the same Args, which give the same visible rows in the same
+	// order at another cost. They have only the fields from Root to Output, Args, Tables and Scans.
+	Alternatives []*Query
+	Memo         Memo
 	// Tables lists every table that the plan reads, policies included.
 	Tables []catalog.TableID
 	// Scans lists every scan of those tables.
@@ -53,6 +57,9 @@ type Query struct {
 	// ReadsNow is set if the plan reads the time, from a Clock or the Session.
 	ReadsNow bool
 }
+
+// Plans lists the query's own plan, and then its alternatives.
+func (q *Query) Plans() []*Query { return append([]*Query{q}, q.Alternatives...) }
 
 // TablePolicy is a policy with its table.
 type TablePolicy struct {

@@ -2,7 +2,8 @@
 // row policies built in. Package bind resolves the tree into a logical one, and package lower
 // decides how its rows are found.
 //
-// A plan depends only on the catalog, the role and the statement, so every node makes the same one.
+// A plan and its alternatives depend only on the catalog, the role and the statement, so every node
+// makes the same ones.
 package planner
 
 import (
@@ -64,7 +65,9 @@ func result(l *lower.Lowerer, bound *bind.Statement) *plan.Query {
 	q.Params, q.Checks, q.Columns, q.Policies = bound.Params, bound.Checks, bound.Columns, bound.Policies
 	q.ParamStyle = bound.ParamStyle
 	q.ReadsNow, q.ReadsTokenTimes = bound.ReadsNow, readTokenTimes(q.Args)
-	plan.MarkCommon(q)
+	for _, way := range q.Plans() {
+		plan.MarkCommon(way)
+	}
 	return q
 }
 

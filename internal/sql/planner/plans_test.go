@@ -51,7 +51,8 @@ func live(t *testing.T, cat *catalog.Catalog, sql string) *plan.Query {
 	return q
 }
 
-// A file of plans has queries on lines that start with "? ", each followed by its plan.
+// A file of plans has queries on lines that start with "? ", each followed by its plan. After "?? "
+// the alternatives follow too.
 func TestPlans(t *testing.T) {
 	tallyhouse, err := ddl.Build(read(t, "../../../workloads/tallyhouse/schema.sql"))
 	if err != nil {
@@ -64,6 +65,11 @@ func TestPlans(t *testing.T) {
 				got.WriteString(line)
 			} else if sql, ok := strings.CutPrefix(line, "? "); ok {
 				got.WriteString(line + plan.Explain(live(t, cat, sql)) + "\n")
+			} else if sql, ok := strings.CutPrefix(line, "?? "); ok {
+				got.WriteString(line)
+				for _, way := range live(t, cat, sql).Plans() {
+					got.WriteString(plan.Explain(way) + "\n")
+				}
 			}
 		}
 		if *record {

@@ -116,7 +116,7 @@ func (r *reading) concatenate() {
 	r.streams = slices.Grow(r.streams, 1)[:1]
 	s := &r.streams[0]
 	for i := range r.request.Ranges {
-		if !r.open(s, i) {
+		if !r.openCounted(s, i) {
 			return
 		}
 		for c := r.next(s); c.row != ""; c = r.next(s) {

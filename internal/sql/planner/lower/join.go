@@ -11,7 +11,14 @@ import (
 // join lowers a Select to a chain of Joins, each of which looks up its right side for a left row.
 func (s *scope) join(r *logical.Select, want request) stream {
 	g := s.graph(r, want.where)
-	steps := g.arrange(want)
+	guess := g.arrange(want)
+	steps := g.rearrange(guess, want)
+
+	// An item that the guess finds one row of adds nothing to the identity.
+	identified, identities := map[*member]bool{}, map[*member][]expr{}
+	for i, st := range guess {
+		identified[st.member] = want.identified && (i == 0 && !st.Outer || g.expands(st) || !s.single(st.Rel, st.inside()))
+	}
 
 	// needs[i] is what the steps from i on, and the request, read.
 	needs := make([]logical.Set, len(steps)+1)
@@ -24,29 +31,39 @@ func (s *scope) join(r *logical.Select, want request) stream {
 
 	rows := unit()
 	for i, st := range steps {
-		expand, isExpand := st.Rel.(*logical.Expand)
+		known := len(rows.identity)
 		switch {
 		case i == 0 && !st.Outer:
 			rows = s.relation(st.Rel, request{
-				where: st.where, hints: st.hints, need: needs[1], identified: want.identified, limited: want.limited, order: want.order,
+				where: st.where, hints: st.hints, optional: st.optional, need: needs[1], identified: identified[st.member],
+				limited: want.limited, order: want.order, tied: want.tied || st.member != guess[0].member,
 			})
-		case isExpand && !st.Outer && st.reads.Meets(g.own):
-			rows = s.expand(s.narrow(rows, needs[i]), expand, request{need: needs[i], identified: want.identified})
+			if !identified[st.member] {
+				rows.identity = nil
+			}
+		case g.expands(st):
+			rows = s.expand(s.narrow(rows, needs[i]), st.Rel.(*logical.Expand), request{need: needs[i], identified: want.identified})
 			rows = s.filter(rows, st.where)
 		default:
-			rows = s.attach(s.narrow(rows, needs[i]), st, needs[i+1], want.identified)
+			rows = s.attach(s.narrow(rows, needs[i]), st, needs[i+1], identified[st.member])
 		}
+		identities[st.member] = rows.identity[known:]
 	}
+	rows.identity = slices.Concat(logical.Each(guess, func(st step) []expr { return identities[st.member] })...)
 	return s.filter(rows, g.last)
+}
+
+// expands reports whether an item is a function of the rows before it.
+func (g *graph) expands(st step) bool {
+	_, isExpand := st.Rel.(*logical.Expand)
+	return isExpand && !st.Outer && st.reads.Meets(g.own)
 }
 
 // attach joins one more item. The conditions on an outer item see its padded rows.
 func (s *scope) attach(left stream, st step, need logical.Set, identified bool) stream {
-	inside, after := st.where, []expr(nil)
-	if st.Outer {
-		inside, after = nil, st.where
-	}
-	want := request{where: inside, hints: st.hints, need: need.With(after...), identified: identified && !s.single(st.Rel, inside)}
+	inside := st.inside()
+	after := st.where[len(inside):]
+	want := request{where: inside, hints: st.hints, need: need.With(after...), identified: identified}
 	apply, right := s.over(left.layout).apply(func(inner *scope) stream {
 		rows := inner.relation(st.Rel, want)
 		if !want.identified {
@@ -69,7 +86,15 @@ func (s *scope) attach(left stream, st step, need logical.Set, identified bool) 
 // step is an item of a join in its place, with the conditions that can first be applied there.
 type step struct {
 	*member
-	where, hints []expr
+	where, hints, optional []expr
+}
+
+// inside is the conditions that the item itself applies.
+func (st step) inside() []expr {
+	if st.Outer {
+		return nil
+	}
+	return st.where
 }
 
 // arrange orders the items: at each point, the one that is found most narrowly from those before.
@@ -88,24 +113,37 @@ func (g *graph) arrange(want request) []step {
 	return steps
 }
 
-func (g *graph) best(waiting []*member, placed logical.Set, first bool, want request) step {
+// candidates lists the items that can come next. An outer one waits for all others that can.
+func (g *graph) candidates(waiting []*member, placed logical.Set, first bool, hints []expr) []step {
 	ready, _ := partition(waiting, func(m *member) bool { return g.available(m.reads, placed, nil) })
 	if inner, _ := partition(ready, func(m *member) bool { return !m.Outer }); len(inner) > 0 {
 		ready = inner
 	} else {
 		ready = ready[:1]
 	}
-	candidates := logical.Each(ready, func(m *member) step { return g.step(m, placed, first, want.hints) })
+	return logical.Each(ready, func(m *member) step { return g.step(m, placed, first, hints) })
+}
+
+func (g *graph) connected(st step, placed logical.Set) bool {
+	return st.reads.Meets(placed) || g.summarize(st.where...).Reads.Meets(placed)
+}
+
+func (g *graph) score(st step, placed logical.Set) int {
+	score := int(g.rate(st.Rel, st.where))
+	if g.connected(st, placed) {
+		score += int(narrowest) + 1 // Anything is better than a cross join.
+	}
+	return score
+}
+
+func (g *graph) best(waiting []*member, placed logical.Set, first bool, want request) step {
+	candidates := g.candidates(waiting, placed, first, want.hints)
 	if len(candidates) == 1 {
 		return candidates[0]
 	}
 	best, bestScore := candidates[0], -1
 	for _, st := range candidates {
-		score := int(g.rate(st.Rel, st.where))
-		if st.reads.Meets(placed) || g.summarize(st.where...).Reads.Meets(placed) {
-			score += int(narrowest) + 1 // Anything is better than a cross join.
-		}
-		if score > bestScore {
+		if score := g.score(st, placed); score > bestScore {
 			best, bestScore = st, score
 		}
 	}
@@ -118,11 +156,7 @@ func (g *graph) best(waiting []*member, placed logical.Set, first bool, want req
 // driver prefers the item that a limit's order comes from, so that the limit can stop early. If
 // only another item narrows the join, that one supplies the driver's keys, or may turn out to.
 func (g *graph) driver(candidates []step, best step, order []logical.Sort) step {
-	if len(order) == 0 {
-		return best
-	}
-	key, _ := order[0].Expr.(*logical.Var)
-	i := slices.IndexFunc(candidates, func(st step) bool { return st.vars[key] || g.derivable(order[0].Expr, st.vars) })
+	i := slices.IndexFunc(candidates, func(st step) bool { return g.sorts(st, order) })
 	if i < 0 {
 		return best
 	}
@@ -141,6 +175,15 @@ func (g *graph) driver(candidates []step, best step, order []logical.Sort) step 
 		return st
 	}
 	return best
+}
+
+// sorts reports whether an item has the first key of an order.
+func (g *graph) sorts(st step, order []logical.Sort) bool {
+	if len(order) == 0 {
+		return false
+	}
+	key, _ := order[0].Expr.(*logical.Var)
+	return st.vars[key] || g.derivable(order[0].Expr, st.vars)
 }
 
 // joins is true for the rows of m that the other items join with, under some conditions.

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// maxAlternatives bounds the probes of one disjunction, and maxProbes those of a product.
-	maxAlternatives = 256
-	maxProbes       = 32
+	// maxDisjuncts bounds the probes of one disjunction, and maxProbes those of a product.
+	maxDisjuncts = 256
+	maxProbes    = 32
 )
 
 // choice is a disjunction of probes that a condition implies. An empty one is false.
@@ -37,6 +37,8 @@ type key struct {
 	values []expr
 	array  expr
 	from   *source
+	// ofPolicy says that the policy has the source.
+	ofPolicy bool
 }
 
 func (k key) operands() []expr { return append(slices.Clip(k.values), k.array) }
@@ -85,6 +87,10 @@ type prober struct {
 	*Lowerer
 	scan *logical.Scan
 	own  logical.Set
+	// anyKeys takes keys even from a subquery that may read a whole table.
+	anyKeys bool
+	// ofPolicy is set while the conditions are the policy's.
+	ofPolicy bool
 }
 
 func (l *Lowerer) prober(scan *logical.Scan) prober {
@@ -101,6 +107,7 @@ func (p prober) choose(conditions []expr) choice {
 func (p prober) policy() []choice {
 	factors, known := p.policies[p.scan]
 	if !known && p.scan.Policy != nil {
+		p.ofPolicy = true
 		factors = logical.Each(logical.Conjuncts(p.scan.Policy), p.implied)
 		p.policies[p.scan] = factors
 	}
@@ -213,7 +220,7 @@ func (p prober) inOrder(parts []expr) expr {
 // any combines what the terms of a disjunction imply.
 func (p prober) any(alternatives []choice) choice {
 	either := slices.Concat(alternatives...)
-	if len(either) > maxAlternatives {
+	if len(either) > maxDisjuncts {
 		return anything()
 	}
 	for i, one := range either {

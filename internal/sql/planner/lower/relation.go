@@ -89,7 +89,7 @@ func (s *scope) compute(r *logical.Compute, want request) stream {
 	exprs := logical.Each(defs, func(d logical.Def) expr { return d.Expr })
 	below := want
 	below.need = want.need.With(exprs...)
-	below.hints = nil
+	below.hints, below.optional = nil, nil
 	if !r.Barrier {
 		below.hints, _ = s.split(r, want.hints)
 	}

@@ -23,6 +23,7 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 	}
 	if want.identified {
 		rows.identity = logical.Each(r.Table.Key, func(column int) expr { return r.Vars[column] })
+		s.unkeyed = s.unkeyed || len(r.Table.Key) == 0 && !s.inPolicy
 	}
 	if bounded(r) {
 		node.Probes = []plan.Probe{{}}
@@ -32,7 +33,11 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 
 	single, d := s.single(r, where), &deriver{prober: s.prober(r)}
 	if want.limited && !single {
-		node.Order = d.order(breakTies(want.order, rows.identity))
+		order := want.order
+		if !want.tied {
+			order = breakTies(order, rows.identity)
+		}
+		node.Order = d.order(order)
 		rows.streamed = node.Order != nil
 	}
 
@@ -46,14 +51,16 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 	}
 
 	hints := slices.Concat(want.filter, want.hints)
-	chosen := d.choose(slices.Concat(where, hints))
-	node.Narrowed = slices.ContainsFunc(hints, func(e expr) bool { return !d.implied(e).trivial() })
-	if either := d.speculate(chosen, want.hints, rows.streamed); either != nil {
-		chosen, node.Narrowed = either, true
-	}
+	chosen, narrowed := d.way(slices.Concat(where, hints), want.optional)
+	node.Narrowed = narrowed || slices.ContainsFunc(hints, func(e expr) bool { return !d.implied(e).trivial() })
 	node.Probes = s.probes(d.settle(chosen), node.Order)
 	if r.Policy != nil {
-		node.Policy = f.expr(r.Policy)
+		policy := r.Policy
+		if s.asks() {
+			policy = d.ordered(policy, !single && !s.inPolicy)
+		}
+		defer s.enterPolicy(true)()
+		node.Policy = f.expr(policy)
 		if !single {
 			node.Gate = s.over(nil).expr(d.gate(where))
 		}
@@ -119,6 +126,7 @@ func (f *frame) key(k key) plan.Key {
 	case k.null:
 		return plan.Key{Column: k.column, Null: true}
 	case k.from != nil:
+		defer f.enterPolicy(k.ofPolicy)()
 		return plan.Key{Column: k.column, From: new(f.query(*k.from))}
 	case k.array != nil:
 		return plan.Key{Column: k.column, Array: f.expr(k.array)}

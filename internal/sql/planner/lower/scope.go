@@ -23,12 +23,29 @@ type Lowerer struct {
 	budget *logical.Budget
 	// live is set if windows will keep the plan. A plain executor stops early without being told.
 	live     bool
-	tables   []catalog.TableID
-	scans    []*plan.Scan
 	policies map[*logical.Scan][]choice
 	// derived has the expressions of each scan that probes have been found for.
-	derived  map[*logical.Scan][]expr
+	derived map[*logical.Scan][]expr
+	// asksUntil is what is left of the budget when the search for alternatives ends.
+	asksUntil int
+	lowering
+}
+
+// lowering is what belongs to one of a query's plans.
+type lowering struct {
+	answers  map[string]int
+	asked    []question
+	tables   []catalog.TableID
+	scans    []*plan.Scan
 	subplans map[source]subplan
+	// inPolicy is set while a policy is being lowered.
+	inPolicy bool
+	// unkeyed is set once rows must be told apart that have no key. Their ties follow the plan.
+	unkeyed bool
+}
+
+func newLowering(answers map[string]int) lowering {
+	return lowering{answers: answers, subplans: map[source]subplan{}}
 }
 
 // subplan is a Subplan with the expressions that any frame can compute its arguments from.
@@ -39,7 +56,7 @@ type subplan struct {
 
 // New makes a Lowerer. Its methods report errors through logical.Fail.
 func New(budget *logical.Budget, live bool) *Lowerer {
-	return &Lowerer{budget: budget, live: live, policies: map[*logical.Scan][]choice{}, derived: map[*logical.Scan][]expr{}, subplans: map[source]subplan{}}
+	return &Lowerer{budget: budget, live: live, policies: map[*logical.Scan][]choice{}, derived: map[*logical.Scan][]expr{}, lowering: newLowering(nil)}
 }
 
 func (l *Lowerer) summarize(exprs ...expr) logical.Summary {

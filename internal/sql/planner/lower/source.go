@@ -59,13 +59,13 @@ func (p prober) sourced(column int, from source) choice {
 	if bounded(from.rel) && unique(p.scan.Table, func(c int) bool { return c == column }) {
 		r = narrowest
 	}
-	return choice{{keys: []key{{column: column, from: &from}}, rating: r}}
+	return choice{{keys: []key{{column: column, from: &from, ofPolicy: p.ofPolicy}}, rating: r}}
 }
 
 // throughRows finds the narrowest source, given that a correlated relation has a row. It gives nil
 // if there is none, or if the source would itself read a whole table.
 func (p prober) throughRows(r logical.Rel) choice {
-	if found := p.keysOfRows(r); len(found) > 0 && found[0].rating >= indirect {
+	if found := p.keysOfRows(r); len(found) > 0 && (found[0].rating >= indirect || p.anyKeys) {
 		return found[0].probes
 	}
 	return nil
@@ -74,7 +74,6 @@ func (p prober) throughRows(r logical.Rel) choice {
 // keyed is a way to probe a scan by keys, with how narrowly the keys themselves are found.
 type keyed struct {
 	probes choice
-	rows   *logical.Select
 	rating rating
 }
 
@@ -98,7 +97,7 @@ func (p prober) keysOfRows(r logical.Rel) (found []keyed) {
 		if identifies(p.scan.Table, column) {
 			at = 0
 		}
-		found = slices.Insert(found, at, keyed{p.sourced(column, source{rows, other}), rows, p.rate(rows, nil)})
+		found = slices.Insert(found, at, keyed{p.sourced(column, source{rows, other}), p.rate(rows, nil)})
 	}
 	slices.SortStableFunc(found, func(a, b keyed) int { return cmp.Compare(b.rating, a.rating) })
 	return found

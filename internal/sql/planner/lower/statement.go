@@ -10,20 +10,30 @@ import (
 // Query lowers a SELECT. It leaves the description of its parameters and columns to the caller.
 func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 	s := l.newScope()
+	l.asksUntil = l.budget.Left - askingSteps
+	first := s.plan(q)
+	first.Alternatives = s.alternatives(q, first)
+	first.Args = s.sessionArgs()
+	for _, other := range first.Alternatives {
+		other.Args = first.Args
+	}
+	return first
+}
+
+func (s *scope) plan(q *logical.Query) *plan.Query {
 	exprs := slices.Concat(q.Outputs, logical.Keys(q.Order))
-	rows := s.relation(q.Rel, request{need: l.summarize(exprs...).Reads, identified: true})
+	rows := s.relation(q.Rel, request{need: s.summarize(exprs...).Reads, identified: true})
 	if slices.Contains(positions(rows.layout, exprs), -1) {
 		rows = s.project(rows, extended(nil, slices.Concat(exprs, rows.identity)))
 	}
 	return &plan.Query{
-		Args:     s.sessionArgs(),
 		Root:     plan.NewSubplan(rows.node, len(rows.layout)),
 		Order:    orderOver(rows.layout, breakTies(q.Order, rows.identity)),
 		Sorted:   q.Sorted,
 		Identity: positions(rows.layout, rows.identity),
 		Output:   positions(rows.layout, q.Outputs),
-		Tables:   l.tables,
-		Scans:    l.scans,
+		Tables:   s.tables,
+		Scans:    s.scans,
 	}
 }
 

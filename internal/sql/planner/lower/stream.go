@@ -12,6 +12,8 @@ import (
 type request struct {
 	// where must be applied. The hints are applied further up, and may narrow a scan.
 	where, hints []expr
+	// optional is further hints, which only an alternative plan uses.
+	optional []expr
 	// filter is what a scan must apply after its policy.
 	filter []expr
 	need   logical.Set
@@ -20,6 +22,8 @@ type request struct {
 	// limited says that a Limit takes the first rows in this order, and could stream them.
 	limited bool
 	order   []logical.Sort
+	// tied says that the limit does not break ties by these rows first.
+	tied bool
 }
 
 // stream is a lowered relation.

@@ -1,0 +1,74 @@
+package lower
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+)
+
+// ordered puts the subqueries of a policy in the order in which they are tried. A window runs one
+// for each value of the columns that it reads, so those with the fewest go first, whatever the
+// policies are called. Which of them settles most rows is a question for the data.
+func (p prober) ordered(policy expr, ask bool) expr {
+	var terms []expr
+	var combine func(...expr) expr
+	switch e := policy.(type) {
+	case *plan.And:
+		terms, combine = e.Terms, logical.And
+	case *plan.Or:
+		terms, combine = e.Terms, logical.Or
+	default:
+		return policy
+	}
+	terms = logical.Each(terms, func(e expr) expr { return p.ordered(e, ask) })
+	queries, plain := partition(terms, func(e expr) bool { return p.summarize(e).Subquery })
+	if len(queries) < 2 || slices.ContainsFunc(terms, p.mayGuard) {
+		return combine(terms...)
+	}
+	slices.SortStableFunc(queries, func(a, b expr) int { return slices.Compare(p.variety(a), p.variety(b)) })
+	if fixed, varying := partition(queries, func(e expr) bool { return !p.reads(e, p.own) }); ask && len(varying) > 1 {
+		name := fmt.Sprint("policy", logical.Each(varying, p.variety))
+		first := p.decide(question{name, len(varying), 1})
+		queries = slices.Concat(fixed, varying[first:first+1], varying[:first], varying[first+1:])
+	}
+	return combine(append(plain, queries...)...)
+}
+
+// variety ranks a condition by how many values its columns are likely to have together. Tables tend
+// to list wider groups first, such as a tenant before a team.
+func (p prober) variety(e expr) []int {
+	sum, last := p.summarize(e), -1
+	for column, v := range p.scan.Vars {
+		if sum.Reads[v] {
+			last = column
+		}
+	}
+	if unique(p.scan.Table, func(column int) bool { return sum.Reads[p.scan.Vars[column]] }) {
+		last = len(p.scan.Vars)
+	}
+	return []int{last, sum.Size}
+}
+
+// mayGuard reports whether a condition can fail on some rows, so that its place may matter.
+func (l *Lowerer) mayGuard(condition expr) (found bool) {
+	logical.Replace(condition, func(e expr) expr {
+		l.budget.Spend(1)
+		switch e := e.(type) {
+		case *plan.Call:
+			found = found || !e.Func.Infallible && len(l.summarize(e).Reads) > 0
+		case *logical.Subquery:
+			found = found || e.Result != nil && len(l.summarize(e).Reads) > 0 && logical.MayFail(e)
+		}
+		return nil
+	})
+	return found || l.summarize(condition).Explicit
+}
+
+// enterPolicy notes that a policy is being lowered, if so, until its result is called.
+func (l *Lowerer) enterPolicy(entered bool) (leave func()) {
+	before := l.inPolicy
+	l.inPolicy = before || entered
+	return func() { l.inPolicy = before }
+}
