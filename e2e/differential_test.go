@@ -130,7 +130,14 @@ func (tr *trial) run(seed uint64) {
 		tr.commit(sql)
 	}
 	cluster := startDatabase(t, local.Config{Nodes: 2, DB: tr.judge.URL()})
-	startNodes(t, cluster)
+	// Clients move between a node that shares no work and one that shares all that it can.
+	check(t, cluster.PrepareNodes(bounded(t), nil))
+	for i, option := range []string{"--no-share", "--share-from-rows=1"} {
+		node := cluster.Nodes[i]
+		node.Command = append(node.Command, option)
+		check(t, node.Start())
+	}
+	check(t, cluster.WaitReady(bounded(t)))
 	for i := range trialUsers {
 		u, urls := &trialUser{User: tr.gen.User()}, cluster.URLs()
 		var claims map[string]any

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
@@ -13,7 +14,7 @@ import (
 // gathers its changes from a commit of more than fewChanges, and each route gets a stretch of that list.
 const fewRoutes, fewChanges = 8, 32
 
-// crowd is one commit's changes for the routes of one bucket. It does not change once it is offered.
+// crowd is one commit's changes for the routes of one bucket. They do not change once they are offered.
 type crowd struct {
 	changes []entry.TableChange // all of the commit's
 	hits    []hit               // by rank
@@ -21,7 +22,19 @@ type crowd struct {
 	same entry.ColumnSet
 	// repeats is set if a change is listed for both of its rows.
 	repeats bool
+
+	mu sync.Mutex
+	// shared has nil for what was asked for only once.
+	shared map[sharedKey]any
 }
+
+type sharedKey struct {
+	from, to int
+	name     string
+}
+
+// maxShared bounds the keys of a crowd.
+const maxShared = 1024
 
 // hit is a change, with the rank of one of its rows in the column that the routes span.
 type hit struct {
@@ -49,6 +62,25 @@ func (s Stretch) Same() entry.ColumnSet { return s.crowd.same }
 
 // Repeats reports whether a change may be listed twice.
 func (s Stretch) Repeats() bool { return s.crowd.repeats }
+
+// Shared gives what the targets with this very stretch keep under a name. The first to ask gets nil,
+// and for the second it is made. It goes with the last of their stretches.
+func (s Stretch) Shared(name string, build func() any) any {
+	c, key := s.crowd, sharedKey{s.from, s.to, name}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	shared, asked := c.shared[key]
+	if asked && shared == nil {
+		shared = build()
+	}
+	if c.shared == nil {
+		c.shared = map[sharedKey]any{}
+	}
+	if asked || len(c.shared) < maxShared {
+		c.shared[key] = shared
+	}
+	return shared
+}
 
 // probing is a probe in progress.
 type probing struct {

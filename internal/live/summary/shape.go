@@ -1,13 +1,14 @@
-// Package summary adds up the rows of a range once for a node, so that each user pays only for its
-// policy's verdict on a few totals.
+// Package summary does once for a node the work on a range that reads no claim. A Summary adds up its
+// rows, so that each user pays only for its policy's verdict on a few totals. A Sieve filters its
+// changes in a wide commit.
 //
-// A Summary lies below the policy, as an index does. It evaluates nothing that reads a claim, and
-// splits its rows by every column that such an expression reads. So a policy passes either all the
-// rows of a Total or none, and whatever comes of a verdict stays in the user's own windows.
+// Both lie below the policy, as an index does. They evaluate nothing that reads a claim, and split rows
+// by every column that such an expression reads. So a policy passes either all the rows of a Total or
+// none, and whatever comes of a verdict stays in the user's own windows.
 //
-// It is only a cache: its totals follow from the range and the position. Whoever it cannot serve reads
-// the rows instead, and gets the same result. It has no goroutine. Its users do its work between
-// them, a piece at a time, when they need it.
+// Both are only caches: what they give follows from the range and the position. Whoever they cannot
+// serve reads the rows instead, and gets the same result. They have no goroutine. Their users do the
+// work between them, a piece at a time, when they need it.
 package summary
 
 import (
@@ -22,13 +23,11 @@ import (
 
 // Shape is the part of a Group on a Scan that reads no claim.
 type Shape struct {
-	scan *plan.Scan
-	// conjuncts pick the rows. Each of the others is left to the user.
-	conjuncts []plan.Expr
-	// split is the columns that the user's part reads. Rows are grouped by those and by keys.
-	split []int
-	keys  []plan.Expr
-	// aggregates lack any Filter that is left to the user.
+	condition
+	// Rows are grouped by split and by keys.
+	keys []plan.Expr
+	// aggregates lack any Filter that is left to the user. In place of one with DISTINCT there is the
+	// zero Aggregate: its inputs are among the keys, so the user takes them from the samples.
 	aggregates []plan.Aggregate
 	// sampled is the columns that a Total's sample keeps, and reads those whose changes matter.
 	sampled []int
@@ -47,49 +46,37 @@ func ShapeOf(group *plan.Group) *Shape {
 
 func newShape(group *plan.Group) *Shape {
 	scan, ok := group.Input.(*plan.Scan)
-	personal := func(e plan.Expr) bool { return !group.Common.Has(e) }
-	if !ok || slices.ContainsFunc(group.Keys, personal) {
+	if !ok {
 		return nil
 	}
-	s := &Shape{scan: scan, keys: slices.Clip(group.Keys)}
-	splitBy := func(exprs ...plan.Expr) {
-		plan.EachColumn(func(column int) { s.split = append(s.split, column) }, exprs...)
-	}
-	splitBy(scan.Policy)
-	for _, e := range scan.Where {
-		if personal(e) {
-			splitBy(e)
-		} else {
-			s.conjuncts = append(s.conjuncts, e)
-		}
-	}
-	if slices.ContainsFunc(scan.Filter, personal) { // One may guard the next, so they stay together.
-		splitBy(scan.Filter...)
-	} else {
-		s.conjuncts = append(s.conjuncts, scan.Filter...)
-	}
+	s := &Shape{condition: conditionOf(scan), keys: slices.Clip(group.Keys)}
+	var inputs []plan.Expr
 	for _, a := range group.Aggregates {
-		if _, divisible := a.Func.New(a.Distinct, a.Order).(builtin.Divisible); !divisible || a.Distinct || slices.ContainsFunc(a.Inputs, personal) {
-			return nil
-		}
-		if personal(a.Filter) {
-			splitBy(a.Filter)
+		if s.personal(a.Filter) {
+			s.splitBy(a.Filter)
 			a.Filter = nil
 		}
-		s.aggregates = append(s.aggregates, a)
+		if a.Distinct {
+			if s.keys = append(s.keys, a.Inputs...); a.Filter != nil {
+				s.keys = append(s.keys, a.Filter)
+			}
+			a = plan.Aggregate{}
+		} else if _, divisible := a.Func.New(false, a.Order).(builtin.Divisible); !divisible {
+			return nil
+		}
+		s.aggregates, inputs = append(s.aggregates, a), append(append(inputs, a.Inputs...), a.Filter)
 	}
 	s.splitByProbes()
-	s.split = sorted(s.split)
-	if key := scan.Table.Key; len(key) > 0 && !slices.ContainsFunc(key, func(column int) bool { return !slices.Contains(s.split, column) }) {
-		return nil // There would be a total for each row.
+	unsplit := func(column int) bool { return !slices.Contains(s.split, column) }
+	if key := scan.Table.Key; len(key) > 0 && !slices.ContainsFunc(key, unsplit) { // There would be a total for each row.
+		return nil
 	}
-	s.findColumns(group)
+	if slices.ContainsFunc(slices.Concat(s.keys, inputs), s.personal) {
+		return nil
+	}
+	s.sampled = withColumns(s.split, slices.Concat(s.where, s.filter, s.keys)...)
+	s.reads = s.origins(withColumns(s.sampled, inputs...))
 	return s
-}
-
-func sorted(columns []int) []int {
-	slices.Sort(columns)
-	return slices.Compact(columns)
 }
 
 // splitByProbes lets a user tell which totals its other ranges hold too. Those of one probe never overlap.
@@ -99,31 +86,11 @@ func (s *Shape) splitByProbes() {
 	}
 	for _, probe := range s.scan.Probes {
 		for _, key := range probe.Keys {
-			s.split = append(s.split, key.Column)
+			s.splitBy(&plan.Column{Index: key.Column})
 		}
 		if probe.Span != nil {
-			s.split = append(s.split, probe.Span.Column)
+			s.splitBy(&plan.Column{Index: probe.Span.Column})
 		}
-	}
-}
-
-func (s *Shape) findColumns(group *plan.Group) {
-	read := func(column int) {
-		if f := s.scan.Derived.Formula(column); f != nil {
-			s.reads |= entry.Columns(f.Reads...)
-		} else {
-			s.reads |= entry.Columns(column)
-		}
-	}
-	s.sampled = slices.Clone(s.split)
-	plan.EachColumn(func(column int) { s.sampled = append(s.sampled, column) }, slices.Concat(s.conjuncts, group.Keys)...)
-	s.sampled = sorted(s.sampled)
-	for _, column := range s.sampled {
-		read(column)
-	}
-	for _, a := range s.aggregates {
-		plan.EachColumn(read, a.Filter)
-		plan.EachColumn(read, a.Inputs...)
 	}
 }
 
@@ -135,40 +102,20 @@ func (s *Shape) Filters(aggregate int) bool { return s.aggregates[aggregate].Fil
 type Bound struct {
 	*Shape
 	args []value.Value
-	// text is equal for those that compute the same.
 	text string
 }
 
-// Bind gives nil if an argument that the shape reads has failed. It keeps none of the others.
+// Bind gives nil if an argument that the shape reads has failed.
 func (s *Shape) Bind(args []value.Value) *Bound {
-	b := &Bound{Shape: s, args: make([]value.Value, len(args))}
-	failed := false
-	var keep func(plan.Expr) plan.Expr
-	keep = func(e plan.Expr) plan.Expr {
-		if arg, ok := e.(*plan.Arg); ok {
-			if failed = failed || args[arg.Index].Err() != nil; !failed {
-				b.args[arg.Index] = args[arg.Index].Clone()
-			}
-		}
-		return plan.Rewrite(e, keep)
-	}
-	text := fmt.Appendf(nil, "%q %p %v", s.scan.As, s.scan.Derived, s.split)
-	describe := func(label string, exprs ...plan.Expr) {
-		text = append(text, label...)
-		for _, e := range exprs {
-			if e != nil {
-				text = append(append(text, plan.Format(keep(e), b.args)...), ';')
-			}
-		}
-	}
-	describe(" where ", s.conjuncts...)
-	describe(" by ", s.keys...)
+	b := s.bind(args)
+	b.add(" by ", args, s.keys...)
 	for _, a := range s.aggregates {
-		describe(fmt.Sprintf(" %q %v ", a.Func.Name, a.Func.Args), a.Inputs...)
-		describe(" filter ", a.Filter)
+		if b.add(" and ", args, a.Filter); a.Func != nil {
+			b.add(fmt.Sprintf("%q %v ", a.Func.Name, a.Func.Args), args, a.Inputs...)
+		}
 	}
-	if b.text = string(text); failed {
+	if b.failed {
 		return nil
 	}
-	return b
+	return &Bound{Shape: s, args: b.args, text: string(b.text)}
 }

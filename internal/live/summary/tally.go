@@ -13,17 +13,16 @@ import (
 type Total struct {
 	// Sample stands for the rows: the scan's conditions and policy, the group's keys and any Filter that
 	// is left to the user all give for it what they give for each of them. Nothing else may read it.
-	Sample value.Row
-	Rows   int
-	// Failed says that an expression failed for each of the rows, and Parts is then empty. No error is
-	// kept, since it may quote a row. A user who may see these rows must read them itself.
-	Failed bool
-	// Parts has one for each aggregate.
+	Sample  value.Row
+	Rows    int
+	Verdict Verdict
+	// Parts has one for each aggregate, if the rows Passed.
 	Parts []Part
 }
 
 // Part is one aggregate of a Total.
 type Part struct {
+	// Accumulator is nil for an aggregate with DISTINCT, whose inputs the sample gives.
 	Accumulator builtin.Divisible
 	// Inputs and InputBytes measure what an aggregate over the rows themselves would keep of them.
 	Inputs, InputBytes int
@@ -81,15 +80,15 @@ func (t *tally) startPiece() {
 func (t *tally) count(row value.Row, sign int) bool {
 	t.rows += sign
 	t.env.Row = row
-	keep, err := t.env.HoldsAll(t.conjuncts)
-	if keep {
-		err = t.evaluate()
+	verdict := t.judge(&t.env)
+	if verdict == Passed && t.evaluate() != nil {
+		verdict = Failed
 	}
 	if t.env.Row = ""; t.env.Meter.Err() != nil {
 		return false
 	}
-	if keep || err != nil {
-		t.add(t.find(row, err != nil), sign)
+	if verdict != excluded {
+		t.add(t.find(row, verdict), sign)
 	}
 	return true
 }
@@ -118,20 +117,17 @@ func (t *tally) evaluate() (err error) {
 }
 
 // find keeps apart equal values that differ in form, as 1.0 and 1.00 do, since an expression could tell.
-func (t *tally) find(row value.Row, failed bool) *group {
+func (t *tally) find(row value.Row, verdict Verdict) *group {
 	var scratch [8]value.Value
-	key := scratch[:0]
-	for _, column := range t.split {
-		key = append(key, row.Value(column))
-	}
-	if key = append(key, value.Bool(failed)); !failed {
+	key := append(t.appendSplit(scratch[:0], row), value.Int(int64(verdict)))
+	if verdict == Passed {
 		key = append(key, t.values[:len(t.keys)]...)
 	}
 	t.key = value.AppendRow(t.key[:0], key)
 	g := t.groups[string(t.key)]
 	if g == nil {
-		g = &group{key: string(t.key), running: Total{Sample: t.sample(row), Failed: failed}}
-		if !failed {
+		g = &group{key: string(t.key), running: Total{Sample: t.sample(row), Verdict: verdict}}
+		if verdict == Passed {
 			g.running.Parts = t.newParts()
 		}
 		t.groups[g.key] = g
@@ -158,7 +154,9 @@ func (t *tally) sample(row value.Row) value.Row {
 func (t *tally) newParts() []Part {
 	parts := make([]Part, len(t.aggregates))
 	for i, a := range t.aggregates {
-		parts[i].Accumulator = a.Func.New(false, a.Order).(builtin.Divisible)
+		if a.Func != nil {
+			parts[i].Accumulator = a.Func.New(false, a.Order).(builtin.Divisible)
+		}
 	}
 	return parts
 }
@@ -167,7 +165,7 @@ func (t *tally) add(g *group, sign int) {
 	g.running.Rows += sign
 	for i := range g.running.Parts {
 		part, inputs := &g.running.Parts[i], t.inputs[i]
-		if inputs == nil {
+		if inputs == nil || part.Accumulator == nil {
 			continue
 		}
 		for j := 0; j < len(inputs) && t.aggregates[i].KeepsInputs(); j++ {
@@ -209,10 +207,11 @@ func (t *tally) show() []Change {
 func (t *tally) freeze(running Total) *Total {
 	frozen := running
 	frozen.Parts = slices.Clone(running.Parts)
-	for i := range frozen.Parts {
-		a := &t.aggregates[i]
-		frozen.Parts[i].Accumulator = a.Func.New(false, a.Order).(builtin.Divisible)
-		frozen.Parts[i].Accumulator.Merge(running.Parts[i].Accumulator, +1)
+	for i, part := range running.Parts {
+		if a := &t.aggregates[i]; a.Func != nil {
+			frozen.Parts[i].Accumulator = a.Func.New(false, a.Order).(builtin.Divisible)
+			frozen.Parts[i].Accumulator.Merge(part.Accumulator, +1)
+		}
 	}
 	return &frozen
 }

@@ -173,7 +173,7 @@ func (o *groupOp) merge(p *Pass, c summary.Change) error {
 		}
 	}
 	o.charge(spared)
-	return p.hold(o.bytes - bytes)
+	return p.hold(max(o.bytes-bytes, 0))
 }
 
 func (o *groupOp) mergeTotal(p *Pass, total *summary.Total, sign int) error {
@@ -186,6 +186,16 @@ func (o *groupOp) mergeTotal(p *Pass, total *summary.Total, sign int) error {
 	}
 	shape := summary.ShapeOf(o.node)
 	for i, part := range total.Parts {
+		if part.Accumulator == nil {
+			bytes, err := p.accumulate(&o.node.Aggregates[i], g.accumulators[i], sign)
+			if err != nil {
+				return err
+			}
+			o.resize(sign * bytes)
+			o.keptBytes += sign * bytes
+			o.sparedBytes += sign * bytes * (total.Rows - 1)
+			continue
+		}
 		if filter := o.node.Aggregates[i].Filter; filter != nil && !shape.Filters(i) {
 			if keep, err := p.env.Holds(filter); err != nil {
 				return err

@@ -1,11 +1,13 @@
 package window
 
 import (
+	"math"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/live/summary"
 )
 
 // offers is the changes that a commit has for a scanner. A commit names each row at most once, so
@@ -22,7 +24,9 @@ type offer struct {
 
 type stretchOffer struct {
 	match.Stretch
-	next *stretchOffer
+	// sifted, if set, has all the changes that can matter.
+	sifted *summary.Sifted
+	next   *stretchOffer
 }
 
 // Offer implements match.Target.
@@ -35,7 +39,7 @@ func (s *scanner) Offer(position lsn.Position, c *entry.TableChange) {
 // OfferMany implements match.Target.
 func (s *scanner) OfferMany(position lsn.Position, stretch match.Stretch) {
 	if s.accepts(position, stretch.Same()) {
-		s.offered.stretches = &stretchOffer{stretch, s.offered.stretches}
+		s.offered.stretches = &stretchOffer{Stretch: stretch, next: s.offered.stretches}
 	}
 }
 
@@ -61,13 +65,47 @@ func (s *scanner) accepts(position lsn.Position, same entry.ColumnSet) bool {
 	return true
 }
 
+// siftOffers has long stretches lose the changes that the scan's conjuncts drop for every user.
+func (s *scanner) siftOffers(p *Pass, offered offers) (err error) {
+	if offered.stretches == nil || s.scan.sieve == nil || p.set.Summaries == nil || s.summaries != nil {
+		return nil
+	}
+	defer p.resume(p.excuse(true))
+	for o := offered.stretches; o != nil && err == nil; o = o.next {
+		if o.Len() >= p.set.Summaries.MinRows() {
+			o.sifted, err = s.scan.sieve.Sift(o.Stretch, p.at(s.home.args, ""), (*sharer)(p))
+		}
+	}
+	return err
+}
+
+// manyOffers is how many changes a scanner with a limit applies even if it is cheap to read.
+const manyOffers = 256
+
+// swamped reports whether reading again is cheaper than applying the offers, as it is for a top-10
+// when a commit moves thousands of rows to the top.
+func (s *scanner) swamped(offered offers) bool {
+	return s.orderedCost > 0 && offered.len() > manyOffers+2*int(s.orderedCost)
+}
+
+func (s *scanner) noteOrderedRead(w wanted, lookedAt int) {
+	if w.after.empty() {
+		s.orderedCost = 1
+	}
+	s.orderedCost = int32(min(int(s.orderedCost)+lookedAt, math.MaxInt32))
+}
+
 // len counts the changes, some of them more than once.
 func (o offers) len() (n int) {
 	for one := o.first; one != nil; one = one.next {
 		n++
 	}
 	for s := o.stretches; s != nil; s = s.next {
-		n += s.Len()
+		if s.sifted != nil {
+			n += s.sifted.Len()
+		} else {
+			n += s.Len()
+		}
 	}
 	return n
 }
@@ -125,6 +163,14 @@ const fewNumbers = 64
 
 func (s *stretchOffer) each(yield func(int) bool) {
 	for ; s != nil; s = s.next {
+		if s.sifted != nil {
+			for i := range s.sifted.Kept {
+				if !yield(s.Number(i)) {
+					return
+				}
+			}
+			continue
+		}
 		for i := range s.Len() {
 			if !yield(s.Number(i)) {
 				return

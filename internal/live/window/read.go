@@ -72,6 +72,9 @@ func (s *scanner) read(p *Pass, w wanted) (rows []item, reached extent, err erro
 			s.lookedAt = int32(min(p.lookedAt-looked, math.MaxInt32))
 		}
 	}
+	if w.order != nil {
+		s.noteOrderedRead(w, p.lookedAt-looked)
+	}
 	rows, reached = r.rows, r.reached
 	*r = reading{pass: p, yield: r.yield, examine: r.examine}
 	p.readings = append(p.readings, r)

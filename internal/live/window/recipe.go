@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -21,13 +22,14 @@ type recipe struct {
 	filters entry.ColumnSet
 	// byKey and byOrder are total orders of the rows: by the table's key, and by Order first.
 	byKey, byOrder []value.Order
+	sieve          *summary.Sieve
 }
 
 func recipeOf(scan *plan.Scan) *recipe {
 	if known, ok := scan.Memo.Load().(*recipe); ok {
 		return known
 	}
-	r := &recipe{Scan: scan}
+	r := &recipe{Scan: scan, sieve: summary.NewSieve(scan)}
 	r.reads = r.columns(scan.Reads...)
 	r.findFilters()
 	eachSubquery(scan.Policy, func(e *plan.Subquery) { r.tests = append(r.tests, policyTest{e}) })

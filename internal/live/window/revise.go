@@ -37,8 +37,12 @@ type batch struct {
 func (s *scanner) take(p *Pass) (b batch, err error) {
 	b.offered, b.reads, s.offered = s.offered, s.reads, offers{}
 	changed, err := s.dependent.changed(p)
-	if crowded := s.dependent.links() > int(s.maxLinks); err != nil || !changed && !crowded {
+	if crowded := s.dependent.links() > int(s.maxLinks); err != nil {
 		return b, err
+	} else if !changed && !crowded {
+		if err := s.siftOffers(p, b.offered); err != nil || !s.swamped(b.offered) {
+			return b, err
+		}
 	} else if !crowded && s.revisable() {
 		if err := s.revise(p, &b); err != nil || b.revised {
 			return b, err

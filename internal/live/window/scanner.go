@@ -30,10 +30,12 @@ type scanner struct {
 	dependent dependent
 	maxLinks  int32
 	// lookedAt is the rows that reading everything took, and zero for a scanner with a limit.
-	lookedAt   int32
-	slot       int32 // in set.scanners
-	moreRoutes []match.Route
-	ranges     []access.Range
+	lookedAt int32
+	// orderedCost is the rows that a scanner with a limit has looked at to get as far as it is.
+	orderedCost int32
+	slot        int32 // in set.scanners
+	moreRoutes  []match.Route
+	ranges      []access.Range
 	// summaries is set while a group has their totals: see totals.go.
 	summaries *summaries
 }

@@ -166,7 +166,7 @@ func (s *source) admitsTotal(p *Pass, rangeIndex int, total *summary.Total) (boo
 	if err := p.look(1); err != nil {
 		return false, err
 	}
-	if !total.Failed {
+	if total.Verdict == summary.Passed {
 		return s.admits(p, total.Sample, true)
 	}
 	// The sample's own error may quote a row that has gone, so it must not meet Filter.
@@ -175,7 +175,7 @@ func (s *source) admitsTotal(p *Pass, rangeIndex int, total *summary.Total) (boo
 		return false, nil
 	}
 	visible, err := env.Permits(s.scan.Policy)
-	if visible {
+	if visible && total.Verdict == summary.Failed {
 		err = errUnshared
 	}
 	return false, err

@@ -38,7 +38,7 @@ func randomTotal(r *rand.Rand) string {
 		aggregates = append(aggregates, pick(r, "count(*)", "count(weight)", "sum(kind)", "sum(id::int8 * 4000000000000000 % 9000000000000000000)",
 			"sum(amount)", "avg(amount)", "stddev(amount)", "sum(weight)", "avg(weight)", "var_pop(weight)", "sum(took)", "avg(took)",
 			"min(amount)", "max(note)", `min(note COLLATE "en-x-icu")`, "bool_and(id % 97 > 0)", "bit_xor(id)", "sum(100 / kind)", "sum(note::int)",
-			"count(DISTINCT kind)", "sum(amount * "+me+")")+
+			"count(DISTINCT kind)", "sum(DISTINCT 6 / kind)", "array_agg(DISTINCT amount * 0)", "sum(amount * "+me+")")+
 			pick(r, "", "", "", " FILTER (WHERE kind = 2)", " FILTER (WHERE owner <> "+me+")"))
 	}
 	where := pick(r, "true", "org = 1", "org IN (1, 3)", "org = 2 AND id > 100", "note LIKE '1%'", "org = 1 AND owner <> "+me,
@@ -196,13 +196,50 @@ func TestTotalsShowNothingOfAHiddenRow(t *testing.T) {
 	h.closeAll()
 }
 
+// A policy goes before a conjunct that can fail, so it raises its error even for a row that this drops.
+func TestAPolicyFailsForRowsThatSharedWorkDrops(t *testing.T) {
+	for _, sql := range []string{`SELECT count(*) FROM t WHERE 100 / x = 1`, `SELECT id FROM t WHERE 100 / x = 1`} {
+		h := newHarness(t, `CREATE TABLE t (id int PRIMARY KEY, level text, x int)`, `GRANT SELECT ON t TO authenticated`,
+			`ALTER TABLE t ENABLE ROW LEVEL SECURITY`, `CREATE POLICY low ON t USING (level::int < `+me+`)`,
+			`INSERT INTO t SELECT n, '0', 1 FROM generate_series(1, 300) n`)
+		h.share(64)
+		for u := range 12 {
+			h.open(user(1+u), sql)
+		}
+		if h.commit(`UPDATE t SET x = 2, level = CASE id WHEN 200 THEN 'high' ELSE '0' END`); len(h.held) > 0 {
+			t.Errorf("%d of %s go on", len(h.held), sql)
+		}
+	}
+}
+
+func TestACrowdPaysOnceForAWideCommit(t *testing.T) {
+	const rows, users = 4000, 40
+	for _, sql := range []string{
+		`SELECT id, score FROM jobs WHERE id::text LIKE '%777%'`,
+		`SELECT id FROM jobs ORDER BY score DESC LIMIT 10`,
+		`SELECT min(score) FROM jobs`,
+		`SELECT count(DISTINCT kind), sum(score) FROM jobs`,
+	} {
+		h := newBoard(t, rows)
+		h.share(64)
+		h.commit(`INSERT INTO members SELECT n, 1 FROM generate_series(3, 50) n`)
+		for u := range users {
+			h.open(user(1+u), sql)
+		}
+		if n := h.lookedAt(func() { h.commit(`UPDATE jobs SET score = 10000 - score`) }); n > 2*rows+200*users {
+			t.Errorf("%s: %d users looked at %d rows for a commit of %d", sql, users, n, rows)
+		}
+		h.closeAll()
+	}
+}
+
 // Hidden rows decide whether there are totals, so a limit must be the same with and without them.
 func TestTotalsDoNotMoveALimit(t *testing.T) {
 	for name, limitOf := range map[string]func(*Config) *int{
 		"rows":  func(c *Config) *int { return &c.ExaminedRows },
 		"bytes": func(c *Config) *int { return &c.HeldBytes },
 	} {
-		q := sqlgen.Query{SQL: `SELECT kind, count(*), max(note) FROM entries WHERE org = 1 AND id % 7 > 0 GROUP BY kind`}
+		q := sqlgen.Query{SQL: `SELECT kind, count(*), max(note), count(DISTINCT owner) FROM entries WHERE org = 1 AND id % 7 > 0 GROUP BY kind`}
 		plain, sharing := newLedger(t), newLedger(t)
 		sharing.share(64)
 		if sharing.open(user(3), q.SQL); sharing.sharing() != 1 {

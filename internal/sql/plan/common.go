@@ -22,7 +22,7 @@ func (c Common) Has(e Expr) bool {
 	return has
 }
 
-// MarkCommon sets the Common of each Group of a finished query.
+// MarkCommon sets the Common of each Scan of a finished query.
 func MarkCommon(q *Query) {
 	marker{}.apply(Apply{Plan: q.Root, Args: q.Args}, nil)
 }
@@ -46,6 +46,7 @@ func (m marker) apply(a Apply, outer Common) {
 func (m marker) node(node Node, common Common) {
 	switch n := node.(type) {
 	case *Scan:
+		n.Common = common
 		m.scan(n)
 	case *Map:
 		m.exprs(common, n.Where)
@@ -59,7 +60,6 @@ func (m marker) node(node Node, common Common) {
 	case *Expand:
 		m.node(n.Input, common)
 	case *Group:
-		n.Common = common
 		m.node(n.Input, common)
 	case *Partition:
 		m.node(n.Input, common)

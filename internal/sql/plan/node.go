@@ -122,7 +122,9 @@ type Scan struct {
 	Reads []int
 	// Order is set on the scan that drives a streamed Limit.
 	Order []value.Order
-	Memo  Memo
+	// Common is for the subplan that the scan stands in. MarkCommon sets it.
+	Common Common
+	Memo   Memo
 }
 
 // Memo is where windows keep what they derive from a finished piece of a plan, for all its users.
@@ -209,9 +211,7 @@ type Group struct {
 	Input      Node
 	Keys       []Expr
 	Aggregates []Aggregate
-	// Common is for the subplan that the group stands in. MarkCommon sets it.
-	Common Common
-	Memo   Memo
+	Memo       Memo
 }
 
 // Aggregate is one call of an aggregate function.
