@@ -2,9 +2,11 @@ package source
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -20,11 +22,6 @@ const (
 	readBuffer = 256 << 10
 	// trickle is more than small transactions bring in readEvery, and less than a large one does.
 	trickle = 12 << 10
-
-	// See narrow. The window allows 250 MB/s or more up to nearTrip.
-	narrowWindow = 64 << 10
-	nearTrip     = 250 * time.Microsecond
-	pileUpFor    = 4 * time.Millisecond
 )
 
 // pacedConn reads a busy socket in batches. PostgreSQL writes each message by itself, and a reader
@@ -37,10 +34,10 @@ type pacedConn struct {
 	limiter *rate.Limiter
 	// last is how much the last read of the socket got.
 	last int
-	// tcp is nil for a local socket.
-	tcp *net.TCPConn
-	// narrowed is set before the stream starts, and large while that is amid a large transaction.
-	narrowed, large atomic.Bool
+	// window is the size of the receive buffer, or zero if that is up to the kernel.
+	window int
+	held   atomic.Pointer[holdback]
+	born   time.Time
 }
 
 // unblocked keeps the frequent calls on a socket from waking Go's scheduler.
@@ -54,40 +51,50 @@ func unblocked(dial pgconn.DialFunc) pgconn.DialFunc {
 	}
 }
 
-func paced(dial pgconn.DialFunc) pgconn.DialFunc {
+// paced dials with the window that is set at the time. TCP cannot take back one that it has offered.
+func paced(window *atomic.Int64) pgconn.DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
+		c := &pacedConn{window: int(window.Load()), born: time.Now(), limiter: rate.NewLimiter(rate.Every(readEvery), readBurst)}
+		var dialer net.Dialer
+		if network == "unix" {
+			c.window = 0
+		} else if c.window > 0 {
+			dialer.Control = func(_, _ string, socket syscall.RawConn) error { return narrow(socket, c.window) }
+		}
+		conn, err := dialer.DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		socket, err := nonblock.Wrap(conn)
-		if err != nil {
+		if c.Conn, err = nonblock.Wrap(conn); err != nil {
 			return nil, err
 		}
-		timer, err := nonblock.NewTimer()
-		if err != nil {
-			socket.Close()
+		if c.timer, err = nonblock.NewTimer(); err != nil {
+			conn.Close()
 			return nil, err
 		}
-		tcp, _ := conn.(*net.TCPConn)
-		return &pacedConn{
-			Conn: socket, tcp: tcp, timer: timer, buffer: bufio.NewReaderSize(socket, readBuffer),
-			limiter: rate.NewLimiter(rate.Every(readEvery), readBurst),
-		}, nil
+		c.buffer = bufio.NewReaderSize(c.Conn, readBuffer)
+		return c, nil
 	}
 }
 
-// narrow makes PostgreSQL send large transactions about three times as fast. While TCP's window is open,
-// each of its messages is a packet, which costs more than making the message. While the window is
-// closed, they only join a queue. So the window is kept small, and Read lets the queue build up.
-// For a distant primary, a small window would be the greater limit.
-func (c *pacedConn) narrow() {
-	if c.tcp == nil {
-		return
+// windowTo chooses the window for the primary at the other end of a pooled connection.
+func windowTo(conn *pgconn.PgConn) int {
+	if tcp, ok := meteredOf(conn.Conn()).Conn.(*nonblock.Conn).Conn.(*net.TCPConn); ok {
+		if trip, known := roundTrip(tcp); known {
+			return windowFor(trip)
+		}
 	}
-	if least, known := roundTrip(c.tcp); known && least <= nearTrip {
-		c.narrowed.Store(c.tcp.SetReadBuffer(narrowWindow) == nil)
+	return 0
+}
+
+// holdBack starts to hold reads back if the window is narrow. The caller reads the socket from now on,
+// and tells the result what it has read.
+func (c *pacedConn) holdBack() *holdback {
+	h := newHoldback(c.window)
+	if c.window > 0 {
+		c.held.Store(h)
 	}
+	return h
 }
 
 func (c *pacedConn) Close() error {
@@ -99,15 +106,20 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 	if c.buffer.Buffered() > 0 {
 		return c.buffer.Read(p)
 	}
-	switch {
-	case c.narrowed.Load() && c.last >= narrowWindow/2:
-	case c.narrowed.Load() && c.large.Load():
-		c.timer.Sleep(pileUpFor)
-	case c.last < readBuffer/4:
+	var delay time.Duration
+	h, pressed := c.held.Load(), false
+	if h != nil {
+		delay, pressed = h.pause(time.Since(c.born), c.last)
+	}
+	if pressed {
+		c.timer.Sleep(delay)
+	} else if c.last < cmp.Or(c.window*3/4, readBuffer/4) {
 		c.pause(c.limiter.Reserve().Delay())
 	}
 	n, err := c.buffer.Read(p)
-	c.last = n + c.buffer.Buffered()
+	if c.last = n + c.buffer.Buffered(); h != nil {
+		h.readAt = time.Since(c.born)
+	}
 	return n, err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 )
@@ -44,6 +45,13 @@ func (s *Source) connectReplication(ctx context.Context) (*pgconn.PgConn, error)
 	}
 	if !onPostgreSQL || s.config.Private {
 		return pgconn.ConnectConfig(ctx, s.replication)
+	}
+	err = s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		s.window.Store(int64(windowTo(conn.Conn().PgConn())))
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	config := s.replication.Copy()
 	name := config.RuntimeParams["application_name"] + " " + strings.ToLower(rand.Text()[:8])

@@ -70,6 +70,8 @@ type Source struct {
 	pool        *pgxpool.Pool
 	lookout     *fence.Lookout
 	replication *pgconn.Config
+	// window is for the next replication connection. See holdback.
+	window atomic.Int64
 
 	// late is set while PostgreSQL is asked for whole commits.
 	late          atomic.Bool
@@ -114,7 +116,7 @@ func Open(config Config) (*Source, error) {
 	}
 	delete(conn.RuntimeParams, "timezone") // It comes from PGTZ.
 	s.replication = conn.Copy()
-	s.replication.DialFunc = paced(conn.DialFunc)
+	s.replication.DialFunc = paced(&s.window)
 	conn.DialFunc = unblocked(conn.DialFunc)
 	meter(conn, open)
 	meter(s.replication, open)

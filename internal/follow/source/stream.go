@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -20,6 +21,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // The lengths of the replication protocol's two messages from the primary, without log data.
@@ -39,7 +41,7 @@ type Stream struct {
 	generation uint64
 	start      lsn.Position
 	conn       *pgconn.HijackedConn
-	socket     *pacedConn
+	holdback   *holdback
 	entries    *queue.Queue[*entry.Entry]
 	stop       context.CancelCauseFunc
 	running    sync.WaitGroup
@@ -64,20 +66,25 @@ type Stream struct {
 // Entries up to head have no Ops. They let the caller check that the primary made the same commits,
 // because a primary that was restored to its past uses positions again without any error.
 func (s *Source) Stream(ctx context.Context, generation uint64, head lsn.Position, cat *catalog.Catalog, offer func(*entry.Part)) (*Stream, error) {
-	conn, slot, err := s.startReplication(ctx, generation, head, cat)
+	return s.StreamAfter(ctx, generation, 0, head, cat, offer)
+}
+
+// StreamAfter is Stream, but PostgreSQL leaves out the commits up to skip, which is a commit before head.
+func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head lsn.Position, cat *catalog.Catalog, offer func(*entry.Part)) (*Stream, error) {
+	if !cat.OnPostgreSQL() {
+		skip = 0
+	}
+	conn, slot, err := s.startReplication(ctx, generation, skip, head, cat)
 	if err != nil {
 		return nil, explain("opening the log", err)
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	st := &Stream{
-		source: s, generation: generation, start: slot.Confirmed, conn: conn, socket: meteredOf(conn.Conn).Conn.(*pacedConn),
+		source: s, generation: generation, start: slot.Confirmed, conn: conn, holdback: meteredOf(conn.Conn).Conn.(*pacedConn).holdBack(),
 		entries: queue.New[*entry.Entry](), stop: stop, pinged: make(chan struct{}, 1),
 	}
 	decoder := decode.NewDecoder(head, cat, offer)
 	if cat.OnPostgreSQL() {
-		if !s.config.Private {
-			st.socket.narrow()
-		}
 		if s.late.Load() {
 			st.repeat(ctx, "see whether large transactions can be sent early", lateFor, func(ctx context.Context, _ uint64) error { return st.endLate(ctx, slot.Head) })
 		}
@@ -98,7 +105,7 @@ func (s *Source) Stream(ctx context.Context, generation uint64, head lsn.Positio
 }
 
 // startReplication reads the slot's state after it has taken the slot, when nobody else can move it.
-func (s *Source) startReplication(ctx context.Context, generation uint64, head lsn.Position, cat *catalog.Catalog) (_ *pgconn.HijackedConn, slot Slot, err error) {
+func (s *Source) startReplication(ctx context.Context, generation uint64, skip, head lsn.Position, cat *catalog.Catalog) (_ *pgconn.HijackedConn, slot Slot, err error) {
 	conn := s.swapSlotHolder(nil)
 	if conn == nil {
 		if conn, err = s.connectReplication(ctx); err != nil {
@@ -113,7 +120,7 @@ func (s *Source) startReplication(ctx context.Context, generation uint64, head l
 	if err != nil {
 		return nil, slot, err
 	}
-	startErr := whenReleased(ctx, func() error { return requestLog(ctx, conn, s.slotName(generation), options) })
+	startErr := whenReleased(ctx, func() error { return requestLog(ctx, conn, s.slotName(generation), skip, options) })
 	slot, err = s.Slot(ctx, generation)
 	if err == nil {
 		err = slot.continues(head)
@@ -128,11 +135,11 @@ func (s *Source) startReplication(ctx context.Context, generation uint64, head l
 	return hijacked, slot, err
 }
 
-// requestLog asks for position 0/0, which means the confirmed position. After a refusal it leaves
-// the connection ready for another command, which pglogrepl's StartReplication does not.
-func requestLog(ctx context.Context, conn *pgconn.PgConn, slot, options string) error {
+// requestLog asks for the commits after a position, or after the confirmed one if that is later. After a
+// refusal it leaves the connection ready for another command, which pglogrepl's StartReplication does not.
+func requestLog(ctx context.Context, conn *pgconn.PgConn, slot string, after lsn.Position, options string) error {
 	conn.Frontend().SendQuery(&pgproto3.Query{
-		String: "START_REPLICATION SLOT " + slot + " LOGICAL 0/0 (" + options + ")",
+		String: "START_REPLICATION SLOT " + slot + " LOGICAL " + after.String() + " (" + options + ")",
 	})
 	if err := conn.Frontend().Flush(); err != nil {
 		return err
@@ -154,7 +161,7 @@ func requestLog(ctx context.Context, conn *pgconn.PgConn, slot, options string) 
 	}
 }
 
-// Start is the position that the first entry follows.
+// Start is the slot's confirmed position, which the first entry follows unless some were skipped.
 func (st *Stream) Start() lsn.Position { return st.start }
 
 // Next waits for entries, and returns all that are ready. Only one goroutine may call it. After an
@@ -179,7 +186,7 @@ func (st *Stream) Close() {
 // receive decodes messages until the connection fails.
 func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
 	for bytes := 0; ; {
-		st.socket.large.Store(bytes > narrowWindow && decoder.Amid())
+		st.holdback.large = bytes > largeBytes && decoder.Amid()
 		data, position, err := st.nextData()
 		switch {
 		case st.fence == nil:
@@ -197,6 +204,7 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
 		c, err := decoder.Feed(data)
 		if c != nil && err == nil {
 			st.heard.Store(true)
+			st.holdback.noteCommit(time.Duration(c.CommitMicros-value.EpochSeconds*value.Second) * time.Microsecond)
 			err, bytes = st.put(ctx, c, bytes), 0
 		}
 		if err != nil {
@@ -223,6 +231,7 @@ func (st *Stream) nextData() ([]byte, lsn.Position, error) {
 		case *pgproto3.CopyData:
 			switch data := message.Data; {
 			case len(data) >= dataHeader && data[0] == pglogrepl.XLogDataByteID:
+				st.holdback.sentAt = time.Duration(binary.BigEndian.Uint64(data[dataHeader-8:])) * time.Microsecond
 				return data[dataHeader:], lsn.Position(binary.BigEndian.Uint64(data[1:])), nil
 			case len(data) >= keepaliveLength && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
 				if sent := binary.BigEndian.Uint64(data[1:]); st.sent.Swap(sent) != sent && st.fence != nil {

@@ -2,6 +2,7 @@ package source
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -204,4 +205,26 @@ func TestACopyFromBeforeTheFenceIsNotContinued(t *testing.T) {
 	old := must(catalog.Decode([]byte(`{"version": 1, "trigger": {"role_stamp": "x", "role_epoch": 0}, "doubt": {"answer": "0/1"}}`)))(t)
 	_, err := m.source.Stream(t.Context(), m.generation, m.tables.Head(), old, nil)
 	wantError(t, err, ErrHistory)
+}
+
+// The commit at the head must still be repeated.
+func TestSkippedCommitsAreNotSent(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), notes)
+	for id := range 3 {
+		m.exec(fmt.Sprintf("INSERT INTO notes VALUES (%d, 'more')", 2+id))
+	}
+	held := m.verify()
+	m.stream.Close()
+	m.exec("DELETE FROM notes WHERE id = 1")
+	skip, head := held[1].Position, held[2].Position
+	stream := must(m.source.StreamAfter(t.Context(), m.generation, skip, head, m.catalog(), nil))(t)
+	defer stream.Close()
+	var got []*entry.Entry
+	for countOps(got, entry.Delete) == 0 {
+		got = append(got, must(stream.Next(t.Context()))(t)...)
+	}
+	if stream.Start() >= skip || got[0].Position <= skip || !slices.ContainsFunc(got, func(e *entry.Entry) bool { return e.Position == head }) {
+		t.Errorf("a slot at %s that skips to %s began with %s, or did not repeat %s", stream.Start(), skip, got[0].Position, head)
+	}
 }

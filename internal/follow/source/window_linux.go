@@ -1,7 +1,9 @@
 package source
 
 import (
+	"errors"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,4 +19,14 @@ func roundTrip(conn *net.TCPConn) (least time.Duration, known bool) {
 		})
 	}
 	return least, known
+}
+
+// narrow sets the receive buffer of a socket that has yet to connect.
+func narrow(socket syscall.RawConn, window int) (err error) {
+	closed := socket.Control(func(fd uintptr) {
+		err = errors.Join(
+			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, maxSegment),
+			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, window))
+	})
+	return errors.Join(closed, err)
 }

@@ -4,7 +4,10 @@ package source
 
 import (
 	"net"
+	"syscall"
 	"time"
 )
 
 func roundTrip(*net.TCPConn) (least time.Duration, known bool) { return 0, false }
+
+func narrow(syscall.RawConn, int) error { return nil }

@@ -1,0 +1,83 @@
+package source
+
+import "time"
+
+// PostgreSQL's sender is one process, and writes each message by itself. While TCP's window is open, each
+// is a packet, which costs more than making the message. While it is closed, they only join a queue.
+//
+// So the window is kept narrow, and while the sender is pressed, a message is read only some time after it
+// was sent. More than a window is then always waiting, and it leaves in full packets.
+const (
+	// A window carries windowRate or more, which is more than a sender makes of ordinary rows. A primary
+	// that would need more than maxWindow is read as fast as it sends.
+	windowRate           = 64 << 20
+	minWindow, maxWindow = 16 << 10, 128 << 10
+	// maxSegment lets several segments fit the least window. Loopback's own would never be sent.
+	maxSegment = 4000
+
+	// A sender is pressed if one read brings busyBytes, and its commits were sent late or a large
+	// transaction is arriving. It is taken to stay so for pressedFor.
+	busyBytes  = 4 << 10
+	largeBytes = 64 << 10
+	lateBy     = 3 * time.Millisecond
+	pressedFor = 30 * time.Millisecond
+)
+
+// windowFor gives the size of the receive buffer for a round trip, or zero to leave that to the kernel.
+func windowFor(trip time.Duration) int {
+	if window := int(trip.Seconds() * windowRate); window <= maxWindow {
+		return max(window, minWindow)
+	}
+	return 0
+}
+
+// holdback decides when to read. Its times are on the primary's clock or on the node's, and those need not agree.
+type holdback struct {
+	// delay is long enough for a pressed sender to fill two windows.
+	delay time.Duration
+
+	// These are about the last read: when it returned, when its last message was sent, the least time from
+	// a commit to its sending, and whether it ended amid a large transaction.
+	readAt, sentAt, lag time.Duration
+	committed, large    bool
+
+	// offset is the node's clock less the primary's, with the time in transit.
+	offset time.Duration
+	// leastLag is about what the primary's disk takes. It rises slowly, so that it can be learnt again.
+	leastLag, leastLagAt time.Duration
+	pressedUntil         time.Duration
+	started              bool
+}
+
+func newHoldback(window int) *holdback {
+	return &holdback{delay: 4*time.Millisecond + time.Duration(window)*time.Millisecond/(4<<10)}
+}
+
+// noteCommit takes the time of a commit in the last message.
+func (h *holdback) noteCommit(at time.Duration) {
+	if lag := h.sentAt - at; !h.committed || lag < h.lag {
+		h.lag, h.committed = lag, true
+	}
+}
+
+// pause says how long to wait before the next read, if the sender is pressed. The last read got some bytes.
+func (h *holdback) pause(now time.Duration, bytes int) (_ time.Duration, pressed bool) {
+	if h.sentAt == 0 {
+		return 0, false
+	}
+	// A message cannot arrive before it was sent. That it seems late says little while reads are held back.
+	if offset := h.readAt - h.sentAt; offset < h.offset || !h.started {
+		h.offset, h.started = offset, true
+	} else if h.readAt >= h.pressedUntil {
+		h.offset += (offset - h.offset) / 16
+	}
+	late := false
+	if h.committed {
+		h.leastLag, h.leastLagAt = max(0, min(h.lag, h.leastLag+(now-h.leastLagAt)/1000)), now
+		late, h.committed = h.lag > 2*h.leastLag+lateBy, false
+	}
+	if bytes >= busyBytes && (late || h.large) {
+		h.pressedUntil = now + pressedFor
+	}
+	return h.sentAt + h.offset + h.delay - now, now < h.pressedUntil
+}

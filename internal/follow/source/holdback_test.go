@@ -1,0 +1,90 @@
+package source
+
+import (
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// playedStream plays reads of a stream whose primary's clock is ahead by skew.
+type playedStream struct {
+	*holdback
+	now, skew time.Duration
+}
+
+// read takes a message of some age, with a commit that was sent after lag, and gives the pause that follows.
+func (l *playedStream) read(bytes int, age, lag time.Duration) (time.Duration, bool) {
+	l.now += ms
+	l.readAt, l.sentAt = l.now, l.now+l.skew-age
+	l.noteCommit(l.sentAt - lag)
+	return l.pause(l.now, bytes)
+}
+
+func calmStream(t *testing.T, lag time.Duration, reads int) *playedStream {
+	t.Helper()
+	l := &playedStream{holdback: newHoldback(minWindow), skew: time.Hour}
+	pressed := false
+	for range reads {
+		_, pressed = l.read(busyBytes, 0, lag)
+	}
+	if pressed {
+		t.Fatalf("a steady lag of %v presses the sender", lag)
+	}
+	return l
+}
+
+func TestReadsAreHeldOnlyWhileTheSenderIsPressed(t *testing.T) {
+	l := calmStream(t, ms, 2000)
+	if _, pressed := l.read(busyBytes-1, 0, 50*ms); pressed {
+		t.Error("one slow commit holds back a quiet stream")
+	}
+	for _, age := range []time.Duration{0, 5 * ms, 20 * ms} {
+		if pause, pressed := l.read(busyBytes, age, 50*ms); !pressed || pause != l.delay-age {
+			t.Errorf("after a message %v old, got a pause of %v, %v", age, pause, pressed)
+		}
+	}
+	l.now += pressedFor
+	if _, pressed := l.read(busyBytes, 0, ms); pressed {
+		t.Error("reads are held back after the sender has caught up")
+	}
+	l.large = true
+	if _, pressed := l.read(busyBytes, 0, ms); !pressed {
+		t.Error("a large transaction is not held back")
+	}
+}
+
+func TestASlowDiskIsNotAPressedSender(t *testing.T) { calmStream(t, 10*ms, 10_000) }
+
+func TestHoldingSurvivesTimeAndJumpsOfTheClock(t *testing.T) {
+	l := calmStream(t, ms, 2000)
+	l.large = true
+	l.read(busyBytes, 0, ms)
+	for range 100_000 {
+		if pause, _ := l.read(busyBytes, l.delay-ms, ms); pause != ms {
+			t.Fatalf("the pause has crept to %v", pause)
+		}
+	}
+	for _, jump := range []time.Duration{time.Minute, -time.Minute} {
+		l.skew += jump
+		if pause, _ := l.read(busyBytes, 0, ms); pause > l.delay {
+			t.Errorf("a jump of %v gives a pause of %v", jump, pause)
+		}
+		l.large = false
+		for range 1000 {
+			l.read(busyBytes, 0, ms)
+		}
+		l.large = true
+		if pause, _ := l.read(busyBytes, 0, ms); (pause - l.delay).Abs() > ms/10 {
+			t.Errorf("a second after a jump of %v, the pause is %v", jump, pause)
+		}
+	}
+}
+
+func TestTheWindowGrowsWithTheRoundTrip(t *testing.T) {
+	for trip, want := range map[time.Duration]int{0: minWindow, ms / 5: minWindow, ms: windowRate / 1000, 3 * ms: 0} {
+		if got := windowFor(trip); got != want {
+			t.Errorf("a round trip of %v gives %d, want %d", trip, got, want)
+		}
+	}
+}
