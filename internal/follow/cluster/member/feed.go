@@ -51,6 +51,7 @@ func (m *Member) append(batch *chain.Batch) {
 func (m *Member) Receiving(id uint64) {
 	if id == m.feed.ID {
 		m.feed.activeAt, m.feed.partial = m.awake, true
+		m.standing.noteSign(m.awake)
 	}
 }
 
@@ -66,6 +67,7 @@ func (m *Member) Relayed(now time.Duration, id uint64, batch *chain.Batch) {
 		return
 	}
 	m.append(batch)
+	m.standing.noteSign(m.awake)
 	m.feed.activeAt, m.feed.linked, m.feed.partial, m.relay.patience = m.awake, true, false, 0
 	m.redeemVouches()
 	m.announceIfDue()

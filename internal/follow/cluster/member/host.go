@@ -94,6 +94,8 @@ type Feed struct {
 	After      lsn.Position
 	Peer       string
 	Generation uint64
+	// Skip is zero or a commit before After. A Stream need not repeat the commits up to it.
+	Skip lsn.Position
 }
 
 // Errors that a Host reports, wrapped or not. Any other is worth another try.

@@ -171,7 +171,7 @@ func (m *Member) useSlot(kind FeedKind) {
 	r := m.reader
 	if (m.feed.Kind != kind || m.feed.History != r.lease.History) && r.mayEvict && m.awake >= m.relay.retryAt {
 		r.mayEvict = false
-		m.start(Feed{Kind: kind, History: r.lease.History, Generation: r.lease.Generation})
+		m.start(Feed{Kind: kind, History: r.lease.History, Generation: r.lease.Generation, Skip: m.heads.before(m.head.Position)})
 		m.feed.firstBeat = r.beatNumber + 1
 	}
 }

@@ -19,6 +19,10 @@ type standing struct {
 	// decodedFor is how long the reader has been in touch while no heartbeat arrived, counted from
 	// flowingAt. That is what a large transaction looks like. It runs down again as heartbeats arrive.
 	flowingAt, decodedFor time.Duration
+	// signAt is when a status of the reader's or any of the log last came, and silence is the longest gap
+	// lately within one term. signTerm is that reader's.
+	signAt, silence time.Duration
+	signTerm        uint64
 	// lonelyUntil spreads out the nodes that start together and cannot reach those that they join.
 	lonelyUntil, restUntil, unfitUntil time.Duration
 
@@ -54,11 +58,30 @@ func (m *Member) noteLeader(p *peer, old Status) {
 			s.flowingAt = m.awake
 		}
 		s.contactAt, s.standby = max(s.contactAt, p.heardAt), p.Standby
+		if p.Term != s.signTerm {
+			s.signTerm, s.signAt = p.Term, m.awake
+		}
+		s.noteSign(p.heardAt)
 		s.decodedFor = min(max(s.decodedFor, s.contactAt-s.flowingAt), longWorkFor)
 	}
 	if old.Term != 0 && p.Term == 0 {
 		s.abandoned, s.pollNow = old.Term, true
 	}
+}
+
+func (s *standing) noteSign(at time.Duration) {
+	if gap := at - s.signAt; gap > 0 && s.signTerm != 0 {
+		s.signAt, s.silence = at, max(s.silence-gap/forgetSilence, min(gap, leaseFor))
+	}
+}
+
+// stopped reports whether the reader that named this node has fallen silent altogether. One that merely
+// waits for the database goes on sending statuses. A process that is killed is silent long before it
+// is gone, because the kernel frees its memory before it closes its sockets.
+func (m *Member) stopped(row Row, l lease) bool {
+	s := &m.standing
+	timeout := s.patience.stretch(max(stoppedAfter, 2*s.silence))
+	return s.standby && row.Beat.Term == s.signTerm && len(l.Roster) > 0 && m.awake-s.signAt >= max(timeout, s.decodedFor)
 }
 
 func (s *standing) noteProof(awake time.Duration) {
@@ -70,7 +93,11 @@ func (m *Member) standBy() {
 	if s.standby && m.orphan() && m.unfit() {
 		s.standby = false
 	}
-	if s.call == nil && (s.pollNow || m.awake-s.polledAt >= beatEvery) && (s.standby || m.firstInLine()) {
+	every := beatEvery
+	if stillFor := m.awake - s.seenAt; s.standby && stillFor > beatEvery && stillFor < 2*leaseFor && s.failures == 0 {
+		every = TickEvery / 2 // The lease may be about to run out.
+	}
+	if s.call == nil && (s.pollNow || m.awake-s.polledAt >= every) && (s.standby || m.firstInLine()) {
 		if !m.polling() {
 			m.announceSoon()
 		}
@@ -136,7 +163,7 @@ func (m *Member) consider(row Row, l lease, asked *call) {
 	ours.Holder = m.address
 	switch {
 	case l.Holder == "", row.Beat.Term == s.abandoned,
-		stillFor >= goneLeaseFor && (holder == nil || holder.gone || m.live(holder) && holder.Term == 0),
+		stillFor >= goneLeaseFor && (holder == nil || holder.gone || m.live(holder) && holder.Term == 0 || m.stopped(row, l)),
 		stillFor >= timeout:
 		m.seize(row, ours)
 	case holder == nil || !m.orphan() || m.live(holder):

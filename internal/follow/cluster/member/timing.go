@@ -23,10 +23,14 @@ const (
 	settleFor = 300 * time.Millisecond
 
 	// A lease is free when its heartbeat has stood still for leaseFor, or for goneLeaseFor if the
-	// holder's process is known to have ended. See leaseTimeout for longWorkFor.
+	// holder's process is known to have ended or has stopped. See leaseTimeout for longWorkFor.
 	leaseFor     = 900 * time.Millisecond
 	goneLeaseFor = 150 * time.Millisecond
 	longWorkFor  = 10 * time.Second
+	// A reader has stopped when it has been silent for stoppedAfter, and for twice as long as it has been
+	// lately. A silence is forgotten in forgetSilence times its length.
+	stoppedAfter  = 300 * time.Millisecond
+	forgetSilence = 100
 	// turnFor spaces out the nodes that cannot hear each other, and so may each think itself first.
 	turnFor      = 250 * time.Millisecond
 	lonelyStart  = 4 * time.Second
@@ -80,6 +84,15 @@ func (t *trail) record(now time.Duration, position lsn.Position) {
 // at returns zero for a time before the first sample.
 func (t trail) at(when time.Duration) lsn.Position {
 	after := sort.Search(len(t), func(i int) bool { return t[i].time > when })
+	if after == 0 {
+		return 0
+	}
+	return t[after-1].position
+}
+
+// before returns the last position in the trail that is less than another, or zero.
+func (t trail) before(position lsn.Position) lsn.Position {
+	after := sort.Search(len(t), func(i int) bool { return t[i].position >= position })
 	if after == 0 {
 		return 0
 	}

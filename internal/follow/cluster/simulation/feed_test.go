@@ -267,6 +267,9 @@ func (f *feed) stream(head lsn.Position) {
 		f.reply(p.place, func() { f.n.member.Streamed(f.n.clock(), f.ID, run); acknowledge() })
 	}
 	confirmed := sent
+	if p.head().Position >= head {
+		sent = max(sent, f.Skip)
+	}
 	f.reply(p.place, func() { f.n.member.Opened(f.ID, confirmed); acknowledge() })
 }
 
