@@ -37,6 +37,7 @@ func (m *Member) start(next Feed) {
 }
 
 func (m *Member) hold(history lsn.History, head chain.Mark) {
+	m.hadData = m.hadData || m.history != 0
 	m.history, m.head, m.heads, m.relay.best = history, head, nil, nil
 	m.disk = Disk{Start: head.Position, Durable: head.Position}
 	m.announceSoon()

@@ -117,6 +117,6 @@ func (m *Member) hopeless(err error) bool {
 	if s.reached || m.current != 0 || errors.Is(err, ErrBusy) {
 		return false
 	}
-	firstStart := m.history == 0 && len(m.livePeers(func(p *peer) bool { return p.History != 0 || p.Leading })) == 0
+	firstStart := m.history == 0 && !m.hadData && len(m.livePeers(func(p *peer) bool { return p.History != 0 || p.Leading })) == 0
 	return errors.Is(err, ErrRefused) || firstStart && m.awake-s.failingSince >= firstContact
 }

@@ -49,6 +49,8 @@ type Member struct {
 	head    chain.Mark
 	disk    Disk
 	heads   trail
+	// hadData is set once the node has given up a replica.
+	hadData bool
 	// forked is a history whose nodes have been seen to disagree. It must be replaced.
 	forked lsn.History
 	// current is the history that the primary was last known to have, as of currentAt.
