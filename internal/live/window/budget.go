@@ -50,8 +50,9 @@ type budget struct {
 	nextPause     int
 	// trialEnd, if not zero, ends the work with errTrial once lookedAt passes it.
 	trialEnd int
-	// allowance, if not zero, ends the work with errOutrun once its cost passes that: see choose.go.
+	// allowance, if not zero, is the cost past which the referee is asked: see contest.go.
 	allowance int
+	referee   referee
 	outran    bool
 	// spent is the cost of a window that has been computed.
 	spent   int
@@ -142,11 +143,8 @@ func (p *Pass) look(rows int) error {
 	if p.lookedAt += rows; p.trialEnd > 0 && p.lookedAt > p.trialEnd {
 		return errTrial
 	}
-	if p.outruns() {
-		return errOutrun
-	}
-	if p.lookedAt < p.nextPause {
-		return nil
+	if err := p.expect(0); err != nil || p.lookedAt < p.nextPause {
+		return err
 	}
 	return p.rest()
 }

@@ -1,20 +1,21 @@
 package window
 
 import (
+	"cmp"
 	"errors"
+	"hash/maphash"
 	"slices"
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // One query needs different plans for a small tenant and a huge one, or for a rare tag and a common
 // one. No estimate says how far a walk in some order must go before a filter and a policy have
-// passed twenty rows. So the plans are tried, each with an allowance, and what they cost decides.
-// Most that cannot win stop at once, since the store counts a range before it reads one.
-//
-// A window first tries the plan that served the query last, and allowances grow until some plan
-// finishes. Each of the others may then try to do with a fraction of that cost.
+// passed twenty rows. So a window starts on the plan that served the query last, and if that turns
+// out costly the others compete with it: see contest.go. Most that cannot win do next to nothing,
+// since the store counts a range before it reads one.
 //
 // The cost includes hidden rows, so it must not decide whether a query fails. A query fails only
 // if all its plans do.
@@ -24,20 +25,21 @@ const (
 	bytesPerCost = 32
 	// cheapCost is about a millisecond, or 64 KiB. A window that costs no more seeks no better plan.
 	cheapCost = 2048
-	// Each round of a race allows raceGrowth times as much as the last. The favourite is a round ahead.
-	raceGrowth = 4
 	// futileShare is the part of the work that changes no result which counts as a window's growth.
 	futileShare = 8
 )
 
-var errOutrun = errors.New("window: a plan has cost more than its allowance")
-
-// standing is how a query's plans have fared on the node. It affects only the order of trials, and their allowances.
+// standing is how a query's plans have fared on the node. It only saves time in finding the best.
 type standing struct {
-	favourite, cost atomic.Int64
-	// unbeaten counts the challenges in a row that found no better plan.
-	unbeaten atomic.Int64
+	// last is the verdict of the last contest, and byParams the same by a hash of the parameters.
+	last     atomic.Pointer[verdict]
+	byParams [64]atomic.Pointer[verdict]
+	// proven has a bit for each plan that was ever chosen.
+	proven atomic.Uint64
 }
+
+// verdict is the plan that won a contest, and its cost.
+type verdict struct{ plan, cost int }
 
 func standingOf(q *plan.Query) *standing {
 	if q.Memo.Load() == nil {
@@ -46,7 +48,35 @@ func standingOf(q *plan.Query) *standing {
 	return q.Memo.Load().(*standing)
 }
 
-// choice is a window's plan among those of its query, and what has become of its cost.
+var paramSeed = maphash.MakeSeed()
+
+// slot is where the standing has the favourite for a window's parameters.
+func (s *standing) slot(w *Window) *atomic.Pointer[verdict] {
+	var scratch [128]byte
+	key := scratch[:0]
+	for i, arg := range w.choice.query.Args {
+		if plan.Common(nil).Has(arg) {
+			key = value.AppendRow(key, w.spec.Args[i:i+1])
+		}
+	}
+	return &s.byParams[maphash.Bytes(paramSeed, key)%uint64(len(s.byParams))]
+}
+
+func (s *standing) recall(w *Window) verdict {
+	last := s.last.Load()
+	if last == nil {
+		return verdict{}
+	}
+	return *cmp.Or(s.slot(w).Load(), last)
+}
+
+func (s *standing) note(w *Window, v verdict) {
+	s.last.Store(&v)
+	s.slot(w).Store(&v)
+	s.proven.Or(1 << v.plan)
+}
+
+// choice is a window's query, and what has become of its plan's cost.
 type choice struct {
 	query *plan.Query
 	// cost is what the plan took to compute, and zero if there is no other plan.
@@ -73,169 +103,116 @@ func (w *Window) use(q *plan.Query) {
 	}
 }
 
+func (config *Config) cheap() int {
+	if config.AlwaysChoose {
+		return 8
+	}
+	return cheapCost
+}
+
 // choose computes the window by the cheapest plan that it finds. If it fails, the rest of the set is as it was.
 func (w *Window) choose(p *Pass, kind work) error {
 	q, config := w.choice.query, w.set.config
-	if len(q.Alternatives) == 0 {
-		return w.open(p, kind, 0)
+	switch {
+	case len(q.Alternatives) == 0:
+		return w.open(p, kind, nil)
+	case config.ForcedPlan > 0:
+		return w.settle(p, kind, (config.ForcedPlan-1)%(1+len(q.Alternatives)), true)
 	}
-	c, past := newContest(p, w, kind), standingOf(q)
-	if config.ForcedPlan > 0 {
-		return c.settle((config.ForcedPlan-1)%len(c.plans), 0)
+	favourite := standingOf(q).recall(w).plan
+	// The first plan is taken whenever it is very cheap. Its routes tend to be the narrowest.
+	if favourite != 0 && w.openBy(p, kind, 0, atMost(config.cheap()/4)) == nil {
+		return nil
 	}
-	favourite := int(past.favourite.Load())
-	// While the first plan is cheap it is kept, so that what other users have done makes no difference.
-	if favourite != 0 && c.try(w, 0, c.cheap/2) {
-		return c.keep()
+	return w.settle(p, kind, favourite, false)
+}
+
+func atMost(most int) referee {
+	return func(cost int) int {
+		if cost > most {
+			return 0
+		}
+		return most
 	}
-	if err := c.race(w, favourite, 2*int(past.cost.Load())); err != nil {
-		return err
+}
+
+// settle computes the window, starting from a plan. If that is decided, the others stand in only for a failure.
+func (w *Window) settle(p *Pass, kind work, next int, decided bool) error {
+	failed := make([]error, 1+len(w.choice.query.Alternatives))
+	for next >= 0 {
+		var err error
+		winner := next
+		if decided {
+			err = w.openBy(p, kind, next, nil)
+		} else {
+			winner, err = w.compete(p, kind, next, failed)
+		}
+		switch {
+		case err == nil || errors.As(err, new(oversized)):
+			return err
+		case winner != next:
+			next, decided = winner, true
+		default:
+			failed[next] = err
+			next, decided = slices.Index(failed, nil), false
+		}
 	}
-	if c.cost <= c.cheap && c.best == favourite {
-		past.cost.Store(past.cost.Load() / 2)
-		return c.keep()
+	// A refusal is no verdict, so the query is tried again later.
+	return failed[max(slices.IndexFunc(failed, IsRefusal), 0)]
+}
+
+func (w *Window) openBy(p *Pass, kind work, i int, judge referee) error {
+	w.use(w.choice.query.Plan(i))
+	err := w.open(p, kind, judge)
+	w.choice = choice{query: w.choice.query, cost: max(p.spent, w.set.config.cheap())}
+	return err
+}
+
+// compete computes the window by a favourite, unless one of the plans that have not failed beats that.
+func (w *Window) compete(p *Pass, kind work, favourite int, failed []error) (winner int, err error) {
+	past := standingOf(w.choice.query)
+	c := contest{pass: p, window: w, kind: kind, cheap: w.set.config.cheap()}
+	if before := past.recall(w); before.plan == favourite {
+		c.usual = before.cost + before.cost/2
 	}
-	// A favourite that keeps winning is challenged with less, until all the others together get half of its cost.
-	running := c.best
-	c.challenge(min(2+int(past.unbeaten.Load()), max(4, 2*len(q.Alternatives))))
-	if past.unbeaten.Add(1); c.best != favourite {
-		past.unbeaten.Store(0)
+	defer c.end()
+	err = w.openBy(p, kind, favourite, func(cost int) int {
+		for i := 0; i < len(failed) && c.level == 0 && cost > c.cheap; i++ {
+			if i != favourite && failed[i] == nil {
+				c.rivals = append(c.rivals, &rival{plan: i, proven: past.proven.Load()>>i&1 == 1})
+			}
+		}
+		return c.judge(cost)
+	})
+	switch {
+	case c.winner != nil:
+		past.note(w, verdict{c.winner.plan, c.winner.pass.spent})
+		return c.winner.plan, err
+	case err == nil && (c.level > 0 || c.usual > c.cheap):
+		past.note(w, verdict{favourite, p.spent})
 	}
-	past.favourite.Store(int64(c.best))
-	past.cost.Store(int64(c.cost))
-	return c.move(running)
+	return favourite, err
 }
 
 // reconsider moves a window that has outgrown its plan to a better one, if there is any. The result
 // stays as it is, so its subscribers notice nothing.
 func (w *Window) reconsider(p *Pass) error {
-	c := newContest(p, w, restarting)
-	running := slices.Index(c.plans, w.spec.Query)
-	if c.race(nil, running, 4*w.choice.cost) != nil { // What holds the window now has not failed.
-		c.best, c.cost = running, 2*w.choice.cost
-		return c.keep()
+	set, plans := NewSet(w.set.config, new(Router)), w.choice.query.Plans()
+	set.Summaries = w.set.Summaries
+	twin, running := newWindow(set, w.spec, w.key), slices.Index(plans, w.spec.Query)
+	twin.choice.query = w.choice.query
+	winner, err := twin.compete(p, restarting, running, make([]error, len(plans)))
+	if err == nil {
+		twin.close()
 	}
-	c.challenge(2)
-	return c.move(running)
-}
-
-// contest is one choice among a window's plans.
-type contest struct {
-	pass   *Pass
-	window *Window
-	kind   work
-	plans  []*plan.Query
-	cheap  int
-	// outran is the most that each plan has been allowed in vain, and failed why it is out.
-	outran []int
-	failed []error
-	// best is the cheapest plan that has finished.
-	best, cost int
-}
-
-func newContest(p *Pass, w *Window, kind work) *contest {
-	plans := w.choice.query.Plans()
-	c := &contest{pass: p, window: w, kind: kind, plans: plans, cheap: cheapCost, outran: make([]int, len(plans)), failed: make([]error, len(plans))}
-	if w.set.config.AlwaysChoose {
-		c.cheap = 8
+	if set.publish(); winner == running {
+		// A twin that fails proves nothing, since the window itself has not.
+		w.choice = choice{query: w.choice.query, cost: max(twin.choice.cost, 2*w.choice.cost)}
+		return nil
 	}
-	return c
-}
-
-// try reports whether a plan computes w within an allowance. Without w it is only measured, in a
-// set of its own, where it gains nothing from the cells of the plan that it challenges.
-func (c *contest) try(w *Window, i, allowance int) bool {
-	if c.failed[i] != nil || c.outran[i] >= allowance {
-		return false
-	}
-	measured := w == nil
-	if measured {
-		w = newWindow(NewSet(c.window.set.config, new(Router)), c.window.spec, c.window.key)
-	}
-	w.use(c.plans[i])
-	switch err := w.open(c.pass, c.kind, allowance); {
-	case errors.Is(err, errOutrun):
-		c.outran[i] = allowance
-	case errors.As(err, new(oversized)):
-		c.failed = slices.Repeat([]error{err}, len(c.plans))
-	case err != nil:
-		c.failed[i] = err
-	default:
-		if c.best, c.cost = i, c.pass.spent; measured {
-			w.close()
-		}
-	}
-	w.set.publish()
-	return c.best == i && c.failed[i] == nil && c.outran[i] < allowance
-}
-
-// race tries the plans with growing allowances, until one finishes or all have failed.
-func (c *contest) race(w *Window, favourite, allowance int) error {
-	for allowance = max(allowance, c.cheap); slices.Contains(c.failed, nil); allowance *= raceGrowth {
-		if c.try(w, favourite, allowance) {
-			return nil
-		}
-		for i := range c.plans {
-			if i != favourite && c.try(w, i, max(allowance/raceGrowth, c.cheap)) {
-				return nil
-			}
-		}
-	}
-	// A refusal is no verdict, so the query is tried again later.
-	return c.failed[max(slices.IndexFunc(c.failed, IsRefusal), 0)]
-}
-
-// challenge has each other plan try to cost a fraction of the best so far.
-func (c *contest) challenge(margin int) {
-	for i := range c.plans {
-		if allowance := c.cost / margin; i != c.best && c.cost > c.cheap && allowance > 2*c.outran[i] {
-			c.try(nil, i, allowance)
-		}
-	}
-}
-
-// move computes the window again if the best plan is not the running one.
-func (c *contest) move(running int) error {
-	if c.best == running {
-		return c.keep()
-	}
-	c.window.close()
-	return c.settle(c.best, running)
-}
-
-// settle computes the window by one plan, or failing that by any, starting with another.
-func (c *contest) settle(first, otherwise int) error {
-	clear(c.outran)
-	if !c.try(c.window, first, maxAllowance) {
-		if err := c.race(c.window, otherwise, 4*c.cost); err != nil {
-			return err
-		}
-	}
-	return c.keep()
-}
-
-const maxAllowance = 1 << 50
-
-func (c *contest) keep() error {
-	c.window.choice = choice{query: c.plans[0], cost: max(c.cost, c.cheap)}
-	return nil
-}
-
-// cost is what the work in progress has cost so far.
-func (p *Pass) cost() int { return p.lookedAt + (p.set.bytes-p.bytesBefore)/bytesPerCost }
-
-// outruns reports whether the work has passed its allowance. That sticks, as a guard may drop the error.
-func (p *Pass) outruns() bool {
-	p.outran = p.outran || p.allowance > 0 && p.cost() > p.allowance
-	return p.outran
-}
-
-// mostRows is the most rows that a read to the end could take without outrunning the allowance. Zero is any number.
-func (p *Pass) mostRows() int {
-	if p.allowance == 0 {
-		return 0
-	}
-	return max(p.allowance-p.cost(), 1)
+	w.set.config.Counts.PlanChanges.Add(1)
+	w.close()
+	return w.settle(p, restarting, winner, true)
 }
 
 // grow notes what a window's part of a commit has cost, which is all since the last call.
@@ -257,12 +234,9 @@ func (set *Set) moveOutgrown(p *Pass) {
 		if set.windows[w.key] != w || !w.choice.outgrown() || set.config.ForcedPlan > 0 {
 			continue
 		}
-		before := w.spec.Query
 		err := w.reconsider(p)
 		if err != nil {
 			p.outcomes = slices.DeleteFunc(p.outcomes, func(o Outcome) bool { return o.Window == w })
-		} else if w.spec.Query != before {
-			set.config.Counts.PlanChanges.Add(1)
 		}
 		set.report(p, Outcome{Window: w, Err: err})
 	}

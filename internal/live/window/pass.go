@@ -46,6 +46,8 @@ type Pass struct {
 	lookedBefore int
 	// exact has scans check the policy first.
 	exact bool
+	// sharing is set during work that others may be waiting for, so that a rival must not stop there.
+	sharing bool
 
 	outcomes     []Outcome
 	outgrown     []*Window

@@ -1,7 +1,6 @@
 package window
 
 import (
-	"errors"
 	"math"
 	"slices"
 
@@ -31,11 +30,11 @@ var everything = wanted{upTo: wholeExtent, enough: allRows}
 // reading is one read of the store. A Pass reuses them, and has several since reads nest.
 type reading struct {
 	wanted
-	pass    *Pass
-	scanner *scanner
-	request access.Request
-	yield   func(value.Row) bool
-	examine func(int) error
+	pass            *Pass
+	scanner         *scanner
+	request         access.Request
+	yield           func(value.Row) bool
+	examine, expect func(int) error
 	// excused says whether the work around the read is.
 	excused bool
 
@@ -58,10 +57,11 @@ func (s *scanner) read(p *Pass, w wanted) (rows []item, reached extent, err erro
 	if !w.after.empty() {
 		r.request.After = appendKeys(make([]value.Value, 0, len(w.order)), w.after.last.row, w.order)
 	}
-	r.request.Most, r.excused = p.mostRows(), s.excuse(p)
-	if err = p.Reader.Read(&r.request, r.yield); errors.Is(err, access.ErrTooMany) {
-		p.outran = true
+	if p.allowance > 0 {
+		r.request.Expected = r.expect
 	}
+	r.excused = s.excuse(p)
+	err = p.Reader.Read(&r.request, r.yield)
 	if p.resume(r.excused); r.err != nil {
 		err = r.err
 	}
@@ -76,7 +76,7 @@ func (s *scanner) read(p *Pass, w wanted) (rows []item, reached extent, err erro
 		s.noteOrderedRead(w, p.lookedAt-looked)
 	}
 	rows, reached = r.rows, r.reached
-	*r = reading{pass: p, yield: r.yield, examine: r.examine}
+	*r = reading{pass: p, yield: r.yield, examine: r.examine, expect: r.expect}
 	p.readings = append(p.readings, r)
 	return rows, reached, err
 }
@@ -87,7 +87,7 @@ func (p *Pass) newReading() *reading {
 		p.readings = slices.Delete(p.readings, last, last+1)
 		return r
 	}
-	r := &reading{pass: p, examine: p.examine}
+	r := &reading{pass: p, examine: p.examine, expect: p.expect}
 	r.yield = r.take
 	return r
 }

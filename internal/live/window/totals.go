@@ -40,6 +40,8 @@ type sharer Pass
 // Worked implements summary.Caller.
 func (s *sharer) Worked(rows int, slow bool) error {
 	p := (*Pass)(s)
+	p.sharing = true
+	defer func() { p.sharing = false }()
 	if err := p.look(rows); err != nil || !slow {
 		return err
 	}

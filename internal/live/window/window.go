@@ -119,11 +119,11 @@ func (w *Window) markDirty() {
 	}
 }
 
-// open computes the window by its plan, within an allowance unless that is zero. If it fails, the rest of the set is as it was.
-func (w *Window) open(p *Pass, kind work, allowance int) error {
+// open computes the window by its plan, for as long as a referee allows, unless that is nil. If it fails, the rest of the set is as it was.
+func (w *Window) open(p *Pass, kind work, judge referee) error {
 	defer func() { p.exact = false }()
 	for inherit := w.set.config.Inherit; ; {
-		switch inherited, err := w.compute(p, kind, allowance, inherit); {
+		switch inherited, err := w.compute(p, kind, judge, inherit); {
 		case errors.Is(err, errInexact):
 			p.exact = true
 		case err != nil && inherited && !IsRefusal(err) && !errors.Is(err, errOutrun):
@@ -134,7 +134,7 @@ func (w *Window) open(p *Pass, kind work, allowance int) error {
 	}
 }
 
-func (w *Window) compute(p *Pass, kind work, allowance int, inherit bool) (inherited bool, err error) {
+func (w *Window) compute(p *Pass, kind work, judge referee, inherit bool) (inherited bool, err error) {
 	w.host, w.taps = host{set: w.set, parent: w, args: w.spec.Args, payer: w}, w.firstTap[:0]
 	w.rows, w.resultBytes = sortedRows{keys: &w.spec.Query.Order}, w.set.config.ResultBytes+1
 	b := builder{host: &w.host}
@@ -142,7 +142,9 @@ func (w *Window) compute(p *Pass, kind work, allowance int, inherit bool) (inher
 		b.window = w
 	}
 	err = p.run(w.set, kind, func() error {
-		p.window, p.allowance = w, allowance
+		if p.window = w; judge != nil {
+			p.referee, p.allowance = judge, judge(0)
+		}
 		if err := p.hold(2 * len(w.key)); err != nil { // The key repeats the arguments.
 			return err
 		}
@@ -153,8 +155,8 @@ func (w *Window) compute(p *Pass, kind work, allowance int, inherit bool) (inher
 		if err := w.measure(); err != nil {
 			return err
 		}
-		if p.outruns() {
-			return errOutrun
+		if err := p.expect(0); err != nil {
+			return err
 		}
 		p.spent, p.allowance = p.cost(), 0
 		for _, t := range w.taps {

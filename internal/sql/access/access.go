@@ -3,8 +3,6 @@
 package access
 
 import (
-	"errors"
-
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -29,13 +27,10 @@ type Request struct {
 	// Examined, if set, is called now and then with the number of rows looked at since the last
 	// call, wanted or not. Its error ends the read.
 	Examined func(rows int) error
-	// Most, if positive, lets a read without an Order fail with ErrTooMany as soon as an index shows
-	// that it would look at more rows than that.
-	Most int
+	// Expected, if set, may be told beforehand that about so many more rows will be looked at. Its
+	// error ends the read.
+	Expected func(rows int) error
 }
-
-// ErrTooMany ends a read that would pass its request's Most.
-var ErrTooMany = errors.New("access: the ranges hold more rows than were allowed")
 
 // Range is a conjunction of simple conditions. The zero Range is the whole table.
 type Range struct {

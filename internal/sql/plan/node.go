@@ -61,6 +61,14 @@ type Query struct {
 // Plans lists the query's own plan, and then its alternatives.
 func (q *Query) Plans() []*Query { return append([]*Query{q}, q.Alternatives...) }
 
+// Plan is one of Plans.
+func (q *Query) Plan(i int) *Query {
+	if i == 0 {
+		return q
+	}
+	return q.Alternatives[i-1]
+}
+
 // TablePolicy is a policy with its table.
 type TablePolicy struct {
 	Table *catalog.Table

@@ -116,7 +116,7 @@ func (r *reading) concatenate() {
 	r.streams = slices.Grow(r.streams, 1)[:1]
 	s := &r.streams[0]
 	for i := range r.request.Ranges {
-		if !r.openCounted(s, i) {
+		if !r.open(s, i) {
 			return
 		}
 		for c := r.next(s); c.row != ""; c = r.next(s) {
@@ -184,8 +184,9 @@ func (r *reading) open(s *stream, i int) bool {
 	if s.bounds.cover(&s.path, wanted); len(r.request.After) > 0 {
 		s.bounds.resume(&s.path, wanted, r.plan)
 	}
+	r.announce(s)
 	s.cursor.Seek(s.path.index.tree, tree.Borrow(s.bounds.low), tree.Borrow(s.bounds.high), r.snapshot.position, s.path.backward)
-	return true
+	return r.err == nil
 }
 
 // next gives the stream's next wanted row. It has no row at the end, or after an error.
