@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
@@ -55,17 +56,25 @@ func checkFileHeader(file io.ReaderAt, name, magic string) error {
 // its data. The second checksum keeps a torn length from being believed.
 const recordHeaderSize = 24
 
-func appendRecordHeader(dst []byte, position lsn.Position, parts [][]byte) []byte {
-	var size uint64
-	var sum uint32
-	for _, part := range parts {
-		size += uint64(len(part))
-		sum = crc32.Update(sum, castagnoli, part)
-	}
+// maxHeldBytes is the most data of a record that is read into memory.
+const maxHeldBytes = 8 << 20
+
+// digest is the length and the checksum of what is written to it.
+type digest struct {
+	size uint64
+	sum  uint32
+}
+
+func (d *digest) Write(data []byte) (int, error) {
+	d.size, d.sum = d.size+uint64(len(data)), crc32.Update(d.sum, castagnoli, data)
+	return len(data), nil
+}
+
+func appendRecordHeader(dst []byte, position lsn.Position, data digest) []byte {
 	start := len(dst)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(position))
-	dst = binary.LittleEndian.AppendUint64(dst, size)
-	dst = binary.LittleEndian.AppendUint32(dst, sum)
+	dst = binary.LittleEndian.AppendUint64(dst, data.size)
+	dst = binary.LittleEndian.AppendUint32(dst, data.sum)
 	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
 }
 
@@ -73,12 +82,17 @@ func appendRecordHeader(dst []byte, position lsn.Position, parts [][]byte) []byt
 type Record struct {
 	Position lsn.Position
 	Data     []byte
+	// Large takes the place of Data if that is too much for memory. It has been checked, and stays
+	// readable for as long as it is referred to.
+	Large *io.SectionReader
+
+	dataBytes int64
 }
 
-func (r Record) size() int64 { return recordHeaderSize + int64(len(r.Data)) }
+func (r Record) size() int64 { return recordHeaderSize + r.dataBytes }
 
 // readRecord reads one record from a source that has left bytes. It reuses buffer if that is large
-// enough.
+// enough. It only checks data of more than maxHeldBytes.
 func readRecord(source io.Reader, left int64, buffer []byte) (Record, error) {
 	var header [recordHeaderSize]byte
 	if left < recordHeaderSize {
@@ -91,14 +105,22 @@ func readRecord(source io.Reader, left int64, buffer []byte) (Record, error) {
 	if crc32.Checksum(header[:20], castagnoli) != binary.LittleEndian.Uint32(header[20:]) || size > uint64(left-recordHeaderSize) {
 		return Record{}, fmt.Errorf("%w: a record has a bad header or is cut short", ErrCorrupt)
 	}
-	if uint64(cap(buffer)) < size {
-		buffer = make([]byte, size)
+	record := Record{Position: lsn.Position(binary.LittleEndian.Uint64(header[:])), dataBytes: int64(size)}
+	var sum uint32
+	if size > maxHeldBytes {
+		var read digest
+		if _, err := io.CopyN(&read, source, record.dataBytes); err != nil {
+			return Record{}, err
+		}
+		sum = read.sum
+	} else {
+		record.Data = slices.Grow(buffer[:0], int(size))[:size]
+		if _, err := io.ReadFull(source, record.Data); err != nil {
+			return Record{}, err
+		}
+		sum = crc32.Checksum(record.Data, castagnoli)
 	}
-	record := Record{Position: lsn.Position(binary.LittleEndian.Uint64(header[:])), Data: buffer[:size]}
-	if _, err := io.ReadFull(source, record.Data); err != nil {
-		return Record{}, err
-	}
-	if crc32.Checksum(record.Data, castagnoli) != binary.LittleEndian.Uint32(header[16:]) {
+	if sum != binary.LittleEndian.Uint32(header[16:]) {
 		return Record{}, fmt.Errorf("%w: the record at %s has a bad checksum", ErrCorrupt, record.Position)
 	}
 	return record, nil

@@ -15,13 +15,13 @@ import (
 
 // Whatever is read as a record is exactly how that record is written.
 func FuzzReadRecord(f *testing.F) {
-	f.Add(append(appendRecordHeader(nil, 30, [][]byte{dataAt(30)}), dataAt(30)...))
+	f.Add(append(appendRecordHeader(nil, 30, digestOf(dataAt(30))), dataAt(30)...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		record, err := readRecord(bytes.NewReader(data), int64(len(data)), nil)
 		if err != nil && !errors.Is(err, ErrCorrupt) {
 			t.Fatal(err)
 		}
-		if written := append(appendRecordHeader(nil, record.Position, [][]byte{record.Data}), record.Data...); err == nil && !bytes.HasPrefix(data, written) {
+		if written := append(appendRecordHeader(nil, record.Position, digestOf(record.Data)), record.Data...); err == nil && !bytes.HasPrefix(data, written) {
 			t.Errorf("read %+v", record)
 		}
 	})
@@ -81,4 +81,9 @@ func FuzzReadFile(f *testing.F) {
 			t.Errorf("got %q, %v", &content, err)
 		}
 	})
+}
+
+func digestOf(data []byte) (d digest) {
+	_, _ = d.Write(data)
+	return d
 }

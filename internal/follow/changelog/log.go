@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -113,6 +114,16 @@ func (l *Log) last() *segment { return l.segments[len(l.segments)-1] }
 
 // Append adds a record whose data is the parts joined. It does not keep them.
 func (l *Log) Append(position lsn.Position, parts ...[]byte) error {
+	return l.AppendFrom(position, func(w io.Writer) (err error) {
+		for i := 0; i < len(parts) && err == nil; i++ {
+			_, err = w.Write(parts[i])
+		}
+		return err
+	})
+}
+
+// AppendFrom adds a record of any size. It calls write twice, and must get the same data each time.
+func (l *Log) AppendFrom(position lsn.Position, write func(io.Writer) error) error {
 	if position <= l.appended {
 		return fmt.Errorf("a record at %s cannot follow the one at %s", position, l.appended)
 	}
@@ -121,20 +132,30 @@ func (l *Log) Append(position lsn.Position, parts ...[]byte) error {
 			return err
 		}
 	}
-	l.buffer = appendRecordHeader(l.buffer, position, parts)
-	size := int64(recordHeaderSize)
-	for _, part := range parts {
-		size += int64(len(part))
-		if len(l.buffer)+len(part) <= writeBufferBytes {
-			l.buffer = append(l.buffer, part...)
-		} else {
-			l.flush()
-			l.write(part)
-		}
+	var data digest
+	if err := write(&data); err != nil {
+		return err
+	}
+	l.buffer = appendRecordHeader(l.buffer, position, data)
+	if err := write(appender{l}); l.failure == nil {
+		l.failure = err
 	}
 	l.appended = position
-	l.unsynced = append(l.unsynced, pending{position, size})
+	l.unsynced = append(l.unsynced, pending{position, recordHeaderSize + int64(data.size)})
 	return l.failure
+}
+
+// appender takes the data of a record.
+type appender struct{ *Log }
+
+func (l appender) Write(data []byte) (int, error) {
+	if len(l.buffer)+len(data) <= writeBufferBytes {
+		l.buffer = append(l.buffer, data...)
+	} else {
+		l.flush()
+		l.write(data)
+	}
+	return len(data), l.failure
 }
 
 func (l *Log) write(data []byte) {

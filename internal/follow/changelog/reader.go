@@ -21,6 +21,8 @@ type Reader struct {
 	file        vfs.File
 	source      *bufio.Reader // gives the bytes of file from offset to end
 	offset, end int64
+	// lent is set if a record refers to file. The collector then closes it.
+	lent bool
 }
 
 // Read returns a reader of the records after a position, which need not be a record's own.
@@ -44,6 +46,9 @@ func (r *Reader) Next() (Record, error) {
 		r.offset += record.size()
 		if record.Position > r.after {
 			r.after = record.Position
+			if record.dataBytes > maxHeldBytes {
+				record.Large, r.lent = io.NewSectionReader(r.file, r.offset-record.dataBytes, record.dataBytes), true
+			}
 			return record, nil
 		}
 	}
@@ -64,7 +69,7 @@ func (r *Reader) extend() error {
 			return err
 		}
 		r.Close()
-		r.segment, r.file, r.offset = s, file, offset
+		r.segment, r.file, r.offset, r.lent = s, file, offset, false
 	}
 	r.end = end
 	r.source.Reset(io.NewSectionReader(r.file, r.offset, r.end-r.offset))
@@ -87,7 +92,7 @@ func (l *Log) locate(after lsn.Position) (s *segment, offset, end int64, err err
 
 // Close releases the reader's file.
 func (r *Reader) Close() {
-	if r.file != nil {
+	if r.file != nil && !r.lent {
 		r.file.Close()
 	}
 }

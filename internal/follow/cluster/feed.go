@@ -3,8 +3,10 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/spool"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
@@ -53,6 +55,9 @@ func (h host) Feed(next member.Feed) {
 			<-released
 			err = h.install(ctx, f)
 		}
+		if errors.Is(err, spool.ErrDisk) {
+			h.fail(fmt.Errorf("cannot use %s: %w", h.config.Dir, err))
+		}
 		if err != nil {
 			h.tell(func(m *member.Member, _ time.Duration) { m.Ended(f.ID, classify(err)) })
 		}
@@ -87,7 +92,7 @@ func (c *Cluster) follow(ctx context.Context, f *feed, held *holding) error {
 	if err != nil {
 		return err
 	}
-	var reader chain.Reader
+	reader := chain.Reader{Dir: c.dir}
 	for {
 		frame, err := upstream.Frame()
 		if err != nil {

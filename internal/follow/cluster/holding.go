@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,7 +101,9 @@ func (h *holding) keepSynced() error {
 
 func (c *Cluster) useTables(h *holding, tables *store.Store, workers *sync.WaitGroup) (err error) {
 	if tables == nil {
-		if tables, err = h.Load(c.newMeter("loading the checkpoint").progress(h.ctx)); err != nil {
+		end := beFrugal()
+		tables, err = h.Load(c.newMeter("loading the checkpoint").progress(h.ctx))
+		if end(); err != nil {
 			return err
 		}
 	}
@@ -118,6 +121,9 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 		last := batches[len(batches)-1]
 		if last.Bytes() > largeBatchBytes {
 			c.config.Logger.Info("applying a large transaction", "position", last.Last.Position, "mib", last.Bytes()>>20)
+		}
+		if slices.ContainsFunc(batches, func(b *chain.Batch) bool { return !entry.Joinable(b.Parts) }) {
+			defer beFrugal()()
 		}
 		commits, err := applier.Apply(tables, batches)
 		if err != nil {

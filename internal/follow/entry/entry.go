@@ -18,11 +18,11 @@ type Entry struct {
 	// Reader is not zero if a reader put something of its own into the entry, such as a doubt. Each has
 	// another number. Append leaves it out.
 	Reader uint64
-	// Ops apply in order. A row may be changed several times.
+	// Ops apply in order. A row may be changed several times. An entry that is Packed has none here.
 	Ops []Op
 	// Beat is set on the commit of a heartbeat.
 	Beat Beat
-	// Parts holds the same ops again, if they were packed as they arrived. Append leaves it out.
+	// Parts holds the ops of a large entry, in runs of at least one. Append leaves it out.
 	Parts []*Part
 }
 
@@ -89,6 +89,7 @@ type Commit struct {
 	// their backlog. It is complete for all others.
 	Changes []TableChange
 	// Reshaped lists the tables that the commit created, dropped or truncated, or whose columns or
-	// key it changed, or whose copy it began or ended. What was derived from them must be read again.
+	// key it changed, or whose copy it began or ended, or in which it changed too many rows to list.
+	// What was derived from them must be read again.
 	Reshaped []catalog.TableID
 }

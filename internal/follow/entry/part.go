@@ -9,6 +9,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/fanlight/fanlight/internal/base/spool"
 )
 
 // PartBytes is about how many bytes of rows make a Part. A smaller transaction needs none.
@@ -20,8 +22,11 @@ const opOverhead = 12
 // Part is a run of a large transaction's ops, compressed by itself. So parts can be made, sent and
 // unpacked on every core while the rest is still arriving. A part means nothing until an entry names it.
 type Part struct {
-	// Bytes is the part as it is sent and stored.
+	// Bytes is the part as it is sent and stored, unless that is on a shelf.
 	Bytes []byte
+	shelf spool.Piece
+	// bookkeeping is set by NewPart, if the part has something for Entry.Bookkeeping.
+	bookkeeping bool
 	// ops is what Bytes holds, from when that is known until Join. The log keeps a part for much longer.
 	ops atomic.Pointer[[]Op]
 }
@@ -35,9 +40,38 @@ func NewPart(ops []Op) *Part {
 	defer scratch.Put(buffer)
 	plain := Append((*buffer)[:0], &Entry{Ops: ops})
 	*buffer = slices.Grow(plain, s2.MaxEncodedLen(len(plain)))
-	p := &Part{Bytes: slices.Clone(s2.Encode((*buffer)[len(plain):cap(*buffer)], plain))}
+	p := &Part{Bytes: slices.Clone(s2.Encode((*buffer)[len(plain):cap(*buffer)], plain)), bookkeeping: slices.ContainsFunc(ops, isBookkeeping)}
 	p.ops.Store(&ops)
 	return p
+}
+
+// ShelvedPart is the part whose bytes are in a file.
+func ShelvedPart(bytes spool.Piece) *Part { return &Part{shelf: bytes} }
+
+// Shelve gives the same part with its bytes in a spool, and next to nothing in memory.
+func (p *Part) Shelve(s *spool.Spool) (*Part, error) {
+	piece, err := s.Put(p.Bytes)
+	return &Part{shelf: piece, bookkeeping: p.bookkeeping}, err
+}
+
+// Shelved reports whether the part's bytes are in a file.
+func (p *Part) Shelved() bool { return p.shelf.Size() > 0 }
+
+// Size is the length of the part's bytes.
+func (p *Part) Size() int { return len(p.Bytes) + p.shelf.Size() }
+
+// PlainBytes is the length of the ops of a part that is not shelved, before compression.
+func (p *Part) PlainBytes() int {
+	bytes, _ := s2.DecodedLen(p.Bytes) // Unpacking finds any error.
+	return bytes
+}
+
+// Load gives the part's bytes, for which it may use a buffer.
+func (p *Part) Load(buffer *[]byte) ([]byte, error) {
+	if p.Shelved() {
+		return p.shelf.Read(buffer)
+	}
+	return p.Bytes, nil
 }
 
 // Split packs ops on every core. It gives nothing if they are too few to be worth it.
@@ -58,11 +92,16 @@ func Unpack(parts []*Part) { _, _ = inParallel(parts, (*Part).Ops) }
 
 // Join gives the ops of parts, in order. It unpacks on every core those that are not unpacked yet.
 func Join(parts []*Part) ([]Op, error) {
-	runs, err := inParallel(parts, (*Part).Ops)
-	for _, p := range parts {
-		p.ops.Store(nil)
-	}
+	runs, err := inParallel(parts, (*Part).take)
 	return slices.Concat(runs...), err
+}
+
+// take gives the ops, and leaves the part packed.
+func (p *Part) take() ([]Op, error) {
+	if ops := p.ops.Swap(nil); ops != nil {
+		return *ops, nil
+	}
+	return p.decode()
 }
 
 // Ops unpacks the part, unless that has been done.
@@ -78,9 +117,14 @@ func (p *Part) Ops() ([]Op, error) {
 }
 
 func (p *Part) decode() ([]Op, error) {
-	buffer := scratch.Get().(*[]byte)
+	loaded, buffer := scratch.Get().(*[]byte), scratch.Get().(*[]byte)
+	defer scratch.Put(loaded)
 	defer scratch.Put(buffer)
-	plain, err := s2.Decode((*buffer)[:cap(*buffer)], p.Bytes)
+	packed, err := p.Load(loaded)
+	if err != nil {
+		return nil, err
+	}
+	plain, err := s2.Decode((*buffer)[:cap(*buffer)], packed)
 	if err != nil {
 		return nil, fmt.Errorf("reading a part of a log entry: %w", err)
 	}

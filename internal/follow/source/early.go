@@ -19,8 +19,8 @@ import (
 // Four things make a node ask PostgreSQL for whole commits instead, until the transactions that were
 // open then have ended. Its sender can fail on one that has rolled back DDL, and would do so each
 // time. It can send rows that were rolled back, as decode.Decoder.Vet explains, or rows in an old form,
-// as fence.ErrOpenDuringChange does. And open transactions may not fit in memory here, while the primary
-// can keep them on disk.
+// as fence.ErrOpenDuringChange does. And open transactions may have more subtransactions than can be noted in
+// memory here.
 const (
 	beforeCommit = "proto_version '2', streaming 'on'"
 	atCommit     = "proto_version '1'"
@@ -30,6 +30,8 @@ const (
 	// sendBlocks has PostgreSQL send a block whenever it holds this much of open transactions.
 	sendBlocks = "SET logical_decoding_work_mem = '256kB'"
 
+	// One transaction keeps maxHeldBytes of messages in memory, and the rest on disk.
+	maxHeldBytes  = 16 << 20
 	maxEarlyBytes = 256 << 20
 	// lateFor is the least time with whole commits, because each new stream is a short pause.
 	lateFor = time.Minute
@@ -53,7 +55,7 @@ func (s *Source) streamOptions(ctx context.Context, conn *pgconn.PgConn, cat *ca
 // checkEarly takes a message of PostgreSQL's before the decoder does.
 func (s *Source) checkEarly(ctx context.Context, decoder *decode.Decoder, message []byte, position lsn.Position) error {
 	if decoder.EarlyBytes() > s.maxEarlyBytes {
-		return s.turnLate(fmt.Errorf("open transactions have sent more than %d MiB", s.maxEarlyBytes>>20))
+		return s.turnLate(fmt.Errorf("open transactions take more than %d MiB", s.maxEarlyBytes>>20))
 	}
 	unsure := decoder.Vet(message, position)
 	if len(unsure) == 0 {
@@ -97,10 +99,11 @@ func (s *Source) turnLate(cause error) error {
 	return fmt.Errorf("%w, for whole commits only: %w", errReopen, cause)
 }
 
-// endLate ends a stream of whole commits once no transaction is left from before a position.
+// endLate ends a stream of whole commits once no transaction is left from before a position. It waits
+// until the slot has passed the last large one, which the next stream would read again.
 func (st *Stream) endLate(ctx context.Context, opened lsn.Position) error {
 	slot, err := st.source.Slot(ctx, st.generation)
-	if err == nil && slot.Restart > opened {
+	if err == nil && slot.Restart > opened && uint64(slot.Confirmed) >= st.costly.Load() {
 		st.source.late.Store(false)
 		st.stop(fmt.Errorf("%w, for large transactions before their commits", errReopen))
 	}

@@ -42,6 +42,7 @@ type mirror struct {
 	streams    int
 	// observe, if set, gets each entry that is applied.
 	observe func(*entry.Entry)
+	offer   func(*entry.Part)
 }
 
 func must[T any](v T, err error) func(*testing.T) T {
@@ -97,7 +98,7 @@ func (m *mirror) copy() {
 }
 
 func (m *mirror) connect() error {
-	stream, err := m.source.Stream(m.t.Context(), m.generation, m.tables.Head(), m.catalog(), nil)
+	stream, err := m.source.Stream(m.t.Context(), m.generation, m.tables.Head(), m.catalog(), m.offer)
 	if err == nil {
 		m.stream = stream
 		m.streams++

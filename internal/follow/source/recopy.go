@@ -75,20 +75,21 @@ func newRecopier(s *Source, fence gate) *recopier {
 }
 
 // observe takes the entries that the stream has handed on.
-func (r *recopier) observe(entries []*entry.Entry) {
+func (r *recopier) observe(entries []*entry.Entry) (err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, e := range entries {
-		for i := range e.Ops {
-			switch op := &e.Ops[i]; {
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = entries[i].Bookkeeping(func(op *entry.Op) {
+			switch {
 			case op.Kind == entry.SetCatalog && len(r.backlog) > 0:
 				copying := op.Catalog.Copying()
 				maps.DeleteFunc(r.backlog, func(id catalog.TableID, _ int) bool { return !slices.Contains(copying, id) })
 			case op.Table == catalog.BacklogID:
 				r.backlog[entry.DeferredTable(op.New)]++
 			}
-		}
+		})
 	}
+	return err
 }
 
 // subtract notes that changes have left a table's backlog, and gives the number that wait.

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
 )
 
@@ -58,6 +59,8 @@ type Config struct {
 	KeepSlot bool
 	// Applied, if set, gives the position of the node's tables. The copy of a rewritten table keeps pace with it.
 	Applied func() lsn.Position
+	// Dir, if set, takes what a large transaction cannot keep in memory. Its entry is then packed.
+	Dir vfs.Dir
 }
 
 // Source is a bounded pool of connections to the database. It holds none while it is not used.
@@ -76,6 +79,7 @@ type Source struct {
 	// late is set while PostgreSQL is asked for whole commits.
 	late          atomic.Bool
 	maxEarlyBytes int
+	maxHeldBytes  int
 
 	mu sync.Mutex
 	// slotHolder is the connection that a temporary slot lives in, between Copy and Stream.
@@ -110,7 +114,7 @@ func Open(config Config) (*Source, error) {
 	}
 
 	id := strings.ToLower(rand.Text()[:8])
-	s := &Source{config: config, name: NodePrefix + id, database: conn.Database, slotPrefix: slotPrefix(conn.Database), maxEarlyBytes: maxEarlyBytes}
+	s := &Source{config: config, name: NodePrefix + id, database: conn.Database, slotPrefix: slotPrefix(conn.Database), maxEarlyBytes: maxEarlyBytes, maxHeldBytes: maxHeldBytes}
 	if config.Private {
 		s.name, s.slotPrefix = "fanlight private "+id, slotPrefix("private_"+id)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,9 @@ type Stream struct {
 	sent   atomic.Uint64
 	pinged chan struct{}
 	heard  atomic.Bool
+	// costly is the position of the last transaction that would take long to read again. It is the
+	// greatest while one is arriving.
+	costly atomic.Uint64
 }
 
 // Stream follows a generation's slot from its confirmed position, for as long as ctx lasts. The
@@ -84,6 +88,9 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 		entries: queue.New[*entry.Entry](), stop: stop, pinged: make(chan struct{}, 1),
 	}
 	decoder := decode.NewDecoder(head, cat, offer)
+	if offer != nil {
+		decoder.ShelveIn(s.config.Dir, s.maxHeldBytes)
+	}
 	if cat.OnPostgreSQL() {
 		if s.late.Load() {
 			st.repeat(ctx, "see whether large transactions can be sent early", lateFor, func(ctx context.Context, _ uint64) error { return st.endLate(ctx, slot.Head) })
@@ -168,8 +175,8 @@ func (st *Stream) Start() lsn.Position { return st.start }
 // error that is not ctx's own, the stream must be closed.
 func (st *Stream) Next(ctx context.Context) ([]*entry.Entry, error) {
 	entries, err := st.entries.Take(ctx)
-	if st.recopier != nil {
-		st.recopier.observe(entries)
+	if st.recopier != nil && err == nil {
+		err = st.recopier.observe(entries)
 	}
 	return entries, explain("reading the log", err)
 }
@@ -199,12 +206,16 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
 			return err
 		}
 		if bytes += len(data); bytes%reportBytes < len(data) {
+			st.costly.Store(math.MaxUint64)
 			slog.Info("reading a large transaction", "mib", bytes>>20)
 		}
 		c, err := decoder.Feed(data)
 		if c != nil && err == nil {
 			st.heard.Store(true)
 			st.holdback.noteCommit(time.Duration(c.CommitMicros-value.EpochSeconds*value.Second) * time.Microsecond)
+			if bytes >= reportBytes {
+				st.costly.Store(uint64(c.Position))
+			}
 			err, bytes = st.put(ctx, c, bytes), 0
 		}
 		if err != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,68 +17,87 @@ import (
 // entry's rows. An error means that the entry does not follow from the tables, and leaves them as
 // they were.
 func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
-	e, err := s.withReplays(e)
-	if err != nil {
-		return entry.Commit{}, err
-	}
 	s.writer.Lock()
 	defer s.writer.Unlock()
 	before, tx := s.schema.Load(), &s.tx
-	tx.begin(before, s.Head())
+	tx.begin(before, e.Position)
 	defer tx.end()
 	if len(e.Parts) > 0 {
 		defer func() { tx.stage = stage{} }()
 	}
-	if err := tx.prepare(e); err != nil {
-		return entry.Commit{}, fmt.Errorf("applying the commit at %s: %w", e.Position, err)
+	if err := s.prepare(e); err != nil {
+		return entry.Commit{}, fmt.Errorf("applying the commit at %s: %w", e.Position, errors.Join(err, s.takeBack()))
 	}
 	commit := entry.Commit{Position: e.Position, CommitMicros: e.CommitMicros, Catalog: tx.schema.catalog}
 	commit.Changes = tx.roomForChanges()
 	if commit.NowMicros = s.NowMicros(); !e.Replicated {
 		commit.NowMicros = max(commit.NowMicros, e.CommitMicros)
 	}
-	if tx.schema != before {
-		commit.Reshaped = reshaped(before, tx.schema)
-		s.followCatalog(before, tx.schema)
+	if tx.schema != before || len(tx.sliced) > 0 {
+		commit.Reshaped = reshaped(before, tx.schema, tx.sliced)
 	}
-	superseded := 0
+	s.followDrafts()
 	for i := range tx.drafts {
 		d := &tx.drafts[i]
-		superseded += d.supersededBytes()
-		v, horizon := tx.schema.views[d.table], s.horizon
-		if old := before.views[d.table]; old == nil || old.table != v.table {
-			horizon = e.Position // No earlier position has the table, so its entries need no intervals.
-		}
-		v.write(d.changes, e.Position, horizon, &tx.scratch)
-		v.tally = d.tally
+		v := s.write(d)
 		if _, found := slices.BinarySearch(commit.Reshaped, d.table); !found && v.definition.Queried() {
 			v.blankUnreadable(d.changes)
 			commit.Changes = d.appendChanges(commit.Changes)
 		}
 	}
-	if tx.schema != before {
-		tx.schema.since = e.Position
-		s.schema.Store(tx.schema)
-	}
+	s.publish(e.Position)
 	commit.Changes = slices.Clip(commit.Changes)
 	s.nowMicros.Store(commit.NowMicros)
 	s.head.Store(uint64(e.Position))
-	s.vacuum(e, max(len(e.Ops), superseded/opBytes))
+	s.vacuum(e, max(tx.ops, tx.supersededBytes/opBytes))
 	commit.ElapsedMicros = s.history.elapsed
 	return commit, nil
 }
 
-// transaction works out what an entry does, without changing anything that is shared.
+// followDrafts gives the tables the indexes that the transaction's schema asks for, before rows are written.
+func (s *Store) followDrafts() {
+	if tx := &s.tx; tx.schema != tx.base {
+		s.followCatalog(tx.base, tx.schema, tx.position)
+		tx.base = tx.schema
+	}
+}
+
+// write puts a draft's changes in its table.
+func (s *Store) write(d *draft) *view {
+	tx := &s.tx
+	tx.supersededBytes += d.supersededBytes()
+	v, horizon := tx.schema.views[d.table], s.horizon
+	if old := tx.before.views[d.table]; old == nil || old.table != v.table {
+		horizon = tx.position // No earlier position has the table, so its entries need no intervals.
+	}
+	v.write(d.changes, tx.position, horizon, &tx.scratch)
+	v.tally = d.tally
+	return v
+}
+
+// publish makes the transaction's schema that of the positions from since on.
+func (s *Store) publish(since lsn.Position) {
+	if tx := &s.tx; tx.schema != tx.before {
+		tx.schema.since = since
+		tx.schema.older.Store(tx.before)
+		s.schema.Store(tx.schema)
+	}
+}
+
+// transaction works out what an entry does. Apart from slices, that changes nothing that is shared.
 // Its memory is reused from one entry to the next.
 type transaction struct {
-	head         lsn.Position
-	base, schema *schema // before the entry, and after the ops so far
-	drafts       []draft
-	scratch      batch
-	sides        []uint32              // the change that each row of each op belongs to
-	whole        []bool                // whether each op's new row can be stored as it is
-	failure      atomic.Pointer[error] // of a piece of parallel work
-	stage        stage
+	position lsn.Position
+	// These are the schemas before the entry, at the last write, and after the ops so far.
+	before, base, schema *schema
+	sliced               []catalog.TableID
+	ops, supersededBytes int
+	drafts               []draft
+	scratch              batch
+	sides                []uint32              // the change that each row of each op belongs to
+	whole                []bool                // whether each op's new row can be stored as it is
+	failure              atomic.Pointer[error] // of a piece of parallel work
+	stage                stage
 	// room is where the next commits' changes go. They share a few large allocations.
 	room []entry.TableChange
 }
@@ -86,20 +106,23 @@ type transaction struct {
 type draft struct {
 	table catalog.TableID
 	ops   []*entry.Op
+	// bytes is about the memory that the ops will take.
+	bytes int
 	// changes is zero beyond its length, as netting grows into that memory without clearing it.
 	changes []change
 	// tally is the table's after the changes.
 	tally tally
 }
 
-func (tx *transaction) begin(base *schema, head lsn.Position) {
-	tx.base, tx.schema, tx.head = base, base, head
+func (tx *transaction) begin(before *schema, position lsn.Position) {
+	tx.before, tx.base, tx.schema, tx.position = before, before, before, position
+	tx.sliced, tx.ops, tx.supersededBytes = nil, 0, 0
 }
 
 func (tx *transaction) end() {
 	for i := range tx.drafts {
 		d := &tx.drafts[i]
-		d.ops, d.changes = recycle(d.ops), recycle(d.changes)
+		d.ops, d.changes, d.bytes = recycle(d.ops), recycle(d.changes), 0
 	}
 	if cap(tx.scratch.entries) > 2*recycledItems {
 		tx.scratch = batch{}
@@ -120,27 +143,44 @@ func recycle[T any](items []T) []T {
 	return items[:0]
 }
 
-func (tx *transaction) prepare(e *entry.Entry) error {
-	if e.Position <= tx.head {
-		return fmt.Errorf("the tables are already at %s", tx.head)
+// prepare leaves each draft with its changes.
+func (s *Store) prepare(e *entry.Entry) error {
+	if head := s.Head(); e.Position <= head {
+		return fmt.Errorf("the tables are already at %s", head)
 	}
-	for i := range e.Ops {
-		if err := tx.add(&e.Ops[i]); err != nil {
+	tx, staged := &s.tx, e.Parts
+	for ops, err := range e.Runs() {
+		if e.Packed() && err == nil {
+			staged, err = nil, s.makeRoom()
+		}
+		if err == nil && slices.ContainsFunc(ops, isReplay) {
+			staged = nil
+			ops, err = s.withReplays(ops)
+		}
+		for i := 0; i < len(ops) && err == nil; i++ {
+			err = tx.add(&ops[i])
+		}
+		if err != nil {
 			return err
 		}
+		tx.ops += len(ops)
 	}
 	for i := range tx.drafts {
-		d := &tx.drafts[i]
-		if tx.schema != tx.base || !tx.stage.net(tx.schema, d, e.Parts) {
-			if err := tx.net(d); err != nil {
-				return err
-			}
-		}
-		if err := tx.assess(d); err != nil {
+		if err := tx.settle(&tx.drafts[i], staged); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// settle gives a draft its changes and its tally. Its ops are those of the staged parts, if there are any.
+func (tx *transaction) settle(d *draft, staged []*entry.Part) error {
+	if tx.schema != tx.before || !tx.stage.net(tx.schema, d, staged) {
+		if err := tx.net(d); err != nil {
+			return err
+		}
+	}
+	return tx.assess(d)
 }
 
 func (tx *transaction) add(op *entry.Op) error {
@@ -154,13 +194,13 @@ func (tx *transaction) add(op *entry.Op) error {
 	d := tx.draft(op.Table)
 	if op.Kind == entry.Truncate {
 		tx.replace(v.emptied())
-		d.ops = nil
+		d.ops, d.bytes = nil, 0
 		return nil
 	}
 	if err := v.check(op); err != nil {
 		return fmt.Errorf("table %s: %w", v.definition.Name, err)
 	}
-	d.ops = append(d.ops, op)
+	d.ops, d.bytes = append(d.ops, op), d.bytes+draftOpBytes+len(op.Old)+len(op.New)
 	return nil
 }
 
@@ -194,7 +234,6 @@ func (tx *transaction) draft(table catalog.TableID) *draft {
 func (tx *transaction) fork() {
 	if tx.schema == tx.base {
 		tx.schema = &schema{catalog: tx.base.catalog, views: maps.Clone(tx.base.views)}
-		tx.schema.older.Store(tx.base)
 	}
 }
 
@@ -241,7 +280,7 @@ func (tx *transaction) insertAll(d *draft) {
 			insert(c.new)
 		}
 	}
-	tx.schema.views[d.table].each(tx.head, func(row value.Row) bool {
+	tx.schema.views[d.table].each(tx.position, func(row value.Row) bool {
 		if replaced[row] > 0 {
 			replaced[row]--
 		} else {
@@ -259,7 +298,7 @@ const roomChanges = 1024
 func (tx *transaction) roomForChanges() (room []entry.TableChange) {
 	count := 0
 	for i := range tx.drafts {
-		if d := &tx.drafts[i]; tx.base.views[d.table] != nil {
+		if d := &tx.drafts[i]; tx.before.views[d.table] != nil && !slices.Contains(tx.sliced, d.table) {
 			count += len(d.changes)
 		}
 	}
@@ -288,9 +327,9 @@ func (d *draft) appendChanges(dst []entry.TableChange) []entry.TableChange {
 }
 
 // reshaped lists, in order, the tables whose rows differ between two schemas by more than changes.
-func reshaped(before, after *schema) (tables []catalog.TableID) {
+func reshaped(before, after *schema, sliced []catalog.TableID) (tables []catalog.TableID) {
 	for id, old := range before.views {
-		if v := after.views[id]; v == nil || !v.sameShape(old) {
+		if v := after.views[id]; v == nil || !v.sameShape(old) || v.definition.Queried() && slices.Contains(sliced, id) {
 			tables = append(tables, id)
 		}
 	}

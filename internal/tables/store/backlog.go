@@ -1,36 +1,36 @@
 package store
 
 import (
-	"fmt"
-	"slices"
-
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// withReplays gives the entry with ordinary ops in place of each Replay: deletes from the backlog,
-// and the changes that those rows held.
-func (s *Store) withReplays(e *entry.Entry) (*entry.Entry, error) {
-	if !slices.ContainsFunc(e.Ops, func(op entry.Op) bool { return op.Kind == entry.Replay }) {
-		return e, nil
-	}
-	pin := s.PinHead()
-	defer pin.Release()
-	r := replayer{head: pin.Snapshot(), taken: map[value.Row]bool{}}
-	r.stored = r.head.Catalog().Table(catalog.BacklogID) != nil
-	for i := range e.Ops {
-		if err := r.add(&e.Ops[i]); err != nil {
-			return nil, fmt.Errorf("applying the commit at %s: %w", e.Position, err)
+func isReplay(op entry.Op) bool { return op.Kind == entry.Replay }
+
+// withReplays gives the transaction's next ops with ordinary ones in place of each Replay: deletes from
+// the backlog, and the changes that those rows held.
+func (s *Store) withReplays(ops []entry.Op) ([]entry.Op, error) {
+	tx := &s.tx
+	for i := range tx.drafts {
+		if d := &tx.drafts[i]; d.table == catalog.BacklogID { // Earlier parts of a packed entry have changed it.
+			if err := s.writeSlice(d); err != nil {
+				return nil, err
+			}
 		}
 	}
-	expanded := *e
-	expanded.Ops, expanded.Parts = r.ops, nil
-	return &expanded, nil
+	r := replayer{head: Snapshot{s, tx.schema, tx.position}, taken: map[value.Row]bool{}}
+	r.stored = r.head.Catalog().Table(catalog.BacklogID) != nil
+	for i := range ops {
+		if err := r.add(&ops[i]); err != nil {
+			return nil, err
+		}
+	}
+	return r.ops, nil
 }
 
-// replayer follows the backlog through one entry, which may stand for many commits.
+// replayer follows the backlog through one run of ops, which may stand for many commits.
 type replayer struct {
 	head Snapshot
 	// The backlog is the head's rows if stored is set, and then added, without taken.

@@ -22,13 +22,15 @@ const (
 // build is an index in the making. It is filled as of one position, while the writer collects the
 // edits of later commits.
 type build struct {
-	index  *index
-	done   chan struct{}
-	missed []tree.Entry // guarded by the writer's lock
+	index *index
+	done  chan struct{}
+	// These are guarded by the writer's lock.
+	missed      []tree.Entry
+	interrupted bool
 }
 
-// followCatalog drops and builds indexes for a schema that is about to be committed.
-func (s *Store) followCatalog(before, after *schema) {
+// followCatalog drops and builds indexes for a schema that is about to be committed at a position.
+func (s *Store) followCatalog(before, after *schema, at lsn.Position) {
 	for id, v := range after.views {
 		old := before.views[id]
 		v.dropIndexes(func(ix *index) bool {
@@ -42,7 +44,7 @@ func (s *Store) followCatalog(before, after *schema) {
 			case v.hasIndex(columns):
 			case v.rows.Load() <= inlineRows:
 				ix := newIndex(v, columns)
-				ix.fill(v, s.horizon, s.Head())
+				ix.fill(v, s.horizon, at)
 				v.addIndex(ix)
 			default:
 				v.advising.Lock()
@@ -75,13 +77,33 @@ func (s *Store) startBuild(v *view, columns []value.Order, derived *access.Deriv
 	b.index.derive(derived)
 	v.builds = append(v.builds, b)
 	go func() {
-		s.run(b, v)
+		for s.run(b, v); s.startsAgain(b); {
+			s.run(b, v)
+		}
 		v.advising.Lock()
 		defer v.advising.Unlock()
 		v.builds = slices.DeleteFunc(v.builds, func(other *build) bool { return other == b })
 		close(b.done)
 	}()
 	return b.done
+}
+
+// interruptBuild has a build start again, because it would have to collect too many edits.
+func (t *table) interruptBuild() {
+	if b := t.building; b != nil {
+		t.building, b.missed, b.interrupted = nil, nil, true
+	}
+}
+
+// startsAgain empties a build that was interrupted.
+func (s *Store) startsAgain(b *build) bool {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	if !b.interrupted {
+		return false
+	}
+	b.index.tree, b.interrupted = tree.New(), false
+	return true
 }
 
 func (s *Store) run(b *build, v *view) {
@@ -176,7 +198,9 @@ func (ix *index) addHistory(b *batch, v *view, l life, horizon, at lsn.Position)
 	first := len(b.entries)
 	for version, end := v.version(l.slot, at), l.end; ; version, end = v.versions.at(version.older), version.begin() {
 		key := ix.key(b, v, v.stored(version), l.slot)
-		if last := len(b.entries) - 1; last >= first && b.entries[last].Key == key {
+		if last := len(b.entries) - 1; version.begin() == end { // A later slice of its own commit replaced it.
+			b.text = b.text[:len(b.text)-len(key)]
+		} else if last >= first && b.entries[last].Key == key {
 			b.entries[last].Begin, b.text = version.begin(), b.text[:len(b.text)-len(key)]
 		} else {
 			b.entries = append(b.entries, tree.Entry{Key: key, Slot: l.slot, Begin: version.begin(), End: end})

@@ -172,7 +172,7 @@ func (tx *transaction) netExactly(d *draft) error {
 func (tx *transaction) assess(d *draft) error {
 	v := tx.schema.views[d.table]
 	if d.tally = v.tally.countUnreadable(d.changes); v.exact {
-		if d.tally.clashes = v.clashesAfter(d.changes, tx.head); d.tally.clashes == 0 {
+		if d.tally.clashes = v.clashesAfter(d.changes, tx.position); d.tally.clashes == 0 {
 			tx.insertAll(d)
 			tx.replace(v.emptied())
 			if err := tx.net(d); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -16,11 +17,15 @@ import (
 // counts as live, and the heap may grow to twice that before the next one.
 const collectRows = 1 << 20
 
+// A table of more than minPassRows is indexed in up to indexPasses. Each may rewrite every leaf.
+const minPassRows, indexPasses = 2 << 20, 8
+
 // Loader makes a store from a copy of all tables at one position.
 type Loader struct {
 	schema    *schema
 	nowMicros int64
 	options   Options
+	passRows  int // a field so that tests can index in many passes
 
 	mu      sync.Mutex
 	changes []change
@@ -29,7 +34,7 @@ type Loader struct {
 
 // NewLoader starts a copy.
 func NewLoader(c *catalog.Catalog, position lsn.Position, options Options) *Loader {
-	l := &Loader{schema: &schema{since: position, catalog: c, views: map[catalog.TableID]*view{}}, options: options}
+	l := &Loader{schema: &schema{since: position, catalog: c, views: map[catalog.TableID]*view{}}, options: options, passRows: minPassRows}
 	for _, definition := range c.Tables {
 		v, err := newView(definition, nil)
 		l.schema.views[definition.ID], l.err = v, cmp.Or(l.err, err)
@@ -84,7 +89,7 @@ func (l *Loader) Finish() (*Store, error) {
 	var rows int64
 	for _, definition := range l.schema.catalog.Tables {
 		v := l.schema.views[definition.ID]
-		if err := v.indexLoaded(l.schema.since); err != nil {
+		if err := v.indexLoaded(l.schema.since, l.passRows); err != nil {
 			return nil, fmt.Errorf("loading table %s: %w", definition.Name, err)
 		}
 		v.faults = v.tally.faults(v)
@@ -97,35 +102,46 @@ func (l *Loader) Finish() (*Store, error) {
 }
 
 // indexLoaded indexes rows that were only ever added, and so fill the first slots. It takes one index
-// at a time, which bounds its working memory.
-func (v *view) indexLoaded(at lsn.Position) error {
+// and a share of the rows at a time, which bounds its working memory.
+func (v *view) indexLoaded(at lsn.Position, passRows int) error {
 	var scratch batch
+	rows := int(v.rows.Load())
+	passRows = max(passRows, rows/indexPasses+1)
 	for _, ix := range v.indexList() {
-		entries := gather(int(v.rows.Load()), ix, &scratch, func(ix *index, b *batch, i int) {
-			slot := uint32(i)
-			b.entries = append(b.entries, tree.Entry{Key: ix.key(b, v, v.row(slot, at), slot), Slot: slot, Begin: at, End: tree.Live})
-		})
-		tree.Sort(entries)
-		if ix == v.primary {
-			switch clashes := repeats(entries); {
-			case clashes > 0 && v.exact:
-				return errDuplicateKey
-			case clashes > 0:
-				v.exact, v.tally.clashes = true, clashes
-				v.startIndexes(v)
-				return v.indexLoaded(at)
+		clashes := 0
+		for first := 0; first < rows; first += passRows {
+			entries := gather(min(passRows, rows-first), ix, &scratch, func(ix *index, b *batch, i int) {
+				slot := uint32(first + i)
+				b.entries = append(b.entries, tree.Entry{Key: ix.key(b, v, v.row(slot, at), slot), Slot: slot, Begin: at, End: tree.Live})
+			})
+			if tree.Sort(entries); ix == v.primary {
+				count := len(entries)
+				entries = withNewKeys(ix.tree, entries)
+				clashes += count - len(entries)
 			}
+			ix.tree.Apply(entries, at)
 		}
-		ix.tree.Apply(entries, at)
+		switch {
+		case clashes > 0 && v.exact:
+			return errDuplicateKey
+		case clashes > 0:
+			v.exact, v.tally.clashes = true, clashes
+			v.startIndexes(v)
+			return v.indexLoaded(at, passRows)
+		}
 	}
 	return nil
 }
 
-func repeats(sorted []tree.Entry) (count int) {
-	for i := 1; i < len(sorted); i++ {
-		if sorted[i-1].Key == sorted[i].Key {
-			count++
+// withNewKeys drops the entries whose keys repeat, or are in a tree.
+func withNewKeys(t *tree.Tree, sorted []tree.Entry) []tree.Entry {
+	sorted = slices.CompactFunc(sorted, func(a, b tree.Entry) bool { return a.Key == b.Key })
+	inPieces(len(sorted), sorted, func(sorted []tree.Entry, start, end int) {
+		for i := start; i < end; i++ {
+			if _, found := t.FindLive(sorted[i].Key); found {
+				sorted[i].Slot = none
+			}
 		}
-	}
-	return count
+	})
+	return slices.DeleteFunc(sorted, func(e tree.Entry) bool { return e.Slot == none })
 }

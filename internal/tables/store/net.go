@@ -257,13 +257,13 @@ func (tx *transaction) deleteCopies(v *view, d *draft, row value.Row, copies int
 	high := string(append(v.primary.appendColumns(nil, v, row), pastAll))
 	var cursor tree.Cursor
 	defer cursor.Close()
-	cursor.Seek(v.primary.tree, high[:len(high)-1], high, tx.head, false)
+	cursor.Seek(v.primary.tree, high[:len(high)-1], high, tx.position, false)
 	for copies > 0 {
 		slot, found := cursor.Next()
 		if !found {
 			return false
 		}
-		if stored := v.row(slot, tx.head); stored == row {
+		if stored := v.row(slot, tx.position); stored == row {
 			version := v.slots.at(slot).Load()
 			d.changes = append(d.changes, change{old: stored, slot: slot, oldVersion: version, oldPlace: place(v.versions.at(version).place.Load())})
 			copies--

@@ -45,6 +45,7 @@ type Store struct {
 	tx         transaction
 	prefetcher prefetcher
 	wasteBytes int // a field so that tests can move rows all the time
+	wholeBytes int // and write small entries in slices
 	// builder admits one background build at a time, which bounds their working memory.
 	builder sync.Mutex
 }
@@ -59,6 +60,7 @@ func newStore(first *schema, nowMicros int64, options Options) *Store {
 		pins:       map[*Pin]struct{}{},
 		horizon:    first.since,
 		wasteBytes: wasteBytes,
+		wholeBytes: wholeBytes,
 		history:    history{retainMicros: options.Retain.Microseconds(), base: mark{position: first.since, nowMicros: nowMicros}},
 	}
 	s.schema.Store(first)

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // Errors of Batch.After.
@@ -80,13 +82,13 @@ func NewRun(entries []*entry.Entry, scratch []byte) (run *Run, _ []byte, err err
 		if e.Beat != (entry.Beat{}) {
 			run.Beat, run.BeatPosition = e.Beat, e.Position
 		}
-		for i := range e.Ops {
-			if e.Ops[i].Kind != entry.SetCatalog {
-				continue
-			}
-			if run.batch.Catalog, err = e.Ops[i].Catalog.Encode(); err != nil {
-				return nil, nil, err
-			}
+		var set *catalog.Catalog
+		err = e.Bookkeeping(func(op *entry.Op) { set = cmp.Or(op.Catalog, set) })
+		if err == nil && set != nil {
+			run.batch.Catalog, err = set.Encode()
+		}
+		if err != nil {
+			return nil, nil, err
 		}
 	}
 	if len(scratch) < compressFromBytes {
@@ -145,16 +147,16 @@ func (b *Batch) After(head Mark) (*Batch, error) {
 	return nil, ErrFork
 }
 
-// Bytes is about how much memory the batch holds.
+// Bytes is about how much the batch holds, in memory or on shelves.
 func (b *Batch) Bytes() int {
 	bytes := len(b.body) + len(b.Catalog) + 32*len(b.Items) + 128
 	for _, part := range b.Parts {
-		bytes += len(part.Bytes)
+		bytes += part.Size()
 	}
 	return bytes
 }
 
-// Entries decodes the entries into an arena.
+// Entries decodes the entries into an arena. The largest stay packed.
 func (b *Batch) Entries(arena *entry.Arena) ([]*entry.Entry, error) {
 	body, parts := b.body, b.Parts
 	if b.plainBytes > 0 {
@@ -169,7 +171,9 @@ func (b *Batch) Entries(arena *entry.Arena) ([]*entry.Entry, error) {
 		e, err := arena.Decode(body[start:])
 		if first := len(parts) - item.parts; err == nil && item.parts > 0 {
 			e.Parts, parts = parts[first:], parts[:first]
-			e.Ops, err = entry.Join(e.Parts)
+			if entry.Joinable(e.Parts) {
+				e.Ops, err = entry.Join(e.Parts)
+			}
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the entry at %s: %w", item.Position, err)

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/base/spool"
+	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 )
 
@@ -17,10 +19,10 @@ const (
 
 // Writer is the sending end of one connection.
 type Writer struct {
-	send    func(header, body []byte) error
-	places  map[*entry.Part]int
-	sent    []*entry.Part
-	scratch []byte
+	send            func(header, body []byte) error
+	places          map[*entry.Part]int
+	sent            []*entry.Part
+	scratch, loaded []byte
 }
 
 // NewWriter makes a Writer that gives each frame to send in two pieces, which are valid during the call.
@@ -35,7 +37,11 @@ func (w *Writer) Parts(parts []*entry.Part) error {
 			continue
 		}
 		w.places[part], w.sent = len(w.sent), append(w.sent, part)
-		if err := w.send([]byte{partFrame}, part.Bytes); err != nil {
+		data, err := part.Load(&w.loaded)
+		if err == nil {
+			err = w.send([]byte{partFrame}, data)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -62,18 +68,46 @@ func (w *Writer) Batch(b *Batch) error {
 	return w.send(w.scratch, b.body)
 }
 
-// Reader is the receiving end of one connection. Its zero value is ready.
+// maxHeldBytes is how much of the parts that wait for their batch a Reader keeps in memory.
+const maxHeldBytes = 16 << 20
+
+// Reader is the receiving end of one connection.
 type Reader struct {
-	received []*entry.Part
+	// Dir, unless nil, takes the parts that do not fit in memory.
+	Dir vfs.Dir
+
+	received  []*entry.Part
+	heldBytes int
+	shelf     *spool.Spool
+}
+
+func (r *Reader) receive(data []byte) (part *entry.Part, err error) {
+	if part = (&entry.Part{Bytes: data}); r.Dir == nil || r.heldBytes+len(data) <= maxHeldBytes {
+		r.heldBytes += len(data)
+	} else {
+		if r.shelf == nil {
+			r.shelf = spool.New(r.Dir)
+		}
+		part, err = part.Shelve(r.shelf)
+	}
+	r.received = append(r.received, part)
+	return part, err
+}
+
+// forget drops the first parts.
+func (r *Reader) forget(count int) {
+	for _, part := range r.received[:count] {
+		r.heldBytes, r.shelf = r.heldBytes-len(part.Bytes), nil
+	}
+	r.received = slices.Delete(r.received, 0, count)
 }
 
 // Read takes the next frame, which it keeps, and gives the batch or the part in it.
 func (r *Reader) Read(frame []byte) (*Batch, *entry.Part, error) {
 	switch {
 	case len(frame) > 0 && frame[0] == partFrame:
-		part := &entry.Part{Bytes: frame[1:]}
-		r.received = append(r.received, part)
-		return nil, part, nil
+		part, err := r.receive(frame[1:])
+		return nil, part, err
 	case len(frame) == 0 || frame[0] != batchFrame:
 		return nil, nil, ErrMalformed
 	}
@@ -86,6 +120,6 @@ func (r *Reader) Read(frame []byte) (*Batch, *entry.Part, error) {
 		used = max(used, place+1)
 		return r.received[place]
 	})
-	r.received = slices.Delete(r.received, 0, used)
+	r.forget(used)
 	return b, nil, err
 }

@@ -19,15 +19,18 @@ type ahead struct {
 	first int
 }
 
+// weight allows for the memory of a part that compresses well, since the tables unpack what is offered.
+func weight(part *entry.Part) int { return max(part.Size(), part.PlainBytes()/4) }
+
 // Offer lets cursors pass on a part before its batch is appended. It does nothing if there is no room.
 func (r *Replica) Offer(part *entry.Part) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a := &r.ahead
-	if a.bytes+len(part.Bytes) > maxAheadBytes {
+	if part.Shelved() || a.bytes+weight(part) > maxAheadBytes {
 		return
 	}
-	a.parts, a.bytes = append(a.parts, part), a.bytes+len(part.Bytes)
+	a.parts, a.bytes = append(a.parts, part), a.bytes+weight(part)
 	r.wake()
 }
 
@@ -48,7 +51,7 @@ func (a *ahead) drop(batch *chain.Batch) {
 		}
 	}
 	for _, part := range a.parts[:end] {
-		a.bytes -= len(part.Bytes)
+		a.bytes -= weight(part)
 	}
 	a.parts, a.first = slices.Clone(a.parts[end:]), a.first+end
 }

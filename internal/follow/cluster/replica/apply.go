@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fanlight/fanlight/internal/base/spool"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/tables/store"
@@ -23,7 +24,9 @@ func (a *Applier) Apply(tables *store.Store, batches []*chain.Batch) ([]entry.Co
 	clear(a.commits)
 	a.commits = a.commits[:0]
 	for _, batch := range batches {
-		if err := a.apply(tables, batch); err != nil {
+		if err := a.apply(tables, batch); errors.Is(err, spool.ErrDisk) {
+			return nil, err
+		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrDiverged, err)
 		}
 	}
@@ -34,7 +37,7 @@ func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
 	if head := tables.Head(); batch.Prev.Position != head {
 		return fmt.Errorf("they are at %s, and it continues from %s", head, batch.Prev.Position)
 	}
-	if len(batch.Parts) > 0 {
+	if len(batch.Parts) > 0 && entry.Joinable(batch.Parts) {
 		tables.Stage(batch.Parts) // The last ones come with their commit.
 	}
 	defer a.arena.Reset()

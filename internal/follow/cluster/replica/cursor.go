@@ -113,11 +113,16 @@ func readBatch(reader *changelog.Reader) (*chain.Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	batch, err := chain.Decode(record.Data)
-	if err != nil {
+	var batch *chain.Batch
+	if record.Large != nil {
+		batch, err = chain.DecodeLarge(record.Large)
+	} else {
+		batch, err = chain.Decode(record.Data)
+	}
+	if errors.Is(err, chain.ErrMalformed) {
 		return nil, fmt.Errorf("%w: the record at %s: %w", changelog.ErrCorrupt, record.Position, err)
 	}
-	return batch, nil
+	return batch, err
 }
 
 // Close releases the cursor's file.

@@ -16,6 +16,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
@@ -52,6 +53,11 @@ type Replica struct {
 	grown                    chan struct{}
 	base                     lsn.Position // of the checkpoint
 	baseBytes                int64
+	// huge is the last batch that would take much of the log's bound by itself.
+	huge struct {
+		position lsn.Position
+		bytes    int64
+	}
 }
 
 // Open recovers the replica in a directory. The error matches fs.ErrNotExist if there is none, and
@@ -100,6 +106,9 @@ func (r *Replica) recover() error {
 
 func (r *Replica) advance(batch *chain.Batch) {
 	r.head = batch.Last
+	if bytes := int64(batch.Bytes()); bytes > r.options.unsyncedBytes() {
+		r.huge.position, r.huge.bytes = batch.Last.Position, bytes
+	}
 	if len(batch.Catalog) > 0 {
 		r.catalog = append([]byte(nil), batch.Catalog...) // The batch's own would keep its body alive.
 	}
@@ -133,14 +142,20 @@ func (r *Replica) Bounds() (start, durable lsn.Position) { return r.log.Bounds()
 func (r *Replica) LogBytes() int64 { return r.log.BytesAfter(0) }
 
 // Backlogged reports that the disk or the tables are too far behind. The caller then holds batches back.
+//
+// One huge transaction is no backlog. The slot is confirmed past it only after later commits, and
+// a reader that gave way before that would have it read again.
 func (r *Replica) Backlogged() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	waiting := r.unsyncedBytes
-	if r.unsynced > 0 { // One huge transaction on its way to the disk is no backlog.
-		waiting -= int64(r.tail[len(r.tail)-r.unsynced].Bytes())
+	waiting, logged := r.unsyncedBytes, r.log.BytesAfter(r.base)
+	if r.unsynced > 0 && r.huge.position > r.tail[len(r.tail)-r.unsynced].Prev.Position {
+		waiting -= r.huge.bytes
 	}
-	return waiting > r.options.unsyncedBytes() || r.log.BytesAfter(r.base) > r.options.MaxLogBytes
+	if r.huge.position > r.base {
+		logged -= r.huge.bytes
+	}
+	return waiting > r.options.unsyncedBytes() || logged > r.options.MaxLogBytes
 }
 
 // Append adds a batch that continues the chain. Cursors see it at once, before it is synced: the
@@ -173,8 +188,14 @@ func (r *Replica) Sync() error {
 	var header, body []byte
 	var bytes int64
 	for _, batch := range batches {
-		header, body = batch.Encode(header[:0])
-		if err := r.log.Append(batch.Last.Position, header, body); err != nil {
+		var err error
+		if entry.Joinable(batch.Parts) {
+			header, body = batch.Encode(header[:0])
+			err = r.log.Append(batch.Last.Position, header, body)
+		} else {
+			err = r.log.AppendFrom(batch.Last.Position, batch.EncodeLarge)
+		}
+		if err != nil {
 			return err
 		}
 		bytes += int64(batch.Bytes())

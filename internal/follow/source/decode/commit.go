@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/spool"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -20,6 +21,8 @@ type Commit struct {
 
 	runs    []*run
 	catalog *catalog.Catalog
+	// shelf is set if the entry is packed.
+	shelf *spool.Spool
 }
 
 // Misfit says why a table's change could not be read.
@@ -31,7 +34,7 @@ type Misfit struct {
 // Bytes is the size of the commit's messages.
 func (c *Commit) Bytes() (bytes int) {
 	for _, r := range c.runs {
-		bytes += len(r.messages)
+		bytes += r.bytes
 	}
 	return bytes
 }
@@ -42,6 +45,11 @@ func (c *Commit) Resolve(cat *catalog.Catalog) (err error) {
 		_, err = c.resolve(cat)
 	}
 	return err
+}
+
+// Shelve packs ops for an entry that is packed.
+func (c *Commit) Shelve(ops []entry.Op) (*entry.Part, error) {
+	return entry.NewPart(ops).Shelve(c.shelf)
 }
 
 // resolve gives the catalog after the commit.
@@ -59,6 +67,9 @@ func (c *Commit) resolve(cat *catalog.Catalog) (*catalog.Catalog, error) {
 		if c.Misfits = append(c.Misfits, r.misfits...); r.part != nil {
 			c.Parts = append(c.Parts, r.part)
 		}
+	}
+	if c.shelf != nil {
+		return cat, nil
 	}
 	if len(c.runs) == 1 {
 		c.Ops = slices.Clip(c.runs[0].ops)
@@ -97,6 +108,6 @@ func (c *Commit) decodeRuns(cat *catalog.Catalog) *catalog.Catalog {
 // keepOnlyBeats drops the changes of a commit that the caller holds already.
 func (c *Commit) keepOnlyBeats() {
 	c.runs = slices.DeleteFunc(c.runs, func(r *run) bool {
-		return slices.ContainsFunc(r.changes, func(c change) bool { return c.relation.own != controlTable })
+		return r.mayHave(func(rel *relation) bool { return rel.own != controlTable })
 	})
 }

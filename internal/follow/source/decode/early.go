@@ -43,8 +43,18 @@ func (t *earlyTransaction) takeBack(id uint32) {
 	}
 }
 
-// EarlyBytes is the size of the messages that are kept of transactions that have not ended.
+// EarlyBytes is about the memory of the transactions that have not ended, as of their last blocks.
 func (d *Decoder) EarlyBytes() int { return d.earlyBytes }
+
+// These are about the memory for a subtransaction's start, or for a run on a shelf.
+const startBytes, runBytes = 64, 384
+
+func (d *Decoder) countEarlyBytes() {
+	d.earlyBytes = 0
+	for _, tx := range d.early {
+		d.earlyBytes += tx.heldBytes + startBytes*len(tx.starts) + runBytes*len(tx.runs)
+	}
+}
 
 // feedStream takes a message that starts a block, or ends a transaction that was sent in blocks.
 func (d *Decoder) feedStream(message []byte) (*Commit, error) {
@@ -54,7 +64,7 @@ func (d *Decoder) feedStream(message []byte) (*Commit, error) {
 	id, rest := binary.BigEndian.Uint32(message[1:]), message[xidHeader:]
 	if first := rest[0] == 1; message[0] == messageStreamStart && first {
 		d.early[id] = &earlyTransaction{
-			transaction: transaction{id: id, offer: d.tx.offer, relations: map[uint32]*relation{}},
+			transaction: transaction{id: id, offer: d.tx.offer, shelving: d.tx.shelving, relations: map[uint32]*relation{}},
 			began:       d.sentFrom, starts: map[uint32]extent{},
 		}
 	}
@@ -65,13 +75,14 @@ func (d *Decoder) feedStream(message []byte) (*Commit, error) {
 	case tx == nil, message[0] == messageStreamAbort && len(rest) < 4:
 		return nil, errMalformed
 	case message[0] == messageStreamStart:
-		d.block = tx
+		if d.block = tx; d.earlyBytes > crowdShare*tx.maxHeldBytes {
+			tx.startShelf()
+		}
 		return nil, nil
 	}
-	d.earlyBytes -= tx.size.bytes
+	defer d.countEarlyBytes()
 	if message[0] == messageStreamAbort && binary.BigEndian.Uint32(rest) != id {
 		tx.takeBack(binary.BigEndian.Uint32(rest))
-		d.earlyBytes += tx.size.bytes
 		return nil, nil
 	}
 	delete(d.early, id)
@@ -93,6 +104,7 @@ func (d *Decoder) feedBlock(message []byte) error {
 	case message[0] == messageStreamStop:
 		d.block = nil
 		tx.endRun(d.catalog.Load())
+		d.countEarlyBytes()
 		return nil
 	case message[0] == messageOrigin, message[0] == messageType:
 		return d.add(&tx.transaction, message)
@@ -107,6 +119,6 @@ func (d *Decoder) feedBlock(message []byte) error {
 	}
 	tx.plain = append(append(tx.plain[:0], message[0]), message[xidHeader:]...)
 	err := d.add(&tx.transaction, tx.plain)
-	tx.size, d.earlyBytes = extent{tx.size.bytes + len(message), tx.count}, d.earlyBytes+len(message)
+	tx.size = extent{tx.size.bytes + len(message), tx.count}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/fanlight/fanlight/internal/base/spool"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -13,12 +14,21 @@ import (
 // run is consecutive changes of a transaction as they were sent, and what they gave under one catalog.
 // The messages are kept until the commit is released, because that catalog may have been the wrong one.
 type run struct {
-	messages string
-	changes  []change
+	content
+	// count is how many of the changes hold, and bytes is the size of the messages.
+	count, bytes int
 	// offer is set if the run is to be packed.
 	offer func(*entry.Part)
+	// shelf is set if it is to leave memory too, and shelved then takes the place of content.
+	shelf   *spool.Spool
+	shelved *shelved
 
 	outcome
+}
+
+type content struct {
+	messages string
+	changes  []change
 }
 
 // change is an Insert, Update or Delete message, or the truncation of its table if that is empty.
@@ -40,16 +50,18 @@ type outcome struct {
 var rowDecoders = sync.Pool{New: func() any { return new(rowDecoder) }}
 
 func (r *run) setsCatalog() bool {
-	return slices.ContainsFunc(r.changes, func(c change) bool { return c.relation.own == catalogTable })
+	return r.mayHave(func(rel *relation) bool { return rel.own == catalogTable })
 }
 
 func (r *run) decode(cat *catalog.Catalog) {
 	d := rowDecoders.Get().(*rowDecoder)
 	defer rowDecoders.Put(d)
 	r.outcome = outcome{before: cat, after: cat}
-	for i, start := 0, 0; i < len(r.changes) && r.err == nil; i++ {
-		c := r.changes[i]
-		switch message := r.messages[start:c.end]; {
+	var all content
+	all, r.err = r.load()
+	for i, start := 0, 0; i < len(all.changes) && r.err == nil; i++ {
+		c := all.changes[i]
+		switch message := all.messages[start:c.end]; {
 		case c.relation.own == "":
 			r.addChange(d, c.relation, message)
 		case message == "":
@@ -60,10 +72,22 @@ func (r *run) decode(cat *catalog.Catalog) {
 		}
 		start = c.end
 	}
-	if r.offer != nil && r.err == nil && len(r.ops) > 0 {
-		r.part = entry.NewPart(r.ops)
-		r.offer(r.part)
+	if r.offer != nil && r.err == nil {
+		r.err = errors.Join(r.pack(), r.shelve())
 	}
+}
+
+func (r *run) pack() (err error) {
+	if len(r.ops) == 0 {
+		return nil
+	}
+	if r.part = entry.NewPart(r.ops); r.shelf == nil {
+		r.offer(r.part)
+		return nil
+	}
+	r.ops = nil
+	r.part, err = r.part.Shelve(r.shelf)
+	return err
 }
 
 func (r *run) addChange(d *rowDecoder, rel *relation, message string) {
@@ -78,7 +102,7 @@ func (r *run) addChange(d *rowDecoder, rel *relation, message string) {
 	switch {
 	case err == nil:
 		if r.ops == nil {
-			r.ops = make([]entry.Op, 0, len(r.changes))
+			r.ops = make([]entry.Op, 0, r.count)
 		}
 		r.ops = append(r.ops, op)
 	case !errors.Is(err, ErrDiverged) || !r.after.OnPostgreSQL():

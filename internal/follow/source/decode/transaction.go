@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanlight/fanlight/internal/base/spool"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -25,6 +26,10 @@ type transaction struct {
 	// relations, unless nil, holds those that were described inside it.
 	relations map[uint32]*relation
 	offer     func(*entry.Part)
+	shelving
+	// heldBytes counts the messages of the runs that are not on the shelf.
+	shelf     *spool.Spool
+	heldBytes int
 
 	runs []*run
 	// count is the number of all changes.
@@ -64,8 +69,23 @@ func (t *transaction) endRun(guess *catalog.Catalog) {
 	if t.workers == nil {
 		t.workers = newWorkers()
 	}
-	if r.offer = t.offer; !t.setsCatalog {
+	if t.heldBytes > t.maxHeldBytes {
+		t.startShelf()
+	}
+	if r.offer, r.shelf = t.offer, t.shelf; r.shelf == nil {
+		t.heldBytes += r.bytes
+	}
+	if t.setsCatalog {
+		t.workers.Go(func() error { r.err = r.shelve(); return nil })
+	} else {
 		t.workers.Go(func() error { r.decode(guess); return nil })
+	}
+}
+
+// startShelf sends all further runs to a shelf, if there can be one.
+func (t *transaction) startShelf() {
+	if t.shelf == nil && t.dir != nil {
+		t.shelf = spool.New(t.dir)
 	}
 }
 
@@ -73,7 +93,7 @@ func (t *transaction) cut() *run {
 	if len(t.changes) == 0 {
 		return nil
 	}
-	r := &run{messages: string(t.messages), changes: slices.Clone(t.changes)}
+	r := &run{content: content{string(t.messages), slices.Clone(t.changes)}, count: len(t.changes), bytes: len(t.messages)}
 	t.runs, t.messages, t.changes = append(t.runs, r), t.messages[:0], t.changes[:0]
 	if cap(t.messages) > 4*chunkBytes {
 		t.messages = nil // One huge row should not be paid for forever.
@@ -92,13 +112,13 @@ func (t *transaction) keep(n int) {
 	t.settle()
 	t.count = n
 	for i, r := range t.runs {
-		if n < len(r.changes) {
+		if n < r.count {
 			if t.runs = slices.Delete(t.runs, i, len(t.runs)); n > 0 {
-				t.runs = append(t.runs, &run{messages: r.messages[:r.changes[n-1].end], changes: r.changes[:n], offer: r.offer})
+				r.count, r.outcome, t.runs = n, outcome{}, append(t.runs, r)
 			}
 			return
 		}
-		n -= len(r.changes)
+		n -= r.count
 	}
 }
 
@@ -110,7 +130,8 @@ func (t *transaction) finish(guess *catalog.Catalog) *Commit {
 		t.endRun(guess)
 		t.settle()
 	}
-	c := &Commit{Entry: &entry.Entry{Replicated: t.replicated}, Transaction: t.id, runs: t.runs}
+	c := &Commit{Entry: &entry.Entry{Replicated: t.replicated}, Transaction: t.id, runs: t.runs, shelf: t.shelf}
+	t.shelf, t.heldBytes = nil, 0
 	t.runs, t.count, t.workers, t.replicated, t.setsCatalog = nil, 0, nil, false, false
 	return c
 }

@@ -102,21 +102,52 @@ func (a *account) pass(c *decode.Commit, steps []Step) (*entry.Entry, error) {
 		e.Reader = a.reader
 	}
 	ops := a.log(nil)
-	if len(ops) == 0 && len(steps) == 0 && !slices.ContainsFunc(e.Ops, a.defers) {
-		return e, nil
-	}
 	if len(ops)+len(steps) > 0 {
 		e.Reader = a.reader
 	}
-	// This is left until now, because a copy may end while a transaction is open.
-	for i, op := range e.Ops {
-		if a.defers(op) {
-			op = entry.Defer(&op, e.Position, i, c.Transaction)
-		}
-		ops = append(ops, op)
+	if e.Packed() {
+		return e, a.repack(c, ops, steps)
 	}
-	e.Ops, e.Parts = a.log(a.takeSteps(ops, steps)), nil
+	if len(ops) == 0 && len(steps) == 0 && !slices.ContainsFunc(e.Ops, a.defers) {
+		return e, nil
+	}
+	e.Ops, e.Parts = a.log(a.takeSteps(a.appendDeferring(ops, c, 0, e.Ops), steps)), nil
 	return e, nil
+}
+
+// appendDeferring appends a commit's ops from a place on, and defers those on tables that are being
+// copied. That is left until the commit passes, because a copy may end while a transaction is open.
+func (a *account) appendDeferring(dst []entry.Op, c *decode.Commit, place int, ops []entry.Op) []entry.Op {
+	for i, op := range ops {
+		if a.defers(op) {
+			op = entry.Defer(&op, c.Position, place+i, c.Transaction)
+		}
+		dst = append(dst, op)
+	}
+	return dst
+}
+
+// repack ends pass for a packed commit, a part at a time.
+func (a *account) repack(c *decode.Commit, first []entry.Op, steps []Step) error {
+	if len(a.copying) > 0 {
+		i, place := 0, 0
+		for ops, err := range c.Runs() {
+			if slices.ContainsFunc(ops, a.defers) {
+				c.Parts[i], err = c.Shelve(a.appendDeferring(nil, c, place, ops))
+			}
+			if err != nil {
+				return err
+			}
+			i, place = i+1, place+len(ops)
+		}
+	}
+	if len(first) > 0 {
+		c.Parts = slices.Insert(c.Parts, 0, entry.NewPart(first))
+	}
+	if last := a.log(a.takeSteps(nil, steps)); len(last) > 0 {
+		c.Parts = append(c.Parts, entry.NewPart(last))
+	}
+	return nil
 }
 
 func (a *account) defers(op entry.Op) bool { return slices.Contains(a.copying, op.Table) }

@@ -26,7 +26,7 @@ func (a *account) judgeReload(c *decode.Commit, copies bool) {
 	case r == nil:
 	case c.Position > r.until:
 		a.reload, a.due = nil, true
-	case a.due || copies || len(c.Misfits) > 0 || len(c.Ops) > 0 && (c.Replicated || c.CommitMicros <= r.micros):
+	case a.due || copies || len(c.Misfits) > 0 || c.Writes() && (c.Replicated || c.CommitMicros <= r.micros):
 		a.spans = append(a.spans, span{doubt: &catalog.Doubt{Reason: catalog.ReasonSettings, Everyone: true}, until: r.until, shown: true})
 		a.reload, a.due = nil, true
 		a.set(a.doubting(a.catalog))

@@ -61,7 +61,7 @@ func (f *Fence) Send(ctx context.Context, steps ...Step) (lsn.Position, error) {
 
 // parcelFor takes the steps that a commit is to carry, if any. The application's commits carry none.
 func (f *Fence) parcelFor(c *decode.Commit) *parcel {
-	if len(c.Ops) > 0 {
+	if c.Writes() {
 		return nil
 	}
 	f.mu.Lock()

@@ -1,0 +1,87 @@
+package source
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/base/spool"
+	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+// shelve opens the stream again, with all but the start of each large transaction on a disk. It
+// gives a count of the packed entries.
+func (m *mirror) shelve(disk vfs.Dir) (packed *int) {
+	m.t.Helper()
+	m.stream.Close()
+	m.source.config.Dir, m.source.maxHeldBytes, m.offer = disk, 100<<10, func(*entry.Part) {}
+	check(m.t, m.connect())
+	packed = new(int)
+	m.observe = func(e *entry.Entry) {
+		if e.Packed() {
+			*packed++
+		}
+	}
+	return packed
+}
+
+func TestAHugeTransactionIsReadOnceAndKeptOnDisk(t *testing.T) {
+	onEachPrimary(t, func(t *testing.T, url string) {
+		m := follow(t, url, notes)
+		m.source.maxEarlyBytes = 1 << 20
+		packed := m.shelve(vfs.NewMemory())
+		streams := m.streams
+		m.exec("BEGIN;" + fill("notes", 100, 50_000) + "UPDATE notes SET body = 'again' WHERE id % 2 = 0; DELETE FROM notes WHERE id % 5 = 0; COMMIT")
+		m.verify()
+		wantEqual(t, "packed entries", *packed, 1)
+		wantEqual(t, "streams", m.streams, streams)
+	})
+}
+
+func TestAPackedTransactionTakesBackSavepointsAndMigrates(t *testing.T) {
+	onEachPrimary(t, func(t *testing.T, url string) {
+		m := follow(t, url, notes)
+		packed := m.shelve(vfs.NewMemory())
+		for i, between := range []string{
+			"SAVEPOINT s;" + fill("notes", 1_000_000, 3000) + "ROLLBACK TO s;",
+			"ALTER TABLE notes ADD extra int DEFAULT 7;",
+			"TRUNCATE notes;",
+		} {
+			m.exec("BEGIN;" + fill("notes", 100+i*30_000, 10_000) + between + fill("notes", 20_000+i*30_000, 10_000) + "COMMIT")
+			m.verify()
+			wantEqual(t, "packed entries", *packed, i+1)
+		}
+	})
+}
+
+func TestAPackedTransactionWaitsForACopy(t *testing.T) {
+	m := followLarge(t)
+	packed := m.shelve(vfs.NewMemory())
+	m.exec(rewriteKeyed)
+	m.until(m.bringsRows)
+	m.exec("BEGIN; UPDATE keyless SET n = 1; UPDATE keyed SET n = n + 5; UPDATE keyless SET n = 2; COMMIT")
+	deferred := 0
+	count := m.observe
+	m.observe = func(e *entry.Entry) {
+		if count(e); e.Packed() {
+			check(t, e.Bookkeeping(func(*entry.Op) { deferred++ }))
+		}
+	}
+	m.verify()
+	wantEqual(t, "packed entries", *packed, 1)
+	wantEqual(t, "deferred changes", deferred, 10_000)
+}
+
+func TestAFullDiskEndsTheStream(t *testing.T) {
+	t.Parallel()
+	m, disk := follow(t, pgtest.Start(t).URL(), notes), vfs.NewMemory()
+	disk.SetCapacity(1 << 10)
+	m.shelve(disk)
+	m.exec(fill("notes", 100, 20_000))
+	changed, err := m.tryCatchUp()
+	if !errors.Is(err, spool.ErrDisk) || slices.ContainsFunc(changed, (*entry.Entry).Writes) {
+		t.Errorf("got %d entries and %v", len(changed), err)
+	}
+}
