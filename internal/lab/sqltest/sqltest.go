@@ -115,7 +115,7 @@ func query(ctx context.Context, tables *store.Store, user sqlgen.User, asked sql
 	// As in a window, the query fails only if all its plans do.
 	var failures []error
 	for i, way := range q.Plans() {
-		rows, err := exec.Query(ctx, pin.Snapshot(), way, args, session)
+		rows, err := exec.Query(ctx, pin.Snapshot(), way, way.Widen(args), session)
 		switch texts := visible(rows, way.Output); {
 		case err != nil:
 			failures = append(failures, err)

@@ -76,9 +76,10 @@ func (s *standing) note(w *Window, v verdict) {
 	s.proven.Or(1 << v.plan)
 }
 
-// choice is a window's query, and what has become of its plan's cost.
+// choice is which of its query's plans a window runs, and what has become of its cost.
 type choice struct {
 	query *plan.Query
+	plan  int
 	// cost is what the plan took to compute, and zero if there is no other plan.
 	cost int
 	// grownBytes is what the window has gained since, and futile the rows that it has looked at since
@@ -95,7 +96,7 @@ func (w *Window) Plan() *plan.Query { return w.spec.Query }
 
 // use has a window that holds nothing run a plan.
 func (w *Window) use(q *plan.Query) {
-	w.spec.Query = q
+	w.spec.Query, w.spec.Args = q, q.Widen(w.spec.Args[:len(w.choice.query.Args)])
 	if scan, _ := pageOf(q); scan == nil {
 		w.page = nil
 	} else if w.page == nil {
@@ -114,10 +115,10 @@ func (config *Config) cheap() int {
 func (w *Window) choose(p *Pass, kind work) error {
 	q, config := w.choice.query, w.set.config
 	switch {
-	case len(q.Alternatives) == 0:
+	case q.Alternatives == nil:
 		return w.open(p, kind, nil)
 	case config.ForcedPlan > 0:
-		return w.settle(p, kind, (config.ForcedPlan-1)%(1+len(q.Alternatives)), true)
+		return w.settle(p, kind, (config.ForcedPlan-1)%len(q.Plans()), true)
 	}
 	favourite := standingOf(q).recall(w).plan
 	// The first plan is taken whenever it is very cheap. Its routes tend to be the narrowest.
@@ -138,7 +139,7 @@ func atMost(most int) referee {
 
 // settle computes the window, starting from a plan. If that is decided, the others stand in only for a failure.
 func (w *Window) settle(p *Pass, kind work, next int, decided bool) error {
-	failed := make([]error, 1+len(w.choice.query.Alternatives))
+	var failed []error
 	for next >= 0 {
 		var err error
 		winner := next
@@ -153,6 +154,9 @@ func (w *Window) settle(p *Pass, kind work, next int, decided bool) error {
 		case winner != next:
 			next, decided = winner, true
 		default:
+			if failed == nil {
+				failed = make([]error, len(w.choice.query.Plans()))
+			}
 			failed[next] = err
 			next, decided = slices.Index(failed, nil), false
 		}
@@ -164,7 +168,7 @@ func (w *Window) settle(p *Pass, kind work, next int, decided bool) error {
 func (w *Window) openBy(p *Pass, kind work, i int, judge referee) error {
 	w.use(w.choice.query.Plan(i))
 	err := w.open(p, kind, judge)
-	w.choice = choice{query: w.choice.query, cost: max(p.spent, w.set.config.cheap())}
+	w.choice = choice{query: w.choice.query, plan: i, cost: max(p.spent, w.set.config.cheap())}
 	return err
 }
 
@@ -177,9 +181,11 @@ func (w *Window) compete(p *Pass, kind work, favourite int, failed []error) (win
 	}
 	defer c.end()
 	err = w.openBy(p, kind, favourite, func(cost int) int {
-		for i := 0; i < len(failed) && c.level == 0 && cost > c.cheap; i++ {
-			if i != favourite && failed[i] == nil {
-				c.rivals = append(c.rivals, &rival{plan: i, proven: past.proven.Load()>>i&1 == 1})
+		if c.level == 0 && cost > c.cheap {
+			for i := range w.choice.query.Plans() {
+				if i != favourite && (failed == nil || failed[i] == nil) {
+					c.rivals = append(c.rivals, &rival{plan: i, proven: past.proven.Load()>>i&1 == 1})
+				}
 			}
 		}
 		return c.judge(cost)
@@ -194,20 +200,24 @@ func (w *Window) compete(p *Pass, kind work, favourite int, failed []error) (win
 	return favourite, err
 }
 
+// twin makes a window for the same query in a set of its own, where a plan can be measured.
+func (w *Window) twin() *Window {
+	set := NewSet(w.set.config, new(Router))
+	set.Summaries = w.set.Summaries
+	return newWindow(set, Spec{Query: w.choice.query, Args: w.spec.Args, Variant: w.spec.Variant}, w.key)
+}
+
 // reconsider moves a window that has outgrown its plan to a better one, if there is any. The result
 // stays as it is, so its subscribers notice nothing.
 func (w *Window) reconsider(p *Pass) error {
-	set, plans := NewSet(w.set.config, new(Router)), w.choice.query.Plans()
-	set.Summaries = w.set.Summaries
-	twin, running := newWindow(set, w.spec, w.key), slices.Index(plans, w.spec.Query)
-	twin.choice.query = w.choice.query
-	winner, err := twin.compete(p, restarting, running, make([]error, len(plans)))
+	twin, running := w.twin(), w.choice.plan
+	winner, err := twin.compete(p, restarting, running, nil)
 	if err == nil {
 		twin.close()
 	}
-	if set.publish(); winner == running {
+	if twin.set.publish(); winner == running {
 		// A twin that fails proves nothing, since the window itself has not.
-		w.choice = choice{query: w.choice.query, cost: max(twin.choice.cost, 2*w.choice.cost)}
+		w.choice = choice{query: w.choice.query, plan: running, cost: max(twin.choice.cost, 2*w.choice.cost)}
 		return nil
 	}
 	w.set.config.Counts.PlanChanges.Add(1)

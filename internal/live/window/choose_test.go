@@ -111,11 +111,11 @@ func TestRandomQueriesUnderEveryPlan(t *testing.T) {
 			for range 40 {
 				u, q := g.User(), g.Query()
 				spec, err := h.spec(u, q)
-				for i := 0; err == nil && i < len(spec.Query.Alternatives); i++ {
-					h.config.ForcedPlan, h.variant = 2+i, fmt.Sprint(i)
+				for i := 1; err == nil && i < len(spec.Query.Plans()); i++ {
+					h.config.ForcedPlan, h.variant = 1+i, fmt.Sprint(i)
 					if held := h.try(u, q); held.err != nil {
 						h.check(held)
-					} else if held.window.Plan() == spec.Query.Alternatives[i] {
+					} else if held.window.Plan() == spec.Query.Plan(i) {
 						forced++
 					}
 				}

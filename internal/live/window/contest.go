@@ -97,11 +97,9 @@ func (c *contest) advance(r *rival, allowed int) {
 }
 
 func (c *contest) start(r *rival) {
-	p, set := c.pass, NewSet(c.window.set.config, new(Router))
-	set.Summaries = c.window.set.Summaries
+	p, w := c.pass, c.window.twin()
 	// It awaits no shared work, since that may be the favourite's, which waits for it.
 	r.pass = Pass{Reader: p.Reader, NowMicros: p.NowMicros, Pause: p.Pause, Abandoned: p.Abandoned}
-	w := newWindow(set, c.window.spec, c.window.key)
 	w.use(c.window.choice.query.Plan(r.plan))
 	r.resume, r.stop = iter.Pull(func(yield func(struct{}) bool) {
 		r.err = w.open(&r.pass, c.kind, func(cost int) int {
@@ -115,7 +113,7 @@ func (c *contest) start(r *rival) {
 		if r.err == nil {
 			w.close()
 		}
-		set.publish()
+		w.set.publish()
 	})
 }
 

@@ -40,10 +40,13 @@ type Query struct {
 	// The other columns may hold what the user must not read.
 	Output  []int
 	Columns []ResultColumn
-	// Alternatives are other plans for the same Args, which give the same visible rows in the same
-	// order at another cost. They have only the fields from Root to Output, Args, Tables and Scans.
-	Alternatives []*Query
-	Memo         Memo
+	// Alternatives, if set, gives other plans for the same visible rows in the same order. The first
+	// call makes them, as most queries never need any. They have only the fields from Root to Output,
+	// Args, MoreArgs, Tables and Scans.
+	Alternatives func() []*Query
+	// MoreArgs compute the arguments that an alternative has after those of its query, from those.
+	MoreArgs []Expr
+	Memo     Memo
 	// Tables lists every table that the plan reads, policies included.
 	Tables []catalog.TableID
 	// Scans lists every scan of those tables.
@@ -59,14 +62,19 @@ type Query struct {
 }
 
 // Plans lists the query's own plan, and then its alternatives.
-func (q *Query) Plans() []*Query { return append([]*Query{q}, q.Alternatives...) }
+func (q *Query) Plans() []*Query {
+	if q.Alternatives == nil {
+		return []*Query{q}
+	}
+	return append([]*Query{q}, q.Alternatives()...)
+}
 
 // Plan is one of Plans.
 func (q *Query) Plan(i int) *Query {
 	if i == 0 {
 		return q
 	}
-	return q.Alternatives[i-1]
+	return q.Alternatives()[i-1]
 }
 
 // TablePolicy is a policy with its table.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -89,6 +90,15 @@ func (q *Query) arguments(env *Env) ([]value.Value, error) {
 	}
 	args := env.AppendArgs(make([]value.Value, 0, len(q.Args)), q.Args)
 	return args, env.Meter.Err()
+}
+
+// Widen gives the arguments of one of a query's plans, from those of the query.
+func (q *Query) Widen(args []value.Value) []value.Value {
+	if len(q.MoreArgs) == 0 {
+		return args
+	}
+	env := Env{Args: args, Meter: Meter{MaxTime: maxBindTime, MaxBytes: maxBindBytes}}
+	return env.AppendArgs(slices.Clip(args), q.MoreArgs)
 }
 
 // subscriber is the Session of a live query.

@@ -65,9 +65,7 @@ func result(l *lower.Lowerer, bound *bind.Statement) *plan.Query {
 	q.Params, q.Checks, q.Columns, q.Policies = bound.Params, bound.Checks, bound.Columns, bound.Policies
 	q.ParamStyle = bound.ParamStyle
 	q.ReadsNow, q.ReadsTokenTimes = bound.ReadsNow, readTokenTimes(q.Args)
-	for _, way := range q.Plans() {
-		plan.MarkCommon(way)
-	}
+	plan.MarkCommon(q)
 	return q
 }
 

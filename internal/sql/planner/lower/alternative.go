@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 )
@@ -54,13 +55,18 @@ type departure struct {
 	distance int
 }
 
-// further lists the departures that change one more answer of the last lowering.
-func (l *Lowerer) further(from departure) (next []departure) {
+// further lists the departures that change one more answer of the last lowering. A question that
+// only a departure has raised is near to it, as it may be what makes that pay.
+func (l *Lowerer) further(from departure, usual []question) (next []departure) {
 	for _, q := range l.asked {
+		distance := from.distance + 1 + q.remoteness
+		if slices.Contains(usual, q) {
+			distance++
+		}
 		for answer := 1; answer < q.answers && from.answers[q.name] == 0; answer++ {
 			answers := map[string]int{q.name: answer}
 			maps.Copy(answers, from.answers)
-			next = append(next, departure{answers, from.distance + 2 + q.remoteness})
+			next = append(next, departure{answers, distance})
 		}
 	}
 	return next
@@ -69,14 +75,16 @@ func (l *Lowerer) further(from departure) (next []departure) {
 // maxDistance allows two departures that bear on the query's own rows, or one of any kind.
 const maxDistance = 5
 
-// alternatives lowers a query again, for the nearest departures first. The plans share the scope's arguments.
+// inDoubt reports whether the query that the scope has lowered may have alternatives. One that raises
+// errors on purpose has none: a function may check its caller's rights so, and another order could skip that.
+func (s *scope) inDoubt(q *logical.Query) bool {
+	return len(s.asked) > 0 && !s.unkeyed && !s.summarizeRel(q.Rel).Explicit
+}
+
+// alternatives lowers a query again, for the nearest departures first.
 func (s *scope) alternatives(q *logical.Query, first *plan.Query) (others []*plan.Query) {
-	// A function may check its caller's rights by raising an error, which another order could skip.
-	if s.unkeyed || len(s.asked) == 0 || s.summarizeRel(q.Rel).Explicit {
-		return nil
-	}
-	seen := map[[16]byte]bool{first.Root.Fingerprint: true}
-	waiting := s.further(departure{})
+	seen, usual := map[[16]byte]bool{first.Root.Fingerprint: true}, s.asked
+	waiting := s.further(departure{}, usual)
 	for i := 0; i < len(waiting) && len(others) < maxAlternatives && s.asks(); i++ {
 		slices.SortStableFunc(waiting[i:], func(a, b departure) int { return a.distance - b.distance })
 		next := waiting[i]
@@ -87,15 +95,37 @@ func (s *scope) alternatives(q *logical.Query, first *plan.Query) (others []*pla
 			continue
 		}
 		s.lowering = newLowering(next.answers)
-		other, err := logical.Catch(func() *plan.Query { return s.plan(q) })
-		if err != nil {
-			break
-		}
-		unknown := func(scan *plan.Scan) bool { return !slices.Contains(first.Tables, scan.Table.ID) }
-		if !seen[other.Root.Fingerprint] && !slices.ContainsFunc(other.Scans, unknown) {
+		other, err := logical.Catch(func() *plan.Query { return s.alternative(q, first) })
+		if err == nil && other != nil && !seen[other.Root.Fingerprint] {
 			seen[other.Root.Fingerprint] = true
-			others, waiting = append(others, other), append(waiting, s.further(next)...)
+			others, waiting = append(others, other), append(waiting, s.further(next, usual)...)
 		}
 	}
 	return others
+}
+
+// alternative lowers a query under the present answers. It gives nil if the plan needs a table that
+// the first does not read, or an argument that does not follow from the first's.
+func (s *scope) alternative(q *logical.Query, first *plan.Query) *plan.Query {
+	wider := &scope{Lowerer: s.Lowerer, args: slices.Clip(s.args), indexes: maps.Clone(s.indexes)}
+	other := wider.plan(q)
+	usable := !slices.ContainsFunc(other.Tables, func(id catalog.TableID) bool { return !slices.Contains(first.Tables, id) })
+	for _, arg := range wider.args[len(s.args):] {
+		other.MoreArgs = append(other.MoreArgs, closed(logical.Replace(arg, func(e expr) expr {
+			if i := slices.IndexFunc(s.args, func(known expr) bool { return s.budget.Equal(known, e) }); i >= 0 {
+				return &plan.Arg{Index: i}
+			}
+			switch e.(type) {
+			case *plan.Param, *plan.Setting, *plan.Now:
+				usable = false
+			}
+			return nil
+		}), nil))
+	}
+	if !usable {
+		return nil
+	}
+	other.Args = wider.sessionArgs()
+	plan.MarkCommon(other)
+	return other
 }

@@ -63,6 +63,9 @@ func (g *graph) first(guess step, want request) step {
 			candidates = append(candidates, g.step(m, nil, true, want.hints))
 		}
 	}
+	if !want.limited {
+		g.rank(candidates, nil)
+	}
 	st := g.pick("first", candidates, remoteness)
 	if st.member != guess.member {
 		st.hints = slices.Concat(st.hints, g.eitherSide(st))
@@ -79,25 +82,32 @@ func (g *graph) correlated(conditions []expr) bool {
 	return !g.summarize(conditions...).Reads.Within(g.own)
 }
 
-// next picks an item to join. Of those that are found as narrowly, one that can drop rows goes first.
+// filters reports whether an item has a condition of its own.
+func (g *graph) filters(st step, placed logical.Set) bool {
+	return slices.ContainsFunc(st.where, func(e expr) bool { return !g.reads(e, placed) })
+}
+
+// rank sorts the items that can come next. Of those that are found as narrowly, one that filters goes first.
+func (g *graph) rank(candidates []step, placed logical.Set) {
+	scores := map[*member]int{}
+	for _, st := range candidates {
+		if scores[st.member] = 2 * g.score(st, placed); g.filters(st, placed) {
+			scores[st.member]++
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b step) int { return scores[b.member] - scores[a.member] })
+}
+
+// next picks an item to join.
 func (g *graph) next(waiting []*member, placed logical.Set) step {
 	candidates := g.candidates(waiting, placed, false, nil)
 	if len(candidates) == 1 {
 		return candidates[0]
 	}
-	filters := func(st step) bool {
-		return slices.ContainsFunc(st.where, func(e expr) bool { return !g.reads(e, placed) })
-	}
-	scores := map[*member]int{}
-	for _, st := range candidates {
-		if scores[st.member] = 2 * g.score(st, placed); filters(st) {
-			scores[st.member]++
-		}
-	}
-	slices.SortStableFunc(candidates, func(a, b step) int { return scores[b.member] - scores[a.member] })
+	g.rank(candidates, placed)
 	// A lookup that drops nothing can wait. Between the others, only the data can tell.
 	doubtful, _ := partition(candidates[1:], func(st step) bool {
-		return g.connected(st, placed) && (filters(st) || !g.single(st.Rel, st.where))
+		return g.connected(st, placed) && (g.filters(st, placed) || !g.single(st.Rel, st.where))
 	})
 	return g.pick("next", append(candidates[:1], doubtful...), 1)
 }

@@ -2,20 +2,20 @@ package lower
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 )
 
 // Query lowers a SELECT. It leaves the description of its parameters and columns to the caller.
+// If the plan has alternatives, the Lowerer belongs to it from then on.
 func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 	s := l.newScope()
 	l.asksUntil = l.budget.Left - askingSteps
 	first := s.plan(q)
-	first.Alternatives = s.alternatives(q, first)
-	first.Args = s.sessionArgs()
-	for _, other := range first.Alternatives {
-		other.Args = first.Args
+	if first.Args = s.sessionArgs(); s.inDoubt(q) {
+		first.Alternatives = sync.OnceValue(func() []*plan.Query { return s.alternatives(q, first) })
 	}
 	return first
 }
