@@ -101,6 +101,14 @@ func (in *Inspection) measure(r *runner, sub *subscription) (err error) {
 		return err
 	}
 	r.readAt(sc.at)
+	if in.Spec.Query.Alternatives != nil { // What the other plans read is no part of the window.
+		w, err := sc.set.Open(r.pass, in.Spec)
+		if err != nil {
+			return err
+		}
+		in.Spec.Plan = w.Plan()
+		sc.set.Close(w)
+	}
 	r.pass.Reader = &recorder{in: in, reader: r.pass.Reader, snapshot: r.pin.At(sc.at.Position)}
 	before := r.workTime()
 	w, err := sc.set.Open(r.pass, in.Spec)

@@ -39,6 +39,9 @@ func newMetrics(e *Engine) *metrics {
 		Name: "fanlight_window_rebuilds_total", Help: "Commits after which a user's windows were computed afresh because of an error.",
 	}, func() float64 { return float64(counts.Rebuilds.Load()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "fanlight_plan_changes_total", Help: "Live windows that outgrew their plan and moved to another.",
+	}, func() float64 { return float64(counts.PlanChanges.Load()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "fanlight_rows_looked_at_total", Help: "Rows that windows and their policies have looked at, once for each operator.",
 	}, func() float64 { return float64(counts.LookedAt.Load()) })
 	delay := factory.NewHistogramVec(prometheus.HistogramOpts{

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"hash/maphash"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 
@@ -91,8 +92,19 @@ func (c *choice) outgrown() bool {
 	return c.cost > 0 && c.grownBytes/bytesPerCost+c.futile/futileShare > c.cost
 }
 
-// Plan is the plan that the window runs: its query's own, or one of the alternatives.
-func (w *Window) Plan() *plan.Query { return w.spec.Query }
+// Plan is which of its query's Plans the window runs, counted from 1.
+func (w *Window) Plan() int { return w.choice.plan + 1 }
+
+// plans may have to make the alternatives. A fault there costs only those.
+func (w *Window) plans() (plans []*plan.Query) {
+	defer func() {
+		if v := recover(); v != nil {
+			w.set.config.OnPanic(v, debug.Stack())
+			plans = []*plan.Query{w.choice.query}
+		}
+	}()
+	return w.choice.query.Plans()
+}
 
 // use has a window that holds nothing run a plan.
 func (w *Window) use(q *plan.Query) {
@@ -117,8 +129,8 @@ func (w *Window) choose(p *Pass, kind work) error {
 	switch {
 	case q.Alternatives == nil:
 		return w.open(p, kind, nil)
-	case config.ForcedPlan > 0:
-		return w.settle(p, kind, (config.ForcedPlan-1)%len(q.Plans()), true)
+	case w.spec.Plan > 0:
+		return w.settle(p, kind, (w.spec.Plan-1)%len(w.plans()), true)
 	}
 	favourite := standingOf(q).recall(w).plan
 	// The first plan is taken whenever it is very cheap. Its routes tend to be the narrowest.
@@ -155,7 +167,7 @@ func (w *Window) settle(p *Pass, kind work, next int, decided bool) error {
 			next, decided = winner, true
 		default:
 			if failed == nil {
-				failed = make([]error, len(w.choice.query.Plans()))
+				failed = make([]error, len(w.plans()))
 			}
 			failed[next] = err
 			next, decided = slices.Index(failed, nil), false
@@ -182,7 +194,8 @@ func (w *Window) compete(p *Pass, kind work, favourite int, failed []error) (win
 	defer c.end()
 	err = w.openBy(p, kind, favourite, func(cost int) int {
 		if c.level == 0 && cost > c.cheap {
-			for i := range w.choice.query.Plans() {
+			p.pause() // Making the plans takes a while, and others must not wait for that.
+			for i := range w.plans() {
 				if i != favourite && (failed == nil || failed[i] == nil) {
 					c.rivals = append(c.rivals, &rival{plan: i, proven: past.proven.Load()>>i&1 == 1})
 				}
@@ -241,7 +254,7 @@ func (p *Pass) grow(w *Window) {
 // moveOutgrown has the windows that the commit made outgrow their plans seek better ones.
 func (set *Set) moveOutgrown(p *Pass) {
 	for _, w := range p.outgrown {
-		if set.windows[w.key] != w || !w.choice.outgrown() || set.config.ForcedPlan > 0 {
+		if set.windows[w.key] != w || !w.choice.outgrown() || w.spec.Plan > 0 {
 			continue
 		}
 		err := w.reconsider(p)

@@ -86,14 +86,14 @@ func TestAWindowThatOutgrowsItsPlanMoves(t *testing.T) {
 func TestAQueryFailsOnlyIfAllItsPlansDo(t *testing.T) {
 	h := newForum(t)
 	const divided = `SELECT p.id FROM posts p WHERE 10 / (p.id - %d) > -99 AND p.topic_id IN (SELECT topic_id FROM stars WHERE user_id = 2) ORDER BY p.id DESC LIMIT 1`
-	for h.config.ForcedPlan = range 4 {
+	for h.forced = range 4 {
 		h.open(user(2), fmt.Sprintf(divided, 10_000)).want(t, "74")
 		if err := h.try(user(2), sqlgen.Query{SQL: fmt.Sprintf(divided, 74)}).err; err == nil || !strings.Contains(err.Error(), "division by zero") {
 			t.Errorf("got error %v", err)
 		}
 		h.closeAll()
 	}
-	h.config.ForcedPlan, h.config.ExaminedRows = 0, 500
+	h.forced, h.config.ExaminedRows = 0, 500
 	h.open(user(1), latestPosts, "1")
 	if err := h.try(user(1), sqlgen.Query{SQL: `SELECT count(*) FROM posts`}).err; err == nil || sqlerr.From(err).Code != sqlerr.ProgramLimitExceeded {
 		t.Errorf("got error %v", err)
@@ -112,10 +112,10 @@ func TestRandomQueriesUnderEveryPlan(t *testing.T) {
 				u, q := g.User(), g.Query()
 				spec, err := h.spec(u, q)
 				for i := 1; err == nil && i < len(spec.Query.Plans()); i++ {
-					h.config.ForcedPlan, h.variant = 1+i, fmt.Sprint(i)
+					h.forced = 1 + i
 					if held := h.try(u, q); held.err != nil {
 						h.check(held)
-					} else if held.window.Plan() == spec.Query.Plan(i) {
+					} else if held.window.Plan() == h.forced {
 						forced++
 					}
 				}

@@ -36,9 +36,9 @@ type harness struct {
 	summaries *summary.Registry
 	sets      map[sqlgen.User]*Set
 	held      []*held
-	// plans are shared, as on a node. variant keeps new windows apart from equal ones.
-	plans   map[planKey]*plan.Query
-	variant string
+	// plans are shared, as on a node. forced is the Plan of new windows, which are kept apart by it.
+	plans  map[planKey]*plan.Query
+	forced int
 
 	// reads counts the store's reads, and touched the sets that commits reached.
 	reads, touched, steps int
@@ -104,7 +104,7 @@ func (h *harness) spec(u sqlgen.User, q sqlgen.Query) (Spec, error) {
 		h.plans[key] = query
 	}
 	args, err := query.Bind(q.Params, u.Role, u.Claims, nil)
-	return Spec{Query: query, Args: args, Variant: h.variant}, err
+	return Spec{Query: query, Args: args, Plan: h.forced, Variant: strings.Repeat(" ", h.forced)}, err
 }
 
 // try subscribes, and leaves a failure in the result's err.

@@ -5,7 +5,7 @@
 // owns no socket, clock or goroutine.
 //
 // Start with cell.go for how a commit flows through the operators, scanner.go for how rows enter,
-// family.go for how windows inherit from each other, and page.go for the commonest window.
+// family.go for how windows inherit from each other, choose.go for which plan runs, and page.go for the commonest window.
 package window
 
 import (
@@ -40,9 +40,7 @@ type Config struct {
 	Limits
 	// Inherit lets narrower windows take their rows from wider ones. Results do not depend on it.
 	Inherit bool
-	// These are for tests, and results depend on neither. ForcedPlan, if positive, has every window run that
-	// plan, counting from 1 and around. AlwaysChoose has even the smallest windows seek better plans.
-	ForcedPlan   int
+	// AlwaysChoose, for tests, has even the smallest windows seek better plans.
 	AlwaysChoose bool
 	// OnPanic is told of a broken invariant. The work fails, and no row of it is delivered.
 	OnPanic func(value any, stack []byte)

@@ -18,6 +18,9 @@ type Spec struct {
 	Args  []value.Value
 	// Variant keeps apart windows whose security contexts differ, though they are in one Set.
 	Variant string
+	// Plan, if positive, has a new window keep to that one of the query's Plans, counted from 1. The
+	// result does not depend on it.
+	Plan int
 }
 
 // key is the window's identity within its Set. The names of columns are no part of it.

@@ -18,6 +18,8 @@ type Subscription struct {
 	Role, Claims, SQL string
 	// Params may be left out, and then Explanation.Arguments is too.
 	Params []*string
+	// Plan is the one that a node chose, counted from 1, or zero for the first.
+	Plan int
 }
 
 // Explanation says how a subscription is served. As JSON it is the output of fanlight explain --json.
@@ -30,6 +32,10 @@ type Explanation struct {
 	// Arguments are the values of the plan's @0, @1 and so on for this user.
 	Arguments []string `json:"arguments,omitempty"`
 	Plan      string   `json:"plan"`
+	// Plans counts those that a node chooses from. Plan and Scans are of ChosenPlan, counted from 1, or
+	// of the first if no node has chosen.
+	Plans      int `json:"plans"`
+	ChosenPlan int `json:"chosen_plan,omitempty"`
 	// Denied lists the tables whose row security lets the role see no row, for want of a policy.
 	Denied []string `json:"denied,omitempty"`
 	// Unenforced lists the tables that have policies, but not the row security that makes them act.
@@ -72,7 +78,9 @@ func Explain(cat *catalog.Catalog, s Subscription) (*Explanation, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Explanation{Role: s.Role, Parameters: []string{}, Columns: []Column{}, Policies: []Policy{}, Scans: []Scan{}, Plan: plan.Explain(q)}
+	chosen := q.Plan(max(s.Plan-1, 0))
+	e := &Explanation{Role: s.Role, Parameters: []string{}, Columns: []Column{}, Policies: []Policy{}, Scans: []Scan{}, Plan: plan.Explain(chosen)}
+	e.Plans, e.ChosenPlan = len(q.Plans()), s.Plan
 	for _, t := range q.Params {
 		e.Parameters = append(e.Parameters, t.String())
 	}
@@ -82,7 +90,7 @@ func Explain(cat *catalog.Catalog, s Subscription) (*Explanation, error) {
 	for _, p := range q.Policies {
 		e.Policies = append(e.Policies, Policy{Table: qualified(p.Table), Name: p.Name, Restrictive: p.Restrictive, Using: oneLine(p.Using)})
 	}
-	for _, scan := range plan.Scans(q) {
+	for _, scan := range plan.Scans(chosen) {
 		if described := describeScan(scan); !slices.ContainsFunc(e.Scans, func(s Scan) bool { return reflect.DeepEqual(s, described) }) {
 			e.Scans = append(e.Scans, described)
 		}
@@ -98,7 +106,7 @@ func Explain(cat *catalog.Catalog, s Subscription) (*Explanation, error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, arg := range args {
+		for _, arg := range chosen.Widen(args) {
 			e.Arguments = append(e.Arguments, describeArgument(arg))
 		}
 	}
@@ -197,6 +205,12 @@ func (e *Explanation) String() string {
 	})
 	section(&out, "Arguments", e.Arguments, func(i int, text string) string { return fmt.Sprintf("@%d = %s", i, text) })
 	section(&out, "Plan", []string{e.Plan}, func(_ int, text string) string { return strings.TrimSuffix(text, "\n") })
+	switch {
+	case e.Plans > 1 && e.ChosenPlan > 0:
+		fmt.Fprintf(&out, "Choice: the node picks plan %d of %d for this user, by cost\n", e.ChosenPlan, e.Plans)
+	case e.Plans > 1:
+		fmt.Fprintf(&out, "Choice: this is the first of %d plans, among which a node picks by cost for each user\n", e.Plans)
+	}
 	if e.Live != nil {
 		e.Live.write(&out, e.Scans)
 	}

@@ -69,7 +69,9 @@ func (n *node) explainHere(ctx context.Context, who delivery.Identity, request *
 	if err != nil {
 		return nil, err
 	}
-	explanation, err := check.Explain(in.Catalog, check.Subscription{Role: who.Role, Claims: who.AllClaims, SQL: request.SQL, Params: request.Params})
+	explanation, err := check.Explain(in.Catalog, check.Subscription{
+		Role: who.Role, Claims: who.AllClaims, SQL: request.SQL, Params: request.Params, Plan: in.Spec.Plan,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +95,7 @@ func routes(in *engine.Inspection) []check.Route {
 	for _, table := range in.Catalog.Tables {
 		names.tables[table.ID] = table
 	}
-	for _, scan := range plan.Scans(in.Spec.Query) {
+	for _, scan := range plan.Scans(in.Spec.Query.Plan(max(in.Spec.Plan-1, 0))) {
 		if scan.Derived != nil {
 			for i, formula := range scan.Derived.Formulas {
 				names.formulas[formula.ID] = scan.ColumnName(scan.Derived.Width + i)
