@@ -50,7 +50,9 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 		}
 		if domains[i] = args[i].domain; !args[i].isRowOf(arg.Type) {
 			args[i] = s.coerce(args[i], arg.Type, builtin.Assignment)
-			args[i] = s.toDomain(args[i], arg.Domain, arg.Domain)
+			if args[i].domain = arg.Domain; domains[i] != arg.Domain { // One that needs no conversion keeps its own collation.
+				args[i] = s.toDomain(args[i], arg.Domain, arg.Domain)
+			}
 		}
 		if defaulted { // It has no say in the call's collation.
 			args[i].collation, args[i].derivation = nil, lacking

@@ -32,3 +32,11 @@ CREATE FUNCTION joined(a text, b text) RETURNS text LANGUAGE sql STABLE AS 'SELE
 ! collation ? SELECT count(*) FROM (SELECT joined(c, o) AS k FROM t) s GROUP BY k
 CREATE FUNCTION absent() RETURNS text LANGUAGE plpgsql AS $$ DECLARE v present NOT NULL := 'a'; BEGIN SELECT c::present INTO v FROM t WHERE id = 9; RETURN v; END $$
 ? SELECT absent()
+CREATE DOMAIN word AS text COLLATE "POSIX"
+CREATE TABLE words (id int PRIMARY KEY, w word COLLATE "C"); GRANT SELECT ON words TO authenticated; INSERT INTO words VALUES (1, 'a')
+CREATE FUNCTION spelled(a word) RETURNS text LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT a'
+? SELECT spelled(w) < (SELECT c FROM t WHERE id = 2) FROM words
+CREATE DOMAIN tag AS varchar(2)
+CREATE FUNCTION tag(a smallint) RETURNS text LANGUAGE sql STABLE RETURN 'called'
+? SELECT tag(timestamptz '2024-01-01')
+? SELECT tag(to_timestamp(id)) FROM t ORDER BY id
