@@ -52,3 +52,66 @@ The generator writes only what its author thought of. About 80 queries and helpe
 ## What query builders send
 
 The cases `orm-drizzle`, `orm-kysely` and `orm-prisma` hold 36, 34 and 59 statements, captured at the `pg` driver from Drizzle 0.45, Kysely 0.28 and Prisma 7.10. None was refused or wrong. Two of Prisma's leave ties in their order, which PostgreSQL broke another way, so they are compared as multisets. The calls that produced them are model-written, and leave out recursive queries and full-text search, which are known to be refused.
+
+## Generated catalogs
+
+### Problem
+
+After 300,000 steps without a difference, a review still found about 50 wrong answers. Nearly all were in what a name or a value means: overloads, search paths, domains, settings and guards. The generator had one plain catalog and no expression that could fail, so it could find none of them.
+
+### Design
+
+`internal/lab/sqlgen/catgen` was written from PostgreSQL's rules, and not from the binder's code.
+
+| question | options | choice |
+|---|---|---|
+| How to write valid SQL? | Model PostgreSQL's resolution, or know types only roughly and let PostgreSQL reject | The second. A model could share the binder's mistakes, and a rejection is an answer to compare. About 73% of the queries have rows, and 16% fail. |
+| How to see which overload ran? | Compare plans, or results | Each overload returns its own number and its arguments. |
+| Which features in a seed? | All, or some | Some. With all, one refused operator hides everything else. Even seeds have only everyday ones, and there a refusal fails. |
+| Which error is right? | Any, or exactly PostgreSQL's | PostgreSQL's, or one that it gives for a single row of the same query. An expression is a chain with one operand that can fail. |
+| Whose settings? | `SET ROLE`, or a login | A login, on a server for each seed. Dates and floats are fetched in binary and printed again in UTC, as clients get them. |
+| How to get a small case? | Delta debugging, or a slice by names | The slice, which needs no further database. It is not run again, and keeps overloads that do not matter. |
+
+### What PostgreSQL leaves to its plan
+
+Each of these first looked like a fault of ours. The generator now avoids them, since PostgreSQL gives another answer under another plan.
+
+- An expanded SQL function skips the arguments that it does not read, and their errors.
+- The planner runs stable functions on constants to estimate a filter, without their domains' checks.
+- A body is planned with its variables' values, so a NULL drops a strict call with its other operand. Constants fail even where no row reaches them.
+- A result is converted before `ORDER BY … LIMIT 1`, and `x <> ALL` of no rows never computes `x`.
+- A session keeps the types that a PL/pgSQL variable first resolved to, and the literals of its plans. So the judge reconnects after a migration, and discards plans before each query.
+
+It also avoids sums of floats and arrays with two elements that fail differently, where Fanlight's answer is known to differ, and it joins set functions only by an inner join.
+
+### Found
+
+The fast form, as the binder was being made exact, on PostgreSQL 18. The generator grew between the runs.
+
+| binder | queries | differences | refused |
+|---|---|---|---|
+| before most fixes | 29,295 | 2,584 | 1,924 |
+| with PostgreSQL's resolution of names | 23,040 | 1,935 | 2,055 |
+| and settings | 23,040 | 1,265 | 745 |
+| and guards, domains and modifiers | 48,000 | 58 | 1,151 |
+| near the end, on fresh seeds | 72,000 | 3 | 1,089 |
+
+Beyond the known faults, the worst were these:
+
+- An inner lateral call of a set function skipped its `RAISE`. The left join was right, and a change of the generator for another reason showed it.
+- PostgreSQL prints an implicit conversion to a domain as a cast, so a policy cut a string where it had to fail.
+- A strict PL/pgSQL function ran its guard on NULL, and a function without `EXECUTE` ran far enough to raise its own error.
+- The application's casts to text apply whatever the search path, and broke `setup`.
+- `nullif` had the wrong type. The old test had run it often, and compared only the text.
+
+The live form, with two nodes, 500 steps a seed on 18 and 250 on 15. A seed stops at its first difference.
+
+| PostgreSQL | seeds | steps | comparisons | changes | resets | queries | refused | differences |
+|---|---|---|---|---|---|---|---|---|
+| 18 | 2000–2199 | 98,927 | 1,865,184 | 288,735 | 18,359 | 56,970 | 1,054 | 4 |
+| 18, after fixes | 2000–2199 | 99,719 | 1,880,314 | 291,019 | 18,517 | 57,442 | 1,031 | 1 |
+| 15 | 3000–3039 | 10,000 | 187,923 | 30,067 | 1,686 | 6,100 | 86 | 0 |
+
+One of the four was a sum of floats, and three were fixed. The last was a call that is a cast, where an aggregate has the type's name too. After its fix that seed passed, and the other 199 were not run again. Fresh seeds still give about one difference in 25,000 queries, so more remain.
+
+One seed got the reset `settings` a step after a migration. The first guess was the reload at the end of `setup`, but it came at step 241. Probably the fence saw one migration's traces twice. The contract allows that, so a reset may now come in the step after a migration too.

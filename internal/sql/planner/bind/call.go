@@ -72,8 +72,9 @@ func (s *scope) callsAggregate(c *pg.FuncCall) bool {
 			aggregates, others = aggregates || f.kind == resolve.Aggregate, others || f.kind != resolve.Aggregate
 		}
 	}
-	if aggregates && others {
-		return s.chooseFunction(s.invocation(c)).Of.kind == resolve.Aggregate
+	if aggregates && (others || s.findType(schema, name) != "") {
+		in := s.invocation(c)
+		return !s.callsCast(in) && s.chooseFunction(in).Of.kind == resolve.Aggregate
 	}
 	return aggregates
 }
@@ -88,12 +89,11 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	if in.schema == "" && in.name == "unnest" && len(in.args) > 1 && s.clause == "functions in FROM" {
 		return s.setFunction(in.name, in.args), operand{} // This is syntax, and no name.
 	}
-	found := s.candidatesFor(in)
-	if len(in.args) == 1 && in.labels[0] == "" && found.Exact(found.Args...) == nil {
-		if o, isCast := s.castCall(in); isCast {
-			return nil, o
-		}
+	if s.callsCast(in) {
+		name := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode(in.schema), pg.MakeStrNode(in.name)}}
+		return nil, s.castTo(name, func(value.Type) operand { return in.args[0] })
 	}
+	found := s.candidatesFor(in)
 	chosen, err := found.Function(s.rules)
 	if s.options.Function != nil && (err != nil || chosen.Of.own == nil) {
 		if f := s.options.Function(in.name, typesOf(in.args)); f != nil {
@@ -145,15 +145,17 @@ func (s *scope) requireKind(c *choice, kinds ...string) {
 	}
 }
 
-// castCall reads a call such as date(x) as a cast, where PostgreSQL does.
-func (s *scope) castCall(in invocation) (o operand, isCast bool) {
+// callsCast reports whether PostgreSQL reads a call such as date(x) as a cast.
+func (s *scope) callsCast(in invocation) bool {
+	if len(in.args) != 1 || in.labels[0] != "" {
+		return false
+	}
+	if found := s.candidatesFor(in); found.Exact(found.Args...) != nil {
+		return false
+	}
 	arg, to := in.args[0], s.findType(in.schema, in.name)
 	_, isParam := arg.expr.(*plan.Param)
-	if to == "" || s.rules.Info(to).Kind == resolve.Composite || (arg.typ != unknownType || isParam) && !s.rules.CallsCast(s.typeOf(arg), to) {
-		return o, false
-	}
-	name := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode(in.schema), pg.MakeStrNode(in.name)}}
-	return s.castTo(name, func(value.Type) operand { return arg }), true
+	return to != "" && s.rules.Info(to).Kind != resolve.Composite && (arg.typ == unknownType && !isParam || s.rules.CallsCast(s.typeOf(arg), to))
 }
 
 // computedField reads row.f as f(row), which is how PostgREST calls a computed field. The row is

@@ -40,3 +40,5 @@ CREATE DOMAIN tag AS varchar(2)
 CREATE FUNCTION tag(a smallint) RETURNS text LANGUAGE sql STABLE RETURN 'called'
 ? SELECT tag(timestamptz '2024-01-01')
 ? SELECT tag(to_timestamp(id)) FROM t ORDER BY id
+CREATE AGGREGATE tag(bigint) (SFUNC = int8pl, STYPE = bigint)
+? SELECT tag(to_timestamp(id)) FROM t ORDER BY id
