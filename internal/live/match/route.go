@@ -75,6 +75,11 @@ func NewRoute(table catalog.TableID, r access.Range, target Target) Route {
 	return route
 }
 
+// For gives a route like r for another target, in no index.
+func (r *Route) For(target Target) Route {
+	return Route{low: r.low, high: r.high, target: target, hash: r.hash, shape: r.shape, spanColumn: r.spanColumn}
+}
+
 // Derive says which derived columns the range of a new route may name.
 func (r *Route) Derive(derived *access.Derived) {
 	if derived == nil {

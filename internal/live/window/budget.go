@@ -43,6 +43,8 @@ type budget struct {
 	lookedAt, madeBytes     int
 	// sparedRows is at least what lookedAt would also have, if no work were shared.
 	sparedRows int
+	// clocksRead makes a cell with a clock too dear for a trace, which has no timer.
+	clocksRead int
 	// heldBefore and bytesBefore are what the set had at the start.
 	heldBefore, bytesBefore int
 	// reportedBytes is how much of madeBytes the node has counted.

@@ -2,6 +2,7 @@ package window
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -17,8 +18,10 @@ import (
 // evaluated against the state after the whole commit, and the state before it is remembered,
 // in rows or in a cell's delta. That is why no order of joins can count a change twice.
 type cell struct {
-	key      string
-	dirty    bool
+	key   string
+	dirty bool
+	// cost is the work that it has taken, with that of the cells which it made.
+	cost     int32
 	rows     sortedRows
 	firstRow [1]item
 	readers  *link
@@ -43,6 +46,20 @@ func (p *Pass) cellKey(sub *plan.Subplan, args []value.Value) []byte {
 
 func (c *cell) encodedArgs() value.Row { return value.Row(c.key[cellArgsOffset:]) }
 
+func (c *cell) excused() bool { return c.key[0] != 0 }
+
+func (c *cell) answer() answer { return answer{c.rows.get(place{}), min(c.rows.len, 2)} }
+
+// work is a count that grows with the work on a cell. For a query's cell it leaves out hidden rows.
+func (p *Pass) work() int {
+	if p.excused {
+		return p.lookedAt + p.sparedRows + p.clocksRead*maxTracedCost
+	}
+	return p.examinedRows + p.clocksRead*maxTracedCost
+}
+
+func (c *cell) spend(work int) { c.cost = int32(min(int(c.cost)+work, math.MaxInt32)) }
+
 func (c *cell) markDirty() {
 	if c.dirty {
 		return
@@ -61,9 +78,10 @@ func (c *cell) refresh(p *Pass) error {
 		return nil
 	}
 	c.dirty = false
-	defer p.resume(p.resume(c.key[0] != 0))
+	defer p.resume(p.resume(c.excused()))
+	before := p.work()
 	changes, err := c.op.pull(p, p.buffer())
-	if err != nil {
+	if c.spend(p.work() - before); err != nil {
 		return err
 	}
 	if changes = net(changes); len(changes) == 0 {
@@ -92,7 +110,10 @@ func (c *cell) apply(p *Pass, changes []change) {
 
 // cell gives the current cell for a subplan and its arguments, and links d to it.
 func (p *Pass) cell(d *dependent, sub *plan.Subplan, args []value.Value) (*cell, error) {
-	key := p.cellKey(sub, args)
+	return p.cellWithKey(d, sub, p.cellKey(sub, args))
+}
+
+func (p *Pass) cellWithKey(d *dependent, sub *plan.Subplan, key []byte) (*cell, error) {
 	c := d.findAmongFew(key)
 	if c != nil {
 		return c, c.refresh(p)
@@ -108,6 +129,7 @@ func (p *Pass) cell(d *dependent, sub *plan.Subplan, args []value.Value) (*cell,
 }
 
 func (p *Pass) newCell(key string, sub *plan.Subplan) (*cell, error) {
+	before := p.work()
 	if err := cmp.Or(p.hold(cellBytes+2*len(key)), p.examine(6)); err != nil {
 		return nil, err
 	}
@@ -135,6 +157,7 @@ func (p *Pass) newCell(key string, sub *plan.Subplan) (*cell, error) {
 	}
 	c.apply(p, rows)
 	p.recycle(rows)
+	c.spend(p.work() - before)
 	if p.set.cells == nil {
 		p.set.cells = map[string]*cell{}
 	}
@@ -152,9 +175,17 @@ type subqueries Pass
 
 // First implements plan.Subqueries.
 func (s *subqueries) First(sub *plan.Subplan, args []value.Value) (value.Row, int, error) {
-	inThePast := s.inThePast
+	p, inThePast := (*Pass)(s), s.inThePast
+	key := p.cellKey(sub, args)
+	if d := p.dependent; d != nil {
+		if r, ok := d.owner.(*tracer); ok {
+			if found, ok := r.recall(key, inThePast); ok {
+				return found.row, found.count, nil
+			}
+		}
+	}
 	s.inThePast = false
-	c, err := (*Pass)(s).read(sub, args)
+	c, err := p.read(sub, key)
 	if s.inThePast = inThePast; err != nil {
 		return "", 0, err
 	}
@@ -162,17 +193,18 @@ func (s *subqueries) First(sub *plan.Subplan, args []value.Value) (value.Row, in
 		row, count := c.firstBefore()
 		return row, count, nil
 	}
-	return c.rows.get(place{}), min(c.rows.len, 2), nil
+	found := c.answer()
+	return found.row, found.count, nil
 }
 
 // read gives a cell to the expression in progress. Computing the cell evaluates other expressions
 // in the same environment, so it puts that back.
-func (p *Pass) read(sub *plan.Subplan, args []value.Value) (*cell, error) {
+func (p *Pass) read(sub *plan.Subplan, key []byte) (*cell, error) {
 	if p.dependent == nil {
 		p.dependent = &newMappedRow().dependent
 	}
 	d, outerArgs, outerRow := p.dependent, p.env.Args, p.env.Row
-	c, err := p.cell(d, sub, args)
+	c, err := p.cellWithKey(d, sub, key)
 	p.dependent, p.env.Args, p.env.Row = d, outerArgs, outerRow
 	return c, err
 }

@@ -27,6 +27,7 @@ func (c *clockOp) pull(p *Pass, dst []change) ([]change, error) {
 	if _, waiting := c.set.clocks[c]; waiting {
 		return dst, nil
 	}
+	p.clocksRead++
 	before, now := c.row, time.UnixMicro(p.NowMicros)
 	switch {
 	case c.node.Reached != nil:

@@ -91,29 +91,68 @@ func (d *dependent) link(c *cell) {
 func (d *dependent) unlink(set *Set) {
 	for i := range d.links() {
 		l := d.linkAt(i)
-		if l.next != nil {
-			l.next.previous = l.previous
-		}
-		if l.previous != nil {
-			l.previous.next = l.next
-		} else if l.cell.readers = l.next; l.next == nil {
+		if l.leave(); set.remains != nil {
+			set.remains.cells = append(set.remains.cells, l.cell)
+		} else if l.cell.readers == nil {
 			set.idleCells = append(set.idleCells, l.cell)
 		}
 	}
 	*d = dependent{owner: d.owner}
 }
 
-// changed settles a suspicion: it reports whether the commit changed a cell that d has read.
-func (d *dependent) changed(p *Pass) (bool, error) {
+func (l *link) leave() {
+	if l.next != nil {
+		l.next.previous = l.previous
+	}
+	if l.previous != nil {
+		l.previous.next = l.next
+	} else {
+		l.cell.readers = l.next
+	}
+}
+
+// drop forgets some cells, and leaves them to the caller.
+func (d *dependent) drop(picks func(*cell) bool) (dropped []*cell) {
+	var kept []*cell
+	for i := range d.links() {
+		l := d.linkAt(i)
+		if picks(l.cell) {
+			dropped = append(dropped, l.cell)
+		} else {
+			kept = append(kept, l.cell)
+		}
+		l.leave()
+	}
+	*d = dependent{owner: d.owner, suspect: d.suspect}
+	for _, c := range kept {
+		d.link(c)
+	}
+	return dropped
+}
+
+// appendChanged settles a suspicion: it appends the key of the first cell that the commit changed, or of all.
+func (d *dependent) appendChanged(p *Pass, keys []string, all bool) ([]string, error) {
 	if !d.suspect {
-		return false, nil
+		return keys, nil
 	}
 	d.suspect = false
 	for i := range d.links() {
 		c := d.linkAt(i).cell
-		if err := c.refresh(p); err != nil || len(c.delta) > 0 {
-			return true, err
+		if err := c.refresh(p); err != nil {
+			return nil, err
+		}
+		if len(c.delta) > 0 {
+			if keys = append(keys, c.key); !all {
+				break
+			}
 		}
 	}
-	return false, nil
+	return keys, nil
+}
+
+// changed settles a suspicion: it reports whether the commit changed a cell that d has read.
+func (d *dependent) changed(p *Pass) (bool, error) {
+	var first [1]string
+	keys, err := d.appendChanged(p, first[:0], false)
+	return len(keys) > 0, err
 }

@@ -34,7 +34,7 @@ func leafOf(sub *plan.Subplan) *plan.Map {
 }
 
 func readsSubquery(e plan.Expr) (reads bool) {
-	eachSubquery(e, func(*plan.Subquery) { reads = true })
+	plan.EachSubquery(e, func(*plan.Subquery) { reads = true })
 	return reads
 }
 
@@ -53,14 +53,14 @@ func (l *leafCell) follow(p *Pass, dst []change) ([]change, error) {
 	s := &l.scanner
 	if !l.started {
 		l.started = true
-		s.open(&l.host, recipeOf(l.node.Input.(*plan.Scan)))
+		s.open(p, &l.host, recipeOf(l.node.Input.(*plan.Scan)))
 		s.reads = s.scan.reads
 		if err := s.findRanges(p); err != nil {
 			return nil, err
 		}
 		return l.readAll(p, dst)
 	}
-	b, err := s.take(p)
+	b, err := s.take(p, nil, &wholeExtent)
 	if b.readAgain && err == nil {
 		defer p.resume(s.excuse(p))
 		return l.readAll(p, dst)

@@ -17,6 +17,8 @@ const (
 	operatorBytes    = 160
 	sourceBytes      = 640
 	cellBytes        = 576
+	tracerBytes      = 512
+	traceBytes       = 96
 	routeBytes       = 128
 	dependentBytes   = 192
 	accumulatorBytes = 64

@@ -1,7 +1,6 @@
 package window
 
 import (
-	"math"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -45,21 +44,22 @@ func (s *scanner) OfferMany(position lsn.Position, stretch match.Stretch) {
 
 // accepts reports whether to keep an offer that leaves some columns alone, and marks all above the first.
 func (s *scanner) accepts(position lsn.Position, same entry.ColumnSet) bool {
-	if s.reads != 0 && same.Covers(s.reads) {
-		return false
-	}
-	set := s.home.set
+	return (s.reads == 0 || !same.Covers(s.reads)) && s.home.set.accepts(position, s.home.parent, s.offered != offers{})
+}
+
+// accepts reports whether the set takes a commit's offer, and marks all above it unless that is done.
+func (set *Set) accepts(position lsn.Position, above parent, marked bool) bool {
 	if router := set.router; router.asking {
 		if set.touched {
 			router.touched = append(router.touched, set)
 		}
 		return false
 	}
-	if s.offered == (offers{}) {
+	if !marked {
 		if position <= set.routedAfter {
 			return false
 		}
-		s.home.parent.markDirty()
+		above.markDirty()
 		set.touch()
 	}
 	return true
@@ -85,14 +85,7 @@ const manyOffers = 256
 // swamped reports whether reading again is cheaper than applying the offers, as it is for a top-10
 // when a commit moves thousands of rows to the top.
 func (s *scanner) swamped(offered offers) bool {
-	return s.orderedCost > 0 && offered.len() > manyOffers+2*int(s.orderedCost)
-}
-
-func (s *scanner) noteOrderedRead(w wanted, lookedAt int) {
-	if w.after.empty() {
-		s.orderedCost = 1
-	}
-	s.orderedCost = int32(min(int(s.orderedCost)+lookedAt, math.MaxInt32))
+	return offered.len() > manyOffers+2*int(s.lookedAt)
 }
 
 // len counts the changes, some of them more than once.

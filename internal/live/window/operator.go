@@ -30,7 +30,8 @@ type builder struct {
 func (b *builder) newTap(t *tap, scan *plan.Scan) *tap {
 	t.host, t.scan, b.lastTap = b.host, recipeOf(scan), t
 	// A narrowed scan lacks rows that its conjuncts allow, so it can be neither parent nor child.
-	if w := b.window; w != nil && !scan.Narrowed {
+	// Nor can one whose conjuncts read cells, as only a scanner follows those.
+	if w := b.window; w != nil && !scan.Narrowed && len(t.scan.filterTests) == 0 {
 		t.window, w.taps = w, append(w.taps, t)
 	}
 	return t

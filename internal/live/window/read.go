@@ -65,20 +65,26 @@ func (s *scanner) read(p *Pass, w wanted) (rows []item, reached extent, err erro
 	if p.resume(r.excused); r.err != nil {
 		err = r.err
 	}
-	if w.after.empty() {
-		// Reading again costs as much as this did, so it is spread over as many new cells.
-		s.maxLinks = int32(min(2*s.dependent.links()+32+(p.lookedAt-looked)/16, math.MaxInt32))
-		if w.order == nil {
-			s.lookedAt = int32(min(p.lookedAt-looked, math.MaxInt32))
-		}
+	if err == nil {
+		s.traceRest()
 	}
-	if w.order != nil {
-		s.noteOrderedRead(w, p.lookedAt-looked)
-	}
+	s.noteRead(w.after.empty(), p.lookedAt-looked)
 	rows, reached = r.rows, r.reached
 	*r = reading{pass: p, yield: r.yield, examine: r.examine, expect: r.expect}
 	p.readings = append(p.readings, r)
 	return rows, reached, err
+}
+
+// noteRead records what reading everything costs. A limit may take several reads to do that.
+func (s *scanner) noteRead(fromStart bool, lookedAt int) {
+	if fromStart {
+		s.starting, s.lookedAt = true, int32(len(s.ranges))
+	}
+	if s.starting {
+		s.lookedAt = int32(min(int(s.lookedAt)+lookedAt, math.MaxInt32))
+		// Reading again costs as much as this did, so it is spread over as many new cells.
+		s.maxLinks = int32(min(2*s.links()+32+int(s.lookedAt)/16, math.MaxInt32))
+	}
 }
 
 func (p *Pass) newReading() *reading {

@@ -15,7 +15,10 @@ type recipe struct {
 	*plan.Scan
 	// conjuncts is Where, and then Filter.
 	conjuncts []conjunct
-	tests     []policyTest
+	// tests is the subqueries of the policy, and then those of the filter.
+	tests, policyTests, filterTests []rowTest
+	// keySources is the subplans that probes take rows from. A change to one of guards may alter any range.
+	keySources, guards []*plan.Subplan
 	// reads is the only columns whose changes can show, or empty if all can.
 	reads entry.ColumnSet
 	// filters is the columns that say whether a row belongs to the scan.
@@ -32,7 +35,9 @@ func recipeOf(scan *plan.Scan) *recipe {
 	r := &recipe{Scan: scan, sieve: summary.NewSieve(scan)}
 	r.reads = r.columns(scan.Reads...)
 	r.findFilters()
-	eachSubquery(scan.Policy, func(e *plan.Subquery) { r.tests = append(r.tests, policyTest{e}) })
+	r.findKeySources()
+	r.policyTests, r.filterTests = testsOf(scan.Policy), testsOf(scan.Filter...)
+	r.tests = slices.Concat(r.policyTests, r.filterTests)
 	r.byKey, r.byOrder = r.withKey(nil), r.withKey(scan.Order)
 	for i, e := range slices.Concat(scan.Where, scan.Filter) {
 		r.conjuncts = append(r.conjuncts, newConjunct(e))
@@ -90,16 +95,6 @@ func (r *recipe) findFilters() {
 			add(probe.Span.Column)
 		}
 	}
-}
-
-func eachSubquery(e plan.Expr, f func(*plan.Subquery)) {
-	if subquery, ok := e.(*plan.Subquery); ok {
-		f(subquery)
-	}
-	plan.Rewrite(e, func(operand plan.Expr) plan.Expr {
-		eachSubquery(operand, f)
-		return operand
-	})
 }
 
 // selection picks some of a scan's conjuncts by their number. Its last bit stands for all the rest.

@@ -2,6 +2,7 @@ package window
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
@@ -11,14 +12,19 @@ import (
 )
 
 // When a user joins one channel of a hundred, reading them all again would cost a hundred times too
-// much. So a large scan without a limit revises only the rows that the changed cells can bear on:
-// those in ranges that came or went, and those whose columns are a changed cell's arguments.
+// much. So a large scan revises only the rows that the changed cells can bear on: those in ranges that
+// came or went, and those whose columns are a changed cell's arguments. Under a limit, it reads them
+// only as far as it had come.
 
-// A revision reads at most maxRevisedRanges, and spareRevisedRows are never too many for it.
-const maxRevisedRanges, spareRevisedRows = 256, 64
+const (
+	// A revision may always read spareRevisedRanges and spareRevisedRows.
+	spareRevisedRanges, spareRevisedRows = 256, 64
+	// A scan with more than maxPinnedRanges looks up a cell's arguments alone, and not in each range.
+	maxPinnedRanges = 32
+)
 
 // minRevisedRows is the least that a scan must have looked at for revising to pay. Tests lower it.
-var minRevisedRows int32 = 128
+var minRevisedRows int32 = 32
 
 // batch is a scanner's work for a commit.
 type batch struct {
@@ -28,43 +34,79 @@ type batch struct {
 	// reads is the scanner's.
 	reads entry.ColumnSet
 	// revised says that cells have changed. The offers then include a change from each row to itself
-	// that must be judged again, and before is the ranges as they were.
-	revised bool
-	before  []access.Range
+	// that must be judged again. came and went are what that did to the ranges.
+	revised    bool
+	came, went rangeList
 }
 
-// take gives the work of the commit in progress.
-func (s *scanner) take(p *Pass) (b batch, err error) {
-	b.offered, b.reads, s.offered = s.offered, s.reads, offers{}
-	changed, err := s.dependent.changed(p)
-	if crowded := s.dependent.links() > int(s.maxLinks); err != nil {
+// wasInRanges reports whether a row lies in the ranges as they were before a batch.
+func (s *scanner) wasInRanges(b *batch, row value.Row) bool {
+	return s.ranges.holding(row)+b.went.holding(row) > b.came.holding(row)
+}
+
+// take gives the work of the commit in progress, for an owner that has read up to an extent.
+func (s *scanner) take(p *Pass, order []value.Order, upTo *extent) (b batch, err error) {
+	b.offered, b.reads, s.offered, s.starting = s.offered, s.reads, offers{}, false
+	changed, lost, err := s.changedCells(p)
+	switch {
+	case err != nil:
 		return b, err
-	} else if !changed && !crowded {
-		if err := s.siftOffers(p, b.offered); err != nil || !s.swamped(b.offered) {
+	case lost || s.links() > int(s.maxLinks):
+	case len(changed) == 0:
+		if err := s.siftOffers(p, b.offered); err != nil || order == nil || !s.swamped(b.offered) {
 			return b, err
 		}
-	} else if !crowded && s.revisable() {
-		if err := s.revise(p, &b); err != nil || b.revised {
+	case s.revisable() && !upTo.empty():
+		if err := s.revise(p, &b, changed, order, upTo); err != nil || b.revised {
 			return b, err
 		}
 	}
+	s.dropTraces()
 	s.dependent.unlink(s.home.set)
 	return batch{readAgain: true}, s.findRanges(p)
+}
+
+// changedCells gives the keys of the cells that the commit changed, or reports that they are not known.
+func (s *scanner) changedCells(p *Pass) (keys []string, lost bool, err error) {
+	if keys, err = s.dependent.appendChanged(p, nil, s.revisable()); err != nil || len(keys) > 0 && !s.revisable() {
+		return keys, false, err
+	}
+	for r := s.tracers; r != nil; r = r.next {
+		if keys, err = r.own.appendChanged(p, keys, true); err != nil {
+			return nil, false, err
+		}
+		if lost, err = r.settle(p); lost || err != nil {
+			return nil, lost, err
+		}
+		keys = slices.AppendSeq(keys, maps.Keys(r.before))
+	}
+	return keys, false, nil
+}
+
+// links counts the cells and traces that the scanner keeps.
+func (s *scanner) links() int {
+	n := s.dependent.links()
+	for r := s.tracers; r != nil; r = r.next {
+		n += r.own.links() + r.common.links() + len(r.traces)
+	}
+	return n
 }
 
 func (s *scanner) revisable() bool { return s.lookedAt >= minRevisedRows && len(s.scan.Table.Key) > 0 }
 
 // revise completes a batch, unless that would cost about as much as reading everything.
-func (s *scanner) revise(p *Pass, b *batch) error {
-	before := s.ranges
-	if err := s.findRanges(p); err != nil {
+func (s *scanner) revise(p *Pass, b *batch, changed []string, order []value.Order, upTo *extent) error {
+	affected, known := s.testedRanges(changed)
+	if !known {
+		return nil
+	}
+	if err := s.reviseRanges(p, b, changed); err != nil {
 		return err
 	}
-	affected, known, err := s.affectedRanges(p, before)
-	if !known || err != nil {
-		return err
+	if affected = slices.Concat(affected, b.came, b.went); len(affected) > s.mostRevisedRanges() {
+		return nil
 	}
-	rows, err := s.unchangedRows(p, affected, b, len(before))
+	rows, err := s.unchangedRows(p, b, access.Request{Ranges: affected, Order: order}, upTo)
 	if errors.Is(err, errTrial) {
 		return nil
 	} else if err != nil {
@@ -75,27 +117,32 @@ func (s *scanner) revise(p *Pass, b *batch) error {
 		revised[i] = offer{&rows[i], b.offered.first}
 		b.offered.first = &revised[i]
 	}
-	b.revised, b.before = true, before
-	s.setRoutes(nil, wholeExtent)
+	if b.revised = true; len(b.went) > 0 || !s.addRoutes(b.came, order, *upTo) {
+		s.setRoutes(order, *upTo)
+	}
 	return nil
 }
 
+func (s *scanner) mostRevisedRanges() int { return spareRevisedRanges + int(s.lookedAt)/16 }
+
 // unchangedRows reads the rows of some ranges that the commit left alone. It fails with errTrial
 // if they are too many, or no index finds them.
-func (s *scanner) unchangedRows(p *Pass, ranges []access.Range, b *batch, compared int) (rows []entry.TableChange, err error) {
-	if len(ranges) == 0 {
+func (s *scanner) unchangedRows(p *Pass, b *batch, request access.Request, upTo *extent) (rows []entry.TableChange, err error) {
+	if len(request.Ranges) == 0 {
 		return nil, nil
 	}
 	changed := map[value.Row]bool{}
 	for c := range b.all {
 		changed[s.scan.Derived.Extend(c.New)] = true
 	}
-	// Each row is then compared with some ranges, and sixteen of those cost about as much as reading it.
-	most := int(s.lookedAt)*8/(16+compared) + spareRevisedRows
-	request := access.Request{Table: s.scan.Table.ID, Ranges: ranges, Derived: s.scan.Derived, Examined: p.look}
+	most := int(s.lookedAt)/2 + spareRevisedRows
+	request.Table, request.Derived, request.Examined = s.scan.Table.ID, s.scan.Derived, p.look
 	err = p.try(int(s.lookedAt)+spareRevisedRows, func() error {
 		return p.Reader.Read(&request, func(row value.Row) bool {
-			if !changed[row] {
+			if !upTo.coversRow(request.Order, row) {
+				return false
+			}
+			if !changed[row] && s.ranges.holding(row)+b.went.holding(row) > 0 {
 				rows = append(rows, entry.TableChange{Change: change{Old: row, New: row}})
 			}
 			return len(rows) <= most
@@ -107,91 +154,57 @@ func (s *scanner) unchangedRows(p *Pass, ranges []access.Range, b *batch, compar
 	return rows, err
 }
 
-// affectedRanges holds every row that may have come or gone without changing, if that is known.
-func (s *scanner) affectedRanges(p *Pass, before []access.Range) (affected []access.Range, known bool, err error) {
-	affected = unlike(p, before, s.ranges)
-	for i := range s.dependent.links() {
-		c := s.dependent.linkAt(i).cell
-		if err := c.refresh(p); err != nil {
-			return nil, false, err
-		}
-		for j := 0; j < len(s.scan.tests) && len(c.delta) > 0; j++ {
-			pins, reads := s.scan.tests[j].pins(c)
-			if !reads {
+// testedRanges holds every row of the ranges whose tests read some cells, if that is known.
+func (s *scanner) testedRanges(keys []string) (tested []access.Range, known bool) {
+	within := s.ranges
+	if len(within) > maxPinnedRanges {
+		within = rangeList{{}}
+	}
+	for _, key := range keys {
+		for _, test := range s.scan.tests {
+			if !runBy(key)(test.Plan) {
 				continue
 			}
-			if len(pins) == 0 || len(affected) > maxRevisedRanges {
-				return nil, false, nil
+			pins := test.pins(value.Row(key[cellArgsOffset:]))
+			if len(pins) == 0 || len(tested) > s.mostRevisedRanges() {
+				return nil, false
 			}
-			for _, r := range s.ranges {
+			for _, r := range within {
 				if narrowed, possible := pinned(r, pins); possible {
-					affected = append(affected, narrowed)
+					tested = append(tested, narrowed)
 				}
 			}
-			if err := p.look(len(s.ranges) / 16); err != nil {
-				return nil, false, err
-			}
 		}
 	}
-	return affected, len(affected) <= maxRevisedRanges, nil
+	return tested, true
 }
 
-// unlike gives the ranges that are in only one of two lists.
-func unlike(p *Pass, a, b []access.Range) (ranges []access.Range) {
-	only := make(map[string]*access.Range, len(a))
-	for _, list := range [...][]access.Range{a, b} {
-		for i := range list {
-			p.values = p.values[:0]
-			for _, eq := range list[i].Equal {
-				p.values = append(p.values, value.Int(int64(eq.Column)), eq.Value)
-			}
-			if span := list[i].Span; span != nil {
-				p.values = append(p.values, value.Int(int64(span.Column)), span.Low, span.High, value.Bool(span.ExcludeLow), value.Bool(span.ExcludeHigh))
-			}
-			if p.key = value.AppendRow(p.key[:0], p.values); only[string(p.key)] == nil {
-				only[string(p.key)] = &list[i]
-			} else {
-				delete(only, string(p.key))
-			}
-		}
-	}
-	for _, r := range only {
-		ranges = append(ranges, *r)
-	}
-	return ranges
+// rowTest is a subquery in a scan's policy or filter.
+type rowTest struct {
+	*plan.Subquery
+	// correlated says that it takes a column of the row.
+	correlated bool
 }
 
-// pinned narrows a range to some values. It is not possible if the range wants others.
-func pinned(r access.Range, pins []access.Equal) (narrowed access.Range, possible bool) {
-	for _, pin := range pins {
-		if v, ok := r.Pinned(pin.Column); ok && value.Compare(v, pin.Value) != 0 {
-			return r, false
-		} else if !ok && (r.Span == nil || r.Span.Column != pin.Column) {
-			at := slices.IndexFunc(r.Equal, func(eq access.Equal) bool { return eq.Column > pin.Column })
-			if at < 0 {
-				at = len(r.Equal)
-			}
-			r.Equal = slices.Insert(slices.Clip(r.Equal), at, pin)
-		}
+func testsOf(exprs ...plan.Expr) (tests []rowTest) {
+	for _, e := range exprs {
+		plan.EachSubquery(e, func(sub *plan.Subquery) {
+			test := rowTest{Subquery: sub}
+			plan.EachColumn(func(int) { test.correlated = true }, sub.Args...)
+			tests = append(tests, test)
+		})
 	}
-	return r, true
+	return tests
 }
 
-// policyTest is a subquery in a scan's policy.
-type policyTest struct{ *plan.Subquery }
-
-// pins gives values that a row's columns must have for the test to read a cell, if it ever does.
-func (t policyTest) pins(c *cell) (pins []access.Equal, reads bool) {
-	if c.key[1:cellArgsOffset] != string(t.Plan.Fingerprint[:]) {
-		return nil, false
-	}
-	args := c.encodedArgs()
+// pins gives values that a row's columns must have for the test to pass some arguments.
+func (t rowTest) pins(args value.Row) (pins []access.Equal) {
 	for i, arg := range t.Args[:min(len(t.Args), args.Len())] {
 		if column, ok := arg.(*plan.Column); ok && !args.Value(i).IsNull() && args.Value(i).Err() == nil {
 			pins = append(pins, access.Equal{Column: column.Index, Value: args.Value(i)})
 		}
 	}
-	return pins, true
+	return pins
 }
 
 // firstBefore is what subqueries.First gave for the cell before the commit in progress.

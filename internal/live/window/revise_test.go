@@ -10,11 +10,11 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-var usualMinRevisedRows = minRevisedRows
+var usualMinRevisedRows, usualMinTracedCells = minRevisedRows, minTracedCells
 
 // The random schemas are too small for revising to pay, and it must be tested on them all the same.
 func TestMain(m *testing.M) {
-	minRevisedRows = 1
+	minRevisedRows, minTracedCells = 1, 2
 	os.Exit(m.Run())
 }
 

@@ -109,19 +109,28 @@ func (s *scanner) routeAt(i int32) *match.Route {
 // setRoutes has the changes to the ranges offered, as far as an extent goes.
 func (s *scanner) setRoutes(order []value.Order, e extent) {
 	s.removeRoutes()
-	s.home.set.widened = true
-	if more := max(len(s.ranges)-1, 0); more != len(s.moreRoutes) {
+	if more := max(len(s.ranges)-1, 0); more > len(s.moreRoutes) || more < len(s.moreRoutes)*3/4 {
+		more += more / 16 // Routes cannot move, so further keys need room.
 		s.home.resize(routeBytes * (more - len(s.moreRoutes)))
 		s.moreRoutes = make([]match.Route, more)
 	}
+	s.addRoutes(s.ranges, order, e)
+}
+
+// addRoutes routes further ranges, if there is room for them.
+func (s *scanner) addRoutes(ranges rangeList, order []value.Order, e extent) bool {
+	if int(s.routes)+len(ranges) > 1+len(s.moreRoutes) {
+		return false
+	}
+	s.home.set.widened = true
 	router := s.home.set.router
 	router.mu.Lock()
 	defer router.mu.Unlock()
 	derived := s.scan.Derived
-	if derived != nil && (!slices.ContainsFunc(s.ranges, s.needsDerived) || !router.index.Derives(s.scan.Table.ID, derived)) {
+	if derived != nil && (!slices.ContainsFunc(ranges, s.needsDerived) || !router.index.Derives(s.scan.Table.ID, derived)) {
 		derived = nil
 	}
-	for _, r := range s.ranges {
+	for _, r := range ranges {
 		if derived == nil {
 			r = s.scan.Derived.Without(r)
 		}
@@ -134,6 +143,25 @@ func (s *scanner) setRoutes(order []value.Order, e extent) {
 		route.Derive(derived)
 		router.index.Add(route)
 		s.routes++
+	}
+	return true
+}
+
+// allRoutes yields the routes that the scanner and its traces have in the router.
+func (s *scanner) allRoutes(yield func(*match.Route) bool) {
+	for i := range s.routes {
+		if !yield(s.routeAt(i)) {
+			return
+		}
+	}
+	for r := s.tracers; r != nil; r = r.next {
+		for _, t := range r.traces {
+			for i := range t.routes {
+				if !yield(&t.routes[i]) {
+					return
+				}
+			}
+		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
-	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -13,8 +12,8 @@ import (
 // scanner is where a table's rows enter a Set. It is the only thing that is matched against the log,
 // reads the store or checks a policy. It holds no rows: a source or a leaf does that.
 //
-// Nor does it keep anything for a hidden row, as there may be millions. So when a cell that the
-// policy or the probes read changes, rows are read again: see revise.go. For the same reason it cannot
+// Nor does it keep a row that it rejects, as there may be millions. So when a cell that the policy,
+// the filter or the probes read changes, rows are read again: see revise.go. For the same reason it cannot
 // tell when a cell is no longer needed, and has everything read again once too many have gathered.
 type scanner struct {
 	// A change that finds the route goes on to the fields beside it.
@@ -29,25 +28,35 @@ type scanner struct {
 
 	dependent dependent
 	maxLinks  int32
-	// lookedAt is the rows that reading everything took, and zero for a scanner with a limit.
+	// lookedAt is the work of reading everything, or all that a limit needed.
 	lookedAt int32
-	// orderedCost is the rows that a scanner with a limit has looked at to get as far as it is.
-	orderedCost int32
-	slot        int32 // in set.scanners
-	moreRoutes  []match.Route
-	ranges      []access.Range
+	slot     int32 // in set.scanners
+	// staleKeys counts the keys that have gone, whose ranges may not have.
+	staleKeys int32
+	// starting is set from a read of everything until the next commit.
+	starting bool
+	// inPolicy says that all its work is excused.
+	inPolicy   bool
+	tracers    *tracer
+	moreRoutes []match.Route
+	ranges     rangeList
 	// summaries is set while a group has their totals: see totals.go.
 	summaries *summaries
 }
 
-func (s *scanner) open(home *host, scan *recipe) {
+func (s *scanner) open(p *Pass, home *host, scan *recipe) {
 	set := home.set
+	s.inPolicy = p.excused
 	s.home, s.scan, s.slot, s.dependent.owner = home, scan, int32(len(set.scanners)), s
 	set.scanners = append(set.scanners, s)
 }
 
 func (s *scanner) close() {
 	set := s.home.set
+	if set.remains != nil {
+		set.remains.take(s)
+	}
+	s.dropTraces()
 	s.dependent.unlink(set)
 	s.removeRoutes()
 	last := set.scanners[len(set.scanners)-1]
@@ -66,53 +75,12 @@ func (s *scanner) env(p *Pass, row value.Row) *plan.Env {
 // excuse starts work on rows that may be hidden. The caller gives its result to p.resume.
 func (s *scanner) excuse(p *Pass) (before bool) { return p.excuse(s.scan.Policy != nil) }
 
-func (s *scanner) findRanges(p *Pass) error {
-	s.ranges = nil
-	before := s.excuse(p)
-	open, err := s.env(p, "").Permits(s.scan.Gate)
-	if p.resume(before); !open || err != nil {
-		return err
-	}
-	s.ranges, err = plan.Ranges(s.env(p, ""), s.scan.Probes, func(sub *plan.Subplan, args []value.Value) ([]value.Value, error) {
-		// Unless the query narrows the scan, only a policy can have put the subplan here.
-		defer p.resume(p.excuse(!s.scan.Narrowed))
-		c, err := p.read(sub, args)
-		if err != nil {
-			return nil, err
-		}
-		p.keys = p.keys[:0]
-		for row := range c.rows.all() {
-			p.keys = append(p.keys, row.Value(0))
-		}
-		return p.keys, nil
-	})
-	p.keys = emptied(p.keys)
-	p.madeBytes += routeBytes * len(s.ranges)
-	return err
-}
-
-// dropRanges frees the ranges of a scanner that has read and routed all of them.
-func (s *scanner) dropRanges() {
-	if !s.scan.Narrowed && !s.revisable() {
-		s.ranges = nil
-	}
-}
-
 // wants reports whether a row from the log belongs to the scan. The rest is as for admits.
 func (s *scanner) wants(p *Pass, row value.Row, excused bool) (bool, error) {
-	if row == "" || s.scan.Narrowed && !inRanges(s.ranges, row) {
+	if row == "" || s.scan.Narrowed && s.ranges.holding(row) == 0 {
 		return false, nil
 	}
 	return s.admits(p, row, excused)
-}
-
-func inRanges(ranges []access.Range, row value.Row) bool {
-	for i := range ranges {
-		if ranges[i].Contains(row) {
-			return true
-		}
-	}
-	return false
 }
 
 // admits reports whether a row in the ranges belongs to the scan. The caller has excused the work,
@@ -129,7 +97,7 @@ func (s *scanner) admits(p *Pass, row value.Row, excused bool) (bool, error) {
 	if !keep && whereErr == nil {
 		return false, nil
 	}
-	if visible, err := env.Permits(s.scan.Policy); !visible || err != nil {
+	if visible, err := s.permits(p, env); !visible || err != nil {
 		return false, err
 	}
 	if whereErr != nil || len(s.scan.Filter) == 0 {
@@ -142,7 +110,7 @@ func (s *scanner) admits(p *Pass, row value.Row, excused bool) (bool, error) {
 // admitsExactly is admits with the policy first, so that Where can be counted on the visible rows.
 func (s *scanner) admitsExactly(p *Pass, row value.Row) (bool, error) {
 	env := s.env(p, row)
-	visible, policyErr := env.Permits(s.scan.Policy)
+	visible, policyErr := s.permits(p, env)
 	if !visible && policyErr == nil {
 		return false, nil
 	}
@@ -158,6 +126,14 @@ func (s *scanner) admitsExactly(p *Pass, row value.Row) (bool, error) {
 	}
 }
 
+func (s *scanner) permits(p *Pass, env *plan.Env) (bool, error) {
+	visible, err := env.Permits(s.scan.Policy)
+	if err == nil && s.dependent.more != nil {
+		s.tracePolicy(p)
+	}
+	return visible, err
+}
+
 func (s *scanner) filter(p *Pass, env *plan.Env) (bool, error) {
 	if len(s.scan.Filter) == 0 {
 		return true, nil
@@ -165,7 +141,18 @@ func (s *scanner) filter(p *Pass, env *plan.Env) (bool, error) {
 	if err := p.examine(1); err != nil {
 		return false, err
 	}
-	return env.HoldsAll(s.scan.Filter)
+	if len(s.scan.filterTests) == 0 {
+		return env.HoldsAll(s.scan.Filter)
+	}
+	// Whatever has the row judged, it must meet the same cells each time.
+	defer p.resume(p.resume(s.inPolicy))
+	r := s.filterTracer(p)
+	p.dependent = r.live
+	keep, err := env.HoldsAll(s.scan.Filter)
+	if err == nil {
+		r.closeMany()
+	}
+	return keep, err
 }
 
 // extended gives a change's rows with the scan's derived columns.
@@ -185,7 +172,7 @@ func (s *scanner) sift(p *Pass, b *batch, offered *entry.TableChange) (c change,
 	var was bool
 	if !b.revised {
 		was, err = s.wants(p, c.Old, excused)
-	} else if c.Old != "" && inRanges(b.before, c.Old) { // Any other row may need a cell that is new.
+	} else if c.Old != "" && s.wasInRanges(b, c.Old) { // Any other row may need a cell that is new.
 		p.inThePast = true
 		was, err = s.admits(p, c.Old, true)
 		p.inThePast = false

@@ -82,6 +82,8 @@ type Set struct {
 	dirtySources *source
 	dirtyWindows *Window
 	idleCells    []*cell
+	// remains is set while cells are closed to make a trace.
+	remains *remains
 
 	cells    map[string]*cell
 	windows  map[string]*Window
@@ -112,9 +114,9 @@ func (set *Set) Attach(router *Router, position lsn.Position) {
 	left.mu.Lock()
 	defer left.mu.Unlock()
 	for _, s := range set.scanners {
-		for i := range s.routes {
-			left.index.Remove(s.routeAt(i))
-			router.index.Add(s.routeAt(i))
+		for route := range s.allRoutes {
+			left.index.Remove(route)
+			router.index.Add(route)
 		}
 	}
 	// A set that leaves amid a commit takes its offers along, so their memory must not be used again.
@@ -284,9 +286,14 @@ func (set *Set) rebuild(p *Pass, cause error) {
 
 // dropState leaves the set with windows that hold nothing. It relies on no operator's state.
 func (set *Set) dropState() {
+	set.remains = nil
+	set.router.mu.Lock()
 	for _, s := range set.scanners {
-		s.removeRoutes()
+		for route := range s.allRoutes {
+			set.router.index.Remove(route)
+		}
 	}
+	set.router.mu.Unlock()
 	for c := range set.clocks {
 		c.close()
 	}

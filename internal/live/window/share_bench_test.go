@@ -32,7 +32,7 @@ type share struct {
 // -benchtime 1x: every part does a fixed amount of work.
 func BenchmarkShare(b *testing.B) {
 	defer func(lowered int32) { minRevisedRows = lowered }(minRevisedRows)
-	minRevisedRows = usualMinRevisedRows
+	minRevisedRows, minTracedCells = usualMinRevisedRows, usualMinTracedCells
 	s := newShare(b)
 	s.openAll() // The store builds the indexes that it finds missing.
 	s.closeSets()

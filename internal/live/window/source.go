@@ -46,7 +46,7 @@ type shift struct {
 func newSource(p *Pass, scan *recipe, t *tap) (*source, error) {
 	s := &source{ordered: t.order != nil}
 	s.account, s.taps = host{set: p.set, parent: s, args: t.args}, s.firstTap[:0]
-	s.open(&s.account, scan)
+	s.open(p, &s.account, scan)
 	switch {
 	case t.page != nil:
 		s.rows.keys = t.page.keys()
@@ -98,7 +98,7 @@ func (s *source) refresh(p *Pass) error {
 			g.unfold()
 		}
 	}
-	b, err := s.take(p)
+	b, err := s.take(p, s.order(), &s.extent)
 	if b.readAgain { // A hidden row can be the cause, so not even the visible ones count.
 		defer p.resume(s.excuse(p))
 	}

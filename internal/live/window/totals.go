@@ -72,7 +72,7 @@ func (s *source) takeTotals(p *Pass, t *tap) error {
 	}
 	s.emptyGroup(p, t)
 	s.setExtent(wholeExtent)
-	s.summaries, s.lookedAt, s.maxLinks = &opened, 0, int32(2*s.dependent.links()+32)
+	s.summaries, s.lookedAt, s.maxLinks = &opened, 0, int32(2*s.links()+32)
 	t.group.merged = true
 	for _, total := range totals {
 		t.rows += total.Rows
@@ -162,7 +162,7 @@ func (s *source) checkLarge(p *Pass) error {
 
 // admitsTotal judges a total of one of the ranges. The caller has excused the work.
 func (s *source) admitsTotal(p *Pass, rangeIndex int, total *summary.Total) (bool, error) {
-	if len(s.scan.Probes) > 1 && inRanges(s.ranges[:rangeIndex], total.Sample) {
+	if len(s.scan.Probes) > 1 && s.ranges[:rangeIndex].holding(total.Sample) > 0 {
 		return false, nil
 	}
 	if err := p.look(1); err != nil {

@@ -48,6 +48,7 @@ func (m marker) node(node Node, common Common) {
 	case *Scan:
 		n.Common = common
 		m.scan(n)
+		m.exprs(common, n.Filter...)
 	case *Map:
 		m.exprs(common, n.Where)
 		m.exprs(common, n.Columns...)

@@ -106,8 +106,8 @@ type Apply struct {
 	Args []Expr
 }
 
-// Node is one of the pointer types below. Only Scan.Gate, Scan.Policy, the ends of a Span and a
-// Map's expressions may hold a Subquery.
+// Node is one of the pointer types below. Only a Scan's Gate, Policy and Filter, the ends of a Span and
+// a Map's expressions may hold a Subquery.
 type Node interface{ isNode() }
 
 // Scan yields whole rows of a table: those in any of Probes that pass Where, Policy and then Filter.
@@ -126,7 +126,8 @@ type Scan struct {
 	// one security context, scans of a table with the same As hide the same rows.
 	Policy Expr
 	As     string
-	// Filter holds conjuncts that can fail. Here they keep a window from holding the rows that they drop.
+	// Filter holds conjuncts that can fail, or that hold a Subquery.
+	// Here they keep a window from holding the rows that they drop.
 	Filter []Expr
 	// PolicyProbes restate what Policy alone demands. They are nil if it narrows nothing.
 	PolicyProbes []Probe

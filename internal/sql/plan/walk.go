@@ -78,3 +78,14 @@ func (o Operator) Flipped() Operator { return o&Equal | o&Less<<2 | o&Greater>>2
 func (o Operator) Negated() Operator { return o ^ (Less | Equal | Greater) }
 
 func (o Operator) String() string { return [...]string{"", "<", "=", "<=", ">", "<>", ">="}[o] }
+
+// EachSubquery calls f with each Subquery of an expression, but not with those inside their subplans.
+func EachSubquery(e Expr, f func(*Subquery)) {
+	if subquery, ok := e.(*Subquery); ok {
+		f(subquery)
+	}
+	Rewrite(e, func(operand Expr) Expr {
+		EachSubquery(operand, f)
+		return operand
+	})
+}

@@ -45,7 +45,10 @@ func (s *scope) join(r *logical.Select, want request) stream {
 			rows = s.expand(s.narrow(rows, needs[i]), st.Rel.(*logical.Expand), request{need: needs[i], identified: want.identified})
 			rows = s.filter(rows, st.where)
 		default:
-			rows = s.attach(s.narrow(rows, needs[i]), st, needs[i+1], identified[st.member])
+			var done bool
+			if rows, done = s.testItem(rows, steps[0], st, needs[i+1], identified[st.member]); !done {
+				rows = s.attach(s.narrow(rows, needs[i]), st, needs[i+1], identified[st.member])
+			}
 		}
 		identities[st.member] = rows.identity[known:]
 	}

@@ -23,7 +23,7 @@ func (s *scope) relation(r logical.Rel, want request) stream {
 		want.hints = slices.Concat(kept, want.hints)
 		want.need = want.need.With(kept...)
 	}
-	return s.filter(s.node(r, want), kept)
+	return s.test(s.node(r, want), r, want.where, kept)
 }
 
 // node lowers r, given only conditions that split has pushed.
