@@ -60,7 +60,7 @@ var badQueries = []badQuery{
 	{name: "deep brackets", sql: "SELECT " + nested(30000, "(#)", "1"), code: "54001", mentions: "deep"},
 	{name: "deep subqueries", sql: nested(5000, "SELECT (#)", "SELECT 1"), code: "54001", mentions: "deep"},
 	{name: "a long chain", sql: "SELECT " + series(30000, "1", "+"), code: "54001", mentions: "deep"},
-	{name: "deep JSON", sql: "SELECT $1::jsonb", params: []client.Cell{client.Text(nested(400000, "[#]", "1"))}, code: "22P02", mentions: "json"},
+	{name: "deep JSON", sql: "SELECT $1::jsonb", params: []client.Cell{client.Text(nested(400000, "[#]", "1"))}, code: "54001", mentions: "deep"},
 	{name: "a plan that doubles", sql: "WITH " + doubling(40) + " SELECT count(*) FROM c40", code: "54001", mentions: "complex"},
 	{name: "short literals with long values", sql: "SELECT 1 IN (" + series(4000, "1e131000", ",") + ")", code: "54001", mentions: "complex"},
 	{name: "long SQL", sql: "SELECT 1 -- " + strings.Repeat("x", 64<<10), code: "54000", mentions: "limit"},

@@ -41,7 +41,9 @@ func figures(t *testing.T, bench *process) map[string]any {
 	if line["wrong"] != 0.0 || line["resets"] != 0.0 || line["tx_failed"] != 0.0 || line["db_connections"].(float64) > 8 {
 		t.Errorf("want nothing wrong, reset or failed, and at most 8 database connections")
 	}
-	if line["confirmed"].(float64) < line["subscriptions"].(float64) {
+	// Users who move between screens end with other subscriptions than they began with.
+	finals, moves := line["final_results"].(float64), line["moves_per_s"]
+	if line["confirmed"].(float64) < finals || finals < 0.9*line["subscriptions"].(float64) || (moves == nil || moves == 0.0) && finals != line["subscriptions"] {
 		t.Errorf("the primary did not confirm every final result")
 	}
 	if strings.Contains(bench.stderr.String(), "subscription failed") {

@@ -28,6 +28,8 @@ type Report struct {
 	Audited int
 	// Confirmed counts those that were also compared with the primary's own answer.
 	Confirmed int
+	// Finals counts the subscriptions that were open at the end.
+	Finals int
 	// Unanswered counts those that the primary was asked about and failed on, for a reason of its own.
 	Unanswered int
 	// Faults describes the first fault of each subscription, and each broken chain of positions.
@@ -63,6 +65,7 @@ func (a *Auditor) Check(ctx context.Context, records []*Record) (Report, error) 
 		}
 	}
 	questions := finalQuestions(judges)
+	report.Finals = len(questions)
 	if a.standIn {
 		questions = slices.Concat(pastQuestions(judges, a.lastWrite().CommitMicros), questions)
 	}

@@ -227,6 +227,7 @@ func (r *run) audit(ctx context.Context, report *Report, outcomes []Outcome) err
 	if found.Unanswered > 0 {
 		r.Log.Warn("the database could not answer some of the audit's questions, so only the executor judged them", "questions", found.Unanswered)
 	}
+	report.FinalResults = found.Finals
 	report.Audited, report.Confirmed, report.Wrong = found.Audited, found.Confirmed, len(found.Faults)+behind
 	return nil
 }

@@ -67,13 +67,14 @@ type Report struct {
 	Faults  []FaultFigures `json:"faults,omitempty"`
 	Losses  []Loss         `json:"losses,omitempty"`
 
-	Resets      int64 `json:"resets"`
-	Refused     int64 `json:"refused"`
-	Disconnects int64 `json:"disconnects"`
-	Stale       int64 `json:"stale"`
-	Audited     int   `json:"audited"`
-	Confirmed   int   `json:"confirmed"`
-	Wrong       int   `json:"wrong"`
+	Resets       int64 `json:"resets"`
+	Refused      int64 `json:"refused"`
+	Disconnects  int64 `json:"disconnects"`
+	Stale        int64 `json:"stale"`
+	Audited      int   `json:"audited"`
+	Confirmed    int   `json:"confirmed"`
+	FinalResults int   `json:"final_results"`
+	Wrong        int   `json:"wrong"`
 
 	EngineCores      *float64 `json:"engine_cores"`
 	BytesPerDelivery float64  `json:"bytes_per_delivery"`
