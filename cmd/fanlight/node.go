@@ -63,7 +63,7 @@ type nodeCommand struct {
 	MaxQueryTime         time.Duration `group:"Limits" default:"5s" help:"How long a query may compute, to start or for one commit. Waiting for its turn does not count."`
 	Inherit              bool          `group:"Limits" default:"true" negatable:"" help:"Let a user's narrower windows take their rows from wider ones."`
 	Share                bool          `group:"Limits" default:"true" negatable:"" help:"Do work that reads no claim once for all users."`
-	ShareFromRows        int           `group:"Limits" default:"256" help:"The least rows for which an aggregate is added up once for all users."`
+	ShareFromRows        int           `group:"Limits" default:"256" help:"The least rows for which that is done."`
 }
 
 func (*nodeCommand) Help() string {

@@ -184,7 +184,6 @@ func (r *Registry) spans(table catalog.TableID, position lsn.Position) bool {
 }
 
 func (r *Registry) makeRoom(k key) bool {
-	// What is in use must be able to grow, so only three quarters are for new ones.
 	if sets := r.columnSets[k.table]; sets[k.columns] == 0 && len(sets) >= maxColumnSets || r.crowded(k.bytes()) {
 		return false
 	}
@@ -199,6 +198,7 @@ func (r *Registry) makeRoom(k key) bool {
 	return idle >= 0
 }
 
+// crowded reports whether new summaries must do without. The last quarter is for those in use to grow.
 func (r *Registry) crowded(more int64) bool {
 	return r.bytes.Load()+more > int64(r.limits.MaxBytes/4*3)
 }

@@ -88,15 +88,18 @@ func (s *Summary) read(reader access.Reader, caller Caller) (pays bool, err erro
 			err = request.Examined(0)
 		}
 		if unreported++; unreported == pieceRows {
-			unreported, pays = 0, pays && s.account()
+			unreported, pays = 0, pays && s.account() && !s.registry.crowded(0)
 		}
 		return pays && err == nil
 	})
 	if s.show(); err == nil {
 		err = readErr
 	}
-	return pays && s.pays(0) && s.account(), err
+	return pays && s.pays(0) && s.account() && !s.registry.crowded(0), err
 }
+
+// largestShare keeps one summary from taking the room of all.
+const largestShare = 4
 
 // account tells the registry of the summary's size, and reports whether there is room for that.
 func (s *Summary) account() bool {
@@ -104,7 +107,11 @@ func (s *Summary) account() bool {
 	grown := bytes - s.counted
 	s.counted = bytes
 	s.rows.Store(int64(s.tally.rows))
-	return grown == 0 || s.registry.bytes.Add(int64(grown)) <= int64(s.registry.limits.MaxBytes) || grown < 0
+	if grown == 0 {
+		return true
+	}
+	all, most := s.registry.bytes.Add(int64(grown)), s.registry.limits.MaxBytes
+	return grown < 0 || all <= int64(most) && bytes <= most/largestShare
 }
 
 // Totals gives the totals at a position, in no order, and the number of rows in the range. It is not

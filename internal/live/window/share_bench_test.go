@@ -1,6 +1,7 @@
 package window
 
 import (
+	"flag"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -20,6 +21,8 @@ import (
 // a commit changes five times as many of them as at the peak.
 const shareUsers, shareRegions, shareSample = 50_000, 500, 4
 
+var shareFrom = flag.Int("share-from-rows", 256, "the least rows whose totals BenchmarkShare's users share, or 0 for none")
+
 type share struct {
 	*harness
 	random *rand.Rand
@@ -34,6 +37,9 @@ func BenchmarkShare(b *testing.B) {
 	defer func(lowered int32) { minRevisedRows = lowered }(minRevisedRows)
 	minRevisedRows, minTracedCells = usualMinRevisedRows, usualMinTracedCells
 	s := newShare(b)
+	if *shareFrom > 0 {
+		s.share(*shareFrom)
+	}
 	s.openAll() // The store builds the indexes that it finds missing.
 	s.closeSets()
 	b.Run("open", func(b *testing.B) { measure(b, "window", s.openAll) })
@@ -158,7 +164,7 @@ func (s *share) specsOf(u int) (specs []Spec) {
 func (s *share) openAll() (windows int) {
 	for _, specs := range s.specs {
 		set := NewSet(s.config, &s.router)
-		s.sets = append(s.sets, set)
+		s.sets, set.Summaries = append(s.sets, set), s.summaries
 		for _, spec := range specs {
 			if _, err := set.Open(&s.pass, spec); err != nil {
 				s.t.Fatal(err)
@@ -181,7 +187,10 @@ func (s *share) closeSets() {
 func (s *share) applyAll(commits []entry.Commit) (deliveries int) {
 	for i := range commits {
 		c := &commits[i]
-		s.pin.Advance(c.Position)
+		if s.pin.Advance(c.Position); s.log != nil {
+			s.log.Append(commits[i : i+1])
+			s.summaries.Tend()
+		}
 		for _, set := range s.router.Route(c) {
 			deliveries += len(set.Advance(&s.pass))
 		}
