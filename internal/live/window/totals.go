@@ -149,15 +149,19 @@ func orUnshared(err error) error {
 func (s *source) checkLarge(p *Pass) error {
 	least := p.set.Summaries.MinRows()
 	missing := max(least, min(least, rowsPerSummary)*len(s.ranges))
-	request := access.Request{Table: s.scan.Table.ID, Ranges: s.ranges, Derived: s.scan.Derived, Examined: p.look}
+	request := access.Request{Table: s.scan.Table.ID, Ranges: s.ranges, Derived: s.scan.Derived, Examined: p.look, Most: missing}
 	err := p.Reader.Read(&request, func(value.Row) bool {
 		missing--
 		return missing > 0
 	})
-	if missing > 0 {
+	switch {
+	case errors.Is(err, access.ErrTooMany):
+		return nil
+	case missing > 0:
 		return orUnshared(err)
+	default:
+		return err
 	}
-	return err
 }
 
 // admitsTotal judges a total of one of the ranges. The caller has excused the work.
