@@ -52,6 +52,8 @@ func watchTotals(t *testing.T, limits summary.Limits, r *rand.Rand) {
 		}
 		if step%25 == 24 {
 			h.commit(`TRUNCATE t`, fill)
+		} else if step%10 == 5 {
+			h.commit(fmt.Sprintf(`CREATE TABLE other%d (id int PRIMARY KEY)`, step), `UPDATE t SET x = x - 1 WHERE id < 9`)
 		} else {
 			h.commit(fmt.Sprintf(`UPDATE t SET x = x + 150, tenant = (tenant + %d) %% 2 WHERE id %% %d = 0`, r.IntN(2), []int{1, 7, 999}[r.IntN(3)]))
 		}

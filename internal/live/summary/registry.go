@@ -49,7 +49,7 @@ type Registry struct {
 	at         match.Mark
 	families   map[family][]*Summary
 	columnSets map[catalog.TableID]map[entry.ColumnSet]int
-	// No summary reaches across the last migration, or the last commit that reshaped its table.
+	// No summary from before the last migration, or the last commit that reshaped its table, takes new users.
 	migrated lsn.Position
 	reshaped map[catalog.TableID]lsn.Position
 }
@@ -148,7 +148,7 @@ func (r *Registry) claim(k key, b *Bound, position lsn.Position) (_ *Summary, bu
 	}
 	for _, s := range r.families[k.family] {
 		switch {
-		case s.key != k || s.end.Load() != never:
+		case s.key != k || s.end.Load() != never || !r.spans(k.table, s.born):
 		case s.state == building:
 			built = s.built
 		case s.state == serving && s.born <= position:
@@ -178,7 +178,7 @@ func (r *Registry) claim(k key, b *Bound, position lsn.Position) (_ *Summary, bu
 
 func (k key) bytes() int64 { return int64(summaryBytes + len(k.equal) + len(k.span) + 2*len(k.text)) }
 
-// spans reports whether a summary from a position could serve the present.
+// spans reports whether a summary from a position could serve a plan of the present.
 func (r *Registry) spans(table catalog.TableID, position lsn.Position) bool {
 	return position >= max(r.migrated, r.reshaped[table])
 }
@@ -350,18 +350,18 @@ func (r *Registry) follow(position lsn.Position) {
 	r.reached.Store(uint64(r.at.Position))
 }
 
-// reshape ends the summaries that a commit may have changed without listing their rows.
+// reshape ends the summaries of the tables whose changes a commit does not list. Any other goes on
+// after a migration for the windows that do, though a new plan may mean something else by the same text.
 func (r *Registry) reshape(c *entry.Commit) {
-	migrates := c.Catalog != r.at.Catalog
-	if migrates {
+	if c.Catalog != r.at.Catalog {
 		r.at.Catalog, r.migrated = c.Catalog, c.Position
 		clear(r.reshaped)
 	}
 	for _, table := range c.Reshaped {
 		r.reshaped[table] = c.Position
 	}
-	if migrates || len(c.Reshaped) > 0 {
-		r.retireAll(c.Position, func(s *Summary) bool { return !r.spans(s.key.table, s.born) })
+	if len(c.Reshaped) > 0 {
+		r.retireAll(c.Position, func(s *Summary) bool { return slices.Contains(c.Reshaped, s.key.table) })
 	}
 }
 
@@ -377,6 +377,7 @@ func (r *Registry) Tend() {
 	crowded := r.crowded(summaryBytes)
 	r.retireAll(r.at.Position+1, func(s *Summary) bool {
 		return s.end.Load() != never || s.users == 0 &&
-			(crowded || head.ElapsedMicros-s.idleSince > linger.Microseconds() || s.queue.len() > int(s.rows.Load())+spareChanges)
+			(crowded || !r.spans(s.key.table, s.born) ||
+				head.ElapsedMicros-s.idleSince > linger.Microseconds() || s.queue.len() > int(s.rows.Load())+spareChanges)
 	})
 }

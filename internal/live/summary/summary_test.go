@@ -147,6 +147,19 @@ func TestASummaryEndsAtACommitThatListsNoRows(t *testing.T) {
 	}
 }
 
+func TestAnotherMigrationCostsASummaryOnlyItsNewUsers(t *testing.T) {
+	r := newRig(t, 1<<20)
+	old := r.open(byKind, r.db.Store.Head())
+	r.commit(`CREATE TABLE other (id int PRIMARY KEY)`)
+	after := r.commit(`UPDATE t SET x = 2`)
+	if r.want(old, after, "[1000 1000]"); r.open(byKind, after) == old {
+		t.Error("a plan of the new catalog got a summary of the old")
+	}
+	if summaries, _ := r.Size(); summaries != 1 {
+		t.Errorf("there are %d summaries", summaries)
+	}
+}
+
 func TestASummaryGoesAMinuteAfterItsLastUser(t *testing.T) {
 	r := newRig(t, 1<<20)
 	s := r.open(byKind, r.db.Store.Head())

@@ -107,10 +107,8 @@ func (s *source) switchToTotals(p *Pass, t *tap) error {
 // openSummaries also gives those of their totals that belong to the scan.
 func (s *source) openSummaries(p *Pass, shape *summary.Shape) (opened summaries, visible []*summary.Total, err error) {
 	defer p.resume(p.excuse(true))
-	if s.summaries == nil {
-		if err := s.checkLarge(p); err != nil {
-			return nil, nil, err
-		}
+	if err := s.checkLarge(p); err != nil {
+		return nil, nil, err
 	}
 	bound, position := shape.Bind(s.home.args), p.Reader.(positioned).Position()
 	if bound == nil {

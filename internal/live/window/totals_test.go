@@ -196,6 +196,19 @@ func TestTotalsShowNothingOfAHiddenRow(t *testing.T) {
 	h.closeAll()
 }
 
+func TestOtherSettingsHaveOtherTotals(t *testing.T) {
+	const day = `(at timestamptz) RETURNS date LANGUAGE sql STABLE AS 'SELECT at::date'`
+	h := newHarness(t, `CREATE TABLE t (id int PRIMARY KEY, at timestamptz)`, `GRANT SELECT ON t TO authenticated`,
+		`CREATE FUNCTION here`+day, `CREATE FUNCTION there`+day+` SET TimeZone = 'Asia/Tokyo'`,
+		`INSERT INTO t SELECT n, timestamptz '2024-01-01 00:00Z' + n * interval '10 min' FROM generate_series(1, 400) n`)
+	h.share(64)
+	h.open(user(1), `SELECT count(*) FROM t GROUP BY here(at) ORDER BY 1`).want(t, "113", "143", "144")
+	h.open(user(2), `SELECT count(*) FROM t GROUP BY there(at) ORDER BY 1`).want(t, "23", "89", "144", "144")
+	if h.sharing() != 2 {
+		t.Errorf("%d windows have totals", h.sharing())
+	}
+}
+
 // A policy goes before a conjunct that can fail, so it raises its error even for a row that this drops.
 func TestAPolicyFailsForRowsThatSharedWorkDrops(t *testing.T) {
 	for _, sql := range []string{`SELECT count(*) FROM t WHERE 100 / x = 1`, `SELECT id FROM t WHERE 100 / x = 1`} {
