@@ -50,11 +50,12 @@ func watchTotals(t *testing.T, limits summary.Limits, r *rand.Rand) {
 			offline[0].resume()
 			online, offline = append(online, offline[0]), offline[1:]
 		}
-		if step%25 == 24 {
+		switch {
+		case step%25 == 24:
 			h.commit(`TRUNCATE t`, fill)
-		} else if step%10 == 5 {
+		case step%10 == 5:
 			h.commit(fmt.Sprintf(`CREATE TABLE other%d (id int PRIMARY KEY)`, step), `UPDATE t SET x = x - 1 WHERE id < 9`)
-		} else {
+		default:
 			h.commit(fmt.Sprintf(`UPDATE t SET x = x + 150, tenant = (tenant + %d) %% 2 WHERE id %% %d = 0`, r.IntN(2), []int{1, 7, 999}[r.IntN(3)]))
 		}
 		for _, w := range all {

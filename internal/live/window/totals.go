@@ -143,17 +143,25 @@ func orUnshared(err error) error {
 	return err
 }
 
+var errLarge = errors.New("window: an index has counted enough rows")
+
 // checkLarge fails unless the ranges have enough rows for totals to pay.
 func (s *source) checkLarge(p *Pass) error {
 	least := p.set.Summaries.MinRows()
 	missing := max(least, min(least, rowsPerSummary)*len(s.ranges))
-	request := access.Request{Table: s.scan.Table.ID, Ranges: s.ranges, Derived: s.scan.Derived, Examined: p.look, Most: missing}
+	request := access.Request{Table: s.scan.Table.ID, Ranges: s.ranges, Derived: s.scan.Derived, Examined: p.look}
+	request.Expected = func(rows int) error {
+		if rows >= missing {
+			return errLarge
+		}
+		return nil
+	}
 	err := p.Reader.Read(&request, func(value.Row) bool {
 		missing--
 		return missing > 0
 	})
 	switch {
-	case errors.Is(err, access.ErrTooMany):
+	case errors.Is(err, errLarge):
 		return nil
 	case missing > 0:
 		return orUnshared(err)
