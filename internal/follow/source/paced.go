@@ -38,6 +38,8 @@ type pacedConn struct {
 	window int
 	held   atomic.Pointer[holdback]
 	born   time.Time
+	// usedUp, once set, is called whenever all that was read from the socket has been used.
+	usedUp atomic.Pointer[func()]
 }
 
 // unblocked keeps the frequent calls on a socket from waking Go's scheduler.
@@ -105,6 +107,9 @@ func (c *pacedConn) Close() error {
 func (c *pacedConn) Read(p []byte) (int, error) {
 	if c.buffer.Buffered() > 0 {
 		return c.buffer.Read(p)
+	}
+	if usedUp := c.usedUp.Load(); usedUp != nil {
+		(*usedUp)()
 	}
 	var delay time.Duration
 	h, pressed := c.held.Load(), false

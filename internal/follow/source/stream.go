@@ -83,8 +83,9 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 		return nil, explain("opening the log", err)
 	}
 	ctx, stop := context.WithCancelCause(ctx)
+	socket := meteredOf(conn.Conn).Conn.(*pacedConn)
 	st := &Stream{
-		source: s, generation: generation, start: slot.Confirmed, conn: conn, holdback: meteredOf(conn.Conn).Conn.(*pacedConn).holdBack(),
+		source: s, generation: generation, start: slot.Confirmed, conn: conn, holdback: socket.holdBack(),
 		entries: queue.New[*entry.Entry](), stop: stop, pinged: make(chan struct{}, 1),
 	}
 	decoder := decode.NewDecoder(head, cat, offer)
@@ -104,6 +105,7 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 		conn.Conn.Close()
 		st.entries.End(context.Cause(ctx))
 	})
+	socket.usedUp.Store(new(st.announce))
 	st.running.Go(func() { stop(st.receive(ctx, decoder)) })
 	st.running.Go(func() { stop(st.report(ctx)) })
 	st.running.Go(func() { stop(st.watch(ctx)) })
@@ -226,9 +228,18 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
 
 func (st *Stream) put(ctx context.Context, c *decode.Commit, bytes int) error {
 	if st.fence == nil {
-		return st.entries.Put(ctx, bytes, c.Entry)
+		return st.entries.Add(ctx, bytes, c.Entry)
 	}
-	return st.commits.Put(ctx, bytes, c)
+	return st.commits.Add(ctx, bytes, c)
+}
+
+// announce passes on the commits of one read together. Each batch wakes several threads on every node.
+func (st *Stream) announce() {
+	if st.fence == nil {
+		st.entries.Announce()
+	} else {
+		st.commits.Announce()
+	}
 }
 
 // nextData returns the next pgoutput message, which is valid until the next call, and its position.

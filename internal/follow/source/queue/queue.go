@@ -35,15 +35,31 @@ func Signal(c chan struct{}) {
 
 // Put adds items, and then waits until there is room for more.
 func (q *Queue[T]) Put(ctx context.Context, bytes int, items ...T) error {
+	defer q.Announce()
+	return q.Add(ctx, bytes, items...)
+}
+
+// Announce wakes the taker if there are items.
+func (q *Queue[T]) Announce() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.items) > 0 {
+		Signal(q.filled)
+	}
+}
+
+// Add is Put for items that more will follow at once. It leaves the taker asleep until Announce, or
+// until the queue is full.
+func (q *Queue[T]) Add(ctx context.Context, bytes int, items ...T) error {
 	q.mu.Lock()
 	q.items = append(q.items, items...)
 	q.bytes += bytes
 	full := q.bytes >= MaxBytes
 	q.mu.Unlock()
-	Signal(q.filled)
 	if !full {
 		return nil
 	}
+	Signal(q.filled)
 	select {
 	case <-q.drained:
 		return nil
