@@ -11,6 +11,9 @@ import (
 // parallelEdits is the number of edits under one node from which its children are worth goroutines.
 const parallelEdits = 2048
 
+// maxSplices is the most edits of one leaf that are made one by one. A row that moves a short way makes two.
+const maxSplices = 2
+
 // Apply adds entries and ends others, copying each leaf that it changes once. The edits are in the
 // order of Sort, and are later than the entries that have their keys. It does not keep them.
 func (t *Tree) Apply(edits []Entry, horizon lsn.Position) {
@@ -109,11 +112,15 @@ func (n *node) applyInParallel(tasks []task, p pass) []task {
 
 // applyToChild changes child i in place, or else gives the several children that replace it.
 func (n *node) applyToChild(i int, edits []Entry, p pass) []child {
-	if n.height == 0 && len(edits) == 1 {
+	for n.height == 0 && len(edits) <= maxSplices {
 		old := n.leaf(i)
-		if l, expiry := p.splice(old, &edits[0]); l != nil {
-			p.arena.replaced(old)
-			n.set(i, child{leaf: &l[0], expiry: expiry})
+		l, expiry := p.splice(old, &edits[0])
+		if l == nil {
+			break
+		}
+		p.arena.replaced(old)
+		n.set(i, child{leaf: &l[0], expiry: expiry})
+		if edits = edits[1:]; len(edits) == 0 {
 			return nil
 		}
 	}
