@@ -17,11 +17,11 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
-var wideRounds = flag.Int("wide-rounds", 3, "the number of rounds in TestWideCommitsAreOvertakenAmidFaults")
+var wideRounds = flag.Int("wide-rounds", 3, "the number of rounds in TestWideCommitsAmidFaults")
 
 // A banner is in every user's results, so a change to it is a wide commit. Each user is in one team,
 // whose tasks have parts that no other team's have. So a commit to a task or a part reaches few users,
-// and leaves the others to be overtaken.
+// and leaves the others to a crew.
 const (
 	wideUsers, teams, tasksPerTeam = 600, 120, 12
 
@@ -71,7 +71,7 @@ func wideBurst(random *rand.Rand) (statements []string) {
 			fmt.Sprintf("UPDATE parts SET n = n + 1 WHERE id %% %d = %d", teams, team))
 	case 6: // Every user's join finds other rows.
 		statements = append(statements, fmt.Sprintf("UPDATE tasks SET part = (part + %d) %% %d", tasks, 2*tasks))
-	case 7: // It is undone, and a third overtakes both.
+	case 7: // It is undone, and a third follows both.
 		statements = append(statements, wide, "UPDATE banners SET n = n - 1")
 	}
 	for range 4 {
@@ -175,11 +175,11 @@ func (c *wideCrowd) churn(ctx context.Context, random *rand.Rand) {
 }
 
 // It takes all the cores that it can get, so it does not run beside the other tests.
-func TestWideCommitsAreOvertakenAmidFaults(t *testing.T) {
-	t.Run("alone", func(t *testing.T) { onBothDatabases(t, overtakeAmidFaults) })
+func TestWideCommitsAmidFaults(t *testing.T) {
+	t.Run("alone", func(t *testing.T) { onBothDatabases(t, wideAmidFaults) })
 }
 
-func overtakeAmidFaults(t *testing.T, kind databaseKind) {
+func wideAmidFaults(t *testing.T, kind databaseKind) {
 	r := prepare(t, kind, 3, nil)
 	// That gives one shard with a crew of two, and three shards that each work alone.
 	r.Nodes[0].Env["GOMAXPROCS"], r.Nodes[1].Env["GOMAXPROCS"] = "2", "4"
@@ -193,9 +193,9 @@ func overtakeAmidFaults(t *testing.T, kind databaseKind) {
 	crowd.catchUp()
 
 	conn, random := pgtest.Connect(t, r.DB), rand.New(rand.NewPCG(*mixSeed, 0))
-	var postponed, handedOver float64
+	var wide, handedOver float64
 	tally := func(node *local.Node) {
-		postponed += r.metric("fanlight_postponed_commits_total", node)
+		wide += r.metric("fanlight_wide_commits_total", node)
 		handedOver += r.metric("fanlight_hand_overs_total", node)
 	}
 	for round := range *wideRounds {
@@ -214,7 +214,7 @@ func overtakeAmidFaults(t *testing.T, kind databaseKind) {
 				16: "REVOKE SELECT ON notices FROM authenticated",
 				20: "GRANT SELECT ON notices TO authenticated",
 			}[burst]; due {
-				statements = slices.Insert(statements, 2, migration) // It finds a debt.
+				statements = slices.Insert(statements, 2, migration) // It follows a wide commit.
 			}
 			for _, sql := range statements {
 				_, err := conn.Exec(t.Context(), sql)
@@ -240,11 +240,11 @@ func overtakeAmidFaults(t *testing.T, kind databaseKind) {
 	}
 	report, err := auditor.Check(t.Context(), records)
 	check(t, err)
-	t.Logf("%d results audited and %d confirmed by the primary; %v commits postponed, %v users handed over", report.Audited, report.Confirmed, postponed, handedOver)
+	t.Logf("%d results audited and %d confirmed by the primary; %v wide commits, %v users handed over", report.Audited, report.Confirmed, wide, handedOver)
 	if faults := slices.Concat(report.Faults, crowd.unexpected); len(faults) > 0 {
 		t.Errorf("%d faults, among them %q", len(faults), faults[:min(len(faults), 5)])
 	}
-	if postponed == 0 || handedOver == 0 {
-		t.Error("no commit was overtaken")
+	if wide == 0 || handedOver == 0 {
+		t.Error("no commit had a crew, or no user was handed over")
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/fanlight/fanlight/internal/live/match"
 )
@@ -12,9 +11,7 @@ import (
 // crew is the goroutines that share out a wide commit among a shard's part of the cores. The shard
 // itself does nothing meanwhile.
 type crew struct {
-	scopes []*scope
-	until  time.Duration
-	taken  atomic.Int64 // of scopes
+	taken atomic.Int64 // of the shard's touched sets
 
 	working sync.WaitGroup
 	// mu guards idle, and the shard's members against workers that hand over at the same time.
@@ -22,36 +19,37 @@ type crew struct {
 	idle []*shardWorker
 }
 
-// callCrew applies the wide commit to scopes, in order, and sends their steps. It starts on no more
-// after a time, and returns the number that it took.
-func (s *shard) callCrew(scopes []*scope, until time.Duration) (taken int) {
+// callCrew finishes the commit in progress. Each user's step leaves as soon as it is made.
+func (s *shard) callCrew() {
+	s.epoch.metrics.wideCommits.Inc()
+	at, now := match.MarkOf(&s.batch[0]), clock()
+	for _, sc := range s.unflushed {
+		if sc.unflushed && !sc.set.Touched() {
+			sc.flush(at, now)
+		}
+	}
+	for _, set := range s.touched {
+		s.flushLater(set.Tag.(*scope)) // That also finds out when it is next due.
+	}
 	c := &s.crew
-	c.scopes, c.until = scopes, until
 	c.taken.Store(0)
-	for range min(len(scopes), max(1, runtime.GOMAXPROCS(0)/len(s.epoch.shards))) {
+	for range min(len(s.touched), max(1, runtime.GOMAXPROCS(0)/len(s.epoch.shards))) {
 		c.working.Add(1)
 		go s.workInCrew()
 	}
 	c.working.Wait()
-	c.scopes = nil
-	return min(int(c.taken.Load()), len(scopes))
+	s.touched = nil
 }
 
 func (s *shard) workInCrew() {
-	c, commit := &s.crew, s.debt.commit
+	c, commit := &s.crew, &s.batch[0]
 	w := s.hire()
-	for i := c.taken.Add(1); i <= int64(len(c.scopes)); i = c.taken.Add(1) {
-		sc := c.scopes[i-1]
-		if !sc.owes {
-			continue
-		}
+	for i := c.taken.Add(1); i <= int64(len(s.touched)); i = c.taken.Add(1) {
+		sc := s.touched[i-1].Tag.(*scope)
 		if !w.step(sc, commit) {
 			return
 		}
-		now := clock()
-		if sc.flush(match.MarkOf(commit), now); now > c.until {
-			break
-		}
+		sc.flush(match.MarkOf(commit), clock())
 	}
 	c.mu.Lock()
 	c.idle = append(c.idle, w)

@@ -11,8 +11,8 @@ type metrics struct {
 	subscriptions prometheus.Gauge
 	refusals      prometheus.Counter
 	// applied and delivered are the delays from a commit until the store, and then a shard, is past it.
-	applied, delivered   prometheus.Observer
-	handOvers, postponed prometheus.Counter
+	applied, delivered     prometheus.Observer
+	handOvers, wideCommits prometheus.Counter
 }
 
 func newMetrics(e *Engine) *metrics {
@@ -53,7 +53,7 @@ func newMetrics(e *Engine) *metrics {
 		delivered:     delay.WithLabelValues("delivered"),
 		subscriptions: factory.NewGauge(prometheus.GaugeOpts{Name: "fanlight_subscriptions", Help: "Live subscriptions."}),
 		refusals:      factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_engine_refusals_total", Help: "Connections and subscriptions told to try again."}),
-		postponed:     factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_postponed_commits_total", Help: "Times that a shard let later commits overtake a wide one."}),
+		wideCommits:   factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_wide_commits_total", Help: "Times that a shard shared a commit out among its part of the cores."}),
 		handOvers:     factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_hand_overs_total", Help: "Times that a user's share of a commit was moved off its shard."}),
 	}
 }

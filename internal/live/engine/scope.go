@@ -27,8 +27,6 @@ type scope struct {
 	// These are guarded by shard.mu.
 	slot      int // in shard.members, or detached
 	unflushed bool
-	// owes is set while the scope has yet to apply its shard's debt, and listed is for that to use.
-	owes, listed bool
 
 	// These belong to whoever drives the scope.
 	set      *window.Set

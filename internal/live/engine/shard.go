@@ -48,11 +48,8 @@ type shard struct {
 	routed      bool           // whether that commit has been offered
 	touched     []*window.Set  // those that have yet to apply it
 	commitStart time.Duration
-	// stepped counts the scopes that have applied it, and widened those of them that now watch more.
-	stepped, widened int
-	unflushed        []*scope
-	debt             debt
-	crew             crew
+	unflushed   []*scope
+	crew        crew
 
 	sweptAt time.Duration
 	until   lsn.Position // at most the first position of the members' alarms
@@ -75,7 +72,7 @@ func newShard(ep *epoch) *shard {
 func (s *shard) run() {
 	w := s.newWorker(s.run)
 	for {
-		batch, began := s.batch, clock()
+		batch := s.batch
 		if !w.applyBacklog() {
 			return
 		}
@@ -83,16 +80,7 @@ func (s *shard) run() {
 		if s.flush(); len(batch) > 0 && (len(s.members) > 0 || s.lag() < maxShardLag && s.epoch.config.Ready()) {
 			observeSince(s.epoch.metrics.delivered, batch[0].CommitMicros)
 		}
-		if s.debt.commit != nil { // It gets at least half of the time, however busy the shard is.
-			now := clock()
-			s.payOff(now + max(now-began, s.epoch.pace.leastInstalment))
-			s.flush()
-		}
-		// With a debt, the log is beyond that position already, so there is no wait.
 		position := s.at.Position
-		if s.debt.commit != nil {
-			position = s.debt.before.Position
-		}
 		s.pin.Advance(position)
 		s.mu.Unlock()
 
@@ -160,16 +148,12 @@ func (s *shard) flushMember(m *member, now time.Duration) {
 	m.due = m.scope.flush(s.markFor(m.scope), now)
 }
 
-// markFor is where an attached scope is: with the shard, unless it owes or was attached ahead of it.
+// markFor is where an attached scope is: with the shard, unless it was attached ahead of it.
 func (s *shard) markFor(sc *scope) match.Mark {
-	at := &s.at
-	if sc.owes {
-		at = &s.debt.before
-	}
-	if sc.at.Position > at.Position {
+	if sc.at.Position > s.at.Position {
 		return sc.at
 	}
-	return *at
+	return s.at
 }
 
 // attach takes on a scope, unless that is behind the shard or the shard has stopped.
@@ -191,24 +175,19 @@ func (s *shard) attach(sc *scope, due time.Duration) bool {
 func (s *shard) detach(sc *scope) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if sc.owes {
-		s.settle([]*scope{sc}, forever)
-	}
 	if sc.slot != detached {
 		s.remove(sc)
 	}
 }
 
-func (s *shard) remove(sc *scope) { s.removeAt(sc, s.markFor(sc)) }
-
-func (s *shard) removeAt(sc *scope, at match.Mark) {
-	sc.at = at
+func (s *shard) remove(sc *scope) {
+	sc.at = s.markFor(sc)
 	sc.set.Attach(&sc.router, sc.at.Position)
 	last := s.members[len(s.members)-1]
 	s.members[sc.slot], last.scope.slot = last, sc.slot
 	s.members[len(s.members)-1] = member{}
 	s.members = s.members[:len(s.members)-1]
-	sc.slot, sc.unflushed, sc.owes = detached, false, false
+	sc.slot, sc.unflushed = detached, false
 }
 
 func (s *shard) releaseAll() { s.release(func(*scope) bool { return true }) }
@@ -221,7 +200,6 @@ func (s *shard) releaseTouched(c *entry.Commit) {
 
 // release leaves some scopes to runners.
 func (s *shard) release(picks func(*scope) bool) {
-	s.settleAll()
 	for _, m := range slices.Backward(s.members) { // Removing one moves only the last.
 		if picks(m.scope) {
 			s.remove(m.scope)

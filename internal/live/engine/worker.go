@@ -12,15 +12,13 @@ import (
 
 // pace says how shards treat wide commits. Tests change it, so that a few users make one.
 type pace struct {
-	// soloTime is how long a shard works on one commit before it postpones the rest. It looks at the
+	// soloTime is how long a shard works on one commit before it calls its crew. It looks at the
 	// time when the number of scopes left has none of the bits of uncheckedMask.
 	soloTime      time.Duration
 	uncheckedMask int
-	// leastInstalment is the least time for which it pays off that debt between two batches.
-	leastInstalment time.Duration
 }
 
-var usualPace = pace{soloTime: 2 * time.Millisecond, uncheckedMask: 31, leastInstalment: time.Millisecond}
+var usualPace = pace{soloTime: 2 * time.Millisecond, uncheckedMask: 31}
 
 // shardWorker is one of a shard's goroutines. This is the path of an ordinary commit.
 type shardWorker struct {
@@ -63,9 +61,7 @@ func (w *shardWorker) applyBatch() bool {
 			if reshapes(c, s.at) {
 				s.releaseTouched(c)
 			}
-			s.makeWayFor(c)
 			s.touched, s.routed, s.commitStart = s.router.Route(c), true, 0
-			s.stepped, s.widened = 0, 0
 		}
 		if !w.applyCommit(c) {
 			return false
@@ -79,15 +75,12 @@ func (w *shardWorker) applyCommit(c *entry.Commit) bool {
 	s := w.shard
 	for len(s.touched) > 0 {
 		if len(s.touched)&s.epoch.pace.uncheckedMask == 0 && s.overdue() {
-			s.postpone(c)
+			s.callCrew()
 			break
 		}
 		sc := s.touched[0].Tag.(*scope)
 		if s.touched = s.touched[1:]; !w.step(sc, c) {
 			return false
-		}
-		if s.stepped++; sc.set.Widened() {
-			s.widened++
 		}
 		s.flushLater(sc)
 	}

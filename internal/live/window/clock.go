@@ -55,7 +55,7 @@ func (c *clockOp) waitFor(due time.Time) {
 	if c.set.clocks == nil {
 		c.set.clocks = map[*clockOp]struct{}{}
 	}
-	c.dueMicros, c.set.clocks[c], c.set.widened = due.UnixMicro(), struct{}{}, true
+	c.dueMicros, c.set.clocks[c] = due.UnixMicro(), struct{}{}
 	c.set.router.mu.Lock()
 	defer c.set.router.mu.Unlock()
 	c.set.router.timers.add(c)

@@ -49,12 +49,6 @@ func (s *scanner) accepts(position lsn.Position, same entry.ColumnSet) bool {
 
 // accepts reports whether the set takes a commit's offer, and marks all above it unless that is done.
 func (set *Set) accepts(position lsn.Position, above parent, marked bool) bool {
-	if router := set.router; router.asking {
-		if set.touched {
-			router.touched = append(router.touched, set)
-		}
-		return false
-	}
 	if !marked {
 		if position <= set.routedAfter {
 			return false

@@ -21,8 +21,6 @@ type Router struct {
 	touched []*Set
 	// offers is where the next offers are made. Those of a commit are not moved when it fills up.
 	offers []offer
-	// asking is set during Reaches, whose probe offers nothing.
-	asking bool
 }
 
 // maxOffers bounds the offers that are made in one allocation.
@@ -44,7 +42,7 @@ func (r *Router) forget() {
 }
 
 // Route offers a commit, and returns the sets that it may change. Each must Advance before the next
-// call, unless Postpone comes first. The slice is valid until the next call of this or Reaches.
+// call, and the slice is valid until then.
 func (r *Router) Route(c *entry.Commit) []*Set {
 	r.forget()
 	r.index.Probe(c.Position, c.Changes)
@@ -54,21 +52,6 @@ func (r *Router) Route(c *entry.Commit) []*Set {
 
 // Costlier reports whether routing one change can take more than so many hashes and offers.
 func (r *Router) Costlier(work int) bool { return r.index.Costlier(work) }
-
-// Postpone lets the sets that have yet to Advance keep their offers while further commits are routed.
-// Each must still Advance before a commit that Reaches it. If it is then Widened, it may have missed
-// changes of the commits in between.
-func (r *Router) Postpone() { r.offers = nil }
-
-// Reaches lists the postponed sets that a commit would be offered to, some of them more than once.
-// It gives up, and reports so, if the commit sets off a timer.
-func (r *Router) Reaches(c *entry.Commit) (sets []*Set, known bool) {
-	r.forget()
-	r.asking = true
-	r.index.Probe(c.Position, c.Changes)
-	r.asking = false
-	return r.touched, !r.timers.dueBy(c.NowMicros)
-}
 
 // Replay is Route for one commit of a run after another. It may skip commits that reach no set and
 // leave the catalog and the tables' shapes alone. It calls pause, unless that is nil, amid a wide commit.
@@ -122,7 +105,6 @@ func (s *scanner) addRoutes(ranges rangeList, order []value.Order, e extent) boo
 	if int(s.routes)+len(ranges) > 1+len(s.moreRoutes) {
 		return false
 	}
-	s.home.set.widened = true
 	router := s.home.set.router
 	router.mu.Lock()
 	defer router.mu.Unlock()

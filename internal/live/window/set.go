@@ -72,7 +72,6 @@ type Set struct {
 	router      *Router
 	routedAfter lsn.Position
 	touched     bool
-	widened     bool
 	config      *Config
 
 	// heldBytes is what the user is charged for, and bytes what the node holds for it.
@@ -140,9 +139,6 @@ func (set *Set) touch() {
 // Touched reports whether the set was offered changes that it has not applied.
 func (set *Set) Touched() bool { return set.touched }
 
-// Widened reports whether the last Advance may have had the set watch anything that it did not before.
-func (set *Set) Widened() bool { return set.widened }
-
 // Open gives the window for a query, computed through p.Reader unless the set has it already.
 // The set must not be Touched.
 func (set *Set) Open(p *Pass, spec Spec) (*Window, error) {
@@ -178,7 +174,7 @@ func (set *Set) Advance(p *Pass) []Outcome {
 		p.editLists.give(p.outcomes[i].Edits)
 	}
 	clear(p.outcomes)
-	p.outcomes, set.widened = p.outcomes[:0], false
+	p.outcomes = p.outcomes[:0]
 	err := p.run(set, applying, func() error { return set.pullAll(p) })
 	for _, c := range p.changedCells {
 		p.recycle(c.delta)

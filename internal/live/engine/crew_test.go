@@ -15,7 +15,7 @@ import (
 
 // Wide commits come amid narrow ones, in batches, and some of them move what their users watch: a top
 // three reads on, and a join finds another row. Each user still gets every step, and in order.
-func TestLaterCommitsOvertakeAWideOne(t *testing.T) {
+func TestWideCommitsAmidNarrowOnes(t *testing.T) {
 	const users = 24
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -55,7 +55,7 @@ func TestLaterCommitsOvertakeAWideOne(t *testing.T) {
 					}
 				}
 				h.engine.Advance(batch)
-				c := all[r.IntN(users)].client // It leaves its shard, perhaps while it owes.
+				c := all[r.IntN(users)].client // It leaves its shard, perhaps amid a wide commit.
 				c.sync()
 			}
 			for _, w := range all {
@@ -63,8 +63,8 @@ func TestLaterCommitsOvertakeAWideOne(t *testing.T) {
 				w.answers = slices.CompactFunc(w.answers, func(a, b answer) bool { return a.position == b.position })
 				w.check(t)
 			}
-			if m := h.engine.metrics; testutil.ToFloat64(m.postponed) < 10 || testutil.ToFloat64(m.handOvers) == 0 {
-				t.Errorf("only %v commits were overtaken, and %v users replayed", testutil.ToFloat64(m.postponed), testutil.ToFloat64(m.handOvers))
+			if wide := testutil.ToFloat64(h.engine.metrics.wideCommits); wide < 10 {
+				t.Errorf("only %v commits had a crew", wide)
 			}
 		})
 	}
