@@ -44,6 +44,7 @@ func newEpoch(e *Engine, history lsn.History, tables *store.Store, shards int) *
 	ep.migrations = newMigrations()
 	start := ep.pin.Snapshot()
 	ep.log = match.NewLog(match.Mark{Position: start.Position(), NowMicros: tables.NowMicros(), Catalog: start.Catalog()}, e.config.Retain)
+	ep.log.Slabs = tables.Slab
 	ep.summaries = summary.NewRegistry(ep.log, e.config.Summaries)
 	for range shards {
 		ep.shards = append(ep.shards, newShard(ep))

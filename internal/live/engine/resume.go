@@ -144,7 +144,7 @@ func (r *runner) reopen(sub *subscription, resumed *delivery.Resumed) delivery.R
 // forgets many commits at once, so how far it happens to reach must not decide who can resume.
 func (ep *epoch) outlived(position lsn.Position) bool {
 	missed, _ := ep.log.After(position)
-	return len(missed.Commits) > 0 && ep.log.Head().ElapsedMicros-missed.Commits[0].ElapsedMicros > ep.config.Retain.Microseconds()
+	return missed.Len() > 0 && ep.log.Head().ElapsedMicros-missed.First().ElapsedMicros > ep.config.Retain.Microseconds()
 }
 
 // pace holds a replay back until the client has read what it was sent.

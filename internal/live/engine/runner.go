@@ -117,7 +117,7 @@ func (r *runner) replay(upTo lsn.Position) bool {
 		for c := range sc.router.Replay(run, r.pause) {
 			r.apply(c)
 		}
-		if sc.at = match.MarkOf(&run.Commits[len(run.Commits)-1]); sc.at.Position < upTo {
+		if sc.at = run.Last(); sc.at.Position < upTo {
 			r.betweenRuns()
 		}
 	}

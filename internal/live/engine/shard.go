@@ -106,7 +106,7 @@ func (s *shard) lag() time.Duration {
 
 func (s *shard) takeBatch() {
 	run, ok := s.epoch.log.After(s.at.Position)
-	if s.batch = run.Commits; !ok {
+	if s.batch = run.Commits(); !ok {
 		s.releaseAll()
 		s.batch, s.at = nil, s.epoch.log.Head()
 	}

@@ -1,7 +1,6 @@
 package match
 
 import (
-	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -18,15 +17,33 @@ const (
 	segmentChanges = 768
 )
 
+const (
+	// The newest segments stay unpacked, for the readers that are nearly current.
+	freshSegments    = 8
+	maxPackedChanges = 8 * segmentChanges
+	// A list of slabs keeps them alive until its last segment goes. So a new one is started slabLists times
+	// in the retained time.
+	slabLists = 8
+)
+
 // Log keeps the recent commits in memory. It has one writer and any number of readers.
 type Log struct {
+	// Slabs, if set before the first Append, lets the log pack its older commits.
+	Slabs Slabs
+
 	retain time.Duration
+
+	// These belong to the writer. fresh counts the segments at the end that it has not tried to pack.
+	packer packer
+	fresh  int
 
 	mu       sync.RWMutex
 	oldest   Mark // the commit before the first segment
 	head     Mark
 	segments []*segment
-	grown    chan struct{} // closed by the next Append; nil if nobody waits
+	// lasts has the position of each segment's last commit.
+	lasts []lsn.Position
+	grown chan struct{} // closed by the next Append; nil if nobody waits
 }
 
 // Mark is a commit without its changes.
@@ -50,25 +67,47 @@ func NewLog(start Mark, retain time.Duration) *Log {
 
 // Append adds commits, drops those that have grown old, and returns the oldest position left.
 func (l *Log) Append(commits []entry.Commit) lsn.Position {
+	l.grow(commits)
+	if l.Slabs != nil {
+		l.pack()
+	}
+	return l.oldest.Position
+}
+
+func (l *Log) grow(commits []entry.Commit) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i := range commits {
 		if len(l.segments) == 0 || l.segments[len(l.segments)-1].full() {
-			l.segments = append(l.segments, newSegment())
+			l.segments, l.lasts = append(l.segments, newSegment()), append(l.lasts, 0)
+			l.fresh++
 		}
 		l.segments[len(l.segments)-1].add(commits[i], l.head.Catalog)
-		l.head = MarkOf(&commits[i])
+		l.head, l.lasts[len(l.lasts)-1] = MarkOf(&commits[i]), commits[i].Position
 	}
 	for len(l.segments) > 1 && l.head.ElapsedMicros-l.segments[0].last().ElapsedMicros > l.retain.Microseconds() {
-		l.oldest = MarkOf(l.segments[0].last())
+		l.oldest = l.segments[0].last()
 		l.segments[0] = nil
-		l.segments = l.segments[1:]
+		l.segments, l.lasts = l.segments[1:], l.lasts[1:]
 	}
 	if l.grown != nil {
 		close(l.grown)
 		l.grown = nil
 	}
-	return l.oldest.Position
+}
+
+func (l *Log) pack() {
+	if now := l.head.ElapsedMicros; now-l.packer.sinceMicros > l.retain.Microseconds()/slabLists {
+		l.packer = packer{sinceMicros: now}
+	}
+	for l.fresh = min(l.fresh, len(l.segments)); l.fresh > freshSegments; l.fresh-- {
+		if i := len(l.segments) - l.fresh; l.segments[i].packable() {
+			packed := l.packer.pack(l.segments[i], l.Slabs)
+			l.mu.Lock()
+			l.segments[i] = packed
+			l.mu.Unlock()
+		}
+	}
 }
 
 // Head is the newest commit.
@@ -103,9 +142,9 @@ func (l *Log) At(position lsn.Position) (Mark, bool) {
 	defer l.mu.RUnlock()
 	switch s, i := l.seek(position); {
 	case i > 0:
-		return MarkOf(&l.segments[s].commits[i-1]), true
+		return l.segments[s].mark(i - 1), true
 	case s > 0:
-		return MarkOf(l.segments[s-1].last()), true
+		return l.segments[s-1].last(), true
 	default:
 		return l.oldest, position >= l.oldest.Position
 	}
@@ -121,7 +160,7 @@ func (l *Log) After(position lsn.Position) (Run, bool) {
 		return Run{}, true
 	}
 	seg := l.segments[s]
-	run := Run{Commits: slices.Clip(seg.commits[i:])}
+	run := Run{contents: seg.contents, from: i, to: len(seg.ends)}
 	if seg.full() && !seg.reshapes {
 		run.sealed = seg
 	}
@@ -130,10 +169,9 @@ func (l *Log) After(position lsn.Position) (Run, bool) {
 
 // seek finds the first commit after a position.
 func (l *Log) seek(position lsn.Position) (segment, commit int) {
-	segment = sort.Search(len(l.segments), func(s int) bool { return l.segments[s].last().Position > position })
+	segment = sort.Search(len(l.segments), func(s int) bool { return l.lasts[s] > position })
 	if segment == len(l.segments) {
 		return segment, 0
 	}
-	commits := l.segments[segment].commits
-	return segment, sort.Search(len(commits), func(i int) bool { return commits[i].Position > position })
+	return segment, l.segments[segment].after(position)
 }

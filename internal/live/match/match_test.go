@@ -169,6 +169,7 @@ func TestIndexIgnoresRowsFromBeforeAColumn(t *testing.T) {
 // randomLog has commits at positions 10, 20 and so on, one a millisecond.
 func randomLog(r *rand.Rand, commits int, retain time.Duration) (*Log, []entry.Commit) {
 	log := NewLog(Mark{}, retain)
+	log.Slabs = func(_ catalog.TableID, row value.Row) (string, int) { return "slab" + string(row), len("slab") }
 	all := make([]entry.Commit, commits)
 	for i := range all {
 		all[i] = entry.Commit{Position: lsn.Position(10 * (i + 1)), ElapsedMicros: int64(1000 * (i + 1))}
@@ -218,7 +219,7 @@ func TestReplayFindsEveryChangeWhileRoutesComeAndGo(t *testing.T) {
 		next := r.IntN(len(all) / 2)
 		for position := all[next].Position - 5; position < log.Head().Position; {
 			run, _ := log.After(position)
-			position = run.Commits[len(run.Commits)-1].Position
+			position = run.Last().Position
 			for c := range run.Replay(&index) {
 				next += w.check(t, all[next:], c)
 				visited++
@@ -260,7 +261,7 @@ func TestLogKeepsItsRetentionAndNoMore(t *testing.T) {
 	if mark, ok := log.At(kept.Position + 5); !ok || mark.Position != kept.Position {
 		t.Errorf("At two seconds ago = %v, %v", mark.Position, ok)
 	}
-	if run, ok := log.After(kept.Position); !ok || run.Commits[0].Position != kept.Position+10 {
+	if run, ok := log.After(kept.Position); !ok || run.First().Position != kept.Position+10 {
 		t.Error("After two seconds ago does not start at the next commit")
 	}
 	gone := all[len(all)-2001-2*segmentCommits].Position

@@ -1,7 +1,7 @@
 package match
 
 import (
-	"iter"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -15,9 +15,7 @@ import (
 // segment is a stretch of the log. It only grows, so readers may keep slices of it, and once it is
 // full they index it on demand. The writer never pays for those indexes.
 type segment struct {
-	commits []entry.Commit
-	// ends counts the changes up to and including each commit.
-	ends []uint32
+	contents
 	// reshapes is set if a commit changed the catalog or reshaped a table. Every reader must
 	// see such a commit, whatever its routes.
 	reshapes bool
@@ -27,25 +25,73 @@ type segment struct {
 	indexes map[shape][]uint64
 }
 
-func newSegment() *segment {
-	return &segment{
-		commits: make([]entry.Commit, 0, segmentCommits),
-		ends:    make([]uint32, 0, segmentCommits),
-	}
+// contents is a segment's commits at one time.
+type contents struct {
+	commits []entry.Commit // nil if packed is set
+	packed  *packed
+	// ends counts the changes up to and including each commit.
+	ends []uint32
 }
 
-func (s *segment) last() *entry.Commit { return &s.commits[len(s.commits)-1] }
+func newSegment() *segment {
+	return &segment{contents: contents{
+		commits: make([]entry.Commit, 0, segmentCommits),
+		ends:    make([]uint32, 0, segmentCommits),
+	}}
+}
+
+func (c *contents) mark(commit int) Mark {
+	if c.packed != nil {
+		return MarkOf(new(c.packed.commit(commit, nil)))
+	}
+	return MarkOf(&c.commits[commit])
+}
+
+// after counts the commits up to a position.
+func (c *contents) after(position lsn.Position) int {
+	if c.packed != nil {
+		return sort.Search(len(c.ends), func(i int) bool { return c.packed.marks[i].position > position })
+	}
+	return sort.Search(len(c.ends), func(i int) bool { return c.commits[i].Position > position })
+}
 
 // start counts the changes before a commit.
-func (s *segment) start(commit int) uint32 {
+func (c *contents) start(commit int) uint32 {
 	if commit == 0 {
 		return 0
 	}
-	return s.ends[commit-1]
+	return c.ends[commit-1]
 }
 
+// changes yields all changes in order.
+func (c *contents) changes(yield func(entry.TableChange) bool) {
+	for i := range c.commits {
+		for _, change := range c.commits[i].Changes {
+			if !yield(change) {
+				return
+			}
+		}
+	}
+	for number := uint32(0); c.packed != nil && number < c.start(len(c.ends)) && yield(c.packed.change(number)); {
+		number++
+	}
+}
+
+func (s *segment) last() Mark { return s.mark(len(s.ends) - 1) }
+
 func (s *segment) full() bool {
-	return len(s.commits) == segmentCommits || s.start(len(s.commits)) >= segmentChanges
+	return len(s.ends) == segmentCommits || s.start(len(s.ends)) >= segmentChanges
+}
+
+// packable leaves out a segment with a wide commit, as each of its readers would unpack a copy.
+func (s *segment) packable() bool {
+	return !s.reshapes && s.start(len(s.ends)) <= maxPackedChanges
+}
+
+func (s *segment) copyIndexes() map[shape][]uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.indexes)
 }
 
 func (s *segment) add(c entry.Commit, before *catalog.Catalog) {
@@ -74,16 +120,14 @@ func (s *segment) index(e shape) []uint64 {
 			index = append(index, hash&hashBits|number)
 		}
 	}
-	for i := range s.commits {
-		for _, change := range s.commits[i].Changes {
-			if change.Table == e.table {
-				if !change.Same.Covers(e.set) {
-					add(change.Old)
-				}
-				add(change.New)
+	for change := range s.changes {
+		if change.Table == e.table {
+			if !change.Same.Covers(e.set) {
+				add(change.Old)
 			}
-			number++
+			add(change.New)
 		}
+		number++
 	}
 	slices.Sort(index)
 	*scratch, index = index, slices.Clone(slices.Compact(index))
@@ -109,66 +153,4 @@ func (s *segment) find(numbers []uint32, x *Index, first uint32) []uint32 {
 	}
 	slices.Sort(numbers)
 	return slices.Compact(numbers)
-}
-
-// Run is consecutive commits of a Log.
-type Run struct {
-	Commits []entry.Commit
-	sealed  *segment // set if Commits is the end of a segment that can be searched
-}
-
-// UpTo leaves out the commits after a position.
-func (r Run) UpTo(position lsn.Position) Run {
-	if n := sort.Search(len(r.Commits), func(i int) bool { return r.Commits[i].Position > position }); n < len(r.Commits) {
-		return Run{Commits: r.Commits[:n]}
-	}
-	return r
-}
-
-// Replay probes x with one commit after another, and yields each commit once it has. It may skip
-// commits that match no route, unless they change the catalog or reshape a table, and finds the
-// others by key where it can. The loop's body may change x.
-func (r Run) Replay(x *Index) iter.Seq[*entry.Commit] {
-	return func(yield func(*entry.Commit) bool) {
-		if r.sealed != nil && x.keys() < len(r.Commits) {
-			r.search(x, yield)
-			return
-		}
-		for i := range r.Commits {
-			c := &r.Commits[i]
-			if x.Probe(c.Position, c.Changes); !yield(c) {
-				return
-			}
-		}
-	}
-}
-
-func (r Run) search(x *Index, yield func(*entry.Commit) bool) {
-	s := r.sealed
-	var scratch [32]uint32
-	numbers := s.find(scratch[:0], x, s.start(len(s.commits)-len(r.Commits)))
-	for len(numbers) > 0 {
-		i := sort.Search(len(s.ends), func(i int) bool { return s.ends[i] > numbers[0] })
-		c := &s.commits[i]
-		own, _ := slices.BinarySearch(numbers, s.ends[i])
-		x.probeSome(c, numbers[:own], s.start(i))
-		numbers = numbers[own:]
-		added := x.added
-		if !yield(c) {
-			return
-		}
-		if x.added != added {
-			numbers = s.find(scratch[:0], x, s.ends[i])
-		}
-	}
-}
-
-// keys counts the lookups that searching a segment takes.
-func (x *Index) keys() (n int) {
-	for _, shapes := range x.tables {
-		for _, routes := range shapes {
-			n += len(routes.buckets)
-		}
-	}
-	return n
 }

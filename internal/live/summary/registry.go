@@ -260,7 +260,7 @@ func (r *Registry) offerPast(s *Summary, from, upTo lsn.Position, caller Caller)
 		run = run.UpTo(upTo)
 		for range run.Replay(&index) { // Replaying makes the offers.
 		}
-		if from = run.Commits[len(run.Commits)-1].Position; caller != nil {
+		if from = run.Last().Position; caller != nil {
 			err = caller.Worked(0, from < upTo)
 		}
 	}
@@ -345,7 +345,7 @@ func (r *Registry) follow(position lsn.Position) {
 		for c := range run.Replay(&r.index) {
 			r.reshape(c)
 		}
-		r.at = match.MarkOf(&run.Commits[len(run.Commits)-1])
+		r.at = run.Last()
 	}
 	r.reached.Store(uint64(r.at.Position))
 }

@@ -59,23 +59,24 @@ func (r *Router) Replay(run match.Run, pause func()) iter.Seq[*entry.Commit] {
 	return func(yield func(*entry.Commit) bool) {
 		r.index.Pause = pause
 		defer func() { r.index.Pause = nil }()
-		rest, end := run.Commits, run.Commits[len(run.Commits)-1].NowMicros
+		rest, end := run, run.Last().NowMicros
 		// Any commit can set off a timer, so none can be skipped once one is due within the run.
 		if !r.timers.dueBy(end) {
-			rest = nil
+			rest = match.Run{}
 			r.forget()
 			for c := range run.Replay(&r.index) {
 				if !yield(c) {
 					return
 				}
 				if r.forget(); r.timers.dueBy(end) {
-					rest = run.Commits[len(run.UpTo(c.Position).Commits):]
+					rest = run.After(c.Position)
 					break
 				}
 			}
 		}
-		for i := range rest {
-			if r.Route(&rest[i]); !yield(&rest[i]) {
+		commits := rest.Commits()
+		for i := range commits {
+			if r.Route(&commits[i]); !yield(&commits[i]) {
 				return
 			}
 		}

@@ -52,6 +52,8 @@ type slabs struct {
 	blocks pool[[]byte]
 
 	usage []slabUsage // by number
+	// byBoundary lists the slabs of the full size, for Store.Slab.
+	byBoundary map[uintptr]string
 	// open is the slab that is being filled, if room is not 0.
 	open uint32
 	room int
@@ -103,6 +105,7 @@ func (s *slabs) add(bytes int) (number uint32) {
 	if *s.blocks.at(number) = make([]byte, bytes); int(number) == len(s.usage) {
 		s.usage = append(s.usage, slabUsage{})
 	}
+	s.list(*s.blocks.at(number))
 	return number
 }
 
@@ -163,6 +166,7 @@ func (s *slabs) release(horizon lsn.Position) {
 		if !found {
 			return
 		}
+		s.unlist(*s.blocks.at(r.number))
 		*s.blocks.at(r.number) = nil
 		s.blocks.give(r.number)
 	}

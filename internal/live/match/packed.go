@@ -1,0 +1,108 @@
+package match
+
+import (
+	"unsafe"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// packed is the commits of a segment with almost no pointers. As entry.Commits, a minute of a busy log
+// has millions, and the collector misses the cache for most of them.
+//
+// A row is a place in one of a list of slabs. That list keeps the slabs alive, so a reader needs no pin
+// on the tables, and may keep what it unpacks for ever.
+type packed struct {
+	catalog *catalog.Catalog
+	marks   []packedMark
+	changes []packedChange
+	slabs   []string
+}
+
+type packedMark struct {
+	position                               lsn.Position
+	commitMicros, nowMicros, elapsedMicros int64
+}
+
+type packedChange struct {
+	table    catalog.TableID
+	same     entry.ColumnSet
+	old, new packedRow
+}
+
+// packedRow is zero for no row.
+type packedRow struct{ slab, offset, size uint32 }
+
+func (p *packed) row(r packedRow) value.Row {
+	if r.size == 0 {
+		return ""
+	}
+	return value.Row(p.slabs[r.slab][r.offset:][:r.size])
+}
+
+func (p *packed) change(number uint32) entry.TableChange {
+	c := &p.changes[number]
+	return entry.TableChange{Table: c.table, Same: c.same, Change: entry.Change{Old: p.row(c.old), New: p.row(c.new)}}
+}
+
+func (p *packed) commit(i int, changes []entry.TableChange) entry.Commit {
+	m := &p.marks[i]
+	return entry.Commit{
+		Position: m.position, CommitMicros: m.commitMicros, NowMicros: m.nowMicros, ElapsedMicros: m.elapsedMicros,
+		Catalog: p.catalog, Changes: changes,
+	}
+}
+
+// Slabs finds the memory that a row of a table lies in, and its offset there. That may be the row itself.
+type Slabs func(catalog.TableID, value.Row) (slab string, offset int)
+
+// packer has the list of slabs that consecutive segments share. It is only appended to.
+type packer struct {
+	slabs   []string
+	numbers map[slabKey]uint32
+	// sinceMicros is the ElapsedMicros at which the list was started.
+	sinceMicros int64
+}
+
+// slabKey tells slabs apart without reading them.
+type slabKey struct {
+	first *byte
+	size  int
+}
+
+// pack gives a segment like a full one that does not reshape.
+func (p *packer) pack(s *segment, slabs Slabs) *segment {
+	out := &packed{
+		catalog: s.commits[0].Catalog,
+		marks:   make([]packedMark, len(s.commits)),
+		changes: make([]packedChange, 0, s.start(len(s.commits))),
+	}
+	for i := range s.commits {
+		c := &s.commits[i]
+		out.marks[i] = packedMark{c.Position, c.CommitMicros, c.NowMicros, c.ElapsedMicros}
+		for _, change := range c.Changes {
+			out.changes = append(out.changes, packedChange{change.Table, change.Same, p.row(change.Table, change.Old, slabs), p.row(change.Table, change.New, slabs)})
+		}
+	}
+	out.slabs = p.slabs
+	return &segment{contents: contents{packed: out, ends: s.ends}, indexes: s.copyIndexes()}
+}
+
+func (p *packer) row(table catalog.TableID, row value.Row, slabs Slabs) packedRow {
+	if row == "" {
+		return packedRow{}
+	}
+	slab, offset := slabs(table, row)
+	key := slabKey{unsafe.StringData(slab), len(slab)}
+	number, listed := p.numbers[key]
+	if !listed {
+		if p.numbers == nil {
+			p.numbers = map[slabKey]uint32{}
+		}
+		number, p.slabs = uint32(len(p.slabs)), append(p.slabs, slab)
+		p.numbers[key] = number
+	}
+	return packedRow{number, uint32(offset), uint32(len(row))}
+}
