@@ -56,6 +56,7 @@ func (s *source) feed(p *Pass, b *batch) error {
 			return err
 		}
 	}
+	p.brace(b.offered)
 	for offered := range b.all {
 		c, err := s.sift(p, b, offered)
 		if err == nil && c != (change{}) {

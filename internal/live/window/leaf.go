@@ -68,6 +68,7 @@ func (l *leafCell) follow(p *Pass, dst []change) ([]change, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.brace(b.offered)
 	for offered := range b.all {
 		c, err := s.sift(p, &b, offered)
 		if err == nil {

@@ -82,6 +82,14 @@ func (s *scanner) swamped(offered offers) bool {
 	return offered.len() > manyOffers+2*int(s.lookedAt)
 }
 
+// brace pauses before work on long stretches, and not a millisecond into it. The whole crowd may have
+// as much to do, and whoever waits behind them would wait for all their first milliseconds.
+func (p *Pass) brace(offered offers) {
+	if offered.stretches != nil && offered.len() > rowsPerPause {
+		p.pause()
+	}
+}
+
 // len counts the changes, some of them more than once.
 func (o offers) len() (n int) {
 	for one := o.first; one != nil; one = one.next {

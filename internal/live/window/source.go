@@ -110,6 +110,7 @@ func (s *source) refresh(p *Pass) error {
 	case b.readAgain:
 		return s.readAgain(p)
 	}
+	p.brace(b.offered)
 	s.warmRows(b.offered)
 	for offered := range b.all {
 		var m shift

@@ -42,7 +42,8 @@ func randomTotal(r *rand.Rand) string {
 			pick(r, "", "", "", " FILTER (WHERE kind = 2)", " FILTER (WHERE owner <> "+me+")"))
 	}
 	where := pick(r, "true", "org = 1", "org IN (1, 3)", "org = 2 AND id > 100", "note LIKE '1%'", "org = 1 AND owner <> "+me,
-		"org = 3 AND 10 / kind > 1", "kind = 1 OR org = 2 AND id < 300", "12 / "+me+" > kind")
+		"org = 3 AND 10 / kind > 1", "kind = 1 OR org = 2 AND id < 300", "12 / "+me+" > kind",
+		"EXISTS (SELECT FROM members WHERE members.org = entries.kind AND user_id = entries.owner)")
 	if r.IntN(5) == 0 {
 		return "SELECT org, (SELECT " + aggregates[0] + " FROM entries WHERE entries.org = members.org AND kind < 3) FROM members WHERE user_id = 4"
 	}
