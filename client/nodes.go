@@ -23,8 +23,8 @@ const (
 	maxBackoff     = 2 * time.Second
 	// silentBackoff keeps a client from a silent node while there are others.
 	silentBackoff = 3 * time.Second
-	// An attempt that has had no answer gets another beside it: after firstHedge, or twice that if no
-	// node has served the client yet, and then after three times as long each time, up to maxHedge.
+	// An attempt that has had no answer gets another beside it after firstHedge, and the time doubles up
+	// to maxHedge. A client that no node has served yet has nothing turning stale, and waits three times as long.
 	firstHedge = time.Second
 	maxHedge   = 10 * time.Second
 )
@@ -88,13 +88,11 @@ func (ns *nodes) next(now time.Time) (*node, time.Duration) {
 
 // started follows the start of an attempt, and plans another in case that one gets no answer.
 func (ns *nodes) started(n *node, now time.Time) {
-	hedge := firstHedge
+	hedge := firstHedge << min(ns.dialing, 4)
 	if !ns.served {
-		hedge *= 2
+		hedge *= 3
 	}
-	for range ns.dialing {
-		hedge = min(3*hedge, maxHedge)
-	}
+	hedge = min(hedge, maxHedge)
 	ns.preferred, ns.due = nil, now.Add(hedge+rand.N(hedge/2))
 	ns.dialing++
 	n.dialing++

@@ -10,8 +10,8 @@ const maxBackoffMs = 2000;
 /** Keeps a client from a silent node while there are others. */
 const silentBackoffMs = 3000;
 /**
- * An attempt that has had no answer gets another beside it: after this long, or twice that if no node
- * has served the client yet, and then after three times as long each time.
+ * An attempt that has had no answer gets another beside it after this long, and the time doubles.
+ * A client that no node has served yet has nothing turning stale, and waits three times as long.
  */
 const firstHedgeMs = 1000;
 const maxHedgeMs = 10_000;
@@ -83,7 +83,7 @@ export class Nodes {
 
   /** Follows the start of an attempt, and plans another in case that one gets no answer. */
   started(node: Node): void {
-    const hedgeMs = Math.min(firstHedgeMs * (this.served ? 1 : 2) * 3 ** this.dialing, maxHedgeMs);
+    const hedgeMs = Math.min(firstHedgeMs * (this.served ? 1 : 3) * 2 ** this.dialing, maxHedgeMs);
     this.due = performance.now() + hedgeMs * (1 + Math.random() / 2);
     node.dialing++;
   }

@@ -236,6 +236,7 @@ func (h *harness) allAttached(scopes int) func() bool {
 		attached := 0
 		for _, s := range h.engine.current.Load().shards {
 			s.mu.Lock()
+			s.takeArrivals(s.at.Position)
 			attached += len(s.members)
 			s.mu.Unlock()
 		}

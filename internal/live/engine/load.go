@@ -9,4 +9,7 @@ func (e *Engine) Lag() time.Duration { return e.shardLag() }
 func (e *Engine) WaitingResumes() int { return e.turns.queuedAt(priorityResume) }
 
 // HoldBackNew keeps new subscriptions to about a quarter of the cores, or ends that.
-func (e *Engine) HoldBackNew(hold bool) { e.turns.holdBack(hold) }
+func (e *Engine) HoldBackNew(hold bool) { e.turns.holdBack(priorityNew, hold) }
+
+// HoldBackResumes does the same for resumes.
+func (e *Engine) HoldBackResumes(hold bool) { e.turns.holdBack(priorityResume, hold) }

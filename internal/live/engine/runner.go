@@ -17,6 +17,10 @@ import (
 // timeSlice is how long a runner works before it goes behind all other waiting runners.
 const timeSlice = 2 * time.Millisecond
 
+// resumeTime is how long a resume that has begun goes ahead of those that have not. Behind thousands of
+// them, it would have more to replay at each of its turns.
+const resumeTime = 25 * time.Millisecond
+
 // runner drives a scope while it is off its shard. It works only while it has a turn.
 type runner struct {
 	scope    *scope
@@ -27,6 +31,8 @@ type runner struct {
 	turnSince time.Duration
 	// worked is the length of its earlier turns.
 	worked time.Duration
+	// finishing is set while a resume is within resumeTime.
+	finishing bool
 	// abdicated is set once the scope has been handed to another scope's runner.
 	abdicated bool
 }
@@ -45,7 +51,7 @@ func (r *runner) run() {
 	defer passes.Put(r.pass)
 	r.pass.Pause, r.pass.Await = r.pause, r.await
 	for {
-		sc.shard.detach(sc)
+		r.takeBack()
 		if !sc.finishing.TryLock() {
 			r.idle(sc.finishing.Lock)
 		}
@@ -60,6 +66,20 @@ func (r *runner) run() {
 			return
 		}
 	}
+}
+
+// takeBack takes the scope off its shard, which may mean waiting for the end of a batch. Work of the first
+// priority lets others have its turn meanwhile. Any other would get ahead of its place by that.
+func (r *runner) takeBack() {
+	sc := r.scope
+	switch {
+	case !sc.handedIn:
+	case r.priority == priorityLive:
+		r.idle(func() { sc.shard.detach(sc) })
+	default:
+		sc.shard.detach(sc)
+	}
+	sc.handedIn = false
 }
 
 // serve runs commands until there are none, each at the log's head. They may never run out, so it
@@ -194,7 +214,11 @@ func (r *runner) takeTurn() {
 // pause lets others work once the time slice is used up.
 func (r *runner) pause() {
 	if clock()-r.turnSince > timeSlice {
-		r.priority = priorityLong
+		if r.finishing = r.workTime() < resumeTime && (r.finishing || r.priority == priorityResume); r.finishing {
+			r.priority = priorityLive
+		} else {
+			r.priority = priorityLong
+		}
 		r.idle(runtime.Gosched)
 	}
 }

@@ -37,6 +37,9 @@ type scope struct {
 	// router is the set's while it is detached.
 	router window.Router
 
+	// handedIn is set from when a runner gives the scope to its shard until one takes it back.
+	handedIn bool
+
 	shard   *shard
 	context delivery.Context
 	members int // guarded by epoch.mu

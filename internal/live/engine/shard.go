@@ -35,6 +35,7 @@ type shard struct {
 	epoch *epoch
 	// atMicros is at.ElapsedMicros, for those who do not hold mu.
 	atMicros atomic.Int64
+	arrivals arrivals
 
 	// mu is held throughout a batch, and passes from one of the shard's goroutines to the next.
 	mu      sync.Mutex
@@ -65,6 +66,7 @@ type member struct {
 func newShard(ep *epoch) *shard {
 	s := &shard{epoch: ep, pin: ep.tables.PinHead(), at: ep.log.Head(), until: never}
 	s.atMicros.Store(s.at.ElapsedMicros)
+	s.arrivals.from = s.at.Position
 	return s
 }
 
@@ -91,6 +93,7 @@ func (s *shard) run() {
 
 		s.mu.Lock()
 		if s.epoch.ctx.Err() != nil {
+			s.takeArrivals(never)
 			s.releaseAll()
 			s.mu.Unlock()
 			return
@@ -106,9 +109,16 @@ func (s *shard) lag() time.Duration {
 
 func (s *shard) takeBatch() {
 	run, ok := s.epoch.log.After(s.at.Position)
-	if s.batch = run.Commits(); !ok {
+	switch s.batch = run.Commits(); {
+	case !ok:
+		head := s.epoch.log.Head()
+		s.takeArrivals(head.Position)
 		s.releaseAll()
-		s.batch, s.at = nil, s.epoch.log.Head()
+		s.batch, s.at = nil, head
+	case len(s.batch) > 0:
+		s.takeArrivals(s.batch[len(s.batch)-1].Position)
+	default:
+		s.takeArrivals(s.at.Position)
 	}
 }
 
@@ -156,25 +166,11 @@ func (s *shard) markFor(sc *scope) match.Mark {
 	return s.at
 }
 
-// attach takes on a scope, unless that is behind the shard or the shard has stopped.
-func (s *shard) attach(sc *scope, due time.Duration) bool {
-	alarm := sc.alarm()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if sc.at.Position < s.at.Position || s.epoch.ctx.Err() != nil {
-		return false
-	}
-	sc.set.Attach(&s.router, sc.at.Position)
-	sc.slot = len(s.members)
-	s.members = append(s.members, member{scope: sc, due: due, alarm: alarm})
-	s.until = min(s.until, alarm.position)
-	return true
-}
-
 // detach makes sure that a scope is off the shard.
 func (s *shard) detach(sc *scope) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.takeArrivals(s.at.Position)
 	if sc.slot != detached {
 		s.remove(sc)
 	}

@@ -19,17 +19,17 @@ const (
 // longShare gives one turn in so many to long work, which would otherwise starve in a storm.
 const longShare = 8
 
-// heldBackGap keeps long work from starving new subscriptions that are held back.
-const heldBackGap = 2 * time.Millisecond
+// heldBackGap keeps other work from starving what is held back.
+const heldBackGap = 10 * time.Millisecond
 
 // turns limits how many runners work at once. A scope has one runner at most, so the queues are
 // bounded by the connections.
 type turns struct {
 	mu        sync.Mutex
 	all, free int
-	// heldBack is set while other work needs the cores. newAt is when a new subscription last got a turn.
-	heldBack bool
-	newAt    time.Duration
+	// heldBack marks the priorities whose work must leave cores to others. takenAt is their last turn.
+	heldBack [priorities]bool
+	takenAt  [priorities]time.Duration
 	granted  int
 	waiting  [priorities][]chan struct{}
 }
@@ -58,24 +58,24 @@ func (t *turns) release() {
 	t.grantAll()
 }
 
-func (t *turns) holdBack(hold bool) {
+func (t *turns) holdBack(p priority, hold bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.heldBack = hold
+	t.heldBack[p] = hold
 	t.grantAll()
 }
 
-// take takes a turn if there is one for the priority. A held-back subscription gets one while less than
+// take takes a turn if there is one for the priority. One that is held back gets it while less than
 // a third of them are in use, or after heldBackGap.
 func (t *turns) take(p priority) bool {
 	if t.free == 0 {
 		return false
 	}
-	if p == priorityNew && t.heldBack {
-		if t.all-t.free >= max(1, t.all/3) && clock()-t.newAt < heldBackGap {
+	if t.heldBack[p] {
+		if t.all-t.free >= max(1, t.all/3) && clock()-t.takenAt[p] < heldBackGap {
 			return false
 		}
-		t.newAt = clock()
+		t.takenAt[p] = clock()
 	}
 	t.free--
 	return true

@@ -1,20 +1,42 @@
 package engine
 
 import (
-	"math"
 	"testing"
 	"time"
 )
 
 func TestHeldBackSubscriptionsLeaveTurnsToOtherWork(t *testing.T) {
 	turns := newTurns(3)
-	turns.holdBack(true)
+	turns.holdBack(priorityNew, true)
 	turns.acquire(priorityNew)
-	turns.newAt = clock() + time.Duration(math.MaxInt64)/2 // The gap never passes.
+	turns.takenAt[priorityNew] = clock() + time.Hour // The gap never passes.
 	if turns.take(priorityNew) || !turns.take(priorityResume) {
 		t.Error("a resume and no second subscription must get a turn")
 	}
-	if turns.holdBack(false); !turns.take(priorityNew) {
+	if turns.holdBack(priorityNew, false); !turns.take(priorityNew) {
 		t.Error("a subscription is still held back")
+	}
+}
+
+func TestAResumeDoesNotWaitForABusyShard(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	c := h.connect(user(1))
+	c.subscribe(myNotes)
+	h.eventually("the user is on its shard", h.allAttached(1))
+	ep := h.engine.current.Load()
+	sc := ep.newScope(user(2).Context)
+	sc.at = ep.log.Head()
+	sc.shard.mu.Lock()
+	defer sc.shard.mu.Unlock()
+	if newRunner(sc, priorityResume).takeBack(); !sc.shard.attach(sc, 0) {
+		t.Fatal("a scope at the head was not taken")
+	}
+	sc.shard.takeArrivals(sc.at.Position + 1)
+	if sc.slot == detached {
+		t.Error("the scope is no member")
+	}
+	late := ep.newScope(user(3).Context)
+	if late.at = sc.at; sc.shard.attach(late, 0) {
+		t.Error("a scope that lacks the shard's batch was taken")
 	}
 }

@@ -144,8 +144,7 @@ func (s *segment) find(numbers []uint32, x *Index, first uint32) []uint32 {
 		for _, routes := range shapes {
 			index := s.index(routes.shape)
 			for hash := range routes.buckets {
-				i, _ := slices.BinarySearch(index, hash&hashBits|uint64(first))
-				for ; i < len(index) && index[i]&hashBits == hash&hashBits; i++ {
+				for i := searchHashes(index, hash&hashBits|uint64(first)); i < len(index) && index[i]&hashBits == hash&hashBits; i++ {
 					numbers = append(numbers, uint32(index[i]))
 				}
 			}
@@ -153,4 +152,19 @@ func (s *segment) find(numbers []uint32, x *Index, first uint32) []uint32 {
 	}
 	slices.Sort(numbers)
 	return slices.Compact(numbers)
+}
+
+// searchHashes gives the first place whose element is not below key. Hashes are spread evenly, so it starts
+// where the key should be. A replay visits each index once, and a bisection would miss the cache at each step.
+func searchHashes(index []uint64, key uint64) int {
+	guess := int(key >> 32 * uint64(len(index)) >> 32)
+	low, high := guess, guess
+	for step := 8; low > 0 && index[low-1] >= key; step *= 2 {
+		low, high = max(low-step, 0), low
+	}
+	for step := 8; high < len(index) && index[high] < key; step *= 2 {
+		low, high = high, min(high+step, len(index))
+	}
+	i, _ := slices.BinarySearch(index[low:high], key)
+	return low + i
 }

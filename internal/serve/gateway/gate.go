@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,8 @@ const (
 	restRatio = 3
 	leastRest = 5 * time.Millisecond
 	maxUse    = 10 * time.Millisecond
+	// crowdedRest follows each use while the node is crowded. The trickle lets health checks through.
+	crowdedRest = 25 * time.Millisecond
 )
 
 var errAbandoned = errors.New("the client gave up before its handshake")
@@ -26,7 +29,7 @@ var errAbandoned = errors.New("the client gave up before its handshake")
 // gate bounds the cores that handshakes take. A handshake holds a place only while it computes, so
 // an idle or slow socket holds none, and one that has begun goes ahead of all newcomers.
 type gate struct {
-	pressed func() bool
+	load *atomic.Pointer[Load]
 
 	mu   sync.Mutex
 	free int
@@ -36,8 +39,8 @@ type gate struct {
 	sweeping         bool
 }
 
-func newGate(pressed func() bool) *gate {
-	return &gate{pressed: pressed, free: max(1, runtime.GOMAXPROCS(0)/2)}
+func newGate(load *atomic.Pointer[Load]) *gate {
+	return &gate{load: load, free: max(1, runtime.GOMAXPROCS(0)/2)}
 }
 
 // handshake is a socket's passage through the gate. Only its reader calls its methods.
@@ -112,7 +115,9 @@ func (g *gate) enter(h *handshake) bool {
 
 func (g *gate) leave(used time.Duration) {
 	var rest time.Duration
-	if g.pressed() {
+	if load := g.load.Load(); load.Crowded {
+		rest = crowdedRest
+	} else if load.Pressed {
 		g.mu.Lock()
 		if g.owedRest += restRatio * min(used, maxUse); g.owedRest >= leastRest {
 			rest, g.owedRest = g.owedRest, 0

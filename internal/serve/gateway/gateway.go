@@ -105,7 +105,7 @@ func New(config Config) (*Gateway, error) {
 	}
 	g := &Gateway{config: config, clockZero: time.Now().Add(-time.Hour), connections: map[*connection]struct{}{}}
 	g.plain, g.quotas.users = map[*connection]bool{}, map[string]*usage{}
-	g.advisable, g.gate = map[*connection]advised{}, newGate(func() bool { return g.load.Load().Pressed })
+	g.advisable, g.gate = map[*connection]advised{}, newGate(&g.load)
 	g.SetLoad(Load{})
 	if g.poller, err = newPoller(); err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ import (
 )
 
 // manyResumes is how many may wait for a core before handshakes give way to them.
-const manyResumes = 256
+const manyResumes = 128
 
 // ready reports whether both the tables and the deliveries are fresh.
 func (n *node) ready() bool { return n.member.Ready() && !n.overloaded.Load() }
@@ -37,8 +37,9 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 		reading.Peers, reading.Majority = n.member.PeerLoads()
 		verdict := balancer.Judge(reading)
 		n.member.SetLoad(verdict.Load)
+		n.engine.HoldBackResumes(verdict.Pressed)
 		n.engine.HoldBackNew(verdict.Pressed || front.Handshakes() > 0)
-		front.SetLoad(gateway.Load{Pressed: verdict.Pressed || n.engine.WaitingResumes() > manyResumes, TurnAway: verdict.TurnAway, Standing: verdict.Standing})
+		front.SetLoad(gateway.Load{Pressed: verdict.Pressed, Crowded: n.engine.WaitingResumes() > manyResumes, TurnAway: verdict.TurnAway, Standing: verdict.Standing})
 		if verdict.Advised > 0 {
 			front.Advise(verdict.Advised, verdict.Advice)
 		}
