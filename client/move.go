@@ -72,11 +72,14 @@ func (s *session) follow(ctx context.Context, advice protocol.Advice) {
 }
 
 // look tries nodes in turn, and ends the session in favour of the first that is better. For stale
-// results any ready node is.
+// results any ready node is, but only while they are stale: see endProbes.
 func (s *session) look(ctx context.Context, candidates []*node) {
 	wanted, why := protocol.Ready|protocol.Room, ErrMoved
 	if s.client.stale {
-		wanted, why = protocol.Ready, errBehind
+		if s.whileStale == nil {
+			s.whileStale, s.liveAgain = context.WithCancel(ctx)
+		}
+		ctx, wanted, why = s.whileStale, protocol.Ready, errBehind
 	}
 	s.looking.Add(1)
 	go func() {
@@ -93,6 +96,15 @@ func (s *session) look(ctx context.Context, candidates []*node) {
 			}
 		}
 	}()
+}
+
+// endProbes gives up the looks that began while the results were stale. A short stall of a node, or of
+// all of them, would otherwise still be moving clients long after it had passed.
+func (s *session) endProbes() {
+	if s.whileStale != nil && !s.client.stale {
+		s.liveAgain()
+		s.whileStale = nil
+	}
 }
 
 // openIf gives a link on which nobody has signed in, or nil unless the node's pong has some flags.

@@ -58,7 +58,10 @@ type session struct {
 	stopRefresh context.CancelFunc
 	// nextProbe is the earliest for a look at another node, and toldToStay if the node advises against it.
 	nextProbe, toldToStay time.Time
-	looking               atomic.Int32
+	// whileStale is the context of the looks on behalf of stale results, or nil.
+	whileStale context.Context
+	liveAgain  context.CancelFunc
+	looking    atomic.Int32
 }
 
 // serve reads the link until it ends, and returns why.
@@ -123,6 +126,7 @@ func (s *session) Read(p []byte) (int, error) {
 // tick marks staleness, pings and notices silence. It returns when it must next be called.
 func (s *session) tick(now time.Time) (time.Time, error) {
 	left := s.client.markStaleness(now)
+	s.endProbes()
 	quiet := now.Sub(s.heard) >= quietLimit
 	if quiet && s.suspected.IsZero() {
 		// Patience runs from now, so that a client that was itself paused does not blame its node.

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"io"
 	"net"
 	"net/url"
 	"sync/atomic"
@@ -141,6 +142,28 @@ func TestStaleClientStaysWhenToldTo(t *testing.T) {
 		}
 		advise(t, first, protocol.Advice{From: nameOf(t, first.URL), To: nameOf(t, second.URL)})
 		second.Session()
+	})
+}
+
+func TestLookIsGivenUpOnceResultsAreLive(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		n, looked, left := gt.Start(t), make(chan struct{}, 100), make(chan time.Time, 100)
+		busy := door(t, func(conn net.Conn) {
+			defer conn.Close()
+			looked <- struct{}{}
+			_, _ = io.Copy(io.Discard, conn)
+			left <- time.Now()
+		})
+		session, _ := s.hold(n, n.URL, busy)
+		n.Behind.Store(true)
+		gt.Receive(t, looked)
+		began := time.Now()
+		n.Behind.Store(false)
+		keepFlushing(t, session, 0x20)
+		if took := gt.Receive(t, left).Sub(began); took > 14*time.Second {
+			t.Errorf("the look ran until its own limit, for %s", took)
+		}
+		s.expectNone(drops)
 	})
 }
 

@@ -17,6 +17,8 @@ const maxLooks = 32;
 
 /** One look after another, at a list of nodes. */
 interface Search {
+  /** Whether it is on behalf of stale results. */
+  stale: boolean;
   timer?: Timer;
   link?: Link;
 }
@@ -60,12 +62,19 @@ export class Scout {
       this.look(this.nodes.others(this.node, Math.min(looks, maxLooks)), stale);
   }
 
+  /** A short stall of a node, or of all of them, must not still be moving clients after it has passed. */
+  liveAgain(): void {
+    for (const search of this.searches) if (search.stale) this.cancel(search);
+  }
+
   stop(): void {
-    for (const { timer, link } of this.searches) {
-      clearTimeout(timer);
-      link?.close();
-    }
-    this.searches.clear();
+    for (const search of this.searches) this.cancel(search);
+  }
+
+  private cancel(search: Search): void {
+    clearTimeout(search.timer);
+    search.link?.close();
+    this.searches.delete(search);
   }
 
   /** Tries nodes in turn until one is better. For stale results any ready node is. */
@@ -94,7 +103,7 @@ export class Scout {
         next(); // A browser throws for a URL that the page may not use.
       }
     };
-    const search: Search = { timer: setTimeout(dial, Math.random() * failoverSpreadMs) };
+    const search: Search = { stale, timer: setTimeout(dial, Math.random() * failoverSpreadMs) };
     this.searches.add(search);
   }
 }

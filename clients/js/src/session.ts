@@ -180,6 +180,7 @@ export class Session {
 
   private judge(): void {
     if (this.owner.place.history) this.owner.freshness.judge();
+    if (!this.owner.freshness.stale) this.scout.liveAgain();
   }
 
   /** Pings, notices silence, and plans its own next call. A message only moves `heard`, so it costs no timer. */

@@ -7,8 +7,9 @@ type Load struct {
 	// Name stands for the address at which clients reach the node.
 	Name        uint32
 	Connections int
-	// Ready says that its tables and its deliveries are fresh, and Room that it asks for more clients.
-	Ready, Room bool
+	// Ready says that its tables and its deliveries are fresh, Calm that they are well within that, and
+	// Room that it asks for more clients.
+	Ready, Calm, Room bool
 }
 
 // SetLoad sets what the next statuses say.

@@ -93,12 +93,17 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	b.judgeLateness(r)
 	v := Verdict{Pressed: r.Lag > pressedLag || r.Staleness > pressedStaleness, Overloaded: b.overloaded}
 	v.Load = member.Load{Known: true, Name: uint32(b.Name), Connections: r.Connections, Ready: r.Fresh && !b.overloaded}
+	v.Load.Calm = v.Load.Ready && !v.Pressed
 
-	var ready []member.Load
+	// Only a calm node is worth leaving for. When the log itself is late, all hover around being ready.
+	var ready, calm []member.Load
 	allKnown, total := true, r.Connections
 	for _, peer := range r.Peers {
 		if allKnown = allKnown && peer.Known; peer.Ready {
 			ready, total = append(ready, peer), total+peer.Connections
+		}
+		if peer.Calm {
+			calm = append(calm, peer)
 		}
 	}
 	mean := float64(total) / float64(1+len(ready))
@@ -106,15 +111,15 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	if v.Load.Room = b.asking && !v.Pressed; v.Load.Room {
 		v.Standing |= protocol.Room
 	}
-	if r.Majority && allKnown && (len(ready) == 0 || r.Fresh) {
+	if r.Majority && allKnown && (len(calm) == 0 || r.Fresh) {
 		v.Standing |= protocol.Stay
 	}
-	v.TurnAway = b.overloaded && len(ready) > 0
+	v.TurnAway = b.overloaded && len(calm) > 0
 
 	var targets []member.Load
 	var perSecond float64
 	if v.TurnAway {
-		targets, perSecond = ready, max(float64(r.Connections)/shedTime.Seconds(), 1)
+		targets, perSecond = calm, max(float64(r.Connections)/shedTime.Seconds(), 1)
 	} else if v.Load.Ready {
 		targets, perSecond = share(r.Connections, ready, mean)
 	}

@@ -116,7 +116,7 @@ func TestNobodyMovesOrIsTurnedAwayWhenAllAreOverloaded(t *testing.T) {
 }
 
 func TestAStaleNodeSaysToStayOnlyIfItKnowsOfNothingBetter(t *testing.T) {
-	stale, ready := member.Load{Known: true}, member.Load{Known: true, Ready: true}
+	stale, ready := member.Load{Known: true}, member.Load{Known: true, Ready: true, Calm: true}
 	for name, test := range map[string]struct {
 		reading Reading
 		want    protocol.Standing
@@ -124,6 +124,7 @@ func TestAStaleNodeSaysToStayOnlyIfItKnowsOfNothingBetter(t *testing.T) {
 		"all are stale":         {Reading{Peers: []member.Load{stale}, Majority: true}, protocol.Stay},
 		"it is cut off":         {Reading{Peers: []member.Load{stale}}, 0},
 		"another is ready":      {Reading{Peers: []member.Load{stale, ready}, Majority: true}, 0},
+		"another is only just":  {Reading{Peers: []member.Load{{Known: true, Ready: true}}, Majority: true}, protocol.Stay},
 		"another does not tell": {Reading{Peers: []member.Load{{}}, Majority: true}, 0},
 	} {
 		if got := new(Balancer).Judge(test.reading).Standing; got != test.want {
