@@ -57,7 +57,7 @@ func (e *evaluation) allowsAs(ctx context.Context, got answer, form func(Row) Ro
 
 // sortKeys gives a row's values of the query's own ORDER BY.
 func (e *evaluation) sortKeys(row int) (keys []value.Value) {
-	for _, key := range e.query.Order[:e.query.Sorted] {
+	for _, key := range e.plan.Order[:e.plan.Sorted] {
 		keys = append(keys, e.whole[row].Value(key.Column))
 	}
 	return keys

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,8 +59,8 @@ type evaluation struct {
 	record *Record
 	track  *Track
 	// These are set if the query could be planned, and if it ran.
-	query *plan.Query
-	whole []value.Row
+	query, plan *plan.Query
+	whole       []value.Row
 }
 
 func (p *plans) evaluate(ctx context.Context, at moment, r *Record, t *Track) *evaluation {
@@ -82,7 +83,7 @@ func (e *evaluation) run(ctx context.Context, query *plan.Query, err error) *eva
 		err = sqlerr.New(unknown, "the audit's copy has only some of the rows")
 	}
 	if err == nil {
-		e.whole, err = exec.Query(ctx, e.at.reader, query, args, session)
+		err = e.execute(ctx, args, session)
 	}
 	if err != nil {
 		e.code = sqlerr.From(err).Code
@@ -90,9 +91,23 @@ func (e *evaluation) run(ctx context.Context, query *plan.Query, err error) *eva
 	}
 	e.rows = make([]Row, len(e.whole))
 	for i, row := range e.whole {
-		e.rows[i] = rowOf(row, query.Output)
+		e.rows[i] = rowOf(row, e.plan.Output)
 	}
 	return e
+}
+
+// execute fails as a window does: only if every plan of the query fails, and then as the first.
+func (e *evaluation) execute(ctx context.Context, args []value.Value, session plan.Session) error {
+	run := func(way *plan.Query) (err error) {
+		e.plan = way
+		e.whole, err = exec.Query(ctx, e.at.reader, way, way.Widen(args), session)
+		return err
+	}
+	err := run(e.query)
+	if err != nil && slices.ContainsFunc(e.query.Plans()[1:], func(other *plan.Query) bool { return run(other) == nil }) {
+		return nil
+	}
+	return err
 }
 
 func pointers(params []client.Cell) []*string {

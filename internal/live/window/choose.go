@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -152,6 +153,7 @@ func atMost(most int) referee {
 // settle computes the window, starting from a plan. If that is decided, the others stand in only for a failure.
 func (w *Window) settle(p *Pass, kind work, next int, decided bool) error {
 	var failed []error
+	var spent time.Duration
 	for next >= 0 {
 		var err error
 		winner := next
@@ -171,6 +173,11 @@ func (w *Window) settle(p *Pass, kind work, next int, decided bool) error {
 			}
 			failed[next] = err
 			next, decided = slices.Index(failed, nil), false
+			// Failures share the limit on time, or a query could take it once for each plan. The first
+			// plan still has its own, so that having alternatives ends no query.
+			if spent += p.env.Meter.Spent(); spent > p.set.config.Time && p.set.config.Time > 0 {
+				next, decided = slices.Index(failed[:1], nil), true
+			}
 		}
 	}
 	// A refusal is no verdict, so the query is tried again later.
@@ -187,22 +194,12 @@ func (w *Window) openBy(p *Pass, kind work, i int, judge referee) error {
 // compete computes the window by a favourite, unless one of the plans that have not failed beats that.
 func (w *Window) compete(p *Pass, kind work, favourite int, failed []error) (winner int, err error) {
 	past := standingOf(w.choice.query)
-	c := contest{pass: p, window: w, kind: kind, cheap: w.set.config.cheap()}
+	c := contest{pass: p, window: w, kind: kind, favourite: favourite, failed: failed, cheap: w.set.config.cheap()}
 	if before := past.recall(w); before.plan == favourite {
 		c.usual = before.cost + before.cost/2
 	}
 	defer c.end()
-	err = w.openBy(p, kind, favourite, func(cost int) int {
-		if c.level == 0 && cost > c.cheap {
-			p.pause() // Making the plans takes a while, and others must not wait for that.
-			for i := range w.plans() {
-				if i != favourite && (failed == nil || failed[i] == nil) {
-					c.rivals = append(c.rivals, &rival{plan: i, proven: past.proven.Load()>>i&1 == 1})
-				}
-			}
-		}
-		return c.judge(cost)
-	})
+	err = w.openBy(p, kind, favourite, c.judge)
 	switch {
 	case c.winner != nil:
 		past.note(w, verdict{c.winner.plan, c.winner.pass.spent})

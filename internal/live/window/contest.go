@@ -12,7 +12,10 @@ type contest struct {
 	pass   *Pass
 	window *Window
 	kind   work
-	rivals []*rival
+	// The rivals are the plans other than the favourite that have not failed.
+	favourite int
+	failed    []error
+	rivals    []*rival
 	// Up to cheap the favourite has no rivals, and up to usual it costs what it has won with before.
 	cheap, usual int
 	// level is how far the rivals have been let go.
@@ -43,11 +46,17 @@ type referee func(cost int) (allowance int)
 // judge is the favourite's referee. A rival may cost half of what that has, and the unproven ones
 // four such shares together. While the favourite is no dearer than usual, they get less.
 func (c *contest) judge(cost int) int {
+	if cost <= c.cheap {
+		return c.cheap
+	}
+	if c.level == 0 {
+		c.enlist()
+	}
 	most, shares := cost/2, 4
 	if cost <= c.usual {
 		most, shares = cost/3, 1
 	}
-	for cost > c.cheap && c.level < most {
+	for c.level < most {
 		c.level = min(max(c.level+c.level/2, c.cheap/4), most)
 		unproven := 0
 		for _, r := range c.rivals {
@@ -66,7 +75,17 @@ func (c *contest) judge(cost int) int {
 			return 0
 		}
 	}
-	return max(cost+cost/4, c.cheap)
+	return cost + cost/4
+}
+
+func (c *contest) enlist() {
+	c.pass.pause() // Making the plans takes a while, and others must not wait for that.
+	proven := standingOf(c.window.choice.query).proven.Load()
+	for i := range c.window.plans() {
+		if i != c.favourite && (c.failed == nil || c.failed[i] == nil) {
+			c.rivals = append(c.rivals, &rival{plan: i, proven: proven>>i&1 == 1})
+		}
+	}
 }
 
 func (c *contest) advance(r *rival, allowed int) {

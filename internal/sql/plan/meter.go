@@ -76,6 +76,9 @@ func (m *Meter) Excuse(excused bool) {
 	m.excused = excused
 }
 
+// Spent is the time that has counted towards MaxTime.
+func (m *Meter) Spent() time.Duration { return m.spent }
+
 // Overdue reports whether the time would have run out if none had been excused.
 func (m *Meter) Overdue() bool { return m.MaxTime > 0 && m.total > m.MaxTime }
 
