@@ -18,6 +18,7 @@ type groupOp struct {
 	node    *plan.Group
 	input   operator
 	groups  map[string]*group
+	packed  *packedGroups
 	touched []*group
 	// keptBytes is what the accumulators hold of their inputs.
 	keptBytes int
@@ -66,6 +67,9 @@ func (o *groupOp) pull(p *Pass, dst []change) ([]change, error) {
 	for i := 0; i < len(o.touched) && err == nil; i++ {
 		dst, err = o.emit(p, dst, o.touched[i])
 	}
+	if err == nil {
+		o.pack(p)
+	}
 	o.touched = emptied(o.touched)
 	return dst, err
 }
@@ -79,6 +83,7 @@ func (o *groupOp) apply(p *Pass, c change) error {
 
 // clear takes back every row.
 func (o *groupOp) clear() {
+	o.unpackAll()
 	for _, g := range o.groups {
 		o.empty(g)
 		o.markTouched(g)
@@ -99,15 +104,30 @@ func (o *groupOp) empty(g *group) {
 func (o *groupOp) touch(keyAndForm []byte, keyBytes int) *group {
 	g := o.groups[string(keyAndForm[:keyBytes])]
 	if g == nil {
-		g = &group{keyAndForm: string(keyAndForm)}
-		g.key = g.keyAndForm[:keyBytes]
-		g.accumulators = slices.Grow(g.fewAccumulators[:0], len(o.node.Aggregates))[:len(o.node.Aggregates)]
-		o.empty(g)
-		o.groups[g.key] = g
-		o.resize(g.bytes())
+		g = o.unpack(keyAndForm[keyBytes:])
+	}
+	if g == nil {
+		g = o.newGroup(keyAndForm, keyBytes)
 	}
 	o.markTouched(g)
 	return g
+}
+
+func (o *groupOp) newGroup(keyAndForm []byte, keyBytes int) *group {
+	g := &group{keyAndForm: string(keyAndForm)}
+	g.key = g.keyAndForm[:keyBytes]
+	g.accumulators = slices.Grow(g.fewAccumulators[:0], len(o.node.Aggregates))[:len(o.node.Aggregates)]
+	o.empty(g)
+	o.groups[g.key] = g
+	o.resize(g.bytes())
+	return g
+}
+
+func appendKeyAndForm(dst []byte, keys []value.Value) (_ []byte, keyBytes int) {
+	for _, v := range keys {
+		dst = value.AppendKey(dst, v)
+	}
+	return value.AppendRow(dst, keys), len(dst)
 }
 
 func (o *groupOp) markTouched(g *group) {
@@ -126,12 +146,8 @@ func (o *groupOp) join(p *Pass, row value.Row, rows int) (_ *group, err error) {
 	if p.values, err = p.at(o.args, row).AppendValues(p.values[:0], o.node.Keys); err != nil {
 		return nil, err
 	}
-	p.key = p.key[:0]
-	for _, v := range p.values {
-		p.key = value.AppendKey(p.key, v)
-	}
-	keyBytes := len(p.key)
-	p.key = value.AppendRow(p.key, p.values)
+	var keyBytes int
+	p.key, keyBytes = appendKeyAndForm(p.key[:0], p.values)
 	g := o.touch(p.key, keyBytes)
 	g.countForm(p.key[keyBytes:], rows)
 	return g, nil
@@ -246,7 +262,7 @@ func (g *group) countForm(keys []byte, rows int) {
 	g.forms = append(g.forms, form{keys: value.Row(written), rows: rows})
 }
 
-func (o *groupOp) emit(p *Pass, dst []change, g *group) ([]change, error) {
+func (o *groupOp) emit(p *Pass, dst []change, g *group) (_ []change, err error) {
 	g.touched = false
 	p.values = p.values[:0]
 	if len(o.node.Keys) > 0 {
@@ -258,17 +274,24 @@ func (o *groupOp) emit(p *Pass, dst []change, g *group) ([]change, error) {
 		least := slices.MinFunc(g.forms, func(a, b form) int { return strings.Compare(string(a.keys), string(b.keys)) })
 		p.values = least.keys.AppendValues(p.values)
 	}
-	for _, accumulator := range g.accumulators {
-		v, err := accumulator.Result()
-		if err != nil {
-			return nil, err
-		}
-		p.values = append(p.values, v)
+	if p.values, err = g.appendResults(p.values); err != nil {
+		return nil, err
 	}
 	c := change{Old: g.output, New: value.NewRow(p.values...)}
 	g.output = c.New
 	o.resize(len(c.New) - len(c.Old))
 	return appendChange(dst, c), p.produce(c.New)
+}
+
+func (g *group) appendResults(dst []value.Value) ([]value.Value, error) {
+	for _, accumulator := range g.accumulators {
+		v, err := accumulator.Result()
+		if err != nil {
+			return dst, err
+		}
+		dst = append(dst, v)
+	}
+	return dst, nil
 }
 
 func (o *groupOp) close() { o.input.close() }

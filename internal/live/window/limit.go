@@ -14,10 +14,19 @@ type limitOp struct {
 	*host
 	node   *plan.Limit
 	input  operator
-	driver *tap
+	driver driver
 	rows   sortedRows
 	bounds
 	started bool
+}
+
+// driver gives its rows only up to some place in an order.
+type driver interface {
+	driven() ([]value.Order, *extent)
+	// extend has the next pull give at least n more rows, or all that are left.
+	extend(p *Pass, n int) error
+	// trim has it take back the rows beyond a shorter extent.
+	trim(p *Pass, shorter extent) error
 }
 
 // bounds is the ranks from offset up to end.
@@ -55,8 +64,9 @@ func (l *limitOp) pull(p *Pass, dst []change) (_ []change, err error) {
 // fit makes the driver read further or less far, until the prefix is about as long as it should be.
 func (l *limitOp) fit(p *Pass, dst []change) (_ []change, err error) {
 	want := l.end + l.slack()
+	order, given := l.driver.driven()
 	// Operators above the driver may drop most rows, so each round asks for more.
-	for more := want - l.rows.len; l.rows.len < l.end && !l.driver.extent.complete; more *= 2 {
+	for more := want - l.rows.len; l.rows.len < l.end && !given.complete; more *= 2 {
 		if err = l.driver.extend(p, more); err != nil {
 			return nil, err
 		}
@@ -67,8 +77,8 @@ func (l *limitOp) fit(p *Pass, dst []change) (_ []change, err error) {
 	if l.rows.len <= want+l.slack() {
 		return dst, nil
 	}
-	p.values = appendKeys(p.values[:0], l.rows.at(want-1), l.node.Order[:len(l.driver.order)])
-	if err = l.driver.trim(p, extentUpTo(l.driver.order, p.values)); err != nil {
+	p.values = appendKeys(p.values[:0], l.rows.at(want-1), l.node.Order[:len(order)])
+	if err = l.driver.trim(p, extentUpTo(order, p.values)); err != nil {
 		return nil, err
 	}
 	return l.take(p, dst)

@@ -22,13 +22,13 @@ type builder struct {
 	*host
 	// window is set when building a window's own operators, whose scans may join a family.
 	window *Window
-	// lastTap is the tap of the scan that was built last.
-	lastTap *tap
+	// lastDriver is the tap or the sortOp that was built last.
+	lastDriver driver
 }
 
 // newTap sets up the tap of a scan.
 func (b *builder) newTap(t *tap, scan *plan.Scan) *tap {
-	t.host, t.scan, b.lastTap = b.host, recipeOf(scan), t
+	t.host, t.scan, b.lastDriver = b.host, recipeOf(scan), t
 	// A narrowed scan lacks rows that its conjuncts allow, so it can be neither parent nor child.
 	// Nor can one whose conjuncts read cells, as only a scanner follows those.
 	if w := b.window; w != nil && !scan.Narrowed && len(t.scan.filterTests) == 0 {
@@ -66,14 +66,22 @@ func (b *builder) build(node plan.Node) operator {
 	case *plan.Expand:
 		return &expandOp{host: b.host, node: n, input: b.build(n.Input)}
 	case *plan.Group:
-		return newGroup(b.host, n, b.build(n.Input))
+		groups := newGroup(b.host, n, b.build(n.Input))
+		if n.Order == nil {
+			return groups
+		}
+		sorted := &sortOp{host: b.host, input: groups, rows: sortedRows{keys: &n.Order}}
+		b.lastDriver = sorted
+		return sorted
 	case *plan.Partition:
 		return newPartition(b.host, n, b.build(n.Input))
 	case *plan.Limit:
 		op := &limitOp{host: b.host, node: n, input: b.build(n.Input), rows: sortedRows{keys: &n.Order}}
 		if n.Streamed {
-			op.driver = b.lastTap
-			op.driver.order = plan.Driver(n.Input).Order
+			op.driver = b.lastDriver
+			if t, ok := op.driver.(*tap); ok {
+				t.order = t.scan.Order
+			}
 		}
 		return op
 	case *plan.Union:

@@ -10,11 +10,18 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-var usualMinRevisedRows, usualMinTracedCells = minRevisedRows, minTracedCells
+var usualMinRevisedRows, usualMinTracedCells, usualMinPackedGroups = minRevisedRows, minTracedCells, minPackedGroups
 
-// The random schemas are too small for revising to pay, and it must be tested on them all the same.
+// useUsualThresholds undoes TestMain for a test that runs alone.
+func useUsualThresholds(t testing.TB) {
+	revised, traced, packed := minRevisedRows, minTracedCells, minPackedGroups
+	t.Cleanup(func() { minRevisedRows, minTracedCells, minPackedGroups = revised, traced, packed })
+	minRevisedRows, minTracedCells, minPackedGroups = usualMinRevisedRows, usualMinTracedCells, usualMinPackedGroups
+}
+
+// The random schemas are too small for revising, traces and packing to pay, and those must be tested on them all the same.
 func TestMain(m *testing.M) {
-	minRevisedRows, minTracedCells = 1, 2
+	minRevisedRows, minTracedCells, minPackedGroups = 1, 2, 2
 	os.Exit(m.Run())
 }
 

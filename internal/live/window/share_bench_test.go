@@ -34,8 +34,7 @@ type share struct {
 // BenchmarkShare gives the memory of a share, and then what each kind of work costs on it. Use
 // -benchtime 1x: every part does a fixed amount of work.
 func BenchmarkShare(b *testing.B) {
-	defer func(lowered int32) { minRevisedRows = lowered }(minRevisedRows)
-	minRevisedRows, minTracedCells = usualMinRevisedRows, usualMinTracedCells
+	useUsualThresholds(b)
 	s := newShare(b)
 	if *shareFrom > 0 {
 		s.share(*shareFrom)

@@ -191,6 +191,8 @@ func (t *tap) count(c change) {
 	}
 }
 
+func (t *tap) driven() ([]value.Order, *extent) { return t.order, &t.extent }
+
 // extend takes at least n more rows, or all that are left.
 func (t *tap) extend(p *Pass, n int) error {
 	for enough, want := n, t.rows+n; t.rows < want && !t.extent.complete; enough *= 2 {

@@ -171,7 +171,7 @@ func (r *tracer) replace(c *cell) {
 	t := &trace{tracer: r, keyAndRow: c.key + string(found.row), keyBytes: int32(len(c.key)), count: uint8(found.count)}
 	left := remains{cells: append(make([]*cell, 0, 8), c)}
 	set.remains = &left
-	for i := 0; i < len(left.cells); i++ {
+	for i := 0; i != len(left.cells); i++ { // Closing one adds those that it read.
 		if c := left.cells[i]; c.readers == nil && c.disposable() && set.cells[c.key] == c {
 			delete(set.cells, c.key)
 			c.close()

@@ -19,8 +19,8 @@ func (f *frame) limit(n *plan.Limit, yield sink) error {
 	need := offset + count
 	var rows []value.Row
 	var beyond cutoff
-	if n.Streamed {
-		order, last := plan.Driver(n.Input).Order, value.Row("")
+	if driver := plan.Driver(n.Input); n.Streamed && driver != nil {
+		order, last := driver.Order, value.Row("")
 		beyond = func(next value.Row) bool {
 			done := len(rows) >= need && value.CompareRows(order, last, next) != 0
 			last = next

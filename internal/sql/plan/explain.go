@@ -115,6 +115,7 @@ func (p *printer) order(keys []value.Order) {
 
 func (p *printer) group(n *Group, depth int) {
 	p.print("group by (", n.Keys, ")")
+	p.order(n.Order)
 	for _, a := range n.Aggregates {
 		p.line(depth)
 		p.overload(a.Func.Name, a.Func.Args)

@@ -228,7 +228,9 @@ type Group struct {
 	Input      Node
 	Keys       []Expr
 	Aggregates []Aggregate
-	Memo       Memo
+	// Order is set on the group that drives a streamed Limit.
+	Order []value.Order
+	Memo  Memo
 }
 
 // Aggregate is one call of an aggregate function.
@@ -269,8 +271,8 @@ type Limit struct {
 	Order []value.Order
 	// Count and Offset read no column. Nil or NULL means all rows, and none skipped.
 	Count, Offset Expr
-	// Streamed means that Driver(Input) has an Order, and that this Order begins with the same
-	// keys, as they appear in Input's rows. The scan can then stop early, though never amid ties.
+	// Streamed means that Driver(Input), or a Group in its place, has an Order, and that this Order begins
+	// with the same keys, as they appear in Input's rows. That can then stop early, though never amid ties.
 	Streamed bool
 }
 

@@ -108,6 +108,9 @@ func (s *scope) group(r *logical.Group, want request) stream {
 	if split := s.splitExtremes(r, aggregates); split != nil {
 		return s.relation(split, request{need: want.need, identified: want.identified})
 	}
+	if rows, ok := s.groupEarly(r, aggregates, want); ok {
+		return rows
+	}
 	keys := logical.Each(r.Keys, func(d logical.Def) expr { return d.Expr })
 	reads, sequenced := slices.Clone(keys), false
 	for _, a := range aggregates {
@@ -132,6 +135,10 @@ func (s *scope) group(r *logical.Group, want request) stream {
 			Func: a.Func, Inputs: f.exprs(inputs), Filter: f.expr(a.Filter), Distinct: a.Distinct, Order: orderOver(inputs, a.Order),
 		})
 		out.layout = append(out.layout, a.Var)
+	}
+	if s.live && want.limited && want.joined && len(keys) > 0 {
+		node.Order = groupOrder(out.layout, want.order)
+		out.streamed = node.Order != nil
 	}
 	return out
 }

@@ -186,9 +186,7 @@ func (l *Lowerer) decorrelate(r *logical.Select, vars logical.Set) (*logical.Sel
 func (p prober) gate(conditions []expr) expr {
 	pins := p.pinned(conditions, p.own)
 	maps.DeleteFunc(pins, func(v *logical.Var, _ expr) bool {
-		// Equal values of some types can be told apart, so one cannot stand for the other.
-		t := p.scan.Table.Columns[slices.Index(p.scan.Vars, v)].Type
-		return !slices.Contains([]value.Kind{value.KindBool, value.KindInt, value.KindText, value.KindUUID}, t.Kind())
+		return !hasOneForm(p.scan.Table.Columns[slices.Index(p.scan.Vars, v)].Type)
 	})
 	if len(pins) == 0 {
 		return nil

@@ -1,0 +1,92 @@
+package window
+
+import (
+	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// A group takes some 400 bytes in eight objects, though counts and sums are a few numbers. So where
+// there are many, each lies packed in one row between its changes: its keys, its count of rows, and
+// what its accumulators hold.
+
+// minPackedGroups is how many groups stay unpacked. Tests lower it.
+var minPackedGroups = 64
+
+// packedGroups is sorted by the keys.
+type packedGroups struct {
+	rows  sortedRows
+	order []value.Order
+}
+
+// pack puts away those of the touched groups that can be, once they have been emitted.
+func (o *groupOp) pack(p *Pass) {
+	if o.packed == nil && len(o.groups) <= minPackedGroups || len(o.node.Keys) == 0 {
+		return
+	}
+	for i, g := range o.touched {
+		if p.yield(i); len(g.forms) != 1 {
+			continue
+		}
+		p.values = append(g.forms[0].keys.AppendValues(p.values[:0]), value.Int(int64(g.forms[0].rows)))
+		ok := true
+		for j := 0; j < len(g.accumulators) && ok; j++ {
+			p.values, ok = builtin.Pack(p.values, g.accumulators[j])
+		}
+		if !ok {
+			continue
+		}
+		if o.packed == nil {
+			o.packed = &packedGroups{order: make([]value.Order, len(o.node.Keys))}
+			for column := range o.packed.order {
+				o.packed.order[column].Column = column
+			}
+			o.packed.rows.keys = &o.packed.order
+		}
+		row := value.NewRow(p.values...)
+		o.packed.rows.insert(row)
+		delete(o.groups, g.key)
+		o.resize(rowBytes(row) - g.bytes() - len(g.output))
+	}
+	if len(o.groups) == 0 && len(o.touched) > fewChanges { // A map never shrinks.
+		o.groups = map[string]*group{}
+	}
+}
+
+// unpack takes out the group with some keys, if it is packed.
+func (o *groupOp) unpack(keys []byte) *group {
+	if o.packed == nil {
+		return nil
+	}
+	at, found := o.packed.rows.findByKeys(value.Row(keys))
+	if !found {
+		return nil
+	}
+	row := o.packed.rows.get(at)
+	o.packed.rows.removeAt(at)
+	return o.restore(row)
+}
+
+func (o *groupOp) unpackAll() {
+	if o.packed != nil {
+		for row := range o.packed.rows.all() {
+			o.restore(row)
+		}
+		o.packed = nil
+	}
+}
+
+func (o *groupOp) restore(row value.Row) *group {
+	var scratch [16]value.Value
+	values, width := row.AppendValues(scratch[:0]), len(o.node.Keys)
+	key, keyBytes := appendKeyAndForm(nil, values[:width])
+	g := o.newGroup(key, keyBytes)
+	g.countForm(key[keyBytes:], int(values[width].Int()))
+	state := values[width+1:]
+	for _, accumulator := range g.accumulators {
+		state = builtin.Unpack(accumulator, state)
+	}
+	values, _ = g.appendResults(values[:width]) // They were emitted, so they cannot fail.
+	g.output = value.NewRow(values...)
+	o.resize(len(g.output) - rowBytes(row))
+	return g
+}
