@@ -43,12 +43,12 @@ func (x *Index) Empty() bool { return x.routes == 0 }
 
 // Add starts offering changes to a route.
 func (x *Index) Add(r *Route) {
-	s := x.find(r.shape)
+	s := x.find(r.form.Value().shape)
 	if s == nil {
 		if x.tables == nil {
 			x.tables = map[catalog.TableID][]*shapeIndex{}
 		}
-		s = &shapeIndex{shape: r.shape, buckets: map[uint64]bucket{}}
+		s = &shapeIndex{shape: r.form.Value().shape, buckets: map[uint64]bucket{}}
 		x.tables[s.table] = append(x.tables[s.table], s)
 	}
 	x.added++
@@ -65,8 +65,8 @@ func (x *Index) Add(r *Route) {
 
 func (b bucket) with(r *Route) bucket {
 	switch {
-	case b.root == nil || b.spanColumn == r.spanColumn:
-		b.root, b.spanColumn, b.routes = insert(b.root, r), r.spanColumn, b.routes+1
+	case b.root == nil || b.spanColumn == r.spanColumn():
+		b.root, b.spanColumn, b.routes = insert(b.root, r), r.spanColumn(), b.routes+1
 	case b.next == nil:
 		b.next = new(bucket{}.with(r))
 	default:
@@ -78,7 +78,7 @@ func (b bucket) with(r *Route) bucket {
 // Remove takes out a route that was added.
 func (x *Index) Remove(r *Route) {
 	x.routes--
-	s := x.find(r.shape)
+	s := x.find(r.form.Value().shape)
 	if b := s.buckets[r.hash].without(r); b.root != nil {
 		s.buckets[r.hash] = b
 		return
@@ -90,7 +90,7 @@ func (x *Index) Remove(r *Route) {
 }
 
 func (b bucket) without(r *Route) bucket {
-	if b.spanColumn != r.spanColumn {
+	if b.spanColumn != r.spanColumn() {
 		if *b.next = b.next.without(r); b.next.root == nil {
 			b.next = nil
 		}

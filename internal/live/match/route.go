@@ -8,6 +8,7 @@ package match
 
 import (
 	"math"
+	"unique"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
@@ -34,11 +35,18 @@ type Route struct {
 	left, right *Route
 	target      Target
 
-	serial     uint64 // breaks ties on low, and seeds the priority
-	hash       uint64 // of the equalities' values
-	shape      shape
+	serial uint64 // breaks ties on low, and seeds the priority
+	hash   uint64 // of the equalities' values
+	form   unique.Handle[form]
+}
+
+// form is what a route has in common with thousands of others.
+type form struct {
+	shape
 	spanColumn int // or noSpan
 }
+
+func (r *Route) spanColumn() int { return r.form.Value().spanColumn }
 
 const noSpan = -1
 
@@ -58,26 +66,27 @@ type shape struct {
 // NewRoute describes the rows of a table that lie in a range. A span also takes NULLs if it is
 // open at the top, where they sort, so that it can stand for the start of a descending order.
 func NewRoute(table catalog.TableID, r access.Range, target Target) Route {
-	route := Route{target: target, high: math.MaxUint64, shape: shape{table: table}, spanColumn: noSpan}
+	route, f := Route{target: target, high: math.MaxUint64}, form{shape{table: table}, noSpan}
 	for i, eq := range r.Equal[:min(len(r.Equal), maxEqualities)] {
-		route.shape.columns[i] = uint16(eq.Column)
-		route.shape.set |= entry.Columns(eq.Column)
-		route.shape.count++
+		f.columns[i] = uint16(eq.Column)
+		f.set |= entry.Columns(eq.Column)
+		f.count++
 		route.hash = value.Hash(route.hash, eq.Value)
 	}
 	if span := r.Span; span != nil {
-		route.spanColumn = span.Column
+		f.spanColumn = span.Column
 		route.high = rank(span.High)
 		if !span.Low.IsNull() {
 			route.low = rank(span.Low)
 		}
 	}
+	route.form = unique.Make(f)
 	return route
 }
 
 // For gives a route like r for another target, in no index.
 func (r *Route) For(target Target) Route {
-	return Route{low: r.low, high: r.high, target: target, hash: r.hash, shape: r.shape, spanColumn: r.spanColumn}
+	return Route{low: r.low, high: r.high, target: target, hash: r.hash, form: r.form}
 }
 
 // Derive says which derived columns the range of a new route may name.
@@ -85,10 +94,12 @@ func (r *Route) Derive(derived *access.Derived) {
 	if derived == nil {
 		return
 	}
-	r.shape.derived = derived
-	for _, f := range derived.Formulas {
-		r.shape.set |= entry.Columns(f.Reads...)
+	f := r.form.Value()
+	f.derived = derived
+	for _, formula := range derived.Formulas {
+		f.set |= entry.Columns(formula.Reads...)
 	}
+	r.form = unique.Make(f)
 }
 
 // extend gives a row as the shape's routes see it, or no row for one from before the table's last change.

@@ -19,7 +19,7 @@ const (
 	cellBytes        = 576
 	tracerBytes      = 512
 	traceBytes       = 96
-	routeBytes       = 128
+	routeBytes       = 96
 	dependentBytes   = 192
 	accumulatorBytes = 64
 )

@@ -78,10 +78,11 @@ func TestRandomTestsKeysAndGroups(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			r, h := rand.New(rand.NewPCG(seed, 3)), newTaggedPosts(t, 300)
-			if h.config.ForcedPlan = int(seed % 4); seed%3 == 0 {
+			if h.config.AlwaysChoose = seed%2 == 0; seed%3 == 0 {
 				h.share(16)
 			}
 			for range 30 {
+				h.forced = r.IntN(5)
 				if q := h.try(user(1+r.IntN(2)), sqlgen.Query{SQL: randomForumQuery(r)}); q.err != nil {
 					t.Fatalf("%s: %v", q, q.err)
 				}

@@ -98,7 +98,7 @@ func (l *Lowerer) takeApart(input *logical.Select, i int, keys []logical.Def, ag
 		}
 		e.keys = append(e.keys, key)
 	}
-	read := l.summarizeRel(&logical.Compute{Input: e.rest, Defs: e.keys}).Reads
+	read := l.summarizeRel(e.rest).Reads.With(logical.Each(e.keys, func(d logical.Def) expr { return d.Expr })...)
 	for column, v := range scan.Vars {
 		if !read[v] {
 			continue
