@@ -18,7 +18,7 @@ const (
 	sourceBytes      = 640
 	cellBytes        = 576
 	tracerBytes      = 512
-	traceBytes       = 96
+	traceBytes       = 80
 	routeBytes       = 96
 	dependentBytes   = 192
 	accumulatorBytes = 64

@@ -1,6 +1,8 @@
 package window
 
 import (
+	"slices"
+
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -23,6 +25,7 @@ func (o *groupOp) pack(p *Pass) {
 	if o.packed == nil && len(o.groups) <= minPackedGroups || len(o.node.Keys) == 0 {
 		return
 	}
+	rows := p.items.take()
 	for i, g := range o.touched {
 		if p.yield(i); len(g.forms) != 1 {
 			continue
@@ -43,11 +46,17 @@ func (o *groupOp) pack(p *Pass) {
 			o.packed.rows.keys = &o.packed.order
 		}
 		row := value.NewRow(p.values...)
-		o.packed.rows.insert(row)
+		rows = append(rows, o.packed.rows.item(row))
 		delete(o.groups, g.key)
 		o.resize(rowBytes(row) - g.bytes() - len(g.output))
 	}
-	if len(o.groups) == 0 && len(o.touched) > fewChanges { // A map never shrinks.
+	if len(rows) > 0 {
+		slices.SortFunc(rows, o.packed.rows.compare) // Rows that come in order leave no gaps.
+	}
+	for _, it := range rows {
+		o.packed.rows.insertItem(it)
+	}
+	if p.items.give(rows); len(o.groups) == 0 && len(o.touched) > fewChanges { // A map never shrinks.
 		o.groups = map[string]*group{}
 	}
 }

@@ -18,6 +18,9 @@ type rangeList []access.Range
 
 func newRangeList(ranges []access.Range) rangeList {
 	slices.SortFunc(ranges, compareRanges)
+	if cap(ranges) > fewRanges+len(ranges)*9/8 {
+		return slices.Clone(ranges)
+	}
 	return ranges
 }
 

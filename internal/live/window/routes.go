@@ -139,8 +139,8 @@ func (s *scanner) allRoutes(yield func(*match.Route) bool) {
 	}
 	for r := s.tracers; r != nil; r = r.next {
 		for _, t := range r.traces {
-			for i := range t.routes {
-				if !yield(&t.routes[i]) {
+			for i := range t.routeCount {
+				if !yield(&t.routes()[i]) {
 					return
 				}
 			}

@@ -1,6 +1,8 @@
 package window
 
 import (
+	"slices"
+
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -18,7 +20,9 @@ type sortOp struct {
 func (o *sortOp) pull(p *Pass, dst []change) ([]change, error) {
 	dst, o.pending = append(dst, o.pending...), nil
 	changes, err := o.input.pull(p, p.buffer())
-	o.rows.reserve(len(changes))
+	if o.rows.reserve(len(changes)); o.rows.len == 0 { // Rows that come in order leave no gaps.
+		slices.SortFunc(changes, func(a, b change) int { return o.rows.compare(o.rows.item(a.New), o.rows.item(b.New)) })
+	}
 	o.track(changes)
 	for i := 0; i < len(changes) && err == nil; i++ {
 		c := changes[i]

@@ -1,12 +1,16 @@
 package window
 
 import (
+	"bytes"
+	"hash/maphash"
+	"math"
 	"slices"
+	"strings"
+	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
-	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -27,22 +31,52 @@ type answer struct {
 	count int
 }
 
-// trace is what is left of a cell.
+// trace is what is left of a cell. There may be thousands to a window, so it takes 48 bytes.
 type trace struct {
 	tracer *tracer
-	// keyAndRow is the cell's key, and the row of its answer.
-	keyAndRow string
-	routes    []match.Route
-	// reads is the only columns whose changes matter, in any table.
-	reads    entry.ColumnSet
-	keyBytes int32
-	count    uint8
-	dirty    bool
+	// rest is the part of the cell's key that differs from its test's pattern, and then the row of its answer.
+	rest       string
+	firstRoute *match.Route
+	routeCount int32
+	keyBytes   int32
+	// The key starts with so many bytes of the pattern, and ends with so many.
+	starts, ends uint16
+	test         uint16
+	count        uint8
+	dirty        bool
 }
 
-func (t *trace) key() string { return t.keyAndRow[:t.keyBytes] }
+func (t *trace) routes() []match.Route { return unsafe.Slice(t.firstRoute, t.routeCount) }
 
-func (t *trace) answer() answer { return answer{value.Row(t.keyAndRow[t.keyBytes:]), int(t.count)} }
+func (t *trace) appendKey(dst []byte) []byte {
+	pattern := t.tracer.patterns[t.test]
+	return append(append(append(dst, pattern[:t.starts]...), t.rest[:t.keyBytes]...), pattern[len(pattern)-int(t.ends):]...)
+}
+
+func (t *trace) answer() answer { return answer{value.Row(t.rest[t.keyBytes:]), int(t.count)} }
+
+func (r *tracer) newTrace(c *cell) *trace {
+	found := c.answer()
+	t := &trace{tracer: r, test: uint16(r.testOf(c.key)), count: uint8(found.count)}
+	if r.patterns[t.test] == "" {
+		r.patterns[t.test] = c.key
+	}
+	pattern, key := r.patterns[t.test], c.key
+	most := uint16(min(len(pattern), len(key), math.MaxUint16))
+	for t.starts < most && pattern[t.starts] == key[t.starts] {
+		t.starts++
+	}
+	for t.starts+t.ends < most && pattern[len(pattern)-1-int(t.ends)] == key[len(key)-1-int(t.ends)] {
+		t.ends++
+	}
+	key = key[t.starts : len(key)-int(t.ends)]
+	if t.rest, t.keyBytes = key+string(found.row), int32(len(key)); found.row == "" {
+		t.rest = strings.Clone(key)
+	}
+	return t
+}
+
+var traceSeed = maphash.MakeSeed()
 
 // Offer implements match.Target.
 func (t *trace) Offer(position lsn.Position, c *entry.TableChange) { t.wake(position, c.Same) }
@@ -53,7 +87,7 @@ func (t *trace) OfferMany(position lsn.Position, stretch match.Stretch) {
 }
 
 func (t *trace) wake(position lsn.Position, same entry.ColumnSet) {
-	if r := t.tracer; !same.Covers(t.reads) && r.set.accepts(position, r.scanner.home.parent, t.dirty) && !t.dirty {
+	if r := t.tracer; !same.Covers(r.reads) && r.set.accepts(position, r.scanner.home.parent, t.dirty) && !t.dirty {
 		t.dirty, r.dirty = true, append(r.dirty, t)
 	}
 }
@@ -75,8 +109,12 @@ type tracer struct {
 	// common reads the cells that closed ones shared with others. Any trace may depend on any of them.
 	common dependent
 
-	traces map[string]*trace
-	dirty  []*trace
+	// traces is by a hash of the key. patterns has a key for each test, which the others mostly repeat.
+	traces   map[uint64]*trace
+	patterns []string
+	// reads is the only columns whose changes matter to them, in any table.
+	reads entry.ColumnSet
+	dirty []*trace
 	// before has the traces' answers that the commit in progress changed.
 	before map[string]answer
 }
@@ -135,24 +173,21 @@ func (s *scanner) traceRest() {
 }
 
 func (r *tracer) closeCells() {
+	var left remains
 	for _, c := range r.live.drop(r.traceable) {
-		r.replace(c)
+		r.replace(c, &left)
 	}
+	r.reads |= left.reads
 	r.closeAt = 2*r.live.links() + minTracedCells
 }
 
 func (r *tracer) traceable(c *cell) bool {
-	return c.disposable() && c.readers.next == nil && c.excused() == r.excused && r.traces[c.key] == nil &&
-		r.subplanOf(c.key) != nil && !slices.ContainsFunc(r.scanner.scan.keySources, runBy(c.key))
+	return c.disposable() && c.readers.next == nil && c.excused() == r.excused && r.traces[maphash.String(traceSeed, c.key)] == nil &&
+		r.testOf(c.key) >= 0 && !slices.ContainsFunc(r.scanner.scan.keySources, runBy(c.key))
 }
 
-func (r *tracer) subplanOf(key string) *plan.Subplan {
-	for _, test := range r.tests {
-		if test.correlated && runBy(key)(test.Plan) {
-			return test.Plan
-		}
-	}
-	return nil
+func (r *tracer) testOf(key string) int {
+	return slices.IndexFunc(r.tests, func(test rowTest) bool { return test.correlated && runBy(key)(test.Plan) })
 }
 
 // disposable reports whether the cell is cheap to compute again, and has nothing to tell of the commit in progress.
@@ -166,11 +201,14 @@ type remains struct {
 }
 
 // replace makes a trace of a cell that has no reader left.
-func (r *tracer) replace(c *cell) {
-	set, found := r.set, c.answer()
-	t := &trace{tracer: r, keyAndRow: c.key + string(found.row), keyBytes: int32(len(c.key)), count: uint8(found.count)}
-	left := remains{cells: append(make([]*cell, 0, 8), c)}
-	set.remains = &left
+func (r *tracer) replace(c *cell, left *remains) {
+	if r.traces == nil {
+		r.traces, r.patterns = map[uint64]*trace{}, make([]string, len(r.tests))
+	}
+	set, t := r.set, r.newTrace(c)
+	r.traces[maphash.String(traceSeed, c.key)] = t
+	left.routes, left.cells = left.routes[:0], append(left.cells[:0], c)
+	set.remains = left
 	for i := 0; i != len(left.cells); i++ { // Closing one adds those that it read.
 		if c := left.cells[i]; c.readers == nil && c.disposable() && set.cells[c.key] == c {
 			delete(set.cells, c.key)
@@ -183,26 +221,21 @@ func (r *tracer) replace(c *cell) {
 			r.common.link(c)
 		}
 	}
-	if t.routes, t.reads = left.routes, left.reads; cap(t.routes) > len(t.routes) {
-		t.routes = append(make([]match.Route, 0, len(t.routes)), t.routes...)
-	}
-	if r.traces == nil {
-		r.traces = map[string]*trace{}
-	}
-	r.traces[t.key()] = t
+	routes := make([]match.Route, len(left.routes))
+	t.firstRoute, t.routeCount = unsafe.SliceData(routes), int32(len(routes))
 	r.account(t, +1)
 	set.router.mu.Lock()
 	defer set.router.mu.Unlock()
-	for i := range t.routes {
-		t.routes[i] = t.routes[i].For(t)
-		set.router.index.Add(&t.routes[i])
+	for i := range routes {
+		routes[i] = left.routes[i].For(t)
+		set.router.index.Add(&routes[i])
 	}
 }
 
 // account does not charge the user for routes, as some are a policy's.
 func (r *tracer) account(t *trace, sign int) {
-	r.resize(sign * (traceBytes + len(t.keyAndRow) + routeBytes*len(t.routes)))
-	r.charge(-sign * routeBytes * len(t.routes))
+	r.resize(sign * (traceBytes + len(t.rest) + routeBytes*int(t.routeCount)))
+	r.charge(-sign * routeBytes * int(t.routeCount))
 }
 
 // take notes the routes of a scanner that is being closed.
@@ -214,19 +247,16 @@ func (left *remains) take(s *scanner) {
 		left.reads = ^entry.ColumnSet(0)
 	}
 	for r := s.tracers; r != nil; r = r.next {
-		for _, t := range r.traces {
-			left.reads |= t.reads
-		}
+		left.reads |= r.reads
 	}
 }
 
 func (r *tracer) remove(t *trace) {
-	delete(r.traces, t.key())
 	r.account(t, -1)
 	r.set.router.mu.Lock()
 	defer r.set.router.mu.Unlock()
-	for i := range t.routes {
-		r.set.router.index.Remove(&t.routes[i])
+	for i := range t.routeCount {
+		r.set.router.index.Remove(&t.routes()[i])
 	}
 }
 
@@ -237,7 +267,8 @@ func (r *tracer) recall(key []byte, inThePast bool) (answer, bool) {
 			return found, true
 		}
 	}
-	if t := r.traces[string(key)]; t != nil {
+	var scratch [128]byte
+	if t := r.traces[maphash.Bytes(traceSeed, key)]; t != nil && bytes.Equal(t.appendKey(scratch[:0]), key) {
 		return t.answer(), true
 	}
 	return answer{}, false
@@ -253,7 +284,9 @@ func (r *tracer) settle(p *Pass) (lost bool, err error) {
 	defer p.resume(p.resume(r.excused))
 	for _, t := range r.dirty {
 		r.remove(t)
-		c, err := p.cellWithKey(r.live, r.subplanOf(t.key()), append(p.key[:0], t.key()...))
+		p.key = t.appendKey(p.key[:0])
+		delete(r.traces, maphash.Bytes(traceSeed, p.key))
+		c, err := p.cellWithKey(r.live, r.tests[t.test].Plan, p.key)
 		if err != nil {
 			return false, err
 		}
