@@ -3,6 +3,7 @@ package window
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -154,6 +155,10 @@ func (p *Pass) newCell(key string, sub *plan.Subplan) (*cell, error) {
 	if err != nil {
 		c.close()
 		return nil, err
+	}
+	if len(rows) > maxChunk { // Rows that come in order leave no gaps.
+		rows = net(rows)
+		slices.SortFunc(rows, func(a, b change) int { return c.rows.compare(item{row: a.New}, item{row: b.New}) })
 	}
 	c.apply(p, rows)
 	p.recycle(rows)
