@@ -68,6 +68,9 @@ func (s *Sieve) Sift(stretch match.Stretch, env *plan.Env, caller Caller) (*Sift
 		if err := env.Meter.Err(); err != nil { // It would have made the rows seem to fail.
 			return nil, err
 		}
+		if kept == nil {
+			return nil, nil
+		}
 		sifted.pieces[i].Store(kept)
 		if err := caller.Worked(min(pieceChanges, stretch.Len()-i*pieceChanges), false); err != nil {
 			return nil, err
@@ -77,7 +80,8 @@ func (s *Sieve) Sift(stretch match.Stretch, env *plan.Env, caller Caller) (*Sift
 }
 
 // siftPiece keeps the changes with a row that passes or fails. Of those with Dropped rows it keeps one
-// for each different thing that a policy can see in them, so that its errors are still raised.
+// for each different thing that a policy can see in them, so that its errors are still raised. It
+// gives up once the caller has had its time.
 func (s *Sieve) siftPiece(stretch match.Stretch, start int, env *plan.Env) *piece {
 	var key []byte
 	var values []value.Value
@@ -99,6 +103,9 @@ func (s *Sieve) siftPiece(stretch match.Stretch, start int, env *plan.Env) *piec
 		return true
 	}
 	for i := range min(pieceChanges, stretch.Len()-start) {
+		if env.Meter.Overdue() {
+			return nil
+		}
 		c := &stretch.Changes()[stretch.Number(start+i)]
 		if same := c.Same.Covers(s.reads); matters(c.New, !same) || !same && matters(c.Old, false) {
 			kept[i/64] |= 1 << (i % 64)

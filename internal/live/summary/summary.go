@@ -78,13 +78,13 @@ func (s *Summary) read(reader access.Reader, caller Caller) (pays bool, err erro
 	pays, unreported := true, 0
 	request := access.Request{Table: s.scan.Table.ID, Ranges: []access.Range{s.bounds}, Derived: s.scan.Derived}
 	request.Examined = func(rows int) error {
-		slow := s.slow
 		defer s.startPiece()
-		return caller.Worked(rows, slow)
+		pays = s.endPiece() && pays
+		return caller.Worked(rows, s.slow)
 	}
 	s.startPiece()
 	readErr := reader.Read(&request, func(row value.Row) bool {
-		if pays = s.count(row, +1) && s.pays(earlyGroups); s.slow {
+		if pays = pays && s.count(row, +1) && s.pays(earlyGroups); s.slow {
 			err = request.Examined(0)
 		}
 		if unreported++; unreported == pieceRows {
@@ -203,7 +203,7 @@ func (s *Summary) workAndUnlock(upTo lsn.Position) (rows int, slow bool) {
 			return rows, s.slow
 		}
 	}
-	sound = true
+	sound = s.endPiece()
 	return rows, s.slow
 }
 

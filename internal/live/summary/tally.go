@@ -50,10 +50,12 @@ type tally struct {
 
 	env plan.Env
 	// slow is set once the piece of work in progress has evaluated expressions for a millisecond.
-	slow   bool
-	key    []byte
-	values []value.Value
-	inputs [][]value.Value
+	slow               bool
+	pieceStart         time.Time
+	pieceRows, strikes int
+	key                []byte
+	values             []value.Value
+	inputs             [][]value.Value
 }
 
 type group struct {
@@ -64,21 +66,35 @@ type group struct {
 	touched bool
 }
 
-// Others may be waiting during a piece of work, so expressions that are costlier than this are not shared.
+// Others may be waiting during a piece of work, and nobody's limits count it. So expressions are not
+// shared if one piece passes these bounds, or if maxStrikes more pieces are costly than are not.
 const (
 	maxPieceTime  = 200 * time.Millisecond
 	maxPieceBytes = 1 << 20
 	pieceRows     = 512
+	// A piece is costly if it takes a millisecond, and costlyRow for each row.
+	costlyRow  = 50 * time.Microsecond
+	maxStrikes = 4
 )
 
 func (t *tally) startPiece() {
-	t.slow = false
+	t.slow, t.pieceStart, t.pieceRows = false, time.Now(), 0
 	t.env.Args, t.env.Meter = t.args, plan.Meter{MaxTime: maxPieceTime, MaxBytes: maxPieceBytes, Pause: func() { t.slow = true }}
+}
+
+// endPiece reports whether the expressions are still cheap enough.
+func (t *tally) endPiece() bool {
+	if time.Since(t.pieceStart) > time.Millisecond+time.Duration(t.pieceRows)*costlyRow {
+		t.strikes++
+	} else if t.pieceRows > 0 {
+		t.strikes = max(t.strikes-1, 0)
+	}
+	return t.strikes < maxStrikes
 }
 
 // count adds a row of the range, or with sign -1 takes it back. It reports whether the tally is still right.
 func (t *tally) count(row value.Row, sign int) bool {
-	t.rows += sign
+	t.rows, t.pieceRows = t.rows+sign, t.pieceRows+1
 	t.env.Row = row
 	verdict := t.judge(&t.env)
 	if verdict == Passed && t.evaluate() != nil {

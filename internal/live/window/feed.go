@@ -48,7 +48,7 @@ func (s *source) feed(p *Pass, b *batch) error {
 		if err := s.followTotals(p, t); !errors.Is(err, errUnshared) {
 			return err
 		}
-		defer p.resume(p.excuse(true))
+		defer p.resume(s.excuse(p))
 		t.wake()
 		return s.startFeeding(p, t)
 	case s.wantsTotals(p, t, b):

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -69,6 +70,9 @@ func (s *scanner) siftOffers(p *Pass, offered offers) (err error) {
 		if o.Len() >= p.set.Summaries.MinRows() {
 			o.sifted, err = s.scan.sieve.Sift(o.Stretch, p.at(s.home.args, ""), (*sharer)(p))
 		}
+	}
+	if errors.Is(err, errUnshared) {
+		return nil
 	}
 	return err
 }

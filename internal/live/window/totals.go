@@ -42,10 +42,14 @@ func (s *sharer) Worked(rows int, slow bool) error {
 	p := (*Pass)(s)
 	p.sharing = true
 	defer func() { p.sharing = false }()
-	if err := p.look(rows); err != nil || !slow {
-		return err
+	err := p.look(rows)
+	if err == nil && slow {
+		err = p.rest()
 	}
-	return p.rest()
+	if err == nil && p.env.Meter.Overdue() { // Only the user's own limits may give a verdict.
+		err = errUnshared
+	}
+	return err
 }
 
 // Wait implements summary.Caller.
@@ -62,7 +66,7 @@ var errUnshared = errors.New("window: no totals")
 // takeTotals has a tap's group count the totals of the ranges, in place of what it has counted.
 func (s *source) takeTotals(p *Pass, t *tap) error {
 	shape := summary.ShapeOf(t.group.node)
-	if _, ok := p.Reader.(positioned); !ok || p.set.Summaries == nil || p.exact || shape == nil || len(s.ranges) > maxSummaries {
+	if _, ok := p.Reader.(positioned); !ok || p.set.Summaries == nil || p.exact || p.env.Meter.Overdue() || shape == nil || len(s.ranges) > maxSummaries {
 		return errUnshared
 	}
 	opened, totals, err := s.openSummaries(p, shape)
@@ -114,6 +118,7 @@ func (s *source) openSummaries(p *Pass, shape *summary.Shape) (opened summaries,
 	if bound == nil {
 		return nil, nil, errUnshared
 	}
+	p.spare(0)
 	for i, r := range s.ranges {
 		one, err := p.set.Summaries.Open(bound, r, p.Reader, position, (*sharer)(p))
 		if one == nil {

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -244,6 +245,32 @@ func TestACrowdPaysOnceForAWideCommit(t *testing.T) {
 			t.Errorf("%s: %d users looked at %d rows for a commit of %d", sql, users, n, rows)
 		}
 		h.closeAll()
+	}
+}
+
+func TestACostlyFilterGetsTheVerdictOfTheUsersOwnLimit(t *testing.T) {
+	const sql = `SELECT count(*) FROM jobs WHERE repeat('a' || id, 600 * note) ~ '(.?){200}(.?){200}x'`
+	for _, costlyFromTheStart := range []bool{true, false} {
+		h := newBoard(t, 3000)
+		h.share(64)
+		query, err := h.spec(user(1), sqlgen.Query{SQL: sql})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if costlyFromTheStart {
+			h.commit(`UPDATE jobs SET note = 1`)
+		}
+		set := NewSet(h.config, &h.router)
+		set.Summaries, h.config.Time = h.summaries, 150*time.Millisecond
+		if _, err = set.Open(&h.pass, query); err == nil && !costlyFromTheStart {
+			c := h.db.Exec(`UPDATE jobs SET note = 1`)
+			h.pin.Advance(c[0].Position)
+			h.log.Append(c)
+			err = h.router.Route(&c[0])[0].Advance(&h.pass)[0].Err
+		}
+		if err == nil || sqlerr.From(err).Code != sqlerr.ProgramLimitExceeded {
+			t.Errorf("got error %v", err)
+		}
 	}
 }
 
