@@ -1,0 +1,89 @@
+# Storms, and sending load where there is room
+
+## Problem
+
+At the peak, the users of a killed node waited 35 s, and 840,000 users who signed in at once collapsed 50 nodes for good.
+An overloaded node said that it was ready, and a restarted one stayed empty.
+
+The collapse fits on two nodes of one core with an RSA-4096 certificate: `TestAStormOfImpatientClientsEnds`. Before this
+change, 8 of its 2,000 impatient clients got through in 2 minutes, and none of 100 real ones, after 17 attempts each. Now the
+whole test takes 18 s, and the real ones make 2 attempts.
+
+## Why 700 handshakes took over 1.5 s on idle machines
+
+They did not. `bench` gave user *i* to worker *i* mod 20 and to node *i* mod 20, so one worker had all of a node's users. One
+machine of 4 cores made all 12,500 handshakes together, and each got its next turn after all the others.
+
+The guesses were the listen backlog, lost SYNs and the tunnel. Timing each phase ruled them out. TLS, the upgrade and the hello are one
+round trip each, and took the same 3.5 s at p99, while a node's handshakes waited 3 ms for a core on average. The timeline named the same
+worker in every second of a fault. With users mixed, TCP takes 50 to 95 ms at p99.
+
+## The client
+
+| option | outcome |
+|---|---|
+| a timeout that grows for each URL (before) | With 20 URLs the offered work stays flat for 28 s. |
+| a timeout that grows for the client | 12 s and 31 s in two earlier experiments. It still throws work away. |
+| one attempt of 15 s | 7 s and 10 s there, but a paused node's kernel accepts connections, and costs all 15 s. |
+| **keep the attempt, and start another beside it** | A silent node costs about a second, and a busy one loses nothing. |
+
+Further attempts first came after 1, 4 and 13 s. Users behind a slow node then waited for the fourth: 14.6 s of a p99 of 17 s when
+5 nodes were killed. They now come after 1, 3 and 7 s. A client that was never served waits three times as long. With 2 s, its second
+sockets ran the workers out of files when everyone connected at once.
+
+Patience with a silent node was as long as connecting had taken. After a storm that is many seconds, for the life of the connection. It
+now falls to four round trips at the first good pong.
+
+Sending the hello with the upgrade request would save a round trip in Go. Browsers cannot, and the WebSocket standard forbids it.
+
+Resuming TLS saves the signature and the check of the chain, and not the key exchange, which with ML-KEM is half of what is left.
+Tickets under keys from the cluster secret would cost TLS 1.2 its forward secrecy, so only 1.3 shares them.
+
+## The node
+
+| option | outcome |
+|---|---|
+| a limit on sockets in their handshake, with the rest in the kernel's queue | Not built. A few idle sockets would hold every place, and the kernel's queue is in order of arrival and hides who has gone. |
+| places only while computing, in order of arrival | Not built. Under overload, a client with a fixed timeout reaches the front just as it gives up. |
+| **the same, newest first once the queue is long, and hang-ups dropped** | |
+| refusing with a time to retry | It takes the handshake that it is meant to save. |
+
+That moved the queue into the engine. Five of 20 nodes were killed in each of these runs, one run a row:
+
+| | p99 of the users' wait | the others' p99 |
+|---|---|---|
+| the gate alone, two runs | 29 s; 55 to 74 s with 165 resets | 10 s; 7 s |
+| and scopes reach a shard through an inbox, a resume that has begun is finished first, handshakes stop while resumes queue | 17 s | 2.3 s |
+| and resumes yield to late deliveries, attempts come sooner, a replay's search of hashes interpolates | 10.7 s | 0.9 s |
+
+The changes within a row were not measured apart. Goroutine dumps showed runners holding their turns while they waited for a shard's
+lock, so three turns did 0.58 cores of work. With the inbox that node's did 1.06. A resume that used up 2 ms went behind a thousand
+others, and had more to replay at each turn.
+
+Stopping handshakes is better than queueing resumes, because a client in the gate tries other nodes and one that has signed in does not.
+So slow machines get fewer users, with no refusal.
+
+## Moving clients
+
+| option | why not |
+|---|---|
+| close with a time to retry | It is a refusal. A client with one direct URL would be cut off again and again for nothing. With 20 nodes, 18 of 19 land on another full one. |
+| name a URL | A node could send a token anywhere, and would tell private addresses. |
+| learn a node's public name from `Host` headers | A restarted node has no clients to learn from. |
+| protocol version 3 | A new client would be refused for good by an old node, and the first pong comes before the hello. |
+| **advice with a hash of the name, asked for in the URL, and the client opens the new link first** | |
+
+The node that receives decides, in its pong, so late gossip cannot overfill it. Shares count connections and not CPU, which on shared
+machines follows the host. The price is that a weak node is found only by being overloaded. It then asks for nobody for 5 minutes, and
+may be overloaded again after that.
+
+A wrong guess: that leaving a stale node for any ready one is safe. When the reader was lost, all nodes hovered around 2 s. About 75,000
+clients moved, many on looks that had queued for 9 s, by when they were live. Now a look ends when the results turn live, and a node says
+to stay unless a peer is not late at all. That was not measured again on separate machines.
+
+## Not solved
+
+- A resume costs about 2 ms on these machines, half to open its windows and half to replay. A node has about one core to spare, since the
+  tunnel takes another. That sets the 5-node figure, and the others' p99.
+- The reader takes its share of a failover like any node, and was twice the one that became overloaded.
+- A client that dials a node which is still starting is refused, which `bench` counts.
