@@ -84,6 +84,6 @@ to stay unless a peer is not late at all. That was not measured again on separat
 ## Not solved
 
 - A resume costs about 2 ms on these machines, half to open its windows and half to replay. A node has about one core to spare, since the
-  tunnel takes another. That sets the 5-node figure, and the others' p99.
-- The reader takes its share of a failover like any node, and was twice the one that became overloaded.
+  tunnel and the machine's own services take another. That sets the 5-node figure, and the others' p99.
+- The reader takes its share of a failover like any node, and in two runs then lost thousands of its own users.
 - A client that dials a node which is still starting is refused, which `bench` counts.

@@ -151,7 +151,7 @@ func (u *user) move(r *rand.Rand) bool {
 func (u *user) cut() bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if u.away || !u.connected || waiting(u.watches) || waiting(u.screen) {
+	if u.away || !u.connected || u.outage != nil || waiting(u.watches) || waiting(u.screen) {
 		return false
 	}
 	u.away, u.cutting, u.excused = true, true, true

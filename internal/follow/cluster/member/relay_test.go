@@ -1,0 +1,41 @@
+package member
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+)
+
+// feedCounter is the Host of a follower, which needs no other method.
+type feedCounter struct {
+	Host
+	feeds int
+}
+
+func (h *feedCounter) Feed(Feed)         { h.feeds++ }
+func (*feedCounter) Send(string, Status) {}
+func (*feedCounter) Disk() Disk          { return Disk{} }
+
+func TestASlowNodeSeldomChangesItsUpstream(t *testing.T) {
+	host := &feedCounter{}
+	m := New(Config{Address: "slow", History: 1, Head: chain.Mark{Position: 1}, Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}, host)
+	for now := TickEvery; now < time.Minute; now += TickEvery {
+		for _, address := range []string{"a", "b", "c", "d"} {
+			status := Status{From: address, Incarnation: 1, Stamp: now, History: 1, Head: lsn.Position(now), For: m.incarnation, Echo: now}
+			if address == "a" {
+				status.Term, status.Leading, status.Parent = 1, true, "b"
+			}
+			m.Receive(now, status)
+		}
+		// Whichever peer it follows, it takes the log at half the rate of the writes.
+		m.head.Position, m.feed.linked, m.feed.activeAt = lsn.Position(now/2), true, m.awake
+		m.Tick(now)
+	}
+	if host.feeds < 3 || host.feeds > 10 {
+		t.Errorf("it followed %d upstreams in a minute, want a few", host.feeds)
+	}
+}
