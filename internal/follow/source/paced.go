@@ -17,11 +17,11 @@ import (
 
 const (
 	// A quiet stream is read at once. A busy one is read every readEvery, after a burst of readBurst.
-	readEvery  = time.Millisecond
+	readEvery  = 2 * time.Millisecond
 	readBurst  = 16
 	readBuffer = 256 << 10
 	// trickle is more than small transactions bring in readEvery, and less than a large one does.
-	trickle = 12 << 10
+	trickle = 16 << 10
 )
 
 // pacedConn reads a busy socket in batches. PostgreSQL writes each message by itself, and a reader
