@@ -69,7 +69,7 @@ func TestAMixOfFaults(t *testing.T) {
 		r.start(r.Nodes...)
 		restarted := false
 		onceRestarted := func(sql, reason string) bool { return restarted && restart(sql, reason) }
-		v, run := r.viewBulk(), r.record(func(c *checker.Config) { c.Seed = *mixSeed }, r.mayReset(unwatched, changeTo("@.notes"), onceRestarted))
+		v, run := r.viewBulk(), r.record(func(c *checker.Config) { c.Seed = *mixSeed }, r.mayReset(changeTo("@.notes"), onceRestarted))
 		random := rand.New(rand.NewPCG(*mixSeed, 0))
 		moment := func() time.Duration { return time.Duration(random.Int64N(int64(3 * time.Second))) }
 		pick := func() *local.Node {

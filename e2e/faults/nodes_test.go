@@ -102,7 +102,7 @@ func TestEachOfFourNodesFailsInTurn(t *testing.T) {
 func TestAllNodesRestartWithNoNewCopy(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := start(t, kind, 3)
-		run := r.record(r.mayReset(unwatched))
+		run := r.record()
 		for _, end := range []func(*local.Process){(*local.Process).Kill, (*local.Process).Stop} {
 			for _, node := range r.Nodes {
 				end(&node.Process)

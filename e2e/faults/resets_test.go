@@ -16,18 +16,12 @@ type cause func(sql, reason string) bool
 // rolesChange is a change to the role of the checker's users.
 func rolesChange(_, reason string) bool { return reason == "roles" }
 
-// unwatched is a span in which no node was connected. BYPASSRLS may have come and gone in it, which
-// matters only to tables with policies.
-func unwatched(sql, reason string) bool {
-	return reason == "roles" && (strings.Contains(sql, "@.notes") || strings.Contains(sql, "@.members"))
-}
-
 // restart is one of PostgreSQL. Nobody can tell which configuration it had while no node was connected.
-func restart(_, reason string) bool { return slices.Contains(catalogReasons, reason) }
+func restart(_, reason string) bool { return reason == "settings" }
 
 func changeTo(table string) cause {
 	return func(sql, reason string) bool {
-		return strings.Contains(sql, table) && slices.Contains(catalogReasons, reason)
+		return strings.Contains(sql, table) && reason == "schema"
 	}
 }
 

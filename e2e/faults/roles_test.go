@@ -84,11 +84,11 @@ func TestAnotherRolesPasswordSkipsNoStep(t *testing.T) {
 	seamless(t, run)
 }
 
-func TestAnotherRolesPasswordWhileAllNodesAreDownCostsNoMoreThanTheOutage(t *testing.T) {
+func TestAnotherRolesPasswordWhileAllNodesAreDownSkipsNoStep(t *testing.T) {
 	t.Parallel()
 	r := start(t, postgreSQL, 2)
 	r.sql("CREATE ROLE extra")
-	run := r.record(func(c *checker.Config) { c.Users = 1 }, r.mayReset(unwatched))
+	run := r.record(func(c *checker.Config) { c.Users = 1 })
 	whileAway(r, "ALTER ROLE extra PASSWORD 'x'")
 	seamless(t, run)
 }

@@ -143,7 +143,7 @@ func (c *wideCrowd) join(auditor *audit.Auditor) {
 func (c *wideCrowd) observe(e *client.Event) {
 	for _, change := range e.Changes {
 		sql := change.Subscription.Query().SQL
-		migrated := !c.db.exact && sql != wideQueries[0] && slices.Contains(catalogReasons, change.Reason)
+		migrated := !c.db.exact && sql != wideQueries[0] && change.Reason == "schema"
 		if change.Kind == client.ChangeEnd && sql != revocable || change.Kind == client.ChangeReset && change.Reason != "initial" && !migrated {
 			c.mutex.Lock()
 			c.unexpected = append(c.unexpected, fmt.Sprint(change.Kind, " at ", e.Position, ": ", change.Reason, change.Err))

@@ -60,7 +60,7 @@ func (a *Auditor) Check(ctx context.Context, records []*Record) (Report, error) 
 		furthest = max(furthest, r.Position)
 		for _, t := range r.Tracks {
 			if len(t.Steps) > 0 {
-				judges = append(judges, &judge{record: r, track: t, plans: shared})
+				judges = append(judges, &judge{record: r, track: t, plans: shared, standIn: a.standIn})
 			}
 		}
 	}

@@ -189,16 +189,21 @@ func auditRecord(t *testing.T, db string, stretch int, record func([]commitMark)
 	marks := []commitMark{{Position: auditor.Position()}}
 	for i, sql := range commits {
 		pgtest.Exec(t, db, sql)
-		for deadline := time.Now().Add(time.Minute); auditor.lastWrite().Position <= marks[i].Position; time.Sleep(time.Millisecond) {
-			if time.Now().After(deadline) {
-				t.Fatal("the commit never reached the audit")
-			}
-		}
-		marks = append(marks, auditor.lastWrite())
+		marks = append(marks, nextWrite(t, auditor, marks[i]))
 	}
 	report, err := auditor.Check(t.Context(), []*Record{record(marks)})
 	testkit.Check(t, err)
 	return report
+}
+
+func nextWrite(t *testing.T, auditor *Auditor, last commitMark) commitMark {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); auditor.lastWrite().Position <= last.Position; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the commit never reached the audit")
+		}
+	}
+	return auditor.lastWrite()
 }
 
 // record plays deliveries to a Client's recorder, and then progress to the last commit. If spans is

@@ -117,6 +117,7 @@ func (c *Client) observe(e *client.Event) {
 		}
 		c.record.Moves = append(c.record.Moves, move)
 	}
+	before := c.record.Position
 	c.history, c.record.Position = e.History, max(c.record.Position, e.Position)
 	for i := range e.Changes {
 		change := &e.Changes[i]
@@ -129,6 +130,9 @@ func (c *Client) observe(e *client.Event) {
 			t.held, t.holds = t.held[:0], false
 			t.add(Step{Kind: Stale, Position: e.Position, Code: unknown})
 			continue
+		}
+		if t.holds && change.Kind != client.ChangeUpdate && c.record.Depth != Finals {
+			t.add(Step{Kind: Dropped, Position: before})
 		}
 		t.held, t.holds = append(t.held[:0], change.Rows...), change.Err == nil
 		switch {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -13,12 +14,16 @@ import (
 // commitsPerRow is how many commits the filter can rule out for the cost of the executor reading a row.
 const commitsPerRow = 8
 
+// accessRuleClass starts the SQLSTATEs of a missing right or object.
+const accessRuleClass = "42"
+
 // judge follows one track as the replay passes its steps. It reports only the first fault, since
 // later ones mostly follow from it.
 type judge struct {
-	record *Record
-	track  *Track
-	plans  *plans
+	record  *Record
+	track   *Track
+	plans   *plans
+	standIn bool
 	// opinions holds, by step, the primary's answers that are not the client's word for word.
 	opinions map[int]answer
 
@@ -71,7 +76,7 @@ func (h *hearing) hold(ctx context.Context, s *stretch) {
 	begins := cmp.Or(following.First, following.Position)
 	until := begins - 1
 	switch {
-	case following.Kind == Reset || following.Kind == Stale || begins <= max(from, s.base):
+	case h.excused(following) || begins <= max(from, s.base):
 	case h.record.Depth == Commits:
 		h.sweep(ctx, s, from, until)
 	case following.Kind == Update && !h.last && (h.resumed || !h.surelyUnchanged(s, from, until)):
@@ -80,6 +85,13 @@ func (h *hearing) hold(ctx context.Context, s *stretch) {
 	if h.last && h.record.Depth == Commits {
 		h.carried = h.reads
 	}
+}
+
+// excused reports whether nothing is claimed from the step until the following one. On PostgreSQL, an error
+// that only the catalog can cause comes after its span of doubt, as a reset does.
+func (h *hearing) excused(following *Step) bool {
+	return h.track.Steps[h.step].Kind == Stale || following.Kind == Reset || following.Kind == Stale ||
+		following.Kind == Failure && !h.standIn && strings.HasPrefix(string(following.Code), accessRuleClass)
 }
 
 // sweep checks that no commit after one position and up to another changed the result.

@@ -87,7 +87,8 @@ const (
 	Update
 	// Failure claims that the query fails.
 	Failure
-	// Dropped is the result that a subscription held when its client closed it, or when it turned Stale.
+	// Dropped is the result that a subscription held when its client closed it, or at the last position that
+	// the client was told before a Reset, a Failure or a Stale.
 	Dropped
 	// Final is the result that a subscription held after the last write.
 	Final
