@@ -15,12 +15,11 @@ const (
 	// maxSegment lets several segments fit the least window. Loopback's own would never be sent.
 	maxSegment = 4000
 
-	// A sender is pressed if one read brings busyBytes, and its commits were sent late or a large
-	// transaction is arriving. It is taken to stay so for pressedFor.
+	// A sender is pressed if one read brings busyBytes, and a large transaction is arriving or its commits
+	// were sent later than holding them would make them. It is taken to stay so for a while after each.
 	busyBytes  = 4 << 10
 	largeBytes = 64 << 10
-	lateBy     = 3 * time.Millisecond
-	pressedFor = 30 * time.Millisecond
+	afterLarge = 30 * time.Millisecond
 )
 
 // windowFor gives the size of the receive buffer for a round trip, or zero to leave that to the kernel.
@@ -74,10 +73,14 @@ func (h *holdback) pause(now time.Duration, bytes int) (_ time.Duration, pressed
 	late := false
 	if h.committed {
 		h.leastLag, h.leastLagAt = max(0, min(h.lag, h.leastLag+(now-h.leastLagAt)/1000)), now
-		late, h.committed = h.lag > 2*h.leastLag+lateBy, false
+		late, h.committed = h.lag > 2*h.leastLag+h.delay, false
 	}
-	if bytes >= busyBytes && (late || h.large) {
-		h.pressedUntil = now + pressedFor
+	switch {
+	case bytes < busyBytes:
+	case h.large:
+		h.pressedUntil = now + afterLarge
+	case late:
+		h.pressedUntil = max(h.pressedUntil, now+h.delay)
 	}
 	return h.sentAt + h.offset + h.delay - now, now < h.pressedUntil
 }

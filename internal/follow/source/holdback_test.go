@@ -44,7 +44,7 @@ func TestReadsAreHeldOnlyWhileTheSenderIsPressed(t *testing.T) {
 			t.Errorf("after a message %v old, got a pause of %v, %v", age, pause, pressed)
 		}
 	}
-	l.now += pressedFor
+	l.now += l.delay
 	if _, pressed := l.read(busyBytes, 0, ms); pressed {
 		t.Error("reads are held back after the sender has caught up")
 	}

@@ -118,7 +118,7 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 	}
 	if pressed {
 		c.timer.Sleep(delay)
-	} else if c.last < cmp.Or(c.window*3/4, readBuffer/4) {
+	} else if c.last < cmp.Or(c.window/2, readBuffer/4) {
 		c.pause(c.limiter.Reserve().Delay())
 	}
 	n, err := c.buffer.Read(p)
