@@ -130,3 +130,17 @@ func TestRandomQueriesUnderEveryPlan(t *testing.T) {
 		})
 	}
 }
+
+func TestASearchGoesBeforeAPolicyThatTestsEachRow(t *testing.T) {
+	h := newHarness(t, `CREATE TABLE bans (note int PRIMARY KEY)`, `CREATE TABLE notes (id int PRIMARY KEY, body text)`,
+		`GRANT SELECT ON bans, notes TO authenticated`, `ALTER TABLE notes ENABLE ROW LEVEL SECURITY`,
+		`CREATE POLICY allowed ON notes USING (NOT EXISTS (SELECT FROM bans WHERE note = id))`,
+		`INSERT INTO notes SELECT n, 'note ' || n FROM generate_series(1, 1500) n`, `INSERT INTO bans VALUES (1499)`)
+	r := h.openCheaply(1, `SELECT id FROM notes WHERE body LIKE $1 ORDER BY id`, "%499")
+	r.want(t, "499")
+	h.commit(`DELETE FROM bans`, `INSERT INTO bans VALUES (499)`, `UPDATE notes SET body = 'secret!' WHERE id = 499`)
+	r.want(t, "1499")
+	// The pattern is invalid, but only the hidden row gets as far as that.
+	h.open(user(1), `SELECT id FROM notes WHERE body LIKE $1`, `%secret\`).want(t)
+	h.closeAll()
+}

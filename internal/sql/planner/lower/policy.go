@@ -4,21 +4,23 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 )
 
 // ordered puts the subqueries of a policy in the order in which they are tried. A window runs one
 // for each value of the columns that it reads, so those with the fewest go first, whatever the
-// policies are called. Which of them settles most rows is a question for the data.
+// policies are called. Which side of an OR passes most rows is a question for the data.
 func (p prober) ordered(policy expr, ask bool) expr {
 	var terms []expr
 	var combine func(...expr) expr
+	permissive := false
 	switch e := policy.(type) {
 	case *plan.And:
 		terms, combine = e.Terms, logical.And
 	case *plan.Or:
-		terms, combine = e.Terms, logical.Or
+		terms, combine, permissive = e.Terms, logical.Or, true
 	default:
 		return policy
 	}
@@ -28,7 +30,7 @@ func (p prober) ordered(policy expr, ask bool) expr {
 		return combine(terms...)
 	}
 	slices.SortStableFunc(queries, func(a, b expr) int { return slices.Compare(p.variety(a), p.variety(b)) })
-	if fixed, varying := partition(queries, func(e expr) bool { return !p.reads(e, p.own) }); ask && len(varying) > 1 {
+	if fixed, varying := partition(queries, func(e expr) bool { return !p.reads(e, p.own) }); ask && permissive && len(varying) > 1 {
 		name := fmt.Sprint("policy", logical.Each(varying, p.variety))
 		first := p.decide(question{name, len(varying), 1})
 		queries = slices.Concat(fixed, varying[first:first+1], varying[:first], varying[first+1:])
@@ -64,6 +66,47 @@ func (l *Lowerer) mayGuard(condition expr) (found bool) {
 		return nil
 	})
 	return found || l.summarize(condition).Explicit
+}
+
+// patterns restates the searches among a scan's filters so that they can go before a policy that runs
+// a subquery for each row. A row on which one fails is let through, and raises that only if it is visible.
+// No other filter may go first: it could make the time that a hidden row takes depend on its values at will.
+func (p prober) patterns(filters []expr) (early []expr) {
+	if len(filters) == 0 || !p.testsEachRow(p.scan.Policy) {
+		return nil
+	}
+	for _, e := range filters {
+		if p.isSearch(e) {
+			early = append(early, &plan.TrueOrFails{Value: e})
+		}
+	}
+	return early
+}
+
+// testsEachRow reports whether a policy has a subquery that reads a key of its table.
+func (p prober) testsEachRow(policy expr) (found bool) {
+	logical.Replace(policy, func(e expr) expr {
+		if _, ok := e.(*logical.Subquery); !ok {
+			return nil
+		}
+		found = found || p.variety(e)[0] == len(p.scan.Vars)
+		return e
+	})
+	return found
+}
+
+// isSearch matches LIKE and its kin between a column and a fixed pattern, or any of several such.
+func (p prober) isSearch(e expr) bool {
+	switch e := e.(type) {
+	case *plan.Or:
+		return !slices.ContainsFunc(e.Terms, func(term expr) bool { return !p.isSearch(term) })
+	case *plan.Call:
+		if _, ok := builtin.PrefixOf(e.Func); ok {
+			v, _ := e.Args[0].(*logical.Var)
+			return p.own[v] && p.fixed(e.Args[1], p.own)
+		}
+	}
+	return false
 }
 
 // enterPolicy notes that a policy is being lowered, if so, until its result is called.

@@ -59,13 +59,17 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 		if s.asks() {
 			policy = d.ordered(policy, !single && !s.inPolicy)
 		}
+		if patterns := d.patterns(want.filter); len(patterns) > 0 {
+			node.Where = append(node.Where, f.exprs(patterns)...)
+		}
 		defer s.enterPolicy(true)()
 		node.Policy = f.expr(policy)
 		if !single {
 			node.Gate = s.over(nil).expr(d.gate(where))
 		}
 		if own := d.choose(nil); s.live && !own.trivial() {
-			node.PolicyProbes = s.probes(d.settle(own), nil)
+			asked := s.asked // Only a common parent runs these, so no alternative is about them.
+			node.PolicyProbes, s.asked = s.probes(d.settle(own), nil), asked
 		}
 	}
 	d.finish(node)
