@@ -39,6 +39,8 @@ as an economy: the store announces a range's size before it reads it, and a riva
 - I first let the favourite's lead grow with each win, until a rival had to be six times cheaper and the unproven ones shared
   two allowances. A plan that suited the last user then stuck to the next: the generated test had spellings at up to 7.8 times its bound.
   Now rivals get less only while the favourite costs what it won with before.
+- With 32 bytes counting as one row, a search of 1,000 colleagues kept 260 KiB of keys though a walk needed 38. The targets equate
+  256 KiB with 5 ms, which is nearer to 16 bytes a row. That, and testing a `LIKE` before a policy that runs a subquery for each row, moved it.
 - I meant to measure rivals in the user's own set. They would have found the favourite's cells there, looked cheaper than they are,
   and won by turns.
 - Making all alternatives with the first plan took five times the planning steps or more (`valuable`: 9,434 against 1,814). An
@@ -56,4 +58,38 @@ rows a window holds, which counts towards the limit for a user's *other* queries
 
 ## Numbers
 
-NUMBERS
+All on 32 cores that other work kept at a load of 30 to 120, so times are rough. Bytes and rows are counts.
+
+The issue tracker on PostgreSQL 18, with one node. "Before" is the released commit with 200 subscribers, on a quieter machine. "After" is d2ff7ad,
+which had the choice of plans and none of the other work on windows, with 30 subscribers.
+
+| query | before: open, memory | after |
+|---|---|---|
+| `project_comments` | 99 ms, 19,894 KiB | 2.2 ms, 117 KiB |
+| `org_comments` | 99 ms, 11,856 KiB | 0.7 ms, 29 KiB |
+| `involving_me` | 37 ms, 18,221 KiB | 1.3 ms, 41 KiB |
+| `documents` | 3.5 ms, 1,511 KiB | 2.1 ms, 20 KiB |
+
+A new issue cost `org_comments` 17 CPU-seconds before, for 120 subscribers, and 1.8 ms after.
+With the work on windows and shared totals of the same hour, 30 of the 32 queries were within their bounds, against 23.
+
+Two short runs of `fanlight bench --size large --nodes 1 --duration 20s` with the stand-in, both with nothing wrong in the audit and nobody refused:
+
+| workload | users | tx/s | p50 | p99 | engine cores |
+|---|---|---|---|---|---|
+| `auction` | 5,817 | 1,500 | 8.3 ms | 42.7 ms | 0.85 |
+| `issue_board` | 3,000 | 300 | 2.6 ms | 16.6 ms | 1.36 |
+
+Tallyhouse, by `BenchmarkShare` before and after, three runs of each side by side:
+
+| | before | after |
+|---|---|---|
+| opening a window, µs | 52, 48, 62 | 58, 53, 54 |
+| a delivery of ordinary commits, µs | 6.7, 3.0, 3.1 | 4.9, 2.3, 3.2 |
+| a delivery of the bulk commit, µs | 10.5, 7.1, 8.1 | 10.6, 6.5, 8.2 |
+| bytes a window | 4,790 | 4,860 |
+
+The times differ by less than the noise. An opening makes 2.8 more allocations.
+
+What is left: in the generated test, 24 of 240 queries still have a spelling beyond its bound, by up to about four times. A rival must be twice as
+cheap to win, so two spellings can settle on different plans, and a tenant filter that no policy implies does give a walk that the plain spelling lacks.

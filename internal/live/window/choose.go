@@ -24,9 +24,9 @@ import (
 
 const (
 	// A cost is in rows looked at. Memory counts too, as what is held must also be kept current.
-	bytesPerCost = 32
-	// cheapCost is about a millisecond, or 64 KiB. A window that costs no more seeks no better plan.
-	cheapCost = 2048
+	bytesPerCost = 16
+	// cheapCost is about a millisecond, or 48 KiB. A window that costs no more seeks no better plan.
+	cheapCost = 3072
 	// futileShare is the part of the work that changes no result which counts as a window's growth.
 	futileShare = 8
 )
@@ -40,8 +40,8 @@ type standing struct {
 	proven atomic.Uint64
 }
 
-// verdict is the plan that won a contest, and its cost.
-type verdict struct{ plan, cost int }
+// verdict is the plan that won a contest, its cost, and how many it had won in a row before that.
+type verdict struct{ plan, cost, streak int }
 
 func standingOf(q *plan.Query) *standing {
 	if q.Memo.Load() == nil {
@@ -196,16 +196,16 @@ func (w *Window) compete(p *Pass, kind work, favourite int, failed []error) (win
 	past := standingOf(w.choice.query)
 	c := contest{pass: p, window: w, kind: kind, favourite: favourite, failed: failed, cheap: w.set.config.cheap()}
 	if before := past.recall(w); before.plan == favourite {
-		c.usual = before.cost + before.cost/2
+		c.usual, c.streak = before.cost+before.cost/2, before.streak
 	}
 	defer c.end()
 	err = w.openBy(p, kind, favourite, c.judge)
 	switch {
 	case c.winner != nil:
-		past.note(w, verdict{c.winner.plan, c.winner.pass.spent})
+		past.note(w, verdict{c.winner.plan, c.winner.pass.spent, 0})
 		return c.winner.plan, err
 	case err == nil && (c.level > 0 || c.usual > c.cheap):
-		past.note(w, verdict{favourite, p.spent})
+		past.note(w, verdict{favourite, p.spent, c.streak + 1})
 	}
 	return favourite, err
 }

@@ -35,7 +35,7 @@ func (h *harness) openCheaply(sub int, sql string, params ...string) *held {
 	h.t.Helper()
 	before := h.pass.LookedAt()
 	r := h.open(user(sub), sql, params...)
-	if rows, bytes := h.pass.LookedAt()-before, r.window.set.Bytes(); rows > 3000 || bytes > 64<<10 {
+	if rows, bytes := h.pass.LookedAt()-before, r.window.set.Bytes(); rows > 2*cheapCost || bytes > 64<<10 {
 		h.t.Errorf("%s for user %d looks at %d rows and holds %d bytes", r, sub, rows, bytes)
 	}
 	return r

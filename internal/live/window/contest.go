@@ -17,7 +17,7 @@ type contest struct {
 	failed    []error
 	rivals    []*rival
 	// Up to cheap the favourite has no rivals, and up to usual it costs what it has won with before.
-	cheap, usual int
+	cheap, usual, streak int
 	// level is how far the rivals have been let go.
 	level  int
 	winner *rival
@@ -44,7 +44,7 @@ var errOutrun = errors.New("window: another plan has proved cheaper")
 type referee func(cost int) (allowance int)
 
 // judge is the favourite's referee. A rival may cost half of what that has, and the unproven ones
-// four such shares together. While the favourite is no dearer than usual, they get less.
+// four such shares together. While the favourite is no dearer than usual, they get less, and less again as it keeps winning.
 func (c *contest) judge(cost int) int {
 	if cost <= c.cheap {
 		return c.cheap
@@ -52,13 +52,13 @@ func (c *contest) judge(cost int) int {
 	if c.level == 0 {
 		c.enlist()
 	}
-	most, shares := cost/2, 4
+	most, shares := cost/2, 4.0
 	if cost <= c.usual {
-		most, shares = cost/3, 1
+		most, shares = cost/3, max(2/float64(1+c.streak), 0.25)
 	}
 	for c.level < most {
 		c.level = min(max(c.level+c.level/2, c.cheap/4), most)
-		unproven := 0
+		unproven := 0.0
 		for _, r := range c.rivals {
 			if !r.proven && !r.done && r.wants <= c.level {
 				unproven++
@@ -68,7 +68,7 @@ func (c *contest) judge(cost int) int {
 			if r.proven {
 				c.advance(r, c.level)
 			} else {
-				c.advance(r, shares*c.level/max(unproven, shares))
+				c.advance(r, int(float64(c.level)*min(shares/max(unproven, 1), 1)))
 			}
 		}
 		if c.winner != nil {
