@@ -211,6 +211,37 @@ func TestOtherSettingsHaveOtherTotals(t *testing.T) {
 	}
 }
 
+func TestTotalsOfTheLastDaysAreSharedAndFollowTheDate(t *testing.T) {
+	h := newHarness(t, `CREATE TABLE t (id int PRIMARY KEY, kind int, at timestamptz, due date)`, `GRANT SELECT ON t TO authenticated`,
+		`INSERT INTO t SELECT n, n % 3, now() - n * interval '20 min', current_date + 5 - n % 10 FROM generate_series(1, 900) n`)
+	h.share(64)
+	for _, sql := range []string{
+		`SELECT kind, count(*) FROM t WHERE at >= current_date - 7 GROUP BY kind`,
+		`SELECT at::date, sum(id) FROM t WHERE at >= date_trunc('day', now()) - interval '3 days' AND kind > 0 GROUP BY 1`,
+		`SELECT count(*) FILTER (WHERE due < current_date), count(*), max(due - current_date) FROM t`,
+		`SELECT due = current_date, count(*) FROM t GROUP BY 1`,
+	} {
+		h.open(user(1), sql)
+		if n := h.lookedAt(func() { h.open(user(2), sql) }); n > 200 {
+			t.Errorf("%s: the second user looked at %d rows", sql, n)
+		}
+	}
+	h.commit(`UPDATE t SET kind = (kind + 1) % 3 WHERE id % 7 = 0`)
+	h.closeAll()
+
+	const failing = `SELECT count(*) FILTER (WHERE CASE WHEN id < 0 THEN at > date_trunc('week', now() + interval '300000 years') END) FROM t`
+	unreached, overdue := h.open(user(1), failing), h.open(user(2), `SELECT count(*) FROM t WHERE due < current_date`)
+	for _, want := range []string{"360", "450", "540"} {
+		overdue.want(t, want)
+		unreached.want(t, "0")
+		h.tick(24 * time.Hour)
+	}
+	if h.commit(`DELETE FROM t`, `INSERT INTO t (id) VALUES (-1)`); unreached.err == nil {
+		t.Error("a row reached the error, and nothing failed")
+	}
+	h.closeAll()
+}
+
 // A policy goes before a conjunct that can fail, so it raises its error even for a row that this drops.
 func TestAPolicyFailsForRowsThatSharedWorkDrops(t *testing.T) {
 	for _, sql := range []string{`SELECT count(*) FROM t WHERE 100 / x = 1`, `SELECT id FROM t WHERE 100 / x = 1`} {

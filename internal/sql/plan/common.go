@@ -2,8 +2,8 @@ package plan
 
 import "slices"
 
-// Common says which arguments of a subplan follow from the query's parameters and literals alone. The
-// others may come from the claims, or from a row that a policy has passed. Nil says that none does.
+// Common says which arguments of a subplan follow from the query's parameters, its literals and the time alone.
+// The others may come from the claims, or from a row that a policy has passed. Nil says that none does.
 type Common []bool
 
 // Has reports whether an expression reads only the row, constants and common arguments.
@@ -22,7 +22,7 @@ func (c Common) Has(e Expr) bool {
 	return has
 }
 
-// MarkCommon sets the Common of each Scan of a finished query.
+// MarkCommon sets the Common of each Scan of a finished query. On its way it hoists the time out of groups.
 func MarkCommon(q *Query) {
 	marker{}.apply(Apply{Plan: q.Root, Args: q.Args}, nil)
 }
@@ -30,21 +30,34 @@ func MarkCommon(q *Query) {
 // marker has what is common to all uses of each subplan so far.
 type marker map[*Subplan]Common
 
-func (m marker) apply(a Apply, outer Common) {
+func (m marker) apply(a Apply, outer Common) { m.applyTo(a, outer, nil) }
+
+// applyTo is apply for a row of which some columns are common too.
+func (m marker) applyTo(a Apply, outer Common, columns []bool) {
 	before, seen := m[a.Plan]
 	inner := make(Common, len(a.Args))
 	for i, arg := range a.Args {
 		inner[i] = outer.Has(arg) && (!seen || before[i])
-		EachColumn(func(int) { inner[i] = false }, arg)
+		EachColumn(func(column int) { inner[i] = inner[i] && column < len(columns) && columns[column] }, arg)
 	}
 	if !seen || !slices.Equal(before, inner) {
 		m[a.Plan] = inner
-		m.node(a.Plan.Node, inner)
+		m.node(&a.Plan.Node, inner)
 	}
 }
 
-func (m marker) node(node Node, common Common) {
-	switch n := node.(type) {
+// commonColumns says which columns of a node's rows follow from the time and common arguments alone.
+func commonColumns(node Node, common Common) (columns []bool) {
+	if m, ok := node.(*Map); ok {
+		for _, e := range m.Columns {
+			columns = append(columns, timeOf(e) != nil && !slices.ContainsFunc(e.(*Subquery).Args, func(arg Expr) bool { return !common.Has(arg) }))
+		}
+	}
+	return columns
+}
+
+func (m marker) node(node *Node, common Common) {
+	switch n := (*node).(type) {
 	case *Scan:
 		n.Common = common
 		m.scan(n)
@@ -52,23 +65,28 @@ func (m marker) node(node Node, common Common) {
 	case *Map:
 		m.exprs(common, n.Where)
 		m.exprs(common, n.Columns...)
-		m.node(n.Input, common)
+		m.node(&n.Input, common)
 	case *Join:
-		m.apply(n.Right, common)
-		m.node(n.Left, common)
+		m.applyTo(n.Right, common, commonColumns(n.Left, common))
+		m.node(&n.Left, common)
 	case *Lookup:
 		m.apply(n.From, common)
 	case *Expand:
-		m.node(n.Input, common)
+		m.node(&n.Input, common)
 	case *Group:
-		m.node(n.Input, common)
+		if hoisted := hoistTimes(n, len(common)); hoisted != nil {
+			*node = hoisted
+			m.node(node, common)
+		} else {
+			m.node(&n.Input, common)
+		}
 	case *Partition:
-		m.node(n.Input, common)
+		m.node(&n.Input, common)
 	case *Limit:
-		m.node(n.Input, common)
+		m.node(&n.Input, common)
 	case *Union:
-		for _, input := range n.Inputs {
-			m.node(input, common)
+		for i := range n.Inputs {
+			m.node(&n.Inputs[i], common)
 		}
 	}
 }

@@ -108,6 +108,8 @@ func (p *printer) operation(e Expr) {
 		p.print("not ", e.Value)
 	case *TrueOrFails:
 		p.print(e.Value, " or fails")
+	case *Deferred:
+		p.print(e.Value, " or its error")
 	case *IsNull:
 		p.print(e.Value, " is null")
 	case *Let:

@@ -21,6 +21,8 @@ func Rewrite(e Expr, f func(Expr) Expr) Expr {
 		return either(e, Not{Value: r.one(e.Value)}, &r)
 	case *TrueOrFails:
 		return either(e, TrueOrFails{Value: r.one(e.Value)}, &r)
+	case *Deferred:
+		return either(e, Deferred{Value: r.one(e.Value)}, &r)
 	case *IsNull:
 		return either(e, IsNull{Value: r.one(e.Value)}, &r)
 	case *Case:
