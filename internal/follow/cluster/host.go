@@ -35,6 +35,7 @@ func (h host) Disk() (disk member.Disk) {
 		disk.Start, disk.Durable = held.Bounds()
 		disk.Backlogged = held.Backlogged()
 	}
+	disk.Costly = h.feed.stream != nil && h.feed.stream.Costly()
 	return disk
 }
 

@@ -103,7 +103,7 @@ func (s *Source) turnLate(cause error) error {
 // until the slot has passed the last large one, which the next stream would read again.
 func (st *Stream) endLate(ctx context.Context, opened lsn.Position) error {
 	slot, err := st.source.Slot(ctx, st.generation)
-	if err == nil && slot.Restart > opened && uint64(slot.Confirmed) >= st.costly.Load() {
+	if err == nil && slot.Restart > opened && !st.Costly() && uint64(slot.Confirmed) >= st.costlyAt.Load() {
 		st.source.late.Store(false)
 		st.stop(fmt.Errorf("%w, for large transactions before their commits", errReopen))
 	}

@@ -85,3 +85,41 @@ func TestAFullDiskEndsTheStream(t *testing.T) {
 		t.Errorf("got %d entries and %v", len(changed), err)
 	}
 }
+
+// Other commits arrive meanwhile, so only the stream can tell.
+func TestALargeTransactionIsCostlyUntilItIsConfirmed(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	m.source.costlyBytes = 1 << 19
+	m.copy()
+	check(t, m.connect())
+	writer := pgtest.Connect(t, m.ownerURL)
+	for _, end := range []string{"ROLLBACK", "COMMIT"} {
+		wantEqual(t, "costly at first", m.stream.Costly(), false)
+		must(writer.Exec(t.Context(), "BEGIN;"+fill("notes", 100, 20_000)))(t)
+		m.catchUp()
+		m.confirm()
+		wantEqual(t, "costly while it is open", m.stream.Costly(), true)
+		must(writer.Exec(t.Context(), end))(t)
+		m.catchUp()
+	}
+	wantEqual(t, "costly after its commit", m.stream.Costly(), true)
+	m.confirm()
+	wantEqual(t, "costly once it is confirmed", m.stream.Costly(), false)
+}
+
+func TestAStreamIsNotReopenedBeforeALargeTransactionIsConfirmed(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	m.source.costlyBytes = 1 << 19
+	m.copy()
+	m.source.late.Store(true)
+	check(t, m.connect())
+	m.exec(fill("notes", 100, 20_000))
+	m.catchUp()
+	check(t, m.stream.endLate(t.Context(), 0))
+	wantEqual(t, "whole commits before it is confirmed", m.source.late.Load(), true)
+	m.confirm()
+	check(t, m.stream.endLate(t.Context(), 0))
+	wantEqual(t, "whole commits afterwards", m.source.late.Load(), false)
+}

@@ -80,6 +80,7 @@ type Source struct {
 	late          atomic.Bool
 	maxEarlyBytes int
 	maxHeldBytes  int
+	costlyBytes   int
 
 	mu sync.Mutex
 	// slotHolder is the connection that a temporary slot lives in, between Copy and Stream.
@@ -114,7 +115,8 @@ func Open(config Config) (*Source, error) {
 	}
 
 	id := strings.ToLower(rand.Text()[:8])
-	s := &Source{config: config, name: NodePrefix + id, database: conn.Database, slotPrefix: slotPrefix(conn.Database), maxEarlyBytes: maxEarlyBytes, maxHeldBytes: maxHeldBytes}
+	s := &Source{config: config, name: NodePrefix + id, database: conn.Database, slotPrefix: slotPrefix(conn.Database)}
+	s.maxEarlyBytes, s.maxHeldBytes, s.costlyBytes = maxEarlyBytes, maxHeldBytes, costlyBytes
 	if config.Private {
 		s.name, s.slotPrefix = "fanlight private "+id, slotPrefix("private_"+id)
 	}

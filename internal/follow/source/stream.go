@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +33,9 @@ const (
 // reportBytes is how much of one transaction arrives between two lines of progress.
 const reportBytes = 128 << 20
 
+// costlyBytes is the size of transaction that takes longer to read again than a takeover does.
+const costlyBytes = 64 << 20
+
 var errClosed = errors.New("the stream was closed")
 
 // Stream is the primary's commits, in order.
@@ -58,9 +60,9 @@ type Stream struct {
 	sent   atomic.Uint64
 	pinged chan struct{}
 	heard  atomic.Bool
-	// costly is the position of the last transaction that would take long to read again. It is the
-	// greatest while one is arriving.
-	costly atomic.Uint64
+	// costlyOpen is set while a costly transaction is arriving, and costlyAt is the position of the last.
+	costlyOpen atomic.Bool
+	costlyAt   atomic.Uint64
 }
 
 // Stream follows a generation's slot from its confirmed position, for as long as ctx lasts. The
@@ -208,22 +210,34 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
 			return err
 		}
 		if bytes += len(data); bytes%reportBytes < len(data) {
-			st.costly.Store(math.MaxUint64)
 			slog.Info("reading a large transaction", "mib", bytes>>20)
 		}
 		c, err := decoder.Feed(data)
+		st.noteCost(decoder, c)
 		if c != nil && err == nil {
 			st.heard.Store(true)
 			st.holdback.noteCommit(time.Duration(c.CommitMicros-value.EpochSeconds*value.Second) * time.Microsecond)
-			if bytes >= reportBytes {
-				st.costly.Store(uint64(c.Position))
-			}
 			err, bytes = st.put(ctx, c, bytes), 0
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+func (st *Stream) noteCost(decoder *decode.Decoder, c *decode.Commit) {
+	if c != nil && c.Bytes() >= st.source.costlyBytes {
+		st.costlyAt.Store(uint64(c.Position))
+	}
+	if open := decoder.OpenBytes() >= st.source.costlyBytes; open != st.costlyOpen.Load() {
+		st.costlyOpen.Store(open)
+	}
+}
+
+// Costly reports whether another stream would have much to read again: a transaction that is still
+// arriving, or one that has not been confirmed.
+func (st *Stream) Costly() bool {
+	return st.costlyOpen.Load() || st.costlyAt.Load() > st.confirmed.Load()
 }
 
 func (st *Stream) put(ctx context.Context, c *decode.Commit, bytes int) error {

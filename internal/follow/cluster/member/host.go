@@ -38,6 +38,8 @@ type Disk struct {
 	Start, Durable lsn.Position
 	// Backlogged is set while the replica can take no more batches.
 	Backlogged bool
+	// Costly is set on a reader whose successor would have to read a large transaction again.
+	Costly bool
 }
 
 // Row is the control row on the primary.

@@ -63,6 +63,9 @@ func (m *Member) noteLeader(p *peer, old Status) {
 		}
 		s.noteSign(p.heardAt)
 		s.decodedFor = min(max(s.decodedFor, s.contactAt-s.flowingAt), longWorkFor)
+		if p.Disk.Costly { // Heartbeats go on arriving between the blocks of such a transaction.
+			s.decodedFor = longWorkFor
+		}
 	}
 	if old.Term != 0 && p.Term == 0 {
 		s.abandoned, s.pollNow = old.Term, true

@@ -146,7 +146,12 @@ func (r *Replica) Maintain(tables *store.Store, progress Progress) (wrote bool, 
 		}
 	}
 	// The log before the checkpoint is for peers that are behind, or still receiving the last one.
-	return wrote, r.log.Trim(min(r.base, r.log.Within(r.options.MaxLogBytes)))
+	err = r.log.Trim(min(r.base, r.log.Within(r.options.MaxLogBytes)))
+	start, _ := r.log.Bounds()
+	if large := r.large.Load(); large != nil && large.Last.Position <= start {
+		r.large.Store(nil) // It would keep its segment on the disk.
+	}
+	return wrote, err
 }
 
 // checkpointTarget aims at the oldest version of the tables, so that replaying the log from there
@@ -178,7 +183,7 @@ func (r *Replica) checkpoint(tables *store.Store, target lsn.Position, progress 
 	defer pin.Release()
 	reader := r.log.Read(target - 1)
 	defer reader.Close()
-	batch, err := readBatch(reader)
+	batch, err := r.readBatch(reader)
 	if err != nil || batch.Last.Position > tables.Head() {
 		return false, err
 	}

@@ -92,11 +92,16 @@ func (c *Cursor) readTail() (grown <-chan struct{}, inMemory bool) {
 }
 
 func (c *Cursor) readDisk() error {
-	if c.disk == nil {
-		c.disk = c.replica.log.Read(c.after)
-	}
 	for bytes := 0; bytes < stepBytes; {
-		batch, err := readBatch(c.disk)
+		if large := c.replica.large.Load(); large != nil && large.Prev.Position <= c.after && c.after < large.Last.Position {
+			c.take(large)
+			c.Close()
+			break
+		}
+		if c.disk == nil {
+			c.disk = c.replica.log.Read(c.after)
+		}
+		batch, err := c.replica.readBatch(c.disk)
 		if errors.Is(err, io.EOF) && bytes > 0 {
 			break
 		}
@@ -108,7 +113,7 @@ func (c *Cursor) readDisk() error {
 	return nil
 }
 
-func readBatch(reader *changelog.Reader) (*chain.Batch, error) {
+func (r *Replica) readBatch(reader *changelog.Reader) (*chain.Batch, error) {
 	record, err := reader.Next()
 	if err != nil {
 		return nil, err
@@ -116,6 +121,7 @@ func readBatch(reader *changelog.Reader) (*chain.Batch, error) {
 	var batch *chain.Batch
 	if record.Large != nil {
 		batch, err = chain.DecodeLarge(record.Large)
+		r.large.Store(batch)
 	} else {
 		batch, err = chain.Decode(record.Data)
 	}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
@@ -41,6 +42,9 @@ type Replica struct {
 	options Options
 	history lsn.History
 	log     *changelog.Log
+	// large is the last batch that was read and left its parts in the log. Checking it can take longer
+	// than a peer waits, which then gets it at once when it asks again.
+	large atomic.Pointer[chain.Batch]
 
 	mu      sync.Mutex
 	head    chain.Mark
@@ -92,7 +96,7 @@ func (r *Replica) recover() error {
 	reader := r.log.Read(r.base)
 	defer reader.Close()
 	for r.head.Position < end {
-		batch, err := readBatch(reader)
+		batch, err := r.readBatch(reader)
 		if err != nil {
 			return err
 		}

@@ -46,9 +46,10 @@ type Decoder struct {
 
 	// early has the transactions that are being sent before their commits, by ID. Inside a block of
 	// one, block is that one.
-	early      map[uint32]*earlyTransaction
-	block      *earlyTransaction
-	earlyBytes int
+	early map[uint32]*earlyTransaction
+	block *earlyTransaction
+	// earlyBytes is the memory that they take, and earlySent the size of their messages.
+	earlyBytes, earlySent int
 	// sentFrom is the position that Vet was last given.
 	sentFrom lsn.Position
 }

@@ -46,13 +46,17 @@ func (t *earlyTransaction) takeBack(id uint32) {
 // EarlyBytes is about the memory of the transactions that have not ended, as of their last blocks.
 func (d *Decoder) EarlyBytes() int { return d.earlyBytes }
 
+// OpenBytes is the size of all messages of the transactions that have not ended.
+func (d *Decoder) OpenBytes() int { return d.tx.bytes + d.earlySent }
+
 // These are about the memory for a subtransaction's start, or for a run on a shelf.
 const startBytes, runBytes = 64, 384
 
 func (d *Decoder) countEarlyBytes() {
-	d.earlyBytes = 0
+	d.earlyBytes, d.earlySent = 0, 0
 	for _, tx := range d.early {
 		d.earlyBytes += tx.heldBytes + startBytes*len(tx.starts) + runBytes*len(tx.runs)
+		d.earlySent += tx.bytes
 	}
 }
 

@@ -32,8 +32,8 @@ type transaction struct {
 	heldBytes int
 
 	runs []*run
-	// count is the number of all changes.
-	count int
+	// count is the number of all changes, and bytes the size of all messages that came.
+	count, bytes int
 	// messages and changes become the next run.
 	messages []byte
 	changes  []change
@@ -53,7 +53,7 @@ func newWorkers() *errgroup.Group {
 func (t *transaction) add(rel *relation, message []byte, guess *catalog.Catalog) {
 	t.messages = append(t.messages, message...)
 	t.changes = append(t.changes, change{relation: rel, end: len(t.messages)})
-	t.count++
+	t.count, t.bytes = t.count+1, t.bytes+len(message)
 	t.setsCatalog = t.setsCatalog || rel.own == catalogTable
 	if len(t.messages) >= chunkBytes {
 		t.endRun(guess)
@@ -131,7 +131,7 @@ func (t *transaction) finish(guess *catalog.Catalog) *Commit {
 		t.settle()
 	}
 	c := &Commit{Entry: &entry.Entry{Replicated: t.replicated}, Transaction: t.id, runs: t.runs, shelf: t.shelf}
-	t.shelf, t.heldBytes = nil, 0
+	t.shelf, t.heldBytes, t.bytes = nil, 0, 0
 	t.runs, t.count, t.workers, t.replicated, t.setsCatalog = nil, 0, nil, false, false
 	return c
 }
