@@ -55,7 +55,7 @@ One pair of runs at 10,000 tx/s on one node gave a p99 of 334 and 34 ms. A fourt
 
 **Being right.** Blocks are decoded on the guess that they only change rows, and their messages are kept. After a rolled-back savepoint, DDL, a truncate or any error, the guess is dropped and the messages go through the ordinary decoder at the commit. PostgreSQL streams transactions that turn out to have no published change, and would not send those at their commit. They must give no entry, or two readers would fork. `TestEntriesAreTheSameHoweverTheyAreSent` found no difference in 30 random histories on each of 15 and 18.
 
-The sender still fails on `TestLargeTransactionsInterleave`, which rolls back DDL. I did not find the cause in PostgreSQL. The node then asks for whole commits until the slot has passed that transaction, and it does the same when open transactions pass 256 MiB.
+The sender still fails on `TestLargeTransactionsInterleave`, which rolls back DDL. I did not find the cause in PostgreSQL. The node then asks for whole commits until the slot has passed that transaction, and it did the same when open transactions passed 256 MiB, until [they could wait on disk](huge-transactions.md).
 
 **Two faults in PostgreSQL's streaming gave wrong rows.** A review found them, on 15 and 18 alike. The random test had missed both, because it had no takeover inside a transaction and no DDL on a table that another session then wrote. The causes below are the reviewing model's recollection of `reorderbuffer.c`. It predicted each failure, and the source was not opened.
 
