@@ -41,7 +41,17 @@ with a load average near 100 from other work. These are single runs. The figures
 | update, 4179e33 | killed at 16 GiB | | | | |
 | update | 5.5 and 5.6 GiB | 5.0 GiB, with the old versions | 10.4 s, and 12 s after the commit | 8.6 s | once |
 
-RESULTS
+**Kills.** A follower that was killed as 5 million rows committed was live again within 9 s of their sending, in two runs. The reader was killed 5 s into
+applying 20 million. It came back from its own log in 3.0 GiB, and nothing was sent twice. But all waited 55 s, probably while PostgreSQL decoded the transaction
+again from the slot's restart point, and the killed node's client was reset. Killed after 3 s, before its follower had the batch, it cost a second reading of 90 s.
+That time its restart half a second after the kill ended at once, for a reason that was not recorded.
+
+**Computing afresh.** On the stand-in, 5,000 users watched a sum and a list of their own rows, and one update changed all 1.5 million. In three updates each, side by side:
+
+| | the last of ten watchers | a bystander |
+|---|---|---|
+| listing the changes | 1.2 to 1.4 s | 0.9 to 1.2 s |
+| reshaping | 1.7 to 2.2 s | 0.8 to 1.4 s |
 
 The benchmarks of a 40,000-row update in `store`, `decode` and `chain` allocate no more than before. Their times, in three alternating runs,
 differed less between the versions than between the runs, which was up to twofold.
