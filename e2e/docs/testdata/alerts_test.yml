@@ -27,6 +27,7 @@ tests:
       - {series: 'up{job="fanlight", instance="c"}', values: 0x40}
       - {series: 'fanlight_reader{instance="a"}', values: 0x40}
       - {series: 'fanlight_ready{instance="a"}', values: 0x40}
+      - {series: 'fanlight_overloaded{instance="a"}', values: 1x40}
       - {series: 'fanlight_live_peers{instance="a"}', values: 0x40}
       - {series: 'fanlight_commit_delay_seconds_bucket{instance="a", stage="delivered", le="0.256"}', values: 0+900x40}
       - {series: 'fanlight_commit_delay_seconds_bucket{instance="a", stage="delivered", le="+Inf"}', values: 0+1000x40}
@@ -49,6 +50,7 @@ tests:
           - {labels: '{alertname="FanlightNoReader"}', value: 1}
           - {labels: '{alertname="FanlightNodeDown"}', value: 1}
           - {labels: '{alertname="FanlightNodeBehind"}', value: 1}
+          - {labels: '{alertname="FanlightNodeOverloaded"}', value: 1}
           - {labels: '{alertname="FanlightPeersLost"}', value: 1}
           - {labels: '{alertname="FanlightSlowDelivery"}', value: 1}
           - {labels: '{alertname="FanlightSlotGrowing"}', value: 1}
