@@ -5,6 +5,7 @@
 // owns no socket, clock or goroutine.
 //
 // Start with cell.go for how a commit flows through the operators, scanner.go for how rows enter,
+// trace.go for what is kept of those that are rejected,
 // family.go for how windows inherit from each other, choose.go for which plan runs, and page.go for the commonest window.
 package window
 
@@ -153,6 +154,7 @@ func (set *Set) Open(p *Pass, spec Spec) (*Window, error) {
 	}
 	set.windows[key] = w
 	set.config.Counts.Windows.Add(1)
+	set.check()
 	return w, nil
 }
 
@@ -195,6 +197,7 @@ func (set *Set) Advance(p *Pass) []Outcome {
 	}
 	set.moveOutgrown(p)
 	set.touched = false
+	set.check()
 	return p.outcomes
 }
 

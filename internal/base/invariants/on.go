@@ -1,0 +1,6 @@
+//go:build invariants
+
+package invariants
+
+// Enabled is constant, so the compiler drops what it guards.
+const Enabled = true
