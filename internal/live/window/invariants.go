@@ -45,8 +45,8 @@ func (set *Set) check() {
 
 func (s *scanner) check(fault func(bool, string)) {
 	fault(s.offered != offers{} || s.dependent.suspect, "a scanner has not taken a commit")
-	fault(s.routes > 0 && s.ranges != nil && int(s.routes) != len(s.ranges), "a range has no route")
-	fault(!slices.IsSortedFunc(s.ranges[:min(len(s.ranges), maxChecked)], compareRanges), "ranges are out of order")
+	fault(s.routes > 0 && s.ranges.len() > 0 && int(s.routes) != s.ranges.len(), "a range has no route")
+	fault(!slices.IsSortedFunc(s.ranges.loose[:min(len(s.ranges.loose), maxChecked)], compareRanges), "ranges are out of order")
 	for i := range min(s.dependent.links(), maxChecked) {
 		c := s.dependent.linkAt(i).cell
 		fault(s.home.set.cells[c.key] != c, "a scanner reads a closed cell")

@@ -12,14 +12,14 @@ import (
 // until many have. Neither costs more for the other keys that the scan has.
 
 func (s *scanner) findRanges(p *Pass) error {
-	s.ranges, s.staleKeys = nil, 0
+	s.ranges, s.staleKeys = rangeSet{}, 0
 	before := s.excuse(p)
 	open, err := s.env(p, "").Permits(s.scan.Gate)
 	if p.resume(before); !open || err != nil {
 		return err
 	}
-	s.ranges, err = s.evaluate(p, s.scan.Probes, nil)
-	p.madeBytes += routeBytes * len(s.ranges)
+	s.ranges.loose, err = s.evaluate(p, s.scan.Probes, nil)
+	p.madeBytes += routeBytes * s.ranges.len()
 	return err
 }
 
@@ -58,7 +58,7 @@ func (s *scanner) reviseRanges(p *Pass, b *batch, changed []string) (err error) 
 			continue
 		}
 		c := s.home.set.cells[key]
-		if afresh = afresh || len(s.ranges) <= fewRanges || c == nil; afresh {
+		if afresh = afresh || s.ranges.len() <= fewRanges || c == nil; afresh {
 			break
 		}
 		for _, ch := range c.delta {
@@ -66,10 +66,10 @@ func (s *scanner) reviseRanges(p *Pass, b *batch, changed []string) (err error) 
 		}
 		grown = append(grown, c)
 	}
-	if afresh || int(s.staleKeys) > len(s.ranges)/2 {
-		before := s.ranges
+	if afresh || int(s.staleKeys) > s.ranges.len()/2 {
+		before := s.ranges.list()
 		err = s.findRanges(p)
-		b.came, b.went = s.ranges.without(before), before.without(s.ranges)
+		b.came, b.went = s.ranges.loose.without(before), before.without(s.ranges.loose)
 		return err
 	}
 	for _, c := range grown {
@@ -81,8 +81,7 @@ func (s *scanner) reviseRanges(p *Pass, b *batch, changed []string) (err error) 
 			if err != nil {
 				return err
 			}
-			came = came.without(s.ranges)
-			s.ranges, b.came = s.ranges.with(came), b.came.with(came)
+			b.came = b.came.with(s.ranges.add(came))
 		}
 	}
 	return nil
@@ -131,6 +130,6 @@ func (r *recipe) findKeySources() {
 // dropRanges frees the ranges of a scanner that has read and routed all of them.
 func (s *scanner) dropRanges() {
 	if !s.scan.Narrowed && !s.revisable() {
-		s.ranges = nil
+		s.ranges = rangeSet{}
 	}
 }

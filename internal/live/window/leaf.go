@@ -93,7 +93,7 @@ func (l *leafCell) readAll(p *Pass, dst []change) ([]change, error) {
 	p.items.give(rows)
 	l.scanner.setRoutes(nil, wholeExtent)
 	if err == nil {
-		err = p.hold(routeBytes * len(l.scanner.ranges))
+		err = p.hold(routeBytes * l.scanner.ranges.len())
 	}
 	l.scanner.dropRanges()
 	return dst, err

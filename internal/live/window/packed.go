@@ -1,6 +1,7 @@
 package window
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
@@ -8,8 +9,8 @@ import (
 )
 
 // A group takes some 400 bytes in eight objects, though counts and sums are a few numbers. So where
-// there are many, each lies packed in one row between its changes: its keys, its count of rows, and
-// what its accumulators hold.
+// there are many, each lies packed in one row between its changes: its keys, and then the bytes of its
+// count of rows and of what its accumulators hold.
 
 // minPackedGroups is how many groups stay unpacked. Tests lower it.
 var minPackedGroups = 64
@@ -30,10 +31,10 @@ func (o *groupOp) pack(p *Pass) {
 		if p.yield(i); len(g.forms) != 1 {
 			continue
 		}
-		p.values = append(g.forms[0].keys.AppendValues(p.values[:0]), value.Int(int64(g.forms[0].rows)))
+		p.key = binary.AppendVarint(p.key[:0], int64(g.forms[0].rows))
 		ok := true
 		for j := 0; j < len(g.accumulators) && ok; j++ {
-			p.values, ok = builtin.Pack(p.values, g.accumulators[j])
+			p.key, ok = builtin.Pack(p.key, g.accumulators[j])
 		}
 		if !ok {
 			continue
@@ -45,6 +46,7 @@ func (o *groupOp) pack(p *Pass) {
 			}
 			o.packed.rows.keys = &o.packed.order
 		}
+		p.values = append(g.forms[0].keys.AppendValues(p.values[:0]), value.Text(string(p.key)))
 		row := value.NewRow(p.values...)
 		rows = append(rows, o.packed.rows.item(row))
 		delete(o.groups, g.key)
@@ -89,8 +91,10 @@ func (o *groupOp) restore(row value.Row) *group {
 	values, width := row.AppendValues(scratch[:0]), len(o.node.Keys)
 	key, keyBytes := appendKeyAndForm(nil, values[:width])
 	g := o.newGroup(key, keyBytes)
-	g.countForm(key[keyBytes:], int(values[width].Int()))
-	state := values[width+1:]
+	state := []byte(values[width].Str())
+	rows, n := binary.Varint(state)
+	g.countForm(key[keyBytes:], int(rows))
+	state = state[n:]
 	for _, accumulator := range g.accumulators {
 		state = builtin.Unpack(accumulator, state)
 	}

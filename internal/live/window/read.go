@@ -47,13 +47,13 @@ type reading struct {
 // read gives the wanted rows in their order, and how far they go. The rows are still the store's,
 // their list is lent by p.items, and their digests are of w.order.
 func (s *scanner) read(p *Pass, w wanted) (rows []item, reached extent, err error) {
-	if len(s.ranges) == 0 {
+	if s.ranges.len() == 0 {
 		s.lookedAt = 0
 		return nil, wholeExtent, nil
 	}
 	r, looked := p.newReading(), p.lookedAt
 	r.wanted, r.scanner, r.rows, r.reached = w, s, p.items.take(), wholeExtent
-	r.request = access.Request{Table: s.scan.Table.ID, Ranges: s.ranges, Derived: s.scan.Derived, Order: w.order, Examined: r.examine}
+	r.request = access.Request{Table: s.scan.Table.ID, Ranges: s.ranges.list(), Derived: s.scan.Derived, Order: w.order, Examined: r.examine}
 	if !w.after.empty() {
 		r.request.After = appendKeys(make([]value.Value, 0, len(w.order)), w.after.last.row, w.order)
 	}
@@ -78,7 +78,7 @@ func (s *scanner) read(p *Pass, w wanted) (rows []item, reached extent, err erro
 // noteRead records what reading everything costs. A limit may take several reads to do that.
 func (s *scanner) noteRead(fromStart bool, lookedAt int) {
 	if fromStart {
-		s.starting, s.lookedAt = true, int32(len(s.ranges))
+		s.starting, s.lookedAt = true, int32(s.ranges.len())
 	}
 	if s.starting {
 		s.lookedAt = int32(min(int(s.lookedAt)+lookedAt, math.MaxInt32))

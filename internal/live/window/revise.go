@@ -156,9 +156,9 @@ func (s *scanner) unchangedRows(p *Pass, b *batch, request access.Request, upTo 
 
 // testedRanges holds every row of the ranges whose tests read some cells, if that is known.
 func (s *scanner) testedRanges(keys []string) (tested []access.Range, known bool) {
-	within := s.ranges
-	if len(within) > maxPinnedRanges {
-		within = rangeList{{}}
+	within := rangeList{{}}
+	if s.ranges.len() <= maxPinnedRanges {
+		within = s.ranges.list()
 	}
 	for _, key := range keys {
 		for _, test := range s.scan.tests {

@@ -10,18 +10,29 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-var usualMinRevisedRows, usualMinTracedCells, usualMinPackedGroups = minRevisedRows, minTracedCells, minPackedGroups
+type thresholds struct {
+	revisedRows                             int32
+	tracedCells, packedGroups, packedRanges int
+}
+
+// use sets the thresholds, and gives those from before.
+func (t thresholds) use() thresholds {
+	before := thresholds{minRevisedRows, minTracedCells, minPackedGroups, minPackedRanges}
+	minRevisedRows, minTracedCells, minPackedGroups, minPackedRanges = t.revisedRows, t.tracedCells, t.packedGroups, t.packedRanges
+	return before
+}
+
+var usualThresholds thresholds
 
 // useUsualThresholds undoes TestMain for a test that runs alone.
 func useUsualThresholds(t testing.TB) {
-	revised, traced, packed := minRevisedRows, minTracedCells, minPackedGroups
-	t.Cleanup(func() { minRevisedRows, minTracedCells, minPackedGroups = revised, traced, packed })
-	minRevisedRows, minTracedCells, minPackedGroups = usualMinRevisedRows, usualMinTracedCells, usualMinPackedGroups
+	lowered := usualThresholds.use()
+	t.Cleanup(func() { lowered.use() })
 }
 
 // The random schemas are too small for revising, traces and packing to pay, and those must be tested on them all the same.
 func TestMain(m *testing.M) {
-	minRevisedRows, minTracedCells, minPackedGroups = 1, 2, 2
+	usualThresholds = thresholds{revisedRows: 1, tracedCells: 2, packedGroups: 2, packedRanges: 3}.use()
 	os.Exit(m.Run())
 }
 

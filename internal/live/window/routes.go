@@ -93,12 +93,15 @@ func (s *scanner) routeAt(i int32) *match.Route {
 // setRoutes has the changes to the ranges offered, as far as an extent goes.
 func (s *scanner) setRoutes(order []value.Order, e extent) {
 	s.removeRoutes()
-	if more := max(len(s.ranges)-1, 0); more > len(s.moreRoutes) || more < len(s.moreRoutes)*3/4 {
+	if more := max(s.ranges.len()-1, 0); more > len(s.moreRoutes) || more < len(s.moreRoutes)*3/4 {
 		more += more / 16 // Routes cannot move, so further keys need room.
 		s.home.resize(routeBytes * (more - len(s.moreRoutes)))
 		s.moreRoutes = make([]match.Route, more)
 	}
-	s.addRoutes(s.ranges, order, e)
+	all := s.ranges.list()
+	if s.addRoutes(all, order, e); len(s.ranges.loose) > 0 {
+		s.ranges = packRanges(all)
+	}
 }
 
 // addRoutes routes further ranges, if there is room for them.

@@ -39,7 +39,7 @@ type scanner struct {
 	inPolicy   bool
 	tracers    *tracer
 	moreRoutes []match.Route
-	ranges     rangeList
+	ranges     rangeSet
 	// summaries is set while a group has their totals: see totals.go.
 	summaries *summaries
 }

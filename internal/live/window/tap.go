@@ -77,7 +77,7 @@ func (t *tap) moveOut(p *Pass) error {
 	}
 	// A window's own scans are few, and whether they need routes depends on the family. Cells are many.
 	if _, inCell := t.parent.(*cell); inCell {
-		err = p.hold(routeBytes * len(s.ranges))
+		err = p.hold(routeBytes * s.ranges.len())
 	}
 	switch {
 	case err != nil:

@@ -66,7 +66,7 @@ var errUnshared = errors.New("window: no totals")
 // takeTotals has a tap's group count the totals of the ranges, in place of what it has counted.
 func (s *source) takeTotals(p *Pass, t *tap) error {
 	shape := summary.ShapeOf(t.group.node)
-	if _, ok := p.Reader.(positioned); !ok || p.set.Summaries == nil || p.exact || p.env.Meter.Overdue() || shape == nil || len(s.ranges) > maxSummaries {
+	if _, ok := p.Reader.(positioned); !ok || p.set.Summaries == nil || p.exact || p.env.Meter.Overdue() || shape == nil || s.ranges.len() > maxSummaries {
 		return errUnshared
 	}
 	opened, totals, err := s.openSummaries(p, shape)
@@ -119,7 +119,7 @@ func (s *source) openSummaries(p *Pass, shape *summary.Shape) (opened summaries,
 		return nil, nil, errUnshared
 	}
 	p.spare(0)
-	for i, r := range s.ranges {
+	for i, r := range s.ranges.list() {
 		one, err := p.set.Summaries.Open(bound, r, p.Reader, position, (*sharer)(p))
 		if one == nil {
 			return opened, nil, orUnshared(err)
@@ -153,8 +153,8 @@ var errLarge = errors.New("window: an index has counted enough rows")
 // checkLarge fails unless the ranges have enough rows for totals to pay.
 func (s *source) checkLarge(p *Pass) error {
 	least := p.set.Summaries.MinRows()
-	missing := max(least, min(least, rowsPerSummary)*len(s.ranges))
-	request := access.Request{Table: s.scan.Table.ID, Ranges: s.ranges, Derived: s.scan.Derived, Examined: p.look}
+	missing := max(least, min(least, rowsPerSummary)*s.ranges.len())
+	request := access.Request{Table: s.scan.Table.ID, Ranges: s.ranges.list(), Derived: s.scan.Derived, Examined: p.look}
 	request.Expected = func(rows int) error {
 		if rows >= missing {
 			return errLarge
@@ -177,7 +177,7 @@ func (s *source) checkLarge(p *Pass) error {
 
 // admitsTotal judges a total of one of the ranges. The caller has excused the work.
 func (s *source) admitsTotal(p *Pass, rangeIndex int, total *summary.Total) (bool, error) {
-	if len(s.scan.Probes) > 1 && s.ranges[:rangeIndex].holding(total.Sample) > 0 {
+	if len(s.scan.Probes) > 1 && s.ranges.holding(total.Sample) > 1 && s.ranges.list()[:rangeIndex].holding(total.Sample) > 0 {
 		return false, nil
 	}
 	if err := p.look(1); err != nil {
