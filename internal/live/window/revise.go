@@ -135,14 +135,14 @@ func (s *scanner) unchangedRows(p *Pass, b *batch, request access.Request, upTo 
 	for c := range b.all {
 		changed[s.scan.Derived.Extend(c.New)] = true
 	}
-	most := int(s.lookedAt)/2 + spareRevisedRows
+	most, went := int(s.lookedAt)/2+spareRevisedRows, b.went // The closure would put every batch on the heap.
 	request.Table, request.Derived, request.Examined = s.scan.Table.ID, s.scan.Derived, p.look
 	err = p.try(int(s.lookedAt)+spareRevisedRows, func() error {
 		return p.Reader.Read(&request, func(row value.Row) bool {
 			if !upTo.coversRow(request.Order, row) {
 				return false
 			}
-			if !changed[row] && s.ranges.holding(row)+b.went.holding(row) > 0 {
+			if !changed[row] && s.ranges.holding(row)+went.holding(row) > 0 {
 				rows = append(rows, entry.TableChange{Change: change{Old: row, New: row}})
 			}
 			return len(rows) <= most
