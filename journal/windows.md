@@ -110,5 +110,5 @@ An earlier single run had 1,874 for `OR` at 10,000 users.
 ## Known weak spots
 
 - A join builds the old joined row again only to take it back. It is a quarter of a bulk commit's work.
-- A scan with a limit, or a policy whose changed subquery takes no plain column, still reads all its rows again.
+- A policy whose changed subquery takes no plain column still reads all its rows again. For scans with a limit, see `what-windows-keep.md`.
 - A lookup into a subquery that could not take its key wakes every key's cell on each change.
