@@ -1,7 +1,5 @@
 //go:build !invariants
 
-// Package invariants switches on checks that are too costly for production. The build tag
-// invariants does that, and the tests are run with it.
 package invariants
 
 // Enabled is constant, so the compiler drops what it guards.
