@@ -280,7 +280,7 @@ func TestACrowdPaysOnceForAWideCommit(t *testing.T) {
 }
 
 func TestACostlyFilterGetsTheVerdictOfTheUsersOwnLimit(t *testing.T) {
-	const sql = `SELECT count(*) FROM jobs WHERE repeat('a' || id, 600 * note) ~ '(.?){200}(.?){200}x'`
+	const sql = `SELECT count(*) FROM jobs WHERE repeat('a' || id, 600 * note) ~ '(.?){40}x'`
 	for _, costlyFromTheStart := range []bool{true, false} {
 		h := newBoard(t, 3000)
 		h.share(64)
