@@ -80,6 +80,9 @@ Two short runs of `fanlight bench --size large --nodes 1 --duration 20s` with th
 | `auction` | 5,817 | 1,500 | 8.3 ms | 42.7 ms | 0.85 |
 | `issue_board` | 3,000 | 300 | 2.6 ms | 16.6 ms | 1.36 |
 
+A run of `auction` with all 25,000 users on three nodes had not signed them in after 150 s, and was stopped. The machine's load was over 200, a node got
+about one core, and its profile showed ordinary commits and no contests. So that size is not measured.
+
 Tallyhouse, by `BenchmarkShare` before and after, three runs of each side by side:
 
 | | before | after |

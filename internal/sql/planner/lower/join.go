@@ -41,6 +41,7 @@ func (s *scope) join(r *logical.Select, want request) stream {
 			if !identified[st.member] {
 				rows.identity = nil
 			}
+			rows = s.testChain(rows, g, steps)
 		case g.expands(st):
 			rows = s.expand(s.narrow(rows, needs[i]), st.Rel.(*logical.Expand), request{need: needs[i], identified: want.identified})
 			rows = s.filter(rows, st.where)

@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -62,4 +63,34 @@ func (s *scope) testItem(rows stream, first, st step, need logical.Set, identifi
 		return rows, false
 	}
 	return s.test(rows, first.Rel, first.where, has), done
+}
+
+// testChain is testItem for a filter that is several joins away, as a tag's name is from what it tags.
+// A scan that takes its keys from elsewhere passes over few rows, and needs none.
+func (s *scope) testChain(rows stream, g *graph, steps []step) stream {
+	scan, driven := rows.node.(*plan.Scan)
+	if !driven || !rows.streamed || scan.Narrowed && slices.ContainsFunc(scan.Probes, hasSource) {
+		return rows
+	}
+	var chain, filtered logical.Select
+	placed := logical.SetOf(steps[0].Rel.Exposed())
+	for _, st := range steps[1:] {
+		if _, isScan := st.Rel.(*logical.Scan); !isScan || st.Outer {
+			break
+		}
+		chain.Items, chain.Where = append(chain.Items, st.Item), append(chain.Where, st.where...)
+		if g.filters(st, placed) && !s.summarize(st.where...).Reads.Meets(steps[0].vars) {
+			filtered = chain
+		}
+		maps.Copy(placed, st.vars)
+	}
+	has := []expr{&logical.Subquery{Rel: &filtered}}
+	if len(filtered.Items) < 2 || !s.canTest(steps[0].Rel, steps[0].where, has) {
+		return rows
+	}
+	return s.test(rows, steps[0].Rel, steps[0].where, has)
+}
+
+func hasSource(p plan.Probe) bool {
+	return slices.ContainsFunc(p.Keys, func(k plan.Key) bool { return k.From != nil })
 }
