@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -42,6 +43,9 @@ type session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
+	// awaiting is set while an await is on its way to the shard.
+	awaiting atomic.Bool
+
 	mu       sync.Mutex
 	scope    *scope
 	commands []command
@@ -61,16 +65,6 @@ func (s *session) Unsubscribe(id uint32) {
 // Reidentify implements delivery.Session.
 func (s *session) Reidentify(who delivery.Identity) {
 	s.enqueue(priorityLive, func(r *runner) { r.reidentify(s, who) })
-}
-
-// Await implements delivery.Session.
-func (s *session) Await(position lsn.Position) {
-	s.enqueue(priorityLive, func(*runner) {
-		// A position that is dropped here is still reached by the next progress mark.
-		if len(s.awaited) < maxCommands {
-			s.awaited = append(s.awaited, position)
-		}
-	})
 }
 
 // Close implements delivery.Session.

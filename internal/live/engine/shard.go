@@ -146,8 +146,7 @@ func (s *shard) flush() {
 			s.flushMember(m, now)
 		}
 		if m.alarm.position <= s.at.Position || m.alarm.time <= now {
-			m.alarm = noAlarm
-			m.scope.wake(priorityLive, nil)
+			s.ring(m)
 		}
 		s.until = min(s.until, m.alarm.position)
 	}

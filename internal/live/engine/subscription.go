@@ -229,15 +229,7 @@ func (r *runner) attend(s *session) {
 		w.unknown = nil
 		r.subscribe(s, w)
 	}
-	kept := s.awaited[:0]
-	for _, awaited := range s.awaited {
-		if awaited > r.scope.at.Position {
-			kept = append(kept, awaited)
-		} else {
-			s.unflushed = true
-		}
-	}
-	s.awaited = kept
+	s.reach(r.scope.at.Position)
 }
 
 // restart moves a session to a scope of its context, where all its subscriptions are reset at once.
