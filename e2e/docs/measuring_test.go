@@ -103,3 +103,10 @@ func TestGuaranteesPage(t *testing.T) {
 		listTests(t, sh, code)
 	}
 }
+
+func TestCostTestPage(t *testing.T) {
+	page, sh := doctest.Open(t, "docs/cost-test.md"), newShell(t)
+	command, _, _ := strings.Cut(page.Take("unmet.txt"), " | ")
+	listTests(t, sh, command)
+	listTests(t, sh, page.Take("go test"))
+}

@@ -128,3 +128,23 @@ func TestWhatElseCanHappenToAParkedSubscription(t *testing.T) {
 		})
 	}
 }
+
+func TestARefreshOfAnUnreadClaimLeavesAParkedSubscriptionWaiting(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	aged := func(age int) delivery.Identity {
+		who := identity(fmt.Sprintf(`{"fva": %d, "sub": "1"}`, age))
+		who.Subject = "1"
+		return who
+	}
+	c := h.connect(aged(0))
+	notes, count := c.subscribe(myNotes), c.subscribe(`SELECT count(*) FROM numbers`)
+	c.sync()
+	h.setCopying(1)
+	c.sync()
+	c.session.Reidentify(aged(1))
+	c.sync()
+	h.commit(`INSERT INTO numbers VALUES (1)`)
+	h.setCopying(0)
+	c.want(count, "initial 0", "update 1")
+	c.want(notes, "initial 1", "stale 1", "stale 1", "copy 1")
+}

@@ -30,20 +30,20 @@ func (r *runner) changeContext(s *session, who delivery.Identity) {
 	if sameUser && len(s.subscriptions) > 0 && !r.reachPresent(s) {
 		return
 	}
-	if s.who = who; sameUser && !slices.ContainsFunc(s.inOrder(), r.differs) {
+	before := s.who
+	differs := func(sub *subscription) bool {
+		if sub.shown == nil {
+			return true
+		}
+		old, oldErr := r.specOf(sub.shown, sub.Params, before)
+		now, err := r.specOf(sub.shown, sub.Params, who)
+		return oldErr != nil || err != nil || !old.Equal(now)
+	}
+	if s.who = who; sameUser && !slices.ContainsFunc(s.inOrder(), differs) {
 		r.carryOver(s)
 	} else {
 		r.restart(s, delivery.ReasonClaims)
 	}
-}
-
-// differs reports whether a subscription's window may have other arguments under its session's claims.
-func (r *runner) differs(sub *subscription) bool {
-	if sub.parked() {
-		return true
-	}
-	spec, err := r.bind(sub, r.scope.at.Catalog)
-	return err != nil || !sub.view.window.Is(spec)
 }
 
 // carryOver gives a session new windows under its new context, at the position that it has. Its
@@ -64,9 +64,13 @@ func (r *runner) carryOver(s *session) {
 		sc.at = at
 		sc.admit(s)
 		for _, sub := range s.inOrder() {
-			if err := r.acquire(sub); err != nil {
+			switch err := r.acquire(sub); {
+			case asUnknown(err) != nil:
+				sub.marked = false // Another stale item renews its cursor.
+				sub.markStale()
+			case err != nil:
 				sc.end(sub, err)
-			} else {
+			default:
 				s.step.Kept = append(s.step.Kept, sub.ID)
 			}
 		}

@@ -29,6 +29,8 @@ type subscription struct {
 	// query and view are nil while it holds no window. Between steps, that means that it is parked.
 	query *plan.Query
 	view  *view
+	// shown is the plan of the rows that the client holds, also while it is parked. It is nil if another node sent those.
+	shown *plan.Query
 	// planned is from the last catalog that bore on it.
 	planned *planned
 	// unknown says why it is parked, and marked that its client knows.
@@ -69,19 +71,26 @@ func (sub *subscription) result() delivery.Result {
 
 // bind plans a subscription under a catalog, with its session's claims.
 func (r *runner) bind(sub *subscription, cat *catalog.Catalog) (_ window.Spec, err error) {
-	defer catchPanic(&err) // Binding parses the client's parameters and evaluates its constants.
+	defer catchPanic(&err)
 	who := sub.session.who
 	if sub.planned = r.scope.epoch.plans.get(cat, who.Role, sub.SQL); sub.planned.err != nil {
 		return window.Spec{}, sub.planned.err
 	}
-	query := sub.planned.query
+	spec, err := r.specOf(sub.planned.query, sub.Params, who)
+	if err == nil && cat.AnyCopying(spec.Query.Tables) {
+		err = errCopying
+	}
+	return spec, err
+}
+
+// specOf binds a plan's arguments.
+func (r *runner) specOf(query *plan.Query, params []*string, who delivery.Identity) (_ window.Spec, err error) {
+	defer catchPanic(&err) // Binding parses the client's parameters and evaluates its constants.
 	spec, claims := window.Spec{Query: query}, who.Claims
 	if query.ReadsTokenTimes {
 		spec.Variant, claims = who.AllClaims, who.AllClaims
 	}
-	if spec.Args, err = query.Bind(sub.Params, who.Role, claims, r.pass.Pause); err == nil && cat.AnyCopying(query.Tables) {
-		err = errCopying
-	}
+	spec.Args, err = query.Bind(params, who.Role, claims, r.pass.Pause)
 	return spec, err
 }
 
@@ -124,7 +133,7 @@ func (r *runner) acquire(sub *subscription) error {
 		v := &view{window: w, account: sc.epoch.costs.open(sub.SQL, cost), openedBytes: cost.bytes}
 		w.Tag, v.subscriptions = v, v.room[:0]
 	}
-	sub.query, sub.view = spec.Query, w.Tag.(*view)
+	sub.query, sub.shown, sub.view = spec.Query, spec.Query, w.Tag.(*view)
 	sub.view.subscriptions = append(sub.view.subscriptions, sub)
 	sub.session.subscriptions[sub.ID] = sub
 	sc.epoch.metrics.subscriptions.Inc()

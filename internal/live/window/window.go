@@ -38,6 +38,9 @@ func (s Spec) key() string {
 	return string(append(key, s.Variant...))
 }
 
+// Equal reports whether two specs name one window.
+func (s Spec) Equal(other Spec) bool { return s.key() == other.key() }
+
 // Window is the live result of one query in one security context.
 type Window struct {
 	// Tag is the caller's.
