@@ -53,6 +53,9 @@ load was three times its cores. The last three columns also have plans by cost.
 | `search_people` | 795 | 400 | 353 | 254 |
 | `workload` | 6,322 | 6,392 | 274 | 248 |
 
+The last run of all 32 queries, with 200 subscribers, passed 31. `by_label_id` took 288 KiB there against a bound of 272, and 259 when run alone.
+`search_people` had moved to another plan, of 40 KiB.
+
 Someone joining the organisation cost 30 subscribers of `search_people` 140 ms, and now costs 100 of them 3 ms. A new label on an
 issue cost 30 subscribers of `by_label_id` 65 ms, and now 100 of them 7 ms, with all their results changed.
 
