@@ -57,10 +57,13 @@ One node with `GOMAXPROCS=4`. Each user is a security context with a socket of i
 |---|---|---|---|---|---|---|---|
 | 18,000, `sum(x)`, while shards let later commits overtake | on | 63 | 0.75 ms | 0.43 to 0.71 s | 139 to 209 ms | 38 to 100 ms | 9 to 39 MiB |
 | 18,000, `sum(x)`, after that was removed | on | 250 | 1.4 ms | 0.47 to 1.52 s | 142 to 677 ms | 150 to 260 ms | 0 to 45 MiB |
+| the same, five more commits | on | 75 | 0.95 ms | 0.45 to 0.84 s | 118 to 187 ms | 118 to 186 ms | 1 to 46 MiB |
 | 2,000, `sum(x)` | off | 75 | 15.6 ms | 25 to 27 s | 9.4 to 10.2 s | 19 to 34 ms | up to 39 MiB |
 | 500, a `LIKE` that one row meets | no sieve | 63 | 12.3 ms | 1.60, 1.65 s | 485, 502 ms | 15, 28 ms | 1, 19 MiB |
 | 1,000, the same | sieve | 88 | 11.5 ms | 0.08, 0.15 s | 16, 22 ms | 14, 15 ms | 2, 5 MiB |
 | 1 with 1,000 different `LIKE`s | nothing to share | 62 | 12.8 ms a query | 6.4, 6.6 s | 6.1, 6.3 s | 4, 18 ms | 6, 13 MiB |
+
+The targets for 18,000 users are 300 ms, 100 ms and 100 MiB. **The bystander's is missed** now that it waits for every delivery on its shard.
 
 A new user's first result in ms, in a tenant with 50,000 issues on PostgreSQL 18. On and off ran side by side, twice:
 
