@@ -33,7 +33,8 @@ func (s *shard) callCrew() {
 	}
 	c := &s.crew
 	c.taken.Store(0)
-	for range min(len(s.touched), max(1, runtime.GOMAXPROCS(0)/len(s.epoch.shards))) {
+	shards := len(s.epoch.shards)
+	for range min(len(s.touched), (runtime.GOMAXPROCS(0)+shards-1)/shards) { // Rounding up leaves no core idle.
 		c.working.Add(1)
 		go s.workInCrew()
 	}

@@ -19,9 +19,6 @@ const (
 	maxUnflushed = 40 * time.Millisecond
 	// sweepInterval is how often a shard looks for idle connections that are due a flush.
 	sweepInterval = 10 * time.Millisecond
-	// A shard that is behind puts those flushes off for up to maxDeferral. They are a quarter of its
-	// packets, and would go ahead of steps that are already late.
-	maxDeferral = 100 * time.Millisecond
 	// maxShardLag is how far behind the log a shard may be and still take new subscriptions.
 	maxShardLag = 2 * time.Second
 )
@@ -136,13 +133,9 @@ func (s *shard) flush() {
 		return
 	}
 	s.sweptAt, s.until = now, never
-	due := now
-	if s.lag() > sweepInterval {
-		due -= maxDeferral
-	}
 	for i := range s.members {
 		m := &s.members[i]
-		if m.due <= due {
+		if m.due <= now {
 			s.flushMember(m, now)
 		}
 		if m.alarm.position <= s.at.Position || m.alarm.time <= now {
