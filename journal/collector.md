@@ -103,11 +103,28 @@ CPU for one collection of ten million rows after 1.3 million commits, on a busy 
   230 MB.
 - Compaction was paced by ops. A review showed that wide rows outran it, and it is now paced by bytes.
 
+## Packing the log
+
+After a minute at `slice`, the log was 200 MB of pointers, and scanning large objects took half of a cycle's marking. All but its newest eight segments are
+now packed: a row is a place in a list of slabs that several seconds of segments share.
+
+| option | why not, or why |
+|---|---|
+| Keep the same structs in memory that the collector does not scan | A change that outlives its segment would point at freed rows. |
+| Keep the store's own places | Their numbers are used again past the horizon, and summaries read the log with no pin. |
+| Keep the ordinary form behind a weak pointer | Every resume touches most segments, which would mark them. |
+| The log's own list of slabs | Chosen. Whatever a reader unpacks is ordinary memory. A replay by key unpacks only its hits. |
+
+Segments with a wide commit or a migration stay as they are, and a row of a table under 1 MB still takes a pointer.
+
+**We did not measure it on and off.** A cycle 38 s into a run took 66 ms on 32 cores, against 126 ms before on a busier machine. With TLS on 4 cores it took
+400 ms, against 967 ms on that busier machine.
+
 ## What is left
 
 A node makes about 22 MB of garbage a second, and the reader 35. On a node whose host is busy, a cycle still overloads it for
-one or two seconds. Its tunnel then drops packets, and a retransmission costs a client 200 ms or more. The log's six million
-pointers could become places in slabs, and the reader could shed its clients. Neither is built.
+one or two seconds. Its tunnel then drops packets, and a retransmission costs a client 200 ms or more. The reader could shed its
+clients, which is not built.
 
 At `peak`, marking took 0.1 to 0.5 s between runs, with the tables alone, and 1 to 3 s under load.
 

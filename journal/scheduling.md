@@ -64,6 +64,32 @@ deliveries later than 50 ms with overtaking, and 239,000 to 510,000 without. The
 45 to 70 ms on nodes that had just started, so others were late before overtaking began. We kept it because untouched users have the tighter
 target, and because their wait no longer grows with the number of users that a commit reaches.
 
+## Taking overtaking out again
+
+We switched it off and on within one run, at `slice` with TLS, `--node-cores 2` and the update every 4 s, five updates each way. Two other
+benchmarks shared the 32-core machine (EPYC, family 25) and overloaded it, so only this node of the three kept a usual p50.
+
+| | overtaking | crew, and all wait | the shard alone |
+|---|---|---|---|
+| deliveries later than 21 ms in an update's second, thousands | 11, 16, 19, 24, 39 | 13, 15, 16, 16, 19 | 16, 17, 17, 23, 44 |
+| the longest delay in that second, ms | 172 to 950 | 126 to 155 | 180 to 1,245 |
+
+The two overloaded nodes showed no gain either. So overtaking went, with the second probe of each commit and the flag that every new route had to set.
+
+**It has a price that this test did not show.** When 18,000 users each watch a total that one commit changes, a bystander now waits for all of them:
+150 to 260 ms at a load average of 250. With overtaking it had waited 38 to 100 ms, at a load average of 63. That was found afterwards, and was not
+repeated on equal terms. Tallyhouse's update reaches a third of a node's users, so few can overtake it. A commit that misses the busy users is the case for overtaking.
+
+Two more switches, with `--node-cores 4`, TLS and an update every 3 s, on the machine alone, four or five updates each:
+
+| | as it was | a crew of 2 for each of 3 shards | progress not put off while a shard is behind |
+|---|---|---|---|
+| the shards are past the update, median ms | 97 | 81 | 91 |
+| deliveries later than 21 ms, thousands | 8.1 to 11.3 | 6.8 to 11.7 | 9.2 to 10.5 |
+
+So a crew's size is rounded up, and progress is no longer put off. The run that switched off a late shard's longer batches did not finish in its time.
+Turns, priorities and solitary users were not switched off.
+
 ## Smaller choices
 
 - **Three shards on four cores.** Each shard probes every change. With four, probing took 5.0 of 53.6
@@ -73,7 +99,7 @@ target, and because their wait no longer grows with the number of users that a c
   steps share a socket write. That did not help measurably: the p99 of one five-minute run went from
   1,033 to 972 ms, and the worst delay from 13 to 28 s. See [the collector](collector.md).
 - **No pause between batches.** Shards first slept to 2 ms between batches, to save wake-ups. The
-  reader already batches to about a millisecond, and CPU did not rise without the pause.
+  reader already [batches](cost-of-following.md), and CPU did not rise without the pause.
 - **64 connections to a set of windows.** All anonymous visitors have one security context. Without
   the cap they would all be on one goroutine.
 - **At most four shards.** At `slice` on 32 cores, in three alternating runs each, `545ba1f` with eight had a
