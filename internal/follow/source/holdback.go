@@ -20,6 +20,8 @@ const (
 	busyBytes  = 4 << 10
 	largeBytes = 64 << 10
 	afterLarge = 30 * time.Millisecond
+	// A busy stream's last message is younger than freshFor, unless more are queued behind it.
+	freshFor = time.Millisecond
 )
 
 // windowFor gives the size of the receive buffer for a round trip, or zero to leave that to the kernel.
@@ -58,6 +60,9 @@ func (h *holdback) noteCommit(at time.Duration) {
 		h.lag, h.committed = lag, true
 	}
 }
+
+// age is how long the last message had waited when it was read.
+func (h *holdback) age() time.Duration { return h.readAt - h.sentAt - h.offset }
 
 // pause says how long to wait before the next read, if the sender is pressed. The last read got some bytes.
 func (h *holdback) pause(now time.Duration, bytes int) (_ time.Duration, pressed bool) {

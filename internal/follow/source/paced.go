@@ -2,7 +2,6 @@ package source
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"net"
 	"sync/atomic"
@@ -118,7 +117,7 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 	}
 	if pressed {
 		c.timer.Sleep(delay)
-	} else if c.last < cmp.Or(c.window/2, readBuffer/4) {
+	} else if !c.moreWaits(h) {
 		c.pause(c.limiter.Reserve().Delay())
 	}
 	n, err := c.buffer.Read(p)
@@ -126,6 +125,15 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 		h.readAt = time.Since(c.born)
 	}
 	return n, err
+}
+
+// moreWaits reports whether the last read probably left some behind. A narrow window opens by whole
+// segments, so a read can be short even then.
+func (c *pacedConn) moreWaits(h *holdback) bool {
+	if h == nil {
+		return c.last >= readBuffer/4
+	}
+	return c.last >= c.window*3/2 || c.last >= busyBytes && h.age() > freshFor
 }
 
 // pause also silences the socket, because Go's poller wakes for each packet even while no goroutine
