@@ -42,7 +42,7 @@ None of that helped PostgreSQL: the engine got the update after 255 ms, of which
 | streamed | 5 to 7 | 6 to 10 | 153 to 180 | 151 to 211 |
 | **streamed, narrow window** | 6 to 10 | 12 to 13 | 18 to 37 | 24 to 64 |
 
-**The narrow window.** The sender is fast only while TCP holds its data back, which explains the two groups of times that I had seen. With a receive buffer of 64 KiB, and a pause of 4 ms whenever the reader has emptied it in the middle of a large transaction, the messages queue up on the primary and leave as full packets. Buffers of 32 to 128 KiB and pauses of 2 to 8 ms gave much the same. 16 KiB stalled for 200 ms at a time. It is used only if the round trip is under 0.25 ms, since the buffer also caps what a round trip carries. **It was measured only over loopback.** Blocks of 64 kB and 256 kB were alike, and 1 MB added about 5 ms.
+**The narrow window.** The sender is fast only while TCP holds its data back, which explains the two groups of times that I had seen. With a receive buffer of 64 KiB, and a pause of 4 ms whenever the reader has emptied it in the middle of a large transaction, the messages queue up on the primary and leave as full packets. Buffers of 32 to 128 KiB and pauses of 2 to 8 ms gave much the same. 16 KiB stalled for 200 ms at a time. It is used only if the round trip is under 0.25 ms, since the buffer also caps what a round trip carries. **It was measured only over loopback.** Blocks of 64 kB and 256 kB were alike, and 1 MB added about 5 ms. The pause did nothing for a slower sender, and [was replaced](sender-headroom.md).
 
 End to end, with Tallyhouse on 3 nodes at 2,000 tx/s and 1,000 users, in three alternating runs of 45 s:
 

@@ -1,0 +1,72 @@
+# Giving PostgreSQL's sender room
+
+## Problem
+
+On an EPYC of family 25, Tallyhouse's `slice` had a p99 of 124 to 314 ms on PostgreSQL, and 9 to 14 on the stand-in. The WAL sender
+is one process. It took 0.75 of its core between bulk updates, and a bulk update triples its messages.
+
+It calls `send` for each message, about 80,000 times a second. In a profile 62% of its time was there, and 45% in making and
+delivering packets. That part vanishes while TCP's window is closed, because messages then only join a queue.
+
+## Method
+
+A bare reader parsed only the commits' times. Six of them, each with its own slot and way of reading, ran at once under one load:
+Tallyhouse's scripts in `pgbench`, with `history` 1 and the 40,000-row update every 3 s. PostgreSQL 18 synced its commits. Each
+figure is from one run of 15 to 20 s over loopback, so compare only within a table.
+
+## The floor that was none
+
+On a quiet machine of family 25, at 20,000 tx/s:
+
+| reader | the sender's cores, user + kernel | p99, ms | the update, ms |
+|---|---|---|---|
+| `pg_recvlogical` | 0.23 + 0.74 | 508 | 316 to 523 |
+| ours before: a buffer of 64 KiB, and 4 ms pauses in a large transaction | 0.24 + 0.56 | 150 | 80 to 172 |
+| 8 KiB, 4 ms pauses whenever the sender is late | 0.26 + 0.59 | 148 | 84 to 194 |
+| 16 KiB, 6 ms | 0.27 + 0.55 | 155 | 78 to 178 |
+| the same with binary output | 0.24 + 0.57 | 159 | 25 to 187 |
+| 64 KiB, 16 ms | 0.25 + 0.52 | 86 | 21 to 96 |
+
+`pg_recvlogical` wakes for each message, and the sender pays for that. It did not keep up: its median was 143 ms.
+
+Pauses fail because each ends by emptying the sender's queue. The window is then wide open, and a slow sender needs more than
+4 ms to fill it with small packets. Our old pause did nothing on the machine that needed it.
+
+## Chosen: read each message a fixed time after it was sent
+
+Each message has the time of its sending. A reader that stays a few milliseconds behind that never empties the queue, so the
+window never stays open. On a busy machine of family 26, with reads held back all the time:
+
+| buffer, delay | the sender's cores | segments a second | p50, ms | p99, ms | the update, ms |
+|---|---|---|---|---|---|
+| ours before | 0.17 + 0.36 | 53,900 | 1.7 | 45 | 4 to 92 |
+| 8 KiB, 5 ms | 0.19 + 0.13 | 3,700 | 5.4 | 20 | 9 to 42 |
+| **16 KiB, 8 ms** | 0.18 + 0.14 | 3,000 | 7.8 | 23 | 11 to 46 |
+| 32 KiB, 12 ms | 0.18 + 0.18 | 7,800 | 10.6 | 19 | 15 to 36 |
+| 64 KiB, 16 ms | 0.17 + 0.36 | 43,400 | 11.6 | 23 | 18 to 41 |
+
+The delay must cover two windows, which the last row's does not. It adds to every commit, so it is used only while the sender is
+late or a large transaction arrives. 16 KiB leaves more room than 8 for a reader that waits for a core. Loopback's segments are larger than
+that, and such a window then stalls for good, so the reader asks for segments of 4,000 bytes. Both are set before it connects.
+
+RESULTS
+
+## Wrong guesses
+
+- That a commit sent 3 ms late shows a pressed sender. On a host that withheld CPU it was true so often that the median rose by about
+  8 ms. The threshold is now the delay itself.
+- That a read of less than three quarters of the buffer has emptied it. The window opens by segments, and a reader that was behind
+  got three at a time, just short of that. It now looks at the last message's age.
+
+## Not built
+
+| option | why not |
+|---|---|
+| Binary output. | It saved 0.03 core and a tenth of the bytes, and needs a second parser for every type. |
+| Several slots, each with a share of the tables. | Not measured. `jobs` has half of the transactions and all of the bulk update, and each sender decodes the whole log. The reader would have to wait for the slowest at every commit. |
+
+## A link with delay
+
+The buffer grows with the round trip, up to 2 ms. We had no quiet machine with such a link. Through a mock with 1.1 ms, at a load
+average of 230, `pgbench` reached only 10,000 tx/s. Both readers kept up. With reads held back the sender took 0.27 core and
+the p99 was 203 ms, and without it 0.30 and 41 ms. **That one run shows no gain there**, and we did not find the cause of its tail.
