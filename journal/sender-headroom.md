@@ -49,7 +49,25 @@ The delay must cover two windows, which the last row's does not. It adds to ever
 late or a large transaction arrives. 16 KiB leaves more room than 8 for a reader that waits for a core. Loopback's segments are larger than
 that, and such a window then stalls for good, so the reader asks for segments of 4,000 bytes. Both are set before it connects.
 
-RESULTS
+## From commit to client
+
+**The target of a p99 of 50 ms on family 25 has not been shown.** `slice` on one node for 65 s, without the audit, alternating with 4179e33 on
+such a machine. Its host withheld 120 to 515 CPU-seconds in each run. This was before the two wrong guesses below were mended.
+
+| | p50, ms | p99, ms | the update's worst, ms | the sender's cores |
+|---|---|---|---|---|
+| 4179e33 | 13.3, 5.6, 8.1 | 451, 164, 112 | 506, 246, 206 | 0.65, 0.75, 0.70 |
+| held back | 21.0, 11.8, 16.6 | 204, 136, 121 | 187, 343, 233 | 0.50, 0.65, 0.55 |
+
+After mending them, two pairs of 22 s on family 26 at a load average of 64 to 83, with `history` 1 and 1,000 users. The engine had changed too.
+
+| | p50, ms | p99, ms | the update, ms |
+|---|---|---|---|
+| 4179e33 | 35.5, 6.9 | 285, 281 | 310, 85 |
+| held back | 5.4, 9.4 | 46, 48 | 62, 111 |
+
+**Nor is it shown that the fence adds at most 1 ms.** At `small` with 300 users, under a load average of 40 to 57, the p50 was 1.5, 3.6 and 1.8 ms
+at 4179e33, and 3.1, 3.4 and 8.0 now. That includes reading every 2 ms in place of every 1.
 
 ## Wrong guesses
 
