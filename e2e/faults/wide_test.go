@@ -143,10 +143,11 @@ func (c *wideCrowd) join(auditor *audit.Auditor) {
 func (c *wideCrowd) observe(e *client.Event) {
 	for _, change := range e.Changes {
 		sql := change.Subscription.Query().SQL
-		migrated := !c.db.exact && sql != wideQueries[0] && change.Reason == "schema"
+		// A table that nobody may read is not published, so a new grant has it copied again.
+		migrated := !c.db.exact && (sql != wideQueries[0] && change.Reason == "schema" || sql == revocable && change.Reason == "copy")
 		if change.Kind == client.ChangeEnd && sql != revocable || change.Kind == client.ChangeReset && change.Reason != "initial" && !migrated {
 			c.mutex.Lock()
-			c.unexpected = append(c.unexpected, fmt.Sprint(change.Kind, " at ", e.Position, ": ", change.Reason, change.Err))
+			c.unexpected = append(c.unexpected, fmt.Sprint(change.Kind, " of ", sql, " at ", e.Position, ": ", change.Reason, change.Err))
 			c.mutex.Unlock()
 		}
 	}
