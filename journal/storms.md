@@ -81,6 +81,16 @@ A wrong guess: that leaving a stale node for any ready one is safe. When the rea
 clients moved, many on looks that had queued for 9 s, by when they were live. Now a look ends when the results turn live, and a node says
 to stay unless a peer is not late at all. That was not measured again on separate machines.
 
+## A collapse with no fault
+
+The first version of all this did worse at `peak` than having no advice. On machines with about one core to spare, a collection and the bulk
+transaction made one node's tables 2 s stale. Its 9,483 clients left within seconds, their resumes made the next node stale, and so on.
+Their looks at other nodes filled all to 19,000 connections. The run had a p99 of 43 s and 31,965 resets, and had not recovered after 80 s.
+4179e33 on the same machines had a p99 of 313 ms in a shorter run, in which no node came to 2 s.
+
+The mistake was to treat a stale node as a broken one. One that hears its peers now asks its clients to stay for 8 s, and
+nobody is sent anywhere unless half of the peers are calm.
+
 ## Not solved
 
 - A resume costs about 2 ms on these machines, half to open its windows and half to replay. A node has about one core to spare, since the

@@ -16,7 +16,7 @@ import (
 
 const (
 	// A quiet stream is read at once. A busy one is read every readEvery, after a burst of readBurst.
-	readEvery  = 2 * time.Millisecond
+	readEvery  = time.Millisecond
 	readBurst  = 16
 	readBuffer = 256 << 10
 	// trickle is more than small transactions bring in readEvery, and less than a large one does.

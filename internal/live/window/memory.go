@@ -100,7 +100,9 @@ func (set *Set) publish() (grew bool) {
 var errNodeFull = sqlerr.New(sqlerr.InsufficientResources, "this node has no memory to spare for the query")
 
 // IsRefusal reports whether an error is no verdict on the query, which should be tried again later.
-func IsRefusal(err error) bool { return err != nil && sqlerr.From(err).Code == sqlerr.InsufficientResources }
+func IsRefusal(err error) bool {
+	return err != nil && sqlerr.From(err).Code == sqlerr.InsufficientResources
+}
 
 // largeShare makes a user large once it holds this part of what the node may. A few large users
 // must not lock out the many small ones, nor a new query end a live one. So as the node fills:

@@ -26,6 +26,9 @@ const (
 	// within recoveredLag. One commit after a quiet time looks late for a moment.
 	overloadAfter = 500 * time.Millisecond
 	recoveredLag  = 500 * time.Millisecond
+	// A node whose tables turn stale while it hears its peers asks its clients to stay for this long. It is
+	// usually only slow for a moment, and all its clients leaving at once would make the next nodes stale.
+	patience = 8 * time.Second
 	// waryFor is how long it then asks for no clients.
 	waryFor = 5 * time.Minute
 	// It sheds its clients at the rate that would take shedTime for all, so that it stops at about as
@@ -82,6 +85,8 @@ type Balancer struct {
 	overloaded, asking bool
 	// timelyAt and filledAt are when the node was last neither late, nor short of clients.
 	timelyAt, filledAt, waryUntil time.Duration
+	// patientUntil is patience after the tables were last fresh.
+	patientUntil time.Duration
 	// owed is the clients that it should have advised, which is less than one.
 	owed float64
 }
@@ -111,16 +116,21 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	if v.Load.Room = b.asking && !v.Pressed; v.Load.Room {
 		v.Standing |= protocol.Room
 	}
-	if r.Majority && allKnown && (len(calm) == 0 || r.Fresh) {
+	if r.Fresh {
+		b.patientUntil = r.Now + patience
+	}
+	// A move costs far more than a second's deliveries. Where most nodes are pressed, moves would sink the rest.
+	spare := len(calm) > 0 && 2*len(calm) >= len(r.Peers)
+	if r.Majority && allKnown && (!spare || r.Now < b.patientUntil) {
 		v.Standing |= protocol.Stay
 	}
-	v.TurnAway = b.overloaded && len(calm) > 0
+	v.TurnAway = b.overloaded && spare
 
 	var targets []member.Load
 	var perSecond float64
 	if v.TurnAway {
 		targets, perSecond = calm, max(float64(r.Connections)/shedTime.Seconds(), 1)
-	} else if v.Load.Ready {
+	} else if v.Load.Ready && spare {
 		targets, perSecond = share(r.Connections, ready, mean)
 	}
 	if b.owed += perSecond * elapsed.Seconds(); b.owed >= 1 && len(targets) > 0 {

@@ -141,3 +141,21 @@ func TestOneLateCommitIsNoOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallOrACrowdedClusterMovesNobody(t *testing.T) {
+	calm, pressed := member.Load{Known: true, Ready: true, Calm: true}, member.Load{Known: true, Ready: true}
+	var b Balancer
+	judge := func(now time.Duration, fresh bool, peers ...member.Load) Verdict {
+		return b.Judge(Reading{Now: now, Fresh: fresh, Connections: 10_000, Peers: peers, Majority: true})
+	}
+	judge(time.Minute, true, calm, calm, calm)
+	if v := judge(time.Minute+patience/2, false, calm, calm, calm); v.Standing != protocol.Stay {
+		t.Errorf("after a short stall: %+v", v)
+	}
+	if v := judge(time.Minute+patience, false, calm, pressed, pressed); v.Standing != protocol.Stay {
+		t.Errorf("with most peers pressed: %+v", v)
+	}
+	if v := judge(time.Minute+patience, false, calm, calm, pressed); v.Standing != 0 {
+		t.Errorf("after a long stall, with room elsewhere: %+v", v)
+	}
+}
