@@ -116,16 +116,31 @@ func (f *follower) read(ctx context.Context) error {
 
 func (f *follower) keep(e *entry.Entry, encoded []byte) {
 	f.log = append(f.log, encoded)
+	written := false
 	for i := range e.Ops {
+		written = written || isWrite(&e.Ops[i], f.catalog)
 		if e.Ops[i].Kind == entry.SetCatalog {
 			f.catalog = e.Ops[i].Catalog
 		}
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.head = e.Position; len(e.Ops) > 0 {
+	if f.head = e.Position; written {
 		f.write = commitMark{Position: e.Position, CommitMicros: e.CommitMicros}
 	}
+}
+
+// isWrite tells a change in the database from what the follower adds at its own pace: the end of a doubt, and
+// a table's copy. The application's changes to that table go to the backlog meanwhile.
+func isWrite(op *entry.Op, before *catalog.Catalog) bool {
+	switch after := op.Catalog; {
+	case !before.OnPostgreSQL():
+		return true
+	case op.Kind == entry.SetCatalog:
+		return after.Stamp.Changed != before.Stamp.Changed || before.Doubt == nil && after.Doubt != nil
+	}
+	table := before.Table(op.Table)
+	return table == nil || table.Copying == 0
 }
 
 // lastWrite is the latest commit so far that changed a table or the catalog.
