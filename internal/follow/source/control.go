@@ -33,6 +33,10 @@ const (
 
 // Control reads the control row.
 func (s *Source) Control(ctx context.Context) (Control, error) {
+	if err := s.polling.Acquire(ctx, 1); err != nil {
+		return Control{}, explain("using the control row", err)
+	}
+	defer s.polling.Release(1)
 	return s.control(ctx, "SELECT "+controlColumns+" FROM fanlight.control WHERE id = 1")
 }
 

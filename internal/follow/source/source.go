@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
@@ -73,6 +74,8 @@ type Source struct {
 	pool        *pgxpool.Pool
 	lookout     *fence.Lookout
 	replication *pgconn.Config
+	// polling makes the statements of a node that stands by take turns on one connection.
+	polling *semaphore.Weighted
 	// window is for the next replication connection. See holdback.
 	window atomic.Int64
 
@@ -138,16 +141,8 @@ func Open(config Config) (*Source, error) {
 	pooled.MinConns, pooled.MinIdleConns, pooled.MaxConns = 0, 0, copyWorkers+1
 	pooled.MaxConnIdleTime, pooled.HealthCheckPeriod = maxIdle, maxIdle/4
 	s.pool, err = pgxpool.NewWithConfig(context.Background(), pooled)
-	s.lookout = fence.NewLookout(s.pool)
+	s.lookout, s.polling = fence.NewLookout(s.pool), semaphore.NewWeighted(1)
 	return s, err
-}
-
-// StandBy is for a node that may have to read the log next, which calls it a few times a second. On PostgreSQL
-// it may hold one connection meanwhile, so that taking over resets no subscriber.
-func (s *Source) StandBy(ctx context.Context) {
-	if is, err := s.onPostgreSQL(ctx); is && err == nil {
-		s.lookout.Keep(ctx)
-	}
 }
 
 // Close ends the connections, and with them a private slot. Streams must be closed first.

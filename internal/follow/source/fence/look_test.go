@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -248,15 +249,16 @@ func TestAFenceThatWasKeptReadyDoubtsOnlyWhatChangedSinceItsHead(t *testing.T) {
 	r := newRig(t, pgtest.Start(t), false)
 	next := NewLookout(r.pool)
 	defer next.Close()
-	next.Keep(t.Context())
+	room := func(context.Context) bool { return true }
+	next.Keep(t.Context(), room)
 	r.exec("ALTER ROLE staff PASSWORD 'x'")
-	next.Keep(t.Context())
+	next.Keep(t.Context(), room)
 	r.findings()
 	r.exec("INSERT INTO notes VALUES (1)")
 	head, err := insertPosition(t.Context(), r.owner)
 	check(t, err)
 	r.exec("ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS", "CREATE POLICY bar ON teams", "DROP POLICY bar ON teams")
-	next.Keep(t.Context())
+	next.Keep(t.Context(), room)
 	r.Fence = r.fenceFrom(r.account.catalog, head)
 	check(t, next.lend(t.Context(), func(w *watch) error {
 		r.watch = w

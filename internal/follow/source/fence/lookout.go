@@ -31,16 +31,17 @@ type Lookout struct {
 // NewLookout holds no connection until it is used.
 func NewLookout(pool *pgxpool.Pool) *Lookout { return &Lookout{pool: pool} }
 
-// Keep keeps the session for a while longer, if one is needed. It gives way to a running fence.
-func (l *Lookout) Keep(ctx context.Context) {
+// Keep keeps the session for a while longer, if one is needed. It gives way to a running fence, and starts
+// a session only if there is room for one.
+func (l *Lookout) Keep(ctx context.Context, room func(context.Context) bool) {
 	if !l.mu.TryLock() {
 		return
 	}
 	defer l.mu.Unlock()
-	if !l.needless {
+	if !l.needless && !l.resume(ctx) && room(ctx) {
 		_ = l.open(ctx) // A fence will report whatever went wrong.
-		l.rest()
 	}
+	l.rest()
 }
 
 // Close ends the session. It waits for a fence that has it. The Lookout can be used again.
@@ -55,23 +56,30 @@ func (l *Lookout) lend(ctx context.Context, run func(*watch) error) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer l.rest()
-	if err := l.open(ctx); err != nil {
-		return err
+	if !l.resume(ctx) {
+		if err := l.open(ctx); err != nil {
+			return err
+		}
 	}
 	return run(l.watch)
 }
 
-// open ticks, on a new session if the last has ended.
-func (l *Lookout) open(ctx context.Context) (err error) {
+// resume ticks, and reports whether there is a session still.
+func (l *Lookout) resume(ctx context.Context) bool {
 	if l.idle != nil {
 		l.idle.Stop()
 	}
 	if l.watch != nil {
 		if _, err := l.watch.tick(ctx); err == nil {
-			return nil
+			return true
 		}
 		l.drop()
 	}
+	return false
+}
+
+// open starts a session, and ticks.
+func (l *Lookout) open(ctx context.Context) (err error) {
 	if l.session, err = l.pool.Acquire(ctx); err != nil {
 		return err
 	}
