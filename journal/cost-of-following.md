@@ -32,7 +32,8 @@ eight seconds. Each column is one run. 4179e33 took 1.98 cores, with a p50 of 3.
 | 2 ms, reading connections' memory ahead | 1.89 | 4.6 | 1.52 |
 | 4 ms | 1.65 | 6.7 | 1.42 |
 
-- **2 ms** is the longest that keeps the p50 under 5 ms here.
+- **2 ms** is the longest that keeps the p50 under 5 ms here. We took it, and then went back to 1 ms: it saved 5 to 10% of
+  the cores for 1.3 ms of every delivery, and showed no gain in the p99.
 - **One batch for each read** showed nothing. It stays because on PostgreSQL each batch also costs a look at the catalogs, which we did not measure.
 - **Reading ahead** showed nothing, and was dropped.
 - **Huge pages.** Go never asks for them, so we allocated 16 GiB at the start, advised and freed it, and let the heap grow into it. Side by side on an overloaded
