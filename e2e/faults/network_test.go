@@ -68,7 +68,7 @@ func TestAMixOfFaults(t *testing.T) {
 		links := r.reroute()
 		r.start(r.Nodes...)
 		restarted := false
-		onceRestarted := func(sql, reason string) bool { return restarted && restart(sql, reason) }
+		onceRestarted := func(sql, reason string) bool { return restarted && restartAmidChanges(sql, reason) }
 		v, run := r.viewBulk(), r.record(func(c *checker.Config) { c.Seed = *mixSeed }, r.mayReset(changeTo("@.notes"), onceRestarted))
 		random := rand.New(rand.NewPCG(*mixSeed, 0))
 		moment := func() time.Duration { return time.Duration(random.Int64N(int64(3 * time.Second))) }

@@ -19,6 +19,11 @@ func rolesChange(_, reason string) bool { return reason == "roles" }
 // restart is one of PostgreSQL. Nobody can tell which configuration it had while no node was connected.
 func restart(_, reason string) bool { return reason == "settings" }
 
+// restartAmidChanges is a restart in the same span as a migration or a change of roles. A span has one reason.
+func restartAmidChanges(sql, reason string) bool {
+	return restart(sql, reason) || reason == "schema" || reason == "roles"
+}
+
 func changeTo(table string) cause {
 	return func(sql, reason string) bool {
 		return strings.Contains(sql, table) && reason == "schema"

@@ -200,7 +200,7 @@ func (t *testimony) judge(l timeline, fault func(kind string, c claim, from, to 
 		before, unbroken := held, holds
 		mayReset := func(reason string) bool {
 			restarted := l[highest].restarts > l[known].restarts
-			return t.mayReset(reason) || restarted && restart(t.sql, reason)
+			return t.mayReset(reason) || restarted && restartAmidChanges(t.sql, reason)
 		}
 		switch c.kind {
 		case client.ChangeStale, client.ChangeRefused:
