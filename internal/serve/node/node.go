@@ -105,8 +105,8 @@ func Run(ctx context.Context, config Config) error {
 	config.Cluster.Retain, config.Cluster.Registerer, config.Cluster.Answer = config.History+historyMargin, metrics, n.answer
 	n.engine = engine.New(engine.Config{
 		Retain: config.Cluster.Retain, Limits: config.WindowLimits, Inherit: config.Inherit, Summaries: config.Summaries,
-		// The member is first used for a connection, long after it is set.
-		Ready: func() bool { return n.member.Ready() }, Registerer: metrics,
+		Ready: n.caughtUp, Registerer: metrics,
+		// This is first used for a connection, long after the member is set.
 		FreshAsOf: func(history lsn.History, position lsn.Position) time.Time {
 			return n.member.FreshAsOf(history, position)
 		},
@@ -127,6 +127,16 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return n.serveAdmin(running, operators, prometheus.Gatherers{metrics, process}) })
 	slog.Info("node started", "version", config.Version, "clients", clients.Addr().String(), "admin", operators.Addr().String())
 	return group.Wait()
+}
+
+// caughtUp may be called before the member is set: the engine applies the disk's steps while the member starts.
+func (n *node) caughtUp() bool {
+	select {
+	case <-n.started:
+		return n.member.Ready()
+	default:
+		return false
+	}
 }
 
 // newRegistries gives one for Fanlight's own metrics, and one that holds Go's and the process's.
