@@ -85,6 +85,21 @@ at 4179e33, and 3.1, 3.4 and 8.0 now. That includes reading every 2 ms in place 
 
 ## A link with delay
 
-The buffer grows with the round trip, up to 2 ms. We had no quiet machine with such a link. Through a mock with 1.1 ms, at a load
+At first the buffer grew with the round trip, up to 2 ms. We had no quiet machine with such a link. Through a mock with 1.1 ms, at a load
 average of 230, `pgbench` reached only 10,000 tx/s. Both readers kept up. With reads held back the sender took 0.27 core and
 the p99 was 203 ms, and without it 0.30 and 41 ms. **That one run shows no gain there**, and we did not find the cause of its tail.
+
+Then we ran the whole peak with the stand-in on virtual machines, whose least round trip was 0.8 to 1.9 ms, and 2 to 11 ms under load.
+Each pair ran on one set of machines, once, in the order shown.
+
+| | p50, ms | p99, ms | the update's last delivery, ms | stale marks |
+|---|---|---|---|---|
+| a50bb32, held back, 180 s | 33 | 1,245 | 3,450 | 484,576 |
+| 4179e33, 180 s | 18 | 399 | 2,761 | 188,002 |
+| b4c28d2 without a narrow window, 120 s | 16 | 204 | 793 | 5,077 |
+| b4c28d2, held back, 120 s | 18 | 231 | 2,231 | 101,069 |
+
+Single runs on these machines differ by more than that: 4179e33 once had a p50 of 30 ms. But all three comparisons point the same way, and there is a
+likely cause. The window is sized from the least round trip and is fixed before the connection is made, so it caps the stream just when load makes
+the trip longer. So only a primary within 0.25 ms gets a narrow window. **That leaves the sender's cost unsolved across zones.**
+A window that can grow, through `TCP_WINDOW_CLAMP`, is untried.

@@ -8,11 +8,11 @@ import "time"
 // So the window is kept narrow, and while the sender is pressed, a message is read only some time after it
 // was sent. More than a window is then always waiting, and it leaves in full packets.
 const (
-	// A window carries windowRate or more, which is more than a sender makes of ordinary rows. A primary
-	// that would need more than maxWindow is read as fast as it sends.
-	windowRate           = 64 << 20
-	minWindow, maxWindow = 16 << 10, 128 << 10
-	// maxSegment lets several segments fit the least window. Loopback's own would never be sent.
+	// Within maxTrip, narrowWindow carries more than a sender makes of ordinary rows. A primary that is
+	// further away is read as fast as it sends: such a trip grows under load, and a window cannot follow it.
+	narrowWindow = 16 << 10
+	maxTrip      = 250 * time.Microsecond
+	// maxSegment lets several segments fit the window. Loopback's own would never be sent.
 	maxSegment = 4000
 
 	// A sender is pressed if one read brings busyBytes, and a large transaction is arriving or its commits
@@ -26,8 +26,8 @@ const (
 
 // windowFor gives the size of the receive buffer for a round trip, or zero to leave that to the kernel.
 func windowFor(trip time.Duration) int {
-	if window := int(trip.Seconds() * windowRate); window <= maxWindow {
-		return max(window, minWindow)
+	if trip <= maxTrip {
+		return narrowWindow
 	}
 	return 0
 }

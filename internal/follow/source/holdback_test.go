@@ -23,7 +23,7 @@ func (l *playedStream) read(bytes int, age, lag time.Duration) (time.Duration, b
 
 func calmStream(t *testing.T, lag time.Duration, reads int) *playedStream {
 	t.Helper()
-	l := &playedStream{holdback: newHoldback(minWindow), skew: time.Hour}
+	l := &playedStream{holdback: newHoldback(narrowWindow), skew: time.Hour}
 	pressed := false
 	for range reads {
 		_, pressed = l.read(busyBytes, 0, lag)
@@ -81,8 +81,8 @@ func TestHoldingSurvivesTimeAndJumpsOfTheClock(t *testing.T) {
 	}
 }
 
-func TestTheWindowGrowsWithTheRoundTrip(t *testing.T) {
-	for trip, want := range map[time.Duration]int{0: minWindow, ms / 5: minWindow, ms: windowRate / 1000, 3 * ms: 0} {
+func TestOnlyANearPrimaryGetsANarrowWindow(t *testing.T) {
+	for trip, want := range map[time.Duration]int{0: narrowWindow, ms / 5: narrowWindow, ms: 0, 3 * ms: 0} {
 		if got := windowFor(trip); got != want {
 			t.Errorf("a round trip of %v gives %d, want %d", trip, got, want)
 		}
