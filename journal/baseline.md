@@ -47,3 +47,32 @@ The finished runs took 121 to 128 s, and had 30,000 subscriptions, 3,750 child w
 One later run of the baseline, on a 32-core machine shared with other work, ended in about 150 s with nothing wrong: p50 5.5 ms,
 p99 115 ms, p99.9 228 ms, bulk 303 ms, 2.35 cores and 5,405 MiB, with seed 1645950883. That is close to its runs above, but
 it did not alternate with anything. Repeat the comparison with a longer limit, and keep the log of a run that is stopped.
+
+## `a50bb32` against the release, `4179e33`
+
+The same command, alternately, on a 32-core EPYC of family 25, each run with a fresh seed. On PostgreSQL 18, each started from a copy of one seeded
+database. Nothing was reset or refused. Only the last run of each table was audited: none wrong of 175,708 and of 129,058 results.
+
+| on PostgreSQL | p50 ms | p99 ms | p99.9 ms | bulk ms | first result p99 ms | engine cores | sender's cores, user + kernel | CPU-seconds withheld |
+|---|---|---|---|---|---|---|---|---|
+| `4179e33` | 4.4 | 156 | 232 | 254 | 4.7 | 2.26 | 0.24 + 0.53 | 19 |
+| `a50bb32` | 5.7 | 79 | 166 | 180 | 7.4 | 2.24 | 0.22 + 0.56 | 8 |
+| `4179e33` | 4.1 | 97 | 159 | 171 | 4.0 | 2.03 | 0.24 + 0.49 | 2 |
+| `a50bb32` | 5.9 | 115 | 168 | 186 | 6.6 | 2.27 | 0.24 + 0.57 | 11 |
+| `4179e33` | 4.3 | 372 | 410 | 420 | 4.3 | 2.08 | 0.25 + 0.53 | 23 |
+| `a50bb32` | 7.1 | 122 | 179 | 222 | 8.9 | 2.21 | 0.26 + 0.54 | 65 |
+
+| on the stand-in | p50 ms | p99 ms | p99.9 ms | bulk ms | engine cores | peak MiB | CPU-seconds withheld |
+|---|---|---|---|---|---|---|---|
+| `4179e33` | 4.1 | 48 | 105 | 123 | 1.90 | 3,597 | 204 |
+| `a50bb32` | 3.1 | 31 | 78 | 98 | 1.90 | 3,926 | 10 |
+| `4179e33` | 3.0 | 17 | 55 | 61 | 1.84 | 3,612 | 2 |
+| `a50bb32` | 2.9 | 13 | 52 | 66 | 1.80 | 3,907 | 1 |
+| `4179e33` | 3.3 | 23 | 61 | 66 | 2.00 | 3,610 | 12 |
+| `a50bb32` | 3.7 | 37 | 81 | 65 | 2.04 | 3,878 | 83 |
+
+- **The p50 on PostgreSQL is 1.6 ms worse** by the medians, where 1 ms was allowed, and first results are 3 ms slower. The stand-in shows neither. These
+  runs do not separate the fence from the held-back reads.
+- **No gain in p99 is shown.** On both databases the new median lies inside the old range.
+- **The engine's cores did not fall**, where the target was two thirds. Nor did the sender's, which [holding reads back](sender-headroom.md) was meant to spare.
+- A node takes about 300 MiB more on the stand-in.
