@@ -97,6 +97,8 @@ func TestUpdatesWorkAfterAKeyIsLost(t *testing.T) {
 func TestATruncatedControlRowIsPutBack(t *testing.T) {
 	t.Parallel()
 	m := follow(t, pgtest.Start(t).URL(), notes)
+	// A node reads the row all the time, and trusts only a recent reading.
+	must(m.source.Control(t.Context()))(t)
 	m.exec("TRUNCATE notes, fanlight.control")
 	m.exec("INSERT INTO notes VALUES (2, 'b')")
 	m.verify()

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
-	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/follow/source/zones"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -98,11 +98,12 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	// Nothing shows that the zone files have changed, so they are surveyed whenever the server starts or reloads.
 	var loaded time.Time
 	if found.reloaded {
-		err := f.pool.AcquireFunc(ctx, func(c *pgxpool.Conn) (err error) {
-			if cat.Zones, err = zones.Survey(ctx, c.Conn()); err != nil {
+		// A slow node computes for longer between statements than a session may idle outside a transaction.
+		err := pgx.BeginFunc(ctx, f.pool, func(tx pgx.Tx) (err error) {
+			if cat.Zones, err = zones.Survey(ctx, tx.Conn()); err != nil {
 				return err
 			}
-			return c.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded)
+			return tx.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded)
 		})
 		if err != nil {
 			return err
