@@ -2,7 +2,7 @@
 
 ## Problem
 
-The target is two thirds of the engine cores that 4179e33 takes at `slice`. **It is missed:** what was kept saves 5 to 10%.
+The target is two thirds of the engine cores that 4179e33 takes at `slice`. **It is missed:** what was kept saves nothing that three alternating runs can show (1.80 to 2.04 cores, against 1.84 to 2.00).
 
 `perf` on a node that is also the reader, with `--node-cores 4`, found no single cost to remove:
 
