@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -48,29 +47,9 @@ func TestADoubtHoldsBackOnlyTheSubscriptionsThatItTouches(t *testing.T) {
 		func(h *harness) { h.setDoubt(aboutNames("other")) },
 		func(h *harness) { h.commit(`INSERT INTO notes VALUES (5, 1)`) },
 	}
-	for leave := range len(steps) + 1 {
-		for back := leave; back <= len(steps); back++ {
-			t.Run(fmt.Sprintf("away from %d to %d", leave, back), func(t *testing.T) {
-				h := newNotes(t, time.Hour)
-				h.connect(user(1)).subscribe(myNotes) // A resume ends up in this one's scope.
-				c := h.connect(user(1))
-				notes, numbers := c.subscribe(myNotes), c.subscribe(allNumbers)
-				for i, step := range append(steps, func(*harness) {}) {
-					if i == leave {
-						c.sync()
-						c.disconnect()
-					}
-					if i == back {
-						c.resume()
-						c.sync()
-					}
-					step(h)
-				}
-				c.want(notes, "initial 1", "update 1 2", "stale 1 2", "schema 1 2 4", "update 1 2 4 5")
-				c.want(numbers, "initial 0", "update 1", "update 2")
-			})
-		}
-	}
+	wantWheneverAway(t, steps,
+		[]string{"initial 1", "update 1 2", "stale 1 2", "schema 1 2 4", "update 1 2 4 5"},
+		[]string{"initial 0", "update 1", "update 2"})
 }
 
 func TestWhatADoubtTouches(t *testing.T) {

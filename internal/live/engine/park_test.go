@@ -27,15 +27,8 @@ func (h *harness) setCopying(number int64) {
 	h.alterNotes(func(t *catalog.Table) { t.Copying = number })
 }
 
-func TestASubscriptionIsParkedWhileItsTableIsCopied(t *testing.T) {
-	steps := []func(*harness){
-		func(h *harness) { h.commit(`INSERT INTO notes VALUES (2, 1)`) },
-		func(h *harness) { h.setCopying(1) },
-		func(h *harness) { h.commit(`INSERT INTO notes VALUES (3, 1)`, `INSERT INTO numbers VALUES (1)`) },
-		func(h *harness) { h.setCopying(2) },
-		func(h *harness) { h.setCopying(0) },
-		func(h *harness) { h.commit(`INSERT INTO notes VALUES (4, 1)`) },
-	}
+// wantWheneverAway checks that a client gets the same events, whichever span of the steps it is away for.
+func wantWheneverAway(t *testing.T, steps []func(*harness), wantNotes, wantNumbers []string) {
 	for leave := range len(steps) + 1 {
 		for back := leave; back <= len(steps); back++ {
 			t.Run(fmt.Sprintf("away from %d to %d", leave, back), func(t *testing.T) {
@@ -54,11 +47,25 @@ func TestASubscriptionIsParkedWhileItsTableIsCopied(t *testing.T) {
 					}
 					step(h)
 				}
-				c.want(notes, "initial 1", "update 1 2", "stale 1 2", "copy 1 2 3", "update 1 2 3 4")
-				c.want(numbers, "initial 0", "update 1")
+				c.want(notes, wantNotes...)
+				c.want(numbers, wantNumbers...)
 			})
 		}
 	}
+}
+
+func TestASubscriptionIsParkedWhileItsTableIsCopied(t *testing.T) {
+	steps := []func(*harness){
+		func(h *harness) { h.commit(`INSERT INTO notes VALUES (2, 1)`) },
+		func(h *harness) { h.setCopying(1) },
+		func(h *harness) { h.commit(`INSERT INTO notes VALUES (3, 1)`, `INSERT INTO numbers VALUES (1)`) },
+		func(h *harness) { h.setCopying(2) },
+		func(h *harness) { h.setCopying(0) },
+		func(h *harness) { h.commit(`INSERT INTO notes VALUES (4, 1)`) },
+	}
+	wantWheneverAway(t, steps,
+		[]string{"initial 1", "update 1 2", "stale 1 2", "copy 1 2 3", "update 1 2 3 4"},
+		[]string{"initial 0", "update 1"})
 }
 
 func TestAMergingConnectionIsParkedToo(t *testing.T) {
