@@ -15,6 +15,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/serve/protocol"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -40,7 +41,7 @@ type Config struct {
 	TLS *tls.Config
 	// Dial, if set, opens the network connections. Calls may overlap.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// OnEvent, if set, is called for each event, in order, on the client's goroutine. No later step is
+	// OnEvent, if set, is called for each event, in order and one at a time. No later step is
 	// applied until it returns, so it must not call Client.Close or a method that waits.
 	OnEvent func(*Event)
 }
@@ -69,11 +70,12 @@ type Client struct {
 	lastID        uint32
 	waiters       []waiter
 	token         string
+	tokenSetAt    time.Time
 	link          *link // nil unless a hello has been sent on an open connection
 	offline       bool
 	err           error // why the client has ended
 
-	// Only the client's goroutine changes these, with mu held, so it reads them without.
+	// Only the client's goroutine changes these, with mu held, so it reads them without. See session.turn.
 	history  History
 	position Position
 	// commitMicros is the time of the commit at position.
@@ -108,6 +110,7 @@ func New(config Config) (*Client, error) {
 		nodes:         nodes,
 		subscriptions: map[uint32]*Subscription{},
 		token:         config.Token,
+		tokenSetAt:    time.Now(),
 	}
 	go c.run(ctx)
 	return c, nil
@@ -173,7 +176,7 @@ func (c *Client) SetToken(token string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if token != c.token {
-		c.token = token
+		c.token, c.tokenSetAt = token, time.Now()
 		c.send(&protocol.Request{Kind: protocol.RequestRefresh, Token: token})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -235,5 +236,67 @@ func TestTLSIsResumedOnAnotherNode(t *testing.T) {
 			t.Errorf("got %+v at %s", timing, n.URL)
 		}
 		session.Sink.Refuse(&delivery.Refusal{RetryAfter: time.Hour})
+	}
+}
+
+// heldConn stands for a goroutine that bytes have woken, and that gets no core. No deadline ends that.
+type heldConn struct {
+	net.Conn
+	hold *sync.RWMutex
+}
+
+func (c heldConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.hold.RLock()
+	defer c.hold.RUnlock()
+	return n, err
+}
+
+func TestResultsAreMarkedWhileTheReadingGoroutineIsHeldUp(t *testing.T) {
+	t.Parallel()
+	n := gt.Start(t)
+	var hold sync.RWMutex
+	c := start(t, client.Config{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return heldConn{conn, &hold}, err
+	}}, n)
+	c.subscribe("q")
+	session := n.Session()
+	id := session.Answer(10, "a")
+	c.expect(c.steps, "10 q:reset[a]")
+	session.Sink.Flush(gt.History, 11, 0)
+	gt.Check(t, c.WaitFor(t.Context(), 11))
+	hold.Lock()
+	defer hold.Unlock()
+	session.Send(gt.Prepend(20, "b", id))
+	c.expect(c.marks, "stale")
+}
+
+func TestAStepThatWaitedBehindASlowHandlerIsMarked(t *testing.T) {
+	t.Parallel()
+	n := gt.Start(t)
+	stale, marked := false, make(chan bool, 1)
+	c, err := client.New(client.Config{URLs: []string{n.URL}, Token: gt.Token(t, "ann"), OnEvent: func(e *client.Event) {
+		switch {
+		case e.Kind == client.EventStale, e.Kind == client.EventLive:
+			stale = e.Kind == client.EventStale
+		case e.Kind == client.EventStep && e.Position == 20:
+			time.Sleep(protocol.StaleAfter)
+		case e.Kind == client.EventStep && e.Position == 30:
+			marked <- stale
+		}
+	}})
+	gt.Check(t, err)
+	defer c.Close()
+	c.Subscribe(client.Query{SQL: "q"})
+	session := n.Session()
+	first := gt.Prepend(20, "b", session.Answer(10, "a"))
+	first.History = gt.History
+	second := first
+	second.Position = 30
+	session.Sink.Step(&first) // The two are in one batch.
+	session.Send(second)
+	if !gt.Receive(t, marked) {
+		t.Error("a step that was 2 s old came as live")
 	}
 }

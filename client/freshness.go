@@ -76,3 +76,11 @@ func (c *Client) markStaleness(now time.Time) time.Duration {
 	}
 	return left
 }
+
+// markIfLate announces that live results have turned stale. A first result is not judged until the progress
+// record behind it has been read.
+func (c *Client) markIfLate() {
+	if now := time.Now(); !c.stale && !c.freshness.asOf.IsZero() && c.freshness.left(now) <= 0 {
+		c.markStaleness(now)
+	}
+}

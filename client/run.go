@@ -17,8 +17,12 @@ var (
 	errSilent  = errors.New("the node is silent")
 )
 
-// maxTokenRefusals is how many tokens in a row a node may refuse before the client gives up.
-const maxTokenRefusals = 3
+const (
+	// maxTokenRefusals is how many fresh tokens in a row a node may refuse before the client gives up.
+	maxTokenRefusals = 3
+	// A token older than freshTokenAge may have expired while it waited for a busy node.
+	freshTokenAge = 2 * time.Second
+)
 
 // run is the client's goroutine. It makes one connection after another until the client ends.
 func (c *Client) run(ctx context.Context) {
@@ -52,7 +56,10 @@ func (c *Client) run(ctx context.Context) {
 			return
 		}
 		if e := finalError(err); e != nil {
-			if refusals++; refusals == maxTokenRefusals || !c.forgetToken(e, s) {
+			if c.hasFreshToken() {
+				refusals++
+			}
+			if refusals == maxTokenRefusals || !c.forgetToken(e, s) {
 				c.finish(e)
 				c.emit(Event{Kind: EventFailed, URL: n.url, Err: e})
 				return
@@ -73,6 +80,12 @@ func finalError(err error) *Error {
 		return e
 	}
 	return nil
+}
+
+func (c *Client) hasFreshToken() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.tokenSetAt) < freshTokenAge
 }
 
 // forgetToken reports whether a new token may mend the error that ended a session, and if so sees

@@ -41,7 +41,8 @@ func TestLiveResultsAgainstPostgreSQL(t *testing.T) {
 		}
 	})
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		tr := &trial{t: t, gen: sqlgen.New(seed), judge: sqltest.NewJudge(t), counts: counts}
+		judge := sqltest.NewJudge(t)
+		tr := &trial{t: t, gen: sqlgen.New(seed).FitRelease(releaseOf(t, judge.URL())), judge: judge, counts: counts}
 		tr.mayRefuse = func(sqltest.Answer) bool { return true }
 		tr.explain = func(sqlgen.Query) string { return tr.judge.Script() }
 		tr.commit = func(statements ...string) { check(t, tr.judge.Commit(statements...)) }

@@ -140,7 +140,7 @@ func TestGeneratedMigrationsOnPostgreSQL(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			g := sqlgen.New(seed)
+			g := sqlgen.New(seed).FitRelease(releaseOf(t, server.URL()))
 			c := newComparison(t, server.NewDatabase(t), strings.Join(g.Schema(), ";"))
 			for range 20 {
 				c.watch(g.User(), g.Query())
@@ -152,4 +152,9 @@ func TestGeneratedMigrationsOnPostgreSQL(t *testing.T) {
 			}
 		})
 	}
+}
+
+func releaseOf(t *testing.T, url string) (release int) {
+	check(t, pgtest.Connect(t, url).QueryRow(t.Context(), "SELECT current_setting('server_version_num')::int / 10000").Scan(&release))
+	return release
 }

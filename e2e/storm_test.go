@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -54,7 +55,8 @@ func startSmallNodes(t *testing.T, nodes int) (*local.Cluster, *tls.Config) {
 // Clients that drop each handshake after 1.5 s and try again at once, as those of the first release do,
 // offer these nodes several times the handshakes that they can finish.
 func TestAStormOfImpatientClientsEnds(t *testing.T) {
-	const impatient, patient = 2000, 100
+	// The clients share the machine. More of them would time out waiting for a core, whatever the nodes did.
+	impatient, patient := min(2000, 250*runtime.NumCPU()), 100
 	cluster, trust := startSmallNodes(t, 2)
 	urls := cluster.URLs()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
@@ -86,7 +88,7 @@ func TestAStormOfImpatientClientsEnds(t *testing.T) {
 	}
 	storm.Wait()
 	t.Logf("%d patient clients made %d attempts", patient, attempts.Load())
-	if through.Load() < impatient || served.Load() < patient {
+	if int(through.Load()) < impatient || int(served.Load()) < patient {
 		t.Errorf("%d of %d impatient clients got through, and %d of %d others", through.Load(), impatient, served.Load(), patient)
 	}
 }
@@ -95,8 +97,7 @@ func TestARestartedNodeGetsItsShareBack(t *testing.T) {
 	t.Parallel()
 	const users = 300
 	cluster := startDatabase(t, local.Config{Nodes: 2})
-	_, err := pgtest.Connect(t, cluster.DB).Exec(bounded(t), tallySchema)
-	check(t, err)
+	pgtest.Exec(t, cluster.DB, tallySchema)
 	startNodes(t, cluster)
 	restarted := cluster.Nodes[1]
 	restarted.Kill()
@@ -120,6 +121,30 @@ func TestARestartedNodeGetsItsShareBack(t *testing.T) {
 	if back := reading(t, restarted, "fanlight_moves_advised_total"); back > 0 {
 		t.Errorf("the restarted node sent %.0f users back", back)
 	}
+}
+
+func TestALargeClustersReaderHandsItsClientsOver(t *testing.T) {
+	t.Parallel()
+	const users = 110
+	cluster := startDatabase(t, local.Config{Nodes: 11})
+	pgtest.Exec(t, cluster.DB, tallySchema)
+	startNodes(t, cluster)
+	a := newAudience(t, cluster, users, cluster.URLs()...)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	for readers, kept := 0.0, 0.0; readers != 1 || kept > 0; {
+		if err := wait.Sleep(ctx, 250*time.Millisecond); err != nil {
+			t.Fatalf("%.0f readers have %.0f of %d users", readers, kept, users)
+		}
+		readers, kept = 0, 0
+		for _, node := range cluster.Nodes {
+			if reading(t, node, "fanlight_reader") == 1 {
+				readers, kept = readers+1, kept+reading(t, node, "fanlight_connections")
+			}
+		}
+	}
+	a.catchUp()
 }
 
 // reading is the value of one series, or zero if the node has none.

@@ -34,3 +34,16 @@ To a client, a dead primary, a node that is cut off and a silent node all start 
 | SIGTERM while another listed node is stopped | 6,203 | 3.13 s | 1,289 |
 
 The last row is a known cost. A client that picks a silent node waits 1.5 s for the handshake before it tries the next. Dialling two nodes at once would hide that, and would double a storm.
+
+## Steps that came late and unmarked
+
+At a load average of 500, the fault tests saw 19 steps arrive up to 8 s late with no mark. Never was it the mark that came late, and a sleeping goroutine
+in the same process saw no stall. The mark depended on the read deadline. But a goroutine that bytes have woken waits in Go's global queue, where no deadline
+reaches it, while timers go to the front. With 200 busy goroutines on one core, a step came as live after 4.7 s in three runs of three, and the sleeper was at most 35 ms late.
+
+Each record is now judged before it is handed over, in both clients, so the mark always comes first. A timer also marks while the goroutine waits. In that experiment it was
+on time in one run of three: a process that starves cannot be made punctual. `Result` asks the clock, and was always right.
+
+The independent checker also reported `watch` unmarked for 3.1 and 3.2 s. It ignores a progress line while `watch` is stale, and the position on the `live` line that follows. So
+it judges by the last update. An instrumented copy showed up to 4.1 s by that rule for results that were not behind at all. The checker's own trace of a later report of 3.8 s
+shows the same: stale after 1.9 s, and live again at a position a few milliseconds old.

@@ -123,8 +123,8 @@ Segments with a wide commit or a migration stay as they are, and a row of a tabl
 ## What is left
 
 A node makes about 22 MB of garbage a second, and the reader 35. On a node whose host is busy, a cycle still overloads it for
-one or two seconds. Its tunnel then drops packets, and a retransmission costs a client 200 ms or more. The reader could shed its
-clients, which is not built.
+one or two seconds. Its tunnel then drops packets, and a retransmission costs a client 200 ms or more. The reader now [sheds its
+clients](sparing-the-reader.md), and Go's records of the heap are [on huge pages](waiting-for-memory.md).
 
 At `peak`, marking took 0.1 to 0.5 s between runs, with the tables alone, and 1 to 3 s under load.
 

@@ -2,7 +2,8 @@
 
 ## Problem
 
-The target is two thirds of the engine cores that 4179e33 takes at `slice`. **It is missed:** what was kept saves nothing that three alternating runs can show (1.80 to 2.04 cores, against 1.84 to 2.00).
+The target is two thirds of the engine cores that 4179e33 takes at `slice`. **It is missed:** a node takes [95% of them on the stand-in, and 90% on PostgreSQL](#against-4179e33).
+What was kept of the options below saved nothing that three alternating runs could show (1.80 to 2.04 cores, against 1.84 to 2.00).
 
 `perf` on a node that is also the reader, with `--node-cores 4`, found no single cost to remove:
 
@@ -38,10 +39,26 @@ eight seconds. Each column is one run. 4179e33 took 1.98 cores, with a p50 of 3.
 - **Reading ahead** showed nothing, and was dropped.
 - **Huge pages.** Go never asks for them, so we allocated 16 GiB at the start, advised and freed it, and let the heap grow into it. Side by side on an overloaded
   machine, that took 1.52 cores against 1.60, with a worse p99. The run with huge pages alone did not finish in its time, so the last column does not say which of its
-  two changes paid. Not kept, and the first thing to try again.
+  two changes paid. Not kept then. They [pay together with prefetching](waiting-for-memory.md).
 - **Fewer shards.** On the overloaded machine, two took 1.47 cores against 1.52. One took 1.25 against 1.42, but its p50 was 33 ms against 14.
 - **Locking the shards and the store's writer to threads** took 1.47 against 1.42 there.
 - **Two edits of one leaf** are spliced instead of packed anew. That was about 1% of the profile, and was not timed.
+
+## Against 4179e33
+
+These include [prefetching and huge pages](waiting-for-memory.md). `slice` on one node for 65 s, alternating, on a 32-core EPYC of family 25 that ran nothing else.
+The newer `bench` gives each child process its own session, so we built 4179e33 with `Setsid` in place of `Setpgid` in `child_linux.go`.
+
+| source | commit | engine cores | memory, MiB | p50, ms | p99, ms | the update's worst, ms | CPU-seconds withheld |
+|---|---|---|---|---|---|---|---|
+| stand-in | 4179e33 | 1.87, 1.78, 1.89 | 3,597, 3,611, 3,686 | 3.0, 2.9, 3.7 | 15, 9.1, 68 | 71, 78, 127 | 7, 1, 290 |
+| | 6925c1f | 1.82, 1.72, 1.78 | 4,182, 4,034, 4,123 | 3.0, 2.9, 6.3 | 16, 10, 48 | 55, 56, 70 | 10, 4, 420 |
+| PostgreSQL 18 | 4179e33 | 2.23, 2.18, 2.25 | 3,991, 3,713, 3,791 | 24, 4.1, 4.5 | 793, 119, 178 | 353, 188, 251 | 603, 4, 16 |
+| | 74cc420 | 1.99, 2.01, 2.04 | 4,400, 4,346, 4,259 | 8.7, 4.5, 5.3 | 111, 77, 108 | 204, 127, 182 | 180, 4, 14 |
+
+- On the stand-in each pair saves 3 to 6%, which is no more than 4179e33's own runs differ. The p99 is the same, and the update is faster.
+- On PostgreSQL the node saves 0.2 core, and [the primary spends 0.5 more](sender-headroom.md#from-commit-to-client). Together they take more than before.
+- A node holds 0.4 to 0.6 GiB more. We did not find out how much of that is huge pages and touching them ahead.
 
 ## Wrong guesses
 

@@ -115,3 +115,14 @@ The live form, with two nodes, 500 steps a seed on 18 and 250 on 15. A seed stop
 One of the four was a sum of floats, and three were fixed. The last was a call that is a cast, where an aggregate has the type's name too. After its fix that seed passed, and the other 199 were not run again. Fresh seeds still give about one difference in 25,000 queries, so more remain.
 
 One seed got the reset `settings` a step after a migration. The first guess was the reload at the end of `setup`, but it came at step 241. Probably the fence saw one migration's traces twice. The contract allows that, so a reset may now come in the step after a migration too.
+
+After constants were folded, the generator gained queries that no row reaches. Each row below is of later code than the one before.
+
+| form | PostgreSQL | seeds | size | differences |
+|---|---|---|---|---|
+| fast | 18 | 50000–50199 | 95,520 queries | `nullif`'s collation; a missing collation beside NULL; `setup` ran the application's cast from text |
+| live | 18 | 51000–51059 | 29,503 steps | the generator's: a body took the first of several rows without an order |
+| fast | 18 | 52000–52079 | 38,400 queries | a domain's modifier on a constant |
+| live | 18 | from 54000, stopped | about 39 seeds of 500 steps | a probe spared a row on which a helper fails |
+| live | 18 | from 55000, stopped | about 21 seeds of 1,000 steps | a needless `schema` reset, with the right rows, in seed 55090; cause not found |
+| live | 15 | 57000–57011 | 4,800 steps | none |

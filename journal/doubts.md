@@ -42,6 +42,9 @@ a node that never doubted. Its hash might match, and it would stay stale for eve
 Protocol 2 has no field for that in a resume, but both clients take a new cursor at any time. So a stale
 item comes with a cursor that says so. The reverse case is marked stale by the second node.
 
+A resume on a new history cannot keep its rows, and inside a doubt there is no result to replace them with, so it was ended with a time to
+retry. It now waits a second for the doubt to end. Waiting longer would leave rows of a lost history on the screen, and hold back the connection's other queries.
+
 ## Cost
 
 The shard compares the two catalogs once, asks each subscription's record, and releases only the users that are

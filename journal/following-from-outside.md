@@ -95,10 +95,87 @@ alternate runs under a load average of 48 to 71:
 
 Nothing was wrong or reset. The noise is larger than the 1 ms that we allowed ourselves, so this does not show that we kept to it.
 
+## Old graves
+
+A grave lasts until the slot has passed it, up to 30 s. Until then it looked like a row that came and went, to a new fence and at
+each false alarm. That was the `roles` reset that the checker could not explain: a membership was revoked at 284.6 s, and at 299.3 s a large
+transaction that was open during a `GRANT` made the reader open its stream again. When a grave goes, it can also hide a new one from
+a count. A test that vacuums between two ticks showed that for all six catalogs that are read.
+
+| option | why not |
+|---|---|
+| Keep the number of graves for each key in the stamp. | A row that is not yet committed counts too, and no lock shows one for types, casts or functions. |
+| Have the next in line watch with a session of its own. | It costs a connection, and helps neither after an outage nor at a false alarm. |
+| Count only above the highest OID. | OIDs wrap around, and settings have none. |
+| Search at every tick while there are graves. | A `pg_dump` would keep everyone in doubt for as long as it ran. |
+| **Stamps list the OIDs that they have seen alive**, and one scan of the gaps shows whether any grave is another's. | Chosen for false alarms. Subtracting two counts would race. |
+| **Ticks watch who keeps the graves**, and search only when that changes. | Chosen for hiding. It costs a query a tick while there are graves. |
+
+The checker still saw that reset twice, for a membership that came and went between two looks, and so was never in a stamp. The session that is kept between
+two fences, and by the next in line, now vouches that no membership has changed since the head.
+
+Three things in PostgreSQL complicate the second. A slot shows its new horizon one disk write before it acts. A scan counts the entry that
+it clears. And a session asks what may be cleared only once for each oldest transaction, so beside a long one a new session must do the clearing.
+
+A test of temporary tables under writes found a reset that a quiet test never showed. A session's first one comes with a schema that others cannot see
+yet, so it passed for a table of the same name in a schema that came and went.
+
+## Reloads amid writes
+
+Every reload under load reset everyone, and its survey of the zones held commits for half a second.
+
+| option | why not |
+|---|---|
+| Trust a gap of a few milliseconds to hold only one reload. | It is a guess, and fails on a busy machine. |
+| Read the files' times. | It needs a superuser, and they have whole seconds. |
+| Reset only the subscriptions that have a step in the gap. | The engine would need a second kind of doubt, in replays too. |
+| **Doubt the names through which any configuration could give other rows.** | Chosen. |
+
+Most settings can only make a query fail, and a failure that lasts a millisecond was never reported without writes either. We left out
+`request.jwt.claim.*`, since `auth.uid()` names it and every Supabase query would be reset.
+
+Surveying every zone three days at a time is 21 million readings, so the quick survey stays, beside the fence, and a slow sweep follows it.
+With one writer that never pauses, on a machine with a load of 30, the longest pause in a subscriber's steps was 21 ms with no upkeep, 16 to 28 ms with
+autovacuum, `ANALYZE` or temporary tables, and 75 to 106 ms over five reloads (`TestUpkeepAmidWritesResetsNobody`, one or two runs each).
+
+## Renamed built-ins
+
+The planner's list has no OIDs, so it cannot show that two names were swapped. Refusing every built-in whose row was touched would refuse those
+that an operator marks `LEAKPROOF`. So the fence has a list of OIDs and names, and the planner refuses both names. Each tick counts the graves
+of built-in types and collations, for about 0.02 ms. The 900 collations that `initdb` imports would cost 0.09 ms more, and are left out.
+
+## Ordinary commits need no list of locks
+
+The fence added 1.6 ms to the median at `slice`. Each tick called `pg_lock_status`, which holds every partition of the lock table while it
+scans that: 0.17 ms of a tick's 0.4 on an idle server with 700 connections allowed, a thousand times a second.
+
+The list shows that a transaction has told all sessions what it changed. One that changed no catalog has nothing to tell, and the log shows
+which those are. `pgoutput` gives the start and the end of each commit's record. The record carries the invalidations, so one under 66 bytes has none.
+Such a commit need only be visible, which a snapshot answers. The locks are still listed for a longer record, as with several savepoints, and for a commit at the
+very end of the log.
+
+From reading a commit to passing it, the median went from 4.4 to 2.9 ms, in one run each on a busy host. On a quiet one it is 0.9 to 1.2 ms.
+
+A snapshot also answers for short commits that arrive while the tick runs, so they need not wait for the next. That matters once a tick takes as long as the
+pause between two reads.
+
+| not built | why not |
+|---|---|
+| No tick at all while every transaction ID is accounted for by short records. | Under load some have always ended and not yet been read. |
+| Tick just before each read of the log, so that the tick overlaps the sender's work. | By arithmetic it saves half a millisecond of the median and nothing of the tail, for a second way to answer for a commit. |
+| Arrays in place of aggregates in the probes. | Starting the aggregates is at most a sixth of a tick, and the arrays would have to be sent. |
+
+## Promotion
+
+A failover slot and the existing search for the node's last commit were enough to keep every step. But the fence compared the times at which the configuration
+was read, and a standby may have read its own earlier than the primary did. Its settings and zones would never have been described. Stamps now name the server's start and timeline.
+
+A standby can keep a copy of the slot without being awaited, and may happen to have every commit. The search would prove that, but the outcome would be
+luck, so such a promotion always starts a new history. The search still decides if the one that is promoted is not the one that was awaited.
+
 ## What is left
 
 - A change to a table's row in `pg_class` cannot be told from a revoked and restored grant. So `TRUNCATE`, `VACUUM FULL` and a
-  new column reset its readers. An index, `VACUUM` and `ANALYZE` do not, unless a policy of the table was dropped so lately that
-  the slot still holds its grave.
-- Settings, types, casts, domain checks, collations and operator classes are watched by the number of their graves. A row that
-  comes and goes between two ticks is missed if exactly as many old graves are cleared between the same two.
+  new column reset its readers.
+- Partitions, settings and version 15's memberships have no OID of their own, and temporary tables leave graves with unknown ones. So their old graves still count.
+- An imported collation is taken to be what its name says, even if a superuser has renamed or dropped it.

@@ -44,7 +44,11 @@ with a load average near 100 from other work. These are single runs. The figures
 **Kills.** A follower that was killed as 5 million rows committed was live again within 9 s of their sending, in two runs. The reader was killed 5 s into
 applying 20 million. It came back from its own log in 3.0 GiB, and nothing was sent twice. But all waited 55 s, probably while PostgreSQL decoded the transaction
 again from the slot's restart point, and the killed node's client was reset. Killed after 3 s, before its follower had the batch, it cost a second reading of 90 s.
-That time its restart half a second after the kill ended at once, for a reason that was not recorded.
+That time its restart half a second after the kill ended at once, for a reason that was not recorded. The killed process probably still held its ports, so a node now waits for them.
+
+Killed again as the rows committed, the reader cost 141 s: PostgreSQL spilled 4 GB for 53 s, and then sent it for 88. Every client was reset as `expired`, although all had stayed connected.
+Three minutes of heartbeats had arrived in an instant, and aged the history by their commit times. Keeping history by local time alone would let a node that catches up hold minutes of
+dense writes. So commit times now count as fast as real time, and 50 µs more for each change. The same kill then reset nobody. [A second slot](takeover.md#one-slot-or-two) would shorten the wait.
 
 **Computing afresh.** On the stand-in, 5,000 users watched a sum and a list of their own rows, and one update changed all 1.5 million. In three updates each, side by side:
 

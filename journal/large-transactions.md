@@ -100,6 +100,9 @@ update, from commits that were just ahead of it in the log, so each is now made 
 A review then found wrong rows: when staging gave up, as for an insert among the updates, it left its changes in memory that
 the ordinary path took to be zero. Our test had compared outcomes only on a fresh store.
 
+`tracker`'s update of 10,000 rows changes several indexes, one of them on a derived column. `Apply` took 27 ms, on about 2.3 of 4 cores, and two fifths of its CPU went on the keys.
+Staging now makes those too, and a large commit's indexes are edited side by side. `Apply` then took about 14 ms, in another run and with [the heap touched ahead](full-cores.md#touching-the-heap-ahead).
+
 ## The commits behind it
 
 `Apply` spends a small commit's time on cache misses that wait for each other. `Store.Prefetch` first walks the paths of a batch's commits side by side. With two nodes of each kind in one cluster at 20,000 tx/s, applying took 0.26 to 0.27 core without it and 0.20 to 0.21 with it. Each edit of an index still copies a leaf.

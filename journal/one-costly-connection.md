@@ -32,4 +32,4 @@ A change is hashed once for each set of columns that some route tests. One user 
 | Keep a user with costly routes off the shard | Bystanders waited no longer than without that user. Chosen. |
 
 The cost is the most hashes and offers that one change can cause, so it also covers many routes with equal values.
-Such a user gets a goroutine's wake-up for each batch of the log, which is why the bound of 64 is far above what the workloads need.
+Such a user gets a goroutine's wake-up for each batch of the log, which is why the bounds are [far above what the workloads need](scheduling.md#routes-stay-seated).

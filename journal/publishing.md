@@ -51,6 +51,15 @@ Updates fail from the first stage of `DROP INDEX CONCURRENTLY`, which then holds
 | Switch off the publication | It needs no table's lock, but every table is then copied again. |
 | **A second publication for such tables alone** | Chosen. Only they are copied again. Updates can still fail for up to 250 ms. |
 
+## Updates after a key is dropped, and grants before version 18
+
+PostgreSQL refuses updates of a published table without an identity from the commit on. Only two things act in time: a trigger inside the
+transaction, and `FULL` on every table beforehand, which logs every old row. Both break the promise that they would serve. So the rule is listed. With
+200 tables on a busy machine, updates failed for 58 to 111 ms in ten tries.
+
+No lock that an owner can take makes a `GRANT` wait before it reads the table's row. But it fails only if our change commits, so we
+look for a waiter last, roll back for one, and commit without a disk write. A test holds our change open with an event trigger.
+
 ## Synchronous standbys
 
 Under `synchronous_standby_names = '*'` any flush position releases the commits before it. Reporting none stops the slot, and an

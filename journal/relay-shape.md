@@ -24,4 +24,4 @@ by more than the shapes do. The figures are medians over seconds, leaving out th
 Two levels. We had expected the flat shape to gain a hop of 2 ms or so, and it gained nothing. Our guess is that the hop comes back as
 queueing in the reader's tunnel. At 50 nodes it would ask 140 MB a second of one machine, which is about all that these links carry.
 
-This is one run. A chain and three levels were not tried.
+This is one run. A [reader without clients](sparing-the-reader.md#the-relay) has since taken the flat shape. A chain and three levels were not tried.

@@ -90,6 +90,50 @@ Two more switches, with `--node-cores 4`, TLS and an update every 3 s, on the ma
 So a crew's size is rounded up, and progress is no longer put off. The run that switched off a late shard's longer batches did not finish in its time.
 Turns, priorities and solitary users were not switched off.
 
+## Overtaking again, by lanes
+
+The first overtaking probed each later commit to find the debtors that it reached, and needed a runner for any whose routes had grown. In `chat` all of them grow.
+Now each route has its user's *seat*, and each seat a lane. The crew's users are put behind, the shard goes on for the rest, and then goes through the same commits
+again for those behind. Nothing depends on what the wide commit did to a route. A second wide commit meanwhile is waited for.
+
+With 18,000 users who each watch a total, on 4 cores, six updates each on a busy machine:
+
+| | all wait | lanes |
+|---|---|---|
+| the longest wait of three bystanders, ms | 30, 89, 95, 96, 104, 151 | 5, 12, 18, 21, 27, 30 |
+
+With huge pages they later waited 14 to 293 ms, most of it before the crew began. That node's heap was too small to be [touched ahead](full-cores.md#touching-the-heap-ahead) by much.
+With at least 64 MiB touched, and the crew called at once for 512 users or more, ten updates gave 0 to 55 ms, and 112 ms once. By the node's own clock they were 6 to 54 ms, and the last
+total left after 81 to 149 ms. The node's peak memory grew by 146 MiB over the ten, against 125 MiB over six at the start, so the target of 100 MiB is not shown.
+
+Overtaking takes cores from the crew. We had five settings take turns within one run, update by update. This is the time from the end of routing until the crew is done, as the median of
+five, with `--node-cores 4`. `slice` had the stand-in and `history` 1. `chat` had PostgreSQL and a third of its users.
+
+| the shard overtakes every | the crew [yields](full-cores.md#go-does-not-look-at-its-sockets) every | `slice`, ms | `chat`, ms |
+|---|---|---|---|
+| 1 ms | 0.5 ms | 76 | 108 |
+| 10 ms | 0.5 ms | 56 | 108 |
+| **10 ms** | **2 ms** | 56 | 101 |
+| 10 ms | 0.5 ms, by `Gosched` | 57 | 90 |
+| never | 2 ms | 51 | 105 |
+
+Each shard used to have a crew of its own, six goroutines on four cores. One `chat` commit ended on the three shards after 94, 131 and 149 ms. One crew takes their jobs in turn, and they end together.
+It starts with the users who were offered the fewest changes. We did not measure that order by itself.
+
+## Routes stay seated
+
+A runner moved all of a user's routes to a private index and back, under the shard's lock. That was 9% of a node's CPU in `auction` and `school`, and 7% in `issue_board`.
+
+| option | outcome |
+|---|---|
+| Run short requests on the shard | It saves the moves only for requests that take less than they do. Not built. |
+| A private index for good, and a summary of it on the shard | Twice the memory for routes, and a summary loses the spans. Not built. |
+| The shard notes which routes of an absent user are hit | A runner could then never pass the shard, or catch it. Not built. |
+| The runner lists its routes' hashes, and takes those that a commit reaches | Chosen. What is left in `auction` is 2%, and little of it under the lock. |
+
+In `school`, some users also had over 64 routes with equal values, and so [stayed with runners](one-costly-connection.md#many-shapes-of-filter). Counting their routes again at each batch was a sixth of the node's CPU.
+A wide commit pays for such routes only once, so they now count as 8 towards the 64, and in full towards a second bound of 2,048.
+
 ## Smaller choices
 
 - **Three shards on four cores.** Each shard probes every change. With four, probing took 5.0 of 53.6
@@ -106,3 +150,6 @@ Turns, priorities and solitary users were not switched off.
   p99 of 43, 46 and 57 ms on 2.49 to 2.58 cores. `33f20a3`, with four and some other changes, had 50, 53 and 56 ms on 2.25 to
   2.41. We had expected the shards' wake-ups to explain why a node takes 2.5 cores there and 1.3 on a machine of 4. They
   explain little of it, and eight may be slightly quicker.
+- **A flat table of keys.** Go's map took three or four cache misses for a route's key, one after another. Routes without spans are now a list and not a tree.
+  Two nodes of one cluster ran one kind each, and we compared each with its own socket writes. Routing, adding and removing took a quarter less in `issue_board`, and a tenth less
+  at `slice`. That is one run each, without huge pages. An earlier pair of separate runs at `slice` had routing a third dearer.

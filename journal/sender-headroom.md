@@ -51,8 +51,26 @@ that, and such a window then stalls for good, so the reader asks for segments of
 
 ## From commit to client
 
-**The target of a p99 of 50 ms on family 25 has not been shown.** `slice` on one node for 65 s, without the audit, alternating with 4179e33 on
-such a machine. Its host withheld 120 to 515 CPU-seconds in each run. This was before the two wrong guesses below were mended.
+**The target of a p99 of 50 ms on family 25 is missed.** `slice` on one node for 65 s on PostgreSQL 18, on such a machine that ran nothing else, in the order shown.
+74cc420's `bench` gives each child process its own session, so we built 4179e33 with `Setsid` in place of `Setpgid` in `child_linux.go`. Only the sixth run
+was audited, with nothing wrong. None had a reset or a refusal.
+
+| | p50, ms | p99, ms | p99.9, ms | longest, ms | the three updates, ms | the others' worst, ms | the sender's cores | the busiest other session's | CPU-seconds withheld |
+|---|---|---|---|---|---|---|---|---|---|
+| 4179e33, not `valid` | 23.6 | 793 | 931 | 969 | 353, 265, 283 | 323 | 0.62 | 0.03 | 603 |
+| 74cc420 | 8.7 | 111 | 170 | 432 | 204, 145, 153 | 192 | 0.74 | 0.45 | 180 |
+| 4179e33 | 4.1 | 119 | 178 | 189 | 154, 188, 141 | 185 | 0.74 | 0.05 | 4 |
+| 74cc420 | 4.5 | 77 | 122 | 320 | 125, 77, 127 | 142 | 0.78 | 0.53 | 4 |
+| 4179e33 | 4.5 | 178 | 243 | 373 | 184, 251, 176 | 277 | 0.77 | 0.06 | 16 |
+| 74cc420 | 5.3 | 108 | 171 | 384 | 182, 80, 147 | 200 | 0.81 | 0.54 | 14 |
+| 74cc420 at 25,000 tx/s | 7.5 | 142 | 236 | 440 | 221, 122, 106 | 272 | 0.88 | 0.43 | 7 |
+| 74cc420 at 30,000 tx/s | 11.2 | 357 | 737 | 897 | 197, 133, 134 | 200 | 0.86 | 0.34 | 2 |
+
+- The first pair says little, because the host withheld so much from it. In the other two the p99 fell by 35 and 39%, and the p50 rose by 0.4 and 0.8 ms.
+- The sender takes no less of its core than before. The looks at the catalogs take half a core more of the primary, nearly nine tenths of it outside the kernel.
+- We ran the higher rates to find the most that keeps 50 ms. That was the wrong direction: 20,000 does not.
+
+An earlier series, without the audit, came before the two wrong guesses below were mended. Its host withheld 120 to 515 CPU-seconds in each run.
 
 | | p50, ms | p99, ms | the update's worst, ms | the sender's cores |
 |---|---|---|---|---|
@@ -75,6 +93,39 @@ at 4179e33, and 3.1, 3.4 and 8.0 now. That includes reading every 2 ms in place 
   8 ms. The threshold is now the delay itself.
 - That a read of less than three quarters of the buffer has emptied it. The window opens by segments, and a reader that was behind
   got three at a time, just short of that. It now looks at the last message's age.
+
+## Why that showed no gain from commit to client
+
+Three later runs had a p99 of 79 to 122 ms. We timed each commit at five places, on family 25, with `history` 3 and the update every 5 or 7 s.
+Each row is one run of about 22 s, with the times of its three or four updates, in ms after their commits.
+
+| | sent | read | applied | through the windows | CPU-seconds withheld |
+|---|---|---|---|---|---|
+| no narrow window | 222 to 475 | 225 to 478 | 244 to 501 | 283 to 554 | 15 |
+| held back | 3 to 8 | 31 to 42 | 71 to 146 | 124 to 327 | 45 |
+| held back, mended | 4 to 28 | 10 to 36 | 28 to 55 | 47 to 78 | 3 |
+| the same | 4 to 11 | 10 to 19 | 25 to 57 | 49 to 99 | 19 |
+
+So holding back did free the sender, and the reader then held for 30 ms where it meant 8. It learnt the difference of the clocks from any read that it had not
+held back, and took a backlog's age for part of that. While it holds, it never sees a fresh message that would correct it. It now learns only from short reads.
+The last two rows also have a [cheaper fence](following-from-outside.md#ordinary-commits-need-no-list-of-locks) and other changes to the engine.
+
+We first blamed BBR's pacing. A mock sender showed the same creep with no database, and only where the clocks' difference was still being learnt.
+It sends Tallyhouse's messages with 2.5 µs of work between them. On a quiet machine of family 25, with two runs of three updates each:
+
+| buffer, segment, delay | the update's commit is read after, ms |
+|---|---|
+| the kernel's own | 266 to 331 |
+| 8 KiB, 4,000, 2 ms | 4 to 23 |
+| 16 KiB, 4,000, 8 ms | 8 to 12 |
+| 16 KiB, 8,000, 4 ms | 5 to 8 |
+| 16 KiB, 4,000, the time that four buffers took | 3 to 21 |
+| 24 KiB, 12,000, 5 ms | 6 to 9 |
+| 32 KiB, 8,000, 4 ms | 4 to 7 |
+| 64 KiB, 16,000, 8 ms | 7 to 10 |
+
+The choice is wide. We took 24 KiB, 8,000 and 5 ms from its middle: a smaller buffer needs more wake-ups, which a busy host delays, and a larger one
+does not close on a slower sender. The runs over [a link with delay](#a-link-with-delay) came before this mend, and have not been repeated.
 
 ## Not built
 
@@ -103,3 +154,29 @@ Single runs on these machines differ by more than that: 4179e33 once had a p50 o
 likely cause. The window is sized from the least round trip and is fixed before the connection is made, so it caps the stream just when load makes
 the trip longer. So only a primary within 0.25 ms gets a narrow window. **That leaves the sender's cost unsolved across zones.**
 A window that can grow, through `TCP_WINDOW_CLAMP`, is untried.
+
+## What is left
+
+Six more runs of 31 s on family 25, with all ten million rows and the update every 7 s. Times are in ms after each of a run's four updates committed.
+
+| buffer, delay, still held after a block for | sent | applied | through the windows | all commits' p99: past the fence, applied | CPU-seconds withheld |
+|---|---|---|---|---|---|
+| **24 KiB, 5 ms, 30 ms** | 18 to 149 | 62 to 167 | 85 to 187 | 79, 148 | 85 |
+| the same | 7 to 51 | 25 to 75 | 53 to 96 | 39, 49 | 37 |
+| 24 KiB, 10 ms, 100 ms | 9 to 48 | 36 to 86 | 68 to 131 | 52, 210 | 78 |
+| the same | 3 to 20 | 25 to 52 | 47 to 77 | 26, 44 | 3 |
+| 12 KiB, 5 ms, 100 ms | 7 to 36 | 42 to 59 | 64 to 86 | 26, 39 | 45 |
+| the same | 2 to 35 | 19 to 76 | 47 to 230 | 55, 112 | 14 |
+
+The hosts' noise is larger than the differences, so we changed nothing. With ten times the rows, the sender is later than in the runs above, and a longer hold may help it.
+
+In three runs the tables' writer also stalled for about 100 ms or more. The runs before the heap went onto huge pages had shorter stalls, and fewer rows too.
+We suspected that the kernel compacts memory for a huge page, and were wrong. In three alternating pairs of 44 s on a quiet host, with the update every 20 s, it never did:
+
+| | p99, ms | the longest wait to be applied, ms | engine cores |
+|---|---|---|---|
+| huge pages | 83, 74, 63 | 79, 79, 55 | 2.08, 2.00, 2.01 |
+| none | 84, 63, 92 | 57, 31, 53 | 2.24, 2.27, 2.24 |
+
+With huge pages, the update was through the shards after 41 to 137 ms, and its last delivery came after 128 to 165. Five of the six runs had their longest wait in the
+second of the first update.

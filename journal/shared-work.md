@@ -98,5 +98,4 @@ delivery took 2.87, 2.79 and 2.83 µs. Asking whether a range is large was 3% of
 - **Joins and subqueries.** Each inner side is a point read under its own policy, and what a user keeps of it is its verdict. An aggregate
   that the planner takes before a join is shared like any other.
 - **A filter's first read.** It takes less than PostgreSQL does (23 to 32 ms against 39 to 42), and users seldom search for the same words.
-- **A sliding span,** as in `at > now() - interval '30 days'`. It keeps a clock for each row: 23 MB a user for 21,600 rows. The way
-  on is to share the rows after the next whole hour, and count only those before it alone.
+- **A sliding span,** as in `at > now() - interval '30 days'`. Each user reads it alone, and [keeps none of its rows](lookups-without-cells.md#the-time).

@@ -68,7 +68,9 @@ issue cost 30 subscribers of `by_label_id` 65 ms, and now 100 of them 7 ms, with
 - The first version made one more allocation for each delivery of Tallyhouse, because a closure took the batch. Only
   `BenchmarkShare` showed it.
 
-## What is still costly
+## What was still costly
+
+The first two are [gone since](lookups-without-cells.md).
 
 - A total under a policy that asks a parent keeps a trace for each parent: 2 MiB for 12,000 of them.
 - A group that has the node's totals takes them all again when a key comes.

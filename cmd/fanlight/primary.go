@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/lab/primary"
 	"github.com/fanlight/fanlight/internal/lab/primary/pgwire"
 )
@@ -56,7 +56,7 @@ func (c *primaryCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", c.Listen)
+	listener, err := wait.Listen(c.Listen)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/lab/doctest"
 	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 // requirePrograms skips the test if a program that its samples call is missing. Under CI it fails instead.
@@ -40,9 +41,10 @@ func listTests(t *testing.T, sh *doctest.Shell, code string) {
 	}
 }
 
-// shrink gives a benchmark the smallest size and two seconds.
+// shrink gives a benchmark the smallest size, a hundred users and two seconds.
 func shrink(code string) string {
 	code = regexp.MustCompile(`--size \w+`).ReplaceAllString(code, "--size small")
+	code = strings.ReplaceAll(code, "fanlight bench --workload", "fanlight bench --users 100 --workload")
 	return regexp.MustCompile(`-duration \w+`).ReplaceAllString(code, "-duration 2s")
 }
 
@@ -83,6 +85,8 @@ func TestPerformancePage(t *testing.T) {
 	for _, code := range page.TakeAll("go test") {
 		listTests(t, sh, code)
 	}
+	sh.Replace("--db URL", "--db '"+pgtest.Start(t).URL()+"'")
+	sh.Replace("--users 1000 --duration 2s", "--duration 30s") // Its faults come at set times.
 	for _, code := range page.TakeAll("fanlight bench") {
 		sh.Run(shrink(code))
 	}

@@ -68,7 +68,8 @@ func TestAMixOfFaults(t *testing.T) {
 		links := r.reroute()
 		r.start(r.Nodes...)
 		restarted := false
-		onceRestarted := func(sql, reason string) bool { return restarted && restartAmidChanges(sql, reason) }
+		// A span with both a restart and a migration has the reason schema. No role changes here.
+		onceRestarted := func(sql, reason string) bool { return restarted && (restart(sql, reason) || reason == "schema") }
 		v, run := r.viewBulk(), r.record(func(c *checker.Config) { c.Seed = *mixSeed }, r.mayReset(changeTo("@.notes"), onceRestarted))
 		random := rand.New(rand.NewPCG(*mixSeed, 0))
 		moment := func() time.Duration { return time.Duration(random.Int64N(int64(3 * time.Second))) }

@@ -187,7 +187,11 @@ func (s *site) try(login, statements string) (string, error) {
 // connect gives a session that does not take the defaults which some tests give the database.
 func (s *site) connect(login string) *pgconn.PgConn {
 	s.t.Helper()
-	return pgtest.Connect(s.t, login+"?default_transaction_read_only=off&statement_timeout=0&idle_session_timeout=0&idle_in_transaction_session_timeout=0").PgConn()
+	joint := "?"
+	if strings.Contains(login, joint) {
+		joint = "&"
+	}
+	return pgtest.Connect(s.t, login+joint+"default_transaction_read_only=off&statement_timeout=0&idle_session_timeout=0&idle_in_transaction_session_timeout=0").PgConn()
 }
 
 func lastRows(running *pgconn.MultiResultReader) (string, error) {

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/local"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // The owner cannot read pg_authid, so only the session of the next in line can vouch for the roles.
@@ -15,9 +14,7 @@ func TestATakeoverResetsNobodyThoughRolesHaveNoVersions(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, "ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON notes USING (id > 0)").start(3)
 	notes := s.view(notesQuery)
-	testkit.Eventually(t, "the reader and the next in line to watch", func() bool {
-		return s.sqlAs(s.admin, "SELECT count(*) FROM pg_stat_activity WHERE query LIKE '-- What may have changed%'") == "2"
-	})
+	s.awaitLookouts()
 	s.sql("INSERT INTO notes VALUES (2, 'before')")
 	notes.agree()
 	s.cluster.Nodes[slices.IndexFunc(s.cluster.Nodes, s.reads)].Kill()
@@ -35,4 +32,10 @@ func (s *site) reads(node *local.Node) bool {
 	var status struct{ Role string }
 	check(s.t, json.NewDecoder(response.Body).Decode(&status))
 	return status.Role == "reader"
+}
+
+func (s *site) awaitLookouts() {
+	eventually(s.t, "the reader and the next in line to watch", func() bool {
+		return s.sqlAs(s.admin, "SELECT count(*) FROM pg_stat_activity WHERE query LIKE '-- What may have changed%'") == "2"
+	})
 }

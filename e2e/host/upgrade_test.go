@@ -33,6 +33,7 @@ func buildReleased(t *testing.T) (binary string) {
 }
 
 const upgradedSchema = dumpedSchema + teamSchema + `
+	CREATE TABLE stays (during daterange PRIMARY KEY, words tsvector); INSERT INTO stays VALUES ('[2030-01-01,)', 'a:1'); GRANT SELECT ON stays TO authenticated;
 	CREATE TABLE cards (number text); INSERT INTO cards VALUES ('1');
 	CREATE TABLE bulk (id int PRIMARY KEY, body text); INSERT INTO bulk SELECT i, md5(i::text) FROM generate_series(1, 20000) i; GRANT SELECT ON bulk TO authenticated`
 
@@ -56,12 +57,12 @@ func TestAnUpgradeFromEventTriggers(t *testing.T) {
 			s.start(3)
 			watch := s.watch(old, eventsQuery)
 			var views []*view
-			for _, query := range []string{eventsQuery, notesQuery, "SELECT * FROM audit ORDER BY 1", "SELECT * FROM slugs", "SELECT count(*), max(body) FROM bulk"} {
+			for _, query := range []string{eventsQuery, notesQuery, "SELECT * FROM audit ORDER BY 1", "SELECT * FROM slugs", "SELECT * FROM stays", "SELECT count(*), max(body) FROM bulk"} {
 				views = append(views, s.view(query))
 			}
 			write := func(n int) {
 				s.sqlAs(application, fmt.Sprintf(`INSERT INTO notes VALUES (%d, 'note'); INSERT INTO audit VALUES ('%[1]d'); UPDATE slugs SET slug = '%[1]d';
-					UPDATE cards SET number = '%[1]d'; DELETE FROM bulk WHERE id %% 100 = %[1]d; UPDATE events SET what = '%[1]d' WHERE id = 1`, n))
+					UPDATE stays SET words = 'a:1%[1]d'; UPDATE cards SET number = '%[1]d'; DELETE FROM bulk WHERE id %% 100 = %[1]d; UPDATE events SET what = '%[1]d' WHERE id = 1`, n))
 			}
 			agree := func() {
 				t.Helper()

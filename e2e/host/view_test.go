@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -18,6 +19,9 @@ type view struct {
 	mutex sync.Mutex
 	// sent has each result, and resets the reasons of those that were neither the first nor an update.
 	sent, resets []string
+	// longestPause is the most time between two updates.
+	updatedAt    time.Time
+	longestPause time.Duration
 }
 
 func (s *site) token() string {
@@ -51,6 +55,9 @@ func (v *view) observe(e *client.Event) {
 	for _, change := range e.Changes {
 		if change.Kind == client.ChangeUpdate || change.Kind == client.ChangeReset {
 			v.sent = append(v.sent, render(change.Rows))
+		}
+		if now := time.Now(); change.Kind == client.ChangeUpdate {
+			v.longestPause, v.updatedAt = max(v.longestPause, now.Sub(cmp.Or(v.updatedAt, now))), now
 		}
 		if change.Kind == client.ChangeReset && change.Reason != "initial" {
 			v.resets = append(v.resets, change.Reason)

@@ -7,7 +7,7 @@ import { type Ending, Session, type SessionOwner } from "./session.js";
 import type { Timer } from "./time.js";
 import { type TokenSource, Tokens } from "./token.js";
 
-/** How many tokens in a row nodes may refuse before the client gives up. */
+/** How many fresh tokens in a row nodes may refuse before the client gives up. */
 const maxTokenRefusals = 3;
 /** How long an attempt may take. It may be in a busy node's queue, where starting again would only add work. */
 const attemptLimitMs = 45_000;
@@ -189,6 +189,7 @@ export class Connection {
 
   /** Whether another token may help. If so, the next session gets one. */
   private mendToken(error: FanlightError): boolean {
-    return error.code === badToken && this.tokens.forget() && ++this.refusals < maxTokenRefusals;
+    if (this.tokens.fresh) this.refusals++;
+    return error.code === badToken && this.tokens.forget() && this.refusals < maxTokenRefusals;
   }
 }

@@ -141,6 +141,11 @@ export class Session {
     switch (record.kind) {
       case "step":
       case "progress":
+        // The record may have waited, behind other work or a slow listener, and so may the timer.
+        if (owner.freshness.isStale && !owner.freshness.stale) {
+          owner.freshness.judge();
+          if (this.over) return;
+        }
         if (!this.served) {
           this.served = true;
           owner.serving();

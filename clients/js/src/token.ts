@@ -8,11 +8,14 @@ const fetchTimeoutMs = 15_000;
 /** How often a new token is asked for before the old one expires. */
 const refreshAttempts = 8;
 const minRetryMs = 100;
+/** An older token may have expired while it waited for a busy node. */
+const freshForMs = 2000;
 
 /** Holds the token to sign in with, and replaces it before it expires. */
 export class Tokens {
   private token = "";
   private readonly source: TokenSource | undefined;
+  private setAt: Moment = never;
   private acceptedAt: Moment = never;
   private lifetimeMs = 0;
   private timer: Timer | undefined;
@@ -31,6 +34,10 @@ export class Tokens {
     return this.token;
   }
 
+  get fresh(): boolean {
+    return since(this.setAt, now()) < freshForMs;
+  }
+
   /** Makes sure that there is a token. One that ran out while the device slept is not worth a handshake. */
   async ensure(): Promise<void> {
     const expired = this.lifetimeMs > 0 && since(this.acceptedAt, now()) >= this.lifetimeMs;
@@ -40,6 +47,7 @@ export class Tokens {
   set(token: string): void {
     if (token === this.token) return;
     this.token = token;
+    this.setAt = now();
     this.lifetimeMs = 0;
     this.changed(token);
   }

@@ -79,6 +79,19 @@ test("after sleep it is stale at once, and resumes with a new token", async (t) 
   assert.deepEqual([jobs.result.state, jobs.result.rows.length], ["live", 2]);
 });
 
+test("a step that comes before a late timer is announced as stale", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  client.subscribe(query);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "a"]));
+  const kinds: string[] = [];
+  client.onEvent((event) => kinds.push(event.kind));
+  world.sleep(3000);
+  node.step(insert(node.ids[0]!, 0, ["2", "b"]));
+  assert.deepEqual(kinds.slice(0, 2), ["stale", "step"]);
+});
+
 test("it resumes with a cursor that a node has renewed", async (t) => {
   const world = fakeWorld(t);
   world.client().subscribe(query);

@@ -3,6 +3,7 @@
 package nonblock
 
 import (
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,9 @@ func send(fd int, p []byte) (int, error) {
 func setLowWater(fd, bytes int) error {
 	return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes)
 }
+
+// Yield lets other goroutines go first.
+func Yield() { runtime.Gosched() }
 
 // Timer sleeps for short times, by the kernel's clock. While the garbage collector has the idle cores,
 // Go's own timers fire 10 to 20 ms late.

@@ -6,9 +6,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
 )
 
 // Disk is a directory of the real file system, locked against other processes.
@@ -32,21 +33,12 @@ func OpenDisk(path string) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := lock(dir); err != nil {
+	lock := func() error { return unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
+	if err := wait.Released(path, unix.EWOULDBLOCK, lock); err != nil {
 		dir.Close()
 		return nil, fmt.Errorf("cannot lock %s, which another process may be using: %w", path, err)
 	}
 	return &Disk{dir: dir}, nil
-}
-
-// lock waits a little, because a large process that was killed holds its files while it is torn down.
-func lock(dir *os.File) error {
-	const wait, poll = 2 * time.Second, 20 * time.Millisecond
-	for deadline := time.Now().Add(wait); ; time.Sleep(poll) {
-		if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil || time.Now().After(deadline) {
-			return err
-		}
-	}
 }
 
 // Close releases the lock.

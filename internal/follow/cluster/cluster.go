@@ -112,7 +112,8 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 }
 
 func (c *Cluster) replicaOptions() replica.Options {
-	return replica.Options{MaxLogBytes: c.config.MaxLogBytes, Store: store.Options{Retain: c.config.Retain}}
+	clock := func() time.Duration { return time.Since(c.started) }
+	return replica.Options{MaxLogBytes: c.config.MaxLogBytes, Store: store.Options{Retain: c.config.Retain, Clock: clock}}
 }
 
 // recover returns nil if the disk has nothing to use.

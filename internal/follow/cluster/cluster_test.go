@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"context"
 	"errors"
+	"io"
 	"net"
+	"net/url"
 	"slices"
 	"strings"
 	"syscall"
@@ -190,6 +193,52 @@ func TestAFullDiskStopsOnlyThatNode(t *testing.T) {
 	if f.converge(full); full.metric("fanlight_checkpoint_fetches_total") != 0 {
 		t.Error("what the node had synced was no use")
 	}
+}
+
+// The database takes connections and says nothing, for longer than a node waits for one that is not there.
+func TestANewNodeOutwaitsADatabaseThatTimesOut(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer silent.Close()
+	db, err := url.Parse(f.nodes[0].config.DB)
+	check(t, err)
+	target := db.Host
+	db.Host = silent.Addr().String()
+	f.nodes[0].config.DB = db.String()
+	f.nodes[0].start()
+	time.Sleep(callTimeout + time.Second)
+	go func() {
+		for node, err := silent.Accept(); err == nil; node, err = silent.Accept() {
+			if primary, err := net.Dial("tcp", target); err == nil {
+				pass := func(to, from net.Conn) { _, _ = io.Copy(to, from); to.Close() }
+				go pass(node, primary)
+				go pass(primary, node)
+			}
+		}
+	}()
+	f.converge(f.nodes...)
+}
+
+// A process that was killed keeps its port and its lock until the kernel has freed its memory.
+func TestANodeOutwaitsThePortAndTheLockOfItsLastRun(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	config := f.nodes[0].config
+	config.Dir = t.TempDir()
+	port, err := net.Listen("tcp", config.PeerListen)
+	check(t, err)
+	lock, err := vfs.OpenDisk(config.Dir)
+	check(t, err)
+	time.AfterFunc(200*time.Millisecond, func() { lock.Close() })
+	time.AfterFunc(400*time.Millisecond, func() { port.Close() })
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	c, err := Start(ctx, config, &node{t: t})
+	check(t, err)
+	stop()
+	check(t, c.Wait())
 }
 
 func TestMistakesGetClearErrors(t *testing.T) {

@@ -118,11 +118,13 @@ func (c *Cluster) follow(ctx context.Context, f *feed, held *holding) error {
 // stream makes one batch of all that is ready. The source spaces out its reads under load, so commits
 // then share the system calls and wake-ups that a batch costs each node.
 func (c *Cluster) stream(ctx context.Context, f *feed, held *holding) error {
+	began := time.Now()
 	stream, err := c.openStream(ctx, f, held)
 	if stream == nil {
 		return err
 	}
 	defer stream.Close()
+	opened, flowing := time.Now(), false
 	var scratch []byte
 	for {
 		entries, err := stream.Next(ctx)
@@ -134,6 +136,10 @@ func (c *Cluster) stream(ctx context.Context, f *feed, held *holding) error {
 			return err
 		}
 		c.tell(func(m *member.Member, now time.Duration) { m.Streamed(now, f.ID, run) })
+		if !flowing && entries[len(entries)-1].Position > f.After {
+			flowing = true
+			c.config.Logger.Info("reading the database's log", "opening", opened.Sub(began).Round(time.Millisecond), "rereading", time.Since(opened).Round(time.Millisecond))
+		}
 		if err := awaitRoom(ctx, held); err != nil {
 			return err
 		}

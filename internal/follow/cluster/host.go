@@ -88,8 +88,8 @@ func classify(err error) error {
 		return classified{err, member.ErrHistory}
 	case errors.Is(err, source.ErrUnprepared):
 		return classified{err, member.ErrRefused}
-	case source.Busy(err):
-		return classified{err, member.ErrBusy}
+	case source.Absent(err):
+		return classified{err, member.ErrAbsent}
 	}
 	return err
 }

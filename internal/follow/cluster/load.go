@@ -15,3 +15,10 @@ func (c *Cluster) PeerLoads() (loads []member.Load, majority bool) {
 	defer c.mu.Unlock()
 	return c.member.PeerLoads()
 }
+
+// Reads reports whether this node reads the primary's log.
+func (c *Cluster) Reads() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.member.Reads()
+}

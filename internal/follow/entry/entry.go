@@ -80,7 +80,7 @@ type Commit struct {
 	// NowMicros is the greatest time of the primary's own commits so far, and the value of now() at this position.
 	NowMicros int64
 	// ElapsedMicros is a clock for the time between commits. It follows CommitMicros, and goes on when the
-	// primary's clock is set back. Only its differences on one node mean anything.
+	// primary's clock is set back. It is slower through a backlog. Only its differences on one node mean anything.
 	ElapsedMicros int64
 	// Catalog is the catalog after the commit. It is the same pointer until it changes.
 	Catalog *catalog.Catalog

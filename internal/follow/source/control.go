@@ -27,16 +27,10 @@ const (
 	controlColumns = "version, term, beat, document"
 	// controlMemory is how long a row that was read is good enough to put back.
 	controlMemory = 10 * time.Second
-	// evictWait is how long a connection that was told to end is told again.
-	evictWait = 500 * time.Millisecond
 )
 
 // Control reads the control row.
 func (s *Source) Control(ctx context.Context) (Control, error) {
-	if err := s.polling.Acquire(ctx, 1); err != nil {
-		return Control{}, explain("using the control row", err)
-	}
-	defer s.polling.Release(1)
 	return s.control(ctx, "SELECT "+controlColumns+" FROM fanlight.control WHERE id = 1")
 }
 
@@ -49,31 +43,46 @@ func (s *Source) Swap(ctx context.Context, old Control, document string) (Contro
 // Seize is Swap that also starts a term, which must be below 2^63. A heartbeat since old is a
 // conflict too, so a reader that is alive keeps its lease.
 func (s *Source) Seize(ctx context.Context, old Control, term uint64, document string) (Control, error) {
-	return s.control(ctx, "UPDATE fanlight.control SET version = version + 1, term = $4, beat = 0, document = $3 "+
+	c, err := s.control(ctx, "UPDATE fanlight.control SET version = version + 1, term = $4, beat = 0, document = $3 "+
 		"WHERE id = 1 AND version = $1 AND beat = $2 RETURNING "+controlColumns, old.Version, old.Beat.Number, document, term)
+	if err == nil {
+		s.ration.holdTerm(term)
+	}
+	return c, err
 }
 
 // Heartbeat makes a commit whose entry has beat, or returns ErrConflict if that term is over.
 // Numbers start at 1. On the stand-in, a later Swap in the term repeats the last beat in its own entry.
 func (s *Source) Heartbeat(ctx context.Context, beat entry.Beat) (Control, error) {
+	if s.ration.hasLost(beat.Term) {
+		return Control{}, ErrConflict
+	}
 	sql := "UPDATE fanlight.control SET beat = $2 WHERE id = 1 AND term = $1 RETURNING " + controlColumns
 	if is, err := s.onPostgreSQL(ctx); err != nil {
 		return Control{}, explain("using the control row", err)
 	} else if is {
 		sql = "WITH c AS (" + sql + ") SELECT c.* FROM c, pg_logical_emit_message(true, '" + decode.BeatPrefix + "', concat(term, ' ', beat))"
 	}
-	return s.control(ctx, sql, beat.Term, beat.Number)
+	c, err := s.control(ctx, sql, beat.Term, beat.Number)
+	if errors.Is(err, ErrConflict) {
+		s.loseTerm(beat.Term)
+	}
+	return c, err
 }
 
 func (s *Source) control(ctx context.Context, sql string, args ...any) (c Control, err error) {
-	query := func() error {
-		return s.pool.QueryRow(ctx, sql, args...).Scan(&c.Version, &c.Beat.Term, &c.Beat.Number, &c.Document)
-	}
-	if err = query(); errors.Is(err, pgx.ErrNoRows) {
-		if err = s.restoreControl(ctx); err == nil {
-			err = query()
+	err = s.withConn(ctx, func(conn *pgx.Conn) error {
+		query := func() error {
+			return conn.QueryRow(ctx, sql, args...).Scan(&c.Version, &c.Beat.Term, &c.Beat.Number, &c.Document)
 		}
-	}
+		if err := query(); !errors.Is(err, pgx.ErrNoRows) {
+			return err
+		}
+		if err := s.restoreControl(ctx, conn); err != nil {
+			return err
+		}
+		return query()
+	})
 	if errors.Is(err, pgx.ErrNoRows) {
 		return Control{}, ErrConflict
 	}
@@ -89,9 +98,9 @@ func (s *Source) control(ctx context.Context, sql string, args ...any) (c Contro
 // that has not seen it lately puts back an empty one, which starts a new history.
 //
 // It names the key, so that it fails on a table that a restore has yet to fill.
-func (s *Source) restoreControl(ctx context.Context) error {
+func (s *Source) restoreControl(ctx context.Context, conn *pgx.Conn) error {
 	var there int
-	if err := s.pool.QueryRow(ctx, "SELECT id FROM fanlight.control WHERE id = 1").Scan(&there); !errors.Is(err, pgx.ErrNoRows) {
+	if err := conn.QueryRow(ctx, "SELECT id FROM fanlight.control WHERE id = 1").Scan(&there); !errors.Is(err, pgx.ErrNoRows) {
 		return err
 	}
 	var c Control
@@ -101,29 +110,33 @@ func (s *Source) restoreControl(ctx context.Context) error {
 	}
 	s.mu.Unlock()
 	slog.Warn("the row in fanlight.control was deleted, and is put back")
-	_, err := s.pool.Exec(ctx, "INSERT INTO fanlight.control (id, "+controlColumns+") VALUES (1, $1, $2, $3, $4) ON CONFLICT (id) DO NOTHING",
+	_, err := conn.Exec(ctx, "INSERT INTO fanlight.control (id, "+controlColumns+") VALUES (1, $1, $2, $3, $4) ON CONFLICT (id) DO NOTHING",
 		c.Version, c.Beat.Term, c.Beat.Number, c.Document)
 	return err
 }
 
-// Evict ends the connections of every other node, and any node's stream, this one's included.
-// A new reader calls it first, because a paused one still holds the slot.
+// Evict ends the connections of every other node, and any node's stream, this one's included, and returns when
+// they have gone. A new reader calls it first, because a paused one still holds the slot and its places.
 //
 // A sender whose socket is full gets stuck in saying that it ends, and keeps the slot. Another signal
 // frees it, so those that linger get more.
 func (s *Source) Evict(ctx context.Context) error {
 	const sql = "SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity " +
 		"WHERE datname = $1 AND application_name LIKE '" + NodePrefix + "%' AND application_name <> $2"
-	end := func(sql string, args ...any) ([]int32, error) {
-		rows, _ := s.pool.Query(ctx, sql, append([]any{s.database, s.name}, args...)...)
-		return pgx.CollectRows(rows, func(row pgx.CollectableRow) (pid int32, err error) {
-			err = row.Scan(&pid, nil)
-			return pid, err
+	end := func(sql string, args ...any) (pids []int32, err error) {
+		err = s.withConn(ctx, func(conn *pgx.Conn) error {
+			rows, _ := conn.Query(ctx, sql, append([]any{s.database, s.name}, args...)...)
+			pids, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (pid int32, err error) {
+				err = row.Scan(&pid, nil)
+				return pid, err
+			})
+			return err
 		})
+		return pids, err
 	}
 	pids, err := end(sql)
-	for deadline := time.Now().Add(evictWait); err == nil && len(pids) > 0 && time.Now().Before(deadline); {
-		if err = wait.Sleep(ctx, releasePoll); err == nil {
+	for pause := time.Millisecond; err == nil && len(pids) > 0; pause = min(2*pause, releasePoll) {
+		if err = wait.Sleep(ctx, pause); err == nil {
 			pids, err = end(sql+" AND pid = ANY ($3)", pids)
 		}
 	}

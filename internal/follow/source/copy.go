@@ -8,9 +8,11 @@ import (
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
@@ -29,6 +31,9 @@ func (s *Source) Copy(ctx context.Context, generation uint64, options store.Opti
 }
 
 func (s *Source) copyAll(ctx context.Context, generation uint64, options store.Options) (*store.Store, error) {
+	if err := s.widen(ctx); err != nil {
+		return nil, err
+	}
 	if err := s.dropThrough(ctx, generation); err != nil {
 		return nil, err
 	}
@@ -49,7 +54,7 @@ func (s *Source) copyAll(ctx context.Context, generation uint64, options store.O
 	temporary := s.config.Private && !s.config.KeepSlot
 	slog.Info("creating the replication slot, which waits for open transactions", "slot", s.slotName(generation))
 	slot, err := pglogrepl.CreateReplicationSlot(ctx, conn, s.slotName(generation), "pgoutput",
-		pglogrepl.CreateReplicationSlotOptions{Temporary: temporary, SnapshotAction: "EXPORT_SNAPSHOT"})
+		pglogrepl.CreateReplicationSlotOptions{Temporary: temporary, SnapshotAction: s.slotOptions(conn)})
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +73,15 @@ func (s *Source) copyAll(ctx context.Context, generation uint64, options store.O
 	}
 	conn = s.swapSlotHolder(conn)
 	return tables, nil
+}
+
+// slotOptions exports a snapshot. From version 17 it also lets standbys keep a copy of the cluster's slot.
+func (s *Source) slotOptions(conn *pgconn.PgConn) string {
+	var major int
+	if _, err := fmt.Sscanf(conn.ParameterStatus("server_version"), "%d", &major); err != nil || major < 17 || s.config.Private || setup.IsStandIn(conn) {
+		return "EXPORT_SNAPSHOT"
+	}
+	return "(SNAPSHOT 'export', FAILOVER)"
 }
 
 // publishFirst publishes the tables, and gives the version of each one's publication. For the stand-in it gives nil.

@@ -3,6 +3,8 @@ package source
 import (
 	"errors"
 	"fmt"
+	"net"
+	"syscall"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -32,17 +34,15 @@ const (
 	stateNoObject          = "42704"
 	stateNoFunction        = "42883"
 	stateNoTable           = "42P01"
-	stateTooManyClients    = "53300"
 	statePrerequisiteUnmet = "55000"
 	stateInUse             = "55006"
 	stateLockTimeout       = "55P03"
-	stateCannotConnectNow  = "57P03"
 )
 
-// Busy reports whether the database is there, but has no connection to spare or is starting or stopping.
-func Busy(err error) bool {
-	state := sqlState(err)
-	return state == stateTooManyClients || state == stateCannotConnectNow
+// Absent reports whether nothing is at the database's address. One that is slow or cannot be reached may be.
+func Absent(err error) bool {
+	unknown, ok := errors.AsType[*net.DNSError](err)
+	return ok && unknown.IsNotFound || errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ENOENT)
 }
 
 func sqlState(err error) string {

@@ -10,10 +10,13 @@ import "time"
 const (
 	// Within maxTrip, narrowWindow carries more than a sender makes of ordinary rows. A primary that is
 	// further away is read as fast as it sends: such a trip grows under load, and a window cannot follow it.
-	narrowWindow = 16 << 10
+	narrowWindow = 24 << 10
 	maxTrip      = 250 * time.Microsecond
 	// maxSegment lets several segments fit the window. Loopback's own would never be sent.
-	maxSegment = 4000
+	maxSegment = 8000
+
+	// holdFor is long enough for a pressed sender to fill two windows.
+	holdFor = 5 * time.Millisecond
 
 	// A sender is pressed if one read brings busyBytes, and a large transaction is arriving or its commits
 	// were sent later than holding them would make them. It is taken to stay so for a while after each.
@@ -34,9 +37,6 @@ func windowFor(trip time.Duration) int {
 
 // holdback decides when to read. Its times are on the primary's clock or on the node's, and those need not agree.
 type holdback struct {
-	// delay is long enough for a pressed sender to fill two windows.
-	delay time.Duration
-
 	// These are about the last read: when it returned, when its last message was sent, the least time from
 	// a commit to its sending, and whether it ended amid a large transaction.
 	readAt, sentAt, lag time.Duration
@@ -48,10 +48,6 @@ type holdback struct {
 	leastLag, leastLagAt time.Duration
 	pressedUntil         time.Duration
 	started              bool
-}
-
-func newHoldback(window int) *holdback {
-	return &holdback{delay: 4*time.Millisecond + time.Duration(window)*time.Millisecond/(4<<10)}
 }
 
 // noteCommit takes the time of a commit in the last message.
@@ -69,23 +65,24 @@ func (h *holdback) pause(now time.Duration, bytes int) (_ time.Duration, pressed
 	if h.sentAt == 0 {
 		return 0, false
 	}
-	// A message cannot arrive before it was sent. That it seems late says little while reads are held back.
+	// A message cannot arrive before it was sent. That it seems late tells of the clocks only if it was
+	// not held back, and no others were queued behind it.
 	if offset := h.readAt - h.sentAt; offset < h.offset || !h.started {
 		h.offset, h.started = offset, true
-	} else if h.readAt >= h.pressedUntil {
+	} else if h.readAt >= h.pressedUntil && bytes < narrowWindow/2 {
 		h.offset += (offset - h.offset) / 16
 	}
 	late := false
 	if h.committed {
 		h.leastLag, h.leastLagAt = max(0, min(h.lag, h.leastLag+(now-h.leastLagAt)/1000)), now
-		late, h.committed = h.lag > 2*h.leastLag+h.delay, false
+		late, h.committed = h.lag > 2*h.leastLag+holdFor, false
 	}
 	switch {
 	case bytes < busyBytes:
 	case h.large:
 		h.pressedUntil = now + afterLarge
 	case late:
-		h.pressedUntil = max(h.pressedUntil, now+h.delay)
+		h.pressedUntil = max(h.pressedUntil, now+holdFor)
 	}
-	return h.sentAt + h.offset + h.delay - now, now < h.pressedUntil
+	return h.sentAt + h.offset + holdFor - now, now < h.pressedUntil
 }

@@ -136,7 +136,7 @@ func (p *publisher) settled(ctx context.Context, tables []uint32) (settled []uin
 	if p.seen == nil || len(tables) == 0 {
 		return tables, nil
 	}
-	rows, _ := p.pool.Query(ctx, `SELECT oid, concat_ws(' ', oid, xmin, xmax), current_setting('server_version_num')::int >= 180000
+	rows, _ := p.pool.Query(ctx, `SELECT oid, concat_ws(' ', oid, xmin, xmax), int4in(textout(current_setting('server_version_num'))) >= 180000
 		FROM pg_class WHERE oid = ANY ($1)`, tables)
 	var id uint32
 	var version string

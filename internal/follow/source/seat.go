@@ -10,7 +10,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 )
@@ -29,7 +28,7 @@ const (
 	seatWait = 500 * time.Millisecond
 
 	// The server allows that time once for the first message, and once for the password.
-	outlastLogin = `SELECT set_config('idle_session_timeout', concat((2 * setting::int + 5) * 1000), false)
+	outlastLogin = `SELECT set_config('idle_session_timeout', concat((2 * int4in(textout(setting)) + 5) * 1000), false)
 		FROM pg_settings WHERE name = 'authentication_timeout'`
 	listSeats = `SELECT substr(application_name, 15) FROM pg_stat_activity
 		WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight (node|seat) \w+ log'`
@@ -46,8 +45,8 @@ func (s *Source) connectReplication(ctx context.Context) (*pgconn.PgConn, error)
 	if !onPostgreSQL || s.config.Private {
 		return pgconn.ConnectConfig(ctx, s.replication)
 	}
-	err = s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		s.window.Store(int64(windowTo(conn.Conn().PgConn())))
+	err = s.withConn(ctx, func(conn *pgx.Conn) error {
+		s.window.Store(int64(windowTo(conn.PgConn())))
 		return nil
 	})
 	if err != nil {
@@ -73,11 +72,14 @@ func (s *Source) connectReplication(ctx context.Context) (*pgconn.PgConn, error)
 
 // takeSeat returns the connection that holds the seat. The caller closes it, also after an error.
 func (s *Source) takeSeat(ctx context.Context, name string) (*pgx.Conn, error) {
-	config := s.pool.Config().ConnConfig
+	config := s.seat.Copy()
 	config.RuntimeParams["application_name"] = seatPrefix + name
 	seat, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, err
+	}
+	if s.ration.granted() == nil {
+		return seat, errDeposed
 	}
 	for deadline := time.Now().Add(seatWait); ; {
 		taken, err := countSeats(ctx, seat)

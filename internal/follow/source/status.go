@@ -17,7 +17,7 @@ const (
 	reportEvery = 100 * time.Millisecond
 	// quietLimit is how long a stream may go without a commit before the primary is asked about it.
 	quietLimit = 2 * time.Second
-	markEvery  = time.Second
+	markEvery  = 500 * time.Millisecond
 	sweepEvery = 10 * time.Second
 )
 

@@ -13,8 +13,8 @@ import (
 )
 
 // Neither side takes the other for dead while no commit gets through, and memory stays bounded.
+// Under the race detector it needs a whole core, so it does not run beside the other tests.
 func TestUnreadStreamWaits(t *testing.T) {
-	t.Parallel()
 	const commits, rowBytes = 170, 1 << 20
 	m := prepare(t, pgtest.Start(t).URL(), notes)
 	m.source.replication.RuntimeParams["wal_sender_timeout"] = "3s"

@@ -153,6 +153,7 @@ func (r *run) startDatabase(ctx context.Context) (err error) {
 		// A wrong URL or secret should show before a long seeding.
 		return r.target.reach(ctx, 1, reachTimeout)
 	}
+	r.OwnSessions = true
 	if r.cluster, err = local.Start(ctx, r.Config.Config); err != nil {
 		return err
 	}

@@ -75,7 +75,7 @@ func (f *fleet) startChildren(binary, address, secret string, count int) (err er
 	for i := range count {
 		name := fmt.Sprint("worker", i+1)
 		child := &local.Process{
-			Name: name, Log: filepath.Join(f.dir, name+".log"),
+			Name: name, Log: filepath.Join(f.dir, name+".log"), OwnSession: true,
 			Command: []string{binary, "bench-worker", "--join", address},
 			Env:     map[string]string{"FANLIGHT_WORKER_SECRET": secret},
 		}

@@ -42,6 +42,8 @@ type Config struct {
 	JWTSecret string
 	// TLS makes the nodes serve clients with a self-signed certificate.
 	TLS bool
+	// OwnSessions sets each process's OwnSession.
+	OwnSessions bool
 }
 
 // Cluster is a running database and its nodes. As JSON it is the line of fanlight dev --json.
@@ -137,7 +139,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 func (c *Cluster) process(name, command string, flags ...string) Process {
 	dir := filepath.Join(c.Dir, name)
 	return Process{
-		Name: name, Dir: dir, Log: dir + ".log", Env: map[string]string{},
+		Name: name, Dir: dir, Log: dir + ".log", Env: map[string]string{}, OwnSession: c.config.OwnSessions,
 		Command: append([]string{c.config.Binary, command, "--dir", dir}, flags...),
 	}
 }

@@ -30,6 +30,9 @@ type Process struct {
 	Name string `json:"-"`
 	// Log is the file that takes its output.
 	Log string `json:"-"`
+	// OwnSession is for a process that is timed. Linux may share out the cores by session, and each of
+	// PostgreSQL's backends has its own, as a service would.
+	OwnSession bool `json:"-"`
 
 	// probe succeeds once the process serves.
 	probe   func(context.Context) error
@@ -60,7 +63,7 @@ func (p *Process) Start() error {
 	}
 	defer log.Close()
 	command := exec.Command(p.Command[0], p.Command[1:]...)
-	command.Stdout, command.Stderr, command.SysProcAttr, command.Env = log, log, childAttributes(), inherited()
+	command.Stdout, command.Stderr, command.SysProcAttr, command.Env = log, log, childAttributes(p.OwnSession), inherited()
 	for name, value := range p.Env {
 		command.Env = append(command.Env, name+"="+value)
 	}

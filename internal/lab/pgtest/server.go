@@ -56,7 +56,24 @@ type Server struct {
 // installed, the test is skipped.
 func Start(t testing.TB, settings ...string) *Server {
 	t.Helper()
-	s := &Server{bin: findPrograms(t), account: unprivileged(t), password: rand.Text(), settings: settings}
+	s := newServer(t, rand.Text(), settings)
+	initdb := s.command("initdb", "--pgdata=data", "--username=postgres", "--auth=scram-sha-256",
+		"--pwfile="+s.WriteFile(t, "password", []byte(s.password)), "--encoding=UTF8", "--locale=C.UTF-8", "--no-sync")
+	if out, err := initdb.CombinedOutput(); err != nil {
+		t.Fatalf("initdb: %v\n%s", err, out)
+	}
+	s.port = freePort()
+	s.Restart(t)
+	for _, database := range []string{"postgres", "template1"} {
+		Exec(t, s.databaseURL(database), workloads.Prelude)
+	}
+	return s
+}
+
+// newServer gives a server with an empty directory.
+func newServer(t testing.TB, password string, settings []string) *Server {
+	t.Helper()
+	s := &Server{bin: findPrograms(t), account: unprivileged(t), password: password, settings: settings}
 	// The directories of t.TempDir are closed to the server's account.
 	dir, err := os.MkdirTemp("", "pgtest") //nolint:usetesting
 	testkit.Check(t, err)
@@ -67,16 +84,6 @@ func Start(t testing.TB, settings ...string) *Server {
 	})
 	if s.account != nil {
 		testkit.Check(t, os.Chown(dir, int(s.account.Uid), int(s.account.Gid)))
-	}
-	initdb := s.command("initdb", "--pgdata=data", "--username=postgres", "--auth=scram-sha-256",
-		"--pwfile="+s.WriteFile(t, "password", []byte(s.password)), "--encoding=UTF8", "--locale=C.UTF-8", "--no-sync")
-	if out, err := initdb.CombinedOutput(); err != nil {
-		t.Fatalf("initdb: %v\n%s", err, out)
-	}
-	s.port = freePort()
-	s.Restart(t)
-	for _, database := range []string{"postgres", "template1"} {
-		Exec(t, s.databaseURL(database), workloads.Prelude)
 	}
 	return s
 }

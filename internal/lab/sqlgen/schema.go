@@ -36,6 +36,7 @@ func (g *Generator) invent() {
 			{sql: "label", typ: text}, {sql: "active", typ: boolean},
 		}})
 	}
+	g.schema = append(g.schema, g.treeFunctions())
 	for _, t := range g.tables {
 		if g.chance(80) {
 			g.schema = append(g.schema, "ALTER TABLE "+t.name+" ENABLE ROW LEVEL SECURITY")
@@ -92,7 +93,7 @@ func (g *Generator) addTable(t *table) {
 	definitions := list(len(t.columns), func(i int) string { return t.columns[i].definition() })
 	if g.chance(30) {
 		t.generated = scope{{sql: "derived", typ: integer}}
-		definitions += ", derived int GENERATED ALWAYS AS ((team + owner) % 4) STORED"
+		definitions += ", derived int " + generation
 	}
 	if t.key == nil {
 		g.schema = append(g.schema, fmt.Sprintf("CREATE TABLE %s (%s)", t.name, definitions), "ALTER TABLE "+t.name+" REPLICA IDENTITY FULL")
@@ -147,7 +148,7 @@ func (g *Generator) teamsFunction() string {
 func (g *Generator) memberFunction() string {
 	test := "EXISTS (SELECT 1 FROM members m WHERE m.owner = me() AND m.team = wanted" + g.membership("m.") + ")"
 	return "CREATE OR REPLACE FUNCTION is_member(wanted int) RETURNS boolean STABLE SECURITY DEFINER SET search_path = public LANGUAGE " +
-		pick(g, "sql AS $$ SELECT "+test+" $$", "plpgsql AS $$ BEGIN RETURN "+test+"; END $$")
+		pick(g, "sql AS $$ SELECT "+test+" $$", "plpgsql AS $$ BEGIN RETURN "+test+"; END $$", "plpgsql AS $$ "+pick(g, procedures(g.membership("m."))...)+" $$")
 }
 
 // membership is a further condition on a row of members, or none.
@@ -173,7 +174,7 @@ func (g *Generator) policy(t *table, kind, role string) string {
 // rule is one term of a policy.
 func (g *Generator) rule(t *table) string {
 	rules := []string{
-		"owner = me()", "owner = (SELECT me())", "active", "team <> 1", "(auth.jwt() ->> 'admin')::boolean",
+		"owner = me()", "owner = (SELECT me())", "active", "team <> 1", "(auth.jwt() ->> 'admin')::boolean AND pg_has_role('authenticated', 'member')",
 		"team = (auth.jwt() -> 'app' ->> 'team')::int", "team IN (SELECT my_teams())", "is_member(team)", "team = ANY (ARRAY(SELECT my_teams()))",
 	}
 	position := slices.Index(g.tables, t)
@@ -183,7 +184,8 @@ func (g *Generator) rule(t *table) string {
 			"EXISTS (SELECT 1 FROM members m WHERE m.owner = me() AND m.team = "+t.name+".team"+g.membership("m.")+")",
 			"EXISTS (SELECT 1 FROM members m WHERE m.owner = me() AND m.team = "+t.name+".team AND (m.level = 0 OR "+t.name+".active))",
 			"NOT EXISTS (SELECT 1 FROM members m WHERE m.owner = "+t.name+".owner AND NOT m.active)",
-			"EXISTS (SELECT 1 FROM members m WHERE m.owner = me() AND m.level = 3)")
+			"EXISTS (SELECT 1 FROM members m WHERE m.owner = me() AND m.level = 3)",
+			pick(g, "id", "ref")+" IN (SELECT below_mine())", "under_mine("+pick(g, "id", "ref")+")")
 	}
 	if position > 1 {
 		parent := pick(g, g.tables[1:position]...).name
@@ -191,4 +193,16 @@ func (g *Generator) rule(t *table) string {
 			"ref IN (SELECT p.id FROM "+parent+" p JOIN members m ON m.team = p.team WHERE m.owner = me())")
 	}
 	return pick(g, rules...)
+}
+
+const generation = "GENERATED ALWAYS AS ((team + owner) % 4) STORED"
+
+// FitRelease gives tables without a key no generated column before PostgreSQL 18, which cannot safely publish them.
+func (g *Generator) FitRelease(release int) *Generator {
+	for i, statement := range g.schema {
+		if release < 18 && !strings.Contains(statement, "PRIMARY KEY") {
+			g.schema[i] = strings.Replace(statement, generation, "DEFAULT 1", 1)
+		}
+	}
+	return g
 }

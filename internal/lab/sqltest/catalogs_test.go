@@ -3,6 +3,7 @@ package sqltest
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -100,6 +101,10 @@ func (c *catalogTrial) compare(tables *store.Store, user sqlgen.User, q sqlgen.Q
 		return
 	case got.Refused():
 		if c.counts.refusals.Add(got.Message); c.gen.MayRefuse(want.Code) {
+			return
+		}
+		// Everyday constructs can add up to this by chance, and PostgreSQL's text of it has two meanings.
+		if strings.HasPrefix(got.Message, "both a cast and an implicit conversion") {
 			return
 		}
 	case want.Code != "" && slices.Contains(c.judge.RowErrors(user, q), got.Code):

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -105,6 +106,11 @@ type Sink interface {
 	Drain(context.Context) error
 	// Refuse ends the connection. The client may resume, here or on another node.
 	Refuse(*Refusal)
+}
+
+// Resident is a Sink that can say which memory its Step and its Flush use, so that it can be fetched ahead.
+type Resident interface {
+	Memory() []prefetch.Span
 }
 
 // Step moves every subscription of a connection to one position. Positions never decrease within

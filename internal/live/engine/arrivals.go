@@ -18,7 +18,8 @@ type arrivals struct {
 
 // attach hands a scope to the shard, unless the shard has taken a batch that the scope lacks, or has stopped.
 func (s *shard) attach(sc *scope, due time.Duration) bool {
-	m, a := member{scope: sc, due: due, alarm: sc.alarm()}, &s.arrivals
+	sc.noteMemory()
+	m, a := member{scope: sc, set: sc.set, due: due, alarm: sc.alarm()}, &s.arrivals
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if sc.at.Position < a.from || s.epoch.ctx.Err() != nil {
@@ -35,8 +36,10 @@ func (s *shard) takeArrivals(from lsn.Position) {
 	arrived := a.members
 	a.members, a.from = nil, max(a.from, from)
 	a.mu.Unlock()
+	s.roster.Lock()
+	defer s.roster.Unlock()
 	for _, m := range arrived {
-		m.scope.set.Attach(&s.router, m.scope.at.Position)
+		m.scope.set.Join(&s.router, m.scope.at.Position)
 		m.scope.slot = len(s.members)
 		s.members = append(s.members, m)
 		s.until = min(s.until, m.alarm.position)

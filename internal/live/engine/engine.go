@@ -112,6 +112,7 @@ func (e *Engine) Open(who delivery.Identity, options delivery.Options, sink deli
 		return nil, refusal("this node is not up to date with the database")
 	}
 	s := &session{sink: sink, who: who, merge: options.Merge, subscriptions: map[uint32]*subscription{}}
+	s.step.Updates = s.room[:0]
 	s.ctx, s.cancel = context.WithCancel(ep.ctx)
 	if resume := options.Resume; resume != nil {
 		s.scope = ep.newScope(who.Context)

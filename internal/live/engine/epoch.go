@@ -32,6 +32,7 @@ type epoch struct {
 
 	shards    []*shard
 	nextShard atomic.Uint64
+	crew      crew
 
 	mu sync.Mutex
 	// scopes holds the scope that each context's next connection joins.
@@ -41,7 +42,7 @@ type epoch struct {
 func newEpoch(e *Engine, history lsn.History, tables *store.Store, shards int) *epoch {
 	ep := &epoch{Engine: e, history: history, tables: tables, pin: tables.PinHead(), scopes: map[delivery.Context]*scope{}}
 	ep.ctx, ep.end = context.WithCancel(context.Background())
-	ep.migrations = newMigrations()
+	ep.migrations, ep.crew.turns = newMigrations(), e.turns
 	start := ep.pin.Snapshot()
 	ep.log = match.NewLog(match.Mark{Position: start.Position(), NowMicros: tables.NowMicros(), Catalog: start.Catalog()}, e.config.Retain)
 	ep.log.Slabs = tables.Slab

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -29,6 +30,8 @@ type harness struct {
 	behind atomic.Bool
 	// provenFrom is the first position that is known to be fresh.
 	provenFrom atomic.Uint64
+	// stalls has one step in so many hold up its worker, for long enough to be overtaken.
+	stalls int
 }
 
 func newHarness(t testing.TB, retain time.Duration, schema ...string) *harness {
@@ -206,6 +209,9 @@ func (c *client) want(id uint32, want ...string) {
 }
 
 func (s *sink) Step(step *delivery.Step) {
+	if s.h.stalls > 0 && rand.N(s.h.stalls) == 0 {
+		time.Sleep(rand.N(4 * overtakeEvery))
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.sink != s {

@@ -25,7 +25,7 @@ func newMetrics(e *Engine) *metrics {
 	gauge("fanlight_child_windows", "Live windows that inherit from a wider one.", func() float64 { return float64(counts.ChildWindows.Load()) })
 	gauge("fanlight_window_bytes", "About what windows and summaries hold, with long work in progress.", func() float64 {
 		_, shared := e.summaries()
-		return float64(counts.Bytes.Load() + counts.WorkingBytes.Load() + int64(shared))
+		return float64(counts.Memory.Bytes() + int64(shared))
 	})
 	gauge("fanlight_summaries", "Ranges whose totals are kept once for all users.", func() float64 {
 		count, _ := e.summaries()
@@ -53,7 +53,7 @@ func newMetrics(e *Engine) *metrics {
 		delivered:     delay.WithLabelValues("delivered"),
 		subscriptions: factory.NewGauge(prometheus.GaugeOpts{Name: "fanlight_subscriptions", Help: "Live subscriptions."}),
 		refusals:      factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_engine_refusals_total", Help: "Connections and subscriptions told to try again."}),
-		wideCommits:   factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_wide_commits_total", Help: "Times that a shard shared a commit out among its part of the cores."}),
+		wideCommits:   factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_wide_commits_total", Help: "Times that a shard shared a commit out among all the cores."}),
 		handOvers:     factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_hand_overs_total", Help: "Times that a user's share of a commit was moved off its shard."}),
 	}
 }

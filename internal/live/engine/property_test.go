@@ -86,18 +86,27 @@ func TestEveryStepUnderChurn(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), usualPace)
+			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), usualPace, 0)
 		})
 		t.Run(fmt.Sprint("seed ", seed, " with a crew for every commit"), func(t *testing.T) {
 			t.Parallel()
-			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), pace{soloTime: -1})
+			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), pace{soloTime: -1}, 0)
+		})
+		if seed%3 != 0 { // Stalls take time.
+			continue
+		}
+		t.Run(fmt.Sprint("seed ", seed, " with a crew that is overtaken"), func(t *testing.T) {
+			t.Parallel()
+			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), pace{soloTime: -1, uncheckedMask: int(seed % 2)}, 3)
 		})
 	}
 }
 
-func churn(t *testing.T, g *sqlgen.Generator, r *rand.Rand, p pace) {
+func churn(t *testing.T, g *sqlgen.Generator, r *rand.Rand, p pace, stalls int) {
 	h := newHarness(t, time.Hour, g.Schema()...)
-	h.engine.pace, h.engine.windows.AlwaysChoose = p, true
+	if h.engine.pace, h.engine.windows.AlwaysChoose, h.stalls = p, true, stalls; stalls > 0 {
+		h.engine.replace(newEpoch(h.engine, 1, h.db.Store, 1))
+	}
 	var online, offline []*client
 	for range 6 {
 		u := g.User()
@@ -118,6 +127,8 @@ func churn(t *testing.T, g *sqlgen.Generator, r *rand.Rand, p pace) {
 		case len(offline) > 0 && r.IntN(2) == 0:
 			offline[0].resume()
 			online, offline = append(online, offline[0]), offline[1:]
+		default:
+			c.session.Await(h.db.Store.Head() + 1)
 		}
 		if step%16 == 15 {
 			h.commit(g.Migration()...)

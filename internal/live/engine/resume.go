@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -36,6 +37,9 @@ func (r *runner) resume(s *session, from *delivery.Resume) {
 	case reason == "":
 		reason = r.rewind(s, from)
 	}
+	if reason == delivery.ReasonHistory || reason == delivery.ReasonMismatch {
+		r.outwaitDoubt(s)
+	}
 	if s.closed {
 		return
 	}
@@ -61,6 +65,22 @@ func (r *runner) waitForLog(ctx context.Context, position lsn.Position) bool {
 		}
 	}
 	return true
+}
+
+// outwaitDoubt gives a doubt the time to end. Inside one there is no result to replace the client's rows with,
+// so the subscriptions that it touches would be ended, and sent again.
+func (r *runner) outwaitDoubt(s *session) {
+	ep := r.scope.epoch
+	ctx, cancel := context.WithTimeout(s.ctx, maxResumeWait)
+	defer cancel()
+	for head := ep.log.Head(); head.Catalog.Doubt != nil; head = ep.log.Head() {
+		touched := func(sub *subscription) bool {
+			return asUnknown(ep.plans.get(head.Catalog, s.who.Role, sub.SQL).err) != nil
+		}
+		if !slices.ContainsFunc(s.inOrder(), touched) || r.wait(ctx, ep.log.Beyond(head.Position)) != nil {
+			return
+		}
+	}
 }
 
 // lost reports whether a client's position is from a past that the primary no longer has. If the

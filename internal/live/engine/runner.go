@@ -2,12 +2,12 @@ package engine
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/nonblock"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/live/window"
@@ -21,6 +21,10 @@ const timeSlice = 2 * time.Millisecond
 // them, it would have more to replay at each of its turns.
 const resumeTime = 25 * time.Millisecond
 
+// begunTime is how long work that holds up a user's live results goes ahead of work that has not begun. Those
+// who wait for their first turn stay live on their shards, so a busy node should have few users off them at once.
+const begunTime = 100 * time.Millisecond
+
 // runner drives a scope while it is off its shard. It works only while it has a turn.
 type runner struct {
 	scope    *scope
@@ -33,6 +37,8 @@ type runner struct {
 	worked time.Duration
 	// finishing is set while a resume is within resumeTime.
 	finishing bool
+	// holdsUp is set if it has taken live results off a shard.
+	holdsUp bool
 	// abdicated is set once the scope has been handed to another scope's runner.
 	abdicated bool
 }
@@ -46,6 +52,9 @@ func (r *runner) run() {
 	sc := r.scope
 	r.takeTurn() // Until it comes, the scope stays live on its shard.
 	defer sc.epoch.turns.release()
+	if !sc.begin(r) {
+		return
+	}
 	defer r.unpin()
 	r.pass = passes.Get().(*window.Pass)
 	defer passes.Put(r.pass)
@@ -79,7 +88,7 @@ func (r *runner) takeBack() {
 	default:
 		sc.shard.detach(sc)
 	}
-	sc.handedIn = false
+	r.holdsUp, sc.handedIn = r.holdsUp || sc.handedIn, false
 }
 
 // serve runs commands until there are none, each at the log's head. They may never run out, so it
@@ -134,6 +143,7 @@ func (r *runner) replay(upTo lsn.Position) bool {
 			return false
 		}
 		run = run.UpTo(upTo)
+		sc.set.Recall(run)
 		for c := range sc.router.Replay(run, r.pause) {
 			r.apply(c)
 		}
@@ -206,20 +216,31 @@ func (r *runner) readAt(at match.Mark) {
 	r.pass.Reader = r.pin.At(at.Position).Patient(r.await)
 }
 
+// takeTurn gives way to the log and the shards if the turns are all in use, as the cores then may be.
 func (r *runner) takeTurn() {
-	r.scope.epoch.turns.acquire(r.priority)
+	if waited := r.scope.epoch.turns.acquire(r.priority); waited {
+		nonblock.Yield()
+	}
 	r.turnSince = clock()
 }
 
 // pause lets others work once the time slice is used up.
 func (r *runner) pause() {
 	if clock()-r.turnSince > timeSlice {
-		if r.finishing = r.workTime() < resumeTime && (r.finishing || r.priority == priorityResume); r.finishing {
+		worked := r.workTime()
+		switch r.finishing = worked < resumeTime && (r.finishing || r.priority == priorityResume); {
+		case r.finishing:
 			r.priority = priorityLive
-		} else {
+		case r.holdsUp && worked < begunTime:
+			r.priority = priorityBegun
+		default:
 			r.priority = priorityLong
 		}
-		r.idle(runtime.Gosched)
+		r.worked = worked
+		r.scope.epoch.turns.release()
+		r.scope.epoch.turns.acquire(r.priority)
+		nonblock.Yield()
+		r.turnSince = clock()
 	}
 }
 

@@ -54,6 +54,9 @@ type scope struct {
 	running bool
 	woken   bool
 	ready   []*session // with commands
+	// queued is the runner while it waits for its first turn, at a priority.
+	queued   *runner
+	queuedAt priority
 }
 
 // wake has a runner look at the scope, and run the session's commands if there is one.
@@ -63,10 +66,22 @@ func (sc *scope) wake(p priority, s *session) {
 	if sc.woken = true; s != nil {
 		sc.ready = append(sc.ready, s)
 	}
-	if !sc.running {
-		sc.running = true
-		go newRunner(sc, p).run()
+	// A scope that its shard has let go must not wait in the queue of a subscription that it asked for earlier.
+	if !sc.running || s == nil && sc.queued != nil && p < sc.queuedAt {
+		sc.running, sc.queued, sc.queuedAt = true, newRunner(sc, p), p
+		go sc.queued.run()
 	}
+}
+
+// begin reports whether a runner that has got its first turn is still the scope's.
+func (sc *scope) begin(r *runner) bool {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	if sc.queued != r {
+		return false
+	}
+	sc.queued = nil
+	return true
 }
 
 // nextCommand takes the sessions' commands in turn.

@@ -32,7 +32,8 @@ type session struct {
 	replayTo lsn.Position
 	// mergeFrom is the first commit that a merging session has not been sent, or zero.
 	mergeFrom lsn.Position
-	step      delivery.Step // in the making
+	step      delivery.Step      // in the making
+	room      [1]delivery.Update // for its first update
 
 	who           delivery.Identity
 	subscriptions map[uint32]*subscription
@@ -57,9 +58,9 @@ func (s *session) Subscribe(request delivery.Subscription) {
 	s.enqueue(priorityNew, func(r *runner) { r.subscribe(s, waiter{Subscription: request}) })
 }
 
-// Unsubscribe implements delivery.Session.
+// Unsubscribe implements delivery.Session. New subscriptions often follow, and they must not get ahead by it.
 func (s *session) Unsubscribe(id uint32) {
-	s.enqueue(priorityLive, func(r *runner) { r.scope.unsubscribe(s, id) })
+	s.enqueue(priorityNew, func(r *runner) { r.scope.unsubscribe(s, id) })
 }
 
 // Reidentify implements delivery.Session.

@@ -35,11 +35,13 @@ type shard struct {
 	arrivals arrivals
 
 	// mu is held throughout a batch, and passes from one of the shard's goroutines to the next.
-	mu      sync.Mutex
-	router  window.Router
+	mu     sync.Mutex
+	router window.Router
+	// roster guards members, and their scopes' slots, against those of the crew who hand a scope over.
+	roster  sync.Mutex
 	members []member
 	pin     *store.Pin
-	// at is the last commit that all members have had.
+	// at is the last commit that all members have had, or all of the lane in hand while there is a rear.
 	at match.Mark
 
 	batch       []entry.Commit // starts with the commit in progress
@@ -47,7 +49,7 @@ type shard struct {
 	touched     []*window.Set  // those that have yet to apply it
 	commitStart time.Duration
 	unflushed   []*scope
-	crew        crew
+	rear        *rear
 
 	sweptAt time.Duration
 	until   lsn.Position // at most the first position of the members' alarms
@@ -56,8 +58,11 @@ type shard struct {
 // member is an attached scope, with what a sweep needs to know close at hand.
 type member struct {
 	scope *scope
+	set   *window.Set
 	due   time.Duration
 	alarm alarm
+	// behind is set while the scope is in the shard's rear.
+	behind bool
 }
 
 func newShard(ep *epoch) *shard {
@@ -69,7 +74,7 @@ func newShard(ep *epoch) *shard {
 
 // run is entered with mu held.
 func (s *shard) run() {
-	w := s.newWorker(s.run)
+	w := newWorker(s, s.run)
 	for {
 		batch := s.batch
 		if !w.applyBacklog() {
@@ -105,22 +110,31 @@ func (s *shard) lag() time.Duration {
 }
 
 func (s *shard) takeBatch() {
-	run, ok := s.epoch.log.After(s.at.Position)
-	switch s.batch = run.Commits(); {
-	case !ok:
+	if !s.takeRetained() {
 		head := s.epoch.log.Head()
 		s.takeArrivals(head.Position)
 		s.releaseAll()
 		s.batch, s.at = nil, head
-	case len(s.batch) > 0:
-		s.takeArrivals(s.batch[len(s.batch)-1].Position)
-	default:
-		s.takeArrivals(s.at.Position)
 	}
 }
 
-// flush sends the batch's steps, and what else has come due.
-func (s *shard) flush() {
+// takeRetained takes the next batch, unless the log no longer has it.
+func (s *shard) takeRetained() bool {
+	run, ok := s.epoch.log.After(s.at.Position)
+	if !ok {
+		return false
+	}
+	if s.batch = run.Commits(); len(s.batch) > 0 {
+		s.takeArrivals(s.batch[len(s.batch)-1].Position)
+	} else {
+		s.takeArrivals(s.at.Position)
+	}
+	return true
+}
+
+func (s *shard) flushSteps() {
+	s.roster.Lock()
+	defer s.roster.Unlock()
 	now := clock()
 	for _, sc := range s.unflushed {
 		if sc.unflushed {
@@ -129,16 +143,25 @@ func (s *shard) flush() {
 	}
 	clear(s.unflushed)
 	s.unflushed = s.unflushed[:0]
+}
+
+// flush sends the batch's steps, and what else has come due.
+func (s *shard) flush() {
+	s.flushSteps()
+	now := clock()
 	if now < s.sweptAt+sweepInterval && s.at.Position < s.until {
 		return
 	}
+	s.roster.Lock()
+	defer s.roster.Unlock()
 	s.sweptAt, s.until = now, never
+	s.prefetchDue(now)
 	for i := range s.members {
 		m := &s.members[i]
-		if m.due <= now {
+		if m.due <= now && !m.behind {
 			s.flushMember(m, now)
 		}
-		if m.alarm.position <= s.at.Position || m.alarm.time <= now {
+		if (m.alarm.position <= s.at.Position || m.alarm.time <= now) && !m.behind {
 			s.ring(m)
 		}
 		s.until = min(s.until, m.alarm.position)
@@ -164,13 +187,18 @@ func (s *shard) detach(sc *scope) {
 	defer s.mu.Unlock()
 	s.takeArrivals(s.at.Position)
 	if sc.slot != detached {
-		s.remove(sc)
+		s.remove(sc, s.at)
 	}
 }
 
-func (s *shard) remove(sc *scope) {
-	sc.at = s.markFor(sc)
-	sc.set.Attach(&sc.router, sc.at.Position)
+// remove takes off a scope that has had the commits up to a mark, or was attached ahead of that.
+func (s *shard) remove(sc *scope, at match.Mark) {
+	if sc.at.Position <= at.Position {
+		sc.at = at
+	}
+	s.roster.Lock()
+	defer s.roster.Unlock()
+	sc.set.Leave(&sc.router, sc.at.Position)
 	last := s.members[len(s.members)-1]
 	s.members[sc.slot], last.scope.slot = last, sc.slot
 	s.members[len(s.members)-1] = member{}
@@ -190,7 +218,7 @@ func (s *shard) releaseTouched(c *entry.Commit) {
 func (s *shard) release(picks func(*scope) bool) {
 	for _, m := range slices.Backward(s.members) { // Removing one moves only the last.
 		if picks(m.scope) {
-			s.remove(m.scope)
+			s.remove(m.scope, s.at)
 			m.scope.wake(priorityLive, nil)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -94,21 +95,24 @@ func (r *runner) specOf(query *plan.Query, params []*string, who delivery.Identi
 	return spec, err
 }
 
-// bindHere is bind at the scope's position. It also fails if the query reads what the node cannot handle.
-// That holds until the next commit that reshapes one of its tables.
+// bindHere is bind at the scope's position. Where the query's tables have faults there, it takes a plan
+// that is made for those. That holds until the next commit that reshapes one of the tables.
 func (r *runner) bindHere(sub *subscription) (window.Spec, error) {
 	at := r.scope.at
 	spec, err := r.bind(sub, at.Catalog)
 	if err != nil {
 		return spec, err
 	}
-	tables := r.pin.At(at.Position)
-	for _, scan := range spec.Query.Scans {
-		if err := tables.Fault(scan.Table.ID, scan.Reads); err != nil {
-			return spec, err
-		}
+	faults := r.pin.At(at.Position).Faults(spec.Query.Tables)
+	if faults == nil {
+		return spec, nil
 	}
-	return spec, nil
+	who := sub.session.who
+	around := r.scope.epoch.plans.around(at.Catalog, who.Role, sub.SQL, faults)
+	if around.err != nil {
+		return window.Spec{}, around.err
+	}
+	return r.specOf(around.query, sub.Params, who)
 }
 
 // acquire gives a subscription its window at the scope's position.
@@ -132,6 +136,7 @@ func (r *runner) acquire(sub *subscription) error {
 		cost := r.spent().minus(before)
 		v := &view{window: w, account: sc.epoch.costs.open(sub.SQL, cost), openedBytes: cost.bytes}
 		w.Tag, v.subscriptions = v, v.room[:0]
+		w.Beside = [...]prefetch.Span{prefetch.Of(v), prefetch.Of(sub)}
 	}
 	sub.query, sub.shown, sub.view = spec.Query, spec.Query, w.Tag.(*view)
 	sub.view.subscriptions = append(sub.view.subscriptions, sub)
@@ -246,6 +251,9 @@ func (r *runner) restart(s *session, reason delivery.Reason) {
 	r.scope.evict(s)
 	s.mergeFrom = 0
 	s.moveTo(r.scope.epoch.join(s.who.Context, nil), func(r *runner) {
+		if r.scope.at.Catalog.Doubt != nil { // It may have ended.
+			r.catchUp(never)
+		}
 		if len(s.subscriptions) == 0 || r.reachPresent(s) {
 			r.scope.admit(s)
 			r.start(s, s.inOrder(), reason)

@@ -11,13 +11,14 @@ type priority int
 const (
 	priorityLive   priority = iota // keeping results current
 	priorityResume                 // bringing a connection back
+	priorityBegun                  // going on with new subscriptions, while the user's others wait for that
 	priorityNew                    // starting a subscription
 	priorityLong                   // anything that has used up a time slice
 	priorities
 )
 
-// longShare gives one turn in so many to long work, which would otherwise starve in a storm.
-const longShare = 8
+// One turn in so many goes to long work, and one to new subscriptions. They would otherwise starve in a storm.
+const longShare, newShare = 8, 16
 
 // heldBackGap keeps other work from starving what is held back.
 const heldBackGap = 10 * time.Millisecond
@@ -30,22 +31,25 @@ type turns struct {
 	// heldBack marks the priorities whose work must leave cores to others. takenAt is their last turn.
 	heldBack [priorities]bool
 	takenAt  [priorities]time.Duration
-	granted  int
-	waiting  [priorities][]chan struct{}
+	// crewed holds back new subscriptions and long work while the crew is at work.
+	crewed  bool
+	granted int
+	waiting [priorities][]chan struct{}
 }
 
 func newTurns(n int) *turns { return &turns{all: n, free: n} }
 
-func (t *turns) acquire(p priority) {
+func (t *turns) acquire(p priority) (waited bool) {
 	t.mu.Lock()
 	if t.take(p) {
 		t.mu.Unlock()
-		return
+		return false
 	}
 	granted := make(chan struct{})
 	t.waiting[p] = append(t.waiting[p], granted)
 	t.mu.Unlock()
 	<-granted
+	return true
 }
 
 func (t *turns) release() {
@@ -54,6 +58,8 @@ func (t *turns) release() {
 	t.free++
 	if t.granted++; t.granted%longShare == 0 {
 		t.grant(priorityLong)
+	} else if t.granted%newShare == 1 && len(t.waiting[priorityLive])+len(t.waiting[priorityResume]) == 0 {
+		t.grant(priorityNew)
 	}
 	t.grantAll()
 }
@@ -65,13 +71,20 @@ func (t *turns) holdBack(p priority, hold bool) {
 	t.grantAll()
 }
 
+func (t *turns) setCrewed(crewed bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.crewed = crewed
+	t.grantAll()
+}
+
 // take takes a turn if there is one for the priority. One that is held back gets it while less than
 // a third of them are in use, or after heldBackGap.
 func (t *turns) take(p priority) bool {
 	if t.free == 0 {
 		return false
 	}
-	if t.heldBack[p] {
+	if t.heldBack[p] || t.crewed && p >= priorityNew {
 		if t.all-t.free >= max(1, t.all/3) && clock()-t.takenAt[p] < heldBackGap {
 			return false
 		}

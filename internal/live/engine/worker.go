@@ -18,11 +18,14 @@ type pace struct {
 	uncheckedMask int
 }
 
-var usualPace = pace{soloTime: 2 * time.Millisecond, uncheckedMask: 31}
+var usualPace = pace{soloTime: 2 * time.Millisecond, uncheckedMask: 3}
 
-// shardWorker is one of a shard's goroutines. This is the path of an ordinary commit.
+// shardWorker is one of a shard's goroutines, or of the crew. This is the path of an ordinary commit.
 type shardWorker struct {
-	shard    *shard
+	shard *shard
+	// job is set in one of the crew, which has yet to apply the sets from one place to another.
+	job      *job
+	from, to int
 	pass     window.Pass
 	snapshot store.Snapshot
 	scope    *scope // the one being advanced
@@ -32,7 +35,7 @@ type shardWorker struct {
 	straggler *runner
 }
 
-func (s *shard) newWorker(successor func()) *shardWorker {
+func newWorker(s *shard, successor func()) *shardWorker {
 	w := &shardWorker{shard: s, successor: successor}
 	w.pass.Reader, w.pass.Pause, w.pass.Await = &w.snapshot, w.handOver, w.await
 	return w
@@ -55,7 +58,7 @@ func (w *shardWorker) applyBacklog() bool {
 // applyBatch applies the rest of the shard's batch. It reports whether it still drives the shard.
 func (w *shardWorker) applyBatch() bool {
 	s := w.shard
-	for ; len(s.batch) > 0; s.batch, s.routed = s.batch[1:], false {
+	for ; s.routed || s.next(); s.batch, s.routed = s.batch[1:], false {
 		c := &s.batch[0]
 		if !s.routed {
 			if reshapes(c, s.at) {
@@ -75,9 +78,10 @@ func (w *shardWorker) applyCommit(c *entry.Commit) bool {
 	s := w.shard
 	for len(s.touched) > 0 {
 		if len(s.touched)&s.epoch.pace.uncheckedMask == 0 && s.overdue() {
-			s.callCrew()
+			s.shareOut()
 			break
 		}
+		prefetchNext(s.touched)
 		sc := s.touched[0].Tag.(*scope)
 		if s.touched = s.touched[1:]; !w.step(sc, c) {
 			return false
@@ -87,11 +91,14 @@ func (w *shardWorker) applyCommit(c *entry.Commit) bool {
 	return true
 }
 
+// A shard would take longer than its soloTime over manyTouched scopes.
+const manyTouched = 512
+
 func (s *shard) overdue() bool {
 	if s.commitStart == 0 {
 		s.commitStart = clock()
 	}
-	return clock()-s.commitStart > s.epoch.pace.soloTime
+	return len(s.touched) >= manyTouched || clock()-s.commitStart > s.epoch.pace.soloTime
 }
 
 func (s *shard) flushLater(sc *scope) {
@@ -133,11 +140,15 @@ func (w *shardWorker) handOver() {
 	s, sc := w.shard, w.scope
 	s.epoch.metrics.handOvers.Inc()
 	w.straggler = newRunner(sc, priorityLive)
+	w.straggler.holdsUp = true
 	w.straggler.repin(w.snapshot.Position()) // The shard's pin is earlier, so this cannot fail.
 	sc.finishing.Lock()
-	s.crew.mu.Lock()
-	s.remove(sc)
-	s.crew.mu.Unlock()
+	if j := w.job; j != nil {
+		s.remove(sc, j.before)
+		j.finishOne()
+	} else {
+		s.remove(sc, s.at)
+	}
 	go w.successor()
 	runtime.Gosched()
 	w.straggler.takeTurn()

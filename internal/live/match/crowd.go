@@ -6,7 +6,6 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 )
 
@@ -82,35 +81,35 @@ func (s Stretch) Shared(name string, build func() any) any {
 	return shared
 }
 
-// probing is a probe in progress.
-type probing struct {
-	position lsn.Position
-	changes  []entry.TableChange
-	number   int // of the change in hand
-	wide     bool
-	// gathered has the crowds in the order of their first changes, and byRoot finds them.
-	gathered []*gathering
-	byRoot   map[*Route]*gathering
-	last     *gathering
-}
-
+// gathering is a crowd for the routes of a tree, or for some without spans.
 type gathering struct {
 	crowd
-	root   *Route
+	first  *Route
+	plain  []*Route
 	minLow uint64
 }
 
-// hit offers the change in hand to those of a bucket's routes that hold a rank, now or in finish.
-func (p *probing) hit(b *bucket, rank uint64) {
-	change := &p.changes[p.number]
-	if !p.wide || b.routes <= fewRoutes {
-		stab(b.root, rank, p.position, change)
+// hitAll offers the change in hand to some routes without spans, now or in finish.
+func (p *probing) hitAll(routes []*Route) {
+	if p.wide && len(routes) > fewRoutes {
+		p.gather(p.gatheringAt(routes[0], routes), 0)
 		return
 	}
-	if rank > b.root.maxHigh {
-		return
+	for r := range p.index.probed(routes) {
+		r.target.Offer(p.position, &p.changes[p.number])
 	}
-	g := p.gatheringAt(b.root)
+}
+
+// hit is hitAll for those of a tree's routes that hold a rank.
+func (p *probing) hit(t tree, rank uint64) {
+	if !p.wide || t.routes <= fewRoutes {
+		p.stab(t.root, rank)
+	} else if rank <= t.root.maxHigh {
+		p.gather(p.gatheringAt(t.root, nil), rank)
+	}
+}
+
+func (p *probing) gather(g *gathering, rank uint64) {
 	if rank < g.minLow {
 		return
 	}
@@ -121,44 +120,51 @@ func (p *probing) hit(b *bucket, rank uint64) {
 		}
 		g.repeats = true
 	}
-	g.hits, g.same = append(g.hits, h), g.same&change.Same
+	g.hits, g.same = append(g.hits, h), g.same&p.changes[p.number].Same
 }
 
-func (p *probing) gatheringAt(root *Route) *gathering {
-	if p.last != nil && p.last.root == root {
+func (p *probing) gatheringAt(first *Route, plain []*Route) *gathering {
+	if p.last != nil && p.last.first == first {
 		return p.last
 	}
-	if p.last = p.byRoot[root]; p.last != nil {
+	if p.last = p.byRoute[first]; p.last != nil {
 		return p.last
 	}
-	least := root
-	for least.left != nil {
-		least = least.left
+	g := &gathering{crowd: crowd{changes: p.changes, same: ^entry.ColumnSet(0)}, first: first, plain: plain}
+	for least := first; least != nil && plain == nil; least = least.left {
+		g.minLow = least.low
 	}
-	if p.byRoot == nil {
-		p.byRoot = map[*Route]*gathering{}
+	if p.byRoute == nil {
+		p.byRoute = map[*Route]*gathering{}
 	}
-	p.last = &gathering{crowd: crowd{changes: p.changes, same: ^entry.ColumnSet(0)}, root: root, minLow: least.low}
-	p.byRoot[root], p.gathered = p.last, append(p.gathered, p.last)
-	return p.last
+	p.last, p.byRoute[first], p.gathered = g, g, append(p.gathered, g)
+	return g
 }
 
-// finish offers what was gathered.
+// finish ends the lookups, and offers what was gathered.
 func (p *probing) finish() {
+	p.drain()
 	for _, g := range p.gathered {
-		if len(g.hits) > 0 {
+		switch {
+		case g.plain != nil:
+			for r := range p.index.probed(g.plain) {
+				r.target.OfferMany(p.position, Stretch{crowd: &g.crowd, to: len(g.hits)})
+			}
+		case len(g.hits) > 0:
 			slices.SortFunc(g.hits, func(a, b hit) int { return cmp.Compare(a.rank, b.rank) })
-			g.offer(g.root, p.position)
+			g.offer(g.first, p)
 		}
-		g.root = nil
+		g.first, g.plain = nil, nil
 	}
 }
 
 // offer gives each route of a tree its stretch.
-func (c *crowd) offer(r *Route, position lsn.Position) {
+func (c *crowd) offer(r *Route, p *probing) {
 	least, greatest := c.hits[0].rank, c.hits[len(c.hits)-1].rank
 	for ; r != nil && least <= r.maxHigh; r = r.right {
-		if c.offer(r.left, position); greatest < r.low {
+		r.right.fetch()
+		p.index.fetchOwner(r)
+		if c.offer(r.left, p); greatest < r.low {
 			return
 		}
 		s := Stretch{crowd: c, to: len(c.hits)}
@@ -168,8 +174,8 @@ func (c *crowd) offer(r *Route, position lsn.Position) {
 		if greatest > r.high {
 			s.to = sort.Search(len(c.hits), func(i int) bool { return c.hits[i].rank > r.high })
 		}
-		if s.from < s.to {
-			r.target.OfferMany(position, s)
+		if s.from < s.to && p.index.Probed(r.seat) {
+			r.target.OfferMany(p.position, s)
 		}
 	}
 }

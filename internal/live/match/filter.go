@@ -1,9 +1,13 @@
 package match
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/fanlight/fanlight/internal/base/prefetch"
+)
 
 // filter is a Bloom filter of hashes. Most changes match no route, and it tells so from one word of
-// a list that is small enough to stay in a cache, which a map is not. The zero filter is empty.
+// a list that is small enough to stay in a cache, which the table of keys is not. The zero filter is empty.
 type filter struct {
 	// words is nil while first is enough.
 	words []uint64
@@ -20,6 +24,13 @@ func (f *filter) find(hash uint64) (word *uint64, mask uint64) {
 		word = &f.words[hash&uint64(len(f.words)-1)]
 	}
 	return word, 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63)
+}
+
+func (f *filter) fetch(hash uint64) {
+	if f.words != nil {
+		word, _ := f.find(hash)
+		prefetch.Of(word).Fetch()
+	}
 }
 
 func (f *filter) mayHave(hash uint64) bool {

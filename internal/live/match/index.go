@@ -1,14 +1,11 @@
 package match
 
 import (
-	"cmp"
 	"slices"
 
-	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
-	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // Index holds routes. A probe costs one hash lookup for each shape of route on the change's table,
@@ -17,29 +14,32 @@ import (
 type Index struct {
 	// Pause, if set, is called now and then amid the changes of a wide commit.
 	Pause func()
+	// Lane is the seats that are probed for.
+	Lane Lane
 
 	tables map[catalog.TableID][]*shapeIndex
 	added  uint64 // how many routes were ever added
 	routes int
+
+	// lanes and owners are by Seat.
+	lanes     []Lane
+	owners    []prefetch.Span
+	freeSeats []Seat
 }
 
 type shapeIndex struct {
 	shape
-	buckets map[uint64]bucket // by hash
-	known   filter
-}
-
-// bucket holds the routes with equal values, in one interval tree for each column that they span.
-// There is nearly always one.
-type bucket struct {
-	root       *Route
-	spanColumn int
-	routes     int // in that tree
-	next       *bucket
+	keys keys
 }
 
 // Empty reports whether the index has no routes.
 func (x *Index) Empty() bool { return x.routes == 0 }
+
+// Len counts the routes.
+func (x *Index) Len() int { return x.routes }
+
+// Added counts the routes that were ever added.
+func (x *Index) Added() uint64 { return x.added }
 
 // Add starts offering changes to a route.
 func (x *Index) Add(r *Route) {
@@ -48,58 +48,23 @@ func (x *Index) Add(r *Route) {
 		if x.tables == nil {
 			x.tables = map[catalog.TableID][]*shapeIndex{}
 		}
-		s = &shapeIndex{shape: r.form.Value().shape, buckets: map[uint64]bucket{}}
+		s = &shapeIndex{shape: r.form.Value().shape}
 		x.tables[s.table] = append(x.tables[s.table], s)
 	}
 	x.added++
 	x.routes++
 	r.serial = x.added
-	s.buckets[r.hash] = s.buckets[r.hash].with(r)
-	if s.known.add(r.hash); s.known.worn() {
-		s.known.reset(len(s.buckets))
-		for hash := range s.buckets {
-			s.known.add(hash)
-		}
-	}
-}
-
-func (b bucket) with(r *Route) bucket {
-	switch {
-	case b.root == nil || b.spanColumn == r.spanColumn():
-		b.root, b.spanColumn, b.routes = insert(b.root, r), r.spanColumn(), b.routes+1
-	case b.next == nil:
-		b.next = new(bucket{}.with(r))
-	default:
-		*b.next = b.next.with(r)
-	}
-	return b
+	s.keys.add(r)
 }
 
 // Remove takes out a route that was added.
 func (x *Index) Remove(r *Route) {
 	x.routes--
+	r.seat = 0
 	s := x.find(r.form.Value().shape)
-	if b := s.buckets[r.hash].without(r); b.root != nil {
-		s.buckets[r.hash] = b
-		return
-	}
-	delete(s.buckets, r.hash)
-	if len(s.buckets) == 0 {
+	if s.keys.remove(r); s.keys.len == 0 {
 		x.tables[s.table] = slices.DeleteFunc(x.tables[s.table], func(other *shapeIndex) bool { return other == s })
 	}
-}
-
-func (b bucket) without(r *Route) bucket {
-	if b.spanColumn != r.spanColumn() {
-		if *b.next = b.next.without(r); b.next.root == nil {
-			b.next = nil
-		}
-		return b
-	}
-	if b.root, b.routes = remove(b.root, r), b.routes-1; b.root == nil && b.next != nil {
-		return *b.next
-	}
-	return b
 }
 
 func (x *Index) find(want shape) *shapeIndex {
@@ -109,34 +74,6 @@ func (x *Index) find(want shape) *shapeIndex {
 		}
 	}
 	return nil
-}
-
-// Costlier reports whether one change can take more than so many hashes and offers.
-func (x *Index) Costlier(work int) bool {
-	if x.routes <= work {
-		return false
-	}
-	for _, shapes := range x.tables {
-		sum := 0
-		for _, s := range shapes {
-			fullest := 0
-			for _, b := range s.buckets {
-				fullest = max(fullest, b.size())
-			}
-			sum += fullest
-		}
-		if sum > work {
-			return true
-		}
-	}
-	return false
-}
-
-func (b *bucket) size() int {
-	if b == nil {
-		return 0
-	}
-	return b.routes + b.next.size()
 }
 
 // maxDerived bounds the shapes on a table that compute columns for each of its changes.
@@ -153,83 +90,4 @@ func (x *Index) Derives(table catalog.TableID, derived *access.Derived) bool {
 		}
 	}
 	return count < maxDerived
-}
-
-// Probe offers each change to the routes that its old or its new row lies in.
-func (x *Index) Probe(position lsn.Position, changes []entry.TableChange) {
-	p := probing{position: position, changes: changes, wide: len(changes) > fewChanges}
-	var shapes []*shapeIndex
-	for i := range changes {
-		if i == 0 || changes[i].Table != changes[i-1].Table {
-			shapes = x.tables[changes[i].Table]
-		}
-		if i%lookAhead == 0 && len(shapes) > 0 {
-			if i > 0 && x.Pause != nil {
-				x.Pause()
-			}
-			warm(changes[i:min(i+lookAhead, len(changes))])
-		}
-		p.probe(shapes, i)
-	}
-	p.finish()
-}
-
-// probeSome is Probe for the changes with some numbers, of which the commit's first has start.
-func (x *Index) probeSome(c *entry.Commit, numbers []uint32, start uint32) {
-	p := probing{position: c.Position, changes: c.Changes, wide: len(numbers) > fewChanges}
-	for i, number := range numbers {
-		if i%lookAhead == lookAhead-1 && x.Pause != nil {
-			x.Pause()
-		}
-		p.probe(x.tables[c.Changes[number-start].Table], int(number-start))
-	}
-	p.finish()
-}
-
-const lookAhead = 16
-
-// warm touches the rows of several changes in one go, so that their cache misses overlap.
-//
-//go:noinline
-func warm(changes []entry.TableChange) (sum byte) {
-	for i := range changes {
-		if row := cmp.Or(changes[i].New, changes[i].Old); row != "" {
-			sum += row[0] + row[len(row)/2]
-		}
-	}
-	return sum
-}
-
-func (p *probing) probe(shapes []*shapeIndex, number int) {
-	change := &p.changes[number]
-	p.number = number
-	for _, s := range shapes {
-		if change.Same.Covers(s.set) {
-			p.search(s, change.New, change.Old)
-		} else {
-			p.search(s, change.Old, "")
-			p.search(s, change.New, "")
-		}
-	}
-}
-
-// search looks in the bucket of a row, also for a second one with the same hash if that is set.
-func (p *probing) search(s *shapeIndex, row, second value.Row) {
-	row = s.extend(row)
-	hash, ok := s.hashExtended(row)
-	if !ok || !s.known.mayHave(hash) {
-		return
-	}
-	first, ok := s.buckets[hash]
-	for b := &first; ok && b != nil; b = b.next {
-		switch column := b.spanColumn; {
-		case column == noSpan:
-			p.hit(b, 0)
-		case column < row.Len():
-			p.hit(b, rank(row.Value(column)))
-			if second != "" && s.derived.Formula(column) == nil && !p.changes[p.number].Same.Covers(entry.Columns(column)) {
-				p.hit(b, rank(second.Value(column)))
-			}
-		}
-	}
 }

@@ -1,11 +1,6 @@
 package match
 
-import (
-	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/follow/entry"
-)
-
-// The routes with equal hashes form an interval tree: a treap ordered by the low end of their
+// The routes with equal hashes and spans form an interval tree: a treap ordered by the low end of their
 // spans, in which each node knows the highest end below it. The routes are its nodes.
 
 func (r *Route) before(other *Route) bool {
@@ -84,15 +79,29 @@ func merge(before, after *Route) *Route {
 	}
 }
 
-// stab offers the change to each route whose span holds the rank.
-func stab(r *Route, rank uint64, position lsn.Position, change *entry.TableChange) {
+// each calls f for a tree's routes. It may put them in another.
+func (r *Route) each(f func(*Route)) {
+	for r != nil {
+		r.left.each(f)
+		next := r.right
+		f(r)
+		r = next
+	}
+}
+
+// stab offers the change in hand to each route whose span holds the rank.
+func (p *probing) stab(r *Route, rank uint64) {
 	for ; r != nil && rank <= r.maxHigh; r = r.right {
-		stab(r.left, rank, position, change)
+		if rank >= r.low {
+			r.right.fetch()
+			p.index.fetchOwner(r)
+		}
+		p.stab(r.left, rank)
 		if rank < r.low {
 			return
 		}
-		if rank <= r.high {
-			r.target.Offer(position, change)
+		if rank <= r.high && p.index.Probed(r.seat) {
+			r.target.Offer(p.position, &p.changes[p.number])
 		}
 	}
 }

@@ -34,11 +34,14 @@ type Route struct {
 	maxHigh     uint64 // the greatest high in this subtree
 	left, right *Route
 	target      Target
+	seat        Seat
 
-	serial uint64 // breaks ties on low, and seeds the priority
+	serial uint64 // in a tree, breaks ties on low and seeds the priority
 	hash   uint64 // of the equalities' values
-	form   unique.Handle[form]
+	form   formHandle
 }
+
+type formHandle = unique.Handle[form]
 
 // form is what a route has in common with thousands of others.
 type form struct {
@@ -66,12 +69,11 @@ type shape struct {
 // NewRoute describes the rows of a table that lie in a range. A span also takes NULLs if it is
 // open at the top, where they sort, so that it can stand for the start of a descending order.
 func NewRoute(table catalog.TableID, r access.Range, target Target) Route {
-	route, f := Route{target: target, high: math.MaxUint64}, form{shape{table: table}, noSpan}
+	route, f := Route{target: target, high: math.MaxUint64, hash: HashRange(r)}, form{shape{table: table}, noSpan}
 	for i, eq := range r.Equal[:min(len(r.Equal), maxEqualities)] {
 		f.columns[i] = uint16(eq.Column)
 		f.set |= entry.Columns(eq.Column)
 		f.count++
-		route.hash = value.Hash(route.hash, eq.Value)
 	}
 	if span := r.Span; span != nil {
 		f.spanColumn = span.Column
@@ -82,6 +84,23 @@ func NewRoute(table catalog.TableID, r access.Range, target Target) Route {
 	}
 	route.form = unique.Make(f)
 	return route
+}
+
+// HashRange digests a range's equalities. Of ranges with the same columns, span and digest, the route
+// of one is offered the changes of all.
+func HashRange(r access.Range) (hash uint64) {
+	for _, eq := range r.Equal[:min(len(r.Equal), maxEqualities)] {
+		hash = value.Hash(hash, eq.Value)
+	}
+	return hash
+}
+
+// HashRow is HashRange for the range that has a row's values in the columns of another.
+func HashRow(like access.Range, row value.Row) (hash uint64) {
+	for _, eq := range like.Equal[:min(len(like.Equal), maxEqualities)] {
+		hash = value.Hash(hash, row.Value(eq.Column))
+	}
+	return hash
 }
 
 // For gives a route like r for another target, in no index.

@@ -111,7 +111,7 @@ func (r Run) probe(x *Index, commit int, numbers []uint32) *entry.Commit {
 func (x *Index) keys() (n int) {
 	for _, shapes := range x.tables {
 		for _, routes := range shapes {
-			n += len(routes.buckets)
+			n += routes.keys.len
 		}
 	}
 	return n

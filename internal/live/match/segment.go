@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -47,12 +48,22 @@ func (c *contents) mark(commit int) Mark {
 	return MarkOf(&c.commits[commit])
 }
 
-// after counts the commits up to a position.
+// after counts the commits up to a position. For a replay that is nearly always none or all.
 func (c *contents) after(position lsn.Position) int {
-	if c.packed != nil {
-		return sort.Search(len(c.ends), func(i int) bool { return c.packed.marks[i].position > position })
+	later := func(i int) bool {
+		if c.packed != nil {
+			return c.packed.marks[i].position > position
+		}
+		return c.commits[i].Position > position
 	}
-	return sort.Search(len(c.ends), func(i int) bool { return c.commits[i].Position > position })
+	switch count := len(c.ends); {
+	case count == 0 || later(0):
+		return 0
+	case !later(count - 1):
+		return count
+	default:
+		return sort.Search(count, later)
+	}
 }
 
 // start counts the changes before a commit.
@@ -63,6 +74,9 @@ func (c *contents) start(commit int) uint32 {
 	return c.ends[commit-1]
 }
 
+// rowsAhead is how many changes ahead the rows of a packed segment are fetched. They have long left the cache.
+const rowsAhead = 8
+
 // changes yields all changes in order.
 func (c *contents) changes(yield func(entry.TableChange) bool) {
 	for i := range c.commits {
@@ -72,8 +86,14 @@ func (c *contents) changes(yield func(entry.TableChange) bool) {
 			}
 		}
 	}
-	for number := uint32(0); c.packed != nil && number < c.start(len(c.ends)) && yield(c.packed.change(number)); {
-		number++
+	if c.packed == nil {
+		return
+	}
+	for number, end := uint32(0), c.start(len(c.ends)); number < end && yield(c.packed.change(number)); number++ {
+		if ahead := number + rowsAhead; ahead < end {
+			change := c.packed.change(ahead)
+			prefetch.All([]prefetch.Span{prefetch.Text(change.Old), prefetch.Text(change.New)})
+		}
 	}
 }
 
@@ -140,24 +160,40 @@ func (s *segment) index(e shape) []uint64 {
 
 // find appends, in order, the numbers from first on of the changes that x may have a route for.
 func (s *segment) find(numbers []uint32, x *Index, first uint32) []uint32 {
+	type search struct {
+		index []uint64
+		key   uint64
+	}
+	searches := make([]search, 0, 64)
 	for _, shapes := range x.tables {
 		for _, routes := range shapes {
 			index := s.index(routes.shape)
-			for hash := range routes.buckets {
-				for i := searchHashes(index, hash&hashBits|uint64(first)); i < len(index) && index[i]&hashBits == hash&hashBits; i++ {
-					numbers = append(numbers, uint32(index[i]))
-				}
+			for equal := range routes.keys.all {
+				key := equal.hash&hashBits | uint64(first)
+				guess := guessPlace(index, key)
+				prefetch.Items(index[max(guess-guessError, 0):min(guess+guessError, len(index))]).Fetch()
+				searches = append(searches, search{index, key})
 			}
+		}
+	}
+	for _, s := range searches {
+		for i := searchHashes(s.index, s.key); i < len(s.index) && s.index[i]&hashBits == s.key&hashBits; i++ {
+			numbers = append(numbers, uint32(s.index[i]))
 		}
 	}
 	slices.Sort(numbers)
 	return slices.Compact(numbers)
 }
 
+// guessError is how far guessPlace is mostly out.
+const guessError = 12
+
+func guessPlace(index []uint64, key uint64) int { return int(key >> 32 * uint64(len(index)) >> 32) }
+
 // searchHashes gives the first place whose element is not below key. Hashes are spread evenly, so it starts
 // where the key should be. A replay visits each index once, and a bisection would miss the cache at each step.
 func searchHashes(index []uint64, key uint64) int {
-	guess := int(key >> 32 * uint64(len(index)) >> 32)
+	guess := guessPlace(index, key)
 	low, high := guess, guess
 	for step := 8; low > 0 && index[low-1] >= key; step *= 2 {
 		low, high = max(low-step, 0), low

@@ -58,6 +58,9 @@ type Summary struct {
 	seen   []uint64
 }
 
+// Range is what the summary adds up.
+func (s *Summary) Range() access.Range { return s.bounds }
+
 const never = math.MaxUint64
 
 // step is what one commit did.

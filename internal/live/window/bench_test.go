@@ -100,7 +100,7 @@ func BenchmarkInheritance(b *testing.B) {
 			})
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*users), "ns/user")
 			b.ReportMetric(float64(opening)/users, "open-ns/user")
-			b.ReportMetric(float64(h.config.Counts.Bytes.Load())/users, "B/user")
+			b.ReportMetric(float64(h.config.Counts.Memory.Bytes())/users, "B/user")
 			b.ReportMetric(float64(h.config.Counts.ChildWindows.Load())/users, "children/user")
 		})
 	}

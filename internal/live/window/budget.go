@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/fanlight/fanlight/internal/live/contest"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -47,15 +48,15 @@ type budget struct {
 	clocksRead int
 	// heldBefore and bytesBefore are what the set had at the start.
 	heldBefore, bytesBefore int
-	// reportedBytes is how much of madeBytes the node has counted.
-	reportedBytes int
-	nextPause     int
+	nextPause               int
 	// trialEnd, if not zero, ends the work with errTrial once lookedAt passes it.
 	trialEnd int
-	// allowance, if not zero, is the cost past which the referee is asked: see contest.go.
+	// allowance, if not zero, is the cost past which the referee is asked: see rivals.go.
 	allowance int
-	referee   referee
+	referee   contest.Referee
 	outran    bool
+	// broken is the error that left a cell half updated. It ends the work even if an expression catches it.
+	broken error
 	// spent is the cost of a window that has been computed.
 	spent   int
 	grownAt struct{ bytes, lookedAt int }
@@ -65,6 +66,7 @@ func (p *Pass) begin(set *Set, kind work) {
 	p.set, p.window, p.env.Subqueries = set, nil, (*subqueries)(p)
 	p.env.Meter = plan.Meter{MaxTime: set.config.Time, MaxBytes: set.config.HeldBytes, Pause: p.Pause}
 	p.lookedBefore += p.lookedAt
+	set.runs++
 	p.budget = budget{kind: kind, bytesBefore: set.bytes, nextPause: rowsPerPause}
 	p.grownAt.bytes = set.bytes
 	if kind != applying { // A commit mostly replaces rows, so only what it leaves is added up.
@@ -76,14 +78,12 @@ func (p *Pass) begin(set *Set, kind work) {
 func (p *Pass) end(err error) error {
 	set := p.set
 	set.config.Counts.LookedAt.Add(int64(p.lookedAt))
-	if p.reportedBytes > 0 {
-		set.config.Counts.WorkingBytes.Add(-int64(p.reportedBytes))
-		p.reportedBytes = 0
-	}
+	p.cellsMade, p.answers, p.bedtimes = emptiedMap(p.cellsMade), emptiedMap(p.answers), [2]bedtime{}
+	set.config.Counts.Memory.Work(&set.account, 0)
 	if p.outran {
-		return errOutrun
+		return contest.ErrOutrun
 	}
-	if err = cmp.Or(p.doubt(), p.env.Meter.Err(), err); err != nil {
+	if err = cmp.Or(p.doubt(), p.env.Meter.Err(), err, p.broken); err != nil {
 		return err
 	}
 	if set.heldBytes > set.config.HeldBytes {
@@ -153,8 +153,7 @@ func (p *Pass) look(rows int) error {
 
 func (p *Pass) rest() error {
 	p.nextPause = p.lookedAt + rowsPerPause
-	p.set.config.Counts.WorkingBytes.Add(int64(p.madeBytes - p.reportedBytes))
-	p.reportedBytes = p.madeBytes
+	p.set.config.Counts.Memory.Work(&p.set.account, p.madeBytes)
 	if err := cmp.Or(p.doubt(), p.checkNode()); err != nil {
 		return err
 	}

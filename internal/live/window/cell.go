@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -23,8 +24,8 @@ type cell struct {
 	dirty bool
 	// cost is the work that it has taken, with that of the cells which it made.
 	cost     int32
-	rows     sortedRows
-	firstRow [1]item
+	rows     sorted.Rows
+	firstRow [1]sorted.Item
 	readers  *link
 
 	host
@@ -38,18 +39,23 @@ type cell struct {
 const cellArgsOffset = 1 + len(plan.Subplan{}.Fingerprint)
 
 func (p *Pass) cellKey(sub *plan.Subplan, args []value.Value) []byte {
-	if p.key = append(p.key[:0], 0); p.excused {
-		p.key[0] = 1
-	}
-	p.key = value.AppendRow(append(p.key, sub.Fingerprint[:]...), args)
+	p.key = appendCellKey(p.key[:0], p.excused, &sub.Fingerprint, args)
 	return p.key
+}
+
+func appendCellKey(dst []byte, excused bool, fingerprint *[16]byte, args []value.Value) []byte {
+	first := byte(0)
+	if excused {
+		first = 1
+	}
+	return value.AppendRow(append(append(dst, first), fingerprint[:]...), args)
 }
 
 func (c *cell) encodedArgs() value.Row { return value.Row(c.key[cellArgsOffset:]) }
 
 func (c *cell) excused() bool { return c.key[0] != 0 }
 
-func (c *cell) answer() answer { return answer{c.rows.get(place{}), min(c.rows.len, 2)} }
+func (c *cell) answer() answer { return answer{c.rows.Get(sorted.Place{}), min(c.rows.Len, 2)} }
 
 // work is a count that grows with the work on a cell. For a query's cell it leaves out hidden rows.
 func (p *Pass) work() int {
@@ -80,31 +86,48 @@ func (c *cell) refresh(p *Pass) error {
 	}
 	c.dirty = false
 	defer p.resume(p.resume(c.excused()))
-	before := p.work()
+	before, trialEnd := p.work(), p.trialEnd
+	p.trialEnd = 0 // Others read the cell, so it must not be left half way.
 	changes, err := c.op.pull(p, p.buffer())
+	p.trialEnd = trialEnd
 	if c.spend(p.work() - before); err != nil {
+		p.broken = err
 		return err
 	}
 	if changes = net(changes); len(changes) == 0 {
 		p.recycle(changes)
 		return nil
 	}
-	c.apply(p, changes)
+	if _, holdsNone := c.op.(*keyring); !holdsNone {
+		c.apply(p, changes)
+	}
 	c.delta = changes
 	p.changedCells = append(p.changedCells, c)
 	return nil
+}
+
+// endCommit drops what the cell had to tell of the commit.
+func (c *cell) endCommit(p *Pass) {
+	p.recycle(c.delta)
+	c.delta = nil
+	for index := c.lookups; index != nil; index = index.next {
+		index.changes = nil
+	}
+	if k, ok := c.op.(*keyring); ok {
+		k.changed, k.lost = nil, false
+	}
 }
 
 func (c *cell) apply(p *Pass, changes []change) {
 	c.track(changes)
 	for i, ch := range changes {
 		p.yield(i)
-		c.rows.update(ch)
+		c.rows.Update(ch)
 		for index := c.lookups; index != nil; index = index.next {
 			index.apply(ch)
 		}
 	}
-	if cap(c.rows.head) > len(c.firstRow) {
+	if cap(c.rows.Head) > len(c.firstRow) {
 		clear(c.firstRow[:])
 	}
 }
@@ -135,81 +158,73 @@ func (p *Pass) newCell(key string, sub *plan.Subplan) (*cell, error) {
 		return nil, err
 	}
 	var c *cell
-	node := leafOf(sub)
+	node := formsOf(sub).leaf
 	if node != nil {
 		leaf := &leafCell{node: node}
 		c, leaf.op = &leaf.cell, leaf
 	} else {
 		c = new(cell)
 	}
-	c.key, c.rows.head, c.host = key, c.firstRow[:0], host{set: p.set, parent: c}
-	if !p.excused {
-		c.payer = p.window
-	}
+	c.init(p, key)
 	if c.resize(cellBytes + len(key)); node == nil {
-		args := c.encodedArgs()
-		c.args = args.AppendValues(make([]value.Value, 0, args.Len()))
-		c.op = (&builder{host: &c.host}).build(sub.Node)
+		c.build(sub)
 	}
 	rows, err := c.op.pull(p, p.buffer())
 	if err != nil {
 		c.close()
 		return nil, err
 	}
-	if len(rows) > maxChunk { // Rows that come in order leave no gaps.
+	if len(rows) > sorted.MaxChunk { // Rows that come in order leave no gaps.
 		rows = net(rows)
-		slices.SortFunc(rows, func(a, b change) int { return c.rows.compare(item{row: a.New}, item{row: b.New}) })
+		slices.SortFunc(rows, func(a, b change) int { return c.rows.Compare(c.rows.Item(a.New), c.rows.Item(b.New)) })
 	}
 	c.apply(p, rows)
 	p.recycle(rows)
 	c.spend(p.work() - before)
-	if p.set.cells == nil {
-		p.set.cells = map[string]*cell{}
+	if p.set.addCell(c); node == nil && p.kind != applying && c.cost <= maxSleepingCost {
+		b := p.bedtime()
+		b.sleep(minSleepers)
+		b.cells = append(b.cells, madeCell{c, sub})
 	}
-	p.set.cells[key] = c
 	return c, nil
+}
+
+func (c *cell) build(sub *plan.Subplan) {
+	args := c.encodedArgs()
+	c.args = args.AppendValues(make([]value.Value, 0, args.Len()))
+	c.op = (&builder{host: &c.host}).build(sub.Node)
+}
+
+func (c *cell) init(p *Pass, key string) {
+	c.key, c.rows.Head, c.host = key, c.firstRow[:0], host{set: p.set, parent: c}
+	if !p.excused {
+		c.payer = p.window
+	}
+}
+
+func (set *Set) addCell(c *cell) {
+	if set.cells == nil {
+		set.cells = map[string]*cell{}
+	}
+	set.cells[c.key] = c
+}
+
+// forms is the cheaper ways to run a subplan. Each is nil if it does not apply.
+type forms struct {
+	leaf  *plan.Map
+	keyed *keyedPlan
+}
+
+func formsOf(sub *plan.Subplan) *forms {
+	if known, ok := sub.Memo.Load().(*forms); ok {
+		return known
+	}
+	f := &forms{leaf: leafOf(sub), keyed: newKeyedPlan(sub)}
+	sub.Memo.Store(f)
+	return f
 }
 
 func (c *cell) close() {
 	c.op.close()
 	c.release()
-}
-
-// subqueries is a Pass as expressions see it.
-type subqueries Pass
-
-// First implements plan.Subqueries.
-func (s *subqueries) First(sub *plan.Subplan, args []value.Value) (value.Row, int, error) {
-	p, inThePast := (*Pass)(s), s.inThePast
-	key := p.cellKey(sub, args)
-	if d := p.dependent; d != nil {
-		if r, ok := d.owner.(*tracer); ok {
-			if found, ok := r.recall(key, inThePast); ok {
-				return found.row, found.count, nil
-			}
-		}
-	}
-	s.inThePast = false
-	c, err := p.read(sub, key)
-	if s.inThePast = inThePast; err != nil {
-		return "", 0, err
-	}
-	if inThePast {
-		row, count := c.firstBefore()
-		return row, count, nil
-	}
-	found := c.answer()
-	return found.row, found.count, nil
-}
-
-// read gives a cell to the expression in progress. Computing the cell evaluates other expressions
-// in the same environment, so it puts that back.
-func (p *Pass) read(sub *plan.Subplan, key []byte) (*cell, error) {
-	if p.dependent == nil {
-		p.dependent = &newMappedRow().dependent
-	}
-	d, outerArgs, outerRow := p.dependent, p.env.Args, p.env.Row
-	c, err := p.cellWithKey(d, sub, key)
-	p.dependent, p.env.Args, p.env.Row = d, outerArgs, outerRow
-	return c, err
 }

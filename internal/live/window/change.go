@@ -194,3 +194,11 @@ func appendDiff(dst []change, order []value.Order, before, after []value.Row) []
 	}
 	return dst
 }
+
+// appendKeys appends a row's values for the keys of an order.
+func appendKeys(dst []value.Value, row value.Row, order []value.Order) []value.Value {
+	for _, key := range order {
+		dst = append(dst, row.Value(key.Column))
+	}
+	return dst
+}

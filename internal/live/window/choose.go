@@ -1,81 +1,35 @@
 package window
 
 import (
-	"cmp"
 	"errors"
-	"hash/maphash"
 	"runtime/debug"
 	"slices"
-	"sync/atomic"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/live/contest"
 	"github.com/fanlight/fanlight/internal/sql/plan"
-	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // One query needs different plans for a small tenant and a huge one, or for a rare tag and a common
-// one. No estimate says how far a walk in some order must go before a filter and a policy have
-// passed twenty rows. So a window starts on the plan that served the query last, and if that turns
-// out costly the others compete with it: see contest.go. Most that cannot win do next to nothing,
+// one. So a window starts on the plan that served the query last, and if that turns out costly the others
+// compete with it: see package contest. Most that cannot win do next to nothing,
 // since the store counts a range before it reads one.
 //
 // The cost includes hidden rows, so it must not decide whether a query fails. A query fails only
 // if all its plans do.
 
 const (
-	// A cost is in rows looked at. Memory counts too, as what is held must also be kept current.
-	bytesPerCost = 16
-	// cheapCost is about a millisecond, or 48 KiB. A window that costs no more seeks no better plan.
-	cheapCost = 3072
+	// cheapCost is about a millisecond, or 70 KiB. A window that costs no more seeks no better plan.
+	cheapCost = 2560
 	// futileShare is the part of the work that changes no result which counts as a window's growth.
 	futileShare = 8
 )
 
-// standing is how a query's plans have fared on the node. It only saves time in finding the best.
-type standing struct {
-	// last is the verdict of the last contest, and byParams the same by a hash of the parameters.
-	last     atomic.Pointer[verdict]
-	byParams [64]atomic.Pointer[verdict]
-	// proven has a bit for each plan that was ever chosen.
-	proven atomic.Uint64
-}
-
-// verdict is the plan that won a contest, its cost, and how many it had won in a row before that.
-type verdict struct{ plan, cost, streak int }
-
-func standingOf(q *plan.Query) *standing {
+func standingOf(q *plan.Query) *contest.Standing {
 	if q.Memo.Load() == nil {
-		q.Memo.CompareAndSwap(nil, new(standing))
+		q.Memo.CompareAndSwap(nil, new(contest.Standing))
 	}
-	return q.Memo.Load().(*standing)
-}
-
-var paramSeed = maphash.MakeSeed()
-
-// slot is where the standing has the favourite for a window's parameters.
-func (s *standing) slot(w *Window) *atomic.Pointer[verdict] {
-	var scratch [128]byte
-	key := scratch[:0]
-	for i, arg := range w.choice.query.Args {
-		if plan.Common(nil).Has(arg) {
-			key = value.AppendRow(key, w.spec.Args[i:i+1])
-		}
-	}
-	return &s.byParams[maphash.Bytes(paramSeed, key)%uint64(len(s.byParams))]
-}
-
-func (s *standing) recall(w *Window) verdict {
-	last := s.last.Load()
-	if last == nil {
-		return verdict{}
-	}
-	return *cmp.Or(s.slot(w).Load(), last)
-}
-
-func (s *standing) note(w *Window, v verdict) {
-	s.last.Store(&v)
-	s.slot(w).Store(&v)
-	s.proven.Or(1 << v.plan)
+	return q.Memo.Load().(*contest.Standing)
 }
 
 // choice is which of its query's plans a window runs, and what has become of its cost.
@@ -90,7 +44,7 @@ type choice struct {
 }
 
 func (c *choice) outgrown() bool {
-	return c.cost > 0 && c.grownBytes/bytesPerCost+c.futile/futileShare > c.cost
+	return c.cost > 0 && costOfBytes(c.grownBytes)+c.futile/futileShare > c.cost
 }
 
 // Plan is which of its query's Plans the window runs, counted from 1.
@@ -133,7 +87,7 @@ func (w *Window) choose(p *Pass, kind work) error {
 	case w.spec.Plan > 0:
 		return w.settle(p, kind, (w.spec.Plan-1)%len(w.plans()), true)
 	}
-	favourite := standingOf(q).recall(w).plan
+	favourite := standingOf(q).Favourite(w.hashParams)
 	// The first plan is taken whenever it is very cheap. Its routes tend to be the narrowest.
 	if favourite != 0 && w.openBy(p, kind, 0, atMost(config.cheap()/4)) == nil {
 		return nil
@@ -141,7 +95,7 @@ func (w *Window) choose(p *Pass, kind work) error {
 	return w.settle(p, kind, favourite, false)
 }
 
-func atMost(most int) referee {
+func atMost(most int) contest.Referee {
 	return func(cost int) int {
 		if cost > most {
 			return 0
@@ -184,7 +138,7 @@ func (w *Window) settle(p *Pass, kind work, next int, decided bool) error {
 	return failed[max(slices.IndexFunc(failed, IsRefusal), 0)]
 }
 
-func (w *Window) openBy(p *Pass, kind work, i int, judge referee) error {
+func (w *Window) openBy(p *Pass, kind work, i int, judge contest.Referee) error {
 	w.use(w.choice.query.Plan(i))
 	err := w.open(p, kind, judge)
 	w.choice = choice{query: w.choice.query, plan: i, cost: max(p.spent, w.set.config.cheap())}
@@ -193,28 +147,13 @@ func (w *Window) openBy(p *Pass, kind work, i int, judge referee) error {
 
 // compete computes the window by a favourite, unless one of the plans that have not failed beats that.
 func (w *Window) compete(p *Pass, kind work, favourite int, failed []error) (winner int, err error) {
-	past := standingOf(w.choice.query)
-	c := contest{pass: p, window: w, kind: kind, favourite: favourite, failed: failed, cheap: w.set.config.cheap()}
-	if before := past.recall(w); before.plan == favourite {
-		c.usual, c.streak = before.cost+before.cost/2, before.streak
+	c := contest.New(standingOf(w.choice.query), &field{p, w, kind, failed}, favourite, w.set.config.cheap())
+	defer c.End()
+	cost := 0
+	if err = w.openBy(p, kind, favourite, c.Judge); err == nil {
+		cost = p.spent
 	}
-	defer c.end()
-	err = w.openBy(p, kind, favourite, c.judge)
-	switch {
-	case c.winner != nil:
-		past.note(w, verdict{c.winner.plan, c.winner.pass.spent, 0})
-		return c.winner.plan, err
-	case err == nil && (c.level > 0 || c.usual > c.cheap):
-		past.note(w, verdict{favourite, p.spent, c.streak + 1})
-	}
-	return favourite, err
-}
-
-// twin makes a window for the same query in a set of its own, where a plan can be measured.
-func (w *Window) twin() *Window {
-	set := NewSet(w.set.config, new(Router))
-	set.Summaries = w.set.Summaries
-	return newWindow(set, Spec{Query: w.choice.query, Args: w.spec.Args, Variant: w.spec.Variant}, w.key)
+	return c.Decide(cost), err
 }
 
 // reconsider moves a window that has outgrown its plan to a better one, if there is any. The result

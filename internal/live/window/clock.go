@@ -4,6 +4,8 @@ import (
 	"container/heap"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -38,24 +40,24 @@ func (c *clockOp) pull(p *Pass, dst []change) ([]change, error) {
 		if value.Compare(value.TimestampTZ(now), at) >= 0 {
 			c.row = value.NewRow()
 		} else if value.Compare(at, value.TimestampTZ(now.AddDate(100, 0, 0))) < 0 {
-			c.waitFor(now.Add(time.Duration(at.Int()-value.TimestampTZ(now).Int()) * time.Microsecond))
+			c.waitFor(p.NowMicros + at.Int() - value.TimestampTZ(now).Int())
 		}
 	case c.node.Loose:
 		c.row = value.NewRow(value.TimestampTZ(now))
-		c.waitFor(now.Add(looseLife))
+		c.waitFor(now.Add(looseLife).UnixMicro())
 	default:
 		now = now.Truncate(c.node.Tick())
 		c.row = value.NewRow(value.TimestampTZ(now))
-		c.waitFor(now.Add(c.node.Tick()))
+		c.waitFor(now.Add(c.node.Tick()).UnixMicro())
 	}
 	return appendChange(dst, change{Old: before, New: c.row}), nil
 }
 
-func (c *clockOp) waitFor(due time.Time) {
+func (c *clockOp) waitFor(dueMicros int64) {
 	if c.set.clocks == nil {
 		c.set.clocks = map[*clockOp]struct{}{}
 	}
-	c.dueMicros, c.set.clocks[c] = due.UnixMicro(), struct{}{}
+	c.dueMicros, c.set.clocks[c] = dueMicros, struct{}{}
 	c.set.router.mu.Lock()
 	defer c.set.router.mu.Unlock()
 	c.set.router.timers.add(c)
@@ -78,12 +80,22 @@ func (t *timers) remove(c *clockOp) { heap.Remove(t, c.slot) }
 
 func (t *timers) dueBy(nowMicros int64) bool { return len(*t) > 0 && (*t)[0].dueMicros <= nowMicros }
 
-func (t *timers) fire(nowMicros int64) {
-	for t.dueBy(nowMicros) {
+// fire sets off the clocks that are due at a commit, of the sets that an index probes for and that have not
+// seen it. Commits may share a time, so one that a set has passed can reach its clock.
+func (t *timers) fire(commit *entry.Commit, index *match.Index) {
+	var passed []*clockOp
+	for t.dueBy(commit.NowMicros) {
 		c := (*t)[0]
-		c.close()
+		if t.remove(c); !index.Probed(c.set.seat) || commit.Position <= c.set.routedAfter {
+			passed = append(passed, c)
+			continue
+		}
+		delete(c.set.clocks, c)
 		c.parent.markDirty()
 		c.set.touch()
+	}
+	for _, c := range passed {
+		t.add(c)
 	}
 }
 

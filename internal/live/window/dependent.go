@@ -8,6 +8,8 @@ type dependent struct {
 	more  *moreLinks
 	// suspect is set while a cell that it read is dirty, and so may change.
 	suspect bool
+	// asked has the keys that it has asked its keyrings for.
+	asked keyBits
 }
 
 // owner is what a dependent belongs to.
@@ -58,6 +60,19 @@ func (d *dependent) findAmongFew(key []byte) *cell {
 	return nil
 }
 
+func (d *dependent) reads(c *cell) bool {
+	if d.links() > fewLinks {
+		_, linked := d.more.linked[c]
+		return linked
+	}
+	for i := range d.links() {
+		if d.linkAt(i).cell == c {
+			return true
+		}
+	}
+	return false
+}
+
 // link adds a cell that findAmongFew did not find.
 func (d *dependent) link(c *cell) {
 	l := &d.first
@@ -93,6 +108,7 @@ func (d *dependent) unlink(set *Set) {
 		l := d.linkAt(i)
 		if l.leave(); set.remains != nil {
 			set.remains.cells = append(set.remains.cells, l.cell)
+			set.remains.asked |= d.asked
 		} else if l.cell.readers == nil {
 			set.idleCells = append(set.idleCells, l.cell)
 		}
@@ -123,7 +139,7 @@ func (d *dependent) drop(picks func(*cell) bool) (dropped []*cell) {
 		}
 		l.leave()
 	}
-	*d = dependent{owner: d.owner, suspect: d.suspect}
+	*d = dependent{owner: d.owner, suspect: d.suspect, asked: d.asked}
 	for _, c := range kept {
 		d.link(c)
 	}
@@ -131,28 +147,33 @@ func (d *dependent) drop(picks func(*cell) bool) (dropped []*cell) {
 }
 
 // appendChanged settles a suspicion: it appends the key of the first cell that the commit changed, or of all.
-func (d *dependent) appendChanged(p *Pass, keys []string, all bool) ([]string, error) {
+// It reports if a keyring cannot tell.
+func (d *dependent) appendChanged(p *Pass, keys []string, all bool) (_ []string, lost bool, err error) {
 	if !d.suspect {
-		return keys, nil
+		return keys, false, nil
 	}
 	d.suspect = false
-	for i := range d.links() {
+	for i, known := 0, len(keys); i < d.links() && (all || len(keys) == known); i++ {
 		c := d.linkAt(i).cell
 		if err := c.refresh(p); err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		if len(c.delta) > 0 {
-			if keys = append(keys, c.key); !all {
-				break
-			}
+		switch k, isKeyring := c.op.(*keyring); {
+		case len(c.delta) == 0:
+		case !isKeyring:
+			keys = append(keys, c.key)
+		case k.lost:
+			return nil, true, nil
+		default:
+			keys = k.appendChanged(keys, d.asked, all)
 		}
 	}
-	return keys, nil
+	return keys, false, nil
 }
 
 // changed settles a suspicion: it reports whether the commit changed a cell that d has read.
 func (d *dependent) changed(p *Pass) (bool, error) {
 	var first [1]string
-	keys, err := d.appendChanged(p, first[:0], false)
-	return len(keys) > 0, err
+	keys, lost, err := d.appendChanged(p, first[:0], false)
+	return len(keys) > 0 || lost, err
 }

@@ -45,7 +45,7 @@ func (w *Window) applyPulled(p *Pass) []delivery.Edit {
 		w.pulled = net(w.pulled)
 	}
 	for _, c := range pair(w.pulled, w.spec.Query.Identity) {
-		from, to := w.rows.apply(c)
+		from, to := w.rows.Apply(c)
 		if c.Old == "" || c.New == "" || from != to || !value.SameCells(c.Old, c.New, w.spec.Query.Output) {
 			edits = append(edits, delivery.Edit{From: from, To: to, Old: c.Old, New: c.New})
 		}

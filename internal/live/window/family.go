@@ -81,7 +81,7 @@ func (s *source) size() int {
 	if s.feeding {
 		return s.taps[0].rows
 	}
-	return s.rows.len
+	return s.rows.Len
 }
 
 // canServe reports whether the source holds, or can read on to, all that a scan needs. One that
@@ -93,9 +93,9 @@ func (s *source) canServe(order []value.Order, conditions []condition) bool {
 // suits reports whether it pays for a child to take more rows from the source.
 func (s *source) suits(t *tap, more int) bool {
 	if !s.ordered {
-		return t.order == nil || s.rows.len <= maxUnorderedParent
+		return t.order == nil || s.rows.Len <= maxUnorderedParent
 	}
-	return s.rows.len <= spareRows || s.rows.len <= s.allowance()+rowsPerUse*more
+	return s.rows.Len <= spareRows || s.rows.Len <= s.allowance()+rowsPerUse*more
 }
 
 func (s *source) allowance() int {
@@ -108,12 +108,12 @@ func (s *source) allowance() int {
 
 // shed moves out the children that make the source hold far more rows than are used.
 func (s *source) shed(p *Pass) error {
-	for len(s.taps) > 0 && s.rows.len > 2*spareRows && s.rows.len > 2*s.allowance() {
+	for len(s.taps) > 0 && s.rows.Len > 2*spareRows && s.rows.Len > 2*s.allowance() {
 		t := s.taps[0]
 		if s.shrink(); s.ordered {
 			t = s.furthestTap()
 		}
-		if !t.inherits || s.rows.len <= 2*s.allowance() {
+		if !t.inherits || s.rows.Len <= 2*s.allowance() {
 			return nil
 		}
 		p.window = t.window
@@ -169,7 +169,7 @@ func (s *source) adopt(p *Pass, others ...*source) bool {
 	}
 	err := p.try(4*allowed, func() error {
 		for _, t := range taps {
-			if s.reach(p, t) != nil || s.rows.len > allowed || !s.ordered && !s.suits(t, 0) {
+			if s.reach(p, t) != nil || s.rows.Len > allowed || !s.ordered && !s.suits(t, 0) {
 				return errTrial
 			}
 		}

@@ -3,12 +3,16 @@ package window
 import (
 	"errors"
 
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // An aggregate may count thousands of rows to show one. If it stands right on a scan, its source
 // holds none of them. It judges both rows of each change, and feeds those that pass to the group.
 // When it must read everything again, it has nothing to compare with, so the group counts afresh.
+//
+// A Map may stand between them that computes the group's inputs from subqueries, as for a count of overdue
+// rows. The scanner then computes it, and follows those subqueries as it does its own.
 
 // startFeeding has a source give all its rows to a tap's group, in place of what that has counted.
 func (s *source) startFeeding(p *Pass, t *tap) error {
@@ -21,20 +25,23 @@ func (s *source) startFeeding(p *Pass, t *tap) error {
 	w.each = t
 	rows, _, err := s.read(p, w)
 	p.items.give(rows)
-	s.setExtent(wholeExtent)
+	s.setExtent(sorted.Whole)
 	t.group.shareAt = 2 * t.rows
 	return err
 }
 
 func (s *source) emptyGroup(p *Pass, t *tap) {
 	p.recycle(t.pending)
-	t.pending, t.rows, t.extent = nil, 0, wholeExtent
+	t.pending, t.rows, t.extent = nil, 0, sorted.Whole
 	t.group.clear()
 }
 
 // takeRow implements rowTaker.
-func (t *tap) takeRow(p *Pass, row value.Row) error {
+func (t *tap) takeRow(p *Pass, s *scanner, row value.Row) (err error) {
 	t.rows++
+	if row, err = s.mapped(p, row, false); err != nil {
+		return err
+	}
 	return t.group.count(p, row, +1)
 }
 
@@ -45,7 +52,7 @@ func (s *source) feed(p *Pass, b *batch) error {
 		t.wake()
 		return s.startFeeding(p, t)
 	case t.group.merged:
-		if err := s.followTotals(p, t); !errors.Is(err, errUnshared) {
+		if err := s.followTotals(p, t, b); !errors.Is(err, errUnshared) {
 			return err
 		}
 		defer p.resume(s.excuse(p))
@@ -59,7 +66,13 @@ func (s *source) feed(p *Pass, b *batch) error {
 	p.brace(b.offered)
 	for offered := range b.all {
 		c, err := s.sift(p, b, offered)
-		if err == nil && c != (change{}) {
+		if err == nil {
+			c.Old, err = s.mapped(p, c.Old, b.revised)
+		}
+		if err == nil {
+			c.New, err = s.mapped(p, c.New, false)
+		}
+		if err == nil && c.Old != c.New {
 			t.rows += rowsAdded(c)
 			t.wake()
 			err = t.group.apply(p, c)
@@ -88,9 +101,9 @@ func (s *source) startHolding(p *Pass) bool {
 	if !s.feeding {
 		return true
 	}
-	s.feeding, s.extent = false, extent{}
-	if p.try(4*s.allowance(), func() error { return s.extend(p, wholeExtent, allRows) }) != nil {
-		s.feeding, s.extent = true, wholeExtent
+	s.feeding, s.extent = false, sorted.Extent{}
+	if p.try(4*s.allowance(), func() error { return s.extend(p, sorted.Whole, allRows) }) != nil {
+		s.feeding, s.extent = true, sorted.Whole
 		return false
 	}
 	s.reads = 0

@@ -245,11 +245,11 @@ func (h *harness) closeAll() {
 		h.close(h.held[0])
 	}
 	for u, set := range h.sets {
-		if n := len(set.windows) + len(set.cells) + len(set.scanners) + len(set.clocks) + len(set.shared) + set.heldBytes + set.bytes; n != 0 {
+		if n := len(set.windows) + len(set.cells) + len(set.scanners) + len(set.sleepers) + len(set.clocks) + len(set.shared) + set.heldBytes + set.bytes; n != 0 {
 			h.fail("%s leaves %d cells, %d sources and %d bytes", u.Claims, len(set.cells), len(set.scanners), set.heldBytes)
 		}
 	}
-	if counts := &h.config.Counts; counts.Windows.Load() != 0 || counts.ChildWindows.Load() != 0 || counts.Bytes.Load()+counts.WorkingBytes.Load()+counts.sets.Load() != 0 {
+	if counts := &h.config.Counts; counts.Windows.Load() != 0 || counts.ChildWindows.Load() != 0 || !counts.Memory.Empty() {
 		h.fail("%d windows and %d children, or some bytes, are still counted", counts.Windows.Load(), counts.ChildWindows.Load())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/invariants"
+	"github.com/fanlight/fanlight/internal/live/rangeset"
 )
 
 // maxChecked bounds the cells, scanners, traces or ranges that one check goes through, so that a test
@@ -44,14 +45,14 @@ func (set *Set) check() {
 }
 
 func (s *scanner) check(fault func(bool, string)) {
-	fault(s.offered != offers{} || s.dependent.suspect, "a scanner has not taken a commit")
-	fault(s.routes > 0 && s.ranges.len() > 0 && int(s.routes) != s.ranges.len(), "a range has no route")
-	fault(!slices.IsSortedFunc(s.ranges.loose[:min(len(s.ranges.loose), maxChecked)], compareRanges), "ranges are out of order")
+	fault(!s.offered.Empty() || s.dependent.suspect, "a scanner has not taken a commit")
+	fault(s.routes > 0 && s.ranges.Len() > 0 && int(s.routes) != s.ranges.Len(), "a range has no route")
+	fault(!slices.IsSortedFunc(s.ranges.Loose[:min(len(s.ranges.Loose), maxChecked)], rangeset.Compare), "ranges are out of order")
 	for i := range min(s.dependent.links(), maxChecked) {
 		c := s.dependent.linkAt(i).cell
 		fault(s.home.set.cells[c.key] != c, "a scanner reads a closed cell")
 	}
 	for r := s.tracers; r != nil; r = r.next {
-		fault(len(r.dirty) > 0 || r.own.suspect || r.common.suspect, "a trace has not followed a commit")
+		fault(len(r.dirty) > 0 || r.own.suspect || r.common.suspect || r.keyrings.suspect, "a trace has not followed a commit")
 	}
 }

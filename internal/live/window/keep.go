@@ -4,6 +4,7 @@ import (
 	"strings"
 	"unsafe"
 
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -42,18 +43,18 @@ func (p *Pass) keep(row value.Row) value.Row {
 
 // keepAll is keep for the rows of a read. They go side by side, which leaves fewer objects to
 // collect and fewer pages to touch.
-func keepAll(items []item) {
+func keepAll(items []sorted.Item) {
 	for len(items) > 0 {
-		n, bytes := 1, len(items[0].row)
-		for ; n < len(items) && bytes+len(items[n].row) <= blockBytes; n++ {
-			bytes += len(items[n].row)
+		n, bytes := 1, len(items[0].Row)
+		for ; n < len(items) && bytes+len(items[n].Row) <= blockBytes; n++ {
+			bytes += len(items[n].Row)
 		}
 		if bytes < bigRowBytes {
 			var block strings.Builder
 			block.Grow(bytes)
 			for i := range items[:n] {
-				block.WriteString(string(items[i].row))
-				items[i].row = value.Row(block.String()[block.Len()-len(items[i].row):])
+				block.WriteString(string(items[i].Row))
+				items[i].Row = value.Row(block.String()[block.Len()-len(items[i].Row):])
 			}
 		}
 		items = items[n:]

@@ -3,6 +3,7 @@ package window
 import (
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/live/rangeset"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -12,19 +13,19 @@ import (
 // until many have. Neither costs more for the other keys that the scan has.
 
 func (s *scanner) findRanges(p *Pass) error {
-	s.ranges, s.staleKeys = rangeSet{}, 0
+	s.ranges, s.staleKeys = rangeset.Set{}, 0
 	before := s.excuse(p)
 	open, err := s.env(p, "").Permits(s.scan.Gate)
 	if p.resume(before); !open || err != nil {
 		return err
 	}
-	s.ranges.loose, err = s.evaluate(p, s.scan.Probes, nil)
-	p.madeBytes += routeBytes * s.ranges.len()
+	s.ranges.Loose, err = s.evaluate(p, s.scan.Probes, nil)
+	p.madeBytes += routeBytes * s.ranges.Len()
 	return err
 }
 
 // evaluate gives the ranges of some probes. Of one cell, if that is set, it takes only the keys that the commit brought.
-func (s *scanner) evaluate(p *Pass, probes []plan.Probe, grown *cell) (rangeList, error) {
+func (s *scanner) evaluate(p *Pass, probes []plan.Probe, grown *cell) (rangeset.List, error) {
 	ranges, err := plan.Ranges(s.env(p, ""), probes, func(sub *plan.Subplan, args []value.Value) ([]value.Value, error) {
 		// Unless the query narrows the scan, only a policy can have put the subplan here.
 		defer p.resume(p.excuse(!s.scan.Narrowed))
@@ -33,7 +34,7 @@ func (s *scanner) evaluate(p *Pass, probes []plan.Probe, grown *cell) (rangeList
 			return nil, err
 		}
 		if p.keys = p.keys[:0]; c != grown {
-			for row := range c.rows.all() {
+			for row := range c.rows.All() {
 				p.keys = append(p.keys, row.Value(0))
 			}
 			return p.keys, nil
@@ -46,7 +47,7 @@ func (s *scanner) evaluate(p *Pass, probes []plan.Probe, grown *cell) (rangeList
 		return p.keys, nil
 	})
 	p.keys = emptied(p.keys)
-	return newRangeList(ranges), err
+	return rangeset.NewList(ranges), err
 }
 
 // reviseRanges brings the ranges up to date with some changed cells, and notes which came and went.
@@ -58,7 +59,7 @@ func (s *scanner) reviseRanges(p *Pass, b *batch, changed []string) (err error) 
 			continue
 		}
 		c := s.home.set.cells[key]
-		if afresh = afresh || s.ranges.len() <= fewRanges || c == nil; afresh {
+		if afresh = afresh || s.ranges.Len() <= rangeset.Few || c == nil; afresh {
 			break
 		}
 		for _, ch := range c.delta {
@@ -66,10 +67,10 @@ func (s *scanner) reviseRanges(p *Pass, b *batch, changed []string) (err error) 
 		}
 		grown = append(grown, c)
 	}
-	if afresh || int(s.staleKeys) > s.ranges.len()/2 {
-		before := s.ranges.list()
+	if afresh || int(s.staleKeys) > s.ranges.Len()/2 {
+		before := s.ranges.List()
 		err = s.findRanges(p)
-		b.came, b.went = s.ranges.loose.without(before), before.without(s.ranges.loose)
+		b.came, b.went = s.ranges.Loose.Without(before), before.Without(s.ranges.Loose)
 		return err
 	}
 	for _, c := range grown {
@@ -81,7 +82,7 @@ func (s *scanner) reviseRanges(p *Pass, b *batch, changed []string) (err error) 
 			if err != nil {
 				return err
 			}
-			b.came = b.came.with(s.ranges.add(came))
+			b.came = b.came.With(s.ranges.Add(came))
 		}
 	}
 	return nil
@@ -130,6 +131,6 @@ func (r *recipe) findKeySources() {
 // dropRanges frees the ranges of a scanner that has read and routed all of them.
 func (s *scanner) dropRanges() {
 	if !s.scan.Narrowed && !s.revisable() {
-		s.ranges = rangeSet{}
+		s.ranges = rangeset.Set{}
 	}
 }

@@ -3,6 +3,7 @@ package window
 import (
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -19,17 +20,13 @@ type leafCell struct {
 
 // leafOf gives the subplan's node if a leafCell can run it.
 func leafOf(sub *plan.Subplan) *plan.Map {
-	if known, ok := sub.Memo.Load().(*plan.Map); ok {
-		return known
-	}
 	node, ok := sub.Node.(*plan.Map)
 	if ok {
 		_, ok = node.Input.(*plan.Scan)
 	}
 	if !ok || node.Columns == nil || readsSubquery(node.Where) || slices.ContainsFunc(node.Columns, readsSubquery) {
-		node = nil
+		return nil
 	}
-	sub.Memo.Store(node)
 	return node
 }
 
@@ -60,7 +57,7 @@ func (l *leafCell) follow(p *Pass, dst []change) ([]change, error) {
 		}
 		return l.readAll(p, dst)
 	}
-	b, err := s.take(p, nil, &wholeExtent)
+	b, err := s.take(p, nil, &sorted.Whole)
 	if b.readAgain && err == nil {
 		defer p.resume(s.excuse(p))
 		return l.readAll(p, dst)
@@ -83,17 +80,17 @@ func (l *leafCell) follow(p *Pass, dst []change) ([]change, error) {
 
 // readAll takes back all the cell's rows, and gives those that the scan has now.
 func (l *leafCell) readAll(p *Pass, dst []change) ([]change, error) {
-	for row := range l.rows.all() {
+	for row := range l.rows.All() {
 		dst = push(dst, change{Old: row})
 	}
 	rows, _, err := l.scanner.read(p, everything)
 	for i := 0; i < len(rows) && err == nil; i++ {
-		dst, err = l.appendMapped(p, dst, change{New: rows[i].row})
+		dst, err = l.appendMapped(p, dst, change{New: rows[i].Row})
 	}
 	p.items.give(rows)
-	l.scanner.setRoutes(nil, wholeExtent)
+	l.scanner.setRoutes(nil, sorted.Whole)
 	if err == nil {
-		err = p.hold(routeBytes * l.scanner.ranges.len())
+		err = p.hold(routeBytes * l.scanner.ranges.Len())
 	}
 	l.scanner.dropRanges()
 	return dst, err

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -15,18 +16,18 @@ type limitOp struct {
 	node   *plan.Limit
 	input  operator
 	driver driver
-	rows   sortedRows
+	rows   sorted.Rows
 	bounds
 	started bool
 }
 
 // driver gives its rows only up to some place in an order.
 type driver interface {
-	driven() ([]value.Order, *extent)
+	driven() ([]value.Order, *sorted.Extent)
 	// extend has the next pull give at least n more rows, or all that are left.
 	extend(p *Pass, n int) error
 	// trim has it take back the rows beyond a shorter extent.
-	trim(p *Pass, shorter extent) error
+	trim(p *Pass, shorter sorted.Extent) error
 }
 
 // bounds is the ranks from offset up to end.
@@ -66,7 +67,7 @@ func (l *limitOp) fit(p *Pass, dst []change) (_ []change, err error) {
 	want := l.end + l.slack()
 	order, given := l.driver.driven()
 	// Operators above the driver may drop most rows, so each round asks for more.
-	for more := want - l.rows.len; l.rows.len < l.end && !given.complete; more *= 2 {
+	for more := want - l.rows.Len; l.rows.Len < l.end && !given.Complete; more *= 2 {
 		if err = l.driver.extend(p, more); err != nil {
 			return nil, err
 		}
@@ -74,11 +75,11 @@ func (l *limitOp) fit(p *Pass, dst []change) (_ []change, err error) {
 			return nil, err
 		}
 	}
-	if l.rows.len <= want+l.slack() {
+	if l.rows.Len <= want+l.slack() {
 		return dst, nil
 	}
-	p.values = appendKeys(p.values[:0], l.rows.at(want-1), l.node.Order[:len(order)])
-	if err = l.driver.trim(p, extentUpTo(order, p.values)); err != nil {
+	p.values = appendKeys(p.values[:0], l.rows.At(want-1), l.node.Order[:len(order)])
+	if err = l.driver.trim(p, sorted.UpTo(order, p.values)); err != nil {
 		return nil, err
 	}
 	return l.take(p, dst)
@@ -86,7 +87,7 @@ func (l *limitOp) fit(p *Pass, dst []change) (_ []change, err error) {
 
 func (l *limitOp) take(p *Pass, dst []change) ([]change, error) {
 	changes, err := l.input.pull(p, p.buffer())
-	l.rows.reserve(len(changes))
+	l.rows.Reserve(len(changes))
 	l.track(changes)
 	for i := 0; i < len(changes) && err == nil; i++ {
 		dst = l.apply(dst, changes[i])
@@ -98,22 +99,22 @@ func (l *limitOp) take(p *Pass, dst []change) ([]change, error) {
 
 func (l *limitOp) apply(dst []change, c change) []change {
 	if c.Old != "" {
-		at := l.rows.mustFind(c.Old)
-		rank := l.rows.rank(at)
-		if c.New != "" && l.rows.overwrite(at, l.rows.item(c.New)) {
+		at := l.rows.MustFind(c.Old)
+		rank := l.rows.Rank(at)
+		if c.New != "" && l.rows.Overwrite(at, l.rows.Item(c.New)) {
 			if l.offset <= rank && rank < l.end {
 				dst = append(dst, c)
 			}
 			return dst
 		}
 		if rank < l.end { // The rows after it move up: one leaves the slice, and one enters.
-			dst = l.appendShift(dst, l.rows.at(max(rank, l.offset)), l.rows.at(l.end))
+			dst = l.appendShift(dst, l.rows.At(max(rank, l.offset)), l.rows.At(l.end))
 		}
-		l.rows.removeAt(at)
+		l.rows.RemoveAt(at)
 	}
 	if c.New != "" {
-		if rank := l.rows.rank(l.rows.insert(c.New)); rank < l.end {
-			dst = l.appendShift(dst, l.rows.at(l.end), l.rows.at(max(rank, l.offset)))
+		if rank := l.rows.Rank(l.rows.Insert(c.New)); rank < l.end {
+			dst = l.appendShift(dst, l.rows.At(l.end), l.rows.At(max(rank, l.offset)))
 		}
 	}
 	return dst

@@ -3,6 +3,7 @@ package window
 import (
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -27,18 +28,8 @@ func (l *lookupOp) pull(p *Pass, dst []change) ([]change, error) {
 	if changed, err := l.dependent.changed(p); !changed || err != nil {
 		return dst, err
 	}
-	ifKeyed := func(row value.Row) value.Row {
-		if row != "" {
-			if p.key = appendKey(p.key[:0], row, l.node.Columns); string(p.key) == l.key {
-				return row
-			}
-		}
-		return ""
-	}
-	for _, c := range l.from.delta {
-		dst = appendChange(dst, change{Old: ifKeyed(c.Old), New: ifKeyed(c.New)})
-	}
-	return dst, p.examine(len(l.from.delta))
+	changes := l.from.lookupIndex(l.node.Columns).changesBy(l.from.delta)[l.key]
+	return append(dst, changes...), p.examine(1 + len(changes))
 }
 
 func (l *lookupOp) start(p *Pass, dst []change) ([]change, error) {
@@ -56,7 +47,7 @@ func (l *lookupOp) start(p *Pass, dst []change) ([]change, error) {
 		return nil, err
 	}
 	if rows := l.from.lookupIndex(l.node.Columns).rows[l.key]; rows != nil {
-		for row := range rows.all() {
+		for row := range rows.All() {
 			dst = append(dst, change{New: row})
 		}
 	}
@@ -68,7 +59,9 @@ func (l *lookupOp) close() { l.dependent.unlink(l.set) }
 // lookupIndex holds a cell's rows by some of their columns.
 type lookupIndex struct {
 	columns []int
-	rows    map[string]*sortedRows
+	rows    map[string]*sorted.Rows
+	// changes has the cell's delta in the same way, once something has asked for it.
+	changes map[string][]change
 	next    *lookupIndex
 }
 
@@ -78,26 +71,43 @@ func (c *cell) lookupIndex(columns []int) *lookupIndex {
 			return index
 		}
 	}
-	index := &lookupIndex{columns: columns, rows: map[string]*sortedRows{}, next: c.lookups}
-	for row := range c.rows.all() {
+	index := &lookupIndex{columns: columns, rows: map[string]*sorted.Rows{}, next: c.lookups}
+	for row := range c.rows.All() {
 		index.apply(change{New: row})
 	}
 	c.lookups = index
 	return index
 }
 
+// changesBy gives the cell's delta by key.
+func (x *lookupIndex) changesBy(delta []change) map[string][]change {
+	if x.changes != nil || len(delta) == 0 {
+		return x.changes
+	}
+	x.changes = map[string][]change{}
+	keyOf := func(row value.Row) string { return string(appendKey(nil, row, x.columns)) }
+	for _, c := range delta {
+		if c.Old != "" && c.New != "" && keyOf(c.Old) != keyOf(c.New) {
+			x.changes[keyOf(c.Old)], c.Old = append(x.changes[keyOf(c.Old)], change{Old: c.Old}), ""
+		}
+		key := keyOf(max(c.Old, c.New))
+		x.changes[key] = append(x.changes[key], c)
+	}
+	return x.changes
+}
+
 func (x *lookupIndex) apply(c change) {
 	if c.Old != "" {
 		key := string(appendKey(nil, c.Old, x.columns))
-		if x.rows[key].update(change{Old: c.Old}); x.rows[key].len == 0 {
+		if x.rows[key].Update(change{Old: c.Old}); x.rows[key].Len == 0 {
 			delete(x.rows, key)
 		}
 	}
 	if c.New != "" {
 		key := string(appendKey(nil, c.New, x.columns))
 		if x.rows[key] == nil {
-			x.rows[key] = &sortedRows{}
+			x.rows[key] = &sorted.Rows{}
 		}
-		x.rows[key].insert(c.New)
+		x.rows[key].Insert(c.New)
 	}
 }

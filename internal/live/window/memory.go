@@ -1,22 +1,28 @@
 package window
 
 import (
+	"github.com/fanlight/fanlight/internal/live/ledger"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // Memory is counted twice over. A user is charged for the rows that its queries use, as if nothing
 // were shared, and never for what a policy needs. So its verdict follows from what it may see. The
-// node counts what is really held. That depends on other users and on hidden rows, and so never
-// fails a query: it only has the query try again later.
+// node counts what is really held: see package ledger.
 
 // Roughly what things take, besides their rows and keys.
 const (
 	rowOverheadBytes = 32
 	windowBytes      = 768
 	operatorBytes    = 160
-	sourceBytes      = 640
+	sourceBytes      = 800
 	cellBytes        = 576
+	keyringBytes     = 896
+	keyBytes         = 16
+	keyedGroupBytes  = 160
+	alarmBytes       = 384
+	bareCellBytes    = 288
+	sleeperBytes     = 128
 	tracerBytes      = 512
 	traceBytes       = 80
 	routeBytes       = 96
@@ -53,6 +59,12 @@ func (h *host) resize(bytes int) {
 	h.charge(bytes)
 }
 
+// resizeUncharged is resize for what hidden rows may have caused, which the user is not charged for.
+func (h *host) resizeUncharged(bytes int) {
+	h.bytes += bytes
+	h.set.bytes += bytes
+}
+
 // charge is resize for rows that something else holds.
 func (h *host) charge(bytes int) {
 	if h.payer != nil {
@@ -77,61 +89,17 @@ func (h *host) release() {
 	h.bytes = 0
 }
 
-// publishedStep is how far a set's bytes may be from what the node has counted for it. It keeps
-// ordinary commits from contending for the count.
-const publishedStep = 2 << 10
-
 // publish brings the node's count up to date, and reports whether it grew.
-func (set *Set) publish() (grew bool) {
-	bytes, counts := set.bytes-set.publishedBytes, &set.config.Counts
-	if bytes == 0 || max(bytes, -bytes) < publishedStep && set.bytes > 0 && set.publishedBytes > 0 {
-		return false
-	}
-	if set.publishedBytes == 0 {
-		counts.sets.Add(1)
-	} else if set.bytes == 0 {
-		counts.sets.Add(-1)
-	}
-	counts.Bytes.Add(int64(bytes))
-	set.publishedBytes = set.bytes
-	return bytes > 0
-}
-
-var errNodeFull = sqlerr.New(sqlerr.InsufficientResources, "this node has no memory to spare for the query")
+func (set *Set) publish() (grew bool) { return set.config.Counts.Memory.Hold(&set.account, set.bytes) }
 
 // IsRefusal reports whether an error is no verdict on the query, which should be tried again later.
 func IsRefusal(err error) bool {
 	return err != nil && sqlerr.From(err).Code == sqlerr.InsufficientResources
 }
 
-// largeShare makes a user large once it holds this part of what the node may. A few large users
-// must not lock out the many small ones, nor a new query end a live one. So as the node fills:
-//
-//	past 3/4 of its bound   large users start nothing
-//	past the bound          nobody starts anything, and a large user that grows loses a query
-//	past 5/4                so does any user that grows beyond the average
-//
-// Work in progress counts too. It takes several times its size until it is collected, so a large
-// start is also refused while others have an eighth of the bound under way, and other work at a half.
-const largeShare = 256
-
 // checkNode fails work that the node has no room for.
 func (p *Pass) checkNode() error {
-	set, counts := p.set, &p.set.config.Counts
-	bound, working := int64(set.config.NodeBytes), counts.WorkingBytes.Load()
-	total, others := counts.Bytes.Load()+working, working-int64(p.reportedBytes)
-	busy := int64(p.reportedBytes) > bound/largeShare
-	large := busy || int64(set.bytes) > bound/largeShare
-	var full bool
-	switch {
-	case bound == 0:
-	case p.kind == starting:
-		full = total > bound || large && total > bound/4*3 || busy && others > bound/8
-	case busy || set.bytes > p.bytesBefore:
-		full = large && total > bound || total > bound/4*5 && int64(set.bytes)*counts.sets.Load() > total || busy && others > bound/2
-	}
-	if full {
-		return errNodeFull
-	}
-	return nil
+	set := p.set
+	demand := ledger.Demand{Bytes: set.bytes, Starts: p.kind == starting, Grows: set.bytes > p.bytesBefore}
+	return set.config.Counts.Memory.Check(&set.account, demand, int64(set.config.NodeBytes))
 }

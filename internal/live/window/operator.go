@@ -3,6 +3,7 @@ package window
 import (
 	"fmt"
 
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -66,17 +67,17 @@ func (b *builder) build(node plan.Node) operator {
 	case *plan.Expand:
 		return &expandOp{host: b.host, node: n, input: b.build(n.Input)}
 	case *plan.Group:
-		groups := newGroup(b.host, n, b.build(n.Input))
+		groups := newGroup(b.host, n, b.build(fedThrough(n.Input)))
 		if n.Order == nil {
 			return groups
 		}
-		sorted := &sortOp{host: b.host, input: groups, rows: sortedRows{keys: &n.Order}}
-		b.lastDriver = sorted
-		return sorted
+		op := &sortOp{host: b.host, input: groups, rows: sorted.Rows{Keys: &n.Order}}
+		b.lastDriver = op
+		return op
 	case *plan.Partition:
 		return newPartition(b.host, n, b.build(n.Input))
 	case *plan.Limit:
-		op := &limitOp{host: b.host, node: n, input: b.build(n.Input), rows: sortedRows{keys: &n.Order}}
+		op := &limitOp{host: b.host, node: n, input: b.build(n.Input), rows: sorted.Rows{Keys: &n.Order}}
 		if n.Streamed {
 			op.driver = b.lastDriver
 			if t, ok := op.driver.(*tap); ok {
@@ -84,6 +85,10 @@ func (b *builder) build(node plan.Node) operator {
 			}
 		}
 		return op
+	case *plan.Attempt:
+		return &attemptOp{host: b.host, node: n}
+	case *plan.Recurse:
+		return &recurseOp{host: b.host, node: n, seed: b.build(n.Seed)}
 	case *plan.Union:
 		inputs := make(unionOp, len(n.Inputs))
 		for i, input := range n.Inputs {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -17,7 +18,7 @@ var minPackedGroups = 64
 
 // packedGroups is sorted by the keys.
 type packedGroups struct {
-	rows  sortedRows
+	rows  sorted.Rows
 	order []value.Order
 }
 
@@ -44,19 +45,19 @@ func (o *groupOp) pack(p *Pass) {
 			for column := range o.packed.order {
 				o.packed.order[column].Column = column
 			}
-			o.packed.rows.keys = &o.packed.order
+			o.packed.rows.Keys = &o.packed.order
 		}
 		p.values = append(g.forms[0].keys.AppendValues(p.values[:0]), value.Text(string(p.key)))
 		row := value.NewRow(p.values...)
-		rows = append(rows, o.packed.rows.item(row))
+		rows = append(rows, o.packed.rows.Item(row))
 		delete(o.groups, g.key)
 		o.resize(rowBytes(row) - g.bytes() - len(g.output))
 	}
 	if len(rows) > 0 {
-		slices.SortFunc(rows, o.packed.rows.compare) // Rows that come in order leave no gaps.
+		slices.SortFunc(rows, o.packed.rows.Compare) // Rows that come in order leave no gaps.
 	}
 	for _, it := range rows {
-		o.packed.rows.insertItem(it)
+		o.packed.rows.InsertItem(it)
 	}
 	if p.items.give(rows); len(o.groups) == 0 && len(o.touched) > fewChanges { // A map never shrinks.
 		o.groups = map[string]*group{}
@@ -68,18 +69,18 @@ func (o *groupOp) unpack(keys []byte) *group {
 	if o.packed == nil {
 		return nil
 	}
-	at, found := o.packed.rows.findByKeys(value.Row(keys))
+	at, found := o.packed.rows.FindByKeys(value.Row(keys))
 	if !found {
 		return nil
 	}
-	row := o.packed.rows.get(at)
-	o.packed.rows.removeAt(at)
+	row := o.packed.rows.Get(at)
+	o.packed.rows.RemoveAt(at)
 	return o.restore(row)
 }
 
 func (o *groupOp) unpackAll() {
 	if o.packed != nil {
-		for row := range o.packed.rows.all() {
+		for row := range o.packed.rows.All() {
 			o.restore(row)
 		}
 		o.packed = nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -66,13 +67,13 @@ func (g *page) keys() *[]value.Order { return &g.window.spec.Query.Order }
 // moveTo finds the tap's rows in another source of the same order, which has them all.
 func (g *page) moveTo(s *source) {
 	s.pages++
-	mine := make([]item, g.tap.rows)
+	mine := make([]sorted.Item, g.tap.rows)
 	for n := range mine {
 		mine[n] = g.item(n)
 	}
 	g.passing.clearFrom(0)
 	rank := 0
-	for it := range s.rows.from(place{}) {
+	for it := range s.rows.From(sorted.Place{}) {
 		if len(mine) == 0 {
 			break
 		}
@@ -87,19 +88,19 @@ func (g *page) moveTo(s *source) {
 	}
 }
 
-func (g *page) unmarkFrom(at place) {
+func (g *page) unmarkFrom(at sorted.Place) {
 	t := g.tap
-	rank := t.source.rows.rank(at)
+	rank := t.source.rows.Rank(at)
 	for n := g.passing.before(rank); t.rows > n; {
-		t.count(change{Old: g.item(t.rows - 1).row})
+		t.count(change{Old: g.item(t.rows - 1).Row})
 	}
 	g.passing.clearFrom(rank)
 }
 
 // item is the tap's row with n others before it.
-func (g *page) item(n int) item {
+func (g *page) item(n int) sorted.Item {
 	rows := &g.tap.source.rows
-	return rows.itemAt(rows.placeOf(g.passing.nth(n)))
+	return rows.ItemAt(rows.PlaceOf(g.passing.nth(n)))
 }
 
 // receive follows a change to the source. A row that it fails on counts as not passing.
@@ -108,7 +109,7 @@ func (g *page) receive(p *Pass, m *shift) (err error) {
 	was := m.Old != "" && g.passing.has(m.from)
 	is := was
 	if m.New == "" || m.Old == "" || !m.same.Covers(g.decides) {
-		if is = m.New != "" && t.extent.covers(t.order, item{m.digest, m.New}); is {
+		if is = m.New != "" && t.extent.Covers(t.order, sorted.Item{Digest: m.digest, Row: m.New}); is {
 			is, err = t.passes(p, m.New)
 		}
 	}
@@ -216,7 +217,7 @@ func (g *page) pull(p *Pass) error {
 	}
 	g.settle(p)
 	if want := g.end + g.slack(); g.limit != nil && t.rows > want+g.slack() {
-		return t.trim(p, extent{last: g.item(want - 1)})
+		return t.trim(p, sorted.Extent{Last: g.item(want - 1)})
 	}
 	return nil
 }
@@ -230,7 +231,7 @@ func (g *page) settle(p *Pass) {
 		for word := &g.shown.words[w]; *word&^within(w) != 0; {
 			n := 64*w + bits.Len64(*word&^within(w)) - 1
 			*word &^= bitOf(n)
-			row := g.item(n).row
+			row := g.item(n).Row
 			g.overtaken = g.overtaken || changes > fewChanges ||
 				slices.ContainsFunc(g.edits[:changes], func(e delivery.Edit) bool { return e.New == row })
 			g.edit(p, delivery.Edit{From: g.shown.before(n), Old: row})
@@ -239,7 +240,7 @@ func (g *page) settle(p *Pass) {
 	for w := range g.shown.words {
 		for entering := within(w) &^ g.shown.words[w]; entering != 0; entering &= entering - 1 {
 			n := 64*w + bits.TrailingZeros64(entering)
-			g.edit(p, delivery.Edit{To: n - first, New: g.item(n).row})
+			g.edit(p, delivery.Edit{To: n - first, New: g.item(n).Row})
 		}
 		g.shown.words[w] = within(w)
 	}
@@ -256,10 +257,10 @@ func (g *page) rows() []value.Row {
 		return rows
 	}
 	rank, n := 0, 0
-	for it := range g.tap.source.rows.from(place{}) {
+	for it := range g.tap.source.rows.From(sorted.Place{}) {
 		if g.passing.has(rank) {
 			if g.shown.has(n) {
-				if rows = append(rows, it.row); len(rows) == count {
+				if rows = append(rows, it.Row); len(rows) == count {
 					break
 				}
 			}
@@ -273,17 +274,17 @@ func (g *page) rows() []value.Row {
 // unfold has ordinary operators take over from the page. It must have no edits under way.
 func (g *page) unfold() {
 	t, w := g.tap, g.window
-	w.op, w.rows = t, sortedRows{keys: g.keys()}
+	w.op, w.rows = t, sorted.Rows{Keys: g.keys()}
 	for _, row := range g.rows() {
-		w.rows.insert(row)
+		w.rows.Insert(row)
 		w.resize(rowBytes(row))
 	}
 	if g.limit != nil {
-		op := &limitOp{host: t.host, node: g.limit, input: t, driver: t, rows: sortedRows{keys: g.keys()}, bounds: g.bounds, started: true}
+		op := &limitOp{host: t.host, node: g.limit, input: t, driver: t, rows: sorted.Rows{Keys: g.keys()}, bounds: g.bounds, started: true}
 		for n := range t.rows {
 			it := g.item(n)
-			op.rows.insertItem(it)
-			w.resize(rowBytes(it.row))
+			op.rows.InsertItem(it)
+			w.resize(rowBytes(it.Row))
 		}
 		w.op = op
 	}

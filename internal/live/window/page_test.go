@@ -69,7 +69,7 @@ func TestAnAggregateHoldsNoRowsUntilItIsAParent(t *testing.T) {
 	h := newBoard(t, 500)
 	wide := h.open(user(1), `SELECT kind, count(*) FROM jobs WHERE region = 1 GROUP BY kind`)
 	h.commit(`UPDATE jobs SET note = 1, kind = 0 WHERE id < 9`)
-	if held := wide.window.taps[0].source.rows.len; held > 0 {
+	if held := wide.window.taps[0].source.rows.Len; held > 0 {
 		t.Errorf("it holds %d rows", held)
 	}
 	if narrow := h.open(user(1), `SELECT sum(note) FROM jobs WHERE region = 1 AND kind = 0`); !narrow.window.IsChild() {

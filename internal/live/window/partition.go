@@ -3,6 +3,7 @@ package window
 import (
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -21,7 +22,7 @@ type partitionOp struct {
 
 type part struct {
 	key     string
-	rows    sortedRows
+	rows    sorted.Rows
 	output  []value.Row
 	touched bool
 }
@@ -41,7 +42,7 @@ func (o *partitionOp) partOf(p *Pass, row value.Row) *part {
 	p.key = appendKey(p.key[:0], row, o.node.By)
 	found := o.parts[string(p.key)]
 	if found == nil {
-		found = &part{key: string(p.key), rows: sortedRows{keys: &o.node.Order}}
+		found = &part{key: string(p.key), rows: sorted.Rows{Keys: &o.node.Order}}
 		o.parts[found.key] = found
 		o.resize(operatorBytes + len(found.key))
 	}
@@ -65,7 +66,7 @@ func (o *partitionOp) pull(p *Pass, dst []change) ([]change, error) {
 		if p.yield(i); c.Old != "" && c.New != "" && value.SameCells(c.Old, c.New, o.decides) {
 			t := o.partOf(p, c.Old)
 			// Peers are sorted by their bytes, so even this row can move.
-			if from, to := t.rows.apply(c); from == to && !t.touched {
+			if from, to := t.rows.Apply(c); from == to && !t.touched {
 				dst = t.patch(p, dst, from, c.New)
 			} else {
 				touch(t)
@@ -73,10 +74,10 @@ func (o *partitionOp) pull(p *Pass, dst []change) ([]change, error) {
 			continue
 		}
 		if c.Old != "" {
-			touch(o.partOf(p, c.Old)).rows.update(change{Old: c.Old})
+			touch(o.partOf(p, c.Old)).rows.Update(change{Old: c.Old})
 		}
 		if c.New != "" {
-			touch(o.partOf(p, c.New)).rows.insert(c.New)
+			touch(o.partOf(p, c.New)).rows.Insert(c.New)
 		}
 	}
 	o.track(changes)
@@ -93,7 +94,7 @@ func (o *partitionOp) pull(p *Pass, dst []change) ([]change, error) {
 func (o *partitionOp) emit(p *Pass, dst []change, t *part) (_ []change, err error) {
 	t.touched = false
 	before := t.output
-	if t.rows.len == 0 {
+	if t.rows.Len == 0 {
 		delete(o.parts, t.key)
 		o.resize(-operatorBytes - len(t.key))
 		return appendDiff(dst, o.node.Order, before, nil), nil
@@ -110,14 +111,14 @@ func (o *partitionOp) emit(p *Pass, dst []change, t *part) (_ []change, err erro
 // needed is the rows at the start of a part that are worth computing.
 func (o *partitionOp) needed(p *Pass, t *part) (rows []value.Row) {
 	if o.node.Top == nil {
-		return t.rows.slice()
+		return t.rows.Slice()
 	}
 	top, err := o.node.Top.Eval(p.at(o.args, ""))
 	if err != nil || top.Kind() != value.KindInt {
-		return t.rows.slice() // The condition above deals with that.
+		return t.rows.Slice() // The condition above deals with that.
 	}
 	groups := int64(0)
-	for row := range t.rows.all() {
+	for row := range t.rows.All() {
 		if rows == nil || value.CompareRows(o.node.Order, rows[len(rows)-1], row) != 0 {
 			if groups++; groups > top.Int() {
 				break

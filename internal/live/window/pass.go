@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -49,12 +50,18 @@ type Pass struct {
 	// sharing is set during work that others may be waiting for, so that a rival must not stop there.
 	sharing bool
 
+	// cellsMade counts the cells that each keyring would have spared this one, and answers has what it has asked of keyrings again.
+	cellsMade map[uint64]int32
+	answers   map[askedKey]answer
+
+	bedtimes [2]bedtime
+
 	outcomes     []Outcome
 	outgrown     []*Window
 	changedCells []*cell
 	editLists    spares[delivery.Edit]
 	changes      spares[change]
-	items        spares[item]
+	items        spares[sorted.Item]
 	readings     []*reading
 	copies       *copies
 	key          []byte
@@ -125,4 +132,14 @@ func emptied[T any](queue []T) []T {
 	}
 	clear(queue)
 	return queue[:0]
+}
+
+// emptiedMap is emptied for a map.
+func emptiedMap[K comparable, V any](m map[K]V) map[K]V {
+	if len(m) > 8 {
+		return nil
+	} else if len(m) > 0 {
+		clear(m)
+	}
+	return m
 }

@@ -16,7 +16,7 @@ type recipe struct {
 	// conjuncts is Where, and then Filter.
 	conjuncts []conjunct
 	// tests is the subqueries of the policy, and then those of the filter.
-	tests, policyTests, filterTests []rowTest
+	tests, policyTests, filterTests []plan.RowTest
 	// keySources is the subplans that probes take rows from. A change to one of guards may alter any range.
 	keySources, guards []*plan.Subplan
 	// reads is the only columns whose changes can show, or empty if all can.
@@ -26,17 +26,46 @@ type recipe struct {
 	// byKey and byOrder are total orders of the rows: by the table's key, and by Order first.
 	byKey, byOrder []value.Order
 	sieve          *summary.Sieve
+	// through is a Map that the scanner computes for a group: see feed.go.
+	through *plan.Map
 }
 
 func recipeOf(scan *plan.Scan) *recipe {
 	if known, ok := scan.Memo.Load().(*recipe); ok {
 		return known
 	}
-	r := &recipe{Scan: scan, sieve: summary.NewSieve(scan)}
+	return newRecipe(scan, nil)
+}
+
+// fedThrough gives what a group takes its rows from: the scan below its input, if that can do the input's work.
+func fedThrough(input plan.Node) plan.Node {
+	m, ok := input.(*plan.Map)
+	if !ok || m.Where != nil {
+		return input
+	}
+	scan, ok := m.Input.(*plan.Scan)
+	if !ok {
+		return input
+	}
+	r, known := scan.Memo.Load().(*recipe)
+	if !known && len(scan.Table.Key) > 0 && plan.FindsRows(m.Columns...) {
+		r = newRecipe(scan, m)
+	}
+	if r == nil || r.through == nil {
+		return input
+	}
+	return scan
+}
+
+func newRecipe(scan *plan.Scan, through *plan.Map) *recipe {
+	r := &recipe{Scan: scan, through: through, sieve: summary.NewSieve(scan)}
 	r.reads = r.columns(scan.Reads...)
 	r.findFilters()
 	r.findKeySources()
-	r.policyTests, r.filterTests = testsOf(scan.Policy), testsOf(scan.Filter...)
+	r.policyTests, r.filterTests = plan.RowTests(scan.Policy), plan.RowTests(scan.Filter...)
+	if through != nil {
+		r.filterTests = append(r.filterTests, plan.RowTests(through.Columns...)...)
+	}
 	r.tests = slices.Concat(r.policyTests, r.filterTests)
 	r.byKey, r.byOrder = r.withKey(nil), r.withKey(scan.Order)
 	for i, e := range slices.Concat(scan.Where, scan.Filter) {
@@ -45,6 +74,13 @@ func recipeOf(scan *plan.Scan) *recipe {
 	}
 	scan.Memo.Store(r)
 	return r
+}
+
+// slides reports whether the scan compares a timestamp with something that changes. Its totals would be as many as its rows.
+func (r *recipe) slides() bool {
+	return slices.ContainsFunc(r.tests, func(t plan.RowTest) bool {
+		return (t.Kind == plan.Moment || t.Kind == plan.Threshold) && r.Derived.Formula(t.Column) == nil && unit(r.Table.Columns[t.Column].Type.Kind()) == 1
+	})
 }
 
 // withKey breaks the ties of an order by the table's key.

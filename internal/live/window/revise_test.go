@@ -6,19 +6,20 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/live/rangeset"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 type thresholds struct {
-	revisedRows                             int32
-	tracedCells, packedGroups, packedRanges int
+	revisedRows, keyedCells                                           int32
+	tracedCells, packedGroups, packedRanges, wideKeys, dues, sleepers int
 }
 
 // use sets the thresholds, and gives those from before.
 func (t thresholds) use() thresholds {
-	before := thresholds{minRevisedRows, minTracedCells, minPackedGroups, minPackedRanges}
-	minRevisedRows, minTracedCells, minPackedGroups, minPackedRanges = t.revisedRows, t.tracedCells, t.packedGroups, t.packedRanges
+	before := thresholds{minRevisedRows, minKeyedCells, minTracedCells, minPackedGroups, rangeset.MinPacked, minWideKeys, maxDues, minSleepers}
+	minRevisedRows, minKeyedCells, minTracedCells, minPackedGroups, rangeset.MinPacked, minWideKeys, maxDues, minSleepers = t.revisedRows, t.keyedCells, t.tracedCells, t.packedGroups, t.packedRanges, t.wideKeys, t.dues, t.sleepers
 	return before
 }
 
@@ -32,7 +33,7 @@ func useUsualThresholds(t testing.TB) {
 
 // The random schemas are too small for revising, traces and packing to pay, and those must be tested on them all the same.
 func TestMain(m *testing.M) {
-	usualThresholds = thresholds{revisedRows: 1, tracedCells: 2, packedGroups: 2, packedRanges: 3}.use()
+	usualThresholds = thresholds{revisedRows: 1, keyedCells: 1, wideKeys: 4, dues: 3, sleepers: 2, tracedCells: 2, packedGroups: 2, packedRanges: 3}.use()
 	os.Exit(m.Run())
 }
 

@@ -2,56 +2,90 @@ package window
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/live/offer"
+	"github.com/fanlight/fanlight/internal/live/rangeset"
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// Router offers commits to the sets that are attached to it. Route needs the router and all its sets to
-// itself. Between its calls, different sets may work on different goroutines. The zero Router is
-// ready to use.
+// Router offers commits to the sets that are attached to it. Route needs those sets to itself.
+// Between its calls, different sets may work on different goroutines. The zero Router is ready to use.
 type Router struct {
-	mu      sync.Mutex // for those sets, to change index and timers
+	mu      sync.Mutex // guards index and timers
 	index   match.Index
 	timers  timers
 	touched []*Set
-	// offers is where the next offers are made. Those of a commit are not moved when it fills up.
-	offers []offer
-}
-
-// maxOffers bounds the offers that are made in one allocation.
-const maxOffers = 1 << 12
-
-func (r *Router) newOffer(c *entry.TableChange, next *offer) *offer {
-	if len(r.offers) == cap(r.offers) {
-		r.offers = make([]offer, 0, min(2*cap(r.offers)+4, maxOffers))
-	}
-	r.offers = append(r.offers, offer{c, next})
-	return &r.offers[len(r.offers)-1]
+	offers  offer.Arena
 }
 
 // forget drops what the last commit left, once its sets have advanced.
 func (r *Router) forget() {
 	clear(r.touched)
-	clear(r.offers)
-	r.touched, r.offers = r.touched[:0], r.offers[:0]
+	r.offers.Reuse()
+	r.touched = r.touched[:0]
 }
 
 // Route offers a commit, and returns the sets that it may change. Each must Advance before the next
 // call, and the slice is valid until then.
 func (r *Router) Route(c *entry.Commit) []*Set {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.forget()
 	r.index.Probe(c.Position, c.Changes)
-	r.timers.fire(c.NowMicros)
+	r.timers.fire(c, &r.index)
+	if len(c.Changes) > unsortedChanges && len(r.touched) > 1 {
+		lightestFirst(r.touched)
+	}
 	return r.touched
 }
 
-// Costlier reports whether routing one change can take more than so many hashes and offers.
-func (r *Router) Costlier(work int) bool { return r.index.Costlier(work) }
+// unsortedChanges is the most changes of a commit whose sets are left in any order.
+const unsortedChanges = 32
+
+// lightestFirst orders sets by the magnitude of their offers, so that most users wait for few others.
+// Those of one magnitude stay in order, in which neighbours have the same rows.
+func lightestFirst(sets []*Set) {
+	var byMagnitude [33][]*Set
+	for _, set := range sets {
+		magnitude := bits.Len32(set.offers)
+		byMagnitude[magnitude] = append(byMagnitude[magnitude], set)
+	}
+	for _, some := range byMagnitude {
+		sets = sets[copy(sets, some):]
+	}
+}
+
+// LeaveBehind has Route pass over some sets that have joined, so that they may Advance during its later calls.
+func (r *Router) LeaveBehind(sets []*Set) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, set := range sets {
+		r.index.SetLane(set.seat, match.Behind)
+	}
+	r.offers = offer.Arena{}
+}
+
+// TurnBack has Route pass over all but the sets that were left behind.
+func (r *Router) TurnBack() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.index.Lane = match.Behind
+}
+
+// Rejoin undoes LeaveBehind and TurnBack.
+func (r *Router) Rejoin() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.index.Rejoin()
+}
 
 // Replay is Route for one commit of a run after another. It may skip commits that reach no set and
 // leave the catalog and the tables' shapes alone. It calls pause, unless that is nil, amid a wide commit.
@@ -83,6 +117,12 @@ func (r *Router) Replay(run match.Run, pause func()) iter.Seq[*entry.Commit] {
 	}
 }
 
+func (r *Router) derives(table catalog.TableID, derived *access.Derived) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.index.Derives(table, derived)
+}
+
 func (s *scanner) routeAt(i int32) *match.Route {
 	if i == 0 {
 		return &s.route
@@ -91,29 +131,26 @@ func (s *scanner) routeAt(i int32) *match.Route {
 }
 
 // setRoutes has the changes to the ranges offered, as far as an extent goes.
-func (s *scanner) setRoutes(order []value.Order, e extent) {
+func (s *scanner) setRoutes(order []value.Order, e sorted.Extent) {
 	s.removeRoutes()
-	if more := max(s.ranges.len()-1, 0); more > len(s.moreRoutes) || more < len(s.moreRoutes)*3/4 {
+	if more := max(s.ranges.Len()-1, 0); more > len(s.moreRoutes) || more < len(s.moreRoutes)*3/4 {
 		more += more / 16 // Routes cannot move, so further keys need room.
 		s.home.resize(routeBytes * (more - len(s.moreRoutes)))
 		s.moreRoutes = make([]match.Route, more)
 	}
-	all := s.ranges.list()
-	if s.addRoutes(all, order, e); len(s.ranges.loose) > 0 {
-		s.ranges = packRanges(all)
+	all := s.ranges.List()
+	if s.addRoutes(all, order, e); len(s.ranges.Loose) > 0 {
+		s.ranges = rangeset.Pack(all)
 	}
 }
 
 // addRoutes routes further ranges, if there is room for them.
-func (s *scanner) addRoutes(ranges rangeList, order []value.Order, e extent) bool {
+func (s *scanner) addRoutes(ranges rangeset.List, order []value.Order, e sorted.Extent) bool {
 	if int(s.routes)+len(ranges) > 1+len(s.moreRoutes) {
 		return false
 	}
-	router := s.home.set.router
-	router.mu.Lock()
-	defer router.mu.Unlock()
 	derived := s.scan.Derived
-	if derived != nil && (!slices.ContainsFunc(ranges, s.needsDerived) || !router.index.Derives(s.scan.Table.ID, derived)) {
+	if derived != nil && (!slices.ContainsFunc(ranges, s.needsDerived) || !s.home.set.router.derives(s.scan.Table.ID, derived)) {
 		derived = nil
 	}
 	for _, r := range ranges {
@@ -121,13 +158,13 @@ func (s *scanner) addRoutes(ranges rangeList, order []value.Order, e extent) boo
 			r = s.scan.Derived.Without(r)
 		}
 		var span access.Span
-		if !e.complete && s.cut(&r, order, e.last.row, &span) {
+		if !e.Complete && s.cut(&r, order, e.Last.Row, &span) {
 			r.Span = &span
 		}
 		route := s.routeAt(s.routes)
 		*route = match.NewRoute(s.scan.Table.ID, r, s)
 		route.Derive(derived)
-		router.index.Add(route)
+		s.home.set.addRoute(route)
 		s.routes++
 	}
 	return true
@@ -138,6 +175,13 @@ func (s *scanner) allRoutes(yield func(*match.Route) bool) {
 	for i := range s.routes {
 		if !yield(s.routeAt(i)) {
 			return
+		}
+	}
+	if s.keyring != nil {
+		for route := range s.keyring.keyRoutes {
+			if !yield(route) {
+				return
+			}
 		}
 	}
 	for r := s.tracers; r != nil; r = r.next {
@@ -164,14 +208,8 @@ func (s *scanner) removeRoutes() {
 		s.summaries.close()
 		s.summaries = nil
 	}
-	if s.routes == 0 {
-		return
-	}
-	router := s.home.set.router
-	router.mu.Lock()
-	defer router.mu.Unlock()
 	for ; s.routes > 0; s.routes-- {
-		router.index.Remove(s.routeAt(s.routes - 1))
+		s.home.set.removeRoute(s.routeAt(s.routes - 1))
 	}
 }
 

@@ -5,6 +5,9 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/live/offer"
+	"github.com/fanlight/fanlight/internal/live/rangeset"
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -18,7 +21,7 @@ import (
 type scanner struct {
 	// A change that finds the route goes on to the fields beside it.
 	route   match.Route
-	offered offers
+	offered offer.List
 	// reads, if set, is the only columns whose changes matter.
 	reads entry.ColumnSet
 	// routes counts route and moreRoutes, while they are in the router.
@@ -39,9 +42,12 @@ type scanner struct {
 	inPolicy   bool
 	tracers    *tracer
 	moreRoutes []match.Route
-	ranges     rangeSet
+	ranges     rangeset.Set
 	// summaries is set while a group has their totals: see totals.go.
 	summaries *summaries
+	// keyring is set if the scanner is one's.
+	keyring *keyring
+	alarm   *alarm
 }
 
 func (s *scanner) open(p *Pass, home *host, scan *recipe) {
@@ -57,12 +63,13 @@ func (s *scanner) close() {
 		set.remains.take(s)
 	}
 	s.dropTraces()
+	s.dropAlarm()
 	s.dependent.unlink(set)
 	s.removeRoutes()
 	last := set.scanners[len(set.scanners)-1]
 	set.scanners[s.slot], last.slot = last, s.slot
 	set.scanners[len(set.scanners)-1] = nil
-	set.scanners, s.offered = set.scanners[:len(set.scanners)-1], offers{}
+	set.scanners, s.offered = set.scanners[:len(set.scanners)-1], offer.List{}
 }
 
 func (s *scanner) suspect() { s.home.parent.markDirty() }
@@ -77,7 +84,7 @@ func (s *scanner) excuse(p *Pass) (before bool) { return p.excuse(s.scan.Policy 
 
 // wants reports whether a row from the log belongs to the scan. The rest is as for admits.
 func (s *scanner) wants(p *Pass, row value.Row, excused bool) (bool, error) {
-	if row == "" || s.scan.Narrowed && s.ranges.holding(row) == 0 {
+	if row == "" || s.scan.Narrowed && s.ranges.Holding(row) == 0 {
 		return false, nil
 	}
 	return s.admits(p, row, excused)
@@ -144,10 +151,8 @@ func (s *scanner) filter(p *Pass, env *plan.Env) (bool, error) {
 	if len(s.scan.filterTests) == 0 {
 		return env.HoldsAll(s.scan.Filter)
 	}
-	// Whatever has the row judged, it must meet the same cells each time.
 	defer p.resume(p.resume(s.inPolicy))
-	r := s.filterTracer(p)
-	p.dependent = r.live
+	r := s.startTests(p)
 	keep, err := env.HoldsAll(s.scan.Filter)
 	if err == nil {
 		r.closeMany()
@@ -155,12 +160,40 @@ func (s *scanner) filter(p *Pass, env *plan.Env) (bool, error) {
 	return keep, err
 }
 
+// startTests has what follows read its cells for the filter's tracer. Whatever has a row judged, it must meet
+// the same cells each time, so the caller has excused the work just if the scanner is inPolicy.
+func (s *scanner) startTests(p *Pass) *tracer {
+	r := s.filterTracer(p)
+	p.dependent = r.live
+	return r
+}
+
+// mapped gives a row of the scan as the Map that it feeds through makes it, if it has one.
+func (s *scanner) mapped(p *Pass, row value.Row, inThePast bool) (value.Row, error) {
+	if s.scan.through == nil || row == "" {
+		return row, nil
+	}
+	defer p.resume(p.resume(s.inPolicy))
+	r := s.startTests(p)
+	p.inThePast = inThePast
+	row, err := p.at(s.home.args, row).NewRow(s.scan.through.Columns)
+	if p.inThePast = false; err == nil {
+		r.closeMany()
+	}
+	return row, err
+}
+
 // extended gives a change's rows with the scan's derived columns.
 func (s *scanner) extended(c *entry.TableChange) change {
 	if s.scan.Derived == nil || c.Old == c.New { // A revised row was read with them.
 		return c.Change
 	}
-	return change{Old: s.scan.Derived.Extend(c.Old), New: s.scan.Derived.Extend(c.New)}
+	old := s.scan.Derived.Extend(c.Old)
+	if c.New == "" {
+		return change{Old: old}
+	}
+	same := func(f *access.Formula) bool { return c.Same.Covers(entry.Columns(f.Reads...)) }
+	return change{Old: old, New: s.scan.Derived.ExtendLike(c.New, old, same)}
 }
 
 // sift gives the part of a change that belongs to the scan, for an owner that holds no rows to
@@ -184,7 +217,7 @@ func (s *scanner) sift(p *Pass, b *batch, offered *entry.TableChange) (c change,
 	if err != nil {
 		return change{}, err
 	}
-	if c.Old == c.New && was == is {
+	if c.Old == c.New && was == is && s.scan.through == nil {
 		was, is = false, false
 	}
 	if !was {

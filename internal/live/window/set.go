@@ -5,7 +5,7 @@
 // owns no socket, clock or goroutine.
 //
 // Start with cell.go for how a commit flows through the operators, scanner.go for how rows enter,
-// trace.go for what is kept of those that are rejected,
+// keyring.go for lookups by key, trace.go and sleeper.go for what is kept of other subqueries, alarm.go for now(),
 // family.go for how windows inherit from each other, choose.go for which plan runs, and page.go for the commonest window.
 package window
 
@@ -18,7 +18,9 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/ledger"
 	"github.com/fanlight/fanlight/internal/live/summary"
 )
 
@@ -55,41 +57,48 @@ type Counts struct {
 	Rebuilds atomic.Int64
 	// PlanChanges counts the live windows that have moved to another plan.
 	PlanChanges atomic.Int64
-	// Bytes is about what the sets hold, and WorkingBytes what long work in progress has made.
-	Bytes, WorkingBytes atomic.Int64
+	Memory      ledger.Ledger
 	// LookedAt sums Pass.LookedAt over all finished work.
 	LookedAt atomic.Int64
-
-	sets atomic.Int64 // those that hold anything
 }
 
 // Set is the windows of one security context, all at one position.
 type Set struct {
 	// Tag is the caller's.
 	Tag any
+	// Beside is the memory that the caller uses with each outcome, for Prefetch.
+	Beside [8]prefetch.Span
 	// Summaries, if set, lets aggregates take the node's totals. Results do not depend on it.
 	Summaries *summary.Registry
 
 	router      *Router
 	routedAfter lsn.Position
 	touched     bool
-	config      *Config
+	// offers counts the changes that the commit in progress has for it.
+	offers uint32
+	// runs numbers its pieces of work.
+	runs   uint32
+	config *Config
 
 	// heldBytes is what the user is charged for, and bytes what the node holds for it.
-	heldBytes, bytes, publishedBytes int
+	heldBytes, bytes int
+	account          ledger.Account
 
 	// These are empty between commits.
 	dirtySources *source
 	dirtyWindows *Window
 	idleCells    []*cell
-	// remains is set while cells are closed to make a trace.
+	// remains is set while cells are closed to make a trace or a sleeper.
 	remains *remains
 
 	cells    map[string]*cell
 	windows  map[string]*Window
 	scanners []*scanner
+	sleepers []*sleeper
 	shared   []*source             // those that have kin, the oldest first
 	clocks   map[*clockOp]struct{} // those that wait for a time
+
+	lodging
 }
 
 // Outcome is what a commit did to a window.
@@ -102,37 +111,14 @@ type Outcome struct {
 	Err error
 }
 
-// NewSet makes an empty set, attached to a router.
+// NewSet makes an empty set, with a router that it does not leave, or one of its own.
 func NewSet(config *Config, router *Router) *Set {
 	return &Set{config: config, router: router, windows: map[string]*Window{}}
 }
 
-// Attach moves the set to a router, which the caller has to itself. The set ignores that router's
-// commits up to a position, since it has already seen them.
-func (set *Set) Attach(router *Router, position lsn.Position) {
-	left := set.router
-	left.mu.Lock()
-	defer left.mu.Unlock()
-	for _, s := range set.scanners {
-		for route := range s.allRoutes {
-			left.index.Remove(route)
-			router.index.Add(route)
-		}
-	}
-	// A set that leaves amid a commit takes its offers along, so their memory must not be used again.
-	if set.touched || left.index.Empty() {
-		left.offers = nil
-	}
-	for c := range set.clocks {
-		left.timers.remove(c)
-		router.timers.add(c)
-	}
-	set.router, set.routedAfter = router, position
-}
-
 func (set *Set) touch() {
 	if !set.touched {
-		set.touched = true
+		set.touched, set.offers = true, 0
 		set.router.touched = append(set.router.touched, set)
 	}
 }
@@ -179,8 +165,7 @@ func (set *Set) Advance(p *Pass) []Outcome {
 	p.outcomes = p.outcomes[:0]
 	err := p.run(set, applying, func() error { return set.pullAll(p) })
 	for _, c := range p.changedCells {
-		p.recycle(c.delta)
-		c.delta = nil
+		c.endCommit(p)
 	}
 	clear(p.changedCells)
 	if p.changedCells = p.changedCells[:0]; err != nil {
@@ -286,13 +271,9 @@ func (set *Set) rebuild(p *Pass, cause error) {
 // dropState leaves the set with windows that hold nothing. It relies on no operator's state.
 func (set *Set) dropState() {
 	set.remains = nil
-	set.router.mu.Lock()
-	for _, s := range set.scanners {
-		for route := range s.allRoutes {
-			set.router.index.Remove(route)
-		}
+	for route := range set.allRoutes {
+		set.removeRoute(route)
 	}
-	set.router.mu.Unlock()
 	for c := range set.clocks {
 		c.close()
 	}
@@ -304,6 +285,6 @@ func (set *Set) dropState() {
 		w.host, w.dirty, w.nextDirty, w.heldBytes = host{set: set}, false, nil, 0
 	}
 	set.heldBytes, set.bytes, set.dirtySources, set.dirtyWindows, set.idleCells = 0, 0, nil, nil, nil
-	set.cells, set.scanners, set.shared = nil, nil, nil
+	set.cells, set.scanners, set.sleepers, set.shared = nil, nil, nil, nil
 	set.publish()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -25,11 +26,13 @@ type source struct {
 	decides  entry.ColumnSet
 	taps     []*tap
 	firstTap [1]*tap
-	rows     sortedRows
-	extent   extent
+	rows     sorted.Rows
+	extent   sorted.Extent
 
 	// kin is set on a source that windows may share.
 	kin *kin
+
+	trail trail
 }
 
 // shift is a change to a source's rows, with what a tap needs to follow it quickly.
@@ -49,13 +52,13 @@ func newSource(p *Pass, scan *recipe, t *tap) (*source, error) {
 	s.open(p, &s.account, scan)
 	switch {
 	case t.page != nil:
-		s.rows.keys = t.page.keys()
+		s.rows.Keys = t.page.keys()
 	case s.ordered:
-		s.rows.keys = &scan.byOrder
+		s.rows.Keys = &scan.byOrder
 	default:
-		s.rows.keys = &scan.byKey
+		s.rows.Keys = &scan.byKey
 	}
-	s.decides = scan.deciding(s.rows.order())
+	s.decides = scan.deciding(s.rows.Order())
 	s.account.resize(sourceBytes)
 	if err := s.findRanges(p); err != nil {
 		s.close()
@@ -92,8 +95,8 @@ func (s *source) refresh(p *Pass) error {
 		return nil
 	}
 	s.dirty = false
-	s.warm()
-	for i := 0; s.pages > 0 && s.rows.len > maxPagedRows; i++ {
+	s.noteTrail()
+	for i := 0; s.pages > 0 && s.rows.Len > maxPagedRows; i++ {
 		if g := s.taps[i].page; g != nil {
 			g.unfold()
 		}
@@ -136,24 +139,24 @@ func (s *source) apply(p *Pass, b *batch, offered *entry.TableChange, m *shift) 
 	if offered.Same.Covers(s.decides) && !b.revised {
 		if held {
 			m.New, m.same, m.from = p.keep(c.New), offered.Same, s.rankOf(at)
-			old := s.rows.swap(at, m.New)
-			m.Old, m.digest, m.to = old.row, old.digest, m.from
+			old := s.rows.Swap(at, m.New)
+			m.Old, m.digest, m.to = old.Row, old.Digest, m.from
 		}
 		return nil
 	}
-	var kept item
+	var kept sorted.Item
 	if c.New != "" {
-		if it := s.rows.item(c.New); s.extent.covers(s.order(), it) {
+		if it := s.rows.Item(c.New); s.extent.Covers(s.order(), it) {
 			keep, err := s.wants(p, c.New, excused || c.Old == c.New)
 			if err != nil || keep && held && c.Old == c.New {
 				return err
 			}
 			if keep {
-				kept = item{it.digest, p.keep(c.New)}
+				kept = sorted.Item{Digest: it.Digest, Row: p.keep(c.New)}
 			}
 		}
 	}
-	if held || kept.row != "" {
+	if held || kept.Row != "" {
 		*m = s.move(at, held, kept)
 		m.same = offered.Same
 	}
@@ -161,40 +164,40 @@ func (s *source) apply(p *Pass, b *batch, offered *entry.TableChange, m *shift) 
 }
 
 // find locates the source's version of a row, which may lag in columns that nothing reads.
-func (s *source) find(row value.Row) (place, bool) {
+func (s *source) find(row value.Row) (sorted.Place, bool) {
 	switch {
 	case row == "":
-		return place{}, false
+		return sorted.Place{}, false
 	case len(s.scan.Table.Key) > 0:
-		return s.rows.findByKeys(row)
+		return s.rows.FindByKeys(row)
 	default:
-		at := s.rows.locate(s.rows.item(row))
-		return at, s.rows.get(at) == row
+		at := s.rows.Locate(s.rows.Item(row))
+		return at, s.rows.Get(at) == row
 	}
 }
 
 // move takes out the row at a place if one is held there, and puts in an item if that has a row.
-func (s *source) move(at place, held bool, it item) shift {
-	m := shift{change: change{New: it.row}, digest: it.digest}
+func (s *source) move(at sorted.Place, held bool, it sorted.Item) shift {
+	m := shift{change: change{New: it.Row}, digest: it.Digest}
 	if held {
-		m.Old, m.from = s.rows.get(at), s.rankOf(at)
+		m.Old, m.from = s.rows.Get(at), s.rankOf(at)
 	}
 	switch {
-	case it.row == "":
-		s.rows.removeAt(at)
+	case it.Row == "":
+		s.rows.RemoveAt(at)
 	case held:
-		m.to = s.rankOf(s.rows.replace(at, it))
+		m.to = s.rankOf(s.rows.Replace(at, it))
 	default:
-		m.to = s.rankOf(s.rows.insertItem(it))
+		m.to = s.rankOf(s.rows.InsertItem(it))
 	}
 	return m
 }
 
-func (s *source) rankOf(at place) int {
+func (s *source) rankOf(at sorted.Place) int {
 	if s.pages == 0 {
 		return 0
 	}
-	return s.rows.rank(at)
+	return s.rows.Rank(at)
 }
 
 // deliver goes on after an error, because a page must follow every shift to know what it showed.
@@ -205,7 +208,7 @@ func (s *source) deliver(p *Pass, m *shift) (err error) {
 			err = failed
 		}
 	}
-	if err == nil && s.pages > 0 && s.rows.len > 4*maxPagedRows {
+	if err == nil && s.pages > 0 && s.rows.Len > 4*maxPagedRows {
 		err = errOutgrown
 	}
 	if err != nil {
@@ -215,18 +218,18 @@ func (s *source) deliver(p *Pass, m *shift) (err error) {
 }
 
 // extend reads on, up to an extent or until it has enough more rows. It changes nothing if it fails.
-func (s *source) extend(p *Pass, upTo extent, enough int) error {
+func (s *source) extend(p *Pass, upTo sorted.Extent, enough int) error {
 	rows, reached, err := s.read(p, wanted{order: s.order(), after: s.extent, upTo: upTo, enough: enough})
 	if err != nil {
 		return err
 	}
 	s.sort(rows)
 	keepAll(rows)
-	s.rows.reserve(len(rows) + len(rows)/4)
+	s.rows.Reserve(len(rows) + len(rows)/4)
 	bytes := 0
 	for _, it := range rows {
-		s.rows.insertItem(it)
-		bytes += rowBytes(it.row)
+		s.rows.InsertItem(it)
+		bytes += rowBytes(it.Row)
 	}
 	s.account.resize(bytes)
 	p.items.give(rows)
@@ -235,16 +238,16 @@ func (s *source) extend(p *Pass, upTo extent, enough int) error {
 }
 
 // sort puts rows from a read in the source's own order.
-func (s *source) sort(rows []item) {
+func (s *source) sort(rows []sorted.Item) {
 	for i := 0; i < len(rows) && !s.ordered; i++ {
-		rows[i] = s.rows.item(rows[i].row)
+		rows[i] = s.rows.Item(rows[i].Row)
 	}
-	slices.SortFunc(rows, s.rows.compare)
+	slices.SortFunc(rows, s.rows.Compare)
 }
 
 // setExtent records how far the source goes, and routes to it the changes that fall inside.
-func (s *source) setExtent(e extent) {
-	if s.extent = e; e.empty() {
+func (s *source) setExtent(e sorted.Extent) {
+	if s.extent = e; e.Empty() {
 		s.removeRoutes()
 		return
 	}
@@ -257,9 +260,9 @@ func (s *source) setExtent(e extent) {
 func (s *source) reach(p *Pass, t *tap) error {
 	upTo := t.extent
 	if !s.ordered {
-		upTo = wholeExtent
+		upTo = sorted.Whole
 	}
-	if s.extent.reaches(s.order(), upTo) {
+	if s.extent.Reaches(s.order(), upTo) {
 		return nil
 	}
 	return s.extend(p, upTo, allRows)
@@ -271,22 +274,22 @@ func (s *source) shrink() {
 		return
 	}
 	needed := s.furthestTap().extent
-	if needed.reaches(s.order(), s.extent) {
+	if needed.Reaches(s.order(), s.extent) {
 		return
 	}
-	end, bytes := needed.end(s.order(), &s.rows), 0
-	for it := range s.rows.from(end) {
-		bytes += rowBytes(it.row)
+	end, bytes := needed.End(s.order(), &s.rows), 0
+	for it := range s.rows.From(end) {
+		bytes += rowBytes(it.Row)
 	}
 	s.account.resize(-bytes)
-	s.rows.truncate(end)
+	s.rows.Truncate(end)
 	s.setExtent(needed)
 }
 
 func (s *source) furthestTap() *tap {
 	furthest, order := s.taps[0], s.order()
 	for _, t := range s.taps[1:] {
-		if !furthest.extent.reaches(order, t.extent) {
+		if !furthest.extent.Reaches(order, t.extent) {
 			furthest = t
 		}
 	}
@@ -298,7 +301,7 @@ func (s *source) furthestTap() *tap {
 func (s *source) readAgain(p *Pass) error {
 	w := wanted{order: s.order(), upTo: s.extent, enough: allRows}
 	if s.ordered {
-		w.enough = 2*s.rows.len + 64
+		w.enough = 2*s.rows.Len + 64
 	}
 	rows, reached, err := s.read(p, w)
 	if err != nil {
@@ -307,14 +310,14 @@ func (s *source) readAgain(p *Pass) error {
 	s.sort(rows)
 	after := make([]value.Row, len(rows))
 	for i := range rows {
-		after[i] = rows[i].row
+		after[i] = rows[i].Row
 	}
 	p.items.give(rows)
-	changes := appendDiff(p.buffer(), s.rows.order(), s.rows.slice(), after)
+	changes := appendDiff(p.buffer(), s.rows.Order(), s.rows.Slice(), after)
 	for i := 0; i < len(changes) && err == nil; i++ {
-		var it item
+		var it sorted.Item
 		if row := changes[i].New; row != "" {
-			it = s.rows.item(p.keep(row))
+			it = s.rows.Item(p.keep(row))
 		}
 		at, held := s.find(changes[i].Old)
 		m := s.move(at, held, it)
@@ -322,12 +325,12 @@ func (s *source) readAgain(p *Pass) error {
 	}
 	p.recycle(changes)
 	for _, t := range s.taps {
-		if s.ordered && !reached.reaches(s.order(), t.extent) {
+		if s.ordered && !reached.Reaches(s.order(), t.extent) {
 			t.extent = reached
 			t.wake()
 		}
 	}
-	if !s.extent.reaches(s.order(), reached) {
+	if !s.extent.Reaches(s.order(), reached) {
 		reached = s.extent
 	}
 	s.setExtent(reached)

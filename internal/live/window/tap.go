@@ -3,6 +3,7 @@ package window
 import (
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -18,7 +19,7 @@ type tap struct {
 	residual selection
 	// sieve is one of those, if any is simple enough, in a form that needs nothing else to be read.
 	sieve  sieve
-	extent extent
+	extent sorted.Extent
 	// order is set if a limit drives the extent. Otherwise the tap takes all rows.
 	order   []value.Order
 	rows    int
@@ -77,7 +78,7 @@ func (t *tap) moveOut(p *Pass) error {
 	}
 	// A window's own scans are few, and whether they need routes depends on the family. Cells are many.
 	if _, inCell := t.parent.(*cell); inCell {
-		err = p.hold(routeBytes * s.ranges.len())
+		err = p.hold(routeBytes * s.ranges.Len())
 	}
 	switch {
 	case err != nil:
@@ -101,7 +102,7 @@ func (t *tap) moveOut(p *Pass) error {
 }
 
 func (t *tap) attach(s *source) {
-	if t.page != nil && !slices.Equal(s.rows.order(), *t.page.keys()) {
+	if t.page != nil && !slices.Equal(s.rows.Order(), *t.page.keys()) {
 		t.page.unfold()
 	}
 	if t.page != nil {
@@ -149,7 +150,7 @@ func (t *tap) receive(p *Pass, m *shift) error {
 	}
 	c := m.change
 	for _, row := range [...]*value.Row{&c.Old, &c.New} {
-		if *row == "" || !t.extent.coversRow(t.order, *row) {
+		if *row == "" || !t.extent.CoversRow(t.order, *row) {
 			*row = ""
 			continue
 		}
@@ -191,11 +192,11 @@ func (t *tap) count(c change) {
 	}
 }
 
-func (t *tap) driven() ([]value.Order, *extent) { return t.order, &t.extent }
+func (t *tap) driven() ([]value.Order, *sorted.Extent) { return t.order, &t.extent }
 
 // extend takes at least n more rows, or all that are left.
 func (t *tap) extend(p *Pass, n int) error {
-	for enough, want := n, t.rows+n; t.rows < want && !t.extent.complete; enough *= 2 {
+	for enough, want := n, t.rows+n; t.rows < want && !t.extent.Complete; enough *= 2 {
 		s := t.source
 		var err error
 		switch {
@@ -203,8 +204,8 @@ func (t *tap) extend(p *Pass, n int) error {
 			err = t.moveOut(p)
 		case !s.ordered && t.page == nil:
 			err = t.takeRest(p)
-		case t.extent.reaches(t.order, s.extent):
-			if err = s.extend(p, wholeExtent, enough); err == nil {
+		case t.extent.Reaches(t.order, s.extent):
+			if err = s.extend(p, sorted.Whole, enough); err == nil {
 				err = t.takeNext(p, want)
 			}
 		default:
@@ -220,23 +221,23 @@ func (t *tap) extend(p *Pass, n int) error {
 // takeNext takes rows from a source of the same order, until the tap has enough or has them all.
 func (t *tap) takeNext(p *Pass, want int) error {
 	s := t.source
-	var last item
-	start := t.extent.end(t.order, &s.rows)
+	var last sorted.Item
+	start := t.extent.End(t.order, &s.rows)
 	rank := s.rankOf(start)
-	for it := range s.rows.from(start) {
-		if t.rows >= want && compareKeys(t.order, it, last) != 0 {
-			t.extent = extent{last: last}
+	for it := range s.rows.From(start) {
+		if t.rows >= want && sorted.CompareKeys(t.order, it, last) != 0 {
+			t.extent = sorted.Extent{Last: last}
 			return nil
 		}
-		switch keep, err := t.passes(p, it.row); {
+		switch keep, err := t.passes(p, it.Row); {
 		case err != nil:
 			return err
 		case keep && t.page != nil:
 			t.page.passing.set(rank)
-			t.count(change{New: it.row})
+			t.count(change{New: it.Row})
 			last = it
 		case keep:
-			t.queue(p, change{New: it.row})
+			t.queue(p, change{New: it.Row})
 			last = it
 		}
 		rank++
@@ -247,22 +248,22 @@ func (t *tap) takeNext(p *Pass, want int) error {
 
 // takeRest takes every row that the tap lacks from a source without an order.
 func (t *tap) takeRest(p *Pass) error {
-	err := t.queueBetween(p, t.extent, wholeExtent, func(row value.Row) change { return change{New: row} })
-	t.extent = wholeExtent
+	err := t.queueBetween(p, t.extent, sorted.Whole, func(row value.Row) change { return change{New: row} })
+	t.extent = sorted.Whole
 	return err
 }
 
 // trim takes back the rows beyond a shorter extent.
-func (t *tap) trim(p *Pass, shorter extent) error {
-	if shorter.reaches(t.order, t.extent) {
+func (t *tap) trim(p *Pass, shorter sorted.Extent) error {
+	if shorter.Reaches(t.order, t.extent) {
 		return nil
 	}
 	if t.page != nil {
-		t.page.unmarkFrom(shorter.end(t.order, &t.source.rows))
+		t.page.unmarkFrom(shorter.End(t.order, &t.source.rows))
 	} else if err := t.queueBetween(p, shorter, t.extent, func(row value.Row) change { return change{Old: row} }); err != nil {
 		return err
 	}
-	wasFurthest := t.extent.reaches(t.order, t.source.extent)
+	wasFurthest := t.extent.Reaches(t.order, t.source.extent)
 	if t.extent = shorter; wasFurthest || len(t.source.taps) <= fewTaps {
 		t.source.shrink()
 	}
@@ -273,24 +274,24 @@ func (t *tap) trim(p *Pass, shorter extent) error {
 const fewTaps = 4
 
 // queueBetween queues a change for each passing row that one extent covers and a shorter does not.
-func (t *tap) queueBetween(p *Pass, shorter, longer extent, changeFor func(value.Row) change) error {
-	s, from := t.source, place{}
+func (t *tap) queueBetween(p *Pass, shorter, longer sorted.Extent, changeFor func(value.Row) change) error {
+	s, from := t.source, sorted.Place{}
 	if s.ordered {
-		from = shorter.end(t.order, &s.rows)
+		from = shorter.End(t.order, &s.rows)
 	}
-	for it := range s.rows.from(from) {
-		if shorter.coversRow(t.order, it.row) || !longer.coversRow(t.order, it.row) {
+	for it := range s.rows.From(from) {
+		if shorter.CoversRow(t.order, it.Row) || !longer.CoversRow(t.order, it.Row) {
 			continue
 		}
-		keep, err := t.passes(p, it.row)
+		keep, err := t.passes(p, it.Row)
 		if err != nil {
 			return err
 		}
 		if keep {
-			t.queue(p, changeFor(it.row))
+			t.queue(p, changeFor(it.Row))
 		}
 	}
-	return p.look(s.rows.len / 8)
+	return p.look(s.rows.Len / 8)
 }
 
 // setInherits counts a window as a child while its first tap reads another window's source.

@@ -2,11 +2,13 @@ package window
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/live/rangeset"
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/sql/access"
-	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // A source that feeds a group from large ranges takes the node's totals of them, in place of their
@@ -66,7 +68,7 @@ var errUnshared = errors.New("window: no totals")
 // takeTotals has a tap's group count the totals of the ranges, in place of what it has counted.
 func (s *source) takeTotals(p *Pass, t *tap) error {
 	shape := summary.ShapeOf(t.group.node)
-	if _, ok := p.Reader.(positioned); !ok || p.set.Summaries == nil || p.exact || p.env.Meter.Overdue() || shape == nil || s.ranges.len() > maxSummaries {
+	if _, ok := p.Reader.(positioned); !ok || p.set.Summaries == nil || p.exact || p.env.Meter.Overdue() || shape == nil || s.scan.slides() || s.ranges.Len() > maxSummaries {
 		return errUnshared
 	}
 	opened, totals, err := s.openSummaries(p, shape)
@@ -75,7 +77,7 @@ func (s *source) takeTotals(p *Pass, t *tap) error {
 		return err
 	}
 	s.emptyGroup(p, t)
-	s.setExtent(wholeExtent)
+	s.setExtent(sorted.Whole)
 	s.summaries, s.lookedAt, s.maxLinks = &opened, 0, int32(2*s.links()+32)
 	t.group.merged = true
 	for _, total := range totals {
@@ -93,7 +95,7 @@ func (s *source) wantsTotals(p *Pass, t *tap, b *batch) bool {
 	if p.set.Summaries == nil {
 		return false
 	}
-	least, offered := p.set.Summaries.MinRows(), b.offered.len()
+	least, offered := p.set.Summaries.MinRows(), b.offered.Len()
 	return t.rows+offered > max(least, t.group.shareAt) || offered >= max(least, t.rows/16)
 }
 
@@ -114,12 +116,17 @@ func (s *source) openSummaries(p *Pass, shape *summary.Shape) (opened summaries,
 	if err := s.checkLarge(p); err != nil {
 		return nil, nil, err
 	}
+	return s.openRanges(p, shape, s.ranges.List())
+}
+
+// openRanges is openSummaries for all the ranges, or for further ones that overlap no other.
+func (s *source) openRanges(p *Pass, shape *summary.Shape, ranges rangeset.List) (opened summaries, visible []*summary.Total, err error) {
 	bound, position := shape.Bind(s.home.args), p.Reader.(positioned).Position()
 	if bound == nil {
 		return nil, nil, errUnshared
 	}
 	p.spare(0)
-	for i, r := range s.ranges.list() {
+	for i, r := range ranges {
 		one, err := p.set.Summaries.Open(bound, r, p.Reader, position, (*sharer)(p))
 		if one == nil {
 			return opened, nil, orUnshared(err)
@@ -148,36 +155,18 @@ func orUnshared(err error) error {
 	return err
 }
 
-var errLarge = errors.New("window: an index has counted enough rows")
-
 // checkLarge fails unless the ranges have enough rows for totals to pay.
 func (s *source) checkLarge(p *Pass) error {
 	least := p.set.Summaries.MinRows()
-	missing := max(least, min(least, rowsPerSummary)*s.ranges.len())
-	request := access.Request{Table: s.scan.Table.ID, Ranges: s.ranges.list(), Derived: s.scan.Derived, Examined: p.look}
-	request.Expected = func(rows int) error {
-		if rows >= missing {
-			return errLarge
-		}
-		return nil
-	}
-	err := p.Reader.Read(&request, func(value.Row) bool {
-		missing--
-		return missing > 0
-	})
-	switch {
-	case errors.Is(err, errLarge):
-		return nil
-	case missing > 0:
+	if large, err := s.hasRows(p, max(least, min(least, rowsPerSummary)*s.ranges.Len())); !large || err != nil {
 		return orUnshared(err)
-	default:
-		return err
 	}
+	return nil
 }
 
 // admitsTotal judges a total of one of the ranges. The caller has excused the work.
 func (s *source) admitsTotal(p *Pass, rangeIndex int, total *summary.Total) (bool, error) {
-	if len(s.scan.Probes) > 1 && s.ranges.holding(total.Sample) > 1 && s.ranges.list()[:rangeIndex].holding(total.Sample) > 0 {
+	if len(s.scan.Probes) > 1 && s.ranges.Holding(total.Sample) > 1 && s.ranges.List()[:rangeIndex].Holding(total.Sample) > 0 {
 		return false, nil
 	}
 	if err := p.look(1); err != nil {
@@ -199,9 +188,12 @@ func (s *source) admitsTotal(p *Pass, rangeIndex int, total *summary.Total) (boo
 }
 
 // followTotals gives a tap's group what the commit in progress did to the totals.
-func (s *source) followTotals(p *Pass, t *tap) error {
+func (s *source) followTotals(p *Pass, t *tap, b *batch) error {
 	var scratch [4]summary.Change
-	changes, err := s.changedTotals(p, scratch[:0])
+	changes, err := s.changedTotals(p, b, scratch[:0])
+	if err == nil && len(b.came) > 0 {
+		changes, err = s.addSummaries(p, summary.ShapeOf(t.group.node), b.came, changes)
+	}
 	for i := 0; i < len(changes) && err == nil; i++ {
 		if c := changes[i]; c.Old != nil {
 			t.rows -= c.Old.Rows
@@ -215,7 +207,7 @@ func (s *source) followTotals(p *Pass, t *tap) error {
 	return err
 }
 
-func (s *source) changedTotals(p *Pass, dst []summary.Change) ([]summary.Change, error) {
+func (s *source) changedTotals(p *Pass, b *batch, dst []summary.Change) ([]summary.Change, error) {
 	defer p.resume(p.excuse(true))
 	reader, ok := p.Reader.(positioned)
 	if !ok || s.summaries == nil {
@@ -225,6 +217,12 @@ func (s *source) changedTotals(p *Pass, dst []summary.Change) ([]summary.Change,
 		changes, ok, err := one.Changes(reader.Position(), (*sharer)(p))
 		if !ok {
 			return nil, orUnshared(err)
+		}
+		if slices.ContainsFunc(b.tested, func(r access.Range) bool { _, overlaps := rangeset.Pin(one.Range(), r.Equal); return overlaps }) {
+			if dst, err = s.reviseTotals(p, one, changes, dst); err != nil {
+				return nil, err
+			}
+			continue
 		}
 		for _, c := range changes {
 			total := c.New
@@ -239,4 +237,61 @@ func (s *source) changedTotals(p *Pass, dst []summary.Change) ([]summary.Change,
 		}
 	}
 	return dst, nil
+}
+
+// reviseTotals appends the changes to a summary's totals, if the verdict on any of them may have turned too.
+func (s *source) reviseTotals(p *Pass, one *summary.Summary, changes, dst []summary.Change) ([]summary.Change, error) {
+	totals, _, ok, err := one.Totals(p.Reader.(positioned).Position(), (*sharer)(p))
+	if !ok {
+		return nil, orUnshared(err)
+	}
+	changed := map[*summary.Total]bool{}
+	for _, c := range changes {
+		changed[c.New] = true
+	}
+	changes = slices.Clip(changes)
+	for _, total := range totals {
+		if !changed[total] {
+			changes = append(changes, summary.Change{Old: total, New: total})
+		}
+	}
+	for _, c := range changes {
+		var was, is bool
+		if c.Old != nil && c.Old.Verdict == summary.Passed {
+			p.inThePast = true
+			was, err = s.admitsTotal(p, 0, c.Old)
+			p.inThePast = false
+		}
+		if c.New != nil && err == nil {
+			is, err = s.admitsTotal(p, 0, c.New)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if !was {
+			c.Old = nil
+		}
+		if !is {
+			c.New = nil
+		}
+		if c.Old != c.New {
+			dst = append(dst, c)
+		}
+	}
+	return dst, nil
+}
+
+// addSummaries follows the ranges that a commit has brought, and appends their totals.
+func (s *source) addSummaries(p *Pass, shape *summary.Shape, came rangeset.List, dst []summary.Change) ([]summary.Change, error) {
+	defer p.resume(p.excuse(true))
+	opened, totals, err := s.openRanges(p, shape, came)
+	all := append(*s.summaries, opened...)
+	if s.summaries = nil; !s.addRoutes(came, nil, sorted.Whole) {
+		s.setRoutes(nil, sorted.Whole)
+	}
+	s.summaries = &all
+	for _, total := range totals {
+		dst = append(dst, summary.Change{New: total})
+	}
+	return dst, err
 }

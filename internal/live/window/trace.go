@@ -39,8 +39,9 @@ type trace struct {
 	// rest is the part of the cell's key that differs from its test's pattern, and then the row of its answer.
 	rest       string
 	firstRoute *match.Route
-	routeCount int32
-	keyBytes   int32
+	// asked has the keys that the cell took from keyrings, which have those routes.
+	asked                keyBits
+	routeCount, keyBytes uint16
 	// The key starts with so many bytes of the pattern, and ends with so many.
 	starts, ends uint16
 	test         uint16
@@ -64,7 +65,7 @@ func (r *tracer) newTrace(c *cell) *trace {
 		r.patterns[t.test] = c.key
 	}
 	pattern, key := r.patterns[t.test], c.key
-	most := uint16(min(len(pattern), len(key), math.MaxUint16))
+	most := uint16(min(len(pattern), len(key)))
 	for t.starts < most && pattern[t.starts] == key[t.starts] {
 		t.starts++
 	}
@@ -72,7 +73,7 @@ func (r *tracer) newTrace(c *cell) *trace {
 		t.ends++
 	}
 	key = key[t.starts : len(key)-int(t.ends)]
-	if t.rest, t.keyBytes = key+string(found.row), int32(len(key)); found.row == "" {
+	if t.rest, t.keyBytes = key+string(found.row), uint16(len(key)); found.row == "" {
 		t.rest = strings.Clone(key)
 	}
 	return t
@@ -90,6 +91,8 @@ func (t *trace) OfferMany(position lsn.Position, stretch match.Stretch) {
 
 func (t *trace) wake(position lsn.Position, same entry.ColumnSet) {
 	if r := t.tracer; !same.Covers(r.reads) && r.set.accepts(position, r.scanner.home.parent, t.dirty) && !t.dirty {
-		t.dirty, r.dirty = true, append(r.dirty, t)
+		t.markDirty()
 	}
 }
+
+func (t *trace) markDirty() { t.dirty, t.tracer.dirty = true, append(t.tracer.dirty, t) }

@@ -3,11 +3,13 @@ package window
 import (
 	"bytes"
 	"hash/maphash"
+	"math"
 	"slices"
 	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 )
 
 // tracer holds the traces of a scan's policy, or those of its filter. They are kept apart so that
@@ -16,7 +18,7 @@ type tracer struct {
 	host
 	scanner *scanner
 	next    *tracer
-	tests   []rowTest
+	tests   []plan.RowTest
 	// excused is the first byte of its cells' keys.
 	excused bool
 	// live reads the cells that are still open. It is the scanner's dependent, or own.
@@ -26,7 +28,9 @@ type tracer struct {
 	closeAt int
 	// common reads the cells that closed ones shared with others. Any trace may depend on any of them.
 	common dependent
-	// commonRoutes is the same for routes. Each has a trace for everyTest, under its index here.
+	// keyrings reads those that they asked.
+	keyrings dependent
+	// commonRoutes is like common, for routes. Each has a trace for everyTest, under its index here.
 	commonRoutes []match.Route
 
 	// traces is by a hash of the key. patterns has a key for each test, which the others mostly repeat.
@@ -39,7 +43,7 @@ type tracer struct {
 	before map[string]answer
 }
 
-func (s *scanner) newTracer(p *Pass, live *dependent, tests []rowTest) *tracer {
+func (s *scanner) newTracer(p *Pass, live *dependent, tests []plan.RowTest) *tracer {
 	r := &tracer{host: host{set: p.set}, scanner: s, next: s.tracers, tests: tests, excused: p.excused, live: live, closeAt: minTracedCells}
 	if live == nil {
 		r.live = &r.own
@@ -47,7 +51,7 @@ func (s *scanner) newTracer(p *Pass, live *dependent, tests []rowTest) *tracer {
 	if !p.excused {
 		r.payer = p.window
 	}
-	r.live.owner, r.common.owner, s.tracers = r, r, r
+	r.live.owner, r.common.owner, r.keyrings.owner, s.tracers = r, r, r, r
 	r.resize(tracerBytes)
 	return r
 }
@@ -103,12 +107,14 @@ func (r *tracer) closeCells() {
 }
 
 func (r *tracer) traceable(c *cell) bool {
-	return c.disposable() && c.readers.next == nil && c.excused() == r.excused && r.traces[maphash.String(traceSeed, c.key)] == nil &&
+	return c.disposable() && len(c.key) <= math.MaxUint16 && c.readers.next == nil && c.excused() == r.excused && r.traces[maphash.String(traceSeed, c.key)] == nil &&
 		r.testOf(c.key) >= 0 && len(r.tests) < everyTest && !slices.ContainsFunc(r.scanner.scan.keySources, runBy(c.key))
 }
 
 func (r *tracer) testOf(key string) int {
-	return slices.IndexFunc(r.tests, func(test rowTest) bool { return test.correlated && runBy(key)(test.Plan) })
+	return slices.IndexFunc(r.tests, func(test plan.RowTest) bool {
+		return (test.Kind == plan.Keyed || test.Kind == plan.Opaque) && runBy(key)(test.Plan)
+	})
 }
 
 // disposable reports whether the cell is cheap to compute again, and has nothing to tell of the commit in progress.
@@ -119,9 +125,26 @@ type remains struct {
 	routes []match.Route
 	reads  entry.ColumnSet
 	cells  []*cell
+	asked  keyBits
 	// repeats counts each route in a batch of cells. One that has more than enough becomes common.
 	repeats map[match.Route]int
 	enough  int
+}
+
+// collect lets go of something, and closes the disposable cells that only that read. It leaves their routes,
+// and the cells that are still open.
+func (left *remains) collect(set *Set, letGo func()) {
+	left.routes, left.cells, left.asked = left.routes[:0], left.cells[:0], 0
+	set.remains = left
+	letGo()
+	for i := 0; i != len(left.cells); i++ { // Closing one adds those that it read.
+		if c := left.cells[i]; c.readers == nil && c.disposable() && set.cells[c.key] == c {
+			delete(set.cells, c.key)
+			c.close()
+		}
+	}
+	set.remains = nil
+	left.cells = slices.DeleteFunc(left.cells, func(c *cell) bool { return set.cells[c.key] != c })
 }
 
 // replace makes a trace of a cell that has no reader left.
@@ -131,18 +154,16 @@ func (r *tracer) replace(c *cell, left *remains) {
 	}
 	set, t := r.set, r.newTrace(c)
 	r.traces[maphash.String(traceSeed, c.key)] = t
-	left.routes, left.cells = left.routes[:0], append(left.cells[:0], c)
-	set.remains = left
-	for i := 0; i != len(left.cells); i++ { // Closing one adds those that it read.
-		if c := left.cells[i]; c.readers == nil && c.disposable() && set.cells[c.key] == c {
-			delete(set.cells, c.key)
-			c.close()
-		}
-	}
-	set.remains = nil
+	left.collect(set, func() { left.cells = append(left.cells, c) })
+	t.asked = left.asked
+	r.keyrings.asked |= t.asked // The scanner may itself be closed for a trace.
 	for _, c := range left.cells {
-		if set.cells[c.key] == c && r.common.findAmongFew([]byte(c.key)) == nil {
-			r.common.link(c)
+		d := &r.common
+		if _, ok := c.op.(*keyring); ok {
+			d = &r.keyrings
+		}
+		if !d.reads(c) {
+			d.link(c)
 		}
 	}
 	r.route(t, slices.DeleteFunc(left.routes, func(route match.Route) bool { return r.isCommon(route, left) }))
@@ -165,21 +186,17 @@ func (r *tracer) isCommon(route match.Route, left *remains) bool {
 // route has the changes that some routes match wake a trace.
 func (r *tracer) route(t *trace, like []match.Route) {
 	routes := make([]match.Route, len(like))
-	t.firstRoute, t.routeCount = unsafe.SliceData(routes), int32(len(routes))
+	t.firstRoute, t.routeCount = unsafe.SliceData(routes), uint16(len(routes))
 	r.account(t, +1)
-	r.set.router.mu.Lock()
-	defer r.set.router.mu.Unlock()
 	for i := range routes {
 		routes[i] = like[i].For(t)
-		r.set.router.index.Add(&routes[i])
+		r.set.addRoute(&routes[i])
 	}
 }
 
 // account does not charge the user for routes, as some are a policy's.
 func (r *tracer) account(t *trace, sign int) {
-	routes := routeBytes * int(t.routeCount)
-	r.resize(sign * routes)
-	if r.charge(-sign * routes); t.test != everyTest {
+	if r.resizeUncharged(sign * routeBytes * int(t.routeCount)); t.test != everyTest {
 		r.resize(sign * (traceBytes + len(t.rest)))
 	}
 }
@@ -199,10 +216,8 @@ func (left *remains) take(s *scanner) {
 
 func (r *tracer) remove(t *trace) {
 	r.account(t, -1)
-	r.set.router.mu.Lock()
-	defer r.set.router.mu.Unlock()
 	for i := range t.routeCount {
-		r.set.router.index.Remove(&t.routes()[i])
+		r.set.removeRoute(&t.routes()[i])
 	}
 }
 
@@ -225,6 +240,9 @@ func (r *tracer) recall(key []byte, inThePast bool) (answer, bool) {
 func (r *tracer) settle(p *Pass) (lost bool, err error) {
 	r.before = nil
 	if lost, err = r.common.changed(p); lost || err != nil {
+		return lost, err
+	}
+	if lost, err = r.followKeyrings(p); lost || err != nil {
 		return lost, err
 	}
 	if slices.ContainsFunc(r.dirty, func(t *trace) bool { return t.test == everyTest }) {
@@ -250,6 +268,34 @@ func (r *tracer) settle(p *Pass) (lost bool, err error) {
 	return false, nil
 }
 
+// maxFollowedKeys bounds the changed keys that each trace is compared with.
+const maxFollowedKeys = 64
+
+// followKeyrings marks the traces that may have asked for a key that the commit changed.
+func (r *tracer) followKeyrings(p *Pass) (lost bool, err error) {
+	if !r.keyrings.suspect {
+		return false, nil
+	}
+	r.keyrings.suspect = false
+	var changed []changedKey
+	for i := range r.keyrings.links() {
+		k := r.keyrings.linkAt(i).cell.op.(*keyring)
+		if err := k.refresh(p); err != nil || k.lost || len(changed)+len(k.changed) > maxFollowedKeys {
+			return true, err
+		}
+		changed = append(changed, k.changed...)
+	}
+	if len(changed) == 0 {
+		return false, nil
+	}
+	for _, t := range r.traces {
+		if !t.dirty && slices.ContainsFunc(changed, func(one changedKey) bool { return t.asked.has(one.bits) }) {
+			t.markDirty()
+		}
+	}
+	return false, nil
+}
+
 // dropTraces forgets all of the scanner's tracers.
 func (s *scanner) dropTraces() {
 	for r := s.tracers; r != nil; r = r.next {
@@ -258,6 +304,7 @@ func (s *scanner) dropTraces() {
 		}
 		r.own.unlink(r.set)
 		r.common.unlink(r.set)
+		r.keyrings.unlink(r.set)
 		r.release()
 	}
 	s.tracers, s.dependent.owner = nil, s

@@ -3,98 +3,95 @@ package window
 import (
 	"unsafe"
 
-	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/base/prefetch"
+	"github.com/fanlight/fanlight/internal/live/offer"
 )
 
-// A node's windows fit no cache, so a change spends most of its time waiting for one line of memory
-// after another. These functions read the lines that are about to be needed in a few bursts, in
-// which the waits overlap. They return what they read only so that the compiler keeps the reads.
+// A node's windows fit no cache, so a change would spend most of its time waiting for one pointer after
+// another. So each source notes where its last change led, and the next asks for all of that at once.
 
 const (
-	cacheLine = 64
-	// maxWarmed bounds the items of a list that are read ahead.
+	// maxWarmed bounds the rows that are fetched ahead.
 	maxWarmed = 64
+	// cellHeadBytes is the part of a cell that a policy reads.
+	cellHeadBytes = unsafe.Offsetof(cell{}.readers)
 )
 
-func warmAll[T any](items []T) (sum byte) {
-	size := len(items) * int(unsafe.Sizeof(items[0]))
-	bytes := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(items))), size)
-	for i := 0; i < len(bytes); i += cacheLine {
-		sum += bytes[i]
+// trail is the memory that a source's next change will probably need, apart from the source.
+type trail [20]prefetch.Span
+
+// Prefetch starts to fetch what Advance will need, and what the caller has put Beside the set. It reads
+// little but the set and the sources that were offered changes.
+func (set *Set) Prefetch() {
+	for s, i := set.dirtySources, 0; s != nil && i < fewTaps; s, i = s.nextDirty, i+1 {
+		prefetch.All(s.trail[:])
 	}
-	if len(bytes) > 0 {
-		sum += bytes[len(bytes)-1]
-	}
-	return sum
+	prefetch.All(set.Beside[:])
 }
 
-func warm[T any](object *T) byte { return warmAll(unsafe.Slice(object, 1)) }
-
-func warmSome[T any](items []T) byte { return warmAll(items[:min(len(items), maxWarmed)]) }
-
-func warmRow(row value.Row) byte {
-	if row == "" {
-		return 0
-	}
-	return row[0] + row[len(row)/2] + row[len(row)-1]
+// warm fetches the source of a scanner that has been offered a change, beside the set. Only a source has
+// that much memory of its own, and a cell's scanner brings some of its neighbours'.
+func (s *scanner) warm() {
+	prefetch.Bytes(s, unsafe.Sizeof(source{})).Fetch()
+	prefetch.Of(s.home.set).Fetch()
 }
 
-// warm reads ahead for a source's next changes, a level of pointers at a time.
-//
-//go:noinline
-func (s *source) warm() (sum byte) {
-	// The route is left alone: other sets change its links.
-	sum = warm(&s.dependent) + warm(&s.account) + warm(&s.rows) + warm(&s.extent)
-	taps, policy := s.taps[:min(len(s.taps), maxWarmed)], s.dependent.first.cell
-	sum += warmSome(s.rows.head) + warmSome(s.account.args)
-	if policy != nil {
-		sum += byte(len(policy.key) + policy.rows.len)
+// noteTrail follows the pointers that a change is about to, which are in the cache if the last trail held.
+func (s *source) noteTrail() {
+	s.trail[0], s.trail[1] = prefetch.Items(s.rows.Head), prefetch.Items(s.account.args)
+	spans := s.trail[:2]
+	if policy := s.dependent.first.cell; policy != nil {
+		spans = append(spans, prefetch.Bytes(policy, cellHeadBytes), prefetch.Text(policy.key))
 	}
-	if more := s.dependent.more; more != nil {
-		sum += byte(len(more.links))
+	if len(s.taps) > len(s.firstTap) {
+		spans = append(spans, prefetch.Items(s.taps))
 	}
-	for _, t := range taps {
-		sum += warm(t)
-	}
-	for _, t := range taps {
-		switch {
-		case t.page != nil:
-			// Most children of a large family will not change.
-			if sum += warm(t.page); len(taps) <= fewTaps {
-				sum += warm(t.page.window)
-			}
-		case t.group != nil:
-			sum += warm(t.group) + warm(t.host)
-		default:
-			sum += warm(t.host)
+	for _, t := range s.taps {
+		if len(spans)+tapSpans > len(s.trail) {
+			break
 		}
+		spans = t.appendTrail(spans)
 	}
-	if policy != nil {
-		sum += policy.key[0]
-	}
-	return sum
+	clear(s.trail[len(spans):])
 }
 
-// fewOffers is how many changes are applied to a source without reading ahead for their rows.
+// tapSpans is the most that appendTrail adds.
+const tapSpans = 3 + len(Window{}.Beside)
+
+func (t *tap) appendTrail(spans []prefetch.Span) []prefetch.Span {
+	w := t.window
+	if t.page != nil {
+		w, spans = t.page.window, append(spans, prefetch.Bytes(t, unsafe.Sizeof(pagedWindow{})))
+	} else {
+		spans = append(spans, prefetch.Of(t), prefetch.Of(w), prefetch.Of(t.group))
+	}
+	if w == nil {
+		return spans
+	}
+	return append(spans, w.Beside[:]...)
+}
+
+// fewOffers is how many changes are applied to a source without fetching their rows ahead.
 const fewOffers = 3
 
-// warmRows reads ahead for the rows of the first changes.
-//
-//go:noinline
-func (s *source) warmRows(offered offers) (sum byte) {
-	count := offered.len()
+// warmRows fetches the rows of the first changes.
+func (s *source) warmRows(offered offer.List) {
+	count := offered.Len()
 	if count <= fewOffers {
-		return 0
+		return
 	}
 	count = min(count, maxWarmed)
 	// A stretch has other readers, so its rows are in the cache.
-	for o, i := offered.first, 0; o != nil && i < count; o, i = o.next, i+1 {
-		sum += warmRow(o.change.Old) + warmRow(o.change.New)
-	}
-	if s.rows.len <= 4*count {
-		for row := range s.rows.all() {
-			sum += warmRow(row)
+	left := count
+	for c := range offered.Singles {
+		prefetch.All([]prefetch.Span{prefetch.Text(c.Old), prefetch.Text(c.New)})
+		if left--; left == 0 {
+			break
 		}
 	}
-	return sum
+	if s.rows.Len <= 4*count {
+		for row := range s.rows.All() {
+			prefetch.Text(row).Fetch()
+		}
+	}
 }

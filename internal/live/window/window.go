@@ -5,8 +5,11 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/live/contest"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/sorted"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -45,6 +48,8 @@ func (s Spec) Equal(other Spec) bool { return s.key() == other.key() }
 type Window struct {
 	// Tag is the caller's.
 	Tag any
+	// Beside is as in Set.
+	Beside [2]prefetch.Span
 
 	// spec has the plan that the window runs.
 	spec      Spec
@@ -63,7 +68,7 @@ type Window struct {
 	page   *page
 	op     operator
 	pulled []change
-	rows   sortedRows
+	rows   sorted.Rows
 
 	key      string
 	taps     []*tap // those that may share a source
@@ -109,14 +114,14 @@ func (w *Window) Result() delivery.Result {
 	if w.paged() {
 		return delivery.Result{Output: w.spec.Query.Output, Rows: undo(w.page.rows(), w.page.edits)}
 	}
-	return delivery.Result{Output: w.spec.Query.Output, Rows: w.rows.slice()}
+	return delivery.Result{Output: w.spec.Query.Output, Rows: w.rows.Slice()}
 }
 
 func (w *Window) len() int {
 	if w.paged() {
 		return w.page.len()
 	}
-	return w.rows.len
+	return w.rows.Len
 }
 
 func (w *Window) markDirty() {
@@ -126,13 +131,13 @@ func (w *Window) markDirty() {
 }
 
 // open computes the window by its plan, for as long as a referee allows, unless that is nil. If it fails, the rest of the set is as it was.
-func (w *Window) open(p *Pass, kind work, judge referee) error {
+func (w *Window) open(p *Pass, kind work, judge contest.Referee) error {
 	defer func() { p.exact = false }()
 	for inherit := w.set.config.Inherit; ; {
 		switch inherited, err := w.compute(p, kind, judge, inherit); {
 		case errors.Is(err, errInexact):
 			p.exact = true
-		case err != nil && inherited && !IsRefusal(err) && !errors.Is(err, errOutrun):
+		case err != nil && inherited && !IsRefusal(err) && !errors.Is(err, contest.ErrOutrun):
 			inherit = false // Extending a parent reads rows that the query would not reach. They must not fail it.
 		default:
 			return err
@@ -140,9 +145,9 @@ func (w *Window) open(p *Pass, kind work, judge referee) error {
 	}
 }
 
-func (w *Window) compute(p *Pass, kind work, judge referee, inherit bool) (inherited bool, err error) {
+func (w *Window) compute(p *Pass, kind work, judge contest.Referee, inherit bool) (inherited bool, err error) {
 	w.host, w.taps = host{set: w.set, parent: w, args: w.spec.Args, payer: w}, w.firstTap[:0]
-	w.rows, w.resultBytes = sortedRows{keys: &w.spec.Query.Order}, w.set.config.ResultBytes+1
+	w.rows, w.resultBytes = sorted.Rows{Keys: &w.spec.Query.Order}, w.set.config.ResultBytes+1
 	b := builder{host: &w.host}
 	if inherit {
 		b.window = w
@@ -161,6 +166,7 @@ func (w *Window) compute(p *Pass, kind work, judge referee, inherit bool) (inher
 		if err := w.measure(); err != nil {
 			return err
 		}
+		p.sleepRest()
 		if err := p.expect(0); err != nil {
 			return err
 		}
@@ -194,9 +200,9 @@ func (w *Window) start(p *Pass, b *builder) error {
 		return err
 	}
 	w.track(changes)
-	w.rows.reserve(len(changes))
+	w.rows.Reserve(len(changes))
 	for _, c := range changes {
-		w.rows.insert(c.New)
+		w.rows.Insert(c.New)
 	}
 	p.recycle(changes)
 	return nil
@@ -218,7 +224,7 @@ func (w *Window) forget() {
 	if w.page != nil {
 		*w.page.tap, *w.page = tap{}, page{tap: w.page.tap}
 	}
-	w.op, w.pulled, w.rows, w.taps, w.firstTap = nil, nil, sortedRows{}, nil, [1]*tap{}
+	w.op, w.pulled, w.rows, w.taps, w.firstTap = nil, nil, sorted.Rows{}, nil, [1]*tap{}
 }
 
 // pull runs the window's operators. It leaves alone what Result gives.

@@ -165,7 +165,7 @@ func TestAChildThatItsParentCannotFillMovesOut(t *testing.T) {
 	rare := h.open(user(1), topOf("AND id IN (1, 3000, 4000, 5000)", 3))
 	rare.want(t, "5000", "4000", "3000")
 	h.commit(`DELETE FROM jobs WHERE id = 5000`)
-	if held := parent.window.taps[0].source.rows.len; rare.window.IsChild() || held > 1000 {
+	if held := parent.window.taps[0].source.rows.Len; rare.window.IsChild() || held > 1000 {
 		t.Errorf("child: %v, and the parent holds %d rows", rare.window.IsChild(), held)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/protocol"
 	"github.com/fanlight/fanlight/internal/serve/protocol/encode"
@@ -43,6 +44,8 @@ type connection struct {
 	// mu guards subscriptions too.
 	subscriptions subscriptions
 
+	memory [4]prefetch.Span
+
 	// Only the reader uses these. It is one goroutine at a time: see parking.
 	input       *input
 	session     delivery.Session
@@ -64,6 +67,7 @@ func newConnection(g *Gateway, conn net.Conn) (*connection, error) {
 func (c *connection) start(ctx context.Context) {
 	err := c.upgrade()
 	if err == nil {
+		c.noteMemory()
 		err = c.signIn(ctx)
 	}
 	if err != nil {

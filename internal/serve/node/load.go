@@ -32,7 +32,7 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 	for started := time.Now(); ; {
 		reading := balance.Reading{
 			Now: time.Since(started), Fresh: n.member.Ready() && ctx.Err() == nil, Staleness: n.member.Staleness(),
-			Lag: n.engine.Lag(), Connections: front.Connections(),
+			Lag: n.engine.Lag(), Connections: front.Connections(), Reader: n.member.Reads(),
 		}
 		reading.Peers, reading.Majority = n.member.PeerLoads()
 		verdict := balancer.Judge(reading)

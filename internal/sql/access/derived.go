@@ -76,13 +76,20 @@ func (d *Derived) Extend(row value.Row) value.Row {
 	return d.extend(row)
 }
 
-func (d *Derived) extend(row value.Row) value.Row {
-	var scratch [32]value.Value
-	values := row.AppendValues(scratch[:0])
-	for _, f := range d.Formulas {
-		values = append(values, f.Value(row))
+func (d *Derived) extend(row value.Row) value.Row { return d.ExtendLike(row, "", nil) }
+
+// ExtendLike is Extend that takes the columns of some formulas from an extended row, unless that is no row.
+func (d *Derived) ExtendLike(row, like value.Row, same func(*Formula) bool) value.Row {
+	var scratch [8]value.Value
+	values := scratch[:0]
+	for i, f := range d.Formulas {
+		if like != "" && same(f) {
+			values = append(values, like.Value(d.Width+i))
+		} else {
+			values = append(values, f.Value(row))
+		}
 	}
-	return value.NewRow(values...)
+	return value.Concat(row, value.NewRow(values...))
 }
 
 // Without gives a range without its conditions on derived columns. That holds at least the same rows.

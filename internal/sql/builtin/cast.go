@@ -96,7 +96,7 @@ func castAspects(from, to value.Type) value.Aspects {
 func castIn(s *value.Style, from, to value.Type, context CastContext) (*Func, error) {
 	c := findCast(s, from, to)
 	switch {
-	case losesText(from) && from.Array == to.Array && isString(to.Element()):
+	case losesText(from) && from.Array == to.Array && isString(to.Element()) && to.Base != value.BaseName && to.Base != value.BaseCIText:
 		return nil, sqlerr.Unsupported("a cast from %s to %s", from, to)
 	case c.context > context && (from.Base == value.BaseOpaque || to.Base == value.BaseOpaque):
 		return nil, sqlerr.Unsupported("a cast from %s to %s", from, to)
@@ -141,6 +141,10 @@ func findCast(s *value.Style, from, to value.Type) cast {
 		return inputCast(s, Explicit, to)
 	case from.Array || to.Array:
 		return noCast
+	case from == Money && to.Base == value.BaseNumeric:
+		return cast{context: Assignment, convert: moneyAmount}
+	case value.MultirangeTypes[to.Base] == from.Base:
+		return totalCast(Explicit, func(v value.Value) value.Value { return value.Multirange([]value.Value{v}) })
 	case categoryOf(from) == categoryNumber && categoryOf(to) == categoryNumber:
 		return numberCast(from.Base, to.Base)
 	case from.Base == value.BaseJSONB && (categoryOf(to) == categoryNumber || to.Base == value.BaseBool):
@@ -155,13 +159,13 @@ func findCast(s *value.Style, from, to value.Type) cast {
 }
 
 func inputCast(s *value.Style, context CastContext, to value.Type) cast {
-	if kind := to.Kind(); kind == value.KindText && to.Base != value.BaseName && to.Base != value.BaseOpaque {
+	if kind := to.Kind(); kind == value.KindText && to.Base != value.BaseName && to.Base != value.BaseOpaque && !to.Base.HeldAsPrinted() {
 		c := totalCast(context, func(v value.Value) value.Value { return value.Text(v.Str()) })
 		c.infallible = to.Base != value.BaseEnum
 		return c
 	}
 	return cast{context: context, convert: func(v value.Value) (value.Value, error) {
-		if context == Explicit && (to.Array || to.Base == value.BaseJSONB) && len(v.Str()) > maxParsedBytes {
+		if context == Explicit && (to.Array || to.Base == value.BaseJSONB || to.Kind() == value.KindMultirange) && len(v.Str()) > maxParsedBytes {
 			return value.Null, sqlerr.New(sqlerr.ProgramLimitExceeded, "a text that is cast to %s exceeds the limit of 1 MiB", to)
 		}
 		return s.Parse(to, v.Str())

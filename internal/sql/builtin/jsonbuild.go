@@ -68,6 +68,8 @@ func appendJSON(s *value.Style, dst []byte, v value.Value) []byte {
 		}
 	case value.KindDate, value.KindTimestamp, value.KindTimestampTZ:
 		return append(s.AppendISO8601(append(dst, '"'), v), '"')
+	case value.KindHStore:
+		return appendHStore(dst, v)
 	case value.KindArray:
 		return value.AppendNested(dst, v, "[]", func(dst []byte, element value.Value) []byte { return appendJSON(s, dst, element) })
 	case value.KindRecord:
@@ -114,7 +116,7 @@ func jsonObject(s *value.Style, t value.Base, pairs []value.Value, margin string
 		case value.KindNull:
 			code := map[value.Base]sqlerr.Code{value.BaseJSON: nullValueNotAllowed, value.BaseJSONB: sqlerr.InvalidParameterValue}[t]
 			return nil, sqlerr.New(code, "null value not allowed for object key")
-		case value.KindArray, value.KindRecord, value.KindJSON, value.KindJSONB:
+		case value.KindArray, value.KindRecord, value.KindJSON, value.KindJSONB, value.KindHStore:
 			return nil, invalidParameter("key value must be scalar, not array, composite, or json")
 		default:
 			start := len(text)

@@ -3,15 +3,34 @@ package builtin
 import (
 	"net/netip"
 	"regexp"
-	"strconv"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // A value of an opaque type is held as the text that its output function gave. This file has what
 // is known of such texts.
+
+// The types whose values name a part of text search. They are held as they were written.
+var (
+	RegConfig     = value.Type{Base: value.BaseOpaque, Name: "pg_catalog.regconfig", Naming: true}
+	RegDictionary = value.Type{Base: value.BaseOpaque, Name: "pg_catalog.regdictionary", Naming: true}
+)
+
+// operandTypes has the opaque types that some function takes.
+var operandTypes = map[resolve.Type]value.Type{
+	"point": Point, "regconfig": RegConfig, "regdictionary": RegDictionary, "char": {Base: value.BaseOpaque, Name: "pg_catalog.char"},
+}
+
+// OperandType gives how to hold such a type. It is zero for any other.
+func OperandType(name resolve.Type) value.Type { return operandTypes[name] }
+
+// IsOperandType reports whether t is one of them.
+func IsOperandType(t value.Type) bool {
+	return t.Base == value.BaseOpaque && t == operandTypes[resolve.Type(strings.TrimPrefix(t.Name, "pg_catalog."))]
+}
 
 // opaqueText gives what turns the output of an opaque type into its cast to text. It is nil for
 // the many types in which those are the same.
@@ -36,10 +55,7 @@ func opaqueText(t value.Type) conversion {
 // log has. The output of xml drops the declaration.
 func losesText(t value.Type) bool { return t.Base == value.BaseOpaque && t.Name == "pg_catalog.xml" }
 
-var (
-	macAddress   = regexp.MustCompile(`^[0-9a-f]{2}(:[0-9a-f]{2}){5}$`)
-	integerRange = regexp.MustCompile(`^(?:\(|\[(0|-?[1-9]\d{0,8})),(0|-?[1-9]\d{0,8})?\)$`)
-)
+var macAddress = regexp.MustCompile(`^[0-9a-f]{2}(:[0-9a-f]{2}){5}$`)
 
 // isOutput reports whether a text is surely valid for an opaque type, and is its own output.
 func isOutput(t value.Type, text string) bool {
@@ -47,23 +63,18 @@ func isOutput(t value.Type, text string) bool {
 	switch {
 	case t.Nondeterministic:
 		return !t.Structured
+	case hasOutputForm(t, text):
+		return true
 	case !builtIn:
-		return text == "" && (strings.HasSuffix(name, ".hstore") || strings.HasSuffix(name, ".ltree"))
+		return false
 	case strings.HasPrefix(name, "_") || strings.HasSuffix(name, "multirange"):
 		return text == "{}"
 	case name == "inet" || name == "cidr":
 		return isAddress(text, name == "cidr")
 	case name == "macaddr":
 		return macAddress.MatchString(text)
-	case (name == "int4range" || name == "int8range") && integerRange.MatchString(text):
-		ends := integerRange.FindStringSubmatch(text)
-		low, lowErr := strconv.Atoi(ends[1])
-		high, highErr := strconv.Atoi(ends[2])
-		return lowErr != nil || highErr != nil || low < high
-	case strings.HasSuffix(name, "range"):
-		return text == "empty" || text == "(,)"
 	default:
-		return name == "tsvector" && text == ""
+		return name == "char" && len(text) == 1
 	}
 }
 
@@ -84,6 +95,12 @@ func isAddress(text string, network bool) bool {
 // OpaqueCheck gives a function that passes on a value of an opaque type, or an array of them, if
 // that is already as PostgreSQL would write it. Fanlight cannot run the type's input function.
 func OpaqueCheck(t value.Type) *Func {
+	if t.Element() == RegConfig {
+		return styledCheck("configuration", t, value.SearchConfigurations, func(s *value.Style, v value.Value) error {
+			_, err := configurationNamed(s, v.Str())
+			return err
+		})
+	}
 	return elementwise("output", t, t.Element(), func(v value.Value) (value.Value, error) {
 		if !isOutput(t, v.Str()) {
 			return value.Null, sqlerr.Unsupported("reading %s as a value of type %s", value.Excerpt(v.Str()), t.Element())

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin/collation"
+	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -112,6 +113,16 @@ func LookupSetFunc(name string, args []value.Type) (*SetFunc, error) {
 	return &f, nil
 }
 
+// Declared gives the result of the scalar function or the operator that takes exactly some types.
+func Declared(name string, args []resolve.Type) (result resolve.Type, found bool) {
+	for _, o := range builtins().funcs[name] {
+		if slices.Equal(o.declared.Args, args) {
+			return identity(o.results[0]), true
+		}
+	}
+	return "", false
+}
+
 // IsSetFunc reports whether a name is that of a function that returns rows.
 func IsSetFunc(name string) bool { return builtins().setFuncs[name] != nil }
 
@@ -128,7 +139,11 @@ func Implements(name string) bool {
 // or to search without regard to case.
 func checkOperands(name string, args []value.Type) error {
 	switch name {
-	case "@>", "<@", "&&", "array_position", "array_positions", "array_remove", "array_replace", "min", "max":
+	case "&&", "@>", "<@":
+		if args[0].Array {
+			return CheckEquality(args[0])
+		}
+	case "array_position", "array_positions", "array_remove", "array_replace", "min", "max":
 		return CheckEquality(args[0])
 	case "strpos", "replace", "split_part", "translate":
 		if args[0].Base == value.BaseCIText {
@@ -146,5 +161,6 @@ var definitions = []func(*registry){
 	defineIntegers, defineFloats, defineNumerics, defineTimeArithmetic, defineText, defineLike,
 	defineJSONAccess, defineJSONBuilders, defineJSONB, defineArrays, defineSetFuncs,
 	defineMath, defineVolatile, defineEncodings, defineFormat, defineRegexps, defineTimeParts, defineTime,
+	defineRanges, defineMultiranges, defineSearch, defineSearchParts, definePaths, defineExtensions, defineLTree, defineHStore, defineMeasures,
 	defineAggregates, defineSums, defineCollections, defineWindows,
 }

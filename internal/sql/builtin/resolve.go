@@ -53,10 +53,13 @@ func (o overloads[T]) resolve(name string, args []value.Type) (match[T], error) 
 	return match[T]{chosen.Of.body, bound, results}, err
 }
 
-// ownTypes stands for any database: it knows only that enums are enums.
+// ownTypes stands for any database: it knows only that enums are enums, and two extensions' types.
 type ownTypes struct{}
 
 func (ownTypes) Type(t resolve.Type) (resolve.Info, bool) {
+	if t == "ltree" || t == "hstore" {
+		return resolve.Info{Kind: resolve.Plain, Category: 'U'}, true
+	}
 	return resolve.Info{Kind: resolve.Enum, Category: 'E'}, strings.HasPrefix(string(t), string(value.BaseEnum)+" ")
 }
 

@@ -23,8 +23,15 @@ func inZone(args []value.Type) value.Aspects { return value.Writing(args...) & v
 
 func asText(args []value.Type) value.Aspects { return value.Writing(args...) }
 
-// asJSON leaves out DateStyle, since JSON's dates are always ISO 8601.
-func asJSON(args []value.Type) value.Aspects { return value.Writing(args...) &^ value.DateOutput }
+// asJSON leaves out DateStyle, since JSON's dates are always ISO 8601. Those inside a range are not.
+func asJSON(args []value.Type) (a value.Aspects) {
+	for _, t := range args {
+		if t.Base == value.BaseRecord || value.BoundsOf(t.Base) != "" {
+			a |= value.Writing(t)
+		}
+	}
+	return a | value.Writing(args...)&^value.DateOutput
+}
 
 // styled declares a strict function that settings bear on.
 func (r *registry) styled(declaration string, depends dependence, eval styledFunc) *Func {
@@ -140,3 +147,13 @@ func (a *Aggregate) In(styles Styles) (*Aggregate, error) {
 
 // Prints reports whether the result holds the text of the arguments, whatever their types.
 func (a *Aggregate) Prints() bool { return a.body.depends != nil }
+
+// styledCheck gives a function that passes on a value of type t, if it or each of its elements passes a check.
+func styledCheck(name string, t value.Type, aspects value.Aspects, check func(*value.Style, value.Value) error) *Func {
+	in := func(s *value.Style) *Func {
+		return elementwise(name, t, t.Element(), func(v value.Value) (value.Value, error) { return v, check(s, v) })
+	}
+	f := in(value.Plain)
+	f.depends, f.restyle = always(aspects), func(s *value.Style) evalFunc { return in(s).Eval }
+	return f
+}

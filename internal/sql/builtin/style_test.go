@@ -16,8 +16,8 @@ import (
 // claim to depend on none.
 func TestStylesAgainstPostgres(t *testing.T) {
 	url := pgtest.Start(t).URL()
-	pgtest.Exec(t, url, "CREATE EXTENSION citext")
-	patches, err := zones.Survey(t.Context(), pgtest.Connect(t, url))
+	pgtest.Exec(t, url, "CREATE EXTENSION citext; "+searchSetup)
+	patches, err := zones.Survey(t.Context(), pgtest.Connect(t, url), "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -63,6 +63,9 @@ func (o *oracle) styles(value.Aspects) *value.Style { return o.style }
 
 // expectStyled is expect for a result that the session prints in its style.
 func (o *oracle) expectStyled(topic, sql string, t value.Type, v value.Value, err error) {
+	if t == Point && o.style.RoundedFloats { // It is held in the plain style, and the binder refuses its text in this one.
+		return
+	}
 	if err == nil && !v.IsNull() {
 		v = value.Text(o.style.Text(v))
 	}

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -15,7 +16,8 @@ type Window struct {
 	Args   []value.Type
 	Result value.Type
 	// Eval gives a result for each row of a sorted partition. inputs[i] holds the arguments of row
-	// i, and peers[i] reports whether row i ties with the row before it.
+	// i, and peers[i] reports whether row i ties with the row before it. An input may be a value.Failed,
+	// whose error counts only if PostgreSQL would compute that argument for that row.
 	Eval func(inputs [][]value.Value, peers []bool) ([]value.Value, error)
 }
 
@@ -70,7 +72,8 @@ func (p *partition) bounds(row int) (start, end int) {
 func (p *partition) each(body windowBody) (results []value.Value, err error) {
 	results = make([]value.Value, len(p.inputs))
 	for row := range results {
-		if results[row], err = body(p, row); err != nil {
+		results[row], err = body(p, row)
+		if err := cmp.Or(err, results[row].Err()); err != nil {
 			return nil, err
 		}
 	}
@@ -121,11 +124,14 @@ func (s *slidingFrame) advance(p *partition, row int) (_ value.Value, err error)
 	if row > 0 && start == s.start && end == s.end {
 		return s.result, nil
 	}
-	for ; s.end < end; s.end++ {
-		s.feed(p, s.end, s.accumulator.Add)
-	}
-	for ; s.start < start; s.start++ {
+	for ; s.start < min(start, s.end); s.start++ {
 		s.feed(p, s.start, s.accumulator.Remove)
+	}
+	for s.start, s.end = start, max(s.end, start); s.end < end; s.end++ {
+		if err := s.failure(p.inputs[s.end]); err != nil {
+			return value.Null, err
+		}
+		s.feed(p, s.end, s.accumulator.Add)
 	}
 	s.result, err = s.accumulator.Result()
 	if s.lists {
@@ -135,6 +141,19 @@ func (s *slidingFrame) advance(p *partition, row int) (_ value.Value, err error)
 		return value.Null, value.ErrTooLarge
 	}
 	return s.result, err
+}
+
+// failure is the error of a row's filter, or of its arguments if it passes that.
+func (s *slidingFrame) failure(given []value.Value) error {
+	if s.filtered && !given[s.width].IsTrue() {
+		return given[s.width].Err()
+	}
+	for _, v := range given {
+		if err := v.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *slidingFrame) feed(p *partition, row int, change func([]value.Value)) {
@@ -174,8 +193,8 @@ func (p *partition) neighbour(row, direction int) value.Value {
 	args := p.inputs[row]
 	offset := optional(args, 1, value.Int(1))
 	switch other := row + direction*int(offset.Int()); {
-	case offset.IsNull():
-		return value.Null
+	case offset.IsNull(), offset.Err() != nil:
+		return offset
 	case other < 0 || other >= len(p.inputs):
 		return optional(args, 2, value.Null)
 	default:
@@ -192,8 +211,8 @@ func (p *partition) inFrame(row, index int) value.Value {
 
 func nthValue(p *partition, row int) (value.Value, error) {
 	switch n := p.inputs[row][1]; {
-	case n.IsNull():
-		return value.Null, nil
+	case n.IsNull(), n.Err() != nil:
+		return n, nil
 	case n.Int() < 1:
 		return value.Null, sqlerr.New("22016", "argument of nth_value must be greater than zero")
 	default:
@@ -205,8 +224,8 @@ func nthValue(p *partition, row int) (value.Value, error) {
 func ntile(p *partition, row int) (value.Value, error) {
 	buckets := int(p.inputs[0][0].Int())
 	switch {
-	case p.inputs[0][0].IsNull():
-		return value.Null, nil
+	case p.inputs[0][0].IsNull(), p.inputs[0][0].Err() != nil:
+		return p.inputs[0][0], nil
 	case buckets < 1:
 		return value.Null, sqlerr.New("22014", "argument of ntile must be greater than zero")
 	}

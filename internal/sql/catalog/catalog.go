@@ -44,6 +44,11 @@ type Catalog struct {
 	Release int `json:"release,omitempty"`
 	// CITextSchema is where citext is installed.
 	CITextSchema string `json:"citext_schema,omitempty"`
+	// CType is the database's LC_CTYPE, which text search and trigrams follow under any provider.
+	CType string `json:"ctype,omitempty"`
+	// Searches has the schemas of the text search configurations simple and english, and of the dictionary
+	// unaccent. One is missing if it has been altered, or if another of its kind has its name.
+	Searches map[string]string `json:"searches,omitempty"`
 	// These hold all else that is not built in and that a name can stand for, extensions' included.
 	Signatures []*Signature      `json:"signatures,omitempty"`
 	Operators  []*Operator       `json:"operators,omitempty"`
@@ -52,6 +57,8 @@ type Catalog struct {
 	Relations  []*Relation       `json:"relations,omitempty"`
 	Collations []*NamedCollation `json:"collations,omitempty"`
 	Orders     []*Order          `json:"orders,omitempty"`
+	// Renamed has the old and new names of the built-in objects that a superuser has renamed or moved.
+	Renamed []string `json:"renamed,omitempty"`
 	// Stamp is set on PostgreSQL.
 	Stamp *Stamp `json:"stamp,omitempty" doubt:"nobody"`
 	// Doubt is set by the reader of the log, never by the database.
@@ -102,6 +109,8 @@ type Role struct {
 	BypassRLS bool   `json:"bypass_rls,omitempty"`
 	// Inherits lists the roles whose privileges this one inherits directly.
 	Inherits []string `json:"inherits,omitempty"`
+	// Memberships is set on PostgreSQL. Read it through Catalog.MembershipsOf.
+	Memberships *Memberships `json:"memberships,omitempty"`
 
 	Account Account `json:"account,omitzero"`
 }

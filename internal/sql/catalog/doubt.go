@@ -51,13 +51,13 @@ func (d *Doubt) Touches(r *Reads) bool { return d != nil && d.Toucher()(r) }
 func (d *Doubt) Toucher() func(*Reads) bool {
 	everyone, names, roles := d.Everyone, setOf(d.Names), setOf(d.Roles)
 	return func(r *Reads) bool {
-		return everyone || roles.meets(r.roles) || names.meets(r.names) || r.anyName && len(names) > 0
+		return everyone || r.meetsRoles(roles) || names.meets(r.names) || r.anyName && len(names) > 0
 	}
 }
 
 // ReasonFor gives the reason to tell a subscription that the doubt touches.
 func (d *Doubt) ReasonFor(r *Reads) string {
-	if setOf(d.Roles).meets(r.roles) {
+	if r.meetsRoles(setOf(d.Roles)) {
 		return ReasonRoles
 	}
 	return cmp.Or(d.Reason, ReasonRoles) // Catalog format 1 began with doubts about roles alone.

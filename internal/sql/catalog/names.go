@@ -137,6 +137,8 @@ type Type struct {
 	Preferred bool   `json:"preferred,omitempty"`
 	// Over is as in resolve.Info.
 	Over string `json:"over,omitempty"`
+	// Fields are those of a composite type.
+	Fields []Argument `json:"fields,omitempty"`
 }
 
 // Relation is a relation that cannot be read, but that hides others of its name later in a search path.

@@ -6,6 +6,8 @@ type Reads struct {
 	names, roles set
 	// anyName is set after a look-up that an object of any name could have answered.
 	anyName bool
+	// anyRole is the same for roles.
+	anyRole bool
 }
 
 type set map[string]bool
@@ -37,6 +39,21 @@ func (c *Catalog) Recording() (view *Catalog, reads *Reads) {
 	return &recording, recording.reads
 }
 
+// MeetsRenamed runs some planning, and gives a name in Renamed that it looked up, if there is one.
+func (c *Catalog) MeetsRenamed(plan func(*Catalog)) (name string) {
+	view, reads := c, c.reads
+	if reads == nil && len(c.Renamed) > 0 {
+		view, reads = c.Recording()
+	}
+	plan(view)
+	for _, name := range c.Renamed {
+		if reads.names[name] {
+			return name
+		}
+	}
+	return ""
+}
+
 // consult records a look-up by a name without its schema. Each method that reads a field with names
 // calls it, or one of those below, and a test checks that.
 func (c *Catalog) consult(name string) {
@@ -64,4 +81,14 @@ func (c *Catalog) consultAnyName() {
 	if c.reads != nil {
 		c.reads.anyName = true
 	}
+}
+
+func (c *Catalog) consultAnyRole() {
+	if c.reads != nil {
+		c.reads.anyRole = true
+	}
+}
+
+func (r *Reads) meetsRoles(roles set) bool {
+	return roles.meets(r.roles) || r.anyRole && len(roles) > 0
 }

@@ -45,6 +45,12 @@ func (c *Catalog) HeldTypes(opaque string) []value.Base {
 	return c.StyledTypes[opaque]
 }
 
+// StandardSearch gives the schema of one of Searches, or "".
+func (c *Catalog) StandardSearch(name string) string {
+	c.consult(name)
+	return c.Searches[name]
+}
+
 var settingClaim = regexp.MustCompile(`^(?:([\w$]+(?:\.[\w$]+)+)=([^*\n\r][^\n\r]*)|((?:[\w$]+\.)+\*)=(\*))$`)
 
 // ParseSettingClaims reads mappings of the form "setting=claim" or "prefix.*=*".

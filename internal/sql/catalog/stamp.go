@@ -7,6 +7,9 @@ import "github.com/fanlight/fanlight/internal/base/lsn"
 type Stamp struct {
 	// Versions has a digest for each kind of thing and bare name, such as "relation notes".
 	Versions map[string]int64 `json:"versions"`
+	// Known has, by the names of some of PostgreSQL's catalogs, the OIDs of their rows as a multirange. It
+	// includes rows that earlier stamps had, while the catalog's index still has them.
+	Known map[string]string `json:"known,omitempty"`
 	// Rows has an item for each table that is followed.
 	Rows map[TableID]*Rows `json:"rows,omitempty"`
 	// Spellings has what decides the text of the values of each enumerated or composite type in those
@@ -14,11 +17,33 @@ type Stamp struct {
 	Spellings map[uint32][]string `json:"spellings,omitempty"`
 	// Unread lists the names of objects that could not be described, because someone held a lock.
 	Unread []string `json:"unread,omitempty"`
+	Server Server   `json:"server,omitzero"`
 	// LoadedMicros is when the server last read its configuration, in Unix microseconds.
 	LoadedMicros int64 `json:"loaded_micros"`
+	// ZoneWork is what remains to be found out about the time zones since then.
+	ZoneWork ZoneWork `json:"zone_work,omitempty"`
 	// Changed is a position after every change that was found.
 	Changed lsn.Position `json:"changed,omitempty"`
 }
+
+// Server is one run of a primary.
+type Server struct {
+	StartedMicros int64 `json:"started_micros"`
+	// Timeline changes with each promotion.
+	Timeline string `json:"timeline"`
+	// AwaitsStandbys is set if it sends a commit to nodes only once some standbys have it.
+	AwaitsStandbys bool `json:"awaits_standbys,omitempty"`
+}
+
+// ZoneWork names one of the two passes of package zones.
+type ZoneWork string
+
+// A survey is followed by a sweep.
+const (
+	ZonesToSurvey ZoneWork = "survey"
+	ZonesToSweep  ZoneWork = "sweep"
+	ZonesKnown    ZoneWork = ""
+)
 
 // Rows is what the stored rows of a table depend on.
 type Rows struct {

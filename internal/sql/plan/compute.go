@@ -102,8 +102,11 @@ func (c *WindowCall) compute(env *Env, part []value.Row, peers []bool) ([]value.
 	inputs := make([][]value.Value, len(part))
 	for i, row := range part {
 		env.Row = row
-		var err error
-		if inputs[i], err = env.holdValues(cells[i*width:i*width:(i+1)*width], c.Args); err != nil {
+		inputs[i] = cells[i*width : (i+1)*width]
+		for j, arg := range c.Args {
+			inputs[i][j] = env.deferred(arg)
+		}
+		if err := env.Meter.Err(); err != nil {
 			return nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -38,7 +39,14 @@ type hoister struct {
 func hoistTimes(group *Group, args int) *Map {
 	h := hoister{args: args}
 	scan, conditions := h.flatten(group.Input)
-	if h.stuck || len(h.times) == 0 || group.Order != nil {
+	if h.stuck || group.Order != nil {
+		return nil
+	}
+	filter := slices.Clone(scan.Filter)
+	for i, e := range filter {
+		filter[i] = h.replace(e, isRounded)
+	}
+	if len(h.times) == 0 {
 		return nil
 	}
 	inner := &Group{Input: scan, Keys: h.inlineAll(group.Keys)}
@@ -49,11 +57,11 @@ func hoistTimes(group *Group, args int) *Map {
 	if h.stuck {
 		return nil
 	}
-	scan.Filter, scan.Probes = slices.Concat(scan.Filter, conditions), slices.Clone(scan.Probes)
+	scan.Filter, scan.Probes = slices.Concat(filter, conditions), slices.Clone(scan.Probes)
 	for i, probe := range scan.Probes {
 		if probe.Span != nil {
 			span := *probe.Span
-			span.Low, span.High = h.replace(span.Low), h.replace(span.High)
+			span.Low, span.High = h.replace(span.Low, anyTime), h.replace(span.High, anyTime)
 			scan.Probes[i].Span = &span
 		}
 	}
@@ -103,13 +111,13 @@ func (h *hoister) inline(e Expr) Expr {
 		h.stuck = h.stuck || isSubquery
 		return Rewrite(e, restate)
 	}
-	return restate(h.replace(e))
+	return restate(h.replace(e, anyTime))
 }
 
-// replace puts arguments in place of the values that depend only on the time.
-func (h *hoister) replace(e Expr) Expr {
-	if timeOf(e) == nil {
-		return Rewrite(e, h.replace)
+// replace puts arguments in place of the values that depend only on the time, and that are wanted.
+func (h *hoister) replace(e Expr, wanted func(Expr) bool) Expr {
+	if m := timeOf(e); m == nil || !wanted(m.Columns[0]) {
+		return Rewrite(e, func(operand Expr) Expr { return h.replace(operand, wanted) })
 	}
 	text := Format(e, nil)
 	i := slices.IndexFunc(h.times, func(known Expr) bool { return Format(known, nil) == text })
@@ -117,6 +125,22 @@ func (h *hoister) replace(e Expr) Expr {
 		i, h.times = len(h.times), append(h.times, e)
 	}
 	return &Arg{Index: h.args + i}
+}
+
+func anyTime(Expr) bool { return true }
+
+// isRounded guesses whether a value of the time seldom changes. The group is computed afresh whenever it
+// does, so any other is better left to the scan, which revises only the rows that it passes.
+func isRounded(e Expr) bool {
+	if call, ok := e.(*Call); ok && (call.Func.Result.Kind() == value.KindDate || strings.HasPrefix(call.Func.Name, "date_trunc")) {
+		return true
+	}
+	rounded := false
+	Rewrite(e, func(operand Expr) Expr {
+		rounded = rounded || isRounded(operand)
+		return operand
+	})
+	return rounded
 }
 
 // timeOf gives the node of a subquery that computes one value from the time and arguments alone.

@@ -97,7 +97,9 @@ type Subplan struct {
 	// Fingerprint is equal for subplans that give the same rows for the same arguments under one
 	// catalog, in whichever query they stand. It is a collision-resistant hash of the structure.
 	Fingerprint [16]byte
-	Memo        Memo
+	// Correlated lists the arguments that are known to come from an outer row.
+	Correlated []int
+	Memo       Memo
 }
 
 // Apply is a Subplan with the expressions that compute its arguments. They hold no Subquery.
@@ -106,8 +108,9 @@ type Apply struct {
 	Args []Expr
 }
 
-// Node is one of the pointer types below. Only a Scan's Gate, Policy and Filter, the ends of a Span and
-// a Map's expressions may hold a Subquery.
+// Node is one of the pointer types below, a Clock, a Recurse or an Attempt.
+// Only a Scan's Gate, Policy and Filter, the ends of a Span, an
+// Attempt and a Map's expressions may hold a Subquery.
 type Node interface{ isNode() }
 
 // Scan yields whole rows of a table: those in any of Probes that pass Where, Policy and then Filter.
@@ -202,6 +205,8 @@ type Join struct {
 	Left  Node
 	Right Apply
 	Outer bool
+	// Single says that Right gives at most one row.
+	Single bool
 }
 
 // Lookup yields the rows of a subplan whose Columns equal Values, none of which is NULL. It stands
@@ -261,7 +266,7 @@ type WindowCall struct {
 	Name string
 	Args []Expr
 	// Eval gives a result for each row of a sorted part. inputs[i] holds the Args of row i, and
-	// peers[i] reports whether row i ties with the row before it.
+	// peers[i] reports whether row i ties with the row before it. An input may be a value.Failed.
 	Eval func(inputs [][]value.Value, peers []bool) ([]value.Value, error)
 }
 

@@ -28,7 +28,8 @@ var operands = []string{
 	"(SELECT ROW(2, 'a'::text))",
 }
 
-const overloadsSchema = `CREATE EXTENSION citext; CREATE TYPE mood AS ENUM ('2', '1'); CREATE DOMAIN amount AS int;
+const overloadsSchema = `CREATE EXTENSION citext; CREATE EXTENSION pg_trgm; CREATE EXTENSION unaccent; CREATE EXTENSION pgcrypto;
+	 CREATE TYPE mood AS ENUM ('2', '1'); CREATE DOMAIN amount AS int;
 	CREATE DOMAIN word AS varchar; CREATE DOMAIN feeling AS mood; CREATE DOMAIN amounts AS int[]`
 
 // Each built-in name is called with operands of all types. Fanlight must give PostgreSQL's type and value,
@@ -55,7 +56,7 @@ func TestOverloadsAgainstPostgreSQL(t *testing.T) {
 		} else if answered++; len(got.columns) == 1 && want.columns[0] == "x:text" {
 			want.columns = got.columns // That is also how a type without a fixed OID is described.
 		}
-		if fmt.Sprint(got) != fmt.Sprint(want) && !bothMalformed(got.code, want.code) {
+		if fmt.Sprint(got) != fmt.Sprint(want) {
 			t.Errorf("%s: got %v, want %v", call, got, want)
 		}
 	}
@@ -63,8 +64,6 @@ func TestOverloadsAgainstPostgreSQL(t *testing.T) {
 		t.Error("too few calls were answered")
 	}
 }
-
-func bothMalformed(a, b string) bool { return strings.HasPrefix(a, "22") && strings.HasPrefix(b, "22") }
 
 func drawCalls(release *resolve.Release) (drawn []string) {
 	forms := map[string]bool{}

@@ -9,6 +9,7 @@ package planner
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -33,6 +34,11 @@ type WritePlan = plan.Write
 
 // Live plans one SELECT that windows can keep current. It refuses all else by name.
 func Live(cat *catalog.Catalog, role, sql string) (*plan.Query, error) {
+	return LiveAround(cat, role, sql, nil)
+}
+
+// LiveAround is Live for tables that have faults.
+func LiveAround(cat *catalog.Catalog, role, sql string, faults map[catalog.TableID]access.Fault) (*plan.Query, error) {
 	stmts, err := parse.Statements(sql)
 	if err != nil {
 		return nil, err
@@ -43,7 +49,13 @@ func Live(cat *catalog.Catalog, role, sql string) (*plan.Query, error) {
 	if cat.Role(role) == nil {
 		return nil, sqlerr.New(sqlerr.InvalidParameterValue, "role %q does not exist", role)
 	}
-	return read(cat, Options{Role: role}, bind.Live, stmts[0].GetStmt())
+	var q *plan.Query
+	if name := cat.MeetsRenamed(func(cat *catalog.Catalog) {
+		q, err = read(cat, Options{Role: role, Faults: faults}, bind.Live, stmts[0].GetStmt())
+	}); name != "" {
+		return nil, sqlerr.New(sqlerr.FeatureNotSupported, "the name %s is not supported, since a built-in object was renamed from or to it", name)
+	}
+	return q, err
 }
 
 // Select plans a SELECT that is run once. It may call volatile functions, and takes now() from its Session.

@@ -5,7 +5,7 @@ package resolve
 
 import "strings"
 
-// Type names a type: "schema.name", or the name alone for citext and for the types of pg_catalog.
+// Type names a type: "schema.name", or the name alone for citext, ltree, hstore and for the types of pg_catalog.
 // An array has "[]" after its element's name. Unlike a value.Type, it tells a domain from its base.
 type Type string
 

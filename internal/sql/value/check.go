@@ -54,7 +54,7 @@ func validCell(cell string, depth int) bool {
 		return len(cell) <= 9 && (float64(float32(v.Float())) == v.Float() || math.IsNaN(v.Float()))
 	case KindInt, KindFloat8, KindTime, KindTimestamp, KindTimestampTZ, KindUnchanged:
 		return len(cell) <= 9
-	case KindText, KindChar, KindCIText, KindBytes:
+	case KindText, KindChar, KindCIText, KindBytes, KindLTree, KindHStore:
 		return true
 	case KindUUID:
 		return len(v.s) == 16
@@ -68,6 +68,10 @@ func validCell(cell string, depth int) bool {
 		return validNumeric(v)
 	case KindInterval:
 		return len(v.s) == 0 || len(v.s) == 4
+	case KindMultirange:
+		return depth < maxListDepth-1 && validMultirange(v)
+	case KindRange:
+		return depth < maxListDepth && validRange(v)
 	case KindArray, KindRecord:
 		return depth < maxListDepth && validList(v, depth+1)
 	default:

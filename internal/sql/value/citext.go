@@ -31,16 +31,19 @@ func (f Folding) CIText(s string) Value {
 func (v Value) IsCIText() bool { return v.kind == KindCIText || v.kind == KindLocalCIText }
 
 // Folded is the text by which citext is compared.
-func (v Value) Folded() string {
-	switch Folding(v.aux) {
+func (v Value) Folded() string { return Folding(v.aux).Lower(v.s) }
+
+// Lower puts text in lower case.
+func (f Folding) Lower(s string) string {
+	switch f {
 	case ASCIIFolding:
-		return strings.Map(lowerASCII, v.s)
+		return strings.Map(lowerASCII, s)
 	case FullFolding:
-		if strings.ContainsAny(v.s, "İΣ") { // Only these have special cases.
-			return cases.Lower(language.Und).String(v.s)
+		if strings.ContainsAny(s, "İΣ") { // Only these have special cases.
+			return cases.Lower(language.Und).String(s)
 		}
 	case TurkishFolding:
-		return strings.ToLowerSpecial(unicode.TurkishCase, v.s)
+		return strings.ToLowerSpecial(unicode.TurkishCase, s)
 	}
-	return strings.ToLower(v.s)
+	return strings.ToLower(s)
 }

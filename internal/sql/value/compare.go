@@ -75,7 +75,7 @@ const (
 // if Compare gives 0. No key is a prefix of another, so keys can be concatenated, and inverted to
 // descend.
 func AppendKey(dst []byte, v Value) []byte {
-	if v.kind == KindJSONB || v.kind == KindArray || v.kind == KindRecord {
+	if v.kind == KindJSONB || v.kind == KindArray || v.kind == KindRecord || v.kind == KindRange || v.kind == KindMultirange {
 		// Passing dst into the recursion would move every caller's scratch buffer to the heap.
 		return append(dst, appendNestedKey(make([]byte, 0, len(v.s)+8), v)...)
 	}
@@ -102,6 +102,8 @@ func appendScalarKey(dst []byte, v Value) []byte {
 		return append(dst, keyEnd)
 	case KindLocalCIText:
 		return append(append(append(dst, keyPresent), v.Folded()...), keyEnd)
+	case KindLTree:
+		return appendLTreeKey(dst, v.s)
 	case KindUUID:
 		return append(append(dst, keyPresent), v.s...)
 	case KindNumeric:
@@ -150,7 +152,9 @@ func appendNestedKey(key []byte, v Value) []byte {
 	case v.kind == KindJSONB:
 		tree := v.Tree()
 		return tree.appendKey(key)
-	case v.kind != KindArray && v.kind != KindRecord:
+	case v.kind == KindRange:
+		return appendRangeKey(key, v)
+	case v.kind != KindArray && v.kind != KindRecord && v.kind != KindMultirange:
 		return appendScalarKey(key, v)
 	}
 	key = append(key, keyPresent)
@@ -158,7 +162,7 @@ func appendNestedKey(key []byte, v Value) []byte {
 		key = appendNestedKey(key, element)
 	}
 	key = append(key, keyEnd)
-	if v.kind == KindRecord {
+	if v.kind != KindArray {
 		return key
 	}
 	dimensions := v.Dimensions()

@@ -23,8 +23,11 @@ func (o Order) Compare(a, b Value) int {
 // CompareRows orders two rows by keys alone, so different rows may tie.
 func CompareRows(keys []Order, a, b Row) int {
 	for _, key := range keys {
-		if c := key.Compare(a.Value(key.Column), b.Value(key.Column)); c != 0 {
-			return c
+		// Leading keys often tie, and equal cells need no decoding.
+		if x, y := a.Cell(key.Column), b.Cell(key.Column); x != y {
+			if c := key.Compare(decodeCell(x), decodeCell(y)); c != 0 {
+				return c
+			}
 		}
 	}
 	return 0

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value/lexeme"
 )
 
 const notInRepertoire sqlerr.Code = "22021"
@@ -42,7 +43,7 @@ func CheckText(s string) error {
 
 func (s *Style) parseScalar(t Type, text string) (Value, error) {
 	// Digits could not be grouped, or have another base.
-	if !s.Since(16) && Reading(t)&Release16 != 0 && strings.ContainsAny(text, "_xXoObB") {
+	if !s.Since(16) && BoundsOf(t.Base) == "" && t.Base != BaseLTree && Reading(t)&Release16 != 0 && strings.ContainsAny(text, "_xXoObB") {
 		return Null, invalidText(t.String(), text)
 	}
 	switch t.Base {
@@ -80,9 +81,36 @@ func (s *Style) parseScalar(t Type, text string) (Value, error) {
 		return ParseJSONB(text)
 	case BaseRecord:
 		return Null, sqlerr.Unsupported("input of anonymous composite types")
+	case BaseJSONPath:
+		_, printed, err := ParsePath(text)
+		return Text(printed), err
+	case BaseLTree:
+		return s.parseLTree(text)
+	case BaseHStore:
+		return parseHStore(text)
+	case BaseTSVector:
+		printed, err := lexeme.ParseVector(text)
+		return Text(printed), err
+	case BaseTSQuery:
+		return TSQuery(lexeme.Syntax{}.Parse(text))
+	}
+	switch t.Kind() {
+	case KindRange:
+		return parseRange(t.Base, text, s.parseScalar)
+	case KindMultirange:
+		return parseMultirange(t.Base, text, s.parseScalar)
 	default:
 		return Text(text), nil
 	}
+}
+
+// TSQuery makes a tsquery, unless there is an error.
+func TSQuery(q *lexeme.Query, err error) (Value, error) {
+	if err != nil {
+		return Null, err
+	}
+	printed, err := q.Text()
+	return Text(printed), err
 }
 
 func invalidText(typeName, text string) error {

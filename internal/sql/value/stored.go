@@ -20,6 +20,18 @@ func Stored(t Type, text string) Value {
 	return v
 }
 
+// StoredField reads a field of what PostgreSQL printed for a value of a composite type.
+func StoredField(t Type, printed string, index int) Value {
+	text := Null
+	for range index + 1 {
+		text, printed = cutField(printed[min(1, len(printed)):], ",)")
+	}
+	if text.IsNull() {
+		return Null
+	}
+	return Stored(t, text.s)
+}
+
 // The least interval has no positive twin, and the last microseconds of time round up to beyond it.
 const (
 	leastClock, nearlyLeastClock = "-2562047788:00:54.775808", "-2562047788:00:54.775807"
@@ -27,13 +39,20 @@ const (
 )
 
 func parseStored(t Type, text string) (Value, error) {
+	if t.Base.HeldAsPrinted() && !t.Array {
+		return Value{kind: t.Kind(), s: text}, CheckText(text)
+	}
 	v, err := Parse(t, text)
 	switch {
-	case err == nil:
+	case err == nil && !t.Base.HeldAsPrinted():
 	case t.Array:
 		if texts, textErr := Parse(Type{Base: BaseText, Array: true}, text); textErr == nil {
 			return texts.MapElements(func(element Value) (Value, error) { return parseStored(t.Element(), element.s) })
 		}
+	case t.Kind() == KindRange:
+		return parseRange(t.Base, text, parseStored)
+	case t.Kind() == KindMultirange:
+		return parseMultirange(t.Base, text, parseStored)
 	case t.Base == BaseInterval && strings.HasSuffix(text, leastClock):
 		if v, err = Parse(t, strings.TrimSuffix(text, leastClock)+nearlyLeastClock); err == nil {
 			var sum SpanSum

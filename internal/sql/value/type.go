@@ -3,7 +3,7 @@ package value
 // Base is a scalar type, under PostgreSQL's internal name for it.
 type Base string
 
-// The scalar types.
+// The scalar types, apart from RangeTypes and MultirangeTypes.
 const (
 	BaseUnknown     Base = "unknown" // a literal or parameter whose type is not yet inferred
 	BaseBool        Base = "bool"
@@ -27,6 +27,11 @@ const (
 	BaseInterval    Base = "interval"
 	BaseJSON        Base = "json"
 	BaseJSONB       Base = "jsonb"
+	BaseJSONPath    Base = "jsonpath"
+	BaseTSVector    Base = "tsvector"
+	BaseTSQuery     Base = "tsquery"
+	BaseLTree       Base = "ltree"
+	BaseHStore      Base = "hstore"
 	BaseRecord      Base = "record"
 	BaseEnum        Base = "enum"   // held as its label
 	BaseOpaque      Base = "opaque" // any other type: its text can be selected, and nothing else

@@ -12,35 +12,51 @@ type baseInfo struct {
 	display       string
 }
 
-// Types without a fixed OID are described to clients as text.
+// Types without a fixed OID, or whose binary form is not implemented, are described to clients as text.
 const textOID, textArrayOID = 25, 1009
 
 var bases = map[Base]baseInfo{
-	BaseUnknown:     {KindText, 705, 0, "unknown"},
-	BaseBool:        {KindBool, 16, 1000, "boolean"},
-	BaseInt2:        {KindInt, 21, 1005, "smallint"},
-	BaseInt4:        {KindInt, 23, 1007, "integer"},
-	BaseInt8:        {KindInt, 20, 1016, "bigint"},
-	BaseFloat4:      {KindFloat4, 700, 1021, "real"},
-	BaseFloat8:      {KindFloat8, 701, 1022, "double precision"},
-	BaseNumeric:     {KindNumeric, 1700, 1231, "numeric"},
-	BaseText:        {KindText, textOID, textArrayOID, "text"},
-	BaseVarchar:     {KindText, 1043, 1015, "character varying"},
-	BaseChar:        {KindChar, 1042, 1014, "character"},
-	BaseName:        {KindText, 19, 1003, "name"},
-	BaseCIText:      {KindCIText, 0, 0, "citext"},
-	BaseBytea:       {KindBytes, 17, 1001, "bytea"},
-	BaseUUID:        {KindUUID, 2950, 2951, "uuid"},
-	BaseDate:        {KindDate, 1082, 1182, "date"},
-	BaseTime:        {KindTime, 1083, 1183, "time without time zone"},
-	BaseTimestamp:   {KindTimestamp, 1114, 1115, "timestamp without time zone"},
-	BaseTimestampTZ: {KindTimestampTZ, 1184, 1185, "timestamp with time zone"},
-	BaseInterval:    {KindInterval, 1186, 1187, "interval"},
-	BaseJSON:        {KindJSON, 114, 199, "json"},
-	BaseJSONB:       {KindJSONB, 3802, 3807, "jsonb"},
-	BaseRecord:      {KindRecord, 2249, 2287, "record"},
-	BaseEnum:        {KindText, 0, 0, ""},
-	BaseOpaque:      {KindText, 0, 0, ""},
+	BaseUnknown:      {KindText, 705, 0, "unknown"},
+	BaseBool:         {KindBool, 16, 1000, "boolean"},
+	BaseInt2:         {KindInt, 21, 1005, "smallint"},
+	BaseInt4:         {KindInt, 23, 1007, "integer"},
+	BaseInt8:         {KindInt, 20, 1016, "bigint"},
+	BaseFloat4:       {KindFloat4, 700, 1021, "real"},
+	BaseFloat8:       {KindFloat8, 701, 1022, "double precision"},
+	BaseNumeric:      {KindNumeric, 1700, 1231, "numeric"},
+	BaseText:         {KindText, textOID, textArrayOID, "text"},
+	BaseVarchar:      {KindText, 1043, 1015, "character varying"},
+	BaseChar:         {KindChar, 1042, 1014, "character"},
+	BaseName:         {KindText, 19, 1003, "name"},
+	BaseCIText:       {KindCIText, 0, 0, "citext"},
+	BaseBytea:        {KindBytes, 17, 1001, "bytea"},
+	BaseUUID:         {KindUUID, 2950, 2951, "uuid"},
+	BaseDate:         {KindDate, 1082, 1182, "date"},
+	BaseTime:         {KindTime, 1083, 1183, "time without time zone"},
+	BaseTimestamp:    {KindTimestamp, 1114, 1115, "timestamp without time zone"},
+	BaseTimestampTZ:  {KindTimestampTZ, 1184, 1185, "timestamp with time zone"},
+	BaseInterval:     {KindInterval, 1186, 1187, "interval"},
+	BaseJSON:         {KindJSON, 114, 199, "json"},
+	BaseJSONB:        {KindJSONB, 3802, 3807, "jsonb"},
+	BaseRecord:       {KindRecord, 2249, 2287, "record"},
+	BaseJSONPath:     {KindText, 0, 0, "jsonpath"},
+	BaseTSVector:     {KindText, 0, 0, "tsvector"},
+	BaseTSQuery:      {KindText, 0, 0, "tsquery"},
+	"int4range":      {KindRange, 0, 0, "int4range"},
+	"int8range":      {KindRange, 0, 0, "int8range"},
+	"numrange":       {KindRange, 0, 0, "numrange"},
+	"daterange":      {KindRange, 0, 0, "daterange"},
+	"tsrange":        {KindRange, 0, 0, "tsrange"},
+	"tstzrange":      {KindRange, 0, 0, "tstzrange"},
+	"int4multirange": {KindMultirange, 0, 0, "int4multirange"},
+	"int8multirange": {KindMultirange, 0, 0, "int8multirange"},
+	"datemultirange": {KindMultirange, 0, 0, "datemultirange"},
+	"tsmultirange":   {KindMultirange, 0, 0, "tsmultirange"},
+	"tstzmultirange": {KindMultirange, 0, 0, "tstzmultirange"},
+	BaseLTree:        {KindLTree, 0, 0, "ltree"},
+	BaseHStore:       {KindHStore, 0, 0, "hstore"},
+	BaseEnum:         {KindText, 0, 0, ""},
+	BaseOpaque:       {KindText, 0, 0, ""},
 }
 
 var aliases = map[string]Base{
@@ -52,6 +68,11 @@ func Of(base Base) Type { return Type{Base: base} }
 
 // Known reports whether b is one of the scalar types that have a name of their own.
 func (b Base) Known() bool { return bases[b].display != "" }
+
+// HeldAsPrinted reports whether b is a known type whose values are held as their output.
+func (b Base) HeldAsPrinted() bool {
+	return b == BaseJSONPath || b == BaseTSVector || b == BaseTSQuery || b == BaseLTree || b == BaseHStore
+}
 
 // Element is the type of an array's elements.
 func (t Type) Element() Type { t.Array = false; return t }

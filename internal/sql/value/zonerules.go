@@ -189,6 +189,14 @@ func (z *Zones) String() string {
 	return z.id
 }
 
+// Periods gives those of a zone, by its name in lower case. There are none if there is no such zone.
+func (z *Zones) Periods(name string) []ZonePeriod {
+	if rules := z.rules(name); rules != nil {
+		return rules.periods
+	}
+	return nil
+}
+
 // rules finds a zone by its name in lower case, or returns nil.
 func (z *Zones) rules(name string) *zoneRules {
 	if z == nil {

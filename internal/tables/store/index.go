@@ -104,12 +104,39 @@ func (ix *index) key(b *batch, v *view, row value.Row, slot uint32) string {
 	return tree.Borrow(b.text[start:])
 }
 
+func (ix *index) edit(v *view, changes []change, at, horizon lsn.Position, scratch *batch) {
+	edits := ix.edits(v, changes, at, scratch)
+	tree.Sort(edits)
+	ix.tree.Apply(edits, horizon)
+}
+
 // edits gives what changes do to the index, unsorted. They may be in the memory of scratch.
 func (ix *index) edits(v *view, changes []change, at lsn.Position, scratch *batch) []tree.Entry {
-	for len(changes) > 0 && ix.ignores(&changes[0]) {
-		changes = changes[1:] // Often that is all of them, and no goroutine is needed.
-	}
+	changes = ix.fromFirstEdit(changes) // Often there is none, and no goroutine is needed.
 	return gather(len(changes), editing{ix, v, changes, at}, scratch, editing.add)
+}
+
+func (ix *index) fromFirstEdit(changes []change) []change {
+	for len(changes) > 0 && ix.ignores(&changes[0]) {
+		changes = changes[1:]
+	}
+	return changes
+}
+
+// keys gives the keys of a change's rows, and an empty one for no row.
+func (ix *index) keys(b *batch, v *view, c *change) (before, after string) {
+	for k := c.staged; k != nil; k = k.next {
+		if k.index == ix {
+			return k.before, k.after
+		}
+	}
+	if c.old != "" {
+		before = ix.key(b, v, c.old, c.slot)
+	}
+	if c.new != "" {
+		after = ix.key(b, v, c.new, c.slot)
+	}
+	return before, after
 }
 
 type editing struct {
@@ -124,13 +151,7 @@ func (e editing) add(b *batch, i int) {
 	if ix.ignores(c) {
 		return
 	}
-	var before, after string
-	if c.old != "" {
-		before = ix.key(b, v, c.old, c.slot)
-	}
-	if c.new != "" {
-		after = ix.key(b, v, c.new, c.slot)
-	}
+	before, after := ix.keys(b, v, c)
 	if before != "" && before != after {
 		b.entries = append(b.entries, tree.Ending(before, at))
 	}

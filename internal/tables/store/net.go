@@ -129,33 +129,6 @@ func (c *change) compare() {
 	}
 }
 
-// find starts each change at the row that its key has at the head. Every step from a key to a row
-// misses the cache, and short loops over one step let those misses overlap.
-func (v *view) find(keys []tree.Entry, changes []change) {
-	for i := range changes {
-		slot, found := v.primary.tree.FindLive(keys[i].Key)
-		if changes[i].slot = slot; !found {
-			changes[i].slot = none
-		}
-	}
-	for i := range changes {
-		if c := &changes[i]; c.slot != none {
-			c.oldVersion = v.slots.at(c.slot).Load()
-		}
-	}
-	for i := range changes {
-		if c := &changes[i]; c.slot != none {
-			c.oldPlace = place(v.versions.at(c.oldVersion).place.Load())
-		}
-	}
-	for i := range changes {
-		if c := &changes[i]; c.slot != none {
-			c.old = v.fit(v.slabs.row(c.oldPlace))
-			c.new = c.old
-		}
-	}
-}
-
 // replay applies an op to the rows at its old key and its new key, which may be the same.
 func (v *view) replay(op *entry.Op, whole bool, from, to *value.Row) (err error) {
 	var old value.Row

@@ -4,6 +4,8 @@ import (
 	"math"
 	"sort"
 	"sync/atomic"
+
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	none = math.MaxUint32
 	// Pools and queues grow by a chunk at a time, so a large one is never copied.
 	chunkItems = 1024
+	// Freed items lie anywhere, so one is fetched takeAhead turns before it is used again.
+	takeAhead = 4
 )
 
 // pool holds numbered items that never move. Only at may be called beside the writer.
@@ -30,6 +34,9 @@ func (p *pool[T]) at(number uint32) *T {
 
 func (p *pool[T]) take() (number uint32) {
 	if last := len(p.free) - 1; last >= 0 {
+		if last >= takeAhead {
+			prefetch.Of(p.at(p.free[last-takeAhead])).Fetch()
+		}
 		number, p.free = p.free[last], p.free[:last]
 		return number
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
@@ -19,8 +20,6 @@ type prefetcher struct {
 	rows   []prefetched
 	probes []tree.Probe
 	keys   batch
-	// sum keeps the compiler from dropping reads.
-	sum uint64
 }
 
 // prefetched is the row of one op. Its old row is the one at the head.
@@ -65,29 +64,31 @@ func (p *prefetcher) collect(current *schema, entries []*entry.Entry) {
 	}
 }
 
-// readRows takes each step for all rows before the next, as view.find does for one table.
+// readRows is view.find for rows of any tables.
 func (p *prefetcher) readRows() {
-	p.sum += tree.Prefetch(p.probes)
-	for i, probe := range p.probes {
-		slot, found := probe.Tree.FindLive(probe.Key)
-		if p.rows[i].slot = slot; !found {
-			p.rows[i].slot = none
+	tree.Prefetch(p.probes)
+	for i := range p.probes {
+		p.rows[i].view.startFinding(&p.probes[i], &p.rows[i].change)
+	}
+	for _, step := range findingSteps {
+		for i := range p.rows {
+			if r := &p.rows[i]; r.slot != none {
+				step(r.view, &r.change)
+			}
 		}
 	}
 	for i := range p.rows {
 		if r := &p.rows[i]; r.slot != none {
-			r.oldVersion = r.view.slots.at(r.slot).Load()
+			r.view.prefetchWrite(&r.change)
 		}
 	}
-	for i := range p.rows {
-		if r := &p.rows[i]; r.slot != none {
-			r.old = r.view.stored(r.view.versions.at(r.oldVersion))
-		}
-	}
-	for i := range p.rows {
-		if old := p.rows[i].old; old != "" {
-			p.sum += uint64(old[0]) + uint64(old[len(old)-1])
-		}
+}
+
+// prefetchWrite fetches what replacing a row needs besides that row.
+func (t *table) prefetchWrite(c *change) {
+	prefetch.Of(&t.slabs.usage[c.oldPlace.slab()]).Fetch()
+	if far := t.versions.at(c.oldVersion).far; far != none {
+		prefetch.Of(t.versions.at(far)).Fetch()
 	}
 }
 
@@ -111,5 +112,5 @@ func (p *prefetcher) readIndexes() {
 			}
 		}
 	}
-	p.sum += tree.Prefetch(p.probes)
+	tree.Prefetch(p.probes)
 }

@@ -51,7 +51,7 @@ type stream struct {
 	wanted, asked *access.Range
 	path          path
 	bounds        bounds
-	cursor        tree.Cursor
+	cursor        walk
 	examined      int
 	// queued counts the stream's rows in the heap, and ahead is the row that follows them.
 	queued int
@@ -62,9 +62,6 @@ func (s Snapshot) read(request *access.Request, wait waiter, yield func(value.Ro
 	v := s.schema.views[request.Table]
 	if v == nil {
 		return sqlerr.New(sqlerr.UndefinedTable, "relation with OID %d does not exist", request.Table)
-	}
-	if v.faults.clash {
-		return s.Fault(request.Table, nil)
 	}
 	r := readings.Get().(*reading)
 	if r.snapshot, r.view, r.request, r.plan, r.yield = s, v, request, inIndexTerms(request), yield; wait != nil {
@@ -185,6 +182,7 @@ func (r *reading) open(s *stream, i int) bool {
 		s.bounds.resume(&s.path, wanted, r.plan)
 	}
 	r.announce(s)
+	s.cursor.given, s.cursor.fetched = 0, 0
 	s.cursor.Seek(s.path.index.tree, tree.Borrow(s.bounds.low), tree.Borrow(s.bounds.high), r.snapshot.position, s.path.backward)
 	return r.err == nil
 }
@@ -193,7 +191,7 @@ func (r *reading) open(s *stream, i int) bool {
 func (r *reading) next(s *stream) candidate {
 	order, after := r.request.Order, r.request.After
 	for r.err == nil {
-		slot, found := s.cursor.Next()
+		slot, found := s.cursor.next(r.view.table)
 		if !found {
 			break
 		}

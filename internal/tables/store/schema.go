@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
-	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
 // schema is the catalog and the set of tables from one position on. A truncated table, or one
@@ -32,7 +32,7 @@ type view struct {
 	declared [][]value.Order
 	// exact and faults are described in fault.go. tally belongs to the writer, and is that of the head.
 	exact  bool
-	faults faults
+	faults access.Fault
 	tally  tally
 }
 
@@ -132,7 +132,7 @@ func (v *view) emptied() *view {
 
 // withoutRows gives a view that is not yet shared a new table.
 func (v *view) withoutRows() *view {
-	v.table, v.faults, v.tally = newTable(v), faults{}, tally{}
+	v.table, v.faults, v.tally = newTable(v), access.Fault{}, tally{}
 	return v
 }
 
@@ -141,7 +141,7 @@ func (v *view) sameShape(other *view) bool {
 	if !v.definition.Queried() || !other.definition.Queried() {
 		return v.definition.Queried() == other.definition.Queried()
 	}
-	return v.table == other.table && v.faults.equal(other.faults) && slices.EqualFunc(v.definition.Columns, other.definition.Columns,
+	return v.table == other.table && v.faults.Equal(other.faults) && slices.EqualFunc(v.definition.Columns, other.definition.Columns,
 		func(a, b *catalog.Column) bool { return a.Dropped == b.Dropped && a.Type == b.Type })
 }
 
@@ -182,10 +182,10 @@ func (v *view) row(slot uint32, at lsn.Position) value.Row {
 
 // each calls yield with every row at a position, until it returns false.
 func (v *view) each(at lsn.Position, yield func(value.Row) bool) {
-	var cursor tree.Cursor
+	var cursor walk
 	defer cursor.Close()
 	cursor.Seek(v.primary.tree, "", string([]byte{pastAll}), at, false)
-	for slot, found := cursor.Next(); found && yield(v.row(slot, at)); {
-		slot, found = cursor.Next()
+	for slot, found := cursor.next(v.table); found && yield(v.row(slot, at)); {
+		slot, found = cursor.next(v.table)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
@@ -16,6 +17,8 @@ const (
 	// A row of more than loneBytes has a slab to itself, so that no slab ends in much unused room.
 	loneBytes   = maxSlabBytes / 16
 	headerBytes = 4 + 2
+	// A row fetches the room of one that will come putAheadBytes later.
+	putAheadBytes = 512
 )
 
 // header comes before each row, and only the writer looks at it. It has the number of the row's
@@ -115,6 +118,9 @@ func (s *slabs) put(p place, version uint32, row value.Row) value.Row {
 	binary.LittleEndian.PutUint32(record, version)
 	binary.LittleEndian.PutUint16(record[4:], uint16(p.size()))
 	copy(record[headerBytes:], row)
+	if len(record) > putAheadBytes {
+		prefetch.Bytes(&record[putAheadBytes], uintptr(len(row))).Fetch()
+	}
 	return s.row(p)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
@@ -113,6 +114,31 @@ func (v *view) guess(guesses []guess) {
 			guesses[i].compare()
 		}
 	}
+	for _, ix := range v.indexList() {
+		ix.stageKeys(v, guesses)
+	}
+}
+
+// stagedKeys is a list of a change's keys.
+type stagedKeys struct {
+	index         *index
+	before, after string
+	next          *stagedKeys
+}
+
+func (ix *index) stageKeys(v *view, guesses []guess) {
+	var text batch
+	var keys []stagedKeys
+	for i := range guesses {
+		if g := &guesses[i]; g.view != nil && g.old != "" && !ix.ignores(&g.change) {
+			if keys == nil {
+				keys = make([]stagedKeys, 0, len(guesses)-i)
+			}
+			before, after := ix.keys(&text, v, &g.change)
+			keys = append(keys, stagedKeys{ix, before, after, g.staged})
+			g.staged = &keys[len(keys)-1]
+		}
+	}
 }
 
 // net gives a draft its changes from the guesses for the parts of an entry that leaves the schema as
@@ -134,6 +160,9 @@ func (st *stage) appendChanges(current *schema, d *draft, parts []*entry.Part) b
 	for _, part := range parts {
 		guesses := st.guesses[part]
 		for i := range guesses {
+			if i+writeAhead < len(guesses) {
+				prefetch.Of(guesses[i+writeAhead].header).Fetch()
+			}
 			g := &guesses[i]
 			if g.op.Table != d.table {
 				continue

@@ -25,6 +25,8 @@ import (
 type Options struct {
 	// Retain is how far back, by commit time, positions stay readable without a pin.
 	Retain time.Duration
+	// Clock, if set, is a monotonic clock. Commits that are applied late then stay readable for longer.
+	Clock func() time.Duration
 }
 
 // Store is a database's tables and catalog over a range of positions.
@@ -61,7 +63,7 @@ func newStore(first *schema, nowMicros int64, options Options) *Store {
 		horizon:    first.since,
 		wasteBytes: wasteBytes,
 		wholeBytes: wholeBytes,
-		history:    history{retainMicros: options.Retain.Microseconds(), base: mark{position: first.since, nowMicros: nowMicros}},
+		history:    history{retainMicros: options.Retain.Microseconds(), clock: options.Clock, base: mark{position: first.since, nowMicros: nowMicros}},
 	}
 	s.schema.Store(first)
 	s.nowMicros.Store(nowMicros)

@@ -1,13 +1,13 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/sql/value"
-	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
 // table holds the versions of rows and the indexes over them.
@@ -42,6 +42,8 @@ type change struct {
 	oldPlace, newPlace     place
 	// same spares each index a look at both rows of an update. It is empty for other changes.
 	same entry.ColumnSet
+	// staged has its keys in some indexes, if they were made before the commit.
+	staged *stagedKeys
 }
 
 func newTable(v *view) *table {
@@ -64,12 +66,35 @@ func (t *table) indexList() []*index { return *t.indexes.Load() }
 // write makes changes visible to positions from at on.
 func (v *view) write(changes []change, at, horizon lsn.Position, scratch *batch) {
 	v.writeVersions(changes, at, horizon)
-	for _, ix := range v.indexList() {
-		edits := ix.edits(v, changes, at, scratch)
-		tree.Sort(edits)
-		ix.tree.Apply(edits, horizon)
+	if len(changes) > pieceItems {
+		v.editSideBySide(changes, at, horizon, scratch)
+	} else {
+		for _, ix := range v.indexList() {
+			ix.edit(v, changes, at, horizon, scratch)
+		}
 	}
 	if b := v.building; b != nil {
 		b.missed = append(b.missed, b.index.edits(v, changes, at, &batch{})...)
 	}
+}
+
+// maxSideBySide bounds the changes whose edits are held for all indexes at once.
+const maxSideBySide = 1 << 16
+
+// editSideBySide keeps the cores busy while one index is at a step that few of them can share.
+func (v *view) editSideBySide(changes []change, at, horizon lsn.Position, scratch *batch) {
+	indexes := slices.DeleteFunc(slices.Clone(v.indexList()), func(ix *index) bool { return len(ix.fromFirstEdit(changes)) == 0 })
+	if len(changes) > maxSideBySide {
+		for _, ix := range indexes {
+			ix.edit(v, changes, at, horizon, scratch)
+		}
+		return
+	}
+	onEveryCore(len(indexes), func(i int) {
+		own := scratch
+		if i > 0 {
+			own = new(batch)
+		}
+		indexes[i].edit(v, changes, at, horizon, own)
+	})
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 )
@@ -20,6 +22,11 @@ const (
 	// A commit time that is this far before the last one is a clock that was set back, rather than
 	// two commits out of order.
 	setBackMicros = 1_000_000
+	// A backlog that arrives at once would age the history by its whole span, and reset clients that have only
+	// been waiting for it. So commit times count only as fast as real time passes, give or take maxCreditMicros,
+	// and by opMicros more for each op. That bounds the extra history, at 1.2 million ops a minute.
+	opMicros        = 50
+	maxCreditMicros = 2_000_000
 	// Superseded rows may take one part in wasteShare of what current ones do, and wasteBytes more.
 	// With less, the rows of a busy table would be moved again and again just before they are replaced.
 	wasteShare = 6
@@ -31,6 +38,10 @@ type history struct {
 	retainMicros int64
 	// elapsed is a clock that follows commit times and never runs backward.
 	elapsed, lastMicros int64
+	// clock may be nil. It read readAt at the last commit, which left creditMicros of real time unused.
+	clock        func() time.Duration
+	readAt       time.Duration
+	creditMicros int64
 	// recent has the commits after the horizon, and base is the last one before those.
 	recent queue[mark]
 	base   mark
@@ -69,10 +80,22 @@ func (h *history) forget(horizon lsn.Position) {
 
 func (h *history) record(e *entry.Entry, nowMicros int64, ops int) {
 	if step := e.CommitMicros - h.lastMicros; !e.Replicated && (step > 0 || step < -setBackMicros) {
-		h.elapsed, h.lastMicros = h.elapsed+max(step, 0), e.CommitMicros
+		h.elapsed, h.lastMicros = h.elapsed+h.allow(max(step, 0), ops), e.CommitMicros
 	}
 	h.recent.push(mark{e.Position, h.elapsed, nowMicros})
 	h.owedOps += 1 + ops
+}
+
+// allow gives how much of a step in commit time counts.
+func (h *history) allow(stepMicros int64, ops int) int64 {
+	if h.clock == nil {
+		return stepMicros
+	}
+	now := h.clock().Truncate(time.Microsecond)
+	credit := h.creditMicros + (now - h.readAt).Microseconds() + int64(1+ops)*opMicros
+	stepMicros = min(stepMicros, credit)
+	h.readAt, h.creditMicros = now, min(credit-stepMicros, maxCreditMicros)
+	return stepMicros
 }
 
 // round gives the number of ops that a round of vacuum is to answer for, or 0 if none is due.

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -112,8 +113,25 @@ type versionWrite struct {
 	at, horizon lsn.Position
 }
 
+// writeAhead is how many changes ahead a large commit fetches.
+const writeAhead = 8
+
+func (w versionWrite) prefetch(c *change) {
+	spans := [4]prefetch.Span{prefetch.Of(w.slots.at(c.slot))}
+	if c.old != "" {
+		spans[1], spans[2] = prefetch.Of(w.slabs.header(c.oldPlace)), prefetch.Of(w.versions.at(c.oldVersion))
+	}
+	if c.new != "" {
+		spans[3] = prefetch.Of(w.versions.at(c.newVersion))
+	}
+	prefetch.All(spans[:])
+}
+
 func (w versionWrite) run(start, end int) {
 	for i := start; i < end; i++ {
+		if i+writeAhead < end {
+			w.prefetch(&w.changes[i+writeAhead])
+		}
 		c := &w.changes[i]
 		if c.old != "" {
 			w.slabs.header(c.oldPlace).disown()

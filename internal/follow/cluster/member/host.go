@@ -106,8 +106,8 @@ var (
 	ErrConflict = errors.New("the control row has changed")
 	// ErrHistory says that the slot cannot continue the history.
 	ErrHistory = errors.New("the history cannot be continued")
-	// ErrBusy says that the database is there, but takes no connection just now.
-	ErrBusy = errors.New("the database is busy")
+	// ErrAbsent says that nothing is at the database's address.
+	ErrAbsent = errors.New("there is no database at that address")
 	// ErrRefused says that the database will go on refusing until an operator acts.
 	ErrRefused = errors.New("the database refuses this node")
 )

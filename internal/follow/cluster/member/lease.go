@@ -99,24 +99,26 @@ func (m *Member) Failed(now time.Duration, err error) {
 	// One failure means little, because a new reader ends everyone else's connections.
 	switch s.failures++; s.failures {
 	case 1:
-		s.failingSince = asked.askedAt
 	case 2:
 		m.logger.Warn("cannot use the database, and will keep trying", "error", err)
 		fallthrough
 	default:
 		s.unfitUntil = m.awake + unfitFor
 	}
+	if s.failures == 1 || !errors.Is(err, ErrAbsent) {
+		s.absentSince = m.awake
+	}
 	if m.hopeless(err) {
 		m.host.Stop(fmt.Errorf("cannot use the database: %w", err))
 	}
 }
 
-// hopeless tells a mistake in the set-up, which should stop the node, from an outage.
+// hopeless tells a mistake in the set-up, which should stop the node, from an outage or a slow database.
 func (m *Member) hopeless(err error) bool {
 	s := &m.standing
-	if s.reached || m.current != 0 || errors.Is(err, ErrBusy) {
+	if s.reached || m.current != 0 {
 		return false
 	}
 	firstStart := m.history == 0 && !m.hadData && len(m.livePeers(func(p *peer) bool { return p.History != 0 || p.Leading })) == 0
-	return errors.Is(err, ErrRefused) || firstStart && m.awake-s.failingSince >= firstContact
+	return errors.Is(err, ErrRefused) || firstStart && m.awake-s.absentSince >= firstContact
 }

@@ -10,10 +10,15 @@ type Load struct {
 	// Ready says that its tables and its deliveries are fresh, Calm that they are well within that, and
 	// Room that it asks for more clients.
 	Ready, Calm, Room bool
+	// Spared says that it reads the log and keeps no clients, and Willing that it would take a part of those.
+	Spared, Willing bool
 }
 
 // SetLoad sets what the next statuses say.
 func (m *Member) SetLoad(load Load) { m.load = load }
+
+// Reads reports whether this node is the reader.
+func (m *Member) Reads() bool { return m.reader != nil }
 
 // PeerLoads gives the loads of the live peers, and whether with this node they are most of those it knows.
 func (m *Member) PeerLoads() (loads []Load, majority bool) {

@@ -45,7 +45,7 @@ type beat struct {
 }
 
 func (m *Member) takeOffice(row Row, l lease) {
-	m.logger.Info("this node is now the reader")
+	m.logger.Info("this node is now the reader", "silence", m.awake-m.standing.signAt)
 	m.standing.standby = false
 	m.reader = &reader{
 		term: row.Beat.Term, row: row, lease: l, mayEvict: true,

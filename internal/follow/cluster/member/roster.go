@@ -111,12 +111,19 @@ func (m *Member) majorityAgrees() bool {
 // minFanout is the number of nodes that the reader feeds itself before the relay gets a second level.
 const minFanout = 4
 
+// maxFlat is the number of nodes that a reader without clients feeds itself. A node that feeds others passes
+// its own delays on to them.
+const maxFlat = 24
+
 // arrange names the standby, and lays the live nodes out as a tree of at most two levels in which
-// nobody feeds more than about the square root of their number.
+// nobody who has clients feeds more than about the square root of their number.
 func (m *Member) arrange() {
 	r := m.reader
 	peers := m.livePeers(anyPeer)
 	fanout := max(minFanout, int(math.Ceil(math.Sqrt(float64(len(peers))))))
+	if m.load.Spared && len(peers) <= maxFlat {
+		fanout = len(peers)
+	}
 	r.parents = make(map[string]string, len(peers))
 	for i, p := range peers {
 		r.parents[p.address] = m.address

@@ -29,15 +29,15 @@ type standing struct {
 	// abandoned is the last term whose holder said that it had stopped.
 	abandoned uint64
 
-	call         *call
-	polledAt     time.Duration
-	pollNow      bool
-	reached      bool
-	failures     int
-	failingSince time.Duration
-	seen         Row
-	seenAt       time.Duration
-	patience     patience
+	call        *call
+	polledAt    time.Duration
+	pollNow     bool
+	reached     bool
+	failures    int
+	absentSince time.Duration
+	seen        Row
+	seenAt      time.Duration
+	patience    patience
 }
 
 func (m *Member) orphan() bool {

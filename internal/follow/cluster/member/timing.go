@@ -29,7 +29,7 @@ const (
 	longWorkFor  = 10 * time.Second
 	// A reader has stopped when it has been silent for stoppedAfter, and for twice as long as it has been
 	// lately. A silence is forgotten in forgetSilence times its length.
-	stoppedAfter  = 300 * time.Millisecond
+	stoppedAfter  = 200 * time.Millisecond
 	forgetSilence = 100
 	// turnFor spaces out the nodes that cannot hear each other, and so may each think itself first.
 	turnFor      = 250 * time.Millisecond

@@ -24,10 +24,8 @@ func (a *Applier) Apply(tables *store.Store, batches []*chain.Batch) ([]entry.Co
 	clear(a.commits)
 	a.commits = a.commits[:0]
 	for _, batch := range batches {
-		if err := a.apply(tables, batch); errors.Is(err, spool.ErrDisk) {
-			return nil, err
-		} else if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrDiverged, err)
+		if err := a.apply(tables, batch); err != nil {
+			return nil, diverged(err)
 		}
 	}
 	return a.commits, nil
@@ -56,4 +54,12 @@ func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
 		a.commits = append(a.commits, commit)
 	}
 	return nil
+}
+
+// diverged takes an error from applying the log, or nil.
+func diverged(err error) error {
+	if err == nil || errors.Is(err, spool.ErrDisk) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDiverged, err)
 }

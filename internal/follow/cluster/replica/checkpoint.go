@@ -116,7 +116,8 @@ func Receive(dir vfs.Dir, options Options, peer io.Reader) (*Replica, error) {
 	return Open(dir, options)
 }
 
-// Load builds the tables from the checkpoint.
+// Load builds the tables from the checkpoint, and from the log up to the start of the retained history.
+// They cannot be read at an earlier position than their head.
 func (r *Replica) Load(progress Progress) (tables *store.Store, err error) {
 	file, err := changelog.OpenFile(r.dir, checkpointName)
 	if err != nil {
@@ -127,7 +128,12 @@ func (r *Replica) Load(progress Progress) (tables *store.Store, err error) {
 	if _, err := readHeader(source); err != nil {
 		return nil, err
 	}
-	return store.ReadFrom(s2.NewReader(source, s2.ReaderMaxBlockSize(compressBlockBytes)), r.options.Store)
+	if tables, err = store.ReadFrom(s2.NewReader(source, s2.ReaderMaxBlockSize(compressBlockBytes)), r.options.Store); err != nil {
+		return nil, err
+	}
+	err = r.leap(tables, progress)
+	r.loaded = tables.Head()
+	return tables, err
 }
 
 // CheckpointBytes is the size of the checkpoint.
@@ -159,7 +165,7 @@ func (r *Replica) Maintain(tables *store.Store, progress Progress) (wrote bool, 
 func (r *Replica) checkpointTarget(tables *store.Store) (target lsn.Position, due bool) {
 	limit := r.options.MaxLogBytes
 	_, durable := r.log.Bounds()
-	target = max(tables.Oldest(), r.log.Within(limit/2))
+	target = max(tables.Oldest(), r.loaded, r.log.Within(limit/2))
 	if r.log.BytesAfter(target) > limit/2 {
 		target = durable
 	}

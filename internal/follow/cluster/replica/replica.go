@@ -45,6 +45,8 @@ type Replica struct {
 	// large is the last batch that was read and left its parts in the log. Checking it can take longer
 	// than a peer waits, which then gets it at once when it asks again.
 	large atomic.Pointer[chain.Batch]
+	// loaded is where Load left the tables.
+	loaded lsn.Position
 
 	mu      sync.Mutex
 	head    chain.Mark

@@ -45,7 +45,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"moves on without a stale mark", "../../../live/engine/park.go", "s.unmarked = true", "s.unmarked = false"},
 	{"misses the end of a doubt", "../../../live/engine/migration.go", ".Join(before.Doubt)", ""},
 	{"answers before it has caught up", "../../../live/engine/engine.go", "ep == nil || !e.config.Ready()", "ep == nil"},
-	{"a checkpoint leaves no history to resume in", "../replica/checkpoint.go", "max(tables.Oldest(), r.log.Within(limit/2))", "durable"},
+	{"a checkpoint leaves no history to resume in", "../replica/checkpoint.go", "max(tables.Oldest(), r.loaded, r.log.Within(limit/2))", "durable"},
 }
 
 var finding = regexp.MustCompile(`seed \d+: .*`)

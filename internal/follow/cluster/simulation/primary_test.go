@@ -150,7 +150,7 @@ func (p *primary) connect(s *session) error {
 		total += other.connections
 	}
 	if p.demand = max(p.demand, total); total > connectionLimit {
-		return member.ErrBusy
+		return errors.New("too many connections")
 	}
 	p.sessions = append(p.sessions, s)
 	return nil

@@ -98,6 +98,30 @@ func TestARelayFailsOver(t *testing.T) {
 	}
 }
 
+func TestAReaderWithoutClientsFeedsEveryNode(t *testing.T) {
+	w := running(t, 1, 12)
+	reader := w.reader()
+	for _, spared := range []bool{true, false, true} {
+		reader.node.member.SetLoad(member.Load{Known: true, Spared: spared})
+		if got := w.longestPause(2*second, nil); got > 500*ms {
+			t.Errorf("updates paused for %v", got)
+		}
+		fed := 0
+		for _, m := range w.machines {
+			if m != reader && w.machine(m.node.member.View().Upstream) == reader {
+				fed++
+			}
+		}
+		if want := map[bool]int{true: 11, false: 4}[spared]; fed != want {
+			t.Errorf("it feeds %d nodes, want %d", fed, want)
+		}
+	}
+	kill.begin(w, reader)
+	if got := w.longestPause(3*second, reader); got > 500*ms {
+		t.Errorf("updates paused for %v after the reader was killed", got)
+	}
+}
+
 func TestALongPauseHoldsNoLog(t *testing.T) {
 	w := running(t, 1, 3)
 	w.logBytes = 16 << 10

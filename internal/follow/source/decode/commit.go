@@ -14,6 +14,8 @@ import (
 type Commit struct {
 	*entry.Entry
 	Transaction uint32
+	// RecordAt is where the commit's record begins in the log. It ends at Position.
+	RecordAt lsn.Position
 	// SentFrom is where the transaction's first change is, if it was sent before its commit.
 	SentFrom lsn.Position
 	// Misfits lists the tables of PostgreSQL's that had changes which Ops lacks. They must be copied again.

@@ -26,6 +26,8 @@ type account struct {
 	lastMark int64
 	spans    []span
 	reload   *reload
+	// zonesDoubted is set if rows have been written while the zones are being surveyed.
+	zonesDoubted bool
 }
 
 // span is a doubt that lasts until a position. It also lasts for at least one commit, so that a change
@@ -69,6 +71,9 @@ func (a *account) learn(cat *catalog.Catalog, doubt *catalog.Doubt, until lsn.Po
 // doubting gives a catalog with the doubts that last.
 func (a *account) doubting(cat *catalog.Catalog) *catalog.Catalog {
 	doubt := unreadDoubt(cat.Stamp)
+	if a.zonesDoubted {
+		doubt = doubt.Join(zoneDoubt)
+	}
 	for _, s := range a.spans {
 		doubt = doubt.Join(s.doubt)
 	}
@@ -95,6 +100,7 @@ func (a *account) pass(c *decode.Commit, steps []Step) (*entry.Entry, error) {
 	if err := c.Resolve(a.catalog); err != nil {
 		return nil, err
 	}
+	a.judgeZones(c)
 	a.judgeReload(c, len(steps) > 0)
 	e := c.Entry
 	if len(c.Misfits) > 0 {

@@ -12,10 +12,13 @@ var files embed.FS
 
 // The statements, by the names of their files.
 var (
-	runningSQL, probesSQL = statement("running"), statement("probes")
-	touchedSQL, gravesSQL = statement("touched"), statement("graves")
-	versionsSQL, rowsSQL  = statement("versions"), statement("rows")
-	counted               = regexp.MustCompile(`(SCANS|GRAVES)\{([\w ]+): ([^}]+)\}`)
+	runningSQL, probesSQL   = statement("running"), statement("probes")
+	touchedSQL, gravesSQL   = statement("touched"), statement("graves")
+	versionsSQL, rowsSQL    = statement("versions"), statement("rows")
+	knownSQL, strangersSQL  = statement("known"), statement("strangers")
+	horizonSQL, builtinsSQL = statement("horizon"), statement("builtins")
+	exposedSQL              = statement("exposed")
+	counted                 = regexp.MustCompile(`(SCANS|GRAVES)\{([\w ]+): ([^}]+)\}`)
 )
 
 // byIndex makes a session read the catalogs through their indexes, whatever the database sets.

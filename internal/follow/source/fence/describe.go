@@ -27,7 +27,10 @@ func Describe(ctx context.Context, conn *pgx.Conn) (*catalog.Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	stamp := &catalog.Stamp{LoadedMicros: loaded.UnixMicro()}
+	stamp := &catalog.Stamp{LoadedMicros: loaded.UnixMicro(), ZoneWork: catalog.ZonesToSweep}
+	if stamp.Server, err = readServer(ctx, conn); err != nil {
+		return nil, err
+	}
 	if stamp.Versions, err = readVersions(ctx, conn); err != nil {
 		return nil, err
 	}
@@ -36,7 +39,10 @@ func Describe(ctx context.Context, conn *pgx.Conn) (*catalog.Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cat.Zones, err = zones.Survey(ctx, conn); err != nil {
+	if stamp.Known, err = readKnown(ctx, conn, cat.Release, nil); err != nil {
+		return nil, err
+	}
+	if cat.Zones, err = zones.Survey(ctx, conn, ""); err != nil {
 		return nil, err
 	}
 	for _, table := range cat.Tables {
@@ -109,6 +115,11 @@ func describe(ctx context.Context, conn *pgx.Conn, old *catalog.Catalog, stamp *
 	}
 	if bytes.Contains(text, []byte(lockedText)) {
 		stamp.Unread = unread(cat)
+	}
+	if s.all || s.names {
+		if cat.Renamed, err = readRenamed(ctx, conn); err != nil {
+			return nil, err
+		}
 	}
 	if !s.all {
 		keepOthers(cat, old, relations)

@@ -70,8 +70,9 @@ type Fence struct {
 	stirred chan struct{}
 	pace    *rate.Limiter
 
-	watch   *watch
-	account *account
+	watch    *watch
+	account  *account
+	surveyor surveyor
 	// held has arrived and not passed. blocked counts the ticks since the last that passed any of it.
 	held      []*decode.Commit
 	heldBytes int
@@ -119,6 +120,7 @@ func (f *Fence) announce() {
 func (f *Fence) Run(ctx context.Context) error {
 	var nudging sync.WaitGroup
 	defer nudging.Wait()
+	defer f.surveyor.stop()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	nudging.Go(func() { f.nudger.run(ctx, f.pool) })
@@ -150,16 +152,11 @@ func (f *Fence) receive(ctx context.Context, timer *time.Timer) error {
 	}
 	filled := f.config.In.Filled()
 	for waited := false; ; waited = true {
+		if arrived, err := f.hold(); err != nil || arrived && f.blocked < 10 {
+			return err
+		}
 		if f.heldBytes >= queue.MaxBytes {
 			filled = nil
-		} else {
-			commits, err := f.config.In.Poll()
-			for _, c := range commits {
-				f.held, f.heldBytes = append(f.held, c), f.heldBytes+c.Bytes()
-			}
-			if err != nil || len(commits) > 0 && f.blocked < 10 {
-				return err
-			}
 		}
 		if pause == 0 {
 			return nil
@@ -181,9 +178,24 @@ func (f *Fence) receive(ctx context.Context, timer *time.Timer) error {
 	}
 }
 
+// hold takes the commits that have arrived, if there is room.
+func (f *Fence) hold() (arrived bool, err error) {
+	if f.heldBytes >= queue.MaxBytes {
+		return false, nil
+	}
+	commits, err := f.config.In.Poll()
+	for _, c := range commits {
+		f.held, f.heldBytes = append(f.held, c), f.heldBytes+c.Bytes()
+	}
+	return len(commits) > 0, err
+}
+
 // round ticks, looks if it must, and counts the commits that this has cleared.
 func (f *Fence) round(ctx context.Context) (int, error) {
-	t, err := f.watch.tick(ctx)
+	t, err := f.watch.tick(ctx, f.held...)
+	if err == nil {
+		err = f.review(ctx, &t.alarm)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -191,18 +203,19 @@ func (f *Fence) round(ctx context.Context) (int, error) {
 	if t.raised() || f.lookedAt.IsZero() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery {
 		err = f.look(ctx, &t.alarm)
 	}
+	if err == nil {
+		err = f.takeZones(ctx)
+	}
+	if err == nil && t.unlisted != 0 {
+		// A snapshot also answers for commits that were on their way. The next receive finds an error again.
+		_, _ = f.hold()
+	}
 	return f.cleared(&t), err
 }
 
 // cleared counts the held commits that a tick answers for.
-//
-// A commit's own changes to the catalog are noticed once it has wholly ended. Another transaction may have
-// logged a change before it, and still be ending. That change acts later, which nobody can tell, unless
-// its client is then given this commit's position as the end of the log.
 func (f *Fence) cleared(t *tick) int {
-	n := slices.IndexFunc(f.held, func(c *decode.Commit) bool {
-		return c.Position > f.config.Head && (slices.Contains(t.running, c.Transaction) || len(t.running) > 0 && c.Position >= t.written)
-	})
+	n := slices.IndexFunc(f.held, func(c *decode.Commit) bool { return c.Position > f.config.Head && !f.watch.answers(&t.endings, c) })
 	switch {
 	case n < 0:
 		f.blocked = 0
@@ -210,7 +223,7 @@ func (f *Fence) cleared(t *tick) int {
 	case n > 0:
 		f.blocked = 0
 	default:
-		if f.blocked++; f.blocked == 2 && !slices.Contains(t.running, f.held[0].Transaction) || f.blocked%100 == 0 {
+		if f.blocked++; f.blocked == 2 && !t.runs(f.held[0].Transaction) || f.blocked%100 == 0 {
 			f.nudger.wantPosition()
 		}
 	}

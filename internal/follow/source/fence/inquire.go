@@ -5,10 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/base/wait"
-	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/fanlight/fanlight/internal/follow/source/zones"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -23,7 +22,7 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	}
 	conn, first := f.watch.conn, f.lookedAt.IsZero()
 	if first { // The stamp is older than anything that the session has seen.
-		a.stirred = slices.Concat(probedKinds[:], readKinds[:])
+		a.stirred = f.watch.kindsSince(f.config.Head)
 	}
 	tables, err := f.watch.touched(ctx, a, first)
 	if err != nil {
@@ -47,7 +46,13 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 		found.changes.add(kindRole, roles...)
 		found.unwatched = !watched
 	}
-	found.reloaded = f.watch.loadedMicros > found.before.Stamp.LoadedMicros
+	server, err := readServer(ctx, conn)
+	if err == nil {
+		err = found.noteServer(server, f.watch.loadedMicros)
+	}
+	if err != nil {
+		return err
+	}
 	if first || found.reloaded || len(found.changes[kindSettings]) > 0 {
 		f.pool.Reset() // A session keeps the settings of its login.
 	}
@@ -56,61 +61,85 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 			return err
 		}
 	}
+	if first || found.reloaded {
+		f.surveyor.start(ctx, f.pool, f.account.catalog)
+	}
 	f.lookedAt = time.Now()
 	_, err = conn.Exec(ctx, "COMMIT")
 	return err
 }
 
 func (f *Fence) find(ctx context.Context, tables []uint32, stirred []string) (found *finding, err error) {
-	found = &finding{before: f.account.catalog}
-	if found.changes, err = f.watch.graves(ctx, tables, stirred); err != nil {
+	conn := f.watch.conn
+	found = &finding{before: f.account.catalog, changes: changes{}}
+	if _, err = conn.Exec(ctx, anyPlan); err != nil {
 		return nil, err
 	}
-	if _, err = f.watch.conn.Exec(ctx, anyPlan); err != nil {
-		return nil, err
-	}
-	if found.versions, err = readVersions(ctx, f.watch.conn); err != nil {
+	if found.versions, err = readVersions(ctx, conn); err != nil {
 		return nil, err
 	}
 	found.changes.addVersions(found.before.Stamp.Versions, found.versions)
-	return found, nil
+	if _, err = conn.Exec(ctx, indexPlans); err != nil {
+		return nil, err
+	}
+	// The probes may not have heard of a change that the versions show, and the next stamp will explain its graves.
+	if len(found.changes[kindName]) > 0 {
+		stirred = slices.Concat(stirred, []string{"functions", "operators", "collations"})
+	}
+	graves, err := f.watch.graves(ctx, found.before.Stamp, tables, stirred, found.renamed())
+	for kind, names := range graves {
+		found.changes.add(kind, names...)
+	}
+	return found, err
+}
+
+// readSettings also gives the time since which they have held.
+func readSettings(ctx context.Context, pool *pgxpool.Pool) (read fields, loaded time.Time, err error) {
+	err = pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		if read, err = readFields(ctx, conn, settingsSQL); err != nil {
+			return err
+		}
+		return conn.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded)
+	})
+	return read, loaded, err
 }
 
 // learn describes what has changed. The first time, it also takes over the doubt at the head.
-func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
-	type answer struct {
-		fields
-		err error
-	}
-	answers := make(chan answer, 1)
+func (f *Fence) learn(ctx context.Context, found *finding, first bool) (err error) {
+	conn, old := f.watch.conn, found.before.Stamp
+	var settings fields
+	var loaded time.Time
+	settingsErr := make(chan error, 1)
 	go func() {
-		read, err := readFields(ctx, f.pool, settingsSQL)
-		answers <- answer{read, err}
+		var err error
+		settings, loaded, err = readSettings(ctx, f.pool)
+		settingsErr <- err
 	}()
-	stamp := &catalog.Stamp{Versions: found.versions, LoadedMicros: max(f.watch.loadedMicros, found.before.Stamp.LoadedMicros)}
-	cat, err := describe(ctx, f.watch.conn, found.before, stamp, found.scope(), func() (fields, error) {
-		a := <-answers
-		return a.fields, a.err
+	stamp := &catalog.Stamp{Versions: found.versions, Server: found.server, LoadedMicros: found.loadedMicros, ZoneWork: old.ZoneWork}
+	if found.reloaded {
+		stamp.ZoneWork = catalog.ZonesToSurvey
+	}
+	if stamp.Known, err = readKnown(ctx, conn, found.before.Release, old.Known); err != nil {
+		return err
+	}
+	if _, err = conn.Exec(ctx, anyPlan); err != nil {
+		return err
+	}
+	cat, err := describe(ctx, conn, found.before, stamp, found.scope(), func() (fields, error) {
+		err := <-settingsErr
+		return settings, err
 	})
 	if err != nil {
 		return err
 	}
-	// Nothing shows that the zone files have changed, so they are surveyed whenever the server starts or reloads.
-	var loaded time.Time
+	var exposed *catalog.Doubt
 	if found.reloaded {
-		// A slow node computes for longer between statements than a session may idle outside a transaction.
-		err := pgx.BeginFunc(ctx, f.pool, func(tx pgx.Tx) (err error) {
-			if cat.Zones, err = zones.Survey(ctx, tx.Conn()); err != nil {
-				return err
-			}
-			return tx.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded)
-		})
-		if err != nil {
+		if exposed, err = readExposed(ctx, conn); err != nil {
 			return err
 		}
 	}
 	slices.Sort(stamp.Unread)
-	until, err := insertPosition(ctx, f.watch.conn)
+	until, err := insertPosition(ctx, conn)
 	if err != nil {
 		return err
 	}
@@ -119,7 +148,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		doubt = doubt.Join(found.before.Doubt)
 	}
 	if found.reloaded {
-		f.account.suspect(loaded.UnixMicro(), until)
+		f.account.suspect(&reload{micros: found.settledSince(loaded.UnixMicro()), until: until, exposed: exposed})
 	}
 	if f.account.learn(cat, doubt, until); f.account.due {
 		f.pace.Reserve()

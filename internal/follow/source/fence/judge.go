@@ -17,17 +17,29 @@ type finding struct {
 	// unwatched is set if roles may have had other attributes unseen, and reloaded if the server has
 	// read its configuration again.
 	unwatched, reloaded bool
+	// These are for the next stamp.
+	server       catalog.Server
+	loadedMicros int64
 }
 
 func (f *finding) cameOrWent(kind string) func(name string) bool {
 	return func(name string) bool { return cameOrWent(f.before.Stamp.Versions, f.versions, kind, name) }
 }
 
+// renamed reports whether a function, an operator or a collation that the stamp has may have had another
+// name or schema for a while.
+func (f *finding) renamed() bool {
+	return slices.ContainsFunc(f.changes[kindName], func(name string) bool {
+		_, was := f.before.Stamp.Versions[kindName+" "+name]
+		return was
+	})
+}
+
 // scope gives what must be described again. That includes all that is in doubt, since it may have
 // been printed while a name in it was changing.
 func (f *finding) scope() scope {
 	c := f.changes
-	if len(c[kindSetup]) > 0 {
+	if len(c[kindSetup])+len(c[kindBuiltin]) > 0 {
 		return scope{all: true}
 	}
 	changed := slices.Concat(c[kindRelation], c[kindName], c[kindCast], c[kindRoleName])
@@ -66,7 +78,7 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 		slices.DeleteFunc(slices.Clone(c[kindRelation]), func(name string) bool { return !read[name] }))}
 	schema.Names = slices.DeleteFunc(schema.Names, func(name string) bool { return slices.Contains(after.Stamp.Unread, name) })
 	// Planning does not record the types that it casts, unless they are new.
-	schema.Everyone = slices.ContainsFunc(c[kindCast], func(name string) bool { return !f.cameOrWent(kindName)(name) })
+	schema.Everyone = len(c[kindBuiltin]) > 0 || slices.ContainsFunc(c[kindCast], func(name string) bool { return !f.cameOrWent(kindName)(name) })
 
 	roles := catalog.Doubt{Reason: catalog.ReasonRoles, Roles: c[kindRole]}
 	if len(c[kindOwner]) > 0 {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // The kinds of thing that sql/versions.sql and sql/graves.sql name.
@@ -18,6 +20,7 @@ const (
 	kindName        = "name"        // a function, type, operator, collation or schema
 	kindCast        = "cast"        // by a type's name
 	kindOrder       = "order"       // by a type's name
+	kindBuiltin     = "builtin"     // any such type or collation
 	kindRole        = "role"        // with its memberships
 	kindRoleName    = "rolename"    // which role has it
 	kindOwner       = "owner"       // of the database
@@ -26,8 +29,11 @@ const (
 	kindPublication = "publication" // any
 )
 
-// anyPlan undoes byIndex for one transaction.
-const anyPlan = "SET LOCAL enable_seqscan = on; SET LOCAL enable_bitmapscan = on"
+// anyPlan undoes byIndex for one transaction, or until indexPlans.
+const (
+	anyPlan    = "SET LOCAL enable_seqscan = on; SET LOCAL enable_bitmapscan = on"
+	indexPlans = "SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off"
+)
 
 // changes has, by kind, the bare names of what has changed, or may have changed and changed back.
 type changes map[string][]string
@@ -100,17 +106,34 @@ func (w *watch) touched(ctx context.Context, a *alarm, all bool) (tables []uint3
 	return tables, err
 }
 
-// graves finds what may have come and gone. It is called inside the transaction that reads the versions,
-// so whatever that cannot see is a grave.
-func (w *watch) graves(ctx context.Context, tables []uint32, stirred []string) (found changes, err error) {
+// graves finds what may have come and gone since a stamp. It is called inside the transaction that read the
+// versions, so whatever that cannot see is a grave. See explains for renamed.
+func (w *watch) graves(ctx context.Context, stamp *catalog.Stamp, tables []uint32, stirred []string, renamed bool) (changes, error) {
 	// A scan also counts the graves that nobody needs, and clears them for the next.
+	var byCatalog map[string][][2]string
 	for range 2 {
-		found = changes{}
-		var kind, name string
+		byCatalog = map[string][][2]string{}
+		var in, kind, name string
 		rows, _ := w.conn.Query(ctx, gravesSQL, tables, stirred)
-		if _, err = pgx.ForEachRow(rows, []any{&kind, &name}, func() error { found.add(kind, name); return nil }); err != nil || len(found) == 0 {
-			break
+		_, err := pgx.ForEachRow(rows, []any{&in, &kind, &name}, func() error {
+			byCatalog[in] = append(byCatalog[in], [2]string{kind, name})
+			return nil
+		})
+		if err != nil || len(byCatalog) == 0 {
+			return nil, err
 		}
 	}
-	return found, err
+	found := changes{}
+	for in, things := range byCatalog {
+		known, err := explains(ctx, w.conn, stamp, in, renamed)
+		if err != nil {
+			return nil, err
+		}
+		for _, thing := range things {
+			if !known {
+				found.add(thing[0], thing[1])
+			}
+		}
+	}
+	return found, nil
 }

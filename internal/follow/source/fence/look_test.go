@@ -1,7 +1,6 @@
 package fence
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -68,6 +67,7 @@ func newRig(t testing.TB, server *pgtest.Server, versioned bool) *rig {
 }
 
 func (r *rig) close() {
+	r.surveyor.stop()
 	r.exec("SELECT pg_drop_replication_slot(current_database())", "DROP OWNED BY staff, clerk, auditor, barred CASCADE",
 		"DROP ROLE IF EXISTS staff, clerk, auditor, barred, visitor", "ALTER ROLE ALL RESET ALL")
 }
@@ -100,7 +100,7 @@ func (r *rig) truth() *catalog.Catalog {
 
 // start replaces the fence with one that knows only a stored catalog.
 func (r *rig) start(cat *catalog.Catalog) {
-	if r.watch != nil {
+	if r.surveyor.stop(); r.watch != nil {
 		r.watch.conn.Close(r.t.Context())
 	}
 	r.Fence = r.fenceFrom(cat, 0)
@@ -160,6 +160,7 @@ var lookCases = [][]string{
 	{"everyone", "CREATE CAST (int AS date) WITHOUT FUNCTION AS IMPLICIT", "DROP CAST (int AS date)"},
 	{"code", "ALTER DOMAIN code ADD CONSTRAINT short CHECK (VALUE < 'b')", "ALTER DOMAIN code DROP CONSTRAINT short"},
 	{"teams", "CREATE TABLE early.teams ()", "DROP TABLE early.teams"},
+	{"teams", "CREATE SCHEMA brief CREATE TABLE teams ()", "DROP SCHEMA brief CASCADE"},
 	{"private teams", "ALTER TABLE private SET SCHEMA early", "ALTER TABLE early.private RENAME TO teams", "ALTER TABLE early.teams RENAME TO private",
 		"ALTER TABLE early.private SET SCHEMA public"},
 	{"mood", "CREATE DOMAIN early.mood AS int", "DROP DOMAIN early.mood"},
@@ -180,6 +181,9 @@ var lookCases = [][]string{
 	{"@auditor", "ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS"},
 	{"@clerk", "REVOKE staff FROM clerk", "GRANT staff TO clerk"},
 	{"@pg_database_owner", "ALTER DATABASE THIS OWNER TO clerk", "ALTER DATABASE THIS OWNER TO postgres"},
+	{"lower", "ALTER FUNCTION lower(text) RENAME TO x", "ALTER FUNCTION x RENAME TO lower"},
+	{"everyone", "ALTER TYPE money RENAME TO x", "ALTER TYPE x RENAME TO money"},
+	{"everyone", `ALTER COLLATION "POSIX" RENAME TO x`, `ALTER COLLATION x RENAME TO "POSIX"`},
 
 	// These last, and others' descriptions mention them.
 	{"notes shown visible", "ALTER FUNCTION shown RENAME TO visible"},
@@ -188,6 +192,7 @@ var lookCases = [][]string{
 	{"fresh", "CREATE DOMAIN fresh AS int"},
 	{"private +private", "GRANT SELECT ON private TO anon"},
 	{"@visitor", "CREATE ROLE visitor"},
+	{"everyone", "ALTER FUNCTION upper(text) RENAME TO x"},
 
 	// Only these make stored rows read differently.
 	{"notes", "ALTER TABLE notes ADD c int DEFAULT 1, DROP a, ALTER b TYPE text"},
@@ -249,16 +254,15 @@ func TestAFenceThatWasKeptReadyDoubtsOnlyWhatChangedSinceItsHead(t *testing.T) {
 	r := newRig(t, pgtest.Start(t), false)
 	next := NewLookout(r.pool)
 	defer next.Close()
-	room := func(context.Context) bool { return true }
-	next.Keep(t.Context(), room)
+	next.Keep(t.Context())
 	r.exec("ALTER ROLE staff PASSWORD 'x'")
-	next.Keep(t.Context(), room)
+	next.Keep(t.Context())
 	r.findings()
 	r.exec("INSERT INTO notes VALUES (1)")
 	head, err := insertPosition(t.Context(), r.owner)
 	check(t, err)
 	r.exec("ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS", "CREATE POLICY bar ON teams", "DROP POLICY bar ON teams")
-	next.Keep(t.Context(), room)
+	next.Keep(t.Context())
 	r.Fence = r.fenceFrom(r.account.catalog, head)
 	check(t, next.lend(t.Context(), func(w *watch) error {
 		r.watch = w
@@ -336,8 +340,11 @@ func TestEachReloadIsDoubtedOnce(t *testing.T) {
 		if r.account.judgeReload(after, false); r.account.catalog.Doubt != nil {
 			t.Error("a write after both reloads raised a doubt")
 		}
-		if r.account.judgeReload(between, false); r.findings() != "everyone" {
-			t.Error("a write between two reloads raised no doubt")
+		exposed, err := readExposed(t.Context(), r.watch.conn)
+		check(t, err)
+		r.account.judgeReload(between, false)
+		if got := r.findings(); got != strings.Join(slices.Sorted(slices.Values(exposed.Names)), " ") || !strings.Contains(got, "bytea_output") {
+			t.Errorf("a write between two reloads raised the doubt %q", got)
 		}
 		r.account.due = false
 		if r.start(r.account.catalog); r.findings() != "" || r.account.reload != nil {
@@ -358,6 +365,17 @@ func TestOldGravesCountOnlyWhenTheirOwnTableChanges(t *testing.T) {
 		if got := r.findings(); got != "" {
 			t.Errorf("found %q", got)
 		}
+	}
+}
+
+func TestASessionsFirstTemporaryTableHidesNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t), true)
+	_, err := pgtest.Connect(t, r.url).Exec(t.Context(), "BEGIN; CREATE TEMP TABLE notes (); CREATE TEMP TABLE mood ()")
+	check(t, err)
+	r.exec("ANALYZE teams")
+	if got := r.findings(); got != "" {
+		t.Errorf("found %q", got)
 	}
 }
 

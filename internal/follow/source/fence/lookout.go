@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
@@ -15,7 +16,8 @@ const lookoutIdle = 2 * time.Second
 //
 // A login that may not read the roles' versions learns of a change to a role's attributes only through a
 // session that was open at the time. So the session is kept between two fences, and the node that is next
-// in line keeps one too. Their first fence then resets nobody for roles that did not change.
+// in line keeps one too. Their first fence then resets nobody for roles that did not change. With any login,
+// it starts sooner on a session whose caches are warm.
 type Lookout struct {
 	pool *pgxpool.Pool
 
@@ -24,24 +26,36 @@ type Lookout struct {
 	session *pgxpool.Conn
 	watch   *watch
 	idle    *time.Timer
-	// needless is set while the last session could read the versions.
-	needless bool
 }
 
 // NewLookout holds no connection until it is used.
 func NewLookout(pool *pgxpool.Pool) *Lookout { return &Lookout{pool: pool} }
 
-// Keep keeps the session for a while longer, if one is needed. It gives way to a running fence, and starts
-// a session only if there is room for one.
-func (l *Lookout) Keep(ctx context.Context, room func(context.Context) bool) {
+// Keep keeps the session for a while longer. It gives way to a running fence.
+func (l *Lookout) Keep(ctx context.Context) {
 	if !l.mu.TryLock() {
 		return
 	}
 	defer l.mu.Unlock()
-	if !l.needless && !l.resume(ctx) && room(ctx) {
+	if !l.resume(ctx) {
 		_ = l.open(ctx) // A fence will report whatever went wrong.
 	}
 	l.rest()
+}
+
+// Borrow lends the session between two fences, and reports whether there was one to lend. The borrower must
+// not use up a probe, as looking up a role by its name would.
+func (l *Lookout) Borrow(use func(*pgx.Conn) error) (bool, error) {
+	if !l.mu.TryLock() {
+		return false, nil
+	}
+	defer l.mu.Unlock()
+	if l.watch == nil {
+		return false, nil
+	}
+	l.idle.Stop()
+	defer l.rest()
+	return true, use(l.watch.conn)
 }
 
 // Close ends the session. It waits for a fence that has it. The Lookout can be used again.
@@ -92,13 +106,13 @@ func (l *Lookout) open(ctx context.Context) (err error) {
 	return err
 }
 
-// rest keeps the session only if it is needed and sound.
+// rest keeps the session only if it is sound.
 func (l *Lookout) rest() {
 	if l.watch == nil {
 		return
 	}
 	conn := l.watch.conn.PgConn()
-	if l.needless = l.watch.versioned; l.needless || conn.IsClosed() || conn.TxStatus() != 'I' {
+	if conn.IsClosed() || conn.TxStatus() != 'I' {
 		l.drop()
 		return
 	}

@@ -51,16 +51,19 @@ func connect(ctx context.Context, ownerURL string) (*pgx.Conn, *url.URL, error) 
 	return conn, address, pooler.Explain(err)
 }
 
+// The SQL of this package and of the reader converts text by input functions, as in int4in(textout(x)).
+// A cast from text would be the application's own, if it has one.
+
 // requirement is a SQL condition on the server, with what to do if it is false.
 type requirement struct{ condition, remedy string }
 
-var recentServer = requirement{"current_setting('server_version_num')::int >= 150000",
+var recentServer = requirement{"int4in(textout(current_setting('server_version_num'))) >= 150000",
 	"the server is too old: Fanlight needs PostgreSQL 15 or later"}
 
 // requirements are those of Install.
 var requirements = []requirement{
 	recentServer,
-	{"current_setting('server_version_num')::int < 190000",
+	{"int4in(textout(current_setting('server_version_num'))) < 190000",
 		"the server is too new: Fanlight knows PostgreSQL 15 to 18"},
 	{"has_database_privilege(current_database(), 'CREATE')",
 		"the login may not create a schema or a publication: use the database's owner"},
@@ -72,10 +75,10 @@ var requirements = []requirement{
 		"server_encoding is not UTF8: use a database with ENCODING 'UTF8'"},
 	{"current_setting('wal_level') = 'logical'",
 		"wal_level is not logical: run ALTER SYSTEM SET wal_level = logical, and restart the server"},
-	{`current_setting('max_replication_slots')::int > (SELECT count(*) FROM pg_replication_slots
+	{`int4in(textout(current_setting('max_replication_slots'))) > (SELECT count(*) FROM pg_replication_slots
 	    WHERE database IS DISTINCT FROM current_database() OR slot_name NOT LIKE 'fanlight\_%')`,
 		"max_replication_slots leaves no slot free: raise it, and restart the server"},
-	{`current_setting('max_wal_senders')::int > (SELECT count(*) FROM pg_stat_replication
+	{`int4in(textout(current_setting('max_wal_senders'))) > (SELECT count(*) FROM pg_stat_replication
 	    WHERE application_name NOT LIKE 'fanlight %')`,
 		"max_wal_senders leaves no sender free: raise it, and restart the server"},
 }

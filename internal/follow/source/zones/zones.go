@@ -2,12 +2,12 @@
 //
 // Only a superuser may read its zone files, so the rules are observed: the database is asked what
 // each zone's clocks show at many moments, and a change between two is narrowed down to the second.
+// A survey is quick and finds all but short new periods. A sweep looks for those, a little at a time.
 package zones
 
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -27,8 +27,8 @@ func startOf(year int) int64 { return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC
 var (
 	// fine is closer than any two changes of one zone have been.
 	fine = grid{startOf(value.FirstZoneYear), startOf(value.LastZoneYear+1) - 1, 3 * day}
-	// coarse, with the known changes, shows whether a zone's rules are the known ones. A release
-	// of the rules that differs only by a new, short or early pair of changes could slip through.
+	// coarse, with the known changes, shows whether a zone's rules are the known ones. It can miss
+	// a new pair of changes that is short or early.
 	coarse = grid{startOf(1970), startOf(2045), 56 * day}
 )
 
@@ -43,10 +43,14 @@ SELECT before, at, east, abbreviation FROM (
   WINDOW w AS (ORDER BY at)) pairs
 WHERE before IS NULL OR east <> was_east OR abbreviation <> was`
 
-// Survey gives the lines for value.PatchedZones. Any login can run it, in a transaction or not, and
-// it changes nothing.
-func Survey(ctx context.Context, conn *pgx.Conn) (string, error) {
-	rules, err := observeAll(ctx, conn)
+// Survey gives the lines for value.PatchedZones. It also confirms the changes in earlier lines. Any login
+// can run it, in a transaction or not, and it changes nothing.
+func Survey(ctx context.Context, conn *pgx.Conn, earlier string) (string, error) {
+	names, err := list(ctx, conn)
+	var rules map[string][]value.ZonePeriod
+	if err == nil {
+		rules, err = observe(ctx, conn, names, value.PatchedZones(earlier), coarse)
+	}
 	if err != nil {
 		return "", fmt.Errorf("reading the database's time zones: %w", err)
 	}
@@ -55,42 +59,48 @@ func Survey(ctx context.Context, conn *pgx.Conn) (string, error) {
 			rules[name] = []value.ZonePeriod{}
 		}
 	}
-	var lines strings.Builder
-	for _, name := range slices.Sorted(maps.Keys(rules)) {
-		if patch := value.ZonePatch(name, rules[name]); patch != "" {
-			lines.WriteString(name + " " + patch + "\n")
+	return amend("", rules), nil
+}
+
+// amend gives lines in which some zones have other rules.
+func amend(lines string, rules map[string][]value.ZonePeriod) string {
+	all := slices.DeleteFunc(slices.Collect(strings.Lines(lines)), func(line string) bool { return rules[strings.Fields(line)[0]] != nil })
+	for name, periods := range rules {
+		if patch := value.ZonePatch(name, periods); patch != "" {
+			all = append(all, name+" "+patch+"\n")
 		}
 	}
-	return lines.String(), nil
+	slices.Sort(all)
+	return strings.Join(all, "")
 }
 
-func observeAll(ctx context.Context, conn *pgx.Conn) (map[string][]value.ZonePeriod, error) {
+func list(ctx context.Context, conn *pgx.Conn) ([]string, error) {
 	// Some systems list every zone twice.
 	rows, _ := conn.Query(ctx, `SELECT name FROM pg_timezone_names WHERE name !~ '^(posix|right)/|\s'`, pgx.QueryExecModeExec)
-	names, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	if err != nil {
-		return nil, err
-	}
-	return observe(ctx, conn, names)
+	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
-// observe gives the periods of some zones, by their names in lower case.
-func observe(ctx context.Context, conn *pgx.Conn, names []string) (map[string][]value.ZonePeriod, error) {
+// observe gives the periods of some zones, by their names in lower case. One that has a known edition's along
+// the first series is taken to be that.
+func observe(ctx context.Context, conn *pgx.Conn, names []string, earlier *value.Zones, first grid) (map[string][]value.ZonePeriod, error) {
 	rules := map[string][]value.ZonePeriod{}
 	var unsure []*zone
 	zones := make([]*zone, len(names))
 	for i, name := range names {
-		zones[i] = &zone{name: name, moments: []int64{fine.first, fine.last}}
-		for _, periods := range value.BuiltinEditions(strings.ToLower(name)) {
-			zones[i].confirm(periods)
+		z := &zone{name: name, moments: []int64{fine.first, fine.last}, editions: value.BuiltinEditions(strings.ToLower(name))}
+		if periods := earlier.Periods(strings.ToLower(name)); periods != nil && !z.hasEdition(periods) {
+			z.editions = append(z.editions, periods)
 		}
+		for _, periods := range z.editions {
+			z.confirm(periods)
+		}
+		zones[i] = z
 	}
-	if err := look(ctx, conn, zones, coarse); err != nil {
+	if err := look(ctx, conn, zones, first); err != nil {
 		return nil, err
 	}
 	for _, z := range zones {
-		matches := func(known []value.ZonePeriod) bool { return slices.Equal(known, z.periods) }
-		if len(z.gaps) > 0 || !slices.ContainsFunc(value.BuiltinEditions(strings.ToLower(z.name)), matches) {
+		if len(z.gaps) > 0 || !z.hasEdition(z.periods) {
 			unsure = append(unsure, z)
 		}
 	}
@@ -109,11 +119,17 @@ func observe(ctx context.Context, conn *pgx.Conn, names []string) (map[string][]
 // zone is the observation of one zone.
 type zone struct {
 	name string
+	// editions are the rules that it is likely to have.
+	editions [][]value.ZonePeriod
 	// moments are where to look next.
 	moments []int64
 	periods []value.ZonePeriod
 	// gaps lists the spans in which something changes, at a second that is not yet known.
 	gaps [][2]int64
+}
+
+func (z *zone) hasEdition(periods []value.ZonePeriod) bool {
+	return slices.ContainsFunc(z.editions, func(edition []value.ZonePeriod) bool { return slices.Equal(edition, periods) })
 }
 
 // confirm adds the moments on either side of some changes.

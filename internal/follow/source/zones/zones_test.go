@@ -2,6 +2,7 @@ package zones
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ import (
 func TestEveryZoneIsAsInTheDatabase(t *testing.T) {
 	t.Parallel()
 	conn := pgtest.Connect(t, pgtest.Start(t).URL())
-	lines, err := Survey(t.Context(), conn)
+	lines, err := Survey(t.Context(), conn, "")
 	testkit.Check(t, err)
 	table, random := value.PatchedZones(lines), rand.New(rand.NewPCG(1, 0))
 	moments := make([]int64, 300)
@@ -42,11 +43,30 @@ func TestEveryZoneIsAsInTheDatabase(t *testing.T) {
 	}
 }
 
+// Egypt left out summer time for Ramadan in 2010, for a month.
+func TestASweepFindsAShortPeriodThatTheRulesLack(t *testing.T) {
+	t.Parallel()
+	conn := pgtest.Connect(t, pgtest.Start(t).URL())
+	lend := func(step func(*pgx.Conn) error) error { return step(conn) }
+	truth, err := Survey(t.Context(), conn, "")
+	testkit.Check(t, err)
+	periods := slices.DeleteFunc(slices.Clone(value.PatchedZones(truth).Periods("africa/cairo")), func(p value.ZonePeriod) bool {
+		at := time.Unix(p.Start, 0).UTC()
+		return at.Year() == 2010 && at.YearDay() > 200 && at.YearDay() < 260
+	})
+	lacking := amend(truth, map[string][]value.ZonePeriod{"africa/cairo": periods})
+	for _, lines := range []string{truth, lacking} {
+		if got, err := sweepZone(t.Context(), lines, "Africa/Cairo", lend); got != truth || lacking == truth || err != nil {
+			t.Errorf("the sweep gave other rules, or %v", err)
+		}
+	}
+}
+
 // PostgreSQL takes a POSIX rule wherever it takes a name, which gives a zone that no edition has.
 func TestUnknownRulesAreFoundToTheSecond(t *testing.T) {
 	t.Parallel()
 	conn := pgtest.Connect(t, pgtest.Start(t).URL())
-	rules, err := observe(t.Context(), conn, []string{"AAA8BBB,J100/1:02:03,J105/4"})
+	rules, err := observe(t.Context(), conn, []string{"AAA8BBB,J100/1:02:03,J105/4"}, nil, coarse)
 	testkit.Check(t, err)
 	patch := value.ZonePatch("america/vancouver", rules["aaa8bbb,j100/1:02:03,j105/4"])
 	zone, err := value.PatchedZones("america/vancouver " + patch).Named("America/Vancouver")

@@ -31,6 +31,8 @@ const (
 	zones     feature = "zones"
 	guards    feature = "guards"
 	joins     feature = "joins"
+	searches  feature = "searches"
+	kits      feature = "kits"
 )
 
 // What Fanlight may refuse.
@@ -91,6 +93,7 @@ func New(seed uint64) *Generator {
 	g.addExtensions()
 	g.addDomains()
 	g.addTables()
+	g.addSearches()
 	g.addNames()
 	g.addHelpers()
 	g.addViews()

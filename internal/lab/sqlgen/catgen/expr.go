@@ -82,7 +82,7 @@ var featureForms = []struct {
 var (
 	placeholder = regexp.MustCompile(`[<{\[](T|number|string|moment|span|truth|array|json)[>}\]]`)
 	// fixedColumn finds the columns of things that forms name.
-	fixedColumn = regexp.MustCompile(`(^|[^.])\b(mood|address|period|price)\b`)
+	fixedColumn = regexp.MustCompile(`(^|[^.])\b(mood|address|period|price|words|seats|stay)\b`)
 )
 
 // writer writes the expressions of one statement.
@@ -139,6 +139,11 @@ func (w *writer) form(k kind, depth int) string {
 		if special.kind == k && w.sometimes(special.feature, 25) {
 			form = pick(w.Generator, special.forms...)
 		}
+	}
+	if len(searchForms[k]) > 0 && w.sometimes(searches, 30) {
+		form = pick(w.Generator, searchForms[k]...)
+	} else if len(kitForms[k]) > 0 && w.sometimes(kits, 15) {
+		form = pick(w.Generator, kitForms[k]...)
 	}
 	if len(w.scope) == 0 || w.scope[0] != w.columns[0] {
 		form = fixedColumn.ReplaceAllString(form, "${1}(SELECT $2 FROM "+things+" WHERE id OPERATOR(pg_catalog.=) 1)")

@@ -42,7 +42,10 @@ func (g *Generator) Family() []sqlgen.Query {
 func (w *writer) query() (sql, relation string) {
 	g := w.Generator
 	key := func() string { return w.of(pick(g, number, str, str, moment, span)) }
-	switch kind := w.rand.IntN(43); {
+	switch kind := w.rand.IntN(45); {
+	case kind >= 43: // Only a constant can fail where there is no row.
+		w.scope = pick(g, w.scope, nil)
+		return "SELECT " + w.any() + " FROM " + things + " t WHERE id OPERATOR(pg_catalog.<) 0", ""
 	case kind < 12:
 		return fmt.Sprintf("SELECT %s FROM %s t WHERE id OPERATOR(pg_catalog.=) %d", w.any(), things, 1+w.rand.IntN(steadyRows)), ""
 	case kind < 18:

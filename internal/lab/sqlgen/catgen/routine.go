@@ -56,8 +56,8 @@ func (g *Generator) helper(index int) string {
 		return head + " LANGUAGE sql BEGIN ATOMIC SELECT " + result + "; END"
 	case kind < 5 && f.result.kind == str && g.has(paths):
 		return head + " LANGUAGE sql AS $$ SELECT v FROM place $$"
-	case kind < 5:
-		return fmt.Sprintf("%s LANGUAGE sql AS $$ SELECT %s FROM %s WHERE id = %s $$", head, g.over(g.columns).leaf(f.result.kind), things, w.leaf(number))
+	case kind < 5: // The application's = may pass several rows.
+		return fmt.Sprintf("%s LANGUAGE sql AS $$ SELECT %s FROM %s WHERE id = %s ORDER BY id $$", head, g.over(g.columns).leaf(f.result.kind), things, w.leaf(number))
 	default:
 		return head + " LANGUAGE sql AS $$ SELECT " + result + " $$"
 	}
@@ -124,10 +124,8 @@ func (w *writer) statement(result sqlType, depth int) string {
 		}
 		return pick(w.Generator, w.raise(), w.exit(result), w.exit(result))
 	}
-	if w.sometimes(oddities, 30) {
-		return pick(w.Generator, "ASSERT "+w.condition()+"; ", "FOR i IN 1..2 LOOP "+branch()+"END LOOP; ",
-			"BEGIN "+branch()+"EXCEPTION WHEN OTHERS THEN "+w.exit(result)+"END; ", "DECLARE "+target.name+" int := 1; BEGIN "+branch()+"END; ",
-			"DECLARE id int := 1; BEGIN PERFORM 1 FROM "+things+" WHERE id = 9; IF NOT FOUND THEN "+w.raise()+"END IF; END; ")
+	if depth > 0 && w.chance(35) {
+		return w.control(result, func() string { return w.statement(result, pick(w.Generator, 0, 0, 0, depth)) })
 	}
 	switch kind := w.rand.IntN(20); {
 	case kind < 4:

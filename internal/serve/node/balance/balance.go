@@ -44,6 +44,12 @@ const (
 	// It gets them at the rate that would fill it in fillTime, and near the mean, that of a fillEnd.
 	fillTime = 30 * time.Second
 	fillEnd  = 2 * time.Second
+
+	// Every delivery waits for the node that reads the log, and so for its collector and its own clients. Once it has
+	// sparingPeers that can take those, it sends them all away within about shedTime. Each gets at most a tenth more.
+	sparingPeers = 10
+	// After losing severalPeers it takes a share again, until they are back or for waryFor. The others may have no room.
+	severalPeers = 2
 )
 
 // Reading is what a node knows at one moment.
@@ -56,6 +62,8 @@ type Reading struct {
 	// Lag is how far deliveries are behind the tables.
 	Lag         time.Duration
 	Connections int
+	// Reader says that the node reads the database's log.
+	Reader bool
 	// Peers are those that the node hears, and Majority says that with it they are most that it knows.
 	Peers    []member.Load
 	Majority bool
@@ -81,12 +89,15 @@ type Verdict struct {
 type Balancer struct {
 	Name protocol.Name
 
-	last               time.Duration
-	overloaded, asking bool
+	last                       time.Duration
+	overloaded, asking, spared bool
 	// timelyAt and filledAt are when the node was last neither late, nor short of clients.
 	timelyAt, filledAt, waryUntil time.Duration
 	// patientUntil is patience after the tables were last fresh.
 	patientUntil time.Duration
+	// usualPeers is how many peers it has lately heard, and usualAt when it last lacked fewer than severalPeers of those.
+	usualPeers int
+	usualAt    time.Duration
 	// owed is the clients that it should have advised, which is less than one.
 	owed float64
 }
@@ -99,12 +110,15 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	v := Verdict{Pressed: r.Lag > pressedLag || r.Staleness > pressedStaleness, Overloaded: b.overloaded}
 	v.Load = member.Load{Known: true, Name: uint32(b.Name), Connections: r.Connections, Ready: r.Fresh && !b.overloaded}
 	v.Load.Calm = v.Load.Ready && !v.Pressed
+	v.Load.Spared = b.judgeSparing(r)
 
 	// Only a calm node is worth leaving for. When the log itself is late, all hover around being ready.
 	var ready, calm []member.Load
-	allKnown, total := true, r.Connections
+	allKnown, total, leaving := true, r.Connections, 0
 	for _, peer := range r.Peers {
-		if allKnown = allKnown && peer.Known; peer.Ready {
+		if allKnown = allKnown && peer.Known; peer.Spared {
+			leaving += peer.Connections
+		} else if peer.Ready {
 			ready, total = append(ready, peer), total+peer.Connections
 		}
 		if peer.Calm {
@@ -112,8 +126,11 @@ func (b *Balancer) Judge(r Reading) Verdict {
 		}
 	}
 	mean := float64(total) / float64(1+len(ready))
-	b.judgeShortage(r, v.Load.Ready, mean)
-	if v.Load.Room = b.asking && !v.Pressed; v.Load.Room {
+	b.judgeShortage(r, v.Load.Ready && !v.Load.Spared, mean)
+	v.Load.Willing = v.Load.Ready && !v.Load.Spared && r.Now >= b.waryUntil
+	// Having room for the reader's clients is not asking the other nodes for theirs.
+	takes := v.Load.Willing && leaving > 0 && float64(r.Connections) <= mean+mean/stopShort+1
+	if v.Load.Room = b.asking && !v.Pressed; v.Load.Room || takes && !v.Pressed {
 		v.Standing |= protocol.Room
 	}
 	if r.Fresh {
@@ -128,9 +145,12 @@ func (b *Balancer) Judge(r Reading) Verdict {
 
 	var targets []member.Load
 	var perSecond float64
-	if v.TurnAway {
+	switch {
+	case v.TurnAway:
 		targets, perSecond = calm, max(float64(r.Connections)/shedTime.Seconds(), 1)
-	} else if v.Load.Ready && spare {
+	case v.Load.Ready && spare && v.Load.Spared:
+		targets, perSecond = handOut(r.Connections, ready, mean)
+	case v.Load.Ready && spare:
 		targets, perSecond = share(r.Connections, ready, mean)
 	}
 	if b.owed += perSecond * elapsed.Seconds(); b.owed >= 1 && len(targets) > 0 {
@@ -162,6 +182,44 @@ func (b *Balancer) judgeShortage(r Reading, ready bool, mean float64) {
 		b.filledAt = r.Now
 	}
 	b.asking = r.Now-b.filledAt >= shortAfter
+}
+
+// judgeSparing reports whether the node is a reader that keeps no clients. One that has begun goes on with
+// fewer that are willing, so that it does not flap.
+func (b *Balancer) judgeSparing(r Reading) bool {
+	willing, needed := 0, sparingPeers
+	for _, peer := range r.Peers {
+		if peer.Willing {
+			willing++
+		}
+	}
+	if b.spared {
+		needed = sparingPeers * 2 / 3
+	}
+	if r.Now-b.usualAt > waryFor {
+		b.usualPeers = 0
+	}
+	b.usualPeers = max(b.usualPeers, len(r.Peers))
+	whole := b.usualPeers-len(r.Peers) < severalPeers
+	if whole {
+		b.usualAt = r.Now
+	}
+	b.spared = r.Reader && whole && willing >= needed
+	return b.spared
+}
+
+// handOut gives the emptier peers, and the rate at which they get all of this node's clients.
+func handOut(own int, ready []member.Load, mean float64) (targets []member.Load, perSecond float64) {
+	othersMean := (mean*float64(1+len(ready)) - float64(own)) / float64(len(ready))
+	for _, peer := range ready {
+		if peer.Willing && peer.Calm && float64(peer.Connections) <= othersMean {
+			targets = append(targets, peer)
+		}
+	}
+	if len(targets) == 0 {
+		return nil, 0
+	}
+	return targets, min(mean/shedTime.Seconds(), float64(own)/fillEnd.Seconds())
 }
 
 // share gives the peers that ask for clients, and this node's part of the rate at which they get them.

@@ -15,6 +15,7 @@ type model struct {
 	connections, capacity int
 	lag                   time.Duration
 	verdict               Verdict
+	reader                bool
 }
 
 // fleet has clients that follow advice half a second after they get it, if the other node still suits them.
@@ -47,13 +48,16 @@ func (f *fleet) run(length time.Duration) {
 		for i, n := range f.nodes {
 			n.lag = max(n.lag+Every*time.Duration(n.connections-n.capacity)/time.Duration(n.capacity), 0)
 			peers := slices.Delete(slices.Clone(loads), i, i+1)
-			n.verdict = n.Judge(Reading{Now: f.now, Fresh: true, Lag: n.lag, Connections: n.connections, Peers: peers, Majority: true})
+			n.verdict = n.Judge(Reading{Now: f.now, Fresh: true, Lag: n.lag, Connections: n.connections, Reader: n.reader, Peers: peers, Majority: true})
 			for range n.verdict.Advised {
 				f.advised = append(f.advised, advised{f.now + 500*time.Millisecond, n, f.nodes[n.verdict.Advice.To]})
 			}
 		}
 		for ; len(f.advised) > 0 && f.advised[0].at <= f.now; f.advised = f.advised[1:] {
-			if a := f.advised[0]; a.to.verdict.Load.Room || a.to.verdict.Load.Ready && a.from.lag > protocol.StaleAfter {
+			if a := f.advised[0]; a.to.verdict.Standing&protocol.Room != 0 || a.to.verdict.Load.Ready && a.from.lag > protocol.StaleAfter {
+				if a.from.connections == 0 {
+					continue
+				}
 				a.from.connections--
 				a.to.connections++
 				f.moves++
@@ -85,6 +89,54 @@ func TestEmptyNodesGetTheirShareAndNoMore(t *testing.T) {
 		}
 		f.mustRest(t, time.Minute)
 	}
+}
+
+func TestALargeClustersReaderKeepsNoClients(t *testing.T) {
+	for _, nodes := range []int{11, 20, 50} {
+		f := newFleet(slices.Repeat([]int{12_500}, nodes)...)
+		share := 12_500 * nodes / (nodes - 1)
+		for _, reader := range []int{0, 3} { // The first then gets its share back.
+			for i, n := range f.nodes {
+				n.reader = i == reader
+			}
+			if f.run(40 * time.Second); f.nodes[reader].connections > 50 {
+				t.Errorf("of %d nodes, the reader has %d", nodes, f.nodes[reader].connections)
+			}
+			f.run(time.Minute)
+			for i, n := range f.nodes {
+				if i != reader && (n.connections < share*90/100 || n.connections > share*105/100) {
+					t.Errorf("of %d nodes, node %d has %d", nodes, i, n.connections)
+				}
+			}
+			f.mustRest(t, time.Minute)
+		}
+		if f.moves > 3*share {
+			t.Errorf("%d nodes: %d moves", nodes, f.moves)
+		}
+	}
+}
+
+func TestAReaderTakesClientsWhileSeveralNodesAreMissing(t *testing.T) {
+	var b Balancer
+	for _, step := range []struct {
+		at     time.Duration
+		peers  int
+		spared bool
+	}{{0, 16, true}, {time.Second, 15, true}, {2 * time.Second, 12, false}, {time.Minute, 16, true}, {61 * time.Second, 12, false}, {7 * time.Minute, 12, true}} {
+		peers := make([]member.Load, step.peers)
+		for i := range peers {
+			peers[i] = member.Load{Known: true, Ready: true, Calm: true, Willing: true}
+		}
+		if got := b.Judge(Reading{Now: step.at, Fresh: true, Reader: true, Peers: peers, Majority: true}).Load.Spared; got != step.spared {
+			t.Errorf("at %v with %d peers, spared is %v", step.at, step.peers, got)
+		}
+	}
+}
+
+func TestASmallClustersReaderKeepsItsShare(t *testing.T) {
+	f := newFleet(slices.Repeat([]int{12_500}, 10)...)
+	f.nodes[0].reader = true
+	f.mustRest(t, time.Minute)
 }
 
 func TestSmallDifferencesMoveNobody(t *testing.T) {

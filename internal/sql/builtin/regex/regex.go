@@ -6,15 +6,14 @@ package regex
 
 import (
 	"errors"
-	"hash/maphash"
 	"regexp"
 	"regexp/syntax"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"unicode/utf8"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin/collation"
+	"github.com/fanlight/fanlight/internal/sql/builtin/recent"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -54,11 +53,7 @@ type Regex struct {
 	readsAhead bool
 }
 
-// cache holds recent patterns, each in the one slot that it hashes to.
-var (
-	cache     [256]atomic.Pointer[Regex]
-	cacheSeed = maphash.MakeSeed()
-)
+var cache recent.Cache[options, *Regex]
 
 // Compile reads a pattern and the letters of its flags, other than g.
 func Compile(pattern, flags string, letters collation.Letters) (*Regex, error) {
@@ -78,16 +73,7 @@ func Compile(pattern, flags string, letters collation.Letters) (*Regex, error) {
 			return nil, sqlerr.New(sqlerr.InvalidParameterValue, "invalid regular expression option: %q", flag)
 		}
 	}
-	slot := &cache[maphash.Comparable(cacheSeed, s)%uint64(len(cache))]
-	if re := slot.Load(); re != nil && re.source == s {
-		return re, nil
-	}
-	s.pattern = strings.Clone(s.pattern)
-	re, err := compile(s)
-	if err == nil {
-		slot.Store(re)
-	}
-	return re, err
+	return cache.Get(s.pattern, s.options, func(pattern string) (*Regex, error) { return compile(source{pattern, s.options}) })
 }
 
 func compile(s source) (*Regex, error) {
@@ -271,3 +257,6 @@ func mayBeEmpty(n *syntax.Regexp) bool {
 func isAnchor(n *syntax.Regexp) bool {
 	return syntax.OpBeginLine <= n.Op && n.Op <= syntax.OpNoWordBoundary
 }
+
+// Size is about what matching costs for each byte of text.
+func (re *Regex) Size() int { return re.instructions }

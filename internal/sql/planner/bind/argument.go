@@ -32,17 +32,21 @@ func (s *scope) systemTypes(c *choice, args []operand) ([]value.Type, resolve.Ty
 		name.Name = c.Of.system.Calls
 	}
 	s.requireBuiltIn(name, c.Of.Args)
+	s.noteCallee(c.Of)
 	for _, used := range c.Of.system.Uses {
 		refuseIf(s.altered(used, nil) != nil, "the function "+name.Name+s.spellAll(c.Of.Args)+", which calls "+used+", whose definition or privileges were changed,")
 	}
 	given := s.identities(args)
 	types := logical.Must(s.rules.Instantiate(given, c.Takes, c.Of.system.Result))
 	takes := make([]value.Type, len(args))
+	if c.Of.isCastToString() && args[0].typ.Base == value.BaseOpaque {
+		return typesOf(args), resolve.Text
+	}
 	for i, arg := range args {
 		if takes[i] = arg.typ; s.rules.Base(given[i]) != s.rules.Base(types[i]) && arg.typ.Base != value.BaseRecord {
 			takes[i] = s.held(types[i], args...)
 		}
-		if takes[i].Base == value.BaseOpaque && c.Takes[i] != resolve.Any && !c.Takes[i].Polymorphic() {
+		if takes[i].Base == value.BaseOpaque && !builtin.IsOperandType(takes[i]) && c.Takes[i] != resolve.Any && !c.Takes[i].Polymorphic() {
 			refuseIf(takes[i].Nondeterministic, "an expression on "+takes[i].String()+", which is nondeterministic,")
 			s.refuseCallee(c.Of)
 		}
@@ -59,13 +63,22 @@ func (s *scope) systemArgs(c *choice, args []operand) ([]operand, resolve.Type) 
 		if takes[i] == unknownType {
 			s.leaveUntyped(arg)
 		}
-		cast[i] = s.convertImplicitly(arg, takes[i], types[i])
-		// These are written in SQL, with a cast.
-		if c.Takes[i].Polymorphic() && slices.Contains([]string{"textanycat", "anytextcat", "quote_literal", "quote_nullable"}, c.Of.function()) {
+		cast[i] = s.convertedAhead(arg, func(o operand) operand { return s.convertImplicitly(o, takes[i], types[i]) })
+		if c.Takes[i].Polymorphic() && c.Of.castsToText() {
 			cast[i] = s.asText(cast[i], c.Of.function() != "quote_nullable")
 		}
 	}
 	return cast, returns
+}
+
+// isCastToString matches the likes of text(inet), which systemFunction takes for the cast that it is behind.
+func (c *callee) isCastToString() bool {
+	return c.kind == resolve.Function && c.Name.Name == "text" && len(c.Args) == 1
+}
+
+// castsToText reports whether it is written in SQL, with a cast.
+func (c *callee) castsToText() bool {
+	return slices.Contains([]string{"textanycat", "anytextcat", "quote_literal", "quote_nullable"}, c.function())
 }
 
 // function is the name of the built-in function that it is or that it calls.

@@ -5,10 +5,13 @@ package bind
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -65,6 +68,8 @@ type Options struct {
 	Params []value.Type
 	// Subscriber makes current_setting work as in a live query, whatever the mode.
 	Subscriber bool
+	// Faults has those of the tables at the positions for which the plan is made.
+	Faults map[catalog.TableID]access.Fault
 	// Function, if set, is asked first for each built-in function. It returns nil to pass.
 	Function func(name string, args []value.Type) *builtin.Func
 }
@@ -94,6 +99,7 @@ type Binder struct {
 	readsNow bool
 	nesting  int
 	settings settings
+	folding
 
 	authorities map[string]*catalog.Authority
 	parsed      map[string]*pg.Node
@@ -128,7 +134,7 @@ type Statement struct {
 	Params []value.Type
 	// ParamStyle is how their text is read.
 	ParamStyle *value.Style
-	// Checks validate the parameters.
+	// Checks validate the parameters, and compute the constants that may fail.
 	Checks []plan.Expr
 	Steps  []*logical.Step
 	// Result is nil if the last step gives the statement's rows.
@@ -153,6 +159,10 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 	} else {
 		_, columns = s.write(node)
 	}
+	b.computeAll(columns)
+	for _, i := range slices.Sorted(maps.Keys(b.paramDomains)) {
+		s.readParameter(s.paramValue(i), b.paramDomains[i])
+	}
 	b.finish()
 	bound.Policies = b.policies
 	for _, c := range columns {
@@ -166,9 +176,12 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 		case value.BaseEnum:
 			bound.Checks = append(bound.Checks, call(builtin.EnumCheck(t, b.labels(t)), &plan.Param{Index: i}))
 		case value.BaseOpaque:
-			bound.Checks = append(bound.Checks, call(builtin.OpaqueCheck(t), &plan.Param{Index: i}))
+			bound.Checks = append(bound.Checks, call(b.styled(builtin.OpaqueCheck(t)), &plan.Param{Index: i}))
+		case value.BaseJSONPath:
+			bound.Checks = append(bound.Checks, call(b.styled(builtin.PathCheck(t)), &plan.Param{Index: i}))
 		}
 	}
+	bound.Checks = append(bound.Checks, b.foldingChecks()...)
 	bound.ParamStyle = b.paramStyle()
 	bound.Params, bound.Steps, bound.ReadsNow = b.params, b.steps, b.readsNow
 	return bound

@@ -23,6 +23,8 @@ type invocation struct {
 	labels []string
 	// packed is set if VARIADIC precedes the last argument.
 	packed bool
+	// definitions is the column definition list that follows it in FROM.
+	definitions []*pg.Node
 }
 
 func (s *scope) invocation(c *pg.FuncCall) invocation {
@@ -86,6 +88,7 @@ func (s *scope) sameCall(a, b invocation) bool {
 
 // invoke calls a function. It gives a query if that returns rows, and otherwise its value.
 func (s *scope) invoke(in invocation) (*query, operand) {
+	refuseIf(in.definitions != nil && !makesRecords(in.name), "a column definition list, other than for json_to_record and its kin,")
 	if in.schema == "" && in.name == "unnest" && len(in.args) > 1 && s.clause == "functions in FROM" {
 		return s.setFunction(in.name, in.args), operand{} // This is syntax, and no name.
 	}
@@ -97,6 +100,7 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	chosen, err := found.Function(s.rules)
 	if s.options.Function != nil && (err != nil || chosen.Of.own == nil) {
 		if f := s.options.Function(in.name, typesOf(in.args)); f != nil {
+			s.late++
 			return nil, s.apply(f, in.args...)
 		}
 	}
@@ -109,7 +113,11 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	}
 	s.requireKind(chosen, resolve.Function)
 	if chosen.Of.own != nil {
+		refuseIf(in.definitions != nil, "a column definition list for one of the application's functions")
 		return s.inline(s.ownCall(chosen, in.args))
+	} else if makesRecords(in.name) && chosen.Of.system != nil {
+		s.systemTypes(chosen, in.args)
+		return s.jsonRecords(in)
 	}
 	var returns resolve.Type
 	in.args, returns = s.systemArgs(chosen, in.args)
@@ -117,11 +125,11 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 		in.args = unpacked(in.args)
 	}
 	if chosen.Places != nil {
-		in.args = withDefaults(inPlaces(chosen, in.args, slices.Max(chosen.Places)+1))
+		in.args = withDefaults(in.name, inPlaces(chosen, in.args, slices.Max(chosen.Places)+1))
 	}
 	q, o := s.systemFunction(in, returns)
 	if q == nil {
-		return nil, s.returning(o, returns, in.args)
+		return nil, s.unlessNull(s.returning(o, returns, in.args), in.args)
 	} else if len(q.columns) == 1 {
 		q.columns[0].operand = s.returning(q.columns[0].operand, returns, in.args)
 	}
@@ -182,12 +190,16 @@ func unpacked(args []operand) []operand {
 	return append(args[:len(args)-1], logical.Each(array.Args, last.as)...)
 }
 
-// withDefaults fills the gaps between named arguments. Of the built-in functions that Fanlight has,
-// only make_interval can be left with any, and its defaults are zero.
-func withDefaults(args []operand) []operand {
+// withDefaults fills the gaps between named arguments. Of the built-in functions that Fanlight has, only
+// make_interval can be left with any, whose defaults are zero, and those of jsonpath, without variables.
+func withDefaults(name string, args []operand) []operand {
+	missing := operand{expr: &plan.Const{Value: value.Int(0)}, typ: int4Type}
+	if strings.HasPrefix(name, "jsonb_path_") {
+		missing = operand{expr: &plan.Const{Value: value.JSONB("{}")}, typ: value.Of(value.BaseJSONB)}
+	}
 	for i, arg := range args {
 		if arg.expr == nil {
-			args[i] = operand{expr: &plan.Const{Value: value.Int(0)}, typ: int4Type}
+			args[i] = missing
 		}
 	}
 	return args
@@ -206,12 +218,19 @@ func (s *scope) systemFunction(in invocation, returns resolve.Type) (*query, ope
 	case len(in.args) == 1 && name == "enum_range" && !in.args[0].typ.Array && in.args[0].typ.Base == value.BaseEnum:
 		labels := logical.Each(s.labels(in.args[0].typ), value.Text)
 		return nil, operand{expr: &plan.Const{Value: value.Array(labels)}, typ: in.args[0].typ.ArrayOf()}
+	case name == "ts_headline" && in.args[0].typ == builtin.RegConfig: // The result holds no text of that.
+		f := logical.Must(builtin.Function(name, typesOf(in.args)))
+		return nil, result(call(s.styled(f), s.coerceAll(in.args, f.Args)...), f.Result, in.args[1:]...)
+	case name == "unaccent":
+		in.args = s.withoutDictionary(in.args)
+	case name == "pg_has_role":
+		return nil, s.hasRole(in.args)
 	case name == "current_setting" && (len(in.args) == 1 || len(in.args) == 2):
 		return nil, s.setting(in.args)
 	case slices.Contains([]string{"set_config", "nextval", "setval", "currval", "pg_sleep", "clock_timestamp"}, name):
 		refuse("the volatile function %s", name)
 	case len(in.args) == 1 && resolve.Type(name) == returns: // The function behind a cast.
-		if cast, _ := s.rules.Path(s.typeOf(in.args[0]), returns, resolve.Explicit); cast.Function == name {
+		if cast, _ := s.rules.Path(s.typeOf(in.args[0]), returns, resolve.Explicit); cast.Function == name || returns == resolve.Text {
 			return nil, s.coerce(in.args[0], s.held(returns), builtin.Explicit)
 		}
 	}
@@ -260,7 +279,9 @@ func valueFunctionName(f *pg.SQLValueFunction) string {
 func (s *scope) valueFunction(f *pg.SQLValueFunction) operand {
 	name := valueFunctionName(f)
 	if slices.Contains([]string{"current_user", "current_role", "user"}, name) {
-		return operand{expr: &plan.Const{Value: value.Text(s.user.Name)}, typ: value.Of(value.BaseName), collation: &collationC}
+		return roleName(s.user.Name)
+	} else if name == "session_user" && s.mode == Live {
+		return s.sessionUser()
 	}
 	typeName, ok := map[string]string{
 		"current_date": "date", "current_timestamp": "timestamptz", "localtime": "time", "localtimestamp": "timestamp",

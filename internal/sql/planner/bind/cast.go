@@ -1,6 +1,9 @@
 package bind
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -16,7 +19,7 @@ func (b *Binder) converts(o operand, to value.Type, context builtin.CastContext)
 
 // cast is an explicit cast, which may call one of the application's functions.
 func (s *scope) cast(o operand, to value.Type) operand {
-	if !s.printed() || s.bindings == nil {
+	if o = s.dictionary(o, to); !s.printed() || s.bindings == nil {
 		return s.presentCast(o, to)
 	}
 	from, _ := s.rules.Base(s.typeOf(o)).Element()
@@ -52,6 +55,9 @@ func (s *scope) asText(o operand, strict bool) operand {
 }
 
 func (s *scope) castBy(cast *catalog.Cast, o operand, to value.Type) operand {
+	if s.castsHStore(cast) && !o.typ.Array {
+		return s.builtin(cast.Calls.Name, o)
+	}
 	f := s.catalog.Function(cast.Calls)
 	if f == nil || len(f.Args) != 1 || f.Result != to.Unmodified() || f.Args[0].Type.Array != o.typ.Array {
 		refuse("the cast from %s to %s", s.spell(resolve.Type(cast.Name)), s.spell(resolve.Type(cast.Target)))
@@ -67,12 +73,14 @@ func (b *Binder) castFunction(o operand, to value.Type, context builtin.CastCont
 		fail(cannotCoerce, "cannot cast type %s to %s", b.spell(from), b.spell(target))
 	}
 	cast, _ := b.rules.Path(from, target, context)
+	sides := []value.Type{o.typ, to}
 	if cast.Method == resolve.ByElement {
+		sides = logical.Each(sides, value.Type.Element)
 		from, _ = from.Element()
 		target, _ = target.Element()
 		cast, _ = b.rules.Path(from, target, context)
 	}
-	switch {
+	switch b.noteCast(cast, from, sides...); {
 	case cast.Own && cast.Method == resolve.ThroughText && b.rules.IsString(from) != b.rules.IsString(target) && (to.Mod == 0 || context == builtin.Explicit):
 		context = builtin.Explicit // It only allows elsewhere what an explicit cast does anyway.
 	case cast.Own:
@@ -84,24 +92,27 @@ func (b *Binder) castFunction(o operand, to value.Type, context builtin.CastCont
 		element, _ := target.Element()
 		b.refuseAlteredCast(string(element), element)
 	}
+	b.checkMoney(o.typ, to)
 	f, err := builtin.Cast(o.typ, to, context)
 	if err != nil {
+		refuseIf(o.typ.Nondeterministic, "an expression on "+o.typ.String()+", which is nondeterministic,")
 		refuse("a cast from %s to %s", b.spell(from), b.spell(target))
 	}
 	return f
 }
 
-// refuseAlteredCast refuses a cast whose function has been replaced, or that not everyone may call.
+// refuseAlteredCast refuses a cast whose function has been replaced, or may not be called.
 func (b *Binder) refuseAlteredCast(function string, from resolve.Type) {
 	if f := b.altered(function, func(f *catalog.Signature) bool { return len(f.Args) > 0 && resolve.Type(f.Args[0]) == from }); f != nil {
 		refuse("a cast through %s%s, whose definition or privileges were changed,", function, b.spellAll(identities(f.Args)))
 	}
 }
 
-// altered finds a built-in function that has been replaced, or that not everyone may call.
+// altered finds a built-in function that has been replaced, or that one of the statement's roles may not call.
 func (b *Binder) altered(name string, matches func(*catalog.Signature) bool) *catalog.Signature {
 	for _, f := range b.catalog.SignaturesOf(systemSchema, name) {
-		if f.ID < firstOwnID && (matches == nil || matches(f)) {
+		denied := func(a *catalog.Authority) bool { return f.Restricted && !a.May("EXECUTE", &f.Object) }
+		if f.ID < firstOwnID && (matches == nil || matches(f)) && (f.Origin == "" || slices.ContainsFunc(slices.Collect(maps.Values(b.authorities)), denied)) {
 			return f
 		}
 	}
@@ -111,11 +122,17 @@ func (b *Binder) altered(name string, matches func(*catalog.Signature) bool) *ca
 // convertImplicitly casts to the type that was chosen for a value, held as `to`. If that is a domain or an
 // array of one, its modifier and constraints apply.
 func (s *scope) convertImplicitly(o operand, to value.Type, chosen resolve.Type) operand {
+	o = s.dictionary(o, to)
 	domain := s.typed(operand{typ: to}, chosen).domain
+	if own := s.database.ownCast(s.rules.Base(s.typeOf(o)), chosen); own != nil && own.Calls.ID != 0 && domain == "" {
+		return s.cast(o, to)
+	}
 	if domain == "" || domain == o.domain || chosen == s.rules.Base(s.typeOf(o)) {
 		return s.coerce(o, to, builtin.Implicit)
 	}
 	d, _ := s.domainOf(domain)
 	to.Mod = d.Type.Mod
-	return s.toDomain(s.coerce(o, to, builtin.Implicit), o.domain, domain)
+	converted := s.convertedAhead(o, func(o operand) operand { return s.coerce(o, to, builtin.Implicit) })
+	s.readLiteral(o, converted, domain)
+	return s.toDomain(converted, o.domain, domain)
 }

@@ -40,7 +40,7 @@ func (o operand) hasCollation() bool { return o.derivation == implicit || o.deri
 
 // exported is o as it leaves a subquery.
 func (o operand) exported() operand {
-	if o.hasCollation() {
+	if o.listed = false; o.hasCollation() {
 		o.derivation = implicit
 	} else {
 		o.collation, o.derivation = nil, lacking
@@ -103,6 +103,8 @@ func (b *Binder) sortKey(o operand) *builtin.Func {
 		return withoutCollation(&builtin.Func{Name: "sort key", Args: []value.Type{o.typ}})
 	case o.typ == recordType && o.shape != nil:
 		return b.rowKey(o.shape)
+	case o.typ == recordType.ArrayOf() && o.elements != nil:
+		return arrayKey(b.rowKey(o.elements))
 	default:
 		key := logical.Must(builtin.SortKey(o.typ.Unmodified(), b.collationOf(o), b.labels(o.typ)))
 		if err := collation.CheckLibrary(b.collationOf(o), b.catalog.Glibc); err != nil && key != nil && o.collatable() {

@@ -36,7 +36,7 @@ func (s *scope) with(clause *pg.WithClause) *scope {
 			if c.define = nil; clause.GetRecursive() {
 				visible = s
 			}
-			c.read = visible.define(c.definition)
+			c.read = visible.define(c.definition, clause.GetRecursive())
 		}
 		all, s = append(all, c), s.child()
 		s.cte = c
@@ -49,10 +49,8 @@ func (s *scope) with(clause *pg.WithClause) *scope {
 	return s.child()
 }
 
-func (s *scope) define(definition *pg.CommonTableExpr) func() *query {
-	refuseIf(definition.GetSearchClause() != nil || definition.GetCycleClause() != nil, "SEARCH or CYCLE")
-	stmt := definition.GetCtequery().GetSelectStmt()
-	if stmt == nil {
+func (s *scope) define(definition *pg.CommonTableExpr, recursive bool) func() *query {
+	if definition.GetCtequery().GetSelectStmt() == nil {
 		step, columns := s.write(definition.GetCtequery())
 		read := s.output(step, &query{columns: columns})
 		return func() *query {
@@ -62,7 +60,8 @@ func (s *scope) define(definition *pg.CommonTableExpr) func() *query {
 	}
 	// A query that nothing reads takes no privileges, so the first copy's denial waits for a reader.
 	steps, earlier, calls := len(s.steps), s.denial, s.volatileCalls
-	first := s.query(stmt)
+	var first *query
+	constants := s.withheld(func() { first = s.withQuery(definition, recursive) })
 	renameColumns(definition.GetCtename(), first.columns, definition.GetAliascolnames())
 	volatile := logical.SummarizeRel(first.Rel).Volatile
 	if len(s.steps) > steps || volatile && s.mode == Writing {
@@ -74,13 +73,17 @@ func (s *scope) define(definition *pg.CommonTableExpr) func() *query {
 	materialized := hint == pg.CTEMaterialize_CTEMaterializeAlways || s.volatileCalls > calls
 	return func() *query {
 		q := first
+		s.constants = append(s.constants, constants...)
 		if first = nil; q == nil {
 			refuseIf(volatile, "reading a volatile WITH query twice")
-			q, materialized = s.query(stmt), materialized || hint != pg.CTEMaterialize_CTEMaterializeNever
+			q, materialized = s.withQuery(definition, recursive), materialized || hint != pg.CTEMaterialize_CTEMaterializeNever
 		} else if s.denial == nil {
 			s.denial = denial
 		}
-		return s.checked(q, func(*column) bool { return materialized })
+		if materialized {
+			return s.whole(q)
+		}
+		return q
 	}
 }
 
@@ -97,7 +100,7 @@ func (*scope) readCTE(c *cte) *query {
 	if c.define != nil {
 		c.define()
 	}
-	refuseIf(c.read == nil, "WITH RECURSIVE")
+	refuseIf(c.read == nil, "mutual recursion between WITH queries")
 	q := c.read()
 	renameColumns(c.definition.GetCtename(), q.columns, c.definition.GetAliascolnames())
 	return q

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -37,6 +38,8 @@ func (b *Binder) startsWith(e, part expr) bool {
 		if isRowCall(e) { // Only the fields that are read will be left of it.
 			operands = nil
 		}
+	case *plan.Caught:
+		return false
 	case *plan.Compare, *plan.IsNull, *plan.Not, *plan.Quantified:
 	default:
 		operands = operands[:min(len(operands), 1)]
@@ -59,6 +62,7 @@ func readsAlike(r, rows logical.Rel) bool {
 
 // runThrough is a check that computes every column of every row of q.
 func (s *scope) runThrough(q *query) expr {
+	s.computeAll(q.columns)
 	columns := slices.DeleteFunc(exprsOf(q.columns), func(e expr) bool { return !s.mayFail(e) })
 	if condition, simple := conditionOf(q.Rel); simple {
 		return logical.If(condition, logical.Force(columns...), logical.Null)
@@ -77,9 +81,23 @@ func (s *scope) checked(q *query, computed func(*column) bool) *query {
 		if !computed(c) {
 			continue
 		}
+		c.operand = s.computed(c.operand)
 		if sum := s.reuse(2, c.expr); sum.Raises || sum.Plain() && s.mayFail(c.expr) {
 			q.Rel = logical.Filter(q.Rel, logical.Not(logical.Force(c.expr)))
 		}
+	}
+	return q
+}
+
+// whole is checked for a query that PostgreSQL runs by itself, before any condition around it. If a column may
+// fail, a count goes through all rows. That holds none of them, and leaves the query its probes.
+func (s *scope) whole(q *query) *query {
+	before := q.Rel
+	q = s.checked(q, everyColumn)
+	if _, simple := conditionOf(q.Rel); !simple && q.Rel != before && logical.MayFailOnSomeRows(q.Rel) {
+		all := s.runThrough(&query{Query: logical.Query{Rel: q.Rel}})
+		s.reuse(1, all)
+		q.Rel = logical.Join(logical.Filter(&logical.Select{}, logical.After([]expr{all}, logical.True)), q.Rel)
 	}
 	return q
 }
@@ -95,11 +113,11 @@ func (b *Binder) whenRun(bind func()) error {
 	earlier := b.denial
 	b.denial = nil
 	defer func() { b.denial = earlier }()
-	_, err := logical.Catch(func() bool { bind(); return true })
+	constants, err := logical.Catch(func() []expr { return b.withheld(bind) })
 	if err == nil {
-		return b.denial
+		return cmp.Or(b.firstFailure(constants), b.denial)
 	}
-	if code := sqlerr.From(err).Code; !slices.Contains(analysisErrors, code) && code[:2] != "22" {
+	if code := sqlerr.From(err).Code; !slices.Contains(analysisErrors, code) && code[:2] != "22" && code[:2] != "23" {
 		logical.Fail(err)
 	}
 	return err

@@ -16,7 +16,7 @@ import (
 type source struct {
 	rel logical.Rel
 	namespace
-	// order is that of the leftmost subquery. PostgreSQL keeps it in practice, and generated SQL
+	// order is that of the leftmost subquery, apart from arguments. PostgreSQL keeps it in practice, and generated SQL
 	// such as json_agg over an ordered subquery relies on that.
 	order []logical.Sort
 }
@@ -29,6 +29,8 @@ func (s *scope) from(items []*pg.Node, before namespace) source {
 		item := s.fromItem(node, before.and(all.namespace))
 		if i == 0 {
 			all.order = item.order
+		} else if len(item.order) > 0 {
+			all.order = carriedOrder(source{rel: logical.Join(rels...), order: all.order}, item)
 		}
 		rels, all.namespace = append(rels, item.rel), all.and(item.namespace)
 	}
@@ -90,15 +92,15 @@ func renameColumns(relation string, columns []*column, labels []*pg.Node) {
 func (s *scope) rangeFunction(r *pg.RangeFunction) source {
 	refuseIf(len(r.GetFunctions()) != 1, "ROWS FROM with several functions")
 	parts := r.GetFunctions()[0].GetList().GetItems()
-	refuseIf(len(r.GetColdeflist())+len(parts[1].GetList().GetItems()) > 0, "a column definition list")
 	name, _ := columnName(parts[0])
 	var q *query
 	var o operand
 	if c := parts[0].GetFuncCall(); c != nil && unread(c, "funcname", "args", "func_variadic", "funcformat") == "" && !builtin.IsAggregate(name) {
 		in := s.invocation(c)
-		s.outputName = ""
+		s.outputName, in.definitions = "", definitionsOf(r, parts)
 		q, o = s.invoke(in)
 	} else {
+		refuseIf(definitionsOf(r, parts) != nil, "a column definition list")
 		o, s.outputName = s.expr(parts[0]), ""
 	}
 	if q == nil {
@@ -147,9 +149,13 @@ func (s *scope) join(j *pg.JoinExpr, before namespace) source {
 	}
 	switch kind {
 	case pg.JoinType_JOIN_INNER:
-		joined.rel = logical.Filter(logical.Join(left.rel, right.rel), on)
+		joined.rel, joined.order = logical.Filter(logical.Join(left.rel, right.rel), on), carriedOrder(left, right)
 	case pg.JoinType_JOIN_LEFT:
 		joined.rel = leftJoin(left.rel, nullable(right), on)
+		// The sort keys would also be computed for a row that has no match.
+		if !slices.ContainsFunc(logical.Keys(right.order), s.mayFail) {
+			joined.order = carriedOrder(left, right)
+		}
 	case pg.JoinType_JOIN_RIGHT:
 		joined.rel, joined.order = leftJoin(right.rel, nullable(left), on), right.order
 	default:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/resolve"
@@ -46,6 +47,9 @@ func readings(t resolve.Type) []resolve.Name {
 }
 
 func (d *database) Type(t resolve.Type) (resolve.Info, bool) {
+	if isExtensionType(string(t)) {
+		return resolve.Info{Kind: resolve.Plain, Category: 'U'}, true
+	}
 	info, known := d.types[t]
 	if !known {
 		for _, n := range readings(t) {
@@ -78,6 +82,11 @@ func (d *database) Cast(from, to resolve.Type) (resolve.Cast, bool) {
 	}
 	return resolve.Cast{}, false
 }
+
+// withoutCasts is a database before it had any of its own.
+type withoutCasts struct{ *database }
+
+func (withoutCasts) Cast(_, _ resolve.Type) (resolve.Cast, bool) { return resolve.Cast{}, false }
 
 func (d *database) ownCast(from, to resolve.Type) *catalog.Cast {
 	casts, known := d.casts[from]
@@ -113,6 +122,10 @@ func (d *database) identify(t value.Type, domain string) resolve.Type {
 		return resolve.Type(domain)
 	case t.Nondeterministic:
 		id, t.Array = resolve.Text, t.Array || t.Structured
+		name := strings.TrimSuffix(t.ColumnName(), "[]")
+		if collated, err := value.LookupType(name[strings.LastIndexByte(name, '.')+1:], nil); err == nil {
+			id = resolve.Type(collated.Base)
+		}
 	case t.Base == value.BaseEnum:
 		id = resolve.Type(t.Name)
 	case t.Base == value.BaseOpaque:
@@ -184,6 +197,8 @@ func (b *Binder) usuallyHeld(t resolve.Type) value.Type {
 		}
 	} else if base := value.Base(t); base.Known() {
 		return value.Of(base)
+	} else if held := builtin.OperandType(t); held.Base != "" {
+		return held
 	}
 	kind, name := b.rules.Info(t).Kind, string(t)
 	if !strings.Contains(name, ".") {

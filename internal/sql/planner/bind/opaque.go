@@ -59,7 +59,8 @@ func (o operand) refuseNames() {
 // refuseOwnJSON fails if a cast of the application's decides how a value appears in JSON.
 func (b *Binder) refuseOwnJSON(args []operand) {
 	for _, t := range typesInside(args...) {
-		if t.Base == value.BaseEnum || t.Base == value.BaseCIText {
+		refuseIf(t.Base == value.BaseHStore && !b.castsHStore(b.database.ownCast("hstore", "json")), "hstore inside JSON, without the extension's cast,")
+		if t.Base == value.BaseEnum || t.Base == value.BaseCIText || t.Base == value.BaseLTree {
 			if cast, _ := b.database.Cast(b.database.identify(t.Element(), ""), "json"); cast.Method == resolve.ByFunction {
 				refuse("the cast from %s to json", t.Element())
 			}

@@ -34,7 +34,7 @@ type (
 )
 
 // knownExtensions have functions that Fanlight implements.
-var knownExtensions = []string{"citext", "pgcrypto", "uuid-ossp"}
+var knownExtensions = []string{"citext", "pg_trgm", "pgcrypto", "unaccent", "uuid-ossp"}
 
 func builtIn(name resolve.Name, routines []*resolve.Routine) []*callee {
 	return logical.Each(routines, func(r *resolve.Routine) *callee {
@@ -58,11 +58,14 @@ func (b *Binder) builtInto(name resolve.Name, all map[resolve.Name][]*resolve.Ro
 func (c *callee) takesSame(other *callee) bool { return slices.Equal(c.Args, other.Args) }
 
 // recognize notes that a callee is one that a known extension defines.
-func (c *callee) recognize(all map[resolve.Name][]*resolve.Routine) *callee {
+func (c *callee) recognize(all map[resolve.Name][]*resolve.Routine, calls string) *callee {
 	for _, r := range all[resolve.Name{Schema: resolve.Extensions, Name: c.Name.Name}] {
 		if slices.Contains(knownExtensions, c.origin) && slices.Equal(r.Args, c.Args) {
 			c.system = r
 		}
+	}
+	if c.system == nil {
+		c.system = c.implemented(calls)
 	}
 	return c
 }
@@ -80,7 +83,7 @@ func (b *Binder) functionsIn(name resolve.Name) []*callee {
 			c := &callee{Name: name, kind: s.Kind, id: s.ID, origin: s.Origin, Signature: &resolve.Signature{
 				Args: identities(s.Args), Labels: s.Labels, Defaults: s.Defaults, Variadic: s.Variadic,
 			}}
-			add(c.recognize(b.rules.Functions))
+			add(c.recognize(b.rules.Functions, ""))
 		}
 	}
 	for _, f := range b.catalog.Overloads(name.Schema, name.Name) {
@@ -115,7 +118,7 @@ func (b *Binder) ownOperators(name string) []*callee {
 		if c.origin == "intarray" && slices.Equal(c.Args, []resolve.Type{"int4[]", "int4[]"}) && slices.Contains([]string{"&&", "@>", "<@"}, name) {
 			c.system = &resolve.Routine{Result: "bool", Calls: op.Calls.Name}
 		}
-		return c.recognize(b.rules.Operators)
+		return c.recognize(b.rules.Operators, op.Calls.Name)
 	})
 }
 
@@ -181,6 +184,10 @@ func (s *scope) chooseOperator(name string, args ...resolve.Type) *choice {
 	}
 	if s.operators[use] == nil {
 		chosen, err := s.operatorsIn(schemas, name, args).Operator(s.rules)
+		if errors.Is(err, resolve.ErrAmbiguous) && use.bindings != nil { // It was not when it was made, so a cast has come since.
+			chosen, err = s.operatorsIn(schemas, name, args).Operator(resolve.Rules{Release: s.rules.Release, Database: withoutCasts{s.database}})
+			refuseIf(err != nil || len(use.bindings.Casts) > 0, "the operator "+s.spellOperator(name, args)+", which a later cast has made ambiguous,")
+		}
 		if err != nil {
 			s.failChoice(err, "operator "+s.spellOperator(dotted(s.qualifier, name), args))
 		}

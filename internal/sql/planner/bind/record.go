@@ -58,7 +58,9 @@ func (s *scope) rowExpr(row *pg.RowExpr) operand {
 		s.leaveUntyped(o)
 		columns = append(columns, &column{name: "f" + strconv.Itoa(i+1), operand: s.resolve(o), untyped: o.typ == unknownType})
 	}
-	return record(columns)
+	whole := record(columns)
+	whole.listed = true
+	return whole
 }
 
 func fieldNamed(o operand, name string) operand {

@@ -17,13 +17,18 @@ type routine struct {
 	// variables start with the parameters. Those of a PL/pgSQL body are as they are at the current statement.
 	variables  []*column
 	parameters int
-	// label is that of a PL/pgSQL body's block, and conflicts says what a name stands for that is
-	// both a variable's and a column's.
-	label, conflicts string
+	// labels has that of each variable's block.
+	labels []string
+	// conflicts says what a name stands for that is both a variable's and a column's.
+	conflicts string
 	// input has the collation of the call's arguments together, if any has one.
 	input *operand
 	// fields has the types that a PL/pgSQL body's statements have found in fields of records.
 	fields *fieldTypes
+	// expanded is set if PostgreSQL puts the body in place of the call, with the arguments in it.
+	expanded bool
+	// generic is set in an expression that PL/pgSQL plans without the values of its variables.
+	generic bool
 }
 
 // collated gives a parameter or a variable the collation of the call.
@@ -41,15 +46,24 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 	if f.Volatility == "volatile" {
 		s.noteVolatile()
 	}
+	defer s.noteCall(f, s.varying)
 	object := "function " + f.Schema + "." + f.Name
+	if f.Strict && s.dropsArguments(args) {
+		for i, arg := range args {
+			if arg.expr != nil && !arg.isKnown() {
+				args[i].expr = logical.If(logical.True, logical.Null, arg.expr)
+			}
+		}
+	}
 	domains := make([]string, len(args))
 	for i, arg := range f.Args {
 		defaulted := args[i].expr == nil
 		if defaulted {
 			args[i] = inside(s.Binder, object, func() operand { return s.storedText().boundBy(f.Bindings).expr(s.expression(arg.Default)) })
 		}
+		args[i] = s.asRowOf(args[i], arg.Type, builtin.Implicit)
 		if domains[i] = args[i].domain; !args[i].isRowOf(arg.Type) {
-			args[i] = s.coerce(args[i], arg.Type, builtin.Assignment)
+			args[i] = s.convertedAhead(args[i], func(o operand) operand { return s.coerce(o, arg.Type, builtin.Assignment) })
 			if args[i].domain = arg.Domain; domains[i] != arg.Domain { // One that needs no conversion keeps its own collation.
 				args[i] = s.toDomain(args[i], arg.Domain, arg.Domain)
 			}
@@ -116,6 +130,7 @@ func (s *scope) enter(f *catalog.Function, args []operand) *scope {
 		if arg.collation, arg.derivation = s.ofType(arg.typ, arg.domain).collation, implicit; !r.standard() {
 			arg = r.collated(arg)
 		}
+		arg.listed = false
 		r.variables = append(r.variables, &column{name: f.Args[i].Name, operand: arg})
 	}
 	return body
@@ -143,6 +158,7 @@ func (s *scope) scalarResult(f *catalog.Function, args []operand, guards [][]exp
 		o.expr = body.expansion(guards)
 		return o
 	}
+	s.noteUnexpanded(f)
 	if err := s.whenRun(func() { o.expr = body.scalarBody() }); err != nil {
 		if o.expr = logical.Raise(err); triesExpanding(f) && !slices.ContainsFunc(args, isNullConstant) {
 			return o
@@ -173,19 +189,30 @@ func (s *scope) scalarBody() expr {
 
 func (s *scope) setResult(f *catalog.Function, args []operand, guards [][]expr) *query {
 	body := s.enter(f, args)
-	computed := everyColumn
 	checks, skip := entering(f, args, guards)
 	if body.isSubquery() {
-		computed, checks = volatileColumn, slices.Concat(guards...)
+		checks = slices.Concat(guards...)
 	}
 	called := s.after(checks, logical.Not(skip))
 	var q *query
-	if f.Language == "plpgsql" {
-		q = body.setProcedure(called)
-	} else {
-		q = body.sqlRows()
+	constants := s.withheld(func() {
+		if f.Language == "plpgsql" {
+			q = body.setProcedure(called)
+		} else {
+			q = body.sqlRows()
+		}
+		if body.isSubquery() {
+			q = s.checked(q, volatileColumn)
+		} else {
+			q = s.whole(q)
+		}
+	})
+	if body.isSubquery() {
+		s.constants = append(s.constants, constants...)
+	} else if err := s.firstFailure(constants); err != nil {
+		called = logical.If(called, logical.Raise(err), logical.False)
 	}
-	if q = s.checked(q, computed); !logical.Is(called, value.True) {
+	if !logical.Is(called, value.True) {
 		q.Rel = logical.Join(logical.Filter(&logical.Select{}, called), q.Rel)
 	}
 	if f.SecurityDefiner {

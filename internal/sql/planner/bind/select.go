@@ -83,6 +83,8 @@ func (s *scope) targetList(list []*pg.Node) []*column {
 		target := node.GetResTarget()
 		if ref := target.GetVal().GetColumnRef(); isStar(ref) {
 			targets = append(targets, s.star(ref)...)
+		} else if fields := s.spread(target.GetVal()); fields != nil {
+			targets = append(targets, fields...)
 		} else {
 			targets = append(targets, s.item(target.GetVal(), targetName(target)))
 		}
@@ -96,7 +98,9 @@ func (s *scope) targetList(list []*pg.Node) []*column {
 // item binds an item of a select list.
 func (s *scope) item(node *pg.Node, name string) *column {
 	volatile, sets := s.volatileCalls, s.setCalls
-	o := s.expr(node)
+	var o operand
+	constants := s.withheld(func() { o = s.expr(node) })
+	o.constants = constants
 	return &column{name: name, operand: o, volatile: s.volatileCalls > volatile, expands: s.setCalls > sets}
 }
 
@@ -232,7 +236,7 @@ func (s *selection) target(node *pg.Node, clause string) *column {
 	if c == nil {
 		c = s.listedAs(s.item(node, ""))
 	}
-	c.operand = sortable(s.resolve(c.operand))
+	c.operand = sortable(s.resolve(s.computed(c.operand)))
 	return c
 }
 
@@ -337,7 +341,7 @@ func (s *scope) groupBy(r logical.Rel, columns []*column) *logical.Group {
 }
 
 func (b *Binder) groupable(o operand) operand {
-	o = sortable(b.resolve(o))
+	o = sortable(b.resolve(b.computed(o)))
 	b.requireEquality(o)
 	b.refuseConflictInCall(o)
 	return o.as(b.comparedWith(o, o))

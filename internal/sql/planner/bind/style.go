@@ -83,6 +83,7 @@ func (b *Binder) style(aspects value.Aspects) *value.Style {
 			s.Unknown |= reader.aspects
 		}
 	}
+	b.readSearch(s, aspects)
 	if b.settings.styles == nil {
 		b.settings.styles = map[value.Aspects]*value.Style{}
 	}
@@ -168,7 +169,8 @@ func (b *Binder) styled(f *builtin.Func, args ...operand) *builtin.Func {
 	if f.Prints() {
 		b.checkHeldText(args)
 	}
-	return logical.Must(f.In(b.style))
+	f = logical.Must(f.In(b.style))
+	return logical.Must(f, f.CheckDefaultSearch())
 }
 
 // checkHeldText refuses to print a value of an opaque type, which is held as its text in the plain
@@ -178,7 +180,11 @@ func (b *Binder) checkHeldText(args []operand) {
 		if t.Base != value.BaseOpaque {
 			continue
 		}
-		for _, held := range b.catalog.HeldTypes(t.Name) {
+		holds := b.catalog.HeldTypes(t.Name)
+		if t.Element() == builtin.Point { // A query can make one, where no column has any.
+			holds = []value.Base{value.BaseFloat8}
+		}
+		for _, held := range holds {
 			aspects := value.Writing(value.Of(held))
 			if held == "money" {
 				aspects = value.MoneyLocale

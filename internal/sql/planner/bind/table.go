@@ -65,7 +65,7 @@ func (b *Binder) newScan(t *catalog.Table) *logical.Scan {
 		fail(sqlerr.FeatureNotSupported, "table %s is not supported: %s", t.Name, t.Unsupported)
 	}
 	b.budget.Spend(8 + len(t.Columns)/4)
-	return &logical.Scan{Table: t, Vars: newRow(t)}
+	return &logical.Scan{Table: b.asScanned(t), Vars: newRow(t)}
 }
 
 // rowsOf reads the rows of a table that the reader may see, with those of its descendants.
@@ -116,7 +116,7 @@ func (s *scope) rowEntry(t *catalog.Table, row []*logical.Var) *entry {
 		if c.Dropped {
 			continue
 		}
-		named := &column{name: c.Name, operand: operand{expr: s.storedValue(row[i], c.Type), typ: c.Type, domain: c.Domain, collation: c.Collation}}
+		named := &column{name: c.Name, operand: operand{expr: s.cell(t, row, i), typ: c.Type, domain: c.Domain, collation: c.Collation}}
 		e.columns = append(e.columns, named)
 		if c.Generated != "" {
 			generated = append(generated, named)
@@ -133,6 +133,7 @@ func (s *scope) rowEntry(t *catalog.Table, row []*logical.Var) *entry {
 // generate computes a generated column. If that is refused, so are only the queries that read it.
 func (s *scope) generate(e *entry, c *column) {
 	text := s.storedText().seeing(e.namespace(), "column generation expressions")
+	defer func(constants []expr) { s.constants = constants }(s.constants)
 	denial := s.denial
 	computed, err := logical.Catch(func() operand {
 		return inside(s.Binder, "generated column "+c.name, func() operand {

@@ -108,7 +108,9 @@ func (s *scope) findType(given, name string) resolve.Type {
 	in := func(schema, name string) resolve.Type {
 		if name == "citext" && s.hasCIText(schema) {
 			return "citext"
-		} else if s.database.typeIn(schema, name).Kind != 0 {
+		} else if kind := s.database.typeIn(schema, name).Kind; kind == resolve.Plain && isExtensionType(name) {
+			return resolve.Type(name)
+		} else if kind != 0 {
 			return typeID(schema, name)
 		}
 		return s.rules.Types[resolve.Name{Schema: schema, Name: name}]
@@ -141,6 +143,9 @@ func (s *scope) castTo(name *pg.TypeName, arg func(to value.Type) operand) opera
 		loose = to.Unmodified()
 	}
 	o := arg(loose)
+	if domain == "" {
+		o = s.asRowOf(o, to, builtin.Explicit)
+	}
 	if o.isRowOf(to) && domain == "" {
 		return o
 	}
@@ -148,10 +153,11 @@ func (s *scope) castTo(name *pg.TypeName, arg func(to value.Type) operand) opera
 		coerces, loose = true, to.Unmodified() // It is read as the domain, and not cast to it.
 	}
 	s.inferDomain(o, s.database.identify(to, domain))
-	converted := s.cast(o, loose)
+	converted := s.convertedAhead(o, func(o operand) operand { return s.cast(o, loose) })
 	if coerces {
 		converted = s.coerce(converted, to, builtin.Implicit)
 	}
+	s.readLiteral(o, converted, domain)
 	return s.toDomain(converted, o.domain, domain)
 }
 

@@ -2,6 +2,7 @@ package bind
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -37,10 +38,18 @@ type operand struct {
 	domain string
 	// shape has the names and types of a record's fields, if they are known.
 	shape []*column
+	// listed marks a ROW or a relation's whole row, where it is written. PostgreSQL casts no other record.
+	listed bool
+	// elements is the shape of the rows in an array, if that is known.
+	elements []*column
 	// inner has the types of the values inside records whose fields are not known, at any depth.
 	inner []value.Type
 	// rowType is the qualified name of the table or view that a record is a row of.
 	rowType string
+	// known is expr if PostgreSQL folds that into a constant.
+	known expr
+	// constants are those of a column of a subquery, which are folded only if it is read.
+	constants []expr
 }
 
 func boolean(e expr) operand { return operand{expr: e, typ: boolType} }
@@ -92,6 +101,9 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 		if held, ok := b.alreadyOpaque(o, to); ok {
 			return held
 		}
+		if strings.HasSuffix(to.Name, "money") {
+			b.checkHeldText([]operand{{typ: to}})
+		}
 	}
 	if param, ok := o.expr.(*plan.Param); ok && o.typ == unknownType {
 		if b.params[param.Index] == unknownType {
@@ -108,7 +120,10 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 			return call(builtin.EnumCheck(to, b.labels(to)), e)
 		}
 		if to.Base == value.BaseOpaque {
-			return call(builtin.OpaqueCheck(to), e)
+			return call(b.styled(builtin.OpaqueCheck(to)), e)
+		}
+		if to.Base == value.BaseJSONPath {
+			return call(b.styled(builtin.PathCheck(to)), e)
 		}
 		return e
 	}
@@ -116,8 +131,12 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 	if !isConstant || o.typ != unknownType {
 		return result(convert(o.expr), to, o)
 	}
-	// As in PostgreSQL, a bad literal fails the statement at once.
-	v := b.budget.Keep(logical.Must(convert(&plan.Const{Value: text}).Eval(&plan.Env{})))
+	// As in PostgreSQL, a bad literal fails the statement at once. One that breaks only the modifier fails when it is folded.
+	v, err := convert(&plan.Const{Value: text}).Eval(&plan.Env{})
+	if err != nil && to.Mod != 0 && to.Base != value.BaseInterval {
+		return b.asConstant(b.coerce(b.coerce(o, to.Unmodified(), context), to, context))
+	}
+	v = b.budget.Keep(logical.Must(v, err))
 	if _, isLiteral := o.expr.(*logical.Literal); isLiteral {
 		return result(&logical.Literal{Value: v}, to, o)
 	}

@@ -68,6 +68,12 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 	}
 	types := append(slices.Clip(f.Args), boolType)
 	bound := plan.WindowCall{Name: fmt.Sprint(f.Name, f.Args), Args: s.coerceAll(args, types), Eval: f.Eval}
+	for i, arg := range bound.Args {
+		// A subquery is computed ahead, also for rows that the function never looks at.
+		if total == nil && s.reuse(1, arg).Subquery && logical.MayFail(arg) {
+			bound.Args[i] = &plan.Deferred{Value: arg}
+		}
+	}
 	w := s.windowOver(by, order)
 	w.Peers = w.Peers || !slices.Contains([]string{"row_number", "lag", "lead", "ntile"}, name)
 	known := len(w.Calls)

@@ -18,7 +18,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/plan"
 )
 
-// Rel is one of the pointer types in this file.
+// Rel is one of the pointer types in this file, or a Recursive.
 type Rel interface {
 	// Exposed lists the Vars that the relation's rows have. The caller must not change the list.
 	Exposed() []*Var

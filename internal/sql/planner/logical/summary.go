@@ -64,6 +64,8 @@ type Summary struct {
 	Explicit, Raises bool
 	// Time is set if they hold a Time outside their subqueries.
 	Time bool
+	// Loop is set if they hold a loop outside their subqueries. That may take long, so it is not computed on the chance of a use.
+	Loop bool
 }
 
 // Summarize describes expressions, some of which may be nil.
@@ -125,6 +127,7 @@ func (s *Summary) visit(e Expr) Expr {
 	case *Let:
 		s.add(e.Value, e.Body)
 		delete(s.Reads, e.Var)
+		s.Fallible, s.Loop = s.Fallible || e.Loop != nil, s.Loop || e.Loop != nil
 	case *Subquery:
 		s.subquery(e)
 	}
@@ -169,6 +172,8 @@ func ownVars(r Rel) []*Var {
 		return defined(r.Defs)
 	case *Window:
 		return r.Vars
+	case *Recursive:
+		return r.defined()
 	default:
 		return r.Exposed()
 	}

@@ -31,7 +31,7 @@ func (p prober) onColumn(e expr) expr {
 			return &plan.Quantified{Op: plan.Equal, Value: column, Array: read(e.Array)}
 		}
 	case *plan.Call:
-		if e.Func.Name == "?" {
+		if e.Func.Name == "?" && e.Func.Args[0].Base == value.BaseJSONB {
 			return p.onColumn(&plan.Quantified{Op: plan.Equal, Value: e.Args[1], Array: &plan.Call{Func: jsonKeys, Args: e.Args[:1]}})
 		}
 	}

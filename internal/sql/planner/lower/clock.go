@@ -46,6 +46,9 @@ func overClock(e expr, clock *logical.Clock) *logical.Subquery {
 }
 
 func holdsExact(e expr) bool {
+	if let, ok := e.(*logical.Let); ok {
+		return holdsExact(let.Value) || holdsExact(let.Body)
+	}
 	return comparesTime(e) || slices.ContainsFunc(logical.Operands(e), holdsExact)
 }
 
@@ -123,7 +126,8 @@ func (l *Lowerer) exactly(moment expr, op plan.Operator, now expr) expr {
 	if shift.leeway != 0 {
 		instant := value.Of(value.BaseTimestampTZ)
 		difference := &plan.Call{Func: logical.Must(builtin.Function("-", []value.Type{instant, instant})), Args: []expr{now, plain}}
-		moment = shifted(moment, "-", overClock(difference, &logical.Clock{Step: time.Duration(shift.step) * time.Microsecond}))
+		v, clock := &logical.Var{}, &logical.Clock{Step: time.Duration(shift.step) * time.Microsecond}
+		return &logical.Let{Var: v, Value: overClock(difference, clock), Body: l.exactly(shifted(moment, "-", v), op, plain)}
 	}
 	if l.summarize(moment).Subquery {
 		v := &logical.Var{}

@@ -81,7 +81,7 @@ func (s *scope) attach(left stream, st step, need logical.Set, identified bool) 
 		return inner.project(rows, columns)
 	})
 	apply.Args = afresh(apply.Args, s.summarizeRel(st.Rel))
-	left.node = &plan.Join{Left: left.node, Right: apply, Outer: st.Outer}
+	left.node = &plan.Join{Left: left.node, Right: apply, Outer: st.Outer, Single: s.live && s.single(st.Rel, inside)}
 	left.layout = slices.Concat(left.layout, right.layout)
 	left.identity = slices.Concat(left.identity, right.identity)
 	return s.filter(left, after)

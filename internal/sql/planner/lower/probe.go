@@ -184,22 +184,27 @@ func (p prober) byCases(e expr) expr {
 func (p prober) branches(conditions, results []expr, otherwise expr) choice {
 	var alternatives []choice
 	var passed probe
-	afterSubquery := false
+	afterSubquery, protected := false, false
 	add := func(parts ...expr) {
 		found := p.implied(p.inOrder(parts))
 		if len(passed.when) > 0 && !found.trivial() && p.summarize(parts...).Fallible {
 			found = logical.Each(found, func(one probe) probe { return p.merge(passed, one) })
 		}
-		if afterSubquery {
+		if protected {
+			found = p.unlessCaught(found)
+		} else if afterSubquery {
 			found = p.unlessFailing(found)
 		}
 		alternatives = append(alternatives, found)
 	}
 	for i, condition := range conditions {
 		add(condition, results[i])
-		if p.fixed(condition, p.own) {
+		switch {
+		case p.fixed(condition, p.own):
 			passed.when = append(passed.when, logical.Not(logical.IsTrue(condition)))
-		} else if !p.reads(condition, p.own) {
+		case logical.IsHandles(condition):
+			protected = true
+		case !p.reads(condition, p.own):
 			afterSubquery = true
 		}
 	}

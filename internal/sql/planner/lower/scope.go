@@ -26,6 +26,9 @@ type Lowerer struct {
 	policies map[*logical.Scan][]choice
 	// derived has the expressions of each scan that probes have been found for.
 	derived map[*logical.Scan][]expr
+	// turned has the relations whose walks have been looked at, and turnedScans the scans whose policies have.
+	turned      map[logical.Rel]turned
+	turnedScans map[*logical.Scan]*logical.Scan
 	// asksUntil is what is left of the budget when the search for alternatives ends.
 	asksUntil int
 	lowering
@@ -56,7 +59,10 @@ type subplan struct {
 
 // New makes a Lowerer. Its methods report errors through logical.Fail.
 func New(budget *logical.Budget, live bool) *Lowerer {
-	return &Lowerer{budget: budget, live: live, policies: map[*logical.Scan][]choice{}, derived: map[*logical.Scan][]expr{}, lowering: newLowering(nil)}
+	return &Lowerer{
+		budget: budget, live: live, policies: map[*logical.Scan][]choice{}, derived: map[*logical.Scan][]expr{},
+		turned: map[logical.Rel]turned{}, turnedScans: map[*logical.Scan]*logical.Scan{}, lowering: newLowering(nil),
+	}
 }
 
 func (l *Lowerer) summarize(exprs ...expr) logical.Summary {
@@ -116,7 +122,7 @@ func closed(e expr, lets []*logical.Var) plan.Expr {
 	case *logical.Literal:
 		return &plan.Const{Value: e.Value}
 	case *logical.Let:
-		return &plan.Let{Value: closed(e.Value, lets), Body: closed(e.Body, append([]*logical.Var{e.Var}, lets...))}
+		return &plan.Let{Value: closed(e.Value, lets), Body: closed(e.Body, append([]*logical.Var{e.Var}, lets...)), Loop: e.Loop}
 	case *logical.Var:
 		if depth := slices.Index(lets, e); depth >= 0 {
 			return &plan.Local{Depth: depth}
@@ -158,7 +164,7 @@ func (f *frame) expr(e expr) plan.Expr {
 	}
 	sum := f.summarize(e)
 	independent := !sum.Reads.Meets(f.local)
-	if sum.Plain() && independent {
+	if sum.Plain() && independent && (!sum.Loop || len(sum.Reads) == 0) {
 		return f.argument(e)
 	}
 	if search := f.searched(e); search != nil && f.live {
@@ -173,7 +179,7 @@ func (f *frame) expr(e expr) plan.Expr {
 	case *logical.Var:
 		return &plan.Local{Depth: len(f.lets) - 1 - slices.Index(f.lets, e)}
 	case *logical.Let:
-		let := &plan.Let{Value: f.expr(e.Value)}
+		let := &plan.Let{Value: f.expr(e.Value), Loop: e.Loop}
 		f.lets, f.local[e.Var] = append(f.lets, e.Var), true
 		let.Body = f.expr(e.Body)
 		f.lets = f.lets[:len(f.lets)-1]
@@ -182,6 +188,10 @@ func (f *frame) expr(e expr) plan.Expr {
 		apply := f.query(source{e.Rel, e.Result})
 		apply.Args = afresh(apply.Args, sum)
 		return &plan.Subquery{Apply: apply, Exists: e.Result == nil}
+	case *plan.Caught:
+		if sum.Subquery {
+			return f.attempt(e)
+		}
 	case *plan.Compare:
 		if !f.reads(e.Left, f.local) && f.reads(e.Right, f.local) {
 			return &plan.Compare{Op: e.Op.Flipped(), Left: f.expr(e.Right), Right: f.expr(e.Left)}
@@ -194,14 +204,25 @@ func (f *frame) expr(e expr) plan.Expr {
 func (f *frame) apply(build func(inner *scope) stream) (plan.Apply, stream) {
 	inner := f.newScope()
 	rows := build(inner)
-	return f.pass(subplan{plan: plan.NewSubplan(rows.node, len(rows.layout)), args: inner.args}), rows
+	return f.pass(inner.close(rows)), rows
 }
 
 // yield builds a Subplan with exactly the given columns.
 func (l *Lowerer) yield(r logical.Rel, columns ...expr) subplan {
 	inner := l.newScope()
 	rows := inner.project(inner.relation(r, request{need: l.summarize(columns...).Reads}), columns)
-	return subplan{plan: plan.NewSubplan(rows.node, len(columns)), args: inner.args}
+	return inner.close(rows)
+}
+
+// close makes the scope's Subplan.
+func (s *scope) close(rows stream) subplan {
+	sub := plan.NewSubplan(rows.node, len(rows.layout))
+	for i, arg := range s.args {
+		if len(s.summarize(arg).Reads) > 0 {
+			sub.Correlated = append(sub.Correlated, i)
+		}
+	}
+	return subplan{plan: sub, args: s.args}
 }
 
 // query applies the Subplan that yields a query's result, or tells if it has rows if that is nil.

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -18,27 +17,12 @@ type source struct {
 	result expr
 }
 
-var elements = &builtin.SetFunc{
-	Name: "elements",
-	Eval: func(args []value.Value, yield func([]value.Value) error) error {
-		if args[0].IsNull() {
-			return nil
-		}
-		for _, element := range args[0].Elements() {
-			if err := yield([]value.Value{element}); err != nil {
-				return err
-			}
-		}
-		return nil
-	},
-}
-
 // throughSubquery finds a source for a condition that reads both the scan and a subquery.
 func (p prober) throughSubquery(e expr) choice {
 	if v, k := membership(e, p.own); v != nil && len(k.values) <= 1 && !comparesTime(e) && !p.summarize(k.operands()...).Reads.Meets(p.own) {
 		column := slices.Index(p.scan.Vars, v)
 		if k.array != nil {
-			rows := &logical.Expand{Func: elements, Args: []expr{k.array}, Vars: logical.NewVars(2)}
+			rows := &logical.Expand{Func: logical.Elements, Args: []expr{k.array}, Vars: logical.NewVars(2)}
 			return p.sourced(column, source{rows, rows.Vars[0]})
 		}
 		return p.sourced(column, source{&logical.Select{}, k.values[0]})
@@ -46,6 +30,9 @@ func (p prober) throughSubquery(e expr) choice {
 	for _, part := range required(e) {
 		// EXISTS is never NULL, so it says something only if it is the whole condition.
 		if sub, ok := part.(*logical.Subquery); ok && (sub.Result != nil || part == e) {
+			if walked := p.turn(sub.Rel).condition; walked != nil {
+				return p.implied(walked)
+			}
 			if found := p.throughRows(sub.Rel); found != nil {
 				return found
 			}

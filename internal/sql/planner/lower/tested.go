@@ -19,7 +19,7 @@ func (s *scope) test(in stream, r logical.Rel, where, conditions []expr) stream 
 		return out
 	}
 	condition := out.node.(*plan.Map).Where
-	if !findsRows(condition) {
+	if !plan.FindsRows(condition) {
 		return out
 	}
 	scan.Filter = append(scan.Filter, condition)
@@ -28,22 +28,11 @@ func (s *scope) test(in stream, r logical.Rel, where, conditions []expr) stream 
 
 func (s *scope) canTest(r logical.Rel, where, conditions []expr) bool {
 	scan, ok := r.(*logical.Scan)
-	sum := s.summarize(conditions...)
-	return s.live && ok && len(scan.Table.Key) > 0 && !bounded(r) && !sum.Time && !sum.Volatile && !s.single(r, where)
-}
-
-// findsRows reports whether a condition's subqueries depend on the row, and in a way that lets a
-// change to one be followed back to its rows: each takes some column as it is, or none at all.
-func findsRows(condition plan.Expr) bool {
-	correlated, lost := false, false
-	plan.EachSubquery(condition, func(sub *plan.Subquery) {
-		if slices.ContainsFunc(sub.Args, func(arg plan.Expr) bool { _, ok := arg.(*plan.Column); return ok }) {
-			correlated = true
-		} else {
-			plan.EachColumn(func(int) { lost = true }, sub.Args...)
-		}
-	})
-	return correlated && !lost
+	if !s.live || !ok || len(scan.Table.Key) == 0 || bounded(r) || s.summarize(conditions...).Volatile {
+		return false
+	}
+	// One row gains nothing, unless it is looked up for many outer rows. Then a keyring can do that.
+	return !s.single(r, where) || !s.summarize(where...).Reads.Within(logical.SetOf(scan.Vars))
 }
 
 // testItem has the scan that drives a join drop the rows that an item has none for. That is worth it

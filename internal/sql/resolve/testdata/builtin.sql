@@ -1,9 +1,15 @@
 -- The lines of builtin.txt for this server, without their releases.
 CREATE SCHEMA "*";
 CREATE EXTENSION citext SCHEMA "*";
+CREATE EXTENSION pg_trgm SCHEMA "*";
+CREATE EXTENSION unaccent SCHEMA "*";
 -- These stand for the ones of uuid-ossp and pgcrypto, which not every installation has.
 CREATE FUNCTION "*".uuid_generate_v4() RETURNS uuid RETURN NULL::uuid;
 CREATE FUNCTION "*".gen_random_uuid() RETURNS uuid RETURN NULL::uuid;
+CREATE FUNCTION "*".digest(text, text) RETURNS bytea IMMUTABLE STRICT RETURN NULL::bytea;
+CREATE FUNCTION "*".digest(bytea, text) RETURNS bytea IMMUTABLE STRICT RETURN NULL::bytea;
+CREATE FUNCTION "*".hmac(text, text, text) RETURNS bytea IMMUTABLE STRICT RETURN NULL::bytea;
+CREATE FUNCTION "*".hmac(bytea, bytea, text) RETURNS bytea IMMUTABLE STRICT RETURN NULL::bytea;
 
 WITH schemas AS (
   SELECT oid, nspname FROM pg_namespace WHERE nspname IN ('pg_catalog', 'information_schema', '*')
@@ -18,6 +24,10 @@ SELECT concat_ws(' ', 'type', nspname, typname, type, typtype, typcategory, typi
   SELECT type FROM types WHERE oid IN (typbasetype,
     (SELECT rngsubtype FROM pg_range WHERE rngtypid = t.oid), (SELECT rngtypid FROM pg_range WHERE rngmultitypid = t.oid)))))
 FROM pg_type t JOIN types USING (oid) WHERE NOT is_array
+UNION ALL
+SELECT concat_ws(' ', 'mutable', n.nspname, proname, format('(%s)', (
+  SELECT string_agg(type, ',' ORDER BY place) FROM unnest(proargtypes::oid[]) WITH ORDINALITY a (oid, place) JOIN types USING (oid))))
+FROM pg_proc JOIN schemas n ON n.oid = pronamespace WHERE provolatile <> 'i' AND NOT 'internal'::regtype = ANY (proargtypes)
 UNION ALL
 SELECT concat_ws(' ', 'cast', s.type, t.type, castcontext, castmethod, format('(%s)', (SELECT proname FROM pg_proc WHERE oid = castfunc)))
 FROM pg_cast JOIN types s ON s.oid = castsource JOIN types t ON t.oid = casttarget

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 )
 
 // maxHeight is out of reach: each level takes 32 times as many insertions as the one below.
@@ -67,6 +68,7 @@ func (c *Cursor) Close() {
 // enter loads the leaf at the end of the path.
 func (c *Cursor) enter() {
 	c.leaf = c.path[0].node.leaf(c.path[0].child)
+	prefetch.Items(c.leaf).Fetch()
 	k := c.leaf.keys()
 	before := k.rank(c.stop, false)
 	if c.backward {
@@ -85,12 +87,27 @@ func (c *Cursor) Next() (slot uint32, found bool) {
 		}
 		c.enter()
 	}
-	i := bits.TrailingZeros32(c.pending)
-	if c.backward {
-		i = bits.Len32(c.pending) - 1
-	}
+	i := c.first(c.pending)
 	c.pending &^= 1 << i
 	return c.leaf.slot(i), true
+}
+
+// Ahead fills slots with those that Next is about to give, as far as the leaf in hand has them.
+func (c *Cursor) Ahead(slots []uint32) []uint32 {
+	slots, pending := slots[:min(len(slots), bits.OnesCount32(c.pending))], c.pending
+	for n := range slots {
+		i := c.first(pending)
+		slots[n], pending = c.leaf.slot(i), pending&^(1<<i)
+	}
+	return slots
+}
+
+// first is the entry of a mask that the walk comes to first.
+func (c *Cursor) first(mask uint32) int {
+	if c.backward {
+		return bits.Len32(mask) - 1
+	}
+	return bits.TrailingZeros32(mask)
 }
 
 // advance moves the path to the next leaf, and reports whether there is one.

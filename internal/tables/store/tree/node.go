@@ -26,13 +26,14 @@ const (
 // loads do not wait for each other.
 type node struct {
 	count, height, shared int
+	expiry                lsn.Position // see expiries
 	// Every separator starts with prefix[:shared], and words holds the 8 bytes after that, so a
 	// search seldom reads the separators. Unused words are the greatest.
 	prefix [prefixBytes]byte
 	words  [nodeChildren]uint64
 
-	leaves [nodeChildren]atomic.Pointer[byte] // if height is 0
-	nodes  []atomic.Pointer[node]             // otherwise
+	nodes  []atomic.Pointer[node]             // unless height is 0
+	leaves [nodeChildren]atomic.Pointer[byte] // otherwise
 
 	// Separator i is text[ends[i]:ends[i+1]]. It is at most the keys of child i+1, and exceeds the
 	// keys of child i, unless a run of entries with one key spans both.
@@ -41,7 +42,6 @@ type node struct {
 
 	// No leaf under child i is worth sweeping before expiries[i], and none at all before expiry.
 	// Only the writer uses them.
-	expiry   lsn.Position
 	expiries [nodeChildren]lsn.Position
 }
 

@@ -48,7 +48,8 @@ func New() *Tree {
 // Find gives the slot that a key has at a position.
 func (t *Tree) Find(key string, at lsn.Position) (slot uint32, found bool) {
 	defer t.arena.enter().Add(-1)
-	l, newest := t.newest(key)
+	l := t.lastLeaf(key)
+	newest := l.newest(key)
 	if newest < 0 {
 		return 0, false
 	}
@@ -64,26 +65,32 @@ func (t *Tree) Find(key string, at lsn.Position) (slot uint32, found bool) {
 
 // FindLive gives the slot of a key's live entry. It must not run beside Apply or Sweep, and so many
 // goroutines can call it without sharing a counter.
-func (t *Tree) FindLive(key string) (slot uint32, found bool) {
-	l, newest := t.newest(key)
+func (t *Tree) FindLive(key string) (slot uint32, found bool) { return t.lastLeaf(key).findLive(key) }
+
+func (l leaf) findLive(key string) (slot uint32, found bool) {
+	newest := l.newest(key)
 	if newest < 0 || l.live()&(1<<newest) == 0 {
 		return 0, false
 	}
 	return l.slot(newest), true
 }
 
-// newest finds the last entry with a key. Its number in the leaf is -1 if there is none.
-func (t *Tree) newest(key string) (leaf, int) {
+// lastLeaf finds the last leaf that may have a key.
+func (t *Tree) lastLeaf(key string) leaf {
 	n := t.root.Load()
 	for n.height > 0 {
 		n = n.nodes[n.route(key, true)].Load()
 	}
-	l := n.leaf(n.route(key, true))
+	return n.leaf(n.route(key, true))
+}
+
+// newest gives the number of the last entry with a key, or -1.
+func (l leaf) newest(key string) int {
 	k := l.keys()
 	if i := k.rank(key, true) - 1; i >= 0 && k.equal(i, key) {
-		return l, i
+		return i
 	}
-	return l, -1
+	return -1
 }
 
 // Entries calls yield with every entry that ends after horizon, in order. The key is valid during

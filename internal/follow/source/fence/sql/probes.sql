@@ -1,22 +1,22 @@
 -- What may have changed since this session last asked. It locks none of the application's tables.
 -- counters.go explains SCANS and GRAVES.
 WITH settings AS MATERIALIZED (
-  SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, setrole::int8 + setdatabase::int8)) AS digest
+  SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), setrole::int8 + setdatabase::int8)) AS digest
   FROM pg_db_role_setting WHERE setdatabase = ANY (ARRAY[0, (SELECT oid FROM pg_database WHERE datname = current_database())])
 ), types AS MATERIALIZED (
-  SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, oid::int8)) FILTER (WHERE typrelid = 0 AND typarray <> 0) AS digest
+  SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) FILTER (WHERE typrelid = 0 AND typarray <> 0) AS digest
   FROM pg_type WHERE oid >= 16384
 ), casts AS MATERIALIZED (
-  SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, oid::int8)) AS digest FROM pg_cast WHERE oid >= 16384
+  SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) AS digest FROM pg_cast WHERE oid >= 16384
 ), checks AS MATERIALIZED (
-  SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, oid::int8)) AS digest FROM pg_constraint WHERE contypid >= 16384
+  SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) AS digest FROM pg_constraint WHERE contypid >= 16384
 ), collations AS MATERIALIZED (
-  SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, oid::int8)) AS digest FROM pg_collation WHERE oid >= 16384
+  SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) AS digest FROM pg_collation WHERE oid >= 16384
 ), orders AS MATERIALIZED (
-  SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, oid::int8)) AS digest FROM pg_opclass WHERE oid >= 16384
+  SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) AS digest FROM pg_opclass WHERE oid >= 16384
 )
 SELECT
-  current_setting('track_counts')::boolean,
+  current_setting('track_counts') = 'on',
 
   -- A probe looks up something that the session has cached, and that nothing else in it looks up. If that
   -- scans an index, PostgreSQL has dropped it from the cache. That no relation has some file is dropped at
@@ -34,17 +34,23 @@ SELECT
     GRAVES{pg_cast_oid_index: SELECT rows FROM casts},
     GRAVES{pg_constraint_contypid_index pg_constraint_conrelid_contypid_conname_index: SELECT rows FROM checks},
     GRAVES{pg_collation_oid_index: SELECT rows FROM collations},
-    GRAVES{pg_opclass_oid_index: SELECT rows FROM orders}],
+    GRAVES{pg_opclass_oid_index: SELECT rows FROM orders},
+    GRAVES{pg_type_oid_index: SELECT count(*) FROM pg_type WHERE oid < 10000}
+      + GRAVES{pg_collation_oid_index: SELECT count(*) FROM pg_collation WHERE oid < 10000}],
   array_replace(ARRAY[(SELECT digest FROM settings), (SELECT digest FROM types), (SELECT digest FROM casts), (SELECT digest FROM checks),
-    (SELECT digest FROM collations), (SELECT digest FROM orders)], NULL, 0),
+    (SELECT digest FROM collations), (SELECT digest FROM orders), 0], NULL, 0),
   -- Nothing that comes and goes in these matters by itself.
   concat_ws(' ',
     (SELECT count(*) FROM pg_roles),
     (SELECT xmin FROM pg_database WHERE datname = current_database()),
     (SELECT xmin FROM pg_description WHERE (objoid, classoid, objsubid) = (to_regnamespace('fanlight'), 'pg_namespace'::regclass, 0)),
-    (SELECT bit_xor(hashint8extended(xmin::text::int8, oid::int8)) FROM (
+    (SELECT bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) FROM (
       SELECT xmin, oid FROM pg_namespace WHERE nspname < 'pg_'
       UNION ALL SELECT xmin, oid FROM pg_namespace WHERE nspname >= 'pg`'
+      UNION ALL SELECT xmin, oid FROM pg_ts_config WHERE cfgname IN ('simple', 'english')
+      UNION ALL SELECT xmin, oid FROM pg_ts_dict WHERE dictname IN ('simple', 'english_stem', 'unaccent')
+      UNION ALL SELECT xmin, ((mapcfg::int8 << 16) + (maptokentype << 8) + mapseqno & 4294967295)::oid FROM pg_ts_config_map
+        WHERE mapcfg = ANY (ARRAY(SELECT oid FROM pg_ts_config WHERE cfgname IN ('simple', 'english')))
       UNION ALL SELECT xmin, oid FROM pg_enum WHERE oid > 0
       UNION ALL SELECT xmin, oid FROM pg_publication WHERE oid > 0) rows)),
-  pg_conf_load_time()
+  pg_conf_load_time(), pg_snapshot_xmin(pg_current_snapshot())::xid

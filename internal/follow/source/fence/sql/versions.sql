@@ -1,5 +1,6 @@
 -- A digest of the catalogs' rows for each kind of thing and bare name. A row's xmin changes with every
 -- update, also one that restores it. VACUUM, ANALYZE and CREATE INDEX write to pg_class in place.
+-- The rows that initdb starts with have the xmin 1.
 WITH relations AS MATERIALIZED (
   SELECT oid, xmin, relname, relkind, relnamespace FROM pg_class
   WHERE oid >= 16384 AND relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace
@@ -27,10 +28,15 @@ WITH relations AS MATERIALIZED (
   UNION ALL SELECT 'name', typname, c.oid::int8, c.xmin FROM types t JOIN pg_constraint c ON contypid = t.oid
   UNION ALL SELECT CASE WHEN nspname = 'fanlight' THEN 'setup' ELSE 'name' END, CASE WHEN nspname = 'fanlight' THEN '' ELSE proname END, p.oid::int8, p.xmin
     FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
-    WHERE (p.oid >= 16384 OR proacl IS NOT NULL OR prolang NOT IN (12, 13) AND prosqlbody IS NULL) AND NOT starts_with(nspname, 'pg_temp')
-  UNION ALL SELECT 'name', oprname, oid::int8, xmin FROM pg_operator WHERE oid >= 16384
+    WHERE (p.oid >= 16384 OR p.xmin <> '1'::xid OR proacl IS NOT NULL) AND NOT starts_with(nspname, 'pg_temp')
+  UNION ALL SELECT 'name', oprname, oid::int8, xmin FROM pg_operator WHERE oid >= 16384 OR xmin <> '1'::xid
   UNION ALL SELECT 'name', collname, oid::int8, xmin FROM pg_collation WHERE oid >= 16384
   UNION ALL SELECT 'name', nspname, oid::int8, xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_')
+  UNION ALL SELECT 'name', cfgname, oid::int8, xmin FROM pg_ts_config WHERE cfgname IN ('simple', 'english')
+  UNION ALL SELECT 'name', cfgname, (mapcfg::int8 << 16) + (maptokentype << 8) + mapseqno, m.xmin
+    FROM pg_ts_config c JOIN pg_ts_config_map m ON mapcfg = c.oid WHERE cfgname IN ('simple', 'english')
+  UNION ALL SELECT 'name', used_by, d.oid::int8, d.xmin FROM pg_ts_dict d JOIN (VALUES ('simple'::name, 'simple'::name),
+    ('simple', 'english'), ('english_stem', 'english'), ('unaccent', 'unaccent')) uses (dictname, used_by) USING (dictname)
   -- A schema that had another name for a while may have put all that is in it on a search path.
   UNION ALL SELECT kind, name, -id::int8, n.xmin FROM pg_namespace n JOIN (
     SELECT CASE relkind WHEN 'c' THEN 'name' ELSE 'relation' END, relname, oid, relnamespace FROM relations WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'c')
@@ -39,6 +45,8 @@ WITH relations AS MATERIALIZED (
     UNION ALL SELECT 'name', oprname, oid, oprnamespace FROM pg_operator WHERE oid >= 16384
     UNION ALL SELECT 'name', collname, oid, collnamespace FROM pg_collation WHERE oid >= 16384) inside (kind, name, id, schema) ON n.oid = schema
     WHERE nspname <> 'fanlight' AND NOT starts_with(nspname, 'pg_')
+  UNION ALL SELECT 'builtin', '', oid::int8, xmin FROM pg_type WHERE oid < 10000
+  UNION ALL SELECT 'builtin', '', oid::int8, xmin FROM pg_collation WHERE oid < 16384
   -- Casts and orders count for the type that they came with, which is the newer one.
   UNION ALL SELECT 'cast', typname, c.oid::int8, c.xmin FROM pg_cast c JOIN pg_type t ON t.oid = greatest(castsource, casttarget) WHERE c.oid >= 16384
   UNION ALL SELECT 'order', typname, c.oid::int8, c.xmin FROM pg_opclass c JOIN pg_type t ON t.oid = opcintype WHERE c.oid >= 16384
@@ -54,4 +62,4 @@ WITH relations AS MATERIALIZED (
   UNION ALL SELECT 'publication', '', oid::int8, xmin FROM pg_publication
   UNION ALL SELECT 'publication', '', oid::int8, xmin FROM pg_publication_rel
 )
-SELECT kind || ' ' || name, bit_xor(hashint8extended(version::text::int8, id)) FROM rows GROUP BY kind, name
+SELECT kind || ' ' || name, bit_xor(hashint8extended(int8in(xidout(version)), id)) FROM rows GROUP BY kind, name

@@ -5,7 +5,7 @@
 -- trusted role wrote a function in those, nodes compute the columns, as they do before 18.
 CREATE OR REPLACE FUNCTION fanlight.logs_generated(table_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN current_setting('server_version_num')::int >= 180000 AND NOT EXISTS (
+  RETURN int4in(textout(current_setting('server_version_num'))) >= 180000 AND NOT EXISTS (
     SELECT FROM pg_depend d
     LEFT JOIN pg_operator o ON d.refclassid = 'pg_operator'::regclass AND o.oid = d.refobjid
     JOIN pg_proc p ON p.oid = CASE d.refclassid WHEN 'pg_proc'::regclass THEN d.refobjid ELSE o.oprcode::oid END
@@ -40,7 +40,7 @@ SELECT c.oid AS id, c.relkind AS kind, nspname AS schema, relname AS name, u.ide
     WHEN relkind = 'p' THEN NULL
     WHEN g.virtual IS NOT NULL AND (relreplident = 'f' OR NOT u.identified) THEN format(
       'it has the virtual generated column %s and no key as its replica identity, so publishing it would make updates fail', g.virtual)
-    WHEN g.stored IS NOT NULL AND (relreplident = 'f' OR NOT u.identified) AND current_setting('server_version_num')::int < 180000 THEN format(
+    WHEN g.stored IS NOT NULL AND (relreplident = 'f' OR NOT u.identified) AND int4in(textout(current_setting('server_version_num'))) < 180000 THEN format(
       'it has the generated column %s and no key of other columns as its replica identity, so publishing it would make updates fail '
       'after an upgrade to PostgreSQL 18', g.stored)
   END AS hazard

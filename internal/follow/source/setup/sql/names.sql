@@ -10,6 +10,16 @@ BEGIN
     WHERE coalesce(mode, 'i') = ANY (modes));
 END $$;
 
+CREATE OR REPLACE FUNCTION fanlight.describe_fields(relation oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (
+    SELECT jsonb_agg(jsonb_build_object('name', attname,
+      'type', fanlight.column_type(atttypid, atttypmod, attcollation), 'domain', fanlight.domain_of(atttypid),
+      'collation', (SELECT fanlight.describe_collation(to_jsonb(c)) FROM pg_collation c
+        WHERE c.oid = attcollation AND c.collprovider <> 'd')) ORDER BY attnum)
+    FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped);
+END $$;
+
 CREATE OR REPLACE FUNCTION fanlight.extension_of(class regclass, object oid) RETURNS name LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
@@ -66,11 +76,7 @@ SELECT p.oid, jsonb_build_object(
   'result_row', (SELECT nspname || '.' || t.typname FROM pg_namespace WHERE oid = t.typnamespace AND t.typtype = 'c'),
   'returns_set', p.proretset,
   'columns', CASE t.typtype
-    WHEN 'c' THEN (SELECT jsonb_agg(jsonb_build_object('name', attname,
-                     'type', fanlight.column_type(atttypid, atttypmod, attcollation), 'domain', fanlight.domain_of(atttypid),
-                     'collation', (SELECT fanlight.describe_collation(to_jsonb(c)) FROM pg_collation c
-                       WHERE c.oid = attcollation AND c.collprovider <> 'd')) ORDER BY attnum)
-                   FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped)
+    WHEN 'c' THEN fanlight.describe_fields(t.typrelid)
     ELSE fanlight.describe_arguments(p, '{o,b,t}') END,
   'language', l.lanname,
   'body', CASE WHEN p.prosqlbody IS NULL THEN p.prosrc ELSE fanlight.printed('function', p.oid, NULL) END,
@@ -124,6 +130,24 @@ CREATE OR REPLACE VIEW fanlight.named_schemas AS
 SELECT oid, nspname, fanlight.is_user_schema(nspname) AS is_users FROM pg_namespace
 WHERE fanlight.is_user_schema(nspname) OR nspname IN ('pg_catalog', 'information_schema');
 
+-- The text search configurations and the dictionary that nodes know, where each is alone with its name and as it was shipped.
+CREATE OR REPLACE VIEW fanlight.standard_searches AS
+WITH dictionaries AS (
+  SELECT d.oid, dictname, dictnamespace, concat(tmplname, ': ', dictinitoption) AS definition, d.oid < 16384 AND dictname IN ('simple', 'english_stem') AS built_in
+  FROM pg_ts_dict d JOIN pg_ts_template t ON t.oid = dicttemplate)
+SELECT cfgname AS name, cfgnamespace AS schema FROM pg_ts_config c
+WHERE cfgname IN ('simple', 'english') AND oid < 16384 AND cfgnamespace = 'pg_catalog'::regnamespace
+  AND NOT EXISTS (SELECT FROM pg_ts_config WHERE cfgname = c.cfgname AND oid <> c.oid)
+  AND ARRAY(
+    SELECT CASE WHEN built_in AND definition = CASE WHEN cfgname = 'english' AND maptokentype IN (1, 2, 10, 11, 16, 17)
+      THEN $$snowball: language = 'english', stopwords = 'english'$$ ELSE 'simple: ' END THEN maptokentype END
+    FROM pg_ts_config_map JOIN dictionaries d ON d.oid = mapdict WHERE mapcfg = c.oid ORDER BY maptokentype
+  ) = '{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 15, 16, 17, 18, 19, 20, 21, 22}'
+UNION ALL
+SELECT dictname, dictnamespace FROM dictionaries d JOIN pg_extension ON (extname, extnamespace) = (dictname, dictnamespace)
+WHERE dictname = 'unaccent' AND definition = $$unaccent: rules = 'unaccent'$$
+  AND NOT EXISTS (SELECT FROM pg_ts_dict WHERE dictname = d.dictname AND oid <> d.oid);
+
 CREATE OR REPLACE FUNCTION fanlight.described_names() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN jsonb_build_object(
@@ -131,6 +155,8 @@ BEGIN
     'signatures', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_signatures),
     'release', to_number(current_setting('server_version_num'), '999999')::int / 10000,
     'citext_schema', (SELECT nspname FROM pg_extension JOIN pg_namespace n ON n.oid = extnamespace WHERE extname = 'citext'),
+    'ctype', (SELECT datctype FROM pg_database WHERE datname = current_database()),
+    'searches', (SELECT jsonb_object_agg(name, nspname) FROM fanlight.standard_searches JOIN pg_namespace n ON n.oid = schema),
     'operators', (
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', oprname, 'id', o.oid::bigint,
         'args', array_remove(ARRAY[(SELECT name FROM fanlight.type_names WHERE oid = oprleft),
@@ -148,6 +174,7 @@ BEGIN
           OR typnamespace NOT IN (SELECT oid FROM fanlight.named_schemas)))),
     'types', (
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', typname, 'kind', typtype, 'category', typcategory,
+        'fields', CASE WHEN relkind = 'c' THEN fanlight.describe_fields(typrelid) END,
         'preferred', nullif(typispreferred, false), 'over', CASE WHEN typtype IN ('d', 'r', 'm') THEN (
           SELECT name FROM fanlight.type_names WHERE oid = coalesce(nullif(typbasetype, 0),
             (SELECT CASE typtype WHEN 'r' THEN rngsubtype ELSE rngtypid END FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)))) END
@@ -173,7 +200,7 @@ BEGIN
     'orders', (
       SELECT jsonb_agg(jsonb_build_object('name', (SELECT name FROM fanlight.type_names WHERE oid = opcintype), 'class', opcname) ORDER BY c.oid)
       FROM pg_opclass c JOIN pg_am m ON m.oid = opcmethod
-      WHERE c.oid >= 16384 AND opcdefault AND amname IN ('btree', 'hash') AND opcname <> 'citext_ops'),
+      WHERE c.oid >= 16384 AND opcdefault AND amname IN ('btree', 'hash') AND opcname NOT IN ('citext_ops', 'ltree_ops', 'hash_ltree_ops')),
     'schemas', (
       SELECT jsonb_agg(jsonb_build_object('name', nspname, 'owner', pg_get_userbyid(nspowner),
         'grants', fanlight.grants(coalesce(nspacl, acldefault('n', nspowner)), 'USAGE')) ORDER BY oid)

@@ -52,6 +52,9 @@ END $$;
 
 -- Gives tables without a key the replica identity FULL. That is never undone, since the application
 -- may ask for the same later, which leaves no trace.
+--
+-- Before version 18 a GRANT takes no lock. If it meets this change, it waits, and fails unless that is rolled
+-- back. So this gives way to one that waits, and commits without waiting for the disk.
 CREATE OR REPLACE FUNCTION fanlight.identify(ids oid[], patient boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET enable_nestloop = off AS $$
 DECLARE
@@ -59,6 +62,10 @@ DECLARE
 BEGIN
   PERFORM fanlight.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', id::regclass))
   FROM fanlight.fitness WHERE id = ANY (locked) AND kind = 'r' AND NOT identified AND hazard IS NULL;
+  SET LOCAL synchronous_commit = off;
+  IF EXISTS (SELECT FROM pg_locks WHERE CASE WHEN locktype = 'transactionid' AND NOT granted THEN pg_backend_pid() = ANY (pg_blocking_pids(pid)) END) THEN
+    RAISE lock_not_available USING MESSAGE = 'a table''s privileges are being changed';
+  END IF;
 END $$;
 
 -- The lock keeps out only DDL and VACUUM. What an open transaction wrote before this commit is not
@@ -67,7 +74,7 @@ END $$;
 CREATE OR REPLACE FUNCTION fanlight.add_tables(ids oid[], patient boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET enable_nestloop = off AS $$
 DECLARE
-  flawed boolean := current_setting('server_version_num')::int <@ '{[150000,150013), [160000,160009), [170000,170005)}'::int4multirange;
+  flawed boolean := int4in(textout(current_setting('server_version_num'))) <@ '{[150000,150013), [160000,160009), [170000,170005)}'::int4multirange;
   locked oid[] := ARRAY(SELECT fanlight.lock_tables(ids, CASE WHEN flawed THEN 'SHARE ROW EXCLUSIVE' ELSE 'SHARE UPDATE EXCLUSIVE' END, patient));
 BEGIN
   PERFORM fanlight.run(format('ALTER PUBLICATION %I ADD TABLE %s', home, string_agg(format('ONLY %s', id::regclass), ', ')))
@@ -98,7 +105,7 @@ WITH wanted AS (
   SELECT name, p.id, all_tables, whole, needs_identity,
     name = 'fanlight_by_index' AND EXISTS (SELECT FROM fanlight.unidentified WHERE publication = 'fanlight_by_index') AS off,
     'publish = ''insert, update, delete, truncate'', publish_via_partition_root = false'
-      || CASE WHEN current_setting('server_version_num')::int >= 180000 THEN ', publish_generated_columns = stored' ELSE '' END AS options
+      || CASE WHEN int4in(textout(current_setting('server_version_num'))) >= 180000 THEN ', publish_generated_columns = stored' ELSE '' END AS options
   FROM unnest('{fanlight,fanlight_by_index}'::name[]) name LEFT JOIN fanlight.publications p USING (name))
 SELECT 1 AS step, true AS creates, format('CREATE PUBLICATION %I WITH (%s)', name, options) AS statement FROM wanted WHERE id IS NULL
 UNION ALL SELECT 2, false, format('DROP PUBLICATION %I', name) FROM wanted WHERE all_tables

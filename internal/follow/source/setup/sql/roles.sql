@@ -12,7 +12,13 @@ SELECT r.oid, jsonb_build_object(
     SELECT pg_get_userbyid(roleid) FROM pg_auth_members m
     WHERE member = r.oid AND coalesce((to_jsonb(m) -> 'inherit_option')::boolean, r.rolinherit)
     UNION SELECT 'pg_database_owner' FROM pg_database WHERE datname = current_database() AND datdba = r.oid
-    ORDER BY 1)) AS description
+      AND (r.rolinherit OR current_setting('server_version_num')::int >= 160000)
+    ORDER BY 1),
+  'memberships', (
+    SELECT jsonb_build_object('login', r.rolcanlogin,
+      'of', array_agg(DISTINCT name ORDER BY name), 'sets', array_agg(DISTINCT name ORDER BY name) FILTER (WHERE sets))
+    FROM (SELECT pg_get_userbyid(roleid), coalesce((to_jsonb(m) -> 'set_option')::boolean, true) FROM pg_auth_members m WHERE member = r.oid
+      UNION SELECT 'pg_database_owner', true FROM pg_database WHERE datname = current_database() AND datdba = r.oid) direct (name, sets))) AS description
 FROM pg_roles r WHERE NOT (rolreplication AND starts_with(rolname, 'fanlight_'));
 
 -- pg_roles does not show whether a role was changed and changed back. This does, if the caller may read

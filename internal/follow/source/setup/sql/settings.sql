@@ -6,7 +6,7 @@ DROP VIEW IF EXISTS fanlight.described_settings, fanlight.settings;
 CREATE OR REPLACE FUNCTION fanlight.bearing_settings() RETURNS text[] LANGUAGE sql IMMUTABLE
   RETURN '{search_path, timezone, timezone_abbreviations, datestyle, intervalstyle, extra_float_digits, bytea_output,
     array_nulls, row_security, transform_null_equals, standard_conforming_strings, lc_monetary, lc_numeric, lc_time, role,
-    restrict_nonsystem_relation_kind, plpgsql.variable_conflict, plpgsql.extra_errors, plpgsql.check_asserts}'::text[];
+    default_text_search_config, restrict_nonsystem_relation_kind, plpgsql.variable_conflict, plpgsql.extra_errors, plpgsql.check_asserts}'::text[];
 
 -- What ALTER DATABASE and ALTER ROLE have set for sessions here. A role's other settings disturb nobody.
 CREATE VIEW fanlight.settings AS
@@ -57,7 +57,7 @@ EXCEPTION WHEN SQLSTATE 'FLNDO' OR insufficient_privilege OR cant_change_runtime
   RETURN value;
 END $$;
 
--- The custom settings that policies, views and functions name. Stored expressions are searched as
+-- The custom settings that policies, views and functions name, and those of pg_trgm. Stored expressions are searched as
 -- trees, since printing them waits for locks. There a text is a list of bytes, after four of length.
 CREATE OR REPLACE VIEW fanlight.named_settings AS
 WITH trees (tree) AS (
@@ -69,7 +69,8 @@ WITH trees (tree) AS (
   FROM trees, regexp_matches(tree, ':consttype 25 [^][{}]*\[ \S+ \S+ \S+ \S+ ([1-9][0-9]+(?: [1-9][0-9]+)*) \]', 'g') found
   WHERE tree ~ format(':funcid (%s|%s) ', 'current_setting(text)'::regprocedure::oid, 'current_setting(text, boolean)'::regprocedure::oid)
   UNION ALL SELECT found[1] FROM pg_proc, regexp_matches(prosrc, '''([\w$]+\.[\w$.]+)''', 'g') found
-  WHERE oid >= 16384 AND prosrc ~* 'current_setting')
+  WHERE oid >= 16384 AND prosrc ~* 'current_setting'
+  UNION ALL SELECT format('pg_trgm.%ssimilarity_threshold', kind) FROM unnest(ARRAY['', 'word_', 'strict_word_']) kind)
 SELECT DISTINCT lower(text) AS name FROM texts WHERE text ~ '^[\w$]+(\.[\w$]+)+$';
 
 -- The types of columns whose text holds that of other types, with those of which it depends on settings.

@@ -23,7 +23,7 @@ CREATE OR REPLACE FUNCTION fanlight.describe_collation(source jsonb) RETURNS jso
         WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END END,
     'locale', coalesce(source ->> 'colllocale', source ->> 'colliculocale', source ->> 'collcollate',
       source ->> 'datlocale', source ->> 'daticulocale', source ->> 'datcollate'),
-    'id', CASE WHEN source ? 'collname' AND (source ->> 'oid')::oid >= 16384 THEN (source ->> 'oid')::bigint END,
+    'id', CASE WHEN source ? 'collname' AND oidin(textout(source ->> 'oid')) >= 16384 THEN int8in(textout(source ->> 'oid')) END,
     'ctype', CASE WHEN coalesce(source ->> 'collprovider', source ->> 'datlocprovider') = 'c'
       THEN coalesce(nullif(source ->> 'collctype', source ->> 'collcollate'), nullif(source ->> 'datctype', source ->> 'datcollate')) END);
 
@@ -43,7 +43,7 @@ END $$;
 
 -- Each type under the name that tells overloads apart. See Type in internal/sql/resolve.
 CREATE OR REPLACE VIEW fanlight.type_names AS
-SELECT t.oid, CASE WHEN nspname = 'pg_catalog' OR (coalesce(e.typname, t.typname), coalesce(e.typtype, t.typtype)) = ('citext', 'b')
+SELECT t.oid, CASE WHEN nspname = 'pg_catalog' OR (coalesce(e.typname, t.typname), coalesce(e.typtype, t.typtype)) IN (('citext', 'b'), ('ltree', 'b'), ('hstore', 'b'))
     THEN '' ELSE nspname || '.' END || coalesce(e.typname || '[]', t.typname) AS name
 FROM pg_type t JOIN pg_namespace n ON n.oid = t.typnamespace LEFT JOIN pg_type e ON e.oid = t.typelem AND e.typarray = t.oid;
 
@@ -57,7 +57,9 @@ BEGIN
   FROM pg_type JOIN pg_namespace n ON n.oid = typnamespace WHERE pg_type.oid = type_id;
   IF t.nspname = 'pg_catalog' AND t.typname IN ('bool', 'int2', 'int4', 'int8', 'float4', 'float8', 'numeric',
       'text', 'varchar', 'bpchar', 'name', 'bytea', 'uuid', 'date', 'time', 'timestamp', 'timestamptz',
-      'interval', 'json', 'jsonb', 'record') OR t.typname = 'citext' AND t.typtype = 'b' THEN
+      'interval', 'json', 'jsonb', 'record', 'jsonpath', 'tsvector', 'tsquery',
+      'int4range', 'int8range', 'numrange', 'daterange', 'tsrange', 'tstzrange',
+      'int4multirange', 'int8multirange', 'datemultirange', 'tsmultirange', 'tstzmultirange') OR t.typname IN ('citext', 'ltree', 'hstore') AND t.typtype = 'b' THEN
     RETURN jsonb_build_object('base', t.typname, 'mod', nullif(typmod + 1, 0));
   ELSIF t.typtype = 'd' THEN
     RETURN fanlight.column_type(t.typbasetype, t.typtypmod, t.typcollation);

@@ -75,3 +75,6 @@ CREATE FUNCTION inlined_scalar(x t) RETURNS text LANGUAGE sql STABLE AS 'SELECT 
 CREATE FUNCTION defaulted(n int, x english DEFAULT 'a') RETURNS text LANGUAGE plpgsql AS $$ DECLARE v text := 'a'; BEGIN RETURN concat(x < 'B', v < 'B'); END $$
 ? SELECT defaulted(1), defaulted(1, 'a'), defaulted(1) = c FROM t
 ? SELECT count(*) FROM (SELECT en || c FROM t) s (x) GROUP BY x
+CREATE TABLE two_orders (id int PRIMARY KEY, a text COLLATE "en-x-icu", b text COLLATE "sv-x-icu"); INSERT INTO two_orders VALUES (1, 'x', NULL)
+? SELECT nullif('abc'::text, a) < 'Z', a < b, b >= a FROM two_orders
+? SELECT a < coalesce(b, 'y') FROM two_orders

@@ -6,6 +6,14 @@ CREATE TABLE people (id int PRIMARY KEY, name varchar(20) COLLATE any_case); INS
 ! any_case ? SELECT id FROM people WHERE name::text = 'ann'
 ! any_case ? SELECT id FROM people WHERE concat(name) = 'ann'
 ! any_case ? SELECT id FROM people WHERE name || '' = 'ann'
+CREATE TABLE codes (id int PRIMARY KEY, code char(3) COLLATE any_case, label varchar COLLATE any_case, tags varchar[] COLLATE any_case); INSERT INTO codes VALUES (1, 'a', 'b', '{c}')
+CREATE FUNCTION kind(text) RETURNS int LANGUAGE sql RETURN 1; CREATE FUNCTION kind(bpchar) RETURNS int LANGUAGE sql RETURN 2; CREATE FUNCTION kind(varchar) RETURNS int LANGUAGE sql RETURN 3
+CREATE FUNCTION kind(text[]) RETURNS int LANGUAGE sql RETURN 4; CREATE FUNCTION kind(varchar[]) RETURNS int LANGUAGE sql RETURN 5
+CREATE FUNCTION pair(bpchar, text) RETURNS boolean LANGUAGE sql RETURN $1 < $2; CREATE FUNCTION pair(varchar, varchar) RETURNS boolean LANGUAGE sql RETURN true; CREATE FUNCTION pair(name, name) RETURNS boolean LANGUAGE sql RETURN true
+! any_case ? SELECT pair(code, 'x'::text) FROM codes
+! any_case ? SELECT kind(label), kind(tags) FROM codes
+! any_case ? SELECT id FROM codes WHERE code = 'A'
+! any_case ? SELECT id FROM codes WHERE lower(code) = label
 CREATE DOMAIN handle AS text COLLATE any_case
 ! any_case ? SELECT 'Ann'::handle = 'ann'
 ALTER TABLE people ENABLE ROW LEVEL SECURITY; CREATE POLICY others ON people USING (name <> auth.jwt() ->> 'sub')

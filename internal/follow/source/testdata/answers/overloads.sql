@@ -124,7 +124,8 @@ REVOKE EXECUTE ON FUNCTION md5(text), textlike, sum(int), unnest(anyarray), int8
 ! varchar(character varying, integer, boolean) ? SELECT ARRAY[home]::varchar(2)[] FROM people
 ! varchar(character varying, integer, boolean) ? SELECT 'abc'::varchar(2)
 ! round(numeric), which calls ? SELECT round(id + 0.5) FROM people
-GRANT EXECUTE ON FUNCTION md5(text) TO authenticated
+GRANT EXECUTE ON FUNCTION md5(text), int8(numeric), round(numeric, int) TO authenticated
+? SELECT (id + 0.5)::int8, round(id + 0.5) FROM people
 ? SELECT md5(name) FROM people
 CREATE OR REPLACE FUNCTION pg_catalog.initcap(text) RETURNS text LANGUAGE sql AS $$ SELECT 'mine' $$; CREATE FUNCTION pg_catalog.reverse(varchar) RETURNS text RETURN 'mine'
 ! initcap(text) ? SELECT initcap(name) FROM people

@@ -86,3 +86,26 @@ INSERT INTO t VALUES (1, 'x', 1, '{p,q}', 'k'), (2, 'x', 2, '{s,r,t}', 'k'), (3,
 CREATE SCHEMA other; CREATE TABLE other.t (id int); GRANT USAGE ON SCHEMA other TO authenticated
 ? SELECT t.id FROM t, other.t
 ? SELECT public.t.id FROM t, other.t
+
+-- What follows mere arguments in FROM keeps its order.
+CREATE TABLE ranked (id int PRIMARY KEY, kind int, score int); INSERT INTO ranked VALUES (1, 1, 20), (2, 1, 30), (3, 1, 10), (4, 2, 5), (5, 2, 6); GRANT SELECT ON ranked TO PUBLIC
+CREATE FUNCTION best(k int) RETURNS SETOF ranked LANGUAGE sql STABLE AS $$ SELECT * FROM ranked WHERE kind = k ORDER BY score DESC $$
+CREATE FUNCTION worst(k int) RETURNS SETOF ranked LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN QUERY SELECT * FROM ranked WHERE kind = k ORDER BY score; END $$
+? SELECT json_agg(r.id) FROM (SELECT '{"k": 1}'::json AS j) p, LATERAL (SELECT k FROM json_to_record(p.j) AS _(k int) LIMIT 1) b, LATERAL best(b.k) r
+? SELECT json_agg(r.id) FROM (SELECT '{"k": 1}'::json AS j) p, LATERAL (SELECT k FROM json_to_record(p.j) AS _(k int) LIMIT 1) b, LATERAL worst(b.k) r
+? SELECT json_agg(r.id) FROM (SELECT '[{"k": 1}]'::json AS j) p, LATERAL (SELECT * FROM json_to_recordset(p.j) AS _(k int) LIMIT 1) b, LATERAL best(b.k) r
+? SELECT json_agg(r.id) FROM json_to_recordset('[{"k": 2}, {"k": 1}]') AS b(k int), best(b.k) r
+? WITH p AS (SELECT '{"k": 1}'::json AS j), b AS (SELECT CASE WHEN json_typeof(j) = 'array' THEN j ELSE json_build_array(j) END AS val FROM p), a AS (SELECT * FROM json_to_recordset((SELECT val FROM b)) AS _(k int)) SELECT json_agg(r.id) FROM (SELECT * FROM best(k := (SELECT k FROM a LIMIT 1))) r
+? WITH a AS (SELECT 1 AS k), source AS (SELECT r.* FROM a, LATERAL best(a.k) r) SELECT (SELECT count(*) FROM source), json_agg(page.id) FROM (SELECT * FROM source LIMIT 2 OFFSET 1) page
+? SELECT array_agg(r.id) FROM (VALUES (1)) v(k) CROSS JOIN LATERAL best(v.k) r
+? SELECT array_agg(r.id) FROM unnest(ARRAY[2, 3, 1]) k LEFT JOIN best(k) r ON true
+? SELECT array_agg(r.id) FROM (SELECT 1 AS k) v LEFT JOIN LATERAL best(v.k) r ON true
+? SELECT array_agg(r.id) FROM unnest(ARRAY[2, 1]) WITH ORDINALITY v(k, n) JOIN LATERAL (SELECT id FROM ranked WHERE kind = v.k ORDER BY score DESC LIMIT 2) r ON true
+? SELECT array_agg(id) FROM (SELECT r.id FROM (SELECT 1 AS k) v, best(v.k) r LIMIT 2) page
+
+-- PostgREST reads these back in every query. Anywhere else they are settings like any other.
+CREATE FUNCTION status_so_far() RETURNS text LANGUAGE sql STABLE AS $$ SELECT current_setting('response.status', true) $$
+? SELECT current_setting('response.headers', true), nullif(current_setting('response.status', true), '')
+? SELECT current_setting('response.headers')
+! response.status ? SELECT status_so_far()
+! response.other ? SELECT current_setting('response.other', true)

@@ -12,3 +12,7 @@ INSERT INTO tags VALUES ('ÉMILE', 1), ('zoe', 2)
 ? SELECT name, n FROM tags GROUP BY name
 CREATE FUNCTION is_called(who citext) RETURNS SETOF int LANGUAGE sql AS $$ SELECT id FROM people WHERE name = who $$
 ? SELECT * FROM is_called('Émile')
+
+-- Text search and trigrams find letters by LC_CTYPE. From release 18 their case follows the provider.
+CREATE EXTENSION pg_trgm; CREATE TABLE signs (id int PRIMARY KEY, w text); INSERT INTO signs VALUES (1, 'İSTANBUL ΟΔΟΣ, Éclairs—naïve'), (2, 'STRAßE 😀 ǅ x٣')
+? SELECT id, to_tsvector(w), websearch_to_tsquery(w), to_tsvector('simple', w) @@ 'οδοσ | straße', w @@ 'éclairs', similarity(w, 'istanbul οδος'), to_jsonb(w) @? '$ ? (@ like_regex "stanbul" flag "i")' FROM signs

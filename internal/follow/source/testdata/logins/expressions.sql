@@ -1,4 +1,4 @@
-CREATE TABLE t (id int PRIMARY KEY, at timestamptz, ts timestamp, d date, w text, f float8, r real, iv interval, b bytea, ats timestamptz[], ip inet, ips inet[], c cidr, m money, tz timetz, pt point, dr daterange, ch "char", bt bit(3), j jsonb, x xml, mac macaddr, o oid, tv tsvector, g timestamptz GENERATED ALWAYS AS (ts AT TIME ZONE 'UTC') STORED)
+CREATE TYPE days AS RANGE (subtype = date); CREATE TABLE t (id int PRIMARY KEY, at timestamptz, ts timestamp, d date, w text, f float8, r real, iv interval, b bytea, ats timestamptz[], ip inet, ips inet[], c cidr, m money, tz timetz, pt point, dr daterange, ch "char", bt bit(3), j jsonb, x xml, mac macaddr, o oid, tv tsvector, g timestamptz GENERATED ALWAYS AS (ts AT TIME ZONE 'UTC') STORED, dm days DEFAULT '[2030-01-02,2030-02-03)')
 INSERT INTO t VALUES (1, '2030-03-10 06:30+00', '2030-03-10 02:30', '2030-03-10', '2030-03-10 02:30', 0.1::float8+0.2::float8, 1.0/3, '1 day -02:00', '\x41ff', '{"2030-01-01 00:00+00",NULL}', '::1', '{1.2.3.4,10.0.0.0/8}', '10.0.0.1/32', 1234.5, '10:00+02', '(0.1,0.333333333333333333)', '[2030-01-02,2030-02-03)', 'a', '101', '"2030-01-01"', '<a/>', '08:00:2b:01:02:03', 5, 'a b')
 ALTER DATABASE postgres SET extra_float_digits = -5; ALTER DATABASE postgres SET IntervalStyle = iso_8601; ALTER DATABASE postgres SET bytea_output = escape
 ? SELECT ts::timestamptz::text, ts = at, ts < at, ts IN (at, d), d BETWEEN at - interval '1 day' AND at, greatest(ts, at, d)::text, coalesce(ts, at)::text, nullif(d, at)::text, g::text FROM t
@@ -17,15 +17,23 @@ ALTER DATABASE postgres SET extra_float_digits = -5; ALTER DATABASE postgres SET
 
 -- The text of a type that is not modelled, however it is wrapped.
 ! extra_float_digits ? SELECT pt::text FROM t
-! DateStyle ? SELECT dr::text FROM t
-! DateStyle ? SELECT to_json(dr) FROM t
-! DateStyle ? SELECT array_agg(dr)::text FROM t
-! DateStyle ? SELECT array_agg(ROW(dr))::text FROM t
-! DateStyle ? SELECT coalesce(ROW(dr), ROW(dr))::text FROM t
-! DateStyle ? SELECT (SELECT ROW(id, dr) FROM t)::text
+! DateStyle ? SELECT dm::text FROM t
+? SELECT dr::text FROM t
+! DateStyle ? SELECT to_json(dm) FROM t
+? SELECT to_json(dr) FROM t
+! DateStyle ? SELECT array_agg(dm)::text FROM t
+? SELECT array_agg(dr)::text FROM t
+! DateStyle ? SELECT array_agg(ROW(dm))::text FROM t
+? SELECT array_agg(ROW(dr))::text FROM t
+! DateStyle ? SELECT coalesce(ROW(dm), ROW(dm))::text FROM t
+? SELECT coalesce(ROW(dr), ROW(dr))::text FROM t
+! DateStyle ? SELECT (SELECT ROW(id, dm) FROM t)::text
+? SELECT (SELECT ROW(id, dr) FROM t)::text
 ! the text of type ? SELECT (CASE WHEN id = 1 THEN t END)::text FROM t
-! DateStyle ? SELECT r::text FROM (SELECT ROW(dr) r FROM t UNION ALL SELECT ROW(dr) FROM t) u
-! DateStyle ? SELECT (lag(ROW(dr), 0) OVER ())::text FROM t
+! DateStyle ? SELECT r::text FROM (SELECT ROW(dm) r FROM t UNION ALL SELECT ROW(dm) FROM t) u
+? SELECT r::text FROM (SELECT ROW(dr) r FROM t UNION ALL SELECT ROW(dr) FROM t) u
+! DateStyle ? SELECT (lag(ROW(dm), 0) OVER ())::text FROM t
+? SELECT (lag(ROW(dr), 0) OVER ())::text FROM t
 
 -- Functions and domains.
 CREATE FUNCTION viatext(t timestamptz) RETURNS text LANGUAGE plpgsql AS $$ DECLARE s text; d date; BEGIN s := t; d := s; RETURN d || s; END $$

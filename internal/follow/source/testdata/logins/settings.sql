@@ -1,6 +1,6 @@
 -- The server's configuration. Results are cast to text, since the wire has one style.
 CREATE TYPE stay AS (nights int, start timestamptz); CREATE TYPE pair AS (a int, b text)
-CREATE TABLE events (id int PRIMARY KEY, at timestamptz, day date, took interval, share float8, blob bytea, written text, during tstzrange, ages int4range, stay stay, pair pair, address inet, doc xml)
+CREATE TYPE spell AS RANGE (subtype = timestamptz); CREATE TABLE events (id int PRIMARY KEY, at timestamptz, day date, took interval, share float8, blob bytea, written text, during tstzrange, ages int4range, stay stay, pair pair, address inet, doc xml, spells spell DEFAULT '[2030-01-01 00:00+00,)')
 INSERT INTO events VALUES (1, '2030-03-10 06:30+00', '2030-03-10', '1 day -02:00', 1.0 / 3, '\x41ff', '11/02/2030', '[2030-01-01,2030-02-01)', '[1,5]', (2, '2030-01-01'), (1, 'x'), '192.0.2.1', '<?xml version="1.0"?><a/>')
 INSERT INTO events VALUES (2, '2030-11-03 03:30+00', '2030-11-03', '-1 year 3 days', 1e15, '', '02/11/2030 23:00', 'empty', 'empty', NULL, NULL, '10.0.0.0/8', NULL)
 ? SELECT at::text, at::date::text, at::time, (at + interval '1 day')::text, date_trunc('day', at)::text, extract(hour FROM at), extract(timezone FROM at) FROM events
@@ -14,15 +14,17 @@ CREATE VIEW stored AS SELECT timestamptz '2030-02-01 00:00'::text AS at, date '0
 ? SELECT * FROM stored
 
 -- The text of a type that is not modelled is refused only if a setting changes it.
-! TimeZone ? SELECT during::text FROM events
+! TimeZone ? SELECT spells::text FROM events
+? SELECT during::text FROM events
 ! TimeZone ? SELECT concat(stay) FROM events
-! TimeZone ? SELECT e::text FROM (SELECT id, during FROM events) e
+! TimeZone ? SELECT e::text FROM (SELECT id, spells FROM events) e
+? SELECT e::text FROM (SELECT id, during FROM events) e
 ? SELECT ages::text, pair::text, address::text, concat(address), quote_literal(address), quote_nullable(address), format('%L', address), concat(doc) FROM events
 ? SELECT array_agg(address ORDER BY id)::text, array_agg(address ORDER BY id)::text[] FROM events
 ! xml ? SELECT doc::text FROM events
 ! xml ? SELECT quote_literal(doc) FROM events
 ? SELECT coalesce(ages, '[0,100)'), coalesce(address, '0.0.0.0') FROM events
-! int4range ? SELECT coalesce(ages, '[0,99]') FROM events
+? SELECT coalesce(ages, '[0,99]') FROM events
 ! inet ? SELECT coalesce(address, '10.0.0.1/32') FROM events
 ? SELECT (id || '50')::interval minute::text, '150'::interval minute::text, '{150}'::interval minute[]::text FROM events
 

@@ -1,0 +1,14 @@
+// Package hugepages puts Go's heap on huge pages where Linux gives them only to those who ask.
+//
+// A node reads gigabytes at random, and on a virtual machine most of those reads also miss the cache of
+// page tables. Go never asks for huge pages, and its new memory loses any advice given beforehand. But it
+// never unmaps its heap, and fills it from the lowest address. So one large allocation is made, advised and
+// freed without being touched, and the heap then grows into it.
+package hugepages
+
+// maxBytes bounds the memory that is advised. Go's own records of it take about a thousandth.
+const maxBytes = 16 << 30
+
+// Request is best called before the heap has grown. It changes only speed, and does nothing where
+// the system would not honour it.
+func Request() { request() }
