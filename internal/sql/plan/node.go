@@ -120,13 +120,13 @@ type Scan struct {
 	// if Narrowed, Filter or a node above demands anyway. One empty Probe reads the whole table.
 	Probes   []Probe
 	Narrowed bool
-	// Where holds conjuncts that cannot fail, since they see rows that Policy hides.
+	// Where holds conjuncts that cannot fail. With a Policy they are Harmless, since they see rows that it hides.
 	Where []Expr
 	// Policy is the row security condition, or nil. As is the role that it was built for: within
 	// one security context, scans of a table with the same As hide the same rows.
 	Policy Expr
 	As     string
-	// Filter holds conjuncts that can fail, or that hold a Subquery.
+	// Filter holds the other conjuncts, and those that hold a Subquery.
 	// Here they keep a window from holding the rows that they drop.
 	Filter []Expr
 	// PolicyProbes restate what Policy alone demands. They are nil if it narrows nothing.

@@ -156,4 +156,4 @@ func Each[From, To any](list []From, f func(From) To) []To {
 }
 
 // IsDistinct is the name of the function behind IS DISTINCT FROM.
-const IsDistinct = "is distinct"
+const IsDistinct = plan.IsDistinct

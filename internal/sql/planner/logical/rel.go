@@ -70,7 +70,7 @@ type Def struct {
 type Compute struct {
 	Input Rel
 	Defs  []Def
-	// Barrier keeps conditions that can fail away from rows that the input leaves out.
+	// Barrier keeps conditions away from rows that the input leaves out, unless they are harmless and cannot fail.
 	Barrier bool
 }
 

@@ -2,7 +2,6 @@ package lower
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -25,10 +24,6 @@ const (
 	maxDerived = 8
 )
 
-// cheap names the functions whose time and result are at most in proportion to their arguments.
-// A name that depends on a collation or an enum goes on after a space.
-var cheap = strings.Fields("sort lower upper btrim length -> ->> #> #>> cast date date_trunc abs + - * / enum raise")
-
 // derivable reports whether e can be a derived column of a scan that has these columns.
 func (l *Lowerer) derivable(e expr, own logical.Set) bool {
 	sum := l.summarize(e)
@@ -45,11 +40,10 @@ func isCheap(e expr, inCheck bool) bool {
 		// A word is taken to be a JSON key, a unit or a status. A number may be one user's own.
 		v, _ := logical.Constant(e)
 		_, stored := e.(*plan.Const)
-		return v.Size() <= 64 && (inCheck && stored || v.IsNull() || slices.Contains([]value.Kind{value.KindText, value.KindBool, value.KindArray}, v.Kind()))
+		return plan.Fixed(v) == plan.Small && (inCheck && stored || v.IsNull() || slices.Contains([]value.Kind{value.KindText, value.KindBool, value.KindArray}, v.Kind()))
 	case *plan.Call:
-		name, _, _ := strings.Cut(e.Func.Name, " ")
 		inCheck = inCheck || logical.IsForce(e)
-		if e.Func != logical.Evaluated && (!slices.Contains(cheap, name) || costly(e.Func)) {
+		if e.Func != logical.Evaluated && !plan.IsCheap(e.Func) {
 			return false
 		}
 	case *plan.Case:
@@ -65,17 +59,7 @@ func isCheap(e expr, inCheck bool) bool {
 
 func isConstant(e expr) bool {
 	v, ok := logical.Constant(e)
-	return ok && v.Size() <= 64
-}
-
-// costly matches the overloads of cheap functions that are not: a short numeric can have 100,000 digits.
-func costly(f *builtin.Func) bool {
-	numeric := func(t value.Type) bool { return t.Base == value.BaseNumeric }
-	name, _, _ := strings.Cut(f.Name, " ")
-	if name == "cast" && f.Args[0].Kind() == value.KindInt {
-		return false
-	}
-	return name != "abs" && slices.ContainsFunc(f.Args, numeric) || name == "btrim" && len(f.Args) > 1 || name == "cast" && f.Result.Kind() >= value.KindJSONB
+	return ok && plan.Fixed(v) == plan.Small
 }
 
 // fails says whether e raises an error.

@@ -29,14 +29,19 @@ func (f *frame) searched(e expr) expr {
 		}
 	case *plan.Quantified:
 		switch {
-		case e.Func != nil || !f.fixed(e.Array, f.local):
-		case e.Op == plan.Equal && !e.All:
-			return among(e.Value, sortedArray, e.Array)
-		case e.Op == plan.NotEqual && e.All:
+		case !searchesArray(e) || !f.fixed(e.Array, f.local):
+		case e.All:
 			return logical.Not(among(e.Value, sortedArray, e.Array))
+		default:
+			return among(e.Value, sortedArray, e.Array)
 		}
 	}
 	return nil
+}
+
+// searchesArray matches = ANY and <> ALL.
+func searchesArray(e *plan.Quantified) bool {
+	return e.Func == nil && (e.Op == plan.Equal && !e.All || e.Op == plan.NotEqual && e.All)
 }
 
 var (
@@ -46,7 +51,7 @@ var (
 	sortedArray = &builtin.Func{Name: "sorted", Strict: true, Infallible: true, Eval: func(args []value.Value) (value.Value, error) {
 		return newKeySet(args[0].Elements()), nil
 	}}
-	isAmong = &builtin.Func{Name: "among", Infallible: true, Eval: func(args []value.Value) (value.Value, error) {
+	isAmong = &builtin.Func{Name: plan.Among, Infallible: true, Eval: func(args []value.Value) (value.Value, error) {
 		switch v, set := args[0], keySet(args[1].Str()); {
 		case args[1].IsNull():
 			return value.Null, nil

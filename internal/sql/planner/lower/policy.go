@@ -7,6 +7,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // ordered puts the subqueries of a policy in the order in which they are tried. A window runs one
@@ -76,8 +77,8 @@ func (p prober) patterns(filters []expr) (early []expr) {
 		return nil
 	}
 	for _, e := range filters {
-		if p.isSearch(e) {
-			early = append(early, &plan.TrueOrFails{Value: e})
+		if patterns := p.patternsOf(e); len(patterns) > 0 && len(patterns) <= maxPatterns {
+			early = append(early, &plan.TrueOrFails{Value: logical.Or(&plan.Call{Func: anyLong, Args: patterns}, e)})
 		}
 	}
 	return early
@@ -95,18 +96,34 @@ func (p prober) testsEachRow(policy expr) (found bool) {
 	return found
 }
 
-// isSearch matches LIKE and its kin between a column and a fixed pattern, or any of several such.
-func (p prober) isSearch(e expr) bool {
+// maxPatterns bounds the patterns of one search that goes before a policy.
+const maxPatterns = 24
+
+// anyLong says whether a search has a pattern that is too long to be harmless.
+var anyLong = &builtin.Func{Name: "long", Infallible: true, Eval: func(patterns []value.Value) (value.Value, error) {
+	return value.Bool(slices.ContainsFunc(patterns, func(v value.Value) bool { return plan.Fixed(v) == plan.Large })), nil
+}}
+
+// patternsOf matches LIKE and its kin between a column and a fixed pattern, or any of several such.
+// It gives the patterns, or none for anything else.
+func (p prober) patternsOf(e expr) (patterns []expr) {
 	switch e := e.(type) {
 	case *plan.Or:
-		return !slices.ContainsFunc(e.Terms, func(term expr) bool { return !p.isSearch(term) })
+		for _, term := range e.Terms {
+			more := p.patternsOf(term)
+			if len(more) == 0 {
+				return nil
+			}
+			patterns = append(patterns, more...)
+		}
 	case *plan.Call:
-		if _, ok := builtin.PrefixOf(e.Func); ok {
-			v, _ := e.Args[0].(*logical.Var)
-			return p.own[v] && p.fixed(e.Args[1], p.own)
+		if plan.IsSearch(e.Func) {
+			if v, _ := e.Args[0].(*logical.Var); p.own[v] && p.fixed(e.Args[1], p.own) {
+				return e.Args[1:]
+			}
 		}
 	}
-	return false
+	return patterns
 }
 
 // enterPolicy notes that a policy is being lowered, if so, until its result is called.

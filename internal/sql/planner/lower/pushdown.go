@@ -33,14 +33,14 @@ func (l *Lowerer) push(r logical.Rel, own logical.Set, condition expr) expr {
 	}
 	switch r := r.(type) {
 	case *logical.Scan:
-		if l.scanTakes(own, condition, sum) {
+		if l.scanTakes(own, condition, sum) && (r.Policy == nil || l.harmless(condition, own)) {
 			return condition
 		}
 	case *logical.Union:
 		return condition
 	case *logical.Compute:
 		below := l.inline(condition, r.Defs)
-		if below != nil && (!r.Barrier || l.leakproof(below, own)) {
+		if below != nil && (!r.Barrier || l.passes(r, below, own)) {
 			return below
 		}
 	case *logical.Group:
@@ -56,7 +56,7 @@ func (l *Lowerer) push(r logical.Rel, own logical.Set, condition expr) expr {
 	return nil
 }
 
-// scanTakes reports whether a condition belongs in Scan.Where, which sees hidden rows. An equality
+// scanTakes reports whether a condition belongs in Scan.Where, which cannot fail. An equality
 // may compare with a value that fails, because a probe evaluates that before any row is read.
 func (l *Lowerer) scanTakes(own logical.Set, condition expr, sum logical.Summary) bool {
 	if inner, _, ok := l.joinKey(condition, own); ok {
@@ -66,16 +66,6 @@ func (l *Lowerer) scanTakes(own logical.Set, condition expr, sum logical.Summary
 	}
 	_, _, isKey := l.equality(condition, own)
 	return isKey || sum.Plain() && !sum.Fallible
-}
-
-// leakproof reports whether a user cannot make a condition fail, and so learn that it saw a row.
-func (l *Lowerer) leakproof(condition expr, own logical.Set) bool {
-	if _, key, ok := l.equality(condition, own); ok {
-		if sum := l.summarize(key.operands()...); !sum.Input && len(sum.Reads) == 0 {
-			return true
-		}
-	}
-	return !l.summarize(condition).Fallible
 }
 
 // inline puts definitions in place of their Vars. It gives nil if one must not be computed twice.

@@ -94,6 +94,9 @@ func (s *scope) compute(r *logical.Compute, want request) stream {
 		below.hints, _ = s.split(r, want.hints)
 	}
 	in := s.relation(r.Input, below)
+	if r.Barrier {
+		in = s.ahead(in, want.where, logical.SetOf(r.Input.Exposed()))
+	}
 	if len(defs) == 0 {
 		return in
 	}
