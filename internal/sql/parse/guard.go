@@ -35,18 +35,19 @@ func guardScanner(sql string, maxBytes int) error {
 	return nil
 }
 
-func guard(sql string, maxBytes int) error {
+// guard refuses text that nests too deeply. It gives a bound on the number of its tokens.
+func guard(sql string, maxBytes int) (tokens int, err error) {
 	if err := guardScanner(sql, maxBytes); err != nil || len(sql) <= maxDepth {
-		return err
+		return len(sql), err
 	}
 	scanned, err := pg.Scan(sql)
 	if err != nil {
-		return syntaxError(err)
+		return 0, syntaxError(err)
 	}
 	if height(scanned.GetTokens()) > maxDepth {
-		return errTooDeep
+		return 0, errTooDeep
 	}
-	return nil
+	return len(scanned.GetTokens()), nil
 }
 
 // hasLongOperator finds a run of operator characters that is slow to scan. A run ends where a
@@ -82,7 +83,7 @@ func (l *level) endItem() { l.tallest, l.run, l.nested = max(l.tallest, l.run+l.
 func (l *level) height() int { return 1 + l.chain + max(l.tallest, l.run+l.nested) }
 
 // count takes in a token that opens and closes nothing.
-func (l *level) count(token pg.Token) {
+func (l *level) count(token, next pg.Token) {
 	switch token {
 	case pg.Token_IDENT, pg.Token_ICONST, pg.Token_FCONST, pg.Token_SCONST, pg.Token_PARAM, pg.Token_ASCII_46:
 	case pg.Token_BETWEEN:
@@ -96,9 +97,14 @@ func (l *level) count(token pg.Token) {
 		}
 	case pg.Token_ASCII_44, pg.Token_OR, pg.Token_WHEN:
 		l.endItem()
-	case pg.Token_UNION, pg.Token_INTERSECT, pg.Token_EXCEPT, pg.Token_JOIN:
+	case pg.Token_UNION, pg.Token_INTERSECT, pg.Token_EXCEPT:
 		l.chain++
 		l.endItem()
+	case pg.Token_JOIN:
+		// It may also name a function or a type, amid operators. No name follows it there.
+		if l.chain++; next == pg.Token_IDENT {
+			l.endItem()
+		}
 	default:
 		l.run++
 	}
@@ -111,9 +117,12 @@ func (n *nesting) top() *level { return &(*n)[len(*n)-1] }
 
 func (n *nesting) close() {
 	if len(*n) > 1 {
-		inner := n.top().height()
+		inner := *n.top()
 		*n = (*n)[:len(*n)-1]
-		n.top().nested = max(n.top().nested, inner)
+		if inner.isCase { // A chain in it is the outer level's: CASE and END were the labels of columns.
+			n.top().chain, inner.chain = n.top().chain+inner.chain, 0
+		}
+		n.top().nested = max(n.top().nested, inner.height())
 	}
 }
 
@@ -121,7 +130,7 @@ func (n *nesting) close() {
 // so it adds up only the operators and keywords within one item.
 func height(tokens []*pg.ScanToken) int {
 	open, tallest, afterDot := nesting{{}}, 0, false
-	for _, scanned := range tokens {
+	for i, scanned := range tokens {
 		token := scanned.GetToken()
 		switch {
 		case token == pg.Token_SQL_COMMENT || token == pg.Token_C_COMMENT:
@@ -139,7 +148,7 @@ func height(tokens []*pg.ScanToken) int {
 		case token == pg.Token_ASCII_59 && len(open) == 1:
 			tallest, open[0] = max(tallest, open[0].height()), level{}
 		default:
-			open.top().count(token)
+			open.top().count(token, tokens[min(i+1, len(tokens)-1)].GetToken())
 		}
 		afterDot = token == pg.Token_ASCII_46
 	}

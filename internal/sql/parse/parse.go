@@ -1,7 +1,8 @@
 // Package parse turns SQL text into PostgreSQL's parse tree.
 //
 // The parser is C code that recurses on the thread's stack, where an overflow kills the process.
-// Nothing else may call it: this package first refuses text that could nest too deeply.
+// Nothing else may call it: this package refuses text that nests too deeply, and gives a long
+// text a larger stack.
 package parse
 
 import (
@@ -26,10 +27,15 @@ func Statements(sql string) ([]*pg.RawStmt, error) { return statements(sql, MaxB
 func Script(sql string) ([]*pg.RawStmt, error) { return statements(sql, MaxScriptBytes) }
 
 func statements(sql string, maxBytes int) ([]*pg.RawStmt, error) {
-	if err := guard(sql, maxBytes); err != nil {
+	tokens, err := guard(sql, maxBytes)
+	if err != nil {
 		return nil, err
 	}
-	tree, err := pg.Parse(sql)
+	return guarded(sql, tokens)
+}
+
+func guarded(sql string, tokens int) ([]*pg.RawStmt, error) {
+	tree, err := withStackFor(tokens, func() (*pg.ParseResult, error) { return pg.Parse(sql) })
 	if err != nil {
 		return nil, syntaxError(err)
 	}
@@ -52,6 +58,9 @@ func Expression(sql string) (*pg.Node, error) {
 func syntaxError(err error) error {
 	if e, ok := errors.AsType[*parser.Error](err); ok {
 		return sqlerr.New(sqlerr.SyntaxError, "%s", e.Message)
+	}
+	if _, ok := errors.AsType[*sqlerr.Error](err); ok {
+		return err
 	}
 	// The tree was built, and was too deep to be decoded.
 	return errTooDeep

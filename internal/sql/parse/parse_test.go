@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -38,6 +39,10 @@ func TestStatements(t *testing.T) {
 		"ends as fields":        {"SELECT " + r("f(a.end,", 6000) + "1" + r(")", 6000), statementTooComplex},
 		"BETWEEN in a chain":    {"SELECT a" + r(" BETWEEN a AND a ISNULL", 2800), statementTooComplex},
 		"keywords as labels":    {"SELECT " + r("(SELECT 1 end,", 4000) + "1" + r(")", 4000), statementTooComplex},
+		"join as a function":    {"SELECT 1" + r(r("+1", 900)+"+join()", 34), statementTooComplex},
+		"join as a type":        {"SELECT 1" + r(r("+1", 900)+"::join", 3), statementTooComplex},
+		"unions between labels": {"SELECT 1" + r(" AS case"+r(" UNION SELECT 1", 900)+" AS end UNION SELECT 1", 4), statementTooComplex},
+		"many joins":            {"SELECT FROM a" + r(" LEFT JOIN a ON a = a", 900), ""},
 		"an unterminated quote": {"SELECT '" + r("a", 5000), sqlerr.SyntaxError},
 	} {
 		var got sqlerr.Code
@@ -47,6 +52,14 @@ func TestStatements(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%s: got code %q, want %q", name, got, c.want)
 		}
+	}
+}
+
+// The stack holds the deepest trees that fit the limit on bytes, whatever their height was taken to be.
+func TestDeepestTreeFitsTheStack(t *testing.T) {
+	sql := "SELECT 1" + strings.Repeat("+1", MaxBytes/2-4)
+	if _, err := guarded(sql, len(sql)); !errors.Is(err, errTooDeep) {
+		t.Errorf("got %v", err)
 	}
 }
 

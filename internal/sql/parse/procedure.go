@@ -107,12 +107,15 @@ func (s Statement) Unwrap() (kind string, parts Parts) {
 // Procedure parses a CREATE FUNCTION statement in PL/pgSQL, whose body is given as well. It refuses
 // whatever a Function would not show.
 func Procedure(definition, body string) (*Function, error) {
+	var tokens int
 	for _, text := range []string{definition, body} {
-		if err := guard(text, MaxBytes); err != nil {
+		count, err := guard(text, MaxBytes)
+		if err != nil {
 			return nil, err
 		}
+		tokens += count
 	}
-	tree, err := pg.ParsePlPgSqlToJSON(definition)
+	tree, err := withStackFor(tokens, func() (string, error) { return pg.ParsePlPgSqlToJSON(definition) })
 	if err != nil {
 		// The parser has no catalog, so it rejects some bodies that PostgreSQL has accepted.
 		return nil, sqlerr.Unsupported("a PL/pgSQL body that cannot be read (%v)", err)
