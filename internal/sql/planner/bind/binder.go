@@ -221,6 +221,15 @@ func (b *Binder) authority(role string) *catalog.Authority {
 	return b.authorities[role]
 }
 
+// owner gives the rights with which a view or a function runs. Without its memberships, a role would
+// escape the restrictive policies that apply through them.
+func (b *Binder) owner(o *catalog.Object, kind string) *catalog.Authority {
+	if b.catalog.Role(o.Owner) == nil {
+		refuse("the %s %s, whose owner %s is a role that Fanlight does not follow,", kind, o.Name, o.Owner)
+	}
+	return b.authority(o.Owner)
+}
+
 func (b *Binder) require(granted bool, kind, name string) {
 	if !granted && b.denial == nil {
 		b.denial = sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for %s %s", kind, name)

@@ -102,7 +102,7 @@ func (b *Binder) sharingLarge(f *catalog.Function, args []operand, call func([]o
 func (s *scope) enter(f *catalog.Function, args []operand) *scope {
 	user := s.user
 	if f.SecurityDefiner {
-		user = s.authority(f.Owner)
+		user = s.owner(&f.Object, "function")
 	}
 	r := &routine{Function: f, parameters: len(args), conflicts: useColumn}
 	body := &scope{Binder: s.Binder, context: context{user: user, reader: user, path: s.path, unfiltered: s.unfiltered, inPolicy: s.inPolicy, routine: r}}

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -19,6 +20,14 @@ type settings struct {
 	// dateStyles lists their values of DateStyle, the innermost first. Each may give only one half.
 	dateStyles []string
 	styles     map[value.Aspects]*value.Style
+}
+
+// changes is equal for two places only if a policy means the same in both.
+func (s settings) changes() string {
+	if len(s.own) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" with %q %q", s.own, s.dateStyles)
 }
 
 // modelled has the defaults of the settings that bear on answers. settings.sql describes the same ones.

@@ -187,7 +187,7 @@ func (s *scope) secure(scan *logical.Scan, t *catalog.Table, row []*logical.Var,
 		conditions = append(conditions, scan.Policy)
 	}
 	scan.Policy = logical.And(conditions...)
-	scan.As += fmt.Sprintf("%s %d as %q by %q;", command, t.ID, s.reader.Name, s.user.Name)
+	scan.As += fmt.Sprintf("%s %d as %q by %q%s;", command, t.ID, s.reader.Name, s.user.Name, s.settings.changes())
 	if scan.Policy == logical.True {
 		scan.Policy = nil
 	}
@@ -244,8 +244,8 @@ func cheapFirst(conditions []expr) []expr {
 func (s *scope) view(v *catalog.View) *query {
 	s.requireAny("view", &v.Object, v.Columns)
 	body := s.storedText().boundBy(v.Bindings)
-	if body.reader = s.authority(v.Owner); v.SecurityInvoker {
-		body.reader = s.user
+	if body.reader = s.user; !v.SecurityInvoker {
+		body.reader = s.owner(&v.Object, "view")
 	}
 	q := inside(s.Binder, "view "+v.Name, func() *query { return body.checked(body.bodyQuery(s.statement(v.Query)), volatileColumn) })
 	if v.SecurityBarrier {
