@@ -13,8 +13,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/serve/protocol"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -63,12 +63,14 @@ type Client struct {
 	steps   uint64
 	// wantReset is set after a step that did not fit, since a replay would only bring it again.
 	wantReset bool
+	// unanswered counts the hellos in a row after which a node fell silent.
+	unanswered int
 
 	mu            sync.Mutex
 	subscriptions map[uint32]*Subscription
 	lastID        uint32
 	waiters       []waiter
-	token         string
+	tokens        tokens
 	link          *link // nil unless a hello has been sent on an open connection
 	offline       bool
 	err           error // why the client has ended
@@ -82,11 +84,6 @@ type Client struct {
 	announced Position
 	stale     bool
 	freshness freshness
-}
-
-type waiter struct {
-	position Position
-	reached  chan struct{}
 }
 
 // New starts a client, which connects in the background. It fails only if config is not valid.
@@ -107,7 +104,7 @@ func New(config Config) (*Client, error) {
 		wake:          make(chan struct{}, 1),
 		nodes:         nodes,
 		subscriptions: map[uint32]*Subscription{},
-		token:         config.Token,
+		tokens:        tokens{current: config.Token, setAt: time.Now()},
 	}
 	go c.run(ctx)
 	return c, nil
@@ -137,45 +134,6 @@ func (c *Client) Results(subscriptions ...*Subscription) []Result {
 		results[i] = s.result()
 	}
 	return results
-}
-
-// WaitFor returns when the client is at or past a position. To read your own write, commit it, ask
-// the database for pg_current_wal_lsn(), and wait for that.
-func (c *Client) WaitFor(ctx context.Context, position Position) error {
-	c.mu.Lock()
-	if c.announced >= position {
-		c.mu.Unlock()
-		return nil
-	}
-	w := waiter{position, make(chan struct{})}
-	c.waiters = append(c.waiters, w)
-	c.send(&protocol.Request{Kind: protocol.RequestAwait, Position: position})
-	c.mu.Unlock()
-
-	select {
-	case <-w.reached:
-		return nil
-	case <-ctx.Done():
-	case <-c.done:
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.waiters = slices.DeleteFunc(c.waiters, func(other waiter) bool { return other == w })
-	if c.err != nil {
-		return c.err
-	}
-	return ctx.Err()
-}
-
-// SetToken replaces the token, also on the open connection. Results are reset only if its claims
-// differ in more than exp, iat, nbf and jti, or if a query or a policy reads those.
-func (c *Client) SetToken(token string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if token != c.token {
-		c.token = token
-		c.send(&protocol.Request{Kind: protocol.RequestRefresh, Token: token})
-	}
 }
 
 // Disconnect takes the client offline until Reconnect. It keeps its results, which turn stale.
@@ -220,11 +178,5 @@ func (c *Client) emit(event Event) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.announced = c.position
-	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter) bool {
-		if w.position > c.position {
-			return false
-		}
-		close(w.reached)
-		return true
-	})
+	c.releaseWaiters()
 }

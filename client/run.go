@@ -3,13 +3,11 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/serve/protocol"
-	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 var (
@@ -17,13 +15,9 @@ var (
 	errSilent  = errors.New("the node is silent")
 )
 
-// maxTokenRefusals is how many tokens in a row a node may refuse before the client gives up.
-const maxTokenRefusals = 3
-
 // run is the client's goroutine. It makes one connection after another until the client ends.
 func (c *Client) run(ctx context.Context) {
 	defer close(c.done)
-	refusals := 0
 	var next *link // the one that the last session moved to
 	for {
 		a := attempt{link: next}
@@ -36,10 +30,8 @@ func (c *Client) run(ctx context.Context) {
 		var s *session
 		if err == nil {
 			s = &session{client: c, node: n, link: a.link}
-			if err = s.serve(ctx); s.serving {
-				refusals, c.wantReset = 0, errors.Is(err, protocol.ErrViolation)
-				c.nodes.lost()
-			}
+			err = s.serve(ctx)
+			c.learn(s, err)
 		}
 		if moved, ok := errors.AsType[*move](err); ok {
 			next, err = moved.to, moved.why
@@ -48,15 +40,14 @@ func (c *Client) run(ctx context.Context) {
 			if next != nil {
 				_ = next.drop(ErrClosed)
 			}
+			c.mu.Lock()
+			defer c.mu.Unlock()
 			c.finish(ErrClosed)
 			return
 		}
-		if e := finalError(err); e != nil {
-			if refusals++; refusals == maxTokenRefusals || !c.forgetToken(e, s) {
-				c.finish(e)
-				c.emit(Event{Kind: EventFailed, URL: n.url, Err: e})
-				return
-			}
+		if e := finalError(err); e != nil && c.giveUp(e, s) {
+			c.emit(Event{Kind: EventFailed, URL: n.url, Err: e})
+			return
 		}
 		if errors.Is(err, errOffline) {
 			c.nodes.preferred = n
@@ -67,6 +58,21 @@ func (c *Client) run(ctx context.Context) {
 	}
 }
 
+// learn draws from a session that has ended what the next one should do otherwise.
+func (c *Client) learn(s *session, err error) {
+	if !s.serving {
+		if errors.Is(err, errSilent) {
+			c.unanswered++
+		}
+		return
+	}
+	c.unanswered, c.wantReset = 0, errors.Is(err, protocol.ErrViolation)
+	c.nodes.lost()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tokens.refusals = 0
+}
+
 // finalError is nil unless err says that trying again would not help.
 func finalError(err error) *Error {
 	if e, ok := errors.AsType[*Error](err); ok && e.RetryAfter == 0 {
@@ -75,21 +81,19 @@ func finalError(err error) *Error {
 	return nil
 }
 
-// forgetToken reports whether a new token may mend the error that ended a session, and if so sees
-// to it that the next one gets one.
-func (c *Client) forgetToken(e *Error, s *session) bool {
-	if s == nil || e.Code != string(sqlerr.InvalidAuthorization) || c.config.RefreshToken == nil {
-		return false
-	}
+// giveUp ends the client with a final error, unless another token may help.
+func (c *Client) giveUp(e *Error, s *session) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.token = ""
+	if s != nil && c.mendToken(e) {
+		return false
+	}
+	c.finish(e)
 	return true
 }
 
+// finish needs mu.
 func (c *Client) finish(err error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.err = err
 	for _, s := range c.subscriptions {
 		s.end(err)
@@ -114,27 +118,6 @@ func (s *session) open() error {
 	return nil
 }
 
-func (c *Client) ensureToken(ctx context.Context) error {
-	c.fetchingToken.Lock()
-	defer c.fetchingToken.Unlock()
-	c.mu.Lock()
-	missing := c.token == "" && c.config.RefreshToken != nil
-	c.mu.Unlock()
-	if !missing {
-		return nil
-	}
-	return c.refreshToken(ctx)
-}
-
-func (c *Client) refreshToken(ctx context.Context) error {
-	token, err := c.config.RefreshToken(ctx)
-	if err != nil {
-		return fmt.Errorf("get a token: %w", err)
-	}
-	c.SetToken(token)
-	return nil
-}
-
 // sayHello tells a new link all that the client holds and wants. It needs mu.
 func (c *Client) sayHello() {
 	var held, loading []*Subscription
@@ -146,7 +129,7 @@ func (c *Client) sayHello() {
 		}
 	}
 	c.send(&protocol.Request{
-		Kind: protocol.RequestHello, Token: c.token, Merge: c.config.Merge,
+		Kind: protocol.RequestHello, Token: c.tokens.forHello(), Merge: c.config.Merge,
 		History: c.history, Position: c.position, CommitMicros: c.commitMicros, Resumes: len(held),
 	})
 	for _, s := range held {

@@ -79,6 +79,7 @@ func (s *Subscription) Close() {
 	if s.err == nil {
 		s.end(ErrClosed)
 		s.client.send(&protocol.Request{Kind: protocol.RequestUnsubscribe, ID: s.id})
+		s.client.releaseWaiters()
 	}
 }
 
@@ -97,9 +98,8 @@ func (s *Subscription) result() Result {
 		return Result{State: Stale, Position: s.staleAt, Columns: s.columns, Rows: slices.Clone(s.rows)}
 	}
 	result := Result{State: Live, Position: s.client.position, Columns: s.columns, Rows: slices.Clone(s.rows)}
-	// The clock is asked too, because the client's goroutine may be held up. But a first result is
-	// not judged until the progress record behind it has been read.
-	if f := s.client.freshness; s.client.stale || !f.asOf.IsZero() && f.left(time.Now()) <= 0 {
+	// The clock is asked too, because the client's goroutine may be held up.
+	if s.client.stale || s.client.freshness.left(time.Now()) <= 0 {
 		result.State = Stale
 	}
 	return result

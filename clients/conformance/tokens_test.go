@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -35,6 +36,22 @@ func TestThreeBadTokensEndTheClient(t *testing.T) {
 		s.giveTokens(expired, expired, expired)
 		s.expect(steps, "failed 28000")
 		s.expectNone(asks)
+	})
+}
+
+func TestTokensThatWaitedForABusyNodeDoNotEndTheClient(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		n := gt.Start(t)
+		busy := door(t, func(conn net.Conn) {
+			time.Sleep(2100 * time.Millisecond)
+			(&strand{client: conn}).relay(n.Address)
+		})
+		s.do(command{Do: "start", URLs: []string{busy}})
+		s.subscribe("q")
+		expired := gt.Token(t, "ann", "exp", 1)
+		s.giveTokens(expired, expired, expired, gt.Token(t, "ann"))
+		n.Session().Answer(0x10, "a")
+		s.expect(drops, "28000", "28000", "28000")
 	})
 }
 

@@ -32,7 +32,8 @@ const wakeEvents = ["online", "visibilitychange", "pageshow"];
  * step that it missed. It connects at its first subscription, so making one on a server costs nothing.
  */
 export class Client {
-  private readonly results: Results;
+  /** @internal */
+  readonly results: Results;
   private readonly connection: Connection;
   private readonly listeners = new Listeners<ClientEvent>();
   private readonly waiters = new Set<Waiter>();
@@ -44,7 +45,9 @@ export class Client {
   /** Throws a TypeError if the options are not valid. */
   constructor(options: ClientOptions) {
     const emit = (event: ClientEvent) => this.listeners.emit(event);
-    const results = new Results(options, (request) => this.connection.send(request), emit);
+    // A subscription may be removed amid a step, which must be whole before a waiter hears of it.
+    const removed = () => this.waiters.size > 0 && Promise.resolve().then(() => this.releaseWaiters());
+    const results = new Results(options, (request) => this.connection.send(request), emit, removed);
     this.results = results;
     this.connection = new Connection(options, {
       get place() {
@@ -60,6 +63,7 @@ export class Client {
         if (this.waiters.size > 0) this.releaseWaiters();
       },
       rejected: (id, error) => results.reject(id, error),
+      signingIn: () => results.onOutdated?.(),
       renewed: (id, cursor) => results.renew(id, cursor),
       connected: (url) => {
         results.forgetFailures();
@@ -191,7 +195,7 @@ export class Client {
   }
 
   private releaseWaiters(): void {
-    const reached = [...this.waiters].filter(({ position }) => position <= this.results.place.position);
+    const reached = [...this.waiters].filter(({ position }) => this.results.hasReached(position));
     if (reached.length > 0) this.listeners.emit({ kind: "reached", position: this.position });
     for (const waiter of reached) waiter.settle();
   }

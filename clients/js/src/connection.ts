@@ -7,8 +7,6 @@ import { type Ending, Session, type SessionOwner } from "./session.js";
 import type { Timer } from "./time.js";
 import { type TokenSource, Tokens } from "./token.js";
 
-/** How many tokens in a row nodes may refuse before the client gives up. */
-const maxTokenRefusals = 3;
 /** How long an attempt may take. It may be in a busy node's queue, where starting again would only add work. */
 const attemptLimitMs = 45_000;
 
@@ -27,6 +25,8 @@ export interface ConnectionOwner
   extends Pick<SessionOwner, "place" | "freshness" | "advance" | "rejected" | "renewed"> {
   /** Sends the hello, and all that the client holds and wants. After a step that did not fit, a replay would only bring it again. */
   greet(token: string, wantReset: boolean): void;
+  /** A token has been set or accepted, so the user may be another one now. */
+  signingIn(): void;
   connected(url: string): void;
   disconnected(url: string, error: Error): void;
   /** The connection has stopped, because trying again would not help. */
@@ -44,7 +44,6 @@ export class Connection {
   private readonly dialing = new Set<Link>();
   /** The wait before the next attempt, or for its token. */
   private attempt: { timer: Timer; waitMs: number } | undefined;
-  private refusals = 0;
   private wantReset = false;
   /** How many open sockets have fallen silent of late. */
   private silences = 0;
@@ -54,7 +53,10 @@ export class Connection {
     private readonly owner: ConnectionOwner,
   ) {
     this.nodes = new Nodes([options.url ?? []].flat());
-    this.tokens = new Tokens(options.token, (token) => this.send(refresh(token)));
+    this.tokens = new Tokens(options.token, (token) => {
+      this.send(refresh(token));
+      owner.signingIn();
+    });
     this.Socket = options.WebSocket ?? globalThis.WebSocket;
   }
 
@@ -73,7 +75,7 @@ export class Connection {
     if (!this.Socket)
       throw new TypeError("this runtime has no WebSocket: pass the one of the package ws as the option WebSocket");
     this.running = true;
-    this.refusals = 0;
+    this.tokens.forgetRefusals();
     this.plan();
   }
 
@@ -152,10 +154,13 @@ export class Connection {
         return owner.place;
       },
       freshness: owner.freshness,
-      opened: () => owner.greet(tokens.value, this.wantReset),
+      opened: () => owner.greet(tokens.forHello(), this.wantReset),
       serving: () => owner.connected(node.url),
       advance: (record) => owner.advance(record),
-      accepted: (lifetimeMs) => tokens.accepted(lifetimeMs),
+      accepted: (lifetimeMs) => {
+        tokens.accepted(lifetimeMs);
+        owner.signingIn();
+      },
       rejected: (id, error) => owner.rejected(id, error),
       renewed: (id, cursor) => owner.renewed(id, cursor),
       ended: (ending) => this.ended(node, ending),
@@ -166,7 +171,7 @@ export class Connection {
     const { nodes } = this;
     const served = !!this.session?.served;
     if (served) {
-      this.refusals = 0;
+      this.tokens.forgetRefusals();
       this.wantReset = ending.why === "violation";
       nodes.lost();
     }
@@ -175,7 +180,7 @@ export class Connection {
     this.tokens.stop();
 
     const retryAfterMs = ending.why === "refused" ? ending.error.retryAfterMs : undefined;
-    if (ending.why === "refused" && !retryAfterMs && !this.mendToken(ending.error)) {
+    if (ending.why === "refused" && !retryAfterMs && !(ending.error.code === badToken && this.tokens.refused())) {
       this.running = false;
       this.owner.failed(node.url, ending.error);
       return;
@@ -185,10 +190,5 @@ export class Connection {
     else nodes.preferred = node;
     if (this.running && !this.session) this.plan();
     this.owner.disconnected(node.url, ending.error);
-  }
-
-  /** Whether another token may help. If so, the next session gets one. */
-  private mendToken(error: FanlightError): boolean {
-    return error.code === badToken && this.tokens.forget() && ++this.refusals < maxTokenRefusals;
   }
 }

@@ -1,6 +1,7 @@
 // Drizzle shapes a row only inside its drivers, so this file reads the fields of a query that they
 // read. It imports nothing of Drizzle. A test compares its rows with those of Drizzle's own driver.
 
+import { parseBuffer } from "./driver.js";
 import { withMicroseconds } from "./timestamp.js";
 import type { Parsers } from "./values.js";
 
@@ -13,6 +14,7 @@ export interface DrizzleQuery<Result = unknown> {
 /** What Drizzle's columns expect from a driver, where that differs from the default. */
 export const drizzleParsers: Parsers = {
   bigint: String,
+  bytea: parseBuffer,
   "timestamp with time zone": String,
   "timestamp without time zone": String,
 };

@@ -39,8 +39,7 @@ export class Freshness {
 
   /** Asks the clock too, because timers are late in a background tab and after sleep. */
   get isStale(): boolean {
-    // A first result is not judged until the progress record behind it has been read.
-    return this.stale || (this.asOf !== never && since(this.asOf, now()) >= staleAfterMs);
+    return this.stale || since(this.asOf, now()) >= staleAfterMs;
   }
 
   confirm(asOf: Moment, at: Moment): void {

@@ -43,7 +43,8 @@ export class Pages {
   private next: Layout | undefined;
   private results: readonly Result<unknown>[] = [];
   private wantsMore = false;
-  private changed = () => {};
+  /** Set while the list is watched. */
+  private changed: (() => void) | undefined;
 
   constructor(
     private readonly views: Views,
@@ -60,7 +61,7 @@ export class Pages {
     this.shown = this.open(this.shown?.cuts ?? []);
     this.update();
     return () => {
-      this.changed = () => {};
+      this.changed = undefined;
       this.shown?.stop();
       this.next?.stop();
       this.next = undefined;
@@ -68,7 +69,7 @@ export class Pages {
   };
 
   private readonly loadMore = (): void => {
-    if (!this.result.hasMore || this.result.loadingMore) return;
+    if (!this.changed || !this.result.hasMore || this.result.loadingMore) return;
     this.wantsMore = true;
     this.update();
   };
@@ -115,7 +116,7 @@ export class Pages {
     if (same && this.result.loadingMore === this.wantsMore) return;
     this.results = results;
     this.result = { ...this.join(results), loadingMore: this.wantsMore, loadMore: this.loadMore };
-    this.changed();
+    this.changed?.();
   }
 
   /** Splits the pages that have grown, joins those that have shrunk, and adds one if that is wanted. */

@@ -1,6 +1,7 @@
 // One form for the kinds of query that a client takes.
 
 import type { Cell } from "./bytes.js";
+import { kyselyParsers, printKyselyDate } from "./driver.js";
 import { type DrizzleQuery, drizzleParsers, drizzleRows, type Shaper } from "./drizzle.js";
 import type { Column } from "./records.js";
 import type { Statement } from "./requests.js";
@@ -47,12 +48,6 @@ export interface Compiled extends Statement {
   rowMaker(columns: readonly Column[], options: RowOptions): RowMaker;
 }
 
-/** Kysely's schemas are written for the `pg` driver, which gives these types. */
-const kyselyParsers: Parsers = {
-  bigint: String,
-  date: (text) => new Date(`${text}T00:00:00`),
-};
-
 /** Throws a TypeError for anything that is not a query. */
 export function compile(query: Query): Compiled {
   const given: Partial<TextQuery<unknown> & DrizzleQuery & KyselyQuery> = Object(query);
@@ -62,9 +57,8 @@ export function compile(query: Query): Compiled {
   }
   if (given.compile) {
     const { sql, parameters } = given.compile();
-    return compiled({ sql, params: parameters }, "kysely", (columns, options) =>
-      keyed(columns, kyselyParsers, options),
-    );
+    const params = parameters.map((parameter) => toCell(parameter, printKyselyDate));
+    return compiled({ sql, params }, "kysely", (columns, options) => keyed(columns, kyselyParsers, options));
   }
   if (typeof given.sql !== "string") {
     throw new TypeError("not a query: want sql`SELECT …`, { sql, params }, or a select of Drizzle or Kysely");
@@ -73,7 +67,7 @@ export function compile(query: Query): Compiled {
 }
 
 function compiled({ sql, params = [] }: TextQuery, variant: unknown, rowMaker: Compiled["rowMaker"]): Compiled {
-  const cells = Array.from(params, toCell);
+  const cells = Array.from(params, (parameter) => toCell(parameter));
   return { sql, params: cells, key: JSON.stringify([sql, cells, variant]), rowMaker };
 }
 

@@ -45,15 +45,28 @@ function viewsOf(client: Client): Views {
   return views;
 }
 
-/** Rows are never kept for another client, whose user may not see them. */
-function usePrevious<R extends Result<unknown>>(views: Views, result: R, keep: boolean | undefined): R {
-  const last = useRef<{ views: Views; result: R }>(undefined);
+/** The last result that was not loading. `left` is set once the hook has gone on to another query. */
+interface Last<R> {
+  views: Views;
+  era: number;
+  key: string;
+  result: R;
+  left?: boolean;
+}
+
+/** Rows are kept only across a change of the query, and never for a user who may not see them. */
+function usePrevious<R extends Result<unknown>>(views: Views, key: string, result: R, keep: boolean | undefined): R {
+  const readEra = () => (keep ? views.era : 0);
+  const era = useSyncExternalStore(views.watchEra, readEra, readEra);
+  const last = useRef<Last<R>>(undefined);
+  const { current } = last;
+  const holds = keep && current?.views === views && current.era === era && (current.left || current.key !== key);
+  const previous = holds && result.state === "loading" ? current.result : undefined;
   useEffect(() => {
-    if (!keep) last.current = undefined;
-    else if (result.state !== "loading") last.current = { views, result };
-  }, [views, result, keep]);
-  const previous =
-    keep && result.state === "loading" && last.current?.views === views ? last.current.result : undefined;
+    if (keep && result.state !== "loading") last.current = { views, era, key, result };
+    else if (previous && last.current) last.current.left = true;
+    else last.current = undefined;
+  }, [views, era, key, result, previous, keep]);
   return useMemo(
     () => (previous ? { ...result, rows: previous.rows, columns: previous.columns } : result),
     [result, previous],
@@ -85,7 +98,7 @@ export function useLiveQuery<Q extends Query>(
     () => views.shown(key),
     () => loading,
   );
-  return usePrevious(views, result, compiled && options.keepPrevious) as Result<RowOf<Q>>;
+  return usePrevious(views, key, result, compiled && options.keepPrevious) as Result<RowOf<Q>>;
 }
 
 /**
@@ -110,5 +123,10 @@ export function useLivePages<Row>(
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
   const pages = useMemo(() => new Pages(views, query, size), [views, key, size]);
   const read = () => pages.result;
-  return usePrevious(views, useSyncExternalStore(pages.watch, read, read), keepPrevious) as PagesResult<Row>;
+  return usePrevious(
+    views,
+    `${size} ${key}`,
+    useSyncExternalStore(pages.watch, read, read),
+    keepPrevious,
+  ) as PagesResult<Row>;
 }

@@ -21,6 +21,8 @@ export class Results implements Registry {
   /** In the order of their ids, which a connection needs. */
   private readonly byID = new Map<number, LiveQuery>();
   private lastID = 0;
+  /** Hears that rows which are no longer kept current may be another user's, or another history's. */
+  onOutdated: (() => void) | undefined;
   /** When the first attempt failed, unless a node has served the client since. */
   private failingSince: number | undefined;
 
@@ -28,6 +30,7 @@ export class Results implements Registry {
     readonly rowOptions: RowOptions,
     private readonly send: (request: Uint8Array) => void,
     private readonly emit: (event: ClientEvent) => void,
+    private readonly removed: () => void,
   ) {}
 
   get isStale(): boolean {
@@ -46,7 +49,14 @@ export class Results implements Registry {
   }
 
   remove({ id }: LiveQuery): void {
-    if (this.byID.delete(id)) this.send(requests.unsubscribe(id));
+    if (!this.byID.delete(id)) return;
+    this.send(requests.unsubscribe(id));
+    this.removed();
+  }
+
+  /** Whether every result is at or past a position. */
+  hasReached(position: bigint): boolean {
+    return position <= this.place.position && !this.all.some((subscription) => subscription.lacks(position));
   }
 
   notifyAll(): void {
@@ -88,6 +98,7 @@ export class Results implements Registry {
     this.check(record, items);
     this.place = { history: record.history, position: record.position, commitMicros: record.commitMicros };
     const changes = items.flatMap((item) => this.byID.get(item.id)?.apply(item, before.position) ?? []);
+    if (record.history !== before.history || changes.some(({ reason }) => reason === "claims")) this.onOutdated?.();
     if (record.kind === "step" && changes.length > 0) {
       this.announce(changes, record);
     } else if (record.position !== before.position || record.history !== before.history) {

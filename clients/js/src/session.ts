@@ -146,6 +146,9 @@ export class Session {
           owner.serving();
           if (this.over) return;
         }
+        // The record may have waited, on the link or behind a slow listener, and so may the timer.
+        if (record.kind === "step" || owner.place.history) owner.freshness.judge();
+        if (this.over) return;
         owner.advance(record);
         if (record.kind === "progress") this.confirm(record.freshAsOf);
         break;

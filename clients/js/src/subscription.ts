@@ -123,6 +123,11 @@ export class LiveQuery implements Subscription<unknown> {
     this.notify();
   }
 
+  /** Whether a stale item has left the rows before a position. */
+  lacks(position: bigint): boolean {
+    return this.frozenAt !== undefined && this.frozenAt < position;
+  }
+
   /** Whether an item can be applied. Only a step that moves the position may update rows. */
   fits(item: Item, moves: boolean): boolean {
     if (item.kind === "update") return moves && this.frozenAt === undefined && !!this.held?.fits(item.edits);

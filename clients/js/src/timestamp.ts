@@ -29,12 +29,33 @@ export function withMicroseconds(date: Date, text: string): Date {
   return end > point + 4 ? new PreciseDate(date, text.slice(point + 4, end)) : date;
 }
 
-/** The text that PostgreSQL reads as this time. It takes no sign before a year. */
-export function printTimestamp(date: Date): string {
+/** The text that PostgreSQL reads as this time, in a zone that is some seconds east of UTC. It takes no sign before a year. */
+export function printTimestamp(date: Date, east = 0): string {
   if (Math.abs(date.getTime()) === endOfTime) return date.getTime() < 0 ? "-infinity" : "infinity";
-  const year = date.getUTCFullYear();
-  const rest = date.toISOString().replace(/^[-+]?\d+/, "");
+  const shifted = new Date(date.getTime() + 1000 * east);
+  const year = shifted.getUTCFullYear();
+  const fraction = date.toISOString().split(".")[1]!.slice(0, -1);
+  const zone = east ? (east < 0 ? "-" : "+") + new Date(1000 * Math.abs(east)).toISOString().slice(11, 19) : "Z";
+  const rest = shifted.toISOString().slice(-20, -4) + fraction + zone;
   return year > 0 ? String(year).padStart(4, "0") + rest : `${String(1 - year).padStart(4, "0")}${rest} BC`;
+}
+
+/** The same in the device's zone. `getTimezoneOffset` would drop the seconds that old zones have. */
+export function printLocalTimestamp(date: Date): string {
+  const wall = new Date(date.getTime());
+  wall.setUTCFullYear(date.getFullYear(), date.getMonth(), date.getDate());
+  wall.setUTCHours(date.getHours(), date.getMinutes(), date.getSeconds());
+  return printTimestamp(date, (wall.getTime() - date.getTime()) / 1000);
+}
+
+/** Reads a `date` as the start of that day in the device's zone. */
+export function parseLocalDate(text: string): Date {
+  if (text.endsWith("infinity")) return parseTimestamp(text);
+  const day = parseTimestamp(text.replace(/( BC)?$/, " 00:00:00$1"));
+  const date = new Date(2000, 0, 1, 12);
+  date.setFullYear(day.getUTCFullYear(), day.getUTCMonth(), day.getUTCDate());
+  date.setHours(0);
+  return date;
 }
 
 /** Reads a timestamp in UTC. Engines agree only on ISO's own format, which PostgreSQL's is not. */

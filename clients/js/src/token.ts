@@ -8,11 +8,23 @@ const fetchTimeoutMs = 15_000;
 /** How often a new token is asked for before the old one expires. */
 const refreshAttempts = 8;
 const minRetryMs = 100;
+/** How many fresh tokens in a row nodes may refuse before the client gives up. */
+const maxRefusals = 3;
+/** An older token may have expired while it waited for a busy node. */
+const freshForMs = 2000;
 
 /** Holds the token to sign in with, and replaces it before it expires. */
 export class Tokens {
   private token = "";
   private readonly source: TokenSource | undefined;
+  private setAt: Moment = never;
+  /** How often a token was set. */
+  private changes = 0;
+  /** Those that the last socket was given and has not accepted, oldest first. */
+  private unanswered: string[] = [];
+  /** The one that a refusal is known to be about: the hello's, or the last that was accepted. */
+  private judged = "";
+  private refusals = 0;
   private acceptedAt: Moment = never;
   private lifetimeMs = 0;
   private timer: Timer | undefined;
@@ -27,7 +39,10 @@ export class Tokens {
     else throw new TypeError("no token: a client needs a JWT, or a function that gives one");
   }
 
-  get value(): string {
+  /** Gives the token that a new socket begins with. */
+  forHello(): string {
+    this.judged = this.token;
+    this.unanswered = [this.token];
     return this.token;
   }
 
@@ -40,18 +55,29 @@ export class Tokens {
   set(token: string): void {
     if (token === this.token) return;
     this.token = token;
+    this.setAt = now();
+    this.changes++;
+    this.unanswered.push(token);
     this.lifetimeMs = 0;
     this.changed(token);
   }
 
-  /** Drops a token that a node refused. Returns false if there is no way to get another. */
-  forget(): boolean {
-    if (this.source) this.token = "";
-    return !!this.source;
+  /** Hears that a node refused a token. Returns whether another may help, which the next socket then gets. */
+  refused(): boolean {
+    if (this.token !== this.judged) return true;
+    if (!this.source) return false;
+    this.token = "";
+    if (since(this.setAt, now()) < freshForMs) this.refusals++;
+    return this.refusals < maxRefusals;
+  }
+
+  forgetRefusals(): void {
+    this.refusals = 0;
   }
 
   /** Asks for a new token when most of this one's life is over, and again until a node accepts one. */
   accepted(lifetimeMs: number): void {
+    this.judged = this.unanswered.shift() ?? this.judged;
     this.acceptedAt = now();
     this.lifetimeMs = lifetimeMs;
     clearTimeout(this.timer);
@@ -74,7 +100,7 @@ export class Tokens {
   }
 
   private async fetch(source: TokenSource): Promise<void> {
-    const before = this.token;
+    const before = this.changes;
     let timeout!: Timer;
     const late = new Promise<never>((_, reject) => {
       timeout = setTimeout(() => reject(new Error("the token function took too long")), fetchTimeoutMs);
@@ -84,7 +110,7 @@ export class Tokens {
       const token = await Promise.race([source(), late]);
       if (!token) throw new Error("the token function gave no token");
       // A token that was set meanwhile is newer, and may be another user's.
-      if (this.token === before || !this.token) this.set(token);
+      if (this.changes === before) this.set(token);
     } finally {
       clearTimeout(timeout);
       this.timeouts.delete(timeout);

@@ -9,7 +9,7 @@ export type Parser = (text: string) => unknown;
 /** Parsers by PostgreSQL's name for the type, such as `numeric` or `timestamp with time zone`. */
 export type Parsers = { readonly [type: string]: Parser | undefined };
 
-const parseBytes = (text: string) =>
+export const parseBytes = (text: string) =>
   new Uint8Array(text.length / 2 - 1).map((_, i) => Number.parseInt(text.slice(2 * i + 2, 2 * i + 4), 16));
 
 /** A type that is not here stays text. That includes `numeric`, which no JavaScript type holds exactly. */
@@ -37,7 +37,7 @@ export function parserFor(type: string, parsers: Parsers): Parser {
 }
 
 /** Reads an array of any shape. Bounds, as in `[0:1]={a,b}`, are dropped. */
-function parseArray(text: string, element: Parser): unknown {
+export function parseArray(text: string, element: Parser): unknown {
   const open: unknown[][] = [[]];
   for (let at = text.indexOf("{"); at < text.length; at++) {
     const first = text[at];
@@ -61,14 +61,14 @@ function parseArray(text: string, element: Parser): unknown {
 }
 
 /** The text that a parameter is sent as. */
-export function toCell(value: unknown): Cell {
+export function toCell(value: unknown, printDate: (date: Date) => string = printTimestamp): Cell {
   if (value === null || typeof value === "string") return value;
   if (typeof value === "number" || typeof value === "bigint" || typeof value === "boolean") return String(value);
   if (value instanceof Uint8Array) {
     return `\\x${Array.from(value, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
   }
-  if (value instanceof Date && !Number.isNaN(value.getTime())) return printTimestamp(value);
-  if (Array.isArray(value)) return `{${Array.from(value, toElement).join(",")}}`;
+  if (value instanceof Date && !Number.isNaN(value.getTime())) return printDate(value);
+  if (Array.isArray(value)) return `{${Array.from(value, (element) => toElement(element, printDate)).join(",")}}`;
   if (typeof value === "object") {
     const prototype: unknown = Object.getPrototypeOf(value);
     if (prototype === Object.prototype || prototype === null) return JSON.stringify(value);
@@ -79,8 +79,8 @@ export function toCell(value: unknown): Cell {
   throw new TypeError(`${String(value)} cannot be a parameter. For SQL's NULL, pass null.`);
 }
 
-function toElement(value: unknown): string {
-  const cell = toCell(value);
+function toElement(value: unknown, printDate: (date: Date) => string): string {
+  const cell = toCell(value, printDate);
   if (cell === null) return "NULL";
   return Array.isArray(value) ? cell : `"${cell.replace(/["\\]/g, "\\$&")}"`;
 }

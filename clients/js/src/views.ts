@@ -28,11 +28,21 @@ export class Views {
   private readonly byKey = new Map<string, View>();
   private timer: Timer | undefined;
   private touched = false;
+  /** Rises, together with the results, whenever rows from before may be another user's or another history's. */
+  era = 0;
+  private outdated = false;
+  private readonly eraListeners = new Listeners<void>();
 
   constructor(private readonly client: Client) {
     // Code that waited for its write expects to see it.
     client.onEvent(({ kind }) => kind === "reached" && this.publish());
+    client.results.onOutdated = () => {
+      this.outdated = true;
+      this.plan();
+    };
   }
+
+  readonly watchEra = (changed: () => void): (() => void) => this.eraListeners.add(changed);
 
   shown(key: string): Result<unknown> {
     return this.byKey.get(key)?.shown ?? loading;
@@ -91,6 +101,10 @@ export class Views {
       if (result !== view.shown) changed.push(view);
       view.shown = result;
     }
+    const { outdated } = this;
+    this.outdated = false;
+    if (outdated) this.era++;
     for (const view of changed) view.listeners.emit();
+    if (outdated) this.eraListeners.emit();
   }
 }

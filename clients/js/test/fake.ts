@@ -31,6 +31,8 @@ export const move =
     out.byte(0).byte(0);
   };
 
+const progress = (out: Writer) => out.byte(2).uint(0).int(0).uint(Math.ceil(performance.now()));
+
 /** The node's end of one connection. Its clock is the test's monotonic one. */
 export class FakeSocket {
   onopen = () => {};
@@ -73,8 +75,12 @@ export class FakeSocket {
   accept(lifetimeMs = 0): this {
     this.onopen();
     this.pong();
-    this.batch((out) => out.byte(5).uint(lifetimeMs));
+    this.acceptToken(lifetimeMs);
     return this;
+  }
+
+  acceptToken(lifetimeMs = 0): void {
+    this.batch((out) => out.byte(5).uint(lifetimeMs));
   }
 
   pong(): void {
@@ -84,11 +90,11 @@ export class FakeSocket {
   /** Advances the position by one. With no items it is only progress. */
   step(...items: Item[]): void {
     this.batch((out) => {
-      if (!this.hasHistory) out.byte(3).fixed64(7n);
+      if (!this.hasHistory) progress(out.byte(3).fixed64(7n));
       this.hasHistory = true;
       out.byte(1).byte(0).uint(1).int(0);
       for (const item of items) item(out);
-      out.byte(0).byte(2).uint(0).int(0).uint(Math.ceil(performance.now()));
+      progress(out.byte(0));
     });
   }
 

@@ -174,3 +174,55 @@ test("keepPrevious shows the last query's rows while the next loads, but never a
   app.render(<List status="done" keepPrevious />, world.client());
   assert.equal(app.page.textContent, "loading[]");
 });
+
+/** Shows ann's row under keepPrevious. */
+async function keptList(t: TestContext) {
+  const world = fakeWorld(t);
+  const client = world.client({ token: "ann" });
+  const { page, render } = mount(t, client);
+  const show = (status: string) => render(<List status={status} keepPrevious />);
+  show("open");
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "ann's"]));
+  await world.pass(50);
+  return { world, client, page, show, node };
+}
+
+test("keepPrevious drops the rows that a node took back", async (t) => {
+  const { world, page, node } = await keptList(t);
+  node.step((out) => out.byte(3).uint(node.ids[0]!).string("55006").string("the table is being copied").uint(500));
+  await world.pass(100);
+  assert.equal(page.textContent, "loading[]");
+});
+
+test("keepPrevious drops the rows of a former query when the token changes", async (t) => {
+  const { world, client, page, show } = await keptList(t);
+  show("done");
+  assert.equal(page.textContent, "loading[ann's]");
+  client.setToken("bob");
+  await world.pass(100);
+  assert.equal(page.textContent, "loading[]");
+});
+
+test("keepPrevious drops rows that it kept before a node accepted the token", async (t) => {
+  const { world, client, page, show, node } = await keptList(t);
+  client.setToken("bob");
+  await world.pass(100);
+  show("done");
+  node.acceptToken();
+  await world.pass(100);
+  assert.equal(page.textContent, "loading[]");
+});
+
+test("keepPrevious keeps rows through several changes of the query, also after a refresh", async (t) => {
+  const { world, client, page, show, node } = await keptList(t);
+  client.setToken("ann again");
+  node.acceptToken();
+  await world.pass(100);
+  for (const status of ["done", "late", "open"]) {
+    show(status);
+    await world.pass(1100);
+    node.pong();
+    assert.equal(page.textContent, "loading[ann's]");
+  }
+});

@@ -1,0 +1,46 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+func TestWaitForIncludesAResultThatWasLeftBehind(t *testing.T) {
+	t.Parallel()
+	for name, release := range map[string]func(*gt.Session, uint32, *client.Subscription){
+		"it ends": func(session *gt.Session, id uint32, _ *client.Subscription) {
+			session.Send(delivery.Step{Position: 40, Ends: []delivery.End{{ID: id, Err: &sqlerr.Error{Code: sqlerr.InsufficientPrivilege, Message: "gone"}}}})
+		},
+		"it is closed": func(_ *gt.Session, _ uint32, s *client.Subscription) { s.Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := gt.Start(t)
+			c := start(t, client.Config{}, n)
+			q := c.subscribe("q")
+			session := n.Session()
+			id := session.Answer(10, "old")
+			session.Send(delivery.Step{Position: 20, Stale: []uint32{id}})
+			c.expect(c.steps, "10 q:reset[old]")
+			c.expect(c.steps, "20 q:stale[old]")
+			c.subscribe("p")
+			session.Answer(30)
+			c.expect(c.steps, "30 p:reset[]")
+
+			now, cancel := context.WithCancel(t.Context())
+			cancel()
+			gt.Check(t, c.WaitFor(now, 10))
+			if c.WaitFor(now, 20) == nil {
+				t.Fatal("the wait for 20 ended while a result stood at 10")
+			}
+			waited := make(chan error)
+			go func() { waited <- c.WaitFor(t.Context(), 20) }()
+			release(session, id, q)
+			gt.Check(t, gt.Receive(t, waited))
+		})
+	}
+}

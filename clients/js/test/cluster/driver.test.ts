@@ -1,0 +1,78 @@
+// Parameters and values of Kysely's and Drizzle's queries must mean what they mean through the pg driver.
+
+import assert from "node:assert/strict";
+import { before, test } from "node:test";
+import { desc } from "drizzle-orm";
+import { drizzle } from "drizzle-orm/node-postgres";
+import { customType, pgTable } from "drizzle-orm/pg-core";
+import { Kysely, PostgresDialect } from "kysely";
+import pg from "pg";
+import { compile } from "../../src/query.js";
+import { pool, rowsOf, write } from "./cluster.js";
+
+before(() =>
+  write(`
+    CREATE TABLE visits (id int PRIMARY KEY, day date NOT NULL, digest bytea NOT NULL, at timestamp, zoned timestamptz);
+    GRANT SELECT ON visits TO authenticated;
+    INSERT INTO visits (id, day, digest) VALUES (4, '2027-01-04', '\\x00ff'), (5, '2027-01-05', '\\x00ff'), (6, '2027-01-06', '\\x00ff'), (9, 'infinity', '\\x00'),
+      (1, '0044-03-15 BC', '\\x00'), (2, '0099-12-31', '\\x00'), (3, '1880-02-29', '\\x00'), (8, '12345-06-07', '\\x00');
+    UPDATE visits SET at = day + interval '23:30:00.123456', zoned = day + interval '00:30:00.000001'`),
+);
+
+const kysely = new Kysely<{ visits: { id: number; day: Date; digest: Buffer; at: Date; zoned: Date } }>({
+  dialect: new PostgresDialect({ pool }),
+});
+
+for (const zone of ["UTC", "America/New_York", "Europe/Berlin", "Asia/Tokyo"]) {
+  test(`a row's own date finds that row, in ${zone}`, async () => {
+    process.env.TZ = zone;
+    const [visit] = await rowsOf(kysely.selectFrom("visits").select("day").where("id", "=", 5));
+    for (const operator of ["=", ">"] as const) {
+      const query = kysely.selectFrom("visits").select("id").where("day", operator, visit!.day).orderBy("id");
+      assert.deepEqual(await rowsOf(query), await query.execute(), operator);
+    }
+  });
+
+  test(`every date and time finds its own row, and the dates are the driver's, in ${zone}`, async () => {
+    process.env.TZ = zone;
+    const all = kysely.selectFrom("visits").selectAll().orderBy("id");
+    const rows = await rowsOf(all);
+    for (const row of rows) {
+      const own = kysely.selectFrom("visits").select("id").where("day", "=", row.day).where("at", "=", row.at);
+      assert.deepEqual(await rowsOf(own.where("zoned", "=", row.zoned)), [{ id: row.id }]);
+    }
+    const days = (visits: readonly { day: Date }[]) => visits.slice(2, -1).map(({ day }) => day);
+    assert.deepEqual(days(rows), days(await all.execute()));
+  });
+}
+
+test("other types read as the driver reads them", () => {
+  const { rowMaker } = compile(kysely.selectFrom("visits").select("id"));
+  for (const [type, oid, text] of [
+    ["numeric[]", 1231, "{1.5,NULL}"],
+    ["bigint[]", 1016, "{9007199254740993}"],
+    ["bytea[]", 1001, '{"\\\\x00ff"}'],
+    ["oid", 26, "7"],
+    ["point", 600, "(1.5,-2e+20)"],
+    ["circle", 718, "<(1,2),3>"],
+  ] as const) {
+    const parse = pg.types.getTypeParser(oid as number);
+    assert.deepEqual(rowMaker([{ name: "value", type }], {})([text]), { value: parse(text) }, type);
+  }
+});
+
+test("an infinite date is later than all others", async () => {
+  const [visit] = await rowsOf(kysely.selectFrom("visits").select("day").where("id", "=", 9));
+  assert.ok(visit!.day > new Date("9999-01-01"), String(visit!.day));
+});
+
+test("bytea is a Buffer where the pg driver gives one", async () => {
+  const [visit] = await rowsOf(kysely.selectFrom("visits").select("digest").where("id", "=", 5));
+  const hex = customType<{ data: string; driverData: Buffer }>({
+    dataType: () => "bytea",
+    fromDriver: (bytes) => bytes.toString("hex"),
+  });
+  const visits = pgTable("visits", { digest: hex() });
+  const [row] = await rowsOf(drizzle(pool).select().from(visits).orderBy(desc(visits.digest)).limit(1));
+  assert.deepEqual([visit!.digest.toString("hex"), row!.digest], ["00ff", "00ff"]);
+});

@@ -1,0 +1,87 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Writer } from "../src/bytes.js";
+import { sql } from "../src/index.js";
+import { fakeWorld, insert, reset } from "./fake.js";
+
+const query = sql<{ id: bigint; title: string }>`SELECT id, title FROM jobs`;
+
+test("a first result that took 5 s to arrive is not given as live", async (t) => {
+  const world = fakeWorld(t);
+  const subscription = world.client().subscribe(query);
+  const states: string[] = [];
+  subscription.onChange(({ state }) => states.push(state));
+  const ready = subscription.ready();
+  const node = await world.connect();
+
+  const batch = new Writer().byte(3).fixed64(7n).byte(1).byte(0).uint(1).int(0);
+  reset(node.ids[0]!, ["1", "a"])(batch);
+  const { bytes } = batch.byte(0).byte(2).uint(0).int(0).uint(Math.ceil(performance.now()));
+  for (let part = 0; part < 5; part++) {
+    node.onmessage({ data: Uint8Array.of(1, bytes[part]!).buffer });
+    await world.pass(1000);
+  }
+  node.onmessage({ data: Uint8Array.of(0, ...bytes.subarray(5)).buffer });
+  assert.deepEqual([(await ready).state, states], ["stale", ["stale"]]);
+});
+
+test("a result turns stale although the client went offline in its first listener", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  const subscription = client.subscribe(query);
+  subscription.onChange(() => client.disconnect());
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "a"]));
+  await world.pass(10_000);
+  assert.deepEqual([subscription.result.rows.length, subscription.result.state], [1, "stale"]);
+});
+
+test("a step that comes before a late timer is announced as stale", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  client.subscribe(query);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "a"]));
+  const kinds: string[] = [];
+  client.onEvent((event) => kinds.push(event.kind));
+  world.sleep(3000);
+  node.step(insert(node.ids[0]!, 0, ["2", "b"]));
+  assert.deepEqual(kinds.slice(0, 2), ["stale", "step"]);
+});
+
+test("waitFor does not resolve while a result that a stale item named lacks the write", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  const subscription = client.subscribe(query);
+  const node = await world.connect();
+  const id = node.ids[0]!;
+  node.step(reset(id, ["1", "old"]));
+  let seen: string | undefined;
+  void client.waitFor("0/3").then(() => {
+    seen = subscription.result.rows[0]?.title;
+  });
+  node.step((out) => out.byte(4).uint(id));
+  node.step(); // The write is at 0/3.
+  await world.pass(100);
+  node.step(reset(id, ["1", "new"]));
+  await world.pass(100);
+  assert.equal(seen, "new");
+});
+
+test("waitFor resolves when the result that held it up is closed", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  const subscription = client.subscribe(query);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  node.step((out) => out.byte(4).uint(node.ids[0]!));
+  let resolved = false;
+  void client.waitFor("0/2").then(() => {
+    resolved = true;
+  });
+  await world.pass(10);
+  assert.equal(resolved, false);
+  subscription.close();
+  await world.pass(10);
+  assert.equal(resolved, true);
+});
