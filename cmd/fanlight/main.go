@@ -33,7 +33,7 @@ type cli struct {
 }
 
 // version is the release that this source builds.
-const version = "0.1.0"
+const version = "0.2.0"
 
 func newParser(ctx context.Context) *kong.Kong {
 	return kong.Must(&cli{},
@@ -52,8 +52,9 @@ func main() {
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
+	dropEmptyVariables()
 	parser := newParser(ctx)
-	command, err := parser.Parse(args)
+	command, err := parser.Parse(separateQuery(args))
 	parser.FatalIfErrorf(err)
-	parser.FatalIfErrorf(command.Run())
+	parser.FatalIfErrorf(withoutLogin(command.Run()))
 }

@@ -120,6 +120,9 @@ func (c *nodeCommand) Validate() error {
 	secret("previous-jwt-secret", c.PreviousJWTSecret)
 	secret("cluster-secret", c.ClusterSecret)
 	secret("alternate-cluster-secret", c.AlternateClusterSecret)
+	if c.Listen == "" || c.Peer == "" || c.Admin == "" { // That would mean any port, on every interface.
+		problems = append(problems, errors.New("--listen, --peer and --admin must not be empty"))
+	}
 	if c.AdminTLS && c.TLSCert == "" {
 		problems = append(problems, errors.New("--admin-tls needs --tls-cert and --tls-key"))
 	}
@@ -145,7 +148,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	}
 	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
 	if err := node.Run(ctx, c.config()); err != nil {
-		slog.Error("the node failed", "error", err) // Returning it would add a line that is not JSON.
+		slog.Error("the node failed", "error", withoutLogin(err)) // Returning it would add a line that is not JSON.
 		os.Exit(1)
 	}
 	return nil

@@ -69,7 +69,7 @@ func NewVerifier(ctx context.Context, config Config) (*Verifier, error) {
 	if config.JWKSURL != "" && config.Audience == "" {
 		return nil, errNoAudience
 	}
-	keys, err := newKeys(ctx, config.Secrets, config.JWKSURL)
+	keys, err := newKeys(ctx, config)
 	if err != nil {
 		return nil, err
 	}
@@ -83,13 +83,16 @@ func NewVerifier(ctx context.Context, config Config) (*Verifier, error) {
 	return &Verifier{keys: keys, parser: jwt.NewParser(options...), roles: config.Roles}, nil
 }
 
+// KeySetFailing reports whether the last fetch of the JWKS failed.
+func (v *Verifier) KeySetFailing() bool { return v.keys.jwks != nil && v.keys.jwks.failing.Load() }
+
 var errOtherSecret = errors.New("signature is invalid: the token was not signed with this node's secret")
 
 // Verify checks a token. It fails with a *delivery.Refusal if the token's key cannot be looked up
 // for now, and otherwise with SQLSTATE 28000.
 func (v *Verifier) Verify(ctx context.Context, token string) (Grant, error) {
 	claims := jwt.MapClaims{}
-	_, err := v.parser.ParseWithClaims(token, claims, func(t *jwt.Token) (any, error) { return v.keys.find(ctx, t) })
+	_, err := v.parser.ParseWithClaims(token, &boundedClaims{claims}, func(t *jwt.Token) (any, error) { return v.keys.find(ctx, t) })
 	if refusal, ok := errors.AsType[*delivery.Refusal](err); ok {
 		return Grant{}, refusal
 	}
@@ -121,7 +124,7 @@ func (v *Verifier) grant(claims jwt.MapClaims) (Grant, error) {
 	if !slices.Contains(v.roles, grant.Role) {
 		return grant, fmt.Errorf("role %q may not be claimed: this node allows %s", grant.Role, strings.Join(v.roles, ", "))
 	}
-	expires, err := claims.GetExpirationTime()
+	expires, err := (&boundedClaims{claims}).GetExpirationTime()
 	if err != nil {
 		return grant, err
 	}

@@ -4,22 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
-	"github.com/MicahParks/jwkset"
-	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
-	"golang.org/x/time/rate"
-
-	"github.com/fanlight/fanlight/internal/live/delivery"
-)
-
-const (
-	// jwksRefresh is how long a withdrawn key can still be trusted.
-	jwksRefresh = 5 * time.Minute
-	// jwksLookupGap is the least time between fetches for unknown key ids, which anyone can cause.
-	jwksLookupGap = 5 * time.Second
-	jwksTimeout   = 3 * time.Second
 )
 
 var errEmptySecret = errors.New("the JWT secret is empty")
@@ -28,41 +14,35 @@ var errEmptySecret = errors.New("the JWT secret is empty")
 // so a public key can never pass for a secret.
 type keys struct {
 	secrets jwt.VerificationKeySet
-	jwks    keyfunc.Keyfunc
+	jwks    *keySet
 }
 
-func newKeys(ctx context.Context, secrets []string, jwksURL string) (*keys, error) {
-	if len(secrets) == 0 && jwksURL == "" {
+func newKeys(ctx context.Context, config Config) (*keys, error) {
+	if len(config.Secrets) == 0 && config.JWKSURL == "" {
 		return nil, errors.New("nothing to verify tokens with: set a JWT secret or a JWKS URL")
 	}
 	k := &keys{}
-	for _, secret := range secrets {
+	for _, secret := range config.Secrets {
 		if secret == "" {
 			return nil, errEmptySecret
 		}
 		k.secrets.Keys = append(k.secrets.Keys, []byte(secret))
 	}
-	if jwksURL == "" {
+	if config.JWKSURL == "" {
 		return k, nil
 	}
 	var err error
-	k.jwks, err = keyfunc.NewDefaultOverrideCtx(ctx, []string{jwksURL}, keyfunc.Override{
-		HTTPTimeout:               jwksTimeout,
-		NoErrorReturnFirstHTTPReq: new(false),
-		RateLimitWaitMax:          jwksTimeout,
-		RefreshInterval:           jwksRefresh,
-		RefreshUnknownKID:         rate.NewLimiter(rate.Every(jwksLookupGap), 1),
-		// Only a key's own numbers verify anything. Its certificate's thumbprint is in hexadecimal in
-		// Auth0's older keys, and one key that fails the library's checks would void the whole set.
-		ValidationSkipAll: true,
-	})
-	if err != nil {
+	if k.jwks, err = followKeySet(ctx, config.JWKSURL); err != nil {
 		return nil, fmt.Errorf("fetch the JWKS: %w", err)
 	}
 	return k, nil
 }
 
 func (k *keys) find(ctx context.Context, token *jwt.Token) (any, error) {
+	// RFC 7515 has a token refused if it lists as critical an extension that is not understood, and none is.
+	if _, critical := token.Header["crit"]; critical {
+		return nil, errors.New("its header has crit, and this node knows no extension")
+	}
 	_, hmac := token.Method.(*jwt.SigningMethodHMAC)
 	if hmac && len(k.secrets.Keys) > 0 {
 		return k.secrets, nil
@@ -70,12 +50,5 @@ func (k *keys) find(ctx context.Context, token *jwt.Token) (any, error) {
 	if hmac || k.jwks == nil {
 		return nil, fmt.Errorf("this node has no key for %s", token.Method.Alg())
 	}
-	if id, ok := token.Header[jwkset.HeaderKID].(string); ok {
-		if _, err := k.jwks.Storage().KeyRead(ctx, id); errors.Is(err, jwkset.ErrKeyNotFound) {
-			return nil, errors.New("its key is not in the JWKS")
-		} else if err != nil {
-			return nil, &delivery.Refusal{Message: "the token's key is unknown, and the JWKS was fetched a moment ago", RetryAfter: jwksLookupGap}
-		}
-	}
-	return k.jwks.KeyfuncCtx(ctx)(token)
+	return k.jwks.find(ctx, token)
 }

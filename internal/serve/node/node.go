@@ -154,6 +154,9 @@ func (n *node) loadGuards(ctx context.Context, metrics prometheus.Registerer) (e
 	if n.verifier, err = auth.NewVerifier(ctx, n.config.Auth); err != nil {
 		return err
 	}
+	if n.config.Auth.JWKSURL != "" {
+		reportReload(metrics, "jwks-url", n.verifier.KeySetFailing)
+	}
 	if n.allow, err = followAllowed(ctx, metrics, n.config.AllowedQueries); err != nil || n.config.TLSCert == "" {
 		return err
 	}

@@ -30,7 +30,7 @@ type reloaded[T any] struct {
 	flag   string
 	paths  []string
 	load   func() (*T, error)
-	failed prometheus.Gauge
+	failed atomic.Bool
 	// tried is the state of the files at the last load, and seen that at the last look.
 	tried, seen string
 }
@@ -43,9 +43,7 @@ func follow[T any](ctx context.Context, metrics prometheus.Registerer, flag stri
 		return nil, fmt.Errorf("reading --%s: %w", flag, err)
 	}
 	r.Store(value)
-	r.failed = promauto.With(metrics).NewGauge(prometheus.GaugeOpts{
-		Name: "fanlight_reload_failed", Help: "1 while a changed file cannot be used, and its earlier content is.", ConstLabels: prometheus.Labels{"flag": flag},
-	})
+	reportReload(metrics, flag, r.failed.Load)
 	go func() {
 		for wait.Sleep(ctx, reloadPeriod) == nil {
 			r.look()
@@ -54,24 +52,38 @@ func follow[T any](ctx context.Context, metrics prometheus.Registerer, flag stri
 	return r, nil
 }
 
+func reportReload(metrics prometheus.Registerer, flag string, failed func() bool) {
+	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fanlight_reload_failed", Help: "1 while what a flag names cannot be used, and its earlier content is.", ConstLabels: prometheus.Labels{"flag": flag},
+	}, func() float64 {
+		if failed() {
+			return 1
+		}
+		return 0
+	})
+}
+
 // look loads files that have changed and then stood still, so that it does not meet them half written.
+// It keeps trying after a failure, whose cause may be mended with no sign on the files, as by chown.
 func (r *reloaded[T]) look() {
 	state := stateOf(r.paths)
 	settled := state == r.seen
-	if r.seen = state; !settled || state == r.tried {
+	if r.seen = state; !settled || state == r.tried && !r.failed.Load() {
 		return
 	}
 	value, err := r.load()
 	if stateOf(r.paths) != state {
 		return
 	}
-	if r.tried = state; err != nil {
-		r.failed.Set(1)
+	if err != nil && state != r.tried {
 		slog.Error("a changed file cannot be used, so the node keeps what it had", "flag", r.flag, "error", err)
+	}
+	if r.tried = state; err != nil {
+		r.failed.Store(true)
 		return
 	}
 	r.Store(value)
-	r.failed.Set(0)
+	r.failed.Store(false)
 	slog.Info("reloaded", "flag", r.flag)
 }
 

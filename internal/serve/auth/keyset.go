@@ -1,0 +1,158 @@
+package auth
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/MicahParks/jwkset"
+	"github.com/golang-jwt/jwt/v5"
+	"golang.org/x/time/rate"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+)
+
+const (
+	// jwksRefresh is how long a withdrawn key can still be trusted, while the provider answers.
+	jwksRefresh = 5 * time.Minute
+	// jwksLookupGap is the least time between fetches for unknown key ids, which anyone can cause. A fetch
+	// that failed is repeated after it too.
+	jwksLookupGap = 5 * time.Second
+	// jwksTimeout bounds a fetch, and apart from that a token's wait for its turn to cause one.
+	jwksTimeout  = 3 * time.Second
+	maxJWKSBytes = 4 << 20
+)
+
+// keySet follows the public keys at a URL.
+type keySet struct {
+	url     string
+	lookups *rate.Limiter
+	// fetching keeps an older answer from replacing a newer one.
+	fetching sync.Mutex
+	keys     atomic.Pointer[[]jwkset.JWK]
+	failing  atomic.Bool
+}
+
+// followKeySet fetches the keys, and keeps them current until ctx ends.
+func followKeySet(ctx context.Context, address string) (*keySet, error) {
+	s := &keySet{url: address, lookups: rate.NewLimiter(rate.Every(jwksLookupGap), 1)}
+	keys, err := s.fetch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.keys.Store(&keys)
+	go func() {
+		for due := time.Now().Add(jwksRefresh); wait.Sleep(ctx, jwksLookupGap) == nil; {
+			if (s.failing.Load() || !time.Now().Before(due)) && s.refresh(ctx) == nil {
+				due = time.Now().Add(jwksRefresh)
+			}
+		}
+	}()
+	return s, nil
+}
+
+func (s *keySet) refresh(ctx context.Context) error {
+	s.fetching.Lock()
+	defer s.fetching.Unlock()
+	keys, err := s.fetch(ctx)
+	if failed := s.failing.Swap(err != nil); err == nil {
+		s.keys.Store(&keys)
+	} else if !failed {
+		slog.Error("the JWKS cannot be fetched, so the node keeps the keys that it had", "error", err)
+	}
+	return err
+}
+
+func (s *keySet) fetch(ctx context.Context) ([]jwkset.JWK, error) {
+	ctx, cancel := context.WithTimeout(ctx, jwksTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url, nil)
+	if err != nil {
+		return nil, errors.New("--jwks-url is not a URL") // The cause would quote its password.
+	}
+	response, err := http.DefaultClient.Do(request)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		return nil, failure.Err // The URL's query may hold a secret.
+	} else if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answers %s", request.URL.Host, response.Status)
+	}
+	var set struct{ Keys []json.RawMessage }
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxJWKSBytes)).Decode(&set); err != nil || set.Keys == nil {
+		return nil, errors.Join(fmt.Errorf("the answer of %s is not a key set", request.URL.Host), err)
+	}
+	var keys []jwkset.JWK
+	for i, entry := range set.Keys {
+		// RFC 7517 has an entry skipped that cannot be read. Voiding the set would keep a withdrawn key trusted.
+		if key, err := readKey(entry); err != nil {
+			slog.Warn("an entry of the JWKS cannot be read, and is skipped", "entry", i, "error", err)
+		} else if verifies(key.Marshal()) {
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
+}
+
+// readKey reads only a key's own public numbers. Its certificate verifies nothing, and that one's
+// thumbprint is in hexadecimal in Auth0's older keys.
+func readKey(entry json.RawMessage) (jwkset.JWK, error) {
+	var fields jwkset.JWKMarshal
+	if err := json.Unmarshal(entry, &fields); err != nil {
+		return jwkset.JWK{}, err
+	}
+	fields.X5C = nil
+	return jwkset.NewJWKFromMarshal(fields, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{SkipAll: true})
+}
+
+// verifies reports whether a key's owner allows it to verify signatures.
+func verifies(key jwkset.JWKMarshal) bool {
+	return (key.USE == "" || key.USE == jwkset.UseSig) &&
+		(len(key.KEYOPS) == 0 || slices.Contains(key.KEYOPS, jwkset.KeyOpsVerify) || slices.Contains(key.KEYOPS, jwkset.KeyOpsSign))
+}
+
+// find gives the keys that may have signed a token. It says that there is none only after a fetch that worked.
+func (s *keySet) find(ctx context.Context, token *jwt.Token) (any, error) {
+	id, named := token.Header[jwkset.HeaderKID]
+	isNamed := func(key jwkset.JWK) bool { return !named || id == any(key.Marshal().KID) }
+	if named && !slices.ContainsFunc(*s.keys.Load(), isNamed) {
+		if err := s.lookUp(ctx); err != nil {
+			return nil, err
+		}
+	}
+	var found jwt.VerificationKeySet
+	for _, key := range *s.keys.Load() {
+		if alg := key.Marshal().ALG.String(); isNamed(key) && (alg == "" || alg == token.Method.Alg()) {
+			found.Keys = append(found.Keys, key.Key())
+		}
+	}
+	if len(found.Keys) == 0 {
+		return nil, fmt.Errorf("its key is not in the JWKS, as one for %s signatures", token.Method.Alg())
+	}
+	return found, nil
+}
+
+func (s *keySet) lookUp(ctx context.Context) error {
+	turn, cancel := context.WithTimeout(ctx, jwksTimeout)
+	defer cancel()
+	if s.lookups.Wait(turn) != nil {
+		return &delivery.Refusal{Message: "the token's key is unknown, and the JWKS was fetched a moment ago", RetryAfter: jwksLookupGap}
+	}
+	// The fetch serves all who have that key, so it outlasts this client.
+	if s.refresh(context.WithoutCancel(ctx)) != nil {
+		return &delivery.Refusal{Message: "the token's key is unknown, and the JWKS cannot be fetched now", RetryAfter: jwksLookupGap}
+	}
+	return nil
+}

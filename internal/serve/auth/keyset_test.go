@@ -1,0 +1,137 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"golang.org/x/time/rate"
+
+	"github.com/fanlight/fanlight/internal/live/delivery"
+)
+
+// provider serves a key set that a test changes. An empty one is an outage.
+type provider struct {
+	t        *testing.T
+	verifier *Verifier
+	entries  atomic.Value
+}
+
+func privateKey(id string) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32s", id))
+}
+
+// entry is a key of the set, with more fields if any are given.
+func entry(id, fields string) string {
+	public := base64.RawURLEncoding.EncodeToString(privateKey(id).Public().(ed25519.PublicKey))
+	return fmt.Sprintf(`{"kty":"OKP","crv":"Ed25519","kid":%q,"x":%q%s}`, id, public, fields)
+}
+
+func provide(t *testing.T, entries ...string) *provider {
+	p := &provider{t: t}
+	p.publish(entries...)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if entries := p.entries.Load(); entries == "" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			fmt.Fprintf(w, `{"keys":[%s]}`, entries)
+		}
+	}))
+	t.Cleanup(server.Close)
+	p.verifier = verifier(t, Config{JWKSURL: server.URL, Audience: "app"})
+	p.verifier.keys.jwks.lookups.SetLimit(rate.Inf)
+	return p
+}
+
+func (p *provider) publish(entries ...string) { p.entries.Store(strings.Join(entries, ",")) }
+
+func (p *provider) expect(id, want string) {
+	p.t.Helper()
+	_, err := p.verifier.Verify(p.t.Context(), signText(p.t, jwt.SigningMethodEdDSA, privateKey(id), id, `{"aud":"app"}`))
+	got := "refused"
+	if refusal, ok := errors.AsType[*delivery.Refusal](err); ok && refusal.RetryAfter > 0 {
+		got = "later"
+	} else if err == nil {
+		got = "accepted"
+	}
+	if got != want {
+		p.t.Errorf("the key %q is %s, want %s: %v", id, got, want, err)
+	}
+}
+
+func TestAnEntryThatCannotBeReadVoidsNoOther(t *testing.T) {
+	p := provide(t, entry("old", ""))
+	p.publish(`{"kty":"RSA","kid":"broken","e":"AQAB"}`, `7`, `{"kty":"EC","crv":"P-256","x":7}`, `{"kty":"AKP"}`, entry("new", `,"x5c":["?"]`))
+	p.expect("new", "accepted")
+	p.expect("old", "refused")
+}
+
+func TestAKeyIsRefusedForGoodOnlyAfterAFetchThatWorked(t *testing.T) {
+	p := provide(t, entry("old", ""))
+	p.publish()
+	p.expect("new", "later")
+	p.expect("old", "accepted")
+	failing := p.verifier.KeySetFailing()
+	p.publish(entry("new", ""))
+	p.expect("new", "accepted")
+	if !failing {
+		t.Error("the failure was not reported")
+	}
+	p.expect("unknown", "refused")
+	if p.verifier.KeySetFailing() {
+		t.Error("the failure is still reported")
+	}
+}
+
+func TestOnlyKeysForSignaturesVerify(t *testing.T) {
+	p := provide(t, entry("enc", `,"use":"enc"`), entry("wrap", `,"key_ops":["wrapKey"]`), entry("other", `,"alg":"ES256"`),
+		entry("sig", `,"use":"sig","key_ops":["verify"],"alg":"EdDSA"`))
+	for _, id := range []string{"enc", "wrap", "other"} {
+		p.expect(id, "refused")
+	}
+	p.expect("sig", "accepted")
+}
+
+func TestACriticalHeaderIsRefused(t *testing.T) {
+	token := jwt.New(jwt.SigningMethodHS256)
+	token.Header["crit"], token.Header["bound"] = []string{"bound"}, true
+	signed, _ := token.SignedString([]byte("s"))
+	if _, err := verifier(t, Config{Secrets: []string{"s"}}).Verify(t.Context(), signed); err == nil || !strings.Contains(err.Error(), "crit") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestHugeTimesAreFarOff(t *testing.T) {
+	v := verifier(t, Config{Secrets: []string{"s"}})
+	for _, far := range []string{"9223372036854775807", "9223372036854775808", "1e30", "1e999"} {
+		for claims, good := range map[string]bool{`{"nbf":%s}`: false, `{"nbf":-%s}`: true, `{"exp":%s}`: true, `{"exp":-%s}`: false} {
+			claims = fmt.Sprintf(claims, far)
+			grant, err := v.Verify(t.Context(), hs256(t, "s", claims))
+			if (err == nil) != good || !grant.Expires.IsZero() && time.Until(grant.Expires) < time.Hour {
+				t.Errorf("%s gives %v, %v", claims, grant.Expires, err)
+			}
+		}
+	}
+}
+
+func TestAFailedFetchShowsNoSecret(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	address := strings.Replace(server.URL, "//", "//user:hunter2@", 1) + "/keys?key=hunter2"
+	fails := func(address string) {
+		if _, err := NewVerifier(t.Context(), Config{JWKSURL: address, Audience: "app"}); err == nil || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("got %v", err)
+		}
+	}
+	fails(address)
+	fails(address + "\x00")
+	server.Close()
+	fails(address)
+}
