@@ -109,14 +109,18 @@ type binding struct {
 	// args has only those, and shares no memory with a user's.
 	args []value.Value
 	// text is equal for bindings that compute the same.
-	text   []byte
-	failed bool
+	text []byte
+	// hides says that the expressions will meet rows which a policy hides from the user.
+	hides bool
+	// private is set if an argument has failed, or if the time of an expression could tell of a hidden row.
+	private bool
 }
 
 func (c *condition) bind(args []value.Value) *binding {
 	b := &binding{args: make([]value.Value, len(args))}
 	b.text = fmt.Appendf(nil, "%q %v %p %v", c.scan.As, c.scan.Policy != nil, c.scan.Derived, c.split)
 	b.add(" where ", args, c.where...)
+	b.hides = c.scan.Policy != nil // The planner has already judged what goes before the policy.
 	b.add(" then ", args, c.filter...)
 	return b
 }
@@ -125,7 +129,7 @@ func (b *binding) add(label string, args []value.Value, exprs ...plan.Expr) {
 	var keep func(plan.Expr) plan.Expr
 	keep = func(e plan.Expr) plan.Expr {
 		if arg, ok := e.(*plan.Arg); ok {
-			if b.failed = b.failed || args[arg.Index].Err() != nil; !b.failed {
+			if b.private = b.private || args[arg.Index].Err() != nil; !b.private {
 				b.args[arg.Index] = args[arg.Index].Clone()
 			}
 		}
@@ -133,7 +137,7 @@ func (b *binding) add(label string, args []value.Value, exprs ...plan.Expr) {
 	}
 	b.text = append(b.text, label...)
 	for _, e := range exprs {
-		if e != nil {
+		if b.private = b.private || b.hides && !plan.Harmless(e, args); e != nil && !b.private {
 			b.text = append(append(b.text, plan.Format(keep(e), b.args)...), ';')
 		}
 	}

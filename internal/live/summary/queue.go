@@ -68,3 +68,12 @@ func (q *queue) len() int {
 	defer q.mu.Unlock()
 	return len(q.items)
 }
+
+func (q *queue) first() (_ lsn.Position, ok bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.items) == 0 {
+		return 0, false
+	}
+	return q.items[0].position, true
+}

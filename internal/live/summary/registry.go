@@ -92,6 +92,18 @@ func (r *Registry) MinRows() int { return r.limits.MinRows }
 // Size is the number of summaries that can be opened, and about what all of them hold.
 func (r *Registry) Size() (summaries, bytes int) { return int(r.count.Load()), int(r.bytes.Load()) }
 
+// InUse counts the summaries that have a user.
+func (r *Registry) InUse() (n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, siblings := range r.families {
+		for _, s := range siblings {
+			n += min(s.users, 1)
+		}
+	}
+	return n
+}
+
 // Open gives the summary of a range, which the caller must Close, or nil if the rows must be read
 // instead. It may read them itself, with a reader that is at the position.
 func (r *Registry) Open(b *Bound, bounds access.Range, reader access.Reader, position lsn.Position, caller Caller) (*Summary, error) {
@@ -235,7 +247,7 @@ func (r *Registry) conclude(s *Summary, finished, pays bool, offered lsn.Positio
 		r.retire(s, 0)
 	default:
 		for _, other := range slices.Clone(r.families[s.key.family]) {
-			if other != s && other.key == s.key {
+			if other.state != building && other.key == s.key { // Any that is being built has its own conclusion.
 				r.retire(other, r.at.Position+1)
 			}
 		}
@@ -376,8 +388,18 @@ func (r *Registry) Tend() {
 	r.follow(head.Position)
 	crowded := r.crowded(summaryBytes)
 	r.retireAll(r.at.Position+1, func(s *Summary) bool {
-		return s.end.Load() != never || s.users == 0 &&
+		return s.end.Load() != never || r.outlives(&s.queue) || s.users == 0 &&
 			(crowded || !r.spans(s.key.table, s.born) ||
 				head.ElapsedMicros-s.idleSince > linger.Microseconds() || s.queue.len() > int(s.rows.Load())+spareChanges)
 	})
+}
+
+// outlives reports whether a queue keeps a commit that the log has dropped. Its users will not come for that.
+func (r *Registry) outlives(q *queue) bool {
+	first, ok := q.first()
+	if !ok {
+		return false
+	}
+	_, kept := r.log.At(first)
+	return !kept
 }

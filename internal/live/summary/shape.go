@@ -79,7 +79,8 @@ func newShape(group *plan.Group) *Shape {
 	return s
 }
 
-// splitByProbes lets a user tell which totals its other ranges hold too. Those of one probe never overlap.
+// splitByProbes lets a user tell which totals its other ranges hold too. One with a single probe
+// must ask only for ranges that do not overlap.
 func (s *Shape) splitByProbes() {
 	if len(s.scan.Probes) == 1 {
 		return
@@ -105,7 +106,7 @@ type Bound struct {
 	text string
 }
 
-// Bind gives nil if an argument that the shape reads has failed.
+// Bind gives nil if the shape may not be shared with these arguments.
 func (s *Shape) Bind(args []value.Value) *Bound {
 	b := s.bind(args)
 	b.add(" by ", args, s.keys...)
@@ -114,7 +115,7 @@ func (s *Shape) Bind(args []value.Value) *Bound {
 			b.add(fmt.Sprintf("%q %v ", a.Func.Name, a.Func.Args), args, a.Inputs...)
 		}
 	}
-	if b.failed {
+	if b.private {
 		return nil
 	}
 	return &Bound{Shape: s, args: b.args, text: string(b.text)}

@@ -54,7 +54,7 @@ type Sifted struct{ pieces []atomic.Pointer[piece] }
 // itself. It evaluates in env, which has the scan's arguments, whatever no other user has finished.
 func (s *Sieve) Sift(stretch match.Stretch, env *plan.Env, caller Caller) (*Sifted, error) {
 	b := s.bind(env.Args)
-	if b.failed {
+	if b.private {
 		return nil, nil
 	}
 	sifted, _ := stretch.Shared(string(b.text), func() any {

@@ -56,6 +56,8 @@ type budget struct {
 	allowance int
 	referee   referee
 	outran    bool
+	// broken is the first error that has left a cell half updated.
+	broken error
 	// spent is the cost of a window that has been computed.
 	spent   int
 	grownAt struct{ bytes, lookedAt int }
@@ -83,7 +85,7 @@ func (p *Pass) end(err error) error {
 	if p.outran {
 		return errOutrun
 	}
-	if err = cmp.Or(p.doubt(), p.env.Meter.Err(), err); err != nil {
+	if err = cmp.Or(p.doubt(), p.env.Meter.Err(), err, p.broken); err != nil {
 		return err
 	}
 	if set.heldBytes > set.config.HeldBytes {

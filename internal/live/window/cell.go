@@ -74,15 +74,18 @@ func (c *cell) markDirty() {
 	}
 }
 
+// refresh brings the cell to the commit in progress. A failure leaves it half updated, so that sticks
+// in the Pass: the expression that asked may drop the error.
 func (c *cell) refresh(p *Pass) error {
-	if !c.dirty {
-		return nil
+	if !c.dirty || p.broken != nil {
+		return p.broken
 	}
 	c.dirty = false
 	defer p.resume(p.resume(c.excused()))
 	before := p.work()
 	changes, err := c.op.pull(p, p.buffer())
 	if c.spend(p.work() - before); err != nil {
+		p.broken = cmp.Or(p.broken, err)
 		return err
 	}
 	if changes = net(changes); len(changes) == 0 {

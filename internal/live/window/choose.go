@@ -217,22 +217,40 @@ func (w *Window) twin() *Window {
 	return newWindow(set, Spec{Query: w.choice.query, Args: w.spec.Args, Variant: w.spec.Variant}, w.key)
 }
 
-// reconsider moves a window that has outgrown its plan to a better one, if there is any. The result
-// stays as it is, so its subscribers notice nothing.
-func (w *Window) reconsider(p *Pass) error {
+// reconsider moves a window that has outgrown its plan to a better one, if there is any.
+func (set *Set) reconsider(p *Pass, w *Window) {
 	twin, running := w.twin(), w.choice.plan
 	winner, err := twin.compete(p, restarting, running, nil)
 	if err == nil {
 		twin.close()
 	}
-	if twin.set.publish(); winner == running {
+	if twin.set.publish(); winner != running {
+		set.move(p, w, winner)
+	} else {
 		// A twin that fails proves nothing, since the window itself has not.
 		w.choice = choice{query: w.choice.query, plan: running, cost: max(twin.choice.cost, 2*w.choice.cost)}
-		return nil
 	}
-	w.set.config.Counts.PlanChanges.Add(1)
+	p.charge(w)
+}
+
+// move has a window run another plan, after a commit. All plans should give one result, and then its
+// subscribers notice nothing. But later edits go by place, so any difference joins the commit's step.
+func (set *Set) move(p *Pass, w *Window, to int) {
+	set.config.Counts.PlanChanges.Add(1)
+	held, o := w.Result(), Outcome{Window: w}
 	w.close()
-	return w.settle(p, restarting, winner, true)
+	if o.Err = w.settle(p, restarting, to, true); o.Err == nil {
+		if o.Output, o.Edits = Diff(held, w.Result()); len(o.Edits) == 0 {
+			return
+		}
+	}
+	if i := slices.IndexFunc(p.outcomes, func(o Outcome) bool { return o.Window == w }); i >= 0 {
+		if o.Err == nil {
+			o.Output, o.Edits = Diff(resultBefore(held, p.outcomes[i]), w.Result())
+		}
+		p.outcomes = slices.Delete(p.outcomes, i, i+1)
+	}
+	set.report(p, o)
 }
 
 // grow notes what a window's part of a commit has cost, which is all since the last call.
@@ -251,14 +269,9 @@ func (p *Pass) grow(w *Window) {
 // moveOutgrown has the windows that the commit made outgrow their plans seek better ones.
 func (set *Set) moveOutgrown(p *Pass) {
 	for _, w := range p.outgrown {
-		if set.windows[w.key] != w || !w.choice.outgrown() || w.spec.Plan > 0 {
-			continue
+		if set.windows[w.key] == w && w.choice.outgrown() && w.spec.Plan <= 0 {
+			set.reconsider(p, w)
 		}
-		err := w.reconsider(p)
-		if err != nil {
-			p.outcomes = slices.DeleteFunc(p.outcomes, func(o Outcome) bool { return o.Window == w })
-		}
-		set.report(p, Outcome{Window: w, Err: err})
 	}
 	p.outgrown = emptied(p.outgrown)
 }

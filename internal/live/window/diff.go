@@ -1,6 +1,8 @@
 package window
 
 import (
+	"slices"
+
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -36,21 +38,42 @@ func Diff(from, to delivery.Result) (output []int, edits []delivery.Edit) {
 			edits = append(edits, e)
 		}
 	}
-	output = make([]int, len(to.Output))
+	return firstColumns(len(to.Output)), edits
+}
+
+func firstColumns(n int) []int {
+	output := make([]int, n)
 	for i := range output {
 		output[i] = i
 	}
-	return output, edits
+	return output
+}
+
+// resultBefore is what was visible of a result before an outcome.
+func resultBefore(after delivery.Result, o Outcome) delivery.Result {
+	edits := slices.Clone(o.Edits)
+	for i, e := range edits {
+		if e.Old != "" {
+			edits[i].Old = visibleRow(e.Old, o.Output)
+		}
+	}
+	rows, _ := visibleRows(after)
+	return delivery.Result{Output: firstColumns(len(after.Output)), Rows: undo(rows, edits)}
+}
+
+func visibleRow(row value.Row, output []int) value.Row {
+	var scratch [16]value.Value
+	values := scratch[:0]
+	for _, column := range output {
+		values = append(values, row.Value(column))
+	}
+	return value.NewRow(values...)
 }
 
 func visibleRows(r delivery.Result) (rows []value.Row, counts map[value.Row]int) {
 	rows, counts = make([]value.Row, len(r.Rows)), make(map[value.Row]int, len(r.Rows))
-	values := make([]value.Value, len(r.Output))
 	for i, row := range r.Rows {
-		for j, column := range r.Output {
-			values[j] = row.Value(column)
-		}
-		rows[i] = value.NewRow(values...)
+		rows[i] = visibleRow(row, r.Output)
 		counts[rows[i]]++
 	}
 	return rows, counts

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -19,6 +20,24 @@ import (
 type kin struct {
 	variant    string
 	conditions []condition
+	// policy is a digest of the scan's policy with its arguments, once that has been needed.
+	policy *[sha256.Size]byte
+}
+
+func (k *kin) policyOf(scan *recipe, args []value.Value) [sha256.Size]byte {
+	if k.policy == nil {
+		k.policy = new(sha256.Sum256([]byte(plan.Format(scan.Policy, args))))
+	}
+	return *k.policy
+}
+
+// hidesAlike reports whether a source has the tap's very policy. A child is never checked against its
+// own, so it is not enough that the planner gave both one name.
+func (t *tap) hidesAlike(s *source) bool {
+	if s.scan.Policy == nil || t.scan.Policy == nil {
+		return s.scan.Policy == t.scan.Policy
+	}
+	return s.kin.policyOf(s.scan, s.account.args) == t.kin.policyOf(t.scan, t.args)
 }
 
 const (
@@ -53,7 +72,7 @@ func (s *source) founder() *tap {
 func (t *tap) appendRelatives(dst []*source) []*source {
 	for _, s := range slices.Backward(t.set.shared[max(0, len(t.set.shared)-maxSearched):]) {
 		if s != t.source && s.scan.Table.ID == t.scan.Table.ID && s.scan.As == t.scan.As &&
-			s.scan.Derived == t.scan.Derived && s.kin.variant == t.kin.variant {
+			s.scan.Derived == t.scan.Derived && s.kin.variant == t.kin.variant && t.hidesAlike(s) {
 			if dst = append(dst, s); len(dst) == maxRelatives {
 				break
 			}

@@ -249,6 +249,9 @@ func (h *harness) closeAll() {
 			h.fail("%s leaves %d cells, %d sources and %d bytes", u.Claims, len(set.cells), len(set.scanners), set.heldBytes)
 		}
 	}
+	if h.summaries != nil && h.summaries.InUse() > 0 {
+		h.fail("%d summaries still have a user", h.summaries.InUse())
+	}
 	if counts := &h.config.Counts; counts.Windows.Load() != 0 || counts.ChildWindows.Load() != 0 || counts.Bytes.Load()+counts.WorkingBytes.Load()+counts.sets.Load() != 0 {
 		h.fail("%d windows and %d children, or some bytes, are still counted", counts.Windows.Load(), counts.ChildWindows.Load())
 	}

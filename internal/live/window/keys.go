@@ -25,6 +25,24 @@ func (s *scanner) findRanges(p *Pass) error {
 
 // evaluate gives the ranges of some probes. Of one cell, if that is set, it takes only the keys that the commit brought.
 func (s *scanner) evaluate(p *Pass, probes []plan.Probe, grown *cell) (rangeList, error) {
+	ranges, err := s.rangesOf(p, probes, grown)
+	if plan.MayQuote(err) && s.policyMayHaveFailed(p) {
+		err = plan.OfPolicy(err)
+	}
+	return ranges, err
+}
+
+// policyMayHaveFailed is false only if an error in the probes, which mix the policy's keys with the query's, is the query's own.
+func (s *scanner) policyMayHaveFailed(p *Pass) bool {
+	if s.scan.PolicyProbes == nil {
+		return len(s.scan.policyTests) > 0
+	}
+	defer p.resume(p.excuse(true))
+	_, err := s.rangesOf(p, s.scan.PolicyProbes, nil)
+	return err != nil
+}
+
+func (s *scanner) rangesOf(p *Pass, probes []plan.Probe, grown *cell) (rangeList, error) {
 	ranges, err := plan.Ranges(s.env(p, ""), probes, func(sub *plan.Subplan, args []value.Value) ([]value.Value, error) {
 		// Unless the query narrows the scan, only a policy can have put the subplan here.
 		defer p.resume(p.excuse(!s.scan.Narrowed))

@@ -55,6 +55,13 @@ func compareSpans(a, b *access.Span) int {
 		value.Compare(value.Bool(a.ExcludeLow), value.Bool(b.ExcludeLow)), value.Compare(value.Bool(a.ExcludeHigh), value.Bool(b.ExcludeHigh)))
 }
 
+// disjoint reports whether the ranges differ only in their values, so that no row lies in two.
+func (l rangeList) disjoint() bool {
+	return !slices.ContainsFunc(l, func(r access.Range) bool {
+		return compareColumns(&l[0], &r) != 0 || compareSpans(l[0].Span, r.Span) != 0
+	})
+}
+
 // holding counts the ranges that a row lies in.
 func (l rangeList) holding(row value.Row) (count int) {
 	for len(l) > 0 {

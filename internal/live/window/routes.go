@@ -160,11 +160,7 @@ func (s *scanner) needsDerived(r access.Range) bool {
 
 // removeRoutes also lets go of the summaries, which the scanner can no longer follow.
 func (s *scanner) removeRoutes() {
-	if s.summaries != nil {
-		s.summaries.close()
-		s.summaries = nil
-	}
-	if s.routes == 0 {
+	if s.closeSummaries(); s.routes == 0 {
 		return
 	}
 	router := s.home.set.router

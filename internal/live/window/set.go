@@ -293,6 +293,9 @@ func (set *Set) dropState() {
 		}
 	}
 	set.router.mu.Unlock()
+	for _, s := range set.scanners {
+		s.closeSummaries()
+	}
 	for c := range set.clocks {
 		c.close()
 	}

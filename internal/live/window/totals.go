@@ -31,6 +31,13 @@ func (all summaries) close() {
 	}
 }
 
+func (s *scanner) closeSummaries() {
+	if s.summaries != nil {
+		s.summaries.close()
+		s.summaries = nil
+	}
+}
+
 // positioned is a Reader that knows where it reads. No other can share work.
 type positioned interface{ Position() lsn.Position }
 
@@ -111,6 +118,11 @@ func (s *source) switchToTotals(p *Pass, t *tap) error {
 // openSummaries also gives those of their totals that belong to the scan.
 func (s *source) openSummaries(p *Pass, shape *summary.Shape) (opened summaries, visible []*summary.Total, err error) {
 	defer p.resume(p.excuse(true))
+	// The totals of one probe cannot tell which rows two ranges share. Its ranges overlap if keys came
+	// later, and too many combinations had made the earlier ones wider.
+	if len(s.scan.Probes) == 1 && !s.ranges.list().disjoint() {
+		return nil, nil, errUnshared
+	}
 	if err := s.checkLarge(p); err != nil {
 		return nil, nil, err
 	}

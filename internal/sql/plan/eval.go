@@ -16,16 +16,24 @@ func (env *Env) Holds(condition Expr) (bool, error) {
 	return v.IsTrue(), err
 }
 
-// Permits is Holds for a scan's Policy or Gate. The message of a data exception may quote a value
-// that the user has no right to see, so only its code is kept.
+// Permits is Holds for a scan's Policy or Gate.
 func (env *Env) Permits(policy Expr) (bool, error) {
 	holds, err := env.Holds(policy)
-	if err != nil {
-		if code := sqlerr.From(err).Code; strings.HasPrefix(string(code), "22") {
-			err = sqlerr.New(code, "a row security policy failed on an invalid value, in a row or in the claims")
-		}
+	return holds, OfPolicy(err)
+}
+
+// OfPolicy is what a user is told of a policy's error. The message of a data exception may quote a value
+// that the user has no right to see, so only its code is kept.
+func OfPolicy(err error) error {
+	if !MayQuote(err) {
+		return err
 	}
-	return holds, err
+	return sqlerr.New(sqlerr.From(err).Code, "a row security policy failed on an invalid value, in a row or in the claims")
+}
+
+// MayQuote reports whether an error is a data exception.
+func MayQuote(err error) bool {
+	return err != nil && strings.HasPrefix(string(sqlerr.From(err).Code), "22")
 }
 
 // AppendValues evaluates exprs and appends their values to dst.

@@ -11,22 +11,31 @@ import (
 // maxProduct bounds the ranges that one probe makes by combining the values of several columns.
 const maxProduct = 4096
 
+const (
+	// maxRangeBytes bounds the ranges of a scan. Whoever reads, routes or keeps a range handles its keys
+	// whole, so a key counts once for each of its ranges. Those are at least rangeBytes, with a route.
+	maxRangeBytes, rangeBytes = 64 << 20, 128
+	// maxRepeatedBytes bounds the copies of one column's keys.
+	maxRepeatedBytes = 8 << 20
+)
+
 // KeySource gives the first column of a subplan's rows, in any order. Ranges copies the result,
 // and the function must not keep args.
 type KeySource = func(sub *Subplan, args []value.Value) ([]value.Value, error)
 
 // Ranges evaluates probes. The ranges hold every row that any probe wants, and may hold more where
-// a product of keys would be too large. None contains another, though they may overlap. Their
+// their keys would be too many or too large. None contains another, though they may overlap. Their
 // order depends only on the probes and on the sets of values.
 func Ranges(env *Env, probes []Probe, keys KeySource) ([]access.Range, error) {
 	var scratch [4]grid
-	grids := scratch[:0]
+	grids, room := scratch[:0], maxRangeBytes
 	for i := range probes {
 		g, possible, err := newGrid(env, &probes[i], keys)
 		if err != nil {
 			return nil, err
 		}
 		if possible {
+			room -= g.fit(room)
 			grids = append(grids, g)
 		}
 	}
@@ -109,6 +118,9 @@ func (k *Key) values(env *Env, keys KeySource) (values []value.Value, err error)
 		}
 	default:
 		values, err = env.AppendValues(make([]value.Value, 0, len(k.Values)), k.Values)
+	}
+	if err == nil {
+		err = env.Meter.spend(workPerCall * len(values))
 	}
 	values = slices.DeleteFunc(values, value.Value.IsNull)
 	slices.SortFunc(values, value.Compare)
@@ -198,11 +210,41 @@ func (g *grid) shrink() {
 	}
 }
 
-func (g *grid) appendRanges(dst []access.Range) []access.Range {
-	count, width := 1, len(g.axes)
+// fit drops the costliest axes until the ranges take at most so many bytes, and gives what they take.
+func (g *grid) fit(room int) (bytes int) {
+	for len(g.axes) > 0 {
+		count := g.count()
+		bytes = count * rangeBytes
+		costliest, most, repeats := 0, 0, false
+		for i, a := range g.axes {
+			once := 0
+			for _, v := range a.values {
+				once += v.Size()
+			}
+			all := once * (count / len(a.values))
+			bytes += all
+			if cost := all + rangeBytes*len(a.values); cost > most {
+				costliest, most, repeats = i, cost, all-once > maxRepeatedBytes
+			}
+		}
+		if bytes <= room && !repeats {
+			return bytes
+		}
+		g.axes = slices.Delete(g.axes, costliest, costliest+1)
+	}
+	return 0
+}
+
+func (g *grid) count() int {
+	count := 1
 	for _, a := range g.axes {
 		count *= len(a.values)
 	}
+	return count
+}
+
+func (g *grid) appendRanges(dst []access.Range) []access.Range {
+	count, width := g.count(), len(g.axes)
 	dst = slices.Grow(dst, count)
 	cells := make([]access.Equal, count*width)
 	for n := range count {
