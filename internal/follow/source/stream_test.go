@@ -202,7 +202,7 @@ func TestACopyFromBeforeTheFenceIsNotContinued(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), notes)
 	m.copy()
-	old := must(catalog.Decode([]byte(`{"version": 1, "trigger": {"role_stamp": "x", "role_epoch": 0}, "doubt": {"answer": "0/1"}}`)))(t)
+	old := must(catalog.Decode([]byte(`{"version": 2, "trigger": {"role_stamp": "x", "role_epoch": 0}, "doubt": {"answer": "0/1"}}`)))(t)
 	_, err := m.source.Stream(t.Context(), m.generation, m.tables.Head(), old, nil)
 	wantError(t, err, ErrHistory)
 }

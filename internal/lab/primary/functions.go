@@ -37,6 +37,7 @@ var functions = []function{
 	{"pg_get_serial_sequence", []value.Type{text, text}, text, (*Session).serialSequence},
 	{"set_config", []value.Type{text, text, boolean}, text, (*Session).setConfig},
 	{"pg_current_wal_lsn", nil, ddl.PositionType, (*Session).walPosition},
+	{"pg_current_wal_insert_lsn", nil, ddl.PositionType, (*Session).walPosition},
 	{"pg_current_wal_flush_lsn", nil, ddl.PositionType, (*Session).walPosition},
 	{"pg_wal_lsn_diff", []value.Type{ddl.PositionType, ddl.PositionType}, value.Of(value.BaseNumeric), positionDifference},
 	{"pg_drop_replication_slot", []value.Type{text}, text, (*Session).dropSlot},

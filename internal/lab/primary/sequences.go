@@ -3,6 +3,7 @@ package primary
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -10,49 +11,82 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// sequenceCache holds the sequences that a role may advance under a catalog, by their names as typed.
+// sequenceUse says when a role may advance a sequence.
+type sequenceUse struct {
+	def *catalog.Sequence
+	// denied, if set, is the error for a statement that writes none of the tables in defaults.
+	denied   error
+	defaults []catalog.TableID
+}
+
+// sequenceCache holds the sequences that a role has named under a catalog, by their names as typed.
 type sequenceCache struct {
 	catalog *catalog.Catalog
 	role    string
-	byName  map[string]*catalog.Sequence
+	byName  map[string]sequenceUse
 }
 
-// sequence finds a sequence on which the role has one of some privileges.
+// sequence finds a sequence on which the role has one of some privileges. It also gives one that
+// is denied, with the error.
 func (s *Session) sequence(name string, privileges ...string) (*catalog.Sequence, error) {
 	cat := s.tx.Catalog()
 	def, err := ddl.FindSequence(cat, name)
 	if err != nil {
 		return nil, err
 	}
-	// An identity column takes values without a grant on its sequence.
-	if t := cat.Table(def.Table); t != nil && t.Columns[def.Column].Identity != "" && slices.Contains(privileges, "USAGE") {
-		return def, nil
+	return def, cmp.Or(ddl.MayUseSchema(cat, s.role(), def.Schema), s.maySequence(def, privileges...))
+}
+
+func (s *Session) maySequence(def *catalog.Sequence, privileges ...string) error {
+	if !slices.ContainsFunc(privileges, func(p string) bool { return s.tx.Catalog().Authority(s.role()).May(p, &def.Object) }) {
+		return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for sequence %s", def.Name)
 	}
-	if !slices.ContainsFunc(privileges, func(p string) bool { return cat.Authority(s.role()).May(p, &def.Object) }) {
-		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for sequence %s", def.Name)
+	return nil
+}
+
+// advancing finds a sequence for nextval. A column's default needs no USAGE on the sequence's
+// schema, and that of an identity column no grant at all.
+func (s *Session) advancing(name string) (use sequenceUse, err error) {
+	if use.def, use.denied = s.sequence(name, "USAGE", "UPDATE"); use.def == nil {
+		return use, use.denied
 	}
-	return def, nil
+	if use.denied == nil {
+		return use, nil
+	}
+	granted, literal := s.maySequence(use.def, "USAGE", "UPDATE") == nil, "'"+strings.ReplaceAll(name, "'", "''")+"'"
+	for _, t := range s.tx.Catalog().Tables {
+		if slices.ContainsFunc(t.Columns, func(c *catalog.Column) bool {
+			return (granted || c.Identity != "") && strings.Contains(c.Default, literal)
+		}) {
+			use.defaults = append(use.defaults, t.ID)
+		}
+	}
+	return use, nil
 }
 
 func (s *Session) nextval(args []value.Value) (v value.Value, err error) {
 	cache, name := &s.sequences, args[0].Str()
 	if cat, role := s.tx.Catalog(), s.role(); cat != cache.catalog || role != cache.role {
-		*cache = sequenceCache{cat, role, map[string]*catalog.Sequence{}}
+		*cache = sequenceCache{cat, role, map[string]sequenceUse{}}
 	}
-	def := cache.byName[name]
-	if def == nil {
-		if def, err = s.sequence(name, "USAGE", "UPDATE"); err != nil {
+	use, known := cache.byName[name]
+	if !known {
+		if use, err = s.advancing(name); err != nil {
 			return v, err
 		}
-		cache.byName[name] = def
+		cache.byName[name] = use
 	}
+	if use.denied != nil && !s.tx.Writes(func(t *catalog.Table) bool { return slices.Contains(use.defaults, t.ID) }) {
+		return v, use.denied
+	}
+	def := use.def
 	if err := s.mayWrite(); err != nil {
 		return v, err
 	}
 	next, err := s.db.storage.Sequences.Next(def)
 	if err == nil {
 		s.currval[def.ID] = next
-		s.tx.UseSequence(def.ID)
+		s.tx.UseSequence(def)
 	}
 	return value.Int(next), err
 }
@@ -78,13 +112,12 @@ func (s *Session) setval(args []value.Value) (value.Value, error) {
 	if last < def.Min || last > def.Max {
 		return value.Null, sqlerr.New(sqlerr.NumericValueOutOfRange, "setval: value %d is out of bounds for sequence %q", last, def.Name)
 	}
-	if len(args) == 2 || args[2].IsTrue() {
+	given := len(args) == 2 || args[2].IsTrue()
+	if given {
 		s.currval[def.ID] = last
-	} else {
-		last -= def.Increment
 	}
-	s.db.storage.Sequences.Set(def.ID, last)
-	s.tx.UseSequence(def.ID)
+	s.db.storage.Sequences.Set(def, last, given)
+	s.tx.UseSequence(def)
 	return args[1], nil
 }
 

@@ -226,7 +226,7 @@ func (s *Session) utility(st *Statement) (result Result, err error) {
 		}
 	case *pg.Node_TruncateStmt:
 		if result.Tag, err = "TRUNCATE TABLE", s.mayWrite(); err == nil {
-			err = s.tx.Truncate(s.running, s.role(), n.TruncateStmt)
+			err = s.tx.Truncate(s.running, s.role(), st.node)
 		}
 	default:
 		if err = s.mayWrite(); err == nil {

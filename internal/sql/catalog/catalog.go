@@ -7,7 +7,7 @@ package catalog
 import "github.com/fanlight/fanlight/internal/sql/value"
 
 // Version is the format of the JSON document.
-const Version = 1
+const Version = 2
 
 // Public is the role name that stands for every role.
 const Public = "public"
@@ -170,6 +170,8 @@ type Index struct {
 	Where string `json:"where,omitempty"`
 	// Primary marks the index of the primary key. Only the stand-in sets it.
 	Primary bool `json:"primary,omitempty"`
+	// Deferrable is set if a key may be duplicated until the statement ends. Only the stand-in sets it.
+	Deferrable bool `json:"deferrable,omitempty"`
 }
 
 // Check is a CHECK constraint.
@@ -177,6 +179,8 @@ type Check struct {
 	Name     string    `json:"name"`
 	Expr     string    `json:"expr"`
 	Bindings *Bindings `json:"bindings,omitempty"`
+	// NotValid is set if older rows may break it. Only the stand-in sets it.
+	NotValid bool `json:"not_valid,omitempty"`
 }
 
 // ForeignKey is a REFERENCES constraint. Its actions are named as in SQL, and empty is NO ACTION.
@@ -189,6 +193,8 @@ type ForeignKey struct {
 	OnUpdate   string  `json:"on_update,omitempty"`
 	// Deferred is set if the constraint is checked at commit.
 	Deferred bool `json:"deferred,omitempty"`
+	// NotValid is as in Check.
+	NotValid bool `json:"not_valid,omitempty"`
 }
 
 // Policy is a row security policy.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"reflect"
 	"testing"
 )
@@ -82,12 +83,8 @@ func TestADoubtTouchesWhatWasLookedUp(t *testing.T) {
 	}
 }
 
-func TestTheFirstReleasesDoubtsAreRead(t *testing.T) {
-	cat, err := Decode([]byte(`{"version": 1, "doubt": {"everyone": true, "answer": "0/16B3748"}}`))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if _, reads := cat.Recording(); !cat.Doubt.Touches(reads) || cat.Doubt.ReasonFor(reads) != ReasonRoles {
-		t.Errorf("the doubt is %+v", cat.Doubt)
+func TestADatabasesCatalogInFormat1IsRefused(t *testing.T) {
+	if _, err := Decode([]byte(`{"version": 1, "doubt": {"everyone": true, "answer": "0/16B3748"}}`)); !errors.Is(err, ErrFormat) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -2,8 +2,12 @@ package catalog
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 )
+
+// ErrFormat says that a document is in a format that this release cannot use.
+var ErrFormat = errors.New("the catalog is in another format")
 
 // Decode reads a catalog document.
 func Decode(document []byte) (*Catalog, error) {
@@ -11,8 +15,8 @@ func Decode(document []byte) (*Catalog, error) {
 	if err := json.Unmarshal(document, &c); err != nil {
 		return nil, fmt.Errorf("reading the catalog: %w", err)
 	}
-	if c.Version != Version {
-		return nil, fmt.Errorf("the catalog has format %d, and this release reads format %d: run fanlight setup again", c.Version, Version)
+	if c.Upgrade(); c.Version != Version {
+		return nil, fmt.Errorf("%w: it has format %d, and this release reads format %d: run fanlight setup again", ErrFormat, c.Version, Version)
 	}
 	return &c, nil
 }

@@ -60,7 +60,7 @@ func (d *Doubt) ReasonFor(r *Reads) string {
 	if setOf(d.Roles).meets(r.roles) {
 		return ReasonRoles
 	}
-	return cmp.Or(d.Reason, ReasonRoles) // Catalog format 1 began with doubts about roles alone.
+	return cmp.Or(d.Reason, ReasonRoles)
 }
 
 // Doubting gives the catalog with another doubt, or with none. The two share all else.

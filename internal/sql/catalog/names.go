@@ -26,6 +26,8 @@ type Function struct {
 	Variadic        bool       `json:"variadic,omitempty"`
 	// Settings holds the function's SET clauses, such as search_path.
 	Settings map[string]string `json:"settings,omitempty"`
+	// Unsupported, if set, says why calls are refused.
+	Unsupported string `json:"unsupported,omitempty"`
 }
 
 // Argument is an argument or a result column of a function.

@@ -1,9 +1,11 @@
 package catalog
 
+import "github.com/fanlight/fanlight/internal/sql/value"
+
 // StandIn holds what only the stand-in database needs. Nodes ignore it, and PostgreSQL's document
 // leaves it out.
 type StandIn struct {
-	// LastID is the highest ID that a table or a sequence ever had.
+	// LastID is the highest ID that a table, a sequence or a counter ever had.
 	LastID        TableID         `json:"last_id"`
 	Sequences     []*Sequence     `json:"sequences,omitempty"`
 	DefaultGrants []*DefaultGrant `json:"default_grants,omitempty"`
@@ -20,7 +22,7 @@ type Account struct {
 	MemberOf []string `json:"member_of,omitempty"`
 }
 
-// Sequence describes a counter. Its value is not in the catalog, because it never rolls back.
+// Sequence describes a sequence. Its value is not in the catalog, because it never rolls back.
 type Sequence struct {
 	Object
 	ID        TableID `json:"id"`
@@ -31,6 +33,24 @@ type Sequence struct {
 	// Table and Column name the column that owns the sequence. Table is zero if none does.
 	Table  TableID `json:"table,omitempty"`
 	Column int     `json:"column,omitempty"`
+	// Type gives the limits where none are stated. Empty is bigint.
+	Type value.Base `json:"type,omitempty"`
+	// Restart is set once the sequence has been restarted.
+	Restart *Restart `json:"restart,omitempty"`
+}
+
+// Restart gives a sequence another counter, so that a rollback finds the old one as it was.
+type Restart struct {
+	Counter TableID `json:"counter"`
+	First   int64   `json:"first"`
+}
+
+// Counter gives the ID under which the sequence's value is kept, and the first value that it gives.
+func (s *Sequence) Counter() (id TableID, first int64) {
+	if s.Restart != nil {
+		return s.Restart.Counter, s.Restart.First
+	}
+	return s.ID, s.Start
 }
 
 // DefaultGrant is given on each new object of a kind that Creator makes in Schema, or anywhere if

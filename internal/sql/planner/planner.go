@@ -91,7 +91,7 @@ func Expression(cat *catalog.Catalog, options Options, table *catalog.Table, sql
 	})
 }
 
-// ResolveType finds the type that a name stands for. A domain gives its base type.
-func ResolveType(cat *catalog.Catalog, name *pg.TypeName) (value.Type, error) {
-	return logical.Catch(func() value.Type { return bind.New(cat, Options{}, bind.Live, nil).Type(name) })
+// ResolveType finds the type that a name stands for to a role. A domain gives its base type.
+func ResolveType(cat *catalog.Catalog, role string, name *pg.TypeName) (value.Type, error) {
+	return logical.Catch(func() value.Type { return bind.New(cat, Options{Role: role}, bind.Live, nil).Type(name) })
 }

@@ -139,7 +139,7 @@ func TestRowsThatDoNotFit(t *testing.T) {
 		"unknown column": {describe(logID, "public", "log", "line", "more"), changeOf('I', logID, tuple('N', "a", "b"))},
 		"absent column":  {describe(jobsID, "public", "jobs", "id"), changeOf('I', jobsID, tuple('N', "1"))},
 		"no old row":     {changeOf('U', logID, tuple('N', "a"))},
-		"bad catalog":    {changeOf('U', catalogID, tuple('N', `{"version": 1, "tables": [{"key": [3]}]}`))},
+		"bad catalog":    {changeOf('U', catalogID, tuple('N', `{"version": 2, "tables": [{"key": [3]}]}`))},
 	} {
 		if _, err := decodeCommit(messages...); !errors.Is(err, ErrDiverged) {
 			t.Errorf("%s: got %v, want %v", name, err, ErrDiverged)

@@ -235,19 +235,20 @@ func (c *change) setOwner(o *catalog.Object, spec *pg.RoleSpec) error {
 	if !CanBecome(c.cat, c.role.Name, owner.Name) {
 		return sqlerr.New(sqlerr.InsufficientPrivilege, "must be able to SET ROLE %q", owner.Name)
 	}
-	handOver := func(o *catalog.Object) {
-		for i := range o.Grants {
-			if o.Grants[i].Role == o.Owner {
-				o.Grants[i].Role = owner.Name
-			}
-		}
-		o.Owner = owner.Name
-	}
-	handOver(o)
+	handOver(o, owner.Name)
 	for _, s := range c.cat.StandIn.Sequences {
 		if t := c.cat.Table(s.Table); t != nil && &t.Object == o {
-			handOver(&s.Object)
+			handOver(&s.Object, owner.Name)
 		}
 	}
 	return nil
+}
+
+func handOver(o *catalog.Object, owner string) {
+	for i := range o.Grants {
+		if o.Grants[i].Role == o.Owner {
+			o.Grants[i].Role = owner
+		}
+	}
+	o.Owner = owner
 }

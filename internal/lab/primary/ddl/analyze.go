@@ -29,7 +29,7 @@ func withoutBodies(cat *catalog.Catalog) *catalog.Catalog {
 	shallow.Functions = nil
 	for _, original := range cat.Functions {
 		f := *original
-		f.Language, f.Body = "sql", "SELECT "+nullOf(f.Result)
+		f.Language, f.Body, f.Unsupported = "sql", "SELECT "+nullOf(f.Result), ""
 		if len(f.Columns) > 0 {
 			var nulls []string
 			for _, column := range f.Columns {

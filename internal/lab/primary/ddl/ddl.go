@@ -20,8 +20,6 @@ type Result struct {
 	Fill string
 	// Passwords holds the new password of each role that got one, or "" if it lost it.
 	Passwords map[string]string
-	// Restarts holds the next value of each sequence that was restarted.
-	Restarts map[catalog.TableID]int64
 }
 
 // Step is one change of the catalog.
@@ -53,7 +51,7 @@ type change struct {
 // Apply runs a statement as role.
 func Apply(cat *catalog.Catalog, role string, stmt *pg.Node) (*Result, error) {
 	c := &change{cat: cat.Clone()}
-	c.Passwords, c.Restarts = map[string]string{}, map[catalog.TableID]int64{}
+	c.Passwords = map[string]string{}
 	var err error
 	if c.role, err = c.findRole(role); err != nil {
 		return nil, err
@@ -128,6 +126,8 @@ func (c *change) run(stmt *pg.Node) (err error) {
 		c.Tag, err = renameTag(s.RenameStmt.RenameType), c.rename(s.RenameStmt)
 	case *pg.Node_DropStmt:
 		c.Tag, err = "DROP "+objectWord(s.DropStmt.RemoveType), c.drop(s.DropStmt)
+	case *pg.Node_TruncateStmt:
+		c.Tag, err = "TRUNCATE TABLE", c.restartIdentities(s.TruncateStmt)
 	case *pg.Node_CommentStmt:
 		c.Tag, err = "COMMENT", c.comment(s.CommentStmt)
 	default:

@@ -41,7 +41,7 @@ func (c *change) createFunction(s *pg.CreateFunctionStmt) error {
 		c.cat.Functions = append(c.cat.Functions, f)
 	case !s.Replace:
 		return sqlerr.New(duplicateFunction, "function %q already exists with same argument types", f.Name)
-	case old.Result != f.Result || old.ReturnsSet != f.ReturnsSet || !slices.EqualFunc(old.Columns, f.Columns, sameColumn):
+	case old.Unsupported == "" && (old.Result != f.Result || old.ReturnsSet != f.ReturnsSet || !slices.EqualFunc(old.Columns, f.Columns, sameColumn)):
 		return sqlerr.New(invalidFunction, "cannot change return type of existing function")
 	default:
 		f.Object = old.Object
@@ -53,14 +53,17 @@ func (c *change) createFunction(s *pg.CreateFunctionStmt) error {
 
 func sameColumn(a, b catalog.Argument) bool { return a.Name == b.Name && a.Type == b.Type }
 
-func sameFunction(a, b *catalog.Function) bool {
-	sameType := func(a, b catalog.Argument) bool { return a.Type == b.Type && a.Domain == b.Domain }
-	return nameOf(&a.Object) == nameOf(&b.Object) && slices.EqualFunc(a.Args, b.Args, sameType)
+// sameFunction reports whether a signature names a function. One that is refused has lost its domains.
+func sameFunction(f, signature *catalog.Function) bool {
+	sameType := func(a, b catalog.Argument) bool {
+		return a.Type == b.Type && a.Domain == b.Domain || f.Unsupported != "" && a.Type == b.Type.Unmodified()
+	}
+	return nameOf(&f.Object) == nameOf(&signature.Object) && slices.EqualFunc(f.Args, signature.Args, sameType)
 }
 
 // signatureType resolves the type of an argument or a result. Only a domain gives it a modifier.
 func (c *change) signatureType(name *pg.TypeName) (t value.Type, domain string, err error) {
-	t, err = planner.ResolveType(c.cat, name)
+	t, err = planner.ResolveType(c.cat, c.role.Name, name)
 	switch n := dottedName(name.Names); {
 	case c.domain(n) == nil:
 		t.Mod = 0

@@ -173,21 +173,47 @@ func (c *change) mustBeFree(n name) error {
 	return nil
 }
 
+// maxNameBytes is where the parser cuts a name.
+const maxNameBytes = 63
+
 // chooseName makes up a name as PostgreSQL does, such as jobs_region_id_idx.
 func (c *change) chooseName(t *catalog.Table, columns []string, suffix string) string {
-	base := strings.Join(slices.Concat([]string{t.Name}, columns, []string{suffix}), "_")
 	for n := 0; ; n++ {
-		candidate := base
+		label := "_" + suffix
 		if n > 0 {
-			candidate += strconv.Itoa(n)
+			label += strconv.Itoa(n)
 		}
+		candidate := shortened(t.Name, strings.Join(columns, "_"), maxNameBytes-len(label)) + label
 		if c.mustBeFree(name{t.Schema, candidate}) == nil && constraintName(t, candidate) == nil {
 			return candidate
 		}
 	}
 }
 
+// shortened joins two names within a number of bytes, by cutting the longer one first.
+func shortened(first, second string, bytes int) string {
+	if second != "" {
+		second = "_" + second
+	}
+	for len(first)+len(second) > bytes {
+		if len(first) >= len(second) {
+			first = first[:len(first)-1]
+		} else {
+			second = second[:len(second)-1]
+		}
+	}
+	return strings.ToValidUTF8(first, "") + strings.ToValidUTF8(second, "")
+}
+
 func (c *change) nextID() catalog.TableID {
 	c.cat.StandIn.LastID++
 	return c.cat.StandIn.LastID
+}
+
+// MayUseSchema checks that a role may name the objects in a schema.
+func MayUseSchema(cat *catalog.Catalog, role, schema string) error {
+	if s := cat.Schema(schema); s != nil && !cat.Authority(role).May("USAGE", &s.Object) {
+		return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for schema %s", schema)
+	}
+	return nil
 }

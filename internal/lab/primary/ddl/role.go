@@ -76,6 +76,7 @@ func (c *change) setRoleOptions(role *catalog.Role, options []*pg.Node) error {
 	flags := map[string]*bool{
 		"superuser": &role.Superuser, "bypassrls": &role.BypassRLS, "canlogin": &role.Account.Login, "isreplication": &role.Account.Replication,
 	}
+	var groups []*pg.Node // They are joined last, when NOINHERIT is known.
 	for _, node := range options {
 		option := node.GetDefElem()
 		on := option.Arg.GetBoolean().GetBoolval()
@@ -92,15 +93,13 @@ func (c *change) setRoleOptions(role *catalog.Role, options []*pg.Node) error {
 				role.Account.ConnectionLimit = &limit
 			}
 		case name == "addroleto":
-			if err := c.joinAll(role, option.Arg.GetList().Items); err != nil {
-				return err
-			}
+			groups = append(groups, option.Arg.GetList().Items...)
 		case (name == "createdb" || name == "createrole") && !on:
 		default:
 			return sqlerr.Unsupported("the role option %s", strings.ToUpper(name))
 		}
 	}
-	return nil
+	return c.joinAll(role, groups)
 }
 
 func (c *change) joinAll(member *catalog.Role, groups []*pg.Node) error {

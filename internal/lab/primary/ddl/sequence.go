@@ -22,22 +22,19 @@ func (c *change) createSequence(s *pg.CreateSeqStmt) error {
 	if err != nil {
 		return ignoreDuplicate(err, s.IfNotExists)
 	}
-	return c.addSequence(&catalog.Sequence{Object: object, Max: math.MaxInt64}, s.Options)
+	return c.addSequence(&catalog.Sequence{Object: object}, s.Options)
 }
 
-// addCounter gives a serial or identity column a sequence of its own.
+// addCounter gives a serial or identity column a sequence of its own, which is the table's owner's.
 func (c *change) addCounter(t *catalog.Table, index int, options []*pg.Node) error {
 	column := t.Columns[index]
-	limit, ok := integerLimits[column.Type.Base]
-	if !ok || column.Type.Array {
-		return sqlerr.New(sqlerr.InvalidParameterValue, "identity column type must be smallint, integer, or bigint")
-	}
 	object, err := c.newObject(name{t.Schema, c.chooseName(t, []string{column.Name}, "seq")}, "sequence")
 	if err != nil {
 		return err
 	}
-	s := &catalog.Sequence{Object: object, Max: limit, Table: t.ID, Column: index}
-	if err := c.addSequence(s, options); err != nil {
+	handOver(&object, t.Owner)
+	s := &catalog.Sequence{Object: object, Table: t.ID, Column: index}
+	if err := cmp.Or(setSequenceType(s, column.Type), c.addSequence(s, options)); err != nil {
 		return err
 	}
 	column.NotNull = true
@@ -45,27 +42,38 @@ func (c *change) addCounter(t *catalog.Table, index int, options []*pg.Node) err
 	return nil
 }
 
-func (c *change) addSequence(s *catalog.Sequence, options []*pg.Node) error {
-	s.ID, s.Increment, s.Min = c.nextID(), 1, 1
-	c.cat.StandIn.Sequences = append(c.cat.StandIn.Sequences, s)
-	has := func(name string) bool {
-		return slices.ContainsFunc(options, func(n *pg.Node) bool { return n.GetDefElem().Defname == name && n.GetDefElem().Arg != nil })
+// typeLimits is the range of a sequence's type.
+func typeLimits(s *catalog.Sequence) (lowest, highest int64) {
+	highest = integerLimits[cmp.Or(s.Type, value.BaseInt8)]
+	return -highest - 1, highest
+}
+
+// setSequenceType moves the limits that were those of a type along with it.
+func setSequenceType(s *catalog.Sequence, t value.Type) error {
+	if integerLimits[t.Base] == 0 || t.Array {
+		return sqlerr.New(sqlerr.InvalidParameterValue, "the type of a sequence or an identity column must be smallint, integer, or bigint")
 	}
-	if err := c.setSequenceOptions(s, options); err != nil {
-		return err
-	}
-	if s.Increment < 0 && !has("minvalue") {
-		s.Min = math.MinInt64
-	}
-	if s.Increment < 0 && !has("maxvalue") {
-		s.Max = -1
-	}
-	if !has("start") {
-		if s.Start = s.Min; s.Increment < 0 {
-			s.Start = s.Max
+	s.Type = t.Base
+	for _, limit := range integerLimits {
+		lowest, highest := typeLimits(s)
+		if s.Max == limit {
+			s.Max = highest
+		}
+		if s.Min == -limit-1 {
+			s.Min = lowest
 		}
 	}
-	return checkSequence(s)
+	return nil
+}
+
+func (c *change) restart(s *catalog.Sequence, next int64) {
+	s.Restart = &catalog.Restart{Counter: c.nextID(), First: next}
+}
+
+func (c *change) addSequence(s *catalog.Sequence, options []*pg.Node) error {
+	s.ID, s.Increment = c.nextID(), 1
+	c.cat.StandIn.Sequences = append(c.cat.StandIn.Sequences, s)
+	return c.setSequenceOptions(s, options, true)
 }
 
 func (c *change) alterSequence(stmt *pg.AlterSeqStmt) error {
@@ -74,7 +82,7 @@ func (c *change) alterSequence(stmt *pg.AlterSeqStmt) error {
 	if err := c.ownRelation(n, s != nil, "sequence"); err != nil {
 		return ignoreMissing(err, stmt.MissingOk)
 	}
-	return cmp.Or(c.setSequenceOptions(s, stmt.Options), checkSequence(s))
+	return c.setSequenceOptions(s, stmt.Options, false)
 }
 
 func (c *change) setIdentity(t *catalog.Table, column int, options []*pg.Node) error {
@@ -82,40 +90,66 @@ func (c *change) setIdentity(t *catalog.Table, column int, options []*pg.Node) e
 	if s == nil || t.Columns[column].Identity == "" {
 		return sqlerr.New(wrongObjectType, "column %q of relation %q is not an identity column", t.Columns[column].Name, t.Name)
 	}
-	return cmp.Or(c.setSequenceOptions(s, options), checkSequence(s))
+	return c.setSequenceOptions(s, options, false)
 }
 
 func checkSequence(s *catalog.Sequence) error {
-	if s.Increment == 0 || s.Min >= s.Max || s.Start < s.Min || s.Start > s.Max {
+	switch lowest, highest := typeLimits(s); {
+	case s.Min < lowest || s.Max > highest:
+		return sqlerr.New(sqlerr.InvalidParameterValue, "a limit of sequence %q is out of range for its type", s.Name)
+	case s.Increment == 0 || s.Min >= s.Max || s.Start < s.Min || s.Start > s.Max:
 		return sqlerr.New(sqlerr.InvalidParameterValue, "sequence %q needs an INCREMENT that is not zero, and a START between MINVALUE and MAXVALUE", s.Name)
 	}
 	return nil
 }
 
-func (c *change) setSequenceOptions(s *catalog.Sequence, options []*pg.Node) error {
+// setSequenceOptions takes the numbers in the order in which their defaults depend on each other.
+func (c *change) setSequenceOptions(s *catalog.Sequence, options []*pg.Node, isNew bool) (err error) {
+	numbers := map[string]*pg.DefElem{}
 	for _, node := range options {
-		if err := c.setSequenceOption(s, node.GetDefElem()); err != nil {
-			return err
+		switch option := node.GetDefElem(); option.Defname {
+		case "increment", "minvalue", "maxvalue", "start", "restart":
+			numbers[option.Defname] = option
+		default:
+			err = cmp.Or(err, c.setSequenceOption(s, option))
 		}
 	}
-	return nil
+	set := func(field *int64, name string, ascending, descending int64) {
+		switch option := numbers[name]; {
+		case option.GetArg() != nil:
+			v, parseErr := value.Parse(value.Of(value.BaseInt8), OptionText(option.Arg))
+			*field, err = v.Int(), cmp.Or(err, parseErr)
+		case option == nil && !isNew:
+		case s.Increment > 0:
+			*field = ascending
+		default:
+			*field = descending
+		}
+	}
+	lowest, highest := typeLimits(s)
+	counter, first := s.Counter()
+	set(&s.Increment, "increment", 1, 1)
+	set(&s.Min, "minvalue", 1, lowest)
+	set(&s.Max, "maxvalue", highest, -1)
+	set(&s.Start, "start", s.Min, s.Max)
+	switch {
+	case numbers["restart"] != nil:
+		if set(&first, "restart", s.Start, s.Start); err == nil && (first < s.Min || first > s.Max) {
+			return sqlerr.New(sqlerr.InvalidParameterValue, "sequence %q needs a RESTART between MINVALUE and MAXVALUE", s.Name)
+		}
+		c.restart(s, first)
+	case numbers["start"] != nil && !isNew: // It is only for a later restart.
+		s.Restart = &catalog.Restart{Counter: counter, First: first}
+	}
+	return cmp.Or(err, checkSequence(s))
 }
 
 func (c *change) setSequenceOption(s *catalog.Sequence, option *pg.DefElem) error {
-	text, next := OptionText(option.Arg), s.Start
-	numbers := map[string]*int64{"start": &s.Start, "increment": &s.Increment, "minvalue": &s.Min, "maxvalue": &s.Max, "restart": &next}
-	switch field := numbers[option.Defname]; {
-	case field != nil && option.Arg != nil:
-		v, err := value.Parse(value.Of(value.BaseInt8), text)
-		if err != nil {
-			return err
-		}
-		*field = v.Int()
-	case field != nil, option.Defname == "cache", option.Defname == "cycle" && text == "false":
+	switch {
+	case option.Defname == "cache", option.Defname == "cycle" && OptionText(option.Arg) == "false":
 	case option.Defname == "as":
-		t, err := planner.ResolveType(c.cat, option.Arg.GetTypeName())
-		s.Max = min(s.Max, integerLimits[t.Base])
-		return err
+		t, err := planner.ResolveType(c.cat, c.role.Name, option.Arg.GetTypeName())
+		return cmp.Or(err, setSequenceType(s, t))
 	case option.Defname == "sequence_name":
 		s.Name = dottedName(option.Arg.GetList().Items).name
 	case option.Defname == "generated":
@@ -124,9 +158,6 @@ func (c *change) setSequenceOption(s *catalog.Sequence, option *pg.DefElem) erro
 		return c.attachSequence(s, option.Arg.GetList().Items)
 	default:
 		return sqlerr.Unsupported("the sequence option %s", strings.ToUpper(option.Defname))
-	}
-	if option.Defname == "restart" {
-		c.Restarts[s.ID] = next
 	}
 	return nil
 }

@@ -98,7 +98,7 @@ func (c *change) addColumn(t *catalog.Table, def *pg.ColumnDef) ([]*pg.Constrain
 }
 
 func (c *change) setType(column *catalog.Column, def *pg.ColumnDef) (err error) {
-	if column.Type, err = planner.ResolveType(c.cat, def.TypeName); err != nil {
+	if column.Type, err = planner.ResolveType(c.cat, c.role.Name, def.TypeName); err != nil {
 		return err
 	}
 	column.Domain, column.Collation = "", nil

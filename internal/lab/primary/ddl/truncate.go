@@ -17,6 +17,9 @@ func Truncated(cat *catalog.Catalog, role string, s *pg.TruncateStmt) (ids []cat
 		if t == nil {
 			return nil, sqlerr.New(sqlerr.UndefinedTable, "table %q does not exist", node.GetRangeVar().Relname)
 		}
+		if err := MayUseSchema(cat, role, t.Schema); err != nil {
+			return nil, err
+		}
 		ids = append(without(ids, t.ID), t.ID)
 	}
 	for i := 0; i < len(ids); i++ {
@@ -35,4 +38,21 @@ func Truncated(cat *catalog.Catalog, role string, s *pg.TruncateStmt) (ids []cat
 		}
 	}
 	return ids, nil
+}
+
+// restartIdentities is what TRUNCATE ... RESTART IDENTITY does to the catalog.
+func (c *change) restartIdentities(stmt *pg.TruncateStmt) error {
+	tables, err := Truncated(c.cat, c.role.Name, stmt)
+	if err != nil {
+		return err
+	}
+	for _, s := range c.cat.StandIn.Sequences {
+		if slices.Contains(tables, s.Table) {
+			if err := c.mustOwn(&s.Object, "sequence"); err != nil {
+				return err
+			}
+			c.restart(s, s.Start)
+		}
+	}
+	return nil
 }

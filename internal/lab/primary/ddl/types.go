@@ -97,7 +97,7 @@ func (c *change) createDomain(s *pg.CreateDomainStmt) (err error) {
 		return sqlerr.Unsupported("a domain with COLLATE, or over another domain,")
 	}
 	d := &catalog.Domain{Schema: n.schema, Name: n.name}
-	if d.Type, err = planner.ResolveType(c.cat, s.TypeName); err != nil {
+	if d.Type, err = planner.ResolveType(c.cat, c.role.Name, s.TypeName); err != nil {
 		return err
 	}
 	c.cat.Domains = append(c.cat.Domains, d)

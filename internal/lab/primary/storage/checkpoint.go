@@ -26,7 +26,7 @@ type checkpointHeader struct {
 
 func (s *Storage) loadCheckpoint() error {
 	options := store.Options{Retain: s.options.History}
-	s.Sequences.last = map[catalog.TableID]int64{}
+	s.Sequences.counters = map[catalog.TableID]counter{}
 	err := changelog.ReadFile(s.dir, checkpointFile, func(r io.Reader) error {
 		buffered := bufio.NewReader(r)
 		line, err := buffered.ReadBytes('\n')
@@ -77,7 +77,7 @@ func (s *Storage) Checkpoint() error {
 	defer pin.Release()
 	snapshot := pin.Snapshot()
 	err := changelog.WriteFile(s.dir, checkpointFile, func(w io.Writer) error {
-		if err := json.NewEncoder(w).Encode(checkpointHeader{formatVersion, s.Sequences.all()}); err != nil {
+		if err := json.NewEncoder(w).Encode(checkpointHeader{formatVersion, s.Sequences.all(snapshot.Catalog())}); err != nil {
 			return err
 		}
 		_, err := snapshot.WriteTo(untilDone{s.ctx, w})

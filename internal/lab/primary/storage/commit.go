@@ -55,8 +55,15 @@ func (s *Storage) startCommits() {
 
 // Commit makes operations durable and visible, with the present values of some sequences. The
 // caller must hold the locks that keep concurrent commits from touching the same rows. After an
-// error the commit may or may not be found by recovery. Unless ahead is nil, it has the first operations.
+// error other than ErrInconsistent, the commit may or may not be found by recovery. Unless ahead is
+// nil, it has the first operations.
 func (s *Storage) Commit(ops []entry.Op, sequences []catalog.TableID, ahead *Ahead) (lsn.Position, error) {
+	if err := s.try(ops); err != nil {
+		if ahead != nil {
+			ahead.Withdraw()
+		}
+		return 0, err
+	}
 	if ahead != nil && !ahead.withdrawn {
 		ahead.Add(ops[ahead.ops:])
 	}
@@ -138,11 +145,12 @@ func (s *Storage) writeCommits() {
 }
 
 func (s *Storage) write(batch []*commit) error {
+	flags := byte(followsSync)
 	for _, c := range batch {
-		if err := c.appendTo(s.log); err != nil {
+		if err := c.appendTo(s.log, flags); err != nil {
 			return err
 		}
-		c.parts = nil
+		c.parts, flags = nil, 0
 	}
 	return s.log.Sync()
 }

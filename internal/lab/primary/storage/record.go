@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 
@@ -22,6 +23,8 @@ const (
 	firstPart = 1 << iota
 	lastPart
 	setsCatalog
+	// followsSync says that all earlier records were synced before this one was written.
+	followsSync
 )
 
 const (
@@ -82,12 +85,12 @@ func (tx *transaction) length() (length lsn.Position) {
 	return length
 }
 
-func (tx *transaction) appendTo(log *changelog.Log) error {
+func (tx *transaction) appendTo(log *changelog.Log, flags byte) error {
 	position := tx.position - tx.length()
 	for i, part := range tx.parts {
 		header := append(make([]byte, 0, recordOverhead), formatVersion, 0)
 		if i == 0 {
-			header[1] |= firstPart
+			header[1] |= firstPart | flags
 		}
 		if i == len(tx.parts)-1 {
 			header = tx.appendCommit(header)
@@ -162,6 +165,12 @@ func (r *transactionReader) next() (tx transaction, err error) {
 		record, err := r.records.Next()
 		if err != nil {
 			return tx, err
+		}
+		if record.Large != nil {
+			record.Data = make([]byte, record.Large.Size())
+			if _, err := io.ReadFull(record.Large, record.Data); err != nil {
+				return tx, fmt.Errorf("reading the record at %s: %s", record.Position, err.Error()) // It must not pass for io.EOF.
+			}
 		}
 		if len(record.Data) < 2 {
 			return tx, fmt.Errorf("%w: the record at %s has no header", changelog.ErrCorrupt, record.Position)

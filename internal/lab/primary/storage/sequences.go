@@ -2,76 +2,121 @@ package storage
 
 import (
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
-// Sequences holds the last value of each sequence that has given one. Values never roll back.
-// They become durable with the next commit that names the sequence.
+// Sequences holds the value of each counter that has one. Values never roll back. They become
+// durable with the next commit that names the counter.
 type Sequences struct {
-	mu   sync.Mutex
-	last map[catalog.TableID]int64
+	mu       sync.Mutex
+	counters map[catalog.TableID]counter
+	// owed lists the counters that the next commit logs, whichever it names.
+	owed []catalog.TableID
 }
+
+type counter struct {
+	value int64
+	// unused is set if the value is the next to be given, and not the last that was.
+	unused bool
+}
+
+// unusedBit is set in the ID under which an unused value is stored.
+const unusedBit catalog.TableID = 1 << 31
 
 // Next advances a sequence.
 func (s *Sequences) Next(def *catalog.Sequence) (int64, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next := def.Start
-	if last, ok := s.last[def.ID]; ok {
-		next = last + def.Increment
-		if next > def.Max || next < def.Min || (next > last) != (def.Increment > 0) {
+	id, first := def.Counter()
+	c, ok := s.counters[id]
+	next := c.value
+	switch {
+	case !ok:
+		next = first
+	case !c.unused:
+		next += def.Increment
+		if next > def.Max || next < def.Min || (next > c.value) != (def.Increment > 0) {
 			return 0, sqlerr.New("2200H", "nextval: reached the end of sequence %q", def.Name)
 		}
 	}
-	s.last[def.ID] = next
+	s.counters[id] = counter{value: next}
 	return next, nil
 }
 
-// Set makes a value the last one that a sequence gave, and returns a function that takes it back.
-func (s *Sequences) Set(id catalog.TableID, last int64) (undo func()) {
+// Set makes a value the last one that a sequence gave, or else the next that it gives.
+func (s *Sequences) Set(def *catalog.Sequence, value int64, given bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	previous, used := s.last[id]
-	s.last[id] = last
-	return func() {
-		if used {
-			s.Set(id, previous)
-		} else {
-			s.Forget(id)
-		}
+	id, _ := def.Counter()
+	s.counters[id] = counter{value, !given}
+}
+
+// Forget empties the counters whose IDs are being given out. A transaction that rolled back may have had them.
+func (s *Sequences) Forget(after, through catalog.TableID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id := after + 1; id <= through; id++ {
+		delete(s.counters, id)
 	}
 }
 
-// Forget returns a sequence to its start.
-func (s *Sequences) Forget(id catalog.TableID) {
+// Owe has the next commit log the counters that a transaction advanced before it rolled back.
+func (s *Sequences) Owe(ids []catalog.TableID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.last, id)
+	s.owed = slices.Compact(slices.Sorted(slices.Values(append(s.owed, ids...))))
 }
 
+func (s *Sequences) owes() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.owed) > 0
+}
+
+// values gives what a commit logs.
 func (s *Sequences) values(ids []catalog.TableID) map[catalog.TableID]int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.owed) > 0 {
+		ids, s.owed = append(s.owed, ids...), nil
+	}
+	return s.stored(ids)
+}
+
+// all gives what a checkpoint holds. It leaves out the counters that cat has done with.
+func (s *Sequences) all(cat *catalog.Catalog) map[catalog.TableID]int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(s.counters)), func(id catalog.TableID) bool { return id <= cat.StandIn.LastID })
+	for _, def := range cat.StandIn.Sequences {
+		id, _ := def.Counter()
+		ids = append(ids, id)
+	}
+	return s.stored(ids)
+}
+
+func (s *Sequences) stored(ids []catalog.TableID) map[catalog.TableID]int64 {
 	if len(ids) == 0 {
 		return nil
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	values := make(map[catalog.TableID]int64, len(ids))
 	for _, id := range ids {
-		if last, ok := s.last[id]; ok {
-			values[id] = last
+		if c, ok := s.counters[id]; c.unused {
+			values[id|unusedBit] = c.value
+		} else if ok {
+			values[id] = c.value
 		}
 	}
 	return values
 }
 
-func (s *Sequences) all() map[catalog.TableID]int64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return maps.Clone(s.last)
-}
-
 // restore is for recovery, which runs alone.
-func (s *Sequences) restore(values map[catalog.TableID]int64) { maps.Copy(s.last, values) }
+func (s *Sequences) restore(values map[catalog.TableID]int64) {
+	for id, value := range values {
+		s.counters[id&^unusedBit] = counter{value, id&unusedBit != 0}
+	}
+}

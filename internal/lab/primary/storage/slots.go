@@ -59,6 +59,7 @@ type Slots struct {
 
 	saving sync.Mutex
 	saved  []Slot
+	synced lsn.Position
 
 	mu  sync.Mutex
 	all map[string]*Slot
@@ -68,8 +69,11 @@ type slotsDocument struct {
 	Version int    `json:"version"`
 	System  uint64 `json:"system"`
 	Slots   []Slot `json:"slots"`
+	// Synced is how far the log is known to reach.
+	Synced lsn.Position `json:"synced,omitempty"`
 }
 
+// load only reads. The slots are of use after start.
 func (s *Slots) load(storage *Storage) error {
 	s.storage, s.all = storage, map[string]*Slot{}
 	var document slotsDocument
@@ -77,14 +81,25 @@ func (s *Slots) load(storage *Storage) error {
 		return cmp.Or(json.NewDecoder(r).Decode(&document), checkVersion(document.Version))
 	})
 	if errors.Is(err, fs.ErrNotExist) {
-		s.system = uint64(time.Now().UnixNano())
-		return s.write(nil)
+		return nil
 	}
-	s.system, s.saved = document.System, document.Slots
+	s.system, s.saved, s.synced = document.System, document.Slots, document.Synced
 	for _, slot := range document.Slots {
-		s.all[slot.Name] = &slot
+		if s.all[slot.Name] = &slot; slot.Catalog != nil {
+			slot.Catalog.Upgrade()
+		}
 	}
 	return err
+}
+
+// start follows recovery. If that has changed history, it drops the slots, whose readers then start afresh.
+func (s *Slots) start(changed bool) error {
+	if s.system != 0 && !changed {
+		return nil
+	}
+	s.system = cmp.Or(s.system, uint64(time.Now().UnixNano()))
+	clear(s.all)
+	return s.write(nil)
 }
 
 // System is the database's identifier.
@@ -101,7 +116,7 @@ func (s *Slots) List() []Slot {
 	return slots
 }
 
-// save writes the slots if they have changed. It returns the position after which they need the
+// save writes the slots if they or the log have changed. It returns the position after which they need the
 // log, now or after a crash.
 func (s *Slots) save() (needed lsn.Position, err error) {
 	s.saving.Lock()
@@ -118,18 +133,21 @@ func (s *Slots) save() (needed lsn.Position, err error) {
 	}
 	if !slices.Equal(lasting, s.saved) {
 		err = s.write(lasting)
+	} else if s.synced != s.storage.Position() {
+		_ = s.write(lasting) // Only a later check of the log gains by it.
 	}
 	return needed, err
 }
 
 func (s *Slots) write(slots []Slot) error {
+	synced := s.storage.Position()
 	err := changelog.WriteFile(s.storage.dir, slotsFile, func(w io.Writer) error {
-		return json.NewEncoder(w).Encode(slotsDocument{formatVersion, s.system, slots})
+		return json.NewEncoder(w).Encode(slotsDocument{formatVersion, s.system, slots, synced})
 	})
 	if err != nil {
 		return fmt.Errorf("saving the slots: %w", err)
 	}
-	s.saved = slots
+	s.saved, s.synced = slots, synced
 	return nil
 }
 

@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,7 +80,13 @@ func Open(dir vfs.Dir, options Options) (*Storage, error) {
 	options.CheckpointBytes = cmp.Or(options.CheckpointBytes, DefaultCheckpointBytes)
 	s := &Storage{dir: dir, options: options, aheads: aheads{grown: make(chan struct{})}}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
-	var err error
+	err := s.Slots.load(s)
+	if err != nil {
+		return nil, fmt.Errorf("reading the slots: %w", err)
+	}
+	if err := s.checkTail(); err != nil {
+		return nil, fmt.Errorf("opening the log: %w", err)
+	}
 	// Opening the log syncs the directory, so what is read from it below cannot be taken back.
 	segmentBytes := min(changelog.DefaultSegmentBytes, options.CheckpointBytes/4+1)
 	if s.log, err = changelog.Open(dir, changelog.Options{Start: firstPosition, SegmentBytes: segmentBytes}); err != nil {
@@ -94,44 +99,6 @@ func Open(dir vfs.Dir, options Options) (*Storage, error) {
 	s.workers.Go(func() { s.repeat(s.tendSlots) })
 	s.workers.Go(func() { s.repeat(s.checkpointIfDue) })
 	return s, nil
-}
-
-func (s *Storage) recover() error {
-	if err := s.loadCheckpoint(); err != nil {
-		return fmt.Errorf("reading the checkpoint: %w", err)
-	}
-	if err := s.replay(); err != nil {
-		return fmt.Errorf("replaying the log: %w", err)
-	}
-	if err := s.Slots.load(s); err != nil {
-		return fmt.Errorf("reading the slots: %w", err)
-	}
-	return nil
-}
-
-func (s *Storage) replay() error {
-	if _, head := s.log.Bounds(); head < s.Tables.Head() {
-		return fmt.Errorf("%w: the log ends at %s, before the checkpoint at %s", changelog.ErrCorrupt, head, s.Tables.Head())
-	}
-	reader := transactionReader{records: s.log.Read(max(s.Tables.Head(), firstPosition))}
-	defer reader.records.Close()
-	for {
-		tx, err := reader.next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		ops, err := tx.ops()
-		if err != nil {
-			return err
-		}
-		if _, err := s.Tables.Apply(&entry.Entry{Position: tx.position, CommitMicros: tx.micros, Ops: ops}); err != nil {
-			return err
-		}
-		s.Sequences.restore(tx.sequences)
-	}
 }
 
 // tendingInterval is how often slots are saved, and the log is measured and trimmed.
@@ -159,6 +126,9 @@ func (s *Storage) Context() context.Context { return s.ctx }
 
 // Close stops the storage. Commits in progress may or may not take effect.
 func (s *Storage) Close() error {
+	if s.ctx.Err() == nil && s.Sequences.owes() {
+		_, _ = s.Commit(nil, nil, nil) // If it fails, values are given again as they are after a crash.
+	}
 	s.stop(ErrClosed)
 	s.workers.Wait()
 	_, err := s.Slots.save()

@@ -32,15 +32,7 @@ func (tx *Tx) Define(ctx context.Context, role string, stmt *pg.Node) (string, e
 			return "", err
 		}
 	}
-	// IDs that a rolled-back statement took are given out again.
-	for id := cat.StandIn.LastID + 1; id <= result.Catalog().StandIn.LastID; id++ {
-		tx.storage.Sequences.Forget(id)
-	}
-	for _, s := range result.Catalog().StandIn.Sequences {
-		if next, ok := result.Restarts[s.ID]; ok {
-			tx.restart(s, next)
-		}
-	}
+	tx.storage.Sequences.Forget(cat.StandIn.LastID, result.Catalog().StandIn.LastID)
 	for _, step := range result.Steps {
 		if err := tx.takeStep(ctx, step); err != nil {
 			return "", err
@@ -104,11 +96,6 @@ func (tx *Tx) lockExclusively(ctx context.Context, tables []catalog.TableID) err
 		}
 	}
 	return nil
-}
-
-func (tx *Tx) restart(s *catalog.Sequence, next int64) {
-	tx.undo = append(tx.undo, tx.storage.Sequences.Set(s.ID, next-s.Increment))
-	tx.UseSequence(s.ID)
 }
 
 // takeStep logs a rewrite as a truncate, the new catalog, and an insert of each row.

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -97,6 +98,8 @@ func (tx *Tx) attempt(ctx context.Context, s *Statement, call *Call) (Result, er
 	if r.catalog != s.catalog || len(p.Steps) > 0 && tx.fixed != nil && r.snapshot.Catalog() != tx.storage.Catalog() {
 		return Result{}, errStale
 	}
+	defer func(outer []*plan.Step) { tx.steps = outer }(tx.steps)
+	tx.steps = p.Steps
 	return r.execute(p, call.Each)
 }
 
@@ -135,4 +138,11 @@ func Prepare(sql string, params ...value.Type) (*Statement, error) {
 		return nil, err
 	}
 	return &Statement{Node: stmts[0].Stmt, Params: params}, nil
+}
+
+// Writes reports whether the running statement inserts or updates rows of a table that matches.
+func (tx *Tx) Writes(matches func(*catalog.Table) bool) bool {
+	return slices.ContainsFunc(tx.steps, func(step *plan.Step) bool {
+		return (step.Action == plan.Insert || step.Action == plan.Update) && matches(step.Table)
+	})
 }

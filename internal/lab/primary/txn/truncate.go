@@ -2,7 +2,6 @@ package txn
 
 import (
 	"context"
-	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -13,7 +12,13 @@ import (
 )
 
 // Truncate runs TRUNCATE as a role.
-func (tx *Tx) Truncate(ctx context.Context, role string, stmt *pg.TruncateStmt) error {
+func (tx *Tx) Truncate(ctx context.Context, role string, node *pg.Node) error {
+	stmt := node.GetTruncateStmt()
+	if stmt.RestartSeqs {
+		if _, err := tx.Define(ctx, role, node); err != nil {
+			return err
+		}
+	}
 	for {
 		cat := tx.Catalog()
 		tables, err := ddl.Truncated(cat, role, stmt)
@@ -34,11 +39,6 @@ func (tx *Tx) Truncate(ctx context.Context, role string, stmt *pg.TruncateStmt) 
 				return err
 			}
 			tx.truncate(id)
-		}
-		for _, s := range cat.StandIn.Sequences {
-			if stmt.RestartSeqs && slices.Contains(tables, s.Table) {
-				tx.restart(s, s.Start)
-			}
 		}
 		return nil
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/primary/storage"
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store"
@@ -55,6 +56,8 @@ type Tx struct {
 	// shapes caches what writes need of each table in shapesOf.
 	shapes   map[catalog.TableID]*shape
 	shapesOf *catalog.Catalog
+	// steps are those of the running statement.
+	steps []*plan.Step
 	state
 }
 
@@ -71,11 +74,10 @@ type state struct {
 	ahead     *storage.Ahead
 	sequences []catalog.TableID
 	deferred  []keyCheck
-	undo      []func()
 }
 
 // Mark is a place in a transaction to roll back to. The zero Mark is its start.
-type Mark struct{ ops, locks, deferred, undo int }
+type Mark struct{ ops, locks, deferred int }
 
 // New returns a session's Tx.
 func New(storage *storage.Storage, locks *lock.Table, host Host) *Tx {
@@ -117,31 +119,30 @@ func (tx *Tx) Catalog() *catalog.Catalog {
 }
 
 // UseSequence makes the commit log a sequence's value.
-func (tx *Tx) UseSequence(id catalog.TableID) {
-	if !slices.Contains(tx.sequences, id) {
+func (tx *Tx) UseSequence(def *catalog.Sequence) {
+	if id, _ := def.Counter(); !slices.Contains(tx.sequences, id) {
 		tx.sequences = append(tx.sequences, id)
 	}
 }
 
 // Mark is the present place.
 func (tx *Tx) Mark() Mark {
-	return Mark{len(tx.writes.Ops()), tx.owner.Held(), len(tx.deferred), len(tx.undo)}
+	return Mark{len(tx.writes.Ops()), tx.owner.Held(), len(tx.deferred)}
 }
 
 // RollBack takes back all that happened after a mark, and releases its locks.
 func (tx *Tx) RollBack(to Mark) {
 	tx.writes.RollBack(to.ops)
 	tx.checkAhead()
-	for _, undo := range slices.Backward(tx.undo[to.undo:]) {
-		undo()
-	}
-	tx.deferred, tx.undo = tx.deferred[:to.deferred], tx.undo[:to.undo]
+	tx.deferred = tx.deferred[:to.deferred]
 	tx.locks.Release(&tx.owner, to.locks, 0)
 }
 
 // Abort ends the transaction without effect.
 func (tx *Tx) Abort() {
-	tx.RollBack(Mark{})
+	if tx.RollBack(Mark{}); len(tx.sequences) > 0 {
+		tx.storage.Sequences.Owe(tx.sequences)
+	}
 	tx.end(0)
 }
 
@@ -157,6 +158,9 @@ func (tx *Tx) Commit(ctx context.Context) error {
 	}
 	tx.checkAhead()
 	position, err := tx.storage.Commit(tx.writes.Finish(tx.storage.Catalog()), tx.sequences, tx.ahead)
+	if err != nil {
+		tx.storage.Sequences.Owe(tx.sequences)
+	}
 	tx.end(position)
 	return err
 }

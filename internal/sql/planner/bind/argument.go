@@ -7,6 +7,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/resolve"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -80,6 +81,9 @@ func (c *callee) function() string {
 // default has no expression.
 func (s *scope) ownCall(c *choice, args []operand) (*catalog.Function, []operand) {
 	f := c.Of.own
+	if f.Unsupported != "" {
+		fail(sqlerr.FeatureNotSupported, "function %s.%s is not supported: %s", f.Schema, f.Name, f.Unsupported)
+	}
 	if slices.ContainsFunc(c.Of.Args, resolve.Type.Polymorphic) {
 		f = s.instance(c, args)
 	}

@@ -85,7 +85,7 @@ WHERE c.relkind = 'v' AND fanlight.is_user_schema(n.nspname) AND NOT fanlight.in
 CREATE OR REPLACE FUNCTION fanlight.described_relations(names text[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN jsonb_build_object(
-    'version', 1,
+    'version', 2,
     'collation', (SELECT fanlight.describe_collation(to_jsonb(d)) FROM pg_database d WHERE datname = current_database()),
     'roles', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_roles),
     'tables', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_tables WHERE names IS NULL OR name IN (SELECT unnest(names))),

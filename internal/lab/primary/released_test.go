@@ -1,0 +1,85 @@
+package primary
+
+import (
+	"archive/zip"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// openReleased opens a copy of the directory that a release wrote.
+func openReleased(t *testing.T, release string) *DB {
+	archive, err := zip.OpenReader("testdata/" + release + ".zip")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer archive.Close()
+	path := t.TempDir()
+	if err := os.CopyFS(path, archive); err != nil {
+		t.Fatal(err)
+	}
+	dir, err := vfs.OpenDisk(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { dir.Close() })
+	db, err := Open(dir, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { db.Close() })
+	return db
+}
+
+// expect runs statements, each followed by its values or its error's code.
+func expect(t *testing.T, db *DB, script ...string) {
+	t.Helper()
+	session, err := db.Connect(Client{User: Superuser})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer session.Close()
+	for i := 0; i < len(script); i += 2 {
+		var got []string
+		result, err := session.Exec(script[i])
+		if err != nil {
+			got = append(got, string(sqlerr.From(err).Code))
+		}
+		for _, row := range result.Rows {
+			for _, column := range result.Output {
+				got = append(got, string(value.AppendText(nil, row.Value(column))))
+			}
+		}
+		if strings.Join(got, " ") != script[i+1] {
+			t.Errorf("%s: got %v (%v), want %s", script[i], got, err, script[i+1])
+		}
+	}
+}
+
+func TestReleasedDirectoriesOpenWhole(t *testing.T) {
+	for release, want := range map[string]struct {
+		small string
+		slots int
+	}{"4179e33": {"0A000", 1}, "5b3f869": {"1", 0}} {
+		t.Run(release, func(t *testing.T) {
+			db := openReleased(t, release)
+			if slots := db.Storage().Slots.List(); len(slots) != want.slots || len(slots) > 0 && slots[0].Catalog.Version != catalog.Version {
+				t.Errorf("the slots are %+v", slots)
+			}
+			expect(t, db,
+				"SELECT id, length(body) FROM notes ORDER BY id", "1 9437184 2 0",
+				"SELECT twice(2), auth.role() IS NULL", "4 t",
+				"SELECT id FROM quotes WHERE is_small(net)", want.small,
+				"CREATE OR REPLACE FUNCTION is_small(amount price) RETURNS boolean LANGUAGE sql IMMUTABLE AS 'SELECT amount < 100'", "",
+				"SELECT id FROM quotes WHERE is_small(net)", "1",
+				"INSERT INTO quotes (net) VALUES (1) RETURNING id", "3",
+				"SELECT * FROM places", "1 40 Oslo",
+			)
+		})
+	}
+}

@@ -1,0 +1,103 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/fanlight/fanlight/internal/follow/changelog"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// cutFile keeps the bytes that recovery last cut off the log.
+const cutFile = "cut-tail"
+
+// checkTail runs before the log is opened, and fails if that would cut off records that were synced.
+func (s *Storage) checkTail() error {
+	tail, err := changelog.ReadTail(s.dir)
+	if err != nil {
+		return err
+	}
+	lost := s.Slots.synced > tail.Head
+	for _, slot := range s.Slots.saved {
+		lost = lost || slot.Confirmed > tail.Head
+	}
+	for data := range tail.Records() {
+		lost = lost || len(data) > 1 && data[1]&followsSync != 0
+	}
+	switch {
+	case lost && tail.File == "":
+		return fmt.Errorf("%w: the log's files are missing. Restore the directory from a backup", changelog.ErrCorrupt)
+	case lost:
+		return fmt.Errorf("%w: %s is unreadable from byte %d on, and commits after %s were confirmed. Restore the directory from a backup. "+
+			"To give those commits up instead, truncate the file to %[3]d bytes and remove the file %[5]q",
+			changelog.ErrCorrupt, tail.File, tail.Offset, tail.Head, slotsFile)
+	case len(tail.Bytes) == 0:
+		return nil
+	}
+	slog.Warn("the log ends in a write that was not finished, which is cut off", "file", tail.File, "bytes", len(tail.Bytes), "kept_in", cutFile)
+	err = changelog.WriteFile(s.dir, cutFile, func(w io.Writer) error { _, err := w.Write(tail.Bytes); return err })
+	if err != nil {
+		slog.Warn("the bytes that are cut off could not be kept", "error", err) // A full disk is a usual cause of them.
+	}
+	return nil
+}
+
+func (s *Storage) recover() error {
+	if err := s.loadCheckpoint(); err != nil {
+		return fmt.Errorf("reading the checkpoint: %w", err)
+	}
+	skipped, err := s.replay()
+	if err != nil {
+		return fmt.Errorf("replaying the log: %w", err)
+	}
+	if err := s.Slots.start(skipped); err != nil || !skipped {
+		return err
+	}
+	return s.Checkpoint() // No later start meets those commits, and drops the slots again.
+}
+
+// replay skips a commit that does not apply. It cannot have been confirmed, as that follows its
+// being applied, but it may have been streamed.
+func (s *Storage) replay() (skipped bool, _ error) {
+	if _, head := s.log.Bounds(); head < s.Tables.Head() {
+		return false, fmt.Errorf("%w: the log ends at %s, before the checkpoint at %s", changelog.ErrCorrupt, head, s.Tables.Head())
+	}
+	reader := transactionReader{records: s.log.Read(max(s.Tables.Head(), firstPosition))}
+	defer reader.records.Close()
+	lastID := s.lastID()
+	for {
+		tx, err := reader.next()
+		if errors.Is(err, io.EOF) {
+			return skipped, nil
+		}
+		if err != nil {
+			return false, err
+		}
+		ops, err := tx.ops()
+		if err != nil {
+			return false, err
+		}
+		e := &entry.Entry{Position: tx.position, CommitMicros: tx.micros, Ops: ops}
+		applied, err := s.Tables.Apply(e)
+		if err != nil {
+			slog.Warn("a commit that was never confirmed does not fit the tables. It is left out, and nodes copy the tables again", "error", err)
+			e.Ops, skipped = nil, true
+			if applied, err = s.Tables.Apply(e); err != nil {
+				return false, err
+			}
+		}
+		s.Sequences.Forget(lastID, applied.Catalog.StandIn.LastID)
+		lastID = applied.Catalog.StandIn.LastID
+		s.Sequences.restore(tx.sequences)
+	}
+}
+
+// lastID is the highest ID that a commit has given out.
+func (s *Storage) lastID() catalog.TableID {
+	pin := s.Tables.PinHead()
+	defer pin.Release()
+	return pin.Snapshot().Catalog().StandIn.LastID
+}

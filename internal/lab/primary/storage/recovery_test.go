@@ -1,0 +1,132 @@
+package storage
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/follow/changelog"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// withSlot starts a database with one table and one slot.
+func withSlot(t *testing.T, dir vfs.Dir) *Storage {
+	s := must(Open(dir, Options{}))
+	t.Cleanup(func() { s.Close() })
+	must(s.Commit(setCatalog("t"), nil, nil))
+	must(s.Slots.Create("s", false, 1)).Release()
+	return s
+}
+
+func reopen(t *testing.T, dir vfs.Dir, wantRows int) *Storage {
+	t.Helper()
+	s, err := Open(dir, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	if rows := int(s.Tables.Stats().Rows); rows != wantRows {
+		t.Fatalf("recovered %d rows, want %d", rows, wantRows)
+	}
+	return s
+}
+
+func TestALargeRowIsStreamedAndRecovered(t *testing.T) {
+	dir := vfs.NewMemory()
+	s, cat := withSlot(t, dir), testCatalog("t")
+	cat.Tables[0].Columns = append(cat.Tables[0].Columns, &catalog.Column{Name: "body", Type: value.Of(value.BaseText)})
+	row := value.NewRow(value.Int(1), value.Text(strings.Repeat("x", 9<<20)))
+	must(s.Commit([]entry.Op{{Kind: entry.SetCatalog, Catalog: cat}, {Kind: entry.Insert, Table: testTable, New: row}}, nil, nil))
+	if positions, _ := readAll(t, must(s.Slots.Stream("s", 0, 1))); len(positions) != 1 {
+		t.Errorf("streamed %v", positions)
+	}
+	reopen(t, dir.PowerCut(nil), 1)
+}
+
+func TestACommitThatDoesNotFitIsNotLogged(t *testing.T) {
+	one, two := value.NewRow(value.Int(1)), value.NewRow(value.Int(2))
+	keyless := testCatalog("t")
+	keyless.Tables[0].Key = nil
+	dropKey := entry.Op{Kind: entry.SetCatalog, Catalog: keyless}
+	dir := vfs.NewMemory()
+	s := withSlot(t, dir)
+	position := must(s.Commit(inserts(1, 1), nil, nil))
+	for name, ops := range map[string][]entry.Op{
+		"a key that exists":    inserts(1, 1),
+		"a key twice":          append(inserts(2, 1), inserts(2, 1)...),
+		"a key among many":     inserts(-maxKeysTried, maxKeysTried+2),
+		"a missing row":        {{Kind: entry.Update, Table: testTable, New: two}},
+		"two deletes":          {{Kind: entry.Delete, Table: testTable, Old: one}, {Kind: entry.Delete, Table: testTable, Old: one}},
+		"a missing copy":       {dropKey, {Kind: entry.Delete, Table: testTable, Old: two}},
+		"a key over two alike": {dropKey, inserts(1, 1)[0], setCatalog("t")[0]},
+	} {
+		if _, err := s.Commit(ops, nil, nil); !errors.Is(err, ErrInconsistent) || s.Position() != position {
+			t.Fatalf("%s: got %v, and the log moved from %s to %s", name, err, position, s.Position())
+		}
+	}
+	must(s.Commit(inserts(2, 1), nil, nil))
+	reopen(t, dir.PowerCut(nil), 2)
+}
+
+func TestRecoverySkipsALoggedCommitThatDoesNotFit(t *testing.T) {
+	dir := vfs.NewMemory()
+	s := withSlot(t, dir)
+	bad := newTransaction(inserts(2, 2))
+	bad.position = must(s.Commit(inserts(0, 3), nil, nil)) + bad.length()
+	if err := errors.Join(bad.appendTo(s.log, 0), s.log.Sync()); err != nil {
+		t.Fatal(err)
+	}
+	dir = dir.PowerCut(nil)
+	s = reopen(t, dir, 3)
+	if slots := s.Slots.List(); len(slots) > 0 {
+		t.Errorf("%+v may have been sent the commit, and goes on", slots)
+	}
+	must(s.Slots.Create("s", false, 1)).Release()
+	must(s.Commit(inserts(3, 1), nil, nil))
+	if positions, _ := readAll(t, must(reopen(t, dir.PowerCut(nil), 4).Slots.Stream("s", 0, 1))); len(positions) != 1 {
+		t.Errorf("a new slot streamed %v", positions)
+	}
+}
+
+func TestDamageToSyncedRecordsIsRefused(t *testing.T) {
+	for name, test := range map[string]struct {
+		stopped bool
+		// flip counts bytes back from the log's end.
+		flip int64
+	}{"amid the log, after a kill": {false, 500}, "in the last commit, after a stop": {true, 1}} {
+		t.Run(name, func(t *testing.T) {
+			dir := vfs.NewMemory()
+			s := withSlot(t, dir)
+			for i := range 30 {
+				must(s.Commit(inserts(i, 1), nil, nil))
+			}
+			if test.stopped {
+				s.Close()
+			}
+			dir = dir.PowerCut(nil)
+			tail := must(changelog.ReadTail(dir))
+			file, flipped := must(dir.Open(tail.File)), []byte{0}
+			must(file.ReadAt(flipped, tail.Offset-test.flip))
+			must(file.WriteAt([]byte{flipped[0] ^ 1}, tail.Offset-test.flip))
+			if _, err := Open(dir, Options{}); !errors.Is(err, changelog.ErrCorrupt) {
+				t.Fatalf("got %v", err)
+			}
+			must(file.WriteAt(flipped, tail.Offset-test.flip))
+			reopen(t, dir, 30)
+		})
+	}
+}
+
+func TestValuesOfRolledBackTransactionsOutlastAStop(t *testing.T) {
+	dir := vfs.NewMemory()
+	s := withSlot(t, dir)
+	given := must(s.Sequences.Next(testSequence))
+	s.Sequences.Owe([]catalog.TableID{testSequence.ID})
+	s.Close()
+	if next := must(reopen(t, dir, 0).Sequences.Next(testSequence)); next <= given {
+		t.Errorf("got %d after %d", next, given)
+	}
+}

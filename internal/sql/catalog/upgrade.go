@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// Upgrade brings a catalog that the stand-in stored in format 1 to the present one, before it is
+// shared. Any other catalog of that format stays as it is, since its database can describe itself again.
+func (c *Catalog) Upgrade() {
+	if c.Version != 1 || c.StandIn.LastID == 0 {
+		return
+	}
+	c.Version = Version
+	for _, t := range c.Tables {
+		t.Key = distinct(t.Key)
+	}
+	for _, f := range c.Functions {
+		upgradeFunction(f, c.Domains)
+	}
+	for _, s := range c.StandIn.Sequences {
+		for _, t := range c.Tables {
+			if t.ID == s.Table && t.Columns[s.Column].Identity != "" {
+				s.Type = t.Columns[s.Column].Type.Base
+			}
+		}
+	}
+}
+
+func distinct(columns []int) (once []int) {
+	for _, column := range columns {
+		if !slices.Contains(once, column) {
+			once = append(once, column)
+		}
+	}
+	return once
+}
+
+// upgradeFunction deals with a function that may be from before a signature kept its domains. Only
+// a later one has positions, domains or a row type.
+func upgradeFunction(f *Function, domains []*Domain) {
+	signature := slices.Concat(f.Args, f.Columns, []Argument{{Type: f.Result, Domain: f.ResultDomain}})
+	builtIn := f.Schema == "auth" && len(f.Args) == 0 && slices.Contains([]string{"jwt", "uid", "role"}, f.Name)
+	if path, ok := f.Settings["search_path"]; ok {
+		f.Settings["search_path"] = quoteCapitals(path)
+	}
+	if builtIn || f.ResultRow != "" || slices.ContainsFunc(signature, func(a Argument) bool { return a.Position != 0 || a.Domain != "" }) {
+		return
+	}
+	for _, d := range domains {
+		over := func(a Argument) bool { return a.Type.Element().Unmodified() == d.Type.Element().Unmodified() }
+		if (d.NotNull || len(d.Checks) > 0 || d.Type.Mod != 0) && slices.ContainsFunc(signature, over) {
+			f.Unsupported = "an earlier release did not store whether it takes or returns the domain " + d.Name + ". Run its CREATE OR REPLACE FUNCTION again"
+		}
+	}
+	if len(f.Columns) == 1 && f.Result.Base == value.BaseRecord {
+		f.Unsupported = "an earlier release did not store whose rows it returns. Run its CREATE OR REPLACE FUNCTION again"
+	}
+}
+
+// quoteCapitals quotes the names in a search path that would otherwise be folded.
+func quoteCapitals(path string) string {
+	if strings.Contains(path, `"`) {
+		return path
+	}
+	names := strings.Split(path, ", ")
+	for i, name := range names {
+		if name != strings.ToLower(name) {
+			names[i] = `"` + name + `"`
+		}
+	}
+	return strings.Join(names, ", ")
+}
