@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
@@ -31,7 +32,8 @@ const (
 // copier reads all tables at one exported snapshot, several at a time. A table that cannot be read
 // there is marked instead, and the stream copies it.
 type copier struct {
-	source   *Source
+	source *Source
+	// snapshot is empty if the slot has none. Then every table is marked.
 	snapshot string
 	// published has each table's publication from before the slot was asked for. The slot has waited
 	// for the writers that were open then. It is nil on the stand-in.
@@ -46,6 +48,9 @@ type copier struct {
 func (c *copier) run(ctx context.Context, position lsn.Position, options store.Options) (*store.Store, error) {
 	cat, err := c.describe(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.awaitVisible(ctx); err != nil {
 		return nil, err
 	}
 	c.loader = store.NewLoader(cat, position, options)
@@ -79,6 +84,34 @@ func (c *copier) describe(ctx context.Context) (cat *catalog.Catalog, err error)
 	return cat, err
 }
 
+// hiddenCommits tests for transactions that a snapshot sees and queries do not. A snapshot lists only those
+// that are older than some transaction that has ended.
+const hiddenCommits = `SELECT EXISTS (
+	SELECT FROM pg_current_snapshot() present, pg_snapshot_in(textout($1)) exported, LATERAL (
+		SELECT pg_snapshot_xip(present) UNION ALL
+		SELECT xid8in(int8out(generate_series(int8in(xid8out(pg_snapshot_xmax(present))), int8in(xid8out(pg_snapshot_xmax(exported))) - 1)))) open (id)
+	WHERE pg_visible_in_snapshot(id, exported))`
+
+// awaitVisible returns once queries see all that the snapshot does. That is made from the log, so it has the
+// commits that still wait for a synchronous standby, and that a failover could lose.
+func (c *copier) awaitVisible(ctx context.Context) error {
+	if c.published == nil || c.snapshot == "" {
+		return nil
+	}
+	var exported string
+	err := c.atSnapshot(ctx, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, "SELECT textin(pg_snapshot_out(pg_current_snapshot()))").Scan(&exported)
+	})
+	report := rate.Sometimes{Interval: progressEvery}
+	for hidden := true; err == nil && hidden; {
+		if err = c.source.pool.QueryRow(ctx, hiddenCommits, exported).Scan(&hidden); err == nil && hidden {
+			report.Do(func() { slog.Info("the copy waits for commits that a synchronous standby has yet to confirm") })
+			err = wait.Sleep(ctx, yieldPoll)
+		}
+	}
+	return err
+}
+
 func (c *copier) logProgress(ctx context.Context) {
 	for wait.Sleep(ctx, progressEvery) == nil {
 		slog.Info("copying the tables", "rows", c.rows.Load())
@@ -108,13 +141,17 @@ func (c *copier) copyTable(ctx context.Context, table *catalog.Table) error {
 		return c.atSnapshot(ctx, func(conn *pgx.Conn) error { return copyTable(ctx, conn.PgConn(), table, nil, read.chunking, read.take) })
 	}
 	err := errRaced
-	if c.published[table.ID] == table.Publication {
+	if c.snapshot != "" && c.published[table.ID] == table.Publication {
 		_, err = c.source.read(ctx, read)
 	}
-	if !errors.Is(err, errRaced) {
+	switch {
+	case errors.Is(err, errRaced):
+		slog.Info("a table will be copied later", "table", tableName(table), "reason", err)
+	case (statementFailed(err) || errors.Is(err, errCut)) && ctx.Err() == nil:
+		slog.Warn("could not copy a table, and will retry", "table", tableName(table), "error", err)
+	default:
 		return err
 	}
-	slog.Info("a table will be copied later", "table", tableName(table), "reason", err)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.missed = append(c.missed, table.ID)

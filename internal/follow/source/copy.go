@@ -16,7 +16,7 @@ import (
 )
 
 // Copy creates a generation's slot, and copies every table as it was at the slot's first position,
-// which becomes the store's head. Writers are not held up, and a table that a migration wants is only
+// which becomes the store's head. Writers are not held up, and a table that cannot be read there is only
 // marked, for the stream to copy. It drops the slots of that generation and earlier ones.
 func (s *Source) Copy(ctx context.Context, generation uint64, options store.Options) (*store.Store, error) {
 	started := time.Now()
@@ -48,8 +48,16 @@ func (s *Source) copyAll(ctx context.Context, generation uint64, options store.O
 	}()
 	temporary := s.config.Private && !s.config.KeepSlot
 	slog.Info("creating the replication slot, which waits for open transactions", "slot", s.slotName(generation))
-	slot, err := pglogrepl.CreateReplicationSlot(ctx, conn, s.slotName(generation), "pgoutput",
-		pglogrepl.CreateReplicationSlotOptions{Temporary: temporary, SnapshotAction: "EXPORT_SNAPSHOT"})
+	create := func(snapshot string) (pglogrepl.CreateReplicationSlotResult, error) {
+		return pglogrepl.CreateReplicationSlot(ctx, conn, s.slotName(generation), "pgoutput",
+			pglogrepl.CreateReplicationSlotOptions{Temporary: temporary, SnapshotAction: snapshot})
+	}
+	slot, err := create("EXPORT_SNAPSHOT")
+	// A snapshot must list every savepoint and rollback since the oldest open transaction, and has little room.
+	if sqlState(err) == stateTryAgain {
+		slog.Info("the database is too busy for one snapshot, so each table is copied at its own", "reason", err)
+		slot, err = create("NOEXPORT_SNAPSHOT")
+	}
 	if err != nil {
 		return nil, err
 	}

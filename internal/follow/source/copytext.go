@@ -24,7 +24,7 @@ func copyTable(ctx context.Context, conn *pgconn.PgConn, table *catalog.Table, g
 	format := decode.NewCopy(table)
 	var decoders errgroup.Group
 	decoders.SetLimit(c.goroutines)
-	lines := &lineChunker{chunkBytes: c.chunkBytes, full: func(text string) {
+	lines := &lineChunker{stopped: ctx.Err, chunkBytes: c.chunkBytes, full: func(text string) {
 		decoders.Go(func() error {
 			rows, err := format.Rows(text)
 			take(rows)
@@ -70,6 +70,8 @@ type lineChunker struct {
 	chunkBytes int
 	buffer     []byte
 	full       func(text string)
+	// stopped ends the read at once. The connection would first hand over all that it has buffered.
+	stopped func() error
 }
 
 func (w *lineChunker) Write(data []byte) (int, error) {
@@ -77,7 +79,7 @@ func (w *lineChunker) Write(data []byte) (int, error) {
 	if n := len(w.buffer); n >= w.chunkBytes && w.buffer[n-1] == '\n' {
 		w.flush()
 	}
-	return len(data), nil
+	return len(data), w.stopped()
 }
 
 func (w *lineChunker) flush() {

@@ -71,18 +71,6 @@ func (s *Source) checkEarly(ctx context.Context, decoder *decode.Decoder, messag
 	return s.turnLate(errors.New("the database has sent changes that were rolled back"))
 }
 
-// checkFailure takes the error that ended a stream of PostgreSQL's.
-func (s *Source) checkFailure(err error) error {
-	if sqlState(err) == stateNoObject { // Before version 18, no sender gets past the time without a publication.
-		return fmt.Errorf("%w: %w", ErrHistory, err)
-	}
-	// Its sender fails in many ways on a row that it prints with outdated facts. Only FATAL is about the connection.
-	if failure, ok := errors.AsType[*pgconn.PgError](err); s.late.Load() || !ok || failure.SeverityUnlocalized != "ERROR" {
-		return err
-	}
-	return s.turnLate(err)
-}
-
 // checkFence takes the error that ended a fence.
 func (s *Source) checkFence(err error) error {
 	switch {

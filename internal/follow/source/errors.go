@@ -8,6 +8,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/pooler"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
 // Errors that call for something other than trying again.
@@ -24,6 +25,7 @@ var (
 const (
 	stateBadLogin          = "28000"
 	stateBadPassword       = "28P01"
+	stateTryAgain          = "40001"
 	stateNoDatabase        = "3D000"
 	stateNoSchema          = "3F000"
 	stateNoPrivilege       = "42501"
@@ -36,6 +38,7 @@ const (
 	statePrerequisiteUnmet = "55000"
 	stateInUse             = "55006"
 	stateLockTimeout       = "55P03"
+	stateCanceled          = "57014"
 	stateCannotConnectNow  = "57P03"
 )
 
@@ -52,6 +55,12 @@ func sqlState(err error) string {
 	return ""
 }
 
+// statementFailed tells the database's refusal of one statement from the loss of a connection.
+func statementFailed(err error) bool {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && refusal.SeverityUnlocalized == "ERROR"
+}
+
 // explain says what was being done, and adds the remedy and the sentinel that the error calls for.
 func explain(doing string, err error) error {
 	if err == nil {
@@ -64,7 +73,7 @@ func explain(doing string, err error) error {
 	if errors.Is(err, decode.ErrDiverged) {
 		return fmt.Errorf("%w: %w", ErrHistory, err)
 	}
-	if err = pooler.Explain(err); errors.Is(err, pooler.ErrPooler) {
+	if err = pooler.Explain(err); errors.Is(err, pooler.ErrPooler) || errors.Is(err, setup.ErrOldRelease) {
 		return fmt.Errorf("%w: %w", ErrUnprepared, err)
 	}
 	switch sqlState(err) {

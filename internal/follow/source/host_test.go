@@ -97,15 +97,14 @@ func TestUpdatesWorkAfterAKeyIsLost(t *testing.T) {
 func TestATruncatedControlRowIsPutBack(t *testing.T) {
 	t.Parallel()
 	m := follow(t, pgtest.Start(t).URL(), notes)
-	// A node reads the row all the time, and trusts only a recent reading.
-	must(m.source.Control(t.Context()))(t)
 	m.exec("TRUNCATE notes, fanlight.control")
 	m.exec("INSERT INTO notes VALUES (2, 'b')")
 	m.verify()
 	wantEqual(t, "the document", must(m.source.Control(t.Context()))(t).Document, "first")
 	m.stream.Close()
 	m.exec("TRUNCATE fanlight.control")
-	wantEqual(t, "a newcomer's row", must(open(t, Config{URL: m.engineURL}).Control(t.Context()))(t), Control{})
+	wantEqual(t, "a newcomer's row", must(open(t, Config{URL: m.engineURL}).Control(t.Context()))(t),
+		Control{Version: 1, Beat: entry.Beat{Term: 7}, Document: "first"})
 }
 
 func TestOthersLogicalMessagesMakeNoEntry(t *testing.T) {

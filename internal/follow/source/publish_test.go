@@ -105,7 +105,7 @@ func TestAnEditedPublicationIsRepaired(t *testing.T) {
 		"no deletes":    alter + "SET (publish = 'insert, update, truncate')",
 		"nothing":       alter + "SET (publish = '')",
 		"dropped table": alter + "DROP TABLE notes",
-		"control row":   alter + "ADD TABLE fanlight.control",
+		"own schema":    "CREATE TABLE fanlight.stray (id int PRIMARY KEY); " + alter + "ADD TABLE fanlight.stray",
 		"row filter":    alter + "SET TABLE notes WHERE (id > 5), events_low",
 		"column list":   alter + "SET TABLE notes (id), events_low",
 		"by the root":   alter + "SET (publish_via_partition_root = true);" + alter + "ADD TABLES IN SCHEMA public",

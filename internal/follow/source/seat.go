@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
 // PostgreSQL's limit on the engine's role keeps ordinary connections to 6, and does not hold back
@@ -43,15 +44,20 @@ func (s *Source) connectReplication(ctx context.Context) (*pgconn.PgConn, error)
 	if err != nil {
 		return nil, err
 	}
-	if !onPostgreSQL || s.config.Private {
+	if !onPostgreSQL {
 		return pgconn.ConnectConfig(ctx, s.replication)
 	}
 	err = s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		s.window.Store(int64(windowTo(conn.Conn().PgConn())))
-		return nil
+		if !s.config.Private {
+			s.window.Store(int64(windowTo(conn.Conn().PgConn())))
+		}
+		return setup.CheckRelease(ctx, conn.Conn())
 	})
 	if err != nil {
 		return nil, err
+	}
+	if s.config.Private {
+		return pgconn.ConnectConfig(ctx, s.replication)
 	}
 	config := s.replication.Copy()
 	name := config.RuntimeParams["application_name"] + " " + strings.ToLower(rand.Text()[:8])

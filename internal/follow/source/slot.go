@@ -56,7 +56,7 @@ func (s *Source) Slot(ctx context.Context, generation uint64) (Slot, error) {
 	var slot Slot
 	var confirmed, restart, status, head *string
 	err := s.pool.QueryRow(ctx, "SELECT active, confirmed_flush_lsn::text, restart_lsn::text, wal_status "+
-		"FROM pg_replication_slots WHERE slot_name = $1", s.slotName(generation)).Scan(&slot.Active, &confirmed, &restart, &status)
+		"FROM pg_replication_slots WHERE slot_name = $1 AND database = $2", s.slotName(generation), s.database).Scan(&slot.Active, &confirmed, &restart, &status)
 	slot.Exists = err == nil
 	if slot.Exists || errors.Is(err, pgx.ErrNoRows) {
 		err = s.pool.QueryRow(ctx, "SELECT pg_current_wal_lsn()::text").Scan(&head)
@@ -95,45 +95,64 @@ func (s *Source) markRestartPoint(ctx context.Context, generation uint64) error 
 	return err
 }
 
-// generations lists the generations that have a slot.
-func (s *Source) generations(ctx context.Context) (generations []uint64, err error) {
-	rows, _ := s.pool.Query(ctx, "SELECT slot_name::text FROM pg_replication_slots WHERE database = $1", s.database)
-	names, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	for _, name := range names {
-		suffix, ours := strings.CutPrefix(name, s.slotPrefix)
-		if generation, err := strconv.ParseUint(suffix, 10, 64); ours && err == nil {
+// clusterSlot matches the name of any cluster's slot, and privateSlot that of a private source's.
+var (
+	clusterSlot = regexp.MustCompile(`^fanlight_[a-z0-9_]+_[0-9]+$`)
+	privateSlot = regexp.MustCompile(`^fanlight_private_[a-z0-9]{8}_[0-9]+$`)
+)
+
+// listSlots gives the generations that have a slot, and the idle slots that a rename has left behind: this
+// database's under its former name, and those under this name of the database that had it before.
+func (s *Source) listSlots(ctx context.Context) (generations []uint64, orphans []string, err error) {
+	var name, database string
+	var active bool
+	rows, _ := s.pool.Query(ctx, "SELECT slot_name::text, database::text, active FROM pg_replication_slots WHERE plugin = 'pgoutput'")
+	_, err = pgx.ForEachRow(rows, []any{&name, &database, &active}, func() error {
+		suffix, prefixed := strings.CutPrefix(name, s.slotPrefix)
+		generation, notNumber := strconv.ParseUint(suffix, 10, 64)
+		switch named, here := prefixed && notNumber == nil, database == s.database; {
+		case named && here:
 			generations = append(generations, generation)
+		case active || s.config.Private:
+		case named, here && clusterSlot.MatchString(name) && !privateSlot.MatchString(name):
+			orphans = append(orphans, name)
 		}
-	}
-	return generations, err
+		return nil
+	})
+	return generations, orphans, err
 }
 
 // dropThrough drops the slots of the generations up to last.
 func (s *Source) dropThrough(ctx context.Context, last uint64) error {
-	generations, err := s.generations(ctx)
+	generations, orphans, err := s.listSlots(ctx)
 	if err != nil {
 		return err
 	}
-	return s.drop(ctx, slices.DeleteFunc(generations, func(g uint64) bool { return g > last }))
+	return s.drop(ctx, slices.DeleteFunc(generations, func(g uint64) bool { return g > last }), orphans)
 }
 
 // dropStrays drops the slots that deposed readers created late, which would keep log for good. A
 // successor drops the current slot before it creates its own, so that is never taken for a stray.
 func (s *Source) dropStrays(ctx context.Context, current uint64) error {
-	generations, err := s.generations(ctx)
+	generations, orphans, err := s.listSlots(ctx)
 	if err != nil || !slices.Contains(generations, current) {
 		return err
 	}
-	return s.drop(ctx, slices.DeleteFunc(generations, func(g uint64) bool { return g == current }))
+	return s.drop(ctx, slices.DeleteFunc(generations, func(g uint64) bool { return g == current }), orphans)
 }
 
-// drop uses the pool, because PostgreSQL's limit on the role does not hold back replication connections.
-func (s *Source) drop(ctx context.Context, generations []uint64) error {
+// drop drops the generations' slots, and others by their names. It uses the pool, because PostgreSQL's
+// limit on the role does not hold back replication connections.
+func (s *Source) drop(ctx context.Context, generations []uint64, names []string) error {
 	for _, generation := range generations {
-		name := s.slotName(generation)
+		names = append(names, s.slotName(generation))
+	}
+	for _, name := range names {
 		err := whenReleased(ctx, func() error {
-			_, err := s.pool.Exec(ctx, "SELECT pg_drop_replication_slot($1)", name)
-			return err
+			return s.asLogin(ctx, func(conn *pgx.Conn) error {
+				_, err := conn.Exec(ctx, "SELECT pg_drop_replication_slot($1)", name)
+				return err
+			})
 		})
 		if err != nil && sqlState(err) != stateNoObject {
 			return fmt.Errorf("dropping slot %s: %w", name, err)

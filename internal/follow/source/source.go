@@ -88,9 +88,7 @@ type Source struct {
 	mu sync.Mutex
 	// slotHolder is the connection that a temporary slot lives in, between Copy and Stream.
 	slotHolder *pgconn.PgConn
-	// lastControl is the control row as it was at lastControlAt.
-	lastControl   Control
-	lastControlAt time.Time
+	failures   senderFailures
 }
 
 // querier is the pool, or one transaction.

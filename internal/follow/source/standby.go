@@ -1,6 +1,10 @@
 package source
 
-import "context"
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+)
 
 const (
 	// spareConnections is what the reader's five leave of the cluster's eight.
@@ -10,8 +14,8 @@ const (
 	// those that another standby has stopped using: a paused one would keep its lookout for a minute.
 	clearSpare = `WITH nodes AS MATERIALIZED (
 			SELECT pid, split_part(application_name, ' ', 3) AS node, split_part(application_name, ' ', 4) = 'log' AS streams,
-				application_name <> $1 AND usename = session_user AND state = 'idle' AND state_change < now() - interval '500 ms' AS unused
-			FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE '` + NodePrefix + `%')
+				application_name <> $1 AND state = 'idle' AND state_change < now() - interval '500 ms' AS unused
+			FROM pg_stat_activity WHERE datname = current_database() AND usename = session_user AND application_name LIKE '` + NodePrefix + `%')
 		SELECT count(*), count(CASE WHEN unused AND EXISTS (SELECT FROM nodes WHERE streams) THEN pg_terminate_backend(pid) END)
 		FROM nodes WHERE node NOT IN (SELECT node FROM nodes WHERE streams)`
 )
@@ -30,5 +34,6 @@ func (s *Source) makeRoom(ctx context.Context) bool {
 		return false
 	}
 	var held int
-	return s.pool.QueryRow(ctx, clearSpare, s.name).Scan(&held, nil) == nil && held < spareConnections
+	err := s.asLogin(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, clearSpare, s.name).Scan(&held, nil) })
+	return err == nil && held < spareConnections
 }

@@ -108,7 +108,7 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 		st.entries.End(context.Cause(ctx))
 	})
 	socket.usedUp.Store(new(st.announce))
-	st.running.Go(func() { stop(st.receive(ctx, decoder)) })
+	st.running.Go(func() { stop(st.receive(ctx, decoder, head)) })
 	st.running.Go(func() { stop(st.report(ctx)) })
 	st.running.Go(func() { stop(st.watch(ctx)) })
 	st.repeat(ctx, "drop the slots of other generations", sweepEvery, s.dropStrays)
@@ -194,15 +194,15 @@ func (st *Stream) Close() {
 	st.running.Wait()
 }
 
-// receive decodes messages until the connection fails.
-func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
+// receive decodes messages until the connection fails. reached starts as the caller's head.
+func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached lsn.Position) error {
 	for bytes := 0; ; {
 		st.holdback.large = bytes > largeBytes && decoder.Amid()
 		data, position, err := st.nextData()
 		switch {
 		case st.fence == nil:
 		case err != nil:
-			err = st.source.checkFailure(err)
+			err = st.checkFailure(err, reached)
 		default:
 			err = st.source.checkEarly(ctx, decoder, data, position)
 		}
@@ -216,6 +216,7 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder) error {
 		st.noteCost(decoder, c)
 		if c != nil && err == nil {
 			st.heard.Store(true)
+			reached = max(reached, c.Position)
 			st.holdback.noteCommit(time.Duration(c.CommitMicros-value.EpochSeconds*value.Second) * time.Microsecond)
 			err, bytes = st.put(ctx, c, bytes), 0
 		}

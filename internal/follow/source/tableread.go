@@ -20,9 +20,14 @@ import (
 // yieldPoll is how long a read can keep a migration waiting, and the application behind that.
 const yieldPoll = 50 * time.Millisecond
 
+// boundStall has the server end a read whose node takes nothing for this long. A paused one cannot give way.
+const boundStall = "SET LOCAL tcp_user_timeout = '3s'; SET LOCAL idle_in_transaction_session_timeout = '3s'"
+
 var (
 	// errRaced means that a migration has the table, wants it, or has changed it since it was described.
 	errRaced = errors.New("a migration came between")
+	// errCut means that a read lost its connection.
+	errCut = errors.New("the read was cut off")
 	// errLarge means that a table is over a read's maxBytes.
 	errLarge = errors.New("the table is large")
 )
@@ -48,6 +53,9 @@ func (s *Source) read(ctx context.Context, t tableRead) (snapshot string, err er
 	watcher.Go(func() { stop(s.awaitRival(ctx, reading, t.table.ID)) })
 	err = s.pool.AcquireFunc(reading, func(conn *pgxpool.Conn) error {
 		snapshot, err = t.run(reading, conn.Conn())
+		if err != nil && conn.Conn().IsClosed() { // The server may have ended a read that stalled.
+			err = errors.Join(errCut, err)
+		}
 		_, _ = conn.Exec(reading, "ROLLBACK") // The pool discards a connection that is left inside a transaction.
 		return err
 	})
@@ -87,7 +95,7 @@ const inspectTable = `SELECT pg_current_snapshot()::text, pg_table_size(c.oid),
 func (t *tableRead) run(ctx context.Context, conn *pgx.Conn) (snapshot string, err error) {
 	name := tableName(t.table)
 	// The lock comes before a snapshot of the read's own.
-	if _, err := conn.Exec(ctx, beginAt(t.exported)+"; LOCK TABLE ONLY "+name+" IN ACCESS SHARE MODE NOWAIT"); err != nil {
+	if _, err := conn.Exec(ctx, beginAt(t.exported)+"; "+boundStall+"; LOCK TABLE ONLY "+name+" IN ACCESS SHARE MODE NOWAIT"); err != nil {
 		return "", err
 	}
 	var bytes int64

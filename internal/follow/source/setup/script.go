@@ -14,7 +14,7 @@ var files embed.FS
 func InstallScript(leaveOut []string) (string, error) {
 	choice, err := leaveOutStatement(leaveOut)
 	return begin() + concatenate("check-schema", "upgrade", "objects", "reach") + description() +
-		concatenate("publish", "engine") + choice + "COMMIT;\n", err
+		concatenate("publish", "control", "engine") + choice + "COMMIT;\n", err
 }
 
 // UndoScript is the SQL that Undo runs.

@@ -94,7 +94,7 @@ func Check(ctx context.Context, ownerURL string) error {
 }
 
 func checkSuitable(ctx context.Context, conn *pgx.Conn) error {
-	return errors.Join(checkServer(ctx, conn, requirements...), checkReplication(ctx, conn))
+	return errors.Join(CheckRelease(ctx, conn), checkServer(ctx, conn, requirements...), checkReplication(ctx, conn))
 }
 
 // checkReplication tries a login, because managed services allow replication in ways of their own.

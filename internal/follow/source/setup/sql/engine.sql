@@ -36,11 +36,13 @@ DECLARE
 BEGIN
   EXECUTE format('REVOKE ALL ON SCHEMA fanlight FROM %s', others);
   EXECUTE format('REVOKE ALL ON ALL TABLES IN SCHEMA fanlight FROM %s', others);
+  EXECUTE format('REVOKE ALL ON ALL SEQUENCES IN SCHEMA fanlight FROM %s', others);
   EXECUTE format('REVOKE ALL ON ALL FUNCTIONS IN SCHEMA fanlight FROM %s', others);
   GRANT USAGE ON SCHEMA fanlight TO pg_database_owner;
   GRANT SELECT ON ALL TABLES IN SCHEMA fanlight TO pg_database_owner;
+  GRANT SELECT ON ALL SEQUENCES IN SCHEMA fanlight TO pg_database_owner;
   IF engine IS NOT NULL THEN
-    EXECUTE format('GRANT INSERT, UPDATE ON fanlight.control TO %I', engine);
+    EXECUTE format('GRANT UPDATE ON fanlight.control TO %I', engine);
     EXECUTE format('GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fanlight TO %I', engine);
   END IF;
 END $$;

@@ -1,10 +1,5 @@
 CREATE SCHEMA IF NOT EXISTS fanlight;
 
--- The lease of the node that reads the log, and its heartbeat.
-CREATE TABLE IF NOT EXISTS fanlight.control (
-  id int PRIMARY KEY, version bigint NOT NULL, term bigint NOT NULL, beat bigint NOT NULL, document text NOT NULL);
-INSERT INTO fanlight.control VALUES (1, 0, 0, 0, '') ON CONFLICT DO NOTHING;
-
 -- A slot keeps the log from a record of running transactions on, and a new reader must read all of
 -- that again. PostgreSQL writes such a record every 15 s. From version 16 it can be asked for more.
 CREATE OR REPLACE FUNCTION fanlight.mark_restart_point(slot name) RETURNS void

@@ -62,13 +62,11 @@ BEGIN
 END $$;
 
 -- The lock keeps out only DDL and VACUUM. What an open transaction wrote before this commit is not
--- sent, so a table's copy waits for those. Before 15.13, 16.9 and 17.5 it could make the sender leave
--- out later ones too, so there the table must have no writer.
+-- sent, so a table's copy waits for those.
 CREATE OR REPLACE FUNCTION fanlight.add_tables(ids oid[], patient boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET enable_nestloop = off AS $$
 DECLARE
-  flawed boolean := current_setting('server_version_num')::int <@ '{[150000,150013), [160000,160009), [170000,170005)}'::int4multirange;
-  locked oid[] := ARRAY(SELECT fanlight.lock_tables(ids, CASE WHEN flawed THEN 'SHARE ROW EXCLUSIVE' ELSE 'SHARE UPDATE EXCLUSIVE' END, patient));
+  locked oid[] := ARRAY(SELECT fanlight.lock_tables(ids, 'SHARE UPDATE EXCLUSIVE', patient));
 BEGIN
   PERFORM fanlight.run(format('ALTER PUBLICATION %I ADD TABLE %s', home, string_agg(format('ONLY %s', id::regclass), ', ')))
   FROM fanlight.fitness f WHERE id = ANY (locked) AND kind = 'r' AND identified AND hazard IS NULL

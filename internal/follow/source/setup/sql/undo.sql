@@ -2,6 +2,7 @@
 DO $$
 DECLARE
   engine name;
+  acting text := current_setting('role');
 BEGIN
   IF to_regnamespace('fanlight') IS NULL AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'fanlight_by_index')
     AND coalesce(current_setting('fanlight.engine', true), '') = '' THEN
@@ -11,8 +12,11 @@ BEGIN
     engine := (fanlight.option('engine'))[1];
   END IF;
   engine := coalesce(engine, nullif(current_setting('fanlight.engine', true), ''));
+  -- A role that the login sets by default has no right to its sessions or to slots.
+  SET LOCAL ROLE NONE;
   PERFORM pg_terminate_backend(pid, 10000) FROM pg_stat_activity
   WHERE datname = current_database() AND application_name ~ '^fanlight (node|seat|private) ' AND pg_has_role(usesysid, 'USAGE');
+  PERFORM set_config('role', acting, true);
   DROP PUBLICATION IF EXISTS fanlight, fanlight_by_index;
   DROP SCHEMA IF EXISTS fanlight CASCADE;
   -- A copy of another database names that one's role, until the setup has run in it.
@@ -21,6 +25,7 @@ BEGIN
     EXECUTE format('REVOKE ALL ON DATABASE %I FROM %I', current_database(), engine);
     EXECUTE format('DROP ROLE %I', engine);
   END IF;
+  SET LOCAL ROLE NONE;
   PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots
   WHERE database = current_database() AND starts_with(slot_name, 'fanlight_') AND NOT temporary;
 END $$;

@@ -1,0 +1,60 @@
+package source
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+)
+
+// evictWait is how long a connection that was told to end is told again.
+const evictWait = 500 * time.Millisecond
+
+// Evict ends the connections of every other node, and any node's stream, this one's included.
+// A new reader calls it first, because a paused one still holds the slot.
+//
+// Any login can take a node's name, so it leaves alone those that it has no right to end.
+//
+// A sender whose socket is full gets stuck in saying that it ends, and keeps the slot. Another signal
+// frees it, so those that linger get more.
+func (s *Source) Evict(ctx context.Context) error {
+	sql := "SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity " +
+		"WHERE datname = $1 AND application_name LIKE '" + NodePrefix + "%' AND application_name <> $2"
+	end := func(sql string, args ...any) (pids []int32, err error) {
+		err = s.asLogin(ctx, func(conn *pgx.Conn) error {
+			if !setup.IsStandIn(conn.PgConn()) {
+				sql += " AND (usename = session_user OR current_setting('is_superuser') = 'on')"
+			}
+			rows, _ := conn.Query(ctx, sql, append([]any{s.database, s.name}, args...)...)
+			pids, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (pid int32, err error) {
+				err = row.Scan(&pid, nil)
+				return pid, err
+			})
+			return err
+		})
+		return pids, err
+	}
+	pids, err := end(sql)
+	for deadline := time.Now().Add(evictWait); err == nil && len(pids) > 0 && time.Now().Before(deadline); {
+		if err = wait.Sleep(ctx, releasePoll); err == nil {
+			pids, err = end(sql+" AND pid = ANY ($3)", pids)
+		}
+	}
+	return explain("ending other nodes' connections", err)
+}
+
+// asLogin runs one statement with the rights of the login itself. A role that the login sets by default may
+// own the tables, but has no right to its sessions or to slots.
+func (s *Source) asLogin(ctx context.Context, use func(*pgx.Conn) error) error {
+	return s.pool.AcquireFunc(ctx, func(pooled *pgxpool.Conn) error {
+		conn := pooled.Conn()
+		if setup.IsStandIn(conn.PgConn()) {
+			return use(conn)
+		}
+		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL ROLE NONE"}, func(pgx.Tx) error { return use(conn) })
+	})
+}

@@ -1,0 +1,41 @@
+package source
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+// fragile is a type whose output function fails on all but short values, as PostgreSQL's do on text of over 1 GB.
+const fragile = `CREATE TYPE fragile;
+	CREATE FUNCTION fragile_in(cstring) RETURNS fragile LANGUAGE internal STRICT IMMUTABLE AS 'int8in';
+	CREATE FUNCTION fragile_out(fragile) RETURNS cstring LANGUAGE internal STRICT IMMUTABLE AS 'timestamp_out';
+	CREATE TYPE fragile (INPUT = fragile_in, OUTPUT = fragile_out, LIKE = bigint);
+	CREATE TABLE uploads (id int PRIMARY KEY, doc fragile);`
+
+const unprintable = "INSERT INTO uploads VALUES (1, '-9000000000000000000')"
+
+func TestARowThatCannotBePrintedCostsOnlyItsTable(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), fragile+notes)
+	m.exec(unprintable)
+	m.exec("INSERT INTO notes VALUES (2)")
+	for range 10 {
+		if _, err := m.tryBeat(t.Context()); errors.Is(err, ErrHistory) {
+			m.stream.Close()
+			m.copy()
+			check(t, m.connect())
+			break
+		}
+		m.stream.Close()
+		check(t, m.connect())
+	}
+	wantEqual(t, "the generation", m.generation, 2)
+	m.exec("INSERT INTO notes VALUES (3)")
+	m.beatAndApply()
+	wantEqual(t, "the other table's rows", len(m.storedRows(m.table("notes"))), 3)
+	wantEqual(t, "whether the table is marked", m.table("uploads").Copying != 0, true)
+	m.exec("DELETE FROM uploads")
+	m.verify()
+}

@@ -1,0 +1,40 @@
+-- The lease of the node that reads the log, and its heartbeat. The table is unlogged, so that no publication
+-- FOR ALL TABLES carries it, and clearing its old versions cancels no query on a standby. Nor may ANALYZE leave
+-- old versions of its statistics, or VACUUM lock it.
+CREATE UNLOGGED TABLE IF NOT EXISTS fanlight.control (
+  id int PRIMARY KEY, version bigint NOT NULL, term bigint NOT NULL, beat bigint NOT NULL, document text NOT NULL)
+WITH (autovacuum_analyze_threshold = 2147483647, vacuum_truncate = off);
+
+-- What outlasts a crash or a failover, which empty the table. The sequence holds the term, which only nodes
+-- may know. Its comment holds the version and the document.
+CREATE SEQUENCE IF NOT EXISTS fanlight.lease MINVALUE 0;
+
+-- If the application's event trigger refuses the comment, an older lease stays. After a crash that costs a new copy.
+CREATE OR REPLACE FUNCTION fanlight.keep_control(version bigint, term bigint, document text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
+BEGIN
+  PERFORM setval('fanlight.lease', term);
+  PERFORM fanlight.run(format('COMMENT ON SEQUENCE fanlight.lease IS %L', concat(version, ' ', document)));
+EXCEPTION WHEN OTHERS THEN
+  RAISE WARNING 'Fanlight''s lease will not outlast a crash: %', SQLERRM;
+END $$;
+
+-- It names the key, so that it fails on a table that a restore has yet to fill.
+CREATE OR REPLACE FUNCTION fanlight.restore_control() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  INSERT INTO fanlight.control
+  SELECT 1, coalesce(int8in(textout(kept[1])), 0), last_value, 0, coalesce(kept[2], '')
+  FROM fanlight.lease, regexp_match(obj_description('fanlight.lease'::regclass, 'pg_class'), '^([0-9]+) (.*)$') kept
+  ON CONFLICT (id) DO NOTHING;
+END $$;
+
+-- Earlier releases logged the table.
+DO $$
+BEGIN
+  IF (SELECT relpersistence = 'p' FROM pg_class WHERE oid = 'fanlight.control'::regclass) THEN
+    ALTER TABLE fanlight.control SET UNLOGGED, SET (autovacuum_analyze_threshold = 2147483647, vacuum_truncate = off);
+    PERFORM fanlight.keep_control(version, term, document) FROM fanlight.control;
+  END IF;
+  PERFORM fanlight.restore_control();
+END $$;

@@ -1,0 +1,13 @@
+# A stalled node kept a migration waiting
+
+**How it showed.** With the only node stopped while it read a table, `ALTER TABLE` waited for as long as it was allowed to.
+
+**Cause.** Only the node itself ended the read.
+
+**Fix.** The read's transaction sets `tcp_user_timeout` and `idle_in_transaction_session_timeout` to 3 s, so the server ends it. A first copy marks a
+table whose read was cut off.
+
+**Cost.** A node that takes nothing for 3 s reads that table again. `tcp_user_timeout` does nothing on a Unix socket, so there a node that is paused
+amid a large table still holds the lock until another evicts it.
+
+**Test.** `TestTheServerEndsAReadWhoseNodeHasStalled`.
