@@ -46,6 +46,14 @@ var settings = map[string]string{
 const postgresSettings = `SET quote_all_identifiers = off;
 	SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) IS NOT NULL`
 
+// yielding is for pooled sessions on PostgreSQL, which lock its catalogs and tables. The server itself ends
+// their waits and their pauses, so the application wins even while a node is stuck. A wait must end before
+// the application looks for a deadlock, since whoever finds one fails.
+//
+// A replication connection is spared. It must wait for open transactions, and then idle with its snapshot.
+const yielding = `SET lock_timeout = 100; SET idle_in_transaction_session_timeout = '5s'; SET tcp_user_timeout = '5s';
+	SELECT set_config('lock_timeout', concat(greatest(1, least(100, extract(epoch FROM current_setting('deadlock_timeout')::interval) * 250))::int), false)`
+
 // configure gives connections their settings. Pooled ones get most of them after the login, which
 // leaves the database's own values for the catalog to be read from.
 func configure(pooled, replication *pgconn.Config) {
@@ -53,18 +61,18 @@ func configure(pooled, replication *pgconn.Config) {
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		fmt.Fprintf(&set, "SET %s = '%s';", name, settings[name])
 	}
-	afterLogin(pooled, set.String())
+	afterLogin(pooled, set.String(), yielding+";"+postgresSettings)
 	maps.Copy(replication.RuntimeParams, settings)
-	afterLogin(replication, "")
+	afterLogin(replication, "", postgresSettings)
 }
 
-func afterLogin(config *pgconn.Config, sql string) {
+func afterLogin(config *pgconn.Config, sql, onPostgreSQL string) {
 	maps.Copy(config.RuntimeParams, loginSettings)
 	before := config.AfterConnect
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		all := sql
 		if !setup.IsStandIn(conn) {
-			all += postgresSettings
+			all += onPostgreSQL
 		}
 		if err := before(ctx, conn); err != nil || all == "" {
 			return err

@@ -25,6 +25,8 @@ type account struct {
 	copying  []catalog.TableID
 	lastMark int64
 	spans    []span
+	// unproven has the doubts that start only if a commit up to their ends has rows.
+	unproven []span
 	reload   *reload
 }
 
@@ -96,6 +98,7 @@ func (a *account) pass(c *decode.Commit, steps []Step) (*entry.Entry, error) {
 		return nil, err
 	}
 	a.judgeReload(c, len(steps) > 0)
+	a.judgeWrites(c)
 	e := c.Entry
 	if len(c.Misfits) > 0 {
 		a.markMisfits(c.Misfits)

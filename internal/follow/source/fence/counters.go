@@ -15,6 +15,7 @@ var (
 	runningSQL, probesSQL = statement("running"), statement("probes")
 	touchedSQL, gravesSQL = statement("touched"), statement("graves")
 	versionsSQL, rowsSQL  = statement("versions"), statement("rows")
+	rolesSQL              = statement("roles")
 	counted               = regexp.MustCompile(`(SCANS|GRAVES)\{([\w ]+): ([^}]+)\}`)
 )
 

@@ -19,24 +19,53 @@ import (
 // lockedText is what fanlight.printed gives in place of a definition that it would have to wait for.
 const lockedText = "(locked, Fanlight will read it later)"
 
-// Describe gives the catalog at the snapshot of the transaction that conn is in. It marks the tables
-// that cannot be copied at that snapshot. The session must be new, since it shows the settings.
+// Describe gives the catalog at the snapshot of the transaction that conn is in, and ends that transaction.
+// It marks the tables that cannot be copied at that snapshot. The session must be new, since it shows the settings.
 func Describe(ctx context.Context, conn *pgx.Conn) (*catalog.Catalog, error) {
+	return describeAll(ctx, conn, zones.Survey)
+}
+
+func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Context, *pgx.Conn) (string, error)) (cat *catalog.Catalog, err error) {
+	if _, err := conn.Exec(ctx, "SAVEPOINT describing"); err != nil {
+		return nil, err
+	}
 	var loaded time.Time
-	err := conn.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded)
+	var read *description
+	var settings fields
+	stamp := &catalog.Stamp{}
+	attempt := func() (err error) {
+		if err = conn.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded); err != nil {
+			return err
+		}
+		if stamp.Versions, err = readVersions(ctx, conn); err != nil {
+			return err
+		}
+		if settings, err = readFields(ctx, conn, settingsSQL); err != nil {
+			return err
+		}
+		read, err = readDescription(ctx, conn, scope{all: true})
+		return err
+	}
+	var failed failures
+	for err := attempt(); err != nil; err = attempt() {
+		if _, undoErr := conn.Exec(ctx, "ROLLBACK TO describing"); undoErr != nil {
+			return nil, err
+		}
+		if err := failed.count(ctx, conn, err); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := conn.Exec(ctx, "ROLLBACK"); err != nil {
+		return nil, err
+	}
+	stamp.LoadedMicros = loaded.UnixMicro()
+	err = patiently(ctx, conn, func() (err error) {
+		if cat, err = read.assemble(&catalog.Catalog{}, stamp, settings); err == nil {
+			cat.Zones, err = survey(ctx, conn)
+		}
+		return err
+	})
 	if err != nil {
-		return nil, err
-	}
-	stamp := &catalog.Stamp{LoadedMicros: loaded.UnixMicro()}
-	if stamp.Versions, err = readVersions(ctx, conn); err != nil {
-		return nil, err
-	}
-	settings := func() (fields, error) { return readFields(ctx, conn, settingsSQL) }
-	cat, err := describe(ctx, conn, &catalog.Catalog{}, stamp, scope{all: true}, settings)
-	if err != nil {
-		return nil, err
-	}
-	if cat.Zones, err = zones.Survey(ctx, conn); err != nil {
 		return nil, err
 	}
 	for _, table := range cat.Tables {
@@ -72,33 +101,63 @@ func readFields(ctx context.Context, db querier, sql string, args ...any) (read 
 	return read, err
 }
 
-// describe gives old with the parts in scope read again, and completes stamp for it. It sets no marks.
-// The result has tables of its own, which share their parts with old's.
+// description is what one snapshot says of the parts in a scope.
 //
 // PostgreSQL prints definitions with the latest names, not the snapshot's. So a text may be wrong if
 // something has been renamed since, and the next look reads it again.
-func describe(ctx context.Context, conn *pgx.Conn, old *catalog.Catalog, stamp *catalog.Stamp, s scope, settings func() (fields, error)) (*catalog.Catalog, error) {
-	document, err := otherFields(old)
-	if err != nil {
-		return nil, err
-	}
+type description struct {
+	scope
+	fields fields
+	// coverage says which tables are followed, and rows what their rows depend on. A grant anywhere can change that.
+	coverage []coverage
+	rows     []byte
+}
+
+// coverage is a row of the view of that name.
+type coverage struct {
+	ID                   uint32
+	Partitioned          bool
+	Refusal, Publication string
+}
+
+func readDescription(ctx context.Context, conn *pgx.Conn, s scope) (d *description, err error) {
+	d = &description{scope: s}
 	relations := append([]string{}, s.relations...)
 	if s.all {
 		relations = nil
 	}
-	parts := []func() (fields, error){func() (fields, error) {
-		return readFields(ctx, conn, "SELECT fanlight.described_relations($1)", relations)
-	}}
-	if s.all || s.names {
-		parts = append(parts, func() (fields, error) { return readFields(ctx, conn, "SELECT fanlight.described_names()") })
+	if d.fields, err = readFields(ctx, conn, "SELECT fanlight.described_relations($1)", relations); err != nil {
+		return nil, err
 	}
-	for _, read := range append(parts, settings) {
-		part, err := read()
+	if s.all || s.names {
+		names, err := readFields(ctx, conn, "SELECT fanlight.described_names()")
 		if err != nil {
 			return nil, err
 		}
-		maps.Copy(document, part)
+		maps.Copy(d.fields, names)
 	}
+	rows, _ := conn.Query(ctx, "SELECT id, kind = 'p', coalesce(refusal, ''), coalesce(publication, '') FROM fanlight.coverage")
+	if d.coverage, err = pgx.CollectRows(rows, pgx.RowToStructByPos[coverage]); err != nil {
+		return nil, err
+	}
+	var ids []uint32
+	for _, c := range d.coverage {
+		if c.Refusal == "" && !c.Partitioned {
+			ids = append(ids, c.ID)
+		}
+	}
+	return d, conn.QueryRow(ctx, rowsSQL, ids).Scan(&d.rows)
+}
+
+// assemble gives old with the described parts replaced, and completes stamp for it. It sets no marks.
+// The result has tables of its own, which share their parts with old's.
+func (d *description) assemble(old *catalog.Catalog, stamp *catalog.Stamp, settings fields) (*catalog.Catalog, error) {
+	document, err := otherFields(old)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(document, d.fields)
+	maps.Copy(document, settings)
 	text, err := json.Marshal(document)
 	if err != nil {
 		return nil, err
@@ -108,17 +167,17 @@ func describe(ctx context.Context, conn *pgx.Conn, old *catalog.Catalog, stamp *
 		return nil, err
 	}
 	if bytes.Contains(text, []byte(lockedText)) {
-		stamp.Unread = unread(cat)
+		stamp.Unread = slices.Sorted(slices.Values(unread(cat)))
 	}
-	if !s.all {
-		keepOthers(cat, old, relations)
+	if !d.all {
+		keepOthers(cat, old, d.relations)
 	}
 	slices.SortFunc(cat.Tables, func(a, b *catalog.Table) int { return cmp.Compare(a.ID, b.ID) })
 	slices.SortFunc(cat.Views, func(a, b *catalog.View) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Schema, b.Schema))
 	})
 	cat.Stamp = stamp
-	return cat, cover(ctx, conn, cat)
+	return cat, d.cover(cat)
 }
 
 // otherFields gives the document of a catalog without its tables and views.
@@ -152,33 +211,22 @@ func keepOthers(cat, old *catalog.Catalog, described []string) {
 
 func followed(table *catalog.Table) bool { return table.Unsupported == "" && !table.Partitioned }
 
-// cover reads which tables are followed, and what their rows depend on. A grant anywhere can change that.
-func cover(ctx context.Context, conn *pgx.Conn, cat *catalog.Catalog) error {
+func (d *description) cover(cat *catalog.Catalog) error {
 	tables := tablesByID(cat)
-	var id uint32
-	var refusal, publication string
-	var ids []uint32
-	rows, _ := conn.Query(ctx, "SELECT id, coalesce(refusal, ''), coalesce(publication, '') FROM fanlight.coverage")
-	_, err := pgx.ForEachRow(rows, []any{&id, &refusal, &publication}, func() error {
-		if table := tables[catalog.TableID(id)]; table != nil {
-			table.Unsupported, table.Publication, table.Copying = refusal, "", 0
-			if refusal == "" && keyedByNames(table) {
+	for _, c := range d.coverage {
+		if table := tables[catalog.TableID(c.ID)]; table != nil {
+			table.Unsupported, table.Publication, table.Copying = c.Refusal, "", 0
+			if c.Refusal == "" && keyedByNames(table) {
 				table.Unsupported = "its rows are identified by a column such as regclass, whose text changes when an object is renamed"
 			}
 			if followed(table) {
-				table.Publication, ids = publication, append(ids, id)
+				table.Publication = c.Publication
 			}
 		}
-		return nil
-	})
-	if err != nil {
-		return err
 	}
-	var text []byte
-	if err := conn.QueryRow(ctx, rowsSQL, ids).Scan(&text); err != nil {
-		return err
-	}
-	return json.Unmarshal(text, cat.Stamp)
+	err := json.Unmarshal(d.rows, cat.Stamp)
+	maps.DeleteFunc(cat.Stamp.Rows, func(id catalog.TableID, _ *catalog.Rows) bool { return tables[id] == nil || !followed(tables[id]) })
+	return err
 }
 
 func keyedByNames(table *catalog.Table) bool {
@@ -201,7 +249,8 @@ func tablesByID(cat *catalog.Catalog) map[catalog.TableID]*catalog.Table {
 // unread names the objects whose descriptions are incomplete.
 func unread(cat *catalog.Catalog) []string {
 	locked := func(text []byte) bool { return bytes.Contains(text, []byte(lockedText)) }
-	return slices.Concat(relationsWhere(cat, locked), namesWhere(cat.Functions, func(f *catalog.Function) string { return f.Name }, locked))
+	return slices.Concat(relationsWhere(cat, locked), namesWhere(cat.Functions, func(f *catalog.Function) string { return f.Name }, locked),
+		namesWhere(cat.Domains, func(d *catalog.Domain) string { return d.Name }, locked))
 }
 
 func unreadDoubt(stamp *catalog.Stamp) *catalog.Doubt {

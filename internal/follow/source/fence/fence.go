@@ -76,6 +76,9 @@ type Fence struct {
 	held      []*decode.Commit
 	heldBytes int
 	blocked   int
+	// owed is the alarm of a look that failed.
+	owed     alarm
+	failures failures
 	// tickedAt and lookedAt are zero at first.
 	tickedAt, lookedAt time.Time
 
@@ -181,17 +184,22 @@ func (f *Fence) receive(ctx context.Context, timer *time.Timer) error {
 	}
 }
 
-// round ticks, looks if it must, and counts the commits that this has cleared.
+// round ticks, looks if it must, and counts the commits that this has cleared. After a failure that may
+// pass it clears none, and the next round makes up for it in the same session.
 func (f *Fence) round(ctx context.Context) (int, error) {
 	t, err := f.watch.tick(ctx)
 	if err != nil {
-		return 0, err
+		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
 	f.tickedAt = time.Now()
-	if t.raised() || f.lookedAt.IsZero() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery {
-		err = f.look(ctx, &t.alarm)
+	if t.join(f.owed); t.raised() || f.lookedAt.IsZero() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery {
+		if err = f.look(ctx, &t.alarm); err != nil {
+			f.owed = t.alarm
+			return 0, f.failures.excuse(ctx, f.watch.conn, err)
+		}
 	}
-	return f.cleared(&t), err
+	f.owed, f.failures = alarm{}, 0
+	return f.cleared(&t), nil
 }
 
 // cleared counts the held commits that a tick answers for.

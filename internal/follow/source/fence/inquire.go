@@ -2,19 +2,24 @@ package fence
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/base/wait"
-	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/zones"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 const beginLook = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 
-// look finds out what an alarm was about.
+// look finds out what an alarm was about. After an error it has learnt nothing, and may have left a transaction open.
+//
+// That transaction holds locks on the catalogs. So it never waits for another connection, which could be
+// queued behind someone who wants them, and leaves slow work until it has ended.
 func (f *Fence) look(ctx context.Context, a *alarm) error {
 	if short := 1 - f.pace.Tokens(); short > 0 {
 		if err := wait.Sleep(ctx, time.Duration(short*float64(describeEvery))); err != nil {
@@ -23,47 +28,42 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	}
 	conn, first := f.watch.conn, f.lookedAt.IsZero()
 	if first { // The stamp is older than anything that the session has seen.
-		a.stirred = slices.Concat(probedKinds[:], readKinds[:])
+		a.stirred, a.anyTable = slices.Concat(probedKinds[:], readKinds[:]), true
 	}
-	tables, err := f.watch.touched(ctx, a, first)
-	if err != nil {
+	if err := f.watch.touch(ctx, a); err != nil {
 		return err
 	}
 	if _, err := conn.Exec(ctx, beginLook); err != nil {
 		return err
 	}
-	if err := f.watch.askVersioned(ctx); err != nil {
-		return err
-	}
-	found, err := f.find(ctx, tables, a.stirred)
+	found, err := f.find(ctx, a, first)
 	if err != nil {
 		return err
 	}
-	// Without versions, only the probe shows that a role's attributes were switched and switched back.
-	if roles, watched := a.roles, true; !f.watch.versioned {
-		if first {
-			roles, watched = f.watch.rolesSince(f.config.Head)
-		}
-		found.changes.add(kindRole, roles...)
-		found.unwatched = !watched
-	}
-	found.reloaded = f.watch.loadedMicros > found.before.Stamp.LoadedMicros
 	if first || found.reloaded || len(found.changes[kindSettings]) > 0 {
 		f.pool.Reset() // A session keeps the settings of its login.
 	}
 	if len(found.changes) > 0 || found.unwatched || found.reloaded || len(found.before.Stamp.Unread) > 0 || first && found.before.Doubt != nil {
-		if err := f.learn(ctx, found, first); err != nil {
-			return err
-		}
+		err = f.learn(ctx, found, first)
+	} else {
+		_, err = conn.Exec(ctx, "COMMIT")
 	}
-	f.lookedAt = time.Now()
-	_, err = conn.Exec(ctx, "COMMIT")
-	return err
+	if err != nil {
+		return err
+	}
+	if f.lookedAt = time.Now(); a.anyRole && !first && !f.watch.versioned {
+		f.account.doubtWrites(attributeDoubt(f.account.catalog), f.watch.since)
+	}
+	return nil
 }
 
-func (f *Fence) find(ctx context.Context, tables []uint32, stirred []string) (found *finding, err error) {
+// find compares the stamp with the database, inside a look's transaction.
+func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding, err error) {
+	if err := f.watch.askVersioned(ctx); err != nil {
+		return nil, err
+	}
 	found = &finding{before: f.account.catalog}
-	if found.changes, err = f.watch.graves(ctx, tables, stirred); err != nil {
+	if found.changes, err = f.watch.graves(ctx, a.tables, a.stirred); err != nil {
 		return nil, err
 	}
 	if _, err = f.watch.conn.Exec(ctx, anyPlan); err != nil {
@@ -73,44 +73,44 @@ func (f *Fence) find(ctx context.Context, tables []uint32, stirred []string) (fo
 		return nil, err
 	}
 	found.changes.addVersions(found.before.Stamp.Versions, found.versions)
+	// Without versions, only the probe shows that a role's attributes were switched and switched back.
+	if roles, watched := a.roles, true; !f.watch.versioned {
+		if first {
+			roles, watched = f.watch.rolesSince(f.config.Head)
+		}
+		found.changes.add(kindRole, roles...)
+		found.unwatched = !watched
+	}
+	found.reloaded = f.watch.loadedMicros > found.before.Stamp.LoadedMicros
 	return found, nil
 }
 
-// learn describes what has changed. The first time, it also takes over the doubt at the head.
+// learn describes what has changed, and ends the look's transaction. The first time, it also takes over the doubt at the head.
 func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
-	type answer struct {
-		fields
-		err error
+	conn := f.watch.conn
+	var settings fields
+	var settingsErr error
+	var beside sync.WaitGroup
+	beside.Go(func() { settings, settingsErr = readFields(ctx, f.pool, settingsSQL) })
+	read, err := readDescription(ctx, conn, found.scope())
+	_, endErr := conn.Exec(ctx, "ROLLBACK")
+	beside.Wait()
+	if err = errors.Join(err, endErr, settingsErr); err != nil {
+		return err
 	}
-	answers := make(chan answer, 1)
-	go func() {
-		read, err := readFields(ctx, f.pool, settingsSQL)
-		answers <- answer{read, err}
-	}()
 	stamp := &catalog.Stamp{Versions: found.versions, LoadedMicros: max(f.watch.loadedMicros, found.before.Stamp.LoadedMicros)}
-	cat, err := describe(ctx, f.watch.conn, found.before, stamp, found.scope(), func() (fields, error) {
-		a := <-answers
-		return a.fields, a.err
-	})
+	cat, err := read.assemble(found.before, stamp, settings)
 	if err != nil {
 		return err
 	}
 	// Nothing shows that the zone files have changed, so they are surveyed whenever the server starts or reloads.
 	var loaded time.Time
 	if found.reloaded {
-		// A slow node computes for longer between statements than a session may idle outside a transaction.
-		err := pgx.BeginFunc(ctx, f.pool, func(tx pgx.Tx) (err error) {
-			if cat.Zones, err = zones.Survey(ctx, tx.Conn()); err != nil {
-				return err
-			}
-			return tx.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded)
-		})
-		if err != nil {
+		if cat.Zones, loaded, err = surveyZones(ctx, f.pool); err != nil {
 			return err
 		}
 	}
-	slices.Sort(stamp.Unread)
-	until, err := insertPosition(ctx, f.watch.conn)
+	until, err := insertPosition(ctx, conn)
 	if err != nil {
 		return err
 	}
@@ -126,4 +126,17 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		f.nudger.wantEntry()
 	}
 	return nil
+}
+
+// surveyZones also gives the time at which the server last read its configuration.
+func surveyZones(ctx context.Context, pool *pgxpool.Pool) (patches string, loaded time.Time, err error) {
+	err = pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		return patiently(ctx, conn.Conn(), func() (err error) {
+			if patches, err = zones.Survey(ctx, conn.Conn()); err != nil {
+				return err
+			}
+			return conn.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded)
+		})
+	})
+	return patches, loaded, err
 }

@@ -78,8 +78,12 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 		settings.Roles = c[kindSettings]
 	}
 	doubt := catalog.Differences(withoutMarks(f.before), withoutMarks(after))
-	for _, d := range []*catalog.Doubt{&schema, &roles, &settings, f.attributeDoubt(after)} {
-		if d != nil && (d.Everyone || len(d.Names)+len(d.Roles) > 0) {
+	doubts := []*catalog.Doubt{&schema, &roles, &settings}
+	if f.unwatched {
+		doubts = append(doubts, attributeDoubt(after))
+	}
+	for _, d := range doubts {
+		if d.Everyone || len(d.Names)+len(d.Roles) > 0 {
 			doubt = doubt.Join(d)
 		}
 	}
@@ -89,10 +93,7 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 // attributeDoubt gives what a role's attributes bear on, if they may have been switched and switched back.
 // Any role may have bypassed row security. Only a superuser can have lost more than that, or before
 // version 16 a role that inherits.
-func (f *finding) attributeDoubt(after *catalog.Catalog) *catalog.Doubt {
-	if !f.unwatched {
-		return nil
-	}
+func attributeDoubt(after *catalog.Catalog) *catalog.Doubt {
 	doubt := &catalog.Doubt{Reason: catalog.ReasonRoles}
 	for _, table := range after.Tables {
 		if table.RowSecurity {

@@ -72,15 +72,17 @@ func readVersions(ctx context.Context, conn *pgx.Conn) (map[string]int64, error)
 	return versions, err
 }
 
-// touched lists the tables that may have changed since it was last called, or else all. That must be before the
+// touch adds to an alarm the tables that may have changed since it was last called. That must be before the
 // snapshot of their versions is taken.
-func (w *watch) touched(ctx context.Context, a *alarm, all bool) (tables []uint32, err error) {
+func (w *watch) touch(ctx context.Context, a *alarm) error {
 	if !slices.Contains(a.stirred, "relations") {
-		return nil, nil
+		return nil
 	}
-	var partitioned []uint32
+	all := a.anyTable
+	a.anyTable = true // A failure may use up probes.
+	var tables, partitioned []uint32
 	if err := w.conn.QueryRow(ctx, touchedSQL, all).Scan(&tables, &partitioned); err != nil {
-		return nil, err
+		return err
 	}
 	// A prepared statement is planned again after a change to a relation whose OID is a constant in it.
 	var batch pgx.Batch
@@ -95,9 +97,12 @@ func (w *watch) touched(ctx context.Context, a *alarm, all bool) (tables []uint3
 			return err
 		})
 	}
-	err = w.conn.SendBatch(ctx, &batch).Close()
-	w.planned = planned
-	return tables, err
+	if err := w.conn.SendBatch(ctx, &batch).Close(); err != nil {
+		return err
+	}
+	w.planned, a.anyTable = planned, false
+	a.tables = slices.Compact(slices.Sorted(slices.Values(append(a.tables, tables...))))
+	return nil
 }
 
 // graves finds what may have come and gone. It is called inside the transaction that reads the versions,

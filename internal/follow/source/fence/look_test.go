@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/source/zones"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -58,6 +60,7 @@ func newRig(t testing.TB, server *pgtest.Server, versioned bool) *rig {
 	}
 	r.exec("SELECT fanlight.repair(true); SELECT fanlight.add_tables(ARRAY(SELECT id FROM fanlight.chores()), true)",
 		"SELECT pg_create_logical_replication_slot(current_database(), 'pgoutput')")
+	config.ConnConfig.RuntimeParams["lock_timeout"] = "100"
 	pool, err := pgxpool.NewWithConfig(t.Context(), config)
 	check(t, err)
 	t.Cleanup(pool.Close)
@@ -93,9 +96,28 @@ func (r *rig) truth() *catalog.Catalog {
 	defer conn.Close(r.t.Context())
 	_, err := conn.Exec(r.t.Context(), "SET search_path = pg_catalog; "+beginLook)
 	check(r.t, err)
-	cat, err := Describe(r.t.Context(), conn)
+	cat, err := describeAll(r.t.Context(), conn, surveyOnce)
 	check(r.t, err)
 	return cat
+}
+
+// surveyed holds for every server of these tests, since they read the same zone files.
+var surveyed struct {
+	sync.Mutex
+	zones *string
+}
+
+func surveyOnce(ctx context.Context, conn *pgx.Conn) (string, error) {
+	surveyed.Lock()
+	defer surveyed.Unlock()
+	if surveyed.zones == nil {
+		patches, err := zones.Survey(ctx, conn)
+		if err != nil {
+			return "", err
+		}
+		surveyed.zones = &patches
+	}
+	return *surveyed.zones, nil
 }
 
 // start replaces the fence with one that knows only a stored catalog.

@@ -2,6 +2,7 @@ package fence
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -70,7 +71,8 @@ func (l *Lookout) resume(ctx context.Context) bool {
 		l.idle.Stop()
 	}
 	if l.watch != nil {
-		if _, err := l.watch.tick(ctx); err == nil {
+		// The next tick makes up for one that the database refused.
+		if _, err := l.watch.tick(ctx); !errors.Is(err, ErrBlind) && !l.watch.conn.IsClosed() {
 			return true
 		}
 		l.drop()

@@ -1,6 +1,8 @@
 package fence
 
 import (
+	"slices"
+
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -27,8 +29,30 @@ func (a *account) judgeReload(c *decode.Commit, copies bool) {
 	case c.Position > r.until:
 		a.reload, a.due = nil, true
 	case a.due || copies || len(c.Misfits) > 0 || c.Writes() && (c.Replicated || c.CommitMicros <= r.micros):
-		a.spans = append(a.spans, span{doubt: &catalog.Doubt{Reason: catalog.ReasonSettings, Everyone: true}, until: r.until, shown: true})
-		a.reload, a.due = nil, true
-		a.set(a.doubting(a.catalog))
+		a.reload = nil
+		a.start(span{doubt: &catalog.Doubt{Reason: catalog.ReasonSettings, Everyone: true}, until: r.until})
 	}
+}
+
+// doubtWrites takes what may have changed and changed back before a position, with no sign that it did.
+// Nobody could tell unless rows were written meanwhile.
+func (a *account) doubtWrites(doubt *catalog.Doubt, until lsn.Position) {
+	a.unproven = append(a.unproven, span{doubt: doubt, until: until})
+}
+
+func (a *account) judgeWrites(c *decode.Commit) {
+	a.unproven = slices.DeleteFunc(a.unproven, func(s span) bool { return s.until < c.Position })
+	if len(a.unproven) > 0 && (c.Writes() || len(c.Misfits) > 0) {
+		for _, s := range a.unproven {
+			a.start(s)
+		}
+		a.unproven = nil
+	}
+}
+
+// start begins a doubt with the commit that is passing.
+func (a *account) start(s span) {
+	s.shown = true
+	a.spans, a.due = append(a.spans, s), true
+	a.set(a.doubting(a.catalog))
 }

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -14,7 +15,17 @@ import (
 )
 
 // patient keeps the session while the node is too busy to take commits. A successor evicts a paused node's.
-const patient = "; SET idle_session_timeout = '1min'"
+const patient = "SET idle_session_timeout = '1min'"
+
+// patiently keeps a session that is in no transaction, and so holds no lock, through slow work.
+func patiently(ctx context.Context, conn *pgx.Conn, work func() error) error {
+	if _, err := conn.Exec(ctx, patient); err != nil {
+		return err
+	}
+	workErr := work()
+	_, err := conn.Exec(ctx, "RESET idle_session_timeout")
+	return cmp.Or(workErr, err)
+}
 
 // ErrBlind means that the probes cannot work on this server.
 var ErrBlind = errors.New("changes to the schema cannot be noticed: the setting track_counts must be on")
@@ -27,15 +38,18 @@ var (
 
 // watch is a session that notices changes to the catalogs. It sees only what happens while it lasts.
 type watch struct {
-	conn            *pgx.Conn
-	running, probes *pgconn.StatementDescription
+	conn                   *pgx.Conn
+	running, probes, roles *pgconn.StatementDescription
 	// versioned is set if the session could read the roles' versions when it last tried.
 	versioned bool
-	// since is a position after the first tick, and stirredRoles has one after the last change to each role since.
+	// since is a position after the last tick that could not tell which roles had changed, and stirredRoles has one after the last change to each role since.
 	since        lsn.Position
 	stirredRoles map[string]lsn.Position
 	// planned has when the probe of each partitioned table was last planned.
 	planned map[uint32]time.Time
+
+	// failed is set if a tick has failed since the last, and may have used up probes. rolesFailed is for those of roles.
+	failed, rolesFailed bool
 
 	// These are from the last tick.
 	digest       string
@@ -56,29 +70,48 @@ type tick struct {
 type alarm struct {
 	// stirred lists the kinds of thing, as sql/graves.sql names them, that may have come and gone.
 	stirred []string
-	// roles lists those whose own rows may have changed.
-	roles []string
+	// roles lists those whose own rows may have changed. If anyRole is set, their probes could not tell.
+	roles   []string
+	anyRole bool
+	// tables lists those that a look found touched, and anyTable is set if their probes could not tell.
+	tables   []uint32
+	anyTable bool
 	// other is set if a small catalog has changed, and reloaded if the server has read its configuration.
 	other, reloaded bool
 }
 
 func (a *alarm) note(kind string, stirred bool) {
-	if stirred {
+	if stirred && !slices.Contains(a.stirred, kind) {
 		a.stirred = append(a.stirred, kind)
 	}
 }
 
-func (a *alarm) raised() bool { return len(a.stirred)+len(a.roles) > 0 || a.other || a.reloaded }
+func (a *alarm) raised() bool {
+	return len(a.stirred)+len(a.roles) > 0 || a.anyRole || a.other || a.reloaded
+}
+
+// join adds an earlier alarm that no look has answered.
+func (a *alarm) join(earlier alarm) {
+	for _, kind := range earlier.stirred {
+		a.note(kind, true)
+	}
+	a.roles, a.tables = append(a.roles, earlier.roles...), append(a.tables, earlier.tables...)
+	a.anyRole, a.anyTable = a.anyRole || earlier.anyRole, a.anyTable || earlier.anyTable
+	a.other, a.reloaded = a.other || earlier.other, a.reloaded || earlier.reloaded
+}
 
 func newWatch(ctx context.Context, conn *pgx.Conn) (w *watch, err error) {
 	w = &watch{conn: conn, stirredRoles: map[string]lsn.Position{}}
-	if _, err = conn.Exec(ctx, byIndex+patient); err != nil {
+	if _, err = conn.Exec(ctx, byIndex+";"+patient); err != nil {
 		return nil, err
 	}
 	if w.running, err = conn.Prepare(ctx, "running", runningSQL); err != nil {
 		return nil, err
 	}
 	if w.probes, err = conn.Prepare(ctx, "probes", probesSQL); err != nil {
+		return nil, err
+	}
+	if w.roles, err = conn.Prepare(ctx, "roles", rolesSQL); err != nil {
 		return nil, err
 	}
 	return w, w.askVersioned(ctx)
@@ -88,21 +121,19 @@ func (w *watch) askVersioned(ctx context.Context) error {
 	return w.conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM fanlight.role_versions())").Scan(&w.versioned)
 }
 
-// noteRoles takes the roles whose probes have fired. At the first tick that is all of them.
-func (w *watch) noteRoles(ctx context.Context, roles []string) error {
-	if len(roles) == 0 {
+// noteRoles keeps what the roles' probes found for a later fence. At the first tick they cannot tell.
+func (w *watch) noteRoles(ctx context.Context, a *alarm) error {
+	if len(a.roles) == 0 && !a.anyRole {
 		return nil
 	}
 	position, err := insertPosition(ctx, w.conn)
 	if err != nil {
-		w.conn.Close(ctx) // It can no longer vouch for them.
 		return err
 	}
-	if w.since == 0 {
+	if a.anyRole {
 		w.since = position
-		return nil
 	}
-	for _, name := range roles {
+	for _, name := range a.roles {
 		w.stirredRoles[name] = position
 	}
 	return nil
@@ -117,54 +148,69 @@ func (w *watch) rolesSince(commit lsn.Position) (roles []string, known bool) {
 	return slices.Collect(maps.Keys(w.stirredRoles)), true
 }
 
-// tick runs two transactions, because a session learns of changes when it starts one.
+// tick runs two transactions, because a session learns of changes when it starts one. The roles' probes come
+// last, when the locks that they need are held, so a tick that gives up on a lock has hardly ever used them up.
 func (w *watch) tick(ctx context.Context) (t tick, err error) {
 	pipeline := w.conn.PgConn().StartPipeline(ctx)
-	for _, statement := range []*pgconn.StatementDescription{w.running, w.probes} {
-		pipeline.SendQueryPrepared(statement.Name, nil, nil, []int16{pgx.BinaryFormatCode})
+	for _, transaction := range [][]*pgconn.StatementDescription{{w.running}, {w.probes, w.roles}} {
+		for _, statement := range transaction {
+			pipeline.SendQueryPrepared(statement.Name, nil, nil, []int16{pgx.BinaryFormatCode})
+		}
 		pipeline.SendPipelineSync()
 	}
-	var counts bool
+	var counts, droppedBefore, droppedAfter bool
 	var probed [len(probedKinds)]bool
 	var graves, digests []int64
 	var loaded time.Time
 	var digest string
-	err = pipeline.Flush()
-	if err == nil {
+	if err = pipeline.Flush(); err == nil {
 		err = w.scan(pipeline, (*uint64)(&t.written), &t.running)
 	}
+	usedRoles := true // Unless the statement before theirs has failed.
 	if err == nil {
-		err = w.scan(pipeline, &counts, &probed[0], &probed[1], &probed[2], &probed[3], &t.roles, &graves, &digests, &digest, &loaded)
+		err = w.scan(pipeline, &counts, &probed[0], &probed[1], &probed[2], &probed[3], &graves, &digests, &digest, &loaded)
+		usedRoles = err == nil
 	}
-	if err = errors.Join(err, pipeline.Close()); err != nil {
-		w.conn.Close(ctx) // It may have used up a probe.
+	if err == nil {
+		err = w.scan(pipeline, &droppedBefore, &t.roles, &droppedAfter)
+	}
+	if t.anyRole = droppedBefore || droppedAfter || w.rolesFailed; t.anyRole {
+		t.roles = nil
+	}
+	if err = errors.Join(err, pipeline.Close()); err == nil {
+		err = w.noteRoles(ctx, &t.alarm)
+	}
+	if err != nil {
+		w.failed, w.rolesFailed = true, w.rolesFailed || usedRoles
 		return t, err
 	}
-	if first := w.digest == ""; !counts || first && (slices.Contains(probed[:], false) || len(t.roles) == 0) {
+	if first := w.digest == "" && !w.failed; !counts || first && (slices.Contains(probed[:], false) || !t.anyRole) {
 		return t, ErrBlind
 	}
 	for i, fired := range probed {
-		t.note(probedKinds[i], fired)
+		t.note(probedKinds[i], fired || w.failed)
 	}
 	for i, kind := range readKinds {
 		t.note(kind, w.read[i].stirred(digests[i], graves[i], t.running))
 	}
 	t.other, t.reloaded = digest != w.digest, loaded.UnixMicro() != w.loadedMicros
-	w.digest, w.loadedMicros = digest, loaded.UnixMicro()
-	return t, w.noteRoles(ctx, t.roles)
+	w.digest, w.loadedMicros, w.failed, w.rolesFailed = digest, loaded.UnixMicro(), false, false
+	return t, nil
 }
 
-// scan reads the one row of a pipeline's next transaction.
+// scan reads the one row of a pipeline's next statement.
 func (w *watch) scan(pipeline *pgconn.Pipeline, into ...any) error {
-	result, err := pipeline.GetResults()
-	if err != nil {
-		return err
+	for {
+		result, err := pipeline.GetResults()
+		if err != nil {
+			return err
+		}
+		if _, ended := result.(*pgconn.PipelineSync); !ended {
+			rows := pgx.RowsFromResultReader(w.conn.TypeMap(), result.(*pgconn.ResultReader))
+			_, err = pgx.ForEachRow(rows, into, func() error { return nil })
+			return err
+		}
 	}
-	rows := pgx.RowsFromResultReader(w.conn.TypeMap(), result.(*pgconn.ResultReader))
-	if _, err = pgx.ForEachRow(rows, into, func() error { return nil }); err == nil {
-		_, err = pipeline.GetResults()
-	}
-	return err
 }
 
 // readCatalog follows a catalog that has no probe. A row that is not yet committed looks like a grave,

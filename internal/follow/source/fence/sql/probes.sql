@@ -25,7 +25,6 @@ SELECT
   SCANS{pg_proc_proname_args_nsp_index: to_regproc('fanlight_probe')} > 0,
   SCANS{pg_operator_oprname_l_r_n_index: to_regoper('#@#@#')} > 0,
   SCANS{pg_auth_members_member_role_index: pg_has_role(1::oid, 2::oid, 'MEMBER')} > 0,
-  ARRAY(SELECT rolname::text FROM pg_roles WHERE SCANS{pg_authid_rolname_index: to_regrole(quote_ident(rolname))} > 0),
 
   -- The other catalogs have no such cache, and are read. The two lists are in the order of readKinds.
   ARRAY[

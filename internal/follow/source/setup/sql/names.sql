@@ -4,7 +4,8 @@ CREATE OR REPLACE FUNCTION fanlight.describe_arguments(p pg_proc, modes "char"[]
 BEGIN
   RETURN (
     SELECT jsonb_agg(jsonb_build_object('name', name, 'type', fanlight.type_of(type, -1),
-      'domain', fanlight.domain_of(type), 'position', n, 'default', pg_get_function_arg_default(p.oid, n::int)) ORDER BY n)
+      'domain', fanlight.domain_of(type), 'position', n,
+      'default', CASE WHEN p.pronargdefaults > 0 THEN nullif(fanlight.printed('default', p.oid, NULL, n::int), '') END) ORDER BY n)
     FROM unnest(coalesce(p.proallargtypes, p.proargtypes::oid[]), p.proargmodes, p.proargnames)
       WITH ORDINALITY a (type, mode, name, n)
     WHERE coalesce(mode, 'i') = ANY (modes));
@@ -187,7 +188,7 @@ BEGIN
         'over', fanlight.domain_of(typbasetype), 'not_null', typnotnull,
         'collation', (SELECT fanlight.describe_collation(to_jsonb(c)) FROM pg_collation c
           WHERE c.oid = typcollation AND c.collprovider <> 'd'),
-        'checks', (SELECT jsonb_agg(jsonb_build_object('name', conname, 'expr', pg_get_expr(conbin, 0),
+        'checks', (SELECT jsonb_agg(jsonb_build_object('name', conname, 'expr', fanlight.printed('expression', 0, conbin),
                      'bindings', fanlight.bindings('pg_constraint', oid, conbin)) ORDER BY conname)
                    FROM pg_constraint WHERE contypid = t.oid AND contype = 'c')) ORDER BY t.oid)
       FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
