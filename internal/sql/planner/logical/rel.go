@@ -117,6 +117,8 @@ type Limit struct {
 	Input         Rel
 	Order         []Sort
 	Count, Offset Expr
+	// Spare is set if the limit only saves work, and any more rows would do as well.
+	Spare bool
 }
 
 // Union is UNION ALL.

@@ -89,7 +89,7 @@ func rebuild(r Rel, rel func(Rel) Rel, expr func(Expr) Expr) Rel {
 		calls := Each(r.Calls, func(c plan.WindowCall) plan.WindowCall { c.Args = exprs(c.Args); return c })
 		return &Window{Input: rel(r.Input), By: exprs(r.By), Order: Each(r.Order, sort), Calls: calls, Vars: r.Vars, Peers: r.Peers, Totals: r.Totals}
 	case *Limit:
-		return &Limit{Input: rel(r.Input), Order: Each(r.Order, sort), Count: expr(r.Count), Offset: expr(r.Offset)}
+		return &Limit{Input: rel(r.Input), Order: Each(r.Order, sort), Count: expr(r.Count), Offset: expr(r.Offset), Spare: r.Spare}
 	case *Union:
 		return &Union{Vars: r.Vars, Branches: Each(r.Branches, func(b Branch) Branch { return Branch{Rel: rel(b.Rel), Exprs: exprs(b.Exprs)} })}
 	default:

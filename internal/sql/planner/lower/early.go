@@ -109,7 +109,7 @@ func (l *Lowerer) takeApart(input *logical.Select, i int, keys []logical.Def, ag
 		e.part.Keys = append(e.part.Keys, logical.Def{Var: v, Expr: v})
 	}
 	// The part of an outer item has one row for each row before it, as the item's condition is inside.
-	if item.Outer && (len(e.part.Keys)+len(inside) > 0 || l.single(item.Rel, nil)) || !item.Outer && len(e.part.Keys) == 0 ||
+	if item.Outer && (len(e.part.Keys)+len(inside) > 0 || l.seemsSingle(item.Rel, nil)) || !item.Outer && len(e.part.Keys) == 0 ||
 		unique(scan.Table, func(column int) bool { return read[scan.Vars[column]] }) {
 		return nil
 	}

@@ -81,6 +81,15 @@ func bounded(r logical.Rel) bool {
 
 // single reports whether at most one row of r can pass the conditions.
 func (l *Lowerer) single(r logical.Rel, conditions []expr) bool {
+	return l.singleBy(coversKey, r, conditions)
+}
+
+// seemsSingle also trusts unique indexes, for choices that no result depends on.
+func (l *Lowerer) seemsSingle(r logical.Rel, conditions []expr) bool {
+	return l.singleBy(unique, r, conditions)
+}
+
+func (l *Lowerer) singleBy(picks func(*catalog.Table, func(int) bool) bool, r logical.Rel, conditions []expr) bool {
 	l.budget.Spend(1)
 	switch r := r.(type) {
 	case *logical.Scan:
@@ -88,25 +97,20 @@ func (l *Lowerer) single(r logical.Rel, conditions []expr) bool {
 			conditions = slices.Concat(conditions, logical.Conjuncts(r.Policy))
 		}
 		pinned := l.pinned(conditions, logical.SetOf(r.Vars))
-		return unique(r.Table, func(column int) bool { return pinned[r.Vars[column]] != nil })
+		return picks(r.Table, func(column int) bool { return pinned[r.Vars[column]] != nil })
 	case *logical.Group:
 		pinned := l.pinned(conditions, logical.SetOf(r.Exposed()))
 		return !slices.ContainsFunc(r.Keys, func(key logical.Def) bool { return pinned[key.Var] == nil })
 	case *logical.Select:
 		steps := l.graph(r, conditions).arrange(request{})
-		return !slices.ContainsFunc(steps, func(st step) bool {
-			if st.Outer {
-				return !l.single(st.Rel, nil)
-			}
-			return !l.single(st.Rel, st.where)
-		})
+		return !slices.ContainsFunc(steps, func(st step) bool { return !l.singleBy(picks, st.Rel, st.inside()) })
 	case *logical.Compute:
 		pushed, _ := l.split(r, conditions)
-		return l.single(r.Input, pushed)
+		return l.singleBy(picks, r.Input, pushed)
 	case *logical.Clock:
 		return true
 	case *logical.Limit:
-		return r.Count == logical.One || l.single(r.Input, nil)
+		return r.Count == logical.One || l.singleBy(picks, r.Input, nil)
 	default:
 		return false
 	}
@@ -123,12 +127,19 @@ func (l *Lowerer) pinned(conditions []expr, own logical.Set) map[*logical.Var]ex
 	return values
 }
 
-// unique reports whether the known columns include a unique key.
+// coversKey reports whether the known columns include the table's key. The store checks that at each
+// commit, so it is the only constraint that a result may depend on.
+func coversKey(t *catalog.Table, known func(column int) bool) bool {
+	return len(t.Key) > 0 && !slices.ContainsFunc(t.Key, func(column int) bool { return !known(column) })
+}
+
+// unique guesses whether the known columns pick out one row. It may bear only on a plan's cost: an index
+// can be deferred or finer than =, and comes and goes at no known commit.
 func unique(t *catalog.Table, known func(column int) bool) bool {
 	covers := func(index *catalog.Index) bool {
 		return index.Unique && index.Where == "" && !slices.ContainsFunc(index.Columns, func(o value.Order) bool { return !known(o.Column) })
 	}
-	return len(t.Key) > 0 && !slices.ContainsFunc(t.Key, func(column int) bool { return !known(column) }) || slices.ContainsFunc(t.Indexes, covers)
+	return coversKey(t, known) || slices.ContainsFunc(t.Indexes, covers)
 }
 
 // identifies guesses whether a column has many values, so that one of them picks out few rows.

@@ -51,7 +51,7 @@ func steady(r logical.Rel) bool {
 
 // first picks the item that drives the join. Any that reads no other can.
 func (g *graph) first(guess step, want request) step {
-	if g.single(guess.Rel, guess.where) {
+	if g.seemsSingle(guess.Rel, guess.where) {
 		return guess
 	}
 	remoteness, candidates := 0, []step{guess}
@@ -107,7 +107,7 @@ func (g *graph) next(waiting []*member, placed logical.Set) step {
 	g.rank(candidates, placed)
 	// A lookup that drops nothing can wait. Between the others, only the data can tell.
 	doubtful, _ := partition(candidates[1:], func(st step) bool {
-		return g.connected(st, placed) && (g.filters(st, placed) || !g.single(st.Rel, st.where))
+		return g.connected(st, placed) && (g.filters(st, placed) || !g.seemsSingle(st.Rel, st.where))
 	})
 	return g.pick("next", append(candidates[:1], doubtful...), 1)
 }

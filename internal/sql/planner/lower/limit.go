@@ -12,7 +12,11 @@ import (
 )
 
 func (s *scope) limit(r *logical.Limit, want request) stream {
-	if r.Count == logical.One && r.Offset == nil && s.single(r.Input, nil) {
+	single := s.single
+	if r.Spare {
+		single = s.seemsSingle
+	}
+	if r.Count == logical.One && r.Offset == nil && single(r.Input, nil) {
 		return s.relation(r.Input, request{need: want.need, identified: want.identified})
 	}
 	r = s.limitGroups(s.limitRanks(r))

@@ -31,7 +31,7 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 	}
 	s.note(node)
 
-	single, d := s.single(r, where), &deriver{prober: s.prober(r)}
+	single, d := s.seemsSingle(r, where), &deriver{prober: s.prober(r)}
 	if want.limited && !single {
 		order := want.order
 		if !want.tied {

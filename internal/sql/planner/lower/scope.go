@@ -231,7 +231,7 @@ func (l *Lowerer) anyRow(r logical.Rel) logical.Rel {
 	if !l.live {
 		return r
 	}
-	return &logical.Limit{Input: r, Count: logical.One}
+	return &logical.Limit{Input: r, Count: logical.One, Spare: true}
 }
 
 // afresh adds an argument that is never the same, if a subplan is volatile and correlated. It is

@@ -29,7 +29,7 @@ func (s *scope) test(in stream, r logical.Rel, where, conditions []expr) stream 
 func (s *scope) canTest(r logical.Rel, where, conditions []expr) bool {
 	scan, ok := r.(*logical.Scan)
 	sum := s.summarize(conditions...)
-	return s.live && ok && len(scan.Table.Key) > 0 && !bounded(r) && !sum.Time && !sum.Volatile && !s.single(r, where)
+	return s.live && ok && len(scan.Table.Key) > 0 && !bounded(r) && !sum.Time && !sum.Volatile && !s.seemsSingle(r, where)
 }
 
 // findsRows reports whether a condition's subqueries depend on the row, and in a way that lets a
