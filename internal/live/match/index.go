@@ -41,6 +41,9 @@ type bucket struct {
 // Empty reports whether the index has no routes.
 func (x *Index) Empty() bool { return x.routes == 0 }
 
+// Len counts the routes.
+func (x *Index) Len() int { return x.routes }
+
 // Add starts offering changes to a route.
 func (x *Index) Add(r *Route) {
 	s := x.find(r.form.Value().shape)

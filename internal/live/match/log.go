@@ -1,6 +1,9 @@
 package match
 
 import (
+	"cmp"
+	"math"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -10,12 +13,17 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// A segment is sealed at either of these sizes. A replay searches each sealed segment once for each
+// A segment is sealed at any of these sizes. A replay searches each sealed segment once for each
 // route, and reads the open one through, so the sizes balance those two costs.
 const (
 	segmentCommits = 512
 	segmentChanges = 768
+	// The log drops whole segments, so large rows make a short one.
+	segmentBytes = 16 << 20
 )
+
+// Roughly what a commit and a change take, besides their rows.
+const commitBytes, changeBytes = 96, 48
 
 const (
 	// The newest segments stay unpacked, for the readers that are nearly current.
@@ -30,12 +38,18 @@ const (
 type Log struct {
 	// Slabs, if set before the first Append, lets the log pack its older commits.
 	Slabs Slabs
+	// Wanted, if set, gives the least position that a reader may yet go on from. The commits after it
+	// stay beyond the retained time, while they are within SpareBytes. Only Append calls it.
+	Wanted     func() lsn.Position
+	SpareBytes int
 
 	retain time.Duration
 
 	// These belong to the writer. fresh counts the segments at the end that it has not tried to pack.
 	packer packer
 	fresh  int
+	// The first overdue segments are older than the retained time, and have overdueBytes.
+	overdue, overdueBytes int
 
 	mu       sync.RWMutex
 	oldest   Mark // the commit before the first segment
@@ -67,14 +81,18 @@ func NewLog(start Mark, retain time.Duration) *Log {
 
 // Append adds commits, drops those that have grown old, and returns the oldest position left.
 func (l *Log) Append(commits []entry.Commit) lsn.Position {
-	l.grow(commits)
+	wanted := lsn.Position(math.MaxUint64)
+	if l.Wanted != nil {
+		wanted = l.Wanted()
+	}
+	l.grow(commits, wanted)
 	if l.Slabs != nil {
 		l.pack()
 	}
 	return l.oldest.Position
 }
 
-func (l *Log) grow(commits []entry.Commit) {
+func (l *Log) grow(commits []entry.Commit, wanted lsn.Position) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i := range commits {
@@ -85,15 +103,39 @@ func (l *Log) grow(commits []entry.Commit) {
 		l.segments[len(l.segments)-1].add(commits[i], l.head.Catalog)
 		l.head, l.lasts[len(l.lasts)-1] = MarkOf(&commits[i]), commits[i].Position
 	}
-	for len(l.segments) > 1 && l.head.ElapsedMicros-l.segments[0].last().ElapsedMicros > l.retain.Microseconds() {
-		l.oldest = l.segments[0].last()
-		l.segments[0] = nil
-		l.segments, l.lasts = l.segments[1:], l.lasts[1:]
-	}
+	l.trim(wanted)
 	if l.grown != nil {
 		close(l.grown)
 		l.grown = nil
 	}
+}
+
+func (l *Log) trim(wanted lsn.Position) {
+	for ; l.overdue < len(l.segments)-1 && l.head.ElapsedMicros-l.segments[l.overdue].last().ElapsedMicros > l.retain.Microseconds(); l.overdue++ {
+		l.overdueBytes += l.segments[l.overdue].bytes
+	}
+	for l.overdue > 0 && l.lasts[0] <= wanted {
+		l.dropOldest()
+	}
+	if l.overdueBytes <= l.SpareBytes {
+		return
+	}
+	// One huge commit is no sign of a slow reader, and had to fit anyway.
+	largest := slices.MaxFunc(l.segments[:l.overdue], func(a, b *segment) int { return cmp.Compare(a.bytes, b.bytes) })
+	for spared := largest.bytes; l.overdueBytes-spared > l.SpareBytes; l.dropOldest() {
+		if l.segments[0] == largest {
+			spared = 0
+		}
+	}
+}
+
+func (l *Log) dropOldest() {
+	first := l.segments[0]
+	if l.oldest = first.last(); l.overdue > 0 {
+		l.overdue, l.overdueBytes = l.overdue-1, l.overdueBytes-first.bytes
+	}
+	l.segments[0] = nil
+	l.segments, l.lasts = l.segments[1:], l.lasts[1:]
 }
 
 func (l *Log) pack() {
@@ -101,7 +143,7 @@ func (l *Log) pack() {
 		l.packer = packer{sinceMicros: now}
 	}
 	for l.fresh = min(l.fresh, len(l.segments)); l.fresh > freshSegments; l.fresh-- {
-		if i := len(l.segments) - l.fresh; l.segments[i].packable() {
+		if i := len(l.segments) - l.fresh; l.segments[i].ordinary() {
 			packed := l.packer.pack(l.segments[i], l.Slabs)
 			l.mu.Lock()
 			l.segments[i] = packed
@@ -161,7 +203,7 @@ func (l *Log) After(position lsn.Position) (Run, bool) {
 	}
 	seg := l.segments[s]
 	run := Run{contents: seg.contents, from: i, to: len(seg.ends)}
-	if seg.full() && !seg.reshapes {
+	if seg.full() && seg.ordinary() {
 		run.sealed = seg
 	}
 	return run, position >= l.oldest.Position

@@ -87,7 +87,8 @@ func (p *packer) pack(s *segment, slabs Slabs) *segment {
 		}
 	}
 	out.slabs = p.slabs
-	return &segment{contents: contents{packed: out, ends: s.ends}, indexes: s.copyIndexes()}
+	indexes, entries := s.copyIndexes()
+	return &segment{contents: contents{packed: out, ends: s.ends}, bytes: s.bytes, indexes: indexes, entries: entries}
 }
 
 func (p *packer) row(table catalog.TableID, row value.Row, slabs Slabs) packedRow {

@@ -60,11 +60,13 @@ func (r Run) Commits() []entry.Commit {
 // changes. It finds the others by key where it can. The loop's body may change x.
 func (r Run) Replay(x *Index) iter.Seq[*entry.Commit] {
 	return func(yield func(*entry.Commit) bool) {
+		rest := r
 		if r.sealed != nil && x.keys() < r.Len() {
-			r.search(x, yield)
-			return
+			if rest.from = r.search(x, yield); rest.Len() == 0 {
+				return
+			}
 		}
-		commits := r.Commits()
+		commits := rest.Commits()
 		for i := range commits {
 			c := &commits[i]
 			if x.Probe(c.Position, c.Changes); !yield(c) {
@@ -74,9 +76,11 @@ func (r Run) Replay(x *Index) iter.Seq[*entry.Commit] {
 	}
 }
 
-func (r Run) search(x *Index, yield func(*entry.Commit) bool) {
+// search gives the first commit that is left to go through, if it lacks an index.
+func (r Run) search(x *Index, yield func(*entry.Commit) bool) (next int) {
 	var scratch [32]uint32
-	numbers := r.sealed.find(scratch[:0], x, r.start(r.from))
+	next = r.from
+	numbers, ok := r.sealed.find(scratch[:0], x, r.start(next))
 	for len(numbers) > 0 {
 		i := sort.Search(len(r.ends), func(i int) bool { return r.ends[i] > numbers[0] })
 		own, _ := slices.BinarySearch(numbers, r.ends[i])
@@ -84,12 +88,16 @@ func (r Run) search(x *Index, yield func(*entry.Commit) bool) {
 		numbers = numbers[own:]
 		added := x.added
 		if !yield(c) {
-			return
+			return r.to
 		}
-		if x.added != added {
-			numbers = r.sealed.find(scratch[:0], x, r.ends[i])
+		if next = i + 1; x.added != added {
+			numbers, ok = r.sealed.find(scratch[:0], x, r.ends[i])
 		}
 	}
+	if ok {
+		return r.to
+	}
+	return next
 }
 
 // probe offers the changes with some numbers, and gives the commit that they belong to.

@@ -16,6 +16,8 @@ import (
 // full they index it on demand. The writer never pays for those indexes.
 type segment struct {
 	contents
+	// bytes is about what its commits keep alive.
+	bytes int
 	// reshapes is set if a commit changed the catalog or reshaped a table. Every reader must
 	// see such a commit, whatever its routes.
 	reshapes bool
@@ -23,7 +25,13 @@ type segment struct {
 	mu sync.Mutex
 	// indexes holds, sorted, the top half of each row's hash above the number of its change.
 	indexes map[shape][]uint64
+	// entries is the length of those together.
+	entries int
 }
+
+// Any user can ask for further shapes, and an index stays as long as its segment. So a segment keeps at
+// most maxIndexes, and no more once they have entriesPerChange. Other readers go through its commits.
+const maxIndexes, entriesPerChange = 128, 16
 
 // contents is a segment's commits at one time.
 type contents struct {
@@ -80,36 +88,42 @@ func (c *contents) changes(yield func(entry.TableChange) bool) {
 func (s *segment) last() Mark { return s.mark(len(s.ends) - 1) }
 
 func (s *segment) full() bool {
-	return len(s.ends) == segmentCommits || s.start(len(s.ends)) >= segmentChanges
+	return len(s.ends) == segmentCommits || s.start(len(s.ends)) >= segmentChanges || s.bytes >= segmentBytes
 }
 
-// packable leaves out a segment with a wide commit, as each of its readers would unpack a copy.
-func (s *segment) packable() bool {
+// ordinary reports whether a segment may be packed and searched. One with a wide commit may not: each
+// of its readers would unpack a copy, and an index of it is large and takes long.
+func (s *segment) ordinary() bool {
 	return !s.reshapes && s.start(len(s.ends)) <= maxPackedChanges
 }
 
-func (s *segment) copyIndexes() map[shape][]uint64 {
+func (s *segment) copyIndexes() (_ map[shape][]uint64, entries int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return maps.Clone(s.indexes)
+	return maps.Clone(s.indexes), s.entries
 }
 
 func (s *segment) add(c entry.Commit, before *catalog.Catalog) {
 	s.reshapes = s.reshapes || c.Catalog != before || len(c.Reshaped) > 0
 	s.ends = append(s.ends, s.start(len(s.commits))+uint32(len(c.Changes)))
 	s.commits = append(s.commits, c)
+	s.bytes += commitBytes + changeBytes*len(c.Changes)
+	for i := range c.Changes {
+		s.bytes += len(c.Changes[i].Old) + len(c.Changes[i].New)
+	}
 }
 
 const hashBits = 0xffffffff_00000000
 
 var unsorted = sync.Pool{New: func() any { return new([]uint64) }}
 
-func (s *segment) index(e shape) []uint64 {
+// index fails if the segment has none for the shape, and no room for it.
+func (s *segment) index(e shape) (_ []uint64, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	index, ok := s.indexes[e]
-	if ok {
-		return index
+	if ok || len(s.indexes) >= maxIndexes || s.entries > entriesPerChange*int(s.start(len(s.ends))) {
+		return index, ok
 	}
 	var number uint64
 	scratch := unsorted.Get().(*[]uint64)
@@ -134,15 +148,19 @@ func (s *segment) index(e shape) []uint64 {
 	if s.indexes == nil {
 		s.indexes = map[shape][]uint64{}
 	}
-	s.indexes[e] = index
-	return index
+	s.indexes[e], s.entries = index, s.entries+len(index)
+	return index, true
 }
 
 // find appends, in order, the numbers from first on of the changes that x may have a route for.
-func (s *segment) find(numbers []uint32, x *Index, first uint32) []uint32 {
+// It fails if an index cannot be had.
+func (s *segment) find(numbers []uint32, x *Index, first uint32) (_ []uint32, ok bool) {
 	for _, shapes := range x.tables {
 		for _, routes := range shapes {
-			index := s.index(routes.shape)
+			index, ok := s.index(routes.shape)
+			if !ok {
+				return nil, false
+			}
 			for hash := range routes.buckets {
 				for i := searchHashes(index, hash&hashBits|uint64(first)); i < len(index) && index[i]&hashBits == hash&hashBits; i++ {
 					numbers = append(numbers, uint32(index[i]))
@@ -151,7 +169,7 @@ func (s *segment) find(numbers []uint32, x *Index, first uint32) []uint32 {
 		}
 	}
 	slices.Sort(numbers)
-	return slices.Compact(numbers)
+	return slices.Compact(numbers), true
 }
 
 // searchHashes gives the first place whose element is not below key. Hashes are spread evenly, so it starts
