@@ -47,9 +47,9 @@ type budget struct {
 	clocksRead int
 	// heldBefore and bytesBefore are what the set had at the start.
 	heldBefore, bytesBefore int
-	// reportedBytes is how much of madeBytes the node has counted.
-	reportedBytes int
-	nextPause     int
+	// reportedBytes is how much of made the node has counted, and nextReport when it counts again.
+	reportedBytes, nextReport int
+	nextPause                 int
 	// trialEnd, if not zero, ends the work with errTrial once lookedAt passes it.
 	trialEnd int
 	// allowance, if not zero, is the cost past which the referee is asked: see contest.go.
@@ -65,9 +65,12 @@ type budget struct {
 
 func (p *Pass) begin(set *Set, kind work) {
 	p.set, p.window, p.env.Subqueries = set, nil, (*subqueries)(p)
-	p.env.Meter = plan.Meter{MaxTime: set.config.Time, MaxBytes: set.config.HeldBytes, Pause: p.Pause}
+	if p.onPause == nil {
+		p.onPause = p.paused
+	}
+	p.env.Meter = plan.Meter{MaxTime: set.config.Time, MaxBytes: set.config.HeldBytes, Pause: p.onPause}
 	p.lookedBefore += p.lookedAt
-	p.budget = budget{kind: kind, bytesBefore: set.bytes, nextPause: rowsPerPause}
+	p.budget = budget{kind: kind, bytesBefore: set.bytes, nextPause: rowsPerPause, nextReport: costlyBytes}
 	p.grownAt.bytes = set.bytes
 	if kind != applying { // A commit mostly replaces rows, so only what it leaves is added up.
 		p.heldBefore = set.heldBytes
@@ -79,13 +82,12 @@ func (p *Pass) end(err error) error {
 	set := p.set
 	set.config.Counts.LookedAt.Add(int64(p.lookedAt))
 	if p.reportedBytes > 0 {
-		set.config.Counts.WorkingBytes.Add(-int64(p.reportedBytes))
-		p.reportedBytes = 0
+		p.report(0)
 	}
 	if p.outran {
 		return errOutrun
 	}
-	if err = cmp.Or(p.doubt(), p.env.Meter.Err(), err, p.broken); err != nil {
+	if err = cmp.Or(p.ticket.refused, p.doubt(), p.env.Meter.Err(), err, p.broken); err != nil {
 		return err
 	}
 	if set.heldBytes > set.config.HeldBytes {
@@ -147,20 +149,41 @@ func (p *Pass) look(rows int) error {
 	if p.lookedAt += rows; p.trialEnd > 0 && p.lookedAt > p.trialEnd {
 		return errTrial
 	}
-	if err := p.expect(0); err != nil || p.lookedAt < p.nextPause {
+	err := p.expect(0)
+	if err == nil && p.made() >= p.nextReport {
+		err = p.seekRoom()
+	}
+	if err != nil || p.lookedAt < p.nextPause {
 		return err
 	}
 	return p.rest()
 }
 
+// made is what the work has taken: rows that are on their way, or what the set has gained, whichever operator keeps it.
+func (p *Pass) made() int { return max(p.madeBytes, p.set.bytes-p.bytesBefore) }
+
+func (p *Pass) report(bytes int) {
+	p.set.config.Counts.WorkingBytes.Add(int64(bytes - p.reportedBytes))
+	p.ticket.made += bytes - p.reportedBytes
+	p.reportedBytes = bytes
+}
+
+// seekRoom tells the node what the work has made, and waits until it may make more.
+func (p *Pass) seekRoom() error {
+	p.report(p.made())
+	p.nextReport = p.reportedBytes + askEvery
+	if t := p.ticket; t.refused == nil {
+		p.env.Meter.Wait(func() { t.refused = t.proceed(p.set.config.NodeBytes) })
+	}
+	return cmp.Or(p.ticket.refused, p.checkNode())
+}
+
 func (p *Pass) rest() error {
 	p.nextPause = p.lookedAt + rowsPerPause
-	p.set.config.Counts.WorkingBytes.Add(int64(p.madeBytes - p.reportedBytes))
-	p.reportedBytes = p.madeBytes
-	if err := cmp.Or(p.doubt(), p.checkNode()); err != nil {
+	if err := cmp.Or(p.ticket.refused, p.doubt()); err != nil {
 		return err
 	}
-	if p.kind == starting && p.Abandoned != nil {
+	if p.Abandoned != nil {
 		if err := p.Abandoned(); err != nil {
 			return err
 		}

@@ -1,6 +1,8 @@
 package window
 
 import (
+	"cmp"
+
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -111,24 +113,38 @@ func IsRefusal(err error) bool {
 //	past the bound          nobody starts anything, and a large user that grows loses a query
 //	past 5/4                so does any user that grows beyond the average
 //
-// Work in progress counts too. It takes several times its size until it is collected, so a large
-// start is also refused while others have an eighth of the bound under way, and other work at a half.
+// Work counts what it has made itself, and not what others have under way: see admission.go.
 const largeShare = 256
+
+// checkStart refuses a start before it begins. Only then does others' work in progress count against it,
+// all of which is older. Some of what a user really holds is charged to no limit, such as routes and
+// a policy's rows, so a user with a quarter of the node starts nothing more either.
+func (p *Pass) checkStart() error {
+	config := p.set.config
+	if bound := config.NodeBytes; bound > 0 && p.ticket.place == nil &&
+		(config.Counts.Bytes.Load()+config.Counts.WorkingBytes.Load() > int64(bound) || p.set.bytes/2 > max(bound/8, config.HeldBytes)) {
+		return errNodeFull
+	}
+	return cmp.Or(p.ticket.refused, p.checkNode())
+}
 
 // checkNode fails work that the node has no room for.
 func (p *Pass) checkNode() error {
 	set, counts := p.set, &p.set.config.Counts
-	bound, working := int64(set.config.NodeBytes), counts.WorkingBytes.Load()
-	total, others := counts.Bytes.Load()+working, working-int64(p.reportedBytes)
-	busy := int64(p.reportedBytes) > bound/largeShare
-	large := busy || int64(set.bytes) > bound/largeShare
+	// A commit mostly replaces rows, so only what the set gains by it needs lasting room.
+	own := p.reportedBytes
+	if p.kind == applying {
+		own = min(own, max(set.bytes-p.bytesBefore, 0))
+	}
+	bound, total := int64(set.config.NodeBytes), counts.Bytes.Load()+int64(own)
+	large := int64(max(own, set.bytes)) > bound/largeShare
 	var full bool
 	switch {
 	case bound == 0:
 	case p.kind == starting:
-		full = total > bound || large && total > bound/4*3 || busy && others > bound/8
-	case busy || set.bytes > p.bytesBefore:
-		full = large && total > bound || total > bound/4*5 && int64(set.bytes)*counts.sets.Load() > total || busy && others > bound/2
+		full = total > bound || large && total > bound/4*3
+	case own > 0 || set.bytes > p.bytesBefore:
+		full = large && total > bound || total > bound/4*5 && int64(set.bytes)*counts.sets.Load() > total
 	}
 	if full {
 		return errNodeFull

@@ -33,8 +33,17 @@ type Pass struct {
 	Abandoned func() error
 	// Await, if set, waits for shared work that another set is doing. It may move the set, as Pause may.
 	Await func(done <-chan struct{}) error
+	// Queue, if set, takes the place of Await for a start that waits for room. If it gives up, the start is refused.
+	Queue func(done <-chan struct{}) error
+	// Live says that Open replaces a window that a client holds. That waits as a commit does, and is
+	// not refused for being new.
+	Live bool
 
-	set *Set
+	// ticket is own, or that of the Pass whose rival this is. onPause is the method paused.
+	ticket  *ticket
+	own     ticket
+	onPause func()
+	set     *Set
 	// window is the one that is being computed or pulled.
 	window *Window
 	env    plan.Env
@@ -71,7 +80,7 @@ func (p *Pass) run(set *Set, kind work, do func() error) (err error) {
 	defer func() { err = p.end(err) }()
 	defer p.catchPanic(&err)
 	if kind == starting {
-		if err := p.checkNode(); err != nil {
+		if err := p.checkStart(); err != nil {
 			return err
 		}
 	}

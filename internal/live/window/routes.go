@@ -53,6 +53,9 @@ func (r *Router) Route(c *entry.Commit) []*Set {
 // Costlier reports whether routing one change can take more than so many hashes and offers.
 func (r *Router) Costlier(work int) bool { return r.index.Costlier(work) }
 
+// Len counts the routes and timers, each of which Set.Attach has to move.
+func (r *Router) Len() int { return r.index.Len() + len(r.timers) }
+
 // Replay is Route for one commit of a run after another. It may skip commits that reach no set and
 // leave the catalog and the tables' shapes alone. It calls pause, unless that is nil, amid a wide commit.
 func (r *Router) Replay(run match.Run, pause func()) iter.Seq[*entry.Commit] {

@@ -46,6 +46,8 @@ type Config struct {
 	// OnPanic is told of a broken invariant. The work fails, and no row of it is delivered.
 	OnPanic func(value any, stack []byte)
 	Counts  Counts
+
+	starts, commits line
 }
 
 // Counts are kept up to date by all sets with one Config.
@@ -67,6 +69,8 @@ type Counts struct {
 type Set struct {
 	// Tag is the caller's.
 	Tag any
+	// User, if set, is equal for the sets of one person.
+	User string
 	// Summaries, if set, lets aggregates take the node's totals. Results do not depend on it.
 	Summaries *summary.Registry
 
@@ -147,8 +151,13 @@ func (set *Set) Open(p *Pass, spec Spec) (*Window, error) {
 	if w := set.windows[key]; w != nil {
 		return w, nil
 	}
-	w := newWindow(set, spec, key)
-	if err := w.choose(p, starting); err != nil {
+	w, kind := newWindow(set, spec, key), starting
+	if p.Live {
+		kind = restarting
+	}
+	p.enter(set, kind)
+	defer p.leave()
+	if err := w.choose(p, kind); err != nil {
 		set.publish()
 		return nil, err
 	}
@@ -177,6 +186,8 @@ func (set *Set) Advance(p *Pass) []Outcome {
 	}
 	clear(p.outcomes)
 	p.outcomes = p.outcomes[:0]
+	p.enter(set, applying)
+	defer p.leave()
 	err := p.run(set, applying, func() error { return set.pullAll(p) })
 	for _, c := range p.changedCells {
 		p.recycle(c.delta)

@@ -47,8 +47,8 @@ type sharer Pass
 // Worked implements summary.Caller.
 func (s *sharer) Worked(rows int, slow bool) error {
 	p := (*Pass)(s)
-	p.sharing = true
-	defer func() { p.sharing = false }()
+	p.sharing, p.ticket.sharing = true, p.ticket.sharing+1
+	defer func() { p.sharing, p.ticket.sharing = false, p.ticket.sharing-1 }()
 	err := p.look(rows)
 	if err == nil && slow {
 		err = p.rest()

@@ -51,6 +51,13 @@ func (m *Meter) Rest() error {
 	return m.check()
 }
 
+// Wait runs something that may block. Its time does not count.
+func (m *Meter) Wait(block func()) {
+	m.lap()
+	block()
+	m.checked = time.Now()
+}
+
 func (m *Meter) spend(work int) error {
 	if m.work += work; m.work < workPerCheck {
 		return nil

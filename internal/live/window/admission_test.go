@@ -1,0 +1,175 @@
+package window
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/sqlgen"
+)
+
+// crowd has users work at once, as on a node: each goes on for one pause in turn, unless it waits.
+type crowd struct {
+	h *harness
+	// waits has what each user that is at work waits for, which is nil after a mere pause.
+	waits   map[int]<-chan struct{}
+	resume  []chan struct{}
+	stopped chan struct{}
+	// peak is the most that the node's windows really held, with what the work had made.
+	peak int
+}
+
+func (h *harness) together(sets []*Set, work func(user int, p *Pass)) *crowd {
+	c := &crowd{h: h, waits: map[int]<-chan struct{}{}, stopped: make(chan struct{})}
+	passes := make([]Pass, len(sets))
+	var all sync.WaitGroup
+	for u := range sets {
+		resume := make(chan struct{})
+		c.resume, c.waits[u] = append(c.resume, resume), nil
+		wait := func(done <-chan struct{}) error {
+			c.waits[u] = done
+			c.stopped <- struct{}{}
+			<-resume
+			return nil
+		}
+		passes[u] = Pass{Reader: h, Pause: func() { _ = wait(nil) }, Await: wait, Queue: wait}
+		all.Go(func() {
+			<-resume
+			work(u, &passes[u])
+			delete(c.waits, u)
+			c.stopped <- struct{}{}
+		})
+	}
+	for len(c.waits) > 0 {
+		moved := false
+		for u := range sets {
+			if done, working := c.waits[u]; working && isOver(done) {
+				c.resume[u] <- struct{}{}
+				<-c.stopped
+				moved = true
+			}
+		}
+		if !moved {
+			h.t.Fatal("all work is waiting")
+		}
+		bytes := 0
+		for _, set := range sets {
+			bytes += set.bytes
+		}
+		c.peak = max(c.peak, bytes)
+	}
+	all.Wait()
+	return c
+}
+
+func isOver(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return done == nil
+	}
+}
+
+// newWide has no policy, and rows of 200 bytes.
+func newWide(t *testing.T, rows, users int) (*harness, []*Set) {
+	h := newHarness(t, `CREATE TABLE t (id int PRIMARY KEY, x int, body text)`, `GRANT SELECT ON t TO authenticated`, addWide(1, rows))
+	sets := make([]*Set, users)
+	for u := range sets {
+		sets[u] = NewSet(h.config, &h.router)
+		h.sets[user(u)] = sets[u]
+	}
+	return h, sets
+}
+
+func addWide(from, to int) string {
+	return fmt.Sprintf(`INSERT INTO t SELECT n, n, repeat('x', 200) FROM generate_series(%d, %d) n`, from, to)
+}
+
+// advanceTogether applies a commit, and counts the windows that it ends.
+func (h *harness) advanceTogether(sets []*Set, statement string) (c *crowd, ended int) {
+	commit := h.db.Exec(statement)[0]
+	h.pin.Advance(commit.Position)
+	h.router.Route(&commit)
+	c = h.together(sets, func(u int, p *Pass) {
+		for _, o := range sets[u].Advance(p) {
+			if o.Err != nil && !IsRefusal(o.Err) {
+				h.t.Error(o.Err)
+			} else if o.Err != nil {
+				ended++
+			}
+		}
+	})
+	return c, ended
+}
+
+func TestOneCommitForManyUsersStaysWithinTheNodesBound(t *testing.T) {
+	h, sets := newWide(t, 0, 150)
+	h.config.NodeBytes = 24 << 20
+	for u := range sets {
+		h.open(user(u), `SELECT * FROM t`)
+	}
+	c, ended := h.advanceTogether(sets, addWide(1, 4000))
+	if c.peak > 2*h.config.NodeBytes || len(sets)-ended < 10 {
+		t.Errorf("the windows held %d MiB, and %d of %d are left", c.peak>>20, len(sets)-ended, len(sets))
+	}
+	h.closeAll()
+}
+
+func TestStartsThatFitTogetherAreAllServedAtOnce(t *testing.T) {
+	h, sets := newWide(t, 6000, 40)
+	spec, err := h.spec(user(0), sqlgen.Query{SQL: `SELECT id, body FROM t ORDER BY abs(x - 100), id LIMIT 3`})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, err := sets[0].Open(&h.pass, spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.config.NodeBytes = 2 * len(sets) * sets[0].bytes
+	sets[0].Close(w)
+	failures := make([]error, len(sets))
+	h.together(sets, func(u int, p *Pass) { _, failures[u] = sets[u].Open(p, spec) })
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
+		t.Fatalf("%d of %d starts failed, the first with %v", len(failures), len(sets), failures[0])
+	}
+}
+
+func TestABulkUpdateEndsNoWindowOnANodeThatIsHalfFull(t *testing.T) {
+	h, sets := newWide(t, 6000, 40)
+	for u := range sets {
+		h.open(user(u), `SELECT id, body FROM t ORDER BY abs(x - 100), id LIMIT 3`)
+	}
+	h.config.NodeBytes = 3 * int(h.config.Counts.Bytes.Load()) / 2
+	if _, ended := h.advanceTogether(sets, `UPDATE t SET x = x + 1`); ended > 0 || h.config.Counts.Rebuilds.Load() > 0 {
+		t.Errorf("%d of %d windows were ended, after %d rebuilds", ended, len(sets), h.config.Counts.Rebuilds.Load())
+	}
+	h.closeAll()
+}
+
+func TestALineTakesOnePieceOfWorkFromAUserAndNoneHoldsItByComputing(t *testing.T) {
+	const nodeBytes = 1 << 30
+	var l line
+	join := func(user string) (*ticket, bool) {
+		t := &ticket{line: &l, user: user, made: costlyBytes}
+		return t, t.proceed(nodeBytes) == nil
+	}
+	first, _ := join("ann")
+	if _, ok := join("ann"); ok {
+		t.Error("a user has two pieces of work")
+	}
+	var last *ticket
+	for ok, n := true, 0; ok; n++ {
+		if last, ok = join(fmt.Sprint(n)); n > 4096 {
+			t.Fatal("the line never fills")
+		}
+	}
+	p := Pass{ticket: first}
+	for range reservedPauses {
+		p.paused()
+	}
+	if err := last.proceed(nodeBytes); err != nil {
+		t.Errorf("work that makes nothing kept its place: %v", err)
+	}
+}
