@@ -80,6 +80,9 @@ func Start(ctx context.Context, config Config, consumer Consumer) (*Cluster, err
 }
 
 func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, closeDir func() error) (_ *Cluster, err error) {
+	if err := changelog.ClaimForNode(dir); err != nil {
+		return nil, fmt.Errorf("cannot use %s: %w", config.Dir, err)
+	}
 	listener, err := config.listen()
 	if err != nil {
 		return nil, err
@@ -121,6 +124,8 @@ func (c *Cluster) recover() (*replica.Replica, error) {
 	switch {
 	case errors.Is(err, changelog.ErrCorrupt):
 		c.config.Logger.Warn("the data on disk is damaged, and will be replaced", "dir", c.config.Dir, "error", err)
+	case errors.Is(err, replica.ErrOutdated):
+		c.config.Logger.Info("the data on disk is from an earlier release, and will be replaced", "dir", c.config.Dir)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("opening %s: %w", c.config.Dir, err)
 	}

@@ -3,6 +3,8 @@ package cluster
 import (
 	"context"
 	"errors"
+	"net"
+	"syscall"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -46,7 +48,7 @@ func (h host) Call(call member.Call) {
 			if err != nil {
 				m.Failed(now, classify(err))
 			} else {
-				m.Answered(now, member.Row(row))
+				m.Answered(now, row)
 			}
 		})
 		if err == nil && call.Kind == member.Read {
@@ -57,10 +59,24 @@ func (h host) Call(call member.Call) {
 	})
 }
 
-func (c *Cluster) execute(call member.Call) (source.Control, error) {
+func (c *Cluster) execute(call member.Call) (member.Row, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
 	defer cancel()
-	switch old := source.Control(call.Old); call.Kind {
+	if call.Kind == member.Visit {
+		database, err := c.database.Visit(ctx)
+		return member.Row{Database: member.Database(database)}, err
+	}
+	database, err := c.database.Identity(ctx)
+	if err != nil {
+		return member.Row{}, err
+	}
+	row, err := c.control(ctx, call)
+	return member.Row{Version: row.Version, Beat: row.Beat, Document: row.Document, Database: member.Database(database)}, err
+}
+
+func (c *Cluster) control(ctx context.Context, call member.Call) (source.Control, error) {
+	old := source.Control{Version: call.Old.Version, Beat: call.Old.Beat, Document: call.Old.Document}
+	switch call.Kind {
 	case member.Swap:
 		return c.database.Swap(ctx, old, call.Document)
 	case member.Seize:
@@ -88,8 +104,14 @@ func classify(err error) error {
 		return classified{err, member.ErrHistory}
 	case errors.Is(err, source.ErrUnprepared):
 		return classified{err, member.ErrRefused}
-	case source.Busy(err):
-		return classified{err, member.ErrBusy}
+	case absent(err):
+		return classified{err, member.ErrAbsent}
 	}
 	return err
+}
+
+// absent reports whether nothing is at the database's address. One that is slow or cannot be reached may be.
+func absent(err error) bool {
+	unknown, ok := errors.AsType[*net.DNSError](err)
+	return ok && unknown.IsNotFound || errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ENOENT)
 }

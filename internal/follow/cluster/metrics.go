@@ -34,6 +34,8 @@ func newMetrics(c *Cluster) *metrics {
 		}
 	}
 	gauge("fanlight_reader", "1 if this node reads the primary's log.", func() float64 { return one(c.Status().Role == member.RoleReader) })
+	gauge("fanlight_standby", "1 if this node is next in line to read it.", func() float64 { return one(c.Status().Role == member.RoleStandby) })
+	gauge("fanlight_login_refused", "1 while the database refuses this node's login.", func() float64 { return one(c.Status().Refused) })
 	gauge("fanlight_live_peers", "Peers that this node is in touch with both ways.", func() (live float64) {
 		for _, p := range c.Status().Peers {
 			live += one(p.Live)

@@ -47,9 +47,11 @@ type Row struct {
 	Version  uint64
 	Beat     entry.Beat
 	Document string
+	// Database is where the row was read.
+	Database Database
 }
 
-// CallKind names a statement on the control row. Each answers with the row as it left it.
+// CallKind names a statement. Each on the control row answers with the row as it left it.
 type CallKind uint8
 
 // The kinds of Call.
@@ -61,6 +63,8 @@ const (
 	Seize
 	// Heartbeat commits Beat, if its term still holds.
 	Heartbeat
+	// Visit answers with the Database alone, and keeps no connection.
+	Visit
 )
 
 // Call is a statement on the control row.
@@ -106,8 +110,8 @@ var (
 	ErrConflict = errors.New("the control row has changed")
 	// ErrHistory says that the slot cannot continue the history.
 	ErrHistory = errors.New("the history cannot be continued")
-	// ErrBusy says that the database is there, but takes no connection just now.
-	ErrBusy = errors.New("the database is busy")
+	// ErrAbsent says that nothing is at the database's address.
+	ErrAbsent = errors.New("there is no database at that address")
 	// ErrRefused says that the database will go on refusing until an operator acts.
 	ErrRefused = errors.New("the database refuses this node")
 )

@@ -9,7 +9,10 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
 
-const leaseFormat = 1
+const leaseFormat = 2
+
+// UpgradeSteps ends the messages about nodes of another release.
+const UpgradeSteps = "Releases cannot be mixed: stop all nodes, run the new fanlight setup, and start the new nodes, as the changelog says"
 
 // lease is the document in the control row.
 type lease struct {
@@ -31,7 +34,7 @@ func parseLease(document string) (lease, error) {
 	if err := json.Unmarshal([]byte(document), &l); err != nil {
 		return l, fmt.Errorf("reading the document in fanlight.control: %w", err)
 	}
-	if l.Format != leaseFormat {
+	if l.Format < 1 || l.Format > leaseFormat {
 		return l, fmt.Errorf("fanlight.control has format %d and this release reads %d, so run the release that wrote it", l.Format, leaseFormat)
 	}
 	return l, nil
@@ -62,13 +65,21 @@ func (m *Member) Answered(now time.Duration, row Row) {
 	if s.failures > 1 {
 		m.logger.Info("the database answers again")
 	}
-	s.call, s.failures, s.reached = nil, 0, true
+	s.call, s.failures, s.refused = nil, 0, false
+	if m.learnDatabase(row.Database, asked.begunAt); asked.Kind == Visit {
+		s.polledAt, s.visitedAt = longAgo, m.awake // It takes its place in the other line.
+		m.act()
+		return
+	}
+	s.reached = true
 	l, err := parseLease(row.Document)
 	if err != nil {
 		m.host.Stop(err)
 		return
 	}
-	m.learnHistory(l.History, asked.begunAt)
+	if l.Format == leaseFormat {
+		m.learnHistory(l.History, asked.begunAt)
+	}
 	switch {
 	case m.leaving:
 	case asked.Kind == Seize:
@@ -99,24 +110,27 @@ func (m *Member) Failed(now time.Duration, err error) {
 	// One failure means little, because a new reader ends everyone else's connections.
 	switch s.failures++; s.failures {
 	case 1:
-		s.failingSince = asked.askedAt
 	case 2:
 		m.logger.Warn("cannot use the database, and will keep trying", "error", err)
 		fallthrough
 	default:
 		s.unfitUntil = m.awake + unfitFor
 	}
-	if m.hopeless(err) {
+	if s.failures == 1 || !errors.Is(err, ErrAbsent) {
+		s.absentSince = m.awake
+	}
+	if s.refused = s.refused || errors.Is(err, ErrRefused); m.hopeless(err) {
 		m.host.Stop(fmt.Errorf("cannot use the database: %w", err))
 	}
 }
 
-// hopeless tells a mistake in the set-up, which should stop the node, from an outage.
+// hopeless tells a mistake in the set-up, which should stop the node, from an outage or a slow database.
 func (m *Member) hopeless(err error) bool {
 	s := &m.standing
-	if s.reached || m.current != 0 || errors.Is(err, ErrBusy) {
+	if s.reached || m.current != 0 {
 		return false
 	}
-	firstStart := m.history == 0 && !m.hadData && len(m.livePeers(func(p *peer) bool { return p.History != 0 || p.Leading })) == 0
-	return errors.Is(err, ErrRefused) || firstStart && m.awake-s.failingSince >= firstContact
+	company := m.awake-s.companyAt < silentAfter || len(m.livePeers(func(p *peer) bool { return p.History != 0 || p.Leading })) > 0
+	firstStart := m.history == 0 && !m.hadData && !company
+	return errors.Is(err, ErrRefused) || firstStart && m.awake-s.absentSince >= firstContact
 }

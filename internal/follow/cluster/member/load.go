@@ -2,7 +2,7 @@ package member
 
 // Load is what a node tells its peers about its clients. A Member only carries it.
 type Load struct {
-	// Known is false until the node has said, and from a release that does not.
+	// Known is false until the node has said.
 	Known bool
 	// Name stands for the address at which clients reach the node.
 	Name        uint32
@@ -22,7 +22,7 @@ func (m *Member) PeerLoads() (loads []Load, majority bool) {
 		if m.live(p) {
 			loads = append(loads, p.Load)
 		}
-		if m.live(p) || !p.gone && !p.Leaving {
+		if m.live(p) || !p.gone && !p.Leaving && !p.foreign {
 			known++
 		}
 	}

@@ -57,6 +57,9 @@ type Member struct {
 	current   lsn.History
 	currentAt time.Duration
 	provedAt  time.Duration
+	// database is the one that this node's URL was last known to lead to, as of databaseAt.
+	database   Database
+	databaseAt time.Duration
 
 	mesh     mesh
 	standing standing
@@ -73,9 +76,9 @@ type Member struct {
 func New(config Config, host Host) *Member {
 	m := &Member{
 		host: host, address: config.Address, join: config.Join, rand: config.Rand, logger: config.Logger,
-		incarnation: config.Rand.Uint64() | 1, history: config.History, head: config.Head,
+		incarnation: config.Rand.Uint64() | 1, history: config.History, head: config.Head, databaseAt: longAgo,
 	}
-	m.standing = standing{contactAt: -silentAfter, unfitUntil: longAgo, polledAt: longAgo}
+	m.standing = standing{contactAt: -silentAfter, unfitUntil: longAgo, polledAt: longAgo, companyAt: longAgo}
 	for _, address := range config.Join {
 		m.meet(address)
 	}
@@ -113,8 +116,11 @@ func (m *Member) act() {
 	case m.leaving:
 	case m.reader != nil:
 		m.lead()
+	case m.database == 0:
+		m.visit()
 	default:
 		m.standBy()
+		m.visit()
 		m.follow()
 	}
 	m.announceIfDue()
@@ -152,6 +158,10 @@ type View struct {
 	Durable  lsn.Position `json:"durable"`
 	Reader   string       `json:"reader,omitempty"`
 	Upstream string       `json:"upstream,omitempty"`
+	// Refused is set while the database refuses the node's login.
+	Refused bool `json:"refused,omitempty"`
+	// Unbacked is set on a reader whose peers have all been unable to stand by for some seconds.
+	Unbacked bool `json:"unbacked,omitempty"`
 	// Only the reader knows Roster and Confirmed.
 	Roster    []string     `json:"roster,omitempty"`
 	Confirmed lsn.Position `json:"confirmed,omitempty"`
@@ -172,17 +182,20 @@ type PeerView struct {
 // View describes the node.
 func (m *Member) View() View {
 	view := View{Address: m.address, Role: RoleFollower, History: m.history, Head: m.head.Position, Durable: m.disk.Durable, Upstream: m.feed.Peer}
-	if m.standing.standby {
+	if view.Refused = m.standing.refused; m.standing.standby {
 		view.Role = RoleStandby
 	}
 	if p := m.leader(); p != nil {
 		view.Reader = p.address
 	}
 	if r := m.reader; r != nil {
-		view.Role, view.Reader, view.Roster, view.Confirmed = RoleReader, m.address, r.lease.Roster, r.confirmed
+		view.Roster, view.Confirmed = r.lease.Roster, r.confirmed
+		if m.awake-r.renewedAt < reportAfter {
+			view.Role, view.Reader, view.Unbacked = RoleReader, m.address, m.awake-r.backedAt > reportAfter
+		}
 	}
 	for _, p := range m.mesh.peers {
-		if p.Incarnation != 0 {
+		if p.Incarnation != 0 && !p.foreign {
 			view.Peers = append(view.Peers, PeerView{p.address, m.live(p), p.History, p.Head, p.Disk.Durable})
 		} else if slices.Contains(m.join, p.address) {
 			view.Unheard = append(view.Unheard, p.address)

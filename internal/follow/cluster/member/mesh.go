@@ -18,6 +18,9 @@ type Status struct {
 	// Stamp is the sender's clock. Nobody else reads it: it only comes back, in Echo and Vouch.
 	Stamp time.Duration
 
+	// Database is the one that the sender follows, once it has been there.
+	Database Database
+
 	History lsn.History
 	Head    lsn.Position
 	Disk    Disk
@@ -62,6 +65,9 @@ type peer struct {
 	metAt, heardAt, redialedAt time.Duration
 	// fedAt is when it was last seen to get more of the log, or to want none.
 	fedAt time.Duration
+	// kin is set once the peer's process is known to follow this node's database, and foreign while it
+	// has a reader of another.
+	kin, foreign bool
 	// gone is set if nothing listens at the address.
 	gone       bool
 	shunUntil  time.Duration
@@ -71,7 +77,10 @@ type peer struct {
 
 func (p *peer) silentSince() time.Duration { return max(p.metAt, p.heardAt) }
 
-func (m *Member) live(p *peer) bool {
+// live reports whether a peer is part of this node's cluster, and in touch.
+func (m *Member) live(p *peer) bool { return m.heard(p) && p.kin }
+
+func (m *Member) heard(p *peer) bool {
 	return p != nil && !p.gone && !p.Leaving && m.awake-p.heardAt < silentAfter
 }
 
@@ -125,7 +134,8 @@ func (m *Member) Receive(now time.Duration, status Status) {
 	if p == nil || status.Incarnation == p.Incarnation && status.Stamp < p.Stamp {
 		return
 	}
-	old, wasLive := p.Status, m.live(p)
+	old, wasLive, wasHeard := p.Status, m.live(p), m.heard(p)
+	status = m.admit(p, status)
 	if status.Incarnation != old.Incarnation {
 		p.questions, p.vouchGiven, p.heardAt, p.metAt, old.Echo = nil, chain.Proof{}, longAgo, m.awake, 0
 	}
@@ -146,7 +156,7 @@ func (m *Member) Receive(now time.Duration, status Status) {
 	m.noteQuestion(p)
 	m.noteVouch(p)
 	m.noteLeader(p, old)
-	if status.Incarnation != old.Incarnation || !wasLive && m.live(p) {
+	if status.Incarnation != old.Incarnation || !wasLive && m.live(p) || !wasHeard && m.heard(p) {
 		m.send(p, m.status(true)) // Answering at once makes both ends live within two round trips.
 	}
 	if status.Term != 0 || old.Term != 0 {
@@ -202,7 +212,7 @@ func (m *Member) announce() {
 
 func (m *Member) status(withPeers bool) Status {
 	status := Status{
-		From: m.address, Incarnation: m.incarnation, Stamp: m.now,
+		From: m.address, Incarnation: m.incarnation, Stamp: m.now, Database: m.database,
 		History: m.history, Head: m.head.Position, Disk: m.disk, Forked: m.forked,
 		Orphan: m.orphan(), Polling: m.polling(), Unfit: m.unfit(), Leaving: m.leaving, Load: m.load,
 		Loading: m.feed.Kind == Fetch || m.feed.partial,
@@ -211,8 +221,10 @@ func (m *Member) status(withPeers bool) Status {
 		status.Term, status.Leading, status.Version = r.term, m.leading(), r.row.Version
 	}
 	if withPeers {
-		for _, p := range m.livePeers(anyPeer) {
-			status.Peers = append(status.Peers, p.address)
+		for _, p := range m.mesh.peers {
+			if m.heard(p) && (p.kin || p.Database == 0) {
+				status.Peers = append(status.Peers, p.address)
+			}
 		}
 	}
 	return status

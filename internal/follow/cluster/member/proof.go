@@ -29,7 +29,9 @@ type question struct {
 }
 
 func (m *Member) noteQuestion(p *peer) {
-	p.questions = enqueue(p.questions, question{p.Stamp, m.now, p.History, p.Head})
+	if p.kin {
+		p.questions = enqueue(p.questions, question{p.Stamp, m.now, p.History, p.Head})
+	}
 }
 
 // noteVouch takes a vouch from any peer as news of the current history. It counts as a proof only
@@ -39,6 +41,7 @@ func (m *Member) noteVouch(p *peer) {
 		return
 	}
 	m.learnHistory(p.Vouch.History, p.Vouch.At)
+	m.learnDatabase(p.Database, p.Vouch.At)
 	f := &m.feed
 	if f.Kind == Follow && f.Peer == p.address && f.linked && p.Vouch.History == m.history && p.Vouch.At > f.vouchedAt {
 		f.vouches, f.vouchedAt = enqueue(f.vouches, p.Vouch), p.Vouch.At

@@ -37,6 +37,8 @@ type reader struct {
 	quorum  quorum
 	parents map[string]string
 	standby string
+	// backedAt is when there was last a standby, or no peer to be one.
+	backedAt time.Duration
 }
 
 type beat struct {
@@ -49,7 +51,7 @@ func (m *Member) takeOffice(row Row, l lease) {
 	m.standing.standby = false
 	m.reader = &reader{
 		term: row.Beat.Term, row: row, lease: l, mayEvict: true,
-		beatAt: longAgo, renewedAt: m.awake, workingAt: m.awake, hopefulAt: m.awake,
+		beatAt: longAgo, renewedAt: m.awake, workingAt: m.awake, hopefulAt: m.awake, backedAt: m.awake,
 		quorum: quorum{metAt: m.awake},
 	}
 	m.relay.retryAt = m.awake
@@ -216,19 +218,23 @@ func (m *Member) recoverHistory() {
 // word is not enough: some of them may have replaced the disks or the logs that they confirmed with.
 func (m *Member) waitForHolders() time.Duration {
 	l := m.reader.lease
-	present, known := 0, m.history == l.History
+	present, foreign, known := 0, 0, m.history == l.History
 	for _, address := range l.Roster {
 		m.meet(address)
 		known = known || slices.Contains(m.join, address)
-		if address == m.address || m.live(m.peer(address)) {
+		if p := m.peer(address); p == nil || m.live(p) {
 			present++
+		} else if m.heard(p) && p.foreign {
+			foreign++
 		}
 	}
 	switch {
 	case present == len(l.Roster):
 		return settleFor
-	case present == 0 && !known:
-		return strangersFor // This looks like a new cluster on a database that an old one used.
+	case foreign > 0:
+		return strangersFor // The database is a copy, with the original's roster.
+	case present == 0 && !known && (len(l.Roster) == 1 || slices.Contains(m.join, m.address)):
+		return strangersFor // This node replaces a single one, or its list is that of another cluster.
 	}
 	return majorityFor
 }

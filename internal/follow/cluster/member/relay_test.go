@@ -23,9 +23,10 @@ func (*feedCounter) Disk() Disk          { return Disk{} }
 func TestASlowNodeSeldomChangesItsUpstream(t *testing.T) {
 	host := &feedCounter{}
 	m := New(Config{Address: "slow", History: 1, Head: chain.Mark{Position: 1}, Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}, host)
+	m.database = 1
 	for now := TickEvery; now < time.Minute; now += TickEvery {
 		for _, address := range []string{"a", "b", "c", "d"} {
-			status := Status{From: address, Incarnation: 1, Stamp: now, History: 1, Head: lsn.Position(now), For: m.incarnation, Echo: now}
+			status := Status{From: address, Incarnation: 1, Stamp: now, Database: 1, History: 1, Head: lsn.Position(now), For: m.incarnation, Echo: now}
 			if address == "a" {
 				status.Term, status.Leading, status.Parent = 1, true, "b"
 			}

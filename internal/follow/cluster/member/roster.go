@@ -131,4 +131,7 @@ func (m *Member) arrange() {
 			r.standby = peers[i].address
 		}
 	}
+	if r.standby != "" || len(peers) == 0 {
+		r.backedAt = m.awake
+	}
 }

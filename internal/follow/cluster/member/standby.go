@@ -1,6 +1,7 @@
 package member
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -29,15 +30,19 @@ type standing struct {
 	// abandoned is the last term whose holder said that it had stopped.
 	abandoned uint64
 
-	call         *call
-	polledAt     time.Duration
-	pollNow      bool
-	reached      bool
-	failures     int
-	failingSince time.Duration
-	seen         Row
-	seenAt       time.Duration
-	patience     patience
+	// companyAt is when a peer that is not known to be kin was last heard to have data.
+	companyAt time.Duration
+
+	call                *call
+	polledAt, visitedAt time.Duration
+	pollNow             bool
+	reached             bool
+	refused             bool
+	failures            int
+	absentSince         time.Duration
+	seen                Row
+	seenAt              time.Duration
+	patience            patience
 }
 
 func (m *Member) orphan() bool {
@@ -54,6 +59,7 @@ func (m *Member) unfit() bool {
 func (m *Member) noteLeader(p *peer, old Status) {
 	s := &m.standing
 	if p.Leading && p == m.leader() {
+		m.learnDatabase(p.Database, p.Echo)
 		if m.orphan() {
 			s.flowingAt = m.awake
 		}
@@ -101,38 +107,47 @@ func (m *Member) standBy() {
 		every = TickEvery / 2 // The lease may be about to run out.
 	}
 	if s.call == nil && (s.pollNow || m.awake-s.polledAt >= every) && (s.standby || m.firstInLine()) {
-		if !m.polling() {
-			m.announceSoon()
-		}
-		s.polledAt, s.pollNow = m.awake, false
-		m.ask(Call{Kind: Read})
+		m.poll(Read)
 	}
 }
 
-// firstInLine reports whether it falls to this node to find out what has become of the reader.
+func (m *Member) poll(kind CallKind) {
+	if !m.polling() {
+		m.announceSoon()
+	}
+	m.standing.polledAt, m.standing.pollNow = m.awake, false
+	m.ask(Call{Kind: kind})
+}
+
+// firstInLine reports whether it falls to this node to find out what has become of the reader. The nodes
+// that have yet to visit the database have a line of their own.
 func (m *Member) firstInLine() bool {
 	s := &m.standing
 	if !m.orphan() || m.awake < s.restUntil {
 		return false
 	}
-	own := lineRank(m.unfit(), m.polling(), m.history == 0)
+	own := lineRank(m.unfit(), m.polling(), m.history == 0 || m.database == 0)
 	var wait time.Duration
 	alone := true
 	for _, p := range m.mesh.peers {
 		wait = max(wait, settleFor)
-		if !m.live(p) {
+		if !m.heard(p) {
 			if !p.gone && !p.Leaving && p.address < m.address {
 				wait += turnFor
 			}
 			continue
 		}
 		alone = false
-		if rank := lineRank(p.Unfit, p.Polling, p.History == 0); p.Orphan && (rank < own || rank == own && p.address < m.address) {
+		waits := p.Orphan || m.database == 0 && p.Database == 0
+		if rank := lineRank(p.Unfit, p.Polling, p.History == 0); waits && (rank < own || rank == own && p.address < m.address) {
 			return false
 		}
 	}
 	if alone && m.awake < s.lonelyUntil {
 		return false
+	}
+	if !alone && m.database != 0 && m.awake-s.visitedAt < beatEvery {
+		return false // Statuses count only from the visit on.
 	}
 	return m.polling() || m.awake-s.contactAt >= silentAfter+wait
 }
@@ -159,17 +174,22 @@ func (m *Member) consider(row Row, l lease, asked *call) {
 	if row != s.seen {
 		s.seen, s.seenAt = row, m.awake
 	}
+	stillFor := asked.askedAt - s.seenAt
+	if l.Format < leaseFormat {
+		m.succeed(row, l, beating, stillFor)
+		return
+	}
 	m.meet(l.Holder)
-	holder, stillFor := m.peer(l.Holder), asked.askedAt-s.seenAt
+	holder := m.peer(l.Holder)
 	timeout := m.leaseTimeout(l)
 	ours := l
 	ours.Holder = m.address
 	switch {
 	case l.Holder == "", row.Beat.Term == s.abandoned,
-		stillFor >= goneLeaseFor && (holder == nil || holder.gone || m.live(holder) && holder.Term == 0 || m.stopped(row, l)),
+		stillFor >= goneLeaseFor && (holder == nil || holder.gone || m.heard(holder) && holder.Term == 0 || m.stopped(row, l)),
 		stillFor >= timeout:
 		m.seize(row, ours)
-	case holder == nil || !m.orphan() || m.live(holder):
+	case holder == nil || !m.orphan() || m.heard(holder):
 	case m.outnumber(l):
 		if beating && m.awake-max(s.contactAt, holder.silentSince()) >= timeout {
 			// Seize alone could lose every race with the heartbeats. This stops them first.
@@ -178,6 +198,16 @@ func (m *Member) consider(row Row, l lease, asked *call) {
 		}
 	case beating && (m.awake-s.contactAt > redialAfter || len(m.livePeers(anyPeer)) == 0):
 		m.rest(holder)
+	}
+}
+
+// succeed takes over from an earlier release, once its nodes have stopped. Their history ends with them.
+func (m *Member) succeed(row Row, l lease, beating bool, stillFor time.Duration) {
+	switch {
+	case beating:
+		m.host.Stop(fmt.Errorf("the node %s of an earlier release follows this database. %s", l.Holder, UpgradeSteps))
+	case stillFor >= retiredFor:
+		m.seize(row, lease{Format: leaseFormat, Holder: m.address, Generation: l.Generation})
 	}
 }
 

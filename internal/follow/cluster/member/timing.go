@@ -52,7 +52,12 @@ const (
 	// majorityFor is how long the cluster waits for absent nodes before it carries on without them.
 	majorityFor = 30 * time.Second
 
+	// retiredFor is how long an earlier release's lease must stand still before it is taken.
+	retiredFor = 3 * time.Second
+
 	complainEvery = 5 * time.Second
+	// reportAfter is how long a reader may go without a heartbeat or a standby before operators see that.
+	reportAfter = 5 * time.Second
 
 	// longAgo stands for a time before the node started.
 	longAgo = -time.Hour

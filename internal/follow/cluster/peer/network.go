@@ -166,7 +166,7 @@ func (n *Network) explain(address string, err error) {
 		return
 	}
 	n.warnings.Do(func() {
-		n.logger.Warn("refused a peer: every node needs the same cluster secret, and protocol "+protocol, "peer", address, "error", err)
+		n.logger.Warn("refused a peer: every node needs the same cluster secret, and protocol "+protocol+". "+member.UpgradeSteps, "peer", address, "error", err)
 	})
 }
 

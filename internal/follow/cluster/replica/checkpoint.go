@@ -18,13 +18,19 @@ import (
 
 const (
 	checkpointName = "checkpoint"
+	// format rises whenever the copies of earlier releases cannot be read or trusted.
+	format = 2
 	// minCheckpointGapBytes keeps small tables from being written out again and again.
 	minCheckpointGapBytes = 32 << 20
 	compressBlockBytes    = 64 << 10
 )
 
+// ErrOutdated says that a replica is an earlier release's. It may hold wrong rows, so it counts as none.
+var ErrOutdated = errors.New("the copy of the tables is from an earlier release")
+
 // header is the first line of a checkpoint. The store's own stream follows, compressed.
 type header struct {
+	Format  int // missing in format 1
 	History lsn.History
 	Mark    chain.Mark
 	Catalog json.RawMessage
@@ -53,7 +59,22 @@ func openHeader(dir vfs.Dir) (h header, size int64, err error) {
 	if h, err = readHeader(source); err == nil {
 		_, err = source.WriteTo(io.Discard)
 	}
+	if err == nil {
+		err = h.check()
+	}
 	return h, file.Size(), err
+}
+
+func (h header) check() error {
+	switch {
+	case h.Format > format:
+		return fmt.Errorf("%w: the checkpoint has format %d and this release reads %d, so run the release that wrote it", changelog.ErrVersion, h.Format, format)
+	case h.History == 0:
+		return fmt.Errorf("%w: its checkpoint is not a node's", changelog.ErrKind)
+	case h.Format < format:
+		return ErrOutdated
+	}
+	return nil
 }
 
 // Progress is told of each piece of a long job. An error from it ends the job.
@@ -70,7 +91,7 @@ func writeCheckpoint(dir vfs.Dir, history lsn.History, mark chain.Mark, snapshot
 	count := Progress(func(bytes int) error { size += int64(bytes); return progress(bytes) })
 	err = changelog.WriteFile(dir, checkpointName, func(file io.Writer) error {
 		file = io.MultiWriter(file, count)
-		if err := json.NewEncoder(file).Encode(header{history, mark, catalog}); err != nil {
+		if err := json.NewEncoder(file).Encode(header{format, history, mark, catalog}); err != nil {
 			return err
 		}
 		compressor := s2.NewWriter(file, s2.WriterConcurrency(1), s2.WriterBlockSize(compressBlockBytes))

@@ -20,6 +20,7 @@ func (w *world) commitAt(history lsn.History, mark chain.Mark) *commit {
 
 // checkBatch: a node's log is a path through the primary's commits, with no gap.
 func (n *node) checkBatch(batch *chain.Batch) {
+	n.w.largestBatch = max(n.w.largestBatch, int64(batch.Bytes()))
 	for _, item := range batch.Items {
 		c := n.w.primary.byMicros[item.CommitMicros]
 		if c.parent != n.held.head {
@@ -82,9 +83,11 @@ func (n *node) checkConfirm(position lsn.Position) {
 	}
 }
 
-// checkLogSize allows for what was in memory when the bound was reached, and for whole segments.
+// checkLogSize allows for what was in memory when the bound was reached, and for the segment that holds
+// the checkpoint's position. Each of those may end with one batch past its limit, and one huge batch does not count.
 func (n *node) checkLogSize() {
-	if size := n.held.LogBytes(); size > 2*n.w.logBytes {
+	bound := n.w.logBytes
+	if size := n.held.LogBytes(); size > bound+bound/2+bound/16+3*n.w.largestBatch {
 		n.w.violate("%s keeps %d bytes of log", n.machine.address, size)
 	}
 }

@@ -286,6 +286,9 @@ func (n *node) Call(call member.Call) {
 			if err = p.connect(n.control); err == nil {
 				row, err = p.execute(call)
 			}
+			if call.Kind == member.Visit {
+				n.control.expires = w.now + w.latency // It hangs up before it tells its peers.
+			}
 		}
 		n.evicted = false
 		w.transmit(p.place, n.process, func() { answer(row, err) })

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -17,7 +18,8 @@ const (
 )
 
 var (
-	errDown    = errors.New("connection refused")
+	errDown    = fmt.Errorf("connection refused: %w", member.ErrAbsent)
+	errBusy    = errors.New("too many connections")
 	errTimeout = errors.New("timed out")
 	errClosed  = errors.New("connection closed")
 )
@@ -73,6 +75,8 @@ type primary struct {
 	*process
 	database
 	w *world
+	// name changes at each restart.
+	name member.Database
 	// savedSlots is where the slots go back to in a crash.
 	savedSlots map[uint64]lsn.Position
 	// byMicros finds any commit that was ever made.
@@ -87,7 +91,7 @@ type primary struct {
 }
 
 func newPrimary(w *world, place int) *primary {
-	p := &primary{w: w, process: &process{place: place}, byMicros: map[int64]*commit{}, savedSlots: map[uint64]lsn.Position{}}
+	p := &primary{w: w, name: 1, process: &process{place: place}, byMicros: map[int64]*commit{}, savedSlots: map[uint64]lsn.Position{}}
 	p.log = []*commit{firstCommit(1000, "first")}
 	p.slots = map[uint64]lsn.Position{}
 	w.every(func() time.Duration { return w.between(ms, 80*ms) }, nil, func() {
@@ -150,7 +154,7 @@ func (p *primary) connect(s *session) error {
 		total += other.connections
 	}
 	if p.demand = max(p.demand, total); total > connectionLimit {
-		return member.ErrBusy
+		return errBusy
 	}
 	p.sessions = append(p.sessions, s)
 	return nil
@@ -184,7 +188,9 @@ func (p *primary) execute(call member.Call) (member.Row, error) {
 		p.row.Beat = call.Beat
 		p.commit(call.Beat)
 	}
-	return p.row, nil
+	row := p.row
+	row.Database = p.name
+	return row, nil
 }
 
 // crash loses the latest confirmations, as PostgreSQL does, but no commit.
@@ -198,4 +204,4 @@ func (p *primary) crash() {
 	}
 }
 
-func (p *primary) restart() { p.process = &process{place: p.place} }
+func (p *primary) restart() { p.process, p.name = &process{place: p.place}, p.name+1 }

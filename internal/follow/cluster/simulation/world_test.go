@@ -61,8 +61,8 @@ type world struct {
 	cuts    map[[2]int]int
 	latency time.Duration
 	loss    float64
-	// logBytes is each node's bound on its log.
-	logBytes int64
+	// logBytes is each node's bound on its log, and largestBatch the most that any has appended at once.
+	logBytes, largestBatch int64
 	// doubts makes the policy change inside spans of doubt, and not at exact commits.
 	doubts bool
 

@@ -4,6 +4,7 @@ package pgwire
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,11 +21,13 @@ type Server struct {
 	db *primary.DB
 	// secrets holds the passwords that the operator gave. They take the place of stored ones.
 	secrets map[string]string
+	// run is random. It tells nodes this server from any other, also from one on a copy of its directory.
+	run string
 }
 
 // NewServer takes the passwords of the roles that have theirs from the operator.
 func NewServer(db *primary.DB, passwords map[string]string) (*Server, error) {
-	s := &Server{db: db, secrets: map[string]string{}}
+	s := &Server{db: db, secrets: map[string]string{}, run: rand.Text()}
 	for role, text := range passwords {
 		if text == "" {
 			return nil, fmt.Errorf("the role %s needs a password", role)

@@ -75,6 +75,7 @@ func (c *conn) login(m *pgproto3.StartupMessage) (err error) {
 		text, _ := c.session.Setting(name)
 		c.send(&pgproto3.ParameterStatus{Name: name, Value: text})
 	}
+	c.send(&pgproto3.ParameterStatus{Name: "fanlight_run", Value: c.server.run})
 	c.send(&pgproto3.BackendKeyData{ProcessID: uint32(c.session.PID), SecretKey: c.session.CancelKey[:]})
 	return c.finish(nil)
 }

@@ -75,6 +75,9 @@ var ErrClosed = errors.New("the database has shut down")
 
 // Open recovers the database in a directory. In an empty one the tables have no catalog yet.
 func Open(dir vfs.Dir, options Options) (*Storage, error) {
+	if err := changelog.CheckForStandIn(dir); err != nil {
+		return nil, fmt.Errorf("checking the directory: %w", err)
+	}
 	options.History = cmp.Or(options.History, DefaultHistory)
 	options.MaxSlotBytes = cmp.Or(options.MaxSlotBytes, DefaultMaxSlotBytes)
 	options.CheckpointBytes = cmp.Or(options.CheckpointBytes, DefaultCheckpointBytes)

@@ -57,11 +57,14 @@ type Delay struct {
 type Node struct {
 	Address string `json:"address"`
 	// URL is where clients connect, and Admin where operators do. One that is only on another machine's loopback is empty.
-	URL      string       `json:"url,omitempty"`
-	Admin    string       `json:"admin,omitempty"`
-	State    State        `json:"state"`
-	Role     member.Role  `json:"role,omitempty"`
-	Upstream string       `json:"upstream,omitempty"`
+	URL      string      `json:"url,omitempty"`
+	Admin    string      `json:"admin,omitempty"`
+	State    State       `json:"state"`
+	Role     member.Role `json:"role,omitempty"`
+	Upstream string      `json:"upstream,omitempty"`
+	// Refused and Unbacked are as in member.View.
+	Refused  bool         `json:"refused,omitempty"`
+	Unbacked bool         `json:"unbacked,omitempty"`
 	Version  string       `json:"version,omitempty"`
 	UptimeS  float64      `json:"uptime_s"`
 	History  lsn.History  `json:"history"`
@@ -209,6 +212,15 @@ func (c *Cluster) diagnose() {
 		problem("No node reads the database's log.")
 	}
 	for _, n := range c.Nodes {
+		if n.Role == member.RoleReader && n.Address != c.Reader {
+			problem("Both %s and %s read a database's log. Check that their URLs lead to the same server.", n.Address, c.Reader)
+		}
+		if n.Refused {
+			problem("The database refuses the login of %s, so it cannot become the reader. See its log.", n.Address)
+		}
+		if n.Unbacked {
+			problem("No node stands by to take over from %s.", n.Address)
+		}
 		switch n.State {
 		case Down:
 			problem("%s is stopped, or out of touch with %s.", n.Address, c.Asked)

@@ -76,3 +76,16 @@ func TestTheTimelineShowsEachPeriodAlone(t *testing.T) {
 		t.Errorf("the timeline has %d points", len(r.timeline))
 	}
 }
+
+func TestTroubleWithTheDatabaseIsAProblemThoughAllAreReady(t *testing.T) {
+	reader := Node{Address: "a:1", State: Ready, Role: member.RoleReader}
+	for _, nodes := range [][2]Node{
+		{reader, {Address: "b:1", State: Ready, Role: member.RoleReader}},
+		{reader, {Address: "b:1", State: Ready, Refused: true}},
+		{{Address: "a:1", State: Ready, Role: member.RoleReader, Unbacked: true}, {Address: "b:1", State: Ready}},
+	} {
+		if c := Merge([]Report{{Node: nodes[0]}, {Node: nodes[1]}}); len(c.Problems) != 1 {
+			t.Errorf("%+v has the problems %q", nodes, c.Problems)
+		}
+	}
+}
