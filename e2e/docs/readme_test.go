@@ -16,12 +16,12 @@ func TestReadme(t *testing.T) {
 	t.Parallel()
 	readme := doctest.Open(t, "README.md")
 	samples := map[string]string{}
-	for _, words := range []string{"go run", "go test", "go install", "useLiveQuery", "client.New"} {
+	for _, words := range []string{"go run", ".ci/test", "go install", "useLiveQuery", "client.New"} {
 		samples[words] = readme.Take(words)
 	}
 
 	// This sample runs this very test, so CI runs it in its place.
-	if script, err := os.ReadFile(filepath.Join(doctest.Root(), ".ci", "run")); !strings.Contains(string(script), samples["go test"]) {
+	if script, err := os.ReadFile(filepath.Join(doctest.Root(), ".ci", "run")); !strings.Contains(string(script), samples[".ci/test"]) {
 		t.Errorf(".ci/run lacks the README's test command (%v)", err)
 	}
 

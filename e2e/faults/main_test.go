@@ -16,10 +16,10 @@ import (
 // patience bounds each wait. It is far more than anything here needs on a busy machine.
 const patience = 90 * time.Second
 
-// program gives the processes a race detector if the test has one.
+// program gives the processes a race detector and the checks of invariants if the test has them.
 var program = func() *testkit.Command {
 	info, _ := debug.ReadBuildInfo()
-	return &testkit.Command{Root: "../..", Race: slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})}
+	return &testkit.Command{Root: "../..", Invariants: true, Race: slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})}
 }()
 
 var check, eventually = testkit.Check, testkit.Eventually

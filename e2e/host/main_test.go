@@ -26,7 +26,7 @@ import (
 const patience = 90 * time.Second
 
 var (
-	program           = &testkit.Command{Root: "../.."}
+	program           = &testkit.Command{Root: "../..", Invariants: true}
 	check, eventually = testkit.Check, testkit.Eventually
 
 	asSuperuser = flag.Bool("superuser", false, "make the application's owner a superuser")

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // released is the last release that followed PostgreSQL with event triggers.
@@ -18,7 +19,7 @@ const released = "4179e3395bb2d7a9c76627d6fa6998382d9e2ac4"
 func buildReleased(t *testing.T) (binary string) {
 	source, err := exec.CommandContext(t.Context(), "git", "-C", program.Root, "archive", released).Output()
 	if err != nil {
-		t.Skipf("this test builds the commit %.7s, which git cannot find here: %v", released, err)
+		testkit.Lacks(t, "the commit "+released+" in git's history")
 	}
 	dir := t.TempDir()
 	binary = filepath.Join(dir, "fanlight")

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -80,16 +79,7 @@ func (f *fixture) stopNodes() {
 }
 
 // freeAddress picks a port below those that the kernel hands out, so it stays free across a restart.
-func freeAddress(t testing.TB) string {
-	t.Helper()
-	for {
-		address := fmt.Sprint("127.0.0.1:", 10000+rand.IntN(20000))
-		if listener, err := net.Listen("tcp", address); err == nil {
-			check(t, listener.Close())
-			return address
-		}
-	}
-}
+func freeAddress(t testing.TB) string { return fmt.Sprint("127.0.0.1:", testkit.FreePort(t)) }
 
 func (f *fixture) exec(sql string) {
 	f.t.Helper()

@@ -1,8 +1,6 @@
 package pgtest
 
 import (
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"os/user"
@@ -29,7 +27,7 @@ func findPrograms(t testing.TB) string {
 	if debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); len(debian) > 0 {
 		return filepath.Dir(debian[len(debian)-1])
 	}
-	t.Skip("no PostgreSQL server is installed: install one, or set FANLIGHT_TEST_POSTGRES_BIN to the directory of its initdb")
+	testkit.Lacks(t, "a PostgreSQL server: install one, or set FANLIGHT_TEST_POSTGRES_BIN to the directory of its initdb")
 	return ""
 }
 
@@ -46,16 +44,4 @@ func unprivileged(t testing.TB) *syscall.Credential {
 	gid, err := strconv.ParseUint(nobody.Gid, 10, 32)
 	testkit.Check(t, err)
 	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
-}
-
-// freePort picks a port below those that the kernel hands out, so that no other socket is given it
-// before the server starts, or while it restarts.
-func freePort() int {
-	for {
-		port := 10000 + rand.IntN(20000)
-		if listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port)); err == nil {
-			listener.Close()
-			return port
-		}
-	}
 }

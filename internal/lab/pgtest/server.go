@@ -73,7 +73,7 @@ func Start(t testing.TB, settings ...string) *Server {
 	if out, err := initdb.CombinedOutput(); err != nil {
 		t.Fatalf("initdb: %v\n%s", err, out)
 	}
-	s.port = freePort()
+	s.port = testkit.FreePort(t)
 	s.Restart(t)
 	for _, database := range []string{"postgres", "template1"} {
 		Exec(t, s.databaseURL(database), workloads.Prelude)
@@ -177,9 +177,7 @@ func (s *Server) Restart(t testing.TB) {
 func (s *Server) Aside(t testing.TB, use func(url string)) {
 	t.Helper()
 	port := s.port
-	for s.port == port {
-		s.port = freePort()
-	}
+	s.port = testkit.FreePort(t)
 	s.Restart(t)
 	use(s.URL())
 	s.Crash(t)
@@ -197,7 +195,7 @@ func (s *Server) signal(signal os.Signal) {
 func (s *Server) command(program string, args ...string) *exec.Cmd {
 	cmd := exec.Command(filepath.Join(s.bin, program), args...)
 	cmd.Dir = s.dir
-	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: s.account}
+	cmd.SysProcAttr = childAttributes(s.account)
 	return cmd
 }
 

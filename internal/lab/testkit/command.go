@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"github.com/fanlight/fanlight/internal/base/invariants"
 )
 
 // Command is the fanlight command, built when a test first needs it. Call Remove from TestMain.
@@ -16,6 +18,8 @@ type Command struct {
 	Root string
 	// Race builds it with the race detector.
 	Race bool
+	// Invariants builds it with that tag, if the test has it.
+	Invariants bool
 
 	once sync.Once
 	path string
@@ -42,7 +46,11 @@ func (c *Command) build() error {
 		return err
 	}
 	c.path = filepath.Join(dir, "fanlight")
-	if output, err := exec.Command("go", "build", "-C", c.Root, fmt.Sprint("-race=", c.Race), "-o", c.path, "./cmd/fanlight").CombinedOutput(); err != nil {
+	tags := "-tags="
+	if c.Invariants && invariants.Enabled {
+		tags += "invariants"
+	}
+	if output, err := exec.Command("go", "build", "-C", c.Root, fmt.Sprint("-race=", c.Race), tags, "-o", c.path, "./cmd/fanlight").CombinedOutput(); err != nil {
 		return fmt.Errorf("building fanlight: %w\n%s", err, output)
 	}
 	return nil

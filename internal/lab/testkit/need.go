@@ -10,9 +10,17 @@ import (
 func Need(t testing.TB, program string) string {
 	t.Helper()
 	path, err := exec.LookPath(program)
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skipf("this test needs %s", program)
+	if err != nil {
+		Lacks(t, program)
 	}
-	Check(t, err)
 	return path
+}
+
+// Lacks skips a test for want of something, except in CI, which has all that any test needs.
+func Lacks(t testing.TB, what string) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatalf("this test needs %s", what)
+	}
+	t.Skipf("this test needs %s", what)
 }
