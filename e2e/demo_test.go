@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/lab/browsertest"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -29,7 +30,6 @@ func (p demoPage) waitLive() {
 // settle waits until both users have seen every commit so far.
 func (p demoPage) settle() {
 	p.t.Helper()
-	p.WaitFor(`!document.querySelector(".held")`)
 	at := position(p.t, p.db)
 	for _, pane := range []string{"#dispatcher", "#technician"} {
 		eventually(p.t, func() error {
@@ -81,10 +81,22 @@ func (p demoPage) signIn(dispatcher, technician string) {
 	p.waitLive()
 }
 
+// rowSettles is how long a row must have had its place to be clicked.
+const rowSettles = time.Second
+
+// aim clicks as a visitor does who has looked at the page.
+func (p demoPage) aim(button string) {
+	p.t.Helper()
+	p.WaitFor(fmt.Sprintf("document.querySelector(%q)", button))
+	time.Sleep(rowSettles)
+	p.Eval(fmt.Sprintf(`document.querySelector(%q).dispatchEvent(new PointerEvent("pointermove", { bubbles: true }))`, button), nil)
+	p.Click(button)
+}
+
 // act clicks, and waits for the page to say what came of it.
 func (p demoPage) act(button, outcome string) {
 	p.t.Helper()
-	p.Click(button)
+	p.aim(button)
 	p.WaitText("#notice", outcome)
 	p.settle()
 }
@@ -110,19 +122,27 @@ func TestDemoInABrowser(t *testing.T) {
 	p.act("#board tr:has(.tag) button", "Technician 2 is not cleared")
 	p.shows(secret, "#board")
 
-	t.Log("No row slides under the pointer, and a double click acts once.")
-	p.Eval(`aiming = setInterval(() => board.dispatchEvent(new PointerEvent("pointermove")), 100), board.dispatchEvent(new PointerEvent("pointermove"))`, nil)
-	steps := p.count("steps")
+	t.Log("A click does nothing on a row that slid under the pointer, and a double click acts once.")
+	p.Eval(`board.dispatchEvent(new PointerEvent("pointermove"))`, nil)
 	p.addJob(1, "Late arrival", false)
-	p.WaitText("#dispatcher footer", fmt.Sprint("steps ", steps+1))
-	if first := p.Text("#board tr:first-child"); !strings.Contains(first, secret) {
-		t.Fatalf("the first row has become %q", first)
-	}
-	p.Eval("clearInterval(aiming)", nil)
 	p.shows("Late arrival", "#board")
+	time.Sleep(rowSettles)
+	p.Click("#board tr:first-child button")
+	p.WaitText("#notice", "The list moved")
+	p.WaitFor(`notice.textContent === ""`)
+	p.Eval(`new MutationObserver((_, observer) => {
+		observer.disconnect();
+		board.dispatchEvent(new PointerEvent("pointermove"));
+		board.querySelector("button").dispatchEvent(new MouseEvent("click", { detail: 1, bubbles: true }));
+	}).observe(board, { childList: true })`, nil)
+	p.addJob(1, "Later arrival", false)
+	p.WaitText("#notice", "The list moved")
+	p.shows("Later arrival", "#board")
+	p.shows("Late arrival", "#board")
+	time.Sleep(rowSettles)
 	p.Eval(`board.querySelector("button").dispatchEvent(new MouseEvent("click", { detail: 2 }))`, nil)
 	p.WaitFor(`notice.textContent === ""`)
-	p.shows("Late arrival", "#board")
+	p.shows("Later arrival", "#board")
 	p.signIn("460", "1")
 	p.addJob(2, "Elsewhere", false)
 	p.shows("Elsewhere", "#board")
@@ -176,9 +196,18 @@ func TestDemoInABrowser(t *testing.T) {
 	p.WaitFor("document.documentElement.scrollWidth <= 320")
 	p.Screenshot("demo-phone")
 
-	t.Log("A stale page claims no success.")
+	t.Log("A stale page claims no success, and repeats no step of a job.")
+	p.Resize(1280, 900)
+	p.act("#feed li:first-child button", "went to Technician 1")
 	for i := range cluster.Nodes {
 		p.Eval(fmt.Sprintf(`fetch("api/node", { method: "POST", body: '{"node": %d}' })`, i), nil)
+		eventually(t, cluster.Nodes[i].gone)
+	}
+	for _, c := range [][2]string{{"#mine li:first-child button", "is no longer assigned"}, {"#board tr:first-child button", "already taken"}} {
+		p.aim(c[0])
+		p.WaitText("#notice", "this page is stale")
+		p.aim(c[0])
+		p.WaitText("#notice", c[1])
 	}
 	p.Click("#bulk")
 	p.WaitText("#notice", "this page is stale")
@@ -195,7 +224,7 @@ func TestDemoScreenshot(t *testing.T) {
 	}
 	p.WaitText("#board", "Fuse box trips")
 	p.WaitFor(`!document.querySelector(".changed")`)
-	p.Click("#board tr:first-child button")
+	p.aim("#board tr:first-child button")
 	p.WaitText("#log", "my jobs")
 	p.Screenshot("demo")
 }

@@ -53,8 +53,10 @@ type request struct {
 	User  int    `json:"user"`
 	Job   int64  `json:"job,string"`
 	Skill string `json:"skill"`
-	Node  int    `json:"node"`
-	On    bool   `json:"on"`
+	// Status is the job's as the visitor saw it.
+	Status string `json:"status"`
+	Node   int    `json:"node"`
+	On     bool   `json:"on"`
 }
 
 // refusal is an error of the visitor's.
@@ -110,7 +112,7 @@ func (d *Demo) actions() map[string]action {
 			return d.write(ctx, "UPDATE jobs SET status = 'assigned', assignee_id = $1 WHERE id = $2 AND status = 'open' AND (NOT confidential OR $3)", u.ID, r.Job, u.Cleared)
 		}),
 		"advance": forUser(func(ctx context.Context, u user, r request) (any, error) {
-			return d.write(ctx, "UPDATE jobs SET status = CASE status WHEN 'assigned' THEN 'started' ELSE 'done' END WHERE assignee_id = $1 AND id = $2", u.ID, r.Job)
+			return d.write(ctx, "UPDATE jobs SET status = CASE status WHEN 'assigned' THEN 'started' ELSE 'done' END WHERE assignee_id = $1 AND id = $2 AND status = $3", u.ID, r.Job, r.Status)
 		}),
 		"access": forUser(func(ctx context.Context, u user, r request) (any, error) {
 			return d.write(ctx, "UPDATE region_members SET active = $1 WHERE user_id = $2", r.On, u.ID)

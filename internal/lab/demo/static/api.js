@@ -7,7 +7,7 @@
  * @typedef {{ rows: number, position: string }} Written
  * @typedef {{ state: State, node: State, traffic: State, token: string }
  *   & Record<"create" | "assign" | "advance" | "access" | "bulk", Written>} Answers
- * @typedef {{ user?: number, job?: string, skill?: string, node?: number, on?: boolean }} Request
+ * @typedef {{ user?: number, job?: string, skill?: string, status?: string, node?: number, on?: boolean }} Request
  */
 
 /** The position of this page's latest write. */
@@ -23,7 +23,7 @@ export async function post(action, request = {}) {
   const response = await fetch(`api/${action}`, { method: "POST", body: JSON.stringify(request) });
   if (!response.ok) throw new Error(await response.text());
   const answer = await response.json();
-  lastWrite = answer.position ?? lastWrite;
+  if (answer.rows > 0) lastWrite = answer.position;
   return answer;
 }
 

@@ -71,6 +71,7 @@ async function poll() {
     showOutage(false);
   } catch {
     showOutage(true);
+    showState({ ...start, traffic: false, nodes: start.nodes.map((n) => ({ ...n, running: false, ready: false })) });
   }
   setTimeout(poll, pollMs);
 }

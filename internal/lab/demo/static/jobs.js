@@ -53,10 +53,11 @@ export function watchBoard(pane, technician) {
   /** @type {Sql<{ status: string, count: bigint, sum: string }>} */
   const totals = sql`
     SELECT status, count(*), sum(price) FROM jobs WHERE status IN ('open', 'assigned', 'started') GROUP BY status`;
-  pane.watch("totals", totals, (rows) => {
+  pane.watch("totals", totals, (rows, known) => {
     const tiles = ["open", "assigned", "started"].map((status) => {
       const { count = 0n, sum = "0" } = rows.find((row) => row.status === status) ?? {};
-      return h("div", {}, h("span", {}, status), h("strong", {}, String(count)), h("small", {}, price(sum)));
+      const [jobs, worth] = known ? [String(count), price(sum)] : ["–", "–"];
+      return h("div", {}, h("span", {}, status), h("strong", {}, jobs), h("small", {}, worth));
     });
     find("#totals").replaceChildren(...tiles);
   });
@@ -105,7 +106,8 @@ export function watchFeed(pane) {
   const myCard = (/** @type {NonNullable<typeof mine.row>} */ job) => {
     const started = job.status === "started";
     return card(job, job.address ?? "address hidden", started ? "Finish" : "Start", async () => {
-      await post("advance", { user: user.id, job: String(job.id) });
+      const { rows } = await post("advance", { user: user.id, job: String(job.id), status: job.status });
+      if (!rows) return `“${job.title}” is no longer ${job.status}, so nothing was done.`;
       return `${nameOf(user)} ${started ? "finished" : "started"} “${job.title}”.`;
     });
   };

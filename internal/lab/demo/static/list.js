@@ -1,57 +1,63 @@
-/** How long after the pointer last moved over a list its rows keep their places. */
-const holdMs = 1500;
+import { warn } from "./notice.js";
+
+/** How long a row must have had its place before a click can be meant for it. */
+const settleMs = 800;
+
+/** @type {WeakMap<HTMLElement, (event: MouseEvent) => void>} */
+const guards = new WeakMap();
 
 /**
  * Gives a function that shows rows in a container. A row that did not change is the same object, so it
  * keeps its element, and only the others flash.
  *
- * While the visitor aims at a row, no other may slide under the pointer. New rows then wait, and one
- * that has gone leaves a blank.
+ * Rows slide under the pointer at any time. So a click does nothing on one that has only just come to
+ * its place, or that came there while the pointer rested.
  * @template {{ id: bigint }} Row
  * @param {HTMLElement} container
  * @param {(row: Row) => HTMLElement} render
  */
 export function list(container, render) {
-  /** @type {{ row: Row, element: HTMLElement }[]} */
-  let shown = [];
-  /** @type {readonly Row[] | undefined} */
-  let latest;
-  /** @type {ReturnType<typeof setTimeout> | undefined} */
-  let hold;
+  /** @type {{ row: Row, element: HTMLElement, placedAt: number }[] | undefined} */
+  let shown;
+  /** When the visitor last took aim, while a pointer is over the list. */
+  let aimedAt = Infinity;
 
-  const draw = (/** @type {readonly Row[]} */ rows) => {
-    const show = (/** @type {Row} */ row) =>
-      shown.find((old) => old.row === row) ?? { row, element: flash(render(row), !!latest) };
-    const inPlace = (/** @type {(typeof shown)[number]} */ old) => {
-      const row = rows.find(({ id }) => id === old.row.id);
-      const place = row ? show(row) : old;
-      place.element.classList.toggle("gone", !row);
-      return place;
-    };
-    const next = hold ? shown.map(inPlace) : rows.map(show);
-    for (const old of shown) if (!next.includes(old)) old.element.remove();
+  const guard = (/** @type {MouseEvent} */ event) => {
+    const clicked = shown?.find(({ element }) => event.composedPath().includes(element));
+    // A key acts on the button with the focus, wherever that is.
+    if (!clicked || event.detail === 0) return;
+    const unaimed = aimedAt < clicked.placedAt;
+    if (unaimed) aimedAt = performance.now();
+    if (!unaimed && performance.now() - clicked.placedAt >= settleMs) return;
+    event.stopPropagation();
+    if (event.detail === 1) warn("The list moved under the pointer, so that click did nothing.");
+  };
+
+  const last = guards.get(container);
+  if (last) container.removeEventListener("click", last, true);
+  guards.set(container, guard);
+  container.addEventListener("click", guard, true);
+  container.onpointermove = () => {
+    aimedAt = performance.now();
+  };
+  container.onpointerleave = () => {
+    aimedAt = Infinity;
+  };
+  container.replaceChildren();
+
+  return (/** @type {readonly Row[]} */ rows) => {
+    const before = shown ?? [];
+    const next = rows.map((row, i) => ({
+      row,
+      element: before.find((old) => old.row === row)?.element ?? flash(render(row), !!shown),
+      placedAt: before[i]?.row.id === row.id ? before[i].placedAt : performance.now(),
+    }));
+    for (const old of before) if (!next.some(({ element }) => element === old.element)) old.element.remove();
     next.forEach(({ element }, i) => {
-      if (!hold) element.classList.remove("gone");
       if (container.children[i] !== element) container.insertBefore(element, container.children[i] ?? null);
     });
-    [shown, latest] = [next, rows];
+    shown = next;
   };
-  const release = () => {
-    clearTimeout(hold);
-    hold = undefined;
-    container.classList.remove("held");
-    if (latest) draw(latest);
-  };
-
-  container.onpointerleave?.(new PointerEvent("pointerleave")); // Ends the hold of the last user's list.
-  container.replaceChildren();
-  container.onpointerleave = release;
-  container.onpointermove = container.onpointerdown = () => {
-    clearTimeout(hold);
-    hold = setTimeout(release, holdMs);
-    container.classList.add("held");
-  };
-  return draw;
 }
 
 /**

@@ -18,14 +18,19 @@ export function confirmWith(/** @type {typeof reach} */ wait) {
 }
 
 function show(text = "", className = "") {
-  Object.assign(find("#notice"), { textContent: text, className });
+  const notice = find("#notice");
+  // It never shrinks, or the lists would jump when it expires.
+  notice.style.minHeight = `${notice.offsetHeight}px`;
+  Object.assign(notice, { textContent: text, className });
   clearTimeout(timer);
   if (text && text !== outage) timer = setTimeout(show, shownMs);
 }
 
+export const warn = (/** @type {string} */ text) => show(text, "failed");
+
 /** @param {boolean} down */
 export function showOutage(down) {
-  if (down) show(outage, "failed");
+  if (down) warn(outage);
   else if (find("#notice").textContent === outage) show();
 }
 
@@ -36,15 +41,16 @@ export function showOutage(down) {
 export const reporting = (action) => async (/** @type {Event} */ event) => {
   // By the second half of a double click, the button may stand for something else.
   if (event instanceof MouseEvent && event.detail > 1) return;
+  const slow = setTimeout(warn, confirmMs, "The database has not answered yet.");
   try {
     const before = lastWrite;
-    const outcome = await action();
+    const outcome = await action().finally(() => clearTimeout(slow));
     const shown = lastWrite === before ? Promise.resolve() : reach(lastWrite, AbortSignal.timeout(confirmMs));
     await shown.then(
       () => show(outcome),
-      () => show("The database has the change, but this page is stale and does not show it yet.", "failed"),
+      () => warn("The database has the change, but this page is stale and does not show it yet."),
     );
   } catch (error) {
-    show(error instanceof Error ? error.message : String(error), "failed");
+    warn(error instanceof Error ? error.message : String(error));
   }
 };

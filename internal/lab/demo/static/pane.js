@@ -46,13 +46,13 @@ export class Pane {
    * @template Row
    * @param {string} name
    * @param {Sql<Row>} query
-   * @param {(rows: readonly Row[]) => void} show
+   * @param {(rows: readonly Row[], known: boolean) => void} show
    */
   watch(name, query, show) {
     const subscription = /** @type {Subscription<Row>} */ (this.#client?.subscribe(query));
     this.#names.set(subscription, name);
-    subscription.onChange(({ rows }) => {
-      show(rows);
+    subscription.onChange(({ rows, state }) => {
+      show(rows, state === "live" || state === "stale");
       this.#showStatus();
     });
     showQuery(name, query.sql);

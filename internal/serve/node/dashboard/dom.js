@@ -48,12 +48,31 @@ export function fill(id, ...children) {
 function patch(shown, wanted) {
   const children = [...wanted.childNodes];
   children.forEach((child, i) => {
+    bringForward(shown, i, child);
     const old = shown.childNodes[i];
     if (!old) shown.appendChild(child);
     else if (old.cloneNode().isEqualNode(child.cloneNode())) patch(old, child);
     else old.replaceWith(child);
   });
   while (shown.childNodes.length > children.length) shown.lastChild?.remove();
+}
+
+/**
+ * Makes the child with the same key as a wanted one the next at a place. Moving an element loses a
+ * selection in it, so it is the others that move.
+ * @param {Node} parent
+ * @param {number} place
+ * @param {Node} wanted
+ */
+function bringForward(parent, place, wanted) {
+  const keyOf = (/** @type {Node} */ node) => (node instanceof HTMLElement ? node.dataset.key : undefined);
+  if (keyOf(wanted) === undefined) return;
+  const rest = [...parent.childNodes].slice(place);
+  const at = rest.findIndex((node) => keyOf(node) === keyOf(wanted));
+  const passed = rest.slice(0, Math.max(at, 0));
+  if (at < 0 || passed.some((node) => getSelection()?.containsNode(node, true))) {
+    parent.insertBefore(rest[at] ?? wanted.cloneNode(), rest[0] ?? null);
+  } else for (const node of passed) parent.appendChild(node);
 }
 
 /**
@@ -69,16 +88,19 @@ function patch(shown, wanted) {
  * @param {string} id
  * @param {Column<Row>[]} columns
  * @param {Row[]} rows
+ * @param {(row: Row) => string} keyOf
  * @param {string} whenEmpty
  */
-export function fillTable(id, columns, rows, whenEmpty) {
+export function fillTable(id, columns, rows, keyOf, whenEmpty) {
   if (rows.length === 0) {
     fill(id, element("caption", "words quiet", whenEmpty));
     return;
   }
   const head = element("tr", "", ...columns.map((c) => element("th", c.className ?? "", c.title)));
-  const body = rows.map((row) =>
-    element("tr", "", ...columns.map((c) => element("td", c.className ?? "", c.cell(row)))),
-  );
+  const body = rows.map((row) => {
+    const line = element("tr", "", ...columns.map((c) => element("td", c.className ?? "", c.cell(row))));
+    line.dataset.key = keyOf(row);
+    return line;
+  });
   fill(id, element("thead", "", head), element("tbody", "", ...body));
 }

@@ -125,8 +125,8 @@ function draw(c) {
     c.period_s,
     short,
   );
-  fillTable("nodes", nodeColumns, c.nodes, "");
-  fillTable("queries", queryColumns(c.queries), c.queries, "Nobody is subscribed.");
+  fillTable("nodes", nodeColumns, c.nodes, (n) => n.address, "");
+  fillTable("queries", queryColumns(c.queries), c.queries, (q) => q.sql, "Nobody is subscribed.");
 }
 
 /** @returns {Promise<Cluster>} */
