@@ -40,7 +40,7 @@ or with a very hot result, and is no way to make a node cheaper.
 - The first audited run found one "missing step". We took it for a change that was undone, which merge may drop, and turned
   that search off under `--merge`. That excused too much: a skipped change that was undone before a step's span, or after
   the client had been told a position that had it. The audit now records each move of a merging connection, and checks
-  the result there. In `TestWideCommitsAreOvertakenAmidFaults`, which undoes commits on purpose, the first search gave 101 such
+  the result there. In `TestWideCommitsAmidFaults`, which undoes commits on purpose, the first search gave 101 such
   reports and this one gives none. The first run's record was not kept, so that report itself is not explained.
 - That audit still took an update with no span to cover everything since the last move, so a silent merge passed.
   Such an update now covers one commit.

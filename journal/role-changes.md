@@ -73,6 +73,6 @@ node can continue one reader's log with another's.
   rights for a while, and its members got no doubt. A role whose row changed twice now counts, on every version.
 - A first copy could start from a catalog with old roles. It checks a stamp in its snapshot.
 
-`TestRolesAreRightOrDoubtedAtEveryCommit` compares the catalog at each commit with what PostgreSQL said there, while readers
+A test that is now part of `TestTheCatalogIsRightOrDoubtedAtEveryCommit` compared the catalog at each commit with what PostgreSQL said there, while readers
 stop and start. In 10 histories of 150 changes on each of 15 and 18, no answer was wrong, and 8 to 33% were in doubt,
 with about four changes between looks.

@@ -11,7 +11,7 @@ import (
 )
 
 type checkCommand struct {
-	DB       string   `name:"db" required:"" placeholder:"URL" help:"The database, with any login. It need not be set up, and is not changed."`
+	DB       string   `name:"db" required:"" placeholder:"URL" help:"The database, with any login that has TEMPORARY on it. It need not be set up, and is not changed."`
 	Role     string   `default:"authenticated" placeholder:"ROLE" help:"The role that subscribes to the queries (${default})."`
 	Roles    []string `default:"anon,authenticated" placeholder:"ROLE" help:"Further roles to check the policies for: those that nodes allow (${default})."`
 	Policies bool     `default:"true" negatable:"" help:"Check every policy for reading, also those that none of the queries meets."`

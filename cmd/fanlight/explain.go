@@ -16,7 +16,7 @@ import (
 type explainCommand struct {
 	Admin string `env:"FANLIGHT_EXPLAIN_ADMIN" placeholder:"URL" help:"Ask the cluster, at the admin address of any node. This needs --token."`
 	adminFlags
-	DB    string `name:"db" placeholder:"URL" help:"Without --admin, work from this database's schema alone, with any login. It need not be set up, and is not changed."`
+	DB    string `name:"db" placeholder:"URL" help:"Without --admin, work from this database's schema alone, with any login that has TEMPORARY on it. It need not be set up, and is not changed."`
 	Token string `placeholder:"JWT" help:"The user's token. With --db it is not verified, and the flags below add to its claims."`
 	claimFlags
 	settingFlags
