@@ -64,9 +64,14 @@ type Resumed struct {
 	NewToken bool
 	// Stale is set if the client was last told that the result is stale.
 	Stale bool
+	// Binding is from that step's Bindings, or zero.
+	Binding Binding
 	// Holds reports whether the client holds this result.
 	Holds func(*Result) bool
 }
+
+// Binding is a digest of how a plan takes its arguments from parameters and claims.
+type Binding uint64
 
 // Subscription is a request for a live result.
 type Subscription struct {
@@ -80,11 +85,13 @@ type Subscription struct {
 }
 
 // Session is the engine's side of a connection. Its methods do not block, may be called from any
-// goroutine, and take effect in order. Their outcomes reach the Sink.
+// goroutine, and take effect in order, except that the others may pass a Subscribe. Their outcomes reach the Sink.
 type Session interface {
+	// Subscribe starts a result at a position that holds every commit confirmed before the call.
 	Subscribe(Subscription)
 	Unsubscribe(id uint32)
 	// Reidentify follows a token refresh. It resets the subscriptions that the new claims may change.
+	// Steps are computed for the former identity until one counts the call in its Refreshes.
 	Reidentify(Identity)
 	// Await asks for a Flush as soon as the connection is at or past the position.
 	Await(lsn.Position)
@@ -94,7 +101,7 @@ type Session interface {
 
 // Sink takes a session's output. Calls come from one goroutine at a time, and only Drain blocks.
 type Sink interface {
-	// Step queues a step. The step and its slices are valid only during the call.
+	// Step queues a step. The step and its slices are valid only during the call, but for a Result's.
 	Step(*Step)
 	// Flush sends what is queued, and says that no other step is due at or before the position.
 	// It follows each batch of steps, and comes at least once a second while the log moves.
@@ -125,9 +132,13 @@ type Step struct {
 	// Stale lists subscriptions whose answers are not known at this position. Each keeps the result
 	// that it had before this step, and gets nothing more until a Reset or an End.
 	Stale []uint32
-	// Kept lists subscriptions whose results carry on unchanged under another identity, KeptAs.
-	Kept   []uint32
-	KeptAs *Identity
+	// Bindings has that of the plan which gave each of those results, if it is known.
+	Bindings map[uint32]Binding
+	// Kept lists subscriptions whose results carry on unchanged in another scope.
+	Kept []uint32
+	// Refreshes counts the calls of Reidentify that take effect with this step, which may hold nothing else.
+	// It and all later steps are computed for the identity of the last of them.
+	Refreshes int
 }
 
 // Update changes a result. Its edits apply in order.
@@ -147,7 +158,7 @@ type Edit struct {
 	Old, New value.Row
 }
 
-// Result is a whole result.
+// Result is a whole result. Its slices never change, so they may be kept, and results may share them.
 type Result struct {
 	Columns []plan.ResultColumn
 	// Output lists the columns of Rows that make up the result. No other may be sent.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
@@ -50,6 +51,22 @@ func TestADoubtHoldsBackOnlyTheSubscriptionsThatItTouches(t *testing.T) {
 	wantWheneverAway(t, steps,
 		[]string{"initial 1", "update 1 2", "stale 1 2", "schema 1 2 4", "update 1 2 4 5"},
 		[]string{"initial 0", "update 1", "update 2"})
+}
+
+func TestAResumeOnANewHistoryWaitsForADoubtToEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newNotes(t, time.Hour)
+		c := h.connect(user(1))
+		notes := c.subscribe(myNotes)
+		c.disconnect()
+		c.history++
+		h.setDoubt(aboutNames("notes"))
+		c.resume()
+		time.Sleep(maxResumeWait / 2)
+		h.commit(`INSERT INTO notes VALUES (2, 1)`)
+		h.setDoubt(nil)
+		c.want(notes, "initial 1", "history 1 2")
+	})
 }
 
 func TestWhatADoubtTouches(t *testing.T) {
@@ -176,8 +193,8 @@ func TestAResumeOnANodeWhoseReaderDoubtedOtherCommits(t *testing.T) {
 	there.commit(`INSERT INTO notes VALUES (2, 1)`, `INSERT INTO numbers VALUES (1)`)
 	there.setDoubt(nil)
 	c.resume()
-	c.want(notes, "initial 1", "stale 1", "schema 1", "update 1 2")
-	c.want(numbers, "initial 0", "stale 0", "schema 1")
+	c.want(notes, "initial 1", "stale 1", "schema 1 2")
+	c.want(numbers, "initial 0", "schema 1")
 }
 
 func TestAMigrationCostsNothingForThoseThatItDoesNotTouch(t *testing.T) {

@@ -29,6 +29,7 @@ type epoch struct {
 	pin        *store.Pin
 	migrations migrations
 	summaries  *summary.Registry
+	proofs     proofWatch
 
 	shards    []*shard
 	nextShard atomic.Uint64

@@ -29,6 +29,8 @@ type harness struct {
 	behind atomic.Bool
 	// provenFrom is the first position that is known to be fresh.
 	provenFrom atomic.Uint64
+	// provenAt, if set, is when the last heartbeat began.
+	provenAt atomic.Pointer[time.Time]
 }
 
 func newHarness(t testing.TB, retain time.Duration, schema ...string) *harness {
@@ -48,6 +50,9 @@ func newHarness(t testing.TB, retain time.Duration, schema ...string) *harness {
 func (h *harness) freshAsOf(_ lsn.History, position lsn.Position) time.Time {
 	if uint64(position) < h.provenFrom.Load() {
 		return time.Time{}
+	}
+	if at := h.provenAt.Load(); at != nil {
+		return *at
 	}
 	return time.Now()
 }
@@ -91,6 +96,7 @@ type client struct {
 	queries      map[uint32]delivery.Subscription
 	results      map[uint32][]string
 	stale        map[uint32]bool
+	bindings     map[uint32]delivery.Binding
 	events       []event
 	refusal      *delivery.Refusal
 }
@@ -106,7 +112,10 @@ type event struct {
 type sink struct{ *client }
 
 func (h *harness) newClient(who delivery.Identity) *client {
-	return &client{h: h, who: who, queries: map[uint32]delivery.Subscription{}, results: map[uint32][]string{}, stale: map[uint32]bool{}}
+	return &client{
+		h: h, who: who, queries: map[uint32]delivery.Subscription{}, results: map[uint32][]string{}, stale: map[uint32]bool{},
+		bindings: map[uint32]delivery.Binding{},
+	}
 }
 
 func (h *harness) connect(who delivery.Identity) *client {
@@ -143,6 +152,7 @@ func (c *client) resume() {
 			Subscription: c.queries[id],
 			NewToken:     c.newToken,
 			Stale:        c.stale[id],
+			Binding:      c.bindings[id],
 			Holds:        func(r *delivery.Result) bool { return slices.Equal(held, resultText(r)) },
 		})
 	}
@@ -238,6 +248,7 @@ func (s *sink) Step(step *delivery.Step) {
 		record(reset.ID, string(reset.Reason))
 	}
 	for _, id := range step.Stale {
+		s.bindings[id] = step.Bindings[id]
 		record(id, "stale")
 	}
 	for _, end := range step.Ends {

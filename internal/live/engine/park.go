@@ -46,7 +46,7 @@ func (sub *subscription) parked() bool { return sub.view == nil }
 // park takes a subscription without a window. Its client may have been told already.
 func (sub *subscription) park(why *unknown) {
 	s := sub.session
-	sub.unknown, sub.sent, sub.behind = why, delivery.Result{}, false
+	sub.unknown, sub.sent, sub.behind = why, nil, false
 	if why == errCopying {
 		sub.markStale()
 	} else {
@@ -55,8 +55,15 @@ func (sub *subscription) park(why *unknown) {
 }
 
 func (sub *subscription) markStale() {
-	if step := &sub.session.step; !sub.marked {
-		sub.marked, step.Stale = true, append(step.Stale, sub.ID)
+	step := &sub.session.step
+	if sub.marked {
+		return
+	}
+	if sub.marked, step.Stale = true, append(step.Stale, sub.ID); sub.shown != nil {
+		if step.Bindings == nil {
+			step.Bindings = map[uint32]delivery.Binding{}
+		}
+		step.Bindings[sub.ID] = bindingOf(sub.shown)
 	}
 }
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
@@ -91,4 +92,63 @@ func TestAConnectionThatStaysInThePastIsSentAwayInsteadOfReset(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The log is a second late, and a revocation is on its way when the request comes.
+func TestAWholeResultWaitsForAHeartbeatThatFollowsItsRequest(t *testing.T) {
+	for reason, request := range map[string]func(*client) uint32{
+		"initial": func(c *client) uint32 { return c.request(delivery.Subscription{SQL: myNotes}) },
+		"claims": func(c *client) uint32 {
+			c.session.Reidentify(user(2))
+			return 1
+		},
+		"mismatch": func(c *client) uint32 {
+			c.disconnect()
+			c.results[1] = nil
+			c.resume()
+			return 1
+		},
+	} {
+		t.Run(reason, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				h := newNotes(t, time.Hour)
+				c := h.connect(user(1))
+				c.subscribe(myNotes)
+				h.provenAt.Store(new(time.Now()))
+				time.Sleep(time.Second)
+				id := request(c)
+				time.Sleep(time.Second / 2)
+				h.commit(`DELETE FROM notes`)
+				h.provenAt.Store(new(time.Now()))
+				time.Sleep(time.Second / 2)
+				if events := c.eventsOf(id); events[len(events)-1].kind != reason || len(events[len(events)-1].rows) > 0 {
+					t.Errorf("got %v", events)
+				}
+			})
+		})
+	}
+}
+
+func TestASubscriptionThatNoHeartbeatFollowsIsRefusedOrWithdrawn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newNotes(t, time.Hour)
+		c := h.connect(user(1))
+		h.provenAt.Store(new(time.Now().Add(-time.Millisecond)))
+		withdrawn, refused := c.request(delivery.Subscription{SQL: myNotes}), c.request(delivery.Subscription{SQL: myNotes})
+		c.session.Unsubscribe(withdrawn)
+		c.want(refused, "53000")
+		c.want(withdrawn)
+	})
+}
+
+func TestAClaimToBeStaleEarnsNoResultFromThePast(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	c := h.connect(user(1))
+	notes := c.subscribe(myNotes)
+	c.disconnect()
+	c.position, c.commitMicros, c.stale[notes] = h.commit(`INSERT INTO notes VALUES (2, 1)`), 0, true
+	h.commit(`ALTER TABLE notes ADD other int`)
+	h.commit(`UPDATE notes SET author = 2`)
+	c.resume()
+	c.want(notes, "initial 1", "schema")
 }

@@ -1,83 +1,91 @@
 package engine
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 )
 
+// refresh is the last of some calls of Reidentify.
+type refresh struct {
+	who   delivery.Identity
+	asked time.Time
+	calls int
+}
+
+// become changes a session's identity, from the step in the making on.
+func (s *session) become(next refresh) {
+	s.who, s.asked = next.who, next.asked
+	s.step.Refreshes += next.calls
+}
+
 // reidentify follows a token refresh.
-func (r *runner) reidentify(s *session, who delivery.Identity) {
-	if who.Context != s.who.Context {
-		r.changeContext(s, who)
+func (r *runner) reidentify(s *session, next refresh) {
+	if next.who.Context != s.who.Context {
+		r.changeContext(s, next)
 		return
 	}
-	readsChange := func(sub *subscription) bool { return sub.planned.readsTokenTimes() && who.AllClaims != s.who.AllClaims }
-	if slices.ContainsFunc(s.inOrder(), readsChange) && !r.reachPresent(s) {
+	readsChange := func(sub *subscription) bool {
+		return sub.planned.readsTokenTimes() && next.who.AllClaims != s.who.AllClaims
+	}
+	if slices.ContainsFunc(s.inOrder(), readsChange) && !r.reachPresent(s, next.asked) {
 		return
 	}
 	affected := slices.DeleteFunc(s.inOrder(), func(sub *subscription) bool { return sub.parked() || !readsChange(sub) })
+	// A migration may have made a reader of one since the look above.
+	if len(affected) > 0 && !r.scope.holds(next.asked) {
+		r.scope.close(s, refusal(behindMessage))
+		return
+	}
 	for _, sub := range affected {
 		r.scope.release(sub)
 	}
-	s.who = who
+	s.become(next)
 	r.start(s, affected, delivery.ReasonClaims)
 }
 
 // changeContext resets a session, unless it is the same user's and none of its queries can tell the difference.
-func (r *runner) changeContext(s *session, who delivery.Identity) {
+func (r *runner) changeContext(s *session, next refresh) {
+	who := next.who
 	sameUser := who.Subject != "" && who.Subject == s.who.Subject && who.Role == s.who.Role
-	if sameUser && len(s.subscriptions) > 0 && !r.reachPresent(s) {
+	if sameUser && len(s.subscriptions) > 0 && !r.reachPresent(s, time.Time{}) {
 		return
 	}
-	before := s.who
 	differs := func(sub *subscription) bool {
 		if sub.shown == nil {
-			return true
+			return false
 		}
-		old, oldErr := r.specOf(sub.shown, sub.Params, before)
+		old, oldErr := r.specOf(sub.shown, sub.Params, s.who)
 		now, err := r.specOf(sub.shown, sub.Params, who)
 		return oldErr != nil || err != nil || !old.Equal(now)
 	}
-	if s.who = who; sameUser && !slices.ContainsFunc(s.inOrder(), differs) {
-		r.carryOver(s)
-	} else {
+	if !sameUser || slices.ContainsFunc(s.inOrder(), differs) {
+		s.become(next)
 		r.restart(s, delivery.ReasonClaims)
+		return
 	}
+	r.sendAll(s)
+	s.become(next)
+	for _, sub := range s.inOrder() {
+		if sub.shown == nil { // Nothing says which claims its rows depend on.
+			r.scope.postpone(sub, delivery.ReasonClaims, sub.unknown)
+		}
+	}
+	r.carryOver(s)
 }
 
-// carryOver gives a session new windows under its new context, at the position that it has. Its
-// old ones stay behind, since a window never serves two contexts. The results are the same, so the
-// client is sent only new cursors.
-func (r *runner) carryOver(s *session) {
-	old := r.scope
-	at := old.at
-	s.addMerged()
-	s.send(old.epoch.history, at)
-	old.evict(s)
-	s.moveTo(old.epoch.newScope(s.who.Context), func(r *runner) {
-		sc := r.scope
-		if !r.repin(at.Position) {
-			r.restart(s, delivery.ReasonClaims)
-			return
-		}
-		sc.at = at
-		sc.admit(s)
-		for _, sub := range s.inOrder() {
-			switch err := r.acquire(sub); {
-			case asUnknown(err) != nil:
-				sub.marked = false // Another stale item renews its cursor.
-				sub.markStale()
-			case err != nil:
-				sc.end(sub, err)
-			default:
-				s.step.Kept = append(s.step.Kept, sub.ID)
-			}
-		}
-		s.step.KeptAs = new(s.who)
-		s.send(sc.epoch.history, at)
-		if r.catchUp(never); !s.closed {
-			r.rejoin(s)
-		}
-	})
+// bindingOf lets a node judge a refresh by its own plan, for stale rows that another node's gave. A
+// plan's rows depend on claims only through its arguments.
+func bindingOf(q *plan.Query) delivery.Binding {
+	hash := sha256.New()
+	fmt.Fprint(hash, q.ReadsTokenTimes, len(q.Args))
+	for _, e := range slices.Concat(q.Args, q.Checks) {
+		fmt.Fprintf(hash, "%q", plan.Format(e, nil))
+	}
+	return delivery.Binding(binary.BigEndian.Uint64(hash.Sum(nil)) | 1)
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/match"
-	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 )
 
 // reshape applies a migration. The subscriptions that it touches are planned again, and those whose
@@ -17,50 +17,72 @@ import (
 func (r *runner) reshape(c *entry.Commit) {
 	sc := r.scope
 	m := sc.epoch.migrations.at(c, sc.at.Catalog)
-	held := map[*subscription]delivery.Result{}
+	held := map[*subscription]*shownResult{}
 	var stale []*subscription
 	for _, s := range sc.sessions {
 		for _, sub := range s.inOrder() {
 			switch {
-			case !m.touches(sub.planned.reads):
+			case sub.deferred || !m.touches(sub.planned.reads):
 			case sub.parked():
 				stale = append(stale, sub)
 			case !r.survives(sub, c):
-				held[sub] = sub.result()
+				held[sub] = &shownResult{sub.view.snapshot(), sub.query.Columns}
 				stale = append(stale, sub)
 				sc.release(sub)
 			}
+			r.pause()
 		}
 	}
 	sc.at = match.MarkOf(c)
 	r.readAt(sc.at)
 	sc.advance(r.pass, c)
 	for _, sub := range stale {
-		before, wasLive := held[sub]
-		switch err := r.acquire(sub); {
-		case asUnknown(err) != nil:
-			sub.park(asUnknown(err))
-		case err != nil:
-			sc.end(sub, err)
-		case !wasLive:
-			sub.reset(sub.unknown.reason)
-		case !slices.Equal(before.Columns, sub.query.Columns):
-			sub.reset(delivery.ReasonSchema)
-		default:
-			output, edits := window.Diff(before, sub.result())
-			sub.session.update(sub, c, output, edits)
-		}
+		r.replace(sub, held[sub], c)
+	}
+	for _, s := range sc.sessions {
+		s.prepare(r.pause)
 	}
 }
 
+// shownResult is what a subscription showed before a migration.
+type shownResult struct {
+	*snapshot
+	columns []plan.ResultColumn
+}
+
+// replace gives a window to a subscription that lost its own to a commit, or was parked if before is nil.
+func (r *runner) replace(sub *subscription, before *shownResult, c *entry.Commit) {
+	switch err := r.acquire(sub); {
+	case asUnknown(err) != nil:
+		sub.park(asUnknown(err))
+	case err != nil:
+		r.scope.end(sub, err)
+	case before == nil:
+		sub.reset(sub.unknown.reason)
+	case !slices.Equal(before.columns, sub.query.Columns):
+		sub.reset(delivery.ReasonSchema)
+	default:
+		output, edits := before.diff(sub.view.snapshot())
+		sub.session.update(sub, c, output, edits)
+	}
+	r.pause()
+}
+
+// survives reports whether a subscription keeps its window across a migration. It then takes the new
+// plan, which may read other claims for the same arguments. The window may still move to an
+// alternative of the old one, so nothing that those know of a table may have changed.
 func (r *runner) survives(sub *subscription, c *entry.Commit) bool {
 	spec, err := r.bind(sub, c.Catalog)
 	if err != nil || !sub.view.window.Is(spec) || !slices.Equal(spec.Query.Columns, sub.query.Columns) {
 		return false
 	}
-	return !slices.ContainsFunc(spec.Query.Tables, func(id catalog.TableID) bool {
+	changed := slices.ContainsFunc(spec.Query.Tables, func(id catalog.TableID) bool {
 		before, after := r.scope.at.Catalog.Table(id), c.Catalog.Table(id)
-		return before == nil || slices.Contains(c.Reshaped, id) ||
-			!slices.Equal(before.Key, after.Key) || !reflect.DeepEqual(before.Columns, after.Columns)
+		return before == nil || slices.Contains(c.Reshaped, id) || !slices.Equal(before.Key, after.Key) ||
+			!reflect.DeepEqual(before.Columns, after.Columns) || !reflect.DeepEqual(before.Indexes, after.Indexes)
 	})
+	if !changed {
+		sub.query, sub.shown = spec.Query, spec.Query
+	}
+	return !changed
 }

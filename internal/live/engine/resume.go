@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -25,6 +26,7 @@ func (r *runner) resume(s *session, from *delivery.Resume) {
 		s.subscriptions[resumed.ID] = &subscription{session: s, Subscription: resumed.Subscription}
 	}
 	reason, arrived := from.Reset, time.Now()
+	s.asked = arrived
 	switch {
 	case from.History != ep.history:
 		reason = delivery.ReasonHistory
@@ -36,6 +38,9 @@ func (r *runner) resume(s *session, from *delivery.Resume) {
 	case reason == "":
 		reason = r.rewind(s, from)
 	}
+	if reason == delivery.ReasonHistory || reason == delivery.ReasonMismatch {
+		r.outwaitDoubt(s)
+	}
 	if s.closed {
 		return
 	}
@@ -46,8 +51,39 @@ func (r *runner) resume(s *session, from *delivery.Resume) {
 	sc.admit(s)
 	s.replayTo = ep.log.Head().Position
 	s.send(ep.history, sc.at)
-	if r.catchUp(s.replayTo); !s.closed {
+	if r.catchUp(s.replayTo); !s.closed && r.startDeferred(s) {
 		r.rejoin(s)
+	}
+}
+
+// startDeferred gives results to the subscriptions that a replay left out, and reports whether the session goes on.
+func (r *runner) startDeferred(s *session) bool {
+	deferred := slices.DeleteFunc(s.inOrder(), func(sub *subscription) bool { return !sub.deferred })
+	if len(deferred) == 0 || !r.reachPresent(s, s.asked) {
+		return !s.closed
+	}
+	for _, sub := range deferred {
+		sub.deferred = false
+		r.replace(sub, nil, nil)
+	}
+	r.send(s)
+	return true
+}
+
+// outwaitDoubt gives a doubt the time to end. Inside one there is no result to replace the client's rows with,
+// so the subscriptions that it touches would be ended, and sent again.
+func (r *runner) outwaitDoubt(s *session) {
+	ep := r.scope.epoch
+	ctx, cancel := context.WithTimeout(s.ctx, maxResumeWait)
+	defer cancel()
+	for head := ep.log.Head(); head.Catalog.Doubt != nil; head = ep.log.Head() {
+		touched := func(sub *subscription) bool {
+			r.pause()
+			return asUnknown(ep.plans.get(head.Catalog, s.who.Role, sub.SQL).err) != nil
+		}
+		if !slices.ContainsFunc(s.inOrder(), touched) || r.wait(ctx, ep.log.Beyond(head.Position)) != nil {
+			return
+		}
 	}
 }
 
@@ -100,17 +136,27 @@ func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
 		if reason := r.reopen(s.subscriptions[resumed.ID], &resumed); reason != "" {
 			return reason
 		}
+		r.pause()
 	}
 	// Two readers of the log may doubt different spans. So the client may have come from a node that
 	// parked other subscriptions at this position than this one does.
 	for _, resumed := range from.Subscriptions {
-		switch sub := s.subscriptions[resumed.ID]; {
-		case sub.parked():
-			sub.marked = resumed.Stale
-			sub.park(sub.unknown)
-		case resumed.Stale:
-			sub.reset(delivery.ReasonSchema)
+		sub := s.subscriptions[resumed.ID]
+		if resumed.Stale && !sub.parked() {
+			// The client's word must not earn it a whole result from the past.
+			r.scope.release(sub)
+			sub.unknown, sub.deferred = doubted(string(delivery.ReasonSchema)), true
 		}
+		if !sub.parked() {
+			continue
+		}
+		if q := sub.planned.query; q != nil && resumed.Binding == bindingOf(q) {
+			sub.shown = q
+		} else {
+			sub.shown = nil
+		}
+		sub.marked = resumed.Stale
+		sub.park(sub.unknown)
 	}
 	return ""
 }
@@ -135,7 +181,7 @@ func (r *runner) reopen(sub *subscription, resumed *delivery.Resumed) delivery.R
 		return delivery.ReasonMismatch
 	}
 	if s.merge {
-		sub.sent = result
+		sub.sent = sub.view.snapshot()
 	}
 	return ""
 }
@@ -159,30 +205,4 @@ func (r *runner) pace(s *session) {
 	if r.idle(func() { err = s.sink.Drain(ctx) }); err != nil {
 		r.scope.close(s, refusal("the client is not reading"))
 	}
-}
-
-// rejoin has a resumed session share the windows of its context's other connections, if there are
-// any. Results are deterministic, so at one position both scopes have the same.
-func (r *runner) rejoin(s *session) {
-	own := r.scope
-	shared := own.epoch.join(own.context, own)
-	if shared == own {
-		return
-	}
-	r.abdicated = true
-	s.moveTo(shared, func(r *runner) {
-		r.drive(own, func() { r.catchUp(shared.at.Position) })
-		if s.closed {
-			own.epoch.leave(shared)
-			return
-		}
-		own.evict(s)
-		shared.admit(s)
-		for _, sub := range s.inOrder() {
-			if err := r.acquire(sub); err != nil && asUnknown(err) == nil {
-				shared.end(sub, err)
-			}
-		}
-		s.send(shared.epoch.history, shared.at)
-	})
 }

@@ -83,18 +83,17 @@ func (r *runner) takeBack() {
 }
 
 // serve runs commands until there are none, each at the log's head. They may never run out, so it
-// flushes between them as often as a shard that is behind does.
+// sees to those who wait, and flushes, between them as often as a shard that is behind does.
 func (r *runner) serve() {
 	for flushedAt := clock(); !r.abdicated; {
-		if now := clock(); now-flushedAt > maxUnflushed {
-			r.scope.flush(r.scope.at, now)
-			flushedAt = now
+		if clock()-flushedAt > maxUnflushed {
+			r.attendAll()
+			flushedAt = clock()
+			r.scope.flush(r.scope.at, flushedAt)
 		}
 		s, c := r.scope.nextCommand()
 		if r.catchUp(never); c == nil {
-			for _, s := range r.scope.sessions {
-				r.attend(s)
-			}
+			r.attendAll()
 			return
 		}
 		if !s.closed {

@@ -36,6 +36,8 @@ type scope struct {
 	at match.Mark
 	// router is the set's while it is detached.
 	router window.Router
+	// snapshotted has the views that keep a snapshot.
+	snapshotted []*view
 
 	// handedIn is set from when a runner gives the scope to its shard until one takes it back.
 	handedIn bool
@@ -120,7 +122,7 @@ func (sc *scope) close(s *session, why *delivery.Refusal) {
 func (sc *scope) advance(p *window.Pass, c *entry.Commit) {
 	for _, outcome := range sc.epoch.costs.advance(sc.set, p) {
 		v := outcome.Window.Tag.(*view)
-		if outcome.Err == nil {
+		if v.latest = nil; outcome.Err == nil {
 			for _, sub := range v.subscriptions {
 				sub.session.update(sub, c, outcome.Output, outcome.Edits)
 			}
@@ -128,6 +130,11 @@ func (sc *scope) advance(p *window.Pass, c *entry.Commit) {
 		}
 		for len(v.subscriptions) > 0 {
 			sc.end(v.subscriptions[0], outcome.Err)
+		}
+	}
+	for _, s := range sc.sessions {
+		if s.mergeWork > maxPromptMerge && len(s.step.Ends) > 0 {
+			s.addMerged(p.Pause)
 		}
 	}
 }
@@ -145,6 +152,7 @@ func (sc *scope) flush(at match.Mark, now time.Duration) (due time.Duration) {
 	for _, s := range sc.sessions {
 		due = min(due, s.flush(sc.epoch.history, at, now))
 	}
+	sc.dropSnapshots()
 	return due
 }
 

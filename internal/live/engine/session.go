@@ -32,9 +32,14 @@ type session struct {
 	replayTo lsn.Position
 	// mergeFrom is the first commit that a merging session has not been sent, or zero.
 	mergeFrom lsn.Position
-	step      delivery.Step // in the making
+	// mergeWork is about how many cells the next merged step must look at, and mergeQueued is set while a command for that waits.
+	mergeWork   int
+	mergeQueued bool
+	step        delivery.Step // in the making
 
-	who           delivery.Identity
+	who delivery.Identity
+	// asked is when the client resumed or last refreshed. A reset that follows must hold every earlier commit.
+	asked         time.Time
 	subscriptions map[uint32]*subscription
 	waiting       []waiter
 	awaited       []lsn.Position
@@ -49,22 +54,86 @@ type session struct {
 	mu       sync.Mutex
 	scope    *scope
 	commands []command
-	closed   bool // written only by whoever drives the scope
+	// requests are the subscribes that have yet to run. All commands go ahead of them. The first
+	// few are released, and the rest wait for a proof of the present, for which watched is set.
+	requests []waiter
+	released int
+	watched  bool
+	refresh  refresh
+	// listed is set while the scope has the session among those that are ready.
+	listed bool
+	closed bool // written only by whoever drives the scope
 }
 
 // Subscribe implements delivery.Session.
 func (s *session) Subscribe(request delivery.Subscription) {
-	s.enqueue(priorityNew, func(r *runner) { r.subscribe(s, waiter{Subscription: request}) })
+	s.mu.Lock()
+	if !s.closed {
+		s.requests = append(s.requests, waiter{Subscription: request, asked: time.Now()})
+	}
+	ep, watched := s.scope.epoch, s.watched
+	s.watched = true
+	s.mu.Unlock()
+	if !watched {
+		ep.watchProofs(s.releaseRequests)
+	}
+}
+
+// releaseRequests lets those run that a proof covers, or that have waited too long. It reports whether that was all.
+func (s *session) releaseRequests(provenAsOf time.Time) bool {
+	s.mu.Lock()
+	for ; s.released < len(s.requests); s.released++ {
+		if w := &s.requests[s.released]; provenAsOf.Before(w.asked) {
+			if time.Since(w.asked) <= maxAdmissionWait {
+				break
+			}
+			w.deadline = clock() - 1
+		}
+	}
+	all := s.released == len(s.requests)
+	s.watched = !all
+	s.unlockAndWake(priorityNew)
+	return all
 }
 
 // Unsubscribe implements delivery.Session.
 func (s *session) Unsubscribe(id uint32) {
-	s.enqueue(priorityLive, func(r *runner) { r.scope.unsubscribe(s, id) })
+	if !s.withdraw(id) {
+		s.enqueue(priorityLive, func(r *runner) { r.scope.unsubscribe(s, id) })
+	}
 }
 
-// Reidentify implements delivery.Session.
+// withdraw drops a subscribe that has yet to run, and reports whether there was one.
+func (s *session) withdraw(id uint32) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i := slices.IndexFunc(s.requests, func(w waiter) bool { return w.ID == id })
+	if i < 0 {
+		return false
+	}
+	if s.requests = slices.Delete(s.requests, i, i+1); i < s.released {
+		s.released--
+	}
+	return true
+}
+
+// Reidentify implements delivery.Session. Of refreshes that wait together, only the last gets windows.
 func (s *session) Reidentify(who delivery.Identity) {
-	s.enqueue(priorityLive, func(r *runner) { r.reidentify(s, who) })
+	s.mu.Lock()
+	s.refresh = refresh{who: who, asked: time.Now(), calls: s.refresh.calls + 1}
+	first := s.refresh.calls == 1
+	s.mu.Unlock()
+	if first {
+		s.enqueue(priorityLive, func(r *runner) { r.reidentify(s, s.takeRefresh()) })
+	}
+}
+
+func (s *session) takeRefresh() refresh {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next := s.refresh
+	s.refresh = refresh{}
+	return next
 }
 
 // Close implements delivery.Session.
@@ -82,9 +151,15 @@ func (s *session) enqueue(p priority, c command) {
 	default:
 		s.commands = append(s.commands, c)
 	}
-	sc, first := s.scope, len(s.commands) == 1
+	s.unlockAndWake(p)
+}
+
+// unlockAndWake has the scope's runner look at the session, if it has something to run.
+func (s *session) unlockAndWake(p priority) {
+	sc, wake := s.scope, !s.listed && len(s.commands)+s.released > 0
+	s.listed = s.listed || wake
 	s.mu.Unlock()
-	if first {
+	if wake {
 		sc.wake(p, s)
 	}
 }
@@ -93,20 +168,34 @@ func (s *session) enqueue(p priority, c command) {
 func (s *session) dequeue(sc *scope) command {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.scope != sc || len(s.commands) == 0 {
-		return nil
+	switch {
+	case s.scope != sc:
+	case len(s.commands) > 0:
+		return shift(&s.commands)
+	case s.released > 0:
+		s.released--
+		w := shift(&s.requests)
+		return func(r *runner) { r.subscribe(s, w) }
+	default:
+		s.listed = false
 	}
-	c := s.commands[0]
-	if s.commands = s.commands[1:]; len(s.commands) == 0 {
-		s.commands = nil
+	return nil
+}
+
+// shift takes a queue's first item, and keeps no reference to it.
+func shift[T any](queue *[]T) T {
+	first := (*queue)[0]
+	clear((*queue)[:1])
+	if *queue = (*queue)[1:]; len(*queue) == 0 {
+		*queue = nil
 	}
-	return c
+	return first
 }
 
 // moveTo hands the session to another scope, whose runner does arrive before any other command.
 func (s *session) moveTo(sc *scope, arrive command) {
 	s.mu.Lock()
-	s.scope, s.commands = sc, slices.Insert(s.commands, 0, arrive)
+	s.scope, s.commands, s.listed = sc, slices.Insert(s.commands, 0, arrive), true
 	s.mu.Unlock()
 	sc.wake(priorityResume, s)
 }
@@ -115,5 +204,5 @@ func (s *session) markClosed() {
 	s.cancel()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.closed, s.commands = true, nil
+	s.closed, s.commands, s.requests, s.released = true, nil, nil, 0
 }

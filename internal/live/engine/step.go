@@ -8,7 +8,6 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/match"
-	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
@@ -17,6 +16,10 @@ const (
 	mergeInterval = 100 * time.Millisecond
 	// maxBacklogBytes is the backlog above which a connection gets no more that can wait.
 	maxBacklogBytes = 1 << 20
+	// maxPromptMerge is how many cells a merged step may compare without a pause, as on a shard.
+	maxPromptMerge = 16 << 10
+	// maxKeptEdits is the most edits of one commit that a merging subscription keeps, to spare a diff.
+	maxKeptEdits = 64
 )
 
 // update adds a commit's edits to the step in the making.
@@ -27,9 +30,16 @@ func (s *session) update(sub *subscription, c *entry.Commit, output []int, edits
 		s.step.Updates = append(s.step.Updates, delivery.Update{ID: sub.ID, Output: output, Edits: edits})
 	default:
 		// The edits of several commits are never joined: they could show a row that is forbidden by the last.
-		if sub.only = (delivery.Update{}); !sub.behind {
-			sub.only = delivery.Update{Output: output, Edits: slices.Clone(edits)}
+		if !sub.behind {
+			s.mergeWork += len(sub.sent.Rows)
 		}
+		if !sub.behind && len(edits) <= maxKeptEdits {
+			sub.only = delivery.Update{Output: output, Edits: slices.Clone(edits)}
+		} else if !sub.behind || sub.only.Edits != nil {
+			sub.only = delivery.Update{}
+			s.mergeWork += len(sub.sent.Rows) * len(output)
+		}
+		s.mergeWork += len(edits) * len(output)
 		if sub.behind = true; s.mergeFrom == 0 {
 			s.mergeFrom = c.Position
 		}
@@ -37,10 +47,34 @@ func (s *session) update(sub *subscription, c *entry.Commit, output []int, edits
 	}
 }
 
+func (s *session) hasStep() bool {
+	step := &s.step
+	return len(step.Updates)+len(step.Resets)+len(step.Ends)+len(step.Stale)+len(step.Kept)+step.Refreshes > 0
+}
+
+// prepare does the part of send that may take long.
+func (s *session) prepare(pause func()) {
+	if s.hasStep() {
+		s.addMerged(pause)
+	}
+}
+
+// send queues a session's step at the scope's position.
+func (r *runner) send(s *session) {
+	s.prepare(r.pause)
+	s.send(r.scope.epoch.history, r.scope.at)
+}
+
+// sendAll is send, with all that a merging session has held back.
+func (r *runner) sendAll(s *session) {
+	s.addMerged(r.pause)
+	r.send(s)
+}
+
 // send queues the step in the making, if it has anything.
 func (s *session) send(history lsn.History, at match.Mark) {
 	step := &s.step
-	if len(step.Updates)+len(step.Resets)+len(step.Ends)+len(step.Stale) == 0 && step.KeptAs == nil {
+	if !s.hasStep() {
 		return
 	}
 	// A session that is ending fails its work, and that is no verdict on the query.
@@ -49,7 +83,7 @@ func (s *session) send(history lsn.History, at match.Mark) {
 	}
 	if !s.muted {
 		s.addStale()
-		s.addMerged() // The connection has one position, so what was held back goes too.
+		s.addMerged(nil) // The connection has one position, so what was held back goes too.
 		step.History, step.Position, step.CommitMicros = history, at.Position, at.CommitMicros
 		step.Replayed = at.Position <= s.replayTo && len(step.Updates) > 0
 		s.sink.Step(step)
@@ -60,7 +94,8 @@ func (s *session) send(history lsn.History, at match.Mark) {
 }
 
 // addMerged adds one update for each result that has changed since a merging session was sent it.
-func (s *session) addMerged() {
+// It calls pause between them, unless that is nil.
+func (s *session) addMerged(pause func()) {
 	if s.mergeFrom == 0 {
 		return
 	}
@@ -68,17 +103,20 @@ func (s *session) addMerged() {
 		if !sub.behind {
 			continue
 		}
-		result, output, edits := sub.result(), sub.only.Output, sub.only.Edits
+		result, output, edits := sub.view.snapshot(), sub.only.Output, sub.only.Edits
 		if edits == nil {
-			output, edits = window.Diff(sub.sent, result)
+			output, edits = sub.sent.diff(result)
 		}
 		if len(edits) > 0 {
 			s.step.Updates = append(s.step.Updates, delivery.Update{ID: sub.ID, Output: output, Edits: edits})
 			s.step.First = s.mergeFrom
 		}
 		sub.sent, sub.behind, sub.only = result, false, delivery.Update{}
+		if pause != nil {
+			pause()
+		}
 	}
-	s.mergeFrom = 0
+	s.mergeFrom, s.mergeWork = 0, 0
 }
 
 // flush flushes the sink if there is a reason to, and returns when to ask again.
@@ -87,7 +125,11 @@ func (s *session) flush(history lsn.History, at match.Mark, now time.Duration) (
 		if now < s.flushedAt+mergeInterval || s.sink.Backlog() > maxBacklogBytes {
 			return max(s.flushedAt+mergeInterval, now)
 		}
-		s.addMerged()
+		if s.mergeWork > maxPromptMerge {
+			s.mergeLater()
+			return now + mergeInterval
+		}
+		s.addMerged(nil)
 		s.send(history, at)
 	}
 	if !s.muted && (s.unflushed || now >= s.flushedAt+protocol.ProgressEvery) {
@@ -97,4 +139,17 @@ func (s *session) flush(history lsn.History, at match.Mark, now time.Duration) (
 		s.unflushed, s.flushedAt = false, now
 	}
 	return s.flushedAt + protocol.ProgressEvery
+}
+
+// mergeLater leaves a costly merged step to the scope's runner, which can pause amid it.
+func (s *session) mergeLater() {
+	if s.mergeQueued {
+		return
+	}
+	s.mergeQueued = true
+	s.enqueue(priorityLive, func(r *runner) {
+		s.mergeQueued = false
+		r.sendAll(s)
+		r.scope.flush(r.scope.at, clock())
+	})
 }

@@ -29,15 +29,18 @@ type subscription struct {
 	// query and view are nil while it holds no window. Between steps, that means that it is parked.
 	query *plan.Query
 	view  *view
-	// shown is the plan of the rows that the client holds, also while it is parked. It is nil if another node sent those.
+	// shown is the plan of the rows that the client holds, also while it is parked. It is nil if
+	// another node sent those, by a plan that may read other claims than this node's.
 	shown *plan.Query
 	// planned is from the last catalog that bore on it.
 	planned *planned
 	// unknown says why it is parked, and marked that its client knows.
 	unknown *unknown
 	marked  bool
+	// deferred is set while a resume's replay leaves it parked, because its client says that it is stale.
+	deferred bool
 	// sent is what a merging session's client holds, and behind says that the window has moved on.
-	sent   delivery.Result
+	sent   *snapshot
 	behind bool
 	// only has the edits since sent, while it is behind by a single commit.
 	only delivery.Update
@@ -52,21 +55,18 @@ type view struct {
 	account *account
 	// openedBytes is what the window added to its account.
 	openedBytes int
+	scope       *scope
+	latest      *snapshot
 }
 
 // waiter is a subscription that has not started, because of its position, the node, its socket or the catalog.
 type waiter struct {
 	delivery.Subscription
+	asked time.Time
 	// deadline is set once it has waited for the node, and not just for its position.
 	deadline time.Duration
 	// unknown has its planning's reads while it would be parked. Only a migration can end that.
 	unknown *catalog.Reads
-}
-
-func (sub *subscription) result() delivery.Result {
-	result := sub.view.window.Result()
-	result.Columns = sub.query.Columns
-	return result
 }
 
 // bind plans a subscription under a catalog, with its session's claims.
@@ -130,7 +130,7 @@ func (r *runner) acquire(sub *subscription) error {
 	}
 	if w.Tag == nil {
 		cost := r.spent().minus(before)
-		v := &view{window: w, account: sc.epoch.costs.open(sub.SQL, cost), openedBytes: cost.bytes}
+		v := &view{window: w, scope: sc, account: sc.epoch.costs.open(sub.SQL, cost), openedBytes: cost.bytes}
 		w.Tag, v.subscriptions = v, v.room[:0]
 	}
 	sub.query, sub.shown, sub.view = spec.Query, spec.Query, w.Tag.(*view)
@@ -179,17 +179,17 @@ func (sc *scope) unsubscribe(s *session, id uint32) {
 
 // reset adds a subscription's whole result to its session's step.
 func (sub *subscription) reset(reason delivery.Reason) {
-	s, result := sub.session, sub.result()
-	s.step.Resets = append(s.step.Resets, delivery.Reset{ID: sub.ID, Reason: reason, Result: result})
+	s := sub.session
+	s.step.Resets = append(s.step.Resets, delivery.Reset{ID: sub.ID, Reason: reason, Result: sub.result()})
 	if sub.unknown, sub.marked = nil, false; s.merge {
-		sub.sent, sub.behind = result, false
+		sub.sent, sub.behind = sub.view.snapshot(), false
 	}
 }
 
 // start gives subscriptions without a window their whole results, in one step.
 func (r *runner) start(s *session, subscriptions []*subscription, reason delivery.Reason) {
 	r.open(subscriptions, reason)
-	s.send(r.scope.epoch.history, r.scope.at)
+	r.send(s)
 }
 
 // open adds the whole results of subscriptions without a window to their session's step.
@@ -203,21 +203,23 @@ func (r *runner) open(subscriptions []*subscription, reason delivery.Reason) {
 		default:
 			sub.reset(reason)
 		}
+		r.pause()
 	}
 }
 
 // subscribe starts a subscription, or has it wait. That is decided before any costly work.
 func (r *runner) subscribe(s *session, w waiter) {
 	sc := r.scope
-	behind := sc.inThePast() || sc.shard.lag() > maxShardLag
+	behind := !sc.holds(w.asked) || sc.shard.lag() > maxShardLag
 	switch now := clock(); {
 	case w.After > sc.at.Position:
+		w.deadline = 0
 		s.waiting = append(s.waiting, w)
 	case behind && w.deadline != 0 && now > w.deadline:
 		sc.epoch.metrics.refusals.Inc()
 		err := &sqlerr.Error{Code: sqlerr.InsufficientResources, Message: behindMessage}
 		s.step.Ends = append(s.step.Ends, delivery.End{ID: w.ID, Err: err, RetryAfter: retryAfter})
-		s.send(sc.epoch.history, sc.at)
+		r.send(s)
 	case behind || s.sink.Backlog() > maxBacklogBytes:
 		if behind && w.deadline == 0 {
 			w.deadline = now + maxAdmissionWait
@@ -230,6 +232,12 @@ func (r *runner) subscribe(s *session, w waiter) {
 	}
 }
 
+func (r *runner) attendAll() {
+	for _, s := range r.scope.sessions {
+		r.attend(s)
+	}
+}
+
 // attend does what the session was waiting to do at the scope's position.
 func (r *runner) attend(s *session) {
 	waiting := s.waiting
@@ -239,18 +247,6 @@ func (r *runner) attend(s *session) {
 		r.subscribe(s, w)
 	}
 	s.reach(r.scope.at.Position)
-}
-
-// restart moves a session to a scope of its context, where all its subscriptions are reset at once.
-func (r *runner) restart(s *session, reason delivery.Reason) {
-	r.scope.evict(s)
-	s.mergeFrom = 0
-	s.moveTo(r.scope.epoch.join(s.who.Context, nil), func(r *runner) {
-		if len(s.subscriptions) == 0 || r.reachPresent(s) {
-			r.scope.admit(s)
-			r.start(s, s.inOrder(), reason)
-		}
-	})
 }
 
 func (s *session) inOrder() []*subscription {

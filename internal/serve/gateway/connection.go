@@ -32,10 +32,12 @@ type connection struct {
 	// spool is nil unless a large step is being sent, and spooledBytes is its part of the backlog.
 	spool        *spool
 	spooledBytes atomic.Int64
-	// expires is when the token does, or zero.
-	expires  time.Time
-	upgraded bool
-	ended    bool
+	// expires is when the latest token does, and stepsExpire when the one does that steps are computed
+	// for. Zero is never. refreshes has the tokens that the engine has yet to take up.
+	expires, stepsExpire time.Time
+	refreshes            []credential
+	upgraded             bool
+	ended                bool
 
 	// socket lies next to all else that a step touches, because by the next one none of it is cached.
 	socket socket
@@ -111,8 +113,7 @@ func (c *connection) expectInput(within time.Duration) error {
 	return c.socket.SetReadDeadline(time.Now().Add(within))
 }
 
-// expired needs mu.
-func (c *connection) expired() bool { return !c.expires.IsZero() && !time.Now().Before(c.expires) }
+func passed(expiry time.Time) bool { return !expiry.IsZero() && !time.Now().Before(expiry) }
 
 // end stops all output, tells the client why, and wakes the reader to clean up.
 func (c *connection) end(err error) {
@@ -154,7 +155,7 @@ func (c *connection) close(err error) {
 	c.mu.Lock()
 	if failure := c.socket.failure(); failure != nil {
 		err = failure
-	} else if errors.Is(err, os.ErrDeadlineExceeded) && c.expired() {
+	} else if errors.Is(err, os.ErrDeadlineExceeded) && passed(c.expires) {
 		err = errExpired
 	}
 	c.endLocked(err)

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
@@ -25,10 +26,40 @@ const (
 	cursorMACBytes   = 16
 	// cursorDomain keeps these MACs apart from any other use of the secret.
 	cursorDomain = "fanlight cursor 1"
-	// staleMark comes before the cursor of a result that is stale, since a resume does not say so, and the
-	// next node's log may not. It is not signed: all that it earns is a reset.
-	staleMark = "\x00"
+	// cursorBytes is the length without the position.
+	cursorBytes  = cursorHintBytes + cursorTokenBytes + cursorMACBytes
+	staleMark    = "\x00"
+	bindingBytes = 8
 )
+
+// heldCursor is a cursor as a client holds it. That of a stale result has staleMark before it, since a resume
+// does not say so and the next node's log may not, and any binding after it. Neither is signed: the mark earns
+// only a reset at the present, and the binding lets a client keep rows that it has.
+type heldCursor struct {
+	signed  string
+	stale   bool
+	binding delivery.Binding
+}
+
+func splitCursor(cursor string) (held heldCursor) {
+	held.signed, held.stale = strings.CutPrefix(cursor, staleMark)
+	_, size := binary.Uvarint([]byte(held.signed))
+	if end := size + cursorBytes; held.stale && size > 0 && len(held.signed) == end+bindingBytes {
+		held.signed, held.binding = held.signed[:end], delivery.Binding(binary.BigEndian.Uint64([]byte(held.signed[end:])))
+	}
+	return held
+}
+
+func (h heldCursor) String() string {
+	switch {
+	case !h.stale:
+		return h.signed
+	case h.binding == 0:
+		return staleMark + h.signed
+	default:
+		return string(binary.BigEndian.AppendUint64([]byte(staleMark+h.signed), uint64(h.binding)))
+	}
+}
 
 type digest [sha256.Size]byte
 
@@ -84,7 +115,7 @@ func (g *grounds) ofTokenIn(afterPosition []byte) *grounds {
 // It also reports whether the cursor was given to another token of the context.
 func (g *grounds) check(secret string, cursor []byte, from lsn.Position) (reason delivery.Reason, newToken bool) {
 	began, size := binary.Uvarint(cursor)
-	if size <= 0 || len(cursor) != size+cursorHintBytes+cursorTokenBytes+cursorMACBytes {
+	if size <= 0 || len(cursor) != size+cursorBytes {
 		return delivery.ReasonMismatch, false
 	}
 	given := g.ofTokenIn(cursor[size:])

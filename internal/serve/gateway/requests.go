@@ -104,7 +104,7 @@ func (c *connection) unsubscribe(id uint32) {
 
 func (c *connection) refresh(ctx context.Context, token string) error {
 	c.input.charge(c.input.requests, refreshCost)
-	who, err := c.acceptToken(ctx, token, false)
+	who, err := c.checkToken(ctx, token, false)
 	if err == nil {
 		c.session.Reidentify(who)
 	}

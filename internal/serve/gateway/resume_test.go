@@ -149,14 +149,19 @@ func TestNewClaimsEarnNoCursorFromAReplay(t *testing.T) {
 	}
 	before, after := gt.Token(t, "ann"), gt.Token(t, "ann", "admin", true)
 	p, session := resume(before, "")
+	session.Busy.Store(true)
 	p.send(protocol.Request{Kind: protocol.RequestRefresh, Token: after})
 	gt.Expect[delivery.Identity](session)
 
 	for _, test := range []struct {
 		reason    delivery.Reason
+		refreshes int
 		good, bad string
-	}{{delivery.ReasonSchema, before, after}, {delivery.ReasonClaims, after, before}, {delivery.ReasonSchema, after, before}} {
-		session.Send(delivery.Step{Position: 100, Resets: []delivery.Reset{{ID: 1, Reason: test.reason, Result: *gt.Result()}}})
+	}{
+		{delivery.ReasonSchema, 0, before, after}, {delivery.ReasonInitial, 0, before, after},
+		{delivery.ReasonClaims, 1, after, before}, {delivery.ReasonSchema, 0, after, before},
+	} {
+		session.Send(delivery.Step{Position: 100, Refreshes: test.refreshes, Resets: []delivery.Reset{{ID: 1, Reason: test.reason, Result: *gt.Result()}}})
 		cursor := p.expect(protocol.RecordStep).Items[0].Cursor
 		for token, want := range map[string]delivery.Reason{test.good: "", test.bad: delivery.ReasonClaims} {
 			if _, resumed := resume(token, cursor); resumed.Options.Resume.Reset != want {

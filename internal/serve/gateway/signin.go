@@ -9,26 +9,21 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/gobwas/ws"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/protocol"
 	"github.com/fanlight/fanlight/internal/serve/protocol/encode"
-	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 const (
 	// handshakeBytes bounds the HTTP request that opens a WebSocket, cookies included.
 	handshakeBytes = 64 << 10
-	// maxLifetime is the most of a token's life that a client is told of. It fits a JavaScript timer.
-	maxLifetime = 24 * 24 * time.Hour
 )
 
 var (
-	errOrigin       = ws.RejectConnectionError(ws.RejectionStatus(http.StatusForbidden), ws.RejectionReason("this origin is not allowed"))
-	errTokenTooLong = sqlerr.New(sqlerr.InvalidAuthorization, "invalid JWT: the limit is %d bytes", tokenBytes)
+	errOrigin = ws.RejectConnectionError(ws.RejectionStatus(http.StatusForbidden), ws.RejectionReason("this origin is not allowed"))
 )
 
 func (c *connection) upgrade() error {
@@ -77,11 +72,13 @@ func (c *connection) signIn(ctx context.Context) error {
 	if c.gateway.load.Load().TurnAway {
 		return errOverloaded
 	}
-	who, err := c.acceptToken(ctx, hello.Token, hello.History != 0)
+	who, err := c.checkToken(ctx, hello.Token, hello.History != 0)
 	if err != nil {
 		return err
 	}
-	c.subscriptions.bearer = c.subscriptions.latestBearer
+	c.mu.Lock()
+	c.takeUpTokens(1)
+	c.mu.Unlock()
 	options := delivery.Options{Merge: hello.Merge}
 	if hello.History != 0 {
 		if options.Resume, err = c.readResume(&hello); err != nil {
@@ -114,28 +111,6 @@ func (c *connection) readHello() (protocol.Request, error) {
 	}
 }
 
-func (c *connection) acceptToken(ctx context.Context, token string, resumes bool) (delivery.Identity, error) {
-	if len(token) > tokenBytes {
-		return delivery.Identity{}, errTokenTooLong
-	}
-	grant, err := c.gateway.config.Verifier.Verify(ctx, token)
-	if err == nil {
-		err = c.chargeTo(grant.User, resumes)
-	}
-	if err != nil {
-		return delivery.Identity{}, err
-	}
-	var lifetime time.Duration
-	if !grant.Expires.IsZero() {
-		lifetime = min(max(time.Until(grant.Expires), time.Millisecond), maxLifetime)
-	}
-	c.mu.Lock()
-	c.expires, c.subscriptions.latestBearer = grant.Expires, bearerOf(grant.Identity)
-	c.mu.Unlock()
-	c.reply(protocol.AppendAccept(newBatch(), lifetime))
-	return grant.Identity, nil
-}
-
 // readResume reads what follows a hello. The engine does not know the connection yet, so nothing
 // else uses its encoder or its subscriptions.
 func (c *connection) readResume(hello *protocol.Request) (*delivery.Resume, error) {
@@ -153,11 +128,12 @@ func (c *connection) readResume(hello *protocol.Request) (*delivery.Resume, erro
 		}
 		reason, newToken := c.checkCursor(&request, hello.History, hello.Position)
 		resume.Reset = cmp.Or(resume.Reset, reason)
-		hash := request.Hash
+		hash, cursor := request.Hash, splitCursor(request.Cursor)
 		resume.Subscriptions = append(resume.Subscriptions, delivery.Resumed{
 			Subscription: subscriptionOf(&request),
 			NewToken:     newToken,
-			Stale:        strings.HasPrefix(request.Cursor, staleMark),
+			Stale:        cursor.stale,
+			Binding:      cursor.binding,
 			Holds:        func(result *delivery.Result) bool { return encode.Hash(result) == hash },
 		})
 	}

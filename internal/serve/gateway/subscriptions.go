@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
@@ -17,11 +16,11 @@ import (
 // has ended can never be taken for a later one's.
 type subscriptions struct {
 	secret string
-	// bearer is the one that cursors bind, and latestBearer is the current token's.
-	bearer, latestBearer bearer
-	live                 []subscription
-	lastID               uint32
-	queryBytes           int
+	// bearer is the one that steps are computed for, and so the one that cursors bind.
+	bearer     bearer
+	live       []subscription
+	lastID     uint32
+	queryBytes int
 	// usage counts live among its user's. It is nil without a user.
 	usage *usage
 }
@@ -72,19 +71,11 @@ func (s *subscriptions) remove(id uint32) bool {
 
 // Cursor implements encode.Signer.
 func (s *subscriptions) Cursor(reset *delivery.Reset, step *delivery.Step) string {
-	// Only these resets are sure to be at the head. Any other may be part of a replay, and claims
-	// that came meanwhile must not earn a cursor into its past.
-	if reset.Reason == delivery.ReasonInitial || reset.Reason == delivery.ReasonClaims {
-		s.bearer = s.latestBearer
-	}
 	return s.sign(reset.ID, step)
 }
 
 // appendCursors renews the cursors of the results that a step leaves stale, or keeps under new claims.
 func (s *subscriptions) appendCursors(batch []byte, step *delivery.Step) []byte {
-	if step.KeptAs != nil {
-		s.bearer = bearerOf(*step.KeptAs)
-	}
 	for _, id := range step.Kept {
 		if cursor := s.sign(id, step); cursor != "" {
 			batch = protocol.AppendCursor(batch, id, cursor)
@@ -92,7 +83,7 @@ func (s *subscriptions) appendCursors(batch []byte, step *delivery.Step) []byte 
 	}
 	for _, id := range step.Stale {
 		if cursor := s.sign(id, step); cursor != "" {
-			batch = protocol.AppendCursor(batch, id, staleMark+cursor)
+			batch = protocol.AppendCursor(batch, id, heldCursor{cursor, true, step.Bindings[id]}.String())
 		}
 	}
 	return batch
@@ -109,15 +100,16 @@ func (s *subscriptions) sign(id uint32, step *delivery.Step) string {
 // checkCursor checks the cursor of a resume request that has been added. One that holds only under
 // the alternate secret is renewed, so that it outlives that secret. The new one vouches for no more.
 func (c *connection) checkCursor(request *protocol.Request, history lsn.History, from lsn.Position) (reason delivery.Reason, newToken bool) {
-	s, alternate, cursor := &c.subscriptions, c.gateway.config.AlternateCursorSecret, []byte(strings.TrimPrefix(request.Cursor, staleMark))
+	s, alternate, held := &c.subscriptions, c.gateway.config.AlternateCursorSecret, splitCursor(request.Cursor)
+	cursor := []byte(held.signed)
 	i, _ := s.find(request.ID)
 	g := &grounds{s.bearer, s.live[i].query, history}
 	if reason, newToken = g.check(s.secret, cursor, from); reason == "" || alternate == "" {
 		return reason, newToken
 	}
 	if reason, newToken = g.check(alternate, cursor, from); reason == "" {
-		mark := strings.TrimSuffix(request.Cursor, string(cursor))
-		c.reply(protocol.AppendCursor(newBatch(), request.ID, mark+string(g.signAgain(s.secret, cursor))))
+		held.signed = string(g.signAgain(s.secret, cursor))
+		c.reply(protocol.AppendCursor(newBatch(), request.ID, held.String()))
 	}
 	return reason, newToken
 }

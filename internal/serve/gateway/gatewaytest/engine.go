@@ -1,6 +1,7 @@
 package gatewaytest
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -17,7 +18,7 @@ type engine struct {
 func (e *engine) Open(who delivery.Identity, options delivery.Options, sink delivery.Sink) (delivery.Session, error) {
 	s := &Session{Who: who, Options: options, Sink: sink, t: e.t, calls: make(chan any, 256)}
 	e.opened <- s
-	return recorder{s.calls}, nil
+	return recorder{s.calls, s}, nil
 }
 
 // Session is the engine's side of a connection.
@@ -25,6 +26,8 @@ type Session struct {
 	Who     delivery.Identity
 	Options delivery.Options
 	Sink    delivery.Sink
+	// Busy leaves it to the test to take up refreshes.
+	Busy atomic.Bool
 
 	t     testing.TB
 	calls chan any
@@ -40,13 +43,22 @@ type (
 	Closed struct{}
 )
 
-type recorder struct{ calls chan any }
+type recorder struct {
+	calls   chan any
+	session *Session
+}
 
 func (r recorder) Subscribe(s delivery.Subscription) { r.calls <- s }
 func (r recorder) Unsubscribe(id uint32)             { r.calls <- Unsubscribed(id) }
-func (r recorder) Reidentify(who delivery.Identity)  { r.calls <- who }
 func (r recorder) Await(p lsn.Position)              { r.calls <- Awaited(p) }
 func (r recorder) Close()                            { r.calls <- Closed{} }
+
+func (r recorder) Reidentify(who delivery.Identity) {
+	if !r.session.Busy.Load() {
+		r.session.Sink.Step(&delivery.Step{Refreshes: 1})
+	}
+	r.calls <- who
+}
 
 // Expect waits for the session's next call, which must be a T.
 func Expect[T any](s *Session) T {

@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/live/delivery"
+)
+
+// A session that moves to another scope leaves its windows behind, and gets others there. Unless it
+// restarts, the results should be the same. They are compared all the same, since edits go by place.
+
+// restart moves a session to a scope of its context, where all its subscriptions are reset at once.
+func (r *runner) restart(s *session, reason delivery.Reason) {
+	r.scope.evict(s)
+	s.mergeFrom = 0
+	s.moveTo(r.scope.epoch.join(s.who.Context, nil), func(r *runner) {
+		if r.scope.at.Catalog.Doubt != nil { // It may have ended.
+			r.catchUp(never)
+		}
+		if len(s.subscriptions) == 0 || r.reachPresent(s, s.asked) {
+			r.scope.admit(s)
+			r.start(s, s.inOrder(), reason)
+		}
+	})
+}
+
+// carryOver gives a session, which holds nothing back, new windows at the position that it has. The
+// client is sent only new cursors.
+func (r *runner) carryOver(s *session) {
+	old := r.scope
+	at, held := old.at, s.results()
+	old.evict(s)
+	s.moveTo(old.epoch.newScope(s.who.Context), func(r *runner) {
+		sc := r.scope
+		if !r.repin(at.Position) {
+			r.restart(s, delivery.ReasonClaims)
+			return
+		}
+		sc.at = at
+		sc.admit(s)
+		if len(r.reacquire(s, held)) > 0 {
+			r.restart(s, delivery.ReasonClaims)
+			return
+		}
+		for _, sub := range s.inOrder() {
+			if sub.parked() {
+				sub.marked = false // Another stale item renews its cursor.
+				sub.markStale()
+			} else {
+				s.step.Kept = append(s.step.Kept, sub.ID)
+			}
+		}
+		s.send(sc.epoch.history, at)
+		if r.catchUp(never); !s.closed {
+			r.rejoin(s)
+		}
+	})
+}
+
+// rejoin has a session share the windows of its context's other connections, if there are any.
+func (r *runner) rejoin(s *session) {
+	own := r.scope
+	shared := own.epoch.join(own.context, own)
+	if shared == own {
+		return
+	}
+	r.abdicated = true
+	s.moveTo(shared, func(r *runner) {
+		r.drive(own, func() { r.catchUp(shared.at.Position) })
+		if s.closed {
+			own.epoch.leave(shared)
+			return
+		}
+		held := s.results()
+		own.evict(s)
+		shared.admit(s)
+		for _, sub := range r.reacquire(s, held) {
+			sub.reset(delivery.ReasonMismatch)
+		}
+		r.send(s)
+	})
+}
+
+// results has those of the subscriptions that are not parked.
+func (s *session) results() map[*subscription]*snapshot {
+	held := make(map[*subscription]*snapshot, len(s.subscriptions))
+	for _, sub := range s.subscriptions {
+		if !sub.parked() {
+			held[sub] = sub.view.snapshot()
+		}
+	}
+	return held
+}
+
+// reacquire gives windows to the subscriptions that held results, and returns those whose results now differ.
+func (r *runner) reacquire(s *session, held map[*subscription]*snapshot) (changed []*subscription) {
+	same := map[[2]*snapshot]bool{}
+	for _, sub := range s.inOrder() {
+		before := held[sub]
+		if before == nil {
+			continue
+		}
+		columns := sub.shown.Columns
+		switch err := r.acquire(sub); {
+		case asUnknown(err) != nil:
+			sub.unknown, sub.sent, sub.behind, s.unmarked = asUnknown(err), nil, false, true
+		case err != nil:
+			r.scope.end(sub, err)
+		default:
+			pair := [2]*snapshot{before, sub.view.snapshot()}
+			if _, known := same[pair]; !known {
+				same[pair] = before.looksLike(pair[1])
+			}
+			if !same[pair] || !slices.Equal(columns, sub.query.Columns) {
+				changed = append(changed, sub)
+			}
+		}
+		r.pause()
+	}
+	return changed
+}

@@ -1,0 +1,104 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// ann has more claims, written as JSON's members.
+func ann(claims string) delivery.Identity {
+	who := identity(`{"sub": "1", ` + claims + `}`)
+	who.Subject = "1"
+	return who
+}
+
+// onRunner does something on the runner of a client's scope, and waits for that.
+func (c *client) onRunner(do func(*runner, *session)) {
+	s, done := c.session.(*session), make(chan struct{})
+	s.enqueue(priorityLive, func(r *runner) {
+		do(r, s)
+		close(done)
+	})
+	<-done
+}
+
+func TestARefreshPassesTheSubscribesThatWait(t *testing.T) {
+	h := newNotes(t, time.Hour, `INSERT INTO notes VALUES (2, 1), (3, 2)`)
+	c := h.connect(user(1))
+	c.onRunner(func(*runner, *session) {
+		c.request(delivery.Subscription{SQL: myNotes})
+		c.session.Reidentify(user(3))
+		c.session.Reidentify(user(2))
+	})
+	c.want(1, "initial 1 3")
+}
+
+func TestARefreshIsJudgedByThePresentPolicy(t *testing.T) {
+	h := newNotes(t, time.Hour, `INSERT INTO notes VALUES (2, 1), (3, 2)`, `ALTER POLICY own ON notes USING (author = (auth.jwt() ->> 'org')::int)`)
+	c := h.connect(ann(`"org": 1, "active": 1`))
+	notes := c.subscribe(myNotes)
+	h.commit(`ALTER POLICY own ON notes USING (author = (auth.jwt() ->> 'active')::int)`)
+	c.sync()
+	c.session.Reidentify(ann(`"org": 2, "active": 1`))
+	c.subscribe(`SELECT 1`)
+	c.want(notes, "initial 2")
+	c.session.Reidentify(ann(`"org": 2, "active": 2`))
+	c.want(notes, "initial 2", "claims 3")
+}
+
+func TestAResultThatDiffersAfterAMoveIsReset(t *testing.T) {
+	for reason, move := range map[string]func(*runner, *session){
+		"claims": (*runner).carryOver,
+		"mismatch": func(r *runner, s *session) {
+			ep := r.scope.epoch
+			ep.mu.Lock()
+			ep.scopes[s.who.Context] = ep.newScope(s.who.Context)
+			ep.mu.Unlock()
+			r.rejoin(s)
+		},
+	} {
+		h := newNotes(t, time.Hour, `INSERT INTO notes VALUES (2, 1)`)
+		c := h.connect(user(1))
+		notes := c.subscribe(myNotes)
+		c.onRunner(func(r *runner, s *session) {
+			held := s.subscriptions[notes].view.snapshot()
+			held.Rows = []value.Row{held.Rows[1], held.Rows[0]} // As a plan that broke a tie otherwise would have it.
+			move(r, s)
+		})
+		c.want(notes, "initial 1 2", reason+" 1 2")
+	}
+}
+
+func TestARefreshOfAnUnreadClaimAfterAResumeWithAStaleResult(t *testing.T) {
+	for name, test := range map[string]struct {
+		dropsPolicy bool
+		then        []string
+	}{
+		"under the same policy": {false, []string{"stale 1", "copy 1"}},
+		// The rows that the client holds may depend on the claim, though the present policy does not.
+		"under another policy": {true, []string{"55006"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newNotes(t, time.Hour)
+			c := h.connect(ann(`"fva": 0`))
+			notes, count := c.subscribe(myNotes), c.subscribe(allNumbers)
+			h.setCopying(1)
+			if test.dropsPolicy {
+				h.alterNotes(func(t *catalog.Table) { t.Policies, t.RowSecurity = nil, false })
+			}
+			c.want(notes, "initial 1", "stale 1")
+			c.disconnect()
+			c.resume()
+			c.session.Reidentify(ann(`"fva": 1`))
+			c.subscribe(`SELECT 1`)
+			h.setCopying(0)
+			c.want(notes, slices.Concat([]string{"initial 1", "stale 1"}, test.then)...)
+			c.want(count, "initial 0")
+		})
+	}
+}

@@ -1,0 +1,59 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
+)
+
+func TestARefreshDoesNotExtendTheStepsOfTheFormerToken(t *testing.T) {
+	t.Parallel()
+	expires := time.Now().Add(4 * time.Second).Truncate(time.Second)
+	p, session := signIn(t, gt.Start(t), gt.Token(t, "ann", "exp", expires.Unix()))
+	session.Busy.Store(true)
+	p.send(protocol.Request{Kind: protocol.RequestRefresh, Token: gt.Token(t, "bob")})
+	gt.Expect[delivery.Identity](session)
+	time.Sleep(time.Until(expires))
+	session.Send(gt.Prepend(10, "ann's", 1))
+	if e := p.expectClose("57P03"); e.RetryAfter == 0 {
+		t.Error("a client with a good token got no time to retry")
+	}
+}
+
+func TestARefreshIsAcceptedAfterTheLastStepOfTheFormerToken(t *testing.T) {
+	t.Parallel()
+	p, session := signIn(t, gt.Start(t), gt.Token(t, "ann"))
+	p.expect(protocol.RecordAccept)
+	session.Busy.Store(true)
+	for _, user := range []string{"bob", "cat"} {
+		p.send(protocol.Request{Kind: protocol.RequestRefresh, Token: gt.Token(t, user)})
+		gt.Expect[delivery.Identity](session)
+	}
+	session.Sink.Step(new(gt.Prepend(10, "ann's", 1)))
+	session.Send(delivery.Step{Position: 10, Refreshes: 2})
+	p.expect(protocol.RecordStep)
+	p.expect(protocol.RecordAccept)
+	p.expect(protocol.RecordAccept)
+}
+
+func TestAStaleCursorCarriesItsBinding(t *testing.T) {
+	t.Parallel()
+	n := gt.Start(t)
+	p, session := signIn(t, n, gt.Token(t, "ann"))
+	p.subscribe(1, "q")
+	session.Answer(100, "a")
+	p.expect(protocol.RecordStep)
+	session.Send(delivery.Step{Position: 200, Stale: []uint32{1}, Bindings: map[uint32]delivery.Binding{1: 77}})
+	p.expect(protocol.RecordStep)
+	cursor := p.expect(protocol.RecordCursor).Cursor
+
+	p = dial(t, n, nil)
+	p.send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann"), History: gt.History, Position: 200, Resumes: 1})
+	p.send(protocol.Request{Kind: protocol.RequestResume, ID: 1, SQL: "q", Cursor: cursor})
+	if resume := n.Session().Options.Resume; resume.Reset != "" || !resume.Subscriptions[0].Stale || resume.Subscriptions[0].Binding != 77 {
+		t.Errorf("got %+v", resume)
+	}
+}
