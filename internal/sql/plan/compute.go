@@ -109,7 +109,9 @@ func (c *WindowCall) compute(env *Env, part []value.Row, peers []bool) ([]value.
 	}
 	results, err := c.Eval(inputs, peers)
 	for i := 0; i < len(results) && err == nil; i++ {
-		err = env.Meter.hold(results[i].Size() + resultOverheadBytes)
+		if err = results[i].Err(); err == nil { // A Deferred argument fails once it is taken.
+			err = env.Meter.hold(results[i].Size() + resultOverheadBytes)
+		}
 	}
 	return results, err
 }

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -18,8 +19,9 @@ type calls struct {
 	// set is the rows of the one set-returning function, which setCall calls.
 	set     *query
 	setCall invocation
-	// definitions is the WINDOW clause.
+	// definitions is the WINDOW clause, and named has them once they are needed.
 	definitions []*pg.Node
+	named       windowDefs
 	// order is that in which the rows come, if it is known.
 	order []logical.Sort
 }
@@ -63,11 +65,14 @@ func (s *scope) aggregateCall(c *pg.FuncCall) operand {
 		o = s.returning(o, returns, args)
 		if a.Distinct = c.GetAggDistinct(); a.Distinct {
 			a.Order = s.distinctOrder(a, args, c.GetAggOrder())
-		} else if a.Order = s.sortList(c.GetAggOrder()); !a.Sequenced {
-			a.Order = nil
+		} else {
+			a.Order = s.sortList(c.GetAggOrder())
 		}
 		if c.GetAggFilter() != nil {
 			a.Filter = logical.Truth(s.condition(c.GetAggFilter(), "FILTER"))
+		}
+		if !a.Sequenced {
+			s.dropOrder(&a)
 		}
 		return o
 	})
@@ -79,12 +84,49 @@ func (s *scope) aggregateCall(c *pg.FuncCall) operand {
 		a.Order = s.calls.order
 		s.reuse(1, logical.Keys(a.Order)...)
 	}
+	s.filterAhead(&a)
+	s.standFor(a.Var, logical.Each(slices.Concat(a.Args, logical.Keys(a.Order), []expr{a.Filter}), s.actual)...)
 	s.budget.Spend(len(s.calls.aggregates) / 8)
 	if i := slices.IndexFunc(s.calls.aggregates, func(old logical.Aggregate) bool { return s.sameAggregate(old, a) }); i >= 0 {
 		return o.as(s.calls.aggregates[i].Var)
 	}
 	s.calls.aggregates = append(s.calls.aggregates, a)
 	return o
+}
+
+// dropOrder takes away an order that cannot change the result. Its keys may still fail.
+func (s *scope) dropOrder(a *logical.Aggregate) {
+	if keys := s.failing(logical.Each(logical.Keys(a.Order), s.actual)...); len(keys) > 0 {
+		a.Filter = logical.If(cmp.Or(a.Filter, logical.True), logical.Not(logical.Force(keys...)), logical.False)
+	}
+	a.Order = nil
+}
+
+// filterAhead puts an aggregate's filter before the inputs that hold a subquery. A plan computes those
+// ahead of the group, for every row.
+func (s *scope) filterAhead(a *logical.Aggregate) {
+	if a.Filter == nil {
+		return
+	}
+	filtered := map[expr]expr{} // DISTINCT sorts by the very arguments.
+	guard := func(e expr) expr {
+		if filtered[e] == nil {
+			if filtered[e] = e; s.reuse(1, s.actual(e)).Subquery {
+				filtered[e] = s.onlyIf(a.Filter, e)
+			}
+		}
+		return filtered[e]
+	}
+	a.Args = logical.Each(a.Args, guard)
+	a.Order = logical.Each(a.Order, func(key logical.Sort) logical.Sort { key.Expr = guard(key.Expr); return key })
+}
+
+// onlyIf keeps an input from failing for a row that a filter leaves out.
+func (s *scope) onlyIf(filter, input expr) expr {
+	if !s.mayFail(s.actual(input)) || s.reuse(1, filter).Volatile {
+		return input
+	}
+	return logical.If(filter, input, logical.Null)
 }
 
 func (s *scope) resolvedAnywhere() (count int) {

@@ -88,8 +88,12 @@ type Binder struct {
 	// tested has the subjects of IS NULL. A parameter among them needs another use that gives it a type.
 	tested []operand
 	steps  []*logical.Step
-	// denial is the first privilege that is missing. PostgreSQL reports every other error first.
-	denial   error
+	// denial is that of the part of the statement in hand.
+	denial *denial
+	// pruned has the subqueries whose unread columns PostgreSQL drops.
+	pruned map[*pg.SelectStmt]bool
+	// risks has the Vars whose values may fail to be computed.
+	risks    map[*logical.Var]risk
 	policies []plan.TablePolicy
 	readsNow bool
 	nesting  int
@@ -110,6 +114,7 @@ type Binder struct {
 func New(cat *catalog.Catalog, options Options, mode Mode, budget *logical.Budget) *Binder {
 	b := &Binder{
 		catalog: cat, options: options, mode: mode, budget: budget,
+		denial: &denial{}, pruned: map[*pg.SelectStmt]bool{}, risks: map[*logical.Var]risk{},
 		authorities: map[string]*catalog.Authority{}, parsed: map[string]*pg.Node{},
 		paramDomains: map[int]string{}, database: newDatabase(cat), functions: map[resolve.Name][]*callee{}, operators: map[operatorUse]*choice{},
 	}
@@ -209,7 +214,7 @@ func (b *Binder) finish() {
 	for _, o := range b.tested {
 		b.leaveUntyped(b.inferred(o))
 	}
-	if err := cmp.Or(b.untyped, b.denial); err != nil {
+	if err := cmp.Or(b.untyped, b.denial.err); err != nil {
 		logical.Fail(err)
 	}
 }
@@ -228,12 +233,6 @@ func (b *Binder) owner(o *catalog.Object, kind string) *catalog.Authority {
 		refuse("the %s %s, whose owner %s is a role that Fanlight does not follow,", kind, o.Name, o.Owner)
 	}
 	return b.authority(o.Owner)
-}
-
-func (b *Binder) require(granted bool, kind, name string) {
-	if !granted && b.denial == nil {
-		b.denial = sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for %s %s", kind, name)
-	}
 }
 
 // reuse charges for further copies of expressions, which every later pass will walk.

@@ -61,15 +61,16 @@ func (s *scope) define(definition *pg.CommonTableExpr) func() *query {
 		}
 	}
 	// A query that nothing reads takes no privileges, so the first copy's denial waits for a reader.
-	steps, earlier, calls := len(s.steps), s.denial, s.volatileCalls
-	first := s.query(stmt)
+	steps, calls := len(s.steps), s.volatileCalls
+	var first *query
+	denial := s.apart(func() { first = s.prunable(stmt) })
 	renameColumns(definition.GetCtename(), first.columns, definition.GetAliascolnames())
 	volatile := logical.SummarizeRel(first.Rel).Volatile
 	if len(s.steps) > steps || volatile && s.mode == Writing {
+		s.denial.add(denial)
+		s.useAll(first.columns)
 		return s.keep(first)
 	}
-	denial := s.denial
-	s.denial = earlier
 	hint := definition.GetCtematerialized()
 	materialized := hint == pg.CTEMaterialize_CTEMaterializeAlways || s.volatileCalls > calls
 	return func() *query {
@@ -77,10 +78,13 @@ func (s *scope) define(definition *pg.CommonTableExpr) func() *query {
 		if first = nil; q == nil {
 			refuseIf(volatile, "reading a volatile WITH query twice")
 			q, materialized = s.query(stmt), materialized || hint != pg.CTEMaterialize_CTEMaterializeNever
-		} else if s.denial == nil {
-			s.denial = denial
+		} else {
+			s.denial.add(denial)
 		}
-		return s.checked(q, func(*column) bool { return materialized })
+		if q = s.checked(q, func(*column) bool { return materialized }); materialized {
+			q.Rel = fenced(q.Rel)
+		}
+		return q
 	}
 }
 

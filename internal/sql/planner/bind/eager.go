@@ -23,7 +23,45 @@ func (b *Binder) after(checks []expr, e expr) expr {
 	return logical.After(kept, e)
 }
 
-func (b *Binder) mayFail(e expr) bool { return b.reuse(1, e).Fallible && logical.MayFail(e) }
+// risk says how computing a value may fail.
+type risk uint8
+
+const (
+	cannotFail risk = iota
+	failsOnData
+	// mayRaise is for what holds a RAISE or a check, and so may test the user's rights.
+	mayRaise
+)
+
+// riskOf looks through the Vars that expressions read, whose values too are computed only if needed.
+func (b *Binder) riskOf(exprs ...expr) (worst risk) {
+	sum := b.reuse(1, exprs...)
+	if sum.Raises {
+		return mayRaise
+	}
+	for v := range sum.Reads {
+		worst = max(worst, b.risks[v])
+	}
+	if worst == cannotFail && sum.Fallible && slices.ContainsFunc(exprs, logical.MayFail) {
+		return failsOnData
+	}
+	return worst
+}
+
+// standFor notes that a Var's value is computed from some expressions.
+func (b *Binder) standFor(v *logical.Var, exprs ...expr) *logical.Var {
+	if r := b.riskOf(exprs...); r > b.risks[v] {
+		b.risks[v] = r
+	}
+	return v
+}
+
+func (b *Binder) mayFail(e expr) bool { return b.riskOf(e) != cannotFail }
+
+// failing lists those of some expressions that may fail.
+func (b *Binder) failing(exprs ...expr) []expr {
+	return slices.DeleteFunc(slices.Clone(exprs), func(e expr) bool { return !b.mayFail(e) })
+}
 
 // startsWith reports whether e always evaluates part, and nothing that may fail before that.
 func (b *Binder) startsWith(e, part expr) bool {
@@ -57,9 +95,9 @@ func readsAlike(r, rows logical.Rel) bool {
 	return r == rows || ok && limit.Count == logical.One && limit.Offset == nil && readsAlike(limit.Input, rows)
 }
 
-// runThrough is a check that computes every column of every row of q.
+// runThrough is a check that computes every column and sort key of every row of q.
 func (s *scope) runThrough(q *query) expr {
-	columns := slices.DeleteFunc(exprsOf(q.columns), func(e expr) bool { return !s.mayFail(e) })
+	columns := s.failing(append(exprsOf(q.columns), logical.Keys(q.Order)...)...)
 	if condition, simple := conditionOf(q.Rel); simple {
 		return logical.If(condition, logical.Force(columns...), logical.Null)
 	}
@@ -71,18 +109,34 @@ func (s *scope) runThrough(q *query) expr {
 }
 
 // checked makes q evaluate some columns even if nothing reads them, since `FROM assert_member(org), secrets`
-// is a way to guard rows. It spares the subqueries that hold no guard.
+// is a way to guard rows. A guard in its ORDER BY is always evaluated.
 func (s *scope) checked(q *query, computed func(*column) bool) *query {
+	var forced []expr
 	for _, c := range q.columns {
-		if !computed(c) {
-			continue
-		}
-		if sum := s.reuse(2, c.expr); sum.Raises || sum.Plain() && s.mayFail(c.expr) {
-			q.Rel = logical.Filter(q.Rel, logical.Not(logical.Force(c.expr)))
+		if computed(c) {
+			c.demand()
+			forced = append(forced, s.failing(c.expr)...)
 		}
 	}
+	for _, key := range q.Order[:min(q.Sorted, len(q.Order))] {
+		if s.riskOf(key.Expr) == mayRaise {
+			forced = append(forced, key.Expr)
+		}
+	}
+	if len(forced) == 0 {
+		return q
+	}
+	if condition, _ := conditionOf(q.Rel); condition != logical.True {
+		q.Rel = fenced(q.Rel) // Only the rows that q keeps are computed.
+	}
+	s.reuse(1, forced...)
+	q.Rel = logical.Filter(q.Rel, logical.Not(logical.Force(forced...)))
 	return q
 }
+
+// fenced keeps the conditions that can fail away from the rows that r leaves out, as PostgreSQL does
+// where it runs r by itself.
+func fenced(r logical.Rel) logical.Rel { return &logical.Compute{Input: r, Barrier: true} }
 
 // PostgreSQL computes all columns of a query that it runs by itself, and only the volatile ones of
 // a subquery whose other columns nothing reads.
@@ -92,12 +146,9 @@ func volatileColumn(c *column) bool { return c.volatile }
 // whenRun binds code that PostgreSQL analyzes only when it is run. It gives the error that it would
 // then fail with. A refusal is not put off.
 func (b *Binder) whenRun(bind func()) error {
-	earlier := b.denial
-	b.denial = nil
-	defer func() { b.denial = earlier }()
-	_, err := logical.Catch(func() bool { bind(); return true })
+	denied, err := logical.Catch(func() error { return b.apart(bind) })
 	if err == nil {
-		return b.denial
+		return denied
 	}
 	if code := sqlerr.From(err).Code; !slices.Contains(analysisErrors, code) && code[:2] != "22" {
 		logical.Fail(err)

@@ -252,7 +252,11 @@ func (s *scope) indirection(e *pg.A_Indirection) operand {
 	if o.typ == value.Of(value.BaseJSONB) {
 		for _, index := range indices {
 			refuseIf(index.GetIsSlice(), "a slice of jsonb")
-			o = s.builtin("subscript", o, s.coerce(s.resolve(s.expr(index.GetUidx())), textType, builtin.Assignment))
+			key := s.resolve(s.expr(index.GetUidx()))
+			if s.converts(key, int4Type, builtin.Implicit) == s.converts(key, textType, builtin.Implicit) {
+				fail(sqlerr.DatatypeMismatch, "subscript type %s is not supported", key.typ)
+			}
+			o = s.builtin("subscript", o, s.coerce(key, textType, builtin.Assignment))
 		}
 		return o
 	}

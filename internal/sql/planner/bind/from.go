@@ -16,7 +16,7 @@ import (
 type source struct {
 	rel logical.Rel
 	namespace
-	// order is that of the leftmost subquery. PostgreSQL keeps it in practice, and generated SQL
+	// order is that of its subqueries. PostgreSQL keeps it in practice, and generated SQL
 	// such as json_agg over an ordered subquery relies on that.
 	order []logical.Sort
 }
@@ -26,9 +26,12 @@ func (s *scope) from(items []*pg.Node, before namespace) source {
 	var all source
 	var rels []logical.Rel
 	for i, node := range items {
-		item := s.fromItem(node, before.and(all.namespace))
+		item := s.fromItem(node, before.beside(all.namespace))
 		if i == 0 {
 			all.order = item.order
+		} else if len(item.order) > 0 {
+			all.rel = logical.Join(rels...)
+			all.order = s.carriedOrder(all, item)
 		}
 		rels, all.namespace = append(rels, item.rel), all.and(item.namespace)
 	}
@@ -48,7 +51,7 @@ func (s *scope) fromItem(node *pg.Node, before namespace) source {
 		if !n.RangeSubselect.GetLateral() {
 			before = namespace{}
 		}
-		q := s.seeing(before, "").query(n.RangeSubselect.GetSubquery().GetSelectStmt())
+		q := s.seeing(before, "").prunable(n.RangeSubselect.GetSubquery().GetSelectStmt())
 		return derived(s.checked(q, volatileColumn), &entry{}, n.RangeSubselect.GetAlias())
 	case *pg.Node_RangeFunction:
 		return s.seeing(before, "functions in FROM").rangeFunction(n.RangeFunction)
@@ -132,13 +135,13 @@ func (s *scope) rangeFunction(r *pg.RangeFunction) source {
 func (s *scope) join(j *pg.JoinExpr, before namespace) source {
 	kind := j.GetJointype()
 	left := s.fromItem(j.GetLarg(), before)
-	right := s.fromItem(j.GetRarg(), before.and(left.namespace))
+	right := s.fromItem(j.GetRarg(), before.beside(left.namespace))
 	if kind == pg.JoinType_JOIN_RIGHT || kind == pg.JoinType_JOIN_FULL {
 		if s.reuse(1, append(exprsOf(right.columns), &logical.Subquery{Rel: right.rel})...).Reads.Meets(logical.SetOf(left.rel.Exposed())) {
 			fail(invalidColumnReference, "the combining JOIN type must be INNER or LEFT for a LATERAL reference")
 		}
 	}
-	joined := source{namespace: left.and(right.namespace), order: left.order}
+	joined := source{namespace: left.and(right.namespace)}
 
 	pairs := s.usingPairs(j, left, right)
 	on := logical.And(logical.Each(pairs, func(p [2]*column) expr { return s.compare(plan.Equal, s.use(p[0]), s.use(p[1])) })...)
@@ -147,13 +150,15 @@ func (s *scope) join(j *pg.JoinExpr, before namespace) source {
 	}
 	switch kind {
 	case pg.JoinType_JOIN_INNER:
-		joined.rel = logical.Filter(logical.Join(left.rel, right.rel), on)
+		joined.rel, joined.order = logical.Filter(logical.Join(left.rel, right.rel), on), s.carriedOrder(left, right)
 	case pg.JoinType_JOIN_LEFT:
-		joined.rel = leftJoin(left.rel, nullable(right), on)
+		joined.rel = leftJoin(left.rel, s.nullable(right), on)
+		joined.order = s.carriedOrder(left, s.padded(right))
 	case pg.JoinType_JOIN_RIGHT:
-		joined.rel, joined.order = leftJoin(right.rel, nullable(left), on), right.order
+		joined.rel = leftJoin(right.rel, s.nullable(left), on)
+		joined.order = right.order
 	default:
-		joined.rel, joined.order = s.fullJoin(nullable(left), nullable(right), on, joined.namespace), nil
+		joined.rel = s.fullJoin(s.nullable(left), s.nullable(right), on, joined.namespace)
 	}
 	s.mergeColumns(&joined.namespace, pairs, j)
 	if alias := j.GetAlias(); alias != nil {
@@ -191,10 +196,11 @@ func (s *scope) mergeColumns(joined *namespace, pairs [][2]*column, j *pg.JoinEx
 	merged := logical.Each(pairs, func(pair [2]*column) *column {
 		joined.columns = slices.DeleteFunc(joined.columns, func(c *column) bool { return c == pair[0] || c == pair[1] })
 		sides, common := s.unify([]operand{s.use(pair[0]), s.use(pair[1])})
-		switch j.GetJointype() {
-		case pg.JoinType_JOIN_RIGHT:
+		asItIs := func(c *column) bool { return c.typ == common.typ && c.domain == common.domain }
+		switch kind := j.GetJointype(); {
+		case kind == pg.JoinType_JOIN_RIGHT, kind == pg.JoinType_JOIN_INNER && !asItIs(pair[0]) && asItIs(pair[1]):
 			common.expr = sides[1]
-		case pg.JoinType_JOIN_FULL:
+		case kind == pg.JoinType_JOIN_FULL:
 			common.expr = &plan.Coalesce{Terms: sides}
 		default:
 			common.expr = sides[0]
@@ -203,7 +209,7 @@ func (s *scope) mergeColumns(joined *namespace, pairs [][2]*column, j *pg.JoinEx
 	})
 	joined.columns = slices.Concat(merged, joined.columns)
 	if alias := j.GetJoinUsingAlias(); alias != nil {
-		joined.entries = append(joined.entries, &entry{name: alias.GetAliasname(), columns: merged, merged: true})
+		*joined = joined.and(namespace{entries: []*entry{{name: alias.GetAliasname(), columns: merged, merged: true}}})
 	}
 }
 
@@ -234,7 +240,7 @@ func (n namespace) slots() []*expr {
 
 // nullable prepares the side of an outer join that is padded. Its expressions must be computed
 // below the join, or they would not become NULL.
-func nullable(side source) logical.Rel {
+func (b *Binder) nullable(side source) logical.Rel {
 	for _, e := range side.entries {
 		if e.nullable = true; e.present == nil {
 			e.present = logical.True
@@ -244,7 +250,7 @@ func nullable(side source) logical.Rel {
 	var defs []logical.Def
 	for _, slot := range side.slots() {
 		if v, _ := (*slot).(*logical.Var); !own[v] {
-			defs = append(defs, logical.Def{Var: &logical.Var{}, Expr: *slot})
+			defs = append(defs, logical.Def{Var: b.standFor(&logical.Var{}, *slot), Expr: *slot})
 			*slot = defs[len(defs)-1].Var
 		}
 	}
@@ -264,7 +270,7 @@ func (s *scope) fullJoin(left, right logical.Rel, on expr, visible namespace) lo
 	for _, slot := range visible.slots() {
 		v := (*slot).(*logical.Var)
 		if renamed[v] == nil {
-			renamed[v] = &logical.Var{Name: v.Name}
+			renamed[v] = s.standFor(&logical.Var{Name: v.Name}, v)
 			union.Vars, matched.Exprs = append(union.Vars, renamed[v]), append(matched.Exprs, v)
 			if unmatched.Exprs = append(unmatched.Exprs, logical.Null); onRight[v] {
 				unmatched.Exprs[len(unmatched.Exprs)-1] = v

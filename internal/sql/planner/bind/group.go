@@ -87,6 +87,7 @@ func (s *selection) groupKeys(list []*pg.Node) []*column {
 		if c == nil {
 			c = s.listedAs(within(s.scope, "GROUP BY", func() *column { return s.item(node, "") }))
 		}
+		c.demand()
 		c.operand = s.groupable(c.operand)
 		reads := s.reuse(1, s.actual(c.expr)).Reads
 		if slices.ContainsFunc(s.calls.aggregates, func(a logical.Aggregate) bool { return reads[a.Var] }) ||
@@ -128,7 +129,7 @@ func (g *grouping) add(c *column) {
 	}
 	v, _ := c.expr.(*logical.Var)
 	if !g.own[v] || g.actuals[v] != nil || i >= 0 {
-		v = &logical.Var{}
+		v = g.standFor(&logical.Var{}, g.actual(c.expr))
 	}
 	g.vars[c], g.keys = v, append(g.keys, groupKey{Def: logical.Def{Var: v, Expr: c.expr}, target: c})
 }
@@ -219,7 +220,11 @@ func (g *grouping) determined(v *logical.Var) bool {
 			return !slices.ContainsFunc(g.keys, func(key groupKey) bool { return g.budget.Equal(g.actual(key.Expr), stored) && g.inEverySet(key) })
 		}
 		mine := slices.Contains(e.row, v) || e.present == v || slices.ContainsFunc(e.columns, func(c *column) bool { return c.expr == v })
-		return e.table != nil && mine && len(e.table.Key) > 0 && !slices.ContainsFunc(e.table.Key, ungrouped)
+		keyed := e.table != nil && mine && len(e.table.Key) > 0 && !slices.ContainsFunc(e.table.Key, ungrouped)
+		if keyed && e.hasHeirs() {
+			refuse("the column %s outside GROUP BY, where tables that inherit from %s may repeat its key,", v.Name, e.table.Name)
+		}
+		return keyed
 	})
 }
 

@@ -82,7 +82,8 @@ func (s *scope) alike(left, right operand) (operand, operand) {
 	common := logical.Must(builtin.Comparable(left.typ, right.typ))
 	s.requireComparable(left, right)
 	left, right = s.coerce(left, common, builtin.Implicit), s.coerce(right, common, builtin.Implicit)
-	return left.as(s.comparedWith(left, right)), right
+	left = left.as(s.comparedWith(left, right))
+	return left.as(s.unlessDissimilar(left, right)), right
 }
 
 func orders(op plan.Operator) bool { return op != plan.Equal && op != plan.NotEqual }

@@ -83,7 +83,7 @@ func (in *interpreter) allParts() *query {
 	q := &query{columns: in.resultColumns()}
 	union := &logical.Union{Vars: logical.NewVars(len(q.columns))}
 	for i, c := range q.columns {
-		c.expr = union.Vars[i]
+		c.expr = in.standFor(union.Vars[i], logical.Each(in.parts, func(part *query) expr { return part.columns[i].expr })...)
 	}
 	if q.Rel = union; len(in.parts) == 0 {
 		q.Rel = &logical.Values{Vars: union.Vars}
@@ -280,6 +280,10 @@ func (in *interpreter) selectInto(q *query, target parse.Variable) {
 		if !in.mayFail(c.expr) {
 			harmless = append(harmless, values[i].expr)
 		}
+	}
+	if keys := in.failing(logical.Keys(q.Order)...); len(keys) > 0 && len(harmless) == len(values) {
+		sorted := &query{Query: q.Query, columns: []*column{{operand: boolean(logical.Force(keys...))}}}
+		in.checks = append(in.checks, in.firstRow(sorted)[0].expr)
 	}
 	if in.declarations[numbers[0]].typ == recordType {
 		row := logical.Each(q.columns, func(c *column) *column { return new(*c) })

@@ -128,3 +128,25 @@ func (s *scope) sameRow(o, declared operand) operand {
 	}
 	return declared.as(row)
 }
+
+// unlessDissimilar is the left side of a comparison. For records it fails as PostgreSQL does, which is
+// when it gets to a pair of fields that differ in type, or to the end of only one.
+func (b *Binder) unlessDissimilar(left, right operand) expr {
+	if left.shape == nil || right.shape == nil {
+		return left.expr
+	}
+	similar := 0
+	for similar < min(len(left.shape), len(right.shape)) && b.typeOf(left.shape[similar].operand) == b.typeOf(right.shape[similar].operand) {
+		similar++
+	}
+	if similar == max(len(left.shape), len(right.shape)) {
+		return left.expr
+	}
+	b.reuse(similar+1, left.expr, right.expr)
+	reached := []expr{logical.NotNull(left.expr), logical.NotNull(right.expr)}
+	for i := range similar {
+		reached = append(reached, logical.Not(call(isDistinct, field(left.expr, i), field(right.expr, i))))
+	}
+	err := sqlerr.New(sqlerr.DatatypeMismatch, "cannot compare records that differ in the type of column %d, or in their number of columns", similar+1)
+	return logical.If(logical.And(reached...), logical.Raise(err), left.expr)
+}

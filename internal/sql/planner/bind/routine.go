@@ -3,6 +3,7 @@ package bind
 import (
 	"cmp"
 	"slices"
+	"strconv"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -185,14 +186,36 @@ func (s *scope) setResult(f *catalog.Function, args []operand, guards [][]expr) 
 	} else {
 		q = body.sqlRows()
 	}
-	if q = s.checked(q, computed); !logical.Is(called, value.True) {
+	if q = s.checked(q, computed); f.SecurityDefiner {
+		q.Rel = body.sealed(q.Rel)
+	}
+	if !logical.Is(called, value.True) {
 		q.Rel = logical.Join(logical.Filter(&logical.Select{}, called), q.Rel)
 	}
-	if f.SecurityDefiner {
-		q.Rel = &logical.Compute{Input: q.Rel, Barrier: true}
+	if !body.isSubquery() {
+		q.Rel = fenced(q.Rel)
 	}
 	q.composite, q.rowType = body.routine.returnsRows(), f.ResultRow
 	return q
+}
+
+// sealed is the body of a definer's function. If that may fail, no condition of the caller's enters
+// it, or whether it fails would tell of rows that it withholds. No user writes the conditions of a
+// policy, so those may enter unless a guard or a row decides.
+func (s *scope) sealed(r logical.Rel) logical.Rel {
+	risk := s.riskOf(&logical.Subquery{Rel: r})
+	byRow := risk != cannotFail && logical.MayFailOnSomeRows(r)
+	if risk == cannotFail || s.inPolicy && risk != mayRaise && !byRow {
+		return r
+	}
+	whole := &logical.Limit{Input: r}
+	if risk != mayRaise || !byRow {
+		return whole
+	}
+	// A guard on one row keeps all of them back, also from a caller that wants only the first.
+	all := s.runThrough(&query{Query: logical.Query{Rel: r}})
+	s.reuse(1, all)
+	return logical.Join(logical.Filter(&logical.Select{}, logical.After([]expr{all}, logical.True)), whole)
 }
 
 func (r *routine) returnsRows() bool { return r.ResultRow != "" || len(r.Columns) > 1 }
@@ -203,7 +226,11 @@ func (r *routine) returnsVoid() bool { return r.Result.Name == "pg_catalog.void"
 func (s *scope) result() operand {
 	r := s.routine
 	if r.returnsRows() {
-		return operand{expr: logical.Null, typ: recordType, rowType: r.ResultRow, shape: logical.Each(r.Columns, s.declaredColumn)}
+		shape := logical.Each(r.Columns, s.declaredColumn)
+		for i, c := range shape {
+			c.name = cmp.Or(c.name, "column"+strconv.Itoa(i+1))
+		}
+		return operand{expr: logical.Null, typ: recordType, rowType: r.ResultRow, shape: shape}
 	}
 	o := s.ofType(r.Result, r.ResultDomain)
 	if r.input != nil && r.input.derivation != lacking && o.collatable() {

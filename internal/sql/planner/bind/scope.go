@@ -116,9 +116,7 @@ func (s *scope) noteVolatile() {
 }
 
 func (b *Binder) use(c *column) operand {
-	if c.onUse != nil {
-		c.onUse()
-	}
+	c.demand()
 	b.reuse(1, c.expr)
 	return c.operand
 }
@@ -156,6 +154,11 @@ func (n namespace) and(other namespace) namespace {
 			fail(duplicateAlias, "table name %q specified more than once", e.name)
 		}
 	}
+	return n.beside(other)
+}
+
+// beside is what a lateral item sees. Its names may repeat, since an alias around it may yet hide them.
+func (n namespace) beside(other namespace) namespace {
 	return namespace{entries: slices.Concat(n.entries, other.entries), columns: slices.Concat(n.columns, other.columns)}
 }
 

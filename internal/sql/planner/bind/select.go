@@ -56,7 +56,7 @@ func (s *scope) untypedQuery(stmt *pg.SelectStmt) *query {
 		if len(stmt.GetGroupClause()) > 0 {
 			sel.prepareGroups()
 		}
-		sel.targets = sel.targetList(stmt.GetTargetList())
+		sel.targets = sel.targetList(stmt.GetTargetList(), s.pruned[stmt])
 	}
 	return sel.finish()
 }
@@ -77,14 +77,18 @@ func (s *selection) over(q *query) {
 	s.targets = logical.Each(q.columns, func(c *column) *column { return new(*c) })
 }
 
-func (s *scope) targetList(list []*pg.Node) []*column {
+func (s *scope) targetList(list []*pg.Node, pruned bool) []*column {
 	var targets []*column
+	item := s.item
+	if pruned {
+		item = s.prunableItem
+	}
 	for _, node := range list {
 		target := node.GetResTarget()
 		if ref := target.GetVal().GetColumnRef(); isStar(ref) {
 			targets = append(targets, s.star(ref)...)
 		} else {
-			targets = append(targets, s.item(target.GetVal(), targetName(target)))
+			targets = append(targets, item(target.GetVal(), targetName(target)))
 		}
 		if len(targets) > maxColumns {
 			fail("54011", "target lists can have at most %d entries", maxColumns)
@@ -182,14 +186,9 @@ func (s *selection) finish() *query {
 
 // checkWindows binds the WINDOW clause, whose errors and aggregates count even where nothing uses it.
 func (s *selection) checkWindows() {
-	for i, node := range s.calls.definitions {
-		def, earlier := node.GetWindowDef(), s.calls.definitions[:i]
-		if slices.ContainsFunc(earlier, func(n *pg.Node) bool { return n.GetWindowDef().GetName() == def.GetName() }) {
-			fail(windowingError, "window %q is already defined", def.GetName())
-		}
-		s.budget.Spend(i / 8)
-		def = refined(def, earlier)
-		calls := s.calls.windowCount()
+	s.calls.namedWindows()
+	for _, node := range s.calls.definitions {
+		def, calls := node.GetWindowDef(), s.calls.windowCount()
 		s.exprs(def.GetPartitionClause())
 		if s.sortList(def.GetOrderClause()); s.calls.windowCount() > calls {
 			fail(windowingError, "window functions are not allowed in window definitions")
@@ -232,6 +231,7 @@ func (s *selection) target(node *pg.Node, clause string) *column {
 	if c == nil {
 		c = s.listedAs(s.item(node, ""))
 	}
+	c.demand()
 	c.operand = sortable(s.resolve(c.operand))
 	return c
 }
@@ -350,7 +350,7 @@ func (s *scope) addKey(group *logical.Group, own logical.Set, e expr) *logical.V
 	}
 	v, _ := e.(*logical.Var)
 	if !own[v] {
-		v = &logical.Var{}
+		v = s.standFor(&logical.Var{}, e)
 	}
 	group.Keys = append(group.Keys, logical.Def{Var: v, Expr: e})
 	return v

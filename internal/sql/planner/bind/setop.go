@@ -22,7 +22,7 @@ func (s *scope) setOperation(stmt *pg.SelectStmt) *query {
 	q := s.unionAll(s.checked(left, volatileColumn), s.checked(right, volatileColumn))
 	switch {
 	case stmt.GetOp() != pg.SetOperation_SETOP_UNION:
-		q.Rel = s.countSides(q, stmt)
+		q.Rel = fenced(s.countSides(q, stmt))
 	case !stmt.GetAll():
 		q.Rel = s.groupBy(q.Rel, q.columns)
 	}
@@ -41,7 +41,7 @@ func (s *scope) unionAll(parts ...*query) *query {
 		for j, e := range exprs {
 			union.Branches[j].Exprs = append(union.Branches[j].Exprs, e)
 		}
-		v.Name = parts[0].columns[i].name
+		s.standFor(v, exprs...).Name = parts[0].columns[i].name
 		q.columns = append(q.columns, &column{name: v.Name, operand: common.as(v)})
 	}
 	q.Rel = union

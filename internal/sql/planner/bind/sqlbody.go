@@ -43,11 +43,13 @@ func (s *scope) sqlStatement() *pg.Node {
 	return node
 }
 
-func (s *scope) bodyQuery(node *pg.Node) *query {
+func (s *scope) bodyQuery(node *pg.Node) *query { return s.query(selectOf(node)) }
+
+func selectOf(node *pg.Node) *pg.SelectStmt {
 	if node.GetSelectStmt() == nil {
 		refuseNode(node)
 	}
-	return s.query(node.GetSelectStmt())
+	return node.GetSelectStmt()
 }
 
 // expandable reports whether PostgreSQL's planner may put the body in place of the call. It then

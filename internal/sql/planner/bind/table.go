@@ -11,6 +11,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // lookup finds the table or the view that a name stands for.
@@ -45,8 +46,16 @@ func (s *scope) rangeVar(name *pg.RangeVar) source {
 	s.requireAny("table", &table.Object, table.Columns)
 	rel, row := s.rowsOf(table, name.GetInh())
 	e := s.tableEntry(table, row, name.GetAlias())
-	e.scan, _ = rel.(*logical.Scan)
+	if e.scan, _ = rel.(*logical.Scan); e.hasHeirs() {
+		e.present = nil
+	}
 	return source{rel: rel, namespace: e.namespace()}
+}
+
+// hasHeirs reports whether a table's entry has rows of tables that inherit from it. Unlike a
+// partition's, those need not keep its constraints.
+func (e *entry) hasHeirs() bool {
+	return e.scan == nil && !e.table.Partitioned && len(e.table.Children) > 0
 }
 
 // requireAny checks the privilege that even count(*) takes.
@@ -61,7 +70,7 @@ func newRow(t *catalog.Table) []*logical.Var {
 
 func (b *Binder) newScan(t *catalog.Table) *logical.Scan {
 	// A table that no client may read is not published, and its query gets PostgreSQL's own error.
-	if t.Unsupported != "" && b.denial == nil {
+	if t.Unsupported != "" && !b.denial.stands() {
 		fail(sqlerr.FeatureNotSupported, "table %s is not supported: %s", t.Name, t.Unsupported)
 	}
 	b.budget.Spend(8 + len(t.Columns)/4)
@@ -133,8 +142,9 @@ func (s *scope) rowEntry(t *catalog.Table, row []*logical.Var) *entry {
 // generate computes a generated column. If that is refused, so are only the queries that read it.
 func (s *scope) generate(e *entry, c *column) {
 	text := s.storedText().seeing(e.namespace(), "column generation expressions")
-	denial := s.denial
 	computed, err := logical.Catch(func() operand {
+		defer func(outer *denial) { s.denial = outer }(s.denial)
+		s.denial = &denial{} // Reading the column takes no privilege on what computes it.
 		return inside(s.Binder, "generated column "+c.name, func() operand {
 			definition := e.table.Columns[e.table.ColumnIndex(c.name)]
 			if definition.Unsupported != "" {
@@ -143,7 +153,6 @@ func (s *scope) generate(e *entry, c *column) {
 			return text.assign(text.boundBy(definition.Bindings).expr(s.expression(definition.Generated)), c.typ, "the column")
 		})
 	})
-	s.denial = denial
 	if err != nil {
 		// PostgreSQL has accepted the expression, so whatever is wrong with it is a limit of the planner.
 		c.onUse = func() { fail(sqlerr.FeatureNotSupported, "%s", err) }
@@ -159,7 +168,7 @@ func (s *scope) overRow(t *catalog.Table, row []*logical.Var) *scope {
 
 // tableEntry is rowEntry for text that needs the privilege on each column that it reads.
 func (s *scope) tableEntry(t *catalog.Table, row []*logical.Var, alias *pg.Alias) *entry {
-	e := s.rowEntry(t, row)
+	e, denial := s.rowEntry(t, row), s.denial
 	for _, c := range e.columns {
 		definition, unsupported := t.Columns[t.ColumnIndex(c.name)], c.onUse
 		c.onUse = func() {
@@ -167,7 +176,7 @@ func (s *scope) tableEntry(t *catalog.Table, row []*logical.Var, alias *pg.Alias
 				unsupported()
 			}
 			e.read = true
-			s.require(s.reader.MayColumn("SELECT", &t.Object, definition), "table", t.Name)
+			denial.require(s.reader.MayColumn("SELECT", &t.Object, definition), "table", t.Name)
 		}
 	}
 	e.rename(alias)
@@ -213,20 +222,32 @@ func (s *scope) policy(t *catalog.Table, row []*logical.Var, command string, cla
 		return logical.False
 	}
 	var restrictive, permissive []expr
+	var denied denial // by the permissive ones
 	for _, p := range policies {
 		if applied := (plan.TablePolicy{Table: t, Policy: p}); !slices.Contains(s.policies, applied) {
 			s.policies = append(s.policies, applied)
 		}
-		condition := inside(s.Binder, fmt.Sprintf("policy %q on table %s", p.Name, t.Name), func() expr {
-			return logical.Truth(text.boundBy(p.Bindings).condition(s.expression(clause(p)), "POLICY"))
-		})
+		condition := func() expr {
+			return inside(s.Binder, fmt.Sprintf("policy %q on table %s", p.Name, t.Name), func() expr {
+				return logical.Truth(text.boundBy(p.Bindings).condition(s.expression(clause(p)), "POLICY"))
+			})
+		}
 		if p.Restrictive {
-			restrictive = append(restrictive, condition)
+			restrictive = append(restrictive, condition())
+			continue
+		}
+		var e expr
+		if err := s.apart(func() { e = condition() }); err != nil {
+			denied.add(err)
 		} else {
-			permissive = append(permissive, condition)
+			permissive = append(permissive, e)
 		}
 	}
-	return logical.And(cheapFirst(append(restrictive, logical.Or(cheapFirst(permissive)...)))...)
+	permitted := logical.Or(cheapFirst(permissive)...)
+	if !logical.Is(permitted, value.True) { // PostgreSQL drops the others beside one that is always true.
+		s.denial.add(denied.err)
+	}
+	return logical.And(cheapFirst(append(restrictive, permitted))...)
 }
 
 func cheapFirst(conditions []expr) []expr {
@@ -247,15 +268,17 @@ func (s *scope) view(v *catalog.View) *query {
 	if body.reader = s.user; !v.SecurityInvoker {
 		body.reader = s.owner(&v.Object, "view")
 	}
-	q := inside(s.Binder, "view "+v.Name, func() *query { return body.checked(body.bodyQuery(s.statement(v.Query)), volatileColumn) })
+	q := inside(s.Binder, "view "+v.Name, func() *query { return body.checked(body.prunable(selectOf(s.statement(v.Query))), volatileColumn) })
 	if v.SecurityBarrier {
-		q.Rel = &logical.Compute{Input: q.Rel, Barrier: true}
+		q.Rel = fenced(q.Rel)
 	}
 	// A * in the view's text does not take in columns that were added to its table later.
 	q.columns = q.columns[:min(len(v.Columns), len(q.columns))]
+	denial := s.denial
 	for i, c := range q.columns {
 		q.columns[i] = &column{name: v.Columns[i].Name, operand: c.operand, onUse: func() {
-			s.require(s.reader.MayColumn("SELECT", &v.Object, v.Columns[i]), "view", v.Name)
+			c.demand()
+			denial.require(s.reader.MayColumn("SELECT", &v.Object, v.Columns[i]), "view", v.Name)
 		}}
 	}
 	return q

@@ -18,6 +18,7 @@ const (
 	frameWritten    = 0x1
 	frameRange      = 0x2
 	frameRows       = 0x4
+	frameGroups     = 0x8
 	startFirst      = 0x20
 	startLast       = 0x80
 	startPreceding  = 0x800
@@ -50,7 +51,7 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 			total = aggregate
 		}
 		if filter != nil {
-			args = append(args, boolean(s.condition(filter, "FILTER")))
+			args = append(args, boolean(within(s, "FILTER", func() expr { return s.condition(filter, "FILTER") })))
 		}
 	case filter != nil:
 		refuse("FILTER on %s", name)
@@ -68,14 +69,36 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 	}
 	types := append(slices.Clip(f.Args), boolType)
 	bound := plan.WindowCall{Name: fmt.Sprint(f.Name, f.Args), Args: s.coerceAll(args, types), Eval: f.Eval}
+	if c.GetAggFilter() != nil {
+		last := len(bound.Args) - 1
+		for i, arg := range bound.Args[:last] {
+			bound.Args[i] = s.onlyIf(bound.Args[last], arg)
+		}
+	}
+	inputs := logical.Each(slices.Concat(bound.Args, by, logical.Keys(order)), s.actual)
+	if chosen.kind == resolve.Window {
+		s.deferTaken(name, &bound)
+	}
 	w := s.windowOver(by, order)
 	w.Peers = w.Peers || !slices.Contains([]string{"row_number", "lag", "lead", "ntile"}, name)
 	known := len(w.Calls)
-	v := s.addCall(w, bound)
+	v := s.standFor(s.addCall(w, bound), inputs...)
 	if total != nil && len(by)+len(order) == 0 && len(w.Calls) > known {
 		w.Totals = append(w.Totals, total)
 	}
 	return s.returning(result(v, f.Result, args...), returns, args)
+}
+
+// takenArguments lists the arguments that a function returns. PostgreSQL computes one only for the row that it takes.
+var takenArguments = map[string][]int{"lag": {0, 2}, "lead": {0, 2}, "first_value": {0}, "last_value": {0}, "nth_value": {0}}
+
+// deferTaken keeps the errors of such arguments as values, which a plan raises if they become results.
+func (s *scope) deferTaken(name string, call *plan.WindowCall) {
+	for _, i := range takenArguments[name] {
+		if i < len(call.Args) && s.mayFail(s.actual(call.Args[i])) {
+			call.Args[i] = &plan.Deferred{Value: call.Args[i]}
+		}
+	}
 }
 
 func (s *scope) windowOver(by []expr, order []logical.Sort) *logical.Window {
@@ -102,33 +125,59 @@ func (s *scope) addCall(w *logical.Window, call plan.WindowCall) *logical.Var {
 // windowDef completes an OVER clause from the WINDOW clause.
 func (s *scope) windowDef(over *pg.WindowDef) *pg.WindowDef {
 	if over.GetName() != "" {
-		return namedWindow(over.GetName(), s.calls.definitions)
+		return s.calls.namedWindows().find(over.GetName())
 	}
-	return refined(over, s.calls.definitions)
+	return s.calls.namedWindows().complete(over)
 }
 
-// namedWindow finds a definition, which may refine only those before it.
-func namedWindow(name string, definitions []*pg.Node) *pg.WindowDef {
-	i := slices.IndexFunc(definitions, func(n *pg.Node) bool { return n.GetWindowDef().GetName() == name })
-	if i < 0 {
+// windowDefs has completed definitions by their names.
+type windowDefs map[string]*pg.WindowDef
+
+// namedWindows completes the WINDOW clause, in which each may refine only those before it.
+func (c *calls) namedWindows() windowDefs {
+	if c.named == nil {
+		c.named = windowDefs{}
+		for _, node := range c.definitions {
+			def := node.GetWindowDef()
+			if c.named[def.GetName()] != nil {
+				fail(windowingError, "window %q is already defined", def.GetName())
+			}
+			c.named[def.GetName()] = c.named.complete(def)
+		}
+	}
+	return c.named
+}
+
+func (named windowDefs) find(name string) *pg.WindowDef {
+	if named[name] == nil {
 		fail(sqlerr.UndefinedObject, "window %q does not exist", name)
 	}
-	return refined(definitions[i].GetWindowDef(), definitions[:i])
+	return named[name]
 }
 
-func refined(def *pg.WindowDef, definitions []*pg.Node) *pg.WindowDef {
-	if def.GetRefname() == "" {
-		return def
+func (named windowDefs) complete(def *pg.WindowDef) *pg.WindowDef {
+	if def.GetRefname() != "" {
+		def = refined(def, named.find(def.GetRefname()))
 	}
-	base := namedWindow(def.GetRefname(), definitions)
-	if len(def.GetPartitionClause()) > 0 || len(def.GetOrderClause()) > 0 && len(base.GetOrderClause()) > 0 {
+	if def.GetFrameOptions()&frameGroups != 0 && len(def.GetOrderClause()) == 0 {
+		fail(windowingError, "GROUPS mode requires an ORDER BY clause")
+	}
+	return def
+}
+
+func refined(def, base *pg.WindowDef) *pg.WindowDef {
+	ordered := def
+	if len(base.GetOrderClause()) > 0 {
+		ordered = base
+	}
+	if len(def.GetPartitionClause()) > 0 || len(def.GetOrderClause()) > 0 && ordered == base {
 		fail(windowingError, "cannot override PARTITION BY or ORDER BY clause of window %q", def.GetRefname())
 	}
 	if base.GetFrameOptions()&frameWritten != 0 {
 		fail(windowingError, "cannot copy window %q because it has a frame clause", def.GetRefname())
 	}
 	return &pg.WindowDef{
-		PartitionClause: base.GetPartitionClause(), OrderClause: slices.Concat(base.GetOrderClause(), def.GetOrderClause()),
+		PartitionClause: base.GetPartitionClause(), OrderClause: ordered.GetOrderClause(),
 		FrameOptions: def.GetFrameOptions(), StartOffset: def.GetStartOffset(), EndOffset: def.GetEndOffset(),
 	}
 }
