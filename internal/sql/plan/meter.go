@@ -13,11 +13,15 @@ const (
 	workPerCall  = 64
 
 	timePerPause = time.Millisecond
+	// A gap between two looks at the clock that is longer than doubtfulGap may be time without a core.
+	doubtfulGap = 2 * time.Millisecond
 	// stallsPerLimit is how many stalls of the process it takes to use up the time. A longer gap
 	// between two looks at the clock counts for no more than that share.
 	stallsPerLimit = 20
 	// Work that is mostly excused gives up for now after so many times its limit.
 	excusedPerLimit = 12
+	// minExcusedBytes is more than a harmless condition can hold.
+	minExcusedBytes = 2 * maxBindBytes
 )
 
 // Meter bounds what the expressions of one piece of work cost together. Each function bounds a
@@ -25,6 +29,7 @@ const (
 //
 // Time is measured, not modelled, because a byte costs a thousand times more in one function than
 // in another. Work that is too short for a second look at the clock can never run out of it.
+// Only time on a core counts, so a node that is short of CPU is late, and gives no other verdict.
 type Meter struct {
 	// MaxTime bounds the time at work. MaxBytes bounds the values that are held at once.
 	MaxTime  time.Duration
@@ -38,6 +43,12 @@ type Meter struct {
 	// total also has the time that is excused.
 	total   time.Duration
 	excused bool
+	// heldBefore is what was held when the work became excused.
+	heldBefore int
+	// cpu is the last reading of the CPU's clocks, and unread the time since. Tests set readCPU.
+	cpu     cpuTime
+	unread  time.Duration
+	readCPU func() cpuTime
 	err     error
 }
 
@@ -67,20 +78,28 @@ func (m *Meter) spend(work int) error {
 
 // hold counts bytes until the caller gives release the mark that it took before.
 func (m *Meter) hold(bytes int) error {
-	m.heldBytes += bytes
+	if m.heldBytes += bytes; m.holdsTooMuch() {
+		return m.check()
+	}
 	return m.spend(bytes)
+}
+
+// holdsTooMuch judges excused work by itself. Otherwise a query could hold nearly all that it may,
+// and see whether a hidden row takes it past the limit.
+func (m *Meter) holdsTooMuch() bool {
+	return m.heldBytes > m.MaxBytes && m.MaxBytes > 0 && (!m.excused || m.heldBytes-m.heldBefore > max(m.MaxBytes, minExcusedBytes))
 }
 
 func (m *Meter) mark() int { return m.heldBytes }
 
 func (m *Meter) release(mark int) { m.heldBytes = mark }
 
-// Excuse says whether the time from now on is left out of MaxTime.
+// Excuse says whether the work from now on is left out of MaxTime and MaxBytes.
 func (m *Meter) Excuse(excused bool) {
 	if m.long() {
 		m.lap()
 	}
-	m.excused = excused
+	m.excused, m.heldBefore = excused, m.heldBytes
 }
 
 // Spent is the time that has counted towards MaxTime.
@@ -98,7 +117,7 @@ func (m *Meter) lap() {
 		elapsed := now.Sub(m.checked)
 		m.unpaused += elapsed
 		if m.MaxTime > 0 {
-			elapsed = min(elapsed, m.MaxTime/stallsPerLimit)
+			elapsed = min(m.onCore(elapsed), m.MaxTime/stallsPerLimit)
 		}
 		if m.long() && !m.excused {
 			m.spent += elapsed
@@ -108,6 +127,26 @@ func (m *Meter) lap() {
 	m.checked = now
 }
 
+// onCore gives the part of a gap that was spent at work. The CPU's clocks take a system call, so they
+// are read only once a millisecond.
+func (m *Meter) onCore(gap time.Duration) time.Duration {
+	if m.unread += gap; m.unread < timePerPause {
+		return gap
+	}
+	before := m.cpu
+	if m.noteCPU(); gap > doubtfulGap {
+		return min(gap, m.cpu.since(before))
+	}
+	return gap
+}
+
+func (m *Meter) noteCPU() {
+	if m.readCPU == nil {
+		m.readCPU = readCPU
+	}
+	m.cpu, m.unread = m.readCPU(), 0
+}
+
 func (m *Meter) check() error {
 	switch m.lap(); {
 	case m.err != nil:
@@ -115,10 +154,12 @@ func (m *Meter) check() error {
 		m.err = sqlerr.New(sqlerr.ProgramLimitExceeded, "the query computes for longer than the limit of %s: simplify it", m.MaxTime)
 	case m.MaxTime > 0 && m.total/excusedPerLimit > m.MaxTime:
 		m.err = sqlerr.New(sqlerr.InsufficientResources, "this node has no more time to spare for the query")
-	case m.MaxBytes > 0 && m.heldBytes > m.MaxBytes:
+	case m.holdsTooMuch():
 		m.err = sqlerr.New(sqlerr.ProgramLimitExceeded, "the query computes values that exceed the limit of %d MiB together", m.MaxBytes>>20)
 	case m.Pause != nil && m.unpaused >= timePerPause:
-		m.Pause()
+		if m.Pause(); m.MaxTime > 0 {
+			m.noteCPU()
+		}
 		m.checked, m.unpaused = time.Now(), 0
 	}
 	if m.work = 0; m.err != nil {

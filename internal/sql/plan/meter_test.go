@@ -21,6 +21,45 @@ func calls(count int, each time.Duration, bytes int) []Expr {
 	return slices.Repeat([]Expr{&Call{Func: f, Args: []Expr{&Const{}}}}, count)
 }
 
+// shareOfCore is the clock of a thread that runs for one part in so many of the time.
+func shareOfCore(parts time.Duration) func() cpuTime {
+	start := time.Now()
+	return func() cpuTime { return cpuTime{thread: 1, ofThread: time.Since(start) / parts, ofProcess: time.Since(start)} }
+}
+
+func TestMeterCountsOnlyTimeOnACore(t *testing.T) {
+	for gaps, fails := range map[int]bool{100: false, 300: true} {
+		synctest.Test(t, func(t *testing.T) {
+			env := Env{Meter: Meter{MaxTime: time.Second, readCPU: shareOfCore(20)}}
+			env.AppendArgs(nil, calls(gaps, 100*time.Millisecond, workPerCheck))
+			if err := env.Meter.Err(); (err != nil) != fails {
+				t.Errorf("%d pieces of 5 ms, each in 100 ms, gave %v", gaps, err)
+			}
+		})
+	}
+}
+
+func TestMeterLetsAThreadSleep(t *testing.T) {
+	env := Env{Meter: Meter{MaxTime: 200 * time.Millisecond}}
+	env.AppendArgs(nil, calls(40, 10*time.Millisecond, workPerCheck))
+	if err := env.Meter.Err(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestMeterJudgesExcusedValuesByThemselves(t *testing.T) {
+	env := Env{Meter: Meter{MaxBytes: 1 << 20}}
+	_, _ = env.holdValues(nil, calls(3, 0, 300<<10))
+	env.Meter.Excuse(true)
+	env.AppendArgs(nil, calls(4, 0, 300<<10))
+	if env.Meter.Excuse(false); env.Meter.Err() != nil {
+		t.Errorf("work on a hidden row gave %v", env.Meter.Err())
+	}
+	if env.AppendArgs(nil, calls(1, 0, 300<<10)); env.Meter.Err() == nil {
+		t.Error("the user's own work passed the limit")
+	}
+}
+
 func TestMeter(t *testing.T) {
 	for name, c := range map[string]struct {
 		exprs   []Expr
@@ -36,6 +75,7 @@ func TestMeter(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				env := Env{Meter: Meter{MaxTime: time.Second, MaxBytes: 1 << 20, Pause: func() { time.Sleep(time.Minute) }}}
+				env.Meter.readCPU = shareOfCore(1)
 				for range c.repeats {
 					env.AppendArgs(nil, c.exprs) // It defers each error, and the meter remembers.
 				}
