@@ -64,7 +64,7 @@ func (o *partitionOp) pull(p *Pass, dst []change) ([]change, error) {
 	for i, c := range changes {
 		if p.yield(i); c.Old != "" && c.New != "" && value.SameCells(c.Old, c.New, o.decides) {
 			t := o.partOf(p, c.Old)
-			// Peers are sorted by their bytes, so even this row can move.
+			// Peers without a key are sorted by their bytes, so even this row can move.
 			if from, to := t.rows.apply(c); from == to && !t.touched {
 				dst = t.patch(p, dst, from, c.New)
 			} else {
@@ -118,7 +118,7 @@ func (o *partitionOp) needed(p *Pass, t *part) (rows []value.Row) {
 	}
 	groups := int64(0)
 	for row := range t.rows.all() {
-		if rows == nil || value.CompareRows(o.node.Order, rows[len(rows)-1], row) != 0 {
+		if rows == nil || !o.node.Peers(rows[len(rows)-1], row) {
 			if groups++; groups > top.Int() {
 				break
 			}

@@ -75,6 +75,7 @@ func (p *printer) node(node Node, depth int) {
 	case *Partition:
 		p.print("partition by ", n.By)
 		p.order(n.Order)
+		p.when(n.Ties > 0, " of which ", n.Ties, " among peers")
 		p.when(n.Top != nil, " top ", n.Top)
 		for _, call := range n.Calls {
 			p.line(depth+1, call.Name, "(", call.Args, ")")

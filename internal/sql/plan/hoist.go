@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -120,6 +121,7 @@ func (h *hoister) replace(e Expr) Expr {
 }
 
 // timeOf gives the node of a subquery that computes one value from the time and arguments alone.
+// That must not change at each commit, as its group is then computed afresh.
 func timeOf(e Expr) *Map {
 	sub, ok := e.(*Subquery)
 	if !ok || sub.Exists || slices.ContainsFunc(sub.Args, computed) {
@@ -131,7 +133,7 @@ func timeOf(e Expr) *Map {
 	}
 	clock, ok := m.Input.(*Clock)
 	EachSubquery(m.Columns[0], func(*Subquery) { ok = false })
-	if !ok || clock.Loose || clock.Reached != nil {
+	if !ok || clock.Loose || clock.Reached != nil || clock.Tick() < time.Second {
 		return nil
 	}
 	return m

@@ -249,10 +249,17 @@ type Partition struct {
 	// By lists the columns that split the rows, and Order sorts each part with value.CompareTotal.
 	By    []int
 	Order []value.Order
+	// Ties is the number of keys at the end of Order that only put peers in an order.
+	Ties  int
 	Calls []WindowCall
 	// Top, if set, reads no column. Only that many groups of peers are needed from the start of each
 	// part, and no result for them depends on a later row. The node may leave out the rest.
 	Top Expr
+}
+
+// Peers reports whether two rows of a part tie for the window functions.
+func (n *Partition) Peers(a, b value.Row) bool {
+	return value.CompareRows(n.Order[:len(n.Order)-n.Ties], a, b) == 0
 }
 
 // WindowCall is one call of a window function.

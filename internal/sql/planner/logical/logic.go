@@ -139,11 +139,16 @@ func caseTruth(e *plan.Case) Expr {
 	switch {
 	case len(results) == 0:
 		return otherwise
-	case len(results) == 1 && Is(results[0], value.True):
+	case len(results) == 1 && Is(results[0], value.True) && !guards(e.Conditions[0], otherwise):
 		return Or(Truth(e.Conditions[0]), otherwise)
 	default:
 		return &plan.Case{Conditions: e.Conditions[:len(results)], Results: results, Else: otherwise}
 	}
+}
+
+// guards reports whether a row's condition may be what keeps a plain expression from failing. An OR would not.
+func guards(condition, e Expr) bool {
+	return Summarize(e).Plain() && MayFail(e) && len(Summarize(condition).Reads) > 0
 }
 
 // Each maps a list.

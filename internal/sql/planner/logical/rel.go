@@ -100,7 +100,7 @@ type Window struct {
 	Order []Sort
 	Calls []plan.WindowCall
 	Vars  []*Var
-	// Peers is set if a call needs to know which rows tie, so that no key may be added to Order.
+	// Peers is set if a call needs to know which rows tie in Order.
 	Peers bool
 	// Totals has the aggregate of each call that gives the same for all rows of the input.
 	Totals []*builtin.Aggregate

@@ -125,11 +125,6 @@ func soleScan(r logical.Rel) (*logical.Scan, bool) {
 	return scan, ok
 }
 
-// hasOneForm reports whether equal values of a type cannot be told apart, so that one can stand for another.
-func hasOneForm(t value.Type) bool {
-	return slices.Contains([]value.Kind{value.KindBool, value.KindInt, value.KindText, value.KindUUID}, t.Kind())
-}
-
 // skipsPadding reports whether an aggregate ignores the row that an outer join pads some columns with.
 func skipsPadding(a logical.Aggregate, padded logical.Set) bool {
 	if len(a.Args) != 1 || merger(a) == nil {

@@ -131,12 +131,12 @@ func (p prober) implied(e expr) choice {
 	case *plan.And:
 		return p.all(logical.Each(e.Terms, p.implied))
 	case *plan.Or:
-		return p.branches(e.Terms, slices.Repeat([]expr{logical.True}, len(e.Terms)), logical.False)
+		return p.branches(e.Terms, slices.Repeat([]expr{logical.True}, len(e.Terms)), logical.False, false)
 	case *plan.Case:
 		if isChecked(e) {
 			return p.checked(e)
 		}
-		return p.branches(e.Conditions, e.Results, e.Else)
+		return p.branches(e.Conditions, e.Results, e.Else, true)
 	}
 	if cases := p.byCases(e); cases != nil {
 		return p.implied(cases)
@@ -147,7 +147,7 @@ func (p prober) implied(e expr) choice {
 		return choice{p.merge(probe{}, probe{keys: []key{k}, rating: p.rateKey(k)})}
 	}
 	if v, op, other := comparison(e, p.own); v != nil && op != plan.NotEqual && op != plan.Equal && !p.reads(other, p.own) {
-		if other = looseBound(op, other); other == nil {
+		if other = p.looseBound(op, other); other == nil {
 			return anything()
 		}
 		return choice{{bounds: []bound{{slices.Index(p.scan.Vars, v), op, other}}, rating: broad}}
@@ -181,21 +181,23 @@ func (p prober) byCases(e expr) expr {
 
 // branches treats a CASE, or an OR, as a disjunction. A branch with operands that can fail is
 // guarded by the failure of those earlier conditions that read no row, which may be what protects it.
-func (p prober) branches(conditions, results []expr, otherwise expr) choice {
+// A CASE also guards by the conditions that do read the row.
+func (p prober) branches(conditions, results []expr, otherwise expr, isCase bool) choice {
 	var alternatives []choice
 	var passed probe
-	afterSubquery := false
+	afterSubquery, afterRow := false, false
 	add := func(parts ...expr) {
 		found := p.implied(p.inOrder(parts))
 		if len(passed.when) > 0 && !found.trivial() && p.summarize(parts...).Fallible {
 			found = logical.Each(found, func(one probe) probe { return p.merge(passed, one) })
 		}
-		if afterSubquery {
-			found = p.unlessFailing(found)
+		if afterSubquery || afterRow {
+			found = p.unlessFailing(found, afterRow)
 		}
 		alternatives = append(alternatives, found)
 	}
 	for i, condition := range conditions {
+		afterRow = afterRow || isCase && p.reads(condition, p.own)
 		add(condition, results[i])
 		if p.fixed(condition, p.own) {
 			passed.when = append(passed.when, logical.Not(logical.IsTrue(condition)))

@@ -1,8 +1,6 @@
 package lower
 
 import (
-	"slices"
-
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 )
@@ -44,12 +42,11 @@ func (l *Lowerer) push(r logical.Rel, own logical.Set, condition expr) expr {
 			return below
 		}
 	case *logical.Group:
-		aggregated := slices.ContainsFunc(r.Aggregates, func(a logical.Aggregate) bool { return sum.Reads[a.Var] })
-		if len(r.Keys) > 0 && !aggregated {
+		if len(r.Keys) > 0 && !l.reads(l.withoutKeys(condition, keyVars(r.Keys), r), own) {
 			return l.inline(condition, r.Keys)
 		}
 	case *logical.Window:
-		if !l.reads(l.without(condition, r.By), own) {
+		if !l.reads(l.withoutKeys(condition, r.By, r), own) {
 			return condition
 		}
 	}
@@ -81,16 +78,6 @@ func (l *Lowerer) inline(e expr, defs []logical.Def) expr {
 		}
 	}
 	return logical.Substitute(e, values)
-}
-
-// without blanks out the parts of e that equal one of parts.
-func (l *Lowerer) without(e expr, parts []expr) expr {
-	return logical.Replace(e, func(e expr) expr {
-		if slices.ContainsFunc(parts, func(part expr) bool { return l.budget.Equal(e, part) }) {
-			return logical.Null
-		}
-		return nil
-	})
 }
 
 // forBranch rewrites conditions on a union for one of its branches.
