@@ -24,7 +24,9 @@ func calls(count int, each time.Duration, bytes int) []Expr {
 // shareOfCore is the clock of a thread that runs for one part in so many of the time.
 func shareOfCore(parts time.Duration) func() cpuTime {
 	start := time.Now()
-	return func() cpuTime { return cpuTime{thread: 1, ofThread: time.Since(start) / parts, ofProcess: time.Since(start)} }
+	return func() cpuTime {
+		return cpuTime{thread: 1, ofThread: time.Since(start) / parts, ofProcess: time.Since(start)}
+	}
 }
 
 func TestMeterCountsOnlyTimeOnACore(t *testing.T) {
