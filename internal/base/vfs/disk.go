@@ -4,11 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
 )
 
 // Disk is a directory of the real file system, locked against other processes.
@@ -32,20 +35,28 @@ func OpenDisk(path string) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := lock(dir); err != nil {
+	lock := func() error { return unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
+	if err := wait.Released(path, unix.EWOULDBLOCK, lock); err != nil {
 		dir.Close()
 		return nil, fmt.Errorf("cannot lock %s, which another process may be using: %w", path, err)
 	}
 	return &Disk{dir: dir}, nil
 }
 
-// lock waits a little, because a large process that was killed holds its files while it is torn down.
-func lock(dir *os.File) error {
-	const wait, poll = 2 * time.Second, 20 * time.Millisecond
-	for deadline := time.Now().Add(wait); ; time.Sleep(poll) {
-		if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil || time.Now().After(deadline) {
-			return err
+// awaitFile repeats a call while there is no file descriptor for it. Sockets use those up and give them
+// back, so that is no failure of the disk until it has lasted for minutes.
+func awaitFile[T any](open func() (T, error)) (T, error) {
+	const limit, poll = 5 * time.Minute, 20 * time.Millisecond
+	began := time.Now()
+	for tries := 0; ; tries++ {
+		opened, err := open()
+		if !errors.Is(err, unix.EMFILE) && !errors.Is(err, unix.ENFILE) || time.Since(began) > limit {
+			return opened, err
 		}
+		if tries == 0 {
+			slog.Warn("waiting for a file descriptor: raise the limit on open files", "error", err)
+		}
+		time.Sleep(poll)
 	}
 }
 
@@ -66,7 +77,7 @@ func (d *Disk) Create(name string) (File, error) {
 func (d *Disk) Open(name string) (File, error) { return d.open(name, 0) }
 
 func (d *Disk) open(name string, flags int) (File, error) {
-	file, err := os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600)
+	file, err := awaitFile(func() (*os.File, error) { return os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600) })
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +92,7 @@ func (d *Disk) Remove(name string) error { return os.Remove(d.path(name)) }
 
 // List implements Dir.
 func (d *Disk) List() ([]string, error) {
-	entries, err := os.ReadDir(d.dir.Name())
+	entries, err := awaitFile(func() ([]os.DirEntry, error) { return os.ReadDir(d.dir.Name()) })
 	names := make([]string, len(entries))
 	for i, entry := range entries {
 		names[i] = entry.Name()

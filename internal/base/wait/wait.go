@@ -1,4 +1,4 @@
-// Package wait has the pause that a context can cut short.
+// Package wait has the pause that a context can cut short, and the wait for what a killed process still holds.
 package wait
 
 import (

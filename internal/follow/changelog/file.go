@@ -37,6 +37,17 @@ func WriteFile(dir vfs.Dir, name string, write func(io.Writer) error) error {
 	return err
 }
 
+// Discard removes a file if it is there, and whatever an interrupted WriteFile left of it. It does not sync.
+func Discard(dir vfs.Dir, name string) error {
+	names, err := dir.List()
+	for _, found := range names {
+		if err == nil && (found == name || found == name+temporarySuffix) {
+			err = dir.Remove(found)
+		}
+	}
+	return err
+}
+
 func fill(file vfs.File, write func(io.Writer) error) error {
 	sink := &syncingWriter{file: file}
 	buffered := bufio.NewWriterSize(sink, readBufferBytes)

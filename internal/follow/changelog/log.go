@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
@@ -37,12 +38,16 @@ type Log struct {
 	segmentBytes int64
 
 	// These belong to the writer.
-	file     vfs.File
-	written  int64 // the length of file
-	buffer   []byte
-	unsynced []pending
-	appended lsn.Position
-	failure  error
+	file        vfs.File
+	written     int64        // the length of file
+	writtenBase lsn.Position // of its segment
+	buffer      []byte
+	unsynced    []pending
+	appended    lsn.Position
+	failure     error
+
+	// cutAt asks for a new segment once the one being written reaches that position. Zero does not.
+	cutAt atomic.Uint64
 
 	// trimming keeps the removals of two calls to Trim in order.
 	trimming sync.Mutex
@@ -78,7 +83,7 @@ func Open(dir vfs.Dir, options Options) (*Log, error) {
 		}
 		return nil, err
 	}
-	l.written, l.appended = l.last().size, l.last().head
+	l.written, l.writtenBase, l.appended = l.last().size, l.last().base, l.last().head
 	return l, nil
 }
 
@@ -127,7 +132,9 @@ func (l *Log) AppendFrom(position lsn.Position, write func(io.Writer) error) err
 	if position <= l.appended {
 		return fmt.Errorf("a record at %s cannot follow the one at %s", position, l.appended)
 	}
-	if size := l.written + int64(len(l.buffer)); size >= l.segmentBytes && size > fileHeaderSize {
+	cutAt := lsn.Position(l.cutAt.Load())
+	cut := cutAt <= l.appended && cutAt > l.writtenBase
+	if size := l.written + int64(len(l.buffer)); (cut || size >= l.segmentBytes) && size > fileHeaderSize {
 		if err := l.rotate(); err != nil {
 			return err
 		}
@@ -204,11 +211,25 @@ func (l *Log) rotate() error {
 		return err
 	}
 	l.file.Close()
-	l.file, l.written = file, next.size
+	l.file, l.written, l.writtenBase = file, next.size, next.base
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.segments = append(l.segments, next)
 	return nil
+}
+
+// Cut gives the first position, from one on, at which a segment ends. If there is none yet, it has the
+// segment being written end once it gets there.
+func (l *Log) Cut(from lsn.Position) (end lsn.Position, found bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.segments {
+		if s.base >= from {
+			return s.base, true
+		}
+	}
+	l.cutAt.Store(uint64(from))
+	return 0, false
 }
 
 // Trim deletes the segments that hold nothing after a position, except the one being written.

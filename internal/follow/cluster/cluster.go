@@ -43,11 +43,12 @@ type Cluster struct {
 	config   Config
 	consumer Consumer
 	started  time.Time
-	dir      vfs.Dir
+	dir      *vfs.Watched
 	database *source.Source
 	network  *peer.Network
 	metrics  *metrics
 	proofs   proofs
+	replay   replay
 
 	// ctx ends when the node stops, with the reason as its cause.
 	ctx     context.Context
@@ -87,7 +88,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{config: config, consumer: consumer, started: time.Now(), dir: dir, done: make(chan struct{})}
+	c := &Cluster{config: config, consumer: consumer, started: time.Now(), dir: vfs.Watch(dir), done: make(chan struct{})}
 	defer func() {
 		if err != nil {
 			listener.Close()
@@ -99,7 +100,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	if c.database, err = source.Open(source.Config{URL: config.DB, Node: config.Advertise, Roles: config.Roles, Registerer: config.Registerer, Applied: c.applied, Dir: c.dir}); err != nil {
 		return nil, err
 	}
-	held, err := c.recover()
+	held, err := c.recoverAtStart()
 	if err != nil {
 		c.database.Close()
 		return nil, err
@@ -177,6 +178,7 @@ func (c *Cluster) run() {
 	time.Sleep(farewell)
 	c.network.Close()
 	c.workers.Wait()
+	c.noteReplayEnded()
 	c.database.Close()
 	if fatal := (fatalError{}); errors.As(context.Cause(c.ctx), &fatal) {
 		c.failure = fatal.error

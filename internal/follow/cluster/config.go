@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
 )
 
 // Limits on a node's log.
@@ -57,7 +59,7 @@ func (c *Config) listen() (net.Listener, error) {
 	if c.Secret == "" {
 		return nil, errors.New("peers exchange unfiltered rows, so they must authenticate each other: give every node the same --cluster-secret")
 	}
-	listener, err := net.Listen("tcp", c.PeerListen)
+	listener, err := wait.Listen(c.PeerListen)
 	if err != nil {
 		return nil, fmt.Errorf("listening for peers: %w", err)
 	}

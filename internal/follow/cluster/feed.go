@@ -33,7 +33,7 @@ type feed struct {
 }
 
 func (h host) Feed(next member.Feed) {
-	if next.Kind == member.Fetch || next.Kind == member.Copy {
+	if next.Kind.Installs() {
 		h.release()
 	}
 	ctx, cancel := context.WithCancel(h.ctx)
@@ -50,7 +50,7 @@ func (h host) Feed(next member.Feed) {
 		case member.Stream:
 			<-before
 			err = h.stream(ctx, f, held)
-		case member.Fetch, member.Copy:
+		case member.Fetch, member.Copy, member.Reopen:
 			<-before
 			<-released
 			err = h.install(ctx, f)
@@ -168,13 +168,16 @@ func (c *Cluster) openStream(ctx context.Context, f *feed, held *holding) (*sour
 	return nil, nil
 }
 
-// install makes a new replica, from a peer or from the primary.
+// install gets another replica: from a peer, from the primary or from the disk.
 func (c *Cluster) install(ctx context.Context, f *feed) (err error) {
 	var made *replica.Replica
 	var tables *store.Store
-	if f.Kind == member.Fetch {
+	switch f.Kind {
+	case member.Fetch:
 		made, err = c.fetch(ctx, f)
-	} else {
+	case member.Reopen:
+		made, err = c.reopen(f)
+	default:
 		made, tables, err = c.copy(ctx, f)
 	}
 	if err != nil {
@@ -192,6 +195,17 @@ func (c *Cluster) install(ctx context.Context, f *feed) (err error) {
 		return made.Close()
 	}
 	return nil
+}
+
+func (c *Cluster) reopen(f *feed) (*replica.Replica, error) {
+	held, err := c.recover()
+	if held != nil && held.History() == f.History {
+		return held, nil
+	}
+	if held != nil {
+		err = held.Close()
+	}
+	return nil, errors.Join(errors.New("the disk no longer has that history"), err)
 }
 
 func (c *Cluster) fetch(ctx context.Context, f *feed) (*replica.Replica, error) {

@@ -167,10 +167,15 @@ func (n *node) seen() seen {
 
 func (n *node) start() {
 	n.t.Helper()
+	n.startOn(n.disk, n)
+}
+
+func (n *node) startOn(dir vfs.Dir, consumer Consumer) {
+	n.t.Helper()
 	ctx, cancel := context.WithCancel(context.Background())
 	n.cancel, n.state, n.metrics = cancel, seen{}, prometheus.NewRegistry()
 	n.config.Registerer = n.metrics
-	c, err := start(ctx, n.config, n, n.disk, func() error { return nil })
+	c, err := start(ctx, n.config, consumer, dir, func() error { return nil })
 	check(n.t, err)
 	n.Cluster = c
 	n.t.Cleanup(func() { cancel(); _ = c.Wait() })

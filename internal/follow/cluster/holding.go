@@ -108,6 +108,7 @@ func (c *Cluster) useTables(h *holding, tables *store.Store, workers *sync.WaitG
 		}
 	}
 	c.consumer.Install(h.History(), tables)
+	c.noteApplied(tables.Head(), false)
 	workers.Go(func() { c.react(h, c.maintain(h, tables)) })
 	return c.apply(h, tables)
 }
@@ -138,7 +139,8 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 		for _, batch := range batches {
 			replayed.add(batch.Bytes())
 		}
-		if c.staleness(h) < staleAfter/2 {
+		caughtUp := c.staleness(h) < staleAfter/2
+		if c.noteApplied(last.Last.Position, caughtUp); caughtUp {
 			h.caughtUp.Store(true)
 			c.config.Logger.Info("caught up with the primary", "position", last.Last.Position)
 		}

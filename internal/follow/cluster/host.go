@@ -37,6 +37,7 @@ func (h host) Disk() (disk member.Disk) {
 		disk.Start, disk.Durable = held.Bounds()
 		disk.Backlogged = held.Backlogged()
 	}
+	disk.Call = h.dir.Oldest()
 	disk.Costly = h.feed.stream != nil && h.feed.stream.Costly()
 	return disk
 }

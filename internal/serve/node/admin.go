@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/node/dashboard"
 	"github.com/fanlight/fanlight/internal/serve/node/status"
@@ -30,7 +31,7 @@ const maxBodyBytes = 4 << 20
 const codeCannotConnectNow sqlerr.Code = "57P03"
 
 func listenAdmin(address, password string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := wait.Listen(address)
 	if err != nil {
 		return nil, fmt.Errorf("listening for the admin address: %w", err)
 	}

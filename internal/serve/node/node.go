@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/cluster"
 	"github.com/fanlight/fanlight/internal/live/engine"
 	"github.com/fanlight/fanlight/internal/live/summary"
@@ -88,7 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := n.loadGuards(ctx, metrics); err != nil {
 		return err
 	}
-	clients, err := net.Listen("tcp", config.Listen)
+	clients, err := wait.Listen(config.Listen)
 	if err != nil {
 		return fmt.Errorf("listening for clients: %w", err)
 	}

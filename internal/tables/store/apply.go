@@ -36,6 +36,9 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	if tx.schema != before || len(tx.sliced) > 0 {
 		commit.Reshaped = reshaped(before, tx.schema, tx.sliced)
 	}
+	if tx.schema.catalog != before.catalog && tx.schema.lacksTableOf(before) {
+		s.removal.Store(uint64(e.Position))
+	}
 	s.followDrafts()
 	for i := range tx.drafts {
 		d := &tx.drafts[i]

@@ -20,6 +20,16 @@ type schema struct {
 	older   atomic.Pointer[schema]
 }
 
+// lacksTableOf reports whether a table that ever had rows in another schema is gone, or has been emptied.
+func (s *schema) lacksTableOf(other *schema) bool {
+	for id, old := range other.views {
+		if v := s.views[id]; (v == nil || v.table != old.table) && len(old.slabs.usage) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // view is a table as one catalog describes it. Stored rows are not rewritten when columns come and
 // go, so they may be too short, or hold values in dropped columns.
 type view struct {

@@ -31,6 +31,7 @@ type Options struct {
 type Store struct {
 	head      atomic.Uint64
 	nowMicros atomic.Int64
+	removal   atomic.Uint64          // see LastRemoval
 	schema    atomic.Pointer[schema] // the newest
 	// seconds is history's clock, for readers to mark the indexes that they use.
 	seconds atomic.Int64
@@ -74,6 +75,9 @@ func (s *Store) Head() lsn.Position { return lsn.Position(s.head.Load()) }
 
 // NowMicros is the last commit's NowMicros. It is 0 in a first copy, until a commit follows.
 func (s *Store) NowMicros() int64 { return s.nowMicros.Load() }
+
+// LastRemoval is the last commit at which a migration took a table's rows away, or zero.
+func (s *Store) LastRemoval() lsn.Position { return lsn.Position(s.removal.Load()) }
 
 // nowAt is the NowMicros of a pinned position. It waits for the writer.
 func (s *Store) nowAt(p lsn.Position) int64 {

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -28,12 +29,26 @@ type feed struct {
 }
 
 func (m *Member) start(next Feed) {
-	if next.Kind == Fetch || next.Kind == Copy {
-		m.hold(0, chain.Mark{})
+	if next.Kind.Installs() {
+		m.setAside()
 	}
 	next.ID, next.After = m.feed.ID+1, m.head.Position
 	m.feed = feed{Feed: next, activeAt: m.awake, levelAt: m.awake}
 	m.host.Feed(next)
+}
+
+// setAside stops using the replica. It stays on disk until another is whole, because all nodes but
+// one may be doing the same, and that one may die.
+func (m *Member) setAside() {
+	m.spare = cmp.Or(m.history, m.spare)
+	m.hold(0, chain.Mark{})
+}
+
+func (m *Member) reopen() {
+	if m.feed.Kind != Reopen {
+		m.logger.Info("no peer has the tables, so this node goes back to its own")
+		m.start(Feed{Kind: Reopen, History: m.spare})
+	}
 }
 
 func (m *Member) hold(history lsn.History, head chain.Mark) {
@@ -74,14 +89,14 @@ func (m *Member) Relayed(now time.Duration, id uint64, batch *chain.Batch) {
 	m.announceIfDue()
 }
 
-// Installed reports that a Fetch or a Copy has made a replica on disk. If it returns false the feed
+// Installed reports that a feed that Installs has a replica on disk. If it returns false the feed
 // was too late, and the Host must not use that replica.
 func (m *Member) Installed(id uint64, head chain.Mark) bool {
 	if id != m.feed.ID {
 		return false
 	}
 	m.hold(m.feed.History, head)
-	m.relay.patience = 0
+	m.relay.patience, m.spare = 0, 0
 	if m.feed.Kind == Copy {
 		m.reader.created = 0
 	}
@@ -106,7 +121,9 @@ func (m *Member) Ended(id uint64, err error) {
 		m.fork(err.Error())
 	case errors.Is(err, chain.ErrRetold):
 		m.logger.Info("this node's log ends with an earlier reader's doubts, so it will fetch the tables from a peer")
-		m.hold(0, chain.Mark{})
+		m.setAside()
+	case kind == Reopen:
+		m.spare = 0
 	case kind == Copy && errors.Is(err, ErrRefused):
 		m.host.Stop(err)
 	case kind == Copy:
@@ -114,7 +131,7 @@ func (m *Member) Ended(id uint64, err error) {
 		m.relay.retryAt = m.awake + recopyAfter
 	case kind == Stream:
 		m.logger.Warn("reading the database's log failed, and will be tried again", "error", err)
-		m.reader.mayEvict = false
+		m.streamEnded()
 	default:
 		m.logger.Debug("lost the upstream", "peer", m.feed.Peer, "error", err)
 		m.shun(m.feed.Peer, slowFor)

@@ -18,7 +18,7 @@ type Host interface {
 	// Call starts one statement on the control row, which ends in Answered or Failed within a
 	// bounded time. At most one is under way.
 	Call(Call)
-	// Feed stops the last feed and starts this one. Fetch and Copy first discard the replica.
+	// Feed stops the last feed and starts this one. One that Installs first stops using the replica.
 	Feed(Feed)
 	// Append adds a batch that continues the replica's chain.
 	Append(*chain.Batch)
@@ -40,6 +40,10 @@ type Disk struct {
 	Backlogged bool
 	// Costly is set on a reader whose successor would have to read a large transaction again.
 	Costly bool
+	// Call numbers the oldest call to the disk that has yet to return, if any. The Member sets Stalled
+	// when that has been the same for seconds.
+	Call    uint64
+	Stalled bool
 }
 
 // Row is the control row on the primary.
@@ -89,7 +93,12 @@ const (
 	Stream
 	// Copy evicts other nodes from the primary, makes the slot and copies the tables: Installed.
 	Copy
+	// Reopen takes up the replica that a Fetch was to replace, and has not: Installed.
+	Reopen
 )
+
+// Installs reports whether a feed ends with another replica.
+func (k FeedKind) Installs() bool { return k == Fetch || k == Copy || k == Reopen }
 
 // Feed is where a node gets its data from. It has one at a time.
 type Feed struct {

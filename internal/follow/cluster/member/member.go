@@ -49,6 +49,11 @@ type Member struct {
 	head    chain.Mark
 	disk    Disk
 	heads   trail
+	// diskCall is the last Disk.Call, which was first seen at diskCallAt.
+	diskCall   uint64
+	diskCallAt time.Duration
+	// spare is the history of a replica that is still on disk, while the node tries for a better one.
+	spare lsn.History
 	// hadData is set once the node has given up a replica.
 	hadData bool
 	// forked is a history whose nodes have been seen to disagree. It must be replaced.
@@ -92,7 +97,7 @@ func New(config Config, host Host) *Member {
 func (m *Member) Tick(now time.Duration) {
 	m.awake += min(now-m.tickedAt, 2*TickEvery)
 	m.now, m.tickedAt = now, now
-	m.disk = m.host.Disk()
+	m.watchDisk()
 	m.heads.record(m.awake, m.head.Position)
 	m.tendPeers()
 	m.watchLag()
@@ -100,6 +105,19 @@ func (m *Member) Tick(now time.Duration) {
 		m.tendRoster()
 	}
 	m.act()
+}
+
+func (m *Member) watchDisk() {
+	if m.disk = m.host.Disk(); m.disk.Call == 0 || m.disk.Call != m.diskCall {
+		m.diskCall, m.diskCallAt = m.disk.Call, m.awake
+	}
+	limit := dropAfter
+	if m.disk.Costly {
+		limit = longWorkFor
+	}
+	if m.disk.Stalled = m.awake-m.diskCallAt > limit; m.disk.Stalled {
+		m.complain("the disk does not answer", "for", (m.awake - m.diskCallAt).Round(time.Second))
+	}
 }
 
 // Leave hands on the node's duties and tells its peers that it is going.
@@ -160,6 +178,8 @@ type View struct {
 	Upstream string       `json:"upstream,omitempty"`
 	// Refused is set while the database refuses the node's login.
 	Refused bool `json:"refused,omitempty"`
+	// Stalled is set while its disk does not answer.
+	Stalled bool `json:"stalled,omitempty"`
 	// Unbacked is set on a reader whose peers have all been unable to stand by for some seconds.
 	Unbacked bool `json:"unbacked,omitempty"`
 	// Only the reader knows Roster and Confirmed.
@@ -182,7 +202,7 @@ type PeerView struct {
 // View describes the node.
 func (m *Member) View() View {
 	view := View{Address: m.address, Role: RoleFollower, History: m.history, Head: m.head.Position, Durable: m.disk.Durable, Upstream: m.feed.Peer}
-	if view.Refused = m.standing.refused; m.standing.standby {
+	if view.Refused, view.Stalled = m.standing.refused, m.disk.Stalled; m.standing.standby {
 		view.Role = RoleStandby
 	}
 	if p := m.leader(); p != nil {

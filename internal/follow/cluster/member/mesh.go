@@ -25,6 +25,8 @@ type Status struct {
 	Head    lsn.Position
 	Disk    Disk
 	Forked  lsn.History
+	// Spare is the history of a replica that the sender could go back to.
+	Spare lsn.History
 
 	// Term is set while the sender believes that it holds the lease, and Leading while its
 	// heartbeats also succeed. Version is then that of the control row.
@@ -213,7 +215,7 @@ func (m *Member) announce() {
 func (m *Member) status(withPeers bool) Status {
 	status := Status{
 		From: m.address, Incarnation: m.incarnation, Stamp: m.now, Database: m.database,
-		History: m.history, Head: m.head.Position, Disk: m.disk, Forked: m.forked,
+		History: m.history, Head: m.head.Position, Disk: m.disk, Forked: m.forked, Spare: m.spare,
 		Orphan: m.orphan(), Polling: m.polling(), Unfit: m.unfit(), Leaving: m.leaving, Load: m.load,
 		Loading: m.feed.Kind == Fetch || m.feed.partial,
 	}

@@ -33,6 +33,8 @@ type reader struct {
 	confirmed lsn.Position
 	// workingAt is when the slot was last being read, and hopefulAt when somebody last had the data.
 	workingAt, hopefulAt time.Duration
+	// readAt is when the slot last gave a commit.
+	readAt time.Duration
 
 	quorum  quorum
 	parents map[string]string
@@ -51,7 +53,7 @@ func (m *Member) takeOffice(row Row, l lease) {
 	m.standing.standby = false
 	m.reader = &reader{
 		term: row.Beat.Term, row: row, lease: l, mayEvict: true,
-		beatAt: longAgo, renewedAt: m.awake, workingAt: m.awake, hopefulAt: m.awake, backedAt: m.awake,
+		beatAt: longAgo, renewedAt: m.awake, workingAt: m.awake, hopefulAt: m.awake, readAt: m.awake, backedAt: m.awake,
 		quorum: quorum{metAt: m.awake},
 	}
 	m.relay.retryAt = m.awake
@@ -94,6 +96,10 @@ func (m *Member) renewed(row Row, l lease) {
 }
 
 func (m *Member) lead() {
+	if m.hasSuccessor() && (m.disk.Stalled || m.feed.Kind == Stream && m.feed.linked && !m.disk.Costly && !m.keepsUp(m.address)) {
+		m.giveWay("its disk does not keep up")
+		return
+	}
 	m.leadFeed()
 	r := m.reader
 	if r == nil || m.standing.call != nil {
@@ -108,6 +114,25 @@ func (m *Member) lead() {
 		r.beatNumber++
 		r.beats = enqueue(r.beats, beat{r.beatNumber, m.now})
 		m.ask(Call{Kind: Heartbeat, Beat: entry.Beat{Term: r.term, Number: r.beatNumber}})
+	}
+}
+
+// hasSuccessor reports whether a peer could do what this reader is doing.
+func (m *Member) hasSuccessor() bool {
+	if m.feed.Kind == Stream {
+		return m.reader.standby != ""
+	}
+	return len(m.livePeers(func(p *peer) bool { return !p.Unfit })) > 0
+}
+
+// streamEnded gives way if a stream has brought no commit, and none has come for a while. Heartbeats
+// are small, so they renew the lease over a link that loses the log.
+func (m *Member) streamEnded() {
+	r, s := m.reader, &m.standing
+	r.mayEvict = false
+	if m.feed.opened && m.head.Position == m.feed.After && r.standby != "" && m.awake-r.readAt > s.patience.stretch(giveWayAfter) {
+		s.patience.grow()
+		m.giveWay("it gets no log from the database")
 	}
 }
 
@@ -198,6 +223,9 @@ func (m *Member) recoverHistory() {
 	})
 	switch {
 	case r.wanted != nil && r.wanted.History != r.lease.History:
+	case m.feed.Kind == Reopen || len(holders) == 0 && m.spare == r.lease.History:
+		r.hopefulAt = m.awake
+		m.reopen()
 	case len(holders) == 0:
 		if waited, limit := m.awake-r.hopefulAt, m.waitForHolders(); waited >= limit {
 			m.logger.Warn("no node can continue the history, so the tables will be copied again")
@@ -229,6 +257,7 @@ func (m *Member) waitForHolders() time.Duration {
 		}
 	}
 	switch {
+	case len(m.livePeers(func(p *peer) bool { return p.Spare == l.History })) > 0:
 	case present == len(l.Roster):
 		return settleFor
 	case foreign > 0:
@@ -261,6 +290,7 @@ func (m *Member) Streamed(now time.Duration, id uint64, run *chain.Run) {
 	if m.feed.linked || m.findHead(run) {
 		if batch := run.Link(m.head); batch != nil {
 			m.append(batch)
+			m.reader.readAt = m.awake
 		}
 		m.noteBeat(run)
 	}

@@ -23,7 +23,7 @@ type relay struct {
 }
 
 // wantedHistory is the history to be on. A node gives up its own only on the primary's word.
-func (m *Member) wantedHistory() lsn.History { return cmp.Or(m.current, m.history) }
+func (m *Member) wantedHistory() lsn.History { return cmp.Or(m.current, m.history, m.spare) }
 
 func (m *Member) hasHistory(p *peer) bool {
 	return p.History != 0 && p.History == m.wantedHistory() && p.Forked != p.History
@@ -47,7 +47,7 @@ func (m *Member) watchLag() {
 		}
 	}
 	m.relay.best.record(m.awake, best)
-	if m.disk.Backlogged {
+	if m.disk.Backlogged || m.disk.Stalled && m.feed.partial {
 		m.feed.activeAt = m.awake // The feed is waiting for this node.
 	}
 	level := m.relay.best.at(m.awake-lagFor) <= m.head.Position
@@ -93,7 +93,7 @@ func (m *Member) choose(peers []*peer) *peer {
 // follow keeps the node supplied from its peers.
 func (m *Member) follow() {
 	switch {
-	case m.awake < m.relay.retryAt:
+	case m.awake < m.relay.retryAt, m.feed.Kind == Reopen:
 	case m.feed.Kind == Fetch && m.feed.History == m.wantedHistory():
 		if m.awake-m.feed.activeAt > m.relay.patience.stretch(transferFor) {
 			m.relay.patience.grow()
@@ -170,6 +170,9 @@ func (m *Member) fetch() {
 		return m.hasHistory(p) && (p.History != m.history || p.Head > m.head.Position)
 	})
 	if len(sources) == 0 || m.current == 0 {
+		if len(sources) == 0 && m.spare != 0 && m.spare == m.wantedHistory() {
+			m.reopen()
+		}
 		m.relay.suppliedAt = m.awake
 		return
 	}

@@ -98,14 +98,22 @@ func (m *Member) majorityAgrees() bool {
 			voters = append(voters, p.address)
 		}
 	}
-	votes := 0
+	votes, seats := 0, len(voters)
 	for _, address := range voters {
 		m.meet(address)
 		if p := m.peer(address); p == nil || p.Leaving || m.sound(p) {
 			votes++
+		} else if m.excused(p) {
+			seats--
 		}
 	}
-	return 2*votes > len(voters)
+	return 2*votes > seats
+}
+
+// excused reports whether a peer is known to be of no use, as against out of reach: its process has
+// ended, or it says so itself. Waiting for it would only make the database keep log.
+func (m *Member) excused(p *peer) bool {
+	return p.gone || m.live(p) && (p.Disk.Stalled || p.Disk.Backlogged)
 }
 
 // minFanout is the number of nodes that the reader feeds itself before the relay gets a second level.

@@ -53,7 +53,7 @@ func (m *Member) polling() bool { return m.awake-m.standing.polledAt < silentAft
 
 func (m *Member) unfit() bool {
 	s := &m.standing
-	return m.awake < s.unfitUntil || s.call != nil && m.awake-s.call.askedAt > slowCall
+	return m.awake < s.unfitUntil || m.disk.Stalled || s.call != nil && m.awake-s.call.askedAt > slowCall
 }
 
 func (m *Member) noteLeader(p *peer, old Status) {

@@ -70,6 +70,7 @@ type Network struct {
 	handler  Handler
 	logger   *slog.Logger
 	warnings rate.Sometimes
+	lobby    lobby
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -88,7 +89,7 @@ func New(listener net.Listener, secret, alternate string, handler Handler, logge
 	}
 	n := &Network{
 		listener: listener, tls: config, handler: handler, logger: logger,
-		warnings: rate.Sometimes{Interval: 10 * time.Second}, links: map[string]*link{},
+		warnings: rate.Sometimes{Interval: 10 * time.Second}, links: map[string]*link{}, lobby: lobby{room: lobbyRoom()},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return n, nil
@@ -98,7 +99,7 @@ func New(listener net.Listener, secret, alternate string, handler Handler, logge
 func (n *Network) Start() {
 	n.workers.Go(func() {
 		for {
-			socket, err := n.listener.Accept()
+			socket, err := n.accept()
 			switch {
 			case errors.Is(err, net.ErrClosed):
 				return
@@ -120,17 +121,27 @@ func (n *Network) Close() {
 	n.workers.Wait()
 }
 
-func (n *Network) serve(accepted net.Conn) {
+func (n *Network) accept() (net.Conn, error) {
+	accepted, err := n.listener.Accept()
+	if err != nil {
+		return nil, err
+	}
 	socket, err := nonblock.Wrap(accepted)
 	if err != nil {
-		return
+		return nil, err
 	}
+	n.lobby.enter(socket)
+	return socket, nil
+}
+
+func (n *Network) serve(socket net.Conn) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
 	conn := tls.Server(socket, n.tls)
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
-	if err := conn.Handshake(); err != nil {
+	err := conn.Handshake()
+	if n.lobby.leave(socket); err != nil {
 		n.explain(socket.RemoteAddr().String(), err)
 		return
 	}

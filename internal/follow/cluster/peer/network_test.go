@@ -134,3 +134,32 @@ func TestNodesAtNeighbouringStepsOfARotationTalk(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleStrangersAreClosedAndKeepNoPeerOut(t *testing.T) {
+	e := listen(t, "secret")
+	e.lobby.mu.Lock()
+	e.lobby.room = minLobby
+	e.lobby.mu.Unlock()
+	var idle []net.Conn
+	for range 3 * minLobby {
+		socket, err := net.Dial("tcp", e.address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+		idle = append(idle, socket)
+	}
+	for i, socket := range idle[:2*minLobby] {
+		_ = socket.SetDeadline(time.Now().Add(handshakeTimeout / 2))
+		if _, err := socket.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+			t.Fatalf("connection %d: %v", i, err)
+		}
+	}
+	receiver, err := e.Open(t.Context(), e.address, Request{Kind: Checkpoint}, func(int) {})
+	if err == nil {
+		_, err = receiver.Frame()
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}

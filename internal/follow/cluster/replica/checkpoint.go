@@ -18,6 +18,8 @@ import (
 
 const (
 	checkpointName = "checkpoint"
+	// arrivingName holds a peer's checkpoint until it is whole.
+	arrivingName = "arriving"
 	// format rises whenever the copies of earlier releases cannot be read or trusted.
 	format = 2
 	// minCheckpointGapBytes keeps small tables from being written out again and again.
@@ -34,6 +36,8 @@ type header struct {
 	History lsn.History
 	Mark    chain.Mark
 	Catalog json.RawMessage
+	// Purged is the position up to which the log is not kept, because it has rows of a table that is gone.
+	Purged lsn.Position
 }
 
 func readHeader(source *bufio.Reader) (h header, err error) {
@@ -83,15 +87,16 @@ type Progress func(bytes int) error
 // Write implements io.Writer.
 func (p Progress) Write(data []byte) (int, error) { return len(data), p(len(data)) }
 
-func writeCheckpoint(dir vfs.Dir, history lsn.History, mark chain.Mark, snapshot store.Snapshot, progress Progress) (size int64, err error) {
-	catalog, err := snapshot.Catalog().Encode()
-	if err != nil {
+// writeCheckpoint fills in the header's format and catalog.
+func writeCheckpoint(dir vfs.Dir, h header, snapshot store.Snapshot, progress Progress) (size int64, err error) {
+	h.Format = format
+	if h.Catalog, err = snapshot.Catalog().Encode(); err != nil {
 		return 0, err
 	}
 	count := Progress(func(bytes int) error { size += int64(bytes); return progress(bytes) })
 	err = changelog.WriteFile(dir, checkpointName, func(file io.Writer) error {
 		file = io.MultiWriter(file, count)
-		if err := json.NewEncoder(file).Encode(header{format, history, mark, catalog}); err != nil {
+		if err := json.NewEncoder(file).Encode(h); err != nil {
 			return err
 		}
 		compressor := s2.NewWriter(file, s2.WriterConcurrency(1), s2.WriterBlockSize(compressBlockBytes))
@@ -108,7 +113,7 @@ func Create(dir vfs.Dir, options Options, history lsn.History, tables *store.Sto
 	}
 	pin := tables.PinHead()
 	defer pin.Release()
-	if _, err := writeCheckpoint(dir, history, chain.Origin(history, tables.Head()), pin.Snapshot(), progress); err != nil {
+	if _, err := writeCheckpoint(dir, header{History: history, Mark: chain.Origin(history, tables.Head())}, pin.Snapshot(), progress); err != nil {
 		return nil, err
 	}
 	return Open(dir, options)
@@ -122,15 +127,18 @@ func (r *Replica) Send(peer io.Writer) error {
 	})
 }
 
-// Receive replaces whatever a directory holds with a checkpoint that a peer sends.
+// Receive replaces whatever a directory holds with a checkpoint that a peer sends, once all of it has come.
 func Receive(dir vfs.Dir, options Options, peer io.Reader) (*Replica, error) {
-	if err := erase(dir); err != nil {
-		return nil, err
-	}
-	err := changelog.WriteFile(dir, checkpointName, func(file io.Writer) error {
+	err := changelog.WriteFile(dir, arrivingName, func(file io.Writer) error {
 		_, err := io.Copy(file, peer)
 		return err
 	})
+	if err == nil {
+		err = erase(dir)
+	}
+	if err == nil {
+		err = errors.Join(dir.Rename(arrivingName, checkpointName), dir.Sync())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -161,13 +169,14 @@ func (r *Replica) CheckpointBytes() int64 {
 // Maintain writes a new checkpoint if one is due, and trims the log. It runs beside the writer of
 // the tables.
 func (r *Replica) Maintain(tables *store.Store, progress Progress) (wrote bool, err error) {
-	if target, due := r.checkpointTarget(tables); due {
-		if wrote, err = r.checkpoint(tables, target, progress); err != nil {
+	target, due := r.checkpointTarget(tables)
+	if purged := r.purgeThrough(tables, target); due || purged > r.purged {
+		if wrote, err = r.checkpoint(tables, target, purged, progress); err != nil {
 			return false, err
 		}
 	}
 	// The log before the checkpoint is for peers that are behind, or still receiving the last one.
-	err = r.log.Trim(min(r.base, r.log.Within(r.options.MaxLogBytes)))
+	err = r.log.Trim(min(r.base, max(r.purged, r.log.Within(r.options.MaxLogBytes))))
 	start, _ := r.log.Bounds()
 	if large := r.large.Load(); large != nil && large.Last.Position <= start {
 		r.large.Store(nil) // It would keep its segment on the disk.
@@ -191,9 +200,24 @@ func (r *Replica) checkpointTarget(tables *store.Store) (target lsn.Position, du
 	return target, target > r.base && (backlog-r.log.BytesAfter(target) >= gap || backlog > limit)
 }
 
+// purgeThrough gives the end of the log that has rows of tables which are gone, as far as a checkpoint at
+// target would let it be trimmed. Such a table may have been left out to keep it off the disks. The
+// log is cut for one at a time, so a run of migrations costs at most one checkpoint for each history's length.
+func (r *Replica) purgeThrough(tables *store.Store, target lsn.Position) lsn.Position {
+	if r.purging <= r.purged {
+		r.purging = tables.LastRemoval()
+	}
+	if r.purging > r.purged {
+		if end, cut := r.log.Cut(r.purging); cut && end <= target {
+			return end
+		}
+	}
+	return r.purged
+}
+
 // checkpoint writes the tables as of the end of the batch that holds target. If they have moved on
 // meanwhile, or are in the middle of that batch, it leaves the work to the next call.
-func (r *Replica) checkpoint(tables *store.Store, target lsn.Position, progress Progress) (bool, error) {
+func (r *Replica) checkpoint(tables *store.Store, target, purged lsn.Position, progress Progress) (bool, error) {
 	pin, err := tables.Pin(target)
 	if errors.Is(err, store.ErrTooOld) {
 		return false, nil
@@ -209,12 +233,12 @@ func (r *Replica) checkpoint(tables *store.Store, target lsn.Position, progress 
 		return false, err
 	}
 	mark := batch.Last
-	size, err := writeCheckpoint(r.dir, r.history, mark, pin.At(mark.Position), progress)
+	size, err := writeCheckpoint(r.dir, header{History: r.history, Mark: mark, Purged: purged}, pin.At(mark.Position), progress)
 	if err != nil {
 		return false, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.base, r.baseBytes = mark.Position, size
+	r.base, r.baseBytes, r.purged = mark.Position, size, purged
 	return true, nil
 }

@@ -74,3 +74,23 @@ func TestAHugeBatchStaysOnDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallBatchLetsGoOfItsSpool(t *testing.T) {
+	dir := vfs.NewMemory()
+	r, err := Create(dir, Options{MaxLogBytes: 16 << 20}, 7, store.New(store.Options{}), func(int) error { return nil })
+	testkit.Check(t, err)
+	part, err := entry.NewPart([]entry.Op{{Kind: entry.Insert, Table: 1, New: value.NewRow(value.Int(1))}}).Shelve(spool.New(dir))
+	testkit.Check(t, err)
+	run, _, err := chain.NewRun([]*entry.Entry{{Position: 5, CommitMicros: 1, Parts: []*entry.Part{part}}}, nil)
+	testkit.Check(t, err)
+	r.Append(run.Link(chain.Origin(7, 0)))
+	for range shelvedSyncs + 1 {
+		testkit.Check(t, r.Sync())
+	}
+	cursor := r.Cursor(0)
+	defer cursor.Close()
+	batches, _, err := cursor.Next()
+	if testkit.Check(t, err); len(batches) != 1 || batches[0].Parts[0] == part {
+		t.Errorf("of %d batches, the first still refers to the spool", len(batches))
+	}
+}

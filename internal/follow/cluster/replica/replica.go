@@ -7,9 +7,8 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -33,6 +32,9 @@ func (o Options) segmentBytes() int64 { return min(changelog.DefaultSegmentBytes
 // tailBytes is how much of the synced log also stays in memory, for readers that are nearly current.
 func (o Options) tailBytes() int64 { return min(16<<20, o.MaxLogBytes/8) }
 
+// shelvedSyncs is how long the tail keeps a batch that has a spool, however small. The spool goes with it.
+const shelvedSyncs = 50
+
 // unsyncedBytes is how far the disk may fall behind before the replica is backlogged.
 func (o Options) unsyncedBytes() int64 { return min(256<<20, o.MaxLogBytes/2) }
 
@@ -45,6 +47,14 @@ type Replica struct {
 	// large is the last batch that was read and left its parts in the log. Checking it can take longer
 	// than a peer waits, which then gets it at once when it asks again.
 	large atomic.Pointer[chain.Batch]
+
+	// These belong to Maintain. purged is as in the header, and purging is the removal that is next to be purged.
+	purged, purging lsn.Position
+	// shelved belongs to Sync. It is the last batch in the tail that keeps a spool, and the syncs since it came.
+	shelved struct {
+		position lsn.Position
+		syncs    int
+	}
 
 	mu      sync.Mutex
 	head    chain.Mark
@@ -67,6 +77,9 @@ type Replica struct {
 // Open recovers the replica in a directory. The error matches fs.ErrNotExist if there is none, and
 // changelog.ErrCorrupt if it cannot be trusted.
 func Open(dir vfs.Dir, options Options) (*Replica, error) {
+	if err := changelog.Discard(dir, arrivingName); err != nil {
+		return nil, err
+	}
 	header, size, err := openHeader(dir)
 	if err != nil {
 		return nil, err
@@ -78,7 +91,7 @@ func Open(dir vfs.Dir, options Options) (*Replica, error) {
 	}
 	r := &Replica{
 		dir: dir, options: options, history: header.History, log: log,
-		head: header.Mark, catalog: header.Catalog, base: base, baseBytes: size, grown: make(chan struct{}),
+		head: header.Mark, catalog: header.Catalog, base: base, baseBytes: size, purged: header.Purged, grown: make(chan struct{}),
 	}
 	if err := r.recover(); err != nil {
 		log.Close()
@@ -120,7 +133,7 @@ func (r *Replica) advance(batch *chain.Batch) {
 
 // erase removes the replica in a directory, which must not be open.
 func erase(dir vfs.Dir) error {
-	if err := dir.Remove(checkpointName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := changelog.Discard(dir, checkpointName); err != nil {
 		return err
 	}
 	if err := dir.Sync(); err != nil {
@@ -202,7 +215,9 @@ func (r *Replica) Sync() error {
 		if err != nil {
 			return err
 		}
-		bytes += int64(batch.Bytes())
+		if bytes += int64(batch.Bytes()); slices.ContainsFunc(batch.Parts, (*entry.Part).Shelved) {
+			r.shelved.position, r.shelved.syncs = batch.Last.Position, 0
+		}
 	}
 	if err := r.log.Sync(); err != nil {
 		return err
@@ -211,7 +226,8 @@ func (r *Replica) Sync() error {
 	defer r.mu.Unlock()
 	r.unsynced -= len(batches)
 	r.unsyncedBytes -= bytes
-	for r.tailBytes-r.unsyncedBytes > r.options.tailBytes() {
+	r.shelved.syncs++
+	for r.tailBytes-r.unsyncedBytes > r.options.tailBytes() || r.shelved.syncs > shelvedSyncs && len(r.tail) > 0 && r.tail[0].Last.Position <= r.shelved.position {
 		r.tailBytes -= int64(r.tail[0].Bytes())
 		r.tail[0], r.tail = nil, r.tail[1:]
 	}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
@@ -70,7 +71,8 @@ func (n *node) noteSynced() {
 	n.w.synced[history][n.place] = max(n.w.synced[history][n.place], durable)
 }
 
-// checkConfirm: the slot lets go only of what a majority of the roster has synced.
+// checkConfirm: the slot lets go only of what a majority of the roster has synced, and
+// a reader goes on alone only if it knows that the rest of its roster is of no use.
 func (n *node) checkConfirm(position lsn.Position) {
 	roster, holders := n.member.View().Roster, 0
 	for _, address := range roster {
@@ -78,7 +80,8 @@ func (n *node) checkConfirm(position lsn.Position) {
 			holders++
 		}
 	}
-	if 2*holders <= len(roster) || n.w.together && len(roster) == 1 {
+	deserted := len(roster) == 1 && slices.ContainsFunc(n.w.primary.company, func(other string) bool { return other != roster[0] && !n.w.machine(other).excused })
+	if 2*holders <= len(roster) || n.w.together && deserted {
 		n.w.violate("%s confirmed %s, which only %d of %v had synced", n.machine.address, position, holders, roster)
 	}
 }

@@ -81,6 +81,8 @@ var (
 	mute         = fault{"peers cannot hear it", func(w *world, m *machine) func() { return w.cut([]int{m.place}, w.others(m.place)) }}
 	deaf         = fault{"it cannot hear peers", func(w *world, m *machine) func() { return w.cut(w.others(m.place), []int{m.place}) }}
 	slowDisk     = fault{"slow disk", func(_ *world, m *machine) func() { m.slowDisk++; return func() { m.slowDisk-- } }}
+	stalledDisk  = fault{"stalled disk", func(_ *world, m *machine) func() { m.stalled = true; return func() { m.stalled = false } }}
+	starved      = fault{"it gets no log from the primary", func(_ *world, m *machine) func() { m.starved = true; return func() { m.starved = false } }}
 	slowTables   = fault{"slow tables", func(_ *world, m *machine) func() { m.slowTables++; return func() { m.slowTables-- } }}
 	emptyDisk    = fault{"empty disk", func(_ *world, m *machine) func() { m.kill(); m.disk = vfs.NewMemory(); return m.start }}
 	killAll      = fault{"kill all", func(w *world, _ *machine) func() {

@@ -18,6 +18,9 @@ import (
 // senderTimeout is how long the primary keeps a replication connection that has gone quiet.
 const senderTimeout = 10 * second
 
+// silentStream is how long the source keeps a stream on which nothing comes.
+const silentStream = 4 * second
+
 type feed struct {
 	member.Feed
 	n       *node
@@ -28,7 +31,7 @@ func (n *node) Feed(next member.Feed) {
 	if old := n.feed.session; old != nil {
 		n.w.transmit(n.place, n.w.primary.process, func() { old.expires = 0 })
 	}
-	if next.Kind == member.Fetch || next.Kind == member.Copy {
+	if next.Kind.Installs() {
 		n.held = nil
 	}
 	f := &feed{Feed: next, n: n}
@@ -38,6 +41,8 @@ func (n *node) Feed(next member.Feed) {
 		f.onPeer(f.follow)
 	case member.Fetch:
 		f.onPeer(f.fetch)
+	case member.Reopen:
+		f.reopen()
 	case member.Stream:
 		n.checkCatalog()
 		head := n.held.head.Position
@@ -136,6 +141,21 @@ func (f *feed) fetch(peer *node, held *holding) {
 		f.install(peer.place, func() (*replica.Replica, error) {
 			return replica.Receive(f.n.machine.disk, f.n.machine.options(), &checkpoint)
 		})
+	})
+}
+
+func (f *feed) reopen() {
+	n := f.n
+	n.w.after(n.w.between(ms, second), n.process, func() {
+		if n.feed != f {
+			return
+		}
+		held, err := replica.Open(n.machine.disk, n.machine.options())
+		if err == nil && held.History() == f.History {
+			f.install(n.place, func() (*replica.Replica, error) { return held, nil })
+		} else {
+			n.member.Ended(f.ID, errClosed)
+		}
 	})
 }
 
@@ -258,6 +278,10 @@ func (f *feed) stream(head lsn.Position) {
 		}
 		f.session.expires = w.now + senderTimeout
 		maps.DeleteFunc(p.slots, func(generation uint64, _ lsn.Position) bool { return generation != f.Generation })
+		if f.n.machine.starved {
+			w.after(silentStream, f.n.process, func() { f.n.member.Ended(f.ID, errTimeout) })
+			return
+		}
 		run := p.runAfter(sent, head)
 		if run == nil || w.now < p.decodingUntil {
 			p.waiters = append(p.waiters, pump)

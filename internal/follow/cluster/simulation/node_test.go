@@ -29,6 +29,10 @@ type machine struct {
 	dark bool
 	// slowDisk and slowTables count the faults that delay syncing and applying.
 	slowDisk, slowTables int
+	// stalled is set while no sync returns, and starved while its streams from the primary bring nothing.
+	stalled, starved bool
+	// excused is set once a peer may have had reason not to wait for the node: its port was closed, or it could take no log.
+	excused bool
 }
 
 func newMachine(w *world, place int) *machine {
@@ -158,7 +162,7 @@ func quiet(int) error { return nil }
 
 func (n *node) sync() {
 	h := n.held
-	if h == nil {
+	if h == nil || n.machine.stalled {
 		return
 	}
 	err := h.Sync()
@@ -240,6 +244,10 @@ func (n *node) Disk() (disk member.Disk) {
 		disk.Start, disk.Durable = n.held.Bounds()
 		disk.Backlogged = n.held.Backlogged()
 	}
+	if n.machine.stalled {
+		disk.Call = 1
+	}
+	n.machine.excused = n.machine.excused || disk.Backlogged || n.machine.stalled
 	return disk
 }
 
@@ -248,6 +256,7 @@ func (n *node) Send(to string, status member.Status) {
 	if peer := target.node; !peer.dead {
 		n.w.post(n.place, peer.process, func() { peer.member.Receive(peer.clock(), status) })
 	} else if !target.dark {
+		target.excused = true
 		n.w.post(target.place, n.process, func() { n.member.Gone(to) })
 	}
 }

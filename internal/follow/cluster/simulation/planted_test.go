@@ -17,7 +17,7 @@ var planted = flag.Bool("planted", false, "check that the seeds find planted bug
 var bugs = []struct{ name, file, right, wrong string }{
 	{"confirms what only the reader has", "../member/roster.go", "positions[(len(positions)-1)/2]", "positions[len(positions)-1]"},
 	{"counts a disk of another history", "../member/roster.go", "p != nil && p.History == m.history", "p != nil"},
-	{"a reader that is cut off shrinks the roster", "../member/roster.go", "return 2*votes > len(voters)", "return true"},
+	{"a reader that is cut off shrinks the roster", "../member/roster.go", "return 2*votes > seats", "return true"},
 	{"trusts a restored primary", "../member/reader.go", " && items[i].CommitMicros == m.head.CommitMicros", ""},
 	{"streams across a gap", "../member/reader.go", "m.feed.opened, m.feed.linked = true, m.head.Position == confirmed\n\t} else {\n\t\tm.start(Feed{})",
 		"m.feed.opened, m.feed.linked = true, m.head.Position == confirmed\n\t} else {\n\t\tm.feed.opened, m.feed.linked = true, true"},
@@ -27,7 +27,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"believes a vouch meant for an earlier process", "../member/mesh.go", "status.For != m.incarnation", "status.For == 0"},
 	{"joins batches by position alone", "../chain/batch.go", "if b.Prev == head {\n\t\treturn b, nil", "if b.Prev.Position == head.Position {\n\t\tb.Prev = head\n\t\treturn b, nil"},
 	{"forgets a change of catalog", "../replica/replica.go", "len(batch.Catalog) > 0", "false"},
-	{"trims past the checkpoint", "../replica/checkpoint.go", "min(r.base, r.log.Within(r.options.MaxLogBytes))", "r.log.Within(r.options.MaxLogBytes/8)"},
+	{"trims past the checkpoint", "../replica/checkpoint.go", "min(r.base, max(r.purged, r.log.Within(r.options.MaxLogBytes)))", "r.log.Within(r.options.MaxLogBytes/8)"},
 	{"does not sync the log", "../../changelog/log.go", "l.failure = l.file.Sync()", "l.failure = nil"},
 	{"renames a checkpoint before syncing it", "../../changelog/file.go", "if err := file.Sync(); err != nil", "if err := error(nil); err != nil"},
 	{"resumes across histories", "../../../live/engine/resume.go", "case from.History != ep.history:", "case false:"},

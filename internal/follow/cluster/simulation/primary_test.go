@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -77,6 +78,8 @@ type primary struct {
 	w *world
 	// name changes at each restart.
 	name member.Database
+	// company is the last roster of several nodes.
+	company []string
 	// savedSlots is where the slots go back to in a crash.
 	savedSlots map[uint64]lsn.Position
 	// byMicros finds any commit that was ever made.
@@ -179,6 +182,10 @@ func (p *primary) execute(call member.Call) (member.Row, error) {
 		p.row.Version++
 		if p.row.Document = call.Document; call.Kind == member.Seize {
 			p.row.Beat = call.Beat
+		}
+		var lease struct{ Roster []string }
+		if json.Unmarshal([]byte(call.Document), &lease) == nil && len(lease.Roster) > 1 {
+			p.company = lease.Roster
 		}
 		p.commit(entry.Beat{})
 	case member.Heartbeat:

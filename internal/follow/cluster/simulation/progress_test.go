@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/follow/entry"
 )
 
 func TestNobodyCountsAsTheReaderWhileTheDatabaseIsFrozen(t *testing.T) {
@@ -55,4 +56,78 @@ func TestANewNodeThatIsFirstUpWaitsForTheRoster(t *testing.T) {
 	if w.settle(10 * second); w.primary.copies != 1 {
 		t.Errorf("%d copies", w.primary.copies)
 	}
+}
+
+func TestAReaderThatMakesNoProgressGivesWay(t *testing.T) {
+	for _, f := range []fault{stalledDisk, starved} {
+		for _, nodes := range []int{2, 3} {
+			w := running(t, 1, nodes)
+			reader := w.reader()
+			undo := f.begin(w, reader)
+			w.run(10 * second)
+			if next := w.reader(); next == nil || next == reader || !next.node.fresh() || w.slotAge() > second {
+				t.Errorf("%s, %d nodes: the slot is %v behind", f.name, nodes, w.slotAge())
+			}
+			undo()
+			if w.settle(5 * second); w.primary.copies != 1 {
+				t.Errorf("%s: %d copies", f.name, w.primary.copies)
+			}
+		}
+	}
+}
+
+func TestTheSlotWaitsForNoNodeThatIsKnownToBeOfNoUse(t *testing.T) {
+	for _, f := range []fault{kill, stalledDisk} {
+		w := running(t, 1, 2)
+		f.begin(w, w.machines[1-w.reader().place])
+		if w.run(7 * second); w.slotAge() > second {
+			t.Errorf("%s: the slot is %v behind", f.name, w.slotAge())
+		}
+	}
+}
+
+// The reader comes back with a shorter log and tells a migration in its own way, so the others ask it
+// for its tables. It is then lost with its disk.
+func TestNodesGoBackToTheirTablesIfAFetchFails(t *testing.T) {
+	w := running(t, 1, 3)
+	source := w.reader()
+	stalledDisk.begin(w, source)
+	others := w.others(source.place)
+	for _, place := range others {
+		stalledDisk.begin(w, w.machines[place])
+	}
+	c := w.primary.commit(entry.Beat{})
+	c.migrate("retold")
+	c.Ops = append(c.Ops, entry.Op{Kind: entry.SetCatalog, Catalog: c.catalog})
+	w.run(100 * ms)
+	rejoin := w.sever(others, []int{w.primary.place, source.place})
+	source.cutPower()
+	for _, m := range w.machines {
+		m.stalled = false
+	}
+	source.start()
+	w.runUntil(10*second, func() bool { return source.node.fresh() })
+	rejoin()
+	if !w.runUntil(10*second, func() bool { return w.machines[others[0]].node.held == nil && w.machines[others[1]].node.held == nil }) {
+		t.Fatal("the others have not both begun to fetch")
+	}
+	emptyDisk.begin(w, source)()
+	if w.settle(20 * second); w.primary.copies != 1 {
+		t.Errorf("%d copies", w.primary.copies)
+	}
+}
+
+// These faults come on top of the others, in seeds of their own.
+func TestSeedsWithStalls(t *testing.T) {
+	eachSeed(t, max(1, *seeds/4), func(seed uint64) {
+		w := newWorld(seed, 2+int(seed%3))
+		w.boot(3, 0)
+		w.settle(10 * second)
+		w.together = true
+		w.torment(append([]fault{stalledDisk, starved, stalledDisk, starved}, mild...), 20*second, 12*second)
+		w.run(3 * second)
+		if w.settle(15 * second); w.violation != nil || w.primary.copies != 1 {
+			t.Errorf("seed %d: %d copies, %v", seed, w.primary.copies, w.violation)
+		}
+	})
 }

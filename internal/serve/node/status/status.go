@@ -62,8 +62,9 @@ type Node struct {
 	State    State       `json:"state"`
 	Role     member.Role `json:"role,omitempty"`
 	Upstream string      `json:"upstream,omitempty"`
-	// Refused and Unbacked are as in member.View.
+	// Refused, Stalled and Unbacked are as in member.View.
 	Refused  bool         `json:"refused,omitempty"`
+	Stalled  bool         `json:"stalled,omitempty"`
 	Unbacked bool         `json:"unbacked,omitempty"`
 	Version  string       `json:"version,omitempty"`
 	UptimeS  float64      `json:"uptime_s"`
@@ -217,6 +218,9 @@ func (c *Cluster) diagnose() {
 		}
 		if n.Refused {
 			problem("The database refuses the login of %s, so it cannot become the reader. See its log.", n.Address)
+		}
+		if n.Stalled {
+			problem("The disk of %s does not answer.", n.Address)
 		}
 		if n.Unbacked {
 			problem("No node stands by to take over from %s.", n.Address)

@@ -77,11 +77,12 @@ func TestTheTimelineShowsEachPeriodAlone(t *testing.T) {
 	}
 }
 
-func TestTroubleWithTheDatabaseIsAProblemThoughAllAreReady(t *testing.T) {
+func TestTroubleIsAProblemThoughAllAreReady(t *testing.T) {
 	reader := Node{Address: "a:1", State: Ready, Role: member.RoleReader}
 	for _, nodes := range [][2]Node{
 		{reader, {Address: "b:1", State: Ready, Role: member.RoleReader}},
 		{reader, {Address: "b:1", State: Ready, Refused: true}},
+		{reader, {Address: "b:1", State: Ready, Stalled: true}},
 		{{Address: "a:1", State: Ready, Role: member.RoleReader, Unbacked: true}, {Address: "b:1", State: Ready}},
 	} {
 		if c := Merge([]Report{{Node: nodes[0]}, {Node: nodes[1]}}); len(c.Problems) != 1 {
