@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -268,16 +267,22 @@ func replaceElements(args []value.Value) (value.Value, error) {
 
 // splitToArray splits into characters if the separator is NULL, and not at all if it is empty.
 func splitToArray(args []value.Value) (value.Value, error) {
-	text, separator, limit := args[0].Str(), args[1].Str(), maxElements+1
+	text, separator := args[0].Str(), args[1].Str()
 	switch {
 	case args[0].IsNull():
 		return value.Null, nil
 	case text == "":
 		return value.Array(nil), nil
 	case separator == "" && !args[1].IsNull():
-		limit = 1
+		separator = "\x00" // No text holds it.
 	}
-	return textArray(strings.SplitN(text, separator, limit), optional(args, 2, value.Null))
+	var parts []string
+	for part := range split(text, separator) {
+		if parts = append(parts, part); len(parts) > maxElements {
+			break
+		}
+	}
+	return textArray(parts, optional(args, 2, value.Null))
 }
 
 // textArray lists texts, with NULL for those that equal null.

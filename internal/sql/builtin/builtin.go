@@ -57,6 +57,8 @@ type Aggregate struct {
 	// values that the order's columns point to.
 	New func(distinct bool, order []value.Order) Accumulator
 
+	// slide, if set, starts an accumulator whose inputs come and go in their order.
+	slide func() Accumulator
 	body  aggregateBody
 	style *value.Style
 }

@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,6 +21,9 @@ func defineJSONAccess(r *registry) {
 			finish := finisher(form.result)
 			for _, key := range []string{"text", "int4"} {
 				r.def(fmt.Sprintf("%s(%s, %s) %s", form.step, t, key, form.result), func(a []value.Value) (value.Value, error) {
+					if err := a[0].CheckEscapes(); err != nil {
+						return value.Null, err
+					}
 					return finish(child(a[0], a[0].Document(), a[1]))
 				}).Infallible = t == value.BaseJSONB
 			}
@@ -118,17 +122,20 @@ func pathIndex(step string) (index int, ok bool) {
 }
 
 func descend(root value.Value, path []value.Value) (d value.Document, err error) {
+	if slices.Contains(path, value.Null) {
+		return "", nil
+	}
+	if err := root.CheckEscapes(); err != nil {
+		return "", err
+	}
 	d, steps := root.Document(), 0
 	for _, step := range path {
 		if steps += len(d); steps > maxSteps+4*root.Size() {
 			return "", errTooComplex
 		}
-		switch index, numbered := pathIndex(step.Str()); {
-		case step.IsNull():
-			return "", nil
-		case d[0] == '[' && numbered:
+		if index, numbered := pathIndex(step.Str()); d[0] == '[' && numbered {
 			d = item(d, index)
-		default:
+		} else {
 			d, err = child(root, d, step)
 		}
 		if err != nil || d == "" {

@@ -7,6 +7,8 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
+var errSubscripts = sqlerr.New(arraySubscriptError, "wrong number of array subscripts")
+
 // defineJSONB declares what searches and edits jsonb.
 func defineJSONB(r *registry) {
 	r.def("@>(jsonb, jsonb) bool", binary(jsonbContains))
@@ -18,18 +20,23 @@ func defineJSONB(r *registry) {
 	}
 	r.def("||(jsonb, jsonb) jsonb", binary(jsonbConcat))
 	r.def("-(jsonb, text) jsonb", func(a []value.Value) (value.Value, error) { return deleteKeys(a[0], a[1:]) })
-	r.def("-(jsonb, text[]) jsonb", func(a []value.Value) (value.Value, error) { return deleteKeys(a[0], a[1].Elements()) })
+	r.def("-(jsonb, text[]) jsonb", func(a []value.Value) (value.Value, error) {
+		if len(a[1].Dimensions()) > 1 {
+			return value.Null, errSubscripts
+		}
+		return deleteKeys(a[0], a[1].Elements())
+	})
 	r.def("-(jsonb, int4) jsonb", func(a []value.Value) (value.Value, error) {
 		if err := expectJSON(a[0], value.JSONArray, "delete by index from"); err != nil {
 			return value.Null, err
 		}
-		return editPath(a[0], []value.Value{value.Text(a[1].String())}, deleteChild)
+		return editPath(a[0], value.Array([]value.Value{value.Text(a[1].String())}), deleteChild)
 	})
 	r.def("#-(jsonb, text[]) jsonb", func(a []value.Value) (value.Value, error) {
-		if isEmpty(a[0]) {
+		if isEmpty(a[0]) && len(a[1].Dimensions()) <= 1 {
 			return a[0], nil
 		}
-		return editPath(a[0], a[1].Elements(), deleteChild)
+		return editPath(a[0], a[1], deleteChild)
 	})
 	for _, types := range []string{"(jsonb, text[], jsonb) jsonb", "(jsonb, text[], jsonb, bool) jsonb"} {
 		r.def("jsonb_set"+types, jsonbSet)
@@ -66,7 +73,8 @@ func jsonbContains(a, b value.Value) (value.Value, error) {
 }
 
 func treeContains(outer, inner *value.Tree, steps *int) bool {
-	if *steps--; *steps < 0 || outer.Type != inner.Type || value.Compare(outer.Scalar, inner.Scalar) != 0 {
+	const bytesPerStep = 32
+	if *steps -= 1 + (outer.Scalar.Size()+inner.Scalar.Size()+len(inner.Key))/bytesPerStep; *steps < 0 || outer.Type != inner.Type || value.Compare(outer.Scalar, inner.Scalar) != 0 {
 		return false
 	}
 	for i := range inner.Children {
@@ -180,8 +188,11 @@ func deleteChild(p place) error {
 }
 
 // editPath changes the place at the end of a path, if every step before the last exists.
-func editPath(v value.Value, path []value.Value, edit func(place) error) (value.Value, error) {
-	root := v.Tree()
+func editPath(v, steps value.Value, edit func(place) error) (value.Value, error) {
+	if len(steps.Dimensions()) > 1 {
+		return value.Null, errSubscripts
+	}
+	root, path := v.Tree(), steps.Elements()
 	if !isContainer(&root) {
 		return value.Null, invalidParameter("cannot change a path in a scalar")
 	}
@@ -220,10 +231,10 @@ func editPath(v value.Value, path []value.Value, edit func(place) error) (value.
 
 func jsonbSet(args []value.Value) (value.Value, error) {
 	create := optional(args, 3, value.True).IsTrue()
-	if !create && isEmpty(args[0]) {
+	if !create && isEmpty(args[0]) && len(args[1].Dimensions()) <= 1 {
 		return args[0], nil
 	}
-	return editPath(args[0], args[1].Elements(), func(p place) error {
+	return editPath(args[0], args[1], func(p place) error {
 		if !p.found && !create {
 			return nil
 		}
@@ -234,7 +245,7 @@ func jsonbSet(args []value.Value) (value.Value, error) {
 }
 
 func jsonbInsert(args []value.Value) (value.Value, error) {
-	return editPath(args[0], args[1].Elements(), func(p place) error {
+	return editPath(args[0], args[1], func(p place) error {
 		switch {
 		case p.found && p.parent.Type == value.JSONObject:
 			return invalidParameter("cannot replace existing key")

@@ -58,6 +58,8 @@ func TestCostlyCallsAreRefused(t *testing.T) {
 		{"cast(text) numeric", []string{"1e999999999"}, overflow},
 		{"cast(text) numeric", []string{"0x" + strings.Repeat("f", 500000)}, overflow},
 		{"cast(text) numeric[]", []string{"{" + strings.Repeat("1e131071,", 1000) + "1}"}, limit},
+		{"cast(text) numeric[]", []string{"{" + strings.Repeat("0e-16000,", 2000) + "1}"}, limit},
+		{"@>(jsonb, jsonb)", []string{"[1e131000, 2e131000, 1]", "[" + strings.Repeat("1,", 2000) + "1]"}, limit},
 		{"cast(text) jsonb", []string{"[" + strings.Repeat("1e131071,", 1000) + "1]"}, limit},
 		{"cast(text) jsonb", []string{strings.Repeat("[", 500000)}, "54001"},
 		{"cast(json) jsonb", []string{"[" + strings.Repeat("1,", 1<<20) + "1]"}, limit},

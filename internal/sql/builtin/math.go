@@ -84,7 +84,10 @@ func widthBucket(args []value.Value) (value.Value, error) {
 	case value.Compare(v, to) != -direction:
 		return int4.result(count+1, true)
 	case v.Kind() == value.KindFloat8:
-		share := (v.Float()/2 - from.Float()/2) / (to.Float()/2 - from.Float()/2)
+		share := (v.Float() - from.Float()) / (to.Float() - from.Float())
+		if isInf(to.Float() - from.Float()) {
+			share = (v.Float()/2 - from.Float()/2) / (to.Float()/2 - from.Float()/2)
+		}
 		return value.Int(min(int64(float64(count)*share)+1, count)), nil
 	}
 	scale := max(v.Scale(), from.Scale(), to.Scale())

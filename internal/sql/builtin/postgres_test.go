@@ -347,7 +347,7 @@ func compareWindows(o *oracle) {
 			for i := range peers {
 				peers[i], t.rows[i] = i%2 == 1, t.rows[i][:len(types)]
 			}
-			results, err := w.Eval(t.rows, peers)
+			results, err := w.Eval(t.rows, peers, func(int, int) error { return nil })
 			got := rowsOf(w.Result, results...)
 			if err != nil {
 				got = failure(err)

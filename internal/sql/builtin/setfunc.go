@@ -160,6 +160,11 @@ func jsonRows(container string, result value.Base, from, to int) rowsFunc {
 		if err := expectJSON(args[0], container, "expand"); err != nil {
 			return err
 		}
+		if container == value.JSONObject || result == value.BaseText {
+			if err := args[0].CheckEscapes(); err != nil {
+				return err
+			}
+		}
 		row := make([]value.Value, 2)
 		for key, item := range args[0].Document().Items() {
 			row[0], err = toText(key, nil)

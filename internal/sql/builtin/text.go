@@ -84,11 +84,7 @@ func defineTextParts(r *registry) {
 	})
 	for _, name := range []string{"strpos", "position"} {
 		r.total(name+"(text, text) int4", func(a []value.Value) value.Value {
-			before, _, found := strings.Cut(a[0].Str(), a[1].Str())
-			if !found {
-				return value.Int(0)
-			}
-			return integer(utf8.RuneCountInString(before) + 1)
+			return integer(position(a[0].Str(), a[1].Str()))
 		})
 	}
 	for _, name := range []string{"starts_with", "^@"} {
@@ -97,6 +93,19 @@ func defineTextParts(r *registry) {
 	r.def("split_part(text, text, int4) text", splitPart)
 	r.def("overlay(text, text, int4) text", overlay)
 	r.def("overlay(text, text, int4, int4) text", overlay)
+}
+
+// position counts characters from 1, and is 0 if the part is missing.
+func position(text, part string) int {
+	if part == "" {
+		return 1
+	}
+	for before := range split(text, part) {
+		if len(before) < len(text) {
+			return utf8.RuneCountInString(before) + 1
+		}
+	}
+	return 0
 }
 
 func byteLength(args []value.Value) value.Value { return integer(len(args[0].Str())) }
@@ -168,10 +177,17 @@ func replace(args []value.Value) (value.Value, error) {
 	if from == "" {
 		return args[0], nil
 	}
-	if len(to) > len(from) && len(text)+strings.Count(text, from)*(len(to)-len(from)) > value.MaxBytes {
-		return value.Null, value.ErrTooLarge
+	var out strings.Builder
+	between := ""
+	for part := range split(text, from) {
+		if len(to) > len(from) && out.Len()+len(between)+len(part) > max(value.MaxBytes, len(text)) {
+			return value.Null, value.ErrTooLarge
+		}
+		out.WriteString(between)
+		out.WriteString(part)
+		between = to
 	}
-	return value.Text(strings.ReplaceAll(text, from, to)), nil
+	return value.Text(out.String()), nil
 }
 
 func translate(args []value.Value) (value.Value, error) {
@@ -243,9 +259,12 @@ func splitPart(args []value.Value) (value.Value, error) {
 		separator = "\x00" // No text holds it.
 	}
 	if n < 0 {
-		n += strings.Count(text, separator) + 2
+		n++
+		for range split(text, separator) {
+			n++
+		}
 	}
-	for part := range strings.SplitSeq(text, separator) {
+	for part := range split(text, separator) {
 		if n--; n == 0 {
 			return value.Text(part), nil
 		}

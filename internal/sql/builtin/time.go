@@ -20,7 +20,7 @@ func defineTime(r *registry) {
 		r.styled(fmt.Sprintf("timezone(text, %s) %s", t, other), always(value.NamedZones), atTimeZone)
 		r.def(fmt.Sprintf("timezone(interval, %s) %s", t, other), inStyle(value.Plain, atTimeZone))
 		r.styled(fmt.Sprintf("timezone(%s) %s", t, other), always(value.OwnZone), convertingTo(value.Of(other).Kind()))
-		r.styled(fmt.Sprintf("age(%s, %[1]s) interval", t), inZone, inOwnZone(age))
+		r.styled(fmt.Sprintf("age(%s, %[1]s) interval", t), func(args []value.Type) value.Aspects { return inZone(args) | value.Release17 }, ageIn)
 		r.def(fmt.Sprintf("date_bin(interval, %s, %[1]s) %[1]s", t), dateBin)
 		r.styled(fmt.Sprintf("date(%s) date", t), inZone, convertingTo(value.KindDate)).Infallible = true
 		for _, ends := range [][2]value.Base{{t, t}, {t, value.BaseInterval}, {value.BaseInterval, t}, {value.BaseInterval, value.BaseInterval}} {
@@ -89,8 +89,29 @@ func convertMoment(zone value.Zone, to value.Kind, v value.Value) (value.Value, 
 	return zone.Moment(to, days, micros)
 }
 
+// ToCompare gives a cast from date to a timestamp as a comparison applies it. A date beyond the last
+// timestamp then comes before infinity and after all others.
+func ToCompare(cast *Func) *Func {
+	lenient, kind := *cast, cast.Result.Kind()
+	lenient.Name += " to compare"
+	lenient.Eval = func(args []value.Value) (value.Value, error) {
+		if v, err := cast.Eval(args); err == nil {
+			return v, nil
+		}
+		return value.BeyondRange(kind, args[0].Sign()), nil
+	}
+	return &lenient
+}
+
 func convertingTo(kind value.Kind) styledFunc {
 	return func(s *value.Style, a []value.Value) (value.Value, error) { return convertMoment(s.Zone, kind, a[0]) }
+}
+
+func ageIn(s *value.Style, a []value.Value) (value.Value, error) {
+	if !s.Since(17) && (a[0].Infinite() != 0 || a[1].Infinite() != 0) {
+		return value.Null, sqlerr.Unsupported("the age of an infinite time, before PostgreSQL 17,")
+	}
+	return age(s.Zone, a[0], a[1])
 }
 
 // age subtracts field by field. It borrows days from the month of the earlier time.

@@ -16,8 +16,12 @@ type Window struct {
 	Result value.Type
 	// Eval gives a result for each row of a sorted partition. inputs[i] holds the arguments of row
 	// i, and peers[i] reports whether row i ties with the row before it.
-	Eval func(inputs [][]value.Value, peers []bool) ([]value.Value, error)
+	Eval WindowFunc
 }
+
+// WindowFunc computes a partition. It calls charge as it goes, with the bytes that it has worked on and
+// those of the results that it has added, and stops if that fails.
+type WindowFunc func(inputs [][]value.Value, peers []bool, charge func(work, kept int) error) ([]value.Value, error)
 
 // Frame is the part of a partition that a function sees from a row.
 type Frame struct {
@@ -38,13 +42,14 @@ type partition struct {
 	frame  Frame
 	inputs [][]value.Value
 	group  []int // of peers, for each row
+	charge func(work, kept int) error
 	starts []int // the first row of each group, and then the number of rows
 }
 
 type windowBody func(p *partition, row int) (value.Value, error)
 
-func newPartition(frame Frame, inputs [][]value.Value, peers []bool) *partition {
-	p := &partition{frame: frame, inputs: inputs, group: make([]int, len(inputs))}
+func newPartition(frame Frame, inputs [][]value.Value, peers []bool, charge func(work, kept int) error) *partition {
+	p := &partition{charge: charge, frame: frame, inputs: inputs, group: make([]int, len(inputs))}
 	for row := range inputs {
 		if row == 0 || !peers[row] {
 			p.starts = append(p.starts, row)
@@ -70,7 +75,10 @@ func (p *partition) bounds(row int) (start, end int) {
 func (p *partition) each(body windowBody) (results []value.Value, err error) {
 	results = make([]value.Value, len(p.inputs))
 	for row := range results {
-		if results[row], err = body(p, row); err != nil {
+		if results[row], err = body(p, row); err == nil {
+			err = p.charge(0, results[row].Size())
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -85,8 +93,8 @@ func LookupWindow(name string, args []value.Type, frame Frame) (*Window, error) 
 	}
 	return &Window{
 		Name: fmt.Sprintf("%s over %v", name, frame), Args: m.args, Result: m.results[0],
-		Eval: func(inputs [][]value.Value, peers []bool) ([]value.Value, error) {
-			return newPartition(frame, inputs, peers).each(m.body)
+		Eval: func(inputs [][]value.Value, peers []bool, charge func(work, kept int) error) ([]value.Value, error) {
+			return newPartition(frame, inputs, peers, charge).each(m.body)
 		},
 	}, nil
 }
@@ -96,10 +104,13 @@ func LookupWindow(name string, args []value.Type, frame Frame) (*Window, error) 
 func (a *Aggregate) Over(frame Frame, filtered bool) *Window {
 	return &Window{
 		Name: fmt.Sprintf("%s over %v %t", a.Name, frame, filtered), Args: a.Args, Result: a.Result,
-		Eval: func(inputs [][]value.Value, peers []bool) ([]value.Value, error) {
+		Eval: func(inputs [][]value.Value, peers []bool, charge func(work, kept int) error) ([]value.Value, error) {
 			width := len(a.Args)
 			s := slidingFrame{accumulator: a.New(false, []value.Order{{Column: width}}), width: width, filtered: filtered, lists: a.Ordered}
-			return newPartition(frame, inputs, peers).each(s.advance)
+			if a.slide != nil {
+				s.accumulator, s.lists = a.slide(), false
+			}
+			return newPartition(frame, inputs, peers, charge).each(s.advance)
 		},
 	}
 }
@@ -113,7 +124,8 @@ type slidingFrame struct {
 	start, end  int
 	input       []value.Value
 	result      value.Value
-	size        int
+	// size is that of the results so far, and held that of the frame's inputs.
+	size, held int
 }
 
 func (s *slidingFrame) advance(p *partition, row int) (_ value.Value, err error) {
@@ -121,11 +133,17 @@ func (s *slidingFrame) advance(p *partition, row int) (_ value.Value, err error)
 	if row > 0 && start == s.start && end == s.end {
 		return s.result, nil
 	}
-	for ; s.end < end; s.end++ {
-		s.feed(p, s.end, s.accumulator.Add)
+	for ; s.end < end && err == nil; s.end++ {
+		err = s.feed(p, s.end, s.accumulator.Add, 1)
 	}
-	for ; s.start < start; s.start++ {
-		s.feed(p, s.start, s.accumulator.Remove)
+	for ; s.start < start && err == nil; s.start++ {
+		err = s.feed(p, s.start, s.accumulator.Remove, -1)
+	}
+	if err == nil && s.lists {
+		err = p.charge(s.held, 0)
+	}
+	if err != nil {
+		return value.Null, err
 	}
 	s.result, err = s.accumulator.Result()
 	if s.lists {
@@ -137,11 +155,17 @@ func (s *slidingFrame) advance(p *partition, row int) (_ value.Value, err error)
 	return s.result, err
 }
 
-func (s *slidingFrame) feed(p *partition, row int, change func([]value.Value)) {
-	if given := p.inputs[row]; !s.filtered || given[s.width].IsTrue() {
-		s.input = append(append(s.input[:0], given[:s.width]...), integer(row))
-		change(s.input)
+func (s *slidingFrame) feed(p *partition, row int, change func([]value.Value), sign int) error {
+	given, size := p.inputs[row], 0
+	if s.filtered && !given[s.width].IsTrue() {
+		return nil
 	}
+	for _, v := range given {
+		size += v.Size()
+	}
+	s.input, s.held = append(append(s.input[:0], given[:s.width]...), integer(row)), s.held+sign*size
+	change(s.input)
+	return p.charge(size, 0)
 }
 
 func defineWindows(r *registry) {

@@ -107,11 +107,14 @@ func (c *WindowCall) compute(env *Env, part []value.Row, peers []bool) ([]value.
 			return nil, err
 		}
 	}
-	results, err := c.Eval(inputs, peers)
-	for i := 0; i < len(results) && err == nil; i++ {
-		if err = results[i].Err(); err == nil { // A Deferred argument fails once it is taken.
-			err = env.Meter.hold(results[i].Size() + resultOverheadBytes)
+	results, err := c.Eval(inputs, peers, func(work, kept int) error {
+		if kept > 0 {
+			return env.Meter.hold(kept + resultOverheadBytes)
 		}
+		return env.Meter.spend(work + workPerCall)
+	})
+	for i := 0; i < len(results) && err == nil; i++ {
+		err = results[i].Err() // A Deferred argument fails once it is taken.
 	}
 	return results, err
 }

@@ -269,7 +269,7 @@ type WindowCall struct {
 	Args []Expr
 	// Eval gives a result for each row of a sorted part. inputs[i] holds the Args of row i, and
 	// peers[i] reports whether row i ties with the row before it.
-	Eval func(inputs [][]value.Value, peers []bool) ([]value.Value, error)
+	Eval builtin.WindowFunc
 }
 
 // Limit yields a slice of its input, sorted by Order with value.CompareTotal.

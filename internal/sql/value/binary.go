@@ -233,7 +233,7 @@ func (r *binaryReader) array(element Type) (Value, error) {
 			if elements[i], err = ParseBinary(element, r.bytes(length)); err != nil {
 				return Null, err
 			}
-			if size += len(elements[i].s); size > MaxBytes {
+			if size += elements[i].textBytes(); size > MaxBytes {
 				return Null, ErrTooLarge
 			}
 		}

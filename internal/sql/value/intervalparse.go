@@ -3,6 +3,7 @@ package value
 import (
 	"errors"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,6 +22,9 @@ type intervalParser struct {
 	// allNegative is set if the only sign is that of every field, as the standard has it.
 	allNegative bool
 }
+
+// strayWords matches what older releases pass over: ago before the end, and a unit without a number.
+var strayWords = regexp.MustCompile(`(?i)ago\s+\S|\d\s*[a-z]+\s+[a-z]|^\s*[a-z]+\s+[-+.\d]`)
 
 func (s *Style) parseInterval(text string, typmod int32) (Value, error) {
 	p := intervalParser{typmod: typmod, seen: map[string]bool{}}
@@ -43,6 +47,8 @@ func (s *Style) parseInterval(text string, typmod int32) (Value, error) {
 		err = p.readISO8601(text[1:])
 	}
 	switch {
+	case errors.Is(err, errTimeFormat) && !s.Since(17) && strayWords.MatchString(text):
+		return Null, sqlerr.Unsupported("the interval %s, before PostgreSQL 17,", Excerpt(text))
 	case errors.Is(err, errTimeField) || err == nil && !p.fits():
 		return Null, sqlerr.New(intervalFieldOverflow, "interval field value out of range: %s", Excerpt(text))
 	case err != nil:

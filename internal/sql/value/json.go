@@ -173,6 +173,26 @@ func (d Document) Unquote() (string, error) {
 	}
 }
 
+// CheckEscapes fails as Unquote would for any string of a json value. PostgreSQL reads them all to
+// take out one part.
+func (v Value) CheckEscapes() (err error) {
+	if v.kind != KindJSON {
+		return nil
+	}
+	for rest := v.s; err == nil; {
+		var escaped bool
+		switch _, rest, escaped = strings.Cut(rest, `\`); {
+		case !escaped:
+			return nil
+		case rest[0] == 'u':
+			_, rest, err = cutCodePoint(rest)
+		default:
+			rest = rest[1:]
+		}
+	}
+	return err
+}
+
 // cutCodePoint reads uXXXX, and the escape after it if they are a surrogate pair.
 func cutCodePoint(s string) (r rune, rest string, err error) {
 	first, _ := strconv.ParseUint(s[1:5], 16, 16)

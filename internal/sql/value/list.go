@@ -105,7 +105,7 @@ func (v Value) MapElements(f func(Value) (Value, error)) (Value, error) {
 		if elements[i], err = f(element); err != nil {
 			return Null, err
 		}
-		if size += len(elements[i].s); size > len(v.s)+MaxBytes {
+		if size += elements[i].textBytes(); size > len(v.s)+MaxBytes {
 			return Null, ErrTooLarge
 		}
 	}

@@ -3,6 +3,7 @@ package value
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -90,7 +91,7 @@ func (s *Style) recordText(v Value) []byte {
 func CheckList(values []Value) error {
 	total := 0
 	for _, v := range values {
-		size := v.Size()
+		size := Null.Size() + v.textBytes()
 		if v.kind == KindArray || v.kind == KindRecord {
 			size, _ = quotedSize(v)
 		}
@@ -106,7 +107,7 @@ func CheckList(values []Value) error {
 func quotedSize(v Value) (size, escapes int) {
 	if v.kind != KindArray && v.kind != KindRecord {
 		escapes = strings.Count(v.s, `"`) + strings.Count(v.s, `\`)
-		return v.Size() + escapes, 2*escapes + 2
+		return Null.Size() + v.textBytes() + escapes, 2*escapes + 2
 	}
 	for element := range v.All() {
 		s, e := quotedSize(element)
@@ -139,7 +140,8 @@ type arrayParser struct {
 	element    Type
 	elements   []Value
 	size       int
-	depth      int // at which the elements stand, or 0 before the first
+	depth      int  // at which the elements stand, or 0 before the first
+	uneven     bool // Some stand at another depth.
 	lengths    [MaxDimensions]int
 	measured   [MaxDimensions]bool
 }
@@ -147,6 +149,9 @@ type arrayParser struct {
 func (s *Style) parseArray(element Type, text string) (Value, error) {
 	p := arrayParser{style: s, text: text, rest: text, element: element}
 	declared, ok := p.bounds()
+	if slices.ContainsFunc(declared, func(d Dimension) bool { return d.Length < 1 }) {
+		return Null, sqlerr.New("2202E", "upper bound cannot be less than lower bound")
+	}
 	if !ok || !p.take('{') {
 		return Null, p.malformed()
 	}
@@ -155,6 +160,9 @@ func (s *Style) parseArray(element Type, text string) (Value, error) {
 	}
 	if skipSpace(p.rest) != "" || declared != nil && len(declared) != p.depth {
 		return Null, p.malformed()
+	}
+	if p.depth > 1 && len(p.elements) == 0 && !s.Since(17) {
+		return Null, errOlderArray
 	}
 	dimensions := make([]Dimension, p.depth)
 	for i := range dimensions {
@@ -168,7 +176,12 @@ func (s *Style) parseArray(element Type, text string) (Value, error) {
 	return ShapedArray(dimensions, p.elements), nil
 }
 
+var errOlderArray = sqlerr.Unsupported("an array literal with empty or uneven inner lists, before PostgreSQL 17,")
+
 func (p *arrayParser) malformed() error {
+	if p.uneven && !p.style.Since(17) {
+		return errOlderArray
+	}
 	return sqlerr.New(sqlerr.InvalidText, "malformed array literal: %s", Excerpt(p.text))
 }
 
@@ -231,7 +244,8 @@ func (p *arrayParser) reach(depth int) bool {
 	if p.depth == 0 {
 		p.depth = depth
 	}
-	return p.depth == depth
+	p.uneven = p.depth != depth
+	return !p.uneven
 }
 
 func (p *arrayParser) item(depth int) error {
@@ -249,7 +263,7 @@ func (p *arrayParser) item(depth int) error {
 		// Stored text has it for a true NULL all the same.
 		return sqlerr.Unsupported("NULL in an array literal, with array_nulls off,")
 	}
-	if p.size += len(element.s); p.size > len(p.text)+MaxBytes {
+	if p.size += element.textBytes(); p.size > len(p.text)+MaxBytes {
 		return ErrTooLarge
 	}
 	p.elements = append(p.elements, element)

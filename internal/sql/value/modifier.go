@@ -77,7 +77,7 @@ func Fit(t Type, v Value) (Value, error) {
 			v.n = roundMicros(v.n, typmod)
 		}
 	case BaseInterval:
-		return fitInterval(v, typmod), nil
+		return fitInterval(v, typmod)
 	}
 	return v, nil
 }
@@ -157,13 +157,15 @@ func lastField(typmod int32) string {
 	return "second"
 }
 
-func fitInterval(v Value, typmod int32) Value {
+func fitInterval(v Value, typmod int32) (Value, error) {
 	if v.Infinite() != 0 {
-		return v
+		return v, nil
 	}
 	span, _ := v.Span().Truncate(lastField(typmod))
 	if lastField(typmod) == "second" {
-		span.Micros = roundMicros(v.n, typmod&fullPrecision)
+		if span.Micros = roundMicros(v.n, typmod&fullPrecision); span.Micros != 0 && span.Micros < 0 != (v.n < 0) {
+			return Null, ErrIntervalRange
+		}
 	}
-	return Interval(span)
+	return Interval(span), nil
 }

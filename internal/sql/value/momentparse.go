@@ -3,6 +3,7 @@ package value
 import (
 	"errors"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -21,6 +22,9 @@ var (
 	errTimeField  = errors.New("field out of range")
 )
 
+// changedIn16 matches +infinity, which is new there, and labelled fields as in y2001m02d04, which are gone.
+var changedIn16 = regexp.MustCompile(`(?i)\+\s*infinity|(^|[\s\d])(y|m|d|h|mm|s)\s*\d`)
+
 func (s *Style) parseMoment(t Type, text string) (Value, error) {
 	kind := t.Kind()
 	if v, ok := parseCanonicalMoment(kind, text); ok {
@@ -33,6 +37,9 @@ func (s *Style) parseMoment(t Type, text string) (Value, error) {
 	fields, ok := splitMoment(strings.Map(lowerASCII, text), room)
 	if !ok {
 		return Null, timeError(errTimeFormat, t, text)
+	}
+	if !s.Since(16) && changedIn16.MatchString(text) {
+		return Null, sqlerr.Unsupported("the time %s, before PostgreSQL 16,", Excerpt(text))
 	}
 	r := momentReader{style: s, zone: s.Zone, timeOnly: kind == KindTime}
 	v, err := r.read(kind, fields)

@@ -120,13 +120,13 @@ func (a Aspects) Setting() string {
 // Reading gives the aspects that bear on reading a type from text.
 func Reading(t Type) (a Aspects) {
 	if t.Array {
-		a = ArrayInput
+		a = ArrayInput | Release17
 	}
 	switch t.Base {
 	case BaseTimestampTZ:
-		return a | OwnZone | NamedZones | DateInput
+		return a | OwnZone | NamedZones | DateInput | Release17
 	case BaseDate, BaseTime, BaseTimestamp:
-		return a | NamedZones | DateInput
+		return a | NamedZones | DateInput | Release17
 	case BaseInterval:
 		return a | IntervalInput | Release17
 	case BaseInt2, BaseInt4, BaseInt8, BaseNumeric:

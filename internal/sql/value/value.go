@@ -108,6 +108,15 @@ func UUID(id [16]byte) Value { return Value{kind: KindUUID, s: string(id[:])} }
 // Size is about the number of bytes that the value takes, for budgets.
 func (v Value) Size() int { return 8 + len(v.s) }
 
+// textBytes is len(v.s) with the zeros that a numeric has only in its text, up to 16,383 of them. A
+// list counts those, so that printing it is bounded too.
+func (v Value) textBytes() int {
+	if v.kind == KindNumeric {
+		return max(len(v.s), v.Scale())
+	}
+	return len(v.s)
+}
+
 // Clone gives the value in memory of its own, so that it keeps no row alive.
 func (v Value) Clone() Value {
 	v.s = strings.Clone(v.s)
@@ -146,3 +155,10 @@ func (v Value) Float() float64 { return math.Float64frombits(uint64(v.n)) }
 
 // Str is the content of a string, of bytes or of JSON.
 func (v Value) Str() string { return v.s }
+
+// BeyondRange is a timestamp for comparisons only, between the infinity of a sign and all finite ones.
+func BeyondRange(kind Kind, sign int) Value {
+	v := Infinity(kind, sign)
+	v.n -= int64(sign)
+	return v
+}

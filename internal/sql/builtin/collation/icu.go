@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 //go:generate go run icu_generate.go
@@ -131,7 +132,11 @@ func (t *icuTable) skipsMark(sequence, rest string) bool {
 func (t *icuTable) appendWeights(dst []byte, text string) ([]byte, error) {
 	var secondaryScratch, tertiaryScratch [128]byte
 	secondary, tertiary := append(secondaryScratch[:0], 1), append(tertiaryScratch[:0], 1)
+	limit := value.MaxBytes + 8*len(text) // One character may have the weights of 18.
 	for text != "" {
+		if len(dst)+len(secondary)+len(tertiary) > limit {
+			return nil, value.ErrTooLarge
+		}
 		var w weights
 		length := 1
 		if c := text[0]; c < utf8.RuneSelf && t.ascii[c] != nil {

@@ -24,6 +24,8 @@ const (
 	// maxExactDigits does the same for an integer power, which is computed exactly if it can be.
 	maxExactDigits = 50_000
 	guardDigits    = 10
+	// log10E has the digits that PostgreSQL gives it, which decide the scale near a power of ten.
+	log10E = 0.434294481903252
 )
 
 var (
@@ -55,7 +57,11 @@ func log10(v value.Value) float64 {
 	return math.Log10(leading) + float64(len(digits)-kept-v.Scale())
 }
 
-func estimate(v value.Value) float64 { return float64(v.Sign()) * math.Pow(10, log10(v)) }
+// estimate is the nearest float, which may be infinite.
+func estimate(v value.Value) float64 {
+	f, _ := strconv.ParseFloat(v.String(), 64)
+	return f
+}
 
 // lnMagnitude is PostgreSQL's estimate of the place of the first digit of a logarithm.
 func lnMagnitude(v value.Value) int {
@@ -92,18 +98,18 @@ func approximate(magnitude int, resultScale scaling, compute func(e *apd.ErrDeci
 	if err != nil {
 		return value.Null, err
 	}
-	if nearlyMidway(v.Coefficient(), PowerOfTen(v.Scale()), scale) {
+	if near, _ := midway(v.Coefficient(), PowerOfTen(v.Scale()), scale); near { // Rounding may have put it there exactly.
 		return value.Null, errMidway
 	}
 	return v.Round(scale)
 }
 
-// nearlyMidway reports whether a ratio is within a millionth of a last digit of where rounding
+// midway reports whether a ratio is within a millionth of a last digit of where rounding
 // turns. PostgreSQL works with about eight more digits, so its own errors may decide there.
-func nearlyMidway(top, bottom *big.Int, scale int) bool {
+func midway(top, bottom *big.Int, scale int) (near, exactly bool) {
 	distance := new(big.Int).Mul(top, PowerOfTen(scale))
 	distance.Mod(distance, bottom).Lsh(distance, 1).Sub(distance, new(big.Int).Abs(bottom))
-	return distance.Sign() != 0 && distance.Mul(distance, big.NewInt(500_000)).CmpAbs(bottom) < 0
+	return distance.Mul(distance, big.NewInt(500_000)).CmpAbs(bottom) < 0, distance.Sign() == 0
 }
 
 // Ln is the natural logarithm.
@@ -145,7 +151,7 @@ func Exp(v value.Value) (value.Value, error) {
 	case x <= -6000:
 		return value.Numeric(0, maxResultScale), nil
 	default:
-		return approximate(int(x*math.Log10E), resultScale, func(e *apd.ErrDecimal, result *apd.Decimal, x []*apd.Decimal) { e.Exp(result, x[0]) }, v)
+		return approximate(int(x*log10E), resultScale, func(e *apd.ErrDecimal, result *apd.Decimal, x []*apd.Decimal) { e.Exp(result, x[0]) }, v)
 	}
 }
 
@@ -196,7 +202,7 @@ func power(base, exponent value.Value, resultScale scaling) (value.Value, error)
 			top, bottom = bottom, top
 		}
 		scale := resultScale(int(magnitude), base, exponent)
-		if max(n, -n) > 2 && nearlyMidway(top, bottom, scale) {
+		if near, exactly := midway(top, bottom, scale); max(n, -n) > 2 && near && !exactly {
 			return value.Null, errMidway
 		}
 		return Ratio(top, bottom, scale)
@@ -217,7 +223,7 @@ func roughMagnitude(base, exponent value.Value) float64 {
 	ln, _ = ln.Round(scale) // None of these is large enough to overflow.
 	product, _ := Multiply(ln, exponent)
 	product, _ = product.Round(scale)
-	return estimate(product) * math.Log10E
+	return estimate(product) * log10E
 }
 
 // specialPower follows the rules for floats, with stand-ins that keep what those rules look at.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin/collation"
@@ -100,7 +101,7 @@ func compile(s source) (*Regex, error) {
 		return nil, unsupported("ignoring case beyond ASCII, here,")
 	}
 	t := translator{options: s.options, rest: s.pattern, doubts: map[string]func(rune) bool{}}
-	for flag, set := range map[string]bool{"(?i)": s.ignoreCase, "(?s)": !s.dotStopsAtNewline, "(?m)": s.lineAnchors} {
+	for flag, set := range map[string]bool{"(?s)": !s.dotStopsAtNewline, "(?m)": s.lineAnchors} {
 		if set {
 			t.out.WriteString(flag)
 		}
@@ -167,10 +168,11 @@ func isAmbiguous(n *syntax.Regexp) bool {
 			for branch.Op == syntax.OpConcat || branch.Op == syntax.OpCapture {
 				branch = branch.Sub[0]
 			}
-			if branch.Op != syntax.OpLiteral || slices.Contains(starts, branch.Rune[0]) {
+			own := firstRunes(branch)
+			if own == nil || slices.ContainsFunc(own, func(r rune) bool { return slices.Contains(starts, r) }) {
 				return true
 			}
-			starts = append(starts, branch.Rune[0])
+			starts = append(starts, own...)
 		}
 	case isRepeat(n) && n.Op != syntax.OpQuest:
 		return len(n.Sub[0].Sub) > 0
@@ -180,6 +182,19 @@ func isAmbiguous(n *syntax.Regexp) bool {
 		return body.Op == syntax.OpConcat && slices.ContainsFunc(body.Sub[1:], func(part *syntax.Regexp) bool { return contains(part, repeatsSeveral) })
 	}
 	return false
+}
+
+// firstRunes lists what a literal or the two cases of a letter may start with. It is nil for anything else.
+func firstRunes(n *syntax.Regexp) []rune {
+	switch {
+	case n.Op == syntax.OpLiteral && n.Flags&syntax.FoldCase != 0:
+		return []rune{n.Rune[0], unicode.SimpleFold(n.Rune[0])}
+	case n.Op == syntax.OpLiteral:
+		return n.Rune[:1]
+	case n.Op == syntax.OpCharClass && len(n.Rune) == 4 && n.Rune[0] == n.Rune[1] && n.Rune[2] == n.Rune[3]:
+		return n.Rune
+	}
+	return nil
 }
 
 // Groups is the number of capturing groups.

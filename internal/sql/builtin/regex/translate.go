@@ -93,7 +93,7 @@ func (t *translator) token() error {
 	case r == ')' || r == '.':
 		t.emit(string(r), true)
 	default:
-		t.emit(regexp.QuoteMeta(string(r)), true)
+		t.emit("["+t.forms(r)+"]", true)
 	}
 	return nil
 }
@@ -172,7 +172,7 @@ func (t *translator) escape() error {
 		}
 	default:
 		r, err := t.escapedCharacter()
-		t.emit(literal(r), true)
+		t.emit("["+t.forms(r)+"]", true)
 		return err
 	}
 	return nil
@@ -212,7 +212,7 @@ func (t *translator) bracket() error {
 		if t.rest == "" {
 			return invalid("brackets [] not balanced")
 		}
-		item, err := t.bracketItem()
+		item, err := t.bracketRange(first)
 		if err != nil {
 			return err
 		}
@@ -222,24 +222,53 @@ func (t *translator) bracket() error {
 	return nil
 }
 
-func (t *translator) bracketItem() (item string, err error) {
+// atDash reports whether the dash of a range is next.
+func (t *translator) atDash() bool {
+	return strings.HasPrefix(t.rest, "-") && !strings.HasPrefix(t.rest, "-]") && t.rest != "-"
+}
+
+// bracketRange reads an item, or two characters with a dash between them.
+func (t *translator) bracketRange(first bool) (string, error) {
+	errRange := invalid("invalid character range")
+	if !first && t.atDash() {
+		return "", errRange
+	}
+	low, set, err := t.bracketItem()
+	switch {
+	case err != nil || set != "":
+		return set, err
+	case !t.atDash():
+		return t.forms(low), nil
+	}
+	t.take("-")
+	high, set, err := t.bracketItem()
+	switch {
+	case err != nil:
+		return "", err
+	case set != "" || high < low:
+		return "", errRange
+	}
+	return t.span(low, high), nil
+}
+
+// bracketItem reads a class, or else a character.
+func (t *translator) bracketItem() (r rune, set string, err error) {
 	switch {
 	case t.take("[.") || t.take("[=") || t.take("[:<") || t.take("[:>"):
-		return "", unsupported("a collating element or word bracket")
+		return 0, "", unsupported("a collating element or word bracket")
 	case t.take("[:"):
-		item, t.rest, _ = strings.Cut(t.rest, ":]")
-		return t.class(item)
-	case t.take("-"):
-		return "-", nil
+		set, t.rest, _ = strings.Cut(t.rest, ":]")
+		set, err = t.class(set)
+		return 0, set, err
 	case !t.take(`\`):
-		return literal(t.next()), nil
+		return t.next(), "", nil
 	}
 	switch set, negated, found := t.shorthand(); {
 	case negated:
-		return "", unsupported("a negated class in brackets")
+		return 0, "", unsupported("a negated class in brackets")
 	case found:
-		return set, nil
+		return 0, set, nil
 	}
-	r, err := t.escapedCharacter()
-	return literal(r), err
+	r, err = t.escapedCharacter()
+	return r, "", err
 }

@@ -62,14 +62,17 @@ func (w *numberWriter) write(text string) string {
 	if len(whole) > places {
 		whole, fraction = strings.Repeat("#", places), strings.Repeat("#", len(fraction))
 	}
+	last := len(w.whole) - 1
 	if zero := strings.IndexByte(w.whole, '0'); zero >= 0 {
 		forced := places - strings.Count(w.whole[:zero], "9")
 		whole = strings.Repeat("0", max(forced-len(whole), 0)) + whole
 	} else if whole == "0" && (w.fill && fraction != "" || strings.Trim(fraction, "0") != "" || strings.Contains(w.fraction, "0")) {
 		whole = ""
+	} else if whole == "0" && w.fraction != "" { // It is written with the point, after any separators.
+		last = strings.LastIndexByte(w.whole, '9')
 	}
 	number := ""
-	for i := len(w.whole) - 1; whole != ""; i-- {
+	for i := last; whole != ""; i-- {
 		if w.whole[i] == '0' || w.whole[i] == '9' {
 			number, whole = whole[len(whole)-1:]+number, whole[:len(whole)-1]
 		} else {

@@ -50,26 +50,26 @@ func FormatTime(s *value.Style, v value.Value, template string) (value.Value, er
 		w.year, w.month, w.day = positiveYear(w.date.Year()), int(w.date.Month()), w.date.Day()
 	}
 	var out strings.Builder
-	fill, lastField := true, token{}
+	modifier, lastField := "", token{}
 	for t := range scan(template, timeKeywords) {
 		switch {
-		case !fill && (t.keyword == "FM" || t.keyword == "TM" || t.keyword == "TH"):
+		case modifier != "" && (t.keyword == "FM" || t.keyword == "TM" || t.keyword == "TH"):
 			return value.Null, sqlerr.Unsupported("a modifier before %s in to_char", t.keyword)
 		case t.keyword == "TM" && s.Foreign&value.TimeLocale != 0:
 			return value.Null, sqlerr.Unsupported("TM in to_char, under this lc_time,")
 		case t.keyword == "FM" || t.keyword == "TM":
-			fill = false
+			modifier = t.keyword
 			continue
 		case t.keyword == "TH" && lastField.keyword != "":
 			t.text = inCaseOf(t.text, ordinal(lastField.text))
 		case t.keyword != "" && t.keyword != "TH":
 			var err error
-			if t.text, err = w.field(t, fill); err != nil {
+			if t.text, err = w.field(t, modifier); err != nil {
 				return value.Null, err
 			}
 		}
 		out.WriteString(t.text)
-		if fill, lastField = true, t; t.keyword == "TH" {
+		if modifier, lastField = "", t; t.keyword == "TH" {
 			lastField = token{}
 		}
 	}
@@ -102,7 +102,9 @@ func inCaseOf(written, word string) string {
 	return word
 }
 
-func (w *timeWriter) field(t token, fill bool) (string, error) {
+// field writes a pattern. FM drops all padding, and TM only that of names.
+func (w *timeWriter) field(t token, modifier string) (string, error) {
+	fill := modifier != "FM"
 	n, width, isNumber := w.clockNumber(t.keyword)
 	if !isNumber && w.kind != value.KindInterval {
 		n, width, isNumber = w.dateNumber(t.keyword)
@@ -120,7 +122,7 @@ func (w *timeWriter) field(t token, fill bool) (string, error) {
 	if !known {
 		return "", sqlerr.Unsupported("the pattern %s in to_char, for this type,", t.keyword)
 	}
-	if fill && (t.keyword == "MONTH" || t.keyword == "DAY") {
+	if modifier == "" && (t.keyword == "MONTH" || t.keyword == "DAY") {
 		word = fmt.Sprintf("%-9s", word)
 	}
 	if t.text == "TZ" { // It is not put in upper case.

@@ -62,7 +62,10 @@ func (s *scope) aggregateCall(c *pg.FuncCall) operand {
 	o := within(s, "the arguments of an aggregate", func() (o operand) {
 		f, args, returns := s.groupCall(c, resolve.Aggregate)
 		a, o = s.newAggregate(f.Name.Name, args)
-		o = s.returning(o, returns, args)
+		if o = s.returning(o, returns, args); len(c.GetAggOrder()) > 0 || c.GetAggDistinct() || s.calls != nil && len(s.calls.order) > 0 {
+			a.Func = a.Func.InOrder()
+			a.Sequenced = a.Func.Ordered
+		}
 		if a.Distinct = c.GetAggDistinct(); a.Distinct {
 			a.Order = s.distinctOrder(a, args, c.GetAggOrder())
 		} else {

@@ -48,6 +48,9 @@ func (s *scope) fromItem(node *pg.Node, before namespace) source {
 	case *pg.Node_RangeVar:
 		return s.rangeVar(n.RangeVar)
 	case *pg.Node_RangeSubselect:
+		if n.RangeSubselect.GetAlias() == nil && s.before(16) {
+			fail(sqlerr.SyntaxError, "subquery in FROM must have an alias")
+		}
 		if !n.RangeSubselect.GetLateral() {
 			before = namespace{}
 		}

@@ -81,9 +81,18 @@ func builtinOperator(c *callee, takes []value.Type) *builtin.Func {
 func (s *scope) alike(left, right operand) (operand, operand) {
 	common := logical.Must(builtin.Comparable(left.typ, right.typ))
 	s.requireComparable(left, right)
-	left, right = s.coerce(left, common, builtin.Implicit), s.coerce(right, common, builtin.Implicit)
+	left, right = s.toCompare(left, common), s.toCompare(right, common)
 	left = left.as(s.comparedWith(left, right))
 	return left.as(s.unlessDissimilar(left, right)), right
+}
+
+// toCompare casts one side of a comparison. PostgreSQL compares a date with a timestamp without a cast that could fail.
+func (b *Binder) toCompare(o operand, common value.Type) operand {
+	converted := b.coerce(o, common, builtin.Implicit)
+	if cast, ok := converted.expr.(*plan.Call); ok && o.typ == value.Of(value.BaseDate) && common != o.typ {
+		converted.expr = call(builtin.ToCompare(cast.Func), cast.Args...)
+	}
+	return converted
 }
 
 func orders(op plan.Operator) bool { return op != plan.Equal && op != plan.NotEqual }
@@ -306,7 +315,7 @@ func (s *scope) quantified(name string, all bool, left, array operand) operand {
 		f := builtinOperator(chosen.Of, takes)
 		takes, bound.Func = f.Args, s.collated(f, left, array)
 	}
-	bound.Value = s.coerce(left, takes[0], builtin.Implicit).expr
+	bound.Value = s.toCompare(left, takes[0]).expr
 	bound.Array = s.coerce(array, takes[1].ArrayOf(), builtin.Implicit).expr
 	return boolean(bound)
 }

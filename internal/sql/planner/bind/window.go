@@ -46,6 +46,9 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 	switch filter := c.GetAggFilter(); {
 	case chosen.kind == resolve.Aggregate:
 		aggregate, frame := s.aggregateFunc(name, args), frameOf(def)
+		if len(def.GetOrderClause()) > 0 {
+			aggregate = aggregate.InOrder()
+		}
 		f = aggregate.Over(frame, filter != nil)
 		if frame == builtin.DefaultFrame && filter == nil && !aggregate.Ordered {
 			total = aggregate
