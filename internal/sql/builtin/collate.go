@@ -49,7 +49,11 @@ func SortKey(t value.Type, c catalog.Collation, enumLabels []string) (*Func, err
 	case t.Base == value.BaseJSONB || t.Base == value.BaseRecord:
 		return nil, sqlerr.Unsupported("ordering %s in the collation %q", t, c.Locale)
 	}
-	return elementwise(fmt.Sprintf("sort key %s %q", c.Provider, c.Locale), t, value.Of(value.BaseBytea), func(v value.Value) (value.Value, error) {
+	name := fmt.Sprintf("sort key %s %q", c.Provider, c.Locale)
+	if release := collation.ICURelease(c.Version); c.Provider == "icu" && release != collation.ICURelease("") {
+		name += fmt.Sprint(" of release ", release)
+	}
+	return elementwise(name, t, value.Of(value.BaseBytea), func(v value.Value) (value.Value, error) {
 		text := v.Str()
 		switch v.Kind() {
 		case value.KindChar:

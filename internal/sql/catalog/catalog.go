@@ -37,6 +37,8 @@ type Catalog struct {
 	// Glibc is the release of the database's C library, such as "2.36", or "none" if it is another.
 	// It is empty if it is not known.
 	Glibc string `json:"glibc,omitempty"`
+	// ICU is the version of the root collation of the database's ICU, such as "153.120", if it has one.
+	ICU string `json:"icu,omitempty"`
 	// Zones is how the database's time zones differ from the built-in ones. See value.PatchedZones.
 	Zones string `json:"zones,omitempty" doubt:"settings"`
 	// Release is PostgreSQL's major version. It is zero on the stand-in, whose stored text is as it was
@@ -69,6 +71,8 @@ type Collation struct {
 	Locale   string `json:"locale"`
 	// CType is the libc locale for letters and their case, if it is another.
 	CType string `json:"ctype,omitempty"`
+	// Version is the catalog's ICU. The planner fills it in where it needs an order.
+	Version string `json:"-"`
 	// ID is set for the application's own, which conflicts even with another that orders alike.
 	ID uint32 `json:"id,omitempty"`
 }

@@ -74,7 +74,7 @@ func (n *Expand) Rows(env *Env, yield func(value.Row) error) error {
 func (n *Partition) Compute(env *Env, part []value.Row) ([]value.Row, error) {
 	peers := make([]bool, len(part))
 	for i := 1; i < len(part); i++ {
-		peers[i] = value.CompareRows(n.Order, part[i-1], part[i]) == 0
+		peers[i] = n.Peers(part[i-1], part[i])
 	}
 	defer env.Meter.release(env.Meter.mark())
 	results := make([][]value.Value, len(n.Calls))

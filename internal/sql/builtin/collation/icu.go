@@ -3,7 +3,8 @@ package collation
 import (
 	"bytes"
 	"compress/gzip"
-	_ "embed"
+	"embed"
+	"fmt"
 	"io"
 	"strings"
 	"sync"
@@ -17,7 +18,7 @@ import (
 
 //go:generate go run icu_generate.go
 
-// icuData holds ICU's collation weights, so that a node needs no ICU and all nodes agree. It has a
+// icuData holds ICU's collation weights, so that a node needs no ICU and all nodes agree. Each release's file has a
 // section for each locale, root first, with the sequences that differ from root. A section is a
 // name, then records, then an empty field. A record is a sequence of characters and its weights at
 // three levels. Every field ends with a zero byte. A name that starts with "!" marks a locale with
@@ -25,8 +26,22 @@ import (
 //
 // The weights derive from the Unicode CLDR, under the Unicode License v3.
 //
-//go:embed icu.gz
-var icuData []byte
+//go:embed icu*.gz
+var icuData embed.FS
+
+// ICURelease picks the built-in release of ICU for a database whose root collation has a version, such
+// as "153.120". It is the latest if that is not known.
+func ICURelease(version string) int {
+	var major, minor int
+	switch _, err := fmt.Sscanf(version, "%d.%d", &major, &minor); {
+	case err != nil || major > 153 || major == 153 && minor > 121:
+		return 78
+	case major == 153 && minor == 121:
+		return 75
+	default:
+		return 72
+	}
+}
 
 const levels = 3
 
@@ -41,9 +56,18 @@ type icuTable struct {
 	root   *icuTable
 }
 
-// icuTables gives the table of each locale by its name in lower case, or nil if it is not supported.
-var icuTables = sync.OnceValue(func() map[string]*icuTable {
-	reader, _ := gzip.NewReader(bytes.NewReader(icuData)) // The tests read the same bytes.
+// icuTables gives, for a release, the table of each locale by its name in lower case, or nil if it is not supported.
+var icuTables = func() map[int]func() map[string]*icuTable {
+	releases := map[int]func() map[string]*icuTable{}
+	for _, release := range []int{72, 75, 78} {
+		releases[release] = sync.OnceValue(func() map[string]*icuTable { return readICU(release) })
+	}
+	return releases
+}()
+
+func readICU(release int) map[string]*icuTable {
+	packed, _ := icuData.ReadFile(fmt.Sprintf("icu%d.gz", release)) // The tests read the same bytes.
+	reader, _ := gzip.NewReader(bytes.NewReader(packed))
 	content, _ := io.ReadAll(reader)
 	rest := string(content)
 	next := func() (field string) {
@@ -71,14 +95,14 @@ var icuTables = sync.OnceValue(func() map[string]*icuTable {
 	}
 	tables["und"] = tables["root"]
 	return tables
-})
+}
 
 // icuWeights accepts a language with an optional script and region, and no keywords.
-func icuWeights(locale string) (KeyFunc, error) {
+func icuWeights(release int, locale string) (KeyFunc, error) {
 	name := strings.ToLower(strings.ReplaceAll(strings.TrimSuffix(locale, ".UTF-8"), "-", "_"))
 	plain := !strings.ContainsAny(name, "@.") && !strings.Contains(name, "_u_") && strings.Count(name, "_") <= 2
 	for plain {
-		t, listed := icuTables()[name]
+		t, listed := icuTables[release]()[name]
 		if t != nil {
 			return t.appendWeights, nil
 		}

@@ -1,6 +1,6 @@
 //go:build ignore
 
-// This program writes icu.gz from the ICU library that pkg-config finds. icu.go describes the format.
+// This program writes a file such as icu78.gz from the ICU library that pkg-config finds. icu.go describes the format.
 package main
 
 // #cgo pkg-config: icu-i18n icu-uc
@@ -46,6 +46,7 @@ import "C"
 import (
 	"bytes"
 	"compress/gzip"
+	"fmt"
 	"log"
 	"os"
 	"slices"
@@ -120,7 +121,7 @@ func main() {
 	if _, err := writer.Write(out.Bytes()); err != nil || writer.Close() != nil || C.failed() != 0 {
 		log.Fatal("ICU or the compression failed: ", err)
 	}
-	if err := os.WriteFile("icu.gz", packed.Bytes(), 0o644); err != nil {
+	if err := os.WriteFile(fmt.Sprintf("icu%d.gz", C.U_ICU_VERSION_MAJOR_NUM), packed.Bytes(), 0o644); err != nil {
 		log.Fatal(err)
 	}
 }

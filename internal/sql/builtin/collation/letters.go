@@ -19,9 +19,10 @@ type Letters string
 
 // The sets of rules.
 const (
-	ASCII  Letters = "ascii"  // the locales C and POSIX
-	Simple Letters = "simple" // Unicode, one character for one, as in libc
-	Full   Letters = "full"   // Unicode with its special cases, such as ß to SS, as in ICU
+	ASCII   Letters = "ascii"   // the locales C and POSIX
+	Simple  Letters = "simple"  // Unicode, one character for one, as in libc
+	Builtin Letters = "builtin" // Simple, but with only the digits of ASCII
+	Full    Letters = "full"    // Unicode with its special cases, such as ß to SS, as in ICU
 )
 
 // LettersOf gives a collation's rules.
@@ -36,6 +37,8 @@ func LettersOf(c catalog.Collation) (Letters, error) {
 		return Full, nil
 	case c.Locale == "C" || c.Locale == "POSIX" || c.Locale == "":
 		return ASCII, nil
+	case c.Provider == "builtin":
+		return Builtin, nil
 	default:
 		return Simple, nil
 	}
@@ -90,7 +93,7 @@ func (l Letters) Title(s string) string {
 		if inWord {
 			to = unicode.LowerCase
 		}
-		inWord = unicode.IsLetter(r) || unicode.IsDigit(r)
+		inWord = unicode.In(r, unicode.L, unicode.Nl, unicode.Other_Alphabetic) || unicode.IsDigit(r) && (l != Builtin || r <= unicode.MaxASCII)
 		return unicode.To(to, r)
 	}, s)
 }

@@ -28,7 +28,7 @@ func Order(c catalog.Collation) (KeyFunc, error) {
 	var err error
 	switch name, _, _ := strings.Cut(c.Locale, "."); {
 	case c.Provider == "icu":
-		weigh, err = icuWeights(c.Locale)
+		weigh, err = icuWeights(ICURelease(c.Version), c.Locale)
 	case c.Provider == "builtin" || name == "C" || name == "POSIX" || name == "":
 		return nil, nil
 	default:

@@ -34,7 +34,12 @@ func TestOrderMatchesPostgres(t *testing.T) {
 	for _, locale := range []string{"und", "en-US", "de-DE", "fr", "es-MX", "sv", "cs", "pl", "hu", "tr", "fi", "nb"} {
 		collations = append(collations, catalog.Collation{Provider: "icu", Locale: locale})
 	}
+	var version string
+	if err := conn.QueryRow(t.Context(), "SELECT coalesce(max(collversion), '') FROM pg_collation WHERE collname = 'und-x-icu'").Scan(&version); err != nil {
+		t.Fatal(err)
+	}
 	for _, c := range collations {
+		c.Version = version
 		t.Run(c.Provider+" "+c.Locale, func(t *testing.T) {
 			key, err := Order(c)
 			if err != nil && c.Provider == "libc" {
@@ -88,6 +93,29 @@ func TestICUOrder(t *testing.T) {
 			t.Fatal(err)
 		}
 		expectAscending(t, key, sorted)
+	}
+}
+
+// These orders are those of PostgreSQL built with ICU 72, 75 and 78.
+func TestICUOrderFollowsTheRelease(t *testing.T) {
+	for version, sorted := range map[string][]string{
+		"153.120": {"O'Connor", "O'Shea", "O’Brien", "O’Neill"},
+		"153.121": {"O’Brien", "O'Connor", "O’Neill", "O'Shea"},
+		"153.136": {"O’Brien", "O'Connor", "O’Neill", "O'Shea"},
+	} {
+		key, err := Order(catalog.Collation{Provider: "icu", Locale: "en", Version: version})
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectAscending(t, key, sorted)
+	}
+}
+
+func TestWordsOfInitcap(t *testing.T) {
+	for letters, want := range map[Letters]string{Simple: "A\u093fb A٣b", Builtin: "A\u093fb A٣B"} {
+		if got := letters.Title("a\u093fb a٣b"); got != want {
+			t.Errorf("%s gives %+q, want %+q", letters, got, want)
+		}
 	}
 }
 

@@ -104,8 +104,10 @@ func (b *Binder) sortKey(o operand) *builtin.Func {
 	case o.typ == recordType && o.shape != nil:
 		return b.rowKey(o.shape)
 	default:
-		key := logical.Must(builtin.SortKey(o.typ.Unmodified(), b.collationOf(o), b.labels(o.typ)))
-		if err := collation.CheckLibrary(b.collationOf(o), b.catalog.Glibc); err != nil && key != nil && o.collatable() {
+		rules := b.collationOf(o)
+		rules.Version = b.catalog.ICU
+		key := logical.Must(builtin.SortKey(o.typ.Unmodified(), rules, b.labels(o.typ)))
+		if err := collation.CheckLibrary(rules, b.catalog.Glibc); err != nil && key != nil && o.collatable() {
 			logical.Fail(err)
 		}
 		return key

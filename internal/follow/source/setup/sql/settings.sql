@@ -123,5 +123,7 @@ BEGIN
           WHERE datname = current_database() AND datlocprovider = 'c' AND datcollate !~* '^(C|POSIX)(\.|$)'),
         (SELECT coalesce(pg_collation_actual_version(oid), 'none') FROM pg_collation
           WHERE collprovider = 'c' AND collcollate !~* '^(C|POSIX)(\.|$)' ORDER BY oid LIMIT 1)),
+      'icu', (SELECT pg_collation_actual_version(oid) FROM pg_collation
+        WHERE collname = 'und-x-icu' AND collprovider = 'i' AND collnamespace = 'pg_catalog'::regnamespace),
       'styled_types', (SELECT jsonb_object_agg(name, holds) FROM fanlight.styled_types)));
 END $$;
