@@ -4,8 +4,8 @@
 
 **Cause.** The progress record that gives a position's age came after the step, and both libraries called a result live until they had read one.
 
-**Fix.** The gateway sends a progress record before a new client's first reset. Both libraries take a result that was never proved fresh for stale.
+**Fix.** The gateway sends a progress record before a new client's first reset. Both libraries take a result that was never proved fresh for stale. `watch` prints `stale` before such a result, where it came after.
 
 **Cost.** One short record for each new client. Against a node of an older release, a new client's first result is stale until the record behind it is read.
 
-**Test.** `client`'s `TestAFirstResultThatArrivesLateIsStale`, and `clients/js/test/freshness.test.ts`.
+**Test.** `client`'s `TestAFirstResultThatArrivesLateIsStale`, `watch`'s `TestTheMarkComesBeforeAFirstResultThatIsStale`, and `clients/js/test/freshness.test.ts`.

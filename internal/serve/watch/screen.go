@@ -42,7 +42,9 @@ func (v *screenView) Show(event *Event) error {
 	case kindReset, kindUpdate:
 		v.columns, v.rows = event.Columns, append(v.rows[:0], event.Rows...)
 	case kindStale, kindLive:
-		v.stale = event.Kind == kindStale
+		if v.stale = event.Kind == kindStale; v.columns == nil {
+			return nil
+		}
 	case kindError:
 		if v.columns == nil {
 			return nil

@@ -38,3 +38,16 @@ func TestASlowReaderGetsTheMarkBeforeALateStep(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMarkComesBeforeAFirstResultThatIsStale(t *testing.T) {
+	t.Parallel()
+	n := gt.Start(t)
+	out, _ := start(t.Context(), n.URL, gt.Token(t, "ann"))
+	session := n.Session()
+	session.Sink.Flush(gt.History, 0x10, 0)
+	n.Behind.Store(true)
+	time.Sleep(protocol.StaleAfter + 100*time.Millisecond)
+	session.Answer(0x20)
+	out.expect(t, `{"event":"stale","position":"0/20"}`)
+	out.expect(t, `{"event":"reset","position":"0/20","reason":"initial","columns":["title"],"rows":[]}`)
+}

@@ -109,6 +109,9 @@ func (w *watcher) change(e *client.Event, change *client.Change) {
 	case client.ChangeUpdate:
 		w.show(&Event{Kind: kindUpdate, First: e.First, Position: e.Position, Columns: change.Columns, Rows: change.Rows})
 	case client.ChangeReset:
+		if w.stale { // The mark comes first, or whoever reads the rows would take them for live until the next line.
+			w.mark(e.Position, true)
+		}
 		w.show(&Event{Kind: kindReset, Position: e.Position, Reason: change.Reason, Columns: change.Columns, Rows: change.Rows})
 		w.loaded, w.shown = true, true
 		w.mark(e.Position, w.stale)
