@@ -64,9 +64,13 @@ func (r *Recorder) add(s sample) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	last := r.recent[len(r.recent)-1]
-	point := Point{Delay: s.delaySince(last), DeliveriesPerS: s.rate(last, "fanlight_steps_delivered_total")}
-	// The lag of a node that has never served says nothing about any result.
-	if s.values["fanlight_ready"] == 1 || s.values["fanlight_subscriptions"] > 0 {
+	point := Point{DeliveriesPerS: s.rate(last, "fanlight_steps_delivered_total")}
+	if last.serving() {
+		point.Delay = s.delaySince(last)
+	} else if s.serving() {
+		r.recent = nil
+	}
+	if s.serving() {
 		point.LagMS = s.lagMS()
 	}
 	// A process that was paused has missed samples, and its timeline must still line up with others.
@@ -84,8 +88,10 @@ func (r *Recorder) Report(n Node, queries []Query) Report {
 	before, timeline := r.recent[0], slices.Clone(r.timeline)
 	r.mu.Unlock()
 	count := func(name string) int { return int(now.values[name]) }
-	n.UptimeS, n.LagMS, n.Delay = now.at.Sub(r.started).Seconds(), now.lagMS(), now.delaySince(before)
-	n.LogBytes, n.CommitsPerS = int64(count("fanlight_log_bytes")), now.rate(before, "fanlight_commits_applied_total")
+	n.UptimeS, n.LagMS, n.LogBytes = now.at.Sub(r.started).Seconds(), now.lagMS(), int64(count("fanlight_log_bytes"))
+	if before.serving() {
+		n.Delay, n.CommitsPerS = now.delaySince(before), now.rate(before, "fanlight_commits_applied_total")
+	}
 	n.Load = Load{
 		Connections: count("fanlight_connections"), Subscriptions: count("fanlight_subscriptions"),
 		Windows: count("fanlight_windows"), ChildWindows: count("fanlight_child_windows"),
@@ -112,6 +118,12 @@ func take(metrics prometheus.Gatherer) sample {
 		}
 	}
 	return s
+}
+
+// serving is false for a node that catches up with nobody on it. Its lag and delay say nothing about any
+// result, and the commits that it replays nothing about the database's rate.
+func (s sample) serving() bool {
+	return s.values["fanlight_ready"] == 1 || s.values["fanlight_subscriptions"] > 0
 }
 
 func (s sample) secondsSince(before sample) float64 { return max(s.at.Sub(before.at).Seconds(), 0.1) }

@@ -52,6 +52,7 @@ func TestTheTimelineShowsEachPeriodAlone(t *testing.T) {
 	delay := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "fanlight_commit_delay_seconds", Buckets: []float64{0.01, 0.02, 0.04},
 	}, []string{"stage"}).WithLabelValues("delivered")
+	promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: "fanlight_ready"}).Set(1)
 	r := NewRecorder(registry, registry)
 	at := r.recent[0].at
 	period := func(length time.Duration, delays map[float64]int) {
