@@ -42,6 +42,10 @@ type Options struct {
 	Merge bool
 	// Resume, if set, continues an earlier connection.
 	Resume *Resume
+	// Visitor is set if the token names nobody, so that strangers may have the same context.
+	Visitor bool
+	// Congested, if set, reports whether the node has so much unsent output that no large result may start.
+	Congested func() bool
 }
 
 // Resume is where a client stopped. Each of its subscriptions gets every step after Position, or
@@ -158,7 +162,7 @@ type Edit struct {
 	Old, New value.Row
 }
 
-// Result is a whole result. Its slices never change, so they may be kept, and results may share them.
+// Result is a whole result. Its slices never change, so they may be kept, and results with the same Output may share their Rows.
 type Result struct {
 	Columns []plan.ResultColumn
 	// Output lists the columns of Rows that make up the result. No other may be sent.

@@ -54,7 +54,7 @@ type connection struct {
 }
 
 func newConnection(g *Gateway, conn net.Conn) (*connection, error) {
-	c := &connection{gateway: g, subscriptions: subscriptions{secret: g.config.CursorSecret}}
+	c := &connection{gateway: g, subscriptions: subscriptions{secret: g.config.CursorSecret, memory: &g.queryMemory}}
 	if c.stream = &c.socket; g.config.TLS != nil {
 		c.stream = tls.Server(&c.socket, g.config.TLS)
 	}
@@ -100,17 +100,14 @@ func (c *connection) serveRequest(ctx context.Context) error {
 	return c.handle(ctx, &request, err)
 }
 
-// expectInput gives the client this long to send something, or less if its token expires sooner.
+// expectInput gives the client this long to send something or to take its output, or less if its token expires sooner.
 func (c *connection) expectInput(within time.Duration) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ended {
 		return errEnded
 	}
-	if !c.expires.IsZero() {
-		within = min(within, time.Until(c.expires))
-	}
-	return c.socket.SetReadDeadline(time.Now().Add(within))
+	return c.socket.expectLife(within, c.expires)
 }
 
 func passed(expiry time.Time) bool { return !expiry.IsZero() && !time.Now().Before(expiry) }
@@ -164,7 +161,8 @@ func (c *connection) close(err error) {
 		c.session.Close()
 	}
 	// Closing a socket with unread input resets it, and the client might never learn why it ended.
-	_ = c.socket.SetReadDeadline(time.Now().Add(c.gateway.config.Limits.Stall))
+	// One that is still taking its output gets all of it.
+	_ = c.socket.expectLife(c.gateway.config.Limits.Stall, time.Time{})
 	_, _ = io.CopyN(io.Discard, &c.socket, int64(c.gateway.config.Limits.queryBytes()))
 	c.socket.Close()
 	c.gateway.forget(c)

@@ -77,10 +77,15 @@ type Gateway struct {
 	clockZero time.Time
 	// backlogBytes is the memory that all sockets and spools hold.
 	backlogBytes atomic.Int64
-	quotas       quotas
+	// queryMemory is that of requests, and of the subscriptions' texts and parameters.
+	queryMemory Budget
+	plainMemory Budget
+	quotas      quotas
 
 	mu          sync.Mutex
 	connections map[*connection]struct{}
+	// dialed counts the sockets of DialSelf.
+	dialed int
 	// plain marks those that Config.HTTP serves.
 	plain map[*connection]bool
 	// advisable has those that have signed in and take advice.
@@ -106,6 +111,8 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{config: config, clockZero: time.Now().Add(-time.Hour), connections: map[*connection]struct{}{}}
 	g.plain, g.quotas.users = map[*connection]bool{}, map[string]*usage{}
 	g.advisable, g.gate = map[*connection]advised{}, newGate(&g.load)
+	g.queryMemory.Limit, g.queryMemory.Free = config.Limits.NodeQueryBytes, smallQueryBytes
+	g.plainMemory.Limit, g.plainMemory.Free = config.Limits.NodeBacklogBytes/4, smallQueryBytes
 	g.SetLoad(Load{})
 	if g.poller, err = newPoller(); err != nil {
 		return nil, err
@@ -146,7 +153,7 @@ func (g *Gateway) admit(ctx context.Context, conn net.Conn) error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(g.connections) >= g.config.Limits.Connections {
+	if len(g.connections)+g.dialed >= g.config.Limits.Connections {
 		// Saying why would take a handshake, and a client goes elsewhere just the same.
 		conn.Close()
 		g.metrics.closed.WithLabelValues(causeFull).Inc()
@@ -160,6 +167,9 @@ func (g *Gateway) admit(ctx context.Context, conn net.Conn) error {
 
 func (g *Gateway) forget(c *connection) {
 	_ = c.chargeTo("", false) // No user has no quota.
+	c.mu.Lock()
+	g.queryMemory.Resize(&c.subscriptions.queryBytes, 0)
+	c.mu.Unlock()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.connections, c)

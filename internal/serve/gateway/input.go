@@ -22,6 +22,8 @@ type input struct {
 	messages   *protocol.MessageReader
 	bytes      *rate.Limiter
 	requests   *rate.Limiter
+	// pending is what has been read since the last whole request.
+	pending int
 }
 
 func newInput(c *connection) *input {
@@ -41,6 +43,9 @@ func (in *input) Read(p []byte) (int, error) {
 	n, err := in.connection.stream.Read(p)
 	if n > 0 {
 		in.charge(in.bytes, n)
+	}
+	if g := in.connection.gateway; !g.queryMemory.Resize(&in.pending, min(in.pending+n, g.config.Limits.requestBytes())) {
+		return 0, errNoQueryMemory
 	}
 	return n, err
 }
@@ -76,6 +81,7 @@ func (in *input) pong(payload []byte) {
 // what could be read of its start.
 func (in *input) next(limit int) (protocol.Request, error) {
 	message, err := in.messages.Append(nil, limit)
+	in.connection.gateway.queryMemory.Resize(&in.pending, 0)
 	if err != nil && !errors.Is(err, protocol.ErrTooLong) {
 		return protocol.Request{}, err
 	}

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"errors"
+	"os"
 	"syscall"
 	"time"
 
@@ -20,9 +22,12 @@ type parking struct {
 	peeking bool
 	// handshake is set until the WebSocket is open. Only the reader uses it.
 	handshake *handshake
+	// onInput, if set, is called after each read. Only the reader uses it.
+	onInput func()
 
 	// The socket's mu guards these.
 	deadline time.Time
+	patience patience
 	alarm    *time.Timer
 	// resume is set while the socket is parked.
 	resume func()
@@ -35,10 +40,14 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.handshake != nil {
 		return s.handshake.read(p)
 	}
-	if n := s.readArrived(p); n > 0 {
-		return n, nil
+	n, err := s.readArrived(p), error(nil)
+	for again := n == 0; again; again = errors.Is(err, os.ErrDeadlineExceeded) && s.extendForOutput() {
+		n, err = s.TCPConn.Read(p)
 	}
-	return s.TCPConn.Read(p)
+	if n > 0 && s.onInput != nil {
+		s.onInput()
+	}
+	return n, err
 }
 
 // readArrived is the cheap way to read. It leaves waiting, errors and the end of input to package net.
@@ -74,7 +83,7 @@ func (s *socket) SetReadDeadline(t time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.wakeLocked()
-	s.deadline = t
+	s.deadline, s.patience = t, patience{}
 	return s.TCPConn.SetReadDeadline(t)
 }
 

@@ -28,7 +28,8 @@ func (c *connection) servePlain(start []byte) {
 	g.plain[c] = true
 	g.mu.Unlock()
 	server := &http.Server{
-		Handler: http.MaxBytesHandler(g.config.HTTP, 3*int64(g.config.Limits.requestBytes())), // Percent-encoding can triple it.
+		Handler:     http.MaxBytesHandler(g.config.HTTP, 3*int64(g.config.Limits.requestBytes())), // Percent-encoding can triple it.
+		BaseContext: func(net.Listener) context.Context { return context.WithValue(context.Background(), gatewayKey{}, g) },
 		// This covers the request alone, and a response may take any time.
 		ReadTimeout: g.config.Limits.Stall, MaxHeaderBytes: handshakeBytes,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelError),
@@ -86,3 +87,45 @@ func (l *plainListener) Accept() (net.Conn, error) {
 func (l *plainListener) Close() error { return nil }
 
 func (l *plainListener) Addr() net.Addr { return l.conn.LocalAddr() }
+
+type gatewayKey struct{}
+
+// Serving gives the gateway that passed a request to Config.HTTP, from the request's context.
+func Serving(ctx context.Context) *Gateway { return ctx.Value(gatewayKey{}).(*Gateway) }
+
+// PlainMemory is for what Config.HTTP holds for its requests.
+func (g *Gateway) PlainMemory() *Budget { return &g.plainMemory }
+
+var errFull = errors.New("this node has all the connections that its limit on open files allows")
+
+// DialSelf connects Config.HTTP to the gateway's own address. Both ends count as connections.
+func (g *Gateway) DialSelf(ctx context.Context, network, address string) (net.Conn, error) {
+	g.mu.Lock()
+	if len(g.connections)+g.dialed+2 > g.config.Limits.Connections {
+		g.mu.Unlock()
+		return nil, errFull
+	}
+	g.dialed++
+	g.mu.Unlock()
+	release := sync.OnceFunc(func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.dialed--
+	})
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return &dialedConn{conn, release}, nil
+}
+
+type dialedConn struct {
+	net.Conn
+	release func()
+}
+
+func (d *dialedConn) Close() error {
+	defer d.release()
+	return d.Conn.Close()
+}

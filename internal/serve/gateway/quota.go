@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,9 +15,9 @@ const quotaRetry = 5 * time.Second
 
 // usage is what one user holds on this node, over all connections.
 type usage struct {
-	user          string
-	connections   int // guarded by quotas.mu
-	subscriptions atomic.Int64
+	user                      string
+	connections               int // guarded by quotas.mu
+	subscriptions, queryBytes atomic.Int64
 }
 
 // quotas counts by user. A token that names no user has no quota, because all anonymous visitors
@@ -55,12 +56,26 @@ func (q *quotas) leave(u *usage) {
 	}
 }
 
-// add counts subscriptions, and gives how many the user then has.
-func (u *usage) add(subscriptions int) int {
+// add counts subscriptions and the memory of their queries, and names a limit that the user is then past.
+func (u *usage) add(subscriptions, bytes int, limits *Limits) (excess string) {
 	if u == nil {
-		return 0
+		return ""
 	}
-	return int(u.subscriptions.Add(int64(subscriptions)))
+	switch held, heldBytes := u.subscriptions.Add(int64(subscriptions)), u.queryBytes.Add(int64(bytes)); {
+	case held > int64(limits.UserSubscriptions):
+		return fmt.Sprintf("the limit is %d subscriptions a user", limits.UserSubscriptions)
+	case heldBytes > int64(limits.userQueryBytes()):
+		return fmt.Sprintf("the limit is %d bytes of SQL and parameters a user", limits.userQueryBytes())
+	default:
+		return ""
+	}
+}
+
+func (u *usage) remove(subscriptions, bytes int) {
+	if u != nil {
+		u.subscriptions.Add(-int64(subscriptions))
+		u.queryBytes.Add(-int64(bytes))
+	}
 }
 
 // chargeTo counts the connection and its subscriptions as a user's, in place of any earlier one's.
@@ -73,14 +88,14 @@ func (c *connection) chargeTo(user string, resumes bool) error {
 		return nil
 	}
 	next, ok := c.gateway.quotas.enter(user, limits.UserConnections)
-	s.usage.add(-len(s.live))
+	s.usage.remove(len(s.live), s.queryBytes)
 	c.gateway.quotas.leave(s.usage)
 	s.usage = next
 	var err error
-	if held := next.add(len(s.live)); !ok {
+	if excess := next.add(len(s.live), s.queryBytes, limits); !ok {
 		err = sqlerr.New(sqlerr.TooManyConnections, "the limit is %d connections a user", limits.UserConnections)
-	} else if held > limits.UserSubscriptions && len(s.live) > 0 {
-		err = sqlerr.New(sqlerr.TooManyConnections, "the limit is %d subscriptions a user", limits.UserSubscriptions)
+	} else if excess != "" && len(s.live) > 0 {
+		err = sqlerr.New(sqlerr.TooManyConnections, "%s", excess)
 	} else {
 		return nil
 	}

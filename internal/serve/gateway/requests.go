@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -51,19 +50,19 @@ func (c *connection) handle(ctx context.Context, request *protocol.Request, read
 // admit records a subscription, or rejects it and says why.
 func (c *connection) admit(request *protocol.Request, readErr error) (admitted bool, err error) {
 	limits := &c.gateway.config.Limits
-	var excess string
+	var excess *protocol.Error
 	if errors.Is(readErr, protocol.ErrTooLong) {
-		excess = fmt.Sprintf("the query is too long: the limits are %d bytes of SQL and %d of parameters", limits.SQLBytes, paramBytes)
+		excess = overLimit("the query is too long: the limits are %d bytes of SQL and %d of parameters, and %d parameters", limits.SQLBytes, paramBytes, protocol.MaxParams)
 	} else if err = readErr; err == nil {
 		c.mu.Lock()
 		excess, err = c.subscriptions.add(request, limits)
 		c.mu.Unlock()
 	}
-	if excess != "" {
+	if excess != nil {
 		c.gateway.metrics.rejected.Inc()
-		c.reply(protocol.AppendReject(newBatch(), request.ID, protocol.NewError(sqlerr.ProgramLimitExceeded, excess, 0)))
+		c.reply(protocol.AppendReject(newBatch(), request.ID, excess))
 	}
-	return err == nil && excess == "" && c.allowed(request), err
+	return err == nil && excess == nil && c.allowed(request), err
 }
 
 // allowed takes back and rejects a subscription whose query is not allowed.

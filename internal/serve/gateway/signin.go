@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gobwas/ws"
 
@@ -20,6 +21,8 @@ import (
 const (
 	// handshakeBytes bounds the HTTP request that opens a WebSocket, cookies included.
 	handshakeBytes = 64 << 10
+	// signOfLifeEvery is how often a client whose resumes are arriving is sent an empty batch.
+	signOfLifeEvery = 500 * time.Millisecond
 )
 
 var (
@@ -79,7 +82,7 @@ func (c *connection) signIn(ctx context.Context) error {
 	c.mu.Lock()
 	c.takeUpTokens(1)
 	c.mu.Unlock()
-	options := delivery.Options{Merge: hello.Merge}
+	options := delivery.Options{Merge: hello.Merge, Visitor: who.Subject == "", Congested: c.gateway.congested}
 	if hello.History != 0 {
 		if options.Resume, err = c.readResume(&hello); err != nil {
 			return err
@@ -116,6 +119,16 @@ func (c *connection) readHello() (protocol.Request, error) {
 func (c *connection) readResume(hello *protocol.Request) (*delivery.Resume, error) {
 	c.encoder = encode.Encoder{History: hello.History, Position: hello.Position, CommitMicros: hello.CommitMicros}
 	resume := &delivery.Resume{History: hello.History, Position: hello.Position, CommitMicros: hello.CommitMicros}
+	// The client's ping waits behind its resumes, so on a slow link it would hear nothing.
+	spoke := time.Now()
+	c.socket.onInput = func() {
+		if time.Since(spoke) >= signOfLifeEvery {
+			spoke = time.Now()
+			c.reply(newBatch())
+			_ = c.expectInput(c.gateway.config.Limits.Stall) // If that fails, so does the next read.
+		}
+	}
+	defer func() { c.socket.onInput = nil }()
 	for range hello.Resumes {
 		request, err := c.nextRequest(c.gateway.config.Limits.Stall)
 		if request.Kind != protocol.RequestResume {

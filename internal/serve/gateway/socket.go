@@ -17,19 +17,24 @@ import (
 // chunkBytes is the size to which small writes are gathered in a backlog.
 const chunkBytes = 32 << 10
 
-const closedFD = -1
+const (
+	closedFD      = -1
+	triesPerStall = 10
+)
 
 // socket is a TCP connection whose Write never blocks. What the kernel does not take at once joins
 // a backlog, which a goroutine sends. TLS runs on top of it, and so never blocks either.
 type socket struct {
 	*net.TCPConn
 	gateway *Gateway
-	// backlog counts the bytes in chunks and in the one being sent.
+	// backlog counts the bytes in chunks, and the rest of the one being sent.
 	backlog atomic.Int64
 
 	mu sync.Mutex
 	// fd is closedFD from just before the connection is closed, so it never names another file.
 	fd int
+	// written counts all that Write was given.
+	written int64
 	// emptied is set while the backlog's goroutine runs, and closed when it ends.
 	emptied  chan struct{}
 	err      error
@@ -74,6 +79,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	s.gateway.metrics.writes.Inc()
 	s.gateway.metrics.sentBytes.Add(float64(len(p)))
+	s.written += int64(len(p))
 	rest := p
 	if s.emptied == nil {
 		// Any error counts as a full socket. If it is a real one, sendBacklog meets it too.
@@ -102,7 +108,6 @@ func (s *socket) sendBacklog() {
 	var err error
 	for chunk := s.nextChunk(nil); chunk != nil; chunk = s.nextChunk(err) {
 		err = s.send(chunk)
-		s.count(-int64(len(chunk)))
 	}
 }
 
@@ -129,21 +134,23 @@ func (s *socket) nextChunk(failure error) []byte {
 	return nil
 }
 
-// send blocks for as long as the client takes something within each Stall.
+// send blocks for as long as the client takes something within each Stall. Linux wakes a writer only
+// when a third of a buffer of megabytes is free, so it also tries without being woken.
 func (s *socket) send(chunk []byte) error {
-	for {
-		if err := s.SetWriteDeadline(time.Now().Add(s.gateway.config.Limits.Stall)); err != nil {
+	stall := s.gateway.config.Limits.Stall
+	for moved := time.Now(); time.Since(moved) < stall; {
+		if err := s.SetWriteDeadline(time.Now().Add(stall / triesPerStall)); err != nil {
 			return err
 		}
 		n, err := s.TCPConn.Write(chunk)
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
+		if s.count(-int64(n)); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
-		if n == 0 {
-			return errSlow
+		if n > 0 {
+			chunk, moved = chunk[n:], time.Now()
 		}
-		chunk = chunk[n:]
 	}
+	return errSlow
 }
 
 // failure is why the socket stopped sending, or nil.

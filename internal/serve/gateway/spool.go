@@ -29,9 +29,7 @@ type spooled struct {
 func (c *connection) enspool(batch []byte, later []encode.Later) {
 	s := spooled{batch: slices.Clone(batch), later: later, unsent: len(batch), held: len(batch)}
 	for _, l := range later {
-		if s.unsent += l.Bytes; !l.Shared {
-			s.held += l.Bytes
-		}
+		s.unsent, s.held = s.unsent+l.Bytes, s.held+l.Held
 	}
 	c.spooledBytes.Add(int64(s.unsent))
 	c.gateway.backlogBytes.Add(int64(s.held))

@@ -8,6 +8,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 // subscriptions is what a connection remembers to enforce its limits and to sign cursors.
@@ -21,6 +22,8 @@ type subscriptions struct {
 	live       []subscription
 	lastID     uint32
 	queryBytes int
+	// memory has queryBytes among the node's.
+	memory *Budget
 	// usage counts live among its user's. It is nil without a user.
 	usage *usage
 }
@@ -31,27 +34,40 @@ type subscription struct {
 	query digest
 }
 
-// add records a subscription, or says which limit it is past.
-func (s *subscriptions) add(request *protocol.Request, limits *Limits) (excess string, err error) {
+// add records a subscription, or says which limit it is past. A resume that is past what other
+// connections share with it is sent elsewhere, so that a failover loses nothing.
+func (s *subscriptions) add(request *protocol.Request, limits *Limits) (excess *protocol.Error, err error) {
 	if request.ID <= s.lastID {
-		return "", protocol.Violation("subscription %d follows %d, and ids must rise", request.ID, s.lastID)
+		return nil, protocol.Violation("subscription %d follows %d, and ids must rise", request.ID, s.lastID)
 	}
 	s.lastID = request.ID
 	query, bytes := queryDigest(request)
-	switch {
+	switch bytes += bytesPerParam * len(request.Params); {
 	case len(request.SQL) > limits.SQLBytes:
-		return fmt.Sprintf("the SQL has %d bytes, and the limit is %d", len(request.SQL), limits.SQLBytes), nil
+		return overLimit("the SQL has %d bytes, and the limit is %d", len(request.SQL), limits.SQLBytes), nil
 	case len(s.live) >= limits.Subscriptions:
-		return fmt.Sprintf("the limit is %d subscriptions a connection", limits.Subscriptions), nil
+		return overLimit("the limit is %d subscriptions a connection", limits.Subscriptions), nil
 	case s.queryBytes+bytes > limits.queryBytes():
-		return fmt.Sprintf("the limit is %d bytes of SQL and parameters a connection", limits.queryBytes()), nil
+		return overLimit("the limit is %d bytes of SQL and parameters a connection", limits.queryBytes()), nil
 	}
-	if s.usage.add(1) > limits.UserSubscriptions {
-		s.usage.add(-1)
-		return fmt.Sprintf("the limit is %d subscriptions a user", limits.UserSubscriptions), nil
+	if limit := s.usage.add(1, bytes, limits); limit != "" {
+		excess = overLimit("%s", limit)
+	} else if s.memory.Resize(&s.queryBytes, s.queryBytes+bytes) {
+		s.live = append(s.live, subscription{request.ID, bytes, query})
+		return nil, nil
+	} else {
+		excess = protocol.NewError(sqlerr.InsufficientResources, errNoQueryMemory.Message, fullRetry)
 	}
-	s.live, s.queryBytes = append(s.live, subscription{request.ID, bytes, query}), s.queryBytes+bytes
-	return "", nil
+	if s.usage.remove(1, bytes); request.Kind == protocol.RequestResume {
+		return nil, &delivery.Refusal{Message: excess.Message, RetryAfter: quotaRetry}
+	}
+	return excess, nil
+}
+
+var errNoQueryMemory = &delivery.Refusal{Message: "this node has no memory to spare for more SQL and parameters", RetryAfter: fullRetry}
+
+func overLimit(format string, args ...any) *protocol.Error {
+	return protocol.NewError(sqlerr.ProgramLimitExceeded, fmt.Sprintf(format, args...), 0)
 }
 
 func (s *subscriptions) find(id uint32) (int, bool) {
@@ -62,8 +78,8 @@ func (s *subscriptions) find(id uint32) (int, bool) {
 func (s *subscriptions) remove(id uint32) bool {
 	i, ok := s.find(id)
 	if ok {
-		s.usage.add(-1)
-		s.queryBytes -= s.live[i].bytes
+		s.usage.remove(1, s.live[i].bytes)
+		s.memory.Resize(&s.queryBytes, s.queryBytes-s.live[i].bytes)
 		s.live = slices.Delete(s.live, i, i+1)
 	}
 	return ok

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/gateway"
 	"github.com/fanlight/fanlight/internal/serve/node/dashboard"
 	"github.com/fanlight/fanlight/internal/serve/node/status"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -60,7 +62,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener, metrics pr
 		mux.Handle("/", requirePassword(n.config.AdminPassword, guarded))
 	}
 	server := &http.Server{
-		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute,
+		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute, ConnState: newOperators().track,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
@@ -91,6 +93,10 @@ func (n *node) serveExplain(w http.ResponseWriter, r *http.Request) {
 	var request ExplainRequest
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes)).Decode(&request); err != nil {
 		writeFailure(w, sqlerr.New(sqlerr.ProtocolViolation, "want a JSON object with token, sql and params: %v", err))
+		return
+	}
+	if limit := cmp.Or(n.config.GatewayLimits.SQLBytes, gateway.DefaultSQLBytes); len(request.SQL) > limit {
+		writeFailure(w, sqlerr.New(sqlerr.ProgramLimitExceeded, "the SQL has %d bytes, and the limit is %d", len(request.SQL), limit))
 		return
 	}
 	explanation, err := n.explain(r.Context(), &request)

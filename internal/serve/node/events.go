@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/serve/gateway"
 	"github.com/fanlight/fanlight/internal/serve/watch"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
@@ -20,24 +22,41 @@ var errConnectionEnded = &client.Error{Code: string(codeCannotConnectNow), Messa
 
 // serveEvents streams one query's results as server-sent events, for trying a query with curl.
 //
-// It is an ordinary client of this node's own gateway. That costs two more sockets, and leaves
-// tokens, quotas, limits and staleness with the one implementation that they have.
+// It is an ordinary client of this node's own gateway. That costs two more sockets and a copy of the
+// result, and leaves tokens, quotas, limits and staleness with the one implementation that they have.
 func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
+	front := gateway.Serving(r.Context())
+	memory := &streamMemory{budget: front.PlainMemory()}
+	defer memory.release()
+	r.Body = struct {
+		io.Reader
+		io.Closer
+	}{memory.meter(r.Body), r.Body}
 	config, query, err := n.readSubscription(r)
+	if memory.exhausted() {
+		err = sqlerr.New(sqlerr.Code(errNoStreamMemory.Code), "%s", errNoStreamMemory.Message)
+	}
 	if err != nil {
 		writeFailure(w, err)
 		return
 	}
+	memory.keepRequest()
 	var dialed atomic.Bool
 	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		// Going on elsewhere is for the caller, whose connection is to this node alone. An error with
 		// no time to retry makes the client give up, and is the last event.
-		if dialed.Swap(true) {
+		if memory.exhausted() {
+			return nil, errNoStreamMemory
+		} else if dialed.Swap(true) {
 			return nil, errConnectionEnded
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
+		conn, err := front.DialSelf(ctx, network, address)
+		if err != nil {
+			return nil, &client.Error{Code: string(sqlerr.InsufficientResources), Message: err.Error()}
+		}
+		return meteredConn{conn, memory.meter(conn)}, nil
 	}
-	_ = watch.Run(r.Context(), config, query, &eventStream{response: w, lines: watch.NewJSON(w)}) // The stream has had any error.
+	_ = watch.Run(r.Context(), config, query, &eventStream{response: w, lines: watch.NewJSON(w), memory: memory}) // The stream has had any error.
 }
 
 func (n *node) readSubscription(r *http.Request) (config client.Config, query client.Query, err error) {
@@ -89,10 +108,15 @@ func (n *node) readSubscription(r *http.Request) (config client.Config, query cl
 type eventStream struct {
 	response http.ResponseWriter
 	lines    watch.View
+	memory   *streamMemory
 	started  bool
 }
 
 func (s *eventStream) Show(event *watch.Event) error {
+	if event.Rows != nil && !s.memory.keepRows(event.Rows) {
+		return cmp.Or(s.Show(&watch.Event{Kind: "error", Err: errNoStreamMemory}), error(errNoStreamMemory))
+	}
+	defer s.memory.settle()
 	if !s.started && event.Err != nil {
 		writeFailure(s.response, sqlerr.New(sqlerr.Code(event.Err.Code), "%s", event.Err.Message))
 		return nil

@@ -6,6 +6,9 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
 
+// MaxParams bounds a query's parameters, as PostgreSQL does. A request with more gives ErrTooLong.
+const MaxParams = 65535
+
 // RequestKind is the first byte of a message from a client.
 type RequestKind byte
 
@@ -85,10 +88,10 @@ func ParseRequest(message []byte) (Request, error) {
 		r.Token, r.Merge = in.string(), in.upTo(1) == 1
 		r.History, r.Position, r.CommitMicros, r.Resumes = lsn.History(in.fixed64()), lsn.Position(in.uint()), in.int(), in.place()
 	case RequestResume:
-		r.ID, r.SQL, r.Params = in.uint32(), in.string(), in.row()
+		r.ID, r.SQL, r.Params = in.uint32(), in.string(), in.params()
 		r.Cursor, r.Hash = in.string(), in.uint32()
 	case RequestSubscribe:
-		r.ID, r.SQL, r.Params = in.uint32(), in.string(), in.row()
+		r.ID, r.SQL, r.Params = in.uint32(), in.string(), in.params()
 		r.Position = lsn.Position(in.uint())
 	case RequestUnsubscribe:
 		r.ID = in.uint32()
@@ -103,4 +106,12 @@ func ParseRequest(message []byte) (Request, error) {
 		in.fail("%d bytes follow the request", len(in.rest))
 	}
 	return r, in.err
+}
+
+// params looks at the count first, since a cell takes far more memory than bytes on the wire.
+func (in *input) params() Row {
+	if ahead := *in; ahead.count() > MaxParams {
+		in.err, in.rest = ErrTooLong, nil
+	}
+	return in.row()
 }

@@ -1,44 +1,66 @@
 package watch
 
 import (
+	"bytes"
 	"encoding/json"
 	"io"
 
 	"github.com/fanlight/fanlight/client"
 )
 
-// line is an event as scripts read it. The names are a promise to them.
+// line is an event as scripts read it. The names are a promise to them. A result ends with "rows".
 type line struct {
 	Event    string          `json:"event"`
 	Position client.Position `json:"position,omitzero"`
 	First    client.Position `json:"first,omitzero"`
 	Reason   string          `json:"reason,omitzero"`
 	Columns  []string        `json:"columns,omitzero"`
-	Rows     [][]*string     `json:"rows,omitzero"`
 	Code     string          `json:"code,omitzero"`
 	Message  string          `json:"message,omitzero"`
 }
 
-type jsonView struct{ encoder *json.Encoder }
+// pieceBytes is the size at which part of a line is written, since all of it can be many times its result.
+const pieceBytes = 32 << 10
+
+type jsonView struct{ out io.Writer }
 
 // NewJSON prints one line of JSON for each event.
-func NewJSON(out io.Writer) View {
-	encoder := json.NewEncoder(out)
-	encoder.SetEscapeHTML(false)
-	return jsonView{encoder}
-}
+func NewJSON(out io.Writer) View { return jsonView{out} }
 
 func (v jsonView) Show(event *Event) error {
 	l := line{Event: event.Kind, Position: event.Position, First: event.First, Reason: event.Reason}
 	switch event.Kind {
 	case kindReset:
-		l.Columns, l.Rows = columnNames(event.Columns), nullable(event.Rows)
-	case kindUpdate:
-		l.Rows = nullable(event.Rows)
+		l.Columns = columnNames(event.Columns)
 	case kindError:
 		l.Code, l.Message = event.Err.Code, event.Err.Message
 	}
-	return v.encoder.Encode(l)
+	var piece bytes.Buffer
+	encoder := json.NewEncoder(&piece)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(l); err != nil {
+		return err
+	}
+	if event.Kind == kindReset || event.Kind == kindUpdate {
+		piece.Truncate(piece.Len() - len("}\n"))
+		piece.WriteString(`,"rows":[`)
+		for i, row := range event.Rows {
+			if i > 0 {
+				piece.WriteByte(',')
+			}
+			if err := encoder.Encode(nullable(row)); err != nil {
+				return err
+			}
+			if piece.Truncate(piece.Len() - len("\n")); piece.Len() >= pieceBytes {
+				if _, err := piece.WriteTo(v.out); err != nil {
+					return err
+				}
+			}
+		}
+		piece.WriteString("]}\n")
+	}
+	_, err := piece.WriteTo(v.out)
+	return err
 }
 
 func columnNames(columns []client.Column) []string {
@@ -49,14 +71,11 @@ func columnNames(columns []client.Column) []string {
 	return names
 }
 
-func nullable(rows []client.Row) [][]*string {
-	out := make([][]*string, len(rows))
-	for i, row := range rows {
-		out[i] = make([]*string, len(row))
-		for j := range row {
-			if !row[j].Null {
-				out[i][j] = &row[j].Text
-			}
+func nullable(row client.Row) []*string {
+	out := make([]*string, len(row))
+	for i := range row {
+		if !row[i].Null {
+			out[i] = &row[i].Text
 		}
 	}
 	return out

@@ -2,6 +2,7 @@ package encode
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -16,9 +17,8 @@ const promptBytes = 128 << 10
 type Later struct {
 	// At is where in AppendStep's output it belongs.
 	At int
-	// Bytes is about its size, and Shared says that it holds the same rows as the one before it.
-	Bytes  int
-	Shared bool
+	// Bytes is about its size, and Held the memory that it keeps alive and no earlier one of its step does.
+	Bytes, Held int
 
 	output []int
 	rows   []value.Row
@@ -36,33 +36,57 @@ func (l *Later) Append(dst []byte, i int) []byte {
 	return appendEdit(dst, &l.edits[i], l.output)
 }
 
+// What a list takes for each of its rows or edits.
+const (
+	heldPerRow  = int(unsafe.Sizeof(value.Row("")))
+	heldPerEdit = int(unsafe.Sizeof(delivery.Edit{}))
+)
+
 // leftOut gathers what one step leaves for later.
 type leftOut struct {
 	list []Later
-	// measured is the first of the edits that were last measured, and bytes their size. Subscriptions to one
-	// window follow each other, and have the same edits.
-	measured *delivery.Edit
-	bytes    int
-	listed   bool
+	// measured has each list that was measured. Subscriptions to one window have the same lists.
+	measured map[listKey]*Later
+}
+
+// listKey names a list by its first item.
+type listKey struct {
+	row    *value.Row
+	edit   *delivery.Edit
+	length int
+}
+
+// measure calls describe only for a list that is new to the step.
+func (o *leftOut) measure(key listKey, describe func() Later) *Later {
+	if o.measured[key] == nil {
+		if o.measured == nil {
+			o.measured = map[listKey]*Later{}
+		}
+		o.measured[key] = new(describe())
+	}
+	return o.measured[key]
+}
+
+func (o *leftOut) leave(later *Later, at int) {
+	later.At = at
+	o.list, later.Held = append(o.list, *later), 0
 }
 
 // appendEdits appends the edits that show, or leaves them for later if they take more than room.
 func (o *leftOut) appendEdits(dst []byte, update *delivery.Update, room int) (_ []byte, shown bool) {
-	if !surelyWithin(update.Edits, room) {
-		if o.measured != &update.Edits[0] {
-			o.measured, o.bytes, o.listed = &update.Edits[0], editsBytes(update), false
-		}
-		if o.bytes == 0 {
+	if edits := update.Edits; !surelyWithin(edits, room) {
+		later := o.measure(listKey{edit: &edits[0], length: len(edits)}, func() Later {
+			bytes := editsBytes(update)
+			return Later{Bytes: bytes, Held: bytes + heldPerEdit*len(edits)}
+		})
+		if later.Bytes == 0 {
 			return dst, false
 		}
-		if o.bytes > room {
-			later := Later{At: len(dst), Bytes: o.bytes, Shared: o.listed, output: slices.Clone(update.Output)}
-			if o.listed {
-				later.edits = o.list[len(o.list)-1].edits
-			} else {
-				later.edits = slices.Clone(update.Edits)
+		if later.Bytes > room {
+			if later.edits == nil {
+				later.output, later.edits = slices.Clone(update.Output), slices.Clone(edits)
 			}
-			o.list, o.listed = append(o.list, later), true
+			o.leave(later, len(dst))
 			return dst, true
 		}
 	}
@@ -75,15 +99,22 @@ func (o *leftOut) appendEdits(dst []byte, update *delivery.Update, room int) (_ 
 
 // appendRows appends a result's rows, or leaves them for later if they take more than room.
 func (o *leftOut) appendRows(dst []byte, result *delivery.Result, room int) []byte {
-	bytes := 0
-	for _, row := range result.Rows {
-		bytes += rowBytes(row, result.Output)
-	}
-	if bytes > max(room, 0) {
-		o.list = append(o.list, Later{At: len(dst), Bytes: bytes, output: slices.Clone(result.Output), rows: slices.Clone(result.Rows)})
+	if len(result.Rows) == 0 {
 		return dst
 	}
-	dst = slices.Grow(dst, bytes)
+	later := o.measure(listKey{row: &result.Rows[0], length: len(result.Rows)}, func() Later {
+		later := Later{output: result.Output, rows: result.Rows}
+		for _, row := range result.Rows {
+			later.Bytes += rowBytes(row, result.Output)
+			later.Held += heldPerRow + len(row)
+		}
+		return later
+	})
+	if later.Bytes > room {
+		o.leave(later, len(dst))
+		return dst
+	}
+	dst = slices.Grow(dst, later.Bytes)
 	for _, row := range result.Rows {
 		dst = appendRow(dst, row, result.Output)
 	}

@@ -1,0 +1,58 @@
+package gateway
+
+import "time"
+
+// A client says nothing while it waits for a pong, and that waits behind all earlier output. So
+// output that is being taken is a sign of life too.
+
+// busyOutputBytes is more than progress records add up to between two looks.
+const busyOutputBytes = 16 << 10
+
+// patience lets a read deadline move on for as long as the client takes output.
+type patience struct {
+	allowed bool
+	// limit is the latest deadline, or zero for none.
+	limit time.Time
+	// taken is the bytes that the client had taken at the last look.
+	taken int64
+}
+
+// expectLife sets a read deadline that output can extend, though not past a limit unless that is zero.
+func (s *socket) expectLife(within time.Duration, limit time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.wakeLocked()
+	s.patience = patience{allowed: true, limit: limit, taken: s.written - s.untaken()}
+	return s.deadlineIn(within)
+}
+
+// extendForOutput reports whether it has moved a deadline that has passed.
+func (s *socket) extendForOutput() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := &s.patience
+	if !p.allowed || passed(p.limit) {
+		return false
+	}
+	untaken := s.untaken()
+	progress := s.written - untaken - p.taken
+	p.taken += progress
+	return (progress > busyOutputBytes || progress > 0 && untaken > busyOutputBytes) && s.deadlineIn(s.gateway.config.Limits.Stall) == nil
+}
+
+// The methods from here on need mu.
+
+func (s *socket) deadlineIn(within time.Duration) error {
+	if s.deadline = time.Now().Add(within); !s.patience.limit.IsZero() && s.patience.limit.Before(s.deadline) {
+		s.deadline = s.patience.limit
+	}
+	return s.TCPConn.SetReadDeadline(s.deadline)
+}
+
+// untaken is the output that the other end has yet to acknowledge.
+func (s *socket) untaken() int64 {
+	if s.fd == closedFD {
+		return 0
+	}
+	return s.backlog.Load() + int64(unacknowledged(s.fd))
+}

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"io"
+	"net"
+	"sync"
+	"unsafe"
+
+	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/serve/gateway"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+// bytesPerInputByte allows for a buffer that grows, and for what is decoded from it.
+const bytesPerInputByte = 4
+
+var errNoStreamMemory = &client.Error{Code: string(sqlerr.InsufficientResources), Message: "this node has no memory to spare for the stream: ask again, or use a client library"}
+
+// streamMemory is what one stream holds: its request, its rows, and the input that has come since its last event.
+type streamMemory struct {
+	budget *gateway.Budget
+
+	mu                   sync.Mutex
+	request, rows, input int
+	held                 int
+	// over is set once it has been refused or released.
+	over bool
+}
+
+// change reports whether the budget has room for the outcome.
+func (m *streamMemory) change(edit func()) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	edit()
+	m.over = m.over || !m.budget.Resize(&m.held, m.request+m.rows+m.input)
+	return !m.over
+}
+
+func (m *streamMemory) exhausted() bool { return !m.change(func() {}) }
+func (m *streamMemory) keepRequest()    { m.change(func() { m.request, m.input = m.input, 0 }) }
+func (m *streamMemory) settle()         { m.change(func() { m.input = 0 }) }
+
+func (m *streamMemory) release() {
+	m.change(func() {
+		m.budget.Resize(&m.held, 0)
+		m.over = true
+	})
+}
+
+func (m *streamMemory) keepRows(rows []client.Row) bool {
+	bytes := len(rows) * int(unsafe.Sizeof(client.Row{}))
+	for _, row := range rows {
+		for _, cell := range row {
+			bytes += int(unsafe.Sizeof(protocol.Cell{})) + len(cell.Text)
+		}
+	}
+	return m.change(func() { m.rows, m.input = bytes, 0 })
+}
+
+// meter charges the stream for what is read from a source, and fails once there is no room.
+func (m *streamMemory) meter(source io.Reader) io.Reader { return meteredReader{source, m} }
+
+type meteredReader struct {
+	source io.Reader
+	memory *streamMemory
+}
+
+func (r meteredReader) Read(p []byte) (int, error) {
+	n, err := r.source.Read(p)
+	if !r.memory.change(func() { r.memory.input += bytesPerInputByte * n }) {
+		return 0, errNoStreamMemory
+	}
+	return n, err
+}
+
+type meteredConn struct {
+	net.Conn
+	input io.Reader
+}
+
+func (c meteredConn) Read(p []byte) (int, error) { return c.input.Read(p) }
