@@ -25,6 +25,8 @@ func (s *shard) attach(sc *scope, due time.Duration) bool {
 		return false
 	}
 	a.members, sc.handedIn = append(a.members, m), true
+	s.occupants.Add(1)
+	sc.away.position.Store(0)
 	return true
 }
 

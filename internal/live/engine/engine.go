@@ -94,8 +94,8 @@ func (e *Engine) replace(next *epoch) {
 	}
 }
 
-// Advance takes the commits that were just applied to the store. It never waits for a shard: one
-// that falls out of the retained log loses its connections.
+// Advance takes the commits that were just applied to the store. It never waits for a reader:
+// see retention.go.
 func (e *Engine) Advance(commits []entry.Commit) {
 	if ep := e.current.Load(); ep != nil && len(commits) > 0 {
 		ep.pin.Advance(ep.log.Append(commits))

@@ -31,6 +31,8 @@ type epoch struct {
 	summaries  *summary.Registry
 	proofs     proofWatch
 
+	absent    absentees
+	retention retention
 	shards    []*shard
 	nextShard atomic.Uint64
 
@@ -45,7 +47,8 @@ func newEpoch(e *Engine, history lsn.History, tables *store.Store, shards int) *
 	ep.migrations = newMigrations()
 	start := ep.pin.Snapshot()
 	ep.log = match.NewLog(match.Mark{Position: start.Position(), NowMicros: tables.NowMicros(), Catalog: start.Catalog()}, e.config.Retain)
-	ep.log.Slabs = tables.Slab
+	ep.log.Slabs, ep.log.Wanted = tables.Slab, ep.wanted
+	ep.log.SpareBytes = max(e.config.Limits.NodeBytes/spareShare, leastSpareBytes)
 	ep.summaries = summary.NewRegistry(ep.log, e.config.Summaries)
 	for range shards {
 		ep.shards = append(ep.shards, newShard(ep))

@@ -95,6 +95,8 @@ func (s *session) results() map[*subscription]*snapshot {
 // reacquire gives windows to the subscriptions that held results, and returns those whose results now differ.
 func (r *runner) reacquire(s *session, held map[*subscription]*snapshot) (changed []*subscription) {
 	same := map[[2]*snapshot]bool{}
+	r.pass.Live = true
+	defer func() { r.pass.Live = false }()
 	for _, sub := range s.inOrder() {
 		before := held[sub]
 		if before == nil {

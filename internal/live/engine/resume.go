@@ -186,11 +186,13 @@ func (r *runner) reopen(sub *subscription, resumed *delivery.Resumed) delivery.R
 	return ""
 }
 
-// outlived reports whether the first commit after a position is older than the retained time. The log
-// forgets many commits at once, so how far it happens to reach must not decide who can resume.
+// outlived reports whether the first commit after a position is older than the retained time, by the
+// primary's clock and the node's. The log forgets many commits at once, so how far it happens to reach must
+// not decide who can resume.
 func (ep *epoch) outlived(position lsn.Position) bool {
 	missed, _ := ep.log.After(position)
-	return missed.Len() > 0 && ep.log.Head().ElapsedMicros-missed.First().ElapsedMicros > ep.config.Retain.Microseconds()
+	return missed.Len() > 0 && position < ep.retention.recent() &&
+		ep.log.Head().ElapsedMicros-missed.First().ElapsedMicros > ep.config.Retain.Microseconds()
 }
 
 // pace holds a replay back until the client has read what it was sent.

@@ -21,14 +21,23 @@ const timeSlice = 2 * time.Millisecond
 // them, it would have more to replay at each of its turns.
 const resumeTime = 25 * time.Millisecond
 
+// maxQueueWait is how long a costly start waits for room before it is told to try again. The user's
+// other subscriptions wait with it.
+const maxQueueWait = 15 * time.Second
+
 // runner drives a scope while it is off its shard. It works only while it has a turn.
 type runner struct {
 	scope    *scope
 	priority priority
-	pass     *window.Pass // while run runs
+	// away is that of its own scope, and slot its place among the absentees.
+	away *whereabouts
+	slot int
+	pass *window.Pass // while run runs
 	// pin keeps the tables readable from the scope's position on.
 	pin       *store.Pin
 	turnSince time.Duration
+	// flushedAt is when it last flushed amid a replay, or began a run of one.
+	flushedAt time.Duration
 	// worked is the length of its earlier turns.
 	worked time.Duration
 	// finishing is set while a resume is within resumeTime.
@@ -40,16 +49,22 @@ type runner struct {
 // passes saves a runner, which seldom lives a millisecond, from growing its scratch space anew.
 var passes = sync.Pool{New: func() any { return new(window.Pass) }}
 
-func newRunner(sc *scope, p priority) *runner { return &runner{scope: sc, priority: p} }
+// newRunner lists the runner among the absentees, which it must leave.
+func newRunner(sc *scope, p priority) *runner {
+	r := &runner{scope: sc, priority: p, away: &sc.away}
+	sc.epoch.absent.add(r)
+	return r
+}
 
 func (r *runner) run() {
 	sc := r.scope
 	r.takeTurn() // Until it comes, the scope stays live on its shard.
-	defer sc.epoch.turns.release()
+	defer r.endTurn()
+	defer sc.epoch.absent.remove(r)
 	defer r.unpin()
 	r.pass = passes.Get().(*window.Pass)
 	defer passes.Put(r.pass)
-	r.pass.Pause, r.pass.Await = r.pause, r.await
+	r.pass.Pause, r.pass.Await, r.pass.Queue = r.pause, r.await, r.queue
 	for {
 		r.takeBack()
 		if !sc.finishing.TryLock() {
@@ -97,9 +112,18 @@ func (r *runner) serve() {
 			return
 		}
 		if !s.closed {
+			r.scope.set.User = s.who.Subject
+			r.away.belongTo(s.who.Subject)
 			c(r)
 		}
 		r.pause()
+	}
+}
+
+func (r *runner) flushIfDue() {
+	if now := clock(); now-r.flushedAt > maxUnflushed {
+		r.scope.flush(r.scope.at, now)
+		r.flushedAt = now
 	}
 }
 
@@ -127,14 +151,22 @@ func (r *runner) replay(upTo lsn.Position) bool {
 	if ep.ctx.Err() != nil || !r.repin(sc.at.Position) {
 		return false
 	}
-	for sc.at.Position < upTo && len(sc.sessions) > 0 {
+	defer r.away.following.Store(false)
+	for r.away.moveTo(sc.at); sc.at.Position < upTo && len(sc.sessions) > 0; r.away.moveTo(sc.at) {
 		run, ok := ep.log.After(sc.at.Position)
 		if !ok {
+			ep.outrun()
 			return false
 		}
+		live := r.resuming() == nil
+		r.flushedAt = clock()
+		r.away.following.Store(live)
 		run = run.UpTo(upTo)
 		for c := range sc.router.Replay(run, r.pause) {
-			r.apply(c)
+			r.away.elapsedMicros.Store(c.ElapsedMicros)
+			if r.apply(c); live && c.Catalog.Doubt == nil { // A doubt may end within the run, and then marks nothing stale.
+				r.flushIfDue()
+			}
 		}
 		if sc.at = run.Last(); sc.at.Position < upTo {
 			r.betweenRuns()
@@ -147,7 +179,7 @@ func (r *runner) replay(upTo lsn.Position) bool {
 // steps in bulk, as fast as it reads. Others get theirs at once, and are never waited for.
 func (r *runner) betweenRuns() {
 	sc := r.scope
-	if s := sc.sessions[0]; len(sc.sessions) == 1 && sc.at.Position < s.replayTo {
+	if s := r.resuming(); s != nil {
 		r.pace(s)
 	} else {
 		sc.flush(sc.at, clock())
@@ -155,12 +187,22 @@ func (r *runner) betweenRuns() {
 	r.pause()
 }
 
+// resuming gives the scope's session, if it has one alone that has yet to have the steps that it missed.
+func (r *runner) resuming() *session {
+	if sc := r.scope; len(sc.sessions) == 1 && sc.at.Position < sc.sessions[0].replayTo {
+		return sc.sessions[0]
+	}
+	return nil
+}
+
 // apply delivers one commit that has been routed to the scope.
 func (r *runner) apply(c *entry.Commit) {
 	sc := r.scope
 	switch {
 	case reshapes(c, sc.at):
+		r.pass.Live = true
 		r.reshape(c)
+		r.pass.Live = false
 	case sc.set.Touched():
 		r.readAt(match.MarkOf(c))
 		sc.advance(r.pass, c)
@@ -182,6 +224,7 @@ func (r *runner) drive(other *scope, work func()) {
 
 // repin moves the pin to a position, and reports whether the tables can still be read there.
 func (r *runner) repin(position lsn.Position) bool {
+	r.away.position.Store(int64(position))
 	if r.pin != nil && r.pin.Position() <= position {
 		r.pin.Advance(position)
 		return true
@@ -206,9 +249,11 @@ func (r *runner) readAt(at match.Mark) {
 }
 
 func (r *runner) takeTurn() {
-	r.scope.epoch.turns.acquire(r.priority)
+	r.scope.epoch.turns.acquire(r.priority, r.away.user.Load())
 	r.turnSince = clock()
 }
+
+func (r *runner) endTurn() { r.scope.epoch.turns.release(r.away.user.Load(), clock()-r.turnSince) }
 
 // pause lets others work once the time slice is used up.
 func (r *runner) pause() {
@@ -228,12 +273,22 @@ func (r *runner) workTime() time.Duration { return r.worked + clock() - r.turnSi
 // idle gives up the turn while block runs.
 func (r *runner) idle(block func()) {
 	r.worked = r.workTime()
-	r.scope.epoch.turns.release()
+	r.endTurn()
 	block()
 	r.takeTurn()
 }
 
-func (r *runner) await(done <-chan struct{}) error { return r.wait(r.scope.epoch.ctx, done) }
+func (r *runner) await(done <-chan struct{}) error {
+	r.pass.Idle()
+	return r.wait(r.scope.epoch.ctx, done)
+}
+
+// queue is the Queue of the runner's pass.
+func (r *runner) queue(admitted <-chan struct{}) error {
+	ctx, cancel := context.WithTimeout(r.scope.epoch.ctx, maxQueueWait)
+	defer cancel()
+	return r.wait(ctx, admitted)
+}
 
 func (r *runner) wait(ctx context.Context, done <-chan struct{}) (err error) {
 	r.idle(func() {

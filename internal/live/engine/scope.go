@@ -46,6 +46,8 @@ type scope struct {
 	context delivery.Context
 	members int // guarded by epoch.mu
 
+	away whereabouts
+
 	// solitary is set while a goroutine waits to wake the scope at the next commit.
 	solitary atomic.Bool
 

@@ -32,7 +32,9 @@ type shard struct {
 	epoch *epoch
 	// atMicros is at.ElapsedMicros, for those who do not hold mu.
 	atMicros atomic.Int64
-	arrivals arrivals
+	// occupants counts the members and the arrivals.
+	occupants atomic.Int64
+	arrivals  arrivals
 
 	// mu is held throughout a batch, and passes from one of the shard's goroutines to the next.
 	mu      sync.Mutex
@@ -104,12 +106,22 @@ func (s *shard) lag() time.Duration {
 	return time.Duration(s.epoch.log.Head().ElapsedMicros-s.atMicros.Load()) * time.Microsecond
 }
 
+// needs is the position that the shard's scopes have to go on from, or one a little earlier.
+func (s *shard) needs() lsn.Position {
+	if s.occupants.Load() == 0 {
+		return never
+	}
+	return s.pin.Position()
+}
+
 func (s *shard) takeBatch() {
 	run, ok := s.epoch.log.After(s.at.Position)
 	switch s.batch = run.Commits(); {
 	case !ok:
 		head := s.epoch.log.Head()
-		s.takeArrivals(head.Position)
+		if s.takeArrivals(head.Position); len(s.members) > 0 {
+			s.epoch.outrun()
+		}
 		s.releaseAll()
 		s.batch, s.at = nil, head
 	case len(s.batch) > 0:
@@ -170,6 +182,8 @@ func (s *shard) detach(sc *scope) {
 
 func (s *shard) remove(sc *scope) {
 	sc.at = s.markFor(sc)
+	sc.away.moveTo(sc.at)
+	s.occupants.Add(-1)
 	sc.set.Attach(&sc.router, sc.at.Position)
 	last := s.members[len(s.members)-1]
 	s.members[sc.slot], last.scope.slot = last, sc.slot

@@ -5,10 +5,14 @@ package engine
 // nor put it down. So a scope with costlier routes follows the log by itself, in its runner's turns.
 const maxSharedWork = 64
 
+// maxMovedRoutes bounds the routes and timers of a scope on a shard. Each of its requests moves them
+// all off the shard and back, at about a microsecond each, and the shard stands still meanwhile.
+const maxMovedRoutes = 8192
+
 // settle leaves a scope that has caught up to wait for the next commit. It fails if that has come.
 func (sc *scope) settle() bool {
 	due := sc.flush(sc.at, clock())
-	if !sc.router.Costlier(maxSharedWork) {
+	if sc.router.Len() <= maxMovedRoutes && !sc.router.Costlier(maxSharedWork) {
 		return sc.shard.attach(sc, due)
 	}
 	if sc.solitary.CompareAndSwap(false, true) {

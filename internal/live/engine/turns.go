@@ -16,8 +16,15 @@ const (
 	priorities
 )
 
-// longShare gives one turn in so many to long work, which would otherwise starve in a storm.
-const longShare = 8
+// shares says which priority goes first at each turn of a round. So none starves, whatever keeps those above it busy.
+var shares = [...]priority{priorityLong, 2: priorityResume, 4: priorityNew, 7: priorityLive}
+
+// A user who has had more than one part in fairShare of a core, by burstTime of work, has the last
+// priority for all work until that is made up. That takes at most maxDebt.
+const (
+	fairShare          = 4
+	burstTime, maxDebt = 100 * time.Millisecond, 2 * time.Second
+)
 
 // heldBackGap keeps other work from starving what is held back.
 const heldBackGap = 10 * time.Millisecond
@@ -32,12 +39,18 @@ type turns struct {
 	takenAt  [priorities]time.Duration
 	granted  int
 	waiting  [priorities][]chan struct{}
+	// busyUntil is when a user's work so far is made up, by a hash of the user.
+	busyUntil [1 << 14]time.Duration
 }
 
 func newTurns(n int) *turns { return &turns{all: n, free: n} }
 
-func (t *turns) acquire(p priority) {
+// acquire waits for a turn. The user is a hash, or zero for none.
+func (t *turns) acquire(p priority, user uint64) {
 	t.mu.Lock()
+	if user != 0 && *t.debt(user)-clock() > fairShare*burstTime {
+		p = priorityLong
+	}
 	if t.take(p) {
 		t.mu.Unlock()
 		return
@@ -48,13 +61,19 @@ func (t *turns) acquire(p priority) {
 	<-granted
 }
 
-func (t *turns) release() {
+func (t *turns) debt(user uint64) *time.Duration { return &t.busyUntil[user%uint64(len(t.busyUntil))] }
+
+// release ends a turn of some length.
+func (t *turns) release(user uint64, worked time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.free++
-	if t.granted++; t.granted%longShare == 0 {
-		t.grant(priorityLong)
+	if user != 0 {
+		now, until := clock(), t.debt(user)
+		*until = min(max(*until, now)+fairShare*worked, now+maxDebt)
 	}
+	t.free++
+	t.granted++
+	t.grant(shares[t.granted%len(shares)])
 	t.grantAll()
 }
 

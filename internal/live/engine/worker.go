@@ -112,9 +112,10 @@ func (w *shardWorker) step(sc *scope, c *entry.Commit) bool {
 	sc.at = match.MarkOf(c)
 	sc.flush(sc.at, clock())
 	w.straggler.unpin()
-	sc.epoch.turns.release()
+	w.straggler.endTurn()
 	sc.finishing.Unlock()
 	sc.wake(w.straggler.priority, nil)
+	sc.epoch.absent.remove(w.straggler)
 	return false
 }
 
@@ -133,6 +134,7 @@ func (w *shardWorker) handOver() {
 	s, sc := w.shard, w.scope
 	s.epoch.metrics.handOvers.Inc()
 	w.straggler = newRunner(sc, priorityLive)
+	w.straggler.pass = &w.pass
 	w.straggler.repin(w.snapshot.Position()) // The shard's pin is earlier, so this cannot fail.
 	sc.finishing.Lock()
 	s.crew.mu.Lock()

@@ -1,0 +1,203 @@
+package engine
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+)
+
+// enqueue has a user wait for a turn, and gives the channel that is closed when it has come.
+func (t *turns) enqueue(h *harness, p priority, user uint64) <-chan struct{} {
+	before, got := t.queued(), make(chan struct{})
+	go func() {
+		t.acquire(p, user)
+		close(got)
+	}()
+	h.eventually("the user waits", func() bool { return t.queued() > before })
+	return got
+}
+
+func TestEveryPriorityGetsAShareOfTheTurns(t *testing.T) {
+	h := &harness{t: t}
+	for p := priorityResume; p < priorities; p++ {
+		turns := newTurns(1)
+		turns.acquire(priorityLive, 0)
+		turns.enqueue(h, p, 0)
+		for range len(shares) {
+			turns.enqueue(h, priorityLive, 0)
+			turns.release(0, 0)
+		}
+		if turns.queuedAt(p) > 0 {
+			t.Errorf("priority %d got no turn", p)
+		}
+		turns.release(0, 0)
+	}
+}
+
+func TestAUsersRepeatedWorkSinksToTheLastPriority(t *testing.T) {
+	h, turns := &harness{t: t}, newTurns(1)
+	for range 1000 {
+		turns.acquire(priorityResume, 1)
+		turns.release(1, timeSlice)
+	}
+	if *turns.debt(1) <= clock() || *turns.debt(2) != 0 {
+		t.Fatal("the work is not the user's debt")
+	}
+	*turns.debt(1) += time.Hour // It is not made up while the test waits.
+	turns.acquire(priorityLive, 0)
+	busy, other := turns.enqueue(h, priorityResume, 1), turns.enqueue(h, priorityResume, 2)
+	if turns.queuedAt(priorityLong) != 1 || turns.queuedAt(priorityResume) != 1 {
+		t.Error("both users have one priority")
+	}
+	turns.release(0, 0)
+	turns.release(0, 0)
+	<-busy
+	<-other
+}
+
+func TestAUserWithManyRoutesStaysOffTheShards(t *testing.T) {
+	h := newNotes(t, time.Hour, `CREATE TABLE stock (shop int, item int, PRIMARY KEY (shop, item))`, `GRANT SELECT ON stock TO authenticated`)
+	list := func(from int) string {
+		numbers := make([]string, 64)
+		for i := range numbers {
+			numbers[i] = fmt.Sprint(from + i)
+		}
+		return strings.Join(numbers, ", ")
+	}
+	c := h.connect(user(1))
+	for i := range 3 {
+		c.subscribe(fmt.Sprintf(`SELECT item FROM stock WHERE shop IN (%s) AND item IN (%s)`, list(64*i), list(0)))
+	}
+	h.commit(`INSERT INTO stock VALUES (1, 2)`)
+	c.want(1, "initial", "update 2")
+	ep := h.engine.current.Load()
+	h.eventually("the user rests", func() bool { return ep.absent.count() == 0 })
+	for _, s := range ep.shards {
+		if s.occupants.Load() > 0 {
+			t.Error("the user is on a shard")
+		}
+	}
+}
+
+func (a *absentees) count() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.runners)
+}
+
+// pass commits nothing, after some of the primary's time.
+func (h *harness) pass(elapsed time.Duration, commits int) {
+	for range commits {
+		tables := h.db.Store
+		commit, err := tables.Apply(&entry.Entry{Position: tables.Head() + 1, CommitMicros: tables.NowMicros() + elapsed.Microseconds()})
+		testkit.Check(h.t, err)
+		h.engine.Advance([]entry.Commit{commit})
+	}
+}
+
+// holdUp keeps a client's scope with its runner until the result is called.
+func (h *harness) holdUp(c *client, then func()) (release func()) {
+	held, free := make(chan struct{}), make(chan struct{})
+	c.session.(*session).enqueue(priorityLive, func(r *runner) {
+		r.idle(func() {
+			close(held)
+			<-free
+		})
+	})
+	<-held
+	then()
+	return func() { close(free) }
+}
+
+func TestAConnectedClientKeepsEveryStepBeyondTheHistory(t *testing.T) {
+	for _, holder := range []string{"runner", "shard"} {
+		t.Run(holder, func(t *testing.T) {
+			h := newNotes(t, 0)
+			c := h.connect(user(1))
+			c.subscribe(myNotes)
+			h.eventually("the user is on its shard", h.allAttached(1))
+			write := func() {
+				h.commit(`INSERT INTO notes VALUES (2, 1)`)
+				h.commit(`INSERT INTO notes VALUES (3, 1)`)
+				h.pass(time.Second, 2000)
+			}
+			if holder == "runner" {
+				h.holdUp(c, write)()
+			} else {
+				s := c.session.(*session).idleScope().shard
+				s.mu.Lock()
+				write()
+				s.mu.Unlock()
+			}
+			h.eventually("the last step comes", func() bool { return c.refused() || len(c.eventsOf(1)) == 3 })
+			if c.refused() {
+				t.Fatal("the client was sent away")
+			}
+			c.want(1, "initial 1", "update 1 2", "update 1 2 3")
+		})
+	}
+}
+
+func TestAResumeOutlastsACatchUpOfMoreThanTheHistory(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	c := h.connect(user(1))
+	c.subscribe(myNotes)
+	c.sync()
+	c.disconnect()
+	h.commit(`INSERT INTO notes VALUES (2, 1)`)
+	h.pass(10*time.Second, 2000)
+	c.resume()
+	c.want(1, "initial 1", "update 1 2")
+}
+
+// stuck is a connection whose steps take until they are let go.
+type stuck struct {
+	sink
+	started, updated *atomic.Int32
+	free             chan struct{}
+}
+
+func (s *stuck) Step(step *delivery.Step) {
+	if s.started.Add(int32(len(step.Resets))); len(step.Updates) > 0 {
+		s.updated.Add(1)
+		<-s.free
+	}
+}
+
+func TestANodeIsLateOnceManyUsersAreOnTheirRunners(t *testing.T) {
+	for _, users := range []int{1, 2 * minLate} {
+		h := newNotes(t, time.Hour)
+		h.engine.turns = newTurns(4 * minLate)
+		var started, updated atomic.Int32
+		var releases []func()
+		free := make(chan struct{})
+		for i := range 2 * minLate {
+			who := identity(fmt.Sprintf(`{"sub": "1", "n": %d}`, i))
+			who.Subject = fmt.Sprint(i % users)
+			c := h.newClient(who)
+			var err error
+			c.session, err = h.engine.Open(who, delivery.Options{}, &stuck{sink{c}, &started, &updated, free})
+			testkit.Check(t, err)
+			c.session.Subscribe(delivery.Subscription{SQL: myNotes})
+			h.eventually("the first result comes", func() bool { return int(started.Load()) > i })
+			releases = append(releases, h.holdUp(c, func() {}))
+		}
+		h.commit(`INSERT INTO notes VALUES (2, 1)`)
+		h.pass(time.Minute, 1)
+		for _, release := range releases {
+			release()
+		}
+		h.eventually("all have a step", func() bool { return updated.Load() == 2*minLate })
+		h.eventually("the shards are on time", func() bool { return h.engine.shardLag() == 0 })
+		if lag := h.engine.Lag(); (lag > time.Second) != (users > 1) {
+			t.Errorf("with %d late users the lag is %s", users, lag)
+		}
+		close(free)
+	}
+}

@@ -1,0 +1,84 @@
+package engine
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+)
+
+// The log keeps Retain of the primary's time. That is not enough: a node that was held up applies minutes
+// within a second, and an overloaded one has clients that are minutes behind. So the log also keeps what
+// arrived within Retain on the node's own clock, and what a connected client lacks. Nobody waits for a
+// reader, and past a bound in bytes the slowest are reset, so they pin neither memory nor the primary's log.
+
+const (
+	// spareShare is the part of the windows' bound that the log may take for that, and leastSpareBytes its least.
+	spareShare, leastSpareBytes = 4, 64 << 20
+	// lookups is how often within Retain the time is noted, and the readers are looked at.
+	lookups = 256
+	// warnEvery is the least time between two warnings that the bound has been reached.
+	warnEvery = time.Minute
+)
+
+type retention struct {
+	// These belong to the log's writer. needed is the least position of a connected client.
+	needed   lsn.Position
+	lookedAt time.Duration
+
+	mu sync.Mutex
+	// heads has the log's head at some recent times, the oldest first.
+	heads   []headAt
+	quietTo time.Duration
+}
+
+type headAt struct {
+	position lsn.Position
+	// until is when the commits that followed it, up to the next such note, have been here for Retain.
+	until time.Duration
+}
+
+// wanted is the log's Wanted.
+func (ep *epoch) wanted() lsn.Position {
+	r, now, every := &ep.retention, clock(), ep.config.Retain/lookups
+	if !ep.absent.ever.Load() { // A node that starts goes through old commits, which nobody is waiting for.
+		return never
+	}
+	if r.lookedAt == 0 || now-r.lookedAt >= every {
+		r.lookedAt, r.needed = now, ep.absent.earliest()
+		for _, s := range ep.shards {
+			r.needed = min(r.needed, s.needs())
+		}
+		r.mu.Lock()
+		r.heads = append(r.heads, headAt{ep.log.Head().Position, now + every + ep.config.Retain})
+		r.mu.Unlock()
+	}
+	return min(r.needed, r.recent())
+}
+
+// recent is the position after which all commits have arrived within Retain.
+func (r *retention) recent() lsn.Position {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := clock()
+	i := slices.IndexFunc(r.heads, func(h headAt) bool { return h.until > now })
+	if i < 0 {
+		r.heads = nil
+		return never
+	}
+	r.heads = r.heads[i:]
+	return r.heads[0].position
+}
+
+// outrun is called for each scope or shard that has fallen out of the log.
+func (ep *epoch) outrun() {
+	r := &ep.retention
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now := clock(); now >= r.quietTo {
+		r.quietTo = now + warnEvery
+		slog.Warn("connected clients have fallen further behind than the node has memory for, and will be reset", "spare_mib", ep.log.SpareBytes>>20)
+	}
+}
