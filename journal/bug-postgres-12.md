@@ -4,10 +4,10 @@
 
 **Cause.** Only the node itself ended the read.
 
-**Fix.** The read's transaction sets `tcp_user_timeout` and `idle_in_transaction_session_timeout` to 3 s, so the server ends it. A first copy marks a
+**Fix.** Pooled sessions set `tcp_user_timeout` and `idle_in_transaction_session_timeout` to 5 s, so the server ends it. A first copy marks a
 table whose read was cut off.
 
-**Cost.** A node that takes nothing for 3 s reads that table again. `tcp_user_timeout` does nothing on a Unix socket, so there a node that is paused
+**Cost.** A node that takes nothing for 5 s reads that table again. `tcp_user_timeout` does nothing on a Unix socket, so there a node that is paused
 amid a large table still holds the lock until another evicts it.
 
 **Test.** `TestTheServerEndsAReadWhoseNodeHasStalled`.

@@ -12,8 +12,9 @@ import (
 type setupCommand struct {
 	DB             string   `env:"FANLIGHT_SETUP_DB" help:"URL of the PostgreSQL database, with its owner's login." placeholder:"URL"`
 	EnginePassword string   `help:"Password for the role that nodes log in as. Without it, the first run makes a random one and later runs keep it." placeholder:"PASSWORD"`
-	LeaveOut       []string `help:"Tables never to publish, though a client's role can reach them. * stands for any text. It replaces the last list, and '' clears that." placeholder:"SCHEMA.TABLE"`
+	LeaveOut       []string `help:"Tables never to publish, though a client's role can reach them. * stands for any text. It replaces the last list, and an empty one clears that." placeholder:"SCHEMA.TABLE"`
 	Print          bool     `help:"Print the SQL for review instead of running it."`
+	UncappedSlot   bool     `help:"Go on though max_slot_wal_keep_size is unlimited and cannot be set, because your service bounds the log in its own way."`
 	Undo           bool     `help:"Remove what setup and the nodes made. Stop the nodes first."`
 	settingFlags
 }
@@ -53,7 +54,7 @@ func (c *setupCommand) Run(ctx context.Context) error {
 	case c.Undo:
 		return setup.Undo(ctx, c.DB)
 	}
-	engineURL, err := setup.Install(ctx, c.DB, setup.Options{Password: c.EnginePassword, KeepPassword: true, LeaveOut: c.LeaveOut})
+	engineURL, err := setup.Install(ctx, c.DB, setup.Options{Password: c.EnginePassword, KeepPassword: true, LeaveOut: c.LeaveOut, RequireCap: !c.UncappedSlot})
 	if err == nil && claims != nil {
 		err = setup.MapSettings(ctx, c.DB, claims)
 	}

@@ -92,7 +92,7 @@ func (s *site) start(nodes int, flags ...string) *site {
 	s.cluster, err = local.Start(bounded(s.t), local.Config{Binary: s.binary, Nodes: nodes, DB: s.admin, Dir: s.t.TempDir()})
 	check(s.t, err)
 	s.t.Cleanup(s.close)
-	s.engine = s.fanlight(append([]string{"setup", "--db", s.owner}, flags...)...)
+	s.engine = s.fanlight(append([]string{"setup", "--uncapped-slot", "--db", s.owner}, flags...)...)
 	var peers []string
 	for _, node := range s.cluster.Nodes {
 		peers = append(peers, node.Command[slices.Index(node.Command, "--peer")+1])

@@ -13,20 +13,22 @@ import (
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
+// hold opens a transaction, and gives a test of whether a slot waits for it.
+func (m *mirror) hold(conn *pgx.Conn) (awaited func() bool) {
+	var id string
+	must(conn.Exec(m.t.Context(), "BEGIN"))(m.t)
+	check(m.t, conn.QueryRow(m.t.Context(), "SELECT pg_current_xact_id()::text").Scan(&id))
+	return func() bool {
+		return m.ask("EXISTS (SELECT FROM pg_locks WHERE NOT granted AND transactionid = '"+id+"')") == "true"
+	}
+}
+
 // copyAmid copies the tables while two transactions in turn keep each new slot waiting. amid runs when the slot
 // waits for the second, after which it becomes consistent. The channel is closed when the copy has ended.
 func (m *mirror) copyAmid(amid func()) <-chan struct{} {
 	t := m.t
 	holders := []*pgx.Conn{pgtest.Connect(t, m.ownerURL), pgtest.Connect(t, m.ownerURL)}
-	begin := func(conn *pgx.Conn) (awaited func() bool) {
-		var id string
-		must(conn.Exec(t.Context(), "BEGIN"))(t)
-		check(t, conn.QueryRow(t.Context(), "SELECT pg_current_xact_id()::text").Scan(&id))
-		return func() bool {
-			return m.ask("EXISTS (SELECT FROM pg_locks WHERE NOT granted AND transactionid = '"+id+"')") == "true"
-		}
-	}
-	first, done := begin(holders[0]), make(chan struct{})
+	first, done := m.hold(holders[0]), make(chan struct{})
 	m.generation++
 	go func() {
 		defer close(done)
@@ -36,7 +38,7 @@ func (m *mirror) copyAmid(amid func()) <-chan struct{} {
 		}
 	}()
 	eventually(t, "the slot to wait", first)
-	second := begin(holders[1])
+	second := m.hold(holders[1])
 	must(holders[0].Exec(t.Context(), "COMMIT"))(t)
 	eventually(t, "the slot to wait again", second)
 	amid()
@@ -47,13 +49,19 @@ func (m *mirror) copyAmid(amid func()) <-chan struct{} {
 func TestAFirstCopyBesideManyRollbacks(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), notes)
-	<-m.copyAmid(func() {
+	old := pgtest.Connect(t, m.ownerURL)
+	var awaited func() bool
+	done := m.copyAmid(func() {
+		awaited = m.hold(old)
 		m.exec("DO $$ BEGIN FOR i IN 1..1000 LOOP INSERT INTO notes VALUES (2); ROLLBACK; END LOOP; END $$")
 		m.exec("INSERT INTO notes VALUES (3)")
 	})
-	if t.Failed() {
+	eventually(t, "a second attempt", func() bool { return t.Failed() || awaited() })
+	must(old.Exec(t.Context(), "COMMIT"))(t)
+	if <-done; t.Failed() {
 		return
 	}
+	wantEqual(t, "whether the table is left for later", m.copying(), true)
 	m.exec("INSERT INTO notes VALUES (4)")
 	check(t, m.connect())
 	m.verify()

@@ -20,8 +20,8 @@ type confirmGuard struct {
 }
 
 // askStandbys gives a new transaction ID if the setting may match a node, and the oldest ID that is running.
-const askStandbys = `SELECT CASE WHEN current_setting('synchronous_standby_names') ~* '\*|fanlight' THEN pg_current_xact_id()::text::bigint END,
-	pg_snapshot_xmin(pg_current_snapshot())::text::bigint`
+const askStandbys = `SELECT CASE WHEN current_setting('synchronous_standby_names') ~* '\*|fanlight' THEN int8in(xid8out(pg_current_xact_id())) END,
+	int8in(xid8out(pg_snapshot_xmin(pg_current_snapshot())))`
 
 // run passes on the positions that the stream's user confirms, until ctx ends.
 func (g *confirmGuard) run(ctx context.Context, db querier, confirmed *atomic.Uint64) {

@@ -62,8 +62,8 @@ func (s *Source) checkEarly(ctx context.Context, decoder *decode.Decoder, messag
 		return nil
 	}
 	// The IDs get their upper bits from a recent one. A commit is in the log before its status says so.
-	const sql = `SELECT bool_and(coalesce(pg_xact_status((recent + (id - recent)::bit(32)::int)::text::xid8) <> 'aborted', false))
-		FROM unnest($1::bigint[]) id, CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) recent`
+	const sql = `SELECT bool_and(coalesce(pg_xact_status(xid8in(int8out(recent + (id - recent)::bit(32)::int))) <> 'aborted', false))
+		FROM unnest($1::bigint[]) id, int8in(xid8out(pg_snapshot_xmax(pg_current_snapshot()))) recent`
 	var kept bool
 	if err := s.pool.QueryRow(ctx, sql, unsure).Scan(&kept); err != nil || kept {
 		return err

@@ -37,6 +37,8 @@ type pacedConn struct {
 	window int
 	held   atomic.Pointer[holdback]
 	born   time.Time
+	// waitsSince is when the read that waits for the socket began, counted from born. It is zero if none does.
+	waitsSince atomic.Int64
 	// usedUp, once set, is called whenever all that was read from the socket has been used.
 	usedUp atomic.Pointer[func()]
 }
@@ -120,11 +122,21 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 	} else if !c.moreWaits(h) {
 		c.pause(c.limiter.Reserve().Delay())
 	}
+	c.waitsSince.Store(int64(time.Since(c.born)))
 	n, err := c.buffer.Read(p)
+	c.waitsSince.Store(0)
 	if c.last = n + c.buffer.Buffered(); h != nil {
 		h.readAt = time.Since(c.born)
 	}
 	return n, err
+}
+
+// silence is how long a read has been waiting for a byte.
+func (c *pacedConn) silence() time.Duration {
+	if since := c.waitsSince.Load(); since != 0 {
+		return time.Since(c.born) - time.Duration(since)
+	}
+	return 0
 }
 
 // moreWaits reports whether the last read probably left some behind. A narrow window opens by whole

@@ -22,6 +22,8 @@ const (
 	reviewEvery = 10 * time.Second
 	// restoreGrace is how long a script that dropped a publication has to create it again.
 	restoreGrace = time.Second
+	// trappedFor is how long an index build may keep updates failing, before all tables pay for ending that.
+	trappedFor = 250 * time.Millisecond
 	// settleFor is how long a table must have been left alone before it is altered. See settled.
 	settleFor = time.Second
 	// publishBatch bounds the tables that one transaction locks.
@@ -36,6 +38,16 @@ const (
 	firstPublishWait = 500 * time.Millisecond
 )
 
+// restoreUnderWay tests for a restore, which would fail to create a publication or to add a table that is there.
+//
+// One through psql has no name of its own. It starts by dropping things, and it has come near its end when it gives
+// Fanlight's functions their privileges. What another role's session is doing may be hidden.
+const restoreUnderWay = `EXISTS (
+	SELECT FROM pg_stat_activity, fanlight.needs_repair(only_creating => true) missing
+	WHERE datname = current_database() AND (application_name = 'pg_restore' OR application_name = 'psql'
+		AND coalesce(state <> 'idle' OR state_change > now() - interval '5 s', missing)
+		AND (SELECT proacl IS NULL OR missing AND query ~ '^(DROP (?!PUBLICATION)|ALTER TABLE (IF EXISTS )?ONLY )' FROM pg_proc WHERE oid = 'fanlight.repair'::regproc)))`
+
 // publisher keeps the publications as the view fanlight.coverage wants them. No answer depends on it:
 // a table that is not published whole is marked in the catalog, whatever the publisher does. So two
 // may run at once, and it keeps nothing that a successor would need.
@@ -43,6 +55,8 @@ type publisher struct {
 	*Source
 	// missingSince is when a publication was first found missing.
 	missingSince time.Time
+	// trappedSince is when the view fanlight.trapped was first found to have a row.
+	trappedSince time.Time
 	// stuck holds the tables that had a chore in the last pass.
 	stuck     []uint32
 	patientAt time.Time
@@ -110,24 +124,39 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 	if p.config.Roles != nil {
 		_, err = p.pool.Exec(ctx, "SELECT fanlight.serve_roles($1)", p.config.Roles)
 	}
-	var drop, identify, add []uint32
-	var restoring bool
+	var drop, identify, add, rekey []uint32
+	var restoring, trapped bool
 	if listErr := p.pool.QueryRow(ctx, `SELECT array_agg(id) FILTER (WHERE chore = 'drop'), array_agg(id) FILTER (WHERE chore = 'identify'),
 		array_agg(id) FILTER (WHERE chore <> 'drop'),
-		EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore')
-		FROM fanlight.chores()`).Scan(&drop, &identify, &add, &restoring); listErr != nil {
+		ARRAY(SELECT id FROM fanlight.overidentified), EXISTS (SELECT FROM fanlight.trapped), `+restoreUnderWay+`
+		FROM fanlight.chores()`).Scan(&drop, &identify, &add, &rekey, &trapped, &restoring); listErr != nil {
 		p.stuck = nil
 		return false, errors.Join(err, listErr)
 	}
-	// Dropping comes first, since it is what ends the refusal of a table's updates.
-	err = errors.Join(err, p.each(ctx, "drop_tables", drop, publishBatch), p.repair(ctx, restoring))
-	// pg_restore would fail to add a table that is there, and gives tables their keys last.
+	// What ends the refusal of a table's updates comes first.
+	err = errors.Join(err, p.each(ctx, "identify_by_key", rekey, 1), p.each(ctx, "drop_tables", drop, publishBatch),
+		p.free(ctx, trapped), p.repair(ctx, restoring))
+	// A restore also gives tables their keys last.
 	if !restoring {
 		identify, settleErr := p.settled(ctx, identify)
 		err = errors.Join(err, settleErr, p.each(ctx, "identify", identify, 1), p.each(ctx, "add_tables", add, publishBatch))
 	}
-	p.stuck = slices.Concat(drop, add)
+	p.stuck = slices.Concat(drop, add, rekey)
 	return err == nil && len(p.stuck) == 0 && p.missingSince.IsZero(), err
+}
+
+// free takes whether a table is trapped now, and ends that once it has lasted.
+func (p *publisher) free(ctx context.Context, trapped bool) error {
+	if !trapped {
+		p.trappedSince = time.Time{}
+		return nil
+	}
+	if p.trappedSince = cmp.Or(p.trappedSince, time.Now()); time.Since(p.trappedSince) < trappedFor {
+		return nil
+	}
+	slog.Warn("a table without a key is locked in the publication, so that is made anew, and its tables are copied again")
+	_, err := p.pool.Exec(ctx, "SELECT fanlight.free_trapped()")
+	return err
 }
 
 // settled leaves out the tables that a migration may still be at work on. Before PostgreSQL 18, GRANT and
@@ -136,7 +165,7 @@ func (p *publisher) settled(ctx context.Context, tables []uint32) (settled []uin
 	if p.seen == nil || len(tables) == 0 {
 		return tables, nil
 	}
-	rows, _ := p.pool.Query(ctx, `SELECT oid, concat_ws(' ', oid, xmin, xmax), current_setting('server_version_num')::int >= 180000
+	rows, _ := p.pool.Query(ctx, `SELECT oid, concat_ws(' ', oid, xmin, xmax), int4in(textout(current_setting('server_version_num'))) >= 180000
 		FROM pg_class WHERE oid = ANY ($1)`, tables)
 	var id uint32
 	var version string

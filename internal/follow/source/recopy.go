@@ -171,7 +171,7 @@ func (r *recopier) trimBacklogs(ctx context.Context) {
 // listWriters gives the transactions that have written each table, and are open. A transaction holds
 // the lock on its own ID until others can see its commit, also while it is prepared.
 const listWriters = `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
-	SELECT w.relation, array_agg(x.transactionid::text::oid) FROM locks w JOIN locks x USING (virtualtransaction)
+	SELECT w.relation, array_agg(oidin(xidout(x.transactionid))) FROM locks w JOIN locks x USING (virtualtransaction)
 	WHERE w.database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND w.relation = ANY ($1)
 		AND w.mode = 'RowExclusiveLock' AND x.locktype = 'transactionid' AND x.mode = 'ExclusiveLock'
 	GROUP BY 1`

@@ -30,7 +30,7 @@ const (
 	seatWait = 500 * time.Millisecond
 
 	// The server allows that time once for the first message, and once for the password.
-	outlastLogin = `SELECT set_config('idle_session_timeout', concat((2 * setting::int + 5) * 1000), false)
+	outlastLogin = `SELECT set_config('idle_session_timeout', concat((2 * int4in(textout(setting)) + 5) * 1000), false)
 		FROM pg_settings WHERE name = 'authentication_timeout'`
 	listSeats = `SELECT substr(application_name, 15) FROM pg_stat_activity
 		WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight (node|seat) \w+ log'`

@@ -25,6 +25,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
 const (
@@ -99,6 +100,9 @@ type querier interface {
 // Open checks the URL. It does not connect.
 func Open(config Config) (*Source, error) {
 	pooled, err := pgxpool.ParseConfig(config.URL)
+	if err == nil {
+		err = setup.CleanLogin(&pooled.ConnConfig.Config)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the database URL: %w", err)
 	}
@@ -121,7 +125,6 @@ func Open(config Config) (*Source, error) {
 	if config.Private {
 		s.name, s.slotPrefix = "fanlight private "+id, slotPrefix("private_"+id)
 	}
-	delete(conn.RuntimeParams, "timezone") // It comes from PGTZ.
 	s.replication = conn.Copy()
 	s.replication.DialFunc = paced(&s.window)
 	conn.DialFunc = unblocked(conn.DialFunc)

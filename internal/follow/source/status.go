@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
@@ -17,11 +18,16 @@ const (
 	reportEvery = 100 * time.Millisecond
 	// quietLimit is how long a stream may go without a commit before the primary is asked about it.
 	quietLimit = 2 * time.Second
-	markEvery  = time.Second
-	sweepEvery = 10 * time.Second
+	// After askAfter without a byte the sender is asked for a reply, which is overdue at silenceLimit.
+	askAfter, silenceLimit = time.Second, 3 * time.Second
+	markEvery              = time.Second
+	sweepEvery             = 10 * time.Second
 )
 
-var errAbandoned = errors.New("the connection is dead: the primary has ended this stream")
+var (
+	errAbandoned = errors.New("the connection is dead: the primary has ended this stream")
+	errSilent    = errors.New("the connection is dead: nothing that the primary sends on it arrives")
+)
 
 // report tells the primary what is confirmed. It has a goroutine of its own, so the primary hears
 // from a reader that is busy with a large transaction, or that is not being read from.
@@ -52,21 +58,25 @@ func (st *Stream) report(ctx context.Context) error {
 		}
 		var messages []byte
 		if flushed > uint64(st.start) { // Some releases would move the slot back.
-			messages = appendStatus(messages, flushed, flushed)
+			messages = appendStatus(messages, flushed, flushed, false)
 		}
-		if _, err := st.conn.Conn.Write(appendStatus(messages, max(st.sent.Load(), flushed), 0)); err != nil {
+		if _, err := st.conn.Conn.Write(appendStatus(messages, max(st.sent.Load(), flushed), 0, st.socket.silence() > askAfter)); err != nil {
 			return err
 		}
 	}
 }
 
 // appendStatus is not pglogrepl's, which replaces a zero flush position with the received one.
-func appendStatus(messages []byte, received, flushed uint64) []byte {
+func appendStatus(messages []byte, received, flushed uint64, wantsReply bool) []byte {
 	status := []byte{pglogrepl.StandbyStatusUpdateByteID}
 	for _, field := range []uint64{received, flushed, flushed, 0 /* the clock */} {
 		status = binary.BigEndian.AppendUint64(status, field)
 	}
-	messages, _ = (&pgproto3.CopyData{Data: append(status, 0 /* wants no reply */)}).Encode(messages) // It fails only if too long.
+	var reply byte
+	if wantsReply {
+		reply = 1
+	}
+	messages, _ = (&pgproto3.CopyData{Data: append(status, reply)}).Encode(messages) // It fails only if too long.
 	return messages
 }
 
@@ -85,20 +95,36 @@ func (st *Stream) keepTables(ctx context.Context) {
 
 // watch notices a connection that died without a sign. Silence alone proves nothing, since a sender
 // may be busy with a large transaction for any length of time. But a primary that hears no reports
-// ends its sender, and then the slot shows as unused.
+// ends its sender, and then the slot shows as unused. And a sender that is not busy replies when asked.
+// That must fail twice running, because this process or the primary may have been paused.
 func (st *Stream) watch(ctx context.Context) error {
-	for wait.Sleep(ctx, quietLimit) == nil {
+	for unanswered := false; wait.Sleep(ctx, quietLimit) == nil; {
 		if st.heard.Swap(false) {
+			unanswered = false
 			continue
 		}
 		askCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 		slot, err := st.source.Slot(askCtx, st.generation)
+		silent := err == nil && st.socket.silence() > silenceLimit && st.senderWaits(askCtx)
 		cancel()
-		if err == nil && !slot.Active {
+		switch {
+		case err == nil && !slot.Active:
 			return errAbandoned
+		case unanswered && silent && st.socket.silence() > silenceLimit+quietLimit:
+			return errSilent
 		}
+		unanswered = silent
 	}
 	return nil
+}
+
+// senderWaits reports whether the sender is seen to wait for log or for its socket. The stand-in's is never too busy to reply.
+func (st *Stream) senderWaits(ctx context.Context) (waits bool) {
+	const sql = "SELECT EXISTS (SELECT FROM pg_stat_activity JOIN pg_replication_slots ON pid = active_pid " +
+		"WHERE slot_name = $1 AND wait_event LIKE 'WalSender%')"
+	return st.fence == nil || st.source.asLogin(ctx, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, sql, st.source.slotName(st.generation)).Scan(&waits)
+	}) == nil && waits
 }
 
 // repeat runs a chore now and at intervals, in the background. The stream works without it, so a

@@ -44,6 +44,7 @@ type Stream struct {
 	generation uint64
 	start      lsn.Position
 	conn       *pgconn.HijackedConn
+	socket     *pacedConn
 	holdback   *holdback
 	entries    *queue.Queue[*entry.Entry]
 	stop       context.CancelCauseFunc
@@ -87,7 +88,7 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	ctx, stop := context.WithCancelCause(ctx)
 	socket := meteredOf(conn.Conn).Conn.(*pacedConn)
 	st := &Stream{
-		source: s, generation: generation, start: slot.Confirmed, conn: conn, holdback: socket.holdBack(),
+		source: s, generation: generation, start: slot.Confirmed, conn: conn, socket: socket, holdback: socket.holdBack(),
 		entries: queue.New[*entry.Entry](), stop: stop, pinged: make(chan struct{}, 1),
 	}
 	decoder := decode.NewDecoder(head, cat, offer)

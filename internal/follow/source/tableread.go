@@ -20,9 +20,6 @@ import (
 // yieldPoll is how long a read can keep a migration waiting, and the application behind that.
 const yieldPoll = 50 * time.Millisecond
 
-// boundStall has the server end a read whose node takes nothing for this long. A paused one cannot give way.
-const boundStall = "SET LOCAL tcp_user_timeout = '3s'; SET LOCAL idle_in_transaction_session_timeout = '3s'"
-
 var (
 	// errRaced means that a migration has the table, wants it, or has changed it since it was described.
 	errRaced = errors.New("a migration came between")
@@ -95,7 +92,7 @@ const inspectTable = `SELECT pg_current_snapshot()::text, pg_table_size(c.oid),
 func (t *tableRead) run(ctx context.Context, conn *pgx.Conn) (snapshot string, err error) {
 	name := tableName(t.table)
 	// The lock comes before a snapshot of the read's own.
-	if _, err := conn.Exec(ctx, beginAt(t.exported)+"; "+boundStall+"; LOCK TABLE ONLY "+name+" IN ACCESS SHARE MODE NOWAIT"); err != nil {
+	if _, err := conn.Exec(ctx, beginAt(t.exported)+"; LOCK TABLE ONLY "+name+" IN ACCESS SHARE MODE NOWAIT"); err != nil {
 		return "", err
 	}
 	var bytes int64

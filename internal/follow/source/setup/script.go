@@ -2,7 +2,6 @@ package setup
 
 import (
 	"embed"
-	"fmt"
 	"strings"
 )
 
@@ -37,20 +36,6 @@ SET LOCAL lock_timeout = '250ms';
 
 DO $$
 ` + concatenate("spare-triggers") + "$$;\n\n"
-}
-
-func leaveOutStatement(patterns []string) (string, error) {
-	if patterns == nil {
-		return "", nil
-	}
-	literals := make([]string, len(patterns))
-	for i, pattern := range patterns {
-		if !strings.Contains(pattern, ".") {
-			return "", fmt.Errorf("cannot leave out %q: give SCHEMA.TABLE, in which * stands for any text", pattern)
-		}
-		literals[i] = "'" + strings.ReplaceAll(pattern, "'", "''") + "'"
-	}
-	return "SELECT FROM fanlight.set_option('left_out', ARRAY[" + strings.Join(literals, ", ") + "]::text[]);\n\n", nil
 }
 
 // concatenate joins files, and replaces each line "-- include NAME" with that file.

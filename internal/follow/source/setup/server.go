@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net/url"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -26,14 +25,21 @@ const (
 // slotCap is how much log a slot may keep, on a server that had no limit.
 const slotCap = "10GB"
 
-func connect(ctx context.Context, ownerURL string) (*pgx.Conn, *url.URL, error) {
-	address, err := url.Parse(ownerURL)
-	if err != nil || address.Scheme != "postgres" && address.Scheme != "postgresql" {
-		return nil, nil, errors.New("the database must be given as a URL, such as postgres://user:password@host:5432/database")
+// LiftRestrictions undoes the defaults under which Fanlight's SQL cannot catch an error, or read its own views.
+const LiftRestrictions = `SET exit_on_error = off;
+	SELECT set_config(name, '', false) FROM pg_settings WHERE name = 'restrict_nonsystem_relation_kind'`
+
+func connect(ctx context.Context, ownerURL string) (*pgx.Conn, address, error) {
+	server, err := splitAddress(ownerURL)
+	if err != nil {
+		return nil, server, err
 	}
 	config, err := pgx.ParseConfig(ownerURL)
+	if err == nil {
+		err = CleanLogin(&config.Config)
+	}
 	if err != nil {
-		return nil, nil, err
+		return nil, server, err
 	}
 	config.Database = cmp.Or(config.Database, config.User)
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
@@ -41,26 +47,32 @@ func connect(ctx context.Context, ownerURL string) (*pgx.Conn, *url.URL, error) 
 	// startup parameter would hide the database's own value from the catalog. A script's own SET would
 	// come too late for its strings.
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		return conn.Exec(ctx, "SET search_path = pg_catalog; SET standard_conforming_strings = on").Close()
+		sql := "SET search_path = pg_catalog; SET standard_conforming_strings = on;"
+		if !IsStandIn(conn) {
+			sql += LiftRestrictions
+		}
+		return conn.Exec(ctx, sql).Close()
 	}
-	delete(config.RuntimeParams, "timezone") // It comes from PGTZ.
 	maps.Copy(config.RuntimeParams, map[string]string{
 		"default_transaction_read_only": "off", "client_encoding": "UTF8", "statement_timeout": "0", "idle_session_timeout": "0",
 	})
 	conn, err := pgx.ConnectConfig(ctx, config)
-	return conn, address, pooler.Explain(err)
+	return conn, server, pooler.Explain(err)
 }
+
+// The SQL of this package and of the reader converts text by input functions, as in int4in(textout(x)).
+// A cast from text would be the application's own, if it has one.
 
 // requirement is a SQL condition on the server, with what to do if it is false.
 type requirement struct{ condition, remedy string }
 
-var recentServer = requirement{"current_setting('server_version_num')::int >= 150000",
+var recentServer = requirement{"int4in(textout(current_setting('server_version_num'))) >= 150000",
 	"the server is too old: Fanlight needs PostgreSQL 15 or later"}
 
 // requirements are those of Install.
 var requirements = []requirement{
 	recentServer,
-	{"current_setting('server_version_num')::int < 190000",
+	{"int4in(textout(current_setting('server_version_num'))) < 190000",
 		"the server is too new: Fanlight knows PostgreSQL 15 to 18"},
 	{"has_database_privilege(current_database(), 'CREATE')",
 		"the login may not create a schema or a publication: use the database's owner"},
@@ -72,10 +84,10 @@ var requirements = []requirement{
 		"server_encoding is not UTF8: use a database with ENCODING 'UTF8'"},
 	{"current_setting('wal_level') = 'logical'",
 		"wal_level is not logical: run ALTER SYSTEM SET wal_level = logical, and restart the server"},
-	{`current_setting('max_replication_slots')::int > (SELECT count(*) FROM pg_replication_slots
+	{`int4in(textout(current_setting('max_replication_slots'))) > (SELECT count(*) FROM pg_replication_slots
 	    WHERE database IS DISTINCT FROM current_database() OR slot_name NOT LIKE 'fanlight\_%')`,
 		"max_replication_slots leaves no slot free: raise it, and restart the server"},
-	{`current_setting('max_wal_senders')::int > (SELECT count(*) FROM pg_stat_replication
+	{`int4in(textout(current_setting('max_wal_senders'))) > (SELECT count(*) FROM pg_stat_replication
 	    WHERE application_name NOT LIKE 'fanlight %')`,
 		"max_wal_senders leaves no sender free: raise it, and restart the server"},
 }
@@ -135,7 +147,7 @@ func checkServer(ctx context.Context, conn *pgx.Conn, requirements ...requiremen
 
 // capSlots keeps a stopped cluster from filling the primary's disk. The setting covers every slot
 // of the server, so where others have slots it is the operator's to choose.
-func capSlots(ctx context.Context, conn *pgx.Conn) error {
+func capSlots(ctx context.Context, conn *pgx.Conn, required bool) error {
 	var unlimited, ours bool
 	err := conn.QueryRow(ctx, `SELECT current_setting('max_slot_wal_keep_size') = '-1',
 		NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name NOT LIKE 'fanlight\_%')`).Scan(&unlimited, &ours)
@@ -148,10 +160,14 @@ func capSlots(ctx context.Context, conn *pgx.Conn) error {
 			_, refusal = conn.Exec(ctx, "SELECT pg_reload_conf()")
 		}
 	}
-	if refusal != nil {
-		slog.Warn("max_slot_wal_keep_size is unlimited: set it, or the log fills the disk while all nodes are down", "reason", refusal)
-	} else {
+	switch {
+	case refusal == nil:
 		slog.Info("limited the log that a slot may keep", "max_slot_wal_keep_size", slotCap)
+	case required:
+		return fmt.Errorf("max_slot_wal_keep_size is unlimited, so the log would fill the disk while all nodes are down: set it, as to %s, "+
+			"or give --uncapped-slot if your service bounds the log in its own way (the setup cannot set it: %w)", slotCap, refusal)
+	default:
+		slog.Warn("max_slot_wal_keep_size is unlimited: set it, or the log fills the disk while all nodes are down", "reason", refusal)
 	}
 	return nil
 }

@@ -32,6 +32,8 @@ type Options struct {
 	// LeaveOut lists tables that are never published, as SCHEMA.TABLE, in which * stands for any text.
 	// Nil keeps the list of an earlier run.
 	LeaveOut []string
+	// RequireCap fails, before anything is made, if the log that a slot keeps has no limit and cannot be given one.
+	RequireCap bool
 }
 
 // Install prepares the database at ownerURL, and returns the URL for nodes. That is ownerURL itself if
@@ -42,7 +44,7 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	if err != nil {
 		return "", err
 	}
-	conn, address, err := connect(ctx, ownerURL)
+	conn, server, err := connect(ctx, ownerURL)
 	if err != nil {
 		return "", err
 	}
@@ -53,6 +55,9 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	if err := checkSuitable(ctx, conn); err != nil {
 		return "", err
 	}
+	if err := capSlots(ctx, conn, options.RequireCap); err != nil {
+		return "", fmt.Errorf("limiting the log that a slot keeps: %w", err)
+	}
 	var earlierRoles []string
 	if err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT rolname::text FROM pg_roles WHERE rolreplication)").Scan(&earlierRoles); err != nil {
 		return "", err
@@ -60,31 +65,27 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	if err := run(ctx, conn, script); err != nil {
 		return "", fmt.Errorf("preparing the database: %w", err)
 	}
-	if err := capSlots(ctx, conn); err != nil {
-		return "", fmt.Errorf("limiting the log that a slot keeps: %w", err)
+	if err := reportLeftOut(ctx, conn, options.LeaveOut); err != nil {
+		return "", fmt.Errorf("listing the tables that are left out: %w", err)
 	}
 	var role *string
 	var old bool
 	if err := conn.QueryRow(ctx, "SELECT e[1], e && $1 FROM fanlight.option('engine') e", earlierRoles).Scan(&role, &old); err != nil {
 		return "", err
 	}
+	var login *url.Userinfo
 	switch {
 	case role == nil:
 		slog.Info("nodes will use this login, since it may not make a role with REPLICATION, BYPASSRLS and pg_read_all_data")
 		return ownerURL, nil
 	case old && options.KeepPassword && options.Password == "":
-		address.User = url.User(*role)
+		login = url.User(*role)
 	default:
-		if address.User, err = setPassword(ctx, conn, *role, options.Password); err != nil {
+		if login, err = setPassword(ctx, conn, *role, options.Password); err != nil {
 			return "", fmt.Errorf("setting the engine's password: %w", err)
 		}
 	}
-	query := address.Query()
-	query.Del("user")
-	query.Del("password")
-	address.RawQuery = query.Encode()
-	address.Path = "/" + conn.Config().Database
-	return address.String(), nil
+	return server.as(login, conn.Config().Database), nil
 }
 
 // Undo removes the schema, publications, slots and role that Install and the nodes made.

@@ -5,7 +5,7 @@
 -- trusted role wrote a function in those, nodes compute the columns, as they do before 18.
 CREATE OR REPLACE FUNCTION fanlight.logs_generated(table_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN current_setting('server_version_num')::int >= 180000 AND NOT EXISTS (
+  RETURN int4in(textout(current_setting('server_version_num'))) >= 180000 AND NOT EXISTS (
     SELECT FROM pg_depend d
     LEFT JOIN pg_operator o ON d.refclassid = 'pg_operator'::regclass AND o.oid = d.refobjid
     JOIN pg_proc p ON p.oid = CASE d.refclassid WHEN 'pg_proc'::regclass THEN d.refobjid ELSE o.oprcode::oid END
@@ -40,7 +40,7 @@ SELECT c.oid AS id, c.relkind AS kind, nspname AS schema, relname AS name, u.ide
     WHEN relkind = 'p' THEN NULL
     WHEN g.virtual IS NOT NULL AND (relreplident = 'f' OR NOT u.identified) THEN format(
       'it has the virtual generated column %s and no key as its replica identity, so publishing it would make updates fail', g.virtual)
-    WHEN g.stored IS NOT NULL AND (relreplident = 'f' OR NOT u.identified) AND current_setting('server_version_num')::int < 180000 THEN format(
+    WHEN g.stored IS NOT NULL AND (relreplident = 'f' OR NOT u.identified) AND int4in(textout(current_setting('server_version_num'))) < 180000 THEN format(
       'it has the generated column %s and no key of other columns as its replica identity, so publishing it would make updates fail '
       'after an upgrade to PostgreSQL 18', g.stored)
   END AS hazard
@@ -55,13 +55,19 @@ LATERAL (SELECT relreplident = 'f' OR indexrelid IS NOT NULL
   AND CASE WHEN (indkey::int2[])[:indnkeyatts - 1] && g.numbers THEN fanlight.logs_generated(c.oid) ELSE true END AS identified) u
 WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm', 'f') AND relpersistence <> 't';
 
+-- The tables that any of the patterns names.
+CREATE OR REPLACE FUNCTION fanlight.tables_like(patterns text[]) RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT c.oid FROM unnest(patterns) pattern
+  JOIN (pg_class c JOIN pg_namespace n ON n.oid = relnamespace) ON c.oid >= 16384 AND relkind IN ('r', 'p')
+    AND nspname || '.' || relname LIKE replace(regexp_replace(pattern, '([\\%_])', '\\\1', 'g'), '*', '%');
+END $$;
+
 -- The tables that the operator's patterns name, with their descendants.
 CREATE OR REPLACE FUNCTION fanlight.left_out() RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN QUERY WITH RECURSIVE family (id) AS (
-    SELECT c.oid FROM unnest(fanlight.option('left_out')) pattern
-    JOIN (pg_class c JOIN pg_namespace n ON n.oid = relnamespace) ON c.oid >= 16384 AND relkind IN ('r', 'p')
-      AND nspname || '.' || relname LIKE replace(regexp_replace(pattern, '([\\%_])', '\\\1', 'g'), '*', '%')
+    SELECT fanlight.tables_like(fanlight.option('left_out'))
     UNION SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = id)
   SELECT id FROM family;
 END $$;

@@ -47,4 +47,28 @@ BEGIN
   END IF;
 END $$;
 
+-- Nodes call built-in functions, also through operators and casts, which a hardened database keeps from PUBLIC.
+-- Their role gets back those that everyone had at first, apart from the ones that write large objects.
+DO $$
+DECLARE
+  engine name := (fanlight.option('engine'))[1];
+  nodes name := coalesce(engine, current_user);
+  lacking record;
+BEGIN
+  FOR lacking IN
+    SELECT p.oid::regprocedure AS signature, proname FROM pg_proc p
+    WHERE p.oid < 16384 AND proacl IS NOT NULL AND proname !~ '^lo(_|write$)' AND NOT has_function_privilege(nodes, p.oid, 'EXECUTE')
+      AND NOT EXISTS (SELECT FROM pg_init_privs WHERE classoid = p.tableoid AND objoid = p.oid)
+  LOOP
+    IF current_setting('is_superuser') = 'on' THEN
+      EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO %I', lacking.signature, nodes);
+    ELSIF lacking.proname IN ('set_config', 'pg_terminate_backend', 'pg_drop_replication_slot', 'pg_current_wal_lsn', 'pg_lock_status', 'pg_stat_get_activity')
+      OR lacking.proname IN (SELECT regexp_split_to_table(prosrc, '\W+') FROM pg_proc WHERE pronamespace = 'fanlight'::regnamespace) THEN
+      RAISE insufficient_privilege USING MESSAGE = format(
+        'nodes must call a built-in function: have a superuser run GRANT EXECUTE ON FUNCTION %s TO %I', lacking.signature,
+        CASE WHEN has_function_privilege(lacking.signature, 'EXECUTE') THEN 'pg_read_all_data' ELSE current_user END);
+    END IF;
+  END LOOP;
+END $$;
+
 SELECT FROM fanlight.repair(true);

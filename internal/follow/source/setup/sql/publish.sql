@@ -50,8 +50,11 @@ BEGIN
   END LOOP;
 END $$;
 
--- Gives tables without a key the replica identity FULL. That is never undone, since the application
--- may ask for the same later, which leaves no trace.
+-- Gives tables without a key the replica identity FULL. That is undone only where it breaks updates, since the
+-- application may ask for the same later, which leaves no trace.
+--
+-- Before version 18 a GRANT takes no lock. If it meets this change, it waits, and fails unless that is rolled
+-- back. So this gives way to one that waits, and commits without waiting for the disk.
 CREATE OR REPLACE FUNCTION fanlight.identify(ids oid[], patient boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET enable_nestloop = off AS $$
 DECLARE
@@ -59,6 +62,31 @@ DECLARE
 BEGIN
   PERFORM fanlight.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', id::regclass))
   FROM fanlight.fitness WHERE id = ANY (locked) AND kind = 'r' AND NOT identified AND hazard IS NULL;
+  SET LOCAL synchronous_commit = off;
+  IF EXISTS (SELECT FROM pg_locks WHERE CASE WHEN locktype = 'transactionid' AND NOT granted THEN pg_backend_pid() = ANY (pg_blocking_pids(pid)) END) THEN
+    RAISE lock_not_available USING MESSAGE = 'a table''s privileges are being changed';
+  END IF;
+END $$;
+
+-- The members that have got a primary key, and whose updates PostgreSQL refuses because their identity is still FULL:
+-- a publication of the application's leaves out one of their columns.
+CREATE OR REPLACE VIEW fanlight.overidentified AS
+SELECT DISTINCT c.oid AS id FROM pg_publication p, fanlight.members m
+JOIN pg_class c ON c.oid = m.id AND relreplident = 'f' AND pg_has_role(fanlight.publisher(), relowner, 'USAGE')
+JOIN pg_index ON indrelid = m.id AND indisprimary AND indisvalid AND indimmediate
+WHERE pubname NOT IN ('fanlight', 'fanlight_by_index') AND (pubupdate OR pubdelete) AND EXISTS (
+  SELECT FROM pg_class t LEFT JOIN pg_publication_rel r ON prpubid = p.oid AND prrelid = t.oid
+  WHERE t.oid = ANY (c.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(c.oid))) AND (prattrs IS NOT NULL
+    OR (puballtables OR r.oid IS NOT NULL OR t.relnamespace IN (SELECT pnnspid FROM pg_publication_namespace WHERE pnpubid = p.oid))
+      AND to_jsonb(p) ? 'pubgencols' AND EXISTS (SELECT FROM pg_attribute
+        WHERE attrelid = c.oid AND NOT attisdropped AND attgenerated <> '' AND concat(attgenerated) <> to_jsonb(p) ->> 'pubgencols')));
+
+CREATE OR REPLACE FUNCTION fanlight.identify_by_key(ids oid[], patient boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' AS $$
+DECLARE
+  locked oid[] := ARRAY(SELECT fanlight.lock_tables(ids, 'ACCESS EXCLUSIVE', patient));
+BEGIN
+  PERFORM fanlight.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY DEFAULT', id::regclass)) FROM fanlight.overidentified WHERE id = ANY (locked);
 END $$;
 
 -- The lock keeps out only DDL and VACUUM. What an open transaction wrote before this commit is not
@@ -96,7 +124,7 @@ WITH wanted AS (
   SELECT name, p.id, all_tables, whole, needs_identity,
     name = 'fanlight_by_index' AND EXISTS (SELECT FROM fanlight.unidentified WHERE publication = 'fanlight_by_index') AS off,
     'publish = ''insert, update, delete, truncate'', publish_via_partition_root = false'
-      || CASE WHEN current_setting('server_version_num')::int >= 180000 THEN ', publish_generated_columns = stored' ELSE '' END AS options
+      || CASE WHEN int4in(textout(current_setting('server_version_num'))) >= 180000 THEN ', publish_generated_columns = stored' ELSE '' END AS options
   FROM unnest('{fanlight,fanlight_by_index}'::name[]) name LEFT JOIN fanlight.publications p USING (name))
 SELECT 1 AS step, true AS creates, format('CREATE PUBLICATION %I WITH (%s)', name, options) AS statement FROM wanted WHERE id IS NULL
 UNION ALL SELECT 2, false, format('DROP PUBLICATION %I', name) FROM wanted WHERE all_tables
@@ -108,7 +136,7 @@ UNION ALL SELECT 5, false, format('ALTER PUBLICATION %I SET (%s)', name, options
 CREATE OR REPLACE FUNCTION fanlight.needs_repair(only_creating boolean) RETURNS boolean LANGUAGE plpgsql STABLE SET enable_nestloop = off AS $$
 BEGIN
   RETURN EXISTS (SELECT FROM fanlight.repairs WHERE creates OR NOT only_creating)
-    OR NOT only_creating AND EXISTS (SELECT FROM fanlight.unidentified WHERE needs_identity);
+    OR NOT only_creating AND (EXISTS (SELECT FROM fanlight.unidentified WHERE needs_identity) OR EXISTS (SELECT FROM fanlight.overidentified));
 END $$;
 
 -- Runs the repairs, and gives those that it ran.
@@ -123,4 +151,20 @@ BEGIN
     PERFORM fanlight.run(due);
     RETURN NEXT due;
   END LOOP;
+END $$;
+
+-- The members whose updates fail, and that cannot leave their publication: an index build or a VACUUM has the lock.
+CREATE OR REPLACE VIEW fanlight.trapped AS
+SELECT id FROM fanlight.unidentified WHERE needs_identity AND publication = 'fanlight' AND (
+  SELECT bool_or(mode = 'ShareUpdateExclusiveLock') AND NOT bool_or(mode ~ '^(Share|ShareRowExclusive|Exclusive|AccessExclusive)Lock$')
+  FROM pg_locks WHERE granted AND relation = id AND database = (SELECT oid FROM pg_database WHERE datname = current_database()));
+
+-- Frees those by making the publication anew, which locks no table. Its other members are then added and copied again.
+CREATE OR REPLACE FUNCTION fanlight.free_trapped() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET enable_nestloop = off AS $$
+BEGIN
+  IF EXISTS (SELECT FROM fanlight.trapped) THEN
+    PERFORM fanlight.run('DROP PUBLICATION fanlight');
+    PERFORM fanlight.repair(true);
+  END IF;
 END $$;

@@ -2,6 +2,7 @@
 DO $$
 DECLARE
   engine name;
+  builtin regprocedure;
   acting text := current_setting('role');
 BEGIN
   IF to_regnamespace('fanlight') IS NULL AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'fanlight_by_index')
@@ -23,6 +24,9 @@ BEGIN
   IF EXISTS (SELECT FROM pg_roles WHERE rolname = engine)
     AND engine NOT IN (SELECT ('fanlight_' || datname)::name FROM pg_database WHERE datname <> current_database()) THEN
     EXECUTE format('REVOKE ALL ON DATABASE %I FROM %I', current_database(), engine);
+    FOR builtin IN SELECT p.oid FROM pg_proc p, aclexplode(proacl) WHERE p.oid < 16384 AND pg_get_userbyid(grantee) = engine LOOP
+      EXECUTE format('REVOKE ALL ON FUNCTION %s FROM %I', builtin, engine);
+    END LOOP;
     EXECUTE format('DROP ROLE %I', engine);
   END IF;
   SET LOCAL ROLE NONE;

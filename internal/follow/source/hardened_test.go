@@ -1,0 +1,39 @@
+package source
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+func TestBuiltInFunctionsThatPublicMayNotCall(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), notes+`; REVOKE EXECUTE ON FUNCTION set_config, current_setting(text), current_setting(text, bool),
+		lower(text), string_agg(text, text), texteq, textlike, textregexeq FROM PUBLIC`)
+	m.exec("CREATE TABLE later AS SELECT 1 AS n")
+	m.verify()
+	wantEqual(t, "whether nodes may read files", m.ask("has_function_privilege('fanlight_postgres', 'pg_read_file(text)', 'EXECUTE')"), "false")
+	m.stream.Close()
+	check(t, setup.Undo(t.Context(), m.ownerURL))
+}
+
+func TestAnOwnerIsToldWhichFunctionNodesLack(t *testing.T) {
+	t.Parallel()
+	superuser, owner := pgtest.Start(t).NewOwnedDatabase(t)
+	pgtest.Exec(t, superuser, "REVOKE EXECUTE ON FUNCTION pg_sleep FROM PUBLIC")
+	must(setup.Install(t.Context(), owner, setup.Options{}))(t)
+	pgtest.Exec(t, superuser, "REVOKE EXECUTE ON FUNCTION pg_terminate_backend FROM PUBLIC")
+	if _, err := setup.Install(t.Context(), owner, setup.Options{}); err == nil || !strings.Contains(err.Error(), "pg_terminate_backend") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestDefaultsThatRestrictASessionAreOverridden(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), notes+`; CREATE VIEW seen AS TABLE notes;
+		ALTER DATABASE postgres SET exit_on_error = on; ALTER DATABASE postgres SET restrict_nonsystem_relation_kind = 'view'`)
+	m.exec("CREATE TABLE later AS SELECT 1 AS n; CREATE VIEW seen_later AS TABLE later")
+	m.verify()
+}

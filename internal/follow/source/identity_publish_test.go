@@ -1,0 +1,67 @@
+package source
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+func (m *mirror) awaitSuccess(sql string) {
+	m.t.Helper()
+	conn := pgtest.Connect(m.t, m.ownerURL)
+	eventually(m.t, sql+" to work", func() bool { _, err := conn.Exec(m.t.Context(), sql); return err == nil })
+}
+
+func TestAFullIdentityIsUndoneOnlyWhereItBreaksUpdates(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), `CREATE TABLE people AS SELECT 1 AS id, 'Ann' AS name, '1234' AS pin; CREATE TABLE orders (id int)`)
+	m.exec(`ALTER TABLE people ADD PRIMARY KEY (id); ALTER TABLE orders ADD PRIMARY KEY (id);
+		CREATE PUBLICATION warehouse FOR TABLE people (id, name), orders`)
+	m.awaitSuccess("UPDATE people SET name = 'Anne'")
+	m.verify()
+	wantEqual(t, "the other table's identity", m.ask("SELECT relreplident FROM pg_class WHERE relname = 'orders'"), "f")
+	m.exec("ALTER TABLE orders ADD twice int GENERATED ALWAYS AS (2 * id) STORED")
+	m.awaitSuccess("UPDATE orders SET id = 2")
+}
+
+func TestUpdatesWorkWhileANewKeyIsBuilt(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes+"; CREATE TABLE others (id int PRIMARY KEY)")
+	m.copy()
+	m.exec("ALTER TABLE notes DROP CONSTRAINT notes_pkey")
+	build := pgtest.Connect(t, m.ownerURL)
+	must(build.Exec(t.Context(), "BEGIN; LOCK notes IN SHARE UPDATE EXCLUSIVE MODE"))(t)
+	check(t, m.connect())
+	m.awaitSuccess("UPDATE notes SET id = 2")
+	m.exec("INSERT INTO others VALUES (1)")
+	eventually(t, "the other table to be live", func() bool {
+		m.beatAndApply()
+		return m.table("others").Copying == 0 && len(m.storedRows(m.table("others"))) == 1
+	})
+	must(build.Exec(t.Context(), "COMMIT"))(t)
+	m.verify()
+}
+
+func TestAPlainRestoreOverTheLiveDatabase(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	m := prepare(t, server.URL(), notes)
+	m.copy()
+	dump := string(server.Run(t, "pg_dump", "--clean", "--if-exists", m.ownerURL))
+	// The pause stands for building indexes.
+	const key = "\nALTER TABLE ONLY public.notes\n    ADD CONSTRAINT"
+	script := server.WriteFile(t, "dump.sql", []byte(strings.Replace(dump, key, "\nSELECT pg_catalog.pg_sleep(3);"+key, 1)))
+	eager := &publisher{Source: open(t, Config{URL: m.ownerURL}), missingSince: time.Now().Add(-restoreGrace)}
+	var passes sync.WaitGroup
+	defer passes.Wait()
+	passes.Go(func() {
+		eventually(t, "the pause", func() bool { return m.ask("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == "1" })
+		if _, err := eager.pass(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+	server.Run(t, "psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file="+script, m.ownerURL)
+}
