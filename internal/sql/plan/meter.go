@@ -18,7 +18,7 @@ const (
 	// stallsPerLimit is how many stalls of the process it takes to use up the time. A longer gap
 	// between two looks at the clock counts for no more than that share.
 	stallsPerLimit = 20
-	// Work that is mostly excused gives up for now after so many times its limit.
+	// Work that is mostly excused, or has no core, gives up for now after so many times its limit.
 	excusedPerLimit = 12
 	// minExcusedBytes is more than a harmless condition can hold.
 	minExcusedBytes = 2 * maxBindBytes
@@ -40,9 +40,9 @@ type Meter struct {
 	work, heldBytes int
 	checked         time.Time
 	spent, unpaused time.Duration
-	// total also has the time that is excused.
-	total   time.Duration
-	excused bool
+	// total also has the time that is excused, and waited also that without a core.
+	total, waited time.Duration
+	excused       bool
 	// heldBefore is what was held when the work became excused.
 	heldBefore int
 	// cpu is the last reading of the CPU's clocks, and unread the time since. Tests set readCPU.
@@ -117,6 +117,7 @@ func (m *Meter) lap() {
 		elapsed := now.Sub(m.checked)
 		m.unpaused += elapsed
 		if m.MaxTime > 0 {
+			m.waited += min(elapsed, m.MaxTime/stallsPerLimit)
 			elapsed = min(m.onCore(elapsed), m.MaxTime/stallsPerLimit)
 		}
 		if m.long() && !m.excused {
@@ -152,7 +153,7 @@ func (m *Meter) check() error {
 	case m.err != nil:
 	case m.MaxTime > 0 && m.spent > m.MaxTime:
 		m.err = sqlerr.New(sqlerr.ProgramLimitExceeded, "the query computes for longer than the limit of %s: simplify it", m.MaxTime)
-	case m.MaxTime > 0 && m.total/excusedPerLimit > m.MaxTime:
+	case m.MaxTime > 0 && m.waited/excusedPerLimit > m.MaxTime:
 		m.err = sqlerr.New(sqlerr.InsufficientResources, "this node has no more time to spare for the query")
 	case m.holdsTooMuch():
 		m.err = sqlerr.New(sqlerr.ProgramLimitExceeded, "the query computes values that exceed the limit of %d MiB together", m.MaxBytes>>20)
