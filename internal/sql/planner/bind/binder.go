@@ -95,9 +95,11 @@ type Binder struct {
 	// risks has the Vars whose values may fail to be computed.
 	risks    map[*logical.Var]risk
 	policies []plan.TablePolicy
-	readsNow bool
-	nesting  int
-	settings settings
+	// disclosed becomes the result's Disclosed.
+	disclosed []expr
+	readsNow  bool
+	nesting   int
+	settings  settings
 
 	authorities map[string]*catalog.Authority
 	parsed      map[string]*pg.Node
@@ -154,7 +156,7 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 	if b.root = node.GetSelectStmt(); b.root != nil {
 		q := s.query(b.root)
 		bound.Result, columns = &q.Query, q.columns
-		q.Outputs = exprsOf(columns)
+		q.Outputs, q.Disclosed = exprsOf(columns), b.disclosed
 	} else {
 		_, columns = s.write(node)
 	}

@@ -195,6 +195,7 @@ func (s *scope) setResult(f *catalog.Function, args []operand, guards [][]expr) 
 	if !body.isSubquery() {
 		q.Rel = fenced(q.Rel)
 	}
+	s.disclose(q, func(int) bool { return true })
 	q.composite, q.rowType = body.routine.returnsRows(), f.ResultRow
 	return q
 }

@@ -81,10 +81,12 @@ func (b *Binder) newScan(t *catalog.Table) *logical.Scan {
 func (s *scope) rowsOf(t *catalog.Table, descendants bool) (logical.Rel, []*logical.Var) {
 	if !t.Partitioned && (len(t.Children) == 0 || !descendants) {
 		scan := s.newScan(t)
+		s.markSecrets(t, scan.Vars)
 		s.secure(scan, t, scan.Vars, "SELECT")
 		return scan, scan.Vars
 	}
 	union := &logical.Union{Vars: s.newScan(t).Vars}
+	s.markSecrets(t, union.Vars)
 	for family := []*catalog.Table{t}; len(family) > 0; family = family[1:] {
 		member := family[0]
 		for _, id := range member.Children {
@@ -101,6 +103,7 @@ func (s *scope) rowsOf(t *catalog.Table, descendants bool) (logical.Rel, []*logi
 		scan := s.newScan(member)
 		// A dropped column has no match, and is never read.
 		row := logical.Each(t.Columns, func(c *catalog.Column) *logical.Var { return scan.Vars[max(member.ColumnIndex(c.Name), 0)] })
+		s.markSecrets(t, row)
 		s.secure(scan, t, row, "SELECT")
 		union.Branches = append(union.Branches, logical.Branch{Rel: scan, Exprs: logical.Exprs(row)})
 	}
@@ -275,6 +278,7 @@ func (s *scope) view(v *catalog.View) *query {
 	// A * in the view's text does not take in columns that were added to its table later.
 	q.columns = q.columns[:min(len(v.Columns), len(q.columns))]
 	denial := s.denial
+	s.disclose(q, func(i int) bool { return s.reader.MayColumn("SELECT", &v.Object, v.Columns[i]) })
 	for i, c := range q.columns {
 		q.columns[i] = &column{name: v.Columns[i].Name, operand: c.operand, onUse: func() {
 			c.demand()

@@ -19,6 +19,8 @@ type Var struct {
 	Name string
 	// Ordinal marks the number of a function's row. It breaks ties upward, whatever the order.
 	Ordinal bool
+	// Secret marks a column that the statement's user may not read, so that no order may rank it.
+	Secret bool
 }
 
 // Literal is a constant that the user wrote. Unlike a plan.Const, it becomes an argument, so that

@@ -14,6 +14,8 @@ type Query struct {
 	Order   []Sort
 	// Sorted is the number of leading keys of Order that the query's own ORDER BY asked for.
 	Sorted int
+	// Disclosed is set on a statement's result. It has what Disclose gave for its views and functions.
+	Disclosed []Expr
 }
 
 // Step is a plan.Step before lowering. Its expressions read Target, New and the Vars of Source.

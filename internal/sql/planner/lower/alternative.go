@@ -109,7 +109,7 @@ func (s *scope) alternatives(q *logical.Query, first *plan.Query) (others []*pla
 func (s *scope) alternative(q *logical.Query, first *plan.Query) *plan.Query {
 	wider := &scope{Lowerer: s.Lowerer, args: slices.Clip(s.args), indexes: maps.Clone(s.indexes)}
 	other := wider.plan(q)
-	usable := !slices.ContainsFunc(other.Tables, func(id catalog.TableID) bool { return !slices.Contains(first.Tables, id) })
+	usable := !s.unkeyed && !slices.ContainsFunc(other.Tables, func(id catalog.TableID) bool { return !slices.Contains(first.Tables, id) })
 	for _, arg := range wider.args[len(s.args):] {
 		other.MoreArgs = append(other.MoreArgs, closed(logical.Replace(arg, func(e expr) expr {
 			if i := slices.IndexFunc(s.args, func(known expr) bool { return s.budget.Equal(known, e) }); i >= 0 {

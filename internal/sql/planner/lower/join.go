@@ -36,7 +36,7 @@ func (s *scope) join(r *logical.Select, want request) stream {
 		case i == 0 && !st.Outer:
 			rows = s.relation(st.Rel, request{
 				where: st.where, hints: st.hints, optional: st.optional, need: needs[1], identified: identified[st.member],
-				limited: want.limited, order: want.order, tied: want.tied || st.member != guess[0].member, joined: want.joined || len(steps) > 1,
+				limited: want.limited, order: want.order, shown: want.shown, tied: want.tied || st.member != guess[0].member, joined: want.joined || len(steps) > 1,
 			})
 			if !identified[st.member] {
 				rows.identity = nil

@@ -26,11 +26,16 @@ func (s *scope) limit(r *logical.Limit, want request) stream {
 	r = s.limitBranches(r)
 	order := s.guarded(r)
 	keys := logical.Keys(order)
-	in := s.relation(r.Input, request{need: want.need.With(keys...), identified: true, limited: r.Count != nil, order: order})
-	in = s.provide(in, want.need, keys)
+	var shown []expr
+	if r.Count != nil || r.Offset != nil {
+		shown = s.visible(r.Input, want.need)
+	}
+	in := s.relation(r.Input, request{need: want.need.With(keys...), identified: true, limited: r.Count != nil, order: order, shown: shown})
+	ties := s.tiesOf(in, shown)
+	in = s.provide(in, want.need, extended(keys, ties))
 	f := s.over(nil)
 	in.node = &plan.Limit{
-		Input: in.node, Order: orderOver(in.layout, breakTies(order, in.identity)),
+		Input: in.node, Order: orderOver(in.layout, breakTies(order, ties)),
 		Count: f.expr(r.Count), Offset: f.expr(r.Offset), Streamed: in.streamed,
 	}
 	in.streamed = false

@@ -15,6 +15,9 @@ func (l *Lowerer) limitGroups(r *logical.Limit) *logical.Limit {
 		return r
 	}
 	keys := logical.Each(group.Keys, func(d logical.Def) expr { return d.Var })
+	if slices.ContainsFunc(keys, isSecret) {
+		return r
+	}
 	joined := l.reduceOuter(logical.Join(group.Input))
 	for i, item := range joined.Items {
 		scan, isScan := item.Rel.(*logical.Scan)

@@ -131,7 +131,7 @@ func (s *scope) group(r *logical.Group, want request) stream {
 	}
 	for _, a := range aggregates {
 		if a.Sequenced && !a.Distinct {
-			a.Order = breakTies(a.Order, in.identity)
+			a.Order = breakTies(a.Order, veiled(in.identity, a.Args))
 		}
 		inputs := extended(a.Args, logical.Keys(a.Order))
 		node.Aggregates = append(node.Aggregates, plan.Aggregate{
@@ -161,17 +161,18 @@ func (s *scope) window(r *logical.Window, want request) stream {
 	need := want.need.With(args...)
 	in := s.relation(r.Input, request{where: want.where, need: need.With(keys...), identified: true})
 	queries, _ := partition(args, func(e expr) bool { return s.summarize(e).Subquery })
-	in = s.narrow(in, need, append(keys, queries...)...)
-	order := r.Order
-	if !r.Peers {
-		order = breakTies(order, in.identity)
+	ties := s.tiesOf(in, s.visible(r.Input, need))
+	in = s.narrow(in, need, slices.Concat(keys, queries, ties)...)
+	order, amongPeers := breakTies(r.Order, ties), 0
+	if r.Peers {
+		order = r.Order
 	}
 	f := s.over(in.layout)
 	for i := range calls {
 		calls[i].Args = f.exprs(calls[i].Args)
 	}
 	in.node = &plan.Partition{
-		Input: in.node, By: positions(in.layout, r.By), Order: orderOver(in.layout, order), Calls: calls,
+		Input: in.node, By: positions(in.layout, r.By), Order: orderOver(in.layout, order), Ties: amongPeers, Calls: calls,
 		Top: s.over(nil).expr(s.top(r, calls, want.hints)),
 	}
 	in.layout = slices.Concat(in.layout, vars)
@@ -201,7 +202,10 @@ func (s *scope) union(r *logical.Union, want request) stream {
 		node.Inputs = append(node.Inputs, s.project(rows, columns).node)
 	}
 	if want.identified {
-		out.identity = logical.Exprs(logical.NewVars(1 + widest))
+		identity := logical.NewVars(1 + widest)
+		// Which partition a row is in may say as much as its key.
+		identity[0].Secret = slices.ContainsFunc(branches, func(b stream) bool { return slices.ContainsFunc(b.identity, isSecret) })
+		out.identity = logical.Exprs(identity)
 	}
 	out.node, out.layout = node, append(out.layout, out.identity...)
 	return out

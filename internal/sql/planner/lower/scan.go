@@ -22,7 +22,7 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 		node.Filter = f.exprs(want.filter)
 	}
 	if want.identified {
-		rows.identity = logical.Each(r.Table.Key, func(column int) expr { return r.Vars[column] })
+		rows.identity = identityOf(r)
 		s.unkeyed = s.unkeyed || len(r.Table.Key) == 0 && !s.inPolicy
 	}
 	if bounded(r) {
@@ -35,7 +35,7 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 	if want.limited && !single {
 		order := want.order
 		if !want.tied {
-			order = breakTies(order, rows.identity)
+			order = breakTies(order, veiled(rows.identity, want.shown))
 		}
 		node.Order = d.order(order)
 		rows.streamed = node.Order != nil

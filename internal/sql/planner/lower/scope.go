@@ -26,6 +26,8 @@ type Lowerer struct {
 	policies map[*logical.Scan][]choice
 	// derived has the expressions of each scan that probes have been found for.
 	derived map[*logical.Scan][]expr
+	// disclosed has the expressions of secret columns that the user may read.
+	disclosed []condition
 	// asksUntil is what is left of the budget when the search for alternatives ends.
 	asksUntil int
 	lowering
@@ -40,7 +42,7 @@ type lowering struct {
 	subplans map[source]subplan
 	// inPolicy is set while a policy is being lowered.
 	inPolicy bool
-	// unkeyed is set once rows must be told apart that have no key. Their ties follow the plan.
+	// unkeyed is set once rows must be told apart that have no key, or a secret one. Their ties follow the plan.
 	unkeyed bool
 }
 

@@ -13,6 +13,7 @@ import (
 func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 	s := l.newScope()
 	l.asksUntil = l.budget.Left - askingSteps
+	l.disclose(q.Disclosed)
 	first := s.plan(q)
 	if first.Args = s.sessionArgs(); s.inDoubt(q) {
 		first.Alternatives = sync.OnceValue(func() []*plan.Query { return s.alternatives(q, first) })
@@ -22,13 +23,15 @@ func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 
 func (s *scope) plan(q *logical.Query) *plan.Query {
 	exprs := slices.Concat(q.Outputs, logical.Keys(q.Order))
-	rows := s.relation(q.Rel, request{need: s.summarize(exprs...).Reads, identified: true})
-	if slices.Contains(positions(rows.layout, exprs), -1) {
-		rows = s.project(rows, extended(nil, slices.Concat(exprs, rows.identity)))
+	need := s.summarize(exprs...).Reads
+	rows := s.relation(q.Rel, request{need: need, identified: true})
+	ties := veiled(rows.identity, s.visible(q.Rel, need))
+	if exprs = extended(exprs, ties); slices.Contains(positions(rows.layout, exprs), -1) {
+		rows = s.project(rows, extended(nil, exprs))
 	}
 	return &plan.Query{
 		Root:     plan.NewSubplan(rows.node, len(rows.layout)),
-		Order:    orderOver(rows.layout, breakTies(q.Order, rows.identity)),
+		Order:    orderOver(rows.layout, breakTies(q.Order, ties)),
 		Sorted:   q.Sorted,
 		Identity: positions(rows.layout, rows.identity),
 		Output:   positions(rows.layout, q.Outputs),

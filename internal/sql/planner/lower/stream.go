@@ -22,6 +22,8 @@ type request struct {
 	// limited says that a Limit takes the first rows in this order, and could stream them.
 	limited bool
 	order   []logical.Sort
+	// shown is what the limit breaks ties by before a secret key.
+	shown []expr
 	// joined says that other items are joined to the rows on their way there.
 	joined bool
 	// tied says that the limit does not break ties by these rows first.

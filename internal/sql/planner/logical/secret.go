@@ -1,0 +1,70 @@
+package logical
+
+import "slices"
+
+// Disclose settles which Vars of a view or a function are Secret to the user who reads it: whatever
+// it computes from a secret is one too, unless it is among the columns that the user may read. It gives
+// those of the columns that are expressions of secrets.
+func Disclose(r Rel, readable []Expr) (computed []Expr) {
+	conceal(r)
+	for _, e := range readable {
+		if v, ok := e.(*Var); ok {
+			reveal(r, v)
+		}
+	}
+	for _, e := range readable {
+		if sum := Summarize(e); sum.Reads.HasSecret() && !sum.Volatile {
+			computed = append(computed, e)
+		}
+	}
+	return computed
+}
+
+// HasSecret reports whether any of the columns is Secret.
+func (s Set) HasSecret() bool {
+	for v := range s {
+		if v.Secret {
+			return true
+		}
+	}
+	return false
+}
+
+func conceal(r Rel) {
+	define := func(v *Var, from ...Expr) { v.Secret = v.Secret || Summarize(from...).Reads.HasSecret() }
+	parts{rel: conceal, expr: func(Expr) {}}.visit(r)
+	switch r := r.(type) {
+	case *Compute:
+		for _, d := range r.Defs {
+			define(d.Var, d.Expr)
+		}
+	case *Group:
+		for _, d := range r.Keys {
+			define(d.Var, d.Expr)
+		}
+		for _, a := range r.Aggregates {
+			define(a.Var, a.Args...)
+		}
+	case *Union:
+		for _, branch := range r.Branches {
+			for i, v := range r.Vars {
+				define(v, branch.Exprs[i])
+			}
+		}
+	}
+}
+
+// reveal clears the mark of v, and of the columns that it is a copy of.
+func reveal(r Rel, v *Var) {
+	v.Secret = false
+	union, ok := r.(*Union)
+	if !ok {
+		parts{rel: func(input Rel) { reveal(input, v) }, expr: func(Expr) {}}.visit(r)
+	} else if i := slices.Index(union.Vars, v); i >= 0 {
+		for _, branch := range union.Branches {
+			if origin, ok := branch.Exprs[i].(*Var); ok {
+				reveal(branch.Rel, origin)
+			}
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package lower
+
+import (
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+)
+
+// Ties are broken by the rows' identity. Where that is a key which the user may not read, their order
+// would rank it. So all that the user can learn of a row goes before such a key, and it orders only rows that look alike.
+
+func isSecret(e expr) bool {
+	v, ok := e.(*logical.Var)
+	return ok && v.Secret
+}
+
+// identityOf gives the columns that tell a scan's rows apart. Without a key the whole row does, and
+// one secret column then stands for that.
+func identityOf(r *logical.Scan) []expr {
+	if i := slices.IndexFunc(r.Vars, func(v *logical.Var) bool { return v.Secret }); i >= 0 && len(r.Table.Key) == 0 {
+		return []expr{r.Vars[i]}
+	}
+	return logical.Each(r.Table.Key, func(column int) expr { return r.Vars[column] })
+}
+
+// visible lists what the user may learn from the needed columns of r.
+func (l *Lowerer) visible(r logical.Rel, need logical.Set) (shown []expr) {
+	own := logical.Set{}
+	for _, v := range r.Exposed() {
+		if own[v] = need[v]; need[v] && !v.Secret {
+			shown = append(shown, v)
+		}
+	}
+	for _, d := range l.disclosed {
+		if d.reads.Within(own) {
+			shown = append(shown, d.expr)
+		}
+	}
+	return shown
+}
+
+// disclose notes the columns of views and functions that are computed from secrets. To order by one must not raise its errors.
+func (l *Lowerer) disclose(columns []expr) {
+	for _, e := range columns {
+		reads := l.summarize(e).Reads
+		if logical.MayFail(e) {
+			e = logical.If(fails(e), logical.Null, e)
+		}
+		l.disclosed = append(l.disclosed, condition{e, reads})
+	}
+}
+
+// veiled puts what is shown before the first secret of an identity.
+func veiled(identity, shown []expr) []expr {
+	at := slices.IndexFunc(identity, isSecret)
+	if at < 0 {
+		return identity
+	}
+	return extended(extended(identity[:at], shown), identity[at:])
+}
+
+// tiesOf gives what breaks the ties of a node's input. Plans may differ in the columns that they need
+// there, so a query whose ties depend on those has only one.
+func (l *Lowerer) tiesOf(in stream, shown []expr) []expr {
+	ties := veiled(in.identity, shown)
+	l.unkeyed = l.unkeyed || !l.inPolicy && !slices.Equal(ties, in.identity)
+	return ties
+}
