@@ -3,6 +3,7 @@ package window
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -172,4 +173,25 @@ func TestALineTakesOnePieceOfWorkFromAUserAndNoneHoldsItByComputing(t *testing.T
 	if err := last.proceed(nodeBytes); err != nil {
 		t.Errorf("work that makes nothing kept its place: %v", err)
 	}
+}
+
+func TestRoutesCannotTakeTheNodeForOneUser(t *testing.T) {
+	h, _ := newWide(t, 0, 1)
+	h.config.NodeBytes, h.config.HeldBytes = 16<<20, 1<<20
+	var err error
+	for n := 0; err == nil && n < 100; n++ {
+		err = h.try(user(0), sqlgen.Query{SQL: `SELECT id FROM t WHERE id = ANY ($1::int[]) AND x = ANY ($1::int[])`, Params: []*string{new(numbersFrom(64*n, 64))}}).err
+	}
+	if bytes := h.config.Counts.Bytes.Load(); !IsRefusal(err) || bytes > 5<<20 {
+		t.Errorf("the user holds %d bytes, and got error %v", bytes, err)
+	}
+	h.closeAll()
+}
+
+func numbersFrom(first, count int) string {
+	numbers := make([]string, count)
+	for i := range numbers {
+		numbers[i] = fmt.Sprint(first + i)
+	}
+	return "{" + strings.Join(numbers, ",") + "}"
 }
