@@ -14,10 +14,18 @@ type Stamp struct {
 	Spellings map[uint32][]string `json:"spellings,omitempty"`
 	// Unread lists the names of objects that could not be described, because someone held a lock.
 	Unread []string `json:"unread,omitempty"`
+	// Server is the one that was described.
+	Server Server `json:"server,omitzero"`
 	// LoadedMicros is when the server last read its configuration, in Unix microseconds.
 	LoadedMicros int64 `json:"loaded_micros"`
 	// Changed is a position after every change that was found.
 	Changed lsn.Position `json:"changed,omitempty"`
+}
+
+// Server is one run of one PostgreSQL server. Its times say nothing about another's.
+type Server struct {
+	StartedMicros int64  `json:"started_micros"`
+	Timeline      string `json:"timeline"`
 }
 
 // Rows is what the stored rows of a table depend on.

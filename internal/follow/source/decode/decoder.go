@@ -116,7 +116,7 @@ func (d *Decoder) add(tx *transaction, message []byte) error {
 		return d.truncate(tx, message)
 	case messageRelation:
 		r := reader{rest: string(message[1:])}
-		id, rel := readRelation(&r)
+		id, rel := readRelation(&r, d.catalog.Load().OnPostgreSQL())
 		// Others may use it meanwhile. PostgreSQL describes a table again after DDL, also if that is undone.
 		if d.relations[id] = rel; tx.relations != nil {
 			tx.relations[id] = rel

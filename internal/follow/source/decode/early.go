@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 
@@ -96,7 +97,7 @@ func (d *Decoder) feedStream(message []byte) (*Commit, error) {
 	}
 	c, err := d.commit(&tx.transaction, rest)
 	if c != nil {
-		c.SentFrom = tx.began
+		c.SentFrom = max(tx.began, 1) // An unknown start is before any migration.
 	}
 	return c, err
 }
@@ -110,7 +111,11 @@ func (d *Decoder) feedBlock(message []byte) error {
 		tx.endRun(d.catalog.Load())
 		d.countEarlyBytes()
 		return nil
-	case message[0] == messageOrigin, message[0] == messageType:
+	case message[0] == messageOrigin:
+		// It is written together with the first block's start, and only the last message of a write has a position.
+		tx.began = cmp.Or(tx.began, d.sentFrom)
+		return d.add(&tx.transaction, message)
+	case message[0] == messageType:
 		return d.add(&tx.transaction, message)
 	case len(message) < xidHeader:
 		return errMalformed

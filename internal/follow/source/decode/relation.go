@@ -35,10 +35,11 @@ type sentColumn struct {
 	inKey bool
 }
 
-func readRelation(r *reader) (id uint32, rel *relation) {
+// readRelation takes any table of PostgreSQL's for the application's, since none of Fanlight's own is published there.
+func readRelation(r *reader, onPostgreSQL bool) (id uint32, rel *relation) {
 	id = uint32(r.number(4))
 	rel = &relation{table: catalog.TableID(id)}
-	if schema, name := r.name(), r.name(); schema == Schema {
+	if schema, name := r.name(), r.name(); schema == Schema && !onPostgreSQL {
 		rel.own = name
 	}
 	rel.sendsOldRows = r.byte() == identityFull

@@ -50,9 +50,9 @@ func newAccount(cat *catalog.Catalog, reader uint64) *account {
 func (a *account) set(cat *catalog.Catalog) { a.catalog, a.copying = cat, cat.Copying() }
 
 // learn takes a catalog that was just described, and what may have been otherwise until a position.
-func (a *account) learn(cat *catalog.Catalog, doubt *catalog.Doubt, until lsn.Position) {
+func (a *account) learn(cat *catalog.Catalog, relabelled []string, doubt *catalog.Doubt, until lsn.Position) {
 	a.lastMark++
-	markTables(a.catalog, cat, a.lastMark)
+	markTables(a.catalog, cat, relabelled, a.lastMark)
 	tables := tablesByID(cat)
 	for _, old := range a.catalog.Tables {
 		if now := tables[old.ID]; now != nil && followed(old) && (now.Copying == a.lastMark || !followed(now)) {

@@ -12,11 +12,12 @@ var files embed.FS
 
 // The statements, by the names of their files.
 var (
-	runningSQL, probesSQL = statement("running"), statement("probes")
-	touchedSQL, gravesSQL = statement("touched"), statement("graves")
-	versionsSQL, rowsSQL  = statement("versions"), statement("rows")
-	rolesSQL              = statement("roles")
-	counted               = regexp.MustCompile(`(SCANS|GRAVES)\{([\w ]+): ([^}]+)\}`)
+	runningSQL, probesSQL        = statement("running"), statement("probes")
+	touchedSQL, gravesSQL        = statement("touched"), statement("graves")
+	versionsSQL, rowsSQL         = statement("versions"), statement("rows")
+	rolesSQL                     = statement("roles")
+	dependentsSQL, relabelledSQL = statement("dependents"), statement("relabelled")
+	counted                      = regexp.MustCompile(`(SCANS|GRAVES)\{([\w ]+): ([^}]+)\}`)
 )
 
 // byIndex makes a session read the catalogs through their indexes, whatever the database sets.

@@ -37,6 +37,9 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 		if err = conn.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded); err != nil {
 			return err
 		}
+		if stamp.Server, err = readServer(ctx, conn); err != nil {
+			return err
+		}
 		if stamp.Versions, err = readVersions(ctx, conn); err != nil {
 			return err
 		}

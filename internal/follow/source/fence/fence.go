@@ -19,6 +19,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -69,6 +70,8 @@ type Fence struct {
 	nudger  nudger
 	stirred chan struct{}
 	pace    *rate.Limiter
+	// rezoned is set when the zone files have changed, which counts as a reload.
+	rezoned atomic.Bool
 
 	watch   *watch
 	account *account
@@ -120,11 +123,12 @@ func (f *Fence) announce() {
 
 // Run passes commits until ctx ends or something fails.
 func (f *Fence) Run(ctx context.Context) error {
-	var nudging sync.WaitGroup
-	defer nudging.Wait()
+	var beside sync.WaitGroup
+	defer beside.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	nudging.Go(func() { f.nudger.run(ctx, f.pool) })
+	beside.Go(func() { f.nudger.run(ctx, f.pool) })
+	beside.Go(func() { f.watchZones(ctx) })
 
 	// A query that is cancelled ends its session, which the next fence could use.
 	asking, giveUp := context.WithCancel(context.WithoutCancel(ctx))
@@ -191,7 +195,7 @@ func (f *Fence) round(ctx context.Context) (int, error) {
 	if err != nil {
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
-	f.tickedAt = time.Now()
+	f.tickedAt, t.reloaded = time.Now(), f.rezoned.Swap(false) || t.reloaded
 	if t.join(f.owed); t.raised() || f.lookedAt.IsZero() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery {
 		if err = f.look(ctx, &t.alarm); err != nil {
 			f.owed = t.alarm

@@ -3,14 +3,14 @@ package fence
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
-	"github.com/fanlight/fanlight/internal/follow/source/zones"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -81,8 +81,28 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 		found.changes.add(kindRole, roles...)
 		found.unwatched = !watched
 	}
-	found.reloaded = f.watch.loadedMicros > found.before.Stamp.LoadedMicros
+	// Each session has its own time for one reload. A new one has the server's, which is the earliest.
+	stamp := found.before.Stamp
+	found.reloaded = f.watch.server != stamp.Server || f.watch.loadedMicros > stamp.LoadedMicros || a.reloaded && !first
 	return found, nil
+}
+
+// describe ends the work of a look's transaction.
+func (f *finding) describe(ctx context.Context, conn *pgx.Conn) (_ *description, err error) {
+	if _, err = conn.Exec(ctx, indexPlans); err != nil {
+		return nil, err
+	}
+	rows, _ := conn.Query(ctx, relabelledSQL)
+	if f.relabelled, err = pgx.CollectRows(rows, pgx.RowTo[string]); err != nil {
+		return nil, err
+	}
+	if _, err = conn.Exec(ctx, anyPlan); err != nil {
+		return nil, err
+	}
+	if err = f.readDependents(ctx, conn); err != nil {
+		return nil, err
+	}
+	return readDescription(ctx, conn, f.scope())
 }
 
 // learn describes what has changed, and ends the look's transaction. The first time, it also takes over the doubt at the head.
@@ -92,20 +112,20 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	var settingsErr error
 	var beside sync.WaitGroup
 	beside.Go(func() { settings, settingsErr = readFields(ctx, f.pool, settingsSQL) })
-	read, err := readDescription(ctx, conn, found.scope())
+	read, err := found.describe(ctx, conn)
 	_, endErr := conn.Exec(ctx, "ROLLBACK")
 	beside.Wait()
 	if err = errors.Join(err, endErr, settingsErr); err != nil {
 		return err
 	}
-	stamp := &catalog.Stamp{Versions: found.versions, LoadedMicros: max(f.watch.loadedMicros, found.before.Stamp.LoadedMicros)}
+	stamp := &catalog.Stamp{Versions: found.versions, Server: f.watch.server, LoadedMicros: found.before.Stamp.LoadedMicros}
 	cat, err := read.assemble(found.before, stamp, settings)
 	if err != nil {
 		return err
 	}
-	// Nothing shows that the zone files have changed, so they are surveyed whenever the server starts or reloads.
 	var loaded time.Time
 	if found.reloaded {
+		stamp.LoadedMicros = f.watch.loadedMicros
 		if cat.Zones, loaded, err = surveyZones(ctx, f.pool); err != nil {
 			return err
 		}
@@ -118,25 +138,14 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	if first {
 		doubt = doubt.Join(found.before.Doubt)
 	}
-	if found.reloaded {
+	if stamp.Server.Timeline != found.before.Stamp.Server.Timeline {
+		f.account.suspect(math.MaxInt64, until) // Any commit may be the old primary's.
+	} else if found.reloaded {
 		f.account.suspect(loaded.UnixMicro(), until)
 	}
-	if f.account.learn(cat, doubt, until); f.account.due {
+	if f.account.learn(cat, found.relabelled, doubt, until); f.account.due {
 		f.pace.Reserve()
 		f.nudger.wantEntry()
 	}
 	return nil
-}
-
-// surveyZones also gives the time at which the server last read its configuration.
-func surveyZones(ctx context.Context, pool *pgxpool.Pool) (patches string, loaded time.Time, err error) {
-	err = pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		return patiently(ctx, conn.Conn(), func() (err error) {
-			if patches, err = zones.Survey(ctx, conn.Conn()); err != nil {
-				return err
-			}
-			return conn.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded)
-		})
-	})
-	return patches, loaded, err
 }

@@ -1,7 +1,10 @@
 package fence
 
 import (
+	"context"
 	"slices"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -14,6 +17,10 @@ type finding struct {
 	before   *catalog.Catalog
 	versions map[string]int64
 	changes  changes
+	// affected names what holds or gives a changed type, and users the tables and views whose definitions use any of that.
+	affected, users []string
+	// relabelled lists the enums' labels that may have been renamed, as the stamp's Spellings has them.
+	relabelled []string
 	// unwatched is set if roles may have had other attributes unseen, and reloaded if the server has
 	// read its configuration again.
 	unwatched, reloaded bool
@@ -23,6 +30,22 @@ func (f *finding) cameOrWent(kind string) func(name string) bool {
 	return func(name string) bool { return cameOrWent(f.before.Stamp.Versions, f.versions, kind, name) }
 }
 
+// readDependents fills in what the database knows to depend on the changes.
+func (f *finding) readDependents(ctx context.Context, conn *pgx.Conn) error {
+	var spreads bool
+	var name string
+	rows, _ := conn.Query(ctx, dependentsSQL, slices.Concat(f.changes[kindRelation], f.changes[kindName]))
+	_, err := pgx.ForEachRow(rows, []any{&spreads, &name}, func() error {
+		if spreads {
+			f.affected = append(f.affected, name)
+		} else {
+			f.users = append(f.users, name)
+		}
+		return nil
+	})
+	return err
+}
+
 // scope gives what must be described again. That includes all that is in doubt, since it may have
 // been printed while a name in it was changing.
 func (f *finding) scope() scope {
@@ -30,12 +53,12 @@ func (f *finding) scope() scope {
 	if len(c[kindSetup]) > 0 {
 		return scope{all: true}
 	}
-	changed := slices.Concat(c[kindRelation], c[kindName], c[kindCast], c[kindRoleName])
+	changed := slices.Concat(c[kindRelation], c[kindName], c[kindCast], c[kindRoleName], f.affected)
 	var doubted []string
 	if f.before.Doubt != nil {
 		doubted = f.before.Doubt.Names
 	}
-	s := scope{relations: slices.Concat(c[kindRelation], c[kindDetail], doubted)}
+	s := scope{relations: slices.Concat(c[kindRelation], c[kindDetail], f.users, doubted)}
 	s.names = len(c[kindName])+len(c[kindCast])+len(c[kindOrder]) > 0 ||
 		slices.ContainsFunc(c[kindRelation], f.cameOrWent(kindRelation)) || slices.ContainsFunc(c[kindOther], f.cameOrWent(kindOther))
 	if len(changed) > 0 {

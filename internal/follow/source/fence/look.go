@@ -26,8 +26,11 @@ const (
 	kindPublication = "publication" // any
 )
 
-// anyPlan undoes byIndex for one transaction.
-const anyPlan = "SET LOCAL enable_seqscan = on; SET LOCAL enable_bitmapscan = on"
+// anyPlan undoes byIndex for one transaction, or until indexPlans.
+const (
+	anyPlan    = "SET LOCAL enable_seqscan = on; SET LOCAL enable_bitmapscan = on"
+	indexPlans = "SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off"
+)
 
 // changes has, by kind, the bare names of what has changed, or may have changed and changed back.
 type changes map[string][]string

@@ -1,16 +1,16 @@
 package fence
 
 import (
-	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // markTables completes a catalog that was just described. Each table whose stored rows may no longer be the
 // database's gets the mark, and any other keeps the mark that it had.
-func markTables(before, after *catalog.Catalog, mark int64) {
-	tables := tablesByID(before)
+func markTables(before, after *catalog.Catalog, relabelled []string, mark int64) {
+	tables, respelled := tablesByID(before), respelledTypes(before.Stamp, after.Stamp, relabelled)
 	for _, table := range after.Tables {
 		old, rows, oldRows := tables[table.ID], after.Stamp.Rows[table.ID], before.Stamp.Rows[table.ID]
 		switch {
@@ -19,7 +19,7 @@ func markTables(before, after *catalog.Catalog, mark int64) {
 		case oldRows == nil:
 			table.Copying = mark
 			continue
-		case !sameRows(old, table, oldRows, rows) || slices.ContainsFunc(oldRows.Spelled, respelled(before.Stamp, after.Stamp, rows)):
+		case !sameRows(old, table, oldRows, rows) || slices.ContainsFunc(rows.Spelled, func(id uint32) bool { return respelled[id] }):
 			table.Copying = mark
 		default:
 			table.Copying = old.Copying
@@ -49,15 +49,25 @@ func sameRows(old, table *catalog.Table, oldRows, rows *catalog.Rows) bool {
 	return true
 }
 
-// respelled gives a test of whether a type that rows still hold prints its old values in another way.
-func respelled(before, after *catalog.Stamp, rows *catalog.Rows) func(uint32) bool {
-	return func(id uint32) bool {
-		now := slices.Sorted(slices.Values(after.Spellings[id]))
-		return slices.Contains(rows.Spelled, id) && slices.ContainsFunc(before.Spellings[id], func(item string) bool {
-			_, found := slices.BinarySearchFunc(now, item, cmp.Compare)
-			return !found
-		})
+// respelledTypes gives the types whose values may have been printed in another way since a stamp. The log has
+// each row as it printed when it was written, so that includes a label that was added, used and renamed.
+func respelledTypes(before, after *catalog.Stamp, relabelled []string) map[uint32]bool {
+	types := map[uint32]bool{}
+	for id, items := range after.Spellings {
+		old := map[string]bool{}
+		for _, item := range before.Spellings[id] {
+			old[item] = true
+		}
+		for _, item := range items {
+			// A composite type has one item, which lists its attributes. Nothing shows what a new one has been.
+			if !old[item] && (strings.HasPrefix(item, "{") || slices.Contains(relabelled, item)) {
+				types[id] = true
+			}
+			delete(old, item)
+		}
+		types[id] = types[id] || len(old) > 0
 	}
+	return types
 }
 
 // withMarks gives a catalog in which some tables have another mark.

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // patient keeps the session while the node is too busy to take commits. A successor evicts a paused node's.
@@ -40,6 +41,7 @@ var (
 type watch struct {
 	conn                   *pgx.Conn
 	running, probes, roles *pgconn.StatementDescription
+	server                 catalog.Server
 	// versioned is set if the session could read the roles' versions when it last tried.
 	versioned bool
 	// since is a position after the last tick that could not tell which roles had changed, and stirredRoles has one after the last change to each role since.
@@ -112,6 +114,9 @@ func newWatch(ctx context.Context, conn *pgx.Conn) (w *watch, err error) {
 		return nil, err
 	}
 	if w.roles, err = conn.Prepare(ctx, "roles", rolesSQL); err != nil {
+		return nil, err
+	}
+	if w.server, err = readServer(ctx, conn); err != nil {
 		return nil, err
 	}
 	return w, w.askVersioned(ctx)

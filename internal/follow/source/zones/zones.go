@@ -27,10 +27,18 @@ func startOf(year int) int64 { return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC
 var (
 	// fine is closer than any two changes of one zone have been.
 	fine = grid{startOf(value.FirstZoneYear), startOf(value.LastZoneYear+1) - 1, 3 * day}
-	// coarse, with the known changes, shows whether a zone's rules are the known ones. A release
-	// of the rules that differs only by a new, short or early pair of changes could slip through.
+	// coarse, with the known changes and nearby, shows whether a zone's rules are the known ones. A release of
+	// the rules that differs only by a new, short pair of changes far from the present could slip through.
 	coarse = grid{startOf(1970), startOf(2045), 56 * day}
 )
+
+// nearby gives moments in the years that new laws are about. No period since 1970 has been shorter than their step.
+func nearby(year int) (moments []int64) {
+	for at := startOf(year - 1); at < startOf(year+5); at += 6 * day {
+		moments = append(moments, at)
+	}
+	return moments
+}
 
 const setZoneSQL = "SELECT set_config('TimeZone', $1, true)"
 
@@ -78,9 +86,9 @@ func observeAll(ctx context.Context, conn *pgx.Conn) (map[string][]value.ZonePer
 func observe(ctx context.Context, conn *pgx.Conn, names []string) (map[string][]value.ZonePeriod, error) {
 	rules := map[string][]value.ZonePeriod{}
 	var unsure []*zone
-	zones := make([]*zone, len(names))
+	zones, near := make([]*zone, len(names)), nearby(time.Now().Year())
 	for i, name := range names {
-		zones[i] = &zone{name: name, moments: []int64{fine.first, fine.last}}
+		zones[i] = &zone{name: name, moments: append([]int64{fine.first, fine.last}, near...)}
 		for _, periods := range value.BuiltinEditions(strings.ToLower(name)) {
 			zones[i].confirm(periods)
 		}

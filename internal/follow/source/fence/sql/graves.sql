@@ -31,7 +31,7 @@ SELECT 'name', typname FROM pg_type t WHERE 'checks' = ANY ($2) AND t.oid >= 163
 UNION ALL
 SELECT 'name', name FROM (
   SELECT relname AS name, array_agg(relnamespace) || ARRAY(SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp')) AS schemas
-  FROM pg_class WHERE 'relations' = ANY ($2) AND oid >= 16384 AND relkind IN ('r', 'p', 'v') AND relpersistence = 'p' GROUP BY 1 OFFSET 0) n
+  FROM pg_class WHERE 'relations' = ANY ($2) AND oid >= 16384 AND relkind IN ('r', 'p', 'v') AND relpersistence <> 't' GROUP BY 1 OFFSET 0) n
 WHERE CASE WHEN GRAVES{pg_class_relname_nsp_index: SELECT count(*) FROM pg_class WHERE relname = name} <> 0 THEN
   GRAVES{pg_class_relname_nsp_index: SELECT count(*) FROM pg_class WHERE relname = name} <> (
     SELECT sum(GRAVES{pg_class_relname_nsp_index: SELECT count(*) FROM pg_class WHERE relname = name AND relnamespace = schema})

@@ -1,7 +1,7 @@
 -- Roles, as the catalog document has them.
 
--- The engines' own roles are left out, so that setting up another database disturbs nobody.
--- Before PostgreSQL 16, a membership has no inherit_option, and the member's own setting decides.
+-- Before PostgreSQL 16, a membership has no inherit_option, and the member's own setting decides,
+-- also for the database's owner.
 CREATE OR REPLACE VIEW fanlight.described_roles AS
 SELECT r.oid, jsonb_build_object(
   'id', r.oid::bigint,
@@ -12,8 +12,9 @@ SELECT r.oid, jsonb_build_object(
     SELECT pg_get_userbyid(roleid) FROM pg_auth_members m
     WHERE member = r.oid AND coalesce((to_jsonb(m) -> 'inherit_option')::boolean, r.rolinherit)
     UNION SELECT 'pg_database_owner' FROM pg_database WHERE datname = current_database() AND datdba = r.oid
+      AND (r.rolinherit OR to_number(current_setting('server_version_num'), '999999') >= 160000)
     ORDER BY 1)) AS description
-FROM pg_roles r WHERE NOT (rolreplication AND starts_with(rolname, 'fanlight_'));
+FROM pg_roles r;
 
 -- pg_roles does not show whether a role was changed and changed back. This does, if the caller may read
 -- pg_authid, as members of pg_read_all_data may. Otherwise it gives nothing.

@@ -6,13 +6,14 @@ CREATE OR REPLACE FUNCTION fanlight.is_user_schema(schema_name name) RETURNS boo
 CREATE OR REPLACE FUNCTION fanlight.in_extension(class regclass, object oid) RETURNS boolean LANGUAGE sql STABLE
   RETURN EXISTS (SELECT FROM pg_depend WHERE classid = class AND objid = object AND deptype = 'e');
 
--- Members of pg_read_all_data hold the privilege `reading` without a grant.
+-- Members of pg_read_all_data hold the privilege `reading` without a grant. Those of pg_write_all_data may use any schema.
 CREATE OR REPLACE FUNCTION fanlight.grants(acl aclitem[], reading text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT jsonb_agg(jsonb_build_object('role', role, 'privilege', privilege) ORDER BY role, privilege) FROM (
     SELECT CASE grantee WHEN 0 THEN 'public' ELSE pg_get_userbyid(grantee) END, privilege_type FROM aclexplode(acl)
     WHERE privilege_type IN ('SELECT', 'USAGE', 'EXECUTE')
-    UNION SELECT 'pg_read_all_data', reading WHERE reading IS NOT NULL) grants (role, privilege));
+    UNION SELECT 'pg_read_all_data', reading WHERE reading IS NOT NULL
+    UNION SELECT 'pg_write_all_data', reading WHERE reading = 'USAGE') grants (role, privilege));
 END $$;
 
 -- `source` is a row of pg_collation or pg_database, whose columns differ between versions.
