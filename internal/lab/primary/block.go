@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -40,6 +41,7 @@ type savepoint struct {
 	name     string
 	mark     txn.Mark
 	settings settings
+	readOnly bool
 }
 
 // Status is the protocol's letter for where the session stands: idle, in a transaction, or in a failed one.
@@ -138,7 +140,7 @@ func (s *Session) controlSavepoint(stmt *pg.TransactionStmt) (tag string, err er
 		return "", sqlerr.New(noTransaction, "savepoints can only be used in transaction blocks")
 	}
 	if stmt.Kind == pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT {
-		b.savepoints = append(b.savepoints, savepoint{stmt.SavepointName, s.tx.Mark(), s.settings})
+		b.savepoints = append(b.savepoints, savepoint{stmt.SavepointName, s.tx.Mark(), s.settings, b.readOnly})
 		return "SAVEPOINT", nil
 	}
 	for i, point := range slices.Backward(b.savepoints) {
@@ -150,7 +152,7 @@ func (s *Session) controlSavepoint(stmt *pg.TransactionStmt) (tag string, err er
 		default:
 			s.tx.RollBack(point.mark)
 			s.restore(point.settings)
-			b.savepoints, b.failed = b.savepoints[:i+1], false
+			b.savepoints, b.failed, b.readOnly = b.savepoints[:i+1], false, point.readOnly
 			return "ROLLBACK", nil
 		}
 	}
@@ -167,19 +169,29 @@ func endsFailure(node *pg.Node) bool {
 	}
 }
 
-func (s *Session) setModes(modes []*pg.Node) error {
+func (s *Session) setModes(modes []*pg.Node) (err error) {
 	for _, node := range modes {
-		switch mode := node.GetDefElem(); mode.Defname {
-		case "transaction_isolation":
-			if s.tx.Fixed() {
-				return sqlerr.New(activeTransaction, "SET TRANSACTION ISOLATION LEVEL must be called before any query")
-			}
-			s.block.isolation = ddl.OptionText(mode.Arg)
-		case "transaction_read_only":
-			s.block.readOnly = ddl.OptionText(mode.Arg) == "1"
+		err = cmp.Or(err, s.setMode(node.GetDefElem().Defname, ddl.OptionText(node.GetDefElem().Arg)))
+	}
+	return err
+}
+
+func (s *Session) setMode(name, text string) (err error) {
+	switch name {
+	case "transaction_isolation":
+		if text, err = acceptIsolation(s, text); err != nil {
+			return err
+		}
+		if s.tx.Fixed() {
+			return sqlerr.New(activeTransaction, "SET TRANSACTION ISOLATION LEVEL must be called before any query")
+		}
+		s.block.isolation = text
+	case "transaction_read_only":
+		if text, err = acceptBool(s, text); err == nil {
+			s.block.readOnly = text == "on"
 		}
 	}
-	return nil
+	return err
 }
 
 func (s *Session) readsOneSnapshot() bool {
@@ -243,7 +255,7 @@ func (s *Session) enter() (leave func(), err error) {
 		return s.tx.Visit(pin), nil
 	}
 	if s.readsOneSnapshot() && !s.tx.Fixed() {
-		s.tx.Fix(s.db.Store().PinHead())
+		s.tx.FixNow(!s.block.readOnly)
 	}
 	return func() {}, nil
 }

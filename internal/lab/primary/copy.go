@@ -115,11 +115,15 @@ func (c *Copy) Run(w io.Writer, r io.Reader) (tag string, err error) {
 	defer c.session.startWork()()
 	var result txn.Result
 	if c.In {
+		start := c.session.tx.Mark()
 		err = c.Format.Read(r, func(values []value.Value) error {
 			result.Count++
-			_, err := c.session.run(c.statement, txn.Call{Role: c.role, Params: values})
+			_, err := c.session.run(c.statement, txn.Call{Role: c.role, Params: values, Partial: true})
 			return cmp.Or(err, context.Cause(c.session.running))
 		})
+		if err == nil {
+			err = c.session.tx.EnforceSince(c.session.running, start)
+		}
 	} else {
 		err = c.Format.Write(w, func(each func([]value.Value) error) (err error) {
 			result, err = c.session.run(c.statement, txn.Call{Role: c.role, Each: each})

@@ -15,8 +15,8 @@ import (
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
-	"github.com/fanlight/fanlight/internal/lab/primary/lock"
 	"github.com/fanlight/fanlight/internal/lab/primary/storage"
+	"github.com/fanlight/fanlight/internal/lab/primary/txn"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -41,7 +41,7 @@ type Options = storage.Options
 // DB is an open database. Its methods are safe for concurrent use.
 type DB struct {
 	storage *storage.Storage
-	locks   *lock.Table
+	shared  *txn.Shared
 
 	mu       sync.Mutex
 	sessions map[int32]*Session
@@ -62,7 +62,7 @@ func Open(dir vfs.Dir, options Options) (*DB, error) {
 			return nil, errors.Join(err, s.Close())
 		}
 	}
-	return &DB{storage: s, locks: lock.NewTable(), sessions: map[int32]*Session{}}, nil
+	return &DB{storage: s, shared: txn.NewShared(s), sessions: map[int32]*Session{}}, nil
 }
 
 // Close stops the database, and makes its sessions fail.

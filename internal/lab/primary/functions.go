@@ -91,7 +91,7 @@ func positionDifference(_ *Session, args []value.Value) (value.Value, error) {
 }
 
 func (s *Session) dropSlot(args []value.Value) (value.Value, error) {
-	if !readsEverything(s.tx.Catalog().Role(s.role())) {
+	if !readsEverything(s.tx.NewestCatalog().Role(s.role())) {
 		return value.Null, sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied to use replication slots")
 	}
 	return value.Text(""), s.db.storage.Slots.Drop(args[0].Str(), s.PID)

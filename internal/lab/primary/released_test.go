@@ -78,6 +78,7 @@ func TestReleasedDirectoriesOpenWhole(t *testing.T) {
 				"CREATE OR REPLACE FUNCTION is_small(amount price) RETURNS boolean LANGUAGE sql IMMUTABLE AS 'SELECT amount < 100'", "",
 				"SELECT id FROM quotes WHERE is_small(net)", "1",
 				"INSERT INTO quotes (net) VALUES (1) RETURNING id", "3",
+				"ALTER TABLE quotes ADD secret text DEFAULT 'x'", "",
 				"SELECT * FROM places", "1 40 Oslo",
 			)
 		})

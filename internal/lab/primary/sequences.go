@@ -29,7 +29,7 @@ type sequenceCache struct {
 // sequence finds a sequence on which the role has one of some privileges. It also gives one that
 // is denied, with the error.
 func (s *Session) sequence(name string, privileges ...string) (*catalog.Sequence, error) {
-	cat := s.tx.Catalog()
+	cat := s.tx.NewestCatalog()
 	def, err := ddl.FindSequence(cat, name)
 	if err != nil {
 		return nil, err
@@ -38,7 +38,7 @@ func (s *Session) sequence(name string, privileges ...string) (*catalog.Sequence
 }
 
 func (s *Session) maySequence(def *catalog.Sequence, privileges ...string) error {
-	if !slices.ContainsFunc(privileges, func(p string) bool { return s.tx.Catalog().Authority(s.role()).May(p, &def.Object) }) {
+	if !slices.ContainsFunc(privileges, func(p string) bool { return s.tx.NewestCatalog().Authority(s.role()).May(p, &def.Object) }) {
 		return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for sequence %s", def.Name)
 	}
 	return nil
@@ -54,7 +54,7 @@ func (s *Session) advancing(name string) (use sequenceUse, err error) {
 		return use, nil
 	}
 	granted, literal := s.maySequence(use.def, "USAGE", "UPDATE") == nil, "'"+strings.ReplaceAll(name, "'", "''")+"'"
-	for _, t := range s.tx.Catalog().Tables {
+	for _, t := range s.tx.NewestCatalog().Tables {
 		if slices.ContainsFunc(t.Columns, func(c *catalog.Column) bool {
 			return (granted || c.Identity != "") && strings.Contains(c.Default, literal)
 		}) {
@@ -66,7 +66,7 @@ func (s *Session) advancing(name string) (use sequenceUse, err error) {
 
 func (s *Session) nextval(args []value.Value) (v value.Value, err error) {
 	cache, name := &s.sequences, args[0].Str()
-	if cat, role := s.tx.Catalog(), s.role(); cat != cache.catalog || role != cache.role {
+	if cat, role := s.tx.NewestCatalog(), s.role(); cat != cache.catalog || role != cache.role {
 		*cache = sequenceCache{cat, role, map[string]sequenceUse{}}
 	}
 	use, known := cache.byName[name]
@@ -122,7 +122,7 @@ func (s *Session) setval(args []value.Value) (value.Value, error) {
 }
 
 func (s *Session) serialSequence(args []value.Value) (value.Value, error) {
-	def, err := ddl.SerialSequence(s.tx.Catalog(), args[0].Str(), args[1].Str())
+	def, err := ddl.SerialSequence(s.tx.NewestCatalog(), args[0].Str(), args[1].Str())
 	if def == nil {
 		return value.Null, err
 	}

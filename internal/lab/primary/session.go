@@ -52,7 +52,7 @@ var (
 func newSession(db *DB, client Client) (*Session, error) {
 	s := &Session{db: db, client: client, prepared: map[string]*Statement{}, currval: map[catalog.TableID]int64{}}
 	rand.Read(s.CancelKey[:])
-	s.tx = txn.New(db.storage, db.locks, host{s})
+	s.tx = txn.New(db.shared, host{s})
 	if err := s.startSettings(); err != nil {
 		return nil, err
 	}

@@ -54,6 +54,7 @@ var parameters = map[string]parameter{
 	"search_path":                   {`"$user", public`, acceptSearchPath},
 	"default_transaction_isolation": {"read committed", acceptIsolation},
 	"default_transaction_read_only": {"off", acceptBool},
+	"row_security":                  {"on", acceptBool},
 
 	"statement_timeout":                   {"0", acceptTimeout},
 	"lock_timeout":                        {"0", acceptTimeout},
@@ -81,7 +82,6 @@ var parameters = map[string]parameter{
 	"synchronous_commit":          {"on", anyValue},
 	"client_min_messages":         {"notice", anyValue},
 	"extra_float_digits":          {"1", anyValue},
-	"row_security":                {"on", anyValue},
 	"check_function_bodies":       {"on", anyValue},
 	"work_mem":                    {"4MB", anyValue},
 	"maintenance_work_mem":        {"64MB", anyValue},
@@ -96,7 +96,7 @@ var parameters = map[string]parameter{
 const serverVersion = "17.0 (Fanlight stand-in)"
 
 func acceptRole(s *Session, role string) (string, error) {
-	switch cat := s.tx.Catalog(); {
+	switch cat := s.tx.NewestCatalog(); {
 	case role == "none":
 	case cat.Role(role) == nil:
 		return "", sqlerr.New(sqlerr.InvalidParameterValue, "role %q does not exist", role)
@@ -217,6 +217,9 @@ func (s *Session) Setting(name string) (string, bool) {
 // set changes a parameter. A nil text resets it.
 func (s *Session) set(name string, text *string, local bool) (err error) {
 	name = strings.ToLower(name)
+	if text != nil && (name == "transaction_isolation" || name == "transaction_read_only") {
+		return s.setMode(name, *text)
+	}
 	accepted := s.defaults[name]
 	if text != nil {
 		if accepted, err = s.accept(name, *text); err != nil {
@@ -268,7 +271,7 @@ func (s *Session) role() string {
 }
 
 func (s *Session) mustBeSuperuser(action string) error {
-	if role := s.tx.Catalog().Role(s.role()); role == nil || !role.Superuser {
+	if role := s.tx.NewestCatalog().Role(s.role()); role == nil || !role.Superuser {
 		return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied to %s", action)
 	}
 	return nil

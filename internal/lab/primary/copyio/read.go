@@ -3,6 +3,7 @@ package copyio
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -17,9 +18,15 @@ import (
 // endMarker is a line that ends text data.
 const endMarker = `\.`
 
+// input is the data, with the byte that its rows end in once that is known.
+type input struct {
+	*bufio.Reader
+	lineEnd byte
+}
+
 // Read calls each with the values of every row, which are valid during the call.
 func (f Format) Read(r io.Reader, each func([]value.Value) error) (err error) {
-	in, next := bufio.NewReader(r), f.readLine
+	in, next := &input{Reader: bufio.NewReader(r)}, f.readLine
 	switch {
 	case f.Binary:
 		next, err = f.readBinary, skipBinaryHeader(in)
@@ -62,7 +69,7 @@ func skipBinaryHeader(in io.Reader) error {
 	return err
 }
 
-func (f Format) readBinary(in *bufio.Reader, values []value.Value) error {
+func (f Format) readBinary(in *input, values []value.Value) error {
 	var count int16
 	switch err := binary.Read(in, binary.BigEndian, &count); {
 	case err != nil:
@@ -97,28 +104,39 @@ func (f Format) countError(fields int) error {
 	return sqlerr.New(badFormat, "a row of COPY data has %d fields, and %d were expected", fields, len(f.Columns))
 }
 
-// line reads one row's text, which in CSV goes on while a quote is open.
-func (f Format) line(in *bufio.Reader) (string, error) {
-	var line strings.Builder
-	for quotes := 0; ; {
-		part, err := in.ReadString('\n')
-		line.WriteString(part)
-		quotes += strings.Count(part, `"`)
-		open := f.csv && quotes%2 == 1
-		switch text := strings.TrimSuffix(strings.TrimSuffix(line.String(), "\n"), "\r"); {
-		case errors.Is(err, io.EOF) && open:
+// line reads one row's text, which ends at LF, CR or both. It goes on while a quote is open in CSV,
+// and otherwise past a line break that a backslash precedes.
+func (f Format) line(in *input) (string, error) {
+	var line []byte
+	for quoted, escaped := false, false; ; {
+		c, err := in.ReadByte()
+		switch {
+		case errors.Is(err, io.EOF) && quoted:
 			return "", io.ErrUnexpectedEOF
-		case err != nil && (line.Len() == 0 || !errors.Is(err, io.EOF)):
+		case err != nil && (len(line) == 0 || !errors.Is(err, io.EOF)):
 			return "", err
-		case text == endMarker:
-			return "", io.EOF
-		case !open:
-			return text, nil
+		case err == nil && (quoted || escaped || c != '\n' && c != '\r'):
+			line = append(line, c)
+			quoted, escaped = quoted != (f.csv && c == '"'), !f.csv && !escaped && c == '\\'
+			continue
+		case c == '\r':
+			if next, err := in.Peek(1); err != nil && !errors.Is(err, io.EOF) {
+				return "", err
+			} else if string(next) == "\n" {
+				c, _ = in.ReadByte()
+			}
 		}
+		if string(line) == endMarker {
+			return "", io.EOF
+		}
+		if in.lineEnd = cmp.Or(in.lineEnd, c); err == nil && c != in.lineEnd {
+			return "", sqlerr.New(badFormat, "rows of COPY data end in both CR and LF: escape or quote the one that is part of a value")
+		}
+		return string(line), nil
 	}
 }
 
-func (f Format) readLine(in *bufio.Reader, values []value.Value) error {
+func (f Format) readLine(in *input, values []value.Value) error {
 	line, err := f.line(in)
 	if err != nil {
 		return err

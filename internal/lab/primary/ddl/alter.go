@@ -23,8 +23,41 @@ func (c *change) alterRelation(s *pg.AlterTableStmt) error {
 	if err := c.mustOwn(o, "table"); err != nil {
 		return err
 	}
-	for _, node := range s.Cmds {
-		switch cmd, t, v := node.GetAlterTableCmd(), c.table(n), c.view(n); {
+	return c.keepingMeanings(o, func() error { return c.runCommands(o, s.Cmds) })
+}
+
+// pass says when a command runs, as in PostgreSQL: first those that drop something other than a
+// column, then all changes of type together, and then the others in their order.
+func pass(cmd *pg.AlterTableCmd) int {
+	switch cmd.Subtype {
+	case pg.AlterTableType_AT_DropConstraint, pg.AlterTableType_AT_DropNotNull, pg.AlterTableType_AT_DropIdentity:
+		return 0
+	case pg.AlterTableType_AT_AlterColumnType:
+		return 1
+	}
+	if cmd.Subtype == pg.AlterTableType_AT_ColumnDefault && cmd.Def == nil {
+		return 0
+	}
+	return 2
+}
+
+func (c *change) runCommands(o *catalog.Object, nodes []*pg.Node) (err error) {
+	var cmds, types []*pg.AlterTableCmd
+	for _, node := range nodes {
+		cmd := node.GetAlterTableCmd()
+		if cmd.Subtype == pg.AlterTableType_AT_AlterColumnType {
+			if types = append(types, cmd); len(types) > 1 {
+				continue
+			}
+		}
+		cmds = append(cmds, cmd)
+	}
+	slices.SortStableFunc(cmds, func(a, b *pg.AlterTableCmd) int { return pass(a) - pass(b) })
+	t, v := c.table(nameOf(o)), c.view(nameOf(o))
+	for _, cmd := range cmds {
+		switch {
+		case t != nil && cmd.Subtype == pg.AlterTableType_AT_AlterColumnType:
+			err = c.alterTypes(t, types)
 		case cmd.Subtype == pg.AlterTableType_AT_ChangeOwner:
 			err = c.setOwner(o, cmd.Newowner)
 		case t != nil:
@@ -38,10 +71,15 @@ func (c *change) alterRelation(s *pg.AlterTableStmt) error {
 			return err
 		}
 	}
-	if t := c.table(n); t != nil {
-		return c.checkDefinitions(t)
+	switch {
+	case t == nil:
+		return nil
+	case len(types) > 0:
+		if err := c.settleDependents(pg.DropBehavior_DROP_RESTRICT); err != nil {
+			return err
+		}
 	}
-	return nil
+	return c.checkDefinitions(t)
 }
 
 func unsupportedCommand(cmd *pg.AlterTableCmd) error {
@@ -64,7 +102,7 @@ func (c *change) alterTable(t *catalog.Table, cmd *pg.AlterTableCmd) error {
 			c.step(t, nil)
 		}
 	case pg.AlterTableType_AT_ValidateConstraint:
-		c.step(t, nil)
+		return c.validateConstraint(t, cmd.Name)
 	case pg.AlterTableType_AT_DropConstraint:
 		if err := dropConstraint(t, cmd.Name); err != nil {
 			return ignoreMissing(err, cmd.MissingOk)
@@ -93,7 +131,7 @@ func (c *change) alterColumn(t *catalog.Table, cmd *pg.AlterTableCmd) error {
 		if column.Identity != "" || column.Generated != "" {
 			return sqlerr.New(sqlerr.SyntaxError, "column %q of relation %q is an identity or generated column", column.Name, t.Name)
 		}
-		column.Default, err = exprText(cmd.Def)
+		column.Default, err = rowExprText(cmd.Def)
 	case pg.AlterTableType_AT_SetNotNull:
 		column.NotNull = true
 		c.step(t, nil)
@@ -112,8 +150,6 @@ func (c *change) alterColumn(t *catalog.Table, cmd *pg.AlterTableCmd) error {
 			column.Identity, column.Default = "", ""
 			c.dropCounters(t, func(owner int) bool { return owner == index })
 		}
-	case pg.AlterTableType_AT_AlterColumnType:
-		err = c.alterColumnType(t, index, cmd.Def.GetColumnDef())
 	case pg.AlterTableType_AT_DropColumn:
 		c.dropColumn(t, index)
 		err = c.settleDependents(cmd.Behavior)
@@ -136,7 +172,7 @@ func (c *change) addColumnToRows(t *catalog.Table, cmd *pg.AlterTableCmd) error 
 	}
 	index := len(t.Columns) - 1
 	column := t.Columns[index]
-	var rewrite *Rewrite
+	var rewrite []Computed
 	if column.Default != "" {
 		v, constant, err := c.constant(column.Default, column.Type)
 		switch {
@@ -144,42 +180,18 @@ func (c *change) addColumnToRows(t *catalog.Table, cmd *pg.AlterTableCmd) error 
 			return err
 		case !constant:
 			c.publish()
-			rewrite = &Rewrite{Column: index, Expr: column.Default}
+			rewrite = []Computed{{Column: index, Expr: column.Default}}
 		case !v.IsNull():
 			column.Missing = new(string(value.AppendText(nil, v)))
 		}
 	}
-	if err := c.addConstraints(t, constraints); err != nil {
+	if err := cmp.Or(c.addConstraints(t, constraints), c.checkGenerated(t, column)); err != nil {
 		return err
 	}
-	if rewrite != nil || len(constraints) > 0 || column.Domain != "" || column.NotNull && column.Missing == nil {
+	if rewrite != nil || len(constraints) > 0 || column.Domain != "" || column.Generated != "" || column.NotNull && column.Missing == nil {
 		c.step(t, rewrite)
 	}
 	return nil
-}
-
-func (c *change) alterColumnType(t *catalog.Table, index int, def *pg.ColumnDef) error {
-	column := t.Columns[index]
-	if column.Generated != "" {
-		return sqlerr.Unsupported("altering the type of a generated column")
-	}
-	column.Dropped = true
-	user := c.firstDependent(func(d *dependent) bool { return d.pinsTypes })
-	column.Dropped = false
-	if user != nil {
-		return sqlerr.New(sqlerr.FeatureNotSupported, "cannot alter type of a column used by %s", user.what)
-	}
-	using, err := exprText(def.RawDefault)
-	if err != nil {
-		return err
-	}
-	c.publish()
-	if err := c.setType(column, def); err != nil {
-		return err
-	}
-	column.Missing = nil
-	c.step(t, &Rewrite{Column: index, Expr: cmp.Or(using, Quote(column.Name))})
-	return c.settleDependents(pg.DropBehavior_DROP_RESTRICT)
 }
 
 // dropColumn also drops the table's own indexes and constraints that use the column.

@@ -29,7 +29,9 @@ func withoutBodies(cat *catalog.Catalog) *catalog.Catalog {
 	shallow.Functions = nil
 	for _, original := range cat.Functions {
 		f := *original
-		f.Language, f.Body, f.Unsupported = "sql", "SELECT "+nullOf(f.Result), ""
+		if f.Language, f.Body = "sql", "SELECT "+nullOf(f.Result); f.Unsupported != sought {
+			f.Unsupported = ""
+		}
 		if len(f.Columns) > 0 {
 			var nulls []string
 			for _, column := range f.Columns {
@@ -63,16 +65,35 @@ func checkExpr(cat *catalog.Catalog, t *catalog.Table, expr string, want value.T
 }
 
 // describe gives the columns of a query.
-func describe(cat *catalog.Catalog, query string) ([]plan.ResultColumn, error) {
+func describe(cat *catalog.Catalog, query string, params ...value.Type) ([]plan.ResultColumn, error) {
 	stmts, err := parse.Script(query)
 	if err != nil {
 		return nil, err
 	}
-	q, err := planner.Select(withoutBodies(cat), checking, stmts[0].Stmt)
+	options := checking
+	options.Params = params
+	q, err := planner.Select(withoutBodies(cat), options, stmts[0].Stmt)
 	if err != nil {
 		return nil, err
 	}
 	return q.Columns, nil
+}
+
+// checkBody plans a function's body as a query that sees its arguments.
+func checkBody(cat *catalog.Catalog, f *catalog.Function, body form) error {
+	query := strings.TrimSuffix(strings.TrimPrefix(f.Body, body.before), body.after)
+	if !body.query {
+		query = "SELECT " + query
+	}
+	var args []string
+	var params []value.Type
+	for _, arg := range f.Args {
+		if params = append(params, arg.Type); arg.Name != "" {
+			args = append(args, nullOf(arg.Type)+" AS "+Quote(arg.Name))
+		}
+	}
+	_, err := describe(cat, "SELECT FROM (SELECT "+strings.Join(args, ", ")+") "+Quote(f.Name)+", LATERAL ("+query+") \" body\"", params...)
+	return err
 }
 
 // constant computes an expression that is built from literals, operators and casts alone.
@@ -82,7 +103,7 @@ func (c *change) constant(expr string, want value.Type) (v value.Value, constant
 		return v, false, err
 	}
 	constant = true
-	walk(tree, func(m proto.Message) bool {
+	Walk(tree, func(m proto.Message) bool {
 		switch m.(type) {
 		case *pg.FuncCall, *pg.SQLValueFunction, *pg.SubLink:
 			constant = false

@@ -43,8 +43,23 @@ func (c *change) addConstraint(t *catalog.Table, con *pg.Constraint) error {
 	}
 }
 
-// HasConstraint reports whether a table has a constraint or an index with a name.
-func HasConstraint(t *catalog.Table, name string) bool { return constraintName(t, name) != nil }
+// validateConstraint has the rows checked against a constraint that was added as NOT VALID.
+func (c *change) validateConstraint(t *catalog.Table, name string) error {
+	check := find(t.Checks, func(c *catalog.Check) bool { return c.Name == name })
+	switch key := find(t.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.Name == name }); {
+	case check != nil:
+		check.NotValid = false
+	case key != nil:
+		key.NotValid = false
+	case indexName(t, name) != nil:
+		return sqlerr.New(wrongObjectType, "constraint %q of relation %q is not a foreign key or check constraint", name, t.Name)
+	default:
+		return sqlerr.New(sqlerr.UndefinedObject, "constraint %q of relation %q does not exist", name, t.Name)
+	}
+	c.unproven = append(c.unproven, name)
+	c.step(t, nil)
+	return nil
+}
 
 // constraintName points to the name of a table's constraint or index, or is nil if it has none so named.
 func constraintName(t *catalog.Table, name string) *string {
@@ -58,7 +73,7 @@ func constraintName(t *catalog.Table, name string) *string {
 }
 
 func (c *change) addCheck(t *catalog.Table, con *pg.Constraint) error {
-	expr, err := exprText(con.RawExpr)
+	expr, err := rowExprText(con.RawExpr)
 	if err != nil {
 		return err
 	}
@@ -66,7 +81,10 @@ func (c *change) addCheck(t *catalog.Table, con *pg.Constraint) error {
 	if len(columns) > 1 {
 		columns = nil
 	}
-	t.Checks = append(t.Checks, &catalog.Check{Name: cmp.Or(con.Conname, c.chooseName(t, columns, "check")), Expr: expr})
+	check := &catalog.Check{Name: cmp.Or(con.Conname, c.chooseName(t, columns, "check")), Expr: expr, NotValid: con.SkipValidation}
+	if t.Checks = append(t.Checks, check); !check.NotValid {
+		c.unproven = append(c.unproven, check.Name)
+	}
 	return nil
 }
 
@@ -76,9 +94,12 @@ func (c *change) addKey(t *catalog.Table, con *pg.Constraint) error {
 	}
 	index := &pg.IndexStmt{
 		Idxname: cmp.Or(con.Conname, c.chooseName(t, words(con.Keys), "key")), AccessMethod: "btree",
-		Unique: true, NullsNotDistinct: con.NullsNotDistinct, Primary: con.Contype == pg.ConstrType_CONSTR_PRIMARY,
+		Unique: true, Deferrable: con.Deferrable, NullsNotDistinct: con.NullsNotDistinct, Primary: con.Contype == pg.ConstrType_CONSTR_PRIMARY,
 	}
-	for _, column := range words(con.Keys) {
+	for i, column := range words(con.Keys) {
+		if slices.Contains(words(con.Keys[:i]), column) {
+			return sqlerr.New(duplicateColumn, "column %q appears twice in a key", column)
+		}
 		index.IndexParams = append(index.IndexParams, &pg.Node{Node: &pg.Node_IndexElem{IndexElem: &pg.IndexElem{Name: column}}})
 	}
 	if index.Primary {
@@ -121,7 +142,7 @@ func (c *change) addForeignKey(t *catalog.Table, con *pg.Constraint) (err error)
 	}
 	key := &catalog.ForeignKey{
 		Name: cmp.Or(con.Conname, c.chooseName(t, words(con.FkAttrs), "fkey")), Table: parent.ID, References: parent.Key,
-		OnDelete: keyActions[con.FkDelAction], OnUpdate: keyActions[con.FkUpdAction], Deferred: con.Initdeferred,
+		OnDelete: keyActions[con.FkDelAction], OnUpdate: keyActions[con.FkUpdAction], Deferred: con.Initdeferred, NotValid: con.SkipValidation,
 	}
 	if key.Columns, err = FindColumns(t, con.FkAttrs); err != nil {
 		return err
@@ -131,7 +152,9 @@ func (c *change) addForeignKey(t *catalog.Table, con *pg.Constraint) (err error)
 			return err
 		}
 	}
-	t.ForeignKeys = append(t.ForeignKeys, key)
+	if t.ForeignKeys = append(t.ForeignKeys, key); !key.NotValid {
+		c.unproven = append(c.unproven, key.Name)
+	}
 	return c.checkForeignKey(t, key)
 }
 

@@ -25,14 +25,16 @@ type Result struct {
 // Step is one change of the catalog.
 type Step struct {
 	Catalog *catalog.Catalog
-	// Table, if not zero, has rows that must be checked against its constraints in Catalog.
+	// Table, if not zero, has rows that must be checked against its columns in Catalog.
 	Table catalog.TableID
-	// Rewrite, if set, replaces one column in each row of Table first.
-	Rewrite *Rewrite
+	// Constraints names those of its constraints and indexes that must be checked too.
+	Constraints []string
+	// Rewrite, if set, replaces columns in each row of Table first.
+	Rewrite []Computed
 }
 
-// Rewrite computes a column afresh.
-type Rewrite struct {
+// Computed is a column that is computed afresh.
+type Computed struct {
 	Column int
 	// Expr reads a row as it was before the step.
 	Expr string
@@ -44,13 +46,15 @@ func (r *Result) Catalog() *catalog.Catalog { return r.Steps[len(r.Steps)-1].Cat
 // change is a statement in progress. cat is its private copy.
 type change struct {
 	Result
-	cat  *catalog.Catalog
-	role *catalog.Role
+	before, cat *catalog.Catalog
+	role        *catalog.Role
+	// unproven names the constraints that were added since the last Step.
+	unproven []string
 }
 
 // Apply runs a statement as role.
 func Apply(cat *catalog.Catalog, role string, stmt *pg.Node) (*Result, error) {
-	c := &change{cat: cat.Clone()}
+	c := &change{before: cat, cat: cat.Clone()}
 	c.Passwords = map[string]string{}
 	var err error
 	if c.role, err = c.findRole(role); err != nil {
@@ -59,6 +63,12 @@ func Apply(cat *catalog.Catalog, role string, stmt *pg.Node) (*Result, error) {
 	if err := c.run(proto.CloneOf(stmt)); err != nil {
 		return nil, err
 	}
+	if stmt.GetCreateFunctionStmt() != nil || stmt.GetAlterFunctionStmt() != nil || stmt.GetDropStmt() != nil || stmt.GetRenameStmt().GetRenameType() == pg.ObjectType_OBJECT_FUNCTION {
+		if err := c.keepGenerated(); err != nil {
+			return nil, err
+		}
+	}
+	c.followResultRows()
 	c.Steps = append(c.Steps, Step{Catalog: c.cat})
 	return &c.Result, nil
 }
@@ -68,8 +78,9 @@ func Apply(cat *catalog.Catalog, role string, stmt *pg.Node) (*Result, error) {
 func (c *change) publish() { c.Steps = append(c.Steps, Step{Catalog: c.cat.Clone()}) }
 
 // step ends a Step at the present state of the catalog.
-func (c *change) step(t *catalog.Table, rewrite *Rewrite) {
-	c.Steps = append(c.Steps, Step{Catalog: c.cat.Clone(), Table: t.ID, Rewrite: rewrite})
+func (c *change) step(t *catalog.Table, rewrite []Computed) {
+	c.Steps = append(c.Steps, Step{Catalog: c.cat.Clone(), Table: t.ID, Constraints: c.unproven, Rewrite: rewrite})
+	c.unproven = nil
 }
 
 func (c *change) run(stmt *pg.Node) (err error) {

@@ -28,6 +28,9 @@ func (c *change) dropObject(s *pg.DropStmt, object *pg.Node) error {
 		if err := c.ownRelation(n, isKind[kind], kind); err != nil {
 			return err
 		}
+		if q := c.sequence(n); q != nil && q.Table != 0 && c.cat.Table(q.Table).Columns[q.Column].Identity != "" {
+			return sqlerr.New(dependentObjects, "cannot drop sequence %s because an identity column requires it", n.name)
+		}
 		c.removeRelations(func(o *catalog.Object) bool { return nameOf(o) == n })
 	case pg.ObjectType_OBJECT_INDEX:
 		return c.dropIndex(dottedName(path))
@@ -42,7 +45,7 @@ func (c *change) dropObject(s *pg.DropStmt, object *pg.Node) error {
 		if err != nil {
 			return err
 		}
-		c.cat.Functions = without(c.cat.Functions, f)
+		f.Unsupported = sought // Were it gone at once, its callers might find another of its name.
 		return c.mustOwn(&f.Object, "function")
 	case pg.ObjectType_OBJECT_TYPE, pg.ObjectType_OBJECT_DOMAIN:
 		n := dottedName(object.GetTypeName().Names)

@@ -15,7 +15,7 @@ const (
 	duplicateTable    sqlerr.Code = "42P07"
 	invalidFunction   sqlerr.Code = "42P13"
 	invalidTable      sqlerr.Code = "42P16"
-	infiniteRecursion sqlerr.Code = "42P17"
+	invalidDefinition sqlerr.Code = "42P17"
 	invalidGrant      sqlerr.Code = "0LP01"
 	tooManyColumns    sqlerr.Code = "54011"
 )

@@ -27,18 +27,16 @@ func (c *change) createFunction(s *pg.CreateFunctionStmt) error {
 		return err
 	}
 	if s.SqlBody != nil {
-		if f.Body, err = standardBody(s.SqlBody); err != nil {
-			return err
-		}
+		f.Body, err = c.standardBody(s.SqlBody)
+	} else if f.Language == "sql" {
+		_, err = parse.Script(f.Body)
 	}
-	if f.Language == "sql" {
-		if _, err := parse.Script(f.Body); err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
 	switch old := find(c.cat.Functions, func(o *catalog.Function) bool { return sameFunction(o, f) }); {
 	case old == nil:
-		c.cat.Functions = append(c.cat.Functions, f)
+		return c.addFunction(f)
 	case !s.Replace:
 		return sqlerr.New(duplicateFunction, "function %q already exists with same argument types", f.Name)
 	case old.Unsupported == "" && (old.Result != f.Result || old.ReturnsSet != f.ReturnsSet || !slices.EqualFunc(old.Columns, f.Columns, sameColumn)):
@@ -47,6 +45,15 @@ func (c *change) createFunction(s *pg.CreateFunctionStmt) error {
 		f.Object = old.Object
 		*old = *f
 		return c.mustOwn(&f.Object, "function")
+	}
+}
+
+// addFunction fails if a stored call of another function would then choose this one, or neither.
+func (c *change) addFunction(f *catalog.Function) error {
+	c.cat.Functions, f.Unsupported = append(c.cat.Functions, f), sought
+	caller := c.firstDependent(func(d *dependent) bool { return mentions(d.text, f.Name) })
+	if f.Unsupported = ""; caller != nil {
+		return changesMeaning(caller.what)
 	}
 	return nil
 }
@@ -82,7 +89,7 @@ func (c *change) setParameters(f *catalog.Function, parameters []*pg.Node) (err 
 		if arg.Type, arg.Domain, err = c.signatureType(p.ArgType); err != nil {
 			return err
 		}
-		if arg.Default, err = exprText(p.Defexpr); err != nil {
+		if arg.Default, err = rowExprText(p.Defexpr); err != nil {
 			return err
 		}
 		switch p.Mode {
@@ -109,13 +116,9 @@ func (c *change) setResult(f *catalog.Function, result *pg.TypeName) (err error)
 		return sqlerr.New(invalidFunction, "function result type must be specified")
 	}
 	n := dottedName(result.Names)
-	if _, columns, err := c.relation(n); err == nil {
+	if _, _, err := c.relation(n); err == nil {
 		f.ResultRow = n.String()
-		for _, column := range columns {
-			if !column.Dropped {
-				f.Columns = append(f.Columns, catalog.Argument{Name: column.Name, Type: column.Type, Domain: column.Domain, Collation: column.Collation})
-			}
-		}
+		f.Columns, _ = c.resultColumns(f)
 		return nil
 	}
 	if n.name == "void" || n.name == "trigger" {
@@ -127,18 +130,51 @@ func (c *change) setResult(f *catalog.Function, result *pg.TypeName) (err error)
 	return err
 }
 
+// resultColumns gives the present columns of the relation whose rows a function returns, if there is one.
+func (c *change) resultColumns(f *catalog.Function) (list []catalog.Argument, exists bool) {
+	for i, r := range f.ResultRow {
+		if r != '.' { // Either part may hold one.
+			continue
+		}
+		if _, columns, err := c.relation(name{f.ResultRow[:i], f.ResultRow[i+1:]}); err == nil {
+			for _, column := range columns {
+				if !column.Dropped {
+					list = append(list, catalog.Argument{Name: column.Name, Type: column.Type, Domain: column.Domain, Collation: column.Collation})
+				}
+			}
+			return list, true
+		}
+	}
+	return nil, false
+}
+
+// followResultRows gives the functions that return a relation's rows its present columns.
+func (c *change) followResultRows() {
+	for _, f := range c.cat.Functions {
+		if columns, exists := c.resultColumns(f); exists {
+			f.Columns = columns
+		}
+	}
+}
+
 // standardBody is the text of a body that was given as RETURN or BEGIN ATOMIC.
-func standardBody(body *pg.Node) (string, error) {
+func (c *change) standardBody(body *pg.Node) (string, error) {
 	for body.GetList() != nil {
 		if len(body.GetList().Items) != 1 {
 			return "", sqlerr.Unsupported("BEGIN ATOMIC with other than one statement")
 		}
 		body = body.GetList().Items[0]
 	}
+	form := atomicBody
 	if ret := body.GetReturnStmt(); ret != nil {
-		body = selectOf(ret.Returnval)
+		form, body = returnBody, ret.Returnval
+	} else if body.GetSelectStmt() == nil {
+		return statementText(body) // No call of it can be planned.
 	}
-	return statementText(body)
+	if err := c.adopt(nil, body); err != nil {
+		return "", err
+	}
+	return form.write(body)
 }
 
 func setFunctionOptions(f *catalog.Function, options []*pg.Node) error {

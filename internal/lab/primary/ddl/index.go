@@ -39,15 +39,16 @@ func (c *change) addIndex(t *catalog.Table, s *pg.IndexStmt) error {
 	if err := c.mustBeFree(name{t.Schema, s.Idxname}); err != nil {
 		return err
 	}
-	where, err := exprText(s.WhereClause)
+	where, err := rowExprText(s.WhereClause)
 	if err != nil {
 		return err
 	}
-	plain := &catalog.Index{Name: s.Idxname, Unique: s.Unique, Primary: s.Primary, Where: where}
+	c.unproven = append(c.unproven, s.Idxname)
+	plain := &catalog.Index{Name: s.Idxname, Unique: s.Unique, Primary: s.Primary, Deferrable: s.Deferrable, Where: where}
 	other := &catalog.OtherIndex{Name: s.Idxname, Unique: s.Unique, Where: where}
 	for _, param := range s.IndexParams {
 		element := param.GetIndexElem()
-		expr, err := exprText(element.Expr)
+		expr, err := rowExprText(element.Expr)
 		if err != nil {
 			return err
 		}

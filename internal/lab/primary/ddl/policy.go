@@ -47,7 +47,9 @@ func (c *change) setPolicy(t *catalog.Table, p *catalog.Policy, roles []*pg.Node
 		if expr == nil {
 			continue
 		}
-		c.qualify(t, expr)
+		if err := c.adopt(t, expr); err != nil {
+			return err
+		}
 		if *text, err = exprText(expr); err != nil {
 			return err
 		}

@@ -2,151 +2,108 @@ package ddl
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // The catalog holds definitions as text, where PostgreSQL holds bound trees. To behave alike, a
-// definition's column references are qualified and its stars expanded when it is made, so that a
-// column added later cannot capture one, and a rename edits every reference.
-
-// walk calls visit with each message of a tree, and descends into those for which it returns true.
-func walk(m proto.Message, visit func(proto.Message) bool) {
-	if !visit(m) {
-		return
-	}
-	m.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, v protoreflect.Value) bool {
-		switch {
-		case field.Message() == nil:
-		case field.IsList():
-			for i := range v.List().Len() {
-				walk(v.List().Get(i).Message().Interface(), visit)
-			}
-		default:
-			walk(v.Message().Interface(), visit)
-		}
-		return true
-	})
-}
-
-// mentionedColumns lists the column names in an expression over one table.
-func mentionedColumns(expr *pg.Node) (names []string) {
-	walk(expr, func(m proto.Message) bool {
-		if ref, ok := m.(*pg.ColumnRef); ok && !slices.Contains(names, lastWord(ref.Fields)) {
-			names = append(names, lastWord(ref.Fields))
-		}
-		return true
-	})
-	return names
-}
-
-func lastWord(path []*pg.Node) string { return path[len(path)-1].GetString_().GetSval() }
-
-// outputName is the name that an expression gives its column, or "" if that is not plain.
-func outputName(expr *pg.Node) string {
-	switch n := expr.GetNode().(type) {
-	case *pg.Node_ColumnRef:
-		return lastWord(n.ColumnRef.Fields)
-	case *pg.Node_FuncCall:
-		return lastWord(n.FuncCall.Funcname)
-	case *pg.Node_TypeCast:
-		return outputName(n.TypeCast.Arg)
-	default:
-		return ""
-	}
-}
-
-// source is an item of a FROM list.
-type source struct {
-	alias string
-	// relation is nil for a subquery or a function.
-	relation *catalog.Object
-	aliased  bool
-	// columns holds "" where a name is unknown.
-	columns []string
-}
-
-// scope is what one level of a query can see.
-type scope struct {
-	outer   *scope
-	sources []*source
-	ctes    map[string][]string
-	// merged is set if a join merges columns or has an alias, so that names must stay as they are.
-	merged bool
-}
+// definition's column references are qualified, and its stars and natural joins spelled out, when
+// it is made, so that a column added later cannot capture one. A rename edits every reference.
 
 // binder finds what the names in a definition refer to.
 type binder struct {
 	*change
-	onColumn   func(ref *pg.ColumnRef, from *source, s *scope)
+	// onColumn gets no column for a whole row, or for one that is not a relation's own.
+	onColumn   func(ref *pg.ColumnRef, from *source, column *catalog.Column, s *scope)
 	onRelation func(ref *pg.RangeVar, relation *catalog.Object)
-}
 
-func relationSource(o *catalog.Object, columns []*catalog.Column) *source {
-	from := &source{alias: o.Name, relation: o}
-	for _, column := range columns {
-		if !column.Dropped {
-			from.columns = append(from.columns, column.Name)
-		}
-	}
-	return from
+	sources int
+	// meaning lists what each name stood for, in terms that no rename changes.
+	meaning []string
 }
 
 // bind visits a query, or an expression over the rows of t.
 func (b *binder) bind(t *catalog.Table, tree *pg.Node) {
 	s := &scope{}
 	if t != nil {
-		s.sources = []*source{relationSource(&t.Object, t.Columns)}
+		s.add(b.relationSource(&t.Object, t.Columns))
 	}
 	b.expr(tree, s)
 }
 
+func (s *scope) add(from *source) {
+	s.sources, s.fields = append(s.sources, from), append(s.fields, from.fields...)
+}
+
+func (b *binder) note(fields []field) {
+	origins := make([]origin, len(fields))
+	for i, f := range fields {
+		origins[i] = f.origin
+	}
+	b.meaning = append(b.meaning, fmt.Sprint(origins))
+}
+
+func (b *binder) newSource(alias string, columns []string) *source {
+	b.sources++
+	from := &source{alias: alias, number: b.sources}
+	for i, name := range columns {
+		from.fields = append(from.fields, field{name: name, from: from, origin: origin{from.number, i}})
+	}
+	return from
+}
+
+func (b *binder) relationSource(o *catalog.Object, columns []*catalog.Column) *source {
+	from := b.newSource(o.Name, nil)
+	from.relation = o
+	for i, column := range columns {
+		if !column.Dropped {
+			from.fields = append(from.fields, field{column.Name, from, origin{from.number, i}, column})
+		}
+	}
+	return from
+}
+
 func (b *binder) expr(tree proto.Message, s *scope) {
-	walk(tree, func(m proto.Message) bool {
+	Walk(tree, func(m proto.Message) bool {
 		switch n := m.(type) {
 		case *pg.SelectStmt:
 			b.query(n, s)
 			return false
 		case *pg.ColumnRef:
-			if from := s.resolve(words(n.Fields)); from != nil && b.onColumn != nil {
-				b.onColumn(n, from, s)
-			}
+			b.column(n, s)
 		}
 		return true
 	})
 }
 
-// resolve finds the source of a column reference, or returns nil if that is not certain.
-func (s *scope) resolve(path []string) *source {
-	for ; s != nil; s = s.outer {
-		var found []*source
-		unknown := false
-		for _, from := range s.sources {
-			if len(path) > 1 && from.alias == path[len(path)-2] || len(path) == 1 && path[0] != "" && slices.Contains(from.columns, path[0]) {
-				found = append(found, from)
-			}
-			unknown = unknown || len(path) == 1 && slices.Contains(from.columns, "")
-		}
-		if len(found) == 1 {
-			return found[0]
-		}
-		if len(found) > 1 || unknown {
-			return nil
-		}
+func (b *binder) column(ref *pg.ColumnRef, s *scope) {
+	from, found := s.resolve(words(ref.Fields))
+	if b.note(found); from == nil {
+		return
 	}
-	return nil
+	b.meaning = append(b.meaning, fmt.Sprint(from.number))
+	var column *catalog.Column
+	if len(found) == 1 {
+		column = found[0].column
+	}
+	if b.onColumn != nil {
+		b.onColumn(ref, from, column, s)
+	}
 }
 
-// query visits a SELECT, and returns the names of its columns.
+// query visits a SELECT, and returns the names of its columns, with "" for any that are not known.
 func (b *binder) query(q *pg.SelectStmt, outer *scope) (outputs []string) {
 	with := &scope{outer: outer, ctes: map[string][]string{}}
 	for _, node := range q.GetWithClause().GetCtes() {
 		cte := node.GetCommonTableExpr()
+		if q.WithClause.Recursive {
+			with.ctes[cte.Ctename] = renamed([]string{""}, cte.Aliascolnames)
+		}
 		with.ctes[cte.Ctename] = renamed(b.query(cte.Ctequery.GetSelectStmt(), with), cte.Aliascolnames)
 	}
 	switch {
@@ -155,13 +112,14 @@ func (b *binder) query(q *pg.SelectStmt, outer *scope) (outputs []string) {
 		return []string{""}
 	case q.Larg != nil:
 		b.query(q.Rarg, with)
+		b.expr(&pg.List{Items: []*pg.Node{q.LimitCount, q.LimitOffset}}, with)
 		return b.query(q.Larg, with)
 	}
 	s := &scope{outer: with}
 	for _, item := range q.FromClause {
 		b.from(item, s)
 	}
-	q.TargetList = s.expandStars(q.TargetList)
+	q.TargetList = b.spellStars(q.TargetList, s)
 	for _, node := range q.TargetList {
 		target := node.GetResTarget()
 		name := outputName(target.Val)
@@ -170,10 +128,12 @@ func (b *binder) query(q *pg.SelectStmt, outer *scope) (outputs []string) {
 			target.Name = name
 		}
 	}
-	b.expr(&pg.List{Items: slices.Concat(q.GroupClause, q.WindowClause, []*pg.Node{q.WhereClause, q.HavingClause, q.LimitCount, q.LimitOffset})}, s)
-	for _, key := range slices.Concat(q.SortClause, q.DistinctClause) {
+	b.expr(&pg.List{Items: slices.Concat(q.WindowClause, []*pg.Node{q.WhereClause, q.HavingClause, q.LimitCount, q.LimitOffset})}, s)
+	for i, key := range slices.Concat(q.GroupClause, q.SortClause, q.DistinctClause) {
 		key = cmp.Or(key.GetSortBy().GetNode(), key)
-		if path := key.GetColumnRef().GetFields(); len(path) != 1 || !slices.Contains(outputs, lastWord(path)) {
+		path := words(key.GetColumnRef().GetFields())
+		// An output's name comes first in ORDER BY, and after the inputs' in GROUP BY.
+		if len(path) != 1 || !slices.Contains(outputs, path[0]) || i < len(q.GroupClause) && len(named(s.fields, path[0])) > 0 {
 			b.expr(key, s)
 		}
 	}
@@ -181,104 +141,146 @@ func (b *binder) query(q *pg.SelectStmt, outer *scope) (outputs []string) {
 }
 
 func renamed(columns []string, aliases []*pg.Node) []string {
-	if slices.Contains(columns, "") {
+	if slices.Contains(columns, "") && len(aliases) > 0 {
 		return append(words(aliases), "")
 	}
 	return append(words(aliases), columns[min(len(aliases), len(columns)):]...)
 }
 
+func (b *binder) spellStars(targets []*pg.Node, s *scope) (spelled []*pg.Node) {
+	for _, target := range targets {
+		path := words(target.GetResTarget().Val.GetColumnRef().GetFields())
+		var fields []field
+		switch {
+		case len(path) == 0 || path[len(path)-1] != "":
+		case len(path) == 1:
+			fields = s.fields
+		case s.source(path[len(path)-2]) != nil:
+			fields = s.source(path[len(path)-2]).fields
+		}
+		columns := s.spell(fields)
+		if b.note(fields); columns == nil {
+			columns = []*pg.Node{target}
+		}
+		spelled = append(spelled, columns...)
+	}
+	return spelled
+}
+
 func (b *binder) from(item *pg.Node, s *scope) {
-	from := &source{columns: []string{""}}
-	var alias *pg.Alias
+	var from *source
 	switch n := item.Node.(type) {
 	case *pg.Node_JoinExpr:
-		join := n.JoinExpr
-		inner := &scope{outer: s.outer, sources: s.sources}
-		b.from(join.Larg, inner)
-		b.from(join.Rarg, inner)
-		s.merged = s.merged || inner.merged || join.IsNatural || len(join.UsingClause) > 0 || join.Alias != nil
-		b.expr(join.Quals, &scope{outer: s.outer, sources: inner.sources[len(s.sources):], merged: s.merged})
-		s.sources = inner.sources
+		b.join(n.JoinExpr, s)
 		return
 	case *pg.Node_RangeVar:
-		from, alias = b.named(n.RangeVar, s), n.RangeVar.Alias
+		from = b.named(n.RangeVar, s)
+		from.rename(n.RangeVar.Alias)
 	case *pg.Node_RangeSubselect:
 		visible := s.outer
 		if n.RangeSubselect.Lateral {
 			visible = s
 		}
-		from.columns, alias = b.query(n.RangeSubselect.Subquery.GetSelectStmt(), visible), n.RangeSubselect.Alias
+		from = b.newSource("", b.query(n.RangeSubselect.Subquery.GetSelectStmt(), visible))
+		from.rename(n.RangeSubselect.Alias)
 	default:
 		b.expr(item, s)
-		alias = item.GetRangeFunction().GetAlias()
+		from = b.newSource("", []string{""})
+		if functions := item.GetRangeFunction().GetFunctions(); len(functions) > 0 {
+			from.alias = outputName(functions[0].GetList().GetItems()[0])
+		}
+		from.rename(item.GetRangeFunction().GetAlias())
 	}
-	if alias != nil {
-		from.alias, from.aliased, from.columns = alias.Aliasname, true, renamed(from.columns, alias.Colnames)
+	s.add(from)
+}
+
+func (b *binder) join(join *pg.JoinExpr, s *scope) {
+	sources, fields := len(s.sources), len(s.fields)
+	b.from(join.Larg, s)
+	middle := len(s.fields)
+	b.from(join.Rarg, s)
+	left, right := slices.Clone(s.fields[fields:middle]), slices.Clone(s.fields[middle:])
+	b.expr(join.Quals, &scope{outer: s.outer, sources: s.sources[sources:], fields: s.fields[fields:]})
+	using := words(join.UsingClause)
+	if join.IsNatural {
+		using = spellNatural(join, left, right)
 	}
-	s.sources = append(s.sources, from)
+	merges := func(f field) bool { return slices.Contains(using, f.name) }
+	for _, name := range using {
+		b.note(slices.Concat(named(left, name), named(right, name)))
+	}
+	if join.IsNatural {
+		b.note(s.fields[fields:])
+		using = append(using, "")
+	}
+	s.fields = slices.Concat(s.fields[:fields], b.newSource("", using).fields, slices.DeleteFunc(left, merges), slices.DeleteFunc(right, merges))
+	if join.Alias == nil {
+		return
+	}
+	whole := b.newSource("", nil)
+	for _, f := range s.fields[fields:] {
+		f.from = whole
+		whole.fields = append(whole.fields, f)
+	}
+	whole.rename(join.Alias)
+	s.sources, s.fields = s.sources[:sources], s.fields[:fields]
+	s.add(whole)
+}
+
+// spellNatural gives the columns that a natural join merges. If all are known, it names them in the join.
+func spellNatural(join *pg.JoinExpr, left, right []field) (using []string) {
+	for _, f := range left {
+		if f.name != "" && len(named(right, f.name)) > 0 {
+			using = append(using, f.name)
+		}
+	}
+	if len(named(left, ""))+len(named(right, "")) > 0 {
+		return using
+	}
+	if join.IsNatural = false; len(using) == 0 {
+		join.Quals = &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Val: &pg.A_Const_Boolval{Boolval: &pg.Boolean{Boolval: true}}}}}
+	}
+	for _, name := range using {
+		join.UsingClause = append(join.UsingClause, pg.MakeStrNode(name))
+	}
+	return using
 }
 
 func (b *binder) named(ref *pg.RangeVar, s *scope) *source {
 	for ; s != nil && ref.Schemaname == ""; s = s.outer {
 		if columns, ok := s.ctes[ref.Relname]; ok {
-			return &source{alias: ref.Relname, columns: columns}
+			return b.newSource(ref.Relname, columns)
 		}
 	}
 	o, columns, err := b.relation(relationName(ref))
 	if err != nil {
-		return &source{alias: ref.Relname, columns: []string{""}}
+		return b.newSource(ref.Relname, []string{""})
 	}
-	if b.onRelation != nil {
+	if b.meaning = append(b.meaning, fmt.Sprintf("%p", o)); b.onRelation != nil {
 		b.onRelation(ref, o)
 	}
-	return relationSource(o, columns)
+	return b.relationSource(o, columns)
 }
 
-func (s *scope) expandStars(targets []*pg.Node) (expanded []*pg.Node) {
-	for _, target := range targets {
-		path := words(target.GetResTarget().Val.GetColumnRef().GetFields())
-		var sources []*source
-		switch {
-		case len(path) == 0 || path[len(path)-1] != "":
-		case len(path) > 1:
-			sources = []*source{s.resolve(path)}
-		case !s.merged:
-			sources = s.sources
-		}
-		if len(sources) == 0 || slices.ContainsFunc(sources, func(from *source) bool { return !from.plain() }) {
-			expanded = append(expanded, target)
-			continue
-		}
-		for _, from := range sources {
-			for _, column := range from.columns {
-				ref := pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(from.alias), pg.MakeStrNode(column)}, 0)
-				expanded = append(expanded, pg.MakeResTargetNodeWithVal(ref, 0))
-			}
-		}
-	}
-	return expanded
-}
-
-// plain reports whether each column of the source can be named.
-func (from *source) plain() bool {
-	if from == nil || from.alias == "" {
-		return false
-	}
-	distinct := slices.Compact(slices.Sorted(slices.Values(from.columns)))
-	return len(distinct) == len(from.columns) && !slices.Contains(distinct, "")
-}
-
-// qualify ties each column reference of a new definition to its table.
+// qualify ties each column reference of a definition to its table.
 func (c *change) qualify(t *catalog.Table, tree *pg.Node) {
-	b := binder{change: c, onColumn: func(ref *pg.ColumnRef, from *source, s *scope) {
-		for level := s; level != nil; level = level.outer {
-			if level.merged {
-				return
-			}
-		}
-		if len(ref.Fields) == 1 && from.alias != "" && s.resolve([]string{from.alias, ""}) == from {
+	b := binder{change: c, onColumn: func(ref *pg.ColumnRef, from *source, _ *catalog.Column, s *scope) {
+		if len(ref.Fields) == 1 && s.source(from.alias) == from && len(named(from.fields, lastWord(ref.Fields))) == 1 {
 			ref.Fields = []*pg.Node{pg.MakeStrNode(from.alias), ref.Fields[0]}
 		}
 	}}
 	b.bind(t, tree)
+}
+
+// adopt qualifies a new definition. Whoever uses it needs no USAGE on the schemas that it names, so its maker does.
+func (c *change) adopt(t *catalog.Table, tree *pg.Node) (err error) {
+	c.qualify(t, tree)
+	b := binder{change: c, onRelation: func(_ *pg.RangeVar, o *catalog.Object) { err = cmp.Or(err, MayUseSchema(c.cat, c.role.Name, o.Schema)) }}
+	b.bind(t, tree)
+	for _, call := range calls(tree) {
+		if len(call.Funcname) > 1 {
+			err = cmp.Or(err, MayUseSchema(c.cat, c.role.Name, dottedName(call.Funcname).schema))
+		}
+	}
+	return err
 }

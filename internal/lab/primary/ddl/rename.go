@@ -2,14 +2,12 @@ package ddl
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
-	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -44,13 +42,14 @@ func (c *change) rename(s *pg.RenameStmt) error {
 	if err := c.mustOwn(o, "table"); err != nil {
 		return err
 	}
+	var rename func() error
 	switch t := c.table(n); {
 	case c.sequence(n) != nil:
 		return sqlerr.Unsupported("renaming a sequence")
 	case s.RenameType == pg.ObjectType_OBJECT_COLUMN:
-		err = c.renameColumn(o, columns, s.Subname, s.Newname)
+		rename = func() error { return c.renameColumn(o, columns, s.Subname, s.Newname) }
 	case s.Subname == "":
-		err = c.renameRelation(o, s.Newname)
+		rename = func() error { return c.renameRelation(o, s.Newname) }
 	case t != nil && s.RenameType == pg.ObjectType_OBJECT_POLICY:
 		return renamePolicy(t, s.Subname, s.Newname)
 	case t != nil && s.RenameType == pg.ObjectType_OBJECT_TABCONSTRAINT:
@@ -58,10 +57,12 @@ func (c *change) rename(s *pg.RenameStmt) error {
 	default:
 		return sqlerr.Unsupported("renaming a %s", strings.ToLower(objectWord(s.RenameType)))
 	}
-	if err != nil {
-		return err
-	}
-	return c.settleDependents(pg.DropBehavior_DROP_RESTRICT)
+	return c.keepingMeanings(o, func() error {
+		if err := rename(); err != nil {
+			return err
+		}
+		return c.settleDependents(pg.DropBehavior_DROP_RESTRICT)
+	})
 }
 
 func renamePolicy(t *catalog.Table, from, to string) error {
@@ -95,8 +96,8 @@ func (c *change) renameColumn(o *catalog.Object, columns []*catalog.Column, from
 	if err != nil {
 		return err
 	}
-	err = c.editDefinitions((&binder{change: c, onColumn: func(ref *pg.ColumnRef, in *source, _ *scope) {
-		if in.relation == o && lastWord(ref.Fields) == from {
+	err = c.editDefinitions(o.Name, (&binder{change: c, onColumn: func(ref *pg.ColumnRef, _ *source, column *catalog.Column, _ *scope) {
+		if column == columns[index] {
 			ref.Fields[len(ref.Fields)-1] = pg.MakeStrNode(to)
 		}
 	}}).bind)
@@ -108,11 +109,11 @@ func (c *change) renameRelation(o *catalog.Object, to string) error {
 	if err := c.mustBeFree(name{o.Schema, to}); err != nil {
 		return err
 	}
-	err := c.editDefinitions((&binder{
+	err := c.editDefinitions(o.Name, (&binder{
 		change: c,
-		onColumn: func(ref *pg.ColumnRef, in *source, _ *scope) {
-			if in.relation == o && !in.aliased && len(ref.Fields) > 1 {
-				ref.Fields[len(ref.Fields)-2] = pg.MakeStrNode(to)
+		onColumn: func(ref *pg.ColumnRef, in *source, column *catalog.Column, _ *scope) {
+			if in.relation == o && !in.aliased && (len(ref.Fields) > 1 || column == nil) {
+				ref.Fields[max(len(ref.Fields)-2, 0)] = pg.MakeStrNode(to)
 			}
 		},
 		onRelation: func(ref *pg.RangeVar, relation *catalog.Object) {
@@ -121,6 +122,11 @@ func (c *change) renameRelation(o *catalog.Object, to string) error {
 			}
 		},
 	}).bind)
+	for _, f := range c.cat.Functions {
+		if f.ResultRow == nameOf(o).String() {
+			f.ResultRow = name{o.Schema, to}.String()
+		}
+	}
 	o.Name = to
 	return err
 }
@@ -128,7 +134,7 @@ func (c *change) renameRelation(o *catalog.Object, to string) error {
 // renamePaths is an edit that renames an object wherever path finds its dotted name.
 func renamePaths(from name, to string, path func(proto.Message) []*pg.Node) func(*catalog.Table, *pg.Node) {
 	return func(_ *catalog.Table, tree *pg.Node) {
-		walk(tree, func(m proto.Message) bool {
+		Walk(tree, func(m proto.Message) bool {
 			if parts := path(m); len(parts) > 0 && dottedName(parts) == from {
 				parts[len(parts)-1] = pg.MakeStrNode(to)
 			}
@@ -145,7 +151,7 @@ func (c *change) renameFunction(spec *pg.ObjectWithArgs, to string) error {
 	if len(c.cat.Overloads(f.Schema, f.Name)) > 1 || len(c.cat.Overloads(f.Schema, to)) > 0 {
 		return sqlerr.Unsupported("renaming a function from or to a name that another has")
 	}
-	err = cmp.Or(c.mustOwn(&f.Object, "function"), c.editDefinitions(renamePaths(nameOf(&f.Object), to, func(m proto.Message) []*pg.Node {
+	err = cmp.Or(c.mustOwn(&f.Object, "function"), c.editDefinitions(f.Name, renamePaths(nameOf(&f.Object), to, func(m proto.Message) []*pg.Node {
 		call, _ := m.(*pg.FuncCall)
 		return call.GetFuncname()
 	})))
@@ -170,7 +176,7 @@ func (c *change) renameType(from name, to string) error {
 			*use = renamed.String() + "[]"
 		}
 	}
-	return c.editDefinitions(renamePaths(from, to, func(m proto.Message) []*pg.Node {
+	return c.editDefinitions(from.name, renamePaths(from, to, func(m proto.Message) []*pg.Node {
 		t, _ := m.(*pg.TypeName)
 		return t.GetNames()
 	}))
@@ -195,55 +201,4 @@ func (c *change) typeNames() (all []*string) {
 		all = append(all, &d.Type.Name)
 	}
 	return all
-}
-
-// editDefinitions passes every stored query and expression through edit. As in PostgreSQL, the
-// bodies of functions are left alone.
-func (c *change) editDefinitions(edit func(*catalog.Table, *pg.Node)) error {
-	for _, v := range c.cat.Views {
-		stmts, err := parse.Script(v.Query)
-		if err != nil {
-			return err
-		}
-		edit(nil, stmts[0].Stmt)
-		if v.Query, err = statementText(stmts[0].Stmt); err != nil {
-			return err
-		}
-	}
-	for _, t := range c.cat.Tables {
-		for _, text := range expressions(t) {
-			tree, err := parse.Expression(*text)
-			if err != nil {
-				return err
-			}
-			edit(t, tree)
-			if *text, err = exprText(tree); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// expressions points to each of a table's expressions.
-func expressions(t *catalog.Table) (all []*string) {
-	for _, p := range t.Policies {
-		all = append(all, &p.Using, &p.WithCheck)
-	}
-	for _, check := range t.Checks {
-		all = append(all, &check.Expr)
-	}
-	for _, column := range t.Columns {
-		all = append(all, &column.Generated, &column.Default)
-	}
-	for _, index := range t.Indexes {
-		all = append(all, &index.Where)
-	}
-	for _, index := range t.OtherIndexes {
-		all = append(all, &index.Where)
-		for i := range index.Exprs {
-			all = append(all, &index.Exprs[i])
-		}
-	}
-	return slices.DeleteFunc(all, func(text *string) bool { return *text == "" })
 }

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -37,6 +38,7 @@ func (c *change) createTable(s *pg.CreateStmt) error {
 			}
 			constraints = append(constraints, own...)
 		case *pg.Node_Constraint:
+			e.Constraint.SkipValidation = false // There is no row yet.
 			constraints = append(constraints, e.Constraint)
 		default:
 			return sqlerr.Unsupported("CREATE TABLE with LIKE")
@@ -45,7 +47,7 @@ func (c *change) createTable(s *pg.CreateStmt) error {
 	if err := c.addConstraints(t, constraints); err != nil {
 		return err
 	}
-	return c.checkDefinitions(t)
+	return cmp.Or(c.checkDefinitions(t), c.checkGenerated(t, t.Columns...))
 }
 
 func (c *change) createTableAs(s *pg.CreateTableAsStmt) error {
@@ -61,6 +63,9 @@ func (c *change) createTableAs(s *pg.CreateTableAsStmt) error {
 		return err
 	}
 	columns, err := c.queryColumns(query, words(s.Into.ColNames))
+	if record := find(columns, func(c *catalog.Column) bool { return c.Type.Base == value.BaseRecord }); record != nil {
+		return sqlerr.New(invalidTable, "column %q has pseudo-type record", record.Name)
+	}
 	c.cat.Tables = append(c.cat.Tables, &catalog.Table{Object: object, ID: c.nextID(), Columns: columns})
 	if !s.Into.SkipData {
 		c.Fill = "INSERT INTO " + Qualified(&object) + " (" + query + ")"
@@ -138,9 +143,9 @@ func (c *change) columnConstraints(t *catalog.Table, def *pg.ColumnDef) (rest []
 		case pg.ConstrType_CONSTR_NOTNULL:
 			column.NotNull = true
 		case pg.ConstrType_CONSTR_DEFAULT:
-			column.Default, err = exprText(con.RawExpr)
+			column.Default, err = rowExprText(con.RawExpr)
 		case pg.ConstrType_CONSTR_GENERATED:
-			column.Generated, err = exprText(con.RawExpr)
+			column.Generated, err = rowExprText(con.RawExpr)
 		case pg.ConstrType_CONSTR_IDENTITY:
 			err = c.addIdentity(t, index, con)
 		case pg.ConstrType_CONSTR_ATTR_DEFERRED:
@@ -148,8 +153,11 @@ func (c *change) columnConstraints(t *catalog.Table, def *pg.ColumnDef) (rest []
 				return nil, sqlerr.New(sqlerr.SyntaxError, "misplaced INITIALLY DEFERRED clause")
 			}
 			rest[len(rest)-1].Initdeferred = true
-		case pg.ConstrType_CONSTR_NULL, pg.ConstrType_CONSTR_ATTR_DEFERRABLE,
-			pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
+		case pg.ConstrType_CONSTR_ATTR_DEFERRABLE:
+			if len(rest) > 0 {
+				rest[len(rest)-1].Deferrable = true
+			}
+		case pg.ConstrType_CONSTR_NULL, pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
 		default:
 			con.Keys, con.FkAttrs = self, self
 			rest = append(rest, con)

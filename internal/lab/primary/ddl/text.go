@@ -18,32 +18,6 @@ func Quote(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`
 // Qualified writes the name of an object with its schema.
 func Qualified(o *catalog.Object) string { return Quote(o.Schema) + "." + Quote(o.Name) }
 
-func statementText(stmt *pg.Node) (string, error) {
-	tree, err := pg.Parse("") // An empty tree, with the version that Deparse demands.
-	if err != nil {
-		return "", err
-	}
-	tree.Stmts = []*pg.RawStmt{{Stmt: stmt}}
-	return pg.Deparse(tree)
-}
-
-// exprText is the SQL of an expression, or "" for nil. Only whole statements can be deparsed.
-func exprText(expr *pg.Node) (string, error) {
-	if expr == nil {
-		return "", nil
-	}
-	text, err := statementText(selectOf(expr))
-	return strings.TrimPrefix(text, "SELECT "), err
-}
-
-func selectOf(expr *pg.Node) *pg.Node {
-	return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
-		TargetList:  []*pg.Node{pg.MakeResTargetNodeWithVal(expr, 0)},
-		Op:          pg.SetOperation_SETOP_NONE,
-		LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
-	}}}
-}
-
 // words gives the text of each String node.
 func words(nodes []*pg.Node) []string {
 	out := make([]string, len(nodes))

@@ -121,7 +121,7 @@ func constrainDomain(d *catalog.Domain, con *pg.Constraint) error {
 		}
 		d.Checks = append(d.Checks, check)
 		var err error
-		check.Expr, err = exprText(con.RawExpr)
+		check.Expr, err = rowExprText(con.RawExpr)
 		return err
 	default:
 		return sqlerr.Unsupported("%s on a domain", strings.TrimPrefix(con.Contype.String(), "CONSTR_"))

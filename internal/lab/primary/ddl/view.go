@@ -13,7 +13,9 @@ func (c *change) createView(s *pg.ViewStmt) error {
 	if s.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
 		return sqlerr.Unsupported("WITH CHECK OPTION")
 	}
-	c.qualify(nil, s.Query)
+	if err := c.adopt(nil, s.Query); err != nil {
+		return err
+	}
 	query, err := statementText(s.Query)
 	if err != nil {
 		return err
@@ -36,8 +38,10 @@ func (c *change) createView(s *pg.ViewStmt) error {
 		}
 		columns[i].Grants = old.Grants
 	}
-	*v = catalog.View{Object: v.Object, Columns: columns, Query: query}
-	return cmp.Or(c.mustOwn(&v.Object, "view"), setViewOptions(v, s.Options, true))
+	return c.keepingMeanings(&v.Object, func() error {
+		*v = catalog.View{Object: v.Object, Columns: columns, Query: query}
+		return cmp.Or(c.mustOwn(&v.Object, "view"), setViewOptions(v, s.Options, true))
+	})
 }
 
 func (c *change) queryColumns(query string, aliases []string) ([]*catalog.Column, error) {

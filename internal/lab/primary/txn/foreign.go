@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,7 +11,6 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/primary/lock"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
-	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -71,21 +71,28 @@ func moved(key []access.Equal, columns []int) []access.Equal {
 	return key
 }
 
-// enforceForeignKeys acts on the operations from firstOp on. It runs at the end of a statement,
-// so the statement's rows may refer to each other.
-func (r *run) enforceForeignKeys(p *plan.Write, firstOp int) error {
-	if !slices.ContainsFunc(p.Steps, func(step *plan.Step) bool { return step.Table != nil && len(r.tx.shapes[step.Table.ID].tableLocks) > 1 }) {
-		return nil
-	}
+// EnforceSince ends a statement whose partial calls began at a mark.
+func (tx *Tx) EnforceSince(ctx context.Context, start Mark) error {
+	r := tx.begin(ctx, ddl.Superuser, nil)
+	defer r.end()
+	return r.enforceForeignKeys(start.ops)
+}
+
+// enforceForeignKeys acts on the operations from firstOp on, and so on those that its actions add.
+// It runs at the end of a statement, so the statement's rows may refer to each other.
+func (r *run) enforceForeignKeys(firstOp int) (err error) {
 	var checks []keyCheck
-	for _, op := range r.tx.writes.Ops()[firstOp:] {
-		s, err := r.tx.shape(r.catalog, op.Table)
-		if err != nil {
-			return err
+	var s *shape
+	for i := firstOp; i < len(r.tx.writes.Ops()); i++ {
+		op := r.tx.writes.Ops()[i]
+		if s == nil || s.table.ID != op.Table {
+			if s, err = r.tx.shape(r.catalog, op.Table, ddl.Superuser); err != nil { // None of its expressions is run.
+				return err
+			}
 		}
 		for _, ref := range s.children {
 			if key := changedKey(op.Old, op.New, ref.to); key != nil {
-				if err := r.act(ref, key, op.New); err != nil {
+				if err := cmp.Or(context.Cause(r.ctx), r.act(ref, key, op.New)); err != nil {
 					return err
 				}
 				checks = append(checks, keyCheck{ref, key, true})
@@ -140,7 +147,7 @@ func (ref *reference) orphanError() error {
 	return sqlerr.New(foreignKeyViolation, "insert or update on table %q violates foreign key constraint %q", ref.child.Name, ref.Name)
 }
 
-// act applies a foreign key's action to the children of a key. parent is "" if it was deleted.
+// act applies a foreign key's action to the children of a key, as their table's owner. parent is "" if it was deleted.
 func (r *run) act(ref *reference, key []access.Equal, parent value.Row) (err error) {
 	updated := parent != ""
 	action := ref.OnDelete
@@ -154,20 +161,23 @@ func (r *run) act(ref *reference, key []access.Equal, parent value.Row) (err err
 		return r.verifyUnused(keyCheck{ref, key, true})
 	}
 	var params []value.Value
+	types := make([]value.Type, len(key))
 	for _, equal := range key {
 		params = append(params, equal.Value)
 	}
 	if updated && action == "CASCADE" {
 		for _, column := range ref.to {
-			params = append(params, parent.Value(column))
+			params, types = append(params, parent.Value(column)), append(types, ref.parent.Columns[column].Type.Unmodified())
 		}
 	}
 	if ref.actions[updated] == nil {
-		if ref.actions[updated], err = Prepare(ref.actionSQL(action, updated)); err != nil {
+		if ref.actions[updated], err = Prepare(ref.actionSQL(action, updated), types...); err != nil {
 			return err
 		}
+		ref.actions[updated].acting = ref.child.ID
 	}
-	return r.tx.runInternal(r.ctx, ref.actions[updated], params...)
+	_, err = r.tx.Run(r.ctx, ref.actions[updated], Call{Role: ref.child.Owner, Params: params, Partial: true})
+	return err
 }
 
 // actionSQL takes the old key as its first parameters, and then any new one.
@@ -194,7 +204,7 @@ func (tx *Tx) checkDeferred(ctx context.Context) error {
 	if len(tx.deferred) == 0 {
 		return nil
 	}
-	r := tx.begin(ctx, nil)
+	r := tx.begin(ctx, ddl.Superuser, nil)
 	defer r.end()
 	for _, check := range tx.deferred {
 		// A later statement may have dropped the constraint.

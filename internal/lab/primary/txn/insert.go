@@ -29,7 +29,7 @@ func (s *stepRun) insert(row value.Row) error {
 	return s.done(row)
 }
 
-// touch notes a row that an upsert has made, and so must not change again.
+// touch notes a row that an upsert has made or replaced, and that the statement must not change again.
 func (s *stepRun) touch(row value.Row) {
 	if s.Conflict.Row == nil {
 		return
@@ -59,6 +59,11 @@ func (s *stepRun) findConflict(row value.Row) (value.Row, error) {
 		if err == nil && existing == "" {
 			existing, err = s.lockKey(s.shape, u, key)
 		}
+		if err == nil && existing != "" && s.tx.fixed != nil { // Whoever added the key has then recorded that.
+			if _, err = s.tx.lock(s.ctx, keyName(u.seed, key), lock.Shared); err == nil {
+				err = s.checkUnwritten(s.shape.table, existing)
+			}
+		}
 		if err != nil || existing != "" {
 			return existing, err
 		}
@@ -74,12 +79,10 @@ func (s *stepRun) resolve(existing, proposed value.Row) error {
 		return sqlerr.New(sqlerr.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time")
 	}
 	current, err := s.lockRow(s.shape, existing, nil)
-	switch changed := errors.Is(err, errStale) || err == nil && current != existing; {
-	case changed && s.tx.fixed == nil: // It may no longer conflict.
+	if s.tx.fixed == nil && (errors.Is(err, errStale) || err == nil && current != existing) { // It may no longer conflict.
 		return s.insert(proposed)
-	case changed:
-		return errStale
-	case err != nil:
+	}
+	if err != nil {
 		return err
 	}
 	both := value.Concat(existing, proposed)
@@ -96,6 +99,7 @@ func (s *stepRun) resolve(existing, proposed value.Row) error {
 	if err := s.update(s.Conflict.Checks, existing, updated); err != nil {
 		return err
 	}
+	s.touch(existing)
 	s.touch(updated)
 	return s.done(updated)
 }

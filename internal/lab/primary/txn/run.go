@@ -19,7 +19,10 @@ type run struct {
 	Host
 	tx     *Tx
 	ctx    context.Context
+	role   string
 	params []value.Value
+	// excludes is as in Statement.
+	excludes bool
 
 	pin      *store.Pin
 	snapshot store.Snapshot
@@ -34,6 +37,8 @@ type run struct {
 	// copies counts the rows of tables without a key, where that was needed.
 	copies  map[catalog.TableID]map[value.Row]int
 	filters map[*unique]keyFilter
+	// duplicated lists the deferrable keys that two rows have had.
+	duplicated []duplicate
 }
 
 type target struct {
@@ -41,8 +46,8 @@ type target struct {
 	row   value.Row
 }
 
-func (tx *Tx) begin(ctx context.Context, params []value.Value) *run {
-	r := &run{Host: tx.host, tx: tx, ctx: ctx, params: params, pin: tx.fixed}
+func (tx *Tx) begin(ctx context.Context, role string, params []value.Value) *run {
+	r := &run{Host: tx.host, tx: tx, ctx: ctx, role: role, params: params, pin: tx.fixed}
 	if r.pin == nil {
 		r.pin = tx.storage.Tables.PinHead()
 	}
@@ -130,7 +135,7 @@ func (r *run) eval(scalar *plan.Scalar, row value.Row) (value.Value, error) {
 	return scalar.Expr.Eval(env)
 }
 
-func (r *run) execute(p *plan.Write, each func([]value.Value) error) (result Result, err error) {
+func (r *run) execute(p *plan.Write, call *Call) (result Result, err error) {
 	if len(p.Checks) > 0 {
 		if _, err := r.env(nil).AppendValues(nil, p.Checks); err != nil {
 			return Result{}, err
@@ -149,9 +154,13 @@ func (r *run) execute(p *plan.Write, each func([]value.Value) error) (result Res
 			r.outputs[step.Output] = s.returned
 		}
 	}
-	if err := r.enforceForeignKeys(p, firstOp); err != nil {
+	if err = r.checkDuplicated(); err == nil && !call.Partial {
+		err = r.enforceForeignKeys(firstOp)
+	}
+	if err != nil {
 		return Result{}, err
 	}
+	each := call.Each
 	if p.Result != nil {
 		result, err = r.query(p.Result, each)
 	} else {

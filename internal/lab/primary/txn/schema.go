@@ -13,6 +13,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/primary/lock"
 	"github.com/fanlight/fanlight/internal/lab/primary/password"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -34,7 +35,7 @@ func (tx *Tx) Define(ctx context.Context, role string, stmt *pg.Node) (string, e
 	}
 	tx.storage.Sequences.Forget(cat.StandIn.LastID, result.Catalog().StandIn.LastID)
 	for _, step := range result.Steps {
-		if err := tx.takeStep(ctx, step); err != nil {
+		if err := tx.takeStep(ctx, role, step); err != nil {
 			return "", err
 		}
 	}
@@ -99,8 +100,8 @@ func (tx *Tx) lockExclusively(ctx context.Context, tables []catalog.TableID) err
 }
 
 // takeStep logs a rewrite as a truncate, the new catalog, and an insert of each row.
-func (tx *Tx) takeStep(ctx context.Context, step ddl.Step) error {
-	r := tx.begin(ctx, nil)
+func (tx *Tx) takeStep(ctx context.Context, role string, step ddl.Step) error {
+	r := tx.begin(ctx, role, nil)
 	defer r.end()
 	before := r.catalog
 	var rows []value.Row
@@ -120,23 +121,22 @@ func (tx *Tx) takeStep(ctx context.Context, step ddl.Step) error {
 	if step.Table == 0 {
 		return nil
 	}
-	proven := before.Table(step.Table)
-	if step.Rewrite != nil || reflect.DeepEqual(proven, step.Catalog.Table(step.Table)) {
-		proven = nil
-	}
-	return r.validate(tx.Catalog(), step.Table, proven)
+	return r.validate(tx.Catalog(), step)
 }
 
 func (r *run) rewrite(step ddl.Step) (rows []value.Row, err error) {
-	t, column := step.Catalog.Table(step.Table), step.Rewrite.Column
-	scalar, err := r.tx.expression(r.catalog, r.catalog.Table(step.Table), step.Rewrite.Expr, t.Columns[column].Type)
-	if err != nil {
-		return nil, err
+	t, scalars := step.Catalog.Table(step.Table), make([]*plan.Scalar, len(step.Rewrite))
+	for i, computed := range step.Rewrite {
+		if scalars[i], err = r.tx.expression(r.catalog, r.role, r.catalog.Table(t.ID), computed.Expr, t.Columns[computed.Column].Type); err != nil {
+			return nil, err
+		}
 	}
 	var values []value.Value
 	err = r.scan(r.latest(), t.ID, func(row value.Row) (err error) {
 		values = row.AppendValues(values[:0])
-		values[column], err = r.eval(scalar, row)
+		for i := 0; i < len(scalars) && err == nil; i++ {
+			values[step.Rewrite[i].Column], err = r.eval(scalars[i], row)
+		}
 		rows = append(rows, value.NewRow(values...))
 		return err
 	})
@@ -158,5 +158,6 @@ func (tx *Tx) setPassword(ctx context.Context, role, text string) error {
 	if err != nil {
 		return err
 	}
-	return tx.runInternal(ctx, s, params...)
+	_, err = tx.Run(ctx, s, Call{Role: ddl.Superuser, Params: params})
+	return err
 }

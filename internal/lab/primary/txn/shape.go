@@ -12,71 +12,83 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// shape is what writes need to know of a table under one catalog.
+// shape is what writes need to know of a table under one catalog. Its expressions run as one role.
 type shape struct {
 	table     *catalog.Table
+	role      string
 	sortedKey []int
 	rowSeed   uint64
 	// tableLocks names the table, and those on either side of its foreign keys.
 	tableLocks []uint64
 	notNull    []int
-	rules      []rule
+	generated  []generated
 	uniques    []*unique
 	// parents are the table's own foreign keys, and children those that refer to it.
 	parents, children []*reference
 }
 
-// rule is a condition that a row must not make false.
-type rule struct {
-	holds *plan.Scalar
-	err   error
+type shapeKey struct {
+	table catalog.TableID
+	role  string
 }
 
-func (tx *Tx) shape(cat *catalog.Catalog, id catalog.TableID) (*shape, error) {
+// generated is a column that readers compute. A write computes it too, to refuse a row for which that fails.
+type generated struct {
+	column int
+	value  *plan.Scalar
+}
+
+func (tx *Tx) shape(cat *catalog.Catalog, id catalog.TableID, role string) (*shape, error) {
 	if cat != tx.shapesOf {
-		tx.shapes, tx.shapesOf = map[catalog.TableID]*shape{}, cat
+		tx.shapes, tx.shapesOf = map[shapeKey]*shape{}, cat
 	}
-	if s := tx.shapes[id]; s != nil {
+	if s := tx.shapes[shapeKey{id, role}]; s != nil {
 		return s, nil
 	}
 	t := cat.Table(id)
-	s := &shape{table: t, sortedKey: slices.Sorted(slices.Values(t.Key)), rowSeed: lockSeed(rowLock, id)}
-	if err := cmp.Or(tx.addNotNull(cat, s), tx.addUniques(cat, s)); err != nil {
+	s := &shape{table: t, role: role, sortedKey: slices.Sorted(slices.Values(t.Key)), rowSeed: lockSeed(rowLock, id)}
+	if err := cmp.Or(tx.addColumns(cat, s), tx.addUniques(cat, s)); err != nil {
 		return nil, err
 	}
 	s.addReferences(cat)
-	tx.shapes[id] = s
+	tx.shapes[shapeKey{id, role}] = s
 	return s, nil
 }
 
-func (tx *Tx) expression(cat *catalog.Catalog, t *catalog.Table, sql string, want value.Type) (*plan.Scalar, error) {
-	return planner.Expression(cat, planner.Options{Role: ddl.Superuser, Function: tx.host.Function}, t, sql, want)
+func (tx *Tx) expression(cat *catalog.Catalog, role string, t *catalog.Table, sql string, want value.Type) (*plan.Scalar, error) {
+	return planner.Expression(cat, planner.Options{Role: role, Function: tx.host.Function}, t, sql, want)
 }
 
-func (tx *Tx) condition(cat *catalog.Catalog, t *catalog.Table, sql string) (*plan.Scalar, error) {
+func (tx *Tx) condition(cat *catalog.Catalog, role string, t *catalog.Table, sql string) (*plan.Scalar, error) {
 	if sql == "" {
 		return nil, nil
 	}
-	return tx.expression(cat, t, sql, value.Of(value.BaseBool))
+	return tx.expression(cat, role, t, sql, value.Of(value.BaseBool))
 }
 
-// addNotNull adds the columns that must have a value. The planner adds the CHECKs of the table and
-// of its domains to each write.
-func (tx *Tx) addNotNull(cat *catalog.Catalog, s *shape) error {
+// addColumns adds the columns that must have a value, and those that are generated. The planner
+// adds the CHECKs of the table and of its domains to each write.
+func (tx *Tx) addColumns(cat *catalog.Catalog, s *shape) error {
 	for i, column := range s.table.Columns {
-		switch {
-		case !column.NotNull:
-		case column.Generated == "":
-			s.notNull = append(s.notNull, i)
-		default:
-			holds, err := tx.condition(cat, s.table, ddl.Quote(column.Name)+" IS NOT NULL")
-			if err != nil {
-				return err
+		if column.Generated == "" {
+			if column.NotNull {
+				s.notNull = append(s.notNull, i)
 			}
-			s.rules = append(s.rules, rule{holds, nullError(s.table, i)})
+			continue
+		}
+		scalar, err := tx.expression(cat, s.role, s.table, ddl.Quote(column.Name), value.Type{})
+		if err == nil {
+			s.generated = append(s.generated, generated{i, scalar})
+		} else if !refusesOnlyReads(column, err) {
+			return err
 		}
 	}
 	return nil
+}
+
+// refusesOnlyReads reports whether a generated column failed for a limit of the stand-in that a write can ignore.
+func refusesOnlyReads(column *catalog.Column, err error) bool {
+	return !column.NotNull && sqlerr.From(err).Code == sqlerr.FeatureNotSupported
 }
 
 func nullError(t *catalog.Table, column int) error {
@@ -89,13 +101,12 @@ func (r *run) checkColumns(s *shape, row value.Row) error {
 			return nullError(s.table, column)
 		}
 	}
-	return r.obeys(s.rules, row)
-}
-
-func (r *run) obeys(rules []rule, row value.Row) error {
-	for _, rule := range rules {
-		if v, err := r.eval(rule.holds, row); err != nil || v == value.False {
-			return cmp.Or(err, rule.err)
+	for _, g := range s.generated {
+		switch v, err := r.eval(g.value, row); {
+		case err != nil && !refusesOnlyReads(s.table.Columns[g.column], err):
+			return err
+		case v.IsNull() && s.table.Columns[g.column].NotNull:
+			return nullError(s.table, g.column)
 		}
 	}
 	return nil

@@ -7,7 +7,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
 	"github.com/fanlight/fanlight/internal/lab/primary/lock"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/parse"
@@ -24,21 +23,49 @@ type Statement struct {
 	// Params are the types that the client gave.
 	Params []value.Type
 
+	// acting is the table that a foreign key's action changes, whose policies then do not apply to its owner.
+	acting catalog.TableID
+
 	catalog *catalog.Catalog
 	role    string
-	plan    *plan.Write
+	// unfiltered is set if row_security is off.
+	unfiltered bool
+	plan       *plan.Write
+	// excludes is set if the rows that it locks may gain no children.
+	excludes bool
+	// allowedUnder is a later catalog that makes no difference to the plan.
+	allowedUnder *catalog.Catalog
 }
 
 // Plan plans the statement for a role under the transaction's catalog.
 func (tx *Tx) Plan(s *Statement, role string) (*plan.Write, error) {
-	if cat := tx.Catalog(); cat != s.catalog || role != s.role {
-		p, err := planner.Write(cat, planner.Options{Role: role, Params: s.Params, Function: tx.host.Function}, s.Node)
-		if err != nil {
+	rowSecurity, _ := tx.host.Setting("row_security")
+	if cat, unfiltered := tx.Catalog(), rowSecurity == "off" && s.acting == 0; cat != s.catalog || role != s.role || unfiltered != s.unfiltered {
+		next := Statement{Node: s.Node, Params: s.Params, acting: s.acting, catalog: cat, role: role, unfiltered: unfiltered}
+		var err error
+		if next.plan, err = tx.planUnder(cat, &next, role); err != nil {
 			return nil, err
 		}
-		s.catalog, s.role, s.plan, s.Params = cat, role, p, p.Params
+		next.Params = next.plan.Params
+		next.excludes = slices.ContainsFunc(next.plan.Steps, func(step *plan.Step) bool { return step.Action == plan.Lock }) && locksForUpdate(s.Node)
+		*s = next
 	}
 	return s.plan, nil
+}
+
+func (tx *Tx) planUnder(cat *catalog.Catalog, s *Statement, role string) (*plan.Write, error) {
+	if s.unfiltered {
+		cat = new(*cat)
+		cat.Settings = map[string]catalog.Setting{"row_security": {Value: "off"}}
+	}
+	if s.acting != 0 && cat.Table(s.acting).ForceRowSecurity {
+		t := cat.Table(s.acting)
+		unforced := *t
+		cat, unforced.ForceRowSecurity = new(*cat), false
+		cat.Tables = slices.Clone(cat.Tables)
+		cat.Tables[slices.Index(cat.Tables, t)] = &unforced
+	}
+	return planner.Write(cat, planner.Options{Role: role, Params: s.Params, Function: tx.host.Function}, s.Node)
 }
 
 // Call is one execution of a statement.
@@ -50,6 +77,8 @@ type Call struct {
 	// Each, if set, takes the values of each row in place of Result.Rows. The rows of a SELECT
 	// without ORDER BY are then never held all at once.
 	Each func([]value.Value) error
+	// Partial leaves foreign keys to a later EnforceSince, since the call is one part of a statement.
+	Partial bool
 }
 
 // Result is what a statement gave.
@@ -85,32 +114,35 @@ func (tx *Tx) attempt(ctx context.Context, s *Statement, call *Call) (Result, er
 	if err == nil && call.Check != nil {
 		err = call.Check(p)
 	}
+	if err == nil {
+		err = tx.checkStillAllowed(s)
+	}
 	if err != nil {
 		return Result{}, err
 	}
 	for _, step := range p.Steps {
-		if err := tx.lockTables(ctx, s.catalog, step); err != nil {
+		if err := tx.lockTables(ctx, s, step); err != nil {
 			return Result{}, err
 		}
 	}
-	r := tx.begin(ctx, call.Params)
+	r := tx.begin(ctx, call.Role, call.Params)
 	defer r.end()
 	if r.catalog != s.catalog || len(p.Steps) > 0 && tx.fixed != nil && r.snapshot.Catalog() != tx.storage.Catalog() {
 		return Result{}, errStale
 	}
 	defer func(outer []*plan.Step) { tx.steps = outer }(tx.steps)
-	tx.steps = p.Steps
-	return r.execute(p, call.Each)
+	tx.steps, r.excludes = p.Steps, s.excludes
+	return r.execute(p, call)
 }
 
-func (tx *Tx) lockTables(ctx context.Context, cat *catalog.Catalog, step *plan.Step) error {
+func (tx *Tx) lockTables(ctx context.Context, s *Statement, step *plan.Step) error {
 	if step.Action == plan.Keep {
 		return nil
 	}
 	if tx.host.SystemRows(step.Table) != nil {
 		return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied: %q is built into the stand-in", step.Table.Name)
 	}
-	shape, err := tx.shape(cat, step.Table.ID)
+	shape, err := tx.shape(s.catalog, step.Table.ID, s.role)
 	if err != nil {
 		return err
 	}
@@ -120,14 +152,8 @@ func (tx *Tx) lockTables(ctx context.Context, cat *catalog.Catalog, step *plan.S
 		}
 	}
 	if step.Table.Key == nil && (step.Action != plan.Insert || step.Conflict != nil && step.Conflict.Row != nil) {
-		_, err = tx.lock(ctx, shape.rowSeed, lock.Exclusive)
+		_, err = tx.lockAll(ctx, step.Table, []uint64{shape.rowSeed}, plan.Locking{NoWait: step.Locking != nil && step.Locking.NoWait})
 	}
-	return err
-}
-
-// runInternal executes SQL of the stand-in's own as the superuser.
-func (tx *Tx) runInternal(ctx context.Context, s *Statement, params ...value.Value) error {
-	_, err := tx.Run(ctx, s, Call{Role: ddl.Superuser, Params: params})
 	return err
 }
 

@@ -3,8 +3,6 @@ package txn
 import (
 	"cmp"
 
-	"github.com/fanlight/fanlight/internal/lab/primary/lock"
-	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -28,7 +26,7 @@ func (s *stepRun) execute() (err error) {
 	if s.Action == plan.Keep {
 		return s.readSource(s.done)
 	}
-	if s.shape, err = s.tx.shape(s.catalog, s.Table.ID); err != nil {
+	if s.shape, err = s.tx.shape(s.catalog, s.Table.ID, s.role); err != nil {
 		return err
 	}
 	switch s.Action {
@@ -143,7 +141,9 @@ func (s *stepRun) changeRow(c candidate) error {
 		return err
 	}
 	if s.changed[key]++; source != c.source {
-		old, c.updated = s.targetOf(source), ""
+		if old, c.updated = s.targetOf(source), ""; s.changed[target{s.Table.ID, old}] > 0 {
+			return nil // An upsert in the statement has made it.
+		}
 	}
 	if s.Action == plan.Delete {
 		if err := s.write(s.shape, old, ""); err != nil {
@@ -184,109 +184,4 @@ func (s *stepRun) hasUnchangedCopy(t target) (bool, error) {
 		s.copies = map[catalog.TableID]map[value.Row]int{t.table: counts}
 	}
 	return changed < s.copies[t.table][t.row], nil
-}
-
-// lockTarget locks the target of a source's row. It returns that row with the target's newest
-// version, or "" if the step is to skip it.
-func (s *stepRun) lockTarget(source, old value.Row) (value.Row, error) {
-	current, err := s.lockRow(s.shape, old, s.Locking)
-	switch {
-	case err != nil || current == "":
-		return "", err
-	case current == old:
-		return source, nil
-	case s.tx.fixed != nil:
-		return "", errStale
-	}
-	source = withTarget(source, current)
-	if ok, err := s.holds(s.Recheck, source); !ok {
-		return "", err
-	}
-	return source, nil
-}
-
-// lockRow locks a row that was read in the statement's snapshot or later, and returns its newest
-// version. It returns "" for a row that SKIP LOCKED skips.
-func (r *run) lockRow(shape *shape, row value.Row, how *plan.Locking) (value.Row, error) {
-	t := shape.table
-	if t.Key == nil {
-		if r.tx.fixed == nil {
-			return row, nil // The lock on all rows was taken before the snapshot.
-		}
-		return row, r.checkUnwritten(shape)
-	}
-	key := keyOf(row, shape.sortedKey)
-	name := keyName(shape.rowSeed, key)
-	grant, ok := r.tx.locks.Try(&r.tx.owner, lock.Name(name), lock.Exclusive)
-	var err error
-	switch {
-	case ok:
-	case how != nil && how.SkipLocked:
-		return "", nil
-	case how != nil && how.NoWait:
-		return "", sqlerr.New(lockNotAvailable, "could not obtain lock on row in relation %q", t.Name)
-	default:
-		if grant, err = r.tx.lock(r.ctx, name, lock.Exclusive); err != nil {
-			return "", err
-		}
-	}
-	// A fixed snapshot may be older than a TRUNCATE, which takes no row's lock.
-	if grant.Written <= r.snapshot.Position() && r.tx.fixed == nil {
-		return row, nil
-	}
-	return r.newest(shape, key, grant)
-}
-
-// newest finds the present version of a locked row.
-func (r *run) newest(shape *shape, key []access.Equal, grant lock.Grant) (value.Row, error) {
-	if grant.Fresh && !r.tx.reshaped { // The transaction has not changed a committed row with this key.
-		if current := r.committedRow(shape.table, key); current != "" {
-			return current, nil
-		}
-	}
-	current, err := first(r.latest(), shape.table.ID, key)
-	if err == nil && current == "" {
-		err = errStale
-	}
-	return current, err
-}
-
-// checkUnwritten fails if rows of a table without a key may have changed since the snapshot.
-func (r *run) checkUnwritten(shape *shape) error {
-	grant, err := r.tx.lock(r.ctx, shape.rowSeed, lock.Exclusive)
-	if err == nil && grant.Written > r.snapshot.Position() {
-		return errStale
-	}
-	return err
-}
-
-// lockRows runs SELECT FOR UPDATE. It asks the source for more rows while skipped ones leave too few.
-func (s *stepRun) lockRows() error {
-	offset, count, err := (&plan.Limit{Count: s.Locking.Count, Offset: s.Locking.Offset}).Bounds(s.env)
-	if err != nil {
-		return err
-	}
-	locked, tried := 0, 0
-	for ask := offset + count; locked < offset+count; ask *= 2 {
-		s.env.Args[len(s.env.Args)-1] = value.Int(int64(ask))
-		var sources []value.Row
-		if err := s.readSource(func(source value.Row) error { sources = append(sources, source); return nil }); err != nil {
-			return err
-		}
-		for ; tried < len(sources) && locked < offset+count; tried++ {
-			source, err := s.lockTarget(sources[tried], s.targetOf(sources[tried]))
-			if source != "" {
-				if locked++; locked > offset {
-					err = s.done(source)
-				}
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if len(sources) < ask {
-			break
-		}
-	}
-	return nil
 }

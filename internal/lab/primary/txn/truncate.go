@@ -7,7 +7,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
-	"github.com/fanlight/fanlight/internal/lab/primary/lock"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -35,9 +34,6 @@ func (tx *Tx) Truncate(ctx context.Context, role string, node *pg.Node) error {
 			return errStale
 		}
 		for _, id := range tables {
-			if _, err := tx.lock(ctx, lockSeed(rowLock, id), lock.Exclusive); err != nil {
-				return err
-			}
 			tx.truncate(id)
 		}
 		return nil

@@ -4,7 +4,8 @@
 // Readers take no locks. A writer holds until it ends:
 //   - its tables, shared, and those that their foreign keys join. A schema change holds them exclusively.
 //   - each row that it updates or deletes, by primary key. A table without one has a single lock for all rows.
-//   - each unique key that it adds or removes, and, shared, each key that it refers to.
+//   - each unique key that it adds or removes, and, shared, each key that it refers to. FOR UPDATE
+//     takes those keys of a row that others may refer to.
 //
 // Locks are released only once the commit is visible, so whoever gets one next sees its effect.
 package txn
@@ -47,14 +48,20 @@ type Host interface {
 	LockTimeout() time.Duration
 }
 
-// Tx is the transactions of one session, one after another. One goroutine uses it at a time.
-type Tx struct {
+// Shared is what all sessions of a database have in common.
+type Shared struct {
 	storage *storage.Storage
 	locks   *lock.Table
-	host    Host
-	owner   lock.Owner
+	written written
+}
+
+// Tx is the transactions of one session, one after another. One goroutine uses it at a time.
+type Tx struct {
+	*Shared
+	host  Host
+	owner lock.Owner
 	// shapes caches what writes need of each table in shapesOf.
-	shapes   map[catalog.TableID]*shape
+	shapes   map[shapeKey]*shape
 	shapesOf *catalog.Catalog
 	// steps are those of the running statement.
 	steps []*plan.Step
@@ -66,6 +73,8 @@ type state struct {
 	writes overlay.Writes
 	// fixed, if set, is the snapshot of every statement.
 	fixed *store.Pin
+	// repeatable is set if that is the transaction's own, and watching if it counts among written's watchers.
+	repeatable, watching bool
 	// reshaped is set once the transaction has changed the schema or truncated a table.
 	reshaped bool
 	// wroteBuiltIn is set once it has changed a row of a table that is not a user's.
@@ -79,44 +88,13 @@ type state struct {
 // Mark is a place in a transaction to roll back to. The zero Mark is its start.
 type Mark struct{ ops, locks, deferred int }
 
+// NewShared returns what the transactions on a storage share.
+func NewShared(storage *storage.Storage) *Shared {
+	return &Shared{storage: storage, locks: lock.NewTable(), written: written{tables: map[catalog.TableID]tableWrites{}}}
+}
+
 // New returns a session's Tx.
-func New(storage *storage.Storage, locks *lock.Table, host Host) *Tx {
-	return &Tx{storage: storage, locks: locks, host: host}
-}
-
-// Fix makes all further statements read one snapshot, and takes over its pin.
-func (tx *Tx) Fix(pin *store.Pin) {
-	if tx.fixed != nil {
-		tx.fixed.Release()
-	}
-	tx.fixed = pin
-}
-
-// Visit makes statements read a past snapshot until leave is called, and takes over its pin.
-// They must not write.
-func (tx *Tx) Visit(pin *store.Pin) (leave func()) {
-	own := tx.state
-	tx.state = state{fixed: pin}
-	return func() {
-		pin.Release()
-		tx.state = own
-	}
-}
-
-// Fixed reports whether Fix was called.
-func (tx *Tx) Fixed() bool { return tx.fixed != nil }
-
-// Catalog is the catalog that a statement would now run under.
-func (tx *Tx) Catalog() *catalog.Catalog {
-	switch {
-	case tx.writes.Catalog() != nil:
-		return tx.writes.Catalog()
-	case tx.fixed != nil:
-		return tx.fixed.Snapshot().Catalog()
-	default:
-		return tx.storage.Catalog()
-	}
-}
+func New(shared *Shared, host Host) *Tx { return &Tx{Shared: shared, host: host} }
 
 // UseSequence makes the commit log a sequence's value.
 func (tx *Tx) UseSequence(def *catalog.Sequence) {
@@ -157,9 +135,13 @@ func (tx *Tx) Commit(ctx context.Context) error {
 		return err
 	}
 	tx.checkAhead()
-	position, err := tx.storage.Commit(tx.writes.Finish(tx.storage.Catalog()), tx.sequences, tx.ahead)
+	before := tx.storage.Catalog()
+	ops := tx.writes.Finish(before)
+	position, err := tx.storage.Commit(ops, tx.sequences, tx.ahead)
 	if err != nil {
 		tx.storage.Sequences.Owe(tx.sequences)
+	} else {
+		tx.written.record(position, before, ops)
 	}
 	tx.end(position)
 	return err
@@ -167,7 +149,12 @@ func (tx *Tx) Commit(ctx context.Context) error {
 
 func (tx *Tx) end(committed lsn.Position) {
 	tx.locks.Release(&tx.owner, 0, committed)
-	tx.Fix(nil)
+	if tx.fixed != nil {
+		tx.fixed.Release()
+	}
+	if tx.watching {
+		tx.written.watch(-1)
+	}
 	tx.state = state{}
 }
 

@@ -17,8 +17,8 @@ import (
 
 // unique is a unique index.
 type unique struct {
-	name    string
-	primary bool
+	name                string
+	primary, deferrable bool
 	// columns is sorted, and nil for an index over expressions.
 	columns []int
 	exprs   []*plan.Scalar
@@ -69,7 +69,7 @@ func (tx *Tx) addUniques(cat *catalog.Catalog, s *shape) (err error) {
 	add := func(name, where string) *unique {
 		u := &unique{name: name, seed: keySeed(t.ID, name)}
 		if err == nil {
-			u.where, err = tx.condition(cat, t, where)
+			u.where, err = tx.condition(cat, s.role, t, where)
 		}
 		s.uniques = append(s.uniques, u)
 		return u
@@ -77,7 +77,7 @@ func (tx *Tx) addUniques(cat *catalog.Catalog, s *shape) (err error) {
 	for _, index := range t.Indexes {
 		if index.Unique {
 			u := add(index.Name, index.Where)
-			u.primary = index.Primary
+			u.primary, u.deferrable = index.Primary, index.Deferrable
 			for _, order := range index.Columns {
 				u.columns = append(u.columns, order.Column)
 			}
@@ -89,7 +89,7 @@ func (tx *Tx) addUniques(cat *catalog.Catalog, s *shape) (err error) {
 			u := add(index.Name, index.Where)
 			u.exprs = make([]*plan.Scalar, len(index.Exprs))
 			for i := 0; i < len(u.exprs) && err == nil; i++ {
-				u.exprs[i], err = tx.expression(cat, t, index.Exprs[i], value.Type{})
+				u.exprs[i], err = tx.expression(cat, s.role, t, index.Exprs[i], value.Type{})
 			}
 		}
 	}
@@ -158,10 +158,41 @@ func (r *run) moveKey(s *shape, u *unique, old, row value.Row) error {
 		return nil
 	}
 	existing, err := r.lockKey(s, u, to)
-	if existing != "" {
-		return sqlerr.New(uniqueViolation, "duplicate key value violates unique constraint %q", u.name)
+	switch {
+	case existing == "":
+		return err
+	case !u.deferrable || old == "" && u.primary:
+		return u.violation()
+	case u.primary: // It identifies rows in the log.
+		return sqlerr.Unsupported("an update that duplicates a DEFERRABLE primary key even for a moment, on the stand-in,")
 	}
-	return err
+	r.duplicated = append(r.duplicated, duplicate{s.table.ID, u, to})
+	return nil
+}
+
+func (u *unique) violation() error {
+	return sqlerr.New(uniqueViolation, "duplicate key value violates unique constraint %q", u.name)
+}
+
+// duplicate is a deferrable key, which only one row may have when the statement ends.
+type duplicate struct {
+	table catalog.TableID
+	*unique
+	key []access.Equal
+}
+
+func (r *run) checkDuplicated() error {
+	for _, d := range r.duplicated {
+		holders := 0
+		err := r.latest().Read(&access.Request{Table: d.table, Ranges: []access.Range{{Equal: d.key}}}, func(value.Row) bool {
+			holders++
+			return holders < 2
+		})
+		if err != nil || holders > 1 {
+			return cmp.Or(err, d.violation())
+		}
+	}
+	return nil
 }
 
 // lockKey locks a unique key, and returns the row that has it, or "".

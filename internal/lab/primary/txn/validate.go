@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
@@ -11,49 +12,61 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// validate checks a table's rows against its constraints, except those that an earlier form of
-// the table, if one is given, already had.
-func (r *run) validate(cat *catalog.Catalog, id catalog.TableID, proven *catalog.Table) error {
-	s, err := r.tx.shape(cat, id)
+// validate checks the rows after a step: against their columns, the constraints that the step
+// names, and after a rewrite against all that are valid, on either side of a foreign key.
+func (r *run) validate(cat *catalog.Catalog, step ddl.Step) error {
+	// As in PostgreSQL, an index is built as the table's owner.
+	s, err := r.tx.shape(cat, step.Table, cat.Table(step.Table).Owner)
 	if err != nil {
 		return err
 	}
-	isNew := func(name string) bool { return proven == nil || !ddl.HasConstraint(proven, name) }
-	checks := []func(value.Row) error{func(row value.Row) error { return r.checkColumns(s, row) }}
-	rules, err := r.tx.checkRules(cat, s.table, isNew)
+	wanted := func(name string, notValid bool) bool {
+		return slices.Contains(step.Constraints, name) || step.Rewrite != nil && !notValid
+	}
+	checks, err := r.conditions(cat, s.table, wanted)
 	if err != nil {
 		return err
 	}
-	checks = append(checks, func(row value.Row) error { return r.obeys(rules, row) })
+	checks = slices.Insert(checks, 0, func(row value.Row) error { return r.checkColumns(s, row) })
 	for _, u := range s.uniques {
-		if isNew(u.name) {
+		if wanted(u.name, false) {
 			checks = append(checks, r.distinct(u))
 		}
 	}
 	for _, ref := range s.parents {
-		if isNew(ref.Name) {
+		if wanted(ref.Name, ref.NotValid) {
 			checks = append(checks, r.hasParent(ref))
 		}
 	}
-	return r.scan(r.latest(), id, func(row value.Row) error {
-		for _, check := range checks {
-			if err := check(row); err != nil {
-				return err
-			}
+	err = r.scan(r.latest(), step.Table, func(row value.Row) (err error) {
+		for i := 0; i < len(checks) && err == nil; i++ {
+			err = checks[i](row)
 		}
-		return nil
+		return err
 	})
+	for _, ref := range s.children {
+		if err == nil && !ref.NotValid && slices.ContainsFunc(step.Rewrite, func(c ddl.Computed) bool { return slices.Contains(ref.to, c.Column) }) {
+			err = r.scan(r.latest(), ref.child.ID, r.hasParent(ref))
+		}
+	}
+	return err
 }
 
-// checkRules plans a table's new CHECK constraints, and its domains' as casts that may fail.
-func (tx *Tx) checkRules(cat *catalog.Catalog, t *catalog.Table, isNew func(name string) bool) (rules []rule, err error) {
+// conditions plans a table's wanted CHECK constraints, and its domains' as casts that may fail.
+func (r *run) conditions(cat *catalog.Catalog, t *catalog.Table, wanted func(name string, notValid bool) bool) (checks []func(value.Row) error, err error) {
 	add := func(sql, name string) {
-		holds, planErr := tx.condition(cat, t, sql)
-		rules = append(rules, rule{holds, sqlerr.New(checkViolation, "check constraint %q of relation %q is violated by some row", name, t.Name)})
+		holds, planErr := r.tx.condition(cat, r.role, t, sql)
 		err = cmp.Or(err, planErr)
+		checks = append(checks, func(row value.Row) error {
+			v, err := r.eval(holds, row)
+			if err == nil && v == value.False {
+				return sqlerr.New(checkViolation, "check constraint %q of relation %q is violated by some row", name, t.Name)
+			}
+			return err
+		})
 	}
 	for _, check := range t.Checks {
-		if isNew(check.Name) {
+		if wanted(check.Name, check.NotValid) {
 			add(check.Expr, check.Name)
 		}
 	}
@@ -63,7 +76,7 @@ func (tx *Tx) checkRules(cat *catalog.Catalog, t *catalog.Table, isNew func(name
 			add(fmt.Sprintf("nullif(coalesce(%s, NULL)::%s.%s IS NULL, false)", ddl.Quote(column.Name), ddl.Quote(schema), ddl.Quote(name)), name)
 		}
 	}
-	return rules, err
+	return checks, err
 }
 
 func (r *run) distinct(u *unique) func(value.Row) error {

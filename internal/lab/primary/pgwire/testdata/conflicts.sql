@@ -1,0 +1,97 @@
+-- Under REPEATABLE READ, a row that was written after the snapshot is a conflict, whatever its values.
+CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 100), (9, 0)
+=> INSERT 0 2
+BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM accounts
+=> SELECT 1 (2)
+b> UPDATE accounts SET balance = balance + 50 WHERE id = 1
+=> UPDATE 1
+INSERT INTO accounts VALUES (1, 90) ON CONFLICT (id) DO UPDATE SET balance = excluded.balance
+=> ERROR 40001
+ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM accounts
+=> SELECT 1 (2)
+b> INSERT INTO accounts VALUES (2, 0)
+=> INSERT 0 1
+INSERT INTO accounts VALUES (2, 0) ON CONFLICT DO NOTHING
+=> ERROR 40001
+ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM accounts
+=> SELECT 1 (3)
+b> UPDATE accounts SET id = id WHERE id = 1
+=> UPDATE 1
+UPDATE accounts SET id = id WHERE id = 1
+=> ERROR 40001
+ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM accounts
+=> SELECT 1 (3)
+b> UPDATE accounts SET balance = balance + 1 WHERE id = 1
+=> UPDATE 1
+b> UPDATE accounts SET balance = balance - 1 WHERE id = 1
+=> UPDATE 1
+SELECT * FROM accounts WHERE id = 1 FOR UPDATE
+=> ERROR 40001
+
+-- Other rows' writes, and mere locks, are none.
+ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM accounts
+=> SELECT 1 (3)
+b> UPDATE accounts SET balance = 1 WHERE id = 9; SELECT id FROM accounts WHERE id = 1 FOR UPDATE
+=> SELECT 1 (1)
+INSERT INTO accounts VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET balance = 1; UPDATE accounts SET balance = 2 WHERE id = 1; COMMIT
+=> COMMIT
+
+-- Without a key.
+CREATE TABLE cents (n int UNIQUE); INSERT INTO cents VALUES (10), (20)
+=> INSERT 0 2
+BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM accounts
+=> SELECT 1 (3)
+b> DELETE FROM cents WHERE n = 20; INSERT INTO cents VALUES (30)
+=> INSERT 0 1
+UPDATE cents SET n = 11 WHERE n = 10
+=> UPDATE 1
+INSERT INTO cents VALUES (30) ON CONFLICT DO NOTHING
+=> ERROR 40001
+ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM cents
+=> SELECT 1 (2)
+b> UPDATE accounts SET balance = 3 WHERE id = 9
+=> UPDATE 1
+ALTER TABLE accounts DROP CONSTRAINT accounts_pkey; DELETE FROM accounts
+=> ERROR 40001
+ROLLBACK; BEGIN; SELECT * FROM cents WHERE n = 10 FOR UPDATE
+=> SELECT 1 (10)
+b> SELECT * FROM cents WHERE n = 10 FOR UPDATE NOWAIT
+=> ERROR 55P03
+ROLLBACK
+=> ROLLBACK
+
+-- A row that is locked FOR UPDATE gains no child.
+CREATE TABLE folders (id int PRIMARY KEY, name text); CREATE TABLE files (folder int REFERENCES folders ON DELETE CASCADE); INSERT INTO folders VALUES (1), (2), (3)
+=> INSERT 0 3
+BEGIN; SELECT id FROM folders WHERE id = 1 FOR UPDATE
+=> SELECT 1 (1)
+b> SET lock_timeout = 20; INSERT INTO files VALUES (1)
+=> ERROR 55P03
+b& INSERT INTO files VALUES (1)
+DELETE FROM folders WHERE id = 1; COMMIT
+=> COMMIT
+b<
+=> ERROR 23503
+BEGIN; SELECT id FROM folders WHERE id = 2 FOR NO KEY UPDATE
+=> SELECT 1 (2)
+b> INSERT INTO files VALUES (2)
+=> INSERT 0 1
+ROLLBACK; BEGIN; INSERT INTO files VALUES (2)
+=> INSERT 0 1
+b> SELECT id FROM folders ORDER BY id FOR UPDATE SKIP LOCKED
+=> SELECT 1 (3)
+b& SELECT name FROM folders WHERE id = 2 FOR UPDATE
+UPDATE folders SET name = 'full' WHERE id = 2; COMMIT
+=> COMMIT
+b<
+=> SELECT 1 (full)
+
+-- A transaction's modes.
+BEGIN; SET transaction_isolation = 'repeatable read'; SHOW transaction_isolation
+=> SHOW (repeatable read)
+SAVEPOINT s; SET transaction_read_only = on; INSERT INTO cents VALUES (1)
+=> ERROR 25006
+ROLLBACK TO s; INSERT INTO cents VALUES (1)
+=> INSERT 0 1
+ROLLBACK
+=> ROLLBACK

@@ -1,0 +1,170 @@
+package txn
+
+import (
+	"context"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
+	"github.com/fanlight/fanlight/internal/lab/primary/lock"
+	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// lockTarget locks the target of a source's row. It returns that row with the target's newest
+// version, or "" if the step is to skip it.
+func (s *stepRun) lockTarget(source, old value.Row) (value.Row, error) {
+	current, err := s.lockRow(s.shape, old, s.Locking)
+	switch {
+	case err != nil || current == "":
+		return "", err
+	case current == old:
+		return source, nil
+	}
+	source = withTarget(source, current)
+	if ok, err := s.holds(s.Recheck, source); !ok {
+		return "", err
+	}
+	return source, nil
+}
+
+// lockRow locks a row that was read in the statement's snapshot or later, and returns its newest
+// version. It returns "" for a row that SKIP LOCKED skips.
+func (r *run) lockRow(shape *shape, row value.Row, how *plan.Locking) (value.Row, error) {
+	t := shape.table
+	if t.Key == nil {
+		return row, r.checkUnwritten(t, row) // The lock on all rows was taken when the statement began.
+	}
+	key := keyOf(row, shape.sortedKey)
+	name := keyName(shape.rowSeed, key)
+	grant, ok := r.tx.locks.Try(&r.tx.owner, lock.Name(name), lock.Exclusive)
+	if !ok {
+		var err error
+		if grant, err = r.tx.waitFor(r.ctx, t, name, how); err != nil || how != nil && how.SkipLocked {
+			return "", err
+		}
+	}
+	if r.tx.fixed != nil || grant.Written <= r.snapshot.Position() {
+		return row, r.checkUnwritten(t, row)
+	}
+	return r.newest(shape, key, grant)
+}
+
+// newest finds the present version of a locked row.
+func (r *run) newest(shape *shape, key []access.Equal, grant lock.Grant) (value.Row, error) {
+	if grant.Fresh && !r.tx.reshaped { // The transaction has not changed a committed row with this key.
+		if current := r.committedRow(shape.table, key); current != "" {
+			return current, nil
+		}
+	}
+	current, err := first(r.latest(), shape.table.ID, key)
+	if err == nil && current == "" {
+		err = errStale
+	}
+	return current, err
+}
+
+// lockAll takes exclusive locks on a row of t. It holds none of them while it waits, as their
+// holders may want each other's next. It reports false for a row that SKIP LOCKED skips.
+func (tx *Tx) lockAll(ctx context.Context, t *catalog.Table, names []uint64, how plan.Locking) (bool, error) {
+	for mark := tx.owner.Held(); ; {
+		blocked := slices.IndexFunc(names, func(name uint64) bool {
+			_, ok := tx.locks.Try(&tx.owner, lock.Name(name), lock.Exclusive)
+			return !ok
+		})
+		if blocked < 0 {
+			return true, nil
+		}
+		tx.locks.Release(&tx.owner, mark, 0)
+		if _, err := tx.waitFor(ctx, t, names[blocked], &how); err != nil || how.SkipLocked {
+			return false, err
+		}
+	}
+}
+
+// waitFor takes an exclusive lock that was not free, unless how forbids waiting.
+func (tx *Tx) waitFor(ctx context.Context, t *catalog.Table, name uint64, how *plan.Locking) (lock.Grant, error) {
+	switch {
+	case how != nil && how.SkipLocked:
+		return lock.Grant{}, nil
+	case how != nil && how.NoWait:
+		return lock.Grant{}, sqlerr.New(lockNotAvailable, "could not obtain lock on row in relation %q", t.Name)
+	}
+	return tx.lock(ctx, name, lock.Exclusive)
+}
+
+// locksForUpdate reports whether a statement has the one locking clause that keeps children away.
+func locksForUpdate(stmt *pg.Node) (found bool) {
+	ddl.Walk(stmt, func(m proto.Message) bool {
+		clause, _ := m.(*pg.LockingClause)
+		found = found || clause.GetStrength() == pg.LockClauseStrength_LCS_FORUPDATE
+		return !found
+	})
+	return found
+}
+
+// lockWithKeys is lockTarget that also locks the row's keys that foreign keys refer to, where the statement asks for that.
+func (s *stepRun) lockWithKeys(source value.Row) (value.Row, error) {
+	row := s.targetOf(source)
+	if !s.excludes || len(s.shape.children) == 0 {
+		return s.lockTarget(source, row)
+	}
+	exclude := func(row value.Row) (bool, error) {
+		var names []uint64
+		if s.Table.Key != nil {
+			names = append(names, keyName(s.shape.rowSeed, keyOf(row, s.shape.sortedKey)))
+		}
+		for _, ref := range s.shape.children {
+			if key := keyOf(row, ref.to); key != nil {
+				names = append(names, keyName(ref.seed, key))
+			}
+		}
+		return s.tx.lockAll(s.ctx, s.Table, names, *s.Locking)
+	}
+	if locked, err := exclude(row); !locked {
+		return "", err
+	}
+	current, err := s.lockTarget(source, row)
+	if current != "" && current != source { // Its keys may be others by now.
+		if locked, err := exclude(s.targetOf(current)); !locked {
+			return "", err
+		}
+	}
+	return current, err
+}
+
+// lockRows runs SELECT FOR UPDATE. It asks the source for more rows while skipped ones leave too few.
+func (s *stepRun) lockRows() error {
+	offset, count, err := (&plan.Limit{Count: s.Locking.Count, Offset: s.Locking.Offset}).Bounds(s.env)
+	if err != nil {
+		return err
+	}
+	locked, tried := 0, 0
+	for ask := offset + count; locked < offset+count; ask *= 2 {
+		s.env.Args[len(s.env.Args)-1] = value.Int(int64(ask))
+		var sources []value.Row
+		if err := s.readSource(func(source value.Row) error { sources = append(sources, source); return nil }); err != nil {
+			return err
+		}
+		for ; tried < len(sources) && locked < offset+count; tried++ {
+			source, err := s.lockWithKeys(sources[tried])
+			if source != "" {
+				if locked++; locked > offset {
+					err = s.done(source)
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if len(sources) < ask {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package txn
+
+import (
+	"cmp"
+	"sync"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// generationRows bounds the rows that written knows of, at twice this number.
+const generationRows = 1 << 19
+
+// written says what was written after a snapshot. Values cannot show that, since a write may leave
+// them alike, and the locks' stamps are shared among rows.
+type written struct {
+	mu sync.Mutex
+	// watchers counts the transactions that may ask. Rows are recorded only while there are any.
+	watchers      int
+	recent, older generation
+	// floor is the last commit whose rows may be missing.
+	floor  lsn.Position
+	tables map[catalog.TableID]tableWrites
+}
+
+type generation struct {
+	rows map[uint64]lsn.Position
+	last lsn.Position
+}
+
+// tableWrites has the last commit that wrote to a table, and the last that emptied it.
+type tableWrites struct{ any, emptied lsn.Position }
+
+func rowName(t *catalog.Table, row value.Row) uint64 {
+	name := lockSeed(rowLock, t.ID)
+	if t.Key == nil {
+		return value.Hash(name, value.Text(string(row)))
+	}
+	for _, column := range t.Key {
+		name = value.Hash(name, row.Value(column))
+	}
+	return name
+}
+
+// watch adds watchers, or takes them away.
+func (w *written) watch(change int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.watchers += change; w.watchers == 0 {
+		w.age()
+		w.age()
+	}
+}
+
+func (w *written) age() {
+	w.floor, w.older, w.recent = max(w.floor, w.older.last), w.recent, generation{}
+}
+
+// record takes a commit that is visible and still holds its locks. cat is the catalog before it.
+func (w *written) record(position lsn.Position, cat *catalog.Catalog, ops []entry.Op) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	byRow := w.watchers > 0 && len(ops) <= generationRows
+	if len(w.recent.rows)+len(ops) > generationRows && byRow {
+		w.age()
+	}
+	if !byRow {
+		w.floor = max(w.floor, position)
+	} else if w.recent.last = max(w.recent.last, position); w.recent.rows == nil {
+		w.recent.rows = map[uint64]lsn.Position{}
+	}
+	var t *catalog.Table
+	for _, op := range ops {
+		if op.Kind == entry.SetCatalog {
+			cat, t = op.Catalog, nil
+			continue
+		}
+		if t == nil || t.ID != op.Table || op.Kind == entry.Truncate {
+			last := w.tables[op.Table]
+			if last.any = max(last.any, position); op.Kind == entry.Truncate {
+				last.emptied = position
+			}
+			t, w.tables[op.Table] = cat.Table(op.Table), last
+		}
+		for _, row := range [...]value.Row{op.Old, op.New} {
+			if byRow && row != "" {
+				w.recent.rows[rowName(t, row)] = position
+			}
+		}
+	}
+}
+
+// after reports whether a row may have been written after a position. A row that is not in the
+// table's committed form is given as "".
+func (w *written) after(position lsn.Position, t *catalog.Table, row value.Row) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	last := w.tables[t.ID]
+	if row == "" || w.floor > position {
+		return last.any > position
+	}
+	name := rowName(t, row)
+	return max(last.emptied, cmp.Or(w.recent.rows[name], w.older.rows[name])) > position
+}
