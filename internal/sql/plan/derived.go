@@ -12,11 +12,29 @@ import (
 func (n *Scan) Derive(exprs []Expr) {
 	formulas := make([]*access.Formula, len(exprs))
 	for i, e := range exprs {
-		f := &access.Formula{ID: access.FormulaID(Format(e, nil)), Value: func(row value.Row) value.Value { return orNull(e, row) }}
+		f := &access.Formula{ID: access.FormulaID(Format(e, nil))}
+		checked := checkCells(e)
+		f.Value = func(row value.Row) value.Value { return orNull(checked, row) }
 		EachColumn(func(column int) { f.Reads = append(f.Reads, column) }, e)
 		formulas[i] = f
 	}
 	n.derivations, n.Derived = exprs, access.Derive(len(n.Table.Columns), formulas)
+}
+
+// checkedCell is a Column that fails on an unreadable value. An index or a route may meet one that the
+// plan which it was made for never does.
+type checkedCell struct{ index int }
+
+func (e *checkedCell) Eval(env *Env) (value.Value, error) {
+	v := env.Row.Value(e.index)
+	return v, v.Err()
+}
+
+func checkCells(e Expr) Expr {
+	if column, ok := e.(*Column); ok {
+		return &checkedCell{column.Index}
+	}
+	return Rewrite(e, checkCells)
 }
 
 var envs = sync.Pool{New: func() any { return new(Env) }}

@@ -9,6 +9,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -65,6 +66,8 @@ type Options struct {
 	Params []value.Type
 	// Subscriber makes current_setting work as in a live query, whatever the mode.
 	Subscriber bool
+	// Faults has those of the tables at the positions for which the plan is made.
+	Faults map[catalog.TableID]access.Fault
 	// Function, if set, is asked first for each built-in function. It returns nil to pass.
 	Function func(name string, args []value.Type) *builtin.Func
 }

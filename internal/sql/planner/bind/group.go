@@ -216,7 +216,7 @@ func (g *grouping) pushedNot(e expr) expr {
 func (g *grouping) determined(v *logical.Var) bool {
 	return slices.ContainsFunc(g.entries, func(e *entry) bool {
 		ungrouped := func(column int) bool {
-			stored := g.storedValue(e.row[column], e.table.Columns[column].Type)
+			stored := g.cell(e.table, e.row, column)
 			return !slices.ContainsFunc(g.keys, func(key groupKey) bool { return g.budget.Equal(g.actual(key.Expr), stored) && g.inEverySet(key) })
 		}
 		mine := slices.Contains(e.row, v) || e.present == v || slices.ContainsFunc(e.columns, func(c *column) bool { return c.expr == v })

@@ -74,7 +74,7 @@ func (b *Binder) newScan(t *catalog.Table) *logical.Scan {
 		fail(sqlerr.FeatureNotSupported, "table %s is not supported: %s", t.Name, t.Unsupported)
 	}
 	b.budget.Spend(8 + len(t.Columns)/4)
-	return &logical.Scan{Table: t, Vars: newRow(t)}
+	return &logical.Scan{Table: b.asScanned(t), Vars: newRow(t)}
 }
 
 // rowsOf reads the rows of a table that the reader may see, with those of its descendants.
@@ -128,7 +128,7 @@ func (s *scope) rowEntry(t *catalog.Table, row []*logical.Var) *entry {
 		if c.Dropped {
 			continue
 		}
-		named := &column{name: c.Name, operand: operand{expr: s.storedValue(row[i], c.Type), typ: c.Type, domain: c.Domain, collation: c.Collation}}
+		named := &column{name: c.Name, operand: operand{expr: s.cell(t, row, i), typ: c.Type, domain: c.Domain, collation: c.Collation}}
 		e.columns = append(e.columns, named)
 		if c.Generated != "" {
 			generated = append(generated, named)
