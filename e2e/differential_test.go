@@ -49,6 +49,18 @@ func TestLiveResultsAgainstPostgreSQL(t *testing.T) {
 	})
 }
 
+// The same holds for ties, SET clauses, guards, FILTER, equal keys of different forms, and indexes that come and go.
+func TestLiveEdgesAgainstPostgreSQL(t *testing.T) {
+	counts := newTrialCounts(t)
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		tr := &trial{t: t, gen: sqlgen.NewEdges(seed), judge: sqltest.NewJudge(t), counts: counts}
+		tr.mayRefuse = func(sqltest.Answer) bool { return false }
+		tr.explain = func(sqlgen.Query) string { return tr.judge.Script() }
+		tr.commit = func(statements ...string) { check(t, tr.judge.Commit(statements...)) }
+		tr.run(seed)
+	})
+}
+
 // The same holds for generated catalogs, where only unusual constructs may be refused.
 func TestLiveCatalogsAgainstPostgreSQL(t *testing.T) {
 	counts := newTrialCounts(t)

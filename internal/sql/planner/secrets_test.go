@@ -31,6 +31,7 @@ func TestOrderRanksNoColumnThatTheUserMayNotRead(t *testing.T) {
 				"SELECT (SELECT choice FROM %s LIMIT 1)",
 				"SELECT string_agg(choice, '') FROM %s",
 				"SELECT choice, row_number() OVER (), lag(choice) OVER () FROM %s",
+				"SELECT choice, rank() OVER (), first_value(choice) OVER () FROM %s",
 				"SELECT DISTINCT ON (length(choice)) choice FROM %s",
 				"SELECT n, choice FROM generate_series(1, 2) n, %s LIMIT 3",
 			} {

@@ -165,7 +165,7 @@ func (s *scope) window(r *logical.Window, want request) stream {
 	in = s.narrow(in, need, slices.Concat(keys, queries, ties)...)
 	order, amongPeers := breakTies(r.Order, ties), 0
 	if r.Peers {
-		order = r.Order
+		amongPeers = len(order) - len(r.Order)
 	}
 	f := s.over(in.layout)
 	for i := range calls {
