@@ -20,6 +20,9 @@ const (
 	// Work is expected to grow, so at first it counts as if only minPlaces fitted, or one for each core.
 	// That ends after reservedPauses of about a millisecond, so that mere computing holds up nobody.
 	minPlaces, reservedPauses = 16, 50
+	// The next modestPlaces after those may make half as much together, so that a few huge pieces of
+	// work hold up no everyday one.
+	modestPlaces = 32
 )
 
 // line is costly work in progress, the oldest first.
@@ -122,9 +125,9 @@ func (l *line) change(do func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	do()
-	var scratch [2 * minPlaces]string
+	var scratch [minPlaces + modestPlaces]string
 	users := scratch[:0]
-	for e, ahead := l.tickets.Front(), 0; e != nil && ahead < l.room; e = e.Next() {
+	for e, ahead, beyond := l.tickets.Front(), 0, 0; e != nil && beyond < modestPlaces; e = e.Next() {
 		t := e.Value.(*ticket)
 		if t.user != "" {
 			if slices.Contains(users, t.user) {
@@ -132,7 +135,10 @@ func (l *line) change(do func()) {
 			}
 			users = append(users, t.user)
 		}
-		if t.admitted != nil {
+		if ahead >= l.room {
+			beyond++
+		}
+		if t.admitted != nil && (beyond == 0 || t.counted < l.room/2/modestPlaces) {
 			close(t.admitted)
 			t.admitted = nil
 		}

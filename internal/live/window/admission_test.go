@@ -195,3 +195,31 @@ func numbersFrom(first, count int) string {
 	}
 	return "{" + strings.Join(numbers, ",") + "}"
 }
+
+func TestHugeWorkHoldsUpOnlyItsLike(t *testing.T) {
+	const nodeBytes = 1 << 30
+	var l line
+	for i, made := range []int{nodeBytes / 4, nodeBytes / 16, 4 * costlyBytes} {
+		if err := (&ticket{line: &l, made: made}).proceed(nodeBytes); (err != nil) != (i == 1) {
+			t.Errorf("work of %d bytes got error %v", made, err)
+		}
+	}
+}
+
+func TestOneUsersSetsCannotTakeTheNodeTogether(t *testing.T) {
+	h, sets := newWide(t, 2000, 40)
+	h.config.NodeBytes, h.config.HeldBytes = 32<<20, 2<<20
+	served := 0
+	for u, set := range sets[1:] {
+		if set.User = "ann"; h.try(user(u+1), sqlgen.Query{SQL: `SELECT * FROM t`}).err == nil {
+			served++
+		}
+	}
+	if bytes := h.config.Counts.Bytes.Load(); served < 5 || bytes > 10<<20 {
+		t.Errorf("%d of the user's sets hold %d bytes", served, bytes)
+	}
+	h.open(user(0), `SELECT * FROM t`)
+	if h.closeAll(); h.config.Counts.ofUser("ann").Load() != 0 {
+		t.Error("the user is still charged")
+	}
+}

@@ -2,6 +2,8 @@ package window
 
 import (
 	"cmp"
+	"hash/maphash"
+	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -94,9 +96,22 @@ func (set *Set) publish() (grew bool) {
 	} else if set.bytes == 0 {
 		counts.sets.Add(-1)
 	}
+	if set.publishedBytes == 0 && set.User != "" {
+		set.userBytes = counts.ofUser(set.User)
+	}
+	if set.userBytes != nil {
+		set.userBytes.Add(int64(bytes))
+	}
 	counts.Bytes.Add(int64(bytes))
 	set.publishedBytes = set.bytes
 	return bytes > 0
+}
+
+var userSeed = maphash.MakeSeed()
+
+// ofUser is the count that all of a user's sets go into. Few users share one.
+func (c *Counts) ofUser(user string) *atomic.Int64 {
+	return &c.users[maphash.String(userSeed, user)%uint64(len(c.users))]
 }
 
 var errNodeFull = sqlerr.New(sqlerr.InsufficientResources, "this node has no memory to spare for the query")
@@ -117,13 +132,18 @@ func IsRefusal(err error) bool {
 const largeShare = 256
 
 // checkStart refuses a start before it begins. Only then does others' work in progress count against it,
-// all of which is older. Some of what a user really holds is charged to no limit, such as routes and
-// a policy's rows, so a user with a quarter of the node starts nothing more either.
+// all of which is older. The user's own limit leaves out routes, a policy's rows and the user's other
+// sets, so a user with a quarter of the node starts nothing more either.
 func (p *Pass) checkStart() error {
-	config := p.set.config
-	if bound := config.NodeBytes; bound > 0 && p.ticket.place == nil &&
-		(config.Counts.Bytes.Load()+config.Counts.WorkingBytes.Load() > int64(bound) || p.set.bytes/2 > max(bound/8, config.HeldBytes)) {
-		return errNodeFull
+	config, counts := p.set.config, &p.set.config.Counts
+	if bound := config.NodeBytes; bound > 0 && p.ticket.place == nil {
+		own := p.set.bytes
+		if p.set.User != "" {
+			own = max(own, int(counts.ofUser(p.set.User).Load()))
+		}
+		if counts.Bytes.Load()+counts.WorkingBytes.Load() > int64(bound) || own/2 > max(bound/8, config.HeldBytes) {
+			return errNodeFull
+		}
 	}
 	return cmp.Or(p.ticket.refused, p.checkNode())
 }

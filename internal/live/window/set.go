@@ -62,7 +62,8 @@ type Counts struct {
 	// LookedAt sums Pass.LookedAt over all finished work.
 	LookedAt atomic.Int64
 
-	sets atomic.Int64 // those that hold anything
+	sets  atomic.Int64 // those that hold anything
+	users [1 << 14]atomic.Int64
 }
 
 // Set is the windows of one security context, all at one position.
@@ -81,6 +82,7 @@ type Set struct {
 
 	// heldBytes is what the user is charged for, and bytes what the node holds for it.
 	heldBytes, bytes, publishedBytes int
+	userBytes                        *atomic.Int64
 
 	// These are empty between commits.
 	dirtySources *source
