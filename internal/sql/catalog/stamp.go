@@ -12,6 +12,9 @@ type Stamp struct {
 	// Spellings has what decides the text of the values of each enumerated or composite type in those
 	// tables, by the type's OID. A new item leaves the old values as they were.
 	Spellings map[uint32][]string `json:"spellings,omitempty"`
+	// Known has, for some of PostgreSQL's catalogs, the OIDs of the rows that Versions accounts for, as the text of
+	// a multirange. One that has been deleted stays for as long as an index still has it.
+	Known map[string]string `json:"known,omitempty"`
 	// Unread lists the names of objects that could not be described, because someone held a lock.
 	Unread []string `json:"unread,omitempty"`
 	// Server is the one that was described.

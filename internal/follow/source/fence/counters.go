@@ -15,8 +15,9 @@ var (
 	runningSQL, probesSQL        = statement("running"), statement("probes")
 	touchedSQL, gravesSQL        = statement("touched"), statement("graves")
 	versionsSQL, rowsSQL         = statement("versions"), statement("rows")
-	rolesSQL                     = statement("roles")
+	rolesSQL, horizonSQL         = statement("roles"), statement("horizon")
 	dependentsSQL, relabelledSQL = statement("dependents"), statement("relabelled")
+	knownSQL, strangersSQL       = statement("known"), statement("strangers")
 	counted                      = regexp.MustCompile(`(SCANS|GRAVES)\{([\w ]+): ([^}]+)\}`)
 )
 

@@ -43,6 +43,9 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 		if stamp.Versions, err = readVersions(ctx, conn); err != nil {
 			return err
 		}
+		if stamp.Known, err = readKnown(ctx, conn, nil); err != nil {
+			return err
+		}
 		if settings, err = readFields(ctx, conn, settingsSQL); err != nil {
 			return err
 		}

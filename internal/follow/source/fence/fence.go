@@ -196,11 +196,14 @@ func (f *Fence) round(ctx context.Context) (int, error) {
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
 	f.tickedAt, t.reloaded = time.Now(), f.rezoned.Swap(false) || t.reloaded
-	if t.join(f.owed); t.raised() || f.lookedAt.IsZero() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery {
-		if err = f.look(ctx, &t.alarm); err != nil {
-			f.owed = t.alarm
-			return 0, f.failures.excuse(ctx, f.watch.conn, err)
-		}
+	t.join(f.owed)
+	err = f.review(ctx, &t.alarm)
+	if err == nil && (t.raised() || f.lookedAt.IsZero() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery) {
+		err = f.look(ctx, &t.alarm)
+	}
+	if err != nil {
+		f.owed = t.alarm
+		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
 	f.owed, f.failures = alarm{}, 0
 	return f.cleared(&t), nil

@@ -28,9 +28,12 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	}
 	conn, first := f.watch.conn, f.lookedAt.IsZero()
 	if first { // The stamp is older than anything that the session has seen.
-		a.stirred, a.anyTable = slices.Concat(probedKinds[:], readKinds[:]), true
+		a.stirred, a.anyTable, a.classes = slices.Concat(probedKinds[:], readKinds[:]), true, true
 	}
 	if err := f.watch.touch(ctx, a); err != nil {
+		return err
+	}
+	if err := f.watch.noteClasses(ctx, a); err != nil {
 		return err
 	}
 	if _, err := conn.Exec(ctx, beginLook); err != nil {
@@ -62,17 +65,28 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	if err := f.watch.askVersioned(ctx); err != nil {
 		return nil, err
 	}
-	found = &finding{before: f.account.catalog}
-	if found.changes, err = f.watch.graves(ctx, a.tables, a.stirred); err != nil {
+	conn := f.watch.conn
+	found = &finding{before: f.account.catalog, changes: changes{}}
+	if _, err = conn.Exec(ctx, anyPlan); err != nil {
 		return nil, err
 	}
-	if _, err = f.watch.conn.Exec(ctx, anyPlan); err != nil {
-		return nil, err
-	}
-	if found.versions, err = readVersions(ctx, f.watch.conn); err != nil {
+	if found.versions, err = readVersions(ctx, conn); err != nil {
 		return nil, err
 	}
 	found.changes.addVersions(found.before.Stamp.Versions, found.versions)
+	if _, err = conn.Exec(ctx, indexPlans); err != nil {
+		return nil, err
+	}
+	stirred := slices.DeleteFunc(slices.Clone(a.stirred), func(kind string) bool { return kind == kindOrders && !a.classes })
+	// The probes may not have heard of a change that the versions show, and the next stamp will explain its graves.
+	if len(found.changes[kindName]) > 0 {
+		stirred = append(stirred, "functions", "operators", "collations")
+	}
+	graves, err := f.watch.graves(ctx, found.before.Stamp, found.changes, a.tables, stirred)
+	if err != nil {
+		return nil, err
+	}
+	found.changes.join(graves)
 	// Without versions, only the probe shows that a role's attributes were switched and switched back.
 	if roles, watched := a.roles, true; !f.watch.versioned {
 		if first {
@@ -89,7 +103,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 
 // describe ends the work of a look's transaction.
 func (f *finding) describe(ctx context.Context, conn *pgx.Conn) (_ *description, err error) {
-	if _, err = conn.Exec(ctx, indexPlans); err != nil {
+	if f.known, err = readKnown(ctx, conn, f.before.Stamp.Known); err != nil {
 		return nil, err
 	}
 	rows, _ := conn.Query(ctx, relabelledSQL)
@@ -118,7 +132,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	if err = errors.Join(err, endErr, settingsErr); err != nil {
 		return err
 	}
-	stamp := &catalog.Stamp{Versions: found.versions, Server: f.watch.server, LoadedMicros: found.before.Stamp.LoadedMicros}
+	stamp := &catalog.Stamp{Versions: found.versions, Known: found.known, Server: f.watch.server, LoadedMicros: found.before.Stamp.LoadedMicros}
 	cat, err := read.assemble(found.before, stamp, settings)
 	if err != nil {
 		return err

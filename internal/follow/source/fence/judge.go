@@ -16,6 +16,7 @@ const databaseOwner = "pg_database_owner"
 type finding struct {
 	before   *catalog.Catalog
 	versions map[string]int64
+	known    map[string]string
 	changes  changes
 	// affected names what holds or gives a changed type, and users the tables and views whose definitions use any of that.
 	affected, users []string

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // The kinds of thing that sql/versions.sql and sql/graves.sql name.
@@ -38,6 +40,12 @@ type changes map[string][]string
 func (c changes) add(kind string, names ...string) {
 	if len(names) > 0 {
 		c[kind] = append(c[kind], names...)
+	}
+}
+
+func (c changes) join(other changes) {
+	for kind, names := range other {
+		c.add(kind, names...)
 	}
 }
 
@@ -108,17 +116,49 @@ func (w *watch) touch(ctx context.Context, a *alarm) error {
 	return nil
 }
 
-// graves finds what may have come and gone. It is called inside the transaction that reads the versions,
-// so whatever that cannot see is a grave.
-func (w *watch) graves(ctx context.Context, tables []uint32, stirred []string) (found changes, err error) {
+// noteClasses asks whether a change to an operator class may have been committed since it last did so, which has
+// every statement planned again. Until then a grave of one is a row that is not yet committed, as of a new extension.
+func (w *watch) noteClasses(ctx context.Context, a *alarm) error {
+	if !slices.Contains(a.stirred, kindOrders) {
+		return nil
+	}
+	var at time.Time
+	if err := w.conn.QueryRow(ctx, "SELECT fanlight.planned_at()").Scan(&at); err != nil {
+		return err
+	}
+	a.classes, w.classesPlanned = a.classes || !at.Equal(w.classesPlanned), at
+	return nil
+}
+
+// graves finds what may have come and gone since a stamp, given how the versions differ from it. It is called
+// inside the transaction that read those, so whatever that cannot see is a grave.
+func (w *watch) graves(ctx context.Context, stamp *catalog.Stamp, changed changes, tables []uint32, stirred []string) (changes, error) {
 	// A scan also counts the graves that nobody needs, and clears them for the next.
+	var byCatalog map[string]changes
 	for range 2 {
-		found = changes{}
-		var kind, name string
+		byCatalog = map[string]changes{}
+		var in, kind, name string
 		rows, _ := w.conn.Query(ctx, gravesSQL, tables, stirred)
-		if _, err = pgx.ForEachRow(rows, []any{&kind, &name}, func() error { found.add(kind, name); return nil }); err != nil || len(found) == 0 {
-			break
+		_, err := pgx.ForEachRow(rows, []any{&in, &kind, &name}, func() error {
+			if byCatalog[in] == nil {
+				byCatalog[in] = changes{}
+			}
+			byCatalog[in].add(kind, name)
+			return nil
+		})
+		if err != nil || len(byCatalog) == 0 {
+			return nil, err
 		}
 	}
-	return found, err
+	found := changes{}
+	for in, things := range byCatalog {
+		known, err := explains(ctx, w.conn, stamp, changed, in)
+		if err != nil {
+			return nil, err
+		}
+		if !known {
+			found.join(things)
+		}
+	}
+	return found, nil
 }

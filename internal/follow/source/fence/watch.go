@@ -31,10 +31,12 @@ func patiently(ctx context.Context, conn *pgx.Conn, work func() error) error {
 // ErrBlind means that the probes cannot work on this server.
 var ErrBlind = errors.New("changes to the schema cannot be noticed: the setting track_counts must be on")
 
+const kindOrders = "orders"
+
 // The kinds of thing that may come and go, by whether their catalogs have a probe or are read.
 var (
 	probedKinds = [...]string{"relations", "functions", "operators", "memberships"}
-	readKinds   = [...]string{"settings", "types", "casts", "checks", "collations", "orders"}
+	readKinds   = [...]string{"settings", "types", "casts", "checks", "collations", kindOrders}
 )
 
 // watch is a session that notices changes to the catalogs. It sees only what happens while it lasts.
@@ -49,6 +51,8 @@ type watch struct {
 	stirredRoles map[string]lsn.Position
 	// planned has when the probe of each partitioned table was last planned.
 	planned map[uint32]time.Time
+	// classesPlanned is the same for the probe of operator classes.
+	classesPlanned time.Time
 
 	// failed is set if a tick has failed since the last, and may have used up probes. rolesFailed is for those of roles.
 	failed, rolesFailed bool
@@ -57,6 +61,8 @@ type watch struct {
 	digest       string
 	loadedMicros int64
 	read         [len(readKinds)]readCatalog
+	// oldest is the oldest transaction that was running, or else the next.
+	oldest uint32
 }
 
 // tick is what one round trip found.
@@ -78,6 +84,8 @@ type alarm struct {
 	// tables lists those that a look found touched, and anyTable is set if their probes could not tell.
 	tables   []uint32
 	anyTable bool
+	// classes is set if a look found that a change to an operator class may have been committed.
+	classes bool
 	// other is set if a small catalog has changed, and reloaded if the server has read its configuration.
 	other, reloaded bool
 }
@@ -99,7 +107,7 @@ func (a *alarm) join(earlier alarm) {
 	}
 	a.roles, a.tables = append(a.roles, earlier.roles...), append(a.tables, earlier.tables...)
 	a.anyRole, a.anyTable = a.anyRole || earlier.anyRole, a.anyTable || earlier.anyTable
-	a.other, a.reloaded = a.other || earlier.other, a.reloaded || earlier.reloaded
+	a.classes, a.other, a.reloaded = a.classes || earlier.classes, a.other || earlier.other, a.reloaded || earlier.reloaded
 }
 
 func newWatch(ctx context.Context, conn *pgx.Conn) (w *watch, err error) {
@@ -168,12 +176,13 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 	var graves, digests []int64
 	var loaded time.Time
 	var digest string
+	var oldest uint32
 	if err = pipeline.Flush(); err == nil {
 		err = w.scan(pipeline, (*uint64)(&t.written), &t.running)
 	}
 	usedRoles := true // Unless the statement before theirs has failed.
 	if err == nil {
-		err = w.scan(pipeline, &counts, &probed[0], &probed[1], &probed[2], &probed[3], &graves, &digests, &digest, &loaded)
+		err = w.scan(pipeline, &counts, &probed[0], &probed[1], &probed[2], &probed[3], &graves, &digests, &digest, &loaded, &oldest)
 		usedRoles = err == nil
 	}
 	if err == nil {
@@ -196,10 +205,10 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 		t.note(probedKinds[i], fired || w.failed)
 	}
 	for i, kind := range readKinds {
-		t.note(kind, w.read[i].stirred(digests[i], graves[i], t.running))
+		t.note(kind, w.read[i].stirred(digests[i], graves[i], t.running, w.oldest))
 	}
 	t.other, t.reloaded = digest != w.digest, loaded.UnixMicro() != w.loadedMicros
-	w.digest, w.loadedMicros, w.failed, w.rolesFailed = digest, loaded.UnixMicro(), false, false
+	w.digest, w.loadedMicros, w.oldest, w.failed, w.rolesFailed = digest, loaded.UnixMicro(), oldest, false, false
 	return t, nil
 }
 
@@ -216,26 +225,4 @@ func (w *watch) scan(pipeline *pgconn.Pipeline, into ...any) error {
 			return err
 		}
 	}
-}
-
-// readCatalog follows a catalog that has no probe. A row that is not yet committed looks like a grave,
-// so their number may stay as it is while that row lives and dies between two ticks.
-type readCatalog struct {
-	digest, graves int64
-	// rose is set if the last tick found more graves, and writers were running at the tick after such a one.
-	rose    bool
-	writers []uint32
-}
-
-// stirred takes what the next tick found, and reports whether a row may have come since the last. Even
-// one that this tick saw may be gone by the time of the look.
-func (c *readCatalog) stirred(digest, graves int64, running []uint32) bool {
-	before := len(c.writers)
-	c.writers = slices.DeleteFunc(c.writers, func(id uint32) bool { return !slices.Contains(running, id) })
-	stirred := digest != c.digest || graves != 0 && (graves != c.graves || c.rose || len(c.writers) < before)
-	if c.rose {
-		c.writers = slices.Clone(running)
-	}
-	c.digest, c.graves, c.rose = digest, graves, graves > c.graves
-	return stirred
 }

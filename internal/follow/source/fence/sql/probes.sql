@@ -46,4 +46,4 @@ SELECT
       UNION ALL SELECT xmin, oid FROM pg_namespace WHERE nspname >= 'pg`'
       UNION ALL SELECT xmin, oid FROM pg_enum WHERE oid > 0
       UNION ALL SELECT xmin, oid FROM pg_publication WHERE oid > 0) rows)),
-  pg_conf_load_time()
+  pg_conf_load_time(), pg_snapshot_xmin(pg_current_snapshot())::xid

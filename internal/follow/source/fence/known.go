@@ -1,0 +1,82 @@
+package fence
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// A row that was altered or dropped leaves a grave too, for as long as the slot holds it. Its OID tells it
+// from one that came and went: a stamp has seen it alive, and so versions show all that became of it.
+// A catalog whose graves all have such OIDs has hidden nothing.
+
+// numbered is a catalog whose rows are identified by OIDs.
+type numbered struct {
+	name string
+	// identity is the column with those and index the one on it, if they are not the usual ones.
+	identity, index string
+	// since is the first release in which the rows have OIDs.
+	since int
+	// mover is the kind of version that changes if a known row takes another name or place for a while.
+	mover string
+}
+
+var numberedCatalogs = []numbered{
+	{name: "pg_policy"},
+	{name: "pg_inherits", identity: "inhrelid", index: "pg_inherits_relid_seqno_index", mover: kindRelation},
+	{name: "pg_auth_members", since: 16},
+	{name: "pg_cast"},
+	{name: "pg_opclass"},
+	{name: "pg_constraint"},
+	{name: "pg_proc", mover: kindName},
+	{name: "pg_operator", mover: kindName},
+	{name: "pg_collation", mover: kindName},
+}
+
+func (n numbered) statement(sql string) string {
+	return strings.NewReplacer("CATALOG", n.name, "IDENTITY", cmp.Or(n.identity, "oid"), "INDEX", cmp.Or(n.index, n.name+"_oid_index")).Replace(sql)
+}
+
+// readKnown gives the next catalog.Stamp.Known, in the transaction that read its versions.
+func readKnown(ctx context.Context, conn *pgx.Conn, before map[string]string) (map[string]string, error) {
+	var release int
+	if err := conn.QueryRow(ctx, "SELECT to_number(current_setting('server_version_num'), '999999')::int / 10000").Scan(&release); err != nil {
+		return nil, err
+	}
+	known := map[string]string{}
+	var batch pgx.Batch
+	for _, n := range numberedCatalogs {
+		if release >= n.since {
+			batch.Queue(n.statement(knownSQL), cmp.Or(before[n.name], "{}")).QueryRow(func(row pgx.Row) error {
+				var ids string
+				err := row.Scan(&ids)
+				known[n.name] = ids
+				return err
+			})
+		}
+	}
+	return known, conn.SendBatch(ctx, &batch).Close()
+}
+
+// explains reports whether a stamp knows all the graves of a catalog. changed is how the versions differ from it.
+func explains(ctx context.Context, conn *pgx.Conn, stamp *catalog.Stamp, changed changes, name string) (bool, error) {
+	i := slices.IndexFunc(numberedCatalogs, func(n numbered) bool { return n.name == name })
+	if i < 0 || stamp.Known[name] == "" {
+		return false, nil
+	}
+	n := numberedCatalogs[i]
+	if slices.ContainsFunc(changed[n.mover], func(name string) bool { _, was := stamp.Versions[n.mover+" "+name]; return was }) {
+		return false, nil
+	}
+	var strangers bool
+	err := conn.QueryRow(ctx, n.statement(strangersSQL), stamp.Known[name]).Scan(&strangers)
+	if err == nil && strangers { // That has cleared the graves that nobody needs.
+		err = conn.QueryRow(ctx, n.statement(strangersSQL), stamp.Known[name]).Scan(&strangers)
+	}
+	return !strangers, err
+}

@@ -1,0 +1,161 @@
+package fence
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+)
+
+const (
+	// A slot shows that it has let go of graves before it does so, while it writes itself to disk.
+	releaseWait = 100 * time.Millisecond
+	releasePoll = 2 * time.Millisecond
+	// ticksToClear is how many ticks see graves go once they may: one clears them, and the next lacks them.
+	ticksToClear = 2
+)
+
+// readCatalog follows a catalog that has no probe, by its rows and the number of its graves. That number
+// may stay as it is while a row lives and dies between two ticks, in two ways. The row may have been
+// counted already, since one that is not yet committed looks like a grave. Or an old grave may be cleared.
+type readCatalog struct {
+	digest, graves int64
+	// rose is set if the last tick found more graves, and writers were running at the tick after such a one.
+	rose    bool
+	writers []uint32
+
+	// floor is a transaction ID before which none of the graves was made, or zero. keepers is from the last tick.
+	floor   uint32
+	keepers []int64
+	// release is set while graves are being cleared.
+	release *release
+}
+
+// release is the time after whatever kept graves has changed.
+type release struct {
+	by time.Time
+	// oldest is the oldest transaction that was running, and ticks counts those since by.
+	oldest uint32
+	ticks  int
+	// renewed is set once a new session has cleared what it can.
+	renewed bool
+}
+
+// horizon is a row of sql/horizon.sql.
+type horizon struct {
+	Oldest  uint32
+	Keepers []int64
+}
+
+// stirred takes what the next tick found, and reports whether a row may have come since the last. Even
+// one that this tick saw may be gone by the time of the look. oldest was running at the last tick.
+func (c *readCatalog) stirred(digest, graves int64, running []uint32, oldest uint32) bool {
+	before := len(c.writers)
+	c.writers = slices.DeleteFunc(c.writers, func(id uint32) bool { return !slices.Contains(running, id) })
+	stirred := digest != c.digest || graves != 0 && (graves != c.graves || c.rose || len(c.writers) < before)
+	if c.rose {
+		c.writers = slices.Clone(running)
+	}
+	if c.graves == 0 {
+		c.floor, c.keepers, c.release = oldest, nil, nil
+	}
+	c.digest, c.graves, c.rose = digest, graves, graves > c.graves
+	return stirred
+}
+
+// clearing takes the horizon after a tick that found graves, and reports whether some may have gone since the last.
+func (c *readCatalog) clearing(h horizon, oldest uint32, now time.Time) bool {
+	kept := c.floor != 0 && h.Oldest != 0 && int32(h.Oldest-c.floor) <= 0
+	switch r := c.release; {
+	case !kept && c.keepers != nil && !slices.Equal(h.Keepers, c.keepers):
+		c.release = &release{by: now.Add(releaseWait), oldest: oldest}
+	case r == nil || now.Before(r.by):
+	case r.ticks > ticksToClear:
+		c.release = nil
+	default:
+		r.ticks++
+	}
+	c.keepers = h.Keepers
+	return c.release != nil
+}
+
+// clearing gives the places in readKinds of the catalogs whose old graves may be hiding a new one. It follows
+// a tick, and costs a query only while there are graves.
+func (w *watch) clearing(ctx context.Context) (places []int, err error) {
+	if !slices.ContainsFunc(w.read[:], func(c readCatalog) bool { return c.graves != 0 }) {
+		return nil, nil
+	}
+	rows, _ := w.conn.Query(ctx, horizonSQL)
+	horizons, err := pgx.CollectRows(rows, pgx.RowToStructByPos[horizon])
+	if err != nil {
+		return nil, err
+	}
+	for i, kind := range readKinds {
+		h := horizons[0]
+		if kind == kindSettings {
+			h = horizons[1]
+		}
+		if w.read[i].graves != 0 && w.read[i].clearing(h, w.oldest, time.Now()) {
+			places = append(places, i)
+		}
+	}
+	return places, nil
+}
+
+// review raises the alarm for each catalog whose graves are being cleared, unless all that matter have gone.
+// One that was made since the last tick cannot go, because the slot has not been confirmed past it.
+func (f *Fence) review(ctx context.Context, a *alarm) error {
+	places, err := f.watch.clearing(ctx)
+	for _, i := range places {
+		r := f.watch.read[i].release
+		if err == nil {
+			err = f.awaitRelease(ctx, a, readKinds[i], r)
+		}
+		if err != nil {
+			r.ticks = 0 // The next round comes here again.
+		}
+	}
+	return err
+}
+
+func (f *Fence) awaitRelease(ctx context.Context, a *alarm, kind string, r *release) error {
+	for {
+		late := !time.Now().Before(r.by)
+		if late && !r.renewed && r.oldest == f.watch.oldest {
+			if err := f.clearAfresh(ctx, []string{kind}); err != nil {
+				return err
+			}
+		}
+		r.renewed = late
+		found, err := f.watch.graves(ctx, f.account.catalog.Stamp, nil, nil, []string{kind})
+		if err != nil {
+			return err
+		}
+		if len(found) == 0 || late {
+			a.note(kind, len(found) > 0)
+			return nil
+		}
+		if err := wait.Sleep(ctx, releasePoll); err != nil {
+			return err
+		}
+	}
+}
+
+// clearAfresh has a new session scan for graves. An old one does not ask again what may be cleared until
+// the oldest running transaction has ended, so others could clear them at any time.
+func (f *Fence) clearAfresh(ctx context.Context, kinds []string) error {
+	f.pool.Reset()
+	conn, err := f.pool.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Release()
+	defer conn.Conn().Close(ctx) // Its settings are no use to others.
+	if _, err = conn.Exec(ctx, byIndex+";"+probesSQL); err == nil {
+		_, err = conn.Exec(ctx, gravesSQL, []uint32{}, kinds)
+	}
+	return err
+}
