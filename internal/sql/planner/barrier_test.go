@@ -77,3 +77,28 @@ func TestOnlyHarmlessConditionsGoBeforePolicy(t *testing.T) {
 		}
 	}
 }
+
+func TestFailingTimeTellsNothingOfAFunctionsRows(t *testing.T) {
+	db := sqltest.Open(t, `
+		CREATE TABLE cards (id int PRIMARY KEY, number int);
+		INSERT INTO cards VALUES (1, 7777);
+		CREATE FUNCTION note(guess int, day date) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER
+			AS $$ BEGIN IF EXISTS (SELECT FROM cards WHERE number > guess) THEN RETURN day IS NULL; END IF; RETURN false; END $$`)
+	for _, guess := range []string{"7776", "7777"} {
+		if got := outcome(db, "SELECT note($1, md5(now()::text)::date)", &guess); got[:2] != "22" {
+			t.Errorf("the guess %s gives %s, and not the argument's error", guess, got)
+		}
+	}
+}
+
+func TestProbeSparesNoRowOnWhichAHelperFails(t *testing.T) {
+	db := sqltest.Open(t, `
+		CREATE TABLE notes (id int PRIMARY KEY, owner int, parts int);
+		INSERT INTO notes VALUES (1, 1, 1), (2, 2, 0);
+		GRANT SELECT ON notes TO authenticated;
+		CREATE FUNCTION mine(owner int, parts int) RETURNS boolean LANGUAGE plpgsql STABLE
+			AS $$ DECLARE share int := 100 % parts; BEGIN RETURN owner = 1; END $$`)
+	if got := outcome(db, "SELECT id FROM notes WHERE mine(owner, parts)"); got != "22012" {
+		t.Errorf("got %s, want 22012", got)
+	}
+}

@@ -124,8 +124,18 @@ func shiftsTime(e *plan.Call) bool {
 	if kind := e.Func.Result.Kind(); kind != value.KindTimestampTZ && kind != value.KindTimestamp && kind != value.KindDate {
 		return false
 	}
+	foreign := func(arg Expr) bool {
+		switch arg := arg.(type) {
+		case *Time, *plan.Const:
+			return false
+		case *plan.Call:
+			return !shiftsTime(arg)
+		default:
+			return true
+		}
+	}
 	sum := Summarize(e)
-	return sum.Time && !sum.Input && !sum.Session && len(sum.Reads) == 0
+	return !slices.ContainsFunc(e.Args, foreign) && sum.Time && !sum.Input && !sum.Session && len(sum.Reads) == 0
 }
 
 func (safe failures) rel(r Rel) (found bool) {

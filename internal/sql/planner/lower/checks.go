@@ -5,13 +5,14 @@ import (
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // A condition that logical.After made needs the rows that pass it, and those on which its checks
 // fail, so that they are read and raise the error.
 //
-// Finding the second kind may take reading all rows. A guard, such as a RAISE or a NOT NULL, is worth that.
-// What may fail only on bad data, such as a division in a subquery, is like any condition that a probe spares a row.
+// Finding the second kind may take reading all rows. A guard, such as a RAISE or a NOT NULL, is worth that,
+// and so is an expression of the row. A subquery that may fail only on bad data, as by a division, is like any condition that a probe spares a row.
 
 func isChecked(e *plan.Case) bool { return len(e.Conditions) == 1 && logical.IsForce(e.Conditions[0]) }
 
@@ -31,12 +32,20 @@ func (p prober) checked(e *plan.Case) choice {
 		default:
 			if column, ok := p.column(fails(check)); ok {
 				failing = append(failing, probe{keys: []key{{column: column, values: []expr{logical.True}}}, rating: broad, exceptional: true})
-			} else if p.guardsRow(check) {
+			} else if p.guardsRow(check) || !sum.Subquery && failsOnValues(check) {
 				return anything()
 			}
 		}
 	}
 	return p.any([]choice{failing, passing})
+}
+
+// failsOnValues is MayFail, but for a whole row, which only a limit on its size can fail.
+func failsOnValues(e expr) bool {
+	if c, ok := e.(*plan.Call); ok && c.Func.Result.Base == value.BaseRecord {
+		return slices.ContainsFunc(c.Args, failsOnValues)
+	}
+	return logical.MayFail(e)
 }
 
 // unlessFailing keeps probes from raising the errors of their operands, which an earlier branch may
