@@ -3,7 +3,6 @@ package window
 import (
 	"container/list"
 	"runtime"
-	"slices"
 	"sync"
 )
 
@@ -15,29 +14,29 @@ import (
 const (
 	// Work is costly once it has made costlyBytes, and looks at its line again after each askEvery.
 	costlyBytes, askEvery = 64 << 10, 256 << 10
-	// A line lets work go on while what is ahead has made less than a workShare of the node's bound.
+	// A line's room is a workShare of the node's bound.
 	workShare = 8
-	// Work is expected to grow, so at first it counts as if only minPlaces fitted, or one for each core.
-	// That ends after reservedPauses of about a millisecond, so that mere computing holds up nobody.
-	minPlaces, reservedPauses = 16, 50
-	// The next modestPlaces after those may make half as much together, so that a few huge pieces of
-	// work hold up no everyday one.
-	modestPlaces = 32
+	// Half of that is shared out in minPlaces, or one for each core. Work that outgrows its place is large.
+	minPlaces = 32
+	// Work is expected to grow, so it has a whole place at first. After reservedPauses of about a
+	// millisecond it has only what it has made, so that mere computing holds up nobody.
+	reservedPauses = 50
+	// Once large work has half of the room, only the oldest leaders go on, as far as they fit in all of it.
+	leaders = 4
 )
 
 // line is costly work in progress, the oldest first.
 type line struct {
-	mu      sync.Mutex
-	tickets list.List
-	// room is what the work ahead may have made, and reserve what a ticket with a place counts for at least.
-	room, reserve int
+	mu          sync.Mutex
+	tickets     list.List
+	room, place int
 }
 
 // ticket is one call of Open or Advance, with all the plans that it tries.
 type ticket struct {
 	// These belong to the work.
 	line  *line
-	place *list.Element
+	entry *list.Element
 	// made is the bytes of all its passes. await is the first one's Await, or its Queue for a start.
 	made, pauses int
 	await        func(<-chan struct{}) error
@@ -47,7 +46,7 @@ type ticket struct {
 	// refused is set once it has given up waiting. No other plan waits again.
 	refused error
 
-	// The line's mu guards these, once it has a place.
+	// The line's mu guards these, once it is in line.
 	user     string
 	counted  int
 	reserved bool
@@ -66,8 +65,8 @@ func (p *Pass) enter(set *Set, kind work) {
 }
 
 func (p *Pass) leave() {
-	if t := &p.own; t.place != nil {
-		t.line.change(func() { t.line.tickets.Remove(t.place) })
+	if t := &p.own; t.entry != nil {
+		t.line.change(func() { t.line.tickets.Remove(t.entry) })
 	}
 	p.own = ticket{}
 }
@@ -76,14 +75,14 @@ func (p *Pass) leave() {
 func (p *Pass) Idle() { p.own.unreserve() }
 
 func (t *ticket) unreserve() {
-	if t.place != nil && t.reserved && !t.waiting {
+	if t.entry != nil && t.reserved && !t.waiting {
 		t.line.change(func() { t.reserved = false })
 	}
 }
 
 // paused is the Pause of a Pass's meter.
 func (p *Pass) paused() {
-	if t := p.ticket; t.place != nil {
+	if t := p.ticket; t.entry != nil {
 		if t.pauses++; t.pauses == reservedPauses {
 			t.unreserve()
 		}
@@ -95,15 +94,15 @@ func (p *Pass) paused() {
 
 // proceed returns once there is room for the work to go on. It fails if that cannot be waited for.
 func (t *ticket) proceed(nodeBytes int) error {
-	if nodeBytes == 0 || t.sharing > 0 || t.place == nil && t.made < costlyBytes {
+	if nodeBytes == 0 || t.sharing > 0 || t.entry == nil && t.made < costlyBytes {
 		return nil
 	}
 	l, admitted := t.line, make(chan struct{})
 	l.change(func() {
-		if t.counted, t.admitted = t.made, admitted; t.place == nil {
-			l.room = max(nodeBytes/workShare, 1)
-			l.reserve = l.room / max(minPlaces, runtime.GOMAXPROCS(0))
-			t.place, t.reserved = l.tickets.PushBack(t), true
+		if t.counted, t.admitted = t.made, admitted; t.entry == nil {
+			l.room = max(nodeBytes/workShare, 2)
+			l.place = max(l.room/2/max(minPlaces, runtime.GOMAXPROCS(0)), 1)
+			t.entry, t.reserved = l.tickets.PushBack(t), true
 		}
 	})
 	select {
@@ -120,32 +119,47 @@ func (t *ticket) proceed(nodeBytes int) error {
 	return errNodeFull
 }
 
-// change also admits those who then have room. A user has one piece of costly work at a time.
+// change also admits those who then have room.
 func (l *line) change(do func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	do()
-	var scratch [minPlaces + modestPlaces]string
-	users := scratch[:0]
-	for e, ahead, beyond := l.tickets.Front(), 0, 0; e != nil && beyond < modestPlaces; e = e.Next() {
-		t := e.Value.(*ticket)
-		if t.user != "" {
-			if slices.Contains(users, t.user) {
+	var scratch [minPlaces]*ticket
+	placed, allLarge := l.appendPlaced(scratch[:0]), 0
+	for _, t := range placed {
+		if t.counted > l.place {
+			allLarge += t.counted
+		}
+	}
+	rank, upToHere := 0, 0
+	for _, t := range placed {
+		if t.counted > l.place {
+			rank, upToHere = rank+1, upToHere+t.counted
+			if rank > 1 && allLarge > l.room/2 && (rank > leaders || upToHere > l.room) {
 				continue
 			}
-			users = append(users, t.user)
 		}
-		if ahead >= l.room {
-			beyond++
-		}
-		if t.admitted != nil && (beyond == 0 || t.counted < l.room/2/modestPlaces) {
+		if t.admitted != nil {
 			close(t.admitted)
 			t.admitted = nil
 		}
-		if t.reserved {
-			ahead += max(t.counted, l.reserve)
+	}
+}
+
+// appendPlaced appends the tickets that have a place. A user has one at most.
+func (l *line) appendPlaced(placed []*ticket) []*ticket {
+	users := map[string]bool{}
+	for e, taken := l.tickets.Front(), 0; e != nil && taken < l.room/2; e = e.Next() {
+		t := e.Value.(*ticket)
+		if users[t.user] {
+			continue
+		}
+		users[t.user] = t.user != ""
+		if placed = append(placed, t); t.reserved {
+			taken += l.place
 		} else {
-			ahead += t.counted
+			taken += min(t.counted, l.place)
 		}
 	}
+	return placed
 }

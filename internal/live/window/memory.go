@@ -136,7 +136,7 @@ const largeShare = 256
 // sets, so a user with a quarter of the node starts nothing more either.
 func (p *Pass) checkStart() error {
 	config, counts := p.set.config, &p.set.config.Counts
-	if bound := config.NodeBytes; bound > 0 && p.ticket.place == nil {
+	if bound := config.NodeBytes; bound > 0 && p.ticket.entry == nil {
 		own := p.set.bytes
 		if p.set.User != "" {
 			own = max(own, int(counts.ofUser(p.set.User).Load()))
