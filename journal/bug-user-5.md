@@ -8,4 +8,6 @@
 
 **Cost.** One more checkpoint for such a migration, and at most one for each `--history`. A peer that was down since before it takes a checkpoint in place of the log.
 
+**What failed.** Waiting for the store's horizon, which the engine's log holds back by up to 51 s more on a quiet database.
+
 **Test.** `TestTheRowsOfADroppedTableLeaveTheDisk`.

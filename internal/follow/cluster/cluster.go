@@ -116,7 +116,8 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 }
 
 func (c *Cluster) replicaOptions() replica.Options {
-	return replica.Options{MaxLogBytes: c.config.MaxLogBytes, Store: store.Options{Retain: c.config.Retain}}
+	tables := store.Options{Retain: c.config.Retain, MaxPastBytes: memoryLimit() / pastShare, ShareCatalogs: true}
+	return replica.Options{MaxLogBytes: c.config.MaxLogBytes, Store: tables}
 }
 
 // recover returns nil if the disk has nothing to use.

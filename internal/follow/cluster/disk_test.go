@@ -138,6 +138,7 @@ func TestTheRowsOfADroppedTableLeaveTheDisk(t *testing.T) {
 		return files
 	}
 	eventually(t, "the checkpoint and the log have the rows", func() bool { return holders() == 2 })
+	defer n.seen().tables.PinHead().Release() // The engine holds on to more than the history.
 	f.exec("DROP TABLE filler")
 	eventually(t, "no file has them", func() bool { return holders() == 0 })
 	history := n.seen().history

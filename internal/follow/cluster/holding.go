@@ -116,7 +116,11 @@ func (c *Cluster) useTables(h *holding, tables *store.Store, workers *sync.WaitG
 func (c *Cluster) apply(h *holding, tables *store.Store) error {
 	cursor := h.Cursor(tables.Head())
 	defer cursor.Close()
-	var applier replica.Applier
+	advance := func(commits []entry.Commit) {
+		c.consumer.Advance(commits)
+		c.metrics.commits.Add(float64(len(commits)))
+	}
+	applier := replica.Applier{Spill: advance}
 	replayed := c.newMeter("catching up with the log")
 	return cursor.Each(h.ctx, func(batches []*chain.Batch) error {
 		last := batches[len(batches)-1]
@@ -130,9 +134,8 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 		if err != nil {
 			return err
 		}
-		c.consumer.Advance(commits)
+		advance(commits)
 		h.applied.Store(uint64(last.Last.Position))
-		c.metrics.commits.Add(float64(len(commits)))
 		if h.caughtUp.Load() {
 			return nil
 		}

@@ -77,11 +77,14 @@ type TableChange struct {
 type Commit struct {
 	Position     lsn.Position
 	CommitMicros int64
-	// NowMicros is the greatest time of the primary's own commits so far, and the value of now() at this position.
+	// NowMicros is the value of now() at this position: the greatest time of the primary's own commits
+	// since its clock was last set back. A commit that sets it back reshapes every table.
 	NowMicros int64
 	// ElapsedMicros is a clock for the time between commits. It follows CommitMicros, and goes on when the
 	// primary's clock is set back. Only its differences on one node mean anything.
 	ElapsedMicros int64
+	// Floor is zero unless memory has run short. The commits up to it must then be let go, however recent.
+	Floor lsn.Position
 	// Catalog is the catalog after the commit. It is the same pointer until it changes.
 	Catalog *catalog.Catalog
 	// Changes names each row at most once, in no particular order. A change of key is a delete and

@@ -17,8 +17,11 @@ const maxMigrations = 4096
 
 // reshapes reports whether a commit is a migration: one that may change what queries mean.
 func reshapes(c *entry.Commit, before match.Mark) bool {
-	return c.Catalog != before.Catalog || len(c.Reshaped) > 0
+	return c.Catalog != before.Catalog || len(c.Reshaped) > 0 || setsBack(c, before)
 }
+
+// setsBack reports whether the database's clock was set back at a commit. Windows only wait for later times.
+func setsBack(c *entry.Commit, before match.Mark) bool { return c.NowMicros < before.NowMicros }
 
 // migration tells which plans such a commit bears on. For all others it is an ordinary commit.
 type migration struct {
@@ -37,13 +40,13 @@ func newMigrations() migrations {
 }
 
 // at compares the catalogs once, for all shards and runners.
-func (all migrations) at(c *entry.Commit, before *catalog.Catalog) *migration {
+func (all migrations) at(c *entry.Commit, mark match.Mark) *migration {
 	m := new(migration)
 	if earlier, ok, _ := all.recent.PeekOrAdd(c.Position, m); ok {
 		m = earlier
 	}
 	m.once.Do(func() {
-		reshaped := new(catalog.Doubt)
+		before, reshaped := mark.Catalog, &catalog.Doubt{Everyone: setsBack(c, mark)}
 		for _, t := range slices.Concat(before.Tables, c.Catalog.Tables) {
 			if _, found := slices.BinarySearch(c.Reshaped, t.ID); found {
 				reshaped.Names = append(reshaped.Names, t.Name)

@@ -16,7 +16,7 @@ import (
 // rows never meet an old policy, and no new window inherits from an old one.
 func (r *runner) reshape(c *entry.Commit) {
 	sc := r.scope
-	m := sc.epoch.migrations.at(c, sc.at.Catalog)
+	m := sc.epoch.migrations.at(c, sc.at)
 	held := map[*subscription]*shownResult{}
 	var stale []*subscription
 	for _, s := range sc.sessions {
@@ -25,7 +25,7 @@ func (r *runner) reshape(c *entry.Commit) {
 			case sub.deferred || !m.touches(sub.planned.reads):
 			case sub.parked():
 				stale = append(stale, sub)
-			case !r.survives(sub, c):
+			case setsBack(c, sc.at) || !r.survives(sub, c):
 				held[sub] = &shownResult{sub.view.snapshot(), sub.query.Columns}
 				stale = append(stale, sub)
 				sc.release(sub)

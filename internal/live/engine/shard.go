@@ -196,7 +196,7 @@ func (s *shard) releaseAll() { s.release(func(*scope) bool { return true }) }
 
 // releaseTouched releases the scopes that have yet to have a migration, and that it bears on.
 func (s *shard) releaseTouched(c *entry.Commit) {
-	m := s.epoch.migrations.at(c, s.at.Catalog)
+	m := s.epoch.migrations.at(c, s.at)
 	s.release(func(sc *scope) bool { return sc.at.Position < c.Position && m.touchesScope(sc) })
 }
 

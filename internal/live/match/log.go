@@ -74,7 +74,7 @@ func MarkOf(c *entry.Commit) Mark {
 	return Mark{Position: c.Position, CommitMicros: c.CommitMicros, NowMicros: c.NowMicros, ElapsedMicros: c.ElapsedMicros, Catalog: c.Catalog}
 }
 
-// NewLog starts a log after a commit. It keeps at least retain of the primary's time.
+// NewLog starts a log after a commit. It keeps at least retain of the primary's time, unless a commit's Floor forbids.
 func NewLog(start Mark, retain time.Duration) *Log {
 	return &Log{retain: retain, oldest: start, head: start}
 }
@@ -104,6 +104,9 @@ func (l *Log) grow(commits []entry.Commit, wanted lsn.Position) {
 		l.head, l.lasts[len(l.lasts)-1] = MarkOf(&commits[i]), commits[i].Position
 	}
 	l.trim(wanted)
+	for len(commits) > 0 && len(l.segments) > 1 && l.lasts[0] <= commits[len(commits)-1].Floor {
+		l.dropOldest()
+	}
 	if l.grown != nil {
 		close(l.grown)
 		l.grown = nil
@@ -140,7 +143,7 @@ func (l *Log) dropOldest() {
 
 func (l *Log) pack() {
 	if now := l.head.ElapsedMicros; now-l.packer.sinceMicros > l.retain.Microseconds()/slabLists {
-		l.packer = packer{sinceMicros: now}
+		l.packer.restart(now, l.oldest.ElapsedMicros)
 	}
 	for l.fresh = min(l.fresh, len(l.segments)); l.fresh > freshSegments; l.fresh-- {
 		if i := len(l.segments) - l.fresh; l.segments[i].ordinary() {

@@ -1,6 +1,8 @@
 package match
 
 import (
+	"maps"
+	"math"
 	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -19,6 +21,7 @@ type packed struct {
 	marks   []packedMark
 	changes []packedChange
 	slabs   []string
+	large   []*value.SharedRow
 }
 
 type packedMark struct {
@@ -32,12 +35,21 @@ type packedChange struct {
 	old, new packedRow
 }
 
-// packedRow is zero for no row.
+// packedRow is zero for no row. If its slab is inLarge, its offset is a place in packed.large.
 type packedRow struct{ slab, offset, size uint32 }
+
+const (
+	inLarge = math.MaxUint32
+	// Updates to a row of more than largeRowBytes share the values that they leave alone.
+	largeRowBytes = 16 << 10
+)
 
 func (p *packed) row(r packedRow) value.Row {
 	if r.size == 0 {
 		return ""
+	}
+	if r.slab == inLarge {
+		return p.large[r.offset].Row()
 	}
 	return value.Row(p.slabs[r.slab][r.offset:][:r.size])
 }
@@ -62,8 +74,21 @@ type Slabs func(catalog.TableID, value.Row) (slab string, offset int)
 type packer struct {
 	slabs   []string
 	numbers map[slabKey]uint32
+	// latest has the large rows that the last updates left, by the memory in which the next will name them.
+	latest map[slabKey]latestRow
 	// sinceMicros is the ElapsedMicros at which the list was started.
 	sinceMicros int64
+}
+
+type latestRow struct {
+	row         *value.SharedRow
+	sinceMicros int64
+}
+
+// restart begins another list of slabs, and forgets the large rows that were last updated before a time.
+func (p *packer) restart(nowMicros, keptMicros int64) {
+	maps.DeleteFunc(p.latest, func(_ slabKey, r latestRow) bool { return r.sinceMicros < keptMicros })
+	*p = packer{latest: p.latest, sinceMicros: nowMicros}
 }
 
 // slabKey tells slabs apart without reading them.
@@ -83,7 +108,7 @@ func (p *packer) pack(s *segment, slabs Slabs) *segment {
 		c := &s.commits[i]
 		out.marks[i] = packedMark{c.Position, c.CommitMicros, c.NowMicros, c.ElapsedMicros}
 		for _, change := range c.Changes {
-			out.changes = append(out.changes, packedChange{change.Table, change.Same, p.row(change.Table, change.Old, slabs), p.row(change.Table, change.New, slabs)})
+			out.changes = append(out.changes, p.change(out, change, slabs))
 		}
 	}
 	out.slabs = p.slabs
@@ -91,12 +116,32 @@ func (p *packer) pack(s *segment, slabs Slabs) *segment {
 	return &segment{contents: contents{packed: out, ends: s.ends}, bytes: s.bytes, indexes: indexes, entries: entries}
 }
 
+func keyOf(memory string) slabKey { return slabKey{unsafe.StringData(memory), len(memory)} }
+
+func (p *packer) change(out *packed, c entry.TableChange, slabs Slabs) packedChange {
+	if min(len(c.Old), len(c.New)) <= largeRowBytes {
+		return packedChange{c.Table, c.Same, p.row(c.Table, c.Old, slabs), p.row(c.Table, c.New, slabs)}
+	}
+	before := p.latest[keyOf(string(c.Old))].row
+	if delete(p.latest, keyOf(string(c.Old))); before == nil {
+		before = value.Unshared(c.Old)
+	}
+	after, _ := before.Next(c.New)
+	if p.latest == nil {
+		p.latest = map[slabKey]latestRow{}
+	}
+	p.latest[keyOf(string(c.New))] = latestRow{after, p.sinceMicros}
+	first := uint32(len(out.large))
+	out.large = append(out.large, before, after)
+	return packedChange{c.Table, c.Same, packedRow{inLarge, first, uint32(len(c.Old))}, packedRow{inLarge, first + 1, uint32(len(c.New))}}
+}
+
 func (p *packer) row(table catalog.TableID, row value.Row, slabs Slabs) packedRow {
 	if row == "" {
 		return packedRow{}
 	}
 	slab, offset := slabs(table, row)
-	key := slabKey{unsafe.StringData(slab), len(slab)}
+	key := keyOf(slab)
 	number, listed := p.numbers[key]
 	if !listed {
 		if p.numbers == nil {

@@ -174,10 +174,13 @@ func JoinCells(cells []string) Row {
 		end += len(cell)
 		dst = binary.LittleEndian.AppendUint32(dst, uint32(end))[:len(dst)+offsetBytes]
 	}
+	var row strings.Builder
+	row.Grow(len(dst) + size)
+	row.Write(dst)
 	for _, cell := range cells {
-		dst = append(dst, cell...)
+		row.WriteString(cell)
 	}
-	return Row(dst)
+	return Row(row.String())
 }
 
 // UnchangedCell is the cell that holds Unchanged.

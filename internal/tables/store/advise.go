@@ -25,10 +25,6 @@ const (
 	shortRows  = 16 * patientRows
 	shortShare = 8
 
-	// Automatic indexes may take budgetBytes and half of the rows' bytes. As each one slows writes,
-	// a table has at most maxAutomatic.
-	budgetBytes  = 256 << 20
-	maxAutomatic = 12
 	// An automatic index is dropped when it was not read for unusedSeconds, or for crowdedSeconds
 	// if another needs its room.
 	unusedSeconds  = 3600
@@ -122,18 +118,6 @@ func (s *Store) demandIndex(v *view, r *access.Range, request *access.Request) <
 		return s.startBuild(v, columns, request.Derived)
 	}
 	return nil
-}
-
-// hasRoom reports whether an automatic index fits the budget. The writer's lock is held.
-func (s *Store) hasRoom(v *view, ix *index) bool {
-	room := budgetBytes - ix.rowBytes*v.rows.Load()
-	for _, other := range s.schema.Load().views {
-		room += other.rowBytes.Load() / 2
-		for _, automatic := range other.automatic() {
-			room -= automatic.rowBytes * other.rows.Load()
-		}
-	}
-	return room >= 0 && len(v.automatic()) < maxAutomatic && v.allowsDerived(ix)
 }
 
 // dropIdleIndexes drops the automatic indexes that were not read for some time. The writer's lock is held.

@@ -30,11 +30,12 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	}
 	commit := entry.Commit{Position: e.Position, CommitMicros: e.CommitMicros, Catalog: tx.schema.catalog}
 	commit.Changes = tx.roomForChanges()
-	if commit.NowMicros = s.NowMicros(); !e.Replicated {
-		commit.NowMicros = max(commit.NowMicros, e.CommitMicros)
+	if commit.NowMicros = s.NowMicros(); movesClock(e, commit.NowMicros) {
+		commit.NowMicros = e.CommitMicros
 	}
-	if tx.schema != before || len(tx.sliced) > 0 {
-		commit.Reshaped = reshaped(before, tx.schema, tx.sliced)
+	if setBack := commit.NowMicros < s.NowMicros(); setBack || tx.schema != before || len(tx.sliced) > 0 {
+		// All that is derived from the time takes it to go forward.
+		commit.Reshaped = reshaped(before, tx.schema, func(id catalog.TableID) bool { return setBack || slices.Contains(tx.sliced, id) })
 	}
 	if tx.schema.catalog != before.catalog && tx.schema.lacksTableOf(before) {
 		s.removal.Store(uint64(e.Position))
@@ -53,7 +54,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	s.nowMicros.Store(commit.NowMicros)
 	s.head.Store(uint64(e.Position))
 	s.vacuum(e, max(tx.ops, tx.supersededBytes/opBytes))
-	commit.ElapsedMicros = s.history.elapsed
+	commit.ElapsedMicros, commit.Floor = s.history.elapsed, s.history.floor
 	return commit, nil
 }
 
@@ -73,7 +74,8 @@ func (s *Store) write(d *draft) *view {
 	if old := tx.before.views[d.table]; old == nil || old.table != v.table {
 		horizon = tx.position // No earlier position has the table, so its entries need no intervals.
 	}
-	v.write(d.changes, tx.position, horizon, &tx.scratch)
+	tx.sharedBytes += v.writeVersions(d.changes, tx.position, horizon)
+	s.writeIndexes(v, d.changes, horizon)
 	v.tally = d.tally
 	return v
 }
@@ -90,11 +92,14 @@ func (s *Store) publish(since lsn.Position) {
 // transaction works out what an entry does. Apart from slices, that changes nothing that is shared.
 // Its memory is reused from one entry to the next.
 type transaction struct {
+	shareCatalogs bool
+
 	position lsn.Position
 	// These are the schemas before the entry, at the last write, and after the ops so far.
 	before, base, schema *schema
 	sliced               []catalog.TableID
 	ops, supersededBytes int
+	sharedBytes          int // the part of supersededBytes that takes no memory
 	drafts               []draft
 	scratch              batch
 	sides                []uint32              // the change that each row of each op belongs to
@@ -119,7 +124,7 @@ type draft struct {
 
 func (tx *transaction) begin(before *schema, position lsn.Position) {
 	tx.before, tx.base, tx.schema, tx.position = before, before, before, position
-	tx.sliced, tx.ops, tx.supersededBytes = nil, 0, 0
+	tx.sliced, tx.ops, tx.supersededBytes, tx.sharedBytes = nil, 0, 0, 0
 }
 
 func (tx *transaction) end() {
@@ -127,7 +132,7 @@ func (tx *transaction) end() {
 		d := &tx.drafts[i]
 		d.ops, d.changes, d.bytes = recycle(d.ops), recycle(d.changes), 0
 	}
-	if cap(tx.scratch.entries) > 2*recycledItems {
+	if cap(tx.scratch.entries) > 2*recycledItems || cap(tx.scratch.text) > recycledItems*longKeyBytes {
 		tx.scratch = batch{}
 	}
 	tx.drafts, tx.sides, tx.whole = tx.drafts[:0], recycle(tx.sides), recycle(tx.whole)
@@ -246,9 +251,16 @@ func (tx *transaction) replace(v *view) {
 }
 
 func (tx *transaction) setCatalog(c *catalog.Catalog) error {
+	if tx.shareCatalogs {
+		c = c.Sharing(tx.schema.catalog)
+	}
 	views := make(map[catalog.TableID]*view, len(c.Tables))
 	for _, definition := range c.Tables {
 		old := tx.schema.views[definition.ID]
+		if old != nil && old.definition == definition {
+			views[definition.ID] = old
+			continue
+		}
 		v, err := newView(definition, old)
 		if err == nil && old != nil && v.table != old.table {
 			err = tx.reinsert(tx.draft(definition.ID))
@@ -294,7 +306,7 @@ func (tx *transaction) insertAll(d *draft) {
 	d.changes = nil
 }
 
-// roomChanges is the number of changes that small commits allocate together.
+// roomChanges is the number of changes that small commits allocate together. Each keeps the rows of all alive.
 const roomChanges = 1024
 
 // roomForChanges gives an empty slice that can take the changes of all drafts.
@@ -305,7 +317,7 @@ func (tx *transaction) roomForChanges() (room []entry.TableChange) {
 			count += len(d.changes)
 		}
 	}
-	if count > roomChanges/8 {
+	if count > roomChanges/8 || slices.ContainsFunc(tx.drafts, draft.hasLargeRow) {
 		return make([]entry.TableChange, 0, count)
 	}
 	if count > len(tx.room) {
@@ -313,6 +325,15 @@ func (tx *transaction) roomForChanges() (room []entry.TableChange) {
 	}
 	room, tx.room = tx.room[:0:count], tx.room[count:]
 	return room
+}
+
+func (d draft) hasLargeRow() bool {
+	for i := range d.changes {
+		if max(len(d.changes[i].old), len(d.changes[i].new)) > loneBytes {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *draft) supersededBytes() (bytes int) {
@@ -330,9 +351,9 @@ func (d *draft) appendChanges(dst []entry.TableChange) []entry.TableChange {
 }
 
 // reshaped lists, in order, the tables whose rows differ between two schemas by more than changes.
-func reshaped(before, after *schema, sliced []catalog.TableID) (tables []catalog.TableID) {
+func reshaped(before, after *schema, unlisted func(catalog.TableID) bool) (tables []catalog.TableID) {
 	for id, old := range before.views {
-		if v := after.views[id]; v == nil || !v.sameShape(old) || v.definition.Queried() && slices.Contains(sliced, id) {
+		if v := after.views[id]; v == nil || !v.sameShape(old) || v.definition.Queried() && unlisted(id) {
 			tables = append(tables, id)
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -14,9 +15,8 @@ const (
 	inlineRows = 4096
 	// A build catches up beside the writer until it has missed at most lastEdits.
 	lastEdits = 512
-	// The size of an entry is estimated as entryBytes more than the mean key of sampleRows.
+	// An automatic index is not begun if the keys of its first sampleRows show that it will not fit.
 	sampleRows = 256
-	entryBytes = 10
 )
 
 // build is an index in the making. It is filled as of one position, while the writer collects the
@@ -27,6 +27,8 @@ type build struct {
 	// These are guarded by the writer's lock.
 	missed      []tree.Entry
 	interrupted bool
+	// room is what the budget had left when the build began.
+	room int64
 }
 
 // followCatalog drops and builds indexes for a schema that is about to be committed at a position.
@@ -44,7 +46,7 @@ func (s *Store) followCatalog(before, after *schema, at lsn.Position) {
 			case v.hasIndex(columns):
 			case v.rows.Load() <= inlineRows:
 				ix := newIndex(v, columns)
-				ix.fill(v, s.horizon, at)
+				ix.fill(v, s.horizon, at, math.MaxInt64)
 				v.addIndex(ix)
 			default:
 				v.advising.Lock()
@@ -102,7 +104,7 @@ func (s *Store) startsAgain(b *build) bool {
 	if !b.interrupted {
 		return false
 	}
-	b.index.tree, b.interrupted = tree.New(), false
+	b.index.tree, b.index.weight, b.interrupted = tree.New(), weight{}, false
 	return true
 }
 
@@ -114,11 +116,23 @@ func (s *Store) run(b *build, v *view) {
 		return
 	}
 	defer pin.Release()
-	b.index.fill(v, pin.Position(), at)
+	if !b.index.fill(v, pin.Position(), at, b.room) {
+		s.abandon(b, v)
+		return
+	}
 	for missed := s.finish(b, v, pin); missed != nil; missed = s.finish(b, v, pin) {
 		tree.Sort(missed)
 		b.index.tree.Apply(missed, pin.Position())
 	}
+}
+
+func (s *Store) abandon(b *build, v *view) {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	if v.building == b {
+		v.building, b.missed = nil, nil
+	}
+	s.dropIdleIndexes(crowdedSeconds) // The next attempt may then fit.
 }
 
 // admit starts collecting edits for a build. It gives the table's current view, a pin on the
@@ -130,12 +144,13 @@ func (s *Store) admit(b *build, asked *view) (*view, *Pin, lsn.Position) {
 	if v == nil || v.table != asked.table || !v.canKeep(b.index) || v.hasIndex(b.index.columns) {
 		return nil, nil, 0
 	}
-	if !v.declares(b.index.columns) {
+	if b.index.budgeted, b.room = !v.declares(b.index.columns), math.MaxInt64; b.index.budgeted {
 		if b.index.measure(v, s.Head()); !s.hasRoom(v, b.index) {
 			if s.dropIdleIndexes(crowdedSeconds); !s.hasRoom(v, b.index) {
 				return nil, nil, 0
 			}
 		}
+		b.room = s.room()
 	}
 	v.building = b
 	s.pinning.Lock()
@@ -150,7 +165,8 @@ func (s *Store) finish(b *build, v *view, pin *Pin) (missed []tree.Entry) {
 	if v.building != b {
 		return nil
 	}
-	if missed, b.missed = b.missed, nil; len(missed) > lastEdits {
+	missed, b.missed = b.missed, nil
+	if b.index.weight.count(missed, s.Head(), s.horizon); len(missed) > lastEdits {
 		return missed
 	}
 	tree.Sort(missed)
@@ -171,8 +187,8 @@ func (ix *index) measure(v *view, at lsn.Position) {
 	ix.rowBytes = int64(entryBytes + len(keys)/max(rows, 1))
 }
 
-// fill gives an empty index the entries for every position from horizon to at.
-func (ix *index) fill(v *view, horizon, at lsn.Position) {
+// fill gives an empty index the entries for every position from horizon to at, unless they weigh more than room.
+func (ix *index) fill(v *view, horizon, at lsn.Position, room int64) (fits bool) {
 	lives := make([]life, 0, v.rows.Load())
 	v.primary.tree.Entries(horizon, func(e tree.Entry) {
 		if e.End > at {
@@ -182,9 +198,19 @@ func (ix *index) fill(v *view, horizon, at lsn.Position) {
 			lives = append(lives, life{e.Slot, e.End})
 		}
 	})
-	entries := gather(len(lives), lives, &batch{}, func(lives []life, b *batch, i int) { ix.addHistory(b, v, lives[i], horizon, at) })
+	left := newAllowance(room)
+	entries := gather(len(lives), lives, &batch{}, func(lives []life, b *batch, i int) {
+		if first := len(b.entries); !left.spent() {
+			ix.addHistory(b, v, lives[i], horizon, at)
+			left.spend(b.entries[first:])
+		}
+	})
+	if ix.weight.count(entries, at, horizon); left.spent() || ix.weight.bytes > room {
+		return false
+	}
 	tree.Sort(entries)
 	ix.tree.Apply(entries, horizon)
+	return true
 }
 
 // life is a row's slot, and the position at which the row was deleted.

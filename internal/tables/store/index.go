@@ -25,8 +25,11 @@ type index struct {
 	formulas []*access.Formula
 	reads    []int
 
-	usedAt   atomic.Int64 // Store.seconds at the last read
-	rowBytes int64        // the estimated size of an entry, in an automatic index
+	usedAt atomic.Int64 // Store.seconds at the last read
+	// budgeted is set if the index was built because reads wanted it. rowBytes is then a sample's size of an entry.
+	budgeted bool
+	rowBytes int64
+	weight   weight
 }
 
 func newIndex(v *view, columns []value.Order) *index {

@@ -2,6 +2,8 @@ package store
 
 import (
 	"encoding/binary"
+	"strings"
+	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -49,7 +51,7 @@ func (p place) size() int    { return int(p % maxSlabBytes) }
 // its other rows are out of reach, so its number is used again.
 type slabs struct {
 	// blocks is all that readers use.
-	blocks pool[[]byte]
+	blocks pool[block]
 
 	usage []slabUsage // by number
 	// byBoundary lists the slabs of the full size, for Store.Slab.
@@ -62,6 +64,13 @@ type slabs struct {
 	retired                 queue[retiredSlab]
 }
 
+// block is a slab's memory. That of a lone row has only its header, since the row may later be held in
+// less memory, while readers look at it.
+type block struct {
+	bytes []byte
+	lone  atomic.Pointer[value.SharedRow]
+}
+
 // slabUsage counts the bytes of a slab's rows, with their headers. It is zero for a retired slab.
 type slabUsage struct{ current, used int }
 
@@ -71,21 +80,31 @@ type retiredSlab struct {
 }
 
 func (s *slabs) row(p place) value.Row {
-	block := (*s.blocks.at(p.slab()))[p.offset()+headerBytes:]
-	if p.size() > 0 {
-		block = block[:p.size()]
+	b := s.blocks.at(p.slab())
+	if p.size() == 0 {
+		return b.lone.Load().Row()
 	}
-	return value.Row(tree.Borrow(block))
+	return value.Row(tree.Borrow(b.bytes[p.offset()+headerBytes:][:p.size()]))
 }
 
-func (s *slabs) header(p place) *header { return (*header)((*s.blocks.at(p.slab()))[p.offset():]) }
+// share makes a superseded lone row use the large values of the one before it, and gives the bytes that this saves.
+func (s *slabs) share(p, before place) (bytes int) {
+	if p.size() > 0 || before.size() > 0 {
+		return 0
+	}
+	row, bytes := s.blocks.at(before.slab()).lone.Load().Next(s.row(p))
+	s.blocks.at(p.slab()).lone.Store(row)
+	return bytes
+}
+
+func (s *slabs) header(p place) *header { return (*header)(s.blocks.at(p.slab()).bytes[p.offset():]) }
 
 // reserve makes room for a row, which put must then fill.
 func (s *slabs) reserve(rowBytes int) place {
 	var number uint32
 	bytes := headerBytes + rowBytes
 	if rowBytes > loneBytes {
-		number, rowBytes = s.add(bytes), 0
+		number, rowBytes = s.add(headerBytes), 0
 	} else {
 		if s.room < bytes {
 			s.room = min(max(s.currentBytes/4, minSlabBytes, bytes), maxSlabBytes)
@@ -102,19 +121,24 @@ func (s *slabs) reserve(rowBytes int) place {
 
 func (s *slabs) add(bytes int) (number uint32) {
 	number = s.blocks.take()
-	if *s.blocks.at(number) = make([]byte, bytes); int(number) == len(s.usage) {
+	if s.blocks.at(number).bytes = make([]byte, bytes); int(number) == len(s.usage) {
 		s.usage = append(s.usage, slabUsage{})
 	}
-	s.list(*s.blocks.at(number))
+	s.list(s.blocks.at(number).bytes)
 	return number
 }
 
 // put copies a version's row to its place, and gives the copy. Different places may be put at once.
 func (s *slabs) put(p place, version uint32, row value.Row) value.Row {
-	record := (*s.blocks.at(p.slab()))[p.offset():]
+	b := s.blocks.at(p.slab())
+	record := b.bytes[p.offset():]
 	binary.LittleEndian.PutUint32(record, version)
 	binary.LittleEndian.PutUint16(record[4:], uint16(p.size()))
-	copy(record[headerBytes:], row)
+	if p.size() == 0 {
+		b.lone.Store(value.Unshared(value.Row(strings.Clone(string(row)))))
+	} else {
+		copy(record[headerBytes:], row)
+	}
 	return s.row(p)
 }
 
@@ -166,8 +190,10 @@ func (s *slabs) release(horizon lsn.Position) {
 		if !found {
 			return
 		}
-		s.unlist(*s.blocks.at(r.number))
-		*s.blocks.at(r.number) = nil
+		b := s.blocks.at(r.number)
+		s.unlist(b.bytes)
+		b.bytes = nil
+		b.lone.Store(nil)
 		s.blocks.give(r.number)
 	}
 }

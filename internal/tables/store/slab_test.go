@@ -13,7 +13,10 @@ import (
 // heldBytes is the memory of all slabs that the table still points to, retired ones included.
 func heldBytes(s *slabs) (bytes int) {
 	for number := range s.blocks.used {
-		bytes += len(*s.blocks.at(number))
+		b := s.blocks.at(number)
+		if bytes += len(b.bytes); b.lone.Load() != nil {
+			bytes += len(b.lone.Load().Row())
+		}
 	}
 	return bytes
 }

@@ -25,14 +25,20 @@ import (
 type Options struct {
 	// Retain is how far back, by commit time, positions stay readable without a pin.
 	Retain time.Duration
+	// MaxPastBytes, unless it is zero, bounds what replaced rows take. Past it, less than Retain is kept.
+	MaxPastBytes int64
+	// ShareCatalogs is for catalogs that were each decoded whole. The store then keeps an equal one in its
+	// place, which shares what is unchanged with the one before.
+	ShareCatalogs bool
 }
 
 // Store is a database's tables and catalog over a range of positions.
 type Store struct {
 	head      atomic.Uint64
 	nowMicros atomic.Int64
-	removal   atomic.Uint64          // see LastRemoval
-	schema    atomic.Pointer[schema] // the newest
+	// These are for LastRemoval and Retained.
+	removal, retained atomic.Uint64
+	schema            atomic.Pointer[schema] // the newest
 	// seconds is history's clock, for readers to mark the indexes that they use.
 	seconds atomic.Int64
 
@@ -45,8 +51,9 @@ type Store struct {
 	history    history
 	tx         transaction
 	prefetcher prefetcher
-	wasteBytes int // a field so that tests can move rows all the time
-	wholeBytes int // and write small entries in slices
+	wasteBytes int   // a field so that tests can move rows all the time
+	wholeBytes int   // and write small entries in slices
+	indexBytes int64 // and crowd automatic indexes
 	// builder admits one background build at a time, which bounds their working memory.
 	builder sync.Mutex
 }
@@ -62,8 +69,10 @@ func newStore(first *schema, nowMicros int64, options Options) *Store {
 		horizon:    first.since,
 		wasteBytes: wasteBytes,
 		wholeBytes: wholeBytes,
-		history:    history{retainMicros: options.Retain.Microseconds(), base: mark{position: first.since, nowMicros: nowMicros}},
+		indexBytes: budgetBytes,
+		history:    history{retainMicros: options.Retain.Microseconds(), maxBytes: options.MaxPastBytes, base: mark{position: first.since, nowMicros: nowMicros}},
 	}
+	s.tx.shareCatalogs = options.ShareCatalogs
 	s.schema.Store(first)
 	s.nowMicros.Store(nowMicros)
 	s.head.Store(uint64(first.since))
@@ -78,6 +87,9 @@ func (s *Store) NowMicros() int64 { return s.nowMicros.Load() }
 
 // LastRemoval is the last commit at which a migration took a table's rows away, or zero.
 func (s *Store) LastRemoval() lsn.Position { return lsn.Position(s.removal.Load()) }
+
+// Retained is the position at which the history begins. Pins may keep older ones readable.
+func (s *Store) Retained() lsn.Position { return lsn.Position(s.retained.Load()) }
 
 // nowAt is the NowMicros of a pinned position. It waits for the writer.
 func (s *Store) nowAt(p lsn.Position) int64 {

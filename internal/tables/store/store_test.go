@@ -116,7 +116,7 @@ func TestRetention(t *testing.T) {
 	oldest(30)
 	commitAt(t, s, 80, 65*time.Second)
 	oldest(60)
-	if s.NowMicros() != 301e6 {
+	if s.NowMicros() != 65e6 {
 		t.Errorf("now is %d", s.NowMicros())
 	}
 }

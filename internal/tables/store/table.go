@@ -61,11 +61,15 @@ func (t *table) startIndexes(v *view) {
 
 func (t *table) indexList() []*index { return *t.indexes.Load() }
 
-// write makes changes visible to positions from at on.
-func (v *view) write(changes []change, at, horizon lsn.Position, scratch *batch) {
-	v.writeVersions(changes, at, horizon)
+// writeIndexes makes changes, whose versions are written, visible from the transaction's position on.
+func (s *Store) writeIndexes(v *view, changes []change, horizon lsn.Position) {
+	at := s.tx.position
 	for _, ix := range v.indexList() {
-		edits := ix.edits(v, changes, at, scratch)
+		edits := ix.edits(v, changes, at, &s.tx.scratch)
+		if s.outgrows(v, ix, edits) {
+			v.dropIndexes(func(other *index) bool { return other == ix })
+			continue
+		}
 		tree.Sort(edits)
 		ix.tree.Apply(edits, horizon)
 	}

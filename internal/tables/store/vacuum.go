@@ -1,6 +1,11 @@
 package store
 
 import (
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 )
@@ -20,6 +25,11 @@ const (
 	// A commit time that is this far before the last one is a clock that was set back, rather than
 	// two commits out of order.
 	setBackMicros = 1_000_000
+	// pastOpBytes is about what the history keeps for an op, beside its old row.
+	pastOpBytes = 64
+	// A commit counts for at most this fraction of Options.MaxPastBytes. One huge commit had to fit anyway,
+	// and its readers need time.
+	leastCommits = 4
 	// Superseded rows may take one part in wasteShare of what current ones do, and wasteBytes more.
 	// With less, the rows of a busy table would be moved again and again just before they are replaced.
 	wasteShare = 6
@@ -35,13 +45,19 @@ type history struct {
 	recent queue[mark]
 	base   mark
 
+	// bytes adds up what the commits have superseded, if there is a maxBytes. floor is where that bound
+	// last made the history begin.
+	bytes, maxBytes int64
+	floor           lsn.Position
+	warnings        rate.Sometimes
+
 	owedOps   int
 	lastRound int64
 }
 
 type mark struct {
-	position           lsn.Position
-	elapsed, nowMicros int64
+	position                  lsn.Position
+	elapsed, nowMicros, bytes int64
 }
 
 // last is the newest commit that passes a test, which all older ones must pass too.
@@ -52,9 +68,19 @@ func (h *history) last(test func(mark) bool) mark {
 	return h.base
 }
 
-// retained is the commit that was current when the retained time began.
+// retained is the commit that was current when the retained time began, or a later one if the rows that
+// were replaced since then take too much memory.
 func (h *history) retained() lsn.Position {
-	return h.last(func(m mark) bool { return h.elapsed-m.elapsed >= h.retainMicros }).position
+	first := h.last(func(m mark) bool { return h.elapsed-m.elapsed >= h.retainMicros })
+	if h.bytes-first.bytes > h.maxBytes {
+		first = h.last(func(m mark) bool { return h.bytes-m.bytes > h.maxBytes })
+		h.floor, h.warnings.Interval = first.position, time.Minute
+		h.warnings.Do(func() {
+			slog.Warn("replaced rows take too much memory, so clients can resume for less than --history",
+				"kept", time.Duration(h.elapsed-first.elapsed)*time.Microsecond, "mib", h.maxBytes>>20)
+		})
+	}
+	return first.position
 }
 
 func (h *history) forget(horizon lsn.Position) {
@@ -67,11 +93,18 @@ func (h *history) forget(horizon lsn.Position) {
 	}
 }
 
-func (h *history) record(e *entry.Entry, nowMicros int64, ops int) {
-	if step := e.CommitMicros - h.lastMicros; !e.Replicated && (step > 0 || step < -setBackMicros) {
-		h.elapsed, h.lastMicros = h.elapsed+max(step, 0), e.CommitMicros
+// movesClock reports whether a commit's time takes the place of the last.
+func movesClock(e *entry.Entry, lastMicros int64) bool {
+	step := e.CommitMicros - lastMicros
+	return !e.Replicated && (step > 0 || step < -setBackMicros)
+}
+
+func (h *history) record(e *entry.Entry, nowMicros int64, ops int, bytes int64) {
+	if movesClock(e, h.lastMicros) {
+		h.elapsed, h.lastMicros = h.elapsed+max(e.CommitMicros-h.lastMicros, 0), e.CommitMicros
 	}
-	h.recent.push(mark{e.Position, h.elapsed, nowMicros})
+	h.bytes += min(bytes, h.maxBytes/leastCommits)
+	h.recent.push(mark{e.Position, h.elapsed, nowMicros, h.bytes})
 	h.owedOps += 1 + ops
 }
 
@@ -87,7 +120,7 @@ func (h *history) round() (ops int) {
 
 // vacuum moves the horizon after a commit, and frees a bounded part of what lies behind it.
 func (s *Store) vacuum(e *entry.Entry, commitOps int) {
-	s.history.record(e, s.NowMicros(), commitOps)
+	s.history.record(e, s.NowMicros(), commitOps, int64(s.tx.supersededBytes-s.tx.sharedBytes+s.tx.ops*pastOpBytes))
 	ops := s.history.round()
 	if ops == 0 {
 		return
@@ -143,6 +176,7 @@ func (s *Store) moveHorizon() {
 	s.pinning.Lock()
 	defer s.pinning.Unlock()
 	horizon := s.history.retained()
+	s.retained.Store(uint64(horizon))
 	for pin := range s.pins {
 		horizon = min(horizon, pin.Position())
 	}

@@ -79,8 +79,9 @@ type retirement struct {
 }
 
 // writeVersions puts the new rows in their slots, and leaves the store's copies in changes. Only
-// taking numbers and places is sequential, as the rest waits for cache misses.
-func (t *table) writeVersions(changes []change, at, horizon lsn.Position) {
+// taking numbers and places is sequential, as the rest waits for cache misses. It gives the bytes of
+// the old rows that they share with older ones.
+func (t *table) writeVersions(changes []change, at, horizon lsn.Position) (sharedBytes int) {
 	var rows, bytes int
 	for i := range changes {
 		c := &changes[i]
@@ -99,11 +100,25 @@ func (t *table) writeVersions(changes []change, at, horizon lsn.Position) {
 		}
 		if c.old != "" {
 			t.slabs.supersede(c.oldPlace, at)
+			sharedBytes += t.share(c, horizon)
 		}
 	}
 	t.rows.Add(int64(rows))
 	t.rowBytes.Add(int64(bytes))
 	inPieces(len(changes), versionWrite{t, changes, at, horizon}, versionWrite.run)
+	return sharedBytes
+}
+
+// share keeps a large value that updates leave alone from being held once for each of them.
+func (t *table) share(c *change, horizon lsn.Position) (bytes int) {
+	if c.oldPlace.size() > 0 {
+		return 0
+	}
+	old := t.versions.at(c.oldVersion)
+	if old.older == none || old.begin() <= horizon {
+		return 0
+	}
+	return t.slabs.share(c.oldPlace, place(t.versions.at(old.older).place.Load()))
 }
 
 type versionWrite struct {

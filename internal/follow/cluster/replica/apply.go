@@ -15,14 +15,33 @@ var ErrDiverged = errors.New("the log does not fit the tables")
 
 // Applier applies batches to tables. The zero Applier is ready to use.
 type Applier struct {
+	// Spill, if set, takes the commits so far whenever their rows pass spillBytes. A few bytes of log can
+	// change a large row, so the size of a batch says little.
+	Spill func([]entry.Commit)
+
 	arena   entry.Arena
 	commits []entry.Commit
+	bytes   int
 }
 
-// Apply applies batches that continue from the head of the tables. The next call reuses the slice.
-func (a *Applier) Apply(tables *store.Store, batches []*chain.Batch) ([]entry.Commit, error) {
+const spillBytes = 16 << 20
+
+func (a *Applier) reset() {
 	clear(a.commits)
-	a.commits = a.commits[:0]
+	a.commits, a.bytes = a.commits[:0], 0
+}
+
+func (a *Applier) add(commit entry.Commit) {
+	a.commits = append(a.commits, commit)
+	for i := range commit.Changes {
+		a.bytes += len(commit.Changes[i].New)
+	}
+}
+
+// Apply applies batches that continue from the head of the tables, and gives the commits that were not
+// spilled. The next call reuses the slice.
+func (a *Applier) Apply(tables *store.Store, batches []*chain.Batch) ([]entry.Commit, error) {
+	a.reset()
 	for _, batch := range batches {
 		if err := a.apply(tables, batch); errors.Is(err, spool.ErrDisk) {
 			return nil, err
@@ -49,11 +68,15 @@ func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
 		if i%store.PrefetchEntries == 0 {
 			tables.Prefetch(entries[i:min(i+store.PrefetchEntries, len(entries))])
 		}
+		if a.Spill != nil && a.bytes > spillBytes {
+			a.Spill(a.commits)
+			a.reset()
+		}
 		commit, err := tables.Apply(e)
 		if err != nil {
 			return err
 		}
-		a.commits = append(a.commits, commit)
+		a.add(commit)
 	}
 	return nil
 }

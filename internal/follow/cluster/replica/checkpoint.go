@@ -170,7 +170,11 @@ func (r *Replica) CheckpointBytes() int64 {
 // the tables.
 func (r *Replica) Maintain(tables *store.Store, progress Progress) (wrote bool, err error) {
 	target, due := r.checkpointTarget(tables)
-	if purged := r.purgeThrough(tables, target); due || purged > r.purged {
+	purged := r.purgeThrough(tables)
+	if purged > r.purged {
+		target, due = max(target, purged), true
+	}
+	if due {
 		if wrote, err = r.checkpoint(tables, target, purged, progress); err != nil {
 			return false, err
 		}
@@ -200,15 +204,15 @@ func (r *Replica) checkpointTarget(tables *store.Store) (target lsn.Position, du
 	return target, target > r.base && (backlog-r.log.BytesAfter(target) >= gap || backlog > limit)
 }
 
-// purgeThrough gives the end of the log that has rows of tables which are gone, as far as a checkpoint at
-// target would let it be trimmed. Such a table may have been left out to keep it off the disks. The
+// purgeThrough gives the end of the log that has rows of tables which are gone, once no client can resume
+// from there. Such a table may have been left out to keep it off the disks. The
 // log is cut for one at a time, so a run of migrations costs at most one checkpoint for each history's length.
-func (r *Replica) purgeThrough(tables *store.Store, target lsn.Position) lsn.Position {
+func (r *Replica) purgeThrough(tables *store.Store) lsn.Position {
 	if r.purging <= r.purged {
 		r.purging = tables.LastRemoval()
 	}
 	if r.purging > r.purged {
-		if end, cut := r.log.Cut(r.purging); cut && end <= target {
+		if end, cut := r.log.Cut(r.purging); cut && end <= tables.Retained() {
 			return end
 		}
 	}

@@ -77,7 +77,7 @@ type holding struct {
 }
 
 func (m *machine) options() replica.Options {
-	return replica.Options{MaxLogBytes: m.w.logBytes, Store: store.Options{Retain: retain}}
+	return replica.Options{MaxLogBytes: m.w.logBytes, Store: store.Options{Retain: retain, ShareCatalogs: true}}
 }
 
 func (m *machine) start() {

@@ -1,0 +1,52 @@
+package cluster
+
+import (
+	"math"
+	"os"
+	"path"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/prometheus/procfs"
+)
+
+// Replaced rows may take one part in pastShare of the memory. The collector's headroom doubles that.
+const pastShare = 4
+
+// memoryLimit is the least that is known to bound this process: the machine's memory, its control
+// groups', its own limits and GOMEMLIMIT.
+func memoryLimit() int64 {
+	limit := uint64(debug.SetMemoryLimit(-1))
+	for _, resource := range []int{syscall.RLIMIT_AS, syscall.RLIMIT_DATA} {
+		if own := (syscall.Rlimit{}); syscall.Getrlimit(resource, &own) == nil {
+			limit = min(limit, own.Cur)
+		}
+	}
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if machine, err := proc.Meminfo(); err == nil && machine.MemTotalBytes != nil {
+			limit = min(limit, *machine.MemTotalBytes)
+		}
+	}
+	if self, err := procfs.Self(); err == nil {
+		groups, _ := self.Cgroups() // Without any, there is no such limit.
+		for _, group := range groups {
+			limit = min(limit, groupLimit("/sys/fs/cgroup", group.Path, "memory.max"), groupLimit("/sys/fs/cgroup/memory", group.Path, "memory.limit_in_bytes"))
+		}
+	}
+	return int64(limit)
+}
+
+// groupLimit is the least number in the files of a control group and of those above it.
+func groupLimit(root, group, file string) uint64 {
+	text, _ := os.ReadFile(path.Join(root, group, file)) // One that is missing, or says "max", is no limit.
+	limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
+	if err != nil {
+		limit = math.MaxUint64
+	}
+	if above := path.Dir(group); above != group {
+		limit = min(limit, groupLimit(root, above, file))
+	}
+	return limit
+}

@@ -1,0 +1,42 @@
+package match
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+func TestOldCommitsShareALargeValue(t *testing.T) {
+	const commits = 1000
+	body := value.Text(strings.Repeat("x", 256<<10))
+	version := func(n lsn.Position) value.Row { return value.NewRow(value.Int(int64(n)), body) }
+	log := NewLog(Mark{}, time.Hour)
+	log.Slabs = func(_ catalog.TableID, row value.Row) (string, int) { return string(row), 0 }
+	for n, old := lsn.Position(1), version(0); n <= commits; n++ {
+		change := entry.Change{Old: old, New: version(n)}
+		log.Append([]entry.Commit{{Position: n, Changes: []entry.TableChange{{Change: change}}}})
+		old = change.New
+	}
+	var stats runtime.MemStats
+	runtime.GC()
+	if runtime.ReadMemStats(&stats); stats.HeapAlloc > 128<<20 {
+		t.Errorf("the log takes %d MiB", stats.HeapAlloc>>20)
+	}
+	for n := lsn.Position(0); n < commits; {
+		run, _ := log.After(n)
+		for _, c := range run.Commits() {
+			if n++; c.Position != n || c.Changes[0].Old != version(n-1) || c.Changes[0].New != version(n) {
+				t.Fatalf("commit %d is wrong", n)
+			}
+		}
+	}
+	if oldest := log.Append([]entry.Commit{{Position: commits + 1, Floor: 500}}); oldest > 500 || oldest < 400 {
+		t.Errorf("with a floor at 500, the log starts at %d", oldest)
+	}
+}
