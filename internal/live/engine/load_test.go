@@ -29,7 +29,7 @@ func TestEveryPriorityGetsAShareOfTheTurns(t *testing.T) {
 		turns := newTurns(1)
 		turns.acquire(priorityLive, 0)
 		turns.enqueue(h, p, 0)
-		for range len(shares) {
+		for range shares {
 			turns.enqueue(h, priorityLive, 0)
 			turns.release(0, 0)
 		}

@@ -12,7 +12,6 @@ import (
 
 // crowd has users work at once, as on a node: each goes on for one pause in turn, unless it waits.
 type crowd struct {
-	h *harness
 	// waits has what each user that is at work waits for, which is nil after a mere pause.
 	waits   map[int]<-chan struct{}
 	resume  []chan struct{}
@@ -22,19 +21,21 @@ type crowd struct {
 }
 
 func (h *harness) together(sets []*Set, work func(user int, p *Pass)) *crowd {
-	c := &crowd{h: h, waits: map[int]<-chan struct{}{}, stopped: make(chan struct{})}
+	c := &crowd{waits: map[int]<-chan struct{}{}, stopped: make(chan struct{})}
 	passes := make([]Pass, len(sets))
 	var all sync.WaitGroup
 	for u := range sets {
 		resume := make(chan struct{})
 		c.resume, c.waits[u] = append(c.resume, resume), nil
-		wait := func(done <-chan struct{}) error {
+		wait := func(done <-chan struct{}) {
 			c.waits[u] = done
 			c.stopped <- struct{}{}
 			<-resume
-			return nil
 		}
-		passes[u] = Pass{Reader: h, Pause: func() { _ = wait(nil) }, Await: wait, Queue: wait}
+		passes[u] = Pass{Reader: h, Pause: func() { wait(nil) }, Await: func(done <-chan struct{}) error {
+			wait(done)
+			return nil
+		}}
 		all.Go(func() {
 			<-resume
 			work(u, &passes[u])
