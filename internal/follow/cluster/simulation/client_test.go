@@ -95,6 +95,9 @@ func (c *client) connect(n *node) {
 		if c.connection != made {
 			return
 		}
+		if h := n.served; h != nil && h.arrivedAt == nil && n.fresh() {
+			h.arrivedAt = map[*commit]time.Duration{}
+		}
 		n.useEngine(func(e *engine.Engine) {
 			var err error
 			made.held = n.served

@@ -72,8 +72,10 @@ type holding struct {
 	// head is the last commit appended, and applied the last in the tables.
 	head, applied *commit
 	appliedAt     time.Duration
-	applying      bool
-	waiters       []func()
+	// arrivedAt has when each commit was applied, from the first client on. It is nil until then.
+	arrivedAt map[*commit]time.Duration
+	applying  bool
+	waiters   []func()
 }
 
 func (m *machine) options() replica.Options {
@@ -204,6 +206,9 @@ func (n *node) apply() (more bool) {
 	}
 	for _, c := range commits {
 		h.applied, h.appliedAt = n.w.primary.byMicros[c.CommitMicros], n.w.now
+		if h.arrivedAt != nil {
+			h.arrivedAt[h.applied] = n.w.now
+		}
 	}
 	n.checkTables()
 	n.useEngine(func(e *engine.Engine) { e.Advance(commits) })

@@ -71,7 +71,9 @@ func (c *client) checkNoGap(step *delivery.Step, to *commit) {
 	if to.doubted && !c.connection.answered && c.deserves(delivery.ReasonExpired, step, to) {
 		return // Its results are stale, and the reset will follow.
 	}
-	if missed := to.after(c.at.Position); missed != nil && !c.connection.answered && c.connection.openedAt-missed.madeAt > retain+staleAfter {
+	// A node that has clients counts the history from when a commit reached it.
+	if missed := to.after(c.at.Position); missed != nil && !c.connection.answered &&
+		c.connection.openedAt-max(missed.madeAt, c.connection.held.arrivedAt[missed]) > retain+staleAfter {
 		c.violate("resumed from %s, which is past the history", c.at.Position)
 	}
 	if c.merge {
