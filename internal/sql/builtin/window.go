@@ -15,7 +15,8 @@ type Window struct {
 	Args   []value.Type
 	Result value.Type
 	// Eval gives a result for each row of a sorted partition. inputs[i] holds the arguments of row
-	// i, and peers[i] reports whether row i ties with the row before it.
+	// i, and peers[i] reports whether row i ties with the row before it. An argument may be a
+	// value.Failed, which is raised or becomes a result only if the function looks at it.
 	Eval WindowFunc
 }
 
@@ -133,11 +134,11 @@ func (s *slidingFrame) advance(p *partition, row int) (_ value.Value, err error)
 	if row > 0 && start == s.start && end == s.end {
 		return s.result, nil
 	}
-	for ; s.end < end && err == nil; s.end++ {
-		err = s.feed(p, s.end, s.accumulator.Add, 1)
-	}
-	for ; s.start < start && err == nil; s.start++ {
+	for ; s.start < min(start, s.end) && err == nil; s.start++ {
 		err = s.feed(p, s.start, s.accumulator.Remove, -1)
+	}
+	for s.start, s.end = start, max(s.end, start); s.end < end && err == nil; s.end++ {
+		err = s.feed(p, s.end, s.accumulator.Add, 1)
 	}
 	if err == nil && s.lists {
 		err = p.charge(s.held, 0)
@@ -158,9 +159,12 @@ func (s *slidingFrame) advance(p *partition, row int) (_ value.Value, err error)
 func (s *slidingFrame) feed(p *partition, row int, change func([]value.Value), sign int) error {
 	given, size := p.inputs[row], 0
 	if s.filtered && !given[s.width].IsTrue() {
-		return nil
+		return given[s.width].Err()
 	}
 	for _, v := range given {
+		if err := v.Err(); err != nil {
+			return err
+		}
 		size += v.Size()
 	}
 	s.input, s.held = append(append(s.input[:0], given[:s.width]...), integer(row)), s.held+sign*size
@@ -198,8 +202,8 @@ func (p *partition) neighbour(row, direction int) value.Value {
 	args := p.inputs[row]
 	offset := optional(args, 1, value.Int(1))
 	switch other := row + direction*int(offset.Int()); {
-	case offset.IsNull():
-		return value.Null
+	case offset.IsNull() || offset.Err() != nil:
+		return offset
 	case other < 0 || other >= len(p.inputs):
 		return optional(args, 2, value.Null)
 	default:
@@ -216,8 +220,8 @@ func (p *partition) inFrame(row, index int) value.Value {
 
 func nthValue(p *partition, row int) (value.Value, error) {
 	switch n := p.inputs[row][1]; {
-	case n.IsNull():
-		return value.Null, nil
+	case n.IsNull() || n.Err() != nil:
+		return n, nil
 	case n.Int() < 1:
 		return value.Null, sqlerr.New("22016", "argument of nth_value must be greater than zero")
 	default:
@@ -229,8 +233,8 @@ func nthValue(p *partition, row int) (value.Value, error) {
 func ntile(p *partition, row int) (value.Value, error) {
 	buckets := int(p.inputs[0][0].Int())
 	switch {
-	case p.inputs[0][0].IsNull():
-		return value.Null, nil
+	case p.inputs[0][0].IsNull() || p.inputs[0][0].Err() != nil:
+		return p.inputs[0][0], nil
 	case buckets < 1:
 		return value.Null, sqlerr.New("22014", "argument of ntile must be greater than zero")
 	}

@@ -71,7 +71,7 @@ type Collation struct {
 	Locale   string `json:"locale"`
 	// CType is the libc locale for letters and their case, if it is another.
 	CType string `json:"ctype,omitempty"`
-	// Version is the catalog's ICU. The planner fills it in where it needs an order.
+	// Version is that of the provider. The planner fills it in, from the catalog.
 	Version string `json:"-"`
 	// ID is set for the application's own, which conflicts even with another that orders alike.
 	ID uint32 `json:"id,omitempty"`

@@ -6,6 +6,8 @@ import (
 	"unicode"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 // token is a word, a literal or a sign of a statement.
@@ -98,6 +100,20 @@ func Redact(sql string) (string, error) {
 		}
 		return unicode.ReplacementChar // A quoted name can hold anything, and this may go to a terminal.
 	}, string(out)), nil
+}
+
+// CheckDecimal fails as PostgreSQL 15 does for a number with underscores, or in another base.
+func CheckDecimal(sql string) error {
+	tokens, err := scan(sql)
+	if err != nil {
+		return err
+	}
+	for t := range tokens {
+		if (t.kind == pg.Token_ICONST || t.kind == pg.Token_FCONST) && strings.ContainsAny(t.text, "_xXoObB") {
+			return sqlerr.New(sqlerr.SyntaxError, "trailing junk after numeric literal at or near %q", t.text)
+		}
+	}
+	return nil
 }
 
 func isLiteral(kind pg.Token) bool {

@@ -34,6 +34,9 @@ type WritePlan = plan.Write
 // Live plans one SELECT that windows can keep current. It refuses all else by name.
 func Live(cat *catalog.Catalog, role, sql string) (*plan.Query, error) {
 	stmts, err := parse.Statements(sql)
+	if err == nil && cat.Release == 15 {
+		err = parse.CheckDecimal(sql)
+	}
 	if err != nil {
 		return nil, err
 	}

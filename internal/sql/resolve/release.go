@@ -57,6 +57,8 @@ type Release struct {
 	Relations            map[Name]bool
 	// Types leaves out arrays.
 	Types map[Name]Type
+	// Mutable has the arguments of each function of a name that is stable or volatile.
+	Mutable map[string][][]Type
 
 	types map[Type]Info
 	casts map[[2]Type]Cast
@@ -76,7 +78,7 @@ func ReleaseOf(major int) *Release {
 	r.Do(func() {
 		r.Release = Release{
 			Functions: map[Name][]*Routine{}, Operators: map[Name][]*Routine{}, Relations: map[Name]bool{},
-			Types: map[Name]Type{}, types: map[Type]Info{}, casts: map[[2]Type]Cast{},
+			Types: map[Name]Type{}, Mutable: map[string][][]Type{}, types: map[Type]Info{}, casts: map[[2]Type]Cast{},
 		}
 		for line := range strings.Lines(builtIn) {
 			if fields := strings.Fields(line); number(fields[0]) <= major && major <= number(fields[1]) {
@@ -91,6 +93,8 @@ func (r *Release) add(kind string, name Name, rest []string) {
 	switch kind {
 	case "relation":
 		r.Relations[name] = true
+	case "mutable":
+		r.Mutable[name.Name] = append(r.Mutable[name.Name], list[Type](rest[0]))
 	case "type":
 		r.Types[name] = Type(rest[0])
 		r.types[Type(rest[0])] = Info{Kind: Kind(rest[1][0]), Category: Category(rest[2][0]), Preferred: rest[3] == "t", Over: Type(strings.Trim(rest[4], "()"))}

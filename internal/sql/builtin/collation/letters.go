@@ -14,7 +14,8 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// Letters is a set of rules for which characters are letters, and for their case.
+// Letters is a set of rules for which characters are letters, and for their case. One other than ASCII
+// may end with a version of Unicode.
 type Letters string
 
 // The sets of rules.
@@ -34,13 +35,13 @@ func LettersOf(c catalog.Collation) (Letters, error) {
 	}
 	switch {
 	case c.Provider == "icu" || c.Locale == "PG_UNICODE_FAST":
-		return Full, nil
+		return Full + unicodeOf(c), nil
 	case c.Locale == "C" || c.Locale == "POSIX" || c.Locale == "":
 		return ASCII, nil
 	case c.Provider == "builtin":
-		return Builtin, nil
+		return Builtin + unicodeOf(c), nil
 	default:
-		return Simple, nil
+		return Simple + unicodeOf(c), nil
 	}
 }
 
@@ -64,24 +65,24 @@ func languageOf(locale string) string {
 
 // Lower puts text in lower case.
 func (l Letters) Lower(s string) string {
-	if l == Full && !IsASCII(s) {
-		return cases.Lower(language.Und).String(s)
+	if l.rules() == Full && !IsASCII(s) {
+		return l.withNewer(unicode.LowerCase, cases.Lower(language.Und).String(s))
 	}
-	return l.convert(s, unicode.ToLower)
+	return l.convert(s, unicode.LowerCase)
 }
 
 // Upper puts text in upper case.
 func (l Letters) Upper(s string) string {
-	if l == Full && !IsASCII(s) {
-		return cases.Upper(language.Und).String(s)
+	if l.rules() == Full && !IsASCII(s) {
+		return l.withNewer(unicode.UpperCase, cases.Upper(language.Und).String(s))
 	}
-	return l.convert(s, unicode.ToUpper)
+	return l.convert(s, unicode.UpperCase)
 }
 
 // Title puts the first letter of each word in upper case, and the others in lower case.
 func (l Letters) Title(s string) string {
-	if l == Full {
-		return fullTitle(s)
+	if l.rules() == Full {
+		return l.fullTitle(s)
 	}
 	inWord := false
 	return strings.Map(func(r rune) rune {
@@ -93,18 +94,13 @@ func (l Letters) Title(s string) string {
 		if inWord {
 			to = unicode.LowerCase
 		}
-		inWord = unicode.In(r, unicode.L, unicode.Nl, unicode.Other_Alphabetic) || unicode.IsDigit(r) && (l != Builtin || r <= unicode.MaxASCII)
-		return unicode.To(to, r)
+		inWord = unicode.In(r, unicode.L, unicode.Nl, unicode.Other_Alphabetic) || unicode.IsDigit(r) && (l.rules() != Builtin || r <= unicode.MaxASCII)
+		return l.To(to, r)
 	}, s)
 }
 
-func (l Letters) convert(s string, change func(rune) rune) string {
-	return strings.Map(func(r rune) rune {
-		if l == ASCII && r > unicode.MaxASCII {
-			return r
-		}
-		return change(r)
-	}, s)
+func (l Letters) convert(s string, to int) string {
+	return strings.Map(func(r rune) rune { return l.To(to, r) }, s)
 }
 
 // IsASCII reports whether every character is.

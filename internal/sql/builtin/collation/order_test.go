@@ -111,6 +111,28 @@ func TestICUOrderFollowsTheRelease(t *testing.T) {
 	}
 }
 
+func TestCasesMatchPostgres(t *testing.T) {
+	conn := pgtest.Connect(t, pgtest.Start(t).URL())
+	var cat catalog.Catalog
+	if err := conn.QueryRow(t.Context(), `SELECT current_setting('server_version_num')::int / 10000, coalesce(max(collversion), '')
+		FROM pg_collation WHERE collname = 'und-x-icu'`).Scan(&cat.Release, &cat.ICU); err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]catalog.Collation{"pg_c_utf8": {Provider: "builtin", Locale: "C.UTF-8"}, "und-x-icu": {Provider: "icu", Locale: "und"}} {
+		if c.Provider == "builtin" && cat.Release < 17 || c.Provider == "icu" && cat.ICU == "" {
+			continue
+		}
+		var all, lower, upper string
+		if err := conn.QueryRow(t.Context(), `SELECT s, lower(s), upper(s) FROM (SELECT string_agg(chr(i), ' ') COLLATE "`+name+`"
+			FROM generate_series(33, 130000) i WHERE i NOT BETWEEN 55296 AND 57343) x (s)`).Scan(&all, &lower, &upper); err != nil {
+			t.Fatal(err)
+		}
+		if letters, err := LettersOf(Versioned(c, &cat)); err != nil || letters.Lower(all) != lower || letters.Upper(all) != upper {
+			t.Errorf("the rules %s change case unlike %s (%v)", letters, name, err)
+		}
+	}
+}
+
 func TestWordsOfInitcap(t *testing.T) {
 	for letters, want := range map[Letters]string{Simple: "A\u093fb A٣b", Builtin: "A\u093fb A٣B"} {
 		if got := letters.Title("a\u093fb a٣b"); got != want {

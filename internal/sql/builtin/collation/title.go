@@ -9,7 +9,7 @@ import (
 )
 
 // fullTitle is ICU's title case. Package cases finds other words: it would write "2Nd".
-func fullTitle(s string) string {
+func (l Letters) fullTitle(s string) string {
 	var out strings.Builder
 	title, lower := cases.Title(language.Und), cases.Lower(language.Und)
 	for text := []rune(s); len(text) > 0; {
@@ -19,7 +19,8 @@ func fullTitle(s string) string {
 		}
 		// The first character stays in view, since a final sigma depends on what precedes it.
 		first := string(word[0])
-		out.WriteString(title.String(first) + strings.TrimPrefix(lower.String(string(word)), lower.String(first)))
+		out.WriteString(l.withNewer(unicode.UpperCase, title.String(first)))
+		out.WriteString(l.withNewer(unicode.LowerCase, strings.TrimPrefix(lower.String(string(word)), lower.String(first))))
 	}
 	return out.String()
 }

@@ -3,8 +3,6 @@ package regex
 import (
 	"strings"
 	"unicode"
-
-	"github.com/fanlight/fanlight/internal/sql/builtin/collation"
 )
 
 // To ignore case, PostgreSQL puts a letter's upper and lower forms in its place. Go's folding also
@@ -12,10 +10,10 @@ import (
 
 // forms lists what a character stands for, as the inside of brackets.
 func (t *translator) forms(r rune) string {
-	if !t.ignoreCase || r > unicode.MaxASCII && t.letters == collation.ASCII {
+	if !t.ignoreCase {
 		return literal(r)
 	}
-	return literal(unicode.ToLower(r)) + literal(unicode.ToUpper(r))
+	return literal(t.letters.To(unicode.LowerCase, r)) + literal(t.letters.To(unicode.UpperCase, r))
 }
 
 // span is forms for a range.
@@ -25,13 +23,9 @@ func (t *translator) span(low, high rune) string {
 	if !t.ignoreCase {
 		return out.String()
 	}
-	last := high
-	if t.letters == collation.ASCII {
-		last = min(last, unicode.MaxASCII)
-	}
 	for _, cased := range unicode.CaseRanges {
-		for r := max(low, rune(cased.Lo)); r <= min(last, rune(cased.Hi)); r++ {
-			for _, form := range []rune{unicode.ToLower(r), unicode.ToUpper(r)} {
+		for r := max(low, rune(cased.Lo)); r <= min(high, rune(cased.Hi)); r++ {
+			for _, form := range []rune{t.letters.To(unicode.LowerCase, r), t.letters.To(unicode.UpperCase, r)} {
 				if form < low || form > high {
 					out.WriteString(literal(form))
 				}

@@ -28,6 +28,7 @@ func (s *scope) systemTypes(c *choice, args []operand) ([]value.Type, resolve.Ty
 	if c.Of.system == nil {
 		s.refuseCallee(c.Of)
 	}
+	s.noteCallee(c.Of)
 	name := c.Of.Name
 	if c.Of.kind == resolve.Operator {
 		name.Name = c.Of.system.Calls
@@ -60,13 +61,17 @@ func (s *scope) systemArgs(c *choice, args []operand) ([]operand, resolve.Type) 
 		if takes[i] == unknownType {
 			s.leaveUntyped(arg)
 		}
-		cast[i] = s.convertImplicitly(arg, takes[i], types[i])
-		// These are written in SQL, with a cast.
-		if c.Takes[i].Polymorphic() && slices.Contains([]string{"textanycat", "anytextcat", "quote_literal", "quote_nullable"}, c.Of.function()) {
+		cast[i] = s.convertedAhead(arg, func(o operand) operand { return s.convertImplicitly(o, takes[i], types[i]) })
+		if c.Takes[i].Polymorphic() && c.Of.castsToText() {
 			cast[i] = s.asText(cast[i], c.Of.function() != "quote_nullable")
 		}
 	}
 	return cast, returns
+}
+
+// castsToText reports whether it is written in SQL, with a cast.
+func (c *callee) castsToText() bool {
+	return slices.Contains([]string{"textanycat", "anytextcat", "quote_literal", "quote_nullable"}, c.function())
 }
 
 // function is the name of the built-in function that it is or that it calls.

@@ -5,6 +5,8 @@ package bind
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -103,6 +105,7 @@ type Binder struct {
 	readsNow  bool
 	nesting   int
 	settings  settings
+	folding
 
 	authorities map[string]*catalog.Authority
 	parsed      map[string]*pg.Node
@@ -138,7 +141,7 @@ type Statement struct {
 	Params []value.Type
 	// ParamStyle is how their text is read.
 	ParamStyle *value.Style
-	// Checks validate the parameters.
+	// Checks validate the parameters, and compute the constants that may fail.
 	Checks []plan.Expr
 	Steps  []*logical.Step
 	// Result is nil if the last step gives the statement's rows.
@@ -163,6 +166,10 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 	} else {
 		_, columns = s.write(node)
 	}
+	b.computeAll(columns)
+	for _, i := range slices.Sorted(maps.Keys(b.paramDomains)) {
+		s.readParameter(s.paramValue(i), b.paramDomains[i])
+	}
 	b.finish()
 	bound.Policies = b.policies
 	for _, c := range columns {
@@ -179,6 +186,7 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 			bound.Checks = append(bound.Checks, call(builtin.OpaqueCheck(t), &plan.Param{Index: i}))
 		}
 	}
+	bound.Checks = append(bound.Checks, b.foldingChecks()...)
 	bound.ParamStyle = b.paramStyle()
 	bound.Params, bound.Steps, bound.ReadsNow = b.params, b.steps, b.readsNow
 	return bound

@@ -97,6 +97,7 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	chosen, err := found.Function(s.rules)
 	if s.options.Function != nil && (err != nil || chosen.Of.own == nil) {
 		if f := s.options.Function(in.name, typesOf(in.args)); f != nil {
+			s.late++
 			return nil, s.apply(f, in.args...)
 		}
 	}
@@ -121,7 +122,7 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	}
 	q, o := s.systemFunction(in, returns)
 	if q == nil {
-		return nil, s.returning(o, returns, in.args)
+		return nil, s.unlessNull(s.returning(o, returns, in.args), in.args)
 	} else if len(q.columns) == 1 {
 		q.columns[0].operand = s.returning(q.columns[0].operand, returns, in.args)
 	}

@@ -67,12 +67,14 @@ func (b *Binder) castFunction(o operand, to value.Type, context builtin.CastCont
 		fail(cannotCoerce, "cannot cast type %s to %s", b.spell(from), b.spell(target))
 	}
 	cast, _ := b.rules.Path(from, target, context)
+	sides := []value.Type{o.typ, to}
 	if cast.Method == resolve.ByElement {
+		sides = logical.Each(sides, value.Type.Element)
 		from, _ = from.Element()
 		target, _ = target.Element()
 		cast, _ = b.rules.Path(from, target, context)
 	}
-	switch {
+	switch b.noteCast(cast, from, sides...); {
 	case cast.Own && cast.Method == resolve.ThroughText && b.rules.IsString(from) != b.rules.IsString(target) && (to.Mod == 0 || context == builtin.Explicit):
 		context = builtin.Explicit // It only allows elsewhere what an explicit cast does anyway.
 	case cast.Own:
@@ -117,5 +119,7 @@ func (s *scope) convertImplicitly(o operand, to value.Type, chosen resolve.Type)
 	}
 	d, _ := s.domainOf(domain)
 	to.Mod = d.Type.Mod
-	return s.toDomain(s.coerce(o, to, builtin.Implicit), o.domain, domain)
+	converted := s.convertedAhead(o, func(o operand) operand { return s.coerce(o, to, builtin.Implicit) })
+	s.readLiteral(o, converted, domain)
+	return s.toDomain(converted, o.domain, domain)
 }

@@ -104,8 +104,7 @@ func (b *Binder) sortKey(o operand) *builtin.Func {
 	case o.typ == recordType && o.shape != nil:
 		return b.rowKey(o.shape)
 	default:
-		rules := b.collationOf(o)
-		rules.Version = b.catalog.ICU
+		rules := collation.Versioned(b.collationOf(o), b.catalog)
 		key := logical.Must(builtin.SortKey(o.typ.Unmodified(), rules, b.labels(o.typ)))
 		if err := collation.CheckLibrary(rules, b.catalog.Glibc); err != nil && key != nil && o.collatable() {
 			logical.Fail(err)
@@ -174,7 +173,7 @@ var comparingText = strings.Fields(`~~ !~~ ~~* !~~* ~ !~ ~* !~* ^@ @> <@ && lowe
 // underCollation gives f as it behaves under the collation of its arguments.
 func (b *Binder) underCollation(f *builtin.Func, args []operand) *builtin.Func {
 	input := inputCollation(args...)
-	collated := logical.Must(builtin.Collate(f, b.collationOf(input)))
+	collated := logical.Must(builtin.Collate(f, collation.Versioned(b.collationOf(input), b.catalog)))
 	if (f.Name == "~~" || f.Name == "!~~") && b.before(18) {
 		return collated
 	}

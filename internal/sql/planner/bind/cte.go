@@ -63,7 +63,8 @@ func (s *scope) define(definition *pg.CommonTableExpr) func() *query {
 	// A query that nothing reads takes no privileges, so the first copy's denial waits for a reader.
 	steps, calls := len(s.steps), s.volatileCalls
 	var first *query
-	denial := s.apart(func() { first = s.prunable(stmt) })
+	var constants []expr
+	denial := s.apart(func() { constants = s.withheld(func() { first = s.prunable(stmt) }) })
 	renameColumns(definition.GetCtename(), first.columns, definition.GetAliascolnames())
 	volatile := logical.SummarizeRel(first.Rel).Volatile
 	if len(s.steps) > steps || volatile && s.mode == Writing {
@@ -75,15 +76,18 @@ func (s *scope) define(definition *pg.CommonTableExpr) func() *query {
 	materialized := hint == pg.CTEMaterialize_CTEMaterializeAlways || s.volatileCalls > calls
 	return func() *query {
 		q := first
+		s.constants = append(s.constants, constants...)
 		if first = nil; q == nil {
 			refuseIf(volatile, "reading a volatile WITH query twice")
 			q, materialized = s.query(stmt), materialized || hint != pg.CTEMaterialize_CTEMaterializeNever
 		} else {
 			s.denial.add(denial)
 		}
-		if q = s.checked(q, func(*column) bool { return materialized }); materialized {
-			q.Rel = fenced(q.Rel)
+		if !materialized {
+			return s.checked(q, volatileColumn)
 		}
+		q = s.whole(q)
+		q.Rel = fenced(q.Rel)
 		return q
 	}
 }

@@ -46,7 +46,7 @@ func (s *scope) guards(o operand, from, domain string) []expr {
 	}
 	var guards []expr
 	for _, check := range s.domainChecks(domain, o) {
-		if !alwaysHolds(check.Holds) {
+		if s.late++; !alwaysHolds(check.Holds) {
 			guards = append(guards, logical.If(check.Holds, logical.Null, logical.Raise(check.Err)))
 		}
 	}
@@ -91,6 +91,9 @@ func (s *scope) domainChecks(written string, o operand) []plan.Check {
 
 // elementChecks gives a check that raises the error of the first element that breaks a constraint.
 func (s *scope) elementChecks(domain *catalog.Domain, array operand) []plan.Check {
+	if isNullConstant(array) {
+		return nil
+	}
 	refuseIf(!array.typ.Array, "a conversion to an array of the domain "+domain.Name)
 	rows := s.setFunction("unnest", []operand{array})
 	guards := s.guards(rows.columns[0].operand, "", domain.Schema+"."+domain.Name)
@@ -105,6 +108,7 @@ func (s *scope) elementChecks(domain *catalog.Domain, array operand) []plan.Chec
 
 // constraint is true unless a CHECK is false.
 func (s *scope) constraint(check *catalog.Check) expr {
+	defer func(constants []expr) { s.constants = constants }(s.constants)
 	return inside(s.Binder, "constraint "+strconv.Quote(check.Name), func() expr {
 		return &plan.Coalesce{Terms: []expr{s.boundBy(check.Bindings).condition(s.expression(check.Expr), "CHECK"), logical.True}}
 	})

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -97,6 +98,7 @@ func readsAlike(r, rows logical.Rel) bool {
 
 // runThrough is a check that computes every column and sort key of every row of q.
 func (s *scope) runThrough(q *query) expr {
+	s.computeAll(q.columns)
 	columns := s.failing(append(exprsOf(q.columns), logical.Keys(q.Order)...)...)
 	if condition, simple := conditionOf(q.Rel); simple {
 		return logical.If(condition, logical.Force(columns...), logical.Null)
@@ -115,6 +117,7 @@ func (s *scope) checked(q *query, computed func(*column) bool) *query {
 	for _, c := range q.columns {
 		if computed(c) {
 			c.demand()
+			c.operand = s.computed(c.operand)
 			forced = append(forced, s.failing(c.expr)...)
 		}
 	}
@@ -134,6 +137,20 @@ func (s *scope) checked(q *query, computed func(*column) bool) *query {
 	return q
 }
 
+// whole is checked for a query that PostgreSQL runs by itself, before any condition around it. If a column or a
+// guard may fail on some row, a count first goes through all of them. That holds none, and leaves the query its probes.
+func (s *scope) whole(q *query) *query {
+	before := q.Rel
+	q = s.checked(q, everyColumn)
+	risky := q.Rel != before || s.riskOf(&logical.Subquery{Rel: q.Rel}) == mayRaise
+	if _, simple := conditionOf(q.Rel); !simple && risky && logical.MayFailOnSomeRows(q.Rel) {
+		all := s.runThrough(&query{Query: logical.Query{Rel: q.Rel}})
+		s.reuse(1, all)
+		q.Rel = logical.Join(logical.Filter(&logical.Select{}, logical.After([]expr{all}, logical.True)), q.Rel)
+	}
+	return q
+}
+
 // fenced keeps the conditions that can fail away from the rows that r leaves out, as PostgreSQL does
 // where it runs r by itself.
 func fenced(r logical.Rel) logical.Rel { return &logical.Compute{Input: r, Barrier: true} }
@@ -146,11 +163,12 @@ func volatileColumn(c *column) bool { return c.volatile }
 // whenRun binds code that PostgreSQL analyzes only when it is run. It gives the error that it would
 // then fail with. A refusal is not put off.
 func (b *Binder) whenRun(bind func()) error {
-	denied, err := logical.Catch(func() error { return b.apart(bind) })
+	var denied error
+	constants, err := logical.Catch(func() []expr { return b.withheld(func() { denied = b.apart(bind) }) })
 	if err == nil {
-		return denied
+		return cmp.Or(b.firstFailure(constants), denied)
 	}
-	if code := sqlerr.From(err).Code; !slices.Contains(analysisErrors, code) && code[:2] != "22" {
+	if code := sqlerr.From(err).Code; !slices.Contains(analysisErrors, code) && code[:2] != "22" && code[:2] != "23" {
 		logical.Fail(err)
 	}
 	return err

@@ -16,7 +16,7 @@ import (
 
 func (s *scope) exprs(nodes []*pg.Node) []operand { return logical.Each(nodes, s.expr) }
 
-func (s *scope) expr(node *pg.Node) operand { return s.asKey(node, s.byKind(node)) }
+func (s *scope) expr(node *pg.Node) operand { return s.asKey(node, s.folded(node)) }
 
 func (s *scope) byKind(node *pg.Node) operand {
 	s.budget.Spend(1)
@@ -43,7 +43,13 @@ func (s *scope) byKind(node *pg.Node) operand {
 		return s.withoutSets("CASE", func() operand { return s.caseExpr(n.CaseExpr) })
 	case *pg.Node_CoalesceExpr:
 		return s.withoutSets("COALESCE", func() operand {
-			terms, common := s.unify(s.exprs(n.CoalesceExpr.GetArgs()))
+			arms := s.newArms()
+			terms, common := s.unify(logical.Each(n.CoalesceExpr.GetArgs(), func(n *pg.Node) operand {
+				o := s.expr(n)
+				arms.stopAt(logical.NotNull(o.expr))
+				return o
+			}))
+			arms.end()
 			return common.as(&plan.Coalesce{Terms: terms})
 		})
 	case *pg.Node_MinMaxExpr:
@@ -128,7 +134,17 @@ func (b *Binder) onceEach(operands []operand, build func([]operand) operand) ope
 
 func (s *scope) logic(e *pg.BoolExpr) operand {
 	word := strings.TrimSuffix(e.GetBoolop().String(), "_EXPR")
-	terms := logical.Each(e.GetArgs(), func(n *pg.Node) expr { return s.condition(n, word) })
+	arms := s.newArms()
+	terms := s.knownFirst(logical.Each(e.GetArgs(), func(n *pg.Node) operand {
+		before := s.varying
+		term := boolean(s.condition(n, word))
+		if s.varying == before {
+			term.known = term.expr
+		}
+		arms.stopAt(decisive(e.GetBoolop() == pg.BoolExprType_OR_EXPR, term.expr))
+		return term
+	}))
+	arms.end()
 	switch e.GetBoolop() {
 	case pg.BoolExprType_AND_EXPR:
 		return boolean(logical.And(terms...))
@@ -185,13 +201,16 @@ func (s *scope) branches(e *pg.CaseExpr, test func(*pg.Node) expr) operand {
 	bound := &plan.Case{}
 	// PostgreSQL gives ELSE the first say in the type.
 	results := []operand{{expr: logical.Null, typ: unknownType}}
+	arms := s.newArms()
 	for _, when := range e.GetArgs() {
-		bound.Conditions = append(bound.Conditions, logical.Truth(test(when.GetCaseWhen().GetExpr())))
-		results = append(results, s.expr(when.GetCaseWhen().GetResult()))
+		condition := logical.Truth(test(when.GetCaseWhen().GetExpr()))
+		bound.Conditions = append(bound.Conditions, condition)
+		arms.when(condition, func() { results = append(results, s.expr(when.GetCaseWhen().GetResult())) })
 	}
 	if e.GetDefresult() != nil {
 		results[0] = s.expr(e.GetDefresult())
 	}
+	arms.end()
 	exprs, common := s.unify(results)
 	bound.Else, bound.Results = exprs[0], exprs[1:]
 	return common.as(bound)

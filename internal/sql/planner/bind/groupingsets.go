@@ -91,6 +91,8 @@ func (g *grouping) union() logical.Rel {
 			} else {
 				_, isConstant := logical.Constant(key.Expr)
 				refuseIf(isConstant, "a constant in only some grouping sets")
+				// Nothing would tell it from another argument that has the same value.
+				refuseIf(g.routine != nil && !g.reuse(1, g.node.Keys[i].Expr).Reads.Meets(g.own), "a function's argument in only some grouping sets")
 				exprs[i] = logical.Null
 			}
 		}

@@ -79,6 +79,11 @@ func (d *database) Cast(from, to resolve.Type) (resolve.Cast, bool) {
 	return resolve.Cast{}, false
 }
 
+// withoutCasts is a database before the application made its casts.
+type withoutCasts struct{ *database }
+
+func (withoutCasts) Cast(_, _ resolve.Type) (resolve.Cast, bool) { return resolve.Cast{}, false }
+
 func (d *database) ownCast(from, to resolve.Type) *catalog.Cast {
 	casts, known := d.casts[from]
 	if !known {

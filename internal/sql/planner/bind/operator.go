@@ -62,11 +62,14 @@ func (s *scope) operator(name string, args ...operand) operand {
 		left, right := s.alike(args[0], args[1])
 		var key *builtin.Func
 		if orders(op) {
-			key = s.sortKey(left.from(right))
+			both := left.from(right)
+			if key = s.sortKey(both); !both.hasCollation() { // That fails only if neither side is NULL.
+				return boolean(&plan.Compare{Op: op, Left: call(key, left.expr, right.expr), Right: logical.Null})
+			}
 		}
-		return boolean(&plan.Compare{Op: op, Left: call(key, left.expr), Right: call(key, right.expr)})
+		return s.unlessNull(boolean(&plan.Compare{Op: op, Left: call(key, left.expr), Right: call(key, right.expr)}), args)
 	}
-	return s.returning(s.apply(builtinOperator(chosen.Of, typesOf(args)), args...), returns, args)
+	return s.unlessNull(s.returning(s.apply(builtinOperator(chosen.Of, typesOf(args)), args...), returns, args), args)
 }
 
 func builtinOperator(c *callee, takes []value.Type) *builtin.Func {
@@ -145,7 +148,10 @@ func (s *scope) compareRows(op plan.Operator, left, right []operand) expr {
 		return logical.Or(first, rest)
 	default:
 		// The first conjunct bounds the leading column, which is what a keyset page needs.
-		c := first.(*plan.Compare)
+		c, compares := first.(*plan.Compare)
+		if !compares { // One side is the constant NULL.
+			return first
+		}
 		return logical.And(
 			&plan.Compare{Op: op | plan.Equal, Left: c.Left, Right: c.Right},
 			logical.Or(&plan.Compare{Op: op &^ plan.Equal, Left: c.Left, Right: c.Right}, rest))
@@ -189,37 +195,52 @@ func (s *scope) nullIf(left, right operand) operand {
 	both := s.equated(left, right)
 	return s.once(both[0], func(left operand) operand {
 		a, b := s.alike(left, both[1])
+		if left.collatable() {
+			left = left.from(both[1])
+		}
 		return left.as(logical.If(&plan.Compare{Op: plan.Equal, Left: a.expr, Right: b.expr}, logical.Null, left.expr))
 	})
 }
 
 // in binds IN, whose operator is =, or NOT IN, whose operator is <>.
 func (s *scope) in(op plan.Operator, leftNode *pg.Node, list []*pg.Node) operand {
-	sets := s.setCalls
+	sets, arms := s.setCalls, s.newArms()
 	return s.onceEach(s.row(leftNode), func(left []operand) operand {
 		// The items that read no column of this query take a common type. The others are compared one by one.
 		var fixed []operand
 		var terms []expr
 		var items, others [][]operand
 		for _, node := range list {
+			var item []operand
 			before := s.resolved
-			item := s.row(node)
+			if constants := s.withheld(func() { item = s.row(node) }); len(item) > 0 {
+				item[0].constants = constants
+			}
 			if items = append(items, item); s.resolved == before && len(item) == 1 {
 				fixed = append(fixed, item[0])
 			} else {
 				others = append(others, item)
 			}
 		}
+		add := func(term expr, of ...operand) {
+			for _, o := range of {
+				s.computed(o)
+			}
+			terms = append(terms, term)
+			arms.stopAt(decisive(op == plan.Equal, term))
+		}
 		if len(left) == 1 && len(fixed) > 1 {
 			if term := s.inList(op, left[0], fixed); term != nil {
-				terms, items = append(terms, term), others
+				add(term, fixed...)
+				items = others
 			}
 		}
 		for _, item := range items {
 			s.reuse(1, left[0].expr)
 			s.requireNoSet(sets, "IN")
-			terms = append(terms, s.rowOperator(op.String(), left, item).expr)
+			add(s.rowOperator(op.String(), left, item).expr, item...)
 		}
+		arms.end()
 		return boolean(joined(op, terms))
 	})
 }
@@ -268,12 +289,17 @@ func (s *scope) between(kind pg.A_Expr_Kind, subject, bounds *pg.Node) operand {
 	if kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN || kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM {
 		low, high, both, either = plan.Less, plan.Greater, either, both
 	}
-	sets := s.setCalls
-	return s.onceEach(s.exprs(append([]*pg.Node{subject}, bounds.GetList().GetItems()...)), func(o []operand) operand {
+	sets, arms, ends := s.setCalls, s.newArms(), bounds.GetList().GetItems()
+	operands := []operand{s.expr(subject), s.expr(ends[0]), s.item(ends[1], "").operand}
+	return s.onceEach(operands, func(o []operand) operand {
 		s.requireNoSet(sets, "BETWEEN")
 		test := func(op plan.Operator, bound operand) expr { return s.test(op, s.inferred(o[0]), s.inferred(bound)) }
-		ordered := both(test(low, o[1]), test(high, o[2]))
-		if kind == pg.A_Expr_Kind_AEXPR_BETWEEN_SYM || kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM {
+		first, symmetric := test(low, o[1]), kind == pg.A_Expr_Kind_AEXPR_BETWEEN_SYM || kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM
+		if !symmetric {
+			arms.stopAt(decisive(low == plan.Less, first))
+		}
+		ordered := both(first, test(high, s.computed(o[2])))
+		if arms.end(); symmetric {
 			return boolean(either(ordered, both(test(low, o[2]), test(high, o[1]))))
 		}
 		return boolean(ordered)

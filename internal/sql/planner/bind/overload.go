@@ -181,6 +181,10 @@ func (s *scope) chooseOperator(name string, args ...resolve.Type) *choice {
 	}
 	if s.operators[use] == nil {
 		chosen, err := s.operatorsIn(schemas, name, args).Operator(s.rules)
+		if errors.Is(err, resolve.ErrAmbiguous) && use.bindings != nil { // It was not when it was made, so a cast has come since.
+			chosen, err = s.operatorsIn(schemas, name, args).Operator(resolve.Rules{Release: s.rules.Release, Database: withoutCasts{s.database}})
+			refuseIf(err != nil || len(use.bindings.Casts) > 0, "the operator "+s.spellOperator(name, args)+", which a later cast has made ambiguous,")
+		}
 		if err != nil {
 			s.failChoice(err, "operator "+s.spellOperator(dotted(s.qualifier, name), args))
 		}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
@@ -135,11 +137,14 @@ func (in *interpreter) takeChecks() (checks []expr) {
 
 func (in *interpreter) evaluate(sql string) operand {
 	stmt := in.statement("SELECT " + sql).GetSelectStmt()
+	r := in.routine
+	defer func() { r.generic = false }()
+	r.generic = unread(stmt, "target_list", "limit_option", "op") == "" && !holds[*pg.SubLink](stmt)
 	q := in.untypedQuery(stmt)
 	if _, simple := conditionOf(q.Rel); !simple {
 		refuseIf(logical.SummarizeRel(q.Rel).Volatile, "a volatile expression")
 	}
-	o := onlyColumn(q)
+	o := in.computed(onlyColumn(q))
 	if len(stmt.GetFromClause()) > 0 || stmt.GetWhereClause() != nil {
 		o = in.resolve(o)
 	}
@@ -236,6 +241,7 @@ func (in *interpreter) step(kind string, st parse.Parts, guard expr) {
 		in.noteFound(q)
 	case "return_query":
 		q := in.bodyQuery(in.statement(st.Query.Expr.Query))
+		in.computeAll(q.columns)
 		in.noteFound(q)
 		declared := in.resultColumns()
 		refuseIf(declared[0].typ == recordType, "a function that returns record and has no OUT parameters")

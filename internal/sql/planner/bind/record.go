@@ -58,6 +58,11 @@ func (s *scope) rowExpr(row *pg.RowExpr) operand {
 		s.leaveUntyped(o)
 		columns = append(columns, &column{name: "f" + strconv.Itoa(i+1), operand: s.resolve(o), untyped: o.typ == unknownType})
 	}
+	// PostgreSQL prints the whole row of such an alias as a ROW of its columns, which have other names there.
+	for level := s; level != nil && s.printed(); level = level.parent {
+		refuseIf(slices.ContainsFunc(level.entries, func(e *entry) bool { return e.merged && len(e.columns) == len(columns) }),
+			"a row that may be that of a USING alias")
+	}
 	return record(columns)
 }
 

@@ -25,6 +25,10 @@ type routine struct {
 	input *operand
 	// fields has the types that a PL/pgSQL body's statements have found in fields of records.
 	fields *fieldTypes
+	// expanded is set if PostgreSQL puts the body in place of the call, with the arguments in it.
+	expanded bool
+	// generic is set in an expression that PL/pgSQL plans without the values of its variables.
+	generic bool
 }
 
 // collated gives a parameter or a variable the collation of the call.
@@ -42,7 +46,15 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 	if f.Volatility == "volatile" {
 		s.noteVolatile()
 	}
+	defer s.noteCall(f, s.varying)
 	object := "function " + f.Schema + "." + f.Name
+	if f.Strict && s.dropsArguments(args) {
+		for i, arg := range args {
+			if arg.expr != nil && !arg.isKnown() {
+				args[i].expr = logical.If(logical.True, logical.Null, arg.expr)
+			}
+		}
+	}
 	domains := make([]string, len(args))
 	for i, arg := range f.Args {
 		defaulted := args[i].expr == nil
@@ -50,10 +62,13 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 			args[i] = inside(s.Binder, object, func() operand { return s.storedText().boundBy(f.Bindings).expr(s.expression(arg.Default)) })
 		}
 		if domains[i] = args[i].domain; !args[i].isRowOf(arg.Type) {
-			args[i] = s.coerce(args[i], arg.Type, builtin.Assignment)
+			args[i] = s.convertedAhead(args[i], func(o operand) operand { return s.coerce(o, arg.Type, builtin.Assignment) })
 			if args[i].domain = arg.Domain; domains[i] != arg.Domain { // One that needs no conversion keeps its own collation.
 				args[i] = s.toDomain(args[i], arg.Domain, arg.Domain)
 			}
+		}
+		if f.SecurityDefiner {
+			args[i].expr = s.forDefiner(args[i].expr)
 		}
 		if defaulted { // It has no say in the call's collation.
 			args[i].collation, args[i].derivation = nil, lacking
@@ -76,6 +91,16 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 			return inside(s.Binder, object, func() operand { return s.scalarResult(f, args, guards(args)) })
 		})
 	})
+}
+
+// forDefiner has an argument computed ahead if it is an expression of the time that a user may have written.
+// Plans take those to be unable to fail, and where one did fail would tell what the body has reached.
+func (s *scope) forDefiner(arg expr) expr {
+	byUser := !s.inPolicy && len(s.expanding) == 0 && s.user.Name == s.options.Role
+	if sum := s.reuse(1, arg); !byUser || !sum.Time || !sum.Fallible || s.mayFail(arg) {
+		return arg
+	}
+	return logical.After([]expr{arg}, arg)
 }
 
 // maxCopied is the size up to which an argument is copied to each place that reads it, where it may
@@ -144,6 +169,7 @@ func (s *scope) scalarResult(f *catalog.Function, args []operand, guards [][]exp
 		o.expr = body.expansion(guards)
 		return o
 	}
+	s.noteUnexpanded(f)
 	if err := s.whenRun(func() { o.expr = body.scalarBody() }); err != nil {
 		if o.expr = logical.Raise(err); triesExpanding(f) && !slices.ContainsFunc(args, isNullConstant) {
 			return o
@@ -174,49 +200,62 @@ func (s *scope) scalarBody() expr {
 
 func (s *scope) setResult(f *catalog.Function, args []operand, guards [][]expr) *query {
 	body := s.enter(f, args)
-	computed := everyColumn
 	checks, skip := entering(f, args, guards)
 	if body.isSubquery() {
-		computed, checks = volatileColumn, slices.Concat(guards...)
+		checks = slices.Concat(guards...)
 	}
 	called := s.after(checks, logical.Not(skip))
 	var q *query
-	if f.Language == "plpgsql" {
-		q = body.setProcedure(called)
-	} else {
-		q = body.sqlRows()
+	constants := s.withheld(func() {
+		if f.Language == "plpgsql" {
+			q = body.setProcedure(called)
+		} else {
+			q = body.sqlRows()
+		}
+		if body.isSubquery() {
+			q = s.checked(q, volatileColumn)
+		} else {
+			q = s.whole(q)
+		}
+	})
+	if body.isSubquery() {
+		s.constants = append(s.constants, constants...)
+	} else if err := s.firstFailure(constants); err != nil {
+		called = logical.If(called, logical.Raise(err), logical.False)
 	}
-	if q = s.checked(q, computed); f.SecurityDefiner {
-		q.Rel = body.sealed(q.Rel)
-	}
+	s.disclose(q, func(int) bool { return true })
+	seal := f.SecurityDefiner && body.mustSeal(q.Rel)
 	if !logical.Is(called, value.True) {
 		q.Rel = logical.Join(logical.Filter(&logical.Select{}, called), q.Rel)
+	}
+	if seal {
+		q.Rel = s.sealed(q.Rel, called)
 	}
 	if !body.isSubquery() {
 		q.Rel = fenced(q.Rel)
 	}
-	s.disclose(q, func(int) bool { return true })
 	q.composite, q.rowType = body.routine.returnsRows(), f.ResultRow
 	return q
 }
 
-// sealed is the body of a definer's function. If that may fail, no condition of the caller's enters
-// it, or whether it fails would tell of rows that it withholds. No user writes the conditions of a
-// policy, so those may enter unless a guard or a row decides.
-func (s *scope) sealed(r logical.Rel) logical.Rel {
+// mustSeal reports whether no condition of the caller's may enter the body of a definer's function, because
+// whether that then fails would tell of rows that it withholds. No user writes the conditions of a policy,
+// so those may enter unless a guard or a row decides.
+func (s *scope) mustSeal(r logical.Rel) bool {
 	risk := s.riskOf(&logical.Subquery{Rel: r})
-	byRow := risk != cannotFail && logical.MayFailOnSomeRows(r)
-	if risk == cannotFail || s.inPolicy && risk != mayRaise && !byRow {
-		return r
+	return risk == mayRaise || risk == failsOnData && (!s.inPolicy || logical.MayFailOnSomeRows(r))
+}
+
+// sealed keeps all conditions out of r. If the call itself fails, it does so whatever rows r has.
+func (b *Binder) sealed(r logical.Rel, called expr) logical.Rel {
+	if b.mayFail(called) {
+		vars := r.Exposed()
+		none := &logical.Limit{Input: logical.Filter(&logical.Select{}, logical.Force(called))}
+		r = &logical.Union{Vars: vars, Branches: []logical.Branch{
+			{Rel: none, Exprs: slices.Repeat([]expr{logical.Null}, len(vars))}, {Rel: r, Exprs: logical.Exprs(vars)},
+		}}
 	}
-	whole := &logical.Limit{Input: r}
-	if risk != mayRaise || !byRow {
-		return whole
-	}
-	// A guard on one row keeps all of them back, also from a caller that wants only the first.
-	all := s.runThrough(&query{Query: logical.Query{Rel: r}})
-	s.reuse(1, all)
-	return logical.Join(logical.Filter(&logical.Select{}, logical.After([]expr{all}, logical.True)), whole)
+	return &logical.Limit{Input: r}
 }
 
 func (r *routine) returnsRows() bool { return r.ResultRow != "" || len(r.Columns) > 1 }

@@ -301,6 +301,7 @@ func (s *scope) wholeRow(e *entry) operand {
 		return s.use(e.columns[0])
 	}
 	fields := s.useAll(e.columns)
+	s.computeAll(fields)
 	for i, name := range e.fields {
 		fields[i].name = name
 	}
@@ -322,12 +323,17 @@ func (s *scope) paramRef(number int) operand {
 	for len(s.params) < number {
 		s.params = append(s.params, value.Of(value.BaseUnknown))
 	}
-	o := operand{expr: &plan.Param{Index: number - 1}, typ: s.params[number-1]}
-	if written := s.paramDomains[number-1]; written != "" {
+	return s.toDomain(s.paramValue(number-1), "", s.paramDomains[number-1])
+}
+
+// paramValue is a parameter, as the base type of its domain if it has one.
+func (s *scope) paramValue(index int) operand {
+	o := operand{expr: &plan.Param{Index: index}, typ: s.params[index]}
+	if written := s.paramDomains[index]; written != "" {
 		domain, array := s.domainOf(written)
 		t := domain.Type
 		t.Array = t.Array || array
-		return s.toDomain(s.coerce(o, t, builtin.Implicit), "", written)
+		return s.coerce(o, t, builtin.Implicit)
 	}
 	return o
 }

@@ -100,7 +100,9 @@ func (s *scope) targetList(list []*pg.Node, pruned bool) []*column {
 // item binds an item of a select list.
 func (s *scope) item(node *pg.Node, name string) *column {
 	volatile, sets := s.volatileCalls, s.setCalls
-	o := s.expr(node)
+	var o operand
+	constants := s.withheld(func() { o = s.expr(node) })
+	o.constants = constants
 	return &column{name: name, operand: o, volatile: s.volatileCalls > volatile, expands: s.setCalls > sets}
 }
 
@@ -232,7 +234,7 @@ func (s *selection) target(node *pg.Node, clause string) *column {
 		c = s.listedAs(s.item(node, ""))
 	}
 	c.demand()
-	c.operand = sortable(s.resolve(c.operand))
+	c.operand = sortable(s.resolve(s.computed(c.operand)))
 	return c
 }
 
@@ -337,7 +339,7 @@ func (s *scope) groupBy(r logical.Rel, columns []*column) *logical.Group {
 }
 
 func (b *Binder) groupable(o operand) operand {
-	o = sortable(b.resolve(o))
+	o = sortable(b.resolve(b.computed(o)))
 	b.requireEquality(o)
 	b.refuseConflictInCall(o)
 	return o.as(b.comparedWith(o, o))

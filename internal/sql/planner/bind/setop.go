@@ -41,6 +41,9 @@ func (s *scope) unionAll(parts ...*query) *query {
 		for j, e := range exprs {
 			union.Branches[j].Exprs = append(union.Branches[j].Exprs, e)
 		}
+		for _, part := range parts {
+			common.constants = append(common.constants, part.columns[i].constants...)
+		}
 		s.standFor(v, exprs...).Name = parts[0].columns[i].name
 		q.columns = append(q.columns, &column{name: v.Name, operand: common.as(v)})
 	}
@@ -95,7 +98,10 @@ func (s *scope) valuesRows(lists []*pg.Node, item func(s *scope, position int, n
 
 func (s *scope) valuesList(lists []*pg.Node) *query {
 	calls := s.volatileCalls
-	q := s.values(s.valuesRows(lists, func(s *scope, _ int, node *pg.Node) operand { return s.expr(node) }))
+	q := s.values(s.valuesRows(lists, func(s *scope, _ int, node *pg.Node) operand { return s.item(node, "").operand }))
+	if len(lists) > 1 {
+		s.computeAll(q.columns)
+	}
 	for _, c := range q.columns {
 		c.volatile = s.volatileCalls > calls
 	}

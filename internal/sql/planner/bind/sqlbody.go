@@ -96,6 +96,7 @@ var queryWords = regexp.MustCompile(`(?is).(select|values|table)`)
 
 // expansion is the value of a function that isExpression. An argument is checked where it is used.
 func (s *scope) expansion(guards [][]expr) (e expr) {
+	s.routine.expanded = true
 	var checked []*plan.Case
 	for i, c := range s.routine.variables {
 		if c.expr = logical.After(guards[i], c.expr); len(guards[i]) > 0 {
@@ -103,6 +104,7 @@ func (s *scope) expansion(guards [][]expr) (e expr) {
 		}
 	}
 	if err := s.whenRun(func() { e = s.sqlValue() }); err != nil {
+		s.constants = append(s.constants, logical.Raise(err))
 		return logical.Raise(err)
 	}
 	// A check that comes first anyway moves to the front, and leaves a value that can be probed.
@@ -216,6 +218,7 @@ func (s *scope) returned(columns []*column) []*column {
 		if !s.converts(o, c.typ, builtin.Assignment) {
 			fail(invalidDefinition, "return type mismatch in function %s: %s is not %s", s.routine.Name, o.typ, c.typ)
 		}
+		c.constants = o.constants
 		c.expr = s.toDomain(s.assign(o, c.typ, "the function's result"), o.domain, c.domain).expr
 	}
 	return declared
@@ -223,6 +226,7 @@ func (s *scope) returned(columns []*column) []*column {
 
 // firstRow gives the columns of a query's first row, or NULLs if it has none.
 func (s *scope) firstRow(q *query) []operand {
+	s.computeAll(q.columns)
 	r := q.Rel
 	// The body of a volatile function runs for each call, where a subquery would run once.
 	if compute, ok := r.(*logical.Compute); ok && len(q.columns) == 1 && len(compute.Defs) == 1 && compute.Defs[0].Var == q.columns[0].expr {

@@ -47,7 +47,11 @@ func (s *scope) subquery(link *pg.SubLink) *query {
 	if s.reentered {
 		fail(invalidRecursion, "infinite recursion detected in policy for relation %q", s.expanding[len(s.expanding)-1].Name)
 	}
-	return s.query(link.GetSubselect().GetSelectStmt())
+	q := s.query(link.GetSubselect().GetSelectStmt())
+	if link.GetSubLinkType() != pg.SubLinkType_EXISTS_SUBLINK {
+		s.computeAll(q.columns)
+	}
+	return q
 }
 
 func onlyColumn(q *query) operand {

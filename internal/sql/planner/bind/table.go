@@ -145,6 +145,7 @@ func (s *scope) rowEntry(t *catalog.Table, row []*logical.Var) *entry {
 // generate computes a generated column. If that is refused, so are only the queries that read it.
 func (s *scope) generate(e *entry, c *column) {
 	text := s.storedText().seeing(e.namespace(), "column generation expressions")
+	defer func(constants []expr) { s.constants = constants }(s.constants)
 	computed, err := logical.Catch(func() operand {
 		defer func(outer *denial) { s.denial = outer }(s.denial)
 		s.denial = &denial{} // Reading the column takes no privilege on what computes it.
@@ -271,7 +272,7 @@ func (s *scope) view(v *catalog.View) *query {
 	if body.reader = s.user; !v.SecurityInvoker {
 		body.reader = s.owner(&v.Object, "view")
 	}
-	q := inside(s.Binder, "view "+v.Name, func() *query { return body.checked(body.prunable(selectOf(s.statement(v.Query))), volatileColumn) })
+	q := inside(s.Binder, "view "+v.Name, func() *query { return body.checked(body.prunable(s.viewQuery(v)), volatileColumn) })
 	if v.SecurityBarrier {
 		q.Rel = fenced(q.Rel)
 	}
@@ -286,6 +287,15 @@ func (s *scope) view(v *catalog.View) *query {
 		}}
 	}
 	return q
+}
+
+// viewQuery refuses what PostgreSQL prints and its grammar cannot read back, such as the values of CYCLE.
+func (b *Binder) viewQuery(v *catalog.View) *pg.SelectStmt {
+	node, err := logical.Catch(func() *pg.Node { return b.statement(v.Query) })
+	if err != nil && sqlerr.From(err).Code == sqlerr.SyntaxError {
+		refuse("a definition that cannot be read (%s)", sqlerr.From(err).Message)
+	}
+	return selectOf(logical.Must(node, err))
 }
 
 // refuseSystemColumn fails if a name is that of a column that every table has, and one is in sight.

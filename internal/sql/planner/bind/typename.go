@@ -148,10 +148,11 @@ func (s *scope) castTo(name *pg.TypeName, arg func(to value.Type) operand) opera
 		coerces, loose = true, to.Unmodified() // It is read as the domain, and not cast to it.
 	}
 	s.inferDomain(o, s.database.identify(to, domain))
-	converted := s.cast(o, loose)
+	converted := s.convertedAhead(o, func(o operand) operand { return s.cast(o, loose) })
 	if coerces {
 		converted = s.coerce(converted, to, builtin.Implicit)
 	}
+	s.readLiteral(o, converted, domain)
 	return s.toDomain(converted, o.domain, domain)
 }
 

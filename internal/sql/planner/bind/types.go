@@ -41,6 +41,10 @@ type operand struct {
 	inner []value.Type
 	// rowType is the qualified name of the table or view that a record is a row of.
 	rowType string
+	// known is expr if PostgreSQL folds that into a constant.
+	known expr
+	// constants are those of a column of a subquery, which are folded only if it is read.
+	constants []expr
 }
 
 func boolean(e expr) operand { return operand{expr: e, typ: boolType} }
@@ -116,8 +120,12 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 	if !isConstant || o.typ != unknownType {
 		return result(convert(o.expr), to, o)
 	}
-	// As in PostgreSQL, a bad literal fails the statement at once.
-	v := b.budget.Keep(logical.Must(convert(&plan.Const{Value: text}).Eval(&plan.Env{})))
+	// As in PostgreSQL, a bad literal fails the statement at once. One that breaks only the modifier fails when it is folded.
+	v, err := convert(&plan.Const{Value: text}).Eval(&plan.Env{})
+	if err != nil && to.Mod != 0 && to.Base != value.BaseInterval {
+		return b.asConstant(b.coerce(b.coerce(o, to.Unmodified(), context), to, context))
+	}
+	v = b.budget.Keep(logical.Must(v, err))
 	if _, isLiteral := o.expr.(*logical.Literal); isLiteral {
 		return result(&logical.Literal{Value: v}, to, o)
 	}

@@ -79,8 +79,8 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 		}
 	}
 	inputs := logical.Each(slices.Concat(bound.Args, by, logical.Keys(order)), s.actual)
-	if chosen.kind == resolve.Window {
-		s.deferTaken(name, &bound)
+	if frame := frameOf(def); chosen.kind == resolve.Window || frame.Start > 0 || frame.End < 0 {
+		bound.Args = logical.Each(bound.Args, s.deferred)
 	}
 	w := s.windowOver(by, order)
 	w.Peers = w.Peers || !slices.Contains([]string{"row_number", "lag", "lead", "ntile"}, name)
@@ -92,16 +92,13 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 	return s.returning(result(v, f.Result, args...), returns, args)
 }
 
-// takenArguments lists the arguments that a function returns. PostgreSQL computes one only for the row that it takes.
-var takenArguments = map[string][]int{"lag": {0, 2}, "lead": {0, 2}, "first_value": {0}, "last_value": {0}, "nth_value": {0}}
-
-// deferTaken keeps the errors of such arguments as values, which a plan raises if they become results.
-func (s *scope) deferTaken(name string, call *plan.WindowCall) {
-	for _, i := range takenArguments[name] {
-		if i < len(call.Args) && s.mayFail(s.actual(call.Args[i])) {
-			call.Args[i] = &plan.Deferred{Value: call.Args[i]}
-		}
+// deferred keeps the error of an argument as a value. PostgreSQL computes one only for the rows that the
+// function looks at.
+func (s *scope) deferred(arg expr) expr {
+	if s.mayFail(s.actual(arg)) {
+		return &plan.Deferred{Value: arg}
 	}
+	return arg
 }
 
 func (s *scope) windowOver(by []expr, order []logical.Sort) *logical.Window {

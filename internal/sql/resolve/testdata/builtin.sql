@@ -19,6 +19,10 @@ SELECT concat_ws(' ', 'type', nspname, typname, type, typtype, typcategory, typi
     (SELECT rngsubtype FROM pg_range WHERE rngtypid = t.oid), (SELECT rngtypid FROM pg_range WHERE rngmultitypid = t.oid)))))
 FROM pg_type t JOIN types USING (oid) WHERE NOT is_array
 UNION ALL
+SELECT concat_ws(' ', 'mutable', n.nspname, proname, format('(%s)', (
+  SELECT string_agg(type, ',' ORDER BY place) FROM unnest(proargtypes::oid[]) WITH ORDINALITY a (oid, place) JOIN types USING (oid))))
+FROM pg_proc JOIN schemas n ON n.oid = pronamespace WHERE provolatile <> 'i' AND NOT 'internal'::regtype = ANY (proargtypes)
+UNION ALL
 SELECT concat_ws(' ', 'cast', s.type, t.type, castcontext, castmethod, format('(%s)', (SELECT proname FROM pg_proc WHERE oid = castfunc)))
 FROM pg_cast JOIN types s ON s.oid = castsource JOIN types t ON t.oid = casttarget
 UNION ALL

@@ -188,3 +188,18 @@ CREATE FUNCTION ratios() RETURNS TABLE (id bigint, ratio int) LANGUAGE sql STABL
 = id:bigint | 1 | 2 | 3 | 4 | 6
 ? WITH r AS MATERIALIZED (SELECT id, 10 / points FROM tasks WHERE NOT EXISTS (SELECT FROM users u WHERE u.id = owner_id AND email IS NULL)) SELECT id FROM r
 = id:bigint | 1 | 2 | 3 | 4 | 6
+-- An argument of a definer's function fails before the body runs.
+CREATE FUNCTION due_at(n int, at timestamptz) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$ BEGIN IF EXISTS (SELECT FROM tasks WHERE points = n) THEN RETURN at IS NULL; END IF; RETURN false; END $$
+? SELECT due_at(3, date_trunc(current_user, now()))
+= error 22023
+? SELECT due_at(4, date_trunc(current_user, now()))
+= error 22023
+? SELECT due_at(3, date_trunc('day', now())), due_at(4, current_date)
+= due_at:boolean, due_at:boolean | f, f
+CREATE FUNCTION tasks_worth(n int, m int) RETURNS SETOF tasks LANGUAGE sql STABLE SECURITY DEFINER AS $$ SELECT t.* FROM tasks t JOIN users u ON u.id = owner_id WHERE points = n AND u.id = m + 1 $$
+? SELECT t.id FROM orgs o, tasks_worth(99, 1 / (o.id - 1)) t
+= error 22012
+? SELECT t.id FROM orgs o, tasks_worth(5, 1 / o.id) t ORDER BY 1
+= id:bigint | 2 | 4 | 4
+? SELECT id FROM tasks_worth(99, 1 / (me() - 1))
+= error 22012
