@@ -216,3 +216,18 @@ func TestAnotherUserTakesOverAbandonedWork(t *testing.T) {
 	r.want(s, before, "[500 500]")
 	r.want(s, after, "[1000 1000]")
 }
+
+func TestASummaryThatItsUserNeverReadsKeepsNoCommitBeyondTheLog(t *testing.T) {
+	r := newRig(t, 1<<20)
+	s := r.open(byKind, r.commit(`UPDATE t SET x = 2`))
+	for range 4 {
+		r.elapsed += time.Hour
+		r.commit(`UPDATE t SET x = x + 1`)
+	}
+	if summaries, _ := r.Size(); summaries > 0 {
+		t.Error("the summary is still offered every change")
+	}
+	if s.Close(); r.bytes.Load() != 0 {
+		t.Errorf("%d bytes are left", r.bytes.Load())
+	}
+}

@@ -45,7 +45,6 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 		d := &tx.drafts[i]
 		v := s.write(d)
 		if _, found := slices.BinarySearch(commit.Reshaped, d.table); !found && v.definition.Queried() {
-			v.blankUnreadable(d.changes)
 			commit.Changes = d.appendChanges(commit.Changes)
 		}
 	}

@@ -58,11 +58,7 @@ func (ix *index) derive(derived *access.Derived) {
 
 // compute gives one of the index's derived columns for a stored row.
 func (ix *index) compute(v *view, row value.Row, column int) value.Value {
-	f, row := ix.formulas[slices.IndexFunc(ix.formulas, func(f *access.Formula) bool { return f.ID == column })], v.fit(row)
-	if slices.ContainsFunc(f.Reads, func(read int) bool { return isUnreadable(row.Cell(read)) }) {
-		return value.Null // No query reads the index while it has this row.
-	}
-	return f.Value(row)
+	return ix.formulas[slices.IndexFunc(ix.formulas, func(f *access.Formula) bool { return f.ID == column })].Value(v.fit(row))
 }
 
 // allowsDerived reports whether the table may get an index as far as its derived columns go.

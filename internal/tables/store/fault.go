@@ -5,50 +5,32 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
-	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
-// The database may hold rows that no query here can be answered from:
+// The database may hold rows that an ordinary plan cannot be run on:
 //
 //   - A value that could not be read is stored as one of value.KindFailed.
-//   - Two keys clash if the table's own index keeps them apart, and the type's equality does not. Plans and
-//     windows take a key for unique. The table is then exact: its indexes also tell keys apart by their bytes,
-//     which is how the log names a row.
+//   - Two keys clash if the table's own index keeps them apart, and the type's equality does not. The table
+//     is then exact: its indexes also tell keys apart by their bytes, which is how the log names a row.
 //
-// Such rows are kept like others, so the log goes on. A table's faults follow from its rows alone, so all
-// nodes agree on them, also after a checkpoint. A commit at which they change reshapes the table.
+// Such rows are kept and read like others, by plans that were made for the table's fault. That follows from
+// its rows alone, so all nodes agree on it, also after a checkpoint. A commit at which it changes reshapes the table.
 
-// faults says what cannot be read in a table.
-type faults struct {
-	columns []int
-	clash   bool
-}
-
-func (f faults) equal(other faults) bool {
-	return f.clash == other.clash && slices.Equal(f.columns, other.columns)
-}
-
-// Fault is the error for a query that reads some columns of a table, or nil if it can be answered.
-// No columns stand for all. The error shows nothing of any row.
-func (s Snapshot) Fault(table catalog.TableID, columns []int) error {
-	v := s.schema.views[table]
-	if v == nil {
-		return nil
-	}
-	if v.faults.clash {
-		return sqlerr.New(sqlerr.FeatureNotSupported,
-			"table %q has two rows whose keys are equal by their type, and differ only in its index: change one, or give the table another key", v.definition.Name)
-	}
-	for _, i := range v.faults.columns {
-		if column := v.definition.Columns[i]; columns == nil || slices.Contains(columns, i) {
-			return sqlerr.New(sqlerr.FeatureNotSupported,
-				"column %q of table %q has a value that cannot be read as %s: change or delete that row", column.Name, v.definition.Name, column.Type)
+// Faults gives those that some tables have. It is nil if they have none.
+func (s Snapshot) Faults(tables []catalog.TableID) (faults map[catalog.TableID]access.Fault) {
+	for _, id := range tables {
+		if v := s.schema.views[id]; v != nil && !v.faults.Equal(access.Fault{}) {
+			if faults == nil {
+				faults = map[catalog.TableID]access.Fault{}
+			}
+			faults[id] = v.faults
 		}
 	}
-	return nil
+	return faults
 }
 
 // tally counts the causes of a table's faults.
@@ -59,8 +41,8 @@ type tally struct {
 	clashes int
 }
 
-func (t tally) faults(v *view) faults {
-	return faults{columns: slices.DeleteFunc(slices.Sorted(maps.Keys(t.unreadable)), v.lacks), clash: t.clashes > 0}
+func (t tally) faults(v *view) access.Fault {
+	return access.Fault{Unreadable: slices.DeleteFunc(slices.Sorted(maps.Keys(t.unreadable)), v.lacks), Clash: t.clashes > 0}
 }
 
 // plus adds to the counts of unreadable values.
@@ -102,29 +84,6 @@ func (t tally) countUnreadable(changes []change) tally {
 		count(changes[i].new, 1)
 	}
 	return t.plus(more)
-}
-
-// blankUnreadable puts NULL in the place of unreadable values, in changes that are to leave the store. No
-// query reads those columns at this commit, but the routes of later ones may be tried on it.
-func (v *view) blankUnreadable(changes []change) {
-	if len(v.faults.columns) == 0 {
-		return
-	}
-	blank := func(row value.Row) value.Row {
-		if !hasUnreadable(row) {
-			return row
-		}
-		values := row.AppendValues(nil)
-		for _, column := range v.faults.columns {
-			if values[column].Err() != nil {
-				values[column] = value.Null
-			}
-		}
-		return value.NewRow(values...)
-	}
-	for i := range changes {
-		changes[i].old, changes[i].new = blank(changes[i].old), blank(changes[i].new)
-	}
 }
 
 // clashesAfter counts those of an exact table after changes to its head.
@@ -181,10 +140,10 @@ func (tx *transaction) assess(d *draft) error {
 			return tx.assess(d)
 		}
 	}
-	if len(d.tally.unreadable)+d.tally.clashes+len(v.faults.columns) == 0 {
+	if len(d.tally.unreadable)+d.tally.clashes+len(v.faults.Unreadable) == 0 {
 		return nil
 	}
-	if faults := d.tally.faults(v); !faults.equal(v.faults) {
+	if faults := d.tally.faults(v); !faults.Equal(v.faults) {
 		marked := *v
 		marked.faults = faults
 		tx.replace(&marked)

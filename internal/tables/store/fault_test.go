@@ -28,10 +28,11 @@ func handle(name, n string) value.Row {
 	return value.NewRow(value.CIText(name), value.Stored(value.Of(value.BaseInt4), n))
 }
 
-// failing says whether each column can be read, as "." or "x".
+// failing marks each column with "x" if a fault bears on it, and otherwise with ".".
 func failing(s Snapshot, columns int) (marks string) {
+	fault := s.Faults([]catalog.TableID{handles})[handles]
 	for column := range columns {
-		marks += map[bool]string{true: ".", false: "x"}[s.Fault(handles, []int{column}) == nil]
+		marks += map[bool]string{true: "x", false: "."}[fault.Clash || slices.Contains(fault.Unreadable, column)]
 	}
 	return marks
 }
@@ -110,17 +111,15 @@ func TestFaultsFollowTheRows(t *testing.T) {
 		if got := failing(after.Snapshot(), 2); got != want || failing(before.Snapshot(), 2) != was || want != was && len(c.Reshaped) == 0 {
 			t.Fatalf("step %d: with %v the faults went from %s to %s, want %s, and %v was reshaped", step, m, was, got, want, c.Reshaped)
 		}
-		if slices.ContainsFunc(c.Changes, func(c entry.TableChange) bool { return hasUnreadable(c.Old) || hasUnreadable(c.New) }) {
-			t.Fatalf("step %d: an unreadable value left the store", step)
+		seen[want]++
+		var rows []value.Row
+		for name, n := range m {
+			rows = append(rows, handle(name, n))
 		}
-		if seen[want]++; want != "xx" {
-			var rows []value.Row
-			for name, n := range m {
-				rows = append(rows, handle(name, n))
-			}
-			if got := readAll(t, after.Snapshot(), &access.Request{Table: handles, Ranges: []access.Range{{}}}); !sameRows(got, rows) {
-				t.Fatalf("step %d: got %q, want %v", step, got, m)
-			}
+		order := []value.Order{{Column: 0}, {Column: 1, Descending: true}}
+		got := readAll(t, after.Snapshot(), &access.Request{Table: handles, Ranges: []access.Range{{}}, Order: order})
+		if !slices.IsSortedFunc(got, func(a, b value.Row) int { return value.CompareRows(order, a, b) }) || !sameRows(got, rows) {
+			t.Fatalf("step %d: got %q, want %v", step, got, m)
 		}
 		before.Release()
 		after.Release()

@@ -39,7 +39,7 @@ func (v *view) match(ix *index, r *access.Range, order []value.Order) path {
 			continue
 		}
 		if at = skipPinned(ix, at, r); at == len(ix.columns) {
-			if !ix.keyless {
+			if !ix.keyless && ix.exact == nil {
 				p.sorted = len(order) // The table's key leaves no ties.
 			}
 			break

@@ -63,9 +63,6 @@ func (s Snapshot) read(request *access.Request, wait waiter, yield func(value.Ro
 	if v == nil {
 		return sqlerr.New(sqlerr.UndefinedTable, "relation with OID %d does not exist", request.Table)
 	}
-	if v.faults.clash {
-		return s.Fault(request.Table, nil)
-	}
 	r := readings.Get().(*reading)
 	if r.snapshot, r.view, r.request, r.plan, r.yield = s, v, request, inIndexTerms(request), yield; wait != nil {
 		r.waits = patientWaits

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
@@ -42,7 +43,7 @@ type view struct {
 	declared [][]value.Order
 	// exact and faults are described in fault.go. tally belongs to the writer, and is that of the head.
 	exact  bool
-	faults faults
+	faults access.Fault
 	tally  tally
 }
 
@@ -142,7 +143,7 @@ func (v *view) emptied() *view {
 
 // withoutRows gives a view that is not yet shared a new table.
 func (v *view) withoutRows() *view {
-	v.table, v.faults, v.tally = newTable(v), faults{}, tally{}
+	v.table, v.faults, v.tally = newTable(v), access.Fault{}, tally{}
 	return v
 }
 
@@ -151,7 +152,7 @@ func (v *view) sameShape(other *view) bool {
 	if !v.definition.Queried() || !other.definition.Queried() {
 		return v.definition.Queried() == other.definition.Queried()
 	}
-	return v.table == other.table && v.faults.equal(other.faults) && slices.EqualFunc(v.definition.Columns, other.definition.Columns,
+	return v.table == other.table && v.faults.Equal(other.faults) && slices.EqualFunc(v.definition.Columns, other.definition.Columns,
 		func(a, b *catalog.Column) bool { return a.Dropped == b.Dropped && a.Type == b.Type })
 }
 
