@@ -33,20 +33,25 @@ func (s *Storage) try(ops []entry.Op) error {
 
 // keysFit reports whether the ops only remove keys that exist, and add those that do not.
 func keysFit(at store.Snapshot, ops []entry.Op) bool {
-	present := make(map[string]bool, len(ops))
+	present := map[string]bool{}
 	var t *catalog.Table
 	var key []value.Value
 	var name []byte
-	// swap records whether a row's key is present, and reports whether it was before.
-	swap := func(row value.Row, now bool) bool {
+	// exists leaves the key's name behind.
+	exists := func(row value.Row) bool {
 		key, name = key[:0], value.AppendKey(name[:0], value.Int(int64(t.ID)))
 		for _, column := range t.Key {
 			key, name = append(key, row.Value(column)), value.AppendKey(name, row.Value(column))
 		}
-		was, known := present[string(name)]
+		found, known := present[string(name)]
 		if !known {
-			_, was = at.Get(t.ID, key...)
+			_, found = at.Get(t.ID, key...)
 		}
+		return found
+	}
+	// swap records whether a row's key is present, and reports whether it was before.
+	swap := func(row value.Row, now bool) bool {
+		was := exists(row)
 		present[string(name)] = now
 		return was
 	}
@@ -62,7 +67,7 @@ func keysFit(at store.Snapshot, ops []entry.Op) bool {
 				return false
 			}
 		case op.Kind == entry.Update && op.Old == "":
-			if !swap(op.New, true) {
+			if !exists(op.New) {
 				return false
 			}
 		case op.Old != "" && !swap(op.Old, false), op.New != "" && swap(op.New, true):
