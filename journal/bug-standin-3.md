@@ -4,7 +4,7 @@
 
 **Cause.** Definitions are text that is bound again at each use, and joins that merge columns were left unqualified.
 
-**Fix.** The binder in `ddl` knows joins: it spells out stars and `NATURAL`, and qualifies every name that it can, in older definitions too. `keepingMeanings` compares what each name stands for before and after a change, and refuses a difference. A new or dropped function is marked, to find the calls that would choose it. `CASCADE` drops only what the statement broke. `RETURN` and `BEGIN ATOMIC` bodies count as definitions.
+**Fix.** The binder in `ddl` knows joins: it spells out stars and `NATURAL`, and qualifies every name that it can, in older definitions too. `keepingMeanings` compares what each name stands for before and after a change, and refuses a difference. A new or dropped function is marked, to find the calls that would choose it. `CASCADE` drops only what the statement broke. `RETURN` and `BEGIN ATOMIC` bodies count as definitions. A column that `USING` names keeps its old name there, as an alias.
 
 **Cost.** A few rare migrations get `0A000`. `docs/stand-in.md` lists them.
 

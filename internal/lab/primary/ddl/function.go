@@ -27,7 +27,7 @@ func (c *change) createFunction(s *pg.CreateFunctionStmt) error {
 		return err
 	}
 	if s.SqlBody != nil {
-		f.Body, err = c.standardBody(s.SqlBody)
+		f.Body, err = c.standardBody(f, s.SqlBody)
 	} else if f.Language == "sql" {
 		_, err = parse.Script(f.Body)
 	}
@@ -158,7 +158,7 @@ func (c *change) followResultRows() {
 }
 
 // standardBody is the text of a body that was given as RETURN or BEGIN ATOMIC.
-func (c *change) standardBody(body *pg.Node) (string, error) {
+func (c *change) standardBody(f *catalog.Function, body *pg.Node) (string, error) {
 	for body.GetList() != nil {
 		if len(body.GetList().Items) != 1 {
 			return "", sqlerr.Unsupported("BEGIN ATOMIC with other than one statement")
@@ -171,6 +171,13 @@ func (c *change) standardBody(body *pg.Node) (string, error) {
 	} else if body.GetSelectStmt() == nil {
 		return statementText(body) // No call of it can be planned.
 	}
+	// No later column can capture an argument that is given by its number.
+	(&binder{change: c, onFree: func(ref *pg.Node) {
+		i := slices.IndexFunc(f.Args, func(arg catalog.Argument) bool { return arg.Name == lastWord(ref.GetColumnRef().Fields) })
+		if i >= 0 && f.Args[i].Name != "" {
+			ref.Node = pg.MakeParamRefNode(int32(i+1), 0).Node
+		}
+	}}).bind(nil, body)
 	if err := c.adopt(nil, body); err != nil {
 		return "", err
 	}

@@ -21,6 +21,10 @@ type binder struct {
 	// onColumn gets no column for a whole row, or for one that is not a relation's own.
 	onColumn   func(ref *pg.ColumnRef, from *source, column *catalog.Column, s *scope)
 	onRelation func(ref *pg.RangeVar, relation *catalog.Object)
+	// onMerged gets each column that USING names.
+	onMerged func(f field)
+	// onFree gets each name that is certain to be no column.
+	onFree func(ref *pg.Node)
 
 	sources int
 	// meaning lists what each name stood for, in terms that no rename changes.
@@ -76,6 +80,10 @@ func (b *binder) expr(tree proto.Message, s *scope) {
 			return false
 		case *pg.ColumnRef:
 			b.column(n, s)
+		case *pg.Node:
+			if path := words(n.GetColumnRef().GetFields()); b.onFree != nil && len(path) == 1 && s.lacks(path[0]) {
+				b.onFree(n)
+			}
 		}
 		return true
 	})
@@ -207,7 +215,11 @@ func (b *binder) join(join *pg.JoinExpr, s *scope) {
 	}
 	merges := func(f field) bool { return slices.Contains(using, f.name) }
 	for _, name := range using {
-		b.note(slices.Concat(named(left, name), named(right, name)))
+		merged := slices.Concat(named(left, name), named(right, name))
+		b.note(merged)
+		for i := 0; i < len(merged) && b.onMerged != nil; i++ {
+			b.onMerged(merged[i])
+		}
 	}
 	if join.IsNatural {
 		b.note(s.fields[fields:])
@@ -259,7 +271,9 @@ func (b *binder) named(ref *pg.RangeVar, s *scope) *source {
 	if b.meaning = append(b.meaning, fmt.Sprintf("%p", o)); b.onRelation != nil {
 		b.onRelation(ref, o)
 	}
-	return b.relationSource(o, columns)
+	from := b.relationSource(o, columns)
+	from.ref = ref
+	return from
 }
 
 // qualify ties each column reference of a definition to its table.

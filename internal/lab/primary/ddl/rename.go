@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -96,11 +97,21 @@ func (c *change) renameColumn(o *catalog.Object, columns []*catalog.Column, from
 	if err != nil {
 		return err
 	}
-	err = c.editDefinitions(o.Name, (&binder{change: c, onColumn: func(ref *pg.ColumnRef, _ *source, column *catalog.Column, _ *scope) {
+	// USING has one name for both sides, so there the column keeps its old one.
+	keep := &binder{change: c, onMerged: func(f field) {
+		if f.column == columns[index] && f.from.ref != nil && len(f.from.ref.Alias.GetColnames()) <= slices.Index(f.from.fields, f) {
+			f.from.pin(f)
+		}
+	}}
+	follow := &binder{change: c, onColumn: func(ref *pg.ColumnRef, _ *source, column *catalog.Column, _ *scope) {
 		if column == columns[index] {
 			ref.Fields[len(ref.Fields)-1] = pg.MakeStrNode(to)
 		}
-	}}).bind)
+	}}
+	err = c.editDefinitions(o.Name, func(t *catalog.Table, tree *pg.Node) {
+		keep.bind(t, tree)
+		follow.bind(t, tree)
+	})
 	columns[index].Name = to
 	return err
 }

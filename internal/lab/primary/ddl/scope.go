@@ -13,8 +13,9 @@ type source struct {
 	alias string
 	// number tells the sources of a definition apart.
 	number int
-	// relation is nil unless it is a table or a view.
+	// relation and ref are nil unless it is a table or a view.
 	relation *catalog.Object
+	ref      *pg.RangeVar
 	aliased  bool
 	fields   []field
 }
@@ -66,6 +67,11 @@ func (s *scope) resolve(path []string) (*source, []field) {
 	return s.source(name), nil
 }
 
+// lacks reports whether a name is certain to be no column.
+func (s *scope) lacks(name string) bool {
+	return s == nil || len(named(s.fields, name))+len(named(s.fields, "")) == 0 && s.source(name) == nil && s.outer.lacks(name)
+}
+
 func (s *scope) source(alias string) *source {
 	for ; s != nil && alias != ""; s = s.outer {
 		switch found := slices.DeleteFunc(slices.Clone(s.sources), func(from *source) bool { return from.alias != alias }); {
@@ -89,6 +95,14 @@ func (from *source) rename(alias *pg.Alias) {
 			from.fields = slices.Insert(from.fields, i, field{from: from, origin: origin{from.number, -1 - i}})
 		}
 		from.fields[i].name, from.fields[i].column = name, nil
+	}
+}
+
+// pin gives a table's columns their present names as aliases, up to a field.
+func (from *source) pin(last field) {
+	from.ref.Alias = &pg.Alias{Aliasname: from.alias}
+	for _, f := range from.fields[:slices.Index(from.fields, last)+1] {
+		from.ref.Alias.Colnames = append(from.ref.Alias.Colnames, pg.MakeStrNode(f.name))
 	}
 }
 

@@ -41,6 +41,10 @@ SELECT * FROM whole
 => SELECT 1 ({"id": 1, "city": "Oslo", "note": null})
 ALTER TABLE cities RENAME TO towns; SELECT * FROM whole
 => SELECT 1 ({"id": 1, "city": "Oslo", "note": null})
+ALTER TABLE people RENAME id TO person; ALTER TABLE people RENAME name TO called; SELECT * FROM joined ORDER BY id
+=> SELECT 3 (1|Ann|{a}|Oslo) (2|Bo|{}|) (3|||Rome)
+SELECT * FROM naturally
+=> SELECT 1 (Ann|Oslo)
 
 -- Nor into policies.
 CREATE ROLE reader; CREATE TABLE docs (id int PRIMARY KEY, team int); INSERT INTO docs VALUES (1, 1), (2, 2)
@@ -65,8 +69,10 @@ CREATE FUNCTION names(int) RETURNS SETOF text LANGUAGE sql STABLE BEGIN ATOMIC S
 => CREATE FUNCTION
 ALTER TABLE users RENAME name TO full_name; ALTER TABLE users RENAME nick TO name; ALTER TABLE users RENAME TO folk
 => ALTER TABLE
-SELECT called(1), names(1)
-=> SELECT 1 (Ann|Ann)
+CREATE FUNCTION both_ways(a int, b text, OUT n int) LANGUAGE sql RETURN (SELECT s.a + id FROM (SELECT a) s, folk WHERE full_name = b)
+=> CREATE FUNCTION
+ALTER TABLE folk ADD i int, ADD b text; SELECT called(1), names(1), both_ways(2, 'Ann')
+=> SELECT 1 (Ann|Ann|3)
 ALTER TABLE folk DROP full_name
 => ERROR 2BP01
 DROP TABLE folk
