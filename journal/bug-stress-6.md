@@ -9,4 +9,4 @@ A runner flushes every 40 ms within a run.
 
 **Cost.** Runners are listed under a lock, which the node reads twenty times a second.
 
-**Test.** `TestANodeIsLateOnceManyUsersAreOnTheirRunners`.
+**Tests.** `TestANodeIsLateOnceManyUsersAreOnTheirRunners`, `TestALateUsersStepsLeaveAmidARunOfCommits`.

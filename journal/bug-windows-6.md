@@ -9,4 +9,4 @@ hit one that is in use, at each wide commit. A summary that is still being built
 
 **Cost.** None.
 
-**Tests.** `TestARebuildLetsGoOfItsSummaries`. Every test that closes all its windows now requires that no summary has a user.
+**Tests.** `TestARebuildLetsGoOfItsSummaries`, `TestASummaryThatItsUserNeverReadsKeepsNoCommitBeyondTheLog`. Every test that closes all its windows now requires that no summary has a user.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
@@ -199,5 +200,38 @@ func TestANodeIsLateOnceManyUsersAreOnTheirRunners(t *testing.T) {
 			t.Errorf("with %d late users the lag is %s", users, lag)
 		}
 		close(free)
+	}
+}
+
+// dawdler is a connection whose steps each take longer than a runner may go without a flush.
+type dawdler struct {
+	sink
+	steps, unflushed, mostUnflushed atomic.Int32
+}
+
+func (d *dawdler) Step(*delivery.Step) {
+	time.Sleep(maxUnflushed + time.Millisecond)
+	d.mostUnflushed.Store(max(d.mostUnflushed.Load(), d.unflushed.Add(1)))
+	d.steps.Add(1)
+}
+
+func (d *dawdler) Flush(lsn.History, lsn.Position, int64) { d.unflushed.Store(0) }
+
+func TestALateUsersStepsLeaveAmidARunOfCommits(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	c := h.newClient(user(1))
+	d := &dawdler{sink: sink{c}}
+	var err error
+	c.session, err = h.engine.Open(c.who, delivery.Options{}, d)
+	testkit.Check(t, err)
+	c.session.Subscribe(delivery.Subscription{SQL: myNotes})
+	h.eventually("the first result comes", func() bool { return d.steps.Load() == 1 })
+	h.holdUp(c, func() {
+		for id := 2; id <= 6; id++ {
+			h.commit(fmt.Sprintf(`INSERT INTO notes VALUES (%d, 1)`, id))
+		}
+	})()
+	if h.eventually("the steps come", func() bool { return d.steps.Load() == 6 }); d.mostUnflushed.Load() > 2 {
+		t.Errorf("%d steps waited for one flush", d.mostUnflushed.Load())
 	}
 }

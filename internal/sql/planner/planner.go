@@ -9,6 +9,7 @@ package planner
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -33,6 +34,11 @@ type WritePlan = plan.Write
 
 // Live plans one SELECT that windows can keep current. It refuses all else by name.
 func Live(cat *catalog.Catalog, role, sql string) (*plan.Query, error) {
+	return LiveAround(cat, role, sql, nil)
+}
+
+// LiveAround is Live for tables that have faults.
+func LiveAround(cat *catalog.Catalog, role, sql string, faults map[catalog.TableID]access.Fault) (*plan.Query, error) {
 	stmts, err := parse.Statements(sql)
 	if err == nil && cat.Release == 15 {
 		err = parse.CheckDecimal(sql)
@@ -46,7 +52,7 @@ func Live(cat *catalog.Catalog, role, sql string) (*plan.Query, error) {
 	if cat.Role(role) == nil {
 		return nil, sqlerr.New(sqlerr.InvalidParameterValue, "role %q does not exist", role)
 	}
-	return read(cat, Options{Role: role}, bind.Live, stmts[0].GetStmt())
+	return read(cat, Options{Role: role, Faults: faults}, bind.Live, stmts[0].GetStmt())
 }
 
 // Select plans a SELECT that is run once. It may call volatile functions, and takes now() from its Session.
