@@ -27,6 +27,8 @@ type Identity struct {
 	AllClaims string
 	// Subject stands for the claims iss and sub. It is empty without a sub.
 	Subject string
+	// Visitor is set for a connection whose context strangers may have too. The gateway sets it.
+	Visitor bool
 }
 
 // Engine serves connections.
@@ -42,8 +44,6 @@ type Options struct {
 	Merge bool
 	// Resume, if set, continues an earlier connection.
 	Resume *Resume
-	// Visitor is set if the token names nobody, so that strangers may have the same context.
-	Visitor bool
 	// Congested, if set, reports whether the node has so much unsent output that no large result may start.
 	Congested func() bool
 }

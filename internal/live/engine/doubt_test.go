@@ -211,13 +211,13 @@ func TestAMigrationCostsNothingForThoseThatItDoesNotTouch(t *testing.T) {
 	sc.mu.Lock()
 	sc.running = true // No runner can start from here on.
 	sc.mu.Unlock()
-	plans := h.engine.plans.small.Len()
+	plans := h.engine.plans.len()
 	h.commit(`ALTER TABLE numbers ADD square int`, `CREATE ROLE other`, `INSERT INTO notes VALUES (2, 1)`)
 	h.commit(`TRUNCATE numbers`)
 	h.setDoubt(aboutNames("numbers"))
 	h.commit(`INSERT INTO notes VALUES (3, 1)`)
 	h.eventually("the shard delivers both steps", func() bool { return len(c.eventsOf(notes)) == 3 })
-	if now := h.engine.plans.small.Len(); now != plans {
+	if now := h.engine.plans.len(); now != plans {
 		t.Errorf("%d queries were planned", now-plans)
 	}
 }

@@ -14,8 +14,13 @@ import (
 )
 
 // maxSessionsPerScope bounds the connections that share windows. All anonymous visitors have one
-// security context, and must not all wait on one goroutine, or on one visitor's query.
+// security context, and must not all wait on one goroutine. See visitors.go for their costly queries.
 const maxSessionsPerScope = 64
+
+type scopeKey struct {
+	context delivery.Context
+	group   group
+}
 
 // epoch is all that the engine derives from one store.
 type epoch struct {
@@ -37,12 +42,12 @@ type epoch struct {
 	nextShard atomic.Uint64
 
 	mu sync.Mutex
-	// scopes holds the scope that each context's next connection joins.
-	scopes map[delivery.Context]*scope
+	// scopes holds the scope that the next connection of each context and group joins.
+	scopes map[scopeKey]*scope
 }
 
 func newEpoch(e *Engine, history lsn.History, tables *store.Store, shards int) *epoch {
-	ep := &epoch{Engine: e, history: history, tables: tables, pin: tables.PinHead(), scopes: map[delivery.Context]*scope{}}
+	ep := &epoch{Engine: e, history: history, tables: tables, pin: tables.PinHead(), scopes: map[scopeKey]*scope{}}
 	ep.ctx, ep.end = context.WithCancel(context.Background())
 	ep.migrations = newMigrations()
 	start := ep.pin.Snapshot()
@@ -62,7 +67,7 @@ func newEpoch(e *Engine, history lsn.History, tables *store.Store, shards int) *
 
 // newScope makes a scope for one session, which no other will join.
 func (ep *epoch) newScope(context delivery.Context) *scope {
-	sc := &scope{epoch: ep, context: context, members: 1, slot: detached}
+	sc := &scope{epoch: ep, scopeKey: scopeKey{context: context}, members: 1, slot: detached}
 	sc.shard = ep.shards[ep.nextShard.Add(1)%uint64(len(ep.shards))]
 	sc.set = window.NewSet(&ep.windows, &sc.router)
 	sc.set.Tag, sc.sessions = sc, sc.room[:0]
@@ -72,19 +77,19 @@ func (ep *epoch) newScope(context delivery.Context) *scope {
 	return sc
 }
 
-// join reserves a place for a session in a scope of its context. If none has room, the session's
+// join reserves a place for a session in a scope of its context and group. If none has room, the session's
 // own scope becomes the one that others join, or a new one if own is nil.
-func (ep *epoch) join(context delivery.Context, own *scope) *scope {
+func (ep *epoch) join(key scopeKey, own *scope) *scope {
 	ep.mu.Lock()
 	defer ep.mu.Unlock()
-	if sc := ep.scopes[context]; sc != nil && sc.members < maxSessionsPerScope {
+	if sc := ep.scopes[key]; sc != nil && sc.members < maxSessionsPerScope {
 		sc.members++
 		return sc
 	}
 	if own == nil {
-		own = ep.newScope(context)
+		own = ep.newScope(key.context)
 	}
-	ep.scopes[context] = own
+	ep.scopes[key], own.group = own, key.group
 	return own
 }
 
@@ -92,7 +97,7 @@ func (ep *epoch) join(context delivery.Context, own *scope) *scope {
 func (ep *epoch) leave(sc *scope) {
 	ep.mu.Lock()
 	defer ep.mu.Unlock()
-	if sc.members--; sc.members == 0 && ep.scopes[sc.context] == sc {
-		delete(ep.scopes, sc.context)
+	if sc.members--; sc.members == 0 && ep.scopes[sc.scopeKey] == sc {
+		delete(ep.scopes, sc.scopeKey)
 	}
 }

@@ -23,10 +23,10 @@ import (
 const patience = time.Minute
 
 type harness struct {
-	t      testing.TB
-	db     *sqltest.DB
-	engine *Engine
-	behind atomic.Bool
+	t                 testing.TB
+	db                *sqltest.DB
+	engine            *Engine
+	behind, congested atomic.Bool
 	// provenFrom is the first position that is known to be fresh.
 	provenFrom atomic.Uint64
 	// provenAt, if set, is when the last heartbeat began.
@@ -131,7 +131,7 @@ func (c *client) open(resume *delivery.Resume) {
 	s := c.sink
 	c.mu.Unlock()
 	var err error
-	if c.session, err = c.h.engine.Open(c.who, delivery.Options{Merge: c.merge, Resume: resume}, s); err != nil {
+	if c.session, err = c.h.engine.Open(c.who, delivery.Options{Merge: c.merge, Resume: resume, Congested: c.h.congested.Load}, s); err != nil {
 		c.h.t.Fatal(err)
 	}
 }

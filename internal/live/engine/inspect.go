@@ -55,7 +55,7 @@ func (e *Engine) Serves(who delivery.Context) bool {
 	}
 	ep.mu.Lock()
 	defer ep.mu.Unlock()
-	return ep.scopes[who] != nil
+	return ep.scopes[scopeKey{context: who}] != nil
 }
 
 // Inspect opens a subscription's window at the head, once alone and once among the user's own, and
@@ -70,7 +70,7 @@ func (e *Engine) Inspect(ctx context.Context, who delivery.Identity, request del
 	if err := ep.newScope(who.Context).visit(ctx, who, sub, in.measure); err != nil {
 		return nil, err
 	}
-	if err := ep.join(who.Context, nil).visit(ctx, who, sub, in.place); err != nil {
+	if err := ep.join(scopeKey{context: who.Context}, nil).visit(ctx, who, sub, in.place); err != nil {
 		return nil, err
 	}
 	return in, nil

@@ -13,13 +13,24 @@ import (
 func (r *runner) restart(s *session, reason delivery.Reason) {
 	r.scope.evict(s)
 	s.mergeFrom = 0
-	s.moveTo(r.scope.epoch.join(s.who.Context, nil), func(r *runner) {
+	// What a visitor's queries cost is not known before they have run.
+	var next *scope
+	alone := s.who.Visitor && len(s.subscriptions) > 0
+	if ep := r.scope.epoch; alone {
+		next = ep.newScope(s.who.Context)
+	} else {
+		next, s.leaving = ep.join(scopeKey{context: s.who.Context}, nil), false
+	}
+	s.moveTo(next, func(r *runner) {
 		if r.scope.at.Catalog.Doubt != nil { // It may have ended.
 			r.catchUp(never)
 		}
 		if len(s.subscriptions) == 0 || r.reachPresent(s, s.asked) {
 			r.scope.admit(s)
 			r.start(s, s.inOrder(), reason)
+		}
+		if alone && !s.closed {
+			r.rejoin(s)
 		}
 	})
 }
@@ -60,7 +71,7 @@ func (r *runner) carryOver(s *session) {
 // rejoin has a session share the windows of its context's other connections, if there are any.
 func (r *runner) rejoin(s *session) {
 	own := r.scope
-	shared := own.epoch.join(own.context, own)
+	shared := own.epoch.join(scopeKey{own.context, r.chooseGroup(s)}, own)
 	if shared == own {
 		return
 	}

@@ -2,27 +2,46 @@ package engine
 
 import (
 	"fmt"
+	"math"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 
-	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
-// The cache holds many small plans and a few large ones, which take up to some megabytes each.
 const (
-	maxSmallPlans    = 4096
-	maxLargePlans    = 64
-	maxSmallSQLBytes = 16 << 10
-	maxSmallSteps    = 20_000
+	// maxCachedBytes bounds the cache of plans, and maxCachedCatalogs the catalogs that those keep alive.
+	maxCachedBytes    = 96 << 20
+	maxCachedCatalogs = 8
+	// The plans of live subscriptions may take as much as the node's windows. One of more than
+	// largePlanBytes starts only while they are below one largePlansShare of that.
+	largePlanBytes  = 128 << 10
+	largePlansShare = 4
 )
+
+var errNoRoomForPlan = sqlerr.New(sqlerr.InsufficientResources, "this node has no memory to spare for the query's plan: pass long lists as parameters")
 
 // planCache plans each text once for a role and a catalog. A plan holds nothing of a user.
 type planCache struct {
-	small, large *lru.Cache[planKey, func() *planned]
+	// liveBytes is the size of the plans that subscriptions hold, whether or not the cache still does.
+	liveBytes atomic.Int64
+
+	mu       sync.Mutex
+	entries  *simplelru.LRU[planKey, *cachedPlan]
+	catalogs *simplelru.LRU[*catalog.Catalog, struct{}]
+	bytes    int
+}
+
+type cachedPlan struct {
+	outcome func() *planned
+	// bytes is zero until the outcome is known.
+	bytes int
 }
 
 // planned is the outcome of planning: a query or an error, and what that depends on.
@@ -31,6 +50,9 @@ type planned struct {
 	// err is an *unknown if the catalog has a doubt about one of the reads.
 	err   error
 	reads *catalog.Reads
+	// bytes is about its size, and holders counts the subscriptions that are charged for it.
+	bytes   int
+	holders atomic.Int64
 }
 
 func (p *planned) readsTokenTimes() bool { return p.query != nil && p.query.ReadsTokenTimes }
@@ -41,36 +63,84 @@ type planKey struct {
 }
 
 func newPlanCache() *planCache {
+	c := new(planCache)
 	// These fail only for a size below 1.
-	small, _ := lru.New[planKey, func() *planned](maxSmallPlans)
-	large, _ := lru.New[planKey, func() *planned](maxLargePlans)
-	return &planCache{small: small, large: large}
+	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ planKey, entry *cachedPlan) { c.bytes -= entry.bytes })
+	c.catalogs, _ = simplelru.NewLRU(maxCachedCatalogs, func(old *catalog.Catalog, _ struct{}) {
+		for _, key := range c.entries.Keys() {
+			if key.catalog == old {
+				c.entries.Remove(key)
+			}
+		}
+	})
+	return c
 }
 
 func (c *planCache) get(cat *catalog.Catalog, role, sql string) *planned {
 	key := planKey{cat, role, sql}
-	if outcome, ok := c.small.Get(key); ok {
-		return outcome()
+	c.mu.Lock()
+	c.catalogs.Add(cat, struct{}{})
+	entry, known := c.entries.Get(key)
+	if !known {
+		entry = &cachedPlan{outcome: sync.OnceValue(key.plan)}
+		c.entries.Add(key, entry)
 	}
-	if outcome, ok := c.large.Get(key); ok {
-		return outcome()
-	}
-	outcome := sync.OnceValue(key.plan)
-	if earlier, ok, _ := c.small.PeekOrAdd(key, outcome); ok {
-		return earlier()
-	}
-	p := outcome()
-	if len(sql) > maxSmallSQLBytes || p.query != nil && p.query.Steps > maxSmallSteps {
-		c.large.Add(key, outcome)
-		c.small.Remove(key)
+	c.mu.Unlock()
+	p := entry.outcome()
+	if !known {
+		c.weigh(key, entry, p.bytes)
 	}
 	return p
+}
+
+func (c *planCache) weigh(key planKey, entry *cachedPlan, bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if kept, _ := c.entries.Peek(key); kept != entry {
+		return
+	}
+	for entry.bytes, c.bytes = bytes, c.bytes+bytes; c.bytes > maxCachedBytes; {
+		c.entries.RemoveOldest()
+	}
+}
+
+// hasRoomFor reports whether a subscription may start to hold a plan. A bound of zero is none.
+func (c *planCache) hasRoomFor(p *planned, bound int) bool {
+	if p.bytes > largePlanBytes {
+		bound /= largePlansShare
+	}
+	return bound == 0 || p.holders.Load() > 0 || c.liveBytes.Load() < int64(bound)
+}
+
+// charge has a subscription count for a plan in place of any other, or for none.
+func (c *planCache) charge(sub *subscription, p *planned) {
+	if p != nil && p.holders.Add(1) == 1 {
+		c.liveBytes.Add(int64(p.bytes))
+	}
+	if old := sub.charged; old != nil && old.holders.Add(-1) == 0 {
+		c.liveBytes.Add(-int64(old.bytes))
+	}
+	sub.charged = p
+}
+
+// planBytes errs on the high side for long lists, long conditions, unions and joins.
+func planBytes(sql string, query *plan.Query) int {
+	const fixed, perStep, withAlternatives = 4 << 10, 20, 4
+	switch {
+	case query == nil:
+		return fixed + 2*len(sql) // The error may quote it.
+	case query.Alternatives == nil:
+		return fixed + len(sql) + perStep*query.Steps
+	default:
+		return fixed + len(sql) + withAlternatives*perStep*query.Steps
+	}
 }
 
 func (k planKey) plan() *planned {
 	view, reads := k.catalog.Recording()
 	p := &planned{reads: reads}
 	p.query, p.err = k.planUnder(view)
+	p.bytes = planBytes(k.sql, p.query)
 	if doubt := k.catalog.Doubt; doubt.Touches(reads) {
 		p.err = doubted(doubt.ReasonFor(reads))
 	}

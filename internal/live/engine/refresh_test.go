@@ -57,7 +57,7 @@ func TestAResultThatDiffersAfterAMoveIsReset(t *testing.T) {
 		"mismatch": func(r *runner, s *session) {
 			ep := r.scope.epoch
 			ep.mu.Lock()
-			ep.scopes[s.who.Context] = ep.newScope(s.who.Context)
+			ep.scopes[scopeKey{context: s.who.Context}] = ep.newScope(s.who.Context)
 			ep.mu.Unlock()
 			r.rejoin(s)
 		},

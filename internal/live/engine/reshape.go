@@ -83,6 +83,7 @@ func (r *runner) survives(sub *subscription, c *entry.Commit) bool {
 	})
 	if !changed {
 		sub.query, sub.shown = spec.Query, spec.Query
+		r.scope.epoch.plans.charge(sub, sub.planned)
 	}
 	return !changed
 }

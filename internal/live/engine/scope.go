@@ -42,8 +42,8 @@ type scope struct {
 	// handedIn is set from when a runner gives the scope to its shard until one takes it back.
 	handedIn bool
 
-	shard   *shard
-	context delivery.Context
+	shard *shard
+	scopeKey
 	members int // guarded by epoch.mu
 
 	away whereabouts
@@ -122,6 +122,13 @@ func (sc *scope) close(s *session, why *delivery.Refusal) {
 
 // advance applies the commit that the set was offered. The sessions' steps are left to send.
 func (sc *scope) advance(p *window.Pass, c *entry.Commit) {
+	if len(sc.sessions) > 1 && sc.sessions[0].who.Visitor {
+		defer func(start time.Duration) {
+			if clock()-start > maxSharedCommit {
+				sc.partVisitors()
+			}
+		}(clock())
+	}
 	for _, outcome := range sc.epoch.costs.advance(sc.set, p) {
 		v := outcome.Window.Tag.(*view)
 		if v.latest = nil; outcome.Err == nil {

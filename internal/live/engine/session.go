@@ -43,6 +43,10 @@ type session struct {
 	subscriptions map[uint32]*subscription
 	waiting       []waiter
 	awaited       []lsn.Position
+	congested     func() bool
+	// guestCost is what a visitor has cost its scope, and leaving is set once it is due to move for that.
+	guestCost expense
+	leaving   bool
 
 	// ctx ends when the connection or the epoch does.
 	ctx    context.Context
@@ -94,6 +98,16 @@ func (s *session) releaseRequests(provenAsOf time.Time) bool {
 	s.watched = !all
 	s.unlockAndWake(priorityNew)
 	return all
+}
+
+// takeReleased gives the subscribes that may run now.
+func (s *session) takeReleased() (requests []waiter) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ; s.released > 0; s.released-- {
+		requests = append(requests, shift(&s.requests))
+	}
+	return requests
 }
 
 // Unsubscribe implements delivery.Session.

@@ -4,22 +4,12 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
-)
-
-const (
-	// maxAdmissionWait is how long a subscription waits for the node before it is refused.
-	maxAdmissionWait = 5 * time.Second
-	// admissionPoll is how often it is tried meanwhile. The node needs its cores to catch up.
-	admissionPoll = 50 * time.Millisecond
-	// retryWhenFull is when to try again a query that the node had no memory or time for. Each try may be costly.
-	retryWhenFull = 2 * time.Second
 )
 
 // subscription is one connection's hold on a window.
@@ -32,8 +22,8 @@ type subscription struct {
 	// shown is the plan of the rows that the client holds, also while it is parked. It is nil if
 	// another node sent those, by a plan that may read other claims than this node's.
 	shown *plan.Query
-	// planned is from the last catalog that bore on it.
-	planned *planned
+	// planned is from the last catalog that bore on it, and charged is the one that it counts for while it has a window.
+	planned, charged *planned
 	// unknown says why it is parked, and marked that its client knows.
 	unknown *unknown
 	marked  bool
@@ -57,16 +47,6 @@ type view struct {
 	openedBytes int
 	scope       *scope
 	latest      *snapshot
-}
-
-// waiter is a subscription that has not started, because of its position, the node, its socket or the catalog.
-type waiter struct {
-	delivery.Subscription
-	asked time.Time
-	// deadline is set once it has waited for the node, and not just for its position.
-	deadline time.Duration
-	// unknown has its planning's reads while it would be parked. Only a migration can end that.
-	unknown *catalog.Reads
 }
 
 // bind plans a subscription under a catalog, with its session's claims.
@@ -112,7 +92,10 @@ func (r *runner) bindHere(sub *subscription) (window.Spec, error) {
 }
 
 // acquire gives a subscription its window at the scope's position.
-func (r *runner) acquire(sub *subscription) error {
+func (r *runner) acquire(sub *subscription) error { return r.acquireUnless(sub, sub.session.ctx.Err) }
+
+// acquireUnless gives up long work once abandoned fails.
+func (r *runner) acquireUnless(sub *subscription, abandoned func() error) error {
 	sc := r.scope
 	if err := sub.session.ctx.Err(); err != nil {
 		return err
@@ -121,9 +104,12 @@ func (r *runner) acquire(sub *subscription) error {
 	if err != nil {
 		return err
 	}
+	if sub.shown == nil && !sc.epoch.plans.hasRoomFor(sub.planned, sc.epoch.config.Limits.NodeBytes) {
+		return errNoRoomForPlan
+	}
 	r.readAt(sc.at)
 	before := r.spent()
-	r.pass.Abandoned = sub.session.ctx.Err
+	r.pass.Abandoned = abandoned
 	w, err := sc.set.Open(r.pass, spec)
 	if r.pass.Abandoned = nil; err != nil {
 		return err
@@ -134,6 +120,7 @@ func (r *runner) acquire(sub *subscription) error {
 		w.Tag, v.subscriptions = v, v.room[:0]
 	}
 	sub.query, sub.shown, sub.view = spec.Query, spec.Query, w.Tag.(*view)
+	sc.epoch.plans.charge(sub, sub.planned)
 	sub.view.subscriptions = append(sub.view.subscriptions, sub)
 	sub.session.subscriptions[sub.ID] = sub
 	sc.epoch.metrics.subscriptions.Inc()
@@ -148,6 +135,7 @@ func (sc *scope) release(sub *subscription) {
 		return
 	}
 	sub.query, sub.view = nil, nil
+	sc.epoch.plans.charge(sub, nil)
 	sc.epoch.metrics.subscriptions.Dec()
 	v.account.subscriptions.Add(-1)
 	v.subscriptions = slices.DeleteFunc(v.subscriptions, func(other *subscription) bool { return other == sub })
@@ -184,69 +172,6 @@ func (sub *subscription) reset(reason delivery.Reason) {
 	if sub.unknown, sub.marked = nil, false; s.merge {
 		sub.sent, sub.behind = sub.view.snapshot(), false
 	}
-}
-
-// start gives subscriptions without a window their whole results, in one step.
-func (r *runner) start(s *session, subscriptions []*subscription, reason delivery.Reason) {
-	r.open(subscriptions, reason)
-	r.send(s)
-}
-
-// open adds the whole results of subscriptions without a window to their session's step.
-func (r *runner) open(subscriptions []*subscription, reason delivery.Reason) {
-	for _, sub := range subscriptions {
-		switch err := r.acquire(sub); {
-		case asUnknown(err) != nil:
-			r.scope.postpone(sub, reason, asUnknown(err))
-		case err != nil:
-			r.scope.end(sub, err)
-		default:
-			sub.reset(reason)
-		}
-		r.pause()
-	}
-}
-
-// subscribe starts a subscription, or has it wait. That is decided before any costly work.
-func (r *runner) subscribe(s *session, w waiter) {
-	sc := r.scope
-	behind := !sc.holds(w.asked) || sc.shard.lag() > maxShardLag
-	switch now := clock(); {
-	case w.After > sc.at.Position:
-		w.deadline = 0
-		s.waiting = append(s.waiting, w)
-	case behind && w.deadline != 0 && now > w.deadline:
-		sc.epoch.metrics.refusals.Inc()
-		err := &sqlerr.Error{Code: sqlerr.InsufficientResources, Message: behindMessage}
-		s.step.Ends = append(s.step.Ends, delivery.End{ID: w.ID, Err: err, RetryAfter: retryAfter})
-		r.send(s)
-	case behind || s.sink.Backlog() > maxBacklogBytes:
-		if behind && w.deadline == 0 {
-			w.deadline = now + maxAdmissionWait
-			// A shard looks at alarms only when the log moves, and it may have stopped.
-			time.AfterFunc(maxAdmissionWait+admissionPoll, func() { sc.wake(priorityLive, nil) })
-		}
-		s.waiting = append(s.waiting, w)
-	default:
-		r.start(s, []*subscription{{session: s, Subscription: w.Subscription}}, delivery.ReasonInitial)
-	}
-}
-
-func (r *runner) attendAll() {
-	for _, s := range r.scope.sessions {
-		r.attend(s)
-	}
-}
-
-// attend does what the session was waiting to do at the scope's position.
-func (r *runner) attend(s *session) {
-	waiting := s.waiting
-	s.waiting = nil
-	for _, w := range waiting {
-		w.unknown = nil
-		r.subscribe(s, w)
-	}
-	s.reach(r.scope.at.Position)
 }
 
 func (s *session) inOrder() []*subscription {

@@ -82,7 +82,7 @@ func (c *connection) signIn(ctx context.Context) error {
 	c.mu.Lock()
 	c.takeUpTokens(1)
 	c.mu.Unlock()
-	options := delivery.Options{Merge: hello.Merge, Visitor: who.Subject == "", Congested: c.gateway.congested}
+	options := delivery.Options{Merge: hello.Merge, Congested: c.gateway.congested}
 	if hello.History != 0 {
 		if options.Resume, err = c.readResume(&hello); err != nil {
 			return err

@@ -38,6 +38,7 @@ func (c *connection) checkToken(ctx context.Context, token string, resumes bool)
 	if err != nil {
 		return delivery.Identity{}, err
 	}
+	grant.Visitor = grant.Subject == ""
 	next := credential{bearerOf(grant.Identity), grant.Expires}
 	c.mu.Lock()
 	defer c.mu.Unlock()

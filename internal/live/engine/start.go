@@ -1,0 +1,150 @@
+package engine
+
+import (
+	"errors"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+const (
+	// maxAdmissionWait is how long a subscription waits for the node before it is refused.
+	maxAdmissionWait = 5 * time.Second
+	// admissionPoll is how often it is tried meanwhile. The node needs its cores to catch up.
+	admissionPoll = 50 * time.Millisecond
+	// retryWhenFull is when to try again a query that the node had no memory or time for. Each try may be costly.
+	retryWhenFull = 2 * time.Second
+	// smallResultBytes is what may start however much output the node has queued.
+	smallResultBytes = 128 << 10
+)
+
+var errCongested = sqlerr.New(sqlerr.InsufficientResources, "this node has too much unsent output to start a large result")
+
+// waiter is a subscription that has not started, because of its position, the node, its socket or the catalog.
+type waiter struct {
+	delivery.Subscription
+	asked time.Time
+	// deadline is set once it has waited for the node, and not just for its position.
+	deadline time.Duration
+	// unknown has its planning's reads while it would be parked. Only a migration can end that.
+	unknown *catalog.Reads
+	// group is one whose visitors have all asked for it.
+	group group
+}
+
+// start gives subscriptions without a window their whole results, in one step.
+func (r *runner) start(s *session, subscriptions []*subscription, reason delivery.Reason) {
+	if r.open(subscriptions, reason); s.mustNotStart(subscriptions...) {
+		r.scope.close(s, &delivery.Refusal{Message: errCongested.Error(), RetryAfter: retryWhenFull})
+		return
+	}
+	r.send(s)
+}
+
+// mustNotStart reports whether the results are large, and the node has no room to queue them. Their
+// rows would stay until the client has read them, also after an unsubscribe.
+func (s *session) mustNotStart(subscriptions ...*subscription) bool {
+	if s.congested == nil || !s.congested() {
+		return false
+	}
+	bytes := 0
+	for _, sub := range subscriptions {
+		if sub.parked() {
+			continue
+		}
+		for _, row := range sub.result().Rows {
+			if bytes += len(row); bytes > smallResultBytes {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// begin gives a new subscription its first result.
+func (r *runner) begin(s *session, w waiter) {
+	sub := &subscription{session: s, Subscription: w.Subscription}
+	var err error
+	switch {
+	case s.leaving:
+		err = errCrowding
+	case s.who.Visitor && (w.group == 0 || w.group != r.scope.group):
+		err = r.acquireAsGuest(sub)
+	default:
+		err = r.acquire(sub)
+	}
+	if errors.Is(err, errCrowding) {
+		s.waiting = append(s.waiting, w)
+		s.stepAside()
+		return
+	}
+	if err == nil && s.mustNotStart(sub) {
+		err = errCongested
+	}
+	r.announce(sub, delivery.ReasonInitial, err)
+	r.send(s)
+}
+
+// open adds the whole results of subscriptions without a window to their session's step.
+func (r *runner) open(subscriptions []*subscription, reason delivery.Reason) {
+	for _, sub := range subscriptions {
+		r.announce(sub, reason, r.acquire(sub))
+		r.pause()
+	}
+}
+
+// announce adds to the step what came of giving a subscription a window.
+func (r *runner) announce(sub *subscription, reason delivery.Reason, err error) {
+	switch {
+	case asUnknown(err) != nil:
+		r.scope.postpone(sub, reason, asUnknown(err))
+	case err != nil:
+		r.scope.end(sub, err)
+	default:
+		sub.reset(reason)
+	}
+}
+
+// subscribe starts a subscription, or has it wait. That is decided before any costly work.
+func (r *runner) subscribe(s *session, w waiter) {
+	sc := r.scope
+	behind := !sc.holds(w.asked) || sc.shard.lag() > maxShardLag
+	switch now := clock(); {
+	case w.After > sc.at.Position:
+		w.deadline = 0
+		s.waiting = append(s.waiting, w)
+	case behind && w.deadline != 0 && now > w.deadline:
+		sc.epoch.metrics.refusals.Inc()
+		err := &sqlerr.Error{Code: sqlerr.InsufficientResources, Message: behindMessage}
+		s.step.Ends = append(s.step.Ends, delivery.End{ID: w.ID, Err: err, RetryAfter: retryAfter})
+		r.send(s)
+	case behind || s.sink.Backlog() > maxBacklogBytes:
+		if behind && w.deadline == 0 {
+			w.deadline = now + maxAdmissionWait
+			// A shard looks at alarms only when the log moves, and it may have stopped.
+			time.AfterFunc(maxAdmissionWait+admissionPoll, func() { sc.wake(priorityLive, nil) })
+		}
+		s.waiting = append(s.waiting, w)
+	default:
+		r.begin(s, w)
+	}
+}
+
+func (r *runner) attendAll() {
+	for _, s := range r.scope.sessions {
+		r.attend(s)
+	}
+}
+
+// attend does what the session was waiting to do at the scope's position.
+func (r *runner) attend(s *session) {
+	waiting := s.waiting
+	s.waiting = nil
+	for _, w := range waiting {
+		w.unknown = nil
+		r.subscribe(s, w)
+	}
+	s.reach(r.scope.at.Position)
+}
