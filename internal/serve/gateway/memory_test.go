@@ -103,7 +103,7 @@ func TestASocketToItselfCountsAsAConnection(t *testing.T) {
 	t.Parallel()
 	dialed := make(chan net.Conn, 1)
 	n := gt.Start(t, withLimits(gateway.Limits{Connections: 4, Stall: untimed}), func(config *gateway.Config) {
-		config.HTTP = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		config.HTTP = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			conn, _ := gateway.Serving(r.Context()).DialSelf(r.Context(), "tcp", r.Host)
 			dialed <- conn
 		})
