@@ -1,0 +1,11 @@
+# A new subscription got a row that had been revoked before it was asked for
+
+**How it showed.** With the log a second late, a subscription got a row whose revocation had been confirmed a second earlier.
+
+**Cause.** A result could start up to 2 s before its request.
+
+**Fix.** A subscribe waits, outside its scope, until a heartbeat that began after it has proved a position. So does the reset after new claims or a failed resume, which would otherwise be a way round. One goroutine looks at the proofs for all who wait. No request prompts a heartbeat, so the primary's load is the same.
+
+**Cost.** A first result waits for the next heartbeat, which comes every 100 ms, and on a node that does not read the log for its vouch too. While the primary is silent nothing starts, where it did for 2 s.
+
+**Test.** `engine`'s `TestAWholeResultWaitsForAHeartbeatThatFollowsItsRequest` and `TestASubscriptionThatNoHeartbeatFollowsIsRefusedOrWithdrawn`.

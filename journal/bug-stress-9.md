@@ -1,0 +1,13 @@
+# Plans counted towards no limit
+
+**How it showed.** 2,174 subscriptions with long `IN` lists kept 1,149 MiB under `--max-windows-mib 512`. The cache kept as much after their clients had gone, and each entry kept its whole catalog.
+
+**Cause.** A plan had no size, and the cache was bounded by entries.
+
+**Fix.** A plan's size is estimated from its text and its planning's steps: 20 bytes a step, and four times that with alternatives. The heap had 4 to 19 a step for large plans, and 71 for a join with its 12 plans. Live plans may take as much as `--max-windows-mib`, and one of over 128 KiB starts only below a quarter of that. The cache holds 96 MiB, for the 8 catalogs that were last used.
+
+**Cost.** A replay across more than 8 migrations plans again at each.
+
+**What remains.** Plans are shared, so they count for the node and not for a user. One user can take the quarter that large plans have.
+
+**Test.** `engine`'s `TestThePlansOfLiveSubscriptionsAreBounded`, `TestTheCacheOfPlansIsBoundedInBytes` and `TestTheCacheOfPlansLetsOldCatalogsGo`.
