@@ -34,7 +34,7 @@ its catalog. Four look-ups therefore cover all relations, functions, operators a
 number. Types, casts and the other small catalogs have no such cache and are read at each tick.
 
 **Stamps by bare name**, since planning records the bare names that it looked up ([doubts.md](doubts.md)). A
-description is read again if its own name changed, or if its text mentions one that did.
+description is read again if its own name changed, if its text mentions one that did, or if it [depends on one](bug-postgres-2.md).
 
 **The new catalog goes into the span's first commit**, not its last. Rows of the span then decode into it, by place
 and not by name: two swapped names prove nothing. If columns both came and went, the table is copied again.
@@ -98,7 +98,5 @@ Nothing was wrong or reset. The noise is larger than the 1 ms that we allowed ou
 ## What is left
 
 - A change to a table's row in `pg_class` cannot be told from a revoked and restored grant. So `TRUNCATE`, `VACUUM FULL` and a
-  new column reset its readers. An index, `VACUUM` and `ANALYZE` do not, unless a policy of the table was dropped so lately that
-  the slot still holds its grave.
-- Settings, types, casts, domain checks, collations and operator classes are watched by the number of their graves. A row that
-  comes and goes between two ticks is missed if exactly as many old graves are cleared between the same two.
+  new column reset its readers. An index, `VACUUM` and `ANALYZE` do not.
+- A grave [without an OID](bug-promises-2.md) can cause a second reset while a slot keeps it.

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"slices"
 )
 
@@ -16,6 +18,8 @@ type Doubt struct {
 	Roles []string `json:"roles,omitempty"`
 	// Names lists objects and settings of any kind, without their schemas.
 	Names []string `json:"names,omitempty"`
+	// Reasons has the names that are doubted for another reason than Reason. The empty name is for Everyone.
+	Reasons map[string]string `json:"reasons,omitempty"`
 }
 
 // The reasons for a doubt.
@@ -34,10 +38,41 @@ func (d *Doubt) Join(other *Doubt) *Doubt {
 		Reason: d.Reason, Everyone: d.Everyone || other.Everyone,
 		Roles: union(d.Roles, other.Roles), Names: union(d.Names, other.Names),
 	}
-	if d.Reason != other.Reason {
-		joined.Reason = ReasonSchema
+	if d.Reason == other.Reason && len(d.Reasons)+len(other.Reasons) == 0 {
+		return joined
+	}
+	joined.Reason = ReasonSchema
+	reasons := map[string]string{}
+	for _, part := range []*Doubt{d, other} {
+		for name, reason := range part.reasons() {
+			reasons[name] = joinReasons(reasons[name], reason)
+		}
+	}
+	if maps.DeleteFunc(reasons, func(_, reason string) bool { return reason == ReasonSchema }); len(reasons) > 0 {
+		joined.Reasons = reasons
 	}
 	return joined
+}
+
+// reasons gives each name with its reason, and the empty name if everyone is in doubt.
+func (d *Doubt) reasons() iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		if d.Everyone && !yield("", cmp.Or(d.Reasons[""], d.Reason)) {
+			return
+		}
+		for _, name := range d.Names {
+			if !yield(name, cmp.Or(d.Reasons[name], d.Reason)) {
+				return
+			}
+		}
+	}
+}
+
+func joinReasons(first, next string) string {
+	if first == "" || first == next {
+		return next
+	}
+	return ReasonSchema
 }
 
 func union(a, b []string) []string {
@@ -60,7 +95,15 @@ func (d *Doubt) ReasonFor(r *Reads) string {
 	if setOf(d.Roles).meets(r.roles) {
 		return ReasonRoles
 	}
-	return cmp.Or(d.Reason, ReasonRoles)
+	var joined string
+	if len(d.Reasons) > 0 {
+		for name, reason := range d.reasons() {
+			if name == "" || r.anyName || r.names[name] {
+				joined = joinReasons(joined, reason)
+			}
+		}
+	}
+	return cmp.Or(joined, d.Reason, ReasonRoles)
 }
 
 // Doubting gives the catalog with another doubt, or with none. The two share all else.

@@ -68,6 +68,13 @@ func (a *account) learn(cat *catalog.Catalog, relabelled []string, doubt *catalo
 	a.set(a.doubting(cat))
 }
 
+// know replaces the stamp's Known, for the next reader too.
+func (a *account) know(known map[string]string) {
+	cat := a.doubting(a.catalog)
+	cat.Stamp.Known, a.due = known, true
+	a.set(cat)
+}
+
 // doubting gives a catalog with the doubts that last.
 func (a *account) doubting(cat *catalog.Catalog) *catalog.Catalog {
 	doubt := unreadDoubt(cat.Stamp)

@@ -18,6 +18,7 @@ var (
 	rolesSQL, horizonSQL         = statement("roles"), statement("horizon")
 	dependentsSQL, relabelledSQL = statement("dependents"), statement("relabelled")
 	knownSQL, strangersSQL       = statement("known"), statement("strangers")
+	unknownSQL                   = statement("unknown")
 	counted                      = regexp.MustCompile(`(SCANS|GRAVES)\{([\w ]+): ([^}]+)\}`)
 )
 

@@ -108,6 +108,31 @@ func TestRolesHaveTheRightsThatPostgreSQLGivesThem(t *testing.T) {
 	}
 }
 
+func TestTheServersOwnCollationsAreFollowed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t), true)
+	for _, c := range [][2]string{{"ucs_basic", "ALTER COLLATION ucs_basic RENAME TO plain"}, {"de-x-icu", `DROP COLLATION "de-x-icu"`}} {
+		if r.exec(c[1]); r.findings() != "everyone" {
+			t.Errorf("%s went unnoticed", c[1])
+		}
+		r.findings()
+	}
+	if r.account.catalog.CollationNamed("pg_catalog", "plain") == nil {
+		t.Error("the new name is not described")
+	}
+}
+
+func TestATableWithAnotherAccessMethodIsRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t), true)
+	r.exec(`CREATE FUNCTION columnar(internal) RETURNS table_am_handler LANGUAGE internal AS 'heap_tableam_handler';
+		CREATE ACCESS METHOD columnar TYPE TABLE HANDLER columnar; CREATE TABLE facts (id int) USING columnar; GRANT SELECT ON facts TO anon`)
+	r.findings()
+	if why := r.account.catalog.TableNamed("public", "facts").Unsupported; !strings.Contains(why, "access method") {
+		t.Errorf("the reason is %q", why)
+	}
+}
+
 func TestAnotherServersSettingsAreReadWhateverItsClockSays(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t), true)

@@ -82,6 +82,9 @@ type Fence struct {
 	// owed is the alarm of a look that failed.
 	owed     alarm
 	failures failures
+	// unexplained lists the catalogs whose graves have caused a doubt since strangers were last read.
+	unexplained []string
+	strangers   *strangers
 	// tickedAt and lookedAt are zero at first.
 	tickedAt, lookedAt time.Time
 
@@ -205,7 +208,11 @@ func (f *Fence) round(ctx context.Context) (int, error) {
 		f.owed = t.alarm
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
-	f.owed, f.failures = alarm{}, 0
+	f.owed = alarm{}
+	if err = f.meetStrangers(ctx, t.running); err != nil {
+		return 0, f.failures.excuse(ctx, f.watch.conn, err)
+	}
+	f.failures = 0
 	return f.cleared(&t), nil
 }
 

@@ -155,6 +155,37 @@ func TestAKnownFunctionThatBorrowsANameIsFound(t *testing.T) {
 	}
 }
 
+func TestARowThatCameAndWentIsDoubtedOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	for range 2 {
+		r.exec("CREATE POLICY bar ON teams USING (true)", "DROP POLICY bar ON teams", "CREATE FUNCTION lower(int) RETURNS int RETURN 1", "DROP FUNCTION lower(int)")
+		if got := r.findings(); got != "lower teams" {
+			t.Errorf("found %q", got)
+		}
+		r.findings()
+		if r.exec("ANALYZE teams"); r.findings() != "" {
+			t.Error("it was found again")
+		}
+		if r.start(r.account.catalog); r.findings() != "" {
+			t.Error("a new fence found it again")
+		}
+	}
+}
+
+// The row looks like a grave while its transaction is open, and becomes one later.
+func TestARowThatIsNotYetCommittedIsNotTakenForKnown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec("BEGIN; CREATE POLICY bar ON diary USING (true)")
+	r.start(r.account.catalog)
+	r.settle()
+	r.exec("COMMIT", "DROP POLICY bar ON diary")
+	if got := r.findings(); got != "diary" {
+		t.Errorf("found %q", got)
+	}
+}
+
 func TestAKnownPartitionThatVisitsAnotherParentIsFound(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)

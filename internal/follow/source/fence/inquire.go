@@ -86,7 +86,11 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	if err != nil {
 		return nil, err
 	}
-	found.changes.join(graves)
+	for in, things := range graves {
+		if found.changes.join(things); !slices.Contains(f.unexplained, in) {
+			f.unexplained = append(f.unexplained, in)
+		}
+	}
 	// Without versions, only the probe shows that a role's attributes were switched and switched back.
 	if roles, watched := a.roles, true; !f.watch.versioned {
 		if first {

@@ -51,7 +51,7 @@ func (f *finding) readDependents(ctx context.Context, conn *pgx.Conn) error {
 // been printed while a name in it was changing.
 func (f *finding) scope() scope {
 	c := f.changes
-	if len(c[kindSetup]) > 0 {
+	if len(c[kindSetup])+len(c[kindBuiltin]) > 0 {
 		return scope{all: true}
 	}
 	changed := slices.Concat(c[kindRelation], c[kindName], c[kindCast], c[kindRoleName], f.affected)
@@ -90,7 +90,7 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 		slices.DeleteFunc(slices.Clone(c[kindRelation]), func(name string) bool { return !read[name] }))}
 	schema.Names = slices.DeleteFunc(schema.Names, func(name string) bool { return slices.Contains(after.Stamp.Unread, name) })
 	// Planning does not record the types that it casts, unless they are new.
-	schema.Everyone = slices.ContainsFunc(c[kindCast], func(name string) bool { return !f.cameOrWent(kindName)(name) })
+	schema.Everyone = len(c[kindBuiltin]) > 0 || slices.ContainsFunc(c[kindCast], func(name string) bool { return !f.cameOrWent(kindName)(name) })
 
 	roles := catalog.Doubt{Reason: catalog.ReasonRoles, Roles: c[kindRole]}
 	if len(c[kindOwner]) > 0 {

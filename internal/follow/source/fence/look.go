@@ -20,6 +20,7 @@ const (
 	kindName        = "name"        // a function, type, operator, collation or schema
 	kindCast        = "cast"        // by a type's name
 	kindOrder       = "order"       // by a type's name
+	kindBuiltin     = "builtin"     // any collation that the server came with
 	kindRole        = "role"        // with its memberships
 	kindRoleName    = "rolename"    // which role has it
 	kindOwner       = "owner"       // of the database
@@ -130,9 +131,9 @@ func (w *watch) noteClasses(ctx context.Context, a *alarm) error {
 	return nil
 }
 
-// graves finds what may have come and gone since a stamp, given how the versions differ from it. It is called
+// graves finds, by catalog, what may have come and gone since a stamp, given how the versions differ from it. It is called
 // inside the transaction that read those, so whatever that cannot see is a grave.
-func (w *watch) graves(ctx context.Context, stamp *catalog.Stamp, changed changes, tables []uint32, stirred []string) (changes, error) {
+func (w *watch) graves(ctx context.Context, stamp *catalog.Stamp, changed changes, tables []uint32, stirred []string) (map[string]changes, error) {
 	// A scan also counts the graves that nobody needs, and clears them for the next.
 	var byCatalog map[string]changes
 	for range 2 {
@@ -150,15 +151,14 @@ func (w *watch) graves(ctx context.Context, stamp *catalog.Stamp, changed change
 			return nil, err
 		}
 	}
-	found := changes{}
-	for in, things := range byCatalog {
+	for in := range byCatalog {
 		known, err := explains(ctx, w.conn, stamp, changed, in)
 		if err != nil {
 			return nil, err
 		}
-		if !known {
-			found.join(things)
+		if known {
+			delete(byCatalog, in)
 		}
 	}
-	return found, nil
+	return byCatalog, nil
 }

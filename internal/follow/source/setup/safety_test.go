@@ -116,6 +116,11 @@ func TestSetupIgnoresTheDatabasesDefaults(t *testing.T) {
 	conn := pgtest.Connect(t, db)
 	sql := "CREATE CAST (smallint AS text) WITH INOUT AS IMPLICIT; CREATE CAST (bigint AS text) WITH INOUT AS IMPLICIT; CREATE TABLE a_b (); GRANT SELECT ON a_b TO anon;"
 	sql += "CREATE FUNCTION flat(jsonb) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RAISE 'ran the cast'; END $$; CREATE CAST (jsonb AS text) WITH FUNCTION flat;"
+	for _, to := range []string{"int", "bigint", "oid", "boolean", "jsonb"} {
+		sql += "CREATE FUNCTION to_own_" + to + "(text) RETURNS " + to + " LANGUAGE plpgsql AS $$ BEGIN RAISE 'ran the cast'; END $$;" +
+			"CREATE CAST (text AS " + to + ") WITH FUNCTION to_own_" + to + ";"
+	}
+	sql += "CREATE VIEW seen WITH (security_invoker) AS SELECT 'a' COLLATE \"C\" AS a; GRANT SELECT ON seen TO anon;"
 	for _, setting := range []string{"standard_conforming_strings = off", "default_transaction_read_only = on", "statement_timeout = 1", "client_encoding = LATIN1"} {
 		sql += "ALTER DATABASE postgres SET " + setting + ";"
 	}

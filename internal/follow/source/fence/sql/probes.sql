@@ -1,22 +1,25 @@
 -- What may have changed since this session last asked. It locks none of the application's tables.
 -- counters.go explains SCANS and GRAVES.
 WITH settings AS MATERIALIZED (
-  SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, setrole::int8 + setdatabase::int8)) AS digest
+  SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), setrole::int8 + setdatabase::int8)) AS digest
   FROM pg_db_role_setting WHERE setdatabase = ANY (ARRAY[0, (SELECT oid FROM pg_database WHERE datname = current_database())])
 ), types AS MATERIALIZED (
-  SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, oid::int8)) FILTER (WHERE typrelid = 0 AND typarray <> 0) AS digest
+  SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) FILTER (WHERE typrelid = 0 AND typarray <> 0) AS digest
   FROM pg_type WHERE oid >= 16384
 ), casts AS MATERIALIZED (
-  SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, oid::int8)) AS digest FROM pg_cast WHERE oid >= 16384
+  SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) AS digest FROM pg_cast WHERE oid >= 16384
 ), checks AS MATERIALIZED (
-  SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, oid::int8)) AS digest FROM pg_constraint WHERE contypid >= 16384
+  SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) AS digest FROM pg_constraint WHERE contypid >= 16384
 ), collations AS MATERIALIZED (
-  SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, oid::int8)) AS digest FROM pg_collation WHERE oid >= 16384
+  SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) AS digest FROM pg_collation WHERE oid >= 16384
+), imported AS MATERIALIZED (
+  -- The server comes with about 800. To drop one changes their number, and to rename one leaves a grave.
+  SELECT count(*) AS rows FROM pg_collation WHERE oid < 16384
 ), orders AS MATERIALIZED (
-  SELECT count(*) AS rows, bit_xor(hashint8extended(xmin::text::int8, oid::int8)) AS digest FROM pg_opclass WHERE oid >= 16384
+  SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) AS digest FROM pg_opclass WHERE oid >= 16384
 )
 SELECT
-  current_setting('track_counts')::boolean,
+  current_setting('track_counts') = 'on',
 
   -- A probe looks up something that the session has cached, and that nothing else in it looks up. If that
   -- scans an index, PostgreSQL has dropped it from the cache. That no relation has some file is dropped at
@@ -32,16 +35,16 @@ SELECT
     GRAVES{pg_type_oid_index: SELECT rows FROM types},
     GRAVES{pg_cast_oid_index: SELECT rows FROM casts},
     GRAVES{pg_constraint_contypid_index pg_constraint_conrelid_contypid_conname_index: SELECT rows FROM checks},
-    GRAVES{pg_collation_oid_index: SELECT rows FROM collations},
+    GRAVES{pg_collation_oid_index: SELECT collations.rows + imported.rows FROM collations, imported},
     GRAVES{pg_opclass_oid_index: SELECT rows FROM orders}],
   array_replace(ARRAY[(SELECT digest FROM settings), (SELECT digest FROM types), (SELECT digest FROM casts), (SELECT digest FROM checks),
-    (SELECT digest FROM collations), (SELECT digest FROM orders)], NULL, 0),
+    (SELECT coalesce(digest, 0) # imported.rows FROM collations, imported), (SELECT digest FROM orders)], NULL, 0),
   -- Nothing that comes and goes in these matters by itself.
   concat_ws(' ',
     (SELECT count(*) FROM pg_roles),
     (SELECT xmin FROM pg_database WHERE datname = current_database()),
     (SELECT xmin FROM pg_description WHERE (objoid, classoid, objsubid) = (to_regnamespace('fanlight'), 'pg_namespace'::regclass, 0)),
-    (SELECT bit_xor(hashint8extended(xmin::text::int8, oid::int8)) FROM (
+    (SELECT bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) FROM (
       SELECT xmin, oid FROM pg_namespace WHERE nspname < 'pg_'
       UNION ALL SELECT xmin, oid FROM pg_namespace WHERE nspname >= 'pg`'
       UNION ALL SELECT xmin, oid FROM pg_enum WHERE oid > 0

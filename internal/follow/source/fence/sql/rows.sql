@@ -1,7 +1,7 @@
 -- For the tables in $1, the fields Rows and Spellings of catalog.Stamp.
 WITH RECURSIVE columns AS MATERIALIZED (
   SELECT attrelid, attnum, xmin, CASE WHEN attisdropped OR attgenerated = 'v'
-    OR attgenerated = 's' AND current_setting('server_version_num')::int < 180000 THEN 0 ELSE atttypid END AS type
+    OR attgenerated = 's' AND int4in(textout(current_setting('server_version_num'))) < 180000 THEN 0 ELSE atttypid END AS type
   FROM pg_attribute WHERE attrelid = ANY ($1::oid[]) AND attnum > 0
 ), parts (whole, part) AS (
   SELECT DISTINCT type, type FROM columns WHERE type >= 16384
@@ -19,7 +19,7 @@ SELECT json_build_object(
         LEFT JOIN pg_constraint k ON conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')
         WHERE indrelid = c.oid AND indisvalid AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END)))
     FROM pg_class c
-    LEFT JOIN (SELECT attrelid, bit_xor(hashint8extended(xmin::text::int8, attnum)) AS digest, array_agg(type::int8 ORDER BY attnum) AS types
+    LEFT JOIN (SELECT attrelid, bit_xor(hashint8extended(int8in(xidout(xmin)), attnum)) AS digest, array_agg(type::int8 ORDER BY attnum) AS types
       FROM columns GROUP BY 1) a ON a.attrelid = c.oid
     LEFT JOIN (SELECT attrelid, array_agg(DISTINCT part::int8) AS parts FROM columns JOIN spelled ON whole = type GROUP BY 1) s ON s.attrelid = c.oid
     WHERE c.oid = ANY ($1)),

@@ -39,6 +39,7 @@ WITH relations AS MATERIALIZED (
     UNION ALL SELECT 'name', oprname, oid, oprnamespace FROM pg_operator WHERE oid >= 16384
     UNION ALL SELECT 'name', collname, oid, collnamespace FROM pg_collation WHERE oid >= 16384) inside (kind, name, id, schema) ON n.oid = schema
     WHERE nspname <> 'fanlight' AND NOT starts_with(nspname, 'pg_')
+  UNION ALL SELECT 'builtin', '', oid::int8, xmin FROM pg_collation WHERE oid < 16384
   -- Casts and orders count for the type that they came with, which is the newer one.
   UNION ALL SELECT 'cast', coalesce(e.typname, t.typname), c.oid::int8, c.xmin FROM pg_cast c JOIN pg_type t ON t.oid = greatest(castsource, casttarget)
     LEFT JOIN pg_type e ON e.oid = t.typelem AND e.typarray = t.oid WHERE c.oid >= 16384
@@ -55,4 +56,4 @@ WITH relations AS MATERIALIZED (
   UNION ALL SELECT 'publication', '', oid::int8, xmin FROM pg_publication
   UNION ALL SELECT 'publication', '', oid::int8, xmin FROM pg_publication_rel
 )
-SELECT kind || ' ' || name, bit_xor(hashint8extended(version::text::int8, id)) FROM rows GROUP BY kind, name
+SELECT kind || ' ' || name, bit_xor(hashint8extended(int8in(xidout(version)), id)) FROM rows GROUP BY kind, name

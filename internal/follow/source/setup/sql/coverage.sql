@@ -38,6 +38,8 @@ SELECT c.oid AS id, c.relkind AS kind, nspname AS schema, relname AS name, u.ide
     WHEN relkind = 'r' AND relpersistence <> 'p' THEN 'it is unlogged, so its changes are not in the log'
     WHEN fanlight.in_extension('pg_class', c.oid) THEN 'it belongs to an extension'
     WHEN relkind = 'p' THEN NULL
+    WHEN relam NOT IN (SELECT oid FROM pg_am WHERE amhandler = 'heap_tableam_handler'::regproc)
+      THEN 'its access method is not heap, so its changes may not be in the log'
     WHEN g.virtual IS NOT NULL AND (relreplident = 'f' OR NOT u.identified) THEN format(
       'it has the virtual generated column %s and no key as its replica identity, so publishing it would make updates fail', g.virtual)
     WHEN g.stored IS NOT NULL AND (relreplident = 'f' OR NOT u.identified) AND int4in(textout(current_setting('server_version_num'))) < 180000 THEN format(

@@ -75,7 +75,7 @@ WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p', 'm', 'f') AND fanlight.is_user_
 CREATE OR REPLACE VIEW fanlight.described_views AS
 SELECT c.oid, c.relname AS name, fanlight.describe_relation(c) || jsonb_build_object('query', rtrim(fanlight.printed('view', c.oid, NULL), ';'),
     'bindings', (SELECT fanlight.bindings('pg_rewrite', oid, ev_action) FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '1'))
-  || coalesce((SELECT jsonb_object_agg(option_name, option_value::boolean) FROM pg_options_to_table(c.reloptions)
+  || coalesce((SELECT jsonb_object_agg(option_name, boolin(textout(option_value))) FROM pg_options_to_table(c.reloptions)
                WHERE option_name IN ('security_invoker', 'security_barrier')), '{}') AS description
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind = 'v' AND fanlight.is_user_schema(n.nspname) AND NOT fanlight.in_extension('pg_class', c.oid);
@@ -102,5 +102,5 @@ BEGIN
   END IF;
   RETURN jsonb_strip_nulls(document || jsonb_build_object('tables', (
     SELECT jsonb_agg(t || jsonb_build_object('unsupported', refusal) ORDER BY id)
-    FROM jsonb_array_elements(nullif(document -> 'tables', 'null')) t JOIN fanlight.coverage ON id = (t ->> 'id')::oid)));
+    FROM jsonb_array_elements(nullif(document -> 'tables', 'null')) t JOIN fanlight.coverage ON id = oidin(textout(t ->> 'id')))));
 END $$;

@@ -125,9 +125,18 @@ CREATE OR REPLACE VIEW fanlight.named_schemas AS
 SELECT oid, nspname, fanlight.is_user_schema(nspname) AS is_users FROM pg_namespace
 WHERE fanlight.is_user_schema(nspname) OR nspname IN ('pg_catalog', 'information_schema');
 
+-- The collations that the server came with, and that still have the names which say what they are.
+CREATE OR REPLACE VIEW fanlight.builtin_collations AS
+SELECT oid, collname FROM pg_collation c
+WHERE oid < 16384 AND collnamespace = 'pg_catalog'::regnamespace AND collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding())) AND CASE
+  WHEN oid < 10000 AND xmin = '1'::xid THEN true
+  WHEN collprovider = 'c' THEN collname IN (collcollate, regexp_replace(collcollate, '\.[^@]*', ''))
+  ELSE (fanlight.describe_collation(to_jsonb(c)) ->> 'locale') = CASE collname WHEN 'unicode' THEN 'und' ELSE substring(collname FROM '^(.*)-x-icu$') END END;
+
 CREATE OR REPLACE FUNCTION fanlight.described_names() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN jsonb_build_object(
+  RETURN (WITH builtin AS MATERIALIZED (SELECT * FROM fanlight.builtin_collations) SELECT jsonb_build_object(
+    'builtin_collations', ARRAY(SELECT DISTINCT collname FROM builtin ORDER BY 1),
     'functions', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_functions),
     'signatures', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_signatures),
     'release', to_number(current_setting('server_version_num'), '999999')::int / 10000,
@@ -169,7 +178,8 @@ BEGIN
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', collname, 'nondeterministic', nullif(NOT collisdeterministic, false),
         'rules', CASE WHEN collprovider <> 'd' THEN fanlight.describe_collation(to_jsonb(c)) END) ORDER BY c.oid)
       FROM pg_collation c JOIN fanlight.named_schemas n ON n.oid = collnamespace
-      WHERE collname IN (SELECT collname FROM pg_collation WHERE oid >= 16384)
+      WHERE collname IN (SELECT collname FROM pg_collation WHERE oid NOT IN (SELECT oid FROM builtin)
+          AND collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding())))
         AND collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding()))),
     'orders', (
       SELECT jsonb_agg(jsonb_build_object('name', (SELECT name FROM fanlight.type_names WHERE oid = opcintype), 'class', opcname) ORDER BY c.oid)
@@ -193,5 +203,5 @@ BEGIN
                    FROM pg_constraint WHERE contypid = t.oid AND contype = 'c')) ORDER BY t.oid)
       FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
       WHERE typtype = 'd' AND (fanlight.is_user_schema(nspname) OR nspname = 'information_schema'))
-  );
+  ));
 END $$;

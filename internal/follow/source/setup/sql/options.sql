@@ -3,7 +3,7 @@
 
 CREATE OR REPLACE FUNCTION fanlight.option(option_name text) RETURNS text[] LANGUAGE sql STABLE
   RETURN ARRAY(
-    SELECT jsonb_array_elements_text(split_part(prosrc, '$list$', 2)::jsonb) FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+    SELECT jsonb_array_elements_text(jsonb_in(textout(split_part(prosrc, '$list$', 2)))) FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
     WHERE nspname = 'fanlight' AND proname = ('option_' || option_name)::name);
 
 -- The role that ran the setup, as which the tables are published. It is NULL before the setup.

@@ -24,7 +24,7 @@ CREATE OR REPLACE FUNCTION fanlight.describe_collation(source jsonb) RETURNS jso
         WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END END,
     'locale', coalesce(source ->> 'colllocale', source ->> 'colliculocale', source ->> 'collcollate',
       source ->> 'datlocale', source ->> 'daticulocale', source ->> 'datcollate'),
-    'id', CASE WHEN source ? 'collname' AND (source ->> 'oid')::oid >= 16384 THEN (source ->> 'oid')::bigint END,
+    'id', CASE WHEN source ? 'collname' AND oidin(textout(source ->> 'oid')) >= 16384 THEN int8in(textout(source ->> 'oid')) END,
     'ctype', CASE WHEN coalesce(source ->> 'collprovider', source ->> 'datlocprovider') = 'c'
       THEN coalesce(nullif(source ->> 'collctype', source ->> 'collcollate'), nullif(source ->> 'datctype', source ->> 'datcollate')) END);
 

@@ -1,0 +1,38 @@
+package fence
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+)
+
+// nothingFound gives an error if a round doubts anything.
+func (r *rig) nothingFound() error {
+	if got := r.findings(); got != "" {
+		return fmt.Errorf("found %q", got)
+	}
+	return nil
+}
+
+func TestChangesThatNoQueryDependsOnDisturbNobody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	for _, change := range []string{"TRUNCATE notes", "ALTER DATABASE THIS SET work_mem = '8MB'"} {
+		r.exec(change)
+		wrong := r.nothingFound()
+		t.Run(change, func(t *testing.T) { testkit.KnownBug(t, "promises-8", wrong) })
+	}
+}
+
+func TestAGraveWithoutAnOIDIsDoubtedOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec("ALTER ROLE clerk SET app.x = 1")
+	r.findings()
+	r.exec("ALTER ROLE clerk RESET ALL")
+	r.settle()
+	r.start(r.account.catalog)
+	testkit.KnownBug(t, "promises-2", r.nothingFound())
+}
