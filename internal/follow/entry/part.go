@@ -10,14 +10,17 @@ import (
 	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanlight/fanlight/internal/base/large"
 	"github.com/fanlight/fanlight/internal/base/spool"
 )
 
 // PartBytes is about how many bytes of rows make a Part. A smaller transaction needs none.
 const PartBytes = 64 << 10
 
-// opOverhead is about what an op takes beside its rows.
-const opOverhead = 12
+// These are about what an entry takes beside its ops, and an op beside its rows.
+const entryOverhead, opOverhead = 32, 12
+
+func opBytes(op *Op) int { return opOverhead + len(op.Old) + len(op.New) }
 
 // Part is a run of a large transaction's ops, compressed by itself. So parts can be made, sent and
 // unpacked on every core while the rest is still arriving. A part means nothing until an entry names it.
@@ -34,13 +37,26 @@ type Part struct {
 // scratch holds buffers for parts before they are compressed.
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
+func putBack(buffer *[]byte) {
+	*buffer = large.Keep(*buffer)
+	scratch.Put(buffer)
+}
+
 // NewPart packs ops, and keeps them for Join.
 func NewPart(ops []Op) *Part {
-	buffer := scratch.Get().(*[]byte)
-	defer scratch.Put(buffer)
-	plain := Append((*buffer)[:0], &Entry{Ops: ops})
-	*buffer = slices.Grow(plain, s2.MaxEncodedLen(len(plain)))
-	p := &Part{Bytes: slices.Clone(s2.Encode((*buffer)[len(plain):cap(*buffer)], plain)), bookkeeping: slices.ContainsFunc(ops, isBookkeeping)}
+	plain, packed := scratch.Get().(*[]byte), scratch.Get().(*[]byte)
+	defer putBack(plain)
+	defer putBack(packed)
+	bytes := entryOverhead
+	for i := range ops {
+		bytes += opBytes(&ops[i])
+	}
+	*plain = Append(large.Grow((*plain)[:0], bytes), &Entry{Ops: ops})
+	*packed = large.Grow((*packed)[:0], s2.MaxEncodedLen(len(*plain)))
+	p := &Part{Bytes: s2.Encode((*packed)[:cap(*packed)], *plain), bookkeeping: slices.ContainsFunc(ops, isBookkeeping)}
+	if large.Keep(*packed) != nil || 2*len(p.Bytes) < cap(*packed) {
+		p.Bytes = slices.Clone(p.Bytes)
+	}
 	p.ops.Store(&ops)
 	return p
 }
@@ -79,7 +95,7 @@ func Split(ops []Op) []*Part {
 	var runs [][]Op
 	start, size := 0, 0
 	for i := range ops {
-		if size += opOverhead + len(ops[i].Old) + len(ops[i].New); size >= PartBytes || i == len(ops)-1 && start > 0 {
+		if size += opBytes(&ops[i]); size >= PartBytes || i == len(ops)-1 && start > 0 {
 			runs, start, size = append(runs, ops[start:i+1]), i+1, 0
 		}
 	}
@@ -117,19 +133,17 @@ func (p *Part) Ops() ([]Op, error) {
 }
 
 func (p *Part) decode() ([]Op, error) {
-	loaded, buffer := scratch.Get().(*[]byte), scratch.Get().(*[]byte)
-	defer scratch.Put(loaded)
-	defer scratch.Put(buffer)
+	loaded := scratch.Get().(*[]byte)
+	defer putBack(loaded)
 	packed, err := p.Load(loaded)
 	if err != nil {
 		return nil, err
 	}
-	plain, err := s2.Decode((*buffer)[:cap(*buffer)], packed)
+	plain, err := s2.Decode(nil, packed)
 	if err != nil {
 		return nil, fmt.Errorf("reading a part of a log entry: %w", err)
 	}
-	*buffer = plain
-	e, err := Decode(plain)
+	e, err := new(Arena).Decode(plain)
 	if err != nil {
 		return nil, err
 	}

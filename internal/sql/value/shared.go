@@ -52,3 +52,6 @@ func (s *SharedRow) Next(row Row) (next *SharedRow, sharedBytes int) {
 	}
 	return &SharedRow{cells: cells}, sharedBytes
 }
+
+// MaxCellBytes is at least what a value adds to a row.
+func (v Value) MaxCellBytes() int { return 24 + len(v.s) }

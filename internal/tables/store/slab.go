@@ -2,9 +2,9 @@ package store
 
 import (
 	"encoding/binary"
-	"strings"
 	"sync/atomic"
 
+	"github.com/fanlight/fanlight/internal/base/large"
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
@@ -135,7 +135,7 @@ func (s *slabs) put(p place, version uint32, row value.Row) value.Row {
 	binary.LittleEndian.PutUint32(record, version)
 	binary.LittleEndian.PutUint16(record[4:], uint16(p.size()))
 	if p.size() == 0 {
-		b.lone.Store(value.Unshared(value.Row(strings.Clone(string(row)))))
+		b.lone.Store(value.Unshared(value.Row(tree.Borrow(append(large.Grow(nil, len(row)), row...)))))
 	} else {
 		copy(record[headerBytes:], row)
 	}

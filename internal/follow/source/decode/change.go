@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/base/large"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -16,6 +17,9 @@ type rowDecoder struct {
 
 // change decodes an Insert, Update or Delete message.
 func (d *rowDecoder) change(l *layout, message string) (entry.Op, error) {
+	if len(message) >= large.Bytes {
+		defer func() { *d = rowDecoder{} }() // Its values refer to the message.
+	}
 	r := reader{rest: message[changeHeader:]}
 	op := entry.Op{Table: l.table.ID}
 	tag := r.byte()
@@ -58,8 +62,12 @@ func (d *rowDecoder) compare(key []int, wholeOld bool) bool {
 }
 
 func (d *rowDecoder) row(values []value.Value) value.Row {
-	d.encoded = value.AppendRow(d.encoded[:0], values)
-	return value.Row(d.encoded)
+	bytes := 0
+	for i := range values {
+		bytes += values[i].MaxCellBytes()
+	}
+	d.encoded = value.AppendRow(large.Grow(d.encoded, bytes), values)
+	return value.Row(large.Take(&d.encoded))
 }
 
 // blank returns a row without any sent value, reusing buffer.

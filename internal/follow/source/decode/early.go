@@ -29,8 +29,6 @@ type earlyTransaction struct {
 	size   extent
 	starts map[uint32]extent
 	lastID uint32
-	// plain is a message as it would have been sent at the commit.
-	plain []byte
 }
 
 type extent struct{ bytes, changes int }
@@ -126,8 +124,12 @@ func (d *Decoder) feedBlock(message []byte) error {
 		}
 		tx.lastID = id
 	}
-	tx.plain = append(append(tx.plain[:0], message[0]), message[xidHeader:]...)
-	err := d.add(&tx.transaction, tx.plain)
+	// For a moment its end is the message as it would have been sent at the commit. A copy could be huge.
+	plain := message[xidHeader-1:]
+	last := plain[0]
+	plain[0] = message[0]
+	err := d.add(&tx.transaction, plain)
+	plain[0] = last
 	tx.size = extent{tx.size.bytes + len(message), tx.count}
 	return err
 }

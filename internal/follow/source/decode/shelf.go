@@ -7,6 +7,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/fanlight/fanlight/internal/base/large"
 	"github.com/fanlight/fanlight/internal/base/spool"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 )
@@ -39,13 +40,18 @@ type shelfBuffers struct{ plain, packed []byte }
 
 var spareBuffers = sync.Pool{New: func() any { return new(shelfBuffers) }}
 
+func (b *shelfBuffers) putBack() {
+	b.plain, b.packed = large.Keep(b.plain), large.Keep(b.packed)
+	spareBuffers.Put(b)
+}
+
 // shelve moves the run's content to its shelf, unless it has none or that is done.
 func (r *run) shelve() error {
 	if r.shelf == nil || r.shelved != nil {
 		return nil
 	}
 	b := spareBuffers.Get().(*shelfBuffers)
-	defer spareBuffers.Put(b)
+	defer b.putBack()
 	var relations []*relation
 	b.plain = binary.AppendUvarint(b.plain[:0], uint64(len(r.changes)))
 	for _, c := range r.changes {
@@ -55,7 +61,7 @@ func (r *run) shelve() error {
 		}
 		b.plain = binary.AppendUvarint(binary.AppendUvarint(b.plain, uint64(number)), uint64(c.end))
 	}
-	b.plain = append(b.plain, r.messages...)
+	b.plain = append(large.Grow(b.plain, len(r.messages)), r.messages...)
 	b.packed = s2.Encode(b.packed[:cap(b.packed)], b.plain)
 	piece, err := r.shelf.Put(b.packed)
 	if err == nil {
@@ -77,7 +83,7 @@ func (r *run) load() (c content, err error) {
 
 func (s *shelved) read() (c content, err error) {
 	b := spareBuffers.Get().(*shelfBuffers)
-	defer spareBuffers.Put(b)
+	defer b.putBack()
 	packed, err := s.piece.Read(&b.packed)
 	if err == nil {
 		b.plain, err = s2.Decode(b.plain[:cap(b.plain)], packed)

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanlight/fanlight/internal/base/large"
 	"github.com/fanlight/fanlight/internal/base/spool"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -51,7 +52,7 @@ func newWorkers() *errgroup.Group {
 
 // add takes a change, which will probably be resolved under guess.
 func (t *transaction) add(rel *relation, message []byte, guess *catalog.Catalog) {
-	t.messages = append(t.messages, message...)
+	t.messages = append(large.Grow(t.messages, len(message)), message...)
 	t.changes = append(t.changes, change{relation: rel, end: len(t.messages)})
 	t.count, t.bytes = t.count+1, t.bytes+len(message)
 	t.setsCatalog = t.setsCatalog || rel.own == catalogTable
@@ -93,8 +94,9 @@ func (t *transaction) cut() *run {
 	if len(t.changes) == 0 {
 		return nil
 	}
-	r := &run{content: content{string(t.messages), slices.Clone(t.changes)}, count: len(t.changes), bytes: len(t.messages)}
-	t.runs, t.messages, t.changes = append(t.runs, r), t.messages[:0], t.changes[:0]
+	r := &run{content: content{large.Take(&t.messages), slices.Clone(t.changes)}, count: len(t.changes)}
+	r.bytes = len(r.messages)
+	t.runs, t.changes = append(t.runs, r), t.changes[:0]
 	if cap(t.messages) > 4*chunkBytes {
 		t.messages = nil // One huge row should not be paid for forever.
 	}
