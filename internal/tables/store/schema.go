@@ -63,6 +63,9 @@ func newView(definition *catalog.Table, old *view) (*view, error) {
 		case column.Dropped:
 			v.dropped = append(v.dropped, i)
 		case old != nil && i < len(old.missing):
+			if definition.Publication != "" && definition.Queried() && redefaulted(old.definition.Columns[i], column) {
+				return nil, fmt.Errorf("the old rows of table %s have another value in column %s than they had", definition.Name, column.Name)
+			}
 			// PostgreSQL forgets the value when it rewrites a table, which sends no rows.
 			v.missing[i] = old.missing[i]
 		case column.Missing != nil:
@@ -79,6 +82,13 @@ func newView(definition *catalog.Table, old *view) (*view, error) {
 		v.table = newTable(v)
 	}
 	return v, nil
+}
+
+// redefaulted reports whether a column was added twice, with different defaults. PostgreSQL can lose the
+// first in a crash, after it was seen. The text of a named type can also change in other ways.
+func redefaulted(before, after *catalog.Column) bool {
+	return before.Missing != nil && after.Missing != nil && before.Type == after.Type && after.Type.Name == "" &&
+		*before.Missing != *after.Missing && value.Stored(after.Type, *before.Missing) != value.Stored(after.Type, *after.Missing)
 }
 
 func (v *view) declareIndexes() {

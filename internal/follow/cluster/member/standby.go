@@ -189,6 +189,8 @@ func (m *Member) consider(row Row, l lease, asked *call) {
 		stillFor >= goneLeaseFor && (holder == nil || holder.gone || m.heard(holder) && holder.Term == 0 || m.stopped(row, l)),
 		stillFor >= timeout:
 		m.seize(row, ours)
+	case holder == nil && beating:
+		m.complain("another node has this node's name, and reads the database: give each its own --advertise", "name", m.address)
 	case holder == nil || !m.orphan() || m.heard(holder):
 	case m.outnumber(l):
 		if beating && m.awake-max(s.contactAt, holder.silentSince()) >= timeout {
