@@ -227,6 +227,7 @@ func (s *scope) apply(f *builtin.Func, args ...operand) operand {
 	if f.Volatile && s.mode == Live {
 		refuse("the volatile function %s in a live query", f.Name)
 	}
+	s.routine.noteStrict(f.Strict)
 	return result(&plan.Call{Func: s.collated(f, args...), Args: s.coerceAll(args, f.Args)}, f.Result, args...)
 }
 

@@ -48,6 +48,9 @@ func (s *scope) guards(o operand, from, domain string) []expr {
 	for _, check := range s.domainChecks(domain, o) {
 		if s.late++; !alwaysHolds(check.Holds) {
 			guards = append(guards, logical.If(check.Holds, logical.Null, logical.Raise(check.Err)))
+			if s.routine != nil {
+				s.routine.checksDomain = true
+			}
 		}
 	}
 	return guards

@@ -20,6 +20,7 @@ func (s *scope) expr(node *pg.Node) operand { return s.asKey(node, s.folded(node
 
 func (s *scope) byKind(node *pg.Node) operand {
 	s.budget.Spend(1)
+	s.routine.noteConstruct(node)
 	switch n := node.GetNode().(type) {
 	case *pg.Node_AConst:
 		return s.literal(n.AConst)

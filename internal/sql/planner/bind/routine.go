@@ -29,6 +29,7 @@ type routine struct {
 	expanded bool
 	// generic is set in an expression that PL/pgSQL plans without the values of its variables.
 	generic bool
+	strictness
 }
 
 // collated gives a parameter or a variable the collation of the call.
@@ -47,6 +48,7 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 		s.noteVolatile()
 	}
 	defer s.noteCall(f, s.varying)
+	s.routine.noteStrict(f.Strict)
 	object := "function " + f.Schema + "." + f.Name
 	if f.Strict && s.dropsArguments(args) {
 		for i, arg := range args {
@@ -170,6 +172,9 @@ func (s *scope) scalarResult(f *catalog.Function, args []operand, guards [][]exp
 		return o
 	}
 	s.noteUnexpanded(f)
+	if f.Strict && triesExpanding(f) {
+		body.routine.countUses()
+	}
 	if err := s.whenRun(func() { o.expr = body.scalarBody() }); err != nil {
 		if o.expr = logical.Raise(err); triesExpanding(f) && !slices.ContainsFunc(args, isNullConstant) {
 			return o
@@ -177,7 +182,7 @@ func (s *scope) scalarResult(f *catalog.Function, args []operand, guards [][]exp
 	}
 	checks, skip := entering(f, args, guards)
 	if skip != logical.False {
-		o.expr = logical.If(skip, body.skipped(), o.expr)
+		o.expr = logical.If(skip, body.skipped(o.expr), o.expr)
 		// The test for NULL computes the arguments, but a filter may be simplified or probed without it.
 		if f.Result == boolType && slices.ContainsFunc(args, func(arg operand) bool { return s.reuse(1, arg.expr).Raises }) {
 			return o.as(logical.After(checks, o.expr))

@@ -11,7 +11,6 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
-	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -69,16 +68,6 @@ func (s *scope) isSubquery() bool {
 
 // isExpression reports whether PostgreSQL takes a function as the expression that it selects.
 func (s *scope) isExpression() bool { return expandable(s.routine.Function) && s.selectsExpression() }
-
-// skipped is the result of a strict function for a NULL argument. PostgreSQL may expand one all the
-// same, and then checks that NULL against the result's domain.
-func (s *scope) skipped() expr {
-	f := s.routine.Function
-	if f.ResultDomain == "" || !triesExpanding(f) || !s.selectsExpression() || len(s.guards(s.result(), "", f.ResultDomain)) == 0 {
-		return logical.Null
-	}
-	return logical.Raise(sqlerr.New(sqlerr.FeatureNotSupported, "a NULL argument of the strict function %s, whose result's domain forbids NULL, is not supported", f.Name))
-}
 
 func (s *scope) selectsExpression() bool {
 	if s.routine.Result == recordType {

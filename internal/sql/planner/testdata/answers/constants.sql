@@ -280,3 +280,20 @@ CREATE FUNCTION open_inverses() RETURNS TABLE (id int, n int) LANGUAGE sql STABL
 = sum:bigint | 2 | 1 | NULL
 ? SELECT sum(2/x) OVER () FROM nums
 = error 22012
+-- A strict function that is expanded passes NULL on to a domain.
+CREATE DOMAIN given AS int NOT NULL
+CREATE FUNCTION strict_given(a int) RETURNS int LANGUAGE sql STRICT STABLE AS $$ SELECT a::given + 1 $$
+CREATE FUNCTION lax_given(a int) RETURNS int LANGUAGE sql STRICT STABLE AS $$ SELECT coalesce(a::given, 1) $$
+CREATE FUNCTION half_given(a int, b int) RETURNS int LANGUAGE sql STRICT STABLE AS $$ SELECT a::given + 1 $$
+CREATE FUNCTION called_given(a int) RETURNS int LANGUAGE sql STRICT STABLE AS $$ SELECT inverse(a::given) $$
+? SELECT strict_given(boss_id) FROM users
+= error 23502
+? SELECT strict_given(NULL), strict_given(1)
+= strict_given:integer, strict_given:integer | NULL, 2
+? SELECT lax_given(boss_id), half_given(boss_id, 1), called_given(boss_id) FROM users
+= lax_given:integer, half_given:integer, called_given:integer | 1, 2, 1 | 1, 2, 1 | 2, 3, 0 | NULL, NULL, NULL
+-- A comparison without a collation fails only if neither side is NULL, and NULLIF has the collation of both.
+? SELECT (a || b) < n FROM (SELECT name COLLATE "C" AS a, name COLLATE "POSIX" AS b, nullif(name, name) AS n FROM orgs) x
+= ?column?:boolean | NULL | NULL | NULL
+? SELECT nullif(name, 'x' COLLATE "C") < 'a' COLLATE "POSIX" FROM orgs
+= error 42P21
