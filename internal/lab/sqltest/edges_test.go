@@ -2,7 +2,6 @@ package sqltest
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
@@ -25,22 +24,24 @@ func TestEdgesAgainstPostgreSQL(t *testing.T) {
 				}
 				user := g.User()
 				for _, q := range append(g.Family(), g.Family()...) {
-					want := p.theirs.Ask(user, q)
-					got, err := query(t.Context(), p.ours.Store, user, q)
-					if err != nil {
-						got = Answer{Code: string(sqlerr.From(err).Code)}
-					}
-					if got.Text(false) != want.Text(false) {
-						t.Errorf("%s-- as %s\n%s;\nFanlight:   %s %v\nPostgreSQL: %s", p.theirs.Script(), user.Claims, q.SQL, got.Text(false), err, want.Text(false))
-					}
-					if want.Code != "" && !strings.Contains(q.SQL, "items_of") && !strings.Contains(q.SQL, "checked_items") {
-						t.Errorf("only a guard should fail, and %s gives %s", q.SQL, want.Message)
-					}
+					p.compareOutcomes(user, q)
 				}
 				if _, err := query(t.Context(), p.ours.Store, user, g.Tied()); err != nil { // It compares the plans.
 					t.Error(err)
 				}
 			}
 		})
+	}
+}
+
+// compareOutcomes is compare for a query that a guard may end.
+func (p *pair) compareOutcomes(user sqlgen.User, q sqlgen.Query) {
+	want := p.theirs.Ask(user, q)
+	got, err := query(p.t.Context(), p.ours.Store, user, q)
+	if err != nil {
+		got = Answer{Code: string(sqlerr.From(err).Code)}
+	}
+	if got.Text(false) != want.Text(false) || want.Code != "" && want.Code != string(sqlerr.InsufficientPrivilege) {
+		p.t.Errorf("%s-- as %s\n%s;\nFanlight:   %s %v\nPostgreSQL: %s %s", p.theirs.Script(), user.Claims, q.SQL, got.Text(false), err, want.Text(false), want.Message)
 	}
 }

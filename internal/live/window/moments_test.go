@@ -32,6 +32,7 @@ func TestEachFormOfTheTimeIsExact(t *testing.T) {
 			h := newHarness(t, `CREATE TABLE passes (id int PRIMARY KEY, until timestamptz, plain timestamp)`,
 				`GRANT SELECT ON passes TO authenticated`, `ALTER TABLE passes ENABLE ROW LEVEL SECURITY`, "CREATE POLICY valid ON passes USING ("+policy+")",
 				fmt.Sprintf(`INSERT INTO passes VALUES (1, '%s+00', '%[1]s')`, deadline))
+			h.share(1)
 			rows, total := h.open(user(1), "SELECT id FROM passes"+where), h.open(user(2), "SELECT count(*) FROM passes"+where)
 			at := func(offset time.Duration) {
 				h.tick(time.Date(2099, 3, 7, 12, 0, 0, 0, time.UTC).Add(offset).Sub(time.UnixMicro(h.pass.NowMicros)))

@@ -23,8 +23,9 @@ const (
 	// MaxPatternBytes bounds a harmless pattern, as each match reads all of it.
 	MaxPatternBytes = 256
 
-	// Among is the name of the function that searches a sorted list, and IsDistinct that of IS DISTINCT FROM.
-	Among      = "among"
+	// Among is the name of the function that searches a sorted list.
+	Among = "among"
+	// IsDistinct is the name of the function behind IS DISTINCT FROM.
 	IsDistinct = "is distinct"
 )
 

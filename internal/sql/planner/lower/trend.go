@@ -82,12 +82,7 @@ func trendOfCall(call *plan.Call, at int, t trend) trend {
 		}
 		return t.loosened()
 	case name == "extract" || name == "date_part":
-		if t == aligned && isWholeUnit(other) && !strings.HasPrefix(strings.ToLower(other.Str()), "s") {
-			return level
-		}
-		if at == 1 && strings.EqualFold(other.Str(), "epoch") {
-			return t.loosened()
-		}
+		return trendOfField(other, t)
 	case name == "to_char" && t == aligned && other.Kind() == value.KindText:
 		template := strings.ToUpper(other.Str())
 		if !slices.ContainsFunc([]string{"MS", "US", "FF"}, func(field string) bool { return strings.Contains(template, field) }) {
@@ -95,6 +90,17 @@ func trendOfCall(call *plan.Call, at int, t trend) trend {
 		}
 	}
 	return erratic
+}
+
+func trendOfField(field value.Value, t trend) trend {
+	switch name := strings.ToLower(field.Str()); {
+	case name == "epoch":
+		return t.loosened()
+	case t == aligned && isWholeUnit(field) && !strings.HasPrefix(name, "second"): // That field has the fraction.
+		return level
+	default:
+		return erratic
+	}
 }
 
 func trendOfSum(call *plan.Call, sign string, at int, t trend, other value.Value) trend {
