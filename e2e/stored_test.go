@@ -1,13 +1,10 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 )
@@ -50,42 +47,40 @@ func TestTheEdgesOfEachTypeAreRead(t *testing.T) {
 	c.step(remove.String())
 }
 
-func TestKeysThatOnlyTheirIndexKeepsApartFailOnlyTheirTable(t *testing.T) {
+func TestKeysThatOnlyTheirIndexKeepsApartAreAnswered(t *testing.T) {
 	t.Parallel()
-	db := pgtest.Start(t).URL()
-	cluster := startDatabase(t, local.Config{Nodes: 1, DB: db})
-	pgtest.Exec(t, db, `
+	c := newComparison(t, pgtest.Start(t).URL(), `
 		CREATE EXTENSION citext;
 		CREATE TABLE handles (name citext NOT NULL, n int, padding text);
 		CREATE UNIQUE INDEX exact ON handles (name text_ops);
 		ALTER TABLE handles REPLICA IDENTITY USING INDEX exact;
 		INSERT INTO handles VALUES ('ann', 1), ('Ann', 2);
 		INSERT INTO handles SELECT i, 0, repeat('x', 200) FROM generate_series(1, 30000) i;
-		CREATE TABLE news AS SELECT 7 AS n;
+		CREATE TABLE news AS SELECT 'aNN'::citext AS name, 7 AS n;
+		ALTER TABLE handles ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY some_rows ON handles USING (n <> 5);
 		GRANT SELECT ON handles, news TO authenticated`)
-	startNodes(t, cluster)
-	c := connect(t, client.Config{URLs: cluster.URLs(), Token: userToken(t, cluster.JWTSecret, "1")})
-	sum := func(table string) string {
-		s := c.Subscribe(client.Query{SQL: "SELECT sum(n) FROM " + table, After: position(t, db)})
-		defer s.Close()
-		result, err := s.Wait(bounded(t))
-		if refusal, ok := errors.AsType[*client.Error](err); ok {
-			return refusal.Code
-		}
-		check(t, err)
-		return result.Rows[0][0].Text
-	}
-	for _, step := range [][2]string{
-		{"", "0A000"},
-		{"UPDATE handles SET n = 4 WHERE n = 2", "0A000"},
-		{"DELETE FROM handles WHERE n = 1", "4"},
-		{"INSERT INTO handles VALUES ('ANN', 8)", "0A000"},
-		{"ALTER TABLE handles ALTER n TYPE bigint", "0A000"},
-		{"UPDATE handles SET name = 'bob' WHERE n = 4", "12"},
+	for _, sql := range []string{
+		"SELECT sum(n) FROM handles",
+		"SELECT name, n FROM handles WHERE name = 'ann' ORDER BY n",
+		"SELECT name, n FROM handles ORDER BY name DESC, n DESC LIMIT 1",
+		"SELECT name, n FROM handles ORDER BY name DESC, n LIMIT 2",
+		"SELECT news.n, h.n FROM news JOIN handles h USING (name) ORDER BY h.n",
+		"SELECT lower(name), count(*) FROM handles WHERE n > 0 GROUP BY name ORDER BY 1",
 	} {
-		pgtest.Exec(t, db, step[0])
-		if own, other := sum("handles"), sum("news"); own != step[1] || other != "7" {
-			t.Errorf("after %q the table gives %s, want %s, and another gives %s", step[0], own, step[1], other)
-		}
+		c.watch(sqlgen.User{Role: "authenticated", Claims: `{"role": "authenticated"}`}, sqlgen.Query{SQL: sql, Ordered: true})
+	}
+	for _, sql := range []string{
+		"",
+		"UPDATE handles SET n = 4 WHERE n = 2",
+		"UPDATE handles SET n = 6 WHERE n = 1",
+		"INSERT INTO handles VALUES ('anN', 5)",
+		"UPDATE handles SET n = 3 WHERE n = 5",
+		"DELETE FROM handles WHERE n IN (3, 6)",
+		"INSERT INTO handles VALUES ('ANN', 8)",
+		"ALTER TABLE handles ALTER padding TYPE varchar(200)",
+		"UPDATE handles SET name = 'bob' WHERE n = 4",
+	} {
+		c.step(sql)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner"
@@ -60,6 +61,8 @@ func (p *planned) readsTokenTimes() bool { return p.query != nil && p.query.Read
 type planKey struct {
 	catalog   *catalog.Catalog
 	role, sql string
+	// faults is the text of those that the plan is made for.
+	faults string
 }
 
 func newPlanCache() *planCache {
@@ -77,12 +80,20 @@ func newPlanCache() *planCache {
 }
 
 func (c *planCache) get(cat *catalog.Catalog, role, sql string) *planned {
-	key := planKey{cat, role, sql}
+	return c.around(cat, role, sql, nil)
+}
+
+// around is get for tables that have faults.
+func (c *planCache) around(cat *catalog.Catalog, role, sql string, faults map[catalog.TableID]access.Fault) *planned {
+	key := planKey{catalog: cat, role: role, sql: sql}
+	if faults != nil {
+		key.faults = fmt.Sprint(faults)
+	}
 	c.mu.Lock()
 	c.catalogs.Add(cat, struct{}{})
 	entry, known := c.entries.Get(key)
 	if !known {
-		entry = &cachedPlan{outcome: sync.OnceValue(key.plan)}
+		entry = &cachedPlan{outcome: sync.OnceValue(func() *planned { return key.plan(faults) })}
 		c.entries.Add(key, entry)
 	}
 	c.mu.Unlock()
@@ -136,10 +147,10 @@ func planBytes(sql string, query *plan.Query) int {
 	}
 }
 
-func (k planKey) plan() *planned {
+func (k planKey) plan(faults map[catalog.TableID]access.Fault) *planned {
 	view, reads := k.catalog.Recording()
 	p := &planned{reads: reads}
-	p.query, p.err = k.planUnder(view)
+	p.query, p.err = k.planUnder(view, faults)
 	p.bytes = planBytes(k.sql, p.query)
 	if doubt := k.catalog.Doubt; doubt.Touches(reads) {
 		p.err = doubted(doubt.ReasonFor(reads))
@@ -147,9 +158,9 @@ func (k planKey) plan() *planned {
 	return p
 }
 
-func (k planKey) planUnder(view *catalog.Catalog) (query *plan.Query, err error) {
+func (k planKey) planUnder(view *catalog.Catalog, faults map[catalog.TableID]access.Fault) (query *plan.Query, err error) {
 	defer catchPanic(&err)
-	return planner.Live(view, k.role, k.sql)
+	return planner.LiveAround(view, k.role, k.sql, faults)
 }
 
 // catchPanic, when deferred, turns a panic into an error. No text from a client may stop the node.

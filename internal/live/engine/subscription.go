@@ -74,21 +74,22 @@ func (r *runner) specOf(query *plan.Query, params []*string, who delivery.Identi
 	return spec, err
 }
 
-// bindHere is bind at the scope's position. It also fails if the query reads what the node cannot handle.
-// That holds until the next commit that reshapes one of its tables.
+// bindHere is bind at the scope's position. Where the query's tables have faults there, it takes a plan
+// that is made for those. That holds until the next commit that reshapes one of the tables.
 func (r *runner) bindHere(sub *subscription) (window.Spec, error) {
 	at := r.scope.at
 	spec, err := r.bind(sub, at.Catalog)
 	if err != nil {
 		return spec, err
 	}
-	tables := r.pin.At(at.Position)
-	for _, scan := range spec.Query.Scans {
-		if err := tables.Fault(scan.Table.ID, scan.Reads); err != nil {
-			return spec, err
-		}
+	faults, who := r.pin.At(at.Position).Faults(spec.Query.Tables), sub.session.who
+	if faults == nil {
+		return spec, nil
 	}
-	return spec, nil
+	if sub.planned = r.scope.epoch.plans.around(at.Catalog, who.Role, sub.SQL, faults); sub.planned.err != nil {
+		return window.Spec{}, sub.planned.err
+	}
+	return r.specOf(sub.planned.query, sub.Params, who)
 }
 
 // acquire gives a subscription its window at the scope's position.
