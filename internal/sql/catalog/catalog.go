@@ -54,6 +54,8 @@ type Catalog struct {
 	Relations  []*Relation       `json:"relations,omitempty"`
 	Collations []*NamedCollation `json:"collations,omitempty"`
 	Orders     []*Order          `json:"orders,omitempty"`
+	// BuiltinCollations names, in order, those that the server came with and still has. The stand-in lists none.
+	BuiltinCollations []string `json:"builtin_collations,omitempty"`
 	// Stamp is set on PostgreSQL.
 	Stamp *Stamp `json:"stamp,omitempty" doubt:"nobody"`
 	// Doubt is set by the reader of the log, never by the database.

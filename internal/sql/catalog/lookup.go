@@ -114,6 +114,12 @@ func (c *Catalog) CollationNamed(schema, name string) *NamedCollation {
 	return find(c.Collations, func(n *NamedCollation) bool { return n.Name == name && n.Schema == schema })
 }
 
+// LacksBuiltinCollation reports whether the server is known not to have come with a collation, or to have lost it.
+func (c *Catalog) LacksBuiltinCollation(name string) bool {
+	_, found := slices.BinarySearch(c.BuiltinCollations, name)
+	return !found && len(c.BuiltinCollations) > 0
+}
+
 // Type finds one of Types, or returns nil.
 func (c *Catalog) Type(schema, name string) *Type {
 	c.consult(name)

@@ -112,7 +112,10 @@ func TestTheServersOwnCollationsAreFollowed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t), true)
 	for _, c := range [][2]string{{"ucs_basic", "ALTER COLLATION ucs_basic RENAME TO plain"}, {"de-x-icu", `DROP COLLATION "de-x-icu"`}} {
-		if r.exec(c[1]); r.findings() != "everyone" {
+		if r.account.catalog.LacksBuiltinCollation(c[0]) {
+			t.Fatalf("%s is missing at first", c[0])
+		}
+		if r.exec(c[1]); r.findings() != "everyone" || !r.account.catalog.LacksBuiltinCollation(c[0]) {
 			t.Errorf("%s went unnoticed", c[1])
 		}
 		r.findings()

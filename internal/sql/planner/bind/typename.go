@@ -36,7 +36,7 @@ func (s *scope) collationNamed(given, name string) *catalog.Collation {
 			return c.Rules
 		}
 	}
-	if !slices.Contains(schemas, systemSchema) {
+	if !slices.Contains(schemas, systemSchema) || s.catalog.LacksBuiltinCollation(name) {
 		fail(sqlerr.UndefinedObject, "collation %q does not exist", dotted(given, name))
 	}
 	// The built-in ones are not listed, since their names say what they are.

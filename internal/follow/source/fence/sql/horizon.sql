@@ -1,4 +1,6 @@
--- What keeps graves from being cleared, first in this database's catalogs and then in the shared ones: the oldest
+-- What may have changed the number of graves unseen.
+--
+-- That is whatever keeps them from being cleared, first in this database's catalogs and then in the shared ones: the oldest
 -- transaction ID that is surely kept, and all that may be kept up to there. VACUUM and senders keep none of
 -- their own, and a session that waits for a lock may be a VACUUM.
 WITH slots AS MATERIALIZED (

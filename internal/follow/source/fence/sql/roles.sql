@@ -1,4 +1,4 @@
--- The roles that may have changed since this session last asked, by a probe like those of probes.sql.
+-- What may have changed among the roles since this session last asked, by a probe like those of probes.sql.
 -- No role can have the names on either side, so those fire only if the session has dropped all that it had
 -- cached. It does so when it falls behind a large migration, in any database.
 SELECT SCANS{pg_authid_rolname_index: to_regrole('pg_fanlight_before')} > 0,
