@@ -6,7 +6,7 @@
 
 **Fix.** A visitor's own windows may take 100 ms and a 128th of `--max-user-mib` to open in a shared scope. Past that the work is abandoned, and the visitor moves to a scope of those who asked for exactly the same queries. All move so after a commit that took their scope 250 ms. A scope for each visitor would multiply a public page's cost by 64.
 
-**Cost.** A move computes the visitor's windows again. Visitors with a costly query in common share it only if their other queries are the same too.
+**Cost.** A move computes the visitor's windows again, so the third is to a scope of its own, for good. Visitors with a costly query in common share it only if their other queries are the same too.
 
 **What remains.** A query that is cheap to open and costly at a commit holds up its scope for that one commit, and can again from a new connection.
 

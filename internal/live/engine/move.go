@@ -19,7 +19,7 @@ func (r *runner) restart(s *session, reason delivery.Reason) {
 	if ep := r.scope.epoch; alone {
 		next = ep.newScope(s.who.Context)
 	} else {
-		next, s.leaving = ep.join(scopeKey{context: s.who.Context}, nil), false
+		next, s.leaving, s.moves = ep.join(scopeKey{context: s.who.Context}, nil), false, 0
 	}
 	s.moveTo(next, func(r *runner) {
 		if r.scope.at.Catalog.Doubt != nil { // It may have ended.

@@ -47,6 +47,7 @@ type session struct {
 	// guestCost is what a visitor has cost its scope, and leaving is set once it is due to move for that.
 	guestCost expense
 	leaving   bool
+	moves     int
 
 	// ctx ends when the connection or the epoch does.
 	ctx    context.Context

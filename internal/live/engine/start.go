@@ -70,7 +70,7 @@ func (r *runner) begin(s *session, w waiter) {
 	switch {
 	case s.leaving:
 		err = errCrowding
-	case s.who.Visitor && (w.group == 0 || w.group != r.scope.group):
+	case s.isGuest() && (w.group == 0 || w.group != r.scope.group):
 		err = r.acquireAsGuest(sub)
 	default:
 		err = r.acquire(sub)

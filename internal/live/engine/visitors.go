@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"hash/maphash"
+	"math/rand/v2"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
@@ -18,6 +19,8 @@ const (
 	maxGuestTime = 100 * time.Millisecond
 	// maxSharedCommit is how long a commit may take there before all go to their groups.
 	maxSharedCommit = 250 * time.Millisecond
+	// maxMoves is the move with which a visitor gets a scope that nobody else joins. Each computes all its windows again.
+	maxMoves = 3
 )
 
 var errCrowding = errors.New("the query is too costly for a scope that strangers share")
@@ -55,11 +58,17 @@ func (ep *epoch) crowds(cost expense) bool {
 	return cost.time > maxGuestTime || cost.bytes > ep.config.Limits.HeldBytes/(2*maxSessionsPerScope)
 }
 
+// isGuest reports whether strangers may share the session's scope.
+func (s *session) isGuest() bool { return s.who.Visitor && s.moves < maxMoves }
+
 // chooseGroup says where a session goes from the scope that it has had to itself.
 func (r *runner) chooseGroup(s *session) group {
 	leaving := s.leaving
-	if s.leaving, s.guestCost = false, (expense{}); !s.who.Visitor || !leaving && !r.scope.epoch.crowds(expense{time: r.workTime(), bytes: r.scope.set.Bytes()}) {
+	if s.leaving, s.guestCost = false, (expense{}); !s.who.Visitor || !leaving && s.isGuest() && !r.scope.epoch.crowds(expense{time: r.workTime(), bytes: r.scope.set.Bytes()}) {
 		return 0
+	}
+	if !s.isGuest() {
+		return group(rand.Uint64())
 	}
 	g := s.ownGroup()
 	for i := range s.waiting {
@@ -116,6 +125,7 @@ func (s *session) stepAside() {
 			r.chooseGroup(s)
 			return
 		}
+		s.moves++
 		r.sendAll(s)
 		r.carryOver(s)
 	})

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,6 +49,19 @@ func TestAVisitorsCostlyQueryRunsApartFromStrangers(t *testing.T) {
 				c.want(1, "initial 1", "update 1 2")
 			}
 		})
+	}
+}
+
+func TestAVisitorWithManyCostlyQueriesStopsMoving(t *testing.T) {
+	h := newNotes(t, time.Hour, `INSERT INTO numbers SELECT generate_series(1, 600)`)
+	c := h.connect(visitor())
+	var scopes []*scope
+	for i := range maxMoves + 2 {
+		c.subscribe(fmt.Sprintf(`SELECT n, repeat('x', %d) FROM numbers`, 4000+i))
+		scopes = append(scopes, c.scope())
+	}
+	if distinct := len(slices.Compact(scopes)); distinct != maxMoves {
+		t.Errorf("it has been in %d scopes", distinct)
 	}
 }
 
