@@ -110,7 +110,7 @@ type binding struct {
 	args []value.Value
 	// text is equal for bindings that compute the same.
 	text []byte
-	// hides says that the expressions will meet rows which a policy hides from the user.
+	// hides says that the expressions will meet rows which a policy or a barrier hides from the user.
 	hides bool
 	// private is set if an argument has failed, or if the time of an expression could tell of a hidden row.
 	private bool
@@ -120,7 +120,8 @@ func (c *condition) bind(args []value.Value) *binding {
 	b := &binding{args: make([]value.Value, len(args))}
 	b.text = fmt.Appendf(nil, "%q %v %p %v", c.scan.As, c.scan.Policy != nil, c.scan.Derived, c.split)
 	b.add(" where ", args, c.where...)
-	b.hides = c.scan.Policy != nil // The planner has already judged what goes before the policy.
+	// The planner has already judged what goes before a policy or passes a barrier.
+	b.hides = c.scan.Policy != nil || c.scan.Withholds && len(c.split) > 0
 	b.add(" then ", args, c.filter...)
 	return b
 }

@@ -132,6 +132,7 @@ func (p *printer) scan(n *Scan, depth int) {
 		p.print("scan ", int(n.Table.ID), " ", len(n.Table.Columns), " ")
 		p.value(value.Text(n.As))
 		p.when(n.Narrowed, " narrowed")
+		p.when(n.Withholds, " withholds")
 		p.print(" reads ", n.Reads)
 		p.when(n.Derived != nil, " derived ", n.derivations)
 	} else {

@@ -129,6 +129,8 @@ type Scan struct {
 	// Filter holds the other conjuncts, and those that hold a Subquery.
 	// Here they keep a window from holding the rows that they drop.
 	Filter []Expr
+	// Withholds is set below a barrier, where the rows that Where or Filter drop are hidden too.
+	Withholds bool
 	// PolicyProbes restate what Policy alone demands. They are nil if it narrows nothing.
 	PolicyProbes []Probe
 	// Gate, if set, reads no column, and is true whenever any row passes both Where and Policy.

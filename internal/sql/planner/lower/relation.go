@@ -95,6 +95,9 @@ func (s *scope) compute(r *logical.Compute, want request) stream {
 	}
 	in := s.relation(r.Input, below)
 	if r.Barrier {
+		if scan := plan.Driver(in.node); scan != nil {
+			scan.Withholds = true
+		}
 		in = s.ahead(in, want.where, logical.SetOf(r.Input.Exposed()))
 	}
 	if len(defs) == 0 {
