@@ -25,10 +25,6 @@ const controlColumns = "version, term, beat, document"
 
 // Control reads the control row.
 func (s *Source) Control(ctx context.Context) (Control, error) {
-	if err := s.polling.Acquire(ctx, 1); err != nil {
-		return Control{}, explain("using the control row", err)
-	}
-	defer s.polling.Release(1)
 	return s.control(ctx, "SELECT "+controlColumns+" FROM fanlight.control WHERE id = 1")
 }
 
@@ -41,14 +37,25 @@ func (s *Source) Swap(ctx context.Context, old Control, document string) (Contro
 // Seize is Swap that also starts a term, which must be below 2^63. A heartbeat since old is a
 // conflict too, so a reader that is alive keeps its lease.
 func (s *Source) Seize(ctx context.Context, old Control, term uint64, document string) (Control, error) {
-	return s.update(ctx, keepLease, "UPDATE fanlight.control SET version = version + 1, term = $4, beat = 0, document = $3 "+
+	c, err := s.update(ctx, keepLease, "UPDATE fanlight.control SET version = version + 1, term = $4, beat = 0, document = $3 "+
 		"WHERE id = 1 AND version = $1 AND beat = $2 RETURNING "+controlColumns, old.Version, old.Beat.Number, document, term)
+	if err == nil {
+		s.ration.holdTerm(term)
+	}
+	return c, err
 }
 
 // Heartbeat makes a commit whose entry has beat, or returns ErrConflict if that term is over.
 // Numbers start at 1. On the stand-in, a later Swap in the term repeats the last beat in its own entry.
 func (s *Source) Heartbeat(ctx context.Context, beat entry.Beat) (Control, error) {
-	return s.update(ctx, logBeat, "UPDATE fanlight.control SET beat = $2 WHERE id = 1 AND term = $1 RETURNING "+controlColumns, beat.Term, beat.Number)
+	if s.ration.hasLost(beat.Term) {
+		return Control{}, ErrConflict
+	}
+	c, err := s.update(ctx, logBeat, "UPDATE fanlight.control SET beat = $2 WHERE id = 1 AND term = $1 RETURNING "+controlColumns, beat.Term, beat.Number)
+	if errors.Is(err, ErrConflict) {
+		s.loseTerm(beat.Term)
+	}
+	return c, err
 }
 
 // On PostgreSQL the row is unlogged. These calls put into the log what must be there.
@@ -68,14 +75,18 @@ func (s *Source) update(ctx context.Context, call, sql string, args ...any) (Con
 }
 
 func (s *Source) control(ctx context.Context, sql string, args ...any) (c Control, err error) {
-	query := func() error {
-		return s.pool.QueryRow(ctx, sql, args...).Scan(&c.Version, &c.Beat.Term, &c.Beat.Number, &c.Document)
-	}
-	if err = query(); errors.Is(err, pgx.ErrNoRows) {
-		if err = s.restoreControl(ctx); err == nil {
-			err = query()
+	err = s.withConn(ctx, func(conn *pgx.Conn) error {
+		query := func() error {
+			return conn.QueryRow(ctx, sql, args...).Scan(&c.Version, &c.Beat.Term, &c.Beat.Number, &c.Document)
 		}
-	}
+		if err := query(); !errors.Is(err, pgx.ErrNoRows) {
+			return err
+		}
+		if err := restoreControl(ctx, conn); err != nil {
+			return err
+		}
+		return query()
+	})
 	if errors.Is(err, pgx.ErrNoRows) {
 		return Control{}, ErrConflict
 	}
@@ -83,12 +94,12 @@ func (s *Source) control(ctx context.Context, sql string, args ...any) (c Contro
 }
 
 // restoreControl puts the row back if it is gone, as after a crash of the server or a script that truncates every table.
-func (s *Source) restoreControl(ctx context.Context) error {
+func restoreControl(ctx context.Context, conn *pgx.Conn) error {
 	var there int
-	if err := s.pool.QueryRow(ctx, "SELECT id FROM fanlight.control WHERE id = 1").Scan(&there); !errors.Is(err, pgx.ErrNoRows) {
+	if err := conn.QueryRow(ctx, "SELECT id FROM fanlight.control WHERE id = 1").Scan(&there); !errors.Is(err, pgx.ErrNoRows) {
 		return err
 	}
 	slog.Info("the row in fanlight.control is put back")
-	_, err := s.pool.Exec(ctx, "SELECT fanlight.restore_control()")
+	_, err := conn.Exec(ctx, "SELECT fanlight.restore_control()")
 	return err
 }

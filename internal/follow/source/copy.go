@@ -29,6 +29,9 @@ func (s *Source) Copy(ctx context.Context, generation uint64, options store.Opti
 }
 
 func (s *Source) copyAll(ctx context.Context, generation uint64, options store.Options) (*store.Store, error) {
+	if err := s.widen(ctx); err != nil {
+		return nil, err
+	}
 	if err := s.dropThrough(ctx, generation); err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
@@ -50,8 +49,7 @@ func (s *Source) Evict(ctx context.Context) error {
 // asLogin runs one statement with the rights of the login itself. A role that the login sets by default may
 // own the tables, but has no right to its sessions or to slots.
 func (s *Source) asLogin(ctx context.Context, use func(*pgx.Conn) error) error {
-	return s.pool.AcquireFunc(ctx, func(pooled *pgxpool.Conn) error {
-		conn := pooled.Conn()
+	return s.withConn(ctx, func(conn *pgx.Conn) error {
 		if setup.IsStandIn(conn.PgConn()) {
 			return use(conn)
 		}

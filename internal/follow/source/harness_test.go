@@ -79,6 +79,7 @@ func prepare(t *testing.T, ownerURL, schema string) *mirror {
 	}
 	m.source = open(t, Config{URL: m.engineURL, Node: "first", Roles: []string{"postgres"}})
 	m.beat = must(m.source.Seize(t.Context(), Control{}, 7, "first"))(t).Beat
+	check(t, m.source.widen(t.Context()))
 	return m
 }
 

@@ -2,10 +2,10 @@ package source
 
 import (
 	"context"
+	"errors"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
@@ -19,19 +19,19 @@ const (
 // Identity names the database that the URL leads to, for as long as its server runs. It is not zero,
 // and costs one statement for each connection.
 func (s *Source) Identity(ctx context.Context) (identity uint64, err error) {
-	if err = s.polling.Acquire(ctx, 1); err == nil {
-		defer s.polling.Release(1)
-		err = s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-			identity, err = identify(ctx, conn.Conn())
-			return err
-		})
-	}
+	err = s.withConn(ctx, func(conn *pgx.Conn) error {
+		identity, err = identify(ctx, conn)
+		return err
+	})
 	return identity, explain("identifying the database", err)
 }
 
 // Visit is Identity on a connection that it closes at once, so that the next node can have its turn.
 func (s *Source) Visit(ctx context.Context) (uint64, error) {
 	conn, err := pgx.ConnectConfig(ctx, s.pool.Config().ConnConfig)
+	if errors.Is(err, errRationed) {
+		return s.Identity(ctx) // The node has its one connection already.
+	}
 	if err != nil {
 		return 0, explain("logging in", err)
 	}

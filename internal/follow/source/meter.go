@@ -2,12 +2,21 @@ package source
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
+	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fanlight/fanlight/internal/base/nonblock"
 )
+
+// lingerLimit is for a server that cannot be heard. By then idle_session_timeout has ended the session.
+const lingerLimit = 2500 * time.Millisecond
 
 // meter counts each connection from its login until its socket is closed. That includes one that has
 // left the pool, and leaves out refused logins and cancel requests, which never become sessions.
@@ -38,11 +47,36 @@ type meteredConn struct {
 	net.Conn
 	open    prometheus.Gauge
 	counted atomic.Bool
+	// place is set on an ordinary connection from the start of its login.
+	place atomic.Pointer[place]
 }
 
 func (c *meteredConn) Close() error {
 	if c.counted.Swap(false) {
 		c.open.Dec()
 	}
+	if p := c.place.Swap(nil); p != nil {
+		p.leave(linger(c.Conn))
+	}
 	return c.Conn.Close()
+}
+
+// linger hangs up, and keeps the socket open beyond its Close. What it returns waits for the other end to
+// close too, which PostgreSQL does only once the session has left pg_stat_activity.
+func linger(conn net.Conn) (gone func()) {
+	socket := conn.(*nonblock.Conn).Conn.(interface {
+		File() (*os.File, error)
+		CloseWrite() error
+	})
+	twin, err := socket.File()
+	if err != nil { // The process is out of files.
+		return func() { time.Sleep(lingerLimit) }
+	}
+	err = errors.Join(twin.SetDeadline(time.Now().Add(lingerLimit)), socket.CloseWrite())
+	return func() {
+		defer twin.Close()
+		if err == nil {
+			_, _ = io.Copy(io.Discard, twin) // Any end will do.
+		}
+	}
 }

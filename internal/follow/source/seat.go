@@ -10,7 +10,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
@@ -47,11 +46,11 @@ func (s *Source) connectReplication(ctx context.Context) (*pgconn.PgConn, error)
 	if !onPostgreSQL {
 		return pgconn.ConnectConfig(ctx, s.replication)
 	}
-	err = s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+	err = s.withConn(ctx, func(conn *pgx.Conn) error {
 		if !s.config.Private {
-			s.window.Store(int64(windowTo(conn.Conn().PgConn())))
+			s.window.Store(int64(windowTo(conn.PgConn())))
 		}
-		return setup.CheckRelease(ctx, conn.Conn())
+		return setup.CheckRelease(ctx, conn)
 	})
 	if err != nil {
 		return nil, err
@@ -79,11 +78,14 @@ func (s *Source) connectReplication(ctx context.Context) (*pgconn.PgConn, error)
 
 // takeSeat returns the connection that holds the seat. The caller closes it, also after an error.
 func (s *Source) takeSeat(ctx context.Context, name string) (*pgx.Conn, error) {
-	config := s.pool.Config().ConnConfig
+	config := s.seat.Copy()
 	config.RuntimeParams["application_name"] = seatPrefix + name
 	seat, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, err
+	}
+	if s.ration.granted() == nil {
+		return seat, errDeposed
 	}
 	for deadline := time.Now().Add(seatWait); ; {
 		taken, err := countSeats(ctx, seat)

@@ -28,6 +28,7 @@ func TestNoNumberOfReadersGetsANinthConnection(t *testing.T) {
 	var opened, refused atomic.Int64
 	for i := range 5 {
 		s := open(t, Config{URL: m.engineURL})
+		check(t, s.widen(ctx))
 		nodes.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(time.Duration(i) * 70 * time.Millisecond) {
 				if i%2 == 0 {
@@ -76,6 +77,7 @@ func TestANodeThatIsPausedBeforeItsLoginKeepsItsSeat(t *testing.T) {
 	m := prepare(t, pgtest.Start(t).URL(), notes)
 	ctx := t.Context()
 	sleeper := open(t, Config{URL: m.engineURL})
+	check(t, errors.Join(sleeper.widen(ctx), m.source.widen(ctx)))
 	paused, resume, woke, dial := make(chan struct{}, 1), make(chan struct{}), make(chan error, 1), sleeper.replication.DialFunc
 	sleeper.replication.AfterConnect, sleeper.replication.ConnectTimeout = nil, patience
 	sleeper.replication.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
@@ -83,8 +83,8 @@ func afterLogin(config *pgconn.Config, sql, onPostgreSQL string) {
 
 // onPostgreSQL tells PostgreSQL from the stand-in.
 func (s *Source) onPostgreSQL(ctx context.Context) (is bool, err error) {
-	err = s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		is = !setup.IsStandIn(conn.Conn().PgConn())
+	err = s.withConn(ctx, func(conn *pgx.Conn) error {
+		is = !setup.IsStandIn(conn.PgConn())
 		return nil
 	})
 	return is, err

@@ -55,12 +55,14 @@ func (s *Source) slotName(generation uint64) string {
 func (s *Source) Slot(ctx context.Context, generation uint64) (Slot, error) {
 	var slot Slot
 	var confirmed, restart, status, head *string
-	err := s.pool.QueryRow(ctx, "SELECT active, confirmed_flush_lsn::text, restart_lsn::text, wal_status "+
-		"FROM pg_replication_slots WHERE slot_name = $1 AND database = $2", s.slotName(generation), s.database).Scan(&slot.Active, &confirmed, &restart, &status)
-	slot.Exists = err == nil
-	if slot.Exists || errors.Is(err, pgx.ErrNoRows) {
-		err = s.pool.QueryRow(ctx, "SELECT pg_current_wal_lsn()::text").Scan(&head)
-	}
+	err := s.withConn(ctx, func(conn *pgx.Conn) error {
+		err := conn.QueryRow(ctx, "SELECT active, confirmed_flush_lsn::text, restart_lsn::text, wal_status FROM pg_replication_slots "+
+			"WHERE slot_name = $1 AND database = $2", s.slotName(generation), s.database).Scan(&slot.Active, &confirmed, &restart, &status)
+		if slot.Exists = err == nil; err != nil && !errors.Is(err, pgx.ErrNoRows) {
+			return err
+		}
+		return conn.QueryRow(ctx, "SELECT pg_current_wal_lsn()::text").Scan(&head)
+	})
 	slot.Lost = status != nil && *status == "lost"
 	err = errors.Join(err, parsePosition(&slot.Confirmed, confirmed), parsePosition(&slot.Restart, restart), parsePosition(&slot.Head, head))
 	return slot, explain("reading the slot's state", err)

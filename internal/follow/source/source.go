@@ -21,6 +21,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
@@ -30,7 +31,7 @@ import (
 
 const (
 	// copyWorkers is how many tables are copied at once. With one more connection for the control
-	// row and one for a seat, a node holds five of the role's six, and the next in line has room.
+	// row and one for the slot, the reader holds five.
 	copyWorkers = 3
 
 	// maxIdle is shorter than idle_session_timeout, so the database ends only the connections of a
@@ -67,6 +68,7 @@ type Config struct {
 
 // Source is a bounded pool of connections to the database. It holds none while it is not used.
 // Its methods may be called concurrently, but only one Copy or Stream may run at a time.
+// Those are for the node that has the lease and has evicted the others. See ration.
 type Source struct {
 	config      Config
 	name        string // the application_name of pooled connections
@@ -75,8 +77,12 @@ type Source struct {
 	pool        *pgxpool.Pool
 	lookout     *fence.Lookout
 	replication *pgconn.Config
-	// polling makes the statements of a node that stands by take turns on one connection.
-	polling *semaphore.Weighted
+	// seat configures the connection that holds a seat.
+	seat   *pgx.ConnConfig
+	ration *ration
+	// polling makes the statements of a node that has one place take turns.
+	polling  *semaphore.Weighted
+	clearing rate.Sometimes
 	// window is for the next replication connection. See holdback.
 	window atomic.Int64
 
@@ -139,7 +145,12 @@ func Open(config Config) (*Source, error) {
 	s.name = fmt.Sprintf("%.*s", maxName, fmt.Sprintf("%s %+q", s.name, config.Node))
 	conn.RuntimeParams["application_name"] = s.name
 
-	pooled.MinConns, pooled.MinIdleConns, pooled.MaxConns = 0, 0, copyWorkers+1
+	s.ration, s.seat = newRation(config.Private), pooled.ConnConfig.Copy()
+	s.rationLogins(conn, false)
+	s.rationLogins(&s.seat.Config, true)
+	s.clearing.Interval = clearEvery
+
+	pooled.MinConns, pooled.MinIdleConns, pooled.MaxConns = 0, 0, readerPlaces
 	pooled.MaxConnIdleTime, pooled.HealthCheckPeriod = maxIdle, maxIdle/4
 	s.pool, err = pgxpool.NewWithConfig(context.Background(), pooled)
 	s.lookout, s.polling = fence.NewLookout(s.pool), semaphore.NewWeighted(1)

@@ -118,6 +118,9 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 
 // startReplication reads the slot's state after it has taken the slot, when nobody else can move it.
 func (s *Source) startReplication(ctx context.Context, generation uint64, skip, head lsn.Position, cat *catalog.Catalog) (_ *pgconn.HijackedConn, slot Slot, err error) {
+	if err := s.widen(ctx); err != nil {
+		return nil, slot, err
+	}
 	conn := s.swapSlotHolder(nil)
 	if conn == nil {
 		if conn, err = s.connectReplication(ctx); err != nil {

@@ -271,16 +271,15 @@ func TestAFenceThatWasKeptReadyDoubtsOnlyWhatChangedSinceItsHead(t *testing.T) {
 	r := newRig(t, pgtest.Start(t), false)
 	next := NewLookout(r.pool)
 	defer next.Close()
-	room := func(context.Context) bool { return true }
-	next.Keep(t.Context(), room)
+	next.Keep(t.Context())
 	r.exec("ALTER ROLE staff PASSWORD 'x'")
-	next.Keep(t.Context(), room)
+	next.Keep(t.Context())
 	r.findings()
 	r.exec("INSERT INTO notes VALUES (1)")
 	head, err := insertPosition(t.Context(), r.owner)
 	check(t, err)
 	r.exec("ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS", "CREATE POLICY bar ON teams", "DROP POLICY bar ON teams")
-	next.Keep(t.Context(), room)
+	next.Keep(t.Context())
 	r.Fence = r.fenceFrom(r.account.catalog, head)
 	check(t, next.lend(t.Context(), func(w *watch) error {
 		r.watch = w

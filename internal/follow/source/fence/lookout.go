@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
@@ -32,17 +33,31 @@ type Lookout struct {
 // NewLookout holds no connection until it is used.
 func NewLookout(pool *pgxpool.Pool) *Lookout { return &Lookout{pool: pool} }
 
-// Keep keeps the session for a while longer, if one is needed. It gives way to a running fence, and starts
-// a session only if there is room for one.
-func (l *Lookout) Keep(ctx context.Context, room func(context.Context) bool) {
+// Keep keeps the session for a while longer, if one is needed. It gives way to a running fence.
+func (l *Lookout) Keep(ctx context.Context) {
 	if !l.mu.TryLock() {
 		return
 	}
 	defer l.mu.Unlock()
-	if !l.needless && !l.resume(ctx) && room(ctx) {
+	if !l.needless && !l.resume(ctx) {
 		_ = l.open(ctx) // A fence will report whatever went wrong.
 	}
 	l.rest()
+}
+
+// Borrow lends the session between two fences, and reports whether there was one to lend. The borrower must
+// not use up a probe, as looking up a role by its name would.
+func (l *Lookout) Borrow(use func(*pgx.Conn) error) (bool, error) {
+	if !l.mu.TryLock() {
+		return false, nil
+	}
+	defer l.mu.Unlock()
+	if l.watch == nil {
+		return false, nil
+	}
+	l.idle.Stop()
+	defer l.rest()
+	return true, use(l.watch.conn)
 }
 
 // Close ends the session. It waits for a fence that has it. The Lookout can be used again.

@@ -7,7 +7,7 @@ BEGIN
 EXCEPTION WHEN insufficient_privilege THEN
   PERFORM set_config('search_path', concat_ws(', ', 'pg_catalog', coalesce((
     SELECT option_value FROM pg_db_role_setting, pg_options_to_table(setconfig)
-    WHERE option_name = 'search_path' AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = current_user))
+    WHERE option_name = 'search_path' AND setrole IN (0, (SELECT oid FROM pg_roles WHERE (rolname = current_user) IS TRUE))
       AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
     ORDER BY setrole DESC, setdatabase DESC LIMIT 1), '"$user", public'), 'pg_temp'), true);
 END;
