@@ -5,6 +5,7 @@
 
 **Cause.** Sessions took over those defaults.
 
-**Fix.** The sessions of nodes and of the setup override the first two.
+**Fix.** The sessions of nodes and of the setup override the first two. A name that is not UTF-8 is left out, since no query
+can spell it, and such a value is withheld.
 
-**Test.** `TestDefaultsThatRestrictASessionAreOverridden`.
+**Test.** `TestDefaultsThatRestrictASessionAreOverridden` and `TestASettingInAnotherDatabasesEncoding`.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 func TestBuiltInFunctionsThatPublicMayNotCall(t *testing.T) {
@@ -36,4 +37,15 @@ func TestDefaultsThatRestrictASessionAreOverridden(t *testing.T) {
 		ALTER DATABASE postgres SET exit_on_error = on; ALTER DATABASE postgres SET restrict_nonsystem_relation_kind = 'view'`)
 	m.exec("CREATE TABLE later AS SELECT 1 AS n; CREATE VIEW seen_later AS TABLE later")
 	m.verify()
+}
+
+func TestASettingInAnotherDatabasesEncoding(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	legacy := server.NewDatabase(t, "ENCODING 'LATIN1' LOCALE 'C' TEMPLATE template0")
+	pgtest.Exec(t, legacy, `CREATE ROLE other; ALTER ROLE other SET U&"app.r\00E9gion" = 1; ALTER ROLE other SET search_path = U&"\00E9"`)
+	pgtest.Exec(t, server.URL(), `ALTER ROLE other SET "app.größe€😀" = 1`)
+	m := follow(t, server.URL(), notes)
+	m.verify()
+	wantEqual(t, "the role's settings", m.catalog().RoleSettings["other"], map[string]catalog.Setting{"app.größe€😀": {Withheld: true}, "search_path": {Withheld: true}})
 }

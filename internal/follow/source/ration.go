@@ -9,9 +9,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 )
 
@@ -233,5 +233,5 @@ func (s *Source) tryConn(ctx context.Context, use func(*pgx.Conn) error) error {
 	if lent, err := s.lookout.Borrow(use); lent {
 		return err
 	}
-	return s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return use(conn.Conn()) })
+	return fence.WithSpare(ctx, s.pool, use)
 }

@@ -43,7 +43,7 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	if err != nil {
 		return err
 	}
-	if first || found.reloaded || len(found.changes[kindSettings]) > 0 {
+	if first || len(found.changes[kindSettings]) > 0 {
 		f.pool.Reset() // A session keeps the settings of its login.
 	}
 	if len(found.changes) > 0 || found.unwatched || found.reloaded || len(found.before.Stamp.Unread) > 0 || first && found.before.Doubt != nil {
@@ -129,7 +129,15 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	var settings fields
 	var settingsErr error
 	var beside sync.WaitGroup
-	beside.Go(func() { settings, settingsErr = readFields(ctx, f.pool, settingsSQL) })
+	beside.Go(func() {
+		if found.reloaded {
+			renew(ctx, f.pool) // An open session takes up a reload too, apart from what holds from its login.
+		}
+		settingsErr = WithSpare(ctx, f.pool, func(spare *pgx.Conn) (err error) {
+			settings, err = readFields(ctx, spare, settingsSQL)
+			return err
+		})
+	})
 	read, err := found.describe(ctx, conn)
 	_, endErr := conn.Exec(ctx, "ROLLBACK")
 	beside.Wait()

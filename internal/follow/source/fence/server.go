@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
@@ -24,10 +25,10 @@ func readServer(ctx context.Context, db querier) (s catalog.Server, err error) {
 
 // surveyZones also gives the time at which the server last read its configuration.
 func surveyZones(ctx context.Context, pool *pgxpool.Pool) (patches string, loaded time.Time, err error) {
-	pool.Reset() // A session keeps the zones that it has read.
-	err = pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		return patiently(ctx, conn.Conn(), func() (err error) {
-			if patches, err = zones.Survey(ctx, conn.Conn()); err != nil {
+	renew(ctx, pool) // A session keeps the zones that it has read.
+	err = WithSpare(ctx, pool, func(conn *pgx.Conn) error {
+		return patiently(ctx, conn, func() (err error) {
+			if patches, err = zones.Survey(ctx, conn); err != nil {
 				return err
 			}
 			return conn.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded)

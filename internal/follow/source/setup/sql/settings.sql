@@ -8,12 +8,17 @@ CREATE OR REPLACE FUNCTION fanlight.bearing_settings() RETURNS text[] LANGUAGE s
     array_nulls, row_security, transform_null_equals, standard_conforming_strings, lc_monetary, lc_numeric, lc_time, role,
     restrict_nonsystem_relation_kind, plpgsql.variable_conflict, plpgsql.extra_errors, plpgsql.check_asserts}'::text[];
 
+-- A role's settings are in the encoding of whichever database they were set from.
+CREATE OR REPLACE FUNCTION fanlight.is_utf8(text) RETURNS boolean LANGUAGE sql STABLE
+  RETURN encode(textsend($1), 'hex')
+    ~ '^([0-7].|(c[2-9a-f]|d.|e0[ab].|e[1-9a-cef][89ab].|ed[89].|(f0[9ab].|f[1-3][89ab].|f48.)[89ab].)[89ab].)*$';
+
 -- What ALTER DATABASE and ALTER ROLE have set for sessions here. A role's other settings disturb nobody.
 CREATE VIEW fanlight.settings AS
 SELECT setdatabase, setrole, xmin AS version, setconfig FROM pg_db_role_setting
 WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
   AND (setrole = 0 OR EXISTS (SELECT FROM pg_options_to_table(setconfig)
-    WHERE lower(option_name) = ANY (fanlight.bearing_settings()) OR strpos(option_name, '.') > 0));
+    WHERE lower(option_name COLLATE "C") = ANY (fanlight.bearing_settings()) OR strpos(option_name, '.') > 0));
 
 -- The comment on the schema maps settings to claims. Any login can read it, and dumps keep it.
 CREATE OR REPLACE VIEW fanlight.setting_claims AS
@@ -100,9 +105,9 @@ BEGIN
         source IN ('global', 'database') AS is_everyones
       FROM fanlight.login_settings(bearing)
     ), altered AS (
-      SELECT DISTINCT ON (setrole, name) setrole, name, CASE WHEN name = ANY (bearing || named) OR option_value = ''
+      SELECT DISTINCT ON (setrole, name) setrole, name, CASE WHEN name = ANY (bearing || named) AND fanlight.is_utf8(option_value) OR option_value = ''
         THEN jsonb_build_object('value', option_value) ELSE '{"withheld": true}' END AS description
-      FROM fanlight.settings, pg_options_to_table(setconfig), lower(option_name) name
+      FROM fanlight.settings, pg_options_to_table(setconfig), lower(CASE WHEN fanlight.is_utf8(option_name) THEN option_name END) name
       WHERE name = ANY (bearing) OR strpos(name, '.') > 0
       ORDER BY setrole, name, setdatabase DESC
     ), servers (name, description) AS (
