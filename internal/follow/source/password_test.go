@@ -11,6 +11,7 @@ func TestAReaderGoesOnAfterItsPasswordIsReplaced(t *testing.T) {
 	t.Parallel()
 	m := follow(t, pgtest.Start(t).URL(), notes)
 	m.verify()
+	m.beatAndApply() // The fence's first look has closed the pool's sessions.
 	// A node's heartbeats keep one session from going idle. This test's may come too seldom for that.
 	go func() {
 		for wait.Sleep(t.Context(), releasePoll) == nil {
