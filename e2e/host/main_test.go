@@ -64,6 +64,7 @@ type site struct {
 // newSite creates the database, and leaves Fanlight to start.
 func newSite(t testing.TB, schema string, settings ...string) *site {
 	t.Helper()
+	settings = append([]string{"max_slot_wal_keep_size=10GB"}, settings...) // The owner could not set it.
 	s := &site{t: t, server: pgtest.Start(t, settings...), binary: program.Path(t)}
 	s.admin = s.server.URL()
 	pgtest.Exec(t, s.admin, `CREATE ROLE app LOGIN REPLICATION BYPASSRLS CREATEROLE CREATEDB PASSWORD 'password';
@@ -92,7 +93,7 @@ func (s *site) start(nodes int, flags ...string) *site {
 	s.cluster, err = local.Start(bounded(s.t), local.Config{Binary: s.binary, Nodes: nodes, DB: s.admin, Dir: s.t.TempDir()})
 	check(s.t, err)
 	s.t.Cleanup(s.close)
-	s.engine = s.fanlight(append([]string{"setup", "--uncapped-slot", "--db", s.owner}, flags...)...)
+	s.engine = s.fanlight(append([]string{"setup", "--db", s.owner}, flags...)...)
 	var peers []string
 	for _, node := range s.cluster.Nodes {
 		peers = append(peers, node.Command[slices.Index(node.Command, "--peer")+1])

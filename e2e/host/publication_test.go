@@ -79,7 +79,7 @@ func (s *site) expectEvents(events *view) {
 	s.t.Helper()
 	if _, reached := events.reach(10 * time.Second); !reached {
 		s.t.Log("it stayed stale until setup ran again")
-		s.fanlight("setup", "--uncapped-slot", "--db", s.owner)
+		s.fanlight("setup", "--db", s.owner)
 	}
 	events.agree()
 	s.sql("INSERT INTO members VALUES (300, 3, 'ann'); UPDATE events SET what = 'changed' WHERE id = 1")

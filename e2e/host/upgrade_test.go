@@ -77,7 +77,7 @@ func TestAnUpgradeFromEventTriggers(t *testing.T) {
 			stop(s)
 			write(3)
 			s.binary = program.Path(t)
-			s.fanlight("setup", "--uncapped-slot", "--db", s.owner)
+			s.fanlight("setup", "--db", s.owner)
 			write(4)
 			s.sqlAs(application, "ALTER POLICY joined ON events USING (team = 1);"+secret)
 			s.startNodes()
