@@ -152,7 +152,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	var loaded time.Time
 	if found.reloaded {
 		stamp.LoadedMicros = f.watch.loadedMicros
-		if cat.Zones, loaded, err = surveyZones(ctx, f.pool); err != nil {
+		if cat.Zones, loaded, err = surveyZones(ctx, f.pool, found.before.Zones); err != nil {
 			return err
 		}
 	}

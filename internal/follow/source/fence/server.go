@@ -24,12 +24,15 @@ func readServer(ctx context.Context, db querier) (s catalog.Server, err error) {
 }
 
 // surveyZones also gives the time at which the server last read its configuration.
-func surveyZones(ctx context.Context, pool *pgxpool.Pool) (patches string, loaded time.Time, err error) {
-	renew(ctx, pool) // A session keeps the zones that it has read.
+func surveyZones(ctx context.Context, pool *pgxpool.Pool, known string) (patches string, loaded time.Time, err error) {
+	// A session keeps the zones that it has read. If there can be no new one, the known zones stay.
+	renewed := renew(ctx, pool)
 	err = WithSpare(ctx, pool, func(conn *pgx.Conn) error {
 		return patiently(ctx, conn, func() (err error) {
-			if patches, err = zones.Survey(ctx, conn); err != nil {
-				return err
+			if patches = known; renewed {
+				if patches, err = zones.Survey(ctx, conn); err != nil {
+					return err
+				}
 			}
 			return conn.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded)
 		})
@@ -48,7 +51,8 @@ func (f *Fence) watchZones(ctx context.Context) {
 
 // compareZones has the next round survey the zones, if they are not the catalog's.
 func (f *Fence) compareZones(ctx context.Context) error {
-	patches, _, err := surveyZones(ctx, f.pool)
+	before, _ := f.Catalog()
+	patches, _, err := surveyZones(ctx, f.pool, before.Zones)
 	if cat, _ := f.Catalog(); err == nil && patches != cat.Zones {
 		f.rezoned.Store(true)
 	}

@@ -37,12 +37,12 @@ func WithSpare(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn) erro
 	}
 }
 
-// renew closes the pool's sessions, unless no others could log in.
-func renew(ctx context.Context, pool *pgxpool.Pool) {
+// renew closes the pool's sessions, unless no others could log in. It reports whether it did.
+func renew(ctx context.Context, pool *pgxpool.Pool) bool {
 	ctx, cancel := context.WithTimeout(ctx, loginWait)
 	defer cancel()
 	for i, idle := range pool.AcquireAllIdle(ctx) {
-		if i > 0 { // The login needs a place.
+		if i == 0 && pool.Stat().TotalConns() == pool.Stat().MaxConns() { // The login needs a place.
 			idle.Conn().Close(ctx)
 		}
 		idle.Release()
@@ -51,7 +51,9 @@ func renew(ctx context.Context, pool *pgxpool.Pool) {
 	if err == nil {
 		conn.Close(ctx)
 	}
-	if !passwordRefused(err) {
-		pool.Reset()
+	if passwordRefused(err) {
+		return false
 	}
+	pool.Reset()
+	return true
 }
