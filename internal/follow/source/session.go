@@ -52,7 +52,7 @@ const postgresSettings = setup.LiftRestrictions + `; SET quote_all_identifiers =
 //
 // A replication connection is spared. It must wait for open transactions, and then idle with its snapshot.
 const yielding = `SET lock_timeout = 100; SET idle_in_transaction_session_timeout = '5s'; SET tcp_user_timeout = '5s';
-	SELECT set_config('lock_timeout', concat(greatest(1, least(100, extract(epoch FROM current_setting('deadlock_timeout')::interval) * 250))::int), false)`
+	SELECT set_config('lock_timeout', concat(greatest(1, least(100, int4in(textout(setting)) / 4))), false) FROM pg_settings WHERE name = 'deadlock_timeout'`
 
 // configure gives connections their settings. Pooled ones get most of them after the login, which
 // leaves the database's own values for the catalog to be read from.
