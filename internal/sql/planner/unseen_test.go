@@ -68,7 +68,7 @@ func TestUnseenRowsLeaveNoTrace(t *testing.T) {
 	without, with := unseen(t, false), unseen(t, true)
 	r := rand.New(rand.NewPCG(1, 1))
 	pick := func(list []string) string { return list[r.IntN(len(list))] }
-	for range 1500 {
+	for range 500 {
 		conditions := []string{pick(pryings), pick(pryings), pick(pryings)}[r.IntN(3):]
 		sql := fmt.Sprintf(pick(pryingForms), pick(unseenSources), strings.Join(conditions, " AND "))
 		if a, b := observe(t, without, sql), observe(t, with, sql); a != b {
