@@ -8,4 +8,4 @@
 
 **Cost.** A mutex for each call to the disk. A disk that takes 5 s to sync now costs a handover.
 
-**Test.** `TestAReaderWhoseDiskStallsHoldsUpNobody`, `TestAReaderThatMakesNoProgressGivesWay`, `TestSeedsWithStalls`.
+**Test.** `TestAReaderWhoseDiskStallsHoldsUpNobody`, `TestAReaderThatMakesNoProgressGivesWay`, `TestStallsAmidOtherFaults`.

@@ -6,4 +6,4 @@
 
 **Fix.** The source ends a silent stream. The reader gives way when a stream that it had opened ends without a commit, none has come for 3 s, and there is a standby. That time doubles while handovers do not help.
 
-**Test.** `TestAReaderThatMakesNoProgressGivesWay`, `TestSeedsWithStalls`.
+**Test.** `TestAReaderThatMakesNoProgressGivesWay`, `TestStallsAmidOtherFaults`.

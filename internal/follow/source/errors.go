@@ -34,19 +34,11 @@ const (
 	stateNoObject          = "42704"
 	stateNoFunction        = "42883"
 	stateNoTable           = "42P01"
-	stateTooManyClients    = "53300"
 	statePrerequisiteUnmet = "55000"
 	stateInUse             = "55006"
 	stateLockTimeout       = "55P03"
 	stateCanceled          = "57014"
-	stateCannotConnectNow  = "57P03"
 )
-
-// Busy reports whether the database is there, but has no connection to spare or is starting or stopping.
-func Busy(err error) bool {
-	state := sqlState(err)
-	return state == stateTooManyClients || state == stateCannotConnectNow
-}
 
 func sqlState(err error) string {
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {

@@ -48,16 +48,18 @@ func (w *world) machine(address string) *machine {
 // node is the simulated member.Host.
 type node struct {
 	*process
-	w        *world
-	machine  *machine
-	bornAt   time.Duration
-	member   *member.Member
-	engine   *engine.Engine // nil in a world without clients
-	served   *holding       // the engine keeps it while the node fetches or copies another
-	held     *holding
-	feed     *feed
-	control  *session
-	evicted  bool
+	w       *world
+	machine *machine
+	bornAt  time.Duration
+	member  *member.Member
+	engine  *engine.Engine // nil in a world without clients
+	served  *holding       // the engine keeps it while the node fetches or copies another
+	held    *holding
+	feed    *feed
+	control *session
+	evicted bool
+	// unheard loses the node's statuses, while its other connections work.
+	unheard  bool
 	proofs   []chain.Proof
 	finished []func() // run when the node dies, to break its connections
 }
@@ -257,6 +259,9 @@ func (n *node) Disk() (disk member.Disk) {
 }
 
 func (n *node) Send(to string, status member.Status) {
+	if n.unheard {
+		return
+	}
 	target := n.w.machine(to)
 	if peer := target.node; !peer.dead {
 		n.w.post(n.place, peer.process, func() { peer.member.Receive(peer.clock(), status) })

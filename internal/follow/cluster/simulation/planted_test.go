@@ -57,7 +57,7 @@ func TestPlantedBugs(t *testing.T) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := plant(t, bug.file, bug.right, bug.wrong)
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, ".", "-run", "TestSeeds", "-seeds", "10000").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-failfast", "-overlay", overlay, ".", "-run", "TestSeeds", "-seeds", "10000").CombinedOutput()
 			if !finding.Match(output) {
 				t.Fatalf("not found:\n%s", output)
 			}

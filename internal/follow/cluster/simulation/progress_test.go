@@ -118,7 +118,7 @@ func TestNodesGoBackToTheirTablesIfAFetchFails(t *testing.T) {
 }
 
 // These faults come on top of the others, in seeds of their own.
-func TestSeedsWithStalls(t *testing.T) {
+func TestStallsAmidOtherFaults(t *testing.T) {
 	eachSeed(t, max(1, *seeds/4), func(seed uint64) {
 		w := newWorld(seed, 2+int(seed%3))
 		w.boot(3, 0)
