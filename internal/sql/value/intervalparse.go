@@ -174,6 +174,9 @@ func (p *intervalParser) field(f momentField, unit string) (next string, err err
 // readQuantity reads a decimal number, or years-months as a number of months.
 func readQuantity(text string, negative bool) (whole int64, fraction float64, isMonths bool, err error) {
 	digits, rest := cutWhile(text, isDigit)
+	if least, err := strconv.ParseInt("-"+digits, 10, 64); err == nil && negative && rest == "" { // It may have no opposite.
+		return least, 0, false, nil
+	}
 	if whole, err = strconv.ParseInt("0"+digits, 10, 64); err != nil {
 		return 0, 0, false, errTimeField
 	}

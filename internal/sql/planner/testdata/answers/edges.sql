@@ -66,3 +66,5 @@ GRANT SELECT ON moves TO authenticated
 = error 2202E
 ? SELECT '[2:1]={}'::int[]
 = error 2202E
+? SELECT '-9223372036854775808 us'::interval, '-0 days'::interval, '-3 hours'::interval
+= interval:interval, interval:interval, interval:interval | -2562047788:00:54.775808, 00:00:00, -03:00:00
