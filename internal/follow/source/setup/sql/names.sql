@@ -130,7 +130,7 @@ CREATE OR REPLACE VIEW fanlight.builtin_collations AS
 SELECT oid, collname FROM pg_collation c
 WHERE oid < 16384 AND collnamespace = 'pg_catalog'::regnamespace AND collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding())) AND CASE
   WHEN oid < 10000 AND xmin = '1'::xid THEN true
-  WHEN collprovider = 'c' THEN collname IN (collcollate, regexp_replace(collcollate, '\.[^@]*', ''))
+  WHEN collprovider = 'c' THEN collname IN (collcollate, regexp_replace(collcollate, '\.[^@]*', '')) OR (collname, collcollate) = ('ucs_basic', 'C')
   ELSE (fanlight.describe_collation(to_jsonb(c)) ->> 'locale') = CASE collname WHEN 'unicode' THEN 'und' ELSE substring(collname FROM '^(.*)-x-icu$') END END;
 
 CREATE OR REPLACE FUNCTION fanlight.described_names() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
