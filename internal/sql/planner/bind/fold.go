@@ -208,9 +208,16 @@ var errNotKnown = sqlerr.New(sqlerr.Internal, "the value is not known while plan
 
 // fold computes an expression of literals.
 func (f *folding) fold(e expr) (value.Value, error) {
+	if err := f.env.Meter.Err(); err != nil {
+		return value.Null, err
+	}
 	if e, ok := closed(e); ok && !logical.Summarize(e).Input {
 		f.env.Meter.MaxTime, f.env.Meter.MaxBytes = maxFoldTime, maxFoldBytes
-		return e.Eval(&f.env)
+		values, err := f.env.AppendValues(nil, []expr{e}) // That charges for the result too.
+		if err != nil {
+			return value.Null, err
+		}
+		return values[0], nil
 	}
 	return value.Null, errNotKnown
 }
