@@ -13,10 +13,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
-// released is the last release that followed PostgreSQL with event triggers.
-const released = "4179e3395bb2d7a9c76627d6fa6998382d9e2ac4"
-
-func buildReleased(t *testing.T) (binary string) {
+func buildReleased(t *testing.T, released string) (binary string) {
 	source, err := exec.CommandContext(t.Context(), "git", "-C", program.Root, "archive", released).Output()
 	if err != nil {
 		testkit.Lacks(t, "the commit "+released+" in git's history")
@@ -37,10 +34,20 @@ const upgradedSchema = dumpedSchema + teamSchema + `
 	CREATE TABLE cards (number text); INSERT INTO cards VALUES ('1');
 	CREATE TABLE bulk (id int PRIMARY KEY, body text); INSERT INTO bulk SELECT i, md5(i::text) FROM generate_series(1, 20000) i; GRANT SELECT ON bulk TO authenticated`
 
-// The changelog's steps are to stop the nodes, run setup, and start the new nodes as the old ones were started.
 func TestAnUpgradeFromEventTriggers(t *testing.T) {
+	upgradeFrom(t, "4179e3395bb2d7a9c76627d6fa6998382d9e2ac4", true)
+}
+
+func TestAnUpgradeFromALeaseInARow(t *testing.T) {
+	const released = "5b3f86966971c02ac67216119456ed217f49b2a7"
+	t.Run("superuser", func(t *testing.T) { upgradeFrom(t, released, true) })
+	t.Run("owner", func(t *testing.T) { upgradeFrom(t, released, false) })
+}
+
+// upgradeFrom takes the changelog's steps: stop the nodes, run setup, and start the new nodes as the old ones were started.
+func upgradeFrom(t *testing.T, released string, superuser bool) {
 	t.Parallel()
-	old := buildReleased(t)
+	old := buildReleased(t, released)
 	for name, stop := range map[string]func(*site){
 		"stopped": (*site).stopNodes,
 		"killed": func(s *site) {
@@ -53,7 +60,9 @@ func TestAnUpgradeFromEventTriggers(t *testing.T) {
 			t.Parallel()
 			s := newSite(t, upgradedSchema)
 			application := s.owner
-			s.owner, s.binary = s.admin, old
+			if s.binary = old; superuser {
+				s.owner = s.admin
+			}
 			s.start(3)
 			watch := s.watch(old, eventsQuery)
 			var views []*view
@@ -91,7 +100,9 @@ func TestAnUpgradeFromEventTriggers(t *testing.T) {
 			}
 
 			fresh := newSite(t, upgradedSchema+";"+tags)
-			fresh.owner = fresh.admin
+			if superuser {
+				fresh.owner = fresh.admin
+			}
 			fresh.start(1).view(tagsQuery)
 			const published = "SELECT pubname, schemaname, tablename FROM pg_publication_tables ORDER BY 1, 2, 3"
 			for _, query := range []string{additions, published, "SELECT count(*) FROM pg_replication_slots WHERE NOT temporary"} {
