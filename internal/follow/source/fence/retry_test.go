@@ -26,7 +26,7 @@ func TestARoundThatMeetsALockLetsGoAndIsMadeUpFor(t *testing.T) {
 					t.Fatalf("a round cleared %d commits, with the error %v", cleared, err)
 				}
 			}
-			r.exec("LOCK pg_class, pg_proc, pg_attribute NOWAIT; COMMIT")
+			r.exec("SET LOCAL lock_timeout = '30s'; LOCK pg_class, pg_proc, pg_attribute; COMMIT")
 			if got := r.findings(); got != "notes @auditor" {
 				t.Errorf("found %q", got)
 			}
