@@ -161,15 +161,16 @@ func TestALineTakesOnePieceOfWorkFromAUserAndNoneHoldsItByComputing(t *testing.T
 	if _, ok := join("ann"); ok {
 		t.Error("a user has two pieces of work")
 	}
+	second, _ := join("bob")
 	var last *ticket
 	for ok, n := true, 0; ok; n++ {
 		if last, ok = join(fmt.Sprint(n)); n > 4096 {
 			t.Fatal("the line never fills")
 		}
 	}
-	p := Pass{ticket: first}
 	for range reservedPauses {
-		p.paused()
+		(&Pass{ticket: first}).paused()
+		(&Pass{ticket: second}).paused()
 	}
 	if err := last.proceed(nodeBytes); err != nil {
 		t.Errorf("work that makes nothing kept its place: %v", err)
