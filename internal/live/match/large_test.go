@@ -16,17 +16,21 @@ func TestOldCommitsShareALargeValue(t *testing.T) {
 	const commits = 1000
 	body := value.Text(strings.Repeat("x", 256<<10))
 	version := func(n lsn.Position) value.Row { return value.NewRow(value.Int(int64(n)), body) }
-	log := NewLog(Mark{}, time.Hour)
+	liveMiB := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc >> 20)
+	}
+	log, before := NewLog(Mark{}, time.Hour), liveMiB()
 	log.Slabs = func(_ catalog.TableID, row value.Row) (string, int) { return string(row), 0 }
 	for n, old := lsn.Position(1), version(0); n <= commits; n++ {
 		change := entry.Change{Old: old, New: version(n)}
 		log.Append([]entry.Commit{{Position: n, Changes: []entry.TableChange{{Change: change}}}})
 		old = change.New
 	}
-	var stats runtime.MemStats
-	runtime.GC()
-	if runtime.ReadMemStats(&stats); stats.HeapAlloc > 128<<20 {
-		t.Errorf("the log takes %d MiB", stats.HeapAlloc>>20)
+	if grown := liveMiB() - before; grown > 128 {
+		t.Errorf("the log takes %d MiB", grown)
 	}
 	for n := lsn.Position(0); n < commits; {
 		run, _ := log.After(n)
