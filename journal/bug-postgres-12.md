@@ -7,6 +7,9 @@
 **Fix.** Pooled sessions set `tcp_user_timeout` and `idle_in_transaction_session_timeout` to 5 s, so the server ends it. A first copy marks a
 table whose read was cut off.
 
+That alone made a read fail for good if one chunk took 5 s to decode, as a row of 17 MB did under the race detector. So a read waits for its decoders
+for at most 250 ms at a time, and ends its transaction before the last of them (`TestSlowDecodersDoNotEndARead`).
+
 **Cost.** A node that takes nothing for 5 s reads that table again. `tcp_user_timeout` does nothing on a Unix socket, so there a node that is paused
 amid a large table still holds the lock until another evicts it.
 

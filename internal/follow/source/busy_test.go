@@ -1,5 +1,131 @@
 package source
 
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/store"
+)
+
+// hold opens a transaction, and gives a test of whether a slot waits for it.
+func (m *mirror) hold(conn *pgx.Conn) (awaited func() bool) {
+	var id string
+	must(conn.Exec(m.t.Context(), "BEGIN"))(m.t)
+	check(m.t, conn.QueryRow(m.t.Context(), "SELECT pg_current_xact_id()::text").Scan(&id))
+	return func() bool {
+		return m.ask("EXISTS (SELECT FROM pg_locks WHERE NOT granted AND transactionid = '"+id+"')") == "true"
+	}
+}
+
+// copyAmid copies the tables while two transactions in turn keep each new slot waiting. amid runs when the slot
+// waits for the second, after which it becomes consistent. The channel is closed when the copy has ended.
+func (m *mirror) copyAmid(amid func()) <-chan struct{} {
+	t := m.t
+	holders := []*pgx.Conn{pgtest.Connect(t, m.ownerURL), pgtest.Connect(t, m.ownerURL)}
+	first, done := m.hold(holders[0]), make(chan struct{})
+	m.generation++
+	go func() {
+		defer close(done)
+		var err error
+		if m.tables, err = m.source.Copy(t.Context(), m.generation, store.Options{}); err != nil {
+			t.Error(err)
+		}
+	}()
+	eventually(t, "the slot to wait", first)
+	second := m.hold(holders[1])
+	must(holders[0].Exec(t.Context(), "COMMIT"))(t)
+	eventually(t, "the slot to wait again", second)
+	amid()
+	must(holders[1].Exec(t.Context(), "COMMIT"))(t)
+	return done
+}
+
+func TestAFirstCopyBesideManyRollbacks(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	old := pgtest.Connect(t, m.ownerURL)
+	var awaited func() bool
+	done := m.copyAmid(func() {
+		awaited = m.hold(old)
+		m.exec("DO $$ BEGIN FOR i IN 1..1000 LOOP INSERT INTO notes VALUES (2); ROLLBACK; END LOOP; END $$")
+		m.exec("INSERT INTO notes VALUES (3)")
+	})
+	eventually(t, "a second attempt", func() bool { return t.Failed() || awaited() })
+	must(old.Exec(t.Context(), "COMMIT"))(t)
+	if <-done; t.Failed() {
+		return
+	}
+	wantEqual(t, "whether the table is left for later", m.copying(), true)
+	m.exec("INSERT INTO notes VALUES (4)")
+	check(t, m.connect())
+	m.verify()
+}
+
+func TestAFirstCopyShowsNoCommitThatWaitsForItsStandby(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t, "synchronous_standby_names=away", "synchronous_commit=local").URL(), notes)
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	done := m.copyAmid(func() {
+		waiting.Go(func() { m.exec("SET synchronous_commit = on; INSERT INTO notes VALUES (2)") })
+		eventually(t, "the commit to wait", func() bool { return m.ask("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'") == "1" })
+	})
+	select {
+	case <-done:
+		t.Error("the copy ended while queries did not see the commit")
+	case <-time.After(2 * time.Second):
+	}
+	m.exec("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+	<-done
+	check(t, m.connect())
+	m.verify()
+}
+
+// onLongTables runs a test on a table whose text fits the socket, so that its session goes idle, and on one whose text does not.
+func onLongTables(t *testing.T, test func(t *testing.T, m *mirror, table *catalog.Table, rows int)) {
+	t.Parallel()
+	for name, rows := range map[string]int{"small": 2, "large": 400} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := prepare(t, pgtest.Start(t).URL(), fmt.Sprintf("CREATE TABLE long AS SELECT repeat('x', 100000) FROM generate_series(1, %d)", rows))
+			test(t, m, must(setup.Describe(t.Context(), m.ownerURL))(t).TableNamed("public", "long"), rows)
+		})
+	}
+}
+
+func TestTheServerEndsAReadWhoseNodeHasStalled(t *testing.T) {
+	onLongTables(t, func(t *testing.T, m *mirror, table *catalog.Table, _ int) {
+		conn := must(m.source.pool.Acquire(t.Context()))(t)
+		defer conn.Release()
+		must(conn.Exec(t.Context(), beginAt("")+"; LOCK "+tableName(table)+" IN ACCESS SHARE MODE"))(t)
+		frontend := conn.Conn().PgConn().Frontend()
+		frontend.SendQuery(&pgproto3.Query{String: copyStatement(table, nil, nil)})
+		check(t, frontend.Flush())
+		m.exec("SET lock_timeout = '30s'; ALTER TABLE long ADD extra int")
+	})
+}
+
+func TestSlowDecodersDoNotEndARead(t *testing.T) {
+	onLongTables(t, func(t *testing.T, m *mirror, table *catalog.Table, want int) {
+		// The first chunk takes longer than the server lets a session stall.
+		linger, got := sync.OnceFunc(func() { time.Sleep(7 * time.Second) }), 0
+		must(m.source.read(t.Context(), tableRead{table: table, chunking: chunking{stepTextBytes, 1}, take: func(rows []value.Row) {
+			linger()
+			got += len(rows)
+		}}))(t)
+		wantEqual(t, "rows", got, want)
+	})
+}
+
 // Busy reports whether the database is there, but has no connection to spare or is starting or stopping.
 func Busy(err error) bool {
 	const tooManyClients, cannotConnectNow = "53300", "57P03"

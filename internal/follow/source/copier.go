@@ -138,7 +138,8 @@ func (c *copier) copyTable(ctx context.Context, table *catalog.Table) error {
 		c.rows.Add(int64(len(rows)))
 	}}
 	if c.published == nil { // The stand-in keeps names and rows by position, and has no locks.
-		return c.atSnapshot(ctx, func(conn *pgx.Conn) error { return copyTable(ctx, conn.PgConn(), table, nil, read.chunking, read.take) })
+		rows := newDecoding(table, read.chunking, read.take)
+		return rows.finish(c.atSnapshot(ctx, func(conn *pgx.Conn) error { return rows.read(ctx, conn.PgConn(), nil) }))
 	}
 	err := errRaced
 	if c.snapshot != "" && c.published[table.ID] == table.Publication {

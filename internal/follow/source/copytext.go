@@ -1,10 +1,13 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -18,30 +21,64 @@ import (
 // chunking says how much of a table's text one goroutine decodes at a time, and how many do.
 type chunking struct{ chunkBytes, goroutines int }
 
-// copyTable calls take with the rows of each chunk of text, from several goroutines at once.
-// generated names the columns that PostgreSQL generates.
-func copyTable(ctx context.Context, conn *pgconn.PgConn, table *catalog.Table, generated []string, c chunking, take func([]value.Row)) error {
-	format := decode.NewCopy(table)
-	var decoders errgroup.Group
-	decoders.SetLimit(c.goroutines)
-	lines := &lineChunker{stopped: ctx.Err, chunkBytes: c.chunkBytes, full: func(text string) {
-		decoders.Go(func() error {
-			rows, err := format.Rows(text)
-			take(rows)
-			return err
-		})
-	}}
-	_, err := conn.CopyTo(ctx, lines, copyStatement(table, format.Columns, generated))
+// decoderWait is the longest that a read waits for its decoders. The server ends one that takes nothing for a few seconds.
+const decoderWait = 250 * time.Millisecond
+
+// decoding calls take with the rows of each chunk of a table's text, from several goroutines at once.
+type decoding struct {
+	table      *catalog.Table
+	format     *decode.Copy
+	chunkBytes int
+	take       func([]value.Row)
+	turns      chan struct{}
+	chunks     errgroup.Group
+	abandoned  atomic.Bool
+}
+
+func newDecoding(table *catalog.Table, c chunking, take func([]value.Row)) *decoding {
+	return &decoding{table: table, format: decode.NewCopy(table), chunkBytes: c.chunkBytes, take: take, turns: make(chan struct{}, c.goroutines)}
+}
+
+// read returns when all text has arrived. generated names the columns that PostgreSQL generates.
+func (d *decoding) read(ctx context.Context, conn *pgconn.PgConn, generated []string) error {
+	lines := &lineChunker{stopped: ctx.Err, chunkBytes: d.chunkBytes, full: d.add}
+	_, err := conn.CopyTo(ctx, lines, copyStatement(d.table, d.format.Columns, generated))
 	if err == nil {
 		lines.flush()
 	}
-	if decodeErr := decoders.Wait(); err == nil {
-		err = decodeErr
+	return d.name(err)
+}
+
+// add waits a while for the chunk's turn, and then lets it wait in memory.
+func (d *decoding) add(text string) {
+	begun := make(chan struct{})
+	d.chunks.Go(func() error {
+		d.turns <- struct{}{}
+		defer func() { <-d.turns }()
+		if close(begun); d.abandoned.Load() {
+			return nil
+		}
+		rows, err := d.format.Rows(text)
+		d.take(rows)
+		return err
+	})
+	select {
+	case <-begun:
+	case <-time.After(decoderWait):
 	}
+}
+
+// finish takes the end of the read, and waits for the decoders. The read's connection must have been given back.
+func (d *decoding) finish(err error) error {
+	d.abandoned.Store(err != nil)
+	return cmp.Or(err, d.name(d.chunks.Wait()))
+}
+
+func (d *decoding) name(err error) error {
 	if err != nil {
-		return fmt.Errorf("table %s.%s: %w", table.Schema, table.Name, err)
+		err = fmt.Errorf("table %s.%s: %w", d.table.Schema, d.table.Name, err)
 	}
-	return nil
+	return err
 }
 
 // copyStatement has a query only for generated columns, which COPY cannot name. Without one it plans
