@@ -1,6 +1,7 @@
 package main
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 
@@ -8,9 +9,9 @@ import (
 )
 
 // AfterApply removes the spaces around the commas of each flag that is a list, and its empty items.
-func (*cli) AfterApply(parsed *kong.Context) error {
+func (*cli) AfterApply(parsed *kong.Context) error { //nolint:unparam // kong requires the result.
 	for _, flag := range parsed.Flags() {
-		if list, ok := flag.Target.Addr().Interface().(*[]string); ok && flag.Tag.Sep == ',' {
+		if list, ok := reflect.TypeAssert[*[]string](flag.Target.Addr()); ok && flag.Tag.Sep == ',' {
 			for i, item := range *list {
 				(*list)[i] = strings.TrimSpace(item)
 			}

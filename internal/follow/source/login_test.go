@@ -25,7 +25,8 @@ func TestALoginThatSetsItsRoleEvictsAndDropsSlots(t *testing.T) {
 	db := pgtest.Start(t).URL()
 	pgtest.Exec(t, db, `CREATE ROLE shop_owner; CREATE ROLE shop LOGIN PASSWORD 'shop' NOINHERIT REPLICATION IN ROLE shop_owner;
 		ALTER ROLE shop SET role = shop_owner; ALTER DATABASE postgres OWNER TO shop_owner`)
-	login := "postgres://shop:shop" + db[strings.Index(db, "@"):]
+	_, server, _ := strings.Cut(db, "@")
+	login := "postgres://shop:shop@" + server
 	pgtest.Exec(t, login, notes)
 	m := &mirror{t: t, ownerURL: login, engineURL: must(setup.Install(t.Context(), login, setup.Options{}))(t)}
 	for range 2 {
