@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -16,6 +17,9 @@ import (
 
 // maxInspectedRanges bounds the ranges that an Inspection keeps.
 const maxInspectedRanges = 100_000
+
+// maxInspectedGroups bounds the groups of visitors in which a window is sought.
+const maxInspectedGroups = 16
 
 // Inspection is how a node serves one subscription now.
 type Inspection struct {
@@ -53,9 +57,20 @@ func (e *Engine) Serves(who delivery.Context) bool {
 	if ep == nil {
 		return false
 	}
+	return len(ep.keysOf(who)) > 0
+}
+
+// keysOf lists some of a context's scopes, in the order of their groups.
+func (ep *epoch) keysOf(who delivery.Context) (keys []scopeKey) {
 	ep.mu.Lock()
 	defer ep.mu.Unlock()
-	return ep.scopes[scopeKey{context: who}] != nil
+	for key := range ep.scopes {
+		if key.context == who {
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, func(a, b scopeKey) int { return cmp.Compare(a.group, b.group) })
+	return keys[:min(len(keys), maxInspectedGroups)]
 }
 
 // Inspect opens a subscription's window at the head, once alone and once among the user's own, and
@@ -70,10 +85,20 @@ func (e *Engine) Inspect(ctx context.Context, who delivery.Identity, request del
 	if err := ep.newScope(who.Context).visit(ctx, who, sub, in.measure); err != nil {
 		return nil, err
 	}
-	if err := ep.join(scopeKey{context: who.Context}, nil).visit(ctx, who, sub, in.place); err != nil {
-		return nil, err
+	best := in
+	for _, key := range ep.keysOf(who.Context) {
+		placed := *in
+		if err := ep.join(key, nil).visit(ctx, who, sub, placed.place); err != nil {
+			return nil, err
+		}
+		if placed.Live {
+			return &placed, nil
+		}
+		if best.Connections == 0 {
+			best = &placed
+		}
 	}
-	return in, nil
+	return best, nil
 }
 
 // visit has a scope's runner do work for a session that gets no steps, and then gives up its place.

@@ -63,6 +63,10 @@ func TestAVisitorWithManyCostlyQueriesStopsMoving(t *testing.T) {
 	if distinct := len(slices.Compact(scopes)); distinct != maxMoves {
 		t.Errorf("it has been in %d scopes", distinct)
 	}
+	h.connect(visitor()).subscribe(myNotes)
+	if in, err := h.engine.Inspect(t.Context(), visitor(), c.queries[1]); err != nil || !in.Live {
+		t.Errorf("an inspection does not find its window: %v", err)
+	}
 }
 
 func TestVisitorsPartAfterACostlyCommit(t *testing.T) {
