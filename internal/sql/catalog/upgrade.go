@@ -17,8 +17,15 @@ func (c *Catalog) Upgrade() {
 	for _, t := range c.Tables {
 		t.Key = distinct(t.Key)
 	}
+	// A function without parameters does not show its release, so it is doubted only beside one that does.
+	doubted := slices.ContainsFunc(c.Functions, func(f *Function) bool { return len(f.Args)+len(f.Columns) > 0 && mayLackDomains(f) })
 	for _, f := range c.Functions {
-		upgradeFunction(f, c.Domains)
+		if path, ok := f.Settings["search_path"]; ok {
+			f.Settings["search_path"] = quoteCapitals(path)
+		}
+		if doubted && mayLackDomains(f) {
+			doubtSignature(f, c.Domains)
+		}
 	}
 	for _, s := range c.StandIn.Sequences {
 		for _, t := range c.Tables {
@@ -38,17 +45,20 @@ func distinct(columns []int) (once []int) {
 	return once
 }
 
-// upgradeFunction deals with a function that may be from before a signature kept its domains. Only
+func signatureOf(f *Function) []Argument {
+	return slices.Concat(f.Args, f.Columns, []Argument{{Type: f.Result, Domain: f.ResultDomain}})
+}
+
+// mayLackDomains reports whether a function may be from before a signature kept its domains. Only
 // a later one has positions, domains or a row type.
-func upgradeFunction(f *Function, domains []*Domain) {
-	signature := slices.Concat(f.Args, f.Columns, []Argument{{Type: f.Result, Domain: f.ResultDomain}})
+func mayLackDomains(f *Function) bool {
 	builtIn := f.Schema == "auth" && len(f.Args) == 0 && slices.Contains([]string{"jwt", "uid", "role"}, f.Name)
-	if path, ok := f.Settings["search_path"]; ok {
-		f.Settings["search_path"] = quoteCapitals(path)
-	}
-	if builtIn || f.ResultRow != "" || slices.ContainsFunc(signature, func(a Argument) bool { return a.Position != 0 || a.Domain != "" }) {
-		return
-	}
+	return !builtIn && f.ResultRow == "" && !slices.ContainsFunc(signatureOf(f), func(a Argument) bool { return a.Position != 0 || a.Domain != "" })
+}
+
+// doubtSignature refuses such a function if what it lacks could change an answer.
+func doubtSignature(f *Function, domains []*Domain) {
+	signature := signatureOf(f)
 	for _, d := range domains {
 		over := func(a Argument) bool { return a.Type.Element().Unmodified() == d.Type.Element().Unmodified() }
 		if (d.NotNull || len(d.Checks) > 0 || d.Type.Mod != 0) && slices.ContainsFunc(signature, over) {
