@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/serve/protocol"
@@ -73,7 +74,8 @@ func (c *Client) mendToken(e *Error) bool {
 	if e.Code != string(sqlerr.InvalidAuthorization) {
 		return false
 	}
-	if t.current != t.judged {
+	// The refusal may be about any token that the link has not answered, too.
+	if t.current != t.judged || slices.ContainsFunc(t.unanswered, func(sent string) bool { return sent != t.current }) {
 		return true
 	}
 	if time.Since(t.setAt) < freshTokenAge {

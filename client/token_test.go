@@ -89,3 +89,35 @@ func TestALateRefreshDoesNotUndoSetToken(t *testing.T) {
 	c.subscribe("q")
 	gt.Expect[delivery.Subscription](session) // It fails if the engine is first told that the user is ann again.
 }
+
+func TestABadTokenThatIsTakenBackBeforeItsRefusalDoesNotEndTheClient(t *testing.T) {
+	t.Parallel()
+	n, good := gt.Start(t), gt.Token(t, "ann")
+	made, failed := make(chan struct{}), make(chan bool, 1)
+	var c *client.Client
+	// On the client's goroutine, both are set before it can read the refusal.
+	takeBack := sync.OnceFunc(func() {
+		<-made
+		c.SetToken("bad")
+		c.SetToken(good)
+	})
+	c, err := client.New(client.Config{URLs: []string{n.URL}, Token: good, OnEvent: func(e *client.Event) {
+		switch e.Kind {
+		case client.EventStep:
+			takeBack()
+		case client.EventFailed, client.EventDisconnected:
+			select {
+			case failed <- e.Kind == client.EventFailed:
+			default:
+			}
+		}
+	}})
+	gt.Check(t, err)
+	t.Cleanup(c.Close)
+	c.Subscribe(client.Query{SQL: "q"})
+	close(made)
+	n.Session().Answer(10, "a")
+	if gt.Receive(t, failed) {
+		t.Error("the client gave up while it held a good token")
+	}
+}

@@ -4,8 +4,8 @@
 
 **Cause.** Neither asked which token was refused, nor how old it was.
 
-**Fix.** Each remembers the last token that was accepted or in the hello. If the present one differs, it is tried and nothing is counted. Only refusals of tokens that are under 2 s old count towards giving up.
+**Fix.** Each remembers the last token that was accepted or in the hello. If the present one differs from that, or from any that was sent since, it is tried and nothing is counted. Only refusals of tokens that are under 2 s old count towards giving up.
 
 **Cost.** A bad token in a refresh costs one more connection before the client gives up.
 
-**Test.** `client`'s `TestATokenThatIsSetWhileTheOldOneIsRefusedIsUsed`, `clients/js/test/token.test.ts`, and `conformance`'s `TestTokensThatWaitedForABusyNodeDoNotEndTheClient`.
+**Test.** `client`'s `TestATokenThatIsSetWhileTheOldOneIsRefusedIsUsed` and `TestABadTokenThatIsTakenBackBeforeItsRefusalDoesNotEndTheClient`, `clients/js/test/token.test.ts`, and `conformance`'s `TestTokensThatWaitedForABusyNodeDoNotEndTheClient`.

@@ -64,7 +64,7 @@ export class Tokens {
 
   /** Hears that a node refused a token. Returns whether another may help, which the next socket then gets. */
   refused(): boolean {
-    if (this.token !== this.judged) return true;
+    if ([this.judged, ...this.unanswered].some((sent) => sent !== this.token)) return true;
     if (!this.source) return false;
     this.token = "";
     if (since(this.setAt, now()) < freshForMs) this.refusals++;

@@ -53,3 +53,16 @@ test("a token that was asked for before another user's was set is dropped, even 
   answers.at(-1)!("bob again");
   assert.equal((await world.connect()).token, "bob again");
 });
+
+test("a bad token that is taken back before its refusal does not end the client", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client({ token: "good" });
+  const subscription = client.subscribe(query);
+  const first = await world.connect();
+  client.setToken("bad");
+  client.setToken("good");
+  first.refuse("28000");
+  await world.pass(2000);
+  assert.notEqual(subscription.result.state, "error");
+  assert.equal((await world.connect()).token, "good");
+});
