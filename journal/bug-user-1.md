@@ -10,6 +10,6 @@ The system identifier and the timeline would not do: a copy of the disk has both
 
 **Cost.** A node with peers waits about 0.3 s before its visit, and one that cannot reach the database at its start is not ready until it can. Two clones of one running machine's memory cannot be told apart.
 
-**What failed.** Taking the new name only from the reader left out a node that was fed by a relay and had never known that reader. Taking it only with a proof left out one that knew the reader, which did not know it.
+**What failed.** Taking the new name only from the reader left out a node that was fed by a relay and had never known that reader. Taking it only with a proof left out one that knew the reader, which did not know it. With a URL that listed a standby before the primary, a restarted node visited the standby and never became ready, so logins now pass over standbys.
 
-**Test.** `TestANodeOnACopyStaysOutOfTheOriginalsCluster`, `TestFiftyNodesOutlastARestartOfTheDatabaseWithinTheConnectionLimit`.
+**Test.** `TestANodeOnACopyStaysOutOfTheOriginalsCluster`, `TestFiftyNodesOutlastARestartOfTheDatabaseWithinTheConnectionLimit`, `TestALoginPassesOverAStandby`.

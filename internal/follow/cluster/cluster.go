@@ -106,6 +106,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 		return nil, err
 	}
 	c.ctx, c.stop = context.WithCancelCause(ctx)
+	c.workers.Go(c.watchReplay)
 	c.join(held)
 	go func() {
 		c.run()

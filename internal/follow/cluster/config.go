@@ -43,11 +43,17 @@ type Config struct {
 	// Registerer may be nil. A nil Logger means the default one.
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
+
+	// memoryUsed is a field so that tests, which share a process, can give each node its own.
+	memoryUsed func() int64
 }
 
 // listen checks the configuration, fills in its defaults and opens the peer port.
 func (c *Config) listen() (net.Listener, error) {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.memoryUsed == nil {
+		c.memoryUsed = memoryUsed
+	}
 	if c.MaxLogBytes = cmp.Or(c.MaxLogBytes, DefaultMaxLogBytes); c.MaxLogBytes < minLogBytes {
 		return nil, fmt.Errorf("a log of %d bytes is too small: allow at least %d", c.MaxLogBytes, minLogBytes)
 	}

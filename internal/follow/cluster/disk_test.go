@@ -80,8 +80,9 @@ func TestANodeThatKeepsDyingInItsLogGivesItUp(t *testing.T) {
 	n := f.nodes[0]
 	f.converge(n)
 	history := n.seen().history
-	die := func(times int) {
+	die := func(times int, usedBytes int64) {
 		n.stop()
+		n.config.memoryUsed = func() int64 { return usedBytes }
 		db := n.config.DB
 		n.config.DB = "postgres://fanlight@" + freeAddress(t) // So the slot stays where that disk needs it.
 		for range times {
@@ -93,17 +94,26 @@ func TestANodeThatKeepsDyingInItsLogGivesItUp(t *testing.T) {
 		}
 		n.config.DB = db
 	}
-	for range 2 {
-		die(maxStarts - 1)
-		if f.converge(n); n.seen().history != history {
-			t.Fatal("it gave up too soon")
+	die(2*maxStrikes, 1<<20)
+	if f.converge(n); n.seen().history != history {
+		t.Fatal("kills of a node that had memory to spare cost the history")
+	}
+	for _, death := range []struct {
+		times     int
+		usedBytes int64
+	}{{3, memoryLimit()}, {6, heavyBytes}} {
+		for range 2 {
+			die(death.times-1, death.usedBytes)
+			if f.converge(n); n.seen().history != history {
+				t.Fatalf("%+v: it gave up too soon", death)
+			}
 		}
+		die(death.times, death.usedBytes)
+		if f.converge(n); n.seen().history == history || n.seen().installs != 1 {
+			t.Errorf("%+v: it loaded its own tables again", death)
+		}
+		history = n.seen().history
 	}
-	die(maxStarts)
-	if f.converge(n); n.seen().history == history || n.seen().installs != 1 {
-		t.Error("it loaded its own tables again")
-	}
-	history = n.seen().history
 	n.stop()
 	if f.converge(n); n.seen().history != history {
 		t.Error("it gave up its new tables too")

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path"
 	"runtime/debug"
+	runtimemetrics "runtime/metrics"
 	"strconv"
 	"strings"
 	"syscall"
@@ -14,6 +15,13 @@ import (
 
 // Replaced rows may take one part in pastShare of the memory. The collector's headroom doubles that.
 const pastShare = 4
+
+// memoryUsed is what this process has taken from the system, and not given back.
+func memoryUsed() int64 {
+	samples := []runtimemetrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	runtimemetrics.Read(samples)
+	return int64(samples[0].Value.Uint64() - samples[1].Value.Uint64())
+}
 
 // memoryLimit is the least that is known to bound this process: the machine's memory, its control
 // groups', its own limits and GOMEMLIMIT.

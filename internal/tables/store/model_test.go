@@ -37,6 +37,8 @@ type writer struct {
 	ops    []entry.Op
 	keys   int // the number of values in column 0
 	maxOps int
+	// large makes most rows have a slab to themselves, so that their versions share values.
+	large bool
 }
 
 func newWriter(seed uint64, keys, maxOps int) *writer {
@@ -171,6 +173,8 @@ func (w *writer) value(column int, nullable bool) value.Value {
 		return value.Null
 	case column == 0:
 		return value.Int(int64(w.IntN(w.keys) - 5))
+	case column == 2 && w.large && w.IntN(4) > 0:
+		return value.Text(strings.Repeat([]string{"x", "y", "wider"}[w.IntN(3)], loneBytes))
 	case column == 2:
 		return value.Text([]string{"", "a", "ab", "b", strings.Repeat("long", 300)}[w.IntN(5)])
 	default:

@@ -62,13 +62,18 @@ func checkCommit(t *testing.T, before, after *model, commit entry.Commit) {
 	}
 }
 
+type modelSize struct {
+	keys, maxOps, commits int
+	large                 bool
+}
+
 // Readers check random requests at old positions while the writer commits, vacuums and builds.
 func TestAgainstModel(t *testing.T) {
-	for seed, size := range []struct{ keys, maxOps, commits int }{{8, 6, 1500}, {40, 12, 1000}, {300, 40, 400}, {3000, 300, 60}} {
+	for seed, size := range []modelSize{{8, 6, 1500, false}, {40, 12, 1000, false}, {300, 40, 400, false}, {3000, 300, 60, false}, {8, 6, 300, true}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
 			w, s := newWriter(uint64(seed), size.keys, size.maxOps), New(Options{Retain: 40 * time.Millisecond})
-			s.wasteBytes = 0
+			w.large, s.wasteBytes = size.large, 0
 			history := []model{w.model}
 			var readers sync.WaitGroup
 			defer readers.Wait()

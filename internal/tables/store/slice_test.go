@@ -37,11 +37,11 @@ func checkFailure(t *testing.T, s *Store, reader *writer, e *entry.Entry, head *
 
 // Entries are written in slices of a few ops, amid migrations and builds. Some fail first.
 func TestSlicesAgainstModel(t *testing.T) {
-	for seed, size := range []struct{ keys, maxOps, commits int }{{8, 30, 800}, {40, 60, 500}, {300, 100, 200}, {9000, 3000, 25}} {
+	for seed, size := range []modelSize{{8, 30, 800, false}, {40, 60, 500, false}, {300, 100, 200, false}, {9000, 3000, 25, false}, {8, 30, 150, true}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
 			w, s := newWriter(uint64(seed)+*stressSeed, size.keys, size.maxOps), New(Options{Retain: 40 * time.Millisecond})
-			s.wasteBytes, s.wholeBytes = 0, size.maxOps*draftOpBytes/8
+			w.large, s.wasteBytes, s.wholeBytes = size.large, 0, size.maxOps*draftOpBytes/8
 			history, sliced := []model{w.model}, 0
 			var readers sync.WaitGroup
 			defer readers.Wait()

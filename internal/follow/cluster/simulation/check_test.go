@@ -2,10 +2,13 @@ package simulation
 
 import (
 	"bytes"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -83,6 +86,30 @@ func (n *node) checkConfirm(position lsn.Position) {
 	deserted := len(roster) == 1 && slices.ContainsFunc(n.w.primary.company, func(other string) bool { return other != roster[0] && !n.w.machine(other).excused })
 	if 2*holders <= len(roster) || n.w.together && deserted {
 		n.w.violate("%s confirmed %s, which only %d of %v had synced", n.machine.address, position, holders, roster)
+	}
+}
+
+// noteExcuse lets an excuse last a little beyond the news that ends it, for a decision that waits for the database.
+func (n *node) noteExcuse(peer string, excused bool) {
+	if n.excusedUntil == nil {
+		n.excusedUntil = map[string]time.Duration{}
+	}
+	if excused {
+		n.excusedUntil[peer] = math.MaxInt64
+	} else {
+		n.excusedUntil[peer] = min(n.excusedUntil[peer], n.w.now+second)
+	}
+}
+
+// checkDesertion: a reader makes itself the whole roster only on its own latest news of each other member.
+func (n *node) checkDesertion(call member.Call) {
+	if !n.w.together || len(rosterIn(call.Document)) != 1 || len(rosterIn(call.Old.Document)) == 1 {
+		return
+	}
+	for _, other := range rosterIn(call.Old.Document) {
+		if other != n.machine.address && n.excusedUntil[other] < n.w.now {
+			n.w.violate("%s goes on alone, though %s may be of use", n.machine.address, other)
+		}
 	}
 }
 

@@ -59,9 +59,11 @@ type node struct {
 	control *session
 	evicted bool
 	// unheard loses the node's statuses, while its other connections work.
-	unheard  bool
-	proofs   []chain.Proof
-	finished []func() // run when the node dies, to break its connections
+	unheard bool
+	// excusedUntil has the peers of which this process was told that they are of no use.
+	excusedUntil map[string]time.Duration
+	proofs       []chain.Proof
+	finished     []func() // run when the node dies, to break its connections
 }
 
 // holding is a replica in use.
@@ -264,10 +266,13 @@ func (n *node) Send(to string, status member.Status) {
 	}
 	target := n.w.machine(to)
 	if peer := target.node; !peer.dead {
-		n.w.post(n.place, peer.process, func() { peer.member.Receive(peer.clock(), status) })
+		n.w.post(n.place, peer.process, func() {
+			peer.noteExcuse(status.From, status.Disk.Stalled || status.Disk.Backlogged)
+			peer.member.Receive(peer.clock(), status)
+		})
 	} else if !target.dark {
 		target.excused = true
-		n.w.post(target.place, n.process, func() { n.member.Gone(to) })
+		n.w.post(target.place, n.process, func() { n.noteExcuse(to, true); n.member.Gone(to) })
 	}
 }
 
@@ -282,6 +287,7 @@ func (n *node) Stop(err error) {
 }
 
 func (n *node) Call(call member.Call) {
+	n.checkDesertion(call)
 	w, p, answered := n.w, n.w.primary, false
 	answer := func(row member.Row, err error) {
 		if answered {

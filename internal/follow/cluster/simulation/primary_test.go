@@ -183,9 +183,8 @@ func (p *primary) execute(call member.Call) (member.Row, error) {
 		if p.row.Document = call.Document; call.Kind == member.Seize {
 			p.row.Beat = call.Beat
 		}
-		var lease struct{ Roster []string }
-		if json.Unmarshal([]byte(call.Document), &lease) == nil && len(lease.Roster) > 1 {
-			p.company = lease.Roster
+		if roster := rosterIn(call.Document); len(roster) > 1 {
+			p.company = roster
 		}
 		p.commit(entry.Beat{})
 	case member.Heartbeat:
@@ -198,6 +197,12 @@ func (p *primary) execute(call member.Call) (member.Row, error) {
 	row := p.row
 	row.Database = p.name
 	return row, nil
+}
+
+func rosterIn(document string) []string {
+	var lease struct{ Roster []string }
+	_ = json.Unmarshal([]byte(document), &lease) // A call without a document names nobody.
+	return lease.Roster
 }
 
 // crash loses the latest confirmations, as PostgreSQL does, but no commit.

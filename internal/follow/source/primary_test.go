@@ -1,0 +1,55 @@
+package source
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/url"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+// hotStandby greets each login as a server in recovery does, and hangs up at its first message.
+func hotStandby(t *testing.T) (address string) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { listener.Close() })
+	greet := func(conn io.ReadWriteCloser) {
+		defer conn.Close()
+		backend := pgproto3.NewBackend(conn, conn)
+		if _, err := backend.ReceiveStartupMessage(); err != nil {
+			return
+		}
+		backend.Send(&pgproto3.AuthenticationOk{})
+		backend.Send(&pgproto3.ParameterStatus{Name: "in_hot_standby", Value: "on"})
+		backend.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
+		if backend.Flush() == nil {
+			_, _ = backend.Receive()
+		}
+	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go greet(conn)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestALoginPassesOverAStandby(t *testing.T) {
+	t.Parallel()
+	primary, standby := must(url.Parse(pgtest.Start(t).URL()))(t), hotStandby(t)
+	visit := func(hosts string) (uint64, error) {
+		address := *primary
+		address.Host, address.RawQuery = hosts, "sslmode=disable"
+		return open(t, Config{URL: address.String()}).Visit(t.Context())
+	}
+	want := must(visit(primary.Host))(t)
+	if got, err := visit(standby + "," + primary.Host); got != want {
+		t.Errorf("got database %d and %v, want the primary's %d", got, err, want)
+	}
+	if _, err := visit(standby); !errors.Is(err, errStandby) {
+		t.Errorf("a standby alone gave %v", err)
+	}
+}
