@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func TestNobodyCountsAsTheReaderWhileTheDatabaseIsFrozen(t *testing.T) {
@@ -84,6 +86,16 @@ func TestTheSlotWaitsForNoNodeThatIsKnownToBeOfNoUse(t *testing.T) {
 			t.Errorf("%s: the slot is %v behind", f.name, w.slotAge())
 		}
 	}
+}
+
+func TestTheSlotWaitsForNoSilentHalf(t *testing.T) {
+	w := running(t, 1, 2)
+	powerCut.begin(w, w.machines[1-w.reader().place])
+	var wrong error
+	if w.run(7 * second); w.slotAge() > second {
+		wrong = fmt.Errorf("the slot is %v behind", w.slotAge())
+	}
+	testkit.KnownBug(t, "promises-9", wrong)
 }
 
 // The reader comes back with a shorter log and tells a migration in its own way, so the others ask it
