@@ -33,6 +33,8 @@ type keyCheck struct {
 	key []access.Equal
 	// removed is set if the parent's side changed.
 	removed bool
+	// acted is set if an action has changed the children that the transaction can see.
+	acted bool
 }
 
 func newReference(cat *catalog.Catalog, child *catalog.Table, key *catalog.ForeignKey) *reference {
@@ -95,12 +97,12 @@ func (r *run) enforceForeignKeys(firstOp int) (err error) {
 				if err := cmp.Or(context.Cause(r.ctx), r.act(ref, key, op.New)); err != nil {
 					return err
 				}
-				checks = append(checks, keyCheck{ref, key, true})
+				checks = append(checks, keyCheck{reference: ref, key: key, removed: true, acted: ref.action(op.New != "") != ""})
 			}
 		}
 		for _, ref := range s.parents {
 			if key := changedKey(op.New, op.Old, ref.from); key != nil {
-				checks = append(checks, keyCheck{ref, moved(key, ref.to), false})
+				checks = append(checks, keyCheck{reference: ref, key: moved(key, ref.to)})
 			}
 		}
 	}
@@ -136,6 +138,8 @@ func (r *run) verifyUnused(c keyCheck) error {
 	switch child, err := first(r.latest(), c.child.ID, moved(c.key, c.from)); {
 	case err != nil || child == "":
 		return err
+	case c.acted && r.checkUnwritten(c.child, child) != nil:
+		return errStale
 	case c.removed:
 		return sqlerr.New(foreignKeyViolation, "update or delete on table %q violates foreign key constraint %q on table %q", c.parent.Name, c.Name, c.child.Name)
 	default:
@@ -147,18 +151,22 @@ func (ref *reference) orphanError() error {
 	return sqlerr.New(foreignKeyViolation, "insert or update on table %q violates foreign key constraint %q", ref.child.Name, ref.Name)
 }
 
+func (ref *reference) action(updated bool) string {
+	if updated {
+		return ref.OnUpdate
+	}
+	return ref.OnDelete
+}
+
 // act applies a foreign key's action to the children of a key, as their table's owner. parent is "" if it was deleted.
 func (r *run) act(ref *reference, key []access.Equal, parent value.Row) (err error) {
 	updated := parent != ""
-	action := ref.OnDelete
-	if updated {
-		action = ref.OnUpdate
-	}
+	action := ref.action(updated)
 	switch action {
 	case "":
 		return nil
 	case "RESTRICT":
-		return r.verifyUnused(keyCheck{ref, key, true})
+		return r.verifyUnused(keyCheck{reference: ref, key: key, removed: true})
 	}
 	var params []value.Value
 	types := make([]value.Type, len(key))

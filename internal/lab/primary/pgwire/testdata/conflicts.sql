@@ -95,3 +95,29 @@ ROLLBACK TO s; INSERT INTO cents VALUES (1)
 => INSERT 0 1
 ROLLBACK
 => ROLLBACK
+
+-- An action that cannot see a new child is a conflict, which clients retry, and not a violation.
+CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (1), (2), (3)
+=> INSERT 0 3
+CREATE TABLE pets (id int PRIMARY KEY, owner int REFERENCES owners ON DELETE CASCADE); CREATE TABLE keyless_pets (owner int REFERENCES owners ON UPDATE SET NULL)
+=> CREATE TABLE
+BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM owners
+=> SELECT 1 (3)
+b> INSERT INTO pets VALUES (1, 1)
+=> INSERT 0 1
+DELETE FROM owners WHERE id = 1
+=> ERROR 40001
+ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM owners
+=> SELECT 1 (3)
+b> INSERT INTO keyless_pets VALUES (2)
+=> INSERT 0 1
+UPDATE owners SET id = 20 WHERE id = 2
+=> ERROR 40001
+ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM owners
+=> SELECT 1 (3)
+b> INSERT INTO pets VALUES (3, 3)
+=> INSERT 0 1
+UPDATE owners SET id = 30 WHERE id = 3
+=> ERROR 23503
+ROLLBACK
+=> ROLLBACK
