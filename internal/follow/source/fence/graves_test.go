@@ -226,3 +226,16 @@ func TestTheCastsAndClassesOfANewTypeDisturbNobodyElse(t *testing.T) {
 		}
 	}
 }
+
+func TestGravesThatStayAfterThePasswordIsReplacedCostNoSession(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec(passingRows[0][2:]...)
+	r.settle()
+	r.exec("ALTER ROLE " + r.pool.Config().ConnConfig.User + " PASSWORD 'another'")
+	var seen alarm
+	check(t, r.awaitRelease(t.Context(), &seen, kindSettings, &release{oldest: r.watch.oldest}))
+	if check(t, r.pool.Ping(t.Context())); !seen.raised() {
+		t.Error("the grave raised no alarm")
+	}
+}

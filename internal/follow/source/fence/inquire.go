@@ -82,6 +82,11 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	if len(found.changes[kindName]) > 0 {
 		stirred = append(stirred, "functions", "operators", "collations")
 	}
+	if len(found.changes[kindRelation]) > 0 {
+		if err = f.watch.touchLate(ctx, a); err != nil {
+			return nil, err
+		}
+	}
 	graves, err := f.watch.graves(ctx, found.before.Stamp, found.changes, a.tables, stirred)
 	if err != nil {
 		return nil, err

@@ -87,7 +87,7 @@ func readVersions(ctx context.Context, conn *pgx.Conn) (map[string]int64, error)
 // touch adds to an alarm the tables that may have changed since it was last called. That must be before the
 // snapshot of their versions is taken.
 func (w *watch) touch(ctx context.Context, a *alarm) error {
-	if !slices.Contains(a.stirred, "relations") {
+	if !slices.Contains(a.stirred, kindRelations) {
 		return nil
 	}
 	all := a.anyTable
@@ -112,8 +112,19 @@ func (w *watch) touch(ctx context.Context, a *alarm) error {
 	if err := w.conn.SendBatch(ctx, &batch).Close(); err != nil {
 		return err
 	}
-	w.planned, a.anyTable = planned, false
-	a.tables = slices.Compact(slices.Sorted(slices.Values(append(a.tables, tables...))))
+	a.tables = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.tables, tables, w.late))))
+	w.planned, w.late, a.anyTable = planned, nil, false
+	return nil
+}
+
+// touchLate is touch once the snapshot has been taken. That may lack what it finds, so the next look has those tables too.
+func (w *watch) touchLate(ctx context.Context, a *alarm) error {
+	late := alarm{stirred: []string{kindRelations}}
+	if err := w.touch(ctx, &late); err != nil {
+		a.join(late)
+		return err
+	}
+	a.tables, w.late = append(a.tables, late.tables...), late.tables
 	return nil
 }
 

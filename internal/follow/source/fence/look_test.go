@@ -141,8 +141,11 @@ func (r *rig) fenceFrom(cat *catalog.Catalog, head lsn.Position) *Fence {
 // findings ticks, and tells what is then in doubt or marked. It ends the doubts and the copies.
 func (r *rig) findings() string {
 	r.t.Helper()
-	_, err := r.round(r.t.Context())
-	check(r.t, err)
+	// A round that is excused has found nothing yet, as when autovacuum holds a catalog.
+	for done := false; !done; done = !r.watch.failed && !r.owed.raised() && r.failures == 0 {
+		_, err := r.round(r.t.Context())
+		check(r.t, err)
+	}
 	cat := r.account.catalog
 	var found []string
 	if d := cat.Doubt; d != nil && d.Everyone {

@@ -147,7 +147,9 @@ func (f *Fence) awaitRelease(ctx context.Context, a *alarm, kind string, r *rele
 // clearAfresh has a new session scan for graves. An old one does not ask again what may be cleared until
 // the oldest running transaction has ended, so others could clear them at any time.
 func (f *Fence) clearAfresh(ctx context.Context, kinds []string) error {
-	f.pool.Reset()
+	if !renew(ctx, f.pool) {
+		return nil
+	}
 	conn, err := f.pool.Acquire(ctx)
 	if err != nil {
 		return err

@@ -31,11 +31,11 @@ func patiently(ctx context.Context, conn *pgx.Conn, work func() error) error {
 // ErrBlind means that the probes cannot work on this server.
 var ErrBlind = errors.New("changes to the schema cannot be noticed: the setting track_counts must be on")
 
-const kindOrders = "orders"
+const kindRelations, kindOrders = "relations", "orders"
 
 // The kinds of thing that may come and go, by whether their catalogs have a probe or are read.
 var (
-	probedKinds = [...]string{"relations", "functions", "operators", "memberships"}
+	probedKinds = [...]string{kindRelations, "functions", "operators", "memberships"}
 	readKinds   = [...]string{"settings", "types", "casts", "checks", "collations", kindOrders}
 )
 
@@ -51,7 +51,9 @@ type watch struct {
 	stirredRoles map[string]lsn.Position
 	// planned has when the probe of each partitioned table was last planned.
 	planned map[uint32]time.Time
-	// classesPlanned is the same for the probe of operator classes.
+	// late lists the tables whose probes were used up after the last look's snapshot.
+	late []uint32
+	// classesPlanned is when the probe of operator classes was last planned.
 	classesPlanned time.Time
 
 	// failed is set if a tick has failed since the last, and may have used up probes. rolesFailed is for those of roles.
