@@ -9,3 +9,5 @@
 **Cost.** The catalog has about 800 more names, and each tick reads as many index entries.
 
 **Test.** `TestTheServersOwnCollationsAreFollowed`.
+
+**Open.** Edits of built-in functions, types and casts are not followed: `TestARenamedBuiltInFunctionIsFound`. Noticing one is not enough, because the planner takes these from its own tables and not from the described catalog. No fix was tried.

@@ -9,3 +9,5 @@
 **Cost.** One more query in a look that finds a change.
 
 **Test.** `TestDescriptionsFollowWhatTheyDependOn`, `TestANameThatPassedDuringTheFirstDescriptionIsPutRight`.
+
+A renamed sequence also has all that mentions it described again. The same test covers that.

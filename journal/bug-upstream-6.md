@@ -9,3 +9,5 @@
 **Cost.** Under such a login, readers of tables with row security are still reset if rows were written just then. Nothing else shows that an attribute was not switched and switched back.
 
 **Test.** `TestDroppedCachesDoubtOnlyRowSecurityAndOnlyAroundWrites`.
+
+**Open.** After an outage such a login has no evidence at all, since `pg_roles` shows no versions: `TestAnOutageDisturbsNobodyWithoutTheRolesVersions`.

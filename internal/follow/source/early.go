@@ -16,11 +16,11 @@ import (
 
 // A large transaction is sent early, while it runs, so that little of it is left at its commit.
 //
-// Four things make a node ask PostgreSQL for whole commits instead, until the transactions that were
+// Five things make a node ask PostgreSQL for whole commits instead, until the transactions that were
 // open then have ended. Its sender can fail on one that has rolled back DDL, and would do so each
 // time. It can send rows that were rolled back, as decode.Decoder.Vet explains, or rows in an old form,
-// as fence.ErrOpenDuringChange does. And open transactions may have more subtransactions than can be noted in
-// memory here.
+// as fence.ErrOpenDuringChange does. It can leave out an origin, as checkClock explains. And open transactions
+// may have more subtransactions than can be noted in memory here.
 const (
 	beforeCommit = "proto_version '2', streaming 'on'"
 	atCommit     = "proto_version '1'"
@@ -35,6 +35,8 @@ const (
 	maxEarlyBytes = 256 << 20
 	// lateFor is the least time with whole commits, because each new stream is a short pause.
 	lateFor = time.Minute
+	// maxDisorder is more than a commit's time lies before that of the commit ahead of it.
+	maxDisorder = time.Second
 )
 
 // errReopen ends a stream whose successor will be sent in the other way.
@@ -69,6 +71,19 @@ func (s *Source) checkEarly(ctx context.Context, decoder *decode.Decoder, messag
 		return err
 	}
 	return s.turnLate(errors.New("the database has sent changes that were rolled back"))
+}
+
+// checkClock takes each commit with its time. PostgreSQL does not announce an origin that is set after a
+// transaction's first block, so a time that cannot be the primary's may be an origin's.
+func (st *Stream) checkClock(c *decode.Commit, at time.Duration) error {
+	switch {
+	case c.Replicated || st.fence == nil:
+	case c.SentFrom != 0 && (at > st.holdback.sentAt || at < st.committedAt-maxDisorder):
+		return st.source.turnLate(errors.New("a large transaction's time is not the database's"))
+	default:
+		st.committedAt = at
+	}
+	return nil
 }
 
 // checkFence takes the error that ended a fence.

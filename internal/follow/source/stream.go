@@ -56,6 +56,9 @@ type Stream struct {
 	recopier *recopier
 	guard    *confirmGuard
 
+	// committedAt is the time of the last commit that was made on the primary itself. It belongs to receive.
+	committedAt time.Duration
+
 	confirmed atomic.Uint64
 	// sent is the primary's position in its last keepalive, and pinged says that it wants a reply.
 	sent   atomic.Uint64
@@ -221,8 +224,11 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached 
 		if c != nil && err == nil {
 			st.heard.Store(true)
 			reached = max(reached, c.Position)
-			st.holdback.noteCommit(time.Duration(c.CommitMicros-value.EpochSeconds*value.Second) * time.Microsecond)
-			err, bytes = st.put(ctx, c, bytes), 0
+			committedAt := time.Duration(c.CommitMicros-value.EpochSeconds*value.Second) * time.Microsecond
+			st.holdback.noteCommit(committedAt)
+			if err = st.checkClock(c, committedAt); err == nil {
+				err, bytes = st.put(ctx, c, bytes), 0
+			}
 		}
 		if err != nil {
 			return err

@@ -29,11 +29,13 @@ func TestDescriptionsFollowWhatTheyDependOn(t *testing.T) {
 		CREATE TYPE rank AS ENUM ('admin'); CREATE DOMAIN given AS rank;
 		CREATE POLICY ranked ON visits USING (cardinality('{admin}'::given[]) > yr);
 		CREATE FUNCTION plain(text) RETURNS text LANGUAGE sql IMMUTABLE RETURN lower($1); ALTER FUNCTION plain OWNER TO barred;
-		CREATE TABLE tags (id int PRIMARY KEY, tag text, loud text GENERATED ALWAYS AS (upper(tag)) STORED); CREATE INDEX ON tags (plain(tag))`)
+		CREATE TABLE tags (id int PRIMARY KEY, tag text, loud text GENERATED ALWAYS AS (upper(tag)) STORED); CREATE INDEX ON tags (plain(tag));
+		CREATE SEQUENCE tickets; CREATE POLICY numbered ON teams USING (id <> 'tickets'::regclass::int)`)
 	r.findings()
 	for _, step := range []string{
 		"ALTER TABLE members ADD invited int", "ALTER TABLE members DROP legacy", "ALTER TYPE core RENAME ATTRIBUTE org TO firm",
 		"ALTER TYPE rank RENAME VALUE 'admin' TO 'chief'", "ALTER ROLE barred SUPERUSER", "ALTER FUNCTION plain OWNER TO clerk",
+		"ALTER SEQUENCE tickets RENAME TO turns",
 	} {
 		r.exec(step)
 		r.findings()

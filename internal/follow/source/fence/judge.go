@@ -55,6 +55,11 @@ func (f *finding) scope() scope {
 		return scope{all: true}
 	}
 	changed := slices.Concat(c[kindRelation], c[kindName], c[kindCast], c[kindRoleName], f.affected)
+	for _, name := range c[kindOther] {
+		if _, stays := f.versions[kindOther+" "+name]; !stays { // A sequence may have been renamed.
+			changed = append(changed, name)
+		}
+	}
 	var doubted []string
 	if f.before.Doubt != nil {
 		doubted = f.before.Doubt.Names
