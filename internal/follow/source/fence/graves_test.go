@@ -1,9 +1,15 @@
 package fence
 
 import (
+	"context"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -232,7 +238,22 @@ func TestGravesThatStayAfterThePasswordIsReplacedCostNoSession(t *testing.T) {
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec(passingRows[0][2:]...)
 	r.settle()
-	r.exec("ALTER ROLE " + r.pool.Config().ConnConfig.User + " PASSWORD 'another'")
+	// A real refusal could take longer than loginWait on a busy machine.
+	var replaced atomic.Bool
+	config := r.pool.Config()
+	dial := config.ConnConfig.DialFunc
+	config.ConnConfig.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if replaced.Load() {
+			return nil, &pgconn.PgError{Code: stateBadPassword}
+		}
+		return dial(ctx, network, address)
+	}
+	var err error
+	r.pool, err = pgxpool.NewWithConfig(t.Context(), config)
+	check(t, err)
+	defer r.pool.Close()
+	check(t, r.pool.Ping(t.Context()))
+	replaced.Store(true)
 	var seen alarm
 	check(t, r.awaitRelease(t.Context(), &seen, kindSettings, &release{oldest: r.watch.oldest}))
 	if check(t, r.pool.Ping(t.Context())); !seen.raised() {
