@@ -9,3 +9,5 @@
 **Cost.** Such a merged step takes its user off the shard and back.
 
 **Test.** `engine`'s `TestACostlyMergedStepIsMadeOnceAndOffTheShard` and `TestAResumeOfManySubscriptionsLetsOthersWork`.
+
+**A snapshot kept the one that its diff led to,** so a slow merging client held every snapshot that a quick one had been sent since. The pointer is now weak: `TestAnOldSnapshotKeepsNoLaterOneAlive`.

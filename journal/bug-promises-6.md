@@ -9,3 +9,5 @@
 **Cost.** A first result waits for the next heartbeat, which comes every 100 ms, and on a node that does not read the log for its vouch too. First results' p99 rose from 20 to 215 ms, and each query's median from 1–8 to 52–198 ms, in one run each of `fanlight bench --workload workloads/issue_board --size small --duration 8s --warm-up 0s --tps 100 --nodes 2` on four cores of a busy machine. While the primary is silent nothing starts, where it did for 2 s.
 
 **Test.** `engine`'s `TestAWholeResultWaitsForAHeartbeatThatFollowsItsRequest` and `TestASubscriptionThatNoHeartbeatFollowsIsRefusedOrWithdrawn`.
+
+**A refresh could pass a waiting subscribe,** which then gave the new token a result from before the refresh. It now waits for a heartbeat after both: `TestASubscriptionThatARefreshPassesHoldsTheCommitsBeforeTheRefresh`.

@@ -38,7 +38,7 @@ type session struct {
 	step        delivery.Step // in the making
 
 	who delivery.Identity
-	// asked is when the client resumed or last refreshed. A reset that follows must hold every earlier commit.
+	// asked is when the client resumed or last refreshed. A whole result that follows must hold every earlier commit.
 	asked         time.Time
 	subscriptions map[uint32]*subscription
 	waiting       []waiter
@@ -101,11 +101,11 @@ func (s *session) releaseRequests(provenAsOf time.Time) bool {
 	return all
 }
 
-// takeReleased gives the subscribes that may run now.
+// takeReleased gives the subscribes that may run now. None may while a refresh waits.
 func (s *session) takeReleased() (requests []waiter) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for ; s.released > 0; s.released-- {
+	for ; s.released > 0 && s.refresh.calls == 0; s.released-- {
 		requests = append(requests, shift(&s.requests))
 	}
 	return requests

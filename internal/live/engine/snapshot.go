@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"weak"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/window"
@@ -12,8 +13,9 @@ import (
 // they share it, and whatever is computed from it.
 type snapshot struct {
 	delivery.Result
-	// next is the snapshot that edits lead to, once a diff has been asked for.
-	next   *snapshot
+	// next is the snapshot that edits lead to, once a diff has been asked for. A slow client would
+	// otherwise hold every later one.
+	next   weak.Pointer[snapshot]
 	output []int
 	edits  []delivery.Edit
 }
@@ -41,8 +43,8 @@ func (sub *subscription) result() delivery.Result {
 }
 
 func (s *snapshot) diff(next *snapshot) (output []int, edits []delivery.Edit) {
-	if s.next != next {
-		s.next = next
+	if s.next.Value() != next {
+		s.next = weak.Make(next)
 		s.output, s.edits = window.Diff(s.Result, next.Result)
 	}
 	return s.output, s.edits

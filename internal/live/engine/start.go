@@ -110,7 +110,8 @@ func (r *runner) announce(sub *subscription, reason delivery.Reason, err error) 
 // subscribe starts a subscription, or has it wait. That is decided before any costly work.
 func (r *runner) subscribe(s *session, w waiter) {
 	sc := r.scope
-	behind := !sc.holds(w.asked) || sc.shard.lag() > maxShardLag
+	// A refresh may have passed it, and the result is then the new token's.
+	behind := !sc.holds(w.asked) || !sc.holds(s.asked) || sc.shard.lag() > maxShardLag
 	switch now := clock(); {
 	case w.After > sc.at.Position:
 		w.deadline = 0
