@@ -9,3 +9,5 @@
 **Cost.** Two new limits: 127 MiB a user and 384 MiB a node.
 
 **Test.** `gateway`'s `TestAQueryHasNoMoreParametersThanOnPostgreSQL`, `TestParametersCountAgainstTheNode` and `TestParametersCountAgainstTheUser`.
+
+**A resume that was past the user's quota by itself was sent from node to node for good,** as after the limit is lowered. It now keeps the subscriptions that fit: `TestAResumeThatIsPastTheUsersSubscriptionsByItselfKeepsThoseThatFit`.

@@ -80,6 +80,23 @@ func TestAResumePastTheUsersSubscriptionsIsSentElsewhere(t *testing.T) {
 	}
 }
 
+// The limit has been lowered, so no node would ever take all that the connection has.
+func TestAResumeThatIsPastTheUsersSubscriptionsByItselfKeepsThoseThatFit(t *testing.T) {
+	t.Parallel()
+	n := gt.Start(t, withLimits(gateway.Limits{UserSubscriptions: 1}))
+	p := dial(t, n, nil)
+	p.send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann"), History: gt.History, Position: 100, Resumes: 2})
+	p.send(protocol.Request{Kind: protocol.RequestResume, ID: 1, SQL: "q"})
+	p.send(protocol.Request{Kind: protocol.RequestResume, ID: 2, SQL: "q"})
+	p.expect(protocol.RecordAccept)
+	if r := p.expect(protocol.RecordReject); r.ID != 2 || r.Err.Code != "54000" {
+		t.Errorf("got %+v", r)
+	}
+	if kept := n.Session().Options.Resume.Subscriptions; len(kept) != 1 {
+		t.Errorf("%d subscriptions are resumed", len(kept))
+	}
+}
+
 func TestResetsOfOneWindowAreHeldOnceAndCongestTheNode(t *testing.T) {
 	t.Parallel()
 	const subscriptions, bytes = 40, 1 << 20

@@ -35,7 +35,7 @@ type subscription struct {
 }
 
 // add records a subscription, or says which limit it is past. A resume that is past what other
-// connections share with it is sent elsewhere, so that a failover loses nothing.
+// connections share with it is sent elsewhere, so that a failover loses nothing, unless it would be too much there by itself.
 func (s *subscriptions) add(request *protocol.Request, limits *Limits) (excess *protocol.Error, err error) {
 	if request.ID <= s.lastID {
 		return nil, protocol.Violation("subscription %d follows %d, and ids must rise", request.ID, s.lastID)
@@ -58,7 +58,7 @@ func (s *subscriptions) add(request *protocol.Request, limits *Limits) (excess *
 	} else {
 		excess = protocol.NewError(sqlerr.InsufficientResources, errNoQueryMemory.Message, fullRetry)
 	}
-	if s.usage.remove(1, bytes); request.Kind == protocol.RequestResume {
+	if s.usage.remove(1, bytes); request.Kind == protocol.RequestResume && len(s.live) < limits.UserSubscriptions {
 		return nil, &delivery.Refusal{Message: excess.Message, RetryAfter: quotaRetry}
 	}
 	return excess, nil
