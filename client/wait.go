@@ -14,6 +14,7 @@ type waiter struct {
 
 // WaitFor returns when every result is at or past a position, also one that got ChangeStale. To read
 // your own write, commit it, ask the database for pg_current_wal_lsn(), and wait for that.
+// Under synchronous_commit = off, ask for pg_current_wal_insert_lsn().
 func (c *Client) WaitFor(ctx context.Context, position Position) error {
 	c.mu.Lock()
 	if c.hasReached(position) {

@@ -11,3 +11,5 @@
 **What remains.** A stream's rows are counted exactly only once they are decoded. Until then they count for four times their bytes, which is too little for a result of mostly empty cells.
 
 **Test.** `node`'s `TestStreamsShareOneBoundOnMemory`; `watch`'s `TestALargeEventIsWrittenInPieces`; `gateway`'s `TestResetsOfOneWindowAreHeldOnceAndCongestTheNode`.
+
+`node`'s `TestAStreamIsChargedForEmptyCellsBeforeTheyAreDecoded` shows what remains, and is expected to fail.

@@ -11,3 +11,7 @@
 **What remains.** A query that is cheap to open and costly at a commit holds up its scope for that one commit, and can again from a new connection.
 
 **Test.** `engine`'s `TestAVisitorsCostlyQueryRunsApartFromStrangers` and `TestVisitorsPartAfterACostlyCommit`.
+
+`TestAVisitorsFirstCostlyCommitHoldsUpNoStranger` shows what remains, and is expected to fail.
+
+**A move could take a subscribe past the refresh before it,** so that a visitor who had signed in got a first result as a visitor. A move now leaves subscribes alone while a refresh waits: `TestAMoveTakesNoSubscribePastARefresh`.

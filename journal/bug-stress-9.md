@@ -11,3 +11,5 @@
 **What remains.** Plans are shared, so they count for the node and not for a user. One user can take the quarter that large plans have.
 
 **Test.** `engine`'s `TestThePlansOfLiveSubscriptionsAreBounded`, `TestTheCacheOfPlansIsBoundedInBytes` and `TestTheCacheOfPlansLetsOldCatalogsGo`.
+
+`TestOneUsersLongQueriesLeaveRoomForAnothers` shows what remains, and is expected to fail.

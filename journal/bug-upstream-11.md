@@ -8,6 +8,8 @@
 
 **Cost.** As there.
 
-**What remains.** `await` takes the position as given. Under that setting it needs `pg_current_wal_insert_lsn()`, as the protocol's page says.
+**What remains.** `await` takes the position as given. Under that setting it needs `pg_current_wal_insert_lsn()`, as the protocol's page says. `e2e/host`'s `TestWaitForAfterAnAsynchronousCommit` shows it, and is expected to fail.
+
+No node can mend that. The function may give the same position before and after such a commit, and both libraries end a wait for a position that they have reached without asking the node. They would have to wait for a heartbeat after each call. Every write would then take 100 to 200 ms longer to confirm, under the default setting too, and a wait for a reached position would hang while offline. That has not been tried.
 
 **Test.** `engine`'s `TestAWholeResultWaitsForAHeartbeatThatFollowsItsRequest`.
