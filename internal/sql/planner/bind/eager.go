@@ -140,15 +140,22 @@ func (s *scope) checked(q *query, computed func(*column) bool) *query {
 // whole is checked for a query that PostgreSQL runs by itself, before any condition around it. If a column or a
 // guard may fail on some row, a count first goes through all of them. That holds none, and leaves the query its probes.
 func (s *scope) whole(q *query) *query {
-	before := q.Rel
 	q = s.checked(q, everyColumn)
-	risky := q.Rel != before || s.riskOf(&logical.Subquery{Rel: q.Rel}) == mayRaise
-	if _, simple := conditionOf(q.Rel); !simple && risky && logical.MayFailOnSomeRows(q.Rel) {
-		all := s.runThrough(&query{Query: logical.Query{Rel: q.Rel}})
-		s.reuse(1, all)
-		q.Rel = logical.Join(logical.Filter(&logical.Select{}, logical.After([]expr{all}, logical.True)), q.Rel)
+	if _, simple := conditionOf(q.Rel); simple || !s.checksRows(logical.WithoutSizeFailures(q.Rel, false, s.mayFail)) {
+		return q
 	}
+	all := s.runThrough(&query{Query: logical.Query{Rel: q.Rel}})
+	if failing, rest := s.apartFromFixed(q.Rel, false); !s.checksRows(rest) {
+		all = logical.If(failing, all, logical.Null)
+	}
+	s.reuse(1, all)
+	q.Rel = onlyIf(logical.After([]expr{all}, logical.True), q.Rel)
 	return q
+}
+
+// checksRows reports whether r holds a guard or a check, and may fail on only some of its rows.
+func (b *Binder) checksRows(r logical.Rel) bool {
+	return b.riskOf(&logical.Subquery{Rel: r}) == mayRaise && logical.MayFailOnSomeRows(r)
 }
 
 // fenced keeps the conditions that can fail away from the rows that r leaves out, as PostgreSQL does

@@ -9,7 +9,6 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
-	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // routine is a call of a user's function whose body is being inlined.
@@ -229,38 +228,16 @@ func (s *scope) setResult(f *catalog.Function, args []operand, guards [][]expr) 
 		called = logical.If(called, logical.Raise(err), logical.False)
 	}
 	s.disclose(q, func(int) bool { return true })
-	seal := f.SecurityDefiner && body.mustSeal(q.Rel)
-	if !logical.Is(called, value.True) {
-		q.Rel = logical.Join(logical.Filter(&logical.Select{}, called), q.Rel)
-	}
-	if seal {
-		q.Rel = s.sealed(q.Rel, called)
-	}
-	if !body.isSubquery() {
-		q.Rel = fenced(q.Rel)
+	switch {
+	case body.isSubquery():
+		q.Rel = onlyIf(called, q.Rel)
+	case f.SecurityDefiner && body.mustSeal(q.Rel):
+		q.Rel = s.sealedIfFailing(q.Rel, called)
+	default:
+		q.Rel = fenced(onlyIf(called, q.Rel))
 	}
 	q.composite, q.rowType = body.routine.returnsRows(), f.ResultRow
 	return q
-}
-
-// mustSeal reports whether no condition of the caller's may enter the body of a definer's function, because
-// whether that then fails would tell of rows that it withholds. No user writes the conditions of a policy,
-// so those may enter unless a guard or a row decides.
-func (s *scope) mustSeal(r logical.Rel) bool {
-	risk := s.riskOf(&logical.Subquery{Rel: r})
-	return risk == mayRaise || risk == failsOnData && (!s.inPolicy || logical.MayFailOnSomeRows(r))
-}
-
-// sealed keeps all conditions out of r. If the call itself fails, it does so whatever rows r has.
-func (b *Binder) sealed(r logical.Rel, called expr) logical.Rel {
-	if b.mayFail(called) {
-		vars := r.Exposed()
-		none := &logical.Limit{Input: logical.Filter(&logical.Select{}, logical.Force(called))}
-		r = &logical.Union{Vars: vars, Branches: []logical.Branch{
-			{Rel: none, Exprs: slices.Repeat([]expr{logical.Null}, len(vars))}, {Rel: r, Exprs: logical.Exprs(vars)},
-		}}
-	}
-	return &logical.Limit{Input: r}
 }
 
 func (r *routine) returnsRows() bool { return r.ResultRow != "" || len(r.Columns) > 1 }

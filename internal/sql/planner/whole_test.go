@@ -1,0 +1,77 @@
+package planner_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/sqltest"
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+func listings(t *testing.T) *sqltest.DB {
+	const definer = " RETURNS TABLE (id int, title text) STABLE SECURITY DEFINER LANGUAGE "
+	return sqltest.Open(t, `
+		CREATE TABLE members (org int, who int, PRIMARY KEY (org, who));
+		CREATE TABLE docs (id int PRIMARY KEY, org int, owner int, title text);
+		INSERT INTO members VALUES (1, 1);
+		INSERT INTO docs VALUES (1, 1, 1, 'a'), (2, 2, 2, 'b');
+		CREATE FUNCTION me() RETURNS int LANGUAGE sql STABLE AS $$ SELECT (auth.jwt() ->> 'sub')::int $$;
+		CREATE FUNCTION my_orgs() RETURNS SETOF int LANGUAGE sql STABLE SECURITY DEFINER AS $$ SELECT org FROM members WHERE who = me() $$;
+		ALTER TABLE docs ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY of_org ON docs USING (title = 'open' OR org IN (SELECT my_orgs()));
+		GRANT SELECT ON docs TO authenticated;
+		CREATE FUNCTION owned()`+definer+`sql AS $$ SELECT id, title FROM docs WHERE title < 'a' OR owner = me() $$;
+		CREATE FUNCTION of_orgs()`+definer+`sql AS $$ SELECT id, upper(title) || '!' FROM docs WHERE org IN (SELECT my_orgs()) $$;
+		CREATE FUNCTION declared()`+definer+`plpgsql AS $$ DECLARE u int := me(); BEGIN
+			IF u IS NULL THEN RAISE insufficient_privilege; END IF;
+			RETURN QUERY SELECT d.id, d.title FROM docs d WHERE d.owner = u; END $$;
+		CREATE FUNCTION late()`+definer+`sql AS $$ SELECT id, title FROM docs WHERE CASE WHEN title = 'b' THEN org = me() ELSE true END $$;
+		CREATE FUNCTION labels() RETURNS TABLE (id int, label jsonb) STABLE LANGUAGE plpgsql
+			AS $$ BEGIN RETURN QUERY SELECT d.id, jsonb_build_object('title', d.title || d.id) FROM docs d; END $$`)
+}
+
+func TestEverydaySetFunctionKeepsTheCallersProbe(t *testing.T) {
+	db := listings(t)
+	for _, from := range []string{"owned()", "of_orgs()", "declared()"} {
+		sql := "SELECT id FROM " + from + " WHERE id = $1"
+		if !slices.ContainsFunc(live(t, db.Catalog(), sql).Scans, func(s *plan.Scan) bool {
+			return s.Table.Name == "docs" && len(s.Probes) == 1 && probesID(s.Probes[0])
+		}) {
+			t.Errorf("%s has no probe by id", sql)
+		}
+		if got, want := outcome(db, sql, new("1"))+outcome(db, sql, new("2")), outcome(db, "SELECT 1")+outcome(db, "SELECT 1 LIMIT 0"); got != want {
+			t.Errorf("%s gives %q, want %q", sql, got, want)
+		}
+	}
+}
+
+func probesID(p plan.Probe) bool {
+	return slices.ContainsFunc(p.Keys, func(k plan.Key) bool { return k.Column == 0 })
+}
+
+func TestNoTableIsReadToFindAValueThatIsTooLarge(t *testing.T) {
+	cat := listings(t).Catalog()
+	for _, sql := range []string{
+		"SELECT * FROM labels() WHERE id = $1",
+		"WITH d AS MATERIALIZED (SELECT id, lower(title) || '!' FROM docs) SELECT * FROM d WHERE id = $1",
+	} {
+		for _, s := range live(t, cat, sql).Scans {
+			if s.Table.Name == "docs" && (len(s.Probes) != 1 || !probesID(s.Probes[0])) {
+				t.Errorf("%s reads docs other than by id", sql)
+			}
+		}
+	}
+}
+
+func TestBadClaimFailsAFunctionWhateverTheCallerAsks(t *testing.T) {
+	db := listings(t)
+	for _, from := range []string{"owned()", "of_orgs()", "declared()", "late()"} {
+		for _, id := range []string{"1", "2", "3"} {
+			_, err := db.Query("authenticated", `{"sub": "x"}`, "SELECT id FROM "+from+" WHERE id = $1", &id)
+			if err == nil || sqlerr.From(err).Code != "22P02" {
+				t.Errorf("%s, for the id %s: got %v, want 22P02", from, id, err)
+			}
+		}
+	}
+}
