@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -42,6 +43,8 @@ func TestMeterCountsOnlyTimeOnACore(t *testing.T) {
 }
 
 func TestMeterLetsAThreadSleep(t *testing.T) {
+	runtime.LockOSThread() // On another thread, it would be charged for all that the process did meanwhile.
+	defer runtime.UnlockOSThread()
 	env := Env{Meter: Meter{MaxTime: 200 * time.Millisecond}}
 	env.AppendArgs(nil, calls(40, 10*time.Millisecond, workPerCheck))
 	if err := env.Meter.Err(); err != nil {

@@ -145,12 +145,22 @@ func (s *scope) whole(q *query) *query {
 		return q
 	}
 	all := s.runThrough(&query{Query: logical.Query{Rel: q.Rel}})
-	if failing, rest := s.apartFromFixed(q.Rel, false); !s.checksRows(rest) {
-		all = logical.If(failing, all, logical.Null)
-	}
 	s.reuse(1, all)
-	q.Rel = onlyIf(logical.After([]expr{all}, logical.True), q.Rel)
+	if failing, rest := s.apartFromFixed(q.Rel, false); !s.checksRows(rest) {
+		q.Rel = onlyIf(logical.After([]expr{logical.If(failing, all, logical.Null)}, logical.True), q.Rel)
+	} else {
+		q.Rel = forcing(all, q.Rel)
+	}
 	return q
+}
+
+// forcing evaluates a check whatever rows r has, and whatever conditions are put on them.
+func forcing(check expr, r logical.Rel) logical.Rel {
+	vars := r.Exposed()
+	none := &logical.Limit{Input: logical.Filter(&logical.Select{}, logical.Force(check))}
+	return &logical.Union{Vars: vars, Branches: []logical.Branch{
+		{Rel: none, Exprs: slices.Repeat([]expr{logical.Null}, len(vars))}, {Rel: r, Exprs: logical.Exprs(vars)},
+	}}
 }
 
 // checksRows reports whether r holds a guard or a check, and may fail on only some of its rows.
@@ -160,7 +170,22 @@ func (b *Binder) checksRows(r logical.Rel) bool {
 
 // fenced keeps the conditions that can fail away from the rows that r leaves out, as PostgreSQL does
 // where it runs r by itself.
-func fenced(r logical.Rel) logical.Rel { return &logical.Compute{Input: r, Barrier: true} }
+func fenced(r logical.Rel) logical.Rel {
+	return eachPart(r, func(r logical.Rel) logical.Rel { return &logical.Compute{Input: r, Barrier: true} })
+}
+
+// eachPart wraps r. If r is a union that only hands on its last branch's columns, as that of forcing does,
+// it wraps the branches instead, so that a limit still reaches them.
+func eachPart(r logical.Rel, wrap func(logical.Rel) logical.Rel) logical.Rel {
+	union, ok := r.(*logical.Union)
+	if !ok || len(union.Vars) == 0 || !slices.Equal(union.Branches[len(union.Branches)-1].Exprs, logical.Exprs(union.Vars)) {
+		return wrap(r)
+	}
+	return &logical.Union{Vars: union.Vars, Branches: logical.Each(union.Branches, func(b logical.Branch) logical.Branch {
+		b.Rel = wrap(b.Rel)
+		return b
+	})}
+}
 
 // PostgreSQL computes all columns of a query that it runs by itself, and only the volatile ones of
 // a subquery whose other columns nothing reads.

@@ -1,8 +1,6 @@
 package bind
 
 import (
-	"slices"
-
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -22,11 +20,7 @@ func (s *scope) mustSeal(r logical.Rel) bool {
 // sealed keeps all conditions out of r. If the call itself fails, it does so whatever rows r has.
 func (b *Binder) sealed(r logical.Rel, called expr) logical.Rel {
 	if r = onlyIf(called, r); b.mayFail(called) {
-		vars := r.Exposed()
-		none := &logical.Limit{Input: logical.Filter(&logical.Select{}, logical.Force(called))}
-		r = &logical.Union{Vars: vars, Branches: []logical.Branch{
-			{Rel: none, Exprs: slices.Repeat([]expr{logical.Null}, len(vars))}, {Rel: r, Exprs: logical.Exprs(vars)},
-		}}
+		r = forcing(called, r)
 	}
 	return fenced(&logical.Limit{Input: r})
 }
@@ -78,5 +72,5 @@ func onlyIf(condition expr, r logical.Rel) logical.Rel {
 	if logical.Is(condition, value.True) {
 		return r
 	}
-	return logical.Join(logical.Filter(&logical.Select{}, condition), r)
+	return eachPart(r, func(r logical.Rel) logical.Rel { return logical.Join(logical.Filter(&logical.Select{}, condition), r) })
 }
