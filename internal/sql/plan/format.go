@@ -16,6 +16,11 @@ func Format(e Expr, args []value.Value) string {
 	return string(p.text)
 }
 
+// Described is an expression of another package. Format shows it like a call.
+type Described interface {
+	Describe() (name string, operands []Expr)
+}
+
 // printer writes expressions and nodes, either exactly or for people to read.
 type printer struct {
 	text  []byte
@@ -127,6 +132,9 @@ func (p *printer) operation(e Expr) {
 		p.when(e.All, " all ")
 		p.when(!e.All, " any ")
 		p.expr(e.Array)
+	case Described:
+		name, operands := e.Describe()
+		p.print(name, "(", operands, ")")
 	default:
 		panic(fmt.Sprintf("plan: %T is not an expression of a finished plan", e))
 	}

@@ -12,6 +12,8 @@ import (
 // eachElement computes a check for each element of an array, which is its only argument.
 type eachElement struct{ array, check expr }
 
+func (e *eachElement) Describe() (string, []expr) { return "each element", []expr{e.array, e.check} }
+
 func (e *eachElement) Eval(env *plan.Env) (value.Value, error) {
 	array, err := e.array.Eval(env)
 	if err != nil || array.IsNull() {

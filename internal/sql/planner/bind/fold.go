@@ -260,6 +260,8 @@ func postgreSQLs(env *plan.Env, err error) error {
 // early computes a constant for the errors that PostgreSQL would have.
 type early struct{ value expr }
 
+func (e *early) Describe() (string, []expr) { return "early", []expr{e.value} }
+
 func (e *early) Eval(env *plan.Env) (value.Value, error) {
 	_, err := e.value.Eval(env)
 	return value.Null, postgreSQLs(env, err)
