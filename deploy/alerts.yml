@@ -38,6 +38,11 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "The database keeps more than 256 MiB of log that the cluster has read."}
+      - alert: FanlightSlotUncapped
+        expr: max(fanlight_slot_uncapped) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "max_slot_wal_keep_size is unlimited, so the slot could fill the database's disk."}
       - alert: FanlightLogBacklogged
         expr: fanlight_log_backlogged == 1
         for: 1m

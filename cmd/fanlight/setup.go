@@ -44,6 +44,9 @@ func (c *setupCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if c.UncappedSlot {
+			script += setup.UncappedScript(true)
+		}
 		if claims != nil {
 			script += setup.MapSettingsScript(claims)
 		}

@@ -56,6 +56,7 @@ func newMetrics(c *Cluster) *metrics {
 		}
 		return 0
 	})
+	gauge("fanlight_slot_uncapped", "1 on the reader while max_slot_wal_keep_size is unlimited.", func() float64 { return one(c.SlotUncapped()) })
 	gauge("fanlight_log_bytes", "Size of the node's log on disk.", held(func(h *holding) float64 { return float64(h.LogBytes()) }))
 	gauge("fanlight_log_backlogged", "1 while the node takes no more log, because its disk or its tables are behind.",
 		held(func(h *holding) float64 { return one(h.Backlogged()) }))
@@ -70,6 +71,11 @@ func newMetrics(c *Cluster) *metrics {
 			member.Copy:   counter("fanlight_primary_copies_total", "Times that the node began to copy the tables from the primary."),
 		},
 	}
+}
+
+// SlotUncapped reports whether this node is the reader, and its slot may keep any amount of log.
+func (c *Cluster) SlotUncapped() bool {
+	return c.Status().Role == member.RoleReader && c.database.Uncapped()
 }
 
 func one(condition bool) float64 {

@@ -1,13 +1,21 @@
 package source
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/fence"
 )
 
 // hopelessAfter is how many streams of whole commits must fail at one place before the log is given up.
 const hopelessAfter = 3
+
+// reportAfter is how many copies of a table must be refused before its queries fail. That takes several seconds.
+const reportAfter = 5
 
 // senderFailures counts how often PostgreSQL's sender has failed right after one commit.
 type senderFailures struct {
@@ -41,4 +49,24 @@ func (st *Stream) checkFailure(err error, after lsn.Position) error {
 		return err
 	}
 	return fmt.Errorf("%w: the database cannot send the commit after %s: %w", ErrHistory, after, err)
+}
+
+// lasting reports whether the database refused a statement for its data, a limit, a right or a damaged file.
+func lasting(err error) bool {
+	return statementFailed(err) && slices.ContainsFunc([]string{"22", "54", "58", "XX", stateNoPrivilege}, func(class string) bool {
+		return strings.HasPrefix(sqlState(err), class)
+	})
+}
+
+// reportFailures tells all nodes of each copy that keeps failing. Its attempts go on. Only the SQLSTATE
+// is passed on, since the database's message may quote a row.
+func (r *recopier) reportFailures(ctx context.Context) {
+	for id, j := range r.jobs {
+		if j.refusals < reportAfter || j.table.CopyFailure != "" {
+			continue
+		}
+		if _, err := r.fence.Send(ctx, fence.Step{Table: id, Mark: j.table.Copying, Failure: sqlState(j.refusal)}); err == nil {
+			slog.Error("queries on a table fail until it can be copied", "table", tableName(j.table), "error", j.refusal)
+		}
+	}
 }

@@ -36,6 +36,15 @@ func TestARowThatCannotBePrintedCostsOnlyItsTable(t *testing.T) {
 	m.beatAndApply()
 	wantEqual(t, "the other table's rows", len(m.storedRows(m.table("notes"))), 3)
 	wantEqual(t, "whether the table is marked", m.table("uploads").Copying != 0, true)
+	eventually(t, "the failure to be reported", func() bool { m.beatAndApply(); return m.table("uploads").CopyFailure == "22008" })
+	grants := len(m.table("uploads").Grants)
+	m.exec("GRANT SELECT ON uploads TO PUBLIC")
+	eventually(t, "the grant", func() bool {
+		m.beatAndApply()
+		wantEqual(t, "the failure", m.table("uploads").CopyFailure, "22008")
+		return len(m.table("uploads").Grants) > grants
+	})
 	m.exec("DELETE FROM uploads")
 	m.verify()
+	wantEqual(t, "the failure after the copy", m.table("uploads").CopyFailure, "")
 }

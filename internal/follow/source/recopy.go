@@ -62,6 +62,9 @@ type job struct {
 	running bool
 	pause   time.Duration
 	due     time.Time
+	// refusal is the last of the attempts that the database refused for a lasting reason, and refusals counts them.
+	refusal  error
+	refusals int
 }
 
 // largeEnd is how the attempt at a large table ended.
@@ -110,6 +113,7 @@ func (r *recopier) run(ctx context.Context) {
 		cat, changed := r.fence.Catalog()
 		r.plan(cat)
 		r.trimBacklogs(ctx)
+		r.reportFailures(ctx)
 		ready := r.ready(ctx)
 		r.copySmall(ctx, slices.DeleteFunc(slices.Clone(ready), func(j *job) bool { return j.large }))
 		if i := slices.IndexFunc(ready, func(j *job) bool { return j.large }); i >= 0 && !busy {
@@ -215,6 +219,9 @@ func (j *job) awaits(open []uint32) bool {
 
 // settle takes the end of an attempt. After a success, the next catalog has no mark for the job.
 func (j *job) settle(ctx context.Context, err error) {
+	if lasting(err) {
+		j.refusal, j.refusals = err, j.refusals+1
+	}
 	longest := maxRecopyPause
 	switch {
 	case errors.Is(err, errLarge):

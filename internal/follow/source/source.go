@@ -85,6 +85,8 @@ type Source struct {
 	clearing rate.Sometimes
 	// window is for the next replication connection. See holdback.
 	window atomic.Int64
+	// uncapped is what checkCap last found.
+	uncapped atomic.Bool
 
 	// late is set while PostgreSQL is asked for whole commits.
 	late          atomic.Bool

@@ -90,6 +90,7 @@ func (st *Stream) keepTables(ctx context.Context) {
 		changes := func() <-chan struct{} { _, changed := st.fence.Catalog(); return changed }
 		st.running.Go(func() { (&publisher{Source: s}).run(ctx, changes) })
 		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
+		st.repeat(ctx, "read the slot's cap", sweepEvery, s.checkCap)
 	}
 }
 

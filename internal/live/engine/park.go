@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -16,7 +17,7 @@ import (
 // A doubt often lasts a few commits, so the client is told that the result is stale only when the
 // connection is about to move on without it. A copy takes longer, and is announced at once.
 
-const objectInUse = sqlerr.Code("55006")
+const objectNotReady, objectInUse = sqlerr.Code("55000"), sqlerr.Code("55006")
 
 // unknown is what binding gives at such a position, so no window is ever opened there.
 type unknown struct {
@@ -30,6 +31,16 @@ func (u *unknown) Error() string { return u.refusal.Error() }
 func (u *unknown) Unwrap() error { return u.refusal }
 
 var errCopying = &unknown{delivery.ReasonCopy, &sqlerr.Error{Code: objectInUse, Message: "a table that the query reads is being copied again"}}
+
+// whyCopying is for a query of which some table is being copied. It waits, unless that copy keeps failing.
+func whyCopying(cat *catalog.Catalog, tables []catalog.TableID) error {
+	for _, id := range tables {
+		if t := cat.Table(id); t != nil && t.CopyFailure != "" {
+			return sqlerr.New(objectNotReady, "table %s cannot be copied: the database answers with SQLSTATE %s, and the reader's log has its message", t.Name, t.CopyFailure)
+		}
+	}
+	return errCopying
+}
 
 func doubted(reason string) *unknown {
 	return &unknown{delivery.Reason(reason), &sqlerr.Error{Code: objectInUse, Message: "something that the query depends on is being changed"}}

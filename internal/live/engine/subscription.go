@@ -58,7 +58,7 @@ func (r *runner) bind(sub *subscription, cat *catalog.Catalog) (_ window.Spec, e
 	}
 	spec, err := r.specOf(sub.planned.query, sub.Params, who)
 	if err == nil && cat.AnyCopying(spec.Query.Tables) {
-		err = errCopying
+		err = whyCopying(cat, spec.Query.Tables)
 	}
 	return spec, err
 }

@@ -109,7 +109,7 @@ func (n *node) report() status.Report {
 	view := n.member.Status()
 	return n.recorder.Report(status.Node{
 		Address: view.Address, State: n.state(), Role: view.Role, Upstream: view.Upstream, Version: n.config.Version,
-		History: view.History, Position: view.Applied, Refused: view.Refused, Stalled: view.Stalled, Unbacked: view.Unbacked,
+		History: view.History, Position: view.Applied, Refused: view.Refused, Stalled: view.Stalled, Unbacked: view.Unbacked, Uncapped: n.member.SlotUncapped(),
 		URL:   n.clientURL(view.Address),
 		Admin: publicURL("http", n.config.AdminTLS, n.adminAddress, view.Address),
 	}, queries)

@@ -142,6 +142,8 @@ type Table struct {
 	// Copying is not zero while the table is being copied again. It then holds only some of its rows,
 	// and no query may read it. Each migration that voids the rows gives it another number.
 	Copying int64 `json:"copying,omitempty"`
+	// CopyFailure is the SQLSTATE with which the database keeps refusing that copy. Queries then fail and do not wait.
+	CopyFailure string `json:"copy_failure,omitempty"`
 }
 
 // Column is a column of a table.

@@ -220,6 +220,9 @@ func (a *account) takeSteps(ops []entry.Op, steps []Step) []entry.Op {
 		}
 		if ops = append(ops, s.Ops...); s.Last {
 			copied = append(copied, s.Table)
+		} else if s.Failure != "" {
+			a.due = true
+			a.set(withFailure(a.catalog, s.Mark, s.Failure, s.Table))
 		}
 	}
 	if len(copied) > 0 {

@@ -144,7 +144,7 @@ func withoutMarks(cat *catalog.Catalog) *catalog.Catalog {
 	for _, table := range cat.Tables {
 		if table.ID != catalog.BacklogID {
 			table = new(*table)
-			table.Copying, table.Publication, bare.Tables = 0, "", append(bare.Tables, table)
+			table.Copying, table.CopyFailure, table.Publication, bare.Tables = 0, "", "", append(bare.Tables, table)
 		}
 	}
 	return &bare

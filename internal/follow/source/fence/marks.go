@@ -13,7 +13,7 @@ func markTables(before, after *catalog.Catalog, relabelled []string, mark int64)
 	tables, respelled := tablesByID(before), respelledTypes(before.Stamp, after.Stamp, relabelled)
 	for _, table := range after.Tables {
 		old, rows, oldRows := tables[table.ID], after.Stamp.Rows[table.ID], before.Stamp.Rows[table.ID]
-		switch {
+		switch table.CopyFailure = ""; {
 		case rows == nil:
 			continue
 		case oldRows == nil:
@@ -22,7 +22,7 @@ func markTables(before, after *catalog.Catalog, relabelled []string, mark int64)
 		case !sameRows(old, table, oldRows, rows) || slices.ContainsFunc(rows.Spelled, func(id uint32) bool { return respelled[id] }):
 			table.Copying = mark
 		default:
-			table.Copying = old.Copying
+			table.Copying, table.CopyFailure = old.Copying, old.CopyFailure
 		}
 		if rows.Earlier = oldRows.Earlier; rows.Earlier == nil && rows.Columns != oldRows.Columns {
 			rows.Earlier = append([]uint32{}, oldRows.Types...)
@@ -72,12 +72,17 @@ func respelledTypes(before, after *catalog.Stamp, relabelled []string) map[uint3
 
 // withMarks gives a catalog in which some tables have another mark.
 func withMarks(cat *catalog.Catalog, mark int64, ids ...catalog.TableID) *catalog.Catalog {
+	return withFailure(cat, mark, "", ids...)
+}
+
+// withFailure is withMarks that also says how their copies fail.
+func withFailure(cat *catalog.Catalog, mark int64, failure string, ids ...catalog.TableID) *catalog.Catalog {
 	marked := *cat
 	marked.Tables = slices.Clone(cat.Tables)
 	for i, table := range marked.Tables {
 		if slices.Contains(ids, table.ID) {
 			marked.Tables[i] = new(*table)
-			marked.Tables[i].Copying = mark
+			marked.Tables[i].Copying, marked.Tables[i].CopyFailure = mark, failure
 		}
 	}
 	marked.FitBacklog()

@@ -22,6 +22,8 @@ type Step struct {
 	Ops  []entry.Op
 	// Last clears the mark.
 	Last bool
+	// Failure, if set, becomes the table's CopyFailure for as long as it has the mark.
+	Failure string
 
 	taken bool
 }

@@ -16,6 +16,16 @@ func InstallScript(leaveOut []string) (string, error) {
 		concatenate("publish", "control", "engine") + choice + "COMMIT;\n", err
 }
 
+// UncappedScript follows InstallScript, and records whether the operator has accepted a slot without a cap.
+// Otherwise nodes report one.
+func UncappedScript(accepted bool) string {
+	list := "{}"
+	if accepted {
+		list = "{accepted}"
+	}
+	return begin() + "SELECT FROM fanlight.set_option('uncapped', '" + list + "');\nCOMMIT;\n"
+}
+
 // UndoScript is the SQL that Undo runs.
 func UndoScript() string {
 	return begin() + concatenate("check-schema", "upgrade", "undo") + "COMMIT;\n"

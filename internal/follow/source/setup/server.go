@@ -146,13 +146,13 @@ func checkServer(ctx context.Context, conn *pgx.Conn, requirements ...requiremen
 }
 
 // capSlots keeps a stopped cluster from filling the primary's disk. The setting covers every slot
-// of the server, so where others have slots it is the operator's to choose.
-func capSlots(ctx context.Context, conn *pgx.Conn, required bool) error {
+// of the server, so where others have slots it is the operator's to choose. It reports whether the slot stays uncapped.
+func capSlots(ctx context.Context, conn *pgx.Conn, required bool) (bool, error) {
 	var unlimited, ours bool
 	err := conn.QueryRow(ctx, `SELECT current_setting('max_slot_wal_keep_size') = '-1',
 		NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name NOT LIKE 'fanlight\_%')`).Scan(&unlimited, &ours)
 	if err != nil || !unlimited {
-		return err
+		return false, err
 	}
 	refusal := errors.New("the server has other slots")
 	if ours {
@@ -164,10 +164,10 @@ func capSlots(ctx context.Context, conn *pgx.Conn, required bool) error {
 	case refusal == nil:
 		slog.Info("limited the log that a slot may keep", "max_slot_wal_keep_size", slotCap)
 	case required:
-		return fmt.Errorf("max_slot_wal_keep_size is unlimited, so the log would fill the disk while all nodes are down: set it, as to %s, "+
+		return false, fmt.Errorf("max_slot_wal_keep_size is unlimited, so the log would fill the disk while all nodes are down: set it, as to %s, "+
 			"or give --uncapped-slot if your service bounds the log in its own way (the setup cannot set it: %w)", slotCap, refusal)
 	default:
 		slog.Warn("max_slot_wal_keep_size is unlimited: set it, or the log fills the disk while all nodes are down", "reason", refusal)
 	}
-	return nil
+	return refusal != nil, nil
 }

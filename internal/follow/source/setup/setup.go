@@ -55,14 +55,15 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	if err := checkSuitable(ctx, conn); err != nil {
 		return "", err
 	}
-	if err := capSlots(ctx, conn, options.RequireCap); err != nil {
+	uncapped, err := capSlots(ctx, conn, options.RequireCap)
+	if err != nil {
 		return "", fmt.Errorf("limiting the log that a slot keeps: %w", err)
 	}
 	var earlierRoles []string
 	if err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT rolname::text FROM pg_roles WHERE rolreplication)").Scan(&earlierRoles); err != nil {
 		return "", err
 	}
-	if err := run(ctx, conn, script); err != nil {
+	if err := run(ctx, conn, script+UncappedScript(uncapped)); err != nil {
 		return "", fmt.Errorf("preparing the database: %w", err)
 	}
 	if err := reportLeftOut(ctx, conn, options.LeaveOut); err != nil {

@@ -62,10 +62,11 @@ type Node struct {
 	State    State       `json:"state"`
 	Role     member.Role `json:"role,omitempty"`
 	Upstream string      `json:"upstream,omitempty"`
-	// Refused, Stalled and Unbacked are as in member.View.
+	// Refused, Stalled and Unbacked are as in member.View, and Uncapped is Cluster.SlotUncapped.
 	Refused  bool         `json:"refused,omitempty"`
 	Stalled  bool         `json:"stalled,omitempty"`
 	Unbacked bool         `json:"unbacked,omitempty"`
+	Uncapped bool         `json:"uncapped,omitempty"`
 	Version  string       `json:"version,omitempty"`
 	UptimeS  float64      `json:"uptime_s"`
 	History  lsn.History  `json:"history"`
@@ -224,6 +225,9 @@ func (c *Cluster) diagnose() {
 		}
 		if n.Unbacked {
 			problem("No node stands by to take over from %s.", n.Address)
+		}
+		if n.Uncapped {
+			problem("max_slot_wal_keep_size is unlimited, so the database's disk would fill while all nodes are down. Run fanlight setup again.")
 		}
 		switch n.State {
 		case Down:
