@@ -10,3 +10,6 @@ Switching it off instead would keep all tables stale for the whole build.
 **Cost.** The other tables are then copied again, and their readers get a reset.
 
 **Test.** `TestUpdatesWorkWhileANewKeyIsBuilt`.
+
+**Open.** Updates fail between the `DROP` and the reader's next pass (`TestAnUpdateRightAfterItsKeyIsDropped`). Only an event trigger could act inside the
+migration's transaction, and that needs a superuser.

@@ -14,3 +14,6 @@ for at most 250 ms at a time, and ends its transaction before the last of them (
 amid a large table still holds the lock until another evicts it.
 
 **Test.** `TestTheServerEndsAReadWhoseNodeHasStalled`.
+
+**Open.** `TestAStalledReadOverAUnixSocketLetsAMigrationPass` shows that case. `statement_timeout` cannot end a session that is blocked in a write, and
+`transaction_timeout` needs version 17 and would also end every healthy read of a large table.

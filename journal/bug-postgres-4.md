@@ -13,3 +13,5 @@ copy, the catalog carries their SQLSTATE, and its queries end with `55000` and i
 gone. The stored catalog has one more optional field.
 
 **Test.** `TestARowThatCannotBePrintedCostsOnlyItsTable`, `TestQueriesFailWhileTheirTableCannotBeCopied`.
+
+**Open.** The reset stays, and that test marks it. The sender fails before it sends anything of the commit, and skipping a commit would lose its other rows.

@@ -12,3 +12,5 @@ take turns, and each of a reader's ends with a look at the term. A closed connec
 8, since a node must log in to learn anything.
 
 **Test.** `TestReadersThatWereReplacedGetOneConnectionEach` and `TestAPlaceIsFreeOnlyWhenItsSessionHasEnded`.
+
+**Open.** `TestNodesThatLogInAtOnceStayWithinEightConnections` shows that nothing but a connection limit holds back such logins.

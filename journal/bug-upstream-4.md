@@ -10,3 +10,5 @@ stream.
 **Cost.** That way is slower than a first copy, and tables become live one by one.
 
 **Test.** `TestAFirstCopyBesideManyRollbacks`.
+
+`TestAFirstCopyWithoutASnapshotBesideWritesAndMigrations` adds writers, and columns that swap names, during that copy.

@@ -12,3 +12,5 @@ has worked.
 until it has the new password. New time zone files are not seen until then either.
 
 **Test.** `TestAReaderGoesOnAfterItsPasswordIsReplaced`.
+
+**Open.** Whatever needs a new login, such as a lost stream, waits for the restart (`TestAStreamOpensAfterThePasswordIsReplaced`). A role has only one password.

@@ -3,6 +3,7 @@ package source
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,9 +50,9 @@ func (m *mirror) copyAmid(amid func()) <-chan struct{} {
 	return done
 }
 
-func TestAFirstCopyBesideManyRollbacks(t *testing.T) {
-	t.Parallel()
-	m := prepare(t, pgtest.Start(t).URL(), notes)
+// copyBesideRollbacks copies the tables beside so many rollbacks in notes that the slot has no snapshot.
+func (m *mirror) copyBesideRollbacks() {
+	t := m.t
 	old := pgtest.Connect(t, m.ownerURL)
 	var awaited func() bool
 	done := m.copyAmid(func() {
@@ -62,11 +63,51 @@ func TestAFirstCopyBesideManyRollbacks(t *testing.T) {
 	eventually(t, "a second attempt", func() bool { return t.Failed() || awaited() })
 	must(old.Exec(t.Context(), "COMMIT"))(t)
 	if <-done; t.Failed() {
-		return
+		t.FailNow()
 	}
 	wantEqual(t, "whether the table is left for later", m.copying(), true)
+}
+
+func TestAFirstCopyBesideManyRollbacks(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	m.copyBesideRollbacks()
 	m.exec("INSERT INTO notes VALUES (4)")
 	check(t, m.connect())
+	m.verify()
+}
+
+// The catalog is then read after the slot's first position, so the log has rows of other shapes.
+func TestAFirstCopyWithoutASnapshotBesideWritesAndMigrations(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes+`; CREATE TABLE counters AS SELECT i AS id, 0 AS n, 1 AS a, 2 AS b FROM generate_series(1, 10000) i;
+		ALTER TABLE counters ADD PRIMARY KEY (id); CREATE TABLE events (n int); ALTER TABLE events REPLICA IDENTITY FULL`)
+	m.copy() // It publishes the tables.
+	writer := pgtest.Connect(t, m.ownerURL)
+	var migrating, writing atomic.Bool
+	migrating.Store(true)
+	writing.Store(true)
+	var writes sync.WaitGroup
+	stop := func() { writing.Store(false); writes.Wait() }
+	defer stop()
+	writes.Go(func() {
+		for i := 0; writing.Load(); i++ {
+			sql := fmt.Sprintf("UPDATE counters SET n = n + 1, a = a + 1 WHERE id = %d; INSERT INTO events VALUES (%d); DELETE FROM events WHERE n = %d", i%100, i%50, i*7%50)
+			if migrating.Load() {
+				sql += "; ALTER TABLE counters RENAME a TO x; ALTER TABLE counters RENAME b TO a; ALTER TABLE counters RENAME x TO b"
+			}
+			if _, err := writer.Exec(t.Context(), sql); err != nil {
+				t.Error(err)
+				return
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+	})
+	m.copyBesideRollbacks()
+	migrating.Store(false)
+	check(t, m.connect())
+	m.catchUp()
+	stop()
 	m.verify()
 }
 
