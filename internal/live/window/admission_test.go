@@ -2,11 +2,13 @@ package window
 
 import (
 	"fmt"
+	"runtime/metrics"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/base/frugal"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 )
 
@@ -18,6 +20,14 @@ type crowd struct {
 	stopped chan struct{}
 	// peak is the most that the node's windows really held, with what the work had made.
 	peak int
+	// frugal says that the collector had little headroom at some time.
+	frugal bool
+}
+
+func isFrugal() bool {
+	sample := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64() == frugal.Percent
 }
 
 func (h *harness) together(sets []*Set, work func(user int, p *Pass)) *crowd {
@@ -59,7 +69,7 @@ func (h *harness) together(sets []*Set, work func(user int, p *Pass)) *crowd {
 		for _, set := range sets {
 			bytes += set.bytes
 		}
-		c.peak = max(c.peak, bytes)
+		c.peak, c.frugal = max(c.peak, bytes), c.frugal || isFrugal()
 	}
 	all.Wait()
 	return c
@@ -115,6 +125,9 @@ func TestOneCommitForManyUsersStaysWithinTheNodesBound(t *testing.T) {
 	c, ended := h.advanceTogether(sets, addWide(1, 4000))
 	if c.peak > 2*h.config.NodeBytes || len(sets)-ended < 10 {
 		t.Errorf("the windows held %d MiB, and %d of %d are left", c.peak>>20, len(sets)-ended, len(sets))
+	}
+	if !c.frugal || isFrugal() {
+		t.Errorf("the collector was frugal meanwhile: %v, and still is: %v", c.frugal, isFrugal())
 	}
 	h.closeAll()
 }
@@ -223,5 +236,37 @@ func TestOneUsersSetsCannotTakeTheNodeTogether(t *testing.T) {
 	h.open(user(0), `SELECT * FROM t`)
 	if h.closeAll(); h.config.Counts.ofUser("ann").Load() != 0 {
 		t.Error("the user is still charged")
+	}
+}
+
+func TestModestWorkPassesAHundredPiecesThatAreLarge(t *testing.T) {
+	const nodeBytes = 2 << 30
+	var l line
+	for n := range 100 {
+		_ = (&ticket{line: &l, user: fmt.Sprint(n), made: 16 << 20}).proceed(nodeBytes)
+	}
+	work := &ticket{line: &l, user: "ann", made: costlyBytes}
+	for work.proceed(nodeBytes) == nil && work.made < nodeBytes {
+		work.made = nextAsk(work.made)
+	}
+	if work.made < 512<<10 || work.made > 1<<20 {
+		t.Errorf("the work had to wait at %d KiB", work.made>>10)
+	}
+}
+
+func TestVisitorsHoldUpNoUser(t *testing.T) {
+	h, sets := newWide(t, 3000, 2)
+	h.config.NodeBytes, sets[0].User = 256<<20, "ann"
+	for _, kind := range []work{starting, applying} {
+		for range 200 {
+			var visitor Pass
+			visitor.enter(sets[1], kind)
+			visitor.own.made = 16 << 20
+			_ = visitor.own.proceed(h.config.NodeBytes)
+		}
+	}
+	h.open(user(0), `SELECT * FROM t`)
+	if _, ended := h.advanceTogether(sets[:1], `UPDATE t SET x = x + 1`); ended > 0 {
+		t.Error("the user lost its query")
 	}
 }

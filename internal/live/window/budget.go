@@ -171,8 +171,9 @@ func (p *Pass) report(bytes int) {
 // seekRoom tells the node what the work has made, and waits until it may make more.
 func (p *Pass) seekRoom() error {
 	p.report(p.made())
-	p.nextReport = p.reportedBytes + askEvery
+	p.nextReport = nextAsk(p.reportedBytes)
 	if t := p.ticket; t.refused == nil {
+		t.spareGarbage(p.set.config)
 		p.env.Meter.Wait(func() { t.refused = t.proceed(p.set.config.NodeBytes) })
 	}
 	return cmp.Or(p.ticket.refused, p.checkNode())

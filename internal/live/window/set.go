@@ -47,7 +47,7 @@ type Config struct {
 	OnPanic func(value any, stack []byte)
 	Counts  Counts
 
-	starts, commits line
+	users, visitors lines
 }
 
 // Counts are kept up to date by all sets with one Config.

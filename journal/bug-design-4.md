@@ -1,4 +1,4 @@
-# One user's refreshes kept every newcomer waiting: the turns
+# One user's refreshes kept every newcomer waiting
 
 **How it showed.** 60 connections of one user refreshed their tokens in a loop. Another user's first result did not come in 30 s.
 
