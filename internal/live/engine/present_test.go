@@ -119,6 +119,7 @@ func TestAWholeResultWaitsForAHeartbeatThatFollowsItsRequest(t *testing.T) {
 				id := request(c)
 				time.Sleep(time.Second / 2)
 				h.commit(`DELETE FROM notes`)
+				synctest.Wait() // The first commit on this clock leaps years, so the shard seems late until it has had that.
 				h.provenAt.Store(new(time.Now()))
 				time.Sleep(time.Second / 2)
 				if events := c.eventsOf(id); events[len(events)-1].kind != reason || len(events[len(events)-1].rows) > 0 {
