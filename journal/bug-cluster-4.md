@@ -13,3 +13,5 @@ After 1,500 such updates the peak had risen by 218 MiB, in one run on PostgreSQL
 **Cost.** Reading an old version of such a row copies it. Under the last resort, clients can resume for less than `--history`.
 
 **Test.** `TestVersionsShareALargeValue`, `TestOldCommitsShareALargeValue`, `TestASmallBatchOfLargeRowsIsPassedOnInPieces`, `TestTheHistoryIsShortenedOnlyWhenItOutgrowsItsBound`.
+
+**Open.** The last resort breaks the promise of `--history`. `store`'s `TestTheHistoryIsKeptWhenReplacedRowsPassTheirBound` is expected to fail.

@@ -9,3 +9,5 @@
 **Cost.** A stale cursor is 8 bytes longer. A node of an older release answers one with the reset `mismatch`.
 
 **Test.** `engine`'s `TestARefreshOfAnUnreadClaimAfterAResumeWithAStaleResult`; `gateway`'s `TestAStaleCursorCarriesItsBinding`.
+
+**Open.** A cursor that is not stale has no digest. If the resuming node doubts that position, as another reader of the log may, the result turns stale there, and a refresh of unread claims ends it with 55006 and a time to retry. `TestARefreshOfAnUnreadClaimAfterAResumeIntoADoubt` is expected to fail. A run under faults met such an end once; that it had this cause was not shown. No fix was tried.

@@ -10,3 +10,5 @@
 The load that showed this was not run again.
 
 **Tests.** `TestAConnectedClientKeepsEveryStepBeyondTheHistory`, `TestTheLogKeepsWhatIsWantedWithinItsSpareBytes`.
+
+**Open.** The reset past that bound. `match`'s `TestTheLogKeepsWhatIsWantedBeyondItsSpareBytes` is expected to fail.

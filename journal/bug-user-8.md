@@ -11,3 +11,5 @@
 **Cost.** If none shows that, a function of 4179e33 without parameters that returns a domain goes on ignoring it until it is made again. The domain's name was never stored, so no upgrade can find it.
 
 **Test.** `TestReleasedDirectoriesOpenWhole`, on directories that both releases wrote from `internal/lab/primary/testdata/released.sql`, and `catalog`'s `TestAnUpgradeDoubtsOnlyWhatTheFirstReleaseMayHaveWritten`.
+
+**Open.** That function. `catalog`'s `TestAnUpgradeKeepsTheDomainOfAFunctionWithoutParameters` is expected to fail.

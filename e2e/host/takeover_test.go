@@ -16,7 +16,7 @@ func TestATakeoverResetsNobodyThoughRolesHaveNoVersions(t *testing.T) {
 	s := newSite(t, "ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON notes USING (id > 0)").start(3)
 	notes := s.view(notesQuery)
 	testkit.Eventually(t, "the reader and the next in line to watch", func() bool {
-		return s.sqlAs(s.admin, "SELECT count(*) FROM pg_stat_activity WHERE query ~ '^-- (What|The roles that) may have changed'") == "2"
+		return s.sqlAs(s.admin, "SELECT count(*) FROM pg_stat_activity WHERE query LIKE '-- What may have changed%'") == "2"
 	})
 	s.sql("INSERT INTO notes VALUES (2, 'before')")
 	notes.agree()
