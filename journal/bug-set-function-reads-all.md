@@ -4,10 +4,10 @@
 
 **Cause.** Any call that is not marked infallible counted as a failure that a row may cause. The count was a condition like any other.
 
-**Fix.** Calls that fail only on size are left out of that judgement, unless the caller of a definer's function chooses an operand. If all that can fail reads no row, the body is planned twice: open for a user for whom nothing fails, and sealed for the others. The count is a branch of its own, which no condition skips.
+**Fix.** Calls that fail only on size are left out of that judgement, unless the caller of a definer's function may have chosen an operand, as with any column that is not a table's own. If all that can fail reads no row, the body is planned twice: open for a user for whom nothing fails, and sealed for the others. The count is a branch of its own, which no condition skips.
 
 **Cost.** `explain` shows the scans of both plans. A body of over 2,000 nodes stays sealed. Arithmetic on a row can overflow, so it still makes a function read all its rows.
 
-**What failed.** A join with the count, because the planner may put it last.
+**What failed.** A join with the count, because the planner may put it last. Looking only at the operand itself, because an argument that came through `unnest` then let a caller tell a withheld value by the error.
 
-**Test.** `TestEverydaySetFunctionKeepsTheCallersProbe`, `TestNoTableIsReadToFindAValueThatIsTooLarge`, `TestBadClaimFailsAFunctionWhateverTheCallerAsks`, and `setfunctions.sql` in `TestAnswers`.
+**Test.** `TestEverydaySetFunctionKeepsTheCallersProbe`, `TestNoTableIsReadToFindAValueThatIsTooLarge`, `TestAValueThatIsTooLargeTellsNothingOfWithheldRows`, `TestBadClaimFailsAFunctionWhateverTheCallerAsks`, and `setfunctions.sql` in `TestAnswers`.

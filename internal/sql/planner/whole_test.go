@@ -75,3 +75,19 @@ func TestBadClaimFailsAFunctionWhateverTheCallerAsks(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueThatIsTooLargeTellsNothingOfWithheldRows(t *testing.T) {
+	for _, from := range []string{
+		"(SELECT big AS v) p", "unnest(ARRAY[big]) v", "(VALUES (big), ('')) p (v)", "(SELECT max(big) AS v FROM orders) p",
+	} {
+		db := sqltest.Open(t, `
+			CREATE TABLE orders (id int PRIMARY KEY, card int, note text);
+			INSERT INTO orders VALUES (1, 1111, 'b'), (2, 7777, repeat('a', 20000));
+			CREATE FUNCTION found(big text) RETURNS TABLE (id int, card int) LANGUAGE sql STABLE SECURITY DEFINER
+				AS $$ SELECT id, card FROM orders, `+from+` WHERE replace(note, 'a', v) = 'b' $$`)
+		const sql = "SELECT id FROM found(repeat('x', 100000)) WHERE id = 2 AND card > $1"
+		if below, above := outcome(db, sql, new("7776")), outcome(db, sql, new("7777")); below != above {
+			t.Errorf("%s gives %q and %q for guesses on either side of a withheld card", from, below, above)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package logical
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -32,15 +33,15 @@ func failsOnlyOnSize(e *plan.Call) bool {
 }
 
 // WithoutSizeFailures gives a copy of r to ask about, and not to run. It lacks the calls that fail only on size, and the checks of those.
-// If sizes are secret, it keeps those with a value from outside r, by which a user could measure the other operands.
+// If sizes are secret, it keeps those with a value that may be from outside r, by which a user could measure the other operands.
 func WithoutSizeFailures(r Rel, secret bool, mayFail func(Expr) bool) Rel {
-	outer := SummarizeRel(r).Reads
+	stored := storedIn(r)
 	chosen := func(e Expr) bool {
 		if v, ok := Constant(e); ok && plan.Fixed(v) == plan.Large {
 			return true
 		}
 		sum := Summarize(e)
-		return sum.Input || sum.Session || sum.Reads.Meets(outer)
+		return sum.Input || sum.Session || !sum.Reads.Within(stored)
 	}
 	var without func(e Expr) Expr
 	without = func(e Expr) Expr {
@@ -55,4 +56,29 @@ func WithoutSizeFailures(r Rel, secret bool, mayFail func(Expr) bool) Rel {
 		return &plan.Coalesce{Terms: args}
 	}
 	return Replace(&Subquery{Rel: r}, without).(*Subquery).Rel
+}
+
+// storedIn gives the columns of the tables that r reads, also in subqueries.
+func storedIn(r Rel) Set {
+	stored := Set{}
+	var walk parts
+	walk.rel = func(r Rel) {
+		if scan, ok := r.(*Scan); ok {
+			maps.Copy(stored, SetOf(scan.Vars))
+		}
+		walk.visit(r)
+	}
+	walk.expr = func(e Expr) {
+		Replace(e, func(e Expr) Expr {
+			sub, ok := e.(*Subquery)
+			if !ok {
+				return nil
+			}
+			walk.rel(sub.Rel)
+			walk.expr(sub.Result)
+			return e
+		})
+	}
+	walk.rel(r)
+	return stored
 }
