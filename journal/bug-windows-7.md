@@ -8,4 +8,6 @@
 
 **Cost.** For any other expression on a table with a policy, each user reads the rows. Comparisons, `CASE`, `LIKE`, plain arithmetic and cheap functions stay shared.
 
+**The check from outside** no longer gives a verdict. It wants its costly expression to triple the time to a first result, which now includes the wait for a heartbeat. With an expression six times as costly, a first result took 169 ms if the guess held and 185 ms if not, against 302 and 94 ms at 5b3f869.
+
 **Test.** `TestOnlyHarmlessExpressionsRunOnHiddenRows`.

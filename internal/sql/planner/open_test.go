@@ -41,19 +41,3 @@ func TestSmallDifferences(t *testing.T) {
 		t.Run(name, func(t *testing.T) { testkit.KnownBug(t, "sql-small-differences", wrong) })
 	}
 }
-
-func TestAStoredValueThatIsTooLargeTellsNothingOfWithheldRows(t *testing.T) {
-	db := sqltest.Open(t, `
-		CREATE TABLE orders (id int PRIMARY KEY, card int, note text);
-		CREATE TABLE profiles (id int PRIMARY KEY, name text);
-		INSERT INTO orders VALUES (1, 1111, 'b'), (2, 7777, repeat('a', 20000));
-		INSERT INTO profiles VALUES (1, repeat('x', 100000));
-		CREATE FUNCTION found() RETURNS TABLE (id int, card int) LANGUAGE sql STABLE SECURITY DEFINER
-			AS $$ SELECT orders.id, card FROM orders, profiles WHERE replace(note, 'a', name) = 'b' $$`)
-	const sql = "SELECT id FROM found() WHERE id = 2 AND card > $1"
-	var wrong error
-	if below, above := outcome(db, sql, new("7776")), outcome(db, sql, new("7777")); below != above {
-		wrong = fmt.Errorf("guesses on either side of a withheld card give %q and %q", below, above)
-	}
-	testkit.KnownBug(t, "definer-size", wrong)
-}

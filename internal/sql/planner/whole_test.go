@@ -22,7 +22,8 @@ func listings(t *testing.T) *sqltest.DB {
 		CREATE POLICY of_org ON docs USING (title = 'open' OR org IN (SELECT my_orgs()));
 		GRANT SELECT ON docs TO authenticated;
 		CREATE FUNCTION owned()`+definer+`sql AS $$ SELECT id, title FROM docs WHERE title < 'a' OR owner = me() $$;
-		CREATE FUNCTION of_orgs()`+definer+`sql AS $$ SELECT id, upper(title) || '!' FROM docs WHERE org IN (SELECT my_orgs()) $$;
+		CREATE FUNCTION of_orgs()`+definer+`sql AS $$ SELECT id, title FROM docs WHERE org IN (SELECT my_orgs()) $$;
+		CREATE FUNCTION marked()`+definer+`sql AS $$ SELECT id, upper(title) || '!' FROM docs WHERE title < 'a' OR owner = 1 $$;
 		CREATE FUNCTION declared()`+definer+`plpgsql AS $$ DECLARE u int := me(); BEGIN
 			IF u IS NULL THEN RAISE insufficient_privilege; END IF;
 			RETURN QUERY SELECT d.id, d.title FROM docs d WHERE d.owner = u; END $$;
@@ -33,7 +34,7 @@ func listings(t *testing.T) *sqltest.DB {
 
 func TestEverydaySetFunctionKeepsTheCallersProbe(t *testing.T) {
 	db := listings(t)
-	for _, from := range []string{"owned()", "of_orgs()", "declared()"} {
+	for _, from := range []string{"owned()", "of_orgs()", "marked()", "declared()"} {
 		sql := "SELECT id FROM " + from + " WHERE id = $1"
 		if !slices.ContainsFunc(live(t, db.Catalog(), sql).Scans, func(s *plan.Scan) bool {
 			return s.Table.Name == "docs" && len(s.Probes) == 1 && probesID(s.Probes[0])
@@ -88,6 +89,28 @@ func TestAValueThatIsTooLargeTellsNothingOfWithheldRows(t *testing.T) {
 		const sql = "SELECT id FROM found(repeat('x', 100000)) WHERE id = 2 AND card > $1"
 		if below, above := outcome(db, sql, new("7776")), outcome(db, sql, new("7777")); below != above {
 			t.Errorf("%s gives %q and %q for guesses on either side of a withheld card", from, below, above)
+		}
+	}
+}
+
+func TestAStoredValueThatIsTooLargeTellsNothingOfWithheldRows(t *testing.T) {
+	const huge = "replace(note, 'a', name)"
+	for _, body := range []string{
+		"SELECT orders.id, card, '' FROM orders, profiles WHERE " + huge + " = 'b'",
+		"SELECT orders.id, card, " + huge + " FROM orders, profiles WHERE note = 'b'",
+		"SELECT orders.id, card, " + huge + " FROM orders, profiles WHERE orders.id IN (SELECT id FROM profiles)",
+		"SELECT orders.id, card, " + huge + " FROM orders, profiles WHERE orders.id NOT IN (SELECT 2 FROM profiles)",
+		"SELECT * FROM (SELECT orders.id, card, " + huge + " AS made FROM orders, profiles) o WHERE made = 'b'",
+	} {
+		db := sqltest.Open(t, `
+			CREATE TABLE orders (id int PRIMARY KEY, card int, note text);
+			CREATE TABLE profiles (id int PRIMARY KEY, name text);
+			INSERT INTO orders VALUES (1, 1111, 'b'), (2, 7777, repeat('a', 20000));
+			INSERT INTO profiles VALUES (1, repeat('x', 100000));
+			CREATE FUNCTION found() RETURNS TABLE (id int, card int, made text) LANGUAGE sql STABLE SECURITY DEFINER AS $$ `+body+` $$`)
+		const sql = "SELECT id FROM found() WHERE id = 2 AND card > $1"
+		if below, above := outcome(db, sql, new("7776")), outcome(db, sql, new("7777")); below != above {
+			t.Errorf("%s gives %q and %q for guesses on either side of a withheld card", body, below, above)
 		}
 	}
 }

@@ -33,7 +33,8 @@ func failsOnlyOnSize(e *plan.Call) bool {
 }
 
 // WithoutSizeFailures gives a copy of r to ask about, and not to run. It lacks the calls that fail only on size, and the checks of those.
-// If sizes are secret, it keeps those with a value that may be from outside r, by which a user could measure the other operands.
+// If sizes are secret, it keeps those that may run on a row that r withholds, which is all but those of its result's columns.
+// It also keeps those with a value that may be from outside r, by which a user could measure the other operands.
 func WithoutSizeFailures(r Rel, secret bool, mayFail func(Expr) bool) Rel {
 	stored := storedIn(r)
 	chosen := func(e Expr) bool {
@@ -43,10 +44,19 @@ func WithoutSizeFailures(r Rel, secret bool, mayFail func(Expr) bool) Rel {
 		sum := Summarize(e)
 		return sum.Input || sum.Session || !sum.Reads.Within(stored)
 	}
-	var without func(e Expr) Expr
-	without = func(e Expr) Expr {
+	dropped := failsOnlyOnSize
+	if secret {
+		r = replaceInResult(r, dropping(func(call *plan.Call) bool { return failsOnlyOnSize(call) && !slices.ContainsFunc(call.Args, chosen) }, mayFail))
+		dropped = func(*plan.Call) bool { return false }
+	}
+	return Replace(&Subquery{Rel: r}, dropping(dropped, mayFail)).(*Subquery).Rel
+}
+
+// dropping gives a replacement that takes out some calls, and the checks that are then left with nothing that may fail.
+func dropping(dropped func(*plan.Call) bool, mayFail func(Expr) bool) (without func(Expr) Expr) {
+	return func(e Expr) Expr {
 		call, ok := e.(*plan.Call)
-		if !ok || !IsForce(call) && (!failsOnlyOnSize(call) || secret && slices.ContainsFunc(call.Args, chosen)) {
+		if !ok || !IsForce(call) && !dropped(call) {
 			return nil
 		}
 		args := Each(call.Args, func(arg Expr) Expr { return Replace(arg, without) })
@@ -55,7 +65,40 @@ func WithoutSizeFailures(r Rel, secret bool, mayFail func(Expr) bool) Rel {
 		}
 		return &plan.Coalesce{Terms: args}
 	}
-	return Replace(&Subquery{Rel: r}, without).(*Subquery).Rel
+}
+
+// replaceInResult replaces only in the columns that are computed after r has chosen its rows, and in their checks.
+func replaceInResult(r Rel, replace func(Expr) Expr) Rel {
+	switch r := r.(type) {
+	case *Compute:
+		defs := slices.Clone(r.Defs)
+		for i := range defs {
+			defs[i].Expr = Replace(defs[i].Expr, replace)
+		}
+		return &Compute{Input: replaceInResult(r.Input, replace), Defs: defs, Barrier: r.Barrier}
+	case *Select:
+		replaced := &Select{Items: slices.Clone(r.Items), Where: Each(r.Where, func(condition Expr) Expr {
+			if choosesRows(condition) {
+				return condition
+			}
+			return Replace(condition, replace)
+		})}
+		if len(r.Items) == 1 && !slices.ContainsFunc(r.Where, choosesRows) {
+			replaced.Items[0].Rel = replaceInResult(r.Items[0].Rel, replace)
+		}
+		return replaced
+	}
+	return r
+}
+
+// choosesRows is false for a condition that only forces values, and so holds for every row.
+func choosesRows(condition Expr) bool {
+	not, ok := condition.(*plan.Not)
+	if !ok {
+		return true
+	}
+	call, ok := not.Value.(*plan.Call)
+	return !ok || !IsForce(call)
 }
 
 // storedIn gives the columns of the tables that r reads, also in subqueries.
