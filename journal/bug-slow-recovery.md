@@ -6,11 +6,11 @@
 
 | | 5b3f869 | 71bf790 |
 |---|---|---|
-| PostgreSQL, with no fault | all clients current at 8 s | some not current after 100 s, and nodes flap between ready and not |
+| PostgreSQL, with no fault | all clients current at 8 s | 8 not current after 120 s, and nodes flap between ready and not |
 | PostgreSQL, all nodes down at a migration | current after about 30 s | over 30 s, with 28 resets `expired` in the run |
 | the stand-in, all nodes killed at a bulk commit | current after 46.7 s | current after 37.9 s |
 
-So it is old on the stand-in, and worse on PostgreSQL since the fixes of 0.2.0. With 76 clients, three runs through all faults had no slow recovery.
+So it is old on the stand-in. On PostgreSQL it was worse than at 5b3f869 with this seed, and with another neither build was slow. With 76 clients, three runs through all faults had no slow recovery.
 
 **Cause.** Not found. Half of a node's CPU is in `runner.replay`, where each late user applies each commit and each migration alone, so being late makes a user costlier.
 
