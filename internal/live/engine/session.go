@@ -32,6 +32,8 @@ type session struct {
 	replayTo lsn.Position
 	// mergeFrom is the first commit that a merging session has not been sent, or zero.
 	mergeFrom lsn.Position
+	// spanEnded is set from when that is cleared until the client has been told a position.
+	spanEnded bool
 	// mergeWork is about how many cells the next merged step must look at, and mergeQueued is set while a command for that waits.
 	mergeWork   int
 	mergeQueued bool

@@ -72,7 +72,28 @@ func (r *runner) sendAll(s *session) {
 }
 
 // send queues the step in the making, if it has anything.
+//
+// A merged span that ends here must end for the client too, or the next one would start after changes that
+// no position has covered. The step cannot be relied on for that: its changes may have cancelled out, and a
+// sink drops a step that has nothing left to show.
 func (s *session) send(history lsn.History, at match.Mark) {
+	if s.queueStep(history, at); s.spanEnded {
+		s.tell(history, at)
+	}
+}
+
+// tell sends all that is queued, and the position.
+func (s *session) tell(history lsn.History, at match.Mark) {
+	if !s.muted {
+		s.addStale()
+		s.queueStep(history, at)
+	}
+	if s.spanEnded = false; !s.muted {
+		s.sink.Flush(history, at.Position, at.CommitMicros)
+	}
+}
+
+func (s *session) queueStep(history lsn.History, at match.Mark) {
 	step := &s.step
 	if !s.hasStep() {
 		return
@@ -116,7 +137,7 @@ func (s *session) addMerged(pause func()) {
 			pause()
 		}
 	}
-	s.mergeFrom, s.mergeWork = 0, 0
+	s.mergeFrom, s.mergeWork, s.spanEnded = 0, 0, true
 }
 
 // flush flushes the sink if there is a reason to, and returns when to ask again.
@@ -130,12 +151,10 @@ func (s *session) flush(history lsn.History, at match.Mark, now time.Duration) (
 			return now + mergeInterval
 		}
 		s.addMerged(nil)
-		s.send(history, at)
+		s.queueStep(history, at)
 	}
 	if !s.muted && (s.unflushed || now >= s.flushedAt+protocol.ProgressEvery) {
-		s.addStale()
-		s.send(history, at)
-		s.sink.Flush(history, at.Position, at.CommitMicros)
+		s.tell(history, at)
 		s.unflushed, s.flushedAt = false, now
 	}
 	return s.flushedAt + protocol.ProgressEvery

@@ -1,0 +1,69 @@
+package engine
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/live/delivery"
+)
+
+// heldBack is a sink whose backlog holds merged steps back while it is set. Like a real one, it drops a step that shows nothing.
+type heldBack struct {
+	*sink
+	holding atomic.Bool
+}
+
+func (s *heldBack) Backlog() int {
+	if s.holding.Load() {
+		return maxBacklogBytes + 1
+	}
+	return 0
+}
+
+func (s *heldBack) Step(step *delivery.Step) {
+	if len(step.Updates)+len(step.Resets)+len(step.Ends)+len(step.Stale) > 0 {
+		s.sink.Step(step)
+	}
+}
+
+func (h *harness) connectHeldBack(who delivery.Identity) (*client, *atomic.Bool) {
+	c := h.newClient(who)
+	c.sink = &sink{c}
+	held := &heldBack{sink: c.sink}
+	var err error
+	if c.session, err = h.engine.Open(who, delivery.Options{Merge: true}, held); err != nil {
+		h.t.Fatal(err)
+	}
+	return c, &held.holding
+}
+
+func TestChangesThatCancelOutAreCoveredByAPosition(t *testing.T) {
+	for name, refreshed := range map[string]delivery.Identity{"the same claims": ann(`"x": 1`), "other claims": ann(`"x": 2`)} {
+		t.Run(name, func(t *testing.T) {
+			h := newNotes(t, time.Hour)
+			c, holding := h.connectHeldBack(ann(`"x": 1`))
+			c.subscribe(myNotes)
+			holding.Store(true)
+			first := h.commit(`INSERT INTO notes VALUES (2, 1)`)
+			undone := h.commit(`DELETE FROM notes WHERE id = 2`)
+			c.onRunner(func(r *runner, s *session) {
+				r.reidentify(s, refresh{who: refreshed, asked: time.Now(), calls: 1})
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				if c.position < undone {
+					t.Errorf("the span from %v has ended, and the client is still at %v", first, c.position)
+				}
+			})
+			next := h.commit(`INSERT INTO notes VALUES (3, 1)`)
+			holding.Store(false)
+			h.eventually("the merged step comes", func() bool {
+				h.commit(`INSERT INTO numbers SELECT count(*) FROM numbers`) // A merged step leaves when the log moves.
+				return len(c.eventsOf(1)) == 2
+			})
+			if e := c.eventsOf(1)[1]; e.first != next {
+				t.Errorf("the span starts at %v, want %v", e.first, next)
+			}
+		})
+	}
+}
