@@ -49,7 +49,7 @@ type Registry struct {
 	at         match.Mark
 	families   map[family][]*Summary
 	columnSets map[catalog.TableID]map[entry.ColumnSet]int
-	// No summary from before the last migration, or the last commit that reshaped its table, takes new users.
+	// The present begins at the last migration, or for one table at the last commit that reshaped it.
 	migrated lsn.Position
 	reshaped map[catalog.TableID]lsn.Position
 }
@@ -65,6 +65,9 @@ type key struct {
 	family
 	span value.Row
 	text string
+	// plan is set for users who are before the present. A text means one thing only within one catalog, and
+	// they pass through many, so they share with those who run the very same plan.
+	plan *Shape
 }
 
 type state uint8
@@ -156,11 +159,11 @@ func (r *Registry) claim(k key, b *Bound, position lsn.Position) (_ *Summary, bu
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.spans(k.table, position) {
-		return nil, nil
+		k.plan = b.Shape
 	}
 	for _, s := range r.families[k.family] {
 		switch {
-		case s.key != k || s.end.Load() != never || !r.spans(k.table, s.born):
+		case s.key != k || uint64(position) >= s.end.Load() || r.outdated(s):
 		case s.state == building:
 			built = s.built
 		case s.state == serving && s.born <= position:
@@ -193,6 +196,11 @@ func (k key) bytes() int64 { return int64(summaryBytes + len(k.equal) + len(k.sp
 // spans reports whether a summary from a position could serve a plan of the present.
 func (r *Registry) spans(table catalog.TableID, position lsn.Position) bool {
 	return position >= max(r.migrated, r.reshaped[table])
+}
+
+// outdated reports whether a summary was made for the present, and can no longer serve that.
+func (r *Registry) outdated(s *Summary) bool {
+	return s.key.plan == nil && (s.end.Load() != never || !r.spans(s.key.table, s.born))
 }
 
 func (r *Registry) makeRoom(k key) bool {
@@ -243,16 +251,19 @@ func (r *Registry) conclude(s *Summary, finished, pays bool, offered lsn.Positio
 	case finished && !pays:
 		s.state = declined
 		s.free()
-	case !finished || offered < r.at.Position || !r.spans(s.key.table, s.born):
+	case !finished || offered < r.at.Position || r.outdated(s):
 		r.retire(s, 0)
 	default:
 		for _, other := range slices.Clone(r.families[s.key.family]) {
-			if other.state != building && other.key == s.key { // Any that is being built has its own conclusion.
+			// Any that is being built has its own conclusion.
+			if other.state != building && other.key == s.key && (r.outdated(other) || s.overlaps(other)) {
 				r.retire(other, r.at.Position+1)
 			}
 		}
-		s.state, s.route = serving, match.NewRoute(s.key.table, s.bounds, &s.queue)
-		r.index.Add(&s.route)
+		if s.state, s.routed = serving, s.end.Load() == never; s.routed {
+			s.route = match.NewRoute(s.key.table, s.bounds, &s.queue)
+			r.index.Add(&s.route)
+		}
 		r.count.Add(1)
 		return true
 	}
@@ -260,17 +271,25 @@ func (r *Registry) conclude(s *Summary, finished, pays bool, offered lsn.Positio
 	return false
 }
 
-// offerPast offers a summary the commits between two positions, and says how far it came.
+// offerPast offers a summary the commits between two positions, and says how far it came. One that
+// reshapes its table ends it, and it then needs none of the rest.
 func (r *Registry) offerPast(s *Summary, from, upTo lsn.Position, caller Caller) (_ lsn.Position, err error) {
 	var index match.Index
 	index.Add(new(match.NewRoute(s.key.table, s.bounds, &s.queue)))
 	for from < upTo && err == nil {
+		if s.end.Load() != never {
+			return upTo, nil
+		}
 		run, ok := r.log.After(from)
 		if !ok {
 			break
 		}
 		run = run.UpTo(upTo)
-		for range run.Replay(&index) { // Replaying makes the offers.
+		for c := range run.Replay(&index) { // Replaying makes the offers.
+			if slices.Contains(c.Reshaped, s.key.table) {
+				s.endAt(c.Position)
+				break
+			}
 		}
 		if from = run.Last().Position; caller != nil {
 			err = caller.Worked(0, from < upTo)
@@ -304,8 +323,10 @@ func (s *Summary) free() {
 // retire takes a summary out. Its users can go on up to the position before end.
 func (r *Registry) retire(s *Summary, end lsn.Position) {
 	if s.endAt(end); s.state == serving {
-		r.index.Remove(&s.route)
 		r.count.Add(-1)
+	}
+	if s.routed {
+		r.index.Remove(&s.route)
 	}
 	k := s.key
 	if r.families[k.family] = slices.DeleteFunc(r.families[k.family], func(other *Summary) bool { return other == s }); len(r.families[k.family]) == 0 {
@@ -388,8 +409,8 @@ func (r *Registry) Tend() {
 	r.follow(head.Position)
 	crowded := r.crowded(summaryBytes)
 	r.retireAll(r.at.Position+1, func(s *Summary) bool {
-		return s.end.Load() != never || r.outlives(&s.queue) || s.users == 0 &&
-			(crowded || !r.spans(s.key.table, s.born) ||
+		return s.routed && s.end.Load() != never || r.outlives(&s.queue) || s.users == 0 &&
+			(crowded || r.outdated(s) ||
 				head.ElapsedMicros-s.idleSince > linger.Microseconds() || s.queue.len() > int(s.rows.Load())+spareChanges)
 	})
 }

@@ -38,8 +38,10 @@ type Summary struct {
 	// The registry's mu guards these.
 	state state
 	built chan struct{}
-	route match.Route
-	users int
+	// route is in the registry's index if routed is set, which it is not for one that had ended when it was built.
+	route  match.Route
+	routed bool
+	users  int
 	// idleSince is by the log's clock, in microseconds.
 	idleSince int64
 
@@ -71,6 +73,11 @@ func (s *Summary) endAt(position lsn.Position) {
 	for end := s.end.Load(); uint64(position) < end && !s.end.CompareAndSwap(end, uint64(position)); {
 		end = s.end.Load()
 	}
+}
+
+// overlaps reports whether both could serve some position.
+func (s *Summary) overlaps(other *Summary) bool {
+	return uint64(max(s.born, other.born)) < min(s.end.Load(), other.end.Load())
 }
 
 // read adds up the range at the position of its birth. It reports whether that pays.

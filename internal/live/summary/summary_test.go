@@ -59,8 +59,12 @@ const byKind = `SELECT kind, sum(x) FROM t GROUP BY kind`
 
 func (r *rig) open(sql string, position lsn.Position) *Summary {
 	r.t.Helper()
-	tables := r.pin.At(position)
-	q, err := planner.Live(tables.Catalog(), "authenticated", sql)
+	return r.openBound(r.bind(sql, position), position)
+}
+
+func (r *rig) bind(sql string, position lsn.Position) *Bound {
+	r.t.Helper()
+	q, err := planner.Live(r.pin.At(position).Catalog(), "authenticated", sql)
 	if err != nil {
 		r.t.Fatal(err)
 	}
@@ -72,7 +76,12 @@ func (r *rig) open(sql string, position lsn.Position) *Summary {
 	if m, ok := node.(*plan.Map); ok {
 		node = m.Input
 	}
-	s, err := r.Open(ShapeOf(node.(*plan.Group)).Bind(args), access.Range{}, tables, position, r)
+	return ShapeOf(node.(*plan.Group)).Bind(args)
+}
+
+func (r *rig) openBound(b *Bound, position lsn.Position) *Summary {
+	r.t.Helper()
+	s, err := r.Open(b, access.Range{}, r.pin.At(position), position, r)
 	if !errors.Is(err, r.fails) {
 		r.t.Fatal(err)
 	}
@@ -141,9 +150,41 @@ func TestASummaryEndsAtACommitThatListsNoRows(t *testing.T) {
 		s := r.open(byKind, r.db.Store.Head())
 		before, after := r.commit(`UPDATE t SET x = 2`), r.commit(statement)
 		r.want(s, after, "unknown")
-		if r.want(s, before, "[1000 1000]"); r.open(byKind, before) != nil {
-			t.Errorf("a summary was built across %s", statement)
-		}
+		r.want(s, before, "[1000 1000]")
+		later := r.commit(`INSERT INTO t VALUES (0, 0, 1)`)
+		late := r.open(byKind, before)
+		r.want(late, before, "[1000 1000]")
+		r.want(late, after, "unknown")
+		r.want(late, later, "unknown")
+	}
+}
+
+func TestLateUsersOfOnePlanShareASummary(t *testing.T) {
+	r := newRig(t, 1<<20)
+	first := r.commit(`UPDATE t SET x = 2`)
+	r.commit(`CREATE TABLE other (id int PRIMARY KEY)`)
+	second := r.commit(`UPDATE t SET x = 3`)
+	r.commit(`TRUNCATE t`)
+	third := r.commit(`INSERT INTO t SELECT n, n % 2, 4 FROM generate_series(1, 1000) n`)
+	r.commit(`DROP TABLE other`)
+	head := r.commit(`UPDATE t SET x = 5`)
+	present, plan := r.open(byKind, head), r.bind(byKind, first)
+	early, next := r.openBound(plan, first), r.openBound(plan, third)
+	if early == nil || next == nil {
+		t.Fatal("a late user must count the rows itself")
+	}
+	r.want(early, second, "[1500 1500]")
+	r.want(early, third, "unknown")
+	r.want(next, third, "[2000 2000]")
+	r.want(next, head, "[2500 2500]")
+	early.Close()
+	next.Close()
+	head = r.commit(`UPDATE t SET x = 6`)
+	if r.worked = 0; r.openBound(plan, second) != early || r.openBound(plan, third) != next || r.open(byKind, head) != present || r.worked > 0 {
+		t.Error("a summary was built again")
+	}
+	if r.open(byKind, second) == early {
+		t.Error("another plan, whose text may mean something else, got the summary")
 	}
 }
 
