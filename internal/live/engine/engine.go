@@ -98,6 +98,7 @@ func (e *Engine) replace(next *epoch) {
 // see retention.go.
 func (e *Engine) Advance(commits []entry.Commit) {
 	if ep := e.current.Load(); ep != nil && len(commits) > 0 {
+		ep.noteArrival()
 		ep.pin.Advance(ep.log.Append(commits))
 		ep.summaries.Tend()
 		observeSince(e.metrics.applied, commits[0].CommitMicros)

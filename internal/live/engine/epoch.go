@@ -49,7 +49,7 @@ type epoch struct {
 func newEpoch(e *Engine, history lsn.History, tables *store.Store, shards int) *epoch {
 	ep := &epoch{Engine: e, history: history, tables: tables, pin: tables.PinHead(), scopes: map[scopeKey]*scope{}}
 	ep.ctx, ep.end = context.WithCancel(context.Background())
-	ep.migrations = newMigrations()
+	ep.migrations, ep.retention.needed = newMigrations(), never
 	start := ep.pin.Snapshot()
 	ep.log = match.NewLog(match.Mark{Position: start.Position(), NowMicros: tables.NowMicros(), Catalog: start.Catalog()}, e.config.Retain)
 	ep.log.Slabs, ep.log.Wanted = tables.Slab, ep.wanted

@@ -17,7 +17,7 @@ import (
 func (t *turns) enqueue(h *harness, p priority, user uint64) <-chan struct{} {
 	before, got := t.queued(), make(chan struct{})
 	go func() {
-		t.acquire(p, user)
+		t.acquire(p, user, 0)
 		close(got)
 	}()
 	h.eventually("the user waits", func() bool { return t.queued() > before })
@@ -28,7 +28,7 @@ func TestEveryPriorityGetsAShareOfTheTurns(t *testing.T) {
 	h := &harness{t: t}
 	for p := priorityResume; p < priorities; p++ {
 		turns := newTurns(1)
-		turns.acquire(priorityLive, 0)
+		turns.acquire(priorityLive, 0, 0)
 		turns.enqueue(h, p, 0)
 		for range shares {
 			turns.enqueue(h, priorityLive, 0)
@@ -44,14 +44,14 @@ func TestEveryPriorityGetsAShareOfTheTurns(t *testing.T) {
 func TestAUsersRepeatedWorkSinksToTheLastPriority(t *testing.T) {
 	h, turns := &harness{t: t}, newTurns(1)
 	for range 1000 {
-		turns.acquire(priorityResume, 1)
+		turns.acquire(priorityResume, 1, 0)
 		turns.release(1, timeSlice)
 	}
 	if *turns.debt(1) <= clock() || *turns.debt(2) != 0 {
 		t.Fatal("the work is not the user's debt")
 	}
 	*turns.debt(1) += time.Hour // It is not made up while the test waits.
-	turns.acquire(priorityLive, 0)
+	turns.acquire(priorityLive, 0, 0)
 	busy, other := turns.enqueue(h, priorityResume, 1), turns.enqueue(h, priorityResume, 2)
 	if turns.queuedAt(priorityLong) != 1 || turns.queuedAt(priorityResume) != 1 {
 		t.Error("both users have one priority")

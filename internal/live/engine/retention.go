@@ -17,16 +17,17 @@ import (
 const (
 	// spareShare is the part of the windows' bound that the log may take for that, and leastSpareBytes its least.
 	spareShare, leastSpareBytes = 4, 64 << 20
-	// lookups is how often within Retain the time is noted, and the readers are looked at.
+	// lookups is how often within Retain the time is noted, and the readers that hold the log up are looked at.
 	lookups = 256
 	// warnEvery is the least time between two warnings that the bound has been reached.
 	warnEvery = time.Minute
 )
 
 type retention struct {
-	// These belong to the log's writer. needed is the least position of a connected client.
-	needed   lsn.Position
-	lookedAt time.Duration
+	// These belong to the log's writer. needed is the least position that a connected client had at a
+	// look since notedAt, or never.
+	needed  lsn.Position
+	notedAt time.Duration
 
 	mu sync.Mutex
 	// heads has the log's head at some recent times, the oldest first.
@@ -40,22 +41,33 @@ type headAt struct {
 	until time.Duration
 }
 
-// wanted is the log's Wanted.
-func (ep *epoch) wanted() lsn.Position {
+// noteArrival is called before commits are added to the log.
+func (ep *epoch) noteArrival() {
 	r, now, every := &ep.retention, clock(), ep.config.Retain/lookups
-	if !ep.absent.ever.Load() { // A node that starts goes through old commits, which nobody is waiting for.
-		return never
+	// A node that starts goes through old commits, which nobody is waiting for.
+	if !ep.absent.ever.Load() || r.notedAt != 0 && now-r.notedAt < every {
+		return
 	}
-	if r.lookedAt == 0 || now-r.lookedAt >= every {
-		r.lookedAt, r.needed = now, ep.absent.earliest()
-		for _, s := range ep.shards {
-			r.needed = min(r.needed, s.needs())
-		}
-		r.mu.Lock()
-		r.heads = append(r.heads, headAt{ep.log.Head().Position, now + every + ep.config.Retain})
-		r.mu.Unlock()
+	r.notedAt, r.needed = now, never
+	head := headAt{ep.log.Head().Position, now + every + ep.config.Retain}
+	r.recent() // That drops the old notes.
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.heads = append(r.heads, head)
+}
+
+// wanted is the log's Wanted. An earlier look at the readers is enough to keep a commit, but never to
+// drop one: a resume may have begun since.
+func (ep *epoch) wanted(commit lsn.Position) bool {
+	r := &ep.retention
+	if r.needed < commit || r.recent() < commit {
+		return true
 	}
-	return min(r.needed, r.recent())
+	r.needed = ep.absent.earliest()
+	for _, s := range ep.shards {
+		r.needed = min(r.needed, s.needs())
+	}
+	return r.needed < commit
 }
 
 // recent is the position after which all commits have arrived within Retain.

@@ -42,6 +42,8 @@ type runner struct {
 	worked time.Duration
 	// finishing is set while a resume is within resumeTime.
 	finishing bool
+	// catchingUp is set while it works towards the log's head, and not on a request at the head.
+	catchingUp bool
 	// abdicated is set once the scope has been handed to another scope's runner.
 	abdicated bool
 }
@@ -152,6 +154,8 @@ func (r *runner) replay(upTo lsn.Position) bool {
 		return false
 	}
 	defer r.away.following.Store(false)
+	r.catchingUp = true
+	defer func() { r.catchingUp = false }()
 	for r.away.moveTo(sc.at); sc.at.Position < upTo && len(sc.sessions) > 0; r.away.moveTo(sc.at) {
 		run, ok := ep.log.After(sc.at.Position)
 		if !ok {
@@ -179,6 +183,7 @@ func (r *runner) replay(upTo lsn.Position) bool {
 // steps in bulk, as fast as it reads. Others get theirs at once, and are never waited for.
 func (r *runner) betweenRuns() {
 	sc := r.scope
+	sc.closeAbandoned()
 	if s := r.resuming(); s != nil {
 		r.pace(s)
 	} else {
@@ -249,7 +254,11 @@ func (r *runner) readAt(at match.Mark) {
 }
 
 func (r *runner) takeTurn() {
-	r.scope.epoch.turns.acquire(r.priority, r.away.user.Load())
+	var reached lsn.Position
+	if r.catchingUp {
+		reached = lsn.Position(r.away.position.Load())
+	}
+	r.scope.epoch.turns.acquire(r.priority, r.away.user.Load(), reached)
 	r.turnSince = clock()
 }
 

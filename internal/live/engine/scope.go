@@ -120,6 +120,15 @@ func (sc *scope) close(s *session, why *delivery.Refusal) {
 	}
 }
 
+// closeAbandoned closes the sessions whose clients have gone. Their own commands for that wait for the log's head.
+func (sc *scope) closeAbandoned() {
+	for _, s := range slices.Backward(sc.sessions) {
+		if s.ctx.Err() != nil && sc.epoch.ctx.Err() == nil { // At the epoch's end they are told to resume.
+			sc.close(s, nil)
+		}
+	}
+}
+
 // advance applies the commit that the set was offered. The sessions' steps are left to send.
 func (sc *scope) advance(p *window.Pass, c *entry.Commit) {
 	if len(sc.sessions) > 1 && sc.sessions[0].who.Visitor {

@@ -3,6 +3,8 @@ package engine
 import (
 	"sync"
 	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
 )
 
 // priority is the order in which waiting runners get a turn.
@@ -38,15 +40,24 @@ type turns struct {
 	heldBack [priorities]bool
 	takenAt  [priorities]time.Duration
 	granted  int
-	waiting  [priorities][]chan struct{}
+	waiting  [priorities][]request
+	// nearestNext says how the next turn of the last priority is given: see next.
+	nearestNext bool
 	// busyUntil is when a user's work so far is made up, by a hash of the user.
 	busyUntil [1 << 14]time.Duration
 }
 
+// request is a runner's wait for a turn.
+type request struct {
+	granted chan struct{}
+	reached lsn.Position
+}
+
 func newTurns(n int) *turns { return &turns{all: n, free: n} }
 
-// acquire waits for a turn. The user is a hash, or zero for none.
-func (t *turns) acquire(p priority, user uint64) {
+// acquire waits for a turn. The user is a hash, or zero for none. Work that catches up says which position
+// it has reached, and any other gives zero.
+func (t *turns) acquire(p priority, user uint64, reached lsn.Position) {
 	t.mu.Lock()
 	if user != 0 && *t.debt(user)-clock() > fairShare*burstTime {
 		p = priorityLong
@@ -56,7 +67,7 @@ func (t *turns) acquire(p priority, user uint64) {
 		return
 	}
 	granted := make(chan struct{})
-	t.waiting[p] = append(t.waiting[p], granted)
+	t.waiting[p] = append(t.waiting[p], request{granted, reached})
 	t.mu.Unlock()
 	<-granted
 }
@@ -112,9 +123,32 @@ func (t *turns) grant(p priority) bool {
 	if len(t.waiting[p]) == 0 || !t.take(p) {
 		return false
 	}
-	close(t.waiting[p][0])
-	t.waiting[p] = t.waiting[p][1:]
+	queue, i := t.waiting[p], t.next(p)
+	close(queue[i].granted)
+	copy(queue[1:], queue[:i])
+	t.waiting[p] = queue[1:]
 	return true
+}
+
+// next picks who gets a turn: the one that has waited longest, but at every other turn of the last priority
+// the one that is nearest to the present.
+//
+// A commit costs more for a late user, who shares less work with others. Given equal parts of the cores, many
+// such users each get too little to gain on the log, and stay late for good. Once one has caught up, it
+// leaves most of its part to the next.
+func (t *turns) next(p priority) (index int) {
+	if p != priorityLong {
+		return 0
+	}
+	if t.nearestNext = !t.nearestNext; t.nearestNext {
+		return 0
+	}
+	for i, r := range t.waiting[p] {
+		if r.reached > t.waiting[p][index].reached {
+			index = i
+		}
+	}
+	return index
 }
 
 func (t *turns) queuedAt(p priority) int {

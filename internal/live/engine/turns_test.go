@@ -8,7 +8,7 @@ import (
 func TestHeldBackSubscriptionsLeaveTurnsToOtherWork(t *testing.T) {
 	turns := newTurns(3)
 	turns.holdBack(priorityNew, true)
-	turns.acquire(priorityNew, 0)
+	turns.acquire(priorityNew, 0, 0)
 	turns.takenAt[priorityNew] = clock() + time.Hour // The gap never passes.
 	if turns.take(priorityNew) || !turns.take(priorityResume) {
 		t.Error("a resume and no second subscription must get a turn")

@@ -134,7 +134,7 @@ func (w *shardWorker) handOver() {
 	s, sc := w.shard, w.scope
 	s.epoch.metrics.handOvers.Inc()
 	w.straggler = newRunner(sc, priorityLive)
-	w.straggler.pass = &w.pass
+	w.straggler.pass, w.straggler.catchingUp = &w.pass, true
 	w.straggler.repin(w.snapshot.Position()) // The shard's pin is earlier, so this cannot fail.
 	sc.finishing.Lock()
 	s.crew.mu.Lock()

@@ -62,7 +62,7 @@ func TestTheIndexesOfASegmentAreBounded(t *testing.T) {
 func TestTheLogKeepsWhatIsWantedWithinItsSpareBytes(t *testing.T) {
 	row, wanted, head := value.NewRow(value.Text(strings.Repeat("x", 1<<20))), lsn.Position(0), lsn.Position(0)
 	log := NewLog(Mark{}, time.Second)
-	log.Wanted, log.SpareBytes = func() lsn.Position { return wanted }, 4*segmentBytes
+	log.Wanted, log.SpareBytes = func(p lsn.Position) bool { return p > wanted }, 4*segmentBytes
 	add := func(commits, rows int) (oldest lsn.Position) {
 		for range commits {
 			head++

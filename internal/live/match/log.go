@@ -2,7 +2,6 @@ package match
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -38,9 +37,10 @@ const (
 type Log struct {
 	// Slabs, if set before the first Append, lets the log pack its older commits.
 	Slabs Slabs
-	// Wanted, if set, gives the least position that a reader may yet go on from. The commits after it
-	// stay beyond the retained time, while they are within SpareBytes. Only Append calls it.
-	Wanted     func() lsn.Position
+	// Wanted, if set, reports whether a reader may yet need a commit. Such commits stay beyond the retained
+	// time, while they are within SpareBytes. Append calls it with the log locked, just before it would drop
+	// one. So a reader that makes itself known and then finds its position in the log keeps it.
+	Wanted     func(lsn.Position) bool
 	SpareBytes int
 
 	retain time.Duration
@@ -81,18 +81,14 @@ func NewLog(start Mark, retain time.Duration) *Log {
 
 // Append adds commits, drops those that have grown old, and returns the oldest position left.
 func (l *Log) Append(commits []entry.Commit) lsn.Position {
-	wanted := lsn.Position(math.MaxUint64)
-	if l.Wanted != nil {
-		wanted = l.Wanted()
-	}
-	l.grow(commits, wanted)
+	l.grow(commits)
 	if l.Slabs != nil {
 		l.pack()
 	}
 	return l.oldest.Position
 }
 
-func (l *Log) grow(commits []entry.Commit, wanted lsn.Position) {
+func (l *Log) grow(commits []entry.Commit) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i := range commits {
@@ -103,7 +99,7 @@ func (l *Log) grow(commits []entry.Commit, wanted lsn.Position) {
 		l.segments[len(l.segments)-1].add(commits[i], l.head.Catalog)
 		l.head, l.lasts[len(l.lasts)-1] = MarkOf(&commits[i]), commits[i].Position
 	}
-	l.trim(wanted)
+	l.trim()
 	for len(commits) > 0 && len(l.segments) > 1 && l.lasts[0] <= commits[len(commits)-1].Floor {
 		l.dropOldest()
 	}
@@ -113,11 +109,11 @@ func (l *Log) grow(commits []entry.Commit, wanted lsn.Position) {
 	}
 }
 
-func (l *Log) trim(wanted lsn.Position) {
+func (l *Log) trim() {
 	for ; l.overdue < len(l.segments)-1 && l.head.ElapsedMicros-l.segments[l.overdue].last().ElapsedMicros > l.retain.Microseconds(); l.overdue++ {
 		l.overdueBytes += l.segments[l.overdue].bytes
 	}
-	for l.overdue > 0 && l.lasts[0] <= wanted {
+	for l.overdue > 0 && (l.Wanted == nil || !l.Wanted(l.lasts[0])) {
 		l.dropOldest()
 	}
 	if l.overdueBytes <= l.SpareBytes {

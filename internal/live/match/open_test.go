@@ -14,7 +14,7 @@ import (
 
 func TestTheLogKeepsWhatIsWantedBeyondItsSpareBytes(t *testing.T) {
 	log := NewLog(Mark{}, time.Second)
-	log.Wanted, log.SpareBytes = func() lsn.Position { return 0 }, segmentBytes
+	log.Wanted, log.SpareBytes = func(lsn.Position) bool { return true }, segmentBytes
 	changes := []entry.TableChange{{Change: entry.Change{New: value.NewRow(value.Text(strings.Repeat("x", 1<<20)))}}}
 	var wrong error
 	for at := lsn.Position(1); at <= 100; at++ {

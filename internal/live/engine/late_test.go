@@ -1,0 +1,175 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+)
+
+// fillSegments fills a few of the log's segments with changes that nobody watches, and gives the head.
+func (h *harness) fillSegments() lsn.Position {
+	h.commit(`INSERT INTO numbers SELECT generate_series(1, 1000)`)
+	h.commit(`UPDATE numbers SET n = -n`)
+	return h.commit(`DELETE FROM numbers`)
+}
+
+// gate is a connection whose steps with updates each wait until they are let through.
+type gate struct {
+	*sink
+	arrived, passed, opened chan struct{}
+}
+
+// openGated gives the client a connection behind a gate. It resumes the first subscription, if there is one.
+func (c *client) openGated() *gate {
+	c.mu.Lock()
+	c.sink = &sink{c}
+	g, options := &gate{c.sink, make(chan struct{}), make(chan struct{}), make(chan struct{})}, delivery.Options{}
+	if len(c.queries) > 0 {
+		resumed := delivery.Resumed{Subscription: c.queries[1], Holds: func(*delivery.Result) bool { return true }}
+		options.Resume = &delivery.Resume{History: c.history, Position: c.position, Subscriptions: []delivery.Resumed{resumed}}
+	}
+	c.mu.Unlock()
+	var err error
+	c.session, err = c.h.engine.Open(c.who, options, g)
+	testkit.Check(c.h.t, err)
+	return g
+}
+
+func (g *gate) Step(step *delivery.Step) {
+	if len(step.Updates) > 0 {
+		select {
+		case g.arrived <- struct{}{}:
+			<-g.passed
+		case <-g.opened:
+		}
+	}
+	g.sink.Step(step)
+}
+
+// during holds the next step up while it does something.
+func (g *gate) during(do func()) {
+	select {
+	case <-g.arrived:
+	case <-time.After(patience):
+		g.h.t.Fatal("no step came")
+	}
+	defer func() { g.passed <- struct{}{} }()
+	do()
+}
+
+func (g *gate) open() { close(g.opened) }
+
+// offline gives a client that has had the first result of myNotes, and has left.
+func (h *harness) offline(who delivery.Identity) *client {
+	c := h.connect(who)
+	c.subscribe(myNotes)
+	c.sync()
+	c.disconnect()
+	s := c.session.(*session)
+	h.eventually("the client has left", func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.closed && h.engine.current.Load().absent.count() == 0
+	})
+	return c
+}
+
+// wantAll is want for a client that must not be sent away.
+func (c *client) wantAll(want ...string) {
+	c.h.t.Helper()
+	c.h.eventually("the last step comes", func() bool { return c.refused() || len(c.eventsOf(1)) == len(want) })
+	if c.refused() {
+		c.h.t.Fatal("the client was sent away")
+	}
+	c.want(1, want...)
+}
+
+// In this model the log gains a commit at each turn, and a turn takes one user through a few. Equal
+// parts would leave each user further behind at every round.
+func TestLateUsersCatchUpOneAfterAnother(t *testing.T) {
+	const users, perTurn, mostTurns = 20, 8, 1_000_000
+	turns, head, starts := newTurns(1), lsn.Position(100), 0
+	turns.acquire(priorityLive, 0, 0)
+	wait := func(reached lsn.Position) {
+		turns.waiting[priorityLong] = append(turns.waiting[priorityLong], request{make(chan struct{}), reached})
+	}
+	wait(0) // A costly start, which never ends.
+	for range users {
+		wait(1)
+	}
+	for ; turns.queued() > 1; head++ {
+		if head > mostTurns {
+			t.Fatalf("%d users are still late", turns.queued()-1)
+		}
+		before := slices.Clone(turns.waiting[priorityLong])
+		turns.release(0, 0)
+		granted := before[slices.IndexFunc(before, func(r request) bool { return !slices.Contains(turns.waiting[priorityLong], r) })]
+		if granted.reached == 0 {
+			starts++
+			wait(0)
+		} else if granted.reached+perTurn < head {
+			wait(granted.reached + perTurn)
+		}
+	}
+	if starts < int(head)/(3*users) {
+		t.Errorf("other work had %d of %d turns", starts, head)
+	}
+}
+
+func TestALateUserWaitsForATurnWithItsPosition(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	turns := newTurns(1)
+	h.engine.turns = turns
+	c := h.offline(user(1))
+	h.commit(`INSERT INTO notes VALUES (2, 1)`)
+	head := h.fillSegments()
+	var taken <-chan struct{}
+	c.openGated().during(func() {
+		time.Sleep(resumeTime + timeSlice)
+		taken = turns.enqueue(h, priorityLive, 0)
+	})
+	<-taken
+	defer turns.release(0, 0)
+	h.eventually("the user waits", func() bool { return turns.queuedAt(priorityLong) == 1 })
+	turns.mu.Lock()
+	defer turns.mu.Unlock()
+	if reached := turns.waiting[priorityLong][0].reached; reached == 0 || reached >= head {
+		t.Errorf("it says that it has reached %s", reached)
+	}
+}
+
+func TestAReplayEndsWhenItsClientLeaves(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	c := h.offline(user(1))
+	h.commit(`INSERT INTO notes VALUES (2, 1)`)
+	h.fillSegments()
+	h.commit(`INSERT INTO notes VALUES (3, 1)`)
+	g := c.openGated()
+	g.during(c.session.Close)
+	g.open()
+	h.eventually("the window goes", func() bool { return h.windows() == 0 })
+	if steps := len(c.eventsOf(1)) - 1; steps != 1 {
+		t.Errorf("%d steps were made, of which the first was under way", steps)
+	}
+}
+
+func TestAResumeFromTheLogsTailKeepsItsCommits(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	c, retention := h.offline(user(1)), &h.engine.current.Load().retention
+	h.commit(`INSERT INTO notes VALUES (2, 1)`)
+	h.fillSegments()
+	h.commit(`INSERT INTO notes VALUES (3, 1)`)
+	g := c.openGated()
+	g.during(func() {
+		retention.mu.Lock()
+		retention.heads = nil // The history has passed on the node's clock too.
+		retention.mu.Unlock()
+		h.pass(2*time.Hour, 1)
+	})
+	g.open()
+	c.wantAll("initial 1", "update 1 2", "update 1 2 3")
+}
