@@ -38,10 +38,11 @@ func TestAnUpgradeFromEventTriggers(t *testing.T) {
 	upgradeFrom(t, "4179e3395bb2d7a9c76627d6fa6998382d9e2ac4", true)
 }
 
+const leaseInARow = "5b3f86966971c02ac67216119456ed217f49b2a7"
+
 func TestAnUpgradeFromALeaseInARow(t *testing.T) {
-	const released = "5b3f86966971c02ac67216119456ed217f49b2a7"
-	t.Run("superuser", func(t *testing.T) { upgradeFrom(t, released, true) })
-	t.Run("owner", func(t *testing.T) { upgradeFrom(t, released, false) })
+	t.Run("superuser", func(t *testing.T) { upgradeFrom(t, leaseInARow, true) })
+	t.Run("owner", func(t *testing.T) { upgradeFrom(t, leaseInARow, false) })
 }
 
 // upgradeFrom takes the changelog's steps: stop the nodes, run setup, and start the new nodes as the old ones were started.

@@ -91,6 +91,7 @@ func (st *Stream) keepTables(ctx context.Context) {
 		st.running.Go(func() { (&publisher{Source: s}).run(ctx, changes) })
 		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
 		st.repeat(ctx, "read the slot's cap", sweepEvery, s.checkCap)
+		st.repeat(ctx, "drop the slots on a former primary", sweepEvery, st.clearFormerPrimaries)
 	}
 }
 

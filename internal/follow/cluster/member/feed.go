@@ -124,7 +124,7 @@ func (m *Member) Ended(id uint64, err error) {
 		m.setAside()
 	case kind == Reopen:
 		m.spare = 0
-	case kind == Copy && errors.Is(err, ErrRefused):
+	case kind == Copy && errors.Is(err, ErrRefused) && !m.hadData:
 		m.host.Stop(err)
 	case kind == Copy:
 		m.logger.Error("copying the tables failed, and will be tried again", "error", err)

@@ -44,6 +44,30 @@ func TestDumpsRestore(t *testing.T) {
 	pgtest.Exec(t, first, "SELECT FROM public.notes")
 }
 
+func TestTheSetupIsUndoneBesideARestoredCopy(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	for prepared, want := range map[bool]string{true: "(0,0,0)", false: "(0,1,0)"} {
+		db, copied := server.NewDatabase(t), server.NewDatabase(t)
+		conn := pgtest.Connect(t, db)
+		install(t, db, Options{})
+		pgtest.Exec(t, copied, "DROP SCHEMA auth CASCADE")
+		server.Run(t, "pg_restore", "--dbname="+copied, server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", db)))
+		if prepared {
+			install(t, copied, Options{})
+		}
+		pgtest.Exec(t, db, "SELECT pg_create_logical_replication_slot('fanlight_any_1', 'pgoutput')")
+		if err := Undo(t.Context(), db); err != nil {
+			t.Fatal(err)
+		}
+		if got := queryText(t, conn, `SELECT ((SELECT count(*) FROM pg_replication_slots), count(*), count(*) FILTER (WHERE rolcanlogin))
+			FROM pg_roles WHERE rolname = 'fanlight_' || current_database()`); got != want {
+			t.Errorf("with the copy prepared %v, the slots, roles and logins number %s, want %s", prepared, got, want)
+		}
+		pgtest.Exec(t, install(t, db, Options{KeepPassword: true}), "SELECT FROM fanlight.control")
+	}
+}
+
 // witness fails if a superuser runs it.
 const witness = `CREATE FUNCTION witness() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
 	IF (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user) THEN RAISE 'ran as a superuser'; END IF;

@@ -53,6 +53,11 @@ func connect(ctx context.Context, ownerURL string) (*pgx.Conn, address, error) {
 		}
 		return conn.Exec(ctx, sql).Close()
 	}
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+		if notice.SeverityUnlocalized == "WARNING" {
+			slog.Warn(notice.Message)
+		}
+	}
 	maps.Copy(config.RuntimeParams, map[string]string{
 		"default_transaction_read_only": "off", "client_encoding": "UTF8", "statement_timeout": "0", "idle_session_timeout": "0",
 	})

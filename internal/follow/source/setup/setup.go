@@ -60,7 +60,7 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 		return "", fmt.Errorf("limiting the log that a slot keeps: %w", err)
 	}
 	var earlierRoles []string
-	if err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT rolname::text FROM pg_roles WHERE rolreplication)").Scan(&earlierRoles); err != nil {
+	if err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT rolname::text FROM pg_roles WHERE rolreplication AND rolcanlogin)").Scan(&earlierRoles); err != nil {
 		return "", err
 	}
 	if err := run(ctx, conn, script+UncappedScript(uncapped)); err != nil {

@@ -1,11 +1,6 @@
--- The lease of the node that reads the log, and its heartbeat. The table is unlogged, so that no publication
--- FOR ALL TABLES carries it, and clearing its old versions cancels no query on a standby. Nor may ANALYZE leave
--- old versions of its statistics, or VACUUM lock it.
-CREATE UNLOGGED TABLE IF NOT EXISTS fanlight.control (
-  id int PRIMARY KEY, version bigint NOT NULL, term bigint NOT NULL, beat bigint NOT NULL, document text NOT NULL)
-WITH (autovacuum_analyze_threshold = 2147483647, vacuum_truncate = off);
+-- The lease of the node that reads the log, and its heartbeat, are a row of fanlight.control.
 
--- What outlasts a crash or a failover, which empty the table. The sequence holds the term, which only nodes
+-- What outlasts a crash or a failover, which empty that table. The sequence holds the term, which only nodes
 -- may know. Its comment holds the version and the document.
 CREATE SEQUENCE IF NOT EXISTS fanlight.lease MINVALUE 0;
 
@@ -19,21 +14,41 @@ EXCEPTION WHEN OTHERS THEN
   RAISE WARNING 'Fanlight''s lease will not outlast a crash: %', SQLERRM;
 END $$;
 
+-- A row that a dump brings back gets no id, so it neither collides with the nodes' row nor stands in for it. Only a
+-- generated column can do that: it is left out of dumps, and a restore may disable triggers. The function is called
+-- immutable for that column's sake, which no update computes again.
+CREATE OR REPLACE FUNCTION fanlight.control_id() RETURNS int LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN CASE WHEN current_setting('fanlight.restoring_control', true) = 'on' THEN 1 END;
+END $$;
+
+-- The table is unlogged, so that no publication FOR ALL TABLES carries it, and clearing its old versions cancels no
+-- query on a standby. Nor may ANALYZE leave old versions of its statistics, or VACUUM lock it.
+CREATE UNLOGGED TABLE IF NOT EXISTS fanlight.control (
+  id int GENERATED ALWAYS AS (fanlight.control_id()) STORED CONSTRAINT control_pkey UNIQUE,
+  version bigint NOT NULL, term bigint NOT NULL, beat bigint NOT NULL, document text NOT NULL)
+WITH (autovacuum_analyze_threshold = 2147483647, vacuum_truncate = off);
+
 -- It names the key, so that it fails on a table that a restore has yet to fill.
 CREATE OR REPLACE FUNCTION fanlight.restore_control() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  INSERT INTO fanlight.control
-  SELECT 1, coalesce(int8in(textout(kept[1])), 0), last_value, 0, coalesce(kept[2], '')
+  PERFORM set_config('fanlight.restoring_control', 'on', true);
+  INSERT INTO fanlight.control (version, term, beat, document)
+  SELECT coalesce(int8in(textout(kept[1])), 0), last_value, 0, coalesce(kept[2], '')
   FROM fanlight.lease, regexp_match(obj_description('fanlight.lease'::regclass, 'pg_class'), '^([0-9]+) (.*)$') kept
   ON CONFLICT (id) DO NOTHING;
+  PERFORM set_config('fanlight.restoring_control', '', true);
+  DELETE FROM fanlight.control WHERE id IS NULL;
 END $$;
 
--- Earlier releases logged the table.
+-- Earlier releases logged the table, and gave it a plain key.
 DO $$
 BEGIN
   IF (SELECT relpersistence = 'p' FROM pg_class WHERE oid = 'fanlight.control'::regclass) THEN
-    ALTER TABLE fanlight.control SET UNLOGGED, SET (autovacuum_analyze_threshold = 2147483647, vacuum_truncate = off);
+    SET LOCAL fanlight.restoring_control = on;
+    ALTER TABLE fanlight.control SET UNLOGGED, SET (autovacuum_analyze_threshold = 2147483647, vacuum_truncate = off), DROP id;
+    ALTER TABLE fanlight.control ADD id int GENERATED ALWAYS AS (fanlight.control_id()) STORED CONSTRAINT control_pkey UNIQUE;
     PERFORM fanlight.keep_control(version, term, document) FROM fanlight.control;
   END IF;
   PERFORM fanlight.restore_control();

@@ -1,3 +1,9 @@
+CREATE OR REPLACE FUNCTION fanlight.revoke_access(grantees text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM fanlight.run(format('REVOKE ALL ON %s fanlight FROM %s', objects, grantees))
+  FROM unnest('{SCHEMA,ALL TABLES IN SCHEMA,ALL SEQUENCES IN SCHEMA,ALL FUNCTIONS IN SCHEMA}'::text[]) objects;
+END $$;
+
 -- The role that nodes log in as. It reads rows unfiltered, since nodes apply the policies themselves. If
 -- this login may not make such a role, nodes use this login. They get no grant on each table, because
 -- that would fail a GRANT of the application's that came at the same moment.
@@ -7,6 +13,7 @@ DECLARE
 BEGIN
   -- A renamed database keeps its role. A copy of another database gets its own.
   IF engine IS NULL OR engine IN (SELECT ('fanlight_' || datname)::name FROM pg_database) OR engine NOT IN (SELECT rolname FROM pg_roles) THEN
+    PERFORM fanlight.revoke_access(quote_ident(rolname)) FROM pg_roles WHERE rolname = engine AND rolname <> ('fanlight_' || current_database())::name;
     engine := 'fanlight_' || current_database();
   END IF;
   IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = engine) THEN
@@ -14,6 +21,8 @@ BEGIN
     EXECUTE format('CREATE ROLE %I LOGIN REPLICATION BYPASSRLS CONNECTION LIMIT 6', engine);
   ELSIF NOT (SELECT rolreplication AND rolbypassrls FROM pg_roles WHERE rolname = engine) THEN
     RAISE duplicate_object USING MESSAGE = format('the role %s lacks REPLICATION or BYPASSRLS: if it is not Fanlight''s, rename it', engine);
+  ELSIF NOT (SELECT rolcanlogin FROM pg_roles WHERE rolname = engine) THEN
+    EXECUTE format('ALTER ROLE %I LOGIN', engine);
   END IF;
   IF NOT pg_has_role(engine, 'pg_read_all_data', 'USAGE') THEN
     EXECUTE format('GRANT pg_read_all_data TO %I', engine);
@@ -26,26 +35,27 @@ EXCEPTION WHEN insufficient_privilege THEN
   PERFORM fanlight.set_option('engine', '{}');
 END $$;
 
+-- A dump drops only the functions that it has, and then the schema. So those of the options are there from the start.
+SELECT FROM unnest('{roles,left_out,uncapped}'::text[]) name, fanlight.set_option(name, fanlight.option(name));
+
 -- Nobody else may use the schema, whatever default privileges the database has. The database's owner may
--- read the tables, because pg_dump fails without that.
-DO $$
+-- read the tables, because pg_dump fails without that. Nodes call it after a restore that left out privileges.
+CREATE OR REPLACE FUNCTION fanlight.grant_access() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
 DECLARE
   engine name := (fanlight.option('engine'))[1];
-  others text := (SELECT concat_ws(', ', 'PUBLIC', string_agg(DISTINCT grantee::regrole::text, ', '))
-                  FROM pg_default_acl, aclexplode(defaclacl) WHERE grantee NOT IN (0, fanlight.publisher()));
 BEGIN
-  EXECUTE format('REVOKE ALL ON SCHEMA fanlight FROM %s', others);
-  EXECUTE format('REVOKE ALL ON ALL TABLES IN SCHEMA fanlight FROM %s', others);
-  EXECUTE format('REVOKE ALL ON ALL SEQUENCES IN SCHEMA fanlight FROM %s', others);
-  EXECUTE format('REVOKE ALL ON ALL FUNCTIONS IN SCHEMA fanlight FROM %s', others);
-  GRANT USAGE ON SCHEMA fanlight TO pg_database_owner;
-  GRANT SELECT ON ALL TABLES IN SCHEMA fanlight TO pg_database_owner;
-  GRANT SELECT ON ALL SEQUENCES IN SCHEMA fanlight TO pg_database_owner;
+  PERFORM fanlight.revoke_access((SELECT concat_ws(', ', 'PUBLIC', string_agg(DISTINCT grantee::regrole::text, ', '))
+    FROM pg_default_acl, aclexplode(defaclacl) WHERE grantee NOT IN (0, fanlight.publisher())));
+  PERFORM fanlight.run('GRANT USAGE ON SCHEMA fanlight TO pg_database_owner;
+    GRANT SELECT ON ALL TABLES IN SCHEMA fanlight TO pg_database_owner;
+    GRANT SELECT ON ALL SEQUENCES IN SCHEMA fanlight TO pg_database_owner');
   IF engine IS NOT NULL THEN
-    EXECUTE format('GRANT UPDATE ON fanlight.control TO %I', engine);
-    EXECUTE format('GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fanlight TO %I', engine);
+    PERFORM fanlight.run(format('GRANT UPDATE ON fanlight.control TO %1$I; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fanlight TO %1$I', engine));
   END IF;
 END $$;
+
+SELECT FROM fanlight.grant_access();
 
 -- Nodes call built-in functions, also through operators and casts, which a hardened database keeps from PUBLIC.
 -- Their role gets back those that everyone had at first, apart from the ones that write large objects.

@@ -10,7 +10,7 @@ END $$;
 
 CREATE OR REPLACE FUNCTION fanlight.set_option(option_name text, list text[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF fanlight.option(option_name) <> list THEN
+  IF fanlight.option(option_name) <> list OR to_regproc(format('fanlight.%I', 'option_' || option_name)) IS NULL THEN
     PERFORM fanlight.run(format('CREATE OR REPLACE FUNCTION fanlight.%I() RETURNS pg_catalog.jsonb LANGUAGE sql AS %L', 'option_' || option_name,
       'SELECT $list$' || replace(concat(to_jsonb(list)), '$', '\u0024') || '$list$::pg_catalog.jsonb'));
   END IF;

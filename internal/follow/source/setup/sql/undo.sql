@@ -27,7 +27,12 @@ BEGIN
     FOR builtin IN SELECT p.oid FROM pg_proc p, aclexplode(proacl) WHERE p.oid < 16384 AND pg_get_userbyid(grantee) = engine LOOP
       EXECUTE format('REVOKE ALL ON FUNCTION %s FROM %I', builtin, engine);
     END LOOP;
-    EXECUTE format('DROP ROLE %I', engine);
+    BEGIN
+      EXECUTE format('DROP ROLE %I', engine);
+    EXCEPTION WHEN dependent_objects_still_exist THEN
+      EXECUTE format('ALTER ROLE %1$I NOLOGIN PASSWORD NULL; REVOKE pg_read_all_data FROM %1$I', engine);
+      RAISE WARNING 'the role % stays, without a login, because it has privileges elsewhere, as in a restored copy of this database', engine;
+    END;
   END IF;
   SET LOCAL ROLE NONE;
   PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots

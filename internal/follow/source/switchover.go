@@ -1,0 +1,85 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+)
+
+// dropLeftSlots drops nothing on a server that has been promoted meanwhile. No node reads a standby's log.
+var dropLeftSlots = `SET search_path = pg_catalog; SET ROLE NONE;
+	SELECT slot_name, pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+	WHERE pg_is_in_recovery() AND database = current_database() AND NOT active AND slot_name ~ '` + clusterSlot.String() + "'"
+
+// clearFormerPrimaries drops the slots that a switchover has left on the URL's other servers. Such a slot
+// keeps that server's log for good, and through its feedback it keeps VACUUM from working on the primary.
+func (st *Stream) clearFormerPrimaries(ctx context.Context, _ uint64) error {
+	config, err := pgx.ParseConfig(st.source.config.URL)
+	if err == nil {
+		err = setup.CleanLogin(&config.Config)
+	}
+	if err != nil {
+		return err
+	}
+	config.Password, config.ValidateConnect = st.source.pool.Config().ConnConfig.Password, nil
+	servers := serversOf(&config.Config)
+	for _, server := range servers {
+		if len(servers) > 1 && !listensAt(ctx, server, st.conn.Conn.RemoteAddr()) {
+			err = errors.Join(err, clearStandby(ctx, server))
+		}
+	}
+	return err
+}
+
+// serversOf gives a configuration for each host and port that one lists.
+func serversOf(all *pgconn.Config) (servers []*pgconn.Config) {
+	for _, way := range slices.Insert(slices.Clone(all.Fallbacks), 0, &pgconn.FallbackConfig{Host: all.Host, Port: all.Port, TLSConfig: all.TLSConfig}) {
+		if i := slices.IndexFunc(servers, func(c *pgconn.Config) bool { return c.Host == way.Host && c.Port == way.Port }); i >= 0 {
+			servers[i].Fallbacks = append(servers[i].Fallbacks, way)
+			continue
+		}
+		one := all.Copy()
+		one.Host, one.Port, one.TLSConfig, one.Fallbacks = way.Host, way.Port, way.TLSConfig, nil
+		servers = append(servers, one)
+	}
+	return servers
+}
+
+// listensAt spares the primary a connection beyond those that the cluster may have.
+func listensAt(ctx context.Context, server *pgconn.Config, at net.Addr) bool {
+	if network, path := pgconn.NetworkAddress(server.Host, server.Port); network == "unix" {
+		return path == at.String()
+	}
+	hosts, _ := server.LookupFunc(ctx, server.Host) // Then the login fails too.
+	return slices.ContainsFunc(hosts, func(host string) bool { return net.JoinHostPort(host, strconv.Itoa(int(server.Port))) == at.String() })
+}
+
+func clearStandby(ctx context.Context, server *pgconn.Config) error {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	conn, err := pgconn.ConnectConfig(ctx, server)
+	if err != nil {
+		slog.Debug("a server in the database's URL takes no login", "host", server.Host, "error", err)
+		return nil
+	}
+	defer conn.Close(ctx)
+	if conn.ParameterStatus("in_hot_standby") != "on" {
+		return nil
+	}
+	results, err := conn.Exec(ctx, dropLeftSlots).ReadAll()
+	if err != nil {
+		return err
+	}
+	for _, row := range results[len(results)-1].Rows {
+		slog.Info("dropped a slot that was left on a former primary", "host", server.Host, "slot", string(row[0]))
+	}
+	return nil
+}

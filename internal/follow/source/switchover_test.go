@@ -1,0 +1,52 @@
+package source
+
+import (
+	"errors"
+	"net/url"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+)
+
+func TestASlotIsNotLeftOnAFormerPrimary(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	engine := must(url.Parse(m.engineURL))(t)
+	password, _ := engine.User.Password()
+	former, unrelated := pgtest.Start(t), pgtest.Start(t)
+	all := *engine
+	for _, server := range []*pgtest.Server{former, unrelated} {
+		pgtest.Exec(t, server.URL(), "CREATE ROLE "+engine.User.Username()+" LOGIN REPLICATION PASSWORD '"+password+"'")
+		pgtest.Exec(t, server.URL(), "SELECT pg_create_logical_replication_slot(unnest('{fanlight_postgres_1,warehouse_1}'::name[]), 'pgoutput')")
+		all.Host += "," + must(url.Parse(server.URL()))(t).Host
+	}
+	former.WriteFile(t, "data/standby.signal", nil)
+	former.Restart(t)
+	slots := func(server *pgtest.Server) (names string) {
+		conn := pgtest.Connect(t, server.URL())
+		defer conn.Close(t.Context())
+		check(t, conn.QueryRow(t.Context(), "SELECT string_agg(slot_name, ' ' ORDER BY slot_name) FROM pg_replication_slots").Scan(&names))
+		return names
+	}
+
+	m.copy()
+	check(t, m.connect())
+	check(t, m.stream.clearFormerPrimaries(t.Context(), 0))
+	var unlisted error
+	if slots(former) != "warehouse_1" {
+		unlisted = errors.New("a server that the URL does not list keeps its slot")
+	}
+	testkit.KnownBug(t, "slot-on-former-primary", unlisted)
+
+	m.stream.Close()
+	m.source.Close()
+	m.source = open(t, Config{URL: all.String()})
+	m.beat = must(m.source.Seize(t.Context(), must(m.source.Control(t.Context()))(t), 8, "second"))(t).Beat
+	check(t, m.source.widen(t.Context()))
+	check(t, m.connect())
+	eventually(t, "the standby to lose Fanlight's slot", func() bool { return slots(former) == "warehouse_1" })
+	check(t, m.stream.clearFormerPrimaries(t.Context(), 0))
+	wantEqual(t, "the slots of a server that is no standby", slots(unrelated), "fanlight_postgres_1 warehouse_1")
+	m.verify()
+}

@@ -1,0 +1,11 @@
+# The setup could not be undone beside a restored copy
+
+**How it showed.** A tester (a model) of the operator's tools found it. With a dump restored as another database of the same server, `setup --undo` failed at `DROP ROLE`, and the slot went on keeping log.
+
+**Cause.** The copy has the dump's grants to the original's role.
+
+**Fix.** A setup in the copy revokes them. If the role still has privileges elsewhere, undoing takes away its login, password and `pg_read_all_data`, warns, and does the rest. A later setup gives it a login again.
+
+**Cost.** None.
+
+**Test.** `TestTheSetupIsUndoneBesideARestoredCopy`.
