@@ -68,6 +68,32 @@ func TestTheSetupIsUndoneBesideARestoredCopy(t *testing.T) {
 	}
 }
 
+// The original has been renamed, so its role's name is no database's.
+func TestEachCopyGetsARoleOfItsOwn(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db := server.NewDatabase(t)
+	first := install(t, db, Options{})
+	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", db))
+	pgtest.Exec(t, server.URL(), "ALTER DATABASE test1 RENAME TO live")
+	restore := func() string {
+		copied := server.NewDatabase(t)
+		pgtest.Exec(t, copied, "DROP SCHEMA auth CASCADE")
+		server.Run(t, "pg_restore", "--dbname="+copied, dump)
+		return copied
+	}
+	prepared, undone := restore(), restore()
+	for want, owner := range map[string]string{"fanlight_test2": prepared, "fanlight_test1": strings.Replace(db, "/test1", "/live", 1)} {
+		if got := install(t, owner, Options{KeepPassword: true}); !strings.Contains(got, "//"+want) {
+			t.Errorf("the setup printed %s, want the role %s", got, want)
+		}
+	}
+	if err := Undo(t.Context(), undone); err != nil {
+		t.Error(err)
+	}
+	pgtest.Exec(t, strings.Replace(first, "/test1", "/live", 1), "SELECT FROM fanlight.control")
+}
+
 // witness fails if a superuser runs it.
 const witness = `CREATE FUNCTION witness() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
 	IF (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user) THEN RAISE 'ran as a superuser'; END IF;

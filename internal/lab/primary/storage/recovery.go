@@ -14,7 +14,7 @@ import (
 // cutFile keeps the bytes that recovery last cut off the log.
 const cutFile = "cut-tail"
 
-// checkTail runs before the log is opened, and fails if that would cut off records that were synced.
+// checkTail runs before the log is opened, and fails if that would cut off records that were synced. It needs the checkpoint.
 func (s *Storage) checkTail() error {
 	tail, err := changelog.ReadTail(s.dir)
 	if err != nil {
@@ -29,10 +29,12 @@ func (s *Storage) checkTail() error {
 	}
 	switch {
 	case lost && tail.File == "":
-		return fmt.Errorf("%w: the log's files are missing. Restore the directory from a backup", changelog.ErrCorrupt)
+		return fmt.Errorf("%w: the log's files are missing", changelog.ErrCorrupt)
+	case s.Tables.Head() > max(tail.Head, firstPosition): // No cut would leave a log that goes on from there.
+		return fmt.Errorf("%w: the log is readable up to %s, and the checkpoint is at %s", changelog.ErrCorrupt, tail.Head, s.Tables.Head())
 	case lost:
-		return fmt.Errorf("%w: %s is unreadable from byte %d on, and commits after %s were confirmed. Restore the directory from a backup. "+
-			"To give those commits up instead, truncate the file to %[3]d bytes and remove the file %[5]q",
+		return fmt.Errorf("%w: %s is unreadable from byte %d on, and commits after %s were confirmed "+
+			"(to give those up, copy the directory, truncate the file to %[3]d bytes and remove the file %[5]q)",
 			changelog.ErrCorrupt, tail.File, tail.Offset, tail.Head, slotsFile)
 	case len(tail.Bytes) == 0:
 		return nil
@@ -46,9 +48,6 @@ func (s *Storage) checkTail() error {
 }
 
 func (s *Storage) recover() error {
-	if err := s.loadCheckpoint(); err != nil {
-		return fmt.Errorf("reading the checkpoint: %w", err)
-	}
 	skipped, err := s.replay()
 	if err != nil {
 		return fmt.Errorf("replaying the log: %w", err)
@@ -62,9 +61,6 @@ func (s *Storage) recover() error {
 // replay skips a commit that does not apply. It cannot have been confirmed, as that follows its
 // being applied, but it may have been streamed.
 func (s *Storage) replay() (skipped bool, _ error) {
-	if _, head := s.log.Bounds(); head < s.Tables.Head() {
-		return false, fmt.Errorf("%w: the log ends at %s, before the checkpoint at %s", changelog.ErrCorrupt, head, s.Tables.Head())
-	}
 	reader := transactionReader{records: s.log.Read(max(s.Tables.Head(), firstPosition))}
 	defer reader.records.Close()
 	lastID := s.lastID()

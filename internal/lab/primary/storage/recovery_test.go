@@ -96,12 +96,19 @@ func TestDamageToSyncedRecordsIsRefused(t *testing.T) {
 		stopped bool
 		// flip counts bytes back from the log's end.
 		flip int64
-	}{"amid the log, after a kill": {false, 500}, "in the last commit, after a stop": {true, 1}} {
+		// checkpointed puts the damage before a checkpoint, where no cut can mend it.
+		checkpointed bool
+	}{"amid the log, after a kill": {false, 500, false}, "in the last commit, after a stop": {true, 1, false}, "before a checkpoint": {true, 500, true}} {
 		t.Run(name, func(t *testing.T) {
 			dir := vfs.NewMemory()
 			s := withSlot(t, dir)
 			for i := range 30 {
 				must(s.Commit(inserts(i, 1), nil, nil))
+			}
+			if test.checkpointed {
+				if err := s.Checkpoint(); err != nil {
+					t.Fatal(err)
+				}
 			}
 			if test.stopped {
 				s.Close()
@@ -111,7 +118,8 @@ func TestDamageToSyncedRecordsIsRefused(t *testing.T) {
 			file, flipped := must(dir.Open(tail.File)), []byte{0}
 			must(file.ReadAt(flipped, tail.Offset-test.flip))
 			must(file.WriteAt([]byte{flipped[0] ^ 1}, tail.Offset-test.flip))
-			if _, err := Open(dir, Options{}); !errors.Is(err, changelog.ErrCorrupt) {
+			_, err := Open(dir, Options{})
+			if !errors.Is(err, changelog.ErrCorrupt) || !strings.Contains(err.Error(), "backup") || strings.Contains(err.Error(), "truncate") == test.checkpointed {
 				t.Fatalf("got %v", err)
 			}
 			must(file.WriteAt(flipped, tail.Offset-test.flip))

@@ -74,7 +74,12 @@ type Storage struct {
 var ErrClosed = errors.New("the database has shut down")
 
 // Open recovers the database in a directory. In an empty one the tables have no catalog yet.
-func Open(dir vfs.Dir, options Options) (*Storage, error) {
+func Open(dir vfs.Dir, options Options) (_ *Storage, err error) {
+	defer func() {
+		if errors.Is(err, changelog.ErrCorrupt) {
+			err = fmt.Errorf("%w. Restore the directory from a backup if you can", err)
+		}
+	}()
 	if err := changelog.CheckForStandIn(dir); err != nil {
 		return nil, fmt.Errorf("checking the directory: %w", err)
 	}
@@ -83,9 +88,11 @@ func Open(dir vfs.Dir, options Options) (*Storage, error) {
 	options.CheckpointBytes = cmp.Or(options.CheckpointBytes, DefaultCheckpointBytes)
 	s := &Storage{dir: dir, options: options, aheads: aheads{grown: make(chan struct{})}}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
-	err := s.Slots.load(s)
-	if err != nil {
+	if err := s.Slots.load(s); err != nil {
 		return nil, fmt.Errorf("reading the slots: %w", err)
+	}
+	if err := s.loadCheckpoint(); err != nil {
+		return nil, fmt.Errorf("reading the checkpoint: %w", err)
 	}
 	if err := s.checkTail(); err != nil {
 		return nil, fmt.Errorf("opening the log: %w", err)

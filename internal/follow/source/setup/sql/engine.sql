@@ -10,9 +10,12 @@ END $$;
 DO $$
 DECLARE
   engine name := coalesce((fanlight.option('engine'))[1], nullif(current_setting('fanlight.engine', true), ''));
+  here oid := (SELECT oid FROM pg_database WHERE datname = current_database());
 BEGIN
-  -- A renamed database keeps its role. A copy of another database gets its own.
-  IF engine IS NULL OR engine IN (SELECT ('fanlight_' || datname)::name FROM pg_database) OR engine NOT IN (SELECT rolname FROM pg_roles) THEN
+  -- A renamed database keeps its role. A copy gets its own if the role is another database's, by its name or by its privileges.
+  IF engine IS NULL OR engine IN (SELECT ('fanlight_' || datname)::name FROM pg_database) OR engine NOT IN (SELECT rolname FROM pg_roles)
+    OR (fanlight.option('home'))[1] <> concat(here) AND EXISTS (
+      SELECT FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid AND refclassid = 'pg_authid'::regclass WHERE rolname = engine AND dbid NOT IN (0, here)) THEN
     PERFORM fanlight.revoke_access(quote_ident(rolname)) FROM pg_roles WHERE rolname = engine AND rolname <> ('fanlight_' || current_database())::name;
     engine := 'fanlight_' || current_database();
   END IF;
@@ -30,13 +33,13 @@ BEGIN
   IF NOT has_database_privilege(engine, current_database(), 'CONNECT') THEN
     PERFORM fanlight.run(format('GRANT CONNECT ON DATABASE %I TO %I', current_database(), engine));
   END IF;
-  PERFORM fanlight.set_option('engine', ARRAY[engine]);
+  PERFORM fanlight.set_option('engine', ARRAY[engine]), fanlight.set_option('home', ARRAY[concat(here)]);
 EXCEPTION WHEN insufficient_privilege THEN
   PERFORM fanlight.set_option('engine', '{}');
 END $$;
 
 -- A dump drops only the functions that it has, and then the schema. So those of the options are there from the start.
-SELECT FROM unnest('{roles,left_out,uncapped}'::text[]) name, fanlight.set_option(name, fanlight.option(name));
+SELECT FROM unnest('{roles,left_out,uncapped,home}'::text[]) name, fanlight.set_option(name, fanlight.option(name));
 
 -- Nobody else may use the schema, whatever default privileges the database has. The database's owner may
 -- read the tables, because pg_dump fails without that. Nodes call it after a restore that left out privileges.

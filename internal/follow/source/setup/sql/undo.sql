@@ -2,6 +2,7 @@
 DO $$
 DECLARE
   engine name;
+  copied boolean;
   builtin regprocedure;
   acting text := current_setting('role');
 BEGIN
@@ -11,6 +12,7 @@ BEGIN
   END IF;
   IF to_regproc('fanlight.option') IS NOT NULL THEN
     engine := (fanlight.option('engine'))[1];
+    copied := (fanlight.option('home'))[1] <> (SELECT concat(oid) FROM pg_database WHERE datname = current_database());
   END IF;
   engine := coalesce(engine, nullif(current_setting('fanlight.engine', true), ''));
   -- A role that the login sets by default has no right to its sessions or to slots.
@@ -30,8 +32,10 @@ BEGIN
     BEGIN
       EXECUTE format('DROP ROLE %I', engine);
     EXCEPTION WHEN dependent_objects_still_exist THEN
-      EXECUTE format('ALTER ROLE %1$I NOLOGIN PASSWORD NULL; REVOKE pg_read_all_data FROM %1$I', engine);
-      RAISE WARNING 'the role % stays, without a login, because it has privileges elsewhere, as in a restored copy of this database', engine;
+      IF copied IS NOT TRUE THEN
+        EXECUTE format('ALTER ROLE %1$I NOLOGIN PASSWORD NULL; REVOKE pg_read_all_data FROM %1$I', engine);
+        RAISE WARNING 'the role % stays, without a login, because it has privileges elsewhere, as in a restored copy of this database', engine;
+      END IF;
     END;
   END IF;
   SET LOCAL ROLE NONE;
