@@ -67,3 +67,22 @@ func TestChangesThatCancelOutAreCoveredByAPosition(t *testing.T) {
 		})
 	}
 }
+
+func TestAMigrationFailsOneQueryWhileALargeResultIsHeldBack(t *testing.T) {
+	h := newNotes(t, time.Hour, `INSERT INTO numbers SELECT generate_series(1, 9000)`, `UPDATE notes SET tier = 1`)
+	c, holding := h.connectHeldBack(user(1))
+	c.subscribe(`SELECT n FROM numbers ORDER BY n`)
+	c.subscribe(`SELECT 1 / tier FROM notes`)
+	holding.Store(true)
+	first := h.commit(`DELETE FROM numbers WHERE n = 1`)
+	h.commit(`DELETE FROM numbers WHERE n = 2`)
+	migration := h.commit(`ALTER TABLE numbers ADD square int`, `DELETE FROM numbers WHERE n = 3`, `UPDATE notes SET tier = 0`)
+	h.eventually("the step comes", func() bool { return len(c.eventsOf(2)) == 2 })
+	if end := c.eventsOf(2)[1]; end.kind != "22012" || end.position != migration {
+		t.Errorf("the failing query got %s at %v", end.kind, end.position)
+	}
+	events := c.eventsOf(1)
+	if e := events[len(events)-1]; len(events) != 2 || e.first != first || e.position != migration || len(e.rows) != 8997 {
+		t.Errorf("event %d spans %v to %v and leaves %d rows", len(events), e.first, e.position, len(e.rows))
+	}
+}

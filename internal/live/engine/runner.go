@@ -215,7 +215,7 @@ func (r *runner) apply(c *entry.Commit) {
 		return
 	}
 	sc.at = match.MarkOf(c)
-	sc.send(sc.at)
+	sc.send(sc.at, r.pause)
 }
 
 // drive has the runner work on another scope, which nothing else drives.

@@ -150,15 +150,15 @@ func (sc *scope) advance(p *window.Pass, c *entry.Commit) {
 			sc.end(v.subscriptions[0], outcome.Err)
 		}
 	}
-	for _, s := range sc.sessions {
-		if s.mergeWork > maxPromptMerge && len(s.step.Ends) > 0 {
-			s.addMerged(p.Pause)
-		}
-	}
 }
 
-// send queues each session's step on its sink.
-func (sc *scope) send(at match.Mark) {
+// send queues each session's step on its sink. It may pause, so each subscription must have its window or be parked.
+func (sc *scope) send(at match.Mark, pause func()) {
+	for _, s := range sc.sessions {
+		if s.mergeWork > maxPromptMerge {
+			s.prepare(pause)
+		}
+	}
 	for _, s := range sc.sessions {
 		s.send(sc.epoch.history, at)
 	}

@@ -105,7 +105,7 @@ func (s *shard) flushLater(sc *scope) {
 func (w *shardWorker) step(sc *scope, c *entry.Commit) bool {
 	w.scope, w.snapshot, w.pass.NowMicros = sc, w.shard.pin.At(c.Position), c.NowMicros
 	sc.advance(&w.pass, c)
-	sc.send(match.MarkOf(c))
+	sc.send(match.MarkOf(c), w.pass.Pause)
 	if w.straggler == nil {
 		return true
 	}
