@@ -33,7 +33,9 @@ type Config struct {
 	// RefreshToken, if set, gives a new token: before the current one expires, and when a node has
 	// refused it. After an error it is called again. Without it, an expired token ends the client.
 	RefreshToken func(context.Context) (string, error)
-	// Merge lets one step cover several commits, which suits slow links and very hot results.
+	// Merge lets one step cover several commits. It saved 28% of the packets and 21% of the bytes, and no CPU. It is off
+	// because it hides single commits and made the p99 four times as long. Turn it on for a slow link or a very hot
+	// result. See journal/merge.md.
 	Merge bool
 	// TLS configures wss:// connections. Nil means the defaults of crypto/tls. Without a
 	// ClientSessionCache, the client resumes its last session on whichever node it goes to.

@@ -25,20 +25,28 @@ type benchCommand struct {
 	WarmUp   time.Duration `default:"3s" help:"How long the whole load runs before that."`
 	TPS      float64       `name:"tps" placeholder:"N" help:"Transactions a second, in place of the size's own."`
 	Users    int           `placeholder:"N" help:"Sign in only this many of the users, drawn at random."`
-	Merge    bool          `env:"FANLIGHT_BENCH_MERGE" help:"Have every connection ask for merged steps."`
-	AtOnce   bool          `help:"Sign all users in at the same moment."`
-	Set      []string      `placeholder:"NAME=N" help:"Replace variables of the size."`
-	With     []string      `type:"existingdir" placeholder:"DIR" help:"Add these folders' tables, subscriptions and timed transactions."`
-	Timeline string        `type:"path" placeholder:"FILE" help:"Write each second's figures here, by node and by worker, as lines of JSON."`
-	Seed     uint64        `placeholder:"N" help:"The seed of all random draws. By default it is fresh."`
-	JSON     bool          `help:"Print the figures as one line of JSON."`
+	// Merge shows what merging gains a workload. On Tallyhouse that was 28% of the packets and 21% of the bytes, for four
+	// times the p99. It is off because it is off in clients. Turn it on if yours ask for it. See journal/merge.md.
+	Merge bool `env:"FANLIGHT_BENCH_MERGE" help:"Have every connection ask for merged steps."`
+	// AtOnce shows how a cluster takes a storm of sign-ins, and has no gain to measure. It is off because a storm is not
+	// the steady load. Turn it on to rehearse the end of an outage. See journal/storms.md.
+	AtOnce   bool     `help:"Sign all users in at the same moment."`
+	Set      []string `placeholder:"NAME=N" help:"Replace variables of the size."`
+	With     []string `type:"existingdir" placeholder:"DIR" help:"Add these folders' tables, subscriptions and timed transactions."`
+	Timeline string   `type:"path" placeholder:"FILE" help:"Write each second's figures here, by node and by worker, as lines of JSON."`
+	Seed     uint64   `placeholder:"N" help:"The seed of all random draws. By default it is fresh."`
+	// JSON gives output that a program can read, so turn it on in scripts. It is off because people read the usual form.
+	// It gains nothing that was measured, and has no journal entry.
+	JSON bool `help:"Print the figures as one line of JSON."`
 
-	Nodes     int           `group:"A cluster of its own" default:"3" help:"How many nodes to start."`
-	NodeCores int           `group:"A cluster of its own" placeholder:"N" help:"How many cores each node may use. By default, all."`
-	DB        string        `group:"A cluster of its own" placeholder:"URL" env:"FANLIGHT_BENCH_DB" help:"Use this database, as a superuser, in place of a stand-in. The workload's tables stay in it."`
-	Dir       string        `group:"A cluster of its own" placeholder:"DIR" env:"FANLIGHT_BENCH_DIR" help:"Keep the data and the logs here. A later run then needs no seeding."`
-	TLS       bool          `group:"A cluster of its own" help:"Serve the clients over TLS."`
-	Fault     []bench.Fault `group:"A cluster of its own" placeholder:"ACTION:NODE@TIME[+LENGTH]" help:"Kill, pause or stop the reader, a follower or a named node during the measurement, and bring it back after LENGTH."`
+	Nodes     int    `group:"A cluster of its own" default:"3" help:"How many nodes to start."`
+	NodeCores int    `group:"A cluster of its own" placeholder:"N" help:"How many cores each node may use. By default, all."`
+	DB        string `group:"A cluster of its own" placeholder:"URL" env:"FANLIGHT_BENCH_DB" help:"Use this database, as a superuser, in place of a stand-in. The workload's tables stay in it."`
+	Dir       string `group:"A cluster of its own" placeholder:"DIR" env:"FANLIGHT_BENCH_DIR" help:"Keep the data and the logs here. A later run then needs no seeding."`
+	// TLS puts its cost into the figures: a write took 12.1 to 12.8 µs with it, and 9.6 to 10.0 without. It is off because
+	// it is off in nodes. Turn it on if your nodes end TLS themselves. See journal/socket-writes.md.
+	TLS   bool          `group:"A cluster of its own" help:"Serve the clients over TLS."`
+	Fault []bench.Fault `group:"A cluster of its own" placeholder:"ACTION:NODE@TIME[+LENGTH]" help:"Kill, pause or stop the reader, a follower or a named node during the measurement, and bring it back after LENGTH."`
 
 	URL       []string `group:"A running cluster" env:"FANLIGHT_BENCH_URL" help:"Its nodes. It needs --db and --jwt-secret."`
 	JWTSecret string   `group:"A running cluster" placeholder:"SECRET" help:"The secret that its nodes check tokens with."`

@@ -18,7 +18,9 @@ type benchFeaturesCommand struct {
 	Only      *regexp.Regexp `default:"." placeholder:"REGEXP" help:"Time only the features and events with such a name."`
 	NodeCores int            `default:"4" env:"FANLIGHT_FEATURES_NODE_CORES" help:"How many cores the node may use."`
 	DB        string         `placeholder:"URL" env:"FANLIGHT_FEATURES_DB" help:"Use this empty database on this machine, as a superuser, in place of a stand-in."`
-	JSON      bool           `env:"FANLIGHT_FEATURES_JSON" help:"Print the figures as one line of JSON."`
+	// JSON gives output that a program can read, so turn it on in scripts. It is off because people read the usual form.
+	// It gains nothing that was measured, and has no journal entry.
+	JSON bool `env:"FANLIGHT_FEATURES_JSON" help:"Print the figures as one line of JSON."`
 }
 
 func (*benchFeaturesCommand) Help() string {

@@ -15,7 +15,9 @@ type checkCommand struct {
 	Role     string   `default:"authenticated" placeholder:"ROLE" help:"The role that subscribes to the queries (${default})."`
 	Roles    []string `default:"anon,authenticated" placeholder:"ROLE" help:"Further roles to check the policies for: those that nodes allow (${default})."`
 	Policies bool     `default:"true" negatable:"" help:"Check every policy for reading, also those that none of the queries meets."`
-	JSON     bool     `name:"json" help:"Print one JSON object."`
+	// JSON gives output that a program can read, so turn it on in scripts. It is off because people read the usual form.
+	// It gains nothing that was measured, and has no journal entry.
+	JSON bool `name:"json" help:"Print one JSON object."`
 	settingFlags
 	Queries []string `arg:"" optional:"" sep:"none" help:"Files of queries, directories of .sql files, - for stdin, or the SQL itself."`
 }

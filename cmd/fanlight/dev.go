@@ -26,13 +26,17 @@ const (
 )
 
 type devCommand struct {
-	Nodes     int    `default:"3" help:"How many nodes to start."`
+	Nodes int `default:"3" help:"How many nodes to start."`
+	// Empty keeps the demo's tables out of the database. It is off so that a first run has something to show. Turn it on
+	// for a database of your own. It gains nothing that was measured, and has no journal entry.
 	Empty     bool   `help:"Leave out the demo and its tables. A database that has tables of your own needs this."`
 	DB        string `placeholder:"URL" env:"FANLIGHT_DEV_DB" help:"Use this PostgreSQL, as its owner, in place of a stand-in, and run setup on it."`
 	Dir       string `placeholder:"DIR" env:"FANLIGHT_DEV_DIR" help:"Keep the data, the logs and the secrets here. By default they are removed at the end."`
 	Port      int    `default:"7400" help:"The first node's port. The others follow it, and 0 picks free ones."`
 	JWTSecret string `name:"jwt-secret" placeholder:"SECRET" env:"FANLIGHT_DEV_JWT_SECRET" help:"The secret that verifies tokens, of 32 bytes or more. By default it is a random one."`
-	JSON      bool   `help:"Print one line of JSON when everything is ready."`
+	// JSON gives output that a program can read, so turn it on in scripts. It is off because people read the usual form.
+	// It gains nothing that was measured, and has no journal entry.
+	JSON bool `help:"Print one line of JSON when everything is ready."`
 }
 
 func (*devCommand) Help() string {

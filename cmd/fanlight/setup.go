@@ -13,9 +13,16 @@ type setupCommand struct {
 	DB             string   `env:"FANLIGHT_SETUP_DB" help:"URL of the PostgreSQL database, with its owner's login." placeholder:"URL"`
 	EnginePassword string   `help:"Password for the role that nodes log in as. Without it, the first run makes a random one and later runs keep it." placeholder:"PASSWORD"`
 	LeaveOut       []string `help:"Tables never to publish, though a client's role can reach them. * stands for any text. It replaces the last list, and an empty one clears that." placeholder:"SCHEMA.TABLE"`
-	Print          bool     `help:"Print the SQL for review instead of running it."`
-	UncappedSlot   bool     `help:"Go on though max_slot_wal_keep_size is unlimited and cannot be set, because your service bounds the log in its own way."`
-	Undo           bool     `help:"Remove what setup and the nodes made. Stop the nodes first."`
+	// Print lets the SQL be reviewed. It is off because it prepares nothing. Turn it on where changes to the database need
+	// approval. It gains nothing that was measured, and has no journal entry.
+	Print bool `help:"Print the SQL for review instead of running it."`
+	// UncappedSlot lets the setup pass where the slot cannot be capped, which is no gain to measure. It is off because
+	// such a slot can fill the database's disk. Turn it on only if the service bounds the log itself. See
+	// journal/bug-earlier-2.md.
+	UncappedSlot bool `help:"Go on though max_slot_wal_keep_size is unlimited and cannot be set, because your service bounds the log in its own way."`
+	// Undo frees the log that the slot keeps. It is off because it is the opposite of a setup. Turn it on after the last
+	// node has stopped for good. Its gain was not measured. See journal/bug-undo-beside-copy.md.
+	Undo bool `help:"Remove what setup and the nodes made. Stop the nodes first."`
 	settingFlags
 }
 

@@ -24,6 +24,8 @@ const statusTimeout = 8 * time.Second
 type statusCommand struct {
 	Admin string `default:"127.0.0.1:7401" placeholder:"URL" help:"The admin address of any node, as a URL or HOST:PORT (${default})."`
 	adminFlags
+	// JSON gives output that a program can read, so turn it on in scripts. It is off because people read the usual form.
+	// It gains nothing that was measured, and has no journal entry.
 	JSON bool `name:"json" help:"Print one JSON object."`
 }
 

@@ -28,6 +28,9 @@ func init() {
 	flag.IntVar(&running.Users, "users", 7, "the number of clients for each writer")
 	flag.Uint64Var(&running.Seed, "seed", 1, "chooses the transactions")
 	flag.DurationVar(&running.duration, "duration", time.Minute, "how long to write")
+	// This lets a run check rows across faults that must reset, which is no gain to measure. It is off because a needless
+	// reset is a bug. Turn it on for a restore or an outage beyond the history. See journal/fault-checker.md for the
+	// checker.
 	flag.BoolVar(&running.allowResets, "allow-resets", false, "pass even if subscriptions were reset")
 }
 

@@ -29,6 +29,9 @@ var (
 	program           = &testkit.Command{Root: "../..", Invariants: true}
 	check, eventually = testkit.Check, testkit.Eventually
 
+	// asSuperuser runs the tests with nodes that have a role of their own; what more that finds was not measured. It is
+	// off because managed services give no superuser. Turn it on after a change to the setup. See
+	// journal/following-from-outside.md.
 	asSuperuser = flag.Bool("superuser", false, "make the application's owner a superuser")
 )
 

@@ -20,7 +20,11 @@ import { Views } from "./views.js";
 export type { Page, PagesResult };
 
 export interface KeepOptions {
-  /** While a changed query is `loading`, gives the rows of the one before in place of none. */
+  /**
+   * While a changed query is `loading`, gives the rows of the one before in place of none. That spares a flash of
+   * empty content, a gain that was not measured. It is off because those rows answer another query. Turn it on for a
+   * search box or a filter. See journal/bug-edge-9.md.
+   */
   keepPrevious?: boolean | undefined;
 }
 

@@ -17,8 +17,12 @@ var (
 	seeds     = flag.Uint64("seeds", 4, "the number of schemas")
 	rounds    = flag.Int("rounds", 2, "the queries of each shape on each schema")
 	only      = flag.String("only", "", "the one query to judge, as its shape and round, such as ranking.1")
-	all       = flag.Bool("all", false, "also fail on the kinds in testdata/unmet.txt")
-	brief     = flag.Bool("brief", false, "print only a line for each failure, and seek no smaller case")
+	// all shows the kinds of query that are known to cost too much. It is off because the test then fails. Turn it on to
+	// work on one. It gains nothing that was measured, and has no journal entry.
+	all = flag.Bool("all", false, "also fail on the kinds in testdata/unmet.txt")
+	// brief saves the search for a smaller case, a gain that was not measured. It is off because that case explains a
+	// failure. Turn it on to survey many seeds. It has no journal entry.
+	brief = flag.Bool("brief", false, "print only a line for each failure, and seek no smaller case")
 )
 
 // kind names a check, on the queries of one shape whose tables have one sort of policy.

@@ -90,6 +90,7 @@ func (n *node) readSubscription(r *http.Request) (config client.Config, query cl
 			if err := query.After.UnmarshalText([]byte(values[0])); err != nil {
 				return config, query, bad("after: %v", err)
 			}
+		// It is off unless the URL asks. client.Config.Merge has what it gains and when to ask, from journal/merge.md.
 		case "merge":
 			if config.Merge, err = strconv.ParseBool(values[0]); err != nil {
 				return config, query, bad("merge is %q, and must be true or false", values[0])

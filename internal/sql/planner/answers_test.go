@@ -26,6 +26,9 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
+// This takes PostgreSQL's answers and today's plans as the expected ones, which saves writing them by hand; that gain
+// was not measured. It is off because the test then checks nothing. Turn it on after adding cases, and read the diff.
+// See journal/planner.md for the plans.
 var record = flag.Bool("record", false, "rewrite the expected answers with PostgreSQL's, and the expected plans")
 
 // database is one side of the comparison.

@@ -11,6 +11,8 @@ import (
 	"testing"
 )
 
+// planted shows that the simulation can find bugs: it found all 26. It is off because each takes a build. Turn it on
+// after changing the cluster or the simulation, as CI does. See journal/cluster-simulation.md.
 var planted = flag.Bool("planted", false, "check that the seeds find planted bugs, which takes a build for each")
 
 // Each bug is a change to the real source, made with the compiler's overlay.

@@ -13,8 +13,10 @@ import (
 )
 
 var (
-	first   = flag.Uint64("first", 1, "the first seed")
-	seeds   = flag.Uint64("seeds", 40, "how many seeds to run")
+	first = flag.Uint64("first", 1, "the first seed")
+	seeds = flag.Uint64("seeds", 40, "how many seeds to run")
+	// narrate tells how a seed came to fail, which is no gain to measure. It is off because it prints every event. Turn it
+	// on to replay one seed. See journal/cluster-simulation.md.
 	narrate = flag.Bool("narrate", false, "print what happens")
 )
 

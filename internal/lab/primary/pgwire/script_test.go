@@ -31,6 +31,9 @@ import (
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
+// This takes PostgreSQL's answers as the expected ones, which saves writing them by hand; that gain was not measured.
+// It is off because the test then checks nothing. Turn it on after adding cases, and read the diff. It has no journal
+// entry.
 var record = flag.Bool("record", false, "rewrite the scripts' answers with PostgreSQL's")
 
 // A script is lines of SQL, each followed by PostgreSQL's answer on a line that starts with "=> ".
