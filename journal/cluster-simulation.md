@@ -30,6 +30,8 @@ Seeds 1 to 20,000 passed before there were clients, in 136 s on 18 threads of a 
 | 9096 | A node discarded its log to take a checkpoint, got one from a peer that was behind, and then helped a majority conclude that nobody could continue. Everyone was reset. | Only the whole roster, or 30 s, can conclude that. |
 | 11406 | Each new checkpoint trimmed the log after the last one, so a peer that was receiving that one started again without end. | The log is kept up to its bound. A transfer that outlasts a quarter of it can still repeat. |
 | 4207, 12233 | The simulated primary dropped a connection and the node was never told. The real source finds that out, by asking about the slot and by TCP keepalive. | The simulated connection does so too. No check was changed. It first told a copy within 2 s, and now takes the 15 s of Go's keepalive. |
+| 3090, 8562, with doubts | A reader decided to go on alone while the database was frozen, and wrote that roster seconds later, when the other node was back. | A roster that waits is decided again at each tick (`TestARosterIsDecidedAgainIfItHadToWait`). |
+| 2379, with doubts | A client resumed inside a doubt, from a lost commit that was older than the node's history. Its results were marked stale, and the check wanted the reset at once. | The check was wrong. No node can tell that so old a commit was lost, and the reset `expired` comes when the doubt ends, as it must for any other resume from that long ago. |
 
 The seeds replay only against the code of their time, since any change moves the random draws.
 

@@ -16,9 +16,15 @@ type quorum struct {
 }
 
 func (m *Member) tendRoster() {
-	if r := m.reader; m.feed.Kind == Stream && m.feed.linked && m.forked != m.history {
+	// A roster that waits for the database is decided again, since a node may have come back meanwhile.
+	r := m.reader
+	var waiting []string
+	if r.wanted != nil && r.wanted.History == r.lease.History {
+		waiting, r.wanted = r.wanted.Roster, nil
+	}
+	if m.feed.Kind == Stream && m.feed.linked && m.forked != m.history {
 		m.confirm()
-		m.reviseRoster()
+		m.reviseRoster(waiting)
 	} else {
 		r.quorum.metAt = m.awake
 	}
@@ -68,7 +74,7 @@ func (m *Member) sound(p *peer) bool {
 // reviseRoster adds the nodes that keep up and drops those that do not. That takes a majority of the
 // old roster, or a reader that is cut off would make itself a majority. After majorityFor it goes
 // ahead anyway: the log can be rebuilt from the primary, so the worst outcome is resets.
-func (m *Member) reviseRoster() {
+func (m *Member) reviseRoster(waiting []string) {
 	r := m.reader
 	roster := []string{m.address}
 	for _, p := range m.mesh.peers {
@@ -83,7 +89,9 @@ func (m *Member) reviseRoster() {
 		return
 	}
 	if r.wanted == nil && !slices.Equal(roster, r.lease.Roster) {
-		m.logger.Info("changing the roster", "from", r.lease.Roster, "to", roster)
+		if !slices.Equal(roster, waiting) {
+			m.logger.Info("changing the roster", "from", r.lease.Roster, "to", roster)
+		}
 		wanted := r.lease
 		wanted.Roster = roster
 		r.wanted = &wanted

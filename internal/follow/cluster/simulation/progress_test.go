@@ -88,6 +88,22 @@ func TestTheSlotWaitsForNoNodeThatIsKnownToBeOfNoUse(t *testing.T) {
 	}
 }
 
+// The reader decides to go on alone while the database is frozen, and the other node is back before that can be written.
+func TestARosterIsDecidedAgainIfItHadToWait(t *testing.T) {
+	for seed := range uint64(4) {
+		w := running(t, seed, 2)
+		w.together = true
+		restart := kill.begin(w, w.machines[1-w.reader().place])
+		w.run(4 * second)
+		thaw := w.pause(w.primary.process)
+		w.run(3 * second / 2)
+		restart()
+		w.run(3 * second / 2)
+		thaw()
+		w.settle(10 * second)
+	}
+}
+
 func TestTheSlotWaitsForNoSilentHalf(t *testing.T) {
 	w := running(t, 1, 2)
 	powerCut.begin(w, w.machines[1-w.reader().place])

@@ -62,14 +62,14 @@ func (c *client) checkNoGap(step *delivery.Step, to *commit) {
 		c.violate("changed history with no reset")
 		return
 	}
-	if to.at(c.at.Position) != c.at {
-		c.violate("went on from the lost commit at %s with no reset", c.at.Position)
-	}
 	if len(step.Updates) > 0 && step.Position == c.at.Position {
 		c.violate("got the commit at %s twice", step.Position)
 	}
 	if to.doubted && !c.connection.answered && c.deserves(delivery.ReasonExpired, step, to) {
-		return // Its results are stale, and the reset will follow.
+		return // Its results are stale, and the reset will follow. No node can tell whether so old a commit was lost.
+	}
+	if to.at(c.at.Position) != c.at {
+		c.violate("went on from the lost commit at %s with no reset", c.at.Position)
 	}
 	// A node that has clients counts the history from when a commit reached it.
 	if missed := to.after(c.at.Position); missed != nil && !c.connection.answered &&
