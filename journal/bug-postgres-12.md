@@ -10,10 +10,10 @@ table whose read was cut off.
 That alone made a read fail for good if one chunk took 5 s to decode, as a row of 17 MB did under the race detector. So a read waits for its decoders
 for at most 250 ms at a time, and ends its transaction before the last of them (`TestSlowDecodersDoNotEndARead`).
 
-**Cost.** A node that takes nothing for 5 s reads that table again. `tcp_user_timeout` does nothing on a Unix socket, so there a node that is paused
-amid a large table still holds the lock until another evicts it.
+A Unix socket has no `tcp_user_timeout`, and a session that is blocked in a write ignores every other timeout. So there a second session runs a loop in the
+server for as long as the read lasts. It ends a read that has sent nothing for a second while someone waits for it, or else for a minute. A cursor `WITH HOLD`
+would need no second session, but it plans a query, which runs the functions in the table's indexes, and it spools the table to the server's disk.
 
-**Test.** `TestTheServerEndsAReadWhoseNodeHasStalled`.
+**Cost.** A node that stalls reads that table again. Over a Unix socket, tables are read one at a time, where a first copy over TCP reads three.
 
-**Open.** `TestAStalledReadOverAUnixSocketLetsAMigrationPass` shows that case. `statement_timeout` cannot end a session that is blocked in a write, and
-`transaction_timeout` needs version 17 and would also end every healthy read of a large table.
+**Test.** `TestTheServerEndsAReadWhoseNodeHasStalled`, `TestAStalledReadOverAUnixSocketLetsAMigrationPass` and `TestTablesAreCopiedOverAUnixSocket`.

@@ -5,12 +5,13 @@ reload of the server's configuration.
 
 **Cause.** A statement that found no idle session logged in again, and failed. A reload closed all pooled sessions.
 
-**Fix.** Heartbeats and the fence wait for an open session when a login's password is refused. At a reload, sessions are closed only after a new login
-has worked.
+**Fix.** A role has only one password, so the overlap is on the nodes' side. They are given the next one first, as `--alternate-db-password`, and a refused
+login makes them go over to the other of the two.
 
-**Cost.** One more login at each reload. A change by `ALTER DATABASE … SET` or `ALTER ROLE … SET` still needs a new session, and so stalls the reader
-until it has the new password. New time zone files are not seen until then either.
+A node without it keeps what it has. Heartbeats and the fence wait for an open session when a login's password is refused. At a reload, sessions are closed
+only after a new login has not been refused.
 
-**Test.** `TestAReaderGoesOnAfterItsPasswordIsReplaced`.
+**Cost.** A rotation takes two rolling restarts, and each node has one login refused. There is one more login at each reload. If the first restart is left
+out, whatever needs a new login waits for the second: a lost stream, a takeover, `ALTER DATABASE … SET` and `ALTER ROLE … SET`.
 
-**Open.** Whatever needs a new login, such as a lost stream, waits for the restart (`TestAStreamOpensAfterThePasswordIsReplaced`). A role has only one password.
+**Test.** `TestANodeThatWasGivenTheNextPasswordLogsInWithEither` and `TestAReaderGoesOnAfterItsPasswordIsReplaced`.

@@ -19,8 +19,9 @@ import (
 )
 
 type nodeCommand struct {
-	DB  string `name:"db" required:"" placeholder:"URL" help:"The database, with the URL that fanlight setup printed."`
-	Dir string `required:"" type:"path" placeholder:"DIR" help:"Where this node keeps its log and checkpoints. They hold unfiltered rows."`
+	DB                  string `name:"db" required:"" placeholder:"URL" help:"The database, with the URL that fanlight setup printed."`
+	AlternateDBPassword string `name:"alternate-db-password" placeholder:"PASSWORD" help:"Is tried when the database refuses the password of --db, while that is being replaced."`
+	Dir                 string `required:"" type:"path" placeholder:"DIR" help:"Where this node keeps its log and checkpoints. They hold unfiltered rows."`
 
 	Listen         string        `group:"Clients" default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"The WebSocket address (${default})."`
 	PublicURL      string        `group:"Clients" name:"public-url" placeholder:"URL" help:"This node's URL in its clients' lists, if not its advertised host with the port of --listen."`
@@ -159,7 +160,7 @@ func (c *nodeCommand) config() node.Config {
 		Listen: c.Listen, PublicURL: c.PublicURL, Admin: c.Admin, AdminPassword: c.AdminPassword, Origins: c.Origins, History: c.History, Inherit: c.Inherit,
 		TLSCert: c.TLSCert, TLSKey: c.TLSKey, AdminTLS: c.AdminTLS, AllowedQueries: c.AllowedQueries, Version: version,
 		Cluster: cluster.Config{
-			DB: c.DB, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, MaxLogBytes: c.MaxLogMiB << 20,
+			DB: c.DB, AlternateDBPassword: c.AlternateDBPassword, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, MaxLogBytes: c.MaxLogMiB << 20,
 			Secret: c.ClusterSecret, AlternateSecret: c.AlternateClusterSecret,
 		},
 		Auth: auth.Config{JWKSURL: c.JWKSURL, Issuer: c.JWTIssuer, Audience: c.JWTAudience, Roles: c.Roles},

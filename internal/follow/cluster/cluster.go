@@ -97,7 +97,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	if c.network, err = peer.New(listener, config.Secret, config.AlternateSecret, handler{c}, config.Logger); err != nil {
 		return nil, err
 	}
-	if c.database, err = source.Open(source.Config{URL: config.DB, Node: config.Advertise, Roles: config.Roles, Registerer: config.Registerer, Applied: c.applied, Dir: c.dir}); err != nil {
+	if c.database, err = source.Open(source.Config{URL: config.DB, AlternatePassword: config.AlternateDBPassword, Node: config.Advertise, Roles: config.Roles, Registerer: config.Registerer, Applied: c.applied, Dir: c.dir}); err != nil {
 		return nil, err
 	}
 	held, err := c.recoverAtStart()

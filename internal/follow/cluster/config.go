@@ -24,6 +24,8 @@ const (
 type Config struct {
 	// DB is the URL of the primary, with the engine's role.
 	DB string
+	// AlternateDBPassword is source.Config's AlternatePassword.
+	AlternateDBPassword string
 	// Roles are those that clients may claim, as in source.Config.
 	Roles []string
 	// Dir holds the node's checkpoint and log.

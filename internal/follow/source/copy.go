@@ -21,7 +21,7 @@ import (
 func (s *Source) Copy(ctx context.Context, generation uint64, options store.Options) (*store.Store, error) {
 	started := time.Now()
 	s.lookout.Close() // The copy needs its connection.
-	tables, err := s.copyAll(ctx, generation, options)
+	tables, err := withEither(&s.passwords, func() (*store.Store, error) { return s.copyAll(ctx, generation, options) })
 	if err == nil {
 		slog.Info("copied the tables", "position", tables.Head(), "took", time.Since(started).Round(time.Millisecond))
 	}

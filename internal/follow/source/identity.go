@@ -28,7 +28,7 @@ func (s *Source) Identity(ctx context.Context) (identity uint64, err error) {
 
 // Visit is Identity on a connection that it closes at once, so that the next node can have its turn.
 func (s *Source) Visit(ctx context.Context) (uint64, error) {
-	conn, err := pgx.ConnectConfig(ctx, s.pool.Config().ConnConfig)
+	conn, err := withEither(&s.passwords, func() (*pgx.Conn, error) { return pgx.ConnectConfig(ctx, s.pool.Config().ConnConfig) })
 	if errors.Is(err, errRationed) {
 		return s.Identity(ctx) // The node has its one connection already.
 	}

@@ -3,13 +3,10 @@ package source
 import (
 	"context"
 	"fmt"
-	"net/url"
-	"os"
 	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
@@ -23,32 +20,6 @@ func TestAnUpdateRightAfterItsKeyIsDropped(t *testing.T) {
 	m.exec("ALTER TABLE notes DROP CONSTRAINT notes_pkey")
 	_, err := pgtest.Connect(t, m.ownerURL).Exec(t.Context(), "UPDATE notes SET id = 2")
 	testkit.KnownBug(t, "postgres-10", err)
-}
-
-func TestAStreamOpensAfterThePasswordIsReplaced(t *testing.T) {
-	t.Parallel()
-	m := follow(t, pgtest.Start(t).URL(), notes)
-	m.exec("ALTER ROLE fanlight_postgres PASSWORD 'another'")
-	m.stream.Close()
-	testkit.KnownBug(t, "user-6", m.connect())
-}
-
-func TestAStalledReadOverAUnixSocketLetsAMigrationPass(t *testing.T) {
-	t.Parallel()
-	dir := must(os.MkdirTemp("/tmp", "socket"))(t) //nolint:usetesting // A socket's path must be short, and open to the server's account.
-	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	check(t, os.Chmod(dir, 0o777))
-	m := prepare(t, pgtest.Start(t, "unix_socket_directories="+dir).URL(), "CREATE TABLE long AS SELECT repeat('x', 100000) FROM generate_series(1, 400)")
-	local := must(url.Parse(m.engineURL))(t)
-	local.Host, local.RawQuery = "", url.Values{"host": {dir}, "port": {local.Port()}}.Encode()
-	conn := must(open(t, Config{URL: local.String()}).pool.Acquire(t.Context()))(t)
-	defer conn.Release()
-	must(conn.Exec(t.Context(), beginAt("")+"; LOCK public.long IN ACCESS SHARE MODE"))(t)
-	frontend := conn.Conn().PgConn().Frontend()
-	frontend.SendQuery(&pgproto3.Query{String: "COPY public.long TO STDOUT"})
-	check(t, frontend.Flush())
-	_, err := pgtest.Connect(t, m.ownerURL).Exec(t.Context(), "SET lock_timeout = '7s'; ALTER TABLE long ADD extra int")
-	testkit.KnownBug(t, "postgres-12", err)
 }
 
 func TestNodesThatLogInAtOnceStayWithinEightConnections(t *testing.T) {

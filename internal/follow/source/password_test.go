@@ -1,6 +1,8 @@
 package source
 
 import (
+	"errors"
+	"net/url"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
@@ -31,5 +33,35 @@ func TestAReaderGoesOnAfterItsPasswordIsReplaced(t *testing.T) {
 	}
 	if _, err := open(t, Config{URL: m.engineURL}).Control(t.Context()); sqlState(err) != stateBadPassword {
 		t.Errorf("a new login gave %v", err)
+	}
+}
+
+func TestANodeThatWasGivenTheNextPasswordLogsInWithEither(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	first, _ := must(url.Parse(m.engineURL))(t).User.Password()
+	config := Config{URL: m.engineURL, AlternatePassword: "another", Roles: []string{"postgres"}}
+	replace := func(password string) { m.exec("ALTER ROLE fanlight_postgres PASSWORD '" + password + "'") }
+	m.source.Close()
+	m.source = open(t, config)
+	must(m.source.Control(t.Context()))(t)
+	replace("another")
+	m.copy()
+
+	replace(first)
+	check(t, m.connect())
+	m.verify()
+
+	replace("another")
+	m.exec("ALTER DATABASE postgres SET TimeZone = 'America/Lima'; ALTER TABLE notes ALTER id TYPE bigint")
+	m.verify()
+
+	m.stream.Close()
+	m.source.Close()
+	must(open(t, config).Visit(t.Context()))(t)
+	must(open(t, config).Control(t.Context()))(t)
+	replace("neither")
+	if _, err := open(t, config).Control(t.Context()); !errors.Is(err, ErrUnprepared) || sqlState(err) != stateBadPassword {
+		t.Errorf("with two wrong passwords, a login gave %v", err)
 	}
 }

@@ -39,12 +39,21 @@ var errNoSeat = errors.New("two other nodes have a replication connection")
 
 // connectReplication opens a replication connection. The stand-in's own limit covers those.
 func (s *Source) connectReplication(ctx context.Context) (*pgconn.PgConn, error) {
+	return withEither(&s.passwords, func() (*pgconn.PgConn, error) { return s.logInToReplicate(ctx) })
+}
+
+func (s *Source) logInToReplicate(ctx context.Context) (*pgconn.PgConn, error) {
+	config := s.replication.Copy()
+	logIn := func() (*pgconn.PgConn, error) {
+		s.passwords.offer(config)
+		return pgconn.ConnectConfig(ctx, config)
+	}
 	onPostgreSQL, err := s.onPostgreSQL(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if !onPostgreSQL {
-		return pgconn.ConnectConfig(ctx, s.replication)
+		return logIn()
 	}
 	err = s.withConn(ctx, func(conn *pgx.Conn) error {
 		if !s.config.Private {
@@ -56,9 +65,8 @@ func (s *Source) connectReplication(ctx context.Context) (*pgconn.PgConn, error)
 		return nil, err
 	}
 	if s.config.Private {
-		return pgconn.ConnectConfig(ctx, s.replication)
+		return logIn()
 	}
-	config := s.replication.Copy()
 	name := config.RuntimeParams["application_name"] + " " + strings.ToLower(rand.Text()[:8])
 	config.RuntimeParams["application_name"] = name
 	var seat *pgx.Conn
@@ -73,7 +81,7 @@ func (s *Source) connectReplication(ctx context.Context) (*pgconn.PgConn, error)
 		seat, err = s.takeSeat(ctx, strings.TrimPrefix(name, NodePrefix))
 		return socket, err
 	}
-	return pgconn.ConnectConfig(ctx, config)
+	return logIn()
 }
 
 // takeSeat returns the connection that holds the seat. The caller closes it, also after an error.

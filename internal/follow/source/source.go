@@ -48,6 +48,8 @@ const (
 // Config says which database to use, and as what.
 type Config struct {
 	URL string
+	// AlternatePassword, if set, is tried when the database refuses the one in the URL, and the other way round.
+	AlternatePassword string
 	// Node names this node in pg_stat_activity.
 	Node string
 	// Roles are those that clients may claim. On PostgreSQL, only the tables that they can reach are
@@ -78,8 +80,11 @@ type Source struct {
 	lookout     *fence.Lookout
 	replication *pgconn.Config
 	// seat configures the connection that holds a seat.
-	seat   *pgx.ConnConfig
-	ration *ration
+	seat      *pgx.ConnConfig
+	ration    *ration
+	passwords passwords
+	// readTurns is set if each read of a table needs a watchdog.
+	readTurns *semaphore.Weighted
 	// polling makes the statements of a node that has one place take turns.
 	polling  *semaphore.Weighted
 	clearing rate.Sometimes
@@ -153,7 +158,10 @@ func Open(config Config) (*Source, error) {
 	s.ration, s.seat = newRation(config.Private), pooled.ConnConfig.Copy()
 	s.rationLogins(conn, false)
 	s.rationLogins(&s.seat.Config, true)
-	s.clearing.Interval = clearEvery
+	s.passwords.both = [2]string{conn.Password, config.AlternatePassword}
+	s.passwords.offer(conn)
+	s.passwords.offer(&s.seat.Config)
+	s.clearing.Interval, s.readTurns = clearEvery, newReadTurns(conn)
 
 	pooled.MinConns, pooled.MinIdleConns, pooled.MaxConns = 0, 0, readerPlaces
 	pooled.MaxConnIdleTime, pooled.HealthCheckPeriod = maxIdle, maxIdle/4

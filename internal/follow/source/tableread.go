@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
@@ -44,19 +45,23 @@ type tableRead struct {
 // read returns the text of the snapshot. After an error, take may have had some of the rows.
 func (s *Source) read(ctx context.Context, t tableRead) (string, error) {
 	rows := newDecoding(t.table, t.chunking, t.take)
-	snapshot, err := s.readText(ctx, t, rows)
+	var snapshot string
+	err := s.withWatchdog(ctx, func(watch func(*pgconn.PgConn)) (err error) {
+		snapshot, err = s.readText(ctx, t, rows, watch)
+		return err
+	})
 	return snapshot, rows.finish(err)
 }
 
 // readText is the part of a read that holds the lock.
-func (s *Source) readText(ctx context.Context, t tableRead, rows *decoding) (snapshot string, err error) {
+func (s *Source) readText(ctx context.Context, t tableRead, rows *decoding, watch func(*pgconn.PgConn)) (snapshot string, err error) {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	reading, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	watcher.Go(func() { stop(s.awaitRival(ctx, reading, t.table.ID)) })
 	err = s.pool.AcquireFunc(reading, func(conn *pgxpool.Conn) error {
-		snapshot, err = t.run(reading, conn.Conn(), rows)
+		snapshot, err = t.run(reading, conn.Conn(), rows, watch)
 		if err != nil && conn.Conn().IsClosed() { // The server may have ended a read that stalled.
 			err = errors.Join(errCut, err)
 		}
@@ -96,7 +101,7 @@ const inspectTable = `SELECT pg_current_snapshot()::text, pg_table_size(c.oid),
 		ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')
 	FROM pg_class c WHERE c.oid = $1 AND c.oid = to_regclass($2) AND relfilenode = pg_relation_filenode(c.oid)`
 
-func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *decoding) (snapshot string, err error) {
+func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *decoding, watch func(*pgconn.PgConn)) (snapshot string, err error) {
 	name := tableName(t.table)
 	// The lock comes before a snapshot of the read's own.
 	if _, err := conn.Exec(ctx, beginAt(t.exported)+"; LOCK TABLE ONLY "+name+" IN ACCESS SHARE MODE NOWAIT"); err != nil {
@@ -120,6 +125,7 @@ func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *decoding) (sn
 			return "", cmp.Or(err, errRaced)
 		}
 	}
+	watch(conn.PgConn())
 	if err := rows.read(ctx, conn.PgConn(), generated); err != nil {
 		return "", err
 	}

@@ -238,7 +238,7 @@ func TestGravesThatStayAfterThePasswordIsReplacedCostNoSession(t *testing.T) {
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec(passingRows[0][2:]...)
 	r.settle()
-	// A real refusal could take longer than loginWait on a busy machine.
+	// A real refusal could take longer than spareWait on a busy machine.
 	var replaced atomic.Bool
 	config := r.pool.Config()
 	dial := config.ConnConfig.DialFunc

@@ -12,11 +12,11 @@ import (
 	"github.com/fanlight/fanlight/internal/base/wait"
 )
 
-// Once its password has been replaced, a node has only the sessions that are open. They must last until it is restarted.
+// Once its password has been replaced, a node that was not given the new one has only the sessions that are open. They must last until it is restarted.
 const (
 	stateBadPassword = "28P01"
-	// spareWait is for a session that is in use, and loginWait for a login that only tests the password.
-	spareWait, loginWait = 5 * time.Second, time.Second
+	// spareWait is for a session that is in use, and for a login that only tests the password. placeWait is for that login if the pool is full.
+	spareWait, placeWait = 5 * time.Second, time.Second
 )
 
 func passwordRefused(err error) bool {
@@ -24,11 +24,12 @@ func passwordRefused(err error) bool {
 	return refused && refusal.Code == stateBadPassword
 }
 
-// WithSpare runs something on a pooled session. If none can log in, it waits for one that is open beside the lookout.
+// WithSpare runs something on a pooled session. A refused login is tried again, since the pool may have another
+// password. If none can log in, it waits for one that is open beside the lookout.
 func WithSpare(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn) error) error {
-	for deadline := time.Now().Add(spareWait); ; {
+	for deadline, again := time.Now().Add(spareWait), false; ; again = true {
 		err := pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return use(conn.Conn()) })
-		if !passwordRefused(err) || pool.Stat().TotalConns() < 2 || time.Now().After(deadline) {
+		if !passwordRefused(err) || again && pool.Stat().TotalConns() < 2 || time.Now().After(deadline) {
 			return err
 		}
 		if err := wait.Sleep(ctx, failurePause); err != nil {
@@ -39,10 +40,20 @@ func WithSpare(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn) erro
 
 // renew closes the pool's sessions, unless no others could log in. It reports whether it did.
 func renew(ctx context.Context, pool *pgxpool.Pool) bool {
-	ctx, cancel := context.WithTimeout(ctx, loginWait)
+	// Logins that are under way may be refused too, so they are no reason to give up a session.
+	full := func() bool {
+		stat := pool.Stat()
+		return stat.TotalConns()-stat.ConstructingConns() == stat.MaxConns()
+	}
+	ctx, cancel := context.WithTimeout(ctx, spareWait)
 	defer cancel()
+	defer time.AfterFunc(placeWait, func() {
+		if full() {
+			cancel()
+		}
+	}).Stop()
 	for i, idle := range pool.AcquireAllIdle(ctx) {
-		if i == 0 && pool.Stat().TotalConns() == pool.Stat().MaxConns() { // The login needs a place.
+		if i == 0 && full() { // The login needs a place.
 			idle.Conn().Close(ctx)
 		}
 		idle.Release()

@@ -1,0 +1,47 @@
+package source
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// passwords lets logins go on while a role's password is replaced. After the database has refused one of the two,
+// logins use the other.
+type passwords struct {
+	both    [2]string
+	current atomic.Uint32
+}
+
+// offer makes a configuration's logins use the current password. Each must have a copy of the configuration.
+func (p *passwords) offer(config *pgconn.Config) {
+	if p.both[1] == "" {
+		return
+	}
+	before, onError := config.AfterNetConnect, config.OnPgError
+	config.AfterNetConnect = func(ctx context.Context, login *pgconn.Config, socket net.Conn) (_ net.Conn, err error) {
+		if before != nil { // That may wait for other logins, which find out which password works.
+			socket, err = before(ctx, login, socket)
+		}
+		used := p.current.Load()
+		login.Password = p.both[used]
+		login.OnPgError = func(conn *pgconn.PgConn, refusal *pgconn.PgError) bool {
+			if refusal.Code == stateBadPassword {
+				p.current.CompareAndSwap(used, 1-used)
+			}
+			return onError(conn, refusal)
+		}
+		return socket, err
+	}
+}
+
+// withEither runs something again if a login in it was refused and there is another password.
+func withEither[T any](p *passwords, try func() (T, error)) (T, error) {
+	result, err := try()
+	if sqlState(err) == stateBadPassword && p.both[1] != "" {
+		return try()
+	}
+	return result, err
+}
