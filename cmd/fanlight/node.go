@@ -44,11 +44,14 @@ type nodeCommand struct {
 	ClusterSecret          string   `group:"Cluster" required:"" placeholder:"SECRET" help:"The same on all nodes, and 32 bytes or more. It secures their traffic and signs clients' cursors."`
 	AlternateClusterSecret string   `group:"Cluster" placeholder:"SECRET" help:"Is accepted too and never used, while the secret is being replaced."`
 
-	Admin         string     `group:"Operators" default:"127.0.0.1:7401" placeholder:"HOST:PORT" help:"The address for the dashboard, health checks, metrics and profiles (${default})."`
-	AdminPassword string     `group:"Operators" placeholder:"PASSWORD" help:"Guards the admin address, but for its health checks. Needed beyond loopback."`
-	AdminTLS      bool       `group:"Operators" name:"admin-tls" help:"Serve the admin address over HTTPS, with --tls-cert."`
-	LogFormat     string     `group:"Operators" enum:"text,json" default:"text" placeholder:"FORMAT" help:"text, or json for one object a line (${default})."`
-	LogLevel      slog.Level `group:"Operators" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
+	Admin         string `group:"Operators" default:"127.0.0.1:7401" placeholder:"HOST:PORT" help:"The address for the dashboard, health checks, metrics and profiles (${default})."`
+	AdminPassword string `group:"Operators" placeholder:"PASSWORD" help:"Guards the admin address, but for its health checks. Needed beyond loopback."`
+	// AdminTLS keeps the admin password, which each request carries, from being read on the way. It is off because it
+	// needs a certificate, and the address is on loopback. Turn it on if that is on a network that you do not trust.
+	// Neither gain nor cost was measured. See journal/operating-a-fleet.md for the address.
+	AdminTLS  bool       `group:"Operators" name:"admin-tls" help:"Serve the admin address over HTTPS, with --tls-cert."`
+	LogFormat string     `group:"Operators" enum:"text,json" default:"text" placeholder:"FORMAT" help:"text, or json for one object a line (${default})."`
+	LogLevel  slog.Level `group:"Operators" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
 
 	History              time.Duration `group:"Limits" default:"60s" help:"How long a client can be away and still resume."`
 	MaxLogMiB            int64         `group:"Limits" name:"max-log-mib" default:"2048" help:"The size of the node's own log on disk."`
