@@ -261,9 +261,6 @@ func (tx *transaction) setCatalog(c *catalog.Catalog) error {
 			continue
 		}
 		v, err := newView(definition, old)
-		if err == nil && old != nil {
-			err = checkDefaults(tx.schema.catalog, c, old.definition, definition)
-		}
 		if err == nil && old != nil && v.table != old.table {
 			err = tx.reinsert(tx.draft(definition.ID))
 		}

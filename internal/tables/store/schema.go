@@ -81,34 +81,6 @@ func newView(definition *catalog.Table, old *view) (*view, error) {
 	return v, nil
 }
 
-// checkDefaults fails if a column was added twice, with different defaults. PostgreSQL can lose the first
-// in a crash, after it was seen.
-func checkDefaults(before, after *catalog.Catalog, old, table *catalog.Table) error {
-	if table.Publication == "" || !table.Queried() {
-		return nil
-	}
-	for i, column := range table.Columns[:min(len(old.Columns), len(table.Columns))] {
-		was := old.Columns[i]
-		if column.Dropped || was.Missing == nil || column.Missing == nil || was.Type != column.Type {
-			continue
-		}
-		if differ(before, after, column.Type, *was.Missing, *column.Missing) {
-			return fmt.Errorf("the old rows of table %s have another value in column %s than they had", table.Name, column.Name)
-		}
-	}
-	return nil
-}
-
-// differ reports whether two texts are surely of different values. That of a named type can change by a rename.
-func differ(before, after *catalog.Catalog, t value.Type, a, b string) bool {
-	if a == b || t.Name == "" {
-		return a != b && value.Stored(t, a) != value.Stored(t, b)
-	}
-	was, enum := before.EnumOf(t.Name), after.EnumOf(t.Name)
-	return !t.Array && was != nil && enum != nil && slices.Equal(was.Labels, enum.Labels) &&
-		slices.Contains(enum.Labels, a) && slices.Contains(enum.Labels, b)
-}
-
 func (v *view) declareIndexes() {
 	key := v.complete(nil)
 	for _, declared := range v.definition.Indexes {

@@ -42,11 +42,21 @@ func sameRows(old, table *catalog.Table, oldRows, rows *catalog.Rows) bool {
 	}
 	for i, was := range old.Columns {
 		if is := table.Columns[i]; !is.Dropped && (!catalog.SameValues(oldRows.Types[i], rows.Types[i]) ||
-			(was.Generated == "") != (is.Generated == "") || oldRows.Types[i] == rows.Types[i] && was.Type.Base != is.Type.Base) {
+			(was.Generated == "") != (is.Generated == "") || oldRows.Types[i] == rows.Types[i] && was.Type.Base != is.Type.Base || !sameMissing(was, is)) {
 			return false
 		}
 	}
 	return true
+}
+
+// sameMissing reports whether the rows that are older than a column have the same value in it. A crash can
+// lose an ADD COLUMN after it was seen, and it may then be made again with another default, or with none.
+// No query reads the text of a value that changes with an object's name.
+func sameMissing(was, is *catalog.Column) bool {
+	if was.Missing == nil || is.Missing == nil {
+		return was.Missing == is.Missing
+	}
+	return *was.Missing == *is.Missing || is.Type.Naming
 }
 
 // respelledTypes gives the types whose values may have been printed in another way since a stamp. The log has
