@@ -61,6 +61,7 @@ func (ownTypes) Type(t resolve.Type) (resolve.Info, bool) {
 }
 
 func (ownTypes) Cast(_, _ resolve.Type) (resolve.Cast, bool) { return resolve.Cast{}, false }
+func (ownTypes) Replaces(_, _ resolve.Type) bool             { return false }
 func (ownTypes) Inherits(_, _ resolve.Type) bool             { return false }
 
 func rules() resolve.Rules {

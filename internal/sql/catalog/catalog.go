@@ -56,6 +56,9 @@ type Catalog struct {
 	Orders     []*Order          `json:"orders,omitempty"`
 	// BuiltinCollations names, in order, those that the server came with and still has. The stand-in lists none.
 	BuiltinCollations []string `json:"builtin_collations,omitempty"`
+	// Edited has, in order, the old and new names of the built-in functions, operators, types and casts that a
+	// superuser has renamed, moved, redefined or deleted. A cast is named like "int4::bool".
+	Edited []string `json:"edited,omitempty"`
 	// Stamp is set on PostgreSQL.
 	Stamp *Stamp `json:"stamp,omitempty" doubt:"nobody"`
 	// Doubt is set by the reader of the log, never by the database.

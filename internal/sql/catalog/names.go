@@ -117,7 +117,7 @@ type Reference struct {
 	ID     uint32 `json:"id"`
 }
 
-// Cast is a cast that is neither built in nor one of citext's.
+// Cast is a cast that is neither one of citext's nor as PostgreSQL made it.
 type Cast struct {
 	// Name is the type that it casts from, and Target the one that it casts to, as package resolve names them.
 	Name   string `json:"name,omitempty"`

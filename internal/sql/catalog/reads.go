@@ -37,6 +37,21 @@ func (c *Catalog) Recording() (view *Catalog, reads *Reads) {
 	return &recording, recording.reads
 }
 
+// MeetsEdited runs some planning, and gives a name in Edited that it looked up, if there is one.
+func (c *Catalog) MeetsEdited(plan func(*Catalog)) string {
+	view, reads := c, c.reads
+	if reads == nil && len(c.Edited) > 0 {
+		view, reads = c.Recording()
+	}
+	plan(view)
+	for _, name := range c.Edited {
+		if reads.names[name] {
+			return name
+		}
+	}
+	return ""
+}
+
 // consult records a look-up by a name without its schema. Each method that reads a field with names
 // calls it, or one of those below, and a test checks that.
 func (c *Catalog) consult(name string) {

@@ -52,7 +52,13 @@ func LiveAround(cat *catalog.Catalog, role, sql string, faults map[catalog.Table
 	if cat.Role(role) == nil {
 		return nil, sqlerr.New(sqlerr.InvalidParameterValue, "role %q does not exist", role)
 	}
-	return read(cat, Options{Role: role, Faults: faults}, bind.Live, stmts[0].GetStmt())
+	var q *plan.Query
+	if name := cat.MeetsEdited(func(cat *catalog.Catalog) {
+		q, err = read(cat, Options{Role: role, Faults: faults}, bind.Live, stmts[0].GetStmt())
+	}); name != "" {
+		return nil, sqlerr.New(sqlerr.FeatureNotSupported, "%s is not supported, since a built-in object of that name has been edited", name)
+	}
+	return q, err
 }
 
 // Select plans a SELECT that is run once. It may call volatile functions, and takes now() from its Session.

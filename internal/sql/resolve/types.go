@@ -84,7 +84,7 @@ const (
 type Cast struct {
 	Context Context
 	Method  Method
-	// Function is the name of a built-in cast's function.
+	// Function is the name of its function, if that is built in.
 	Function string
 	// Own marks a cast that the application or an extension defined.
 	Own bool
@@ -95,6 +95,8 @@ type Database interface {
 	// Type describes a type other than an array.
 	Type(t Type) (Info, bool)
 	Cast(from, to Type) (Cast, bool)
+	// Replaces reports whether a built-in cast has been edited or deleted. Cast then has what is in its place.
+	Replaces(from, to Type) bool
 	// Inherits reports whether one row type is that of a table that descends from the other's.
 	Inherits(child, parent Type) bool
 }
@@ -140,6 +142,9 @@ func (r Rules) Path(from, to Type, context Context) (Cast, bool) {
 	cast, listed := r.casts[[2]Type{from, to}]
 	if !listed {
 		cast, listed = r.Database.Cast(from, to)
+	} else if original := cast; r.Database.Replaces(from, to) {
+		cast, listed = r.Database.Cast(from, to)
+		cast.Own = cast.Method != original.Method || cast.Function != original.Function
 	}
 	if listed {
 		return cast, cast.Context <= context

@@ -18,7 +18,8 @@ var (
 	rolesSQL, horizonSQL         = statement("roles"), statement("horizon")
 	dependentsSQL, relabelledSQL = statement("dependents"), statement("relabelled")
 	knownSQL, strangersSQL       = statement("known"), statement("strangers")
-	unknownSQL                   = statement("unknown")
+	unknownSQL, builtinsSQL      = statement("unknown"), statement("builtins")
+	edited                       = regexp.MustCompile(`EDITED\{(\w+)\}`)
 	counted                      = regexp.MustCompile(`(SCANS|GRAVES)\{([\w ]+): ([^}]+)\}`)
 )
 
@@ -34,11 +35,15 @@ const byIndex = `SET enable_seqscan = off; SET enable_bitmapscan = off; SET enab
 //
 // A grave is an entry whose row was deleted or replaced, or cannot be seen yet. The indexes are all
 // that the planner might choose.
+//
+// EDITED{table} tests whether a built-in function, operator, type or cast has been written since initdb, which
+// is done with those before its 512th transaction, and takes more than 700.
 func statement(name string) string {
 	text, err := files.ReadFile("sql/" + name + ".sql")
 	if err != nil {
 		panic(err)
 	}
+	text = edited.ReplaceAll(text, []byte("int8in(xidout($1.xmin)) >= 512"))
 	return counted.ReplaceAllStringFunc(string(text), func(use string) string {
 		parts := counted.FindStringSubmatch(use)
 		counter, work := "tuples_returned", "("+parts[3]+")"

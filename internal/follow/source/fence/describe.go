@@ -114,6 +114,8 @@ func readFields(ctx context.Context, db querier, sql string, args ...any) (read 
 type description struct {
 	scope
 	fields fields
+	// builtins is read with the names.
+	builtins map[string]builtin
 	// coverage says which tables are followed, and rows what their rows depend on. A grant anywhere can change that.
 	coverage []coverage
 	rows     []byte
@@ -141,6 +143,9 @@ func readDescription(ctx context.Context, conn *pgx.Conn, s scope) (d *descripti
 			return nil, err
 		}
 		maps.Copy(d.fields, names)
+		if d.builtins, err = readBuiltins(ctx, conn, false); err != nil {
+			return nil, err
+		}
 	}
 	rows, _ := conn.Query(ctx, "SELECT id, kind = 'p', coalesce(refusal, ''), coalesce(publication, '') FROM fanlight.coverage")
 	if d.coverage, err = pgx.CollectRows(rows, pgx.RowToStructByPos[coverage]); err != nil {
@@ -174,6 +179,9 @@ func (d *description) assemble(old *catalog.Catalog, stamp *catalog.Stamp, setti
 	}
 	if bytes.Contains(text, []byte(lockedText)) {
 		stamp.Unread = slices.Sorted(slices.Values(unread(cat)))
+	}
+	if d.builtins != nil {
+		cat.Edited = editedNames(cat.Release, d.builtins)
 	}
 	if !d.all {
 		keepOthers(cat, old, d.relations)

@@ -70,7 +70,7 @@ func explains(ctx context.Context, conn *pgx.Conn, stamp *catalog.Stamp, changed
 		return false, nil
 	}
 	n := numberedCatalogs[i]
-	if slices.ContainsFunc(changed[n.mover], func(name string) bool { _, was := stamp.Versions[n.mover+" "+name]; return was }) {
+	if n.mover == kindName && len(changed[kindEdited]) > 0 || slices.ContainsFunc(changed[n.mover], func(name string) bool { _, was := stamp.Versions[n.mover+" "+name]; return was }) {
 		return false, nil
 	}
 	var strangers bool

@@ -20,7 +20,8 @@ const (
 	kindName        = "name"        // a function, type, operator, collation or schema
 	kindCast        = "cast"        // by a type's name
 	kindOrder       = "order"       // by a type's name
-	kindBuiltin     = "builtin"     // any collation that the server came with
+	kindBuiltin     = "builtin"     // any collation, type or cast that the server came with, or the number of its routines
+	kindEdited      = "edited"      // any function or operator that the server came with, which counts by its name too
 	kindRole        = "role"        // with its memberships
 	kindRoleName    = "rolename"    // which role has it
 	kindOwner       = "owner"       // of the database

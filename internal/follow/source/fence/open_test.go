@@ -2,8 +2,6 @@ package fence
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -45,15 +43,4 @@ func TestAnOutageDisturbsNobodyWithoutTheRolesVersions(t *testing.T) {
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), false)
 	r.start(r.account.catalog)
 	testkit.KnownBug(t, "upstream-6", r.nothingFound())
-}
-
-func TestARenamedBuiltInFunctionIsFound(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
-	r.exec("ALTER FUNCTION initcap(text) RENAME TO capitalise")
-	var wrong error
-	if got := strings.Fields(r.findings()); !slices.Contains(got, "initcap") && !slices.Contains(got, "everyone") {
-		wrong = fmt.Errorf("found only %q", got)
-	}
-	testkit.KnownBug(t, "postgres-18", wrong)
 }

@@ -212,7 +212,7 @@ func (s *scope) systemFunction(in invocation, returns resolve.Type) (*query, ope
 	case slices.Contains([]string{"set_config", "nextval", "setval", "currval", "pg_sleep", "clock_timestamp"}, name):
 		refuse("the volatile function %s", name)
 	case len(in.args) == 1 && resolve.Type(name) == returns: // The function behind a cast.
-		if cast, _ := s.rules.Path(s.typeOf(in.args[0]), returns, resolve.Explicit); cast.Function == name {
+		if cast, _ := s.rules.Path(s.typeOf(in.args[0]), returns, resolve.Explicit); !cast.Own && cast.Function == name {
 			return nil, s.coerce(in.args[0], s.held(returns), builtin.Explicit)
 		}
 	}

@@ -33,7 +33,7 @@ func (s *scope) cast(o operand, to value.Type) operand {
 
 // presentCast is cast for text that is resolved anew at each use.
 func (s *scope) presentCast(o operand, to value.Type) operand {
-	if own := s.database.ownCast(s.rules.Base(s.typeOf(o)), s.database.identify(to, "")); own != nil && own.Calls.ID != 0 {
+	if own := s.database.ownCast(s.rules.Base(s.typeOf(o)), s.database.identify(to, "")); own != nil && own.Calls.ID >= firstOwnID {
 		return s.castBy(own, o, to)
 	}
 	return s.coerce(o, to, builtin.Explicit)

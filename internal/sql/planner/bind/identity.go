@@ -74,15 +74,24 @@ func (d *database) typeIn(schema, name string) resolve.Info {
 
 func (d *database) Cast(from, to resolve.Type) (resolve.Cast, bool) {
 	if c := d.ownCast(from, to); c != nil {
-		return resolve.Cast{Context: resolve.ContextOf(c.Context), Method: resolve.Method(c.Method[0]), Own: true}, true
+		cast := resolve.Cast{Context: resolve.ContextOf(c.Context), Method: resolve.Method(c.Method[0]), Own: true}
+		if c.Calls.ID < firstOwnID {
+			cast.Function = c.Calls.Name
+		}
+		return cast, true
 	}
 	return resolve.Cast{}, false
+}
+
+func (d *database) Replaces(from, to resolve.Type) bool {
+	return len(d.catalog.Edited) > 0 && slices.Contains(d.catalog.Edited, string(from+"::"+to))
 }
 
 // withoutCasts is a database before the application made its casts.
 type withoutCasts struct{ *database }
 
 func (withoutCasts) Cast(_, _ resolve.Type) (resolve.Cast, bool) { return resolve.Cast{}, false }
+func (withoutCasts) Replaces(_, _ resolve.Type) bool             { return false }
 
 func (d *database) ownCast(from, to resolve.Type) *catalog.Cast {
 	casts, known := d.casts[from]

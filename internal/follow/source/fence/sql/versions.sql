@@ -6,6 +6,9 @@ WITH relations AS MATERIALIZED (
 ), types AS MATERIALIZED (
   SELECT oid, xmin, typname, typnamespace FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND (typarray <> 0 OR typelem = 0)
     AND typnamespace NOT IN (SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp'))
+), edited (name, oid, xmin) AS MATERIALIZED (
+  SELECT proname, oid, xmin FROM pg_proc p WHERE oid < 10000 AND EDITED{p}
+  UNION ALL SELECT oprname, oid, xmin FROM pg_operator o WHERE oid < 10000 AND EDITED{o}
 ), database AS (
   SELECT oid, xmin FROM pg_database WHERE datname = current_database()
 ), rows (kind, name, id, version) AS (
@@ -39,7 +42,14 @@ WITH relations AS MATERIALIZED (
     UNION ALL SELECT 'name', oprname, oid, oprnamespace FROM pg_operator WHERE oid >= 16384
     UNION ALL SELECT 'name', collname, oid, collnamespace FROM pg_collation WHERE oid >= 16384) inside (kind, name, id, schema) ON n.oid = schema
     WHERE nspname <> 'fanlight' AND NOT starts_with(nspname, 'pg_')
+  -- With another ID than above, since two equal rows would cancel out.
+  UNION ALL SELECT 'name', name, oid::int8 << 32, xmin FROM edited
+  UNION ALL SELECT 'edited', '', oid::int8, xmin FROM edited
   UNION ALL SELECT 'builtin', '', oid::int8, xmin FROM pg_collation WHERE oid < 16384
+  UNION ALL SELECT 'builtin', '', oid::int8, xmin FROM pg_type WHERE oid < 10000
+  UNION ALL SELECT 'builtin', '', oid::int8, xmin FROM pg_cast WHERE oid < 16384
+  UNION ALL SELECT 'builtin', '', aggfnoid::int8, xmin FROM pg_aggregate WHERE aggfnoid::oid < 10000
+  UNION ALL SELECT 'builtin', '', -(SELECT count(*) FROM pg_proc WHERE oid < 10000) - (SELECT count(*) FROM pg_operator WHERE oid < 10000), '0'
   -- Casts and orders count for the type that they came with, which is the newer one.
   UNION ALL SELECT 'cast', coalesce(e.typname, t.typname), c.oid::int8, c.xmin FROM pg_cast c JOIN pg_type t ON t.oid = greatest(castsource, casttarget)
     LEFT JOIN pg_type e ON e.oid = t.typelem AND e.typarray = t.oid WHERE c.oid >= 16384

@@ -153,7 +153,7 @@ BEGIN
       SELECT jsonb_agg(jsonb_build_object('name', (SELECT name FROM fanlight.type_names WHERE oid = castsource),
         'target', (SELECT name FROM fanlight.type_names WHERE oid = casttarget), 'context', castcontext, 'method', castmethod,
         'calls', fanlight.reference(castfunc)) ORDER BY oid)
-      FROM pg_cast WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_type WHERE oid IN (castsource, casttarget)
+      FROM pg_cast WHERE (oid >= 16384 OR xmin <> '1'::xid) AND NOT EXISTS (SELECT FROM pg_type WHERE oid IN (castsource, casttarget)
         AND (typtype = 'd' OR typname = 'citext' AND fanlight.extension_of('pg_cast', pg_cast.oid) = 'citext'
           OR typnamespace NOT IN (SELECT oid FROM fanlight.named_schemas)))),
     'types', (

@@ -56,9 +56,11 @@ DECLARE
 BEGIN
   SELECT typname, typtype, typbasetype, typtypmod, typcollation, typelem, typsubscript, nspname INTO t
   FROM pg_type JOIN pg_namespace n ON n.oid = typnamespace WHERE pg_type.oid = type_id;
-  IF t.nspname = 'pg_catalog' AND t.typname IN ('bool', 'int2', 'int4', 'int8', 'float4', 'float8', 'numeric',
-      'text', 'varchar', 'bpchar', 'name', 'bytea', 'uuid', 'date', 'time', 'timestamp', 'timestamptz',
-      'interval', 'json', 'jsonb', 'record') OR t.typname = 'citext' AND t.typtype = 'b' THEN
+  -- A superuser can give one of these names to another type.
+  IF t.nspname = 'pg_catalog' AND (type_id, t.typname) IN ((16, 'bool'), (21, 'int2'), (23, 'int4'), (20, 'int8'), (700, 'float4'),
+      (701, 'float8'), (1700, 'numeric'), (25, 'text'), (1043, 'varchar'), (1042, 'bpchar'), (19, 'name'), (17, 'bytea'), (2950, 'uuid'),
+      (1082, 'date'), (1083, 'time'), (1114, 'timestamp'), (1184, 'timestamptz'), (1186, 'interval'), (114, 'json'), (3802, 'jsonb'),
+      (2249, 'record')) OR t.typname = 'citext' AND t.typtype = 'b' THEN
     RETURN jsonb_build_object('base', t.typname, 'mod', nullif(typmod + 1, 0));
   ELSIF t.typtype = 'd' THEN
     RETURN fanlight.column_type(t.typbasetype, t.typtypmod, t.typcollation);
