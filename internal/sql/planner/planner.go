@@ -55,7 +55,7 @@ func LiveAround(cat *catalog.Catalog, role, sql string, faults map[catalog.Table
 	var q *plan.Query
 	if name := cat.MeetsEdited(func(cat *catalog.Catalog) {
 		q, err = read(cat, Options{Role: role, Faults: faults}, bind.Live, stmts[0].GetStmt())
-	}); name != "" {
+	}); name != "" && (err == nil || sqlerr.From(err).Code != sqlerr.FeatureNotSupported) {
 		return nil, sqlerr.New(sqlerr.FeatureNotSupported, "%s is not supported, since a built-in object of that name has been edited", name)
 	}
 	return q, err
