@@ -58,7 +58,7 @@ func ExampleClient_WaitFor() {
 	}
 	jobs := c.Subscribe(client.Query{SQL: "SELECT id, title FROM jobs ORDER BY id DESC LIMIT 10"})
 
-	// After the commit, SELECT pg_current_wal_lsn() gave this.
+	// After the commit, SELECT pg_current_wal_insert_lsn() gave this.
 	position, err := client.ParsePosition("0/16B3748")
 	if err != nil {
 		log.Fatal(err)

@@ -10,7 +10,7 @@ import (
 // Position is a place in the database's log. It prints as a PostgreSQL LSN, such as 0/16B3748.
 type Position = lsn.Position
 
-// ParsePosition reads a position, such as the answer to SELECT pg_current_wal_lsn().
+// ParsePosition reads a position, such as the answer to SELECT pg_current_wal_insert_lsn().
 func ParsePosition(text string) (Position, error) { return lsn.Parse(text) }
 
 // History identifies one unbroken line of positions. It changes only if the database is restored

@@ -13,8 +13,8 @@ type waiter struct {
 }
 
 // WaitFor returns when every result is at or past a position, also one that got ChangeStale. To read
-// your own write, commit it, ask the database for pg_current_wal_lsn(), and wait for that.
-// Under synchronous_commit = off, ask for pg_current_wal_insert_lsn().
+// your own write, commit it, ask the database for pg_current_wal_insert_lsn(), and wait for that.
+// pg_current_wal_lsn() may lack the commit under synchronous_commit = off.
 func (c *Client) WaitFor(ctx context.Context, position Position) error {
 	c.mu.Lock()
 	if c.hasReached(position) {

@@ -1,13 +1,15 @@
-# A query on a renamed or dropped imported collation was still answered
+# A superuser's edits of built-in objects were not followed
 
-**How it showed.** PostgreSQL gave 42704, and subscriptions kept their rows.
+**How it showed.** After an imported collation was renamed or dropped, PostgreSQL gave 42704, and subscriptions kept their rows. A renamed, moved or redefined function, operator or type kept its old meaning too, as did an updated row of `pg_cast`.
 
-**Cause.** The collations that the server came with were neither described nor stamped. Their names were taken to say what they are.
+**Cause.** What the server came with was neither described nor stamped. The planner takes it from its own tables, by name.
 
-**Fix.** The catalog lists those whose names still do, and describes any other. Each tick counts them and their graves, and a change doubts everyone. A superuser's edits of other built-in objects, such as a renamed function or an updated `pg_cast`, are still not followed.
+**Fix.** The catalog lists the collations whose names still say what they are, and describes any other. Each tick counts them and their graves.
 
-**Cost.** The catalog has about 800 more names, and each tick reads as many index entries.
+Functions, aggregates, operators, types and casts that have been written since `initdb` are compared with `fence/builtins.txt`, which has a digest of each for each release. Grants, cost, volatility and `LEAKPROOF` are not in the digest, so tuning refuses nothing. A query that uses the old or new name of one that differs or is missing gets `0A000`. A cast with only another context runs in that context, and any other edited cast counts as the application's own.
 
-**Test.** `TestTheServersOwnCollationsAreFollowed`.
+**Cost.** The catalog has about 800 more names. Each tick reads as many index entries, and about 600 rows of types, casts and aggregates. An edit resets everyone.
 
-**Open.** Edits of built-in functions, types and casts are not followed: `TestARenamedBuiltInFunctionIsFound`. Noticing one is not enough, because the planner takes these from its own tables and not from the described catalog. No fix was tried.
+**Limit.** Fanlight's own statements need the built-in objects that they use. If one of those is edited, such as `count`, the reader can stop, and results go stale.
+
+**Test.** `TestTheServersOwnCollationsAreFollowed`, `TestEditsOfBuiltInsAreFound`, `TestTuningBuiltInsEditsNone`, and `source/testdata/answers/edited.sql` against PostgreSQL's answers.

@@ -8,8 +8,8 @@
 
 **Cost.** As there.
 
-**What remains.** `await` takes the position as given. Under that setting it needs `pg_current_wal_insert_lsn()`, as the protocol's page says. `e2e/host`'s `TestWaitForAfterAnAsynchronousCommit` shows it, and is expected to fail.
+**What remains.** `await` takes the position as given. So the docs, the examples, both libraries' comments and the demo use `pg_current_wal_insert_lsn()`, which is right under either setting. A program that follows the earlier docs can still miss its write under that setting. `e2e/host`'s `TestWaitForAfterAnAsynchronousCommit` shows it, and is expected to fail.
 
-No node can mend that. The function may give the same position before and after such a commit, and both libraries end a wait for a position that they have reached without asking the node. They would have to wait for a heartbeat after each call. Every write would then take 100 to 200 ms longer to confirm, under the default setting too, and a wait for a reached position would hang while offline. That has not been tried.
+No wait for a position can mend that. Take two runs that are the same until a client has reached the position P. In one, a transaction then commits in memory, and in the other nothing happens. `pg_current_wal_lsn()` gives P in both, and PostgreSQL has sent nothing of the commit, since it sends only what is flushed. A wait for P must end at once in the second run, also while offline, and neither the client nor a node has anything to tell the first run by. Nor does the catalog show whether a transaction has said `SET LOCAL synchronous_commit`. Only a call that ignores the position and waits for a new heartbeat could tell them apart, and the released libraries ask no node about a position that they have reached.
 
 **Test.** `engine`'s `TestAWholeResultWaitsForAHeartbeatThatFollowsItsRequest`.

@@ -33,7 +33,7 @@ Examples:
 
 	fanlight watch --url ws://127.0.0.1:7400 --token "$TOKEN" 'SELECT id, title FROM jobs ORDER BY id LIMIT 10'
 	fanlight watch --url ws://a:7400,ws://b:7400 --token "$TOKEN" --json --param 7 'SELECT count(*) FROM jobs WHERE region_id = $1'
-	fanlight watch --url "$URL" --token "$TOKEN" --after "$(psql -Atc 'SELECT pg_current_wal_lsn()')" 'SELECT * FROM new_table'`
+	fanlight watch --url "$URL" --token "$TOKEN" --after "$(psql -Atc 'SELECT pg_current_wal_insert_lsn()')" 'SELECT * FROM new_table'`
 }
 
 func (c *watchCommand) Run(ctx context.Context) error {

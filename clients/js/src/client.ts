@@ -112,8 +112,8 @@ export class Client {
 
   /**
    * Resolves when every result is at or past a position. To read your own write, have your server
-   * run `SELECT pg_current_wal_lsn()` after the commit, and wait for that. Under
-   * `synchronous_commit = off`, have it run `SELECT pg_current_wal_insert_lsn()`.
+   * run `SELECT pg_current_wal_insert_lsn()` after the commit, and wait for that.
+   * `pg_current_wal_lsn()` may lack the commit under `synchronous_commit = off`.
    */
   waitFor(position: Position, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
     return new Promise((resolve, reject) => {

@@ -1,4 +1,4 @@
-/** A place in the database's log, as `SELECT pg_current_wal_lsn()` prints it: `0/16B3748`. */
+/** A place in the database's log, as `SELECT pg_current_wal_insert_lsn()` prints it: `0/16B3748`. */
 export type Position = string;
 
 export function parsePosition(position: Position): bigint {

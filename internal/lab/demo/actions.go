@@ -145,6 +145,6 @@ func (d *Demo) write(ctx context.Context, sql string, args ...any) (w written, e
 		return w, err
 	}
 	w.Rows = tag.RowsAffected()
-	err = d.db.QueryRow(ctx, "SELECT pg_current_wal_lsn()::text").Scan(&w.Position)
+	err = d.db.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn()::text").Scan(&w.Position)
 	return w, err
 }

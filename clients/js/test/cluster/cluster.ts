@@ -18,7 +18,7 @@ after(() => {
 /** Commits, and waits until the client has seen it. */
 export async function write(sql: string): Promise<void> {
   await pool.query(sql);
-  await client.waitFor((await pool.query("SELECT pg_current_wal_lsn() AS position")).rows[0].position);
+  await client.waitFor((await pool.query("SELECT pg_current_wal_insert_lsn() AS position")).rows[0].position);
 }
 
 export async function rowsOf<Q extends Query>(query: Q): Promise<readonly RowOf<Q>[]> {
