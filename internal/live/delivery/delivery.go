@@ -68,7 +68,7 @@ type Resumed struct {
 	NewToken bool
 	// Stale is set if the client was last told that the result is stale.
 	Stale bool
-	// Binding is from that step's Bindings, or zero.
+	// Binding is the last that a step gave for the result, or zero.
 	Binding Binding
 	// Holds reports whether the client holds this result.
 	Holds func(*Result) bool
@@ -136,10 +136,10 @@ type Step struct {
 	// Stale lists subscriptions whose answers are not known at this position. Each keeps the result
 	// that it had before this step, and gets nothing more until a Reset or an End.
 	Stale []uint32
-	// Bindings has that of the plan which gave each of those results, if it is known.
-	Bindings map[uint32]Binding
-	// Kept lists subscriptions whose results carry on unchanged in another scope.
+	// Kept lists subscriptions that carry on with no Reset, in another scope or under another Binding.
 	Kept []uint32
+	// Bindings has that of the plan which gave each result in Stale and Kept, if it is known.
+	Bindings map[uint32]Binding
 	// Refreshes counts the calls of Reidentify that take effect with this step, which may hold nothing else.
 	// It and all later steps are computed for the identity of the last of them.
 	Refreshes int
@@ -174,6 +174,8 @@ type Result struct {
 type Reset struct {
 	ID     uint32
 	Reason Reason
+	// Binding is that of the plan which gave the result.
+	Binding Binding
 	Result
 }
 

@@ -245,7 +245,11 @@ func (s *sink) Step(step *delivery.Step) {
 	}
 	for _, reset := range step.Resets {
 		s.results[reset.ID] = resultText(&reset.Result)
+		s.bindings[reset.ID] = reset.Binding
 		record(reset.ID, string(reset.Reason))
+	}
+	for _, id := range step.Kept {
+		s.bindings[id] = step.Bindings[id]
 	}
 	for _, id := range step.Stale {
 		s.bindings[id] = step.Bindings[id]

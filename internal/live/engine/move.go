@@ -58,7 +58,7 @@ func (r *runner) carryOver(s *session) {
 				sub.marked = false // Another stale item renews its cursor.
 				sub.markStale()
 			} else {
-				s.step.Kept = append(s.step.Kept, sub.ID)
+				sub.keep()
 			}
 		}
 		s.send(sc.epoch.history, at)
@@ -113,7 +113,7 @@ func (r *runner) reacquire(s *session, held map[*subscription]*snapshot) (change
 		if before == nil {
 			continue
 		}
-		columns := sub.shown.Columns
+		columns := sub.shown.query.Columns
 		switch err := r.acquire(sub); {
 		case asUnknown(err) != nil:
 			sub.unknown, sub.sent, sub.behind, s.unmarked = asUnknown(err), nil, false, true

@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,28 +36,4 @@ func TestAVisitorsFirstCostlyCommitHoldsUpNoStranger(t *testing.T) {
 		}
 		testkit.KnownBug(t, "stress-7", wrong)
 	})
-}
-
-func TestARefreshOfAnUnreadClaimAfterAResumeIntoADoubt(t *testing.T) {
-	h := newNotes(t, time.Hour)
-	c := h.connect(ann(`"fva": 0`))
-	notes := c.subscribe(myNotes)
-	c.subscribe(allNumbers)
-	h.setDoubt(aboutNames("notes"))
-	h.commit(`INSERT INTO numbers VALUES (1)`)
-	c.want(notes, "initial 1", "stale 1")
-	c.disconnect()
-	// Its cursor is from a node whose reader did not doubt this commit.
-	c.mu.Lock()
-	clear(c.stale)
-	clear(c.bindings)
-	c.mu.Unlock()
-	c.resume()
-	c.session.Reidentify(ann(`"fva": 1`))
-	c.subscribe(`SELECT 1`)
-	var wrong error
-	if slices.ContainsFunc(c.eventsOf(notes), func(e event) bool { return e.kind == string(objectInUse) }) {
-		wrong = errors.New("the stale result ended, though no policy has changed or reads that claim")
-	}
-	testkit.KnownBug(t, "promises-7", wrong)
 }

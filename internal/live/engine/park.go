@@ -70,12 +70,8 @@ func (sub *subscription) markStale() {
 	if sub.marked {
 		return
 	}
-	if sub.marked, step.Stale = true, append(step.Stale, sub.ID); sub.shown != nil {
-		if step.Bindings == nil {
-			step.Bindings = map[uint32]delivery.Binding{}
-		}
-		step.Bindings[sub.ID] = bindingOf(sub.shown)
-	}
+	sub.marked, step.Stale = true, append(step.Stale, sub.ID)
+	sub.addBinding()
 }
 
 // addStale adds to the step the parked subscriptions that the client still takes for live.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -47,7 +48,8 @@ type cachedPlan struct {
 
 // planned is the outcome of planning: a query or an error, and what that depends on.
 type planned struct {
-	query *plan.Query
+	query   *plan.Query
+	binding delivery.Binding
 	// err is an *unknown if the catalog has a doubt about one of the reads.
 	err   error
 	reads *catalog.Reads
@@ -150,7 +152,7 @@ func planBytes(sql string, query *plan.Query) int {
 func (k planKey) plan(faults map[catalog.TableID]access.Fault) *planned {
 	view, reads := k.catalog.Recording()
 	p := &planned{reads: reads}
-	p.query, p.err = k.planUnder(view, faults)
+	p.err = k.planUnder(p, view, faults)
 	p.bytes = planBytes(k.sql, p.query)
 	if doubt := k.catalog.Doubt; doubt.Touches(reads) {
 		p.err = doubted(doubt.ReasonFor(reads))
@@ -158,9 +160,12 @@ func (k planKey) plan(faults map[catalog.TableID]access.Fault) *planned {
 	return p
 }
 
-func (k planKey) planUnder(view *catalog.Catalog, faults map[catalog.TableID]access.Fault) (query *plan.Query, err error) {
+func (k planKey) planUnder(p *planned, view *catalog.Catalog, faults map[catalog.TableID]access.Fault) (err error) {
 	defer catchPanic(&err)
-	return planner.LiveAround(view, k.role, k.sql, faults)
+	if p.query, err = planner.LiveAround(view, k.role, k.sql, faults); err == nil {
+		p.binding = bindingOf(p.query)
+	}
+	return err
 }
 
 // catchPanic, when deferred, turns a panic into an error. No text from a client may stop the node.

@@ -60,8 +60,8 @@ func (r *runner) changeContext(s *session, next refresh) {
 		if sub.shown == nil {
 			return false
 		}
-		old, oldErr := r.specOf(sub.shown, sub.Params, s.who)
-		now, err := r.specOf(sub.shown, sub.Params, who)
+		old, oldErr := r.specOf(sub.shown.query, sub.Params, s.who)
+		now, err := r.specOf(sub.shown.query, sub.Params, who)
 		return oldErr != nil || err != nil || !old.Equal(now)
 	}
 	if !sameUser || slices.ContainsFunc(s.inOrder(), differs) {
@@ -79,8 +79,8 @@ func (r *runner) changeContext(s *session, next refresh) {
 	r.carryOver(s)
 }
 
-// bindingOf lets a node judge a refresh by its own plan, for stale rows that another node's gave. A
-// plan's rows depend on claims only through its arguments.
+// bindingOf lets a node judge a refresh by its own plan, for rows that another node's gave and that are
+// stale here. A plan's rows depend on claims only through its arguments.
 func bindingOf(q *plan.Query) delivery.Binding {
 	hash := sha256.New()
 	fmt.Fprint(hash, q.ReadsTokenTimes, len(q.Args))

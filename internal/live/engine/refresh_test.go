@@ -102,3 +102,59 @@ func TestARefreshOfAnUnreadClaimAfterAResumeWithAStaleResult(t *testing.T) {
 		})
 	}
 }
+
+// resumeIntoADoubt has a client, which holds the notes, resume as if it came from a node whose reader did not doubt the last commits.
+func (c *client) resumeIntoADoubt(notes uint32, binding delivery.Binding) {
+	c.h.setDoubt(aboutNames("notes"))
+	c.h.commit(`INSERT INTO numbers VALUES (1)`)
+	c.sync()
+	c.disconnect()
+	c.mu.Lock()
+	c.stale[notes], c.bindings[notes], c.events = false, binding, nil
+	c.mu.Unlock()
+	c.resume()
+	c.h.eventually("the result turns stale", func() bool { return len(c.eventsOf(notes)) > 0 })
+}
+
+func (c *client) bindingOf(id uint32) delivery.Binding {
+	c.sync()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bindings[id]
+}
+
+func TestARefreshOfAnUnreadClaimAfterAResumeIntoADoubt(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	c := h.connect(ann(`"fva": 0`))
+	notes := c.subscribe(myNotes)
+	c.resumeIntoADoubt(notes, c.bindingOf(notes))
+	c.session.Reidentify(ann(`"fva": 1`))
+	c.subscribe(`SELECT 1`)
+	h.setDoubt(nil)
+	c.want(notes, "stale 1", "stale 1", "schema 1")
+}
+
+// The node that the client comes from has seen a migration that this one only suspects.
+func TestAMigrationToAnotherClaimRenewsTheBinding(t *testing.T) {
+	const byOrg = `ALTER POLICY own ON notes USING (author = (auth.jwt() ->> 'org')::int)`
+	for name, active := range map[string]string{"the window stays": "1", "the window is replaced": "2"} {
+		t.Run(name, func(t *testing.T) {
+			var bindings []delivery.Binding
+			who := ann(`"org": 1, "active": ` + active)
+			ahead := newNotes(t, time.Hour, `INSERT INTO notes VALUES (2, 1), (3, 2)`, byOrg)
+			c := ahead.connect(who)
+			notes := c.subscribe(myNotes)
+			bindings = append(bindings, c.bindingOf(notes))
+			ahead.commit(`ALTER POLICY own ON notes USING (author = (auth.jwt() ->> 'active')::int)`)
+			if bindings = append(bindings, c.bindingOf(notes)); bindings[0] == bindings[1] {
+				t.Fatal("the cursor still has the former plan's binding")
+			}
+
+			c = newNotes(t, time.Hour, `INSERT INTO notes VALUES (2, 1), (3, 2)`, byOrg).connect(who)
+			notes = c.subscribe(myNotes)
+			c.resumeIntoADoubt(notes, bindings[1])
+			c.session.Reidentify(ann(`"org": 1, "active": 3`))
+			c.want(notes, "stale 2", "55006")
+		})
+	}
+}

@@ -40,7 +40,18 @@ func (r *runner) reshape(c *entry.Commit) {
 		r.replace(sub, held[sub], c)
 	}
 	for _, s := range sc.sessions {
+		s.renewBindings()
 		s.prepare(r.pause)
+	}
+}
+
+// renewBindings gives new cursors for the results whose plans have come to take other claims. With the
+// old ones, a node that has yet to learn of the migration would judge a refresh by the former plan.
+func (s *session) renewBindings() {
+	for _, sub := range s.subscriptions {
+		if !sub.parked() && sub.binding != sub.shown.binding {
+			sub.keep()
+		}
 	}
 }
 
@@ -82,7 +93,7 @@ func (r *runner) survives(sub *subscription, c *entry.Commit) bool {
 			!reflect.DeepEqual(before.Columns, after.Columns) || !reflect.DeepEqual(before.Indexes, after.Indexes)
 	})
 	if !changed {
-		sub.query, sub.shown = spec.Query, spec.Query
+		sub.query, sub.shown = spec.Query, sub.planned
 		r.scope.epoch.plans.charge(sub, sub.planned)
 	}
 	return !changed

@@ -23,7 +23,7 @@ const (
 func (r *runner) resume(s *session, from *delivery.Resume) {
 	sc, ep := r.scope, r.scope.epoch
 	for _, resumed := range from.Subscriptions {
-		s.subscriptions[resumed.ID] = &subscription{session: s, Subscription: resumed.Subscription}
+		s.subscriptions[resumed.ID] = &subscription{session: s, Subscription: resumed.Subscription, binding: resumed.Binding}
 	}
 	reason, arrived := from.Reset, time.Now()
 	s.asked = arrived
@@ -150,8 +150,8 @@ func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
 		if !sub.parked() {
 			continue
 		}
-		if q := sub.planned.query; q != nil && resumed.Binding == bindingOf(q) {
-			sub.shown = q
+		if p := sub.planned; p.query != nil && p.binding == resumed.Binding {
+			sub.shown = p
 		} else {
 			sub.shown = nil
 		}

@@ -21,7 +21,9 @@ type subscription struct {
 	view  *view
 	// shown is the plan of the rows that the client holds, also while it is parked. It is nil if
 	// another node sent those, by a plan that may read other claims than this node's.
-	shown *plan.Query
+	shown *planned
+	// binding is the one in the client's cursor.
+	binding delivery.Binding
 	// planned is from the last catalog that bore on it, and charged is the one that it counts for while it has a window.
 	planned, charged *planned
 	// unknown says why it is parked, and marked that its client knows.
@@ -120,7 +122,7 @@ func (r *runner) acquireUnless(sub *subscription, abandoned func() error) error 
 		v := &view{window: w, scope: sc, account: sc.epoch.costs.open(sub.SQL, cost), openedBytes: cost.bytes}
 		w.Tag, v.subscriptions = v, v.room[:0]
 	}
-	sub.query, sub.shown, sub.view = spec.Query, spec.Query, w.Tag.(*view)
+	sub.query, sub.shown, sub.view = spec.Query, sub.planned, w.Tag.(*view)
 	sc.epoch.plans.charge(sub, sub.planned)
 	sub.view.subscriptions = append(sub.view.subscriptions, sub)
 	sub.session.subscriptions[sub.ID] = sub
@@ -169,10 +171,30 @@ func (sc *scope) unsubscribe(s *session, id uint32) {
 // reset adds a subscription's whole result to its session's step.
 func (sub *subscription) reset(reason delivery.Reason) {
 	s := sub.session
-	s.step.Resets = append(s.step.Resets, delivery.Reset{ID: sub.ID, Reason: reason, Result: sub.result()})
+	sub.binding = sub.shown.binding
+	s.step.Resets = append(s.step.Resets, delivery.Reset{ID: sub.ID, Reason: reason, Binding: sub.binding, Result: sub.result()})
 	if sub.unknown, sub.marked = nil, false; s.merge {
 		sub.sent, sub.behind = sub.view.snapshot(), false
 	}
+}
+
+// keep adds a new cursor to the step, for a subscription that carries on.
+func (sub *subscription) keep() {
+	step := &sub.session.step
+	step.Kept = append(step.Kept, sub.ID)
+	sub.addBinding()
+}
+
+// addBinding is for a subscription whose cursor the step renews.
+func (sub *subscription) addBinding() {
+	step := &sub.session.step
+	if sub.binding = 0; sub.shown == nil {
+		return
+	}
+	if sub.binding = sub.shown.binding; step.Bindings == nil {
+		step.Bindings = map[uint32]delivery.Binding{}
+	}
+	step.Bindings[sub.ID] = sub.binding
 }
 
 func (s *session) inOrder() []*subscription {

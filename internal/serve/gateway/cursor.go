@@ -33,7 +33,7 @@ const (
 )
 
 // heldCursor is a cursor as a client holds it. That of a stale result has staleMark before it, since a resume
-// does not say so and the next node's log may not, and any binding after it. Neither is signed: the mark earns
+// does not say so and the next node's log may not. Any binding comes after it. Neither is signed: the mark earns
 // only a reset at the present, and the binding lets a client keep rows that it has.
 type heldCursor struct {
 	signed  string
@@ -44,21 +44,21 @@ type heldCursor struct {
 func splitCursor(cursor string) (held heldCursor) {
 	held.signed, held.stale = strings.CutPrefix(cursor, staleMark)
 	_, size := binary.Uvarint([]byte(held.signed))
-	if end := size + cursorBytes; held.stale && size > 0 && len(held.signed) == end+bindingBytes {
+	if end := size + cursorBytes; size > 0 && len(held.signed) == end+bindingBytes {
 		held.signed, held.binding = held.signed[:end], delivery.Binding(binary.BigEndian.Uint64([]byte(held.signed[end:])))
 	}
 	return held
 }
 
 func (h heldCursor) String() string {
-	switch {
-	case !h.stale:
-		return h.signed
-	case h.binding == 0:
-		return staleMark + h.signed
-	default:
-		return string(binary.BigEndian.AppendUint64([]byte(staleMark+h.signed), uint64(h.binding)))
+	cursor := h.signed
+	if h.stale {
+		cursor = staleMark + cursor
 	}
+	if h.binding == 0 {
+		return cursor
+	}
+	return string(binary.BigEndian.AppendUint64([]byte(cursor), uint64(h.binding)))
 }
 
 type digest [sha256.Size]byte

@@ -87,30 +87,31 @@ func (s *subscriptions) remove(id uint32) bool {
 
 // Cursor implements encode.Signer.
 func (s *subscriptions) Cursor(reset *delivery.Reset, step *delivery.Step) string {
-	return s.sign(reset.ID, step)
+	return s.sign(reset.ID, step, heldCursor{binding: reset.Binding})
 }
 
-// appendCursors renews the cursors of the results that a step leaves stale, or keeps under new claims.
+// appendCursors renews the cursors of the results that a step leaves stale, or keeps.
 func (s *subscriptions) appendCursors(batch []byte, step *delivery.Step) []byte {
-	for _, id := range step.Kept {
-		if cursor := s.sign(id, step); cursor != "" {
-			batch = protocol.AppendCursor(batch, id, cursor)
+	renew := func(ids []uint32, stale bool) {
+		for _, id := range ids {
+			if cursor := s.sign(id, step, heldCursor{stale: stale, binding: step.Bindings[id]}); cursor != "" {
+				batch = protocol.AppendCursor(batch, id, cursor)
+			}
 		}
 	}
-	for _, id := range step.Stale {
-		if cursor := s.sign(id, step); cursor != "" {
-			batch = protocol.AppendCursor(batch, id, heldCursor{cursor, true, step.Bindings[id]}.String())
-		}
-	}
+	renew(step.Kept, false)
+	renew(step.Stale, true)
 	return batch
 }
 
-func (s *subscriptions) sign(id uint32, step *delivery.Step) string {
+// sign completes a cursor. It is empty for a subscription that has ended.
+func (s *subscriptions) sign(id uint32, step *delivery.Step, held heldCursor) string {
 	i, ok := s.find(id)
 	if !ok {
 		return ""
 	}
-	return string((&grounds{s.bearer, s.live[i].query, step.History}).sign(s.secret, step.Position))
+	held.signed = string((&grounds{s.bearer, s.live[i].query, step.History}).sign(s.secret, step.Position))
+	return held.String()
 }
 
 // checkCursor checks the cursor of a resume request that has been added. One that holds only under

@@ -39,21 +39,38 @@ func TestARefreshIsAcceptedAfterTheLastStepOfTheFormerToken(t *testing.T) {
 	p.expect(protocol.RecordAccept)
 }
 
-func TestAStaleCursorCarriesItsBinding(t *testing.T) {
+func TestACursorCarriesItsBinding(t *testing.T) {
 	t.Parallel()
-	n := gt.Start(t)
-	p, session := signIn(t, n, gt.Token(t, "ann"))
-	p.subscribe(1, "q")
-	session.Answer(100, "a")
-	p.expect(protocol.RecordStep)
-	session.Send(delivery.Step{Position: 200, Stale: []uint32{1}, Bindings: map[uint32]delivery.Binding{1: 77}})
-	p.expect(protocol.RecordStep)
-	cursor := p.expect(protocol.RecordCursor).Cursor
+	bindings := map[uint32]delivery.Binding{1: 77}
+	for name, step := range map[string]delivery.Step{
+		"reset": {Position: 200, Resets: []delivery.Reset{{ID: 1, Reason: delivery.ReasonSchema, Binding: 77}}},
+		"stale": {Position: 200, Stale: []uint32{1}, Bindings: bindings},
+		"kept":  {Position: 200, Kept: []uint32{1}, Bindings: bindings},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := gt.Start(t)
+			p, session := signIn(t, n, gt.Token(t, "ann"))
+			p.subscribe(1, "q")
+			session.Answer(100, "a")
+			p.expect(protocol.RecordStep)
+			session.Send(step)
+			var cursor string
+			if step.Resets != nil {
+				cursor = p.expect(protocol.RecordStep).Items[0].Cursor
+			} else {
+				if step.Stale != nil {
+					p.expect(protocol.RecordStep)
+				}
+				cursor = p.expect(protocol.RecordCursor).Cursor
+			}
 
-	p = dial(t, n, nil)
-	p.send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann"), History: gt.History, Position: 200, Resumes: 1})
-	p.send(protocol.Request{Kind: protocol.RequestResume, ID: 1, SQL: "q", Cursor: cursor})
-	if resume := n.Session().Options.Resume; resume.Reset != "" || !resume.Subscriptions[0].Stale || resume.Subscriptions[0].Binding != 77 {
-		t.Errorf("got %+v", resume)
+			p = dial(t, n, nil)
+			p.send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann"), History: gt.History, Position: 200, Resumes: 1})
+			p.send(protocol.Request{Kind: protocol.RequestResume, ID: 1, SQL: "q", Cursor: cursor})
+			resume := n.Session().Options.Resume
+			if got := resume.Subscriptions[0]; resume.Reset != "" || got.Stale != (step.Stale != nil) || got.Binding != 77 {
+				t.Errorf("got %+v", resume)
+			}
+		})
 	}
 }
