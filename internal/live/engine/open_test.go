@@ -2,27 +2,12 @@ package engine
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
-
-func TestOneUsersLongQueriesLeaveRoomForAnothers(t *testing.T) {
-	h := newNotes(t, time.Hour)
-	h.engine.config.Limits.NodeBytes = largePlansShare * 1 << 20
-	greedy, other := h.connect(user(1)), h.connect(user(2))
-	for name := range 8 {
-		greedy.subscribe(longQuery(name))
-	}
-	var wrong error
-	if kind := other.eventsOf(other.subscribe(longQuery(8)))[0].kind; kind != "initial" {
-		wrong = fmt.Errorf("the other user's first long query got %s", kind)
-	}
-	testkit.KnownBug(t, "stress-9", wrong)
-}
 
 func TestAVisitorsFirstCostlyCommitHoldsUpNoStranger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

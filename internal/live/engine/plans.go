@@ -5,7 +5,6 @@ import (
 	"math"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -14,25 +13,17 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner"
-	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 const (
 	// maxCachedBytes bounds the cache of plans, and maxCachedCatalogs the catalogs that those keep alive.
 	maxCachedBytes    = 96 << 20
 	maxCachedCatalogs = 8
-	// The plans of live subscriptions may take as much as the node's windows. One of more than
-	// largePlanBytes starts only while they are below one largePlansShare of that.
-	largePlanBytes  = 128 << 10
-	largePlansShare = 4
 )
-
-var errNoRoomForPlan = sqlerr.New(sqlerr.InsufficientResources, "this node has no memory to spare for the query's plan: pass long lists as parameters")
 
 // planCache plans each text once for a role and a catalog. A plan holds nothing of a user.
 type planCache struct {
-	// liveBytes is the size of the plans that subscriptions hold, whether or not the cache still does.
-	liveBytes atomic.Int64
+	live livePlans
 
 	mu       sync.Mutex
 	entries  *simplelru.LRU[planKey, *cachedPlan]
@@ -53,9 +44,12 @@ type planned struct {
 	// err is an *unknown if the catalog has a doubt about one of the reads.
 	err   error
 	reads *catalog.Reads
-	// bytes is about its size, and holders counts the subscriptions that are charged for it.
-	bytes   int
-	holders atomic.Int64
+	// bytes is about its size.
+	bytes int
+
+	// These are guarded by livePlans.mu. holders counts the subscriptions that are charged for it, and payer is the first one's user.
+	holders int
+	payer   payer
 }
 
 func (p *planned) readsTokenTimes() bool { return p.query != nil && p.query.ReadsTokenTimes }
@@ -68,7 +62,7 @@ type planKey struct {
 }
 
 func newPlanCache() *planCache {
-	c := new(planCache)
+	c := &planCache{live: livePlans{byPayer: map[payer]int{}}}
 	// These fail only for a size below 1.
 	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ planKey, entry *cachedPlan) { c.bytes -= entry.bytes })
 	c.catalogs, _ = simplelru.NewLRU(maxCachedCatalogs, func(old *catalog.Catalog, _ struct{}) {
@@ -115,25 +109,6 @@ func (c *planCache) weigh(key planKey, entry *cachedPlan, bytes int) {
 	for entry.bytes, c.bytes = bytes, c.bytes+bytes; c.bytes > maxCachedBytes; {
 		c.entries.RemoveOldest()
 	}
-}
-
-// hasRoomFor reports whether a subscription may start to hold a plan. A bound of zero is none.
-func (c *planCache) hasRoomFor(p *planned, bound int) bool {
-	if p.bytes > largePlanBytes {
-		bound /= largePlansShare
-	}
-	return bound == 0 || p.holders.Load() > 0 || c.liveBytes.Load() < int64(bound)
-}
-
-// charge has a subscription count for a plan in place of any other, or for none.
-func (c *planCache) charge(sub *subscription, p *planned) {
-	if p != nil && p.holders.Add(1) == 1 {
-		c.liveBytes.Add(int64(p.bytes))
-	}
-	if old := sub.charged; old != nil && old.holders.Add(-1) == 0 {
-		c.liveBytes.Add(-int64(old.bytes))
-	}
-	sub.charged = p
 }
 
 // planBytes errs on the high side for long lists, long conditions, unions and joins.

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
 func (c *planCache) len() int {
@@ -31,7 +33,45 @@ func TestThePlansOfLiveSubscriptionsAreBounded(t *testing.T) {
 	c.session.Unsubscribe(again)
 	c.want(c.subscribe(longQuery(2)), "initial 1")
 	c.disconnect()
-	h.eventually("no plan counts", func() bool { return h.engine.plans.liveBytes.Load() == 0 })
+	h.eventually("no plan counts", func() bool {
+		live := &h.engine.plans.live
+		live.mu.Lock()
+		defer live.mu.Unlock()
+		return live.bytes == 0 && len(live.byPayer) == 0
+	})
+}
+
+func TestOneUsersLongQueriesLeaveRoomForAnothers(t *testing.T) {
+	bob := user(2)
+	bob.Subject = "2"
+	for name, test := range map[string]struct {
+		greedy, other delivery.Identity
+		connections   int
+		sql           func(name int) string
+	}{
+		"a user with many connections": {ann(`"a": 1`), bob, 8, longQuery},
+		"a visitor":                    {visitor(), visitor(), 1, longQuery},
+		"plans that are not large": {ann(`"a": 1`), bob, 1, func(name int) string {
+			return strings.Replace(longQuery(name), ",1", "", 2500)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newNotes(t, time.Hour)
+			h.engine.config.Limits.NodeBytes = largePlansShare * 1 << 20
+			var greedy *client
+			var last uint32
+			for name := range 16 {
+				if name < test.connections {
+					greedy = h.connect(test.greedy)
+				}
+				last = greedy.subscribe(test.sql(name))
+			}
+			other := h.connect(test.other)
+			other.want(other.subscribe(longQuery(16)), "initial 1")
+			greedy.want(last, "53000")
+			greedy.want(greedy.subscribe(longQuery(16)), "initial 1") // That adds no plan.
+		})
+	}
 }
 
 func TestTheCacheOfPlansIsBoundedInBytes(t *testing.T) {

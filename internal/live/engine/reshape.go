@@ -94,7 +94,7 @@ func (r *runner) survives(sub *subscription, c *entry.Commit) bool {
 	})
 	if !changed {
 		sub.query, sub.shown = spec.Query, sub.planned
-		r.scope.epoch.plans.charge(sub, sub.planned)
+		r.scope.epoch.plans.live.charge(sub, sub.planned)
 	}
 	return !changed
 }

@@ -107,7 +107,7 @@ func (r *runner) acquireUnless(sub *subscription, abandoned func() error) error 
 	if err != nil {
 		return err
 	}
-	if sub.shown == nil && !sc.epoch.plans.hasRoomFor(sub.planned, sc.epoch.config.Limits.NodeBytes) {
+	if sub.shown == nil && !sc.epoch.plans.live.hasRoomFor(sub, sc.epoch.config.Limits.NodeBytes) {
 		return errNoRoomForPlan
 	}
 	r.readAt(sc.at)
@@ -123,7 +123,7 @@ func (r *runner) acquireUnless(sub *subscription, abandoned func() error) error 
 		w.Tag, v.subscriptions = v, v.room[:0]
 	}
 	sub.query, sub.shown, sub.view = spec.Query, sub.planned, w.Tag.(*view)
-	sc.epoch.plans.charge(sub, sub.planned)
+	sc.epoch.plans.live.charge(sub, sub.planned)
 	sub.view.subscriptions = append(sub.view.subscriptions, sub)
 	sub.session.subscriptions[sub.ID] = sub
 	sc.epoch.metrics.subscriptions.Inc()
@@ -138,7 +138,7 @@ func (sc *scope) release(sub *subscription) {
 		return
 	}
 	sub.query, sub.view = nil, nil
-	sc.epoch.plans.charge(sub, nil)
+	sc.epoch.plans.live.charge(sub, nil)
 	sc.epoch.metrics.subscriptions.Dec()
 	v.account.subscriptions.Add(-1)
 	v.subscriptions = slices.DeleteFunc(v.subscriptions, func(other *subscription) bool { return other == sub })
