@@ -100,6 +100,9 @@ func (c *explainCommand) subscription() (s check.Subscription, err error) {
 	if err := c.addTo(claims); err != nil {
 		return s, err
 	}
+	if claims["role"] == nil {
+		claims["role"] = auth.AnonymousRole
+	}
 	text, err := json.Marshal(claims)
 	if err != nil {
 		return s, err

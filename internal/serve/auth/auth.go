@@ -115,7 +115,8 @@ func (v *Verifier) grant(claims jwt.MapClaims) (Grant, error) {
 	var grant Grant
 	switch role := claims["role"].(type) {
 	case nil:
-		grant.Role = AnonymousRole
+		// PostgREST too shows policies the role that it chose.
+		grant.Role, claims["role"] = AnonymousRole, AnonymousRole
 	case string:
 		grant.Role = role
 	default:

@@ -77,6 +77,16 @@ func TestClaimsAreCanonicalAndExact(t *testing.T) {
 	}
 }
 
+func TestPoliciesReadTheRoleOfATokenThatNamesNone(t *testing.T) {
+	v := verifier(t, Config{Secrets: []string{"s"}})
+	for _, claims := range []string{`{"sub": "1"}`, `{"sub": "1", "role": null}`} {
+		grant, err := v.Verify(t.Context(), hs256(t, "s", claims))
+		if want := `{"role":"anon","sub":"1"}`; err != nil || grant.Claims != want || grant.AllClaims != want {
+			t.Errorf("%s gave %+v, %v", claims, grant, err)
+		}
+	}
+}
+
 func TestWhichTokensAreGood(t *testing.T) {
 	plain := verifier(t, Config{Secrets: []string{"s"}})
 	strict := verifier(t, Config{Secrets: []string{"s"}, Issuer: "us", Audience: "app", Roles: []string{"staff"}})
