@@ -15,6 +15,10 @@ const (
 	maxTokenRefusals = 3
 	// A token older than freshTokenAge may have expired while it waited for a busy node.
 	freshTokenAge = 2 * time.Second
+	// An application's cache may give a token for a while after it has expired. So the same one is not
+	// counted again for repeatGrace after its refusal, or for expiryGrace if a node had accepted it.
+	repeatGrace = 3 * time.Second
+	expiryGrace = time.Minute
 )
 
 // tokens is the token to sign in with, and what nodes have said of it. The client's mu guards it.
@@ -28,6 +32,9 @@ type tokens struct {
 	// judged is the one that a refusal is known to be about: the hello's, or the last that was accepted.
 	judged   string
 	refusals int
+	// accepted and refused are the last of each, and refusedAt is when that was first refused.
+	accepted, refused string
+	refusedAt         time.Time
 }
 
 // SetToken replaces the token, also on the open connection, and outranks one that Config.RefreshToken
@@ -64,6 +71,23 @@ func (c *Client) tokenAccepted() {
 	defer c.mu.Unlock()
 	if t := &c.tokens; len(t.unanswered) > 0 {
 		t.judged, t.unanswered = t.unanswered[0], t.unanswered[1:]
+		t.accepted = t.judged
+	}
+}
+
+// countRefusal is for one of the current token.
+func (t *tokens) countRefusal(now time.Time) {
+	grace := repeatGrace
+	if t.current == t.accepted {
+		grace = expiryGrace
+	}
+	if t.current != t.refused {
+		t.refused, t.refusedAt = t.current, now
+	} else if now.Sub(t.refusedAt) < grace {
+		return
+	}
+	if now.Sub(t.setAt) < freshTokenAge {
+		t.refusals++
 	}
 }
 
@@ -78,9 +102,7 @@ func (c *Client) mendToken(e *Error) bool {
 	if t.current != t.judged || slices.ContainsFunc(t.unanswered, func(sent string) bool { return sent != t.current }) {
 		return true
 	}
-	if time.Since(t.setAt) < freshTokenAge {
-		t.refusals++
-	}
+	t.countRefusal(time.Now())
 	t.current = ""
 	return c.config.RefreshToken != nil && t.refusals < maxTokenRefusals
 }

@@ -32,8 +32,7 @@ func TestThreeBadTokensEndTheClient(t *testing.T) {
 	each(t, func(t *testing.T, s *subject) {
 		s.do(command{Do: "start", URLs: []string{gt.Start(t).URL}})
 		s.subscribe("q")
-		expired := gt.Token(t, "ann", "exp", 1)
-		s.giveTokens(expired, expired, expired)
+		s.giveTokens(gt.Token(t, "ann", "exp", 1), gt.Token(t, "ann", "exp", 2), gt.Token(t, "ann", "exp", 3))
 		s.expect(steps, "failed 28000")
 		s.expectNone(asks)
 	})

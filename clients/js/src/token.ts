@@ -12,6 +12,10 @@ const minRetryMs = 100;
 const maxRefusals = 3;
 /** An older token may have expired while it waited for a busy node. */
 const freshForMs = 2000;
+/** An application's cache may give a token for a while after it has expired. For so long, it is not counted again. */
+const repeatGraceMs = 3000;
+/** The same for a token that a node had accepted. */
+const expiryGraceMs = 60_000;
 
 /** Holds the token to sign in with, and replaces it before it expires. */
 export class Tokens {
@@ -25,6 +29,9 @@ export class Tokens {
   /** The one that a refusal is known to be about: the hello's, or the last that was accepted. */
   private judged = "";
   private refusals = 0;
+  private lastAccepted = "";
+  /** The last one that was refused, and when that first happened. */
+  private lastRefused = { token: "", at: never };
   private acceptedAt: Moment = never;
   private lifetimeMs = 0;
   private timer: Timer | undefined;
@@ -66,7 +73,11 @@ export class Tokens {
   refused(): boolean {
     if ([this.judged, ...this.unanswered].some((sent) => sent !== this.token)) return true;
     if (!this.source) return false;
+    const { token } = this;
     this.token = "";
+    const graceMs = token === this.lastAccepted ? expiryGraceMs : repeatGraceMs;
+    if (token !== this.lastRefused.token) this.lastRefused = { token, at: now() };
+    else if (since(this.lastRefused.at, now()) < graceMs) return true;
     if (since(this.setAt, now()) < freshForMs) this.refusals++;
     return this.refusals < maxRefusals;
   }
@@ -78,6 +89,7 @@ export class Tokens {
   /** Asks for a new token when most of this one's life is over, and again until a node accepts one. */
   accepted(lifetimeMs: number): void {
     this.judged = this.unanswered.shift() ?? this.judged;
+    this.lastAccepted = this.judged;
     this.acceptedAt = now();
     this.lifetimeMs = lifetimeMs;
     clearTimeout(this.timer);

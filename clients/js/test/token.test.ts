@@ -66,3 +66,29 @@ test("a bad token that is taken back before its refusal does not end the client"
   assert.notEqual(subscription.result.state, "error");
   assert.equal((await world.connect()).token, "good");
 });
+
+for (const [name, accepted, graceMs] of [
+  ["was never accepted", false, 3000],
+  ["has expired", true, 60_000],
+] as const) {
+  test(`a token that ${name} ends the client only once it has been given again for ${graceMs} ms`, async (t) => {
+    const world = fakeWorld(t);
+    const subscription = world.client({ token: () => "cached" }).subscribe(query);
+    if (accepted) (await world.connect()).refuse("28000");
+    let elapsed = 0;
+    for (
+      let seen = world.sockets.length;
+      subscription.result.state !== "error" && elapsed < 2 * graceMs + 30_000;
+      elapsed += 50
+    ) {
+      await world.pass(50);
+      for (const socket of world.sockets.slice(seen)) {
+        socket.onopen();
+        socket.refuse("28000");
+        seen++;
+      }
+    }
+    assert.equal(subscription.result.state, "error");
+    assert.ok(elapsed >= graceMs, `it gave up after ${elapsed} ms`);
+  });
+}
