@@ -1,8 +1,8 @@
 // Drizzle shapes a row only inside its drivers, so this file reads the fields of a query that they
 // read. It imports nothing of Drizzle. A test compares its rows with those of Drizzle's own driver.
 
-import { parseBuffer } from "./driver.js";
-import { withMicroseconds } from "./timestamp.js";
+import { driverParsers } from "./driver.js";
+import { noteZone, withMicroseconds } from "./timestamp.js";
 import type { Parsers } from "./values.js";
 
 /** A select or a relational query of Drizzle. */
@@ -13,8 +13,7 @@ export interface DrizzleQuery<Result = unknown> {
 
 /** What Drizzle's columns expect from a driver, where that differs from the default. */
 export const drizzleParsers: Parsers = {
-  bigint: String,
-  bytea: parseBuffer,
+  ...driverParsers,
   "timestamp with time zone": String,
   "timestamp without time zone": String,
 };
@@ -33,7 +32,7 @@ interface Field extends Partial<Decoder> {
   table?: Record<symbol, string>;
   decoder?: Decoder;
   sql?: Field;
-  _?: Field;
+  _?: Field & { brand?: string };
   [columns: symbol]: Fields | undefined;
 }
 
@@ -52,13 +51,17 @@ type Shape = { column: number; decoder: Decoder; table: string | undefined } | [
 
 function shapeOf(fields: Fields, columns: { count: number }): Shape {
   return Object.entries(fields).map(([key, field]) => {
+    // A subquery answers for every other name with the column that it has of that name.
+    if ("_" in field && field._?.brand === "Subquery") {
+      return [key, { column: columns.count++, decoder: field._.sql!.decoder!, table: undefined }];
+    }
     const nested = typeof field.getSQL === "function" ? field[Symbol.for("drizzle:Columns")] : (field as Fields);
     if (nested) return [key, shapeOf(nested, columns)];
     const column = columns.count++;
     if (field.mapFromDriverValue) {
       return [key, { column, decoder: field as Decoder, table: field.table?.[Symbol.for("drizzle:Name")] }];
     }
-    return [key, { column, decoder: (field.decoder ?? (field._ ?? field).sql?.decoder)!, table: undefined }];
+    return [key, { column, decoder: (field.decoder ?? field.sql?.decoder)!, table: undefined }];
   });
 }
 
@@ -77,9 +80,9 @@ function optionalColumns(shape: Shape, required: Record<string, boolean>): numbe
   return optional ? leaves.map((leaf) => leaf.column) : [];
 }
 
-/** Gives back the microseconds to the Dates that Drizzle made of some values. An object's are in the order of its keys. */
+/** Gives back the microseconds and the zone to the Dates that Drizzle made of some values. An object's are in the order of its keys. */
 function precise(made: unknown, values: unknown): unknown {
-  if (made instanceof Date) return typeof values === "string" ? withMicroseconds(made, values) : made;
+  if (made instanceof Date) return typeof values === "string" ? noteZone(withMicroseconds(made, values), values) : made;
   if (made !== values && typeof made === "object" && made !== null && Array.isArray(values)) {
     const members = made as Record<string, unknown>;
     Object.keys(members).forEach((key, i) => {

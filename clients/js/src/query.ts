@@ -1,11 +1,12 @@
 // One form for the kinds of query that a client takes.
 
 import type { Cell } from "./bytes.js";
-import { kyselyParsers, printKyselyDate } from "./driver.js";
+import { kyselyParsers } from "./driver.js";
 import { type DrizzleQuery, drizzleParsers, drizzleRows, type Shaper } from "./drizzle.js";
 import type { Column } from "./records.js";
 import type { Statement } from "./requests.js";
 import type { AnyRow, TextQuery } from "./sql.js";
+import { printDriverDate } from "./timestamp.js";
 import { defaultParsers, type Parsers, parserFor, toCell } from "./values.js";
 
 /** A select of Kysely. */
@@ -52,13 +53,18 @@ export interface Compiled extends Statement {
 export function compile(query: Query): Compiled {
   const given: Partial<TextQuery<unknown> & DrizzleQuery & KyselyQuery> = Object(query);
   if (given.toSQL) {
+    const statement = given.toSQL(); // This is also when a subquery gets its decoder.
     const { variant, shaper } = drizzleRows(query as DrizzleQuery);
-    return compiled(given.toSQL(), variant, (columns) => shaped(columns, shaper()));
+    return compiled(statement, variant, (columns) => shaped(columns, shaper()), printDriverDate);
   }
   if (given.compile) {
-    const { sql, parameters } = given.compile();
-    const params = parameters.map((parameter) => toCell(parameter, printKyselyDate));
-    return compiled({ sql, params }, "kysely", (columns, options) => keyed(columns, kyselyParsers, options));
+    const { sql, parameters: params } = given.compile();
+    return compiled(
+      { sql, params },
+      "kysely",
+      (columns, options) => keyed(columns, kyselyParsers, options),
+      printDriverDate,
+    );
   }
   if (typeof given.sql !== "string") {
     throw new TypeError("not a query: want sql`SELECT …`, { sql, params }, or a select of Drizzle or Kysely");
@@ -66,8 +72,13 @@ export function compile(query: Query): Compiled {
   return compiled(query as TextQuery, "text", (columns, options) => keyed(columns, {}, options));
 }
 
-function compiled({ sql, params = [] }: TextQuery, variant: unknown, rowMaker: Compiled["rowMaker"]): Compiled {
-  const cells = Array.from(params, (parameter) => toCell(parameter));
+function compiled(
+  { sql, params = [] }: TextQuery,
+  variant: unknown,
+  rowMaker: Compiled["rowMaker"],
+  printDate?: (date: Date) => string,
+): Compiled {
+  const cells = Array.from(params, (parameter) => toCell(parameter, printDate));
   return { sql, params: cells, key: JSON.stringify([sql, cells, variant]), rowMaker };
 }
 

@@ -41,7 +41,7 @@ export function printTimestamp(date: Date, east = 0): string {
 }
 
 /** The same in the device's zone. `getTimezoneOffset` would drop the seconds that old zones have. */
-export function printLocalTimestamp(date: Date): string {
+function printLocalTimestamp(date: Date): string {
   const wall = new Date(date.getTime());
   wall.setUTCFullYear(date.getFullYear(), date.getMonth(), date.getDate());
   wall.setUTCHours(date.getHours(), date.getMinutes(), date.getSeconds());
@@ -74,3 +74,16 @@ export function parseTimestamp(text: string): Date {
   date.setUTCFullYear(text.endsWith("BC") ? 1 - year : year);
   return withMicroseconds(date, text);
 }
+
+/** The Dates that were read as UTC from a value with no zone. They must go back so to find their own rows. */
+const zoneless = /* @__PURE__ */ new WeakSet<Date>();
+
+/** Remembers a Date that was read from a text, if that has no zone. */
+export function noteZone(date: Date, text: string): Date {
+  if (!/:.*[+-]/.test(text)) zoneless.add(date);
+  return date;
+}
+
+/** The `pg` driver sends a Date in the device's zone, so that a `date` reads the local day. */
+export const printDriverDate = (date: Date): string =>
+  zoneless.has(date) ? printTimestamp(date) : printLocalTimestamp(date);

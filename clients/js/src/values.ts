@@ -1,7 +1,7 @@
 // Conversions between JavaScript's values and PostgreSQL's text forms.
 
 import type { Cell } from "./bytes.js";
-import { parseTimestamp, printTimestamp } from "./timestamp.js";
+import { noteZone, parseTimestamp, printTimestamp } from "./timestamp.js";
 
 /** Makes a value from PostgreSQL's text output. It is never called for NULL. */
 export type Parser = (text: string) => unknown;
@@ -24,7 +24,7 @@ export const defaultParsers: Parsers = {
   jsonb: JSON.parse,
   bytea: parseBytes,
   "timestamp with time zone": parseTimestamp,
-  "timestamp without time zone": parseTimestamp,
+  "timestamp without time zone": (text) => noteZone(parseTimestamp(text), text),
 };
 
 /** The parser for a column. That of an array follows from its elements', unless it has its own. */
@@ -33,11 +33,13 @@ export function parserFor(type: string, parsers: Parsers): Parser {
   if (own) return own;
   if (!type.endsWith("[]")) return String;
   const element = parserFor(type.slice(0, -2), parsers);
-  return (text) => parseArray(text, element);
+  // These are the types, of PostgreSQL and of PostGIS, whose elements no comma divides.
+  const delimiter = type === "box[]" ? ";" : /(^|\.)geo(metry|graphy)\[\]$/.test(type) ? ":" : ",";
+  return (text) => parseArray(text, element, delimiter);
 }
 
 /** Reads an array of any shape. Bounds, as in `[0:1]={a,b}`, are dropped. */
-export function parseArray(text: string, element: Parser): unknown {
+export function parseArray(text: string, element: Parser, delimiter = ","): unknown {
   const open: unknown[][] = [[]];
   for (let at = text.indexOf("{"); at < text.length; at++) {
     const first = text[at];
@@ -50,9 +52,9 @@ export function parseArray(text: string, element: Parser): unknown {
       const start = at + 1;
       for (at++; at < text.length && text[at] !== '"'; at++) if (text[at] === "\\") at++;
       open.at(-1)?.push(element(text.slice(start, at).replace(/\\([\s\S])/g, "$1")));
-    } else if (first !== ",") {
+    } else if (first !== delimiter) {
       const start = at;
-      while (at + 1 < text.length && text[at + 1] !== "," && text[at + 1] !== "}") at++;
+      while (at + 1 < text.length && text[at + 1] !== delimiter && text[at + 1] !== "}") at++;
       const bare = text.slice(start, at + 1);
       open.at(-1)?.push(bare === "NULL" ? null : element(bare));
     }

@@ -2,9 +2,9 @@
 
 import assert from "node:assert/strict";
 import { before, test } from "node:test";
-import { desc } from "drizzle-orm";
+import { desc, eq, sql } from "drizzle-orm";
 import { drizzle } from "drizzle-orm/node-postgres";
-import { customType, pgTable } from "drizzle-orm/pg-core";
+import { customType, date, integer, pgTable, timestamp } from "drizzle-orm/pg-core";
 import { Kysely, PostgresDialect } from "kysely";
 import pg from "pg";
 import { compile } from "../../src/query.js";
@@ -23,6 +23,14 @@ const kysely = new Kysely<{ visits: { id: number; day: Date; digest: Buffer; at:
   dialect: new PostgresDialect({ pool }),
 });
 
+const db = drizzle(pool);
+const days = pgTable("visits", {
+  id: integer(),
+  day: date({ mode: "date" }),
+  at: timestamp(),
+  zoned: timestamp({ withTimezone: true }),
+});
+
 for (const zone of ["UTC", "America/New_York", "Europe/Berlin", "Asia/Tokyo"]) {
   test(`a row's own date finds that row, in ${zone}`, async () => {
     process.env.TZ = zone;
@@ -31,6 +39,23 @@ for (const zone of ["UTC", "America/New_York", "Europe/Berlin", "Asia/Tokyo"]) {
       const query = kysely.selectFrom("visits").select("id").where("day", operator, visit!.day).orderBy("id");
       assert.deepEqual(await rowsOf(query), await query.execute(), operator);
     }
+  });
+
+  test(`a Date that Drizzle leaves to the driver is the driver's, or finds its own row, in ${zone}`, async () => {
+    process.env.TZ = zone;
+    const ids = () => db.select({ id: days.id }).from(days).orderBy(days.id);
+    const [own] = await rowsOf(db.select().from(days).where(eq(days.id, 5)));
+    for (const picked of [new Date(2027, 0, 5), new Date(2027, 0, 5, 23, 45), own!.zoned]) {
+      for (const where of [
+        sql`${days.day} = ${picked}`,
+        eq(sql`date(${days.at})`, picked),
+        sql`${days.at} < ${picked}`,
+      ]) {
+        assert.deepEqual(await rowsOf(ids().where(where)), await ids().where(where));
+      }
+    }
+    const same = sql`${days.day} = ${own!.day} AND ${days.at} = ${own!.at} AND ${days.zoned} = ${own!.zoned}`;
+    assert.deepEqual(await rowsOf(ids().where(same)), [{ id: 5 }]);
   });
 
   test(`every date and time finds its own row, and the dates are the driver's, in ${zone}`, async () => {
@@ -52,6 +77,8 @@ test("other types read as the driver reads them", () => {
     ["numeric[]", 1231, "{1.5,NULL}"],
     ["bigint[]", 1016, "{9007199254740993}"],
     ["bytea[]", 1001, '{"\\\\x00ff"}'],
+    ["inet[]", 1041, "{10.0.0.1,10.0.0.2}"],
+    ["point[]", 1017, '{"(1,2)"}'],
     ["oid", 26, "7"],
     ["point", 600, "(1.5,-2e+20)"],
     ["circle", 718, "<(1,2),3>"],
@@ -59,6 +86,13 @@ test("other types read as the driver reads them", () => {
     const parse = pg.types.getTypeParser(oid as number);
     assert.deepEqual(rowMaker([{ name: "value", type }], {})([text]), { value: parse(text) }, type);
   }
+});
+
+test("an array's elements are divided as their type has it", () => {
+  const { rowMaker } = compile({ sql: "" });
+  const read = (type: string, text: string) => rowMaker([{ name: "value", type }], {})([text]);
+  assert.deepEqual(read("box[]", "{(1,1),(0,0);NULL;(3,3),(2,2)}"), { value: ["(1,1),(0,0)", null, "(3,3),(2,2)"] });
+  assert.deepEqual(read("extensions.geometry[]", "{0101:0102}"), { value: ["0101", "0102"] });
 });
 
 test("an infinite date is later than all others", async () => {

@@ -46,8 +46,16 @@ test("Drizzle's selects", async () => {
   const joined = db.select().from(tasks).leftJoin(people, eq(people.id, tasks.personId)).orderBy(tasks.id);
   true satisfies Equal<RowOf<typeof joined>, Awaited<typeof joined>[number]>;
   const late = db.select({ id: tasks.id, dueAt: tasks.dueAt }).from(tasks).as("late");
+  const own = eq(tasks.personId, people.id);
+  const n = db
+    .select({ n: count().as("n") })
+    .from(tasks)
+    .where(own)
+    .as("n");
+  const due = db.select({ dueAt: tasks.dueAt }).from(tasks).where(own).as("due");
   const queries = [
     joined,
+    db.select({ id: people.id, n, nested: { due } }).from(people).orderBy(people.id),
     db
       .select()
       .from(tasks)
