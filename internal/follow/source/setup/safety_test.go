@@ -94,6 +94,26 @@ func TestEachCopyGetsARoleOfItsOwn(t *testing.T) {
 	pgtest.Exec(t, strings.Replace(first, "/test1", "/live", 1), "SELECT FROM fanlight.control")
 }
 
+// The restored schema is the owner's, who may neither replicate nor drop a role.
+func TestAnOwnerUndoesTheSetupInADumpThatItRestored(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db := server.NewDatabase(t)
+	install(t, db, Options{})
+	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", "--exclude-schema=auth", db))
+	pgtest.Exec(t, server.URL(), "DROP DATABASE test1 WITH (FORCE)")
+	restored, app := server.NewOwnedDatabase(t)
+	pgtest.Exec(t, restored, "ALTER ROLE app NOREPLICATION NOBYPASSRLS NOCREATEROLE")
+	server.Run(t, "pg_restore", "--no-owner", "--dbname="+app, dump)
+	if _, err := Install(t.Context(), restored, Options{}); err == nil || !strings.Contains(err.Error(), "--undo") {
+		t.Errorf("a superuser's setup gave %v", err)
+	}
+	if err := Undo(t.Context(), app); err != nil {
+		t.Fatal(err)
+	}
+	pgtest.Exec(t, install(t, restored, Options{}), "SELECT FROM fanlight.control")
+}
+
 // witness fails if a superuser runs it.
 const witness = `CREATE FUNCTION witness() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
 	IF (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user) THEN RAISE 'ran as a superuser'; END IF;

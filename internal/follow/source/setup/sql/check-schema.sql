@@ -12,6 +12,6 @@ BEGIN
   ELSIF NOT EXISTS (SELECT FROM pg_proc WHERE pronamespace = maker.schema AND proname = 'mark_restart_point') THEN
     RAISE duplicate_schema USING MESSAGE = 'the schema fanlight was not made by fanlight setup: rename it or drop it';
   ELSIF maker.rolname <> current_user AND NOT (maker.rolsuper AND current_setting('is_superuser') = 'on') THEN
-    RAISE insufficient_privilege USING MESSAGE = format('the schema fanlight belongs to %I: log in as that role', maker.rolname);
+    RAISE insufficient_privilege USING MESSAGE = format('the schema fanlight belongs to %I: log in as that role, or have it run fanlight setup --undo first', maker.rolname);
   END IF;
 END $$;

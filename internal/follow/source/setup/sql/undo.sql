@@ -36,6 +36,8 @@ BEGIN
         EXECUTE format('ALTER ROLE %1$I NOLOGIN PASSWORD NULL; REVOKE pg_read_all_data FROM %1$I', engine);
         RAISE WARNING 'the role % stays, without a login, because it has privileges elsewhere, as in a restored copy of this database', engine;
       END IF;
+    WHEN insufficient_privilege THEN
+      RAISE WARNING 'the role % stays, because this login may not drop it', engine;
     END;
   END IF;
   SET LOCAL ROLE NONE;
