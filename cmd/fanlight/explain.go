@@ -21,8 +21,10 @@ type explainCommand struct {
 	claimFlags
 	settingFlags
 	Param literalValues `placeholder:"VALUE" help:"The value of $1, then of $2, and so on. With --db they can be left out."`
-	JSON  bool          `name:"json" help:"Print one JSON object."`
-	SQL   string        `arg:"" name:"sql" help:"The query."`
+	// JSON gives output that a program can read, so turn it on in scripts. It is off because people read the usual form.
+	// It gains nothing that was measured, and has no journal entry.
+	JSON bool   `name:"json" help:"Print one JSON object."`
+	SQL  string `arg:"" name:"sql" help:"The query."`
 }
 
 func (*explainCommand) Help() string {

@@ -20,10 +20,15 @@ type watchCommand struct {
 	Token string          `required:"" placeholder:"JWT" help:"The token to sign in with."`
 	Param literalValues   `placeholder:"VALUE" help:"The value of $1, then of $2, and so on: one for each flag, as typed."`
 	After client.Position `placeholder:"POSITION" help:"Plan and answer the query only at or past this position."`
-	Merge bool            `help:"Let one update cover several commits."`
-	JSON  bool            `name:"json" help:"Print one line of JSON for each event."`
-	CA    []byte          `name:"ca" type:"filecontent" placeholder:"FILE" help:"Trust these PEM certificates for wss://, in place of the system's."`
-	SQL   string          `arg:"" name:"sql" help:"The query."`
+	// Merge lets one update cover several commits. It saved 28% of the packets and 21% of the bytes, and no CPU. It is off
+	// because it hides single commits and made the p99 four times as long. Turn it on for a slow link or a very hot
+	// result. See journal/merge.md.
+	Merge bool `help:"Let one update cover several commits."`
+	// JSON gives output that a program can read, so turn it on in scripts. It is off because people read the usual form.
+	// It gains nothing that was measured, and has no journal entry.
+	JSON bool   `name:"json" help:"Print one line of JSON for each event."`
+	CA   []byte `name:"ca" type:"filecontent" placeholder:"FILE" help:"Trust these PEM certificates for wss://, in place of the system's."`
+	SQL  string `arg:"" name:"sql" help:"The query."`
 }
 
 func (*watchCommand) Help() string {

@@ -9,7 +9,11 @@ import { Results } from "./results.js";
 import { LiveQuery, type Subscription } from "./subscription.js";
 
 export interface ClientOptions extends ConnectionOptions, RowOptions {
-  /** Lets one step cover several commits, which suits slow links and very hot results. */
+  /**
+   * Lets one step cover several commits. It saved 28% of the packets and 21% of the bytes, and no CPU. It is off
+   * because it hides single commits and made the p99 four times as long. Turn it on for a slow link or a very hot
+   * result. See journal/merge.md.
+   */
   merge?: boolean;
 }
 
