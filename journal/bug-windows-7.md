@@ -8,6 +8,8 @@
 
 **Cost.** For any other expression on a table with a policy, each user reads the rows. Comparisons, `CASE`, `LIKE`, plain arithmetic and cheap functions stay shared.
 
-**The check from outside** no longer gives a verdict. It wants its costly expression to triple the time to a first result, which now includes the wait for a heartbeat. With an expression six times as costly, a first result took 169 ms if the guess held and 185 ms if not, against 302 and 94 ms at 5b3f869.
+**The check from outside** gives no verdict, and fails with "not costly enough to tell". It wants its expression, of about 55 ms, to triple the time to a first result. But that waits for a heartbeat, so that it holds every earlier commit, and takes about 100 ms with the expression or without.
 
-**Test.** `TestOnlyHarmlessExpressionsRunOnHiddenRows`.
+`TestWhatATotalCostsTellsNothingOfAHiddenRow` has the check's table, query and two bounds, and counts allocated bytes in place of time. It finds 16 kB whether the guess holds or not, and 17 MB on a visible row. Without the fix, a right guess takes 17 MB too.
+
+**Test.** That one, and `TestOnlyHarmlessExpressionsRunOnHiddenRows`.

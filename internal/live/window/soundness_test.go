@@ -2,6 +2,7 @@ package window
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -164,5 +165,44 @@ func TestOnlyHarmlessExpressionsRunOnHiddenRows(t *testing.T) {
 			t.Errorf("%s: %d scans have totals", sql, h.sharing())
 		}
 		h.closeAll()
+	}
+}
+
+// A clock would be a poor judge on a busy machine. The expression cannot run without allocating, so bytes stand in for time.
+func TestWhatATotalCostsTellsNothingOfAHiddenRow(t *testing.T) {
+	const hidden, visible = 7, 8
+	h := newHarness(t, `CREATE TABLE staff (id int PRIMARY KEY, grade text, salary int)`,
+		`INSERT INTO staff SELECT n, CASE WHEN n = 7 THEN 'board' ELSE 'clerk' END, 5000 FROM generate_series(1, 1000) n`,
+		`ALTER TABLE staff ENABLE ROW LEVEL SECURITY`, `CREATE POLICY no_board ON staff USING (grade <> 'board')`, `GRANT SELECT ON staff TO authenticated`)
+	h.share(64)
+	var terms []string
+	for n := 20; n < 100; n++ {
+		terms = append(terms, fmt.Sprintf("length(((id + %d.5) ^ 9000)::text)", n))
+	}
+	cost := func(row, guess int) int {
+		sql := fmt.Sprintf("SELECT sum(CASE WHEN id = %d AND salary > %d THEN %s ELSE 0 END) FROM staff", row, guess, strings.Join(terms, " + "))
+		spec, err := h.spec(user(1), sqlgen.Query{SQL: sql})
+		if err != nil {
+			t.Fatal(err)
+		}
+		set := NewSet(h.config, &h.router)
+		set.Summaries = h.summaries
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		w, err := set.Open(&h.pass, spec)
+		if runtime.ReadMemStats(&after); err != nil {
+			t.Fatal(err)
+		}
+		defer set.Close(w)
+		if result := w.Result(); (rowText(result.Rows[0], result.Output) == "0") != (row == hidden) {
+			t.Fatalf("row %d and the guess %d give %s", row, guess, rowText(result.Rows[0], result.Output))
+		}
+		return int(after.TotalAlloc - before.TotalAlloc)
+	}
+	cost(hidden, 7000) // The first has more to set up.
+	tooHigh, tooLow, control := cost(hidden, 6000), cost(hidden, 4000), cost(visible, 4000)
+	t.Logf("%d bytes if the hidden salary is above the guess, %d if not, and %d on a visible row", tooLow, tooHigh, control)
+	if control < 3*tooHigh || tooLow-tooHigh >= (control-tooHigh)/4 {
+		t.Error("the expression ran on the hidden row, or is not costly enough to tell")
 	}
 }
