@@ -1,6 +1,7 @@
 package value
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -104,13 +105,26 @@ func (t Type) String() string {
 	return name
 }
 
-// ColumnName is the type's name as clients get it, which leaves out a collation.
+// opaqueNames has the opaque types of pg_catalog whose names in SQL are not their internal ones.
+var opaqueNames = map[string]string{"timetz": "time with time zone", "varbit": "bit varying", "char": `"char"`}
+
+// ColumnName is the type's name as clients get it. That leaves out a collation and the schema pg_catalog,
+// and ends in [] for every array.
 func (t Type) ColumnName() string {
-	name := t.String()
 	if t.Nondeterministic {
-		name, _, _ = strings.Cut(name, " COLLATE ")
+		name, _, _ := strings.Cut(t.String(), " COLLATE ")
+		return name
 	}
-	return name
+	if t.Base == BaseOpaque {
+		// An array of an opaque type may be opaque itself, under its own name.
+		if schema, element, found := strings.Cut(t.Name, "._"); found && t.Structured && !t.Composite {
+			t.Name, t.Array = schema+"."+element, true
+		}
+		if name, builtIn := strings.CutPrefix(t.Name, "pg_catalog."); builtIn {
+			t.Name = cmp.Or(opaqueNames[name], name)
+		}
+	}
+	return t.String()
 }
 
 // LookupType finds a built-in type by its unqualified internal name or its name in SQL. The
