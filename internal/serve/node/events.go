@@ -54,6 +54,10 @@ func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
 		if err != nil {
 			return nil, &client.Error{Code: string(sqlerr.InsufficientResources), Message: err.Error()}
 		}
+		if n.config.TLSCert != "" { // The meter must see plain text, so this is not left to the client.
+			// The other end is this process's own listener, and the certificate need not name its address.
+			conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
+		}
 		return meteredConn{conn, memory.meter(conn)}, nil
 	}
 	_ = watch.Run(r.Context(), config, query, &eventStream{response: w, lines: watch.NewJSON(w), memory: memory}) // The stream has had any error.
@@ -74,10 +78,6 @@ func (n *node) readSubscription(r *http.Request) (config client.Config, query cl
 		return config, query, bad("%v: encode each value, as curl's --data-urlencode does", err)
 	}
 	config = client.Config{URLs: []string{"ws://" + n.clientAddress}, Token: token}
-	if n.config.TLSCert != "" {
-		// The other end is this process's own listener, and the certificate need not name its address.
-		config.URLs[0], config.TLS = "wss://"+n.clientAddress, &tls.Config{InsecureSkipVerify: true}
-	}
 	for name, values := range r.Form {
 		switch name {
 		case "sql":

@@ -12,8 +12,25 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
-// bytesPerInputByte allows for a buffer that grows, and for what is decoded from it.
-const bytesPerInputByte = 4
+const (
+	// bytesPerInputByte allows for a buffer that grows, and for what is decoded from it.
+	bytesPerInputByte = 4
+	cellBytes         = int(unsafe.Sizeof(protocol.Cell{}))
+	// A cell or a row takes cellBytes however short it is. It begins with its length, and from
+	// shortLength on its own input pays for that.
+	shortLength = 32
+)
+
+// inputBytes is at least what some input takes until it is decoded. Any small byte may begin a short cell.
+func inputBytes(input []byte) int {
+	bytes := bytesPerInputByte * len(input)
+	for _, b := range input {
+		if b < shortLength {
+			bytes += cellBytes
+		}
+	}
+	return bytes
+}
 
 var errNoStreamMemory = &client.Error{Code: string(sqlerr.InsufficientResources), Message: "this node has no memory to spare for the stream: ask again, or use a client library"}
 
@@ -52,7 +69,7 @@ func (m *streamMemory) keepRows(rows []client.Row) bool {
 	bytes := len(rows) * int(unsafe.Sizeof(client.Row{}))
 	for _, row := range rows {
 		for _, cell := range row {
-			bytes += int(unsafe.Sizeof(protocol.Cell{})) + len(cell.Text)
+			bytes += cellBytes + len(cell.Text)
 		}
 	}
 	return m.change(func() { m.rows, m.input = bytes, 0 })
@@ -68,7 +85,7 @@ type meteredReader struct {
 
 func (r meteredReader) Read(p []byte) (int, error) {
 	n, err := r.source.Read(p)
-	if !r.memory.change(func() { r.memory.input += bytesPerInputByte * n }) {
+	if bytes := inputBytes(p[:n]); !r.memory.change(func() { r.memory.input += bytes }) {
 		return 0, errNoStreamMemory
 	}
 	return n, err
