@@ -99,7 +99,9 @@ func (e *Engine) replace(next *epoch) {
 func (e *Engine) Advance(commits []entry.Commit) {
 	if ep := e.current.Load(); ep != nil && len(commits) > 0 {
 		ep.noteArrival()
-		ep.pin.Advance(ep.log.Append(commits))
+		oldest := ep.log.Append(commits)
+		ep.pin.Advance(oldest)
+		e.plans.followLog(commits, oldest)
 		ep.summaries.Tend()
 		observeSince(e.metrics.applied, commits[0].CommitMicros)
 	}

@@ -52,6 +52,7 @@ func newEpoch(e *Engine, history lsn.History, tables *store.Store, shards int) *
 	ep.migrations, ep.retention.needed = newMigrations(), never
 	start := ep.pin.Snapshot()
 	ep.log = match.NewLog(match.Mark{Position: start.Position(), NowMicros: tables.NowMicros(), Catalog: start.Catalog()}, e.config.Retain)
+	e.plans.startLog(ep.log.Head())
 	ep.log.Slabs, ep.log.Wanted = tables.Slab, ep.wanted
 	ep.log.SpareBytes = max(e.config.Limits.NodeBytes/spareShare, leastSpareBytes)
 	ep.summaries = summary.NewRegistry(ep.log, e.config.Summaries)

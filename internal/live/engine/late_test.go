@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // fillSegments fills a few of the log's segments with changes that nobody watches, and gives the head.
@@ -142,6 +144,28 @@ func TestALateUserWaitsForATurnWithItsPosition(t *testing.T) {
 	}
 }
 
+func TestALateConnectionDoesNotHoldUpTheUsersOthers(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	h.engine.turns = newTurns(4)
+	late, timely := h.offline(user(1)), h.connect(user(1))
+	timely.subscribe(myNotes)
+	h.commit(`INSERT INTO notes VALUES (2, 1)`)
+	g := late.openGated()
+	g.during(func() {
+		h.commit(`INSERT INTO notes VALUES (3, 1)`)
+		h.pass(time.Second, 1)
+		h.eventually("the shards are on time", func() bool { return h.engine.shardLag() == 0 })
+	})
+	want := []string{"initial 1", "update 1 2", "update 1 2 3", "update 1 2 3 4"}
+	g.during(func() {
+		h.commit(`INSERT INTO notes VALUES (4, 1)`)
+		timely.wantAll(want...)
+	})
+	g.open()
+	late.wantAll(want...)
+	h.eventually("the two share a window", func() bool { return h.windows() == 1 })
+}
+
 func TestAReplayEndsWhenItsClientLeaves(t *testing.T) {
 	h := newNotes(t, time.Hour)
 	c := h.offline(user(1))
@@ -151,9 +175,23 @@ func TestAReplayEndsWhenItsClientLeaves(t *testing.T) {
 	g := c.openGated()
 	g.during(c.session.Close)
 	g.open()
-	h.eventually("the window goes", func() bool { return h.windows() == 0 })
+	h.eventually("the window goes", func() bool { return len(c.eventsOf(1)) > 1 && h.windows() == 0 })
 	if steps := len(c.eventsOf(1)) - 1; steps != 1 {
 		t.Errorf("%d steps were made, of which the first was under way", steps)
+	}
+}
+
+func TestLateUsersShareThePlansOfEveryCatalogInTheLog(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	plans := map[*catalog.Catalog]*planned{}
+	for i := range 3 * maxCachedCatalogs {
+		h.commit(fmt.Sprintf(`ALTER TABLE notes ADD c%d int`, i))
+		plans[h.db.Catalog()] = h.engine.plans.get(h.db.Catalog(), "authenticated", myNotes)
+	}
+	for cat, first := range plans {
+		if h.engine.plans.get(cat, "authenticated", myNotes) != first {
+			t.Fatal("a query was planned twice for one catalog")
+		}
 	}
 }
 
@@ -172,4 +210,25 @@ func TestAResumeFromTheLogsTailKeepsItsCommits(t *testing.T) {
 	})
 	g.open()
 	c.wantAll("initial 1", "update 1 2", "update 1 2 3")
+}
+
+func TestAConnectionKeepsItsCommitsWhileItWaitsToJoinOthers(t *testing.T) {
+	h := newNotes(t, 0)
+	h.engine.turns = newTurns(4)
+	joining, held := h.offline(user(1)), h.newClient(user(1))
+	g := held.openGated()
+	held.subscribe(myNotes)
+	h.holdUp(held, func() {
+		joining.resume()
+		h.eventually("it has asked to join", func() bool {
+			s := joining.session.(*session)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s.scope == held.session.(*session).idleScope()
+		})
+		h.fillSegments()
+		h.commit(`INSERT INTO notes VALUES (2, 1)`)
+	})()
+	g.during(func() { h.pass(time.Second, 1) })
+	joining.wantAll("initial 1", "update 1 2")
 }

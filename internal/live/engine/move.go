@@ -2,12 +2,16 @@ package engine
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
 // A session that moves to another scope leaves its windows behind, and gets others there. Unless it
 // restarts, the results should be the same. They are compared all the same, since edits go by place.
+
+// maxJoinLag is how far behind its shard a session may be when it joins others.
+const maxJoinLag = 100 * time.Millisecond
 
 // restart moves a session to a scope of its context, where all its subscriptions are reset at once.
 func (r *runner) restart(s *session, reason delivery.Reason) {
@@ -68,16 +72,22 @@ func (r *runner) carryOver(s *session) {
 	})
 }
 
-// rejoin has a session share the windows of its context's other connections, if there are any.
+// rejoin has a session share the windows of its context's other connections, if there are any. They wait
+// while it catches up with them, so one that is late goes on alone until it is not.
 func (r *runner) rejoin(s *session) {
 	own := r.scope
+	if own.stray = own.shard.atMicros.Load()-own.at.ElapsedMicros > maxJoinLag.Microseconds(); own.stray {
+		return
+	}
 	shared := own.epoch.join(scopeKey{own.context, r.chooseGroup(s)}, own)
 	if shared == own {
 		return
 	}
 	r.abdicated = true
+	keeper := newRunner(own, priorityResume) // It never runs, and keeps the log from the session's position on.
 	s.moveTo(shared, func(r *runner) {
 		r.drive(own, func() { r.catchUp(shared.at.Position) })
+		own.epoch.absent.remove(keeper)
 		if s.closed {
 			own.epoch.leave(shared)
 			return
@@ -90,6 +100,12 @@ func (r *runner) rejoin(s *session) {
 		}
 		r.send(s)
 	})
+}
+
+func (r *runner) rejoinIfStray() {
+	if sc := r.scope; sc.stray && len(sc.sessions) > 0 {
+		r.rejoin(sc.sessions[0])
+	}
 }
 
 // results has those of the subscriptions that are not parked.

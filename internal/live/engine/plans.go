@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxCachedBytes bounds the cache of plans, and maxCachedCatalogs the catalogs that those keep alive.
+	// maxCachedBytes bounds the cache of plans, and maxCachedCatalogs the catalogs that only those keep alive.
 	maxCachedBytes    = 96 << 20
 	maxCachedCatalogs = 8
 )
@@ -29,6 +29,8 @@ type planCache struct {
 	entries  *simplelru.LRU[planKey, *cachedPlan]
 	catalogs *simplelru.LRU[*catalog.Catalog, struct{}]
 	bytes    int
+	// logged has the catalogs that the log still keeps, the oldest first.
+	logged []loggedCatalog
 }
 
 type cachedPlan struct {
@@ -65,13 +67,7 @@ func newPlanCache() *planCache {
 	c := &planCache{live: livePlans{byPayer: map[payer]int{}}}
 	// These fail only for a size below 1.
 	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ planKey, entry *cachedPlan) { c.bytes -= entry.bytes })
-	c.catalogs, _ = simplelru.NewLRU(maxCachedCatalogs, func(old *catalog.Catalog, _ struct{}) {
-		for _, key := range c.entries.Keys() {
-			if key.catalog == old {
-				c.entries.Remove(key)
-			}
-		}
-	})
+	c.catalogs, _ = simplelru.NewLRU(maxCachedCatalogs, func(old *catalog.Catalog, _ struct{}) { c.forget(map[*catalog.Catalog]bool{old: true}) })
 	return c
 }
 

@@ -91,6 +91,7 @@ func TestTheCacheOfPlansLetsOldCatalogsGo(t *testing.T) {
 		h.commit(fmt.Sprintf(`ALTER TABLE notes ADD c%d int`, i))
 		h.engine.plans.get(h.db.Catalog(), "authenticated", myNotes)
 	}
+	h.pass(time.Minute, 2000)
 	if kept := h.engine.plans.len(); kept != maxCachedCatalogs {
 		t.Errorf("the plans of %d catalogs are kept", kept)
 	}

@@ -127,11 +127,16 @@ func (r *runner) turnAway(s *session, position lsn.Position, arrived time.Time) 
 
 // rewind opens the session's windows at its position. It gives a reason if they cannot be replayed.
 func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
-	mark, ok := r.scope.epoch.log.At(from.Position)
-	if mark.Position = from.Position; !ok || r.scope.epoch.outlived(mark.Position) || !r.repin(mark.Position) {
+	if r.scope.epoch.outlived(from.Position) || !r.repin(from.Position) {
 		return delivery.ReasonExpired
 	}
-	r.scope.at = mark
+	mark, ok := r.scope.epoch.log.At(from.Position) // Since the pin, the log keeps whatever it still has.
+	if !ok {
+		return delivery.ReasonExpired
+	}
+	mark.Position = from.Position
+	r.scope.at, r.catchingUp = mark, true
+	defer func() { r.catchingUp = false }()
 	for _, resumed := range from.Subscriptions {
 		if reason := r.reopen(s.subscriptions[resumed.ID], &resumed); reason != "" {
 			return reason

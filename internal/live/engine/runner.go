@@ -111,6 +111,7 @@ func (r *runner) serve() {
 		s, c := r.scope.nextCommand()
 		if r.catchUp(never); c == nil {
 			r.attendAll()
+			r.rejoinIfStray()
 			return
 		}
 		if !s.closed {
@@ -118,6 +119,7 @@ func (r *runner) serve() {
 			r.away.belongTo(s.who.Subject)
 			c(r)
 		}
+		r.rejoinIfStray()
 		r.pause()
 	}
 }

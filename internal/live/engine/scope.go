@@ -39,6 +39,8 @@ type scope struct {
 	// snapshotted has the views that keep a snapshot.
 	snapshotted []*view
 
+	// stray is set while its one session is too late to join the scope of its context.
+	stray bool
 	// handedIn is set from when a runner gives the scope to its shard until one takes it back.
 	handedIn bool
 
