@@ -4,8 +4,8 @@
 
 **Cause.** A copy was told from a renamed database only by whether some database had the role's name.
 
-**Fix.** The setup records the database's OID. Where that differs and the role has privileges in another database, the copy gets its own role, and undoing the copy leaves that role its login.
+**Fix.** The setup records the database's OID. Where that differs and the role has privileges in another database, or a role with the copy's name exists, the copy gets its own role, and undoing the copy leaves that role its login.
 
 **Cost.** None.
 
-**Test.** `TestEachCopyGetsARoleOfItsOwn`.
+**Test.** `TestEachCopyGetsARoleOfItsOwn`, `TestADatabaseThatIsRefreshedFromAnotherKeepsItsRole`.

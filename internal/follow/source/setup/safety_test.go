@@ -114,6 +114,19 @@ func TestAnOwnerUndoesTheSetupInADumpThatItRestored(t *testing.T) {
 	pgtest.Exec(t, install(t, restored, Options{}), "SELECT FROM fanlight.control")
 }
 
+func TestADatabaseThatIsRefreshedFromAnotherKeepsItsRole(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	production, staging := server.NewDatabase(t), server.NewDatabase(t)
+	install(t, production, Options{})
+	engine := install(t, staging, Options{})
+	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", production))
+	pgtest.Exec(t, server.URL(), "DROP DATABASE test1 WITH (FORCE)") // As on another server, which has only its roles.
+	server.Run(t, "pg_restore", "--clean", "--single-transaction", "--dbname="+staging, dump)
+	install(t, staging, Options{KeepPassword: true})
+	pgtest.Exec(t, engine, "UPDATE fanlight.control SET beat = 1")
+}
+
 // witness fails if a superuser runs it.
 const witness = `CREATE FUNCTION witness() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
 	IF (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user) THEN RAISE 'ran as a superuser'; END IF;

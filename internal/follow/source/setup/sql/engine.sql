@@ -12,10 +12,12 @@ DECLARE
   engine name := coalesce((fanlight.option('engine'))[1], nullif(current_setting('fanlight.engine', true), ''));
   here oid := (SELECT oid FROM pg_database WHERE datname = current_database());
 BEGIN
-  -- A renamed database keeps its role. A copy gets its own if the role is another database's, by its name or by its privileges.
+  -- A renamed database keeps its role. A copy gets its own if it has had one, or if the role is another database's
+  -- by its name or by its privileges.
   IF engine IS NULL OR engine IN (SELECT ('fanlight_' || datname)::name FROM pg_database) OR engine NOT IN (SELECT rolname FROM pg_roles)
     OR (fanlight.option('home'))[1] <> concat(here) AND EXISTS (
-      SELECT FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid AND refclassid = 'pg_authid'::regclass WHERE rolname = engine AND dbid NOT IN (0, here)) THEN
+      SELECT FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid AND refclassid = 'pg_authid'::regclass WHERE rolname = engine AND dbid NOT IN (0, here)
+      UNION ALL SELECT FROM pg_roles WHERE rolname = ('fanlight_' || current_database())::name) THEN
     PERFORM fanlight.revoke_access(quote_ident(rolname)) FROM pg_roles WHERE rolname = engine AND rolname <> ('fanlight_' || current_database())::name;
     engine := 'fanlight_' || current_database();
   END IF;
