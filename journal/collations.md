@@ -12,7 +12,7 @@ that many tie at the first levels, and counts neighbours whose keys are out of o
 |---|---|
 | Link ICU | Every build and node would need it, and nodes with different releases could disagree. Not tried. |
 | `golang.org/x/text/collate` | Its tables are of Unicode 6.2, so newer characters, many emoji among them, have no weights. Not tried. |
-| Weights dumped from ICU 78 into the binary | 0 out of order in 12 locales. The file is 869 kB. Chosen. Those of 72 and 75 are built in too, as `bug-sql-9.md` explains. |
+| Weights dumped from ICU 78 into the binary | 0 out of order in 12 locales. The file is 869 kB. Chosen. Those of eight earlier releases are built in too, as `bug-sql-9.md` explains. |
 
 The lookup is the longest listed sequence. It does not implement a contraction that skips a combining
 mark, and fails on such text: up to 30 of the texts in four locales, and none in `en-US`. Locales that set

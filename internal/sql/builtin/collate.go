@@ -50,8 +50,8 @@ func SortKey(t value.Type, c catalog.Collation, enumLabels []string) (*Func, err
 		return nil, sqlerr.Unsupported("ordering %s in the collation %q", t, c.Locale)
 	}
 	name := fmt.Sprintf("sort key %s %q", c.Provider, c.Locale)
-	if release := collation.ICURelease(c.Version); c.Provider == "icu" && release != collation.ICURelease("") {
-		name += fmt.Sprint(" of release ", release)
+	if c.Version != "" {
+		name += " of version " + c.Version
 	}
 	return elementwise(name, t, value.Of(value.BaseBytea), func(v value.Value) (value.Value, error) {
 		text := v.Str()

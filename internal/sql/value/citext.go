@@ -1,6 +1,7 @@
 package value
 
 import (
+	"fmt"
 	"strings"
 	"unicode"
 
@@ -19,6 +20,28 @@ const (
 	TurkishFolding
 )
 
+// foldingBits hold one of those. The higher bits hold a Unicode.
+const foldingBits = 8
+
+// Under is f by the letters of a version of Unicode.
+func (f Folding) Under(u Unicode) Folding {
+	if u.Has(goUnicode) && !u.Has(160) { // These have the same pairs of cases.
+		return f
+	}
+	return f | Folding(u)<<foldingBits
+}
+
+func (f Folding) split() (Folding, Unicode) { return f % (1 << foldingBits), Unicode(f >> foldingBits) }
+
+func (f Folding) String() string {
+	rules, u := f.split()
+	name := [...]string{"simple", "ASCII", "full", "Turkish"}[rules]
+	if u != 0 {
+		name += fmt.Sprint(" Unicode ", u)
+	}
+	return name
+}
+
 // CIText makes a string whose case does not count.
 func (f Folding) CIText(s string) Value {
 	if f == SimpleFolding {
@@ -32,15 +55,20 @@ func (v Value) IsCIText() bool { return v.kind == KindCIText || v.kind == KindLo
 
 // Folded is the text by which citext is compared.
 func (v Value) Folded() string {
-	switch Folding(v.aux) {
+	rules, u := Folding(v.aux).split()
+	return u.Convert(unicode.LowerCase, v.s, rules.lower)
+}
+
+func (f Folding) lower(s string) string {
+	switch f {
 	case ASCIIFolding:
-		return strings.Map(lowerASCII, v.s)
+		return strings.Map(lowerASCII, s)
 	case FullFolding:
-		if strings.ContainsAny(v.s, "İΣ") { // Only these have special cases.
-			return cases.Lower(language.Und).String(v.s)
+		if strings.ContainsAny(s, "İΣ") { // Only these have special cases.
+			return cases.Lower(language.Und).String(s)
 		}
 	case TurkishFolding:
-		return strings.ToLowerSpecial(unicode.TurkishCase, v.s)
+		return strings.ToLowerSpecial(unicode.TurkishCase, s)
 	}
-	return strings.ToLower(v.s)
+	return strings.ToLower(s)
 }

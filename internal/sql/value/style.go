@@ -181,7 +181,7 @@ func (s *Style) Differences(in Aspects) string {
 	note(FloatOutput, s.RoundedFloats, "extra digits %d", s.ExtraDigits)
 	note(ByteaOutput, s.EscapedBytes, "escaped bytes")
 	note(ArrayInput, s.NoArrayNulls, "no array nulls")
-	note(CITextCase, s.Folding != SimpleFolding, "%s case", [...]string{"simple", "ASCII", "full", "Turkish"}[s.Folding])
+	note(CITextCase, s.Folding != SimpleFolding, "%s case", s.Folding)
 	for i, release := range []Aspects{Release16, Release17, Release18} {
 		note(release, !s.Since(16+i), "before release %d", 16+i)
 	}

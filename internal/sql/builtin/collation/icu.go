@@ -8,6 +8,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
@@ -29,17 +30,44 @@ import (
 //go:embed icu*.gz
 var icuData embed.FS
 
-// ICURelease picks the built-in release of ICU for a database whose root collation has a version, such
-// as "153.120". It is the latest if that is not known.
-func ICURelease(version string) int {
-	var major, minor int
-	switch _, err := fmt.Sscanf(version, "%d.%d", &major, &minor); {
-	case err != nil || major > 153 || major == 153 && minor > 121:
-		return 78
-	case major == 153 && minor == 121:
-		return 75
+// icuRelease is how a database's ICU orders text and changes case.
+type icuRelease struct {
+	// table is the release whose built-in weights are used.
+	table   int
+	unicode value.Unicode
+	// words has the marks for how it finds them.
+	words string
+	// unsure is set if those are another release's. It matches the characters whose place may differ.
+	unsure func(r rune, listed bool) bool
+}
+
+// icuReleases has them by the version of their root collation. That is the same for releases with one
+// order, but for 72 and 73, so the setup marks 73's.
+var icuReleases = map[string]icuRelease{
+	"153.80": {table: 60, unicode: 100},
+	"153.88": {table: 60, unicode: 110, unsure: func(r rune, listed bool) bool { // Releases 62 and 63. These five moved by 64.
+		return !listed || strings.ContainsRune("\u166d\u31ac\U00010a32\U00010a33\U000111c9", r)
+	}},
+	"153.97":     {table: 64, unicode: 120},
+	"153.14":     {table: 67, unicode: 130},
+	"153.112":    {table: 70, unicode: 140},
+	"153.120":    {table: 72, words: colonEndsWords + atIsLetter},
+	"153.120.73": {table: 73, words: colonEndsWords},
+	"153.121":    {table: 75, unicode: 151, words: colonEndsWords},
+	"153.128":    {table: 76, unicode: 160, words: colonEndsWords},
+	"153.136":    {table: 78, unicode: 170},
+	"":           {table: 78}, // The stand-in has no ICU.
+}
+
+func icuReleaseOf(version string) icuRelease {
+	release, known := icuReleases[version]
+	switch major, minor := parseVersion(version); {
+	case known:
+		return release
+	case major < 153 || major == 153 && minor > 32 && minor < 80:
+		return icuRelease{table: 60, unicode: 100, unsure: func(r rune, _ bool) bool { return r >= utf8.RuneSelf }}
 	default:
-		return 72
+		return icuRelease{table: 78, unicode: 170, unsure: func(_ rune, listed bool) bool { return !listed }}
 	}
 }
 
@@ -59,8 +87,8 @@ type icuTable struct {
 // icuTables gives, for a release, the table of each locale by its name in lower case, or nil if it is not supported.
 var icuTables = func() map[int]func() map[string]*icuTable {
 	releases := map[int]func() map[string]*icuTable{}
-	for _, release := range []int{72, 75, 78} {
-		releases[release] = sync.OnceValue(func() map[string]*icuTable { return readICU(release) })
+	for _, release := range icuReleases {
+		releases[release.table] = sync.OnceValue(func() map[string]*icuTable { return readICU(release.table) })
 	}
 	return releases
 }()
@@ -98,13 +126,18 @@ func readICU(release int) map[string]*icuTable {
 }
 
 // icuWeights accepts a language with an optional script and region, and no keywords.
-func icuWeights(release int, locale string) (KeyFunc, error) {
+func icuWeights(release icuRelease, locale string) (KeyFunc, error) {
 	name := strings.ToLower(strings.ReplaceAll(strings.TrimSuffix(locale, ".UTF-8"), "-", "_"))
 	plain := !strings.ContainsAny(name, "@.") && !strings.Contains(name, "_u_") && strings.Count(name, "_") <= 2
 	for plain {
-		t, listed := icuTables[release]()[name]
-		if t != nil {
+		t, listed := icuTables[release.table]()[name]
+		if t != nil && release.unsure == nil {
 			return t.appendWeights, nil
+		} else if t != nil {
+			return refusing(t.appendWeights, "under the database's release of ICU", func(r rune) bool {
+				_, listed := t.find(string(r))
+				return release.unsure(r, listed || unicode.Is(unicode.Co, r))
+			}), nil
 		}
 		end := strings.LastIndexByte(name, '_')
 		name, plain = name[:max(end, 0)], !listed && end > 0

@@ -15,7 +15,7 @@ import (
 )
 
 // Letters is a set of rules for which characters are letters, and for their case. One other than ASCII
-// may end with a version of Unicode.
+// may end with marks for its words, and a version of Unicode.
 type Letters string
 
 // The sets of rules.
@@ -35,13 +35,13 @@ func LettersOf(c catalog.Collation) (Letters, error) {
 	}
 	switch {
 	case c.Provider == "icu" || c.Locale == "PG_UNICODE_FAST":
-		return Full + unicodeOf(c), nil
+		return (Full + wordMarks(c)).under(unicodeOf(c)), nil
 	case c.Locale == "C" || c.Locale == "POSIX" || c.Locale == "":
 		return ASCII, nil
 	case c.Provider == "builtin":
-		return Builtin + unicodeOf(c), nil
+		return Builtin.under(unicodeOf(c)), nil
 	default:
-		return Simple + unicodeOf(c), nil
+		return Simple.under(unicodeOf(c)), nil
 	}
 }
 
@@ -49,13 +49,13 @@ func LettersOf(c catalog.Collation) (Letters, error) {
 func FoldingOf(c catalog.Collation) value.Folding {
 	switch locale := cmp.Or(c.CType, c.Locale); {
 	case languageOf(locale) == "tr" || languageOf(locale) == "az":
-		return value.TurkishFolding
+		return value.TurkishFolding.Under(unicodeOf(c))
 	case c.Provider == "icu" || locale == "PG_UNICODE_FAST":
-		return value.FullFolding
+		return value.FullFolding.Under(unicodeOf(c))
 	case locale == "C" || locale == "POSIX":
 		return value.ASCIIFolding
 	default:
-		return value.SimpleFolding
+		return value.SimpleFolding.Under(unicodeOf(c))
 	}
 }
 
@@ -66,7 +66,7 @@ func languageOf(locale string) string {
 // Lower puts text in lower case.
 func (l Letters) Lower(s string) string {
 	if l.rules() == Full && !IsASCII(s) {
-		return l.withNewer(unicode.LowerCase, cases.Lower(language.Und).String(s))
+		return l.unicode().Convert(unicode.LowerCase, s, cases.Lower(language.Und).String)
 	}
 	return l.convert(s, unicode.LowerCase)
 }
@@ -74,7 +74,7 @@ func (l Letters) Lower(s string) string {
 // Upper puts text in upper case.
 func (l Letters) Upper(s string) string {
 	if l.rules() == Full && !IsASCII(s) {
-		return l.withNewer(unicode.UpperCase, cases.Upper(language.Und).String(s))
+		return l.unicode().Convert(unicode.UpperCase, s, cases.Upper(language.Und).String)
 	}
 	return l.convert(s, unicode.UpperCase)
 }
@@ -94,7 +94,7 @@ func (l Letters) Title(s string) string {
 		if inWord {
 			to = unicode.LowerCase
 		}
-		inWord = unicode.In(r, unicode.L, unicode.Nl, unicode.Other_Alphabetic) || unicode.IsDigit(r) && (l.rules() != Builtin || r <= unicode.MaxASCII)
+		inWord = l.isAlphanumeric(r)
 		return l.To(to, r)
 	}, s)
 }

@@ -5,6 +5,11 @@ package collation
 // #ifdef __APPLE__
 // #include <xlocale.h>
 // #endif
+// #ifdef __GLIBC__
+// #include <gnu/libc-version.h>
+// #else
+// static const char *gnu_get_libc_version(void) { return ""; }
+// #endif
 //
 // static locale_t open_locale(const char *name) { return newlocale(LC_COLLATE_MASK, name, (locale_t)0); }
 import "C"
@@ -53,14 +58,19 @@ const (
 	unlisted // backward too, with each of its bytes as an element without weight
 )
 
-func libcWeights(name string) (KeyFunc, error) {
+// nodeGlibc is empty under another C library.
+var nodeGlibc = C.GoString(C.gnu_get_libc_version())
+
+// libcWeights is for a database whose glibc has a version.
+func libcWeights(name, version string) (KeyFunc, error) {
 	switch l := openLocale(name); {
 	case l == nil:
 		return nil, sqlerr.New(sqlerr.FeatureNotSupported, "ordering text in the locale %q is not supported unless that locale is installed on the node", name)
 	case !l.faithful:
 		return nil, sqlerr.Unsupported("ordering text in the locale %q with the node's C library", name)
 	default:
-		return func(dst []byte, text string) ([]byte, error) { return l.appendWeights(dst, text), nil }, nil
+		weigh := func(dst []byte, text string) ([]byte, error) { return l.appendWeights(dst, text), nil }
+		return acrossReleases(weigh, name, version, nodeGlibc, func(r rune) bool { return l.readingOf(r) == unlisted })
 	}
 }
 

@@ -1,7 +1,6 @@
 package collation
 
 import (
-	"fmt"
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -14,9 +13,8 @@ type KeyFunc func(dst []byte, text string) ([]byte, error)
 // CheckLibrary refuses a libc collation if the database's C library orders text unlike glibc from
 // release 2.28, which nodes have. The orders changed wholesale in that release.
 func CheckLibrary(c catalog.Collation, glibc string) error {
-	var major, minor int
-	_, err := fmt.Sscanf(glibc, "%d.%d", &major, &minor)
-	if c.Provider != "libc" || !libcName.MatchString(c.Locale) || glibc == "" || err == nil && major == 2 && minor >= 28 {
+	major, minor := parseVersion(glibc)
+	if c.Provider != "libc" || !libcName.MatchString(c.Locale) || glibc == "" || major == 2 && minor >= 28 {
 		return nil
 	}
 	return sqlerr.Unsupported("ordering text in the locale %q, on a database without glibc 2.28 or later,", c.Locale)
@@ -28,11 +26,11 @@ func Order(c catalog.Collation) (KeyFunc, error) {
 	var err error
 	switch name, _, _ := strings.Cut(c.Locale, "."); {
 	case c.Provider == "icu":
-		weigh, err = icuWeights(ICURelease(c.Version), c.Locale)
+		weigh, err = icuWeights(icuReleaseOf(c.Version), c.Locale)
 	case c.Provider == "builtin" || name == "C" || name == "POSIX" || name == "":
 		return nil, nil
 	default:
-		weigh, err = libcWeights(c.Locale)
+		weigh, err = libcWeights(c.Locale, c.Version)
 	}
 	if err != nil {
 		return nil, err
@@ -42,4 +40,14 @@ func Order(c catalog.Collation) (KeyFunc, error) {
 		// Weights hold no zero. PostgreSQL breaks their ties by the bytes.
 		return append(append(dst, 0), text...), err
 	}, nil
+}
+
+// refusing is weigh for the texts that have no character whose place is unsure.
+func refusing(weigh KeyFunc, where string, unsure func(rune) bool) KeyFunc {
+	return func(dst []byte, text string) ([]byte, error) {
+		if strings.ContainsFunc(text, unsure) { // The character may be from a row that a policy hides, so it is not named.
+			return nil, sqlerr.Unsupported("ordering text with a character whose place is not known %s", where)
+		}
+		return weigh(dst, text)
+	}
 }

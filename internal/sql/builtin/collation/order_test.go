@@ -6,7 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
@@ -96,12 +99,18 @@ func TestICUOrder(t *testing.T) {
 	}
 }
 
-// These orders are those of PostgreSQL built with ICU 72, 75 and 78.
+// Each order is that of the release's own library. A character that it lacks comes last.
 func TestICUOrderFollowsTheRelease(t *testing.T) {
 	for version, sorted := range map[string][]string{
-		"153.120": {"O'Connor", "O'Shea", "O’Brien", "O’Neill"},
-		"153.121": {"O’Brien", "O'Connor", "O’Neill", "O'Shea"},
-		"153.136": {"O’Brien", "O'Connor", "O’Neill", "O'Shea"},
+		"153.120":    {"O'Connor", "O'Shea", "O’Brien", "O’Neill"},
+		"153.120.73": {"O’Brien", "O'Connor", "O’Neill", "O'Shea"},
+		"153.80":     {"😀", "a", "🥰", "🥱", "🥲", "🫠"},
+		"153.97":     {"🥰", "🥱", "a", "🥲", "🫠"},
+		"153.14":     {"🥲", "a", "🫠"},
+		"153.112":    {"🫠", "a", "🫨"},
+		"153.128":    {"\U0001fae9", "a", "\U0001faea"},
+		"153.121":    {"O’Brien", "O'Connor", "O’Neill", "O'Shea"},
+		"153.136":    {"O’Brien", "O'Connor", "O’Neill", "O'Shea"},
 	} {
 		key, err := Order(catalog.Collation{Provider: "icu", Locale: "en", Version: version})
 		if err != nil {
@@ -111,24 +120,127 @@ func TestICUOrderFollowsTheRelease(t *testing.T) {
 	}
 }
 
-func TestCasesMatchPostgres(t *testing.T) {
+func TestOnlyCharactersWhosePlaceIsNotKnownAreRefused(t *testing.T) {
+	icu := func(version string) KeyFunc {
+		key, err := Order(catalog.Collation{Provider: "icu", Locale: "en", Version: version})
+		testkit.Check(t, err)
+		return key
+	}
+	libc := func(locale, database string) KeyFunc {
+		key, err := acrossReleases(icu(""), locale, database, "2.36", func(r rune) bool { return r == '🫠' })
+		testkit.Check(t, err)
+		return key
+	}
+	for name, c := range map[string]struct {
+		key              KeyFunc
+		ordered, refused string
+	}{
+		"ICU 50":            {icu("58.0.6.50"), "O'Brien", "é"},
+		"ICU 63":            {icu("153.88"), "O’Brien 日本 😀", "🥰"},
+		"a later ICU":       {icu("153.144"), "O’Brien 日本 🫠 \ue000", "\U0001fadd"},
+		"Swedish, of 2.31":  {libc("sv_SE.UTF-8", "2.31"), "Åsa Vall", "Wall"},
+		"Swedish, of 2.41":  {libc("sv_SE.UTF-8", "2.41"), "Wall 🫠", ""},
+		"English, of 2.28":  {libc("en_US.UTF-8", "2.28"), "Wall 🫠", ""},
+		"a glibc past 2.43": {libc("en_US.UTF-8", "2.44"), "Wall", "🫠"},
+	} {
+		if _, err := c.key(nil, c.ordered); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		if _, err := c.key(nil, c.refused); c.refused != "" && (err == nil || sqlerr.From(err).Code != sqlerr.FeatureNotSupported) {
+			t.Errorf("%s: %+q gave %v", name, c.refused, err)
+		}
+	}
+	if _, err := acrossReleases(icu(""), "lv_LV.UTF-8", "2.41", "2.36", nil); err == nil {
+		t.Error("Latvian is ordered across the release that changed it")
+	}
+}
+
+// PostgreSQL's citext compares what lower gives.
+func TestCaseFollowsTheLibrarysUnicode(t *testing.T) {
+	for c, want := range map[catalog.Collation]string{
+		{Provider: "builtin", Version: "17.0"}:   "ა ꟈ Ɤ ꟎",
+		{Provider: "builtin", Version: "18.0"}:   "ა ꟈ ɤ ꟎",
+		{Provider: "libc", Version: "2.28"}:      "ა Ꟈ Ɤ ꟎",
+		{Provider: "libc", Version: "2.31.12"}:   "ა Ꟈ Ɤ ꟎",
+		{Provider: "libc", Version: "2.41"}:      "ა ꟈ ɤ ꟎",
+		{Provider: "libc", Version: "2.43"}:      "ა ꟈ ɤ ꟏",
+		{Provider: "icu", Version: "153.80"}:     "Ა Ꟈ Ɤ ꟎",
+		{Provider: "icu", Version: "153.14"}:     "ა ꟈ Ɤ ꟎",
+		{Provider: "icu", Version: "153.120.73"}: "ა ꟈ Ɤ ꟎",
+		{Provider: "icu", Version: "153.136"}:    "ა ꟈ ɤ ꟏",
+	} {
+		const capitals = "\u1c90 \ua7c7 \ua7cb \ua7ce"
+		c.Locale = "en_US.UTF-8"
+		letters, err := LettersOf(c)
+		testkit.Check(t, err)
+		if lower, folded := letters.Lower(capitals), FoldingOf(c).CIText(capitals).Folded(); lower != want || folded != want {
+			t.Errorf("%v: lower gives %+q and citext %+q, want %+q", c, lower, folded, want)
+		}
+	}
+}
+
+// libraries starts PostgreSQL, and gives the collations of its own and of ICU that it has, by their names.
+func libraries(t *testing.T) (*pgx.Conn, map[string]catalog.Collation) {
 	conn := pgtest.Connect(t, pgtest.Start(t).URL())
 	var cat catalog.Catalog
-	if err := conn.QueryRow(t.Context(), `SELECT current_setting('server_version_num')::int / 10000, coalesce(max(collversion), '')
-		FROM pg_collation WHERE collname = 'und-x-icu'`).Scan(&cat.Release, &cat.ICU); err != nil {
-		t.Fatal(err)
+	testkit.Check(t, conn.QueryRow(t.Context(), `SELECT current_setting('server_version_num')::int / 10000, coalesce(max(collversion), '')
+		FROM pg_collation WHERE collname = 'und-x-icu'`).Scan(&cat.Release, &cat.ICU))
+	collations := map[string]catalog.Collation{}
+	if cat.Release >= 17 {
+		collations["pg_c_utf8"] = Versioned(catalog.Collation{Provider: "builtin", Locale: "C.UTF-8"}, &cat)
 	}
-	for name, c := range map[string]catalog.Collation{"pg_c_utf8": {Provider: "builtin", Locale: "C.UTF-8"}, "und-x-icu": {Provider: "icu", Locale: "und"}} {
-		if c.Provider == "builtin" && cat.Release < 17 || c.Provider == "icu" && cat.ICU == "" {
-			continue
-		}
+	if cat.ICU != "" {
+		collations["und-x-icu"] = Versioned(catalog.Collation{Provider: "icu", Locale: "und"}, &cat)
+		collations["sv-x-icu"] = Versioned(catalog.Collation{Provider: "icu", Locale: "sv"}, &cat)
+	}
+	return conn, collations
+}
+
+func TestCasesMatchPostgres(t *testing.T) {
+	conn, collations := libraries(t)
+	for name, c := range collations {
 		var all, lower, upper string
 		if err := conn.QueryRow(t.Context(), `SELECT s, lower(s), upper(s) FROM (SELECT string_agg(chr(i), ' ') COLLATE "`+name+`"
 			FROM generate_series(33, 130000) i WHERE i NOT BETWEEN 55296 AND 57343) x (s)`).Scan(&all, &lower, &upper); err != nil {
 			t.Fatal(err)
 		}
-		if letters, err := LettersOf(Versioned(c, &cat)); err != nil || letters.Lower(all) != lower || letters.Upper(all) != upper {
+		if letters, err := LettersOf(c); err != nil || letters.Lower(all) != lower || letters.Upper(all) != upper {
 			t.Errorf("the rules %s change case unlike %s (%v)", letters, name, err)
+		}
+	}
+}
+
+func TestInitcapFindsPostgresWordsAtEveryCharacter(t *testing.T) {
+	conn, collations := libraries(t)
+	for name, c := range collations {
+		var texts, want []string
+		testkit.Check(t, conn.QueryRow(t.Context(), `SELECT array_agg(s), array_agg(initcap(s COLLATE "`+name+`"))
+			FROM generate_series(1, 205000) i, concat('a', chr(CASE WHEN i BETWEEN 55296 AND 57343 THEN 32 ELSE i END), 'b') w, concat(w, ' ', substr(w, 2)) s`).Scan(&texts, &want))
+		letters, err := LettersOf(c)
+		testkit.Check(t, err)
+		var wrong []string
+		for i, text := range texts {
+			if letters.Title(text) != want[i] {
+				wrong = append(wrong, want[i])
+			}
+		}
+		if len(wrong) > 0 {
+			t.Errorf("the rules %s miss %d answers of %s, such as %+q", letters, len(wrong), name, wrong[:min(len(wrong), 12)])
+		}
+	}
+}
+
+func TestEachReleaseOfICUHasItsWords(t *testing.T) {
+	for c, want := range map[catalog.Collation]string{
+		{Locale: "en", Version: "153.112"}:    "A:b C@D",
+		{Locale: "en", Version: "153.120"}:    "A:B C@d",
+		{Locale: "sv", Version: "153.120"}:    "A:b C@d",
+		{Locale: "en", Version: "153.120.73"}: "A:B C@D",
+		{Locale: "en", Version: "153.136"}:    "A:b C@D",
+	} {
+		c.Provider = "icu"
+		if letters, err := LettersOf(c); err != nil || letters.Title("a:b c@d") != want {
+			t.Errorf("%v gives %q, %v", c, letters.Title("a:b c@d"), err)
 		}
 	}
 }

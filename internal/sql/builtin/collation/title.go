@@ -11,37 +11,23 @@ import (
 // fullTitle is ICU's title case. Package cases finds other words: it would write "2Nd".
 func (l Letters) fullTitle(s string) string {
 	var out strings.Builder
-	title, lower := cases.Title(language.Und), cases.Lower(language.Und)
-	for text := []rune(s); len(text) > 0; {
-		word := text[:wordLength(text)]
-		for text = text[len(word):]; len(word) > 1 && word[0] == '_'; word = word[1:] {
-			out.WriteByte('_')
+	title := cases.Title(language.Und)
+	for text, alike := []rune(s), []rune(strings.Map(l.alike, s)); len(text) > 0; {
+		start, end := 0, wordLength(alike)
+		for start < end && (!takesTitleCase(alike[start]) || text[start] == '@') {
+			start++
 		}
 		// The first character stays in view, since a final sigma depends on what precedes it.
-		first := string(word[0])
-		out.WriteString(l.withNewer(unicode.UpperCase, title.String(first)))
-		out.WriteString(l.withNewer(unicode.LowerCase, strings.TrimPrefix(lower.String(string(word)), lower.String(first))))
+		first := string(text[start:min(start+1, end)])
+		out.WriteString(string(text[:start]))
+		out.WriteString(l.unicode().Convert(unicode.UpperCase, first, title.String))
+		out.WriteString(strings.TrimPrefix(l.Lower(string(text[start:end])), l.Lower(first)))
+		text, alike = text[end:], alike[end:]
 	}
 	return out.String()
 }
 
-// isWordLetter leaves out the scripts that make words of their own beside Latin letters.
-func isWordLetter(r rune) bool {
-	return unicode.IsLetter(r) && (r <= unicode.MaxLatin1 ||
-		!unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul))
-}
-
-// wordLength measures the first word by Unicode's rules. Any other character is one by itself.
-func wordLength(text []rune) (n int) {
-	for ; n < len(text); n++ {
-		joins := func(set string, is func(rune) bool) bool {
-			return n > 0 && n+1 < len(text) && strings.ContainsRune(set, text[n]) && is(text[n-1]) && is(text[n+1])
-		}
-		r := text[n]
-		if !isWordLetter(r) && !unicode.IsDigit(r) && r != '_' && (n == 0 || !unicode.In(r, unicode.M, unicode.Cf)) &&
-			!joins(".'‘’:·", isWordLetter) && !joins(".'‘’,;", unicode.IsDigit) {
-			break
-		}
-	}
-	return max(n, 1)
+// takesTitleCase matches the characters that count as a word's first.
+func takesTitleCase(r rune) bool {
+	return unicode.In(r, unicode.L, unicode.N, unicode.S) && (!unicode.Is(unicode.Lm, r) || unicode.Is(unicode.Other_Lowercase, r))
 }

@@ -73,7 +73,7 @@ func (b *Binder) style(aspects value.Aspects) *value.Style {
 	}
 	s := &value.Style{Release: b.catalog.Release}
 	if b.catalog.Release != 0 { // The stand-in's own keys fold as stored citext does.
-		s.Folding = collation.FoldingOf(b.catalog.Collation)
+		s.Folding = collation.FoldingOf(collation.Versioned(b.catalog.Collation, b.catalog))
 	}
 	for _, reader := range styleReaders {
 		if reader.aspects&aspects == 0 {

@@ -98,7 +98,21 @@ CREATE OR REPLACE FUNCTION fanlight.described_settings() RETURNS jsonb LANGUAGE 
 DECLARE
   bearing text[] := fanlight.bearing_settings();
   named text[] := ARRAY(SELECT name FROM fanlight.named_settings);
+  glibc text := coalesce((SELECT coalesce(pg_database_collation_actual_version(oid), 'none') FROM pg_database
+      WHERE datname = current_database() AND datlocprovider = 'c' AND datcollate !~* '^(C|POSIX)(\.|$)'),
+    (SELECT coalesce(pg_collation_actual_version(oid), 'none') FROM pg_collation
+      WHERE collprovider = 'c' AND collcollate !~* '^(C|POSIX)(\.|$)' ORDER BY oid LIMIT 1));
+  icu text := (SELECT pg_collation_actual_version(oid) FROM pg_collation
+    WHERE collname = 'und-x-icu' AND collprovider = 'i' AND collnamespace = 'pg_catalog'::regnamespace);
 BEGIN
+  -- Only some builds of glibc 2.31 have Unicode 13. The other letter shows that the locale has cases beyond ASCII.
+  IF glibc = '2.31' AND lower(chr(42951)) = chr(42951) AND lower(chr(201)) <> chr(201) THEN
+    glibc := '2.31.12';
+  END IF;
+  -- ICU 73 orders quotes unlike 72, under the same version.
+  IF icu = '153.120' THEN
+    icu := icu || CASE WHEN concat('O', chr(8217), 'B') COLLATE pg_catalog."und-x-icu" < 'O''C' THEN '.73' ELSE '' END;
+  END IF;
   RETURN (
     WITH login AS (
       SELECT name, value, source IN ('default', 'environment variable', 'configuration file', 'command line') AS is_servers,
@@ -124,11 +138,7 @@ BEGIN
         JOIN (SELECT setrole, jsonb_object_agg(name, description) AS own FROM altered GROUP BY setrole) a ON r.oid = setrole),
       'setting_claims', (SELECT jsonb_object_agg(lower(pair[1]), pair[2])
         FROM fanlight.setting_claims, regexp_matches(description, '^([^\s=]+)=(.+)$', 'gn') pair),
-      'glibc', coalesce((SELECT coalesce(pg_database_collation_actual_version(oid), 'none') FROM pg_database
-          WHERE datname = current_database() AND datlocprovider = 'c' AND datcollate !~* '^(C|POSIX)(\.|$)'),
-        (SELECT coalesce(pg_collation_actual_version(oid), 'none') FROM pg_collation
-          WHERE collprovider = 'c' AND collcollate !~* '^(C|POSIX)(\.|$)' ORDER BY oid LIMIT 1)),
-      'icu', (SELECT pg_collation_actual_version(oid) FROM pg_collation
-        WHERE collname = 'und-x-icu' AND collprovider = 'i' AND collnamespace = 'pg_catalog'::regnamespace),
+      'glibc', glibc,
+      'icu', icu,
       'styled_types', (SELECT jsonb_object_agg(name, holds) FROM fanlight.styled_types)));
 END $$;

@@ -1,0 +1,109 @@
+package collation
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// Versioned notes in a collation the release of the library behind it, in a database.
+func Versioned(c catalog.Collation, in *catalog.Catalog) catalog.Collation {
+	switch c.Provider {
+	case "icu":
+		c.Version = in.ICU
+	case "builtin":
+		c.Version = fmt.Sprint(in.Release, ".0")
+	default:
+		c.Version = in.Glibc
+	}
+	return c
+}
+
+// parseVersion gives zeros for what is no version.
+func parseVersion(version string) (major, minor int) {
+	if _, err := fmt.Sscanf(version, "%d.%d", &major, &minor); err != nil {
+		return 0, 0
+	}
+	return major, minor
+}
+
+// glibcUnicode gives the version of Unicode from each release of glibc 2 on.
+var glibcUnicode = []struct {
+	minor   int
+	unicode value.Unicode
+}{{43, 170}, {41, 160}, {39, 151}, {37, 0}, {35, 140}, {31, 130}, {30, 120}, {28, 110}, {0, 100}}
+
+// unicodeOf is the version of Unicode that a collation's library has.
+func unicodeOf(c catalog.Collation) value.Unicode {
+	switch major, minor := parseVersion(c.Version); {
+	case major == 0:
+	case c.Provider == "icu":
+		return icuReleaseOf(c.Version).unicode
+	case c.Provider == "builtin" && major >= 18:
+		return 160
+	case c.Provider == "builtin":
+		return 151
+	case c.Version == "2.31.12": // The setup marks a 2.31 to which Unicode 13 was not added, as it was in Debian 11.
+		return 120
+	case c.Provider == "libc" && major == 2:
+		for _, release := range glibcUnicode {
+			if minor >= release.minor {
+				return release.unicode
+			}
+		}
+	}
+	return 0
+}
+
+func (l Letters) under(u value.Unicode) Letters {
+	if u == 0 {
+		return l
+	}
+	return l + Letters(fmt.Sprint(u))
+}
+
+// These mark how a release of ICU finds words.
+const colonEndsWords, atIsLetter = ":", "@"
+
+// wordMarks gives those of an ICU collation. Swedish and Finnish have words with a colon.
+func wordMarks(c catalog.Collation) Letters {
+	if c.Provider != "icu" {
+		return ""
+	}
+	marks := icuReleaseOf(c.Version).words
+	if language := languageOf(c.Locale); language == "sv" || language == "fi" {
+		marks = strings.ReplaceAll(marks, colonEndsWords, "")
+	}
+	return Letters(marks)
+}
+
+const digits = "0123456789"
+
+// rules is l without the marks and the version of Unicode that may follow.
+func (l Letters) rules() Letters {
+	return Letters(strings.TrimRight(string(l), digits+colonEndsWords+atIsLetter))
+}
+
+func (l Letters) unicode() value.Unicode {
+	version := string(l[len(strings.TrimRight(string(l), digits)):])
+	if version == "" {
+		return 0
+	}
+	u, _ := strconv.ParseUint(version, 10, 8) // The method under wrote it.
+	return value.Unicode(u)
+}
+
+// To gives a character's own form in a case, which is unicode.UpperCase or unicode.LowerCase.
+func (l Letters) To(to int, r rune) rune {
+	if r <= unicode.MaxASCII {
+		return unicode.To(to, r)
+	}
+	if own, differs := l.unicode().OwnCase(to, r); differs || l == ASCII {
+		return own
+	}
+	return unicode.To(to, r)
+}
