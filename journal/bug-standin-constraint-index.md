@@ -1,9 +1,13 @@
-# The stand-in drops a unique constraint's index
+# The stand-in dropped a unique constraint's index
 
-**How it shows.** `DROP INDEX` on the index of a `UNIQUE` constraint drops both. PostgreSQL gives `2BP01`. An index that a foreign key needs is refused on both.
+**How it showed.** `DROP INDEX` on the index of a `UNIQUE` constraint dropped both, where PostgreSQL gives `2BP01`. `DROP CONSTRAINT`, `RENAME CONSTRAINT` and `ON CONFLICT ON CONSTRAINT` took a plain index for a constraint.
 
-**Cause.** The catalog holds a unique constraint as a unique index, and nothing tells the two apart.
+**Found by** a tester (a model) of the stand-in.
 
-**Still open.** The fix is a mark on `catalog.Index`, set in `addKey` and read in `dropIndex`. It was not tried. Constraints from earlier releases would lack the mark.
+**Cause.** The catalog held a unique constraint as a unique index, and nothing told the two apart.
 
-**Test.** `TestAUniqueConstraintsIndexCannotBeDropped` in `internal/lab/primary`, which is expected to fail.
+**Fix.** An index stores which statement made it.
+
+**Cost.** Format 1 did not store that, and a name does not tell: Prisma's unique indexes end in `_key` too. So `DROP INDEX` gets `0A000` for an older unique index that has a constraint's form, and the message says to use `DROP CONSTRAINT`, which takes it either way.
+
+**Test.** `indexes.sql` in `TestScripts`, and `TestAnUpgradeTellsConstraintsFromIndexesWhereTheirFormDoes`.

@@ -80,6 +80,7 @@ func TestReleasedDirectoriesOpenWhole(t *testing.T) {
 				"INSERT INTO quotes (net) VALUES (1) RETURNING id", "3",
 				"ALTER TABLE quotes ADD secret text DEFAULT 'x'", "",
 				"SELECT * FROM places", "1 40 Oslo",
+				"DROP INDEX quotes_pkey", "2BP01",
 			)
 		})
 	}

@@ -35,9 +35,10 @@ type Catalog struct {
 	// StyledTypes lists, for opaque types, the types inside them whose text depends on settings.
 	StyledTypes map[string][]value.Base `json:"styled_types,omitempty"`
 	// Glibc is the release of the database's C library, such as "2.36", or "none" if it is another.
-	// It is empty if it is not known.
+	// It is empty if it is not known. "2.31.12" is a 2.31 with Unicode 12.
 	Glibc string `json:"glibc,omitempty"`
 	// ICU is the version of the root collation of the database's ICU, such as "153.120", if it has one.
+	// That of release 73 ends in ".73".
 	ICU string `json:"icu,omitempty"`
 	// Zones is how the database's time zones differ from the built-in ones. See value.PatchedZones.
 	Zones string `json:"zones,omitempty" doubt:"settings"`
@@ -124,7 +125,9 @@ type Table struct {
 	Columns []*Column `json:"columns"`
 	// Key lists the columns that identify a row in the log. Without one, the whole row does,
 	// and the table may hold duplicates.
-	Key              []int         `json:"key,omitempty"`
+	Key []int `json:"key,omitempty"`
+	// Primary is set if the primary key need not be Key.
+	Primary          *Primary      `json:"primary,omitempty"`
 	Indexes          []*Index      `json:"indexes,omitempty"`
 	OtherIndexes     []*OtherIndex `json:"other_indexes,omitempty"`
 	Checks           []*Check      `json:"checks,omitempty"`
@@ -147,6 +150,19 @@ type Table struct {
 	Copying int64 `json:"copying,omitempty"`
 	// CopyFailure is the SQLSTATE with which the database keeps refusing that copy. Queries then fail and do not wait.
 	CopyFailure string `json:"copy_failure,omitempty"`
+}
+
+// Primary is a primary key that is not deferrable. It has no columns if there is none.
+type Primary struct {
+	Columns []int `json:"columns,omitempty"`
+}
+
+// PrimaryKey lists the columns that determine the others in a GROUP BY. Only Key is known to be unique.
+func (t *Table) PrimaryKey() []int {
+	if t.Primary != nil {
+		return t.Primary.Columns
+	}
+	return t.Key
 }
 
 // Column is a column of a table.
@@ -183,6 +199,8 @@ type Index struct {
 	Primary bool `json:"primary,omitempty"`
 	// Deferrable is set if a key may be duplicated until the statement ends. Only the stand-in sets it.
 	Deferrable bool `json:"deferrable,omitempty"`
+	// Origin is set only by the stand-in.
+	Origin Origin `json:"origin,omitempty"`
 }
 
 // Check is a CHECK constraint.

@@ -69,4 +69,16 @@ type OtherIndex struct {
 	Exprs  []string `json:"exprs"`
 	Unique bool     `json:"unique,omitempty"`
 	Where  string   `json:"where,omitempty"`
+	Origin Origin   `json:"origin,omitempty"`
 }
+
+// Origin says which statement made an index.
+type Origin string
+
+// The origins.
+const (
+	ByCreateIndex Origin = ""
+	ByConstraint  Origin = "constraint"
+	// ByEither marks a unique index from format 1, which did not store that.
+	ByEither Origin = "either"
+)

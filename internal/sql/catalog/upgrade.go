@@ -16,14 +16,13 @@ func (c *Catalog) Upgrade() {
 	c.Version = Version
 	for _, t := range c.Tables {
 		t.Key = distinct(t.Key)
+		markOrigins(t)
 	}
-	// A function without parameters does not show its release, so it is doubted only beside one that does.
-	doubted := slices.ContainsFunc(c.Functions, func(f *Function) bool { return len(f.Args)+len(f.Columns) > 0 && mayLackDomains(f) })
 	for _, f := range c.Functions {
 		if path, ok := f.Settings["search_path"]; ok {
 			f.Settings["search_path"] = quoteCapitals(path)
 		}
-		if doubted && mayLackDomains(f) {
+		if mayLackDomains(f) {
 			doubtSignature(f, c.Domains)
 		}
 	}
@@ -32,6 +31,25 @@ func (c *Catalog) Upgrade() {
 			if t.ID == s.Table && t.Columns[s.Column].Identity != "" {
 				s.Type = t.Columns[s.Column].Type.Base
 			}
+		}
+	}
+}
+
+// markOrigins tells constraints from plain indexes where their form does. A constraint has no
+// predicate, expression or order of its own.
+func markOrigins(t *Table) {
+	for _, index := range t.Indexes {
+		ordered := slices.ContainsFunc(index.Columns, func(o value.Order) bool { return o.Descending || o.NullsFirst })
+		if index.Primary || index.Deferrable {
+			index.Origin = ByConstraint
+		} else if index.Unique && index.Where == "" && !ordered {
+			index.Origin = ByEither
+		}
+	}
+	for _, index := range t.OtherIndexes {
+		computed := slices.ContainsFunc(index.Exprs, func(e string) bool { return t.ColumnIndex(strings.ReplaceAll(strings.Trim(e, `"`), `""`, `"`)) < 0 })
+		if index.Unique && index.Where == "" && !computed {
+			index.Origin = ByEither
 		}
 	}
 }
@@ -50,7 +68,7 @@ func signatureOf(f *Function) []Argument {
 }
 
 // mayLackDomains reports whether a function may be from before a signature kept its domains. Only
-// a later one has positions, domains or a row type.
+// a later one has positions, domains or a row type, so one without parameters may be of either release.
 func mayLackDomains(f *Function) bool {
 	builtIn := f.Schema == "auth" && len(f.Args) == 0 && slices.Contains([]string{"jwt", "uid", "role"}, f.Name)
 	return !builtIn && f.ResultRow == "" && !slices.ContainsFunc(signatureOf(f), func(a Argument) bool { return a.Position != 0 || a.Domain != "" })

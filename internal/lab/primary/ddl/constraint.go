@@ -29,7 +29,7 @@ func (c *change) addConstraints(t *catalog.Table, constraints []*pg.Constraint) 
 
 func (c *change) addConstraint(t *catalog.Table, con *pg.Constraint) error {
 	if con.Conname != "" && constraintName(t, con.Conname) != nil {
-		return sqlerr.New(duplicateObject, "constraint %q for relation %q already exists", con.Conname, t.Name)
+		return duplicateConstraint(t, con.Conname)
 	}
 	switch con.Contype {
 	case pg.ConstrType_CONSTR_CHECK:
@@ -43,6 +43,10 @@ func (c *change) addConstraint(t *catalog.Table, con *pg.Constraint) error {
 	}
 }
 
+func duplicateConstraint(t *catalog.Table, name string) error {
+	return sqlerr.New(duplicateObject, "constraint %q for relation %q already exists", name, t.Name)
+}
+
 // validateConstraint has the rows checked against a constraint that was added as NOT VALID.
 func (c *change) validateConstraint(t *catalog.Table, name string) error {
 	check := find(t.Checks, func(c *catalog.Check) bool { return c.Name == name })
@@ -51,7 +55,7 @@ func (c *change) validateConstraint(t *catalog.Table, name string) error {
 		check.NotValid = false
 	case key != nil:
 		key.NotValid = false
-	case indexName(t, name) != nil:
+	case constraintName(t, name) != nil:
 		return sqlerr.New(wrongObjectType, "constraint %q of relation %q is not a foreign key or check constraint", name, t.Name)
 	default:
 		return sqlerr.New(sqlerr.UndefinedObject, "constraint %q of relation %q does not exist", name, t.Name)
@@ -61,13 +65,16 @@ func (c *change) validateConstraint(t *catalog.Table, name string) error {
 	return nil
 }
 
-// constraintName points to the name of a table's constraint or index, or is nil if it has none so named.
+// constraintName points to the name of a table's constraint, or is nil if it has none so named.
 func constraintName(t *catalog.Table, name string) *string {
 	if check := find(t.Checks, func(c *catalog.Check) bool { return c.Name == name }); check != nil {
 		return &check.Name
 	}
 	if key := find(t.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.Name == name }); key != nil {
 		return &key.Name
+	}
+	if originOf(t, name) == catalog.ByCreateIndex {
+		return nil
 	}
 	return indexName(t, name)
 }
@@ -94,7 +101,7 @@ func (c *change) addKey(t *catalog.Table, con *pg.Constraint) error {
 	}
 	index := &pg.IndexStmt{
 		Idxname: cmp.Or(con.Conname, c.chooseName(t, words(con.Keys), "key")), AccessMethod: "btree",
-		Unique: true, Deferrable: con.Deferrable, NullsNotDistinct: con.NullsNotDistinct, Primary: con.Contype == pg.ConstrType_CONSTR_PRIMARY,
+		Isconstraint: true, Unique: true, Deferrable: con.Deferrable, NullsNotDistinct: con.NullsNotDistinct, Primary: con.Contype == pg.ConstrType_CONSTR_PRIMARY,
 	}
 	for i, column := range words(con.Keys) {
 		if slices.Contains(words(con.Keys[:i]), column) {
@@ -185,6 +192,8 @@ func dropConstraint(t *catalog.Table, name string) error {
 	}
 	t.Checks = slices.DeleteFunc(t.Checks, func(c *catalog.Check) bool { return c.Name == name })
 	t.ForeignKeys = slices.DeleteFunc(t.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.Name == name })
-	removeIndex(t, name)
+	if constraintName(t, name) != nil { // A plain index may have the name of a check or a foreign key.
+		removeIndex(t, name)
+	}
 	return nil
 }

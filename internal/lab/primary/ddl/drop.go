@@ -65,11 +65,16 @@ func (c *change) dropIndex(n name) error {
 	if err != nil {
 		return err
 	}
-	if find(t.Indexes, func(i *catalog.Index) bool { return i.Primary && i.Name == n.name }) != nil {
-		return sqlerr.New(dependentObjects, "cannot drop index %s because the primary key of table %s requires it", n.name, t.Name)
+	switch originOf(t, n.name) {
+	case catalog.ByConstraint:
+		return sqlerr.New(dependentObjects, "cannot drop index %s because constraint %[1]s on table %s requires it", n.name, t.Name)
+	case catalog.ByEither:
+		return sqlerr.New(sqlerr.FeatureNotSupported,
+			"an earlier release did not store whether index %s is a constraint's. Drop it with ALTER TABLE %s DROP CONSTRAINT %[1]s", Quote(n.name), Quote(t.Name))
+	default:
+		removeIndex(t, n.name)
+		return nil
 	}
-	removeIndex(t, n.name)
-	return nil
 }
 
 func (c *change) removeRelations(match func(*catalog.Object) bool) {

@@ -44,8 +44,12 @@ func (c *change) addIndex(t *catalog.Table, s *pg.IndexStmt) error {
 		return err
 	}
 	c.unproven = append(c.unproven, s.Idxname)
-	plain := &catalog.Index{Name: s.Idxname, Unique: s.Unique, Primary: s.Primary, Deferrable: s.Deferrable, Where: where}
-	other := &catalog.OtherIndex{Name: s.Idxname, Unique: s.Unique, Where: where}
+	origin := catalog.ByCreateIndex
+	if s.Isconstraint {
+		origin = catalog.ByConstraint
+	}
+	plain := &catalog.Index{Name: s.Idxname, Unique: s.Unique, Primary: s.Primary, Deferrable: s.Deferrable, Where: where, Origin: origin}
+	other := &catalog.OtherIndex{Name: s.Idxname, Unique: s.Unique, Where: where, Origin: origin}
 	for _, param := range s.IndexParams {
 		element := param.GetIndexElem()
 		expr, err := rowExprText(element.Expr)
@@ -88,6 +92,17 @@ func indexName(t *catalog.Table, name string) *string {
 		return &index.Name
 	}
 	return nil
+}
+
+// originOf is ByCreateIndex also if the table has no index so named.
+func originOf(t *catalog.Table, name string) catalog.Origin {
+	if index := find(t.Indexes, func(i *catalog.Index) bool { return i.Name == name }); index != nil {
+		return index.Origin
+	}
+	if index := find(t.OtherIndexes, func(i *catalog.OtherIndex) bool { return i.Name == name }); index != nil {
+		return index.Origin
+	}
+	return catalog.ByCreateIndex
 }
 
 func (c *change) tableOfIndex(n name) *catalog.Table {

@@ -34,7 +34,7 @@ func (c *change) rename(s *pg.RenameStmt) error {
 		if err != nil {
 			return ignoreMissing(err, s.MissingOk)
 		}
-		return c.renameConstraint(t, n.name, s.Newname)
+		return c.renameIndex(t, n.name, s.Newname)
 	}
 	o, columns, err := c.relation(n)
 	if err != nil {
@@ -82,10 +82,24 @@ func (c *change) renameConstraint(t *catalog.Table, from, to string) error {
 	switch {
 	case place == nil:
 		return sqlerr.New(sqlerr.UndefinedObject, "constraint %q for table %q does not exist", from, t.Name)
-	case constraintName(t, to) != nil || c.mustBeFree(name{t.Schema, to}) != nil:
-		return sqlerr.New(duplicateObject, "%q already exists", to)
+	case place == indexName(t, from):
+		return c.renameIndex(t, from, to)
+	case constraintName(t, to) != nil:
+		return duplicateConstraint(t, to)
 	}
 	*place = to
+	return nil
+}
+
+// renameIndex renames the index's constraint with it.
+func (c *change) renameIndex(t *catalog.Table, from, to string) error {
+	if err := c.mustBeFree(name{t.Schema, to}); err != nil {
+		return err
+	}
+	if originOf(t, from) != catalog.ByCreateIndex && constraintName(t, to) != nil {
+		return duplicateConstraint(t, to)
+	}
+	*indexName(t, from) = to
 	return nil
 }
 

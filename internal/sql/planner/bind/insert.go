@@ -129,7 +129,8 @@ func (w *writer) arbiter(infer *pg.InferClause) []int {
 	for _, index := range w.table.Indexes {
 		columns := logical.Each(index.Columns, func(o value.Order) int { return o.Column })
 		slices.Sort(columns)
-		if index.Unique && (index.Name == infer.GetConname() || slices.Equal(columns, wanted) && (index.Where == "" || infer.GetWhereClause() != nil)) {
+		named := index.Name == infer.GetConname() && index.Origin != catalog.ByCreateIndex
+		if index.Unique && (named || slices.Equal(columns, wanted) && (index.Where == "" || infer.GetWhereClause() != nil)) {
 			return columns
 		}
 	}
