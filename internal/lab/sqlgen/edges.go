@@ -35,6 +35,7 @@ var edgeChoices = map[string][]string{
 	"form":   {"length(k::text) = t.size", "length(k::text) > t.size + 3", "length(concat(k)) - 5 = t.id", "k::text LIKE t.size || '.0%'"},
 	"over":   {"", " OVER (PARTITION BY team)", " OVER (ORDER BY team<dir>)"},
 	"opened": {"(SELECT n FROM all_items())", "(SELECT count(*) FROM items)", "(SELECT max(id) FROM items)", "last_item()"},
+	"seen":   {"items", "items_there()"},
 	"guard":  {"items_of(<n>)", "checked_items(ARRAY[<n>, <n>])"},
 	"tied":   {"t.size", "i.qty", "i.price", "t.active"},
 	"ranked": {"row_number() OVER w", "sum(i.id) OVER (w ROWS UNBOUNDED PRECEDING)", "first_value(i.id) OVER w", "lag(t.id) OVER w"},
@@ -48,6 +49,8 @@ var edgeQueries = []string{
 	// SET clauses.
 	"SELECT n FROM all_items()",
 	"SELECT id, qty FROM items",
+	"SELECT id, qty FROM items_there()",
+	"SELECT id FROM <seen> WHERE qty >= <n>",
 	"SELECT n FROM all_items() UNION ALL SELECT id FROM items WHERE qty >= <n>",
 	"SELECT max(<opened>), max(<opened>)",
 	// Guards.
@@ -88,6 +91,7 @@ func (e *Edges) Schema() []string {
 		// Each row passes in the functions' time zone.
 		"CREATE POLICY near ON items USING (owner <> me() OR to_timestamp(72000 + id)::date = '1970-01-02')",
 		"CREATE FUNCTION all_items() RETURNS TABLE (n bigint) LANGUAGE sql STABLE SET TimeZone = 'Asia/Tokyo' AS $$ SELECT count(*) FROM items $$",
+		"CREATE FUNCTION items_there() RETURNS SETOF items LANGUAGE sql STABLE SET TimeZone = 'Asia/Tokyo' AS $$ SELECT * FROM items $$",
 		"CREATE FUNCTION last_item() RETURNS int LANGUAGE sql STABLE SET TimeZone = 'Asia/Tokyo' AS $$ SELECT max(id) FROM items $$",
 		"CREATE FUNCTION must(wanted int) RETURNS boolean LANGUAGE plpgsql STABLE AS $$ BEGIN" +
 			" IF NOT EXISTS (SELECT FROM teams WHERE id = wanted AND active) THEN RAISE insufficient_privilege; END IF; RETURN true; END $$",
