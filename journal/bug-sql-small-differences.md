@@ -1,12 +1,14 @@
 # Small differences from PostgreSQL's SQL
 
-**How they show.**
+**Found by** a tester (a model) of the SQL engine.
 
-- A column that holds a table's whole row has the type `record`, where PostgreSQL names the table.
-- `variance` of numerics near 1e131071 gives `22003`, where PostgreSQL answers.
-- A function that calls itself gives `54001`, even if it would end. Functions are expanded while a query is planned.
-- `GROUP BY` the columns of a replica identity is accepted like a primary key, where PostgreSQL gives `42803`. That was seen once.
+| how it showed | cause | fix |
+|---|---|---|
+| A column that holds a table's whole row had the type `record`. | The binder knew the table, and the result's type did not. | The result's type has the table's name. |
+| `variance` of numerics near 1e131071 gave `22003`. | Squares and their sum had to fit a numeric. | They are integers of any size, and only the result has to fit. |
+| A function that calls itself gave `54001`, even if it would end. | Functions are expanded while a query is planned. | It is refused with `0A000` and its name. A cycle of views gives `42P17`. |
+| `GROUP BY` a replica identity was accepted. The primary key was not, of such a table or of a partitioned one. | The catalog had only the key that the log uses. | It has the primary key too, where that may be another. The determined columns become keys of the group, so no result depends on its being unique. |
 
-**Open.** No fix was tried.
+**Cost.** The catalog has a field more. Recursion is still not run.
 
-**Test.** `planner`'s `TestSmallDifferences` is expected to fail on the first three. The stand-in does not show the last.
+**Test.** `extremes.sql` in `TestAnswers`, `TestRecursionIsNamed`, and `primary.sql` in `TestAnswersOnPostgres`.

@@ -124,7 +124,10 @@ type subtotal struct {
 func (s *decimalSum) Add(input []value.Value)    { s.change(input[0], 1) }
 func (s *decimalSum) Remove(input []value.Value) { s.change(input[0], -1) }
 
-func (s *decimalSum) change(v value.Value, times int64) {
+func (s *decimalSum) change(v value.Value, times int64) { s.changeBy(v, times, false) }
+
+// changeBy adds a value or its square. The subtotal of squares has twice the scale of its class.
+func (s *decimalSum) changeBy(v value.Value, times int64, squared bool) {
 	if v.IsNull() {
 		return
 	}
@@ -134,10 +137,18 @@ func (s *decimalSum) change(v value.Value, times int64) {
 	}
 	i := s.subtotalOf(class)
 	part := &s.subtotals[i]
-	if n, small := v.Small(); small {
+	n, small := v.Small()
+	if small && squared {
+		n, small = numeric.MultiplyInts(n, n)
+	}
+	if small {
 		part.sum.add(n, times)
 	} else if !v.Special() {
-		part.sum.addBig(v.Coefficient(), times)
+		wide := v.Coefficient()
+		if squared {
+			wide.Mul(wide, wide)
+		}
+		part.sum.addBig(wide, times)
 	}
 	s.count += times
 	if part.count += times; part.count == 0 {
@@ -163,20 +174,26 @@ func (s *decimalSum) Result() (value.Value, error) {
 	if only := &s.subtotals[0]; len(s.subtotals) == 1 && !only.class.Special() && only.sum.rest == nil {
 		return value.Numeric(only.sum.small, only.class.Scale()), nil
 	}
+	total, scale, special := s.total(1)
+	if special.Special() {
+		return special, nil
+	}
+	return value.BigNumeric(total, scale)
+}
+
+// total adds up subtotals of a power of the values. It may be past a numeric's range.
+func (s *decimalSum) total(power int) (total *big.Int, scale int, special value.Value) {
 	slices.SortFunc(s.subtotals, func(a, b subtotal) int { return a.class.Scale() - b.class.Scale() })
-	total, scale, special := new(big.Int), 0, value.Numeric(0, 0)
+	total, special = new(big.Int), value.Numeric(0, 0)
 	for _, part := range s.subtotals {
 		if part.class.Special() {
 			special, _ = numeric.Add(special, part.class) // It cannot overflow.
 			continue
 		}
-		total.Add(total.Mul(total, numeric.PowerOfTen(part.class.Scale()-scale)), part.sum.big())
-		scale = part.class.Scale()
+		total.Add(total.Mul(total, numeric.PowerOfTen(power*part.class.Scale()-scale)), part.sum.big())
+		scale = power * part.class.Scale()
 	}
-	if special.Special() {
-		return special, nil
-	}
-	return value.BigNumeric(total, scale)
+	return total, scale, special
 }
 
 type decimalMean struct{ decimalSum }
@@ -198,42 +215,30 @@ func (s *decimalSpread) Add(input []value.Value)    { s.change(input[0], 1) }
 func (s *decimalSpread) Remove(input []value.Value) { s.change(input[0], -1) }
 
 func (s *decimalSpread) change(v value.Value, times int64) {
-	if v.IsNull() {
-		return
-	}
 	s.values.change(v, times)
-	if square, err := numeric.Multiply(v, v); err == nil { // Result notices one that is missing.
-		s.squares.change(square, times)
-	}
+	s.squares.changeBy(v, times, true)
 }
 
+// Result overflows only if it is too large itself, as in PostgreSQL.
 func (s *decimalSpread) Result() (value.Value, error) {
 	n := s.values.count
-	divisor, _ := value.BigNumeric(s.divisor(n), 0)
-	sum, sumErr := s.values.Result()
-	squares, squaresErr := s.squares.Result()
+	divisor := s.divisor(n)
+	sum, _, special := s.values.total(1)
 	switch {
 	case divisor.Sign() == 0:
 		return value.Null, nil
-	case sumErr != nil || squaresErr != nil || s.squares.count != n:
-		return value.Null, value.ErrNumericOverflow
-	case sum.Special():
+	case special.Special():
 		return value.NumericNaN, nil
 	}
-	excess, total := numeric.Scaled(squares, 2*sum.Scale()), sum.Coefficient()
-	excess.Sub(excess.Mul(excess, big.NewInt(n)), total.Mul(total, total))
-	if excess.Sign() <= 0 {
+	excess, scale, _ := s.squares.total(2)
+	if excess.Sub(excess.Mul(excess, big.NewInt(n)), sum.Mul(sum, sum)); excess.Sign() <= 0 {
 		return value.Numeric(0, 0), nil
 	}
-	dividend, err := value.BigNumeric(excess, 2*sum.Scale())
-	if err != nil {
-		return value.Null, err
+	variance, scale := numeric.DivideWide(excess, scale, divisor)
+	if !s.root {
+		return value.BigNumeric(variance, scale)
 	}
-	variance, err := numeric.Divide(dividend, divisor)
-	if err != nil || !s.root {
-		return variance, err
-	}
-	return numeric.RootOfRatio(variance.Coefficient(), numeric.PowerOfTen(variance.Scale()), variance.Scale())
+	return numeric.RootOfRatio(variance, numeric.PowerOfTen(scale), scale)
 }
 
 type intervalSum struct {

@@ -73,3 +73,31 @@ func TestWhatTheBoundTreeCannotTellIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestRecursionIsNamed(t *testing.T) {
+	const plpgsql = "(n int) RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN IF n = 0 THEN RETURN 0; END IF; RETURN "
+	cat := sample(t, "CREATE FUNCTION down"+plpgsql+"down(n - 1); END $$",
+		"CREATE FUNCTION ping"+plpgsql+"pong(n - 1); END $$", "CREATE FUNCTION pong"+plpgsql+"ping(n - 1); END $$",
+		"CREATE VIEW circle AS SELECT 1 AS n", "GRANT SELECT ON circle TO authenticated")
+	cat.View("public", "circle").Query = "SELECT n FROM circle"
+	for sql, want := range map[string]string{
+		"SELECT down(id) FROM orgs": "0A000 a function that calls itself is not supported, in function public.down",
+		"SELECT ping(id) FROM orgs": "0A000 a function that calls itself is not supported, in function public.pong, in function public.ping",
+		"SELECT n FROM circle":      "42P17 infinite recursion detected in rules for view circle",
+	} {
+		_, err := planner.Live(cat, "authenticated", sql)
+		if err == nil || string(sqlerr.From(err).Code)+" "+sqlerr.From(err).Message != want {
+			t.Errorf("%s gives %v", sql, err)
+		}
+	}
+}
+
+// PostgreSQL answers or denies these by how it rewrites them.
+func TestADenialThatLiteralsMayDropIsRefused(t *testing.T) {
+	cat := sample(t, "CREATE TABLE vault (id int)")
+	for _, condition := range []string{"false AND id IN (SELECT id FROM vault)", "1 BETWEEN 2 AND (SELECT id FROM vault)", "1 IN (1, id + (SELECT id FROM vault))"} {
+		if code := failureOf(cat, "SELECT id FROM orgs WHERE "+condition); code != sqlerr.FeatureNotSupported {
+			t.Errorf("%s gives %q", condition, code)
+		}
+	}
+}

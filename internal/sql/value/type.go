@@ -46,6 +46,6 @@ type Type struct {
 	Naming bool `json:"naming,omitempty"`
 	// Mod is PostgreSQL's type modifier plus one, so that zero means none.
 	Mod int32 `json:"mod,omitempty"`
-	// Name is the qualified name of an enum or an opaque type.
+	// Name is the qualified name of an enum or an opaque type. In a result, a row of a table has one too.
 	Name string `json:"name,omitempty"`
 }

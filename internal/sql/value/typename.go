@@ -96,7 +96,7 @@ func TypeOfOID(oid uint32, typmod int32) (Type, bool) {
 // String is the type's name in SQL, without its modifier, as PostgreSQL's messages give it.
 func (t Type) String() string {
 	name := bases[t.Base].display
-	if name == "" {
+	if name == "" || t.Base == BaseRecord && t.Name != "" {
 		name = strings.TrimPrefix(t.Name, "public.")
 	}
 	if t.Array {

@@ -117,26 +117,40 @@ func Divide(a, b value.Value) (value.Value, error) {
 	return Ratio(Scaled(a, scale), Scaled(b, scale), QuotientScale(a, b))
 }
 
+// DivideWide is Divide for coefficient / 10^scale and an integer, both positive. They and the result may be past a numeric's range.
+func DivideWide(coefficient *big.Int, scale int, divisor *big.Int) (quotient *big.Int, quotientScale int) {
+	magnitude := quotientMagnitude(groupOf(coefficient.Append(nil, 10), scale), groupOf(divisor.Append(nil, 10), 0))
+	quotientScale = min(max(resultScale(magnitude), scale), maxResultScale)
+	return rounded(coefficient, new(big.Int).Mul(divisor, PowerOfTen(scale)), quotientScale), quotientScale
+}
+
 // Ratio is a/b rounded to a scale, with halves away from zero.
 func Ratio(a, b *big.Int, scale int) (value.Value, error) {
+	return value.BigNumeric(rounded(a, b, scale), scale)
+}
+
+// rounded is the coefficient of Ratio.
+func rounded(a, b *big.Int, scale int) *big.Int {
 	quotient, rest := PowerOfTen(scale), new(big.Int)
 	quotient.QuoRem(quotient.Mul(quotient, a), b, rest)
 	if rest.Lsh(rest, 1).CmpAbs(b) >= 0 {
 		quotient.Add(quotient, big.NewInt(int64(a.Sign()*b.Sign())))
 	}
-	return value.BigNumeric(quotient, scale)
+	return quotient
 }
 
-// QuotientScale is the scale that PostgreSQL gives a/b. It estimates the quotient's size from the
-// operands' first digits in base 10,000.
+// QuotientScale is the scale that PostgreSQL gives a/b.
 func QuotientScale(a, b value.Value) int {
-	aWeight, aFirst := leadingGroup(a)
-	bWeight, bFirst := leadingGroup(b)
-	weight := aWeight - bWeight
-	if aFirst <= bFirst {
+	return resultScale(quotientMagnitude(leadingGroup(a), leadingGroup(b)), a, b)
+}
+
+// quotientMagnitude is PostgreSQL's estimate of a quotient's size.
+func quotientMagnitude(a, b group) int {
+	weight := a.weight - b.weight
+	if a.digit <= b.digit {
 		weight--
 	}
-	return resultScale(4*weight, a, b)
+	return 4 * weight
 }
 
 // resultScale is the scale for an inexact result of about 10 to the power of magnitude.
@@ -148,18 +162,24 @@ func resultScale(magnitude int, operands ...value.Value) int {
 	return min(scale, maxResultScale)
 }
 
-// leadingGroup gives the place and the value of the first digit in base 10,000.
-func leadingGroup(v value.Value) (weight, group int) {
+// group is the place and the value of a number's first digit in base 10,000.
+type group struct{ weight, digit int }
+
+func leadingGroup(v value.Value) group {
 	if v.Sign() == 0 {
-		return 0, 0
+		return group{}
 	}
 	var scratch [24]byte
-	digits := v.AppendDigits(scratch[:0])
-	place := len(digits) - v.Scale() - 1
+	return groupOf(v.AppendDigits(scratch[:0]), v.Scale())
+}
+
+func groupOf(digits []byte, scale int) group {
+	place := len(digits) - scale - 1
+	first := group{weight: place >> 2}
 	for _, digit := range append(digits, "000"...)[:place&3+1] {
-		group = 10*group + int(digit-'0')
+		first.digit = 10*first.digit + int(digit-'0')
 	}
-	return place >> 2, group
+	return first
 }
 
 // Quotient is a/b without its fraction.

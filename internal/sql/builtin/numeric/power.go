@@ -42,7 +42,7 @@ func Sqrt(v value.Value) (value.Value, error) {
 	case v.Special():
 		return v, nil
 	}
-	weight, _ := leadingGroup(v)
+	weight := leadingGroup(v).weight
 	return RootOfRatio(v.Coefficient(), PowerOfTen(v.Scale()), resultScale(2*weight+1, v))
 }
 

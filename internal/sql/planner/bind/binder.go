@@ -97,14 +97,17 @@ type Binder struct {
 	denial *denial
 	// pruned has the subqueries whose unread columns PostgreSQL drops.
 	pruned map[*pg.SelectStmt]bool
+	// merged has the sides of a UNION ALL that it merges into the query around them.
+	merged map[*pg.SelectStmt]bool
 	// risks has the Vars whose values may fail to be computed.
 	risks    map[*logical.Var]risk
 	policies []plan.TablePolicy
 	// disclosed becomes the result's Disclosed.
 	disclosed []expr
 	readsNow  bool
-	nesting   int
-	settings  settings
+	// nesting names the views, functions and policies around the text in hand.
+	nesting  []string
+	settings settings
 	folding
 
 	authorities map[string]*catalog.Authority
@@ -122,7 +125,7 @@ type Binder struct {
 func New(cat *catalog.Catalog, options Options, mode Mode, budget *logical.Budget) *Binder {
 	b := &Binder{
 		catalog: cat, options: options, mode: mode, budget: budget,
-		denial: &denial{}, pruned: map[*pg.SelectStmt]bool{}, risks: map[*logical.Var]risk{},
+		denial: &denial{}, pruned: map[*pg.SelectStmt]bool{}, merged: map[*pg.SelectStmt]bool{}, risks: map[*logical.Var]risk{},
 		authorities: map[string]*catalog.Authority{}, parsed: map[string]*pg.Node{},
 		paramDomains: map[int]string{}, database: newDatabase(cat), functions: map[resolve.Name][]*callee{}, operators: map[operatorUse]*choice{},
 	}
@@ -174,7 +177,7 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 	bound.Policies = b.policies
 	for _, c := range columns {
 		c.refuseNames()
-		bound.Columns = append(bound.Columns, plan.ResultColumn{Name: c.name, Type: c.typ})
+		bound.Columns = append(bound.Columns, plan.ResultColumn{Name: c.name, Type: c.shownType()})
 	}
 	for i, t := range b.params {
 		switch t.Base {
@@ -258,20 +261,37 @@ func (b *Binder) reuse(copies int, exprs ...expr) logical.Summary {
 // inside binds part of a view, function or policy. If that is refused, the error names the object,
 // since the user's own text does not hold the cause.
 func inside[T any](b *Binder, object string, bind func() T) T {
-	if b.nesting++; b.nesting > maxNesting {
-		fail(logical.TooComplex, "%s calls itself, or nests more than %d deep", object, maxNesting)
+	if len(b.nesting) >= maxNesting {
+		logical.Fail(tooDeep(object, b.nesting))
 	}
-	outer := b.settings
+	around, outer := b.nesting, b.settings
+	b.nesting = append(b.nesting, object)
 	result, err := logical.Catch(bind)
-	b.nesting, b.settings = b.nesting-1, outer
+	b.nesting, b.settings = around, outer
 	if err != nil {
 		e := sqlerr.From(err)
+		if slices.Contains(around, object) { // It is named once.
+			logical.Fail(err)
+		}
 		if e.Code == sqlerr.FeatureNotSupported || e.Code == sqlerr.UndefinedFunction || e.Code == sqlerr.UndefinedObject {
 			fail(e.Code, "%s, in %s", e.Message, object)
 		}
 		logical.Fail(err)
 	}
 	return result
+}
+
+// tooDeep is the error for one more object inside the others. PostgreSQL finds a cycle of views as it
+// plans, and runs one of functions for as long as it lasts.
+func tooDeep(object string, around []string) error {
+	first := slices.Index(around, object)
+	if first < 0 {
+		return sqlerr.New(logical.TooComplex, "%s nests more than %d deep", object, maxNesting)
+	}
+	if slices.ContainsFunc(around[first:], func(o string) bool { return strings.HasPrefix(o, "function ") }) {
+		return sqlerr.Unsupported("a function that calls itself")
+	}
+	return sqlerr.New(invalidRecursion, "infinite recursion detected in rules for %s", object)
 }
 
 func fail(code sqlerr.Code, format string, args ...any) {

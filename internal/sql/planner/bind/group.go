@@ -220,7 +220,7 @@ func (g *grouping) determined(v *logical.Var) bool {
 			return !slices.ContainsFunc(g.keys, func(key groupKey) bool { return g.budget.Equal(g.actual(key.Expr), stored) && g.inEverySet(key) })
 		}
 		mine := slices.Contains(e.row, v) || e.present == v || slices.ContainsFunc(e.columns, func(c *column) bool { return c.expr == v })
-		keyed := e.table != nil && mine && len(e.table.Key) > 0 && !slices.ContainsFunc(e.table.Key, ungrouped)
+		keyed := e.table != nil && mine && len(e.table.PrimaryKey()) > 0 && !slices.ContainsFunc(e.table.PrimaryKey(), ungrouped)
 		if keyed && e.hasHeirs() {
 			refuse("the column %s outside GROUP BY, where tables that inherit from %s may repeat its key,", v.Name, e.table.Name)
 		}

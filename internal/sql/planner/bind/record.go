@@ -155,3 +155,12 @@ func (b *Binder) unlessDissimilar(left, right operand) expr {
 	err := sqlerr.New(sqlerr.DatatypeMismatch, "cannot compare records that differ in the type of column %d, or in their number of columns", similar+1)
 	return logical.If(logical.And(reached...), logical.Raise(err), left.expr)
 }
+
+// shownType is the type that a result's column is said to have. A whole row's is named after its table.
+func (o operand) shownType() value.Type {
+	t := o.typ
+	if t.Base == value.BaseRecord {
+		t.Name = o.rowType
+	}
+	return t
+}

@@ -47,10 +47,12 @@ func (s *scope) subquery(link *pg.SubLink) *query {
 	if s.reentered {
 		fail(invalidRecursion, "infinite recursion detected in policy for relation %q", s.expanding[len(s.expanding)-1].Name)
 	}
-	q := s.query(link.GetSubselect().GetSelectStmt())
-	if link.GetSubLinkType() != pg.SubLinkType_EXISTS_SUBLINK {
-		s.computeAll(q.columns)
+	stmt := link.GetSubselect().GetSelectStmt()
+	if link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK {
+		return s.forExists(stmt)
 	}
+	q := s.query(stmt)
+	s.computeAll(q.columns)
 	return q
 }
 

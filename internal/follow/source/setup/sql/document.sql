@@ -43,6 +43,8 @@ SELECT c.oid, c.relname AS name, fanlight.describe_relation(c) || jsonb_build_ob
   'key', (SELECT fanlight.index_columns(indexrelid) FROM pg_index
     WHERE c.relkind = 'r' AND indrelid = c.oid AND indisvalid AND indimmediate
       AND CASE c.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END),
+  'primary', CASE WHEN c.relkind = 'p' OR c.relreplident = 'i' THEN jsonb_build_object('columns',
+    (SELECT fanlight.index_columns(indexrelid) FROM pg_index WHERE indrelid = c.oid AND indisprimary AND indimmediate)) END,
   'partitioned', c.relkind = 'p',
   'children', (SELECT jsonb_agg(inhrelid::bigint ORDER BY inhrelid) FROM pg_inherits
     WHERE inhparent = c.oid AND NOT inhdetachpending
