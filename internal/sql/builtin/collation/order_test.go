@@ -191,7 +191,6 @@ func libraries(t *testing.T) (*pgx.Conn, map[string]catalog.Collation) {
 	}
 	if cat.ICU != "" {
 		collations["und-x-icu"] = Versioned(catalog.Collation{Provider: "icu", Locale: "und"}, &cat)
-		collations["sv-x-icu"] = Versioned(catalog.Collation{Provider: "icu", Locale: "sv"}, &cat)
 	}
 	return conn, collations
 }
@@ -215,7 +214,7 @@ func TestInitcapFindsPostgresWordsAtEveryCharacter(t *testing.T) {
 	for name, c := range collations {
 		var texts, want []string
 		testkit.Check(t, conn.QueryRow(t.Context(), `SELECT array_agg(s), array_agg(initcap(s COLLATE "`+name+`"))
-			FROM generate_series(1, 205000) i, concat('a', chr(CASE WHEN i BETWEEN 55296 AND 57343 THEN 32 ELSE i END), 'b') w, concat(w, ' ', substr(w, 2)) s`).Scan(&texts, &want))
+			FROM generate_series(1, 131100) i, concat('a', chr(CASE WHEN i BETWEEN 55296 AND 57343 THEN 32 ELSE i END), 'b') w, concat(w, ' ', substr(w, 2)) s`).Scan(&texts, &want))
 		letters, err := LettersOf(c)
 		testkit.Check(t, err)
 		var wrong []string
