@@ -103,6 +103,8 @@ func classify(err error) error {
 		return member.ErrConflict
 	case errors.Is(err, source.ErrHistory):
 		return classified{err, member.ErrHistory}
+	case errors.Is(err, source.ErrReopen):
+		return classified{err, member.ErrReopen}
 	case errors.Is(err, source.ErrUnprepared):
 		return classified{err, member.ErrRefused}
 	case absent(err):

@@ -39,9 +39,6 @@ const (
 	maxDisorder = time.Second
 )
 
-// errReopen ends a stream whose successor will be sent in the other way.
-var errReopen = errors.New("the stream must be opened again")
-
 // streamOptions prepares a connection for a stream, and gives the options to start it with. A private
 // slot may not outlive a failure, so it always gets whole commits.
 func (s *Source) streamOptions(ctx context.Context, conn *pgconn.PgConn, cat *catalog.Catalog) (string, error) {
@@ -99,7 +96,7 @@ func (s *Source) checkFence(err error) error {
 
 func (s *Source) turnLate(cause error) error {
 	s.late.Store(true)
-	return fmt.Errorf("%w, for whole commits only: %w", errReopen, cause)
+	return fmt.Errorf("%w, for whole commits only: %w", ErrReopen, cause)
 }
 
 // endLate ends a stream of whole commits once no transaction is left from before a position. It waits
@@ -108,7 +105,7 @@ func (st *Stream) endLate(ctx context.Context, opened lsn.Position) error {
 	slot, err := st.source.Slot(ctx, st.generation)
 	if err == nil && slot.Restart > opened && !st.Costly() && uint64(slot.Confirmed) >= st.costlyAt.Load() {
 		st.source.late.Store(false)
-		st.stop(fmt.Errorf("%w, for large transactions before their commits", errReopen))
+		st.stop(fmt.Errorf("%w, for large transactions before their commits", ErrReopen))
 	}
 	return err
 }

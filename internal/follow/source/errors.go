@@ -17,6 +17,9 @@ var (
 	ErrHistory = errors.New("the tables must be copied again")
 	// ErrUnprepared means that the login or the database needs an operator.
 	ErrUnprepared = errors.New("the database is not ready for Fanlight")
+	// ErrReopen ends a stream for what the database sent on it. This source's next ones get further, or end
+	// in ErrHistory, while any other source would start over.
+	ErrReopen = errors.New("the stream must be opened again")
 	// ErrConflict means that the control row is no longer as the caller saw it.
 	ErrConflict = errors.New("the control row has changed")
 )

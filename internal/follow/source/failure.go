@@ -46,7 +46,7 @@ func (st *Stream) checkFailure(err error, after lsn.Position) error {
 		s.failures = senderFailures{generation: st.generation, after: after}
 	}
 	if s.failures.count++; s.failures.count < hopelessAfter {
-		return err
+		return fmt.Errorf("%w: %w", ErrReopen, err)
 	}
 	return fmt.Errorf("%w: the database cannot send the commit after %s: %w", ErrHistory, after, err)
 }

@@ -172,7 +172,7 @@ func (m *mirror) tryBeat(ctx context.Context) (changed []*entry.Entry, err error
 // next opens the stream again if it asks for that.
 func (m *mirror) next(ctx context.Context) ([]*entry.Entry, error) {
 	entries, err := m.stream.Next(ctx)
-	if errors.Is(err, errReopen) {
+	if errors.Is(err, ErrReopen) {
 		m.stream.Close()
 		err = m.connect()
 	}

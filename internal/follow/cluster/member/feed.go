@@ -131,7 +131,7 @@ func (m *Member) Ended(id uint64, err error) {
 		m.relay.retryAt = m.awake + recopyAfter
 	case kind == Stream:
 		m.logger.Warn("reading the database's log failed, and will be tried again", "error", err)
-		m.streamEnded()
+		m.streamEnded(err)
 	default:
 		m.logger.Debug("lost the upstream", "peer", m.feed.Peer, "error", err)
 		m.shun(m.feed.Peer, slowFor)

@@ -119,6 +119,8 @@ var (
 	ErrConflict = errors.New("the control row has changed")
 	// ErrHistory says that the slot cannot continue the history.
 	ErrHistory = errors.New("the history cannot be continued")
+	// ErrReopen says that a Stream brought log, and that this node's next one will get further than another's.
+	ErrReopen = errors.New("the stream must be opened again")
 	// ErrAbsent says that nothing is at the database's address.
 	ErrAbsent = errors.New("there is no database at that address")
 	// ErrRefused says that the database will go on refusing until an operator acts.

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ type reader struct {
 	confirmed lsn.Position
 	// workingAt is when the slot was last being read, and hopefulAt when somebody last had the data.
 	workingAt, hopefulAt time.Duration
-	// readAt is when the slot last gave a commit.
+	// readAt is when the slot last gave a commit, or a reason to be opened again.
 	readAt time.Duration
 
 	quorum  quorum
@@ -127,9 +128,11 @@ func (m *Member) hasSuccessor() bool {
 
 // streamEnded gives way if a stream has brought no commit, and none has come for a while. Heartbeats
 // are small, so they renew the lease over a link that loses the log.
-func (m *Member) streamEnded() {
+func (m *Member) streamEnded(err error) {
 	r, s := m.reader, &m.standing
-	r.mayEvict = false
+	if r.mayEvict = false; errors.Is(err, ErrReopen) {
+		r.readAt = m.awake
+	}
 	if m.feed.opened && m.head.Position == m.feed.After && r.standby != "" && m.awake-r.readAt > s.patience.stretch(giveWayAfter) {
 		s.patience.grow()
 		m.giveWay("it gets no log from the database")
