@@ -4,8 +4,10 @@
 
 **Cause.** The copy has the dump's grants to the original's role.
 
-**Fix.** A setup in the copy revokes them. If the role still has privileges elsewhere, undoing takes away its login, password and `pg_read_all_data`, warns, and does the rest. A later setup gives it a login again.
+**Fix.** If the role has privileges elsewhere, undoing takes away its login, password and `pg_read_all_data`, warns, and does the rest. A later setup gives it a login again.
 
-**Cost.** None.
+**What failed.** Having the copy's setup revoke those grants. The same tester showed that this locked the nodes out when the copy then took over the original's name. `TestDumpsRestore` now checks that.
+
+**Cost.** The role stays until the copy is gone and someone drops it.
 
 **Test.** `TestTheSetupIsUndoneBesideARestoredCopy`.

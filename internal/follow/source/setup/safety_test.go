@@ -38,6 +38,8 @@ func TestDumpsRestore(t *testing.T) {
 	if got := queryText(t, second, "SELECT (current_user, id, n) FROM public.notes"); got != "(fanlight_test3,1,2)" {
 		t.Errorf("the copy's engine reads %s", got)
 	}
+	// The original's nodes must be able to go on there, should it take over the name.
+	pgtest.Exec(t, strings.Replace(first, "/test1", "/test3", 1), "UPDATE fanlight.control SET beat = 1; SELECT fanlight.needs_repair(false)")
 	if err := Undo(t.Context(), restored); err != nil {
 		t.Error(err)
 	}
@@ -47,7 +49,8 @@ func TestDumpsRestore(t *testing.T) {
 func TestTheSetupIsUndoneBesideARestoredCopy(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
-	for prepared, want := range map[bool]string{true: "(0,0,0)", false: "(0,1,0)"} {
+	const want = "(0,1,0)"
+	for _, prepared := range []bool{true, false} {
 		db, copied := server.NewDatabase(t), server.NewDatabase(t)
 		conn := pgtest.Connect(t, db)
 		install(t, db, Options{})

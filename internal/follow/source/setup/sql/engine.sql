@@ -1,9 +1,3 @@
-CREATE OR REPLACE FUNCTION fanlight.revoke_access(grantees text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  PERFORM fanlight.run(format('REVOKE ALL ON %s fanlight FROM %s', objects, grantees))
-  FROM unnest('{SCHEMA,ALL TABLES IN SCHEMA,ALL SEQUENCES IN SCHEMA,ALL FUNCTIONS IN SCHEMA}'::text[]) objects;
-END $$;
-
 -- The role that nodes log in as. It reads rows unfiltered, since nodes apply the policies themselves. If
 -- this login may not make such a role, nodes use this login. They get no grant on each table, because
 -- that would fail a GRANT of the application's that came at the same moment.
@@ -13,12 +7,11 @@ DECLARE
   here oid := (SELECT oid FROM pg_database WHERE datname = current_database());
 BEGIN
   -- A renamed database keeps its role. A copy gets its own if it has had one, or if the role is another database's
-  -- by its name or by its privileges.
+  -- by its name or by its privileges. That role keeps its grants here, since the copy may take the original's place.
   IF engine IS NULL OR engine IN (SELECT ('fanlight_' || datname)::name FROM pg_database) OR engine NOT IN (SELECT rolname FROM pg_roles)
     OR (fanlight.option('home'))[1] <> concat(here) AND EXISTS (
       SELECT FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid AND refclassid = 'pg_authid'::regclass WHERE rolname = engine AND dbid NOT IN (0, here)
       UNION ALL SELECT FROM pg_roles WHERE rolname = ('fanlight_' || current_database())::name) THEN
-    PERFORM fanlight.revoke_access(quote_ident(rolname)) FROM pg_roles WHERE rolname = engine AND rolname <> ('fanlight_' || current_database())::name;
     engine := 'fanlight_' || current_database();
   END IF;
   IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = engine) THEN
@@ -49,9 +42,11 @@ CREATE OR REPLACE FUNCTION fanlight.grant_access() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
 DECLARE
   engine name := (fanlight.option('engine'))[1];
+  others text := (SELECT concat_ws(', ', 'PUBLIC', string_agg(DISTINCT grantee::regrole::text, ', '))
+                  FROM pg_default_acl, aclexplode(defaclacl) WHERE grantee NOT IN (0, fanlight.publisher()));
 BEGIN
-  PERFORM fanlight.revoke_access((SELECT concat_ws(', ', 'PUBLIC', string_agg(DISTINCT grantee::regrole::text, ', '))
-    FROM pg_default_acl, aclexplode(defaclacl) WHERE grantee NOT IN (0, fanlight.publisher())));
+  PERFORM fanlight.run(format('REVOKE ALL ON %s fanlight FROM %s', objects, others))
+  FROM unnest('{SCHEMA,ALL TABLES IN SCHEMA,ALL SEQUENCES IN SCHEMA,ALL FUNCTIONS IN SCHEMA}'::text[]) objects;
   PERFORM fanlight.run('GRANT USAGE ON SCHEMA fanlight TO pg_database_owner;
     GRANT SELECT ON ALL TABLES IN SCHEMA fanlight TO pg_database_owner;
     GRANT SELECT ON ALL SEQUENCES IN SCHEMA fanlight TO pg_database_owner');
