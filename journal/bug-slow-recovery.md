@@ -1,21 +1,36 @@
-# Clients stay stale for minutes on saturated cores
+# Clients stayed stale for minutes on saturated cores
 
-**Open.** No wrong row came of it, and the results were marked stale.
+**How it showed.** Five nodes, PostgreSQL 18 and 508 recorded clients share 6 cores, amid writes, bulk commits and a change of the catalog about every second.
+After all nodes had been down, some ten users of each node stayed late for a minute or more, and some were reset with `expired`. No wrong row came of it, and the results were marked stale.
+The recorder of the promises found it. It showed at 5b3f869 too, on the stand-in.
 
-**How it shows.** Five nodes, PostgreSQL 18 and 508 recorded clients share 6 cores, amid writes, bulk commits and a migration every few seconds. These are single runs:
+**Cause.** That load takes most of the cores when all users are on time, and a late user cost more than a timely one:
 
-| | 5b3f869 | 71bf790 |
+- Late users took equal turns. Each got about as much time as its own commits cost, so none gained on the log, and none became cheap again.
+- A resumed connection joined its user's others while it was still seconds behind. They all waited for its replay, and became late too.
+- Behind any change of the catalog a user got no shared totals, and counted the rows alone.
+- The cache kept the plans of eight catalogs, so each late user planned its queries again at all the others. This part came after 5b3f869.
+- A replay went on to its end after its client had left.
+
+**Fix.** Every other turn of long work goes to the user who is nearest to the present, so late users catch up one after another (`engine/turns.go`).
+A connection joins others once it is within 100 ms of its shard. Late users of one plan share totals. Plans stay while the log has their catalog.
+A replay drops a client that has left at the end of the log's segment.
+
+**Cost.** While users catch up, other long work, such as a costly first result, may get half of the turns that it had. The latest users wait for the others.
+Totals for late users stay a minute after their last use, within the bound on all totals.
+
+**Measured,** from each kill of all nodes until the next, three times in a run, on a host with other work. That includes about 5 s for the nodes to start and the recorder to pause. The last figure also has the run's end.
+
+| build | seconds | `expired` |
 |---|---|---|
-| PostgreSQL, with no fault | all clients current at 8 s | 8 not current after 120 s, and nodes flap between ready and not |
-| PostgreSQL, all nodes down at a migration | current after about 30 s | over 30 s, with 28 resets `expired` in the run |
-| the stand-in, all nodes killed at a bulk commit | current after 46.7 s | current after 37.9 s |
+| 5b3f869 | 11, 21, 29 | not compared |
+| cd11e14 | 34, 76, 65 | 18 |
+| with the fix | 18, 24, 22 | 2 |
 
-So it is old on the stand-in. On PostgreSQL it was worse than at 5b3f869 with this seed, and with another neither build was slow. With 76 clients, three runs through all faults had no slow recovery.
+On the stand-in, two kills of all nodes at a bulk commit took 24 and 21 s. The new turns and joins alone did not cure it. On four cores, with only those, the clients were still late after 40 s.
 
-**Cause.** Not found. Half of a node's CPU is in `runner.replay`, where each late user applies each commit and each migration alone, so being late makes a user costlier.
+**A false warning.** Nodes also logged that connected clients had fallen further behind than they had memory for, and reset them, with little memory in use.
+The log looked at its readers every 234 ms and dropped segments by that look, which missed a resume that had begun since. It also overlooked a connection that waited to join others.
+Now it looks again before each drop, and such a connection is listed.
 
-**What failed.** Switching off the demotion of busy users in `turns.go`, and keeping the plans of more catalogs. Neither cured it.
-
-**Also seen.** The warning that connected clients have fallen further behind than the node has memory for came three times with little memory in use. From reading, the log looks at its readers only every 234 ms, so a resume near its tail can lose its segment.
-
-**Test.** None yet. It takes minutes on full cores, and no small case is known. Bisecting the fixes under that load is the next step.
+**Tests.** Those of `engine/late_test.go`, and `TestLateUsersOfOnePlanShareASummary`.
