@@ -6,6 +6,14 @@
 
 **Fix.** The stamp has the OIDs of the rows that it has seen, and a catalog whose graves all have such OIDs hides nothing. The OID of a row that no look saw alive joins them once its writers have ended and a round has answered for that. A setting's grave counts only where no row is.
 
-**Cost.** The stamp grows by a range of OIDs for each run of policies, constraints and functions. Graves without an OID still count again: a membership's on version 15, that of a role's or database's last setting, and that of a table or type whose name is also in another schema.
+Settings have no OIDs, nor do memberships on version 15, so their graves are counted. A row that one stamp has and the next lacks has left one. It stays for as long as a logical slot keeps what the transactions from the last tick on have deleted. A role with just as many graves has hidden nothing.
 
-**Test.** `TestTheGravesOfKnownRowsDisturbNobody`, `TestARowThatCameAndWentIsDoubtedOnce`.
+**Cost.** The stamp grows by a range of OIDs for each run of policies, constraints and functions, and by a key for each row without an OID.
+
+**Open.** Some graves still count again:
+
+- One without an OID whose row no stamp saw alive, that was made while no reader watched, or that outlasts a restart or the slots. Its number is no proof, since a row that is not yet committed counts the same, and may commit and be deleted while the number stands still. `TestAGraveThatCannotBeCountedIsDoubtedOnce` shows it.
+- That of a table or type whose name is also in another schema.
+- A known one, while its catalog has an unknown one too. The index by table and the index by OID are cleared apart, so their counts cannot be set against each other.
+
+**Test.** `TestTheGravesOfKnownRowsDisturbNobody`, `TestARowThatCameAndWentIsDoubtedOnce`, `TestACountedGraveHidesNoOther`.

@@ -8,6 +8,8 @@
 
 **Cost.** Under such a login, readers of tables with row security are still reset if rows were written just then. Nothing else shows that an attribute was not switched and switched back.
 
-**Test.** `TestDroppedCachesDoubtOnlyRowSecurityAndOnlyAroundWrites`.
+An outage counts the same way: it resets those readers only if rows were written during it.
 
-**Open.** After an outage such a login has no evidence at all, since `pg_roles` shows no versions: `TestAnOutageDisturbsNobodyWithoutTheRolesVersions`.
+**Test.** `TestDroppedCachesDoubtOnlyRowSecurityAndOnlyAroundWrites`, `TestARestartWithoutWritesDisturbsNobody`.
+
+**Open.** After an outage amid writes such a login has no evidence at all: `TestAnOutageDisturbsNobodyWithoutTheRolesVersions`. `ALTER ROLE … BYPASSRLS` and its undoing write only to `pg_authid`, which the login may not read. `pg_roles` is a view, with no `xmin`. The logical log leaves those transactions out, and invalidations reach only sessions that are open. The table's statistics are written late, also count passwords, and are lost in a crash. With `pg_read_all_data` the reset does not happen.

@@ -15,6 +15,9 @@ type Stamp struct {
 	// Known has, for some of PostgreSQL's catalogs, the OIDs of the rows that Versions accounts for, as the text of
 	// a multirange. One that has been deleted stays for as long as an index still has it.
 	Known map[string]string `json:"known,omitempty"`
+	// Buried has an item for each deleted row without an OID that Versions accounts for, by its place in an index.
+	// The item is a transaction ID, with its epoch, that is not after the deletion's.
+	Buried map[string][]int64 `json:"buried,omitempty"`
 	// Unread lists the names of objects that could not be described, because someone held a lock.
 	Unread []string `json:"unread,omitempty"`
 	// Server is the one that was described.

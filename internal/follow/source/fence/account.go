@@ -36,6 +36,8 @@ type span struct {
 	doubt *catalog.Doubt
 	until lsn.Position
 	shown bool
+	// versions has the keys of the stamp's versions that are the only sign of an unproven doubt.
+	versions []string
 }
 
 func newAccount(cat *catalog.Catalog, reader uint64) *account {
@@ -104,7 +106,7 @@ func (a *account) pass(c *decode.Commit, steps []Step) (*entry.Entry, error) {
 	if err := c.Resolve(a.catalog); err != nil {
 		return nil, err
 	}
-	a.judgeReload(c, len(steps) > 0)
+	a.judgeReload(c)
 	a.judgeWrites(c)
 	e := c.Entry
 	if len(c.Misfits) > 0 {
@@ -203,8 +205,8 @@ func (a *account) log(ops []entry.Op) []entry.Op {
 			ops = append(ops, entry.Op{Kind: entry.Truncate, Table: table.ID})
 		}
 	}
-	a.logged, a.due, a.voided = a.catalog, false, nil
-	return append(ops, entry.Op{Kind: entry.SetCatalog, Catalog: a.catalog})
+	a.logged, a.due, a.voided = a.unjudged(), false, nil
+	return append(ops, entry.Op{Kind: entry.SetCatalog, Catalog: a.logged})
 }
 
 func (a *account) current(s Step) bool {

@@ -85,6 +85,8 @@ type Fence struct {
 	// unexplained lists the catalogs whose graves have caused a doubt since strangers were last read.
 	unexplained []string
 	strangers   *strangers
+	// floor is that of the last tick that a round has answered for.
+	floor uint32
 	// tickedAt and lookedAt are zero at first.
 	tickedAt, lookedAt time.Time
 
@@ -208,7 +210,7 @@ func (f *Fence) round(ctx context.Context) (int, error) {
 		f.owed = t.alarm
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
-	f.owed = alarm{}
+	f.owed, f.floor = alarm{}, t.floor
 	if err = f.meetStrangers(ctx, t.running); err != nil {
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}

@@ -122,14 +122,14 @@ func TestTheGravesOfKnownRowsDisturbNobody(t *testing.T) {
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec("CREATE POLICY bar ON teams USING (true)", "CREATE CAST (int AS date) WITHOUT FUNCTION", "GRANT barred TO clerk",
 		"ALTER DOMAIN code ADD CONSTRAINT short CHECK (VALUE < 'b')", "CREATE FUNCTION lower(int) RETURNS int RETURN 1",
-		"CREATE OPERATOR = (leftarg = int, rightarg = int, function = int4ne)", `CREATE COLLATION "C" (locale = 'POSIX')`)
+		"CREATE OPERATOR = (leftarg = int, rightarg = int, function = int4ne)", `CREATE COLLATION "C" (locale = 'POSIX')`,
+		"ALTER ROLE auditor SET app.x = 1", "ALTER DATABASE THIS SET app.x = 1")
 	r.settle()
 	changes := []string{"DROP TABLE visits_30", "ALTER POLICY seen ON notes RENAME TO shown", "DROP POLICY bar ON teams", "DROP CAST (int AS date)",
-		"ALTER DOMAIN code DROP CONSTRAINT short", "DROP FUNCTION lower(int)", "DROP OPERATOR public.= (int, int)", `DROP COLLATION public."C"`}
-	if r.account.catalog.Release >= 16 {
-		changes = append(changes, "REVOKE barred FROM clerk")
-	}
+		"ALTER DOMAIN code DROP CONSTRAINT short", "DROP FUNCTION lower(int)", "DROP OPERATOR public.= (int, int)", `DROP COLLATION public."C"`,
+		"REVOKE barred FROM clerk", "ALTER ROLE auditor RESET ALL", "ALTER DATABASE THIS RESET ALL", "REVOKE staff FROM clerk"}
 	for _, change := range changes {
+		r.findings() // A session's first tick gives no floor.
 		if r.exec(change); r.findings() == "" {
 			t.Errorf("%s went unnoticed", change)
 		}

@@ -74,6 +74,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 		return nil, err
 	}
 	found.changes.addVersions(found.before.Stamp.Versions, found.versions)
+	found.resettled = slices.Clone(found.changes[kindSettings])
 	if _, err = conn.Exec(ctx, indexPlans); err != nil {
 		return nil, err
 	}
@@ -92,6 +93,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 		return nil, err
 	}
 	for in, things := range graves {
+		found.passingSettings = append(found.passingSettings, things[kindSettings]...)
 		if found.changes.join(things); !slices.Contains(f.unexplained, in) {
 			f.unexplained = append(f.unexplained, in)
 		}
@@ -161,6 +163,9 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 			return err
 		}
 	}
+	if stamp.Buried, err = f.watch.bury(ctx, found, f.floor); err != nil {
+		return err
+	}
 	until, err := insertPosition(ctx, conn)
 	if err != nil {
 		return err
@@ -173,6 +178,12 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		f.account.suspect(math.MaxInt64, until) // Any commit may be the old primary's.
 	} else if found.reloaded {
 		f.account.suspect(loaded.UnixMicro(), until)
+	}
+	if found.unwatched {
+		f.account.doubtWrites(attributeDoubt(cat), until)
+	}
+	for _, role := range found.resettled {
+		f.account.doubtWrites(settingsDoubt([]string{role}), until, kindSettings+" "+role)
 	}
 	if f.account.learn(cat, found.relabelled, doubt, until); f.account.due {
 		f.pace.Reserve()

@@ -22,6 +22,9 @@ type finding struct {
 	affected, users []string
 	// relabelled lists the enums' labels that may have been renamed, as the stamp's Spellings has them.
 	relabelled []string
+	// resettled lists the roles whose settings have a new version, and passingSettings those whose settings may have
+	// come and gone. The empty name is everyone's.
+	resettled, passingSettings []string
 	// unwatched is set if roles may have had other attributes unseen, and reloaded if the server has
 	// read its configuration again.
 	unwatched, reloaded bool
@@ -78,7 +81,8 @@ func (f *finding) scope() scope {
 	return s
 }
 
-// doubt gives all that may have been otherwise than in after, at any time since before.
+// doubt gives all that may have been otherwise than in after, at any time since before. It leaves out what
+// matters only if rows were written.
 func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 	c := f.changes
 	// Nothing but an error can have come from a table that is not followed.
@@ -102,21 +106,21 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 		roles.Roles = append(roles.Roles, databaseOwner)
 		roles.Names = relationsWhere(after, mentions([]string{databaseOwner}))
 	}
-	settings := catalog.Doubt{Reason: catalog.ReasonSettings, Everyone: slices.Contains(c[kindSettings], "")}
-	if !settings.Everyone {
-		settings.Roles = c[kindSettings]
-	}
 	doubt := catalog.Differences(withoutMarks(f.before), withoutMarks(after))
-	doubts := []*catalog.Doubt{&schema, &roles, &settings}
-	if f.unwatched {
-		doubts = append(doubts, attributeDoubt(after))
-	}
-	for _, d := range doubts {
+	for _, d := range []*catalog.Doubt{&schema, &roles, settingsDoubt(f.passingSettings)} {
 		if d.Everyone || len(d.Names)+len(d.Roles) > 0 {
 			doubt = doubt.Join(d)
 		}
 	}
 	return doubt
+}
+
+// settingsDoubt gives all who run under the settings of some roles. The empty name is everyone's.
+func settingsDoubt(roles []string) *catalog.Doubt {
+	if slices.Contains(roles, "") {
+		return &catalog.Doubt{Reason: catalog.ReasonSettings, Everyone: true}
+	}
+	return &catalog.Doubt{Reason: catalog.ReasonSettings, Roles: roles}
 }
 
 // attributeDoubt gives what a role's attributes bear on, if they may have been switched and switched back.

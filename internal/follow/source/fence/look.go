@@ -26,6 +26,7 @@ const (
 	kindRoleName    = "rolename"    // which role has it
 	kindOwner       = "owner"       // of the database
 	kindSettings    = "settings"    // of a role, or without a name of everyone
+	kindRow         = "row"         // one without an OID, by its place in an index, a slash and the rest of its key
 	kindSetup       = "setup"       // what describes the database, and the operator's options
 	kindPublication = "publication" // any
 )
@@ -146,12 +147,37 @@ func (w *watch) noteClasses(ctx context.Context, a *alarm) error {
 // graves finds, by catalog, what may have come and gone since a stamp, given how the versions differ from it. It is called
 // inside the transaction that read those, so whatever that cannot see is a grave.
 func (w *watch) graves(ctx context.Context, stamp *catalog.Stamp, changed changes, tables []uint32, stirred []string) (map[string]changes, error) {
-	// A scan also counts the graves that nobody needs, and clears them for the next.
+	// A known grave counts only if it is still kept after the scan.
 	var byCatalog map[string]changes
+	for known, settled := w.buried(stamp), false; !settled; {
+		var err error
+		counted := known.places()
+		if byCatalog, err = w.scanGraves(ctx, tables, stirred, counted); err != nil {
+			return nil, err
+		}
+		if known, err = known.kept(ctx, w.conn, 0); err != nil {
+			return nil, err
+		}
+		settled = len(known.places()) == len(counted)
+	}
+	for in := range byCatalog {
+		known, err := explains(ctx, w.conn, stamp, changed, in)
+		if err != nil {
+			return nil, err
+		}
+		if known {
+			delete(byCatalog, in)
+		}
+	}
+	return byCatalog, nil
+}
+
+// scanGraves runs sql/graves.sql. A scan also counts the graves that nobody needs, and clears them for the next.
+func (w *watch) scanGraves(ctx context.Context, tables []uint32, stirred, known []string) (byCatalog map[string]changes, err error) {
 	for range 2 {
 		byCatalog = map[string]changes{}
 		var in, kind, name string
-		rows, _ := w.conn.Query(ctx, gravesSQL, tables, stirred)
+		rows, _ := w.conn.Query(ctx, gravesSQL, tables, stirred, append([]string{}, known...))
 		_, err := pgx.ForEachRow(rows, []any{&in, &kind, &name}, func() error {
 			if byCatalog[in] == nil {
 				byCatalog[in] = changes{}
@@ -161,15 +187,6 @@ func (w *watch) graves(ctx context.Context, stamp *catalog.Stamp, changed change
 		})
 		if err != nil || len(byCatalog) == 0 {
 			return nil, err
-		}
-	}
-	for in := range byCatalog {
-		known, err := explains(ctx, w.conn, stamp, changed, in)
-		if err != nil {
-			return nil, err
-		}
-		if known {
-			delete(byCatalog, in)
 		}
 	}
 	return byCatalog, nil

@@ -138,14 +138,26 @@ func (r *rig) fenceFrom(cat *catalog.Catalog, head lsn.Position) *Fence {
 	})
 }
 
-// findings ticks, and tells what is then in doubt or marked. It ends the doubts and the copies.
-func (r *rig) findings() string {
+// tick runs rounds until one has answered for all so far.
+func (r *rig) tick() {
 	r.t.Helper()
 	// A round that is excused has found nothing yet, as when autovacuum holds a catalog.
 	for done := false; !done; done = !r.watch.failed && !r.owed.raised() && r.failures == 0 {
 		_, err := r.round(r.t.Context())
 		check(r.t, err)
 	}
+}
+
+// findings ticks, and tells what is then in doubt or marked if rows were written meanwhile. It ends the doubts and the copies.
+func (r *rig) findings() string {
+	r.t.Helper()
+	r.tick()
+	r.account.judgeWrites(&decode.Commit{Entry: &entry.Entry{Ops: []entry.Op{{Kind: entry.Insert}}}})
+	return r.doubts()
+}
+
+// doubts is findings without a tick or a write.
+func (r *rig) doubts() string {
 	cat := r.account.catalog
 	var found []string
 	if d := cat.Doubt; d != nil && d.Everyone {
@@ -357,10 +369,10 @@ func TestEachReloadIsDoubtedOnce(t *testing.T) {
 		}
 		after := write()
 		r.findings()
-		if r.account.judgeReload(after, false); r.account.catalog.Doubt != nil {
+		if r.account.judgeReload(after); r.account.catalog.Doubt != nil {
 			t.Error("a write after both reloads raised a doubt")
 		}
-		if r.account.judgeReload(between, false); r.findings() != "everyone" {
+		if r.account.judgeReload(between); r.findings() != "everyone" {
 			t.Error("a write between two reloads raised no doubt")
 		}
 		r.account.due = false

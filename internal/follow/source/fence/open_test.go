@@ -8,7 +8,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
-// nothingFound gives an error if a round doubts anything.
+// nothingFound gives an error if a round doubts anything, given that rows are being written.
 func (r *rig) nothingFound() error {
 	if got := r.findings(); got != "" {
 		return fmt.Errorf("found %q", got)
@@ -26,12 +26,10 @@ func TestChangesThatNoQueryDependsOnDisturbNobody(t *testing.T) {
 	}
 }
 
-func TestAGraveWithoutAnOIDIsDoubtedOnce(t *testing.T) {
+func TestAGraveThatCannotBeCountedIsDoubtedOnce(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
-	r.exec("ALTER ROLE clerk SET app.x = 1")
-	r.findings()
-	r.exec("ALTER ROLE clerk RESET ALL")
+	r.exec("ALTER ROLE clerk SET app.x = 1", "ALTER ROLE clerk RESET ALL")
 	r.settle()
 	r.start(r.account.catalog)
 	testkit.KnownBug(t, "promises-2", r.nothingFound())

@@ -157,7 +157,7 @@ func (f *Fence) clearAfresh(ctx context.Context, kinds []string) error {
 	defer conn.Release()
 	defer conn.Conn().Close(ctx) // Its settings are no use to others.
 	if _, err = conn.Exec(ctx, byIndex+";"+probesSQL); err == nil {
-		_, err = conn.Exec(ctx, gravesSQL, []uint32{}, kinds)
+		_, err = conn.Exec(ctx, gravesSQL, []uint32{}, kinds, []string{})
 	}
 	return err
 }

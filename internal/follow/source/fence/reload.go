@@ -1,6 +1,8 @@
 package fence
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -14,40 +16,67 @@ import (
 type reload struct {
 	micros int64
 	until  lsn.Position
+	// timeline is the one from before it.
+	timeline string
 }
 
-// suspect takes the time since which the settings that were just described have held.
+// suspect takes the time since which the settings that were just described have held. It comes before learn.
 func (a *account) suspect(loadedMicros int64, until lsn.Position) {
-	a.reload = &reload{micros: loadedMicros, until: until}
+	r := cmp.Or(a.reload, &reload{timeline: a.catalog.Stamp.Server.Timeline})
+	r.micros, r.until, a.reload = max(r.micros, loadedMicros), until, r
 }
 
-// judgeReload starts a doubt of everyone if a commit may have been made under other settings. It also
-// does if the new stamp is about to be logged early, since the next reader would then suspect nothing.
-func (a *account) judgeReload(c *decode.Commit, copies bool) {
+// judgeReload starts a doubt of everyone if a commit may have been made under other settings.
+func (a *account) judgeReload(c *decode.Commit) {
 	switch r := a.reload; {
 	case r == nil:
 	case c.Position > r.until:
 		a.reload, a.due = nil, true
-	case a.due || copies || len(c.Misfits) > 0 || c.Writes() && (c.Replicated || c.CommitMicros <= r.micros):
+	case hasRows(c) && (c.Replicated || c.CommitMicros <= r.micros):
 		a.reload = nil
-		a.start(span{doubt: &catalog.Doubt{Reason: catalog.ReasonSettings, Everyone: true}, until: r.until})
+		a.start(span{doubt: settingsDoubt([]string{""}), until: r.until})
 	}
 }
 
+func hasRows(c *decode.Commit) bool { return c.Writes() || len(c.Misfits) > 0 }
+
 // doubtWrites takes what may have changed and changed back before a position, with no sign that it did.
 // Nobody could tell unless rows were written meanwhile.
-func (a *account) doubtWrites(doubt *catalog.Doubt, until lsn.Position) {
-	a.unproven = append(a.unproven, span{doubt: doubt, until: until})
+func (a *account) doubtWrites(doubt *catalog.Doubt, until lsn.Position, versions ...string) {
+	a.unproven = append(a.unproven, span{doubt: doubt, until: until, versions: versions})
 }
 
 func (a *account) judgeWrites(c *decode.Commit) {
-	a.unproven = slices.DeleteFunc(a.unproven, func(s span) bool { return s.until < c.Position })
-	if len(a.unproven) > 0 && (c.Writes() || len(c.Misfits) > 0) {
+	a.unproven = slices.DeleteFunc(a.unproven, func(s span) bool {
+		a.due = a.due || s.until < c.Position && len(s.versions) > 0
+		return s.until < c.Position
+	})
+	if len(a.unproven) > 0 && hasRows(c) {
 		for _, s := range a.unproven {
 			a.start(s)
 		}
 		a.unproven = nil
 	}
+}
+
+// unjudged gives the catalog to log. While commits have yet to show whether a change matters, its stamp
+// differs from the database there, so that the next reader finds that change too.
+func (a *account) unjudged() *catalog.Catalog {
+	if a.reload == nil && len(a.unproven) == 0 {
+		return a.catalog
+	}
+	cat, stamp := *a.catalog, *a.catalog.Stamp
+	if a.reload != nil {
+		stamp.Server.Timeline, stamp.LoadedMicros = a.reload.timeline, 0
+	}
+	stamp.Versions = maps.Clone(stamp.Versions)
+	for _, s := range a.unproven {
+		for _, key := range s.versions {
+			stamp.Versions[key] = ^a.catalog.Stamp.Versions[key]
+		}
+	}
+	cat.Stamp = &stamp
+	return &cat
 }
 
 // start begins a doubt with the commit that is passing.

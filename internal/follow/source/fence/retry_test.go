@@ -70,10 +70,10 @@ func TestDroppedCachesDoubtOnlyRowSecurityAndOnlyAroundWrites(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t), false)
 	r.exec("ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS", "VACUUM FULL pg_authid")
-	if got := r.findings(); got != "" {
+	r.tick()
+	if got := r.doubts(); got != "" {
 		t.Errorf("found %q before any write", got)
 	}
-	r.account.judgeWrites(&decode.Commit{Entry: &entry.Entry{Ops: []entry.Op{{Kind: entry.Insert}}}})
 	if got := r.findings(); !strings.HasPrefix(got, "notes @") || strings.Contains(got, "@anon") {
 		t.Errorf("found %q after a write", got)
 	}

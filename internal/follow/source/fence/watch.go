@@ -72,6 +72,8 @@ type tick struct {
 	// written is the end of the log, and running lists the transactions that had not wholly ended after that.
 	written lsn.Position
 	running []uint32
+	// floor is as floorAt gives it.
+	floor uint32
 	// The rest was read after those.
 	alarm
 }
@@ -209,6 +211,7 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 	for i, kind := range readKinds {
 		t.note(kind, w.read[i].stirred(digests[i], graves[i], t.running, w.oldest))
 	}
+	t.floor = floorAt(w.oldest, t.running)
 	t.other, t.reloaded = digest != w.digest, loaded.UnixMicro() != w.loadedMicros
 	w.digest, w.loadedMicros, w.oldest, w.failed, w.rolesFailed = digest, loaded.UnixMicro(), oldest, false, false
 	return t, nil

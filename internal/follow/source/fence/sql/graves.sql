@@ -1,8 +1,9 @@
 -- What may have been added and removed again, which leaves no version behind. It does leave a grave,
 -- which the slot preserves, even through VACUUM FULL, until it is confirmed past it.
 --
--- $1 lists the tables to search, and $2 the other kinds of thing. Each row has the catalog that the grave
--- is in, and the kind and name of what it bears on. counters.go explains GRAVES.
+-- $1 lists the tables to search, and $2 the other kinds of thing. $3 has the place of each grave that buried.go
+-- has counted. Each row has the catalog that the grave is in, and the kind and name of what it bears on.
+-- counters.go explains GRAVES.
 
 -- The OIDs that a schema may have had, unless it is temporary: those hide nothing from other sessions. A session's
 -- first temporary table comes with a schema that cannot be seen yet, so unseen ones count only if another has a grave.
@@ -22,14 +23,16 @@ SELECT 'pg_inherits', 'relation', relname::text FROM pg_class c WHERE c.oid = AN
 
 UNION ALL
 SELECT 'pg_auth_members', 'role', rolname FROM pg_roles r WHERE 'memberships' = ANY ($2::text[])
-  AND GRAVES{pg_auth_members_member_role_index pg_auth_members_role_member_index: SELECT count(*) FROM pg_auth_members WHERE member = r.oid} <> 0
+  AND GRAVES{pg_auth_members_member_role_index pg_auth_members_role_member_index: SELECT count(*) FROM pg_auth_members WHERE member = r.oid}
+    <> cardinality(array_positions($3::text[], concat('member ', r.oid)))
 
 -- Where a row is, its version shows all that happened.
 UNION ALL
 SELECT 'pg_db_role_setting', 'settings', rolname FROM (SELECT oid, rolname FROM pg_roles UNION ALL SELECT 0, '') r,
   unnest(ARRAY[0, (SELECT oid FROM pg_database WHERE datname = current_database())]) database
 WHERE 'settings' = ANY ($2)
-  AND GRAVES{pg_db_role_setting_databaseid_rol_index: SELECT count(*) FROM pg_db_role_setting WHERE setrole = r.oid AND setdatabase = database} <> 0
+  AND GRAVES{pg_db_role_setting_databaseid_rol_index: SELECT count(*) FROM pg_db_role_setting WHERE setrole = r.oid AND setdatabase = database}
+    <> cardinality(array_positions($3, concat('setting ', r.oid, ' ', database)))
   AND (SELECT count(*) FROM pg_db_role_setting WHERE setrole = r.oid AND setdatabase = database) = 0
 
 -- No query can have used a cast from or to a type that came and went with it.

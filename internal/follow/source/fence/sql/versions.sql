@@ -3,6 +3,8 @@
 WITH relations AS MATERIALIZED (
   SELECT oid, xmin, relname, relkind, relnamespace FROM pg_class
   WHERE oid >= 16384 AND relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace
+    -- No query can name the setup's own.
+    AND (relnamespace IS DISTINCT FROM to_regnamespace('fanlight') OR oid IN (SELECT inhrelid FROM pg_inherits))
 ), types AS MATERIALIZED (
   SELECT oid, xmin, typname, typnamespace FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND (typarray <> 0 OR typelem = 0)
     AND typnamespace NOT IN (SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp'))
@@ -62,6 +64,10 @@ WITH relations AS MATERIALIZED (
   UNION ALL SELECT 'owner', '', oid::int8, xmin FROM database
   UNION ALL SELECT 'settings', coalesce(rolname, ''), setdatabase::int8, s.xmin FROM pg_db_role_setting s LEFT JOIN pg_roles r ON r.oid = setrole
     WHERE setdatabase IN (0, (SELECT oid FROM database))
+  UNION ALL SELECT 'row', concat('setting ', setrole, ' ', setdatabase, '/'), 0, '0' FROM pg_db_role_setting WHERE setdatabase IN (0, (SELECT oid FROM database))
+  UNION ALL SELECT 'row', concat('member ', member, '/', roleid), 0, '0' FROM pg_auth_members
+    WHERE int4in(textout(current_setting('server_version_num'))) < 160000
+  UNION ALL SELECT 'setup', '', oid::int8, xmin FROM pg_class WHERE relnamespace = to_regnamespace('fanlight')
   UNION ALL SELECT 'setup', '', 0, xmin FROM pg_description WHERE (objoid, classoid) = (to_regnamespace('fanlight'), 'pg_namespace'::regclass)
   UNION ALL SELECT 'publication', '', oid::int8, xmin FROM pg_publication
   UNION ALL SELECT 'publication', '', oid::int8, xmin FROM pg_publication_rel

@@ -1,0 +1,89 @@
+package fence
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// The rows of settings have no OIDs, nor do memberships before version 16, so their graves can only be counted.
+// A row that one stamp has and the next lacks has left a grave. That is still there for as long as a slot keeps
+// what the transactions from some ID on have deleted. A place with no more graves than those has hidden nothing.
+
+// buried is a catalog.Stamp.Buried.
+type buried map[string][]int64
+
+// floorAt gives an ID that is not after that of any transaction whose changes a tick may have missed. The
+// transactions before earlier had started by the tick before. It is zero if that is not known.
+func floorAt(earlier uint32, running []uint32) uint32 {
+	for _, id := range running {
+		if earlier != 0 && int32(id-earlier) < 0 {
+			earlier = id
+		}
+	}
+	return earlier
+}
+
+// slotsSQL gives the next transaction ID, and those from which slots keep deleted rows. That of a standby can go back.
+const slotsSQL = `SELECT int8in(xid8out(pg_snapshot_xmax(pg_current_snapshot()))), ARRAY(SELECT catalog_xmin FROM pg_replication_slots
+	WHERE slot_type = 'logical' AND catalog_xmin IS NOT NULL AND wal_status IS DISTINCT FROM 'lost')`
+
+// kept gives the graves that are surely still there, together with new ones that were made from floor on.
+func (b buried) kept(ctx context.Context, conn *pgx.Conn, floor uint32, places ...string) (buried, error) {
+	if len(b)+len(places) == 0 {
+		return nil, nil
+	}
+	var next int64
+	var slots []uint32
+	if err := conn.QueryRow(ctx, slotsSQL).Scan(&next, &slots); err != nil {
+		return nil, err
+	}
+	withEpoch := func(id uint32) int64 { return next + int64(int32(id-uint32(next))) }
+	kept := buried{}
+	keep := func(place string, floor int64) {
+		if slices.ContainsFunc(slots, func(id uint32) bool { return withEpoch(id) <= floor }) {
+			kept[place] = append(kept[place], floor)
+		}
+	}
+	for place, floors := range b {
+		for _, floor := range floors {
+			keep(place, floor)
+		}
+	}
+	for _, place := range places {
+		keep(place, withEpoch(floor))
+	}
+	return kept, nil
+}
+
+// places has an item for each grave.
+func (b buried) places() (places []string) {
+	for place, floors := range b {
+		places = append(places, slices.Repeat([]string{place}, len(floors))...)
+	}
+	return places
+}
+
+// buried gives the graves that the stamp can answer for. A crash may have lost a row, or its deletion.
+func (w *watch) buried(stamp *catalog.Stamp) buried {
+	if stamp.Server != w.server {
+		return nil
+	}
+	return stamp.Buried
+}
+
+// bury gives the next stamp's graves. The rows that have gone since the last were deleted from floor on.
+func (w *watch) bury(ctx context.Context, found *finding, floor uint32) (buried, error) {
+	var places []string
+	for _, row := range found.changes[kindRow] {
+		if _, stays := found.versions[kindRow+" "+row]; !stays && floor != 0 {
+			place, _, _ := strings.Cut(row, "/")
+			places = append(places, place)
+		}
+	}
+	return w.buried(found.before.Stamp).kept(ctx, w.conn, floor, places...)
+}

@@ -1,0 +1,84 @@
+package fence
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+// beat passes a commit without rows, which logs the catalog if that is due.
+func (r *rig) beat(position lsn.Position) {
+	_, err := r.account.pass(&decode.Commit{Entry: &entry.Entry{Position: position}}, nil)
+	check(r.t, err)
+}
+
+// takeOver starts a fence from the catalog in the log, and ticks.
+func (r *rig) takeOver() {
+	r.start(r.account.logged)
+	r.tick()
+}
+
+const afterAll = lsn.Position(1 << 62)
+
+func TestNewSettingsThatNoQueryReadsDisturbNobodyWithoutWrites(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	for _, c := range [][2]string{{"ALTER DATABASE THIS SET work_mem = '8MB'", "everyone"}, {"ALTER ROLE clerk SET statement_timeout = '8s'", "@clerk"}} {
+		r.exec(c[0])
+		r.tick()
+		r.account.due = true
+		if r.beat(1); r.doubts() != "" {
+			t.Errorf("%s raised a doubt", c[0])
+		}
+		early := r.account.logged
+		r.beat(afterAll)
+		if r.takeOver(); r.findings() != "" {
+			t.Errorf("a new fence doubts %s after its span", c[0])
+		}
+		if r.start(early); r.findings() != c[1] {
+			t.Errorf("a new fence trusts a write in the span of %s", c[0])
+		}
+	}
+}
+
+// The login may not read pg_authid, so the outage may have hidden anything about roles.
+func TestARestartWithoutWritesDisturbsNobody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), false)
+	cat := r.account.catalog.Clone()
+	cat.Stamp.Server.StartedMicros--
+	r.start(cat)
+	r.tick()
+	r.account.due = true
+	if r.beat(1); r.account.catalog.Doubt != nil {
+		t.Errorf("there is a doubt: %+v", r.account.catalog.Doubt)
+	}
+	early := r.account.logged
+	r.beat(afterAll)
+	if r.takeOver(); r.account.reload != nil {
+		t.Error("a new fence suspects the restart after its span")
+	}
+	r.start(early)
+	r.tick()
+	if r.account.judgeReload(&decode.Commit{Entry: &entry.Entry{Ops: []entry.Op{{Kind: entry.Insert}}}}); r.doubts() != "everyone" {
+		t.Error("a new fence trusts a write from before the restart")
+	}
+}
+
+func TestASecondSetupDoubtsNoTableThatIsNamedLikeItsOwn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec("CREATE TABLE members (id int PRIMARY KEY); CREATE TABLE control (id int PRIMARY KEY); GRANT SELECT ON members, control TO anon")
+	r.settle()
+	_, err := setup.Install(t.Context(), r.url, setup.Options{})
+	check(t, err)
+	if got := strings.Fields(r.findings()); slices.ContainsFunc(got, func(name string) bool { return name[0] != '@' && name[0] != '+' && name != "fanlight" }) {
+		t.Errorf("found %q", got)
+	}
+}
