@@ -49,6 +49,11 @@ func (s *Source) copyAll(ctx context.Context, generation uint64, options store.O
 			conn.Close(ctx)
 		}
 	}()
+	unpin, err := s.pinTo(ctx, conn, func(error) {}) // The login that fails ends the copy.
+	if err != nil {
+		return nil, err
+	}
+	defer unpin()
 	temporary := s.config.Private && !s.config.KeepSlot
 	slog.Info("creating the replication slot, which waits for open transactions", "slot", s.slotName(generation))
 	create := func(snapshot string) (pglogrepl.CreateReplicationSlotResult, error) {

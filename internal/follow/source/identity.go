@@ -1,26 +1,31 @@
 package source
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
 const (
 	// A copy of a server's disk has its system identifier and its OIDs, but not the microsecond of its start.
-	identityQuery = `SELECT concat(extract(epoch FROM pg_postmaster_start_time()), ' ', oid) FROM pg_database WHERE datname = current_database()`
-	identityKey   = "identity"
+	// This may run before the session has its search_path.
+	identityQuery = `SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time()), oid
+		FROM pg_catalog.pg_database WHERE datname OPERATOR(pg_catalog.=) pg_catalog.current_database()`
+	identityKey = "identity"
 )
 
 // Identity names the database that the URL leads to, for as long as its server runs. It is not zero,
 // and costs one statement for each connection.
 func (s *Source) Identity(ctx context.Context) (identity uint64, err error) {
 	err = s.withConn(ctx, func(conn *pgx.Conn) error {
-		identity, err = identify(ctx, conn)
+		identity, err = s.vouchFor(ctx, conn.PgConn())
 		return err
 	})
 	return identity, explain("identifying the database", err)
@@ -36,20 +41,22 @@ func (s *Source) Visit(ctx context.Context) (uint64, error) {
 		return 0, explain("logging in", err)
 	}
 	defer conn.Close(ctx)
-	identity, err := identify(ctx, conn)
+	identity, err := s.vouchFor(ctx, conn.PgConn())
 	return identity, explain("identifying the database", err)
 }
 
-func identify(ctx context.Context, conn *pgx.Conn) (uint64, error) {
-	known := conn.PgConn().CustomData()
+func identify(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
+	known := conn.CustomData()
 	if identity, found := known[identityKey].(uint64); found {
 		return identity, nil
 	}
-	name := conn.PgConn().ParameterStatus("fanlight_run")
-	if !setup.IsStandIn(conn.PgConn()) {
-		if err := conn.QueryRow(ctx, identityQuery, pgx.QueryExecModeExec).Scan(&name); err != nil {
+	name := conn.ParameterStatus("fanlight_run")
+	if !setup.IsStandIn(conn) {
+		results, err := conn.Exec(ctx, identityQuery).ReadAll()
+		if err != nil {
 			return 0, err
 		}
+		name = string(bytes.Join(slices.Concat(results[0].Rows...), []byte(" ")))
 	}
 	identity := xxhash.Sum64String(name) | 1
 	known[identityKey] = identity

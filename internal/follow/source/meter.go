@@ -47,13 +47,18 @@ type meteredConn struct {
 	net.Conn
 	open    prometheus.Gauge
 	counted atomic.Bool
+	// failed, if set, is called if the socket is closed with no login.
+	failed func()
+	closed atomic.Bool
 	// place is set on an ordinary connection from the start of its login.
 	place atomic.Pointer[place]
 }
 
 func (c *meteredConn) Close() error {
-	if c.counted.Swap(false) {
+	if again := c.closed.Swap(true); c.counted.Swap(false) {
 		c.open.Dec()
+	} else if !again && c.failed != nil {
+		c.failed()
 	}
 	if p := c.place.Swap(nil); p != nil {
 		p.leave(linger(c.Conn))

@@ -15,6 +15,8 @@ type passwords struct {
 	current atomic.Uint32
 }
 
+func (p *passwords) inUse() string { return p.both[p.current.Load()] }
+
 // offer makes a configuration's logins use the current password. Each must have a copy of the configuration.
 func (p *passwords) offer(config *pgconn.Config) {
 	if p.both[1] == "" {

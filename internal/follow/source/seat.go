@@ -39,6 +39,7 @@ var errNoSeat = errors.New("two other nodes have a replication connection")
 
 // connectReplication opens a replication connection. The stand-in's own limit covers those.
 func (s *Source) connectReplication(ctx context.Context) (*pgconn.PgConn, error) {
+	s.pin.Store(nil)
 	return withEither(&s.passwords, func() (*pgconn.PgConn, error) { return s.logInToReplicate(ctx) })
 }
 

@@ -90,6 +90,10 @@ type Source struct {
 	clearing rate.Sometimes
 	// window is for the next replication connection. See holdback.
 	window atomic.Int64
+	pin    atomic.Pointer[pin]
+	// servers has a plain configuration for each host of the URL, and surveyed is the last identity that they were compared with.
+	servers  []*pgconn.Config
+	surveyed atomic.Uint64
 	// uncapped is what checkCap last found.
 	uncapped atomic.Bool
 
@@ -103,6 +107,8 @@ type Source struct {
 	// slotHolder is the connection that a temporary slot lives in, between Copy and Stream.
 	slotHolder *pgconn.PgConn
 	failures   senderFailures
+	// timelines has the latest that any of several servers has had, by major version, since an upgrade counts from 1 again.
+	timelines map[string]uint64
 }
 
 // querier is the pool, or one transaction.
@@ -141,11 +147,16 @@ func Open(config Config) (*Source, error) {
 	if config.Private {
 		s.name, s.slotPrefix = "fanlight private "+id, slotPrefix("private_"+id)
 	}
+	s.servers, s.timelines = serversOf(conn), map[string]uint64{}
+	s.vetLogins(conn)
+	silent := newSilentServers(conn.DialFunc, len(s.servers) > 1)
 	s.replication = conn.Copy()
 	s.replication.DialFunc = paced(&s.window)
 	conn.DialFunc = unblocked(conn.DialFunc)
 	meter(conn, open)
 	meter(s.replication, open)
+	silent.passOver(conn)
+	silent.passOver(s.replication)
 	configure(conn, s.replication)
 	maps.Copy(s.replication.RuntimeParams, map[string]string{
 		"application_name":     s.name + " log",
@@ -165,6 +176,7 @@ func Open(config Config) (*Source, error) {
 
 	pooled.MinConns, pooled.MinIdleConns, pooled.MaxConns = 0, 0, readerPlaces
 	pooled.MaxConnIdleTime, pooled.HealthCheckPeriod = maxIdle, maxIdle/4
+	pooled.PrepareConn = s.vetSession
 	s.pool, err = pgxpool.NewWithConfig(context.Background(), pooled)
 	s.lookout, s.polling = fence.NewLookout(s.pool), semaphore.NewWeighted(1)
 	return s, err

@@ -84,11 +84,17 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	if !cat.OnPostgreSQL() {
 		skip = 0
 	}
-	conn, slot, err := s.startReplication(ctx, generation, skip, head, cat)
+	ctx, stop := context.WithCancelCause(ctx)
+	unpin := func() {}
+	conn, slot, err := s.startReplication(ctx, generation, skip, head, cat, func(conn *pgconn.PgConn) (err error) {
+		unpin, err = s.pinTo(ctx, conn, stop)
+		return err
+	})
 	if err != nil {
+		stop(err)
+		unpin()
 		return nil, explain("opening the log", err)
 	}
-	ctx, stop := context.WithCancelCause(ctx)
 	socket := meteredOf(conn.Conn).Conn.(*pacedConn)
 	st := &Stream{
 		source: s, generation: generation, start: slot.Confirmed, conn: conn, socket: socket, holdback: socket.holdBack(),
@@ -116,11 +122,12 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	st.running.Go(func() { stop(st.report(ctx)) })
 	st.running.Go(func() { stop(st.watch(ctx)) })
 	st.repeat(ctx, "drop the slots of other generations", sweepEvery, s.dropStrays)
+	context.AfterFunc(ctx, func() { st.running.Wait(); unpin() })
 	return st, nil
 }
 
 // startReplication reads the slot's state after it has taken the slot, when nobody else can move it.
-func (s *Source) startReplication(ctx context.Context, generation uint64, skip, head lsn.Position, cat *catalog.Catalog) (_ *pgconn.HijackedConn, slot Slot, err error) {
+func (s *Source) startReplication(ctx context.Context, generation uint64, skip, head lsn.Position, cat *catalog.Catalog, pin func(*pgconn.PgConn) error) (_ *pgconn.HijackedConn, slot Slot, err error) {
 	if err := s.widen(ctx); err != nil {
 		return nil, slot, err
 	}
@@ -133,6 +140,9 @@ func (s *Source) startReplication(ctx context.Context, generation uint64, skip, 
 	defer conn.Close(ctx)
 	if cat.OnPostgreSQL() == setup.IsStandIn(conn) {
 		return nil, slot, fmt.Errorf("%w: the copy here is from another kind of database, or from before an upgrade", ErrHistory)
+	}
+	if err := pin(conn); err != nil {
+		return nil, slot, err
 	}
 	options, err := s.streamOptions(ctx, conn, cat)
 	if err != nil {

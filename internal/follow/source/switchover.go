@@ -29,7 +29,7 @@ func (st *Stream) clearFormerPrimaries(ctx context.Context, _ uint64) error {
 	if err != nil {
 		return err
 	}
-	config.Password, config.ValidateConnect = st.source.pool.Config().ConnConfig.Password, nil
+	config.Password, config.ValidateConnect = st.source.passwords.inUse(), nil
 	servers := serversOf(&config.Config)
 	for _, server := range servers {
 		if len(servers) > 1 && !listensAt(ctx, server, st.conn.Conn.RemoteAddr()) {

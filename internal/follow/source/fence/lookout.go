@@ -60,6 +60,15 @@ func (l *Lookout) Borrow(use func(*pgx.Conn) error) (bool, error) {
 	return true, use(l.watch.conn)
 }
 
+// Vet ends the session unless it is fit. It waits for a fence that has it.
+func (l *Lookout) Vet(fit func(*pgx.Conn) bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.watch != nil && !fit(l.watch.conn) {
+		l.drop()
+	}
+}
+
 // Close ends the session. It waits for a fence that has it. The Lookout can be used again.
 func (l *Lookout) Close() {
 	l.mu.Lock()

@@ -1,0 +1,110 @@
+package source
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/url"
+	"sync/atomic"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+// twin is another server that takes the engine's login, and whose notes have other rows.
+func (m *mirror) twin() *pgtest.Server {
+	server := pgtest.Start(m.t)
+	pgtest.Exec(m.t, server.URL(), notes+"; UPDATE notes SET id = id + 1000")
+	must(setup.Install(m.t.Context(), server.URL(), setup.Options{}))(m.t)
+	password, _ := must(url.Parse(m.engineURL))(m.t).User.Password()
+	pgtest.Exec(m.t, server.URL(), "ALTER ROLE fanlight_postgres PASSWORD '"+password+"'")
+	return server
+}
+
+func hostOf(t *testing.T, address string) string { return must(url.Parse(address))(t).Host }
+
+func withHosts(t *testing.T, address, hosts string) string {
+	changed := must(url.Parse(address))(t)
+	changed.Host = hosts
+	return changed.String()
+}
+
+// movingName leads each new connection to the server that it names at the time.
+func movingName(t *testing.T, first string) (name string, move func(string)) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { listener.Close() })
+	var target atomic.Pointer[string]
+	target.Store(&first)
+	go relay(listener, func() string { return *target.Load() })
+	return listener.Addr().String(), func(host string) { target.Store(&host) }
+}
+
+func relay(listener net.Listener, target func() string) {
+	pass := func(to, from net.Conn) { _, _ = io.Copy(to, from); to.Close() }
+	for node, err := listener.Accept(); err == nil; node, err = listener.Accept() {
+		if server, err := net.Dial("tcp", target()); err == nil {
+			go pass(node, server)
+			go pass(server, node)
+		} else {
+			node.Close()
+		}
+	}
+}
+
+func (m *mirror) followAt(hosts string) {
+	m.source.Close()
+	m.source = open(m.t, Config{URL: withHosts(m.t, m.engineURL, hosts), Roles: []string{"postgres"}})
+	m.copy()
+	check(m.t, m.connect())
+	m.verify()
+}
+
+func TestSessionsStayOnTheStreamsServerWhenAnEarlierHostStarts(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	other := m.twin()
+	other.Stop(t)
+	m.followAt(hostOf(t, other.URL()) + "," + hostOf(t, m.engineURL))
+	other.Restart(t)
+	m.source.pool.Reset()
+	m.exec("ALTER TABLE notes ALTER id TYPE bigint")
+	m.verify()
+	wantEqual(t, "streams", m.streams, 1)
+}
+
+func TestAStreamEndsWhenItsNameLeadsToAnotherServer(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	other := hostOf(t, m.twin().URL())
+	name, move := movingName(t, hostOf(t, m.engineURL))
+	m.followAt(name)
+	move(other)
+	m.source.pool.Reset()
+	m.exec("ALTER TABLE notes ALTER id TYPE bigint")
+	var err error
+	eventually(t, "the stream to end", func() bool { _, err = m.stream.Next(t.Context()); return err != nil })
+	if !errors.Is(err, errOtherServer) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestANewNodePassesOverAFormerPrimary(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	promoted := m.twin()
+	promoted.WriteFile(t, "data/standby.signal", nil)
+	promoted.Restart(t)
+	pgtest.Exec(t, promoted.URL(), "SELECT pg_promote()")
+	want := visit(t, open(t, Config{URL: withHosts(t, m.engineURL, hostOf(t, promoted.URL()))}))
+	both := Config{URL: withHosts(t, m.engineURL, hostOf(t, m.engineURL)+","+hostOf(t, promoted.URL()))}
+	s := open(t, both)
+	eventually(t, "a visit to the promoted server", func() bool {
+		s.surveyed.Store(0) // A busy machine may not answer a survey in time.
+		return visit(t, s) == want
+	})
+	promoted.Stop(t)
+	if _, err := s.Visit(t.Context()); !errors.Is(err, errFormerPrimary) {
+		t.Errorf("with the promoted server down, a login gave %v", err)
+	}
+}
