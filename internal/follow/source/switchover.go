@@ -15,9 +15,10 @@ import (
 )
 
 // dropLeftSlots drops nothing on a server that has been promoted meanwhile. No node reads a standby's log.
+// The name that follows is the stream's own slot, which a tool for failovers may keep on standbys.
 var dropLeftSlots = `SET search_path = pg_catalog; SET ROLE NONE;
 	SELECT slot_name, pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-	WHERE pg_is_in_recovery() AND database = current_database() AND NOT active AND slot_name ~ '` + clusterSlot.String() + "'"
+	WHERE pg_is_in_recovery() AND database = current_database() AND NOT active AND slot_name ~ '` + clusterSlot.String() + "' AND slot_name <> "
 
 // clearFormerPrimaries drops the slots that a switchover has left on the URL's other servers. Such a slot
 // keeps that server's log for good, and through its feedback it keeps VACUUM from working on the primary.
@@ -33,7 +34,7 @@ func (st *Stream) clearFormerPrimaries(ctx context.Context, _ uint64) error {
 	servers := serversOf(&config.Config)
 	for _, server := range servers {
 		if len(servers) > 1 && !listensAt(ctx, server, st.conn.Conn.RemoteAddr()) {
-			err = errors.Join(err, clearStandby(ctx, server))
+			err = errors.Join(err, clearStandby(ctx, server, st.source.slotName(st.generation)))
 		}
 	}
 	return err
@@ -62,7 +63,7 @@ func listensAt(ctx context.Context, server *pgconn.Config, at net.Addr) bool {
 	return slices.ContainsFunc(hosts, func(host string) bool { return net.JoinHostPort(host, strconv.Itoa(int(server.Port))) == at.String() })
 }
 
-func clearStandby(ctx context.Context, server *pgconn.Config) error {
+func clearStandby(ctx context.Context, server *pgconn.Config, spared string) error {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	conn, err := pgconn.ConnectConfig(ctx, server)
@@ -74,7 +75,7 @@ func clearStandby(ctx context.Context, server *pgconn.Config) error {
 	if conn.ParameterStatus("in_hot_standby") != "on" {
 		return nil
 	}
-	results, err := conn.Exec(ctx, dropLeftSlots).ReadAll()
+	results, err := conn.Exec(ctx, dropLeftSlots+"'"+spared+"'").ReadAll()
 	if err != nil {
 		return err
 	}

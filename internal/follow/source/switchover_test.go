@@ -18,7 +18,7 @@ func TestASlotIsNotLeftOnAFormerPrimary(t *testing.T) {
 	all := *engine
 	for _, server := range []*pgtest.Server{former, unrelated} {
 		pgtest.Exec(t, server.URL(), "CREATE ROLE "+engine.User.Username()+" LOGIN REPLICATION PASSWORD '"+password+"'")
-		pgtest.Exec(t, server.URL(), "SELECT pg_create_logical_replication_slot(unnest('{fanlight_postgres_1,warehouse_1}'::name[]), 'pgoutput')")
+		pgtest.Exec(t, server.URL(), "SELECT pg_create_logical_replication_slot(unnest('{fanlight_postgres_1,fanlight_postgres_2,warehouse_1}'::name[]), 'pgoutput')")
 		all.Host += "," + must(url.Parse(server.URL()))(t).Host
 	}
 	former.WriteFile(t, "data/standby.signal", nil)
@@ -30,11 +30,13 @@ func TestASlotIsNotLeftOnAFormerPrimary(t *testing.T) {
 		return names
 	}
 
+	const kept = "fanlight_postgres_2 warehouse_1" // The first is the stream's own.
+	m.generation = 1
 	m.copy()
 	check(t, m.connect())
 	check(t, m.stream.clearFormerPrimaries(t.Context(), 0))
 	var unlisted error
-	if slots(former) != "warehouse_1" {
+	if slots(former) != kept {
 		unlisted = errors.New("a server that the URL does not list keeps its slot")
 	}
 	testkit.KnownBug(t, "slot-on-former-primary", unlisted)
@@ -45,8 +47,8 @@ func TestASlotIsNotLeftOnAFormerPrimary(t *testing.T) {
 	m.beat = must(m.source.Seize(t.Context(), must(m.source.Control(t.Context()))(t), 8, "second"))(t).Beat
 	check(t, m.source.widen(t.Context()))
 	check(t, m.connect())
-	eventually(t, "the standby to lose Fanlight's slot", func() bool { return slots(former) == "warehouse_1" })
+	eventually(t, "the standby to lose Fanlight's slot", func() bool { return slots(former) == kept })
 	check(t, m.stream.clearFormerPrimaries(t.Context(), 0))
-	wantEqual(t, "the slots of a server that is no standby", slots(unrelated), "fanlight_postgres_1 warehouse_1")
+	wantEqual(t, "the slots of a server that is no standby", slots(unrelated), "fanlight_postgres_1 "+kept)
 	m.verify()
 }

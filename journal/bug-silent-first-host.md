@@ -1,0 +1,13 @@
+# Nodes never followed a promoted standby if the first host died silently
+
+**How it showed.** A tester (a model) of the operator's tools listed a primary and its standby, froze the first and promoted the second. After 120 s every result was still stale.
+
+**Cause.** Each login tried the dead host first, and that took as long as the whole call was allowed. A stream's login takes a second one inside it, so no shorter
+`connect_timeout` helped.
+
+**Fix.** If the URL leads to several addresses, one at which a login took 0.9 s to fail is passed over. A request for TLS, which starts no session, finds out beside
+the logins whether it answers again.
+
+**Cost.** Each node waits for the dead host once. A server that answers that request and then hangs is still waited for at each login.
+
+**Test.** `TestLoginsPassOverASilentServer` and `TestASilentServerIsUsedAgainOnceItAnswers`.
