@@ -1,9 +1,13 @@
 # promises-11: fault tests and promises were loosened after 4179e33
 
-**Open in the tests.** No attempt was made, for lack of time.
+**How it showed.** The checker's rule for resets saw a query and a reason, and no position. So one change of the catalog excused any number of resets at any time, and one restart of PostgreSQL excused them for all of `TestAMixOfFaults`. That is how promises-2 went unseen.
 
-**How it shows.** The checker's `MayReset` sees a query and a reason, and no position. So one change of the catalog excuses any number of resets at any time, and one restart of PostgreSQL excuses them for all of `TestAMixOfFaults`. That is how promises-2 went unseen.
+**Fix.** A test notes each cause with its reason, its table and the positions around it, and `checker.Tab` lets it reset each subscription once. The checker, the viewers, the witnesses and the wide test all use that. A reset before the cause fails, and so does one of a subscription that had a result after it. No rule uses a clock.
 
-**What is done.** The exceptions that fixes made untrue have left the docs, and those that remain are among the README's known issues. The fence's own tests require that a grave resets once.
+A new reader may start before a reset that the old one gave, and doubt the same change. So the tests watch the lease's term and the slot, and a takeover explains one repeat of a reset that the slot had not passed. The known issues are allowed by name: `Lingers` for the graves that promises-2 lists, `restart` for promises-8, and under an owner's login one `roles` for each outage or takeover for upstream-6.
 
-**What is left.** A reset must be allowed only for a query that depends on a change, and only in that change's span.
+Five ways to forbid a table were allowed to reset everyone, and never did. They no longer may.
+
+**What stays wide.** A copy has no upper position, since the reader may put it off. The benchmark's audit knows no causes, and excuses the steps before any reset or error of class 42.
+
+**Test.** `TestEachResetNeedsACauseOfItsOwn`, `TestPlantedFaultsAreFound` and `TestPlantedLeaksAndGapsAreFound`.

@@ -15,7 +15,9 @@ import (
 // database is what a test can do to either kind of primary.
 type database struct {
 	// exact is set for the stand-in, on which a change to the catalog is a step like any other.
-	exact              bool
+	exact bool
+	// url is a superuser's, on PostgreSQL.
+	url                string
 	dir                string
 	crash, stop, start func()
 	// aside runs a stopped primary at another address, while its argument runs.
@@ -58,7 +60,7 @@ func postgreSQL(t *testing.T, config local.Config) (*local.Cluster, database) {
 	dir, err := query(bounded(t), cluster.DB, "SHOW data_directory")
 	check(t, err)
 	return cluster, database{
-		dir: dir, crash: func() { server.Crash(t) }, stop: func() { server.Stop(t) }, start: func() { server.Restart(t) },
+		url: config.DB, dir: dir, crash: func() { server.Crash(t) }, stop: func() { server.Stop(t) }, start: func() { server.Restart(t) },
 		aside: func(use func(string)) { server.Aside(t, use) },
 		capSlot: func() {
 			pgtest.Exec(t, cluster.DB, "ALTER SYSTEM SET max_slot_wal_keep_size = '2MB'")

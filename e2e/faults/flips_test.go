@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/e2e/faults/checker"
 	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/serve/auth"
@@ -46,7 +47,9 @@ func TestAccessIsTakenAndGivenBackBesideWrites(t *testing.T) {
 				if f.next.during = fmt.Sprint("round ", round); (round+1)%*roundsPerFault == 0 {
 					fault := faults[round / *roundsPerFault % len(faults)]
 					f.next.during += ", with " + fault.name
+					before := client.Position(f.latest.Load())
 					fault.round(f)
+					f.noteFault(before, fault)
 				} else {
 					f.ordinaryRound()
 				}
@@ -91,26 +94,28 @@ func TestPlantedLeaksAndGapsAreFound(t *testing.T) {
 type flipFault struct {
 	name  string
 	round func(*flips)
+	// blinds is set if no node stays connected, and restarts if PostgreSQL does not stay up.
+	blinds, restarts bool
 }
 
 var flipFaults = []flipFault{
-	{"a failover", (*flips).failOver},
-	{"an outage", func(f *flips) { f.outage(func() {}) }},
-	{"lost connections", (*flips).loseConnections},
-	{"a failover", (*flips).failOver},
-	{"an outage and VACUUM FULL", func(f *flips) {
+	{name: "a failover", round: (*flips).failOver},
+	{name: "an outage", blinds: true, round: func(f *flips) { f.outage(func() {}) }},
+	{name: "lost connections", blinds: true, round: (*flips).loseConnections},
+	{name: "a failover", round: (*flips).failOver},
+	{name: "an outage and VACUUM FULL", blinds: true, round: func(f *flips) {
 		f.outage(func() {
 			f.sql("VACUUM FULL pg_class, pg_policy, pg_auth_members, pg_db_role_setting, pg_proc, pg_constraint, pg_inherits, pg_operator, pg_namespace")
 		})
 	}},
-	{"an outage and a crash", func(f *flips) {
+	{name: "an outage and a crash", blinds: true, restarts: true, round: func(f *flips) {
 		f.outage(func() {
 			f.db.crash()
 			f.db.start()
-			f.next.restarts++
 			f.writer, f.noise = pgtest.Connect(f.t, f.DB).PgConn(), nil
 		})
 	}},
+	{name: "a takeover after all has settled", round: (*flips).takeOverLater},
 }
 
 // flips is a cluster with one guard, a writer, and subscribers to the guarded table and another.
@@ -123,6 +128,11 @@ type flips struct {
 	next     moment
 	timeline timeline
 	latest   atomic.Uint64 // the end of the timeline
+
+	managed, lingers bool
+	// blind has the spans in which no node watched the roles' attributes, and blindnessUpsets whom else those bear on.
+	blind           []checker.Cause
+	blindnessUpsets circle
 
 	guarded expectation
 	// steady has a witness on each node, and then one who is often away.
@@ -139,8 +149,8 @@ func startFlips(t *testing.T, g guard) *flips {
 	} else {
 		f.rig = prepare(t, postgreSQL, 3, nil)
 	}
-	major, err := strconv.Atoi(f.sql("SELECT current_setting('server_version_num')::int / 10000"))
-	check(t, err)
+	major := f.major()
+	f.lingers = g.lingers || g.revokes && major < 16
 	if major < g.since || g.before != 0 && major >= g.before {
 		t.Skipf("PostgreSQL %d does not have it", major)
 	}
@@ -149,8 +159,9 @@ func startFlips(t *testing.T, g guard) *flips {
 	if g.managed || *allManaged {
 		f.sql("GRANT staff, other TO " + managedLogin)
 		// Before version 16 a member's INHERIT bears on all its queries, and may have been switched during a failover.
+		f.managed = true
 		if major < 16 && f.sql("SELECT count(*) FROM pg_auth_members WHERE member = 'authenticated'::regrole") != "0" {
-			f.guard.upsets = max(g.upsets, sameRole)
+			f.blindnessUpsets = sameRole
 		}
 	}
 	f.expect()
@@ -163,6 +174,8 @@ func startFlips(t *testing.T, g guard) *flips {
 	return f
 }
 
+const listPublished = "SELECT array_agg(id ORDER BY id) FROM fanlight.coverage WHERE refusal IS NULL"
+
 // expect has PostgreSQL say what the query gives while it is forbidden.
 func (f *flips) expect() {
 	f.guarded.sql = f.guard.query
@@ -171,14 +184,15 @@ func (f *flips) expect() {
 	}
 	f.sql("ALTER ROLE authenticated LOGIN PASSWORD 'password'")
 	f.sql(f.guard.forbid + ";" + writeSecret(0))
-	forbidden := f.askAsSubscriber()
+	forbidden, published := f.askAsSubscriber(), f.sql(listPublished)
 	f.sql(f.guard.restore)
 	allowed := f.askAsSubscriber()
+	f.guard.recopies = f.guard.recopies || f.sql(listPublished) != published
 	f.sql(removeSecret)
 	if strings.Contains(forbidden, secretMark) || allowed != "0,"+secretMark+" 0>" {
 		f.t.Fatalf("the guard is wrong: PostgreSQL gives %q while it forbids, and %q otherwise", forbidden, allowed)
 	}
-	f.guarded.mayReset = func(reason string) bool { return slices.Contains(catalogReasons, reason) }
+	f.guarded.causes = f.causesWithin(nobodyElse)
 	f.guarded.answer = func(m moment) string {
 		if m.forbidden {
 			return forbidden
@@ -216,10 +230,7 @@ func (f *flips) gather() {
 		return f.witnesses[len(f.witnesses)-1]
 	}
 	bystander := func(within circle) expectation {
-		return expectation{
-			sql: bystanderQuery, answer: func(m moment) string { return strconv.Itoa(m.aside) },
-			mayReset: func(reason string) bool { return f.guard.upsets >= within && slices.Contains(catalogReasons, reason) },
-		}
+		return expectation{sql: bystanderQuery, answer: func(m moment) string { return strconv.Itoa(m.aside) }, causes: f.causesWithin(within)}
 	}
 	start := f.timeline[0].by
 	for i, name := range []string{"the first subscriber", "the second subscriber", "the third subscriber", "the roamer"} {
@@ -296,7 +307,9 @@ func (f *flips) round() {
 			open = append(open, sql)
 		}
 		if f.next.forbidden = i < 3; i == 3 || f.random.IntN(3+2*(i%2)) > 0 {
+			alters := slices.Contains(open, f.guard.forbid) || slices.Contains(open, f.guard.restore)
 			moments, open = append(moments, f.transaction(open, pause)), nil
+			moments[len(moments)-1].alters = alters
 		}
 	}
 	f.commit(moments...)
@@ -391,6 +404,19 @@ func (f *flips) failOver() {
 	time.Sleep(time.Duration(f.random.IntN(3)) * time.Millisecond)
 	f.round()
 	killing.Wait()
+	f.catchUp()
+	f.start(reader)
+}
+
+// takeOverLater has no change that could explain another reset.
+func (f *flips) takeOverLater() {
+	f.round()
+	f.catchUp()
+	f.withRole("standby")
+	f.awaitRelease(patience)
+	check(f.t, f.past.look(bounded(f.t), f.db.url))
+	reader := f.withRole("reader")
+	reader.Kill()
 	f.catchUp()
 	f.start(reader)
 }

@@ -77,8 +77,10 @@ func TestARollbackOfUnpublishedRowsHidesNoMigration(t *testing.T) {
 				if senderStops {
 					resume = r.stopSenders()
 				}
-				migrator.run(test.migration)
-				writer.run("ROLLBACK TO s; INSERT INTO docs " + test.insert + "; COMMIT")
+				r.during(func() {
+					migrator.run(test.migration)
+					writer.run("ROLLBACK TO s; INSERT INTO docs " + test.insert + "; COMMIT")
+				}, changeTo("docs"), copyOf("docs"))
 				resume()
 
 				r.expectStepsOrResets(v, "", test.want)

@@ -67,9 +67,7 @@ func TestAMixOfFaults(t *testing.T) {
 		r := prepare(t, kind, 5, nil)
 		links := r.reroute()
 		r.start(r.Nodes...)
-		restarted := false
-		onceRestarted := func(sql, reason string) bool { return restarted && restartAmidChanges(sql, reason) }
-		v, run := r.viewBulk(), r.record(func(c *checker.Config) { c.Seed = *mixSeed }, r.mayReset(changeTo("@.notes"), onceRestarted))
+		v, run := r.viewBulk(), r.record(func(c *checker.Config) { c.Seed = *mixSeed })
 		random := rand.New(rand.NewPCG(*mixSeed, 0))
 		moment := func() time.Duration { return time.Duration(random.Int64N(int64(3 * time.Second))) }
 		pick := func() *local.Node {
@@ -78,11 +76,12 @@ func TestAMixOfFaults(t *testing.T) {
 		for round := range *mixRounds {
 			cut, isolated, victim := cuts[random.IntN(len(cuts))], pick(), pick()
 			setCut(cut.ways(links[isolated]), true)
-			r.sql(fmt.Sprintf("ALTER TABLE %s.notes ADD COLUMN extra%d int DEFAULT 7", run.Schema(), round))
+			r.change(fmt.Sprintf("ALTER TABLE %s.notes ADD COLUMN extra%d int DEFAULT 7", run.Schema(), round), changeTo("@.notes"))
 			time.Sleep(moment())
 			failure := []string{"killed", "emptied", "paused", "spared for the primary"}[random.IntN(4)]
 			t.Logf("%s %s: %s; %s: %s", time.Now().Format(time.TimeOnly), isolated.Name, cut.name, victim.Name, failure)
 			r.sql(bulkCommit)
+			before, restarted := r.position(), false
 			switch failure {
 			case "killed", "emptied":
 				victim.Kill()
@@ -104,12 +103,11 @@ func TestAMixOfFaults(t *testing.T) {
 			}
 			check(t, r.WaitReady(bounded(t)))
 			r.settle(run)
+			if restarted {
+				r.note(before, r.position(), restart)
+			}
 		}
-		if restarted && !r.db.exact {
-			r.expectStepsOrResets(v, counting(*mixRounds)...)
-		} else {
-			r.expectCount(v, *mixRounds)
-		}
+		r.expectStepsOrResets(v, counting(*mixRounds)...)
 		seamless(t, run)
 	})
 }

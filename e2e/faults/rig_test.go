@@ -29,6 +29,7 @@ type rig struct {
 	t      *testing.T
 	binary string
 	db     database
+	past   chronicle
 }
 
 // prepare starts the database, and leaves the nodes to start.
@@ -39,6 +40,7 @@ func prepare(t *testing.T, kind databaseKind, nodes int, env map[string]string) 
 	t.Cleanup(r.close)
 	check(t, r.PrepareNodes(bounded(t), env))
 	r.watchConnections()
+	r.watchTakeovers()
 	return r
 }
 
@@ -102,7 +104,7 @@ func (r *rig) watchConnections() {
 // record starts the checker and its load.
 func (r *rig) record(adjust ...func(*checker.Config)) *checker.Run {
 	r.t.Helper()
-	config := checker.Config{DB: r.DB, URLs: r.URLs(), JWTSecret: r.JWTSecret, Binary: r.binary, Lanes: 2, Rate: 25, Users: 7, Seed: 1}
+	config := checker.Config{DB: r.DB, URLs: r.URLs(), JWTSecret: r.JWTSecret, Binary: r.binary, Lanes: 2, Rate: 25, Users: 7, Seed: 1, Causes: r.causes}
 	for _, change := range adjust {
 		change(&config)
 	}

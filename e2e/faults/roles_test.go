@@ -40,8 +40,9 @@ const toggles = 20
 
 // toggleMembership counts up with each change and after it.
 func toggleMembership(r *rig, afterEach func()) {
+	causes := []checker.Cause{rolesChange, r.membershipRevoked()}
 	for i := range toggles {
-		r.sql([]string{"GRANT extra TO authenticated;", "REVOKE extra FROM authenticated;"}[i%2] + countUp)
+		r.change([]string{"GRANT extra TO authenticated;", "REVOKE extra FROM authenticated;"}[i%2]+countUp, causes[i%2])
 		r.sql(countUp)
 		afterEach()
 		time.Sleep(200 * time.Millisecond)
@@ -52,7 +53,7 @@ func TestAMembershipThatGivesNothingLeavesNoSilentGap(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := start(t, kind, 2)
 		r.sql("CREATE ROLE extra")
-		other, run := r.viewCounterAsAnon(), r.record(func(c *checker.Config) { c.Rate, c.Users = 200, 1 }, r.mayReset(rolesChange))
+		other, run := r.viewCounterAsAnon(), r.record(func(c *checker.Config) { c.Rate, c.Users = 200, 1 })
 		toggleMembership(r, func() {})
 		r.expectUndisturbed(other, 2*toggles)
 		seamless(t, run)
@@ -102,7 +103,7 @@ func TestAChangeOfRolesIsAStepOrAReset(t *testing.T) {
 			onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 				r := start(t, kind, 2)
 				r.sql(grantedRole)
-				other, run := r.viewCounterAsAnon(), r.record(rate(200), r.mayReset(rolesChange))
+				other, run := r.viewCounterAsAnon(), r.record(rate(200))
 				toggleMembership(r, func() {
 					if waits {
 						check(t, other.WaitFor(bounded(t), r.position()))
@@ -119,8 +120,8 @@ func TestAChangeOfRolesWhileAllNodesAreDownIsAStepOrAReset(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, kind databaseKind) {
 		r := start(t, kind, 2)
 		r.sql(grantedRole)
-		other, run := r.viewCounterAsAnon(), r.record(rate(200), r.mayReset(rolesChange))
-		whileAway(r, countUp, "GRANT extra TO authenticated", countUp)
+		other, run := r.viewCounterAsAnon(), r.record(rate(200))
+		r.during(func() { whileAway(r, countUp, "GRANT extra TO authenticated", countUp) }, rolesChange)
 		r.expectUndisturbed(other, 2)
 		seamless(t, run)
 	})
@@ -135,11 +136,13 @@ func TestAMembershipThatIsUndoneWhileAllNodesAreDownIsAReset(t *testing.T) {
 		CREATE POLICY open ON gauge USING (true); CREATE POLICY bar ON gauge AS RESTRICTIVE TO barred USING (false)`)
 	const gaugeQuery, both = "SELECT n FROM gauge", "UPDATE gauge SET n = n + 1;" + countUp
 	member, other, bystander := r.viewNow(client.Config{}, gaugeQuery), r.viewAsAnon(gaugeQuery), r.viewCounterAsAnon()
-	run := r.record(rate(200), r.mayReset(rolesChange))
-	whileAway(r, both, "GRANT barred TO authenticated", both, both, "REVOKE barred FROM authenticated", both)
-	for _, v := range []*viewer{member, other} {
-		r.expectStepsOrResets(v, "0", "1", "2", "3", "4")
-	}
+	run := r.record(rate(200))
+	// A whole outage is one span.
+	r.during(func() {
+		whileAway(r, both, "GRANT barred TO authenticated", both, both, "REVOKE barred FROM authenticated", both)
+	}, r.membershipRevoked())
+	r.expectStepsOrResets(member, "0", "1", "2", "3", "4")
+	r.expectUndisturbed(other, 4)
 	// The 3 is there once the membership has gone, so only a reset may bring it.
 	if steps, resets := member.values("update"), member.values("reset roles"); slices.Contains(steps, "2") || slices.Contains(steps, "3") || slices.Contains(resets, "2") || len(resets) == 0 {
 		t.Errorf("the member had the steps %v and the resets %v", steps, resets)

@@ -16,6 +16,8 @@ type viewer struct {
 
 	mutex sync.Mutex
 	log   []sighting
+	// holding is set from a result until it is marked stale on its own.
+	holding bool
 }
 
 // sighting is an event, or what a step did to the subscription.
@@ -26,6 +28,8 @@ type sighting struct {
 	what string
 	// value is the result's first cell.
 	value string
+	// holds is set if the event says that the result is right at the position.
+	holds bool
 }
 
 func (r *rig) token(claims map[string]any) string {
@@ -69,8 +73,11 @@ func (r *rig) viewNow(config client.Config, sql string) *viewer {
 }
 
 func (v *viewer) observe(e *client.Event) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
 	s := sighting{at: time.Now(), position: e.Position, what: string(e.Kind)}
 	for _, change := range e.Changes {
+		v.holding = change.Kind == client.ChangeReset || change.Kind == client.ChangeUpdate
 		if s.what = string(change.Kind); change.Kind == client.ChangeReset {
 			s.what += " " + change.Reason
 		}
@@ -78,8 +85,7 @@ func (v *viewer) observe(e *client.Event) {
 			s.value = change.Rows[0][0].Text
 		}
 	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
+	s.holds = v.holding && (e.Kind == client.EventStep || e.Kind == client.EventProgress)
 	v.log = append(v.log, s)
 }
 

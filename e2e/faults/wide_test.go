@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/e2e/faults/checker"
 	"github.com/fanlight/fanlight/internal/lab/audit"
 	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -86,6 +88,21 @@ func wideBurst(random *rand.Rand) (statements []string) {
 	return statements
 }
 
+// wideMigration gives the one that is due in a burst, if any. A table that nobody may read is not published, so it is copied again.
+func wideMigration(round, burst int) (string, []checker.Cause) {
+	switch burst {
+	case 4:
+		return fmt.Sprintf("ALTER POLICY own ON tasks USING (%s AND id %% 11 <> %d)", ownTasks, round), []checker.Cause{changeTo("tasks")}
+	case 10:
+		return fmt.Sprintf("ALTER TABLE parts ADD COLUMN extra%d int", round), []checker.Cause{changeTo("parts")}
+	case 16:
+		return "REVOKE SELECT ON notices FROM authenticated", []checker.Cause{changeTo("notices"), copyOf("notices")}
+	case 20:
+		return "GRANT SELECT ON notices TO authenticated", []checker.Cause{changeTo("notices"), copyOf("notices")}
+	}
+	return "", nil
+}
+
 // wideUser is an audited client that has some of wideQueries open.
 type wideUser struct {
 	*audit.Client
@@ -115,13 +132,20 @@ type wideCrowd struct {
 
 	mutex      sync.Mutex
 	unexpected []string
+	resets     map[*client.Subscription][]wideReset
+}
+
+type wideReset struct {
+	reason string
+	// held is the last position before it at which the subscription had a result.
+	held, at client.Position
 }
 
 func (c *wideCrowd) join(auditor *audit.Auditor) {
 	for i := range wideUsers + wideUsers/10 {
 		sub, urls := fmt.Sprint(i%wideUsers), c.URLs()
 		own := i % len(urls)
-		config := client.Config{URLs: slices.Concat(urls[own:], urls[:own]), Token: c.token(map[string]any{"sub": sub}), Merge: i%7 == 0, OnEvent: c.observe}
+		config := client.Config{URLs: slices.Concat(urls[own:], urls[:own]), Token: c.token(map[string]any{"sub": sub}), Merge: i%7 == 0, OnEvent: c.observer()}
 		if i%11 == 0 {
 			config.Token, config.RefreshToken = "", func(context.Context) (string, error) {
 				return c.token(map[string]any{"sub": sub, "exp": time.Now().Add(4 * time.Second).Unix()}), nil
@@ -139,18 +163,46 @@ func (c *wideCrowd) join(auditor *audit.Auditor) {
 	}
 }
 
-// observe notes what the audit would accept, and what nothing here should cause.
-func (c *wideCrowd) observe(e *client.Event) {
-	for _, change := range e.Changes {
-		sql := change.Subscription.Query().SQL
-		// A table that nobody may read is not published, so a new grant has it copied again.
-		migrated := !c.db.exact && (sql != wideQueries[0] && change.Reason == "schema" || sql == revocable && change.Reason == "copy")
-		if change.Kind == client.ChangeEnd && sql != revocable || change.Kind == client.ChangeReset && change.Reason != "initial" && !migrated {
-			c.mutex.Lock()
-			c.unexpected = append(c.unexpected, fmt.Sprint(change.Kind, " of ", sql, " at ", e.Position, ": ", change.Reason, change.Err))
-			c.mutex.Unlock()
+// observer notes, for one client, what the audit would accept whatever its cause.
+func (c *wideCrowd) observer() func(*client.Event) {
+	var last client.Position
+	staleSince := map[*client.Subscription]client.Position{}
+	return func(e *client.Event) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for _, change := range e.Changes {
+			s := change.Subscription
+			held := cmp.Or(staleSince[s], last)
+			switch {
+			case change.Kind == client.ChangeStale:
+				staleSince[s] = held
+			case change.Kind == client.ChangeReset:
+				c.resets[s] = append(c.resets[s], wideReset{change.Reason, held, e.Position})
+				delete(staleSince, s)
+			case change.Kind == client.ChangeEnd && s.Query().SQL != revocable:
+				c.unexpected = append(c.unexpected, fmt.Sprint("the end of ", s.Query().SQL, " at ", e.Position, ": ", change.Err))
+			}
+		}
+		if e.Kind == client.EventStep || e.Kind == client.EventProgress {
+			last = e.Position
 		}
 	}
+}
+
+func (c *wideCrowd) judge() []string {
+	causes := c.causes()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	faults := slices.Clone(c.unexpected)
+	for s, resets := range c.resets {
+		tab := causes.Tab(s.Query().SQL)
+		for _, r := range resets {
+			if tab.Hold(r.held); !tab.Reset(r.reason, r.at) && r.reason != "initial" {
+				faults = append(faults, fmt.Sprintf("%s had the reset %+v, with no cause left among %+v", s.Query().SQL, r, causes))
+			}
+		}
+	}
+	return faults
 }
 
 func (c *wideCrowd) catchUp() {
@@ -189,7 +241,7 @@ func wideAmidFaults(t *testing.T, kind databaseKind) {
 	auditor, err := audit.Start(bounded(t), r.DB, slog.New(slog.DiscardHandler))
 	check(t, err)
 	defer auditor.Close()
-	crowd := &wideCrowd{rig: r}
+	crowd := &wideCrowd{rig: r, resets: map[*client.Subscription][]wideReset{}}
 	crowd.join(auditor)
 	crowd.catchUp()
 
@@ -209,13 +261,11 @@ func wideAmidFaults(t *testing.T, kind databaseKind) {
 				tally(victim)
 			}
 			statements := wideBurst(random)
-			if migration, due := map[int]string{
-				4:  fmt.Sprintf("ALTER POLICY own ON tasks USING (%s AND id %% 11 <> %d)", ownTasks, round),
-				10: fmt.Sprintf("ALTER TABLE parts ADD COLUMN extra%d int", round),
-				16: "REVOKE SELECT ON notices FROM authenticated",
-				20: "GRANT SELECT ON notices TO authenticated",
-			}[burst]; due {
+			migration, causes := wideMigration(round, burst)
+			var before client.Position
+			if migration != "" {
 				statements = slices.Insert(statements, 2, migration) // It follows a wide commit.
+				before = r.position()
 			}
 			for _, sql := range statements {
 				_, err := conn.Exec(t.Context(), sql)
@@ -223,6 +273,9 @@ func wideAmidFaults(t *testing.T, kind databaseKind) {
 			}
 			if burst == 16 {
 				victim.Kill()
+			}
+			if migration != "" {
+				r.note(before, r.position(), causes...)
 			}
 			time.Sleep(time.Duration(random.IntN(100)) * time.Millisecond)
 		}
@@ -242,7 +295,7 @@ func wideAmidFaults(t *testing.T, kind databaseKind) {
 	report, err := auditor.Check(t.Context(), records)
 	check(t, err)
 	t.Logf("%d results audited and %d confirmed by the primary; %v wide commits, %v users handed over", report.Audited, report.Confirmed, wide, handedOver)
-	if faults := slices.Concat(report.Faults, crowd.unexpected); len(faults) > 0 {
+	if faults := slices.Concat(report.Faults, crowd.judge()); len(faults) > 0 {
 		t.Errorf("%d faults, among them %q", len(faults), faults[:min(len(faults), 5)])
 	}
 	if wide == 0 || handedOver == 0 {

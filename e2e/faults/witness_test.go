@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/e2e/faults/checker"
 )
 
 // secretMark starts each value that no client may get.
@@ -22,8 +23,8 @@ type moment struct {
 	forbidden bool
 	// docs and aside count the updates of the guarded table and the bystanders'.
 	docs, aside int
-	// restarts counts PostgreSQL's. After one, any subscription may be reset.
-	restarts int
+	// alters is set if the commit changes the catalog.
+	alters bool
 	// by was read after this commit and before the next.
 	by          client.Position
 	sql, during string
@@ -42,9 +43,9 @@ func (l timeline) at(position client.Position) (lowest, highest int) {
 
 // An expectation says what a query gives, and which resets it may get.
 type expectation struct {
-	sql      string
-	answer   func(moment) string
-	mayReset func(reason string) bool
+	sql    string
+	answer func(moment) string
+	causes func() checker.Causes
 }
 
 // testimony is what one subscription was told, including each position at which its result still held.
@@ -194,17 +195,13 @@ func (t *testimony) excerpt(l timeline) string {
 func (t *testimony) judge(l timeline, fault func(kind string, c claim, from, to int)) {
 	after := t.subscription.Query().After
 	known, _ := l.at(after)
-	held, holds := "", false
+	held, holds, tab := "", false, t.causes().Tab(t.sql)
 	for _, c := range t.claims {
 		lowest, highest := l.at(max(c.position, after))
 		before, unbroken := held, holds
-		mayReset := func(reason string) bool {
-			restarted := l[highest].restarts > l[known].restarts
-			return t.mayReset(reason) || restarted && restartAmidChanges(t.sql, reason)
-		}
 		switch c.kind {
 		case client.ChangeStale, client.ChangeRefused:
-			if holds = false; c.kind == client.ChangeStale && !slices.ContainsFunc(catalogReasons, mayReset) {
+			if holds = false; c.kind == client.ChangeStale && !tab.Exposed() {
 				fault(aNeedless, c, known, highest)
 			}
 		case client.ChangeEnd:
@@ -214,7 +211,7 @@ func (t *testimony) judge(l timeline, fault func(kind string, c claim, from, to 
 				fault(aWrongClaim, c, known, highest)
 			}
 		case client.ChangeReset:
-			if c.reason != "initial" && !mayReset(c.reason) || c.reason == "initial" && holds {
+			if !tab.Reset(c.reason, c.position) && (c.reason != "initial" || holds) {
 				fault(aNeedless, c, known, highest)
 			}
 			held, holds, unbroken = c.result, true, false
@@ -226,6 +223,7 @@ func (t *testimony) judge(l timeline, fault func(kind string, c claim, from, to 
 		if !holds {
 			continue
 		}
+		tab.Hold(c.position)
 		now := t.find(l, held, max(lowest, known), highest)
 		if c.result = held; now < 0 {
 			fault(aWrongClaim, c, known, highest)

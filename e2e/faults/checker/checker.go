@@ -37,9 +37,8 @@ type Config struct {
 	Users int
 	// Seed chooses the transactions.
 	Seed uint64
-	// MayReset, if set, says whether a change to PostgreSQL's catalog may reset a query for a reason.
-	// In its SQL, @ stands for the run's schema.
-	MayReset func(sql, reason string) bool
+	// Causes, if set, is asked at the end what may have reset subscriptions. In a cause's table, @ stands for the run's schema.
+	Causes func() Causes
 }
 
 // Run is a workload that is being recorded.
@@ -259,7 +258,9 @@ func (r *Run) Finish(ctx context.Context) (*Report, error) {
 	for _, w := range r.writers {
 		r.record.ledgers = append(r.record.ledgers, w.eras)
 	}
-	r.record.mayReset = r.config.MayReset
+	if r.config.Causes != nil {
+		r.record.causes = r.config.Causes()
+	}
 	report := r.record.judge()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptTimeout)
 	defer cancel()
