@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 
@@ -16,7 +18,7 @@ var tokenTimes = []string{"exp", "iat", "nbf", "jti"}
 func readTokenTimes(exprs []plan.Expr) bool { return slices.ContainsFunc(exprs, readsTokenTimes) }
 
 // readsTokenTimes reports whether the value of e may depend on one of tokenTimes. Any use of the
-// claims does, unless it picks out another claim by name or tests that there are claims at all.
+// claims does, unless it names other claims or tests that there are claims at all.
 func readsTokenTimes(e plan.Expr) bool {
 	switch e := e.(type) {
 	case *plan.Setting:
@@ -34,25 +36,60 @@ func readsTokenTimes(e plan.Expr) bool {
 		if logical.IsForce(e) {
 			return slices.ContainsFunc(e.Args, func(e plan.Expr) bool { return !isClaims(e) && readsTokenTimes(e) })
 		}
-		if name, ok := claimName(e); ok && isClaims(e.Args[0]) {
-			return slices.Contains(tokenTimes, strings.ToLower(name)) || readTokenTimes(e.Args[1:])
+		args := e.Args
+		if e.Func.Name == "<@" {
+			args = []plan.Expr{args[1], args[0]}
+		}
+		if names, ok := claimNames(e.Func, args); ok && isClaims(args[0]) {
+			isTime := func(name string) bool { return slices.Contains(tokenTimes, strings.ToLower(name)) }
+			return slices.ContainsFunc(names, isTime) || readTokenTimes(args[1:])
 		}
 	}
 	return readTokenTimes(logical.Operands(e))
 }
 
-// claimName gives the top-level key that a call picks out of its first argument.
-func claimName(e *plan.Call) (name string, ok bool) {
-	picks := slices.Contains([]string{"->", "->>", "#>", "#>>", "?", "subscript"}, e.Func.Name) || strings.Contains(e.Func.Name, "_extract_path") ||
-		e.Func == builtin.Claim || e.Func == builtin.ClaimInAnyCase
-	if !picks || len(e.Args) < 2 {
-		return "", false
+// claimNames gives the only top-level keys of its first argument that a call looks at.
+func claimNames(f *builtin.Func, args []plan.Expr) (names []string, ok bool) {
+	if len(args) < 2 {
+		return nil, false
 	}
-	key, _ := logical.Constant(e.Args[1])
-	if key.Kind() == value.KindArray && key.Len() > 0 {
-		key = key.Elements()[0]
+	keys := constantsOf(args[1])
+	switch {
+	case len(keys) == 0 || keys[0].IsNull():
+		return nil, false
+	case f.Name == "@>" || f.Name == "<@":
+		var members map[string]json.RawMessage
+		err := json.Unmarshal([]byte(keys[0].String()), &members)
+		return slices.Collect(maps.Keys(members)), err == nil
+	case slices.Contains([]string{"?|", "?&", "jsonb_exists_any", "jsonb_exists_all"}, f.Name):
+	case slices.Contains([]string{"->", "->>", "#>", "#>>", "?", "jsonb_exists", "subscript"}, f.Name),
+		strings.Contains(f.Name, "_extract_path"), f == builtin.Claim, f == builtin.ClaimInAnyCase:
+		keys = keys[:1] // The rest of a path is inside that claim.
+	default:
+		return nil, false
 	}
-	return key.Str(), key.Kind() == value.KindText
+	for _, key := range keys {
+		if key.Kind() != value.KindText {
+			return nil, false
+		}
+		names = append(names, key.Str())
+	}
+	return names, true
+}
+
+// constantsOf gives a constant, or the elements of an array. Whatever is not constant is NULL.
+func constantsOf(e plan.Expr) []value.Value {
+	constant := func(e plan.Expr) value.Value {
+		v, _ := logical.Constant(e)
+		return v
+	}
+	if call, ok := e.(*plan.Call); ok && call.Func.Name == "array" {
+		return logical.Each(call.Args, constant)
+	}
+	if v := constant(e); v.Kind() == value.KindArray {
+		return v.Elements()
+	}
+	return []value.Value{constant(e)}
 }
 
 // isClaims reports whether e is the whole claims, as text or as JSON, or a stand-in for none.
