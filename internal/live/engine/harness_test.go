@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -97,8 +98,10 @@ type client struct {
 	results      map[uint32][]string
 	stale        map[uint32]bool
 	bindings     map[uint32]delivery.Binding
-	events       []event
-	refusal      *delivery.Refusal
+	// keptAt is where a step first kept a result in another scope or under another binding.
+	keptAt  lsn.Position
+	events  []event
+	refusal *delivery.Refusal
 }
 
 // event is what a step did to one subscription.
@@ -249,6 +252,7 @@ func (s *sink) Step(step *delivery.Step) {
 		record(reset.ID, string(reset.Reason))
 	}
 	for _, id := range step.Kept {
+		s.keptAt = cmp.Or(s.keptAt, step.Position)
 		s.bindings[id] = step.Bindings[id]
 	}
 	for _, id := range step.Stale {

@@ -41,11 +41,10 @@ func (r *runner) restart(s *session, reason delivery.Reason) {
 
 // carryOver gives a session, which holds nothing back, new windows at the position that it has. The
 // client is sent only new cursors.
-func (r *runner) carryOver(s *session) {
-	old := r.scope
-	at, held := old.at, s.results()
-	old.evict(s)
-	s.moveTo(old.epoch.newScope(s.who.Context), func(r *runner) {
+func (sc *scope) carryOver(s *session) {
+	at, held := sc.at, s.results()
+	sc.evict(s)
+	s.moveTo(sc.epoch.newScope(s.who.Context), func(r *runner) {
 		sc := r.scope
 		if !r.repin(at.Position) {
 			r.restart(s, delivery.ReasonClaims)
@@ -122,8 +121,8 @@ func (s *session) results() map[*subscription]*snapshot {
 // reacquire gives windows to the subscriptions that held results, and returns those whose results now differ.
 func (r *runner) reacquire(s *session, held map[*subscription]*snapshot) (changed []*subscription) {
 	same := map[[2]*snapshot]bool{}
-	r.pass.Live = true
-	defer func() { r.pass.Live = false }()
+	r.pass.Live, r.pass.Carried = true, true
+	defer func() { r.pass.Live, r.pass.Carried = false, false }()
 	for _, sub := range s.inOrder() {
 		before := held[sub]
 		if before == nil {

@@ -76,7 +76,7 @@ func (r *runner) changeContext(s *session, next refresh) {
 			r.scope.postpone(sub, delivery.ReasonClaims, sub.unknown)
 		}
 	}
-	r.carryOver(s)
+	r.scope.carryOver(s)
 }
 
 // bindingOf lets a node judge a refresh by its own plan, for rows that another node's gave and that are

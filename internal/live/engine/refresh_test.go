@@ -53,7 +53,7 @@ func TestARefreshIsJudgedByThePresentPolicy(t *testing.T) {
 
 func TestAResultThatDiffersAfterAMoveIsReset(t *testing.T) {
 	for reason, move := range map[string]func(*runner, *session){
-		"claims": (*runner).carryOver,
+		"claims": func(r *runner, s *session) { r.scope.carryOver(s) },
 		"mismatch": func(r *runner, s *session) {
 			ep := r.scope.epoch
 			ep.mu.Lock()

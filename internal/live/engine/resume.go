@@ -8,6 +8,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/window"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 const (
@@ -169,7 +170,11 @@ func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
 // reopen opens the window of a resumed subscription, unless it is parked, and checks it.
 func (r *runner) reopen(sub *subscription, resumed *delivery.Resumed) delivery.Reason {
 	s, err := sub.session, r.acquire(sub)
-	if sub.unknown = asUnknown(err); err != nil && sub.unknown == nil {
+	if sub.unknown = asUnknown(err); err != nil && sqlerr.From(err).Code == sqlerr.ProgramLimitExceeded {
+		// A live query can outgrow the limits on a start. That says nothing of what the client holds, so
+		// the others keep their steps, and this one is tried again at the present.
+		sub.unknown, sub.deferred = doubted(string(delivery.ReasonExpired)), true
+	} else if err != nil && sub.unknown == nil {
 		if window.IsRefusal(err) { // Another node may have room, and spare the client a reset.
 			r.scope.close(s, refusal(err.Error()))
 		}

@@ -108,17 +108,20 @@ func (r *runner) serve() {
 			flushedAt = clock()
 			r.scope.flush(r.scope.at, flushedAt)
 		}
-		s, c := r.scope.nextCommand()
+		sc := r.scope
+		s, c := sc.nextCommand()
+		sc.serving, sc.next = s, c
 		if r.catchUp(never); c == nil {
 			r.attendAll()
 			r.rejoinIfStray()
 			return
 		}
-		if !s.closed {
+		if c, sc.next = sc.next, nil; c != nil && !s.closed { // It goes with a session that has had to move.
 			r.scope.set.User = s.who.Subject
 			r.away.belongTo(s.who.Subject)
 			c(r)
 		}
+		sc.serving = nil
 		r.rejoinIfStray()
 		r.pause()
 	}

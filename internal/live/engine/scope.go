@@ -39,6 +39,9 @@ type scope struct {
 	// snapshotted has the views that keep a snapshot.
 	snapshotted []*view
 
+	// serving is the session whose command the runner has taken, and next that command until it begins.
+	serving *session
+	next    command
 	// stray is set while its one session is too late to join the scope of its context.
 	stray bool
 	// handedIn is set from when a runner gives the scope to its shard until one takes it back.
@@ -133,14 +136,13 @@ func (sc *scope) closeAbandoned() {
 
 // advance applies the commit that the set was offered. The sessions' steps are left to send.
 func (sc *scope) advance(p *window.Pass, c *entry.Commit) {
+	var outcomes []window.Outcome
 	if len(sc.sessions) > 1 && sc.sessions[0].who.Visitor {
-		defer func(start time.Duration) {
-			if clock()-start > maxSharedCommit {
-				sc.partVisitors()
-			}
-		}(clock())
+		outcomes = sc.advanceForVisitors(p)
+	} else {
+		outcomes = sc.epoch.costs.advance(sc.set, p)
 	}
-	for _, outcome := range sc.epoch.costs.advance(sc.set, p) {
+	for _, outcome := range outcomes {
 		v := outcome.Window.Tag.(*view)
 		if v.latest = nil; outcome.Err == nil {
 			for _, sub := range v.subscriptions {

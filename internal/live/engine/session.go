@@ -209,6 +209,13 @@ func shift[T any](queue *[]T) T {
 	return first
 }
 
+// putBack undoes a dequeue.
+func (s *session) putBack(c command) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.commands = slices.Insert(s.commands, 0, c)
+}
+
 // moveTo hands the session to another scope, whose runner does arrive before any other command.
 func (s *session) moveTo(sc *scope, arrive command) {
 	s.mu.Lock()

@@ -29,7 +29,8 @@ type subscription struct {
 	// unknown says why it is parked, and marked that its client knows.
 	unknown *unknown
 	marked  bool
-	// deferred is set while a resume's replay leaves it parked, because its client says that it is stale.
+	// deferred is set while a resume's replay leaves it parked, because its client says that it is stale
+	// or because it is past a limit there.
 	deferred bool
 	// sent is what a merging session's client holds, and behind says that the window has moved on.
 	sent   *snapshot

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"hash/maphash"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/window"
 )
 
 // Visitors share a security context, and so a scope, with strangers. One goroutine works for a whole
@@ -127,15 +130,63 @@ func (s *session) stepAside() {
 		}
 		s.moves++
 		r.sendAll(s)
-		r.carryOver(s)
+		r.scope.carryOver(s)
 	})
 }
 
-// partVisitors follows a commit that took the scope long.
-func (sc *scope) partVisitors() {
-	for _, s := range sc.sessions {
-		if s.who.Visitor {
+// advanceForVisitors applies a commit to the set, unless that keeps strangers waiting. Then they part without it,
+// and it gives no outcomes. A migration has already taken windows away, so they part only after one.
+func (sc *scope) advanceForVisitors(p *window.Pass) []window.Outcome {
+	start := clock()
+	if !p.Live {
+		verdict := sync.OnceValue(func() error {
+			first := sc.sessions[0].ownGroup()
+			if !slices.ContainsFunc(sc.sessions, func(s *session) bool { return s.ownGroup() != first }) {
+				return nil
+			}
+			p.Pause() // After that the scope is off its shard, and knows its position.
+			return errCrowding
+		})
+		p.Abandoned = func() error {
+			if clock()-start <= maxSharedCommit {
+				return nil
+			}
+			return verdict()
+		}
+	}
+	outcomes := sc.epoch.costs.advance(sc.set, p)
+	if p.Abandoned = nil; len(outcomes) > 0 && outcomes[0].Before != nil {
+		for _, o := range outcomes {
+			o.Window.Tag.(*view).latest = &snapshot{Result: *o.Before}
+		}
+		sc.scatter(p.Pause)
+		return nil
+	}
+	if clock()-start > maxSharedCommit {
+		for _, s := range sc.sessions {
 			s.stepAside()
 		}
+	}
+	return outcomes
+}
+
+// scatter moves all visitors from the position before a commit that was abandoned. Each applies it on the way to its group.
+func (sc *scope) scatter(pause func()) {
+	for _, s := range slices.Clone(sc.sessions) {
+		if s == sc.serving {
+			if sc.next == nil { // It cannot move amid a command.
+				sc.close(s, refusal("another visitor's query holds this connection up"))
+				continue
+			}
+			s.putBack(sc.next)
+			sc.next = nil
+		}
+		if s.leaving = true; s.ownGroup() != sc.group {
+			s.moves++
+		}
+		s.addMerged(pause)
+		s.send(sc.epoch.history, sc.at)
+		s.flush(sc.epoch.history, sc.at, clock())
+		sc.carryOver(s)
 	}
 }

@@ -3,9 +3,11 @@ package engine
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
@@ -79,4 +81,67 @@ func TestVisitorsPartAfterACostlyCommit(t *testing.T) {
 	h.commit(`INSERT INTO notes VALUES (2, NULL)`)
 	stranger.want(1, "initial 1", "update 1 2")
 	costly.want(1, "initial 0", "update 1001")
+}
+
+func TestAVisitorsFirstCostlyCommitHoldsUpNoStranger(t *testing.T) {
+	const (
+		costly  = `SELECT count(*) + (SELECT count(*) FROM notes) FROM numbers WHERE md5(repeat(n::text, 1000000)) <> ''`
+		numbers = `INSERT INTO numbers SELECT generate_series(1000, 1199) ON CONFLICT DO NOTHING`
+	)
+	for _, name := range []string{"on a shard", "on a runner", "in a rebuild"} {
+		t.Run(name, func(t *testing.T) {
+			h := newNotes(t, time.Hour, `CREATE TABLE beats (id serial PRIMARY KEY)`)
+			stranger, merging, hog := h.connect(visitor()), h.newClient(visitor()), h.connect(visitor())
+			merging.merge = true
+			merging.open(nil)
+			hold := func(c *client, id uint32, sql string) { // On a busy machine, a subscribe alone could part them.
+				c.onRunner(func(r *runner, s *session) {
+					sub := &subscription{session: s, Subscription: delivery.Subscription{ID: id, SQL: sql}}
+					r.announce(sub, delivery.ReasonInitial, r.acquire(sub))
+					r.send(s)
+				})
+			}
+			if name == "in a rebuild" { // The commit is cheap, but fails a query, and so all are computed afresh.
+				h.commit(numbers)
+				hold(hog, 2, `SELECT 1 / (id - 3) FROM notes`)
+			}
+			hold(stranger, 1, myNotes)
+			hold(merging, 1, myNotes)
+			hold(hog, 1, costly)
+			h.commit(`INSERT INTO notes VALUES (2, NULL)`)
+			stranger.sync()
+			commit := func() lsn.Position { return h.commit(`INSERT INTO notes VALUES (3, NULL)`, numbers) }
+			var position lsn.Position
+			ran := make(chan struct{})
+			if name == "on a runner" { // The commit comes while the stranger's next command is due.
+				stranger.onRunner(func(_ *runner, s *session) {
+					position = commit()
+					s.enqueue(priorityLive, func(*runner) { close(ran) })
+				})
+				<-ran
+			} else {
+				position = commit()
+			}
+			stranger.want(1, "initial 1", "update 1 2", "update 1 2 3")
+			hog.sync()
+			h.eventually("the merged step comes", func() bool {
+				h.commit(`INSERT INTO beats DEFAULT VALUES`) // A shard flushes only as the log moves.
+				merging.mu.Lock()
+				defer merging.mu.Unlock()
+				return merging.position >= position
+			})
+			for c, want := range map[*client]string{stranger: "3", merging: "3", hog: "203"} {
+				events := c.eventsOf(1)
+				last := events[len(events)-1]
+				if last.kind != "update" || !strings.HasSuffix(last.rows[len(last.rows)-1], want) {
+					t.Errorf("a visitor ends with %+v, want %s", last, want)
+				}
+				c.mu.Lock()
+				if c.keptAt == 0 || c.keptAt >= position {
+					t.Errorf("a visitor moved at %v, and so waited for the commit at %v", c.keptAt, position)
+				}
+				c.mu.Unlock()
+			}
+		})
+	}
 }

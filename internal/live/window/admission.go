@@ -122,6 +122,7 @@ func (p *Pass) paused() {
 	if p.Pause != nil {
 		p.Pause()
 	}
+	p.env.Meter.Fail(p.abandoned())
 }
 
 // proceed returns once there is room for the work to go on. It fails if that cannot be waited for.

@@ -3,6 +3,7 @@ package window
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -11,6 +12,9 @@ import (
 
 // rowsPerPause is how much work, about a millisecond, is done between calls of Pass.Pause.
 const rowsPerPause = 2048
+
+// carriedFactor is how many times the limits on rows and time a window has for Pass.Carried.
+const carriedFactor = 8
 
 // work is what a budget is for.
 type work uint8
@@ -31,7 +35,9 @@ const (
 // while even all the work together is within the limits. Past that, a window is computed again
 // with exact counts, and those give the verdict.
 type budget struct {
-	kind    work
+	kind work
+	// maxRows bounds examinedRows.
+	maxRows int
 	excused bool
 	// undercounted says that Where has been excused, or would have been without Pass.exact.
 	undercounted bool
@@ -70,11 +76,22 @@ func (p *Pass) begin(set *Set, kind work) {
 	}
 	p.env.Meter = plan.Meter{MaxTime: set.config.Time, MaxBytes: set.config.HeldBytes, Pause: p.onPause}
 	p.lookedBefore += p.lookedAt
-	p.budget = budget{kind: kind, bytesBefore: set.bytes, nextPause: rowsPerPause, nextReport: costlyBytes}
+	p.budget = budget{kind: kind, maxRows: set.config.ExaminedRows, bytesBefore: set.bytes, nextPause: rowsPerPause, nextReport: costlyBytes}
+	if p.Carried {
+		p.maxRows, p.env.Meter.MaxTime = carried(p.maxRows), carried(set.config.Time)
+	}
 	p.grownAt.bytes = set.bytes
 	if kind != applying { // A commit mostly replaces rows, so only what it leaves is added up.
 		p.heldBefore = set.heldBytes
 	}
+}
+
+// carried raises a limit, unless that would overflow.
+func carried[T int | time.Duration](limit T) T {
+	if raised := limit * carriedFactor; raised/carriedFactor == limit {
+		return raised
+	}
+	return limit
 }
 
 // end gives the verdict on the work.
@@ -103,7 +120,7 @@ var errInexact = errors.New("window: only exact counts can tell whether the quer
 
 // doubt fails a window's computation once what was excused might put it past a limit.
 func (p *Pass) doubt() error {
-	if p.undercounted && !p.exact && p.kind != applying && (p.lookedAt+p.sparedRows > p.set.config.ExaminedRows || p.env.Meter.Overdue()) {
+	if p.undercounted && !p.exact && p.kind != applying && (p.lookedAt+p.sparedRows > p.maxRows || p.env.Meter.Overdue()) {
 		return errInexact
 	}
 	return nil
@@ -137,8 +154,8 @@ func (p *Pass) try(rows int, do func() error) error {
 // examine accounts for rows that were looked at.
 func (p *Pass) examine(rows int) error {
 	if !p.excused {
-		if p.examinedRows += rows; p.examinedRows > p.set.config.ExaminedRows {
-			return sqlerr.New(sqlerr.ProgramLimitExceeded, "the query reads more than the limit of %d rows: narrow it", p.set.config.ExaminedRows)
+		if p.examinedRows += rows; p.examinedRows > p.maxRows {
+			return sqlerr.New(sqlerr.ProgramLimitExceeded, "the query reads more than the limit of %d rows: narrow it", p.maxRows)
 		}
 	}
 	return p.look(rows)
@@ -184,11 +201,7 @@ func (p *Pass) rest() error {
 	if err := cmp.Or(p.ticket.refused, p.doubt()); err != nil {
 		return err
 	}
-	if p.Abandoned != nil {
-		if err := p.Abandoned(); err != nil {
-			return err
-		}
-	}
+	p.env.Meter.Fail(p.abandoned())
 	return p.env.Meter.Rest()
 }
 

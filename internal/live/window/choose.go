@@ -175,7 +175,7 @@ func (w *Window) settle(p *Pass, kind work, next int, decided bool) error {
 			next, decided = slices.Index(failed, nil), false
 			// Failures share the limit on time, or a query could take it once for each plan. The first
 			// plan still has its own, so that having alternatives ends no query.
-			if spent += p.env.Meter.Spent(); spent > p.set.config.Time && p.set.config.Time > 0 {
+			if spent += p.env.Meter.Spent(); spent > p.env.Meter.MaxTime && p.env.Meter.MaxTime > 0 {
 				next, decided = slices.Index(failed[:1], nil), true
 			}
 		}
@@ -236,6 +236,7 @@ func (set *Set) reconsider(p *Pass, w *Window) {
 // move has a window run another plan, after a commit. All plans should give one result, and then its
 // subscribers notice nothing. But later edits go by place, so any difference joins the commit's step.
 func (set *Set) move(p *Pass, w *Window, to int) {
+	defer p.insist()()
 	set.config.Counts.PlanChanges.Add(1)
 	held, o := w.Result(), Outcome{Window: w}
 	w.close()

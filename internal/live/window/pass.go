@@ -29,7 +29,7 @@ type Pass struct {
 	Pause func()
 	// Charge, if set, is called during Advance after each piece of work, with the window that it was for.
 	Charge func(*Window)
-	// Abandoned, if set, is called now and then during a long Open. Its error ends that.
+	// Abandoned, if set, is called now and then during a long Open or Advance. Its error ends that, and must not go away.
 	Abandoned func() error
 	// Await, if set, waits for shared work that another set is doing. It may move the set, as Pause may.
 	Await func(done <-chan struct{}) error
@@ -38,6 +38,8 @@ type Pass struct {
 	// Live says that Open replaces a window that a client holds. That waits as a commit does, and is
 	// not refused for being new.
 	Live bool
+	// Carried says that the window is live on this node at this position, where it may have outgrown the limits on a start.
+	Carried bool
 
 	// ticket is own, or that of the Pass whose rival this is. onPause is the method paused.
 	ticket  *ticket
@@ -85,6 +87,20 @@ func (p *Pass) run(set *Set, kind work, do func() error) (err error) {
 		}
 	}
 	return do()
+}
+
+func (p *Pass) abandoned() error {
+	if p.Abandoned == nil {
+		return nil
+	}
+	return p.Abandoned()
+}
+
+// insist has what follows run to its end, until the caller calls the result.
+func (p *Pass) insist() (undo func()) {
+	abandoned := p.Abandoned
+	p.Abandoned = nil
+	return func() { p.Abandoned = abandoned }
 }
 
 // catchPanic makes a panic an error, so that a fault in one query cannot stop the node.

@@ -106,6 +106,8 @@ type Outcome struct {
 	Edits  []delivery.Edit
 	// Err is set if the query now fails. The window is then closed.
 	Err error
+	// Before is set if the commit was abandoned, and is the result without it.
+	Before *delivery.Result
 }
 
 // NewSet makes an empty set, attached to a router.
@@ -181,7 +183,8 @@ func (set *Set) Close(w *Window) {
 }
 
 // Advance applies the commit that the set was offered, as one unit, with p.Reader at that commit.
-// It returns the windows whose result changed or failed, valid until p is next used.
+// It returns the windows whose result changed or failed, valid until p is next used. If the commit is
+// abandoned, that is all of them, each with Before.
 func (set *Set) Advance(p *Pass) []Outcome {
 	for i := range p.outcomes {
 		p.editLists.give(p.outcomes[i].Edits)
@@ -199,6 +202,16 @@ func (set *Set) Advance(p *Pass) []Outcome {
 	if p.changedCells = p.changedCells[:0]; err != nil {
 		set.rebuild(p, err)
 	}
+	set.finishAll(p)
+	set.moveOutgrown(p)
+	set.touched = false
+	set.check()
+	return p.outcomes
+}
+
+// finishAll changes the results, after which the commit can no longer be abandoned.
+func (set *Set) finishAll(p *Pass) {
+	defer p.insist()()
 	for w := set.dirtyWindows; w != nil; w = set.dirtyWindows {
 		set.dirtyWindows, w.nextDirty, w.dirty = w.nextDirty, nil, false
 		o := Outcome{Window: w}
@@ -208,10 +221,6 @@ func (set *Set) Advance(p *Pass) []Outcome {
 		}()
 		set.report(p, o)
 	}
-	set.moveOutgrown(p)
-	set.touched = false
-	set.check()
-	return p.outcomes
 }
 
 func (set *Set) report(p *Pass, o Outcome) {
@@ -268,6 +277,9 @@ func (set *Set) closeIdleCells() {
 // state is dropped, and a window fails only if its query fails when it is run from the start. The
 // smallest go first, so that if they no longer all fit, the one that fails is the one that grew.
 func (set *Set) rebuild(p *Pass, cause error) {
+	if errors.Is(cause, errInternal) { // Some results are lost.
+		defer p.insist()()
+	}
 	set.config.Counts.Rebuilds.Add(1)
 	if p.window != nil {
 		p.window.heldBytes += p.heldBytes
@@ -286,13 +298,25 @@ func (set *Set) rebuild(p *Pass, cause error) {
 	}
 	set.dropState()
 	for i, o := range outcomes {
-		if o.Err == nil {
+		if o.Err = cmp.Or(o.Err, p.abandoned()); o.Err == nil {
 			o.Err = o.Window.choose(p, restarting)
+		}
+		if err := p.abandoned(); err != nil {
+			set.abandon(p, windows, before, err)
+			return
 		}
 		if o.Err == nil {
 			o.Output, o.Edits = Diff(before[i], o.Window.Result())
 		}
 		set.report(p, o)
+	}
+}
+
+// abandon closes all windows amid a rebuild, and reports only what they held before it.
+func (set *Set) abandon(p *Pass, windows []*Window, before []delivery.Result, err error) {
+	p.outcomes = p.outcomes[:0]
+	for i, w := range windows {
+		set.report(p, Outcome{Window: w, Err: err, Before: &before[i]})
 	}
 }
 

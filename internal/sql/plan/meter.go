@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -55,6 +56,9 @@ type Meter struct {
 // Err is set for good once a limit is passed. The owner must ask when its work ends, since an
 // expression may defer an error or ignore it.
 func (m *Meter) Err() error { return m.err }
+
+// Fail ends the work as a limit does. Pause may call it.
+func (m *Meter) Fail(err error) { m.err = cmp.Or(m.err, err) }
 
 // Rest calls Pause, for an owner that does work between expressions.
 func (m *Meter) Rest() error {

@@ -1,0 +1,45 @@
+package engine
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// newOutgrown has a client with the notes as its first subscription, and as its second a count that could no longer start.
+func newOutgrown(t *testing.T) (*harness, *client) {
+	h := newNotes(t, time.Hour)
+	h.engine.windows.ExaminedRows = 1000
+	c := h.connect(ann(`"theme": 1`))
+	c.subscribe(myNotes)
+	c.subscribe(`SELECT count(*) > 0 FROM numbers WHERE md5(n::text || (auth.jwt() ->> 'sub')) <> ''`)
+	for i := range 10 {
+		h.commit(fmt.Sprintf(`INSERT INTO numbers SELECT generate_series(%d, %d)`, 100*i, 100*i+99))
+	}
+	c.want(2, "initial f", "update t")
+	return h, c
+}
+
+func TestAQueryThatHasOutgrownAStartCostsTheOthersNoStepAtAResume(t *testing.T) {
+	for statement, want := range map[string]string{
+		`DELETE FROM numbers WHERE n = 0`: "54000",
+		`TRUNCATE numbers`:                "expired f",
+	} {
+		h, c := newOutgrown(t)
+		c.disconnect()
+		h.commit(`INSERT INTO notes VALUES (2, 1)`)
+		h.commit(statement)
+		h.commit(`INSERT INTO notes VALUES (3, 1)`)
+		c.resume()
+		c.want(1, "initial 1", "update 1 2", "update 1 2 3")
+		c.want(2, "initial f", "update t", "stale t", want)
+	}
+}
+
+func TestAQueryThatHasOutgrownAStartOutlivesARefreshOfUnreadClaims(t *testing.T) {
+	h, c := newOutgrown(t)
+	c.session.Reidentify(ann(`"theme": 2`))
+	c.subscribe(`SELECT 1`)
+	h.commit(`TRUNCATE numbers`)
+	c.want(2, "initial f", "update t", "update f")
+}
