@@ -4,8 +4,8 @@
 
 **Cause.** A resume took any error for a wrong result. A refresh computes each window again for the new security context, and did so under the limits on a start.
 
-**Fix.** At a resume, a query that is past a limit stays stale while the others are replayed. At the present it ends, or gets the reset `expired` if it fits again. A window that moves within a node has eight times both limits.
+**Fix.** A window that a client already holds has eight times both limits, at a refresh and at a resume. One that is past a limit at a resume all the same stays stale while the others are replayed. At the present it ends, or gets the reset `expired` if it fits again.
 
-**Cost.** Such a move can take eight times as long. A query that has grown past even that still ends, since nothing else would bound the work.
+**Cost.** A refresh or a resume can take eight times as long. A query that has grown past even that still ends, since nothing else would bound the work.
 
-**Test.** `engine`'s `TestAQueryThatHasOutgrownAStartCostsTheOthersNoStepAtAResume` and `TestAQueryThatHasOutgrownAStartOutlivesARefreshOfUnreadClaims`.
+**Test.** `engine`'s `TestAQueryThatHasOutgrownAResumeCostsTheOthersNoStep` and `TestAQueryThatHasOutgrownAStartOutlivesARefreshAndAResume`.

@@ -7,25 +7,25 @@ import (
 )
 
 // newOutgrown has a client with the notes as its first subscription, and as its second a count that could no longer start.
-func newOutgrown(t *testing.T) (*harness, *client) {
+func newOutgrown(t *testing.T, commits int) (*harness, *client) {
 	h := newNotes(t, time.Hour)
 	h.engine.windows.ExaminedRows = 1000
 	c := h.connect(ann(`"theme": 1`))
 	c.subscribe(myNotes)
 	c.subscribe(`SELECT count(*) > 0 FROM numbers WHERE md5(n::text || (auth.jwt() ->> 'sub')) <> ''`)
-	for i := range 10 {
+	for i := range commits {
 		h.commit(fmt.Sprintf(`INSERT INTO numbers SELECT generate_series(%d, %d)`, 100*i, 100*i+99))
 	}
 	c.want(2, "initial f", "update t")
 	return h, c
 }
 
-func TestAQueryThatHasOutgrownAStartCostsTheOthersNoStepAtAResume(t *testing.T) {
+func TestAQueryThatHasOutgrownAResumeCostsTheOthersNoStep(t *testing.T) {
 	for statement, want := range map[string]string{
 		`DELETE FROM numbers WHERE n = 0`: "54000",
 		`TRUNCATE numbers`:                "expired f",
 	} {
-		h, c := newOutgrown(t)
+		h, c := newOutgrown(t, 100)
 		c.disconnect()
 		h.commit(`INSERT INTO notes VALUES (2, 1)`)
 		h.commit(statement)
@@ -36,10 +36,12 @@ func TestAQueryThatHasOutgrownAStartCostsTheOthersNoStepAtAResume(t *testing.T) 
 	}
 }
 
-func TestAQueryThatHasOutgrownAStartOutlivesARefreshOfUnreadClaims(t *testing.T) {
-	h, c := newOutgrown(t)
+func TestAQueryThatHasOutgrownAStartOutlivesARefreshAndAResume(t *testing.T) {
+	h, c := newOutgrown(t, 10)
 	c.session.Reidentify(ann(`"theme": 2`))
 	c.subscribe(`SELECT 1`)
+	c.disconnect()
 	h.commit(`TRUNCATE numbers`)
+	c.resume()
 	c.want(2, "initial f", "update t", "update f")
 }

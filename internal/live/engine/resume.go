@@ -169,9 +169,11 @@ func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
 
 // reopen opens the window of a resumed subscription, unless it is parked, and checks it.
 func (r *runner) reopen(sub *subscription, resumed *delivery.Resumed) delivery.Reason {
+	r.pass.Carried = true
 	s, err := sub.session, r.acquire(sub)
+	r.pass.Carried = false
 	if sub.unknown = asUnknown(err); err != nil && sqlerr.From(err).Code == sqlerr.ProgramLimitExceeded {
-		// A live query can outgrow the limits on a start. That says nothing of what the client holds, so
+		// A live query can outgrow even these limits. That says nothing of what the client holds, so
 		// the others keep their steps, and this one is tried again at the present.
 		sub.unknown, sub.deferred = doubted(string(delivery.ReasonExpired)), true
 	} else if err != nil && sub.unknown == nil {

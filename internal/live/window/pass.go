@@ -38,7 +38,7 @@ type Pass struct {
 	// Live says that Open replaces a window that a client holds. That waits as a commit does, and is
 	// not refused for being new.
 	Live bool
-	// Carried says that the window is live on this node at this position, where it may have outgrown the limits on a start.
+	// Carried says that a client holds the window at this position, where it may have outgrown the limits on a start.
 	Carried bool
 
 	// ticket is own, or that of the Pass whose rival this is. onPause is the method paused.
