@@ -7,6 +7,7 @@ package parse
 
 import (
 	"errors"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"github.com/pganalyze/pg_query_go/v6/parser"
@@ -55,9 +56,34 @@ func Expression(sql string) (*pg.Node, error) {
 	return targets[0].GetResTarget().GetVal(), nil
 }
 
+// grammarCodes has the errors of PostgreSQL's parser that are not syntax errors, by the start of their messages.
+// The library leaves their codes out.
+var grammarCodes = map[string]sqlerr.Code{
+	"invalid byte sequence":    "22021",
+	"precision for type float": sqlerr.InvalidParameterValue,
+	"frame start":              "42P20",
+	"frame end":                "42P20",
+}
+
+func codeOf(e *parser.Error) sqlerr.Code {
+	for start, code := range grammarCodes {
+		if strings.HasPrefix(e.Message, start) {
+			return code
+		}
+	}
+	switch {
+	case e.Message == "invalid Unicode escape" && e.Funcname == "core_yylex":
+		return "22025"
+	case strings.HasSuffix(e.Message, "not yet implemented"):
+		return sqlerr.FeatureNotSupported
+	default:
+		return sqlerr.SyntaxError
+	}
+}
+
 func syntaxError(err error) error {
 	if e, ok := errors.AsType[*parser.Error](err); ok {
-		return sqlerr.New(sqlerr.SyntaxError, "%s", e.Message)
+		return sqlerr.New(codeOf(e), "%s", e.Message)
 	}
 	if _, ok := errors.AsType[*sqlerr.Error](err); ok {
 		return err

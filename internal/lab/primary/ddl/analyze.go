@@ -76,6 +76,11 @@ func describe(cat *catalog.Catalog, query string, params ...value.Type) ([]plan.
 	if err != nil {
 		return nil, err
 	}
+	for i, column := range q.Columns {
+		if column.Type.Base == value.BaseRecord { // A stored column has no table's name, which may change.
+			q.Columns[i].Type.Name = ""
+		}
+	}
 	return q.Columns, nil
 }
 

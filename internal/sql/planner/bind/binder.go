@@ -165,6 +165,7 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 	if b.root = node.GetSelectStmt(); b.root != nil {
 		q := s.query(b.root)
 		bound.Result, columns = &q.Query, q.columns
+		bound.Columns = []plan.ResultColumn{} // Nil is for a statement without rows.
 		q.Outputs, q.Disclosed = exprsOf(columns), b.disclosed
 	} else {
 		_, columns = s.write(node)

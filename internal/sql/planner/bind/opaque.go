@@ -2,6 +2,7 @@ package bind
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
@@ -30,6 +31,10 @@ func typesInside(operands ...operand) (types []value.Type) {
 
 // refuseOpaque fails if a result would depend on more than the text of its inputs.
 func (o operand) refuseOpaque(inputs []operand) {
+	isArray := o.typ.Structured && !o.typ.Composite && (o.typ.Nondeterministic || strings.Contains(o.typ.Name, "._"))
+	if o.typ.Array && isArray {
+		refuse("adding a dimension to a value of type %s", o.typ.Element())
+	}
 	isJSON := o.typ.Base == value.BaseJSON || o.typ.Base == value.BaseJSONB
 	for _, in := range inputs {
 		if in.typ.Base != value.BaseOpaque && in.typ.Base != value.BaseRecord {

@@ -31,3 +31,24 @@ GRANT SELECT ON other.things, named TO authenticated
 = md5:text, md5:text | 87dc26ce1d50d30da9bc2413ebfa710b, 2cbc1fe9e4a236c474d58939ae58ae88
 ? SELECT variance(n), stddev(n) FROM (VALUES (9223372036854775807), (-3037000500), (1)) v (n)
 = variance:numeric, stddev:numeric | 28356863919415333778336960113553959814, 5325116329190878228
+-- Not every error of the grammar is a syntax error.
+? SELECT e'\xff'
+= error 22021
+? SELECT e'\0'
+= error 22021
+? SELECT e'\u12'
+= error 22025
+? SELECT e'\ud800'
+= error 42601
+? SELECT U&'\12'
+= error 42601
+? SELECT 1::float(99)
+= error 22023
+? SELECT sum(1) OVER (ROWS UNBOUNDED FOLLOWING)
+= error 42P20
+? SELECT sum(1) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED PRECEDING)
+= error 42P20
+? SELECT sum(1) OVER (ROWS BETWEEN CURRENT ROW AND 1 PRECEDING)
+= error 42P20
+? SELECT 1 LIMIT 1, 2
+= error 42601

@@ -1,0 +1,13 @@
+-- A row may have no columns, or hold a whole row.
+CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
+=> INSERT 0 2
+SELECT FROM t
+=> SELECT 2 () ()
+CREATE VIEW whole AS SELECT x AS r FROM t x
+=> CREATE VIEW
+ALTER TABLE t RENAME TO u
+=> ALTER TABLE
+CREATE OR REPLACE VIEW whole AS SELECT x AS r FROM u x WHERE id = 1
+=> CREATE VIEW
+SELECT * FROM whole
+=> SELECT 1 ((1))
