@@ -27,8 +27,11 @@ import (
 var (
 	flipRounds     = flag.Int("flip-rounds", 24*len(guards), "the number of rounds, of all guards together, in TestAccessIsTakenAndGivenBackBesideWrites")
 	roundsPerFault = flag.Int("flip-rounds-per-fault", 8, "how many of those rounds have one failure among them")
-	allManaged     = flag.Bool("flip-managed", false, "set up Fanlight without a superuser for every guard")
-	onlyFault      = flag.String("flip-fault", "", "have only the failures whose names contain this")
+	// allManaged tries every guard with the weaker login of a managed service; what more that finds was not measured. It
+	// is off so that the test also covers a superuser's setup. Turn it on for long runs after a change to the fence. See
+	// journal/following-from-outside.md.
+	allManaged = flag.Bool("flip-managed", false, "set up Fanlight without a superuser for every guard")
+	onlyFault  = flag.String("flip-fault", "", "have only the failures whose names contain this")
 )
 
 // A round forbids a table, writes a secret to it, removes that and restores access, in one to four
