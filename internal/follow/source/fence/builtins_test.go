@@ -16,6 +16,9 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/resolve"
 )
 
+// This takes PostgreSQL's own built-ins as the expected ones, which saves writing them by hand; that gain was not
+// measured. It is off because the test then checks nothing. Turn it on for a new release of PostgreSQL, and read the
+// diff. See journal/bug-postgres-18.md.
 var record = flag.Bool("record", false, "rewrite builtins.txt for the release of PostgreSQL that the tests use")
 
 func TestEveryBuiltInIsListed(t *testing.T) {
