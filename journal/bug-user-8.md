@@ -6,8 +6,12 @@
 
 **Fix.** The format is 2. `Catalog.Upgrade` brings up what the stand-in stored, and any other catalog of format 1 is refused. A function that may have lost a domain is refused when it is called, until `CREATE OR REPLACE FUNCTION` makes it again.
 
-**What failed.** Both releases store a function without parameters in the same bytes, and nothing else in a directory shows its release. Doubting such a function only beside one that shows 4179e33 left a lone `tenant() RETURNS email` without its domain.
+**What failed.** Both releases store a function without parameters in the same bytes. Doubting them all refused `tenant() RETURNS text` from 5b3f869 beside any checked domain over `text`, and with it every policy and default that calls it. So such a function is doubted only if another function shows that 4179e33 wrote to the directory.
 
-**Cost.** A function of 5b3f869 without parameters is refused too, until it is made again, if a domain constrains the type that it returns. So is each policy and default that calls it. The domain's name was never stored, so no upgrade can tell the two apart.
+A second try found nothing else in a directory that shows its release, and doubted them all again. It was undone for the same reason.
 
-**Test.** `TestReleasedDirectoriesOpenWhole`, on directories that both releases wrote from `internal/lab/primary/testdata/released.sql`, and `catalog`'s `TestAnUpgradeRefusesOnlyFunctionsThatMayHaveLostADomain`.
+**Cost.** If none shows that, a function of 4179e33 without parameters that returns a domain goes on ignoring it until it is made again. The domain's name was never stored, so no upgrade can find it.
+
+**Test.** `TestReleasedDirectoriesOpenWhole`, on directories that both releases wrote from `internal/lab/primary/testdata/released.sql`, and `catalog`'s `TestAnUpgradeDoubtsOnlyWhatTheFirstReleaseMayHaveWritten`.
+
+**Open.** That function. `catalog`'s `TestAnUpgradeKeepsTheDomainOfAFunctionWithoutParameters` is expected to fail.

@@ -18,11 +18,13 @@ func (c *Catalog) Upgrade() {
 		t.Key = distinct(t.Key)
 		markOrigins(t)
 	}
+	// A function without parameters does not show its release, so it is doubted only beside one that does.
+	doubted := slices.ContainsFunc(c.Functions, func(f *Function) bool { return len(f.Args)+len(f.Columns) > 0 && mayLackDomains(f) })
 	for _, f := range c.Functions {
 		if path, ok := f.Settings["search_path"]; ok {
 			f.Settings["search_path"] = quoteCapitals(path)
 		}
-		if mayLackDomains(f) {
+		if doubted && mayLackDomains(f) {
 			doubtSignature(f, c.Domains)
 		}
 	}

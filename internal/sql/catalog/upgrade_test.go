@@ -8,27 +8,25 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// Both releases of format 1 store tenant() RETURNS text alike, and so does 4179e33 if it returns a domain over text.
-func TestAnUpgradeRefusesOnlyFunctionsThatMayHaveLostADomain(t *testing.T) {
+// A function without parameters is stored alike by both releases of format 1, so the others tell which one wrote it.
+func TestAnUpgradeDoubtsOnlyWhatTheFirstReleaseMayHaveWritten(t *testing.T) {
 	text, integer := value.Of(value.BaseText), value.Of(value.BaseInt4)
-	email, plain := &Domain{Name: "email", Type: text, NotNull: true}, &Domain{Name: "label", Type: text}
 	for name, c := range map[string]struct {
-		function Function
-		domain   *Domain
-		refused  bool
+		others  []*Function
+		refused bool
 	}{
-		"without parameters":           {Function{Result: text}, email, true},
-		"with a parameter, of 4179e33": {Function{Args: []Argument{{Type: text}}, Result: integer}, email, true},
-		"with a parameter, of 5b3f869": {Function{Args: []Argument{{Type: text, Position: 1}}, Result: text}, email, false},
-		"with a stored domain":         {Function{Result: text, ResultDomain: "public.email"}, email, false},
-		"of another type":              {Function{Result: integer}, email, false},
-		"beside a bare domain":         {Function{Result: text}, plain, false},
-		"that returns a table's rows":  {Function{ResultRow: "public.t", Columns: []Argument{{Type: text}}, Result: value.Of(value.BaseRecord)}, email, false},
+		"alone":                        {nil, false},
+		"beside a function of 5b3f869": {[]*Function{{Args: []Argument{{Type: integer, Position: 1}}, Result: integer}}, false},
+		"beside a function of 4179e33": {[]*Function{{Args: []Argument{{Type: integer}}, Result: integer}}, true},
+		"beside one that returns a table's rows": {
+			[]*Function{{ResultRow: "public.t", Columns: []Argument{{Type: integer}}, Result: value.Of(value.BaseRecord)}}, false,
+		},
 	} {
-		stored := Catalog{Version: 1, Functions: []*Function{&c.function}, Domains: []*Domain{c.domain}}
+		tenant := &Function{Result: text}
+		stored := Catalog{Version: 1, Functions: append(c.others, tenant), Domains: []*Domain{{Name: "email", Type: text, NotNull: true}}}
 		stored.StandIn.LastID = 1
-		if stored.Upgrade(); (c.function.Unsupported != "") != c.refused {
-			t.Errorf("a function %s: the reason to refuse it is %q", name, c.function.Unsupported)
+		if stored.Upgrade(); (tenant.Unsupported != "") != c.refused {
+			t.Errorf("%s: the reason to refuse it is %q", name, tenant.Unsupported)
 		}
 	}
 }

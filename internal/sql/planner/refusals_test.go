@@ -92,12 +92,14 @@ func TestRecursionIsNamed(t *testing.T) {
 	}
 }
 
-// PostgreSQL answers or denies these by how it rewrites them.
-func TestADenialThatLiteralsMayDropIsRefused(t *testing.T) {
-	cat := sample(t, "CREATE TABLE vault (id int)")
-	for _, condition := range []string{"false AND id IN (SELECT id FROM vault)", "1 BETWEEN 2 AND (SELECT id FROM vault)", "1 IN (1, id + (SELECT id FROM vault))"} {
-		if code := failureOf(cat, "SELECT id FROM orgs WHERE "+condition); code != sqlerr.FeatureNotSupported {
-			t.Errorf("%s gives %q", condition, code)
+// Each of these once ran or answered for want of a privilege that was forgiven.
+func TestALiteralNullForgivesNoPrivilege(t *testing.T) {
+	cat := sample(t, "CREATE TABLE vault (n int)",
+		"CREATE FUNCTION too_high(level int, clearance int) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT level > coalesce(clearance, 0)'",
+		"REVOKE EXECUTE ON FUNCTION too_high FROM PUBLIC")
+	for _, sql := range []string{"SELECT generate_series(1, (SELECT n FROM vault)) + NULL", "SELECT id FROM orgs WHERE too_high(id, NULL) IS NOT TRUE"} {
+		if code := failureOf(cat, sql); code != sqlerr.InsufficientPrivilege {
+			t.Errorf("%s gives %q", sql, code)
 		}
 	}
 }

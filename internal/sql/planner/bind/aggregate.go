@@ -24,8 +24,6 @@ type calls struct {
 	named       windowDefs
 	// order is that in which the rows come, if it is known.
 	order []logical.Sort
-	// denial is that of the whole query.
-	denial *denial
 }
 
 func (s *scope) newAggregate(name string, args []operand) (logical.Aggregate, operand) {

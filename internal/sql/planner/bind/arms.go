@@ -41,40 +41,14 @@ func (a *arms) stopAt(condition expr) {
 	a.late = a.scope.late
 }
 
-// holds reports whether PostgreSQL finds a condition true as it plans.
-func (a *arms) holds(condition expr) bool {
-	v, known := logical.Constant(a.scope.settled(condition))
-	return known && v == value.True
-}
-
-// stopped reports whether literals have ruled out all further arms.
-func (a *arms) stopped() bool {
-	return slices.ContainsFunc(a.stops, func(s stop) bool { return a.holds(s.condition) })
-}
-
-// reach binds a value that is not computed after a stop, or if a condition holds. It then needs no privileges.
-func (a *arms) reach(unless expr, bind func() operand) (o operand) {
-	drop, err := a.scope.droppable(func() { o = bind() })
-	if err != nil && (a.stopped() || a.holds(unless)) {
-		drop()
-		return o.as(logical.Null)
-	}
-	a.scope.denial.add(err)
-	return o
-}
-
 // when binds the result of an arm of CASE.
-func (a *arms) when(condition expr, bind func() operand) operand {
-	mayBeKnown, from, fails := a.late == a.scope.late, len(a.scope.constants), logical.False
-	if mayBeKnown {
-		fails = logical.Not(&plan.Coalesce{Terms: []expr{condition, logical.False}})
-	}
-	o := a.reach(fails, bind)
+func (a *arms) when(condition expr, bind func()) {
+	mayBeKnown, from := a.late == a.scope.late, len(a.scope.constants)
+	bind()
 	if a.late = a.scope.late; mayBeKnown {
-		a.skip(stop{from, fails})
+		a.skip(stop{from, logical.Not(&plan.Coalesce{Terms: []expr{condition, logical.False}})})
 		a.stopAt(condition)
 	}
-	return o
 }
 
 func (a *arms) end() {
@@ -103,6 +77,8 @@ func (f *folding) settled(e expr) expr {
 	has := func(want value.Value) bool {
 		return slices.ContainsFunc(operands, func(e expr) bool { v, ok := logical.Constant(e); return ok && v == want })
 	}
+	c, isCall := e.(*plan.Call)
+	_, isCompare := e.(*plan.Compare)
 	_, isAnd := e.(*plan.And)
 	_, isOr := e.(*plan.Or)
 	switch {
@@ -110,7 +86,7 @@ func (f *folding) settled(e expr) expr {
 		return logical.False
 	case isOr && has(value.True):
 		return logical.True
-	case isStrict(e) && has(value.Null):
+	case (isCompare || isCall && c.Func.Strict) && has(value.Null):
 		return logical.Null
 	case len(operands) > 0 && !slices.ContainsFunc(operands, func(e expr) bool { _, ok := logical.Constant(e); return !ok }):
 		if v, err := f.fold(e); err == nil {

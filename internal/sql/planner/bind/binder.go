@@ -97,8 +97,6 @@ type Binder struct {
 	denial *denial
 	// pruned has the subqueries whose unread columns PostgreSQL drops.
 	pruned map[*pg.SelectStmt]bool
-	// merged has the sides of a UNION ALL that it merges into the query around them.
-	merged map[*pg.SelectStmt]bool
 	// risks has the Vars whose values may fail to be computed.
 	risks    map[*logical.Var]risk
 	policies []plan.TablePolicy
@@ -125,7 +123,7 @@ type Binder struct {
 func New(cat *catalog.Catalog, options Options, mode Mode, budget *logical.Budget) *Binder {
 	b := &Binder{
 		catalog: cat, options: options, mode: mode, budget: budget,
-		denial: &denial{}, pruned: map[*pg.SelectStmt]bool{}, merged: map[*pg.SelectStmt]bool{}, risks: map[*logical.Var]risk{},
+		denial: &denial{}, pruned: map[*pg.SelectStmt]bool{}, risks: map[*logical.Var]risk{},
 		authorities: map[string]*catalog.Authority{}, parsed: map[string]*pg.Node{},
 		paramDomains: map[int]string{}, database: newDatabase(cat), functions: map[resolve.Name][]*callee{}, operators: map[operatorUse]*choice{},
 	}

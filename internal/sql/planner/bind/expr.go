@@ -46,7 +46,7 @@ func (s *scope) byKind(node *pg.Node) operand {
 		return s.withoutSets("COALESCE", func() operand {
 			arms := s.newArms()
 			terms, common := s.unify(logical.Each(n.CoalesceExpr.GetArgs(), func(n *pg.Node) operand {
-				o := arms.reach(logical.False, func() operand { return s.expr(n) })
+				o := s.expr(n)
 				arms.stopAt(logical.NotNull(o.expr))
 				return o
 			}))
@@ -135,7 +135,17 @@ func (b *Binder) onceEach(operands []operand, build func([]operand) operand) ope
 
 func (s *scope) logic(e *pg.BoolExpr) operand {
 	word := strings.TrimSuffix(e.GetBoolop().String(), "_EXPR")
-	terms := s.knownFirst(s.terms(e, word))
+	arms := s.newArms()
+	terms := s.knownFirst(logical.Each(e.GetArgs(), func(n *pg.Node) operand {
+		before := s.varying
+		term := boolean(s.condition(n, word))
+		if s.varying == before {
+			term.known = term.expr
+		}
+		arms.stopAt(decisive(e.GetBoolop() == pg.BoolExprType_OR_EXPR, term.expr))
+		return term
+	}))
+	arms.end()
 	switch e.GetBoolop() {
 	case pg.BoolExprType_AND_EXPR:
 		return boolean(logical.And(terms...))
@@ -145,39 +155,6 @@ func (s *scope) logic(e *pg.BoolExpr) operand {
 		s.reuse(1, terms...)
 		return boolean(logical.Not(terms[0]))
 	}
-}
-
-// terms binds those of AND, OR or NOT. Beside a literal that decides, the others need no privileges.
-func (s *scope) terms(e *pg.BoolExpr, word string) []operand {
-	arms, or := s.newArms(), e.GetBoolop() == pg.BoolExprType_OR_EXPR
-	terms := make([]operand, len(e.GetArgs()))
-	var denied denial
-	var drops []func()
-	for i, n := range e.GetArgs() {
-		before := s.varying
-		drop, err := s.droppable(func() { terms[i] = boolean(s.condition(n, word)) })
-		if s.varying == before {
-			terms[i].known = terms[i].expr
-		}
-		if err == nil {
-			arms.stopAt(decisive(or, terms[i].expr))
-			continue
-		}
-		denied.add(err)
-		arms.late, drops = s.late, append(drops, drop, func() { terms[i] = boolean(logical.Null) })
-	}
-	arms.end()
-	switch {
-	case denied.err == nil || !arms.stopped():
-		s.denial.add(denied.err)
-	case !or && holds[*pg.SubLink](e): // PostgreSQL may make a join of it before it looks at constants.
-		s.denial.add(sqlerr.Unsupported("a subquery beside AND false, where a privilege is missing,"))
-	default:
-		for _, drop := range drops {
-			drop()
-		}
-	}
-	return terms
 }
 
 func (s *scope) nullTest(test *pg.NullTest) operand {
@@ -227,12 +204,12 @@ func (s *scope) branches(e *pg.CaseExpr, test func(*pg.Node) expr) operand {
 	results := []operand{{expr: logical.Null, typ: unknownType}}
 	arms := s.newArms()
 	for _, when := range e.GetArgs() {
-		condition := logical.Truth(arms.reach(logical.False, func() operand { return boolean(test(when.GetCaseWhen().GetExpr())) }).expr)
+		condition := logical.Truth(test(when.GetCaseWhen().GetExpr()))
 		bound.Conditions = append(bound.Conditions, condition)
-		results = append(results, arms.when(condition, func() operand { return s.expr(when.GetCaseWhen().GetResult()) }))
+		arms.when(condition, func() { results = append(results, s.expr(when.GetCaseWhen().GetResult())) })
 	}
 	if e.GetDefresult() != nil {
-		results[0] = arms.reach(logical.False, func() operand { return s.expr(e.GetDefresult()) })
+		results[0] = s.expr(e.GetDefresult())
 	}
 	arms.end()
 	exprs, common := s.unify(results)

@@ -29,8 +29,6 @@ type folding struct {
 	varying
 	// dropped is the call that a NULL argument has just made a constant.
 	dropped expr
-	// strictCall is the last call of one of the application's strict functions.
-	strictCall expr
 	// paramChecks are those that PostgreSQL makes as it reads the parameters.
 	paramChecks []expr
 	env         plan.Env
@@ -53,7 +51,7 @@ const (
 // folded binds an expression, and lists it if it is a constant.
 func (s *scope) folded(node *pg.Node) operand {
 	first, before := len(s.constants), s.varying
-	o := s.computed(s.unlessDecided(node))
+	o := s.computed(s.byKind(node))
 	_, isVar := o.expr.(*logical.Var)
 	switch isName := node.GetColumnRef() != nil || node.GetParamRef() != nil && s.routine != nil; {
 	case o.expr == s.dropped:
@@ -156,20 +154,15 @@ func (f *folding) convertedAhead(o operand, convert func(operand) operand) opera
 // unlessNull is o, the result of a built-in callee. If that is strict and an argument is the constant NULL,
 // PostgreSQL computes no other.
 func (b *Binder) unlessNull(o operand, args []operand) operand {
-	if !isStrict(o.expr) || !b.dropsArguments(args) {
+	_, compares := o.expr.(*plan.Compare)
+	c, calls := o.expr.(*plan.Call)
+	if !compares && (!calls || !c.Func.Strict) || !b.dropsArguments(args) {
 		return o
 	}
 	// The call stays in the tree, where GROUP BY checks its columns.
 	o.expr = logical.If(logical.True, logical.Null, o.expr)
 	b.dropped = o.expr
 	return o
-}
-
-// isStrict reports whether e is NULL if one of its operands is.
-func isStrict(e expr) bool {
-	_, compares := e.(*plan.Compare)
-	c, calls := e.(*plan.Call)
-	return compares || calls && c.Func.Strict
 }
 
 // dropsArguments reports whether one argument is the constant NULL, and another may fail.

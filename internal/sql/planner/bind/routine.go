@@ -87,15 +87,11 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 		refuseIf(slices.ContainsFunc(args, func(o operand) bool { return s.reuse(1, o.expr).Volatile }), "a volatile argument of "+object)
 		return inside(s.Binder, object, func() *query { return s.setResult(f, args, guards(args)) }), operand{}
 	}
-	o := s.sharingLarge(f, args, func(args []operand) operand {
+	return nil, s.sharingLarge(f, args, func(args []operand) operand {
 		return s.onceEach(args, func(args []operand) operand {
 			return inside(s.Binder, object, func() operand { return s.scalarResult(f, args, guards(args)) })
 		})
 	})
-	if s.strictCall = nil; f.Strict && !f.Variadic {
-		s.strictCall = o.expr
-	}
-	return nil, o
 }
 
 // forDefiner has an argument computed ahead if it is an expression of the time that a user may have written.

@@ -276,10 +276,8 @@ func (s *scope) bareName(name string) operand {
 	return s.wholeRow(e)
 }
 
-func (s *scope) star(ref *pg.ColumnRef) []*column { return s.useAll(s.starred(ref)) }
-
-// starred lists the columns that * or name.* stands for.
-func (s *scope) starred(ref *pg.ColumnRef) []*column {
+// star lists the columns that * or name.* stands for.
+func (s *scope) star(ref *pg.ColumnRef) []*column {
 	columns := s.columns
 	qualifier := names(ref.GetFields()[:len(ref.GetFields())-1])
 	switch row := s.routine.variable(qualifier); {
@@ -291,12 +289,12 @@ func (s *scope) starred(ref *pg.ColumnRef) []*column {
 	case len(s.entries) == 0:
 		fail(sqlerr.SyntaxError, "SELECT * with no tables specified is not valid")
 	}
-	return columns
+	return s.useAll(columns)
 }
 
-func (b *Binder) used(c *column) *column { return &column{name: c.name, operand: b.use(c)} }
-
-func (b *Binder) useAll(columns []*column) []*column { return logical.Each(columns, b.used) }
+func (b *Binder) useAll(columns []*column) []*column {
+	return logical.Each(columns, func(c *column) *column { return &column{name: c.name, operand: b.use(c)} })
+}
 
 func (s *scope) wholeRow(e *entry) operand {
 	if e.scalar {

@@ -26,8 +26,6 @@ type query struct {
 	present expr
 	// ordinality numbers the rows of a function.
 	ordinality expr
-	// plain is set if it has no aggregate, window function or set-returning function.
-	plain bool
 }
 
 // query binds a SELECT whose columns of unknown type become text.
@@ -54,11 +52,11 @@ func (s *scope) untypedQuery(stmt *pg.SelectStmt) *query {
 		sel.entries = []*entry{{name: "*VALUES*", columns: sel.columns}}
 	default:
 		from := outer.from(stmt.GetFromClause(), namespace{})
-		sel.rel, sel.namespace, sel.calls = from.rel, from.namespace, &calls{denial: s.denial, order: from.order, definitions: stmt.GetWindowClause()}
+		sel.rel, sel.namespace, sel.calls = from.rel, from.namespace, &calls{order: from.order, definitions: stmt.GetWindowClause()}
 		if len(stmt.GetGroupClause()) > 0 {
 			sel.prepareGroups()
 		}
-		sel.targets = sel.targetList(stmt.GetTargetList(), stmt)
+		sel.targets = sel.targetList(stmt.GetTargetList(), s.pruned[stmt])
 	}
 	return sel.finish()
 }
@@ -79,23 +77,18 @@ func (s *selection) over(q *query) {
 	s.targets = logical.Each(q.columns, func(c *column) *column { return new(*c) })
 }
 
-func (s *scope) targetList(list []*pg.Node, of *pg.SelectStmt) []*column {
+func (s *scope) targetList(list []*pg.Node, pruned bool) []*column {
 	var targets []*column
+	item := s.item
+	if pruned {
+		item = s.prunableItem
+	}
 	for _, node := range list {
-		add := func(bind func() *column) {
-			if s.mayDrop(of, node) {
-				targets = append(targets, s.prunableColumn(bind))
-			} else {
-				targets = append(targets, bind())
-			}
-		}
 		target := node.GetResTarget()
 		if ref := target.GetVal().GetColumnRef(); isStar(ref) {
-			for _, c := range s.starred(ref) {
-				add(func() *column { return s.used(c) })
-			}
+			targets = append(targets, s.star(ref)...)
 		} else {
-			add(func() *column { return s.item(target.GetVal(), targetName(target)) })
+			targets = append(targets, item(target.GetVal(), targetName(target)))
 		}
 		if len(targets) > maxColumns {
 			fail("54011", "target lists can have at most %d entries", maxColumns)
@@ -177,7 +170,7 @@ func (s *selection) finish() *query {
 		inherited = nil
 	}
 
-	q := &query{columns: s.targets[:s.visible], plain: len(s.calls.aggregates)+len(s.calls.windows)+s.setCalls == 0}
+	q := &query{columns: s.targets[:s.visible]}
 	if q.Rel, q.Order, q.Sorted = s.rel, s.order(items), len(items); len(items) == 0 {
 		q.Order = inherited
 	}

@@ -47,12 +47,10 @@ func (s *scope) subquery(link *pg.SubLink) *query {
 	if s.reentered {
 		fail(invalidRecursion, "infinite recursion detected in policy for relation %q", s.expanding[len(s.expanding)-1].Name)
 	}
-	stmt := link.GetSubselect().GetSelectStmt()
-	if link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK {
-		return s.forExists(stmt)
+	q := s.query(link.GetSubselect().GetSelectStmt())
+	if link.GetSubLinkType() != pg.SubLinkType_EXISTS_SUBLINK {
+		s.computeAll(q.columns)
 	}
-	q := s.query(stmt)
-	s.computeAll(q.columns)
 	return q
 }
 
