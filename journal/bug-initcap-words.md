@@ -7,7 +7,9 @@ With each character between two letters, 13,533 answers differed under ICU 78, 4
 
 **Cause.** Letters were those of Go's Unicode 15, and only a part of Unicode's rules for words was there. Releases of ICU also change those rules: a colon ends a word from 72 to 77, and `@` is a letter in 72.
 
-**Fix.** Each character is first replaced by one that has its part in the library's version of Unicode, from a table of ages. The release of ICU brings its own rules.
+**Fix.** Each character is first replaced by one that has its part in the library's version of Unicode, from a table of ages. The release of ICU brings its own rules, and under `PG_UNICODE_FAST` a word is a run of letters and digits.
+
+A final sigma was also missed beside a letter that Go lacks, and at some places of a long text, which package `cases` converts in pieces. `TestAFinalSigmaIsFoundAtAnyPlace` covers the latter.
 
 **Cost.** Two binary searches for each character beyond ASCII. Not measured.
 

@@ -56,13 +56,8 @@ func (u Unicode) Convert(to int, s string, convert func(string) string) string {
 	if u == 0 {
 		return convert(s)
 	}
-	if u > goUnicode { // Go's tables leave the newer letters as they are.
-		return strings.Map(func(r rune) rune {
-			if own, differs := u.OwnCase(to, r); differs {
-				return own
-			}
-			return r
-		}, convert(s))
+	if u > goUnicode {
+		return u.convertNewer(to, s, convert)
 	}
 	var out strings.Builder
 	start := 0
@@ -73,4 +68,25 @@ func (u Unicode) Convert(to int, s string, convert func(string) string) string {
 		}
 	}
 	return out.String() + convert(s[start:])
+}
+
+// convertNewer has a letter that no conversion changes stand in for each one that Go lacks. That it has
+// a case decides whether a sigma beside it is final.
+func (u Unicode) convertNewer(to int, s string, convert func(string) string) string {
+	const standIn = 'ĸ'
+	var held []rune
+	converted := convert(strings.Map(func(r rune) rune {
+		own, differs := u.OwnCase(to, r)
+		if _, otherWay := u.OwnCase(unicode.UpperCase+unicode.LowerCase-to, r); !differs && !otherWay && r != standIn {
+			return r
+		}
+		held = append(held, own)
+		return standIn
+	}, s))
+	return strings.Map(func(r rune) rune {
+		if r == standIn {
+			r, held = held[0], held[1:]
+		}
+		return r
+	}, converted)
 }

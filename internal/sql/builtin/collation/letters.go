@@ -66,7 +66,7 @@ func languageOf(locale string) string {
 // Lower puts text in lower case.
 func (l Letters) Lower(s string) string {
 	if l.rules() == Full && !IsASCII(s) {
-		return l.unicode().Convert(unicode.LowerCase, s, cases.Lower(language.Und).String)
+		return l.unicode().Convert(unicode.LowerCase, s, value.FullLower)
 	}
 	return l.convert(s, unicode.LowerCase)
 }

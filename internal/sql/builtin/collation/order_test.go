@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -189,6 +190,9 @@ func libraries(t *testing.T) (*pgx.Conn, map[string]catalog.Collation) {
 	if cat.Release >= 17 {
 		collations["pg_c_utf8"] = Versioned(catalog.Collation{Provider: "builtin", Locale: "C.UTF-8"}, &cat)
 	}
+	if cat.Release >= 18 {
+		collations["pg_unicode_fast"] = Versioned(catalog.Collation{Provider: "builtin", Locale: "PG_UNICODE_FAST"}, &cat)
+	}
 	if cat.ICU != "" {
 		collations["und-x-icu"] = Versioned(catalog.Collation{Provider: "icu", Locale: "und"}, &cat)
 	}
@@ -199,7 +203,7 @@ func TestCasesMatchPostgres(t *testing.T) {
 	conn, collations := libraries(t)
 	for name, c := range collations {
 		var all, lower, upper string
-		if err := conn.QueryRow(t.Context(), `SELECT s, lower(s), upper(s) FROM (SELECT string_agg(chr(i), ' ') COLLATE "`+name+`"
+		if err := conn.QueryRow(t.Context(), `SELECT s, lower(s), upper(s) FROM (SELECT string_agg(chr(i), ' ') || U&' \A7CB\03A3 \A7CD\03A3\A7CC' COLLATE "`+name+`"
 			FROM generate_series(33, 130000) i WHERE i NOT BETWEEN 55296 AND 57343) x (s)`).Scan(&all, &lower, &upper); err != nil {
 			t.Fatal(err)
 		}
@@ -270,6 +274,14 @@ func TestAnotherCLibraryIsRefused(t *testing.T) {
 		}
 		if err := CheckLibrary(catalog.Collation{Provider: "libc", Locale: "C.UTF-8"}, glibc); err != nil {
 			t.Errorf("with glibc %q, the order of bytes gives %v", glibc, err)
+		}
+	}
+}
+
+func TestAFinalSigmaIsFoundAtAnyPlace(t *testing.T) {
+	for n := range 600 {
+		if before := strings.Repeat(" ", n); Full.Lower(before+"ΟΣ ΟΣΟ") != before+"ος οσο" {
+			t.Fatalf("after %d bytes, got %q", n, Full.Lower(before + "ΟΣ ΟΣΟ")[n:])
 		}
 	}
 }

@@ -8,15 +8,12 @@ import (
 	"golang.org/x/text/language"
 )
 
-// fullTitle is ICU's title case. Package cases finds other words: it would write "2Nd".
+// fullTitle is the title case of ICU and PG_UNICODE_FAST. Package cases finds other words: it would write "2Nd".
 func (l Letters) fullTitle(s string) string {
 	var out strings.Builder
 	title := cases.Title(language.Und)
 	for text, alike := []rune(s), []rune(strings.Map(l.alike, s)); len(text) > 0; {
-		start, end := 0, wordLength(alike)
-		for start < end && (!takesTitleCase(alike[start]) || text[start] == '@') {
-			start++
-		}
+		start, end := l.firstWord(text, alike)
 		// The first character stays in view, since a final sigma depends on what precedes it.
 		first := string(text[start:min(start+1, end)])
 		out.WriteString(string(text[:start]))
@@ -25,6 +22,21 @@ func (l Letters) fullTitle(s string) string {
 		text, alike = text[end:], alike[end:]
 	}
 	return out.String()
+}
+
+// firstWord gives where the first word ends, and which of its characters takes title case.
+func (l Letters) firstWord(text, alike []rune) (start, end int) {
+	if strings.Contains(string(l), plainWords) {
+		for end < len(text) && l.isAlphanumeric(text[end]) == l.isAlphanumeric(text[0]) {
+			end++
+		}
+		return 0, end
+	}
+	end = wordLength(alike)
+	for start < end && (!takesTitleCase(alike[start]) || text[start] == '@') {
+		start++
+	}
+	return start, end
 }
 
 // takesTitleCase matches the characters that count as a word's first.

@@ -66,13 +66,13 @@ func (l Letters) under(u value.Unicode) Letters {
 	return l + Letters(fmt.Sprint(u))
 }
 
-// These mark how a release of ICU finds words.
-const colonEndsWords, atIsLetter = ":", "@"
+// These mark how a library finds words. Under plainWords, a word is a run of letters and digits.
+const colonEndsWords, atIsLetter, plainWords = ":", "@", "_"
 
-// wordMarks gives those of an ICU collation. Swedish and Finnish have words with a colon.
+// wordMarks gives those of a collation with the Full rules. Swedish and Finnish have words with a colon.
 func wordMarks(c catalog.Collation) Letters {
 	if c.Provider != "icu" {
-		return ""
+		return plainWords
 	}
 	marks := icuReleaseOf(c.Version).words
 	if language := languageOf(c.Locale); language == "sv" || language == "fi" {
@@ -85,7 +85,7 @@ const digits = "0123456789"
 
 // rules is l without the marks and the version of Unicode that may follow.
 func (l Letters) rules() Letters {
-	return Letters(strings.TrimRight(string(l), digits+colonEndsWords+atIsLetter))
+	return Letters(strings.TrimRight(string(l), digits+colonEndsWords+atIsLetter+plainWords))
 }
 
 func (l Letters) unicode() value.Unicode {
