@@ -8,10 +8,11 @@
 
 **Cost.** None. An unread column of a `UNION ALL`, an unread aggregate and an operand beside `OR true` still need their privileges, where PostgreSQL may drop them.
 
-**What failed.** Forgiving the denial of those too, of `CASE` and `COALESCE` arms, and of a strict call with a literal NULL matched PostgreSQL on about 90 queries. A tester (a model) then found two leaks, and it was undone:
+**What failed.** Forgiving the denial of those too, of `CASE` and `COALESCE` arms, and of a strict call with a literal NULL matched PostgreSQL on about 90 queries. A tester (a model) then found three leaks, and it was undone:
 
 - `generate_series(1, (SELECT n FROM vault)) + NULL` read any table. The dropped operand had already put its set function into the query.
 - `too_high(level, NULL)` became NULL without `EXECUTE`, so a policy showed a hidden row. Strictness was read from the expanded body, and not from the function.
+- `api_key()::int + NULL` quoted a revoked function's value in its error, since the dropped operand stayed among the query's constants.
 
 Binding a part has effects outside its expression, and undoing them one by one is not safe. A fix must decide what is dropped before it binds.
 

@@ -96,8 +96,11 @@ func TestRecursionIsNamed(t *testing.T) {
 func TestALiteralNullForgivesNoPrivilege(t *testing.T) {
 	cat := sample(t, "CREATE TABLE vault (n int)",
 		"CREATE FUNCTION too_high(level int, clearance int) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT level > coalesce(clearance, 0)'",
-		"REVOKE EXECUTE ON FUNCTION too_high FROM PUBLIC")
-	for _, sql := range []string{"SELECT generate_series(1, (SELECT n FROM vault)) + NULL", "SELECT id FROM orgs WHERE too_high(id, NULL) IS NOT TRUE"} {
+		"CREATE FUNCTION api_key() RETURNS text LANGUAGE sql IMMUTABLE AS $$ SELECT 'hunter2' $$",
+		"REVOKE EXECUTE ON FUNCTION too_high, api_key FROM PUBLIC")
+	for _, sql := range []string{
+		"SELECT generate_series(1, (SELECT n FROM vault)) + NULL", "SELECT id FROM orgs WHERE too_high(id, NULL) IS NOT TRUE", "SELECT api_key()::int + NULL",
+	} {
 		if code := failureOf(cat, sql); code != sqlerr.InsufficientPrivilege {
 			t.Errorf("%s gives %q", sql, code)
 		}
