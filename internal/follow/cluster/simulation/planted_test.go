@@ -37,9 +37,9 @@ var bugs = []struct{ name, file, right, wrong string }{
 		"case ep.log.Head().Position < from.Position:\n\t\treason = delivery.ReasonExpired\n\tcase false:"},
 	{"takes a slow node for a restored primary", "../../../live/engine/resume.go", " || !ep.config.FreshAsOf(ep.history, sc.at.Position).After(arrived)", ""},
 	{"resumes whatever the client holds", "../../../live/engine/resume.go", "if !resumed.Holds(&result) {", "if false && !resumed.Holds(&result) {"},
-	{"resumes past the history", "../../../live/engine/resume.go", " || r.scope.epoch.outlived(mark.Position)", ""},
+	{"resumes past the history", "../../../live/engine/resume.go", "r.scope.epoch.outlived(from.Position) || ", ""},
 	{"expires a resume too soon", "../../../live/engine/resume.go", "ep.config.Retain.Microseconds()", "ep.config.Retain.Microseconds()/2"},
-	{"rewinds under today's policy", "../../../live/engine/resume.go", "\tr.scope.at = mark\n", "\tmark.Catalog = r.scope.epoch.log.Head().Catalog\n\tr.scope.at = mark\n"},
+	{"rewinds under today's policy", "../../../live/engine/resume.go", "\tmark.Position = from.Position\n", "\tmark.Position, mark.Catalog = from.Position, r.scope.epoch.log.Head().Catalog\n"},
 	{"skips the first commit of a replay", "../../../live/engine/resume.go", "\tsc.admit(s)\n", "\tsc.admit(s)\n\tsc.at.Position = min(sc.at.Position+8, ep.log.Head().Position)\n"},
 	{"forgets what a merging client holds", "../../../live/engine/resume.go", "sub.sent = sub.view.snapshot()", "sub.sent = new(snapshot)"},
 	{"replays with today's rows", "../../../live/engine/runner.go", "r.readAt(match.MarkOf(c))", "r.readAt(sc.epoch.log.Head())"},
@@ -53,12 +53,12 @@ var bugs = []struct{ name, file, right, wrong string }{
 var finding = regexp.MustCompile(`seed \d+: .*`)
 
 func TestPlantedBugs(t *testing.T) {
-	if !*planted {
-		t.Skip("run with -planted")
-	}
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := plant(t, bug.file, bug.right, bug.wrong)
+			if !*planted {
+				t.Skip("the line is still there; run with -planted to plant the bug")
+			}
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-failfast", "-overlay", overlay, ".", "-run", "TestSeeds", "-seeds", "10000").CombinedOutput()
 			if !finding.Match(output) {
 				t.Fatalf("not found:\n%s", output)
