@@ -80,7 +80,7 @@ func (c *connection) signIn(ctx context.Context) error {
 		return err
 	}
 	c.mu.Lock()
-	c.takeUpTokens(1)
+	c.acceptTokens(1)
 	c.mu.Unlock()
 	options := delivery.Options{Merge: hello.Merge, Congested: c.gateway.congested}
 	if hello.History != 0 {

@@ -46,7 +46,16 @@ func (c *connection) checkToken(ctx context.Context, token string, resumes bool)
 	return grant.Identity, nil
 }
 
-// takeUpTokens accepts the oldest tokens that wait, after any steps that are queued. It needs mu.
+// acceptTokens is takeUpTokens, and sends the accepts at once unless steps are queued before them. It needs mu.
+func (c *connection) acceptTokens(count int) {
+	idle := c.queued == nil
+	if c.takeUpTokens(count); idle && !c.ended {
+		c.send(*c.queued, nil)
+		c.releaseQueued()
+	}
+}
+
+// takeUpTokens queues accepts for the oldest tokens that wait. It needs mu.
 func (c *connection) takeUpTokens(count int) {
 	if c.queued != nil {
 		c.checkStepsExpiry()
@@ -54,7 +63,6 @@ func (c *connection) takeUpTokens(count int) {
 	if c.ended {
 		return
 	}
-	idle := c.queued == nil
 	batch := c.queue()
 	for _, next := range c.refreshes[:count] {
 		var lifetime time.Duration
@@ -65,10 +73,6 @@ func (c *connection) takeUpTokens(count int) {
 	}
 	if c.refreshes = c.refreshes[count:]; len(c.refreshes) == 0 {
 		c.refreshes = nil
-	}
-	if idle {
-		c.send(*batch, nil)
-		c.releaseQueued()
 	}
 }
 

@@ -39,6 +39,30 @@ func TestARefreshIsAcceptedAfterTheLastStepOfTheFormerToken(t *testing.T) {
 	p.expect(protocol.RecordAccept)
 }
 
+func TestAnAcceptComesInOneBatchWithItsCursors(t *testing.T) {
+	t.Parallel()
+	n, refreshed := gt.Start(t), gt.Token(t, "ann", "fva", 2)
+	p, session := signIn(t, n, gt.Token(t, "ann", "fva", 1))
+	p.subscribe(1, "q")
+	session.Answer(100, "a")
+	p.expect(protocol.RecordStep)
+	session.Busy.Store(true)
+	p.send(protocol.Request{Kind: protocol.RequestRefresh, Token: refreshed})
+	gt.Expect[delivery.Identity](session)
+	session.Sink.Step(&delivery.Step{History: gt.History, Position: 100, Refreshes: 1, Kept: []uint32{1}})
+	if p.expect(protocol.RecordAccept); len(p.batch) == 0 {
+		t.Fatal("the accept came alone, so a close could part it from its cursors")
+	}
+	cursor := p.expect(protocol.RecordCursor).Cursor
+
+	p = dial(t, n, nil)
+	p.send(protocol.Request{Kind: protocol.RequestHello, Token: refreshed, History: gt.History, Position: 100, Resumes: 1})
+	p.send(protocol.Request{Kind: protocol.RequestResume, ID: 1, SQL: "q", Cursor: cursor})
+	if reason := n.Session().Options.Resume.Reset; reason != "" {
+		t.Errorf("a resume with the accepted token gets the reset %s", reason)
+	}
+}
+
 func TestACursorCarriesItsBinding(t *testing.T) {
 	t.Parallel()
 	bindings := map[uint32]delivery.Binding{1: 77}
