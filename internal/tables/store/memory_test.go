@@ -101,6 +101,16 @@ func TestTheHistoryIsShortenedOnlyWhenItOutgrowsItsBound(t *testing.T) {
 	}
 }
 
+func TestAShortHistoryIsTimedFromItsFirstCommit(t *testing.T) {
+	h, start := history{retainMicros: time.Hour.Microseconds(), maxBytes: 400}, time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	for n := range 5 {
+		h.record(&entry.Entry{CommitMicros: start.Add(time.Duration(n) * time.Second).UnixMicro()}, 0, 1, 100)
+	}
+	if kept := h.since(h.base); kept != 4*time.Second {
+		t.Errorf("five commits a second apart span %v", kept)
+	}
+}
+
 func TestAMigrationKeepsNoCopyOfWhatItLeftAlone(t *testing.T) {
 	const tables = 500
 	s := documentStore(t, tables, Options{Retain: time.Hour, ShareCatalogs: true})

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -41,6 +42,8 @@ type history struct {
 	retainMicros int64
 	// elapsed is a clock that follows commit times and never runs backward.
 	elapsed, lastMicros int64
+	// began is its first reading. Marks from before that have zero.
+	began int64
 	// recent has the commits after the horizon, and base is the last one before those.
 	recent queue[mark]
 	base   mark
@@ -77,10 +80,15 @@ func (h *history) retained() lsn.Position {
 		h.floor, h.warnings.Interval = first.position, time.Minute
 		h.warnings.Do(func() {
 			slog.Warn("replaced rows take too much memory, so clients can resume for less than --history",
-				"kept", time.Duration(h.elapsed-first.elapsed)*time.Microsecond, "mib", h.maxBytes>>20)
+				"kept", h.since(first), "mib", h.maxBytes>>20)
 		})
 	}
 	return first.position
+}
+
+// since is the time from a mark to the last commit, as far as the clock has run.
+func (h *history) since(m mark) time.Duration {
+	return time.Duration(h.elapsed-max(m.elapsed, h.began)) * time.Microsecond
 }
 
 func (h *history) forget(horizon lsn.Position) {
@@ -102,6 +110,7 @@ func movesClock(e *entry.Entry, lastMicros int64) bool {
 func (h *history) record(e *entry.Entry, nowMicros int64, ops int, bytes int64) {
 	if movesClock(e, h.lastMicros) {
 		h.elapsed, h.lastMicros = h.elapsed+max(e.CommitMicros-h.lastMicros, 0), e.CommitMicros
+		h.began = cmp.Or(h.began, h.elapsed)
 	}
 	h.bytes += min(bytes, h.maxBytes/leastCommits)
 	h.recent.push(mark{e.Position, h.elapsed, nowMicros, h.bytes})
