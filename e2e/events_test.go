@@ -4,14 +4,18 @@ import (
 	"bufio"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 func TestServerSentEvents(t *testing.T) {
@@ -91,4 +95,25 @@ func TestServerSentEvents(t *testing.T) {
 	if stream.Scan() || stream.Err() != nil {
 		t.Errorf("after the last event came %q and %v", stream.Text(), stream.Err())
 	}
+}
+
+func TestAnEventThatIsReadLateIsMarkedStale(t *testing.T) {
+	t.Parallel()
+	cluster := startLetters(t, local.Config{Nodes: 1}, nil)
+	address := strings.Replace(cluster.Nodes[0].URL, "ws", "http", 1) + "/live?sql=SELECT+id+FROM+letters"
+	var wrong error
+	// A slow machine may have the node mark the result by itself, which says nothing of the reader.
+	for try := 0; wrong == nil && try < 20; try++ {
+		request, err := http.NewRequestWithContext(bounded(t), http.MethodGet, address, nil)
+		check(t, err)
+		request.Header.Set("Authorization", "Bearer "+userToken(t, cluster.JWTSecret, "private-bob"))
+		response, err := http.DefaultClient.Do(request)
+		check(t, err)
+		time.Sleep(protocol.StaleAfter + 100*time.Millisecond)
+		if first, _ := bufio.NewReader(response.Body).ReadString('\n'); first == "event: reset\n" {
+			wrong = errors.New("a result that was read over 2 s late came with no mark before it")
+		}
+		response.Body.Close()
+	}
+	testkit.KnownBug(t, "edge-4", wrong)
 }

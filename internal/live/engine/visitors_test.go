@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
@@ -22,6 +23,15 @@ func (c *client) scope() *scope {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.scope
+}
+
+// hold subscribes a visitor where it is. On a busy machine, an ordinary subscribe could move it.
+func (c *client) hold(id uint32, sql string) {
+	c.onRunner(func(r *runner, s *session) {
+		sub := &subscription{session: s, Subscription: delivery.Subscription{ID: id, SQL: sql}}
+		r.announce(sub, delivery.ReasonInitial, r.acquire(sub))
+		r.send(s)
+	})
 }
 
 func TestAVisitorsCostlyQueryRunsApartFromStrangers(t *testing.T) {
@@ -94,20 +104,13 @@ func TestAVisitorsFirstCostlyCommitHoldsUpNoStranger(t *testing.T) {
 			stranger, merging, hog := h.connect(visitor()), h.newClient(visitor()), h.connect(visitor())
 			merging.merge = true
 			merging.open(nil)
-			hold := func(c *client, id uint32, sql string) { // On a busy machine, a subscribe alone could part them.
-				c.onRunner(func(r *runner, s *session) {
-					sub := &subscription{session: s, Subscription: delivery.Subscription{ID: id, SQL: sql}}
-					r.announce(sub, delivery.ReasonInitial, r.acquire(sub))
-					r.send(s)
-				})
-			}
 			if name == "in a rebuild" { // The commit is cheap, but fails a query, and so all are computed afresh.
 				h.commit(numbers)
-				hold(hog, 2, `SELECT 1 / (id - 3) FROM notes`)
+				hog.hold(2, `SELECT 1 / (id - 3) FROM notes`)
 			}
-			hold(stranger, 1, myNotes)
-			hold(merging, 1, myNotes)
-			hold(hog, 1, costly)
+			stranger.hold(1, myNotes)
+			merging.hold(1, myNotes)
+			hog.hold(1, costly)
 			h.commit(`INSERT INTO notes VALUES (2, NULL)`)
 			stranger.sync()
 			commit := func() lsn.Position { return h.commit(`INSERT INTO notes VALUES (3, NULL)`, numbers) }
@@ -144,4 +147,21 @@ func TestAVisitorsFirstCostlyCommitHoldsUpNoStranger(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAVisitorsCostlyMigrationHoldsUpNoStranger(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	stranger, hog := h.connect(visitor()), h.connect(visitor())
+	stranger.hold(1, myNotes)
+	hog.hold(1, `SELECT count(*) FROM numbers WHERE md5(repeat(n::text, 1000000)) <> ''`)
+	position := h.commit(`ALTER TABLE numbers ADD c int`, `INSERT INTO numbers SELECT generate_series(1000, 1099)`, `INSERT INTO notes VALUES (2, NULL)`)
+	stranger.want(1, "initial 1", "update 1 2")
+	hog.sync()
+	stranger.mu.Lock()
+	defer stranger.mu.Unlock()
+	var wrong error
+	if stranger.keptAt == 0 || stranger.keptAt >= position {
+		wrong = fmt.Errorf("a stranger got the migration at %v only after the costly query had", position)
+	}
+	testkit.KnownBug(t, "stress-7", wrong)
 }
