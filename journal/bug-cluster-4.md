@@ -14,4 +14,6 @@ After 1,500 such updates the peak had risen by 218 MiB, in one run on PostgreSQL
 
 **Test.** `TestVersionsShareALargeValue`, `TestOldCommitsShareALargeValue`, `TestASmallBatchOfLargeRowsIsPassedOnInPieces`, `TestTheHistoryIsShortenedOnlyWhenItOutgrowsItsBound`.
 
+**The warning could say `kept=499782h`,** because it counted from a mark before the first commit, which has no time. It now counts from that commit: `TestAShortHistoryIsTimedFromItsFirstCommit`.
+
 **Open.** The last resort breaks the promise of `--history`. `store`'s `TestTheHistoryIsKeptWhenReplacedRowsPassTheirBound` is expected to fail.
