@@ -1,5 +1,7 @@
 # Output filled a node's memory
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** Six streams of a 14 MiB result grew a node by 1,375 MiB. 38 connections, each due 1,000 resets of one window, grew it by 2.5 GiB.
 
 **Cause.** A stream kept a copy of its result and built each event whole, and nothing counted either. Each reset had its own list of the window's rows, which the backlog left out.

@@ -1,5 +1,7 @@
 # Old rows could keep a default that the database had lost
 
+**Found by** a model that read the code.
+
 **Showed.** Only by reading. If an `ADD COLUMN … DEFAULT` under `synchronous_commit = off` was seen, lost in a crash and made again with another default, old rows kept the first. So they did if only one of the two had a default.
 
 **Cause.** A column at the same place and of the same type was taken for the same column.

@@ -1,5 +1,7 @@
 # A stalled node kept a migration waiting
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** With the only node stopped while it read a table, `ALTER TABLE` waited for as long as it was allowed to.
 
 **Cause.** Only the node itself ended the read.

@@ -1,5 +1,7 @@
 # A superuser's edits of built-in objects were not followed
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** After an imported collation was renamed or dropped, PostgreSQL gave 42704, and subscriptions kept their rows. A renamed, moved or redefined function, operator or type kept its old meaning too, as did an updated row of `pg_cast`.
 
 **Cause.** What the server came with was neither described nor stamped. The planner takes it from its own tables, by name.

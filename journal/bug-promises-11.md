@@ -1,5 +1,7 @@
 # promises-11: fault tests and promises were loosened after 4179e33
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** The checker's rule for resets saw a query and a reason, and no position. So one change of the catalog excused any number of resets at any time, and one restart of PostgreSQL excused them for all of `TestAMixOfFaults`. That is how promises-2 went unseen.
 
 **Fix.** A test notes each cause with its reason, its table and the positions around it, and `checker.Tab` lets it reset each subscription once. The checker, the viewers, the witnesses and the wide test all use that. A reset before the cause fails, and so does one of a subscription that had a result after it. No rule uses a clock.

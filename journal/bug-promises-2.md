@@ -1,5 +1,7 @@
 # An old grave reset its subscriptions again (promises-2 and 3)
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** After a membership was revoked or a policy replaced, each takeover, grant or `ANALYZE` gave another reset, for as long as any slot kept the grave.
 
 **Cause.** Every grave counted as a row that may have come and gone.

@@ -1,5 +1,7 @@
 # More than 8 connections under an owner's login
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** With the reader paused for a second or more, `pg_stat_activity` had 9 or 10 of the cluster's connections.
 
 **Cause.** Each node could open four, and a login without a limit refused none. A successor opened several before it had ended the old reader's five,

@@ -1,5 +1,7 @@
 # A refresh of unread claims reset a connection that had resumed with a stale result
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** After a resume during a table's copy, a refresh that changed only `fva` reset the live subscription and ended the stale one.
 
 **Cause.** The node did not know which plan had given the stale rows, so it took them to read every claim.

@@ -1,5 +1,7 @@
 # Resets where nothing that the query depends on has changed
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** With changes of several kinds in one span, every reset had the reason `schema`. `TRUNCATE`, an unrelated setting, a reload amid writes and an outage under an owner's login reset subscriptions too.
 
 **Cause.** `Doubt.Join` kept one reason. The others guard against a change that was undone unseen.

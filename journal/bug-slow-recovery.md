@@ -1,8 +1,10 @@
 # Clients stayed stale for minutes on saturated cores
 
+**Found by** a model that ran the recorder of the promises.
+
 **How it showed.** Five nodes, PostgreSQL 18 and 508 recorded clients share 6 cores, amid writes, bulk commits and a change of the catalog about every second.
 After all nodes had been down, some ten users of each node stayed late for a minute or more, and some were reset with `expired`. No wrong row came of it, and the results were marked stale.
-The recorder of the promises found it. It showed at 5b3f869 too, on the stand-in.
+It showed at 5b3f869 too, on the stand-in.
 
 **Cause.** That load takes most of the cores when all users are on time, and a late user cost more than a timely one:
 

@@ -1,5 +1,7 @@
 # A public table gave 42501 for a policy that PostgreSQL drops
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** With `USING (true)` beside `USING (is_staff())`, a role that may not execute `is_staff` was denied. So was a query on a view with an unread column that calls it.
 
 **Cause.** A missing privilege was noted for the whole statement while binding. PostgreSQL checks the finished plan.

@@ -1,5 +1,7 @@
 # Text was ordered and folded by Fanlight's tables
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** Under ICU 72, `O’Brien` sorted before `O'Connor`. `~*` took the Kelvin sign for `k`, so a policy admitted a token that PostgreSQL rejects. `upper` and `citext` missed letters of Unicode 16 and 17, and `initcap` ended words at vowel signs.
 
 **Cause.** There was one table, of ICU 78, and Go's own folding and Unicode 15.

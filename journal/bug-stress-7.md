@@ -1,5 +1,7 @@
 # One anonymous visitor stalled the others
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** Eight visitors waited 7 s for a step while a ninth subscribed to costly queries.
 
 **Cause.** Up to 64 connections of one context share a scope, which one goroutine drives under one bound on memory.

@@ -1,5 +1,7 @@
 # Plans counted towards no limit
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** 2,174 subscriptions with long `IN` lists kept 1,149 MiB under `--max-windows-mib 512`. The cache kept as much after their clients had gone, and each entry kept its whole catalog.
 
 **Cause.** A plan had no size, and the cache was bounded by entries.

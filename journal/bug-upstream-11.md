@@ -1,5 +1,7 @@
 # `after` missed a commit under `synchronous_commit = off`
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** A subscription with `after` set to `pg_current_wal_lsn()` got a row whose revocation had just committed, in 44 of 140 rounds.
 
 **Cause.** That function gives how far the log is written, and such a commit is still in memory.

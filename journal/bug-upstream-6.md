@@ -1,5 +1,7 @@
 # Under an owner's login, any large migration on the server reset everyone
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** Creating 50 tables in another database reset every subscription as `roles`.
 
 **Cause.** The watching session fell behind the queue of invalidations and dropped all its caches, so every role's probe fired.

@@ -1,5 +1,7 @@
 # Replacing the database password could stop the whole cluster
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** After `fanlight setup --engine-password`, the reader often closed its working stream before any node was restarted, and always at a
 reload of the server's configuration.
 

@@ -1,5 +1,7 @@
 # An upgraded stand-in ignored its functions' domains
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** A policy's function took a domain over `numeric(8,2)`. In a directory from 4179e33 the domain was ignored, and a forbidden row was sent.
 
 **Cause.** That release did not store a signature's domains, and the catalog's format stayed 1.

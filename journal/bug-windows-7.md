@@ -1,5 +1,7 @@
 # Shared totals ran a user's expressions on hidden rows
 
+**Found by** a review of 5b3f869, by models.
+
 **How it showed.** `sum(CASE WHEN id = 7 AND salary > 4000 THEN <something costly> END)` took ten times as long if the guess about a hidden row was right.
 
 **Cause.** Summaries and sieves lie below the policy, and evaluated any filter, key or argument that reads no claim.
