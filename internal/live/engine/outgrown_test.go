@@ -45,3 +45,13 @@ func TestAQueryThatHasOutgrownAStartOutlivesARefreshAndAResume(t *testing.T) {
 	c.resume()
 	c.want(2, "initial f", "update t", "update f")
 }
+
+func TestAQueryThatHasOutgrownAStartOutlivesAnIndexAndAnothersFailure(t *testing.T) {
+	h, c := newOutgrown(t, 10)
+	c.subscribe(`SELECT 1 / (2 - count(*)) FROM notes`)
+	h.commit(`CREATE INDEX ON numbers (n)`)
+	h.commit(`INSERT INTO notes VALUES (2, 1)`)
+	h.commit(`TRUNCATE numbers`)
+	c.want(3, "initial 1", "22012")
+	c.want(2, "initial f", "update t", "update f")
+}

@@ -63,7 +63,9 @@ type shownResult struct {
 
 // replace gives a window to a subscription that lost its own to a commit, or was parked if before is nil.
 func (r *runner) replace(sub *subscription, before *shownResult, c *entry.Commit) {
-	switch err := r.acquire(sub); {
+	r.pass.Carried = true
+	err := r.acquire(sub)
+	switch r.pass.Carried = false; {
 	case asUnknown(err) != nil:
 		sub.park(asUnknown(err))
 	case err != nil:

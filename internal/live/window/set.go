@@ -20,6 +20,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/summary"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 // Limits bound what one Set may cost. A window that passes one fails with an error that names it.
@@ -297,9 +298,13 @@ func (set *Set) rebuild(p *Pass, cause error) {
 		}
 	}
 	set.dropState()
+	// A window that may have outgrown a start must outlive another's failure. But no commit gets more by passing a limit.
+	culprit, pastLimit := p.window, sqlerr.From(cause).Code == sqlerr.ProgramLimitExceeded
 	for i, o := range outcomes {
 		if o.Err = cmp.Or(o.Err, p.abandoned()); o.Err == nil {
+			p.Carried = !pastLimit || culprit != nil && o.Window != culprit
 			o.Err = o.Window.choose(p, restarting)
+			p.Carried = false
 		}
 		if err := p.abandoned(); err != nil {
 			set.abandon(p, windows, before, err)
