@@ -12,6 +12,6 @@ Until it is decoded, input counts for four times its bytes, and each byte that m
 
 **Cost.** A stream that does not fit into 256 MiB with the others ends with 53000.
 
-**Stale marks** of a stream that is read slowly come late, and no node can change that. They follow the results that already lie in the caller's own buffers, and server-sent events have no way to pass those. The client libraries judge by their own clocks.
+**Stale marks** of a stream that is read slowly come late, and no node can change that. They follow the results that already lie in the caller's own buffers, and server-sent events have no way to pass those. The client libraries judge by their own clocks. `e2e`'s `TestAnEventThatIsReadLateIsMarkedStale` is expected to fail.
 
 **Test.** `node`'s `TestStreamsShareOneBoundOnMemory` and `TestAStreamIsChargedForItsCellsBeforeTheyAreDecoded`; `watch`'s `TestALargeEventIsWrittenInPieces`; `gateway`'s `TestResetsOfOneWindowAreHeldOnceAndCongestTheNode`.

@@ -10,7 +10,7 @@
 
 **Cost.** A move computes the visitor's windows again, so the third is to a scope of its own, for good. Visitors with a costly query in common share it only if their other queries are the same too.
 
-Strangers still wait those 250 ms, and then for their own windows. A connection that is amid a refresh at that moment is told to resume. A migration cannot be abandoned, since it has already taken windows away, so visitors part after a costly one.
+Strangers still wait those 250 ms, and then for their own windows. A connection that is amid a refresh at that moment is told to resume. A migration cannot be abandoned, since it has already taken windows away, so visitors part after a costly one. `TestAVisitorsCostlyMigrationHoldsUpNoStranger` is expected to fail.
 
 **Test.** `engine`'s `TestAVisitorsCostlyQueryRunsApartFromStrangers`, `TestVisitorsPartAfterACostlyCommit` and `TestAVisitorsFirstCostlyCommitHoldsUpNoStranger`.
 
