@@ -95,7 +95,7 @@ func TestAStalledReadOverAUnixSocketLetsAMigrationPass(t *testing.T) {
 				t.Fatalf("the read ended with %v", err)
 			}
 			owner := pgtest.Connect(t, m.ownerURL)
-			must(owner.Exec(t.Context(), "SET lock_timeout = '30s'"))(t)
+			must(owner.Exec(t.Context(), "SET lock_timeout = '7s'"))(t)
 			must(owner.Exec(t.Context(), migration))(t)
 			hear()
 			if err := <-read; err == nil {

@@ -152,6 +152,10 @@ func (r *rig) tick() {
 func (r *rig) findings() string {
 	r.t.Helper()
 	r.tick()
+	return r.doubtsAfterAWrite()
+}
+
+func (r *rig) doubtsAfterAWrite() string {
 	r.account.judgeWrites(&decode.Commit{Entry: &entry.Entry{Ops: []entry.Op{{Kind: entry.Insert}}}})
 	return r.doubts()
 }
@@ -255,8 +259,12 @@ func TestLooksFindAllThatMayHaveChangedAndNoMore(t *testing.T) {
 					if r.exec(c[1:]...); !mode.watched {
 						r.start(r.account.catalog)
 					}
-					if got := r.findings(); got != c[0] {
-						t.Errorf("found %q, want %q", got, c[0])
+					r.tick()
+					if got := r.doubts(); got != c[0] {
+						t.Errorf("found %q before any write, want %q", got, c[0])
+					}
+					if got := r.doubtsAfterAWrite(); got != "" {
+						t.Errorf("also found %q after a write", got)
 					}
 					if d := catalog.Changes(withoutMarks(r.truth()), withoutMarks(r.account.catalog)); d != nil {
 						t.Errorf("the catalog is wrong in %+v", d)

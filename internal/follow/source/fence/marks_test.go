@@ -23,6 +23,9 @@ func TestOldRowsDoNotKeepADefaultThatTheDatabaseLost(t *testing.T) {
 		{"int DEFAULT 1", "int DEFAULT 2", "teams +teams"},
 		{"int DEFAULT 1", "int", "teams +teams"},
 		{"int", "int DEFAULT 1", "teams +teams"},
+		{"timestamptz DEFAULT '2020-01-01 00:00+00'", "timestamptz DEFAULT '2021-01-01 00:00+00'", "teams +teams"},
+		{"timestamptz DEFAULT '2020-01-01 00:00+00'", "timestamptz DEFAULT '2020-01-01 09:00+09'", "teams"},
+		{"size DEFAULT 'small'", "size DEFAULT 'large'", "teams +teams"},
 		{"mood[] DEFAULT '{sad}'", "mood[] DEFAULT '{}'", "teams +teams"},
 		{"pair DEFAULT '(1)'", "pair DEFAULT '(2)'", "teams +teams"},
 		{"point DEFAULT '(1,1)'", "point DEFAULT '(1,2)'", "teams +teams"},
@@ -31,6 +34,8 @@ func TestOldRowsDoNotKeepADefaultThatTheDatabaseLost(t *testing.T) {
 		t.Run(c[0]+" to "+c[1], func(t *testing.T) {
 			r := newRig(t, server, true)
 			defer r.close()
+			r.exec("CREATE TYPE size AS ENUM ('small', 'large')")
+			r.findings()
 			r.seeLost("ALTER TABLE teams ADD added " + c[0])
 			r.exec("ALTER TABLE teams ADD added " + c[1])
 			if got := r.findings(); got != c[2] {
