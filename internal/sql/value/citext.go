@@ -4,10 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"unicode"
-
-	"golang.org/x/text/cases"
-	"golang.org/x/text/language"
-	"golang.org/x/text/transform"
 )
 
 // Folding is how citext ignores case, which follows the database's locale.
@@ -72,11 +68,4 @@ func (f Folding) lower(s string) string {
 		return strings.ToLowerSpecial(unicode.TurkishCase, s)
 	}
 	return strings.ToLower(s)
-}
-
-// FullLower is lower case with Unicode's special cases. It converts the text in one piece, since
-// package cases forgets between two whether a sigma follows a letter.
-func FullLower(s string) string {
-	lower, _, _ := transform.Append(cases.Lower(language.Und), make([]byte, 0, 2*len(s)), []byte(s)) // It fails on no text.
-	return string(lower)
 }

@@ -285,3 +285,18 @@ func TestAFinalSigmaIsFoundAtAnyPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestASigmaIsFinalAsInPostgres(t *testing.T) {
+	conn, collations := libraries(t)
+	for name, c := range collations {
+		for _, s := range []string{"ΟΔΟΣ.ΑΘΗΝΑ", "ΑΣ'Α", "ʰΣ", "ΑʰΣ", "ΑΣʰ", "Α.Σ", "ΣΣ ΣΣΣ", "ΑΣ" + strings.Repeat(".", 40) + "Α"} {
+			var lower, title string
+			if err := conn.QueryRow(t.Context(), `SELECT lower(s), initcap(s) FROM (SELECT $1::text COLLATE "`+name+`") x (s)`, s).Scan(&lower, &title); err != nil {
+				t.Fatal(err)
+			}
+			if letters, err := LettersOf(c); err != nil || letters.Lower(s) != lower || letters.Title(s) != title {
+				t.Errorf("under %s, %s gives %s and %s, want %s and %s", name, s, letters.Lower(s), letters.Title(s), lower, title)
+			}
+		}
+	}
+}

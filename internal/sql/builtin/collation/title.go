@@ -6,15 +6,19 @@ import (
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/language"
+
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // fullTitle is the title case of ICU and PG_UNICODE_FAST. Package cases finds other words: it would write "2Nd".
 func (l Letters) fullTitle(s string) string {
 	var out strings.Builder
 	title := cases.Title(language.Und)
+	if strings.Contains(s, "Σ") { // Its form depends on letters beyond its word.
+		s = l.unicode().Convert(unicode.LowerCase, s, value.LowerSigmas)
+	}
 	for text, alike := []rune(s), []rune(strings.Map(l.alike, s)); len(text) > 0; {
 		start, end := l.firstWord(text, alike)
-		// The first character stays in view, since a final sigma depends on what precedes it.
 		first := string(text[start:min(start+1, end)])
 		out.WriteString(string(text[:start]))
 		out.WriteString(l.unicode().Convert(unicode.UpperCase, first, title.String))
