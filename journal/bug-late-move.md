@@ -3,11 +3,12 @@
 **How it showed.** A model ran two nodes at [five times their load](../docs/performance.md#overload). The first node to recover drew the other's clients.
 Thousands of results were reset. The benchmark does not record the reasons, so the cause is from reading.
 
-**Cause.** A node keeps every step for its own late clients, but another resumes only within `--history`. Advice, and a stale client's own look at other nodes, ignored how late the client was.
+**Cause.** A node keeps every step for its own late clients, but another resumes only within `--history`. Advice, and a stale client's own look at other nodes, ignore how late the client was.
 
-**Fix.** A node gives no advice to a client that is over three quarters of `--history` behind, and sets the flag *hold* in its pongs. Both libraries then stay. A node whose own tables are a quarter of `--history` old holds nobody, since it may be cut off.
+**Tried, and undone.** A node gave no advice to a client over three quarters of `--history` behind, and a flag in its pongs told the libraries to stay. In one run that cut the resets to 444.
+But a tester (a model) found that adding a node then no longer ended an overload. With `--history 16s` and 60 users on a node that never caught up, the median user was 66 s behind
+40 s after an idle node had joined, and losing ground. Without the flag, all were within 1 s by then, and 49 had been reset.
 
-**Cost.** Such a client stays late until its node catches up or runs out of memory for it, where a move would have made it live sooner, with a reset.
-The protocol has one more flag. Earlier libraries ignore it: they get no advice, but may still move by themselves.
+**Open.** The tester's idea is untried: hold clients only while the lag shrinks. If it has grown for some seconds and a peer has room, let them go a few at a time, the latest first.
 
-**Tests.** `TestAClientThatNoOtherNodeCouldResumeIsHeld`, `TestOnlyClientsNearTheEndOfTheHistoryAreHeld`.
+**Test.** `conformance`'s `TestAClientThatNoOtherNodeCouldResumeStays` is expected to fail.

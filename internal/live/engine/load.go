@@ -15,14 +15,6 @@ func (e *Engine) Lag() time.Duration {
 	return max(e.shardLag(), ep.absent.lag(ep.log.Head(), attached))
 }
 
-// HeadMicros is the commit time of the log's head, or zero.
-func (e *Engine) HeadMicros() int64 {
-	if ep := e.current.Load(); ep != nil {
-		return ep.log.Head().CommitMicros
-	}
-	return 0
-}
-
 // WaitingResumes counts the resumes that wait for a core.
 func (e *Engine) WaitingResumes() int { return e.turns.queuedAt(priorityResume) }
 

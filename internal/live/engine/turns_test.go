@@ -1,8 +1,14 @@
 package engine
 
 import (
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func TestHeldBackSubscriptionsLeaveTurnsToOtherWork(t *testing.T) {
@@ -39,4 +45,33 @@ func TestAResumeDoesNotWaitForABusyShard(t *testing.T) {
 	if late.at = sc.at; sc.shard.attach(late, 0) {
 		t.Error("a scope that lacks the shard's batch was taken")
 	}
+}
+
+// Runners that wake together each find the turn free. They must come to wait for it, and not in Go's own
+// queue, where a ping or the log's reader would wait for a slice of each.
+func TestACrowdOfRunnersWaitsForTurnsAndNotForTheCore(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const crowd = 200
+	var wrong error
+	for try := 0; wrong == nil && try < 1000; try++ { // One that is preempted makes the rest queue.
+		ep := &epoch{Engine: &Engine{turns: newTurns(1)}}
+		var all sync.WaitGroup
+		var unqueued atomic.Int64
+		for range crowd {
+			all.Go(func() {
+				r := newRunner(&scope{epoch: ep}, priorityLive)
+				r.takeTurn()
+				defer r.endTurn()
+				if ep.turns.queued() == 0 {
+					unqueued.Add(1)
+				}
+				r.turnSince -= 2 * timeSlice
+				r.pause()
+			})
+		}
+		if all.Wait(); unqueued.Load() > crowd/2 {
+			wrong = fmt.Errorf("%d of %d runners had their first slice while nobody waited for a turn", unqueued.Load(), crowd)
+		}
+	}
+	testkit.KnownBug(t, "backlog-silence", wrong)
 }

@@ -39,10 +39,7 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 		n.member.SetLoad(verdict.Load)
 		n.engine.HoldBackResumes(verdict.Pressed)
 		n.engine.HoldBackNew(verdict.Pressed || front.Handshakes() > 0)
-		front.SetLoad(gateway.Load{
-			Pressed: verdict.Pressed, Crowded: n.engine.WaitingResumes() > manyResumes, TurnAway: verdict.TurnAway,
-			Standing: verdict.Standing, HoldBeforeMicros: holdBefore(n.engine.HeadMicros(), reading.Staleness, n.config.History),
-		})
+		front.SetLoad(gateway.Load{Pressed: verdict.Pressed, Crowded: n.engine.WaitingResumes() > manyResumes, TurnAway: verdict.TurnAway, Standing: verdict.Standing})
 		if verdict.Advised > 0 {
 			front.Advise(verdict.Advised, verdict.Advice)
 		}
@@ -59,15 +56,6 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 		}
 		_ = wait.Sleep(ctx, balance.Every)
 	}
-}
-
-// holdBefore is the commit time before which a client that moved would be reset, given a quarter of the
-// history for the move. A node whose own tables are that stale may be cut off, and holds nobody.
-func holdBefore(headMicros int64, staleness, history time.Duration) int64 {
-	if staleness > history/4 {
-		return 0
-	}
-	return headMicros + (staleness - history*3/4).Microseconds()
 }
 
 // clientURL is where clients reach the node that its peers know by an address.
