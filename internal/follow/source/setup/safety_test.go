@@ -130,6 +130,30 @@ func TestADatabaseThatIsRefreshedFromAnotherKeepsItsRole(t *testing.T) {
 	pgtest.Exec(t, engine, "UPDATE fanlight.control SET beat = 1")
 }
 
+func TestACopyThatTakesOverTheNameGetsThatNamesRole(t *testing.T) {
+	t.Parallel()
+	for _, again := range []bool{true, false} {
+		server := pgtest.Start(t)
+		db, copied := server.NewDatabase(t), server.NewDatabase(t)
+		engine := install(t, db, Options{})
+		dump := server.Run(t, "pg_dump", "--format=custom", "--no-acl", "--exclude-schema=auth", db)
+		server.Run(t, "pg_restore", "--dbname="+copied, server.WriteFile(t, "dump", dump))
+		install(t, copied, Options{})
+		pgtest.Exec(t, server.URL(), "DROP DATABASE test1 WITH (FORCE)")
+		pgtest.Exec(t, server.URL(), "ALTER DATABASE test2 RENAME TO test1")
+		if again {
+			install(t, db, Options{KeepPassword: true})
+			pgtest.Exec(t, engine, "UPDATE fanlight.control SET beat = 1")
+		}
+		if err := Undo(t.Context(), db); err != nil {
+			t.Fatal(err)
+		}
+		if got := queryText(t, pgtest.Connect(t, db), "SELECT count(*) FROM pg_roles WHERE rolname ~ '^fanlight'"); got != "0" {
+			t.Errorf("with a second setup %v, undoing leaves %s roles", again, got)
+		}
+	}
+}
+
 // witness fails if a superuser runs it.
 const witness = `CREATE FUNCTION witness() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
 	IF (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user) THEN RAISE 'ran as a superuser'; END IF;

@@ -71,7 +71,7 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	}
 	var role *string
 	var old bool
-	if err := conn.QueryRow(ctx, "SELECT e[1], e && $1 FROM fanlight.option('engine') e", earlierRoles).Scan(&role, &old); err != nil {
+	if err := conn.QueryRow(ctx, "SELECT e[1], e[:1] && $1 FROM fanlight.option('engine') e", earlierRoles).Scan(&role, &old); err != nil {
 		return "", err
 	}
 	var login *url.Userinfo

@@ -5,13 +5,16 @@ DO $$
 DECLARE
   engine name := coalesce((fanlight.option('engine'))[1], nullif(current_setting('fanlight.engine', true), ''));
   here oid := (SELECT oid FROM pg_database WHERE datname = current_database());
+  -- The roles that the setup gave this very database, for undoing it.
+  former text[] := CASE WHEN (fanlight.option('home'))[1] = concat(here) THEN fanlight.option('engine') END;
 BEGIN
-  -- A renamed database keeps its role. A copy gets its own if it has had one, or if the role is another database's
-  -- by its name or by its privileges. That role keeps its grants here, since the copy may take the original's place.
+  -- A database has the role of its name if there is one. Otherwise a renamed one keeps its role, and a copy gets its own if
+  -- the role is another database's by its name or by its privileges. That role keeps its grants here, since the copy may
+  -- take the original's place.
   IF engine IS NULL OR engine IN (SELECT ('fanlight_' || datname)::name FROM pg_database) OR engine NOT IN (SELECT rolname FROM pg_roles)
+    OR ('fanlight_' || current_database())::name IN (SELECT rolname FROM pg_roles WHERE rolreplication AND rolbypassrls)
     OR (fanlight.option('home'))[1] <> concat(here) AND EXISTS (
-      SELECT FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid AND refclassid = 'pg_authid'::regclass WHERE rolname = engine AND dbid NOT IN (0, here)
-      UNION ALL SELECT FROM pg_roles WHERE rolname = ('fanlight_' || current_database())::name) THEN
+      SELECT FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid AND refclassid = 'pg_authid'::regclass WHERE rolname = engine AND dbid NOT IN (0, here)) THEN
     engine := 'fanlight_' || current_database();
   END IF;
   IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = engine) THEN
@@ -28,7 +31,7 @@ BEGIN
   IF NOT has_database_privilege(engine, current_database(), 'CONNECT') THEN
     PERFORM fanlight.run(format('GRANT CONNECT ON DATABASE %I TO %I', current_database(), engine));
   END IF;
-  PERFORM fanlight.set_option('engine', ARRAY[engine]), fanlight.set_option('home', ARRAY[concat(here)]);
+  PERFORM fanlight.set_option('engine', concat(engine) || array_remove(former, concat(engine))), fanlight.set_option('home', ARRAY[concat(here)]);
 EXCEPTION WHEN insufficient_privilege THEN
   PERFORM fanlight.set_option('engine', '{}');
 END $$;

@@ -1,6 +1,7 @@
 -- A replica identity of FULL stays, because the application may have come to rely on it.
 DO $$
 DECLARE
+  engines text[];
   engine name;
   copied boolean;
   builtin regprocedure;
@@ -11,10 +12,10 @@ BEGIN
     RETURN;
   END IF;
   IF to_regproc('fanlight.option') IS NOT NULL THEN
-    engine := (fanlight.option('engine'))[1];
+    engines := fanlight.option('engine');
     copied := (fanlight.option('home'))[1] <> (SELECT concat(oid) FROM pg_database WHERE datname = current_database());
   END IF;
-  engine := coalesce(engine, nullif(current_setting('fanlight.engine', true), ''));
+  engines := engines || current_setting('fanlight.engine', true);
   -- A role that the login sets by default has no right to its sessions or to slots.
   SET LOCAL ROLE NONE;
   PERFORM pg_terminate_backend(pid, 10000) FROM pg_stat_activity
@@ -22,9 +23,12 @@ BEGIN
   PERFORM set_config('role', acting, true);
   DROP PUBLICATION IF EXISTS fanlight, fanlight_by_index;
   DROP SCHEMA IF EXISTS fanlight CASCADE;
-  -- A copy of another database names that one's role, until the setup has run in it.
-  IF EXISTS (SELECT FROM pg_roles WHERE rolname = engine)
-    AND engine NOT IN (SELECT ('fanlight_' || datname)::name FROM pg_database WHERE datname <> current_database()) THEN
+  -- A copy of another database names that one's role, until the setup has run in it. One that has taken over
+  -- a name may have nodes with that name's role.
+  FOR engine IN SELECT rolname FROM pg_roles
+    WHERE (rolname = ANY (engines) OR engines[1] <> '' AND rolname = ('fanlight_' || current_database())::name AND rolreplication AND rolbypassrls)
+    AND rolname NOT IN (SELECT ('fanlight_' || datname)::name FROM pg_database WHERE datname <> current_database())
+  LOOP
     EXECUTE format('REVOKE ALL ON DATABASE %I FROM %I', current_database(), engine);
     FOR builtin IN SELECT p.oid FROM pg_proc p, aclexplode(proacl) WHERE p.oid < 16384 AND pg_get_userbyid(grantee) = engine LOOP
       EXECUTE format('REVOKE ALL ON FUNCTION %s FROM %I', builtin, engine);
@@ -32,14 +36,14 @@ BEGIN
     BEGIN
       EXECUTE format('DROP ROLE %I', engine);
     EXCEPTION WHEN dependent_objects_still_exist THEN
-      IF copied IS NOT TRUE THEN
+      IF copied IS NOT TRUE AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE usename = engine AND datname <> current_database()) THEN
         EXECUTE format('ALTER ROLE %1$I NOLOGIN PASSWORD NULL; REVOKE pg_read_all_data FROM %1$I', engine);
         RAISE WARNING 'the role % stays, without a login, because it has privileges elsewhere, as in a restored copy of this database', engine;
       END IF;
     WHEN insufficient_privilege THEN
       RAISE WARNING 'the role % stays, because this login may not drop it', engine;
     END;
-  END IF;
+  END LOOP;
   SET LOCAL ROLE NONE;
   PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots
   WHERE database = current_database() AND starts_with(slot_name, 'fanlight_') AND NOT temporary;
