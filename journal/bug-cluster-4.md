@@ -1,5 +1,7 @@
 # A counter beside a large value filled memory
 
+**Found by** a review of 5b3f869, by models.
+
 **Showed.** 2,000 updates of an integer in a row of 1 MiB took 2.7 GiB on every node, and again at each start.
 
 **Cause.** Each version was a whole row, in the store and in the engine's log, for `--history`. Nothing bounded that by bytes.
