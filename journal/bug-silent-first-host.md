@@ -6,8 +6,9 @@
 `connect_timeout` helped.
 
 **Fix.** If the URL leads to several addresses, one at which a login took 0.9 s to fail is passed over. A request for TLS, which starts no session, finds out beside
-the logins whether it answers again.
+the logins whether it answers again. A proxy, or a server whose disk has stalled, may answer that request and then hang. So after two slow failures in a row, a host
+is tried again only when no other has given a login for a second.
 
-**Cost.** Each node waits for the dead host once. A server that answers that request and then hangs is still waited for at each login.
+**Cost.** Each node waits for a dead host once, and for one that hangs twice. If that was the primary and it recovers, a node's next login there can come a second later.
 
-**Test.** `TestLoginsPassOverASilentServer` and `TestASilentServerIsUsedAgainOnceItAnswers`.
+**Test.** `TestLoginsPassOverASilentServer`, `TestLoginsPassOverAServerThatAnswersAndThenHangs` and `TestASilentServerIsUsedAgainOnceItAnswers`.

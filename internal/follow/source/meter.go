@@ -31,7 +31,10 @@ func meter(config *pgconn.Config, open prometheus.Gauge) {
 	}
 	config.AfterConnect = func(_ context.Context, conn *pgconn.PgConn) error {
 		open.Inc()
-		meteredOf(conn.Conn()).counted.Store(true)
+		socket := meteredOf(conn.Conn())
+		if socket.counted.Store(true); socket.loginEnded != nil {
+			socket.loginEnded(true)
+		}
 		return nil
 	}
 }
@@ -47,9 +50,9 @@ type meteredConn struct {
 	net.Conn
 	open    prometheus.Gauge
 	counted atomic.Bool
-	// failed, if set, is called if the socket is closed with no login.
-	failed func()
-	closed atomic.Bool
+	// loginEnded, if set, is called at the login, or when the socket is closed with none.
+	loginEnded func(succeeded bool)
+	closed     atomic.Bool
 	// place is set on an ordinary connection from the start of its login.
 	place atomic.Pointer[place]
 }
@@ -57,8 +60,8 @@ type meteredConn struct {
 func (c *meteredConn) Close() error {
 	if again := c.closed.Swap(true); c.counted.Swap(false) {
 		c.open.Dec()
-	} else if !again && c.failed != nil {
-		c.failed()
+	} else if !again && c.loginEnded != nil {
+		c.loginEnded(false)
 	}
 	if p := c.place.Swap(nil); p != nil {
 		p.leave(linger(c.Conn))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // twin is another server that takes the engine's login, and whose notes have other rows.
@@ -41,14 +42,18 @@ func movingName(t *testing.T, first string) (name string, move func(string)) {
 }
 
 func relay(listener net.Listener, target func() string) {
-	pass := func(to, from net.Conn) { _, _ = io.Copy(to, from); to.Close() }
 	for node, err := listener.Accept(); err == nil; node, err = listener.Accept() {
-		if server, err := net.Dial("tcp", target()); err == nil {
-			go pass(node, server)
-			go pass(server, node)
-		} else {
-			node.Close()
-		}
+		passOn(node, target())
+	}
+}
+
+func passOn(node net.Conn, host string) {
+	pass := func(to, from net.Conn) { _, _ = io.Copy(to, from); to.Close() }
+	if server, err := net.Dial("tcp", host); err == nil {
+		go pass(node, server)
+		go pass(server, node)
+	} else {
+		node.Close()
 	}
 }
 
@@ -107,4 +112,12 @@ func TestANewNodePassesOverAFormerPrimary(t *testing.T) {
 	if _, err := s.Visit(t.Context()); !errors.Is(err, errFormerPrimary) {
 		t.Errorf("with the promoted server down, a login gave %v", err)
 	}
+
+	t.Run("that starts while the promoted server is down", func(t *testing.T) {
+		var wrong error
+		if _, err := open(t, both).Visit(t.Context()); err == nil {
+			wrong = errors.New("the node follows the former primary")
+		}
+		testkit.KnownBug(t, "two-servers", wrong)
+	})
 }

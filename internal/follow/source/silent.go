@@ -17,13 +17,18 @@ const (
 	slowFailure = 900 * time.Millisecond
 	// knockGrace is how long after the start of a knock a login waits for it.
 	knockGrace = 250 * time.Millisecond
+	// hangsAfter is how many slow failures in a row show that a server's answers to knocks mean nothing.
+	hangsAfter = 2
+	// othersTurn is how long the other servers have to give a login before one that hangs is tried again.
+	othersTurn = time.Second
 )
 
 var errPassedOver = errors.New("the server has not answered lately")
 
 // silentServers lets logins pass over a server that is slow to fail, if the URL leads to others. Otherwise a dead
 // machine would use up the time of every login before the promoted standby's turn came. Whether it is back is
-// found out beside the logins, by a knock that starts no session.
+// found out beside the logins, by a knock that starts no session. One that answers knocks and still hangs
+// is passed over for as long as another gives logins.
 type silentServers struct {
 	dial    pgconn.DialFunc
 	several atomic.Bool
@@ -31,6 +36,14 @@ type silentServers struct {
 	mu sync.Mutex
 	// knocks has the last one at each server that is silent.
 	knocks map[string]*knock
+	// failing has each server that has been slow to fail since its last login.
+	failing map[string]*failures
+}
+
+type failures struct {
+	count int
+	// passedOver is when that first happened since the last of them, and since the last login at any server.
+	passedOver time.Time
 }
 
 type knock struct {
@@ -41,7 +54,7 @@ type knock struct {
 }
 
 func newSilentServers(dial pgconn.DialFunc, several bool) *silentServers {
-	s := &silentServers{dial: dial, knocks: map[string]*knock{}}
+	s := &silentServers{dial: dial, knocks: map[string]*knock{}, failing: map[string]*failures{}}
 	s.several.Store(several)
 	return s
 }
@@ -57,23 +70,58 @@ func (s *silentServers) passOver(config *pgconn.Config) {
 		return addresses, err
 	}
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if s.silent(network, address) {
+		if s.hangs(ctx, address) || s.silent(network, address) {
 			return nil, errPassedOver
 		}
 		began := time.Now()
-		failed := func() {
-			if s.several.Load() && time.Since(began) >= slowFailure {
+		ended := func(succeeded bool) {
+			if succeeded {
+				s.noteLogin(address)
+			} else if s.several.Load() && time.Since(began) >= slowFailure {
+				s.noteFailure(address)
 				s.knock(network, address, true)
 			}
 		}
 		conn, err := dial(ctx, network, address)
 		if err != nil {
-			failed()
+			ended(false)
 			return nil, err
 		}
-		meteredOf(conn).failed = failed
+		meteredOf(conn).loginEnded = ended
 		return conn, nil
 	}
+}
+
+func (s *silentServers) noteLogin(address string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.failing, address)
+	for _, f := range s.failing {
+		f.passedOver = time.Time{}
+	}
+}
+
+func (s *silentServers) noteFailure(address string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next := &failures{count: 1}
+	if last := s.failing[address]; last != nil {
+		next.count += last.count
+	}
+	s.failing[address] = next
+}
+
+func (s *silentServers) hangs(ctx context.Context, address string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.failing[address]
+	if f == nil || f.count < hangsAfter || ctx.Err() != nil { // A login whose time is up gives the others no turn.
+		return false
+	}
+	if f.passedOver.IsZero() {
+		f.passedOver = time.Now()
+	}
+	return time.Since(f.passedOver) < othersTurn
 }
 
 func (s *silentServers) silent(network, address string) bool {

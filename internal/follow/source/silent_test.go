@@ -4,7 +4,10 @@ import (
 	"context"
 	"net"
 	"net/url"
+	"sync/atomic"
 	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -18,14 +21,16 @@ func listingFirst(t *testing.T, engineURL, options string) (both string, silent 
 	return address.String(), silent
 }
 
-// visit gives each attempt as long as a node does.
+// attempt gives a login as long as a node does. The identity is zero if it fails.
+func attempt(t *testing.T, s *Source) uint64 {
+	ctx, cancel := context.WithTimeout(t.Context(), connectTimeout)
+	defer cancel()
+	identity, _ := s.Visit(ctx)
+	return identity
+}
+
 func visit(t *testing.T, s *Source) (identity uint64) {
-	eventually(t, "a login", func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), connectTimeout)
-		defer cancel()
-		identity, _ = s.Visit(ctx)
-		return identity != 0
-	})
+	eventually(t, "a login", func() bool { identity = attempt(t, s); return identity != 0 })
 	return identity
 }
 
@@ -58,4 +63,57 @@ func TestASilentServerIsUsedAgainOnceItAnswers(t *testing.T) {
 	}
 	go relay(silent, func() string { return first })
 	eventually(t, "a login at the first server", func() bool { return visit(t, s) == want })
+}
+
+// hangAfterTLSRequest declines TLS and then says no more, until target names a server to pass new connections on to.
+func hangAfterTLSRequest(listener net.Listener, target *atomic.Pointer[string], logins *atomic.Int64) {
+	for node, err := listener.Accept(); err == nil; node, err = listener.Accept() {
+		if host := target.Load(); host != nil {
+			passOn(node, *host)
+			continue
+		}
+		go func() {
+			defer node.Close()
+			backend := pgproto3.NewBackend(node, node)
+			for message, err := backend.ReceiveStartupMessage(); err == nil; message, err = backend.ReceiveStartupMessage() {
+				if _, tls := message.(*pgproto3.SSLRequest); tls {
+					_, _ = node.Write([]byte("N"))
+				} else {
+					logins.Add(1)
+				}
+			}
+		}()
+	}
+}
+
+func TestLoginsPassOverAServerThatAnswersAndThenHangs(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{"sslmode=prefer", "sslmode=disable"} {
+		t.Run(options, func(t *testing.T) {
+			t.Parallel()
+			second := pgtest.Start(t)
+			m := prepare(t, second.URL(), notes)
+			both, hanging := listingFirst(t, m.engineURL, options)
+			var target atomic.Pointer[string]
+			var logins atomic.Int64
+			go hangAfterTLSRequest(hanging, &target, &logins)
+			s := open(t, Config{URL: both})
+			eventually(t, "two logins to hang", func() bool { attempt(t, s); return logins.Load() >= 2 })
+			eventually(t, "five logins in a row that do not wait for it", func() bool {
+				before := logins.Load()
+				for range 5 {
+					if attempt(t, s) == 0 || logins.Load() != before {
+						return false
+					}
+				}
+				return true
+			})
+
+			first := hostOf(t, m.twin().URL())
+			want := visit(t, open(t, Config{URL: withHosts(t, m.engineURL, first)}))
+			target.Store(&first)
+			second.Stop(t)
+			wantEqual(t, "the server that is left", visit(t, s), want)
+		})
+	}
 }
