@@ -4,22 +4,26 @@
 table, a user got a row that had been taken from her on the second. The whole cluster then went back to the first. When one name moved between two live servers, a
 reader with sessions on both never opened its stream.
 
-**Cause.** Nothing compared a pooled session's server with the stream's, and each login took the first host that was no standby.
+A tester (a model) of the fixes found two more. A follower that had made no login during a failover went back to a former primary that had only been cut off. And after a
+failover, nodes refused a server that was restored to an earlier timeline, until they were restarted.
+
+**Cause.** Nothing compared a pooled session's server with the stream's, and each login took the first host that was no standby. The first fix asked the other hosts only once
+for each run of a server, and never forgot a timeline.
 
 **Fix.** While a copy or a stream runs, a session on another server than the replication connection's is closed, and a login there goes on to the next host. If the
-URL has no other, the stream ends. At other times a node passes over a host whose timeline is earlier than another's in the URL. It asks the others once for each
-server that it reaches.
+URL has no other, the stream ends. At other times a node passes over a host whose timeline is earlier than another's in the URL. It asks the others whenever it
+reaches a server that it has not used for 2 s. A server with an earlier timeline counts as restored if it has run for 15 s, and the node has seen the later one nowhere since it started.
 
-**Cost.** One or two more statements at each login, and up to 2 s at a node's first login if another host is silent. A node that has seen a later timeline follows
-an earlier one only after its restart.
+**Cost.** One or two more statements at each login. A node that starts or comes back to the database also logs in at the other hosts, which takes 2 s if one is silent.
+A restored server that ran beside the promoted one is followed only once it, or the node, is restarted.
 
-**Open.** A node that starts while the promoted server is down or hangs follows a former primary that takes writes. Its subscribers get the reset `history`, and then
-that server's rows, with those that were revoked on the promoted one. A former primary must therefore be fenced. The last part of `TestANewNodePassesOverAFormerPrimary`
-is expected to fail. These remedies were weighed, and none was built:
+**Open.** While the promoted server is down or hangs, a node follows a former primary that takes writes, unless it has seen the promoted one since the former started.
+A node that has just started has not, and a follower may not have. Subscribers get the reset `history`, and then that server's rows, with those that were revoked on the promoted one.
+A former primary must therefore be fenced. The last part of `TestANewNodePassesOverAFormerPrimary` is expected to fail. No remedy is whole:
 
 - Asking the server. A former primary has no record of the promotion. It has the same bytes as a snapshot of its disk that was restored on purpose, which nodes must follow.
+- Never forgetting a timeline. That was the first fix, and it refused such a restore. Keeping the timeline on disk would too, and a node with an empty disk would still know nothing.
 - Waiting for every host in the URL. No node could then start after an ordinary failover, while the old primary is down.
-- Refusing a timeline before the one on the node's disk. That refuses such a restore too. Keeping the host with the timeline would allow a restore on that host, but only
-  nodes that log in learn the host, so it would have to travel in the log. A node with an empty disk would still know nothing.
 
-**Test.** `TestSessionsStayOnTheStreamsServerWhenAnEarlierHostStarts`, `TestAStreamEndsWhenItsNameLeadsToAnotherServer` and `TestANewNodePassesOverAFormerPrimary`.
+**Test.** `TestSessionsStayOnTheStreamsServerWhenAnEarlierHostStarts`, `TestAStreamEndsWhenItsNameLeadsToAnotherServer`, `TestANewNodePassesOverAFormerPrimary`,
+`TestANodeThatMissedAFailoverPassesOverTheFormerPrimary` and `TestAnEarlierTimelineIsFollowedOnlyIfItStartsAfterTheLaterIsGone`.

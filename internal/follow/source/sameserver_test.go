@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -94,18 +95,59 @@ func TestAStreamEndsWhenItsNameLeadsToAnotherServer(t *testing.T) {
 	}
 }
 
+func promote(t *testing.T, server *pgtest.Server) {
+	server.WriteFile(t, "data/standby.signal", nil)
+	server.Restart(t)
+	pgtest.Exec(t, server.URL(), "SELECT pg_promote()")
+}
+
+// The node gets the log from a peer meanwhile, and the former primary never stops.
+func TestANodeThatMissedAFailoverPassesOverTheFormerPrimary(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	promoted := m.twin()
+	s := open(t, Config{URL: withHosts(t, m.engineURL, hostOf(t, m.engineURL)+","+hostOf(t, promoted.URL()))})
+	visit(t, s)
+	promote(t, promoted)
+	want := visit(t, open(t, Config{URL: withHosts(t, m.engineURL, hostOf(t, promoted.URL()))}))
+	eventually(t, "a visit to the promoted server", func() bool { // A busy machine may not answer a survey in time.
+		time.Sleep(awayAfter)
+		return visit(t, s) == want
+	})
+}
+
+func TestAnEarlierTimelineIsFollowedOnlyIfItStartsAfterTheLaterIsGone(t *testing.T) {
+	t.Parallel()
+	earlier := pgtest.Start(t)
+	m := prepare(t, earlier.URL(), notes)
+	promoted := m.twin()
+	promote(t, promoted)
+	earlier.Stop(t)
+	s := open(t, Config{URL: withHosts(t, m.engineURL, hostOf(t, m.engineURL)+","+hostOf(t, promoted.URL()))})
+	want := visit(t, s)
+
+	earlier.Restart(t)
+	wantEqual(t, "the server beside a former primary", visit(t, s), want)
+	promoted.Stop(t)
+	time.Sleep(restoreWait)
+	if _, err := s.Visit(t.Context()); err == nil {
+		t.Error("the node follows a server that ran beside the promoted one")
+	}
+
+	earlier.Restart(t)
+	wantEqual(t, "the restored server", visit(t, s), visit(t, open(t, Config{URL: m.engineURL})))
+}
+
 func TestANewNodePassesOverAFormerPrimary(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), notes)
 	promoted := m.twin()
-	promoted.WriteFile(t, "data/standby.signal", nil)
-	promoted.Restart(t)
-	pgtest.Exec(t, promoted.URL(), "SELECT pg_promote()")
+	promote(t, promoted)
 	want := visit(t, open(t, Config{URL: withHosts(t, m.engineURL, hostOf(t, promoted.URL()))}))
 	both := Config{URL: withHosts(t, m.engineURL, hostOf(t, m.engineURL)+","+hostOf(t, promoted.URL()))}
 	s := open(t, both)
 	eventually(t, "a visit to the promoted server", func() bool {
-		s.surveyed.Store(0) // A busy machine may not answer a survey in time.
+		s.vouched.Store(nil) // A busy machine may not answer a survey in time.
 		return visit(t, s) == want
 	})
 	promoted.Stop(t)

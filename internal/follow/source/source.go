@@ -91,9 +91,9 @@ type Source struct {
 	// window is for the next replication connection. See holdback.
 	window atomic.Int64
 	pin    atomic.Pointer[pin]
-	// servers has a plain configuration for each host of the URL, and surveyed is the last identity that they were compared with.
-	servers  []*pgconn.Config
-	surveyed atomic.Uint64
+	// servers has a plain configuration for each host of the URL.
+	servers []*pgconn.Config
+	vouched atomic.Pointer[vouched]
 	// uncapped is what checkCap last found.
 	uncapped atomic.Bool
 
@@ -108,7 +108,7 @@ type Source struct {
 	slotHolder *pgconn.PgConn
 	failures   senderFailures
 	// timelines has the latest that any of several servers has had, by major version, since an upgrade counts from 1 again.
-	timelines map[string]uint64
+	timelines map[string]sighting
 }
 
 // querier is the pool, or one transaction.
@@ -147,7 +147,7 @@ func Open(config Config) (*Source, error) {
 	if config.Private {
 		s.name, s.slotPrefix = "fanlight private "+id, slotPrefix("private_"+id)
 	}
-	s.servers, s.timelines = serversOf(conn), map[string]uint64{}
+	s.servers, s.timelines = serversOf(conn), map[string]sighting{}
 	s.vetLogins(conn)
 	silent := newSilentServers(conn.DialFunc, len(s.servers) > 1)
 	s.replication = conn.Copy()

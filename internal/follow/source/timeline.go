@@ -13,74 +13,161 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
-// surveyWait is how long a node waits for the URL's other servers to tell their timelines.
-const surveyWait = 2 * time.Second
-
 const (
-	timelineQuery = "SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn())"
-	timelineKey   = "timeline"
+	// surveyWait is how long a node waits for the URL's other servers to tell their timelines.
+	surveyWait = 2 * time.Second
+	// awayAfter is how long a node must not have used its server to suppose that it has missed a failover.
+	awayAfter = 2 * time.Second
+	// restoreWait is how long a promoted server has to come back, once one with an earlier timeline has started in its absence.
+	restoreWait = 15 * time.Second
 )
 
-var errFormerPrimary = errors.New("another server in the URL has been promoted since this one was the primary: if it is the primary again, restart this node")
+const (
+	timelineQuery = `SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()),
+		extract(epoch FROM pg_catalog.pg_postmaster_start_time()), extract(epoch FROM pg_catalog.clock_timestamp())`
+	timelineKey = "timeline"
+)
 
-// checkTimeline passes over a former primary that has started again. A promotion begins a later timeline.
-func (s *Source) checkTimeline(ctx context.Context, conn *pgconn.PgConn) error {
-	if len(s.servers) < 2 || setup.IsStandIn(conn) || passOverStandby(ctx, conn) != nil {
-		return nil
+var errFormerPrimary = errors.New("another server in the URL has been promoted since this one was the primary: " +
+	"to make it the primary again, stop that one and then restart this one")
+
+// sighting is a timeline, and when a server last had it.
+type sighting struct {
+	timeline uint64
+	at       time.Time
+}
+
+// primaryRun is what a session has learnt of its server. started is by this node's clock.
+type primaryRun struct {
+	timeline uint64
+	started  time.Time
+}
+
+func runOf(ctx context.Context, conn *pgconn.PgConn) (primaryRun, error) {
+	if run, known := conn.CustomData()[timelineKey].(primaryRun); known {
+		return run, nil
 	}
-	timeline, known := conn.CustomData()[timelineKey].(uint64)
-	if !known {
-		results, err := conn.Exec(ctx, timelineQuery).ReadAll()
-		if err != nil {
-			return err
-		}
-		if timeline, err = strconv.ParseUint(string(results[0].Rows[0][0][:8]), 16, 32); err != nil {
-			return err
-		}
-		conn.CustomData()[timelineKey] = timeline
+	asked := time.Now() // A slow answer must not make the server seem younger.
+	results, err := conn.Exec(ctx, timelineQuery).ReadAll()
+	if err != nil {
+		return primaryRun{}, err
 	}
+	row := results[0].Rows[0]
+	timeline, timelineErr := strconv.ParseUint(string(row[0][:8]), 16, 32)
+	started, startedErr := strconv.ParseFloat(string(row[1]), 64)
+	now, nowErr := strconv.ParseFloat(string(row[2]), 64)
+	if err = errors.Join(timelineErr, startedErr, nowErr); err != nil {
+		return primaryRun{}, err
+	}
+	run := primaryRun{timeline, asked.Add(time.Duration((started - now) * float64(time.Second)))}
+	conn.CustomData()[timelineKey] = run
+	return run, nil
+}
+
+func majorOf(conn *pgconn.PgConn) string {
+	major, _, _ := strings.Cut(conn.ParameterStatus("server_version"), ".")
+	return major
+}
+
+func (s *Source) comparesTimeline(ctx context.Context, conn *pgconn.PgConn) bool {
+	return len(s.servers) > 1 && !setup.IsStandIn(conn) && passOverStandby(ctx, conn) == nil
+}
+
+// sight notes a server's timeline, and gives the latest. With replace, a later one that has not been seen since the server started is forgotten.
+func (s *Source) sight(conn *pgconn.PgConn, run primaryRun, replace bool) sighting {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	major, _, _ := strings.Cut(conn.ParameterStatus("server_version"), ".")
-	if s.timelines[major] = max(s.timelines[major], timeline); timeline < s.timelines[major] {
+	major := majorOf(conn)
+	if latest := s.timelines[major]; run.timeline >= latest.timeline || replace && run.started.After(latest.at) {
+		s.timelines[major] = sighting{run.timeline, time.Now()}
+	}
+	return s.timelines[major]
+}
+
+// checkTimeline passes over a former primary. A promotion begins a later timeline, but a restore can go back to an earlier one.
+// A server counts as restored if the later timeline has been seen nowhere since it started.
+func (s *Source) checkTimeline(ctx context.Context, conn *pgconn.PgConn) error {
+	if !s.comparesTimeline(ctx, conn) {
+		return nil
+	}
+	run, err := runOf(ctx, conn)
+	if err != nil {
+		return err
+	}
+	latest := s.sight(conn, run, false)
+	if run.timeline < latest.timeline && run.started.After(latest.at) && time.Since(run.started) >= restoreWait {
+		if err := s.survey(ctx, conn); err != nil {
+			return err
+		}
+		latest = s.sight(conn, run, true)
+	}
+	if run.timeline < latest.timeline {
 		return errFormerPrimary
 	}
 	return nil
 }
 
-// vouchFor is identify for a server that no other in the URL has superseded. It asks those once for each
-// identity, since a node that has just started has seen no timeline.
+// vouched is the last server that a node has found no fault with.
+type vouched struct {
+	identity uint64
+	at       time.Time
+}
+
+// vouchFor is identify for a server that no other in the URL has superseded. It asks those unless the node has
+// just used that server, since one that starts, or that gets the log from a peer, has seen no promotion.
 func (s *Source) vouchFor(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
 	identity, err := identify(ctx, conn)
-	if err != nil || len(s.servers) < 2 || s.pin.Load() != nil {
+	if err != nil || !s.comparesTimeline(ctx, conn) {
 		return identity, err
 	}
-	if s.surveyed.Swap(identity) != identity {
-		s.survey(ctx, conn)
+	if s.pin.Load() != nil {
+		var run primaryRun
+		if run, err = runOf(ctx, conn); err == nil {
+			s.sight(conn, run, false)
+		}
+	} else {
+		if last := s.vouched.Load(); last == nil || last.identity != identity || time.Since(last.at) > awayAfter {
+			err = s.survey(ctx, conn)
+		}
+		if err == nil {
+			err = s.checkTimeline(ctx, conn)
+		}
 	}
-	if err = s.checkTimeline(ctx, conn); err != nil {
+	if err != nil {
 		conn.Close(ctx)
 		return 0, err
 	}
+	s.vouched.Store(&vouched{identity, time.Now()})
 	return identity, nil
 }
 
-func (s *Source) survey(ctx context.Context, reached *pgconn.PgConn) {
-	ctx, cancel := context.WithTimeout(ctx, surveyWait)
+// survey notes the timelines of the URL's other servers. It fails only if it was cut short.
+func (s *Source) survey(ctx context.Context, reached *pgconn.PgConn) error {
+	limited, cancel := context.WithTimeout(ctx, surveyWait)
 	defer cancel()
 	var asking sync.WaitGroup
 	for _, server := range s.servers {
 		asking.Go(func() {
-			if listensAt(ctx, server, reached.Conn().RemoteAddr()) {
-				return
-			}
-			config := server.Copy()
-			config.Password, config.ValidateConnect = s.passwords.inUse(), nil
-			if conn, err := pgconn.ConnectConfig(ctx, config); err == nil {
-				_ = s.checkTimeline(ctx, conn) // It only has to note the latest.
-				conn.Close(ctx)
+			if !listensAt(limited, server, reached.Conn().RemoteAddr()) {
+				s.askTimeline(limited, server)
 			}
 		})
 	}
 	asking.Wait()
+	return ctx.Err()
+}
+
+func (s *Source) askTimeline(ctx context.Context, server *pgconn.Config) {
+	config := server.Copy()
+	config.Password, config.ValidateConnect = s.passwords.inUse(), nil
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	if err != nil {
+		return
+	}
+	defer conn.Close(ctx)
+	if s.comparesTimeline(ctx, conn) {
+		if run, err := runOf(ctx, conn); err == nil {
+			s.sight(conn, run, false)
+		}
+	}
 }
