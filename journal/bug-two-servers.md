@@ -15,6 +15,7 @@ URL has no other, the stream ends. At other times a node passes over a host whos
 reaches a server that it has not used for 2 s. A server with an earlier timeline counts as restored if it has run for 15 s, and the node has seen the later one nowhere since it started.
 
 **Cost.** One or two more statements at each login. A node that starts or comes back to the database also logs in at the other hosts, which takes 2 s if one is silent.
+Since that costs it its turn at the lease, it then does not ask again for 30 s while it stays on one server, and could miss a failover in that time.
 A restored server that ran beside the promoted one is followed only once it, or the node, is restarted.
 
 **Open.** While the promoted server is down or hangs, a node follows a former primary that takes writes, unless it has seen the promoted one since the former started.

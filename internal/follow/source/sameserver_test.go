@@ -110,7 +110,8 @@ func TestANodeThatMissedAFailoverPassesOverTheFormerPrimary(t *testing.T) {
 	visit(t, s)
 	promote(t, promoted)
 	want := visit(t, open(t, Config{URL: withHosts(t, m.engineURL, hostOf(t, promoted.URL()))}))
-	eventually(t, "a visit to the promoted server", func() bool { // A busy machine may not answer a survey in time.
+	eventually(t, "a visit to the promoted server", func() bool {
+		s.slowSurvey.Store(nil) // A busy machine may not answer a survey in time.
 		time.Sleep(awayAfter)
 		return visit(t, s) == want
 	})

@@ -94,6 +94,8 @@ type Source struct {
 	// servers has a plain configuration for each host of the URL.
 	servers []*pgconn.Config
 	vouched atomic.Pointer[vouched]
+	// slowSurvey is when the others last failed to answer in time.
+	slowSurvey atomic.Pointer[time.Time]
 	// uncapped is what checkCap last found.
 	uncapped atomic.Bool
 

@@ -18,6 +18,9 @@ const (
 	surveyWait = 2 * time.Second
 	// awayAfter is how long a node must not have used its server to suppose that it has missed a failover.
 	awayAfter = 2 * time.Second
+	// surveyRest follows a survey that took all its time. A slow call costs a node its turn at the lease,
+	// so nodes that waited at each turn might never take it.
+	surveyRest = 30 * time.Second
 	// restoreWait is how long a promoted server has to come back, once one with an earlier timeline has started in its absence.
 	restoreWait = 15 * time.Second
 )
@@ -126,7 +129,7 @@ func (s *Source) vouchFor(ctx context.Context, conn *pgconn.PgConn) (uint64, err
 			s.sight(conn, run, false)
 		}
 	} else {
-		if last := s.vouched.Load(); last == nil || last.identity != identity || time.Since(last.at) > awayAfter {
+		if s.surveyDue(identity) {
 			err = s.survey(ctx, conn)
 		}
 		if err == nil {
@@ -141,6 +144,14 @@ func (s *Source) vouchFor(ctx context.Context, conn *pgconn.PgConn) (uint64, err
 	return identity, nil
 }
 
+func (s *Source) surveyDue(identity uint64) bool {
+	last, slow := s.vouched.Load(), s.slowSurvey.Load()
+	if last == nil || last.identity != identity {
+		return true
+	}
+	return time.Since(last.at) > awayAfter && (slow == nil || time.Since(*slow) > surveyRest)
+}
+
 // survey notes the timelines of the URL's other servers. It fails only if it was cut short.
 func (s *Source) survey(ctx context.Context, reached *pgconn.PgConn) error {
 	limited, cancel := context.WithTimeout(ctx, surveyWait)
@@ -153,7 +164,9 @@ func (s *Source) survey(ctx context.Context, reached *pgconn.PgConn) error {
 			}
 		})
 	}
-	asking.Wait()
+	if asking.Wait(); ctx.Err() == nil && limited.Err() != nil {
+		s.slowSurvey.Store(new(time.Now()))
+	}
 	return ctx.Err()
 }
 
