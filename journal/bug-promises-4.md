@@ -17,4 +17,4 @@ take turns, and each of a reader's ends with a look at the term. A closed connec
 
 **Open.** `TestNodesThatLogInAtOnceStayWithinEightConnections` shows that nothing but a connection limit holds back such logins. A primary that stalls
 lines them up, because each node whose call hangs gives its turn to the next. A tester (a model) saw 9 connections with 5 nodes after a pause of 4 s, and 10 with 12 nodes after
-10 s, for about 2 s. A node cannot tell that stall from a bad link of the nodes before it, so holding it back would delay a takeover.
+10 s, for about 2 s. With 5 nodes the promise check also finds 9 after all of them restart: the reader's five, and one for each other node. A node cannot tell that stall from a bad link of the nodes before it, so holding it back would delay a takeover.
