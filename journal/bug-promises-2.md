@@ -21,7 +21,7 @@ Settings have no OIDs, nor do memberships on version 15, so their graves are cou
 A takeover just after a reload repeats the reset `settings`, too.
 
 Under an owner's login on version 15, the promise check reports hundreds of second resets for roles. It gives that name to any unwarranted reset within 45 s of a change to a role, once for each
-subscription, so it covers three causes. In a run that logged each new reader's findings, the commonest was [a time that no session had watched](bug-upstream-6.md), with no grave at all. Two readers
-found a membership's grave that no stamp had counted, which is the first case above. Another run had the repeated reset after a reload.
+subscription, so it covers three causes. In a run that logged each new reader's findings, 8 of 18 doubted [a time that no session had watched](bug-upstream-6.md), and found no grave. Two more also
+found a membership's grave that no stamp had counted, which is the first case above. Of that run's 51 such resets, 16 came after the one kind and 35 after the other. Another run had the repeated reset after a reload.
 
 **Test.** `TestTheGravesOfKnownRowsDisturbNobody`, `TestARowThatCameAndWentIsDoubtedOnce`, `TestACountedGraveHidesNoOther`.
