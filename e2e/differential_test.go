@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen/catgen"
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
@@ -41,7 +42,7 @@ func TestLiveResultsAgainstPostgreSQL(t *testing.T) {
 		}
 	})
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		tr := &trial{t: t, gen: sqlgen.New(seed), judge: sqltest.NewJudge(t), counts: counts}
+		tr := &trial{t: t, gen: sqlgen.NewFor(seed, pgtest.Release(t)), judge: sqltest.NewJudge(t), counts: counts}
 		tr.mayRefuse = func(sqltest.Answer) bool { return true }
 		tr.explain = func(sqlgen.Query) string { return tr.judge.Script() }
 		tr.commit = func(statements ...string) { check(t, tr.judge.Commit(statements...)) }
@@ -65,7 +66,7 @@ func TestLiveEdgesAgainstPostgreSQL(t *testing.T) {
 func TestLiveCatalogsAgainstPostgreSQL(t *testing.T) {
 	counts := newTrialCounts(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		g := catgen.New(seed)
+		g := catgen.New(seed, pgtest.Release(t))
 		tr := &trial{t: t, gen: g, judge: sqltest.NewJudge(t, g.ServerSettings()...), counts: counts}
 		tr.mayRefuse = func(want sqltest.Answer) bool { return g.MayRefuse(want.Code) }
 		tr.explain = func(q sqlgen.Query) string { return fmt.Sprintf("-- %s\n%s", g, tr.judge.Case(q)) }

@@ -1,6 +1,7 @@
 package pgtest
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"os/user"
@@ -29,6 +30,16 @@ func findPrograms(t testing.TB) string {
 	}
 	testkit.Lacks(t, "a PostgreSQL server: install one, or set FANLIGHT_TEST_POSTGRES_BIN to the directory of its initdb")
 	return ""
+}
+
+// Release is the major version of the servers that Start starts.
+func Release(t testing.TB) (major int) {
+	t.Helper()
+	version, err := exec.CommandContext(t.Context(), filepath.Join(findPrograms(t), "postgres"), "--version").Output()
+	testkit.Check(t, err)
+	_, err = fmt.Sscanf(string(version), "postgres (PostgreSQL) %d", &major)
+	testkit.Check(t, err)
+	return major
 }
 
 // unprivileged returns the account to run the server under, which refuses to run as root.

@@ -90,7 +90,7 @@ func (g *Generator) addTable(t *table) {
 		t.columns = append(t.columns, g.newColumn())
 	}
 	definitions := list(len(t.columns), func(i int) string { return t.columns[i].definition() })
-	if g.chance(30) {
+	if g.chance(30) && (t.key != nil || g.release >= fullRelease) {
 		t.generated = scope{{sql: "derived", typ: integer}}
 		definitions += ", derived int GENERATED ALWAYS AS ((team + owner) % 4) STORED"
 	}

@@ -19,11 +19,20 @@ type Generator struct {
 	views  []*table
 	schema []string
 	names  int
+	// release is PostgreSQL's major version.
+	release int
 }
 
+// fullRelease is the first release of PostgreSQL on which a table without a key may have a generated column.
+// On an earlier one Fanlight refuses such a table.
+const fullRelease = 18
+
 // New invents a schema.
-func New(seed uint64) *Generator {
-	g := &Generator{rand: rand.New(rand.NewPCG(seed, 0))}
+func New(seed uint64) *Generator { return NewFor(seed, fullRelease) }
+
+// NewFor invents a schema whose tables Fanlight follows on a release of PostgreSQL.
+func NewFor(seed uint64, release int) *Generator {
+	g := &Generator{rand: rand.New(rand.NewPCG(seed, 0)), release: release}
 	g.invent()
 	return g
 }

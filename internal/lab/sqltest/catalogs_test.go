@@ -8,6 +8,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/source"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen/catgen"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
@@ -37,7 +38,7 @@ func TestCatalogsAgainstPostgreSQL(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			g := catgen.New(seed)
+			g := catgen.New(seed, pgtest.Release(t))
 			c := catalogTrial{t: t, gen: g, judge: NewJudge(t, g.ServerSettings()...), counts: &counts}
 			for _, sql := range g.Schema() {
 				c.judge.Try(sql)

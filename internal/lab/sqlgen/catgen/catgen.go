@@ -73,8 +73,8 @@ type Generator struct {
 	serial         int
 }
 
-// New invents a catalog. Even seeds use only everyday constructs.
-func New(seed uint64) *Generator {
+// New invents a catalog for a release of PostgreSQL. Even seeds use only everyday constructs.
+func New(seed uint64, release int) *Generator {
 	g := &Generator{seed: seed, rand: rand.New(rand.NewPCG(seed, 2)), schemas: []string{"public"}, types: slices.Clone(builtinTypes)}
 	for _, f := range everyday {
 		if g.chance(60) {
@@ -84,7 +84,7 @@ func New(seed uint64) *Generator {
 	if seed%2 == 1 {
 		g.features = append(g.features, unusual[seed/2%uint64(len(unusual))], pick(g, unusual...))
 	} else if !g.has(shadows) && g.chance(50) {
-		g.features, g.plain = append(g.features, joins), sqlgen.New(seed)
+		g.features, g.plain = append(g.features, joins), sqlgen.NewFor(seed, release)
 		g.add(g.plain.Schema()...)
 	}
 	g.addSchemas()

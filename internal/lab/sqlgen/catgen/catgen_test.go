@@ -7,7 +7,7 @@ import (
 
 func TestSeedDecidesEverything(t *testing.T) {
 	run := func(seed uint64) (all []any) {
-		g := New(seed)
+		g := New(seed, 18)
 		for range 200 {
 			all = append(all, g.Schema(), g.ServerSettings(), g.User(), g.Query(), g.Family(), g.Transaction(), g.Migration())
 		}
