@@ -18,6 +18,18 @@
 
 Binding a part has effects outside its expression, and undoing them one by one is not safe. A fix must decide what is dropped before it binds.
 
-**Open.** Those needless denials: `TestPrivilegeOnWhatPostgreSQLDrops` is expected to fail.
+**The other direction.** A tester (a model) generated queries that got rows where PostgreSQL gives `42501`. Most named a `WITH` query twice, or a `MATERIALIZED` one, from unread columns. PostgreSQL plans that with its `WITH` clause, so its denial now counts there. Of 6,400 generated queries, that denied 19 more, and none that PostgreSQL answers. Six are still answered, of the kinds that are open. Each query also ran on a second database with other hidden values, and gave the same rows or message.
 
-**Test.** `TestALiteralNullForgivesNoPrivilege`, `guards.sql` in `TestAnswers`, and the case `postgres-open-policy-beside-private`.
+**Leaks of a constant.** The binder expands a function or a view before it reports the denial, so a constant in one could show. Hand-written queries found three ways, and all are closed:
+
+- `current_setting(api_key())` quoted the value in its refusal. A denial now takes the place of that refusal.
+- `api_key()::int` in a function's body, or in a policy beside `USING (true)`, quoted it in `22P02`. A body's denial now comes first, and a denied policy's constants are left out with it.
+- `SELECT api_key() || id FROM t GROUP BY 'guess' || id` gave `42501` for a right guess and `42803` for a wrong one. A value that is not granted now equals nothing that a query can write.
+
+**Open.** `TestPrivilegeOnWhatPostgreSQLDrops` has the needless denials. `TestPrivilegeOnWhatOnlyPostgreSQLChecks` has three kinds that are answered without the part for which PostgreSQL denies them. Both are expected to fail. Each kind follows from a step of PostgreSQL's planner that Fanlight does not have:
+
+- It checks every table in a subquery that a false filter keeps from being planned, even in unread columns.
+- It runs a stable function to estimate a filter, and computes some values that nothing needs. Fanlight checks the privileges in a body when the call is computed.
+- It may fold an immutable call in a policy before it comes to the policy that is `USING (true)`.
+
+**Test.** `TestALiteralNullForgivesNoPrivilege`, `TestOutcomeTellsNothingOfAValueThatIsNotGranted`, `TestWithQueryThatIsPlannedAloneTakesItsPrivileges`, `guards.sql` in `TestAnswers`, and the case `postgres-open-policy-beside-private`.

@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
@@ -18,6 +19,20 @@ func TestPrivilegeOnWhatPostgreSQLDrops(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := db.Query("authenticated", "{}", sql)
+			testkit.KnownBug(t, "sql-10", err)
+		})
+	}
+}
+
+// PostgreSQL denies each of these.
+func TestPrivilegeOnWhatOnlyPostgreSQLChecks(t *testing.T) {
+	db := guarded(t, "hunter2")
+	for name, sql := range neverComputed {
+		t.Run(name, func(t *testing.T) {
+			var err error
+			if got := outcome(db, sql); got != "42501" {
+				err = fmt.Errorf("%s gives %s", sql, got)
+			}
 			testkit.KnownBug(t, "sql-10", err)
 		})
 	}

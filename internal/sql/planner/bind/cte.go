@@ -16,6 +16,13 @@ type cte struct {
 	definition *pg.CommonTableExpr
 	// read makes a copy. It is nil until the query has been bound.
 	read func() *query
+	// references has the names in the text that read the query. One may be bound several times.
+	references map[*pg.RangeVar]bool
+	// denial is that of the part that has the WITH clause.
+	denial *denial
+	// denied and columns are the first copy's. Each column has its own privileges.
+	denied  error
+	columns []*column
 	// define binds the query. It is nil once that has begun.
 	define func()
 }
@@ -25,7 +32,7 @@ type cte struct {
 func (s *scope) with(clause *pg.WithClause) *scope {
 	var all []*cte
 	for _, node := range clause.GetCtes() {
-		c := &cte{definition: node.GetCommonTableExpr()}
+		c := &cte{definition: node.GetCommonTableExpr(), references: map[*pg.RangeVar]bool{}, denial: s.denial}
 		name := c.definition.GetCtename()
 		s.budget.Spend(len(all) / 8)
 		if slices.ContainsFunc(all, func(other *cte) bool { return other.definition.GetCtename() == name }) {
@@ -36,7 +43,7 @@ func (s *scope) with(clause *pg.WithClause) *scope {
 			if c.define = nil; clause.GetRecursive() {
 				visible = s
 			}
-			c.read = visible.define(c.definition)
+			c.read = visible.define(c)
 		}
 		all, s = append(all, c), s.child()
 		s.cte = c
@@ -49,7 +56,8 @@ func (s *scope) with(clause *pg.WithClause) *scope {
 	return s.child()
 }
 
-func (s *scope) define(definition *pg.CommonTableExpr) func() *query {
+func (s *scope) define(c *cte) func() *query {
+	definition := c.definition
 	refuseIf(definition.GetSearchClause() != nil || definition.GetCycleClause() != nil, "SEARCH or CYCLE")
 	stmt := definition.GetCtequery().GetSelectStmt()
 	if stmt == nil {
@@ -64,11 +72,12 @@ func (s *scope) define(definition *pg.CommonTableExpr) func() *query {
 	steps, calls := len(s.steps), s.volatileCalls
 	var first *query
 	var constants []expr
-	denial := s.apart(func() { constants = s.withheld(func() { first = s.prunable(stmt) }) })
+	c.denied = s.apart(func() { constants = s.withheld(func() { first = s.prunable(stmt) }) })
+	c.columns = slices.Clone(first.columns)
 	renameColumns(definition.GetCtename(), first.columns, definition.GetAliascolnames())
 	volatile := logical.SummarizeRel(first.Rel).Volatile
 	if len(s.steps) > steps || volatile && s.mode == Writing {
-		s.denial.add(denial)
+		s.denial.add(c.denied)
 		s.useAll(first.columns)
 		return s.keep(first)
 	}
@@ -81,7 +90,7 @@ func (s *scope) define(definition *pg.CommonTableExpr) func() *query {
 			refuseIf(volatile, "reading a volatile WITH query twice")
 			q, materialized = s.query(stmt), materialized || hint != pg.CTEMaterialize_CTEMaterializeNever
 		} else {
-			s.denial.add(denial)
+			s.denial.add(c.denied)
 		}
 		if !materialized {
 			return s.checked(q, volatileColumn)
@@ -101,11 +110,26 @@ func (s *scope) cteNamed(name *pg.RangeVar) *cte {
 	return nil
 }
 
-func (*scope) readCTE(c *cte) *query {
+// plannedAlone reports whether PostgreSQL plans the query with its WITH clause, and not where it is read.
+// It then takes its privileges even if each reference is dropped.
+func (c *cte) plannedAlone() bool {
+	hint := c.definition.GetCtematerialized()
+	return hint == pg.CTEMaterialize_CTEMaterializeAlways || len(c.references) > 1 && hint != pg.CTEMaterialize_CTEMaterializeNever
+}
+
+func (s *scope) readCTE(c *cte, reference *pg.RangeVar) *query {
 	if c.define != nil {
 		c.define()
 	}
 	refuseIf(c.read == nil, "WITH RECURSIVE")
+	if c.references[reference] = true; c.plannedAlone() {
+		c.denial.add(s.apart(func() {
+			s.denial.add(c.denied)
+			for _, column := range c.columns {
+				column.demand()
+			}
+		}))
+	}
 	q := c.read()
 	renameColumns(c.definition.GetCtename(), q.columns, c.definition.GetAliascolnames())
 	return q

@@ -1,6 +1,8 @@
 package bind
 
 import (
+	"cmp"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
@@ -15,6 +17,8 @@ type denial struct {
 	err error
 	// outer is that of the part around this one.
 	outer *denial
+	// waived is set in a part that takes no privileges.
+	waived bool
 }
 
 func (d *denial) add(err error) {
@@ -29,14 +33,28 @@ func (d *denial) require(granted bool, kind, name string) {
 	}
 }
 
-// stands reports whether this part will be either denied or dropped.
-func (d *denial) stands() bool { return d != nil && (d.err != nil || d.outer.stands()) }
+// standing is the error for which this part will be either denied or dropped, or nil.
+func (d *denial) standing() error {
+	if d == nil {
+		return nil
+	}
+	return cmp.Or(d.err, d.outer.standing())
+}
 
 func (b *Binder) require(granted bool, kind, name string) { b.denial.require(granted, kind, name) }
 
+// masked hides a value that is not granted from the binder. Otherwise GROUP BY, which compares
+// expressions before any privilege is checked, would confirm a guess of it.
+func (b *Binder) masked(granted bool, o operand) operand {
+	if _, isVar := o.expr.(*logical.Var); !granted && !isVar && !b.denial.waived {
+		o.expr = logical.After([]expr{logical.Null}, o.expr)
+	}
+	return o
+}
+
 // apart binds a part that may be dropped, and gives its denial. The caller adds that if it keeps the part.
 func (b *Binder) apart(bind func()) error {
-	own := &denial{outer: b.denial}
+	own := &denial{outer: b.denial, waived: b.denial.waived}
 	b.denial = own
 	defer func() { b.denial = own.outer }()
 	bind()

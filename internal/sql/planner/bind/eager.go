@@ -198,7 +198,7 @@ func (b *Binder) whenRun(bind func()) error {
 	var denied error
 	constants, err := logical.Catch(func() []expr { return b.withheld(func() { denied = b.apart(bind) }) })
 	if err == nil {
-		return cmp.Or(b.firstFailure(constants), denied)
+		return cmp.Or(denied, b.firstFailure(constants)) // A failure could quote what is denied.
 	}
 	if code := sqlerr.From(err).Code; !slices.Contains(analysisErrors, code) && code[:2] != "22" && code[:2] != "23" {
 		logical.Fail(err)

@@ -42,7 +42,8 @@ func (r *routine) collated(o operand) operand {
 // inline puts a function's body in place of its call. It gives a query if the function returns a
 // set, and otherwise a value.
 func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
-	s.require(s.user.May("EXECUTE", &f.Object), "function", f.Name)
+	granted := s.user.May("EXECUTE", &f.Object)
+	s.require(granted, "function", f.Name)
 	if f.Volatility == "volatile" {
 		s.noteVolatile()
 	}
@@ -85,11 +86,15 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 	}
 	if f.ReturnsSet {
 		refuseIf(slices.ContainsFunc(args, func(o operand) bool { return s.reuse(1, o.expr).Volatile }), "a volatile argument of "+object)
-		return inside(s.Binder, object, func() *query { return s.setResult(f, args, guards(args)) }), operand{}
+		q := inside(s.Binder, object, func() *query { return s.setResult(f, args, guards(args)) })
+		for _, c := range q.columns {
+			c.operand = s.masked(granted, c.operand)
+		}
+		return q, operand{}
 	}
 	return nil, s.sharingLarge(f, args, func(args []operand) operand {
 		return s.onceEach(args, func(args []operand) operand {
-			return inside(s.Binder, object, func() operand { return s.scalarResult(f, args, guards(args)) })
+			return inside(s.Binder, object, func() operand { return s.masked(granted, s.scalarResult(f, args, guards(args))) })
 		})
 	})
 }

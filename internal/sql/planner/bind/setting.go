@@ -17,6 +17,15 @@ const legacyClaims = "request.jwt.claim"
 // setting binds current_setting.
 func (s *scope) setting(args []operand) operand {
 	exprs := append(s.coerceAll(args, []value.Type{textType, boolType}), logical.False)
+	o, err := logical.Catch(func() operand { return s.settingOf(exprs) })
+	// The name may be a value that the role may not read, and a refusal would tell it.
+	if denied := s.denial.standing(); err != nil && denied != nil {
+		return operand{expr: logical.Raise(denied), typ: textType}
+	}
+	return logical.Must(o, err)
+}
+
+func (s *scope) settingOf(exprs []expr) operand {
 	sum := logical.Summarize(exprs[:2]...)
 	name, isConstant := logical.Constant(exprs[0])
 	subscriber := s.mode == Live || s.options.Subscriber

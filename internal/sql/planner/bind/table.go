@@ -37,7 +37,7 @@ func (s *scope) lookup(name *pg.RangeVar) (*catalog.Table, *catalog.View) {
 
 func (s *scope) rangeVar(name *pg.RangeVar) source {
 	if c := s.cteNamed(name); c != nil {
-		return derived(s.readCTE(c), &entry{name: name.GetRelname()}, name.GetAlias())
+		return derived(s.readCTE(c, name), &entry{name: name.GetRelname()}, name.GetAlias())
 	}
 	table, view := s.lookup(name)
 	if view != nil {
@@ -70,7 +70,7 @@ func newRow(t *catalog.Table) []*logical.Var {
 
 func (b *Binder) newScan(t *catalog.Table) *logical.Scan {
 	// A table that no client may read is not published, and its query gets PostgreSQL's own error.
-	if t.Unsupported != "" && !b.denial.stands() {
+	if t.Unsupported != "" && b.denial.standing() == nil {
 		fail(sqlerr.FeatureNotSupported, "table %s is not supported: %s", t.Name, t.Unsupported)
 	}
 	b.budget.Spend(8 + len(t.Columns)/4)
@@ -148,7 +148,7 @@ func (s *scope) generate(e *entry, c *column) {
 	defer func(constants []expr) { s.constants = constants }(s.constants)
 	computed, err := logical.Catch(func() operand {
 		defer func(outer *denial) { s.denial = outer }(s.denial)
-		s.denial = &denial{} // Reading the column takes no privilege on what computes it.
+		s.denial = &denial{waived: true} // Reading the column takes no privilege on what computes it.
 		return inside(s.Binder, "generated column "+c.name, func() operand {
 			definition := e.table.Columns[e.table.ColumnIndex(c.name)]
 			if definition.Unsupported != "" {
@@ -241,10 +241,11 @@ func (s *scope) policy(t *catalog.Table, row []*logical.Var, command string, cla
 			continue
 		}
 		var e expr
-		if err := s.apart(func() { e = condition() }); err != nil {
+		var constants []expr
+		if err := s.apart(func() { constants = s.withheld(func() { e = condition() }) }); err != nil {
 			denied.add(err)
 		} else {
-			permissive = append(permissive, e)
+			permissive, s.constants = append(permissive, e), append(s.constants, constants...)
 		}
 	}
 	permitted := logical.Or(cheapFirst(permissive)...)
@@ -281,9 +282,10 @@ func (s *scope) view(v *catalog.View) *query {
 	denial := s.denial
 	s.disclose(q, func(i int) bool { return s.reader.MayColumn("SELECT", &v.Object, v.Columns[i]) })
 	for i, c := range q.columns {
-		q.columns[i] = &column{name: v.Columns[i].Name, operand: c.operand, onUse: func() {
+		granted := s.reader.MayColumn("SELECT", &v.Object, v.Columns[i])
+		q.columns[i] = &column{name: v.Columns[i].Name, operand: s.masked(granted, c.operand), onUse: func() {
 			c.demand()
-			denial.require(s.reader.MayColumn("SELECT", &v.Object, v.Columns[i]), "view", v.Name)
+			denial.require(granted, "view", v.Name)
 		}}
 	}
 	return q
