@@ -82,10 +82,10 @@ func TestFailingTimeTellsNothingOfAFunctionsRows(t *testing.T) {
 	db := sqltest.Open(t, `
 		CREATE TABLE cards (id int PRIMARY KEY, number int);
 		INSERT INTO cards VALUES (1, 7777);
-		CREATE FUNCTION note(guess int, day date) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER
+		CREATE FUNCTION note(guess int, day int) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER
 			AS $$ BEGIN IF EXISTS (SELECT FROM cards WHERE number > guess) THEN RETURN day IS NULL; END IF; RETURN false; END $$`)
 	for _, guess := range []string{"7776", "7777"} {
-		if got := outcome(db, "SELECT note($1, md5(now()::text)::date)", &guess); got[:2] != "22" {
+		if got := outcome(db, "SELECT note($1, ('x' || now()::text)::int)", &guess); got[:2] != "22" {
 			t.Errorf("the guess %s gives %s, and not the argument's error", guess, got)
 		}
 	}
