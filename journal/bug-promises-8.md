@@ -23,3 +23,5 @@ A tester (a model) of the operator's tools found two more. A second `fanlight se
 An update in the same page leaves no index entry, so there is no grave. The logical log leaves out transactions that change only the catalog, and a gap in the IDs may be any other transaction. The versions in between can be read only from the page or the physical log, which takes a superuser, and the files' times take one too. A snapshot from before would show the old version's `xmax`, and so whether only one transaction followed. But then a node would always have a transaction open on the catalogs, which holds up `CREATE INDEX CONCURRENTLY` and cleanup whenever it is paused. That was not built.
 
 **Test.** `TestAJoinedDoubtGivesEachSubscriptionItsOwnReason`, and `fence/reload_test.go`. `fence/open_test.go` shows what is open.
+
+A tester (a model) also saw `CREATE EXTENSION pg_trgm` and `btree_gist` reset everyone. That cause has not been looked for.
