@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
@@ -49,6 +51,8 @@ type Cluster struct {
 	metrics  *metrics
 	proofs   proofs
 	replay   replay
+	// formerPrimary spaces out the warnings of one.
+	formerPrimary rate.Sometimes
 
 	// ctx ends when the node stops, with the reason as its cause.
 	ctx     context.Context
@@ -89,6 +93,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 		return nil, err
 	}
 	c := &Cluster{config: config, consumer: consumer, started: time.Now(), dir: vfs.Watch(dir), done: make(chan struct{})}
+	c.formerPrimary.Interval = warnEvery
 	defer func() {
 		if err != nil {
 			listener.Close()
@@ -97,7 +102,15 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	if c.network, err = peer.New(listener, config.Secret, config.AlternateSecret, handler{c}, config.Logger); err != nil {
 		return nil, err
 	}
-	if c.database, err = source.Open(source.Config{URL: config.DB, AlternatePassword: config.AlternateDBPassword, Node: config.Advertise, Roles: config.Roles, Registerer: config.Registerer, Applied: c.applied, Dir: c.dir}); err != nil {
+	timeline, err := c.storedTimeline()
+	if err != nil {
+		return nil, err
+	}
+	c.database, err = source.Open(source.Config{
+		URL: config.DB, AlternatePassword: config.AlternateDBPassword, Node: config.Advertise, Roles: config.Roles,
+		Registerer: config.Registerer, Applied: c.applied, Dir: c.dir, Timeline: timeline,
+	})
+	if err != nil {
 		return nil, err
 	}
 	held, err := c.recoverAtStart()
@@ -107,6 +120,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	}
 	c.ctx, c.stop = context.WithCancelCause(ctx)
 	c.workers.Go(c.watchReplay)
+	c.workers.Go(func() { c.keepTimeline(timeline) })
 	c.join(held)
 	go func() {
 		c.run()

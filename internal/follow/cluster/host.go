@@ -20,7 +20,10 @@ const callTimeout = 5 * time.Second
 // host is the member's view of the Cluster. Its methods run with mu held.
 type host struct{ *Cluster }
 
-func (h host) Send(to string, status member.Status) { h.network.Send(to, status) }
+func (h host) Send(to string, status member.Status) {
+	status.Timeline = h.database.Timeline()
+	h.network.Send(to, status)
+}
 
 func (h host) Redial(peer string) { h.network.Redial(peer) }
 
@@ -45,6 +48,9 @@ func (h host) Disk() (disk member.Disk) {
 func (h host) Call(call member.Call) {
 	h.workers.Go(func() {
 		row, err := h.execute(call)
+		if errors.Is(err, source.ErrFormerPrimary) { // The member reports only the start of an outage.
+			h.formerPrimary.Do(func() { h.config.Logger.Warn("only a former primary answers, so results stay stale", "error", err) })
+		}
 		h.tell(func(m *member.Member, now time.Duration) {
 			if err != nil {
 				m.Failed(now, classify(err))

@@ -18,6 +18,7 @@ import (
 type handler struct{ *Cluster }
 
 func (h handler) Receive(status member.Status) {
+	h.database.LearnTimeline(status.Timeline)
 	h.tell(func(m *member.Member, now time.Duration) { m.Receive(now, status) })
 }
 

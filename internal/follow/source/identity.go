@@ -24,15 +24,26 @@ const (
 // Identity names the database that the URL leads to, for as long as its server runs. It is not zero,
 // and costs one statement for each connection.
 func (s *Source) Identity(ctx context.Context) (identity uint64, err error) {
-	err = s.withConn(ctx, func(conn *pgx.Conn) error {
+	vouch := func(conn *pgx.Conn) (err error) {
 		identity, err = s.vouchFor(ctx, conn.PgConn())
 		return err
-	})
+	}
+	if err = s.withConn(ctx, vouch); misled(err) {
+		err = s.withConn(ctx, vouch)
+	}
 	return identity, explain("identifying the database", err)
 }
 
 // Visit is Identity on a connection that it closes at once, so that the next node can have its turn.
 func (s *Source) Visit(ctx context.Context) (uint64, error) {
+	identity, err := s.visit(ctx)
+	if misled(err) {
+		return s.visit(ctx)
+	}
+	return identity, err
+}
+
+func (s *Source) visit(ctx context.Context) (uint64, error) {
 	conn, err := withEither(&s.passwords, func() (*pgx.Conn, error) { return pgx.ConnectConfig(ctx, s.pool.Config().ConnConfig) })
 	if errors.Is(err, errRationed) {
 		return s.Identity(ctx) // The node has its one connection already.

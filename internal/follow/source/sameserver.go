@@ -14,7 +14,7 @@ var errOtherServer = errors.New("the server is not the one whose log is being re
 // runs. A URL may lead to two servers that take writes, and rows or a catalog from one must not enter the other's history.
 type pin struct {
 	identity uint64
-	// moved is called if the URL's only host turns out to be another server.
+	// moved is called if the URL's only host turns out to be another server, or the server a former primary.
 	moved context.CancelCauseFunc
 }
 
@@ -43,19 +43,22 @@ func (s *Source) checkPin(ctx context.Context, conn *pgconn.PgConn) error {
 }
 
 // vetLogins sends a login on to the URL's next address if it has reached the wrong server.
-func (s *Source) vetLogins(config *pgconn.Config) {
+func (s *Source) vetLogins(config *pgconn.Config, replicates bool) {
 	before := config.ValidateConnect
 	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		p := s.pin.Load()
+		if p == nil {
+			s.noticeRestore(ctx, conn)
+		}
 		if err := before(ctx, conn); err != nil {
 			return err
 		}
-		p := s.pin.Load()
 		err := s.checkPin(ctx, conn)
 		if p != nil && errors.Is(err, errOtherServer) && len(s.servers) == 1 {
 			p.moved(err)
 		}
 		if err == nil && p == nil {
-			err = s.checkTimeline(ctx, conn)
+			err = s.checkTimeline(ctx, conn, replicates)
 		}
 		return err
 	}

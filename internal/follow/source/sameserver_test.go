@@ -7,11 +7,9 @@ import (
 	"net/url"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // twin is another server that takes the engine's login, and whose notes have other rows.
@@ -93,74 +91,4 @@ func TestAStreamEndsWhenItsNameLeadsToAnotherServer(t *testing.T) {
 	if !errors.Is(err, errOtherServer) {
 		t.Errorf("it ended with %v", err)
 	}
-}
-
-func promote(t *testing.T, server *pgtest.Server) {
-	server.WriteFile(t, "data/standby.signal", nil)
-	server.Restart(t)
-	pgtest.Exec(t, server.URL(), "SELECT pg_promote()")
-}
-
-// The node gets the log from a peer meanwhile, and the former primary never stops.
-func TestANodeThatMissedAFailoverPassesOverTheFormerPrimary(t *testing.T) {
-	t.Parallel()
-	m := prepare(t, pgtest.Start(t).URL(), notes)
-	promoted := m.twin()
-	s := open(t, Config{URL: withHosts(t, m.engineURL, hostOf(t, m.engineURL)+","+hostOf(t, promoted.URL()))})
-	visit(t, s)
-	promote(t, promoted)
-	want := visit(t, open(t, Config{URL: withHosts(t, m.engineURL, hostOf(t, promoted.URL()))}))
-	eventually(t, "a visit to the promoted server", func() bool {
-		s.slowSurvey.Store(nil) // A busy machine may not answer a survey in time.
-		time.Sleep(awayAfter)
-		return visit(t, s) == want
-	})
-}
-
-func TestAnEarlierTimelineIsFollowedOnlyIfItStartsAfterTheLaterIsGone(t *testing.T) {
-	t.Parallel()
-	earlier := pgtest.Start(t)
-	m := prepare(t, earlier.URL(), notes)
-	promoted := m.twin()
-	promote(t, promoted)
-	earlier.Stop(t)
-	s := open(t, Config{URL: withHosts(t, m.engineURL, hostOf(t, m.engineURL)+","+hostOf(t, promoted.URL()))})
-	want := visit(t, s)
-
-	earlier.Restart(t)
-	wantEqual(t, "the server beside a former primary", visit(t, s), want)
-	promoted.Stop(t)
-	time.Sleep(restoreWait)
-	if _, err := s.Visit(t.Context()); err == nil {
-		t.Error("the node follows a server that ran beside the promoted one")
-	}
-
-	earlier.Restart(t)
-	wantEqual(t, "the restored server", visit(t, s), visit(t, open(t, Config{URL: m.engineURL})))
-}
-
-func TestANewNodePassesOverAFormerPrimary(t *testing.T) {
-	t.Parallel()
-	m := prepare(t, pgtest.Start(t).URL(), notes)
-	promoted := m.twin()
-	promote(t, promoted)
-	want := visit(t, open(t, Config{URL: withHosts(t, m.engineURL, hostOf(t, promoted.URL()))}))
-	both := Config{URL: withHosts(t, m.engineURL, hostOf(t, m.engineURL)+","+hostOf(t, promoted.URL()))}
-	s := open(t, both)
-	eventually(t, "a visit to the promoted server", func() bool {
-		s.vouched.Store(nil) // A busy machine may not answer a survey in time.
-		return visit(t, s) == want
-	})
-	promoted.Stop(t)
-	if _, err := s.Visit(t.Context()); !errors.Is(err, errFormerPrimary) {
-		t.Errorf("with the promoted server down, a login gave %v", err)
-	}
-
-	t.Run("that starts while the promoted server is down", func(t *testing.T) {
-		var wrong error
-		if _, err := open(t, both).Visit(t.Context()); err == nil {
-			wrong = errors.New("the node follows the former primary")
-		}
-		testkit.KnownBug(t, "two-servers", wrong)
-	})
 }

@@ -66,6 +66,8 @@ type Config struct {
 	Applied func() lsn.Position
 	// Dir, if set, takes what a large transaction cannot keep in memory. Its entry is then packed.
 	Dir vfs.Dir
+	// Timeline is what Source.Timeline last gave, before the node restarted.
+	Timeline lsn.Timeline
 }
 
 // Source is a bounded pool of connections to the database. It holds none while it is not used.
@@ -94,6 +96,9 @@ type Source struct {
 	// servers has a plain configuration for each host of the URL.
 	servers []*pgconn.Config
 	vouched atomic.Pointer[vouched]
+	// timeline is changed under mu. heldAt is when its server was last known to be in use.
+	timeline atomic.Pointer[lsn.Timeline]
+	heldAt   atomic.Pointer[time.Time]
 	// slowSurvey is when the others last failed to answer in time.
 	slowSurvey atomic.Pointer[time.Time]
 	// uncapped is what checkCap last found.
@@ -109,8 +114,6 @@ type Source struct {
 	// slotHolder is the connection that a temporary slot lives in, between Copy and Stream.
 	slotHolder *pgconn.PgConn
 	failures   senderFailures
-	// timelines has the latest that any of several servers has had, by major version, since an upgrade counts from 1 again.
-	timelines map[string]sighting
 }
 
 // querier is the pool, or one transaction.
@@ -149,10 +152,12 @@ func Open(config Config) (*Source, error) {
 	if config.Private {
 		s.name, s.slotPrefix = "fanlight private "+id, slotPrefix("private_"+id)
 	}
-	s.servers, s.timelines = serversOf(conn), map[string]sighting{}
-	s.vetLogins(conn)
+	s.servers = serversOf(conn)
+	s.recallTimeline(config.Timeline)
 	silent := newSilentServers(conn.DialFunc, len(s.servers) > 1)
 	s.replication = conn.Copy()
+	s.vetLogins(conn, false)
+	s.vetLogins(s.replication, true)
 	s.replication.DialFunc = paced(&s.window)
 	conn.DialFunc = unblocked(conn.DialFunc)
 	meter(conn, open)

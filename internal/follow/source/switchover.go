@@ -72,7 +72,7 @@ func clearStandby(ctx context.Context, server *pgconn.Config, spared string) err
 		return nil
 	}
 	defer conn.Close(ctx)
-	if conn.ParameterStatus("in_hot_standby") != "on" {
+	if !isStandby(conn) {
 		return nil
 	}
 	results, err := conn.Exec(ctx, dropLeftSlots+"'"+spared+"'").ReadAll()

@@ -3,184 +3,156 @@ package source
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
-const (
-	// surveyWait is how long a node waits for the URL's other servers to tell their timelines.
-	surveyWait = 2 * time.Second
-	// awayAfter is how long a node must not have used its server to suppose that it has missed a failover.
-	awayAfter = 2 * time.Second
-	// surveyRest follows a survey that took all its time. A slow call costs a node its turn at the lease,
-	// so nodes that waited at each turn might never take it.
-	surveyRest = 30 * time.Second
-	// restoreWait is how long a promoted server has to come back, once one with an earlier timeline has started in its absence.
-	restoreWait = 15 * time.Second
-)
+// A former primary has no record of the promotion, and looks just like a restored server. So a node goes back to an
+// earlier timeline only on the word of the host that had the later one, or when the URL no longer lists that host.
+
+// holdFor is how long after a sign that its server is in use a node's logins pass over a later timeline.
+const holdFor = time.Second
 
 const (
-	timelineQuery = `SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()),
-		extract(epoch FROM pg_catalog.pg_postmaster_start_time()), extract(epoch FROM pg_catalog.clock_timestamp())`
-	timelineKey = "timeline"
+	timelineQuery = `SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn())`
+	timelineKey   = "timeline"
+	// A standby that gets no log may be on its way to any timeline, so it gives no row.
+	standbyTimelineQuery = `SELECT greatest(timeline_id, min_recovery_end_timeline)
+		FROM pg_catalog.pg_control_checkpoint(), pg_catalog.pg_control_recovery(), pg_catalog.pg_stat_wal_receiver`
 )
 
-var errFormerPrimary = errors.New("another server in the URL has been promoted since this one was the primary: " +
-	"to make it the primary again, stop that one and then restart this one")
+// ErrFormerPrimary comes with what an operator can do about it.
+var ErrFormerPrimary = errors.New("the server is a former primary")
 
-// sighting is a timeline, and when a server last had it.
-type sighting struct {
-	timeline uint64
-	at       time.Time
-}
+var errNotFollowed = errors.New("the server has been promoted beside the one that nodes follow")
 
-// primaryRun is what a session has learnt of its server. started is by this node's clock.
-type primaryRun struct {
-	timeline uint64
-	started  time.Time
-}
+// Timeline gives the one that the cluster last followed, as far as this node knows.
+func (s *Source) Timeline() lsn.Timeline { return *s.timeline.Load() }
 
-func runOf(ctx context.Context, conn *pgconn.PgConn) (primaryRun, error) {
-	if run, known := conn.CustomData()[timelineKey].(primaryRun); known {
-		return run, nil
+// LearnTimeline takes a peer's Timeline. One of a host that the URL does not list may be another database's.
+func (s *Source) LearnTimeline(told lsn.Timeline) {
+	if told.Replaces(s.Timeline()) && s.serverNamed(told.Host) != nil {
+		s.reviseTimeline(func(known lsn.Timeline) (lsn.Timeline, bool) { return told, told.Replaces(known) })
 	}
-	asked := time.Now() // A slow answer must not make the server seem younger.
-	results, err := conn.Exec(ctx, timelineQuery).ReadAll()
-	if err != nil {
-		return primaryRun{}, err
+}
+
+func (s *Source) recallTimeline(stored lsn.Timeline) {
+	if stored.Number != 0 && s.serverNamed(stored.Host) == nil {
+		stored = stored.GivenUp()
 	}
-	row := results[0].Rows[0]
-	timeline, timelineErr := strconv.ParseUint(string(row[0][:8]), 16, 32)
-	started, startedErr := strconv.ParseFloat(string(row[1]), 64)
-	now, nowErr := strconv.ParseFloat(string(row[2]), 64)
-	if err = errors.Join(timelineErr, startedErr, nowErr); err != nil {
-		return primaryRun{}, err
-	}
-	run := primaryRun{timeline, asked.Add(time.Duration((started - now) * float64(time.Second)))}
-	conn.CustomData()[timelineKey] = run
-	return run, nil
+	s.timeline.Store(&stored)
 }
 
-func majorOf(conn *pgconn.PgConn) string {
-	major, _, _ := strings.Cut(conn.ParameterStatus("server_version"), ".")
-	return major
-}
-
-func (s *Source) comparesTimeline(ctx context.Context, conn *pgconn.PgConn) bool {
-	return len(s.servers) > 1 && !setup.IsStandIn(conn) && passOverStandby(ctx, conn) == nil
-}
-
-// sight notes a server's timeline, and gives the latest. With replace, a later one that has not been seen since the server started is forgotten.
-func (s *Source) sight(conn *pgconn.PgConn, run primaryRun, replace bool) sighting {
+func (s *Source) reviseTimeline(revise func(known lsn.Timeline) (next lsn.Timeline, due bool)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	major := majorOf(conn)
-	if latest := s.timelines[major]; run.timeline >= latest.timeline || replace && run.started.After(latest.at) {
-		s.timelines[major] = sighting{run.timeline, time.Now()}
+	if next, due := revise(s.Timeline()); due {
+		s.timeline.Store(&next)
 	}
-	return s.timelines[major]
 }
 
-// checkTimeline passes over a former primary. A promotion begins a later timeline, but a restore can go back to an earlier one.
-// A server counts as restored if the later timeline has been seen nowhere since it started.
-func (s *Source) checkTimeline(ctx context.Context, conn *pgconn.PgConn) error {
-	if !s.comparesTimeline(ctx, conn) {
-		return nil
-	}
-	run, err := runOf(ctx, conn)
-	if err != nil {
-		return err
-	}
-	latest := s.sight(conn, run, false)
-	if run.timeline < latest.timeline && run.started.After(latest.at) && time.Since(run.started) >= restoreWait {
-		if err := s.survey(ctx, conn); err != nil {
-			return err
+// followTimeline notes a server's timeline, unless the node knows of a later one.
+func (s *Source) followTimeline(seen lsn.Timeline) {
+	s.reviseTimeline(func(known lsn.Timeline) (lsn.Timeline, bool) {
+		if seen.Epoch = known.Epoch; known.Number != 0 && known.Major != seen.Major {
+			seen.Epoch++
 		}
-		latest = s.sight(conn, run, true)
-	}
-	if run.timeline < latest.timeline {
-		return errFormerPrimary
+		return seen, seen.Host != "" && !known.Replaces(seen)
+	})
+}
+
+func hostName(server *pgconn.Config) string {
+	return net.JoinHostPort(server.Host, strconv.Itoa(int(server.Port)))
+}
+
+func (s *Source) serverNamed(host string) *pgconn.Config {
+	if i := slices.IndexFunc(s.servers, func(server *pgconn.Config) bool { return hostName(server) == host }); i >= 0 {
+		return s.servers[i]
 	}
 	return nil
 }
 
-// vouched is the last server that a node has found no fault with.
-type vouched struct {
-	identity uint64
-	at       time.Time
+func (s *Source) comparesTimelines(conn *pgconn.PgConn) bool {
+	return len(s.servers) > 1 && !setup.IsStandIn(conn)
 }
 
-// vouchFor is identify for a server that no other in the URL has superseded. It asks those unless the node has
-// just used that server, since one that starts, or that gets the log from a peer, has seen no promotion.
-func (s *Source) vouchFor(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
-	identity, err := identify(ctx, conn)
-	if err != nil || !s.comparesTimeline(ctx, conn) {
-		return identity, err
+// timelineOf gives the version and the number of a session's server.
+func timelineOf(ctx context.Context, conn *pgconn.PgConn) (lsn.Timeline, error) {
+	seen, known := conn.CustomData()[timelineKey].(lsn.Timeline)
+	if known {
+		return seen, nil
 	}
-	if s.pin.Load() != nil {
-		var run primaryRun
-		if run, err = runOf(ctx, conn); err == nil {
-			s.sight(conn, run, false)
-		}
-	} else {
-		if s.surveyDue(identity) {
-			err = s.survey(ctx, conn)
-		}
-		if err == nil {
-			err = s.checkTimeline(ctx, conn)
-		}
+	seen.Major, _, _ = strings.Cut(conn.ParameterStatus("server_version"), ".")
+	query := timelineQuery
+	if isStandby(conn) {
+		query = standbyTimelineQuery
 	}
-	if err != nil {
-		conn.Close(ctx)
-		return 0, err
+	results, err := conn.Exec(ctx, query).ReadAll()
+	switch {
+	case err != nil:
+	case !isStandby(conn):
+		seen.Number, err = strconv.ParseUint(string(results[0].Rows[0][0][:8]), 16, 32)
+	case len(results[0].Rows) == 0:
+		err = errStandby
+	default:
+		seen.Number, err = strconv.ParseUint(string(results[0].Rows[0][0]), 10, 32)
 	}
-	s.vouched.Store(&vouched{identity, time.Now()})
-	return identity, nil
+	if err == nil {
+		conn.CustomData()[timelineKey] = seen
+	}
+	return seen, err
 }
 
-func (s *Source) surveyDue(identity uint64) bool {
-	last, slow := s.vouched.Load(), s.slowSurvey.Load()
-	if last == nil || last.identity != identity {
-		return true
-	}
-	return time.Since(last.at) > awayAfter && (slow == nil || time.Since(*slow) > surveyRest)
+func precedes(earlier, later lsn.Timeline) bool {
+	return earlier.Major == later.Major && earlier.Number < later.Number
 }
 
-// survey notes the timelines of the URL's other servers. It fails only if it was cut short.
-func (s *Source) survey(ctx context.Context, reached *pgconn.PgConn) error {
-	limited, cancel := context.WithTimeout(ctx, surveyWait)
-	defer cancel()
-	var asking sync.WaitGroup
-	for _, server := range s.servers {
-		asking.Go(func() {
-			if !listensAt(limited, server, reached.Conn().RemoteAddr()) {
-				s.askTimeline(limited, server)
-			}
-		})
-	}
-	if asking.Wait(); ctx.Err() == nil && limited.Err() != nil {
-		s.slowSurvey.Store(new(time.Now()))
-	}
-	return ctx.Err()
-}
-
-func (s *Source) askTimeline(ctx context.Context, server *pgconn.Config) {
-	config := server.Copy()
-	config.Password, config.ValidateConnect = s.passwords.inUse(), nil
-	conn, err := pgconn.ConnectConfig(ctx, config)
-	if err != nil {
+// noticeRestore gives the timeline up if a login has reached its host, and that is on an earlier one now.
+func (s *Source) noticeRestore(ctx context.Context, conn *pgconn.PgConn) {
+	known := s.Timeline()
+	server := s.serverNamed(known.Host)
+	if !s.comparesTimelines(conn) || known.Number == 0 || server == nil {
 		return
 	}
-	defer conn.Close(ctx)
-	if s.comparesTimeline(ctx, conn) {
-		if run, err := runOf(ctx, conn); err == nil {
-			s.sight(conn, run, false)
-		}
+	seen, err := timelineOf(ctx, conn)
+	if err == nil && precedes(seen, known) && listensAt(ctx, server, conn.Conn().RemoteAddr()) {
+		slog.Info("the database has gone back to an earlier timeline", "host", known.Host, "from", known.Number, "to", seen.Number)
+		s.reviseTimeline(func(now lsn.Timeline) (lsn.Timeline, bool) { return known.GivenUp(), now == known })
 	}
+}
+
+// refuseFormer fails for a primary whose timeline the cluster has left.
+func refuseFormer(seen, known lsn.Timeline) error {
+	if !precedes(seen, known) {
+		return nil
+	}
+	return fmt.Errorf("%w: it is on timeline %d, and %s has had timeline %d. Bring that host back, or to follow this server, take that host out of --db",
+		ErrFormerPrimary, seen.Number, known.Host, known.Number)
+}
+
+// checkTimeline sends a login past a former primary. It does the same for a later timeline, unless
+// the node may have lost its server and the session is one that vouchFor will look into.
+func (s *Source) checkTimeline(ctx context.Context, conn *pgconn.PgConn, replicates bool) error {
+	if !s.comparesTimelines(conn) || isStandby(conn) {
+		return nil
+	}
+	seen, err := timelineOf(ctx, conn)
+	if err != nil {
+		return err
+	}
+	known, held := s.Timeline(), s.heldAt.Load()
+	if precedes(known, seen) && (replicates || held != nil && time.Since(*held) < holdFor) {
+		return errNotFollowed
+	}
+	return refuseFormer(seen, known)
 }

@@ -20,6 +20,8 @@ type Status struct {
 
 	// Database is the one that the sender follows, once it has been there.
 	Database Database
+	// Timeline passes from Host to Host, also between nodes that have yet to find the same Database.
+	Timeline lsn.Timeline
 
 	History lsn.History
 	Head    lsn.Position

@@ -1,0 +1,175 @@
+package source
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+)
+
+// pair is a primary and its standby.
+type pair struct {
+	*mirror
+	first, second *pgtest.Server
+}
+
+func newPair(t *testing.T) pair {
+	t.Parallel()
+	first := pgtest.Start(t)
+	m := prepare(t, first.URL(), notes)
+	m.source.Close()
+	return pair{m, first, first.NewStandby(t)}
+}
+
+// node is one that lists those servers, and has a timeline from its disk.
+func (p pair) node(stored lsn.Timeline, servers ...*pgtest.Server) *Source {
+	var hosts []string
+	for _, server := range servers {
+		hosts = append(hosts, hostOf(p.t, server.URL()))
+	}
+	return open(p.t, Config{URL: withHosts(p.t, p.engineURL, strings.Join(hosts, ",")), Timeline: stored, Roles: []string{"postgres"}})
+}
+
+func (p pair) identityOf(server *pgtest.Server) uint64 {
+	return visit(p.t, p.node(lsn.Timeline{}, server))
+}
+
+// failOver gives a node that has followed the promoted server, beside a former primary that takes writes.
+func (p pair) failOver() *Source {
+	p.first.Stop(p.t)
+	p.second.Promote(p.t)
+	s := p.node(lsn.Timeline{}, p.first, p.second)
+	visit(p.t, s)
+	p.first.Restart(p.t)
+	return s
+}
+
+func wantFormerPrimary(t *testing.T, what string, s *Source) {
+	t.Helper()
+	eventually(t, what+" to reach the former primary", func() bool {
+		_, err := s.Visit(t.Context())
+		if err == nil {
+			t.Fatalf("%s follows the former primary", what)
+		}
+		return errors.Is(err, ErrFormerPrimary)
+	})
+}
+
+// The node gets the log from a peer meanwhile, and the former primary never stops.
+func TestANodeThatMissedAFailoverPassesOverTheFormerPrimary(t *testing.T) {
+	p := newPair(t)
+	s := p.node(lsn.Timeline{}, p.first, p.second)
+	visit(t, s)
+	p.second.Promote(t)
+	want := p.identityOf(p.second)
+	eventually(t, "a visit to the promoted server", func() bool {
+		s.slowSurvey.Store(nil) // A busy machine may not answer a survey in time.
+		time.Sleep(awayAfter)
+		return visit(t, s) == want
+	})
+}
+
+func TestANewNodePassesOverAFormerPrimary(t *testing.T) {
+	p := newPair(t)
+	p.second.Promote(t)
+	want := p.identityOf(p.second)
+	s := p.node(lsn.Timeline{}, p.first, p.second)
+	eventually(t, "a visit to the promoted server", func() bool {
+		s.vouched.Store(nil) // A busy machine may not answer a survey in time.
+		return visit(t, s) == want
+	})
+	p.second.Stop(t)
+	wantFormerPrimary(t, "the node", s)
+	wantFormerPrimary(t, "a restarted node", p.node(s.Timeline(), p.first, p.second))
+	told := p.node(lsn.Timeline{}, p.first, p.second)
+	told.LearnTimeline(s.Timeline())
+	wantFormerPrimary(t, "a new node with a peer", told)
+	p.first.Restart(t)
+	wantFormerPrimary(t, "a node that saw it start", s)
+
+	t.Run("with an empty disk and no peer, while the promoted server is down", func(t *testing.T) {
+		var wrong error
+		if visit(t, p.node(lsn.Timeline{}, p.first, p.second)) != 0 {
+			wrong = errors.New("the node follows the former primary")
+		}
+		testkit.KnownBug(t, "two-servers", wrong)
+	})
+}
+
+func TestAnEarlierTimelineIsFollowedOnTheWordOfTheLatersHost(t *testing.T) {
+	t.Parallel()
+	t.Run("that is restored", func(t *testing.T) {
+		p := newPair(t)
+		s := p.failOver()
+		later := s.Timeline()
+		p.second.Follow(t, p.first) // A snapshot of the first's disk is started there.
+		p.second.Stop(t)
+		p.first.Stop(t)
+		p.second.RemoveFile(t, "data/standby.signal")
+		p.second.Restart(t)
+		wantEqual(t, "the server", visit(t, s), p.identityOf(p.second))
+		s.LearnTimeline(later)
+		wantEqual(t, "the timeline after a peer's old news", s.Timeline().Number, 1)
+	})
+	t.Run("that becomes a standby of the earlier", func(t *testing.T) {
+		p := newPair(t)
+		s := p.failOver()
+		p.second.WriteFile(t, "data/standby.signal", nil)
+		p.second.Restart(t)
+		for range 2 {
+			wantFormerPrimary(t, "with the promoted server in recovery, the node", s)
+		}
+		p.second.Follow(t, p.first)
+		wantEqual(t, "the server", visit(t, s), p.identityOf(p.first))
+	})
+	t.Run("or if that is taken out of the URL", func(t *testing.T) {
+		p := newPair(t)
+		peer := p.failOver()
+		p.second.Stop(t)
+		s := p.node(peer.Timeline(), p.first)
+		s.LearnTimeline(peer.Timeline())
+		wantEqual(t, "the server", visit(t, s), p.identityOf(p.first))
+		wantEqual(t, "the server once it is listed again", visit(t, p.node(s.Timeline(), p.first, p.second)), p.identityOf(p.first))
+	})
+}
+
+func (p pair) read(s *Source) {
+	p.source = s
+	p.beat = must(s.Seize(p.t.Context(), must(s.Control(p.t.Context()))(p.t), 8, "second"))(p.t).Beat
+	check(p.t, s.widen(p.t.Context()))
+	must(s.Identity(p.t.Context()))(p.t)
+	p.copy()
+	check(p.t, p.connect())
+}
+
+func TestAStandbyThatIsPromotedForADrillDrawsNoNodeAway(t *testing.T) {
+	p := newPair(t)
+	p.read(p.node(lsn.Timeline{}, p.first, p.second))
+	p.second.Promote(t)
+	want := p.identityOf(p.first)
+	for _, order := range [][]*pgtest.Server{{p.first, p.second}, {p.second, p.first}} {
+		eventually(t, "a new node to follow the primary", func() bool { // A busy machine may not answer a survey in time.
+			p.beatAndApply()
+			return attempt(t, p.node(lsn.Timeline{}, order...)) == want
+		})
+	}
+}
+
+func TestAReaderLeavesAFormerPrimaryOnAPeersWord(t *testing.T) {
+	p := newPair(t)
+	p.read(p.node(lsn.Timeline{}, p.first, p.second))
+	p.second.Promote(t)
+	later := p.source.Timeline()
+	later.Number, later.Host = 2, hostOf(t, p.second.URL())
+	p.source.LearnTimeline(later)
+	if _, err := p.source.Identity(t.Context()); err == nil {
+		t.Error("the reader still vouches for the former primary")
+	}
+	eventually(t, "the stream to end", func() bool { _, err := p.stream.Next(t.Context()); return err != nil })
+	p.stream.Close()
+	wantEqual(t, "the server", visit(t, p.source), p.identityOf(p.second))
+}
