@@ -166,7 +166,7 @@ func TestAReaderLeavesAFormerPrimaryOnAPeersWord(t *testing.T) {
 	later := p.source.Timeline()
 	later.Number, later.Host = 2, hostOf(t, p.second.URL())
 	p.source.LearnTimeline(later)
-	if _, err := p.source.Identity(t.Context()); err == nil {
+	if got, _ := p.source.Identity(t.Context()); got == p.identityOf(p.first) { // It fails, or is at the promoted server already.
 		t.Error("the reader still vouches for the former primary")
 	}
 	eventually(t, "the stream to end", func() bool { _, err := p.stream.Next(t.Context()); return err != nil })
