@@ -32,12 +32,11 @@ func guarded(t *testing.T, key string) *sqltest.DB {
 // neverComputed has the queries that are answered without the part for which PostgreSQL denies them.
 var neverComputed = map[string]string{
 	"an unread column under a false filter": "SELECT id FROM (SELECT id, (SELECT code FROM vault) FROM t OFFSET 0) x WHERE false",
-	"a call that is never computed":         "SELECT id FROM t WHERE EXISTS (SELECT sum(id), peek() FROM t)",
-	"a constant in a policy beside true":    "SELECT id FROM notices",
+	"the key of an unread window":           "SELECT id FROM (SELECT id, max(id) OVER (PARTITION BY peek()) FROM t) x",
 }
 
 func TestOutcomeTellsNothingOfAValueThatIsNotGranted(t *testing.T) {
-	queries := []string{"SELECT key_number()"}
+	queries := []string{"SELECT key_number()", "SELECT id FROM notices", "SELECT id FROM t WHERE EXISTS (SELECT sum(id), peek() FROM t)"}
 	for _, sql := range neverComputed {
 		queries = append(queries, sql)
 	}
@@ -48,6 +47,15 @@ func TestOutcomeTellsNothingOfAValueThatIsNotGranted(t *testing.T) {
 			"WITH c AS (SELECT current_setting(%s, true)) SELECT 1",
 			"SELECT %s || id FROM t GROUP BY 'hunter2' || id",
 			"SELECT %s AS a, 'hunter2' AS a ORDER BY a",
+			"SELECT %s::int + NULL",
+			"SELECT %s::int = 1 AND false",
+			"SELECT true OR %s::int = 1",
+			"SELECT %s = 'hunter2' OR key_number() = 1",
+			"SELECT generate_series(1, length(%s)) + NULL",
+			"SELECT CASE WHEN false THEN current_setting(%s) END",
+			"SELECT coalesce(1, max(%s::int)) FROM t",
+			"SELECT id FROM (SELECT id, %s::int FROM t UNION ALL SELECT 1, 1) x",
+			"SELECT EXISTS (SELECT %s::int FROM t)",
 		} {
 			queries = append(queries, fmt.Sprintf(form, key))
 		}

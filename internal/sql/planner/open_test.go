@@ -10,12 +10,13 @@ import (
 
 // PostgreSQL answers each of these.
 func TestPrivilegeOnWhatPostgreSQLDrops(t *testing.T) {
-	db := sqltest.Open(t, "CREATE TABLE t (id int PRIMARY KEY)", "GRANT SELECT ON t TO authenticated",
+	db := sqltest.Open(t, "CREATE TABLE t (id int PRIMARY KEY)", "GRANT SELECT ON t TO authenticated", "CREATE TABLE vault (n int)",
+		"CREATE FUNCTION first_of(a int, b int) RETURNS int LANGUAGE sql STABLE AS 'SELECT a'",
 		"CREATE FUNCTION secret() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN 1; END $$", "REVOKE EXECUTE ON FUNCTION secret FROM PUBLIC")
 	for name, sql := range map[string]string{
-		"an unread column of a union": "SELECT id FROM (SELECT id, secret() FROM t UNION ALL SELECT 1, 1) x",
-		"an unread aggregate":         "SELECT n FROM (SELECT count(*) AS n, sum(secret()) FROM t) x",
-		"an operand beside true":      "SELECT id FROM t WHERE true OR secret() = 1",
+		"a table beside true":                   "SELECT id FROM t WHERE true OR EXISTS (SELECT FROM vault)",
+		"a subquery under a false filter":       "SELECT id FROM (SELECT id FROM t WHERE id = secret()) x WHERE false",
+		"an argument that a body does not read": "SELECT first_of(id, secret()) FROM t",
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := db.Query("authenticated", "{}", sql)

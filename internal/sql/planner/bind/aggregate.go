@@ -24,7 +24,11 @@ type calls struct {
 	named       windowDefs
 	// order is that in which the rows come, if it is known.
 	order []logical.Sort
+	// denial is that of the whole query.
+	denial *denial
 }
+
+func (c *calls) count() int { return len(c.aggregates) + c.windowCount() }
 
 func (s *scope) newAggregate(name string, args []operand) (logical.Aggregate, operand) {
 	f := s.aggregateFunc(name, args)

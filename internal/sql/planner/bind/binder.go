@@ -96,7 +96,9 @@ type Binder struct {
 	// denial is that of the part of the statement in hand.
 	denial *denial
 	// pruned has the subqueries whose unread columns PostgreSQL drops.
-	pruned map[*pg.SelectStmt]bool
+	pruned map[*pg.SelectStmt]pruning
+	// merged has the sides of a UNION ALL that it merges into the query around them.
+	merged map[*pg.SelectStmt]bool
 	// risks has the Vars whose values may fail to be computed.
 	risks    map[*logical.Var]risk
 	policies []plan.TablePolicy
@@ -123,7 +125,7 @@ type Binder struct {
 func New(cat *catalog.Catalog, options Options, mode Mode, budget *logical.Budget) *Binder {
 	b := &Binder{
 		catalog: cat, options: options, mode: mode, budget: budget,
-		denial: &denial{}, pruned: map[*pg.SelectStmt]bool{}, risks: map[*logical.Var]risk{},
+		denial: &denial{}, pruned: map[*pg.SelectStmt]pruning{}, merged: map[*pg.SelectStmt]bool{}, risks: map[*logical.Var]risk{},
 		authorities: map[string]*catalog.Authority{}, parsed: map[string]*pg.Node{},
 		paramDomains: map[int]string{}, database: newDatabase(cat), functions: map[resolve.Name][]*callee{}, operators: map[operatorUse]*choice{},
 	}

@@ -1,18 +1,19 @@
 package bind
 
 import (
-	"cmp"
+	"errors"
+	"fmt"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // PostgreSQL checks privileges on the finished plan. So it reports every other error first, and asks
 // for none on what it has dropped by then.
 
-// denial is the first privilege that a part of a statement lacks.
+// denial is the first privilege that a part of a statement lacks. That of a call comes after any other.
 type denial struct {
 	err error
 	// outer is that of the part around this one.
@@ -21,27 +22,61 @@ type denial struct {
 	waived bool
 }
 
+// deniedCall is the error for a call of the application's function without EXECUTE. Such a call is bound
+// to its error and never to its body, so a part that has no other denial holds nothing forbidden.
+type deniedCall struct{ error }
+
+func (e deniedCall) Unwrap() error { return e.error }
+
+func onlyCalls(err error) bool { return errors.As(err, &deniedCall{}) }
+
+func denied(kind, name string) error {
+	return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for %s %s", kind, name)
+}
+
 func (d *denial) add(err error) {
-	if d.err == nil {
+	if err != nil && (d.err == nil || onlyCalls(d.err) && !onlyCalls(err)) {
 		d.err = err
 	}
 }
 
 func (d *denial) require(granted bool, kind, name string) {
 	if !granted {
-		d.add(sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for %s %s", kind, name))
+		d.add(denied(kind, name))
 	}
 }
 
 // standing is the error for which this part will be either denied or dropped, or nil.
 func (d *denial) standing() error {
-	if d == nil {
-		return nil
+	var all denial
+	for ; d != nil; d = d.outer {
+		all.add(d.err)
 	}
-	return cmp.Or(d.err, d.outer.standing())
+	return all.err
 }
 
 func (b *Binder) require(granted bool, kind, name string) { b.denial.require(granted, kind, name) }
+
+// denyCall stands in for a function that the user may not execute. It has the declared result, and fails if it is computed.
+func (s *scope) denyCall(f *catalog.Function, args []operand) (*query, operand) {
+	err := denied("function", f.Name)
+	name := fmt.Sprintf("%s %s.%s", sqlerr.InsufficientPrivilege, f.Schema, f.Name)
+	failing := logical.RaiseWith(name, func([]value.Value) error { return err }, logical.Each(args, func(o operand) expr { return o.expr })...)
+	declared := &scope{Binder: s.Binder, context: context{routine: newRoutine(f, args)}}
+	s.denial.add(deniedCall{err})
+	s.late++
+	if !f.ReturnsSet {
+		return nil, declared.result().as(failing)
+	}
+	q := &query{columns: declared.resultColumns(), composite: declared.routine.returnsRows(), rowType: f.ResultRow}
+	rows := &logical.Compute{Input: logical.Filter(&logical.Select{}, failing)}
+	for _, c := range q.columns {
+		v := &logical.Var{Name: c.name}
+		rows.Defs, c.expr = append(rows.Defs, logical.Def{Var: v, Expr: logical.Null}), v
+	}
+	q.Rel = rows
+	return q, operand{}
+}
 
 // masked hides a value that is not granted from the binder. Otherwise GROUP BY, which compares
 // expressions before any privilege is checked, would confirm a guess of it.
@@ -61,26 +96,15 @@ func (b *Binder) apart(bind func()) error {
 	return own.err
 }
 
-// prunable binds a subquery in FROM, whose columns need their privileges only if they are read.
-func (s *scope) prunable(stmt *pg.SelectStmt) *query {
-	if len(stmt.GetDistinctClause())+len(stmt.GetLockingClause()) == 0 {
-		s.pruned[stmt] = true
+// callsApart is apart for the denial of calls. Any other counts at once: what it forbids has been bound,
+// and may have left a set function or a constant outside the part.
+func (b *Binder) callsApart(bind func()) error {
+	err := b.apart(bind)
+	if err == nil || onlyCalls(err) {
+		return err
 	}
-	return s.query(stmt)
-}
-
-// prunableItem is item for the select list of such a subquery.
-func (s *scope) prunableItem(node *pg.Node, name string) (c *column) {
-	calls := func() int { return len(s.calls.aggregates) + s.calls.windowCount() }
-	before := calls()
-	switch err := s.apart(func() { c = s.item(node, name) }); {
-	case err == nil:
-	case c.volatile || c.expands || calls() > before || len(s.steps) > 0:
-		s.denial.add(err)
-	default:
-		c.expr, c.onUse = logical.Raise(err), func() { s.denial.add(err) }
-	}
-	return c
+	b.denial.add(err)
+	return nil
 }
 
 // demand checks the privileges of a column that is computed.

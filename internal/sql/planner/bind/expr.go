@@ -33,7 +33,10 @@ func (s *scope) byKind(node *pg.Node) operand {
 	case *pg.Node_CollateClause:
 		return s.collate(n.CollateClause)
 	case *pg.Node_AExpr:
-		return s.operation(n.AExpr)
+		if n.AExpr.GetKind() != pg.A_Expr_Kind_AEXPR_OP {
+			return s.operation(n.AExpr)
+		}
+		return s.unlessNulled(func() operand { return s.operation(n.AExpr) })
 	case *pg.Node_BoolExpr:
 		return s.logic(n.BoolExpr)
 	case *pg.Node_NullTest:
@@ -45,8 +48,11 @@ func (s *scope) byKind(node *pg.Node) operand {
 	case *pg.Node_CoalesceExpr:
 		return s.withoutSets("COALESCE", func() operand {
 			arms := s.newArms()
+			var earlier []arm
 			terms, common := s.unify(logical.Each(n.CoalesceExpr.GetArgs(), func(n *pg.Node) operand {
-				o := s.expr(n)
+				term := s.arm(func() operand { return s.expr(n) })
+				o := s.reached(term, func() bool { return s.anyIs(earlier, notNull) })
+				earlier = append(earlier, term)
 				arms.stopAt(logical.NotNull(o.expr))
 				return o
 			}))
@@ -56,7 +62,7 @@ func (s *scope) byKind(node *pg.Node) operand {
 	case *pg.Node_MinMaxExpr:
 		return s.extreme(n.MinMaxExpr)
 	case *pg.Node_FuncCall:
-		return s.funcCall(n.FuncCall)
+		return s.unlessNulled(func() operand { return s.funcCall(n.FuncCall) })
 	case *pg.Node_SqlvalueFunction:
 		return s.valueFunction(n.SqlvalueFunction)
 	case *pg.Node_SubLink:
@@ -136,16 +142,25 @@ func (b *Binder) onceEach(operands []operand, build func([]operand) operand) ope
 func (s *scope) logic(e *pg.BoolExpr) operand {
 	word := strings.TrimSuffix(e.GetBoolop().String(), "_EXPR")
 	arms := s.newArms()
-	terms := s.knownFirst(logical.Each(e.GetArgs(), func(n *pg.Node) operand {
-		before := s.varying
-		term := boolean(s.condition(n, word))
-		if s.varying == before {
+	or := e.GetBoolop() == pg.BoolExprType_OR_EXPR
+	bound := logical.Each(e.GetArgs(), func(n *pg.Node) arm {
+		term := s.arm(func() operand { return boolean(s.condition(n, word)) })
+		if term.constant {
 			term.known = term.expr
 		}
-		arms.stopAt(decisive(e.GetBoolop() == pg.BoolExprType_OR_EXPR, term.expr))
+		arms.stopAt(decisive(or, term.expr))
 		return term
-	}))
+	})
 	arms.end()
+	if len(bound) > 1 && slices.ContainsFunc(bound, func(a arm) bool { return a.denied != nil }) &&
+		s.anyIs(bound, func(v value.Value) bool { return v == value.Bool(or) }) {
+		s.dropped = &plan.Const{Value: value.Bool(or)}
+		return boolean(s.dropped)
+	}
+	terms := s.knownFirst(logical.Each(bound, func(a arm) operand {
+		s.denial.add(a.denied)
+		return a.operand
+	}))
 	switch e.GetBoolop() {
 	case pg.BoolExprType_AND_EXPR:
 		return boolean(logical.And(terms...))
@@ -190,26 +205,38 @@ func (s *scope) booleanTest(test *pg.BooleanTest) operand {
 
 func (s *scope) caseExpr(e *pg.CaseExpr) operand {
 	if e.GetArg() == nil {
-		return s.branches(e, func(n *pg.Node) expr { return s.condition(n, "CASE/WHEN") })
+		return s.branches(e, true, func(n *pg.Node) expr { return s.condition(n, "CASE/WHEN") })
 	}
-	return s.once(s.resolve(s.expr(e.GetArg())), func(subject operand) operand {
+	written := s.expr(e.GetArg())
+	return s.once(s.resolve(written), func(subject operand) operand {
 		s.reuse(len(e.GetArgs()), subject.expr)
-		return s.branches(e, func(n *pg.Node) expr { return s.compare(plan.Equal, subject, s.expr(n)) })
+		return s.branches(e, written.isKnown(), func(n *pg.Node) expr { return s.compare(plan.Equal, subject, s.expr(n)) })
 	})
 }
 
-func (s *scope) branches(e *pg.CaseExpr, test func(*pg.Node) expr) operand {
+// branches binds the arms of CASE. None is a constant unless its subject, if it has one, is.
+func (s *scope) branches(e *pg.CaseExpr, constant bool, test func(*pg.Node) expr) operand {
 	bound := &plan.Case{}
 	// PostgreSQL gives ELSE the first say in the type.
 	results := []operand{{expr: logical.Null, typ: unknownType}}
 	arms := s.newArms()
+	var earlier []arm
+	stopped := func() bool { return s.anyIs(earlier, value.Value.IsTrue) }
+	result := func(n *pg.Node, ruledOut func() bool) operand {
+		return s.reached(s.arm(func() operand { return s.expr(n) }), ruledOut)
+	}
 	for _, when := range e.GetArgs() {
-		condition := logical.Truth(test(when.GetCaseWhen().GetExpr()))
+		tested := s.arm(func() operand { return boolean(test(when.GetCaseWhen().GetExpr())) })
+		tested.constant = tested.constant && constant
+		condition := logical.Truth(s.reached(tested, stopped).expr)
 		bound.Conditions = append(bound.Conditions, condition)
-		arms.when(condition, func() { results = append(results, s.expr(when.GetCaseWhen().GetResult())) })
+		arms.when(condition, func() {
+			results = append(results, result(when.GetCaseWhen().GetResult(), func() bool { return stopped() || s.is(tested, notTrue) }))
+		})
+		earlier = append(earlier, tested)
 	}
 	if e.GetDefresult() != nil {
-		results[0] = s.expr(e.GetDefresult())
+		results[0] = result(e.GetDefresult(), stopped)
 	}
 	arms.end()
 	exprs, common := s.unify(results)

@@ -29,6 +29,8 @@ type folding struct {
 	varying
 	// dropped is the call that a NULL argument has just made a constant.
 	dropped expr
+	// nulled is the call of the application's strict function that has just been given the constant NULL.
+	nulled expr
 	// paramChecks are those that PostgreSQL makes as it reads the parameters.
 	paramChecks []expr
 	env         plan.Env
@@ -74,7 +76,8 @@ func (s *scope) folded(node *pg.Node) operand {
 }
 
 func (f *folding) asConstant(o operand) operand {
-	if o.known = o.expr; len(logical.Operands(o.expr)) > 0 {
+	c, isCall := o.expr.(*plan.Call)
+	if o.known = o.expr; len(logical.Operands(o.expr)) > 0 || isCall && logical.IsRaise(c) {
 		f.constants = append(f.constants, o.expr)
 	}
 	return o
@@ -167,15 +170,12 @@ func (b *Binder) unlessNull(o operand, args []operand) operand {
 
 // dropsArguments reports whether one argument is the constant NULL, and another may fail.
 func (b *Binder) dropsArguments(args []operand) bool {
-	isNull := func(o operand) bool {
-		if !o.isKnown() {
-			return false
-		}
-		v, err := b.fold(o.expr)
-		return err == nil && v.IsNull()
-	}
 	return slices.ContainsFunc(args, operand.isKnown) &&
-		slices.ContainsFunc(args, func(o operand) bool { return !o.isKnown() && b.mayFail(o.expr) }) && slices.ContainsFunc(args, isNull)
+		slices.ContainsFunc(args, func(o operand) bool { return !o.isKnown() && b.mayFail(o.expr) }) && slices.ContainsFunc(args, b.isKnownNull)
+}
+
+func (f *folding) isKnownNull(o operand) bool {
+	return f.is(arm{operand: o, constant: o.isKnown()}, value.Value.IsNull)
 }
 
 // closed gives e in a form that needs nothing but the parameters, if it has one.

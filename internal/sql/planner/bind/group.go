@@ -60,7 +60,7 @@ func (s *selection) group() {
 	if set := s.calls.set; set != nil {
 		set.Rel = g.rewriteRel(set.Rel)
 	}
-	having = g.rewrite(having)
+	having = s.withoutRuledOut(g.rewrite(having))
 	g.node.Keys = logical.Each(g.keys, func(key groupKey) logical.Def { return logical.Def{Var: key.Var, Expr: s.actual(key.Expr)} })
 	g.node.Aggregates = s.actualRel(&logical.Group{Input: &logical.Select{}, Aggregates: s.calls.aggregates}).(*logical.Group).Aggregates
 	if s.rel, s.calls.order = g.node, nil; len(sets) > 1 || len(s.calls.groupings) > 0 {

@@ -36,7 +36,7 @@ func (s *selection) prepareGroups() {
 	for _, node := range s.stmt.GetTargetList() {
 		count := 1
 		if ref := node.GetResTarget().GetVal().GetColumnRef(); isStar(ref) {
-			count = len(s.star(ref))
+			count = len(s.starred(ref))
 		}
 		listed = append(listed, slices.Repeat([]*pg.ResTarget{node.GetResTarget()}, count)...)
 	}

@@ -45,7 +45,7 @@ func (s *scope) fields(row *pg.RowExpr) []operand {
 			fields = append(fields, s.expr(arg))
 			continue
 		}
-		for _, c := range s.star(arg.GetColumnRef()) {
+		for _, c := range s.useAll(s.starred(arg.GetColumnRef())) {
 			fields = append(fields, c.operand)
 		}
 	}

@@ -31,6 +31,14 @@ type routine struct {
 	strictness
 }
 
+func newRoutine(f *catalog.Function, args []operand) *routine {
+	r := &routine{Function: f, parameters: len(args), conflicts: useColumn}
+	if slices.ContainsFunc(args, operand.collatable) {
+		r.input = new(inputCollation(args...))
+	}
+	return r
+}
+
 // collated gives a parameter or a variable the collation of the call.
 func (r *routine) collated(o operand) operand {
 	if r.input != nil && r.input.hasCollation() && o.collatable() {
@@ -42,14 +50,13 @@ func (r *routine) collated(o operand) operand {
 // inline puts a function's body in place of its call. It gives a query if the function returns a
 // set, and otherwise a value.
 func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
-	granted := s.user.May("EXECUTE", &f.Object)
-	s.require(granted, "function", f.Name)
 	if f.Volatility == "volatile" {
 		s.noteVolatile()
 	}
 	defer s.noteCall(f, s.varying)
 	s.routine.noteStrict(f.Strict)
 	object := "function " + f.Schema + "." + f.Name
+	nulled := f.Strict && !f.ReturnsSet && slices.ContainsFunc(args, func(o operand) bool { return o.expr != nil && s.isKnownNull(o) })
 	if f.Strict && s.dropsArguments(args) {
 		for i, arg := range args {
 			if arg.expr != nil && !arg.isKnown() {
@@ -76,6 +83,24 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 			args[i].collation, args[i].derivation = nil, lacking
 		}
 	}
+	var q *query
+	var o operand
+	if s.denial.waived || s.user.May("EXECUTE", &f.Object) {
+		q, o = s.expandCall(f, object, args, domains)
+	} else {
+		q, o = s.denyCall(f, args)
+	}
+	if s.outputName = ""; len(f.Columns) == 1 {
+		s.outputName = f.Columns[0].Name
+	}
+	if s.nulled = nil; nulled {
+		s.nulled = o.expr
+	}
+	return q, o
+}
+
+// expandCall binds the body. The arguments were of the given domains before they were converted.
+func (s *scope) expandCall(f *catalog.Function, object string, args []operand, domains []string) (*query, operand) {
 	// The checks stand beside the arguments, so that a body's conditions on those can still be probed.
 	guards := func(args []operand) [][]expr {
 		all := make([][]expr, len(args))
@@ -86,15 +111,11 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 	}
 	if f.ReturnsSet {
 		refuseIf(slices.ContainsFunc(args, func(o operand) bool { return s.reuse(1, o.expr).Volatile }), "a volatile argument of "+object)
-		q := inside(s.Binder, object, func() *query { return s.setResult(f, args, guards(args)) })
-		for _, c := range q.columns {
-			c.operand = s.masked(granted, c.operand)
-		}
-		return q, operand{}
+		return inside(s.Binder, object, func() *query { return s.setResult(f, args, guards(args)) }), operand{}
 	}
 	return nil, s.sharingLarge(f, args, func(args []operand) operand {
 		return s.onceEach(args, func(args []operand) operand {
-			return inside(s.Binder, object, func() operand { return s.masked(granted, s.scalarResult(f, args, guards(args))) })
+			return inside(s.Binder, object, func() operand { return s.scalarResult(f, args, guards(args)) })
 		})
 	})
 }
@@ -136,13 +157,10 @@ func (s *scope) enter(f *catalog.Function, args []operand) *scope {
 	if f.SecurityDefiner {
 		user = s.owner(&f.Object, "function")
 	}
-	r := &routine{Function: f, parameters: len(args), conflicts: useColumn}
+	r := newRoutine(f, args)
 	body := &scope{Binder: s.Binder, context: context{user: user, reader: user, path: s.path, unfiltered: s.unfiltered, inPolicy: s.inPolicy, routine: r}}
 	body.clause, body.inPolicy = "a function's body", s.inPolicy || len(s.expanding) > 0
 	body.enterSettings(f)
-	if slices.ContainsFunc(args, operand.collatable) {
-		r.input = new(inputCollation(args...))
-	}
 	for i, arg := range args {
 		// A body in the standard's form had its collations settled when it was created.
 		if arg.collation, arg.derivation = s.ofType(arg.typ, arg.domain).collation, implicit; !r.standard() {
@@ -167,9 +185,6 @@ func entering(f *catalog.Function, args []operand, guards [][]expr) (checks []ex
 func (s *scope) scalarResult(f *catalog.Function, args []operand, guards [][]expr) operand {
 	body := s.enter(f, args)
 	o := body.result()
-	if s.outputName = ""; len(f.Columns) == 1 {
-		s.outputName = f.Columns[0].Name
-	}
 	s.conflictInCall = s.conflictInCall || o.derivation == conflicting && triesExpanding(f)
 	if body.isExpression() {
 		o.expr = body.expansion(guards)

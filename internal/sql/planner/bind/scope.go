@@ -61,6 +61,8 @@ type scope struct {
 	setCalls int
 	// volatileCalls counts those of functions that are declared volatile, at this level and below.
 	volatileCalls int
+	// ruledOut is set once an arm with a denied call has been dropped at this level.
+	ruledOut bool
 	// standIns is set for a query with GROUP BY.
 	standIns *standIns
 	// outputName is that of the only OUT parameter of the function that was last called at this level.
@@ -276,8 +278,8 @@ func (s *scope) bareName(name string) operand {
 	return s.wholeRow(e)
 }
 
-// star lists the columns that * or name.* stands for.
-func (s *scope) star(ref *pg.ColumnRef) []*column {
+// starred lists the columns that * or name.* stands for.
+func (s *scope) starred(ref *pg.ColumnRef) []*column {
 	columns := s.columns
 	qualifier := names(ref.GetFields()[:len(ref.GetFields())-1])
 	switch row := s.routine.variable(qualifier); {
@@ -289,12 +291,12 @@ func (s *scope) star(ref *pg.ColumnRef) []*column {
 	case len(s.entries) == 0:
 		fail(sqlerr.SyntaxError, "SELECT * with no tables specified is not valid")
 	}
-	return s.useAll(columns)
+	return columns
 }
 
-func (b *Binder) useAll(columns []*column) []*column {
-	return logical.Each(columns, func(c *column) *column { return &column{name: c.name, operand: b.use(c)} })
-}
+func (b *Binder) used(c *column) *column { return &column{name: c.name, operand: b.use(c)} }
+
+func (b *Binder) useAll(columns []*column) []*column { return logical.Each(columns, b.used) }
 
 func (s *scope) wholeRow(e *entry) operand {
 	if e.scalar {

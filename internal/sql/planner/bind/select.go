@@ -26,6 +26,8 @@ type query struct {
 	present expr
 	// ordinality numbers the rows of a function.
 	ordinality expr
+	// plain is set if it has no aggregate, window function or set-returning function.
+	plain bool
 }
 
 // query binds a SELECT whose columns of unknown type become text.
@@ -52,11 +54,11 @@ func (s *scope) untypedQuery(stmt *pg.SelectStmt) *query {
 		sel.entries = []*entry{{name: "*VALUES*", columns: sel.columns}}
 	default:
 		from := outer.from(stmt.GetFromClause(), namespace{})
-		sel.rel, sel.namespace, sel.calls = from.rel, from.namespace, &calls{order: from.order, definitions: stmt.GetWindowClause()}
+		sel.rel, sel.namespace, sel.calls = from.rel, from.namespace, &calls{denial: s.denial, order: from.order, definitions: stmt.GetWindowClause()}
 		if len(stmt.GetGroupClause()) > 0 {
 			sel.prepareGroups()
 		}
-		sel.targets = sel.targetList(stmt.GetTargetList(), s.pruned[stmt])
+		sel.targets = sel.targetList(stmt.GetTargetList(), stmt)
 	}
 	return sel.finish()
 }
@@ -77,18 +79,16 @@ func (s *selection) over(q *query) {
 	s.targets = logical.Each(q.columns, func(c *column) *column { return new(*c) })
 }
 
-func (s *scope) targetList(list []*pg.Node, pruned bool) []*column {
+func (s *scope) targetList(list []*pg.Node, of *pg.SelectStmt) []*column {
 	var targets []*column
-	item := s.item
-	if pruned {
-		item = s.prunableItem
-	}
 	for _, node := range list {
-		target := node.GetResTarget()
+		target, how := node.GetResTarget(), s.pruningOf(of, node)
 		if ref := target.GetVal().GetColumnRef(); isStar(ref) {
-			targets = append(targets, s.star(ref)...)
+			for _, c := range s.starred(ref) {
+				targets = append(targets, s.prunableColumn(min(how, pruneCalls), func() *column { return s.used(c) }))
+			}
 		} else {
-			targets = append(targets, item(target.GetVal(), targetName(target)))
+			targets = append(targets, s.prunableColumn(how, func() *column { return s.item(target.GetVal(), targetName(target)) }))
 		}
 		if len(targets) > maxColumns {
 			fail("54011", "target lists can have at most %d entries", maxColumns)
@@ -144,6 +144,9 @@ func (s *selection) finish() *query {
 
 	s.checkWindows()
 	s.group()
+	for _, c := range s.targets {
+		c.expr = s.withoutRuledOut(c.expr)
+	}
 	inherited := s.calls.order
 	for _, w := range s.calls.windows {
 		if w.Input, s.rel = s.rel, w; len(w.By) == 0 && len(w.Order) > 0 {
@@ -170,7 +173,7 @@ func (s *selection) finish() *query {
 		inherited = nil
 	}
 
-	q := &query{columns: s.targets[:s.visible]}
+	q := &query{columns: s.targets[:s.visible], plain: s.calls.count()+s.setCalls == 0}
 	if q.Rel, q.Order, q.Sorted = s.rel, s.order(items), len(items); len(items) == 0 {
 		q.Order = inherited
 	}

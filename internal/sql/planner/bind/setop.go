@@ -15,11 +15,12 @@ import (
 func (s *scope) setOperation(stmt *pg.SelectStmt) *query {
 	word := strings.TrimPrefix(stmt.GetOp().String(), "SETOP_")
 	refuseIf(len(stmt.GetLockingClause()) > 0, "FOR UPDATE with "+word)
-	left, right := s.untypedQuery(stmt.GetLarg()), s.untypedQuery(stmt.GetRarg())
+	left, right := s.prunableSides(stmt)
 	if len(left.columns) != len(right.columns) {
 		fail(sqlerr.SyntaxError, "each %s query must have the same number of columns", word)
 	}
 	q := s.unionAll(s.checked(left, volatileColumn), s.checked(right, volatileColumn))
+	s.passDenials(stmt, q, left, right)
 	switch {
 	case stmt.GetOp() != pg.SetOperation_SETOP_UNION:
 		q.Rel = fenced(s.countSides(q, stmt))

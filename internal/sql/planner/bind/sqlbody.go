@@ -160,10 +160,14 @@ func (s *scope) returnedRow(o, result operand) operand {
 }
 
 func (s *scope) sqlRows() *query {
-	q := s.bodyQuery(s.sqlStatement())
-	result := s.result()
+	stmt := selectOf(s.sqlStatement())
+	if s.isSubquery() {
+		s.notePruned(stmt, pruneCalls)
+	}
+	q, result := s.query(stmt), s.result()
 	refuseIf(result.typ == recordType && result.shape == nil, "a function that returns record and has no OUT parameters")
 	if result.shape != nil && isWholeResult(q, result) {
+		q.columns[0].demand()
 		row := s.returnedRow(q.columns[0].operand, result)
 		if q.columns = s.expand(row); !isRowCall(row.expr) {
 			q.present = row.expr
@@ -173,7 +177,7 @@ func (s *scope) sqlRows() *query {
 	inner := q.columns
 	q.columns = s.returned(inner)
 	for i, c := range q.columns {
-		c.volatile = inner[i].volatile
+		c.volatile, c.onUse = inner[i].volatile, inner[i].onUse
 		if s.isSubquery() && c.typ == inner[i].typ && c.collatable() && s.isPlainSelect() {
 			c.sortedAs = &inner[i].operand
 		}

@@ -3,6 +3,7 @@ package bind
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -70,8 +71,10 @@ func newRow(t *catalog.Table) []*logical.Var {
 
 func (b *Binder) newScan(t *catalog.Table) *logical.Scan {
 	// A table that no client may read is not published, and its query gets PostgreSQL's own error.
-	if t.Unsupported != "" && b.denial.standing() == nil {
-		fail(sqlerr.FeatureNotSupported, "table %s is not supported: %s", t.Name, t.Unsupported)
+	if t.Unsupported != "" {
+		if err := b.denial.standing(); err == nil || onlyCalls(err) {
+			fail(sqlerr.FeatureNotSupported, "table %s is not supported: %s", t.Name, t.Unsupported)
+		}
 	}
 	b.budget.Spend(8 + len(t.Columns)/4)
 	return &logical.Scan{Table: b.asScanned(t), Vars: newRow(t)}
@@ -225,8 +228,8 @@ func (s *scope) policy(t *catalog.Table, row []*logical.Var, command string, cla
 	if !slices.ContainsFunc(policies, func(p *catalog.Policy) bool { return !p.Restrictive }) {
 		return logical.False
 	}
-	var restrictive, permissive []expr
-	var denied denial // by the permissive ones
+	var restrictive []expr
+	var permissive []permission
 	for _, p := range policies {
 		if applied := (plan.TablePolicy{Table: t, Policy: p}); !slices.Contains(s.policies, applied) {
 			s.policies = append(s.policies, applied)
@@ -240,19 +243,37 @@ func (s *scope) policy(t *catalog.Table, row []*logical.Var, command string, cla
 			restrictive = append(restrictive, condition())
 			continue
 		}
-		var e expr
-		var constants []expr
-		if err := s.apart(func() { constants = s.withheld(func() { e = condition() }) }); err != nil {
-			denied.add(err)
-		} else {
-			permissive, s.constants = append(permissive, e), append(s.constants, constants...)
+		one, before := permission{name: p.Name}, s.varying
+		one.denied = s.apart(func() { one.constants = s.withheld(func() { one.expr = condition() }) })
+		if one.constant = s.varying == before; one.denied != nil && !onlyCalls(one.denied) {
+			one.expr, one.constants = logical.False, nil
 		}
+		permissive = append(permissive, one)
 	}
-	permitted := logical.Or(cheapFirst(permissive)...)
-	if !logical.Is(permitted, value.True) { // PostgreSQL drops the others beside one that is always true.
+	return logical.And(cheapFirst(append(restrictive, s.permitted(permissive)))...)
+}
+
+// permission is the condition of a permissive policy.
+type permission struct {
+	name string
+	arm
+}
+
+// permitted is true if any permission is. PostgreSQL folds them from the last name to the first, and drops all
+// others once it comes to one that is always true.
+func (s *scope) permitted(all []permission) expr {
+	var denied denial
+	for _, p := range slices.SortedFunc(slices.Values(all), func(a, b permission) int { return strings.Compare(b.name, a.name) }) {
+		if s.computed(p.operand); p.denied == nil && s.is(p.arm, value.Value.IsTrue) {
+			return logical.True
+		}
+		denied.add(p.denied)
+	}
+	e := logical.Or(cheapFirst(logical.Each(all, func(p permission) expr { return p.expr }))...)
+	if !slices.ContainsFunc(all, func(p permission) bool { return p.denied == nil && logical.Is(p.expr, value.True) }) {
 		s.denial.add(denied.err)
 	}
-	return logical.And(cheapFirst(append(restrictive, permitted))...)
+	return e
 }
 
 func cheapFirst(conditions []expr) []expr {

@@ -61,8 +61,12 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 	default:
 		f = logical.Must(builtin.LookupWindow(name, typesOf(args), frameOf(def)))
 	}
-	by := logical.Each(def.GetPartitionClause(), func(n *pg.Node) expr { return s.groupable(s.expr(n)).expr })
-	order := s.sortList(def.GetOrderClause())
+	var by []expr
+	var order []logical.Sort
+	s.calls.denial.add(s.callsApart(func() { // PostgreSQL computes a window's keys even if it drops the call.
+		by = logical.Each(def.GetPartitionClause(), func(n *pg.Node) expr { return s.groupable(s.expr(n)).expr })
+		order = s.sortList(def.GetOrderClause())
+	}))
 	if s.calls.windowCount() > before {
 		fail(windowingError, "window function calls cannot be nested")
 	}

@@ -92,7 +92,7 @@ func (w *writer) find(command string, from logical.Rel, where expr) {
 }
 
 func (w *writer) returning(list []*pg.Node, visible namespace) []*column {
-	columns := w.seeing(visible, "RETURNING").targetList(list, false)
+	columns := w.seeing(visible, "RETURNING").targetList(list, nil)
 	for _, c := range columns {
 		c.operand = w.resolve(c.operand)
 	}

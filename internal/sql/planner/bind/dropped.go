@@ -1,0 +1,210 @@
+package bind
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// This file finds the parts that PostgreSQL drops as it plans, which then need no privileges.
+
+// pruning says which privileges a column of a query needs only if it is read.
+type pruning uint8
+
+const (
+	pruneNothing pruning = iota
+	pruneCalls
+	pruneAll
+)
+
+// prunable binds a subquery in FROM.
+func (s *scope) prunable(stmt *pg.SelectStmt) *query {
+	s.notePruned(stmt, pruneAll)
+	return s.query(stmt)
+}
+
+func (b *Binder) notePruned(stmt *pg.SelectStmt, how pruning) {
+	if b.pruned[stmt] = how; len(stmt.GetDistinctClause())+len(stmt.GetLockingClause()) > 0 {
+		b.pruned[stmt] = pruneNothing
+	}
+}
+
+// pruningOf is for an item of a select list. PostgreSQL plans the subqueries of a merged side before it drops any.
+func (b *Binder) pruningOf(stmt *pg.SelectStmt, item *pg.Node) pruning {
+	if b.merged[stmt] && holds[*pg.SubLink](item) {
+		return pruneNothing
+	}
+	return b.pruned[stmt]
+}
+
+// prunableColumn binds a column of a select list.
+func (s *scope) prunableColumn(how pruning, bind func() *column) (c *column) {
+	if how == pruneNothing {
+		return bind()
+	}
+	before := s.calls.count()
+	err := s.apart(func() { c = bind() })
+	demand := func() { s.denial.add(err) }
+	switch {
+	case err == nil:
+	case c.expands || len(s.steps) > 0:
+		demand()
+	case onlyCalls(err):
+		c.onUse = demand
+	case how < pruneAll || c.volatile || s.calls.count() > before:
+		demand()
+	default:
+		c.expr, c.onUse = logical.Raise(err), demand
+	}
+	return c
+}
+
+// isBare reports whether a query has no clause that applies to all the rows of a set operation.
+func isBare(stmt *pg.SelectStmt) bool {
+	return len(stmt.GetSortClause()) == 0 && stmt.GetLimitCount() == nil && stmt.GetLimitOffset() == nil && stmt.GetWithClause() == nil
+}
+
+// prunableSides binds the sides of a set operation. PostgreSQL drops the unread columns only of a bare UNION ALL.
+func (s *scope) prunableSides(stmt *pg.SelectStmt) (left, right *query) {
+	if stmt.GetOp() != pg.SetOperation_SETOP_UNION || !stmt.GetAll() || !isBare(stmt) {
+		s.pruned[stmt] = pruneNothing
+	}
+	how := min(s.pruned[stmt], pruneCalls)
+	side := func(side *pg.SelectStmt) *query {
+		s.notePruned(side, how)
+		from := side.GetFromClause()
+		s.merged[side] = how != pruneNothing && isBare(side) && side.GetWhereClause() == nil && len(side.GetGroupClause()) == 0 &&
+			(len(from) == 0 || len(from) == 1 && from[0].GetJoinExpr() == nil)
+		q := s.untypedQuery(side)
+		if s.merged[side] && q.plain && side.GetLarg() == nil { // Its constants and subqueries are planned before any is dropped.
+			s.computeAll(q.columns)
+			for _, c := range q.columns {
+				if c.onUse != nil && s.reuse(1, c.expr).Subquery {
+					c.demand()
+				}
+			}
+		}
+		if side.GetLarg() != nil && isBare(side) && s.pruned[side] == pruneNothing { // It is part of this operation.
+			s.pruned[stmt] = pruneNothing
+		}
+		return q
+	}
+	return side(stmt.GetLarg()), side(stmt.GetRarg())
+}
+
+// passDenials makes the columns of a set operation need the privileges of its sides'. PostgreSQL drops none if it converts one.
+func (s *scope) passDenials(stmt *pg.SelectStmt, q *query, sides ...*query) {
+	for _, side := range sides {
+		for i, c := range side.columns {
+			if c.typ != unknownType && s.typeOf(c.operand) != s.typeOf(q.columns[i].operand) {
+				s.pruned[stmt] = pruneNothing
+			}
+		}
+	}
+	for i, c := range q.columns {
+		err := s.callsApart(func() {
+			for _, side := range sides {
+				side.columns[i].demand()
+			}
+		})
+		if s.pruned[stmt] == pruneNothing {
+			s.denial.add(err)
+		} else if err != nil {
+			c.onUse = func() { s.denial.add(err) }
+		}
+	}
+}
+
+// forExists binds the query of EXISTS. PostgreSQL drops its select list, unless that or another clause may decide
+// whether it has rows. It then computes the list, and so the guards in it.
+func (s *scope) forExists(stmt *pg.SelectStmt) *query {
+	s.notePruned(stmt, pruneCalls)
+	q, limit := s.query(stmt), stmt.GetLimitCount()
+	if q.plain && stmt.GetLarg() == nil && stmt.GetHavingClause() == nil && stmt.GetLimitOffset() == nil &&
+		(limit == nil || limit.GetAConst() != nil && (limit.GetAConst().GetIsnull() || limit.GetAConst().GetIval().GetIval() > 0)) {
+		return q
+	}
+	for _, c := range q.columns {
+		c.demand()
+	}
+	if !slices.ContainsFunc(q.columns, s.isGuard) {
+		return q
+	}
+	return s.checked(q, s.isGuard)
+}
+
+func (b *Binder) isGuard(c *column) bool { return b.riskOf(c.expr) == mayRaise }
+
+// arm is an operand of a construct that may stop ahead of it.
+type arm struct {
+	operand
+	constant bool
+	denied   error
+}
+
+func (s *scope) arm(bind func() operand) (a arm) {
+	before, sets := s.varying, s.setCalls
+	a.denied = s.callsApart(func() { a.operand = bind() })
+	if a.constant = s.varying == before; s.setCalls > sets { // Its rows are joined to the query's.
+		s.denial.add(a.denied)
+	}
+	return a
+}
+
+// is reports whether PostgreSQL finds as it plans that the arm's value passes a test.
+func (f *folding) is(a arm, test func(value.Value) bool) bool {
+	if !a.constant {
+		return false
+	}
+	v, err := f.fold(a.expr)
+	return err == nil && test(v)
+}
+
+// anyIs is for arms of which one may decide the construct.
+func (f *folding) anyIs(arms []arm, test func(value.Value) bool) bool {
+	return slices.ContainsFunc(arms, func(a arm) bool { return f.is(a, test) })
+}
+
+func notTrue(v value.Value) bool { return !v.IsTrue() }
+func notNull(v value.Value) bool { return !v.IsNull() }
+
+// reached gives an arm's value. If it is denied and ruled out, that is NULL. It stays in the tree until GROUP BY has checked it.
+func (s *scope) reached(a arm, ruledOut func() bool) operand {
+	if a.denied != nil && ruledOut() {
+		s.ruledOut = true
+		return a.as(logical.If(logical.True, logical.Null, a.expr))
+	}
+	s.denial.add(a.denied)
+	return a.operand
+}
+
+// withoutRuledOut takes such arms out of e, since their aggregates and window functions would be computed.
+func (s *scope) withoutRuledOut(e expr) expr {
+	if !s.ruledOut {
+		return e
+	}
+	s.reuse(1, e)
+	return logical.Replace(e, func(e expr) expr {
+		if c, ok := e.(*plan.Case); ok && len(c.Conditions) == 1 && c.Conditions[0] == logical.True && c.Results[0] == logical.Null {
+			return logical.Null
+		}
+		return nil
+	})
+}
+
+// unlessNulled binds a call or an operator. If it is strict and an argument is the constant NULL, it needs no
+// privilege, and nor do the calls in its other arguments.
+func (s *scope) unlessNulled(bind func() operand) operand {
+	a := s.arm(bind)
+	nulled := a.expr == s.dropped || a.expr == s.nulled
+	if s.nulled = nil; a.denied == nil || !nulled {
+		s.denial.add(a.denied)
+		return a.operand
+	}
+	s.dropped = logical.Null
+	return a.as(logical.Null)
+}
