@@ -46,7 +46,7 @@ type Catalog struct {
 	// typed, and which has the functions of citext wherever they are asked for.
 	Release int `json:"release,omitempty"`
 	// CITextSchema is where citext is installed.
-	CITextSchema string `json:"citext_schema,omitempty"`
+	CITextSchema string `json:"citext_schema,omitempty" doubt:"citext"`
 	// These hold all else that is not built in and that a name can stand for, extensions' included.
 	Signatures []*Signature      `json:"signatures,omitempty"`
 	Operators  []*Operator       `json:"operators,omitempty"`

@@ -13,6 +13,7 @@ import (
 //	doubt:"everyone"  it has names, but planning reads it whole
 //	doubt:"roles"     its names are those of roles
 //	doubt:"settings"  its names are those of settings
+//	doubt:"citext"    it bears only on that name
 
 // Differences gives all that can make an answer differ between two catalogs, or nil if nothing can.
 // It leaves out their own doubts.
@@ -37,6 +38,8 @@ func fieldChanges(field reflect.StructField, before, after reflect.Value) *Doubt
 		d.Reason = tag
 	}
 	switch {
+	case tag == citext && !same(before, after):
+		d.Names = []string{citext}
 	case !hasNames(field):
 		d.Everyone = !same(before, after)
 	case tag == ReasonRoles:

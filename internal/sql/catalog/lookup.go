@@ -102,9 +102,20 @@ func (c *Catalog) CastsFrom(typ string) []*Cast {
 	return filter(c.Casts, func(cast *Cast) bool { return cast.Name == typ })
 }
 
+// AnyOrder stands, in a doubt, for an operator class whose type is not known.
+const AnyOrder = "any order"
+
+// FixedOrders lists common types that can be given no other order: they come with default classes, which cannot be dropped.
+var FixedOrders = []string{
+	"bool", "bpchar", "bytea", "date", "float4", "float8", "int2", "int4", "int8", "interval", "jsonb", "numeric",
+	"text", "time", "timestamp", "timestamptz", "uuid",
+}
+
 // OrderOf finds the operator class that a type was given, or returns nil.
 func (c *Catalog) OrderOf(typ string) *Order {
-	c.consult(typ)
+	if c.consult(typ); !slices.Contains(FixedOrders, typ) {
+		c.consult(AnyOrder)
+	}
 	return find(c.Orders, func(o *Order) bool { return o.Name == typ })
 }
 

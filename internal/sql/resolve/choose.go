@@ -129,7 +129,7 @@ func (c *Candidates[T]) Function(r Rules) (*Candidate[T], error) {
 	if chosen == nil {
 		var fitting []option
 		for i, each := range c.List {
-			if r.accepts(c.Args, each.Takes) {
+			if r.Accepts(c.Args, each.Takes) {
 				fitting = append(fitting, option{i, each.Takes})
 			}
 		}
@@ -165,7 +165,8 @@ type option struct {
 	takes []Type
 }
 
-func (r Rules) accepts(args, takes []Type) bool {
+// Accepts reports whether arguments can be converted for as many parameters.
+func (r Rules) Accepts(args, takes []Type) bool {
 	polymorphic := false
 	for i, arg := range args {
 		if takes[i].Polymorphic() {
@@ -203,7 +204,7 @@ func (r Rules) best(given []Type, options []option) []option {
 	if len(known) != 1 {
 		return options
 	}
-	return slices.DeleteFunc(options, func(o option) bool { return !r.accepts(slices.Repeat(known, len(given)), o.takes) })
+	return slices.DeleteFunc(options, func(o option) bool { return !r.Accepts(slices.Repeat(known, len(given)), o.takes) })
 }
 
 // keepMost keeps the options for which the most known arguments pass a test.

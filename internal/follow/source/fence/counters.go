@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 //go:embed sql
@@ -19,6 +21,7 @@ var (
 	dependentsSQL, relabelledSQL = statement("dependents"), statement("relabelled")
 	knownSQL, strangersSQL       = statement("known"), statement("strangers")
 	unknownSQL, builtinsSQL      = statement("unknown"), statement("builtins")
+	newcomersSQL                 = statement("newcomers")
 	edited                       = regexp.MustCompile(`EDITED\{(\w+)\}`)
 	counted                      = regexp.MustCompile(`(SCANS|GRAVES)\{([\w ]+): ([^}]+)\}`)
 )
@@ -38,13 +41,17 @@ const byIndex = `SET enable_seqscan = off; SET enable_bitmapscan = off; SET enab
 //
 // EDITED{table} tests whether a built-in function, operator, type or cast has been written since initdb, which
 // is done with those before its 512th transaction, and takes more than 700.
+//
+// ORDERING lists the index methods whose operator classes sort and group values, which are btree and hash.
+// ANY_ORDER is catalog.AnyOrder.
 func statement(name string) string {
 	text, err := files.ReadFile("sql/" + name + ".sql")
 	if err != nil {
 		panic(err)
 	}
 	text = edited.ReplaceAll(text, []byte("int8in(xidout($1.xmin)) >= 512"))
-	return counted.ReplaceAllStringFunc(string(text), func(use string) string {
+	constants := strings.NewReplacer("ORDERING", "403, 405", "ANY_ORDER", catalog.AnyOrder)
+	return counted.ReplaceAllStringFunc(constants.Replace(string(text)), func(use string) string {
 		parts := counted.FindStringSubmatch(use)
 		counter, work := "tuples_returned", "("+parts[3]+")"
 		if parts[1] == "SCANS" {

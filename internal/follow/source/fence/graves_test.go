@@ -46,7 +46,7 @@ var passingRows = [][4]string{
 	{"everyone", "pg_cast", "CREATE CAST (int AS date) WITHOUT FUNCTION AS IMPLICIT", "DROP CAST (int AS date)"},
 	{"code", "pg_constraint", "ALTER DOMAIN code ADD CONSTRAINT short CHECK (VALUE < 'b')", "ALTER DOMAIN code DROP CONSTRAINT short"},
 	{"C", "pg_collation", `CREATE COLLATION "C" (locale = 'POSIX')`, `DROP COLLATION public."C"`},
-	{"everyone", "pg_opclass", "CREATE OPERATOR CLASS own FOR TYPE int USING hash AS OPERATOR 1 =, FUNCTION 1 hashint4(int)", "DROP OPERATOR FAMILY own USING hash"},
+	{"any order", "pg_opclass", "CREATE OPERATOR CLASS own FOR TYPE int USING hash AS OPERATOR 1 =, FUNCTION 1 hashint4(int)", "DROP OPERATOR FAMILY own USING hash"},
 }
 
 func TestAClearedGraveHidesNoNewOne(t *testing.T) {

@@ -66,7 +66,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 		return nil, err
 	}
 	conn := f.watch.conn
-	found = &finding{before: f.account.catalog, changes: changes{}}
+	found = &finding{before: f.account.catalog, changes: changes{}, passing: changes{}}
 	if _, err = conn.Exec(ctx, anyPlan); err != nil {
 		return nil, err
 	}
@@ -93,7 +93,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 		return nil, err
 	}
 	for in, things := range graves {
-		found.passingSettings = append(found.passingSettings, things[kindSettings]...)
+		found.passing.join(things)
 		if found.changes.join(things); !slices.Contains(f.unexplained, in) {
 			f.unexplained = append(f.unexplained, in)
 		}
@@ -125,6 +125,9 @@ func (f *finding) describe(ctx context.Context, conn *pgx.Conn) (_ *description,
 		return nil, err
 	}
 	if err = f.readDependents(ctx, conn); err != nil {
+		return nil, err
+	}
+	if err = f.readNewcomers(ctx, conn); err != nil {
 		return nil, err
 	}
 	return readDescription(ctx, conn, f.scope())

@@ -17,14 +17,15 @@ type finding struct {
 	before   *catalog.Catalog
 	versions map[string]int64
 	known    map[string]string
-	changes  changes
+	// passing has those of changes that graves have shown.
+	changes, passing changes
+	newcomers        newcomers
 	// affected names what holds or gives a changed type, and users the tables and views whose definitions use any of that.
 	affected, users []string
 	// relabelled lists the enums' labels that may have been renamed, as the stamp's Spellings has them.
 	relabelled []string
-	// resettled lists the roles whose settings have a new version, and passingSettings those whose settings may have
-	// come and gone. The empty name is everyone's.
-	resettled, passingSettings []string
+	// resettled lists the roles whose settings have a new version. The empty name is everyone's.
+	resettled []string
 	// unwatched is set if roles may have had other attributes unseen, and reloaded if the server has
 	// read its configuration again.
 	unwatched, reloaded bool
@@ -95,7 +96,7 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 			read[view.Name] = true
 		}
 	}
-	schema := catalog.Doubt{Reason: catalog.ReasonSchema, Names: slices.Concat(c[kindName], c[kindOrder], f.before.Stamp.Unread,
+	schema := catalog.Doubt{Reason: catalog.ReasonSchema, Names: slices.Concat(f.newcomers.narrow(c[kindName], after), c[kindOrder], f.before.Stamp.Unread,
 		slices.DeleteFunc(slices.Clone(c[kindRelation]), func(name string) bool { return !read[name] }))}
 	schema.Names = slices.DeleteFunc(schema.Names, func(name string) bool { return slices.Contains(after.Stamp.Unread, name) })
 	// Planning does not record the types that it casts, unless they are new.
@@ -106,8 +107,8 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 		roles.Roles = append(roles.Roles, databaseOwner)
 		roles.Names = relationsWhere(after, mentions([]string{databaseOwner}))
 	}
-	doubt := catalog.Differences(withoutMarks(f.before), withoutMarks(after))
-	for _, d := range []*catalog.Doubt{&schema, &roles, settingsDoubt(f.passingSettings)} {
+	doubt := catalog.Differences(withoutMarks(f.before), f.newcomers.leftOut(withoutMarks(after)))
+	for _, d := range []*catalog.Doubt{&schema, &roles, settingsDoubt(f.passing[kindSettings])} {
 		if d.Everyone || len(d.Names)+len(d.Roles) > 0 {
 			doubt = doubt.Join(d)
 		}

@@ -132,15 +132,14 @@ func (w *watch) touchLate(ctx context.Context, a *alarm) error {
 
 // noteClasses asks whether a change to an operator class may have been committed since it last did so, which has
 // every statement planned again. Until then a grave of one is a row that is not yet committed, as of a new extension.
+// Other changes have that effect too, so each look asks. The answer is then used up, so this look must search.
 func (w *watch) noteClasses(ctx context.Context, a *alarm) error {
-	if !slices.Contains(a.stirred, kindOrders) {
-		return nil
-	}
 	var at time.Time
 	if err := w.conn.QueryRow(ctx, "SELECT fanlight.planned_at()").Scan(&at); err != nil {
 		return err
 	}
 	a.classes, w.classesPlanned = a.classes || !at.Equal(w.classesPlanned), at
+	a.note(kindOrders, a.classes)
 	return nil
 }
 

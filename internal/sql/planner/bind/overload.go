@@ -105,18 +105,43 @@ func (b *Binder) signatureOf(f *catalog.Function) *resolve.Signature {
 	return s
 }
 
-// ownOperators lists the operators of one name that are not built in, in all schemas.
-func (b *Binder) ownOperators(name string) []*callee {
-	return logical.Each(b.catalog.OperatorsNamed(name), func(op *catalog.Operator) *callee {
+// ownOperators lists the operators that are not built in and that a use may mean, in all schemas.
+func (s *scope) ownOperators(name string, args []resolve.Type) (own []*callee) {
+	for _, op := range s.catalog.OperatorsNamed(name) {
 		c := &callee{
 			Name: resolve.Name{Schema: op.Schema, Name: name}, Signature: &resolve.Signature{Args: identities(op.Args)},
-			kind: resolve.Operator, id: op.ID, origin: op.Origin, own: b.catalog.Function(op.Calls),
+			kind: resolve.Operator, id: op.ID, origin: op.Origin,
 		}
+		if len(c.Args) != len(args) || !s.mayMean(c) || !s.mayReach(c, resolve.Call{Args: args}) {
+			continue
+		}
+		// To ask about a type that is not built in would make the plan depend on it.
+		if !slices.ContainsFunc(op.Args, func(t string) bool { return strings.Contains(t, ".") }) && !s.rules.Accepts(args, c.Args) {
+			continue
+		}
+		c.own = s.catalog.Consider(op)
 		if c.origin == "intarray" && slices.Equal(c.Args, []resolve.Type{"int4[]", "int4[]"}) && slices.Contains([]string{"&&", "@>", "<@"}, name) {
 			c.system = &resolve.Routine{Result: "bool", Calls: op.Calls.Name}
 		}
-		return c.recognize(b.rules.Operators)
-	})
+		own = append(own, c.recognize(s.rules.Operators))
+	}
+	return own
+}
+
+// mayReach sets aside a callee that takes an extension's type where the call can give none. The
+// plan then does not depend on that extension.
+func (s *scope) mayReach(c *callee, call resolve.Call) bool {
+	if c.id < firstOwnID {
+		return true
+	}
+	takes, gives := make([]string, len(c.Args)), make([]string, len(c.Args))
+	for i, t := range c.Args {
+		takes[i] = string(t)
+		if i < len(call.Args) && call.Args[i] != resolve.Unknown && (call.Labels == nil || call.Labels[i] == "") {
+			gives[i] = string(s.rules.Base(call.Args[i]))
+		}
+	}
+	return s.catalog.MayTake(takes, gives)
 }
 
 // mayMean reports whether stored text can stand for a callee. Other text can stand for any.
@@ -138,7 +163,7 @@ func (s *scope) candidatesFor(in invocation) *candidates {
 	found := &candidates{Call: resolve.Call{Args: s.identities(in.args), Labels: in.labels, Packed: in.packed}}
 	for depth, schema := range s.existingSchemas(in.schema) {
 		for _, c := range s.functionsIn(resolve.Name{Schema: schema, Name: in.name}) {
-			if s.mayMean(c) {
+			if s.mayMean(c) && s.mayReach(c, found.Call) {
 				found.Add(c, c.Signature, depth)
 			}
 		}
@@ -195,7 +220,7 @@ func (s *scope) chooseOperator(name string, args ...resolve.Type) *choice {
 
 func (s *scope) operatorsIn(schemas []string, name string, args []resolve.Type) *candidates {
 	found := &candidates{Call: resolve.Call{Args: args}}
-	own := slices.DeleteFunc(s.ownOperators(name), func(c *callee) bool { return !s.mayMean(c) })
+	own := s.ownOperators(name, args)
 	if s.implied { // Those that it is bound to won, whatever the search path was.
 		schemas = append(logical.Each(own, func(c *callee) string { return c.Schema }), systemSchema)
 	}

@@ -60,11 +60,6 @@ func (s *scope) existingSchemas(given string) []string {
 	return s.schemas(given)
 }
 
-// hasCIText reports whether a schema has the type citext.
-func (b *Binder) hasCIText(schema string) bool {
-	return schema == b.catalog.CITextSchema || b.catalog.Release == 0
-}
-
 // qualifiedBy is the scope in which to apply an operator that was named with a schema.
 func (s *scope) qualifiedBy(schema string) *scope {
 	if schema == "" {

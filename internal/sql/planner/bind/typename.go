@@ -106,7 +106,7 @@ func (s *scope) elementType(name *pg.TypeName) (value.Type, *catalog.Domain) {
 // findType gives the type that a name stands for, or "". That of an array is its element's after a _.
 func (s *scope) findType(given, name string) resolve.Type {
 	in := func(schema, name string) resolve.Type {
-		if name == "citext" && s.hasCIText(schema) {
+		if name == "citext" && s.catalog.HasCIText(schema) {
 			return "citext"
 		} else if s.database.typeIn(schema, name).Kind != 0 {
 			return typeID(schema, name)

@@ -46,7 +46,8 @@ SELECT 'pg_cast', 'cast', coalesce((SELECT typname FROM pg_type WHERE oid = t.ty
 JOIN pg_type t ON t.oid = newer
 
 UNION ALL
-SELECT 'pg_opclass', 'cast', '' WHERE 'orders' = ANY ($2) AND GRAVES{pg_opclass_oid_index: SELECT count(*) FROM pg_opclass WHERE oid >= 16384} <> 0
+SELECT 'pg_opclass', 'order', 'ANY_ORDER' FROM unnest(ARRAY[ORDERING]::oid[]) method WHERE 'orders' = ANY ($2)
+  AND GRAVES{pg_opclass_am_name_nsp_index: SELECT count(*) FROM pg_opclass WHERE opcmethod = method} <> 0
 
 UNION ALL
 SELECT 'pg_constraint', 'name', typname FROM pg_type t WHERE 'checks' = ANY ($2) AND t.oid >= 16384 AND CASE WHEN typtype = 'd' THEN
@@ -80,7 +81,11 @@ WHERE CASE WHEN GRAVES{pg_proc_proname_args_nsp_index: SELECT count(*) FROM pg_p
 
 UNION ALL
 SELECT 'pg_operator', 'name', name FROM (SELECT DISTINCT oprname AS name FROM pg_operator WHERE 'operators' = ANY ($2) OFFSET 0) n
-WHERE GRAVES{pg_operator_oprname_l_r_n_index: SELECT count(*) FROM pg_operator WHERE oprname = name} <> 0
+WHERE CASE WHEN GRAVES{pg_operator_oprname_l_r_n_index: SELECT count(*) FROM pg_operator WHERE oprname = name} <> 0 THEN
+  GRAVES{pg_operator_oprname_l_r_n_index: SELECT count(*) FROM pg_operator WHERE oprname = name} <> (
+    SELECT sum(GRAVES{pg_operator_oprname_l_r_n_index: SELECT count(*) FROM pg_operator
+      WHERE oprname = o.oprname AND oprleft = o.oprleft AND oprright = o.oprright AND oprnamespace = o.oprnamespace})
+    FROM pg_operator o WHERE oprname = name) END
 
 UNION ALL
 SELECT 'pg_collation', 'name', name FROM (SELECT DISTINCT collname AS name FROM pg_collation WHERE 'collations' = ANY ($2) OFFSET 0) n

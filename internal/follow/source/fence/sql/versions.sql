@@ -55,7 +55,8 @@ WITH relations AS MATERIALIZED (
   -- Casts and orders count for the type that they came with, which is the newer one.
   UNION ALL SELECT 'cast', coalesce(e.typname, t.typname), c.oid::int8, c.xmin FROM pg_cast c JOIN pg_type t ON t.oid = greatest(castsource, casttarget)
     LEFT JOIN pg_type e ON e.oid = t.typelem AND e.typarray = t.oid WHERE c.oid >= 16384
-  UNION ALL SELECT 'order', typname, c.oid::int8, c.xmin FROM pg_opclass c JOIN pg_type t ON t.oid = opcintype WHERE c.oid >= 16384
+  UNION ALL SELECT 'order', typname, c.oid::int8, c.xmin FROM pg_opclass c JOIN pg_type t ON t.oid = opcintype
+    WHERE c.oid >= 16384 AND opcmethod IN (ORDERING)
 
   UNION ALL SELECT 'role', rolname, hashtext((r.oid, rolsuper, rolinherit, rolbypassrls)::text), coalesce(v.version, '0')
     FROM pg_roles r LEFT JOIN fanlight.role_versions() v ON v.id = r.oid
