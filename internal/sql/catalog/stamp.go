@@ -24,6 +24,8 @@ type Stamp struct {
 	Server Server `json:"server,omitzero"`
 	// LoadedMicros is when the server last read its configuration, in Unix microseconds.
 	LoadedMicros int64 `json:"loaded_micros"`
+	// Reloading is set if everyone is in doubt only for a reload. The next reader can tell when that ends.
+	Reloading bool `json:"reloading,omitempty"`
 	// Changed is a position after every change that was found.
 	Changed lsn.Position `json:"changed,omitempty"`
 }

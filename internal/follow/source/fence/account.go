@@ -83,6 +83,9 @@ func (a *account) doubting(cat *catalog.Catalog) *catalog.Catalog {
 	for _, s := range a.spans {
 		doubt = doubt.Join(s.doubt)
 	}
+	if a.reload != nil && a.reload.doubting {
+		doubt = doubt.Join(settingsDoubt([]string{""}))
+	}
 	cat = cat.Doubting(doubt)
 	cat.Stamp = new(*cat.Stamp)
 	cat.Stamp.Rows = maps.Clone(cat.Stamp.Rows)

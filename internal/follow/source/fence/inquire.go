@@ -173,14 +173,14 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	if err != nil {
 		return err
 	}
-	doubt := found.doubt(cat)
-	if first {
-		doubt = doubt.Join(found.before.Doubt)
-	}
 	if stamp.Server.Timeline != found.before.Stamp.Server.Timeline {
 		f.account.suspect(math.MaxInt64, until) // Any commit may be the old primary's.
 	} else if found.reloaded {
 		f.account.suspect(loaded.UnixMicro(), until)
+	}
+	doubt := found.doubt(cat)
+	if first {
+		doubt = doubt.Join(f.account.inherit(found.before))
 	}
 	if found.unwatched {
 		f.account.doubtWrites(attributeDoubt(cat), until)

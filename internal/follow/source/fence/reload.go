@@ -18,7 +18,12 @@ type reload struct {
 	until  lsn.Position
 	// timeline is the one from before it.
 	timeline string
+	// doubting is set while everyone is in doubt for it, and untimed once a commit has had another server's time.
+	doubting, untimed bool
 }
+
+// reloadSlackMicros lets one doubt cover commits whose times are not in the order of their positions.
+const reloadSlackMicros = 250_000
 
 // suspect takes the time since which the settings that were just described have held. It comes before learn.
 func (a *account) suspect(loadedMicros int64, until lsn.Position) {
@@ -26,16 +31,40 @@ func (a *account) suspect(loadedMicros int64, until lsn.Position) {
 	r.micros, r.until, a.reload = max(r.micros, loadedMicros), until, r
 }
 
-// judgeReload starts a doubt of everyone if a commit may have been made under other settings.
+// judgeReload starts a doubt of everyone if a commit may have been made under other settings. The commits'
+// times also end it, so a reader that passes them again ends it at the same one, and resets nobody twice.
 func (a *account) judgeReload(c *decode.Commit) {
-	switch r := a.reload; {
-	case r == nil:
-	case c.Position > r.until:
-		a.reload, a.due = nil, true
-	case hasRows(c) && (c.Replicated || c.CommitMicros <= r.micros):
-		a.reload = nil
-		a.start(span{doubt: settingsDoubt([]string{""}), until: r.until})
+	r := a.reload
+	if r == nil {
+		return
 	}
+	was, since := r.doubting, c.CommitMicros-r.micros
+	inSlack := !c.Replicated && since > 0 && since <= reloadSlackMicros
+	switch {
+	case was && inSlack:
+	case c.Position > r.until:
+		a.reload, a.due, r.doubting = nil, true, false
+	case hasRows(c) && (c.Replicated || since <= 0):
+		r.doubting, r.untimed = true, r.untimed || c.Replicated
+	case !c.Replicated && !r.untimed && since > 0:
+		r.doubting = false
+	}
+	if r.doubting != was {
+		a.due = true
+		a.set(a.doubting(a.catalog))
+	}
+}
+
+// inherit gives the doubt at a new fence's head, apart from what the reload that it suspects stands for.
+func (a *account) inherit(head *catalog.Catalog) *catalog.Doubt {
+	if !head.Stamp.Reloading || head.Doubt == nil || a.reload == nil {
+		return head.Doubt
+	}
+	rest := *head.Doubt
+	if a.reload.doubting, rest.Everyone = true, false; len(rest.Names)+len(rest.Roles) == 0 {
+		return nil
+	}
+	return &rest
 }
 
 func hasRows(c *decode.Commit) bool { return c.Writes() || len(c.Misfits) > 0 }
@@ -68,6 +97,7 @@ func (a *account) unjudged() *catalog.Catalog {
 	cat, stamp := *a.catalog, *a.catalog.Stamp
 	if a.reload != nil {
 		stamp.Server.Timeline, stamp.LoadedMicros = a.reload.timeline, 0
+		stamp.Reloading = a.reload.doubting && !a.reload.untimed && !slices.ContainsFunc(a.spans, func(s span) bool { return s.doubt.Everyone })
 	}
 	stamp.Versions = maps.Clone(stamp.Versions)
 	for _, s := range a.unproven {

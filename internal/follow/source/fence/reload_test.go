@@ -10,6 +10,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // beat passes a commit without rows, which logs the catalog if that is due.
@@ -80,5 +81,50 @@ func TestASecondSetupDoubtsNoTableThatIsNamedLikeItsOwn(t *testing.T) {
 	check(t, err)
 	if got := strings.Fields(r.findings()); slices.ContainsFunc(got, func(name string) bool { return name[0] != '@' && name[0] != '+' && name != "fanlight" }) {
 		t.Errorf("found %q", got)
+	}
+}
+
+// A new reader's head may be before commits that the last one has delivered.
+func TestEachReaderEndsTheDoubtOfAReloadAtTheSameCommit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	head := r.account.catalog.Clone()
+	loaded := head.Stamp.LoadedMicros
+	head.Stamp.LoadedMicros--
+	commits := []struct {
+		millis        int64
+		rows, doubted bool
+	}{{-9, false, false}, {-8, true, true}, {-7, false, true}, {1, true, true}, {-1, true, true}, {100, false, true}, {300, true, false}, {400, true, false}}
+	pass := func(c *decode.Commit) (doubted bool) {
+		r.account.endSpans(c.Position)
+		r.account.judgeReload(c)
+		r.account.log(nil)
+		return r.account.logged.Doubt != nil && r.account.logged.Doubt.Everyone
+	}
+	for from := range commits {
+		r.start(head)
+		r.tick()
+		for i, c := range commits[from:] {
+			commit := &decode.Commit{Entry: &entry.Entry{Position: lsn.Position(1 + from + i), CommitMicros: loaded + c.millis*1000}}
+			if c.rows {
+				commit.Ops = []entry.Op{{Kind: entry.Insert}}
+			}
+			if got := pass(commit); got != c.doubted {
+				t.Errorf("for the reader from commit %d, the doubt at commit %d is %v", from, from+i, got)
+			}
+			if i == 0 {
+				head = r.account.logged
+			}
+		}
+	}
+
+	// Another doubt of everyone is not the reload's to end.
+	r.start(head)
+	r.tick()
+	r.account.start(span{doubt: &catalog.Doubt{Reason: catalog.ReasonSchema, Everyone: true}, until: afterAll})
+	pass(&decode.Commit{Entry: &entry.Entry{CommitMicros: loaded, Ops: []entry.Op{{Kind: entry.Insert}}}})
+	r.takeOver()
+	if !pass(&decode.Commit{Entry: &entry.Entry{CommitMicros: loaded + 2*reloadSlackMicros}}) {
+		t.Error("a new reader has dropped another doubt with the reload's")
 	}
 }
