@@ -219,6 +219,7 @@ var lookCases = [][]string{
 	{"shown", "ALTER FUNCTION shown SECURITY DEFINER", "ALTER FUNCTION shown SECURITY INVOKER"},
 	{"md5", "REVOKE EXECUTE ON FUNCTION md5(text) FROM PUBLIC", "GRANT EXECUTE ON FUNCTION md5(text) TO PUBLIC"},
 	{"early", "GRANT USAGE ON SCHEMA early TO anon", "REVOKE USAGE ON SCHEMA early FROM anon"},
+	{"pg_catalog", "REVOKE USAGE ON SCHEMA pg_catalog FROM PUBLIC", "GRANT USAGE ON SCHEMA pg_catalog TO PUBLIC"},
 	{"code diary mood moods notes pair public recent shown spells teams visits visits_30", "ALTER SCHEMA public RENAME TO x", "ALTER SCHEMA x RENAME TO public"},
 	{"@auditor", "ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS"},
 	{"@clerk", "REVOKE staff FROM clerk", "GRANT staff TO clerk"},

@@ -47,6 +47,7 @@ SELECT
     (SELECT bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) FROM (
       SELECT xmin, oid FROM pg_namespace WHERE nspname < 'pg_'
       UNION ALL SELECT xmin, oid FROM pg_namespace WHERE nspname >= 'pg`'
+      UNION ALL SELECT xmin, oid FROM pg_namespace WHERE nspname = 'pg_catalog'
       UNION ALL SELECT xmin, oid FROM pg_type WHERE oid < 10000
       UNION ALL SELECT xmin, oid FROM pg_cast WHERE oid < 16384
       UNION ALL SELECT xmin, aggfnoid::oid FROM pg_aggregate WHERE aggfnoid::oid < 10000

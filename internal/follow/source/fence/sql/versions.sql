@@ -35,7 +35,7 @@ WITH relations AS MATERIALIZED (
     WHERE (p.oid >= 16384 OR proacl IS NOT NULL OR prolang NOT IN (12, 13) AND prosqlbody IS NULL) AND NOT starts_with(nspname, 'pg_temp')
   UNION ALL SELECT 'name', oprname, oid::int8, xmin FROM pg_operator WHERE oid >= 16384
   UNION ALL SELECT 'name', collname, oid::int8, xmin FROM pg_collation WHERE oid >= 16384
-  UNION ALL SELECT 'name', nspname, oid::int8, xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_')
+  UNION ALL SELECT 'name', nspname, oid::int8, xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_') OR nspname = 'pg_catalog'
   -- A schema that had another name for a while may have put all that is in it on a search path.
   UNION ALL SELECT kind, name, -id::int8, n.xmin FROM pg_namespace n JOIN (
     SELECT CASE relkind WHEN 'c' THEN 'name' ELSE 'relation' END, relname, oid, relnamespace FROM relations WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'c')

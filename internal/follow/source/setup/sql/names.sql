@@ -185,10 +185,12 @@ BEGIN
       SELECT jsonb_agg(jsonb_build_object('name', (SELECT name FROM fanlight.type_names WHERE oid = opcintype), 'class', opcname) ORDER BY c.oid)
       FROM pg_opclass c JOIN pg_am m ON m.oid = opcmethod
       WHERE c.oid >= 16384 AND opcdefault AND amname IN ('btree', 'hash') AND opcname <> 'citext_ops'),
+    -- pg_catalog is listed only if not everyone may use it.
     'schemas', (
       SELECT jsonb_agg(jsonb_build_object('name', nspname, 'owner', pg_get_userbyid(nspowner),
         'grants', fanlight.grants(coalesce(nspacl, acldefault('n', nspowner)), 'USAGE')) ORDER BY oid)
-      FROM pg_namespace WHERE fanlight.is_user_schema(nspname)),
+      FROM pg_namespace WHERE fanlight.is_user_schema(nspname)
+        OR nspname = 'pg_catalog' AND NOT EXISTS (SELECT FROM aclexplode(nspacl) WHERE grantee = 0 AND privilege_type = 'USAGE')),
     'enums', (
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', typname,
         'labels', ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)) ORDER BY t.oid)

@@ -50,3 +50,10 @@ DELETE FROM pg_cast WHERE (castsource, casttarget) = ('int4'::regtype, 'bool'::r
 ? SELECT id::bool FROM t
 CREATE CAST (int AS bool) WITH FUNCTION even
 ? SELECT id::bool FROM t
+
+REVOKE USAGE ON SCHEMA pg_catalog FROM PUBLIC
+? SELECT lower(a), id::int8 FROM t
+? SELECT pg_catalog.lower(a) FROM t
+? SELECT id::bigint FROM t
+GRANT USAGE ON SCHEMA pg_catalog TO authenticated
+? SELECT pg_catalog.lower(a), id::bigint FROM t
