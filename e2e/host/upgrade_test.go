@@ -13,6 +13,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
+// buildReleased leaves the release's source beside its binary.
 func buildReleased(t *testing.T, released string) (binary string) {
 	source, err := exec.CommandContext(t.Context(), "git", "-C", program.Root, "archive", released).Output()
 	if err != nil {
@@ -34,18 +35,22 @@ const upgradedSchema = dumpedSchema + teamSchema + `
 	CREATE TABLE cards (number text); INSERT INTO cards VALUES ('1');
 	CREATE TABLE bulk (id int PRIMARY KEY, body text); INSERT INTO bulk SELECT i, md5(i::text) FROM generate_series(1, 20000) i; GRANT SELECT ON bulk TO authenticated`
 
-func TestAnUpgradeFromEventTriggers(t *testing.T) {
-	upgradeFrom(t, "4179e3395bb2d7a9c76627d6fa6998382d9e2ac4", true)
-}
+// The releases, by what each put into the database.
+const (
+	eventTriggers = "4179e3395bb2d7a9c76627d6fa6998382d9e2ac4"
+	leaseInARow   = "5b3f86966971c02ac67216119456ed217f49b2a7"
+)
 
-const leaseInARow = "5b3f86966971c02ac67216119456ed217f49b2a7"
+func TestAnUpgradeFromEventTriggers(t *testing.T) {
+	upgradeFrom(t, eventTriggers, true)
+}
 
 func TestAnUpgradeFromALeaseInARow(t *testing.T) {
 	t.Run("superuser", func(t *testing.T) { upgradeFrom(t, leaseInARow, true) })
 	t.Run("owner", func(t *testing.T) { upgradeFrom(t, leaseInARow, false) })
 }
 
-// upgradeFrom takes the changelog's steps: stop the nodes, run setup, and start the new nodes as the old ones were started.
+// upgradeFrom takes the changelog's steps: check, stop the nodes, run setup, and start the new nodes as the old ones were started.
 func upgradeFrom(t *testing.T, released string, superuser bool) {
 	t.Parallel()
 	old := buildReleased(t, released)
@@ -84,9 +89,10 @@ func upgradeFrom(t *testing.T, released string, superuser bool) {
 			write(2)
 			agree()
 
+			s.binary = program.Path(t)
+			s.fanlight("check", "--db", s.owner, eventsQuery)
 			stop(s)
 			write(3)
-			s.binary = program.Path(t)
 			s.fanlight("setup", "--db", s.owner)
 			write(4)
 			s.sqlAs(application, "ALTER POLICY joined ON events USING (team = 1);"+secret)
@@ -118,7 +124,12 @@ func upgradeFrom(t *testing.T, released string, superuser bool) {
 
 // watch runs a binary's watch command, and returns what waits for it to show some rows.
 func (s *site) watch(binary, query string) (await func(rows string)) {
-	command := exec.CommandContext(s.t.Context(), binary, "watch", "--json", "--url", strings.Join(s.cluster.URLs(), ","), "--token", s.token(), query)
+	return s.follow(binary, "watch", "--json", "--url", strings.Join(s.cluster.URLs(), ","), "--token", s.token(), query)
+}
+
+// follow is watch for any program that prints results as that does.
+func (s *site) follow(name string, args ...string) (await func(rows string)) {
+	command := exec.CommandContext(s.t.Context(), name, args...)
 	output, err := command.StdoutPipe()
 	check(s.t, err)
 	check(s.t, command.Start())
