@@ -9,3 +9,6 @@
 **Cost.** A survey reads about 60% more moments, and runs on the primary once in ten minutes.
 
 **Test.** `TestAShortPeriodNearThePresentIsSeen`, `TestNewZoneFilesAreLearntWithoutAReload`.
+
+**Open.** Until that check, results follow the old files, while new sessions follow the new ones. Replacing a file changes no catalog, and only a superuser may
+read its time. The one sign is in the answers, and a survey of those takes about a second, so it cannot precede each commit. `TestNewZoneFilesAreLearntAtOnce` shows it.

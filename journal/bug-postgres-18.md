@@ -10,6 +10,8 @@
 
 Functions, aggregates, operators, types and casts that have been written since `initdb` are compared with `fence/builtins.txt`, which has a digest of each for each release. Grants, cost, volatility and `LEAKPROOF` are not in the digest, so tuning refuses nothing. A query that uses the old or new name of one that differs or is missing gets `0A000`. A cast with only another context runs in that context, and any other edited cast counts as the application's own.
 
+The right to use `pg_catalog` is described and stamped like any schema's, once `PUBLIC` lacks it.
+
 **Cost.** The catalog has about 800 more names. Each tick reads as many index entries, and about 600 rows of types, casts and aggregates. An edit resets everyone.
 
 **Limit.** Fanlight's own statements need the built-in objects that they use. If one of those is edited, such as `count`, the reader can stop, and results go stale.

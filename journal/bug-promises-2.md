@@ -10,6 +10,10 @@
 
 Settings have no OIDs, nor do memberships on version 15, so their graves are counted. A row that one stamp has and the next lacks has left one. It stays for as long as a logical slot keeps what the transactions from the last tick on have deleted. A role with just as many graves has hidden nothing.
 
+The doubt of a reload ended where its reader had looked, so a new reader that passed the same commits ended it later, with a second reset. It now ends
+at the first commit that is 250 ms younger than the reload, for any reader. `TestEachReaderEndsTheDoubtOfAReloadAtTheSameCommit` shows that. Killing the reader of
+three nodes just after such a reset did not show the repeat, in two tries, so the cause is from reading and from that test.
+
 **Cost.** The stamp grows by a range of OIDs for each run of policies, constraints and functions, and by a key for each row without an OID.
 
 **Open.** Some graves still count again:
@@ -18,10 +22,11 @@ Settings have no OIDs, nor do memberships on version 15, so their graves are cou
 - That of a table or type whose name is also in another schema.
 - A known one, while its catalog has an unknown one too. The index by table and the index by OID are cleared apart, so their counts cannot be set against each other.
 
-A takeover just after a reload repeats the reset `settings`, too.
+A new reader whose head is before the end of any other doubt ends that later than the last one did. A client that had the lost entries is reset again.
+The catalogs do not say when a change was made, so only those entries knew that it was over.
 
 Under an owner's login on version 15, the promise check reports hundreds of second resets for roles. It gives that name to any unwarranted reset within 45 s of a change to a role, once for each
 subscription, so it covers three causes. In a run that logged each new reader's findings, 8 of 18 doubted [a time that no session had watched](bug-upstream-6.md), and found no grave. Two more also
-found a membership's grave that no stamp had counted, which is the first case above. Of that run's 51 such resets, 16 came after the one kind and 35 after the other. Another run had the repeated reset after a reload.
+found a membership's grave that no stamp had counted, which is the first case above. Of that run's 51 such resets, 16 came after the one kind and 35 after the other.
 
 **Test.** `TestTheGravesOfKnownRowsDisturbNobody`, `TestARowThatCameAndWentIsDoubtedOnce`, `TestACountedGraveHidesNoOther`.

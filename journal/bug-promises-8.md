@@ -24,4 +24,20 @@ An update in the same page leaves no index entry, so there is no grave. The logi
 
 **Test.** `TestAJoinedDoubtGivesEachSubscriptionItsOwnReason`, and `fence/reload_test.go`. `fence/open_test.go` shows what is open.
 
-A tester (a model) also saw `CREATE EXTENSION pg_trgm` and `btree_gist` reset everyone. That cause has not been looked for.
+## Extensions
+
+A tester (a model) saw `CREATE EXTENSION pg_trgm`, `btree_gist` and `citext` reset everyone.
+
+| cause | fix |
+|---|---|
+| An operator class of any index method counted as a new order of its type, such as `text`. | Only btree and hash classes count. |
+| The schema of `citext` was a field that bore on everyone. | It bears on that name. |
+| An overload put each use of its name in doubt: `=`, `max`, `%`. | Planning records an operator that the arguments may fit, and the base types of such a function. The name is spared if its version is the old one with just the new rows added, and no grave has it. |
+| An operator's old versions counted as another that came and went. | As for functions, only a grave in another place counts. |
+| A class that was not yet committed put everyone in doubt, if any operator or schema had changed since the last class. | Each look uses up that signal. A class's grave now doubts only sorts and groups of types that can be given a default class, such as `varchar`. |
+
+Each look makes two more queries at most. The tests are in `fence/extension_test.go`, and `TestAnExtensionResetsNoQueryThatCannotUseIt`.
+
+What remains goes by name, since a grave shows neither its transaction nor whether that has committed. Five extensions create and drop an operator `~` in their
+scripts. An extension that is being installed while the reader looks into another change leaves graves under all its names. `DROP EXTENSION` counts by name too,
+because a cast to a type that has gone cannot be searched for.

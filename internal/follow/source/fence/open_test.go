@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -41,4 +42,18 @@ func TestAnOutageDisturbsNobodyWithoutTheRolesVersions(t *testing.T) {
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), false)
 	r.start(r.account.catalog)
 	testkit.KnownBug(t, "upstream-6", r.nothingFound())
+}
+
+// The stored catalog has other rules than the server's files, as it does once those have been replaced.
+func TestNewZoneFilesAreLearntAtOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t), true)
+	old := r.account.catalog.Clone()
+	old.Zones += "asia/dubai 0\n"
+	r.start(old)
+	var wrong error
+	if r.findings(); r.account.catalog.Zones != r.truth().Zones {
+		wrong = errors.New("commits pass under the old rules")
+	}
+	testkit.KnownBug(t, "postgres-17", wrong)
 }

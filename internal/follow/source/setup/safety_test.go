@@ -8,7 +8,18 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
+
+// pg_dump locks every table, and reads every sequence.
+func TestABackupRoleCanDumpWithoutMoreGrants(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).NewDatabase(t)
+	pgtest.Exec(t, db, "CREATE ROLE backup")
+	install(t, db, Options{})
+	_, wrong := pgtest.Connect(t, db).Exec(t.Context(), "SET ROLE backup; LOCK fanlight.control IN ACCESS SHARE MODE; SELECT FROM fanlight.lease")
+	testkit.KnownBug(t, "dump-by-other-role", wrong)
+}
 
 func TestDumpsRestore(t *testing.T) {
 	t.Parallel()
