@@ -73,7 +73,7 @@ func Open(dir vfs.Dir, options Options) (*Log, error) {
 	l := &Log{dir: dir, segmentBytes: cmp.Or(options.SegmentBytes, DefaultSegmentBytes), segments: segments, grown: make(chan struct{})}
 	if len(segments) == 0 {
 		l.segments = []*segment{newSegment(options.Start)}
-		l.file, err = l.last().create(dir)
+		l.file, err = l.last().create(dir, nil)
 	} else {
 		err = l.recover()
 	}
@@ -205,7 +205,7 @@ func (l *Log) rotate() error {
 		return err
 	}
 	next := newSegment(l.appended)
-	file, err := next.create(l.dir)
+	file, err := next.create(l.dir, nil)
 	if err != nil {
 		l.failure = err
 		return err

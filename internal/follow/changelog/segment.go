@@ -54,13 +54,13 @@ func listSegments(dir vfs.Dir) ([]*segment, error) {
 }
 
 // create makes the file under another name first, so that a segment always has a whole header.
-func (s *segment) create(dir vfs.Dir) (vfs.File, error) {
+func (s *segment) create(dir vfs.Dir, records []byte) (vfs.File, error) {
 	const temporary = "segment" + temporarySuffix
 	file, err := dir.Create(temporary)
 	if err != nil {
 		return nil, err
 	}
-	if _, err = file.WriteAt(fileHeader(segmentMagic, formatVersion), 0); err == nil {
+	if _, err = file.WriteAt(append(fileHeader(segmentMagic, formatVersion), records...), 0); err == nil {
 		err = publish(dir, file, temporary, s.name())
 	}
 	if err != nil {

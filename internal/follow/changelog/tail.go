@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"iter"
@@ -27,42 +28,66 @@ func ReadTail(dir vfs.Dir) (Tail, error) {
 	if err != nil || len(segments) == 0 {
 		return Tail{}, err
 	}
-	last := segments[len(segments)-1]
-	file, err := dir.Open(last.name())
+	return segments[len(segments)-1].tail(dir)
+}
+
+// tail scans the segment. If its header is damaged, all that follows that is the tail, beside ErrCorrupt.
+func (s *segment) tail(dir vfs.Dir) (Tail, error) {
+	file, err := dir.Open(s.name())
 	if err != nil {
 		return Tail{}, err
 	}
 	defer file.Close()
-	if err := last.scan(file); err != nil {
-		return Tail{}, err
-	}
+	scanErr := s.scan(file)
 	size, err := file.Size()
-	tail := Tail{Head: last.head, File: last.name(), Offset: last.size}
-	if err == nil && size > last.size {
-		tail.Bytes = make([]byte, size-last.size)
-		_, err = file.ReadAt(tail.Bytes, last.size)
+	tail := Tail{Head: s.head, File: s.name(), Offset: s.size}
+	if err == nil && size > s.size {
+		tail.Bytes = make([]byte, size-s.size)
+		_, err = file.ReadAt(tail.Bytes, s.size)
 	}
-	return tail, err
+	return tail, cmp.Or(err, scanErr)
+}
+
+// found is a record in a tail. Its header is whole, and its data may not be.
+type found struct {
+	position   lsn.Position
+	sum        uint32
+	data, rest []byte
+}
+
+func (t Tail) search(yield func(found) bool) {
+	for rest := t.Bytes; len(rest) >= recordHeaderSize; {
+		position := lsn.Position(binary.LittleEndian.Uint64(rest))
+		data := digest{size: binary.LittleEndian.Uint64(rest[8:]), sum: binary.LittleEndian.Uint32(rest[16:])}
+		var header [recordHeaderSize]byte
+		if position <= t.Head || !bytes.HasPrefix(rest, appendRecordHeader(header[:0], position, data)) {
+			rest = rest[1:]
+			continue
+		}
+		if rest = rest[recordHeaderSize:]; data.size > uint64(len(rest)) || !yield(found{position, data.sum, rest[:data.size], rest[data.size:]}) {
+			return
+		}
+		rest = rest[data.size:]
+	}
 }
 
 // Records yields the data of each record in the tail that is whole.
 func (t Tail) Records() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for rest := t.Bytes; len(rest) >= recordHeaderSize; {
-			position := lsn.Position(binary.LittleEndian.Uint64(rest))
-			data := digest{size: binary.LittleEndian.Uint64(rest[8:]), sum: binary.LittleEndian.Uint32(rest[16:])}
-			var header [recordHeaderSize]byte
-			if position <= t.Head || !bytes.HasPrefix(rest, appendRecordHeader(header[:0], position, data)) {
-				rest = rest[1:]
-				continue
-			}
-			if rest = rest[recordHeaderSize:]; data.size > uint64(len(rest)) {
+		for record := range t.search {
+			if crc32.Checksum(record.data, castagnoli) == record.sum && !yield(record.data) {
 				return
 			}
-			if crc32.Checksum(rest[:data.size], castagnoli) == data.sum && !yield(rest[:data.size]) {
-				return
-			}
-			rest = rest[data.size:]
 		}
 	}
+}
+
+// after gives the bytes that follow the record at a position.
+func (t Tail) after(position lsn.Position) (rest []byte, ok bool) {
+	for record := range t.search {
+		if record.position == position {
+			return record.rest, true
+		}
+	}
+	return nil, false
 }

@@ -14,6 +14,28 @@ import (
 // cutFile keeps the bytes that recovery last cut off the log.
 const cutFile = "cut-tail"
 
+// openOrSalvageLog opens the log, without the part before the checkpoint if that is damaged. Only slots need that part.
+func (s *Storage) openOrSalvageLog() error {
+	damage := s.openLog()
+	if !errors.Is(damage, changelog.ErrCorrupt) {
+		return damage
+	}
+	if salvaged, err := changelog.Salvage(s.dir, s.Tables.Head()); !salvaged {
+		return errors.Join(damage, err)
+	}
+	slog.Warn("the log is damaged before the checkpoint, which has those commits. Its files up to there are set aside, and nodes that are behind copy the tables again",
+		"suffix", changelog.DamagedSuffix)
+	return s.openLog()
+}
+
+func (s *Storage) openLog() (err error) {
+	if err = s.checkTail(); err == nil {
+		segmentBytes := min(changelog.DefaultSegmentBytes, s.options.CheckpointBytes/4+1)
+		s.log, err = changelog.Open(s.dir, changelog.Options{Start: firstPosition, SegmentBytes: segmentBytes})
+	}
+	return err
+}
+
 // checkTail runs before the log is opened, and fails if that would cut off records that were synced. It needs the checkpoint.
 func (s *Storage) checkTail() error {
 	tail, err := changelog.ReadTail(s.dir)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/entry"
@@ -96,13 +97,15 @@ func TestDamageToSyncedRecordsIsRefused(t *testing.T) {
 		stopped bool
 		// flip counts bytes back from the log's end.
 		flip int64
-		// checkpointed puts the damage before a checkpoint, where no cut can mend it.
+		// checkpointed puts the damage in the header of the checkpoint's own record, where no cut can mend it.
 		checkpointed bool
-	}{"amid the log, after a kill": {false, 500, false}, "in the last commit, after a stop": {true, 1, false}, "before a checkpoint": {true, 500, true}} {
+	}{"amid the log, after a kill": {false, 500, false}, "in the last commit, after a stop": {true, 1, false}, "at a checkpoint": {true, 0, true}} {
 		t.Run(name, func(t *testing.T) {
 			dir := vfs.NewMemory()
 			s := withSlot(t, dir)
+			var last int64
 			for i := range 30 {
+				last = must(changelog.ReadTail(dir)).Offset
 				must(s.Commit(inserts(i, 1), nil, nil))
 			}
 			if test.checkpointed {
@@ -115,6 +118,9 @@ func TestDamageToSyncedRecordsIsRefused(t *testing.T) {
 			}
 			dir = dir.PowerCut(nil)
 			tail := must(changelog.ReadTail(dir))
+			if test.checkpointed {
+				test.flip = tail.Offset - last
+			}
 			file, flipped := must(dir.Open(tail.File)), []byte{0}
 			must(file.ReadAt(flipped, tail.Offset-test.flip))
 			must(file.WriteAt([]byte{flipped[0] ^ 1}, tail.Offset-test.flip))
@@ -126,6 +132,74 @@ func TestDamageToSyncedRecordsIsRefused(t *testing.T) {
 			reopen(t, dir, 30)
 		})
 	}
+}
+
+// One byte of the log is damaged at a time. The start then has every commit, or is refused.
+func TestDamageBeforeACheckpointLosesNoCommit(t *testing.T) {
+	for name, options := range map[string]Options{"one file": {}, "several files": {CheckpointBytes: 1200}} {
+		t.Run(name, func(t *testing.T) {
+			whole := vfs.NewMemory()
+			s := must(Open(whole, options))
+			s.checkpointed.bytes.Store(1 << 30) // None is due.
+			must(s.Commit(setCatalog("t"), nil, nil))
+			must(s.Slots.Create("behind", false, 1)).Release()
+			var own, end changelog.Tail // Where the checkpoint's record starts and ends.
+			for i := range 16 {
+				before := must(changelog.ReadTail(whole))
+				if must(s.Commit(inserts(i, 1), nil, nil)); i == 9 {
+					own, end = before, must(changelog.ReadTail(whole))
+					if err := s.Checkpoint(); err != nil {
+						t.Fatal(err)
+					}
+					s.checkpointed.bytes.Store(1 << 30)
+					must(s.Slots.Create("level", false, 1)).Release()
+				}
+			}
+			s.Close()
+			if own.File != end.File {
+				t.Fatal("the checkpoint's record must not start a file")
+			}
+			for _, name := range must(whole.List()) {
+				size := must(must(whole.PowerCut(nil).Open(name)).Size())
+				for at := int64(0); at < size && strings.HasSuffix(name, ".log"); at += 11 {
+					dir := whole.PowerCut(nil)
+					file, b := must(dir.Open(name)), []byte{0}
+					must(file.ReadAt(b, at))
+					must(file.WriteAt([]byte{b[0] ^ 1}, at))
+					if err := file.Sync(); err != nil {
+						t.Fatal(err)
+					}
+					dir.FailAfter(int(at) % 13) // A first start is cut short.
+					if s, err := Open(dir, Options{}); err == nil {
+						s.Close()
+					}
+					dir = dir.PowerCut(nil)
+					needed := name > end.File || name == end.File && at >= end.Offset
+					inOwnHeader := name == own.File && at >= own.Offset && at < own.Offset+24
+					s, err := Open(dir, Options{})
+					if err != nil {
+						if !errors.Is(err, changelog.ErrCorrupt) || !needed && !inOwnHeader {
+							t.Fatalf("byte %d of %s: %v", at, name, err)
+						}
+						continue
+					}
+					must(s.Commit(inserts(16, 1), nil, nil))
+					s.Close()
+					s = reopen(t, dir.PowerCut(nil), 17)
+					positions, _ := readAll(t, must(s.Slots.Stream("level", 0, 1)))
+					if behind := s.Slots.List()[0]; !behind.Lost && behind.Restart < first(s) || len(positions) != 7 {
+						t.Fatalf("byte %d of %s: %+v, and the other slot streamed %v", at, name, behind, positions)
+					}
+					s.Close()
+				}
+			}
+		})
+	}
+}
+
+func first(s *Storage) lsn.Position {
+	start, _ := s.log.Bounds()
+	return start
 }
 
 func TestValuesOfRolledBackTransactionsOutlastAStop(t *testing.T) {

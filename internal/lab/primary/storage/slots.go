@@ -93,7 +93,14 @@ func (s *Slots) load(storage *Storage) error {
 }
 
 // start follows recovery. If that has changed history, it drops the slots, whose readers then start afresh.
+// A slot that needs records which were set aside is lost.
 func (s *Slots) start(changed bool) error {
+	first, _ := s.storage.log.Bounds()
+	for _, slot := range s.all {
+		if slot.Restart < first {
+			slot.Lost, slot.Catalog = true, nil
+		}
+	}
 	if s.system != 0 && !changed {
 		return nil
 	}

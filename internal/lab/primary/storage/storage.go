@@ -94,12 +94,8 @@ func Open(dir vfs.Dir, options Options) (_ *Storage, err error) {
 	if err := s.loadCheckpoint(); err != nil {
 		return nil, fmt.Errorf("reading the checkpoint: %w", err)
 	}
-	if err := s.checkTail(); err != nil {
-		return nil, fmt.Errorf("opening the log: %w", err)
-	}
 	// Opening the log syncs the directory, so what is read from it below cannot be taken back.
-	segmentBytes := min(changelog.DefaultSegmentBytes, options.CheckpointBytes/4+1)
-	if s.log, err = changelog.Open(dir, changelog.Options{Start: firstPosition, SegmentBytes: segmentBytes}); err != nil {
+	if err := s.openOrSalvageLog(); err != nil {
 		return nil, fmt.Errorf("opening the log: %w", err)
 	}
 	if err := s.recover(); err != nil {
