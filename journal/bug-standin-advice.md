@@ -4,8 +4,8 @@
 
 **Cause.** The log's tail was judged before the checkpoint was read.
 
-**Fix.** The checkpoint is read first. A cut is offered only where the log then reaches it, after a copy of the directory. All damage says to restore a backup.
+**Fix.** The checkpoint is read first. If the log is damaged before it, the records after it are copied to a new file, and the older files are set aside. A cut is offered only where the log then reaches the checkpoint, after a copy of the directory. All other damage says to restore a backup.
 
-**Cost.** None.
+**Cost.** Nodes that were behind the checkpoint copy the tables again. Damage to the 24 bytes that start the checkpoint's own record hides where the later ones begin, and is still refused.
 
-**Test.** `TestDamageToSyncedRecordsIsRefused/before_a_checkpoint`.
+**Test.** `TestDamageBeforeACheckpointLosesNoCommit` and `TestDamageToSyncedRecordsIsRefused/at_a_checkpoint`.

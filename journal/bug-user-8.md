@@ -12,6 +12,11 @@
 
 A second try found nothing else in a directory that shows its release, and doubted them all again. It was undone for the same reason.
 
+**Why no fix is possible.** Each release was run on a new directory with `CREATE DOMAIN email AS text CHECK (VALUE LIKE '%@%')`, a function `tenant()` that selects `'acme'`, and `CHECKPOINT`. It returned `email` in 4179e33, and `text` in 5b3f869.
+Their logs, checkpoints and slots have the same lengths. They differ only in the fields where two runs of 5b3f869 do: times, the system's identifier and checksums. The log holds catalogs, and no statement.
+
+`SELECT tenant()` must fail in the first directory, and give `acme` in the second. No program that reads only the directory can do both. The order of objects and the body are the same in both. Refusing only a value that some domain would reject or change refuses `acme` in the second too, and with it the policies that work there today.
+
 **Cost.** If none shows that, a function of 4179e33 without parameters that returns a domain goes on ignoring it until it is made again. The domain's name was never stored, so no upgrade can find it.
 
 **Test.** `TestReleasedDirectoriesOpenWhole`, on directories that both releases wrote from `internal/lab/primary/testdata/released.sql`, and `catalog`'s `TestAnUpgradeDoubtsOnlyWhatTheFirstReleaseMayHaveWritten`.
