@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/entry"
@@ -134,72 +133,76 @@ func TestDamageToSyncedRecordsIsRefused(t *testing.T) {
 	}
 }
 
-// One byte of the log is damaged at a time. The start then has every commit, or is refused.
-func TestDamageBeforeACheckpointLosesNoCommit(t *testing.T) {
-	for name, options := range map[string]Options{"one file": {}, "several files": {CheckpointBytes: 1200}} {
-		t.Run(name, func(t *testing.T) {
-			whole := vfs.NewMemory()
-			s := must(Open(whole, options))
-			s.checkpointed.bytes.Store(1 << 30) // None is due.
-			must(s.Commit(setCatalog("t"), nil, nil))
-			must(s.Slots.Create("behind", false, 1)).Release()
-			var own, end changelog.Tail // Where the checkpoint's record starts and ends.
-			for i := range 16 {
-				before := must(changelog.ReadTail(whole))
-				if must(s.Commit(inserts(i, 1), nil, nil)); i == 9 {
-					own, end = before, must(changelog.ReadTail(whole))
-					if err := s.Checkpoint(); err != nil {
-						t.Fatal(err)
-					}
-					s.checkpointed.bytes.Store(1 << 30)
-					must(s.Slots.Create("level", false, 1)).Release()
-				}
-			}
-			s.Close()
-			if own.File != end.File {
-				t.Fatal("the checkpoint's record must not start a file")
-			}
-			for _, name := range must(whole.List()) {
-				size := must(must(whole.PowerCut(nil).Open(name)).Size())
-				for at := int64(0); at < size && strings.HasSuffix(name, ".log"); at += 11 {
-					dir := whole.PowerCut(nil)
-					file, b := must(dir.Open(name)), []byte{0}
-					must(file.ReadAt(b, at))
-					must(file.WriteAt([]byte{b[0] ^ 1}, at))
-					if err := file.Sync(); err != nil {
-						t.Fatal(err)
-					}
-					dir.FailAfter(int(at) % 13) // A first start is cut short.
-					if s, err := Open(dir, Options{}); err == nil {
-						s.Close()
-					}
-					dir = dir.PowerCut(nil)
-					needed := name > end.File || name == end.File && at >= end.Offset
-					inOwnHeader := name == own.File && at >= own.Offset && at < own.Offset+24
-					s, err := Open(dir, Options{})
-					if err != nil {
-						if !errors.Is(err, changelog.ErrCorrupt) || !needed && !inOwnHeader {
-							t.Fatalf("byte %d of %s: %v", at, name, err)
-						}
-						continue
-					}
-					must(s.Commit(inserts(16, 1), nil, nil))
-					s.Close()
-					s = reopen(t, dir.PowerCut(nil), 17)
-					positions, _ := readAll(t, must(s.Slots.Stream("level", 0, 1)))
-					if behind := s.Slots.List()[0]; !behind.Lost && behind.Restart < first(s) || len(positions) != 7 {
-						t.Fatalf("byte %d of %s: %+v, and the other slot streamed %v", at, name, behind, positions)
-					}
-					s.Close()
-				}
-			}
-		})
+// aroundACheckpoint writes 16 rows, with a checkpoint after 10. It gives the log's end before and after the checkpoint's record.
+func aroundACheckpoint(t *testing.T, dir vfs.Dir, options Options) (own, end changelog.Tail) {
+	s := must(Open(dir, options))
+	defer s.Close()
+	s.checkpointed.bytes.Store(1 << 30) // None is due.
+	must(s.Commit(setCatalog("t"), nil, nil))
+	must(s.Slots.Create("behind", false, 1)).Release()
+	for i := range 10 {
+		own = must(changelog.ReadTail(dir))
+		must(s.Commit(inserts(i, 1), nil, nil))
+	}
+	end = must(changelog.ReadTail(dir))
+	if err := s.Checkpoint(); err != nil || own.File != end.File {
+		t.Fatalf("the checkpoint's record ends in %s, after one in %s: %v", end.File, own.File, err)
+	}
+	s.checkpointed.bytes.Store(1 << 30)
+	must(s.Slots.Create("level", false, 1)).Release()
+	for i := 10; i < 16; i++ {
+		must(s.Commit(inserts(i, 1), nil, nil))
+	}
+	return own, end
+}
+
+// damaged is a copy of a directory with one wrong byte, after a start that a power cut has ended.
+func damaged(t *testing.T, whole *vfs.Memory, name string, at int64) *vfs.Memory {
+	dir := whole.PowerCut(nil)
+	file, b := must(dir.Open(name)), []byte{0}
+	must(file.ReadAt(b, at))
+	must(file.WriteAt([]byte{b[0] ^ 1}, at))
+	if err := file.Sync(); err != nil {
+		t.Fatal(err)
+	}
+	dir.FailAfter(int(at) % 13)
+	if s, err := Open(dir, Options{}); err == nil {
+		s.Close()
+	}
+	return dir.PowerCut(nil)
+}
+
+// goesOn checks that a database from aroundACheckpoint has all its rows, and takes and streams one more.
+func goesOn(t *testing.T, s *Storage, dir *vfs.Memory) {
+	must(s.Commit(inserts(16, 1), nil, nil))
+	s.Close()
+	s = reopen(t, dir.PowerCut(nil), 17)
+	defer s.Close()
+	positions, _ := readAll(t, must(s.Slots.Stream("level", 0, 1)))
+	first, _ := s.log.Bounds()
+	if behind := s.Slots.List()[0]; behind.Lost != (behind.Restart < first) || len(positions) != 7 {
+		t.Fatalf("the log starts at %s for %+v, and the other slot streamed %v", first, behind, positions)
 	}
 }
 
-func first(s *Storage) lsn.Position {
-	start, _ := s.log.Bounds()
-	return start
+func TestDamageBeforeACheckpointLosesNoCommit(t *testing.T) {
+	for _, options := range []Options{{}, {CheckpointBytes: 1200}} { // One file, and several.
+		whole := vfs.NewMemory()
+		own, end := aroundACheckpoint(t, whole, options)
+		for _, name := range must(whole.List()) {
+			size := must(must(whole.PowerCut(nil).Open(name)).Size())
+			for at := int64(0); at < size && strings.HasSuffix(name, ".log"); at += 11 {
+				needed := name > end.File || name == end.File && at >= end.Offset
+				inOwnHeader := name == own.File && at >= own.Offset && at < own.Offset+24
+				dir := damaged(t, whole, name, at)
+				if s, err := Open(dir, Options{}); err == nil {
+					goesOn(t, s, dir)
+				} else if !errors.Is(err, changelog.ErrCorrupt) || !needed && !inOwnHeader {
+					t.Fatalf("byte %d of %s: %v", at, name, err)
+				}
+			}
+		}
+	}
 }
 
 func TestValuesOfRolledBackTransactionsOutlastAStop(t *testing.T) {
