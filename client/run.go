@@ -112,6 +112,7 @@ func (s *session) open() error {
 		return errOffline
 	}
 	s.decoder = protocol.Decoder{History: c.history, Position: c.position, CommitMicros: c.commitMicros}
+	s.decoder.Meter, _ = s.link.conn.(protocol.Meter) // A node bounds the streams that it serves through this client.
 	s.ping(s.heard)
 	c.link = s.link
 	c.sayHello()

@@ -97,6 +97,23 @@ func TestServerSentEvents(t *testing.T) {
 	}
 }
 
+func TestAStreamCarriesTheLargestResultWhateverItsBytes(t *testing.T) {
+	t.Parallel()
+	cluster := startLetters(t, local.Config{Nodes: 1}, nil)
+	form := url.Values{"sql": {"SELECT repeat(chr(9), 15000000) FROM letters WHERE id = 2"}}.Encode()
+	request, err := http.NewRequestWithContext(bounded(t), http.MethodGet, strings.Replace(cluster.Nodes[0].URL, "ws", "http", 1)+"/live?"+form, nil)
+	check(t, err)
+	request.Header.Set("Authorization", "Bearer "+userToken(t, cluster.JWTSecret, "private-bob"))
+	response, err := http.DefaultClient.Do(request)
+	check(t, err)
+	defer response.Body.Close()
+	for lines, line := bufio.NewReader(response.Body), ""; strings.Count(line, `\t`) != 15000000; {
+		if line, err = lines.ReadString('\n'); err != nil {
+			t.Fatalf("%s: the stream ended with %.200q: %v", response.Status, line, err)
+		}
+	}
+}
+
 func TestAnEventThatIsReadLateIsMarkedStale(t *testing.T) {
 	t.Parallel()
 	cluster := startLetters(t, local.Config{Nodes: 1}, nil)

@@ -54,11 +54,11 @@ func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
 		if err != nil {
 			return nil, &client.Error{Code: string(sqlerr.InsufficientResources), Message: err.Error()}
 		}
-		if n.config.TLSCert != "" { // The meter must see plain text, so this is not left to the client.
+		if n.config.TLSCert != "" { // The client's own TLS would hide the meter from it.
 			// The other end is this process's own listener, and the certificate need not name its address.
 			conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
 		}
-		return meteredConn{conn, memory.meter(conn)}, nil
+		return meteredConn{conn, memory, memory.meter(conn)}, nil
 	}
 	_ = watch.Run(r.Context(), config, query, &eventStream{response: w, lines: watch.NewJSON(w), memory: memory}) // The stream has had any error.
 }

@@ -13,24 +13,10 @@ import (
 )
 
 const (
-	// bytesPerInputByte allows for a buffer that grows, and for what is decoded from it.
+	// bytesPerInputByte allows for a buffer that grows, and for the texts that are decoded from it.
 	bytesPerInputByte = 4
 	cellBytes         = int(unsafe.Sizeof(protocol.Cell{}))
-	// A cell or a row takes cellBytes however short it is. It begins with its length, and from
-	// shortLength on its own input pays for that.
-	shortLength = 32
 )
-
-// inputBytes is at least what some input takes until it is decoded. Any small byte may begin a short cell.
-func inputBytes(input []byte) int {
-	bytes := bytesPerInputByte * len(input)
-	for _, b := range input {
-		if b < shortLength {
-			bytes += cellBytes
-		}
-	}
-	return bytes
-}
 
 var errNoStreamMemory = &client.Error{Code: string(sqlerr.InsufficientResources), Message: "this node has no memory to spare for the stream: ask again, or use a client library"}
 
@@ -75,6 +61,14 @@ func (m *streamMemory) keepRows(rows []client.Row) bool {
 	return m.change(func() { m.rows, m.input = bytes, 0 })
 }
 
+// Reserve implements protocol.Meter.
+func (m *streamMemory) Reserve(bytes int) error {
+	if !m.change(func() { m.input += bytes }) {
+		return errNoStreamMemory
+	}
+	return nil
+}
+
 // meter charges the stream for what is read from a source, and fails once there is no room.
 func (m *streamMemory) meter(source io.Reader) io.Reader { return meteredReader{source, m} }
 
@@ -85,14 +79,16 @@ type meteredReader struct {
 
 func (r meteredReader) Read(p []byte) (int, error) {
 	n, err := r.source.Read(p)
-	if bytes := inputBytes(p[:n]); !r.memory.change(func() { r.memory.input += bytes }) {
-		return 0, errNoStreamMemory
+	if refused := r.memory.Reserve(bytesPerInputByte * n); refused != nil {
+		return 0, refused
 	}
 	return n, err
 }
 
+// meteredConn has the client charge the stream for what it decodes, too.
 type meteredConn struct {
 	net.Conn
+	protocol.Meter
 	input io.Reader
 }
 

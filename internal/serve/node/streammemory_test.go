@@ -1,10 +1,9 @@
 package node
 
 import (
-	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
-	"slices"
 	"strings"
 	"testing"
 
@@ -32,29 +31,26 @@ func TestStreamsShareOneBoundOnMemory(t *testing.T) {
 	}
 }
 
-func TestAStreamIsChargedForItsCellsBeforeTheyAreDecoded(t *testing.T) {
-	for _, columns := range []int{0, 1, shortLength, 1664} {
-		for _, cell := range []protocol.Cell{{Null: true}, {}, {Text: "x"}, {Text: strings.Repeat("x", shortLength-1)}, {Text: strings.Repeat("x", 200)}} {
-			var rows []client.Row
-			var input []byte
-			for range 10 {
-				row := slices.Repeat(client.Row{cell}, columns)
-				rows, input = append(rows, row), binary.AppendUvarint(input, uint64(columns))
-				for range columns {
-					if cell.Null {
-						input = append(input, 0)
-					} else {
-						input = append(binary.AppendUvarint(input, uint64(len(cell.Text)+1)), cell.Text...)
-					}
-				}
-			}
-			memory := &streamMemory{budget: &gateway.Budget{Limit: 1 << 30}}
-			_, err := io.ReadAll(memory.meter(bytes.NewReader(input)))
-			testkit.Check(t, err)
-			before := memory.held
-			if memory.keepRows(rows); memory.held+len(input) > before {
-				t.Errorf("%d cells of %+v take %d bytes beside their input of %d, and counted for %d", 10*columns, cell, memory.held, len(input), before)
-			}
-		}
+func TestAStreamIsChargedForItsCellsAsTheyAreDecoded(t *testing.T) {
+	const rows, columns = 100, 1000
+	batch := binary.AppendUvarint([]byte{byte(protocol.RecordStep), 0, 0, 0, byte(protocol.ItemReset), 1, 0, 0}, columns)
+	batch = append(append(batch, make([]byte, 2*columns)...), rows)
+	for range rows {
+		batch = append(binary.AppendUvarint(batch, columns), make([]byte, columns)...)
+	}
+	batch = append(batch, protocol.EndOfList)
+	decode := func(limit int) (*protocol.Record, *streamMemory, error) {
+		memory := &streamMemory{budget: &gateway.Budget{Limit: limit}}
+		record, _, err := (&protocol.Decoder{History: 1, Meter: memory}).Next(batch)
+		return record, memory, err
+	}
+	record, memory, err := decode(1 << 30)
+	testkit.Check(t, err)
+	charged := memory.held
+	if memory.keepRows(record.Items[0].Rows); memory.held != charged || charged < rows*columns*cellBytes {
+		t.Errorf("the rows take %d bytes, and counted for %d", memory.held, charged)
+	}
+	if record, _, err = decode(charged / 2); !errors.Is(err, errNoStreamMemory) || record.Items[0].Rows[rows/2] != nil {
+		t.Errorf("decoding went on past the bound, and gave %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"math"
+	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
@@ -13,11 +14,19 @@ type Decoder struct {
 	History      lsn.History
 	Position     lsn.Position
 	CommitMicros int64
+	// Meter, if set, is asked for the room of each row and edit.
+	Meter Meter
 
 	record Record
 	items  []Item
 	edits  []Edit
 	cells  []ChangedCell
+}
+
+// Meter bounds the memory of what is decoded. A short cell takes far more of that than bytes on the wire.
+type Meter interface {
+	// Reserve fails if there is no room for more bytes. Texts are not counted.
+	Reserve(bytes int) error
 }
 
 // keptElements bounds the lists that a Decoder keeps for reuse after one large step.
@@ -27,7 +36,7 @@ const keptElements = 64
 // cells, are valid until the next call. All else may be kept. After an error the Decoder is useless.
 func (d *Decoder) Next(batch []byte) (record *Record, rest []byte, err error) {
 	d.items, d.edits, d.cells = reuse(d.items), reuse(d.edits), reuse(d.cells)
-	in := input{rest: batch}
+	in := input{rest: batch, meter: d.Meter}
 	d.record = Record{Kind: RecordKind(in.byte())}
 	r := &d.record
 	switch r.Kind {
@@ -130,6 +139,7 @@ func (d *Decoder) edit(in *input, kind EditKind) Edit {
 	default:
 		in.fail("unknown edit %d", kind)
 	}
+	in.reserve(1, unsafe.Sizeof(edit)+uintptr(len(edit.Cells))*unsafe.Sizeof(ChangedCell{}))
 	return edit
 }
 
@@ -138,7 +148,11 @@ func (in *input) result() ([]Column, []Row) {
 	for i := range columns {
 		columns[i] = Column{Name: in.string(), Type: in.string()}
 	}
-	rows := make([]Row, in.count())
+	count := in.count()
+	if !in.reserve(count, unsafe.Sizeof(Row{})) {
+		return nil, nil
+	}
+	rows := make([]Row, count)
 	for i := range rows {
 		if rows[i] = in.row(); len(rows[i]) != len(columns) {
 			in.fail("a row has %d cells for %d columns", len(rows[i]), len(columns))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"time"
+	"unsafe"
 )
 
 // ErrViolation is in the chain of every error that says the other side broke the protocol.
@@ -21,6 +22,18 @@ func Violation(format string, args ...any) error {
 type input struct {
 	rest []byte
 	err  error
+	// meter is nil for none.
+	meter Meter
+}
+
+// reserve reports whether count values of a size may be made.
+func (in *input) reserve(count int, size uintptr) bool {
+	if in.meter != nil && in.err == nil {
+		if in.err = in.meter.Reserve(count * int(size)); in.err != nil {
+			in.rest = nil
+		}
+	}
+	return in.err == nil
 }
 
 func (in *input) fail(format string, args ...any) {
@@ -111,7 +124,7 @@ func (in *input) row() Row {
 	for range count {
 		in.take(max(in.uint(), 1) - 1)
 	}
-	if in.err != nil {
+	if !in.reserve(count, unsafe.Sizeof(Cell{})) {
 		return nil
 	}
 	cells.rest = cells.rest[:len(cells.rest)-len(in.rest)]
