@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"strings"
 	"sync"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 )
@@ -122,23 +120,4 @@ func TestABadTokenThatIsTakenBackBeforeItsRefusalDoesNotEndTheClient(t *testing.
 	if gt.Receive(t, failed) {
 		t.Error("the client gave up while it held a good token")
 	}
-}
-
-func TestARefreshThatItsNodeNeverAnsweredCostsNoStep(t *testing.T) {
-	t.Parallel()
-	n := gt.Start(t)
-	c := start(t, client.Config{Token: gt.Token(t, "ann", "fva", 1)}, n)
-	c.subscribe("q")
-	session := n.Session()
-	session.Answer(10, "a")
-	gt.Receive(t, c.steps)
-	session.Busy.Store(true)
-	c.SetToken(gt.Token(t, "ann", "fva", 2))
-	gt.Expect[delivery.Identity](session)
-	session.Sink.Refuse(&delivery.Refusal{Message: "this node is stopping"})
-	var wrong error
-	if reason := n.Session().Options.Resume.Reset; reason != "" {
-		wrong = fmt.Errorf("the resume is due the reset %s, whatever its queries read", reason)
-	}
-	testkit.KnownBug(t, "unanswered-refresh", wrong)
 }

@@ -87,7 +87,9 @@ type client struct {
 	who      delivery.Identity
 	merge    bool
 	newToken bool
-	session  delivery.Session
+	// newClaims is set once who has changed while the client was away.
+	newClaims bool
+	session   delivery.Session
 
 	mu           sync.Mutex
 	sink         *sink // the one of the current connection
@@ -154,6 +156,7 @@ func (c *client) resume() {
 		resume.Subscriptions = append(resume.Subscriptions, delivery.Resumed{
 			Subscription: c.queries[id],
 			NewToken:     c.newToken,
+			NewClaims:    c.newClaims,
 			Stale:        c.stale[id],
 			Binding:      c.bindings[id],
 			Holds:        func(r *delivery.Result) bool { return slices.Equal(held, resultText(r)) },

@@ -48,6 +48,8 @@ func (l *livePlans) hasRoomFor(sub *subscription, bound int) bool {
 	switch p := sub.planned; {
 	case bound == 0 || p.holders > 0:
 		return true
+	case sub.resumed && l.byPayer[sub.session.payer()] < bound/heavyPayersShare:
+		return l.bytes < bound // Another node may have given the user that much.
 	case l.byPayer[sub.session.payer()] > bound/payerShare:
 		return l.bytes < bound/heavyPayersShare
 	case p.bytes > largePlanBytes:

@@ -74,6 +74,40 @@ func TestOneUsersLongQueriesLeaveRoomForAnothers(t *testing.T) {
 	}
 }
 
+func TestAResumeGetsTheRoomForPlansThatAnIdleNodeGave(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	h.engine.config.Limits.NodeBytes = 8 << 20
+	c := h.connect(ann(`"a": 1`))
+	var held []uint32
+	for name := 0; ; name++ {
+		id := c.subscribe(longQuery(name))
+		if c.eventsOf(id)[0].kind != "initial" {
+			break
+		}
+		held = append(held, id)
+	}
+	c.disconnect()
+	h.eventually("its plans go", func() bool {
+		live := &h.engine.plans.live
+		live.mu.Lock()
+		defer live.mu.Unlock()
+		return live.bytes == 0
+	})
+	for name, full := 100, false; !full; name++ {
+		other := h.connect(visitor())
+		full = other.eventsOf(other.subscribe(longQuery(name)))[0].kind != "initial"
+	}
+	h.commit(`DELETE FROM notes`)
+	c.resume()
+	h.eventually("the resume is answered", func() bool { return c.refused() || len(c.eventsOf(held[0])) > 1 })
+	if c.refused() {
+		t.Fatal("the resume was refused")
+	}
+	for _, id := range held {
+		c.want(id, "initial 1", "update")
+	}
+}
+
 func TestTheCacheOfPlansIsBoundedInBytes(t *testing.T) {
 	h := newNotes(t, time.Hour)
 	h.engine.plans.bytes = maxCachedBytes - 1<<20

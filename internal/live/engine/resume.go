@@ -24,7 +24,7 @@ const (
 func (r *runner) resume(s *session, from *delivery.Resume) {
 	sc, ep := r.scope, r.scope.epoch
 	for _, resumed := range from.Subscriptions {
-		s.subscriptions[resumed.ID] = &subscription{session: s, Subscription: resumed.Subscription, binding: resumed.Binding}
+		s.subscriptions[resumed.ID] = &subscription{session: s, Subscription: resumed.Subscription, inCursor: resumed.Binding, resumed: true}
 	}
 	reason, arrived := from.Reset, time.Now()
 	s.asked = arrived
@@ -36,6 +36,8 @@ func (r *runner) resume(s *session, from *delivery.Resume) {
 		return
 	case ep.lost(from):
 		reason = delivery.ReasonHistory
+	case reason == "" && !r.readsNoNewClaim(s, from):
+		reason = delivery.ReasonClaims
 	case reason == "":
 		reason = r.rewind(s, from)
 	}
@@ -154,14 +156,13 @@ func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
 			sub.unknown, sub.deferred = doubted(string(delivery.ReasonSchema)), true
 		}
 		if !sub.parked() {
+			if resumed.NewClaims {
+				sub.keep()
+			}
 			continue
 		}
-		if p := sub.planned; p.query != nil && p.binding == resumed.Binding {
-			sub.shown = p
-		} else {
-			sub.shown = nil
-		}
-		sub.marked = resumed.Stale
+		r.adopt(sub)
+		sub.marked = resumed.Stale && !resumed.NewClaims // Another stale item renews its cursor.
 		sub.park(sub.unknown)
 	}
 	return ""

@@ -99,6 +99,9 @@ func (r *runner) open(subscriptions []*subscription, reason delivery.Reason) {
 func (r *runner) announce(sub *subscription, reason delivery.Reason, err error) {
 	switch {
 	case asUnknown(err) != nil:
+		if reason == delivery.ReasonExpired && sub.shown == nil {
+			r.adopt(sub)
+		}
 		r.scope.postpone(sub, reason, asUnknown(err))
 	case err != nil:
 		r.scope.end(sub, err)
