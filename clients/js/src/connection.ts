@@ -7,9 +7,6 @@ import { type Ending, Session, type SessionOwner } from "./session.js";
 import type { Timer } from "./time.js";
 import { type TokenSource, Tokens } from "./token.js";
 
-/** How long an attempt may take. It may be in a busy node's queue, where starting again would only add work. */
-const attemptLimitMs = 45_000;
-
 /** Where and as whom a client connects. */
 export interface ConnectionOptions {
   /** A `ws://` or `wss://` address, or those of several nodes. The client starts with the first, and fails over to the others. */
@@ -123,13 +120,14 @@ export class Connection {
   }
 
   private dial(node: Node): void {
-    const link: Link = new Link(this.Socket, node, attemptLimitMs, {
+    const link: Link = new Link(this.Socket, node, this.nodes.attemptLimitMs, {
       opened: () => {
         this.dialing.delete(link);
         this.abandon();
         this.begin(link);
       },
-      broke: (error) => {
+      broke: (error, timedOut) => {
+        if (timedOut) this.nodes.outwaited++;
         this.dialing.delete(link);
         node.dialing--;
         this.ended(node, { why: "broken", error });

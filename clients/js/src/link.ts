@@ -8,7 +8,7 @@ export interface LinkHandlers {
   opened?(): void;
   received?(message: unknown): void;
   /** The link has closed itself. */
-  broke(error: Error): void;
+  broke(error: Error, timedOut: boolean): void;
 }
 
 /** One WebSocket. It breaks unless it is kept within a time. No handler is called after `close`. */
@@ -33,7 +33,7 @@ export class Link {
     };
     this.socket.onmessage = (event) => this.handlers.received?.(event.data);
     this.socket.onclose = this.socket.onerror = () => this.break(`the connection to ${node.url} failed`);
-    this.timer = setTimeout(() => this.break(`${node.url} is silent`), limitMs);
+    this.timer = setTimeout(() => this.break(`${node.url} is silent`, true), limitMs);
   }
 
   /** Hands an open link on, for as long as it lasts. */
@@ -53,8 +53,8 @@ export class Link {
     this.socket.close();
   }
 
-  private break(why: string): void {
+  private break(why: string, timedOut = false): void {
     this.close();
-    this.handlers.broke(new Error(why));
+    this.handlers.broke(new Error(why), timedOut);
   }
 }

@@ -15,6 +15,8 @@ const silentBackoffMs = 3000;
  */
 const firstHedgeMs = 1000;
 const maxHedgeMs = 10_000;
+/** How long an attempt may take. It may be in a busy node's queue, where starting again would only add work. */
+const maxAttemptMs = 45_000;
 
 /** What a client remembers about one URL. Times are on the monotonic clock. */
 export class Node {
@@ -53,6 +55,8 @@ export class Nodes {
   /** If set, it is tried next and at once. */
   preferred: Node | undefined;
   readonly all: readonly Node[];
+  /** How many attempts have run out of time since one opened. */
+  outwaited = 0;
   /** The earliest time for the next attempt. */
   private due = 0;
   private failures = 0;
@@ -66,6 +70,19 @@ export class Nodes {
 
   private get dialing(): number {
     return this.all.reduce((sum, node) => sum + node.dialing, 0);
+  }
+
+  private get hedgeMs(): number {
+    return firstHedgeMs * (this.served ? 1 : 3) * 2 ** this.dialing;
+  }
+
+  /**
+   * How long the next attempt may take. A browser opens one WebSocket to an address at a time (RFC 6455, 4.1).
+   * So with one URL, an attempt that a balancer has sent to a paused node must make way for the next.
+   */
+  get attemptLimitMs(): number {
+    const inTurn = this.all.length === 1 && "isSecureContext" in globalThis;
+    return inTurn ? Math.min(3 * this.hedgeMs * 2 ** this.outwaited, maxAttemptMs) : maxAttemptMs;
   }
 
   /** The node to try, and in how long. Ties are broken at random. */
@@ -83,14 +100,13 @@ export class Nodes {
 
   /** Follows the start of an attempt, and plans another in case that one gets no answer. */
   started(node: Node): void {
-    const hedgeMs = Math.min(firstHedgeMs * (this.served ? 1 : 3) * 2 ** this.dialing, maxHedgeMs);
-    this.due = performance.now() + hedgeMs * (1 + Math.random() / 2);
+    this.due = performance.now() + Math.min(this.hedgeMs, maxHedgeMs) * (1 + Math.random() / 2);
     node.dialing++;
   }
 
   /** Follows the end of all attempts. */
   abandon(): void {
-    this.due = 0;
+    this.due = this.outwaited = 0;
     for (const node of this.all) node.dialing = 0;
   }
 
@@ -108,7 +124,7 @@ export class Nodes {
 
   /** What was known of the nodes is old. */
   forget(): void {
-    this.failures = this.due = 0;
+    this.failures = this.due = this.outwaited = 0;
     for (const node of this.all) node.failures = node.notBefore = 0;
   }
 

@@ -203,3 +203,20 @@ test("waitFor can be aborted, and checks its position", async (t) => {
   await assert.rejects(waiting, /too slow/);
   await assert.rejects(client.waitFor("16"), /not a position/);
 });
+
+test("in a browser, an attempt with no answer makes way for the next, and later ones get longer", async (t) => {
+  Object.assign(globalThis, { isSecureContext: true });
+  t.after(() => Reflect.deleteProperty(globalThis, "isSecureContext"));
+  const world = fakeWorld(t);
+  world.client().subscribe(query);
+  const first = await world.connect();
+  first.step(reset(first.ids[0]!));
+  first.onclose();
+  await world.pass(3500);
+  const [, stuck, next] = world.sockets;
+  assert.deepEqual([stuck?.closed, next?.closed], [true, false]);
+  await world.pass(20_000);
+  const late = world.sockets.at(-1)!;
+  await world.pass(30_000);
+  assert.equal(late.accept().requests.at(-1), "resume");
+});
