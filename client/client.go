@@ -72,6 +72,7 @@ type Client struct {
 	subscriptions map[uint32]*Subscription
 	lastID        uint32
 	waiters       []waiter
+	askingAgain   bool
 	tokens        tokens
 	link          *link // nil unless a hello has been sent on an open connection
 	offline       bool

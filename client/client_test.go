@@ -110,7 +110,7 @@ func TestLargeFirstResultIsLive(t *testing.T) {
 	first, err := sub.Wait(t.Context())
 	gt.Check(t, err)
 	session.Sink.Flush(gt.History, 2, 0)
-	gt.Check(t, c.WaitFor(t.Context(), 2))
+	gt.Check(t, c.Reach(t.Context(), 2))
 	if first.State != client.Live || len(c.marks) > 0 {
 		t.Errorf("the result was %s, with %d marks", first.State, len(c.marks))
 	}
@@ -175,6 +175,7 @@ func TestWaitFor(t *testing.T) {
 		t.Fatalf("awaited %d after a reconnect", awaited)
 	}
 	session.Sink.Flush(gt.History, 60, 0)
+	session.AnswerAwaits(60)
 	gt.Check(t, gt.Receive(t, reached))
 	gt.Check(t, c.WaitFor(t.Context(), 60))
 

@@ -48,11 +48,12 @@ func (n *nodeClock) local(reading time.Duration) time.Time { return n.zero.Add(r
 
 // confirm records that the client's position covered every commit at asOf.
 func (c *Client) confirm(asOf, now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if since(asOf, now) < since(c.freshness.asOf, now) {
-		c.mu.Lock()
 		c.freshness.asOf = asOf
-		c.mu.Unlock()
 	}
+	c.releaseWaiters()
 }
 
 // markStaleness announces a change between live and stale. It returns how long the results stay

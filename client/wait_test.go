@@ -33,13 +33,14 @@ func TestWaitForIncludesAResultThatWasLeftBehind(t *testing.T) {
 
 			now, cancel := context.WithCancel(t.Context())
 			cancel()
-			gt.Check(t, c.WaitFor(now, 10))
-			if c.WaitFor(now, 20) == nil {
+			gt.Check(t, c.Reach(now, 10))
+			if c.Reach(now, 20) == nil {
 				t.Fatal("the wait for 20 ended while a result stood at 10")
 			}
 			waited := make(chan error)
 			go func() { waited <- c.WaitFor(t.Context(), 20) }()
 			release(session, id, q)
+			session.AnswerAwaits(40)
 			gt.Check(t, gt.Receive(t, waited))
 		})
 	}

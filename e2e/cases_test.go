@@ -171,7 +171,7 @@ func recordDeliveries(e *client.Event) {
 
 // reach gives the result at or past a position, which comes later than the connection's if it needs a reset.
 func (w *watcher) reach(ctx context.Context, at client.Position) (client.Result, error) {
-	if err := w.client.WaitFor(ctx, at); err != nil {
+	if err := w.client.Reach(ctx, at); err != nil {
 		return client.Result{}, err
 	}
 	for {
@@ -210,7 +210,7 @@ func (w *watcher) check(t *testing.T, at client.Position, expected json.RawMessa
 		return fmt.Errorf("got %s (%v), want %s", got, err, want) //nolint:errorlint // err is mostly nil.
 	}
 	// A first result is announced after Wait can return, and before any later position is.
-	if err := w.client.WaitFor(ctx, w.client.Position()+1); err != nil {
+	if err := w.client.Reach(ctx, w.client.Position()+1); err != nil {
 		return err
 	}
 	w.mutex.Lock()

@@ -244,8 +244,28 @@ func TestWaitForOutlivesAConnection(t *testing.T) {
 		}
 		s.expectNone(reached)
 		session.Send(delivery.Step{Position: 0x60})
+		session.AnswerAwaits(0x60)
 		s.expect(reached, "0/50")
 		s.do(command{Do: "waitFor", Position: "0/60"})
 		s.expect(reached, "0/60")
+	})
+}
+
+func TestWaitForDoesNotTrustAPositionOfAHistoryThatMayHaveEnded(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		n := gt.Start(t)
+		session, id := s.hold(n, n.URL)
+		n.Behind.Store(true) // The primary has died, and its successor has taken a write at an earlier position.
+		s.do(command{Do: "waitFor", Position: "0/5"})
+		gt.Expect[gt.Awaited](session)
+		session.Send(gt.Prepend(0x20, "lost", id))
+		s.expect(steps, "0/20 q:update[lost a]")
+		s.expect(marks, "stale")
+		s.expectNone(reached)
+
+		session.Send(delivery.Step{History: gt.History + 1, Position: 6, Resets: []delivery.Reset{{ID: id, Reason: delivery.ReasonHistory, Result: *gt.Result("new")}}})
+		n.Behind.Store(false)
+		session.Sink.Flush(gt.History+1, 6, 0)
+		s.expect(reached, "0/5")
 	})
 }

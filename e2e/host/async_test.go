@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/client"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func TestWaitForAfterAnAsynchronousCommit(t *testing.T) {
@@ -33,5 +32,5 @@ func TestWaitForAfterAnAsynchronousCommit(t *testing.T) {
 		return nil
 	}
 	check(t, firstMiss("pg_current_wal_insert_lsn()", 10))
-	testkit.KnownBug(t, "upstream-11", firstMiss("pg_current_wal_lsn()", 200))
+	check(t, firstMiss("pg_current_wal_lsn()", 30))
 }

@@ -7,6 +7,7 @@ import { type Compiled, compile, type Query, type RowOf, type RowOptions } from 
 import { awaitPosition } from "./requests.js";
 import { Results } from "./results.js";
 import { LiveQuery, type Subscription } from "./subscription.js";
+import { type Moment, now, type Timer } from "./time.js";
 
 export interface ClientOptions extends ConnectionOptions, RowOptions {
   /**
@@ -24,8 +25,12 @@ export interface SubscribeOptions {
 
 interface Waiter {
   position: bigint;
+  called: Moment;
   settle(error?: unknown): void;
 }
+
+/** Half the time between a cluster's heartbeats. */
+const askAgainAfterMs = 50;
 
 /** A browser's signs that the device has woken or changed networks. */
 const wakeEvents = ["online", "visibilitychange", "pageshow"];
@@ -41,6 +46,7 @@ export class Client {
   private readonly connection: Connection;
   private readonly listeners = new Listeners<ClientEvent>();
   private readonly waiters = new Set<Waiter>();
+  private askingAgain: Timer | undefined;
   private used = false;
   private offline = false;
   /** Why the client has ended. */
@@ -53,6 +59,7 @@ export class Client {
     const removed = () => this.waiters.size > 0 && Promise.resolve().then(() => this.releaseWaiters());
     const results = new Results(options, (request) => this.connection.send(request), emit, removed);
     this.results = results;
+    results.freshness.onConfirm = () => this.waiters.size > 0 && this.releaseWaiters();
     this.connection = new Connection(options, {
       get place() {
         return results.place;
@@ -117,13 +124,16 @@ export class Client {
   /**
    * Resolves when every result is at or past a position. To read your own write, have your server
    * run `SELECT pg_current_wal_insert_lsn()` after the commit, and wait for that.
-   * `pg_current_wal_lsn()` may lack the commit under `synchronous_commit = off`.
+   *
+   * It also waits for a heartbeat that began after the call, which takes up to about 200 ms. A position
+   * alone proves nothing after a failover, when the client may still be in a history that has ended.
    */
   waitFor(position: Position, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
     return new Promise((resolve, reject) => {
       const abort = () => waiter.settle(signal?.reason ?? new Error("the wait was aborted"));
       const waiter: Waiter = {
         position: parsePosition(position),
+        called: now(),
         settle: (error) => {
           this.waiters.delete(waiter);
           signal?.removeEventListener("abort", abort);
@@ -136,8 +146,7 @@ export class Client {
       this.use();
       signal?.addEventListener("abort", abort);
       this.waiters.add(waiter);
-      this.releaseWaiters();
-      if (this.waiters.has(waiter)) this.connection.send(awaitPosition(waiter.position));
+      this.connection.send(awaitPosition(waiter.position));
     });
   }
 
@@ -188,6 +197,8 @@ export class Client {
 
   private stop(): void {
     for (const name of wakeEvents) globalThis.removeEventListener?.(name, this.wake);
+    clearTimeout(this.askingAgain);
+    this.askingAgain = undefined;
     this.connection.stop();
   }
 
@@ -200,9 +211,20 @@ export class Client {
   }
 
   private releaseWaiters(): void {
-    const reached = [...this.waiters].filter(({ position }) => this.results.hasReached(position));
+    const { results } = this;
+    const passed = [...this.waiters].filter(({ position }) => results.hasReached(position));
+    const reached = passed.filter(({ called }) => results.freshness.covers(called));
+    if (reached.length < passed.length && !results.freshness.stale) this.askAgain();
     if (reached.length > 0) this.listeners.emit({ kind: "reached", position: this.position });
     for (const waiter of reached) waiter.settle();
+  }
+
+  /** Asks for another progress record in a moment. A heartbeat brings none by itself. */
+  private askAgain(): void {
+    this.askingAgain ??= setTimeout(() => {
+      this.askingAgain = undefined;
+      if (this.waiters.size > 0) this.connection.send(awaitPosition(this.results.place.position));
+    }, askAgainAfterMs);
   }
 
   private end(error: FanlightError): void {

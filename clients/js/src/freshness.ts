@@ -34,6 +34,7 @@ export class Freshness {
   /** The latest time at which the client's position is known to have covered every commit. */
   private asOf = never;
   private timer: Timer | undefined;
+  onConfirm: (() => void) | undefined;
 
   constructor(private readonly announce: () => void) {}
 
@@ -44,6 +45,13 @@ export class Freshness {
 
   confirm(asOf: Moment, at: Moment): void {
     if (since(asOf, at) < since(this.asOf, at)) this.asOf = asOf;
+    this.onConfirm?.();
+  }
+
+  /** Whether the client's position is known to hold every commit before a moment. */
+  covers(moment: Moment): boolean {
+    const at = now();
+    return since(this.asOf, at) <= since(moment, at);
   }
 
   /** Announces a change between live and stale, and looks again when results would turn stale. */

@@ -79,6 +79,7 @@ test("waitFor resolves when the result that held it up is closed", async (t) => 
   void client.waitFor("0/2").then(() => {
     resolved = true;
   });
+  node.step();
   await world.pass(10);
   assert.equal(resolved, false);
   subscription.close();

@@ -178,7 +178,7 @@ func (c *crowd) settle(ctx context.Context, position client.Position) (behind in
 	for _, u := range c.users {
 		group.Go(func() {
 			defer settled.Add(1)
-			if u.firstResults(ctx); u.client.WaitFor(ctx, position) != nil {
+			if u.firstResults(ctx); u.client.Reach(ctx, position) != nil {
 				late.Add(1)
 			}
 		})

@@ -165,7 +165,7 @@ func (u *user) comeBack(ctx context.Context) {
 	start, measured := time.Now(), u.crowd.measuring.Load()
 	u.client.Reconnect()
 	// A wait that fails shows as a user who never reaches the last commit.
-	if u.client.WaitFor(ctx, target) == nil && measured {
+	if u.client.Reach(ctx, target) == nil && measured {
 		u.crowd.tally.resumed(time.Since(start))
 	}
 	u.mutex.Lock()
@@ -228,7 +228,7 @@ func (u *user) onDisconnect(err error) {
 // endOutage waits until the user is where the others are now. A user who never gets there shows as
 // one who never reached the last commit.
 func (u *user) endOutage() {
-	err := u.client.WaitFor(u.crowd.ctx, client.Position(u.crowd.furthest.Load()))
+	err := u.client.Reach(u.crowd.ctx, client.Position(u.crowd.furthest.Load()))
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if err == nil {

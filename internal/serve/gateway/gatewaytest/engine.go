@@ -80,6 +80,18 @@ func (s *Session) Send(step delivery.Step) {
 	s.Sink.Flush(step.History, step.Position, step.CommitMicros)
 }
 
+// AnswerAwaits flushes at a position for each await, as an idle engine does. It takes all further calls.
+func (s *Session) AnswerAwaits(position lsn.Position) {
+	go func() {
+		for call := range s.calls {
+			if _, closed := call.(Closed); closed {
+				return
+			}
+			s.Sink.Flush(History, position, 0)
+		}
+	}()
+}
+
 // Answer waits for a subscription, gives it its first result, and returns its id.
 func (s *Session) Answer(position lsn.Position, titles ...string) uint32 {
 	s.t.Helper()
