@@ -95,7 +95,7 @@ func (a *audience) catchUp() {
 	a.t.Helper()
 	at := position(a.t, a.db)
 	for _, c := range a.clients {
-		check(a.t, c.WaitFor(bounded(a.t), at))
+		check(a.t, c.Reach(bounded(a.t), at))
 	}
 }
 

@@ -58,7 +58,7 @@ func TestAFullNodeEndsTheQueryThatGrowsAndTakesItBackLater(t *testing.T) {
 		for from := 1; from <= 1000; from += 10 {
 			pgtest.Exec(t, cluster.DB, fmt.Sprintf("INSERT INTO items SELECT -i, md5(i::text) FROM generate_series(%d, %d) i", from, from+9))
 			for _, c := range users {
-				check(t, c.WaitFor(bounded(t), position(t, cluster.DB)))
+				check(t, c.Reach(bounded(t), position(t, cluster.DB)))
 			}
 		}
 		bytes, err := metric(bounded(t), cluster.Nodes[0], "fanlight_window_bytes")
@@ -69,7 +69,7 @@ func TestAFullNodeEndsTheQueryThatGrowsAndTakesItBackLater(t *testing.T) {
 		for i, sub := range subs {
 			_, err := sub.Wait(bounded(t))
 			check(t, err)
-			check(t, users[i].WaitFor(bounded(t), position(t, cluster.DB)))
+			check(t, users[i].Reach(bounded(t), position(t, cluster.DB)))
 			if rows := sub.Result().Rows; len(rows) != 1 || rows[0][1].Text != "5" {
 				t.Errorf("user %d holds %v", i, rows)
 			}

@@ -456,7 +456,7 @@ func (f *flips) finish() []string {
 	f.catchUp()
 	f.stopChurn()
 	for _, w := range f.witnesses {
-		check(f.t, w.WaitFor(bounded(f.t), client.Position(f.latest.Load())))
+		check(f.t, w.Reach(bounded(f.t), client.Position(f.latest.Load())))
 	}
 	return f.verdict()
 }

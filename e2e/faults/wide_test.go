@@ -209,7 +209,7 @@ func (c *wideCrowd) catchUp() {
 	c.t.Helper()
 	ctx, position := bounded(c.t), c.position()
 	for _, u := range c.users {
-		check(c.t, u.WaitFor(ctx, position))
+		check(c.t, u.Reach(ctx, position))
 		eventually(c.t, "a user to be live", u.live)
 	}
 }
