@@ -41,7 +41,7 @@ func (m *move) Error() string { return m.why.Error() }
 // probe looks for a ready node on behalf of stale results. A client cannot tell a node that is cut off
 // from a primary that is down, and leaving would help only in the first case.
 func (s *session) probe(ctx context.Context, standing protocol.Standing) {
-	if standing&protocol.Ready != 0 || !s.client.stale {
+	if standing&(protocol.Ready|protocol.Hold) != 0 || !s.client.stale {
 		s.toldToStay = time.Time{}
 		return
 	}

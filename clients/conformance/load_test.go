@@ -1,7 +1,6 @@
 package conformance
 
 import (
-	"errors"
 	"io"
 	"net"
 	"net/url"
@@ -146,22 +145,24 @@ func TestStaleClientStaysWhenToldTo(t *testing.T) {
 	})
 }
 
-func TestAClientThatNoOtherNodeCouldResumeStays(t *testing.T) {
+func TestAClientThatNoOtherNodeCouldResumeIsHeld(t *testing.T) {
 	each(t, func(t *testing.T, s *subject) {
 		first, second := gt.Start(t), gt.Start(t)
 		session, id := s.hold(first, first.URL, second.URL)
 		step := gt.Prepend(0x20, "b", id)
-		step.CommitMicros = 1000 // This is older than any history.
+		step.CommitMicros = 1000
 		session.Send(step)
 		s.expect(steps, "0/20 at 1 q:update[b a]")
+		first.Gateway.SetLoad(gateway.Load{HoldBeforeMicros: 1001})
 		first.Behind.Store(true)
-		var wrong error
-		for end := time.Now().Add(gt.Patience); wrong == nil && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-			if second.Opened() > 0 {
-				wrong = errors.New("it left the only node that has its steps")
-			}
+		s.expect(marks, "stale")
+		first.Gateway.Advise(1, protocol.Advice{From: nameOf(t, first.URL), To: nameOf(t, second.URL)})
+		time.Sleep(4 * time.Second)
+		if second.Metric("fanlight_connections")+second.Metric("fanlight_connections_closed_total") > 0 {
+			t.Error("it looked at another node")
 		}
-		testkit.KnownBug(t, "late-move", wrong)
+		first.Gateway.SetLoad(gateway.Load{HoldBeforeMicros: 1000})
+		second.Session()
 	})
 }
 

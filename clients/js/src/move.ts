@@ -3,7 +3,7 @@
 
 import { Link, type WebSocketClass } from "./link.js";
 import { failoverSpreadMs, type Node, type Nodes } from "./nodes.js";
-import { type Advice, Decoder, nowhere, readyFlag, roomFlag, stayFlag } from "./records.js";
+import { type Advice, Decoder, holdFlag, nowhere, readyFlag, roomFlag, stayFlag } from "./records.js";
 import { ping } from "./requests.js";
 import { jitter, type Timer } from "./time.js";
 
@@ -40,7 +40,7 @@ export class Scout {
   /** Takes a pong. A client cannot tell a node that is cut off from a primary that is down, so it leaves only for a node that is ready. */
   probe(standing: number, stale: boolean): void {
     const at = performance.now();
-    if (standing & readyFlag || !stale) {
+    if (standing & (readyFlag | holdFlag) || !stale) {
       this.toldToStay = 0;
       return;
     }

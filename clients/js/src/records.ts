@@ -65,6 +65,7 @@ export interface Advice {
 export const readyFlag = 1;
 export const roomFlag = 2;
 export const stayFlag = 4;
+export const holdFlag = 8;
 
 export type NodeRecord =
   | Advice

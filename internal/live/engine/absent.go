@@ -93,3 +93,16 @@ func (a *absentees) lag(head match.Mark, attached int) time.Duration {
 	slices.Sort(lags)
 	return time.Duration(lags[len(lags)-enough]) * time.Microsecond
 }
+
+// sumLags adds up how far behind a head they are, and counts them.
+func (a *absentees) sumLags(head match.Mark) (sum time.Duration, scopes int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, r := range a.runners {
+		// A resume knows its position before its time.
+		if elapsed := r.away.elapsedMicros.Load(); elapsed != 0 && r.away.position.Load() != 0 {
+			sum, scopes = sum+time.Duration(head.ElapsedMicros-elapsed)*time.Microsecond, scopes+1
+		}
+	}
+	return sum, scopes
+}

@@ -15,6 +15,28 @@ func (e *Engine) Lag() time.Duration {
 	return max(e.shardLag(), ep.absent.lag(ep.log.Head(), attached))
 }
 
+// MeanLag is the mean of all scopes' lags. Late users catch up one after another, so it falls long before Lag does.
+func (e *Engine) MeanLag() time.Duration {
+	ep := e.current.Load()
+	if ep == nil {
+		return 0
+	}
+	sum, scopes := ep.absent.sumLags(ep.log.Head())
+	for _, s := range ep.shards {
+		occupants := time.Duration(s.occupants.Load())
+		sum, scopes = sum+occupants*s.lag(), scopes+int(occupants)
+	}
+	return sum / time.Duration(max(scopes, 1))
+}
+
+// HeadMicros is the commit time of the log's head, or zero.
+func (e *Engine) HeadMicros() int64 {
+	if ep := e.current.Load(); ep != nil {
+		return ep.log.Head().CommitMicros
+	}
+	return 0
+}
+
 // WaitingResumes counts the resumes that wait for a core.
 func (e *Engine) WaitingResumes() int { return e.turns.queuedAt(priorityResume) }
 

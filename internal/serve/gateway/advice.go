@@ -29,6 +29,9 @@ type Load struct {
 	TurnAway bool
 	// Standing has a pong's flags besides protocol.Ready.
 	Standing protocol.Standing
+	// HoldBeforeMicros keeps the clients here whose last commit is older than that. Only this node
+	// still has their steps.
+	HoldBeforeMicros int64
 }
 
 // advised says when a connection may next be given advice.
@@ -60,7 +63,7 @@ func (g *Gateway) Advise(count int, advice protocol.Advice) {
 		if len(chosen) == count {
 			break
 		}
-		if now.After(last.notBefore) {
+		if now.After(last.notBefore) && !c.held() {
 			gap := min(max(4*last.gap, firstAdviceGap), maxAdviceGap)
 			chosen, g.advisable[c] = append(chosen, c), advised{now.Add(gap), gap}
 		}
@@ -89,9 +92,16 @@ func (c *connection) offerAdvice() {
 	}
 }
 
+func (c *connection) held() bool {
+	reached := c.reachedMicros.Load()
+	return reached != 0 && reached < c.gateway.load.Load().HoldBeforeMicros
+}
+
 func (c *connection) standing() (standing protocol.Standing) {
 	if c.takesAdvice {
-		standing = c.gateway.load.Load().Standing
+		if standing = c.gateway.load.Load().Standing; c.held() {
+			standing |= protocol.Hold
+		}
 	}
 	if c.gateway.config.Ready() {
 		standing |= protocol.Ready

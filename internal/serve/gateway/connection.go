@@ -38,6 +38,8 @@ type connection struct {
 	refreshes            []credential
 	upgraded             bool
 	ended                bool
+	// reachedMicros is the commit time of the last position that it was sent, or zero.
+	reachedMicros atomic.Int64
 
 	// socket lies next to all else that a step touches, because by the next one none of it is cached.
 	socket socket

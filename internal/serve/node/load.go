@@ -25,21 +25,25 @@ func (n *node) ready() bool { return n.member.Ready() && !n.overloaded.Load() }
 // resumes, handshakes and new subscriptions. It also tells peers and clients where there is room.
 func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics prometheus.Registerer) {
 	overloaded := promauto.With(metrics).NewGauge(prometheus.GaugeOpts{Name: "fanlight_overloaded", Help: "1 while the node is not ready because its deliveries are late."})
-	var balancer balance.Balancer
+	balancer := balance.Balancer{History: n.config.History}
 	if own, err := url.Parse(n.clientURL(n.member.Status().Address)); err == nil {
 		balancer.Name = protocol.NameOf(own)
 	}
 	for started := time.Now(); ; {
 		reading := balance.Reading{
 			Now: time.Since(started), Fresh: n.member.Ready() && ctx.Err() == nil, Staleness: n.member.Staleness(),
-			Lag: n.engine.Lag(), Connections: front.Connections(),
+			Lag: n.engine.Lag(), MeanLag: n.engine.MeanLag(), Connections: front.Connections(),
 		}
 		reading.Peers, reading.Majority = n.member.PeerLoads()
 		verdict := balancer.Judge(reading)
 		n.member.SetLoad(verdict.Load)
 		n.engine.HoldBackResumes(verdict.Pressed)
 		n.engine.HoldBackNew(verdict.Pressed || front.Handshakes() > 0)
-		front.SetLoad(gateway.Load{Pressed: verdict.Pressed, Crowded: n.engine.WaitingResumes() > manyResumes, TurnAway: verdict.TurnAway, Standing: verdict.Standing})
+		load := gateway.Load{Pressed: verdict.Pressed, Crowded: n.engine.WaitingResumes() > manyResumes, TurnAway: verdict.TurnAway, Standing: verdict.Standing}
+		if verdict.Hold {
+			load.HoldBeforeMicros = holdBefore(n.engine.HeadMicros(), reading.Staleness, n.config.History)
+		}
+		front.SetLoad(load)
 		if verdict.Advised > 0 {
 			front.Advise(verdict.Advised, verdict.Advice)
 		}
@@ -56,6 +60,15 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 		}
 		_ = wait.Sleep(ctx, balance.Every)
 	}
+}
+
+// holdBefore is the commit time before which a client that moved would be reset, given a quarter of the
+// history for the move. A node whose own tables are that stale may be cut off, and holds nobody.
+func holdBefore(headMicros int64, staleness, history time.Duration) int64 {
+	if staleness > history/4 {
+		return 0
+	}
+	return headMicros + (staleness - history*3/4).Microseconds()
 }
 
 // clientURL is where clients reach the node that its peers know by an address.

@@ -24,6 +24,8 @@ const (
 	Room
 	// Stay says that looking for another node would not help now. Advice comes if it would.
 	Stay
+	// Hold says that the client is too far behind to resume elsewhere, and that this node has all its steps.
+	Hold
 )
 
 // Name stands for a node's host and port. It lets a node point to one of a client's own URLs, without

@@ -34,6 +34,8 @@ const (
 	// It sheds its clients at the rate that would take shedTime for all, so that it stops at about as
 	// many as it can carry, and does not sink the next node with them.
 	shedTime = 10 * time.Second
+	// trendTime is how long it watches its backlog to tell whether it is catching up.
+	trendTime = 3 * time.Second
 
 	// A node asks for clients once it has been short of the mean for shortAfter, by a part in startShort
 	// and leastShort more. It stops within a part in stopShort.
@@ -53,9 +55,9 @@ type Reading struct {
 	// Fresh says that the tables are, and that the node is not stopping. Staleness is their age.
 	Fresh     bool
 	Staleness time.Duration
-	// Lag is how far deliveries are behind the tables.
-	Lag         time.Duration
-	Connections int
+	// Lag is how far deliveries are behind the tables, and MeanLag the mean over all users.
+	Lag, MeanLag time.Duration
+	Connections  int
 	// Peers are those that the node hears, and Majority says that with it they are most that it knows.
 	Peers    []member.Load
 	Majority bool
@@ -70,6 +72,8 @@ type Verdict struct {
 	Overloaded bool
 	// TurnAway says that newcomers are better off at another node.
 	TurnAway bool
+	// Hold says that a client which no other node could resume is better off here.
+	Hold bool
 	// Standing has a pong's flags besides protocol.Ready.
 	Standing protocol.Standing
 	// Advised is how many clients get Advice now.
@@ -77,9 +81,11 @@ type Verdict struct {
 	Advice  protocol.Advice
 }
 
-// Balancer is one node's state. Only Name must be set.
+// Balancer is one node's state. Only Name and History must be set.
 type Balancer struct {
 	Name protocol.Name
+	// History is how far back a client can resume.
+	History time.Duration
 
 	last               time.Duration
 	overloaded, asking bool
@@ -89,6 +95,13 @@ type Balancer struct {
 	patientUntil time.Duration
 	// owed is the clients that it should have advised, which is less than one.
 	owed float64
+	// backlogs has the readings of the last trendTime.
+	backlogs []backlog
+}
+
+// backlog is how far the mean user was behind the primary at some time.
+type backlog struct {
+	at, behind time.Duration
 }
 
 // Judge takes the next Reading.
@@ -99,6 +112,7 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	v := Verdict{Pressed: r.Lag > pressedLag || r.Staleness > pressedStaleness, Overloaded: b.overloaded}
 	v.Load = member.Load{Known: true, Name: uint32(b.Name), Connections: r.Connections, Ready: r.Fresh && !b.overloaded}
 	v.Load.Calm = v.Load.Ready && !v.Pressed
+	v.Hold = b.catchesUp(r) || v.Load.Ready
 
 	// Only a calm node is worth leaving for. When the log itself is late, all hover around being ready.
 	var ready, calm []member.Load
@@ -150,6 +164,18 @@ func (b *Balancer) judgeLateness(r Reading) {
 	if b.overloaded && r.Connections > leastShort {
 		b.waryUntil = r.Now + waryFor
 	}
+}
+
+// catchesUp reports whether the backlog, at its recent pace, will be gone within History. Otherwise clients
+// must be free to go even at the cost of a reset, or no other node could end the overload.
+func (b *Balancer) catchesUp(r Reading) bool {
+	now := backlog{r.Now, r.MeanLag + r.Staleness}
+	b.backlogs = append(b.backlogs, now)
+	for r.Now-b.backlogs[0].at > trendTime {
+		b.backlogs = b.backlogs[1:]
+	}
+	then := b.backlogs[0]
+	return (then.behind-now.behind).Seconds()*b.History.Seconds() > now.behind.Seconds()*trendTime.Seconds()
 }
 
 func (b *Balancer) judgeShortage(r Reading, ready bool, mean float64) {

@@ -33,7 +33,7 @@ type advised struct {
 func newFleet(connections ...int) *fleet {
 	f := &fleet{}
 	for i, count := range connections {
-		f.nodes = append(f.nodes, &model{Balancer: Balancer{Name: protocol.Name(i)}, connections: count, capacity: 20_000})
+		f.nodes = append(f.nodes, &model{Balancer: Balancer{Name: protocol.Name(i), History: time.Minute}, connections: count, capacity: 20_000})
 	}
 	return f
 }
@@ -47,8 +47,11 @@ func (f *fleet) run(length time.Duration) {
 		for i, n := range f.nodes {
 			n.lag = max(n.lag+Every*time.Duration(n.connections-n.capacity)/time.Duration(n.capacity), 0)
 			peers := slices.Delete(slices.Clone(loads), i, i+1)
-			n.verdict = n.Judge(Reading{Now: f.now, Fresh: true, Lag: n.lag, Connections: n.connections, Peers: peers, Majority: true})
+			n.verdict = n.Judge(Reading{Now: f.now, Fresh: true, Lag: n.lag, MeanLag: n.lag, Connections: n.connections, Peers: peers, Majority: true})
 			for range n.verdict.Advised {
+				if n.verdict.Hold && n.lag > n.History*3/4 {
+					break
+				}
 				f.advised = append(f.advised, advised{f.now + 500*time.Millisecond, n, f.nodes[n.verdict.Advice.To]})
 			}
 		}
@@ -157,5 +160,29 @@ func TestAStallOrACrowdedClusterMovesNobody(t *testing.T) {
 	}
 	if v := judge(time.Minute+patience, false, calm, calm, pressed); v.Standing != 0 {
 		t.Errorf("after a long stall, with room elsewhere: %+v", v)
+	}
+}
+
+func TestLateClientsAreHeldOnlyByANodeThatCatchesUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		connections int
+		mustMove    bool
+	}{"it gains fast": {2000, false}, "it barely gains": {19_000, true}, "it loses ground": {30_000, true}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(test.connections, 0)
+			late, other := f.nodes[0], f.nodes[1]
+			late.lag, other.lag, other.connections = 55*time.Second, time.Minute, other.capacity
+			f.run(trendTime)
+			other.lag, other.connections, other.capacity = 0, 0, 100_000
+			for late.lag > late.History*3/4 && f.now < 2*time.Minute {
+				f.run(Every)
+			}
+			if moved := f.moves > 0; moved != test.mustMove || late.connections == 0 {
+				t.Errorf("%d clients moved while no other node could resume them", f.moves)
+			}
+			if f.run(time.Minute); f.now > 2*time.Minute || late.verdict.Overloaded {
+				t.Errorf("after %v the node is %v behind", f.now, late.lag)
+			}
+		})
 	}
 }
