@@ -55,3 +55,12 @@ func TestAQueryThatHasOutgrownAStartOutlivesAnIndexAndAnothersFailure(t *testing
 	c.want(3, "initial 1", "22012")
 	c.want(2, "initial f", "update t", "update f")
 }
+
+func TestAQueryThatHasOutgrownAStartOutlivesAPageThatPassesALimit(t *testing.T) {
+	h, c := newOutgrown(t, 10)
+	c.subscribe(`SELECT id FROM notes WHERE length(repeat('x', -tier)) >= 0 ORDER BY id LIMIT 5`)
+	h.commit(`UPDATE notes SET tier = -20000000`)
+	h.commit(`TRUNCATE numbers`)
+	c.want(3, "initial 1", "54000")
+	c.want(2, "initial f", "update t", "update f")
+}

@@ -194,14 +194,18 @@ func (set *Set) Advance(p *Pass) []Outcome {
 	p.outcomes = p.outcomes[:0]
 	p.enter(set, applying)
 	defer p.leave()
-	err := p.run(set, applying, func() error { return set.pullAll(p) })
+	var failed *source
+	err := p.run(set, applying, func() (err error) {
+		failed, err = set.pullAll(p)
+		return err
+	})
 	for _, c := range p.changedCells {
 		p.recycle(c.delta)
 		c.delta = nil
 	}
 	clear(p.changedCells)
 	if p.changedCells = p.changedCells[:0]; err != nil {
-		set.rebuild(p, err)
+		set.rebuild(p, err, failed.windows()...)
 	}
 	set.finishAll(p)
 	set.moveOutgrown(p)
@@ -237,24 +241,35 @@ func (set *Set) report(p *Pass, o Outcome) {
 }
 
 // pullAll runs the operators. It leaves the results alone, so that a failure can be made good.
-func (set *Set) pullAll(p *Pass) (err error) {
+// If that is a source's, it gives the source.
+func (set *Set) pullAll(p *Pass) (failed *source, err error) {
 	for s := set.dirtySources; s != nil; s = set.dirtySources {
 		set.dirtySources, s.nextDirty = s.nextDirty, nil
 		if err = s.refresh(p); err == nil {
 			err = s.shed(p)
 		}
 		if p.chargeSource(s); err != nil {
-			return err
+			return s, err
 		}
 	}
 	for w := set.dirtyWindows; w != nil; w = w.nextDirty {
 		err = w.pull(p)
 		if p.charge(w); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	set.closeIdleCells()
-	return nil
+	return nil, nil
+}
+
+// windows gives those that tap a source, which may be nil.
+func (s *source) windows() (windows []*Window) {
+	if s != nil {
+		for _, t := range s.taps {
+			windows = append(windows, t.window)
+		}
+	}
+	return windows
 }
 
 func (set *Set) closeIdleCells() {
@@ -277,7 +292,7 @@ func (set *Set) closeIdleCells() {
 // a subquery that nothing needs any longer. It also leaves shared operators half updated. So all
 // state is dropped, and a window fails only if its query fails when it is run from the start. The
 // smallest go first, so that if they no longer all fit, the one that fails is the one that grew.
-func (set *Set) rebuild(p *Pass, cause error) {
+func (set *Set) rebuild(p *Pass, cause error, culprits ...*Window) {
 	if errors.Is(cause, errInternal) { // Some results are lost.
 		defer p.insist()()
 	}
@@ -299,10 +314,10 @@ func (set *Set) rebuild(p *Pass, cause error) {
 	}
 	set.dropState()
 	// A window that may have outgrown a start must outlive another's failure. But no commit gets more by passing a limit.
-	culprit, pastLimit := p.window, sqlerr.From(cause).Code == sqlerr.ProgramLimitExceeded
+	culprits, pastLimit := append(culprits, p.window), sqlerr.From(cause).Code == sqlerr.ProgramLimitExceeded
 	for i, o := range outcomes {
 		if o.Err = cmp.Or(o.Err, p.abandoned()); o.Err == nil {
-			p.Carried = !pastLimit || culprit != nil && o.Window != culprit
+			p.Carried = !pastLimit || !slices.Contains(culprits, o.Window)
 			o.Err = o.Window.choose(p, restarting)
 			p.Carried = false
 		}
