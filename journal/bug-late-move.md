@@ -5,10 +5,13 @@ Thousands of results were reset. The benchmark does not record the reasons, so t
 
 **Cause.** A node keeps every step for its own late clients, but another resumes only within `--history`. Advice, and a stale client's own look at other nodes, ignore how late the client was.
 
-**Tried, and undone.** A node gave no advice to a client over three quarters of `--history` behind, and a flag in its pongs told the libraries to stay. In one run that cut the resets to 444.
-But a tester (a model) found that adding a node then no longer ended an overload. With `--history 16s` and 60 users on a node that never caught up, the median user was 66 s behind
-40 s after an idle node had joined, and losing ground. Without the flag, all were within 1 s by then, and 49 had been reset.
+**Fix.** A node holds a client that is over three quarters of `--history` behind: it gives no advice, and a flag in its pongs tells the libraries not to look.
+It does so only while it is ready, or while its users' mean delay, at the pace of the last 3 s, would be gone within `--history`.
 
-**Open.** The tester's idea is untried: hold clients only while the lag shrinks. If it has grown for some seconds and a peer has room, let them go a few at a time, the latest first.
+A first fix held them always. In one run that cut the resets to 444. But a tester (a model) found that adding a node then no longer ended an overload:
+with `--history 16s` and 60 users on a node that never caught up, the median user was 66 s behind 40 s after an idle node had joined.
 
-**Test.** `conformance`'s `TestAClientThatNoOtherNodeCouldResumeStays` is expected to fail.
+**Cost.** A held client can stay stale for longer than a reset would have taken. A node that is not catching up still lets its late clients go, and they are reset, since nothing else would end their delay.
+Earlier releases of the libraries ignore the flag.
+
+**Tests.** `balance`'s `TestLateClientsAreHeldOnlyByANodeThatCatchesUp`, `node`'s `TestOnlyClientsNearTheEndOfTheHistoryAreHeld` and `conformance`'s `TestAClientThatNoOtherNodeCouldResumeIsHeld`.

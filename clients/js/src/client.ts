@@ -7,7 +7,7 @@ import { type Compiled, compile, type Query, type RowOf, type RowOptions } from 
 import { awaitPosition } from "./requests.js";
 import { Results } from "./results.js";
 import { LiveQuery, type Subscription } from "./subscription.js";
-import { type Moment, now, type Timer } from "./time.js";
+import { clearTimer, type Moment, now, setTimer, type Timer } from "./time.js";
 
 export interface ClientOptions extends ConnectionOptions, RowOptions {
   /**
@@ -197,7 +197,7 @@ export class Client {
 
   private stop(): void {
     for (const name of wakeEvents) globalThis.removeEventListener?.(name, this.wake);
-    clearTimeout(this.askingAgain);
+    clearTimer(this.askingAgain);
     this.askingAgain = undefined;
     this.connection.stop();
   }
@@ -221,7 +221,7 @@ export class Client {
 
   /** Asks for another progress record in a moment. A heartbeat brings none by itself. */
   private askAgain(): void {
-    this.askingAgain ??= setTimeout(() => {
+    this.askingAgain ??= setTimer(() => {
       this.askingAgain = undefined;
       if (this.waiters.size > 0) this.connection.send(awaitPosition(this.results.place.position));
     }, askAgainAfterMs);

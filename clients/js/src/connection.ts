@@ -4,7 +4,7 @@ import { Scout } from "./move.js";
 import { type Node, Nodes } from "./nodes.js";
 import { refresh } from "./requests.js";
 import { type Ending, Session, type SessionOwner } from "./session.js";
-import type { Timer } from "./time.js";
+import { clearTimer, setTimer, type Timer } from "./time.js";
 import { type TokenSource, Tokens } from "./token.js";
 
 /** Where and as whom a client connects. */
@@ -92,7 +92,7 @@ export class Connection {
   }
 
   private cancelAttempt(): void {
-    clearTimeout(this.attempt?.timer);
+    clearTimer(this.attempt?.timer);
     this.attempt = undefined;
   }
 
@@ -115,7 +115,7 @@ export class Connection {
         if (this.attempt === attempt) this.ended(node, { why: "broken", error: asError(error) });
       }
     };
-    const attempt = { timer: setTimeout(dial, Math.max(waitMs, 0)), waitMs };
+    const attempt = { timer: setTimer(dial, Math.max(waitMs, 0)), waitMs };
     this.attempt = attempt;
   }
 

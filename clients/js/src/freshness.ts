@@ -1,4 +1,4 @@
-import { type Moment, never, now, plus, since, type Timer } from "./time.js";
+import { clearTimer, type Moment, never, now, plus, setTimer, since, type Timer } from "./time.js";
 
 const staleAfterMs = 2000;
 
@@ -58,7 +58,7 @@ export class Freshness {
   judge(): void {
     const left = staleAfterMs - since(this.asOf, now());
     if (left > 0) {
-      this.timer ??= setTimeout(() => {
+      this.timer ??= setTimer(() => {
         this.timer = undefined;
         this.judge();
       }, left);
@@ -69,7 +69,7 @@ export class Freshness {
   }
 
   stop(): void {
-    clearTimeout(this.timer);
+    clearTimer(this.timer);
     this.timer = undefined;
   }
 }

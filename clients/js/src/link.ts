@@ -1,5 +1,5 @@
 import type { Node } from "./nodes.js";
-import type { Timer } from "./time.js";
+import { clearTimer, setTimer, type Timer } from "./time.js";
 
 /** The class `WebSocket`, or one like it, such as the default export of the package `ws`. */
 export type WebSocketClass = new (url: string) => object;
@@ -33,12 +33,12 @@ export class Link {
     };
     this.socket.onmessage = (event) => this.handlers.received?.(event.data);
     this.socket.onclose = this.socket.onerror = () => this.break(`the connection to ${node.url} failed`);
-    this.timer = setTimeout(() => this.break(`${node.url} is silent`, true), limitMs);
+    this.timer = setTimer(() => this.break(`${node.url} is silent`, true), limitMs);
   }
 
   /** Hands an open link on, for as long as it lasts. */
   keep(handlers: LinkHandlers): void {
-    clearTimeout(this.timer);
+    clearTimer(this.timer);
     this.handlers = handlers;
   }
 
@@ -47,7 +47,7 @@ export class Link {
   }
 
   close(): void {
-    clearTimeout(this.timer);
+    clearTimer(this.timer);
     // The package ws throws an error event that has no handler.
     this.socket.onopen = this.socket.onmessage = this.socket.onclose = this.socket.onerror = () => {};
     this.socket.close();

@@ -5,7 +5,7 @@ import { Link, type WebSocketClass } from "./link.js";
 import { failoverSpreadMs, type Node, type Nodes } from "./nodes.js";
 import { type Advice, Decoder, holdFlag, nowhere, readyFlag, roomFlag, stayFlag } from "./records.js";
 import { ping } from "./requests.js";
-import { jitter, type Timer } from "./time.js";
+import { clearTimer, jitter, setTimer, type Timer } from "./time.js";
 
 /** The longest time between a stale client's looks at other nodes. Looks that are still under way stretch it. */
 const probeEveryMs = 3000;
@@ -72,7 +72,7 @@ export class Scout {
   }
 
   private cancel(search: Search): void {
-    clearTimeout(search.timer);
+    clearTimer(search.timer);
     search.link?.close();
     this.searches.delete(search);
   }
@@ -103,7 +103,7 @@ export class Scout {
         next(); // A browser throws for a URL that the page may not use.
       }
     };
-    const search: Search = { stale, timer: setTimeout(dial, Math.random() * failoverSpreadMs) };
+    const search: Search = { stale, timer: setTimer(dial, Math.random() * failoverSpreadMs) };
     this.searches.add(search);
   }
 }

@@ -4,7 +4,7 @@ import type { Link } from "./link.js";
 import type { Scout } from "./move.js";
 import { Decoder, type NodeRecord, type Place, type Progress, type Step } from "./records.js";
 import { ping } from "./requests.js";
-import { type Moment, never, now, since, type Timer } from "./time.js";
+import { clearTimer, type Moment, never, now, setTimer, since, type Timer } from "./time.js";
 
 /** How long a node may say nothing before it is pinged. One whose primary is down is quiet, but it answers. */
 const quietLimitMs = 1400;
@@ -108,7 +108,7 @@ export class Session {
     if (this.over) return;
     this.over = true;
     this.decoder = undefined;
-    clearTimeout(this.timer);
+    clearTimer(this.timer);
     this.link.close();
     this.scout.stop();
     this.owner.ended(ending);
@@ -188,7 +188,7 @@ export class Session {
 
   /** Pings, notices silence, and plans its own next call. A message only moves `heard`, so it costs no timer. */
   private tick(): void {
-    clearTimeout(this.timer);
+    clearTimer(this.timer);
     this.judge();
     if (this.over) return;
     const at = now();
@@ -204,7 +204,7 @@ export class Session {
     const patienceMs = Math.max(Math.min(minPatienceMs * 2 ** this.silences, maxPatienceMs), this.slownessMs);
     const waitMs = this.suspected ? this.suspected.monotonic + patienceMs - at.monotonic : quietLimitMs - quietMs;
     if (waitMs <= 0) this.endInSilence();
-    else this.timer = setTimeout(() => this.tick(), waitMs);
+    else this.timer = setTimer(() => this.tick(), waitMs);
   }
 
   private pingIfDue(at: Moment): void {

@@ -4,7 +4,7 @@ import { formatPosition, type Position } from "./position.js";
 import type { Compiled, RowOptions } from "./query.js";
 import type { Column, Item, Place } from "./records.js";
 import { HeldRows } from "./rows.js";
-import type { Timer } from "./time.js";
+import { clearTimer, setTimer, type Timer } from "./time.js";
 
 /**
  * A query's result. It never changes: a later state is another object, in which the rows that did not
@@ -144,7 +144,7 @@ export class LiveQuery implements Subscription<unknown> {
       const { retryAfterMs } = item.error;
       if (!retryAfterMs) return this.end(item.error);
       this.drop(undefined);
-      this.retry = setTimeout(() => this.restart(), retryAfterMs);
+      this.retry = setTimer(() => this.restart(), retryAfterMs);
       return { subscription: this, kind: "refused" };
     } else {
       try {
@@ -164,7 +164,7 @@ export class LiveQuery implements Subscription<unknown> {
 
   /** Lets go of the rows. With no error, the subscription is loading again. */
   drop(error: Error | undefined): void {
-    clearTimeout(this.retry);
+    clearTimer(this.retry);
     this.retry = this.held = this.frozenAt = this.cached = undefined;
     this.error = error;
   }

@@ -1,4 +1,4 @@
-import { jitter, type Moment, never, now, since, type Timer } from "./time.js";
+import { clearTimer, jitter, type Moment, never, now, setTimer, since, type Timer } from "./time.js";
 
 /** Gives a current JWT. If it throws or gives none, it is called again. */
 export type TokenSource = () => string | null | undefined | Promise<string | null | undefined>;
@@ -92,22 +92,22 @@ export class Tokens {
     this.lastAccepted = this.judged;
     this.acceptedAt = now();
     this.lifetimeMs = lifetimeMs;
-    clearTimeout(this.timer);
+    clearTimer(this.timer);
     const { source } = this;
     if (!source || !lifetimeMs) return;
     const marginMs = jitter(lifetimeMs / 3);
     const attempt = () => {
-      this.timer = setTimeout(attempt, Math.max(marginMs / refreshAttempts, minRetryMs));
+      this.timer = setTimer(attempt, Math.max(marginMs / refreshAttempts, minRetryMs));
       // If every attempt fails the token expires, and the next connection reports the error.
       this.fetch(source).catch(() => {});
     };
-    this.timer = setTimeout(attempt, lifetimeMs - marginMs);
+    this.timer = setTimer(attempt, lifetimeMs - marginMs);
   }
 
   /** Leaves no timer running. */
   stop(): void {
-    clearTimeout(this.timer);
-    for (const timeout of this.timeouts) clearTimeout(timeout);
+    clearTimer(this.timer);
+    for (const timeout of this.timeouts) clearTimer(timeout);
     this.timeouts.clear();
   }
 
@@ -115,7 +115,7 @@ export class Tokens {
     const before = this.changes;
     let timeout!: Timer;
     const late = new Promise<never>((_, reject) => {
-      timeout = setTimeout(() => reject(new Error("the token function took too long")), fetchTimeoutMs);
+      timeout = setTimer(() => reject(new Error("the token function took too long")), fetchTimeoutMs);
       this.timeouts.add(timeout);
     });
     try {
@@ -124,7 +124,7 @@ export class Tokens {
       // A token that was set meanwhile is newer, and may be another user's.
       if (this.changes === before) this.set(token);
     } finally {
-      clearTimeout(timeout);
+      clearTimer(timeout);
       this.timeouts.delete(timeout);
     }
   }

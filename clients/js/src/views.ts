@@ -2,7 +2,7 @@ import type { Client, SubscribeOptions } from "./client.js";
 import { Listeners } from "./listeners.js";
 import type { Compiled } from "./query.js";
 import { loading, type Result, type Subscription } from "./subscription.js";
-import type { Timer } from "./time.js";
+import { clearTimer, isHidden, setTimer, type Timer } from "./time.js";
 
 /** The least time between two publications, which is about one frame of a screen. */
 const frameMs = 16;
@@ -28,6 +28,7 @@ export class Views {
   private readonly byKey = new Map<string, View>();
   private timer: Timer | undefined;
   private touched = false;
+  private publishedAt = -Infinity;
   /** Rises, together with the results, whenever rows from before may be another user's or another history's. */
   era = 0;
   private outdated = false;
@@ -51,12 +52,12 @@ export class Views {
   /** Returns a function that stops watching. */
   watch(key: string, query: Compiled, options: SubscribeOptions, changed: () => void): () => void {
     const view = this.byKey.get(key) ?? this.open(key, query, options);
-    clearTimeout(view.linger);
+    clearTimer(view.linger);
     const stop = view.listeners.add(changed);
     return () => {
       stop();
       if (view.listeners.size > 0) return;
-      view.linger = setTimeout(() => {
+      view.linger = setTimer(() => {
         this.byKey.delete(key);
         view.subscription.close();
       }, lingerMs);
@@ -73,7 +74,11 @@ export class Views {
 
   private plan(): void {
     this.touched = true;
-    this.timer ??= setTimeout(this.publishIfTouched, 0);
+    // A hidden page's timers may be a second late. The step at hand is whole before this runs.
+    if (isHidden() && performance.now() - this.publishedAt >= maxRestMs) {
+      void Promise.resolve().then(() => this.touched && this.publish());
+    }
+    this.timer ??= setTimer(this.publishIfTouched, 0);
   }
 
   private readonly publishIfTouched = (): void => {
@@ -83,12 +88,16 @@ export class Views {
 
   /** Keeps the next publication back for a frame, or after a slow render for as long again, so that the socket can catch up. */
   private rest(): void {
-    const started = performance.now();
-    clearTimeout(this.timer);
+    this.publishedAt = performance.now();
+    clearTimer(this.timer);
+    if (isHidden()) {
+      this.timer = setTimer(this.publishIfTouched, maxRestMs);
+      return;
+    }
     // React renders before the next task.
-    this.timer = setTimeout(() => {
-      const renderMs = performance.now() - started;
-      this.timer = setTimeout(this.publishIfTouched, Math.max(frameMs - renderMs, Math.min(renderMs, maxRestMs)));
+    this.timer = setTimer(() => {
+      const renderMs = performance.now() - this.publishedAt;
+      this.timer = setTimer(this.publishIfTouched, Math.max(frameMs - renderMs, Math.min(renderMs, maxRestMs)));
     }, 0);
   }
 

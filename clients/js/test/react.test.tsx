@@ -104,6 +104,16 @@ test("a thousand steps a second are at most one render a frame", async (t) => {
   assert.ok(app.commits.length > 30 && app.commits.length <= 64, `${app.commits.length} renders`);
 });
 
+test("a hidden page shows a step without waiting for a timer", async (t) => {
+  const { world, app, node, done } = await twoLists(t);
+  await world.pass(300);
+  Object.assign(globalThis, { document: { hidden: true } });
+  t.after(() => Reflect.deleteProperty(globalThis, "document"));
+  node.step(insert(done, 0, ["3", "c"]));
+  await new Promise(setImmediate);
+  assert.equal(app.page.textContent, "live[ab]live[c]");
+});
+
 test("after waitFor, the page shows the write", async (t) => {
   const { client, app, node, done } = await twoLists(t);
   const waiting = client.waitFor("0/2");
