@@ -8,10 +8,10 @@
 
 **Fix.** Streams share a budget for their requests, input and rows, and events are written row by row. Subscriptions to one window share one snapshot, which a step holds and counts once. 60 streams now grow a node by 561 MiB, and 100 such connections by 228 MiB.
 
-Until it is decoded, input counts for four times its bytes, and each byte that may begin a short cell for a cell more. Without that, a result of mostly empty cells took six times what it counted for.
+Input counts for four times its bytes, and the decoder asks for the room of each row's cells before it makes them. Without that, a result of mostly empty cells took six times what it counted for. Guessing the cells from small bytes refused 14 MB of tabs.
 
 **Cost.** A stream that does not fit into 256 MiB with the others ends with 53000.
 
 **Stale marks** of a stream that is read slowly come late, and no node can change that. They follow the results that already lie in the caller's own buffers, and server-sent events have no way to pass those. The client libraries judge by their own clocks. `e2e`'s `TestAnEventThatIsReadLateIsMarkedStale` is expected to fail.
 
-**Test.** `node`'s `TestStreamsShareOneBoundOnMemory` and `TestAStreamIsChargedForItsCellsBeforeTheyAreDecoded`; `watch`'s `TestALargeEventIsWrittenInPieces`; `gateway`'s `TestResetsOfOneWindowAreHeldOnceAndCongestTheNode`.
+**Test.** `node`'s `TestStreamsShareOneBoundOnMemory` and `TestAStreamIsChargedForItsCellsAsTheyAreDecoded`; `e2e`'s `TestAStreamCarriesTheLargestResultWhateverItsBytes`; `watch`'s `TestALargeEventIsWrittenInPieces`; `gateway`'s `TestResetsOfOneWindowAreHeldOnceAndCongestTheNode`.
