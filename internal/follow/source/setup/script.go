@@ -2,6 +2,7 @@ package setup
 
 import (
 	"embed"
+	"regexp"
 	"strings"
 )
 
@@ -12,8 +13,23 @@ var files embed.FS
 // leaveOut is as in Options.
 func InstallScript(leaveOut []string) (string, error) {
 	choice, err := leaveOutStatement(leaveOut)
-	return begin() + concatenate("check-schema", "upgrade", "objects", "reach") + description() +
-		concatenate("publish", "control", "engine") + choice + "COMMIT;\n", err
+	return begin() + listOwn() + concatenate("check-schema", "upgrade") + creation() + concatenate("namesake") + choice + "COMMIT;\n", err
+}
+
+// creation makes the schema and all that is in it.
+func creation() string {
+	return concatenate("objects", "reach") + description() + concatenate("publish", "control", "engine")
+}
+
+var created = regexp.MustCompile(`(?m)^CREATE (?:OR REPLACE |UNLOGGED )?(\w+) (?:IF NOT EXISTS )?fanlight\.(\w+)`)
+
+// listOwn tells strangers.sql the kind and name of each object that a setup makes.
+func listOwn() string {
+	own := []string{"view described_settings"} // Earlier releases made it.
+	for _, match := range created.FindAllStringSubmatch(creation(), -1) {
+		own = append(own, strings.ToLower(match[1])+" "+match[2])
+	}
+	return "SET LOCAL fanlight.own = '" + strings.Join(own, ",") + "';\n\n"
 }
 
 // UncappedScript follows InstallScript, and records whether the operator has accepted a slot without a cap.
@@ -28,7 +44,7 @@ func UncappedScript(accepted bool) string {
 
 // UndoScript is the SQL that Undo runs.
 func UndoScript() string {
-	return begin() + concatenate("check-schema", "upgrade", "undo") + "COMMIT;\n"
+	return begin() + listOwn() + concatenate("check-schema", "upgrade", "undo") + "COMMIT;\n"
 }
 
 // description creates all that the catalog document takes, apart from fanlight.reached.

@@ -22,7 +22,7 @@ BEGIN
   WHERE datname = current_database() AND application_name ~ '^fanlight (node|seat|private) ' AND pg_has_role(usesysid, 'USAGE');
   PERFORM set_config('role', acting, true);
   DROP PUBLICATION IF EXISTS fanlight, fanlight_by_index;
-  DROP SCHEMA IF EXISTS fanlight CASCADE;
+-- include drop-schema
   -- A copy of another database names that one's role, until the setup has run in it. One that has taken over
   -- a name may have nodes with that name's role.
   FOR engine IN SELECT rolname FROM pg_roles

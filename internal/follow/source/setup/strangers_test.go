@@ -1,0 +1,99 @@
+package setup
+
+import (
+	"net/url"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+func TestUndoDropsNothingOfTheApplications(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	for name, sql := range map[string]string{
+		"fanlight.invoices": "CREATE TABLE fanlight.invoices (id int); INSERT INTO fanlight.invoices VALUES (1)",
+		"fanlight.roles":    "CREATE TABLE fanlight.roles (id int)",
+		"fanlight.mood":     "CREATE TYPE fanlight.mood AS ENUM ('calm'); CREATE TABLE notes (mood fanlight.mood)",
+		"fanlight.next_id":  "CREATE FUNCTION fanlight.next_id() RETURNS int LANGUAGE sql RETURN 1",
+		"fanlight.numbers":  "CREATE SEQUENCE fanlight.numbers",
+		"public.beats":      "CREATE VIEW beats AS SELECT beat FROM fanlight.control",
+		"public.kept":       "CREATE TABLE kept (rows fanlight.control[])",
+	} {
+		db := server.NewDatabase(t)
+		install(t, db, Options{})
+		pgtest.Exec(t, db, sql)
+		conn := pgtest.Connect(t, db)
+		before := queryText(t, conn, objects)
+		if err := Undo(t.Context(), db); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("got %v, want an error that names %s", err, name)
+		}
+		if queryText(t, conn, objects) != before {
+			t.Errorf("undoing the setup beside %s changed the database", name)
+		}
+		install(t, db, Options{})
+	}
+}
+
+func TestAnUpgradeDropsNothingOfTheApplications(t *testing.T) {
+	t.Parallel()
+	released, err := os.ReadFile("testdata/4179e33.sql")
+	if err != nil {
+		t.Fatal(err)
+	}
+	db := pgtest.Start(t).URL()
+	pgtest.Exec(t, db, string(released)+"CREATE TABLE fanlight.invoices AS SELECT 7 AS id")
+	if _, err := Install(t.Context(), db, Options{}); err == nil || !strings.HasSuffix(err.Error(), ": table fanlight.invoices (SQLSTATE 2BP01)") {
+		t.Fatalf("got %v, want an error that names only the table", err)
+	}
+	pgtest.Exec(t, db, "ALTER TABLE fanlight.invoices SET SCHEMA public")
+	install(t, db, Options{})
+	if got := queryText(t, pgtest.Connect(t, db), "TABLE invoices"); got != "7" {
+		t.Errorf("the table has %s", got)
+	}
+}
+
+func TestARoleNamedFanlightKeepsItsOwnSchemas(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	pgtest.Exec(t, server.URL(), "CREATE ROLE fanlight LOGIN REPLICATION PASSWORD 'its own'")
+	owned := func() (superuser, namesake string) {
+		superuser = server.NewDatabase(t, "OWNER fanlight")
+		address, _ := url.Parse(superuser)
+		address.User = url.UserPassword("fanlight", "its own")
+		pgtest.Exec(t, address.String(), `CREATE SCHEMA "My, app"; CREATE TABLE members AS SELECT 7 AS id`)
+		return superuser, address.String()
+	}
+	for _, c := range []struct {
+		byItself   bool
+		path, want string
+	}{{true, "", "public"}, {false, "", "public"}, {false, `"$user", "My, app", public`, `"My, app"`}} {
+		db, namesake := owned()
+		if c.path != "" {
+			pgtest.Exec(t, db, "ALTER DATABASE "+queryText(t, pgtest.Connect(t, db), "current_database()")+" SET search_path = "+c.path)
+		}
+		if c.byItself {
+			db = namesake
+		}
+		install(t, db, Options{})
+		install(t, db, Options{})
+		pgtest.Exec(t, namesake, "CREATE TABLE invoices (id int)")
+		if err := Undo(t.Context(), db); err != nil {
+			t.Fatal(err)
+		}
+		got := queryText(t, pgtest.Connect(t, namesake), "SELECT relnamespace::regnamespace || ' ' || (TABLE members) FROM pg_class WHERE relname = 'invoices'")
+		if got != c.want+" 7" {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+
+	// Another path would hide the tables that the old one has put there.
+	db, namesake := owned()
+	install(t, namesake, Options{})
+	pgtest.Exec(t, db, "ALTER ROLE fanlight IN DATABASE "+queryText(t, pgtest.Connect(t, db), "current_database()")+" RESET ALL")
+	pgtest.Exec(t, namesake, "CREATE TABLE invoices (id int)")
+	if _, err := Install(t.Context(), namesake, Options{}); err == nil || !strings.Contains(err.Error(), "fanlight.invoices") {
+		t.Errorf("got %v, want an error that names the table", err)
+	}
+}
