@@ -199,8 +199,9 @@ type Index struct {
 	Primary bool `json:"primary,omitempty"`
 	// Deferrable is set if a key may be duplicated until the statement ends. Only the stand-in sets it.
 	Deferrable bool `json:"deferrable,omitempty"`
-	// Origin is set only by the stand-in.
-	Origin Origin `json:"origin,omitempty"`
+	// Origin and Included, the columns of INCLUDE, are set only by the stand-in.
+	Origin   Origin `json:"origin,omitempty"`
+	Included []int  `json:"included,omitempty"`
 }
 
 // Check is a CHECK constraint.

@@ -70,6 +70,8 @@ type OtherIndex struct {
 	Unique bool     `json:"unique,omitempty"`
 	Where  string   `json:"where,omitempty"`
 	Origin Origin   `json:"origin,omitempty"`
+	// Included has the columns of INCLUDE.
+	Included []int `json:"included,omitempty"`
 }
 
 // Origin says which statement made an index.

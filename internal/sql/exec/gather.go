@@ -47,15 +47,13 @@ func (f *frame) lookup(n *plan.Lookup, yield sink) error {
 		return err
 	}
 	args := f.env.AppendArgs(nil, n.From.Args)
-	rows, err := f.x.remembered(n.From.Plan, args)
-	if err != nil {
-		return err
-	}
+	given := len(args)
 	// Two lookups in one subplan may use different columns, so those are part of the memo's key.
 	for _, column := range n.Columns {
 		args = append(args, value.Int(int64(column)))
 	}
-	byKey, err := f.x.lookups.get(n.From.Plan, args, func() (map[string][]value.Row, int, error) {
+	byKey, err := f.x.lookups.get(f.x, n.From.Plan, args, func() (map[string][]value.Row, int, error) {
+		rows, err := f.x.remembered(n.From.Plan, args[:given])
 		byKey := map[string][]value.Row{}
 		var key []byte
 		for _, row := range rows {
@@ -65,7 +63,7 @@ func (f *frame) lookup(n *plan.Lookup, yield sink) error {
 			}
 			byKey[string(key)] = append(byKey[string(key)], row)
 		}
-		return byKey, len(rows), nil
+		return byKey, len(rows), err
 	})
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ type results[T any] struct {
 	rows   int
 }
 
-func (m *memo[T]) get(sub *plan.Subplan, args []value.Value, compute func() (result T, rows int, err error)) (T, error) {
+func (m *memo[T]) get(x *Executor, sub *plan.Subplan, args []value.Value, compute func() (result T, rows int, err error)) (T, error) {
 	if *m == nil {
 		*m = memo[T]{}
 	}
@@ -33,8 +33,9 @@ func (m *memo[T]) get(sub *plan.Subplan, args []value.Value, compute func() (res
 	if result, found := known.byArgs[value.Row(key)]; found {
 		return result, nil
 	}
+	before := x.currentReads
 	result, rows, err := compute()
-	if err != nil {
+	if err != nil || x.currentReads != before {
 		return result, err
 	}
 	if known.rows > memoRows {
@@ -55,7 +56,7 @@ var errEnough = errors.New("enough rows")
 
 // First implements plan.Subqueries.
 func (x *Executor) First(sub *plan.Subplan, args []value.Value) (row value.Row, count int, err error) {
-	result, err := x.firsts.get(sub, args, func() (result first, rows int, err error) {
+	result, err := x.firsts.get(x, sub, args, func() (result first, rows int, err error) {
 		err = x.Each(sub, args, func(row value.Row) error {
 			if result.count++; result.count > 1 {
 				return errEnough
@@ -73,7 +74,7 @@ func (x *Executor) First(sub *plan.Subplan, args []value.Value) (row value.Row, 
 
 // keyValues is a plan.KeySource.
 func (x *Executor) keyValues(sub *plan.Subplan, args []value.Value) ([]value.Value, error) {
-	return x.keys.get(sub, args, func() (values []value.Value, rows int, err error) {
+	return x.keys.get(x, sub, args, func() (values []value.Value, rows int, err error) {
 		err = x.Each(sub, args, func(row value.Row) error {
 			values = append(values, row.Value(0))
 			return nil
@@ -84,7 +85,7 @@ func (x *Executor) keyValues(sub *plan.Subplan, args []value.Value) ([]value.Val
 
 // remembered is collect for a subplan that may be asked for the same rows again.
 func (x *Executor) remembered(sub *plan.Subplan, args []value.Value) ([]value.Row, error) {
-	return x.results.get(sub, args, func() ([]value.Row, int, error) {
+	return x.results.get(x, sub, args, func() ([]value.Row, int, error) {
 		rows, err := x.collect(sub, args)
 		return rows, len(rows), err
 	})

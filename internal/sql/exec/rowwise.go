@@ -59,8 +59,13 @@ func (f *frame) scan(n *plan.Scan, beyond cutoff, yield sink) error {
 	if beyond != nil {
 		request.Order = n.Order
 	}
+	reader := f.x.reader
+	if n.Current {
+		reader = f.x.Current()
+		f.x.currentReads++
+	}
 	var failure error
-	err = f.x.reader.Read(&request, func(row value.Row) bool {
+	err = reader.Read(&request, func(row value.Row) bool {
 		if beyond != nil && beyond(row) {
 			return false
 		}

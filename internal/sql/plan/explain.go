@@ -131,6 +131,7 @@ func (p *printer) scan(n *Scan, depth int) {
 	if p.exact {
 		p.print("scan ", int(n.Table.ID), " ", len(n.Table.Columns), " ")
 		p.value(value.Text(n.As))
+		p.when(n.Current, " current")
 		p.when(n.Narrowed, " narrowed")
 		p.when(n.Withholds, " withholds")
 		p.print(" reads ", n.Reads)

@@ -6,12 +6,14 @@ import (
 )
 
 // Write is a planned statement that may change or lock rows. Its steps run in order, and all read
-// the tables as they were when the statement began.
+// the tables as they were when the statement began, except in a Scan that is Current.
 type Write struct {
 	Params []value.Type
 	// Checks are as in a Query.
 	Checks []Expr
 	Steps  []*Step
+	// RowByRow is set if a Scan is Current. Each row must then be written before the next is computed.
+	RowByRow bool
 	// Result runs last. If it is nil, the statement's count and rows are those of the last step.
 	Result *Query
 	// Columns describes the statement's rows. It is nil for a write without RETURNING.
@@ -74,9 +76,8 @@ type Check struct {
 
 // Conflict is ON CONFLICT. Its expressions read the existing row followed by the proposed one.
 type Conflict struct {
-	// Columns, in ascending order, are those of the unique index whose conflicts are handled.
-	// Nil stands for every unique index.
-	Columns []int
+	// Indexes names the unique indexes whose conflicts are handled. Nil stands for all.
+	Indexes []string
 	// Where decides whether the existing row is updated. Then Existing must pass.
 	Where    Expr
 	Existing []Check
@@ -87,6 +88,8 @@ type Conflict struct {
 // Locking says how a Lock step takes its rows.
 type Locking struct {
 	SkipLocked, NoWait bool
+	// Restart is set if Recheck cannot tell what becomes of a row whose target has changed.
+	Restart bool
 	// Count and Offset are as in a Limit, and count the rows that were locked. The last item of
 	// the step's Args is a placeholder for how many rows Source is to yield, where NULL is all.
 	// If skipped rows leave too few, run Source again for more.

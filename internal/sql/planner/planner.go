@@ -89,7 +89,7 @@ func Write(cat *catalog.Catalog, options Options, stmt *pg.Node) (*WritePlan, er
 	return logical.Catch(func() *WritePlan {
 		budget := &logical.Budget{Left: writeSteps}
 		bound, l := bind.New(cat, options, bind.Writing, budget).Statement(stmt), lower.New(budget, false)
-		write := &WritePlan{Params: bound.Params, Checks: bound.Checks, Columns: bound.Columns, Steps: logical.Each(bound.Steps, l.Step)}
+		write := &WritePlan{Params: bound.Params, Checks: bound.Checks, Columns: bound.Columns, Steps: logical.Each(bound.Steps, l.Step), RowByRow: bound.RowByRow}
 		if bound.Result != nil {
 			write.Result = result(l, bound)
 		}
@@ -103,6 +103,13 @@ func Expression(cat *catalog.Catalog, options Options, table *catalog.Table, sql
 	return logical.Catch(func() *plan.Scalar {
 		budget := &logical.Budget{Left: readSteps}
 		return lower.New(budget, false).Scalar(bind.New(cat, options, bind.Once, budget).Scalar(table, sql, want))
+	})
+}
+
+// Stored gives the collation and the domain of each column of a SELECT.
+func Stored(cat *catalog.Catalog, options Options, stmt *pg.Node) ([]catalog.Column, error) {
+	return logical.Catch(func() []catalog.Column {
+		return bind.New(cat, options, bind.Once, &logical.Budget{Left: readSteps}).Stored(stmt.GetSelectStmt())
 	})
 }
 

@@ -202,12 +202,12 @@ func (c *change) dropColumn(t *catalog.Table, index int) {
 		return err == nil && slices.Contains(mentionedColumns(tree), column.Name)
 	}
 	for _, i := range slices.Clone(t.Indexes) {
-		if uses(i.Where) || slices.ContainsFunc(i.Columns, func(o value.Order) bool { return o.Column == index }) {
+		if uses(i.Where) || slices.Contains(i.Included, index) || slices.ContainsFunc(i.Columns, func(o value.Order) bool { return o.Column == index }) {
 			removeIndex(t, i.Name)
 		}
 	}
 	t.OtherIndexes = slices.DeleteFunc(t.OtherIndexes, func(i *catalog.OtherIndex) bool {
-		return uses(i.Where) || slices.ContainsFunc(i.Exprs, uses)
+		return uses(i.Where) || slices.Contains(i.Included, index) || slices.ContainsFunc(i.Exprs, uses)
 	})
 	t.Checks = slices.DeleteFunc(t.Checks, func(check *catalog.Check) bool { return uses(check.Expr) })
 	t.ForeignKeys = slices.DeleteFunc(t.ForeignKeys, func(k *catalog.ForeignKey) bool { return slices.Contains(k.Columns, index) })

@@ -44,7 +44,10 @@ func withoutBodies(cat *catalog.Catalog) *catalog.Catalog {
 	return &shallow
 }
 
-func nullOf(t value.Type) string {
+func nullOf(t value.Type) string { return "NULL::" + typeText(t) }
+
+// typeText names a type without its modifier.
+func typeText(t value.Type) string {
 	text := Quote(string(t.Base))
 	if schema, name, ok := strings.Cut(t.Name, "."); ok {
 		text = Quote(schema) + "." + Quote(name)
@@ -52,7 +55,7 @@ func nullOf(t value.Type) string {
 	if t.Array {
 		text += "[]"
 	}
-	return "NULL::" + text
+	return text
 }
 
 // checkExpr checks an expression, if there is one, over the rows of t or over none.

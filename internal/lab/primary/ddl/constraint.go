@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -107,7 +108,10 @@ func (c *change) addKey(t *catalog.Table, con *pg.Constraint) error {
 		if slices.Contains(words(con.Keys[:i]), column) {
 			return sqlerr.New(duplicateColumn, "column %q appears twice in a key", column)
 		}
-		index.IndexParams = append(index.IndexParams, &pg.Node{Node: &pg.Node_IndexElem{IndexElem: &pg.IndexElem{Name: column}}})
+		index.IndexParams = append(index.IndexParams, indexElement(column))
+	}
+	for _, column := range words(con.Including) {
+		index.IndexIncludingParams = append(index.IndexIncludingParams, indexElement(column))
 	}
 	if index.Primary {
 		index.Idxname = cmp.Or(con.Conname, c.chooseName(t, nil, "pkey"))
@@ -116,6 +120,10 @@ func (c *change) addKey(t *catalog.Table, con *pg.Constraint) error {
 		}
 	}
 	return c.addIndex(t, index)
+}
+
+func indexElement(column string) *pg.Node {
+	return &pg.Node{Node: &pg.Node_IndexElem{IndexElem: &pg.IndexElem{Name: column}}}
 }
 
 func setKey(t *catalog.Table, columns []*pg.Node) (err error) {
@@ -159,6 +167,12 @@ func (c *change) addForeignKey(t *catalog.Table, con *pg.Constraint) (err error)
 			return err
 		}
 	}
+	for i, column := range key.Columns[:min(len(key.Columns), len(key.References))] {
+		from, to := t.Columns[column], parent.Columns[key.References[i]]
+		if _, err := builtin.Cast(from.Type, to.Type, builtin.Implicit); err == nil && !mayRefer(from, to) {
+			return sqlerr.Unsupported("a foreign key from a generated column, or between types that need a conversion, on the stand-in,")
+		}
+	}
 	if t.ForeignKeys = append(t.ForeignKeys, key); !key.NotValid {
 		c.unproven = append(c.unproven, key.Name)
 	}
@@ -171,11 +185,15 @@ func (c *change) checkForeignKey(t *catalog.Table, key *catalog.ForeignKey) erro
 		return sqlerr.New(invalidForeignKey, "there is no unique constraint matching given keys for the table that %q refers to", key.Name)
 	}
 	for i, column := range key.Columns {
-		if from := t.Columns[column]; from.Generated != "" || from.Type.Kind() != parent.Columns[key.References[i]].Type.Kind() {
+		if !mayRefer(t.Columns[column], parent.Columns[key.References[i]]) {
 			return sqlerr.New(sqlerr.DatatypeMismatch, "foreign key constraint %q cannot be implemented", key.Name)
 		}
 	}
 	return nil
+}
+
+func mayRefer(from, to *catalog.Column) bool {
+	return from.Generated == "" && from.Type.Kind() == to.Type.Kind()
 }
 
 // UniqueIndex finds the index that makes a set of columns unique in the whole table, or returns nil.

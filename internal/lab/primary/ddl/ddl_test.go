@@ -46,6 +46,7 @@ func TestRefusalsNameTheConstruct(t *testing.T) {
 		"CREATE TABLE t (id int, EXCLUDE (id WITH =))":                      "EXCLUSION",
 		"CREATE TABLE t (id int); ALTER TABLE t INHERIT u":                  "INHERIT",
 		"CREATE TABLE t (id int); GRANT ALL ON t TO anon WITH GRANT OPTION": "GRANT OPTION",
+		"CREATE TABLE t (id numeric PRIMARY KEY, up int REFERENCES t)":      "conversion",
 		"DROP TABLE fanlight.control":                                       "built into",
 	} {
 		if _, err := Build(script); err == nil || !strings.Contains(err.Error(), want) {

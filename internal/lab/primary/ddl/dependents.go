@@ -100,13 +100,14 @@ func (c *change) tableDependents(t *catalog.Table) (all []*dependent) {
 	return all
 }
 
+func qualifiedName(qualified string) name {
+	schema, rest, _ := strings.Cut(qualified, ".")
+	return name{schema, rest}
+}
+
 func (c *change) checkColumn(t *catalog.Table, column *catalog.Column) error {
-	parts := func(qualified string) name {
-		schema, rest, _ := strings.Cut(qualified, ".")
-		return name{schema, rest}
-	}
-	if column.Domain != "" && c.domain(parts(column.Domain)) == nil ||
-		column.Type.Base == value.BaseEnum && c.enum(parts(column.Type.Name)) == nil {
+	if column.Domain != "" && c.domain(qualifiedName(column.Domain)) == nil ||
+		column.Type.Base == value.BaseEnum && c.enum(qualifiedName(column.Type.Name)) == nil {
 		return sqlerr.New(sqlerr.UndefinedObject, "the type of column %q does not exist", column.Name)
 	}
 	return checkExpr(c.cat, t, column.Generated, column.Type)

@@ -68,7 +68,14 @@ func (c *change) addIndex(t *catalog.Table, s *pg.IndexStmt) error {
 			plain.Columns = append(plain.Columns, indexOrder(column, element))
 		}
 	}
-	if s.AccessMethod == "btree" && len(plain.Columns) == len(s.IndexParams) {
+	for _, param := range s.IndexIncludingParams {
+		column, err := findColumn(&t.Object, t.Columns, param.GetIndexElem().Name)
+		if err != nil {
+			return err
+		}
+		plain.Included = append(plain.Included, column)
+	}
+	if other.Included = plain.Included; s.AccessMethod == "btree" && len(plain.Columns) == len(s.IndexParams) {
 		t.Indexes = append(t.Indexes, plain)
 	} else {
 		t.OtherIndexes = append(t.OtherIndexes, other)

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -31,7 +32,11 @@ func (c *change) alterTypes(t *catalog.Table, cmds []*pg.AlterTableCmd) error {
 	for i, cmd := range cmds {
 		index := rewrite[i].Column
 		column := t.Columns[index]
+		old := column.Type
 		err := c.setType(column, cmd.Def.GetColumnDef())
+		if typeText(old) != typeText(column.Type) && isBareString(column.Default) { // It was read as the old type.
+			column.Default += "::" + typeText(old)
+		}
 		if column.Missing = nil; err == nil && column.Identity != "" && c.counter(t, index) != nil {
 			err = cmp.Or(setSequenceType(c.counter(t, index), column.Type), checkSequence(c.counter(t, index)))
 		}
@@ -41,6 +46,11 @@ func (c *change) alterTypes(t *catalog.Table, cmds []*pg.AlterTableCmd) error {
 	}
 	c.step(t, rewrite)
 	return nil
+}
+
+func isBareString(expr string) bool {
+	tree, err := parse.Expression(expr)
+	return err == nil && tree.GetAConst().GetSval() != nil
 }
 
 func (c *change) mayRetype(column *catalog.Column) error {

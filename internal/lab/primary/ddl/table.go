@@ -63,12 +63,26 @@ func (c *change) createTableAs(s *pg.CreateTableAsStmt) error {
 		return err
 	}
 	columns, err := c.queryColumns(query, words(s.Into.ColNames))
+	if err == nil {
+		err = c.inheritTraits(columns, s.Query)
+	}
 	if record := find(columns, func(c *catalog.Column) bool { return c.Type.Base == value.BaseRecord }); record != nil {
 		return sqlerr.New(invalidTable, "column %q has pseudo-type record", record.Name)
 	}
 	c.cat.Tables = append(c.cat.Tables, &catalog.Table{Object: object, ID: c.nextID(), Columns: columns})
 	if !s.Into.SkipData {
 		c.Fill = "INSERT INTO " + Qualified(&object) + " (" + query + ")"
+	}
+	return err
+}
+
+// inheritTraits gives columns the collations and domains of a query's.
+func (c *change) inheritTraits(columns []*catalog.Column, query *pg.Node) error {
+	traits, err := planner.Stored(withoutBodies(c.cat), checking, query)
+	for i, trait := range traits {
+		if columns[i].Collation = trait.Collation; !columns[i].Type.Array || c.domain(qualifiedName(trait.Domain)) != nil {
+			columns[i].Domain = trait.Domain
+		}
 	}
 	return err
 }

@@ -38,7 +38,7 @@ func (s *stepRun) insertRows() error {
 	var bulk *bulkInsert
 	seen := 0
 	err := s.readSource(func(source value.Row) error {
-		if seen++; seen <= bulkBatch {
+		if seen++; seen <= bulkBatch || s.rowByRow {
 			row, err := s.newRow(s.Row, source)
 			if err != nil {
 				return err

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/lab/primary/lock"
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -44,8 +45,11 @@ func (s *stepRun) touch(row value.Row) {
 // the keys are then locked.
 func (s *stepRun) findConflict(row value.Row) (value.Row, error) {
 	for _, u := range s.shape.uniques {
-		if s.Conflict.Columns != nil && !slices.Equal(u.columns, s.Conflict.Columns) {
+		if s.Conflict.Indexes != nil && !slices.Contains(s.Conflict.Indexes, u.name) {
 			continue
+		}
+		if u.deferrable {
+			return "", sqlerr.New(wrongState, "ON CONFLICT does not support deferrable unique constraints as arbiters")
 		}
 		key, err := s.uniqueKey(u, row)
 		if err != nil {
@@ -54,21 +58,37 @@ func (s *stepRun) findConflict(row value.Row) (value.Row, error) {
 		if key == nil {
 			continue
 		}
-		// Looking before locking lets an upsert pass transactions that merely refer to the key.
-		existing, err := s.holder(s.shape, u, key, lock.Grant{})
-		if err == nil && existing == "" {
-			existing, err = s.lockKey(s.shape, u, key)
-		}
-		if err == nil && existing != "" && s.tx.fixed != nil { // Whoever added the key has then recorded that.
-			if _, err = s.tx.lock(s.ctx, keyName(u.seed, key), lock.Shared); err == nil {
-				err = s.checkUnwritten(s.shape.table, existing)
-			}
+		existing, err := s.settledHolder(u, key)
+		if err == nil && existing != "" {
+			err = s.checkUnwritten(s.shape.table, existing)
 		}
 		if err != nil || existing != "" {
 			return existing, err
 		}
 	}
 	return "", nil
+}
+
+// settledHolder finds the row that has a key, once those who add or remove the key have ended. It
+// keeps the key's lock only if there is none.
+func (s *stepRun) settledHolder(u *unique, key []access.Equal) (value.Row, error) {
+	mark := s.tx.owner.Held()
+	release := func() { s.tx.locks.Release(&s.tx.owner, mark, 0) }
+	// Looking before locking lets an upsert pass transactions that merely refer to the key.
+	existing, err := s.holder(s.shape, u, key, lock.Grant{})
+	if existing != "" && (s.Conflict.Row == nil || s.tx.fixed != nil) { // Otherwise the row's lock does the waiting.
+		if _, err = s.tx.lock(s.ctx, keyName(u.seed, key), lock.Shared); err == nil {
+			existing, err = s.holder(s.shape, u, key, lock.Grant{})
+		}
+		release()
+	}
+	if err != nil || existing != "" {
+		return existing, err
+	}
+	if existing, err = s.lockKey(s.shape, u, key); existing != "" {
+		release()
+	}
+	return existing, err
 }
 
 func (s *stepRun) resolve(existing, proposed value.Row) error {

@@ -25,6 +25,8 @@ func (s *stepRun) lockTarget(source, old value.Row) (value.Row, error) {
 		return "", err
 	case current == old:
 		return source, nil
+	case s.Locking != nil && s.Locking.Restart:
+		return "", errStale
 	}
 	source = withTarget(source, current)
 	if ok, err := s.holds(s.Recheck, source); !ok {

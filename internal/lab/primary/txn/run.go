@@ -55,6 +55,7 @@ func (tx *Tx) begin(ctx context.Context, role string, params []value.Value) *run
 	r.catalog = cmp.Or(tx.writes.Catalog(), r.snapshot.Catalog())
 	r.view = tx.writes.View(&r.snapshot, r.snapshot.Catalog())
 	r.executor = exec.New(ctx, r, r)
+	r.executor.Current = func() access.Reader { return new(tx.writes.View(&r.snapshot, r.snapshot.Catalog())) }
 	return r
 }
 
@@ -143,7 +144,7 @@ func (r *run) execute(p *plan.Write, call *Call) (result Result, err error) {
 	}
 	firstOp := len(r.tx.writes.Ops())
 	for _, step := range p.Steps {
-		s := &stepRun{run: r, Step: step, env: r.env(step.Args)}
+		s := &stepRun{run: r, Step: step, rowByRow: p.RowByRow, env: r.env(step.Args)}
 		if err := s.execute(); err != nil {
 			return Result{}, err
 		}

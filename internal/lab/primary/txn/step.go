@@ -15,6 +15,7 @@ type stepRun struct {
 	*plan.Step
 	env      *plan.Env
 	shape    *shape
+	rowByRow bool
 	count    int
 	returned []value.Row
 }
@@ -106,6 +107,12 @@ func withTarget(source, target value.Row) value.Row {
 // its locks for as short a time as it can. A row whose computation fails is computed again under
 // its lock, where it may no longer qualify.
 func (s *stepRun) changeRows() error {
+	if s.rowByRow {
+		if s.changed == nil {
+			s.changed = map[target]int{}
+		}
+		return s.readSource(func(source value.Row) error { return s.changeRow(candidate{source: source}) })
+	}
 	var candidates []candidate
 	err := s.readSource(func(source value.Row) error {
 		c := candidate{source: source}

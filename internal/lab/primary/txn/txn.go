@@ -33,6 +33,7 @@ const (
 	uniqueViolation      sqlerr.Code = "23505"
 	checkViolation       sqlerr.Code = "23514"
 	serializationFailure sqlerr.Code = "40001"
+	wrongState           sqlerr.Code = "55000"
 	lockNotAvailable     sqlerr.Code = "55P03"
 )
 

@@ -93,6 +93,7 @@ type Binder struct {
 	// tested has the subjects of IS NULL. A parameter among them needs another use that gives it a type.
 	tested []operand
 	steps  []*logical.Step
+	own    ownWrites
 	// denial is that of the part of the statement in hand.
 	denial *denial
 	// pruned has the subqueries whose unread columns PostgreSQL drops.
@@ -147,6 +148,8 @@ type Statement struct {
 	// Checks validate the parameters, and compute the constants that may fail.
 	Checks []plan.Expr
 	Steps  []*logical.Step
+	// RowByRow is that of a plan.Write.
+	RowByRow bool
 	// Result is nil if the last step gives the statement's rows.
 	Result   *logical.Query
 	Columns  []plan.ResultColumn
@@ -191,9 +194,16 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 		}
 	}
 	bound.Checks = append(bound.Checks, b.foldingChecks()...)
-	bound.ParamStyle = b.paramStyle()
+	bound.ParamStyle, bound.RowByRow = b.paramStyle(), b.own.markCurrent(b.steps)
 	bound.Params, bound.Steps, bound.ReadsNow = b.params, b.steps, b.readsNow
 	return bound
+}
+
+// Stored gives the collation and the domain of each column of a SELECT, which a table that is made of it keeps.
+func (b *Binder) Stored(stmt *pg.SelectStmt) []catalog.Column {
+	return logical.Each(b.top().query(stmt).columns, func(c *column) catalog.Column {
+		return catalog.Column{Collation: c.exported().collation, Domain: c.domain}
+	})
 }
 
 // Scalar binds SQL text over a row of table, which may be nil, for a column of type want

@@ -189,8 +189,18 @@ func (s *selection) lock(q *query, count, offset expr) *query {
 	wait := clause.GetWaitPolicy()
 	return s.output(s.addStep(&logical.Step{
 		Action: plan.Lock, Table: e.table, Source: rows, Order: q.Order, Target: e.row, Recheck: recheck(e.scan, rows.Where...),
-		Locking: &plan.Locking{SkipLocked: wait == pg.LockWaitPolicy_LockWaitSkip, NoWait: wait == pg.LockWaitPolicy_LockWaitError, Count: count, Offset: offset},
+		Locking: &plan.Locking{
+			SkipLocked: wait == pg.LockWaitPolicy_LockWaitSkip, NoWait: wait == pg.LockWaitPolicy_LockWaitError, Count: count, Offset: offset,
+			Restart: s.dependsOn(rows, e.row),
+		},
 	}, q), q)()
+}
+
+// dependsOn reports whether an item of a join reads a row, as an outer join's condition or a lateral subquery may.
+func (b *Binder) dependsOn(rows *logical.Select, row []*logical.Var) bool {
+	return slices.ContainsFunc(rows.Items, func(item logical.Item) bool {
+		return b.reuse(1, &logical.Subquery{Rel: item.Rel}).Reads.Meets(logical.SetOf(row))
+	})
 }
 
 func recheck(target *logical.Scan, conditions ...expr) expr {

@@ -7,9 +7,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
-	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
-	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 func (w *writer) insert(stmt *pg.InsertStmt) []*column {
@@ -92,10 +90,7 @@ func isBareValues(stmt *pg.SelectStmt) bool {
 func (w *writer) conflict(clause *pg.OnConflictClause) *plan.Conflict {
 	conflict := &plan.Conflict{}
 	if clause.GetInfer() != nil {
-		conflict.Columns = w.arbiter(clause.GetInfer())
-		for _, i := range conflict.Columns {
-			w.use(findColumn(w.target.columns, w.table.Columns[i].Name))
-		}
+		conflict.Indexes = w.arbiters(clause.GetInfer())
 	}
 	if clause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE {
 		return conflict
@@ -110,33 +105,4 @@ func (w *writer) conflict(clause *pg.OnConflictClause) *plan.Conflict {
 	conflict.Existing = w.policyChecks(w.step.Target, "UPDATE", using, " (USING expression)")
 	conflict.Checks = w.checks("UPDATE")
 	return conflict
-}
-
-// arbiter gives the columns of the unique index that ON CONFLICT names.
-func (w *writer) arbiter(infer *pg.InferClause) []int {
-	var wanted []int
-	for _, node := range infer.GetIndexElems() {
-		element := node.GetIndexElem()
-		refuseIf(element.GetName() == "", "ON CONFLICT with an expression")
-		if wanted = append(wanted, w.table.ColumnIndex(element.GetName())); slices.Contains(wanted, -1) {
-			fail(sqlerr.UndefinedColumn, "column %q does not exist", element.GetName())
-		}
-	}
-	slices.Sort(wanted)
-	if len(wanted) > 0 && slices.Equal(wanted, slices.Sorted(slices.Values(w.table.Key))) {
-		return wanted
-	}
-	for _, index := range w.table.Indexes {
-		columns := logical.Each(index.Columns, func(o value.Order) int { return o.Column })
-		slices.Sort(columns)
-		named := index.Name == infer.GetConname() && index.Origin != catalog.ByCreateIndex
-		if index.Unique && (named || slices.Equal(columns, wanted) && (index.Where == "" || infer.GetWhereClause() != nil)) {
-			return columns
-		}
-	}
-	if infer.GetConname() != "" {
-		fail(sqlerr.UndefinedObject, "constraint %q for table %q does not exist", infer.GetConname(), w.table.Name)
-	}
-	fail(invalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
-	return nil
 }

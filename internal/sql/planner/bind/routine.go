@@ -190,6 +190,7 @@ func (s *scope) scalarResult(f *catalog.Function, args []operand, guards [][]exp
 		o.expr = body.expansion(guards)
 		return o
 	}
+	defer s.own.entering(f)()
 	s.noteUnexpanded(f)
 	if f.Strict && triesExpanding(f) {
 		body.routine.countUses()
@@ -223,6 +224,7 @@ func (s *scope) scalarBody() expr {
 }
 
 func (s *scope) setResult(f *catalog.Function, args []operand, guards [][]expr) *query {
+	defer s.own.entering(f)()
 	body := s.enter(f, args)
 	checks, skip := entering(f, args, guards)
 	if body.isSubquery() {

@@ -47,12 +47,14 @@ func (s *scope) subquery(link *pg.SubLink) *query {
 	if s.reentered {
 		fail(invalidRecursion, "infinite recursion detected in policy for relation %q", s.expanding[len(s.expanding)-1].Name)
 	}
-	if link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK {
-		return s.forExists(link.GetSubselect().GetSelectStmt())
-	}
-	q := s.query(link.GetSubselect().GetSelectStmt())
-	s.computeAll(q.columns)
-	return q
+	return s.onceIfClosed(func() *query {
+		if link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK {
+			return s.forExists(link.GetSubselect().GetSelectStmt())
+		}
+		q := s.query(link.GetSubselect().GetSelectStmt())
+		s.computeAll(q.columns)
+		return q
+	})
 }
 
 func onlyColumn(q *query) operand {

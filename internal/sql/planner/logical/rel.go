@@ -31,6 +31,8 @@ type Scan struct {
 	// Policy reads no Vars but the scan's own. It and As are those of a plan.Scan.
 	Policy Expr
 	As     string
+	// Current is that of a plan.Scan.
+	Current bool
 }
 
 // Values is a list of rows, whose expressions hold no Subquery.

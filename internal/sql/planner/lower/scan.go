@@ -11,7 +11,7 @@ import (
 )
 
 func (s *scope) scan(r *logical.Scan, want request) stream {
-	node := &plan.Scan{Table: r.Table, As: r.As}
+	node := &plan.Scan{Table: r.Table, As: r.As, Current: r.Current}
 	rows := stream{node: node, layout: logical.Exprs(r.Vars)}
 	f := s.over(rows.layout)
 	where := s.canonical(want.where, rows.layout)

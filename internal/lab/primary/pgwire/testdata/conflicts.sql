@@ -121,3 +121,14 @@ UPDATE owners SET id = 30 WHERE id = 3
 => ERROR 23503
 ROLLBACK
 => ROLLBACK
+
+-- A row that changed while it was waited for is never paired with what its outer join does not match.
+CREATE TABLE states (id int PRIMARY KEY); INSERT INTO states VALUES (1); CREATE TABLE tasks (id int PRIMARY KEY, state int); INSERT INTO tasks VALUES (1, 1)
+=> INSERT 0 1
+BEGIN; UPDATE tasks SET state = 2
+=> UPDATE 1
+b& SELECT tasks.state, states.id FROM tasks LEFT JOIN states ON states.id = tasks.state FOR UPDATE OF tasks
+COMMIT
+=> COMMIT
+b<
+=> SELECT 1 (2|)

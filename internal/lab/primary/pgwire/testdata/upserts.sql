@@ -1,0 +1,71 @@
+-- DO NOTHING waits for whoever removes its key, and then holds no lock on a row that it has left alone.
+CREATE TABLE a (id int PRIMARY KEY, name text UNIQUE); INSERT INTO a VALUES (1, 'old'), (2, 'two')
+=> INSERT 0 2
+BEGIN; DELETE FROM a WHERE id = 1
+=> DELETE 1
+b& INSERT INTO a VALUES (1, 'new') ON CONFLICT DO NOTHING
+COMMIT
+=> COMMIT
+b<
+=> INSERT 0 1
+BEGIN; UPDATE a SET name = 'other' WHERE id = 2
+=> UPDATE 1
+b& INSERT INTO a VALUES (3, 'two') ON CONFLICT (name) DO NOTHING
+COMMIT
+=> COMMIT
+b<
+=> INSERT 0 1
+BEGIN; DELETE FROM a WHERE id = 1
+=> DELETE 1
+b& INSERT INTO a VALUES (1, 'newer') ON CONFLICT DO NOTHING
+ROLLBACK
+=> ROLLBACK
+b<
+=> INSERT 0 0
+BEGIN; INSERT INTO a VALUES (3, 'three') ON CONFLICT DO NOTHING
+=> INSERT 0 0
+b> SET lock_timeout = '10s'; DELETE FROM a WHERE id = 3
+=> DELETE 1
+COMMIT; SELECT * FROM a ORDER BY id
+=> SELECT 2 (1|new) (2|other)
+BEGIN; DELETE FROM a WHERE id = 1
+=> DELETE 1
+b> BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM a
+=> SELECT 1 (2)
+b& INSERT INTO a VALUES (1, 'again') ON CONFLICT DO NOTHING
+COMMIT
+=> COMMIT
+b<
+=> INSERT 0 1
+b> COMMIT; SELECT * FROM a ORDER BY id
+=> SELECT 2 (1|again) (2|other)
+
+-- Only the indexes that a statement names are its arbiters.
+CREATE TABLE c (u int, k text, live bool DEFAULT true, n int); CREATE UNIQUE INDEX ON c (u) WHERE k = 'a'; CREATE UNIQUE INDEX ON c (u) WHERE k = 'b'; INSERT INTO c VALUES (1, 'b', true, 0), (1, 'a', true, 0)
+=> INSERT 0 2
+INSERT INTO c VALUES (1, 'b') ON CONFLICT (u) WHERE k = 'a' DO UPDATE SET n = 9
+=> ERROR 23505
+INSERT INTO c VALUES (1, 'b') ON CONFLICT (u) WHERE k = 'a' DO NOTHING
+=> ERROR 23505
+INSERT INTO c AS x VALUES (1, 'b') ON CONFLICT (u) WHERE x.k = 'b' AND live DO UPDATE SET n = 9 RETURNING *
+=> INSERT 0 1 (1|b|t|9)
+INSERT INTO c VALUES (1, 'b') ON CONFLICT (u) DO NOTHING
+=> ERROR 42P10
+INSERT INTO c VALUES (1, 'b') ON CONFLICT (u) WHERE absent DO NOTHING
+=> ERROR 42703
+CREATE TABLE d (u int, k text, live bool, gone date); CREATE UNIQUE INDEX ON d (u) WHERE live AND gone IS NULL; CREATE UNIQUE INDEX ON d (k) WHERE live = false OR u > 5; INSERT INTO d VALUES (1, 'a', true), (2, 'b', false)
+=> INSERT 0 2
+INSERT INTO d VALUES (1, 'c', true) ON CONFLICT (u) WHERE d.gone IS NULL AND live = true DO UPDATE SET k = 'c' RETURNING *
+=> INSERT 0 1 (1|c|t|)
+INSERT INTO d VALUES (3, 'b', false) ON CONFLICT (k) WHERE NOT live DO UPDATE SET u = 3 RETURNING *
+=> INSERT 0 1 (3|b|f|)
+CREATE TABLE e (id int PRIMARY KEY, mail text, small text GENERATED ALWAYS AS (lower(mail)) STORED CONSTRAINT small UNIQUE, n int UNIQUE DEFERRABLE); INSERT INTO e VALUES (1, 'a')
+=> INSERT 0 1
+INSERT INTO e VALUES (2, 'A') ON CONFLICT (small) DO UPDATE SET mail = excluded.mail RETURNING *
+=> INSERT 0 1 (1|A|a|)
+INSERT INTO e VALUES (2, 'A') ON CONFLICT ON CONSTRAINT small DO NOTHING
+=> INSERT 0 0
+INSERT INTO e VALUES (1, 'b') ON CONFLICT (id, id) DO NOTHING
+=> INSERT 0 0
+INSERT INTO e VALUES (2, 'b') ON CONFLICT (n) DO NOTHING
+=> ERROR 55000

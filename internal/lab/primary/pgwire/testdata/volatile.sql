@@ -1,0 +1,49 @@
+-- A volatile function sees the rows that its statement has written so far. A stable one does not.
+CREATE TABLE b (n int, v text); CREATE FUNCTION next_n() RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT coalesce(max(n), 0) + 1 FROM b); END$$; ALTER TABLE b ALTER n SET DEFAULT next_n()
+=> ALTER TABLE
+CREATE FUNCTION stable_n() RETURNS int LANGUAGE sql STABLE AS 'SELECT coalesce(max(n), 0) + 1 FROM b'; CREATE FUNCTION around() RETURNS int LANGUAGE sql AS 'SELECT stable_n() FROM (VALUES (1)) v'; CREATE FUNCTION inlined() RETURNS int LANGUAGE sql AS 'SELECT stable_n()'
+=> CREATE FUNCTION
+INSERT INTO b (v) VALUES ('x'), ('y'), ('z') RETURNING n
+=> INSERT 0 3 (1) (2) (3)
+INSERT INTO b VALUES (next_n()), (next_n()) RETURNING n, next_n(), stable_n()
+=> INSERT 0 2 (4|5|4) (5|6|4)
+INSERT INTO b SELECT stable_n() FROM generate_series(1, 2) RETURNING n
+=> INSERT 0 2 (6) (6)
+INSERT INTO b SELECT around() FROM generate_series(1, 2) RETURNING n
+=> INSERT 0 2 (7) (8)
+INSERT INTO b SELECT inlined() FROM generate_series(1, 2) RETURNING n
+=> INSERT 0 2 (9) (9)
+INSERT INTO b SELECT (SELECT next_n()) FROM generate_series(1, 2) RETURNING n
+=> INSERT 0 2 (10) (10)
+INSERT INTO b SELECT (SELECT next_n() + 0 * g) FROM generate_series(1, 2) g RETURNING n
+=> INSERT 0 2 (11) (12)
+INSERT INTO b SELECT n FROM generate_series(1, 2), next_n() n RETURNING n
+=> INSERT 0 2 (13) (13)
+UPDATE b SET n = next_n(); SELECT count(DISTINCT n), min(n), max(n) FROM b
+=> SELECT 1 (17|14|30)
+DELETE FROM b; INSERT INTO b (v) SELECT 'bulk' FROM generate_series(1, 1100); SELECT count(DISTINCT n) FROM b
+=> SELECT 1 (1100)
+DELETE FROM b; WITH made AS (INSERT INTO b VALUES (5) RETURNING n) SELECT n, next_n(), stable_n() FROM made
+=> SELECT 1 (5|6|1)
+
+-- So do checks and policies.
+CREATE TABLE seats (id int PRIMARY KEY, team int); CREATE FUNCTION taken(int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM seats WHERE team = $1'; ALTER TABLE seats ADD CHECK (taken(team) < 2)
+=> ALTER TABLE
+INSERT INTO seats VALUES (1, 1), (2, 1), (3, 1)
+=> ERROR 23514
+INSERT INTO seats VALUES (1, 1), (2, 1), (3, 2)
+=> INSERT 0 3
+INSERT INTO seats VALUES (4, 3), (5, 3), (6, 4) ON CONFLICT (id) DO UPDATE SET team = 0 RETURNING taken(team)
+=> INSERT 0 3 (1) (2) (1)
+DELETE FROM seats WHERE taken(team) > 1; SELECT team, count(*) FROM seats GROUP BY 1 ORDER BY 1
+=> SELECT 4 (1|1) (2|1) (3|1) (4|1)
+CREATE TABLE teams (id int PRIMARY KEY); CREATE TABLE members (team int); CREATE FUNCTION known() RETURNS SETOF int LANGUAGE sql AS 'SELECT id FROM teams'; CREATE FUNCTION is_team(t int) RETURNS bool LANGUAGE sql AS 'SELECT t IN (SELECT known())'
+=> CREATE FUNCTION
+ALTER TABLE members ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON members USING (is_team(team)); GRANT ALL ON teams, members TO authenticated; SET ROLE authenticated
+=> SET
+WITH made AS (INSERT INTO teams VALUES (1) RETURNING id) INSERT INTO members SELECT id FROM made
+=> INSERT 0 1
+WITH made AS (INSERT INTO teams VALUES (2) RETURNING id) INSERT INTO members SELECT id + 1 FROM made
+=> ERROR 42501
+RESET ROLE
+=> RESET

@@ -1,0 +1,13 @@
+# On the stand-in, a volatile function missed its statement's rows
+
+**Found by** a tester (a model) of the operator's tools.
+
+**How it showed.** A default that called `max(n) + 1` stored 1, 1, 1 for three rows of one `INSERT`, where PostgreSQL stores 1, 2, 3. Checks and policies that call such a function passed rows that PostgreSQL refuses.
+
+**Cause.** Every scan read the tables as they were when the statement began.
+
+**Fix.** A scan within a volatile function, of a table that the statement writes, sees the writes so far, and nothing that depends on it is remembered. Such a statement writes each row before it computes the next.
+
+**Cost.** Those statements use one core, and run the function for each row. The function still sees no other session's commit that came after its statement began.
+
+**Test.** `volatile.sql` in `pgwire`'s `TestScripts`, with answers recorded from PostgreSQL.
