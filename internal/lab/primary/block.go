@@ -30,7 +30,7 @@ type block struct {
 	// open is set from the first statement on. Without BEGIN, the next Sync commits.
 	open, explicit, failed bool
 	isolation              string
-	readOnly               bool
+	readOnly, queried      bool
 	began                  value.Value
 	// start is the settings that a rollback returns to.
 	start      settings
@@ -182,14 +182,18 @@ func (s *Session) setMode(name, text string) (err error) {
 		if text, err = acceptIsolation(s, text); err != nil {
 			return err
 		}
-		if s.tx.Fixed() {
+		if text != s.block.isolation && (s.block.queried || s.tx.Fixed()) {
 			return sqlerr.New(activeTransaction, "SET TRANSACTION ISOLATION LEVEL must be called before any query")
 		}
 		s.block.isolation = text
 	case "transaction_read_only":
-		if text, err = acceptBool(s, text); err == nil {
-			s.block.readOnly = text == "on"
+		if text, err = acceptBool(s, text); err != nil {
+			return err
 		}
+		if text == "off" && s.block.readOnly && s.block.queried {
+			return sqlerr.New(activeTransaction, "transaction read-write mode must be set before any query")
+		}
+		s.block.readOnly = text == "on"
 	}
 	return err
 }
@@ -247,6 +251,10 @@ func (s *Session) pinPast(text string) (*store.Pin, error) {
 // enter opens the transaction, and picks the snapshot that a statement is planned and run in.
 func (s *Session) enter() (leave func(), err error) {
 	s.open()
+	if err := s.checkSearchPath(); err != nil {
+		return nil, err
+	}
+	s.block.queried = true
 	if asOf := s.settings.now[asOfSetting]; asOf != "" {
 		pin, err := s.pinPast(asOf)
 		if err != nil {

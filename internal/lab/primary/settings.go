@@ -12,12 +12,15 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
+	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // asOfSetting makes statements read the tables as of a position.
 const asOfSetting = "fanlight.as_of"
+
+const initialPath = `"$user", public`
 
 // settings are a session's parameters, by lower-case name. The maps are never changed, so a copy
 // of the struct is a place to roll back to.
@@ -51,7 +54,7 @@ var parameters = map[string]parameter{
 	"role":                          {"none", acceptRole},
 	asOfSetting:                     {"", anyValue},
 	"application_name":              {"", anyValue},
-	"search_path":                   {`"$user", public`, acceptSearchPath},
+	"search_path":                   {initialPath, acceptSearchPath},
 	"default_transaction_isolation": {"read committed", acceptIsolation},
 	"default_transaction_read_only": {"off", acceptBool},
 	"row_security":                  {"on", acceptBool},
@@ -106,14 +109,26 @@ func acceptRole(s *Session, role string) (string, error) {
 	return role, nil
 }
 
-// acceptSearchPath refuses a path under which a name could mean something outside public.
+// acceptSearchPath refuses a path under which a name could mean something else than it does in public.
 func acceptSearchPath(s *Session, path string) (string, error) {
-	for schema := range strings.SplitSeq(path, ",") {
-		if schema = strings.Trim(schema, ` "`); schema != "public" && schema != "pg_catalog" && s.tx.Catalog().Schema(schema) != nil {
-			return "", sqlerr.Unsupported("a schema other than public, on the stand-in,")
+	schemas, err := parse.Names(path)
+	for _, schema := range schemas {
+		if schema == "public" {
+			break
+		}
+		if schema != "pg_catalog" && s.tx.Catalog().Schema(schema) != nil {
+			return "", sqlerr.Unsupported("a search path with %s before public, on the stand-in,", schema)
 		}
 	}
-	return path, nil
+	return path, err
+}
+
+// checkSearchPath fails if a schema that the path names has been made since that was set.
+func (s *Session) checkSearchPath() (err error) {
+	if path := s.settings.now["search_path"]; path != initialPath {
+		_, err = acceptSearchPath(s, path)
+	}
+	return err
 }
 
 func acceptIsolation(_ *Session, level string) (string, error) {
@@ -164,7 +179,7 @@ func (s *Session) startSettings() error {
 		name = strings.ToLower(name)
 		if accepted, err := s.accept(name, text); err == nil {
 			s.defaults[name] = accepted
-		} else if name == "role" {
+		} else if name == "role" || name == "search_path" {
 			return err
 		}
 	}

@@ -225,11 +225,11 @@ func (s *Session) utility(st *Statement) (result Result, err error) {
 			err = s.db.storage.Checkpoint()
 		}
 	case *pg.Node_TruncateStmt:
-		if result.Tag, err = "TRUNCATE TABLE", s.mayWrite(); err == nil {
+		if result.Tag, err = "TRUNCATE TABLE", cmp.Or(s.mayWrite(), s.checkSearchPath()); err == nil {
 			err = s.tx.Truncate(s.running, s.role(), st.node)
 		}
 	default:
-		if err = s.mayWrite(); err == nil {
+		if err = cmp.Or(s.mayWrite(), s.checkSearchPath()); err == nil {
 			result.Tag, err = s.tx.Define(s.running, s.role(), st.node)
 		}
 	}

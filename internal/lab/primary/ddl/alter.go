@@ -136,6 +136,9 @@ func (c *change) alterColumn(t *catalog.Table, cmd *pg.AlterTableCmd) error {
 		column.NotNull = true
 		c.step(t, nil)
 	case pg.AlterTableType_AT_DropNotNull:
+		if column.Identity != "" {
+			return sqlerr.New(sqlerr.SyntaxError, "column %q of relation %q is an identity column", column.Name, t.Name)
+		}
 		if slices.Contains(t.Key, index) {
 			return sqlerr.New(invalidTable, "column %q is in a primary key", column.Name)
 		}
@@ -247,6 +250,11 @@ func (c *change) setOwner(o *catalog.Object, spec *pg.RoleSpec) error {
 	if !CanBecome(c.cat, c.role.Name, owner.Name) {
 		return sqlerr.New(sqlerr.InsufficientPrivilege, "must be able to SET ROLE %q", owner.Name)
 	}
+	if t := find(c.cat.Tables, func(t *catalog.Table) bool { return &t.Object == o }); t != nil {
+		regrantColumns(t.Columns, o.Owner, owner.Name)
+	} else if v := find(c.cat.Views, func(v *catalog.View) bool { return &v.Object == o }); v != nil {
+		regrantColumns(v.Columns, o.Owner, owner.Name)
+	}
 	handOver(o, owner.Name)
 	for _, s := range c.cat.StandIn.Sequences {
 		if t := c.cat.Table(s.Table); t != nil && &t.Object == o {
@@ -257,10 +265,20 @@ func (c *change) setOwner(o *catalog.Object, spec *pg.RoleSpec) error {
 }
 
 func handOver(o *catalog.Object, owner string) {
-	for i := range o.Grants {
-		if o.Grants[i].Role == o.Owner {
-			o.Grants[i].Role = owner
+	regrant(o.Grants, o.Owner, owner)
+	o.Owner = owner
+}
+
+func regrantColumns(columns []*catalog.Column, from, to string) {
+	for _, column := range columns {
+		regrant(column.Grants, from, to)
+	}
+}
+
+func regrant(grants []catalog.Grant, from, to string) {
+	for i := range grants {
+		if grants[i].Role == from {
+			grants[i].Role = to
 		}
 	}
-	o.Owner = owner
 }

@@ -60,6 +60,23 @@ func TestLogin(t *testing.T) {
 	}
 }
 
+func TestNoStatementRunsUnderAPathThatLeadsElsewhere(t *testing.T) {
+	server := primarytest.Start(t)
+	under := func(path string) string { return server.URL() + "&options=-csearch_path%3D" + path }
+	early := pgtest.Connect(t, under("test,public"))
+	exec(t, early, "CREATE TABLE jobs AS SELECT 1 AS id; CREATE SCHEMA test")
+	_, err := pgconn.Connect(t.Context(), under("TEST"))
+	wantCode(t, err, "0A000")
+	for _, sql := range []string{"DELETE FROM jobs", "TRUNCATE jobs", "DROP TABLE jobs", "COPY jobs TO STDOUT"} {
+		_, err := early.Exec(t.Context(), sql)
+		wantCode(t, err, "0A000")
+	}
+	exec(t, early, "SET search_path = public, test")
+	if got := one[int](t, early, "SELECT count(*) FROM jobs"); got != 1 {
+		t.Errorf("the table has %d rows", got)
+	}
+}
+
 func TestExtendedQueries(t *testing.T) {
 	conn := pgtest.Connect(t, primarytest.Start(t).URL())
 	exec(t, conn, "CREATE TYPE mood AS ENUM ('ok'); CREATE TABLE t (id bigint PRIMARY KEY, at timestamptz, tags text[], price numeric, m mood)")

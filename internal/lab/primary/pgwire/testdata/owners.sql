@@ -83,3 +83,11 @@ SET row_security = off
 => SET
 SELECT * FROM tickets
 => ERROR 42501
+
+-- An owner's grants on columns pass to the next owner.
+RESET ROLE; CREATE TABLE passed (a int, n int GENERATED ALWAYS AS IDENTITY); GRANT SELECT (a) ON passed TO anon; ALTER TABLE passed OWNER TO anon; ALTER TABLE passed OWNER TO authenticated
+=> ALTER TABLE
+SET ROLE anon; SELECT a FROM passed
+=> ERROR 42501
+RESET ROLE; ALTER TABLE passed ALTER n DROP NOT NULL
+=> ERROR 42601

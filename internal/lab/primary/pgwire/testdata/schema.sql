@@ -148,3 +148,9 @@ INSERT INTO kinds (id) VALUES (2); SELECT * FROM firsts
 => SELECT 1 (2|c)
 DROP TYPE "Kind"
 => ERROR 2BP01
+
+-- A dump's empty search path.
+SET search_path = ''; SELECT pg_catalog.set_config('search_path', '', false); SELECT 1
+=> SELECT 1 (1)
+RESET search_path
+=> RESET
