@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -63,6 +64,9 @@ func Start(t testing.TB, settings ...string) *Server {
 	s.dir = dir
 	t.Cleanup(func() {
 		s.signal(syscall.SIGQUIT)
+		if t.Failed() {
+			s.logCrashes(t)
+		}
 		testkit.Check(t, os.RemoveAll(dir))
 	})
 	if s.account != nil {
@@ -182,6 +186,16 @@ func (s *Server) Aside(t testing.TB, use func(url string)) {
 	use(s.URL())
 	s.Crash(t)
 	s.port = port
+}
+
+var crashLine = regexp.MustCompile(`(?m)(?:^.*\n){0,3}^.*(?:PANIC:|was terminated by signal|exited with exit code [^1]).*\n.*`)
+
+// logCrashes shows where the server's log tells of a process that ended abnormally.
+func (s *Server) logCrashes(t testing.TB) {
+	log, _ := os.ReadFile(filepath.Join(s.dir, "log")) // A server that never started has none.
+	for _, lines := range crashLine.FindAll(log, 3) {
+		t.Logf("PostgreSQL's log has:\n%s", lines)
+	}
 }
 
 func (s *Server) signal(signal os.Signal) {
