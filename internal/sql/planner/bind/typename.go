@@ -40,21 +40,11 @@ func (s *scope) collationNamed(given, name string) *catalog.Collation {
 		fail(sqlerr.UndefinedObject, "collation %q does not exist", dotted(given, name))
 	}
 	// The built-in ones are not listed, since their names say what they are.
-	collation := catalog.Collation{Provider: "libc", Locale: name}
-	switch locale, icu := strings.CutSuffix(name, "-x-icu"); {
-	case name == "default":
-		return nil
-	case name == "ucs_basic":
-		collation.Locale = "C"
-	case name == "pg_c_utf8":
-		collation = catalog.Collation{Provider: "builtin", Locale: "C.UTF-8"}
-	case name == "unicode":
-		collation = catalog.Collation{Provider: "icu", Locale: "und"}
-	case icu:
-		collation = catalog.Collation{Provider: "icu", Locale: locale}
+	collation := catalog.PredefinedCollation(name)
+	if collation != nil {
+		logical.Must(builtin.SortKey(textType, *collation, nil))
 	}
-	logical.Must(builtin.SortKey(textType, collation, nil))
-	return &collation
+	return collation
 }
 
 // typeNamed resolves a type. For a domain, or an array of one, it gives the base type and the domain's name.

@@ -297,3 +297,5 @@ CREATE FUNCTION called_given(a int) RETURNS int LANGUAGE sql STRICT STABLE AS $$
 = ?column?:boolean | NULL | NULL | NULL
 ? SELECT nullif(name, 'x' COLLATE "C") < 'a' COLLATE "POSIX" FROM orgs
 = error 42P21
+? SELECT upper('éß' COLLATE pg_unicode_fast) AS a, upper('éß' COLLATE pg_c_utf8) AS b, upper('éß' COLLATE ucs_basic) AS c, 'a' < 'B' COLLATE pg_unicode_fast AS d
+= a:text, b:text, c:text, d:boolean | ÉSS, Éß, éß, f
