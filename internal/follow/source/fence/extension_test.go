@@ -118,3 +118,28 @@ func TestFixedOrdersHaveTheirOwnDefaultClasses(t *testing.T) {
 		t.Errorf("%q can be given a default class", open)
 	}
 }
+
+// The second extension is installed, and not yet committed, when the look for the first begins.
+func TestALookWaitsForAnExtensionThatIsBeingInstalled(t *testing.T) {
+	t.Parallel()
+	r := rigWithPeople(t, pgtest.Start(t, "autovacuum=off"))
+	r.exec("CREATE EXTENSION pg_trgm", "BEGIN; CREATE EXTENSION citext")
+	seen, err := r.watch.tick(t.Context())
+	check(t, err)
+	var passing [][]string
+	found, err := r.findSettled(t.Context(), func() (*finding, error) {
+		found, err := r.find(t.Context(), &seen.alarm, false)
+		check(t, err)
+		if passing = append(passing, found.passingNames()); len(passing) == 1 {
+			r.exec("COMMIT")
+		}
+		return found, nil
+	})
+	if check(t, err); !slices.Contains(passing[0], "=") {
+		t.Errorf("the first graves are those of %q", passing[0])
+	}
+	check(t, r.learn(t.Context(), found, false))
+	if got := r.doubted(everydayQueries...); got != nil {
+		t.Errorf("%q are in doubt", got)
+	}
+}

@@ -85,6 +85,8 @@ type Fence struct {
 	// unexplained lists the catalogs whose graves have caused a doubt since strangers were last read.
 	unexplained []string
 	strangers   *strangers
+	// unsettled has the names that graves had at the last look.
+	unsettled []string
 	// floor is that of the last tick that a round has answered for.
 	floor uint32
 	// tickedAt and lookedAt are zero at first.

@@ -30,16 +30,7 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	if first { // The stamp is older than anything that the session has seen.
 		a.stirred, a.anyTable, a.classes = slices.Concat(probedKinds[:], readKinds[:]), true, true
 	}
-	if err := f.watch.touch(ctx, a); err != nil {
-		return err
-	}
-	if err := f.watch.noteClasses(ctx, a); err != nil {
-		return err
-	}
-	if _, err := conn.Exec(ctx, beginLook); err != nil {
-		return err
-	}
-	found, err := f.find(ctx, a, first)
+	found, err := f.findSettled(ctx, func() (*finding, error) { return f.find(ctx, a, first) })
 	if err != nil {
 		return err
 	}
@@ -60,12 +51,21 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	return nil
 }
 
-// find compares the stamp with the database, inside a look's transaction.
+// find begins a look's transaction, and compares the stamp with the database.
 func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding, err error) {
+	conn := f.watch.conn
+	if err := f.watch.touch(ctx, a); err != nil {
+		return nil, err
+	}
+	if err := f.watch.noteClasses(ctx, a); err != nil {
+		return nil, err
+	}
+	if _, err := conn.Exec(ctx, beginLook); err != nil {
+		return nil, err
+	}
 	if err := f.watch.askVersioned(ctx); err != nil {
 		return nil, err
 	}
-	conn := f.watch.conn
 	found = &finding{before: f.account.catalog, changes: changes{}, passing: changes{}}
 	if _, err = conn.Exec(ctx, anyPlan); err != nil {
 		return nil, err
