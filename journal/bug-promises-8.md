@@ -35,9 +35,10 @@ A tester (a model) saw `CREATE EXTENSION pg_trgm`, `btree_gist` and `citext` res
 | An overload put each use of its name in doubt: `=`, `max`, `%`. | Planning records an operator that the arguments may fit, and the base types of such a function. The name is spared if its version is the old one with just the new rows added, and no grave has it. |
 | An operator's old versions counted as another that came and went. | As for functions, only a grave in another place counts. |
 | A class that was not yet committed put everyone in doubt, if any operator or schema had changed since the last class. | Each look uses up that signal. A class's grave now doubts only sorts and groups of types that can be given a default class, such as `varchar`. |
+| In a script of several extensions, the look for one took the next one's rows for graves. That reset a query with `=` in 4 of 4 runs. | A look that finds new graves of names starts again, until they go, stand still for 100 ms, or 750 ms have passed. Then 0 of 4 runs had a reset. |
 
-Each look makes two more queries at most. The tests are in `fence/extension_test.go`, and `TestAnExtensionResetsNoQueryThatCannotUseIt`.
+Each look makes two more queries at most. A name that did come and go delays all commits by 100 ms, once. The tests are in `fence/extension_test.go`, and `TestAnExtensionResetsNoQueryThatCannotUseIt`.
 
 What remains goes by name, since a grave shows neither its transaction nor whether that has committed. Five extensions create and drop an operator `~` in their
-scripts. An extension that is being installed while the reader looks into another change leaves graves under all its names. `DROP EXTENSION` counts by name too,
+scripts. An extension whose transaction outlasts that wait, beside another change, leaves graves under all its names. `DROP EXTENSION` counts by name too,
 because a cast to a type that has gone cannot be searched for.
