@@ -1,11 +1,17 @@
-# One dead node of two made the database keep log for 30 s
+# Lost nodes made the database keep log for 30 s
 
-**Cause.** Changing the roster takes a majority of it, so that a reader that is cut off cannot go on alone. A node that was known to be dead counted against that majority.
+**How it showed.** A review of 5b3f869, by models, killed one node of two, and the slot stood still for 30 s. After the first fix, a power cut still did that.
 
-**Fix.** A node whose port is closed, or that reports a stalled disk or a backlog, has no seat in that vote. It leaves the roster when it is 5 s behind, like any other.
+**Cause.** Changing the roster took a majority of it, so that a reader that is cut off could not go on alone. Dead and silent nodes counted against that majority.
 
-**Cost.** If the remaining node then loses its disk, subscribers are reset.
+**Fix.** A node whose port is closed, or that reports a stalled disk or a backlog, has no seat in that vote. For silent ones the database decides. A majority that
+is only cut off from the reader takes the lease within 1.5 s. So a reader that has kept it for 5 s knows that the others are no majority, or cannot reach the database
+either. Those 5 s start again while its own heartbeats fail, and follow the 10 s that a takeover may wait after a large transaction. 30 s remains the bound.
 
-**Still open.** Nodes that are silent are waited for, for 30 s, if they are half of the roster or more. A reader cannot tell their power cut from being cut off itself. If it let the slot go and was then lost, the others could not continue the history. The simulation rejects such a reader, as the planted bug "a reader that is cut off shrinks the roster". `TestTheSlotWaitsForNoSilentHalf` is expected to fail.
+**Cost.** A reader now goes on alone after an absence of 5 to 30 s too. If it is then lost or cut off before the others have caught up, they wait for it for up to 30 s, and then
+copy the tables again, with a reset. P4 allows that, and P8 allows no held log.
 
-**Test.** `TestTheSlotWaitsForNoNodeThatIsKnownToBeOfNoUse`. The simulation's `checkConfirm` forbade any roster of one. It now allows one only if every other node of the last roster had such a reason, and `checkDesertion` requires that to be the reader's own latest news of each.
+**Test.** `TestTheSlotWaitsForNoNodeThatIsKnownToBeOfNoUse`, `TestTheSlotWaitsForNoSilentHalf` and `TestAReaderThatIsCutOffLeavesTheLogToALateMajority`.
+`TestAMinorityCarriesOnAlone` asserted the 30 s, and now asserts the 5. The simulation's `checkDesertion` allows a roster of one only if each other node is known to be of no use,
+or is seconds behind while the lease has been beating for as long. It still finds the planted bug "a reader that is cut off shrinks the roster", and faults that lose no disk
+must still cost no new copy.

@@ -76,7 +76,7 @@ func TestAPausedNodeHoldsNoLog(t *testing.T) {
 	})
 }
 
-// The survivor is no majority, so it first waits 30 seconds for the other.
+// The survivor is no majority, so it may first wait up to 30 seconds for the other.
 func TestOneOfTwoNodesCarriesOnAlone(t *testing.T) {
 	t.Parallel()
 	r := start(t, standIn, 2)

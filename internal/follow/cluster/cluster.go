@@ -62,10 +62,12 @@ type Cluster struct {
 	failure error
 
 	// mu guards member and all that its Host changes. Nothing blocks while it is held.
-	mu      sync.Mutex
-	member  *member.Member
-	feed    *feed
-	holding atomic.Pointer[holding] // nil while the node has no replica
+	mu     sync.Mutex
+	member *member.Member
+	feed   *feed
+	// usesDatabase is what the member said at the last tick.
+	usesDatabase bool
+	holding      atomic.Pointer[holding] // nil while the node has no replica
 	// released is closed when the last holding has let go of the disk and the consumer.
 	released <-chan struct{}
 }
@@ -182,7 +184,7 @@ func (c *Cluster) run() {
 	ticker := time.NewTicker(member.TickEvery)
 	defer ticker.Stop()
 	for c.ctx.Err() == nil {
-		c.tell((*member.Member).Tick)
+		c.tell(c.tick)
 		select {
 		case <-ticker.C:
 		case <-c.ctx.Done():
@@ -198,6 +200,14 @@ func (c *Cluster) run() {
 	c.database.Close()
 	if fatal := (fatalError{}); errors.As(context.Cause(c.ctx), &fatal) {
 		c.failure = fatal.error
+	}
+}
+
+func (c *Cluster) tick(m *member.Member, now time.Duration) {
+	used := c.usesDatabase
+	m.Tick(now)
+	if c.usesDatabase = m.UsesDatabase(); used && !c.usesDatabase {
+		c.workers.Go(c.database.StandDown)
 	}
 }
 

@@ -22,6 +22,7 @@ func TestAnUpdateRightAfterItsKeyIsDropped(t *testing.T) {
 	testkit.KnownBug(t, "postgres-10", err)
 }
 
+// These have no peers to tell them to wait.
 func TestNodesThatLogInAtOnceStayWithinEightConnections(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), notes)

@@ -35,3 +35,9 @@ func (s *Source) StandBy(ctx context.Context) {
 		s.lookout.Keep(ctx)
 	}
 }
+
+// StandDown closes the node's connection, so that another node can have its place.
+func (s *Source) StandDown() {
+	s.lookout.Close()
+	s.pool.Reset()
+}

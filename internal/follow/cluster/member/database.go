@@ -28,7 +28,7 @@ func (m *Member) admit(p *peer, status Status) Status {
 	}
 	masked := Status{
 		From: status.From, Incarnation: status.Incarnation, Stamp: status.Stamp, For: status.For, Echo: status.Echo,
-		Database: status.Database, Polling: status.Polling, Unfit: status.Unfit, Leaving: status.Leaving,
+		Database: status.Database, Polling: status.Polling, Guest: status.Guest, Unfit: status.Unfit, Hangs: status.Hangs, Leaving: status.Leaving,
 	}
 	if m.database == 0 || status.Database == 0 {
 		masked.Peers = status.Peers
@@ -51,7 +51,7 @@ func (m *Member) learnDatabase(database Database, asOf time.Duration) {
 func (m *Member) visit() {
 	s := &m.standing
 	again := s.refused && m.awake-s.polledAt >= complainEvery
-	if s.call == nil && (again || m.database == 0 && m.awake-s.polledAt >= beatEvery && m.firstInLine()) {
+	if s.call == nil && (again || m.database == 0 && m.awake-s.polledAt >= beatEvery && m.firstInLine()) && m.hasRoom() {
 		m.poll(Visit)
 	}
 }

@@ -65,13 +65,13 @@ func (m *Member) Answered(now time.Duration, row Row) {
 	if s.failures > 1 {
 		m.logger.Info("the database answers again")
 	}
-	s.call, s.failures, s.refused = nil, 0, false
+	s.call, s.failures, s.hangs, s.refused = nil, 0, 0, false
 	if m.learnDatabase(row.Database, asked.begunAt); asked.Kind == Visit {
 		s.polledAt, s.visitedAt = longAgo, m.awake // It takes its place in the other line.
 		m.act()
 		return
 	}
-	s.reached = true
+	s.reached, s.keepUntil = true, m.awake+keepFor
 	l, err := parseLease(row.Document)
 	if err != nil {
 		m.host.Stop(err)
@@ -99,13 +99,18 @@ func (m *Member) Failed(now time.Duration, err error) {
 	m.now = now
 	s := &m.standing
 	asked := s.call
-	s.call = nil
+	if s.call = nil; !errors.Is(err, ErrAbsent) {
+		s.keepUntil = m.awake + keepFor
+	}
 	if errors.Is(err, ErrConflict) {
 		if asked.Kind == Heartbeat {
 			m.resign("another node took the lease")
 		}
 		m.act()
 		return
+	}
+	if m.awake-asked.askedAt > slowCall {
+		s.hangs++
 	}
 	// One failure means little, because a new reader ends everyone else's connections.
 	switch s.failures++; s.failures {

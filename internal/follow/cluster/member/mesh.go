@@ -37,8 +37,12 @@ type Status struct {
 	Version uint64
 	// Orphan is set if the sender hears of no reader, and Polling if it is watching the control row.
 	Orphan, Polling bool
+	// Guest is set if the sender may have a connection to the primary, and is not the reader.
+	Guest bool
 	// Unfit is set if the sender has just had trouble with the primary or as the reader.
 	Unfit bool
+	// Hangs counts its calls to the primary that were slow to fail, in this outage.
+	Hangs uint16
 	// Loading is set while the sender receives a checkpoint or a large batch.
 	Loading bool
 	Leaving bool
@@ -218,7 +222,7 @@ func (m *Member) status(withPeers bool) Status {
 	status := Status{
 		From: m.address, Incarnation: m.incarnation, Stamp: m.now, Database: m.database,
 		History: m.history, Head: m.head.Position, Disk: m.disk, Forked: m.forked, Spare: m.spare,
-		Orphan: m.orphan(), Polling: m.polling(), Unfit: m.unfit(), Leaving: m.leaving, Load: m.load,
+		Orphan: m.orphan(), Polling: m.polling(), Guest: m.guest(), Unfit: m.unfit(), Hangs: m.standing.hangs, Leaving: m.leaving, Load: m.load,
 		Loading: m.feed.Kind == Fetch || m.feed.partial,
 	}
 	if r := m.reader; r != nil {

@@ -13,6 +13,8 @@ type quorum struct {
 	durable lsn.Position
 	// metAt is when a majority last kept up.
 	metAt time.Duration
+	// Until contestedUntil, nodes that are cut off from the reader may not have had time to take the lease.
+	contestedUntil time.Duration
 }
 
 func (m *Member) tendRoster() {
@@ -72,8 +74,8 @@ func (m *Member) sound(p *peer) bool {
 }
 
 // reviseRoster adds the nodes that keep up and drops those that do not. That takes a majority of the
-// old roster, or a reader that is cut off would make itself a majority. After majorityFor it goes
-// ahead anyway: the log can be rebuilt from the primary, so the worst outcome is resets.
+// old roster, or a reader that is cut off would make itself a majority. Without one it waits until
+// it is unopposed, and for majorityFor at most: the log can be rebuilt from the primary, so the worst outcome is resets.
 func (m *Member) reviseRoster(waiting []string) {
 	r := m.reader
 	roster := []string{m.address}
@@ -83,9 +85,10 @@ func (m *Member) reviseRoster(waiting []string) {
 		}
 	}
 	slices.Sort(roster)
+	m.noteContest()
 	if m.majorityAgrees() {
 		r.quorum.metAt = m.awake
-	} else if m.awake-r.quorum.metAt < majorityFor {
+	} else if !m.unopposed() && m.awake-r.quorum.metAt < majorityFor {
 		return
 	}
 	if r.wanted == nil && !slices.Equal(roster, r.lease.Roster) {
@@ -96,6 +99,23 @@ func (m *Member) reviseRoster(waiting []string) {
 		wanted.Roster = roster
 		r.wanted = &wanted
 	}
+}
+
+// noteContest allows for what delays a takeover: a database that does not answer, and long work. See leaseTimeout.
+func (m *Member) noteContest() {
+	r := m.reader
+	if !m.leading() {
+		r.quorum.contestedUntil = max(r.quorum.contestedUntil, m.awake+dropAfter)
+	} else if m.disk.Costly || m.awake-r.readAt > dropAfter/2 {
+		r.quorum.contestedUntil = m.awake + longWorkFor + dropAfter
+	}
+}
+
+// unopposed reports whether the database has settled who goes on. A majority that could reach it would
+// have taken the lease by now, so the nodes that are missing are no majority, or can serve nobody.
+func (m *Member) unopposed() bool {
+	r := m.reader
+	return len(r.lease.Roster) > 0 && m.awake >= max(r.quorum.metAt+dropAfter, r.quorum.contestedUntil)
 }
 
 func (m *Member) majorityAgrees() bool {

@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -35,14 +36,18 @@ type standing struct {
 
 	call                *call
 	polledAt, visitedAt time.Duration
-	pollNow             bool
-	reached             bool
-	refused             bool
-	failures            int
-	absentSince         time.Duration
-	seen                Row
-	seenAt              time.Duration
-	patience            patience
+	// keepUntil is how long the connection of the last call stays open.
+	keepUntil time.Duration
+	pollNow   bool
+	reached   bool
+	refused   bool
+	failures  int
+	// hangs counts the calls that were slow to fail, since the last answer or proof.
+	hangs       uint16
+	absentSince time.Duration
+	seen        Row
+	seenAt      time.Duration
+	patience    patience
 }
 
 func (m *Member) orphan() bool {
@@ -95,6 +100,7 @@ func (m *Member) stopped(row Row, l lease) bool {
 
 func (s *standing) noteProof(awake time.Duration) {
 	s.contactAt, s.flowingAt, s.decodedFor, s.patience = awake, awake, max(0, s.decodedFor-beatEvery), 0
+	s.hangs = 0
 }
 
 func (m *Member) standBy() {
@@ -106,13 +112,13 @@ func (m *Member) standBy() {
 	if stillFor := m.awake - s.seenAt; s.standby && stillFor > beatEvery && stillFor < 2*leaseFor && s.failures == 0 {
 		every = TickEvery / 2 // The lease may be about to run out.
 	}
-	if s.call == nil && (s.pollNow || m.awake-s.polledAt >= every) && (s.standby || m.firstInLine()) {
+	if s.call == nil && (s.pollNow || m.awake-s.polledAt >= every) && (s.standby || m.firstInLine()) && m.hasRoom() {
 		m.poll(Read)
 	}
 }
 
 func (m *Member) poll(kind CallKind) {
-	if !m.polling() {
+	if !m.polling() || !m.guest() {
 		m.announceSoon()
 	}
 	m.standing.polledAt, m.standing.pollNow = m.awake, false
@@ -126,7 +132,7 @@ func (m *Member) firstInLine() bool {
 	if !m.orphan() || m.awake < s.restUntil {
 		return false
 	}
-	own := lineRank(m.unfit(), m.polling(), m.history == 0 || m.database == 0)
+	own := lineRank(m.unfit(), s.hangs, m.polling(), m.history == 0 || m.database == 0)
 	var wait time.Duration
 	alone := true
 	for _, p := range m.mesh.peers {
@@ -139,7 +145,7 @@ func (m *Member) firstInLine() bool {
 		}
 		alone = false
 		waits := p.Orphan || m.database == 0 && p.Database == 0
-		if rank := lineRank(p.Unfit, p.Polling, p.History == 0); waits && (rank < own || rank == own && p.address < m.address) {
+		if rank := lineRank(p.Unfit, p.Hangs, p.Polling, p.History == 0); waits && (rank < own || rank == own && p.address < m.address) {
 			return false
 		}
 	}
@@ -153,10 +159,13 @@ func (m *Member) firstInLine() bool {
 }
 
 // lineRank is lower for a better candidate. One that has started keeps its place, or each newcomer
-// would open another connection.
-func lineRank(unfit, polling, empty bool) int {
-	rank := 0
-	for _, worse := range []bool{unfit, !polling, empty} {
+// would open another connection. Those whose calls hang go to the back, so that each gets a turn.
+func lineRank(unfit bool, hangs uint16, polling, empty bool) int {
+	rank := int(hangs)
+	if unfit {
+		rank += math.MaxUint16 + 1
+	}
+	for _, worse := range []bool{!polling, empty} {
 		if rank *= 2; worse {
 			rank++
 		}

@@ -38,6 +38,8 @@ const (
 	unfitFor     = 3 * time.Second
 	giveWayAfter = 3 * time.Second
 	firstContact = 3 * time.Second
+	// keepFor is how long a node keeps its connection after a call.
+	keepFor = 500 * time.Millisecond
 
 	// An upstream is silent when others have had more for lagFor and it sends nothing, and slow
 	// when that goes on for slowFor although it sends.

@@ -75,7 +75,7 @@ func (n *node) noteSynced() {
 }
 
 // checkConfirm: the slot lets go only of what a majority of the roster has synced, and
-// a reader goes on alone only if it knows that the rest of its roster is of no use.
+// a reader goes on alone only as checkDesertion allows.
 func (n *node) checkConfirm(position lsn.Position) {
 	roster, holders := n.member.View().Roster, 0
 	for _, address := range roster {
@@ -101,15 +101,27 @@ func (n *node) noteExcuse(peer string, excused bool) {
 	}
 }
 
-// checkDesertion: a reader makes itself the whole roster only on its own latest news of each other member.
+// noteDurable notes when the last commit that a peer has synced was made.
+func (n *node) noteDurable(status member.Status) {
+	if h := n.held; h != nil && status.History == h.History() && h.head.at(status.Disk.Durable) != nil {
+		n.usefulAt[status.From] = h.head.at(status.Disk.Durable).madeAt
+	}
+}
+
+// checkDesertion: a reader makes itself the whole roster only on its own latest news of each other member. That
+// says that the member is of no use, or is seconds old, in which the database has let nobody else take the lease.
 func (n *node) checkDesertion(call member.Call) {
 	if !n.w.together || len(rosterIn(call.Document)) != 1 || len(rosterIn(call.Old.Document)) == 1 {
 		return
 	}
 	for _, other := range rosterIn(call.Old.Document) {
-		if other != n.machine.address && n.excusedUntil[other] < n.w.now {
+		if other == n.machine.address || n.excusedUntil[other] >= n.w.now {
+			continue
+		}
+		if n.w.now-n.usefulAt[other] < 4*second || n.w.now-n.w.primary.beatingSince < 4*second {
 			n.w.violate("%s goes on alone, though %s may be of use", n.machine.address, other)
 		}
+		n.w.machine(other).excused = true
 	}
 }
 

@@ -31,7 +31,7 @@ type machine struct {
 	slowDisk, slowTables int
 	// stalled is set while no sync returns, and starved while its streams from the primary bring nothing.
 	stalled, starved bool
-	// excused is set once a peer may have had reason not to wait for the node: its port was closed, or it could take no log.
+	// excused is set once a peer may have had reason not to wait for the node: its port was closed, it could take no log, or it left the lease alone.
 	excused bool
 }
 
@@ -58,10 +58,13 @@ type node struct {
 	feed    *feed
 	control *session
 	evicted bool
+	// calling is set while a call to the database is under way.
+	calling bool
 	// unheard loses the node's statuses, while its other connections work.
 	unheard bool
 	// excusedUntil has the peers of which this process was told that they are of no use.
 	excusedUntil map[string]time.Duration
+	usefulAt     map[string]time.Duration
 	proofs       []chain.Proof
 	finished     []func() // run when the node dies, to break its connections
 }
@@ -91,7 +94,7 @@ func (m *machine) start() {
 		return
 	}
 	w := m.w
-	n := &node{process: &process{place: m.place}, w: w, machine: m, bornAt: w.now, feed: &feed{}}
+	n := &node{process: &process{place: m.place}, w: w, machine: m, bornAt: w.now, feed: &feed{}, usefulAt: map[string]time.Duration{}}
 	if m.node, m.dark = n, false; len(w.clients) > 0 {
 		n.engine = n.newEngine()
 	}
@@ -268,6 +271,7 @@ func (n *node) Send(to string, status member.Status) {
 	if peer := target.node; !peer.dead {
 		n.w.post(n.place, peer.process, func() {
 			peer.noteExcuse(status.From, status.Disk.Stalled || status.Disk.Backlogged)
+			peer.noteDurable(status)
 			peer.member.Receive(peer.clock(), status)
 		})
 	} else if !target.dark {
@@ -289,11 +293,12 @@ func (n *node) Stop(err error) {
 func (n *node) Call(call member.Call) {
 	n.checkDesertion(call)
 	w, p, answered := n.w, n.w.primary, false
+	n.calling = true
 	answer := func(row member.Row, err error) {
 		if answered {
 			return
 		}
-		if answered = true; err != nil {
+		if answered, n.calling = true, false; err != nil {
 			n.member.Failed(n.clock(), err)
 		} else {
 			n.member.Answered(n.clock(), row)

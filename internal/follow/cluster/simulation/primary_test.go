@@ -80,6 +80,8 @@ type primary struct {
 	name member.Database
 	// company is the last roster of several nodes.
 	company []string
+	// The lease has had one holder, and no pause that would have freed it, from beatingSince to beatAt.
+	beatingSince, beatAt time.Duration
 	// savedSlots is where the slots go back to in a crash.
 	savedSlots map[uint64]lsn.Position
 	// byMicros finds any commit that was ever made.
@@ -181,7 +183,7 @@ func (p *primary) execute(call member.Call) (member.Row, error) {
 		}
 		p.row.Version++
 		if p.row.Document = call.Document; call.Kind == member.Seize {
-			p.row.Beat = call.Beat
+			p.row.Beat, p.beatingSince = call.Beat, p.w.now
 		}
 		if roster := rosterIn(call.Document); len(roster) > 1 {
 			p.company = roster
@@ -191,7 +193,10 @@ func (p *primary) execute(call member.Call) (member.Row, error) {
 		if p.row.Beat.Term != call.Beat.Term {
 			return member.Row{}, member.ErrConflict
 		}
-		p.row.Beat = call.Beat
+		if p.w.now-p.beatAt > 2*second {
+			p.beatingSince = p.w.now
+		}
+		p.row.Beat, p.beatAt = call.Beat, p.w.now
 		p.commit(call.Beat)
 	}
 	row := p.row

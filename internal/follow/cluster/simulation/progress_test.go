@@ -1,12 +1,11 @@
 package simulation
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/follow/entry"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func TestNobodyCountsAsTheReaderWhileTheDatabaseIsFrozen(t *testing.T) {
@@ -105,13 +104,90 @@ func TestARosterIsDecidedAgainIfItHadToWait(t *testing.T) {
 }
 
 func TestTheSlotWaitsForNoSilentHalf(t *testing.T) {
-	w := running(t, 1, 2)
-	powerCut.begin(w, w.machines[1-w.reader().place])
-	var wrong error
-	if w.run(7 * second); w.slotAge() > second {
-		wrong = fmt.Errorf("the slot is %v behind", w.slotAge())
+	for _, f := range []fault{powerCut, pause, cutFromPeers} {
+		w := running(t, 1, 2)
+		w.together = true
+		undo := f.begin(w, w.machines[1-w.reader().place])
+		if w.run(7 * second); w.slotAge() > second {
+			t.Errorf("%s: the slot is %v behind", f.name, w.slotAge())
+		}
+		undo()
+		if w.settle(10 * second); w.primary.copies != 1 {
+			t.Errorf("%s: %d copies", f.name, w.primary.copies)
+		}
 	}
-	testkit.KnownBug(t, "promises-9", wrong)
+}
+
+// The reader never comes back, so the others can go on only if it has left them the log.
+func TestAReaderThatIsCutOffLeavesTheLogToALateMajority(t *testing.T) {
+	for name, delay := range map[string]func(w *world) (then func()){
+		"a frozen database": func(w *world) func() {
+			thaw := w.pause(w.primary.process)
+			return func() { w.run(12 * second); thaw() }
+		},
+		"a large transaction": func(w *world) func() {
+			w.primary.decodingUntil = w.now + 12*second
+			w.run(11 * second)
+			return func() {}
+		},
+	} {
+		for seed := range uint64(4) {
+			w := running(t, seed, 3)
+			reader := w.reader()
+			then := delay(w)
+			cutFromPeers.begin(w, reader)
+			then()
+			w.run(50 * second)
+			for _, place := range w.others(reader.place) {
+				if !w.machines[place].node.fresh() || w.primary.copies != 1 {
+					t.Errorf("%s, seed %d: node %d is stale, or %d copies", name, seed, place, w.primary.copies)
+				}
+			}
+		}
+	}
+}
+
+// A call that hangs holds a connection, or gets one when the database wakes.
+func TestAFrozenDatabaseLinesUpNoMoreNodesThanThereIsRoomFor(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		w := running(t, 1, 12)
+		reader := w.reader().node
+		thaw := w.pause(w.primary.process)
+		if restart {
+			killAll.begin(w, nil)()
+		}
+		most := 0
+		w.runUntil(20*second, func() bool {
+			calling := 0
+			for _, m := range w.machines {
+				if n := m.node; n != reader && !n.dead && n.calling {
+					calling++
+				}
+			}
+			most = max(most, calling)
+			return false
+		})
+		if most > connectionLimit-copyConnections-1 {
+			t.Errorf("%d nodes beside the reader called at once", most)
+		}
+		thaw()
+		w.settle(15 * second)
+	}
+}
+
+// Those that hang take all the room, and must give it up.
+func TestANodeWithAGoodLinkGetsItsTurn(t *testing.T) {
+	for seed := range uint64(4) {
+		w := running(t, seed, 7)
+		reader := w.reader()
+		good := w.machines[slices.Max(w.others(reader.place))]
+		w.sever(w.others(good.place), []int{w.primary.place})
+		began := w.now
+		if !w.runUntil(15*second, func() bool { return good.node.member.View().Role == member.RoleReader }) {
+			t.Errorf("seed %d: it has not taken over", seed)
+		}
+		t.Log("it took", w.now-began)
+	}
 }
 
 // The reader comes back with a shorter log and tells a migration in its own way, so the others ask it

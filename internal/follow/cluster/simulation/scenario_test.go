@@ -121,10 +121,10 @@ func TestAMinorityCarriesOnAlone(t *testing.T) {
 	for _, place := range w.others(w.reader().place) {
 		w.machines[place].cutPower()
 	}
-	if w.run(25 * second); w.slotAge() < 24*second || !w.reader().node.fresh() {
+	if w.run(5 * second); w.slotAge() < 4*second || !w.reader().node.fresh() {
 		t.Error("a minority should keep delivering, and confirm nothing yet")
 	}
-	if w.run(7 * second); w.slotAge() > second {
+	if w.run(2 * second); w.slotAge() > second {
 		t.Errorf("the slot is still %v behind", w.slotAge())
 	}
 	if w.settle(10 * second); w.primary.copies != 1 {

@@ -72,7 +72,7 @@ func (w *world) sufferAnything() {
 	w.settle(60 * second)
 }
 
-// sufferMildly ends its faults before any node has waited so long for a majority that it carries on without.
+// sufferMildly ends its faults before any node has waited so long for a longer log that it copies the tables again.
 func (w *world) sufferMildly() {
 	w.run(second)
 	w.settle(10 * second)
