@@ -41,7 +41,9 @@ func (h host) Disk() (disk member.Disk) {
 		disk.Backlogged = held.Backlogged()
 	}
 	disk.Call = h.dir.Oldest()
-	disk.Costly = h.feed.stream != nil && h.feed.stream.Costly()
+	if stream := h.feed.stream; stream != nil {
+		disk.Costly, disk.Choked = stream.Costly(), stream.Choked()
+	}
 	return disk
 }
 

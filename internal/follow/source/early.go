@@ -75,10 +75,10 @@ func (s *Source) checkEarly(ctx context.Context, decoder *decode.Decoder, messag
 func (st *Stream) checkClock(c *decode.Commit, at time.Duration) error {
 	switch {
 	case c.Replicated || st.fence == nil:
-	case c.SentFrom != 0 && (at > st.holdback.sentAt || at < st.committedAt-maxDisorder):
+	case c.SentFrom != 0 && (at > st.holdback.sentAt || at < time.Duration(st.committedAt.Load())-maxDisorder):
 		return st.source.turnLate(errors.New("a large transaction's time is not the database's"))
 	default:
-		st.committedAt = at
+		st.committedAt.Store(int64(at))
 	}
 	return nil
 }

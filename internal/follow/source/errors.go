@@ -26,21 +26,22 @@ var (
 
 // The SQLSTATEs that the source tells apart.
 const (
-	stateBadLogin          = "28000"
-	stateBadPassword       = "28P01"
-	stateTryAgain          = "40001"
-	stateNoDatabase        = "3D000"
-	stateNoSchema          = "3F000"
-	stateNoPrivilege       = "42501"
-	stateNoColumn          = "42703"
-	stateWrongKind         = "42809"
-	stateNoObject          = "42704"
-	stateNoFunction        = "42883"
-	stateNoTable           = "42P01"
-	statePrerequisiteUnmet = "55000"
-	stateInUse             = "55006"
-	stateLockTimeout       = "55P03"
-	stateCanceled          = "57014"
+	stateBadLogin           = "28000"
+	stateBadPassword        = "28P01"
+	stateTryAgain           = "40001"
+	stateNoDatabase         = "3D000"
+	stateNoSchema           = "3F000"
+	stateNoPrivilege        = "42501"
+	stateNoColumn           = "42703"
+	stateWrongKind          = "42809"
+	stateNoObject           = "42704"
+	stateNoFunction         = "42883"
+	stateNoTable            = "42P01"
+	stateTooManyConnections = "53300"
+	statePrerequisiteUnmet  = "55000"
+	stateInUse              = "55006"
+	stateLockTimeout        = "55P03"
+	stateCanceled           = "57014"
 )
 
 func sqlState(err error) string {

@@ -39,6 +39,8 @@ type pacedConn struct {
 	born   time.Time
 	// waitsSince is when the read that waits for the socket began, counted from born. It is zero if none does.
 	waitsSince atomic.Int64
+	// waited is the time that earlier reads have waited.
+	waited atomic.Int64
 	// usedUp, once set, is called whenever all that was read from the socket has been used.
 	usedUp atomic.Pointer[func()]
 }
@@ -124,9 +126,10 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 	}
 	c.waitsSince.Store(int64(time.Since(c.born)))
 	n, err := c.buffer.Read(p)
-	c.waitsSince.Store(0)
+	readAt := time.Since(c.born)
+	c.waited.Add(int64(readAt) - c.waitsSince.Swap(0))
 	if c.last = n + c.buffer.Buffered(); h != nil {
-		h.readAt = time.Since(c.born)
+		h.readAt = readAt
 	}
 	return n, err
 }

@@ -24,7 +24,7 @@ func TestAStreamEndsOnlyIfItsSenderCannotBeHeard(t *testing.T) {
 		check(t, syscall.Kill(sender, syscall.SIGCONT))
 		time.Sleep(reportEvery / 3)
 		check(t, syscall.Kill(sender, syscall.SIGSTOP))
-		return m.stream.senderWaits(t.Context())
+		return m.stream.senderWaits(t.Context(), "WalSender%")
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()

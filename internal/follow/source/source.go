@@ -101,6 +101,8 @@ type Source struct {
 	heldAt   atomic.Pointer[time.Time]
 	// slowSurvey is when the others last failed to answer in time.
 	slowSurvey atomic.Pointer[time.Time]
+	// fullSince is when one of them first had no connection to spare.
+	fullSince atomic.Pointer[time.Time]
 	// uncapped is what checkCap last found.
 	uncapped atomic.Bool
 

@@ -89,9 +89,10 @@ func (st *Stream) keepTables(ctx context.Context) {
 	if !s.config.Private {
 		changes := func() <-chan struct{} { _, changed := st.fence.Catalog(); return changed }
 		st.running.Go(func() { (&publisher{Source: s}).run(ctx, changes) })
+		st.running.Go(func() { st.watchLink(ctx) })
 		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
 		st.repeat(ctx, "read the slot's cap", sweepEvery, s.checkCap)
-		st.repeat(ctx, "drop the slots on a former primary", sweepEvery, st.clearFormerPrimaries)
+		st.repeat(ctx, "look at the URL's other servers", sweepEvery, st.tendOtherServers)
 	}
 }
 
@@ -107,7 +108,7 @@ func (st *Stream) watch(ctx context.Context) error {
 		}
 		askCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 		slot, err := st.source.Slot(askCtx, st.generation)
-		silent := err == nil && st.socket.silence() > silenceLimit && st.senderWaits(askCtx)
+		silent := err == nil && st.socket.silence() > silenceLimit && st.senderWaits(askCtx, "WalSender%")
 		cancel()
 		switch {
 		case err == nil && !slot.Active:
@@ -120,12 +121,12 @@ func (st *Stream) watch(ctx context.Context) error {
 	return nil
 }
 
-// senderWaits reports whether the sender is seen to wait for log or for its socket. The stand-in's is never too busy to reply.
-func (st *Stream) senderWaits(ctx context.Context) (waits bool) {
+// senderWaits reports whether the sender is seen in a wait whose name fits a pattern. The stand-in's is never too busy to reply.
+func (st *Stream) senderWaits(ctx context.Context, event string) (waits bool) {
 	const sql = "SELECT EXISTS (SELECT FROM pg_stat_activity JOIN pg_replication_slots ON pid = active_pid " +
-		"WHERE slot_name = $1 AND wait_event LIKE 'WalSender%')"
+		"WHERE slot_name = $1 AND wait_event LIKE $2)"
 	return st.fence == nil || st.source.asLogin(ctx, func(conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, sql, st.source.slotName(st.generation)).Scan(&waits)
+		return conn.QueryRow(ctx, sql, st.source.slotName(st.generation), event).Scan(&waits)
 	}) == nil && waits
 }
 

@@ -56,8 +56,9 @@ type Stream struct {
 	recopier *recopier
 	guard    *confirmGuard
 
-	// committedAt is the time of the last commit that was made on the primary itself. It belongs to receive.
-	committedAt time.Duration
+	// committedAt is the time of the last commit that was made on the primary itself. Only receive sets it.
+	committedAt atomic.Int64
+	choked      atomic.Bool
 
 	confirmed atomic.Uint64
 	// sent is the primary's position in its last keepalive, and pinged says that it wants a reply.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -22,12 +23,16 @@ const (
 	// surveyRest follows a survey that took all its time. A slow call costs a node its turn at the lease,
 	// so nodes that waited at each turn might never take it.
 	surveyRest = 30 * time.Second
+	// fullWait is how long a node waits for a connection at another server. That may be a standby which is always full.
+	fullWait = 30 * time.Second
 )
 
-// inUseQuery finds a stream, or the session of a node that has been there for longer than any survey, as in a takeover.
-const inUseQuery = `SET LOCAL search_path = pg_catalog; SET LOCAL ROLE NONE;
+// useQuery finds a stream, or the session of a node that has been there for longer than any survey, as in a takeover.
+// It also finds a slot, which a promoted server has only if nodes have followed it.
+var useQuery = `SET LOCAL search_path = pg_catalog; SET LOCAL ROLE NONE;
 	SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND usename = session_user
-		AND application_name LIKE '` + NodePrefix + `%' AND (backend_type = 'walsender' OR backend_start < now() - interval '5 s'))`
+		AND application_name LIKE '` + NodePrefix + `%' AND (backend_type = 'walsender' OR backend_start < now() - interval '5 s')),
+		EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND slot_name ~ '` + clusterSlot.String() + "' AND slot_name !~ '" + privateSlot.String() + "')"
 
 // vouched is the last server that a node has found no fault with.
 type vouched struct {
@@ -84,19 +89,18 @@ func (s *Source) surveyDue(identity uint64) bool {
 // candidate is a server that takes writes.
 type candidate struct {
 	lsn.Timeline
-	inUse bool
+	inUse, followed bool
+	// full is set, with only the Host, for a server that has no connection to spare.
+	full bool
 }
 
-// beats puts a server that nodes are using before any other, so that a standby which is promoted
-// for a drill draws none away. Otherwise the later timeline wins.
+// beats gives the later timeline the lead, unless nodes are using the earlier and have never followed the later.
+// So a standby that is promoted for a drill draws none away.
 func (c candidate) beats(other candidate) bool {
-	if c.Major != other.Major || c.Number == other.Number {
-		return false
+	if precedes(other.Timeline, c.Timeline) {
+		return !other.inUse || c.inUse || c.followed
 	}
-	if c.inUse != other.inUse {
-		return c.inUse
-	}
-	return c.Number > other.Number
+	return precedes(c.Timeline, other.Timeline) && !other.beats(c)
 }
 
 // survey gives the reached server's name in the URL. If another server beats it, it notes that one's timeline.
@@ -127,12 +131,8 @@ func (s *Source) survey(ctx context.Context, conn *pgconn.PgConn) (host string, 
 			best = other
 		}
 	}
-	if slices.ContainsFunc(append(found, reached), func(c candidate) bool { return precedes(best.Timeline, c.Timeline) }) {
-		slog.Warn("a server in --db has been promoted beside the one that nodes are using, and they stay: after a failover, stop the former primary",
-			"following", cmp.Or(best.Host, host))
-	}
 	if best == reached {
-		return host, ctx.Err()
+		return host, cmp.Or(ctx.Err(), s.awaitFull(reached, found))
 	}
 	if s.followTimeline(best.Timeline); precedes(best.Timeline, reached.Timeline) {
 		s.heldAt.Store(new(time.Now()))
@@ -141,13 +141,46 @@ func (s *Source) survey(ctx context.Context, conn *pgconn.PgConn) (host string, 
 	return host, nil
 }
 
-// askServer gives the zero candidate, which beats none, for a standby or a server that does not answer.
+// awaitFull fails for a while if a server that may be the one to follow was too full to ask.
+func (s *Source) awaitFull(reached candidate, found []candidate) error {
+	known := s.Timeline()
+	i := slices.IndexFunc(found, func(c candidate) bool { return c.full && (known.Number == 0 || c.Host == known.Host) })
+	if i < 0 {
+		s.fullSince.Store(nil)
+		return nil
+	}
+	if s.fullSince.CompareAndSwap(nil, new(time.Now())); reached.inUse {
+		return nil
+	}
+	if since := s.fullSince.Load(); since != nil && time.Since(*since) < fullWait {
+		return fmt.Errorf("%s has no connection to spare, and may be the primary", found[i].Host)
+	}
+	return nil
+}
+
+// compareWith is for a reader, which does not survey. If another primary beats its own, its next heartbeat ends the stream.
+func (s *Source) compareWith(ctx context.Context, server *pgconn.Config, conn *pgconn.PgConn) error {
+	if !s.comparesTimelines(conn) {
+		return nil
+	}
+	other, err := candidateOf(ctx, conn)
+	own := candidate{Timeline: s.Timeline(), inUse: true}
+	if other.Host = hostName(server); other.beats(own) {
+		s.followTimeline(other.Timeline)
+	} else if precedes(own.Timeline, other.Timeline) {
+		slog.Warn("a server in --db has been promoted beside the one that nodes are using, and they stay: after a failover, stop the former primary",
+			"following", own.Host, "promoted", other.Host)
+	}
+	return err
+}
+
+// askServer gives a candidate that beats none for a standby or a server that does not answer.
 func (s *Source) askServer(ctx context.Context, server *pgconn.Config) candidate {
 	config := server.Copy()
 	config.Password, config.ValidateConnect = s.passwords.inUse(), passOverStandby
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
-		return candidate{}
+		return candidate{Timeline: lsn.Timeline{Host: hostName(server)}, full: sqlState(err) == stateTooManyConnections}
 	}
 	defer conn.Close(ctx)
 	if !s.comparesTimelines(conn) {
@@ -166,9 +199,10 @@ func candidateOf(ctx context.Context, conn *pgconn.PgConn) (candidate, error) {
 	if err != nil {
 		return candidate{}, err
 	}
-	results, err := conn.Exec(ctx, inUseQuery).ReadAll()
+	results, err := conn.Exec(ctx, useQuery).ReadAll()
 	if err != nil {
 		return candidate{}, err
 	}
-	return candidate{seen, string(results[len(results)-1].Rows[0][0]) == "t"}, nil
+	row := results[len(results)-1].Rows[0]
+	return candidate{Timeline: seen, inUse: string(row[0]) == "t", followed: string(row[1]) == "t"}, nil
 }

@@ -20,9 +20,10 @@ var dropLeftSlots = `SET search_path = pg_catalog; SET ROLE NONE;
 	SELECT slot_name, pg_drop_replication_slot(slot_name) FROM pg_replication_slots
 	WHERE pg_is_in_recovery() AND database = current_database() AND NOT active AND slot_name ~ '` + clusterSlot.String() + "' AND slot_name <> "
 
-// clearFormerPrimaries drops the slots that a switchover has left on the URL's other servers. Such a slot
+// tendOtherServers drops the slots that a switchover has left on the URL's other servers. Such a slot
 // keeps that server's log for good, and through its feedback it keeps VACUUM from working on the primary.
-func (st *Stream) clearFormerPrimaries(ctx context.Context, _ uint64) error {
+// It also finds out whether one of them has replaced the stream's server.
+func (st *Stream) tendOtherServers(ctx context.Context, _ uint64) error {
 	config, err := pgx.ParseConfig(st.source.config.URL)
 	if err == nil {
 		err = setup.CleanLogin(&config.Config)
@@ -34,7 +35,7 @@ func (st *Stream) clearFormerPrimaries(ctx context.Context, _ uint64) error {
 	servers := serversOf(&config.Config)
 	for _, server := range servers {
 		if len(servers) > 1 && !listensAt(ctx, server, st.conn.Conn.RemoteAddr()) {
-			err = errors.Join(err, clearStandby(ctx, server, st.source.slotName(st.generation)))
+			err = errors.Join(err, st.source.tendServer(ctx, server, st.source.slotName(st.generation)))
 		}
 	}
 	return err
@@ -63,7 +64,7 @@ func listensAt(ctx context.Context, server *pgconn.Config, at net.Addr) bool {
 	return slices.ContainsFunc(hosts, func(host string) bool { return net.JoinHostPort(host, strconv.Itoa(int(server.Port))) == at.String() })
 }
 
-func clearStandby(ctx context.Context, server *pgconn.Config, spared string) error {
+func (s *Source) tendServer(ctx context.Context, server *pgconn.Config, spared string) error {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	conn, err := pgconn.ConnectConfig(ctx, server)
@@ -73,7 +74,7 @@ func clearStandby(ctx context.Context, server *pgconn.Config, spared string) err
 	}
 	defer conn.Close(ctx)
 	if !isStandby(conn) {
-		return nil
+		return s.compareWith(ctx, server, conn)
 	}
 	results, err := conn.Exec(ctx, dropLeftSlots+"'"+spared+"'").ReadAll()
 	if err != nil {

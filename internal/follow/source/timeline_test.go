@@ -173,3 +173,26 @@ func TestAReaderLeavesAFormerPrimaryOnAPeersWord(t *testing.T) {
 	p.stream.Close()
 	wantEqual(t, "the server", visit(t, p.source), p.identityOf(p.second))
 }
+
+func TestAReaderLeavesAFormerPrimaryForAServerThatNodesHaveFollowed(t *testing.T) {
+	p := newPair(t)
+	p.read(p.node(lsn.Timeline{}, p.first, p.second))
+	p.second.Promote(t)
+	check(t, p.stream.tendOtherServers(t.Context(), 0))
+	wantEqual(t, "the timeline in a drill", p.source.Timeline().Number, 1)
+	pgtest.Exec(t, p.second.URL(), "SELECT pg_create_logical_replication_slot('fanlight_postgres_1', 'pgoutput')")
+	eventually(t, "the reader to notice", func() bool { return p.source.Timeline().Number == 2 })
+}
+
+func TestANodeWaitsForAPromotedServerThatIsFull(t *testing.T) {
+	p := newPair(t)
+	p.second.Promote(t)
+	want := p.identityOf(p.second)
+	pgtest.Exec(t, p.second.URL(), "ALTER ROLE fanlight_postgres CONNECTION LIMIT 0")
+	eventually(t, "a new node to wait", func() bool { // A busy machine may not answer a survey in time.
+		_, err := p.node(lsn.Timeline{}, p.first, p.second).Visit(t.Context())
+		return err != nil && strings.Contains(err.Error(), "no connection to spare")
+	})
+	pgtest.Exec(t, p.second.URL(), "ALTER ROLE fanlight_postgres CONNECTION LIMIT 6")
+	eventually(t, "a visit to the promoted server", func() bool { return attempt(t, p.node(lsn.Timeline{}, p.first, p.second)) == want })
+}

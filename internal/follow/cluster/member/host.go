@@ -40,6 +40,8 @@ type Disk struct {
 	Backlogged bool
 	// Costly is set on a reader whose successor would have to read a large transaction again.
 	Costly bool
+	// Choked is set on a reader that falls behind because its link from the primary is too slow.
+	Choked bool
 	// Call numbers the oldest call to the disk that has yet to return, if any. The Member sets Stalled
 	// when that has been the same for seconds.
 	Call    uint64

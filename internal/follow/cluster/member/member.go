@@ -103,6 +103,7 @@ func (m *Member) Tick(now time.Duration) {
 	m.watchLag()
 	if m.reader != nil {
 		m.tendRoster()
+		m.watchLinks()
 	}
 	m.act()
 }

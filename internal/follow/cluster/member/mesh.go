@@ -73,6 +73,7 @@ type peer struct {
 	metAt, heardAt, redialedAt time.Duration
 	// fedAt is when it was last seen to get more of the log, or to want none.
 	fedAt time.Duration
+	slip  slip
 	// kin is set once the peer's process is known to follow this node's database, and foreign while it
 	// has a reader of another.
 	kin, foreign bool

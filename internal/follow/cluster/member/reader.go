@@ -37,6 +37,9 @@ type reader struct {
 	// readAt is when the slot last gave a commit, or a reason to be opened again.
 	readAt time.Duration
 
+	// slowFor is how long a link has been too slow lately.
+	slowFor time.Duration
+
 	quorum  quorum
 	parents map[string]string
 	standby string

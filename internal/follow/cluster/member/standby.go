@@ -47,7 +47,10 @@ type standing struct {
 	absentSince time.Duration
 	seen        Row
 	seenAt      time.Duration
-	patience    patience
+	// slowLinkAt is when the node last gave way for a slow link.
+	slowLinkAt   time.Duration
+	linkPatience patience
+	patience     patience
 }
 
 func (m *Member) orphan() bool {

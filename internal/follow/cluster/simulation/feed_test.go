@@ -120,7 +120,10 @@ func (f *feed) relay(peer *node, frames [][]byte, then func()) {
 				return
 			}
 			f.n.member.Relayed(f.n.clock(), f.ID, batch)
-			frames = frames[1:]
+			if frames = frames[1:]; peer.machine.slowRelay {
+				f.n.w.after(200*ms, f.n.process, func() { f.relay(peer, frames, then) })
+				return
+			}
 		}
 		switch {
 		case f.n.feed != f:

@@ -1,0 +1,41 @@
+package source
+
+import (
+	"context"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+)
+
+const (
+	chokeEvery = time.Second
+	// chokeLag is how far a stream must have fallen behind its own best before the database is asked why.
+	chokeLag = 2 * time.Second
+)
+
+// Choked reports whether the stream is falling behind because its link is too slow: the node waits for
+// bytes, while PostgreSQL's sender waits for room to write them. A slow sender would be no faster for another node.
+func (st *Stream) Choked() bool { return st.choked.Load() }
+
+// flow is a sample of a stream. lag includes the difference between the two clocks.
+type flow struct{ at, committedAt, lag, waited time.Duration }
+
+func (st *Stream) sampleFlow() flow {
+	at, committedAt := time.Since(st.socket.born), time.Duration(st.committedAt.Load())
+	return flow{at, committedAt, at - committedAt, time.Duration(st.socket.waited.Load()) + st.socket.silence()}
+}
+
+func (st *Stream) watchLink(ctx context.Context) {
+	var last flow
+	var leastLag time.Duration
+	for wait.Sleep(ctx, chokeEvery) == nil {
+		now := st.sampleFlow()
+		if last.committedAt == 0 || now.lag < leastLag {
+			leastLag = now.lag
+		}
+		slipping := now.committedAt > last.committedAt && now.lag > max(last.lag, leastLag+chokeLag)
+		starved := 2*(now.waited-last.waited) > now.at-last.at
+		st.choked.Store(slipping && starved && st.senderWaits(ctx, "WalSenderWriteData"))
+		last = now
+	}
+}
