@@ -92,6 +92,7 @@ func (c *Cluster) follow(ctx context.Context, f *feed, held *holding) error {
 	if err != nil {
 		return err
 	}
+	c.tell(func(m *member.Member, _ time.Duration) { m.Connected(f.ID) })
 	reader := chain.Reader{Dir: c.dir}
 	for {
 		frame, err := upstream.Frame()

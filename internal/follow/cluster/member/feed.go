@@ -14,6 +14,8 @@ type feed struct {
 	Feed
 	// activeAt is when bytes last came, and levelAt when no peer was last found well ahead.
 	activeAt, levelAt time.Duration
+	// connected is set once a Follow has reached its peer.
+	connected bool
 	// linked is set once the feed has been seen to continue this node's chain.
 	linked bool
 	// partial is set while a large batch is arriving.
@@ -61,6 +63,13 @@ func (m *Member) hold(history lsn.History, head chain.Mark) {
 func (m *Member) append(batch *chain.Batch) {
 	m.head = batch.Last
 	m.host.Append(batch)
+}
+
+// Connected reports that a Follow has reached its peer, whose time to answer starts now.
+func (m *Member) Connected(id uint64) {
+	if id == m.feed.ID {
+		m.feed.connected, m.feed.activeAt, m.feed.levelAt = true, m.awake, m.awake
+	}
 }
 
 // Receiving reports that a Follow or a Fetch has got more of something large.

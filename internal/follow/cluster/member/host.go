@@ -87,7 +87,7 @@ type FeedKind uint8
 // The kinds of Feed. Any can end with Ended.
 const (
 	NoFeed FeedKind = iota
-	// Follow reads Peer's log after a position: Receiving and Relayed.
+	// Follow reads Peer's log after a position: Connected, Receiving and Relayed.
 	Follow
 	// Fetch takes Peer's checkpoint: Receiving, then Installed.
 	Fetch

@@ -161,6 +161,9 @@ func (m *Member) quietLimit(upstream *peer, timeout time.Duration) time.Duration
 	if m.live(upstream) && m.feed.linked && timeout == lagFor {
 		return max(m.relay.patience, m.relay.hops).stretch(timeout)
 	}
+	if m.live(upstream) && !m.feed.connected {
+		return max(dialFor, m.relay.patience.stretch(timeout))
+	}
 	return m.relay.patience.stretch(timeout)
 }
 

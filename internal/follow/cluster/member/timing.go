@@ -56,6 +56,8 @@ const (
 
 	// retiredFor is how long an earlier release's lease must stand still before it is taken.
 	retiredFor = 3 * time.Second
+	// dialFor is how long a connection to a live upstream may take to open. Another would probably take as long.
+	dialFor = 2500 * time.Millisecond
 
 	complainEvery = 5 * time.Second
 	// reportAfter is how long a reader may go without a heartbeat or a standby before operators see that.

@@ -38,7 +38,7 @@ func (n *node) Feed(next member.Feed) {
 	n.feed = f
 	switch next.Kind {
 	case member.Follow:
-		f.onPeer(f.follow)
+		f.dial()
 	case member.Fetch:
 		f.onPeer(f.fetch)
 	case member.Reopen:
@@ -84,7 +84,16 @@ func (f *feed) onPeer(serve func(*node, *holding)) {
 	})
 }
 
+func (f *feed) dial() {
+	if w := f.n.w; w.dialDelay > 0 {
+		w.after(w.dialDelay, f.n.process, func() { f.onPeer(f.follow) })
+	} else {
+		f.onPeer(f.follow)
+	}
+}
+
 func (f *feed) follow(peer *node, held *holding) {
+	f.n.w.after(0, f.n.process, func() { f.n.member.Connected(f.ID) })
 	cursor := held.Cursor(f.After)
 	var pump func()
 	pump = func() {

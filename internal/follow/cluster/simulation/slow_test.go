@@ -1,6 +1,9 @@
 package simulation
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestAReaderWithASlowLinkHandsOver(t *testing.T) {
 	for name, throttle := range map[string]func(*machine){
@@ -36,5 +39,24 @@ func TestReadersGrowPatientIfEveryLinkIsSlow(t *testing.T) {
 	})
 	if terms > 4 {
 		t.Errorf("%d takeovers in a minute", terms)
+	}
+}
+
+func TestSlowDialsCostOneTakeover(t *testing.T) {
+	for _, delay := range []time.Duration{700 * ms, 1300 * ms, 1900 * ms} {
+		for _, nodes := range []int{3, 5, 9} {
+			w := running(t, 1, nodes)
+			w.dialDelay = delay
+			gone := w.reader()
+			stop.begin(w, gone)
+			w.run(second)
+			term := w.primary.row.Beat.Term
+			if w.runUntil(15*second, func() bool { return w.primary.row.Beat.Term != term || w.slotAge() > delay+2*second }) {
+				t.Errorf("%v, %d nodes: another takeover, or the slot is %v behind", delay, nodes, w.slotAge())
+			}
+			if pause := w.longestPause(15*second, gone); pause > second {
+				t.Errorf("%v, %d nodes: updates still pause for %v", delay, nodes, pause)
+			}
+		}
 	}
 }

@@ -70,6 +70,8 @@ type world struct {
 	synced map[lsn.History][]lsn.Position
 	// origins has the commit at which each history was copied.
 	origins map[lsn.History]*commit
+	// dialDelay is what it takes to open a connection for a peer's log.
+	dialDelay time.Duration
 	// together is set while no node has left, or waited long enough, for another to go on alone.
 	together  bool
 	violation error
