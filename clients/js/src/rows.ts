@@ -11,9 +11,9 @@ export class HeldRows {
   readonly columns: readonly Column[];
   cursor: Uint8Array;
   private readonly cells: Cell[][];
-  private rows: unknown[];
-  /** The application has seen `rows`, so the next edit must work on a copy. */
-  private shared = false;
+  private readonly rows: unknown[];
+  /** The application's copy of `rows`. Edits go by place, so they must not meet an array that it may have sorted. */
+  private shared: unknown[] | undefined;
 
   /** Rows that `before` has too keep their identity. */
   constructor(
@@ -34,8 +34,8 @@ export class HeldRows {
 
   /** The rows, in an array that never changes. */
   share(): readonly unknown[] {
-    this.shared = true;
-    return this.rows;
+    this.shared ??= this.rows.slice();
+    return this.shared;
   }
 
   hash(): number {
@@ -57,8 +57,7 @@ export class HeldRows {
 
   /** Applies edits that fit. If the application's parser throws, the result is spoilt. */
   apply(edits: readonly Edit[]): void {
-    if (this.shared) this.rows = this.rows.slice();
-    this.shared = false;
+    this.shared = undefined;
     for (const edit of edits) {
       if (edit.kind === "insert") {
         this.insert(edit.to, edit.cells, this.makeRow(edit.cells));

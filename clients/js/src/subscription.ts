@@ -67,7 +67,7 @@ export class LiveQuery implements Subscription<unknown> {
   held: HeldRows | undefined;
   /** Set while a refusal is waited out. */
   retry: Timer | undefined;
-  /** Hears of each change without a result being made, which would copy the rows at the next step. */
+  /** Hears of each change without a result being made, which would copy the rows. */
   onTouch: (() => void) | undefined;
   private error: Error | undefined;
   /** Set while the rows stand still, because a stale item has named them. */

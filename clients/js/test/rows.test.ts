@@ -83,3 +83,17 @@ test("no column is lost to its name", async (t) => {
   node.step(reset(node.ids[0]!, ["1", "a"]));
   await assert.rejects(twice.ready(), /two columns are named "id"/);
 });
+
+test("an application that sorts its rows in place spoils no later result", async (t) => {
+  const world = fakeWorld(t);
+  const jobs = world.client().subscribe(query);
+  const node = await world.connect();
+  const id = node.ids[0]!;
+  node.step(reset(id, ["2", "b"], ["1", "a"]));
+  (jobs.result.rows as unknown[]).reverse();
+  node.step(move(id, 0, 0, "B"));
+  assert.deepEqual(
+    jobs.result.rows.map((job) => job.title),
+    ["B", "a"],
+  );
+});
