@@ -22,6 +22,9 @@ export type PagesResult<Row> = Result<Row> & {
 
 /** A page between two rows is split once it has this many times the size, and read up to once more. */
 const splitFactor = 2;
+/** Rows that come by themselves may add so many pages, and each `loadMore` a few, since joined pages can be small. */
+const sparePages = 16;
+const pagesPerLoad = 4;
 
 /** A list that is cut into pages at some rows. The last page is open at its end. */
 interface Layout {
@@ -43,6 +46,8 @@ export class Pages {
   private next: Layout | undefined;
   private results: readonly Result<unknown>[] = [];
   private wantsMore = false;
+  /** Past this, the list gives up its last pages, or it would have to hold every row that comes before them. */
+  private maxCuts = sparePages;
   /** Set while the list is watched. */
   private changed: (() => void) | undefined;
 
@@ -71,6 +76,7 @@ export class Pages {
   private readonly loadMore = (): void => {
     if (!this.changed || !this.result.hasMore || this.result.loadingMore) return;
     this.wantsMore = true;
+    this.maxCuts += pagesPerLoad;
     this.update();
   };
 
@@ -134,9 +140,10 @@ export class Pages {
       cuts.push(cut);
       run = 0;
     });
+    const dropped = cuts.splice(this.maxCuts);
     const open = results.at(-1)!.rows;
     this.wantsMore &&= open.length > this.size;
-    if (this.wantsMore) cuts.push(open[this.size - 1]);
+    if (this.wantsMore && dropped.length === 0) cuts.push(open[this.size - 1]);
     return cuts.length === old.length && cuts.every((cut, i) => cut === old[i]) ? undefined : cuts;
   }
 
