@@ -39,6 +39,8 @@ type Config struct {
 	Secrets []string
 	// JWKSURL serves the public keys that verify all other signatures.
 	JWKSURL string
+	// OutlastOutage lets a Verifier start while the JWKS's server is down. Its tokens are told to come back.
+	OutlastOutage bool
 	// Issuer and Audience, if set, must match the iss and aud claims. A JWKSURL needs an Audience.
 	Issuer, Audience string
 	// Roles may be claimed. Empty means DefaultRoles.
@@ -85,6 +87,11 @@ func NewVerifier(ctx context.Context, config Config) (*Verifier, error) {
 
 // KeySetFailing reports whether the last fetch of the JWKS failed.
 func (v *Verifier) KeySetFailing() bool { return v.keys.jwks != nil && v.keys.jwks.failing.Load() }
+
+// Keyless reports whether no token can be verified until the JWKS's server is back.
+func (v *Verifier) Keyless() bool {
+	return len(v.keys.secrets.Keys) == 0 && v.keys.jwks.keys.Load() == nil
+}
 
 var errOtherSecret = errors.New("signature is invalid: the token was not signed with this node's secret")
 

@@ -32,7 +32,7 @@ func newKeys(ctx context.Context, config Config) (*keys, error) {
 		return k, nil
 	}
 	var err error
-	if k.jwks, err = followKeySet(ctx, config.JWKSURL); err != nil {
+	if k.jwks, err = followKeySet(ctx, config.JWKSURL, config.OutlastOutage); err != nil {
 		return nil, fmt.Errorf("fetch the JWKS: %w", err)
 	}
 	return k, nil

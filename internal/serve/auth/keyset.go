@@ -39,18 +39,29 @@ type keySet struct {
 	lookups *rate.Limiter
 	// fetching keeps an older answer from replacing a newer one.
 	fetching sync.Mutex
-	keys     atomic.Pointer[[]jwkset.JWK]
-	failing  atomic.Bool
+	// keys is nil until a fetch has worked.
+	keys    atomic.Pointer[[]jwkset.JWK]
+	failing atomic.Bool
 }
 
+// outageError is a failure that says nothing against the URL.
+type outageError struct{ error }
+
+func (e outageError) Unwrap() error { return e.error }
+
 // followKeySet fetches the keys, and keeps them current until ctx ends.
-func followKeySet(ctx context.Context, address string) (*keySet, error) {
+func followKeySet(ctx context.Context, address string, outlastOutage bool) (*keySet, error) {
 	s := &keySet{url: address, lookups: rate.NewLimiter(rate.Every(jwksLookupGap), 1)}
 	keys, err := s.fetch(ctx)
-	if err != nil {
+	switch _, outage := errors.AsType[outageError](err); {
+	case err == nil:
+		s.keys.Store(&keys)
+	case outage && outlastOutage:
+		s.failing.Store(true)
+		slog.Error("the JWKS cannot be fetched, so its tokens cannot sign in yet", "error", err)
+	default:
 		return nil, err
 	}
-	s.keys.Store(&keys)
 	go func() {
 		for due := time.Now().Add(jwksRefresh); wait.Sleep(ctx, jwksLookupGap) == nil; {
 			if (s.failing.Load() || !time.Now().Before(due)) && s.refresh(ctx) == nil {
@@ -82,13 +93,17 @@ func (s *keySet) fetch(ctx context.Context) ([]jwkset.JWK, error) {
 	}
 	response, err := http.DefaultClient.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
-		return nil, failure.Err // The URL's query may hold a secret.
+		return nil, outageError{failure.Err} // The URL's query may hold a secret.
 	} else if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s answers %s", request.URL.Host, response.Status)
+		err := fmt.Errorf("%s answers %s", request.URL.Host, response.Status)
+		if response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests {
+			return nil, outageError{err}
+		}
+		return nil, err
 	}
 	var set struct{ Keys []json.RawMessage }
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxJWKSBytes)).Decode(&set); err != nil || set.Keys == nil {
@@ -127,7 +142,7 @@ func verifies(key jwkset.JWKMarshal) bool {
 func (s *keySet) find(ctx context.Context, token *jwt.Token) (any, error) {
 	id, named := token.Header[jwkset.HeaderKID]
 	isNamed := func(key jwkset.JWK) bool { return !named || id == any(key.Marshal().KID) }
-	if named && !slices.ContainsFunc(*s.keys.Load(), isNamed) {
+	if keys := s.keys.Load(); keys == nil || named && !slices.ContainsFunc(*keys, isNamed) {
 		if err := s.lookUp(ctx); err != nil {
 			return nil, err
 		}

@@ -46,7 +46,7 @@ func provide(t *testing.T, entries ...string) *provider {
 		}
 	}))
 	t.Cleanup(server.Close)
-	p.verifier = verifier(t, Config{JWKSURL: server.URL, Audience: "app"})
+	p.verifier = verifier(t, Config{JWKSURL: server.URL, Audience: "app", OutlastOutage: true})
 	p.verifier.keys.jwks.lookups.SetLimit(rate.Inf)
 	return p
 }
@@ -134,4 +134,23 @@ func TestAFailedFetchShowsNoSecret(t *testing.T) {
 	fails(address + "\x00")
 	server.Close()
 	fails(address)
+}
+
+func TestARestartOutlastsAnOutageOfTheKeySetButNotAWrongURL(t *testing.T) {
+	p := provide(t)
+	if p.expect("key", "later"); !p.verifier.Keyless() || !p.verifier.KeySetFailing() {
+		t.Error("a verifier without keys does not say so")
+	}
+	if _, err := NewVerifier(t.Context(), Config{JWKSURL: p.verifier.keys.jwks.url, Audience: "app"}); err == nil {
+		t.Error("a first start passed with no keys")
+	}
+	p.publish(entry("key", ""))
+	if p.expect("key", "accepted"); p.verifier.Keyless() {
+		t.Error("it still has no keys")
+	}
+	missing := httptest.NewServer(http.NotFoundHandler())
+	defer missing.Close()
+	if _, err := NewVerifier(t.Context(), Config{JWKSURL: missing.URL, Audience: "app", OutlastOutage: true}); err == nil {
+		t.Error("a wrong URL passed for an outage")
+	}
 }

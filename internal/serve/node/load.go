@@ -18,8 +18,8 @@ import (
 // manyResumes is how many may wait for a core before handshakes give way to them.
 const manyResumes = 128
 
-// ready reports whether both the tables and the deliveries are fresh.
-func (n *node) ready() bool { return n.member.Ready() && !n.overloaded.Load() }
+// ready reports whether both the tables and the deliveries are fresh, and clients can sign in.
+func (n *node) ready() bool { return n.member.Ready() && !n.overloaded.Load() && !n.verifier.Keyless() }
 
 // watchLoad keeps the node's work in order until ctx ends: the log and connected users first, then
 // resumes, handshakes and new subscriptions. It also tells peers and clients where there is room.

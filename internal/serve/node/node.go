@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -152,6 +153,9 @@ func newRegistries(version string) (metrics, process *prometheus.Registry) {
 
 // loadGuards reads the keys, the certificate and the allowed queries, and keeps them current until ctx ends.
 func (n *node) loadGuards(ctx context.Context, metrics prometheus.Registerer) (err error) {
+	// A node that has run before must follow the log, whatever becomes of the provider of its keys.
+	stored, _ := os.ReadDir(n.config.Cluster.Dir)
+	n.config.Auth.OutlastOutage = len(stored) > 0
 	if n.verifier, err = auth.NewVerifier(ctx, n.config.Auth); err != nil {
 		return err
 	}

@@ -1,0 +1,11 @@
+# A node could not restart while its key server was down
+
+**How it showed.** Nodes that were started again while the JWKS answered 503 exited with 1, so nobody followed the log. Found by a tester (a model) of the clients.
+
+**Cause.** Any failure of the first fetch stopped the node.
+
+**Fix.** A node whose directory is not empty starts without keys if the server cannot be reached, or answers 429 or a 5xx. It follows the log, tells tokens to come back, and fetches again every 5 s.
+
+**Cost.** A mistyped host no longer stops such a node. It logs the error, and is not ready unless it has a JWT secret.
+
+**Test.** `auth`'s `TestARestartOutlastsAnOutageOfTheKeySetButNotAWrongURL`.
