@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -133,4 +134,28 @@ func TestAnEventThatIsReadLateIsMarkedStale(t *testing.T) {
 		response.Body.Close()
 	}
 	testkit.KnownBug(t, "edge-4", wrong)
+}
+
+// A process without a core marks nothing. Once it runs again, the mark must come before any result.
+func TestAClientThatWasStoppedMarksItsResultBeforeItShowsAnother(t *testing.T) {
+	t.Parallel()
+	cluster := startLetters(t, local.Config{Nodes: 1}, nil)
+	p := watchFrom(t, cluster, 0, map[string]any{"sub": "private-bob", "role": "authenticated"}, "SELECT body FROM letters WHERE id = 2")
+	stale := false
+	nextResult := func() {
+		for e := (watched{}); e.Rows == nil; {
+			p.next(t, &e)
+			stale = stale || e.Event == "stale"
+		}
+	}
+	nextResult()
+	check(t, p.Process.Signal(syscall.SIGSTOP))
+	_, err := syscall.Wait4(p.Process.Pid, nil, syscall.WUNTRACED, nil)
+	check(t, err)
+	pgtest.Exec(t, cluster.DB, "UPDATE letters SET body = 'late' WHERE id = 2")
+	time.Sleep(protocol.StaleAfter + 100*time.Millisecond)
+	check(t, p.Process.Signal(syscall.SIGCONT))
+	if nextResult(); !stale {
+		t.Error("a result that had waited over 2 s came with no mark before it")
+	}
 }

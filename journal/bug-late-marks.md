@@ -4,7 +4,9 @@
 
 **How it showed.** Under [the load of slow-recovery](bug-slow-recovery.md), the recorder saw stale marks of the Go client up to 0.5 s past their 2 s. It showed before and after that fix.
 
-**Likely cause,** from reading. A client marks its results on its one goroutine, when a read deadline passes or a record arrives. Without a core it does neither, so the event waits for the scheduler.
+**Cause.** A client marks its results on its one goroutine, when a read deadline passes or a record arrives. Without a core it does neither, so the event waits for the scheduler.
 
-**Open.** No fix was tried. The client checks its clock before it applies each record, so a step that it reads late follows the mark (`TestAStepBehindASlowOneInItsBatchIsStale`).
-`Result` reads the clock too, so only the event is late. No test shows the delay, since a test cannot starve a process by a set amount.
+**No fix is possible, and no result is shown unmarked.** A process that does not run can announce nothing, and shows nothing either. The client checks its clock before it applies each record,
+so a step that it reads late follows the mark. `Result` reads the clock too.
+
+**Tests.** `e2e`'s `TestAClientThatWasStoppedMarksItsResultBeforeItShowsAnother` stops a client for over 2 s while a step reaches its socket. See also `client`'s `TestAStepBehindASlowOneInItsBatchIsStale`.

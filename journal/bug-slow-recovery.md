@@ -32,7 +32,8 @@ Totals for late users stay a minute after their last use, within the bound on al
 On the stand-in, two kills of all nodes at a bulk commit took 24 and 21 s. The new turns and joins alone did not cure it. On four cores, with only those, the clients were still late after 40 s.
 
 **What remains.** A backlog goes only as fast as the cores have time to spare, and the user who is furthest behind is last. In one run through all 38 faults, one client took 42 s
-after all nodes had been starved, where the recorder allows 30. A build shared the cores then. Two more such faults, with no build beside them, kept that limit. No test shows it, since it depends on how fast the machine is.
+after all nodes had been starved, where the recorder allows 30. A build shared the cores then. Two more such faults, with no build beside them, kept that limit. No order of work can keep such a limit: every missed commit is owed as a step, so the last client waits for the sum of their costs.
+`engine`'s `TestEveryClientIsCurrentHalfAMinuteAfterAnOutage` shows that on a simulated clock, with 40 s of steps for one core, and is expected to fail.
 
 **A false warning.** Nodes also logged that connected clients had fallen further behind than they had memory for, and reset them, with little memory in use.
 The log looked at its readers every 234 ms and dropped segments by that look, which missed a resume that had begun since. It also overlooked a connection that waited to join others.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -231,4 +232,42 @@ func TestAConnectionKeepsItsCommitsWhileItWaitsToJoinOthers(t *testing.T) {
 	})()
 	g.during(func() { h.pass(time.Second, 1) })
 	joining.wantAll("initial 1", "update 1 2")
+}
+
+// costlySink stands for saturated cores: each update takes its runner's turn for a while.
+type costlySink struct{ *sink }
+
+func (s costlySink) Step(step *delivery.Step) {
+	time.Sleep(time.Duration(len(step.Updates)) * 100 * time.Millisecond)
+	s.sink.Step(step)
+}
+
+func TestEveryClientIsCurrentHalfAMinuteAfterAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newNotes(t, time.Hour)
+		h.engine.turns = newTurns(1)
+		from := h.db.Store.Head()
+		const users, commits = 8, 50
+		for n := range commits {
+			h.commit(fmt.Sprintf(`INSERT INTO numbers VALUES (%d)`, n))
+		}
+		var clients []*client
+		start := time.Now()
+		for i := range users {
+			c := h.newClient(user(i))
+			c.sink, c.results[1] = &sink{c}, []string{"0"}
+			resumed := delivery.Resumed{Subscription: delivery.Subscription{ID: 1, SQL: allNumbers}, Holds: func(*delivery.Result) bool { return true }}
+			_, err := h.engine.Open(c.who, delivery.Options{Resume: &delivery.Resume{History: 1, Position: from, Subscriptions: []delivery.Resumed{resumed}}}, costlySink{c.sink})
+			testkit.Check(t, err)
+			clients = append(clients, c)
+		}
+		for _, c := range clients {
+			h.eventually("every step comes", func() bool { return len(c.eventsOf(1)) == commits })
+		}
+		var wrong error
+		if took := time.Since(start); took > 30*time.Second {
+			wrong = fmt.Errorf("the last client was current after %v", took)
+		}
+		testkit.KnownBug(t, "slow-recovery", wrong)
+	})
 }
