@@ -20,7 +20,7 @@ export class Reader {
 
   byte(): number {
     const byte = this.bytes[this.at++];
-    if (byte === undefined) throw new Violation("a message is cut short");
+    if (byte === undefined) throw new Violation("length");
     return byte;
   }
 
@@ -32,7 +32,7 @@ export class Reader {
       value += (byte & 127) * scale;
       if (byte < 128) return value;
     }
-    throw new Violation("a number is too long");
+    throw new Violation("number");
   }
 
   bigUint(): bigint {
@@ -42,7 +42,7 @@ export class Reader {
       value |= BigInt(byte & 127) << shift;
       if (byte < 128) return value;
     }
-    throw new Violation("a number is too long");
+    throw new Violation("number");
   }
 
   int(): number {
@@ -80,7 +80,7 @@ export class Reader {
   };
 
   private within(size: number): number {
-    if (size > this.left) throw new Violation("a message is cut short");
+    if (size > this.left) throw new Violation("length");
     return size;
   }
 

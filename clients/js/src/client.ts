@@ -46,7 +46,7 @@ export class Client {
   private readonly connection: Connection;
   private readonly listeners = new Listeners<ClientEvent>();
   private readonly waiters = new Set<Waiter>();
-  private askingAgain: Timer | undefined;
+  private askTimer: Timer | undefined;
   private used = false;
   private offline = false;
   /** Why the client has ended. */
@@ -197,8 +197,8 @@ export class Client {
 
   private stop(): void {
     for (const name of wakeEvents) globalThis.removeEventListener?.(name, this.wake);
-    clearTimer(this.askingAgain);
-    this.askingAgain = undefined;
+    clearTimer(this.askTimer);
+    this.askTimer = undefined;
     this.connection.stop();
   }
 
@@ -221,8 +221,8 @@ export class Client {
 
   /** Asks for another progress record in a moment. A heartbeat brings none by itself. */
   private askAgain(): void {
-    this.askingAgain ??= setTimer(() => {
-      this.askingAgain = undefined;
+    this.askTimer ??= setTimer(() => {
+      this.askTimer = undefined;
       if (this.waiters.size > 0) this.connection.send(awaitPosition(this.results.place.position));
     }, askAgainAfterMs);
   }

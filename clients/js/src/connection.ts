@@ -69,8 +69,7 @@ export class Connection {
 
   start(): void {
     if (this.running) return;
-    if (!this.Socket)
-      throw new TypeError("this runtime has no WebSocket: pass the one of the package ws as the option WebSocket");
+    if (!this.Socket) throw new TypeError("no WebSocket: pass that of the package ws as the option WebSocket");
     this.running = true;
     this.tokens.forgetRefusals();
     this.plan();

@@ -66,10 +66,18 @@ function shapeOf(fields: Fields, columns: { count: number }): Shape {
 }
 
 /** Two selects can have one SQL text and differ in their rows' keys or conversions. This tells them apart. */
-function describe(shape: Shape): unknown {
-  if (Array.isArray(shape)) return shape.map(([key, inner]) => [key, describe(inner)]);
-  return shape.decoder.columnType ?? String(shape.decoder.mapFromDriverValue);
+function describe(shape: Shape, functions: unknown[]): unknown {
+  if (Array.isArray(shape)) return shape.map(([key, inner]) => [key, describe(inner, functions)]);
+  const { columnType, mapFromDriverValue } = shape.decoder;
+  if (!columnType) functions.push(mapFromDriverValue);
+  return columnType ?? String(mapFromDriverValue);
 }
+
+/** What a row was made of, and by which functions of `mapWith`. Two with one text can close over other values. */
+const origins = new WeakMap<object, [values: unknown[], functions: unknown[]]>();
+
+/** Gives the row that a query would have made, in place of one from a query with the same key. */
+export type Remaker = (row: unknown) => unknown;
 
 /** The columns of an object that all come from one outer-joined table. If they are NULL, so is the object. */
 function optionalColumns(shape: Shape, required: Record<string, boolean>): number[] {
@@ -110,12 +118,25 @@ function shaperOf(shape: Shape, required: Record<string, boolean>, depth: number
 }
 
 /** How a query's rows are made. `variant` is equal for two queries of one text only if their rows are. */
-export function drizzleRows(query: DrizzleQuery): { variant: unknown; shaper(): Shaper } {
+export function drizzleRows(query: DrizzleQuery): { variant: unknown; shaper(): Shaper; remake?: Remaker } {
   const internals = query as unknown as Internals;
   const required = internals.joinsNotNullableMap;
   if (required) {
     const shape = shapeOf(internals.config.fields, { count: 0 });
-    return { variant: describe(shape), shaper: () => shaperOf(shape, required, 0) };
+    const functions: unknown[] = [];
+    const make = shaperOf(shape, required, 0);
+    return {
+      variant: describe(shape, functions),
+      shaper: () => (values) => {
+        const row = make(values) as object;
+        if (functions.length > 0) origins.set(row, [values, functions]);
+        return row;
+      },
+      remake(row) {
+        const origin = origins.get(row as object);
+        return origin?.[1].some((maker, i) => maker !== functions[i]) ? make(origin[0]) : row;
+      },
+    };
   }
   if (!internals.mode) throw new TypeError("only Drizzle's select, findMany and findFirst can be live");
   return {

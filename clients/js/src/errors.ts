@@ -15,6 +15,10 @@ export class FanlightError extends Error {
 /** The node said something that the protocol does not allow. */
 export class Violation extends Error {
   override name = "Violation";
+
+  constructor(what: string) {
+    super(`the node sent a bad ${what}`);
+  }
 }
 
 export const badToken = "28000";

@@ -63,7 +63,7 @@ export class Nodes {
   private served = false;
 
   constructor(urls: readonly string[]) {
-    if (urls.length === 0) throw new TypeError("no URL: a client needs the address of at least one node");
+    if (urls.length === 0) throw new TypeError("no URL: want ws://HOST:PORT or wss://HOST:PORT");
     this.all = urls.map((url) => new Node(url));
     this.preferred = this.all[0];
   }

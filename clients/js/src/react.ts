@@ -13,7 +13,7 @@ import {
 } from "react";
 import type { Client, SubscribeOptions } from "./client.js";
 import { type Page, Pages, type PagesResult } from "./pages.js";
-import { compile, type Query, type RowOf } from "./query.js";
+import { type Compiled, compile, type Query, type RowOf } from "./query.js";
 import { loading, type Result } from "./subscription.js";
 import { Views } from "./views.js";
 
@@ -77,6 +77,23 @@ function usePrevious<R extends Result<unknown>>(views: Views, key: string, resul
   );
 }
 
+/** Rows that cannot be printed count as equal to no others. */
+function print(rows: readonly unknown[]): unknown {
+  try {
+    return JSON.stringify(rows, (_, value) => (typeof value === "bigint" ? `${value}n` : value));
+  } catch {
+    return rows;
+  }
+}
+
+/** Gives a shared result this render's own conversions. It stays the same object while they give the same values. */
+function useOwnRows<R extends Result<unknown>>(result: R, compiled: Compiled | undefined): R {
+  const rows = compiled?.remake ? result.rows.map(compiled.remake) : [];
+  const text = rows.some((row, i) => row !== result.rows[i]) && print(rows);
+  // biome-ignore lint/correctness/useExhaustiveDependencies: the text stands for the rows
+  return useMemo(() => (text && text !== print(result.rows) ? { ...result, rows } : result), [result, text]);
+}
+
 /**
  * Keeps a query's result current. The query may be built anew in each render: it is subscribed to
  * again only when its text or its parameters differ. Without a query, the result stays `loading`.
@@ -102,7 +119,7 @@ export function useLiveQuery<Q extends Query>(
     () => views.shown(key),
     () => loading,
   );
-  return usePrevious(views, key, result, compiled && options.keepPrevious) as Result<RowOf<Q>>;
+  return usePrevious(views, key, useOwnRows(result, compiled), compiled && options.keepPrevious) as Result<RowOf<Q>>;
 }
 
 /**
@@ -123,14 +140,15 @@ export function useLivePages<Row>(
   { size = 50, keepPrevious }: KeepOptions & { /** The rows that each `loadMore` adds. */ size?: number } = {},
 ): PagesResult<Row> {
   const views = viewsOf(useClient());
-  const { key } = compile(query({ after: undefined, through: undefined, limit: size }));
+  const first = compile(query({ after: undefined, through: undefined, limit: size }));
+  const { key } = first;
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
   const pages = useMemo(() => new Pages(views, query, size), [views, key, size]);
   const read = () => pages.result;
   return usePrevious(
     views,
     `${size} ${key}`,
-    useSyncExternalStore(pages.watch, read, read),
+    useOwnRows(useSyncExternalStore(pages.watch, read, read), first),
     keepPrevious,
   ) as PagesResult<Row>;
 }

@@ -97,9 +97,9 @@ export class Decoder {
 
   /** Gives the records of the batch that this message ends, or none if the batch goes on. */
   *records(message: unknown): Generator<NodeRecord> {
-    if (typeof message === "string") throw new Violation("a message is not binary");
+    if (typeof message === "string") throw new Violation("message");
     const bytes = new Uint8Array(message as ArrayBuffer);
-    if (bytes[0] !== 0 && bytes[0] !== 1) throw new Violation("a message is not part of a batch");
+    if (bytes[0] !== 0 && bytes[0] !== 1) throw new Violation("message");
     this.parts.push(bytes.subarray(1));
     if (bytes[0] === 1) return;
     const input = new Reader(join(this.parts));
@@ -120,7 +120,7 @@ export class Decoder {
       }
       case 3: {
         const history = input.fixed64();
-        if (!history || history === this.history) throw new Violation("a history is not a new one");
+        if (!history || history === this.history) throw new Violation("history");
         this.history = history;
         this.position = 0n;
         return { kind: "history" };
@@ -138,18 +138,18 @@ export class Decoder {
       case 9:
         return { kind: "advice", from: input.uint(), to: input.uint(), looks: input.uint() };
     }
-    throw new Violation(`unknown record ${kind}`);
+    throw new Violation("record");
   }
 
   private advance(input: Reader): bigint {
-    if (!this.history) throw new Violation("a position came before any history");
+    if (!this.history) throw new Violation("position");
     this.position += input.bigUint();
     return this.position;
   }
 
   private step(input: Reader): Step {
     const flags = input.byte();
-    if (flags > (replayedFlag | mergedFlag)) throw new Violation(`unknown flags ${flags}`);
+    if (flags > (replayedFlag | mergedFlag)) throw new Violation("step");
     const position = this.advance(input);
     const first = flags & mergedFlag ? position - input.bigUint() : undefined;
     this.commitMicros += input.int();
@@ -186,8 +186,8 @@ function readItem(input: Reader, kind: number): Item {
       const cursor = input.opaque();
       const columns = input.list(() => ({ name: input.string(), type: input.string() }));
       const rows = input.list(() => input.list(input.cell));
-      if (rows.some((row) => row.length !== columns.length)) throw new Violation("a row does not fit its columns");
-      if (cursor.length === 0) throw new Violation("a reset has no cursor");
+      if (rows.some((row) => row.length !== columns.length)) throw new Violation("row");
+      if (cursor.length === 0) throw new Violation("cursor");
       return { kind: "reset", id, reason, cursor, columns, rows };
     }
     case 3:
@@ -195,7 +195,7 @@ function readItem(input: Reader, kind: number): Item {
     case 4:
       return { kind: "stale", id };
   }
-  throw new Violation(`unknown item ${kind}`);
+  throw new Violation("item");
 }
 
 function readEdit(input: Reader, kind: number): Edit {
@@ -210,5 +210,5 @@ function readEdit(input: Reader, kind: number): Edit {
       return edit;
     }
   }
-  throw new Violation(`unknown edit ${kind}`);
+  throw new Violation("edit");
 }

@@ -138,7 +138,7 @@ export class Results implements Registry {
     for (const item of items) {
       const subscription = this.byID.get(item.id);
       if (subscription && (named.has(item.id) || !subscription.fits(item, moves))) {
-        throw new Violation(`the step at ${formatPosition(to.position)} does not fit subscription ${item.id}`);
+        throw new Violation(`step at ${formatPosition(to.position)}`);
       }
       named.set(item.id, item);
     }
@@ -146,7 +146,7 @@ export class Results implements Registry {
     for (const { id, held } of this.byID.values()) {
       const kind = named.get(id)?.kind;
       if (held && kind !== "reset" && kind !== "end") {
-        throw new Violation(`the history changed with no reset of subscription ${id}`);
+        throw new Violation("history");
       }
     }
   }

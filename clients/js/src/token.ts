@@ -43,7 +43,7 @@ export class Tokens {
   ) {
     if (typeof given === "function") this.source = given;
     else if (typeof given === "string" && given) this.token = given;
-    else throw new TypeError("no token: a client needs a JWT, or a function that gives one");
+    else throw new TypeError("no token: want a JWT, or a function");
   }
 
   /** Gives the token that a new socket begins with. */

@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { sql as expression } from "drizzle-orm";
+import { QueryBuilder } from "drizzle-orm/pg-core";
 import { Window } from "happy-dom";
 import { memo, Profiler, type ReactNode, StrictMode } from "react";
 import { flushSync } from "react-dom";
@@ -235,4 +237,29 @@ test("keepPrevious keeps rows through several changes of the query, also after a
     node.pong();
     assert.equal(page.textContent, "loading[ann's]");
   }
+});
+
+const results = new Set<unknown>();
+
+function Price({ rate }: { rate: number }) {
+  const price = expression`id`.mapWith((id) => Number(id) * rate);
+  const result = useLiveQuery(new QueryBuilder().select({ price, title: expression`title` }).from(expression`jobs`));
+  results.add(result);
+  return `[${result.rows.map((row) => row.price)}]`;
+}
+
+test("each hook converts its rows with its own mapWith, and keeps them while that gives the same", async (t) => {
+  const prices = (...rates: number[]) => ["a", "b"].map((key, i) => <Price key={key} rate={rates[i]!} />);
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  app.render(prices(1, 150));
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["10", "a"]));
+  await world.pass(20);
+  assert.deepEqual([app.page.textContent, node.ids.length], ["[10][1500]", 1]);
+  const before = results.size;
+  app.render(prices(1, 150));
+  assert.equal(results.size, before);
+  app.render(prices(2, 150));
+  assert.equal(app.page.textContent, "[20][1500]");
 });
