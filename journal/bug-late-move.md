@@ -11,6 +11,8 @@ It does so only while it is ready, or while its users' mean delay, at the pace o
 A first fix held them always. In one run that cut the resets to 444. But a tester (a model) found that adding a node then no longer ended an overload:
 with `--history 16s` and 60 users on a node that never caught up, the median user was 66 s behind 40 s after an idle node had joined.
 
+The same case with a third of the work for each commit, on three cores, now ends: all 60 were within 3 s after 25 s, and 35 had been reset. The overload of the first report was not run again.
+
 **Cost.** A held client can stay stale for longer than a reset would have taken. A node that is not catching up still lets its late clients go, and they are reset, since nothing else would end their delay.
 Earlier releases of the libraries ignore the flag.
 
