@@ -123,21 +123,25 @@ func (s *scope) passDenials(stmt *pg.SelectStmt, q *query, sides ...*query) {
 // whether it has rows. It then computes the list, and so the guards in it.
 func (s *scope) forExists(stmt *pg.SelectStmt) *query {
 	s.notePruned(stmt, pruneCalls)
-	q, limit := s.query(stmt), stmt.GetLimitCount()
-	if q.plain && stmt.GetLarg() == nil && stmt.GetHavingClause() == nil && stmt.GetLimitOffset() == nil &&
-		(limit == nil || limit.GetAConst() != nil && (limit.GetAConst().GetIsnull() || limit.GetAConst().GetIval().GetIval() > 0)) {
+	q := s.query(stmt)
+	dropped := q.plain && stmt.GetLarg() == nil && stmt.GetHavingClause() == nil && stmt.GetLimitOffset() == nil &&
+		!slices.ContainsFunc(stmt.GetGroupClause(), func(n *pg.Node) bool { return n.GetGroupingSet() != nil })
+	if limit := stmt.GetLimitCount(); !dropped || limit != nil && limit.GetAConst().GetIval().GetIval() <= 0 {
+		for _, c := range q.columns {
+			c.demand()
+		}
+	}
+	if dropped {
 		return q
 	}
-	for _, c := range q.columns {
-		c.demand()
-	}
-	if !slices.ContainsFunc(q.columns, s.isGuard) {
+	// Only the first row is computed, and another plan may start with another.
+	own := logical.SetOf(q.Rel.Exposed())
+	isGuard := func(c *column) bool { return s.riskOf(c.expr) == mayRaise && !s.reuse(1, c.expr).Reads.Meets(own) }
+	if !slices.ContainsFunc(q.columns, isGuard) {
 		return q
 	}
-	return s.checked(q, s.isGuard)
+	return s.checked(q, isGuard)
 }
-
-func (b *Binder) isGuard(c *column) bool { return b.riskOf(c.expr) == mayRaise }
 
 // arm is an operand of a construct that may stop ahead of it.
 type arm struct {
@@ -167,6 +171,14 @@ func (f *folding) is(a arm, test func(value.Value) bool) bool {
 // anyIs is for arms of which one may decide the construct.
 func (f *folding) anyIs(arms []arm, test func(value.Value) bool) bool {
 	return slices.ContainsFunc(arms, func(a arm) bool { return f.is(a, test) })
+}
+
+// decided reports whether a constant gives AND or OR a value. The user's literals stay arguments of the plan, unless a privilege depends on them.
+func (f *folding) decided(terms []arm, by value.Value) bool {
+	if slices.ContainsFunc(terms, func(a arm) bool { return a.denied != nil }) {
+		return f.anyIs(terms, func(v value.Value) bool { return v == by })
+	}
+	return slices.ContainsFunc(terms, func(a arm) bool { return a.constant && logical.Is(a.expr, by) })
 }
 
 func notTrue(v value.Value) bool { return !v.IsTrue() }

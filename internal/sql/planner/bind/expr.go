@@ -152,9 +152,10 @@ func (s *scope) logic(e *pg.BoolExpr) operand {
 		return term
 	})
 	arms.end()
-	if len(bound) > 1 && slices.ContainsFunc(bound, func(a arm) bool { return a.denied != nil }) &&
-		s.anyIs(bound, func(v value.Value) bool { return v == value.Bool(or) }) {
-		s.dropped = &plan.Const{Value: value.Bool(or)}
+	if len(bound) > 1 && s.decided(bound, value.Bool(or)) {
+		if s.dropped = logical.False; or {
+			s.dropped = logical.True
+		}
 		return boolean(s.dropped)
 	}
 	terms := s.knownFirst(logical.Each(bound, func(a arm) operand {

@@ -273,11 +273,8 @@ func (s *scope) permitted(all []permission) expr {
 		}
 		denied.add(p.denied)
 	}
-	e := logical.Or(cheapFirst(logical.Each(all, func(p permission) expr { return p.expr }))...)
-	if !slices.ContainsFunc(all, func(p permission) bool { return p.denied == nil && logical.Is(p.expr, value.True) }) {
-		s.denial.add(denied.err)
-	}
-	return e
+	s.denial.add(denied.err)
+	return logical.Or(cheapFirst(logical.Each(all, func(p permission) expr { return p.expr }))...)
 }
 
 func cheapFirst(conditions []expr) []expr {

@@ -284,3 +284,32 @@ CREATE POLICY b ON posters USING (1 = 1)
 = error 42501
 ? SELECT (secret() = 1 AND false) AND picky(1) = 1
 = ?column?:boolean | f
+-- EXISTS computes a select list that it keeps.
+CREATE FUNCTION boom() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RAISE 'no'; END $$
+? SELECT EXISTS (SELECT boom() FROM orgs OFFSET 0)
+= error P0001
+? SELECT EXISTS (SELECT boom() FROM orgs WHERE id = 99 OFFSET 0)
+= exists:boolean | f
+? SELECT EXISTS (SELECT boom() FROM orgs LIMIT $1) <- 1
+= exists:boolean | t
+? SELECT EXISTS (SELECT boom() FROM orgs GROUP BY ROLLUP (id))
+= error P0001
+? SELECT EXISTS (SELECT secret() FROM orgs GROUP BY ROLLUP (id))
+= error 42501
+? SELECT EXISTS (SELECT secret() FROM orgs LIMIT 0)
+= error 42501
+? SELECT EXISTS (SELECT 1 UNION ALL SELECT boom())
+= exists:boolean | t
+? SELECT EXISTS (SELECT CASE WHEN id = 3 THEN boom() END FROM orgs ORDER BY id OFFSET 0)
+= exists:boolean | t
+-- Only a constant drops the policies beside it.
+ALTER POLICY a ON posters USING (id = secret())
+ALTER POLICY b ON posters USING (yes())
+? SELECT id FROM posters
+= error 42501
+ALTER POLICY b ON posters USING (yes() OR true)
+? SELECT id FROM posters
+= id:integer | 1
+ALTER POLICY b ON posters USING ((SELECT true))
+? SELECT id FROM posters
+= error 42501
