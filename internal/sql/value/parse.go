@@ -197,14 +197,19 @@ func parseInt(t Type, text string, width int) (Value, error) {
 
 func parseFloat(t Type, text string, width int) (Value, error) {
 	s := trimSpace(text)
+	exponents := "eE"
 	if body, _ := cutSign(s); strings.EqualFold(body, "nan") {
 		s = body
+	} else if strings.HasPrefix(body, "0x") || strings.HasPrefix(body, "0X") {
+		if exponents = "pP"; !strings.ContainsAny(body, exponents) { // C needs none, and Go does.
+			s += "p0"
+		}
 	}
 	f, err := strconv.ParseFloat(s, width)
 	if errors.Is(err, strconv.ErrSyntax) || strings.Contains(s, "_") {
 		return Null, invalidText(t.String(), text)
 	}
-	if err != nil || f == 0 && strings.ContainsAny(s[:strings.IndexAny(s+"e", "eEpP")], "123456789") {
+	if err != nil || f == 0 && strings.ContainsAny(s[:strings.IndexAny(s+exponents, exponents)], "123456789abcdefABCDEF") {
 		return Null, sqlerr.New(sqlerr.NumericValueOutOfRange, "%s is out of range for type %s", Excerpt(text), t)
 	}
 	if width == 32 {
