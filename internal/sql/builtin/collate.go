@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -46,12 +47,15 @@ func SortKey(t value.Type, c catalog.Collation, enumLabels []string) (*Func, err
 	switch {
 	case err != nil || appendKey == nil:
 		return nil, err
-	case t.Base == value.BaseJSONB || t.Base == value.BaseRecord:
+	case t.Base == value.BaseRecord:
 		return nil, sqlerr.Unsupported("ordering %s in the collation %q", t, c.Locale)
 	}
 	name := fmt.Sprintf("sort key %s %q", c.Provider, c.Locale)
 	if c.Version != "" {
 		name += " of version " + c.Version
+	}
+	if t.Base == value.BaseJSONB {
+		return elementwise(name+" in jsonb", t, value.Of(value.BaseBytea), jsonbKey(appendKey)), nil
 	}
 	return elementwise(name, t, value.Of(value.BaseBytea), func(v value.Value) (value.Value, error) {
 		text := v.Str()
@@ -64,6 +68,18 @@ func SortKey(t value.Type, c catalog.Collation, enumLabels []string) (*Func, err
 		key, err := appendKey(make([]byte, 0, 8*len(text)+8), text)
 		return value.Bytes(string(key)), err
 	}), nil
+}
+
+// jsonbKey orders documents as PostgreSQL does, with their strings and keys in a collation.
+func jsonbKey(appendKey collation.KeyFunc) conversion {
+	return func(v value.Value) (_ value.Value, failure error) {
+		key := value.AppendJSONBKey(nil, v, func(text string) value.Value {
+			weights, err := appendKey(nil, text)
+			failure = cmp.Or(failure, err)
+			return value.Bytes(string(weights))
+		})
+		return value.Bytes(string(key)), failure
+	}
 }
 
 // EnumCheck gives a function that passes on a value of an enum, or an array of them, if it has

@@ -145,11 +145,8 @@ func appendBytesKey(dst []byte, s string) []byte {
 
 func appendNestedKey(key []byte, v Value) []byte {
 	switch {
-	case v.kind == KindJSONB && v.s == "[]": // PostgreSQL puts it before every scalar, but only at the top level.
-		return append(key, keyPresent)
 	case v.kind == KindJSONB:
-		tree := v.Tree()
-		return tree.appendKey(key)
+		return AppendJSONBKey(key, v, Text)
 	case v.kind != KindArray && v.kind != KindRecord:
 		return appendScalarKey(key, v)
 	}

@@ -159,17 +159,30 @@ func (t *Tree) AppendTo(dst []byte) []byte {
 
 var jsonbTypeOrder = []string{JSONNull, JSONString, JSONNumber, JSONBoolean, JSONArray, JSONObject}
 
-func (t *Tree) appendKey(dst []byte) []byte {
+// AppendJSONBKey is AppendKey for a jsonb value whose strings order as what weigh makes of them.
+func AppendJSONBKey(dst []byte, v Value, weigh func(string) Value) []byte {
+	if v.s == "[]" { // PostgreSQL puts it before every scalar, but only at the top level.
+		return append(dst, keyPresent)
+	}
+	tree := v.Tree()
+	return tree.appendKey(dst, weigh)
+}
+
+// appendKey has each string, also the key of a member, in the order of what weigh makes of it.
+func (t *Tree) appendKey(dst []byte, weigh func(string) Value) []byte {
 	dst = append(dst, byte(keyPresent+1+slices.Index(jsonbTypeOrder, t.Type)))
+	if t.Type == JSONString {
+		return appendScalarKey(dst, weigh(t.Scalar.s))
+	}
 	if !t.Scalar.IsNull() {
 		return appendScalarKey(dst, t.Scalar)
 	}
 	dst = appendIntKey(dst, int64(len(t.Children)))
 	for i := range t.Children {
 		if t.Type == JSONObject {
-			dst = appendScalarKey(dst, Text(t.Children[i].Key))
+			dst = appendScalarKey(dst, weigh(t.Children[i].Key))
 		}
-		dst = t.Children[i].appendKey(dst)
+		dst = t.Children[i].appendKey(dst, weigh)
 	}
 	return dst
 }

@@ -106,7 +106,7 @@ func (b *Binder) sortKey(o operand) *builtin.Func {
 	default:
 		rules := collation.Versioned(b.collationOf(o), b.catalog)
 		key := logical.Must(builtin.SortKey(o.typ.Unmodified(), rules, b.labels(o.typ)))
-		if err := collation.CheckLibrary(rules, b.catalog.Glibc); err != nil && key != nil && o.collatable() {
+		if err := collation.CheckLibrary(rules, b.catalog.Glibc); err != nil && key != nil && (o.collatable() || o.typ.Base == value.BaseJSONB) {
 			logical.Fail(err)
 		}
 		return key
