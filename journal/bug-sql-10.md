@@ -28,7 +28,7 @@ A table or a view must be bound to give its part a type, and binding has effects
 
 - a `WITH` query that is `MATERIALIZED` or named twice;
 - an immutable call on constants, in a policy that PostgreSQL folds before the one that is `USING (true)`, or in a side of a `UNION ALL` that it merges;
-- a call that may raise an error, in the select list of an `EXISTS` that is not plain.
+- a call that may raise an error and reads no row, in the select list of an `EXISTS` that is not plain.
 
 **Leaks of a constant.** The binder expands a view before it reports the denial, so a constant in one could show. Hand-written queries found three ways, and all are closed:
 
