@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"cmp"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -128,25 +127,9 @@ func (c *change) setType(column *catalog.Column, def *pg.ColumnDef) (err error) 
 		column.Domain = n.String()
 	}
 	if def.CollClause != nil {
-		column.Collation = collation(dottedName(def.CollClause.Collname).name)
+		column.Collation = catalog.PredefinedCollation(dottedName(def.CollClause.Collname).name)
 	}
 	return nil
-}
-
-// collation reads the names that PostgreSQL gives its predefined collations.
-func collation(name string) *catalog.Collation {
-	if locale, ok := strings.CutSuffix(name, "-x-icu"); ok {
-		return &catalog.Collation{Provider: "icu", Locale: locale}
-	}
-	switch name {
-	case "default":
-		return nil
-	case "unicode":
-		return &catalog.Collation{Provider: "icu", Locale: "und"}
-	case "ucs_basic", "pg_c_utf8":
-		return &catalog.Collation{Provider: "builtin", Locale: "C.UTF-8"}
-	}
-	return &catalog.Collation{Provider: "libc", Locale: name}
 }
 
 func (c *change) columnConstraints(t *catalog.Table, def *pg.ColumnDef) (rest []*pg.Constraint, err error) {

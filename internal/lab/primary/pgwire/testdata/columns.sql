@@ -37,3 +37,7 @@ INSERT INTO covered VALUES (1), (1)
 => ERROR 23505
 ALTER TABLE covered DROP c; INSERT INTO covered VALUES (1), (1)
 => INSERT 0 2
+CREATE TABLE cased (a text COLLATE ucs_basic, b text COLLATE pg_unicode_fast)
+=> CREATE TABLE
+INSERT INTO cased VALUES ('é', 'ß') RETURNING upper(a), upper(b)
+=> INSERT 0 1 (é|SS)
