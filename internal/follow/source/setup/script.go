@@ -13,7 +13,7 @@ var files embed.FS
 // leaveOut is as in Options.
 func InstallScript(leaveOut []string) (string, error) {
 	choice, err := leaveOutStatement(leaveOut)
-	return begin() + listOwn() + concatenate("check-schema", "upgrade") + creation() + concatenate("namesake") + choice + "COMMIT;\n", err
+	return begin() + concatenate("check-schema", "upgrade") + creation() + listOwn() + concatenate("namesake") + choice + "COMMIT;\n", err
 }
 
 // creation makes the schema and all that is in it.
@@ -26,6 +26,9 @@ var created = regexp.MustCompile(`(?m)^CREATE (?:OR REPLACE |UNLOGGED )?(\w+) (?
 // listOwn tells strangers.sql the kind and name of each object that a setup makes.
 func listOwn() string {
 	own := []string{"view described_settings"} // Earlier releases made it.
+	for _, option := range []string{"engine", "home", "left_out", "roles", "uncapped"} {
+		own = append(own, "function option_"+option)
+	}
 	for _, match := range created.FindAllStringSubmatch(creation(), -1) {
 		own = append(own, strings.ToLower(match[1])+" "+match[2])
 	}
@@ -44,7 +47,7 @@ func UncappedScript(accepted bool) string {
 
 // UndoScript is the SQL that Undo runs.
 func UndoScript() string {
-	return begin() + listOwn() + concatenate("check-schema", "upgrade", "undo") + "COMMIT;\n"
+	return begin() + concatenate("check-schema", "upgrade") + listOwn() + concatenate("undo") + "COMMIT;\n"
 }
 
 // description creates all that the catalog document takes, apart from fanlight.reached.

@@ -16,7 +16,7 @@ func TestUndoDropsNothingOfTheApplications(t *testing.T) {
 		"fanlight.invoices": "CREATE TABLE fanlight.invoices (id int); INSERT INTO fanlight.invoices VALUES (1)",
 		"fanlight.roles":    "CREATE TABLE fanlight.roles (id int)",
 		"fanlight.mood":     "CREATE TYPE fanlight.mood AS ENUM ('calm'); CREATE TABLE notes (mood fanlight.mood)",
-		"fanlight.next_id":  "CREATE FUNCTION fanlight.next_id() RETURNS int LANGUAGE sql RETURN 1",
+		"fanlight.option_x": "CREATE FUNCTION fanlight.option_x() RETURNS int LANGUAGE sql RETURN 1",
 		"fanlight.numbers":  "CREATE SEQUENCE fanlight.numbers",
 		"public.beats":      "CREATE VIEW beats AS SELECT beat FROM fanlight.control",
 		"public.kept":       "CREATE TABLE kept (rows fanlight.control[])",
@@ -43,11 +43,11 @@ func TestAnUpgradeDropsNothingOfTheApplications(t *testing.T) {
 		t.Fatal(err)
 	}
 	db := pgtest.Start(t).URL()
-	pgtest.Exec(t, db, string(released)+"CREATE TABLE fanlight.invoices AS SELECT 7 AS id")
-	if _, err := Install(t.Context(), db, Options{}); err == nil || !strings.HasSuffix(err.Error(), ": table fanlight.invoices (SQLSTATE 2BP01)") {
-		t.Fatalf("got %v, want an error that names only the table", err)
+	pgtest.Exec(t, db, string(released)+"CREATE TABLE fanlight.invoices AS SELECT 7 AS id; CREATE VIEW fanlight.repairs AS SELECT")
+	if _, err := Install(t.Context(), db, Options{}); err == nil || !strings.HasSuffix(err.Error(), ": table fanlight.invoices, view fanlight.repairs (SQLSTATE 2BP01)") {
+		t.Fatalf("got %v, want an error that names only those two", err)
 	}
-	pgtest.Exec(t, db, "ALTER TABLE fanlight.invoices SET SCHEMA public")
+	pgtest.Exec(t, db, "ALTER TABLE fanlight.invoices SET SCHEMA public; DROP VIEW fanlight.repairs")
 	install(t, db, Options{})
 	if got := queryText(t, pgtest.Connect(t, db), "TABLE invoices"); got != "7" {
 		t.Errorf("the table has %s", got)
@@ -62,7 +62,8 @@ func TestARoleNamedFanlightKeepsItsOwnSchemas(t *testing.T) {
 		superuser = server.NewDatabase(t, "OWNER fanlight")
 		address, _ := url.Parse(superuser)
 		address.User = url.UserPassword("fanlight", "its own")
-		pgtest.Exec(t, address.String(), `CREATE SCHEMA "My, app"; CREATE TABLE members AS SELECT 7 AS id`)
+		pgtest.Exec(t, address.String(), `CREATE SCHEMA "My, app"; CREATE TABLE members AS SELECT 7 AS id;
+			CREATE FUNCTION member() RETURNS int LANGUAGE sql SECURITY DEFINER AS 'TABLE members'`)
 		return superuser, address.String()
 	}
 	for _, c := range []struct {
@@ -79,6 +80,7 @@ func TestARoleNamedFanlightKeepsItsOwnSchemas(t *testing.T) {
 		install(t, db, Options{})
 		install(t, db, Options{})
 		pgtest.Exec(t, namesake, "CREATE TABLE invoices (id int)")
+		pgtest.Exec(t, db, "SELECT member()")
 		if err := Undo(t.Context(), db); err != nil {
 			t.Fatal(err)
 		}
@@ -88,12 +90,32 @@ func TestARoleNamedFanlightKeepsItsOwnSchemas(t *testing.T) {
 		}
 	}
 
-	// Another path would hide the tables that the old one has put there.
-	db, namesake := owned()
-	install(t, namesake, Options{})
-	pgtest.Exec(t, db, "ALTER ROLE fanlight IN DATABASE "+queryText(t, pgtest.Connect(t, db), "current_database()")+" RESET ALL")
-	pgtest.Exec(t, namesake, "CREATE TABLE invoices (id int)")
-	if _, err := Install(t.Context(), namesake, Options{}); err == nil || !strings.Contains(err.Error(), "fanlight.invoices") {
-		t.Errorf("got %v, want an error that names the table", err)
+	// Another path would hide the tables that the old one has put there, or another role's schema.
+	for sql, want := range map[string]string{"CREATE TABLE invoices (id int)": "fanlight.invoices", "CREATE SCHEMA anon": "rename that role"} {
+		db, namesake := owned()
+		install(t, namesake, Options{})
+		pgtest.Exec(t, db, "ALTER DATABASE "+queryText(t, pgtest.Connect(t, db), "current_database()")+" RESET ALL")
+		pgtest.Exec(t, namesake, sql)
+		if _, err := Install(t.Context(), namesake, Options{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want an error with %q", sql, err, want)
+		}
+	}
+}
+
+func TestUndoAfterASwapOfNamesLeavesNoLogin(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db, copied := server.NewDatabase(t), server.NewDatabase(t)
+	install(t, db, Options{})
+	dump := server.Run(t, "pg_dump", "--format=custom", "--exclude-schema=auth", db)
+	server.Run(t, "pg_restore", "--dbname="+copied, server.WriteFile(t, "dump", dump))
+	pgtest.Exec(t, server.URL(), "ALTER DATABASE test1 RENAME TO former; ALTER DATABASE test2 RENAME TO test1")
+	for _, each := range []string{db, strings.Replace(db, "/test1", "/former", 1)} {
+		if err := Undo(t.Context(), each); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := queryText(t, pgtest.Connect(t, db), "SELECT count(*) FROM pg_roles WHERE rolname ~ '^fanlight' AND rolcanlogin"); got != "0" {
+		t.Errorf("%s roles can still log in", got)
 	}
 }

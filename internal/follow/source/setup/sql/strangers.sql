@@ -4,8 +4,7 @@ WITH named (class, id, kind, name, row_type) AS (
   FROM pg_class WHERE relnamespace = to_regnamespace('fanlight')
   UNION ALL SELECT tableoid, oid, 'function', proname, 0 FROM pg_proc WHERE pronamespace = to_regnamespace('fanlight')
 ), own AS (
-  SELECT * FROM named
-  WHERE kind || ' ' || name = ANY (string_to_array(current_setting('fanlight.own'), ',')) OR kind = 'function' AND starts_with(name, 'option_')
+  SELECT * FROM named WHERE kind || ' ' || name = ANY (string_to_array(current_setting('fanlight.own'), ','))
 ), dropped (class, id) AS (
   SELECT class, id FROM own
   UNION ALL SELECT 'pg_namespace'::regclass, to_regnamespace('fanlight')

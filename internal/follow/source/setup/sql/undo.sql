@@ -36,7 +36,8 @@ BEGIN
     BEGIN
       EXECUTE format('DROP ROLE %I', engine);
     EXCEPTION WHEN dependent_objects_still_exist THEN
-      IF copied IS NOT TRUE AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE usename = engine AND datname <> current_database()) THEN
+      -- A role that the copy only names is the original's, unless the copy has taken over its name.
+      IF (copied IS NOT TRUE OR engine = ('fanlight_' || current_database())::name) AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE usename = engine AND datname <> current_database()) THEN
         EXECUTE format('ALTER ROLE %1$I NOLOGIN PASSWORD NULL; REVOKE pg_read_all_data FROM %1$I', engine);
         RAISE WARNING 'the role % stays, without a login, because it has privileges elsewhere, as in a restored copy of this database', engine;
       END IF;

@@ -13,12 +13,14 @@ BEGIN
   DROP EVENT TRIGGER IF EXISTS fanlight_before_ddl, fanlight_after_ddl, fanlight_after_drop, fanlight_before_rewrite;
   SELECT rolname INTO engine FROM fanlight.state JOIN pg_roles ON rolname = state.engine;
   DROP PUBLICATION IF EXISTS fanlight;
-  PERFORM set_config('fanlight.own', concat_ws(',', current_setting('fanlight.own'),
-    (SELECT string_agg('table ' || name, ',') FROM unnest('{catalog,recopy,resend,state,tables}'::text[]) name),
-    (SELECT string_agg('view ' || name, ',') FROM unnest('{ownership,roles,user_tables}'::text[]) name),
-    (SELECT string_agg('function ' || name, ',') FROM unnest('{abandon_copies,after_ddl,before_commit,before_ddl,before_rewrite,
-      begin_copy,catch_up,current_stamp,fix_identities,hold_tables,is_ignored,is_own,log_roles,mark_copies,may_be_temporary,owners_changed,
-      plans_run_user_code,publish_tables,read_log,resend_rows,role_stamp,row_facts,send_copy,sync,triggers_enabled}'::text[]) name)), true);
+  PERFORM set_config('fanlight.own', string_agg(kind || ' ' || name, ','), true) FROM (VALUES
+    ('table', '{catalog,control,recopy,resend,state,tables}'::text[]),
+    ('view', '{described_functions,described_roles,described_settings,described_tables,described_views,ownership,roles,settings,user_tables}'),
+    ('function', '{abandon_copies,after_ddl,before_commit,before_ddl,before_rewrite,begin_copy,catch_up,column_type,current_stamp,
+      describe_arguments,describe_collation,describe_columns,describe_relation,document,fix_identities,grants,hold_tables,in_extension,
+      index_columns,is_ignored,is_own,is_user_schema,log_roles,mark_copies,mark_restart_point,may_be_temporary,owners_changed,
+      plans_run_user_code,publish_tables,read_log,resend_rows,role_stamp,row_facts,send_copy,sync,triggers_enabled,type_of}')
+  ) made (kind, names), unnest(names) name;
 -- include drop-schema
   IF engine NOT IN (SELECT ('fanlight_' || datname)::name FROM pg_database WHERE datname <> current_database()) THEN
     EXECUTE format('DROP OWNED BY %I', engine);
