@@ -8,7 +8,7 @@
 
 **Fix.** Such a login gets `0A000`. Each statement checks the path again.
 
-**Cost.** While an existing schema comes before `public` in a path that was given, every query is refused, even with qualified names.
+**Cost.** While a path that was given has a schema before `public`, or one with functions after it, every query is refused, even with qualified names.
 
 The same tester found three smaller faults, which are fixed too. An owner's grant on a column did not pass to the next owner, so a former owner could still read it.
 An identity column could lose `NOT NULL`. A transaction could change its isolation, or begin to write, after a query.

@@ -10,6 +10,6 @@ With two partial unique indexes on one column, `ON CONFLICT (u) WHERE k = 'a' DO
 **Fix.** `DO NOTHING` waits for whoever removes the key, and looks again. The plan names its indexes, and takes a partial one only if the `WHERE` implies its condition.
 A generated column can be an arbiter, and a deferrable key gets `55000`.
 
-**Cost.** `DO NOTHING` also waits for `FOR UPDATE` on a row that foreign keys can refer to. A `WHERE` that implies its index's condition by more than `AND` and `OR` gets `0A000`.
+**Cost.** `DO NOTHING` also waits for `FOR UPDATE` on a row that foreign keys can refer to. A `WHERE` that implies its index's condition by more than `AND`, `OR` and lists gets `0A000`.
 
 **Test.** `upserts.sql` in `pgwire`'s `TestScripts`, with answers recorded from PostgreSQL.

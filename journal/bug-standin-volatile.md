@@ -6,8 +6,10 @@
 
 **Cause.** Every scan read the tables as they were when the statement began.
 
-**Fix.** A scan within a volatile function, of a table that the statement writes, sees the writes so far, and nothing that depends on it is remembered. Such a statement writes each row before it computes the next.
+**Fix.** A scan within a volatile function, of a table that the statement writes, sees the writes so far, and the call runs as often as `random()` would in its place. Such a statement writes each row before it computes the next.
 
-**Cost.** Those statements use one core, and run the function for each row. The function still sees no other session's commit that came after its statement began.
+**What failed.** The first fix ran the call wherever its value was read. A tester (a model) found that one in a `WITH` query then stored 1, 2, 3 where PostgreSQL stores 1, 1, 1.
+
+**Cost.** Those statements use one core, and the forms that are refused around `random()` are refused around such a call. The function still sees no other session's commit that came after its statement began.
 
 **Test.** `volatile.sql` in `pgwire`'s `TestScripts`, with answers recorded from PostgreSQL.

@@ -12,6 +12,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -110,14 +111,16 @@ func acceptRole(s *Session, role string) (string, error) {
 }
 
 // acceptSearchPath refuses a path under which a name could mean something else than it does in public.
+// A schema after public can do that only with a better overload.
 func acceptSearchPath(s *Session, path string) (string, error) {
 	schemas, err := parse.Names(path)
-	for _, schema := range schemas {
-		if schema == "public" {
-			break
+	cat := s.tx.Catalog()
+	for i, schema := range schemas {
+		if schema == "public" || schema == "pg_catalog" || cat.Schema(schema) == nil {
+			continue
 		}
-		if schema != "pg_catalog" && s.tx.Catalog().Schema(schema) != nil {
-			return "", sqlerr.Unsupported("a search path with %s before public, on the stand-in,", schema)
+		if !slices.Contains(schemas[:i], "public") || slices.ContainsFunc(cat.Functions, func(f *catalog.Function) bool { return f.Schema == schema }) {
+			return "", sqlerr.Unsupported("a search path with %s, on the stand-in,", schema)
 		}
 	}
 	return path, err

@@ -22,7 +22,7 @@ const checkEvery = 1024
 type Executor struct {
 	// Budget, if not 0, is the number of rows that the statement may read or make.
 	Budget int
-	// Current gives the reader for a scan that is Current. Nothing that depends on one is remembered.
+	// Current gives the reader for a scan that is Current.
 	Current func() access.Reader
 
 	ctx     context.Context

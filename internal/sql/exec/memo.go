@@ -35,7 +35,8 @@ func (m *memo[T]) get(x *Executor, sub *plan.Subplan, args []value.Value, comput
 	}
 	before := x.currentReads
 	result, rows, err := compute()
-	if err != nil || x.currentReads != before {
+	// The body of a call is forgotten. A query around the call is volatile, and runs once all the same.
+	if err != nil || x.currentReads != before && !sub.Volatile {
 		return result, err
 	}
 	if known.rows > memoRows {

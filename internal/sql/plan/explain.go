@@ -12,7 +12,7 @@ func NewSubplan(node Node, width int) *Subplan {
 	p := printer{exact: true}
 	p.node(node, 0)
 	sum := sha256.Sum256(p.text)
-	return &Subplan{Node: node, Width: width, Fingerprint: [16]byte(sum[:])}
+	return &Subplan{Node: node, Width: width, Fingerprint: [16]byte(sum[:]), Volatile: p.volatile}
 }
 
 // Explain describes a plan for people. #n is a column of the input, and @n an argument.

@@ -26,6 +26,8 @@ type printer struct {
 	text  []byte
 	args  []value.Value
 	exact bool
+	// volatile is set once a volatile call has been printed.
+	volatile bool
 	// These serve people only.
 	within   *Scan      // names the columns
 	scans    []*Scan    // in the order in which they were printed
@@ -85,6 +87,7 @@ func (p *printer) expr(e Expr) {
 		p.print("current_setting(", e.Name, ", ", e.Optional, ")")
 	case *Call:
 		p.function(e.Func)
+		p.volatile = p.volatile || e.Func.Volatile
 		p.print("(", e.Args, ")")
 	case *Coalesce:
 		p.print("coalesce(", e.Terms, ")")
@@ -196,6 +199,7 @@ func (p *printer) types(types []value.Type) {
 }
 
 func (p *printer) apply(a Apply) {
+	p.volatile = p.volatile || a.Plan.Volatile
 	if p.exact {
 		p.text = fmt.Appendf(p.text, "plan %x", a.Plan.Fingerprint)
 	} else {

@@ -98,6 +98,8 @@ type Subplan struct {
 	// catalog, in whichever query they stand. It is a collision-resistant hash of the structure.
 	Fingerprint [16]byte
 	Memo        Memo
+	// Volatile is set if it holds a volatile call.
+	Volatile bool
 }
 
 // Apply is a Subplan with the expressions that compute its arguments. They hold no Subquery.

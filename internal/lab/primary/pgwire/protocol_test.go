@@ -75,6 +75,9 @@ func TestNoStatementRunsUnderAPathThatLeadsElsewhere(t *testing.T) {
 	if got := one[int](t, early, "SELECT count(*) FROM jobs"); got != 1 {
 		t.Errorf("the table has %d rows", got)
 	}
+	exec(t, early, "CREATE FUNCTION test.abs(int) RETURNS int LANGUAGE sql RETURN 0")
+	_, err = early.Exec(t.Context(), "SELECT 1")
+	wantCode(t, err, "0A000")
 }
 
 func TestExtendedQueries(t *testing.T) {

@@ -115,14 +115,25 @@ func (b *Binder) implies(given, wanted expr) bool {
 	return b.budget.Equal(given, wanted)
 }
 
-// bareTest writes a comparison with a Boolean constant without it.
+// bareTest writes a list as OR, and a comparison with a Boolean constant without that.
 func bareTest(e expr) expr {
-	if c, ok := e.(*plan.Compare); ok && c.Op == plan.Equal {
-		switch v, _ := logical.Constant(c.Right); v {
-		case value.True:
-			return c.Left
-		case value.False:
-			return logical.Not(c.Left)
+	anyOf := func(subject expr, list []expr) expr {
+		return logical.Or(logical.Each(list, func(item expr) expr { return logical.Equals(subject, item) })...)
+	}
+	switch e := e.(type) {
+	case *plan.In:
+		return anyOf(e.Value, e.List)
+	case *plan.Quantified:
+		if array, ok := closed(e.Array); ok && e.Func == nil && e.Op == plan.Equal && !e.All {
+			if list, err := array.Eval(&plan.Env{}); err == nil && !list.IsNull() {
+				return anyOf(e.Value, logical.Each(list.Elements(), func(v value.Value) expr { return &plan.Const{Value: v} }))
+			}
+		}
+	case *plan.Compare:
+		if v, _ := logical.Constant(e.Right); e.Op == plan.Equal && v == value.True {
+			return e.Left
+		} else if e.Op == plan.Equal && v == value.False {
+			return logical.Not(e.Left)
 		}
 	}
 	return e

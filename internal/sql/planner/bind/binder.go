@@ -162,6 +162,8 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 	if b.mode != Writing {
 		vetted(node)
 	}
+	b.own.statement = node
+	b.own.noteTargets(node)
 	s := b.top()
 	bound := &Statement{}
 	var columns []*column
@@ -194,7 +196,7 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 		}
 	}
 	bound.Checks = append(bound.Checks, b.foldingChecks()...)
-	bound.ParamStyle, bound.RowByRow = b.paramStyle(), b.own.markCurrent(b.steps)
+	bound.ParamStyle, bound.RowByRow = b.paramStyle(), b.own.scans > 0
 	bound.Params, bound.Steps, bound.ReadsNow = b.params, b.steps, b.readsNow
 	return bound
 }

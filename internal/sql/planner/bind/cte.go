@@ -69,14 +69,16 @@ func (s *scope) define(c *cte) func() *query {
 		}
 	}
 	// A query that nothing reads takes no privileges, so the first copy's denial waits for a reader.
-	steps, calls := len(s.steps), s.volatileCalls
+	steps, calls, current := len(s.steps), s.volatileCalls, s.own.scans
 	var first *query
 	var constants []expr
 	c.denied = s.apart(func() { constants = s.withheld(func() { first = s.prunable(stmt) }) })
 	c.columns = slices.Clone(first.columns)
 	renameColumns(definition.GetCtename(), first.columns, definition.GetAliascolnames())
 	volatile := logical.SummarizeRel(first.Rel).Volatile
-	if len(s.steps) > steps || volatile && s.mode == Writing {
+	// Its only reader takes its rows one by one, so each call sees the writes before it.
+	lazy := s.own.scans > current && s.own.namedOnce(definition.GetCtename())
+	if len(s.steps) > steps || volatile && s.mode == Writing && !lazy {
 		s.denial.add(c.denied)
 		s.useAll(first.columns)
 		return s.keep(first)

@@ -3,15 +3,40 @@ package bind
 import (
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
-	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // ownWrites finds the scans that see what their statement has written so far: those within a volatile function.
 type ownWrites struct {
-	inVolatile bool
-	scans      []*logical.Scan
+	statement *pg.Node
+	// written has the names of the tables that the statement writes.
+	written            []string
+	inCall, inVolatile bool
+	scans              int
+}
+
+type writeStmt interface {
+	GetRelation() *pg.RangeVar
+	GetWithClause() *pg.WithClause
+}
+
+// noteTargets adds the tables that a statement and its WITH queries write.
+func (o *ownWrites) noteTargets(node *pg.Node) {
+	with := node.GetSelectStmt().GetWithClause()
+	for _, stmt := range []writeStmt{node.GetInsertStmt(), node.GetUpdateStmt(), node.GetDeleteStmt()} {
+		if stmt.GetRelation() != nil {
+			o.written, with = append(o.written, stmt.GetRelation().GetRelname()), stmt.GetWithClause()
+		}
+	}
+	for _, cte := range with.GetCtes() {
+		o.noteTargets(cte.GetCommonTableExpr().GetCtequery())
+	}
 }
 
 // entering notes that a body is bound, which PostgreSQL runs by itself. That lasts until leave is called.
@@ -21,26 +46,43 @@ func (o *ownWrites) entering(f *catalog.Function) (leave func()) {
 	return func() { o.inVolatile = outer }
 }
 
-// onceIfClosed binds a query. If that reads no outer row, PostgreSQL computes it once, and its calls with it.
-func (b *Binder) onceIfClosed(bind func() *query) *query {
-	before := len(b.own.scans)
-	q := bind()
-	if !b.own.inVolatile && len(b.own.scans) > before {
-		whole := logical.Each(q.columns, func(c *column) expr { return &logical.Subquery{Rel: q.Rel, Result: c.expr} })
-		if len(b.reuse(1, append(whole, &logical.Subquery{Rel: q.Rel})...).Reads) == 0 {
-			b.own.scans = b.own.scans[:before]
-		}
+// isCurrent reports whether a new scan of t is Current, and counts it if so.
+func (o *ownWrites) isCurrent(t *catalog.Table) bool {
+	if !o.inVolatile || !slices.Contains(o.written, t.Name) {
+		return false
 	}
-	return q
+	o.scans++
+	return true
 }
 
-// markCurrent marks those of the scans whose table is written, and reports whether there are any.
-func (o *ownWrites) markCurrent(steps []*logical.Step) (marked bool) {
-	for _, scan := range o.scans {
-		scan.Current = slices.ContainsFunc(steps, func(step *logical.Step) bool {
-			return step.Action != plan.Keep && step.Action != plan.Lock && step.Table.ID == scan.Table.ID
-		})
-		marked = marked || scan.Current
+// call binds a call. If it has such a scan, the outermost becomes volatile, and so runs as often as random() would there.
+func (o *ownWrites) call(bind func() (*query, operand)) (*query, operand) {
+	nested, before := o.inCall, o.scans
+	o.inCall = true
+	defer func() { o.inCall = nested }()
+	q, result := bind()
+	switch {
+	case nested || o.scans == before:
+	case q != nil:
+		q.Rel = fenced(onlyIf(call(anew(boolType), logical.True), q.Rel))
+	default:
+		result.expr = call(anew(result.typ), result.expr)
 	}
-	return marked
+	return q, result
+}
+
+func anew(t value.Type) *builtin.Func {
+	same := func(args []value.Value) (value.Value, error) { return args[0], nil }
+	return &builtin.Func{Name: "anew", Args: []value.Type{t}, Result: t, Infallible: true, Volatile: true, Eval: same}
+}
+
+// namedOnce reports whether the statement names a relation in just one place.
+func (o *ownWrites) namedOnce(name string) bool {
+	count := 0
+	walk(o.statement, func(node proto.Message) {
+		if relation, ok := node.(*pg.RangeVar); ok && relation.GetRelname() == name {
+			count++
+		}
+	})
+	return count == 1
 }

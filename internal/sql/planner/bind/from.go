@@ -93,15 +93,19 @@ func renameColumns(relation string, columns []*column, labels []*pg.Node) {
 	}
 }
 
-func (s *scope) functionRows(node *pg.Node, name string) *query {
+func (s *scope) rangeFunction(r *pg.RangeFunction) source {
+	refuseIf(len(r.GetFunctions()) != 1, "ROWS FROM with several functions")
+	parts := r.GetFunctions()[0].GetList().GetItems()
+	refuseIf(len(r.GetColdeflist())+len(parts[1].GetList().GetItems()) > 0, "a column definition list")
+	name, _ := columnName(parts[0])
 	var q *query
 	var o operand
-	if c := node.GetFuncCall(); c != nil && unread(c, "funcname", "args", "func_variadic", "funcformat") == "" && !builtin.IsAggregate(name) {
+	if c := parts[0].GetFuncCall(); c != nil && unread(c, "funcname", "args", "func_variadic", "funcformat") == "" && !builtin.IsAggregate(name) {
 		in := s.invocation(c)
 		s.outputName = ""
 		q, o = s.invoke(in)
 	} else {
-		o, s.outputName = s.expr(node), ""
+		o, s.outputName = s.expr(parts[0]), ""
 	}
 	if q == nil {
 		q = &query{columns: []*column{{name: cmp.Or(s.outputName, name), operand: s.resolve(o)}}, ordinality: logical.One}
@@ -112,15 +116,6 @@ func (s *scope) functionRows(node *pg.Node, name string) *query {
 			q.columns, q.composite, q.rowType = s.expand(q.columns[0].operand), true, o.rowType
 		}
 	}
-	return q
-}
-
-func (s *scope) rangeFunction(r *pg.RangeFunction) source {
-	refuseIf(len(r.GetFunctions()) != 1, "ROWS FROM with several functions")
-	parts := r.GetFunctions()[0].GetList().GetItems()
-	refuseIf(len(r.GetColdeflist())+len(parts[1].GetList().GetItems()) > 0, "a column definition list")
-	name, _ := columnName(parts[0])
-	q := s.onceIfClosed(func() *query { return s.functionRows(parts[0], name) })
 	for _, c := range q.columns {
 		refuseIf(!q.composite && (c.typ == recordType || c.typ.Composite), "a function in FROM that returns rows whose fields are not known")
 	}

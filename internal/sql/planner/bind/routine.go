@@ -86,7 +86,7 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 	var q *query
 	var o operand
 	if s.denial.waived || s.user.May("EXECUTE", &f.Object) {
-		q, o = s.expandCall(f, object, args, domains)
+		q, o = s.own.call(func() (*query, operand) { return s.expandCall(f, object, args, domains) })
 	} else {
 		q, o = s.denyCall(f, args)
 	}

@@ -47,14 +47,12 @@ func (s *scope) subquery(link *pg.SubLink) *query {
 	if s.reentered {
 		fail(invalidRecursion, "infinite recursion detected in policy for relation %q", s.expanding[len(s.expanding)-1].Name)
 	}
-	return s.onceIfClosed(func() *query {
-		if link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK {
-			return s.forExists(link.GetSubselect().GetSelectStmt())
-		}
-		q := s.query(link.GetSubselect().GetSelectStmt())
-		s.computeAll(q.columns)
-		return q
-	})
+	if link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK {
+		return s.forExists(link.GetSubselect().GetSelectStmt())
+	}
+	q := s.query(link.GetSubselect().GetSelectStmt())
+	s.computeAll(q.columns)
+	return q
 }
 
 func onlyColumn(q *query) operand {

@@ -77,11 +77,7 @@ func (b *Binder) newScan(t *catalog.Table) *logical.Scan {
 		}
 	}
 	b.budget.Spend(8 + len(t.Columns)/4)
-	scan := &logical.Scan{Table: b.asScanned(t), Vars: newRow(t)}
-	if b.mode == Writing && b.own.inVolatile {
-		b.own.scans = append(b.own.scans, scan)
-	}
-	return scan
+	return &logical.Scan{Table: b.asScanned(t), Vars: newRow(t), Current: b.own.isCurrent(t)}
 }
 
 // rowsOf reads the rows of a table that the reader may see, with those of its descendants.

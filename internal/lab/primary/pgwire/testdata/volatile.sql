@@ -26,6 +26,36 @@ DELETE FROM b; INSERT INTO b (v) SELECT 'bulk' FROM generate_series(1, 1100); SE
 DELETE FROM b; WITH made AS (INSERT INTO b VALUES (5) RETURNING n) SELECT n, next_n(), stable_n() FROM made
 => SELECT 1 (5|6|1)
 
+-- A call in a WITH query or a subquery runs once for each of that query's rows.
+DELETE FROM b; CREATE TABLE cart AS SELECT generate_series(1, 3) AS id
+=> SELECT 3
+WITH one AS (SELECT next_n() n) INSERT INTO b SELECT n FROM cart, one RETURNING n
+=> INSERT 0 3 (1) (1) (1)
+WITH one AS MATERIALIZED (SELECT next_n() n) INSERT INTO b SELECT n FROM one, cart RETURNING n
+=> INSERT 0 3 (2) (2) (2)
+INSERT INTO b SELECT n FROM cart, (SELECT next_n() n) one RETURNING n
+=> INSERT 0 3 (3) (3) (3)
+INSERT INTO b SELECT n FROM cart LEFT JOIN (SELECT next_n() n) one ON true RETURNING n
+=> INSERT 0 3 (4) (4) (4)
+WITH one AS (SELECT next_n() n), made AS (INSERT INTO b SELECT (SELECT n FROM one) FROM cart) SELECT n FROM one
+=> SELECT 1 (5)
+WITH each AS (SELECT next_n() n FROM cart) INSERT INTO b SELECT n FROM each RETURNING n
+=> INSERT 0 3 (6) (7) (8)
+INSERT INTO b SELECT n, n FROM (SELECT next_n() n FROM cart) each RETURNING n, v
+=> INSERT 0 3 (9|9) (10|10) (11|11)
+INSERT INTO b SELECT n FROM cart, LATERAL (SELECT next_n() + 0 * id n) each RETURNING n
+=> INSERT 0 3 (12) (13) (14)
+UPDATE b SET n = one.n FROM (SELECT next_n() n) one WHERE b.n = 1 RETURNING b.n, one.n
+=> UPDATE 3 (15|15) (15|15) (15|15)
+WITH one AS (SELECT next_n() n) UPDATE b SET n = one.n FROM one WHERE b.n = 2 RETURNING b.n, one.n
+=> UPDATE 3 (16|16) (16|16) (16|16)
+CREATE FUNCTION nexts() RETURNS SETOF int LANGUAGE sql AS 'SELECT max(n) + 1 FROM b'; INSERT INTO b SELECT n FROM cart, nexts() n RETURNING n
+=> INSERT 0 3 (17) (17) (17)
+INSERT INTO b SELECT 100 + id FROM cart WHERE id + 15 IN (SELECT nexts()) OR id = 1 RETURNING n
+=> INSERT 0 2 (101) (103)
+INSERT INTO b SELECT next_n() FROM cart GROUP BY next_n() RETURNING n
+=> INSERT 0 1 (104)
+
 -- So do checks and policies.
 CREATE TABLE seats (id int PRIMARY KEY, team int); CREATE FUNCTION taken(int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM seats WHERE team = $1'; ALTER TABLE seats ADD CHECK (taken(team) < 2)
 => ALTER TABLE
