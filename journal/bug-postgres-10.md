@@ -1,15 +1,11 @@
-# Updates failed for a whole index build after a key was dropped
+**Open.** Updates fail between the `DROP` and the reader's next pass (`TestAnUpdateRightAfterItsKeyIsDropped`). PostgreSQL refuses an update if a publication sends the table's
+updates and the table has no replica identity. So one of those must never hold, and each way to see to that is worse than the bug. Figures are from version 18, with
+`full_page_writes` off and an integer updated in 2,000 rows.
 
-**How it showed.** After `DROP CONSTRAINT` and `CREATE UNIQUE INDEX CONCURRENTLY`, every `UPDATE` failed until the build ended.
-
-**Cause.** Dropping a table from a publication takes the lock that the build holds.
-
-**Fix.** After a quarter of a second of that, the reader drops the publication and creates it again in one transaction, which locks no table.
-Switching it off instead would keep all tables stale for the whole build.
-
-**Cost.** The other tables are then copied again, and their readers get a reset.
-
-**Test.** `TestUpdatesWorkWhileANewKeyIsBuilt`.
-
-**Open.** Updates fail between the `DROP` and the reader's next pass (`TestAnUpdateRightAfterItsKeyIsDropped`). Only an event trigger could act inside the
-migration's transaction, and that needs a superuser.
+| Way | Why not |
+|---|---|
+| `REPLICA IDENTITY FULL` on every table | Each update logged 437 bytes in place of 316 beside 100 bytes of text, and 20,319 in place of 236 beside 20 kB. Updates then fail after a virtual generated column is added, or under a publication with a column list. |
+| A publication without updates, switched on only for reading | The sender judges each change by the catalog of its time. It sent nothing for an update from before the switch. |
+| A unique index of Fanlight's own as the identity | It slows every write, and would still refuse duplicates after the key is dropped. |
+| An event trigger | It needs a superuser, and runs inside the application's transaction. |
+| An output plugin that needs no publication, such as `test_decoding` | Not tried. It would end the bug, but takes another decoder, and a server need not have it. |

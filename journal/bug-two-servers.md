@@ -5,7 +5,8 @@ table, a user got a row that had been taken from her on the second. The whole cl
 reader with sessions on both never opened its stream.
 
 Testers (models) of the fixes found more. A follower that had made no login during a failover went back to a former primary. So did any node while the promoted server was down,
-if it or the former primary had restarted. So did one that found the promoted server full, and it stayed. And a node that started during a drill left the live primary for the promoted standby.
+if it or the former primary had restarted. So did one that found the promoted server full, and it stayed. And a node that started during a drill left the live primary for the promoted standby, as did the whole cluster if that node found the primary full, or the reader
+and its standby had died. A node also took the first of two standbys that had been promoted to the same number.
 
 **Cause.** Nothing compared a pooled session's server with the stream's, and each login took the first host that was no standby. The first fixes kept the latest
 timeline in memory only, took a restart of the former primary for a restore, and always preferred the later timeline.
@@ -16,7 +17,8 @@ URL has no other, the stream ends.
 Each node keeps the timeline that the cluster followed, and its host, on disk and in its statuses. It refuses an earlier one, and a reader that learns of a later one ends its
 stream. It goes back only if that very host answers on an earlier timeline, or `--db` no longer lists it. An epoch rises then, so that a peer's old news does not undo that.
 
-A node asks the other hosts whenever it reaches a server that it has not used for 2 s. The later timeline wins, unless nodes are using the earlier and the later has no slot of theirs.
+A node asks the other hosts whenever it reaches a server that it has not used for 2 s. The later timeline wins, unless nodes are using the earlier and the later has no heartbeat of theirs. A slot is no such sign, since a standby can have a copy.
+A server counts as in use for 30 s after its reader was last heard, unless it has restarted. Of two with one number, the one in use wins, and then the one last followed.
 A reader asks the same every 10 s. A node that knows no better waits up to 30 s for a host that is too full to ask.
 
 **Cost.** One or two more statements at each login. A node that starts or comes back to the database also logs in at the other hosts, which takes 2 s if one is silent.
@@ -25,13 +27,13 @@ A later timeline is followed no sooner than a second after the last use of the e
 operator takes the promoted host out of `--db`. After a failover in which nodes never lose the former primary, they all stay there until it is stopped.
 Statuses have one more field, which nodes without it ignore, so no format has changed.
 
-**Open.** A node with an empty disk and no peer follows a former primary for as long as the promoted server is down. The last part of `TestANewNodePassesOverAFormerPrimary` is
+**Open.** A node with an empty disk and no peer follows a former primary while the promoted server is down. It stays there if that server lost its last heartbeat in a crash. The last part of `TestANewNodePassesOverAFormerPrimary` is
 expected to fail. No fix is possible: all that the node can reach is a primary with no record of a promotion, and a host that is down. It sees the same when the standby is down
 and nothing was promoted, and must start then.
 
-Two more cases have twins that call for the opposite answer, so `docs/cluster.md` tells the operator what to do. A name that leads back to the former primary looks like a restore
-at that address. A drill during which all nodes lose the primary looks like a failover.
+Three more cases have twins that call for the opposite answer, so `docs/cluster.md` tells the operator what to do. A name that leads back to the former primary looks like a restore
+at that address. A drill during which all nodes lose the primary looks like a failover. So does the return of a second server with the same timeline number, while the followed one is down.
 
 **Test.** `TestSessionsStayOnTheStreamsServerWhenAnEarlierHostStarts`, `TestAStreamEndsWhenItsNameLeadsToAnotherServer`, `TestRestartedNodesWaitForThePromotedServer`, and
 those of `internal/follow/source/timeline_test.go`. The first fixes' test that a former primary is followed once it restarts asserted the bug.
-`TestAnEarlierTimelineIsFollowedOnTheWordOfTheLatersHost` replaces it.
+`TestAnEarlierTimelineIsFollowedOnTheWordOfTheLatersHost` replaces it. `TestASilentServerIsUsedAgainOnceItAnswers` had a node leave one working server for another, and now stops that one first.

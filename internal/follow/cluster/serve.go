@@ -18,7 +18,9 @@ import (
 type handler struct{ *Cluster }
 
 func (h handler) Receive(status member.Status) {
-	h.database.LearnTimeline(status.Timeline)
+	if h.database.LearnTimeline(status.Timeline); status.Leading {
+		h.database.LearnReader(uint64(status.Database), status.Timeline)
+	}
 	h.tell(func(m *member.Member, now time.Duration) { m.Receive(now, status) })
 }
 

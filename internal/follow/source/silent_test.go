@@ -54,7 +54,8 @@ func TestLoginsPassOverASilentServer(t *testing.T) {
 
 func TestASilentServerIsUsedAgainOnceItAnswers(t *testing.T) {
 	t.Parallel()
-	m := prepare(t, pgtest.Start(t).URL(), notes)
+	second := pgtest.Start(t)
+	m := prepare(t, second.URL(), notes)
 	first := hostOf(t, m.twin().URL())
 	both, silent := listingFirst(t, m.engineURL, "")
 	s, want := open(t, Config{URL: both}), visit(t, open(t, Config{URL: withHosts(t, m.engineURL, first)}))
@@ -62,6 +63,7 @@ func TestASilentServerIsUsedAgainOnceItAnswers(t *testing.T) {
 		t.Fatal("the two servers have one identity")
 	}
 	go relay(silent, func() string { return first })
+	second.Stop(t) // A node does not leave a server that works.
 	eventually(t, "a login at the first server", func() bool { return visit(t, s) == want })
 }
 

@@ -96,9 +96,9 @@ type Source struct {
 	// servers has a plain configuration for each host of the URL.
 	servers []*pgconn.Config
 	vouched atomic.Pointer[vouched]
-	// timeline is changed under mu. heldAt is when its server was last known to be in use.
-	timeline atomic.Pointer[lsn.Timeline]
-	heldAt   atomic.Pointer[time.Time]
+	// timeline is changed under mu. chosen is the server that this node last chose, and lastRead the last that a peer was reading.
+	timeline         atomic.Pointer[lsn.Timeline]
+	chosen, lastRead atomic.Pointer[vouched]
 	// slowSurvey is when the others last failed to answer in time.
 	slowSurvey atomic.Pointer[time.Time]
 	// fullSince is when one of them first had no connection to spare.

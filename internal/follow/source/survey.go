@@ -23,16 +23,19 @@ const (
 	// surveyRest follows a survey that took all its time. A slow call costs a node its turn at the lease,
 	// so nodes that waited at each turn might never take it.
 	surveyRest = 30 * time.Second
+	// inUseFor is how long a server that has not restarted counts as in use, after its reader was last heard.
+	inUseFor = 30 * time.Second
 	// fullWait is how long a node waits for a connection at another server. That may be a standby which is always full.
 	fullWait = 30 * time.Second
 )
 
 // useQuery finds a stream, or the session of a node that has been there for longer than any survey, as in a takeover.
-// It also finds a slot, which a promoted server has only if nodes have followed it.
-var useQuery = `SET LOCAL search_path = pg_catalog; SET LOCAL ROLE NONE;
+const useQuery = `SET LOCAL search_path = pg_catalog; SET LOCAL ROLE NONE;
 	SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND usename = session_user
-		AND application_name LIKE '` + NodePrefix + `%' AND (backend_type = 'walsender' OR backend_start < now() - interval '5 s')),
-		EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND slot_name ~ '` + clusterSlot.String() + "' AND slot_name !~ '" + privateSlot.String() + "')"
+		AND application_name LIKE '` + NodePrefix + `%' AND (backend_type = 'walsender' OR backend_start < now() - interval '5 s'))`
+
+// followedQuery finds a heartbeat. The table is unlogged, so a promoted server has none but its own, as it may a slot.
+const followedQuery = "SELECT 1 FROM fanlight.control WHERE beat OPERATOR(pg_catalog.>) 0"
 
 // vouched is the last server that a node has found no fault with.
 type vouched struct {
@@ -53,7 +56,8 @@ func (s *Source) vouchFor(ctx context.Context, conn *pgconn.PgConn) (uint64, err
 		seen.Host = last.host
 	}
 	pin := s.pin.Load()
-	if err == nil && pin == nil && s.surveyDue(identity) {
+	surveys := pin == nil && s.surveyDue(identity)
+	if err == nil && surveys {
 		seen.Host, err = s.survey(ctx, conn)
 	}
 	if err == nil {
@@ -65,10 +69,12 @@ func (s *Source) vouchFor(ctx context.Context, conn *pgconn.PgConn) (uint64, err
 		conn.Close(ctx)
 		return 0, err
 	}
-	now := time.Now()
-	s.followTimeline(seen)
-	s.vouched.Store(&vouched{identity, seen.Host, now})
-	s.heldAt.Store(&now)
+	if surveys || pin != nil { // The standby may reach the reader's server by another name.
+		s.followTimeline(seen)
+	}
+	found := &vouched{identity, seen.Host, time.Now()}
+	s.vouched.Store(found)
+	s.chosen.Store(found)
 	return identity, nil
 }
 
@@ -89,7 +95,9 @@ func (s *Source) surveyDue(identity uint64) bool {
 // candidate is a server that takes writes.
 type candidate struct {
 	lsn.Timeline
-	inUse, followed bool
+	identity uint64
+	// known is set at the host that the cluster last followed.
+	inUse, followed, known bool
 	// full is set, with only the Host, for a server that has no connection to spare.
 	full bool
 }
@@ -100,12 +108,17 @@ func (c candidate) beats(other candidate) bool {
 	if precedes(other.Timeline, c.Timeline) {
 		return !other.inUse || c.inUse || c.followed
 	}
-	return precedes(c.Timeline, other.Timeline) && !other.beats(c)
+	if precedes(c.Timeline, other.Timeline) {
+		return !other.beats(c)
+	}
+	// Two standbys of one primary can both be promoted to the same number.
+	rivals := c.Major == other.Major && c.identity != other.identity
+	return rivals && (c.inUse && !other.inUse || c.inUse == other.inUse && c.known && !other.known)
 }
 
 // survey gives the reached server's name in the URL. If another server beats it, it notes that one's timeline.
 func (s *Source) survey(ctx context.Context, conn *pgconn.PgConn) (host string, err error) {
-	reached, err := candidateOf(ctx, conn) // The session may not outlast the wait.
+	reached, err := s.candidateOf(ctx, conn) // The session may not outlast the wait.
 	if err != nil {
 		return "", err
 	}
@@ -123,22 +136,34 @@ func (s *Source) survey(ctx context.Context, conn *pgconn.PgConn) (host string, 
 	if asking.Wait(); ctx.Err() == nil && limited.Err() != nil {
 		s.slowSurvey.Store(new(time.Now()))
 	}
-	best, known := reached, s.Timeline()
-	for i, other := range found {
-		if same[i] {
-			host = hostName(s.servers[i])
-		} else if other.beats(best) && !precedes(other.Timeline, known) {
+	known := s.Timeline()
+	for i, server := range s.servers {
+		if same[i] && (host == "" || hostName(server) == known.Host) {
+			host = hostName(server)
+		}
+	}
+	reached.known = host == known.Host
+	best := reached
+	for _, other := range found {
+		if other.known = other.Host == known.Host; other.beats(best) && !precedes(other.Timeline, known) {
 			best = other
 		}
+	}
+	if best == reached && !reached.inUse && !reached.followed && s.peerReadsElsewhere(reached.identity) {
+		return host, errNotFollowed
 	}
 	if best == reached {
 		return host, cmp.Or(ctx.Err(), s.awaitFull(reached, found))
 	}
-	if s.followTimeline(best.Timeline); precedes(best.Timeline, reached.Timeline) {
-		s.heldAt.Store(new(time.Now()))
-		return host, errNotFollowed
-	}
-	return host, nil
+	s.followTimeline(best.Timeline)
+	s.chosen.Store(&vouched{identity: best.identity, at: time.Now()})
+	return host, errNotFollowed
+}
+
+// peerReadsElsewhere keeps a node that cannot reach the reader's server from leading the cluster to another.
+func (s *Source) peerReadsElsewhere(identity uint64) bool {
+	read := s.lastRead.Load()
+	return read != nil && read.identity != identity && time.Since(read.at) < holdFor
 }
 
 // awaitFull fails for a while if a server that may be the one to follow was too full to ask.
@@ -163,7 +188,7 @@ func (s *Source) compareWith(ctx context.Context, server *pgconn.Config, conn *p
 	if !s.comparesTimelines(conn) {
 		return nil
 	}
-	other, err := candidateOf(ctx, conn)
+	other, err := s.candidateOf(ctx, conn)
 	own := candidate{Timeline: s.Timeline(), inUse: true}
 	if other.Host = hostName(server); other.beats(own) {
 		s.followTimeline(other.Timeline)
@@ -186,7 +211,7 @@ func (s *Source) askServer(ctx context.Context, server *pgconn.Config) candidate
 	if !s.comparesTimelines(conn) {
 		return candidate{}
 	}
-	found, err := candidateOf(ctx, conn)
+	found, err := s.candidateOf(ctx, conn)
 	if err != nil {
 		return candidate{}
 	}
@@ -194,8 +219,12 @@ func (s *Source) askServer(ctx context.Context, server *pgconn.Config) candidate
 	return found
 }
 
-func candidateOf(ctx context.Context, conn *pgconn.PgConn) (candidate, error) {
+func (s *Source) candidateOf(ctx context.Context, conn *pgconn.PgConn) (candidate, error) {
 	seen, err := timelineOf(ctx, conn)
+	if err != nil {
+		return candidate{}, err
+	}
+	identity, err := identify(ctx, conn)
 	if err != nil {
 		return candidate{}, err
 	}
@@ -204,5 +233,8 @@ func candidateOf(ctx context.Context, conn *pgconn.PgConn) (candidate, error) {
 		return candidate{}, err
 	}
 	row := results[len(results)-1].Rows[0]
-	return candidate{Timeline: seen, inUse: string(row[0]) == "t", followed: string(row[1]) == "t"}, nil
+	beats, unread := conn.Exec(ctx, followedQuery).ReadAll() // Heartbeats report what is wrong with the table.
+	read := s.lastRead.Load()
+	justRead := read != nil && read.identity == identity && time.Since(read.at) < inUseFor
+	return candidate{Timeline: seen, identity: identity, inUse: justRead || string(row[0]) == "t", followed: unread == nil && len(beats[0].Rows) > 0}, nil
 }

@@ -20,7 +20,7 @@ import (
 // A former primary has no record of the promotion, and looks just like a restored server. So a node goes back to an
 // earlier timeline only on the word of the host that had the later one, or when the URL no longer lists that host.
 
-// holdFor is how long after a sign that its server is in use a node's logins pass over a later timeline.
+// holdFor is how long after a node has chosen or used a server its logins pass over any other.
 const holdFor = time.Second
 
 const (
@@ -34,7 +34,7 @@ const (
 // ErrFormerPrimary comes with what an operator can do about it.
 var ErrFormerPrimary = errors.New("the server is a former primary")
 
-var errNotFollowed = errors.New("the server has been promoted beside the one that nodes follow")
+var errNotFollowed = errors.New("the server is not the one that nodes follow")
 
 // Timeline gives the one that the cluster last followed, as far as this node knows.
 func (s *Source) Timeline() lsn.Timeline { return *s.timeline.Load() }
@@ -43,6 +43,15 @@ func (s *Source) Timeline() lsn.Timeline { return *s.timeline.Load() }
 func (s *Source) LearnTimeline(told lsn.Timeline) {
 	if told.Replaces(s.Timeline()) && s.serverNamed(told.Host) != nil {
 		s.reviseTimeline(func(known lsn.Timeline) (lsn.Timeline, bool) { return told, told.Replaces(known) })
+	}
+}
+
+// LearnReader takes the Identity and the Timeline of a peer that is reading the log. Two servers can have
+// one number, so its word on the host counts too.
+func (s *Source) LearnReader(identity uint64, told lsn.Timeline) {
+	if told.Number != 0 && s.serverNamed(told.Host) != nil {
+		s.lastRead.Store(&vouched{identity: identity, at: time.Now()})
+		s.reviseTimeline(func(known lsn.Timeline) (lsn.Timeline, bool) { return told, !known.Replaces(told) })
 	}
 }
 
@@ -140,8 +149,8 @@ func refuseFormer(seen, known lsn.Timeline) error {
 		ErrFormerPrimary, seen.Number, known.Host, known.Number)
 }
 
-// checkTimeline sends a login past a former primary. It does the same for a later timeline, unless
-// the node may have lost its server and the session is one that vouchFor will look into.
+// checkTimeline sends a login past a former primary. It does the same for any server but the chosen one, unless
+// the node may have lost that and the session is one that vouchFor will look into.
 func (s *Source) checkTimeline(ctx context.Context, conn *pgconn.PgConn, replicates bool) error {
 	if !s.comparesTimelines(conn) || isStandby(conn) {
 		return nil
@@ -150,9 +159,12 @@ func (s *Source) checkTimeline(ctx context.Context, conn *pgconn.PgConn, replica
 	if err != nil {
 		return err
 	}
-	known, held := s.Timeline(), s.heldAt.Load()
-	if precedes(known, seen) && (replicates || held != nil && time.Since(*held) < holdFor) {
+	if err := refuseFormer(seen, s.Timeline()); err != nil {
+		return err
+	}
+	identity, err := identify(ctx, conn)
+	if chosen := s.chosen.Load(); err == nil && chosen != nil && chosen.identity != identity && (replicates || time.Since(chosen.at) < holdFor) {
 		return errNotFollowed
 	}
-	return refuseFormer(seen, known)
+	return err
 }

@@ -178,9 +178,14 @@ func TestAReaderLeavesAFormerPrimaryForAServerThatNodesHaveFollowed(t *testing.T
 	p := newPair(t)
 	p.read(p.node(lsn.Timeline{}, p.first, p.second))
 	p.second.Promote(t)
-	check(t, p.stream.tendOtherServers(t.Context(), 0))
-	wantEqual(t, "the timeline in a drill", p.source.Timeline().Number, 1)
 	pgtest.Exec(t, p.second.URL(), "SELECT pg_create_logical_replication_slot('fanlight_postgres_1', 'pgoutput')")
+	check(t, p.stream.tendOtherServers(t.Context(), 0))
+	wantEqual(t, "the timeline in a drill on a copy with the slot", p.source.Timeline().Number, 1)
+	other := p.node(lsn.Timeline{}, p.second)
+	beat := must(other.Seize(t.Context(), must(other.Control(t.Context()))(t), 9, "other"))(t).Beat
+	beat.Number++
+	must(other.Heartbeat(t.Context(), beat))(t)
+	other.Close()
 	eventually(t, "the reader to notice", func() bool { return p.source.Timeline().Number == 2 })
 }
 
@@ -195,4 +200,57 @@ func TestANodeWaitsForAPromotedServerThatIsFull(t *testing.T) {
 	})
 	pgtest.Exec(t, p.second.URL(), "ALTER ROLE fanlight_postgres CONNECTION LIMIT 6")
 	eventually(t, "a visit to the promoted server", func() bool { return attempt(t, p.node(lsn.Timeline{}, p.first, p.second)) == want })
+}
+
+// settlesOn makes new nodes until one has had its survey answered in time, which on a busy machine not each has.
+func settlesOn(t *testing.T, want uint64, node func() *Source) {
+	t.Helper()
+	eventually(t, "a node to choose the right server", func() bool { return attempt(t, node()) == want })
+}
+
+func TestADrillDrawsNoNodeThatHasJustLostItsReader(t *testing.T) {
+	p := newPair(t)
+	reader := p.node(lsn.Timeline{}, p.first, p.second)
+	identity := visit(t, reader)
+	p.second.Promote(t)
+	follower := func() *Source {
+		s := p.node(lsn.Timeline{}, p.first, p.second)
+		s.LearnReader(identity, reader.Timeline())
+		time.Sleep(holdFor) // The reader has fallen silent.
+		return s
+	}
+	wantEqual(t, "the server", visit(t, follower()), identity)
+	p.first.Restart(t) // Then it was a failover.
+	settlesOn(t, p.identityOf(p.second), follower)
+}
+
+func TestOfTwoServersWithOneTimelineNumberTheFollowedWins(t *testing.T) {
+	p := newPair(t)
+	third := p.first.NewStandby(t)
+	p.first.Stop(t)
+	p.second.Promote(t)
+	third.Promote(t)
+	p.second.Stop(t)
+	reader := p.node(lsn.Timeline{}, p.second, third)
+	want := visit(t, reader)
+	p.second.Restart(t)
+	settlesOn(t, want, func() *Source { return p.node(reader.Timeline(), p.second, third) })
+	settlesOn(t, want, func() *Source {
+		s := p.node(lsn.Timeline{}, p.second, third)
+		s.lastRead.Store(&vouched{identity: want, at: time.Now()})
+		return s
+	})
+}
+
+func TestANodeThatCannotReachTheReadersServerFollowsNoOther(t *testing.T) {
+	p := newPair(t)
+	reader := p.node(lsn.Timeline{}, p.first, p.second)
+	identity := visit(t, reader)
+	p.second.Promote(t)
+	p.first.Stop(t)
+	s := p.node(reader.Timeline(), p.first, p.second)
+	s.lastRead.Store(&vouched{identity: identity, at: time.Now().Add(time.Hour)}) // Its statuses keep coming.
+	wantEqual(t, "the server while a peer reads the other", attempt(t, s), 0)
+	s.lastRead.Store(&vouched{identity: identity, at: time.Now()})
+	wantEqual(t, "the server afterwards", visit(t, s), p.identityOf(p.second))
 }
