@@ -4,11 +4,17 @@
 
 **Cause.** Zones were compared every eight weeks, and only at a reload.
 
-**Fix.** From last year to four years ahead they are compared every six days. A check beside the fence finds new files every ten minutes.
+**Fix.** From last year to four years ahead they are compared every six days. A check beside the fence finds new files every ten minutes, counted across the node's
+streams. Every ten seconds it reads `pg_timezone_names`, and surveys at once if a zone's present offset or abbreviation is not the catalog's.
 
-**Cost.** A survey reads about 60% more moments, and runs on the primary once in ten minutes.
+**Cost.** A survey reads about 60% more moments, and runs on the primary once in ten minutes. The view took 18 ms in an open session of PostgreSQL 18 with 599 zones.
 
-**Test.** `TestAShortPeriodNearThePresentIsSeen`, `TestNewZoneFilesAreLearntWithoutAReload`.
+**Test.** `TestAShortPeriodNearThePresentIsSeen`, `TestNewZoneFilesAreLearntWithoutAReload`, `TestOnlyAZoneWithOtherClocksIsAstray`.
 
-**Open.** Until that check, results follow the old files, while new sessions follow the new ones. Replacing a file changes no catalog, and only a superuser may
-read its time. The one sign is in the answers, and a survey of those takes about a second, so it cannot precede each commit. `TestNewZoneFilesAreLearntAtOnce` shows it.
+**Open.** Until those checks, results follow the old files, as the database's older sessions do, while new sessions follow the new ones. So the change has no position
+in the log. Replacing a file changes no catalog, and only a superuser may read its time. The one sign is in the answers, and none can precede each commit:
+
+- `pg_timezone_names` alone reads the files again in an open session, and it shows only the present.
+- Any other moment takes a new session. One that hashed a single year of all zones, every six days, took 165 ms.
+
+`TestNewZoneFilesAreLearntAtOnce` shows it.

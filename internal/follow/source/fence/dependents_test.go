@@ -4,9 +4,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 func (r *rig) wantTruth() {
@@ -153,12 +155,21 @@ func TestAnotherServersSettingsAreReadWhateverItsClockSays(t *testing.T) {
 
 func TestNewZoneFilesAreLearntWithoutAReload(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, pgtest.Start(t), true)
-	old := r.account.catalog.Clone()
-	old.Zones += "asia/dubai 0\n"
-	r.start(old)
-	r.findings()
-	check(t, r.compareZones(t.Context()))
-	r.findings()
-	r.wantTruth()
+	for name, c := range map[string]struct {
+		offset int64
+		since  time.Duration
+	}{"another present time": {offset: 5}, "another past, when a survey is due": {offset: 4, since: zonesEvery}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, pgtest.Start(t), true)
+			old := r.account.catalog.Clone()
+			old.Zones += "asia/dubai " + value.ZonePatch("asia/dubai", []value.ZonePeriod{{Offset: c.offset * 3600, Abbreviation: "+04"}}) + "\n"
+			r.start(old)
+			r.config.Lookout.surveyedAt.Store(new(time.Now().Add(-c.since)))
+			r.findings()
+			check(t, r.checkZones(t.Context()))
+			r.findings()
+			r.wantTruth()
+		})
+	}
 }

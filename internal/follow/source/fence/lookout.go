@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -28,10 +29,16 @@ type Lookout struct {
 	idle    *time.Timer
 	// needless is set while the last session could read the versions.
 	needless bool
+	// surveyedAt is when the zones were last compared. A new fence must not put off the next time.
+	surveyedAt atomic.Pointer[time.Time]
 }
 
 // NewLookout holds no connection until it is used.
-func NewLookout(pool *pgxpool.Pool) *Lookout { return &Lookout{pool: pool} }
+func NewLookout(pool *pgxpool.Pool) *Lookout {
+	l := &Lookout{pool: pool}
+	l.surveyedAt.Store(new(time.Now()))
+	return l
+}
 
 // Keep keeps the session for a while longer, if one is needed. It gives way to a running fence.
 func (l *Lookout) Keep(ctx context.Context) {

@@ -13,8 +13,8 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// zonesEvery is how long new zone files can go unnoticed, if the server does not reload.
-const zonesEvery = 10 * time.Minute
+// If the server does not reload, new zone files go unnoticed for up to zonesEvery, or clocksEvery if they change a zone's present time.
+const zonesEvery, clocksEvery = 10 * time.Minute, 10 * time.Second
 
 func readServer(ctx context.Context, db querier) (s catalog.Server, err error) {
 	var started time.Time
@@ -42,11 +42,32 @@ func surveyZones(ctx context.Context, pool *pgxpool.Pool, known string) (patches
 
 // watchZones runs beside the fence, because nothing shows that the zone files have changed.
 func (f *Fence) watchZones(ctx context.Context) {
-	for wait.Sleep(ctx, zonesEvery) == nil {
-		if err := f.compareZones(ctx); err != nil {
+	for wait.Sleep(ctx, clocksEvery) == nil {
+		if err := f.checkZones(ctx); err != nil {
 			slog.Debug("could not read the database's time zones", "error", err)
 		}
 	}
+}
+
+// checkZones compares the zones if that is due, or if a clock has gone astray.
+func (f *Fence) checkZones(ctx context.Context) error {
+	cat, _ := f.Catalog()
+	var astray string
+	err := WithSpare(ctx, f.pool, func(conn *pgx.Conn) (err error) {
+		astray, err = zones.Astray(ctx, conn, cat.Zones)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if astray != "" && astray != f.astray || time.Since(*f.config.Lookout.surveyedAt.Load()) >= zonesEvery {
+		if err := f.compareZones(ctx); err != nil {
+			return err
+		}
+		f.config.Lookout.surveyedAt.Store(new(time.Now()))
+	}
+	f.astray = astray
+	return nil
 }
 
 // compareZones has the next round survey the zones, if they are not the catalog's.

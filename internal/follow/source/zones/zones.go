@@ -40,6 +40,9 @@ func nearby(year int) (moments []int64) {
 	return moments
 }
 
+// listedOnce is needed because some systems list every zone twice.
+const listedOnce = `name !~ '^(posix|right)/|\s'`
+
 const setZoneSQL = "SELECT set_config('TimeZone', $1, true)"
 
 // changesSQL gives the first of some moments, and each at which the clocks differ from the one before.
@@ -73,8 +76,7 @@ func Survey(ctx context.Context, conn *pgx.Conn) (string, error) {
 }
 
 func observeAll(ctx context.Context, conn *pgx.Conn) (map[string][]value.ZonePeriod, error) {
-	// Some systems list every zone twice.
-	rows, _ := conn.Query(ctx, `SELECT name FROM pg_timezone_names WHERE name !~ '^(posix|right)/|\s'`, pgx.QueryExecModeExec)
+	rows, _ := conn.Query(ctx, "SELECT name FROM pg_timezone_names WHERE "+listedOnce, pgx.QueryExecModeExec)
 	names, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, err
