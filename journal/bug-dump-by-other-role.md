@@ -2,17 +2,19 @@
 
 **Found by** a model that compared the guide with the promises.
 
-**How it shows.** A role that has `SELECT` on all of the application's tables, and is neither the database's owner nor a member of `pg_read_all_data`,
-gets `42501` from `pg_dump` after the setup. `--exclude-schema=fanlight` avoids it.
+**How it showed.** A role that had `SELECT` on all of the application's tables, and was neither the database's owner nor a member of `pg_read_all_data`,
+got `42501` from `pg_dump` after the setup.
 
-**Cause.** `pg_dump` locks every table and reads every sequence. `fanlight.control` and `fanlight.lease` hold the reader's term.
+**Cause.** `pg_dump` locks every table and reads every sequence. `fanlight.control` and `fanlight.lease` hold the reader's term. Any login may emit a logical
+message, so one that knew the term could forge a heartbeat, and make stale results pass for live.
 
-**Open.** Each way to let all roles read them is worse, and none was built:
+**Fix.** Every role may read both. A heartbeat also carries a secret of the process that sent it, which is all that its reader believes. The chain's hash
+leaves heartbeats out, so two readers still agree.
 
-- Any login may emit a logical message, so one that knew the term could forge a heartbeat, and make stale results pass for live.
-- Under row security `pg_dump` fails too, and with a column grant it cannot take its lock.
-- `pg_dump` skips an extension's tables, but installing one takes files on the server.
+**Cost.** Every role may use the schema, so only their own privileges guard its functions and views. A role named `fanlight` that is made after the setup
+cannot create a table without naming its schema, until the setup has run again.
 
-A lease that held only a digest of the term could be public. That changes the lease's format and each check of a heartbeat, and has not been tried.
+**Tests.** `TestABackupRoleCanDumpWithoutMoreGrants`, `TestAHeartbeatCannotBeForged`, `TestARestoreWithoutTheEnginesRoleOpensNoFunction`.
 
-**Test.** `TestABackupRoleCanDumpWithoutMoreGrants` is expected to fail.
+**Open.** On a server with an ordinary role named `fanlight` the setup grants nothing to `PUBLIC`, because `"$user"` would lead that role into the schema.
+PostgreSQL has no grant to all roles but one, and a grant to each would fail their `DROP ROLE`. `TestABackupRoleCanDumpBesideARoleNamedFanlight` is expected to fail.

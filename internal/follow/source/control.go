@@ -59,17 +59,24 @@ func (s *Source) Heartbeat(ctx context.Context, beat entry.Beat) (Control, error
 }
 
 // On PostgreSQL the row is unlogged. These calls put into the log what must be there.
-const (
-	keepLease = "fanlight.keep_control(version, term, document)"
-	logBeat   = "pg_logical_emit_message(true, '" + decode.BeatPrefix + "', concat(term, ' ', beat))"
+var (
+	keepLease = logCall{sql: "fanlight.keep_control(version, term, document)"}
+	// The seal is a parameter, because those who monitor the server can read a statement's text.
+	logBeat = logCall{"pg_logical_emit_message(true, '" + decode.BeatPrefix + "', concat_ws(' ', term, beat, $3::text))", []any{decode.Seal}}
 )
 
+// logCall has arguments that follow those of its statement.
+type logCall struct {
+	sql  string
+	args []any
+}
+
 // update runs a statement that changes the row. On PostgreSQL it also makes a call with the new columns.
-func (s *Source) update(ctx context.Context, call, sql string, args ...any) (Control, error) {
+func (s *Source) update(ctx context.Context, call logCall, sql string, args ...any) (Control, error) {
 	if is, err := s.onPostgreSQL(ctx); err != nil {
 		return Control{}, explain("using the control row", err)
 	} else if is {
-		sql = "WITH c AS (" + sql + ") SELECT c.* FROM c, " + call
+		sql, args = "WITH c AS ("+sql+") SELECT c.* FROM c, "+call.sql, append(args, call.args...)
 	}
 	return s.control(ctx, sql, args...)
 }

@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -118,6 +119,19 @@ func TestOthersLogicalMessagesMakeNoEntry(t *testing.T) {
 	m.exec("SELECT pg_logical_emit_message(true, 'fanlight beat', 'nonsense'); INSERT INTO notes VALUES (2, 'b')")
 	m.verify()
 	wantEqual(t, "the entries' beats", beats, []entry.Beat{{}, m.beat})
+}
+
+func TestAHeartbeatCannotBeForged(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), notes)
+	m.catchUp()
+	var beats []entry.Beat
+	m.observe = func(e *entry.Entry) { beats = append(beats, e.Beat) }
+	for _, seal := range []string{"", " ", " GUESS"} {
+		m.exec("SELECT pg_logical_emit_message(true, 'fanlight beat', concat(term, ' ', beat + 100, '" + seal + "')) FROM fanlight.control")
+	}
+	m.verify()
+	wantEqual(t, "the entries' beats", slices.Compact(beats), []entry.Beat{{}, m.beat})
 }
 
 func TestAReadOnlyDefaultIsOverridden(t *testing.T) {

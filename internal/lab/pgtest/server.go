@@ -72,7 +72,7 @@ func Start(t testing.TB, settings ...string) *Server {
 	if s.account != nil {
 		testkit.Check(t, os.Chown(dir, int(s.account.Uid), int(s.account.Gid)))
 	}
-	initdb := s.command("initdb", "--pgdata=data", "--username=postgres", "--auth=scram-sha-256",
+	initdb := s.Command("initdb", "--pgdata=data", "--username=postgres", "--auth=scram-sha-256",
 		"--pwfile="+s.WriteFile(t, "password", []byte(s.password)), "--encoding=UTF8", "--locale=C.UTF-8", "--no-sync")
 	if out, err := initdb.CombinedOutput(); err != nil {
 		t.Fatalf("initdb: %v\n%s", err, out)
@@ -123,7 +123,7 @@ func (s *Server) WriteFile(t testing.TB, name string, content []byte) string {
 func (s *Server) Run(t testing.TB, program string, args ...string) []byte {
 	t.Helper()
 	var messages strings.Builder
-	cmd := s.command(program, args...)
+	cmd := s.Command(program, args...)
 	cmd.Stderr = &messages
 	out, err := cmd.Output()
 	if err != nil {
@@ -150,7 +150,7 @@ func (s *Server) Restart(t testing.TB) {
 	log, err := os.Create(logPath)
 	testkit.Check(t, err)
 	defer log.Close()
-	server := s.command("postgres", args...)
+	server := s.Command("postgres", args...)
 	server.Stderr = log
 	testkit.Check(t, server.Start())
 	exited := make(chan struct{})
@@ -206,7 +206,8 @@ func (s *Server) signal(signal os.Signal) {
 	}
 }
 
-func (s *Server) command(program string, args ...string) *exec.Cmd {
+// Command prepares one of the server's programs, for a caller that expects it to fail.
+func (s *Server) Command(program string, args ...string) *exec.Cmd {
 	cmd := exec.Command(filepath.Join(s.bin, program), args...)
 	cmd.Dir = s.dir
 	cmd.SysProcAttr = childAttributes(s.account)

@@ -1,19 +1,25 @@
 package decode
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/follow/entry"
 )
 
-// BeatPrefix marks the logical messages that are heartbeats on PostgreSQL. Their text is the term and the
-// number, or empty for a commit that only has to be in the stream.
+// BeatPrefix marks the logical messages that are heartbeats on PostgreSQL. Their text is the term, the
+// number and the sender's seal, or empty for a commit that only has to be in the stream.
 //
 // The control row is not published there, because pg_dump 18 would name it in a dump that leaves out
-// its schema. Any login can send such a message, but only a node knows the term.
+// its schema.
 const BeatPrefix = "fanlight beat"
+
+// Seal is this process's secret. Any login can read the term and send a message, so only the seal shows that a
+// heartbeat is real. A reader needs no heartbeats but its own, and takes the others for commits without one.
+var Seal = rand.Text()
 
 // beatMessages stands in for the control row's relation.
 var beatMessages = &relation{own: controlTable}
@@ -42,7 +48,9 @@ func (r *run) setBeat(rel *relation, message string) error {
 	var beat entry.Beat
 	if rel == beatMessages {
 		text, _ := readMessage(message)
-		_, _ = fmt.Sscan(text, &beat.Term, &beat.Number) // Other text is no beat.
+		if text, sealed := strings.CutSuffix(text, " "+Seal); sealed {
+			_, _ = fmt.Sscan(text, &beat.Term, &beat.Number) // Other text is no beat.
+		}
 	} else if fields, err := rel.newFields(message); err != nil || len(fields) == 0 {
 		return err
 	} else {

@@ -14,9 +14,46 @@ import (
 // pg_dump locks every table, and reads every sequence.
 func TestABackupRoleCanDumpWithoutMoreGrants(t *testing.T) {
 	t.Parallel()
-	db := pgtest.Start(t).NewDatabase(t)
-	pgtest.Exec(t, db, "CREATE ROLE backup")
+	server := pgtest.Start(t)
+	db := server.NewDatabase(t)
 	install(t, db, Options{})
+	pgtest.Exec(t, db, "CREATE TABLE notes (id int); INSERT INTO notes VALUES (1); CREATE ROLE backup; GRANT SELECT ON notes TO backup")
+	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", "--role=backup", "--exclude-schema=auth", db))
+	restored := server.NewDatabase(t)
+	server.Run(t, "pg_restore", "--exit-on-error", "--dbname="+restored, dump)
+	const open = `SELECT (SELECT count(*) FROM notes) || ' ' || count(*) FROM pg_proc
+		WHERE pronamespace = 'fanlight'::regnamespace AND has_function_privilege('backup', oid, 'EXECUTE') AND prosecdef`
+	for _, each := range []string{db, restored} {
+		if got := queryText(t, pgtest.Connect(t, each), open); got != "1 0" {
+			t.Errorf("rows, and functions that the role can run as the setup's login: %s, want 1 0", got)
+		}
+	}
+}
+
+// pg_restore runs each object's grants as one statement, and goes on after an error.
+func TestARestoreWithoutTheEnginesRoleOpensNoFunction(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db, restored := server.NewDatabase(t), server.NewDatabase(t)
+	install(t, db, Options{})
+	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", "--exclude-schema=auth", db))
+	testkit.Check(t, Undo(t.Context(), db))
+	if out, err := server.Command("pg_restore", "--dbname="+restored, dump).CombinedOutput(); !strings.Contains(string(out), "does not exist") {
+		t.Fatalf("the restore missed no role: %v\n%s", err, out)
+	}
+	_, err := pgtest.Connect(t, restored).Exec(t.Context(), "SET ROLE anon; SELECT fanlight.restore_control()")
+	if err == nil || !strings.Contains(err.Error(), "permission denied") {
+		t.Errorf("got %v, want permission denied", err)
+	}
+}
+
+func TestABackupRoleCanDumpBesideARoleNamedFanlight(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).NewDatabase(t)
+	install(t, db, Options{})
+	pgtest.Exec(t, db, "CREATE ROLE backup; CREATE ROLE fanlight; GRANT CREATE ON SCHEMA public TO fanlight")
+	install(t, db, Options{})
+	pgtest.Exec(t, db, "SET ROLE fanlight; CREATE TABLE notes (); TABLE public.notes")
 	_, wrong := pgtest.Connect(t, db).Exec(t.Context(), "SET ROLE backup; LOCK fanlight.control IN ACCESS SHARE MODE; SELECT FROM fanlight.lease")
 	testkit.KnownBug(t, "dump-by-other-role", wrong)
 }

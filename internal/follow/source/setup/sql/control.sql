@@ -1,7 +1,7 @@
 -- The lease of the node that reads the log, and its heartbeat, are a row of fanlight.control.
 
--- What outlasts a crash or a failover, which empty that table. The sequence holds the term, which only nodes
--- may know. Its comment holds the version and the document.
+-- What outlasts a crash or a failover, which empty that table. The sequence holds the term, and its comment
+-- the version and the document.
 CREATE SEQUENCE IF NOT EXISTS fanlight.lease MINVALUE 0;
 
 -- If the application's event trigger refuses the comment, an older lease stays. After a crash that costs a new copy.

@@ -39,8 +39,8 @@ END $$;
 -- A dump drops only the functions that it has, and then the schema. So those of the options are there from the start.
 SELECT FROM unnest('{roles,left_out,uncapped,home}'::text[]) name, fanlight.set_option(name, fanlight.option(name));
 
--- Nobody else may use the schema, whatever default privileges the database has. The database's owner may
--- read the tables, because pg_dump fails without that. Nodes call it after a restore that left out privileges.
+-- Nobody else may use what is in the schema, whatever default privileges the database has. But the database's owner may
+-- read all of it, and anyone the lease, because pg_dump fails without that. Nodes call it after a restore that left out privileges.
 CREATE OR REPLACE FUNCTION fanlight.grant_access() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
 DECLARE
@@ -55,6 +55,12 @@ BEGIN
     GRANT SELECT ON ALL SEQUENCES IN SCHEMA fanlight TO pg_database_owner');
   IF engine IS NOT NULL THEN
     PERFORM fanlight.run(format('GRANT UPDATE ON fanlight.control TO %1$I; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fanlight TO %1$I', engine));
+    -- Where that role is missing, pg_restore fails to close the functions to PUBLIC. This makes it fail to open the schema too.
+    PERFORM fanlight.run(format('GRANT USAGE ON SCHEMA fanlight TO %I', engine));
+  END IF;
+  -- For a role named fanlight, the right to use the schema would put it first in the search path.
+  IF has_schema_privilege(to_regrole('fanlight'), 'fanlight', 'USAGE') IS NOT FALSE THEN
+    PERFORM fanlight.run('GRANT USAGE ON SCHEMA fanlight TO PUBLIC; GRANT SELECT ON fanlight.control, fanlight.lease TO PUBLIC');
   END IF;
 END $$;
 
