@@ -277,8 +277,17 @@ func (r *runner) pause() {
 		} else {
 			r.priority = priorityLong
 		}
-		r.idle(runtime.Gosched)
+		r.yield()
 	}
+}
+
+// yield keeps the turn while other goroutines run. Runners that woke together would otherwise each find it
+// free, and queue for the core, where a ping would wait for a slice of each. That time is not the user's work.
+func (r *runner) yield() {
+	worked := clock() - r.turnSince
+	runtime.Gosched()
+	r.turnSince = clock() - worked
+	r.idle(func() {})
 }
 
 // workTime is how long the runner has had a turn in all.

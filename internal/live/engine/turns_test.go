@@ -1,14 +1,11 @@
 package engine
 
 import (
-	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func TestHeldBackSubscriptionsLeaveTurnsToOtherWork(t *testing.T) {
@@ -52,8 +49,7 @@ func TestAResumeDoesNotWaitForABusyShard(t *testing.T) {
 func TestACrowdOfRunnersWaitsForTurnsAndNotForTheCore(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const crowd = 200
-	var wrong error
-	for try := 0; wrong == nil && try < 1000; try++ { // One that is preempted makes the rest queue.
+	for range 20 { // One that is preempted makes the rest queue, and so hides the fault.
 		ep := &epoch{Engine: &Engine{turns: newTurns(1)}}
 		var all sync.WaitGroup
 		var unqueued atomic.Int64
@@ -70,8 +66,7 @@ func TestACrowdOfRunnersWaitsForTurnsAndNotForTheCore(t *testing.T) {
 			})
 		}
 		if all.Wait(); unqueued.Load() > crowd/2 {
-			wrong = fmt.Errorf("%d of %d runners had their first slice while nobody waited for a turn", unqueued.Load(), crowd)
+			t.Fatalf("%d of %d runners had their first slice while nobody waited for a turn", unqueued.Load(), crowd)
 		}
 	}
-	testkit.KnownBug(t, "backlog-silence", wrong)
 }
