@@ -113,6 +113,9 @@ type eventStream struct {
 	started  bool
 }
 
+// Impatient implements watch.ImpatientView, so that a refusal gets its HTTP status.
+func (*eventStream) Impatient() {}
+
 func (s *eventStream) Show(event *watch.Event) error {
 	if event.Rows != nil && !s.memory.keepRows(event.Rows) {
 		return cmp.Or(s.Show(&watch.Event{Kind: "error", Err: errNoStreamMemory}), error(errNoStreamMemory))

@@ -43,6 +43,12 @@ type View interface {
 	Show(*Event) error
 }
 
+// ImpatientView is a View whose caller tries again by itself. A refusal before the first result is an error to it.
+type ImpatientView interface {
+	View
+	Impatient()
+}
+
 // watcher turns a client's events into those of its one subscription.
 type watcher struct {
 	view    View
@@ -116,6 +122,9 @@ func (w *watcher) change(e *client.Event, change *client.Change) {
 		w.loaded, w.shown = true, true
 		w.mark(e.Position, w.stale)
 	case client.ChangeRefused, client.ChangeStale:
+		if _, impatient := w.view.(ImpatientView); impatient && !w.shown {
+			w.fail(change.Err)
+		}
 		// Rows that were shown are no longer kept current.
 		w.loaded = false
 		w.mark(change.Position, w.shown)

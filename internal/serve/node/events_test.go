@@ -1,0 +1,28 @@
+package node
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
+	"github.com/fanlight/fanlight/internal/serve/watch"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+func TestAStreamWhoseQueryIsRefusedGets503(t *testing.T) {
+	n, response, ended := gt.Start(t), httptest.NewRecorder(), make(chan error, 1)
+	config := client.Config{URLs: []string{n.URL}, Token: gt.Token(t, "ann")}
+	stream := &eventStream{response: response, lines: watch.NewJSON(response), memory: &streamMemory{budget: n.Gateway.PlainMemory()}}
+	go func() { ended <- watch.Run(t.Context(), config, client.Query{SQL: "q"}, stream) }()
+	session := n.Session()
+	refusal := delivery.End{ID: gt.Expect[delivery.Subscription](session).ID, Err: &sqlerr.Error{Code: sqlerr.InsufficientResources, Message: "no room"}, RetryAfter: time.Second}
+	session.Send(delivery.Step{Position: 10, Ends: []delivery.End{refusal}})
+	if err := gt.Receive(t, ended); err == nil || response.Code != http.StatusServiceUnavailable || !strings.Contains(response.Body.String(), "no room") {
+		t.Errorf("the stream ended with %v, and answered %d %s", err, response.Code, response.Body)
+	}
+}
