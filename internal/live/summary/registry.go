@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,8 +50,8 @@ type Registry struct {
 	at         match.Mark
 	families   map[family][]*Summary
 	columnSets map[catalog.TableID]map[entry.ColumnSet]int
-	// The present begins at the last migration, or for one table at the last commit that reshaped it.
-	migrated lsn.Position
+	// A table's present begins at the last commit that reshaped it, or after the last that were skipped.
+	skipped  lsn.Position
 	reshaped map[catalog.TableID]lsn.Position
 }
 
@@ -64,10 +65,11 @@ type family struct {
 type key struct {
 	family
 	span value.Row
+	// text means the same under any catalog, until the table is reshaped. The names of its functions hold
+	// the labels, collations and settings that they depend on.
 	text string
-	// plan is set for users who are before the present. A text means one thing only within one catalog, and
-	// they pass through many, so they share with those who run the very same plan.
-	plan *Shape
+	// past is set for users who are before the table's present.
+	past bool
 }
 
 type state uint8
@@ -158,9 +160,7 @@ func (k key) bounds() (r access.Range) {
 func (r *Registry) claim(k key, b *Bound, position lsn.Position) (_ *Summary, built <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.spans(k.table, position) {
-		k.plan = b.Shape
-	}
+	k.past = !r.spans(k.table, position)
 	for _, s := range r.families[k.family] {
 		switch {
 		case s.key != k || uint64(position) >= s.end.Load() || r.outdated(s):
@@ -193,14 +193,14 @@ func (r *Registry) claim(k key, b *Bound, position lsn.Position) (_ *Summary, bu
 
 func (k key) bytes() int64 { return int64(summaryBytes + len(k.equal) + len(k.span) + 2*len(k.text)) }
 
-// spans reports whether a summary from a position could serve a plan of the present.
+// spans reports whether a summary from a position could serve the present.
 func (r *Registry) spans(table catalog.TableID, position lsn.Position) bool {
-	return position >= max(r.migrated, r.reshaped[table])
+	return position >= max(r.skipped, r.reshaped[table])
 }
 
 // outdated reports whether a summary was made for the present, and can no longer serve that.
 func (r *Registry) outdated(s *Summary) bool {
-	return s.key.plan == nil && (s.end.Load() != never || !r.spans(s.key.table, s.born))
+	return !s.key.past && (s.end.Load() != never || !r.spans(s.key.table, s.born))
 }
 
 func (r *Registry) makeRoom(k key) bool {
@@ -372,7 +372,7 @@ func (r *Registry) follow(position lsn.Position) {
 		if !ok {
 			r.retireAll(r.at.Position+1, func(*Summary) bool { return true })
 			r.at = r.log.Head()
-			r.migrated = r.at.Position
+			r.skipped = r.at.Position
 			break
 		}
 		for c := range run.Replay(&r.index) {
@@ -383,13 +383,8 @@ func (r *Registry) follow(position lsn.Position) {
 	r.reached.Store(uint64(r.at.Position))
 }
 
-// reshape ends the summaries of the tables whose changes a commit does not list. Any other goes on
-// after a migration for the windows that do, though a new plan may mean something else by the same text.
+// reshape ends the summaries of the tables whose changes a commit does not list. All others outlast a migration.
 func (r *Registry) reshape(c *entry.Commit) {
-	if c.Catalog != r.at.Catalog {
-		r.at.Catalog, r.migrated = c.Catalog, c.Position
-		clear(r.reshaped)
-	}
 	for _, table := range c.Reshaped {
 		r.reshaped[table] = c.Position
 	}
@@ -407,6 +402,10 @@ func (r *Registry) Tend() {
 	defer r.mu.Unlock()
 	r.tendedAt = head.ElapsedMicros
 	r.follow(head.Position)
+	maps.DeleteFunc(r.reshaped, func(_ catalog.TableID, at lsn.Position) bool {
+		_, kept := r.log.At(at)
+		return !kept
+	})
 	crowded := r.crowded(summaryBytes)
 	r.retireAll(r.at.Position+1, func(s *Summary) bool {
 		return s.routed && s.end.Load() != never || r.outlives(&s.queue) || s.users == 0 &&

@@ -112,7 +112,7 @@ func (s *Shape) Bind(args []value.Value) *Bound {
 	b.add(" by ", args, s.keys...)
 	for _, a := range s.aggregates {
 		if b.add(" and ", args, a.Filter); a.Func != nil {
-			b.add(fmt.Sprintf("%q %v ", a.Func.Name, a.Func.Args), args, a.Inputs...)
+			b.add(fmt.Sprintf("%q %v %v ", a.Func.Name, a.Func.Args, a.Order), args, a.Inputs...)
 		}
 	}
 	if b.private {

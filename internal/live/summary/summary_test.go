@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -159,7 +160,7 @@ func TestASummaryEndsAtACommitThatListsNoRows(t *testing.T) {
 	}
 }
 
-func TestLateUsersOfOnePlanShareASummary(t *testing.T) {
+func TestLateUsersShareASummary(t *testing.T) {
 	r := newRig(t, 1<<20)
 	first := r.commit(`UPDATE t SET x = 2`)
 	r.commit(`CREATE TABLE other (id int PRIMARY KEY)`)
@@ -168,7 +169,7 @@ func TestLateUsersOfOnePlanShareASummary(t *testing.T) {
 	third := r.commit(`INSERT INTO t SELECT n, n % 2, 4 FROM generate_series(1, 1000) n`)
 	r.commit(`DROP TABLE other`)
 	head := r.commit(`UPDATE t SET x = 5`)
-	present, plan := r.open(byKind, head), r.bind(byKind, first)
+	plan := r.bind(byKind, first)
 	early, next := r.openBound(plan, first), r.openBound(plan, third)
 	if early == nil || next == nil {
 		t.Fatal("a late user must count the rows itself")
@@ -180,24 +181,77 @@ func TestLateUsersOfOnePlanShareASummary(t *testing.T) {
 	early.Close()
 	next.Close()
 	head = r.commit(`UPDATE t SET x = 6`)
-	if r.worked = 0; r.openBound(plan, second) != early || r.openBound(plan, third) != next || r.open(byKind, head) != present || r.worked > 0 {
+	if r.worked = 0; r.openBound(plan, second) != early || r.openBound(plan, third) != next || r.open(byKind, head) != next || r.worked > 0 {
 		t.Error("a summary was built again")
 	}
-	if r.open(byKind, second) == early {
-		t.Error("another plan, whose text may mean something else, got the summary")
+	if r.open(byKind, second) != early || r.worked > 0 {
+		t.Error("a plan of another catalog did not get the summary")
 	}
 }
 
-func TestAnotherMigrationCostsASummaryOnlyItsNewUsers(t *testing.T) {
+func TestUsersOfAllCatalogsShareASummary(t *testing.T) {
 	r := newRig(t, 1<<20)
-	old := r.open(byKind, r.db.Store.Head())
-	r.commit(`CREATE TABLE other (id int PRIMARY KEY)`)
-	after := r.commit(`UPDATE t SET x = 2`)
-	if r.want(old, after, "[1000 1000]"); r.open(byKind, after) == old {
-		t.Error("a plan of the new catalog got a summary of the old")
+	standing := r.open(byKind, r.db.Store.Head())
+	var positions []lsn.Position
+	for _, migration := range []string{
+		`CREATE TABLE other (id int PRIMARY KEY)`, `ALTER TABLE other ADD y int`, `GRANT SELECT ON t TO anon`,
+		`CREATE INDEX ON t (x)`, `TRUNCATE other`, `DROP TABLE other`,
+	} {
+		r.commit(migration)
+		positions = append(positions, r.commit(`UPDATE t SET x = x + 1 WHERE id = 1`))
 	}
-	if summaries, _ := r.Size(); summaries != 1 {
-		t.Errorf("there are %d summaries", summaries)
+	for i, position := range slices.Backward(positions) {
+		if r.worked = 0; r.open(byKind, position) != standing || r.worked > 0 {
+			t.Errorf("after migration %d the rows were added up again", i)
+		}
+		r.want(standing, position, fmt.Sprintf("[500 %d]", 501+i))
+	}
+}
+
+// None of these migrations touches the table's rows.
+func TestAQueryThatHasComeToMeanSomethingElseGetsAnotherSummary(t *testing.T) {
+	for _, c := range []struct{ before, sql, migration, want string }{
+		{
+			`CREATE FUNCTION f(n int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT n'`, `SELECT sum(f(x)) FROM t`,
+			`CREATE OR REPLACE FUNCTION f(n int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT n * 2'`, "[2000]",
+		},
+		{
+			`CREATE VIEW v AS SELECT x FROM t; GRANT SELECT ON v TO authenticated`, `SELECT sum(x) FROM v`,
+			`CREATE OR REPLACE VIEW v AS SELECT x FROM t WHERE id % 4 = 0`, "[250]",
+		},
+		{
+			`UPDATE t SET x = 1`, `SELECT sum(x) FROM t`,
+			`ALTER TABLE t RENAME x TO y; ALTER TABLE t RENAME kind TO x`, "[500]",
+		},
+		{
+			`CREATE TYPE grade AS ENUM ('2')`, `SELECT sum(x) FROM t WHERE (2 - kind)::text::grade < '2'`,
+			`ALTER TYPE grade ADD VALUE '1' BEFORE '2'`, "[500]",
+		},
+	} {
+		t.Run(c.migration, func(t *testing.T) {
+			r := newRig(t, 1<<20)
+			old := r.open(c.sql, r.commit(strings.Split(c.before, "; ")...))
+			after := r.commit(strings.Split(c.migration, "; ")...)
+			s := r.open(c.sql, after)
+			if old == nil || s == nil || s == old {
+				t.Fatalf("the summary was %p, and is %p", old, s)
+			}
+			r.want(s, after, c.want)
+		})
+	}
+}
+
+func TestReshapedTablesAreForgottenWithTheLog(t *testing.T) {
+	r := newRig(t, 1<<20)
+	if r.commit(`CREATE TABLE other (id int PRIMARY KEY)`); len(r.reshaped) != 1 {
+		t.Fatalf("%d tables are noted", len(r.reshaped))
+	}
+	for range 4 {
+		r.elapsed += time.Hour
+		r.commit(`UPDATE t SET x = x + 1`)
+	}
+	if len(r.reshaped) > 0 {
+		t.Error("the table is still noted")
 	}
 }
 
