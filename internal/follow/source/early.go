@@ -33,6 +33,8 @@ const (
 	// One transaction keeps maxHeldBytes of messages in memory, and the rest on disk.
 	maxHeldBytes  = 16 << 20
 	maxEarlyBytes = 256 << 20
+	// A transaction that must be read again whole is read on up to maxWastedBytes, since it may yet roll back.
+	maxWastedBytes = 1 << 20
 	// lateFor is the least time with whole commits, because each new stream is a short pause.
 	lateFor = time.Minute
 	// maxDisorder is more than a commit's time lies before that of the commit ahead of it.
@@ -68,6 +70,17 @@ func (s *Source) checkEarly(ctx context.Context, decoder *decode.Decoder, messag
 		return err
 	}
 	return s.turnLate(errors.New("the database has sent changes that were rolled back"))
+}
+
+// checkArriving gives up on a transaction that the fence would refuse at its commit. PostgreSQL would
+// otherwise decode all of it twice.
+func (st *Stream) checkArriving(decoder *decode.Decoder) error {
+	if sentFrom, bytes := decoder.Arriving(); bytes > maxWastedBytes {
+		if cat, _ := st.fence.Catalog(); fence.OpenDuringChange(sentFrom, cat) {
+			return st.source.turnLate(fence.ErrOpenDuringChange)
+		}
+	}
+	return nil
 }
 
 // checkClock takes each commit with its time. PostgreSQL does not announce an origin that is set after a

@@ -62,6 +62,49 @@ func TestAHugeOpenTransactionIsLeftOnThePrimary(t *testing.T) {
 	wantEqual(t, "inserts", countOps(m.verify(), entry.Insert), 10)
 }
 
+// The transaction stays open until the stream has turned, so that cannot have waited for its commit.
+func TestATransactionThatWasOpenDuringAMigrationIsNotReadToItsEnd(t *testing.T) {
+	t.Parallel()
+	for name, takeover := range map[string]bool{"in one stream": false, "at a takeover": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := follow(t, pgtest.Start(t).URL(), notes)
+			if m.catchUp(); takeover {
+				m.stream.Close()
+			}
+			writer, rows := pgtest.Connect(t, m.ownerURL), 0
+			write := func() {
+				must(writer.Exec(t.Context(), fill("notes", 100+rows, 30_000)))(t)
+				rows += 30_000
+			}
+			must(writer.Exec(t.Context(), "BEGIN"))(t)
+			write()
+			if m.exec("CREATE TABLE other (id int PRIMARY KEY)"); takeover {
+				check(t, m.connect())
+			}
+			m.catchUp()
+			write()
+			if m.catchUp(); !m.source.late.Load() {
+				t.Fatal("the transaction is still sent early")
+			}
+			must(writer.Exec(t.Context(), "COMMIT"))(t)
+			m.verify()
+		})
+	}
+}
+
+func TestAnEarlierMigrationLeavesALargeTransactionEarly(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), notes)
+	m.exec("ALTER TABLE notes ADD extra int")
+	m.catchUp()
+	changed := m.catalog().Stamp.Changed
+	m.exec(fill("notes", 100, 30_000))
+	if m.verify(); m.source.late.Load() && m.catalog().Stamp.Changed == changed {
+		t.Error("the stream has whole commits")
+	}
+}
+
 // writer is a session that does random things to a table of its own, and some to an unpublished one.
 type writer struct {
 	conn       *pgx.Conn

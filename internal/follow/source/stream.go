@@ -222,7 +222,9 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached 
 		case err != nil:
 			err = st.checkFailure(err, reached)
 		default:
-			err = st.source.checkEarly(ctx, decoder, data, position)
+			if err = st.checkArriving(decoder); err == nil {
+				err = st.source.checkEarly(ctx, decoder, data, position)
+			}
 		}
 		if err != nil {
 			return err

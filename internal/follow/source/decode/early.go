@@ -33,6 +33,9 @@ type earlyTransaction struct {
 
 type extent struct{ bytes, changes int }
 
+// sentFrom takes an unknown start to be before any migration.
+func (t *earlyTransaction) sentFrom() lsn.Position { return max(t.began, 1) }
+
 // takeBack drops a subtransaction's changes. All that follow them are from subtransactions of that one.
 func (t *earlyTransaction) takeBack(id uint32) {
 	if start, ok := t.starts[id]; ok {
@@ -47,6 +50,15 @@ func (d *Decoder) EarlyBytes() int { return d.earlyBytes }
 
 // OpenBytes is the size of all messages of the transactions that have not ended.
 func (d *Decoder) OpenBytes() int { return d.tx.bytes + d.earlySent }
+
+// Arriving gives the Commit.SentFrom of the transaction whose block is arriving, and its size so far.
+// The size is zero between blocks, and while it has no changes.
+func (d *Decoder) Arriving() (sentFrom lsn.Position, bytes int) {
+	if d.block == nil || d.block.size.changes == 0 {
+		return 0, 0
+	}
+	return d.block.sentFrom(), d.block.size.bytes
+}
 
 // These are about the memory for a subtransaction's start, or for a run on a shelf.
 const startBytes, runBytes = 64, 384
@@ -95,7 +107,7 @@ func (d *Decoder) feedStream(message []byte) (*Commit, error) {
 	}
 	c, err := d.commit(&tx.transaction, rest)
 	if c != nil {
-		c.SentFrom = max(tx.began, 1) // An unknown start is before any migration.
+		c.SentFrom = tx.sentFrom()
 	}
 	return c, err
 }
