@@ -15,7 +15,7 @@ It showed at 5b3f869 too, on the stand-in.
 - A replay went on to its end after its client had left.
 
 **Fix.** Every other turn of long work goes to the user who is nearest to the present, so late users catch up one after another (`engine/turns.go`).
-A connection joins others once it is within 100 ms of its shard. Late users of one plan share totals. Plans stay while the log has their catalog.
+A connection joins others once it is within 100 ms of its shard. Late users share totals. Plans stay while the log has their catalog.
 A replay drops a client that has left at the end of the log's segment.
 
 **Cost.** While users catch up, other long work, such as a costly first result, may get half of the turns that it had. The latest users wait for the others.
@@ -31,7 +31,9 @@ Totals for late users stay a minute after their last use, within the bound on al
 
 On the stand-in, two kills of all nodes at a bulk commit took 24 and 21 s. The new turns and joins alone did not cure it. On four cores, with only those, the clients were still late after 40 s.
 
-**What remains.** A backlog goes only as fast as the cores have time to spare, and the user who is furthest behind is last. In one run through all 38 faults, one client took 42 s
+**Two more causes** showed on idle cores too, and are fixed: [totals were added up again at each catalog](bug-totals-by-catalog.md), and [a takeover decoded a huge transaction twice](bug-decoded-twice.md). The table above is from before those fixes.
+
+**What remains.** Results are stale while a reader takes in a huge transaction. A backlog goes only as fast as the cores have time to spare, and the user who is furthest behind is last. In one run through all 38 faults, one client took 42 s
 after all nodes had been starved, where the recorder allows 30. A build shared the cores then. Two more such faults, with no build beside them, kept that limit. No order of work can keep such a limit: every missed commit is owed as a step, so the last client waits for the sum of their costs.
 `engine`'s `TestEveryClientIsCurrentHalfAMinuteAfterAnOutage` shows that on a simulated clock, with 40 s of steps for one core, and is expected to fail.
 
@@ -39,4 +41,4 @@ after all nodes had been starved, where the recorder allows 30. A build shared t
 The log looked at its readers every 234 ms and dropped segments by that look, which missed a resume that had begun since. It also overlooked a connection that waited to join others.
 Now it looks again before each drop, and such a connection is listed.
 
-**Tests.** Those of `engine/late_test.go`, and `TestLateUsersOfOnePlanShareASummary`.
+**Tests.** Those of `engine/late_test.go`, and `TestLateUsersShareASummary`.

@@ -251,7 +251,7 @@ func (f *Fence) pass(ctx context.Context, n int) (err error) {
 	for _, c := range f.held[:n] {
 		e := c.Entry
 		if c.Position > f.config.Head {
-			if c.SentFrom != 0 && c.SentFrom <= f.account.catalog.Stamp.Changed {
+			if OpenDuringChange(c.SentFrom, f.account.catalog) {
 				err = ErrOpenDuringChange
 				break
 			}
