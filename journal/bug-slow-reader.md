@@ -9,7 +9,9 @@ bound. To its peers, it dropped both healthy nodes from the roster. Either way e
 PostgreSQL's sender waits to write. Or most of the roster gets the log, has room for more, and is 2 s behind and slipping. A slow sender and a backlog that is draining are neither.
 In the tester's two cases the healthy nodes were ready again within 8 s, with no reset.
 
-**Cost.** One query a second while a stream slips. If every link is too slow, nodes hand over in vain, each after twice as long as before, up to 32 s. The stand-in shows no
-waits of its sender, so there only the link to peers is judged.
+**Cost.** One query a second while a stream slips. If every link is too slow, nodes hand over in vain, each after twice as long as before, up to 32 s.
+
+**Open.** The stand-in shows no waits of its sender, so a slow link from it cannot be told from a slow stand-in, and only the link to peers is judged. That part of the first
+test below is expected to fail. No link is judged during a first copy or a transaction of 64 MiB, since a takeover would start that work again.
 
 **Test.** `TestAStreamKnowsThatItsLinkIsTooSlow`, `TestAReaderWithASlowLinkHandsOver` and `TestReadersGrowPatientIfEveryLinkIsSlow`.

@@ -28,12 +28,15 @@ func (st *Stream) sampleFlow() flow {
 func (st *Stream) watchLink(ctx context.Context) {
 	var last flow
 	var leastLag time.Duration
+	// A commit must have come late. Otherwise nodes whose links are all slow could each give up in one long transaction.
+	late := false
 	for wait.Sleep(ctx, chokeEvery) == nil {
 		now := st.sampleFlow()
 		if last.committedAt == 0 || now.lag < leastLag {
 			leastLag = now.lag
 		}
-		slipping := now.committedAt > last.committedAt && now.lag > max(last.lag, leastLag+chokeLag)
+		late = now.lag > leastLag+chokeLag && (late || now.committedAt > last.committedAt)
+		slipping := late && now.lag > last.lag
 		starved := 2*(now.waited-last.waited) > now.at-last.at
 		st.choked.Store(slipping && starved && st.senderWaits(ctx, "WalSenderWriteData"))
 		last = now

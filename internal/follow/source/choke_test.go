@@ -2,14 +2,19 @@ package source
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/primary/primarytest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // throttled carries about 400 kB a second while slow is set.
@@ -43,19 +48,42 @@ func slowLink(t *testing.T, host string, slow *atomic.Bool) string {
 
 func TestAStreamKnowsThatItsLinkIsTooSlow(t *testing.T) {
 	t.Parallel()
-	m := prepare(t, pgtest.Start(t).URL(), "CREATE TABLE wide (id int PRIMARY KEY, body text); INSERT INTO wide VALUES (1, '')")
+	t.Run("small commits", func(t *testing.T) {
+		eventually(t, "the stream to be choked", overload(t, pgtest.Start(t).URL(), 3000, 20*time.Millisecond).Choked)
+	})
+	t.Run("commits that take seconds", func(t *testing.T) {
+		stream, since := overload(t, pgtest.Start(t).URL(), 50_000, time.Second), time.Now()
+		eventually(t, "the stream to stay choked between two", func() bool {
+			if !stream.Choked() {
+				since = time.Now()
+			}
+			return time.Since(since) > 2*chokeEvery
+		})
+	})
+	t.Run("on the stand-in", func(t *testing.T) {
+		stream := overload(t, primarytest.Start(t).URL(), 3000, 20*time.Millisecond)
+		var wrong error
+		if time.Sleep(3 * chokeLag); !stream.Choked() {
+			wrong = errors.New("the stream falls behind unnoticed")
+		}
+		testkit.KnownBug(t, "slow-reader", wrong)
+	})
+}
+
+// overload gives a stream whose link is slower than commits of some 32-byte words each.
+func overload(t *testing.T, ownerURL string, words int, pause time.Duration) *Stream {
+	m := prepare(t, ownerURL, "CREATE TABLE wide (id int PRIMARY KEY, body text); INSERT INTO wide VALUES (1, '')")
 	var slow atomic.Bool
 	m.followAt(slowLink(t, hostOf(t, m.engineURL), &slow))
 	wantEqual(t, "whether a fast link is choked", m.stream.Choked(), false)
 	slow.Store(true)
 	ctx, stop := context.WithCancel(t.Context())
 	var load sync.WaitGroup
-	defer load.Wait()
-	defer stop()
 	owner := pgtest.Connect(t, m.ownerURL)
+	t.Cleanup(func() { stop(); load.Wait() })
 	load.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-			_, _ = owner.Exec(ctx, "UPDATE wide SET body = repeat(md5(random()::text), 3000)") // The last is cancelled.
+		for ; ctx.Err() == nil; time.Sleep(pause) {
+			_, _ = owner.Exec(ctx, "UPDATE wide SET body = $1", strings.Repeat(rand.Text()+"......", words)) // The last is cancelled.
 		}
 	})
 	load.Go(func() {
@@ -63,5 +91,5 @@ func TestAStreamKnowsThatItsLinkIsTooSlow(t *testing.T) {
 			_, err = m.stream.Next(ctx)
 		}
 	})
-	eventually(t, "the stream to be choked", m.stream.Choked)
+	return m.stream
 }
