@@ -11,7 +11,7 @@ without a word. Where that role only owned the database, each `CREATE TABLE` fai
 It also takes `"$user"` out of the database's search path, if no other role has a schema of its name. Where it cannot, or the path has already put objects into the schema, it stops and says what to run.
 
 **What failed.** The first fix set that role's own search path. Testers (models) found that nodes with that login then refused every query, that the setting hid later ones of the database,
-and that `SECURITY DEFINER` functions still met Fanlight's views. The upgrade also took the names of later releases for its own.
+and that `SECURITY DEFINER` functions still met Fanlight's views. The second took a path in the setup's URL for the server's. The upgrade also took the names of later releases for its own.
 
 **Cost.** Such an undo or upgrade waits for the operator. Open sessions keep their path, and the setup warns of them. The setting stays after an undo.
 A role that gets the name later needs another setup, and a path that names `"$user"` for one other role or one function is left alone.

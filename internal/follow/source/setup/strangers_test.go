@@ -90,6 +90,11 @@ func TestARoleNamedFanlightKeepsItsOwnSchemas(t *testing.T) {
 		}
 	}
 
+	db, _ := owned()
+	if _, err := Install(t.Context(), db+"?search_path=admin", Options{}); err == nil || !strings.Contains(err.Error(), "ALTER DATABASE") {
+		t.Errorf("got %v from a connection that hides the server's path", err)
+	}
+
 	// Another path would hide the tables that the old one has put there, or another role's schema.
 	for sql, want := range map[string]string{"CREATE TABLE invoices (id int)": "fanlight.invoices", "CREATE SCHEMA anon": "rename that role"} {
 		db, namesake := owned()

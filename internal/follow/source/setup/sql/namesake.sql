@@ -8,15 +8,19 @@ DECLARE
   entry CONSTANT text := '(^|,)\s*"?\$user"?\s*(?=,|$)';
   paths jsonb := (SELECT jsonb_object_agg(setrole, substr(setting, 13) ORDER BY setdatabase) FROM pg_db_role_setting, unnest(setconfig) setting
                   WHERE starts_with(setting, 'search_path=') AND setdatabase IN (0, here));
-  -- This is NULL if the login's own setting hides the server's.
-  given text := coalesce(paths ->> '0', (SELECT reset_val FROM pg_settings, pg_roles
-                                         WHERE name = 'search_path' AND rolname = session_user AND paths -> concat(oid) IS NULL));
+  given text := paths ->> '0';
   mend text := format('ALTER DATABASE %I SET search_path', current_database());
   strangers text;
 BEGIN
   IF has_schema_privilege(namesake, 'fanlight', 'USAGE') IS NOT TRUE THEN
     RETURN;
-  ELSIF paths ->> concat(namesake) ~ entry THEN
+  END IF;
+  -- The server's path stays unknown if the login or its connection has another.
+  SET LOCAL search_path TO DEFAULT;
+  SELECT coalesce(given, setting) INTO given FROM pg_catalog.pg_settings WHERE name OPERATOR(pg_catalog.=) 'search_path'
+    AND (given IS NOT NULL OR source OPERATOR(pg_catalog.=) ANY ('{default,configuration file,command line}'));
+  SET LOCAL search_path = pg_catalog, pg_temp;
+  IF paths ->> concat(namesake) ~ entry THEN
     RAISE duplicate_schema USING MESSAGE = 'the search path of the role fanlight would lead into Fanlight''s schema: take "$user" out of it with ALTER ROLE';
   ELSIF given !~ entry THEN
     RETURN;
