@@ -76,8 +76,8 @@ func (s *scope) define(c *cte) func() *query {
 	c.columns = slices.Clone(first.columns)
 	renameColumns(definition.GetCtename(), first.columns, definition.GetAliascolnames())
 	volatile := logical.SummarizeRel(first.Rel).Volatile
-	// Its only reader takes its rows one by one, so each call sees the writes before it.
-	lazy := s.own.scans > current && s.own.namedOnce(definition.GetCtename())
+	// An INSERT takes such rows one by one, so each call sees the writes before it.
+	lazy := s.own.scans > current && s.own.isOnlySource(definition.GetCtename())
 	if len(s.steps) > steps || volatile && s.mode == Writing && !lazy {
 		s.denial.add(c.denied)
 		s.useAll(first.columns)

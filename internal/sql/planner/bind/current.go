@@ -76,8 +76,12 @@ func anew(t value.Type) *builtin.Func {
 	return &builtin.Func{Name: "anew", Args: []value.Type{t}, Result: t, Infallible: true, Volatile: true, Eval: same}
 }
 
-// namedOnce reports whether the statement names a relation in just one place.
-func (o *ownWrites) namedOnce(name string) bool {
+// isOnlySource reports whether the statement is an INSERT from just that relation, and names it nowhere else.
+func (o *ownWrites) isOnlySource(name string) bool {
+	from := o.statement.GetInsertStmt().GetSelectStmt().GetSelectStmt().GetFromClause()
+	if len(from) != 1 || from[0].GetRangeVar().GetRelname() != name {
+		return false
+	}
 	count := 0
 	walk(o.statement, func(node proto.Message) {
 		if relation, ok := node.(*pg.RangeVar); ok && relation.GetRelname() == name {

@@ -74,7 +74,9 @@ func (w *writer) insertSource(stmt *pg.InsertStmt) map[int]expr {
 	if len(q.columns) < len(stmt.GetCols()) {
 		fail(sqlerr.SyntaxError, "INSERT has more target columns than expressions")
 	}
-	w.step.Source, w.step.Order = q.Rel, q.Order
+	if w.step.Source = q.Rel; !q.inOrder { // Sorting again would compute all rows before the first is written.
+		w.step.Order = q.Order
+	}
 	given := map[int]expr{}
 	for position, c := range q.columns {
 		given[targets[position]] = c.expr

@@ -55,8 +55,24 @@ INSERT INTO b SELECT 100 + id FROM cart WHERE id + 15 IN (SELECT nexts()) OR id 
 => INSERT 0 2 (101) (103)
 INSERT INTO b SELECT next_n() FROM cart GROUP BY next_n() RETURNING n
 => INSERT 0 1 (104)
+WITH one AS (SELECT next_n() n) INSERT INTO b SELECT (SELECT n + id FROM one) FROM cart RETURNING n
+=> INSERT 0 3 (106) (107) (108)
+WITH one AS (SELECT next_n() n) INSERT INTO b SELECT n FROM cart LEFT JOIN one ON id > 1 RETURNING n
+=> INSERT 0 3 () (109) (109)
+WITH one AS (SELECT next_n() n) UPDATE b SET n = (SELECT one.n + 0 * b.n FROM one) WHERE n = 3 RETURNING n
+=> UPDATE 3 (110) (110) (110)
 
--- So do checks and policies.
+-- A call in the select list comes after the sort.
+INSERT INTO b SELECT next_n(), id FROM cart ORDER BY id DESC RETURNING n, v
+=> INSERT 0 3 (111|3) (112|2) (113|1)
+INSERT INTO b SELECT next_n(), id FROM cart ORDER BY id DESC LIMIT 2 RETURNING n, v
+=> INSERT 0 2 (114|3) (115|2)
+INSERT INTO b SELECT next_n(), row_number() OVER (ORDER BY id DESC) FROM cart RETURNING n, v
+=> INSERT 0 3 (116|1) (117|2) (118|3)
+CREATE SEQUENCE numbers; SELECT id, nextval('numbers') FROM cart ORDER BY id DESC
+=> SELECT 3 (3|1) (2|2) (1|3)
+
+-- Checks and policies see those rows too.
 CREATE TABLE seats (id int PRIMARY KEY, team int); CREATE FUNCTION taken(int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM seats WHERE team = $1'; ALTER TABLE seats ADD CHECK (taken(team) < 2)
 => ALTER TABLE
 INSERT INTO seats VALUES (1, 1), (2, 1), (3, 1)
