@@ -46,7 +46,7 @@ export class Client {
   private readonly connection: Connection;
   private readonly listeners = new Listeners<ClientEvent>();
   private readonly waiters = new Set<Waiter>();
-  private askTimer: Timer | undefined;
+  private timer: Timer | undefined;
   private used = false;
   private offline = false;
   /** Why the client has ended. */
@@ -56,10 +56,10 @@ export class Client {
   constructor(options: ClientOptions) {
     const emit = (event: ClientEvent) => this.listeners.emit(event);
     // A subscription may be removed amid a step, which must be whole before a waiter hears of it.
-    const removed = () => this.waiters.size > 0 && Promise.resolve().then(() => this.releaseWaiters());
+    const removed = () => this.waiters.size > 0 && Promise.resolve().then(() => this.settle());
     const results = new Results(options, (request) => this.connection.send(request), emit, removed);
     this.results = results;
-    results.freshness.onConfirm = () => this.waiters.size > 0 && this.releaseWaiters();
+    results.freshness.confirmed = () => this.waiters.size > 0 && this.settle();
     this.connection = new Connection(options, {
       get place() {
         return results.place;
@@ -71,18 +71,18 @@ export class Client {
       },
       advance: (record) => {
         results.advance(record);
-        if (this.waiters.size > 0) this.releaseWaiters();
+        if (this.waiters.size > 0) this.settle();
       },
       rejected: (id, error) => results.reject(id, error),
       signingIn: () => results.onOutdated?.(),
       renewed: (id, cursor) => results.renew(id, cursor),
       connected: (url) => {
-        results.forgetFailures();
+        results.forget();
         emit({ kind: "connected", url });
       },
       disconnected: (url, error) => {
         if (this.error) return;
-        if (!this.offline) results.noteFailure(error);
+        if (!this.offline) results.failed(error);
         emit({ kind: "disconnected", url, error });
       },
       failed: (url, error) => {
@@ -104,11 +104,11 @@ export class Client {
 
   /** Starts a subscription. Its first result, or the database's error, arrives later. */
   subscribe<Q extends Query>(query: Q, options: SubscribeOptions = {}): Subscription<RowOf<Q>> {
-    return this.subscribeCompiled(compile(query), options) as Subscription<RowOf<Q>>;
+    return this.open(compile(query), options) as Subscription<RowOf<Q>>;
   }
 
   /** @internal */
-  subscribeCompiled(query: Compiled, { after }: SubscribeOptions): LiveQuery {
+  open(query: Compiled, { after }: SubscribeOptions): LiveQuery {
     const subscription = new LiveQuery(this.results, query, after === undefined ? 0n : parsePosition(after));
     this.use();
     this.results.request(subscription);
@@ -157,20 +157,20 @@ export class Client {
   setToken(token: string): void {
     if (typeof token !== "string" || !token) throw new TypeError("no token: want a JWT");
     this.connection.tokens.set(token);
-    this.signInAgain();
+    this.restart();
   }
 
   /** Takes the client offline until `reconnect`. It keeps its results, which turn stale. */
   disconnect(): void {
     this.offline = true;
     this.stop();
-    this.results.forgetFailures();
+    this.results.forget();
   }
 
   /** Connects at once if the client is offline, waits to retry, or has given up on a token. Otherwise it tests its socket. */
   reconnect(): void {
     this.offline = false;
-    this.signInAgain();
+    this.restart();
     if (this.used) this.use();
     this.wake();
   }
@@ -197,12 +197,12 @@ export class Client {
 
   private stop(): void {
     for (const name of wakeEvents) globalThis.removeEventListener?.(name, this.wake);
-    clearTimer(this.askTimer);
-    this.askTimer = undefined;
+    clearTimer(this.timer);
+    this.timer = undefined;
     this.connection.stop();
   }
 
-  private signInAgain(): void {
+  private restart(): void {
     if (this.error?.code !== badToken) return;
     this.error = undefined;
     for (const subscription of this.results.all) subscription.restart();
@@ -210,9 +210,9 @@ export class Client {
     this.results.notifyAll();
   }
 
-  private releaseWaiters(): void {
+  private settle(): void {
     const { results } = this;
-    const passed = [...this.waiters].filter(({ position }) => results.hasReached(position));
+    const passed = [...this.waiters].filter(({ position }) => results.reached(position));
     const reached = passed.filter(({ called }) => results.freshness.covers(called));
     if (reached.length < passed.length && !results.freshness.stale) this.askAgain();
     if (reached.length > 0) this.listeners.emit({ kind: "reached", position: this.position });
@@ -221,8 +221,8 @@ export class Client {
 
   /** Asks for another progress record in a moment. A heartbeat brings none by itself. */
   private askAgain(): void {
-    this.askTimer ??= setTimer(() => {
-      this.askTimer = undefined;
+    this.timer ??= setTimer(() => {
+      this.timer = undefined;
       if (this.waiters.size > 0) this.connection.send(awaitPosition(this.results.place.position));
     }, askAgainAfterMs);
   }
@@ -232,7 +232,7 @@ export class Client {
     this.stop();
     this.results.freshness.stop();
     for (const subscription of this.results.all) subscription.drop(error);
-    this.results.forgetFailures();
+    this.results.forget();
     for (const waiter of this.waiters) waiter.settle(error);
     this.results.notifyAll();
   }

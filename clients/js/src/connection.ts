@@ -71,7 +71,7 @@ export class Connection {
     if (this.running) return;
     if (!this.Socket) throw new TypeError("no WebSocket: pass that of the package ws as the option WebSocket");
     this.running = true;
-    this.tokens.forgetRefusals();
+    this.tokens.forget();
     this.plan();
   }
 
@@ -90,20 +90,20 @@ export class Connection {
     this.plan();
   }
 
-  private cancelAttempt(): void {
+  private cancel(): void {
     clearTimer(this.attempt?.timer);
     this.attempt = undefined;
   }
 
   private abandon(): void {
-    this.cancelAttempt();
+    this.cancel();
     for (const link of this.dialing) link.close();
     this.dialing.clear();
     this.nodes.abandon();
   }
 
   private plan(): void {
-    this.cancelAttempt();
+    this.cancel();
     const [node, waitMs] = this.nodes.next();
     const dial = async () => {
       attempt.waitMs = 0;
@@ -119,14 +119,14 @@ export class Connection {
   }
 
   private dial(node: Node): void {
-    const link: Link = new Link(this.Socket, node, this.nodes.attemptLimitMs, {
+    const link: Link = new Link(this.Socket, node, this.nodes.limitMs, {
       opened: () => {
         this.dialing.delete(link);
         this.abandon();
         this.begin(link);
       },
       broke: (error, timedOut) => {
-        if (timedOut) this.nodes.outwaited++;
+        if (timedOut) this.nodes.timeouts++;
         this.dialing.delete(link);
         node.dialing--;
         this.ended(node, { why: "broken", error });
@@ -139,12 +139,12 @@ export class Connection {
 
   private begin(link: Link): void {
     const scout = new Scout(this.Socket, this.nodes, link.node, (to, error) => session.end({ why: "left", error, to }));
-    const session = new Session(link, this.silences, scout, this.sessionOwner(link.node));
+    const session = new Session(link, this.silences, scout, this.ownerAt(link.node));
     this.session = session;
     session.start();
   }
 
-  private sessionOwner(node: Node): SessionOwner {
+  private ownerAt(node: Node): SessionOwner {
     const { owner, tokens } = this;
     return {
       get place() {
@@ -168,7 +168,7 @@ export class Connection {
     const { nodes } = this;
     const served = !!this.session?.served;
     if (served) {
-      this.tokens.forgetRefusals();
+      this.tokens.forget();
       this.wantReset = ending.why === "violation";
       nodes.lost();
     }

@@ -73,11 +73,36 @@ function describe(shape: Shape, functions: unknown[]): unknown {
   return columnType ?? String(mapFromDriverValue);
 }
 
-/** What a row was made of, and by which functions of `mapWith`. Two with one text can close over other values. */
-const origins = new WeakMap<object, [values: unknown[], functions: unknown[]]>();
+/** How a select makes its rows. Two functions for `mapWith` with one text can close over other values. */
+export interface Maker {
+  make: Shaper;
+  functions: unknown[];
+}
 
-/** Gives the row that a query would have made, in place of one from a query with the same key. */
-export type Remaker = (row: unknown) => unknown;
+const origins = new WeakMap<object, [values: unknown[], maker: Maker]>();
+
+function print(row: unknown): unknown {
+  try {
+    return JSON.stringify(row, (_, value) =>
+      typeof value === "bigint" ? `${value}` : value instanceof Set || value instanceof Map ? [...value] : value,
+    );
+  } catch {
+    return undefined;
+  }
+}
+
+/**
+ * Gives a row as a maker would have it, or the row itself if that does as another does, by default the row's own.
+ * The other runs before and after, so one that reads the clock or draws at random shows no difference.
+ */
+export function remake(row: unknown, maker: Maker, other?: Maker): unknown {
+  const [values, own] = origins.get(row as object) ?? [];
+  const { make, functions } = other ?? own ?? maker;
+  if (!values || functions.every((given, i) => given === maker.functions[i])) return row;
+  const before = print(make(values));
+  const made = maker.make(values);
+  return print(made) !== before && print(make(values)) === before ? made : row;
+}
 
 /** The columns of an object that all come from one outer-joined table. If they are NULL, so is the object. */
 function optionalColumns(shape: Shape, required: Record<string, boolean>): number[] {
@@ -118,24 +143,20 @@ function shaperOf(shape: Shape, required: Record<string, boolean>, depth: number
 }
 
 /** How a query's rows are made. `variant` is equal for two queries of one text only if their rows are. */
-export function drizzleRows(query: DrizzleQuery): { variant: unknown; shaper(): Shaper; remake?: Remaker } {
+export function drizzleRows(query: DrizzleQuery): { variant: unknown; shaper(): Shaper; maker?: Maker } {
   const internals = query as unknown as Internals;
   const required = internals.joinsNotNullableMap;
   if (required) {
     const shape = shapeOf(internals.config.fields, { count: 0 });
-    const functions: unknown[] = [];
-    const make = shaperOf(shape, required, 0);
+    const maker: Maker = { make: shaperOf(shape, required, 0), functions: [] };
     return {
-      variant: describe(shape, functions),
+      variant: describe(shape, maker.functions),
       shaper: () => (values) => {
-        const row = make(values) as object;
-        if (functions.length > 0) origins.set(row, [values, functions]);
+        const row = maker.make(values) as object;
+        if (maker.functions.length > 0) origins.set(row, [values, maker]);
         return row;
       },
-      remake(row) {
-        const origin = origins.get(row as object);
-        return origin?.[1].some((maker, i) => maker !== functions[i]) ? make(origin[0]) : row;
-      },
+      maker,
     };
   }
   if (!internals.mode) throw new TypeError("only Drizzle's select, findMany and findFirst can be live");

@@ -34,7 +34,7 @@ export class Freshness {
   /** The latest time at which the client's position is known to have covered every commit. */
   private asOf = never;
   private timer: Timer | undefined;
-  onConfirm: (() => void) | undefined;
+  confirmed: (() => void) | undefined;
 
   constructor(private readonly announce: () => void) {}
 
@@ -45,7 +45,7 @@ export class Freshness {
 
   confirm(asOf: Moment, at: Moment): void {
     if (since(asOf, at) < since(this.asOf, at)) this.asOf = asOf;
-    this.onConfirm?.();
+    this.confirmed?.();
   }
 
   /** Whether the client's position is known to hold every commit before a moment. */

@@ -56,7 +56,7 @@ export class Nodes {
   preferred: Node | undefined;
   readonly all: readonly Node[];
   /** How many attempts have run out of time since one opened. */
-  outwaited = 0;
+  timeouts = 0;
   /** The earliest time for the next attempt. */
   private due = 0;
   private failures = 0;
@@ -80,9 +80,9 @@ export class Nodes {
    * How long the next attempt may take. A browser opens one WebSocket to an address at a time (RFC 6455, 4.1).
    * So with one URL, an attempt that a balancer has sent to a paused node must make way for the next.
    */
-  get attemptLimitMs(): number {
+  get limitMs(): number {
     const inTurn = this.all.length === 1 && "isSecureContext" in globalThis;
-    return inTurn ? Math.min(3 * this.hedgeMs * 2 ** this.outwaited, maxAttemptMs) : maxAttemptMs;
+    return inTurn ? Math.min(3 * this.hedgeMs * 2 ** this.timeouts, maxAttemptMs) : maxAttemptMs;
   }
 
   /** The node to try, and in how long. Ties are broken at random. */
@@ -106,7 +106,7 @@ export class Nodes {
 
   /** Follows the end of all attempts. */
   abandon(): void {
-    this.due = this.outwaited = 0;
+    this.due = this.timeouts = 0;
     for (const node of this.all) node.dialing = 0;
   }
 
@@ -124,7 +124,7 @@ export class Nodes {
 
   /** What was known of the nodes is old. */
   forget(): void {
-    this.failures = this.due = this.outwaited = 0;
+    this.failures = this.due = this.timeouts = 0;
     for (const node of this.all) node.failures = node.notBefore = 0;
   }
 

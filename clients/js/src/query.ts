@@ -2,7 +2,7 @@
 
 import type { Cell } from "./bytes.js";
 import { kyselyParsers } from "./driver.js";
-import { type DrizzleQuery, drizzleParsers, drizzleRows, type Remaker, type Shaper } from "./drizzle.js";
+import { type DrizzleQuery, drizzleParsers, drizzleRows, type Maker, type Shaper } from "./drizzle.js";
 import type { Column } from "./records.js";
 import type { Statement } from "./requests.js";
 import type { AnyRow, TextQuery } from "./sql.js";
@@ -47,7 +47,7 @@ export interface Compiled extends Statement {
   /** Equal for two queries only if their results are, after `remake`. */
   readonly key: string;
   rowMaker(columns: readonly Column[], options: RowOptions): RowMaker;
-  readonly remake?: Remaker | undefined;
+  readonly maker?: Maker | undefined;
 }
 
 /** Throws a TypeError for anything that is not a query. */
@@ -55,8 +55,8 @@ export function compile(query: Query): Compiled {
   const given: Partial<TextQuery<unknown> & DrizzleQuery & KyselyQuery> = Object(query);
   if (given.toSQL) {
     const statement = given.toSQL(); // This is also when a subquery gets its decoder.
-    const { variant, shaper, remake } = drizzleRows(query as DrizzleQuery);
-    return { ...compiled(statement, variant, (columns) => shaped(columns, shaper()), printDriverDate), remake };
+    const { variant, shaper, maker } = drizzleRows(query as DrizzleQuery);
+    return { ...compiled(statement, variant, (columns) => shaped(columns, shaper()), printDriverDate), maker };
   }
   if (given.compile) {
     const { sql, parameters: params } = given.compile();

@@ -12,6 +12,7 @@ import {
   useSyncExternalStore,
 } from "react";
 import type { Client, SubscribeOptions } from "./client.js";
+import { remake } from "./drizzle.js";
 import { type Page, Pages, type PagesResult } from "./pages.js";
 import { type Compiled, compile, type Query, type RowOf } from "./query.js";
 import { loading, type Result } from "./subscription.js";
@@ -39,7 +40,7 @@ export function FanlightProvider({ client, children }: { client: Client; childre
 /** The client of the nearest `FanlightProvider`. */
 export function useClient(): Client {
   const client = useContext(ClientContext);
-  if (!client) throw new Error("no client: put <FanlightProvider client={…}> around this component");
+  if (!client) throw new Error("no client: put this inside <FanlightProvider client={…}>");
   return client;
 }
 
@@ -77,21 +78,16 @@ function usePrevious<R extends Result<unknown>>(views: Views, key: string, resul
   );
 }
 
-/** Rows that cannot be printed count as equal to no others. */
-function print(rows: readonly unknown[]): unknown {
-  try {
-    return JSON.stringify(rows, (_, value) => (typeof value === "bigint" ? `${value}n` : value));
-  } catch {
-    return rows;
-  }
-}
-
-/** Gives a shared result this render's own conversions. It stays the same object while they give the same values. */
-function useOwnRows<R extends Result<unknown>>(result: R, compiled: Compiled | undefined): R {
-  const rows = compiled?.remake ? result.rows.map(compiled.remake) : [];
-  const text = rows.some((row, i) => row !== result.rows[i]) && print(rows);
-  // biome-ignore lint/correctness/useExhaustiveDependencies: the text stands for the rows
-  return useMemo(() => (text && text !== print(result.rows) ? { ...result, rows } : result), [result, text]);
+/** Gives a shared result this hook's own conversions. It stays the same object until a render's do something else. */
+function useOwnRows<R extends Result<unknown>>(result: R, { maker, key }: Partial<Compiled> = {}): R {
+  // biome-ignore lint/correctness/useExhaustiveDependencies: a maker fits only the rows of its key
+  const last = useMemo(() => ({ maker }), [key]);
+  if (maker && result.rows.some((row) => remake(row, maker, last.maker) !== row)) last.maker = maker;
+  const own = last.maker;
+  return useMemo(() => {
+    const rows = own ? result.rows.map((row) => remake(row, own)) : [];
+    return rows.some((row, i) => row !== result.rows[i]) ? { ...result, rows } : result;
+  }, [result, own]);
 }
 
 /**

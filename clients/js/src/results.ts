@@ -27,7 +27,7 @@ export class Results implements Registry {
   private failingSince: number | undefined;
 
   constructor(
-    readonly rowOptions: RowOptions,
+    readonly options: RowOptions,
     private readonly send: (request: Uint8Array) => void,
     private readonly emit: (event: ClientEvent) => void,
     private readonly removed: () => void,
@@ -55,7 +55,7 @@ export class Results implements Registry {
   }
 
   /** Whether every result is at or past a position. */
-  hasReached(position: bigint): boolean {
+  reached(position: bigint): boolean {
     return position <= this.place.position && !this.all.some((subscription) => subscription.lacks(position));
   }
 
@@ -64,7 +64,7 @@ export class Results implements Registry {
   }
 
   /** Hears why a connection or an attempt ended. A wrong URL would otherwise look like a slow query for ever. */
-  noteFailure(cause: Error): void {
+  failed(cause: Error): void {
     this.failingSince ??= performance.now();
     const message = `still trying to connect: ${cause.message}`;
     if (performance.now() - this.failingSince < explainAfterMs || message === this.pending.error?.message) return;
@@ -72,7 +72,7 @@ export class Results implements Registry {
     this.notifyAll();
   }
 
-  forgetFailures(): void {
+  forget(): void {
     this.failingSince = undefined;
     if (this.pending === loading) return;
     this.pending = loading;

@@ -58,12 +58,12 @@ export class Session {
   private freshAsOf = 0;
   private heard = now();
   private pinged = never;
-  private awaitingPong = false;
+  private pinging = false;
   /** When the node was found quiet, unless it has spoken since. */
   private suspected: Moment | undefined;
   private readonly started = performance.now();
   /** The least of how long connecting took and some pings. The first alone may have been a wait in a storm. */
-  private slownessMs = 0;
+  private tripMs = 0;
 
   /**
    * `silences` counts the recent sockets that fell silent, and each doubles the patience. A WebSocket
@@ -82,7 +82,7 @@ export class Session {
       received: (message) => this.received(message),
       broke: (error) => this.end({ why: "broken", error }),
     });
-    this.slownessMs = this.link.dialMs;
+    this.tripMs = this.link.dialMs;
     this.decoder = new Decoder(this.owner.place);
     this.ping(this.heard);
     this.owner.opened();
@@ -114,7 +114,7 @@ export class Session {
     this.owner.ended(ending);
   }
 
-  private endInSilence(): void {
+  private silent(): void {
     this.silences++;
     this.end({ why: "silent", error: new Error(`${this.link.node.url} is silent`) });
   }
@@ -153,8 +153,8 @@ export class Session {
         if (record.kind === "progress") this.confirm(record.freshAsOf);
         break;
       case "pong":
-        this.awaitingPong = false;
-        this.slownessMs = Math.min(this.slownessMs, patientTrips * since(this.pinged, this.heard));
+        this.pinging = false;
+        this.tripMs = Math.min(this.tripMs, patientTrips * since(this.pinged, this.heard));
         this.clock.sync(this.pinged, record.clock, this.heard);
         this.confirm(0);
         this.scout.probe(record.standing, owner.freshness.stale);
@@ -201,20 +201,20 @@ export class Session {
     if (quietMs >= quietLimitMs) this.suspected ??= at;
     this.pingIfDue(at);
     if (!this.suspected && at.monotonic - this.started >= settledAfterMs) this.silences = 0;
-    const patienceMs = Math.max(Math.min(minPatienceMs * 2 ** this.silences, maxPatienceMs), this.slownessMs);
+    const patienceMs = Math.max(Math.min(minPatienceMs * 2 ** this.silences, maxPatienceMs), this.tripMs);
     const waitMs = this.suspected ? this.suspected.monotonic + patienceMs - at.monotonic : quietLimitMs - quietMs;
-    if (waitMs <= 0) this.endInSilence();
+    if (waitMs <= 0) this.silent();
     else this.timer = setTimer(() => this.tick(), waitMs);
   }
 
   private pingIfDue(at: Moment): void {
     const everyMs = this.owner.freshness.stale ? stalePingEveryMs : pingEveryMs;
-    if (!this.awaitingPong && (this.suspected || since(this.pinged, at) >= everyMs)) this.ping(at);
+    if (!this.pinging && (this.suspected || since(this.pinged, at) >= everyMs)) this.ping(at);
   }
 
   private ping(at: Moment): void {
     this.pinged = at;
-    this.awaitingPong = true;
+    this.pinging = true;
     this.send(ping(this.owner.place.position));
   }
 }

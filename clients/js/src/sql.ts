@@ -33,8 +33,7 @@ export class Sql<Row = AnyRow> implements TextQuery<Row> {
  * ```
  */
 export function sql<Row = AnyRow>(strings: TemplateStringsArray, ...values: unknown[]): Sql<Row> {
-  if (!Array.isArray(strings.raw))
-    throw new TypeError("sql is a template tag: write sql`SELECT …`, with no parentheses");
+  if (!Array.isArray(strings.raw)) throw new TypeError("sql is a template tag: write sql`SELECT …`");
   const texts = [""];
   const params: unknown[] = [];
   strings.forEach((text, i) => {

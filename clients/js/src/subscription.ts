@@ -54,7 +54,7 @@ export interface Registry {
   readonly isStale: boolean;
   /** The result of every subscription that has no rows yet. */
   readonly pending: Result<never>;
-  readonly rowOptions: RowOptions;
+  readonly options: RowOptions;
   /** Asks for a first result, under a new id. */
   request(subscription: LiveQuery): void;
   /** Forgets a subscription, and tells the node. */
@@ -149,7 +149,7 @@ export class LiveQuery implements Subscription<unknown> {
     } else {
       try {
         if (item.kind === "reset") {
-          this.held = new HeldRows(item, this.query.rowMaker(item.columns, this.registry.rowOptions), this.held);
+          this.held = new HeldRows(item, this.query.rowMaker(item.columns, this.registry.options), this.held);
           this.frozenAt = undefined;
           return { subscription: this, kind: "reset", reason: item.reason };
         }

@@ -29,7 +29,7 @@ export class Tokens {
   /** The one that a refusal is known to be about: the hello's, or the last that was accepted. */
   private judged = "";
   private refusals = 0;
-  private lastAccepted = "";
+  private lastGood = "";
   /** The last one that was refused, and when that first happened. */
   private lastRefused = { token: "", at: never };
   private acceptedAt: Moment = never;
@@ -75,21 +75,21 @@ export class Tokens {
     if (!this.source) return false;
     const { token } = this;
     this.token = "";
-    const graceMs = token === this.lastAccepted ? expiryGraceMs : repeatGraceMs;
+    const graceMs = token === this.lastGood ? expiryGraceMs : repeatGraceMs;
     if (token !== this.lastRefused.token) this.lastRefused = { token, at: now() };
     else if (since(this.lastRefused.at, now()) < graceMs) return true;
     if (since(this.setAt, now()) < freshForMs) this.refusals++;
     return this.refusals < maxRefusals;
   }
 
-  forgetRefusals(): void {
+  forget(): void {
     this.refusals = 0;
   }
 
   /** Asks for a new token when most of this one's life is over, and again until a node accepts one. */
   accepted(lifetimeMs: number): void {
     this.judged = this.unanswered.shift() ?? this.judged;
-    this.lastAccepted = this.judged;
+    this.lastGood = this.judged;
     this.acceptedAt = now();
     this.lifetimeMs = lifetimeMs;
     clearTimer(this.timer);

@@ -28,11 +28,11 @@ export class Views {
   private readonly byKey = new Map<string, View>();
   private timer: Timer | undefined;
   private touched = false;
-  private publishedAt = -Infinity;
+  private started = -Infinity;
   /** Rises, together with the results, whenever rows from before may be another user's or another history's. */
   era = 0;
   private outdated = false;
-  private readonly eraListeners = new Listeners<void>();
+  private readonly listeners = new Listeners<void>();
 
   constructor(private readonly client: Client) {
     // Code that waited for its write expects to see it.
@@ -43,10 +43,16 @@ export class Views {
     };
   }
 
-  readonly watchEra = (changed: () => void): (() => void) => this.eraListeners.add(changed);
+  readonly watchEra = (changed: () => void): (() => void) => this.listeners.add(changed);
 
   shown(key: string): Result<unknown> {
-    return this.byKey.get(key)?.shown ?? loading;
+    const view = this.byKey.get(key);
+    // After a sleep, a render may come before the timer that marks results.
+    if (view?.shown.state === "live" && this.client.results.isStale) {
+      view.shown = { ...view.shown, state: "stale" };
+      this.plan();
+    }
+    return view?.shown ?? loading;
   }
 
   /** Returns a function that stops watching. */
@@ -65,7 +71,7 @@ export class Views {
   }
 
   private open(key: string, query: Compiled, options: SubscribeOptions): View {
-    const subscription = this.client.subscribeCompiled(query, options);
+    const subscription = this.client.open(query, options);
     const view: View = { subscription, listeners: new Listeners(), shown: subscription.result, linger: undefined };
     subscription.onTouch = () => this.plan();
     this.byKey.set(key, view);
@@ -75,29 +81,29 @@ export class Views {
   private plan(): void {
     this.touched = true;
     // A hidden page's timers may be a second late. The step at hand is whole before this runs.
-    if (isHidden() && performance.now() - this.publishedAt >= maxRestMs) {
+    if (isHidden() && performance.now() - this.started >= maxRestMs) {
       void Promise.resolve().then(() => this.touched && this.publish());
     }
-    this.timer ??= setTimer(this.publishIfTouched, 0);
+    this.timer ??= setTimer(this.flush, 0);
   }
 
-  private readonly publishIfTouched = (): void => {
+  private readonly flush = (): void => {
     this.timer = undefined;
     if (this.touched) this.publish();
   };
 
   /** Keeps the next publication back for a frame, or after a slow render for as long again, so that the socket can catch up. */
   private rest(): void {
-    this.publishedAt = performance.now();
+    this.started = performance.now();
     clearTimer(this.timer);
     if (isHidden()) {
-      this.timer = setTimer(this.publishIfTouched, maxRestMs);
+      this.timer = setTimer(this.flush, maxRestMs);
       return;
     }
     // React renders before the next task.
     this.timer = setTimer(() => {
-      const renderMs = performance.now() - this.publishedAt;
-      this.timer = setTimer(this.publishIfTouched, Math.max(frameMs - renderMs, Math.min(renderMs, maxRestMs)));
+      const renderMs = performance.now() - this.started;
+      this.timer = setTimer(this.flush, Math.max(frameMs - renderMs, Math.min(renderMs, maxRestMs)));
     }, 0);
   }
 
@@ -114,6 +120,6 @@ export class Views {
     this.outdated = false;
     if (outdated) this.era++;
     for (const view of changed) view.listeners.emit();
-    if (outdated) this.eraListeners.emit();
+    if (outdated) this.listeners.emit();
   }
 }

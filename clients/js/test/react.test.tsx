@@ -124,6 +124,13 @@ test("after waitFor, the page shows the write", async (t) => {
   assert.equal(app.page.textContent, "live[ab]live[c]");
 });
 
+test("a render just after a sleep is stale", async (t) => {
+  const { world, app } = await twoLists(t);
+  world.sleep(10_000);
+  app.render(both());
+  assert.equal(app.page.textContent, "stale[ab]stale[]");
+});
+
 test("stale and error are shown", async (t) => {
   const { world, app, node } = await twoLists(t);
   await world.pass(2100);
@@ -262,4 +269,26 @@ test("each hook converts its rows with its own mapWith, and keeps them while tha
   assert.equal(results.size, before);
   app.render(prices(2, 150));
   assert.equal(app.page.textContent, "[20][1500]");
+});
+
+function Age({ seen, rate }: { seen: Set<unknown>; rate: number }) {
+  const age = expression`id`.mapWith(() => Math.random());
+  const rates = expression`title`.mapWith(() => new Set([rate]));
+  const drawn = useLiveQuery(new QueryBuilder().select({ age, title: expression`title` }).from(expression`jobs`));
+  const { rows } = useLiveQuery(new QueryBuilder().select({ id: expression`id`, rates }).from(expression`rates`));
+  seen.add(drawn);
+  return rows.flatMap((row) => [...row.rates]).join();
+}
+
+test("a mapWith that never gives the same twice makes no new result, and one that gives a Set does", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  const seen = new Set<unknown>();
+  app.render(<Age seen={seen} rate={1} />);
+  const node = await world.connect();
+  node.step(...node.ids.map((id) => reset(id, ["10", "a"])));
+  await world.pass(20);
+  const before = seen.size;
+  app.render(<Age seen={seen} rate={7} />);
+  assert.deepEqual([seen.size, app.page.textContent], [before, "7"]);
 });
