@@ -121,3 +121,20 @@ func TestABadTokenThatIsTakenBackBeforeItsRefusalDoesNotEndTheClient(t *testing.
 		t.Error("the client gave up while it held a good token")
 	}
 }
+
+func TestARefreshThatItsNodeNeverAnsweredIsAnExplicitReset(t *testing.T) {
+	t.Parallel()
+	n := gt.Start(t)
+	c := start(t, client.Config{Token: gt.Token(t, "ann", "fva", 1)}, n)
+	c.subscribe("q")
+	session := n.Session()
+	session.Answer(10, "a")
+	gt.Receive(t, c.steps)
+	session.Busy.Store(true)
+	c.SetToken(gt.Token(t, "ann", "fva", 2))
+	gt.Expect[delivery.Identity](session)
+	session.Sink.Refuse(&delivery.Refusal{Message: "this node is stopping"})
+	if reason := n.Session().Options.Resume.Reset; reason != delivery.ReasonClaims {
+		t.Errorf("a cursor served other claims: the resume is due the reset %q", reason)
+	}
+}

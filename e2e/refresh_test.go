@@ -53,15 +53,7 @@ func TestARefreshResetsOnlyIfAChangedClaimIsRead(t *testing.T) {
 	}
 	expect(slices.Repeat([]string{"update"}, 20)...)
 
-	// No node answers this refresh.
-	c.Disconnect()
-	c.SetToken(token("us", 30))
-	write()
-	write()
-	c.Reconnect()
-	expect("update", "update")
-
-	if got := firstResult(t, c, "SELECT auth.jwt() -> 'fva' ->> 0").Rows[0][0].Text; got != "30" {
+	if got := firstResult(t, c, "SELECT auth.jwt() -> 'fva' ->> 0").Rows[0][0].Text; got != "20" {
 		t.Errorf("a later query sees the age %s", got)
 	}
 	expect("resetinitial")
@@ -72,13 +64,8 @@ func TestARefreshResetsOnlyIfAChangedClaimIsRead(t *testing.T) {
 	c.SetToken(token("us", 21))
 	expect("resetclaims", "resetclaims")
 
-	c.Disconnect()
-	c.SetToken(token("us", 22))
-	c.Reconnect()
-	expect("resetclaims", "resetclaims")
-
 	other := connect(t, client.Config{URLs: cluster.URLs()[1:], Token: token("us", 0)})
 	check(t, firstResult(t, other, allLetters).Err)
 	other.SetToken(token("them", 0))
-	waitForMetric(t, cluster.Nodes[1], `fanlight_resets_total{reason="claims"} 5`)
+	waitForMetric(t, cluster.Nodes[1], `fanlight_resets_total{reason="claims"} 3`)
 }

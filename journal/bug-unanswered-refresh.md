@@ -5,16 +5,13 @@
 **Cause.** A cursor binds all claims but `exp`, `iat`, `nbf` and `jti`. A refresh that changes others, such as Clerk's `fva`, renews the cursors when the node takes it up.
 Both libraries resume with their latest token. So from setting a token until its cursors arrive, a resume pairs new claims with old cursors.
 
-**Fix.** A plan's rows depend on claims only through its arguments. A user's cursor now has a second MAC, over the user, the query and a digest of those arguments and their values.
-A node that gets other claims of the same user binds its own plan to them. If the digest is the same, and every later catalog in its log gives a plan that takes the same arguments,
-then the replay is the same under both tokens. It replays, and renews the cursors. So wider claims never read a past that the client was not there for. Clients need no change.
+**Fixed in part.** An accept left before its cursors, so even a client that had been answered could be reset. They now share a batch.
 
-An accept also shares a batch with its cursors, where it left before them.
+**The rest is the promise itself.** Only a refresh on an open connection spares a reset, and a cursor is useless to other claims. So a resume with new claims and old cursors gets the explicit reset `claims`.
 
-Presenting the former token was weighed too. It needs a new request, which earlier nodes refuse, and helps only clients that send it.
-
-**Cost.** A user's cursor is 16 bytes longer, and takes one more MAC. If a migration in the same gap changes what a query takes from claims or parameters, the resume is still reset, since nothing says what the former claims were.
+**Tried, and undone.** A cursor had a second MAC, over the user, the query and a digest of its plan's arguments. A node replayed under other claims of that user if all its plans since the cursor's position took the same arguments.
+That spared the reset, but broke that promise, and the recorder of the promises reported it under P7.
 
 **A second cause of lost rows.** A result that was stale at the reset `expired` forgot which plan had given it. The next refresh of an unread claim then ended it with 55006. It now keeps the plan, as in a replay.
 
-**Tests.** Those of `engine/binding_test.go`; `gateway`'s `TestACursorVouchesForItsBindingToItsOwnUserAlone` and `TestAnAcceptComesInOneBatchWithItsCursors`; `e2e`'s `TestARefreshResetsOnlyIfAChangedClaimIsRead`.
+**Tests.** `client`'s `TestARefreshThatItsNodeNeverAnsweredIsAnExplicitReset`, `gateway`'s `TestAnAcceptComesInOneBatchWithItsCursors` and `engine`'s `TestARefreshOfAnUnreadClaimAfterAnExpiredResumeWithAStaleResult`.

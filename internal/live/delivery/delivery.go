@@ -66,8 +66,6 @@ type Resumed struct {
 	Subscription
 	// NewToken is set if the result began under other AllClaims than the connection's.
 	NewToken bool
-	// NewClaims is set if it began under other Claims of the same role and Subject. Its Binding is then vouched for.
-	NewClaims bool
 	// Stale is set if the client was last told that the result is stale.
 	Stale bool
 	// Binding is the last that a step gave for the result, or zero.
@@ -76,7 +74,7 @@ type Resumed struct {
 	Holds func(*Result) bool
 }
 
-// Binding is a digest of how a plan takes its arguments from parameters and claims, and of their values.
+// Binding is a digest of how a plan takes its arguments from parameters and claims.
 type Binding uint64
 
 // Subscription is a request for a live result.

@@ -24,8 +24,8 @@ func (c *planCache) startLog(start match.Mark) {
 	c.unlog(len(c.logged) - 1)
 }
 
-// followLog is told of the log's new commits.
-func (c *planCache) followLog(commits []entry.Commit) {
+// followLog is told of the log's new commits, and of the oldest position that it has left.
+func (c *planCache) followLog(commits []entry.Commit, oldest lsn.Position) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i := range commits {
@@ -33,12 +33,6 @@ func (c *planCache) followLog(commits []entry.Commit) {
 			c.logged = append(c.logged, loggedCatalog{commit.Catalog, commit.Position})
 		}
 	}
-}
-
-// trimLog is told of the oldest position that the log has left.
-func (c *planCache) trimLog(oldest lsn.Position) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	gone := 0
 	for gone+1 < len(c.logged) && c.logged[gone+1].from <= oldest {
 		gone++
@@ -46,18 +40,6 @@ func (c *planCache) trimLog(oldest lsn.Position) {
 	if gone > 0 {
 		c.unlog(gone)
 	}
-}
-
-// loggedSince gives the catalog at a position and all later ones, or as many of them as the log has.
-func (c *planCache) loggedSince(position lsn.Position) (catalogs []*catalog.Catalog) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i, logged := range c.logged {
-		if i+1 == len(c.logged) || c.logged[i+1].from > position {
-			catalogs = append(catalogs, logged.catalog)
-		}
-	}
-	return catalogs
 }
 
 // unlog forgets the first n catalogs of the log.

@@ -99,10 +99,9 @@ func (e *Engine) replace(next *epoch) {
 func (e *Engine) Advance(commits []entry.Commit) {
 	if ep := e.current.Load(); ep != nil && len(commits) > 0 {
 		ep.noteArrival()
-		e.plans.followLog(commits) // It must know the catalog of any position that a resume finds in the log.
 		oldest := ep.log.Append(commits)
 		ep.pin.Advance(oldest)
-		e.plans.trimLog(oldest)
+		e.plans.followLog(commits, oldest)
 		ep.summaries.Tend()
 		observeSince(e.metrics.applied, commits[0].CommitMicros)
 	}

@@ -87,9 +87,7 @@ type client struct {
 	who      delivery.Identity
 	merge    bool
 	newToken bool
-	// newClaims is set once who has changed while the client was away.
-	newClaims bool
-	session   delivery.Session
+	session  delivery.Session
 
 	mu           sync.Mutex
 	sink         *sink // the one of the current connection
@@ -156,7 +154,6 @@ func (c *client) resume() {
 		resume.Subscriptions = append(resume.Subscriptions, delivery.Resumed{
 			Subscription: c.queries[id],
 			NewToken:     c.newToken,
-			NewClaims:    c.newClaims,
 			Stale:        c.stale[id],
 			Binding:      c.bindings[id],
 			Holds:        func(r *delivery.Result) bool { return slices.Equal(held, resultText(r)) },

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math"
 	"runtime/debug"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -41,9 +41,8 @@ type cachedPlan struct {
 
 // planned is the outcome of planning: a query or an error, and what that depends on.
 type planned struct {
-	query *plan.Query
-	// takes is a digest of how the query takes its arguments from parameters and claims.
-	takes [sha256.Size]byte
+	query   *plan.Query
+	binding delivery.Binding
 	// err is an *unknown if the catalog has a doubt about one of the reads.
 	err   error
 	reads *catalog.Reads
@@ -135,7 +134,7 @@ func (k planKey) plan(faults map[catalog.TableID]access.Fault) *planned {
 func (k planKey) planUnder(p *planned, view *catalog.Catalog, faults map[catalog.TableID]access.Fault) (err error) {
 	defer catchPanic(&err)
 	if p.query, err = planner.LiveAround(view, k.role, k.sql, faults); err == nil {
-		p.takes = digestArguments(p.query)
+		p.binding = bindingOf(p.query)
 	}
 	return err
 }

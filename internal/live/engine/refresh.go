@@ -1,10 +1,14 @@
 package engine
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 )
 
 // refresh is the last of some calls of Reidentify.
@@ -73,4 +77,15 @@ func (r *runner) changeContext(s *session, next refresh) {
 		}
 	}
 	r.scope.carryOver(s)
+}
+
+// bindingOf lets a node judge a refresh by its own plan, for rows that another node's gave and that are
+// stale here. A plan's rows depend on claims only through its arguments.
+func bindingOf(q *plan.Query) delivery.Binding {
+	hash := sha256.New()
+	fmt.Fprint(hash, q.ReadsTokenTimes, len(q.Args))
+	for _, e := range slices.Concat(q.Args, q.Checks) {
+		fmt.Fprintf(hash, "%q", plan.Format(e, nil))
+	}
+	return delivery.Binding(binary.BigEndian.Uint64(hash.Sum(nil)) | 1)
 }

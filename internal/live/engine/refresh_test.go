@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -157,4 +158,22 @@ func TestAMigrationToAnotherClaimRenewsTheBinding(t *testing.T) {
 			c.want(notes, "stale 2", "55006")
 		})
 	}
+}
+
+func TestARefreshOfAnUnreadClaimAfterAnExpiredResumeWithAStaleResult(t *testing.T) {
+	h := newNotes(t, 0)
+	c := h.connect(ann(`"fva": 0`))
+	notes := c.subscribe(myNotes)
+	h.setCopying(1)
+	c.want(notes, "initial 1", "stale 1")
+	c.disconnect()
+	for i := range 3 {
+		h.commit(fmt.Sprintf(`INSERT INTO numbers SELECT generate_series(%d, %d)`, i*5000, i*5000+4999))
+	}
+	c.resume()
+	c.want(notes, "initial 1", "stale 1", "stale 1")
+	c.session.Reidentify(ann(`"fva": 1`))
+	c.want(notes, "initial 1", "stale 1", "stale 1", "stale 1")
+	h.setCopying(0)
+	c.want(notes, "initial 1", "stale 1", "stale 1", "stale 1", "copy 1")
 }

@@ -49,7 +49,7 @@ func (r *runner) reshape(c *entry.Commit) {
 // old ones, a node that has yet to learn of the migration would judge a refresh by the former plan.
 func (s *session) renewBindings() {
 	for _, sub := range s.subscriptions {
-		if !sub.parked() && sub.inCursor != sub.binding {
+		if !sub.parked() && sub.binding != sub.shown.binding {
 			sub.keep()
 		}
 	}
@@ -95,7 +95,7 @@ func (r *runner) survives(sub *subscription, c *entry.Commit) bool {
 			!reflect.DeepEqual(before.Columns, after.Columns) || !reflect.DeepEqual(before.Indexes, after.Indexes)
 	})
 	if !changed {
-		sub.query, sub.shown, sub.binding = spec.Query, sub.planned, sub.planned.bindingOf(spec)
+		sub.query, sub.shown = spec.Query, sub.planned
 		r.scope.epoch.plans.live.charge(sub, sub.planned)
 	}
 	return !changed

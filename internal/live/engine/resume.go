@@ -24,7 +24,7 @@ const (
 func (r *runner) resume(s *session, from *delivery.Resume) {
 	sc, ep := r.scope, r.scope.epoch
 	for _, resumed := range from.Subscriptions {
-		s.subscriptions[resumed.ID] = &subscription{session: s, Subscription: resumed.Subscription, inCursor: resumed.Binding, resumed: true}
+		s.subscriptions[resumed.ID] = &subscription{session: s, Subscription: resumed.Subscription, binding: resumed.Binding, resumed: true}
 	}
 	reason, arrived := from.Reset, time.Now()
 	s.asked = arrived
@@ -36,8 +36,6 @@ func (r *runner) resume(s *session, from *delivery.Resume) {
 		return
 	case ep.lost(from):
 		reason = delivery.ReasonHistory
-	case reason == "" && !r.readsNoNewClaim(s, from):
-		reason = delivery.ReasonClaims
 	case reason == "":
 		reason = r.rewind(s, from)
 	}
@@ -156,16 +154,20 @@ func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
 			sub.unknown, sub.deferred = doubted(string(delivery.ReasonSchema)), true
 		}
 		if !sub.parked() {
-			if resumed.NewClaims {
-				sub.keep()
-			}
 			continue
 		}
-		r.adopt(sub)
-		sub.marked = resumed.Stale && !resumed.NewClaims // Another stale item renews its cursor.
+		sub.adopt(resumed.Binding)
+		sub.marked = resumed.Stale
 		sub.park(sub.unknown)
 	}
 	return ""
+}
+
+// adopt takes a parked subscription's plan for that of the rows that another node sent, if it has their binding.
+func (sub *subscription) adopt(binding delivery.Binding) {
+	if sub.shown = nil; sub.planned.query != nil && sub.planned.binding == binding {
+		sub.shown = sub.planned
+	}
 }
 
 // reopen opens the window of a resumed subscription, unless it is parked, and checks it.

@@ -100,7 +100,7 @@ func (r *runner) announce(sub *subscription, reason delivery.Reason, err error) 
 	switch {
 	case asUnknown(err) != nil:
 		if reason == delivery.ReasonExpired && sub.shown == nil {
-			r.adopt(sub)
+			sub.adopt(sub.binding)
 		}
 		r.scope.postpone(sub, reason, asUnknown(err))
 	case err != nil:

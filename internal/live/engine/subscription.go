@@ -22,8 +22,8 @@ type subscription struct {
 	// shown is the plan of the rows that the client holds, also while it is parked. It is nil if
 	// another node sent those, by a plan that may read other claims than this node's.
 	shown *planned
-	// binding is shown's, and inCursor the one in the client's cursor.
-	binding, inCursor delivery.Binding
+	// binding is the one in the client's cursor.
+	binding delivery.Binding
 	// resumed is set if it began on an earlier connection.
 	resumed bool
 	// planned is from the last catalog that bore on it, and charged is the one that it counts for while it has a window.
@@ -125,8 +125,7 @@ func (r *runner) acquireUnless(sub *subscription, abandoned func() error) error 
 		v := &view{window: w, scope: sc, account: sc.epoch.costs.open(sub.SQL, cost), openedBytes: cost.bytes}
 		w.Tag, v.subscriptions = v, v.room[:0]
 	}
-	sub.query, sub.view = spec.Query, w.Tag.(*view)
-	sub.shown, sub.binding = sub.planned, sub.planned.bindingOf(spec)
+	sub.query, sub.shown, sub.view = spec.Query, sub.planned, w.Tag.(*view)
 	sc.epoch.plans.live.charge(sub, sub.planned)
 	sub.view.subscriptions = append(sub.view.subscriptions, sub)
 	sub.session.subscriptions[sub.ID] = sub
@@ -175,7 +174,7 @@ func (sc *scope) unsubscribe(s *session, id uint32) {
 // reset adds a subscription's whole result to its session's step.
 func (sub *subscription) reset(reason delivery.Reason) {
 	s := sub.session
-	sub.inCursor = sub.binding
+	sub.binding = sub.shown.binding
 	s.step.Resets = append(s.step.Resets, delivery.Reset{ID: sub.ID, Reason: reason, Binding: sub.binding, Result: sub.result()})
 	if sub.unknown, sub.marked = nil, false; s.merge {
 		sub.sent, sub.behind = sub.view.snapshot(), false
@@ -192,10 +191,10 @@ func (sub *subscription) keep() {
 // addBinding is for a subscription whose cursor the step renews.
 func (sub *subscription) addBinding() {
 	step := &sub.session.step
-	if sub.inCursor = 0; sub.shown == nil {
+	if sub.binding = 0; sub.shown == nil {
 		return
 	}
-	if sub.inCursor = sub.binding; step.Bindings == nil {
+	if sub.binding = sub.shown.binding; step.Bindings == nil {
 		step.Bindings = map[uint32]delivery.Binding{}
 	}
 	step.Bindings[sub.ID] = sub.binding

@@ -20,16 +20,12 @@ import (
 //
 // Its bytes are the position, the start of the context's digest, the start of the token's, and a MAC
 // over all that it binds. The context's digest serves only to give a reset its right reason.
-//
-// A user's cursor ends with a second MAC, which binds the result's binding in place of the claims. It lets
-// the engine judge a resume whose token has other claims, as after a refresh that no node answered.
 const (
 	cursorHintBytes  = 4
 	cursorTokenBytes = 8
 	cursorMACBytes   = 16
-	// The domains keep these MACs apart from any other use of the secret.
-	cursorDomain  = "fanlight cursor 1"
-	bindingDomain = "fanlight binding 1"
+	// cursorDomain keeps these MACs apart from any other use of the secret.
+	cursorDomain = "fanlight cursor 1"
 	// cursorBytes is the length without the position.
 	cursorBytes  = cursorHintBytes + cursorTokenBytes + cursorMACBytes
 	staleMark    = "\x00"
@@ -37,21 +33,18 @@ const (
 )
 
 // heldCursor is a cursor as a client holds it. That of a stale result has staleMark before it, since a resume
-// does not say so and the next node's log may not. Any binding comes after it. Under the same claims neither need be
-// signed: the mark earns only a reset at the present, and the binding lets a client keep rows that it has.
+// does not say so and the next node's log may not. Any binding comes after it. Neither is signed: the mark earns
+// only a reset at the present, and the binding lets a client keep rows that it has.
 type heldCursor struct {
 	signed  string
 	stale   bool
 	binding delivery.Binding
-	// seal is the second MAC, or empty.
-	seal string
 }
 
 func splitCursor(cursor string) (held heldCursor) {
 	held.signed, held.stale = strings.CutPrefix(cursor, staleMark)
 	_, size := binary.Uvarint([]byte(held.signed))
-	if end := size + cursorBytes; size > 0 && len(held.signed) >= end+bindingBytes {
-		held.seal = held.signed[end+bindingBytes:]
+	if end := size + cursorBytes; size > 0 && len(held.signed) == end+bindingBytes {
 		held.signed, held.binding = held.signed[:end], delivery.Binding(binary.BigEndian.Uint64([]byte(held.signed[end:])))
 	}
 	return held
@@ -65,7 +58,7 @@ func (h heldCursor) String() string {
 	if h.binding == 0 {
 		return cursor
 	}
-	return string(binary.BigEndian.AppendUint64([]byte(cursor), uint64(h.binding))) + h.seal
+	return string(binary.BigEndian.AppendUint64([]byte(cursor), uint64(h.binding)))
 }
 
 type digest [sha256.Size]byte
@@ -74,20 +67,14 @@ type digest [sha256.Size]byte
 type bearer struct {
 	context digest
 	token   [cursorTokenBytes]byte
-	// user is of the role and the subject, and zero without a subject.
-	user digest
 }
 
 func bearerOf(who delivery.Identity) bearer {
 	token := sha256.Sum256([]byte(who.AllClaims))
-	b := bearer{
+	return bearer{
 		context: sha256.Sum256(protocol.AppendString(protocol.AppendString(nil, who.Role), who.Claims)),
 		token:   [cursorTokenBytes]byte(token[:]),
 	}
-	if who.Subject != "" {
-		b.user = sha256.Sum256(protocol.AppendString(protocol.AppendString(nil, who.Role), who.Subject))
-	}
-	return b
 }
 
 // queryDigest also gives the size of the query's SQL and parameters.
@@ -109,23 +96,6 @@ func (g *grounds) sign(secret string, began lsn.Position) []byte {
 	mac.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(signed, uint64(g.history)), uint64(began)))
 	cursor := slices.Concat(binary.AppendUvarint(nil, uint64(began)), g.context[:cursorHintBytes], g.token[:])
 	return mac.Sum(cursor)[:len(cursor)+cursorMACBytes]
-}
-
-// sealOf gives the second MAC of a cursor. The signed part has the position.
-func (g *grounds) sealOf(secret string, held heldCursor) string {
-	if g.user == (digest{}) || held.binding == 0 {
-		return ""
-	}
-	mac := hmac.New(sha256.New, []byte(secret))
-	sealed := slices.Concat([]byte(bindingDomain), g.user[:], g.query[:], []byte(held.signed))
-	mac.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(sealed, uint64(g.history)), uint64(held.binding)))
-	return string(mac.Sum(nil)[:cursorMACBytes])
-}
-
-// vouchesFor reports whether the user has held a cursor's binding since a position, under whatever claims.
-func (g *grounds) vouchesFor(secret string, held heldCursor, from lsn.Position) bool {
-	began, _ := binary.Uvarint([]byte(held.signed))
-	return held.seal != "" && from >= lsn.Position(began) && hmac.Equal([]byte(held.seal), []byte(g.sealOf(secret, held)))
 }
 
 // signAgain gives what a secret would make of the position and the token in a cursor that check has passed.

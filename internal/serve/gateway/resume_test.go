@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -62,59 +61,6 @@ func TestCursors(t *testing.T) {
 				t.Error("the hash does not tell results apart")
 			}
 		})
-	}
-}
-
-func TestACursorVouchesForItsBindingToItsOwnUserAlone(t *testing.T) {
-	t.Parallel()
-	const next = "the next one"
-	node := gt.Start(t)
-	during := gt.Start(t, func(config *gateway.Config) {
-		config.CursorSecret, config.AlternateCursorSecret = next, config.CursorSecret
-	})
-	after := gt.Start(t, func(config *gateway.Config) { config.CursorSecret = next })
-	cursorFor := func(token string) string {
-		p, session := signIn(t, node, token)
-		p.subscribe(1, "q")
-		session.Send(delivery.Step{Position: 100, Resets: []delivery.Reset{{ID: gt.Expect[delivery.Subscription](session).ID, Binding: 7, Result: *gt.Result()}}})
-		return p.expect(protocol.RecordStep).Items[0].Cursor
-	}
-	resume := func(n *gt.Node, token, sql, cursor string, from lsn.Position) (*peer, *delivery.Resume) {
-		p := dial(t, n, nil)
-		p.send(protocol.Request{Kind: protocol.RequestHello, Token: token, History: gt.History, Position: from, Resumes: 1})
-		p.send(protocol.Request{Kind: protocol.RequestResume, ID: 1, SQL: sql, Cursor: cursor})
-		return p, n.Session().Options.Resume
-	}
-	renew := func(cursor string) string {
-		p, _ := resume(during, gt.Token(t, "ann"), "q", cursor, 100)
-		return p.expect(protocol.RecordCursor).Cursor
-	}
-	cursor, aged := cursorFor(gt.Token(t, "ann")), gt.Token(t, "ann", "fva", 1)
-	rebound := strings.Replace(cursor, "\x00\x00\x00\x00\x00\x00\x00\x07", "\x00\x00\x00\x00\x00\x00\x00\x09", 1)
-	for name, test := range map[string]struct {
-		node               *gt.Node
-		token, sql, cursor string
-		from               lsn.Position
-		vouched            bool
-	}{
-		"another claim":           {node, aged, "q", cursor, 200, true},
-		"a secret in replacement": {during, aged, "q", cursor, 100, true},
-		"a replaced secret":       {after, aged, "q", renew(cursor), 100, true},
-		"another secret":          {after, aged, "q", cursor, 100, false},
-		"another user":            {node, gt.Token(t, "bob"), "q", cursor, 100, false},
-		"another issuer":          {node, gt.Token(t, "ann", "iss", "them"), "q", cursor, 100, false},
-		"another role":            {node, gt.Token(t, "ann", "role", "anon"), "q", cursor, 100, false},
-		"no subject":              {node, gt.Token(t, "", "fva", 1), "q", cursorFor(gt.Token(t, "")), 100, false},
-		"another query":           {node, aged, "r", cursor, 100, false},
-		"before it began":         {node, aged, "q", cursor, 99, false},
-		"backdated":               {node, aged, "q", "\x32" + cursor[1:], 50, false},
-		"another binding":         {node, aged, "q", rebound, 100, false},
-		"that binding, renewed":   {after, aged, "q", renew(rebound), 100, false},
-	} {
-		_, got := resume(test.node, test.token, test.sql, test.cursor, test.from)
-		if sub := got.Subscriptions[0]; sub.NewClaims != test.vouched || (got.Reset == "") != test.vouched || test.vouched && sub.Binding != 7 {
-			t.Errorf("%s: got %+v", name, got)
-		}
 	}
 }
 

@@ -139,10 +139,16 @@ func (c *connection) readResume(hello *protocol.Request) (*delivery.Resume, erro
 		} else if !admitted {
 			continue
 		}
-		resumed, reason := c.checkCursor(&request, hello.History, hello.Position)
-		hash := request.Hash
-		resumed.Holds = func(result *delivery.Result) bool { return encode.Hash(result) == hash }
-		resume.Reset, resume.Subscriptions = cmp.Or(resume.Reset, reason), append(resume.Subscriptions, resumed)
+		reason, newToken := c.checkCursor(&request, hello.History, hello.Position)
+		resume.Reset = cmp.Or(resume.Reset, reason)
+		hash, cursor := request.Hash, splitCursor(request.Cursor)
+		resume.Subscriptions = append(resume.Subscriptions, delivery.Resumed{
+			Subscription: subscriptionOf(&request),
+			NewToken:     newToken,
+			Stale:        cursor.stale,
+			Binding:      cursor.binding,
+			Holds:        func(result *delivery.Result) bool { return encode.Hash(result) == hash },
+		})
 	}
 	return resume, nil
 }

@@ -110,35 +110,23 @@ func (s *subscriptions) sign(id uint32, step *delivery.Step, held heldCursor) st
 	if !ok {
 		return ""
 	}
-	g := &grounds{s.bearer, s.live[i].query, step.History}
-	held.signed = string(g.sign(s.secret, step.Position))
-	held.seal = g.sealOf(s.secret, held)
+	held.signed = string((&grounds{s.bearer, s.live[i].query, step.History}).sign(s.secret, step.Position))
 	return held.String()
 }
 
 // checkCursor checks the cursor of a resume request that has been added. One that holds only under
 // the alternate secret is renewed, so that it outlives that secret. The new one vouches for no more.
-func (c *connection) checkCursor(request *protocol.Request, history lsn.History, from lsn.Position) (resumed delivery.Resumed, reason delivery.Reason) {
+func (c *connection) checkCursor(request *protocol.Request, history lsn.History, from lsn.Position) (reason delivery.Reason, newToken bool) {
 	s, alternate, held := &c.subscriptions, c.gateway.config.AlternateCursorSecret, splitCursor(request.Cursor)
-	resumed = delivery.Resumed{Subscription: subscriptionOf(request), Stale: held.stale, Binding: held.binding}
 	cursor := []byte(held.signed)
 	i, _ := s.find(request.ID)
 	g := &grounds{s.bearer, s.live[i].query, history}
-	reason, resumed.NewToken = g.check(s.secret, cursor, from)
-	switch {
-	case reason == delivery.ReasonClaims:
-		if g.vouchesFor(s.secret, held, from) || alternate != "" && g.vouchesFor(alternate, held, from) {
-			reason, resumed.NewToken, resumed.NewClaims = "", true, true
-		}
-	case reason != "" && alternate != "":
-		if reason, resumed.NewToken = g.check(alternate, cursor, from); reason != "" {
-			break
-		}
-		renewed := heldCursor{signed: string(g.signAgain(s.secret, cursor)), stale: held.stale, binding: held.binding}
-		if g.vouchesFor(alternate, held, from) {
-			renewed.seal = g.sealOf(s.secret, renewed)
-		}
-		c.reply(protocol.AppendCursor(newBatch(), request.ID, renewed.String()))
+	if reason, newToken = g.check(s.secret, cursor, from); reason == "" || alternate == "" {
+		return reason, newToken
 	}
-	return resumed, reason
+	if reason, newToken = g.check(alternate, cursor, from); reason == "" {
+		held.signed = string(g.signAgain(s.secret, cursor))
+		c.reply(protocol.AppendCursor(newBatch(), request.ID, held.String()))
+	}
+	return reason, newToken
 }
