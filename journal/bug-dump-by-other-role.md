@@ -17,4 +17,6 @@ cannot create a table without naming its schema, until the setup has run again.
 **Tests.** `TestABackupRoleCanDumpWithoutMoreGrants`, `TestAHeartbeatCannotBeForged`, `TestARestoreWithoutTheEnginesRoleOpensNoFunction`.
 
 **Open.** On a server with an ordinary role named `fanlight` the setup grants nothing to `PUBLIC`, because `"$user"` would lead that role into the schema.
-PostgreSQL has no grant to all roles but one, and a grant to each would fail their `DROP ROLE`. `TestABackupRoleCanDumpBesideARoleNamedFanlight` is expected to fail.
+PostgreSQL has no grant to all roles but one, and a grant to each would fail their `DROP ROLE`. The schema also stays closed where default privileges for all schemas give
+more than `SELECT`. A tester (a model) showed that a restore would otherwise let their holders write the lease. Nodes take back what newer ones give
+(`TestARestoreUnderDefaultPrivilegesOpensNothing`, `TestNodesTakeBackDefaultPrivileges`). `TestABackupRoleCanDumpBesideARoleNamedFanlight` is expected to fail.

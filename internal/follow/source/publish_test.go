@@ -144,3 +144,16 @@ func TestGeneratedColumnsComeFromTheLog(t *testing.T) {
 	m.verify()
 	wantEqual(t, "whether the words are computed", m.table("docs").Columns[2].Generated != "", true)
 }
+
+// The grants are what a restore leaves if the default privileges are newer than the setup.
+func TestNodesTakeBackDefaultPrivileges(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), notes)
+	m.exec(`ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO anon; GRANT ALL ON fanlight.control TO anon; ALTER TABLE notes ADD extra int`)
+	owner := pgtest.Connect(t, m.ownerURL)
+	eventually(t, "the control row to be closed", func() (closed bool) {
+		m.catchUp()
+		check(t, owner.QueryRow(t.Context(), "SELECT NOT has_table_privilege('anon', 'fanlight.control', 'UPDATE')").Scan(&closed))
+		return closed
+	})
+}

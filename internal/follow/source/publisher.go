@@ -205,7 +205,19 @@ func (p *publisher) each(ctx context.Context, function string, tables []uint32, 
 	return err
 }
 
+// closeSchema takes back what a restore has given to the holders of default privileges.
+const closeSchema = `SELECT fanlight.grant_access() WHERE EXISTS (
+	SELECT FROM (SELECT relacl FROM pg_class WHERE oid IN ('fanlight.control'::regclass, 'fanlight.lease'::regclass)
+		UNION ALL SELECT proacl FROM pg_proc WHERE oid = 'fanlight.repair'::regproc) objects, aclexplode(relacl)
+	WHERE privilege_type <> 'SELECT' AND grantee <> fanlight.publisher() AND pg_get_userbyid(grantee) <> ALL (fanlight.option('engine'))
+		AND grantee IN (SELECT grantee FROM pg_default_acl, aclexplode(defaclacl)))`
+
 func (p *publisher) repair(ctx context.Context, restoring bool) error {
+	if !restoring {
+		if _, err := p.pool.Exec(ctx, closeSchema); err != nil {
+			slog.Debug("could not check the privileges on Fanlight's schema", "error", err)
+		}
+	}
 	mayCreate := !restoring && !p.missingSince.IsZero() && time.Since(p.missingSince) >= restoreGrace
 	rows, _ := p.pool.Query(ctx, "SELECT fanlight.repair($1)", mayCreate)
 	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])

@@ -47,6 +47,20 @@ func TestARestoreWithoutTheEnginesRoleOpensNoFunction(t *testing.T) {
 	}
 }
 
+func TestARestoreUnderDefaultPrivilegesOpensNothing(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db := server.NewDatabase(t)
+	pgtest.Exec(t, db, "ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO anon")
+	install(t, db, Options{})
+	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", "--exclude-schema=auth", db))
+	server.Run(t, "pg_restore", "--clean", "--if-exists", "--dbname="+db, dump)
+	_, err := pgtest.Connect(t, db).Exec(t.Context(), "SET ROLE anon; UPDATE fanlight.control SET term = 1")
+	if err == nil || !strings.Contains(err.Error(), "permission denied") {
+		t.Errorf("got %v, want permission denied", err)
+	}
+}
+
 func TestABackupRoleCanDumpBesideARoleNamedFanlight(t *testing.T) {
 	t.Parallel()
 	db := pgtest.Start(t).NewDatabase(t)

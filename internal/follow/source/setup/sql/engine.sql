@@ -58,8 +58,11 @@ BEGIN
     -- Where that role is missing, pg_restore fails to close the functions to PUBLIC. This makes it fail to open the schema too.
     PERFORM fanlight.run(format('GRANT USAGE ON SCHEMA fanlight TO %I', engine));
   END IF;
-  -- For a role named fanlight, the right to use the schema would put it first in the search path.
-  IF has_schema_privilege(to_regrole('fanlight'), 'fanlight', 'USAGE') IS NOT FALSE THEN
+  -- For a role named fanlight, the right to use the schema would put it first in the search path. And what a restore
+  -- makes here takes the default privileges, from which only the closed schema keeps their holders.
+  IF has_schema_privilege(to_regrole('fanlight'), 'fanlight', 'USAGE') IS NOT FALSE AND NOT EXISTS (
+      SELECT FROM pg_default_acl, aclexplode(defaclacl) WHERE defaclnamespace = 0 AND defaclobjtype IN ('r', 'S', 'f')
+        AND privilege_type <> 'SELECT' AND grantee NOT IN (defaclrole, fanlight.publisher()) AND (grantee, defaclobjtype) <> (0, 'f')) THEN
     PERFORM fanlight.run('GRANT USAGE ON SCHEMA fanlight TO PUBLIC; GRANT SELECT ON fanlight.control, fanlight.lease TO PUBLIC');
   END IF;
 END $$;
