@@ -61,6 +61,22 @@ func expect(t *testing.T, db *DB, script ...string) {
 	}
 }
 
+func TestACheckThatAReleaseDidNotMarkNotValidAllowsANewType(t *testing.T) {
+	db := open(t, vfs.NewMemory())
+	expect(t, db, "CREATE TABLE t (n int CHECK (n < 9)); INSERT INTO t VALUES (-1); ALTER TABLE t ADD CONSTRAINT positive CHECK (n > 0) NOT VALID", "",
+		"CREATE TABLE p (id int PRIMARY KEY); ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES p NOT VALID", "")
+	for _, table := range db.Storage().Catalog().Tables {
+		for _, check := range table.Checks {
+			check.NotValid = false
+		}
+		for _, key := range table.ForeignKeys {
+			key.NotValid = false
+		}
+	}
+	expect(t, db, "ALTER TABLE t ALTER n TYPE bigint; ALTER TABLE p ALTER id TYPE bigint", "",
+		"ALTER TABLE t ALTER n TYPE int USING n + 10", "23514", "INSERT INTO t VALUES (0)", "23514")
+}
+
 func TestReleasedDirectoriesOpenWhole(t *testing.T) {
 	for release, want := range map[string]struct {
 		small string

@@ -99,7 +99,7 @@ func (c *change) alterTable(t *catalog.Table, cmd *pg.AlterTableCmd) error {
 			return err
 		}
 		if !cmd.Def.GetConstraint().SkipValidation {
-			c.step(t, nil)
+			c.prove(t)
 		}
 	case pg.AlterTableType_AT_ValidateConstraint:
 		return c.validateConstraint(t, cmd.Name)
@@ -134,7 +134,7 @@ func (c *change) alterColumn(t *catalog.Table, cmd *pg.AlterTableCmd) error {
 		column.Default, err = rowExprText(cmd.Def)
 	case pg.AlterTableType_AT_SetNotNull:
 		column.NotNull = true
-		c.step(t, nil)
+		c.prove(t)
 	case pg.AlterTableType_AT_DropNotNull:
 		if column.Identity != "" {
 			return sqlerr.New(sqlerr.SyntaxError, "column %q of relation %q is an identity column", column.Name, t.Name)
@@ -145,7 +145,7 @@ func (c *change) alterColumn(t *catalog.Table, cmd *pg.AlterTableCmd) error {
 		column.NotNull = false
 	case pg.AlterTableType_AT_AddIdentity:
 		err = c.addIdentity(t, index, cmd.Def.GetConstraint())
-		c.step(t, nil)
+		c.prove(t)
 	case pg.AlterTableType_AT_SetIdentity:
 		err = c.setIdentity(t, index, cmd.Def.GetList().Items)
 	case pg.AlterTableType_AT_DropIdentity:

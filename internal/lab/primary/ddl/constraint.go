@@ -62,7 +62,7 @@ func (c *change) validateConstraint(t *catalog.Table, name string) error {
 		return sqlerr.New(sqlerr.UndefinedObject, "constraint %q of relation %q does not exist", name, t.Name)
 	}
 	c.unproven = append(c.unproven, name)
-	c.step(t, nil)
+	c.prove(t)
 	return nil
 }
 

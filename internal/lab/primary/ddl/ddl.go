@@ -31,6 +31,8 @@ type Step struct {
 	Constraints []string
 	// Rewrite, if set, replaces columns in each row of Table first.
 	Rewrite []Computed
+	// SameValues is set if no value and no domain is new, so that the domains need no check.
+	SameValues bool
 }
 
 // Computed is a column that is computed afresh.
@@ -81,6 +83,12 @@ func (c *change) publish() { c.Steps = append(c.Steps, Step{Catalog: c.cat.Clone
 func (c *change) step(t *catalog.Table, rewrite []Computed) {
 	c.Steps = append(c.Steps, Step{Catalog: c.cat.Clone(), Table: t.ID, Constraints: c.unproven, Rewrite: rewrite})
 	c.unproven = nil
+}
+
+// prove is a step that only adds constraints.
+func (c *change) prove(t *catalog.Table) {
+	c.step(t, nil)
+	c.Steps[len(c.Steps)-1].SameValues = true
 }
 
 func (c *change) run(stmt *pg.Node) (err error) {

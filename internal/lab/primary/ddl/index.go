@@ -27,7 +27,7 @@ func (c *change) createIndex(s *pg.IndexStmt) error {
 		return ignoreDuplicate(err, s.IfNotExists)
 	}
 	if s.Unique {
-		c.step(t, nil)
+		c.prove(t)
 	}
 	return c.checkDefinitions(t)
 }

@@ -82,6 +82,16 @@ func (s *stepRun) settledHolder(u *unique, key []access.Equal) (value.Row, error
 		}
 		release()
 	}
+	if err == nil && existing != "" && s.Conflict.Row == nil && s.tx.fixed != nil { // An update that keeps the key still outdates the snapshot.
+		name := s.shape.rowSeed
+		if s.Table.Key != nil {
+			name = keyName(name, keyOf(existing, s.shape.sortedKey))
+		}
+		if _, err = s.tx.lock(s.ctx, name, lock.Shared); err == nil {
+			existing, err = s.holder(s.shape, u, key, lock.Grant{})
+		}
+		release()
+	}
 	if err != nil || existing != "" {
 		return existing, err
 	}

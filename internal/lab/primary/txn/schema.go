@@ -51,7 +51,11 @@ func (tx *Tx) Define(ctx context.Context, role string, stmt *pg.Node) (string, e
 	if err != nil {
 		return "", err
 	}
-	filled, err := tx.Run(ctx, fill, Call{Role: role})
+	// The new table's only checks are its domains'. PostgreSQL skips those, so that an outer join may leave NULL in any.
+	filled, err := tx.Run(ctx, fill, Call{Role: role, Check: func(p *plan.Write) error {
+		p.Steps[len(p.Steps)-1].Checks = nil
+		return nil
+	}})
 	return "SELECT " + strconv.Itoa(filled.Count), err
 }
 
@@ -105,7 +109,9 @@ func (tx *Tx) takeStep(ctx context.Context, role string, step ddl.Step) error {
 	defer r.end()
 	before := r.catalog
 	var rows []value.Row
+	var broken []string
 	if step.Rewrite != nil {
+		broken = r.brokenConstraints(before.Table(step.Table))
 		var err error
 		if rows, err = r.rewrite(step); err != nil {
 			return err
@@ -121,7 +127,7 @@ func (tx *Tx) takeStep(ctx context.Context, role string, step ddl.Step) error {
 	if step.Table == 0 {
 		return nil
 	}
-	return r.validate(tx.Catalog(), step)
+	return r.validate(tx.Catalog(), step, broken)
 }
 
 func (r *run) rewrite(step ddl.Step) (rows []value.Row, err error) {

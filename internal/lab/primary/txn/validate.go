@@ -13,17 +13,17 @@ import (
 )
 
 // validate checks the rows after a step: against their columns, the constraints that the step
-// names, and after a rewrite against all that are valid, on either side of a foreign key.
-func (r *run) validate(cat *catalog.Catalog, step ddl.Step) error {
+// names, and after a rewrite against all that are valid and not broken, on either side of a foreign key.
+func (r *run) validate(cat *catalog.Catalog, step ddl.Step, broken []string) error {
 	// As in PostgreSQL, an index is built as the table's owner.
 	s, err := r.tx.shape(cat, step.Table, cat.Table(step.Table).Owner)
 	if err != nil {
 		return err
 	}
 	wanted := func(name string, notValid bool) bool {
-		return slices.Contains(step.Constraints, name) || step.Rewrite != nil && !notValid
+		return slices.Contains(step.Constraints, name) || step.Rewrite != nil && !notValid && !slices.Contains(broken, qualified(s.table, name))
 	}
-	checks, err := r.conditions(cat, s.table, wanted)
+	checks, err := r.conditions(cat, s.table, wanted, !step.SameValues)
 	if err != nil {
 		return err
 	}
@@ -45,15 +45,39 @@ func (r *run) validate(cat *catalog.Catalog, step ddl.Step) error {
 		return err
 	})
 	for _, ref := range s.children {
-		if err == nil && !ref.NotValid && slices.ContainsFunc(step.Rewrite, func(c ddl.Computed) bool { return slices.Contains(ref.to, c.Column) }) {
+		if err == nil && !ref.NotValid && !slices.Contains(broken, qualified(ref.child, ref.Name)) &&
+			slices.ContainsFunc(step.Rewrite, func(c ddl.Computed) bool { return slices.Contains(ref.to, c.Column) }) {
 			err = r.scan(r.latest(), ref.child.ID, r.hasParent(ref))
 		}
 	}
 	return err
 }
 
-// conditions plans a table's wanted CHECK constraints, and its domains' as casts that may fail.
-func (r *run) conditions(cat *catalog.Catalog, t *catalog.Table, wanted func(name string, notValid bool) bool) (checks []func(value.Row) error, err error) {
+// brokenConstraints names a table's checks and foreign keys that some row fails. Earlier releases did not store which are NOT VALID.
+func (r *run) brokenConstraints(t *catalog.Table) (broken []string) {
+	if s, err := r.tx.shape(r.catalog, t.ID, t.Owner); err == nil {
+		for _, ref := range slices.Concat(s.parents, s.children) {
+			if err := r.scan(r.latest(), ref.child.ID, r.hasParent(ref)); err != nil && sqlerr.From(err).Code == sqlerr.From(ref.orphanError()).Code {
+				broken = append(broken, qualified(ref.child, ref.Name))
+			}
+		}
+	}
+	for _, check := range t.Checks {
+		only, err := r.conditions(r.catalog, t, func(name string, _ bool) bool { return name == check.Name }, false)
+		if err == nil && !check.NotValid {
+			err = r.scan(r.latest(), t.ID, only[0])
+		}
+		if err != nil && sqlerr.From(err).Code == checkViolation {
+			broken = append(broken, qualified(t, check.Name))
+		}
+	}
+	return broken
+}
+
+func qualified(t *catalog.Table, constraint string) string { return fmt.Sprint(t.ID, " ", constraint) }
+
+// conditions plans a table's wanted CHECK constraints, and perhaps its domains' as casts that may fail.
+func (r *run) conditions(cat *catalog.Catalog, t *catalog.Table, wanted func(name string, notValid bool) bool, domains bool) (checks []func(value.Row) error, err error) {
 	add := func(sql, name string) {
 		holds, planErr := r.tx.condition(cat, r.role, t, sql)
 		err = cmp.Or(err, planErr)
@@ -71,7 +95,7 @@ func (r *run) conditions(cat *catalog.Catalog, t *catalog.Table, wanted func(nam
 		}
 	}
 	for _, column := range t.Columns {
-		if schema, name, ok := strings.Cut(column.Domain, "."); ok {
+		if schema, name, ok := strings.Cut(column.Domain, "."); ok && domains {
 			// COALESCE gives the base type, so that the cast checks the value again.
 			add(fmt.Sprintf("nullif(coalesce(%s, NULL)::%s.%s IS NULL, false)", ddl.Quote(column.Name), ddl.Quote(schema), ddl.Quote(name)), name)
 		}

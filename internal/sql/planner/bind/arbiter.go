@@ -86,8 +86,7 @@ func (w *writer) clauseImplies(clause *pg.Node, predicate string) bool {
 		return false
 	}
 	defer func(constants []expr) { w.constants = constants }(w.constants) // Neither is computed.
-	row := w.rowEntry(w.table, w.step.Target)
-	row.rename(w.alias)
+	row := w.tableEntry(w.table, w.step.Target, w.alias)
 	given := w.storedText().seeing(row.namespace(), "index predicates").condition(clause, "WHERE")
 	return w.implies(given, w.overRow(w.table, w.step.Target).condition(w.expression(predicate), "WHERE"))
 }

@@ -20,6 +20,8 @@ type writer struct {
 	step  *logical.Step
 	// target and created name the rows before and after the change.
 	target, created *entry
+	// set lists the columns of the SET clause.
+	set []int
 }
 
 // write binds an INSERT, UPDATE or DELETE. It gives the step, and the columns that it returns.
@@ -145,6 +147,7 @@ func (w *writer) assignments(inner *scope, list []*pg.Node) []expr {
 		}
 		row[i] = w.stored(o, c).expr
 	}
+	w.set = seen
 	return row
 }
 
@@ -177,7 +180,14 @@ func (w *writer) checks(command string) []plan.Check {
 	var checks []plan.Check
 	t, row := w.table, w.overRow(w.table, w.step.New)
 	for _, c := range row.columns {
-		checks = append(checks, w.domainChecks(t.Columns[t.ColumnIndex(c.name)].Domain, c.operand)...)
+		i := t.ColumnIndex(c.name)
+		given, generated := command == "INSERT" || slices.Contains(w.set, i), t.Columns[i].Generated != ""
+		if generated {
+			w.requireGenerator(t.Columns[i], given)
+		}
+		if given || generated {
+			checks = append(checks, w.domainChecks(t.Columns[i].Domain, c.operand)...)
+		}
 	}
 	checks = append(checks, w.policyChecks(w.step.New, command, withCheck, "")...)
 	for _, check := range t.Checks {
@@ -187,6 +197,22 @@ func (w *writer) checks(command string) []plan.Check {
 		})
 	}
 	return checks
+}
+
+// requireGenerator asks for the privileges on what computes a column, if the column is given or reads one that is set.
+func (w *writer) requireGenerator(c *catalog.Column, computed bool) {
+	row := w.overRow(w.table, w.step.New)
+	for _, input := range row.columns {
+		input.onUse = func() { computed = computed || slices.Contains(w.set, w.table.ColumnIndex(input.name)) }
+	}
+	defer func(constants []expr, outer *denial) { w.constants, w.denial = constants, outer }(w.constants, w.denial)
+	outer, inner := w.denial, &denial{}
+	w.denial = inner
+	// Only its readers are told of an expression that is refused.
+	_, _ = logical.Catch(func() operand { return row.boundBy(c.Bindings).expr(w.expression(c.Generated)) })
+	if computed && onlyCalls(inner.err) {
+		outer.add(inner.err)
+	}
 }
 
 func (w *writer) policyChecks(row []*logical.Var, command string, clause func(*catalog.Policy) string, detail string) []plan.Check {
