@@ -11,6 +11,9 @@ const (
 	chokeEvery = time.Second
 	// chokeLag is how far a stream must have fallen behind its own best before the database is asked why.
 	chokeLag = 2 * time.Second
+
+	chokeProbes, chokeMisses = 12, 1
+	probeEvery               = 20 * time.Millisecond
 )
 
 // Choked reports whether the stream is falling behind because its link is too slow: the node waits for
@@ -38,7 +41,21 @@ func (st *Stream) watchLink(ctx context.Context) {
 		late = now.lag > leastLag+chokeLag && (late || now.committedAt > last.committedAt)
 		slipping := late && now.lag > last.lag
 		starved := 2*(now.waited-last.waited) > now.at-last.at
-		st.choked.Store(slipping && starved && st.senderWaits(ctx, "WalSenderWriteData"))
+		st.choked.Store(slipping && starved && st.bothWait(ctx))
 		last = now
 	}
+}
+
+// bothWait reports whether the two ends wait at the same moments, nearly always. On busy cores they take turns.
+func (st *Stream) bothWait(ctx context.Context) bool {
+	misses := 0
+	for range chokeProbes {
+		if !st.senderWaits(ctx, "WalSenderWriteData") || st.socket.silence() == 0 {
+			misses++
+		}
+		if misses > chokeMisses || wait.Sleep(ctx, probeEvery) != nil {
+			return false
+		}
+	}
+	return true
 }
