@@ -76,6 +76,19 @@ func anew(t value.Type) *builtin.Func {
 	return &builtin.Func{Name: "anew", Args: []value.Type{t}, Result: t, Infallible: true, Volatile: true, Eval: same}
 }
 
+// comesSorted reports whether a run of r yields its rows in an order.
+func comesSorted(r logical.Rel, order []logical.Sort) bool {
+	switch r := r.(type) {
+	case *logical.Limit:
+		return slices.Equal(r.Order, order)
+	case *logical.Compute:
+		return comesSorted(r.Input, order)
+	case *logical.Select:
+		return len(r.Items) == 1 && comesSorted(r.Items[0].Rel, order)
+	}
+	return false
+}
+
 // isOnlySource reports whether the statement is an INSERT from just that relation, and names it nowhere else.
 func (o *ownWrites) isOnlySource(name string) bool {
 	from := o.statement.GetInsertStmt().GetSelectStmt().GetSelectStmt().GetFromClause()

@@ -28,8 +28,6 @@ type query struct {
 	ordinality expr
 	// plain is set if it has no aggregate, window function or set-returning function.
 	plain bool
-	// inOrder is set if a run of Rel yields its rows in Order.
-	inOrder bool
 }
 
 // query binds a SELECT whose columns of unknown type become text.
@@ -185,8 +183,8 @@ func (s *selection) finish() *query {
 		return s.lock(q, count, offset)
 	}
 	// PostgreSQL computes volatile columns after the sort.
-	q.inOrder = s.mode == Writing && len(q.Order) > 0 && logical.Summarize(exprsOf(q.columns)...).Volatile
-	if count != nil || offset != nil || q.inOrder {
+	sortFirst := s.mode == Writing && len(q.Order) > 0 && logical.Summarize(exprsOf(q.columns)...).Volatile
+	if count != nil || offset != nil || sortFirst {
 		q.Rel = &logical.Limit{Input: q.Rel, Order: q.Order, Count: count, Offset: offset}
 	}
 	q.Rel = computeVolatile(q.Rel, q.columns)

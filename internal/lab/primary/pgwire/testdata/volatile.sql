@@ -69,6 +69,10 @@ INSERT INTO b SELECT next_n(), id FROM cart ORDER BY id DESC LIMIT 2 RETURNING n
 => INSERT 0 2 (114|3) (115|2)
 INSERT INTO b SELECT next_n(), row_number() OVER (ORDER BY id DESC) FROM cart RETURNING n, v
 => INSERT 0 3 (116|1) (117|2) (118|3)
+INSERT INTO b SELECT n + 100, id FROM (SELECT next_n() n, id FROM cart ORDER BY id DESC LIMIT 3) s WHERE id > 1 RETURNING n, v
+=> INSERT 0 2 (219|3) (320|2)
+INSERT INTO b SELECT * FROM (SELECT next_n() n, id FROM cart ORDER BY id DESC) s RETURNING n, v
+=> INSERT 0 3 (321|3) (322|2) (323|1)
 CREATE SEQUENCE numbers; SELECT id, nextval('numbers') FROM cart ORDER BY id DESC
 => SELECT 3 (3|1) (2|2) (1|3)
 
