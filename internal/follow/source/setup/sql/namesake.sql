@@ -6,15 +6,18 @@ DECLARE
   namesake oid := to_regrole('fanlight');
   here oid := (SELECT oid FROM pg_database WHERE datname = current_database());
   entry CONSTANT text := '(^|,)\s*"?\$user"?\s*(?=,|$)';
-  paths jsonb := (SELECT jsonb_object_agg(setrole, substr(setting, 13) ORDER BY setdatabase) FROM pg_db_role_setting, unnest(setconfig) setting
-                  WHERE starts_with(setting, 'search_path=') AND setdatabase IN (0, here));
-  given text := paths ->> '0';
+  paths jsonb;
+  given text;
   mend text := format('ALTER DATABASE %I SET search_path', current_database());
   strangers text;
 BEGIN
   IF has_schema_privilege(namesake, 'fanlight', 'USAGE') IS NOT TRUE THEN
     RETURN;
   END IF;
+  -- Other roles' settings may be in another database's encoding.
+  SELECT jsonb_object_agg(setrole, substr(setting, 13) ORDER BY setdatabase) INTO paths FROM pg_db_role_setting, unnest(setconfig) setting
+  WHERE starts_with(setting, 'search_path=') AND setdatabase IN (0, here) AND setrole IN (0, namesake);
+  given := paths ->> '0';
   -- The server's path stays unknown if the login or its connection has another.
   SET LOCAL search_path TO DEFAULT;
   SELECT coalesce(given, setting) INTO given FROM pg_catalog.pg_settings WHERE name OPERATOR(pg_catalog.=) 'search_path'
