@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,6 +41,7 @@ type mirror struct {
 	stream     *Stream
 	beat       entry.Beat
 	streams    int
+	applied    atomic.Uint64
 	// observe, if set, gets each entry that is applied.
 	observe func(*entry.Entry)
 	offer   func(*entry.Part)
@@ -187,7 +189,7 @@ func (m *mirror) apply(entries []*entry.Entry) (changed []*entry.Entry, err erro
 		if _, err := m.tables.Apply(e); err != nil {
 			return nil, err
 		}
-		if m.observe != nil {
+		if m.applied.Store(uint64(e.Position)); m.observe != nil {
 			m.observe(e)
 		}
 		if len(e.Ops) > 0 {

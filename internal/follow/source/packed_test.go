@@ -58,6 +58,7 @@ func TestAPackedTransactionTakesBackSavepointsAndMigrates(t *testing.T) {
 
 func TestAPackedTransactionWaitsForACopy(t *testing.T) {
 	m := followLarge(t)
+	m.pace()
 	packed := m.shelve(vfs.NewMemory())
 	m.exec(rewriteKeyed)
 	m.until(m.bringsRows)
