@@ -9,7 +9,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
 
-const leaseFormat = 2
+const leaseFormat = 3
 
 // UpgradeSteps ends the messages about nodes of another release.
 const UpgradeSteps = "Releases cannot be mixed: stop all nodes, run the new fanlight setup, and start the new nodes, as the changelog says"

@@ -105,7 +105,7 @@ func TestStrangersGetNothing(t *testing.T) {
 			c.Certificates, c.InsecureSkipVerify = listen(t, "guess").tls.Certificates, true
 		},
 		"no certificate":  func(c *tls.Config) { c.Certificates = nil },
-		"another version": func(c *tls.Config) { c.NextProtos = []string{"fanlight-peer/1"} },
+		"another version": func(c *tls.Config) { c.NextProtos = []string{"fanlight-peer/2"} },
 	} {
 		client := listen(t, "secret")
 		client.tls = client.tls.Clone()

@@ -15,7 +15,7 @@ import (
 const (
 	// protocol names the version of everything that peers send each other. TLS negotiates it, and
 	// refuses a peer that offers another.
-	protocol = "fanlight-peer/2"
+	protocol = "fanlight-peer/3"
 	certName = "fanlight-peer"
 	// keyRounds slows down guessing the secret from the public key, which anyone who connects sees.
 	keyRounds = 100_000
