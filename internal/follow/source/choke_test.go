@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -68,6 +69,35 @@ func TestAStreamKnowsThatItsLinkIsTooSlow(t *testing.T) {
 		}
 		testkit.KnownBug(t, "slow-reader", wrong)
 	})
+}
+
+// With no database to ask, the sender counts as waiting. So only the node's own waits tell the cases apart.
+func TestBusyCoresAreNoSlowLink(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		waits, works time.Duration
+		choked       bool
+	}{
+		"a node that only waits":              {waits: 75 * time.Millisecond, choked: true},
+		"one that works a third of each turn": {waits: 50 * time.Millisecond, works: 25 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			stream := &Stream{socket: &pacedConn{born: time.Now()}}
+			go stream.watchLink(t.Context())
+			time.Sleep(time.Millisecond / 2) // No turn then ends at the moment of a probe.
+			choked, age := false, func() int64 { return int64(time.Since(stream.socket.born)) }
+			for age() < int64(10*chokeLag) {
+				stream.socket.waitsSince.Store(age())
+				time.Sleep(c.waits)
+				stream.socket.waitsSince.Store(0)
+				stream.socket.waited.Add(int64(c.waits))
+				stream.committedAt.Store(age() / 2)
+				time.Sleep(c.works)
+				choked = choked || stream.Choked()
+			}
+			wantEqual(t, "whether it blames its link, as "+name, choked, c.choked)
+		})
+	}
 }
 
 // overload gives a stream whose link is slower than commits of some 32-byte words each.
