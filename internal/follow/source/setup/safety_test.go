@@ -2,6 +2,7 @@ package setup
 
 import (
 	"net/url"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -177,6 +178,37 @@ func TestAnOwnerUndoesTheSetupInADumpThatItRestored(t *testing.T) {
 		t.Fatal(err)
 	}
 	pgtest.Exec(t, install(t, restored, Options{}), "SELECT FROM fanlight.control")
+}
+
+func TestErrorsNameTheWayOutAfterReassignOwned(t *testing.T) {
+	t.Parallel()
+	remedy := regexp.MustCompile(`ALTER ROLE heir [A-Z ]*REPLICATION`)
+	for _, login := range []string{"LOGIN", "NOLOGIN"} {
+		superuser, app := pgtest.Start(t).NewOwnedDatabase(t)
+		pgtest.Exec(t, superuser, "GRANT pg_read_all_data TO app WITH ADMIN OPTION")
+		pgtest.Exec(t, app, "CREATE TABLE notes (id int PRIMARY KEY); GRANT SELECT ON notes TO anon")
+		pgtest.Exec(t, install(t, app, Options{}), publishAll)
+		pgtest.Exec(t, superuser, "SELECT pg_create_logical_replication_slot('fanlight_test1_1', 'pgoutput')")
+		conn := pgtest.Connect(t, superuser)
+		pgtest.Exec(t, superuser, "CREATE ROLE heir "+login+" PASSWORD '"+conn.Config().Password+"'; REASSIGN OWNED BY app TO heir")
+		heir := strings.Replace(app, "//app:", "//heir:", 1)
+
+		_, refusal := Install(t.Context(), superuser, Options{})
+		refusals := []error{refusal, Undo(t.Context(), superuser)}
+		if login == "LOGIN" {
+			refusals = append(refusals, Undo(t.Context(), heir))
+		}
+		for _, err := range refusals {
+			if err == nil || !remedy.MatchString(err.Error()) {
+				t.Fatalf("with %s, got %v, want an error that names the way out", login, err)
+			}
+		}
+		pgtest.Exec(t, superuser, remedy.FindString(refusal.Error()))
+		if err := Undo(t.Context(), heir); err != nil || queryText(t, conn, "SELECT count(*) FROM pg_replication_slots") != "0" {
+			t.Fatalf("with %s, undoing the setup left a slot: %v", login, err)
+		}
+		pgtest.Exec(t, install(t, superuser, Options{}), publishAll)
+	}
 }
 
 func TestADatabaseThatIsRefreshedFromAnotherKeepsItsRole(t *testing.T) {

@@ -4,7 +4,7 @@ DO $$
 DECLARE
   maker record;
 BEGIN
-  SELECT rolname, rolsuper, n.oid AS schema INTO maker FROM pg_namespace n JOIN pg_roles r ON r.oid = nspowner WHERE nspname = 'fanlight';
+  SELECT rolname, rolsuper, rolcanlogin AND (rolreplication OR rolsuper) AS able, n.oid AS schema INTO maker FROM pg_namespace n JOIN pg_roles r ON r.oid = nspowner WHERE nspname = 'fanlight';
   IF NOT FOUND THEN
     IF ARRAY(SELECT pubname FROM pg_publication WHERE pubname IN ('fanlight', 'fanlight_by_index')) = '{fanlight}' THEN
       RAISE duplicate_object USING MESSAGE = 'the publication fanlight was not made by fanlight setup: rename it or drop it';
@@ -12,6 +12,7 @@ BEGIN
   ELSIF NOT EXISTS (SELECT FROM pg_proc WHERE pronamespace = maker.schema AND proname = 'mark_restart_point') THEN
     RAISE duplicate_schema USING MESSAGE = 'the schema fanlight was not made by fanlight setup: rename it or drop it';
   ELSIF maker.rolname <> current_user AND NOT (maker.rolsuper AND current_setting('is_superuser') = 'on') THEN
-    RAISE insufficient_privilege USING MESSAGE = format('the schema fanlight belongs to %I: log in as that role, or have it run fanlight setup --undo first', maker.rolname);
+    RAISE insufficient_privilege USING MESSAGE = format('the schema fanlight belongs to %I: log in as that role, or have it run fanlight setup --undo first', maker.rolname)
+      || CASE WHEN maker.able THEN '' ELSE format('. For that it may need ALTER ROLE %I LOGIN REPLICATION, or your service''s role for replication', maker.rolname) END;
   END IF;
 END $$;

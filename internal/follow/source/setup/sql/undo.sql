@@ -46,6 +46,11 @@ BEGIN
     END;
   END LOOP;
   SET LOCAL ROLE NONE;
-  PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-  WHERE database = current_database() AND starts_with(slot_name, 'fanlight_') AND NOT temporary;
+  BEGIN
+    PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+    WHERE database = current_database() AND starts_with(slot_name, 'fanlight_') AND NOT temporary;
+  EXCEPTION WHEN insufficient_privilege THEN
+    RAISE insufficient_privilege USING MESSAGE = format(
+      '%s: for Fanlight''s slots this login needs ALTER ROLE %I REPLICATION, or your service''s role for replication', SQLERRM, session_user);
+  END;
 END $$;
