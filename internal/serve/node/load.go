@@ -32,7 +32,7 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 	for started := time.Now(); ; {
 		reading := balance.Reading{
 			Now: time.Since(started), Fresh: n.member.Ready() && ctx.Err() == nil, Staleness: n.member.Staleness(),
-			Lag: n.engine.Lag(), MeanLag: n.engine.MeanLag(), Connections: front.Connections(),
+			Lag: n.engine.Lag(), MeanLag: n.engine.MeanLag(), Connections: front.Connections(), Keyless: n.verifier.Keyless(),
 		}
 		reading.Peers, reading.Majority = n.member.PeerLoads()
 		verdict := balancer.Judge(reading)

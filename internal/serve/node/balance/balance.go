@@ -58,6 +58,8 @@ type Reading struct {
 	// Lag is how far deliveries are behind the tables, and MeanLag the mean over all users.
 	Lag, MeanLag time.Duration
 	Connections  int
+	// Keyless says that it can sign nobody in.
+	Keyless bool
 	// Peers are those that the node hears, and Majority says that with it they are most that it knows.
 	Peers    []member.Load
 	Majority bool
@@ -110,7 +112,7 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	b.last = r.Now
 	b.judgeLateness(r)
 	v := Verdict{Pressed: r.Lag > pressedLag || r.Staleness > pressedStaleness, Overloaded: b.overloaded}
-	v.Load = member.Load{Known: true, Name: uint32(b.Name), Connections: r.Connections, Ready: r.Fresh && !b.overloaded}
+	v.Load = member.Load{Known: true, Name: uint32(b.Name), Connections: r.Connections, Ready: r.Fresh && !b.overloaded && !r.Keyless}
 	v.Load.Calm = v.Load.Ready && !v.Pressed
 	v.Hold = b.catchesUp(r) || v.Load.Ready
 

@@ -14,6 +14,7 @@ type model struct {
 	Balancer
 	connections, capacity int
 	lag                   time.Duration
+	keyless               bool
 	verdict               Verdict
 }
 
@@ -47,7 +48,7 @@ func (f *fleet) run(length time.Duration) {
 		for i, n := range f.nodes {
 			n.lag = max(n.lag+Every*time.Duration(n.connections-n.capacity)/time.Duration(n.capacity), 0)
 			peers := slices.Delete(slices.Clone(loads), i, i+1)
-			n.verdict = n.Judge(Reading{Now: f.now, Fresh: true, Lag: n.lag, MeanLag: n.lag, Connections: n.connections, Peers: peers, Majority: true})
+			n.verdict = n.Judge(Reading{Now: f.now, Fresh: true, Lag: n.lag, MeanLag: n.lag, Connections: n.connections, Keyless: n.keyless, Peers: peers, Majority: true})
 			for range n.verdict.Advised {
 				if n.verdict.Hold && n.lag > n.History*3/4 {
 					break
@@ -184,5 +185,18 @@ func TestLateClientsAreHeldOnlyByANodeThatCatchesUp(t *testing.T) {
 				t.Errorf("after %v the node is %v behind", f.now, late.lag)
 			}
 		})
+	}
+}
+
+func TestNobodyIsSentToANodeWithoutKeys(t *testing.T) {
+	f := newFleet(5000, 5000, 0)
+	f.nodes[2].keyless = true
+	f.run(time.Minute)
+	if load := f.nodes[2].verdict.Load; f.moves > 0 || load.Ready || load.Calm || load.Room {
+		t.Errorf("%d clients moved, and the node tells its peers %+v", f.moves, load)
+	}
+	f.nodes[2].keyless = false
+	if f.run(time.Minute); f.nodes[2].connections == 0 {
+		t.Error("it got no clients once it had its keys")
 	}
 }
