@@ -4,9 +4,12 @@
 
 **Cause.** Queries shared a subscription, and its rows, if their functions had the same text. A function's identity cannot tell them apart, since each render makes a new one.
 
-**Fix.** A row remembers its values and the functions that made it. A hook makes its rows again if its functions give something else, printed as JSON with the members of a `Set` or `Map`.
+**Fix.** A row remembers its values, and each hook makes its own row of them, once. It takes a later render's functions if they give something else, printed as JSON with the members of a `Set` or `Map`.
 The former function runs before and after the new one. Without that, one that read the clock made a new result at each render, and an effect on the rows looped.
 
-**Cost.** With a function that is written inside the component, each render converts all rows two or three times. Values that print alike or not at all, as functions do, count as the same. The client's messages for a broken protocol are shorter, to keep it under 15 kB.
+**Cost.** Each hook converts and holds its own rows of a select that has an expression. With a function that is written inside the component, each render converts all rows two or three times. The client's messages for a broken protocol are shorter, to keep it under 15 kB.
 
-**Test.** In `react.test.tsx`, "each hook converts its rows with its own mapWith, and keeps them while that gives the same".
+**Open.** A hook keeps its former function if a later render's gives values that print alike or not at all, as functions and private fields do. JavaScript cannot compare what two functions close over,
+and taking every render's function is what looped.
+
+**Test.** In `react.test.tsx`, "each hook converts its rows with its own mapWith, and keeps them while that gives the same" and "each hook has its own values that have no JSON form, and keeps a row that has not changed". "known bug map-with" is expected to fail.

@@ -77,9 +77,10 @@ function describe(shape: Shape, functions: unknown[]): unknown {
 export interface Maker {
   make: Shaper;
   functions: unknown[];
+  rows: WeakMap<unknown[], unknown>;
 }
 
-const origins = new WeakMap<object, [values: unknown[], maker: Maker]>();
+const origins = new WeakMap<object, unknown[]>();
 
 function print(row: unknown): unknown {
   try {
@@ -91,17 +92,20 @@ function print(row: unknown): unknown {
   }
 }
 
-/**
- * Gives a row as a maker would have it, or the row itself if that does as another does, by default the row's own.
- * The other runs before and after, so one that reads the clock or draws at random shows no difference.
- */
-export function remake(row: unknown, maker: Maker, other?: Maker): unknown {
-  const [values, own] = origins.get(row as object) ?? [];
-  const { make, functions } = other ?? own ?? maker;
-  if (!values || functions.every((given, i) => given === maker.functions[i])) return row;
+/** Gives a row as a maker would have it, and the same object each time. */
+export function remake(row: unknown, { make, rows }: Maker): unknown {
+  const values = origins.get(row as object);
+  if (!values) return row;
+  if (!rows.has(values)) rows.set(values, make(values));
+  return rows.get(values);
+}
+
+/** The former maker runs before and after the other, so one that reads the clock or draws at random shows no difference. */
+export function differs(row: unknown, maker: Maker, { make, functions }: Maker): boolean {
+  const values = origins.get(row as object);
+  if (!values || functions.every((given, i) => given === maker.functions[i])) return false;
   const before = print(make(values));
-  const made = maker.make(values);
-  return print(made) !== before && print(make(values)) === before ? made : row;
+  return print(maker.make(values)) !== before && print(make(values)) === before;
 }
 
 /** The columns of an object that all come from one outer-joined table. If they are NULL, so is the object. */
@@ -148,12 +152,12 @@ export function drizzleRows(query: DrizzleQuery): { variant: unknown; shaper(): 
   const required = internals.joinsNotNullableMap;
   if (required) {
     const shape = shapeOf(internals.config.fields, { count: 0 });
-    const maker: Maker = { make: shaperOf(shape, required, 0), functions: [] };
+    const maker: Maker = { make: shaperOf(shape, required, 0), functions: [], rows: new WeakMap() };
     return {
       variant: describe(shape, maker.functions),
       shaper: () => (values) => {
         const row = maker.make(values) as object;
-        if (maker.functions.length > 0) origins.set(row, [values, maker]);
+        if (maker.functions.length > 0) origins.set(row, values);
         return row;
       },
       maker,
@@ -161,7 +165,7 @@ export function drizzleRows(query: DrizzleQuery): { variant: unknown; shaper(): 
   }
   if (!internals.mode) throw new TypeError("only Drizzle's select, findMany and findFirst can be live");
   return {
-    variant: "relational",
+    variant: internals.mode,
     shaper() {
       const prepared = internals.prepare("");
       return (values) => {

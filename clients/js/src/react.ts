@@ -12,7 +12,7 @@ import {
   useSyncExternalStore,
 } from "react";
 import type { Client, SubscribeOptions } from "./client.js";
-import { remake } from "./drizzle.js";
+import { differs, remake } from "./drizzle.js";
 import { type Page, Pages, type PagesResult } from "./pages.js";
 import { type Compiled, compile, type Query, type RowOf } from "./query.js";
 import { loading, type Result } from "./subscription.js";
@@ -82,7 +82,7 @@ function usePrevious<R extends Result<unknown>>(views: Views, key: string, resul
 function useOwnRows<R extends Result<unknown>>(result: R, { maker, key }: Partial<Compiled> = {}): R {
   // biome-ignore lint/correctness/useExhaustiveDependencies: a maker fits only the rows of its key
   const last = useMemo(() => ({ maker }), [key]);
-  if (maker && result.rows.some((row) => remake(row, maker, last.maker) !== row)) last.maker = maker;
+  if (maker && result.rows.some((row) => differs(row, maker, last.maker!))) last.maker = maker;
   const own = last.maker;
   return useMemo(() => {
     const rows = own ? result.rows.map((row) => remake(row, own)) : [];

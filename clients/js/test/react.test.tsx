@@ -292,3 +292,38 @@ test("a mapWith that never gives the same twice makes no new result, and one tha
   app.render(<Age seen={seen} rate={7} />);
   assert.deepEqual([seen.size, app.page.textContent], [before, "7"]);
 });
+
+function Lazy({ rate, seen }: { rate: number; seen?: Set<unknown> }) {
+  const price = expression`id`.mapWith((id) => () => Number(id) * rate);
+  const { rows } = useLiveQuery(new QueryBuilder().select({ price, title: expression`title` }).from(expression`jobs`));
+  for (const row of rows) seen?.add(row);
+  return `[${rows.map((row) => row.price())}]`;
+}
+
+test("each hook has its own values that have no JSON form, and keeps a row that has not changed", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  const seen = new Set<unknown>();
+  const show = () => app.render([<Lazy key="a" rate={1} />, <Lazy key="b" rate={150} seen={seen} />]);
+  show();
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["10", "a"]));
+  await world.pass(20);
+  assert.deepEqual([app.page.textContent, node.ids.length], ["[10][1500]", 1]);
+  show();
+  node.step(reset(node.ids[0]!, ["10", "a"], ["20", "b"]));
+  await world.pass(20);
+  assert.deepEqual([app.page.textContent, seen.size], ["[10,20][1500,3000]", 2]);
+});
+
+test("known bug map-with: a later render's closure goes unnoticed if its values have no JSON form", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  app.render(<Lazy rate={1} />);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["10", "a"]));
+  await world.pass(20);
+  assert.equal(app.page.textContent, "[10]");
+  app.render(<Lazy rate={2} />);
+  assert.notEqual(app.page.textContent, "[20]", "it no longer shows: take it out of the README's known issues");
+});
