@@ -8,7 +8,7 @@ func PredefinedCollation(name string) *Collation {
 	case name == "default":
 		return nil
 	case name == "ucs_basic":
-		return &Collation{Provider: "libc", Locale: "C"}
+		return &Collation{Provider: "builtin", Locale: "C"}
 	case name == "pg_c_utf8":
 		return &Collation{Provider: "builtin", Locale: "C.UTF-8"}
 	case name == "pg_unicode_fast":

@@ -59,3 +59,15 @@ func TestDescribeGivesAnyLoginTheCatalogOfNodes(t *testing.T) {
 		t.Error("a membership that no node has noticed yet is missing")
 	}
 }
+
+func TestUcsBasicIsDescribedAlikeOnEveryVersion(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).URL()
+	install(t, db, Options{})
+	const described = `SELECT string_agg(jsonb_strip_nulls(fanlight.describe_collation(to_jsonb(c)))::text, ' ' ORDER BY collname)
+		FROM pg_collation c WHERE collname IN ('C', 'ucs_basic')`
+	const want = `{"locale": "C", "provider": "libc"} {"locale": "C", "provider": "builtin"}`
+	if got := queryText(t, pgtest.Connect(t, db), described); got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}

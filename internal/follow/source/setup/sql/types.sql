@@ -20,6 +20,8 @@ END $$;
 CREATE OR REPLACE FUNCTION fanlight.describe_collation(source jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE
   RETURN jsonb_build_object(
     'provider', CASE WHEN coalesce(source ->> 'collicurules', source ->> 'daticurules') IS NOT NULL THEN 'icu with rules'
+      -- It is that from version 17. Before, nothing else would tell it from "C", with which it conflicts.
+      WHEN source ->> 'collname' = 'ucs_basic' AND source ->> 'collcollate' = 'C' AND oidin(textout(source ->> 'oid')) < 16384 THEN 'builtin'
       ELSE CASE coalesce(source ->> 'collprovider', source ->> 'datlocprovider')
         WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END END,
     'locale', coalesce(source ->> 'colllocale', source ->> 'colliculocale', source ->> 'collcollate',

@@ -41,3 +41,9 @@ CREATE TABLE cased (a text COLLATE ucs_basic, b text COLLATE pg_unicode_fast)
 => CREATE TABLE
 INSERT INTO cased VALUES ('é', 'ß') RETURNING upper(a), upper(b)
 => INSERT 0 1 (é|SS)
+CREATE TABLE bytewise (a text COLLATE ucs_basic, b text COLLATE "C")
+=> CREATE TABLE
+INSERT INTO bytewise VALUES ('B', 'a') RETURNING a < b COLLATE "C", a < 'a', a = (SELECT 'B' COLLATE ucs_basic)
+=> INSERT 0 1 (t|t|t)
+SELECT a < b FROM bytewise
+=> ERROR 42P22
