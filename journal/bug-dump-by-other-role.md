@@ -11,6 +11,10 @@ message, so one that knew the term could forge a heartbeat, and make stale resul
 **Fix.** Every role may read both. A heartbeat also carries a secret of the process that sent it, which is all that its reader believes. The chain's hash
 leaves heartbeats out, so two readers still agree.
 
+A tester (a model) then restored such a dump into a database with default privileges, whose holders could call the functions that run as the setup's login.
+Those that change a table, a publication or the lease now refuse any login but that one and those with `REPLICATION`. Until the setup has run there, the holders
+can still write the control row, which no node reads before that. `TestARestoreIntoDefaultPrivilegesLendsNoPower` shows it.
+
 **Cost.** Every role may use the schema, so only their own privileges guard its functions and views. A role named `fanlight` that is made after the setup
 cannot create a table without naming its schema, until the setup has run again.
 

@@ -124,3 +124,24 @@ func TestUndoAfterASwapOfNamesLeavesNoLogin(t *testing.T) {
 		t.Errorf("%s roles can still log in", got)
 	}
 }
+
+func TestARestoreIntoDefaultPrivilegesLendsNoPower(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db, staging := server.NewDatabase(t), server.NewDatabase(t)
+	pgtest.Exec(t, db, "CREATE ROLE web; CREATE TABLE notes (id int)")
+	install(t, db, Options{})
+	pgtest.Exec(t, staging, "ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO web")
+	dump := server.Run(t, "pg_dump", "--format=custom", "--exclude-schema=auth", db)
+	server.Run(t, "pg_restore", "--dbname="+staging, server.WriteFile(t, "dump", dump))
+	for _, call := range []string{"identify(ARRAY['notes'::regclass::oid], true)", "serve_roles('{web}')"} {
+		_, err := pgtest.Connect(t, staging).Exec(t.Context(), "SET SESSION AUTHORIZATION web; SELECT fanlight."+call)
+		if err == nil || !strings.Contains(err.Error(), "permission denied") {
+			t.Errorf("%s: got %v, want permission denied", call, err)
+		}
+	}
+	pgtest.Exec(t, staging, "SET SESSION AUTHORIZATION web; SELECT fanlight.keep_control(9, 99, 'x')")
+	if got := queryText(t, pgtest.Connect(t, staging), "SELECT last_value FROM fanlight.lease"); got == "99" {
+		t.Error("the role has set the lease")
+	}
+}

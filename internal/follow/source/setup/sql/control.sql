@@ -8,6 +8,7 @@ CREATE SEQUENCE IF NOT EXISTS fanlight.lease MINVALUE 0;
 CREATE OR REPLACE FUNCTION fanlight.keep_control(version bigint, term bigint, document text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
 BEGIN
+  PERFORM fanlight.check_caller();
   PERFORM setval('fanlight.lease', term);
   PERFORM fanlight.run(format('COMMENT ON SEQUENCE fanlight.lease IS %L', concat(version, ' ', document)));
 EXCEPTION WHEN OTHERS THEN

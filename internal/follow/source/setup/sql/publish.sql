@@ -1,9 +1,19 @@
 -- Keeping the publications as fanlight.coverage wants them. The node that reads the log calls each
 -- function in a transaction of its own. None waits for a lock long enough to be part of a deadlock.
 
+-- A restore gives these functions to the holders of its database's default privileges, until the setup has run there.
+CREATE OR REPLACE FUNCTION fanlight.check_caller() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT pg_has_role(session_user, current_user, 'MEMBER')
+    AND NOT EXISTS (SELECT FROM pg_roles WHERE rolreplication AND pg_has_role(session_user, oid, 'MEMBER')) THEN
+    RAISE insufficient_privilege USING MESSAGE = 'permission denied: only nodes and the login of the setup may call Fanlight''s functions';
+  END IF;
+END $$;
+
 -- Every name in the statement must be qualified.
 CREATE OR REPLACE FUNCTION fanlight.run(statement text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  PERFORM fanlight.check_caller();
 -- include spare-triggers
   EXECUTE statement;
 END $$;
@@ -36,6 +46,7 @@ CREATE OR REPLACE FUNCTION fanlight.lock_tables(ids oid[], mode text, patient bo
 DECLARE
   t record;
 BEGIN
+  PERFORM fanlight.check_caller();
   FOR t IN SELECT c.oid, format('%I.%I', nspname, relname) AS name FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (ids)
   LOOP
     BEGIN
