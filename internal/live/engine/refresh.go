@@ -80,12 +80,33 @@ func (r *runner) changeContext(s *session, next refresh) {
 }
 
 // bindingOf lets a node judge a refresh by its own plan, for rows that another node's gave and that are
-// stale here. A plan's rows depend on claims only through its arguments.
+// stale here. A plan's rows depend on claims only through its arguments, in whatever order. Those that read
+// claims only by way of other arguments add nothing.
 func bindingOf(q *plan.Query) delivery.Binding {
-	hash := sha256.New()
-	fmt.Fprint(hash, q.ReadsTokenTimes, len(q.Args))
+	args := map[string]plan.Expr{}
 	for _, e := range slices.Concat(q.Args, q.Checks) {
-		fmt.Fprintf(hash, "%q", plan.Format(e, nil))
+		args[plan.Format(e, nil)] = e
 	}
-	return delivery.Binding(binary.BigEndian.Uint64(hash.Sum(nil)) | 1)
+	var reads []string
+	for text, e := range args {
+		if len(text) > maxDissected || readsBeside(e, args) {
+			reads = append(reads, text)
+		}
+	}
+	slices.Sort(reads)
+	hash := sha256.Sum256(fmt.Appendf(nil, "%v %q", q.ReadsTokenTimes, reads))
+	return delivery.Binding(binary.BigEndian.Uint64(hash[:]) | 1)
+}
+
+// maxDissected bounds the text of an argument for readsBeside, which is quadratic.
+const maxDissected = 1 << 10
+
+// readsBeside reports whether e reads a setting other than within an operand that is among args.
+func readsBeside(e plan.Expr, args map[string]plan.Expr) bool {
+	_, reads := e.(*plan.Setting)
+	plan.Rewrite(e, func(operand plan.Expr) plan.Expr {
+		reads = reads || readsBeside(operand, args) && args[plan.Format(operand, nil)] == nil
+		return operand
+	})
+	return reads
 }

@@ -177,3 +177,18 @@ func TestARefreshOfAnUnreadClaimAfterAnExpiredResumeWithAStaleResult(t *testing.
 	h.setCopying(0)
 	c.want(notes, "initial 1", "stale 1", "stale 1", "stale 1", "copy 1")
 }
+
+func TestAPolicyThatReadsNoClaimKeepsTheBinding(t *testing.T) {
+	const claim = `current_setting('request.jwt.claims', true)::jsonb ->> `
+	h := newNotes(t, time.Hour, `DROP POLICY own ON notes`, `ALTER TABLE notes ADD owner text`,
+		`CREATE TABLE members (who text PRIMARY KEY, author int)`, `GRANT SELECT ON members TO authenticated`,
+		`CREATE POLICY own ON notes USING (author IN (SELECT author FROM members WHERE who = `+claim+`'sub') OR owner = `+claim+`'sub')`,
+		`CREATE POLICY cleared ON notes AS RESTRICTIVE USING (tier = 0 OR `+claim+`'clearance' = 'high')`)
+	c := h.connect(ann(`"fva": 0`))
+	notes := c.subscribe(`SELECT n FROM numbers JOIN notes ON id = n`)
+	before := c.bindingOf(notes)
+	h.commit(`CREATE POLICY inspect ON notes USING (author = 3)`)
+	if c.bindingOf(notes) != before {
+		t.Error("the binding has changed, so a refresh of an unread claim would end a stale result")
+	}
+}
