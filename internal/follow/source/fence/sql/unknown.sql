@@ -3,9 +3,9 @@
 WITH RECURSIVE gaps (low, high, graves) AS MATERIALIZED (
   SELECT lower(gap), upper(gap), GRAVES{INDEX: SELECT count(*) FROM CATALOG WHERE IDENTITY BETWEEN lower(gap)::oid AND (upper(gap) - 1)::oid}
   FROM unnest(int8multirange(int8range(16384, 1::int8 << 32)) - $1::int8multirange) gap
-), parts (low, high) AS (
+), pieces (low, high) AS (
   SELECT low, high FROM gaps WHERE graves <> 0 AND (SELECT sum(graves) FROM gaps) <= $2::int
-  UNION ALL SELECT a, b FROM (SELECT * FROM parts WHERE high - low > 1 OFFSET 0) whole,
+  UNION ALL SELECT a, b FROM (SELECT * FROM pieces WHERE high - low > 1 OFFSET 0) whole,
     LATERAL (SELECT * FROM (VALUES (low, (low + high) / 2), ((low + high) / 2, high)) halves OFFSET 0) half (a, b)
   WHERE GRAVES{INDEX: SELECT count(*) FROM CATALOG WHERE IDENTITY BETWEEN a::oid AND (b - 1)::oid} <> 0)
-SELECT concat(range_agg(int8range(low, high))) FROM parts WHERE high - low = 1
+SELECT concat(range_agg(int8range(low, high))) FROM pieces WHERE high - low = 1
