@@ -99,6 +99,8 @@ type Source struct {
 	// timeline is changed under mu. chosen is the server that this node last chose, and lastRead the last that a peer was reading.
 	timeline         atomic.Pointer[lsn.Timeline]
 	chosen, lastRead atomic.Pointer[vouched]
+	// recalled is when the node took the timeline from its disk.
+	recalled time.Time
 	// slowSurvey is when the others last failed to answer in time.
 	slowSurvey atomic.Pointer[time.Time]
 	// fullSince is when one of them first had no connection to spare.

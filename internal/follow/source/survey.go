@@ -25,6 +25,8 @@ const (
 	surveyRest = 30 * time.Second
 	// inUseFor is how long a server that has not restarted counts as in use, after its reader was last heard.
 	inUseFor = 30 * time.Second
+	// takeoverWait is how long a node that has lost the cluster's host gives its peers to show that they still read there.
+	takeoverWait = 5 * time.Second
 	// fullWait is how long a node waits for a connection at another server. That may be a standby which is always full.
 	fullWait = 30 * time.Second
 )
@@ -149,7 +151,7 @@ func (s *Source) survey(ctx context.Context, conn *pgconn.PgConn) (host string, 
 			best = other
 		}
 	}
-	if best == reached && !reached.inUse && !reached.followed && s.peerReadsElsewhere(reached.identity) {
+	if best == reached && !reached.inUse && !reached.followed && s.mayReadElsewhere(reached, known) {
 		return host, errNotFollowed
 	}
 	if best == reached {
@@ -160,10 +162,17 @@ func (s *Source) survey(ctx context.Context, conn *pgconn.PgConn) (host string, 
 	return host, errNotFollowed
 }
 
-// peerReadsElsewhere keeps a node that cannot reach the reader's server from leading the cluster to another.
-func (s *Source) peerReadsElsewhere(identity uint64) bool {
-	read := s.lastRead.Load()
-	return read != nil && read.identity != identity && time.Since(read.at) < holdFor
+// mayReadElsewhere keeps a node that cannot reach the cluster's server from leading the cluster to another.
+// No peer reads during a takeover, so the node's own last use, or else its start, counts as well.
+func (s *Source) mayReadElsewhere(reached candidate, known lsn.Timeline) bool {
+	usedWithin := func(use *vouched, wait time.Duration) bool {
+		return use != nil && use.identity != reached.identity && time.Since(use.at) < wait
+	}
+	if reached.known || known.Number == 0 {
+		return usedWithin(s.lastRead.Load(), holdFor)
+	}
+	own := cmp.Or(s.vouched.Load(), &vouched{at: s.recalled})
+	return usedWithin(s.lastRead.Load(), takeoverWait) || usedWithin(own, takeoverWait)
 }
 
 // awaitFull fails for a while if a server that may be the one to follow was too full to ask.

@@ -60,6 +60,7 @@ func (s *Source) recallTimeline(stored lsn.Timeline) {
 		stored = stored.GivenUp()
 	}
 	s.timeline.Store(&stored)
+	s.recalled = time.Now()
 }
 
 func (s *Source) reviseTimeline(revise func(known lsn.Timeline) (next lsn.Timeline, due bool)) {

@@ -254,3 +254,35 @@ func TestANodeThatCannotReachTheReadersServerFollowsNoOther(t *testing.T) {
 	s.lastRead.Store(&vouched{identity: identity, at: time.Now()})
 	wantEqual(t, "the server afterwards", visit(t, s), p.identityOf(p.second))
 }
+
+// To the node, a primary that it alone has lost looks like one that has stopped.
+func TestANodeThatLosesThePrimaryWaitsForAPeerToTakeOver(t *testing.T) {
+	p := newPair(t)
+	reader := p.node(lsn.Timeline{}, p.first, p.second)
+	identity, followed := visit(t, reader), reader.Timeline()
+	p.second.Promote(t)
+	p.first.Stop(t)
+	want := p.identityOf(p.second)
+	// Each gives a node whose last sign of the primary is at that time.
+	for name, lose := range map[string]func(*Source, time.Time){
+		"the reader":     func(s *Source, at time.Time) { s.vouched.Store(&vouched{identity, followed.Host, at}) },
+		"a follower":     func(s *Source, at time.Time) { s.lastRead.Store(&vouched{identity: identity, at: at}) },
+		"a started node": func(s *Source, at time.Time) { s.recalled = at },
+	} {
+		var s *Source
+		eventually(t, name+" to wait", func() bool { // A busy machine may not answer within the wait.
+			s = p.node(followed, p.first, p.second)
+			s.recalled = time.Time{}
+			lost := time.Now().Add(-holdFor)
+			lose(s, lost)
+			got, err := s.Visit(t.Context())
+			if got != 0 && time.Since(lost) < takeoverWait {
+				t.Fatalf("%s follows the promoted standby before a peer can have taken over", name)
+			}
+			return errors.Is(err, errNotFollowed)
+		})
+		wantEqual(t, "the timeline that "+name+" tells its peers", s.Timeline(), followed)
+		lose(s, time.Now().Add(-takeoverWait))
+		wantEqual(t, "the server of "+name+" once no peer has taken over", visit(t, s), want)
+	}
+}
