@@ -86,8 +86,8 @@ func one(condition bool) float64 {
 }
 
 func (m *metrics) countFeed(kind member.FeedKind) {
-	if kind != member.NoFeed {
-		m.feeds[kind].Inc()
+	if counter := m.feeds[kind]; counter != nil {
+		counter.Inc()
 	}
 }
 
