@@ -4,11 +4,9 @@
 
 **Cause.** Binding simplifies an expression before the query is grouped, so `b` was gone by then.
 
-**Fix.** A query notes the columns that it names outside aggregates. One that no key names, and no primary key determines, gives `42803`.
+**What failed.** A query noted the columns that it names outside aggregates, and gave `42803` for one that no key names. That also refused valid queries, such as
+`SELECT sum(id) FROM people` in a database with a function of its own named `sum`. `TestAnswersOnPostgres` showed it, and it was undone.
 
-**Cost.** None.
+**Open.** The rows of such a query are right, but PostgreSQL refuses it. An exact rule must know which calls are aggregates, and match keys that are spelled in another way, before either is simplified.
 
-**Open.** Such a column still passes if a key's expression names it too, as in `SELECT id = 7 OR true … GROUP BY id > 1`, or if only a subquery names it. The rows are right.
-An exact rule must match keys that are spelled in another way before either is simplified. A mistake there would reject valid queries, so the rule is the lenient one.
-
-**Test.** `ungrouped.sql` in `TestAnswers`. `TestUngroupedColumnsThatStillPass` is expected to fail.
+**Test.** `TestUngroupedColumnsThatStillPass` is expected to fail.

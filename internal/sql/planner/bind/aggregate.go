@@ -25,8 +25,7 @@ type calls struct {
 	// order is that in which the rows come, if it is known.
 	order []logical.Sort
 	// denial is that of the whole query.
-	denial   *denial
-	mentions mentions
+	denial *denial
 }
 
 func (c *calls) count() int { return len(c.aggregates) + c.windowCount() }

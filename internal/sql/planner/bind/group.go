@@ -61,7 +61,6 @@ func (s *selection) group() {
 		set.Rel = g.rewriteRel(set.Rel)
 	}
 	having = s.withoutRuledOut(g.rewrite(having))
-	g.checkMentions(keys)
 	g.node.Keys = logical.Each(g.keys, func(key groupKey) logical.Def { return logical.Def{Var: key.Var, Expr: s.actual(key.Expr)} })
 	g.node.Aggregates = s.actualRel(&logical.Group{Input: &logical.Select{}, Aggregates: s.calls.aggregates}).(*logical.Group).Aggregates
 	if s.rel, s.calls.order = g.node, nil; len(sets) > 1 || len(s.calls.groupings) > 0 {
@@ -182,7 +181,9 @@ func (g *grouping) rewrite(e expr) expr {
 		if !g.own[v] {
 			return nil
 		}
-		g.requireDetermined(v)
+		if !g.determined(v) {
+			fail(groupingError, "column %q must appear in the GROUP BY clause or be used in an aggregate function", v.Name)
+		}
 		key := logical.Def{Var: v, Expr: v}
 		if g.actuals[v] != nil {
 			key.Var = &logical.Var{}
@@ -209,12 +210,6 @@ func (g *grouping) pushedNot(e expr) expr {
 	}
 	pushed, _ := logical.Catch(func() expr { return g.rewrite(inward) })
 	return pushed
-}
-
-func (g *grouping) requireDetermined(v *logical.Var) {
-	if !g.determined(v) {
-		fail(groupingError, "column %q must appear in the GROUP BY clause or be used in an aggregate function", v.Name)
-	}
 }
 
 // determined reports whether v belongs to a table whose primary key is among the keys of every set.

@@ -109,8 +109,6 @@ type column struct {
 	volatile, expands bool
 	// untyped marks a field of ROW that is a bare literal. It is held as text.
 	untyped bool
-	// mentions are the columns that the text of a select list's item names outside aggregates.
-	mentions []expr
 }
 
 func (s *scope) noteVolatile() {

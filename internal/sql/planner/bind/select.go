@@ -101,10 +101,9 @@ func (s *scope) targetList(list []*pg.Node, of *pg.SelectStmt) []*column {
 func (s *scope) item(node *pg.Node, name string) *column {
 	volatile, sets := s.volatileCalls, s.setCalls
 	var o operand
-	earlier := len(s.mentioned())
 	constants := s.withheld(func() { o = s.expr(node) })
 	o.constants = constants
-	return &column{name: name, operand: o, mentions: s.mentioned()[earlier:], volatile: s.volatileCalls > volatile, expands: s.setCalls > sets}
+	return &column{name: name, operand: o, volatile: s.volatileCalls > volatile, expands: s.setCalls > sets}
 }
 
 // within binds a clause that allows no aggregates, window functions or set-returning functions.
