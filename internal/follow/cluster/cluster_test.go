@@ -144,10 +144,10 @@ func TestARestoredPrimaryStartsANewHistory(t *testing.T) {
 func TestALaterFormatIsRefusedAndLeftAlone(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
-	const document = `{"format":3}`
+	const document = `{"format":99}`
 	f.exec("UPDATE fanlight.control SET document = '" + document + "'")
 	f.nodes[0].start()
-	if err := f.nodes[0].Wait(); err == nil || !strings.Contains(err.Error(), "format 3") {
+	if err := f.nodes[0].Wait(); err == nil || !strings.Contains(err.Error(), "format 99") {
 		t.Errorf("got %v", err)
 	}
 	var after string
