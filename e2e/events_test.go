@@ -115,6 +115,23 @@ func TestAStreamCarriesTheLargestResultWhateverItsBytes(t *testing.T) {
 	}
 }
 
+func TestAStreamStopsAmidAnEventWhenItsTokenExpires(t *testing.T) {
+	t.Parallel()
+	cluster := startLetters(t, local.Config{Nodes: 1}, nil)
+	form := url.Values{"sql": {"SELECT repeat(chr(9), 8000000) FROM letters WHERE id = 2"}}.Encode()
+	request, err := http.NewRequestWithContext(bounded(t), http.MethodGet, strings.Replace(cluster.Nodes[0].URL, "ws", "http", 1)+"/live?"+form, nil)
+	check(t, err)
+	expires := time.Now().Add(7 * time.Second).Unix()
+	request.Header.Set("Authorization", "Bearer "+sign(t, cluster.JWTSecret, map[string]any{"sub": "private-bob", "role": "authenticated", "exp": expires}))
+	response, err := http.DefaultClient.Do(request)
+	check(t, err)
+	defer response.Body.Close()
+	time.Sleep(time.Until(time.Unix(expires, 0)))
+	if body, _ := io.ReadAll(response.Body); strings.Count(string(body), `\t`) == 8000000 {
+		t.Error("the whole result came after the token had expired")
+	}
+}
+
 func TestAnEventThatIsReadLateIsMarkedStale(t *testing.T) {
 	t.Parallel()
 	cluster := startLetters(t, local.Config{Nodes: 1}, nil)

@@ -38,6 +38,9 @@ type connection struct {
 	refreshes            []credential
 	upgraded             bool
 	ended                bool
+	// cutoff is set while output may be left of a user before holder, who has the latest token.
+	cutoff *cutoff
+	holder holder
 	// reachedMicros is the commit time of the last position that it was sent, or zero.
 	reachedMicros atomic.Int64
 
@@ -71,7 +74,7 @@ func (c *connection) start(ctx context.Context) {
 		err = c.signIn(ctx)
 	}
 	if err != nil {
-		c.close(err)
+		c.close(ctx, err)
 		return
 	}
 	c.offerAdvice()
@@ -94,7 +97,7 @@ func (c *connection) serve(ctx context.Context, err error) {
 			break
 		}
 	}
-	c.close(err)
+	c.close(ctx, err)
 }
 
 func (c *connection) serveRequest(ctx context.Context) error {
@@ -150,22 +153,30 @@ func (c *connection) sayFarewell(notice *protocol.Error) {
 }
 
 // close is the reader's last act.
-func (c *connection) close(err error) {
+func (c *connection) close(ctx context.Context, err error) {
 	c.mu.Lock()
 	if failure := c.socket.failure(); failure != nil {
 		err = failure
 	} else if errors.Is(err, os.ErrDeadlineExceeded) && passed(c.expires) {
-		err = errExpired
+		err = ErrExpired
 	}
 	c.endLocked(err)
 	c.mu.Unlock()
+	last := c.planLastCutoff()
+	defer last.Stop()
 	if c.session != nil {
 		c.session.Close()
 	}
 	// Closing a socket with unread input resets it, and the client might never learn why it ended.
-	// One that is still taking its output gets all of it.
+	// One that is still taking its output gets all of it, while its token holds.
 	_ = c.socket.expectLife(c.gateway.config.Limits.Stall, time.Time{})
+	if c.session != nil {
+		c.followRefreshes(ctx, last)
+	}
 	_, _ = io.CopyN(io.Discard, &c.socket, int64(c.gateway.config.Limits.queryBytes()))
 	c.socket.Close()
+	c.mu.Lock()
+	c.cancelCutoff()
+	c.mu.Unlock()
 	c.gateway.forget(c)
 }

@@ -37,8 +37,10 @@ var (
 	errSlow     = errors.New("the client does not read as fast as its results change")
 	errInternal = errors.New("the node failed; see its log")
 	errEnded    = errors.New("the connection has ended")
-	errExpired  = sqlerr.New(sqlerr.InvalidAuthorization, "invalid JWT: token is expired")
 )
+
+// ErrExpired ends a connection whose token has expired.
+var ErrExpired = sqlerr.New(sqlerr.InvalidAuthorization, "invalid JWT: token is expired")
 
 // explain gives the cause of a connection's end, and what to tell the client, if anything.
 func explain(err error) (cause string, notice *protocol.Error) {

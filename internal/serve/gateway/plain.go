@@ -29,7 +29,7 @@ func (c *connection) servePlain(start []byte) {
 	g.mu.Unlock()
 	server := &http.Server{
 		Handler:     http.MaxBytesHandler(g.config.HTTP, 3*int64(g.config.Limits.requestBytes())), // Percent-encoding can triple it.
-		BaseContext: func(net.Listener) context.Context { return context.WithValue(context.Background(), gatewayKey{}, g) },
+		BaseContext: func(net.Listener) context.Context { return context.WithValue(context.Background(), connectionKey{}, c) },
 		// This covers the request alone, and a response may take any time.
 		ReadTimeout: g.config.Limits.Stall, MaxHeaderBytes: handshakeBytes,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelError),
@@ -52,11 +52,18 @@ type plainConn struct {
 	input   io.Reader
 	closing sync.Once
 	closed  chan struct{}
+	// late counts what was written after the cutoff, which cannot see the rest of a response.
+	late int
 }
 
 func (p *plainConn) Read(b []byte) (int, error) { return p.input.Read(b) }
 
 func (p *plainConn) Write(b []byte) (int, error) {
+	if p.client.pastCutoff() {
+		if p.late += len(b); p.late > smallBacklogBytes {
+			p.client.socket.reset()
+		}
+	}
 	n, err := p.Conn.Write(b)
 	if err == nil {
 		err = p.client.Drain(context.Background())
@@ -88,10 +95,10 @@ func (l *plainListener) Close() error { return nil }
 
 func (l *plainListener) Addr() net.Addr { return l.conn.LocalAddr() }
 
-type gatewayKey struct{}
+type connectionKey struct{}
 
 // Serving gives the gateway that passed a request to Config.HTTP, from the request's context.
-func Serving(ctx context.Context) *Gateway { return ctx.Value(gatewayKey{}).(*Gateway) }
+func Serving(ctx context.Context) *Gateway { return ctx.Value(connectionKey{}).(*connection).gateway }
 
 // PlainMemory is for what Config.HTTP holds for its requests.
 func (g *Gateway) PlainMemory() *Budget { return &g.plainMemory }

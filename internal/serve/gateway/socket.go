@@ -70,6 +70,18 @@ func (s *socket) closeLocked() error {
 	return s.TCPConn.Close()
 }
 
+// reset frees the kernel's buffer too. The reader sees the close, and ends the connection.
+func (s *socket) reset() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.resetLocked()
+}
+
+func (s *socket) resetLocked() {
+	_ = s.SetLinger(0)
+	_ = s.closeLocked()
+}
+
 // Write takes all of p, unless the socket has failed.
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
@@ -119,9 +131,7 @@ func (s *socket) nextChunk(failure error) []byte {
 	case failure != nil:
 		s.err = failure
 		s.count(-s.backlog.Load())
-		// A reset frees the kernel's buffer too. The reader sees the close, and ends the connection.
-		_ = s.SetLinger(0)
-		_ = s.closeLocked()
+		s.resetLocked()
 	case len(s.chunks) > 0:
 		chunk := s.chunks[0]
 		s.chunks[0], s.chunks = nil, s.chunks[1:]

@@ -42,6 +42,10 @@ func (c *connection) checkToken(ctx context.Context, token string, resumes bool)
 	next := credential{bearerOf(grant.Identity), grant.Expires}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if holder := holderOf(grant.Identity); holder != c.holder {
+		c.holder = holder
+		c.cutAt(c.expires)
+	}
 	c.expires, c.refreshes = next.expires, append(c.refreshes, next)
 	return grant.Identity, nil
 }
@@ -80,7 +84,7 @@ func (c *connection) takeUpTokens(count int) {
 func (c *connection) checkStepsExpiry() {
 	switch {
 	case passed(c.expires):
-		c.endLocked(errExpired)
+		c.endLocked(ErrExpired)
 	case passed(c.stepsExpire):
 		c.endLocked(errLateRefresh)
 	}

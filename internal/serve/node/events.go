@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
@@ -18,7 +19,10 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
-var errConnectionEnded = &client.Error{Code: string(codeCannotConnectNow), Message: "this node is stopping or is not up to date with the database: ask again"}
+var (
+	errConnectionEnded = &client.Error{Code: string(codeCannotConnectNow), Message: "this node is stopping or is not up to date with the database: ask again"}
+	errStreamExpired   = &client.Error{Code: string(sqlerr.InvalidAuthorization), Message: sqlerr.From(gateway.ErrExpired).Message}
+)
 
 // serveEvents streams one query's results as server-sent events, for trying a query with curl.
 //
@@ -32,7 +36,12 @@ func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
 		io.Reader
 		io.Closer
 	}{memory.meter(r.Body), r.Body}
-	config, query, err := n.readSubscription(r)
+	var config client.Config
+	var query client.Query
+	token, expires, err := n.readToken(r)
+	if err == nil {
+		config, query, err = n.readSubscription(r, token)
+	}
 	if memory.exhausted() {
 		err = sqlerr.New(sqlerr.Code(errNoStreamMemory.Code), "%s", errNoStreamMemory.Message)
 	}
@@ -41,6 +50,7 @@ func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	memory.keepRequest()
+	gateway.CutOffAt(r.Context(), expires)
 	var dialed atomic.Bool
 	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		// Going on elsewhere is for the caller, whose connection is to this node alone. An error with
@@ -60,20 +70,22 @@ func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
 		}
 		return meteredConn{conn, memory, memory.meter(conn)}, nil
 	}
-	_ = watch.Run(r.Context(), config, query, &eventStream{response: w, lines: watch.NewJSON(w), memory: memory}) // The stream has had any error.
+	_ = watch.Run(r.Context(), config, query, &eventStream{response: w, lines: watch.NewJSON(w), memory: memory, expires: expires}) // The stream has had any error.
 }
 
-func (n *node) readSubscription(r *http.Request) (config client.Config, query client.Query, err error) {
-	bad := func(format string, args ...any) error { return sqlerr.New(sqlerr.ProtocolViolation, format, args...) }
+// readToken checks the token before the gateway does, since a stranger must not make the node hold a form of megabytes.
+func (n *node) readToken(r *http.Request) (token string, expires time.Time, err error) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || token == "" {
-		return config, query, sqlerr.New(sqlerr.InvalidAuthorization, "send the user's token in the header Authorization: Bearer JWT")
+		return "", expires, sqlerr.New(sqlerr.InvalidAuthorization, "send the user's token in the header Authorization: Bearer JWT")
 	}
-	// The gateway checks the token too, but a stranger must not make the node hold a form of megabytes.
 	token = strings.TrimSpace(token)
-	if _, err := n.verifier.Verify(r.Context(), token); err != nil {
-		return config, query, err
-	}
+	grant, err := n.verifier.Verify(r.Context(), token)
+	return token, grant.Expires, err
+}
+
+func (n *node) readSubscription(r *http.Request, token string) (config client.Config, query client.Query, err error) {
+	bad := func(format string, args ...any) error { return sqlerr.New(sqlerr.ProtocolViolation, format, args...) }
 	if err := r.ParseForm(); err != nil {
 		return config, query, bad("%v: encode each value, as curl's --data-urlencode does", err)
 	}
@@ -110,6 +122,7 @@ type eventStream struct {
 	response http.ResponseWriter
 	lines    watch.View
 	memory   *streamMemory
+	expires  time.Time
 	started  bool
 }
 
@@ -117,9 +130,20 @@ type eventStream struct {
 func (*eventStream) Impatient() {}
 
 func (s *eventStream) Show(event *watch.Event) error {
-	if event.Rows != nil && !s.memory.keepRows(event.Rows) {
-		return cmp.Or(s.Show(&watch.Event{Kind: "error", Err: errNoStreamMemory}), error(errNoStreamMemory))
+	if !s.expires.IsZero() && !time.Now().Before(s.expires) { // The client may hold steps from before.
+		return s.fail(errStreamExpired)
 	}
+	if event.Rows != nil && !s.memory.keepRows(event.Rows) {
+		return s.fail(errNoStreamMemory)
+	}
+	return s.write(event)
+}
+
+func (s *eventStream) fail(err *client.Error) error {
+	return cmp.Or(s.write(&watch.Event{Kind: "error", Err: err}), error(err))
+}
+
+func (s *eventStream) write(event *watch.Event) error {
 	defer s.memory.settle()
 	if !s.started && event.Err != nil {
 		writeFailure(s.response, sqlerr.New(sqlerr.Code(event.Err.Code), "%s", event.Err.Message))

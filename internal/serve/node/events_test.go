@@ -26,3 +26,12 @@ func TestAStreamWhoseQueryIsRefusedGets503(t *testing.T) {
 		t.Errorf("the stream ended with %v, and answered %d %s", err, response.Code, response.Body)
 	}
 }
+
+func TestAStreamShowsNoStepAfterItsTokenHasExpired(t *testing.T) {
+	response := httptest.NewRecorder()
+	stream := &eventStream{response: response, lines: watch.NewJSON(response), memory: &streamMemory{budget: gt.Start(t).Gateway.PlainMemory()}, expires: time.Now(), started: true}
+	err := stream.Show(&watch.Event{Kind: "update", Rows: []client.Row{{client.Text("late")}}})
+	if body := response.Body.String(); err == nil || !strings.Contains(body, "28000") || strings.Contains(body, "late") {
+		t.Errorf("the stream ended with %v after %s", err, body)
+	}
+}
