@@ -11,6 +11,6 @@
 **What failed.** The first fix ran the call wherever its value was read. A tester (a model) found that one in a `WITH` query then stored 1, 2, 3 where PostgreSQL stores 1, 1, 1.
 Another found the same under a correlated subquery or an outer join, and that a volatile column was computed before `ORDER BY`, also for `nextval`. Both are fixed.
 
-**Cost.** Those statements use one core, and the forms that are refused around `random()` are refused around such a call. The function still sees no other session's commit that came after its statement began.
+**Cost.** Those statements use one core, and the forms that are refused around `random()` are refused around such a call. Other sessions' commits are the subject of [standin-waits](bug-standin-waits.md).
 
 **Test.** `volatile.sql` in `pgwire`'s `TestScripts`, with answers recorded from PostgreSQL.

@@ -67,7 +67,7 @@ func TestACheckThatAReleaseDidNotMarkNotValidAllowsANewType(t *testing.T) {
 		"CREATE TABLE p (id int PRIMARY KEY); ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES p NOT VALID", "")
 	for _, table := range db.Storage().Catalog().Tables {
 		for _, check := range table.Checks {
-			check.NotValid = false
+			check.NotValid, check.Validated = false, false
 		}
 		for _, key := range table.ForeignKeys {
 			key.NotValid = false

@@ -64,6 +64,14 @@ func (s *Session) advancing(name string) (use sequenceUse, err error) {
 	return use, nil
 }
 
+// share readies a sequence that was found in cat for a write. It reports false if that must be found again.
+func (s *Session) share(def *catalog.Sequence, cat *catalog.Catalog) (ok bool, err error) {
+	if err = s.mayWrite(); err == nil {
+		err = s.tx.ShareSequence(s.running, def)
+	}
+	return cat == s.tx.NewestCatalog(), err
+}
+
 func (s *Session) nextval(args []value.Value) (v value.Value, err error) {
 	cache, name := &s.sequences, args[0].Str()
 	if cat, role := s.tx.NewestCatalog(), s.role(); cat != cache.catalog || role != cache.role {
@@ -80,8 +88,11 @@ func (s *Session) nextval(args []value.Value) (v value.Value, err error) {
 		return v, use.denied
 	}
 	def := use.def
-	if err := s.mayWrite(); err != nil {
+	switch ok, err := s.share(def, cache.catalog); {
+	case err != nil:
 		return v, err
+	case !ok:
+		return s.nextval(args)
 	}
 	next, err := s.db.storage.Sequences.Next(def)
 	if err == nil {
@@ -104,9 +115,16 @@ func (s *Session) currentValue(args []value.Value) (value.Value, error) {
 }
 
 func (s *Session) setval(args []value.Value) (value.Value, error) {
+	cat := s.tx.NewestCatalog()
 	def, err := s.sequence(args[0].Str(), "UPDATE")
-	if err := cmp.Or(err, s.mayWrite()); err != nil {
+	if err != nil {
 		return value.Null, err
+	}
+	switch ok, err := s.share(def, cat); {
+	case err != nil:
+		return value.Null, err
+	case !ok:
+		return s.setval(args)
 	}
 	last := args[1].Int()
 	if last < def.Min || last > def.Max {

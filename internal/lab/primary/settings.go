@@ -70,6 +70,7 @@ var parameters = map[string]parameter{
 	"datestyle":                   only("ISO, MDY", `ISO(, ?MDY)?`),
 	"intervalstyle":               only("postgres", ""),
 	"client_encoding":             only("UTF8", `UTF-?8|UNICODE|SQL_ASCII`),
+	"extra_float_digits":          {"1", acceptFloatDigits},
 	"bytea_output":                only("hex", ""),
 	"standard_conforming_strings": only("on", ""),
 	"array_nulls":                 only("on", ""),
@@ -85,7 +86,6 @@ var parameters = map[string]parameter{
 	// These change no answer here. In particular, every commit is synced.
 	"synchronous_commit":          {"on", anyValue},
 	"client_min_messages":         {"notice", anyValue},
-	"extra_float_digits":          {"1", anyValue},
 	"check_function_bodies":       {"on", anyValue},
 	"work_mem":                    {"4MB", anyValue},
 	"maintenance_work_mem":        {"64MB", anyValue},
@@ -98,6 +98,14 @@ var parameters = map[string]parameter{
 
 // serverVersion is the release of PostgreSQL whose grammar the stand-in has.
 const serverVersion = "17.0 (Fanlight stand-in)"
+
+// acceptFloatDigits takes the values that all mean the shortest exact text.
+func acceptFloatDigits(_ *Session, text string) (string, error) {
+	if digits, err := strconv.Atoi(text); err != nil || digits < 1 {
+		return "", sqlerr.Unsupported("a value below 1, on the stand-in,")
+	}
+	return text, nil
+}
 
 func acceptRole(s *Session, role string) (string, error) {
 	switch cat := s.tx.NewestCatalog(); {

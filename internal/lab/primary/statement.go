@@ -214,6 +214,7 @@ func (s *Session) utility(st *Statement) (result Result, err error) {
 	case *pg.Node_DiscardStmt:
 		if result.Tag = strings.Replace(n.DiscardStmt.Target.String(), "_", " ", 1); n.DiscardStmt.Target == pg.DiscardMode_DISCARD_ALL {
 			clear(s.prepared)
+			clear(s.currval)
 			s.restore(settings{s.defaults, s.defaults})
 		}
 	case *pg.Node_VacuumStmt: // There is nothing to clean or to measure.

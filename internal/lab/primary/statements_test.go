@@ -29,6 +29,16 @@ func TestWhatWouldChangeADefinitionIsRefused(t *testing.T) {
 	)
 }
 
+func TestRoundedFloatsAreRefused(t *testing.T) {
+	expect(t, open(t, vfs.NewMemory()), "SET extra_float_digits = 3; SHOW extra_float_digits", "3", "SET extra_float_digits = 0", "0A000")
+}
+
+func TestAnAlteredSequenceKeepsItsValueThroughAPowerCut(t *testing.T) {
+	dir := vfs.NewMemory()
+	expect(t, open(t, dir), "CREATE SEQUENCE q; SELECT setval('q', 40)", "40", "ALTER SEQUENCE q INCREMENT 2", "")
+	expect(t, open(t, dir.PowerCut(nil)), "SELECT nextval('q')", "42")
+}
+
 func TestARewriteConflictsWithAnOlderSnapshot(t *testing.T) {
 	db := open(t, vfs.NewMemory())
 	expect(t, db, "CREATE TABLE t (cents int); INSERT INTO t VALUES (10)", "")

@@ -209,8 +209,10 @@ type Check struct {
 	Name     string    `json:"name"`
 	Expr     string    `json:"expr"`
 	Bindings *Bindings `json:"bindings,omitempty"`
-	// NotValid is set if older rows may break it. Only the stand-in sets it.
-	NotValid bool `json:"not_valid,omitempty"`
+	// NotValid is set if older rows may break it, and Validated if all were checked. Only the
+	// stand-in sets them, and its releases up to 5b3f869 set neither.
+	NotValid  bool `json:"not_valid,omitempty"`
+	Validated bool `json:"validated,omitempty"`
 }
 
 // ForeignKey is a REFERENCES constraint. Its actions are named as in SQL, and empty is NO ACTION.

@@ -5,7 +5,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// Write is a planned statement that may change or lock rows. Its steps run in order, and all read
+// Write is a planned statement that may change or lock rows. Its steps run in order, unless Unread, and all read
 // the tables as they were when the statement began, except in a Scan that is Current.
 type Write struct {
 	Params []value.Type
@@ -14,6 +14,8 @@ type Write struct {
 	Steps  []*Step
 	// RowByRow is set if a Scan is Current. Each row must then be written before the next is computed.
 	RowByRow bool
+	// Rereads is set if a volatile function reads a table, and so must see the commits that the statement waits for.
+	Rereads bool
 	// Result runs last. If it is nil, the statement's count and rows are those of the last step.
 	Result *Query
 	// Columns describes the statement's rows. It is nil for a write without RETURNING.
@@ -58,6 +60,8 @@ type Step struct {
 	Returning []Expr
 	// Output, if not 0, is the table under which later steps and Result read the returned rows.
 	Output catalog.TableID
+	// Unread is set if nothing reads Output. Such writes run after the other steps, the last one first. A query never runs.
+	Unread bool
 }
 
 // Change computes and checks a new row.
@@ -85,8 +89,20 @@ type Conflict struct {
 	Change
 }
 
+// Strength is that of a locking clause.
+type Strength uint8
+
+// The strengths.
+const (
+	ForNoKeyUpdate Strength = iota
+	ForUpdate
+	ForShare
+	ForKeyShare
+)
+
 // Locking says how a Lock step takes its rows.
 type Locking struct {
+	Strength           Strength
 	SkipLocked, NoWait bool
 	// Restart is set if Recheck cannot tell what becomes of a row whose target has changed.
 	Restart bool

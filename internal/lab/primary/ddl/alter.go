@@ -26,19 +26,21 @@ func (c *change) alterRelation(s *pg.AlterTableStmt) error {
 	return c.keepingMeanings(o, func() error { return c.runCommands(o, s.Cmds) })
 }
 
-// pass says when a command runs, as in PostgreSQL: first those that drop something other than a
-// column, then all changes of type together, and then the others in their order.
+// pass says when a command runs, as in PostgreSQL: first those that drop something, then all changes
+// of type together, and then the others in their order. Only a USING still reads a column that is dropped.
 func pass(cmd *pg.AlterTableCmd) int {
 	switch cmd.Subtype {
 	case pg.AlterTableType_AT_DropConstraint, pg.AlterTableType_AT_DropNotNull, pg.AlterTableType_AT_DropIdentity:
 		return 0
 	case pg.AlterTableType_AT_AlterColumnType:
 		return 1
+	case pg.AlterTableType_AT_DropColumn:
+		return 2
 	}
 	if cmd.Subtype == pg.AlterTableType_AT_ColumnDefault && cmd.Def == nil {
 		return 0
 	}
-	return 2
+	return 3
 }
 
 func (c *change) runCommands(o *catalog.Object, nodes []*pg.Node) (err error) {
@@ -197,13 +199,16 @@ func (c *change) addColumnToRows(t *catalog.Table, cmd *pg.AlterTableCmd) error 
 	return nil
 }
 
+// Mentions reports whether a stored expression over a table's row reads one of its columns.
+func Mentions(expr string, column *catalog.Column) bool {
+	tree, err := parse.Expression(expr)
+	return err == nil && slices.Contains(mentionedColumns(tree), column.Name)
+}
+
 // dropColumn also drops the table's own indexes and constraints that use the column.
 func (c *change) dropColumn(t *catalog.Table, index int) {
 	column := t.Columns[index]
-	uses := func(expr string) bool {
-		tree, err := parse.Expression(expr)
-		return err == nil && slices.Contains(mentionedColumns(tree), column.Name)
-	}
+	uses := func(expr string) bool { return Mentions(expr, column) }
 	for _, i := range slices.Clone(t.Indexes) {
 		if uses(i.Where) || slices.Contains(i.Included, index) || slices.ContainsFunc(i.Columns, func(o value.Order) bool { return o.Column == index }) {
 			removeIndex(t, i.Name)

@@ -53,7 +53,7 @@ func (c *change) validateConstraint(t *catalog.Table, name string) error {
 	check := find(t.Checks, func(c *catalog.Check) bool { return c.Name == name })
 	switch key := find(t.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.Name == name }); {
 	case check != nil:
-		check.NotValid = false
+		check.NotValid, check.Validated = false, true
 	case key != nil:
 		key.NotValid = false
 	case constraintName(t, name) != nil:
@@ -89,7 +89,7 @@ func (c *change) addCheck(t *catalog.Table, con *pg.Constraint) error {
 	if len(columns) > 1 {
 		columns = nil
 	}
-	check := &catalog.Check{Name: cmp.Or(con.Conname, c.chooseName(t, columns, "check")), Expr: expr, NotValid: con.SkipValidation}
+	check := &catalog.Check{Name: cmp.Or(con.Conname, c.chooseName(t, columns, "check")), Expr: expr, NotValid: con.SkipValidation, Validated: !con.SkipValidation}
 	if t.Checks = append(t.Checks, check); !check.NotValid {
 		c.unproven = append(c.unproven, check.Name)
 	}

@@ -18,6 +18,8 @@ type Result struct {
 	Steps []Step
 	// Fill, if set, is an INSERT that the role runs after the steps.
 	Fill string
+	// Continued gives, for some sequences' new counters, the old counter whose value each starts with.
+	Continued map[catalog.TableID]catalog.TableID
 	// Passwords holds the new password of each role that got one, or "" if it lost it.
 	Passwords map[string]string
 }
@@ -57,7 +59,7 @@ type change struct {
 // Apply runs a statement as role.
 func Apply(cat *catalog.Catalog, role string, stmt *pg.Node) (*Result, error) {
 	c := &change{before: cat, cat: cat.Clone()}
-	c.Passwords = map[string]string{}
+	c.Passwords, c.Continued = map[string]string{}, map[catalog.TableID]catalog.TableID{}
 	var err error
 	if c.role, err = c.findRole(role); err != nil {
 		return nil, err

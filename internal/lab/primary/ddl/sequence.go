@@ -138,8 +138,9 @@ func (c *change) setSequenceOptions(s *catalog.Sequence, options []*pg.Node, isN
 			return sqlerr.New(sqlerr.InvalidParameterValue, "sequence %q needs a RESTART between MINVALUE and MAXVALUE", s.Name)
 		}
 		c.restart(s, first)
-	case numbers["start"] != nil && !isNew: // It is only for a later restart.
-		s.Restart = &catalog.Restart{Counter: counter, First: first}
+	case len(numbers) > 0 && !isNew: // As in PostgreSQL, a rollback takes back what is then done with it.
+		c.restart(s, first)
+		c.Continued[s.Restart.Counter] = cmp.Or(c.Continued[counter], counter)
 	}
 	return cmp.Or(err, checkSequence(s))
 }

@@ -120,6 +120,13 @@ func (s *state) admit(o *Owner, mode Mode) {
 	}
 }
 
+// Written is that of a Grant, for a lock that need not be held.
+func (t *Table) Written(name Name) lsn.Position {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.stamps[name%stampSlots]
+}
+
 // Try takes a lock if that needs no wait.
 func (t *Table) Try(o *Owner, name Name, mode Mode) (Grant, bool) {
 	t.mu.Lock()

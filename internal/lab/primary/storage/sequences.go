@@ -47,6 +47,29 @@ func (s *Sequences) Next(def *catalog.Sequence) (int64, error) {
 	return next, nil
 }
 
+// Copy gives a new counter the value of another, if that has one.
+func (s *Sequences) Copy(to, from catalog.TableID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c, ok := s.counters[from]; ok {
+		s.counters[to] = c
+	}
+}
+
+// CheckLimits fails if a sequence's value is outside its limits.
+func (s *Sequences) CheckLimits(def *catalog.Sequence) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	id, present := def.Counter()
+	if c, ok := s.counters[id]; ok {
+		present = c.value
+	}
+	if present < def.Min || present > def.Max {
+		return sqlerr.New(sqlerr.InvalidParameterValue, "sequence %q is at %d, which is not between its MINVALUE and MAXVALUE", def.Name, present)
+	}
+	return nil
+}
+
 // Set makes a value the last one that a sequence gave, or else the next that it gives.
 func (s *Sequences) Set(def *catalog.Sequence, value int64, given bool) {
 	s.mu.Lock()

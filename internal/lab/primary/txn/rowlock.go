@@ -4,10 +4,6 @@ import (
 	"context"
 	"slices"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
 	"github.com/fanlight/fanlight/internal/lab/primary/lock"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -42,91 +38,142 @@ func (r *run) lockRow(shape *shape, row value.Row, how *plan.Locking) (value.Row
 	if t.Key == nil {
 		return row, r.checkUnwritten(t, row) // The lock on all rows was taken when the statement began.
 	}
-	key := keyOf(row, shape.sortedKey)
-	name := keyName(shape.rowSeed, key)
-	grant, ok := r.tx.locks.Try(&r.tx.owner, lock.Name(name), lock.Exclusive)
+	name, mode := keyName(shape.rowSeed, keyOf(row, shape.sortedKey)), lock.Exclusive
+	if how != nil && how.Strength == plan.ForShare {
+		mode = lock.Shared
+	}
+	grant, ok := r.tx.tryRow(name, mode)
 	if !ok {
 		var err error
-		if grant, err = r.tx.waitFor(r.ctx, t, name, how); err != nil || how != nil && how.SkipLocked {
+		if grant, err = r.tx.waitFor(r.ctx, t, name, mode, how); err != nil || how != nil && how.SkipLocked {
 			return "", err
 		}
 	}
 	if r.tx.fixed != nil || grant.Written <= r.snapshot.Position() {
 		return row, r.checkUnwritten(t, row)
 	}
-	return r.newest(shape, key, grant)
+	return r.newest(shape, row, grant)
 }
 
 // newest finds the present version of a locked row.
-func (r *run) newest(shape *shape, key []access.Equal, grant lock.Grant) (value.Row, error) {
+func (r *run) newest(shape *shape, row value.Row, grant lock.Grant) (current value.Row, err error) {
+	key := keyOf(row, shape.sortedKey)
 	if grant.Fresh && !r.tx.reshaped { // The transaction has not changed a committed row with this key.
-		if current := r.committedRow(shape.table, key); current != "" {
-			return current, nil
-		}
+		current = r.committedRow(shape.table, key)
 	}
-	current, err := first(r.latest(), shape.table.ID, key)
-	if err == nil && current == "" {
+	if current == "" {
+		current, err = first(r.latest(), shape.table.ID, key)
+	}
+	if err == nil && (current == "" || current != row && r.mayBeAnother(shape, key)) {
 		err = errStale
 	}
 	return current, err
 }
 
-// lockAll takes exclusive locks on a row of t. It holds none of them while it waits, as their
+// mayBeAnother reports whether the row that has a primary key may not be the one that had it in the snapshot.
+// The lock's stamp is shared with other keys, and so counts only if the table has lost one.
+func (r *run) mayBeAnother(shape *shape, key []access.Equal) bool {
+	at := r.snapshot.Position()
+	return r.tx.written.unkeyedAfter(at, shape.table) && slices.ContainsFunc(shape.uniques, func(u *unique) bool {
+		return u.primary && r.tx.locks.Written(lock.Name(keyName(u.seed, key))) > at
+	})
+}
+
+// lockAll takes locks on a row of t. It holds none of them while it waits, as their
 // holders may want each other's next. It reports false for a row that SKIP LOCKED skips.
-func (tx *Tx) lockAll(ctx context.Context, t *catalog.Table, names []uint64, how plan.Locking) (bool, error) {
+func (tx *Tx) lockAll(ctx context.Context, t *catalog.Table, names []uint64, mode lock.Mode, how plan.Locking) (bool, error) {
 	for mark := tx.owner.Held(); ; {
 		blocked := slices.IndexFunc(names, func(name uint64) bool {
-			_, ok := tx.locks.Try(&tx.owner, lock.Name(name), lock.Exclusive)
+			_, ok := tx.tryRow(name, mode)
 			return !ok
 		})
 		if blocked < 0 {
 			return true, nil
 		}
 		tx.locks.Release(&tx.owner, mark, 0)
-		if _, err := tx.waitFor(ctx, t, names[blocked], &how); err != nil || how.SkipLocked {
+		if _, err := tx.waitFor(ctx, t, names[blocked], mode, &how); err != nil || how.SkipLocked {
 			return false, err
 		}
 	}
 }
 
-// waitFor takes an exclusive lock that was not free, unless how forbids waiting.
-func (tx *Tx) waitFor(ctx context.Context, t *catalog.Table, name uint64, how *plan.Locking) (lock.Grant, error) {
+// tryRow takes a lock on a row if that is free.
+func (tx *Tx) tryRow(name uint64, mode lock.Mode) (lock.Grant, bool) {
+	grant, ok := tx.locks.Try(&tx.owner, lock.Name(name), mode)
+	if ok && grant.Fresh {
+		tx.overtaken = max(tx.overtaken, grant.Written)
+	}
+	return grant, ok
+}
+
+// waitFor takes a lock on a row that was not free, unless how forbids waiting.
+func (tx *Tx) waitFor(ctx context.Context, t *catalog.Table, name uint64, mode lock.Mode, how *plan.Locking) (lock.Grant, error) {
 	switch {
 	case how != nil && how.SkipLocked:
 		return lock.Grant{}, nil
 	case how != nil && how.NoWait:
 		return lock.Grant{}, sqlerr.New(lockNotAvailable, "could not obtain lock on row in relation %q", t.Name)
 	}
-	return tx.lock(ctx, name, lock.Exclusive)
+	grant, err := tx.lock(ctx, name, mode)
+	if err == nil {
+		tx.overtaken = max(tx.overtaken, grant.Written)
+	}
+	return grant, err
 }
 
-// locksForUpdate reports whether a statement has the one locking clause that keeps children away.
-func locksForUpdate(stmt *pg.Node) (found bool) {
-	ddl.Walk(stmt, func(m proto.Message) bool {
-		clause, _ := m.(*pg.LockingClause)
-		found = found || clause.GetStrength() == pg.LockClauseStrength_LCS_FORUPDATE
-		return !found
-	})
-	return found
-}
-
-// lockWithKeys is lockTarget that also locks the row's keys that foreign keys refer to, where the statement asks for that.
-func (s *stepRun) lockWithKeys(source value.Row) (value.Row, error) {
-	row := s.targetOf(source)
-	if !s.excludes || len(s.shape.children) == 0 {
+// lockSelected is lockTarget with the strength of a locking clause.
+func (s *stepRun) lockSelected(source value.Row) (value.Row, error) {
+	switch row := s.targetOf(source); {
+	case s.Locking.Strength == plan.ForUpdate:
+		return s.lockWithKeys(source, row)
+	case s.Locking.Strength == plan.ForKeyShare && s.Table.Key != nil:
+		return s.shareKeys(source, row)
+	default:
 		return s.lockTarget(source, row)
 	}
+}
+
+func (s *stepRun) presenceName(row value.Row) uint64 {
+	return keyName(lockSeed(presenceLock, s.Table.ID), keyOf(row, s.shape.sortedKey))
+}
+
+// shareKeys runs FOR KEY SHARE, which minds no update that keeps the keys that a foreign key could refer to.
+func (s *stepRun) shareKeys(source, row value.Row) (value.Row, error) {
+	names, columns := []uint64{s.presenceName(row)}, []int{}
+	for _, u := range s.shape.uniques {
+		if key := keyOf(row, u.columns); u.exprs == nil && u.where == nil && key != nil {
+			names, columns = append(names, keyName(u.seed, key)), append(columns, u.columns...)
+		}
+	}
+	if locked, err := s.tx.lockAll(s.ctx, s.Table, names, lock.Shared, *s.Locking); !locked {
+		return "", err
+	}
+	if !slices.ContainsFunc(names, func(name uint64) bool { return s.tx.locks.Written(lock.Name(name)) > s.snapshot.Position() }) {
+		return source, nil
+	}
+	current, err := s.newest(s.shape, row, lock.Grant{})
+	if err == nil && !value.SameCells(row, current, columns) {
+		err = errStale
+	}
+	if err != nil {
+		return "", err
+	}
+	return source, nil
+}
+
+// lockWithKeys runs FOR UPDATE, which also keeps away children and FOR KEY SHARE.
+func (s *stepRun) lockWithKeys(source, row value.Row) (value.Row, error) {
 	exclude := func(row value.Row) (bool, error) {
 		var names []uint64
 		if s.Table.Key != nil {
-			names = append(names, keyName(s.shape.rowSeed, keyOf(row, s.shape.sortedKey)))
+			names = append(names, keyName(s.shape.rowSeed, keyOf(row, s.shape.sortedKey)), s.presenceName(row))
 		}
 		for _, ref := range s.shape.children {
 			if key := keyOf(row, ref.to); key != nil {
 				names = append(names, keyName(ref.seed, key))
 			}
 		}
-		return s.tx.lockAll(s.ctx, s.Table, names, *s.Locking)
+		return s.tx.lockAll(s.ctx, s.Table, names, lock.Exclusive, *s.Locking)
 	}
 	if locked, err := exclude(row); !locked {
 		return "", err
@@ -154,7 +201,7 @@ func (s *stepRun) lockRows() error {
 			return err
 		}
 		for ; tried < len(sources) && locked < offset+count; tried++ {
-			source, err := s.lockWithKeys(sources[tried])
+			source, err := s.lockSelected(sources[tried])
 			if source != "" {
 				if locked++; locked > offset {
 					err = s.done(source)

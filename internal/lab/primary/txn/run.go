@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
 	"github.com/fanlight/fanlight/internal/lab/primary/overlay"
@@ -21,8 +22,6 @@ type run struct {
 	ctx    context.Context
 	role   string
 	params []value.Value
-	// excludes is as in Statement.
-	excludes bool
 
 	pin      *store.Pin
 	snapshot store.Snapshot
@@ -143,17 +142,12 @@ func (r *run) execute(p *plan.Write, call *Call) (result Result, err error) {
 		}
 	}
 	firstOp := len(r.tx.writes.Ops())
-	for _, step := range p.Steps {
-		s := &stepRun{run: r, Step: step, rowByRow: p.RowByRow, env: r.env(step.Args)}
-		if err := s.execute(); err != nil {
-			return Result{}, err
-		}
-		if result = (Result{Count: s.count, Rows: s.returned}); step.Output != 0 {
-			if r.outputs == nil {
-				r.outputs = map[catalog.TableID]overlay.Rows{}
-			}
-			r.outputs[step.Output] = s.returned
-		}
+	result, err = r.runSteps(p)
+	if p.Rereads && r.tx.fixed == nil && r.tx.overtaken > r.snapshot.Position() && r.ctx.Err() == nil {
+		return Result{}, errStale // Its functions have missed a commit. It has its locks now, so the next attempt will not.
+	}
+	if err != nil {
+		return Result{}, err
 	}
 	if err = r.checkDuplicated(); err == nil && !call.Partial {
 		err = r.enforceForeignKeys(firstOp)
@@ -173,6 +167,33 @@ func (r *run) execute(p *plan.Write, call *Call) (result Result, err error) {
 		return result, err
 	}
 	return result, result.Each(each)
+}
+
+// runSteps gives the result of the last step that runs in its place.
+func (r *run) runSteps(p *plan.Write) (result Result, err error) {
+	for i := 0; i < len(p.Steps) && err == nil; i++ {
+		if !p.Steps[i].Unread {
+			result, err = r.runStep(p, p.Steps[i])
+		}
+	}
+	for _, step := range slices.Backward(p.Steps) {
+		if err == nil && step.Unread && step.Action != plan.Keep {
+			_, err = r.runStep(p, step)
+		}
+	}
+	return result, err
+}
+
+func (r *run) runStep(p *plan.Write, step *plan.Step) (Result, error) {
+	s := &stepRun{run: r, Step: step, rowByRow: p.RowByRow, env: r.env(step.Args)}
+	err := s.execute()
+	if step.Output != 0 {
+		if r.outputs == nil {
+			r.outputs = map[catalog.TableID]overlay.Rows{}
+		}
+		r.outputs[step.Output] = s.returned
+	}
+	return Result{Count: s.count, Rows: s.returned}, err
 }
 
 func (r *run) query(q *plan.Query, each func([]value.Value) error) (Result, error) {

@@ -34,6 +34,9 @@ func (tx *Tx) Define(ctx context.Context, role string, stmt *pg.Node) (string, e
 		}
 	}
 	tx.storage.Sequences.Forget(cat.StandIn.LastID, result.Catalog().StandIn.LastID)
+	if err := tx.alterSequences(ctx, cat, result); err != nil {
+		return "", err
+	}
 	for _, step := range result.Steps {
 		if err := tx.takeStep(ctx, role, step); err != nil {
 			return "", err
@@ -109,9 +112,9 @@ func (tx *Tx) takeStep(ctx context.Context, role string, step ddl.Step) error {
 	defer r.end()
 	before := r.catalog
 	var rows []value.Row
-	var broken []string
+	var spared []string
 	if step.Rewrite != nil {
-		broken = r.brokenConstraints(before.Table(step.Table))
+		spared = r.sparedConstraints(before.Table(step.Table), step.Rewrite)
 		var err error
 		if rows, err = r.rewrite(step); err != nil {
 			return err
@@ -127,7 +130,7 @@ func (tx *Tx) takeStep(ctx context.Context, role string, step ddl.Step) error {
 	if step.Table == 0 {
 		return nil
 	}
-	return r.validate(tx.Catalog(), step, broken)
+	return r.validate(tx.Catalog(), step, spared)
 }
 
 func (r *run) rewrite(step ddl.Step) (rows []value.Row, err error) {

@@ -31,8 +31,6 @@ type Statement struct {
 	// unfiltered is set if row_security is off.
 	unfiltered bool
 	plan       *plan.Write
-	// excludes is set if the rows that it locks may gain no children.
-	excludes bool
 	// allowedUnder is a later catalog that makes no difference to the plan.
 	allowedUnder *catalog.Catalog
 }
@@ -47,7 +45,6 @@ func (tx *Tx) Plan(s *Statement, role string) (*plan.Write, error) {
 			return nil, err
 		}
 		next.Params = next.plan.Params
-		next.excludes = slices.ContainsFunc(next.plan.Steps, func(step *plan.Step) bool { return step.Action == plan.Lock }) && locksForUpdate(s.Node)
 		*s = next
 	}
 	return s.plan, nil
@@ -96,8 +93,9 @@ var errStale = sqlerr.New(serializationFailure, "could not serialize access due 
 
 // Run executes a statement. After an error the caller must roll back.
 //
-// Where a row that it wants has been deleted or has a new key, or the schema has changed, the
-// statement starts again and keeps its locks, so each attempt has less to lose.
+// Where a row that it wants has been deleted or has a new key, a volatile function has missed a commit,
+// or the schema has changed, the statement starts again and keeps its locks, so
+// each attempt has less to lose.
 func (tx *Tx) Run(ctx context.Context, s *Statement, call Call) (Result, error) {
 	for mark := tx.Mark(); ; {
 		result, err := tx.attempt(ctx, s, &call)
@@ -131,7 +129,7 @@ func (tx *Tx) attempt(ctx context.Context, s *Statement, call *Call) (Result, er
 		return Result{}, errStale
 	}
 	defer func(outer []*plan.Step) { tx.steps = outer }(tx.steps)
-	tx.steps, r.excludes = p.Steps, s.excludes
+	tx.steps, tx.overtaken = p.Steps, 0
 	return r.execute(p, call)
 }
 
@@ -152,7 +150,7 @@ func (tx *Tx) lockTables(ctx context.Context, s *Statement, step *plan.Step) err
 		}
 	}
 	if step.Table.Key == nil && (step.Action != plan.Insert || step.Conflict != nil && step.Conflict.Row != nil) {
-		_, err = tx.lockAll(ctx, step.Table, []uint64{shape.rowSeed}, plan.Locking{NoWait: step.Locking != nil && step.Locking.NoWait})
+		_, err = tx.lockAll(ctx, step.Table, []uint64{shape.rowSeed}, lock.Exclusive, plan.Locking{NoWait: step.Locking != nil && step.Locking.NoWait})
 	}
 	return err
 }

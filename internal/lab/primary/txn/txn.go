@@ -5,14 +5,14 @@
 //   - its tables, shared, and those that their foreign keys join. A schema change holds them exclusively.
 //   - each row that it updates or deletes, by primary key. A table without one has a single lock for all rows.
 //   - each unique key that it adds or removes, and, shared, each key that it refers to. FOR UPDATE
-//     takes those keys of a row that others may refer to.
+//     takes those keys of a row that others may refer to. FOR SHARE shares the row, and FOR KEY SHARE its keys.
+//   - each sequence that it advances or sets, shared. A change to how that counts holds it exclusively.
 //
 // Locks are released only once the commit is visible, so whoever gets one next sees its effect.
 package txn
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -66,6 +66,8 @@ type Tx struct {
 	shapesOf *catalog.Catalog
 	// steps are those of the running statement.
 	steps []*plan.Step
+	// overtaken is at or after the last commit that held a row which the running attempt has since locked.
+	overtaken lsn.Position
 	state
 }
 
@@ -96,13 +98,6 @@ func NewShared(storage *storage.Storage) *Shared {
 
 // New returns a session's Tx.
 func New(shared *Shared, host Host) *Tx { return &Tx{Shared: shared, host: host} }
-
-// UseSequence makes the commit log a sequence's value.
-func (tx *Tx) UseSequence(def *catalog.Sequence) {
-	if id, _ := def.Counter(); !slices.Contains(tx.sequences, id) {
-		tx.sequences = append(tx.sequences, id)
-	}
-}
 
 // Mark is the present place.
 func (tx *Tx) Mark() Mark {
@@ -165,6 +160,9 @@ const (
 	tableLock
 	rowLock
 	keyLock
+	// presenceLock is a row's, which FOR KEY SHARE takes shared and FOR UPDATE exclusively.
+	presenceLock
+	sequenceLock
 )
 
 func lockSeed(kind int, table catalog.TableID) uint64 {

@@ -13,15 +13,15 @@ import (
 )
 
 // validate checks the rows after a step: against their columns, the constraints that the step
-// names, and after a rewrite against all that are valid and not broken, on either side of a foreign key.
-func (r *run) validate(cat *catalog.Catalog, step ddl.Step, broken []string) error {
+// names, and after a rewrite against all that are valid and not spared, on either side of a foreign key.
+func (r *run) validate(cat *catalog.Catalog, step ddl.Step, spared []string) error {
 	// As in PostgreSQL, an index is built as the table's owner.
 	s, err := r.tx.shape(cat, step.Table, cat.Table(step.Table).Owner)
 	if err != nil {
 		return err
 	}
 	wanted := func(name string, notValid bool) bool {
-		return slices.Contains(step.Constraints, name) || step.Rewrite != nil && !notValid && !slices.Contains(broken, qualified(s.table, name))
+		return slices.Contains(step.Constraints, name) || step.Rewrite != nil && !notValid && !slices.Contains(spared, qualified(s.table, name))
 	}
 	checks, err := r.conditions(cat, s.table, wanted, !step.SameValues)
 	if err != nil {
@@ -45,7 +45,7 @@ func (r *run) validate(cat *catalog.Catalog, step ddl.Step, broken []string) err
 		return err
 	})
 	for _, ref := range s.children {
-		if err == nil && !ref.NotValid && !slices.Contains(broken, qualified(ref.child, ref.Name)) &&
+		if err == nil && !ref.NotValid && !slices.Contains(spared, qualified(ref.child, ref.Name)) &&
 			slices.ContainsFunc(step.Rewrite, func(c ddl.Computed) bool { return slices.Contains(ref.to, c.Column) }) {
 			err = r.scan(r.latest(), ref.child.ID, r.hasParent(ref))
 		}
@@ -53,25 +53,31 @@ func (r *run) validate(cat *catalog.Catalog, step ddl.Step, broken []string) err
 	return err
 }
 
-// brokenConstraints names a table's checks and foreign keys that some row fails. Earlier releases did not store which are NOT VALID.
-func (r *run) brokenConstraints(t *catalog.Table) (broken []string) {
+// sparedConstraints names the constraints that a rewrite does not check again: each check that reads none
+// of its columns, and whatever must be NOT VALID since a row fails it. Earlier releases did not store that mark.
+func (r *run) sparedConstraints(t *catalog.Table, rewrite []ddl.Computed) (spared []string) {
 	if s, err := r.tx.shape(r.catalog, t.ID, t.Owner); err == nil {
 		for _, ref := range slices.Concat(s.parents, s.children) {
 			if err := r.scan(r.latest(), ref.child.ID, r.hasParent(ref)); err != nil && sqlerr.From(err).Code == sqlerr.From(ref.orphanError()).Code {
-				broken = append(broken, qualified(ref.child, ref.Name))
+				spared = append(spared, qualified(ref.child, ref.Name))
 			}
 		}
 	}
 	for _, check := range t.Checks {
-		only, err := r.conditions(r.catalog, t, func(name string, _ bool) bool { return name == check.Name }, false)
-		if err == nil && !check.NotValid {
-			err = r.scan(r.latest(), t.ID, only[0])
-		}
-		if err != nil && sqlerr.From(err).Code == checkViolation {
-			broken = append(broken, qualified(t, check.Name))
+		affected := slices.ContainsFunc(rewrite, func(c ddl.Computed) bool { return ddl.Mentions(check.Expr, t.Columns[c.Column]) })
+		if !affected || !check.Validated && !check.NotValid && r.isBroken(t, check) {
+			spared = append(spared, qualified(t, check.Name))
 		}
 	}
-	return broken
+	return spared
+}
+
+func (r *run) isBroken(t *catalog.Table, check *catalog.Check) bool {
+	only, err := r.conditions(r.catalog, t, func(name string, _ bool) bool { return name == check.Name }, false)
+	if err == nil {
+		err = r.scan(r.latest(), t.ID, only[0])
+	}
+	return err != nil && sqlerr.From(err).Code == checkViolation
 }
 
 func qualified(t *catalog.Table, constraint string) string { return fmt.Sprint(t.ID, " ", constraint) }

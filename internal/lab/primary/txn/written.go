@@ -30,8 +30,8 @@ type generation struct {
 	last lsn.Position
 }
 
-// tableWrites has the last commit that wrote to a table, and the last that emptied it.
-type tableWrites struct{ any, emptied lsn.Position }
+// tableWrites has the last commit that wrote to a table, the last that emptied it, and the last that took a key from a row.
+type tableWrites struct{ any, emptied, unkeyed lsn.Position }
 
 func rowName(t *catalog.Table, row value.Row) uint64 {
 	name := lockSeed(rowLock, t.ID)
@@ -72,15 +72,18 @@ func (w *written) record(position lsn.Position, cat *catalog.Catalog, ops []entr
 		w.recent.rows = map[uint64]lsn.Position{}
 	}
 	var t *catalog.Table
+	var last tableWrites
 	for _, op := range ops {
 		if op.Kind == entry.SetCatalog {
 			cat, t = op.Catalog, nil
 			continue
 		}
-		if t == nil || t.ID != op.Table || op.Kind == entry.Truncate {
-			last := w.tables[op.Table]
+		if t == nil || t.ID != op.Table || op.Kind == entry.Truncate || op.Old != "" && last.unkeyed < position {
+			last = w.tables[op.Table]
 			if last.any = max(last.any, position); op.Kind == entry.Truncate {
 				last.emptied = position
+			} else if op.Old != "" { // An update that keeps its key is logged without it.
+				last.unkeyed = max(last.unkeyed, position)
 			}
 			t, w.tables[op.Table] = cat.Table(op.Table), last
 		}
@@ -90,6 +93,13 @@ func (w *written) record(position lsn.Position, cat *catalog.Catalog, ops []entr
 			}
 		}
 	}
+}
+
+// unkeyedAfter reports whether a row of a table was deleted or got a new key after a position.
+func (w *written) unkeyedAfter(position lsn.Position, t *catalog.Table) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.tables[t.ID].unkeyed > position
 }
 
 // after reports whether a row may have been written after a position. A row that is not in the

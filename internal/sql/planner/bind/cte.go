@@ -154,10 +154,11 @@ func (s *scope) addStep(step *logical.Step, q *query) *logical.Step {
 // output gives a step a table for its rows, which are q's columns in q's order. It returns the
 // function that reads the table.
 func (s *scope) output(step *logical.Step, q *query) func() *query {
-	step.Output = plan.FirstStepTable + catalog.TableID(slices.Index(s.steps, step))
+	step.Output, step.Unread = plan.FirstStepTable+catalog.TableID(slices.Index(s.steps, step)), true
 	step.Returning = append(step.Returning, logical.Keys(q.Order)...)
 	table := &catalog.Table{ID: step.Output, Columns: logical.Each(step.Returning, func(expr) *catalog.Column { return &catalog.Column{} })}
 	return func() *query {
+		step.Unread = false
 		scan := s.newScan(table)
 		rows := &query{}
 		rows.Rel, rows.Sorted = scan, q.Sorted
@@ -170,6 +171,13 @@ func (s *scope) output(step *logical.Step, q *query) func() *query {
 		}
 		return rows
 	}
+}
+
+var strengths = map[pg.LockClauseStrength]plan.Strength{
+	pg.LockClauseStrength_LCS_FORNOKEYUPDATE: plan.ForNoKeyUpdate,
+	pg.LockClauseStrength_LCS_FORUPDATE:      plan.ForUpdate,
+	pg.LockClauseStrength_LCS_FORSHARE:       plan.ForShare,
+	pg.LockClauseStrength_LCS_FORKEYSHARE:    plan.ForKeyShare,
 }
 
 // lock makes a SELECT with a locking clause a step, which also applies its LIMIT and OFFSET.
@@ -193,7 +201,7 @@ func (s *selection) lock(q *query, count, offset expr) *query {
 		Action: plan.Lock, Table: e.table, Source: rows, Order: q.Order, Target: e.row, Recheck: recheck(e.scan, rows.Where...),
 		Locking: &plan.Locking{
 			SkipLocked: wait == pg.LockWaitPolicy_LockWaitSkip, NoWait: wait == pg.LockWaitPolicy_LockWaitError, Count: count, Offset: offset,
-			Restart: s.dependsOn(rows, e.row),
+			Strength: strengths[clause.GetStrength()], Restart: s.dependsOn(rows, e.row),
 		},
 	}, q), q)()
 }

@@ -19,7 +19,12 @@ type ownWrites struct {
 	written            []string
 	inCall, inVolatile bool
 	scans              int
+	// rereads is set once a volatile function reads any table.
+	rereads bool
 }
+
+// Rereads is that of a plan.Write, once its statement is bound.
+func (b *Binder) Rereads() bool { return b.own.rereads }
 
 type writeStmt interface {
 	GetRelation() *pg.RangeVar
@@ -48,7 +53,7 @@ func (o *ownWrites) entering(f *catalog.Function) (leave func()) {
 
 // isCurrent reports whether a new scan of t is Current, and counts it if so.
 func (o *ownWrites) isCurrent(t *catalog.Table) bool {
-	if !o.inVolatile || !slices.Contains(o.written, t.Name) {
+	if o.rereads = o.rereads || o.inVolatile; !o.inVolatile || !slices.Contains(o.written, t.Name) {
 		return false
 	}
 	o.scans++

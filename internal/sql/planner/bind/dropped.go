@@ -132,6 +132,9 @@ func (s *scope) forExists(stmt *pg.SelectStmt) *query {
 		}
 	}
 	if dropped {
+		if list, ok := q.Rel.(*logical.Compute); ok && len(list.Defs) > 0 && logical.Summarize(list.Defs[0].Expr).Volatile {
+			q.Rel = list.Input
+		}
 		return q
 	}
 	// Only the first row is computed, and another plan may start with another.

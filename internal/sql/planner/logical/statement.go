@@ -34,6 +34,7 @@ type Step struct {
 	Locking   *plan.Locking
 	Returning []Expr
 	Output    catalog.TableID
+	Unread    bool
 }
 
 // Fail abandons planning with an error. Binding and lowering recurse through dozens of functions

@@ -85,7 +85,8 @@ func (s *scope) expand(in stream, r *logical.Expand, want request) stream {
 }
 
 func (s *scope) compute(r *logical.Compute, want request) stream {
-	defs, _ := partition(r.Defs, func(d logical.Def) bool { return want.need[d.Var] })
+	// A volatile call may be there for its effect.
+	defs, _ := partition(r.Defs, func(d logical.Def) bool { return want.need[d.Var] || !s.live && s.summarize(d.Expr).Volatile })
 	exprs := logical.Each(defs, func(d logical.Def) expr { return d.Expr })
 	below := want
 	below.need = want.need.With(exprs...)

@@ -50,7 +50,7 @@ func (l *Lowerer) Scalar(e logical.Expr, row []*logical.Var) *plan.Scalar {
 // Step lowers one write or locking read.
 func (l *Lowerer) Step(st *logical.Step) *plan.Step {
 	s := l.newScope()
-	out := &plan.Step{Action: st.Action, Table: st.Table, Output: st.Output}
+	out := &plan.Step{Action: st.Action, Table: st.Table, Output: st.Output, Unread: st.Unread}
 	target, created := logical.Exprs(st.Target), logical.Exprs(st.New)
 
 	// The source's row is the target, then whatever else the step reads of it.

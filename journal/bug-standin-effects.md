@@ -1,0 +1,13 @@
+# On the stand-in, a statement's effects were lost or came in another order
+
+**Found by** a fixer (a model) that ran the same statements on the stand-in and on PostgreSQL 18.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `SELECT count(*) FROM (SELECT setval(…) …) s` set nothing. Nor did `set_config` there. | A column that nothing read was dropped. | A volatile one is computed, except in the list of `EXISTS`. |
+| `WITH d AS (DELETE …) UPDATE …` deleted a row that PostgreSQL updates and keeps. | Each write in `WITH` ran first. | One that nothing reads runs last. A query that nothing reads does not run. |
+| `extra_float_digits = 0` was ignored, and `DISCARD ALL` kept `currval`. | No case for them. | The first gets `0A000`, and the second forgets it. |
+
+**Cost.** None was measured.
+
+**Test.** `effects.sql` and `migrations.sql` in `pgwire`'s `TestScripts`, and `TestRoundedFloatsAreRefused`.
