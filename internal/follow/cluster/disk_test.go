@@ -177,3 +177,32 @@ func TestANodeOutwaitsThePortAndTheLockOfItsLastRun(t *testing.T) {
 	stop()
 	check(t, c.Wait())
 }
+
+// slowArrivalDir is a disk that takes some time over a peer's checkpoint.
+type slowArrivalDir struct {
+	vfs.Dir
+	takes time.Duration
+}
+
+func (d slowArrivalDir) Rename(from, to string) error {
+	if from == "arriving" {
+		time.Sleep(d.takes)
+	}
+	return d.Dir.Rename(from, to)
+}
+
+func TestANodeJoinsWhileTablesAreRemovedAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2)
+	old, joining := f.nodes[0], f.nodes[1]
+	old.config.Retain = 500 * time.Millisecond
+	f.converge(old)
+	joining.startOn(slowArrivalDir{joining.disk, 3 * time.Second}, joining)
+	eventually(t, "the new node is ready", func() bool {
+		f.exec("INSERT INTO filler VALUES (1, 'row')")
+		f.exec("DROP TABLE filler; CREATE TABLE filler (id bigint PRIMARY KEY, body text NOT NULL)")
+		time.Sleep(100 * time.Millisecond)
+		return joining.Ready()
+	})
+	f.converge(f.nodes...)
+}

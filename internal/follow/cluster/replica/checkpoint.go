@@ -121,8 +121,13 @@ func Create(dir vfs.Dir, options Options, history lsn.History, tables *store.Sto
 
 // Send writes the checkpoint for Receive. What it wrote is good only if the error is nil.
 func (r *Replica) Send(peer io.Writer) error {
+	r.mu.Lock()
+	base := r.base
+	r.demand.note(base)
+	r.mu.Unlock()
+	stillSending := Progress(func(int) error { r.demand.note(base); return nil })
 	return changelog.ReadFile(r.dir, checkpointName, func(file io.Reader) error {
-		_, err := io.Copy(peer, file)
+		_, err := io.Copy(io.MultiWriter(peer, stillSending), file)
 		return err
 	})
 }
@@ -180,7 +185,8 @@ func (r *Replica) Maintain(tables *store.Store, progress Progress) (wrote bool, 
 		}
 	}
 	// The log before the checkpoint is for peers that are behind, or still receiving the last one.
-	err = r.log.Trim(min(r.base, max(r.purged, r.log.Within(r.options.MaxLogBytes))))
+	unneeded := min(r.purged, r.demand.round())
+	err = r.log.Trim(min(r.base, max(unneeded, r.log.Within(r.options.MaxLogBytes))))
 	start, _ := r.log.Bounds()
 	if large := r.large.Load(); large != nil && large.Last.Position <= start {
 		r.large.Store(nil) // It would keep its segment on the disk.

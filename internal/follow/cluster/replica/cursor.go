@@ -92,6 +92,7 @@ func (c *Cursor) readTail() (grown <-chan struct{}, inMemory bool) {
 }
 
 func (c *Cursor) readDisk() error {
+	c.replica.demand.note(c.after)
 	for bytes := 0; bytes < stepBytes; {
 		if large := c.replica.large.Load(); large != nil && large.Prev.Position <= c.after && c.after < large.Last.Position {
 			c.take(large)

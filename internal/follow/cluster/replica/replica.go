@@ -46,7 +46,8 @@ type Replica struct {
 	log     *changelog.Log
 	// large is the last batch that was read and left its parts in the log. Checking it can take longer
 	// than a peer waits, which then gets it at once when it asks again.
-	large atomic.Pointer[chain.Batch]
+	large  atomic.Pointer[chain.Batch]
+	demand demand
 
 	// These belong to Maintain. purged is as in the header, and purging is the removal that is next to be purged.
 	purged, purging lsn.Position
