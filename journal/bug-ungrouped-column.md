@@ -4,9 +4,16 @@
 
 **Cause.** Binding simplifies an expression before the query is grouped, so `b` was gone by then.
 
-**What failed.** A query noted the columns that it names outside aggregates, and gave `42803` for one that no key names. That also refused valid queries, such as
-`SELECT sum(id) FROM people` in a database with a function of its own named `sum`. `TestAnswersOnPostgres` showed it, and it was undone.
+**Fix.** The binder keeps each expression as it is written, with what each part was bound to. A grouped query checks those too. A part is a key if it is written like one,
+or is bound alike and has the same constructs that binding may dissolve, such as `NOT`, a subquery or a call of the application's function.
+Two needless errors went with it: a primary key now determines columns behind a join's alias, and `(t).a` is `t.a` on the padded side of a join.
 
-**Open.** The rows of such a query are right, but PostgreSQL refuses it. An exact rule must know which calls are aggregates, and match keys that are spelled in another way, before either is simplified.
+Of 34,953 generated grouped queries, 5,010 were answered where PostgreSQL 18 gives `42803`, and 148 still are. Another 148 got a needless `42803`, and 7 still do.
+No query that both answered is refused. What is left is [group-keys](bug-group-keys.md).
 
-**Test.** `TestUngroupedColumnsThatStillPass` is expected to fail.
+**What failed.** An earlier fix noted columns by the clause in hand. To learn whether `sum(id)` is an aggregate, beside a function of that name, the binder binds
+the arguments outside one, so it refused valid queries. That trial now leaves no trace.
+
+**Cost.** One small record for each expression while a query is planned. Not measured.
+
+**Test.** `ungrouped.sql` in `TestAnswers`, and `overloads.sql` in `TestAnswersOnPostgres`.

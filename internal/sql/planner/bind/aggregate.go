@@ -26,6 +26,9 @@ type calls struct {
 	order []logical.Sort
 	// denial is that of the whole query.
 	denial *denial
+	// phrases are what it computes from its groups, if it has any. The latest is of any clause.
+	phrases []*phrase
+	latest  *phrase
 }
 
 func (c *calls) count() int { return len(c.aggregates) + c.windowCount() }

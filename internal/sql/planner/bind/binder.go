@@ -92,6 +92,8 @@ type Binder struct {
 	untyped error
 	// tested has the subjects of IS NULL. A parameter among them needs another use that gives it a type.
 	tested []operand
+	// phrase is the expression in hand.
+	phrase *phrase
 	steps  []*logical.Step
 	own    ownWrites
 	// denial is that of the part of the statement in hand.

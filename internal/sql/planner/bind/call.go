@@ -46,10 +46,12 @@ func (s *scope) invocation(c *pg.FuncCall) invocation {
 func (s *scope) funcCall(c *pg.FuncCall) operand {
 	switch {
 	case c.GetAggWithinGroup():
+		defer s.noteAggregate(len(c.GetArgs()))
 		return s.orderedSetCall(c)
 	case c.GetOver() != nil:
 		return s.windowCall(c)
 	case s.callsAggregate(c):
+		defer s.noteAggregate(0)
 		return s.aggregateCall(c)
 	}
 	in := s.invocation(c)
@@ -74,6 +76,7 @@ func (s *scope) callsAggregate(c *pg.FuncCall) bool {
 	}
 	if aggregates && (others || s.findType(schema, name) != "") {
 		in := s.invocation(c)
+		s.forgetParts() // They are bound again.
 		return !s.callsCast(in) && s.chooseFunction(in).Of.kind == resolve.Aggregate
 	}
 	return aggregates
@@ -104,12 +107,13 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	if err != nil {
 		// f(row) is also row.f.
 		if len(in.args) == 1 && in.schema == "" && in.labels[0] == "" && findColumn(in.args[0].shape, in.name) != nil {
-			return nil, fieldNamed(in.args[0], in.name)
+			return nil, s.fieldOf(in.args[0], in.name)
 		}
 		s.failChoice(err, "function "+dotted(in.schema, in.name)+s.spellAll(found.Args))
 	}
 	s.requireKind(chosen, resolve.Function)
 	if chosen.Of.own != nil {
+		s.noteFunction(chosen.Of.own)
 		return s.inline(s.ownCall(chosen, in.args))
 	}
 	var returns resolve.Type

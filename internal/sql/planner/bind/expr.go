@@ -16,7 +16,9 @@ import (
 
 func (s *scope) exprs(nodes []*pg.Node) []operand { return logical.Each(nodes, s.expr) }
 
-func (s *scope) expr(node *pg.Node) operand { return s.asKey(node, s.folded(node)) }
+func (s *scope) expr(node *pg.Node) operand {
+	return s.phrased(node, func() operand { return s.asKey(node, s.folded(node)) })
+}
 
 func (s *scope) byKind(node *pg.Node) operand {
 	s.budget.Spend(1)
@@ -282,6 +284,7 @@ func (s *scope) indirection(e *pg.A_Indirection) operand {
 	// A field that is taken straight from a relation's row goes by the name that its alias gives it.
 	if parts := names(e.GetArg().GetColumnRef().GetFields()); o.rowType != "" && len(parts) > 0 && steps[0].GetString_() != nil {
 		if from := s.entryNamed(parts[:1]); from != nil && from.fields != nil && (isStar(e.GetArg().GetColumnRef()) || len(parts) == 1 && s.columnNamed(parts[0]) == nil) {
+			s.forgetParts()
 			o, steps = s.columnRef(&pg.ColumnRef{Fields: []*pg.Node{pg.MakeStrNode(parts[0]), steps[0]}}), steps[1:]
 		}
 	}
@@ -289,7 +292,7 @@ func (s *scope) indirection(e *pg.A_Indirection) operand {
 		if name, row := steps[0].GetString_().GetSval(), o; o.shape != nil && findColumn(o.shape, name) == nil {
 			o = s.computedField(name, row, func() operand { return row }, name)
 		} else {
-			o = fieldNamed(o, name)
+			o = s.fieldOf(o, name)
 		}
 	}
 	if len(steps) == 0 {

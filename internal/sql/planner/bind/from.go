@@ -165,7 +165,7 @@ func (s *scope) join(j *pg.JoinExpr, before namespace) source {
 	}
 	s.mergeColumns(&joined.namespace, pairs, j)
 	if alias := j.GetAlias(); alias != nil {
-		e := &entry{columns: logical.Each(joined.columns, func(c *column) *column { return new(*c) })}
+		e := &entry{hidden: joined.entries, columns: logical.Each(joined.columns, func(c *column) *column { return new(*c) })}
 		e.rename(alias)
 		joined.namespace = e.namespace()
 	}
@@ -281,7 +281,7 @@ func (s *scope) fullJoin(left, right logical.Rel, on expr, visible namespace) lo
 		}
 		*slot = renamed[v]
 	}
-	for _, e := range visible.entries {
+	for _, e := range withHidden(visible.entries) {
 		e.row = logical.Each(e.row, func(v *logical.Var) *logical.Var { return renamed[v] })
 	}
 	union.Branches = []logical.Branch{matched, unmatched}

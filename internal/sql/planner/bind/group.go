@@ -61,6 +61,7 @@ func (s *selection) group() {
 		set.Rel = g.rewriteRel(set.Rel)
 	}
 	having = s.withoutRuledOut(g.rewrite(having))
+	g.checkPhrases()
 	g.node.Keys = logical.Each(g.keys, func(key groupKey) logical.Def { return logical.Def{Var: key.Var, Expr: s.actual(key.Expr)} })
 	g.node.Aggregates = s.actualRel(&logical.Group{Input: &logical.Select{}, Aggregates: s.calls.aggregates}).(*logical.Group).Aggregates
 	if s.rel, s.calls.order = g.node, nil; len(sets) > 1 || len(s.calls.groupings) > 0 {
@@ -84,16 +85,17 @@ func (s *selection) groupKeys(list []*pg.Node) []*column {
 		if parts := names(node.GetColumnRef().GetFields()); len(parts) != 1 || findColumn(s.columns, parts[0]) == nil {
 			c = s.listed(node, "GROUP BY")
 		}
+		written := c
 		if c == nil {
-			c = s.listedAs(within(s.scope, "GROUP BY", func() *column { return s.item(node, "") }))
+			written = within(s.scope, "GROUP BY", func() *column { return s.item(node, "") })
+			c = s.listedAs(written)
 		}
+		s.keyPhrases = append(s.keyPhrases, written.phrase)
 		c.demand()
 		c.operand = s.groupable(c.operand)
-		reads := s.reuse(1, s.actual(c.expr)).Reads
-		if slices.ContainsFunc(s.calls.aggregates, func(a logical.Aggregate) bool { return reads[a.Var] }) ||
-			slices.ContainsFunc(s.calls.groupings, func(c groupingCall) bool { return reads[c.result] }) {
+		if written.phrase.has(func(p *phrase) bool { return p.aggregate || p.node.GetGroupingFunc() != nil }) {
 			fail(groupingError, "aggregate functions are not allowed in GROUP BY")
-		} else if slices.ContainsFunc(s.calls.windows, func(w *logical.Window) bool { return reads.Meets(logical.SetOf(w.Vars)) }) {
+		} else if written.phrase.has(func(p *phrase) bool { return p.node.GetFuncCall().GetOver() != nil }) {
 			fail(windowingError, "window functions are not allowed in GROUP BY")
 		}
 		keys = append(keys, c)
@@ -182,7 +184,7 @@ func (g *grouping) rewrite(e expr) expr {
 			return nil
 		}
 		if !g.determined(v) {
-			fail(groupingError, "column %q must appear in the GROUP BY clause or be used in an aggregate function", v.Name)
+			failUngrouped(v.Name)
 		}
 		key := logical.Def{Var: v, Expr: v}
 		if g.actuals[v] != nil {
@@ -214,7 +216,7 @@ func (g *grouping) pushedNot(e expr) expr {
 
 // determined reports whether v belongs to a table whose primary key is among the keys of every set.
 func (g *grouping) determined(v *logical.Var) bool {
-	return slices.ContainsFunc(g.entries, func(e *entry) bool {
+	return slices.ContainsFunc(withHidden(g.entries), func(e *entry) bool {
 		ungrouped := func(column int) bool {
 			stored := g.cell(e.table, e.row, column)
 			return !slices.ContainsFunc(g.keys, func(key groupKey) bool { return g.budget.Equal(g.actual(key.Expr), stored) && g.inEverySet(key) })

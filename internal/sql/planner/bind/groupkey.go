@@ -168,6 +168,7 @@ func (s *scope) asKey(node *pg.Node, o operand) operand {
 // column itself must then be a key, and no expression on it counts as one.
 func (s *scope) useGrouped(c *column) operand {
 	o := s.use(c)
+	s.noteColumn(c)
 	for level := s.parent; level != nil; level = level.parent {
 		has := func(e *entry) bool { return slices.Contains(e.columns, c) }
 		if level.standIns != nil && level.clause == "" && (slices.Contains(level.columns, c) || slices.ContainsFunc(level.entries, has)) {

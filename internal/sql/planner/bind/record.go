@@ -45,7 +45,7 @@ func (s *scope) fields(row *pg.RowExpr) []operand {
 			fields = append(fields, s.expr(arg))
 			continue
 		}
-		for _, c := range s.useAll(s.starred(arg.GetColumnRef())) {
+		for _, c := range logical.Each(s.starred(arg.GetColumnRef()), s.starredItem) {
 			fields = append(fields, c.operand)
 		}
 	}

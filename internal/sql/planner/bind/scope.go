@@ -91,6 +91,8 @@ type entry struct {
 	scalar bool
 	// merged marks the alias of a USING clause, whose columns are those of other entries.
 	merged bool
+	// hidden has the relations of a join, if this is its alias.
+	hidden []*entry
 	// These are set for a table.
 	table *catalog.Table
 	row   []*logical.Var
@@ -109,6 +111,8 @@ type column struct {
 	volatile, expands bool
 	// untyped marks a field of ROW that is a bare literal. It is held as text.
 	untyped bool
+	// phrase is the text of an item of a select list.
+	phrase *phrase
 }
 
 func (s *scope) noteVolatile() {
@@ -165,6 +169,15 @@ func (n namespace) beside(other namespace) namespace {
 }
 
 func (e *entry) namespace() namespace { return namespace{entries: []*entry{e}, columns: e.columns} }
+
+// withHidden adds the relations that the alias of a join hides.
+func withHidden(entries []*entry) []*entry {
+	all := slices.Clip(entries)
+	for _, e := range entries {
+		all = append(all, withHidden(e.hidden)...)
+	}
+	return all
+}
 
 func findColumn(columns []*column, name string) *column {
 	var found *column
@@ -300,6 +313,7 @@ func (b *Binder) useAll(columns []*column) []*column { return logical.Each(colum
 
 func (s *scope) wholeRow(e *entry) operand {
 	if e.scalar {
+		s.noteColumn(e.columns[0])
 		return s.use(e.columns[0])
 	}
 	fields := s.useAll(e.columns)
@@ -311,6 +325,7 @@ func (s *scope) wholeRow(e *entry) operand {
 	if row.rowType = e.rowType; e.nullable {
 		row.expr = logical.If(&plan.IsNull{Value: e.present}, logical.Null, row.expr)
 	}
+	s.noteRow(e, row)
 	return row
 }
 

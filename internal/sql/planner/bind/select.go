@@ -71,6 +71,8 @@ type selection struct {
 	// targets are the select list, whose length is visible, and then what else is sorted by.
 	targets []*column
 	visible int
+	// keyPhrases has the text of each key of GROUP BY.
+	keyPhrases []*phrase
 }
 
 // over makes the selection that of all columns of q.
@@ -85,7 +87,7 @@ func (s *scope) targetList(list []*pg.Node, of *pg.SelectStmt) []*column {
 		target, how := node.GetResTarget(), s.pruningOf(of, node)
 		if ref := target.GetVal().GetColumnRef(); isStar(ref) {
 			for _, c := range s.starred(ref) {
-				targets = append(targets, s.prunableColumn(min(how, pruneCalls), func() *column { return s.used(c) }))
+				targets = append(targets, s.prunableColumn(min(how, pruneCalls), func() *column { return s.starredItem(c) }))
 			}
 		} else {
 			targets = append(targets, s.prunableColumn(how, func() *column { return s.item(target.GetVal(), targetName(target)) }))
@@ -103,7 +105,18 @@ func (s *scope) item(node *pg.Node, name string) *column {
 	var o operand
 	constants := s.withheld(func() { o = s.expr(node) })
 	o.constants = constants
-	return &column{name: name, operand: o, volatile: s.volatileCalls > volatile, expands: s.setCalls > sets}
+	c := &column{name: name, operand: o, volatile: s.volatileCalls > volatile, expands: s.setCalls > sets}
+	if s.calls != nil {
+		c.phrase = s.calls.latest
+	}
+	return c
+}
+
+// starredItem reads one of the columns that * stands for.
+func (s *scope) starredItem(c *column) *column {
+	item := s.used(c)
+	item.phrase = s.noteColumn(c)
+	return item
 }
 
 // within binds a clause that allows no aggregates, window functions or set-returning functions.

@@ -86,6 +86,7 @@ func (s *scope) constant(v value.Value, t value.Type) operand {
 }
 
 func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) operand {
+	b.noteCoercion(o, to)
 	if o.domain != "" && o.typ == to && to.Mod != 0 { // PostgreSQL applies the modifier again.
 		b.refuseAlteredCast(string(to.Base), resolve.Type(to.Base))
 	}
