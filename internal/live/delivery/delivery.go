@@ -68,14 +68,20 @@ type Resumed struct {
 	NewToken bool
 	// Stale is set if the client was last told that the result is stale.
 	Stale bool
-	// Binding is the last that a step gave for the result, or zero.
+	// Binding is the last that a step gave for the result, if any.
 	Binding Binding
 	// Holds reports whether the client holds this result.
 	Holds func(*Result) bool
 }
 
-// Binding is a digest of how a plan takes its arguments from parameters and claims.
-type Binding uint64
+// Binding says how a plan depends on claims, in bytes that only the engine reads. It is empty if that is not known.
+type Binding string
+
+// The least and the most bytes of a Binding that is not empty.
+const (
+	MinBindingBytes = 8
+	MaxBindingBytes = 256
+)
 
 // Subscription is a request for a live result.
 type Subscription struct {

@@ -1,14 +1,11 @@
 package engine
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
-	"github.com/fanlight/fanlight/internal/sql/plan"
 )
 
 // refresh is the last of some calls of Reidentify.
@@ -51,7 +48,7 @@ func (r *runner) reidentify(s *session, next refresh) {
 
 // changeContext resets a session, unless it is the same user's and none of its queries can tell the difference.
 func (r *runner) changeContext(s *session, next refresh) {
-	who := next.who
+	former, who := s.who, next.who
 	sameUser := who.Subject != "" && who.Subject == s.who.Subject && who.Role == s.who.Role
 	if sameUser && len(s.subscriptions) > 0 && !r.reachPresent(s, time.Time{}) {
 		return
@@ -70,43 +67,12 @@ func (r *runner) changeContext(s *session, next refresh) {
 		return
 	}
 	r.sendAll(s)
+	changed := sync.OnceValue(func() claimMarks { return changedClaims(former, who) })
 	s.become(next)
 	for _, sub := range s.inOrder() {
-		if sub.shown == nil { // Nothing says which claims its rows depend on.
+		if sub.shown == nil && mayRead(sub.binding, changed()) {
 			r.scope.postpone(sub, delivery.ReasonClaims, sub.unknown)
 		}
 	}
 	r.scope.carryOver(s)
-}
-
-// bindingOf lets a node judge a refresh by its own plan, for rows that another node's gave and that are
-// stale here. A plan's rows depend on claims only through its arguments, in whatever order. Those that read
-// claims only by way of other arguments add nothing.
-func bindingOf(q *plan.Query) delivery.Binding {
-	args := map[string]plan.Expr{}
-	for _, e := range slices.Concat(q.Args, q.Checks) {
-		args[plan.Format(e, nil)] = e
-	}
-	var reads []string
-	for text, e := range args {
-		if len(text) > maxDissected || readsBeside(e, args) {
-			reads = append(reads, text)
-		}
-	}
-	slices.Sort(reads)
-	hash := sha256.Sum256(fmt.Appendf(nil, "%v %q", q.ReadsTokenTimes, reads))
-	return delivery.Binding(binary.BigEndian.Uint64(hash[:]) | 1)
-}
-
-// maxDissected bounds the text of an argument for readsBeside, which is quadratic.
-const maxDissected = 1 << 10
-
-// readsBeside reports whether e reads a setting other than within an operand that is among args.
-func readsBeside(e plan.Expr, args map[string]plan.Expr) bool {
-	_, reads := e.(*plan.Setting)
-	plan.Rewrite(e, func(operand plan.Expr) plan.Expr {
-		reads = reads || readsBeside(operand, args) && args[plan.Format(operand, nil)] == nil
-		return operand
-	})
-	return reads
 }

@@ -78,15 +78,18 @@ func TestAResultThatDiffersAfterAMoveIsReset(t *testing.T) {
 func TestARefreshOfAnUnreadClaimAfterAResumeWithAStaleResult(t *testing.T) {
 	for name, test := range map[string]struct {
 		dropsPolicy bool
+		refreshed   string
 		then        []string
 	}{
-		"under the same policy": {false, []string{"stale 1", "copy 1"}},
-		// The rows that the client holds may depend on the claim, though the present policy does not.
-		"under another policy": {true, []string{"55006"}},
+		"under the same policy": {false, `"fva": 1, "org": 1`, []string{"stale 1", "copy 1"}},
+		"under another policy":  {true, `"fva": 1, "org": 1`, []string{"stale 1", "copy 1"}},
+		// The rows that the client holds depend on the claim, though the present policy does not.
+		"of a claim that was read": {true, `"fva": 0, "org": 2`, []string{"55006"}},
+		"without that claim":       {true, `"fva": 0`, []string{"55006"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newNotes(t, time.Hour)
-			c := h.connect(ann(`"fva": 0`))
+			h := newNotes(t, time.Hour, `UPDATE notes SET author = 1`, `ALTER POLICY own ON notes USING (author = (auth.jwt() ->> 'org')::int)`)
+			c := h.connect(ann(`"fva": 0, "org": 1`))
 			notes, count := c.subscribe(myNotes), c.subscribe(allNumbers)
 			h.setCopying(1)
 			if test.dropsPolicy {
@@ -95,12 +98,51 @@ func TestARefreshOfAnUnreadClaimAfterAResumeWithAStaleResult(t *testing.T) {
 			c.want(notes, "initial 1", "stale 1")
 			c.disconnect()
 			c.resume()
-			c.session.Reidentify(ann(`"fva": 1`))
+			c.session.Reidentify(ann(test.refreshed))
 			c.subscribe(`SELECT 1`)
 			h.setCopying(0)
 			c.want(notes, slices.Concat([]string{"initial 1", "stale 1"}, test.then)...)
 			c.want(count, "initial 0")
 		})
+	}
+}
+
+func TestAStaleResultKeepsItsBindingUnderAnotherPlan(t *testing.T) {
+	h := newNotes(t, time.Hour, `UPDATE notes SET author = 1`, `ALTER POLICY own ON notes USING (author = (auth.jwt() ->> 'org')::int)`)
+	c := h.connect(ann(`"fva": 0, "org": 1`))
+	notes := c.subscribe(myNotes)
+	h.setCopying(1)
+	h.alterNotes(func(t *catalog.Table) { t.Policies, t.RowSecurity = nil, false })
+	events := []string{"initial 1", "stale 1"}
+	for _, next := range []struct{ claims, event string }{{`"fva": 1, "org": 1`, "stale 1"}, {`"fva": 2, "org": 1`, "stale 1"}, {`"fva": 2, "org": 2`, "55006"}} {
+		c.want(notes, events...)
+		c.disconnect()
+		c.resume()
+		c.who = ann(next.claims)
+		c.session.Reidentify(c.who)
+		events = append(events, next.event)
+	}
+	c.want(notes, events...)
+}
+
+func TestABindingNamesTheClaimsThatAreRead(t *testing.T) {
+	c := newNotes(t, time.Hour).connect(ann(`"fva": 0`))
+	for sql, read := range map[string]bool{
+		`SELECT 1`:                                              false,
+		`SELECT auth.jwt() ->> 'sub'`:                           false,
+		`SELECT auth.jwt() IS NULL`:                             false,
+		`SELECT auth.jwt() #>> '{a,fva}'`:                       false,
+		`SELECT auth.jwt() #>> '{fva,a}'`:                       true,
+		`SELECT auth.jwt() @> '{"fva": 1}'`:                     true,
+		`SELECT auth.jwt() ?| '{sub,fva}'`:                      true,
+		`SELECT auth.jwt() - 'sub'`:                             true,
+		`SELECT auth.jwt() ->> n::text FROM numbers`:            true,
+		`SELECT current_setting('request.jwt.claim.FVA', true)`: true,
+	} {
+		binding := c.bindingOf(c.subscribe(sql))
+		if got := mayRead(binding, changedClaims(ann(`"fva": 0`), ann(`"fva": 1`))); got != read || binding == "" {
+			t.Errorf("%s has the binding %q, which reads fva: %v", sql, binding, got)
+		}
 	}
 }
 

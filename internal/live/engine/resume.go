@@ -165,7 +165,7 @@ func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
 
 // adopt takes a parked subscription's plan for that of the rows that another node sent, if it has their binding.
 func (sub *subscription) adopt(binding delivery.Binding) {
-	if sub.shown = nil; sub.planned.query != nil && sub.planned.binding == binding {
+	if sub.shown = nil; sub.planned.query != nil && sameDigest(sub.planned.binding, binding) {
 		sub.shown = sub.planned
 	}
 }

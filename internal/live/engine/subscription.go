@@ -191,10 +191,10 @@ func (sub *subscription) keep() {
 // addBinding is for a subscription whose cursor the step renews.
 func (sub *subscription) addBinding() {
 	step := &sub.session.step
-	if sub.binding = 0; sub.shown == nil {
-		return
+	if sub.shown != nil {
+		sub.binding = sub.shown.binding
 	}
-	if sub.binding = sub.shown.binding; step.Bindings == nil {
+	if step.Bindings == nil {
 		step.Bindings = map[uint32]delivery.Binding{}
 	}
 	step.Bindings[sub.ID] = sub.binding

@@ -27,9 +27,8 @@ const (
 	// cursorDomain keeps these MACs apart from any other use of the secret.
 	cursorDomain = "fanlight cursor 1"
 	// cursorBytes is the length without the position.
-	cursorBytes  = cursorHintBytes + cursorTokenBytes + cursorMACBytes
-	staleMark    = "\x00"
-	bindingBytes = 8
+	cursorBytes = cursorHintBytes + cursorTokenBytes + cursorMACBytes
+	staleMark   = "\x00"
 )
 
 // heldCursor is a cursor as a client holds it. That of a stale result has staleMark before it, since a resume
@@ -44,8 +43,9 @@ type heldCursor struct {
 func splitCursor(cursor string) (held heldCursor) {
 	held.signed, held.stale = strings.CutPrefix(cursor, staleMark)
 	_, size := binary.Uvarint([]byte(held.signed))
-	if end := size + cursorBytes; size > 0 && len(held.signed) == end+bindingBytes {
-		held.signed, held.binding = held.signed[:end], delivery.Binding(binary.BigEndian.Uint64([]byte(held.signed[end:])))
+	end := size + cursorBytes
+	if rest := len(held.signed) - end; size > 0 && rest >= delivery.MinBindingBytes && rest <= delivery.MaxBindingBytes {
+		held.signed, held.binding = held.signed[:end], delivery.Binding(held.signed[end:])
 	}
 	return held
 }
@@ -55,10 +55,7 @@ func (h heldCursor) String() string {
 	if h.stale {
 		cursor = staleMark + cursor
 	}
-	if h.binding == 0 {
-		return cursor
-	}
-	return string(binary.BigEndian.AppendUint64([]byte(cursor), uint64(h.binding)))
+	return cursor + string(h.binding)
 }
 
 type digest [sha256.Size]byte

@@ -65,9 +65,10 @@ func TestAnAcceptComesInOneBatchWithItsCursors(t *testing.T) {
 
 func TestACursorCarriesItsBinding(t *testing.T) {
 	t.Parallel()
-	bindings := map[uint32]delivery.Binding{1: 77}
+	const binding = "some binding"
+	bindings := map[uint32]delivery.Binding{1: binding}
 	for name, step := range map[string]delivery.Step{
-		"reset": {Position: 200, Resets: []delivery.Reset{{ID: 1, Reason: delivery.ReasonSchema, Binding: 77}}},
+		"reset": {Position: 200, Resets: []delivery.Reset{{ID: 1, Reason: delivery.ReasonSchema, Binding: binding}}},
 		"stale": {Position: 200, Stale: []uint32{1}, Bindings: bindings},
 		"kept":  {Position: 200, Kept: []uint32{1}, Bindings: bindings},
 	} {
@@ -92,7 +93,7 @@ func TestACursorCarriesItsBinding(t *testing.T) {
 			p.send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann"), History: gt.History, Position: 200, Resumes: 1})
 			p.send(protocol.Request{Kind: protocol.RequestResume, ID: 1, SQL: "q", Cursor: cursor})
 			resume := n.Session().Options.Resume
-			if got := resume.Subscriptions[0]; resume.Reset != "" || got.Stale != (step.Stale != nil) || got.Binding != 77 {
+			if got := resume.Subscriptions[0]; resume.Reset != "" || got.Stale != (step.Stale != nil) || got.Binding != binding {
 				t.Errorf("got %+v", resume)
 			}
 		})

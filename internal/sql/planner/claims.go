@@ -15,37 +15,53 @@ import (
 // tokenTimes are the claims that change whenever a token is refreshed.
 var tokenTimes = []string{"exp", "iat", "nbf", "jti"}
 
-func readTokenTimes(exprs []plan.Expr) bool { return slices.ContainsFunc(exprs, readsTokenTimes) }
+func readTokenTimes(exprs []plan.Expr) bool {
+	return claimSet(func(name string) bool { return slices.Contains(tokenTimes, strings.ToLower(name)) }).readByAny(exprs)
+}
 
-// readsTokenTimes reports whether the value of e may depend on one of tokenTimes. Any use of the
+// ClaimsRead names the only top-level claims, in any case, on which a query's rows or errors may depend.
+// It is not ok if they may depend on any.
+func ClaimsRead(q *plan.Query) (names []string, ok bool) {
+	all := claimSet(func(name string) bool {
+		names = append(names, name)
+		return false
+	}).readByAny(slices.Concat(q.Args, q.Checks))
+	return names, !all
+}
+
+// claimSet tells whether a name is in it.
+type claimSet func(name string) bool
+
+func (set claimSet) readByAny(exprs []plan.Expr) bool { return slices.ContainsFunc(exprs, set.readBy) }
+
+// readBy reports whether the value of e may depend on one of the set. Any use of the
 // claims does, unless it names other claims or tests that there are claims at all.
-func readsTokenTimes(e plan.Expr) bool {
+func (set claimSet) readBy(e plan.Expr) bool {
 	switch e := e.(type) {
 	case *plan.Setting:
 		name, isConstant := logical.Constant(e.Name)
 		return !isConstant || name.Str() == plan.ClaimsSetting
 	case *plan.IsNull:
-		if isClaims(e.Value) {
+		if set.isClaims(e.Value) {
 			return false
 		}
 	case *plan.Compare:
-		if logical.Is(e.Right, value.Text("")) && isClaims(e.Left) {
+		if logical.Is(e.Right, value.Text("")) && set.isClaims(e.Left) {
 			return false
 		}
 	case *plan.Call:
 		if logical.IsForce(e) {
-			return slices.ContainsFunc(e.Args, func(e plan.Expr) bool { return !isClaims(e) && readsTokenTimes(e) })
+			return slices.ContainsFunc(e.Args, func(e plan.Expr) bool { return !set.isClaims(e) && set.readBy(e) })
 		}
 		args := e.Args
 		if e.Func.Name == "<@" {
 			args = []plan.Expr{args[1], args[0]}
 		}
-		if names, ok := claimNames(e.Func, args); ok && isClaims(args[0]) {
-			isTime := func(name string) bool { return slices.Contains(tokenTimes, strings.ToLower(name)) }
-			return slices.ContainsFunc(names, isTime) || readTokenTimes(args[1:])
+		if names, ok := claimNames(e.Func, args); ok && set.isClaims(args[0]) {
+			return slices.ContainsFunc(names, set) || set.readByAny(args[1:])
 		}
 	}
-	return readTokenTimes(logical.Operands(e))
+	return set.readByAny(logical.Operands(e))
 }
 
 // claimNames gives the only top-level keys of its first argument that a call looks at.
@@ -93,18 +109,18 @@ func constantsOf(e plan.Expr) []value.Value {
 }
 
 // isClaims reports whether e is the whole claims, as text or as JSON, or a stand-in for none.
-func isClaims(e plan.Expr) bool {
-	other := func(e plan.Expr) bool { return !isClaims(e) && readsTokenTimes(e) }
+func (set claimSet) isClaims(e plan.Expr) bool {
+	other := func(e plan.Expr) bool { return !set.isClaims(e) && set.readBy(e) }
 	switch e := e.(type) {
 	case *plan.Setting:
 		return true
 	case *plan.Call:
 		parses := e.Func.Result == value.Of(value.BaseJSON) || e.Func.Result == value.Of(value.BaseJSONB)
-		return parses && strings.HasPrefix(e.Func.Name, "cast") && isClaims(e.Args[0])
+		return parses && strings.HasPrefix(e.Func.Name, "cast") && set.isClaims(e.Args[0])
 	case *plan.Coalesce:
 		return !slices.ContainsFunc(e.Terms, other)
 	case *plan.Case:
-		return !readTokenTimes(e.Conditions) && !slices.ContainsFunc(e.Results, other) && !other(e.Else)
+		return !set.readByAny(e.Conditions) && !slices.ContainsFunc(e.Results, other) && !other(e.Else)
 	default:
 		return false
 	}
