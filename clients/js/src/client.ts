@@ -130,7 +130,7 @@ export class Client {
    */
   waitFor(position: Position, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
     return new Promise((resolve, reject) => {
-      const abort = () => waiter.settle(signal?.reason ?? new Error("the wait was aborted"));
+      const abort = () => waiter.settle(signal?.reason ?? new Error("aborted"));
       const waiter: Waiter = {
         position: parsePosition(position),
         called: now(),

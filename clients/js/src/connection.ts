@@ -69,7 +69,7 @@ export class Connection {
 
   start(): void {
     if (this.running) return;
-    if (!this.Socket) throw new TypeError("no WebSocket: pass that of the package ws as the option WebSocket");
+    if (!this.Socket) throw new TypeError("no WebSocket: set that option to the package ws");
     this.running = true;
     this.tokens.forget();
     this.plan();
@@ -79,7 +79,7 @@ export class Connection {
     this.running = false;
     this.abandon();
     this.tokens.stop();
-    this.session?.end({ why: "left", error: new Error("the client was taken offline") });
+    this.session?.end({ why: "left", error: new Error("the client is offline") });
   }
 
   /** The network may be another one now, so an open socket is in doubt and earlier failures mean nothing. */

@@ -2,7 +2,7 @@
 // read. It imports nothing of Drizzle. A test compares its rows with those of Drizzle's own driver.
 
 import { driverParsers } from "./driver.js";
-import { noteZone, withMicroseconds } from "./timestamp.js";
+import { restore } from "./timestamp.js";
 import type { Parsers } from "./values.js";
 
 /** A select or a relational query of Drizzle. */
@@ -18,8 +18,11 @@ export const drizzleParsers: Parsers = {
   "timestamp without time zone": String,
 };
 
-/** Makes a row from its values, in the order of the columns. */
-export type Shaper = (values: unknown[]) => unknown;
+/** A row's values, in the order of the columns. Each call parses one anew, since a conversion may change its argument. */
+export type Values = readonly (() => unknown)[];
+
+/** Makes a row. If `lenient`, a column whose conversion throws is undefined. */
+export type Shaper = (values: Values, lenient?: boolean) => unknown;
 
 interface Decoder {
   columnType?: string;
@@ -46,8 +49,10 @@ interface Internals {
   prepare(name: string): { customResultMapper(rows: unknown[][]): unknown };
 }
 
+type Leaf = { column: number; decoder: Decoder; table: string | undefined };
+
 /** A selection as a tree. Its leaves are in the order of the result's columns. */
-type Shape = { column: number; decoder: Decoder; table: string | undefined } | [key: string, shape: Shape][];
+type Shape = Leaf | [key: string, shape: Shape][];
 
 function shapeOf(fields: Fields, columns: { count: number }): Shape {
   return Object.entries(fields).map(([key, field]) => {
@@ -66,46 +71,64 @@ function shapeOf(fields: Fields, columns: { count: number }): Shape {
 }
 
 /** Two selects can have one SQL text and differ in their rows' keys or conversions. This tells them apart. */
-function describe(shape: Shape, functions: unknown[]): unknown {
-  if (Array.isArray(shape)) return shape.map(([key, inner]) => [key, describe(inner, functions)]);
+function describe(shape: Shape, fields: Leaf[]): unknown {
+  if (Array.isArray(shape)) return shape.map(([key, inner]) => [key, describe(inner, fields)]);
   const { columnType, mapFromDriverValue } = shape.decoder;
-  if (!columnType) functions.push(mapFromDriverValue);
+  if (!columnType) fields.push(shape);
   return columnType ?? String(mapFromDriverValue);
 }
 
-/** How a select makes its rows. Two functions for `mapWith` with one text can close over other values. */
+/**
+ * How one render's select makes its rows. Two functions for `mapWith` with one text can close over other
+ * values, so hooks share only the `Values` of a select that has an expression.
+ */
 export interface Maker {
-  make: Shaper;
-  functions: unknown[];
-  rows: WeakMap<unknown[], unknown>;
+  shaper: Shaper;
+  /** The expressions of the select. */
+  fields: Leaf[];
+  rows: WeakMap<Values, unknown>;
 }
 
-const origins = new WeakMap<object, unknown[]>();
-
-function print(row: unknown): unknown {
-  try {
-    return JSON.stringify(row, (_, value) =>
-      typeof value === "bigint" ? `${value}` : value instanceof Set || value instanceof Map ? [...value] : value,
-    );
-  } catch {
-    return undefined;
-  }
-}
-
-/** Gives a row as a maker would have it, and the same object each time. */
-export function remake(row: unknown, { make, rows }: Maker): unknown {
-  const values = origins.get(row as object);
-  if (!values) return row;
-  if (!rows.has(values)) rows.set(values, make(values));
+/** Gives the same object each time. */
+export function remake(values: Values, { shaper, rows }: Maker): unknown {
+  if (!rows.has(values)) rows.set(values, shaper(values));
   return rows.get(values);
 }
 
-/** The former maker runs before and after the other, so one that reads the clock or draws at random shows no difference. */
-export function differs(row: unknown, maker: Maker, { make, functions }: Maker): boolean {
-  const values = origins.get(row as object);
-  if (!values || functions.every((given, i) => given === maker.functions[i])) return false;
-  const before = print(make(values));
-  return print(maker.make(values)) !== before && print(make(values)) === before;
+function convert({ column, decoder }: Leaf, values: Values): unknown {
+  const value = values[column]!();
+  return value === null ? null : precise(decoder.mapFromDriverValue(value), value);
+}
+
+/** Is false if the conversion throws, and true if its value has a cycle. */
+function print(leaf: Leaf, values: Values): unknown {
+  let made: unknown;
+  try {
+    made = convert(leaf, values);
+    return JSON.stringify(made, (_, value) =>
+      value instanceof Set || value instanceof Map
+        ? [...value]
+        : typeof value === "object"
+          ? value
+          : typeof value + String(value),
+    );
+  } catch {
+    return !!made;
+  }
+}
+
+/** A former function runs before and after the other, so one that reads the clock or draws at random shows no difference. */
+export function differs(rows: readonly Values[], maker: Maker, former: Maker): boolean {
+  return former.fields.some((old, i) => {
+    const leaf = maker.fields[i]!;
+    return (
+      leaf.decoder.mapFromDriverValue !== old.decoder.mapFromDriverValue &&
+      rows.some((values) => {
+        const before = print(old, values);
+        return print(leaf, values) !== before && print(old, values) === before;
+      })
+    );
+  });
 }
 
 /** The columns of an object that all come from one outer-joined table. If they are NULL, so is the object. */
@@ -119,7 +142,7 @@ function optionalColumns(shape: Shape, required: Record<string, boolean>): numbe
 
 /** Gives back the microseconds and the zone to the Dates that Drizzle made of some values. An object's are in the order of its keys. */
 function precise(made: unknown, values: unknown): unknown {
-  if (made instanceof Date) return typeof values === "string" ? noteZone(withMicroseconds(made, values), values) : made;
+  if (made instanceof Date) return typeof values === "string" ? restore(made, values) : made;
   if (made !== values && typeof made === "object" && made !== null && Array.isArray(values)) {
     const members = made as Record<string, unknown>;
     Object.keys(members).forEach((key, i) => {
@@ -132,36 +155,38 @@ function precise(made: unknown, values: unknown): unknown {
 
 function shaperOf(shape: Shape, required: Record<string, boolean>, depth: number): Shaper {
   if (!Array.isArray(shape)) {
-    const { column, decoder } = shape;
-    return (values) =>
-      values[column] === null ? null : precise(decoder.mapFromDriverValue(values[column]), values[column]);
+    return (values, lenient) => {
+      try {
+        return convert(shape, values);
+      } catch (error) {
+        if (!lenient) throw error;
+      }
+    };
   }
   const optional = depth === 1 ? optionalColumns(shape, required) : [];
   const members = shape.map(([key, inner]) => [key, shaperOf(inner, required, depth + 1)] as const);
-  return (values) => {
-    if (optional.length > 0 && optional.every((column) => values[column] === null)) return null;
+  return (values, lenient) => {
+    if (optional.length > 0 && optional.every((column) => values[column]!() === null)) return null;
     const row: Record<string, unknown> = {};
-    for (const [key, shaper] of members) row[key] = shaper(values);
+    for (const [key, shaper] of members) row[key] = shaper(values, lenient);
     return row;
   };
 }
 
 /** How a query's rows are made. `variant` is equal for two queries of one text only if their rows are. */
-export function drizzleRows(query: DrizzleQuery): { variant: unknown; shaper(): Shaper; maker?: Maker } {
+export function drizzleRows(
+  query: DrizzleQuery,
+  forHook?: boolean,
+): { variant: unknown; shaper(): Shaper; maker?: Maker | undefined } {
   const internals = query as unknown as Internals;
   const required = internals.joinsNotNullableMap;
   if (required) {
     const shape = shapeOf(internals.config.fields, { count: 0 });
-    const maker: Maker = { make: shaperOf(shape, required, 0), functions: [], rows: new WeakMap() };
-    return {
-      variant: describe(shape, maker.functions),
-      shaper: () => (values) => {
-        const row = maker.make(values) as object;
-        if (maker.functions.length > 0) origins.set(row, values);
-        return row;
-      },
-      maker,
-    };
+    const shaper = shaperOf(shape, required, 0);
+    const fields: Leaf[] = [];
+    const variant = describe(shape, fields);
+    const maker = forHook && fields[0] ? { shaper, fields, rows: new WeakMap() } : undefined;
+    return { variant, shaper: () => (maker ? (values) => values : shaper), maker };
   }
   if (!internals.mode) throw new TypeError("only Drizzle's select, findMany and findFirst can be live");
   return {
@@ -169,8 +194,9 @@ export function drizzleRows(query: DrizzleQuery): { variant: unknown; shaper(): 
     shaper() {
       const prepared = internals.prepare("");
       return (values) => {
-        const result = prepared.customResultMapper([values]);
-        return precise(internals.mode === "first" ? result : (result as unknown[])[0], values);
+        const parsed = values.map((value) => value());
+        const result = prepared.customResultMapper([parsed]);
+        return precise(internals.mode === "first" ? result : (result as unknown[])[0], parsed);
       };
     },
   };

@@ -81,7 +81,7 @@ export class Scout {
   private look([node, ...rest]: Node[], stale: boolean): void {
     if (!node) return;
     const wanted = stale ? readyFlag : readyFlag | roomFlag;
-    const why = stale ? "the node is behind, and another one is not" : "the client moved to a node with more room";
+    const why = stale ? "the node is behind" : "another node has more room";
     const next = () => {
       this.searches.delete(search);
       this.look(rest, stale);

@@ -1,3 +1,4 @@
+import type { Maker, Values } from "./drizzle.js";
 import { compile, type Query } from "./query.js";
 import { loading, type Result } from "./subscription.js";
 import type { Views } from "./views.js";
@@ -42,52 +43,55 @@ interface Layout {
  */
 export class Pages {
   result: PagesResult<unknown>;
-  private shown: Layout | undefined;
-  private next: Layout | undefined;
-  private results: readonly Result<unknown>[] = [];
-  private wantsMore = false;
+  #shown: Layout | undefined;
+  #next: Layout | undefined;
+  #results: readonly Result<unknown>[] = [];
+  #wantsMore = false;
   /** Past this, the list gives up its last pages, or it would have to hold every row that comes before them. */
-  private maxCuts = sparePages;
+  #maxCuts = sparePages;
   /** Set while the list is watched. */
-  private changed: (() => void) | undefined;
+  #changed: (() => void) | undefined;
 
   constructor(
     private readonly views: Views,
     private readonly query: (page: Page<never>) => Query,
     private readonly size: number,
+    private readonly maker?: Maker,
   ) {
-    if (!Number.isInteger(size) || size < 1) throw new TypeError(`a page's size must be a positive integer: ${size}`);
-    this.result = { ...loading, hasMore: false, loadingMore: false, loadMore: this.loadMore };
+    if (!Number.isInteger(size) || size < 1) throw new TypeError("a page's size must be a positive integer");
+    this.result = { ...loading, hasMore: false, loadingMore: false, loadMore: this.#loadMore };
   }
 
   /** Returns a function that stops watching. */
   readonly watch = (changed: () => void): (() => void) => {
-    this.changed = changed;
-    this.shown = this.open(this.shown?.cuts ?? []);
-    this.update();
+    this.#changed = changed;
+    this.#shown = this.#open(this.#shown?.cuts ?? []);
+    this.#update();
     return () => {
-      this.changed = undefined;
-      this.shown?.stop();
-      this.next?.stop();
-      this.next = undefined;
+      this.#changed = undefined;
+      this.#shown?.stop();
+      this.#next?.stop();
+      this.#next = undefined;
     };
   };
 
-  private readonly loadMore = (): void => {
-    if (!this.changed || !this.result.hasMore || this.result.loadingMore) return;
-    this.wantsMore = true;
-    this.maxCuts += pagesPerLoad;
-    this.update();
+  readonly #loadMore = (): void => {
+    if (!this.#changed || !this.result.hasMore || this.result.loadingMore) return;
+    this.#wantsMore = true;
+    this.#maxCuts += pagesPerLoad;
+    this.#update();
   };
 
-  private open(cuts: readonly unknown[]): Layout {
-    const queries = [...cuts, undefined].map((through, i) =>
-      compile(this.query({ after: cuts[i - 1], through, limit: this.limit(i < cuts.length) } as Page<never>)),
+  #open(cuts: readonly unknown[]): Layout {
+    // The first render's conversions fit its query, but may not know what a later row refers to.
+    const ends = cuts.map((cut) => this.maker?.shaper(cut as Values, true) ?? cut);
+    const queries = [...ends, undefined].map((through, i) =>
+      compile(this.query({ after: ends[i - 1], through, limit: this.#limit(i < cuts.length) } as Page<never>), true),
     );
     const keys = queries.map(({ key }) => key);
     if (new Set(keys).size < keys.length) throw new TypeError("a page's query must use both `after` and `through`");
     // A function is listed once, and two layouts share most of their views.
-    const update = () => this.update();
+    const update = () => this.#update();
     const stops = queries.map((query) => this.views.watch(query.key, query, {}, update));
     const stop = () => {
       for (const stop of stops.splice(0)) stop();
@@ -96,39 +100,39 @@ export class Pages {
   }
 
   /** The open page reads one row more than it shows, to know whether there are more. */
-  private limit(closed: boolean): number {
+  #limit(closed: boolean): number {
     return closed ? (splitFactor + 1) * this.size : this.size + 1;
   }
 
-  private resultsOf({ keys }: Layout): Result<unknown>[] {
+  #resultsOf({ keys }: Layout): Result<unknown>[] {
     return keys.map((key) => this.views.shown(key));
   }
 
-  private update(): void {
-    let results = this.resultsOf(this.shown!);
+  #update(): void {
+    let results = this.#resultsOf(this.#shown!);
     for (;;) {
-      if (this.next) {
-        const next = this.resultsOf(this.next);
+      if (this.#next) {
+        const next = this.#resultsOf(this.#next);
         if (next.some(({ state }) => state === "loading")) break;
-        if (this.next.cuts.at(-1) !== this.shown!.cuts.at(-1)) this.wantsMore = false;
-        this.shown!.stop();
-        [this.shown, this.next, results] = [this.next, undefined, next];
+        if (this.#next.cuts.at(-1) !== this.#shown!.cuts.at(-1)) this.#wantsMore = false;
+        this.#shown!.stop();
+        [this.#shown, this.#next, results] = [this.#next, undefined, next];
       }
-      const cuts = this.recut(results);
+      const cuts = this.#recut(results);
       if (!cuts) break;
-      this.next = this.open(cuts);
+      this.#next = this.#open(cuts);
     }
-    const same = results.length === this.results.length && results.every((result, i) => result === this.results[i]);
-    if (same && this.result.loadingMore === this.wantsMore) return;
-    this.results = results;
-    this.result = { ...this.join(results), loadingMore: this.wantsMore, loadMore: this.loadMore };
-    this.changed?.();
+    const same = results.length === this.#results.length && results.every((result, i) => result === this.#results[i]);
+    if (same && this.result.loadingMore === this.#wantsMore) return;
+    this.#results = results;
+    this.result = { ...this.#join(results), loadingMore: this.#wantsMore, loadMore: this.#loadMore };
+    this.#changed?.();
   }
 
   /** Splits the pages that have grown, joins those that have shrunk, and adds one if that is wanted. */
-  private recut(results: readonly Result<unknown>[]): unknown[] | undefined {
+  #recut(results: readonly Result<unknown>[]): unknown[] | undefined {
     if (results.some(({ state }) => state === "loading" || state === "error")) return undefined;
-    const old = this.shown!.cuts;
+    const old = this.#shown!.cuts;
     const cuts: unknown[] = [];
     let run = 0;
     old.forEach((cut, i) => {
@@ -140,15 +144,15 @@ export class Pages {
       cuts.push(cut);
       run = 0;
     });
-    const dropped = cuts.splice(this.maxCuts);
+    const dropped = cuts.splice(this.#maxCuts);
     const open = results.at(-1)!.rows;
-    this.wantsMore &&= open.length > this.size;
-    if (this.wantsMore && dropped.length === 0) cuts.push(open[this.size - 1]);
+    this.#wantsMore &&= open.length > this.size;
+    if (this.#wantsMore && dropped.length === 0) cuts.push(open[this.size - 1]);
     return cuts.length === old.length && cuts.every((cut, i) => cut === old[i]) ? undefined : cuts;
   }
 
   /** The list ends early at a page that may lack rows, until that has been split or loaded again. */
-  private join(results: readonly Result<unknown>[]): Result<unknown> & { hasMore: boolean } {
+  #join(results: readonly Result<unknown>[]): Result<unknown> & { hasMore: boolean } {
     const first = results.find(({ state }) => state === "error") ?? results[0]!;
     if (first.state === "error" || first.state === "loading") return { ...first, hasMore: false };
     const rows: unknown[] = [];
@@ -158,7 +162,7 @@ export class Pages {
       const page = results[i]!;
       const closed = i + 1 < results.length;
       if (page.state === "stale") state = "stale";
-      hasMore = page.state === "loading" || page.rows.length === this.limit(closed);
+      hasMore = page.state === "loading" || page.rows.length === this.#limit(closed);
       rows.push(...(closed ? page.rows : page.rows.slice(0, this.size)));
     }
     return { state, rows, columns: first.columns, error: undefined, hasMore };

@@ -3,7 +3,7 @@ export type Position = string;
 
 export function parsePosition(position: Position): bigint {
   const halves = /^([0-9a-f]{1,8})\/([0-9a-f]{1,8})$/i.exec(position);
-  if (!halves) throw new TypeError(`${position} is not a position: want a PostgreSQL LSN, such as 0/16B3748`);
+  if (!halves) throw new TypeError(`${position} is not a position: want an LSN, such as 0/16B3748`);
   return (BigInt(`0x${halves[1]}`) << 32n) | BigInt(`0x${halves[2]}`);
 }
 

@@ -50,12 +50,12 @@ export interface Compiled extends Statement {
   readonly maker?: Maker | undefined;
 }
 
-/** Throws a TypeError for anything that is not a query. */
-export function compile(query: Query): Compiled {
+/** Throws a TypeError for anything that is not a query. With `forHook` it may have a `maker`, and its rows are then `Values`. */
+export function compile(query: Query, forHook?: boolean): Compiled {
   const given: Partial<TextQuery<unknown> & DrizzleQuery & KyselyQuery> = Object(query);
   if (given.toSQL) {
     const statement = given.toSQL(); // This is also when a subquery gets its decoder.
-    const { variant, shaper, maker } = drizzleRows(query as DrizzleQuery);
+    const { variant, shaper, maker } = drizzleRows(query as DrizzleQuery, forHook);
     return { ...compiled(statement, variant, (columns) => shaped(columns, shaper()), printDriverDate), maker };
   }
   if (given.compile) {
@@ -86,7 +86,7 @@ function compiled(
 function shaped(columns: readonly Column[], shaper: Shaper): RowMaker {
   const all = { ...defaultParsers, ...drizzleParsers };
   const parsers = columns.map(({ type }) => parserFor(type, all));
-  return (cells) => shaper(cells.map((cell, i) => (cell === null ? null : parsers[i]!(cell))));
+  return (cells) => shaper(cells.map((cell, i) => () => (cell === null ? null : parsers[i]!(cell))));
 }
 
 function keyed(columns: readonly Column[], dialect: Parsers, options: RowOptions): RowMaker {

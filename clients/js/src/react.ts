@@ -12,7 +12,8 @@ import {
   useSyncExternalStore,
 } from "react";
 import type { Client, SubscribeOptions } from "./client.js";
-import { differs, remake } from "./drizzle.js";
+import { differs, remake, type Values } from "./drizzle.js";
+import { asError } from "./errors.js";
 import { type Page, Pages, type PagesResult } from "./pages.js";
 import { type Compiled, compile, type Query, type RowOf } from "./query.js";
 import { loading, type Result } from "./subscription.js";
@@ -82,11 +83,14 @@ function usePrevious<R extends Result<unknown>>(views: Views, key: string, resul
 function useOwnRows<R extends Result<unknown>>(result: R, { maker, key }: Partial<Compiled> = {}): R {
   // biome-ignore lint/correctness/useExhaustiveDependencies: a maker fits only the rows of its key
   const last = useMemo(() => ({ maker }), [key]);
-  if (maker && result.rows.some((row) => differs(row, maker, last.maker!))) last.maker = maker;
+  if (maker && differs(result.rows as Values[], maker, last.maker!)) last.maker = maker;
   const own = last.maker;
   return useMemo(() => {
-    const rows = own ? result.rows.map((row) => remake(row, own)) : [];
-    return rows.some((row, i) => row !== result.rows[i]) ? { ...result, rows } : result;
+    try {
+      return own && result.rows[0] ? { ...result, rows: result.rows.map((row) => remake(row as Values, own)) } : result;
+    } catch (error) {
+      return { ...result, ...loading, state: "error", error: asError(error) };
+    }
   }, [result, own]);
 }
 
@@ -103,7 +107,7 @@ export function useLiveQuery<Q extends Query>(
   options: SubscribeOptions & KeepOptions = {},
 ): Result<RowOf<Q>> {
   const views = viewsOf(useClient());
-  const compiled = query ? compile(query) : undefined;
+  const compiled = query ? compile(query, true) : undefined;
   const key = compiled ? compiled.key + (options.after ?? "") : "";
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query and its options
   const watch = useCallback(
@@ -136,10 +140,10 @@ export function useLivePages<Row>(
   { size = 50, keepPrevious }: KeepOptions & { /** The rows that each `loadMore` adds. */ size?: number } = {},
 ): PagesResult<Row> {
   const views = viewsOf(useClient());
-  const first = compile(query({ after: undefined, through: undefined, limit: size }));
+  const first = compile(query({ after: undefined, through: undefined, limit: size }), true);
   const { key } = first;
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
-  const pages = useMemo(() => new Pages(views, query, size), [views, key, size]);
+  const pages = useMemo(() => new Pages(views, query, size, first.maker), [views, key, size]);
   const read = () => pages.result;
   return usePrevious(
     views,

@@ -22,7 +22,7 @@ class PreciseDate extends Date {
 }
 
 /** Adds to a Date the digits past the milliseconds of the text that it was read from. */
-export function withMicroseconds(date: Date, text: string): Date {
+function withMicroseconds(date: Date, text: string): Date {
   const point = text.indexOf(".");
   let end = point + 1;
   while (point >= 0 && text[end]! >= "0" && text[end]! <= "9") end++;
@@ -48,10 +48,13 @@ function printLocalTimestamp(date: Date): string {
   return printTimestamp(date, (wall.getTime() - date.getTime()) / 1000);
 }
 
+/** Reads a `date` or a timestamp in UTC. */
+const parseAsUTC = (text: string) => parseTimestamp(text.replace(/( BC)?$/, " 00:00:00$1"));
+
 /** Reads a `date` as the start of that day in the device's zone. */
 export function parseLocalDate(text: string): Date {
   if (text.endsWith("infinity")) return parseTimestamp(text);
-  const day = parseTimestamp(text.replace(/( BC)?$/, " 00:00:00$1"));
+  const day = parseAsUTC(text);
   const date = new Date(2000, 0, 1, 12);
   date.setFullYear(day.getUTCFullYear(), day.getUTCMonth(), day.getUTCDate());
   date.setHours(0);
@@ -83,6 +86,10 @@ export function noteZone(date: Date, text: string): Date {
   if (!/:.*[+-]/.test(text)) zoneless.add(date);
   return date;
 }
+
+/** Gives a Date the microseconds and the zone of a text, if it is that text read as UTC. Any other is the application's own. */
+export const restore = (date: Date, text: string): Date =>
+  +date === +parseAsUTC(text) ? noteZone(withMicroseconds(date, text), text) : date;
 
 /** The `pg` driver sends a Date in the device's zone, so that a `date` reads the local day. */
 export const printDriverDate = (date: Date): string =>

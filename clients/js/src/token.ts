@@ -115,7 +115,7 @@ export class Tokens {
     const before = this.changes;
     let timeout!: Timer;
     const late = new Promise<never>((_, reject) => {
-      timeout = setTimer(() => reject(new Error("the token function took too long")), fetchTimeoutMs);
+      timeout = setTimer(() => reject(new Error("the token function timed out")), fetchTimeoutMs);
       this.timeouts.add(timeout);
     });
     try {

@@ -25,101 +25,101 @@ interface View {
  * the next, so a page that takes 5 ms to render would fall behind for good at 200 steps a second.
  */
 export class Views {
-  private readonly byKey = new Map<string, View>();
-  private timer: Timer | undefined;
-  private touched = false;
-  private started = -Infinity;
+  readonly #byKey = new Map<string, View>();
+  #timer: Timer | undefined;
+  #touched = false;
+  #started = -Infinity;
   /** Rises, together with the results, whenever rows from before may be another user's or another history's. */
   era = 0;
-  private outdated = false;
-  private readonly listeners = new Listeners<void>();
+  #outdated = false;
+  readonly #listeners = new Listeners<void>();
 
   constructor(private readonly client: Client) {
     // Code that waited for its write expects to see it.
-    client.onEvent(({ kind }) => kind === "reached" && this.publish());
+    client.onEvent(({ kind }) => kind === "reached" && this.#publish());
     client.results.onOutdated = () => {
-      this.outdated = true;
-      this.plan();
+      this.#outdated = true;
+      this.#plan();
     };
   }
 
-  readonly watchEra = (changed: () => void): (() => void) => this.listeners.add(changed);
+  readonly watchEra = (changed: () => void): (() => void) => this.#listeners.add(changed);
 
   shown(key: string): Result<unknown> {
-    const view = this.byKey.get(key);
+    const view = this.#byKey.get(key);
     // After a sleep, a render may come before the timer that marks results.
     if (view?.shown.state === "live" && this.client.results.isStale) {
       view.shown = { ...view.shown, state: "stale" };
-      this.plan();
+      this.#plan();
     }
     return view?.shown ?? loading;
   }
 
   /** Returns a function that stops watching. */
   watch(key: string, query: Compiled, options: SubscribeOptions, changed: () => void): () => void {
-    const view = this.byKey.get(key) ?? this.open(key, query, options);
+    const view = this.#byKey.get(key) ?? this.#open(key, query, options);
     clearTimer(view.linger);
     const stop = view.listeners.add(changed);
     return () => {
       stop();
       if (view.listeners.size > 0) return;
       view.linger = setTimer(() => {
-        this.byKey.delete(key);
+        this.#byKey.delete(key);
         view.subscription.close();
       }, lingerMs);
     };
   }
 
-  private open(key: string, query: Compiled, options: SubscribeOptions): View {
+  #open(key: string, query: Compiled, options: SubscribeOptions): View {
     const subscription = this.client.open(query, options);
     const view: View = { subscription, listeners: new Listeners(), shown: subscription.result, linger: undefined };
-    subscription.onTouch = () => this.plan();
-    this.byKey.set(key, view);
+    subscription.onTouch = () => this.#plan();
+    this.#byKey.set(key, view);
     return view;
   }
 
-  private plan(): void {
-    this.touched = true;
+  #plan(): void {
+    this.#touched = true;
     // A hidden page's timers may be a second late. The step at hand is whole before this runs.
-    if (isHidden() && performance.now() - this.started >= maxRestMs) {
-      void Promise.resolve().then(() => this.touched && this.publish());
+    if (isHidden() && performance.now() - this.#started >= maxRestMs) {
+      void Promise.resolve().then(() => this.#touched && this.#publish());
     }
-    this.timer ??= setTimer(this.flush, 0);
+    this.#timer ??= setTimer(this.#flush, 0);
   }
 
-  private readonly flush = (): void => {
-    this.timer = undefined;
-    if (this.touched) this.publish();
+  readonly #flush = (): void => {
+    this.#timer = undefined;
+    if (this.#touched) this.#publish();
   };
 
   /** Keeps the next publication back for a frame, or after a slow render for as long again, so that the socket can catch up. */
-  private rest(): void {
-    this.started = performance.now();
-    clearTimer(this.timer);
+  #rest(): void {
+    this.#started = performance.now();
+    clearTimer(this.#timer);
     if (isHidden()) {
-      this.timer = setTimer(this.flush, maxRestMs);
+      this.#timer = setTimer(this.#flush, maxRestMs);
       return;
     }
     // React renders before the next task.
-    this.timer = setTimer(() => {
-      const renderMs = performance.now() - this.started;
-      this.timer = setTimer(this.flush, Math.max(frameMs - renderMs, Math.min(renderMs, maxRestMs)));
+    this.#timer = setTimer(() => {
+      const renderMs = performance.now() - this.#started;
+      this.#timer = setTimer(this.#flush, Math.max(frameMs - renderMs, Math.min(renderMs, maxRestMs)));
     }, 0);
   }
 
-  private publish(): void {
-    this.touched = false;
-    this.rest();
+  #publish(): void {
+    this.#touched = false;
+    this.#rest();
     const changed: View[] = [];
-    for (const view of this.byKey.values()) {
+    for (const view of this.#byKey.values()) {
       const { result } = view.subscription;
       if (result !== view.shown) changed.push(view);
       view.shown = result;
     }
-    const { outdated } = this;
-    this.outdated = false;
+    const outdated = this.#outdated;
+    this.#outdated = false;
     if (outdated) this.era++;
     for (const view of changed) view.listeners.emit();
-    if (outdated) this.listeners.emit();
+    if (outdated) this.#listeners.emit();
   }
 }

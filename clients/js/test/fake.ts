@@ -9,14 +9,16 @@ const requestNames = ["", "hello", "resume", "subscribe", "unsubscribe", "refres
 /** Writes one item of a step. */
 type Item = (out: Writer) => void;
 
-/** Rows have the columns id, a bigint, and title. */
-export const reset =
-  (id: number, ...rows: Cell[][]): Item =>
+/** Rows have the columns id and title. */
+export const resetOfTypes =
+  (id: number, types: [id: string, title: string], ...rows: Cell[][]): Item =>
   (out) => {
     out.byte(2).uint(id).string("initial").string("cursor");
-    out.uint(2).string("id").string("bigint").string("title").string("text").uint(rows.length);
+    out.uint(2).string("id").string(types[0]).string("title").string(types[1]).uint(rows.length);
     for (const row of rows) out.row(row);
   };
+
+export const reset = (id: number, ...rows: Cell[][]): Item => resetOfTypes(id, ["bigint", "text"], ...rows);
 
 export const insert =
   (id: number, to: number, row: Cell[]): Item =>

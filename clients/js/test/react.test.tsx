@@ -8,8 +8,8 @@ import { flushSync } from "react-dom";
 import { createRoot } from "react-dom/client";
 import { renderToString } from "react-dom/server";
 import { type Client, sql } from "../src/index.js";
-import { FanlightProvider, useLiveQuery } from "../src/react.js";
-import { fakeWorld, insert, move, reset } from "./fake.js";
+import { FanlightProvider, useLivePages, useLiveQuery } from "../src/react.js";
+import { fakeWorld, insert, move, reset, resetOfTypes } from "./fake.js";
 
 const window = new Window();
 Object.assign(globalThis, { window });
@@ -314,6 +314,99 @@ test("each hook has its own values that have no JSON form, and keeps a row that 
   node.step(reset(node.ids[0]!, ["10", "a"], ["20", "b"]));
   await world.pass(20);
   assert.deepEqual([app.page.textContent, seen.size], ["[10,20][1500,3000]", 2]);
+});
+
+type Convert = (value: never) => unknown;
+
+function Converted({ id = (id) => id, title }: { id?: Convert; title: Convert }) {
+  const fields = { id: expression`id`.mapWith(id as never), title: expression`title`.mapWith(title as never) };
+  const { rows, error } = useLiveQuery(new QueryBuilder().select(fields).from(expression`jobs`));
+  return error?.message ?? rows.map((row) => `${row.title}`).join(" ");
+}
+
+test("a mapWith may change its argument", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  const show = () =>
+    app.render(["a", "b"].map((key) => <Converted key={key} title={(list: number[]) => list.pop()} />));
+  show();
+  const node = await world.connect();
+  node.step(resetOfTypes(node.ids[0]!, ["bigint", "jsonb"], ["10", "[1, 2, 3]"]));
+  await world.pass(20);
+  assert.equal(app.page.textContent, "33");
+  show();
+  assert.equal(app.page.textContent, "33");
+});
+
+const nameIn = (names: Record<string, string>) => (key: string) => {
+  if (!names[key]) throw new Error(`no ${key}`);
+  return names[key];
+};
+
+test("a mapWith that throws fails only its own hook, and only until a render's does not", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  const show = (names: Record<string, string>) =>
+    app.render([
+      <Converted key="a" title={nameIn(names)} />,
+      "|",
+      <Converted key="b" title={nameIn({ a: "A", b: "B" })} />,
+    ]);
+  show({});
+  const node = await world.connect();
+  show({ a: "Ann" });
+  node.step(reset(node.ids[0]!, ["10", "a"]));
+  await world.pass(20);
+  assert.equal(app.page.textContent, "Ann|A");
+  node.step(reset(node.ids[0]!, ["10", "a"], ["20", "b"]));
+  await world.pass(20);
+  assert.equal(app.page.textContent, "no b|A B");
+  show({ a: "Ann", b: "Bob" });
+  assert.deepEqual([app.page.textContent, node.ids.length], ["Ann Bob|A B", 1]);
+});
+
+test("a new mapWith is noticed beside one that draws at random, and among values that JSON takes for null", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  const show = (n: number) => app.render(<Converted id={() => Math.random()} title={() => n / 0} />);
+  show(0);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["10", "a"]));
+  await world.pass(20);
+  assert.equal(app.page.textContent, "NaN");
+  show(1);
+  assert.equal(app.page.textContent, "Infinity");
+});
+
+let more = () => {};
+const afters = new Set<unknown>();
+
+function Names({ names }: { names: Record<string, string> }) {
+  const fields = { id: expression`id`.mapWith(Number), title: expression`title`.mapWith(nameIn(names)) };
+  const { rows, loadMore } = useLivePages<{ id: number; title: string }>(
+    ({ after, through }) => {
+      afters.add(after?.id);
+      const range = expression`jobs(${after?.id ?? null}, ${through?.id ?? null})`;
+      return new QueryBuilder().select(fields).from(range);
+    },
+    { size: 1 },
+  );
+  more = loadMore;
+  return rows.map((row) => row.title).join();
+}
+
+test("a page starts after a row that the first render's mapWith cannot convert", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  app.render(<Names names={{}} />);
+  const node = await world.connect();
+  app.render(<Names names={{ a: "Ann", b: "Bob" }} />);
+  node.step(reset(node.ids[0]!, ["10", "a"], ["20", "b"]));
+  await world.pass(20);
+  more();
+  node.step(reset(node.ids[1]!, ["10", "a"]), reset(node.ids[2]!, ["20", "b"]));
+  await world.pass(20);
+  assert.deepEqual([app.page.textContent, [...afters]], ["Ann,Bob", [undefined, 10]]);
 });
 
 test("known bug map-with: a later render's closure goes unnoticed if its values have no JSON form", async (t) => {

@@ -58,6 +58,22 @@ for (const zone of ["UTC", "America/New_York", "Europe/Berlin", "Asia/Tokyo"]) {
     assert.deepEqual(await rowsOf(ids().where(same)), [{ id: 5 }]);
   });
 
+  test(`a Date that the application's own mapWith made is the driver's, in ${zone}`, async () => {
+    process.env.TZ = zone;
+    const made = db
+      .select({
+        day: sql`${days.day}`.mapWith((day) => new Date(`${day}T00:00`)),
+        at: sql`${days.at}`.mapWith((at) => new Date(at)),
+        start: sql`${days.at}`.mapWith((at) => new Date(`${at.slice(0, 10)}T00:00Z`)),
+      })
+      .from(days)
+      .where(eq(days.id, 5));
+    const [[live], [pulled]] = [await rowsOf(made), await made];
+    assert.equal(live!.start.toISOString(), pulled!.start.toISOString());
+    const same = sql`${days.day} = ${live!.day} AND date_trunc('second', ${days.at}) = date_trunc('second', ${live!.at}::timestamp)`;
+    assert.deepEqual(await rowsOf(db.select({ id: days.id }).from(days).where(same)), [{ id: 5 }]);
+  });
+
   test(`every date and time finds its own row, and the dates are the driver's, in ${zone}`, async () => {
     process.env.TZ = zone;
     const all = kysely.selectFrom("visits").selectAll().orderBy("id");
