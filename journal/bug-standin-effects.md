@@ -6,6 +6,8 @@
 |---|---|---|
 | `SELECT count(*) FROM (SELECT setval(…) …) s` set nothing. Nor did `set_config` there. | A column that nothing read was dropped. | A volatile one is computed, except in the list of `EXISTS`. |
 | `WITH d AS (DELETE …) UPDATE …` deleted a row that PostgreSQL updates and keeps. | Each write in `WITH` ran first. | One that nothing reads runs last. A query that nothing reads does not run. |
+| `statement_timestamp()`, which Django's `Now()` is, gave the transaction's time. | It was bound as `now()`. | The session gives each statement's. |
+| `LATERAL (SELECT gen_random_uuid(), t.id)` gave one value for all rows. | Only a subquery's rows counted as reading the outer one. | Its columns count too. |
 | `extra_float_digits = 0` was ignored, and `DISCARD ALL` kept `currval`. | No case for them. | The first gets `0A000`, and the second forgets it. |
 
 **Cost.** None was measured.

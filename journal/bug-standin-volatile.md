@@ -10,6 +10,8 @@
 
 **What failed.** The first fix ran the call wherever its value was read. A tester (a model) found that one in a `WITH` query then stored 1, 2, 3 where PostgreSQL stores 1, 1, 1.
 Another found the same under a correlated subquery or an outer join, and that a volatile column was computed before `ORDER BY`, also for `nextval`. Both are fixed.
+A third found that those fixes missed a `WITH` query under a subquery, a union or a nested `INSERT`, a locking clause, a limit above a sorted subquery and the rows that `OFFSET` skips,
+and that they moved a subquery behind the sort. Those are fixed too.
 
 **Cost.** Those statements use one core, and the forms that are refused around `random()` are refused around such a call. Other sessions' commits are the subject of [standin-waits](bug-standin-waits.md).
 

@@ -32,6 +32,8 @@ type block struct {
 	isolation              string
 	readOnly, queried      bool
 	began                  value.Value
+	// statementBegan is NULL unless the block is explicit.
+	statementBegan value.Value
 	// start is the settings that a rollback returns to.
 	start      settings
 	savepoints []savepoint

@@ -77,6 +77,18 @@ func TestACheckThatAReleaseDidNotMarkNotValidAllowsANewType(t *testing.T) {
 		"ALTER TABLE t ALTER n TYPE int USING n + 10", "23514", "INSERT INTO t VALUES (0)", "23514")
 }
 
+func TestAReleasesUcsBasicConflictsWithNoNewOne(t *testing.T) {
+	db := open(t, vfs.NewMemory())
+	expect(t, db, "CREATE TABLE old (code text COLLATE pg_c_utf8); INSERT INTO old VALUES ('a')", "") // So 5b3f869 stored both.
+	stored := db.Storage().Catalog()
+	stored.Version = 1
+	stored.Upgrade()
+	expect(t, db, `CREATE TABLE new (basic text COLLATE ucs_basic, utf text COLLATE pg_c_utf8, c text COLLATE "C"); INSERT INTO new VALUES ('a', 'a', 'a')`, "",
+		"SELECT count(*) FROM old JOIN new ON code = basic AND utf <= code", "1",
+		"SELECT code FROM old UNION SELECT basic FROM new", "a",
+		"SELECT code < c FROM old, new", "42P22", "SELECT basic < utf FROM new", "42P22")
+}
+
 func TestReleasedDirectoriesOpenWhole(t *testing.T) {
 	for release, want := range map[string]struct {
 		small string

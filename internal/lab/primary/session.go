@@ -83,6 +83,9 @@ func (s *Session) Cancel() {
 
 // startWork gives the next statement its context. A cancel that came between statements is dropped.
 func (s *Session) startWork() (stop context.CancelFunc) {
+	if s.block.explicit {
+		s.block.statementBegan = value.TimestampTZ(time.Now())
+	}
 	if s.work == nil || s.work.Err() != nil {
 		work, cancel := context.WithCancelCause(s.life)
 		s.work = work

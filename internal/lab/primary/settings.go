@@ -14,6 +14,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/parse"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -233,6 +234,8 @@ func (s *Session) Setting(name string) (string, bool) {
 		return onOrOff(s.block.readOnly), true
 	case "session_authorization":
 		return s.client.User, true
+	case plan.StatementTimeSetting:
+		return string(value.AppendText(nil, s.block.statementBegan)), !s.block.statementBegan.IsNull()
 	case "is_superuser":
 		return onOrOff(s.mustBeSuperuser("") == nil), true
 	}

@@ -81,6 +81,8 @@ type Collation struct {
 	Version string `json:"-"`
 	// ID is set for the application's own, which conflicts even with another that orders alike.
 	ID uint32 `json:"id,omitempty"`
+	// OrBasic marks a pg_c_utf8 that may be ucs_basic, which the stand-in once stored alike. It conflicts with neither.
+	OrBasic bool `json:"or_basic,omitempty"`
 }
 
 // Grant gives a role one privilege, named as in SQL: "SELECT", "USAGE", "EXECUTE" and so on.

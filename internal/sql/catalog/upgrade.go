@@ -17,6 +17,12 @@ func (c *Catalog) Upgrade() {
 	for _, t := range c.Tables {
 		t.Key = distinct(t.Key)
 		markOrigins(t)
+		for _, column := range t.Columns {
+			doubtCollation(column.Collation)
+		}
+	}
+	for _, d := range c.Domains {
+		doubtCollation(d.Collation)
 	}
 	// A function without parameters does not show its release, so it is doubted only beside one that does.
 	doubted := slices.ContainsFunc(c.Functions, func(f *Function) bool { return len(f.Args)+len(f.Columns) > 0 && mayLackDomains(f) })
@@ -34,6 +40,12 @@ func (c *Catalog) Upgrade() {
 				s.Type = t.Columns[s.Column].Type.Base
 			}
 		}
+	}
+}
+
+func doubtCollation(c *Collation) {
+	if c != nil && *c == *PredefinedCollation("pg_c_utf8") {
+		c.OrBasic = true
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 // ClaimsSetting is the setting that holds a user's claims as JSON.
 const ClaimsSetting = "request.jwt.claims"
 
+// StatementTimeSetting is where the Session of a Write may give the time at which its statement began.
+const StatementTimeSetting = "statement_timestamp"
+
 // Param reads a parameter of the statement, counted from 0.
 type Param struct{ Index int }
 

@@ -203,6 +203,11 @@ func (s *scope) systemFunction(in invocation, returns resolve.Type) (*query, ope
 	switch name := in.name; {
 	case builtin.IsSetFunc(name):
 		return s.setFunction(name, in.args), operand{}
+	case len(in.args) == 0 && name == "statement_timestamp" && s.mode == Writing:
+		now := s.now()
+		began := operand{expr: &plan.Setting{Name: textConstant(plan.StatementTimeSetting), Optional: logical.True}, typ: textType}
+		now.expr = &plan.Coalesce{Terms: []expr{s.coerce(began, now.typ, builtin.Explicit).expr, now.expr}}
+		return nil, now
 	case len(in.args) == 0 && slices.Contains([]string{"now", "transaction_timestamp", "statement_timestamp"}, name):
 		return nil, s.now()
 	case len(in.args) == 1 && name == "age":

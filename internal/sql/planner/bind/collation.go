@@ -52,7 +52,7 @@ func (o operand) exported() operand {
 func inputCollation(inputs ...operand) operand {
 	merged, found := operand{typ: textType}, false
 	for _, in := range inputs {
-		same := in.collation == merged.collation || in.collation != nil && merged.collation != nil && *in.collation == *merged.collation
+		same := in.collation == merged.collation || in.collation != nil && merged.collation != nil && agree(*in.collation, *merged.collation)
 		switch {
 		case !in.collatable():
 			continue
@@ -66,6 +66,13 @@ func inputCollation(inputs ...operand) operand {
 		found = true
 	}
 	return merged
+}
+
+func agree(a, b catalog.Collation) bool {
+	covers := func(doubted, other catalog.Collation) bool {
+		return doubted.OrBasic && (other == *catalog.PredefinedCollation("ucs_basic") || other == *catalog.PredefinedCollation("pg_c_utf8"))
+	}
+	return a == b || covers(a, b) || covers(b, a)
 }
 
 func (o operand) strength() int {
@@ -86,7 +93,7 @@ func (b *Binder) collationOf(o operand) catalog.Collation {
 	switch {
 	case o.collation != nil:
 		rules := *o.collation
-		rules.ID = 0
+		rules.ID, rules.OrBasic = 0, false
 		return rules
 	case o.typ.Base == value.BaseName:
 		return collationC

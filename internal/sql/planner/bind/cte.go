@@ -197,13 +197,17 @@ func (s *selection) lock(q *query, count, offset expr) *query {
 		c.operand = s.resolve(c.operand)
 	}
 	wait := clause.GetWaitPolicy()
-	return s.output(s.addStep(&logical.Step{
+	step := &logical.Step{
 		Action: plan.Lock, Table: e.table, Source: rows, Order: q.Order, Target: e.row, Recheck: recheck(e.scan, rows.Where...),
 		Locking: &plan.Locking{
 			SkipLocked: wait == pg.LockWaitPolicy_LockWaitSkip, NoWait: wait == pg.LockWaitPolicy_LockWaitError, Count: count, Offset: offset,
 			Strength: strengths[clause.GetStrength()], Restart: s.dependsOn(rows, e.row),
 		},
-	}, q), q)()
+	}
+	if s.own.scans > 0 && logical.Summarize(exprsOf(q.columns)...).Volatile { // Each call is to see the rows written before it.
+		return s.computedLater(q, step)
+	}
+	return s.output(s.addStep(step, q), q)()
 }
 
 // dependsOn reports whether an item of a join reads a row, as an outer join's condition or a lateral subquery may.

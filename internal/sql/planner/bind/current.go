@@ -81,30 +81,35 @@ func anew(t value.Type) *builtin.Func {
 	return &builtin.Func{Name: "anew", Args: []value.Type{t}, Result: t, Infallible: true, Volatile: true, Eval: same}
 }
 
-// comesSorted reports whether a run of r yields its rows in an order.
-func comesSorted(r logical.Rel, order []logical.Sort) bool {
-	switch r := r.(type) {
-	case *logical.Limit:
-		return slices.Equal(r.Order, order)
-	case *logical.Compute:
-		return comesSorted(r.Input, order)
-	case *logical.Select:
-		return len(r.Items) == 1 && comesSorted(r.Items[0].Rel, order)
-	}
-	return false
-}
-
-// isOnlySource reports whether the statement is an INSERT from just that relation, and names it nowhere else.
+// isOnlySource reports whether the statement names a relation once, where an INSERT takes its rows one by one.
 func (o *ownWrites) isOnlySource(name string) bool {
-	from := o.statement.GetInsertStmt().GetSelectStmt().GetSelectStmt().GetFromClause()
-	if len(from) != 1 || from[0].GetRangeVar().GetRelname() != name {
-		return false
-	}
-	count := 0
+	count, feeds := 0, false
 	walk(o.statement, func(node proto.Message) {
-		if relation, ok := node.(*pg.RangeVar); ok && relation.GetRelname() == name {
-			count++
+		switch n := node.(type) {
+		case *pg.RangeVar:
+			if n.GetRelname() == name {
+				count++
+			}
+		case *pg.InsertStmt:
+			feeds = feeds || streams(n.GetSelectStmt().GetSelectStmt(), name)
 		}
 	})
-	return count == 1
+	return count == 1 && feeds
+}
+
+// streams reports whether a query reads a relation just once through, with no join that could start it again.
+func streams(stmt *pg.SelectStmt, name string) bool {
+	if stmt.GetLarg() != nil {
+		return streams(stmt.GetLarg(), name) || streams(stmt.GetRarg(), name)
+	}
+	from := stmt.GetFromClause()
+	if len(from) > 1 && stmt.GetWhereClause() != nil {
+		return false
+	}
+	return slices.ContainsFunc(from, func(item *pg.Node) bool {
+		if sub := item.GetRangeSubselect(); sub != nil && len(from) == 1 {
+			return stmt.GetWhereClause() == nil && streams(sub.GetSubquery().GetSelectStmt(), name)
+		}
+		return item.GetRangeVar().GetRelname() == name
+	})
 }

@@ -55,6 +55,9 @@ func (s *scope) fromItem(node *pg.Node, before namespace) source {
 			before = namespace{}
 		}
 		q := s.seeing(before, "").prunable(n.RangeSubselect.GetSubquery().GetSelectStmt())
+		if n.RangeSubselect.GetLateral() && s.mode == Writing {
+			q = correlated(q)
+		}
 		return derived(s.checked(q, volatileColumn), &entry{}, n.RangeSubselect.GetAlias())
 	case *pg.Node_RangeFunction:
 		return s.seeing(before, "functions in FROM").rangeFunction(n.RangeFunction)

@@ -74,7 +74,7 @@ func (w *writer) insertSource(stmt *pg.InsertStmt) map[int]expr {
 	if len(q.columns) < len(stmt.GetCols()) {
 		fail(sqlerr.SyntaxError, "INSERT has more target columns than expressions")
 	}
-	if w.step.Source = q.Rel; w.own.scans == 0 || !comesSorted(q.Rel, q.Order) { // Sorting again would compute all rows before the first is written.
+	if w.step.Source = q.Rel; w.own.scans == 0 || lastSort(q.Rel, q.Order) == nil { // Sorting again would compute all rows before the first is written.
 		w.step.Order = q.Order
 	}
 	given := map[int]expr{}

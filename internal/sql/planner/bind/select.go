@@ -195,9 +195,10 @@ func (s *selection) finish() *query {
 	if len(s.stmt.GetLockingClause()) > 0 {
 		return s.lock(q, count, offset)
 	}
-	// PostgreSQL computes volatile columns after the sort.
-	sortFirst := s.mode == Writing && len(q.Order) > 0 && logical.Summarize(exprsOf(q.columns)...).Volatile
-	if count != nil || offset != nil || sortFirst {
+	if s.mode == Writing && (s.own.scans > 0 || logical.Summarize(exprsOf(q.columns)...).Volatile) {
+		return s.limitVolatile(q, count, offset)
+	}
+	if count != nil || offset != nil {
 		q.Rel = &logical.Limit{Input: q.Rel, Order: q.Order, Count: count, Offset: offset}
 	}
 	q.Rel = computeVolatile(q.Rel, q.columns)

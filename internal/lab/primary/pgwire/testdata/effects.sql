@@ -41,3 +41,15 @@ SELECT 1 FROM (SELECT set_config('app.user', 'ann', false)) s; SELECT current_se
 => SELECT 1 (ann)
 SELECT EXISTS (SELECT nextval('q') FROM w); SELECT currval('q')
 => SELECT 1 (55)
+
+-- statement_timestamp() is that of the statement, and not of its transaction.
+CREATE TABLE stamps (at timestamptz DEFAULT statement_timestamp()); CREATE FUNCTION stamp() RETURNS timestamptz LANGUAGE sql STABLE AS 'SELECT statement_timestamp()'
+=> CREATE FUNCTION
+BEGIN; SELECT pg_sleep(0.01)
+=> SELECT 1 ()
+INSERT INTO stamps VALUES (DEFAULT), (DEFAULT) RETURNING at > now(), at = stamp()
+=> INSERT 0 2 (t|t) (t|t)
+COMMIT
+=> COMMIT
+SELECT statement_timestamp() = now()
+=> SELECT 1 (t)

@@ -97,3 +97,59 @@ WITH made AS (INSERT INTO teams VALUES (2) RETURNING id) INSERT INTO members SEL
 => ERROR 42501
 RESET ROLE
 => RESET
+
+-- So it does wherever an INSERT takes the rows one by one.
+CREATE TABLE lines (n int, v int); CREATE TABLE basket (id int PRIMARY KEY, t text); INSERT INTO basket VALUES (1, 'c'), (2, 'a'), (3, 'b')
+=> INSERT 0 3
+CREATE FUNCTION nx() RETURNS int LANGUAGE sql AS 'SELECT coalesce(max(n), 0) + 1 FROM lines'
+=> CREATE FUNCTION
+WITH x AS (SELECT nx() n, id FROM basket), i AS (INSERT INTO lines SELECT * FROM x RETURNING *) SELECT * FROM i ORDER BY v
+=> SELECT 3 (1|1) (2|2) (3|3)
+WITH x AS (SELECT nx() n, id FROM basket), p AS (SELECT 7 g) INSERT INTO lines SELECT n, id + g FROM x, p RETURNING *
+=> INSERT 0 3 (4|8) (5|9) (6|10)
+WITH x AS (SELECT nx() n) INSERT INTO lines SELECT n, id FROM basket, x RETURNING *
+=> INSERT 0 3 (7|1) (7|2) (7|3)
+WITH x AS (SELECT nx() n) INSERT INTO lines SELECT n, id FROM x, basket RETURNING *
+=> INSERT 0 3 (8|1) (8|2) (8|3)
+WITH x AS (SELECT nx() n, id FROM basket) INSERT INTO lines SELECT * FROM (SELECT * FROM x) y RETURNING *
+=> INSERT 0 3 (9|1) (10|2) (11|3)
+WITH x AS (SELECT nx() n, id FROM basket) INSERT INTO lines SELECT * FROM x UNION ALL SELECT 0, 0 RETURNING *
+=> INSERT 0 4 (12|1) (13|2) (14|3) (0|0)
+INSERT INTO lines SELECT nx(), id FROM basket ORDER BY t FOR UPDATE RETURNING *
+=> INSERT 0 3 (15|2) (16|3) (17|1)
+INSERT INTO lines SELECT nx() + id, (SELECT b.id + 1) FROM basket b ORDER BY t DESC LIMIT 2 FOR SHARE RETURNING *
+=> INSERT 0 2 (19|2) (23|4)
+INSERT INTO lines SELECT nx() FROM basket FOR UPDATE RETURNING n
+=> INSERT 0 3 (24) (25) (26)
+WITH x AS (SELECT nx() n, id FROM basket WHERE id = 1 FOR UPDATE) INSERT INTO lines SELECT a.n, b.n FROM x a, x b RETURNING *
+=> INSERT 0 1 (27|27)
+INSERT INTO lines SELECT * FROM (SELECT nx() n, id FROM basket ORDER BY t) x LIMIT 2 RETURNING *
+=> INSERT 0 2 (28|2) (29|3)
+INSERT INTO lines SELECT (SELECT nx() + 0 * c.id), id FROM basket c ORDER BY t RETURNING *
+=> INSERT 0 3 (30|2) (30|3) (30|1)
+CREATE SEQUENCE tickets
+=> CREATE SEQUENCE
+
+-- A call is made for the rows that an offset skips, and for each outer row of a lateral subquery that reads one.
+SELECT nextval('tickets'), id FROM basket ORDER BY t OFFSET 1
+=> SELECT 2 (2|3) (3|1)
+SELECT count(DISTINCT u) FROM basket, LATERAL (SELECT gen_random_uuid() u, basket.id) s
+=> SELECT 1 (3)
+SELECT nextval('tickets'), id FROM basket ORDER BY t LIMIT 1 OFFSET 1; SELECT currval('tickets')
+=> SELECT 1 (5)
+SELECT nextval('tickets'), id FROM basket ORDER BY t LIMIT 9223372036854775807 OFFSET 2
+=> SELECT 1 (8|1)
+SELECT nextval('tickets') FROM basket LIMIT 0 OFFSET 2; SELECT currval('tickets')
+=> SELECT 1 (8)
+SELECT nextval('tickets') FROM basket LIMIT NULL OFFSET 2
+=> SELECT 1 (11)
+SELECT nextval('tickets') FROM basket LIMIT 1 OFFSET -1
+=> ERROR 2201X
+SELECT nextval('tickets'), (SELECT nextval('tickets') + 0 * id) FROM basket ORDER BY t
+=> SELECT 3 (15|13) (16|14) (17|12)
+SELECT id, n FROM basket, LATERAL (SELECT nextval('tickets') * 0 + id n, t) s WHERE s.t <> 'a' ORDER BY id
+=> SELECT 2 (1|1) (3|3)
+SELECT count(DISTINCT u) FROM basket, LATERAL (SELECT gen_random_uuid() u) s
+=> SELECT 1 (1)
+SELECT count(DISTINCT u), count(s.id) FROM basket LEFT JOIN LATERAL (SELECT gen_random_uuid() u, basket.id) s ON true
+=> SELECT 1 (3|3)
