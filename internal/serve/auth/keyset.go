@@ -107,7 +107,8 @@ func (s *keySet) fetch(ctx context.Context) ([]jwkset.JWK, error) {
 	}
 	var set struct{ Keys []json.RawMessage }
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxJWKSBytes)).Decode(&set); err != nil || set.Keys == nil {
-		return nil, errors.Join(fmt.Errorf("the answer of %s is not a key set", request.URL.Host), err)
+		// It may have been cut short, or be a page about maintenance.
+		return nil, outageError{errors.Join(fmt.Errorf("the answer of %s is not a key set", request.URL.Host), err)}
 	}
 	var keys []jwkset.JWK
 	for i, entry := range set.Keys {

@@ -154,3 +154,16 @@ func TestARestartOutlastsAnOutageOfTheKeySetButNotAWrongURL(t *testing.T) {
 		t.Error("a wrong URL passed for an outage")
 	}
 }
+
+func TestARestartOutlastsAnAnswerThatIsNoKeySet(t *testing.T) {
+	for _, body := range []string{"", `{"keys":[`, "<h1>Back soon</h1>", `{"message":"back soon"}`} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, body) }))
+		t.Cleanup(server.Close)
+		if !verifier(t, Config{JWKSURL: server.URL, Audience: "app", OutlastOutage: true}).Keyless() {
+			t.Errorf("%q gave keys", body)
+		}
+		if _, err := NewVerifier(t.Context(), Config{JWKSURL: server.URL, Audience: "app"}); err == nil {
+			t.Errorf("a first start passed with %q", body)
+		}
+	}
+}
