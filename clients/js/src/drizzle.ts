@@ -46,8 +46,15 @@ interface Internals {
   /** Only a select has it. */
   joinsNotNullableMap?: Record<string, boolean>;
   mode?: "first" | "many";
+  _getQuery(): { selection: Selected[] };
   prepare(name: string): { customResultMapper(rows: unknown[][]): unknown };
 }
+
+type Selected = { tsKey: string; selection: Selected[] };
+
+/** A relational query's SQL does not have its rows' keys. It takes no `mapWith`. */
+const keysOf = ({ selection }: Pick<Selected, "selection">): unknown =>
+  selection.map((item) => [item.tsKey, keysOf(item)]);
 
 type Leaf = { column: number; decoder: Decoder; table: string | undefined };
 
@@ -190,13 +197,12 @@ export function drizzleRows(
   }
   if (!internals.mode) throw new TypeError("only Drizzle's select, findMany and findFirst can be live");
   return {
-    variant: internals.mode,
+    variant: keysOf(internals._getQuery()),
     shaper() {
       const prepared = internals.prepare("");
       return (values) => {
         const parsed = values.map((value) => value());
-        const result = prepared.customResultMapper([parsed]);
-        return precise(internals.mode === "first" ? result : (result as unknown[])[0], parsed);
+        return precise([prepared.customResultMapper([parsed])].flat()[0], parsed); // findMany gives a list.
       };
     },
   };

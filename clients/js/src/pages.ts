@@ -89,7 +89,7 @@ export class Pages {
       compile(this.query({ after: ends[i - 1], through, limit: this.#limit(i < cuts.length) } as Page<never>), true),
     );
     const keys = queries.map(({ key }) => key);
-    if (new Set(keys).size < keys.length) throw new TypeError("a page's query must use both `after` and `through`");
+    if (new Set(keys).size < keys.length) throw new TypeError("a page's query must use after and through");
     // A function is listed once, and two layouts share most of their views.
     const update = () => this.#update();
     const stops = queries.map((query) => this.views.watch(query.key, query, {}, update));

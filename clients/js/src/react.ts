@@ -41,7 +41,7 @@ export function FanlightProvider({ client, children }: { client: Client; childre
 /** The client of the nearest `FanlightProvider`. */
 export function useClient(): Client {
   const client = useContext(ClientContext);
-  if (!client) throw new Error("no client: put this inside <FanlightProvider client={…}>");
+  if (!client) throw new Error("no client: want a FanlightProvider");
   return client;
 }
 

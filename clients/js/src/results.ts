@@ -138,7 +138,7 @@ export class Results implements Registry {
     for (const item of items) {
       const subscription = this.byID.get(item.id);
       if (subscription && (named.has(item.id) || !subscription.fits(item, moves))) {
-        throw new Violation(`step at ${formatPosition(to.position)}`);
+        throw new Violation("step");
       }
       named.set(item.id, item);
     }

@@ -78,7 +78,7 @@ export function toCell(value: unknown, printDate: (date: Date) => string = print
     const text = (value as { toJSON?(): unknown }).toJSON?.();
     if (typeof text === "string") return text;
   }
-  throw new TypeError(`${String(value)} cannot be a parameter. For SQL's NULL, pass null.`);
+  throw new TypeError(`${String(value)} cannot be a parameter. For NULL, pass null.`);
 }
 
 function toElement(value: unknown, printDate: (date: Date) => string): string {

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import { sql as expression } from "drizzle-orm";
-import { QueryBuilder } from "drizzle-orm/pg-core";
+import { sql as expression, relations } from "drizzle-orm";
+import { integer, pgTable, QueryBuilder } from "drizzle-orm/pg-core";
+import { drizzle } from "drizzle-orm/pg-proxy";
 import { Window } from "happy-dom";
 import { memo, Profiler, type ReactNode, StrictMode } from "react";
 import { flushSync } from "react-dom";
@@ -407,6 +408,30 @@ test("a page starts after a row that the first render's mapWith cannot convert",
   node.step(reset(node.ids[1]!, ["10", "a"]), reset(node.ids[2]!, ["20", "b"]));
   await world.pass(20);
   assert.deepEqual([app.page.textContent, [...afters]], ["Ann,Bob", [undefined, 10]]);
+});
+
+const jobs = pgTable("jobs", { id: integer(), parent: integer() });
+const jobsRelations = relations(jobs, ({ one }) => ({
+  above: one(jobs, { fields: [jobs.parent], references: [jobs.id] }),
+}));
+const db = drizzle(() => Promise.reject(new Error("unused")), { schema: { jobs, jobsRelations } });
+
+function Extra({ name }: { name: string }) {
+  const extras = { [name]: expression`id`.as("extra") };
+  const { rows } = useLiveQuery(
+    db.query.jobs.findMany({ columns: { id: true }, with: { above: { columns: {}, extras } } }),
+  );
+  return JSON.stringify(rows.map((row) => row.above));
+}
+
+test("each hook has its own keys for the extras of a relational query", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  app.render(["net", "gross"].map((name) => <Extra key={name} name={name} />));
+  const node = await world.connect();
+  node.step(...node.ids.map((id) => resetOfTypes(id, ["integer", "json"], ["1", "[7]"])));
+  await world.pass(20);
+  assert.equal(app.page.textContent, '[{"net":7}][{"gross":7}]');
 });
 
 test("known bug map-with: a later render's closure goes unnoticed if its values have no JSON form", async (t) => {
