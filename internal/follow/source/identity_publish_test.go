@@ -3,6 +3,7 @@ package source
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,4 +65,42 @@ func TestAPlainRestoreOverTheLiveDatabase(t *testing.T) {
 		}
 	})
 	server.Run(t, "psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file="+script, m.ownerURL)
+}
+
+func TestNothingQueuesBehindADump(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	m.copy()
+	for _, name := range []string{"pg_dump", "backup"} {
+		m.exec("CREATE TABLE " + name + " (a int)")
+		leader, worker := pgtest.Connect(t, m.ownerURL), pgtest.Connect(t, m.ownerURL)
+		lock := "BEGIN; LOCK " + name + " IN ACCESS SHARE MODE"
+		must(leader.Exec(t.Context(), "SET application_name = "+name+";"+lock))(t)
+		p := &publisher{Source: open(t, Config{URL: m.ownerURL})}
+		must(p.pass(t.Context()))(t)
+		if name != "pg_dump" {
+			time.Sleep(heldFor)
+		}
+
+		var passes sync.WaitGroup
+		var over atomic.Bool
+		passes.Go(func() {
+			defer over.Store(true)
+			for range 20 {
+				p.patientAt = time.Time{}
+				if done, err := p.pass(t.Context()); done || err != nil {
+					t.Errorf("a pass beside %s: done %v, error %v", name, done, err)
+				}
+			}
+		})
+		var err error
+		for err == nil && !over.Load() {
+			_, err = worker.Exec(t.Context(), lock+" NOWAIT; COMMIT")
+		}
+		passes.Wait()
+		check(t, err)
+
+		must(leader.Exec(t.Context(), "COMMIT"))(t)
+		eventually(t, "the table to be published", func() bool { return must(p.pass(t.Context()))(t) })
+	}
 }

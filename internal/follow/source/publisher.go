@@ -60,6 +60,7 @@ type publisher struct {
 	// stuck holds the tables that had a chore in the last pass.
 	stuck     []uint32
 	patientAt time.Time
+	holders   holders
 	// seen has when each version of a table that is to be altered was first seen. It is nil before a first copy,
 	// which is no reaction to a migration.
 	seen map[string]time.Time
@@ -133,13 +134,17 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 		p.stuck = nil
 		return false, errors.Join(err, listErr)
 	}
+	held, heldErr := p.holders.staying(ctx, p.Source, slices.Concat(rekey, identify))
+	unheld := func(tables []uint32) []uint32 {
+		return slices.DeleteFunc(slices.Clone(tables), func(table uint32) bool { return slices.Contains(held, table) })
+	}
 	// What ends the refusal of a table's updates comes first.
-	err = errors.Join(err, p.each(ctx, "identify_by_key", rekey, 1), p.each(ctx, "drop_tables", drop, publishBatch),
+	err = errors.Join(err, heldErr, p.each(ctx, "identify_by_key", unheld(rekey), 1), p.each(ctx, "drop_tables", drop, publishBatch),
 		p.free(ctx, trapped), p.repair(ctx, restoring))
 	// A restore also gives tables their keys last.
 	if !restoring {
 		identify, settleErr := p.settled(ctx, identify)
-		err = errors.Join(err, settleErr, p.each(ctx, "identify", identify, 1), p.each(ctx, "add_tables", add, publishBatch))
+		err = errors.Join(err, settleErr, p.each(ctx, "identify", unheld(identify), 1), p.each(ctx, "add_tables", add, publishBatch))
 	}
 	p.stuck = slices.Concat(drop, add, rekey)
 	return err == nil && len(p.stuck) == 0 && p.missingSince.IsZero(), err
