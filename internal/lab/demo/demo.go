@@ -74,7 +74,7 @@ func Load(ctx context.Context, cluster *local.Cluster) (*Demo, error) {
 	if d.db, err = pgxpool.New(ctx, cluster.DB); err != nil {
 		return nil, errors.Join(err, d.listener.Close())
 	}
-	if err := d.workload.Load(ctx, cluster.DB, slog.New(slog.DiscardHandler)); err != nil {
+	if err := d.workload.LoadWhole(ctx, cluster.DB, slog.New(slog.DiscardHandler)); err != nil {
 		d.Close()
 		return nil, err
 	}

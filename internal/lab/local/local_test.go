@@ -59,3 +59,17 @@ func TestAChildInheritsLimitsAndNotAddresses(t *testing.T) {
 		t.Errorf("the child saw %s", got)
 	}
 }
+
+func TestSecretsThatAPowerCutLeftEmptyAreMadeAgain(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, "secrets.json"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	first, err := loadSecrets(dir)
+	if err != nil || first.JWT == "" {
+		t.Fatalf("got %v, %v", first, err)
+	}
+	if again, err := loadSecrets(dir); err != nil || again != first {
+		t.Errorf("got %v, %v, want %v", again, err, first)
+	}
+}

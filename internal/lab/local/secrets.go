@@ -32,12 +32,17 @@ func NewSecret() string { return rand.Text() + rand.Text() }
 func loadSecrets(dir string) (secrets, error) {
 	path := filepath.Join(dir, "secrets.json")
 	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0 { // A power cut can leave it empty.
 		s := secrets{Version: secretsVersion, Password: rand.Text(), JWT: NewSecret(), Cluster: NewSecret()}
 		if text, err = json.Marshal(s); err != nil {
 			return secrets{}, err
 		}
-		return s, os.WriteFile(path, text, 0o600)
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_SYNC, 0o600)
+		if err != nil {
+			return secrets{}, err
+		}
+		_, err = file.Write(text)
+		return s, errors.Join(err, file.Close())
 	} else if err != nil {
 		return secrets{}, err
 	}

@@ -28,6 +28,23 @@ const (
 // Load creates and seeds the workload's tables. If the database has them all already, it keeps
 // them as they are, so that one seeding serves many runs.
 func (w *Workload) Load(ctx context.Context, db string, log *slog.Logger) error {
+	return w.load(ctx, db, log, (*part).create)
+}
+
+// LoadWhole is Load for a small size. It uses one transaction, so a load that is cut short leaves nothing.
+func (w *Workload) LoadWhole(ctx context.Context, db string, log *slog.Logger) error {
+	return w.load(ctx, db, log, func(p *part, ctx context.Context, conn *pgconn.PgConn, log *slog.Logger) error {
+		if err := conn.Exec(ctx, "BEGIN").Close(); err != nil {
+			return err
+		}
+		if err := p.create(ctx, conn, log); err != nil {
+			return err
+		}
+		return conn.Exec(ctx, "COMMIT").Close()
+	})
+}
+
+func (w *Workload) load(ctx context.Context, db string, log *slog.Logger, create func(*part, context.Context, *pgconn.PgConn, *slog.Logger) error) error {
 	if err := Prelude(ctx, db); err != nil {
 		return err
 	}
@@ -37,21 +54,21 @@ func (w *Workload) Load(ctx context.Context, db string, log *slog.Logger) error 
 	}
 	defer conn.Close(ctx)
 	for _, p := range w.parts {
-		if err := p.load(ctx, conn, log); err != nil {
+		loaded, err := p.loaded(ctx, conn)
+		if err == nil && loaded {
+			log.Info("the database has the workload's tables already, and keeps their rows")
+			err = p.checkStamp(ctx, conn)
+		} else if err == nil {
+			err = create(&p, ctx, conn, log)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (p *part) load(ctx context.Context, conn *pgconn.PgConn, log *slog.Logger) error {
-	switch loaded, err := p.loaded(ctx, conn); {
-	case err != nil:
-		return err
-	case loaded:
-		log.Info("the database has the workload's tables already, and keeps their rows")
-		return p.checkStamp(ctx, conn)
-	}
+func (p *part) create(ctx context.Context, conn *pgconn.PgConn, log *slog.Logger) error {
 	if err := conn.Exec(ctx, "CREATE TABLE IF NOT EXISTS "+stampTable+" (digest text PRIMARY KEY)").Close(); err != nil {
 		return err
 	}
