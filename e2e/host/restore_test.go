@@ -33,6 +33,23 @@ func TestADumpOfDataAloneIsRestored(t *testing.T) {
 	}
 }
 
+func TestAPartOfADumpIsRestoredWhereFanlightIsNot(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, dumpedSchema)
+	s.view("SELECT * FROM audit")
+	dump := s.server.WriteFile(t, "dump", s.server.Run(t, "pg_dump", "--format=custom", "--no-acl", s.owner))
+	other := s.server.NewDatabase(t)
+	restore := func(options string) []string {
+		return append(strings.Fields(options), "--single-transaction", "--no-owner", "--dbname", other, dump)
+	}
+	s.server.Run(t, "pg_restore", restore("--schema-only --schema=public --no-publications")...)
+	testkit.KnownBug(t, "partial-restore", s.server.Command("pg_restore", restore("--data-only")...).Run())
+	s.server.Run(t, "pg_restore", restore("--data-only --exclude-schema=fanlight")...)
+	if got := s.sqlAs(other, "SELECT count(*) FROM audit"); got != "1" {
+		t.Errorf("got %s rows, want the dump's one", got)
+	}
+}
+
 func TestARestoreWithoutPrivilegesIsFollowed(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, dumpedSchema)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store"
@@ -129,6 +130,30 @@ func TestAFirstCopyShowsNoCommitThatWaitsForItsStandby(t *testing.T) {
 	<-done
 	check(t, m.connect())
 	m.verify()
+}
+
+func TestALongFirstCopyKeepsItsSnapshot(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t, "synchronous_standby_names=away", "synchronous_commit=local").URL(), notes+"; CREATE TABLE others (id int PRIMARY KEY)")
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	done := m.copyAmid(func() { // The copy cannot go on while this commit waits.
+		writer := pgtest.Connect(t, m.ownerURL)
+		must(writer.Exec(t.Context(), "BEGIN; SET LOCAL synchronous_commit = on; INSERT INTO notes VALUES (2)"))(t)
+		waiting.Go(func() { _, _ = writer.Exec(t.Context(), "COMMIT") })
+		eventually(t, "the commit to wait", func() bool { return m.ask("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'") == "1" })
+	})
+	eventually(t, "the snapshot", func() bool {
+		return m.ask("SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'walsender' AND state = 'idle in transaction'") == "1"
+	})
+	time.Sleep(6 * time.Second)
+	builder := pgtest.Connect(t, m.ownerURL)
+	must(builder.Exec(t.Context(), "SET lock_timeout = '1s'"))(t)
+	_, err := builder.Exec(t.Context(), "CREATE INDEX CONCURRENTLY ON others (id)")
+	m.exec("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+	<-done
+	wantEqual(t, "the rows that were copied at the snapshot", len(m.storedRows(m.table("notes"))), 2)
+	testkit.KnownBug(t, "index-waits-for-copy", err)
 }
 
 // onLongTables runs a test on a table whose text fits the socket, so that its session goes idle, and on one whose text does not.

@@ -54,6 +54,11 @@ func (s *Source) copyAll(ctx context.Context, generation uint64, options store.O
 		return nil, err
 	}
 	defer unpin()
+	if published != nil {
+		if err := conn.Exec(ctx, boundExport).Close(); err != nil {
+			return nil, err
+		}
+	}
 	temporary := s.config.Private && !s.config.KeepSlot
 	slog.Info("creating the replication slot, which waits for open transactions", "slot", s.slotName(generation))
 	create := func(snapshot string) (pglogrepl.CreateReplicationSlotResult, error) {
@@ -74,7 +79,12 @@ func (s *Source) copyAll(ctx context.Context, generation uint64, options store.O
 		return nil, err
 	}
 	c := &copier{source: s, snapshot: slot.SnapshotName, published: published}
+	release := func() {}
+	if published != nil {
+		release = keepExported(ctx, conn)
+	}
 	tables, err := c.run(ctx, position, options)
+	release()
 	if err != nil || !temporary {
 		return tables, err
 	}

@@ -50,7 +50,7 @@ const postgresSettings = setup.LiftRestrictions + `; SET quote_all_identifiers =
 // their waits and their pauses, so the application wins even while a node is stuck. A wait must end before
 // the application looks for a deadlock, since whoever finds one fails.
 //
-// A replication connection is spared. It must wait for open transactions, and then idle with its snapshot.
+// A replication connection is spared. It must wait for open transactions, and then has [boundExport].
 const yielding = `SET lock_timeout = 100; SET idle_in_transaction_session_timeout = '5s'; SET tcp_user_timeout = '5s';
 	SELECT set_config('lock_timeout', concat(greatest(1, least(100, int4in(textout(setting)) / 4))), false) FROM pg_settings WHERE name = 'deadlock_timeout'`
 

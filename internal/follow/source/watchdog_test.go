@@ -13,6 +13,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
 // deafness passes on what a server sends, until a megabyte has come. It then takes nothing on any connection, as a paused node would.
@@ -20,6 +21,8 @@ type deafness struct {
 	passed       atomic.Int64
 	began, ended chan struct{}
 	begin        sync.Once
+	// mute also holds back what the node sends.
+	mute bool
 }
 
 func (d *deafness) Write(data []byte) (int, error) {
@@ -42,7 +45,11 @@ func (d *deafness) relay(listener net.Listener, socket string) {
 			continue
 		}
 		go func() {
-			_, _ = io.Copy(server, node)
+			if d.mute {
+				_, _ = io.Copy(io.MultiWriter(d, server), node)
+			} else {
+				_, _ = io.Copy(server, node)
+			}
 			_, _ = d.Write(nil) // A paused node does not hang up.
 			server.Close()
 		}()
@@ -103,6 +110,34 @@ func TestAStalledReadOverAUnixSocketLetsAMigrationPass(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPausedFirstCopyLetsAnIndexBeBuilt(t *testing.T) {
+	t.Parallel()
+	dir, front := socketDir(t), socketDir(t)
+	m := prepare(t, pgtest.Start(t, "unix_socket_directories="+dir).URL(), notes+";"+longTable)
+	engineURL, name := m.overSocket(front)
+	listener := must(net.Listen("unix", filepath.Join(front, name)))(t)
+	defer listener.Close()
+	d := &deafness{began: make(chan struct{}), ended: make(chan struct{}), mute: true}
+	d.passed.Store(-16 << 20) // The catalog and a part of the long table pass first.
+	go d.relay(listener, filepath.Join(dir, name))
+	defer close(d.ended)
+
+	m.source.Close()
+	s, copied := open(t, Config{URL: engineURL, Roles: []string{"postgres"}}), make(chan error, 1)
+	go func() {
+		_, err := s.Copy(t.Context(), 1, store.Options{})
+		copied <- err
+	}()
+	select {
+	case <-d.began:
+	case err := <-copied:
+		t.Fatalf("the copy ended with %v", err)
+	}
+	owner := pgtest.Connect(t, m.ownerURL)
+	must(owner.Exec(t.Context(), "SET lock_timeout = '30s'"))(t)
+	must(owner.Exec(t.Context(), "CREATE INDEX CONCURRENTLY ON notes (id)"))(t)
 }
 
 func TestTablesAreCopiedOverAUnixSocket(t *testing.T) {
