@@ -8,4 +8,4 @@
 
 **Cost.** One more sync at a first start.
 
-**Test.** `TestSecretsThatAPowerCutLeftEmptyAreMadeAgain`, and "a whole load that is cut short leaves nothing in the way" in `internal/lab/workload`.
+**Test.** `TestSecretsThatAPowerCutLeftEmptyAreMadeAgain`, and `TestAWholeLoadThatIsCutShortLeavesNothingInTheWay`.

@@ -193,17 +193,6 @@ func TestOnPostgreSQL(t *testing.T) {
 		}
 	})
 
-	t.Run("a whole load that is cut short leaves nothing in the way", func(t *testing.T) {
-		db := server.NewDatabase(t)
-		for _, seed := range []string{"SELECT 1 / 0", "INSERT INTO t VALUES (1)"} {
-			w, err := Read(testFolder(map[string]string{"seed.sql": seed}), "tiny")
-			testkit.Check(t, err)
-			if err := w.LoadWhole(t.Context(), db, quiet); (err != nil) != strings.HasPrefix(seed, "SELECT") {
-				t.Errorf("%s: got %v", seed, err)
-			}
-		}
-	})
-
 	t.Run("tables of another size are refused", func(t *testing.T) {
 		db := server.NewDatabase(t)
 		loaded(t, db, nil)
@@ -247,4 +236,15 @@ func TestOnPostgreSQL(t *testing.T) {
 			return c.Failed > 0 && c.Committed > atRestart+200
 		})
 	})
+}
+
+func TestAWholeLoadThatIsCutShortLeavesNothingInTheWay(t *testing.T) {
+	db := pgtest.Start(t).URL()
+	for _, seed := range []string{"SELECT 1 / 0", "INSERT INTO t VALUES (1)"} {
+		w, err := Read(testFolder(map[string]string{"seed.sql": seed}), "tiny")
+		testkit.Check(t, err)
+		if err := w.LoadWhole(t.Context(), db, quiet); (err != nil) != strings.HasPrefix(seed, "SELECT") {
+			t.Errorf("%s: got %v", seed, err)
+		}
+	}
 }
