@@ -44,6 +44,8 @@ func TestShortCutsGiveThePlainAnswer(t *testing.T) {
 		`SELECT DISTINCT w.id, w.note FROM words w JOIN members m ON m.team = w.b ORDER BY w.id DESC LIMIT 5`,
 		`SELECT DISTINCT ON (b) id, note FROM words ORDER BY b, a, id`,
 		`SELECT id, note, sum(b) OVER (ORDER BY a) FROM words WHERE b = 3 ORDER BY id`,
+		`SELECT id, note, lag(id) OVER (), last_value(id) OVER (), rank() OVER () FROM (SELECT * FROM words ORDER BY a DESC, id LIMIT 9) w`,
+		`(SELECT id, note FROM words WHERE a = 1 AND b = 3 ORDER BY word) UNION ALL (SELECT id, note FROM words ORDER BY a DESC) LIMIT 30`,
 	}
 	h, r := newHarness(t, wordSchema...), rand.New(rand.NewPCG(*firstSeed, 1))
 	var quick []*held

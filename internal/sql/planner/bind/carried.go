@@ -5,6 +5,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // carriedOrder gives the order of a join from those of its sides. As in a nested loop, the rows of a
@@ -15,7 +16,7 @@ func (s *scope) carriedOrder(left, right source) []logical.Sort {
 	}
 	turns := ordinals(left.rel)
 	if reads := s.reuse(1, &logical.Subquery{Rel: right.rel}).Reads; reads.Meets(logical.SetOf(left.rel.Exposed())) {
-		descending := len(left.order) > 0 && left.order[len(left.order)-1].Descending
+		descending := logical.Descends(left.order)
 		for _, e := range left.entries {
 			for _, key := range s.turnKeys(e, reads) {
 				turns = append(turns, logical.Sort{Expr: key, Descending: descending, NullsFirst: descending})
@@ -23,6 +24,59 @@ func (s *scope) carriedOrder(left, right source) []logical.Sort {
 		}
 	}
 	return slices.Concat(left.order, turns, right.order)
+}
+
+// applyWindows adds the window functions, and gives the order in which their rows come. A window
+// without an order of its own takes the rows as they come.
+func (s *selection) applyWindows() []logical.Sort {
+	order := s.calls.order
+	for _, w := range s.calls.windows {
+		if w.Input, s.rel = s.rel, w; len(w.By) == 0 && len(w.Order) > 0 {
+			order = w.Order
+		}
+	}
+	for _, w := range s.calls.windows {
+		if len(w.Order) > 0 || len(w.Totals) == len(w.Calls) {
+			continue
+		}
+		if w.Order = order; len(w.By) > 0 {
+			w.Order = s.calls.order
+		}
+		w.AllPeers = w.Peers && len(w.Order) > 0
+		s.reuse(1, logical.Keys(w.Order)...)
+	}
+	return order
+}
+
+// inTurn gives the order in which a union has the rows of each part in turn, and in that part's order.
+// It adds the columns for that. It gives nil if no part has an order.
+func (b *Binder) inTurn(union *logical.Union, parts []*query) []logical.Sort {
+	order := []logical.Sort{{}}
+	for _, part := range parts {
+		order = append(order, part.Order...)
+	}
+	if len(order) == 1 {
+		return nil
+	}
+	// The ties of all parts follow the last key, so that descends only if it does in each.
+	if logical.Descends(order) && slices.ContainsFunc(parts, func(part *query) bool { return !logical.Descends(part.Order) }) {
+		order = append(order, logical.Sort{})
+	}
+	b.budget.Spend(len(parts) * len(order) / 8)
+	vars, before := logical.NewVars(len(order)), 1
+	for i, part := range parts {
+		keys := slices.Repeat([]expr{logical.Null}, len(order))
+		keys[0] = &plan.Const{Value: value.Int(int64(i))}
+		for _, key := range part.Order {
+			b.standFor(vars[before], key.Expr)
+			keys[before], before = key.Expr, before+1
+		}
+		union.Branches[i].Exprs = append(union.Branches[i].Exprs, keys...)
+	}
+	for i, v := range vars {
+		order[i].Expr, union.Vars = v, append(union.Vars, v)
+	}
+	return order
 }
 
 // ordinals is the order of the rows of the built-in functions that r starts with.

@@ -90,26 +90,10 @@ func (in *interpreter) allParts() *query {
 	if q.Rel = union; len(in.parts) == 0 {
 		q.Rel = &logical.Values{Vars: union.Vars}
 	}
-	var keys []logical.Sort
 	for _, part := range in.parts {
-		keys = append(keys, part.Order...)
+		union.Branches = append(union.Branches, logical.Branch{Rel: part.Rel, Exprs: exprsOf(part.columns)})
 	}
-	before := 0
-	for i, part := range in.parts {
-		exprs := exprsOf(part.columns)
-		if len(keys) > 0 {
-			own := slices.Repeat([]expr{logical.Null}, len(keys))
-			before += copy(own[before:], logical.Keys(part.Order))
-			exprs = slices.Concat(exprs, []expr{&plan.Const{Value: value.Int(int64(i))}}, own)
-		}
-		union.Branches = append(union.Branches, logical.Branch{Rel: part.Rel, Exprs: exprs})
-	}
-	if len(keys) > 0 {
-		q.Order = append([]logical.Sort{{}}, keys...)
-		for i, v := range logical.NewVars(len(q.Order)) {
-			q.Order[i].Expr, union.Vars = v, append(union.Vars, v)
-		}
-	}
+	q.Order = in.inTurn(union, in.parts)
 	return q
 }
 

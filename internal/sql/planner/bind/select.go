@@ -77,7 +77,7 @@ type selection struct {
 
 // over makes the selection that of all columns of q.
 func (s *selection) over(q *query) {
-	s.rel, s.columns, s.calls, s.clause = q.Rel, q.columns, &calls{}, "ORDER BY of a set operation or VALUES"
+	s.rel, s.columns, s.calls, s.clause = q.Rel, q.columns, &calls{order: q.Order}, "ORDER BY of a set operation or VALUES"
 	s.targets = logical.Each(q.columns, func(c *column) *column { return new(*c) })
 }
 
@@ -160,12 +160,7 @@ func (s *selection) finish() *query {
 	for _, c := range s.targets {
 		c.expr = s.withoutRuledOut(c.expr)
 	}
-	inherited := s.calls.order
-	for _, w := range s.calls.windows {
-		if w.Input, s.rel = s.rel, w; len(w.By) == 0 && len(w.Order) > 0 {
-			inherited = w.Order
-		}
-	}
+	inherited := s.applyWindows()
 	sortedBy := append(logical.Each(items, func(item sorted) *column { return item.target }), distinctOn...)
 	// A function's rows come after the sort, and so after DISTINCT ON, unless one of those needs them.
 	set := s.calls.set

@@ -26,6 +26,8 @@ func (s *scope) setOperation(stmt *pg.SelectStmt) *query {
 		q.Rel = fenced(s.countSides(q, stmt))
 	case !stmt.GetAll():
 		q.Rel = s.groupBy(q.Rel, q.columns)
+	default:
+		q.Order = s.inTurn(q.Rel.(*logical.Union), []*query{left, right})
 	}
 	for _, c := range q.columns {
 		c.operand = c.exported()

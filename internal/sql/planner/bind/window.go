@@ -46,7 +46,7 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 	switch filter := c.GetAggFilter(); {
 	case chosen.kind == resolve.Aggregate:
 		aggregate, frame := s.aggregateFunc(name, args), frameOf(def)
-		if len(def.GetOrderClause()) > 0 {
+		if len(def.GetOrderClause())+len(s.calls.order) > 0 {
 			aggregate = aggregate.InOrder()
 		}
 		f = aggregate.Over(frame, filter != nil)
@@ -71,9 +71,6 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 		fail(windowingError, "window function calls cannot be nested")
 	}
 	refuseIf(s.calls.set != set, "a set-returning function in a window function")
-	if name == "row_number" && len(order) == 0 && len(s.calls.aggregates) == 0 {
-		order = s.calls.order
-	}
 	types := append(slices.Clip(f.Args), boolType)
 	bound := plan.WindowCall{Name: fmt.Sprint(f.Name, f.Args), Args: s.coerceAll(args, types), Eval: f.Eval}
 	if c.GetAggFilter() != nil {

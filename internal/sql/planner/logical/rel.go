@@ -104,6 +104,8 @@ type Window struct {
 	Vars  []*Var
 	// Peers is set if a call needs to know which rows tie in Order.
 	Peers bool
+	// AllPeers is set if Order is only that in which the rows come, so that they all tie.
+	AllPeers bool
 	// Totals has the aggregate of each call that gives the same for all rows of the input.
 	Totals []*builtin.Aggregate
 }
@@ -113,6 +115,9 @@ type Sort struct {
 	Expr                   Expr
 	Descending, NullsFirst bool
 }
+
+// Descends reports whether the last key of an order does, and so the rows that tie in it.
+func Descends(order []Sort) bool { return len(order) > 0 && order[len(order)-1].Descending }
 
 // Limit is a slice of its sorted input. Count and Offset may be nil.
 type Limit struct {

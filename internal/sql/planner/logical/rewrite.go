@@ -87,7 +87,7 @@ func rebuild(r Rel, rel func(Rel) Rel, expr func(Expr) Expr) Rel {
 		})}
 	case *Window:
 		calls := Each(r.Calls, func(c plan.WindowCall) plan.WindowCall { c.Args = exprs(c.Args); return c })
-		return &Window{Input: rel(r.Input), By: exprs(r.By), Order: Each(r.Order, sort), Calls: calls, Vars: r.Vars, Peers: r.Peers, Totals: r.Totals}
+		return &Window{Input: rel(r.Input), By: exprs(r.By), Order: Each(r.Order, sort), Calls: calls, Vars: r.Vars, Peers: r.Peers, AllPeers: r.AllPeers, Totals: r.Totals}
 	case *Limit:
 		return &Limit{Input: rel(r.Input), Order: Each(r.Order, sort), Count: expr(r.Count), Offset: expr(r.Offset), Spare: r.Spare}
 	case *Union:

@@ -108,10 +108,20 @@ func (l *Lowerer) limitBranches(r *logical.Limit) *logical.Limit {
 		for i, key := range forBranch(union, b, logical.Keys(order)) {
 			order[i].Expr = key
 		}
-		b.Rel = &logical.Limit{Input: logical.Filter(b.Rel, forBranch(union, b, input.Where)...), Order: order, Count: count}
+		b.Rel = &logical.Limit{Input: logical.Filter(b.Rel, forBranch(union, b, input.Where)...), Order: withoutConstants(order), Count: count}
 		return b
 	})}
 	return &limited
+}
+
+// withoutConstants leaves out the keys that order nothing and would keep a scan from giving the order.
+// A last one stays if it sets the direction of ties.
+func withoutConstants(order []logical.Sort) []logical.Sort {
+	_, kept := partition(order, func(key logical.Sort) bool { _, isConstant := key.Expr.(*plan.Const); return isConstant })
+	if logical.Descends(kept) != logical.Descends(order) {
+		kept = append(kept, order[len(order)-1])
+	}
+	return kept
 }
 
 // extremeRow gives the input of a group that only takes a column's least or greatest value, cut

@@ -79,7 +79,7 @@ func (l *Lowerer) limitRanks(r *logical.Limit) *logical.Limit {
 // rankedOrder restates an order of a window's rows as one of its input. It gives nil unless the
 // first rows in that order get the same ranks by themselves as among all.
 func (l *Lowerer) rankedOrder(w *logical.Window, order []logical.Sort) []logical.Sort {
-	if len(order) == 0 || len(w.Order) == 0 || !onlyRanks(w.Calls) {
+	if len(order) == 0 || len(w.Order) == 0 || w.AllPeers || !onlyRanks(w.Calls) {
 		return nil
 	}
 	numbers := slices.ContainsFunc(w.Calls, func(call plan.WindowCall) bool { return isCall(call, "row_number") })

@@ -168,7 +168,9 @@ func (s *scope) window(r *logical.Window, want request) stream {
 	ties := s.tiesOf(in, s.visible(r.Input, need))
 	in = s.narrow(in, need, slices.Concat(keys, queries, ties)...)
 	order, amongPeers := breakTies(r.Order, ties), 0
-	if r.Peers {
+	if r.AllPeers {
+		amongPeers = len(order)
+	} else if r.Peers {
 		amongPeers = len(order) - len(r.Order)
 	}
 	f := s.over(in.layout)

@@ -113,7 +113,7 @@ func orderOver(layout []expr, order []logical.Sort) []value.Order {
 // breakTies appends the identity to an order. It takes the last key's direction, so that one index
 // serves both. The rows of a function keep their own.
 func breakTies(order []logical.Sort, identity []expr) []logical.Sort {
-	descending := len(order) > 0 && order[len(order)-1].Descending
+	descending := logical.Descends(order)
 	total := slices.Clip(order)
 	for _, e := range extended(logical.Keys(order), identity)[len(order):] {
 		v, isVar := e.(*logical.Var)
