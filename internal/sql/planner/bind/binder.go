@@ -102,6 +102,8 @@ type Binder struct {
 	pruned map[*pg.SelectStmt]pruning
 	// merged has the sides of a UNION ALL that it merges into the query around them.
 	merged map[*pg.SelectStmt]bool
+	// scalarNames has the name of the column of each scalar subquery that has been bound.
+	scalarNames map[*pg.SubLink]string
 	// risks has the Vars whose values may fail to be computed.
 	risks    map[*logical.Var]risk
 	policies []plan.TablePolicy
@@ -129,7 +131,7 @@ func New(cat *catalog.Catalog, options Options, mode Mode, budget *logical.Budge
 	b := &Binder{
 		catalog: cat, options: options, mode: mode, budget: budget,
 		denial: &denial{}, pruned: map[*pg.SelectStmt]pruning{}, merged: map[*pg.SelectStmt]bool{}, risks: map[*logical.Var]risk{},
-		authorities: map[string]*catalog.Authority{}, parsed: map[string]*pg.Node{},
+		authorities: map[string]*catalog.Authority{}, parsed: map[string]*pg.Node{}, scalarNames: map[*pg.SubLink]string{},
 		paramDomains: map[int]string{}, database: newDatabase(cat), functions: map[resolve.Name][]*callee{}, operators: map[operatorUse]*choice{},
 	}
 	b.rules = resolve.Rules{Release: resolve.ReleaseOf(cat.Release), Database: b.database}

@@ -100,7 +100,7 @@ func (s *scope) rangeFunction(r *pg.RangeFunction) source {
 	refuseIf(len(r.GetFunctions()) != 1, "ROWS FROM with several functions")
 	parts := r.GetFunctions()[0].GetList().GetItems()
 	refuseIf(len(r.GetColdeflist())+len(parts[1].GetList().GetItems()) > 0, "a column definition list")
-	name, _ := columnName(parts[0])
+	name, _ := s.columnName(parts[0])
 	var q *query
 	var o operand
 	if c := parts[0].GetFuncCall(); c != nil && unread(c, "funcname", "args", "func_variadic", "funcformat") == "" && !builtin.IsAggregate(name) {

@@ -87,7 +87,7 @@ func (s *selection) groupKeys(list []*pg.Node) []*column {
 		}
 		written := c
 		if c == nil {
-			written = within(s.scope, "GROUP BY", func() *column { return s.item(node, "") })
+			written = within(s.scope, "GROUP BY", func() *column { return s.item(node) })
 			c = s.listedAs(written)
 		}
 		s.keyPhrases = append(s.keyPhrases, written.phrase)

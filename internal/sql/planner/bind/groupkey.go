@@ -86,7 +86,7 @@ func (s *selection) noteKeys(items []*pg.Node, listed []*pg.ResTarget) {
 			note(listed[position-1].GetVal())
 		case len(parts) == 1 && findColumn(s.columns, parts[0]) == nil:
 			s.budget.Spend(len(listed) / 8)
-			if i := slices.IndexFunc(listed, func(t *pg.ResTarget) bool { return targetName(t) == parts[0] }); i >= 0 {
+			if i := slices.IndexFunc(listed, func(t *pg.ResTarget) bool { return s.targetName(t) == parts[0] }); i >= 0 {
 				note(listed[i].GetVal())
 			}
 		default:

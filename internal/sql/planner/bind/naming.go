@@ -9,7 +9,7 @@ import (
 
 // columnName is the name that PostgreSQL gives a column without an alias. A weak name yields to
 // that of a cast around it.
-func columnName(node *pg.Node) (name string, strong bool) {
+func (b *Binder) columnName(node *pg.Node) (name string, strong bool) {
 	last := func(nodes []*pg.Node) string { return nodes[len(nodes)-1].GetString_().GetSval() }
 	switch n := node.GetNode().(type) {
 	case *pg.Node_ColumnRef:
@@ -23,13 +23,13 @@ func columnName(node *pg.Node) (name string, strong bool) {
 				return name, true
 			}
 		}
-		return columnName(n.AIndirection.GetArg())
+		return b.columnName(n.AIndirection.GetArg())
 	case *pg.Node_CollateClause:
-		return columnName(n.CollateClause.GetArg())
+		return b.columnName(n.CollateClause.GetArg())
 	case *pg.Node_TypeCast:
-		return strongOr(n.TypeCast.GetArg(), last(n.TypeCast.GetTypeName().GetNames()))
+		return b.strongOr(n.TypeCast.GetArg(), last(n.TypeCast.GetTypeName().GetNames()))
 	case *pg.Node_CaseExpr:
-		return strongOr(n.CaseExpr.GetDefresult(), "case")
+		return b.strongOr(n.CaseExpr.GetDefresult(), "case")
 	case *pg.Node_AArrayExpr:
 		return "array", true
 	case *pg.Node_GroupingFunc:
@@ -43,7 +43,7 @@ func columnName(node *pg.Node) (name string, strong bool) {
 	case *pg.Node_SqlvalueFunction:
 		return valueFunctionName(n.SqlvalueFunction), true
 	case *pg.Node_SubLink:
-		return subLinkName(n.SubLink)
+		return b.subLinkName(n.SubLink)
 	case *pg.Node_AExpr:
 		if n.AExpr.GetKind() == pg.A_Expr_Kind_AEXPR_NULLIF {
 			return "nullif", true
@@ -52,26 +52,29 @@ func columnName(node *pg.Node) (name string, strong bool) {
 	return "?column?", false
 }
 
-func strongOr(node *pg.Node, weak string) (name string, strong bool) {
-	if name, strong := columnName(node); strong {
+func (b *Binder) strongOr(node *pg.Node, weak string) (name string, strong bool) {
+	if name, strong := b.columnName(node); strong {
 		return name, true
 	}
 	return weak, false
 }
 
-func subLinkName(link *pg.SubLink) (name string, strong bool) {
+func (b *Binder) subLinkName(link *pg.SubLink) (name string, strong bool) {
 	switch link.GetSubLinkType() {
 	case pg.SubLinkType_EXISTS_SUBLINK:
 		return "exists", true
 	case pg.SubLinkType_ARRAY_SUBLINK:
 		return "array", true
 	case pg.SubLinkType_EXPR_SUBLINK:
+		if name, bound := b.scalarNames[link]; bound { // Only binding tells what * stands for.
+			return name, true
+		}
 		stmt := link.GetSubselect().GetSelectStmt()
 		for stmt.GetLarg() != nil {
 			stmt = stmt.GetLarg()
 		}
 		if targets := stmt.GetTargetList(); len(targets) > 0 {
-			return targetName(targets[0].GetResTarget()), true
+			return b.targetName(targets[0].GetResTarget()), true
 		}
 		return "column1", true
 	default:
@@ -79,10 +82,10 @@ func subLinkName(link *pg.SubLink) (name string, strong bool) {
 	}
 }
 
-func targetName(target *pg.ResTarget) string {
+func (b *Binder) targetName(target *pg.ResTarget) string {
 	if target.GetName() != "" {
 		return target.GetName()
 	}
-	name, _ := columnName(target.GetVal())
+	name, _ := b.columnName(target.GetVal())
 	return name
 }

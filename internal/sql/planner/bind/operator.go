@@ -290,7 +290,7 @@ func (s *scope) between(kind pg.A_Expr_Kind, subject, bounds *pg.Node) operand {
 		low, high, both, either = plan.Less, plan.Greater, either, both
 	}
 	sets, arms, ends := s.setCalls, s.newArms(), bounds.GetList().GetItems()
-	operands := []operand{s.expr(subject), s.expr(ends[0]), s.item(ends[1], "").operand}
+	operands := []operand{s.expr(subject), s.expr(ends[0]), s.item(ends[1]).operand}
 	return s.onceEach(operands, func(o []operand) operand {
 		s.requireNoSet(sets, "BETWEEN")
 		test := func(op plan.Operator, bound operand) expr { return s.test(op, s.inferred(o[0]), s.inferred(bound)) }

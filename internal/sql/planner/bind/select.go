@@ -90,7 +90,8 @@ func (s *scope) targetList(list []*pg.Node, of *pg.SelectStmt) []*column {
 				targets = append(targets, s.prunableColumn(min(how, pruneCalls), func() *column { return s.starredItem(c) }))
 			}
 		} else {
-			targets = append(targets, s.prunableColumn(how, func() *column { return s.item(target.GetVal(), targetName(target)) }))
+			c := s.prunableColumn(how, func() *column { return s.item(target.GetVal()) })
+			c.name, targets = s.targetName(target), append(targets, c)
 		}
 		if len(targets) > maxColumns {
 			fail("54011", "target lists can have at most %d entries", maxColumns)
@@ -100,12 +101,12 @@ func (s *scope) targetList(list []*pg.Node, of *pg.SelectStmt) []*column {
 }
 
 // item binds an item of a select list.
-func (s *scope) item(node *pg.Node, name string) *column {
+func (s *scope) item(node *pg.Node) *column {
 	volatile, sets := s.volatileCalls, s.setCalls
 	var o operand
 	constants := s.withheld(func() { o = s.expr(node) })
 	o.constants = constants
-	c := &column{name: name, operand: o, volatile: s.volatileCalls > volatile, expands: s.setCalls > sets}
+	c := &column{operand: o, volatile: s.volatileCalls > volatile, expands: s.setCalls > sets}
 	if s.calls != nil {
 		c.phrase = s.calls.latest
 	}
@@ -245,7 +246,7 @@ func (s *selection) listed(node *pg.Node, clause string) *column {
 func (s *selection) target(node *pg.Node, clause string) *column {
 	c := s.listed(node, clause)
 	if c == nil {
-		c = s.listedAs(s.item(node, ""))
+		c = s.listedAs(s.item(node))
 	}
 	c.demand()
 	c.operand = sortable(s.resolve(s.computed(c.operand)))

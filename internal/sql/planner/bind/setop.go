@@ -101,7 +101,7 @@ func (s *scope) valuesRows(lists []*pg.Node, item func(s *scope, position int, n
 
 func (s *scope) valuesList(lists []*pg.Node) *query {
 	calls := s.volatileCalls
-	q := s.values(s.valuesRows(lists, func(s *scope, _ int, node *pg.Node) operand { return s.item(node, "").operand }))
+	q := s.values(s.valuesRows(lists, func(s *scope, _ int, node *pg.Node) operand { return s.item(node).operand }))
 	if len(lists) > 1 {
 		s.computeAll(q.columns)
 	}

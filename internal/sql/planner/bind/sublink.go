@@ -17,7 +17,9 @@ func (s *scope) subLink(link *pg.SubLink) operand {
 		return boolean(exists(s.subquery(link).Rel))
 	case pg.SubLinkType_EXPR_SUBLINK:
 		q := s.subquery(link)
-		return scalar(q.Rel, onlyColumn(q))
+		o := onlyColumn(q)
+		s.scalarNames[link] = q.columns[0].name
+		return scalar(q.Rel, o)
 	case pg.SubLinkType_ARRAY_SUBLINK:
 		q := s.subquery(link)
 		gather, array := s.newAggregate("array_agg", []operand{onlyColumn(q)})

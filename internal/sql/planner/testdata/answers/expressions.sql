@@ -118,3 +118,9 @@
 = error 22012
 ? SELEC 1
 = error 42601
+
+-- A scalar subquery has the name of its column, also of one that * stands for.
+? SELECT (SELECT * FROM (SELECT 1 AS a) x), (SELECT x.* FROM (SELECT 2 AS b) x)::text, (SELECT * FROM generate_series(3, 3) n), (WITH w AS (SELECT 4 AS c) TABLE w)
+= a:integer, b:text, n:integer, c:integer | 1, 2, 3, 4
+? SELECT a FROM (SELECT (SELECT * FROM (SELECT 1 AS a) x)) y
+= a:integer | 1
