@@ -102,7 +102,14 @@ func (l *Log) recover() (err error) {
 			return err
 		}
 	}
-	return errors.Join(l.file.Truncate(l.last().size), l.file.Sync(), l.dir.Sync())
+	return errors.Join(l.file.Truncate(l.last().size), rewrite(l.file, l.last().size), l.file.Sync(), l.dir.Sync())
+}
+
+// rewrite writes the start of a file over itself. After a sync has failed, Linux still gives readers
+// the bytes that it did not store, and no later sync stores them.
+func rewrite(file vfs.File, size int64) error {
+	_, err := io.CopyBuffer(io.NewOffsetWriter(file, 0), io.NewSectionReader(file, 0, size), make([]byte, min(size, writeBufferBytes)))
+	return err
 }
 
 // Remove deletes the log in a directory, which must not be open. If it is interrupted, what remains

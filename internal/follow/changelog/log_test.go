@@ -196,3 +196,55 @@ func TestDamagedFile(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+// forgetful is a disk whose failed sync drops the pending writes, which reads still see.
+type forgetful struct {
+	vfs.Dir
+	failing bool
+	// lostFrom and lostTo bound the bytes that are not stored.
+	lostFrom, lostTo int64
+}
+
+type forgetfulFile struct {
+	vfs.File
+	disk *forgetful
+}
+
+func (d *forgetful) Open(name string) (vfs.File, error) {
+	file, err := d.Dir.Open(name)
+	return forgetfulFile{file, d}, err
+}
+
+func (f forgetfulFile) WriteAt(p []byte, offset int64) (int, error) {
+	if d, end := f.disk, offset+int64(len(p)); d.failing {
+		d.lostFrom, d.lostTo = offset, end
+	} else if offset <= d.lostFrom {
+		d.lostFrom = max(d.lostFrom, end)
+	}
+	return f.File.WriteAt(p, offset)
+}
+
+func (f forgetfulFile) Sync() error {
+	if f.disk.failing {
+		return syscall.EIO
+	}
+	return f.File.Sync()
+}
+
+func TestRecoveryStoresWhatAFailedSyncDropped(t *testing.T) {
+	disk := &forgetful{Dir: vfs.NewMemory()}
+	filled(t, disk, 10)
+	log, err := Open(disk, Options{})
+	testkit.Check(t, err)
+	disk.failing = true
+	if err := errors.Join(log.Append(20, dataAt(20)), log.Sync()); !errors.Is(err, syscall.EIO) || disk.lostFrom >= disk.lostTo {
+		t.Fatalf("got %v, want a record that is not stored", err)
+	}
+	disk.failing = false
+	log, err = Open(disk, Options{})
+	testkit.Check(t, err)
+	expect(t, log.Read(0), 0, 20)
+	if disk.lostFrom < disk.lostTo {
+		t.Errorf("bytes %d to %d are served, and not stored", disk.lostFrom, disk.lostTo)
+	}
+}
