@@ -18,3 +18,6 @@ in the log. Replacing a file changes no catalog, and only a superuser may read i
 - Any other moment takes a new session. One that hashed a single year of all zones, every six days, took 165 ms.
 
 `TestNewZoneFilesAreLearntAtOnce` shows it.
+
+Outside the six years around the present, a new period of under eight weeks can lie between two of the moments that are compared, and is then never learnt.
+The files can only be sampled, and comparing all years every six days would ask about nine times as many moments. `TestAShortPeriodFarFromThePresentIsSeen` shows it.

@@ -28,7 +28,9 @@ A table or a view must be bound to give its part a type, and binding has effects
 
 - a `WITH` query that is `MATERIALIZED` or named twice;
 - an immutable call on constants, in a policy that PostgreSQL folds before the one that is `USING (true)`, or in a side of a `UNION ALL` that it merges;
-- a call that may raise an error and reads no row, in the select list of an `EXISTS` that is not plain.
+- a call that may raise an error and reads no row, in the select list of an `EXISTS` that is not plain;
+- such a call in the keys of a window that nothing reads, also on a row if the window has no `PARTITION BY`. Where the window is read, it is now computed twice.
+  Doing so for the rows of partitions too was tried. It raised errors in partitions that a condition such as `id + 1 = 2` rules out.
 
 **Leaks of a constant.** The binder expands a view before it reports the denial, so a constant in one could show. Hand-written queries found three ways, and all are closed:
 
@@ -41,6 +43,6 @@ A generator that puts a denied call or table in a quarter of its operands gave 4
 
 - It drops a table beside `OR true`, all below a false filter, and an argument that an inlined body does not read.
 - It checks every table in a subquery that a false filter keeps from being planned, even in unread columns.
-- It runs a stable function to estimate a filter, and computes some values that nothing needs, such as the keys of an unread window. Fanlight checks the privileges in a body when the call is computed.
+- It runs a stable function to estimate a filter, and computes some values that nothing needs, such as the keys of unread partitions. Fanlight checks the privileges in a body when the call is computed.
 
 **Test.** `dropped.sql` and `guards.sql` in `TestAnswers`, `TestALiteralNullForgivesNoPrivilege`, `TestOutcomeTellsNothingOfAValueThatIsNotGranted`, `TestWithQueryThatIsPlannedAloneTakesItsPrivileges`, and the case `postgres-open-policy-beside-private`.

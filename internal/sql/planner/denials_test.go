@@ -32,11 +32,12 @@ func guarded(t *testing.T, key string) *sqltest.DB {
 // neverComputed has the queries that are answered without the part for which PostgreSQL denies them.
 var neverComputed = map[string]string{
 	"an unread column under a false filter": "SELECT id FROM (SELECT id, (SELECT code FROM vault) FROM t OFFSET 0) x WHERE false",
-	"the key of an unread window":           "SELECT id FROM (SELECT id, max(id) OVER (PARTITION BY peek()) FROM t) x",
+	"the key of an unread partition":        "SELECT id FROM (SELECT id, max(id) OVER (PARTITION BY id + peek()) FROM t) x",
 }
 
 func TestOutcomeTellsNothingOfAValueThatIsNotGranted(t *testing.T) {
 	queries := []string{"SELECT key_number()", "SELECT id FROM notices", "SELECT id FROM t WHERE EXISTS (SELECT sum(id), peek() FROM t)"}
+	queries = append(queries, "SELECT id FROM (SELECT id, max(id) OVER (PARTITION BY peek()) FROM t) x")
 	for _, sql := range neverComputed {
 		queries = append(queries, sql)
 	}

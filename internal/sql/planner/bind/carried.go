@@ -30,6 +30,7 @@ func (s *scope) carriedOrder(left, right source) []logical.Sort {
 // without an order of its own takes the rows as they come.
 func (s *selection) applyWindows() []logical.Sort {
 	order := s.calls.order
+	s.rel = s.evaluating(s.rel, s.windowGuards())
 	for _, w := range s.calls.windows {
 		if w.Input, s.rel = s.rel, w; len(w.By) == 0 && len(w.Order) > 0 {
 			order = w.Order
@@ -46,6 +47,19 @@ func (s *selection) applyWindows() []logical.Sort {
 		s.reuse(1, logical.Keys(w.Order)...)
 	}
 	return order
+}
+
+// windowGuards lists the guards in the windows' keys, which PostgreSQL computes even if nothing reads a call. It leaves
+// out those that read a row of a partition, since a condition around the query may rule that out.
+func (s *selection) windowGuards() (guards []expr) {
+	for _, w := range s.calls.windows {
+		for _, guard := range s.guardsAmong(slices.Concat(w.By, logical.Keys(w.Order))) {
+			if sum := s.reuse(1, guard); !sum.Volatile && (len(w.By) == 0 || !sum.Reads.Meets(logical.SetOf(s.rel.Exposed()))) {
+				guards = append(guards, guard)
+			}
+		}
+	}
+	return guards
 }
 
 // inTurn gives the order in which a union has the rows of each part in turn, and in that part's order.

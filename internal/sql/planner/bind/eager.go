@@ -121,20 +121,25 @@ func (s *scope) checked(q *query, computed func(*column) bool) *query {
 			forced = append(forced, s.failing(c.expr)...)
 		}
 	}
-	for _, key := range q.Order[:min(q.Sorted, len(q.Order))] {
-		if s.riskOf(key.Expr) == mayRaise {
-			forced = append(forced, key.Expr)
-		}
-	}
-	if len(forced) == 0 {
-		return q
-	}
-	if condition, _ := conditionOf(q.Rel); condition != logical.True {
-		q.Rel = fenced(q.Rel) // Only the rows that q keeps are computed.
-	}
-	s.reuse(1, forced...)
-	q.Rel = logical.Filter(q.Rel, logical.Not(logical.Force(forced...)))
+	q.Rel = s.evaluating(q.Rel, append(forced, s.guardsAmong(logical.Keys(q.Order[:min(q.Sorted, len(q.Order))]))...))
 	return q
+}
+
+// guardsAmong lists the keys that may test the user's rights.
+func (b *Binder) guardsAmong(keys []expr) []expr {
+	return slices.DeleteFunc(keys, func(key expr) bool { return b.riskOf(key) != mayRaise })
+}
+
+// evaluating computes expressions for each row of r.
+func (b *Binder) evaluating(r logical.Rel, forced []expr) logical.Rel {
+	if len(forced) == 0 {
+		return r
+	}
+	if condition, _ := conditionOf(r); condition != logical.True {
+		r = fenced(r) // Only the rows that r keeps are computed.
+	}
+	b.reuse(1, forced...)
+	return logical.Filter(r, logical.Not(logical.Force(forced...)))
 }
 
 // whole is checked for a query that PostgreSQL runs by itself, before any condition around it. If a column or a

@@ -203,3 +203,25 @@ CREATE FUNCTION tasks_worth(n int, m int) RETURNS SETOF tasks LANGUAGE sql STABL
 = id:bigint | 2 | 4 | 4
 ? SELECT id FROM tasks_worth(99, 1 / (me() - 1))
 = error 22012
+
+-- The keys of a window are computed even if nothing reads its calls.
+CREATE TABLE window_vault (n int); CREATE FUNCTION window_peek() RETURNS int LANGUAGE sql STABLE AS 'SELECT n FROM window_vault'; CREATE TABLE window_rows (id int PRIMARY KEY); INSERT INTO window_rows VALUES (1), (2), (3); GRANT SELECT ON window_rows TO PUBLIC;
+CREATE FUNCTION window_guard(n int) RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN IF n = 2 THEN RAISE EXCEPTION 'no'; END IF; RETURN n; END $$;
+? SELECT id FROM (SELECT id, max(id) OVER (PARTITION BY window_peek()) FROM window_rows) x
+= error 42501
+? SELECT id FROM (SELECT id, rank() OVER (order by window_guard(id)) FROM window_rows) x
+= error P0001
+? SELECT id FROM (SELECT id, rank() OVER (order by window_guard(id)) FROM window_rows WHERE id <> 2) x
+= id:integer | 1 | 3
+? SELECT * FROM (SELECT id, rank() OVER (PARTITION BY id order by window_guard(id)) FROM window_rows) x WHERE id <> 2
+= id:integer, rank:bigint | 1, 1 | 3, 1
+? SELECT id FROM (SELECT id, rank() OVER (PARTITION BY id order by window_guard(id)) FROM window_rows) x WHERE id = 1
+= id:integer | 1
+? SELECT n, rank() OVER (ORDER BY window_guard(count(*)::int)) FROM (SELECT id * 2 AS n FROM window_rows) x GROUP BY n ORDER BY n LIMIT 2
+= n:integer, rank:bigint | 2, 1 | 4, 1
+? SELECT id, rank() OVER (ORDER BY window_guard(id)) FROM window_rows WHERE id <> 2 ORDER BY 2 LIMIT 1
+= id:integer, rank:bigint | 1, 1
+? SELECT * FROM (SELECT id, rank() OVER (PARTITION BY id order by window_guard(id)) FROM window_rows) x WHERE id + 1 = 2
+= id:integer, rank:bigint | 1, 1
+? SELECT * FROM (SELECT id, rank() OVER (PARTITION BY id order by window_guard(id)) FROM window_rows) x WHERE id::text::int % 2 = 1
+= id:integer, rank:bigint | 1, 1 | 3, 1
