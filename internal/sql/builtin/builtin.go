@@ -26,6 +26,7 @@ type Func struct {
 
 	// localized gives the Eval for a collation's rules on letters, if they matter.
 	localized func(collation.Letters) evalFunc
+	matches   bool // whether they are those for a regular expression
 	// restyle gives the Eval for a style, if depends says that settings matter.
 	restyle func(*value.Style) evalFunc
 	depends dependence
@@ -41,8 +42,9 @@ type SetFunc struct {
 	// Eval calls yield with each row's values, which are valid during the call, until it fails.
 	Eval func(args []value.Value, yield func([]value.Value) error) error
 
-	styled  func(*value.Style) rowsFunc
-	depends dependence
+	localized func(collation.Letters) rowsFunc
+	styled    func(*value.Style) rowsFunc
+	depends   dependence
 }
 
 // Aggregate is one overload of an aggregate function.

@@ -20,7 +20,20 @@ func Collate(f *Func, c catalog.Collation) (*Func, error) {
 	if err != nil {
 		return nil, err
 	}
+	if f.matches {
+		letters = collation.PatternLettersOf(c)
+	}
 	return f.under(letters), nil
+}
+
+// CollateRows is Collate for a function that returns rows.
+func CollateRows(f *SetFunc, c catalog.Collation) *SetFunc {
+	if f.localized == nil {
+		return f
+	}
+	local, letters := *f, collation.PatternLettersOf(c)
+	local.Name, local.Eval, local.localized = f.Name+" "+string(letters), f.localized(letters), nil
+	return &local
 }
 
 func (f *Func) under(letters collation.Letters) *Func {

@@ -43,22 +43,33 @@ func (f regexFunc) localized(letters collation.Letters) evalFunc {
 	}
 }
 
+// pattern declares a function of a regular expression.
+func (r *registry) pattern(declaration string, f regexFunc) {
+	r.local(declaration, f.localized).matches = true
+}
+
+// patternRows declares one that returns the elements of its array as rows.
+func (r *registry) patternRows(declaration string, f regexFunc) {
+	localized := func(letters collation.Letters) rowsFunc { return strictRows(unnested(f.localized(letters))) }
+	r.setFuncs.add(declaration, SetFunc{Columns: []string{parseSignature(declaration).name}, Eval: localized(collation.AnyLetters), localized: localized})
+}
+
 func defineRegexps(r *registry) {
 	for _, types := range []string{"(text, text) bool", "(bpchar, text) bool", "(citext, citext) bool", "(citext, text) bool"} {
 		for suffix, flags := range map[string]string{"": "", "*": "i"} {
-			r.local("~"+suffix+types, regexFunc{flagsAt: 2, flags: flags, eval: matchesIs(true)}.localized)
-			r.local("!~"+suffix+types, regexFunc{flagsAt: 2, flags: flags, eval: matchesIs(false)}.localized)
+			r.pattern("~"+suffix+types, regexFunc{flagsAt: 2, flags: flags, eval: matchesIs(true)})
+			r.pattern("!~"+suffix+types, regexFunc{flagsAt: 2, flags: flags, eval: matchesIs(false)})
 		}
 	}
 	for _, more := range []string{"", ", text"} {
-		r.local("regexp_like(text, text"+more+") bool", regexFunc{flagsAt: 2, eval: matchesIs(true)}.localized)
+		r.pattern("regexp_like(text, text"+more+") bool", regexFunc{flagsAt: 2, eval: matchesIs(true)})
 		for _, t := range []string{"text", "citext"} {
 			args := "(" + t + ", " + t
-			r.local("regexp_match"+args+more+") text[]", regexFunc{flagsAt: 2, eval: regexCall.groups}.localized)
-			r.local("regexp_replace"+args+", text"+more+") text", regexFunc{flagsAt: 3, allowGlobal: true, eval: regexCall.replace}.localized)
-			r.local("regexp_split_to_array"+args+more+") text[]", regexFunc{flagsAt: 2, eval: regexCall.split}.localized)
-			r.rows("regexp_split_to_table"+args+more+") text", unnested(regexFunc{flagsAt: 2, eval: regexCall.split}.localized(regex.AnyLetters)))
-			r.rows("regexp_matches"+args+more+") text[]", unnested(regexFunc{flagsAt: 2, allowGlobal: true, eval: regexCall.eachMatch}.localized(regex.AnyLetters)))
+			r.pattern("regexp_match"+args+more+") text[]", regexFunc{flagsAt: 2, eval: regexCall.groups})
+			r.pattern("regexp_replace"+args+", text"+more+") text", regexFunc{flagsAt: 3, allowGlobal: true, eval: regexCall.replace})
+			r.pattern("regexp_split_to_array"+args+more+") text[]", regexFunc{flagsAt: 2, eval: regexCall.split})
+			r.patternRows("regexp_split_to_table"+args+more+") text", regexFunc{flagsAt: 2, eval: regexCall.split})
+			r.patternRows("regexp_matches"+args+more+") text[]", regexFunc{flagsAt: 2, allowGlobal: true, eval: regexCall.eachMatch})
 		}
 		r.def("similar_to_escape(text"+more+") text", func(a []value.Value) (value.Value, error) {
 			escape, err := escapeCharacter(optional(a, 1, value.Text(`\`)).Str())
@@ -69,21 +80,21 @@ func defineRegexps(r *registry) {
 			return value.Text(pattern), err
 		})
 	}
-	r.local("substring(text, text) text", regexFunc{flagsAt: 2, eval: func(c regexCall) (value.Value, error) {
+	r.pattern("substring(text, text) text", regexFunc{flagsAt: 2, eval: func(c regexCall) (value.Value, error) {
 		groups, err := c.groups()
 		return optional(groups.Elements(), 0, value.Null), err
-	}}.localized)
-	r.local("regexp_substr(text, text) text", regexFunc{flagsAt: 2, eval: func(c regexCall) (value.Value, error) {
+	}})
+	r.pattern("regexp_substr(text, text) text", regexFunc{flagsAt: 2, eval: func(c regexCall) (value.Value, error) {
 		matches, err := c.Find(c.text, regex.Search{})
 		if len(matches) == 0 {
 			return value.Null, err
 		}
 		return c.group(matches[0], 0), nil
-	}}.localized)
-	r.local("regexp_count(text, text) int4", regexFunc{flagsAt: 2, eval: func(c regexCall) (value.Value, error) {
+	}})
+	r.pattern("regexp_count(text, text) int4", regexFunc{flagsAt: 2, eval: func(c regexCall) (value.Value, error) {
 		matches, err := c.Find(c.text, regex.Search{All: true})
 		return integer(len(matches)), err
-	}}.localized)
+	}})
 }
 
 func matchesIs(want bool) func(regexCall) (value.Value, error) {

@@ -19,12 +19,16 @@ func (r *registry) rows(declaration string, eval rowsFunc, columns ...string) {
 	if columns == nil {
 		columns = []string{parseSignature(declaration).name}
 	}
-	r.setFuncs.add(declaration, SetFunc{Columns: columns, Eval: func(args []value.Value, yield yieldFunc) error {
+	r.setFuncs.add(declaration, SetFunc{Columns: columns, Eval: strictRows(eval)})
+}
+
+func strictRows(eval rowsFunc) rowsFunc {
+	return func(args []value.Value, yield yieldFunc) error {
 		if slices.Contains(args, value.Null) {
 			return nil
 		}
 		return eval(args, yield)
-	}})
+	}
 }
 
 func defineSetFuncs(r *registry) {

@@ -15,7 +15,7 @@ import (
 )
 
 // Letters is a set of rules for which characters are letters, and for their case. One other than ASCII
-// may end with marks for its words, and a version of Unicode.
+// may end with marks for its words and its classes, and a version of Unicode.
 type Letters string
 
 // The sets of rules.
@@ -28,20 +28,23 @@ const (
 
 // LettersOf gives a collation's rules.
 func LettersOf(c catalog.Collation) (Letters, error) {
-	c.Locale = cmp.Or(c.CType, c.Locale)
-	switch languageOf(c.Locale) {
+	switch locale := cmp.Or(c.CType, c.Locale); languageOf(locale) {
 	case "tr", "az", "lt", "el":
-		return "", sqlerr.Unsupported("changing case in the locale %q", c.Locale)
+		return "", sqlerr.Unsupported("changing case in the locale %q", locale)
 	}
-	switch {
+	return lettersOf(c, ""), nil
+}
+
+func lettersOf(c catalog.Collation, mark Letters) Letters {
+	switch c.Locale = cmp.Or(c.CType, c.Locale); {
 	case c.Provider == "icu" || c.Locale == "PG_UNICODE_FAST":
-		return (Full + wordMarks(c)).under(unicodeOf(c)), nil
+		return (Full + wordMarks(c) + mark).under(unicodeOf(c))
 	case c.Locale == "C" || c.Locale == "POSIX" || c.Locale == "":
-		return ASCII, nil
+		return ASCII
 	case c.Provider == "builtin":
-		return Builtin.under(unicodeOf(c)), nil
+		return (Builtin + mark).under(unicodeOf(c))
 	default:
-		return Simple.under(unicodeOf(c)), nil
+		return (Simple + mark).under(unicodeOf(c))
 	}
 }
 

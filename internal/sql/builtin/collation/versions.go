@@ -85,7 +85,7 @@ const digits = "0123456789"
 
 // rules is l without the marks and the version of Unicode that may follow.
 func (l Letters) rules() Letters {
-	return Letters(strings.TrimRight(string(l), digits+colonEndsWords+atIsLetter+plainWords))
+	return Letters(strings.TrimRight(string(l), digits+colonEndsWords+atIsLetter+plainWords+unknownRelease+ownRules))
 }
 
 func (l Letters) unicode() value.Unicode {

@@ -29,9 +29,6 @@ const (
 
 var errTooComplex = sqlerr.New(sqlerr.ProgramLimitExceeded, "a regular expression is too large, or needs too many steps")
 
-// AnyLetters stands for rules that are not known. What depends on them is refused.
-const AnyLetters collation.Letters = ""
-
 type options struct {
 	letters                                    collation.Letters
 	ignoreCase, dotStopsAtNewline, lineAnchors bool
@@ -45,12 +42,14 @@ type source struct {
 // Regex is a compiled pattern. It is safe for concurrent use.
 type Regex struct {
 	source
-	engine       *regexp.Regexp
+	engine *regexp.Regexp
+	// walker is set if the pattern has an anchor. It stands in for the engine where that would differ from PostgreSQL.
+	walker       *walker
 	instructions int
 	doubts       map[string]func(rune) bool
 	// Whether the engine finds the same extent for a match as PostgreSQL, and for its groups.
 	sameExtent, sameGroups bool
-	mayBeEmpty, anchored   bool
+	mayBeEmpty             bool
 	// readsAhead means that finding one match may read all the text after it.
 	readsAhead bool
 }
@@ -97,7 +96,7 @@ func compile(s source) (*Regex, error) {
 		return nil, errTooComplex
 	case strings.HasPrefix(s.pattern, "***"):
 		return nil, unsupported("a director")
-	case s.ignoreCase && (s.letters == collation.ASCII || s.letters == AnyLetters) && !collation.IsASCII(s.pattern):
+	case s.ignoreCase && s.letters == collation.AnyLetters && !collation.IsASCII(s.pattern):
 		return nil, unsupported("ignoring case beyond ASCII, here,")
 	}
 	t := translator{options: s.options, rest: s.pattern, doubts: map[string]func(rune) bool{}}
@@ -115,7 +114,7 @@ func compile(s source) (*Regex, error) {
 	if bad, ok := errors.AsType[*syntax.Error](err); ok {
 		return nil, invalid(string(bad.Code))
 	}
-	re := &Regex{source: s, doubts: t.doubts, instructions: size(tree), mayBeEmpty: mayBeEmpty(tree), anchored: contains(tree, isAnchor)}
+	re := &Regex{source: s, doubts: t.doubts, instructions: size(tree), mayBeEmpty: mayBeEmpty(tree)}
 	re.readsAhead = contains(tree, isRepeat) && (!isRepeat(tree) || repeatsSeveral(tree))
 	if re.instructions > maxInstructions {
 		return nil, errTooComplex
@@ -128,6 +127,13 @@ func compile(s source) (*Regex, error) {
 		re.sameExtent, re.sameGroups = true, !contains(tree, isAmbiguous)
 	} else if !contains(tree, isGreedy) && !strings.Contains(s.pattern, "|") && !contains(tree, repeatsSeveral) {
 		re.sameExtent, re.sameGroups = true, true
+	}
+	if contains(tree, isAnchor) {
+		program, err := syntax.Compile(tree.Simplify())
+		if err != nil {
+			return nil, errTooComplex
+		}
+		re.walker = &walker{program: program, words: t.words, longest: !contains(tree, isLazy), groups: re.Groups()}
 	}
 	return re, nil
 }
@@ -209,7 +215,7 @@ func (re *Regex) check(text string) error {
 	}
 	for _, doubtful := range re.doubts {
 		if strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf && doubtful(r) }) {
-			return unsupported("a class, for a character on which locales disagree,")
+			return unsupported("a class, for a character whose class in the database's locale is not known,")
 		}
 	}
 	return nil
@@ -219,6 +225,9 @@ func (re *Regex) check(text string) error {
 func (re *Regex) Match(text string) (bool, error) {
 	if err := re.check(text); err != nil {
 		return false, err
+	}
+	if re.walker != nil && re.walker.hasOtherWords(text) {
+		return re.walker.matches(text), nil
 	}
 	return re.engine.MatchString(text), nil
 }
@@ -235,31 +244,33 @@ func (re *Regex) Find(text string, search Search) ([][]int, error) {
 	if err := re.check(text); err != nil {
 		return nil, err
 	}
+	find := re.engine.FindAllStringSubmatchIndex
+	if re.walker != nil && (search.All && re.mayBeEmpty || re.walker.hasOtherWords(text)) {
+		find = re.walker.findAll
+	}
 	if !search.All {
-		return re.engine.FindAllStringSubmatchIndex(text, 1), nil
+		return find(text, 1), nil
 	}
 	limit := maxMatches
 	if re.readsAhead {
 		limit = min(limit, 5*maxWork/(re.instructions*len(text)+1))
 	}
-	matches := re.engine.FindAllStringSubmatchIndex(text, limit+1)
-	if len(matches) > limit {
+	switch matches := find(text, limit+1); {
+	case len(matches) > limit:
 		return nil, errTooComplex
+	case re.mayBeEmpty && re.walker == nil:
+		return re.addEmptyMatches(matches), nil
+	default:
+		return matches, nil
 	}
-	return re.addEmptyMatches(matches)
 }
 
 // addEmptyMatches adds those that Go skips and PostgreSQL does not: right after another match.
-func (re *Regex) addEmptyMatches(matches [][]int) (all [][]int, err error) {
-	if !re.mayBeEmpty {
-		return matches, nil
-	}
+// The pattern must have no anchor.
+func (re *Regex) addEmptyMatches(matches [][]int) (all [][]int) {
 	for i, match := range matches {
 		all = append(all, match)
 		if end := match[1]; match[0] < end && (i+1 == len(matches) || matches[i+1][0] > end) {
-			if re.anchored {
-				return nil, unsupported("finding all matches of an anchored pattern that may match nothing")
-			}
 			empty := re.engine.FindStringSubmatchIndex("")
 			for j, offset := range empty {
 				empty[j] = (offset+1)*(end+1) - 1 // -1 stays, and 0 becomes end
@@ -267,7 +278,7 @@ func (re *Regex) addEmptyMatches(matches [][]int) (all [][]int, err error) {
 			all = append(all, empty)
 		}
 	}
-	return all, nil
+	return all
 }
 
 func mayBeEmpty(n *syntax.Regexp) bool {

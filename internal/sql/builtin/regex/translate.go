@@ -12,30 +12,6 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
-// class is a named set of characters.
-type class struct {
-	ascii, beyond string
-	// doubtful reports whether locales disagree about a character outside ASCII.
-	doubtful func(rune) bool
-}
-
-func always(rune) bool { return true }
-
-func anyLetter(r rune) bool { return unicode.IsLetter(r) || oddLetter(r) }
-
-func oddLetter(r rune) bool {
-	return unicode.In(r, unicode.Other_Alphabetic, unicode.Nl, unicode.Nd, unicode.Lt, unicode.Lm, unicode.Other_Lowercase)
-}
-
-var classes = map[string]class{
-	"alpha": {`a-zA-Z`, `\pL`, oddLetter}, "alnum": {`a-zA-Z0-9`, `\pL`, oddLetter}, "word": {`\w`, `\pL`, oddLetter},
-	"upper": {`A-Z`, `\p{Lu}`, oddLetter}, "lower": {`a-z`, `\p{Ll}`, oddLetter},
-	"digit": {`0-9`, "", unicode.IsDigit}, "space": {`[:space:]`, "", unicode.IsSpace},
-	"xdigit": {ascii: `[:xdigit:]`}, "blank": {ascii: `[:blank:]`}, "ascii": {ascii: `[:ascii:]`},
-	"punct": {`[:punct:]`, "", always}, "print": {`[:print:]`, "", always},
-	"graph": {`[:graph:]`, "", always}, "cntrl": {`[:cntrl:]`, "", always},
-}
-
 var (
 	shorthands = map[rune]string{'d': "digit", 's': "space", 'w': "word"}
 	controls   = map[rune]rune{'a': '\a', 'b': '\b', 'B': '\\', 'e': 0x1b, 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t', 'v': '\v'}
@@ -50,6 +26,7 @@ type translator struct {
 	out        strings.Builder
 	repeatable bool // whether a quantifier may come next
 	doubts     map[string]func(rune) bool
+	words      *collation.Class // set if the pattern has a word boundary
 }
 
 func invalid(reason string) error {
@@ -132,17 +109,24 @@ func (t *translator) class(name string) (string, error) {
 	if t.ignoreCase && (name == "upper" || name == "lower") {
 		name = "alpha"
 	}
-	c, known := classes[name]
-	switch {
-	case !known:
+	class := t.use(name)
+	if class == nil {
 		return "", invalid("invalid character class")
-	case t.letters == collation.ASCII || c.doubtful == nil:
-		return c.ascii, nil
-	case t.letters == AnyLetters && c.beyond != "":
-		c.doubtful = anyLetter
 	}
-	t.doubts[name] = c.doubtful
-	return c.ascii + c.beyond, nil
+	var set strings.Builder
+	for _, run := range class.Ranges {
+		set.WriteString(literal(run[0]) + "-" + literal(run[1]))
+	}
+	return set.String(), nil
+}
+
+// use gives the class of a name, or nil, and notes its doubts.
+func (t *translator) use(name string) *collation.Class {
+	class := t.letters.Class(name)
+	if class != nil && class.Doubtful != nil {
+		t.doubts[name] = class.Doubtful
+	}
+	return class
 }
 
 // shorthand reads the letter of \d, \s, \w or an opposite, if one is next.
@@ -167,9 +151,8 @@ func (t *translator) escape() error {
 	case t.take("Z"):
 		t.emit(`\z`, false)
 	case t.take("y"):
-		if t.emit(`\b`, false); t.letters != collation.ASCII {
-			t.doubts["boundary"] = anyLetter
-		}
+		t.emit(`\b`, false)
+		t.words = t.use("word")
 	default:
 		r, err := t.escapedCharacter()
 		t.emit("["+t.forms(r)+"]", true)
@@ -178,7 +161,12 @@ func (t *translator) escape() error {
 	return nil
 }
 
-func literal(r rune) string { return fmt.Sprintf(`\x{%x}`, r) }
+func literal(r rune) string {
+	if r >= utf8.RuneSelf && utf8.ValidRune(r) {
+		return string(r)
+	}
+	return fmt.Sprintf(`\x{%x}`, r)
+}
 
 func (t *translator) escapedCharacter() (rune, error) {
 	if digits := codePoint.FindString(t.rest); digits != "" {
