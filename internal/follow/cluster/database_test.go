@@ -6,15 +6,19 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"net"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/primary/storage"
 )
 
@@ -122,6 +126,39 @@ func TestAnEarlierReleaseIsSucceededOnlyOnceItHasStopped(t *testing.T) {
 		check(t, f.owner.QueryRow(t.Context(), "SELECT count(*) FROM pg_replication_slots").Scan(&slots))
 		return slots == 1
 	})
+}
+
+func TestANodeSaysWhyItCannotTakeTheLease(t *testing.T) {
+	t.Parallel()
+	owner := pgtest.Start(t).URL()
+	pgtest.Exec(t, owner, schema+"; GRANT SELECT ON counter TO anon")
+	f := newFixture(t, 1)
+	f.owner = pgtest.Connect(t, owner)
+	n := f.nodes[0]
+	install := func() {
+		var err error
+		n.config.DB, err = setup.Install(t.Context(), owner, setup.Options{})
+		check(t, err)
+	}
+	const likeAnEarlierSetup = "DROP FUNCTION fanlight.keep_control"
+	install()
+	f.exec(likeAnEarlierSetup)
+	n.start()
+	eventually(t, "a new node stops", func() bool { return n.ctx.Err() != nil })
+	if err := n.Wait(); err == nil || !strings.Contains(err.Error(), "run fanlight setup") {
+		t.Fatalf("got %v", err)
+	}
+
+	n.Cluster = nil
+	install()
+	f.converge(n)
+	n.stop()
+	f.exec(likeAnEarlierSetup)
+	var advised atomic.Bool
+	n.config.Logger = slog.New(adviceSeen{n.config.Logger.Handler(), "run fanlight setup", &advised})
+	n.start()
+	eventually(t, "a node with data warns", advised.Load)
+	n.stop() // This fails if it has stopped by itself.
 }
 
 // The database takes connections and says nothing, for longer than a node waits for one that is not there.

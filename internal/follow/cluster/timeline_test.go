@@ -13,15 +13,16 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
-// adviceSeen notes a warning that tells the operator how to follow a former primary.
+// adviceSeen notes a warning that gives the operator some advice.
 type adviceSeen struct {
 	slog.Handler
-	seen *atomic.Bool
+	advice string
+	seen   *atomic.Bool
 }
 
 func (h adviceSeen) Handle(ctx context.Context, record slog.Record) error {
 	record.Attrs(func(a slog.Attr) bool {
-		if strings.Contains(a.Value.String(), "take that host out of --db") {
+		if strings.Contains(a.Value.String(), h.advice) {
 			h.seen.Store(true)
 		}
 		return true
@@ -48,7 +49,7 @@ func TestRestartedNodesWaitForThePromotedServer(t *testing.T) {
 	f.owner = pgtest.Connect(t, promoted.URL())
 	var advised atomic.Bool
 	for _, n := range f.nodes {
-		n.config.DB, n.config.Logger = both.String(), slog.New(adviceSeen{n.config.Logger.Handler(), &advised})
+		n.config.DB, n.config.Logger = both.String(), slog.New(adviceSeen{n.config.Logger.Handler(), "take that host out of --db", &advised})
 	}
 	f.converge(f.nodes...)
 	f.stopNodes()

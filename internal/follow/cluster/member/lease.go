@@ -83,6 +83,7 @@ func (m *Member) Answered(now time.Duration, row Row) {
 	switch {
 	case m.leaving:
 	case asked.Kind == Seize:
+		s.seizeFailed = false
 		m.takeOffice(row, l)
 	case m.reader != nil:
 		m.renewed(row, l)
@@ -126,7 +127,20 @@ func (m *Member) Failed(now time.Duration, err error) {
 	}
 	if s.refused = s.refused || errors.Is(err, ErrRefused); m.hopeless(err) {
 		m.host.Stop(fmt.Errorf("cannot use the database: %w", err))
+	} else if asked.Kind == Seize {
+		m.seizeFailed(err)
 	}
+}
+
+// seizeFailed is for what the count of failures hides, since a Read succeeds before each Seize.
+// The setup of an earlier release does that.
+func (m *Member) seizeFailed(err error) {
+	if errors.Is(err, ErrRefused) && m.current == 0 && m.history == 0 && !m.hadData {
+		m.host.Stop(fmt.Errorf("cannot take the lease: %w", err))
+	} else if m.standing.seizeFailed {
+		m.complain("cannot take the lease, and will keep trying", "error", err)
+	}
+	m.standing.seizeFailed = true
 }
 
 // hopeless tells a mistake in the set-up, which should stop the node, from an outage or a slow database.

@@ -42,6 +42,8 @@ type standing struct {
 	reached   bool
 	refused   bool
 	failures  int
+	// seizeFailed is set from a Seize that failed until one that succeeds.
+	seizeFailed bool
 	// hangs counts the calls that were slow to fail, since the last answer or proof.
 	hangs       uint16
 	absentSince time.Duration
