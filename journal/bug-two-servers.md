@@ -33,7 +33,8 @@ expected to fail. No fix is possible: all that the node can reach is a primary w
 and nothing was promoted, and must start then.
 
 Three more cases have twins that call for the opposite answer, so `docs/cluster.md` tells the operator what to do. A name that leads back to the former primary looks like a restore
-at that address. A drill during which one node loses the primary, and hears of no reader there for 5 s, looks like a failover. So does the return of a second server with the same timeline number, while the followed one is down.
+at that address. A drill during which one node loses the primary, and hears of no reader there for 5 s, looks like a failover: in both, one address is silent and the other has
+a promoted server, and a failover must be followed. `TestNodesThatLoseThePrimaryForLongInADrillStayWithIt` is expected to fail for that. So does the return of a second server with the same timeline number, while the followed one is down.
 
 **Test.** `TestSessionsStayOnTheStreamsServerWhenAnEarlierHostStarts`, `TestAStreamEndsWhenItsNameLeadsToAnotherServer`, `TestRestartedNodesWaitForThePromotedServer`, and
 those of `internal/follow/source/timeline_test.go`. The first fixes' test that a former primary is followed once it restarts asserted the bug.

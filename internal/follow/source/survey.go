@@ -105,10 +105,10 @@ type candidate struct {
 }
 
 // beats gives the later timeline the lead, unless nodes are using the earlier and have never followed the later.
-// So a standby that is promoted for a drill draws none away.
+// So a standby that is promoted for a drill draws none away. An upgrade copies the heartbeat, which then shows nothing.
 func (c candidate) beats(other candidate) bool {
 	if precedes(other.Timeline, c.Timeline) {
-		return !other.inUse || c.inUse || c.followed
+		return !other.inUse || c.inUse || c.followed && c.Major == other.Major
 	}
 	if precedes(c.Timeline, other.Timeline) {
 		return !other.beats(c)
@@ -151,7 +151,8 @@ func (s *Source) survey(ctx context.Context, conn *pgconn.PgConn) (host string, 
 			best = other
 		}
 	}
-	if best == reached && !reached.inUse && !reached.followed && s.mayReadElsewhere(reached, known) {
+	followed := reached.followed && (known.Number == 0 || reached.Major == known.Major)
+	if best == reached && !reached.inUse && !followed && s.mayReadElsewhere(reached, known) {
 		return host, errNotFollowed
 	}
 	if best == reached {

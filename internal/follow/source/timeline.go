@@ -17,7 +17,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
-// A former primary has no record of the promotion, and looks just like a restored server. So a node goes back to an
+// A former primary has no record of the promotion or the upgrade, and looks just like a restored server. So a node goes back to an
 // earlier timeline only on the word of the host that had the later one, or when the URL no longer lists that host.
 
 // holdFor is how long after a node has chosen or used a server its logins pass over any other.
@@ -74,9 +74,7 @@ func (s *Source) reviseTimeline(revise func(known lsn.Timeline) (next lsn.Timeli
 // followTimeline notes a server's timeline, unless the node knows of a later one.
 func (s *Source) followTimeline(seen lsn.Timeline) {
 	s.reviseTimeline(func(known lsn.Timeline) (lsn.Timeline, bool) {
-		if seen.Epoch = known.Epoch; known.Number != 0 && known.Major != seen.Major {
-			seen.Epoch++
-		}
+		seen.Epoch = known.Epoch
 		return seen, seen.Host != "" && !known.Replaces(seen)
 	})
 }
@@ -123,8 +121,9 @@ func timelineOf(ctx context.Context, conn *pgconn.PgConn) (lsn.Timeline, error) 
 	return seen, err
 }
 
+// precedes is false for a server that has told no timeline.
 func precedes(earlier, later lsn.Timeline) bool {
-	return earlier.Major == later.Major && earlier.Number < later.Number
+	return earlier.Number != 0 && earlier.Precedes(later)
 }
 
 // noticeRestore gives the timeline up if a login has reached its host, and that is on an earlier one now.
@@ -146,8 +145,8 @@ func refuseFormer(seen, known lsn.Timeline) error {
 	if !precedes(seen, known) {
 		return nil
 	}
-	return fmt.Errorf("%w: it is on timeline %d, and %s has had timeline %d. Bring that host back, or to follow this server, take that host out of --db",
-		ErrFormerPrimary, seen.Number, known.Host, known.Number)
+	return fmt.Errorf("%w: it is on timeline %d of version %s, and %s has had timeline %d of version %s. Bring that host back, or to follow this server, take that host out of --db",
+		ErrFormerPrimary, seen.Number, seen.Major, known.Host, known.Number, known.Major)
 }
 
 // checkTimeline sends a login past a former primary. It does the same for any server but the chosen one, unless

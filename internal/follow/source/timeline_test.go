@@ -2,6 +2,8 @@ package source
 
 import (
 	"errors"
+	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -146,6 +148,16 @@ func (p pair) read(s *Source) {
 	check(p.t, p.connect())
 }
 
+// beatAt leaves a heartbeat on a server, and no session.
+func (p pair) beatAt(server *pgtest.Server) {
+	t := p.t
+	other := p.node(lsn.Timeline{}, server)
+	beat := must(other.Seize(t.Context(), must(other.Control(t.Context()))(t), 9, "other"))(t).Beat
+	beat.Number++
+	must(other.Heartbeat(t.Context(), beat))(t)
+	other.Close()
+}
+
 func TestAStandbyThatIsPromotedForADrillDrawsNoNodeAway(t *testing.T) {
 	p := newPair(t)
 	p.read(p.node(lsn.Timeline{}, p.first, p.second))
@@ -181,11 +193,7 @@ func TestAReaderLeavesAFormerPrimaryForAServerThatNodesHaveFollowed(t *testing.T
 	pgtest.Exec(t, p.second.URL(), "SELECT pg_create_logical_replication_slot('fanlight_postgres_1', 'pgoutput')")
 	check(t, p.stream.tendOtherServers(t.Context(), 0))
 	wantEqual(t, "the timeline in a drill on a copy with the slot", p.source.Timeline().Number, 1)
-	other := p.node(lsn.Timeline{}, p.second)
-	beat := must(other.Seize(t.Context(), must(other.Control(t.Context()))(t), 9, "other"))(t).Beat
-	beat.Number++
-	must(other.Heartbeat(t.Context(), beat))(t)
-	other.Close()
+	p.beatAt(p.second)
 	eventually(t, "the reader to notice", func() bool { return p.source.Timeline().Number == 2 })
 }
 
@@ -285,4 +293,67 @@ func TestANodeThatLosesThePrimaryWaitsForAPeerToTakeOver(t *testing.T) {
 		lose(s, time.Now().Add(-takeoverWait))
 		wantEqual(t, "the server of "+name+" once no peer has taken over", visit(t, s), want)
 	}
+}
+
+func TestNodesThatLoseThePrimaryForLongInADrillStayWithIt(t *testing.T) {
+	p := newPair(t)
+	p.second.Promote(t)
+	// The primary keeps running. All that the node has of it is an address that no longer answers.
+	lost := fmt.Sprint("127.0.0.1:", testkit.FreePort(t))
+	url := withHosts(t, p.engineURL, lost+","+hostOf(t, p.second.URL()))
+	s := open(t, Config{URL: url, Timeline: lsn.Timeline{Major: strconv.Itoa(pgtest.Release(t)), Number: 1, Host: lost}})
+	s.recalled = time.Now().Add(-takeoverWait)
+	var wrong error
+	if visit(t, s) == p.identityOf(p.second) {
+		wrong = errors.New("the node follows the promoted standby")
+	}
+	testkit.KnownBug(t, "two-servers", wrong)
+}
+
+func TestTheServerFromBeforeAnUpgradeIsAFormerPrimary(t *testing.T) {
+	p := newPair(t)
+	p.second.Promote(t)
+	p.first.Stop(t)
+	// The second has the higher number, but the first's host has had a later version.
+	upgraded := lsn.Timeline{Major: strconv.Itoa(pgtest.Release(t) + 1), Number: 1, Host: hostOf(t, p.first.URL())}
+	wantFormerPrimary(t, "a restarted node", p.node(upgraded, p.first, p.second))
+	told := p.node(lsn.Timeline{}, p.first, p.second)
+	want := visit(t, told)
+	told.LearnTimeline(upgraded)
+	wantFormerPrimary(t, "a node with a peer", told)
+	wantEqual(t, "the server once the upgraded one is not listed", visit(t, p.node(upgraded, p.second)), want)
+	p.first.Restart(t)
+	s := p.node(upgraded, p.first, p.second)
+	visit(t, s)
+	wantEqual(t, "the version once its host has gone back", s.Timeline().Major, strconv.Itoa(pgtest.Release(t)))
+}
+
+func TestAnUpgradedServerWinsUnlessTheOldOneIsInUse(t *testing.T) {
+	t.Parallel()
+	// Both have the heartbeat, since an upgrade keeps unlogged tables.
+	old := candidate{Timeline: lsn.Timeline{Major: "17", Number: 3}, identity: 1, followed: true, known: true}
+	upgraded := candidate{Timeline: lsn.Timeline{Major: "18beta1", Number: 1}, identity: 3, followed: true}
+	for _, old.inUse = range []bool{false, true} {
+		wantEqual(t, "whether the upgraded server wins", upgraded.beats(old), !old.inUse)
+		wantEqual(t, "whether the old server wins", old.beats(upgraded), old.inUse)
+		wantEqual(t, "whether a server that does not answer wins", candidate{}.beats(old), false)
+	}
+}
+
+func TestANodeThatLosesThePrimaryTakesNoCopiedHeartbeatForItsPeers(t *testing.T) {
+	p := newPair(t)
+	p.second.Promote(t)
+	p.first.Stop(t)
+	p.beatAt(p.second)
+	s := p.node(lsn.Timeline{Major: strconv.Itoa(pgtest.Release(t) - 1), Number: 1, Host: hostOf(t, p.first.URL())}, p.first, p.second)
+	s.recalled = time.Now().Add(time.Hour)
+	eventually(t, "the node to wait", func() bool {
+		_, err := s.Visit(t.Context())
+		if err == nil {
+			t.Fatal("the node follows a trial of an upgrade before a peer can have taken over")
+		}
+		return errors.Is(err, errNotFollowed)
+	})
+	s.recalled = time.Time{}
+	wantEqual(t, "the server once no peer has", visit(t, s), p.identityOf(p.second))
 }
