@@ -55,7 +55,7 @@ func (m *Member) reopen() {
 
 func (m *Member) hold(history lsn.History, head chain.Mark) {
 	m.hadData = m.hadData || m.history != 0
-	m.history, m.head, m.heads, m.relay.best = history, head, nil, nil
+	m.history, m.head, m.heads, m.relay.best, m.standing.behind = history, head, nil, nil, 0
 	m.disk = Disk{Start: head.Position, Durable: head.Position}
 	m.announceSoon()
 }

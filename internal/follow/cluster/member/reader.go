@@ -227,6 +227,7 @@ func (m *Member) recoverHistory() {
 	holders := m.livePeers(func(p *peer) bool {
 		return p.History == r.lease.History && p.Forked != p.History && p.Head > r.confirmed
 	})
+	replaceable := slices.ContainsFunc(holders, func(p *peer) bool { return !p.Unfit })
 	switch {
 	case r.wanted != nil && r.wanted.History != r.lease.History:
 	case m.feed.Kind == Reopen || len(holders) == 0 && m.spare == r.lease.History:
@@ -239,8 +240,11 @@ func (m *Member) recoverHistory() {
 		} else if waited > settleFor {
 			m.complain("waiting for a node with a longer log, before copying the tables again", "roster", r.lease.Roster, "left", (limit - waited).Round(time.Second))
 		}
-	case m.history != r.lease.History && slices.ContainsFunc(holders, func(p *peer) bool { return !p.Unfit }):
+	case replaceable && m.history != r.lease.History:
 		m.giveWay("it has no copy of the tables, and another node has")
+	case replaceable && m.awake-r.readAt > giveWayAfter:
+		m.standing.behind = r.confirmed
+		m.giveWay("its log is far behind another node's")
 	default:
 		r.hopefulAt = m.awake
 		m.follow()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 )
 
@@ -27,6 +28,10 @@ type standing struct {
 	signTerm        uint64
 	// lonelyUntil spreads out the nodes that start together and cannot reach those that they join.
 	lonelyUntil, restUntil, unfitUntil time.Duration
+
+	// behind is the slot's position when the node last gave way for its short log. It is unfit until it is past
+	// that, or two such nodes would hand the lease to each other.
+	behind lsn.Position
 
 	// abandoned is the last term whose holder said that it had stopped.
 	abandoned uint64
@@ -63,7 +68,8 @@ func (m *Member) polling() bool { return m.awake-m.standing.polledAt < silentAft
 
 func (m *Member) unfit() bool {
 	s := &m.standing
-	return m.awake < s.unfitUntil || m.disk.Stalled || s.call != nil && m.awake-s.call.askedAt > slowCall
+	behind := s.behind != 0 && m.history == m.current && !m.reaches(s.behind)
+	return behind || m.awake < s.unfitUntil || m.disk.Stalled || s.call != nil && m.awake-s.call.askedAt > slowCall
 }
 
 func (m *Member) noteLeader(p *peer, old Status) {

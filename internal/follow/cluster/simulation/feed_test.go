@@ -129,7 +129,7 @@ func (f *feed) relay(peer *node, frames [][]byte, then func()) {
 				return
 			}
 			f.n.member.Relayed(f.n.clock(), f.ID, batch)
-			if frames = frames[1:]; peer.machine.slowRelay {
+			if frames = frames[1:]; peer.machine.slowRelay || f.n.machine.slowIntake {
 				f.n.w.after(200*ms, f.n.process, func() { f.relay(peer, frames, then) })
 				return
 			}

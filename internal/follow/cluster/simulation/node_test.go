@@ -31,8 +31,8 @@ type machine struct {
 	slowDisk, slowTables int
 	// stalled is set while no sync returns, and starved while its streams from the primary bring nothing.
 	stalled, starved bool
-	// slowRelay makes what the node relays slower than the log grows, and slowStream what the primary sends it.
-	slowRelay, slowStream bool
+	// slowRelay makes what the node relays slower than the log grows, slowIntake what peers relay to it, and slowStream what the primary sends it.
+	slowRelay, slowIntake, slowStream bool
 	// excused is set once a peer may have had reason not to wait for the node: its port was closed, it could take no log, or it left the lease alone.
 	excused bool
 }

@@ -60,3 +60,28 @@ func TestSlowDialsCostOneTakeover(t *testing.T) {
 		}
 	}
 }
+
+func TestNodesThatAreFarBehindLeaveTheLeaseToOthers(t *testing.T) {
+	for seed := range uint64(6) {
+		w := running(t, seed, 5)
+		behind, current := w.machines[:1+seed%3], w.machines[1+seed%3:]
+		for _, m := range behind {
+			stop.begin(w, m)
+			m.slowIntake = true
+		}
+		w.run(30 * second)
+		killAll.begin(w, nil)
+		for _, group := range [][]*machine{behind, current} {
+			for _, m := range group {
+				m.start()
+			}
+			w.run(2 * second)
+		}
+		w.run(time.Duration(len(behind)) * 5 * second)
+		for _, m := range current {
+			if !m.node.fresh() || w.slotAge() > second || w.primary.copies != 1 {
+				t.Errorf("seed %d: %s is stale, or the slot is %v behind, after %d copies", seed, m.address, w.slotAge(), w.primary.copies)
+			}
+		}
+	}
+}
