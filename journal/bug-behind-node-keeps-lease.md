@@ -10,6 +10,9 @@ was ready and the slot stood still, though the other two were current. No row wa
 **Fix.** It gives way once it has read nothing from the slot for 3 s, if a fit peer could. It then stands at the back of the line until its log reaches the slot.
 Without that, several such nodes handed the lease to each other.
 
-**Cost.** Each such node that wins the lease still delays the others by about 4 s.
+The tester found a second fault behind that. A current node that had begun to follow such a reader got the parts of old transactions, never a batch, and waited for their end.
+Parts now go only to a peer that is level with the sender.
 
-**Test.** `TestNodesThatAreFarBehindLeaveTheLeaseToOthers`, in the simulation.
+**Cost.** Each such node that wins the lease still delays the others by about 4 s. In the tester's case, on busy cores, they were ready after 11 s.
+
+**Test.** `TestNodesThatAreFarBehindLeaveTheLeaseToOthers`, in the simulation, and `TestOfferedParts`.

@@ -57,11 +57,12 @@ func (a *ahead) drop(batch *chain.Batch) {
 }
 
 // takeOffered gives the parts that were offered since the last call, once the cursor has read every batch.
+// One that is past the head has their commits already, and its node would wait for those to end.
 func (c *Cursor) takeOffered() []*entry.Part {
 	r := c.replica
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if c.after < r.head.Position {
+	if c.after != r.head.Position {
 		return nil
 	}
 	parts := r.ahead.parts[max(c.offered-r.ahead.first, 0):]

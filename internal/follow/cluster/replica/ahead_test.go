@@ -33,6 +33,9 @@ func TestOfferedParts(t *testing.T) {
 		}
 	}
 	aborted, own := offer(1), offer(1)
+	if got := r.Cursor(1).takeOffered(); got != nil {
+		t.Fatalf("%d parts went to a peer that is further on", len(got))
+	}
 	want("at first", aborted, own)
 	want("again")
 	next := offer(1)
