@@ -3,15 +3,21 @@
 **Found by** a tester (a model) of upgrades, and by a model that read the rules for [two servers](bug-two-servers.md).
 
 **How it showed.** `--db` listed the old server and then the new one, and both ran after a copying `pg_upgrade` from 17 to 18. Nodes that started took the old one, even
-while their peers read the new. They showed a revoked row as live, and drew the others after them.
+while their peers read the new. They showed a revoked row as live, and drew the others after them. A restart of the new server for 2 s did the same, also after a move
+by `pg_dumpall` within one version, where both servers are on timeline 1.
 
 **Cause.** Timelines were compared only within a major version, since an upgrade counts from 1 again. Across versions the first host won, and counted as later news.
+The old server's heartbeat outlasts a clean stop, and passed for a sign that peers had moved there.
 
 **Fix.** An earlier version is an earlier timeline, with the same two ways back: the later one's host answers with the earlier version, or leaves `--db`.
-An upgrade copies the unlogged heartbeat, so across versions that is no sign that nodes have been there. A trial of an upgrade therefore draws no node from a server in use.
+So is the system identifier that the cluster last left. An upgrade or a dump copies the unlogged heartbeat, so that counts only on a promoted server of the same system. A trial of an upgrade therefore draws no node from a server in use.
 
 **Cost.** After going back to the old server on another host, results stay stale until the new host is out of `--db`. The first start after an upgrade onto another listed host can wait 5 s.
-If `--db` lists a trial beside the primary and all nodes restart, they follow the trial, as they do a promoted standby. No format has changed.
+If `--db` lists a trial beside the primary and all nodes restart, they follow the trial, as they do a promoted standby. Each login to one of several hosts takes one more statement.
+The `timeline` file and statuses have two more fields, which nodes without them ignore.
 
-**Test.** `TestTheServerFromBeforeAnUpgradeIsAFormerPrimary`, `TestAnUpgradedServerWinsUnlessTheOldOneIsInUse` and `TestANodeThatLosesThePrimaryTakesNoCopiedHeartbeatForItsPeers`.
+**Limit.** Nodes know of a move by a dump only if one of them followed the old server with several hosts listed, and may call `pg_control_system()`. Otherwise the two are
+[servers with one timeline number](bug-two-servers.md).
+
+**Test.** `TestTheServerFromBeforeAMoveByADumpIsAFormerPrimary`, `TestTheServerFromBeforeAnUpgradeIsAFormerPrimary`, `TestAnUpgradedServerWinsUnlessTheOldOneIsInUse` and `TestANodeThatLosesThePrimaryTakesNoCopiedHeartbeatForItsPeers`.
 They have one version of PostgreSQL, and give the node a record of another. A model also ran real upgrades from 17 to 18: with both servers up, the new one down, a way back, and a trial.

@@ -105,10 +105,10 @@ type candidate struct {
 }
 
 // beats gives the later timeline the lead, unless nodes are using the earlier and have never followed the later.
-// So a standby that is promoted for a drill draws none away. An upgrade copies the heartbeat, which then shows nothing.
+// So a standby that is promoted for a drill draws none away. An upgrade or a dump copies the heartbeat, which then shows nothing.
 func (c candidate) beats(other candidate) bool {
 	if precedes(other.Timeline, c.Timeline) {
-		return !other.inUse || c.inUse || c.followed && c.Major == other.Major
+		return !other.inUse || c.inUse || c.followed && c.Shares(other.Timeline)
 	}
 	if precedes(c.Timeline, other.Timeline) {
 		return !other.beats(c)
@@ -151,7 +151,8 @@ func (s *Source) survey(ctx context.Context, conn *pgconn.PgConn) (host string, 
 			best = other
 		}
 	}
-	followed := reached.followed && (known.Number == 0 || reached.Major == known.Major)
+	// Only on a promoted server is a heartbeat sure to be later than the node's own news.
+	followed := reached.followed && (known.Number == 0 || reached.Shares(known) && reached.Number > known.Number)
 	if best == reached && !reached.inUse && !followed && s.mayReadElsewhere(reached, known) {
 		return host, errNotFollowed
 	}

@@ -26,6 +26,7 @@ const holdFor = time.Second
 const (
 	timelineQuery = `SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn())`
 	timelineKey   = "timeline"
+	systemQuery   = `SELECT system_identifier FROM pg_catalog.pg_control_system()`
 	// A standby that gets no log may be on its way to any timeline, so it gives no row.
 	standbyTimelineQuery = `SELECT greatest(timeline_id, min_recovery_end_timeline)
 		FROM pg_catalog.pg_control_checkpoint(), pg_catalog.pg_control_recovery(), pg_catalog.pg_stat_wal_receiver`
@@ -74,8 +75,7 @@ func (s *Source) reviseTimeline(revise func(known lsn.Timeline) (next lsn.Timeli
 // followTimeline notes a server's timeline, unless the node knows of a later one.
 func (s *Source) followTimeline(seen lsn.Timeline) {
 	s.reviseTimeline(func(known lsn.Timeline) (lsn.Timeline, bool) {
-		seen.Epoch = known.Epoch
-		return seen, seen.Host != "" && !known.Replaces(seen)
+		return known.Then(seen), seen.Host != "" && !seen.Precedes(known)
 	})
 }
 
@@ -94,7 +94,7 @@ func (s *Source) comparesTimelines(conn *pgconn.PgConn) bool {
 	return len(s.servers) > 1 && !setup.IsStandIn(conn)
 }
 
-// timelineOf gives the version and the number of a session's server.
+// timelineOf gives the version, the number and the system of a session's server.
 func timelineOf(ctx context.Context, conn *pgconn.PgConn) (lsn.Timeline, error) {
 	seen, known := conn.CustomData()[timelineKey].(lsn.Timeline)
 	if known {
@@ -116,9 +116,24 @@ func timelineOf(ctx context.Context, conn *pgconn.PgConn) (lsn.Timeline, error) 
 		seen.Number, err = strconv.ParseUint(string(results[0].Rows[0][0]), 10, 32)
 	}
 	if err == nil {
+		seen.System, err = systemOf(ctx, conn)
+	}
+	if err == nil {
 		conn.CustomData()[timelineKey] = seen
 	}
 	return seen, err
+}
+
+// systemOf gives zero if the server will not tell.
+func systemOf(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
+	results, err := conn.Exec(ctx, systemQuery).ReadAll()
+	if sqlState(err) == stateNoPrivilege {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	system, err := strconv.ParseInt(string(results[0].Rows[0][0]), 10, 64)
+	return uint64(system), err
 }
 
 // precedes is false for a server that has told no timeline.
@@ -145,7 +160,7 @@ func refuseFormer(seen, known lsn.Timeline) error {
 	if !precedes(seen, known) {
 		return nil
 	}
-	return fmt.Errorf("%w: it is on timeline %d of version %s, and %s has had timeline %d of version %s. Bring that host back, or to follow this server, take that host out of --db",
+	return fmt.Errorf("%w: it is on timeline %d of version %s, and nodes have since followed %s on timeline %d of version %s. Bring that host back, or to follow this server, take that host out of --db",
 		ErrFormerPrimary, seen.Number, seen.Major, known.Host, known.Number, known.Major)
 }
 

@@ -357,3 +357,36 @@ func TestANodeThatLosesThePrimaryTakesNoCopiedHeartbeatForItsPeers(t *testing.T)
 	s.recalled = time.Time{}
 	wantEqual(t, "the server once no peer has", visit(t, s), p.identityOf(p.second))
 }
+
+// Both servers are on timeline 1, and both have a heartbeat.
+func TestTheServerFromBeforeAMoveByADumpIsAFormerPrimary(t *testing.T) {
+	t.Parallel()
+	p := pair{first: pgtest.Start(t), second: pgtest.Start(t)}
+	for _, server := range []*pgtest.Server{p.first, p.second} {
+		p.mirror = prepare(t, server.URL(), notes)
+		p.source.Close()
+		p.exec("ALTER ROLE fanlight_postgres PASSWORD 'same'")
+		p.engineURL = "postgres://fanlight_postgres:same@" + hostOf(t, server.URL()) + "/postgres"
+		p.beatAt(server)
+	}
+	s := p.node(lsn.Timeline{}, p.first, p.second)
+	old, before := visit(t, s), s.Timeline()
+	wantEqual(t, "the first server", old, p.identityOf(p.first))
+	p.first.Stop(t)
+	s.vouched.Store(&vouched{old, before.Host, time.Now().Add(time.Hour)}) // It has only just lost that.
+	wantEqual(t, "the server during a restart of the first", attempt(t, s), 0)
+	s.vouched.Store(&vouched{old, before.Host, time.Time{}})
+	wantEqual(t, "the server after the move", visit(t, s), p.identityOf(p.second))
+	moved := s.Timeline()
+
+	p.first.Restart(t)
+	p.second.Stop(t)
+	s.LearnTimeline(before)
+	wantFormerPrimary(t, "the node", s)
+	told := p.node(before, p.first, p.second)
+	told.LearnTimeline(moved)
+	wantFormerPrimary(t, "a node that missed the move", told)
+	wantEqual(t, "the server once the new one is not listed", visit(t, p.node(moved, p.first)), p.identityOf(p.first))
+	p.second.Restart(t)
+	wantEqual(t, "the server once the new one is back", visit(t, s), p.identityOf(p.second))
+}
