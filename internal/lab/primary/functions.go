@@ -10,6 +10,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
 	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -36,6 +37,7 @@ var functions = []function{
 	{"setval", []value.Type{text, bigint, boolean}, bigint, (*Session).setval},
 	{"pg_get_serial_sequence", []value.Type{text, text}, text, (*Session).serialSequence},
 	{"set_config", []value.Type{text, text, boolean}, text, (*Session).setConfig},
+	{plan.PresentSetting, []value.Type{text, boolean}, text, (*Session).presentSetting},
 	{"pg_current_wal_lsn", nil, ddl.PositionType, (*Session).walPosition},
 	{"pg_current_wal_insert_lsn", nil, ddl.PositionType, (*Session).walPosition},
 	{"pg_current_wal_flush_lsn", nil, ddl.PositionType, (*Session).walPosition},
@@ -75,6 +77,16 @@ func (s *Session) setConfig(args []value.Value) (value.Value, error) {
 	err := s.set(args[0].Str(), to, args[2].IsTrue())
 	now, _ := s.Setting(args[0].Str())
 	return value.Text(now), err
+}
+
+func (s *Session) presentSetting(args []value.Value) (value.Value, error) {
+	switch now, ok := s.Setting(args[0].Str()); {
+	case ok:
+		return value.Text(now), nil
+	case args[1].IsTrue():
+		return value.Null, nil
+	}
+	return value.Null, unknownSetting(args[0].Str())
 }
 
 func (s *Session) walPosition([]value.Value) (value.Value, error) {

@@ -14,8 +14,8 @@ type Write struct {
 	Steps  []*Step
 	// RowByRow is set if a Scan is Current. Each row must then be written before the next is computed.
 	RowByRow bool
-	// Rereads is set if a volatile function reads a table, and so must see the commits that the statement waits for.
-	Rereads bool
+	// Rereads lists the tables that volatile functions read, which must show the commits that the statement waits for.
+	Rereads []catalog.TableID
 	// Result runs last. If it is nil, the statement's count and rows are those of the last step.
 	Result *Query
 	// Columns describes the statement's rows. It is nil for a write without RETURNING.
@@ -35,6 +35,9 @@ const (
 	Update
 	Delete
 )
+
+// PresentSetting names the database's volatile current_setting, for a query that calls set_config.
+const PresentSetting = "present setting"
 
 // FirstStepTable is the least ID that a Step's Output can have. No table of the stand-in has one as large.
 const FirstStepTable catalog.TableID = 0xffff0000

@@ -43,6 +43,7 @@ const (
 
 // Owner is a transaction. Its zero value holds nothing. One goroutine uses it at a time.
 type Owner struct {
+	// held has a name twice if its lock was upgraded, so that a release can take back just that.
 	held    []Name
 	waiting *request // guarded by the table's mutex
 }
@@ -54,7 +55,7 @@ func (o *Owner) Held() int { return len(o.held) }
 type Grant struct {
 	// Fresh is set unless the owner held the lock already.
 	Fresh bool
-	// Written is at or after the last commit that held the lock exclusively. Whatever the lock
+	// Written is at or after the last commit that held the lock. Whatever the lock
 	// protects has not changed since.
 	Written lsn.Position
 }
@@ -161,9 +162,7 @@ func (t *Table) try(o *Owner, name Name, mode Mode) (Grant, bool) {
 	}
 	s.admit(o, mode)
 	t.locks[name] = s
-	if grant.Fresh {
-		o.held = append(o.held, name)
-	}
+	o.held = append(o.held, name)
 	return grant, true
 }
 
@@ -203,9 +202,7 @@ func (t *Table) Acquire(ctx context.Context, o *Owner, name Name, mode Mode) (Gr
 		t.settle(name, s)
 		return grant, err
 	}
-	if grant.Fresh {
-		o.held = append(o.held, name)
-	}
+	o.held = append(o.held, name)
 	grant.Written = t.stamps[name%stampSlots]
 	return grant, nil
 }
@@ -277,15 +274,14 @@ func (t *Table) Release(o *Owner, mark int, written lsn.Position) {
 
 func (t *Table) release(o *Owner, name Name, written lsn.Position) {
 	s, listed := t.locks[name]
-	if s.writer == o || !listed {
-		s.writer = nil
-		t.stamps[name%stampSlots] = max(t.stamps[name%stampSlots], written)
-	}
+	t.stamps[name%stampSlots] = max(t.stamps[name%stampSlots], written)
 	if !listed {
 		t.leaveBlock(name)
 		return
 	}
-	if s.crowd != nil {
+	if s.writer == o {
+		s.writer = nil
+	} else if s.crowd != nil {
 		if i := slices.Index(s.crowd.readers, o); i >= 0 {
 			s.crowd.readers = slices.Delete(s.crowd.readers, i, i+1)
 		}

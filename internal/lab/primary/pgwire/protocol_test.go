@@ -60,6 +60,12 @@ func TestLogin(t *testing.T) {
 	}
 }
 
+func TestAParameterIsNotReadAsAnotherType(t *testing.T) {
+	const money = 790
+	conn := pgtest.Connect(t, primarytest.Start(t).URL()).PgConn()
+	wantCode(t, conn.ExecParams(t.Context(), "SELECT $1::numeric", [][]byte{[]byte("1.005")}, []uint32{money}, nil, nil).Read().Err, "0A000")
+}
+
 func TestNoStatementRunsUnderAPathThatLeadsElsewhere(t *testing.T) {
 	server := primarytest.Start(t)
 	under := func(path string) string { return server.URL() + "&options=-csearch_path%3D" + path }

@@ -51,12 +51,18 @@ func (c *conn) query(script string) error {
 	return nil
 }
 
+// unreadTypes are those whose values would change if a parameter's type were inferred, as it is for other unknown ones.
+var unreadTypes = map[uint32]string{18: `"char"`, 790: "money", 1266: "timetz"}
+
 // extended handles a message of the extended protocol other than Sync and Flush.
 func (c *conn) extended(message pgproto3.FrontendMessage) error {
 	switch m := message.(type) {
 	case *pgproto3.Parse:
 		types := make([]value.Type, len(m.ParameterOIDs))
 		for i, oid := range m.ParameterOIDs {
+			if name := unreadTypes[oid]; name != "" {
+				return sqlerr.Unsupported("a parameter of type %s, on the stand-in,", name)
+			}
 			if t, ok := value.TypeOfOID(oid, -1); ok && t.Base != value.BaseUnknown {
 				types[i] = t
 			}

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -137,26 +138,43 @@ func (s *stepRun) presenceName(row value.Row) uint64 {
 	return keyName(lockSeed(presenceLock, s.Table.ID), keyOf(row, s.shape.sortedKey))
 }
 
-// shareKeys runs FOR KEY SHARE, which minds no update that keeps the keys that a foreign key could refer to.
-func (s *stepRun) shareKeys(source, row value.Row) (value.Row, error) {
-	names, columns := []uint64{s.presenceName(row)}, []int{}
+// appendKeyNames adds the locks of the keys that a foreign key could refer to, and that a row loses if it becomes another or "".
+func (s *stepRun) appendKeyNames(names []uint64, row, other value.Row) []uint64 {
 	for _, u := range s.shape.uniques {
-		if key := keyOf(row, u.columns); u.exprs == nil && u.where == nil && key != nil {
-			names, columns = append(names, keyName(u.seed, key)), append(columns, u.columns...)
+		if u.exprs != nil || u.where != nil {
+			continue
+		}
+		if key := changedKey(row, other, u.columns); key != nil {
+			names = append(names, keyName(u.seed, key))
 		}
 	}
+	return names
+}
+
+// lockLostKeys locks a row together with the keys that it is to lose. Whoever shares one may still update the row meanwhile.
+func (s *stepRun) lockLostKeys(old, updated value.Row) error {
+	if s.Table.Key == nil || s.Action == plan.Update && updated == "" {
+		return nil
+	}
+	names := s.appendKeyNames(nil, old, updated)
+	if names == nil {
+		return nil
+	}
+	_, err := s.tx.lockAll(s.ctx, s.Table, slices.Insert(names, 0, keyName(s.shape.rowSeed, keyOf(old, s.shape.sortedKey))), lock.Exclusive, plan.Locking{})
+	return err
+}
+
+// shareKeys runs FOR KEY SHARE, which minds no update that keeps the keys, unless that followed FOR UPDATE.
+func (s *stepRun) shareKeys(source, row value.Row) (value.Row, error) {
+	names := s.appendKeyNames([]uint64{s.presenceName(row)}, row, "")
 	if locked, err := s.tx.lockAll(s.ctx, s.Table, names, lock.Shared, *s.Locking); !locked {
 		return "", err
 	}
 	if !slices.ContainsFunc(names, func(name uint64) bool { return s.tx.locks.Written(lock.Name(name)) > s.snapshot.Position() }) {
 		return source, nil
 	}
-	current, err := s.newest(s.shape, row, lock.Grant{})
-	if err == nil && !value.SameCells(row, current, columns) {
-		err = errStale
-	}
-	if err != nil {
-		return "", err
+	if current, err := s.newest(s.shape, row, lock.Grant{}); current != row {
+		return "", cmp.Or(err, errStale)
 	}
 	return source, nil
 }

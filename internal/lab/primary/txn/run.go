@@ -143,8 +143,8 @@ func (r *run) execute(p *plan.Write, call *Call) (result Result, err error) {
 	}
 	firstOp := len(r.tx.writes.Ops())
 	result, err = r.runSteps(p)
-	if p.Rereads && r.tx.fixed == nil && r.tx.overtaken > r.snapshot.Position() && r.ctx.Err() == nil {
-		return Result{}, errStale // Its functions have missed a commit. It has its locks now, so the next attempt will not.
+	if r.missedCommit(p) && !isLockFailure(err) {
+		return Result{}, cmp.Or(context.Cause(r.ctx), errStale) // The next attempt starts with its locks.
 	}
 	if err != nil {
 		return Result{}, err
@@ -167,6 +167,12 @@ func (r *run) execute(p *plan.Write, call *Call) (result Result, err error) {
 		return result, err
 	}
 	return result, result.Each(each)
+}
+
+// missedCommit reports whether a volatile function may have read a table without the commit that last held one of the statement's rows.
+func (r *run) missedCommit(p *plan.Write) bool {
+	at := r.snapshot.Position()
+	return r.tx.fixed == nil && r.tx.overtaken > at && r.tx.written.anyAfter(at, p.Rereads)
 }
 
 // runSteps gives the result of the last step that runs in its place.

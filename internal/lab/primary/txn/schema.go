@@ -20,6 +20,7 @@ import (
 // Define runs a schema statement as a role, and returns its command tag. Transactions change the
 // schema one at a time.
 func (tx *Tx) Define(ctx context.Context, role string, stmt *pg.Node) (string, error) {
+	held := tx.owner.Held()
 	cat, err := tx.lockSchema(ctx)
 	if err != nil {
 		return "", err
@@ -28,13 +29,21 @@ func (tx *Tx) Define(ctx context.Context, role string, stmt *pg.Node) (string, e
 	if err != nil {
 		return "", err
 	}
+	altered := alteredSequences(cat, result.Catalog())
+	if stmt.GetAlterSeqStmt() != nil && len(altered) > 0 && tx.owner.Held() > held { // Its users may change the schema while this waits for them.
+		tx.locks.Release(&tx.owner, held, 0)
+		if _, err := tx.lockAll(ctx, nil, []uint64{lockSeed(schemaLock, 0), lockSeed(sequenceLock, altered[0].ID)}, lock.Exclusive, plan.Locking{}); err != nil {
+			return "", err
+		}
+		return tx.Define(ctx, role, stmt)
+	}
 	if stmt.GetGrantStmt() == nil { // A grant changes nothing that a running writer relies on.
 		if err := tx.lockExclusively(ctx, affected(cat, result)); err != nil {
 			return "", err
 		}
 	}
 	tx.storage.Sequences.Forget(cat.StandIn.LastID, result.Catalog().StandIn.LastID)
-	if err := tx.alterSequences(ctx, cat, result); err != nil {
+	if err := tx.alterSequences(ctx, altered, result); err != nil {
 		return "", err
 	}
 	for _, step := range result.Steps {

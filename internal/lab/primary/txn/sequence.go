@@ -22,16 +22,20 @@ func (tx *Tx) UseSequence(def *catalog.Sequence) {
 	}
 }
 
-// alterSequences locks the sequences that count in another way under the next catalog, and checks their new limits.
-func (tx *Tx) alterSequences(ctx context.Context, before *catalog.Catalog, result *ddl.Result) error {
+// alteredSequences lists those that count in another way under the next catalog.
+func alteredSequences(before, after *catalog.Catalog) []*catalog.Sequence {
 	old := map[catalog.TableID]*catalog.Sequence{}
 	for _, def := range before.StandIn.Sequences {
 		old[def.ID] = def
 	}
-	for _, def := range result.Catalog().StandIn.Sequences {
-		if old[def.ID] == nil || countAlike(old[def.ID], def) {
-			continue
-		}
+	return slices.DeleteFunc(slices.Clone(after.StandIn.Sequences), func(def *catalog.Sequence) bool {
+		return old[def.ID] == nil || countAlike(old[def.ID], def)
+	})
+}
+
+// alterSequences locks such sequences, and checks their new limits.
+func (tx *Tx) alterSequences(ctx context.Context, altered []*catalog.Sequence, result *ddl.Result) error {
+	for _, def := range altered {
 		if _, err := tx.lock(ctx, lockSeed(sequenceLock, def.ID), lock.Exclusive); err != nil {
 			return err
 		}

@@ -145,6 +145,9 @@ func (s *stepRun) changeRow(c candidate) error {
 	if left, err := s.hasUnchangedCopy(key); !left {
 		return err
 	}
+	if err := s.lockLostKeys(old, c.updated); err != nil {
+		return err
+	}
 	source, err := s.lockTarget(c.source, old)
 	if source == "" {
 		return err

@@ -14,7 +14,7 @@ import (
 func (tx *Tx) Truncate(ctx context.Context, role string, node *pg.Node) error {
 	stmt := node.GetTruncateStmt()
 	if stmt.RestartSeqs {
-		if _, err := tx.Define(ctx, role, node); err != nil {
+		if _, err := tx.lockSchema(ctx); err != nil {
 			return err
 		}
 	}
@@ -32,6 +32,11 @@ func (tx *Tx) Truncate(ctx context.Context, role string, node *pg.Node) error {
 		}
 		if tx.fixed != nil && tx.fixed.Snapshot().Catalog() != tx.storage.Catalog() {
 			return errStale
+		}
+		if stmt.RestartSeqs { // Writers lock a table before its sequence.
+			if _, err := tx.Define(ctx, role, node); err != nil {
+				return err
+			}
 		}
 		for _, id := range tables {
 			tx.truncate(id)

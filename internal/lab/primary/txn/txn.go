@@ -13,6 +13,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -167,6 +168,10 @@ const (
 
 func lockSeed(kind int, table catalog.TableID) uint64 {
 	return value.Hash(uint64(kind), value.Int(int64(table)))
+}
+
+func isLockFailure(err error) bool {
+	return err != nil && (errors.Is(err, lock.ErrDeadlock) || sqlerr.From(err).Code == lockNotAvailable)
 }
 
 func (tx *Tx) lock(ctx context.Context, name uint64, mode lock.Mode) (lock.Grant, error) {

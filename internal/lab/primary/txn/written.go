@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -93,6 +94,13 @@ func (w *written) record(position lsn.Position, cat *catalog.Catalog, ops []entr
 			}
 		}
 	}
+}
+
+// anyAfter reports whether one of some tables was written after a position.
+func (w *written) anyAfter(position lsn.Position, tables []catalog.TableID) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(tables, func(id catalog.TableID) bool { return w.tables[id].any > position })
 }
 
 // unkeyedAfter reports whether a row of a table was deleted or got a new key after a position.

@@ -101,6 +101,7 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	if s.options.Function != nil && (err != nil || chosen.Of.own == nil) {
 		if f := s.options.Function(in.name, typesOf(in.args)); f != nil {
 			s.late++
+			s.own.configures = s.own.configures || in.name == "set_config"
 			return nil, s.apply(f, in.args...)
 		}
 	}

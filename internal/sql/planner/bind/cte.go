@@ -69,7 +69,7 @@ func (s *scope) define(c *cte) func() *query {
 		}
 	}
 	// A query that nothing reads takes no privileges, so the first copy's denial waits for a reader.
-	steps, calls, current := len(s.steps), s.volatileCalls, s.own.scans
+	steps, calls, current, configures := len(s.steps), s.volatileCalls, s.own.scans, s.own.configures
 	var first *query
 	var constants []expr
 	c.denied = s.apart(func() { constants = s.withheld(func() { first = s.prunable(stmt) }) })
@@ -81,6 +81,7 @@ func (s *scope) define(c *cte) func() *query {
 	if len(s.steps) > steps || volatile && s.mode == Writing && !lazy {
 		s.denial.add(c.denied)
 		s.useAll(first.columns)
+		s.own.configures = configures // The step has ended when the next one reads its settings.
 		return s.keep(first)
 	}
 	hint := definition.GetCtematerialized()

@@ -26,6 +26,7 @@ func (s *scope) setOperation(stmt *pg.SelectStmt) *query {
 		q.Rel = fenced(s.countSides(q, stmt))
 	case !stmt.GetAll():
 		q.Rel = s.groupBy(q.Rel, q.columns)
+	case s.own.scans > 0 && logical.SummarizeRel(q.Rel).Volatile: // Sorting again would compute all rows before the first is written.
 	default:
 		q.Order = s.inTurn(q.Rel.(*logical.Union), []*query{left, right})
 	}

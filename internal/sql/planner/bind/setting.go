@@ -31,6 +31,11 @@ func (s *scope) settingOf(exprs []expr) operand {
 	subscriber := s.mode == Live || s.options.Subscriber
 	refuseIf(subscriber && !isConstant, "current_setting with a computed name")
 	refuseIf(s.mode < Writing && (len(sum.Reads) > 0 || !sum.Plain()), "current_setting with arguments from a row")
+	if s.own.configures && s.fromUser && s.mode == Writing { // A Setting is read once, before the query runs.
+		if f := s.options.Function(plan.PresentSetting, []value.Type{textType, boolType}); f != nil {
+			return operand{expr: call(f, exprs[:2]...), typ: textType}
+		}
+	}
 	read := &plan.Setting{Name: exprs[0], Optional: exprs[1]}
 	if !isConstant || name.IsNull() {
 		return operand{expr: read, typ: textType}

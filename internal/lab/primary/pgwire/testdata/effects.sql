@@ -53,3 +53,13 @@ COMMIT
 => COMMIT
 SELECT statement_timestamp() = now()
 => SELECT 1 (t)
+
+-- A query reads the setting that it has just set.
+SELECT set_config('app.user', 'bob', true), current_setting('app.user'), current_setting('app.none', true) IS NULL
+=> SELECT 1 (bob|bob|t)
+SELECT current_setting('app.user') FROM set_config('app.user', 'cy', true)
+=> SELECT 1 (cy)
+SELECT set_config('app.user', 'di', true), current_setting('app.none')
+=> ERROR 42704
+WITH c AS (SELECT set_config('app.user', 'eve', true)) SELECT current_setting('app.user') FROM c
+=> SELECT 1 (eve)

@@ -69,3 +69,23 @@ b> SET lock_timeout = 10; ALTER SEQUENCE c_id_seq RESTART
 => ERROR 55P03
 COMMIT
 => COMMIT
+
+-- Whoever a restart waits for can go on.
+BEGIN; INSERT INTO c (v) VALUES ('first')
+=> INSERT 0 1
+b& ALTER SEQUENCE c_id_seq RESTART WITH 400
+CREATE TABLE made (id int); COMMIT
+=> COMMIT
+b<
+=> ALTER SEQUENCE
+BEGIN; DELETE FROM c
+=> DELETE 2
+b& TRUNCATE c RESTART IDENTITY
+INSERT INTO c (v) VALUES ('last') RETURNING id
+=> INSERT 0 1 (400)
+COMMIT
+=> COMMIT
+b<
+=> TRUNCATE TABLE
+INSERT INTO c (v) VALUES ('again') RETURNING id
+=> INSERT 0 1 (1)

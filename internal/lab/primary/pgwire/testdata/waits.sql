@@ -107,3 +107,66 @@ COMMIT
 => COMMIT
 b<
 => SELECT 2 (1) (2)
+BEGIN; SELECT id FROM t WHERE id = 1 FOR UPDATE; UPDATE t SET n = 10 WHERE id = 1
+=> UPDATE 1
+b& SELECT id FROM t WHERE id = 1 AND n = 0 FOR KEY SHARE
+COMMIT
+=> COMMIT
+b<
+=> SELECT 0
+
+-- Whoever shares a key may update its row while a delete or a new key waits.
+BEGIN; SELECT id FROM t WHERE id = 1 FOR KEY SHARE
+=> SELECT 1 (1)
+b& UPDATE t SET code = 'z' WHERE id = 1 RETURNING n
+UPDATE t SET n = n + 1 WHERE id = 1
+=> UPDATE 1
+COMMIT
+=> COMMIT
+b<
+=> UPDATE 1 (11)
+CREATE TABLE children (t int REFERENCES t ON DELETE CASCADE)
+=> CREATE TABLE
+BEGIN; INSERT INTO children VALUES (1)
+=> INSERT 0 1
+b& DELETE FROM t WHERE id = 1 RETURNING n
+UPDATE t SET n = n + 1 WHERE id = 1
+=> UPDATE 1
+COMMIT
+=> COMMIT
+b<
+=> DELETE 1 (12)
+TABLE children
+=> SELECT 0
+
+-- A statement whose function has missed nothing runs once.
+CREATE TABLE tags (id serial, name text PRIMARY KEY, n int); INSERT INTO tags (name) VALUES ('a')
+=> INSERT 0 1
+BEGIN; UPDATE tags SET n = 1
+=> UPDATE 1
+b& INSERT INTO tags (name) VALUES ('a') ON CONFLICT (name) DO UPDATE SET n = total(1) RETURNING n
+COMMIT
+=> COMMIT
+b<
+=> INSERT 0 1 (12)
+SELECT nextval('tags_id_seq')
+=> SELECT 1 (3)
+
+-- It also sees the commit of one who only shared the row.
+BEGIN; SELECT id FROM t WHERE id = 2 FOR SHARE; INSERT INTO items VALUES (2, 9)
+=> INSERT 0 1
+b& UPDATE t SET n = 0 WHERE id = 2 RETURNING total(id)
+COMMIT
+=> COMMIT
+b<
+=> UPDATE 1 (9)
+
+-- A rollback to a savepoint leaves a lock as it was then.
+BEGIN; SELECT id FROM t WHERE id = 2 FOR SHARE; SAVEPOINT s; UPDATE t SET n = 1; ROLLBACK TO s
+=> ROLLBACK
+b> SELECT id FROM t FOR SHARE SKIP LOCKED
+=> SELECT 1 (2)
+b> SELECT id FROM t FOR UPDATE SKIP LOCKED
+=> SELECT 0
+COMMIT
+=> COMMIT
