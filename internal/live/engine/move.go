@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/match"
 )
 
 // A session that moves to another scope leaves its windows behind, and gets others there. Unless it
@@ -41,8 +42,9 @@ func (r *runner) restart(s *session, reason delivery.Reason) {
 
 // carryOver gives a session, which holds nothing back, new windows at the position that it has. The
 // client is sent only new cursors.
-func (sc *scope) carryOver(s *session) {
-	at, held := sc.at, s.results()
+func (sc *scope) carryOver(s *session) { sc.carryOverFrom(s, sc.at, s.results()) }
+
+func (sc *scope) carryOverFrom(s *session, at match.Mark, held map[*subscription]*snapshot) {
 	sc.evict(s)
 	s.moveTo(sc.epoch.newScope(s.who.Context), func(r *runner) {
 		sc := r.scope

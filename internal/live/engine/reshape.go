@@ -18,16 +18,18 @@ func (r *runner) reshape(c *entry.Commit) {
 	sc := r.scope
 	m := sc.epoch.migrations.at(c, sc.at)
 	held := map[*subscription]*shownResult{}
-	var stale []*subscription
+	stale := map[*session][]*subscription{}
+	sc.withdrawals = sc.allowWithdrawals()
+	defer func() { sc.withdrawals = nil }()
 	for _, s := range sc.sessions {
 		for _, sub := range s.inOrder() {
 			switch {
 			case sub.deferred || !m.touches(sub.planned.reads):
 			case sub.parked():
-				stale = append(stale, sub)
+				stale[s] = append(stale[s], sub)
 			case setsBack(c, sc.at) || !r.survives(sub, c):
 				held[sub] = &shownResult{sub.view.snapshot(), sub.query.Columns}
-				stale = append(stale, sub)
+				stale[s] = append(stale[s], sub)
 				sc.release(sub)
 			}
 			r.pause()
@@ -36,8 +38,14 @@ func (r *runner) reshape(c *entry.Commit) {
 	sc.at = match.MarkOf(c)
 	r.readAt(sc.at)
 	sc.advance(r.pass, c)
-	for _, sub := range stale {
-		r.replace(sub, held[sub], c)
+	for _, s := range slices.Clone(sc.sessions) {
+		for _, sub := range stale[s] {
+			w := sc.withdrawals
+			if r.replace(sub, held[sub], c, w.abandoner(r, sub)); w != nil && w.due == s {
+				w.withdraw(sc, s)
+				break
+			}
+		}
 	}
 	for _, s := range sc.sessions {
 		s.renewBindings()
@@ -62,9 +70,9 @@ type shownResult struct {
 }
 
 // replace gives a window to a subscription that lost its own to a commit, or was parked if before is nil.
-func (r *runner) replace(sub *subscription, before *shownResult, c *entry.Commit) {
+func (r *runner) replace(sub *subscription, before *shownResult, c *entry.Commit, abandoned func() error) {
 	r.pass.Carried = true
-	err := r.acquire(sub)
+	err := r.acquireUnless(sub, abandoned)
 	switch r.pass.Carried = false; {
 	case asUnknown(err) != nil:
 		sub.park(asUnknown(err))

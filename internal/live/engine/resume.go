@@ -65,7 +65,7 @@ func (r *runner) startDeferred(s *session) bool {
 	}
 	for _, sub := range deferred {
 		sub.deferred = false
-		r.replace(sub, nil, nil)
+		r.replace(sub, nil, nil, s.ctx.Err)
 	}
 	r.send(s)
 	return true

@@ -42,6 +42,8 @@ type scope struct {
 	// serving is the session whose command the runner has taken, and next that command until it begins.
 	serving *session
 	next    command
+	// withdrawals is set while strangers are amid a migration.
+	withdrawals *withdrawals
 	// stray is set while its one session is too late to join the scope of its context.
 	stray bool
 	// handedIn is set from when a runner gives the scope to its shard until one takes it back.

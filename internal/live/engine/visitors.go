@@ -26,6 +26,8 @@ const (
 	maxMoves = 3
 )
 
+const heldUpMessage = "another visitor's query holds this connection up"
+
 var errCrowding = errors.New("the query is too costly for a scope that strangers share")
 
 // group is a hash of some queries with their parameters, and zero for the scope that visitors start in.
@@ -135,24 +137,21 @@ func (s *session) stepAside() {
 }
 
 // advanceForVisitors applies a commit to the set, unless that keeps strangers waiting. Then they part without it,
-// and it gives no outcomes. A migration has already taken windows away, so they part only after one.
+// and it gives no outcomes.
 func (sc *scope) advanceForVisitors(p *window.Pass) []window.Outcome {
 	start := clock()
-	if !p.Live {
-		verdict := sync.OnceValue(func() error {
-			first := sc.sessions[0].ownGroup()
-			if !slices.ContainsFunc(sc.sessions, func(s *session) bool { return s.ownGroup() != first }) {
-				return nil
-			}
-			p.Pause() // After that the scope is off its shard, and knows its position.
-			return errCrowding
-		})
-		p.Abandoned = func() error {
-			if clock()-start <= maxSharedCommit {
-				return nil
-			}
-			return verdict()
+	verdict := sync.OnceValue(func() error {
+		if !sc.hasStrangers() {
+			return nil
 		}
+		p.Pause() // After that the scope is off its shard, and knows its position.
+		return errCrowding
+	})
+	p.Abandoned = func() error {
+		if clock()-start <= maxSharedCommit {
+			return nil
+		}
+		return verdict()
 	}
 	outcomes := sc.epoch.costs.advance(sc.set, p)
 	if p.Abandoned = nil; len(outcomes) > 0 && outcomes[0].Before != nil {
@@ -170,23 +169,39 @@ func (sc *scope) advanceForVisitors(p *window.Pass) []window.Outcome {
 	return outcomes
 }
 
+func (sc *scope) hasStrangers() bool {
+	first := sc.sessions[0].ownGroup()
+	return slices.ContainsFunc(sc.sessions, func(s *session) bool { return s.ownGroup() != first })
+}
+
 // scatter moves all visitors from the position before a commit that was abandoned. Each applies it on the way to its group.
 func (sc *scope) scatter(pause func()) {
 	for _, s := range slices.Clone(sc.sessions) {
-		if s == sc.serving {
-			if sc.next == nil { // It cannot move amid a command.
-				sc.close(s, refusal("another visitor's query holds this connection up"))
-				continue
-			}
-			s.putBack(sc.next)
-			sc.next = nil
+		switch {
+		case sc.withdrawals != nil:
+			sc.withdrawals.withdraw(sc, s)
+		case sc.isAmidCommand(s):
+			sc.close(s, refusal(heldUpMessage))
+		default:
+			sc.dismiss(s)
+			s.addMerged(pause)
+			s.send(sc.epoch.history, sc.at)
+			s.flush(sc.epoch.history, sc.at, clock())
+			sc.carryOver(s)
 		}
-		if s.leaving = true; s.ownGroup() != sc.group {
-			s.moves++
-		}
-		s.addMerged(pause)
-		s.send(sc.epoch.history, sc.at)
-		s.flush(sc.epoch.history, sc.at, clock())
-		sc.carryOver(s)
+	}
+}
+
+// isAmidCommand reports whether a session cannot move now.
+func (sc *scope) isAmidCommand(s *session) bool { return s == sc.serving && sc.next == nil }
+
+// dismiss readies a visitor for a move to its group.
+func (sc *scope) dismiss(s *session) {
+	if s == sc.serving {
+		s.putBack(sc.next)
+		sc.next = nil
+	}
+	if s.leaving = true; s.ownGroup() != sc.group {
+		s.moves++
 	}
 }

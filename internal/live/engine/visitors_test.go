@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
@@ -150,18 +149,40 @@ func TestAVisitorsFirstCostlyCommitHoldsUpNoStranger(t *testing.T) {
 }
 
 func TestAVisitorsCostlyMigrationHoldsUpNoStranger(t *testing.T) {
-	h := newNotes(t, time.Hour)
-	stranger, hog := h.connect(visitor()), h.connect(visitor())
-	stranger.hold(1, myNotes)
-	hog.hold(1, `SELECT count(*) FROM numbers WHERE md5(repeat(n::text, 1000000)) <> ''`)
-	position := h.commit(`ALTER TABLE numbers ADD c int`, `INSERT INTO numbers SELECT generate_series(1000, 1099)`, `INSERT INTO notes VALUES (2, NULL)`)
-	stranger.want(1, "initial 1", "update 1 2")
-	hog.sync()
-	stranger.mu.Lock()
-	defer stranger.mu.Unlock()
-	var wrong error
-	if stranger.keptAt == 0 || stranger.keptAt >= position {
-		wrong = fmt.Errorf("a stranger got the migration at %v only after the costly query had", position)
+	const costly = `SELECT count(*) FROM numbers WHERE md5(repeat(n::text, 1000000)) <> ''`
+	for name, migration := range map[string]string{
+		"its window is replaced": `ALTER TABLE numbers ADD c int`,
+		"its window stays":       `ALTER TABLE notes ADD c int`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newNotes(t, time.Hour, `CREATE TABLE beats (id serial PRIMARY KEY)`)
+			hog, stranger := h.newClient(visitor()), h.connect(visitor())
+			hog.merge = true
+			hog.open(nil)
+			stranger.hold(1, myNotes)
+			hog.hold(1, myNotes)
+			hog.hold(2, `SELECT 1 / (id - 3) FROM notes`)
+			hog.hold(3, costly)
+			h.commit(`INSERT INTO notes VALUES (2, NULL)`)
+			position := h.commit(migration, `INSERT INTO numbers SELECT generate_series(1000, 1199)`, `INSERT INTO notes VALUES (3, NULL)`)
+			stranger.want(1, "initial 1", "update 1 2", "update 1 2 3")
+			h.eventually("the merged step comes", func() bool {
+				h.commit(`INSERT INTO beats DEFAULT VALUES`) // A shard flushes only as the log moves.
+				return len(hog.eventsOf(3)) > 1
+			})
+			hog.want(3, "initial 0", "update 200")
+			notes, failing := hog.eventsOf(1), hog.eventsOf(2)
+			if last := notes[len(notes)-1]; !slices.Equal(last.rows, []string{"1", "2", "3"}) || failing[len(failing)-1].kind != "22012" {
+				t.Errorf("the costly visitor got %+v and %+v", notes, failing)
+			}
+			if hog.scope() == stranger.scope() {
+				t.Error("they still share a scope")
+			}
+			hog.mu.Lock()
+			defer hog.mu.Unlock()
+			if hog.keptAt == 0 || hog.keptAt >= position {
+				t.Errorf("the costly visitor moved at %v, so the stranger waited for its migration at %v", hog.keptAt, position)
+			}
+		})
 	}
-	testkit.KnownBug(t, "stress-7", wrong)
 }

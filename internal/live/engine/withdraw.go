@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/match"
+)
+
+// A migration takes windows away before it is known what their successors cost. So a scope of strangers
+// first notes what each has. A visitor whose new window takes too long goes back to that, and applies the
+// migration in a scope of its own. The others carry on.
+
+// withdrawals lets visitors leave a migration that is under way. Nobody can leave a nil one.
+type withdrawals struct {
+	at     match.Mark
+	before map[*session]*standing
+	// costly has the queries that someone has had to leave for.
+	costly map[string]bool
+	// due is the session that has given up on a window, and must leave.
+	due *session
+}
+
+// standing is all of a session that a migration changes before its step is sent.
+type standing struct {
+	held          map[*subscription]*snapshot
+	subscriptions map[*subscription]subscription
+	unmarked      bool
+	mergeFrom     lsn.Position
+	mergeWork     int
+}
+
+func (sc *scope) allowWithdrawals() *withdrawals {
+	if len(sc.sessions) < 2 || !sc.sessions[0].who.Visitor || !sc.hasStrangers() {
+		return nil
+	}
+	w := &withdrawals{at: sc.at, before: map[*session]*standing{}, costly: map[string]bool{}}
+	for _, s := range sc.sessions {
+		if sc.isAmidCommand(s) || s.hasStep() {
+			continue
+		}
+		before := &standing{s.results(), map[*subscription]subscription{}, s.unmarked, s.mergeFrom, s.mergeWork}
+		for _, sub := range s.subscriptions {
+			before.subscriptions[sub] = *sub
+		}
+		w.before[s] = before
+	}
+	return w
+}
+
+// abandoner says when to give up on a subscription's new window. Only the runner's own time counts, since
+// all scopes of a node may be waiting for turns.
+func (w *withdrawals) abandoner(r *runner, sub *subscription) func() error {
+	s := sub.session
+	if w == nil || w.before[s] == nil {
+		return s.ctx.Err
+	}
+	start := r.workTime()
+	return func() error {
+		if w.costly[sub.SQL] || r.workTime()-start > maxSharedCommit {
+			w.costly[sub.SQL], w.due = true, s
+			return errCrowding
+		}
+		return s.ctx.Err()
+	}
+}
+
+func (w *withdrawals) withdraw(sc *scope, s *session) {
+	before := w.before[s]
+	if before == nil {
+		sc.close(s, refusal(heldUpMessage))
+		return
+	}
+	for _, sub := range s.subscriptions {
+		sc.release(sub)
+	}
+	for sub, former := range before.subscriptions {
+		former.query, former.view, former.charged = nil, nil, nil
+		*sub, s.subscriptions[sub.ID] = former, sub
+	}
+	s.step, s.unmarked, s.mergeFrom, s.mergeWork = delivery.Step{}, before.unmarked, before.mergeFrom, before.mergeWork
+	sc.dismiss(s)
+	sc.carryOverFrom(s, w.at, before.held)
+}
