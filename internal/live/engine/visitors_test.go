@@ -186,3 +186,18 @@ func TestAVisitorsCostlyMigrationHoldsUpNoStranger(t *testing.T) {
 		})
 	}
 }
+
+func TestACostlyVisitorThatIsAmidACommandAtAMigrationIsToldToResume(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	hog, stranger := h.connect(visitor()), h.connect(visitor())
+	stranger.hold(1, myNotes)
+	hog.hold(1, `SELECT count(*) FROM numbers WHERE md5(repeat(n::text, 1000000)) <> ''`)
+	hog.onRunner(func(r *runner, _ *session) {
+		h.commit(`ALTER TABLE numbers ADD c int`, `INSERT INTO numbers SELECT generate_series(1000, 1999)`, `INSERT INTO notes VALUES (2, NULL)`)
+		r.catchUp(never)
+	})
+	stranger.want(1, "initial 1", "update 1 2")
+	if events := hog.eventsOf(1); !hog.refused() || len(events) != 1 {
+		t.Errorf("the costly visitor stayed, and got %+v", events)
+	}
+}

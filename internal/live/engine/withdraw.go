@@ -51,7 +51,7 @@ func (sc *scope) allowWithdrawals() *withdrawals {
 // all scopes of a node may be waiting for turns.
 func (w *withdrawals) abandoner(r *runner, sub *subscription) func() error {
 	s := sub.session
-	if w == nil || w.before[s] == nil {
+	if w == nil {
 		return s.ctx.Err
 	}
 	start := r.workTime()
@@ -64,6 +64,7 @@ func (w *withdrawals) abandoner(r *runner, sub *subscription) func() error {
 	}
 }
 
+// withdraw tells one who cannot move to resume.
 func (w *withdrawals) withdraw(sc *scope, s *session) {
 	before := w.before[s]
 	if before == nil {
