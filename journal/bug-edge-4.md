@@ -12,6 +12,6 @@ Input counts for four times its bytes, and the decoder asks for the room of each
 
 **Cost.** A stream that does not fit into 256 MiB with the others ends with 53000.
 
-**Stale marks** of a stream that is read slowly come late, and no node can change that. They follow the results that already lie in the caller's own buffers, and server-sent events have no way to pass those. The client libraries judge by their own clocks. `e2e`'s `TestAnEventThatIsReadLateIsMarkedStale` is expected to fail.
+**Stale marks** of a stream that is read slowly come late, and no node can change that. They follow the results that already lie in the caller's own buffers, and server-sent events have no way to pass those. A paused node cannot send a mark either, and a caller such as curl makes none. The client libraries judge by their own clocks. `e2e`'s `TestAnEventThatIsReadLateIsMarkedStale` is expected to fail.
 
 **Test.** `node`'s `TestStreamsShareOneBoundOnMemory` and `TestAStreamIsChargedForItsCellsAsTheyAreDecoded`; `e2e`'s `TestAStreamCarriesTheLargestResultWhateverItsBytes`; `watch`'s `TestALargeEventIsWrittenInPieces`; `gateway`'s `TestResetsOfOneWindowAreHeldOnceAndCongestTheNode`.

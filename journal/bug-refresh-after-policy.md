@@ -6,8 +6,8 @@
 
 **Cause.** A cursor says how its plan read the claims, by a digest of all the plan's arguments in their order. The policy had reordered them, and added one that only wraps another.
 
-**Fix.** The digest covers the set of arguments that read claims other than through another argument.
+**Fix.** The digest covers the set of arguments that read claims other than through another argument. For a plan that differs even so, the cursor [names the claims that were read](bug-promises-7.md).
 
-**Cost.** None was measured. A policy change that rewrites those arguments still ends such a result, with a time to retry, as a change to its policy may. Nothing then shows what its rows depended on.
+**Cost.** None was measured.
 
-**Test.** `engine`'s `TestAPolicyThatReadsNoClaimKeepsTheBinding`.
+**Test.** `engine`'s `TestAPolicyThatReadsNoClaimKeepsTheBinding` and `TestAStaleResultKeepsItsBindingUnderAnotherPlan`.
