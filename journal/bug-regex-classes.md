@@ -3,7 +3,7 @@
 **Found by** a tester (a model) of the clients.
 
 **How it showed.** Outside the locale `C`, one row with a no-break space, `2º`, `コーヒー` or `नमस्ते` ended such a query with `0A000`, and `\y` failed on any letter beyond ASCII.
-The fix turned up more. `\s*$` with the flag `g` failed on a text that ends in a space, and `~*` under `C` on a pattern with `é`. Under ICU, `[[:punct:]]` wrongly matched `$` and `+`, and `\s` missed U+001C to U+001F. Under `C`, `[[:cntrl:]]` missed U+0080 to U+009F.
+The fix turned up more. `regexp_matches` and `regexp_split_to_table` got no collation, so `\w` failed there on `é`. `\s*$` with the flag `g` failed on a text that ends in a space, and `~*` under `C` on a pattern with `é`. Under ICU, `[[:punct:]]` wrongly matched `$` and `+`, and `\s` missed U+001C to U+001F. Under `C`, `[[:cntrl:]]` missed U+0080 to U+009F.
 
 **Cause.** All locales shared one set of classes, and a text was refused if it had a character on which any two disagree. Go's engine has only words of ASCII, and cannot search from the middle of a text.
 
@@ -23,5 +23,5 @@ A character is still refused where its class cannot be known:
 **Limit.** A C library that tells no release is taken for glibc, and a release that is not yet out is taken to keep the classes of today's characters.
 
 **Test.** `TestEveryCharacterHasPostgresClasses` checks each class at each code point, on PostgreSQL 15 and 18, with glibc 2.36, ICU 72 and 78, and both builtin locales.
-`TestPatternsAnswerForEverydayText`, `TestRandomPatternsWithAnchorsMatchPostgres` and `TestOnlyCharactersWhoseClassIsNotKnownAreRefused` cover the rest.
+`TestPatternsAnswerForEverydayText`, `TestRandomPatternsWithAnchorsMatchPostgres` and `TestOnlyCharactersWhoseClassIsNotKnownAreRefused` cover the rest, with `icu-patterns.sql` in `TestAnswersOnPostgres`.
 The classes were also compared once with those of ICU 60, 64, 67, 70 and 75, and of `C.UTF-8` in glibc 2.28 and 2.39.

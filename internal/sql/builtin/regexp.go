@@ -51,7 +51,7 @@ func (r *registry) pattern(declaration string, f regexFunc) {
 // patternRows declares one that returns the elements of its array as rows.
 func (r *registry) patternRows(declaration string, f regexFunc) {
 	localized := func(letters collation.Letters) rowsFunc { return strictRows(unnested(f.localized(letters))) }
-	r.setFuncs.add(declaration, SetFunc{Columns: []string{parseSignature(declaration).name}, Eval: localized(collation.AnyLetters), localized: localized})
+	r.setFuncs.add(declaration, SetFunc{Columns: []string{parseSignature(declaration).name}, Eval: localized(collation.Simple), localized: localized})
 }
 
 func defineRegexps(r *registry) {

@@ -12,9 +12,6 @@ import (
 // These mark a library whose classes are known only in part: its release is not known, or it has rules of its own.
 const unknownRelease, ownRules = "+", "?"
 
-// AnyLetters stands for the rules of a collation that is not known. What depends on them is refused.
-const AnyLetters = Simple + ownRules + unknownRelease
-
 // PatternLettersOf gives a collation's rules for regular expressions.
 func PatternLettersOf(c catalog.Collation) Letters {
 	major, minor := parseVersion(c.Version)
@@ -171,9 +168,6 @@ func inBuiltin(name string, r rune, t traits, posix bool) bool {
 // doubts gives a Class its Doubtful.
 func (l Letters) doubts(name string, is func(rune, traits) bool) func(rune) bool {
 	switch printing := name == "print" || name == "graph" || name == "punct"; {
-	case l == AnyLetters:
-		doubtful := ownRulesDoubts(name, printing)
-		return func(r rune) bool { return doubtful(r) || is(r, traitsOf(r, latestUnicode)) }
 	case strings.Contains(string(l), ownRules):
 		return ownRulesDoubts(name, printing)
 	case !strings.Contains(string(l), unknownRelease) || name == "space" || name == "digit" && l.rules() != Full:

@@ -96,8 +96,6 @@ func compile(s source) (*Regex, error) {
 		return nil, errTooComplex
 	case strings.HasPrefix(s.pattern, "***"):
 		return nil, unsupported("a director")
-	case s.ignoreCase && s.letters == collation.AnyLetters && !collation.IsASCII(s.pattern):
-		return nil, unsupported("ignoring case beyond ASCII, here,")
 	}
 	t := translator{options: s.options, rest: s.pattern, doubts: map[string]func(rune) bool{}}
 	for flag, set := range map[string]bool{"(?s)": !s.dotStopsAtNewline, "(?m)": s.lineAnchors} {

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/builtin/collation"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/resolve"
@@ -83,7 +84,9 @@ func (s *scope) callsAggregate(c *pg.FuncCall) bool {
 }
 
 func (s *scope) sameCall(a, b invocation) bool {
-	same := func(a, b operand) bool { return a.typ == b.typ && s.budget.Equal(a.expr, b.expr) }
+	same := func(a, b operand) bool {
+		return a.typ == b.typ && (!a.collatable() || s.collationOf(a) == s.collationOf(b)) && s.budget.Equal(a.expr, b.expr)
+	}
 	return a.schema == b.schema && a.name == b.name && slices.Equal(a.labels, b.labels) && slices.EqualFunc(a.args, b.args, same)
 }
 
@@ -247,6 +250,7 @@ func (b *Binder) collated(f *builtin.Func, args ...operand) *builtin.Func {
 
 func (s *scope) setFunction(name string, args []operand) *query {
 	f := logical.Must(logical.Must(builtin.LookupSetFunc(name, typesOf(args))).In(s.style))
+	f = builtin.CollateRows(f, collation.Versioned(s.collationOf(inputCollation(args...)), s.catalog))
 	rows := &logical.Expand{Func: f, Args: s.coerceAll(args, f.Args), Vars: logical.NewVars(len(f.Results) + 1)}
 	q := &query{ordinality: rows.Vars[len(f.Results)]}
 	q.Rel, rows.Vars[len(f.Results)].Ordinal = rows, true
