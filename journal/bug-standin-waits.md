@@ -16,7 +16,7 @@ while it waited for the sequence, which made deadlocks.
 
 **What was not done.** Letting each scan of a volatile function read the newest commit would let one query of its body see two states.
 
-**Cost.** A statement that runs again skips the sequence values that it had taken. A bulk update may do so many times if others keep adding rows to it and writing what its function reads.
+**Cost.** A statement that runs again skips the sequence values that it had taken. It runs again [at most twice](bug-standin-reruns.md). A delete gives way to those who share its key only twice, so as not to starve.
 `FOR UPDATE` and `nextval` each take one more lock, and a delete asks for its locks twice.
 Two holders of `FOR SHARE` that both update the row now deadlock, as in PostgreSQL.
 

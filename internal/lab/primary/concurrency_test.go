@@ -16,7 +16,11 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/lab/primary/lock"
+	"github.com/fanlight/fanlight/internal/lab/primary/txn"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 func connect(t *testing.T, db *DB) *Session {
@@ -160,4 +164,59 @@ func race(s *Session, rng *rand.Rand) error {
 		return err
 	}
 	return nil
+}
+
+// overtaken connects a session in which each call of hook() has another commit a new job, and
+// change and close those that are not locked.
+func overtaken(t *testing.T, db *DB) *Session {
+	expect(t, db, "CREATE TABLE jobs (id serial PRIMARY KEY, n int); CREATE TABLE closed (job int); INSERT INTO jobs DEFAULT VALUES", "",
+		"CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM closed'", "",
+		"CREATE FUNCTION is_open(int) RETURNS bool LANGUAGE sql AS 'SELECT count(*) = 0 FROM closed WHERE job = $1'", "")
+	s, other := connect(t, db), connect(t, db)
+	s.tx = txn.New(db.shared, hookedHost{host{s}, func() {
+		number(t, other, `WITH free AS (UPDATE jobs SET n = 0 WHERE id IN (SELECT id FROM jobs FOR UPDATE SKIP LOCKED) RETURNING id)
+			INSERT INTO closed SELECT id FROM free; INSERT INTO jobs DEFAULT VALUES RETURNING id`)
+	}})
+	return s
+}
+
+func TestAConditionSeesEveryCommitThatOvertookItsStatement(t *testing.T) {
+	s := overtaken(t, open(t, vfs.NewMemory()))
+	var wrong error
+	if number(t, s, "UPDATE jobs SET n = 1 WHERE is_open(id) AND hook(); SELECT count(*) FROM jobs WHERE n = 1 AND NOT is_open(id)") > 0 {
+		wrong = errors.New("a job was updated that had been closed")
+	}
+	testkit.KnownBug(t, "standin-reruns", wrong)
+}
+
+func TestAStatementThatKeepsMissingCommitsEnds(t *testing.T) {
+	for sql, want := range map[string]string{
+		"UPDATE jobs SET n = 1 WHERE total() >= 0 AND hook()": "",
+		"UPDATE jobs SET n = total() WHERE hook()":            "40001",
+	} {
+		db := open(t, vfs.NewMemory())
+		got := ""
+		if _, err := overtaken(t, db).Exec("SET statement_timeout = '1min'; " + sql); err != nil {
+			got = string(sqlerr.From(err).Code)
+		}
+		if got != want {
+			t.Errorf("%s: got %q, want %q", sql, got, want)
+		}
+	}
+}
+
+// hookedHost adds the SQL function hook, which is true.
+type hookedHost struct {
+	host
+	hook func()
+}
+
+func (h hookedHost) Function(name string, args []value.Type) *builtin.Func {
+	if name != "hook" {
+		return h.host.Function(name, args)
+	}
+	return &builtin.Func{Name: name, Result: boolean, Volatile: true, Eval: func([]value.Value) (value.Value, error) {
+		h.hook()
+		return value.True, nil
+	}}
 }

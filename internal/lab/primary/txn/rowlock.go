@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/lab/primary/lock"
@@ -17,9 +18,15 @@ import (
 // version, or "" if the step is to skip it.
 func (s *stepRun) lockTarget(source, old value.Row) (value.Row, error) {
 	current, err := s.lockRow(s.shape, old, s.Locking)
-	switch {
-	case err != nil || current == "":
+	if err != nil || current == "" {
 		return "", err
+	}
+	return s.recheck(source, old, current)
+}
+
+// recheck gives a source's row with the present version of its target, or "" if that no longer qualifies.
+func (s *stepRun) recheck(source, old, current value.Row) (value.Row, error) {
+	switch {
 	case current == old:
 		return source, nil
 	case s.Locking != nil && s.Locking.Restart:
@@ -40,7 +47,7 @@ func (r *run) lockRow(shape *shape, row value.Row, how *plan.Locking) (value.Row
 		return row, r.checkUnwritten(t, row) // The lock on all rows was taken when the statement began.
 	}
 	name, mode := keyName(shape.rowSeed, keyOf(row, shape.sortedKey)), lock.Exclusive
-	if how != nil && how.Strength == plan.ForShare {
+	if how != nil && (how.Strength == plan.ForShare || how.Strength == plan.ForKeyShare) {
 		mode = lock.Shared
 	}
 	grant, ok := r.tx.tryRow(name, mode)
@@ -83,7 +90,12 @@ func (r *run) mayBeAnother(shape *shape, key []access.Equal) bool {
 // lockAll takes locks on a row of t. It holds none of them while it waits, as their
 // holders may want each other's next. It reports false for a row that SKIP LOCKED skips.
 func (tx *Tx) lockAll(ctx context.Context, t *catalog.Table, names []uint64, mode lock.Mode, how plan.Locking) (bool, error) {
-	for mark := tx.owner.Held(); ; {
+	return tx.gather(ctx, t, names, mode, how, math.MaxInt)
+}
+
+// gather is lockAll that gives up after some waits, and then holds none of the locks.
+func (tx *Tx) gather(ctx context.Context, t *catalog.Table, names []uint64, mode lock.Mode, how plan.Locking, waits int) (bool, error) {
+	for mark := tx.owner.Held(); ; waits-- {
 		blocked := slices.IndexFunc(names, func(name uint64) bool {
 			_, ok := tx.tryRow(name, mode)
 			return !ok
@@ -91,7 +103,9 @@ func (tx *Tx) lockAll(ctx context.Context, t *catalog.Table, names []uint64, mod
 		if blocked < 0 {
 			return true, nil
 		}
-		tx.locks.Release(&tx.owner, mark, 0)
+		if tx.locks.Release(&tx.owner, mark, 0); waits == 0 {
+			return false, nil
+		}
 		if _, err := tx.waitFor(ctx, t, names[blocked], mode, &how); err != nil || how.SkipLocked {
 			return false, err
 		}
@@ -127,7 +141,7 @@ func (s *stepRun) lockSelected(source value.Row) (value.Row, error) {
 	switch row := s.targetOf(source); {
 	case s.Locking.Strength == plan.ForUpdate:
 		return s.lockWithKeys(source, row)
-	case s.Locking.Strength == plan.ForKeyShare && s.Table.Key != nil:
+	case s.Locking.Strength == plan.ForKeyShare && s.Table.Key != nil && !s.Locking.Restart: // A restart needs the row to stay as it is.
 		return s.shareKeys(source, row)
 	default:
 		return s.lockTarget(source, row)
@@ -160,7 +174,9 @@ func (s *stepRun) lockLostKeys(old, updated value.Row) error {
 	if names == nil {
 		return nil
 	}
-	_, err := s.tx.lockAll(s.ctx, s.Table, slices.Insert(names, 0, keyName(s.shape.rowSeed, keyOf(old, s.shape.sortedKey))), lock.Exclusive, plan.Locking{})
+	const waits = 2 // Then it takes them one by one, so as not to starve.
+	names = slices.Insert(names, 0, keyName(s.shape.rowSeed, keyOf(old, s.shape.sortedKey)))
+	_, err := s.tx.gather(s.ctx, s.Table, names, lock.Exclusive, plan.Locking{}, waits)
 	return err
 }
 
@@ -173,10 +189,11 @@ func (s *stepRun) shareKeys(source, row value.Row) (value.Row, error) {
 	if !slices.ContainsFunc(names, func(name uint64) bool { return s.tx.locks.Written(lock.Name(name)) > s.snapshot.Position() }) {
 		return source, nil
 	}
-	if current, err := s.newest(s.shape, row, lock.Grant{}); current != row {
+	current, err := s.newest(s.shape, row, lock.Grant{})
+	if err != nil || current != row && (s.tx.fixed != nil || s.appendKeyNames(nil, current, row) != nil) {
 		return "", cmp.Or(err, errStale)
 	}
-	return source, nil
+	return s.recheck(source, row, current)
 }
 
 // lockWithKeys runs FOR UPDATE, which also keeps away children and FOR KEY SHARE.

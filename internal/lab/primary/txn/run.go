@@ -11,6 +11,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/exec"
 	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
@@ -144,7 +145,12 @@ func (r *run) execute(p *plan.Write, call *Call) (result Result, err error) {
 	firstOp := len(r.tx.writes.Ops())
 	result, err = r.runSteps(p)
 	if r.missedCommit(p) && !isLockFailure(err) {
-		return Result{}, cmp.Or(context.Cause(r.ctx), errStale) // The next attempt starts with its locks.
+		if call.missed++; call.missed <= maxReruns {
+			return Result{}, cmp.Or(context.Cause(r.ctx), errStale) // The next attempt starts with its locks.
+		}
+		if p.Result != nil || slices.ContainsFunc(p.Steps, computesFromTables) {
+			return Result{}, sqlerr.New(serializationFailure, "could not serialize access: others keep changing what a volatile function reads")
+		}
 	}
 	if err != nil {
 		return Result{}, err
@@ -167,6 +173,23 @@ func (r *run) execute(p *plan.Write, call *Call) (result Result, err error) {
 		return result, err
 	}
 	return result, result.Each(each)
+}
+
+// maxReruns bounds the attempts that missedCommit causes, since each may meet rows that are new.
+const maxReruns = 2
+
+// computesFromTables reports whether a value that a step writes or returns may come from reading a table.
+func computesFromTables(step *plan.Step) bool {
+	var reads func(plan.Expr) bool
+	reads = func(e plan.Expr) bool {
+		_, found := e.(*plan.Subquery)
+		plan.Rewrite(e, func(operand plan.Expr) plan.Expr {
+			found = found || reads(operand)
+			return operand
+		})
+		return found
+	}
+	return step.Action == plan.Insert || slices.ContainsFunc(slices.Concat(step.Row, step.Returning), reads)
 }
 
 // missedCommit reports whether a volatile function may have read a table without the commit that last held one of the statement's rows.

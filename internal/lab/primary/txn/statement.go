@@ -76,6 +76,9 @@ type Call struct {
 	Each func([]value.Value) error
 	// Partial leaves foreign keys to a later EnforceSince, since the call is one part of a statement.
 	Partial bool
+
+	// missed counts the attempts whose volatile functions missed a commit.
+	missed int
 }
 
 // Result is what a statement gave.
