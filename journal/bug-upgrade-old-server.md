@@ -12,12 +12,16 @@ The old server's heartbeat outlasts a clean stop, and passed for a sign that pee
 **Fix.** An earlier version is an earlier timeline, with the same two ways back: the later one's host answers with the earlier version, or leaves `--db`.
 So is the system identifier that the cluster last left. An upgrade or a dump copies the unlogged heartbeat, so that counts only on a promoted server of the same system. A trial of an upgrade therefore draws no node from a server in use.
 
+A first fix always preferred the later version if neither was in use. The tester showed that a restart of the primary, or of all nodes, then led them to a trial.
+Now the server that nodes last followed loses only if both control rows are the same, so that no node has used it since the copy.
+
 **Cost.** After going back to the old server on another host, results stay stale until the new host is out of `--db`. The first start after an upgrade onto another listed host can wait 5 s.
-If `--db` lists a trial beside the primary and all nodes restart, they follow the trial, as they do a promoted standby. Each login to one of several hosts takes one more statement.
+If `--db` lists a trial and the primary is down for over 5 s, nodes follow the trial, as they do a promoted standby. Each login to one of several hosts takes one more statement.
 The `timeline` file and statuses have two more fields, which nodes without them ignore.
 
 **Limit.** Nodes know of a move by a dump only if one of them followed the old server with several hosts listed, and may call `pg_control_system()`. Otherwise the two are
 [servers with one timeline number](bug-two-servers.md).
 
-**Test.** `TestTheServerFromBeforeAMoveByADumpIsAFormerPrimary`, `TestTheServerFromBeforeAnUpgradeIsAFormerPrimary`, `TestAnUpgradedServerWinsUnlessTheOldOneIsInUse` and `TestANodeThatLosesThePrimaryTakesNoCopiedHeartbeatForItsPeers`.
+**Test.** `TestTheServerFromBeforeAMoveByADumpIsAFormerPrimary`, `TestTheServerFromBeforeAnUpgradeIsAFormerPrimary`, `TestAnUpgradedServerWinsUnlessTheOldOneIsInUse`,
+`TestATrialOfAnUpgradeDrawsNoNodeAtARestart` and `TestANodeThatLosesThePrimaryTakesNoCopiedHeartbeatForItsPeers`.
 They have one version of PostgreSQL, and give the node a record of another. A model also ran real upgrades from 17 to 18: with both servers up, the new one down, a way back, and a trial.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -37,7 +38,7 @@ const useQuery = `SET LOCAL search_path = pg_catalog; SET LOCAL ROLE NONE;
 		AND application_name LIKE '` + NodePrefix + `%' AND (backend_type = 'walsender' OR backend_start < now() - interval '5 s'))`
 
 // followedQuery finds a heartbeat. The table is unlogged, so a promoted server has none but its own, as it may a slot.
-const followedQuery = "SELECT 1 FROM fanlight.control WHERE beat OPERATOR(pg_catalog.>) 0"
+const followedQuery = "SELECT version, beat FROM fanlight.control"
 
 // vouched is the last server that a node has found no fault with.
 type vouched struct {
@@ -100,15 +101,20 @@ type candidate struct {
 	identity uint64
 	// known is set at the host that the cluster last followed.
 	inUse, followed, known bool
+	// version and beat are the control row's. A copy has the original's, until nodes use one of the two.
+	version, beat uint64
 	// full is set, with only the Host, for a server that has no connection to spare.
 	full bool
 }
 
 // beats gives the later timeline the lead, unless nodes are using the earlier and have never followed the later.
-// So a standby that is promoted for a drill draws none away. An upgrade or a dump copies the heartbeat, which then shows nothing.
+// So a standby that is promoted for a drill draws none away.
 func (c candidate) beats(other candidate) bool {
 	if precedes(other.Timeline, c.Timeline) {
-		return !other.inUse || c.inUse || c.followed && c.Shares(other.Timeline)
+		if !c.Shares(other.Timeline) {
+			return c.inUse || !other.inUse && c.succeeds(other)
+		}
+		return !other.inUse || c.inUse || c.followed
 	}
 	if precedes(c.Timeline, other.Timeline) {
 		return !other.beats(c)
@@ -116,6 +122,15 @@ func (c candidate) beats(other candidate) bool {
 	// Two standbys of one primary can both be promoted to the same number.
 	rivals := c.Major == other.Major && c.identity != other.identity
 	return rivals && (c.inUse && !other.inUse || c.inUse == other.inUse && c.known && !other.known)
+}
+
+// succeeds tells an upgrade from a trial of one, after which nodes have gone on using the original.
+func (c candidate) succeeds(original candidate) bool {
+	order := cmp.Or(cmp.Compare(c.version, original.version), cmp.Compare(c.beat, original.beat))
+	if original.known {
+		return c.followed && order == 0 // A crash empties the original's row.
+	}
+	return c.known || order >= 0
 }
 
 // survey gives the reached server's name in the URL. If another server beats it, it notes that one's timeline.
@@ -244,8 +259,14 @@ func (s *Source) candidateOf(ctx context.Context, conn *pgconn.PgConn) (candidat
 		return candidate{}, err
 	}
 	row := results[len(results)-1].Rows[0]
-	beats, unread := conn.Exec(ctx, followedQuery).ReadAll() // Heartbeats report what is wrong with the table.
 	read := s.lastRead.Load()
 	justRead := read != nil && read.identity == identity && time.Since(read.at) < inUseFor
-	return candidate{Timeline: seen, identity: identity, inUse: justRead || string(row[0]) == "t", followed: unread == nil && len(beats[0].Rows) > 0}, nil
+	found := candidate{Timeline: seen, identity: identity, inUse: justRead || string(row[0]) == "t"}
+	// Heartbeats report what is wrong with the table.
+	if control, err := conn.Exec(ctx, followedQuery).ReadAll(); err == nil && len(control[0].Rows) > 0 {
+		found.version, _ = strconv.ParseUint(string(control[0].Rows[0][0]), 10, 64)
+		found.beat, _ = strconv.ParseUint(string(control[0].Rows[0][1]), 10, 64)
+		found.followed = found.beat > 0
+	}
+	return found, nil
 }

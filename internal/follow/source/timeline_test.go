@@ -340,6 +340,23 @@ func TestAnUpgradedServerWinsUnlessTheOldOneIsInUse(t *testing.T) {
 	}
 }
 
+func TestATrialOfAnUpgradeDrawsNoNodeAtARestart(t *testing.T) {
+	t.Parallel()
+	trial := candidate{Timeline: lsn.Timeline{Major: "18", Number: 1}, identity: 3, followed: true, version: 4, beat: 50}
+	for name, live := range map[string]candidate{
+		"has had more heartbeats":      {known: true, followed: true, version: 4, beat: 60},
+		"has lost its row in a crash":  {known: true},
+		"a node with no disk looks at": {followed: true, version: 5, beat: 1},
+	} {
+		live.Timeline, live.identity = lsn.Timeline{Major: "17", Number: 1}, 1
+		if trial.beats(live) || !live.beats(trial) {
+			t.Errorf("nodes leave a primary that %s", name)
+		}
+	}
+	old := candidate{Timeline: lsn.Timeline{Major: "17", Number: 1}, identity: 1, followed: true, version: 3, beat: 900}
+	wantEqual(t, "whether a node with no disk takes an upgraded server that has been used since", trial.beats(old), true)
+}
+
 func TestANodeThatLosesThePrimaryTakesNoCopiedHeartbeatForItsPeers(t *testing.T) {
 	p := newPair(t)
 	p.second.Promote(t)
