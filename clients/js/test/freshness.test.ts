@@ -49,6 +49,29 @@ test("a step that comes before a late timer is announced as stale", async (t) =>
   assert.deepEqual(kinds.slice(0, 2), ["stale", "step"]);
 });
 
+test("known bug hidden-stale: in a hidden page, listeners hear of a stale mark only at the next whole second", async (t) => {
+  const world = fakeWorld(t);
+  const punctual = setTimeout;
+  Object.assign(globalThis, {
+    document: { hidden: true },
+    setTimeout: (run: () => void, ms = 0) =>
+      punctual(run, Math.ceil((performance.now() + ms) / 1000) * 1000 - performance.now()),
+  });
+  t.after(() => Reflect.deleteProperty(globalThis, "document"));
+  const subscription = world.client().subscribe(query);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "a"]));
+  assert.equal(subscription.result.state, "live");
+  const states: string[] = [];
+  const heard = new Promise((resolve) => subscription.onChange(({ state }) => resolve(states.push(state))));
+  await world.pass(2900);
+  assert.deepEqual(states, [], "it no longer shows: take it out of the README's known issues");
+  assert.equal(subscription.result.state, "stale");
+  await world.pass(100);
+  await heard;
+  assert.deepEqual(states, ["stale"]);
+});
+
 test("waitFor does not resolve while a result that a stale item named lacks the write", async (t) => {
   const world = fakeWorld(t);
   const client = world.client();

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func TestNobodyCountsAsTheReaderWhileTheDatabaseIsFrozen(t *testing.T) {
@@ -116,6 +118,21 @@ func TestTheSlotWaitsForNoSilentHalf(t *testing.T) {
 			t.Errorf("%s: %d copies", f.name, w.primary.copies)
 		}
 	}
+}
+
+func TestTheSlotKeepsMovingWhenHalfOfTheNodesAreLost(t *testing.T) {
+	lose := func(nodes int) error {
+		w := running(t, 1, nodes)
+		powerCut.begin(w, w.machines[w.others(w.reader().place)[0]])
+		if w.run(3 * second); w.slotAge() > second {
+			return fmt.Errorf("with one of %d nodes lost, the slot is %v behind", nodes, w.slotAge())
+		}
+		return nil
+	}
+	if err := lose(3); err != nil {
+		t.Error(err)
+	}
+	testkit.KnownBug(t, "half-lost", lose(2))
 }
 
 // The reader never comes back, so the others can go on only if it has left them the log.
