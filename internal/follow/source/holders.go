@@ -22,7 +22,7 @@ func (h *holders) staying(ctx context.Context, s *Source, tables []uint32) (held
 	}
 	rows, _ := s.pool.Query(ctx, `SELECT relation, concat_ws(' ', relation, virtualtransaction), application_name IS NOT DISTINCT FROM 'pg_dump'
 		FROM pg_locks LEFT JOIN pg_stat_activity USING (pid)
-		WHERE relation = ANY ($1) AND granted AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`, tables)
+		WHERE relation = ANY ($1) AND granted AND mode <> 'SIReadLock' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`, tables)
 	var table uint32
 	var lock string
 	var dump bool

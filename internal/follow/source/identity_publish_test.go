@@ -104,3 +104,21 @@ func TestNothingQueuesBehindADump(t *testing.T) {
 		eventually(t, "the table to be published", func() bool { return must(p.pass(t.Context()))(t) })
 	}
 }
+
+// A predicate lock outlasts its commit while an older serializable transaction is open, and blocks nobody.
+func TestAPredicateLockHoldsNoTableBack(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	m.exec("CREATE TABLE fresh (a int)")
+	const begin = "BEGIN ISOLATION LEVEL SERIALIZABLE;"
+	must(pgtest.Connect(t, m.ownerURL).Exec(t.Context(), begin+"SELECT FROM notes"))(t)
+	m.exec(begin + "SELECT FROM fresh; INSERT INTO fresh VALUES (1); COMMIT")
+	var table uint32
+	check(t, pgtest.Connect(t, m.ownerURL).QueryRow(t.Context(),
+		"SELECT relation FROM pg_locks WHERE relation = 'fresh'::regclass AND mode = 'SIReadLock'").Scan(&table))
+	var seen holders
+	for range 2 {
+		wantEqual(t, "the tables that are held", len(must(seen.staying(t.Context(), m.source, []uint32{table}))(t)), 0)
+		time.Sleep(heldFor)
+	}
+}
