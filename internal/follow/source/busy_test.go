@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -134,25 +135,18 @@ func TestAFirstCopyShowsNoCommitThatWaitsForItsStandby(t *testing.T) {
 
 func TestALongFirstCopyKeepsItsSnapshot(t *testing.T) {
 	t.Parallel()
-	m := prepare(t, pgtest.Start(t, "synchronous_standby_names=away", "synchronous_commit=local").URL(), notes+"; CREATE TABLE others (id int PRIMARY KEY)")
-	var waiting sync.WaitGroup
-	defer waiting.Wait()
-	done := m.copyAmid(func() { // The copy cannot go on while this commit waits.
-		writer := pgtest.Connect(t, m.ownerURL)
-		must(writer.Exec(t.Context(), "BEGIN; SET LOCAL synchronous_commit = on; INSERT INTO notes VALUES (2)"))(t)
-		waiting.Go(func() { _, _ = writer.Exec(t.Context(), "COMMIT") })
-		eventually(t, "the commit to wait", func() bool { return m.ask("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'") == "1" })
-	})
-	eventually(t, "the snapshot", func() bool {
-		return m.ask("SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'walsender' AND state = 'idle in transaction'") == "1"
-	})
-	time.Sleep(6 * time.Second)
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	conn := must(m.source.connectReplication(t.Context()))(t)
+	defer conn.Close(t.Context())
+	check(t, conn.Exec(t.Context(), boundExport).Close())
+	slot := must(pglogrepl.CreateReplicationSlot(t.Context(), conn, "long", "pgoutput",
+		pglogrepl.CreateReplicationSlotOptions{Temporary: true, SnapshotAction: "EXPORT_SNAPSHOT"}))(t)
+	defer keepExported(t.Context(), conn)()
+
 	builder := pgtest.Connect(t, m.ownerURL)
-	must(builder.Exec(t.Context(), "SET lock_timeout = '1s'"))(t)
-	_, err := builder.Exec(t.Context(), "CREATE INDEX CONCURRENTLY ON others (id)")
-	m.exec("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
-	<-done
-	wantEqual(t, "the rows that were copied at the snapshot", len(m.storedRows(m.table("notes"))), 2)
+	must(builder.Exec(t.Context(), "SET lock_timeout = '7s'"))(t) // The server ends a silent connection sooner.
+	_, err := builder.Exec(t.Context(), "CREATE INDEX CONCURRENTLY ON notes (id)")
+	must(builder.Exec(t.Context(), beginAt(slot.SnapshotName)))(t)
 	testkit.KnownBug(t, "index-waits-for-copy", err)
 }
 
