@@ -101,6 +101,8 @@ type candidate struct {
 	identity uint64
 	// known is set at the host that the cluster last followed.
 	inUse, followed, known bool
+	// bare is set if the database has no control table, as on a server that is being prepared for a move.
+	bare bool
 	// version and beat are the control row's. A copy has the original's, until nodes use one of the two.
 	version, beat uint64
 	// full is set, with only the Host, for a server that has no connection to spare.
@@ -110,6 +112,9 @@ type candidate struct {
 // beats gives the later timeline the lead, unless nodes are using the earlier and have never followed the later.
 // So a standby that is promoted for a drill draws none away.
 func (c candidate) beats(other candidate) bool {
+	if c.unusable() != other.unusable() && !c.Shares(other.Timeline) {
+		return other.unusable() && c.identity != 0
+	}
 	if precedes(other.Timeline, c.Timeline) {
 		if !c.Shares(other.Timeline) {
 			return c.inUse || !other.inUse && c.succeeds(other)
@@ -123,6 +128,9 @@ func (c candidate) beats(other candidate) bool {
 	rivals := c.Major == other.Major && c.identity != other.identity
 	return rivals && (c.inUse && !other.inUse || c.inUse == other.inUse && c.known && !other.known)
 }
+
+// unusable spares the followed server, which is bare for a while in a restore.
+func (c candidate) unusable() bool { return c.bare && !c.known }
 
 // succeeds tells an upgrade from a trial of one, after which nodes have gone on using the original.
 func (c candidate) succeeds(original candidate) bool {
@@ -165,6 +173,11 @@ func (s *Source) survey(ctx context.Context, conn *pgconn.PgConn) (host string, 
 		if other.known = other.Host == known.Host; other.beats(best) && !precedes(other.Timeline, known) {
 			best = other
 		}
+	}
+	if best == reached && reached.unusable() && known.Number == 0 {
+		host = "" // So its timeline is not noted.
+	} else if best == reached && reached.unusable() && !reached.Shares(known) {
+		return host, fmt.Errorf("%w: fanlight setup has not been run at %s", errNotFollowed, host)
 	}
 	// Only on a promoted server is a heartbeat sure to be later than the node's own news.
 	followed := reached.followed && (known.Number == 0 || reached.Shares(known) && reached.Number > known.Number)
@@ -263,7 +276,8 @@ func (s *Source) candidateOf(ctx context.Context, conn *pgconn.PgConn) (candidat
 	justRead := read != nil && read.identity == identity && time.Since(read.at) < inUseFor
 	found := candidate{Timeline: seen, identity: identity, inUse: justRead || string(row[0]) == "t"}
 	// Heartbeats report what is wrong with the table.
-	if control, err := conn.Exec(ctx, followedQuery).ReadAll(); err == nil && len(control[0].Rows) > 0 {
+	control, err := conn.Exec(ctx, followedQuery).ReadAll()
+	if found.bare = sqlState(err) == stateNoTable; err == nil && len(control[0].Rows) > 0 {
 		found.version, _ = strconv.ParseUint(string(control[0].Rows[0][0]), 10, 64)
 		found.beat, _ = strconv.ParseUint(string(control[0].Rows[0][1]), 10, 64)
 		found.followed = found.beat > 0

@@ -375,8 +375,8 @@ func TestANodeThatLosesThePrimaryTakesNoCopiedHeartbeatForItsPeers(t *testing.T)
 	wantEqual(t, "the server once no peer has", visit(t, s), p.identityOf(p.second))
 }
 
-// Both servers are on timeline 1, and both have a heartbeat.
-func TestTheServerFromBeforeAMoveByADumpIsAFormerPrimary(t *testing.T) {
+// newStrangers gives two servers that share no disk. Both are on timeline 1, and both have a heartbeat.
+func newStrangers(t *testing.T) pair {
 	t.Parallel()
 	p := pair{first: pgtest.Start(t), second: pgtest.Start(t)}
 	for _, server := range []*pgtest.Server{p.first, p.second} {
@@ -386,6 +386,11 @@ func TestTheServerFromBeforeAMoveByADumpIsAFormerPrimary(t *testing.T) {
 		p.engineURL = "postgres://fanlight_postgres:same@" + hostOf(t, server.URL()) + "/postgres"
 		p.beatAt(server)
 	}
+	return p
+}
+
+func TestTheServerFromBeforeAMoveByADumpIsAFormerPrimary(t *testing.T) {
+	p := newStrangers(t)
 	s := p.node(lsn.Timeline{}, p.first, p.second)
 	old, before := visit(t, s), s.Timeline()
 	wantEqual(t, "the first server", old, p.identityOf(p.first))
@@ -406,4 +411,33 @@ func TestTheServerFromBeforeAMoveByADumpIsAFormerPrimary(t *testing.T) {
 	wantEqual(t, "the server once the new one is not listed", visit(t, p.node(moved, p.first)), p.identityOf(p.first))
 	p.second.Restart(t)
 	wantEqual(t, "the server once the new one is back", visit(t, s), p.identityOf(p.second))
+}
+
+func TestAServerThatIsNotSetUpMakesNoFormerPrimary(t *testing.T) {
+	p := newStrangers(t)
+	pgtest.Exec(t, p.second.URL(), "DROP SCHEMA fanlight CASCADE")
+	settlesOn(t, p.identityOf(p.first), func() *Source { return p.node(lsn.Timeline{}, p.second, p.first) })
+	s := p.node(lsn.Timeline{}, p.first, p.second)
+	visit(t, s)
+	followed := s.Timeline()
+	p.first.Stop(t)
+	s.vouched.Store(&vouched{}) // The wait for a takeover is over.
+	wantEqual(t, "the server while the primary is down", attempt(t, s), 0)
+	wantEqual(t, "the timeline", s.Timeline(), followed)
+	fresh := p.node(lsn.Timeline{}, p.first, p.second)
+	visit(t, fresh)
+	wantEqual(t, "a new node's timeline", fresh.Timeline(), lsn.Timeline{})
+	p.first.Restart(t)
+	wantEqual(t, "the server afterwards", visit(t, s), p.identityOf(p.first))
+}
+
+func TestANodeThatMissedAnUpgradeAndStartsAloneTakesTheNewServer(t *testing.T) {
+	t.Parallel()
+	old := candidate{Timeline: lsn.Timeline{Major: "17", Number: 1}, identity: 1, followed: true, known: true, version: 4, beat: 50}
+	upgraded := candidate{Timeline: lsn.Timeline{Major: "18", Number: 1}, identity: 3, followed: true, version: 7, beat: 9}
+	var wrong error
+	if !upgraded.beats(old) {
+		wrong = errors.New("the node stays with the old server")
+	}
+	testkit.KnownBug(t, "two-servers", wrong)
 }
