@@ -36,7 +36,7 @@ Three more cases have twins that call for the opposite answer, so `docs/cluster.
 at that address. A drill during which one node loses the primary, and hears of no reader there for 5 s, looks like a failover: in both, one address is silent and the other has
 a promoted server, and a failover must be followed. `TestNodesThatLoseThePrimaryForLongInADrillStayWithIt` is expected to fail for that. So does the return of a second server with the same timeline number, while the followed one is down.
 
-A node that was down during an [upgrade](bug-upgrade-old-server.md), and starts alone while both servers run, follows the old one until a peer is back
+A node that was down during an [upgrade](bug-upgrade-old-server.md), and starts alone while both servers run, follows the old one until it hears from a peer
 (`TestANodeThatMissedAnUpgradeAndStartsAloneTakesTheNewServer`). The new server's later control row is no proof, since a trial that had nodes of its own has one too.
 
 **Test.** `TestSessionsStayOnTheStreamsServerWhenAnEarlierHostStarts`, `TestAStreamEndsWhenItsNameLeadsToAnotherServer`, `TestRestartedNodesWaitForThePromotedServer`, and

@@ -117,7 +117,7 @@ func (c candidate) beats(other candidate) bool {
 	}
 	if precedes(other.Timeline, c.Timeline) {
 		if !c.Shares(other.Timeline) {
-			return c.inUse || !other.inUse && c.succeeds(other)
+			return c.known || !other.inUse && c.succeeds(other)
 		}
 		return !other.inUse || c.inUse || c.followed
 	}
@@ -133,12 +133,13 @@ func (c candidate) beats(other candidate) bool {
 func (c candidate) unusable() bool { return c.bare && !c.known }
 
 // succeeds tells an upgrade from a trial of one, after which nodes have gone on using the original.
+// The trial may be in use too, by nodes of its own.
 func (c candidate) succeeds(original candidate) bool {
 	order := cmp.Or(cmp.Compare(c.version, original.version), cmp.Compare(c.beat, original.beat))
 	if original.known {
 		return c.followed && order == 0 // A crash empties the original's row.
 	}
-	return c.known || order >= 0
+	return c.inUse || order >= 0
 }
 
 // survey gives the reached server's name in the URL. If another server beats it, it notes that one's timeline.

@@ -353,6 +353,13 @@ func TestATrialOfAnUpgradeDrawsNoNodeAtARestart(t *testing.T) {
 			t.Errorf("nodes leave a primary that %s", name)
 		}
 	}
+	busy := trial
+	busy.inUse, busy.version = true, 9
+	for _, live := range []candidate{{inUse: true}, {known: true}} { // As a reader sees it, and just after its restart.
+		if live.Timeline = (lsn.Timeline{Major: "17", Number: 1}); busy.beats(live) {
+			t.Errorf("a trial with a node of its own draws nodes from %+v", live)
+		}
+	}
 	old := candidate{Timeline: lsn.Timeline{Major: "17", Number: 1}, identity: 1, followed: true, version: 3, beat: 900}
 	wantEqual(t, "whether a node with no disk takes an upgraded server that has been used since", trial.beats(old), true)
 }
