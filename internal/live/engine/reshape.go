@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 
@@ -19,7 +20,7 @@ func (r *runner) reshape(c *entry.Commit) {
 	m := sc.epoch.migrations.at(c, sc.at)
 	held := map[*subscription]*shownResult{}
 	stale := map[*session][]*subscription{}
-	sc.withdrawals = sc.allowWithdrawals()
+	sc.withdrawals = sc.allowWithdrawals(r.workTime())
 	defer func() { sc.withdrawals = nil }()
 	for _, s := range sc.sessions {
 		for _, sub := range s.inOrder() {
@@ -39,9 +40,13 @@ func (r *runner) reshape(c *entry.Commit) {
 	r.readAt(sc.at)
 	sc.advance(r.pass, c)
 	for _, s := range slices.Clone(sc.sessions) {
+		w := sc.withdrawals
+		abandoned := w.abandoner(r, s)
 		for _, sub := range stale[s] {
-			w := sc.withdrawals
-			if r.replace(sub, held[sub], c, w.abandoner(r, sub)); w != nil && w.due == s {
+			if !errors.Is(abandoned(), errCrowding) { // A small window opens without asking.
+				r.replace(sub, held[sub], c, abandoned)
+			}
+			if w != nil && w.due == s {
 				w.withdraw(sc, s)
 				break
 			}

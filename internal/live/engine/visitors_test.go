@@ -150,23 +150,28 @@ func TestAVisitorsFirstCostlyCommitHoldsUpNoStranger(t *testing.T) {
 
 func TestAVisitorsCostlyMigrationHoldsUpNoStranger(t *testing.T) {
 	const costly = `SELECT count(*) FROM numbers WHERE md5(repeat(n::text, 1000000)) <> ''`
-	for name, migration := range map[string]string{
-		"its window is replaced": `ALTER TABLE numbers ADD c int`,
-		"its window stays":       `ALTER TABLE notes ADD c int`,
+	for name, test := range map[string]struct {
+		migration string
+		merge     bool
+	}{
+		"its window is replaced":          {`ALTER TABLE numbers ADD c int`, false},
+		"its window is replaced, merging": {`ALTER TABLE numbers ADD c int`, true},
+		"its window stays":                {`ALTER TABLE notes ADD c int`, false},
+		"its window stays, merging":       {`ALTER TABLE notes ADD c int`, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newNotes(t, time.Hour, `CREATE TABLE beats (id serial PRIMARY KEY)`)
 			hog, stranger := h.newClient(visitor()), h.connect(visitor())
-			hog.merge = true
+			hog.merge = test.merge
 			hog.open(nil)
 			stranger.hold(1, myNotes)
 			hog.hold(1, myNotes)
 			hog.hold(2, `SELECT 1 / (id - 3) FROM notes`)
 			hog.hold(3, costly)
 			h.commit(`INSERT INTO notes VALUES (2, NULL)`)
-			position := h.commit(migration, `INSERT INTO numbers SELECT generate_series(1000, 1199)`, `INSERT INTO notes VALUES (3, NULL)`)
+			position := h.commit(test.migration, `INSERT INTO numbers SELECT generate_series(1000, 1199)`, `INSERT INTO notes VALUES (3, NULL)`)
 			stranger.want(1, "initial 1", "update 1 2", "update 1 2 3")
-			h.eventually("the merged step comes", func() bool {
+			h.eventually("the step comes", func() bool {
 				h.commit(`INSERT INTO beats DEFAULT VALUES`) // A shard flushes only as the log moves.
 				return len(hog.eventsOf(3)) > 1
 			})
@@ -184,6 +189,26 @@ func TestAVisitorsCostlyMigrationHoldsUpNoStranger(t *testing.T) {
 				t.Errorf("the costly visitor moved at %v, so the stranger waited for its migration at %v", hog.keptAt, position)
 			}
 		})
+	}
+}
+
+func TestAVisitorsManyQueriesShareOneAllowanceAtAMigration(t *testing.T) {
+	const queries = 30
+	h := newNotes(t, time.Hour)
+	hog, stranger := h.connect(visitor()), h.connect(visitor())
+	stranger.hold(1, allNumbers)
+	for id := range uint32(queries) {
+		hog.hold(id+1, fmt.Sprintf(`SELECT count(*) FROM numbers WHERE md5(repeat(n::text, %d)) <> ''`, 50000+id))
+	}
+	position := h.commit(`ALTER TABLE numbers ADD c int`, `INSERT INTO numbers SELECT generate_series(1000, 1099)`)
+	stranger.want(1, "initial 0", "update 100")
+	for id := range uint32(queries) {
+		hog.want(id+1, "initial 0", "update 100")
+	}
+	hog.mu.Lock()
+	defer hog.mu.Unlock()
+	if hog.keptAt == 0 || hog.keptAt >= position {
+		t.Errorf("the costly visitor moved at %v, so the stranger waited for its migration at %v", hog.keptAt, position)
 	}
 }
 

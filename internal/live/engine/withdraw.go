@@ -1,21 +1,23 @@
 package engine
 
 import (
+	"time"
+
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/match"
 )
 
 // A migration takes windows away before it is known what their successors cost. So a scope of strangers
-// first notes what each has. A visitor whose new window takes too long goes back to that, and applies the
+// first notes what each has. A visitor whose new windows take too long goes back to that, and applies the
 // migration in a scope of its own. The others carry on.
 
 // withdrawals lets visitors leave a migration that is under way. Nobody can leave a nil one.
 type withdrawals struct {
 	at     match.Mark
 	before map[*session]*standing
-	// costly has the queries that someone has had to leave for.
-	costly map[string]bool
+	// until is the runner's work time at which the migration has had maxSharedCommit.
+	until time.Duration
 	// due is the session that has given up on a window, and must leave.
 	due *session
 }
@@ -29,11 +31,11 @@ type standing struct {
 	mergeWork     int
 }
 
-func (sc *scope) allowWithdrawals() *withdrawals {
+func (sc *scope) allowWithdrawals(start time.Duration) *withdrawals {
 	if len(sc.sessions) < 2 || !sc.sessions[0].who.Visitor || !sc.hasStrangers() {
 		return nil
 	}
-	w := &withdrawals{at: sc.at, before: map[*session]*standing{}, costly: map[string]bool{}}
+	w := &withdrawals{at: sc.at, before: map[*session]*standing{}, until: start + maxSharedCommit}
 	for _, s := range sc.sessions {
 		if sc.isAmidCommand(s) || s.hasStep() {
 			continue
@@ -47,17 +49,17 @@ func (sc *scope) allowWithdrawals() *withdrawals {
 	return w
 }
 
-// abandoner says when to give up on a subscription's new window. Only the runner's own time counts, since
-// all scopes of a node may be waiting for turns.
-func (w *withdrawals) abandoner(r *runner, sub *subscription) func() error {
-	s := sub.session
+// abandoner says when to give up on a session's new windows. Once the migration's time is up, each session
+// still gets a small share, so that cheap ones stay. Only the runner's own time counts, since all scopes of
+// a node may be waiting for turns.
+func (w *withdrawals) abandoner(r *runner, s *session) func() error {
 	if w == nil {
 		return s.ctx.Err
 	}
-	start := r.workTime()
+	until := max(w.until, r.workTime()+maxSharedCommit/maxSessionsPerScope)
 	return func() error {
-		if w.costly[sub.SQL] || r.workTime()-start > maxSharedCommit {
-			w.costly[sub.SQL], w.due = true, s
+		if r.workTime() > until {
+			w.due = s
 			return errCrowding
 		}
 		return s.ctx.Err()
