@@ -8,6 +8,9 @@
 **Fix.** Once a query is grouped or not, each window without `ORDER BY` takes the order in which its rows come. They all stay peers. `UNION ALL` sorts by the side and then by that side's keys, as `RETURN QUERY` did.
 `DISTINCT` keeps no order. PostgreSQL's depends on whether it hashes.
 
-**Cost.** Such a window or union also holds the sort keys. A float's `sum(x) OVER ()` on a sorted subquery rounds at each row, and so holds its rows under a `LIMIT`. Not measured.
+**Cost.** Such a window or union also holds the sort keys. Not measured.
 
-**Test.** `carried.sql` in `TestAnswers`, and `TestShortCutsGiveThePlainAnswer`.
+**What the first fix broke.** A tester (a model) found two refusals. A page of a sorted view with `count(*) OVER ()` and `row_number() OVER ()`, or with a float's total, held all rows, and got `54000` at 1.2 million.
+So totals have a window of their own, and a float's is rounded once, as over a table. A `UNION ALL` of 75 sorted parts got `54001`, since each key of each part had a column. Now the parts share them.
+
+**Test.** `carried.sql` in `TestAnswers`, `shapes.txt` in `TestPlans`, `TestLargeQueries` and `TestShortCutsGiveThePlainAnswer`.

@@ -41,6 +41,8 @@ func TestLargeQueries(t *testing.T) {
 		"many rows":            {"VALUES " + list("(#,'a')", ",", 3000), true},
 		"many columns":         {"SELECT " + list("id+#", ",", 1600) + " FROM tasks", true},
 		"twenty joins":         {"SELECT 1 FROM comments c " + list("JOIN comments c# ON c#.id = c.id", " ", 20) + " ORDER BY c.at LIMIT 5", true},
+		"many sorted parts":    {list("(SELECT id FROM tasks WHERE project_id = # ORDER BY due DESC, id LIMIT 5)", " UNION ALL ", 100) + " LIMIT 10", true},
+		"parts sorted again":   {list("(SELECT id FROM tasks WHERE project_id = # ORDER BY due DESC, id LIMIT 5)", " UNION ALL ", 100) + " ORDER BY id LIMIT 10", true},
 		"a long sum":           {"SELECT " + list("id", "+", 900) + " FROM tasks", true},
 		"a longer sum":         {"SELECT " + list("1", "+", 30000), false},
 		"many joins":           {"SELECT 1 FROM comments c " + list("JOIN comments c# ON c#.id = c.id", " ", 900), false},

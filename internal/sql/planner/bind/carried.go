@@ -62,12 +62,34 @@ func (s *selection) windowGuards() (guards []expr) {
 	return guards
 }
 
+// turns is the key that numbers the parts of a UNION ALL, below count. One more part goes on with that key.
+type turns struct {
+	key   logical.Sort
+	count int
+}
+
 // inTurn gives the order in which a union has the rows of each part in turn, and in that part's order.
-// It adds the columns for that. It gives nil if no part has an order.
+// It adds the columns for that. It gives nil if no part has an order. Rows of different parts
+// differ in the first key, so the parts share the columns of the others.
 func (b *Binder) inTurn(union *logical.Union, parts []*query) []logical.Sort {
-	order := []logical.Sort{{}}
-	for _, part := range parts {
-		order = append(order, part.Order...)
+	order, turn := []logical.Sort{{}}, 0
+	keys := make([][]expr, len(parts))
+	for i, part := range parts {
+		own := part.Order
+		if i == 0 && len(own) > 0 && own[0] == part.turns.key {
+			keys[i], own, turn = []expr{own[0].Expr}, own[1:], part.turns.count
+		} else {
+			keys[i], turn = []expr{&plan.Const{Value: value.Int(int64(turn))}}, turn+1
+		}
+		for _, key := range own {
+			column := logical.Sort{Descending: key.Descending, NullsFirst: key.NullsFirst}
+			for len(keys[i]) < len(order) && order[len(keys[i])] != column {
+				keys[i] = append(keys[i], logical.Null)
+			}
+			if keys[i] = append(keys[i], key.Expr); len(keys[i]) > len(order) {
+				order = append(order, column)
+			}
+		}
 	}
 	if len(order) == 1 {
 		return nil
@@ -77,18 +99,15 @@ func (b *Binder) inTurn(union *logical.Union, parts []*query) []logical.Sort {
 		order = append(order, logical.Sort{})
 	}
 	b.budget.Spend(len(parts) * len(order) / 8)
-	vars, before := logical.NewVars(len(order)), 1
-	for i, part := range parts {
-		keys := slices.Repeat([]expr{logical.Null}, len(order))
-		keys[0] = &plan.Const{Value: value.Int(int64(i))}
-		for _, key := range part.Order {
-			b.standFor(vars[before], key.Expr)
-			keys[before], before = key.Expr, before+1
+	for j, v := range logical.NewVars(len(order)) {
+		order[j].Expr, union.Vars = v, append(union.Vars, v)
+		for i := range parts {
+			if j == len(keys[i]) {
+				keys[i] = append(keys[i], logical.Null)
+			}
+			b.standFor(v, keys[i][j])
+			union.Branches[i].Exprs = append(union.Branches[i].Exprs, keys[i][j])
 		}
-		union.Branches[i].Exprs = append(union.Branches[i].Exprs, keys...)
-	}
-	for i, v := range vars {
-		order[i].Expr, union.Vars = v, append(union.Vars, v)
 	}
 	return order
 }

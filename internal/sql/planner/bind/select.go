@@ -28,6 +28,7 @@ type query struct {
 	ordinality expr
 	// plain is set if it has no aggregate, window function or set-returning function.
 	plain bool
+	turns turns
 }
 
 // query binds a SELECT whose columns of unknown type become text.
@@ -47,7 +48,11 @@ func (s *scope) untypedQuery(stmt *pg.SelectStmt) *query {
 	sel := &selection{scope: outer.child(), stmt: stmt}
 	switch {
 	case stmt.GetLarg() != nil:
-		sel.over(outer.setOperation(stmt))
+		set := outer.setOperation(stmt)
+		sel.over(set)
+		q := sel.finish()
+		q.turns = set.turns
+		return q
 	case len(stmt.GetValuesLists()) > 0:
 		sel.over(outer.valuesList(stmt.GetValuesLists()))
 		// PostgreSQL 15 uses this name when it prints the ORDER BY of a view or a policy.

@@ -46,13 +46,13 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 	switch filter := c.GetAggFilter(); {
 	case chosen.kind == resolve.Aggregate:
 		aggregate, frame := s.aggregateFunc(name, args), frameOf(def)
-		if len(def.GetOrderClause())+len(s.calls.order) > 0 {
+		overAll := len(def.GetPartitionClause())+len(def.GetOrderClause()) == 0 && frame == builtin.DefaultFrame && filter == nil
+		if overAll && !aggregate.Ordered {
+			total = aggregate
+		} else if len(def.GetOrderClause())+len(s.calls.order) > 0 {
 			aggregate = aggregate.InOrder()
 		}
 		f = aggregate.Over(frame, filter != nil)
-		if frame == builtin.DefaultFrame && filter == nil && !aggregate.Ordered {
-			total = aggregate
-		}
 		if filter != nil {
 			args = append(args, boolean(within(s, "FILTER", func() expr { return s.condition(filter, "FILTER") })))
 		}
@@ -83,11 +83,11 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 	if frame := frameOf(def); chosen.kind == resolve.Window || frame.Start > 0 || frame.End < 0 {
 		bound.Args = logical.Each(bound.Args, s.deferred)
 	}
-	w := s.windowOver(by, order)
+	w := s.windowOver(by, order, total != nil)
 	w.Peers = w.Peers || !slices.Contains([]string{"row_number", "lag", "lead", "ntile"}, name)
 	known := len(w.Calls)
 	v := s.standFor(s.addCall(w, bound), inputs...)
-	if total != nil && len(by)+len(order) == 0 && len(w.Calls) > known {
+	if total != nil && len(w.Calls) > known {
 		w.Totals = append(w.Totals, total)
 	}
 	return s.returning(result(v, f.Result, args...), returns, args)
@@ -102,10 +102,11 @@ func (s *scope) deferred(arg expr) expr {
 	return arg
 }
 
-func (s *scope) windowOver(by []expr, order []logical.Sort) *logical.Window {
+// windowOver finds or adds a call's window. Where the rows come in an order, the totals have their own, which needs none.
+func (s *scope) windowOver(by []expr, order []logical.Sort, isTotal bool) *logical.Window {
 	c := s.calls
 	i := slices.IndexFunc(c.windows, func(w *logical.Window) bool {
-		return slices.EqualFunc(w.By, by, s.budget.Equal) && s.sameOrder(w.Order, order)
+		return slices.EqualFunc(w.By, by, s.budget.Equal) && s.sameOrder(w.Order, order) && (len(c.order) == 0 || isTotal == (len(w.Totals) > 0))
 	})
 	if i < 0 {
 		i, c.windows = len(c.windows), append(c.windows, &logical.Window{By: by, Order: order})

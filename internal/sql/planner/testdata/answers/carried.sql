@@ -40,3 +40,9 @@ CREATE VIEW by_title AS SELECT * FROM tasks ORDER BY title; GRANT SELECT ON by_t
 = id:bigint | 1 | 2 | 2 | 3 | 4 | 5 | 6
 ? SELECT u.id, x.id FROM (SELECT * FROM users ORDER BY id) u LEFT JOIN LATERAL ((SELECT id FROM tasks WHERE owner_id = u.id ORDER BY title DESC) UNION ALL SELECT org_id FROM members WHERE user_id = u.id AND role = 'admin') x ON true
 = id:integer, id:bigint | 1, 4 | 1, 1 | 1, 1 | 2, 6 | 2, 2 | 2, 2 | 3, 5 | 4, NULL
+? (SELECT id FROM tasks ORDER BY title DESC LIMIT 3) UNION ALL (SELECT id FROM users ORDER BY id DESC) UNION ALL (SELECT id FROM tasks ORDER BY points NULLS FIRST, title DESC) UNION ALL (SELECT id FROM orgs ORDER BY name) LIMIT 15
+= id:bigint | 4 | 3 | 1 | 4 | 3 | 2 | 1 | 3 | 5 | 1 | 4 | 2 | 6 | 1 | 3
+? ((SELECT id FROM tasks ORDER BY title LIMIT 3) UNION ALL (SELECT id FROM users ORDER BY id DESC) ORDER BY 1 DESC) UNION ALL (SELECT id FROM orgs ORDER BY name) UNION ALL ((SELECT id FROM users ORDER BY id) UNION ALL SELECT 0)
+= id:bigint | 6 | 5 | 4 | 3 | 2 | 2 | 1 | 1 | 3 | 2 | 1 | 2 | 3 | 4 | 0
+? ((SELECT id FROM tasks ORDER BY title LIMIT 3) UNION ALL (SELECT id FROM users ORDER BY id DESC) LIMIT 5) UNION ALL (SELECT id FROM orgs ORDER BY name)
+= id:bigint | 2 | 5 | 6 | 4 | 3 | 1 | 3 | 2
