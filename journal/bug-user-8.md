@@ -22,3 +22,10 @@ Their logs, checkpoints and slots have the same lengths. They differ only in the
 **Test.** `TestReleasedDirectoriesOpenWhole`, on directories that both releases wrote from `internal/lab/primary/testdata/released.sql`, and `catalog`'s `TestAnUpgradeDoubtsOnlyWhatTheFirstReleaseMayHaveWritten`.
 
 **Open.** That function. `catalog`'s `TestAnUpgradeKeepsTheDomainOfAFunctionWithoutParameters` is expected to fail.
+
+Two more marks were never stored, by either release, so no upgrade can find them:
+
+- A `ucs_basic` column is stored as `pg_c_utf8`, and `upper('é')` gives `É` where PostgreSQL gives `é`. Reading them all as `ucs_basic` would break the other kind.
+- A `NOT VALID` constraint that no row fails is stored as a valid one. A change of type that breaks it fails, where PostgreSQL allows it. Sparing them all would let such a change break valid constraints.
+
+`primary`'s `TestAnUpgradeKeepsUcsBasicAndNotValid` is expected to fail for each.

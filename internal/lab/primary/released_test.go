@@ -2,11 +2,13 @@ package primary
 
 import (
 	"archive/zip"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -112,4 +114,29 @@ func TestReleasedDirectoriesOpenWhole(t *testing.T) {
 			)
 		})
 	}
+}
+
+// The catalog is what the releases store for COLLATE ucs_basic and for CHECK (n < 9) NOT VALID.
+func TestAnUpgradeKeepsUcsBasicAndNotValid(t *testing.T) {
+	db := open(t, vfs.NewMemory())
+	expect(t, db, "CREATE TABLE t (code text COLLATE pg_c_utf8, n int CHECK (n < 9)); INSERT INTO t VALUES ('é', 1)", "")
+	stored := db.Storage().Catalog()
+	for _, table := range stored.Tables {
+		for _, check := range table.Checks {
+			check.Validated = false
+		}
+	}
+	stored.Version = 1
+	stored.Upgrade()
+	s := connect(t, db)
+	var wrong error
+	if n := number(t, s, "SELECT count(*) FROM t WHERE upper(code) = 'é'"); n != 1 {
+		wrong = fmt.Errorf("upper leaves %d rows as they are, want 1", n)
+	}
+	testkit.KnownBug(t, "user-8", wrong)
+	_, err := s.Exec("ALTER TABLE t ALTER n TYPE bigint USING n + 10")
+	if err != nil && sqlerr.From(err).Code != "23514" {
+		t.Fatal(err)
+	}
+	testkit.KnownBug(t, "user-8", err)
 }
