@@ -1,16 +1,18 @@
-# On the stand-in, a volatile function in a condition can miss a commit
+# On the stand-in, a volatile function misses a commit that its statement waited for
 
-**Found by** a fixer (a model), as what is left of [standin-waits](bug-standin-waits.md).
+**Found by** a fixer (a model) that ran the same statements on the stand-in and on PostgreSQL 18.
 
-**How it shows.** `UPDATE jobs … WHERE is_open(id)` changes a job that another transaction closed and updated after the statement's snapshot. PostgreSQL calls the function
-again on a new snapshot, and skips the row. It needs three attempts in a row that each meet such a commit, on a row that the one before had not locked.
+**How it shows.** `UPDATE orders SET n = total(id)` waits for a transaction that added an item and updated the order. It then stores a total without that item,
+where PostgreSQL calls the function again on a new snapshot. Upserts, conditions and policies do the same. A `SELECT … FOR UPDATE` of the row, sent first, avoids it.
 
-**Cause.** The stand-in gives a function a newer snapshot only by running its whole statement again, which then also finds newer rows.
+**Cause.** A volatile function reads its statement's snapshot.
 
-**What was tried.** Without a bound, a tester (a model) kept an update of 100,000 rows running until its timeout, with 8 writers that added rows.
-So a statement runs again at most twice. Then it gets `40001` if a value that it stores or returns may be stale. The same error for conditions would fail
-ordinary bulk updates under a policy whose helper lacks `STABLE`, so those keep the last snapshot.
+**What was tried.** The statement ran again if a commit had held one of its rows and the function's tables had changed. Testers (models) broke three versions of that:
 
-**Cost.** That update took 0.9 s, against 0.3 s with one attempt, and 0.8 to 1.0 s on PostgreSQL 18.
+- Without a bound, an update of 100,000 rows ran until its timeout beside 8 writers, since each attempt met new rows.
+- With a bound, a job queue got `40001` under `READ COMMITTED` for 10 of 756 picks, where PostgreSQL gave none.
+- A second attempt repeated `set_config`, and kept the lock on a row that it no longer chose.
 
-**Test.** `TestAConditionSeesEveryCommitThatOvertookItsStatement` is expected to fail. `TestAStatementThatKeepsMissingCommitsEnds` checks the bound.
+Those hit more ordinary programs than the bug does, so the fix was undone. Letting each scan of the function read the newest commit would let one query of its body see two states.
+
+**Test.** `TestAVolatileFunctionSeesTheCommitThatOvertookItsStatement` is expected to fail.

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -166,42 +167,111 @@ func race(s *Session, rng *rand.Rand) error {
 	return nil
 }
 
-// overtaken connects a session in which each call of hook() has another commit a new job, and
-// change and close those that are not locked.
-func overtaken(t *testing.T, db *DB) *Session {
-	expect(t, db, "CREATE TABLE jobs (id serial PRIMARY KEY, n int); CREATE TABLE closed (job int); INSERT INTO jobs DEFAULT VALUES", "",
-		"CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM closed'", "",
-		"CREATE FUNCTION is_open(int) RETURNS bool LANGUAGE sql AS 'SELECT count(*) = 0 FROM closed WHERE job = $1'", "")
+// hooked connects a session in which each call of hook() has another session run what next returns.
+func hooked(t *testing.T, db *DB, next func() string) *Session {
 	s, other := connect(t, db), connect(t, db)
-	s.tx = txn.New(db.shared, hookedHost{host{s}, func() {
-		number(t, other, `WITH free AS (UPDATE jobs SET n = 0 WHERE id IN (SELECT id FROM jobs FOR UPDATE SKIP LOCKED) RETURNING id)
-			INSERT INTO closed SELECT id FROM free; INSERT INTO jobs DEFAULT VALUES RETURNING id`)
-	}})
+	s.tx = txn.New(db.shared, hookedHost{host{s}, func() { number(t, other, next()+"; SELECT 1") }})
 	return s
 }
 
-func TestAConditionSeesEveryCommitThatOvertookItsStatement(t *testing.T) {
-	s := overtaken(t, open(t, vfs.NewMemory()))
+// overtaken is hooked with some statements for the first call only.
+func overtaken(t *testing.T, db *DB, sql string) *Session {
+	return hooked(t, db, func() string {
+		defer func() { sql = "SELECT 1" }()
+		return sql
+	})
+}
+
+func TestAVolatileFunctionSeesTheCommitThatOvertookItsStatement(t *testing.T) {
+	db := open(t, vfs.NewMemory())
+	expect(t, db, "CREATE TABLE orders (id int PRIMARY KEY, n int); CREATE TABLE items (n int); INSERT INTO orders VALUES (1, 0)", "",
+		"CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM items'", "")
+	s := overtaken(t, db, "INSERT INTO items VALUES (1); UPDATE orders SET n = 1")
 	var wrong error
-	if number(t, s, "UPDATE jobs SET n = 1 WHERE is_open(id) AND hook(); SELECT count(*) FROM jobs WHERE n = 1 AND NOT is_open(id)") > 0 {
-		wrong = errors.New("a job was updated that had been closed")
+	if got := number(t, s, "UPDATE orders SET n = total() WHERE hook() RETURNING n"); got != 1 {
+		wrong = fmt.Errorf("the total is %d, want 1", got)
 	}
 	testkit.KnownBug(t, "standin-reruns", wrong)
 }
 
-func TestAStatementThatKeepsMissingCommitsEnds(t *testing.T) {
-	for sql, want := range map[string]string{
-		"UPDATE jobs SET n = 1 WHERE total() >= 0 AND hook()": "",
-		"UPDATE jobs SET n = total() WHERE hook()":            "40001",
-	} {
+func TestSkipLockedKeepsARowThatOthersOnlyShare(t *testing.T) {
+	db := open(t, vfs.NewMemory())
+	s, other := connect(t, db), connect(t, db)
+	number(t, s, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1) RETURNING id")
+	number(t, other, "BEGIN; SELECT id FROM t FOR SHARE")
+	var wrong error
+	if number(t, s, "WITH shared AS (SELECT id FROM t FOR SHARE SKIP LOCKED) SELECT count(*) FROM shared") != 1 {
+		wrong = errors.New("the row was skipped")
+	}
+	testkit.KnownBug(t, "standin-shared-locks", wrong)
+}
+
+// A second attempt would also find row 1.
+func TestALockedKeyAndAnotherRowsDeleteMakeNoStatementRunAgain(t *testing.T) {
+	for _, locks := range []string{"INSERT INTO child VALUES (2)", "SELECT id FROM parent WHERE id = 2 FOR UPDATE"} {
 		db := open(t, vfs.NewMemory())
-		got := ""
-		if _, err := overtaken(t, db).Exec("SET statement_timeout = '1min'; " + sql); err != nil {
+		expect(t, db, "CREATE TABLE parent (id int PRIMARY KEY, n int); CREATE TABLE child (parent int REFERENCES parent); INSERT INTO parent VALUES (1, 5), (2, 0), (3, 1)", "")
+		s := overtaken(t, db, locks+"; UPDATE parent SET n = 5 - n WHERE id < 3; DELETE FROM parent WHERE id = 3")
+		if number(t, s, "UPDATE parent SET n = 100 WHERE n = 0 AND hook(); SELECT count(*) FROM parent WHERE n = 100") != 0 {
+			t.Errorf("after %s, the update ran again", locks)
+		}
+	}
+}
+
+func TestAStatementWhoseRowsKeepBeingReplacedEnds(t *testing.T) {
+	const replace = `WITH gone AS (DELETE FROM jobs WHERE id IN (SELECT id FROM jobs FOR UPDATE SKIP LOCKED) RETURNING *) INSERT INTO jobs SELECT id, n + 1 FROM gone`
+	for others, want := range map[string]string{replace: "", replace + "; INSERT INTO jobs DEFAULT VALUES": "40001"} {
+		db := open(t, vfs.NewMemory())
+		expect(t, db, "CREATE TABLE jobs (id serial PRIMARY KEY, n int DEFAULT 0); INSERT INTO jobs (n) SELECT generate_series(1, 20)", "")
+		s, got := hooked(t, db, func() string { return others }), ""
+		if _, err := s.Exec("SET statement_timeout = '1min'; UPDATE jobs SET n = 0 WHERE (SELECT hook())"); err != nil {
 			got = string(sqlerr.From(err).Code)
 		}
 		if got != want {
-			t.Errorf("%s: got %q, want %q", sql, got, want)
+			t.Errorf("beside %s: got %q, want %q", others, got, want)
 		}
+	}
+}
+
+// Two sessions take turns so that one of them always holds a lock that the statement needs.
+func TestAStatementThatNeedsTwoBusyLocksGetsItsTurn(t *testing.T) {
+	for sql, holds := range map[string]string{
+		"DELETE FROM parent":                      "UPDATE parent SET n = 1",
+		"ALTER SEQUENCE child_id_seq INCREMENT 2": "ALTER TABLE other ALTER n SET DEFAULT 1",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			db := open(t, vfs.NewMemory())
+			holder, sharer, waiter := connect(t, db), connect(t, db), connect(t, db)
+			number(t, holder, `CREATE TABLE parent (id int PRIMARY KEY, n int); CREATE TABLE other (n int);
+				CREATE TABLE child (id serial, parent int REFERENCES parent ON DELETE CASCADE); INSERT INTO parent VALUES (1, 0) RETURNING id`)
+			run := func(s *Session, sql string) {
+				if _, err := s.Exec(sql); err != nil && !slices.Contains([]string{"55P03", "23503"}, string(sqlerr.From(err).Code)) {
+					t.Errorf("%s: %v", sql, err)
+				}
+				synctest.Wait()
+			}
+			const begin = "BEGIN; SET LOCAL lock_timeout = 10; "
+			run(holder, begin+holds)
+			done := make(chan error, 1)
+			go func() {
+				_, err := waiter.Exec(sql)
+				done <- err
+			}()
+			synctest.Wait()
+			for range 5 {
+				run(sharer, begin+"INSERT INTO child (parent) VALUES (1)")
+				run(holder, "COMMIT")
+				run(holder, begin+holds)
+				run(sharer, "COMMIT")
+			}
+			if len(done) == 0 {
+				t.Errorf("%s still waits", sql)
+			}
+			run(holder, "COMMIT")
+			if err := <-done; err != nil {
+				t.Errorf("%s: %v", sql, err)
+			}
+		})
 	}
 }
 

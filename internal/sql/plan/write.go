@@ -14,8 +14,6 @@ type Write struct {
 	Steps  []*Step
 	// RowByRow is set if a Scan is Current. Each row must then be written before the next is computed.
 	RowByRow bool
-	// Rereads lists the tables that volatile functions read, which must show the commits that the statement waits for.
-	Rereads []catalog.TableID
 	// Result runs last. If it is nil, the statement's count and rows are those of the last step.
 	Result *Query
 	// Columns describes the statement's rows. It is nil for a write without RETURNING.
@@ -92,20 +90,10 @@ type Conflict struct {
 	Change
 }
 
-// Strength is that of a locking clause.
-type Strength uint8
-
-// The strengths.
-const (
-	ForNoKeyUpdate Strength = iota
-	ForUpdate
-	ForShare
-	ForKeyShare
-)
-
 // Locking says how a Lock step takes its rows.
 type Locking struct {
-	Strength           Strength
+	// ForUpdate is set if the rows may gain no children. The other clauses all lock as FOR NO KEY UPDATE.
+	ForUpdate          bool
 	SkipLocked, NoWait bool
 	// Restart is set if Recheck cannot tell what becomes of a row whose target has changed.
 	Restart bool

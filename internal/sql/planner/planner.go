@@ -88,10 +88,8 @@ func result(l *lower.Lowerer, bound *bind.Statement) *plan.Query {
 func Write(cat *catalog.Catalog, options Options, stmt *pg.Node) (*WritePlan, error) {
 	return logical.Catch(func() *WritePlan {
 		budget := &logical.Budget{Left: writeSteps}
-		binder := bind.New(cat, options, bind.Writing, budget)
-		bound, l := binder.Statement(stmt), lower.New(budget, false)
+		bound, l := bind.New(cat, options, bind.Writing, budget).Statement(stmt), lower.New(budget, false)
 		write := &WritePlan{Params: bound.Params, Checks: bound.Checks, Columns: bound.Columns, Steps: logical.Each(bound.Steps, l.Step), RowByRow: bound.RowByRow}
-		write.Rereads = binder.Rereads()
 		if bound.Result != nil {
 			write.Result = result(l, bound)
 		}

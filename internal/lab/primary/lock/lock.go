@@ -55,7 +55,7 @@ func (o *Owner) Held() int { return len(o.held) }
 type Grant struct {
 	// Fresh is set unless the owner held the lock already.
 	Fresh bool
-	// Written is at or after the last commit that held the lock. Whatever the lock
+	// Written is at or after the last commit that held the lock exclusively. Whatever the lock
 	// protects has not changed since.
 	Written lsn.Position
 }
@@ -274,7 +274,9 @@ func (t *Table) Release(o *Owner, mark int, written lsn.Position) {
 
 func (t *Table) release(o *Owner, name Name, written lsn.Position) {
 	s, listed := t.locks[name]
-	t.stamps[name%stampSlots] = max(t.stamps[name%stampSlots], written)
+	if s.writer == o || !listed {
+		t.stamps[name%stampSlots] = max(t.stamps[name%stampSlots], written)
+	}
 	if !listed {
 		t.leaveBlock(name)
 		return

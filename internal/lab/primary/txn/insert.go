@@ -63,7 +63,6 @@ func (s *stepRun) findConflict(row value.Row) (value.Row, error) {
 			err = s.checkUnwritten(s.shape.table, existing)
 		}
 		if err != nil || existing != "" {
-			s.conflicting = keyName(u.seed, key)
 			return existing, err
 		}
 	}
@@ -109,11 +108,9 @@ func (s *stepRun) resolve(existing, proposed value.Row) error {
 	if s.changed[target{s.Table.ID, existing}] > 0 {
 		return sqlerr.New(sqlerr.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time")
 	}
-	held := s.tx.owner.Held()
+	replaced := s.replaced
 	current, err := s.lockRow(s.shape, existing, nil)
-	if s.tx.owner.Held() > held || s.Table.Key == nil { // Whoever inserted the row held only its keys.
-		s.tx.overtaken = max(s.tx.overtaken, s.tx.locks.Written(lock.Name(s.conflicting)))
-	}
+	s.replaced = replaced                                                                     // An upsert looks again by itself.
 	if s.tx.fixed == nil && (errors.Is(err, errStale) || err == nil && current != existing) { // It may no longer conflict.
 		return s.insert(proposed)
 	}

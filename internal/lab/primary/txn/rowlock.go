@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -18,15 +17,9 @@ import (
 // version, or "" if the step is to skip it.
 func (s *stepRun) lockTarget(source, old value.Row) (value.Row, error) {
 	current, err := s.lockRow(s.shape, old, s.Locking)
-	if err != nil || current == "" {
-		return "", err
-	}
-	return s.recheck(source, old, current)
-}
-
-// recheck gives a source's row with the present version of its target, or "" if that no longer qualifies.
-func (s *stepRun) recheck(source, old, current value.Row) (value.Row, error) {
 	switch {
+	case err != nil || current == "":
+		return "", err
 	case current == old:
 		return source, nil
 	case s.Locking != nil && s.Locking.Restart:
@@ -46,14 +39,11 @@ func (r *run) lockRow(shape *shape, row value.Row, how *plan.Locking) (value.Row
 	if t.Key == nil {
 		return row, r.checkUnwritten(t, row) // The lock on all rows was taken when the statement began.
 	}
-	name, mode := keyName(shape.rowSeed, keyOf(row, shape.sortedKey)), lock.Exclusive
-	if how != nil && (how.Strength == plan.ForShare || how.Strength == plan.ForKeyShare) {
-		mode = lock.Shared
-	}
-	grant, ok := r.tx.tryRow(name, mode)
+	name := keyName(shape.rowSeed, keyOf(row, shape.sortedKey))
+	grant, ok := r.tx.locks.Try(&r.tx.owner, lock.Name(name), lock.Exclusive)
 	if !ok {
 		var err error
-		if grant, err = r.tx.waitFor(r.ctx, t, name, mode, how); err != nil || how != nil && how.SkipLocked {
+		if grant, err = r.tx.waitFor(r.ctx, t, name, how); err != nil || how != nil && how.SkipLocked {
 			return "", err
 		}
 	}
@@ -72,32 +62,37 @@ func (r *run) newest(shape *shape, row value.Row, grant lock.Grant) (current val
 	if current == "" {
 		current, err = first(r.latest(), shape.table.ID, key)
 	}
-	if err == nil && (current == "" || current != row && r.mayBeAnother(shape, key)) {
+	if err == nil && current == "" {
 		err = errStale
+	} else if current != row && r.mayBeAnother(shape, row, key) {
+		r.replaced = true
 	}
 	return current, err
 }
 
 // mayBeAnother reports whether the row that has a primary key may not be the one that had it in the snapshot.
-// The lock's stamp is shared with other keys, and so counts only if the table has lost one.
-func (r *run) mayBeAnother(shape *shape, key []access.Equal) bool {
+// Each of the two stamps is shared with other keys, so both must say so.
+func (r *run) mayBeAnother(shape *shape, row value.Row, key []access.Equal) bool {
 	at := r.snapshot.Position()
-	return r.tx.written.unkeyedAfter(at, shape.table) && slices.ContainsFunc(shape.uniques, func(u *unique) bool {
+	return r.tx.written.unkeyedAfter(at, shape.table, row) && slices.ContainsFunc(shape.uniques, func(u *unique) bool {
 		return u.primary && r.tx.locks.Written(lock.Name(keyName(u.seed, key))) > at
 	})
 }
 
-// lockAll takes locks on a row of t. It holds none of them while it waits, as their
+// lockAll takes exclusive locks on a row of t. It holds none of them while it waits, as their
 // holders may want each other's next. It reports false for a row that SKIP LOCKED skips.
-func (tx *Tx) lockAll(ctx context.Context, t *catalog.Table, names []uint64, mode lock.Mode, how plan.Locking) (bool, error) {
-	return tx.gather(ctx, t, names, mode, how, math.MaxInt)
+func (tx *Tx) lockAll(ctx context.Context, t *catalog.Table, names []uint64, how plan.Locking) (bool, error) {
+	return tx.gather(ctx, t, names, how, math.MaxInt)
 }
 
+// courtesyWaits is how often a statement gives way to others. Then it takes its locks one by one, so as not to starve.
+const courtesyWaits = 2
+
 // gather is lockAll that gives up after some waits, and then holds none of the locks.
-func (tx *Tx) gather(ctx context.Context, t *catalog.Table, names []uint64, mode lock.Mode, how plan.Locking, waits int) (bool, error) {
+func (tx *Tx) gather(ctx context.Context, t *catalog.Table, names []uint64, how plan.Locking, waits int) (bool, error) {
 	for mark := tx.owner.Held(); ; waits-- {
 		blocked := slices.IndexFunc(names, func(name uint64) bool {
-			_, ok := tx.tryRow(name, mode)
+			_, ok := tx.locks.Try(&tx.owner, lock.Name(name), lock.Exclusive)
 			return !ok
 		})
 		if blocked < 0 {
@@ -106,54 +101,25 @@ func (tx *Tx) gather(ctx context.Context, t *catalog.Table, names []uint64, mode
 		if tx.locks.Release(&tx.owner, mark, 0); waits == 0 {
 			return false, nil
 		}
-		if _, err := tx.waitFor(ctx, t, names[blocked], mode, &how); err != nil || how.SkipLocked {
+		if _, err := tx.waitFor(ctx, t, names[blocked], &how); err != nil || how.SkipLocked {
 			return false, err
 		}
 	}
 }
 
-// tryRow takes a lock on a row if that is free.
-func (tx *Tx) tryRow(name uint64, mode lock.Mode) (lock.Grant, bool) {
-	grant, ok := tx.locks.Try(&tx.owner, lock.Name(name), mode)
-	if ok && grant.Fresh {
-		tx.overtaken = max(tx.overtaken, grant.Written)
-	}
-	return grant, ok
-}
-
-// waitFor takes a lock on a row that was not free, unless how forbids waiting.
-func (tx *Tx) waitFor(ctx context.Context, t *catalog.Table, name uint64, mode lock.Mode, how *plan.Locking) (lock.Grant, error) {
+// waitFor takes an exclusive lock that was not free, unless how forbids waiting.
+func (tx *Tx) waitFor(ctx context.Context, t *catalog.Table, name uint64, how *plan.Locking) (lock.Grant, error) {
 	switch {
 	case how != nil && how.SkipLocked:
 		return lock.Grant{}, nil
 	case how != nil && how.NoWait:
 		return lock.Grant{}, sqlerr.New(lockNotAvailable, "could not obtain lock on row in relation %q", t.Name)
 	}
-	grant, err := tx.lock(ctx, name, mode)
-	if err == nil {
-		tx.overtaken = max(tx.overtaken, grant.Written)
-	}
-	return grant, err
+	return tx.lock(ctx, name, lock.Exclusive)
 }
 
-// lockSelected is lockTarget with the strength of a locking clause.
-func (s *stepRun) lockSelected(source value.Row) (value.Row, error) {
-	switch row := s.targetOf(source); {
-	case s.Locking.Strength == plan.ForUpdate:
-		return s.lockWithKeys(source, row)
-	case s.Locking.Strength == plan.ForKeyShare && s.Table.Key != nil && !s.Locking.Restart: // A restart needs the row to stay as it is.
-		return s.shareKeys(source, row)
-	default:
-		return s.lockTarget(source, row)
-	}
-}
-
-func (s *stepRun) presenceName(row value.Row) uint64 {
-	return keyName(lockSeed(presenceLock, s.Table.ID), keyOf(row, s.shape.sortedKey))
-}
-
-// appendKeyNames adds the locks of the keys that a foreign key could refer to, and that a row loses if it becomes another or "".
-func (s *stepRun) appendKeyNames(names []uint64, row, other value.Row) []uint64 {
+// lostKeys names the locks of the keys that a foreign key could refer to, and that a row loses if it becomes another or "".
+func (s *stepRun) lostKeys(row, other value.Row) (names []uint64) {
 	for _, u := range s.shape.uniques {
 		if u.exprs != nil || u.where != nil {
 			continue
@@ -170,45 +136,32 @@ func (s *stepRun) lockLostKeys(old, updated value.Row) error {
 	if s.Table.Key == nil || s.Action == plan.Update && updated == "" {
 		return nil
 	}
-	names := s.appendKeyNames(nil, old, updated)
+	names := s.lostKeys(old, updated)
 	if names == nil {
 		return nil
 	}
-	const waits = 2 // Then it takes them one by one, so as not to starve.
 	names = slices.Insert(names, 0, keyName(s.shape.rowSeed, keyOf(old, s.shape.sortedKey)))
-	_, err := s.tx.gather(s.ctx, s.Table, names, lock.Exclusive, plan.Locking{}, waits)
+	_, err := s.tx.gather(s.ctx, s.Table, names, plan.Locking{}, courtesyWaits)
 	return err
 }
 
-// shareKeys runs FOR KEY SHARE, which minds no update that keeps the keys, unless that followed FOR UPDATE.
-func (s *stepRun) shareKeys(source, row value.Row) (value.Row, error) {
-	names := s.appendKeyNames([]uint64{s.presenceName(row)}, row, "")
-	if locked, err := s.tx.lockAll(s.ctx, s.Table, names, lock.Shared, *s.Locking); !locked {
-		return "", err
+// lockWithKeys is lockTarget that also locks the row's keys that foreign keys refer to, where the clause asks for that.
+func (s *stepRun) lockWithKeys(source value.Row) (value.Row, error) {
+	row := s.targetOf(source)
+	if !s.Locking.ForUpdate || len(s.shape.children) == 0 {
+		return s.lockTarget(source, row)
 	}
-	if !slices.ContainsFunc(names, func(name uint64) bool { return s.tx.locks.Written(lock.Name(name)) > s.snapshot.Position() }) {
-		return source, nil
-	}
-	current, err := s.newest(s.shape, row, lock.Grant{})
-	if err != nil || current != row && (s.tx.fixed != nil || s.appendKeyNames(nil, current, row) != nil) {
-		return "", cmp.Or(err, errStale)
-	}
-	return s.recheck(source, row, current)
-}
-
-// lockWithKeys runs FOR UPDATE, which also keeps away children and FOR KEY SHARE.
-func (s *stepRun) lockWithKeys(source, row value.Row) (value.Row, error) {
 	exclude := func(row value.Row) (bool, error) {
 		var names []uint64
 		if s.Table.Key != nil {
-			names = append(names, keyName(s.shape.rowSeed, keyOf(row, s.shape.sortedKey)), s.presenceName(row))
+			names = append(names, keyName(s.shape.rowSeed, keyOf(row, s.shape.sortedKey)))
 		}
 		for _, ref := range s.shape.children {
 			if key := keyOf(row, ref.to); key != nil {
 				names = append(names, keyName(ref.seed, key))
 			}
 		}
-		return s.tx.lockAll(s.ctx, s.Table, names, lock.Exclusive, *s.Locking)
+		return s.tx.lockAll(s.ctx, s.Table, names, *s.Locking)
 	}
 	if locked, err := exclude(row); !locked {
 		return "", err
@@ -236,7 +189,7 @@ func (s *stepRun) lockRows() error {
 			return err
 		}
 		for ; tried < len(sources) && locked < offset+count; tried++ {
-			source, err := s.lockSelected(sources[tried])
+			source, err := s.lockWithKeys(sources[tried])
 			if source != "" {
 				if locked++; locked > offset {
 					err = s.done(source)

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
@@ -39,6 +40,8 @@ type run struct {
 	filters map[*unique]keyFilter
 	// duplicated lists the deferrable keys that two rows have had.
 	duplicated []duplicate
+	// replaced is set if a row that it locked may have been another with the same key. The attempt goes on to gain its other locks.
+	replaced bool
 }
 
 type target struct {
@@ -143,20 +146,17 @@ func (r *run) execute(p *plan.Write, call *Call) (result Result, err error) {
 		}
 	}
 	firstOp := len(r.tx.writes.Ops())
-	result, err = r.runSteps(p)
-	if r.missedCommit(p) && !isLockFailure(err) {
-		if call.missed++; call.missed <= maxReruns {
-			return Result{}, cmp.Or(context.Cause(r.ctx), errStale) // The next attempt starts with its locks.
-		}
-		if p.Result != nil || slices.ContainsFunc(p.Steps, computesFromTables) {
-			return Result{}, sqlerr.New(serializationFailure, "could not serialize access: others keep changing what a volatile function reads")
-		}
+	if result, err = r.runSteps(p); err == nil {
+		err = r.checkDuplicated()
 	}
-	if err != nil {
-		return Result{}, err
-	}
-	if err = r.checkDuplicated(); err == nil && !call.Partial {
+	if err == nil && !call.Partial {
 		err = r.enforceForeignKeys(firstOp)
+	}
+	if r.replaced && !isLockFailure(err) && !errors.Is(err, errStale) {
+		if call.replaced++; call.replaced > maxReruns {
+			return Result{}, sqlerr.New(serializationFailure, "could not serialize access: others keep replacing the statement's rows")
+		}
+		err = cmp.Or(context.Cause(r.ctx), errStale)
 	}
 	if err != nil {
 		return Result{}, err
@@ -175,28 +175,8 @@ func (r *run) execute(p *plan.Write, call *Call) (result Result, err error) {
 	return result, result.Each(each)
 }
 
-// maxReruns bounds the attempts that missedCommit causes, since each may meet rows that are new.
-const maxReruns = 2
-
-// computesFromTables reports whether a value that a step writes or returns may come from reading a table.
-func computesFromTables(step *plan.Step) bool {
-	var reads func(plan.Expr) bool
-	reads = func(e plan.Expr) bool {
-		_, found := e.(*plan.Subquery)
-		plan.Rewrite(e, func(operand plan.Expr) plan.Expr {
-			found = found || reads(operand)
-			return operand
-		})
-		return found
-	}
-	return step.Action == plan.Insert || slices.ContainsFunc(slices.Concat(step.Row, step.Returning), reads)
-}
-
-// missedCommit reports whether a volatile function may have read a table without the commit that last held one of the statement's rows.
-func (r *run) missedCommit(p *plan.Write) bool {
-	at := r.snapshot.Position()
-	return r.tx.fixed == nil && r.tx.overtaken > at && r.tx.written.anyAfter(at, p.Rereads)
-}
+// maxReruns bounds the attempts that replaced rows cause, since each may meet rows that are new.
+const maxReruns = 8
 
 // runSteps gives the result of the last step that runs in its place.
 func (r *run) runSteps(p *plan.Write) (result Result, err error) {

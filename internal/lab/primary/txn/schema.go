@@ -32,7 +32,11 @@ func (tx *Tx) Define(ctx context.Context, role string, stmt *pg.Node) (string, e
 	altered := alteredSequences(cat, result.Catalog())
 	if stmt.GetAlterSeqStmt() != nil && len(altered) > 0 && tx.owner.Held() > held { // Its users may change the schema while this waits for them.
 		tx.locks.Release(&tx.owner, held, 0)
-		if _, err := tx.lockAll(ctx, nil, []uint64{lockSeed(schemaLock, 0), lockSeed(sequenceLock, altered[0].ID)}, lock.Exclusive, plan.Locking{}); err != nil {
+		names := []uint64{lockSeed(schemaLock, 0), lockSeed(sequenceLock, altered[0].ID)}
+		if _, err := tx.gather(ctx, nil, names, plan.Locking{}, courtesyWaits); err != nil {
+			return "", err
+		}
+		if _, err := tx.lockSchema(ctx); err != nil {
 			return "", err
 		}
 		return tx.Define(ctx, role, stmt)

@@ -77,8 +77,8 @@ type Call struct {
 	// Partial leaves foreign keys to a later EnforceSince, since the call is one part of a statement.
 	Partial bool
 
-	// missed counts the attempts whose volatile functions missed a commit.
-	missed int
+	// replaced counts the attempts that met a replaced row.
+	replaced int
 }
 
 // Result is what a statement gave.
@@ -96,9 +96,8 @@ var errStale = sqlerr.New(serializationFailure, "could not serialize access due 
 
 // Run executes a statement. After an error the caller must roll back.
 //
-// Where a row that it wants has been deleted or has a new key, a volatile function has missed a commit,
-// or the schema has changed, the statement starts again and keeps its locks, so
-// each attempt has less to lose.
+// Where a row that it wants has been deleted or has a new key, or the schema has changed, the
+// statement starts again and keeps its locks, so each attempt has less to lose.
 func (tx *Tx) Run(ctx context.Context, s *Statement, call Call) (Result, error) {
 	for mark := tx.Mark(); ; {
 		result, err := tx.attempt(ctx, s, &call)
@@ -132,7 +131,7 @@ func (tx *Tx) attempt(ctx context.Context, s *Statement, call *Call) (Result, er
 		return Result{}, errStale
 	}
 	defer func(outer []*plan.Step) { tx.steps = outer }(tx.steps)
-	tx.steps, tx.overtaken = p.Steps, 0
+	tx.steps = p.Steps
 	return r.execute(p, call)
 }
 
@@ -153,7 +152,7 @@ func (tx *Tx) lockTables(ctx context.Context, s *Statement, step *plan.Step) err
 		}
 	}
 	if step.Table.Key == nil && (step.Action != plan.Insert || step.Conflict != nil && step.Conflict.Row != nil) {
-		_, err = tx.lockAll(ctx, step.Table, []uint64{shape.rowSeed}, lock.Exclusive, plan.Locking{NoWait: step.Locking != nil && step.Locking.NoWait})
+		_, err = tx.lockAll(ctx, step.Table, []uint64{shape.rowSeed}, plan.Locking{NoWait: step.Locking != nil && step.Locking.NoWait})
 	}
 	return err
 }

@@ -18,8 +18,6 @@ type stepRun struct {
 	rowByRow bool
 	count    int
 	returned []value.Row
-	// conflicting names the lock of the key on which an upsert last met a row.
-	conflicting uint64
 }
 
 // candidate is a row of a step's source, with the row that an update makes of it.

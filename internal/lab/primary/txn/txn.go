@@ -5,7 +5,7 @@
 //   - its tables, shared, and those that their foreign keys join. A schema change holds them exclusively.
 //   - each row that it updates or deletes, by primary key. A table without one has a single lock for all rows.
 //   - each unique key that it adds or removes, and, shared, each key that it refers to. FOR UPDATE
-//     takes those keys of a row that others may refer to. FOR SHARE shares the row, and FOR KEY SHARE its keys.
+//     takes those keys of a row that others may refer to.
 //   - each sequence that it advances or sets, shared. A change to how that counts holds it exclusively.
 //
 // Locks are released only once the commit is visible, so whoever gets one next sees its effect.
@@ -67,8 +67,6 @@ type Tx struct {
 	shapesOf *catalog.Catalog
 	// steps are those of the running statement.
 	steps []*plan.Step
-	// overtaken is at or after the last commit that held a row which the running attempt has since locked.
-	overtaken lsn.Position
 	state
 }
 
@@ -161,8 +159,6 @@ const (
 	tableLock
 	rowLock
 	keyLock
-	// presenceLock is a row's, which FOR KEY SHARE takes shared and FOR UPDATE exclusively.
-	presenceLock
 	sequenceLock
 )
 

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -14,6 +13,8 @@ import (
 // generationRows bounds the rows that written knows of, at twice this number.
 const generationRows = 1 << 19
 
+const keySlots = 1 << 16
+
 // written says what was written after a snapshot. Values cannot show that, since a write may leave
 // them alike, and the locks' stamps are shared among rows.
 type written struct {
@@ -24,6 +25,8 @@ type written struct {
 	// floor is the last commit whose rows may be missing.
 	floor  lsn.Position
 	tables map[catalog.TableID]tableWrites
+	// unkeyed has, by a row's name, the last commit that deleted it or gave it a new key. Rows share the slots.
+	unkeyed [keySlots]lsn.Position
 }
 
 type generation struct {
@@ -31,8 +34,8 @@ type generation struct {
 	last lsn.Position
 }
 
-// tableWrites has the last commit that wrote to a table, the last that emptied it, and the last that took a key from a row.
-type tableWrites struct{ any, emptied, unkeyed lsn.Position }
+// tableWrites has the last commit that wrote to a table, and the last that emptied it.
+type tableWrites struct{ any, emptied lsn.Position }
 
 func rowName(t *catalog.Table, row value.Row) uint64 {
 	name := lockSeed(rowLock, t.ID)
@@ -73,20 +76,21 @@ func (w *written) record(position lsn.Position, cat *catalog.Catalog, ops []entr
 		w.recent.rows = map[uint64]lsn.Position{}
 	}
 	var t *catalog.Table
-	var last tableWrites
 	for _, op := range ops {
 		if op.Kind == entry.SetCatalog {
 			cat, t = op.Catalog, nil
 			continue
 		}
-		if t == nil || t.ID != op.Table || op.Kind == entry.Truncate || op.Old != "" && last.unkeyed < position {
-			last = w.tables[op.Table]
+		if t == nil || t.ID != op.Table || op.Kind == entry.Truncate {
+			last := w.tables[op.Table]
 			if last.any = max(last.any, position); op.Kind == entry.Truncate {
 				last.emptied = position
-			} else if op.Old != "" { // An update that keeps its key is logged without it.
-				last.unkeyed = max(last.unkeyed, position)
 			}
 			t, w.tables[op.Table] = cat.Table(op.Table), last
+		}
+		if op.Old != "" && t.Key != nil { // An update that keeps its key is logged without it.
+			slot := &w.unkeyed[rowName(t, op.Old)%keySlots]
+			*slot = max(*slot, position)
 		}
 		for _, row := range [...]value.Row{op.Old, op.New} {
 			if byRow && row != "" {
@@ -96,18 +100,11 @@ func (w *written) record(position lsn.Position, cat *catalog.Catalog, ops []entr
 	}
 }
 
-// anyAfter reports whether one of some tables was written after a position.
-func (w *written) anyAfter(position lsn.Position, tables []catalog.TableID) bool {
+// unkeyedAfter reports whether a row may have been deleted or got a new key after a position.
+func (w *written) unkeyedAfter(position lsn.Position, t *catalog.Table, row value.Row) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.ContainsFunc(tables, func(id catalog.TableID) bool { return w.tables[id].any > position })
-}
-
-// unkeyedAfter reports whether a row of a table was deleted or got a new key after a position.
-func (w *written) unkeyedAfter(position lsn.Position, t *catalog.Table) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.tables[t.ID].unkeyed > position
+	return w.unkeyed[rowName(t, row)%keySlots] > position
 }
 
 // after reports whether a row may have been written after a position. A row that is not in the

@@ -19,14 +19,9 @@ type ownWrites struct {
 	written            []string
 	inCall, inVolatile bool
 	scans              int
-	// rereads lists the tables that volatile functions read.
-	rereads []catalog.TableID
 	// configures is set once the query that is being bound has called set_config.
 	configures bool
 }
-
-// Rereads is that of a plan.Write, once its statement is bound.
-func (b *Binder) Rereads() []catalog.TableID { return b.own.rereads }
 
 type writeStmt interface {
 	GetRelation() *pg.RangeVar
@@ -55,9 +50,6 @@ func (o *ownWrites) entering(f *catalog.Function) (leave func()) {
 
 // isCurrent reports whether a new scan of t is Current, and counts it if so.
 func (o *ownWrites) isCurrent(t *catalog.Table) bool {
-	if o.inVolatile && !slices.Contains(o.rereads, t.ID) {
-		o.rereads = append(o.rereads, t.ID)
-	}
 	if !o.inVolatile || !slices.Contains(o.written, t.Name) {
 		return false
 	}

@@ -63,6 +63,7 @@ func (s *scope) untypedQuery(stmt *pg.SelectStmt) *query {
 		if len(stmt.GetGroupClause()) > 0 {
 			sel.prepareGroups()
 		}
+		sel.configuredEarly = s.own.configures
 		sel.targets = sel.targetList(stmt.GetTargetList(), stmt)
 	}
 	return sel.finish()
@@ -78,6 +79,8 @@ type selection struct {
 	visible int
 	// keyPhrases has the text of each key of GROUP BY.
 	keyPhrases []*phrase
+	// configuredEarly is set if set_config was called before the select list, which runs after WHERE.
+	configuredEarly bool
 }
 
 // over makes the selection that of all columns of q.
@@ -149,7 +152,10 @@ type sorted struct {
 func (s *selection) finish() *query {
 	s.visible = len(s.targets)
 	if s.stmt.GetWhereClause() != nil {
+		configures := s.own.configures
+		s.own.configures = s.configuredEarly
 		s.rel = logical.Filter(s.rel, s.actual(s.where(s.stmt.GetWhereClause())))
+		s.own.configures = s.own.configures || configures
 	}
 	items := logical.Each(s.stmt.GetSortClause(), func(n *pg.Node) sorted {
 		return sorted{target: s.target(n.GetSortBy().GetNode(), "ORDER BY"), by: n.GetSortBy()}

@@ -63,3 +63,7 @@ SELECT set_config('app.user', 'di', true), current_setting('app.none')
 => ERROR 42704
 WITH c AS (SELECT set_config('app.user', 'eve', true)) SELECT current_setting('app.user') FROM c
 => SELECT 1 (eve)
+
+-- Its condition does not, where the select list sets it.
+SET app.id = '1'; SELECT set_config('app.id', '2', true), id FROM w WHERE id = current_setting('app.id')::int
+=> SELECT 1 (2|1)
