@@ -39,6 +39,9 @@ a promoted server, and a failover must be followed. `TestNodesThatLoseThePrimary
 A node that was down during an [upgrade](bug-upgrade-old-server.md), and starts alone while both servers run, follows the old one until it hears from a peer
 (`TestANodeThatMissedAnUpgradeAndStartsAloneTakesTheNewServer`). The new server's later control row is no proof, since a trial that had nodes of its own has one too.
 
+Just after the primary has restarted, a listed copy of the same version wins if it has nodes of its own. The same picture is right for a node that missed a move by a dump.
+The end of `TestATrialWithANodeOfItsOwnDrawsNoNodeDuringARestart` is expected to fail for that. Once nodes have followed a trial, they return only when it has left `--db`.
+
 **Test.** `TestSessionsStayOnTheStreamsServerWhenAnEarlierHostStarts`, `TestAStreamEndsWhenItsNameLeadsToAnotherServer`, `TestRestartedNodesWaitForThePromotedServer`, and
 those of `internal/follow/source/timeline_test.go`. The first fixes' test that a former primary is followed once it restarts asserted the bug.
 `TestAnEarlierTimelineIsFollowedOnTheWordOfTheLatersHost` replaces it. `TestASilentServerIsUsedAgainOnceItAnswers` had a node leave one working server for another, and now stops that one first.

@@ -16,6 +16,7 @@ A first fix always preferred the later version if neither was in use. The tester
 Now the server that nodes last followed loses only if both control rows are the same, so that no node has used it since the copy.
 Another tester (a model) found that a listed server with no setup could make the real primary a former one. Such a server now wins over none, and its timeline is not noted.
 That tester also drew the live cluster to a trial by running a separate node there. Use of the later server now counts only if the earlier is neither in use nor the one last followed.
+Such a node also spared the others their wait of 5 s, so a short restart of the primary led them to the trial. It no longer does (`TestATrialWithANodeOfItsOwnDrawsNoNodeDuringARestart`).
 
 **Cost.** After going back to the old server on another host, results stay stale until the new host is out of `--db`. The first start after an upgrade onto another listed host can wait 5 s.
 If `--db` lists a trial and the primary is down for over 5 s, nodes follow the trial, as they do a promoted standby. Each login to one of several hosts takes one more statement.

@@ -182,7 +182,9 @@ func (s *Source) survey(ctx context.Context, conn *pgconn.PgConn) (host string, 
 	}
 	// Only on a promoted server is a heartbeat sure to be later than the node's own news.
 	followed := reached.followed && (known.Number == 0 || reached.Shares(known) && reached.Number > known.Number)
-	if best == reached && !reached.inUse && !followed && s.mayReadElsewhere(reached, known) {
+	// A copy by an upgrade or a dump may be in use by nodes of its own.
+	ours := reached.inUse && (known.Number == 0 || reached.known || reached.Shares(known))
+	if best == reached && !ours && !followed && s.mayReadElsewhere(reached, known) {
 		return host, errNotFollowed
 	}
 	if best == reached {

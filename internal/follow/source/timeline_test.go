@@ -396,6 +396,27 @@ func newStrangers(t *testing.T) pair {
 	return p
 }
 
+func TestATrialWithANodeOfItsOwnDrawsNoNodeDuringARestart(t *testing.T) {
+	p := newStrangers(t)
+	s := p.node(lsn.Timeline{}, p.first, p.second)
+	live := visit(t, s)
+	own := p.node(lsn.Timeline{}, p.second)
+	p.read(own)
+	p.first.Stop(t)
+	s.vouched.Store(&vouched{live, s.Timeline().Host, time.Now().Add(time.Hour)}) // It has only just lost that.
+	wantEqual(t, "the server during a restart of the primary", attempt(t, s), 0)
+
+	p.first.Restart(t)
+	primary := must(s.candidateOf(t.Context(), pgtest.Connect(t, p.first.URL()).PgConn()))(t)
+	trial := must(s.candidateOf(t.Context(), pgtest.Connect(t, p.second.URL()).PgConn()))(t)
+	primary.known, primary.inUse, trial.inUse = true, false, true
+	var wrong error
+	if trial.beats(primary) {
+		wrong = errors.New("after the restart, the node follows a copy of the same version that is in use")
+	}
+	testkit.KnownBug(t, "two-servers", wrong)
+}
+
 func TestTheServerFromBeforeAMoveByADumpIsAFormerPrimary(t *testing.T) {
 	p := newStrangers(t)
 	s := p.node(lsn.Timeline{}, p.first, p.second)
