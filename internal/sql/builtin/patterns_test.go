@@ -109,7 +109,7 @@ func TestEveryCharacterHasPostgresClasses(t *testing.T) {
 
 func TestPatternsAnswerForEverydayText(t *testing.T) {
 	const text = " Fix the  Café's boiler\u00a0#2º at 3:00\u202fPM: コーヒー\u3000नमस्ते ٣٤ ２ x² Ⅳ ǅ “$5 + €6” 🙂\u0085\u001c e\u0301 éboiler ΟΔΟΣ\n \n"
-	patterns := strings.Fields(`\s+ \S+ \w+ \W+ #\w+ \d+ \D+ \y \yboiler\y \ycafé\y \y\w (\w+)\y(\W) \y.+?\y \s*$ ^\s*|\s*$ \y\w* [\w\s]+ [^\w\s] [à-ÿ] οδος
+	patterns := strings.Fields(`\s+ \S+ \w+ \W+ #\w+ \d+ \D+ \y \yboiler\y \ycafé\y \y\w (\w+)\y(\W) \y.+?\y \s*$ ^\s*|\s*$ \y\w* [\w\s]+ [^\w\s] [\W_]+ [\s\S]+ [^\W\d]+ [\D] [à-ÿ] οδος
 		[[:alpha:]]+ [[:upper:]] [[:lower:]]+ [[:punct:]] [[:print:]]+ [[:graph:]]+ [[:cntrl:]] [^[:alnum:]]+`)
 	eachProvider(t, func(t *testing.T, conn *pgx.Conn, name string, c catalog.Collation) {
 		for _, pattern := range patterns {

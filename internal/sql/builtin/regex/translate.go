@@ -3,6 +3,8 @@ package regex
 import (
 	"fmt"
 	"regexp"
+	"regexp/syntax"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -239,6 +241,19 @@ func (t *translator) bracketRange(first bool) (string, error) {
 	return t.span(low, high), nil
 }
 
+// complement gives the ranges that a set lacks.
+func complement(set string) (string, error) {
+	others, err := syntax.Parse("[^"+set+"]", syntax.Perl)
+	if err != nil {
+		return "", err
+	}
+	var out strings.Builder
+	for run := range slices.Chunk(others.Rune, 2) {
+		out.WriteString(literal(run[0]) + "-" + literal(run[1]))
+	}
+	return out.String(), nil
+}
+
 // bracketItem reads a class, or else a character.
 func (t *translator) bracketItem() (r rune, set string, err error) {
 	switch {
@@ -253,7 +268,8 @@ func (t *translator) bracketItem() (r rune, set string, err error) {
 	}
 	switch set, negated, found := t.shorthand(); {
 	case negated:
-		return 0, "", unsupported("a negated class in brackets")
+		set, err = complement(set)
+		return 0, set, err
 	case found:
 		return 0, set, nil
 	}
