@@ -5,7 +5,7 @@
 | query | PostgreSQL | Fanlight |
 |---|---|---|
 | `SELECT n + 1::bigint … GROUP BY n::bigint`, for an integer `n` | `42803` | the right rows |
-| `SELECT (SELECT n) … FULL JOIN … USING (n) GROUP BY n`, found by seed 71079 of `TestAgainstPostgreSQL` | `42803` | the right rows |
+| `SELECT n FROM t FULL JOIN u USING (n) FULL JOIN v USING (n) GROUP BY t.n, u.n, v.n` | rows | `42803` |
 | `SELECT n IN (1, 2) … GROUP BY n = ANY (ARRAY[1, 2])` | rows | `42803` |
 | `SELECT n::numeric(4, 1) … GROUP BY n::numeric` | rows | `42803` |
 | `SELECT coalesce(1, n) IS NULL … GROUP BY ROLLUP (coalesce(1, n))` | false in the total | true in the total |

@@ -78,6 +78,9 @@ func (p *pair) compare(user sqlgen.User, queries []sqlgen.Query) {
 			p.t.Logf("refused: %v", err)
 			continue
 		}
+		if err != nil && sqlerr.From(err).Code == "42803" && want.Code == "42803" {
+			continue // A few generated subqueries read a key that is no column.
+		}
 		if len(want.Rows) > 0 {
 			p.counts.nonEmpty.Add(1)
 		}

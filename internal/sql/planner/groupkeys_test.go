@@ -12,11 +12,11 @@ import (
 func TestKeysThatMatchUnlikePostgreSQLs(t *testing.T) {
 	db := sqltest.Open(t, "CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 1)", "GRANT SELECT ON t TO authenticated")
 	for sql, want := range map[string]string{
-		"SELECT n + 1::bigint FROM t GROUP BY n::bigint":                                 "42803",
-		"SELECT (SELECT n) FROM t FULL JOIN t u USING (n) GROUP BY n":                    "42803",
-		"SELECT n IN (1, 2) FROM t GROUP BY n = ANY (ARRAY[1, 2])":                       "one row",
-		"SELECT n::numeric(4, 1) FROM t GROUP BY n::numeric":                             "one row",
-		"SELECT DISTINCT coalesce(1, n) IS NULL FROM t GROUP BY ROLLUP (coalesce(1, n))": "one row",
+		"SELECT n + 1::bigint FROM t GROUP BY n::bigint":                                         "42803",
+		"SELECT n FROM t FULL JOIN t u USING (n) FULL JOIN t v USING (n) GROUP BY t.n, u.n, v.n": "one row",
+		"SELECT n IN (1, 2) FROM t GROUP BY n = ANY (ARRAY[1, 2])":                               "one row",
+		"SELECT n::numeric(4, 1) FROM t GROUP BY n::numeric":                                     "one row",
+		"SELECT DISTINCT coalesce(1, n) IS NULL FROM t GROUP BY ROLLUP (coalesce(1, n))":         "one row",
 	} {
 		got, wrong := "one row", error(nil)
 		if rows, err := db.Query("authenticated", "{}", sql); err != nil {

@@ -211,7 +211,7 @@ func (s *scope) mergeColumns(joined *namespace, pairs [][2]*column, j *pg.JoinEx
 		default:
 			common.expr = sides[0]
 		}
-		return &column{name: pair[0].name, operand: common}
+		return &column{name: pair[0].name, operand: common, eitherSide: j.GetJointype() == pg.JoinType_JOIN_FULL}
 	})
 	joined.columns = slices.Concat(merged, joined.columns)
 	if alias := j.GetJoinUsingAlias(); alias != nil {

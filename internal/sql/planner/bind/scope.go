@@ -111,6 +111,8 @@ type column struct {
 	volatile, expands bool
 	// untyped marks a field of ROW that is a bare literal. It is held as text.
 	untyped bool
+	// eitherSide marks a column that FULL JOIN merges.
+	eitherSide bool
 	// phrase is the text of an item of a select list.
 	phrase *phrase
 }

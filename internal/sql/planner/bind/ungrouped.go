@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -47,7 +48,7 @@ func (g *grouping) checkPhrases() {
 func (k phraseCheck) ungrouped(p *phrase, nested bool) (name string) {
 	switch {
 	case p.column != nil:
-		if k.ownColumns[p.column] && !k.isKey(p) && !k.follows(p.expr) {
+		if k.ownColumns[p.column] && !k.isGrouped(p, nested) {
 			return p.column.name
 		}
 		return ""
@@ -76,6 +77,15 @@ func (k phraseCheck) ungrouped(p *phrase, nested bool) (name string) {
 		return ""
 	}
 	return name
+}
+
+// isGrouped judges a column. One that FULL JOIN merges is an expression, so a subquery needs both of its sides.
+func (k phraseCheck) isGrouped(p *phrase, nested bool) bool {
+	if nested && p.column.eitherSide {
+		merged, named := p.column.expr.(*plan.Coalesce) // A join's alias hides the sides.
+		return named && !slices.ContainsFunc(merged.Terms, func(side expr) bool { return !k.rewrites(side) })
+	}
+	return k.isKey(p) || k.follows(p.expr)
 }
 
 // follows reports whether a column that is no key has one value in each group: by a primary key, or as USING merges others.

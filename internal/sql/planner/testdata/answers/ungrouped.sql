@@ -87,3 +87,43 @@ CREATE FUNCTION sum(a text) RETURNS text LANGUAGE sql STABLE AS 'SELECT a';
 = sum:bigint, sum:text | 21, 21
 ? SELECT sum(title) = '' OR true FROM tasks GROUP BY stage
 = error 42803
+? SELECT (SELECT id) FROM tasks t FULL JOIN projects p USING (id) GROUP BY id
+= error 42803
+? SELECT id FROM tasks t FULL JOIN projects p USING (id) GROUP BY id, t.id HAVING EXISTS (SELECT WHERE id > 1)
+= error 42803
+? SELECT (SELECT id) FROM tasks t FULL JOIN projects p USING (id) GROUP BY t.id, p.id
+= id:bigint | 1 | 10 | 11 | 2 | 20 | 3 | 30 | 4 | 5 | 6
+? SELECT (SELECT id) FROM tasks t FULL JOIN projects p USING (id) GROUP BY id, t.id, p.id
+= id:bigint | 1 | 10 | 11 | 2 | 20 | 3 | 30 | 4 | 5 | 6
+? SELECT id, (SELECT count(*) FROM orgs) FROM tasks t FULL JOIN projects p USING (id) WHERE EXISTS (SELECT WHERE id > 1) GROUP BY id
+= id:bigint, count:bigint | 10, 3 | 11, 3 | 2, 3 | 20, 3 | 3, 3 | 30, 3 | 4, 3 | 5, 3 | 6, 3
+? SELECT id, sum((SELECT id)) FROM tasks t FULL JOIN projects p USING (id) GROUP BY id
+= id:bigint, sum:numeric | 1, 1 | 10, 10 | 11, 11 | 2, 2 | 20, 20 | 3, 3 | 30, 30 | 4, 4 | 5, 5 | 6, 6
+? SELECT (SELECT id) FROM (SELECT id FROM tasks t FULL JOIN projects p USING (id)) x GROUP BY id
+= id:bigint | 1 | 10 | 11 | 2 | 20 | 3 | 30 | 4 | 5 | 6
+? SELECT (SELECT id) FROM (SELECT coalesce(owner_id, id) AS id FROM tasks) x GROUP BY id
+= id:bigint | 1 | 2 | 3
+? SELECT (SELECT id) FROM tasks t LEFT JOIN projects p USING (id) GROUP BY id
+= id:bigint | 1 | 2 | 3 | 4 | 5 | 6
+? SELECT (SELECT id) FROM tasks t FULL JOIN projects p USING (id) GROUP BY 1
+= id:bigint | 1 | 10 | 11 | 2 | 20 | 3 | 30 | 4 | 5 | 6
+? SELECT (SELECT id) FROM (SELECT coalesce(owner_id, id) AS id FROM tasks) x LEFT JOIN projects p USING (id) GROUP BY id
+= id:bigint | 1 | 2 | 3
+? SELECT (SELECT j.id) FROM (tasks FULL JOIN (SELECT id FROM projects) p USING (id)) j GROUP BY j.id
+= error 42803
+? SELECT j.id FROM (tasks FULL JOIN (SELECT id FROM projects) p USING (id)) j GROUP BY j.id
+= id:bigint | 1 | 10 | 11 | 2 | 20 | 3 | 30 | 4 | 5 | 6
+? SELECT (SELECT j.id) FROM (tasks FULL JOIN (SELECT id FROM projects) p USING (id)) j GROUP BY 1
+= id:bigint | 1 | 10 | 11 | 2 | 20 | 3 | 30 | 4 | 5 | 6
+? SELECT (SELECT j.title) FROM (tasks FULL JOIN (SELECT id FROM projects) p USING (id)) j WHERE id = 2 GROUP BY j.title
+= title:text | build
+? SELECT (SELECT id) FROM (SELECT * FROM tasks FULL JOIN (SELECT id FROM projects) p USING (id)) x GROUP BY id
+= id:bigint | 1 | 10 | 11 | 2 | 20 | 3 | 30 | 4 | 5 | 6
+? WITH x AS (SELECT j.* FROM (tasks FULL JOIN (SELECT id FROM projects) p USING (id)) j) SELECT (SELECT id) FROM x GROUP BY id
+= id:bigint | 1 | 10 | 11 | 2 | 20 | 3 | 30 | 4 | 5 | 6
+? SELECT (SELECT u.id) FROM tasks t FULL JOIN projects p USING (id) AS u GROUP BY t.id, p.id
+= id:bigint | 1 | 10 | 11 | 2 | 20 | 3 | 30 | 4 | 5 | 6
+? SELECT (SELECT u.id) FROM tasks t FULL JOIN projects p USING (id) AS u GROUP BY u.id
+= error 42803
+? SELECT (SELECT n) FROM (SELECT id + 1 AS n FROM tasks) t FULL JOIN (SELECT 2 AS n) p USING (n) GROUP BY t.n, p.n
+= n:bigint | 2 | 3 | 4 | 5 | 6 | 7
