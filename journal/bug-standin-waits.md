@@ -15,5 +15,8 @@ The fixes for [volatile functions](bug-standin-reruns.md) and [shared row locks]
 **Cost.** A statement that runs again skips the sequence values that it had taken, and gets `40001` once nine attempts have met replaced rows. The record of deletes takes 512 KiB.
 A delete and `ALTER SEQUENCE` give way to others only twice, so as not to starve, and can still deadlock after that. `nextval` takes one more lock, and a delete asks for its locks twice.
 
+**Open.** A statement that runs again keeps the lock of the row that took its key. So two that wait for one swap can deadlock, where PostgreSQL updates both rows and the earlier code lost both updates.
+A tester (a model) of the fixes found it. `TestAStatementThatRunsAgainHoldsOnlyItsOwnRows` is expected to fail.
+
 **Test.** `waits.sql` and `migrations.sql` in `pgwire`'s `TestScripts`, with answers recorded from PostgreSQL. `TestALockedKeyAndAnotherRowsDeleteMakeNoStatementRunAgain` and
 `TestAStatementWhoseRowsKeepBeingReplacedEnds`.

@@ -12,7 +12,7 @@ Of 34,953 generated grouped queries, 5,010 were answered where PostgreSQL 18 giv
 No query that both answered is refused. What is left is [group-keys](bug-group-keys.md).
 
 `TestAgainstPostgreSQL` then found one more, in seeds 71079, 71578 and 71759: a column that `FULL JOIN … USING` merges is an expression, so a subquery may not read it as a key. That test failed at any error,
-since its queries are meant to be valid. It now accepts `42803` from both sides.
+since its queries are meant to be valid. It now counts `42803` from both sides among the refusals, of which it allows one in a thousand.
 
 **What failed.** An earlier fix noted columns by the clause in hand. To learn whether `sum(id)` is an aggregate, beside a function of that name, the binder binds
 the arguments outside one, so it refused valid queries. That trial now leaves no trace.

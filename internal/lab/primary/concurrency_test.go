@@ -194,6 +194,20 @@ func TestAVolatileFunctionSeesTheCommitThatOvertookItsStatement(t *testing.T) {
 	testkit.KnownBug(t, "standin-reruns", wrong)
 }
 
+func TestAStatementThatRunsAgainHoldsOnlyItsOwnRows(t *testing.T) {
+	db := open(t, vfs.NewMemory())
+	expect(t, db, "CREATE TABLE t (id int PRIMARY KEY, code text, n int); INSERT INTO t VALUES (1, 'a', 0), (2, 'b', 0)", "")
+	s := overtaken(t, db, "UPDATE t SET id = 9 WHERE id = 1; UPDATE t SET id = 1 WHERE id = 2; UPDATE t SET id = 2 WHERE id = 9")
+	if id := number(t, s, "BEGIN; UPDATE t SET n = 1 WHERE code = 'a' AND hook() RETURNING id"); id != 2 {
+		t.Fatalf("row %d was updated, want 2", id)
+	}
+	var wrong error
+	if number(t, connect(t, db), "WITH free AS (SELECT id FROM t FOR UPDATE SKIP LOCKED) SELECT count(*) FROM free") != 1 {
+		wrong = errors.New("the other row is locked too")
+	}
+	testkit.KnownBug(t, "standin-waits", wrong)
+}
+
 func TestSkipLockedKeepsARowThatOthersOnlyShare(t *testing.T) {
 	db := open(t, vfs.NewMemory())
 	s, other := connect(t, db), connect(t, db)

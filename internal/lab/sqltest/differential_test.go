@@ -79,7 +79,8 @@ func (p *pair) compare(user sqlgen.User, queries []sqlgen.Query) {
 			continue
 		}
 		if err != nil && sqlerr.From(err).Code == "42803" && want.Code == "42803" {
-			continue // A few generated subqueries read a key that is no column.
+			p.counts.refused.Add(1) // A few generated subqueries read a key that is no column.
+			continue
 		}
 		if len(want.Rows) > 0 {
 			p.counts.nonEmpty.Add(1)
