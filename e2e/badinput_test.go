@@ -47,6 +47,7 @@ func nested(depth int, format, innermost string) string {
 	return strings.Repeat(before, depth) + innermost + strings.Repeat(after, depth)
 }
 
+// A query that only the limit on time can stop needs many times that limit, so that no fast machine finishes it.
 var badQueries = []badQuery{
 	{name: "a write", sql: "UPDATE tally SET n = 0", code: "0A000", mentions: "UPDATE"},
 	{name: "a write in WITH", sql: "WITH gone AS (DELETE FROM tally RETURNING n) SELECT * FROM gone", code: "0A000", mentions: "DELETE"},
@@ -90,7 +91,7 @@ var badQueries = []badQuery{
 	{name: "a product of lists", sql: "SELECT count(*) FROM items a, items b WHERE b.id = ANY (string_to_array(repeat(a.id || ',', 100000) || '0', ',')::int[])", code: "54000", mentions: "limit"},
 	{name: "a backtracking regex", sql: `SELECT count(*) FROM items WHERE name ~ '(a*)*\1x'`, code: "0A000", mentions: "regular expression"},
 	{name: "a large regex for each row", sql: "SELECT count(*) FROM items WHERE repeat(name, 100) ~ '(.?){200}(.?){200}x'", code: "54000", mentions: "limit"},
-	{name: "a new regex for each row", sql: "SELECT count(*) FROM items WHERE 'x' ~ (repeat('(.?){200}', 3) || name)", code: "54000", mentions: "limit"},
+	{name: "new regexes for each row", sql: "SELECT count(*) FROM items WHERE " + series(100, "'x' ~ (repeat('(.?){200}', 3) || name || '#')", " OR "), code: "54000", mentions: "longer than the limit"},
 	{name: "a costly LIKE for each row", sql: "SELECT count(*) FROM items WHERE repeat('a', 4000) || name LIKE '%' || repeat('_', 1000) || 'x%'", code: "54000", mentions: "limit"},
 	{name: "long numbers for each row", sql: "SELECT count(*) FROM items WHERE sqrt((id + 0.5) ^ 5000) < 0", code: "54000", mentions: "limit"},
 	{name: "precise logarithms for each row", sql: "SELECT count(*) FROM items WHERE ln(id::numeric(200, 180)) < 0", code: "54000", mentions: "limit"},
