@@ -26,6 +26,8 @@ export type Shaper = (values: Values, lenient?: boolean) => unknown;
 
 interface Decoder {
   columnType?: string;
+  /** An array's elements. */
+  baseColumn?: Decoder;
   mapFromDriverValue(value: unknown): unknown;
 }
 
@@ -50,7 +52,7 @@ interface Internals {
   prepare(name: string): { customResultMapper(rows: unknown[][]): unknown };
 }
 
-type Selected = { tsKey: string; selection: Selected[] };
+type Selected = { tsKey: string; field?: Decoder; selection: Selected[] };
 
 /** A relational query's SQL does not have its rows' keys. It takes no `mapWith`. */
 const keysOf = ({ selection }: Pick<Selected, "selection">): unknown =>
@@ -102,9 +104,18 @@ export function remake(values: Values, { shaper, rows }: Maker): unknown {
   return rows.get(values);
 }
 
+/** Drizzle maps an array's NULLs as it does its values, which makes 0 of one, or throws. This array's `map` leaves them. */
+function sparingNulls(value: unknown, column: Decoder | undefined): unknown {
+  const base = column?.baseColumn;
+  if (!base || !Array.isArray(value)) return value;
+  const map = (each: (element: unknown) => unknown) =>
+    value.map((element) => (element === null ? null : each(sparingNulls(element, base))));
+  return Object.assign([...value], { map });
+}
+
 function convert({ column, decoder }: Leaf, values: Values): unknown {
   const value = values[column]!();
-  return value === null ? null : precise(decoder.mapFromDriverValue(value), value);
+  return value === null ? null : precise(decoder.mapFromDriverValue(sparingNulls(value, decoder)), value);
 }
 
 /** Is false if the conversion throws, and true if its value has a cycle. */
@@ -196,12 +207,13 @@ export function drizzleRows(
     return { variant, shaper: () => (maker ? (values) => values : shaper), maker };
   }
   if (!internals.mode) throw new TypeError("only Drizzle's select, findMany and findFirst can be live");
+  const built = internals._getQuery();
   return {
-    variant: keysOf(internals._getQuery()),
+    variant: keysOf(built),
     shaper() {
       const prepared = internals.prepare("");
       return (values) => {
-        const parsed = values.map((value) => value());
+        const parsed = values.map((value, i) => sparingNulls(value(), built.selection[i]!.field));
         return precise([prepared.customResultMapper([parsed])].flat()[0], parsed); // findMany gives a list.
       };
     },

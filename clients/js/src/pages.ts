@@ -30,7 +30,7 @@ const pagesPerLoad = 4;
 /** A list that is cut into pages at some rows. The last page is open at its end. */
 interface Layout {
   readonly cuts: readonly unknown[];
-  readonly keys: readonly string[];
+  read(): Result<unknown>[];
   stop(): void;
 }
 
@@ -42,7 +42,7 @@ interface Layout {
  * pages stay on show until all of the new ones have their rows.
  */
 export class Pages {
-  result: PagesResult<unknown>;
+  #result: PagesResult<unknown> | undefined;
   #shown: Layout | undefined;
   #next: Layout | undefined;
   #results: readonly Result<unknown>[] = [];
@@ -59,7 +59,17 @@ export class Pages {
     private readonly maker?: Maker,
   ) {
     if (!Number.isInteger(size) || size < 1) throw new TypeError("a page's size must be a positive integer");
-    this.result = { ...loading, hasMore: false, loadingMore: false, loadMore: this.#loadMore };
+  }
+
+  /** It follows the views also while nobody watches, as in a hidden part of a page, and before their next publication. */
+  get result(): PagesResult<unknown> {
+    const results = this.#shown?.read() ?? [loading];
+    const same = results.length === this.#results.length && results.every((result, i) => result === this.#results[i]);
+    if (!same || this.#result!.loadingMore !== this.#wantsMore) {
+      this.#results = results;
+      this.#result = { ...this.#join(results), loadingMore: this.#wantsMore, loadMore: this.#loadMore };
+    }
+    return this.#result!;
   }
 
   /** Returns a function that stops watching. */
@@ -92,11 +102,12 @@ export class Pages {
     if (new Set(keys).size < keys.length) throw new TypeError("a page's query must use after and through");
     // A function is listed once, and two layouts share most of their views.
     const update = () => this.#update();
+    const readers = keys.map((key) => this.views.reader(key));
     const stops = queries.map((query) => this.views.watch(query.key, query, {}, update));
     const stop = () => {
       for (const stop of stops.splice(0)) stop();
     };
-    return { cuts, keys, stop };
+    return { cuts, read: () => readers.map((read) => read()), stop };
   }
 
   /** The open page reads one row more than it shows, to know whether there are more. */
@@ -104,15 +115,11 @@ export class Pages {
     return closed ? (splitFactor + 1) * this.size : this.size + 1;
   }
 
-  #resultsOf({ keys }: Layout): Result<unknown>[] {
-    return keys.map((key) => this.views.shown(key));
-  }
-
   #update(): void {
-    let results = this.#resultsOf(this.#shown!);
+    let results = this.#shown!.read();
     for (;;) {
       if (this.#next) {
-        const next = this.#resultsOf(this.#next);
+        const next = this.#next.read();
         if (next.some(({ state }) => state === "loading")) break;
         if (this.#next.cuts.at(-1) !== this.#shown!.cuts.at(-1)) this.#wantsMore = false;
         this.#shown!.stop();
@@ -122,10 +129,6 @@ export class Pages {
       if (!cuts) break;
       this.#next = this.#open(cuts);
     }
-    const same = results.length === this.#results.length && results.every((result, i) => result === this.#results[i]);
-    if (same && this.result.loadingMore === this.#wantsMore) return;
-    this.#results = results;
-    this.result = { ...this.#join(results), loadingMore: this.#wantsMore, loadMore: this.#loadMore };
     this.#changed?.();
   }
 

@@ -4,7 +4,6 @@ import {
   createContext,
   createElement,
   type ReactNode,
-  useCallback,
   useContext,
   useEffect,
   useMemo,
@@ -110,15 +109,15 @@ export function useLiveQuery<Q extends Query>(
   const compiled = query ? compile(query, true) : undefined;
   const key = compiled ? compiled.key + (options.after ?? "") : "";
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query and its options
-  const watch = useCallback(
-    (changed: () => void) => (compiled ? views.watch(key, compiled, options, changed) : () => {}),
+  const [watch, read] = useMemo(
+    () =>
+      [
+        (changed: () => void) => (compiled ? views.watch(key, compiled, options, changed) : () => {}),
+        views.reader(key),
+      ] as const,
     [views, key],
   );
-  const result = useSyncExternalStore(
-    watch,
-    () => views.shown(key),
-    () => loading,
-  );
+  const result = useSyncExternalStore(watch, read, () => loading);
   return usePrevious(views, key, useOwnRows(result, compiled), compiled && options.keepPrevious) as Result<RowOf<Q>>;
 }
 

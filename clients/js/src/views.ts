@@ -11,10 +11,12 @@ const maxRestMs = 250;
 const lingerMs = 1000;
 
 interface View {
-  readonly subscription: Subscription<unknown>;
+  subscription: Subscription<unknown>;
   readonly listeners: Listeners<void>;
   shown: Result<unknown>;
-  linger: Timer | undefined;
+  linger?: Timer;
+  /** An error that stays on show while its query is asked again. Were it to go, so might the component that asked. */
+  retried?: Result<unknown>;
 }
 
 /**
@@ -55,9 +57,25 @@ export class Views {
     return view?.shown ?? loading;
   }
 
-  /** Returns a function that stops watching. */
+  /** Gives `shown` to a new watcher. An error from before its time may no longer hold, so it waits for the next answer. */
+  reader(key: string): () => Result<unknown> {
+    const old = this.shown(key);
+    return () => {
+      const result = this.shown(key);
+      return result === old && old.state === "error" ? loading : result;
+    };
+  }
+
+  /** Asks again if the query has failed. Returns a function that stops watching. */
   watch(key: string, query: Compiled, options: SubscribeOptions, changed: () => void): () => void {
-    const view = this.#byKey.get(key) ?? this.#open(key, query, options);
+    const old = this.#byKey.get(key);
+    const view = old ?? this.#open(key, query, options);
+    if (old?.shown.state === "error" && old.subscription.result.state === "error") {
+      view.subscription.close();
+      view.subscription = this.#subscribe(query, options);
+      view.retried = view.shown;
+      this.#plan();
+    }
     clearTimer(view.linger);
     const stop = view.listeners.add(changed);
     return () => {
@@ -71,11 +89,16 @@ export class Views {
   }
 
   #open(key: string, query: Compiled, options: SubscribeOptions): View {
-    const subscription = this.client.open(query, options);
-    const view: View = { subscription, listeners: new Listeners(), shown: subscription.result, linger: undefined };
-    subscription.onTouch = () => this.#plan();
+    const subscription = this.#subscribe(query, options);
+    const view: View = { subscription, listeners: new Listeners(), shown: subscription.result };
     this.#byKey.set(key, view);
     return view;
+  }
+
+  #subscribe(query: Compiled, options: SubscribeOptions): Subscription<unknown> {
+    const subscription = this.client.open(query, options);
+    subscription.onTouch = () => this.#plan();
+    return subscription;
   }
 
   #plan(): void {
@@ -113,7 +136,8 @@ export class Views {
     const changed: View[] = [];
     for (const view of this.#byKey.values()) {
       const { result } = view.subscription;
-      if (result !== view.shown) changed.push(view);
+      if (result === view.shown || (result === loading && view.shown === view.retried)) continue;
+      changed.push(view);
       view.shown = result;
     }
     const outdated = this.#outdated;

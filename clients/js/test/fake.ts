@@ -33,6 +33,11 @@ export const move =
     out.byte(0).byte(0);
   };
 
+export const end =
+  (id: number, code: string): Item =>
+  (out) =>
+    out.byte(3).uint(id).string(code).string("failed").uint(0);
+
 const progress = (out: Writer) => out.byte(2).uint(0).int(0).uint(Math.ceil(performance.now()));
 
 /** The node's end of one connection. Its clock is the test's monotonic one. */

@@ -16,7 +16,7 @@ test("a list gives up its last pages when very many rows come before them", () =
       assert.ok(watched.get(changed)! <= 1000, "the list is past the limit of subscriptions");
       return () => watched.delete(changed);
     },
-    shown(key: string) {
+    reader: (key: string) => () => {
       const [after, through, limit] = bounds.get(key) as [number, number, number];
       const first = Math.min(after - 1, newest);
       return { state: "live", rows: Array.from({ length: Math.min(first - through + 1, limit) }, (_, i) => first - i) };

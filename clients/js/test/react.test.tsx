@@ -4,13 +4,13 @@ import { sql as expression, relations } from "drizzle-orm";
 import { integer, pgTable, QueryBuilder } from "drizzle-orm/pg-core";
 import { drizzle } from "drizzle-orm/pg-proxy";
 import { Window } from "happy-dom";
-import { memo, Profiler, type ReactNode, StrictMode } from "react";
+import { Activity, memo, Profiler, type ReactNode, StrictMode } from "react";
 import { flushSync } from "react-dom";
 import { createRoot } from "react-dom/client";
 import { renderToString } from "react-dom/server";
 import { type Client, sql } from "../src/index.js";
 import { FanlightProvider, useLivePages, useLiveQuery } from "../src/react.js";
-import { fakeWorld, insert, move, reset, resetOfTypes } from "./fake.js";
+import { end, fakeWorld, insert, move, reset, resetOfTypes } from "./fake.js";
 
 const window = new Window();
 Object.assign(globalThis, { window });
@@ -166,6 +166,78 @@ test("equal queries share a subscription, which ends after its last component", 
   await world.pass(1100);
   const requests = node.requests.filter((name) => name !== "ping");
   assert.deepEqual(requests, ["hello", "subscribe", "unsubscribe"]);
+});
+
+function Paged() {
+  const { state, rows } = useLivePages<Job>(({ after, through }) => ({
+    sql: "SELECT id, title FROM jobs($1, $2)",
+    params: [after?.id ?? null, through?.id ?? null],
+  }));
+  return `${state}[${rows.map((job) => job.title)}]`;
+}
+
+for (const [hook, list] of Object.entries({
+  useLiveQuery: (key: string) => <List key={key} status="open" />,
+  useLivePages: (key: string) => <Paged key={key} />,
+})) {
+  test(`a new ${hook} asks again for a query that has failed, and does not show the old error`, async (t) => {
+    const world = fakeWorld(t);
+    const app = mount(t, world.client());
+    app.render([list("a")]);
+    const node = await world.connect();
+    node.step(end(node.ids[0]!, "22012"));
+    await world.pass(50);
+    app.commits.length = 0;
+
+    app.render([list("a"), list("b"), list("c")]);
+    await world.pass(50);
+    node.step(end(node.ids[1]!, "22012"));
+    await world.pass(500);
+    assert.equal(node.ids.length, 2);
+    app.render([list("d")]);
+    node.step(reset(node.ids[2]!, ["1", "a"]));
+    await world.pass(50);
+    assert.deepEqual(
+      [...new Set(app.commits)],
+      ["error[]loading[]loading[]", "error[]error[]error[]", "loading[]", "live[a]"],
+    );
+  });
+
+  test(`a new ${hook} of a closed client has its error`, async (t) => {
+    const world = fakeWorld(t);
+    const client = world.client();
+    const app = mount(t, client);
+    app.render([list("a")]);
+    client.close();
+    await world.pass(50);
+    app.render([list("a"), list("b")]);
+    await world.pass(50);
+    assert.equal(app.page.textContent, "error[]error[]");
+  });
+}
+
+test("a list of pages is stale just after a sleep, and has no old rows when it is shown again", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  const show = (mode: "visible" | "hidden") =>
+    app.render(
+      <Activity mode={mode}>
+        <Paged />
+      </Activity>,
+    );
+  show("visible");
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "a"]));
+  await world.pass(20);
+  world.sleep(10_000);
+  show("visible");
+  assert.equal(app.page.textContent, "stale[a]");
+
+  show("hidden");
+  await world.pass(1100);
+  app.commits.length = 0;
+  show("visible");
+  assert.deepEqual([...new Set(app.commits)], ["loading[]"]);
 });
 
 test("on a server it is loading, and does not connect", async (t) => {

@@ -3,17 +3,21 @@
 import { after } from "node:test";
 import pg from "pg";
 import WebSocket from "ws";
-import { createClient, type Query, type RowOf } from "../../src/index.js";
+import { type ClientOptions, createClient, type Query, type RowOf } from "../../src/index.js";
 
 const { FANLIGHT_URL = "", FANLIGHT_TOKEN = "", OWNER_URL } = process.env;
 
 export const pool = new pg.Pool({ connectionString: OWNER_URL });
-export const client = createClient({ url: FANLIGHT_URL, token: FANLIGHT_TOKEN, WebSocket });
+export const client = connect();
 
-after(() => {
-  client.close();
-  return pool.end();
-});
+after(() => pool.end());
+
+/** Makes a client, which lasts as long as the running test, or else the file. */
+export function connect(options: Partial<ClientOptions> = {}) {
+  const client = createClient({ url: FANLIGHT_URL, token: FANLIGHT_TOKEN, WebSocket, ...options });
+  after(() => client.close());
+  return client;
+}
 
 /** Commits, and waits until the client has seen it. */
 export async function write(sql: string): Promise<void> {

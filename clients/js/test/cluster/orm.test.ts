@@ -5,11 +5,11 @@ import { before, test } from "node:test";
 import { count, eq, gt, relations, sql } from "drizzle-orm";
 import { drizzle } from "drizzle-orm/node-postgres";
 import * as pg from "drizzle-orm/pg-core";
-import { Kysely, PostgresDialect } from "kysely";
+import { CamelCasePlugin, Kysely, PostgresDialect } from "kysely";
 import { jsonArrayFrom } from "kysely/helpers/postgres";
 import type { RowOf } from "../../src/index.js";
 import { compile } from "../../src/query.js";
-import { client, pool, rowsOf, write } from "./cluster.js";
+import { client, connect, pool, rowsOf, write } from "./cluster.js";
 
 before(() =>
   write(`
@@ -102,6 +102,29 @@ test("a page after the last row's time starts at the next row, also within a mil
   await write("DELETE FROM tasks WHERE id > 10");
 });
 
+test("a NULL in one of Drizzle's arrays stays null", async () => {
+  await write(`CREATE TABLE gaps (id int PRIMARY KEY, days date[], prices numeric[], grid bigint[], times timestamptz[]);
+    GRANT SELECT ON gaps TO authenticated;
+    INSERT INTO gaps VALUES (1, '{NULL,2027-01-02}', '{NULL,2.5}', '{{1,NULL},{NULL,4}}', '{NULL,2027-01-02 00:00:00+00}')`);
+  const gaps = pg.pgTable("gaps", {
+    days: pg.date().array(),
+    prices: pg.numeric({ mode: "number" }).array(),
+    grid: pg.bigint({ mode: "bigint" }).array().array(),
+    times: pg.timestamp({ withTimezone: true }).array(),
+  });
+  const row = {
+    days: [null, "2027-01-02"],
+    prices: [null, 2.5],
+    grid: [
+      [1n, null],
+      [null, 4n],
+    ],
+    times: [null, new Date("2027-01-02T00:00:00Z")],
+  };
+  assert.deepEqual(await rowsOf(db.select().from(gaps)), [row]);
+  assert.deepEqual(await rowsOf(drizzle(pool, { schema: { gaps } }).query.gaps.findMany()), [row]);
+});
+
 test("Drizzle's selects of one text differ by their keys and conversions", () => {
   const selections = [{ a: sql`1` }, { b: sql`1` }, { a: sql`1`.mapWith(Boolean) }, { a: sql`1` }];
   const keys = selections.map((fields) => compile(db.select(fields as { a: ReturnType<typeof sql> }).from(tasks)).key);
@@ -128,4 +151,22 @@ test("Kysely's selects", async () => {
   true satisfies Equal<RowOf<typeof nested>, { full_name: string; tasks: { tags: string[] }[] }>;
   const all = kysely.selectFrom("tasks").selectAll().where("due_at", ">", new Date(0)).orderBy("id");
   for (const query of [nested, all]) assert.deepEqual(await rowsOf(query), await query.execute());
+});
+
+test("known bug kysely-plugins: keys inside JSON miss CamelCasePlugin, unless a parser renames them", async () => {
+  const query = new Kysely<{ people: { fullName: string } }>({
+    dialect: new PostgresDialect({ pool }),
+    plugins: [new CamelCasePlugin()],
+  }).selectNoFrom((eb) => jsonArrayFrom(eb.selectFrom("people").select("fullName").orderBy("fullName")).as("allNames"));
+  const columnKey = (name: string) => name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+  const rename = (_: string, value: unknown) =>
+    value?.constructor === Object
+      ? Object.fromEntries(Object.entries(value).map(([key, member]) => [columnKey(key), member]))
+      : value;
+  const json = (text: string) => JSON.parse(text, rename);
+
+  const want = await query.execute();
+  assert.deepEqual((await connect({ columnKey, parsers: { json } }).subscribe(query).ready()).rows, want);
+  const { rows } = await connect({ columnKey }).subscribe(query).ready();
+  assert.notDeepEqual(rows, want, "it no longer shows: take it out of the README's known issues");
 });
