@@ -140,3 +140,19 @@ func TestAnUpgradeKeepsUcsBasicAndNotValid(t *testing.T) {
 	}
 	testkit.KnownBug(t, "user-8", err)
 }
+
+// The catalog is what the releases store for an index WHERE at < now().
+func TestAReleasesMutableIndexStays(t *testing.T) {
+	dir := vfs.NewMemory()
+	db := open(t, dir)
+	expect(t, db, "CREATE TABLE t (n int, at timestamptz); CREATE UNIQUE INDEX past ON t (n) WHERE at IS NULL", "")
+	for _, table := range db.Storage().Catalog().Tables {
+		if table.Name == "t" {
+			table.Indexes[0].Where = "at < now()"
+		}
+	}
+	expect(t, db, "ALTER TABLE t ADD note text; INSERT INTO t VALUES (1, '2020-01-01')", "")
+	expect(t, open(t, dir.PowerCut(nil)), "INSERT INTO t VALUES (1, '2020-01-02')", "23505",
+		"CREATE INDEX ON t (lower(note)); ALTER TABLE t ALTER n TYPE bigint", "",
+		"CREATE INDEX ON t (n) WHERE at < now()", "42P17", "DROP INDEX past", "")
+}

@@ -93,7 +93,9 @@ type Conflict struct {
 // Locking says how a Lock step takes its rows.
 type Locking struct {
 	// ForUpdate is set if the rows may gain no children. The other clauses all lock as FOR NO KEY UPDATE.
-	ForUpdate          bool
+	ForUpdate bool
+	// KeyShare is set if a repeatable read may lock rows that were updated since its snapshot, but kept their keys.
+	KeyShare           bool
 	SkipLocked, NoWait bool
 	// Restart is set if Recheck cannot tell what becomes of a row whose target has changed.
 	Restart bool

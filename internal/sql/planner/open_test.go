@@ -38,3 +38,23 @@ func TestPrivilegeOnWhatOnlyPostgreSQLChecks(t *testing.T) {
 		})
 	}
 }
+
+// PostgreSQL gives 22012 for each of these.
+func TestASortKeyThatNothingReadsFails(t *testing.T) {
+	db := sqltest.Open(t, "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1), (3)", "GRANT SELECT ON t TO authenticated")
+	const sorted = "(SELECT id FROM t ORDER BY 1 / (id - 3))"
+	for name, sql := range map[string]string{
+		"under another order": "SELECT id FROM " + sorted + " x ORDER BY id",
+		"under a count":       "SELECT count(*) FROM " + sorted + " x",
+		"in a union":          sorted + " UNION SELECT 1",
+		"under IN":            "SELECT id FROM t WHERE id IN " + sorted,
+	} {
+		t.Run(name, func(t *testing.T) {
+			var err error
+			if got := outcome(db, sql); got != "22012" {
+				err = fmt.Errorf("%s gives %s", sql, got)
+			}
+			testkit.KnownBug(t, "unread-sort-key", err)
+		})
+	}
+}

@@ -106,6 +106,17 @@ func Expression(cat *catalog.Catalog, options Options, table *catalog.Table, sql
 	})
 }
 
+// Mutable reports whether an expression over a table's row has something that PostgreSQL takes as stable or volatile.
+// If the expression cannot be planned, only the part up to its error counts.
+func Mutable(cat *catalog.Catalog, options Options, table *catalog.Table, sql string) bool {
+	b := bind.New(cat, options, bind.Once, &logical.Budget{Left: readSteps})
+	_, _ = logical.Catch(func() logical.Expr {
+		e, _ := b.Scalar(table, sql, value.Type{})
+		return e
+	})
+	return b.Mutable()
+}
+
 // Stored gives the collation and the domain of each column of a SELECT.
 func Stored(cat *catalog.Catalog, options Options, stmt *pg.Node) ([]catalog.Column, error) {
 	return logical.Catch(func() []catalog.Column {

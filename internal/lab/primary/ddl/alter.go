@@ -56,9 +56,11 @@ func (c *change) runCommands(o *catalog.Object, nodes []*pg.Node) (err error) {
 	}
 	slices.SortStableFunc(cmds, func(a, b *pg.AlterTableCmd) int { return pass(a) - pass(b) })
 	t, v := c.table(nameOf(o)), c.view(nameOf(o))
+	var mutable []string
 	for _, cmd := range cmds {
 		switch {
 		case t != nil && cmd.Subtype == pg.AlterTableType_AT_AlterColumnType:
+			mutable = c.mutableIndexes(t)
 			err = c.alterTypes(t, types)
 		case cmd.Subtype == pg.AlterTableType_AT_ChangeOwner:
 			err = c.setOwner(o, cmd.Newowner)
@@ -79,6 +81,11 @@ func (c *change) runCommands(o *catalog.Object, nodes []*pg.Node) (err error) {
 	case len(types) > 0:
 		if err := c.settleDependents(pg.DropBehavior_DROP_RESTRICT); err != nil {
 			return err
+		}
+		for _, index := range c.mutableIndexes(t) {
+			if !slices.Contains(mutable, index) {
+				return notImmutable(index)
+			}
 		}
 	}
 	return c.checkDefinitions(t)

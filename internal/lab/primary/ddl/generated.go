@@ -1,13 +1,7 @@
 package ddl
 
 import (
-	"slices"
-
-	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fanlight/fanlight/internal/sql/catalog"
-	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -50,12 +44,8 @@ func (c *change) checkGenerated(t *catalog.Table, columns ...*catalog.Column) er
 		if column.Generated == "" {
 			continue
 		}
-		tree, err := parse.Expression(column.Generated)
-		if err != nil {
-			return err
-		}
 		text, immutable := formula(c.cat, t, column)
-		if !immutable || !c.declaredImmutable(tree) {
+		if !immutable || planner.Mutable(c.cat, checking, t, column.Generated) {
 			return sqlerr.New(invalidDefinition, "generation expression is not immutable")
 		}
 		empty := *c.cat
@@ -65,22 +55,6 @@ func (c *change) checkGenerated(t *catalog.Table, columns ...*catalog.Column) er
 		}
 	}
 	return nil
-}
-
-func (c *change) declaredImmutable(tree *pg.Node) bool {
-	immutable := true
-	Walk(tree, func(m proto.Message) bool {
-		switch n := m.(type) {
-		case *pg.SQLValueFunction:
-			immutable = false
-		case *pg.FuncCall:
-			called := dottedName(n.Funcname)
-			overloads := c.cat.Overloads(called.schema, called.name)
-			immutable = immutable && (len(overloads) == 0 || slices.ContainsFunc(overloads, func(f *catalog.Function) bool { return f.Volatility == "immutable" }))
-		}
-		return immutable
-	})
-	return immutable
 }
 
 // keepGenerated fails if a statement on functions has changed what a generated column computes.

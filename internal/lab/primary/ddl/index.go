@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -29,7 +30,31 @@ func (c *change) createIndex(s *pg.IndexStmt) error {
 	if s.Unique {
 		c.prove(t)
 	}
-	return c.checkDefinitions(t)
+	if err := c.checkDefinitions(t); err != nil || !slices.Contains(c.mutableIndexes(t), s.Idxname) {
+		return err
+	}
+	return notImmutable(s.Idxname)
+}
+
+// mutableIndexes names a table's indexes whose predicate or expressions are not immutable. Earlier
+// releases made such indexes, and those stay.
+func (c *change) mutableIndexes(t *catalog.Table) (names []string) {
+	mutable := func(expr string) bool { return expr != "" && planner.Mutable(c.cat, checking, t, expr) }
+	for _, index := range t.Indexes {
+		if mutable(index.Where) {
+			names = append(names, index.Name)
+		}
+	}
+	for _, index := range t.OtherIndexes {
+		if mutable(index.Where) || slices.ContainsFunc(index.Exprs, mutable) {
+			names = append(names, index.Name)
+		}
+	}
+	return names
+}
+
+func notImmutable(index string) error {
+	return sqlerr.New(invalidDefinition, "functions in the predicate and expressions of index %q must be marked IMMUTABLE", index)
 }
 
 func (c *change) addIndex(t *catalog.Table, s *pg.IndexStmt) error {

@@ -138,7 +138,7 @@ func (r *run) verifyUnused(c keyCheck) error {
 	switch child, err := first(r.latest(), c.child.ID, moved(c.key, c.from)); {
 	case err != nil || child == "":
 		return err
-	case c.acted && r.checkUnwritten(c.child, child) != nil:
+	case c.acted && r.checkUnwritten(c.child, child, false) != nil:
 		return errStale
 	case c.removed:
 		return sqlerr.New(foreignKeyViolation, "update or delete on table %q violates foreign key constraint %q on table %q", c.parent.Name, c.Name, c.child.Name)

@@ -60,7 +60,7 @@ func (s *stepRun) findConflict(row value.Row) (value.Row, error) {
 		}
 		existing, err := s.settledHolder(u, key)
 		if err == nil && existing != "" {
-			err = s.checkUnwritten(s.shape.table, existing)
+			err = s.checkUnwritten(s.shape.table, existing, false)
 		}
 		if err != nil || existing != "" {
 			return existing, err

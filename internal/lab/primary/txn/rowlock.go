@@ -37,7 +37,7 @@ func (s *stepRun) lockTarget(source, old value.Row) (value.Row, error) {
 func (r *run) lockRow(shape *shape, row value.Row, how *plan.Locking) (value.Row, error) {
 	t := shape.table
 	if t.Key == nil {
-		return row, r.checkUnwritten(t, row) // The lock on all rows was taken when the statement began.
+		return row, r.checkUnwritten(t, row, false) // The lock on all rows was taken when the statement began.
 	}
 	name := keyName(shape.rowSeed, keyOf(row, shape.sortedKey))
 	grant, ok := r.tx.locks.Try(&r.tx.owner, lock.Name(name), lock.Exclusive)
@@ -48,7 +48,7 @@ func (r *run) lockRow(shape *shape, row value.Row, how *plan.Locking) (value.Row
 		}
 	}
 	if r.tx.fixed != nil || grant.Written <= r.snapshot.Position() {
-		return row, r.checkUnwritten(t, row)
+		return row, r.checkUnwritten(t, row, how != nil && how.KeyShare)
 	}
 	return r.newest(shape, row, grant)
 }
@@ -175,6 +175,13 @@ func (s *stepRun) lockWithKeys(source value.Row) (value.Row, error) {
 	return current, err
 }
 
+// claim notes that this transaction's writes of a row conflict with FOR KEY SHARE.
+func (tx *Tx) claim(t *catalog.Table, row value.Row) {
+	if t.Key != nil {
+		tx.claimed = append(tx.claimed, rowName(t, row))
+	}
+}
+
 // lockRows runs SELECT FOR UPDATE. It asks the source for more rows while skipped ones leave too few.
 func (s *stepRun) lockRows() error {
 	offset, count, err := (&plan.Limit{Count: s.Locking.Count, Offset: s.Locking.Offset}).Bounds(s.env)
@@ -191,6 +198,9 @@ func (s *stepRun) lockRows() error {
 		for ; tried < len(sources) && locked < offset+count; tried++ {
 			source, err := s.lockWithKeys(sources[tried])
 			if source != "" {
+				if s.Locking.ForUpdate {
+					s.tx.claim(s.Table, s.targetOf(source))
+				}
 				if locked++; locked > offset {
 					err = s.done(source)
 				}

@@ -68,15 +68,15 @@ func (tx *Tx) checkStillAllowed(s *Statement) error {
 	return nil
 }
 
-// checkUnwritten fails if the snapshot is fixed, and a locked row has been written since.
-func (r *run) checkUnwritten(t *catalog.Table, row value.Row) error {
+// checkUnwritten fails if the snapshot is fixed, and a locked row has been written since. keyShare is as in written.after.
+func (r *run) checkUnwritten(t *catalog.Table, row value.Row, keyShare bool) error {
 	if r.tx.fixed == nil {
 		return nil
 	}
 	if old := r.snapshot.Catalog().Table(t.ID); old != t && (old == nil || t.Key == nil || !slices.Equal(old.Key, t.Key)) {
 		row = ""
 	}
-	if r.tx.written.after(r.snapshot.Position(), t, row) {
+	if r.tx.written.after(r.snapshot.Position(), t, row, keyShare) {
 		return errStale
 	}
 	return nil

@@ -85,10 +85,12 @@ type state struct {
 	ahead     *storage.Ahead
 	sequences []catalog.TableID
 	deferred  []keyCheck
+	// claimed names the rows that it has deleted, given new keys or locked FOR UPDATE.
+	claimed []uint64
 }
 
 // Mark is a place in a transaction to roll back to. The zero Mark is its start.
-type Mark struct{ ops, locks, deferred int }
+type Mark struct{ ops, locks, deferred, claimed int }
 
 // NewShared returns what the transactions on a storage share.
 func NewShared(storage *storage.Storage) *Shared {
@@ -100,14 +102,14 @@ func New(shared *Shared, host Host) *Tx { return &Tx{Shared: shared, host: host}
 
 // Mark is the present place.
 func (tx *Tx) Mark() Mark {
-	return Mark{len(tx.writes.Ops()), tx.owner.Held(), len(tx.deferred)}
+	return Mark{len(tx.writes.Ops()), tx.owner.Held(), len(tx.deferred), len(tx.claimed)}
 }
 
 // RollBack takes back all that happened after a mark, and releases its locks.
 func (tx *Tx) RollBack(to Mark) {
 	tx.writes.RollBack(to.ops)
 	tx.checkAhead()
-	tx.deferred = tx.deferred[:to.deferred]
+	tx.deferred, tx.claimed = tx.deferred[:to.deferred], tx.claimed[:to.claimed]
 	tx.locks.Release(&tx.owner, to.locks, 0)
 }
 
@@ -136,7 +138,7 @@ func (tx *Tx) Commit(ctx context.Context) error {
 	if err != nil {
 		tx.storage.Sequences.Owe(tx.sequences)
 	} else {
-		tx.written.record(position, before, ops)
+		tx.written.record(position, before, ops, tx.claimed)
 	}
 	tx.end(position)
 	return err

@@ -123,6 +123,7 @@ func (r *run) uniqueKey(u *unique, row value.Row) ([]access.Equal, error) {
 // write adds an insert, an update or a delete to the transaction, if the unique keys allow it.
 // The old row is locked.
 func (r *run) write(s *shape, old, row value.Row) error {
+	losesKey := false
 	for _, u := range s.uniques {
 		if old != "" && row != "" && u.exprs == nil && u.where == nil && value.SameCells(old, row, u.columns) {
 			continue
@@ -130,6 +131,11 @@ func (r *run) write(s *shape, old, row value.Row) error {
 		if err := r.moveKey(s, u, old, row); err != nil {
 			return err
 		}
+		// A key over a generated column is held as an expression.
+		losesKey = losesKey || u.where == nil && (u.exprs == nil || len(s.generated) > 0)
+	}
+	if losesKey && old != "" {
+		r.tx.claim(s.table, old)
 	}
 	kind := entry.Update
 	if old == "" {

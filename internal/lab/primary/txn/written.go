@@ -30,8 +30,9 @@ type written struct {
 }
 
 type generation struct {
-	rows map[uint64]lsn.Position
-	last lsn.Position
+	// keys has those of the writes in rows that conflict with FOR KEY SHARE.
+	rows, keys map[uint64]lsn.Position
+	last       lsn.Position
 }
 
 // tableWrites has the last commit that wrote to a table, and the last that emptied it.
@@ -63,7 +64,8 @@ func (w *written) age() {
 }
 
 // record takes a commit that is visible and still holds its locks. cat is the catalog before it.
-func (w *written) record(position lsn.Position, cat *catalog.Catalog, ops []entry.Op) {
+// claimed is its transaction's.
+func (w *written) record(position lsn.Position, cat *catalog.Catalog, ops []entry.Op, claimed []uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	byRow := w.watchers > 0 && len(ops) <= generationRows
@@ -73,7 +75,7 @@ func (w *written) record(position lsn.Position, cat *catalog.Catalog, ops []entr
 	if !byRow {
 		w.floor = max(w.floor, position)
 	} else if w.recent.last = max(w.recent.last, position); w.recent.rows == nil {
-		w.recent.rows = map[uint64]lsn.Position{}
+		w.recent.rows, w.recent.keys = map[uint64]lsn.Position{}, map[uint64]lsn.Position{}
 	}
 	var t *catalog.Table
 	for _, op := range ops {
@@ -98,6 +100,11 @@ func (w *written) record(position lsn.Position, cat *catalog.Catalog, ops []entr
 			}
 		}
 	}
+	for _, name := range claimed {
+		if byRow && w.recent.rows[name] == position {
+			w.recent.keys[name] = position
+		}
+	}
 }
 
 // unkeyedAfter reports whether a row may have been deleted or got a new key after a position.
@@ -108,14 +115,17 @@ func (w *written) unkeyedAfter(position lsn.Position, t *catalog.Table, row valu
 }
 
 // after reports whether a row may have been written after a position. A row that is not in the
-// table's committed form is given as "".
-func (w *written) after(position lsn.Position, t *catalog.Table, row value.Row) bool {
+// table's committed form is given as "". With keyShare, only writes that conflict with FOR KEY SHARE count.
+func (w *written) after(position lsn.Position, t *catalog.Table, row value.Row, keyShare bool) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	last := w.tables[t.ID]
 	if row == "" || w.floor > position {
 		return last.any > position
 	}
-	name := rowName(t, row)
-	return max(last.emptied, cmp.Or(w.recent.rows[name], w.older.rows[name])) > position
+	name, recent, older := rowName(t, row), w.recent.rows, w.older.rows
+	if keyShare {
+		recent, older = w.recent.keys, w.older.keys
+	}
+	return max(last.emptied, cmp.Or(recent[name], older[name])) > position
 }

@@ -124,6 +124,8 @@ type Binder struct {
 	operators map[operatorUse]*choice
 	// conflictInCall is set once a call that PostgreSQL may expand has given text without a collation.
 	conflictInCall bool
+	// mutable is what Mutable reports.
+	mutable bool
 }
 
 // New makes a Binder.

@@ -104,6 +104,7 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	if s.options.Function != nil && (err != nil || chosen.Of.own == nil) {
 		if f := s.options.Function(in.name, typesOf(in.args)); f != nil {
 			s.late++
+			s.mutable = true
 			s.own.configures = s.own.configures || in.name == "set_config"
 			return nil, s.apply(f, in.args...)
 		}
@@ -274,6 +275,7 @@ func valueFunctionName(f *pg.SQLValueFunction) string {
 }
 
 func (s *scope) valueFunction(f *pg.SQLValueFunction) operand {
+	s.mutable = true
 	name := valueFunctionName(f)
 	if slices.Contains([]string{"current_user", "current_role", "user"}, name) {
 		return operand{expr: &plan.Const{Value: value.Text(s.user.Name)}, typ: value.Of(value.BaseName), collation: &collationC}

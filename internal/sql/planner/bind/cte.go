@@ -196,6 +196,7 @@ func (s *selection) lock(q *query, count, offset expr) *query {
 		Locking: &plan.Locking{
 			SkipLocked: wait == pg.LockWaitPolicy_LockWaitSkip, NoWait: wait == pg.LockWaitPolicy_LockWaitError, Count: count, Offset: offset,
 			ForUpdate: clause.GetStrength() == pg.LockClauseStrength_LCS_FORUPDATE, Restart: s.dependsOn(rows, e.row),
+			KeyShare: clause.GetStrength() == pg.LockClauseStrength_LCS_FORKEYSHARE,
 		},
 	}
 	if s.own.scans > 0 && logical.Summarize(exprsOf(q.columns)...).Volatile { // Each call is to see the rows written before it.

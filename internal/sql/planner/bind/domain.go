@@ -44,6 +44,7 @@ func (s *scope) guards(o operand, from, domain string) []expr {
 	if from == domain {
 		return nil
 	}
+	defer s.restoreMutable(s.mutable)
 	var guards []expr
 	for _, check := range s.domainChecks(domain, o) {
 		if s.late++; !alwaysHolds(check.Holds) {

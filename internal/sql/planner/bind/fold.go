@@ -114,9 +114,14 @@ func (b *Binder) noteCast(cast resolve.Cast, from resolve.Type, sides ...value.T
 		}, t.Base)
 	}
 	takes := func(args []resolve.Type) bool { return len(args) > 0 && args[0] == b.rules.Base(from) }
-	if from != resolve.Unknown && (cast.Method == resolve.ThroughText && slices.ContainsFunc(sides, readsState) ||
-		slices.ContainsFunc(b.rules.Mutable[cast.Function], takes)) {
+	switch {
+	case from == resolve.Unknown:
+	case slices.ContainsFunc(b.rules.Mutable[cast.Function], takes):
 		b.late++
+		b.mutable = true
+	case cast.Method == resolve.ThroughText && slices.ContainsFunc(sides, readsState):
+		b.late++
+		b.mutable = b.mutable || b.hasMutableText(sides[0], "out") || b.hasMutableText(sides[1], "in")
 	}
 }
 
@@ -124,6 +129,7 @@ func (b *Binder) noteCallee(c *callee) {
 	mutable := slices.ContainsFunc(b.rules.Mutable[c.function()], func(args []resolve.Type) bool { return slices.Equal(args, c.Args) })
 	if mutable && !c.castsToText() {
 		b.late++
+		b.mutable = true
 	}
 }
 
@@ -136,11 +142,12 @@ func (f *folding) noteCall(function *catalog.Function, before varying) {
 }
 
 // noteUnexpanded counts a call that is not sure to be replaced by its body.
-func (f *folding) noteUnexpanded(function *catalog.Function) {
+func (b *Binder) noteUnexpanded(function *catalog.Function) {
 	if triesExpanding(function) && function.Strict {
-		f.names++
+		b.names++
 	} else {
-		f.late++
+		b.late++
+		b.mutable = true
 	}
 }
 

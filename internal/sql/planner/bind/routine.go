@@ -54,6 +54,9 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 		s.noteVolatile()
 	}
 	defer s.noteCall(f, s.varying)
+	if f.Volatility == "immutable" {
+		defer s.restoreMutable(s.mutable)
+	}
 	s.routine.noteStrict(f.Strict)
 	object := "function " + f.Schema + "." + f.Name
 	nulled := f.Strict && !f.ReturnsSet && slices.ContainsFunc(args, func(o operand) bool { return o.expr != nil && s.isKnownNull(o) })

@@ -149,6 +149,7 @@ func (s *scope) rowEntry(t *catalog.Table, row []*logical.Var) *entry {
 func (s *scope) generate(e *entry, c *column) {
 	text := s.storedText().seeing(e.namespace(), "column generation expressions")
 	defer func(constants []expr) { s.constants = constants }(s.constants)
+	defer s.restoreMutable(s.mutable)
 	computed, err := logical.Catch(func() operand {
 		defer func(outer *denial) { s.denial = outer }(s.denial)
 		s.denial = &denial{waived: true} // Reading the column takes no privilege on what computes it.
