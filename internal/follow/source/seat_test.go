@@ -26,9 +26,13 @@ func TestNoNumberOfReadersGetsANinthConnection(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	var nodes sync.WaitGroup
 	var opened, refused atomic.Int64
-	for i := range 5 {
-		s := open(t, Config{URL: m.engineURL})
-		check(t, s.widen(ctx))
+	// All get their places before any starts, since an eviction would end that login too.
+	var sources [5]*Source
+	for i := range sources {
+		sources[i] = open(t, Config{URL: m.engineURL})
+		check(t, sources[i].widen(t.Context()))
+	}
+	for i, s := range sources {
 		nodes.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(time.Duration(i) * 70 * time.Millisecond) {
 				if i%2 == 0 {
