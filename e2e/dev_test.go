@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"os/signal"
 	"strings"
@@ -215,6 +216,16 @@ func TestDevLeavesAnotherClustersSetupAlone(t *testing.T) {
 	check(t, dev.Process.Signal(syscall.SIGINT))
 	if dev.exits(t, 0); !strings.Contains(dev.stderr.String(), "setup --undo") {
 		t.Errorf("it left a slot, and said %q", &dev.stderr)
+	}
+}
+
+func TestDevTakesTheURLsThatSetupDoes(t *testing.T) {
+	socket := os.TempDir()
+	db := pgtest.Start(t, "unix_socket_directories="+socket).URL()
+	for _, address := range []string{db + "?keepalives=1&gssencmode=disable", strings.Replace(db, "127.0.0.1", url.PathEscape(socket), 1)} {
+		dev, _ := startDev(t, "--db", address, "--empty", "--nodes", "1")
+		check(t, dev.Process.Signal(syscall.SIGINT))
+		dev.exits(t, 0)
 	}
 }
 

@@ -3,8 +3,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/textfile"
 	"github.com/fanlight/fanlight/internal/serve/node"
 	"github.com/fanlight/fanlight/internal/serve/node/status"
 )
@@ -73,9 +72,8 @@ func (f *adminFlags) call(ctx context.Context, method, address, path string, bod
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	if f.CA != nil {
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(f.CA) {
-			return errors.New("--ca holds no PEM certificate")
+		if transport.TLSClientConfig, err = textfile.Trusting(f.CA); err != nil {
+			return err
 		}
 	}
 	response, err := (&http.Client{Transport: transport}).Do(request)

@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +10,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/base/textfile"
 	"github.com/fanlight/fanlight/internal/serve/watch"
 )
 
@@ -42,13 +41,11 @@ Examples:
 }
 
 func (c *watchCommand) Run(ctx context.Context) error {
-	config := client.Config{URLs: c.URL, Token: c.Token, Merge: c.Merge}
-	if c.CA != nil {
-		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !config.TLS.RootCAs.AppendCertsFromPEM(c.CA) {
-			return errors.New("--ca holds no PEM certificate")
-		}
+	trust, err := textfile.Trusting(c.CA)
+	if err != nil {
+		return err
 	}
+	config := client.Config{URLs: c.URL, Token: c.Token, Merge: c.Merge, TLS: trust}
 	query := client.Query{SQL: c.SQL, After: c.After}
 	for _, param := range c.Param {
 		query.Params = append(query.Params, client.Text(param))

@@ -22,6 +22,7 @@ export class Violation extends Error {
 }
 
 export const badToken = "28000";
+export const overLimit = "54000";
 
 export const closedError = (): FanlightError => new FanlightError("08003", "the subscription or its client is closed");
 

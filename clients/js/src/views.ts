@@ -1,4 +1,5 @@
 import type { Client, SubscribeOptions } from "./client.js";
+import { type FanlightError, overLimit } from "./errors.js";
 import { Listeners } from "./listeners.js";
 import type { Compiled } from "./query.js";
 import { loading, type Result, type Subscription } from "./subscription.js";
@@ -11,10 +12,13 @@ const maxRestMs = 250;
 const lingerMs = 1000;
 
 interface View {
+  readonly subscribe: () => Subscription<unknown>;
   subscription: Subscription<unknown>;
   readonly listeners: Listeners<void>;
   shown: Result<unknown>;
   linger?: Timer;
+  /** Set until its answer if it was asked while others lingered, which count towards the node's limits. */
+  crowded: boolean;
   /** An error that stays on show while its query is asked again. Were it to go, so might the component that asked. */
   retried?: Result<unknown>;
 }
@@ -28,6 +32,8 @@ interface View {
  */
 export class Views {
   readonly #byKey = new Map<string, View>();
+  /** The keys of the views that nobody watches. */
+  readonly #lingering = new Set<string>();
   #timer: Timer | undefined;
   #touched = false;
   #started = -Infinity;
@@ -68,37 +74,48 @@ export class Views {
 
   /** Asks again if the query has failed. Returns a function that stops watching. */
   watch(key: string, query: Compiled, options: SubscribeOptions, changed: () => void): () => void {
-    const old = this.#byKey.get(key);
-    const view = old ?? this.#open(key, query, options);
-    if (old?.shown.state === "error" && old.subscription.result.state === "error") {
-      view.subscription.close();
-      view.subscription = this.#subscribe(query, options);
-      view.retried = view.shown;
-      this.#plan();
-    }
+    const view = this.#byKey.get(key) ?? this.#open(key, query, options);
     clearTimer(view.linger);
+    this.#lingering.delete(key);
+    if (view.shown.state === "error" && view.subscription.result.state === "error") {
+      view.retried = view.shown;
+      this.#askAgain(view);
+    }
     const stop = view.listeners.add(changed);
     return () => {
       stop();
       if (view.listeners.size > 0) return;
-      view.linger = setTimer(() => {
-        this.#byKey.delete(key);
-        view.subscription.close();
-      }, lingerMs);
+      this.#lingering.add(key);
+      view.linger = setTimer(() => this.#close(key), lingerMs);
     };
   }
 
   #open(key: string, query: Compiled, options: SubscribeOptions): View {
-    const subscription = this.#subscribe(query, options);
-    const view: View = { subscription, listeners: new Listeners(), shown: subscription.result };
+    const subscribe = () => {
+      const subscription = this.client.open(query, options);
+      subscription.onTouch = () => this.#plan();
+      return subscription;
+    };
+    const subscription = subscribe();
+    const crowded = this.#lingering.size > 0;
+    const view: View = { subscribe, subscription, listeners: new Listeners(), shown: subscription.result, crowded };
     this.#byKey.set(key, view);
     return view;
   }
 
-  #subscribe(query: Compiled, options: SubscribeOptions): Subscription<unknown> {
-    const subscription = this.client.open(query, options);
-    subscription.onTouch = () => this.#plan();
-    return subscription;
+  #askAgain(view: View): void {
+    view.subscription.close();
+    view.subscription = view.subscribe();
+    view.crowded = this.#lingering.size > 0;
+    this.#plan();
+  }
+
+  #close(key: string): void {
+    const view = this.#byKey.get(key)!;
+    clearTimer(view.linger);
+    this.#byKey.delete(key);
+    this.#lingering.delete(key);
+    view.subscription.close();
   }
 
   #plan(): void {
@@ -135,10 +152,17 @@ export class Views {
     this.#rest();
     const changed: View[] = [];
     for (const view of this.#byKey.values()) {
+      const error = view.subscription.result.error as FanlightError | undefined;
+      if (view.crowded && error?.code === overLimit) {
+        for (const key of this.#lingering) this.#close(key);
+        if (view.listeners.size === 0) continue;
+        this.#askAgain(view);
+      }
       const { result } = view.subscription;
       if (result === view.shown || (result === loading && view.shown === view.retried)) continue;
       changed.push(view);
       view.shown = result;
+      view.crowded &&= result.state === "loading";
     }
     const outdated = this.#outdated;
     this.#outdated = false;

@@ -168,6 +168,18 @@ test("equal queries share a subscription, which ends after its last component", 
   assert.deepEqual(requests, ["hello", "subscribe", "unsubscribe"]);
 });
 
+test("a query that passes a limit beside unmounted ones takes their place, once", async (t) => {
+  const { world, app, node } = await twoLists(t);
+  app.render(["late", "huge"].map((status) => <List key={status} status={status} />));
+  node.requests.length = 0;
+  node.step(end(node.ids[2]!, "54000"), end(node.ids[3]!, "54000"));
+  await world.pass(50);
+  assert.deepEqual(node.requests, [...Array(4).fill("unsubscribe"), "subscribe", "subscribe"]);
+  node.step(reset(node.ids[4]!, ["1", "a"]), end(node.ids[5]!, "54000"));
+  await world.pass(1100);
+  assert.deepEqual([app.commits, node.ids.length], [["loading[]loading[]", "live[a]error[]"], 6]);
+});
+
 function Paged() {
   const { state, rows } = useLivePages<Job>(({ after, through }) => ({
     sql: "SELECT id, title FROM jobs($1, $2)",

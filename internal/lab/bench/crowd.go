@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/base/textfile"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/lab/workload"
 )
@@ -60,7 +61,7 @@ func (c *crowd) saw(position client.Position) {
 
 // connect signs every user in, and counts the users and the subscriptions that got a first result.
 func (c *crowd) connect(ctx context.Context) (Attendance, error) {
-	trust, err := trusting(c.assignment.Certificates)
+	trust, err := textfile.Trusting(c.assignment.Certificates)
 	if err != nil {
 		return Attendance{}, err
 	}

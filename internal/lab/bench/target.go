@@ -2,13 +2,12 @@ package bench
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/base/textfile"
 	"github.com/fanlight/fanlight/internal/serve/auth"
 )
 
@@ -34,7 +33,7 @@ func (t *Target) reach(ctx context.Context, position client.Position, timeout ti
 			lost = e.Err
 		}
 	}}
-	if config.TLS, err = trusting(t.Certificates); err != nil {
+	if config.TLS, err = textfile.Trusting(t.Certificates); err != nil {
 		return err
 	}
 	if config.Token, err = auth.Sign(t.JWTSecret, map[string]any{"role": "authenticated"}); err != nil {
@@ -51,16 +50,4 @@ func (t *Target) reach(ctx context.Context, position client.Position, timeout ti
 		return fmt.Errorf("no node serves at %s: %w", t.URLs, errors.Join(lost, err))
 	}
 	return nil
-}
-
-// trusting gives the settings that trust only some certificates, or nil for the system's.
-func trusting(certificates []byte) (*tls.Config, error) {
-	if len(certificates) == 0 {
-		return nil, nil
-	}
-	config := &tls.Config{RootCAs: x509.NewCertPool()}
-	if !config.RootCAs.AppendCertsFromPEM(certificates) {
-		return nil, errors.New("the file of trusted certificates has none in PEM form")
-	}
-	return config, nil
 }

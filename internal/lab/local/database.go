@@ -3,7 +3,6 @@ package local
 import (
 	"context"
 	"fmt"
-	"net/url"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -69,11 +68,7 @@ func (c *Cluster) install(ctx context.Context) error {
 		return err
 	}
 	c.installed = !before
-	login, err := url.Parse(c.engineDB)
-	if err != nil {
-		return err
-	}
-	if _, known := login.User.Password(); !known {
+	if !setup.HasPassword(c.engineDB) {
 		c.engineDB = c.DB
 	}
 	return nil

@@ -39,6 +39,15 @@ func TestAnAlteredSequenceKeepsItsValueThroughAPowerCut(t *testing.T) {
 	expect(t, open(t, dir.PowerCut(nil)), "SELECT nextval('q')", "42")
 }
 
+func TestAValueThatAnotherTransactionStoredIsNotGivenAgain(t *testing.T) {
+	dir := vfs.NewMemory()
+	db := open(t, dir)
+	expect(t, db, "CREATE TABLE t (id serial PRIMARY KEY)", "")
+	number(t, connect(t, db), "BEGIN; SELECT nextval('t_id_seq')")
+	expect(t, db, "INSERT INTO t VALUES (1)", "")
+	expect(t, open(t, dir.PowerCut(nil)), "INSERT INTO t DEFAULT VALUES RETURNING id", "2")
+}
+
 func TestARewriteConflictsWithAnOlderSnapshot(t *testing.T) {
 	db := open(t, vfs.NewMemory())
 	expect(t, db, "CREATE TABLE t (cents int); INSERT INTO t VALUES (10)", "")

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"path"
@@ -14,8 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/fanlight/fanlight/internal/base/textfile"
 )
 
 const (
@@ -164,14 +164,13 @@ func (w *Workload) readTables(folder fs.FS) (err error) {
 	return nil
 }
 
-// readText gives a file as UTF-8. Editors on Windows start it with a byte order mark.
+// readText gives a file as UTF-8.
 func readText(folder fs.FS, name string) ([]byte, error) {
 	data, err := fs.ReadFile(folder, name)
 	if err != nil {
 		return nil, err
 	}
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	return text, err
+	return io.ReadAll(textfile.NewReader(bytes.NewReader(data)))
 }
 
 func (w *Workload) readBasics(m *manifest, size string, settings []string) (err error) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // AnonymousRole is the role of a token that names none, as under PostgREST.
@@ -143,6 +144,10 @@ func (v *Verifier) grant(claims jwt.MapClaims) (Grant, error) {
 	}
 	if grant.AllClaims, err = canonical(claims); err != nil {
 		return grant, err
+	}
+	// Queries read claims as jsonb. To a policy, those of a token that it cannot hold would all be missing.
+	if _, err := value.ParseJSONB(grant.AllClaims); err != nil {
+		return grant, fmt.Errorf("the claims are not valid jsonb: %w", err)
 	}
 	maps.DeleteFunc(claims, func(name string, _ any) bool { return slices.Contains(timeClaims, name) })
 	grant.Claims, err = canonical(claims)

@@ -18,6 +18,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 	"golang.org/x/time/rate"
 
+	"github.com/fanlight/fanlight/internal/base/textfile"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
@@ -106,7 +107,7 @@ func (s *keySet) fetch(ctx context.Context) ([]jwkset.JWK, error) {
 		return nil, err
 	}
 	var set struct{ Keys []json.RawMessage }
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxJWKSBytes)).Decode(&set); err != nil || set.Keys == nil {
+	if err := json.NewDecoder(textfile.NewReader(io.LimitReader(response.Body, maxJWKSBytes))).Decode(&set); err != nil || set.Keys == nil {
 		// It may have been cut short, or be a page about maintenance.
 		return nil, outageError{errors.Join(fmt.Errorf("the answer of %s is not a key set", request.URL.Host), err)}
 	}

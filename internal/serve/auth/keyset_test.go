@@ -167,3 +167,12 @@ func TestARestartOutlastsAnAnswerThatIsNoKeySet(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeySetMayStartWithAByteOrderMark(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, "\ufeff"+`{"keys":[%s]}`, entry("a", ""))
+	}))
+	defer server.Close()
+	p := provider{t: t, verifier: verifier(t, Config{JWKSURL: server.URL, Audience: "app"})}
+	p.expect("a", "accepted")
+}

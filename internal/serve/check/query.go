@@ -8,9 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
+	"github.com/fanlight/fanlight/internal/base/textfile"
 	"github.com/fanlight/fanlight/internal/sql/parse"
 )
 
@@ -80,7 +78,7 @@ func readFile(path string) ([]Query, error) {
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 func readScript(source string, r io.Reader) ([]Query, error) {
-	text, err := io.ReadAll(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	text, err := io.ReadAll(textfile.NewReader(r))
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/fanlight/fanlight/internal/base/textfile"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/serve/check"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -108,7 +109,7 @@ func stateOf(paths []string) string {
 // followCertificate gives a configuration whose handshakes use the files' latest pair.
 func followCertificate(ctx context.Context, metrics prometheus.Registerer, certFile, keyFile string) (*tls.Config, error) {
 	certificate, err := follow(ctx, metrics, "tls-cert", func() (*tls.Certificate, error) {
-		pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+		pair, err := textfile.LoadKeyPair(certFile, keyFile)
 		return &pair, err
 	}, certFile, keyFile)
 	if err != nil {

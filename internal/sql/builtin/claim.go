@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -31,9 +32,12 @@ func claimFunc(name string, matches func(a, b string) bool) *Func {
 	}}
 }
 
-// member prefers the key as it is written to any other that matches.
+// member prefers the key as it is written to any other that matches. In an array, a key is an index as in a JSON pointer.
 func member(object value.Document, want string, matches func(a, b string) bool) (found value.Document) {
 	if object.Type() != value.JSONObject {
+		if index, ok := pathIndex(want); ok && index >= 0 && strconv.Itoa(index) == want {
+			return item(object, index)
+		}
 		return ""
 	}
 	for quoted, item := range object.Items() {

@@ -119,6 +119,20 @@ func TestSupabaseHelpersCostNoMore(t *testing.T) {
 	}
 }
 
+func TestAMappingPointsIntoArrays(t *testing.T) {
+	for pointer, want := range map[string]string{
+		"/orgs/0/id": "a", "/orgs/1/id": "b", "/named/0": "c", "/orgs/2/id": "", "/orgs/-1/id": "", "/orgs/01/id": "", "/orgs/-": "", "/sub/0": "",
+	} {
+		cat := sample(t).Clone()
+		cat.SettingClaims = map[string]string{"app.org": pointer}
+		q := live(t, cat, "SELECT id FROM users WHERE name = coalesce(current_setting('app.org', true), '')")
+		args, err := q.Bind(nil, "authenticated", `{"sub": "7", "orgs": [{"id": "a"}, {"id": "b"}], "named": {"0": "c"}}`, nil)
+		if err != nil || len(args) != 1 || args[0].Str() != want {
+			t.Errorf("%s gives %v, %v, want %q", pointer, args, err, want)
+		}
+	}
+}
+
 func TestReadsTokenTimes(t *testing.T) {
 	cat := sample(t, helpers).Clone()
 	cat.SettingClaims = map[string]string{"app.user": "sub", "app.session": "jti", "jwt.claims.*": "*"}

@@ -209,7 +209,6 @@ func TestValuesOfRolledBackTransactionsOutlastAStop(t *testing.T) {
 	dir := vfs.NewMemory()
 	s := withSlot(t, dir)
 	given := must(s.Sequences.Next(testSequence))
-	s.Sequences.Owe([]catalog.TableID{testSequence.ID})
 	s.Close()
 	if next := must(reopen(t, dir, 0).Sequences.Next(testSequence)); next <= given {
 		t.Errorf("got %d after %d", next, given)

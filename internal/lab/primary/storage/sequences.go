@@ -10,7 +10,7 @@ import (
 )
 
 // Sequences holds the value of each counter that has one. Values never roll back. They become
-// durable with the next commit that names the counter.
+// durable with the next commit of any transaction, since that may have stored one.
 type Sequences struct {
 	mu       sync.Mutex
 	counters map[catalog.TableID]counter
@@ -43,7 +43,7 @@ func (s *Sequences) Next(def *catalog.Sequence) (int64, error) {
 			return 0, sqlerr.New("2200H", "nextval: reached the end of sequence %q", def.Name)
 		}
 	}
-	s.counters[id] = counter{value: next}
+	s.set(id, counter{value: next})
 	return next, nil
 }
 
@@ -75,7 +75,13 @@ func (s *Sequences) Set(def *catalog.Sequence, value int64, given bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	id, _ := def.Counter()
-	s.counters[id] = counter{value, !given}
+	s.set(id, counter{value, !given})
+}
+
+func (s *Sequences) set(id catalog.TableID, c counter) {
+	if s.counters[id] = c; !slices.Contains(s.owed, id) {
+		s.owed = append(s.owed, id)
+	}
 }
 
 // Forget empties the counters whose IDs are being given out. A transaction that rolled back may have had them.
@@ -85,13 +91,6 @@ func (s *Sequences) Forget(after, through catalog.TableID) {
 	for id := after + 1; id <= through; id++ {
 		delete(s.counters, id)
 	}
-}
-
-// Owe has the next commit log the counters that a transaction advanced before it rolled back.
-func (s *Sequences) Owe(ids []catalog.TableID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.owed = slices.Compact(slices.Sorted(slices.Values(append(s.owed, ids...))))
 }
 
 func (s *Sequences) owes() bool {

@@ -115,9 +115,7 @@ func (tx *Tx) RollBack(to Mark) {
 
 // Abort ends the transaction without effect.
 func (tx *Tx) Abort() {
-	if tx.RollBack(Mark{}); len(tx.sequences) > 0 {
-		tx.storage.Sequences.Owe(tx.sequences)
-	}
+	tx.RollBack(Mark{})
 	tx.end(0)
 }
 
@@ -135,9 +133,7 @@ func (tx *Tx) Commit(ctx context.Context) error {
 	before := tx.storage.Catalog()
 	ops := tx.writes.Finish(before)
 	position, err := tx.storage.Commit(ops, tx.sequences, tx.ahead)
-	if err != nil {
-		tx.storage.Sequences.Owe(tx.sequences)
-	} else {
+	if err == nil {
 		tx.written.record(position, before, ops, tx.claimed)
 	}
 	tx.end(position)

@@ -1,0 +1,9 @@
+# dev refused URLs that setup takes
+
+**How it showed.** `dev --db` failed with `?keepalives=1` or `?gssencmode=disable`. With a socket's directory as the host, it failed and printed the engine's new password. Found by a tester (a model) of the operator's tools.
+
+**Cause.** `dev` gave those options of libpq's to the server, and read the engine's URL with `net/url`, whose error quotes it.
+
+**Fix.** A local cluster drops the options once the URL has passed its check, and finds the password as `setup` splits a URL. It costs nothing. `bench --url` starts no cluster, and its `--db` still takes no such option.
+
+**Test.** `TestDevTakesTheURLsThatSetupDoes` in `e2e`.
