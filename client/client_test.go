@@ -65,6 +65,30 @@ func TestSubscriptionLife(t *testing.T) {
 	}
 }
 
+func TestASubscriptionThatIsRefusedAtARestoreHearsOfTheNewHistory(t *testing.T) {
+	t.Parallel()
+	n, reasons := gt.Start(t), make(chan string, 2)
+	c, err := client.New(client.Config{URLs: []string{n.URL}, Token: gt.Token(t, "ann"), OnEvent: func(e *client.Event) {
+		for _, change := range e.Changes {
+			if change.Kind == client.ChangeReset {
+				reasons <- change.Reason
+			}
+		}
+	}})
+	gt.Check(t, err)
+	defer c.Close()
+	c.Subscribe(client.Query{SQL: "q", After: 50})
+	session := n.Session()
+	id := session.Answer(50, "a")
+	const restored = gt.History + 1
+	session.Send(delivery.Step{History: restored, Position: 10, Ends: []delivery.End{{ID: id, Err: &sqlerr.Error{Code: "55006"}, RetryAfter: time.Millisecond}}})
+	again := gt.Expect[delivery.Subscription](session)
+	session.Send(delivery.Step{History: restored, Position: 20, Resets: []delivery.Reset{{ID: again.ID, Reason: delivery.ReasonInitial, Result: *gt.Result()}}})
+	if first, second := gt.Receive(t, reasons), gt.Receive(t, reasons); first != "initial" || second != "history" || again.After != 0 {
+		t.Errorf("the reasons are %s and %s, and it asked again after %s", first, second, again.After)
+	}
+}
+
 func TestOneSubscriptionIsStaleWhileItsTableIsCopied(t *testing.T) {
 	t.Parallel()
 	n := gt.Start(t)

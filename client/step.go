@@ -132,6 +132,10 @@ func (c *Client) applyItem(item *protocol.Item, before Position) {
 		}
 	case item.Kind == protocol.ItemReset:
 		change.Kind = ChangeReset
+		if item.Reason == "initial" && s.history != 0 && s.history != c.history {
+			change.Reason = "history" // It was refused meanwhile, so the node takes it for new.
+		}
+		s.history = c.history
 		s.cursor, s.columns, s.rows, s.staleAt = item.Cursor, item.Columns, item.Rows, 0
 	case item.Kind == protocol.ItemStale:
 		change.Kind, s.staleAt = ChangeStale, before

@@ -18,6 +18,8 @@ type Subscription struct {
 	cursor  string // empty unless a result is held
 	columns []Column
 	rows    []Row
+	// history is that of the last result, and zero before the first. A refusal keeps it.
+	history History
 	// staleAt is where the rows were left by a stale item, and otherwise zero.
 	staleAt Position
 	err     error
@@ -111,7 +113,11 @@ func (s *Subscription) subscribe() {
 	delete(c.subscriptions, s.id)
 	c.lastID++
 	s.id, c.subscriptions[c.lastID] = c.lastID, s
-	c.send(&protocol.Request{Kind: protocol.RequestSubscribe, ID: s.id, SQL: s.query.SQL, Params: s.query.Params, Position: s.query.After})
+	request := &protocol.Request{Kind: protocol.RequestSubscribe, ID: s.id, SQL: s.query.SQL, Params: s.query.Params}
+	if s.history == 0 { // A result has passed After, which another history may never reach.
+		request.Position = s.query.After
+	}
+	c.send(request)
 }
 
 func (s *Subscription) resume() {

@@ -29,3 +29,5 @@ Two more marks were never stored, by either release, so no upgrade can find them
 - A `NOT VALID` constraint that no row fails is stored as a valid one. A change of type that breaks it fails, where PostgreSQL allows it. Sparing them all would let such a change break valid constraints.
 
 `primary`'s `TestAnUpgradeKeepsUcsBasicAndNotValid` is expected to fail for each.
+
+A tester (a model) of the operator's tools found a fourth. Both releases stored a `RETURN` or `BEGIN ATOMIC` body as the text of a quoted one. A column that was added later took the place of a parameter, and a policy showed another team's row. A quoted body with that text has the same bytes, and there PostgreSQL does the same. Taking each body in the deparser's form for a standard one was considered and not built: it would give wrong answers for quoted bodies such as `SELECT count(*) FROM t`. The changelog's upgrade has such functions made again. `primary`'s `TestAnUpgradeKeepsAStandardBodyBound` is expected to fail.

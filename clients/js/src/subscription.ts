@@ -72,6 +72,8 @@ export class LiveQuery implements Subscription<unknown> {
   private error: Error | undefined;
   /** Set while the rows stand still, because a stale item has named them. */
   private frozenAt: bigint | undefined;
+  /** That of the last result. A refusal keeps it. */
+  private history: bigint | undefined;
   private cached: Result<unknown> | undefined;
   private notified: Result<unknown> = loading;
   private readonly listeners = new Listeners<Result<unknown>>();
@@ -79,7 +81,8 @@ export class LiveQuery implements Subscription<unknown> {
   constructor(
     private readonly registry: Registry,
     readonly query: Compiled,
-    readonly after: bigint,
+    /** Zero once a result has passed it, since another history may never reach it. */
+    public after: bigint,
   ) {}
 
   get result(): Result<unknown> {
@@ -151,7 +154,12 @@ export class LiveQuery implements Subscription<unknown> {
         if (item.kind === "reset") {
           this.held = new HeldRows(item, this.query.rowMaker(item.columns, this.registry.options), this.held);
           this.frozenAt = undefined;
-          return { subscription: this, kind: "reset", reason: item.reason };
+          const { history } = this.registry.place;
+          // After a refusal, the node takes it for new.
+          const reason = item.reason === "initial" && (this.history ?? history) !== history ? "history" : item.reason;
+          this.history = history;
+          this.after = 0n;
+          return { subscription: this, kind: "reset", reason };
         }
         this.held?.apply(item.edits);
       } catch (error) {

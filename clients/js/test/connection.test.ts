@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { getEventListeners } from "node:events";
 import { test } from "node:test";
 import { type ClientOptions, createClient, sql } from "../src/index.js";
-import { fakeWorld, insert, reset } from "./fake.js";
+import { end, fakeWorld, insert, reset } from "./fake.js";
 
 const query = sql`SELECT id, title FROM jobs`;
 
@@ -219,4 +219,20 @@ test("in a browser, an attempt with no answer makes way for the next, and later 
   const late = world.sockets.at(-1)!;
   await world.pass(30_000);
   assert.equal(late.accept().requests.at(-1), "resume");
+});
+
+test("a subscription that is refused at a restore hears of the new history, and no longer waits for after", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  const reasons: unknown[] = [];
+  client.onEvent((event) => event.kind === "step" && reasons.push(event.changes[0]!.reason));
+  client.subscribe({ sql: "q" }, { after: "0/1" });
+  const node = await world.connect();
+  assert.equal(node.after, 1);
+  node.step(reset(node.ids[0]!));
+  node.restore();
+  node.step(end(node.ids[0]!, "55006", 100));
+  await world.pass(110);
+  node.step(reset(node.ids[1]!));
+  assert.deepEqual([reasons, node.after], [["initial", undefined, "history"], 0]);
 });

@@ -34,9 +34,9 @@ export const move =
   };
 
 export const end =
-  (id: number, code: string): Item =>
+  (id: number, code: string, retryAfterMs = 0): Item =>
   (out) =>
-    out.byte(3).uint(id).string(code).string("failed").uint(0);
+    out.byte(3).uint(id).string(code).string("failed").uint(retryAfterMs);
 
 const progress = (out: Writer) => out.byte(2).uint(0).int(0).uint(Math.ceil(performance.now()));
 
@@ -52,7 +52,10 @@ export class FakeSocket {
   token = "";
   /** That of the last resume, which must have no parameters. */
   cursor = "";
+  /** The position of the last subscribe, which must have no parameters. */
+  after: number | undefined;
   private hasHistory = false;
+  private restored = false;
 
   /** Without the query, which the client adds. */
   readonly url: string;
@@ -67,6 +70,7 @@ export class FakeSocket {
     this.requests.push(name);
     if (name === "resume" || name === "subscribe") this.ids.push(input.uint());
     if (name === "resume" && input.string() && input.uint() === 0) this.cursor = input.string();
+    if (name === "subscribe" && input.string() && input.uint() === 0) this.after = input.uint();
     if (name === "hello" && input.uint()) {
       this.token = input.string();
       input.byte();
@@ -98,11 +102,18 @@ export class FakeSocket {
   step(...items: Item[]): void {
     this.batch((out) => {
       if (!this.hasHistory) progress(out.byte(3).fixed64(7n));
+      if (this.restored) out.byte(3).fixed64(8n);
       this.hasHistory = true;
+      this.restored = false;
       out.byte(1).byte(0).uint(1).int(0);
       for (const item of items) item(out);
       progress(out.byte(0));
     });
+  }
+
+  /** The next step is of another history. */
+  restore(): void {
+    this.restored = true;
   }
 
   renew(id: number, cursor: string): void {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -113,8 +114,13 @@ func (s *Source) turnLate(cause error) error {
 }
 
 // endLate ends a stream of whole commits once no transaction is left from before a position. It waits
-// until the slot has passed the last large one, which the next stream would read again.
+// until the slot has passed the last large one, which the next stream would read again, and until no
+// table is being copied, which it would start again.
 func (st *Stream) endLate(ctx context.Context, opened lsn.Position) error {
+	cat, _ := st.fence.Catalog()
+	if slices.ContainsFunc(cat.Tables, func(t *catalog.Table) bool { return t.Copying != 0 && t.CopyFailure == "" }) {
+		return nil
+	}
 	slot, err := st.source.Slot(ctx, st.generation)
 	if err == nil && slot.Restart > opened && !st.Costly() && uint64(slot.Confirmed) >= st.costlyAt.Load() {
 		st.source.late.Store(false)

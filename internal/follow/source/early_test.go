@@ -62,6 +62,21 @@ func TestAHugeOpenTransactionIsLeftOnThePrimary(t *testing.T) {
 	wantEqual(t, "inserts", countOps(m.verify(), entry.Insert), 10)
 }
 
+func TestAStreamIsNotReopenedDuringACopy(t *testing.T) {
+	m := followLarge(t)
+	m.source.late.Store(true)
+	m.beginCopy()
+	m.confirm()
+	check(t, m.stream.endLate(t.Context(), 0))
+	wantEqual(t, "whole commits during the copy", m.source.late.Load(), true)
+	m.verify()
+	eventually(t, "transactions to be sent early again", func() bool {
+		m.confirm()
+		check(t, m.stream.endLate(t.Context(), 0))
+		return !m.source.late.Load()
+	})
+}
+
 // The transaction stays open until the stream has turned, so that cannot have waited for its commit.
 func TestATransactionThatWasOpenDuringAMigrationIsNotReadToItsEnd(t *testing.T) {
 	t.Parallel()

@@ -141,6 +141,21 @@ func TestAnUpgradeKeepsUcsBasicAndNotValid(t *testing.T) {
 	testkit.KnownBug(t, "user-8", err)
 }
 
+// The catalog is what the releases store for RETURN (SELECT max(n) FROM t). PostgreSQL follows the rename.
+func TestAnUpgradeKeepsAStandardBodyBound(t *testing.T) {
+	db := open(t, vfs.NewMemory())
+	expect(t, db, "CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE FUNCTION most() RETURNS int LANGUAGE sql AS 'SELECT (SELECT max(n) FROM t)'", "")
+	stored := db.Storage().Catalog()
+	stored.Version = 1
+	stored.Upgrade()
+	expect(t, db, "ALTER TABLE t RENAME n TO m; ALTER TABLE t ADD n int DEFAULT 2", "")
+	var wrong error
+	if n := number(t, connect(t, db), "SELECT most()"); n != 1 {
+		wrong = fmt.Errorf("the function gives %d, want 1", n)
+	}
+	testkit.KnownBug(t, "user-8", wrong)
+}
+
 // The catalog is what the releases store for an index WHERE at < now().
 func TestAReleasesMutableIndexStays(t *testing.T) {
 	dir := vfs.NewMemory()
