@@ -220,7 +220,7 @@ func TestDevLeavesAnotherClustersSetupAlone(t *testing.T) {
 }
 
 func TestDevTakesTheURLsThatSetupDoes(t *testing.T) {
-	socket := os.TempDir()
+	socket := pgtest.SocketDir(t)
 	db := pgtest.Start(t, "unix_socket_directories="+socket).URL()
 	for _, address := range []string{db + "?keepalives=1&gssencmode=disable", strings.Replace(db, "127.0.0.1", url.PathEscape(socket), 1)} {
 		dev, _ := startDev(t, "--db", address, "--empty", "--nodes", "1")

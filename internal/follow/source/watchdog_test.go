@@ -4,7 +4,6 @@ import (
 	"io"
 	"net"
 	"net/url"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -57,13 +56,6 @@ func (d *deafness) relay(listener net.Listener, socket string) {
 	}
 }
 
-func socketDir(t *testing.T) string {
-	dir := must(os.MkdirTemp("/tmp", "socket"))(t) //nolint:usetesting // A socket's path must be short, and open to the server's account.
-	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	check(t, os.Chmod(dir, 0o777))
-	return dir
-}
-
 // overSocket gives the engine's URL with a socket's directory, and that socket's name.
 func (m *mirror) overSocket(dir string) (engineURL, name string) {
 	local := must(url.Parse(m.engineURL))(m.t)
@@ -79,7 +71,7 @@ func TestAStalledReadOverAUnixSocketLetsAMigrationPass(t *testing.T) {
 	for _, migration := range []string{"ALTER TABLE long ADD extra int", "CREATE INDEX CONCURRENTLY ON long (n)"} {
 		t.Run(migration, func(t *testing.T) {
 			t.Parallel()
-			dir, front := socketDir(t), socketDir(t)
+			dir, front := pgtest.SocketDir(t), pgtest.SocketDir(t)
 			m := prepare(t, pgtest.Start(t, "unix_socket_directories="+dir).URL(), longTable)
 			table := must(setup.Describe(t.Context(), m.ownerURL))(t).TableNamed("public", "long")
 			engineURL, name := m.overSocket(front)
@@ -114,7 +106,7 @@ func TestAStalledReadOverAUnixSocketLetsAMigrationPass(t *testing.T) {
 
 func TestAPausedFirstCopyLetsAnIndexBeBuilt(t *testing.T) {
 	t.Parallel()
-	dir, front := socketDir(t), socketDir(t)
+	dir, front := pgtest.SocketDir(t), pgtest.SocketDir(t)
 	m := prepare(t, pgtest.Start(t, "unix_socket_directories="+dir).URL(), notes+";"+longTable)
 	engineURL, name := m.overSocket(front)
 	listener := must(net.Listen("unix", filepath.Join(front, name)))(t)
@@ -142,7 +134,7 @@ func TestAPausedFirstCopyLetsAnIndexBeBuilt(t *testing.T) {
 
 func TestTablesAreCopiedOverAUnixSocket(t *testing.T) {
 	t.Parallel()
-	dir := socketDir(t)
+	dir := pgtest.SocketDir(t)
 	m := prepare(t, pgtest.Start(t, "unix_socket_directories="+dir).URL(), notes+";"+longTable+"; CREATE TABLE a AS TABLE notes; CREATE TABLE b AS TABLE notes")
 	m.source.Close()
 	engineURL, _ := m.overSocket(dir)

@@ -56,3 +56,13 @@ func unprivileged(t testing.TB) *syscall.Credential {
 	testkit.Check(t, err)
 	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
 }
+
+// SocketDir makes a directory for a server's Unix socket. Its path is short, and the server's account may write in it.
+func SocketDir(t testing.TB) string {
+	t.Helper()
+	dir, err := os.MkdirTemp("/tmp", "socket") //nolint:usetesting // TMPDIR may be neither.
+	testkit.Check(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	testkit.Check(t, os.Chmod(dir, 0o777))
+	return dir
+}
