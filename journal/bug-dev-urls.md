@@ -7,3 +7,5 @@
 **Fix.** A local cluster drops the options once the URL has passed its check, and finds the password as `setup` splits a URL. It costs nothing. `bench --url` starts no cluster, and its `--db` still takes no such option.
 
 **Test.** `TestDevTakesTheURLsThatSetupDoes` in `e2e`.
+
+**Beside it.** `dev --db` also failed if the application's own `auth.jwt()` fails without a token, since it ran the function to see whether it is there. It now only names it. The same tester found that, and the same test has it.

@@ -6,6 +6,8 @@
 
 **Fix.** A new watcher of a failed view subscribes again, and is `loading` until the answer comes. The older watchers keep their error meanwhile. If they went to `loading` too, a page that mounts the same query in its error panel would ask for ever.
 
-**Cost.** One request for each time that components mount with a failed query. With the fixes of `old-pages`, `null-elements`, `lingering-limit` and `refused-at-restore`, the client grew from 14,975 bytes with gzip to about 15,280, so the limit in `bundle.test.ts` rose from 15,000 to 15,300.
+**What failed.** At first every mount asked again. A second tester (a model) found that a page which mounts a component because of the error then asked 5 to 10 times a second, for ever. So an error holds for a second.
+
+**Cost.** Up to one request a second for a failed query whose components keep mounting. With the fixes of `old-pages`, `null-elements`, `lingering-limit` and `refused-at-restore`, the client grew from 14,975 bytes with gzip to about 15,300, so the limit in `bundle.test.ts` rose from 15,000 to 15,400.
 
 **Test.** "a new useLiveQuery asks again for a query that has failed…" and the same for `useLivePages`, in `clients/js/test/react.test.tsx`.

@@ -31,3 +31,5 @@ Two more marks were never stored, by either release, so no upgrade can find them
 `primary`'s `TestAnUpgradeKeepsUcsBasicAndNotValid` is expected to fail for each.
 
 A tester (a model) of the operator's tools found a fourth. Both releases stored a `RETURN` or `BEGIN ATOMIC` body as the text of a quoted one. A column that was added later took the place of a parameter, and a policy showed another team's row. A quoted body with that text has the same bytes, and there PostgreSQL does the same. Taking each body in the deparser's form for a standard one was considered and not built: it would give wrong answers for quoted bodies such as `SELECT count(*) FROM t`. The changelog's upgrade has such functions made again. `primary`'s `TestAnUpgradeKeepsAStandardBodyBound` is expected to fail.
+
+The same tester showed that what a migration did to a definition under an earlier release stays. A view with `*` over `JOIN … USING` had come to show a later column in the place of another, and a policy's open name had come to mean a later column. The policy's first meaning was never stored. A check of such views was not tried. Also lost then: `NOINHERIT` given after `IN ROLE`, `pg_unicode_fast`, and the collations and domains of `CREATE TABLE AS`. These have no test of their own.

@@ -10,18 +10,25 @@ const frameMs = 16;
 const maxRestMs = 250;
 /** How long a subscription outlives its last component. React's strict mode and routers mount it again at once. */
 const lingerMs = 1000;
+/** How long an error counts as the answer for a new component. The error itself may be why that has mounted. */
+const errorHoldsMs = 1000;
 
 interface View {
   readonly subscribe: () => Subscription<unknown>;
   subscription: Subscription<unknown>;
   readonly listeners: Listeners<void>;
   shown: Result<unknown>;
+  /** When `shown` was published. */
+  since?: number;
   linger?: Timer;
   /** Set until its answer if it was asked while others lingered, which count towards the node's limits. */
   crowded: boolean;
   /** An error that stays on show while its query is asked again. Were it to go, so might the component that asked. */
   retried?: Result<unknown>;
 }
+
+const hasOldError = (view: View | undefined): boolean =>
+  view?.shown.state === "error" && performance.now() - view.since! >= errorHoldsMs;
 
 /**
  * What a client's components see. Equal queries share a subscription, and all results are published
@@ -63,12 +70,12 @@ export class Views {
     return view?.shown ?? loading;
   }
 
-  /** Gives `shown` to a new watcher. An error from before its time may no longer hold, so it waits for the next answer. */
+  /** Gives `shown` to a new watcher. An old error may no longer hold, so it waits for the next answer. */
   reader(key: string): () => Result<unknown> {
-    const old = this.shown(key);
+    const old = hasOldError(this.#byKey.get(key)) && this.shown(key);
     return () => {
       const result = this.shown(key);
-      return result === old && old.state === "error" ? loading : result;
+      return result === old ? loading : result;
     };
   }
 
@@ -77,7 +84,7 @@ export class Views {
     const view = this.#byKey.get(key) ?? this.#open(key, query, options);
     clearTimer(view.linger);
     this.#lingering.delete(key);
-    if (view.shown.state === "error" && view.subscription.result.state === "error") {
+    if (hasOldError(view) && view.subscription.result.state === "error") {
       view.retried = view.shown;
       this.#askAgain(view);
     }
@@ -162,6 +169,7 @@ export class Views {
       if (result === view.shown || (result === loading && view.shown === view.retried)) continue;
       changed.push(view);
       view.shown = result;
+      view.since = this.#started;
       view.crowded &&= result.state === "loading";
     }
     const outdated = this.#outdated;

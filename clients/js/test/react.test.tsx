@@ -198,21 +198,24 @@ for (const [hook, list] of Object.entries({
     app.render([list("a")]);
     const node = await world.connect();
     node.step(end(node.ids[0]!, "22012"));
-    await world.pass(50);
+    await world.pass(1050);
     app.commits.length = 0;
 
     app.render([list("a"), list("b"), list("c")]);
     await world.pass(50);
     node.step(end(node.ids[1]!, "22012"));
-    await world.pass(500);
-    assert.equal(node.ids.length, 2);
+    await world.pass(50);
+    assert.deepEqual([...new Set(app.commits)], ["error[]loading[]loading[]", "error[]error[]error[]"]);
+
+    app.render([list("mounted by the error")]);
+    await world.pass(1000);
+    assert.deepEqual([app.page.textContent, node.ids.length], ["error[]", 2]);
+
+    app.commits.length = 0;
     app.render([list("d")]);
     node.step(reset(node.ids[2]!, ["1", "a"]));
     await world.pass(50);
-    assert.deepEqual(
-      [...new Set(app.commits)],
-      ["error[]loading[]loading[]", "error[]error[]error[]", "loading[]", "live[a]"],
-    );
+    assert.deepEqual([...new Set(app.commits)], ["loading[]", "live[a]"]);
   });
 
   test(`a new ${hook} of a closed client has its error`, async (t) => {
@@ -221,7 +224,7 @@ for (const [hook, list] of Object.entries({
     const app = mount(t, client);
     app.render([list("a")]);
     client.close();
-    await world.pass(50);
+    await world.pass(1050);
     app.render([list("a"), list("b")]);
     await world.pass(50);
     assert.equal(app.page.textContent, "error[]error[]");

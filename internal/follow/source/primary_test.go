@@ -7,13 +7,15 @@ import (
 	"net/url"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
-// hotStandby greets each login as a server in recovery does, and hangs up at its first message.
-func hotStandby(t *testing.T) (address string) {
+// hotStandby greets each login as a server in recovery does, and hangs up after this reply to its first message.
+func hotStandby(t *testing.T, reply ...pgproto3.BackendMessage) (address string) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { listener.Close() })
 	greet := func(conn io.ReadWriteCloser) {
@@ -27,6 +29,10 @@ func hotStandby(t *testing.T) (address string) {
 		backend.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
 		if backend.Flush() == nil {
 			_, _ = backend.Receive()
+			for _, message := range reply {
+				backend.Send(message)
+			}
+			_ = backend.Flush()
 		}
 	}
 	go func() {
@@ -52,4 +58,23 @@ func TestALoginPassesOverAStandby(t *testing.T) {
 	if _, err := visit(standby); !errors.Is(err, errStandby) {
 		t.Errorf("a standby alone gave %v", err)
 	}
+}
+
+func TestAStandbyMayBePromotedWhileItIsAskedItsTimeline(t *testing.T) {
+	standby := hotStandby(t, &pgproto3.RowDescription{Fields: make([]pgproto3.FieldDescription, 1)}, &pgproto3.CommandComplete{CommandTag: []byte("SELECT 0")},
+		&pgproto3.ParameterStatus{Name: "in_hot_standby", Value: "off"}, &pgproto3.ReadyForQuery{TxStatus: 'I'})
+	conn := must(pgconn.Connect(t.Context(), "postgres://ann@"+standby+"?sslmode=disable"))(t)
+	defer conn.Close(t.Context())
+	if seen, err := timelineOf(t.Context(), conn); !errors.Is(err, errStandby) {
+		t.Errorf("got %+v, %v", seen, err)
+	}
+}
+
+// Each server of the tests has a password of its own.
+func TestALoginPassesOverAHostThatRefusesIt(t *testing.T) {
+	t.Parallel()
+	address, reinstalled := must(url.Parse(pgtest.Start(t).URL()))(t), must(url.Parse(pgtest.Start(t).URL()))(t)
+	address.Host = reinstalled.Host + "," + address.Host
+	_, err := open(t, Config{URL: address.String()}).Visit(t.Context())
+	testkit.KnownBug(t, "refusing-host", err)
 }

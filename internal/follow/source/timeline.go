@@ -101,14 +101,15 @@ func timelineOf(ctx context.Context, conn *pgconn.PgConn) (lsn.Timeline, error) 
 		return seen, nil
 	}
 	seen.Major, _, _ = strings.Cut(conn.ParameterStatus("server_version"), ".")
-	query := timelineQuery
-	if isStandby(conn) {
+	// The reply to any query may say that the standby has been promoted.
+	query, standby := timelineQuery, isStandby(conn)
+	if standby {
 		query = standbyTimelineQuery
 	}
 	results, err := conn.Exec(ctx, query).ReadAll()
 	switch {
 	case err != nil:
-	case !isStandby(conn):
+	case !standby:
 		seen.Number, err = strconv.ParseUint(string(results[0].Rows[0][0][:8]), 16, 32)
 	case len(results[0].Rows) == 0:
 		err = errStandby
@@ -118,7 +119,7 @@ func timelineOf(ctx context.Context, conn *pgconn.PgConn) (lsn.Timeline, error) 
 	if err == nil {
 		seen.System, err = systemOf(ctx, conn)
 	}
-	if err == nil {
+	if err == nil && !standby {
 		conn.CustomData()[timelineKey] = seen
 	}
 	return seen, err

@@ -118,7 +118,7 @@ func Prelude(ctx context.Context, db string) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	err = conn.Exec(ctx, "SELECT auth.jwt()").Close()
+	err = conn.Exec(ctx, "SELECT auth.jwt() WHERE false").Close() // The application's own may fail without a token.
 	if code := codeOf(err); code == invalidSchemaName {
 		err = conn.Exec(ctx, workloads.Prelude).Close()
 	} else if code == sqlerr.InsufficientPrivilege {
