@@ -9,6 +9,9 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
+// newPassword makes a second setup print a URL that nodes can log in with.
+const newPassword = "--engine-password=second"
+
 func TestADumpOfDataAloneIsRestored(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ emptied, options string }{
@@ -70,7 +73,7 @@ func TestADumpFromBeforeAnOptionWasSetIsRestored(t *testing.T) {
 	s := newSite(t, dumpedSchema)
 	s.fanlight("setup", "--db", s.owner)
 	dump := s.server.WriteFile(t, "dump", s.server.Run(t, "pg_dump", "--format=custom", s.owner))
-	s.start(1, "--leave-out", "public.slugs")
+	s.start(1, newPassword, "--leave-out", "public.slugs")
 	s.server.Run(t, "pg_restore", "--clean", "--if-exists", "--single-transaction", "--dbname", s.owner, dump)
 	s.view("SELECT * FROM audit")
 }
@@ -101,7 +104,7 @@ func TestADumpFromAnEarlierReleaseIsRestored(t *testing.T) {
 	s.fanlight("setup", "--db", s.owner)
 	dump := s.server.WriteFile(t, "dump", s.server.Run(t, "pg_dump", "--format=custom", s.owner))
 	s.binary = current
-	s.start(1)
+	s.start(1, newPassword)
 
 	restore := []string{"--clean", "--if-exists", "--single-transaction", dump}
 	script := s.server.Run(t, "pg_restore", append(restore, "--file=-")...)
@@ -115,4 +118,30 @@ func TestADumpFromAnEarlierReleaseIsRestored(t *testing.T) {
 	s.fanlight("setup", "--db", s.owner)
 	s.startNodes()
 	s.view("SELECT * FROM audit")
+}
+
+func TestARestoreWithoutCommentsKeepsTheMappedSettings(t *testing.T) {
+	t.Parallel()
+	const query = "SELECT id FROM files"
+	s := newSite(t, `CREATE TABLE files (id int PRIMARY KEY, tenant text); INSERT INTO files VALUES (1, 'ann'), (2, 'main');
+		GRANT SELECT ON files TO authenticated; ALTER TABLE files ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY own ON files USING (tenant = current_setting('app.tenant'))`)
+	s.sqlAs(s.admin, "ALTER DATABASE postgres SET app.tenant = 'main'")
+	current := s.binary
+	s.binary = buildReleased(t, leaseInARow)
+	s.fanlight("setup", "--db", s.owner, "--setting", "app.tenant=sub")
+	s.binary = current
+	s.start(1, newPassword)
+	expect := func(want string) {
+		t.Helper()
+		if got, _ := s.subscribe(query).reach(patience); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+	expect("1")
+	dump := s.server.WriteFile(t, "dump", s.server.Run(t, "pg_dump", "--format=custom", "--no-comments", s.owner))
+	s.server.Run(t, "pg_restore", "--clean", "--if-exists", "--dbname", s.owner, dump)
+	expect("1")
+	s.fanlight("setup", "--db", s.owner, "--setting", "none")
+	expect("2")
 }

@@ -10,7 +10,7 @@ import (
 
 // MapSettingsScript is the SQL that MapSettings runs.
 func MapSettingsScript(claims map[string]string) string {
-	return begin() + comment(claims) + "COMMIT;\n"
+	return begin() + comment(claims) + concatenate("keep-claims") + "COMMIT;\n"
 }
 
 func comment(claims map[string]string) string {

@@ -18,7 +18,7 @@ func InstallScript(leaveOut []string) (string, error) {
 
 // creation makes the schema and all that is in it.
 func creation() string {
-	return concatenate("objects", "reach") + description() + concatenate("publish", "control", "engine")
+	return concatenate("objects", "reach") + description() + concatenate("publish", "control", "claims", "engine")
 }
 
 var created = regexp.MustCompile(`(?m)^CREATE (?:OR REPLACE |UNLOGGED )?(\w+) (?:IF NOT EXISTS )?fanlight\.(\w+)`)
@@ -26,7 +26,7 @@ var created = regexp.MustCompile(`(?m)^CREATE (?:OR REPLACE |UNLOGGED )?(\w+) (?
 // listOwn tells strangers.sql the kind and name of each object that a setup makes.
 func listOwn() string {
 	own := []string{"view described_settings"} // Earlier releases made it.
-	for _, option := range []string{"engine", "home", "left_out", "roles", "uncapped"} {
+	for _, option := range []string{"engine", "home", "left_out", "roles", "settings", "uncapped"} {
 		own = append(own, "function option_"+option)
 	}
 	for _, match := range created.FindAllStringSubmatch(creation(), -1) {

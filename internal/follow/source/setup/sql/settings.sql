@@ -20,10 +20,12 @@ WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_da
   AND (setrole = 0 OR EXISTS (SELECT FROM pg_options_to_table(setconfig)
     WHERE lower(option_name COLLATE "C") = ANY (fanlight.bearing_settings()) OR strpos(option_name, '.') > 0));
 
--- The comment on the schema maps settings to claims. Any login can read it, and dumps keep it.
+-- The comment on the schema maps settings to claims. Any login can read it. After a restore without comments, its copy does.
 CREATE OR REPLACE VIEW fanlight.setting_claims AS
-SELECT d.xmin AS version, description FROM pg_description d JOIN pg_namespace n ON n.oid = objoid
-WHERE classoid = 'pg_namespace'::regclass AND nspname = 'fanlight';
+SELECT coalesce(d.xmin, p.xmin) AS version, coalesce(description, (fanlight.option('settings'))[1]) AS description FROM pg_namespace n
+LEFT JOIN pg_description d ON objoid = n.oid AND classoid = 'pg_namespace'::regclass
+LEFT JOIN pg_proc p ON pronamespace = n.oid AND proname = 'option_settings'
+WHERE nspname = 'fanlight';
 
 -- A session keeps the values of its login, so a new one must describe them when this changes.
 CREATE OR REPLACE FUNCTION fanlight.settings_stamp() RETURNS text LANGUAGE plpgsql STABLE AS $$
