@@ -21,3 +21,19 @@ func TestLeaveOutReadsNamesAsTheyAreUsuallyWritten(t *testing.T) {
 		}
 	}
 }
+
+// 5b3f869 stored each part as it was given.
+func TestAListFromAnEarlierReleaseIsReadLikeANewOne(t *testing.T) {
+	t.Parallel()
+	db, owner := pgtest.Start(t).NewOwnedDatabase(t)
+	pgtest.Exec(t, owner, `CREATE TABLE a (); CREATE TABLE b (); CREATE TABLE "ApiKey" (); CREATE TABLE apikey (); CREATE TABLE tokens (); CREATE TABLE "c " ()`)
+	install(t, owner, Options{})
+	pgtest.Exec(t, owner, `SELECT fanlight.set_option('left_out', ARRAY['public.a', ' public.b', 'public."ApiKey"', 'Public.Tokens', 'public.c '])`)
+	for range 2 {
+		install(t, owner, Options{})
+		const want = `a b "ApiKey" tokens "c "`
+		if got := queryText(t, pgtest.Connect(t, db), "SELECT string_agg(id::regclass::text, ' ' ORDER BY id) FROM fanlight.left_out() id"); got != want {
+			t.Errorf("left out %s, want %s", got, want)
+		}
+	}
+}

@@ -7,6 +7,7 @@ package setup
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -50,6 +51,9 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	}
 	defer conn.Close(ctx)
 	if IsStandIn(conn.PgConn()) {
+		if len(options.LeaveOut) > 0 {
+			return "", errors.New("the stand-in sends every table to the nodes, so --leave-out needs PostgreSQL: revoke a table's grants to keep it from subscribers")
+		}
 		return ownerURL, nil
 	}
 	if err := checkSuitable(ctx, conn); err != nil {
@@ -66,7 +70,7 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	if err := run(ctx, conn, script+UncappedScript(uncapped)); err != nil {
 		return "", fmt.Errorf("preparing the database: %w", err)
 	}
-	if err := reportLeftOut(ctx, conn, options.LeaveOut); err != nil {
+	if err := reportLeftOut(ctx, conn); err != nil {
 		return "", fmt.Errorf("listing the tables that are left out: %w", err)
 	}
 	var role *string

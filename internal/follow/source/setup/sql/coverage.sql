@@ -57,10 +57,16 @@ LATERAL (SELECT relreplident = 'f' OR indexrelid IS NOT NULL
   AND CASE WHEN (indkey::int2[])[:indnkeyatts - 1] && g.numbers THEN fanlight.logs_generated(c.oid) ELSE true END AS identified) u
 WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm', 'f') AND relpersistence <> 't';
 
--- The tables that any of the patterns names.
+-- The tables that any of the patterns names: letter for letter, without the spaces around it, or as SQL reads a name.
 CREATE OR REPLACE FUNCTION fanlight.tables_like(patterns text[]) RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  readings text[] := ARRAY(
+    SELECT DISTINCT unnest(ARRAY[given, trimmed, (
+      SELECT string_agg(coalesce(replace(part[1], '""', '"'), part[2], lower(part[3] COLLATE "C")), '' ORDER BY n)
+      FROM regexp_matches(trimmed, '"((?:[^"]|"")*)"|[[:space:]]*([.])[[:space:]]*|(.)', 'g') WITH ORDINALITY p (part, n))])
+    FROM unnest(patterns) given, regexp_replace(given, '^[[:space:]]+|[[:space:]]+$', '', 'g') trimmed);
 BEGIN
-  RETURN QUERY SELECT c.oid FROM unnest(patterns) pattern
+  RETURN QUERY SELECT c.oid FROM unnest(readings) pattern
   JOIN (pg_class c JOIN pg_namespace n ON n.oid = relnamespace) ON c.oid >= 16384 AND relkind IN ('r', 'p')
     AND nspname || '.' || relname LIKE replace(regexp_replace(pattern, '([\\%_])', '\\\1', 'g'), '*', '%');
 END $$;
