@@ -6,10 +6,17 @@ DECLARE
   copied boolean;
   builtin regprocedure;
   acting text := current_setting('role');
+  -- The role and the slots outlast a DROP SCHEMA or a DROP OWNED. Then only their form shows that they are Fanlight's.
+  unrecorded boolean := to_regnamespace('fanlight') IS NULL AND coalesce(current_setting('fanlight.engine', true), '') = '';
+  slot_form CONSTANT text := '^fanlight_.+_[0-9]+$';
 BEGIN
-  IF to_regnamespace('fanlight') IS NULL AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'fanlight_by_index')
-    AND coalesce(current_setting('fanlight.engine', true), '') = '' THEN
-    RETURN;
+  IF unrecorded THEN
+    engines := ARRAY(SELECT rolname FROM pg_roles WHERE rolname = ('fanlight_' || current_database())::name AND rolname NOT IN (session_user, current_user)
+      AND rolcanlogin AND rolreplication AND rolbypassrls AND NOT rolsuper AND (pg_has_role(oid, 'pg_read_all_data', 'USAGE') OR rolconnlimit = 6));
+    IF engines = '{}' AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'fanlight_by_index')
+      AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND slot_name ~ slot_form) THEN
+      RETURN;
+    END IF;
   END IF;
   IF to_regproc('fanlight.option') IS NOT NULL THEN
     engines := fanlight.option('engine');
@@ -36,8 +43,10 @@ BEGIN
     BEGIN
       EXECUTE format('DROP ROLE %I', engine);
     EXCEPTION WHEN dependent_objects_still_exist THEN
+      IF unrecorded THEN
+        RAISE WARNING 'the role % stays, with its login, because it has privileges elsewhere: drop it if no nodes use it', engine;
       -- A role that the copy only names is the original's, unless the copy has taken over its name.
-      IF (copied IS NOT TRUE OR engine = ('fanlight_' || current_database())::name) AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE usename = engine AND datname <> current_database()) THEN
+      ELSIF (copied IS NOT TRUE OR engine = ('fanlight_' || current_database())::name) AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE usename = engine AND datname <> current_database()) THEN
         EXECUTE format('ALTER ROLE %1$I NOLOGIN PASSWORD NULL; REVOKE pg_read_all_data FROM %1$I', engine);
         RAISE WARNING 'the role % stays, without a login, because it has privileges elsewhere, as in a restored copy of this database', engine;
       END IF;
@@ -48,7 +57,7 @@ BEGIN
   SET LOCAL ROLE NONE;
   BEGIN
     PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-    WHERE database = current_database() AND starts_with(slot_name, 'fanlight_') AND NOT temporary;
+    WHERE database = current_database() AND starts_with(slot_name, 'fanlight_') AND NOT temporary AND (NOT unrecorded OR slot_name ~ slot_form);
   EXCEPTION WHEN insufficient_privilege THEN
     RAISE insufficient_privilege USING MESSAGE = format(
       '%s: for Fanlight''s slots this login needs ALTER ROLE %I REPLICATION, or your service''s role for replication', SQLERRM, session_user);
