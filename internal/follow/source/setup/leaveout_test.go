@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func TestLeaveOutReadsNamesAsTheyAreUsuallyWritten(t *testing.T) {
@@ -36,4 +37,21 @@ func TestAListFromAnEarlierReleaseIsReadLikeANewOne(t *testing.T) {
 			t.Errorf("left out %s, want %s", got, want)
 		}
 	}
+}
+
+func TestARestoreKeepsANewerLeaveOutList(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db, options := server.NewDatabase(t), Options{LeaveOut: []string{"public.secrets"}}
+	pgtest.Exec(t, db, "CREATE TABLE secrets ()")
+	install(t, db, Options{})
+	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", db))
+	install(t, db, options)
+	server.Run(t, "pg_restore", "--clean", "--single-transaction", "--dbname="+db, dump)
+	leftOut := func() error {
+		return pgtest.Connect(t, db).QueryRow(t.Context(), "SELECT FROM fanlight.left_out()").Scan()
+	}
+	testkit.KnownBug(t, "restore-takes-back-options", leftOut())
+	install(t, db, options)
+	testkit.Check(t, leftOut())
 }
