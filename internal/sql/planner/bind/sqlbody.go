@@ -30,7 +30,11 @@ func (s *scope) sqlStatement() *pg.Node {
 		return s.statement(s.routine.Body)
 	}
 	s.stored, s.bindings = true, s.routine.Bindings
-	node := s.statement("CREATE FUNCTION f() RETURNS int " + s.routine.Body).GetCreateFunctionStmt().GetSqlBody()
+	body := s.routine.Body
+	if s.printed() {
+		body = s.routine.printedBody()
+	}
+	node := s.statement("CREATE FUNCTION f() RETURNS int " + body).GetCreateFunctionStmt().GetSqlBody()
 	if node.GetList() != nil {
 		stmts := node.GetList().GetItems()[0].GetList().GetItems()
 		refuseIf(len(stmts) != 1, "a body with several statements")

@@ -52,6 +52,7 @@ func (r *routine) variable(parts []string) *column {
 // variableRef finds the variable, or the field of one, that a name stands for. It gives nil if there is none.
 func (s *scope) variableRef(parts []string) func() operand {
 	if c := s.routine.variable(parts); c != nil {
+		s.refuseShadowed(parts)
 		return func() operand { return s.use(c) }
 	}
 	row, name := s.routine.variable(parts[:len(parts)-1]), parts[len(parts)-1]
