@@ -28,10 +28,11 @@ I first assumed that PostgreSQL's printed text, read along the path `pg_catalog`
 - A better overload or a cast that is created later would win. A dropped cast lives on in a view.
 - An implicit conversion to a domain is printed as a cast, which cuts a string where the original fails. The generated
   catalogs found this one.
+- Columns get [made-up aliases](bug-printed-aliases.md), which a whole row does not have.
 
 Binding the node tree itself would be exact, but it is a second front end, whose format changes with each release. Counting
 `OPERATOR(…)` in the text against the tree fails when `GROUP BY` prints an expression twice. So each object carries the
-functions and operators that `pg_depend` lists for it, and three facts that patterns take from its tree. The answer tests
+functions and operators that `pg_depend` lists for it, and four facts that patterns take from its tree. The answer tests
 run them on releases 15 to 18.
 
 ## Numbers

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/exec"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -71,6 +72,18 @@ func TestPolicyErrorQuotesNoHiddenValue(t *testing.T) {
 	if _, err := planner.Live(m.catalog(), "dropped", "SELECT 1"); err == nil {
 		t.Error("a role that does not exist may query")
 	}
+}
+
+func TestAJoinsRowLacksAColumnThatWasMadeAgain(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), `CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1, 1);
+		CREATE VIEW docs AS SELECT to_json(j) FROM (a CROSS JOIN (SELECT 1 AS one) b) j; GRANT SELECT ON docs TO PUBLIC;
+		ALTER TABLE a DROP n; ALTER TABLE a ADD n int`)
+	var wrong error
+	if got, want := outcome(m.answer("TABLE docs")), outcome(m.databaseAnswer("TABLE docs")); !slices.Equal(got, want) {
+		wrong = fmt.Errorf("got %v, want %v", got, want)
+	}
+	testkit.KnownBug(t, "printed-aliases", wrong)
 }
 
 func (m *mirror) wantRefusal(sql, words string) {

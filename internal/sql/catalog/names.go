@@ -76,6 +76,14 @@ type Bindings struct {
 	// Coerced has the domains that it converts to implicitly, though it shows a cast. The value is
 	// true if it casts to that domain explicitly too.
 	Coerced map[string]bool `json:"coerced,omitempty"`
+	// Rows has the items of its FROM clauses other than tables and views, if it uses the whole row of any.
+	Rows []RowNames `json:"rows,omitempty"`
+}
+
+// RowNames has the names of an item of a FROM clause as they were written. The printed ones are made unique.
+type RowNames struct {
+	Alias  string   `json:"alias"`
+	Fields []string `json:"fields"`
 }
 
 // Signature declares a routine whose body is not described: an extension's function, an aggregate, a

@@ -289,7 +289,8 @@ func (s *scope) indirection(e *pg.A_Indirection) operand {
 		}
 	}
 	for ; len(steps) > 0 && steps[0].GetString_() != nil; steps = steps[1:] {
-		if name, row := steps[0].GetString_().GetSval(), o; o.shape != nil && findColumn(o.shape, name) == nil {
+		name, row := steps[0].GetString_().GetSval(), o
+		if s.refuseRepeatedField(o, name); o.shape != nil && findColumn(o.shape, name) == nil {
 			o = s.computedField(name, row, func() operand { return row }, name)
 		} else {
 			o = s.fieldOf(o, name)

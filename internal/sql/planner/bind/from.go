@@ -79,8 +79,8 @@ func derived(q *query, e *entry, alias *pg.Alias) source {
 
 func (e *entry) rename(alias *pg.Alias) {
 	if alias != nil {
-		e.name, e.schema = alias.GetAliasname(), ""
-		if e.rowType != "" && len(alias.GetColnames()) > 0 {
+		e.name, e.schema, e.relabeled = alias.GetAliasname(), "", len(alias.GetColnames()) > 0
+		if e.rowType != "" && e.relabeled {
 			e.fields = logical.Each(e.columns, func(c *column) string { return c.name })
 		}
 		renameColumns(e.name, e.columns, alias.GetColnames())

@@ -89,6 +89,8 @@ type entry struct {
 	nullable bool
 	// scalar marks a function's only result, which the entry's own name also stands for.
 	scalar bool
+	// relabeled is set if its alias names columns.
+	relabeled bool
 	// merged marks the alias of a USING clause, whose columns are those of other entries.
 	merged bool
 	// hidden has the relations of a join, if this is its alias.
@@ -320,7 +322,7 @@ func (s *scope) wholeRow(e *entry) operand {
 	}
 	fields := s.useAll(e.columns)
 	s.computeAll(fields)
-	for i, name := range e.fields {
+	for i, name := range s.fieldNames(e) {
 		fields[i].name = name
 	}
 	row := record(fields)

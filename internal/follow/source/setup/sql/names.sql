@@ -23,9 +23,25 @@ BEGIN
     FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE p.oid = function_id);
 END $$;
 
+-- The aliases and column names of the subqueries, joins and functions in a tree. A backslash escapes a
+-- character there, and a dropped column has an empty name.
+CREATE OR REPLACE FUNCTION fanlight.row_names(tree text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  word CONSTANT text := E'((?:[^ )\\\\]|\\\\.)+)';
+  escaped CONSTANT text := E'\\\\(.)';
+BEGIN
+  RETURN (
+    SELECT jsonb_agg(DISTINCT jsonb_build_object('alias', regexp_replace(item[1], escaped, E'\\1', 'g'), 'fields', ARRAY(
+      SELECT regexp_replace(field[1], escaped, E'\\1', 'g')
+      FROM regexp_matches(item[2], concat('"', word, '"'), 'g') WITH ORDINALITY fields (field, n) ORDER BY n)))
+    FROM string_to_table(tree, ':eref {ALIAS :aliasname ') part,
+      regexp_match(split_part(part, '} :rtekind ', 1), concat('^', word, ' :colnames [(](.*)[)]$')) item
+    WHERE item IS NOT NULL AND NOT starts_with(split_part(part, '} :rtekind ', 2), '0 '));
+END $$;
+
 -- What the names in an object's stored expression were resolved to. PostgreSQL prints no operator for
 -- USING, NULLIF, IS DISTINCT FROM, a simple CASE or the later fields of rows, and no function for a cast.
--- It prints an implicit conversion as a cast. So those come from its tree.
+-- It prints an implicit conversion as a cast, and aliases of its own that a whole row does not have. So those come from its tree.
 CREATE OR REPLACE FUNCTION fanlight.bindings(class regclass, object oid, tree text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (
@@ -42,6 +58,7 @@ BEGIN
         FROM pg_proc p WHERE p.oid = id::oid) ORDER BY id)
         FILTER (WHERE NOT is_operator AND tree ~ format(':funcid %s [^{]*:funcformat [12] ', id)
           AND fanlight.extension_of('pg_proc', id::oid) IS DISTINCT FROM 'citext'),
+      'rows', CASE WHEN strpos(tree, ':varattno 0 :vartype 2249 ') > 0 THEN fanlight.row_names(tree) END,
       'coerced', CASE WHEN strpos(tree, ':coercionformat 2') > 0 THEN (
         SELECT jsonb_object_agg(name, explicit) FROM (
           SELECT name, bool_or(parts[2] = '1') AS explicit

@@ -1,0 +1,24 @@
+# A whole row in a view had made-up names
+
+**Found by** a tester (a model) that compared answers with PostgreSQL 15 and 18.
+
+**How it showed.** A view of `SELECT to_jsonb(t) FROM (SELECT * FROM customers c JOIN orders o ON …) t` gave `{"id": 1, "id_1": 7, …}`
+where PostgreSQL gives `{"id": 7, …}`. So did policies and `BEGIN ATOMIC` bodies, for the row of a subquery, a `WITH` query, a join's
+alias or a function. Two `FULL JOIN … USING (k)` in one definition gave the key `k_1` although no name repeated.
+
+**Cause.** Definitions are read as PostgreSQL prints them. It adds column aliases to make names unique, while a whole row keeps the
+names in the stored tree. The text does not say which aliases the author wrote.
+
+**Fix.** If a tree uses a whole row that has no named type, its bindings list the alias and column names of each subquery, join and
+function. The binder takes the names from the item that could have been printed as the one it has.
+
+**Cost.** The catalog document has the optional field `rows` for those definitions. [Three rare forms](../docs/sql.md#names) are
+refused, since the text cannot be matched with the tree. That holds even where the names would not have shown, as in `count(j)`.
+
+**Still open.** A join is printed with its tables' present columns, while its row has those of the old ones that are left. If a table's
+last column is dropped and made again under its name, the names match, and the row of the join's alias has a field that PostgreSQL
+leaves out. Matching by name was tried for added and renamed columns too, and cannot tell a rename from a drop and an addition, so those
+are refused. Telling all of them apart takes each join's column numbers, followed down through the nested tree, which patterns cannot do.
+
+**Tests.** The case `ddl-whole-rows-in-definitions`, and `whole-rows.sql` of `TestAnswersOnPostgres`.
+`TestAJoinsRowLacksAColumnThatWasMadeAgain` is expected to fail.
