@@ -3,7 +3,7 @@
 **Found by** a tester (a model) that compared answers with PostgreSQL 15 and 18.
 
 **How it showed.** A view of `SELECT to_jsonb(t) FROM (SELECT * FROM customers c JOIN orders o ON …) t` gave `{"id": 1, "id_1": 7, …}`
-where PostgreSQL gives `{"id": 7, …}`. So did policies and `BEGIN ATOMIC` bodies, for the row of a subquery, a `WITH` query, a join's
+where PostgreSQL gives `{"id": 7, …}`. So did `BEGIN ATOMIC` bodies, and policies, which could then show the wrong rows. It held for the row of a subquery, a `WITH` query, a join's
 alias or a function. Two `FULL JOIN … USING (k)` in one definition gave the key `k_1` although no name repeated.
 
 **Cause.** Definitions are read as PostgreSQL prints them. It adds column aliases to make names unique, while a whole row keeps the
