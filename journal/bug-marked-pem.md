@@ -7,3 +7,5 @@
 **Fix.** All of them go through `internal/base/textfile`. In PEM, the marks of joined files are dropped too. It costs nothing.
 
 **Tests.** `TestPEMReadsHoweverItWasSaved` in that package, and `TestAKeySetMayStartWithAByteOrderMark` in `internal/serve/auth`.
+
+**Open.** A second tester (a model) found that `sslrootcert`, `sslcert` and `sslkey` in the database's URL still take no mark, though `psql` does. The driver reads those files itself while it parses the URL, and has no hook for that. The command stops at once with an error. No fix was built. `source`'s `TestTheDatabasesCertificateMayStartWithAByteOrderMark` is expected to fail.

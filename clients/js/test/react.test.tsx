@@ -532,3 +532,15 @@ test("known bug map-with: a later render's closure goes unnoticed if its values 
   app.render(<Lazy rate={2} />);
   assert.notEqual(app.page.textContent, "[20]", "it no longer shows: take it out of the README's known issues");
 });
+
+test("known bug long-scroll: hooks that come and go send more requests than a node reads in that time", async (t) => {
+  const { world, app, node } = await twoLists(t);
+  for (let frame = 0; frame < 200; frame++) {
+    const statuses = Array.from({ length: 20 }, (_, row) => `${frame} ${row}`);
+    app.render(statuses.map((status) => <List key={status} status={status} />));
+    node.step();
+    await world.pass(10);
+  }
+  // That is a node's burst, and two seconds at its rate.
+  assert.ok(node.requests.length > 3000, "it no longer shows: take it out of the README's known issues");
+});

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/lab/primary/lock"
 	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -131,7 +132,18 @@ func (s *stepRun) resolve(existing, proposed value.Row) error {
 	if err := s.update(s.Conflict.Checks, existing, updated); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(s.shape.uniques, s.setsKey) {
+		s.tx.claim(s.shape.table, existing)
+	}
 	s.touch(existing)
 	s.touch(updated)
 	return s.done(updated)
+}
+
+// setsKey reports whether DO UPDATE names a column of a key. PostgreSQL picks the row's lock before it knows the values.
+func (s *stepRun) setsKey(u *unique) bool {
+	return u.where == nil && u.exprs == nil && slices.ContainsFunc(u.columns, func(i int) bool {
+		kept, ok := s.Conflict.Row[i].(*plan.Column)
+		return !ok || kept.Index != i
+	})
 }
