@@ -20,5 +20,8 @@ last column is dropped and made again under its name, the names match, and the r
 leaves out. Matching by name was tried for added and renamed columns too, and cannot tell a rename from a drop and an addition, so those
 are refused. Telling all of them apart takes each join's column numbers, followed down through the nested tree, which patterns cannot do.
 
+A difference with another cause showed beside it. Once a table gains a column, an older view of the whole row of an inlined
+`RETURNS SETOF` function of that table has the column's value. PostgreSQL 15 gives NULL there, and 18 fails with `XX000`.
+
 **Tests.** The case `ddl-whole-rows-in-definitions`, and `whole-rows.sql` of `TestAnswersOnPostgres`.
 `TestAJoinsRowLacksAColumnThatWasMadeAgain` is expected to fail.
