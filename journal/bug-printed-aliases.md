@@ -24,4 +24,4 @@ A difference with another cause showed beside it. Once a table gains a column, a
 `RETURNS SETOF` function of that table has the column's value. PostgreSQL 15 gives NULL there, and 18 fails with `XX000`.
 
 **Tests.** The case `ddl-whole-rows-in-definitions`, and `whole-rows.sql` of `TestAnswersOnPostgres`.
-`TestAJoinsRowLacksAColumnThatWasMadeAgain` is expected to fail.
+`TestAViewsWholeRowLacksALaterColumn` is expected to fail for each of the two.
