@@ -41,8 +41,9 @@ type copier struct {
 	loader    *store.Loader
 	rows      atomic.Int64
 
-	mu     sync.Mutex
-	missed []catalog.TableID
+	mu      sync.Mutex
+	missed  []catalog.TableID
+	drifted map[catalog.TableID][]int
 }
 
 func (c *copier) run(ctx context.Context, position lsn.Position, options store.Options) (*store.Store, error) {
@@ -53,7 +54,7 @@ func (c *copier) run(ctx context.Context, position lsn.Position, options store.O
 	if err := c.awaitVisible(ctx); err != nil {
 		return nil, err
 	}
-	c.loader = store.NewLoader(cat, position, options)
+	c.loader, c.drifted = store.NewLoader(cat, position, options), map[catalog.TableID][]int{}
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(copyWorkers)
 	go c.logProgress(ctx)
@@ -65,8 +66,8 @@ func (c *copier) run(ctx context.Context, position lsn.Position, options store.O
 	if err := workers.Wait(); err != nil {
 		return nil, err
 	}
-	if len(c.missed) > 0 {
-		c.loader.Amend(cat.Marking(c.missed))
+	if len(c.missed)+len(c.drifted) > 0 {
+		c.loader.Amend(cat.Marking(c.missed).Drifting(c.drifted))
 	}
 	return c.loader.Finish()
 }
@@ -141,11 +142,16 @@ func (c *copier) copyTable(ctx context.Context, table *catalog.Table) error {
 		rows := newDecoding(table, read.chunking, read.take)
 		return rows.finish(c.atSnapshot(ctx, func(conn *pgx.Conn) error { return rows.read(ctx, conn.PgConn(), nil) }))
 	}
-	err := errRaced
+	found, err := findings{}, errRaced
 	if c.snapshot != "" && c.published[table.ID] == table.Publication {
-		_, err = c.source.read(ctx, read)
+		found, err = c.source.read(ctx, read)
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	switch {
+	case err == nil && len(found.drifted) > 0:
+		c.drifted[table.ID] = found.drifted
+		return nil
 	case errors.Is(err, errRaced):
 		slog.Info("a table will be copied later", "table", tableName(table), "reason", err)
 	case (statementFailed(err) || errors.Is(err, errCut)) && ctx.Err() == nil:
@@ -153,8 +159,6 @@ func (c *copier) copyTable(ctx context.Context, table *catalog.Table) error {
 	default:
 		return err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.missed = append(c.missed, table.ID)
 	return nil
 }

@@ -53,10 +53,10 @@ func (r *recopier) readSmall(ctx context.Context, table *catalog.Table) (fence.S
 		return fence.Step{}, errLarge
 	}
 	ops := []entry.Op{{Kind: entry.Truncate, Table: table.ID}}
-	snapshot, err := r.source.read(ctx, tableRead{table: table, maxBytes: smallBytes, chunking: chunking{stepTextBytes, 1}, take: func(rows []value.Row) {
+	found, err := r.source.read(ctx, tableRead{table: table, maxBytes: smallBytes, chunking: chunking{stepTextBytes, 1}, take: func(rows []value.Row) {
 		ops = append(ops, inserts(table.ID, rows)...)
 	}})
-	return lastStep(table, snapshot, ops...), err
+	return lastStep(table, found, ops...), err
 }
 
 // copyLarge holds the rows compressed, and lets go of each step that it has sent.
@@ -67,7 +67,7 @@ func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
 	steps, count := [][]byte{entry.NewPart([]entry.Op{{Kind: entry.Truncate, Table: table.ID}}).Bytes}, 0
 	// The node is serving, so most of its cores are left alone.
 	decoders := (runtime.GOMAXPROCS(0) + 3) / 4
-	snapshot, err := r.source.read(ctx, tableRead{table: table, chunking: chunking{stepTextBytes, decoders}, take: func(rows []value.Row) {
+	found, err := r.source.read(ctx, tableRead{table: table, chunking: chunking{stepTextBytes, decoders}, take: func(rows []value.Row) {
 		for run := range slices.Chunk(rows, stepOps) {
 			step := entry.NewPart(inserts(table.ID, run)).Bytes
 			mu.Lock()
@@ -89,7 +89,7 @@ func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
 		}
 		steps[i] = nil
 	}
-	if err := r.replay(ctx, table, snapshot); err != nil {
+	if err := r.replay(ctx, table, found); err != nil {
 		return err
 	}
 	slog.Info("copied a table again", "table", tableName(table), "took", time.Since(started).Round(time.Millisecond))
@@ -97,9 +97,9 @@ func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
 }
 
 // replay works off the backlog, and ends the copy with what is left when that is little.
-func (r *recopier) replay(ctx context.Context, table *catalog.Table, copied string) error {
+func (r *recopier) replay(ctx context.Context, table *catalog.Table, found findings) error {
 	for limit, waiting := stepOps, r.subtract(table.ID, 0); waiting > limit; {
-		if err := r.replayStep(ctx, table, copied, limit); err != nil {
+		if err := r.replayStep(ctx, table, found.snapshot, limit); err != nil {
 			return err
 		}
 		before := waiting
@@ -107,7 +107,7 @@ func (r *recopier) replay(ctx context.Context, table *catalog.Table, copied stri
 			limit *= 2 // The table is written faster than this.
 		}
 	}
-	return r.send(ctx, lastStep(table, copied))
+	return r.send(ctx, lastStep(table, found))
 }
 
 // replayStep takes changes from the backlog, and applies those that copied did not see. If that is empty it applies none.
@@ -120,8 +120,9 @@ func (r *recopier) replayStep(ctx context.Context, table *catalog.Table, copied 
 }
 
 // lastStep follows ops with all that is left of the table's backlog, and clears its mark.
-func lastStep(table *catalog.Table, copied string, ops ...entry.Op) fence.Step {
-	return fence.Step{Table: table.ID, Mark: table.Copying, Ops: append(ops, entry.NewReplay(table.ID, copied, copied, 0)), Last: true}
+func lastStep(table *catalog.Table, found findings, ops ...entry.Op) fence.Step {
+	ops = append(ops, entry.NewReplay(table.ID, found.snapshot, found.snapshot, 0))
+	return fence.Step{Table: table.ID, Mark: table.Copying, Ops: ops, Last: true, Drifted: found.drifted}
 }
 
 // step sends ops, and then rests for half as long as they took to be applied. So the copy slows down

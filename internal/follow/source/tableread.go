@@ -42,26 +42,34 @@ type tableRead struct {
 	take func([]value.Row)
 }
 
-// read returns the text of the snapshot. After an error, take may have had some of the rows.
-func (s *Source) read(ctx context.Context, t tableRead) (string, error) {
+// findings is what a read finds besides the rows.
+type findings struct {
+	// snapshot is the text of the snapshot.
+	snapshot string
+	// drifted is to be the table's Drifted.
+	drifted []int
+}
+
+// read gives the rows to take. After an error, take may have had some of the rows.
+func (s *Source) read(ctx context.Context, t tableRead) (findings, error) {
 	rows := newDecoding(t.table, t.chunking, t.take)
-	var snapshot string
+	var found findings
 	err := s.withWatchdog(ctx, func(watch func(*pgconn.PgConn)) (err error) {
-		snapshot, err = s.readText(ctx, t, rows, watch)
+		found, err = s.readText(ctx, t, rows, watch)
 		return err
 	})
-	return snapshot, rows.finish(err)
+	return found, rows.finish(err)
 }
 
 // readText is the part of a read that holds the lock.
-func (s *Source) readText(ctx context.Context, t tableRead, rows *decoding, watch func(*pgconn.PgConn)) (snapshot string, err error) {
+func (s *Source) readText(ctx context.Context, t tableRead, rows *decoding, watch func(*pgconn.PgConn)) (found findings, err error) {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	reading, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	watcher.Go(func() { stop(s.awaitRival(ctx, reading, t.table.ID)) })
 	err = s.pool.AcquireFunc(reading, func(conn *pgxpool.Conn) error {
-		snapshot, err = t.run(reading, conn.Conn(), rows, watch)
+		found, err = t.run(reading, conn.Conn(), rows, watch)
 		if err != nil && conn.Conn().IsClosed() { // The server may have ended a read that stalled.
 			err = errors.Join(errCut, err)
 		}
@@ -69,12 +77,12 @@ func (s *Source) readText(ctx context.Context, t tableRead, rows *decoding, watc
 		return err
 	})
 	if err != nil && reading.Err() != nil {
-		return "", context.Cause(reading)
+		return findings{}, context.Cause(reading)
 	}
 	if slices.Contains([]string{stateNoTable, stateNoSchema, stateNoColumn, stateWrongKind, stateLockTimeout}, sqlState(err)) {
-		return "", errors.Join(errRaced, err)
+		return findings{}, errors.Join(errRaced, err)
 	}
-	return snapshot, err
+	return found, err
 }
 
 // awaitRival returns errRaced when someone waits to lock out the table's readers, or nil after the read.
@@ -101,40 +109,45 @@ const inspectTable = `SELECT pg_current_snapshot()::text, pg_table_size(c.oid),
 		ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')
 	FROM pg_class c WHERE c.oid = $1 AND c.oid = to_regclass($2) AND relfilenode = pg_relation_filenode(c.oid)`
 
-func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *decoding, watch func(*pgconn.PgConn)) (snapshot string, err error) {
+func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *decoding, watch func(*pgconn.PgConn)) (found findings, err error) {
 	name := tableName(t.table)
 	// The lock comes before a snapshot of the read's own.
 	if _, err := conn.Exec(ctx, beginAt(t.exported)+"; LOCK TABLE ONLY "+name+" IN ACCESS SHARE MODE NOWAIT"); err != nil {
-		return "", err
+		return findings{}, err
 	}
 	var bytes int64
 	var names, generated []string
-	err = conn.QueryRow(ctx, inspectTable, uint32(t.table.ID), name).Scan(&snapshot, &bytes, &names, &generated)
+	err = conn.QueryRow(ctx, inspectTable, uint32(t.table.ID), name).Scan(&found.snapshot, &bytes, &names, &generated)
 	same := slices.EqualFunc(t.table.Columns, names, func(c *catalog.Column, name string) bool { return c.Dropped && name == "" || c.Name == name })
 	switch {
 	case errors.Is(err, pgx.ErrNoRows), err == nil && !same:
-		return "", errRaced
+		return findings{}, errRaced
 	case err != nil:
-		return "", err
+		return findings{}, err
 	case t.maxBytes > 0 && bytes > t.maxBytes:
-		return "", errLarge
+		return findings{}, errLarge
 	}
 	if selects(t.table, generated) {
 		// An index may have been made since the table was described.
 		if err := conn.QueryRow(ctx, "SELECT fanlight.logs_generated($1)", uint32(t.table.ID)).Scan(&same); err != nil || !same {
-			return "", cmp.Or(err, errRaced)
+			return findings{}, cmp.Or(err, errRaced)
+		}
+	}
+	if len(generated) > 0 {
+		if found.drifted, err = findDrifted(ctx, conn, t.table); err != nil {
+			return findings{}, err
 		}
 	}
 	watch(conn.PgConn())
 	if err := rows.read(ctx, conn.PgConn(), generated); err != nil {
-		return "", err
+		return findings{}, err
 	}
 	// The lock does not stop a rename of the schema, after which the name may be another table's.
 	err = conn.QueryRow(ctx, "SELECT to_regclass($1)::oid IS NOT DISTINCT FROM $2", name, uint32(t.table.ID)).Scan(&same)
 	if err == nil && !same {
 		err = errRaced
 	}
-	return snapshot, err
+	return found, err
 }
 
 // beginAt starts a transaction at an exported snapshot, or at one of its own if that is empty.

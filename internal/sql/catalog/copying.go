@@ -37,6 +37,19 @@ func (c *Catalog) Marking(tables []TableID) *Catalog {
 	return &marked
 }
 
+// Drifting gives a catalog in which some tables have another Drifted.
+func (c *Catalog) Drifting(columns map[TableID][]int) *Catalog {
+	amended := *c
+	amended.Tables = slices.Clone(c.Tables)
+	for i, t := range amended.Tables {
+		if drifted := columns[t.ID]; len(drifted) > 0 {
+			amended.Tables[i] = new(*t)
+			amended.Tables[i].Drifted = drifted
+		}
+	}
+	return &amended
+}
+
 // Copying lists the tables that are being copied again.
 func (c *Catalog) Copying() (tables []TableID) {
 	for _, t := range c.Tables {

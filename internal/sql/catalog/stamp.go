@@ -45,6 +45,8 @@ type Rows struct {
 	Key uint32 `json:"key,omitempty"`
 	// Types has the OID of each column's type, or zero for a column that the log leaves out.
 	Types []uint32 `json:"types"`
+	// Formulas has the OID of each stored generated column's expression, by the column's index. Any change of the type gives another.
+	Formulas map[int]uint32 `json:"formulas,omitempty"`
 	// Earlier is set while the table's columns are in doubt. It is Types as it was before that.
 	Earlier []uint32 `json:"earlier,omitzero"`
 	// Spelled lists the types whose Spellings the rows depend on.

@@ -42,8 +42,8 @@ func NewLoader(c *catalog.Catalog, position lsn.Position, options Options) *Load
 	return l
 }
 
-// Amend takes a catalog that differs from the first only in marking more tables as being copied. It
-// drops their rows. No Add may run beside it or after it.
+// Amend takes a catalog that differs from the first only in Drifted, and in marking more tables as being copied. It
+// drops the rows of those. No Add may run beside it or after it.
 func (l *Loader) Amend(c *catalog.Catalog) {
 	l.schema.catalog = c
 	for _, definition := range c.Tables {

@@ -219,12 +219,13 @@ func (a *account) current(s Step) bool {
 
 func (a *account) takeSteps(ops []entry.Op, steps []Step) []entry.Op {
 	var copied []catalog.TableID
+	drifted := map[catalog.TableID][]int{}
 	for i, s := range steps {
 		if steps[i].taken = a.current(s); !steps[i].taken {
 			continue
 		}
 		if ops = append(ops, s.Ops...); s.Last {
-			copied = append(copied, s.Table)
+			copied, drifted[s.Table] = append(copied, s.Table), s.Drifted
 		} else if s.Failure != "" {
 			a.due = true
 			a.set(withFailure(a.catalog, s.Mark, s.Failure, s.Table))
@@ -232,7 +233,7 @@ func (a *account) takeSteps(ops []entry.Op, steps []Step) []entry.Op {
 	}
 	if len(copied) > 0 {
 		a.due = true
-		a.set(withMarks(a.catalog, 0, copied...))
+		a.set(withMarks(a.catalog, 0, copied...).Drifting(drifted))
 	}
 	return ops
 }

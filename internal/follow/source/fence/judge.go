@@ -142,13 +142,14 @@ func attributeDoubt(after *catalog.Catalog) *catalog.Doubt {
 	return doubt
 }
 
-// withoutMarks leaves out what only says whether rows are there, which parks their readers by itself.
+// withoutMarks leaves out what only says whether rows are there, which parks their readers by itself, and what their copy found.
 func withoutMarks(cat *catalog.Catalog) *catalog.Catalog {
 	bare := *cat
 	bare.Tables = make([]*catalog.Table, 0, len(cat.Tables))
 	for _, table := range cat.Tables {
 		if table.ID != catalog.BacklogID {
 			table = new(*table)
+			table.Drifted = nil
 			table.Copying, table.CopyFailure, table.Publication, bare.Tables = 0, "", "", append(bare.Tables, table)
 		}
 	}

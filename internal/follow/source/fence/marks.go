@@ -13,7 +13,7 @@ func markTables(before, after *catalog.Catalog, relabelled []string, mark int64)
 	tables, respelled := tablesByID(before), respelledTypes(before.Stamp, after.Stamp, relabelled)
 	for _, table := range after.Tables {
 		old, rows, oldRows := tables[table.ID], after.Stamp.Rows[table.ID], before.Stamp.Rows[table.ID]
-		switch table.CopyFailure = ""; {
+		switch table.CopyFailure, table.Drifted = "", nil; {
 		case rows == nil:
 			continue
 		case oldRows == nil:
@@ -22,7 +22,7 @@ func markTables(before, after *catalog.Catalog, relabelled []string, mark int64)
 		case !sameRows(old, table, oldRows, rows) || slices.ContainsFunc(rows.Spelled, func(id uint32) bool { return respelled[id] }):
 			table.Copying = mark
 		default:
-			table.Copying, table.CopyFailure = old.Copying, old.CopyFailure
+			table.Copying, table.CopyFailure, table.Drifted = old.Copying, old.CopyFailure, old.Drifted
 		}
 		if rows.Earlier = oldRows.Earlier; rows.Earlier == nil && rows.Columns != oldRows.Columns {
 			rows.Earlier = append([]uint32{}, oldRows.Types...)
@@ -34,7 +34,8 @@ func markTables(before, after *catalog.Catalog, relabelled []string, mark int64)
 // sameRows reports whether the log has carried every change to what a table's rows read as.
 //
 // TRUNCATE, CLUSTER and VACUUM FULL give a table a new file too, but a rewrite that computes new values
-// also changes a column. Rows without a key are told apart by all their columns.
+// also changes a column. Rows without a key are told apart by all their columns. After any change of
+// its type, a column that nodes compute must be compared with the stored values again.
 func sameRows(old, table *catalog.Table, oldRows, rows *catalog.Rows) bool {
 	if old.Publication != table.Publication || !slices.Equal(old.Key, table.Key) || rows.Key != oldRows.Key || len(old.Columns) > len(table.Columns) ||
 		rows.File != oldRows.File && rows.Columns != oldRows.Columns || len(table.Key) == 0 && !slices.Equal(oldRows.Types, rows.Types) {
@@ -42,6 +43,7 @@ func sameRows(old, table *catalog.Table, oldRows, rows *catalog.Rows) bool {
 	}
 	for i, was := range old.Columns {
 		if is := table.Columns[i]; !is.Dropped && (!catalog.SameValues(oldRows.Types[i], rows.Types[i]) ||
+			is.Generated != "" && oldRows.Formulas[i] != rows.Formulas[i] ||
 			(was.Generated == "") != (is.Generated == "") || oldRows.Types[i] == rows.Types[i] && was.Type.Base != is.Type.Base || !sameMissing(was, is)) {
 			return false
 		}
@@ -92,7 +94,7 @@ func withFailure(cat *catalog.Catalog, mark int64, failure string, ids ...catalo
 	for i, table := range marked.Tables {
 		if slices.Contains(ids, table.ID) {
 			marked.Tables[i] = new(*table)
-			marked.Tables[i].Copying, marked.Tables[i].CopyFailure = mark, failure
+			marked.Tables[i].Copying, marked.Tables[i].CopyFailure, marked.Tables[i].Drifted = mark, failure, nil
 		}
 	}
 	marked.FitBacklog()

@@ -20,8 +20,9 @@ type Step struct {
 	// Mark is what the table's Copying was before the copy's snapshot was taken.
 	Mark int64
 	Ops  []entry.Op
-	// Last clears the mark.
-	Last bool
+	// Last clears the mark, and gives the table its Drifted.
+	Last    bool
+	Drifted []int
 	// Failure, if set, becomes the table's CopyFailure for as long as it has the mark.
 	Failure string
 

@@ -126,6 +126,8 @@ type Binder struct {
 	conflictInCall bool
 	// mutable is what Mutable reports.
 	mutable bool
+	// styledBy gathers the aspects that style has been asked for.
+	styledBy value.Aspects
 }
 
 // New makes a Binder.

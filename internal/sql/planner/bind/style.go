@@ -68,6 +68,7 @@ func readLocale(aspect value.Aspects, likeC string) func(*Binder, *value.Style, 
 // style gives the current settings as far as they bear on some aspects. It looks up no others, so a
 // plan depends only on those that it uses.
 func (b *Binder) style(aspects value.Aspects) *value.Style {
+	b.styledBy |= aspects
 	if s := b.settings.styles[aspects]; s != nil {
 		return s
 	}

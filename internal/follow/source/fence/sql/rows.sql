@@ -1,6 +1,6 @@
 -- For the tables in $1, the fields Rows and Spellings of catalog.Stamp.
 WITH RECURSIVE columns AS MATERIALIZED (
-  SELECT attrelid, attnum, xmin, CASE WHEN attisdropped OR attgenerated = 'v'
+  SELECT attrelid, attnum, attgenerated, xmin, CASE WHEN attisdropped OR attgenerated = 'v'
     OR attgenerated = 's' AND int4in(textout(current_setting('server_version_num'))) < 180000 THEN 0 ELSE atttypid END AS type
   FROM pg_attribute WHERE attrelid = ANY ($1::oid[]) AND attnum > 0
 ), parts (whole, part) AS (
@@ -14,12 +14,13 @@ WITH RECURSIVE columns AS MATERIALIZED (
   SELECT whole, part, typrelid FROM parts JOIN pg_type t ON t.oid = part WHERE typtype IN ('e', 'c')
 )
 SELECT json_build_object(
-  'rows', (SELECT json_object_agg(c.oid, json_build_object('file', relfilenode::int8, 'columns', digest, 'types', types, 'spelled', s.parts,
+  'rows', (SELECT json_object_agg(c.oid, json_build_object('file', relfilenode::int8, 'columns', digest, 'types', types, 'spelled', s.parts, 'formulas', formulas,
       'key', (SELECT coalesce(k.oid, indexrelid)::int8 FROM pg_index
         LEFT JOIN pg_constraint k ON conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')
         WHERE indrelid = c.oid AND indisvalid AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END)))
     FROM pg_class c
-    LEFT JOIN (SELECT attrelid, bit_xor(hashint8extended(int8in(xidout(xmin)), attnum)) AS digest, array_agg(type::int8 ORDER BY attnum) AS types
+    LEFT JOIN (SELECT attrelid, bit_xor(hashint8extended(int8in(xidout(xmin)), attnum)) AS digest, array_agg(type::int8 ORDER BY attnum) AS types,
+        json_object_agg(attnum - 1, (SELECT oid::int8 FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum)) FILTER (WHERE attgenerated = 's') AS formulas
       FROM columns GROUP BY 1) a ON a.attrelid = c.oid
     LEFT JOIN (SELECT attrelid, array_agg(DISTINCT part::int8) AS parts FROM columns JOIN spelled ON whole = type GROUP BY 1) s ON s.attrelid = c.oid
     WHERE c.oid = ANY ($1)),

@@ -1,17 +1,26 @@
 -- Which tables are to be published, why the others are not, and how far the publications agree.
 
--- From version 18 the log has stored generated columns. Their first copy takes a query, and planning one
--- runs the constant parts of the table's index and statistics expressions, as the engine. So if a less
--- trusted role wrote a function in those, nodes compute the columns, as they do before 18.
-CREATE OR REPLACE FUNCTION fanlight.logs_generated(table_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+-- The objects that call a function whose owner lacks the rights of the setup's login. The engine must not run those.
+CREATE OR REPLACE VIEW fanlight.distrusted AS
+SELECT d.classid, d.objid FROM pg_depend d
+LEFT JOIN pg_operator o ON d.refclassid = 'pg_operator'::regclass AND o.oid = d.refobjid
+JOIN pg_proc p ON p.oid = CASE d.refclassid WHEN 'pg_proc'::regclass THEN d.refobjid ELSE o.oprcode::oid END
+WHERE NOT pg_has_role(p.proowner, fanlight.publisher(), 'USAGE');
+
+-- Whether the engine may query a table. Planning runs the constant parts of its index and statistics expressions.
+CREATE OR REPLACE FUNCTION fanlight.plans_safely(table_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN int4in(textout(current_setting('server_version_num'))) >= 180000 AND NOT EXISTS (
-    SELECT FROM pg_depend d
-    LEFT JOIN pg_operator o ON d.refclassid = 'pg_operator'::regclass AND o.oid = d.refobjid
-    JOIN pg_proc p ON p.oid = CASE d.refclassid WHEN 'pg_proc'::regclass THEN d.refobjid ELSE o.oprcode::oid END
-    WHERE NOT pg_has_role(p.proowner, fanlight.publisher(), 'USAGE') AND (d.classid, d.objid) IN (
+  RETURN NOT EXISTS (
+    SELECT FROM fanlight.distrusted WHERE (classid, objid) IN (
       SELECT tableoid, oid FROM pg_statistic_ext WHERE stxrelid = table_id
       UNION ALL SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = table_id));
+END $$;
+
+-- From version 18 the log has stored generated columns. Their first copy takes a query. Where that
+-- is not safe, nodes compute the columns, as they do before 18.
+CREATE OR REPLACE FUNCTION fanlight.logs_generated(table_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN int4in(textout(current_setting('server_version_num'))) >= 180000 AND fanlight.plans_safely(table_id);
 END $$;
 
 -- A publication is whole if it sends every change of its members, under their own names.
