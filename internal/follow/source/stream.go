@@ -106,13 +106,13 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 		decoder.ShelveIn(s.config.Dir, s.maxHeldBytes)
 	}
 	if cat.OnPostgreSQL() {
-		if s.late.Load() {
-			st.repeat(ctx, "see whether large transactions can be sent early", lateFor, func(ctx context.Context, _ uint64) error { return st.endLate(ctx, slot.Head) })
-		}
 		st.commits = queue.New[*decode.Commit]()
 		st.fence = fence.New(fence.Config{Lookout: s.lookout, Head: head, Catalog: cat, In: st.commits, Out: st.entries, Expect: decoder.Expect})
 		st.running.Go(func() { stop(s.checkFence(st.fence.Run(ctx))) })
 		st.keepTables(ctx)
+		if s.late.Load() {
+			st.repeat(ctx, "see whether large transactions can be sent early", lateFor, func(ctx context.Context, _ uint64) error { return st.endLate(ctx, slot.Head) })
+		}
 	}
 	context.AfterFunc(ctx, func() {
 		conn.Conn.Close()
