@@ -32,7 +32,7 @@ func newNode(t testing.TB, db *sqltest.DB) *node {
 	n.engine = engine.New(engine.Config{
 		Retain: time.Hour, Inherit: true, Registerer: n.metrics,
 		Limits:    window.Limits{ResultRows: 10_000, ResultBytes: 16 << 20, ExaminedRows: 20_000_000, HeldBytes: 256 << 20},
-		Summaries: summary.Limits{MinRows: 256, MaxBytes: 256 << 20},
+		Summaries: summary.Limits{MinRows: 256, MaxBytes: 256 << 20, Untimed: true},
 		Ready:     func() bool { return true },
 		FreshAsOf: func(lsn.History, lsn.Position) time.Time { return time.Now() },
 	})

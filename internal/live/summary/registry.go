@@ -21,6 +21,8 @@ type Limits struct {
 	MinRows int
 	// MaxBytes bounds all summaries together.
 	MaxBytes int
+	// Untimed keeps a summary however long its rows take. It is for tests that count work on a machine that may be busy.
+	Untimed bool
 }
 
 const (
@@ -178,7 +180,7 @@ func (r *Registry) claim(k key, b *Bound, position lsn.Position) (_ *Summary, bu
 	}
 	s := &Summary{registry: r, key: k, bounds: k.bounds(), born: position, since: position, at: position, users: 1, built: make(chan struct{})}
 	s.end.Store(never)
-	s.tally = tally{Bound: b, groups: map[string]*group{}, values: make([]value.Value, 0, 4)}
+	s.tally = tally{Bound: b, untimed: r.limits.Untimed, groups: map[string]*group{}, values: make([]value.Value, 0, 4)}
 	if s.queue.reads = b.reads | k.columns; s.bounds.Span != nil {
 		s.queue.reads |= entry.Columns(s.bounds.Span.Column)
 	}

@@ -51,6 +51,7 @@ type tally struct {
 	env plan.Env
 	// slow is set once the piece of work in progress has evaluated expressions for a millisecond.
 	slow               bool
+	untimed            bool
 	pieceStart         time.Time
 	pieceRows, strikes int
 	key                []byte
@@ -89,7 +90,7 @@ func (t *tally) endPiece() bool {
 	} else if t.pieceRows > 0 {
 		t.strikes = max(t.strikes-1, 0)
 	}
-	return t.strikes < maxStrikes
+	return t.strikes < maxStrikes || t.untimed
 }
 
 // count adds a row of the range, or with sign -1 takes it back. It reports whether the tally is still right.

@@ -74,7 +74,7 @@ func newHarness(t testing.TB, schema ...string) *harness {
 // share has the users who are yet to come share the totals of ranges with so many rows.
 func (h *harness) share(minRows int) {
 	h.log = match.NewLog(match.Mark{Position: h.Position(), Catalog: h.pin.Snapshot().Catalog()}, time.Minute)
-	h.summaries = summary.NewRegistry(h.log, summary.Limits{MinRows: minRows, MaxBytes: 64 << 20})
+	h.summaries = summary.NewRegistry(h.log, summary.Limits{MinRows: minRows, MaxBytes: 64 << 20, Untimed: true})
 }
 
 // Position implements positioned.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
+	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -284,6 +285,7 @@ func TestACostlyFilterGetsTheVerdictOfTheUsersOwnLimit(t *testing.T) {
 	for _, costlyFromTheStart := range []bool{true, false} {
 		h := newBoard(t, 3000)
 		h.share(64)
+		h.summaries = summary.NewRegistry(h.log, summary.Limits{MinRows: 64, MaxBytes: 64 << 20}) // This one is timed.
 		query, err := h.spec(user(1), sqlgen.Query{SQL: sql})
 		if err != nil {
 			t.Fatal(err)
