@@ -100,7 +100,7 @@ var errOtherSecret = errors.New("signature is invalid: the token was not signed 
 // for now, and otherwise with SQLSTATE 28000.
 func (v *Verifier) Verify(ctx context.Context, token string) (Grant, error) {
 	claims := jwt.MapClaims{}
-	_, err := v.parser.ParseWithClaims(token, &boundedClaims{claims}, func(t *jwt.Token) (any, error) { return v.keys.find(ctx, t) })
+	err := v.keys.parse(ctx, v.parser, token, &boundedClaims{claims})
 	if refusal, ok := errors.AsType[*delivery.Refusal](err); ok {
 		return Grant{}, refusal
 	}

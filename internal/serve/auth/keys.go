@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
 var errEmptySecret = errors.New("the JWT secret is empty")
@@ -38,12 +41,34 @@ func newKeys(ctx context.Context, config Config) (*keys, error) {
 	return k, nil
 }
 
+func isHMAC(token *jwt.Token) bool {
+	_, hmac := token.Method.(*jwt.SigningMethodHMAC)
+	return hmac
+}
+
+// parse verifies a token and reads its claims, with newer keys if the JWKS's do not fit.
+func (k *keys) parse(ctx context.Context, parser *jwt.Parser, text string, claims jwt.Claims) error {
+	arrived := time.Now()
+	misfit := func(err error) bool {
+		return errors.Is(err, jwt.ErrTokenSignatureInvalid) || errors.Is(err, errNotInSet)
+	}
+	token, err := parser.ParseWithClaims(text, claims, func(token *jwt.Token) (any, error) { return k.find(ctx, token) })
+	if !misfit(err) || isHMAC(token) {
+		return err
+	}
+	final := k.jwks.recheck(ctx, token, arrived)
+	if _, err = parser.ParseWithClaims(text, claims, k.jwks.held); misfit(err) && !final {
+		return &delivery.Refusal{Message: "no known key verifies the token, and the JWKS cannot be fetched again yet", RetryAfter: jwksLookupGap}
+	}
+	return err
+}
+
 func (k *keys) find(ctx context.Context, token *jwt.Token) (any, error) {
 	// RFC 7515 has a token refused if it lists as critical an extension that is not understood, and none is.
 	if _, critical := token.Header["crit"]; critical {
 		return nil, errors.New("its header has crit, and this node knows no extension")
 	}
-	_, hmac := token.Method.(*jwt.SigningMethodHMAC)
+	hmac := isHMAC(token)
 	if hmac && len(k.secrets.Keys) > 0 {
 		return k.secrets, nil
 	}

@@ -26,8 +26,8 @@ import (
 const (
 	// jwksRefresh is how long a withdrawn key can still be trusted, while the provider answers.
 	jwksRefresh = 5 * time.Minute
-	// jwksLookupGap is the least time between fetches for unknown key ids, which anyone can cause. A fetch
-	// that failed is repeated after it too.
+	// jwksLookupGap is the least time between fetches for tokens that no known key verifies, which anyone can
+	// cause. A fetch that failed is repeated after it too.
 	jwksLookupGap = 5 * time.Second
 	// jwksTimeout bounds a fetch, and apart from that a token's wait for its turn to cause one.
 	jwksTimeout  = 3 * time.Second
@@ -40,10 +40,14 @@ type keySet struct {
 	lookups *rate.Limiter
 	// fetching keeps an older answer from replacing a newer one.
 	fetching sync.Mutex
+	// asOf is when the last fetch that worked began, unless that was the start's. It needs fetching.
+	asOf time.Time
 	// keys is nil until a fetch has worked.
 	keys    atomic.Pointer[[]jwkset.JWK]
 	failing atomic.Bool
 }
+
+var errNotInSet = errors.New("its key is not in the JWKS")
 
 // outageError is a failure that says nothing against the URL.
 type outageError struct{ error }
@@ -76,9 +80,15 @@ func followKeySet(ctx context.Context, address string, outlastOutage bool) (*key
 func (s *keySet) refresh(ctx context.Context) error {
 	s.fetching.Lock()
 	defer s.fetching.Unlock()
+	return s.refreshLocked(ctx)
+}
+
+func (s *keySet) refreshLocked(ctx context.Context) error {
+	began := time.Now()
 	keys, err := s.fetch(ctx)
 	if failed := s.failing.Swap(err != nil); err == nil {
 		s.keys.Store(&keys)
+		s.asOf = began
 	} else if !failed {
 		slog.Error("the JWKS cannot be fetched, so the node keeps the keys that it had", "error", err)
 	}
@@ -142,23 +152,53 @@ func verifies(key jwkset.JWKMarshal) bool {
 
 // find gives the keys that may have signed a token. It says that there is none only after a fetch that worked.
 func (s *keySet) find(ctx context.Context, token *jwt.Token) (any, error) {
-	id, named := token.Header[jwkset.HeaderKID]
-	isNamed := func(key jwkset.JWK) bool { return !named || id == any(key.Marshal().KID) }
+	_, named := token.Header[jwkset.HeaderKID]
+	isNamed := func(key jwkset.JWK) bool { return mayName(token, key) }
 	if keys := s.keys.Load(); keys == nil || named && !slices.ContainsFunc(*keys, isNamed) {
 		if err := s.lookUp(ctx); err != nil {
 			return nil, err
 		}
 	}
+	return s.held(token)
+}
+
+// mayName is false if a token names another key.
+func mayName(token *jwt.Token, key jwkset.JWK) bool {
+	id, named := token.Header[jwkset.HeaderKID]
+	return !named || id == any(key.Marshal().KID)
+}
+
+// held is find without a fetch. One must have worked before.
+func (s *keySet) held(token *jwt.Token) (any, error) {
 	var found jwt.VerificationKeySet
 	for _, key := range *s.keys.Load() {
-		if alg := key.Marshal().ALG.String(); isNamed(key) && (alg == "" || alg == token.Method.Alg()) {
+		if alg := key.Marshal().ALG.String(); mayName(token, key) && (alg == "" || alg == token.Method.Alg()) {
 			found.Keys = append(found.Keys, key.Key())
 		}
 	}
 	if len(found.Keys) == 0 {
-		return nil, fmt.Errorf("its key is not in the JWKS, as one for %s signatures", token.Method.Alg())
+		return nil, fmt.Errorf("%w, as one for %s signatures", errNotInSet, token.Method.Alg())
 	}
 	return found, nil
+}
+
+// recheck fetches the keys, if it is time, for a token that they did not verify: its key may have been
+// replaced under the same id. It reports whether they are now new enough to refuse that token for good.
+func (s *keySet) recheck(ctx context.Context, token *jwt.Token, arrived time.Time) bool {
+	if s.failing.Load() {
+		return false // The fetch is being repeated, and may hang.
+	}
+	s.fetching.Lock()
+	defer s.fetching.Unlock()
+	if !s.asOf.Before(arrived) {
+		return true
+	}
+	if s.lookups.Allow() {
+		return s.refreshLocked(context.WithoutCancel(ctx)) == nil
+	}
+	// The bearers of the replaced key's tokens must hear that they need new ones. The claim is in whole seconds.
+	issued, _ := token.Claims.GetIssuedAt()
+	return !s.failing.Load() && (issued == nil || issued.Add(time.Second).Before(s.asOf))
 }
 
 func (s *keySet) lookUp(ctx context.Context) error {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,6 +24,7 @@ type provider struct {
 	t        *testing.T
 	verifier *Verifier
 	entries  atomic.Value
+	fetches  atomic.Int64
 }
 
 func privateKey(id string) ed25519.PrivateKey {
@@ -39,6 +41,7 @@ func provide(t *testing.T, entries ...string) *provider {
 	p := &provider{t: t}
 	p.publish(entries...)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		p.fetches.Add(1)
 		if entries := p.entries.Load(); entries == "" {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else {
@@ -55,7 +58,12 @@ func (p *provider) publish(entries ...string) { p.entries.Store(strings.Join(ent
 
 func (p *provider) expect(id, want string) {
 	p.t.Helper()
-	_, err := p.verifier.Verify(p.t.Context(), signText(p.t, jwt.SigningMethodEdDSA, privateKey(id), id, `{"aud":"app"}`))
+	p.expectOf(id, signText(p.t, jwt.SigningMethodEdDSA, privateKey(id), id, `{"aud":"app"}`), want)
+}
+
+func (p *provider) expectOf(id, token, want string) {
+	p.t.Helper()
+	_, err := p.verifier.Verify(p.t.Context(), token)
 	got := "refused"
 	if refusal, ok := errors.AsType[*delivery.Refusal](err); ok && refusal.RetryAfter > 0 {
 		got = "later"
@@ -175,4 +183,50 @@ func TestAKeySetMayStartWithAByteOrderMark(t *testing.T) {
 	defer server.Close()
 	p := provider{t: t, verifier: verifier(t, Config{JWKSURL: server.URL, Audience: "app"})}
 	p.expect("a", "accepted")
+}
+
+// underOneID is the entry of a key, with the id that all its predecessors had.
+func underOneID(key, fields string) string {
+	return strings.Replace(entry(key, fields), fmt.Sprintf(`"kid":%q`, key), `"kid":"main"`, 1)
+}
+
+func (p *provider) expectUnderOneID(key string, issued time.Time, want string) {
+	p.t.Helper()
+	claims := fmt.Sprintf(`{"aud":"app","iat":%d}`, issued.Unix())
+	p.expectOf(key, signText(p.t, jwt.SigningMethodEdDSA, privateKey(key), "main", claims), want)
+}
+
+func TestAKeyMayBeReplacedUnderItsID(t *testing.T) {
+	for _, fields := range []string{"", `,"alg":"ES256"`} {
+		p := provide(t, underOneID("old", fields))
+		p.publish(underOneID("new", ""))
+		p.expectUnderOneID("new", time.Now(), "accepted")
+		p.expectUnderOneID("old", time.Now(), "refused")
+		p.publish()
+		p.expectUnderOneID("third", time.Now(), "later")
+		p.expectUnderOneID("new", time.Now(), "accepted")
+	}
+
+	p := provide(t, entry("old", ""))
+	p.publish(entry("new", ""))
+	unnamed, _ := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{"aud": "app"}).SignedString(privateKey("new"))
+	p.expectOf("without an id", unnamed, "accepted")
+}
+
+func TestForgedTokensShareOneFetchWithGoodOnes(t *testing.T) {
+	p := provide(t, underOneID("old", ""))
+	p.verifier.keys.jwks.lookups = rate.NewLimiter(rate.Every(time.Hour), 1)
+	p.publish(underOneID("new", ""))
+	var clients sync.WaitGroup
+	for range 50 {
+		clients.Go(func() { p.expectUnderOneID("forged", time.Now().Add(-time.Hour), "refused") })
+		clients.Go(func() { p.expectUnderOneID("new", time.Now(), "accepted") })
+	}
+	clients.Wait()
+	// They have used the turn, which must not make a client give up whose key is newer.
+	p.publish(underOneID("third", ""))
+	p.expectUnderOneID("third", time.Now(), "later")
+	if fetches := p.fetches.Load(); fetches != 2 {
+		t.Errorf("%d fetches, want the start's and one more", fetches)
+	}
 }

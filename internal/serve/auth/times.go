@@ -23,6 +23,8 @@ func (c *boundedClaims) UnmarshalJSON(text []byte) error {
 
 func (c *boundedClaims) GetExpirationTime() (*jwt.NumericDate, error) { return c.time("exp") }
 
+func (c *boundedClaims) GetIssuedAt() (*jwt.NumericDate, error) { return c.time("iat") }
+
 func (c *boundedClaims) GetNotBefore() (*jwt.NumericDate, error) { return c.time("nbf") }
 
 func (c *boundedClaims) time(name string) (*jwt.NumericDate, error) {
