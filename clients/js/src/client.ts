@@ -61,10 +61,7 @@ export class Client {
     this.results = results;
     results.freshness.confirmed = () => this.waiters.size > 0 && this.settle();
     this.connection = new Connection(options, {
-      get place() {
-        return results.place;
-      },
-      freshness: results.freshness,
+      results,
       greet: (token, wantReset) => {
         results.greet(token, !!options.merge, wantReset);
         for (const { position } of this.waiters) this.connection.send(awaitPosition(position));
@@ -73,9 +70,7 @@ export class Client {
         results.advance(record);
         if (this.waiters.size > 0) this.settle();
       },
-      rejected: (id, error) => results.reject(id, error),
       signingIn: () => results.onOutdated?.(),
-      renewed: (id, cursor) => results.renew(id, cursor),
       connected: (url) => {
         results.forget();
         emit({ kind: "connected", url });

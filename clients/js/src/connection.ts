@@ -18,8 +18,7 @@ export interface ConnectionOptions {
 }
 
 /** What a connection works for. */
-export interface ConnectionOwner
-  extends Pick<SessionOwner, "place" | "freshness" | "advance" | "rejected" | "renewed"> {
+export interface ConnectionOwner extends Pick<SessionOwner, "results" | "advance"> {
   /** Sends the hello, and all that the client holds and wants. After a step that did not fit, a replay would only bring it again. */
   greet(token: string, wantReset: boolean): void;
   /** A token has been set or accepted, so the user may be another one now. */
@@ -147,19 +146,14 @@ export class Connection {
   private ownerAt(node: Node): SessionOwner {
     const { owner, tokens } = this;
     return {
-      get place() {
-        return owner.place;
-      },
-      freshness: owner.freshness,
+      results: owner.results,
+      advance: (record) => owner.advance(record),
       opened: () => owner.greet(tokens.forHello(), this.wantReset),
       serving: () => owner.connected(node.url),
-      advance: (record) => owner.advance(record),
       accepted: (lifetimeMs) => {
         tokens.accepted(lifetimeMs);
         owner.signingIn();
       },
-      rejected: (id, error) => owner.rejected(id, error),
-      renewed: (id, cursor) => owner.renewed(id, cursor),
       ended: (ending) => this.ended(node, ending),
     };
   }

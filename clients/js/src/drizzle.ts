@@ -28,6 +28,9 @@ interface Decoder {
   columnType?: string;
   /** An array's elements. */
   baseColumn?: Decoder;
+  withTimezone?: boolean;
+  /** A custom type's `fromDriver`. */
+  mapFrom?: unknown;
   mapFromDriverValue(value: unknown): unknown;
 }
 
@@ -52,11 +55,7 @@ interface Internals {
   prepare(name: string): { customResultMapper(rows: unknown[][]): unknown };
 }
 
-type Selected = { tsKey: string; field?: Decoder; selection: Selected[] };
-
-/** A relational query's SQL does not have its rows' keys. It takes no `mapWith`. */
-const keysOf = ({ selection }: Pick<Selected, "selection">): unknown =>
-  selection.map((item) => [item.tsKey, keysOf(item)]);
+type Selected = { tsKey: string; field: Decoder; selection: Selected[] };
 
 type Leaf = { column: number; decoder: Decoder; table: string | undefined };
 
@@ -79,22 +78,32 @@ function shapeOf(fields: Fields, columns: { count: number }): Shape {
   });
 }
 
+/** A conversion that the application wrote: its function or object, and what makes a value with it. */
+type Conversion = [source: unknown, shaper: Shaper];
+
+/** Tells decoders apart, as far as that is possible without running them. It adds the application's to `conversions`. */
+function describeDecoder(decoder: Decoder, shaper: Shaper, conversions: Conversion[]): unknown {
+  const { columnType, baseColumn, mapFrom, mapFromDriverValue } = decoder;
+  if (baseColumn) return [describeDecoder(baseColumn, shaper, conversions)];
+  const own = columnType ? mapFrom : mapFromDriverValue;
+  // `mapWith` wraps a function in a new object each time. Any other object's method may read its fields.
+  if (own) conversions.push([columnType || `${Object.keys(decoder)}` === "mapFromDriverValue" ? own : decoder, shaper]);
+  return [columnType, decoder.withTimezone, `${own}`];
+}
+
 /** Two selects can have one SQL text and differ in their rows' keys or conversions. This tells them apart. */
-function describe(shape: Shape, fields: Leaf[]): unknown {
-  if (Array.isArray(shape)) return shape.map(([key, inner]) => [key, describe(inner, fields)]);
-  const { columnType, mapFromDriverValue } = shape.decoder;
-  if (!columnType) fields.push(shape);
-  return columnType ?? String(mapFromDriverValue);
+function describe(shape: Shape, conversions: Conversion[]): unknown {
+  if (Array.isArray(shape)) return shape.map(([key, inner]) => [key, describe(inner, conversions)]);
+  return [shape.table, describeDecoder(shape.decoder, (values) => convert(shape, values), conversions)];
 }
 
 /**
- * How one render's select makes its rows. Two functions for `mapWith` with one text can close over other
- * values, so hooks share only the `Values` of a select that has an expression.
+ * How one render's query makes its rows. Two functions with one text can close over other values, so hooks
+ * share only the `Values` of a query that has an expression or a custom type.
  */
 export interface Maker {
   shaper: Shaper;
-  /** The expressions of the select. */
-  fields: Leaf[];
+  conversions: Conversion[];
   rows: WeakMap<Values, unknown>;
 }
 
@@ -119,10 +128,10 @@ function convert({ column, decoder }: Leaf, values: Values): unknown {
 }
 
 /** Is false if the conversion throws, and true if its value has a cycle. */
-function print(leaf: Leaf, values: Values): unknown {
+function print(shaper: Shaper, values: Values): unknown {
   let made: unknown;
   try {
-    made = convert(leaf, values);
+    made = shaper(values);
     return JSON.stringify(made, (_, value) =>
       value instanceof Set || value instanceof Map
         ? [...value]
@@ -137,13 +146,13 @@ function print(leaf: Leaf, values: Values): unknown {
 
 /** A former function runs before and after the other, so one that reads the clock or draws at random shows no difference. */
 export function differs(rows: readonly Values[], maker: Maker, former: Maker): boolean {
-  return former.fields.some((old, i) => {
-    const leaf = maker.fields[i]!;
+  return former.conversions.some(([oldSource, old], i) => {
+    const [source, shaper] = maker.conversions[i]!;
     return (
-      leaf.decoder.mapFromDriverValue !== old.decoder.mapFromDriverValue &&
+      source !== oldSource &&
       rows.some((values) => {
         const before = print(old, values);
-        return print(leaf, values) !== before && print(old, values) === before;
+        return print(shaper, values) !== before && print(old, values) === before;
       })
     );
   });
@@ -191,31 +200,34 @@ function shaperOf(shape: Shape, required: Record<string, boolean>, depth: number
   };
 }
 
-/** How a query's rows are made. `variant` is equal for two queries of one text only if their rows are. */
+/** How a query's rows are made. `variant` is equal for two queries of one text only if their rows are, after `remake`. */
 export function drizzleRows(
   query: DrizzleQuery,
   forHook?: boolean,
-): { variant: unknown; shaper(): Shaper; maker?: Maker | undefined } {
+): { variant: unknown; shaper: Shaper; maker: Maker | undefined } {
   const internals = query as unknown as Internals;
   const required = internals.joinsNotNullableMap;
+  const conversions: Conversion[] = [];
+  let shaper: Shaper;
+  let variant: unknown;
   if (required) {
     const shape = shapeOf(internals.config.fields, { count: 0 });
-    const shaper = shaperOf(shape, required, 0);
-    const fields: Leaf[] = [];
-    const variant = describe(shape, fields);
-    const maker = forHook && fields[0] ? { shaper, fields, rows: new WeakMap() } : undefined;
-    return { variant, shaper: () => (maker ? (values) => values : shaper), maker };
+    shaper = shaperOf(shape, required, 0);
+    variant = describe(shape, conversions);
+  } else {
+    if (!internals.mode) throw new TypeError("only Drizzle's select, findMany and findFirst can be live");
+    const { selection } = internals._getQuery();
+    let prepared: ReturnType<Internals["prepare"]> | undefined;
+    shaper = (values) => {
+      prepared ??= internals.prepare("");
+      const parsed = values.map((value, i) => sparingNulls(value(), selection[i]!.field));
+      return precise([prepared.customResultMapper([parsed])].flat()[0], parsed); // findMany gives a list.
+    };
+    // A relational query's SQL does not have its rows' keys. It takes no `mapWith`.
+    const describeAll = (items: Selected[]): unknown =>
+      items.map((item) => [item.tsKey, describeDecoder(item.field, shaper, conversions), describeAll(item.selection)]);
+    variant = describeAll(selection);
   }
-  if (!internals.mode) throw new TypeError("only Drizzle's select, findMany and findFirst can be live");
-  const built = internals._getQuery();
-  return {
-    variant: keysOf(built),
-    shaper() {
-      const prepared = internals.prepare("");
-      return (values) => {
-        const parsed = values.map((value, i) => sparingNulls(value(), built.selection[i]!.field));
-        return precise([prepared.customResultMapper([parsed])].flat()[0], parsed); // findMany gives a list.
-      };
-    },
-  };
+  const maker = forHook && conversions[0] ? { shaper, conversions, rows: new WeakMap() } : undefined;
+  return { variant, shaper: maker ? (values) => values : shaper, maker };
 }

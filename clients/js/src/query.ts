@@ -56,7 +56,7 @@ export function compile(query: Query, forHook?: boolean): Compiled {
   if (given.toSQL) {
     const statement = given.toSQL(); // This is also when a subquery gets its decoder.
     const { variant, shaper, maker } = drizzleRows(query as DrizzleQuery, forHook);
-    return { ...compiled(statement, variant, (columns) => shaped(columns, shaper()), printDriverDate), maker };
+    return { ...compiled(statement, variant, (columns) => shaped(columns, shaper), printDriverDate), maker };
   }
   if (given.compile) {
     const { sql, parameters: params } = given.compile();

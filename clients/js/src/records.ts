@@ -83,16 +83,12 @@ const mergedFlag = 2;
 
 /** Reads the messages of one connection, in order. After it has thrown, it is useless. */
 export class Decoder {
-  private history: bigint;
-  private position: bigint;
-  private commitMicros: number;
+  private readonly place: { -readonly [Key in keyof Place]: Place[Key] };
   private parts: Uint8Array[] = [];
 
   /** `start` is what the hello said. */
   constructor(start: Place) {
-    this.history = start.history;
-    this.position = start.position;
-    this.commitMicros = start.commitMicros;
+    this.place = { ...start };
   }
 
   /** Gives the records of the batch that this message ends, or none if the batch goes on. */
@@ -108,21 +104,19 @@ export class Decoder {
   }
 
   private record(input: Reader): NodeRecord {
-    const kind = input.byte();
-    switch (kind) {
+    const { place } = this;
+    switch (input.byte()) {
       case 1:
         return this.step(input);
-      case 2: {
-        const position = this.advance(input);
-        this.commitMicros += input.int();
-        const { history, commitMicros } = this;
-        return { kind: "progress", history, position, commitMicros, freshAsOf: input.uint() };
-      }
+      case 2:
+        this.advance(input);
+        place.commitMicros += input.int();
+        return { kind: "progress", ...place, freshAsOf: input.uint() };
       case 3: {
         const history = input.fixed64();
-        if (!history || history === this.history) throw new Violation("history");
-        this.history = history;
-        this.position = 0n;
+        if (!history || history === place.history) throw new Violation("history");
+        place.history = history;
+        place.position = 0n;
         return { kind: "history" };
       }
       case 4:
@@ -142,9 +136,9 @@ export class Decoder {
   }
 
   private advance(input: Reader): bigint {
-    if (!this.history) throw new Violation("position");
-    this.position += input.bigUint();
-    return this.position;
+    if (!this.place.history) throw new Violation("position");
+    this.place.position += input.bigUint();
+    return this.place.position;
   }
 
   private step(input: Reader): Step {
@@ -152,11 +146,10 @@ export class Decoder {
     if (flags > (replayedFlag | mergedFlag)) throw new Violation("step");
     const position = this.advance(input);
     const first = flags & mergedFlag ? position - input.bigUint() : undefined;
-    this.commitMicros += input.int();
+    this.place.commitMicros += input.int();
     const items: Item[] = [];
     for (let kind = input.byte(); kind; kind = input.byte()) items.push(readItem(input, kind));
-    const { history, commitMicros } = this;
-    return { kind: "step", history, position, replayed: !!(flags & replayedFlag), first, commitMicros, items };
+    return { kind: "step", ...this.place, replayed: !!(flags & replayedFlag), first, items };
   }
 }
 

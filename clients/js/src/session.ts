@@ -1,9 +1,10 @@
 import { asError, type FanlightError } from "./errors.js";
-import { type Freshness, NodeClock } from "./freshness.js";
+import { NodeClock } from "./freshness.js";
 import type { Link } from "./link.js";
 import type { Scout } from "./move.js";
-import { Decoder, type NodeRecord, type Place, type Progress, type Step } from "./records.js";
+import { Decoder, type NodeRecord, type Progress, type Step } from "./records.js";
 import { ping } from "./requests.js";
+import type { Results } from "./results.js";
 import { clearTimer, type Moment, never, now, setTimer, since, type Timer } from "./time.js";
 
 /** How long a node may say nothing before it is pinged. One whose primary is down is quiet, but it answers. */
@@ -31,8 +32,7 @@ export type Ending =
 
 /** What a session works for. */
 export interface SessionOwner {
-  readonly place: Place;
-  readonly freshness: Freshness;
+  readonly results: Pick<Results, "place" | "freshness" | "reject" | "renew">;
   /** The socket is open. The owner sends the hello. */
   opened(): void;
   /** The node has sent its first position. */
@@ -40,8 +40,6 @@ export interface SessionOwner {
   /** Throws a Violation, and changes nothing, if the record does not fit. */
   advance(record: Step | Progress): void;
   accepted(lifetimeMs: number): void;
-  rejected(id: number, error: FanlightError): void;
-  renewed(id: number, cursor: Uint8Array): void;
   ended(ending: Ending): void;
 }
 
@@ -83,23 +81,19 @@ export class Session {
       broke: (error) => this.end({ why: "broken", error }),
     });
     this.tripMs = this.link.dialMs;
-    this.decoder = new Decoder(this.owner.place);
+    this.decoder = new Decoder(this.owner.results.place);
     this.ping(this.heard);
     this.owner.opened();
     this.tick();
   }
 
-  get open(): boolean {
-    return !!this.decoder;
-  }
-
   send(request: Uint8Array): void {
-    if (this.open) this.link.send(request);
+    if (this.decoder) this.link.send(request);
   }
 
   /** Tests the socket now, as after a change of network. */
   check(): void {
-    if (!this.open) return;
+    if (!this.decoder) return;
     this.suspected ??= now();
     this.tick();
   }
@@ -138,6 +132,7 @@ export class Session {
 
   private handle(record: NodeRecord): void {
     const { owner } = this;
+    const { results } = owner;
     switch (record.kind) {
       case "step":
       case "progress":
@@ -147,7 +142,7 @@ export class Session {
           if (this.over) return;
         }
         // The record may have waited, on the link or behind a slow listener, and so may the timer.
-        if (record.kind === "step" || owner.place.history) owner.freshness.judge();
+        if (record.kind === "step" || results.place.history) results.freshness.judge();
         if (this.over) return;
         owner.advance(record);
         if (record.kind === "progress") this.confirm(record.freshAsOf);
@@ -157,19 +152,19 @@ export class Session {
         this.tripMs = Math.min(this.tripMs, patientTrips * since(this.pinged, this.heard));
         this.clock.sync(this.pinged, record.clock, this.heard);
         this.confirm(0);
-        this.scout.probe(record.standing, owner.freshness.stale);
+        this.scout.probe(record.standing, results.freshness.stale);
         break;
       case "advice":
-        this.scout.follow(record, owner.freshness.stale);
+        this.scout.follow(record, results.freshness.stale);
         break;
       case "accept":
         owner.accepted(record.lifetimeMs);
         break;
       case "reject":
-        owner.rejected(record.id, record.error);
+        results.reject(record.id, record.error);
         break;
       case "cursor":
-        owner.renewed(record.id, record.cursor);
+        results.renew(record.id, record.cursor);
         break;
       case "close":
         this.end({ why: "refused", error: record.error });
@@ -178,12 +173,13 @@ export class Session {
 
   private confirm(reading: number): void {
     this.freshAsOf = Math.max(this.freshAsOf, reading);
-    if (this.freshAsOf > 0) this.owner.freshness.confirm(this.clock.local(this.freshAsOf), this.heard);
+    if (this.freshAsOf > 0) this.owner.results.freshness.confirm(this.clock.local(this.freshAsOf), this.heard);
   }
 
   private judge(): void {
-    if (this.owner.place.history) this.owner.freshness.judge();
-    if (!this.owner.freshness.stale) this.scout.liveAgain();
+    const { results } = this.owner;
+    if (results.place.history) results.freshness.judge();
+    if (!results.freshness.stale) this.scout.liveAgain();
   }
 
   /** Pings, notices silence, and plans its own next call. A message only moves `heard`, so it costs no timer. */
@@ -208,13 +204,13 @@ export class Session {
   }
 
   private pingIfDue(at: Moment): void {
-    const everyMs = this.owner.freshness.stale ? stalePingEveryMs : pingEveryMs;
+    const everyMs = this.owner.results.freshness.stale ? stalePingEveryMs : pingEveryMs;
     if (!this.pinging && (this.suspected || since(this.pinged, at) >= everyMs)) this.ping(at);
   }
 
   private ping(at: Moment): void {
     this.pinged = at;
     this.pinging = true;
-    this.send(ping(this.owner.place.position));
+    this.send(ping(this.owner.results.place.position));
   }
 }

@@ -75,7 +75,7 @@ export class Views {
     const old = hasOldError(this.#byKey.get(key)) && this.shown(key);
     return () => {
       const result = this.shown(key);
-      return result === old ? loading : result;
+      return result === old ? this.client.results.pending : result;
     };
   }
 
@@ -166,8 +166,10 @@ export class Views {
         this.#askAgain(view);
       }
       const { result } = view.subscription;
-      if (result === view.shown || (result === loading && view.shown === view.retried)) continue;
+      if (result === view.shown) continue;
       changed.push(view);
+      // The old error stays, but those who wait for the answer may have to hear of an outage.
+      if (result.state === "loading" && view.shown === view.retried) continue;
       view.shown = result;
       view.since = this.#started;
       view.crowded &&= result.state === "loading";

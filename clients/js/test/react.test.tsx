@@ -1,14 +1,23 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { inspect } from "node:util";
 import { sql as expression, relations } from "drizzle-orm";
-import { integer, pgTable, QueryBuilder } from "drizzle-orm/pg-core";
+import {
+  bigint,
+  customType,
+  integer,
+  type PgColumnBuilderBase,
+  pgTable,
+  QueryBuilder,
+  timestamp,
+} from "drizzle-orm/pg-core";
 import { drizzle } from "drizzle-orm/pg-proxy";
 import { Window } from "happy-dom";
 import { Activity, memo, Profiler, type ReactNode, StrictMode } from "react";
 import { flushSync } from "react-dom";
 import { createRoot } from "react-dom/client";
 import { renderToString } from "react-dom/server";
-import { type Client, sql } from "../src/index.js";
+import { type Client, type FanlightError, sql } from "../src/index.js";
 import { FanlightProvider, useLivePages, useLiveQuery } from "../src/react.js";
 import { end, fakeWorld, insert, move, reset, resetOfTypes } from "./fake.js";
 
@@ -188,6 +197,11 @@ function Paged() {
   return `${state}[${rows.map((job) => job.title)}]`;
 }
 
+function Why() {
+  const { state, error } = useLiveQuery(sql`SELECT id, title FROM jobs WHERE status = ${"open"}`);
+  return `${state} ${(error as FanlightError | undefined)?.code}`;
+}
+
 for (const [hook, list] of Object.entries({
   useLiveQuery: (key: string) => <List key={key} status="open" />,
   useLivePages: (key: string) => <Paged key={key} />,
@@ -216,6 +230,27 @@ for (const [hook, list] of Object.entries({
     node.step(reset(node.ids[2]!, ["1", "a"]));
     await world.pass(50);
     assert.deepEqual([...new Set(app.commits)], ["loading[]", "live[a]"]);
+  });
+
+  test(`a new ${hook} that asks again in an outage says so, and leaves others their error`, async (t) => {
+    const world = fakeWorld(t);
+    const app = mount(t, world.client());
+    app.render([list("a")]);
+    const node = await world.connect();
+    node.step(end(node.ids[0]!, "22012"));
+    await world.pass(1050);
+    app.render([list("a"), list("b"), <Why key="why" />]);
+    for (let ms = 0; ms < 6000; ms += 50) {
+      world.sockets.at(-1)!.onclose();
+      await world.pass(50);
+    }
+    assert.equal(app.page.textContent, "error[]loading[]loading 08001");
+
+    await world.pass(2100);
+    const next = await world.connect();
+    next.step(...next.ids.map((id) => reset(id, ["1", "a"])));
+    await world.pass(50);
+    assert.equal(app.page.textContent, "live[a]live[a]live undefined");
   });
 
   test(`a new ${hook} of a closed client has its error`, async (t) => {
@@ -519,6 +554,79 @@ test("each hook has its own keys for the extras of a relational query", async (t
   node.step(...node.ids.map((id) => resetOfTypes(id, ["integer", "json"], ["1", "[7]"])));
   await world.pass(20);
   assert.equal(app.page.textContent, '[{"net":7}][{"gross":7}]');
+});
+
+const scaled = (rate: number) =>
+  customType<{ data: number }>({ dataType: () => "bigint", fromDriver: (value) => Number(value) * rate })();
+
+/** Makes its schema anew in each render, which must not subscribe again. */
+function Typed({ column, relational }: { column: () => PgColumnBuilderBase; relational: boolean }) {
+  const jobs = pgTable("jobs", { id: integer(), title: column() });
+  const db = drizzle(() => Promise.reject(new Error("unused")), { schema: { jobs } });
+  const { rows } = useLiveQuery(relational ? db.query.jobs.findMany() : db.select().from(jobs));
+  return rows.map(({ title }) => inspect(title)).join();
+}
+
+const columnPairs: Record<string, [type: string, cell: string, ...[() => PgColumnBuilderBase, string][]]> = {
+  "custom types": ["bigint", "10", [() => scaled(1), "10"], [() => scaled(150), "1500"]],
+  "arrays of custom types": [
+    "bigint[]",
+    "{10,NULL}",
+    [() => scaled(1).array(), "[ 10, null ]"],
+    [() => scaled(150).array(), "[ 1500, null ]"],
+  ],
+  "a custom type that converts and one that does not": [
+    "bigint",
+    "10",
+    [() => customType({ dataType: () => "bigint" })(), "'10'"],
+    [() => scaled(2), "20"],
+  ],
+  modes: ["bigint", "10", [() => bigint({ mode: "number" }), "10"], [() => bigint({ mode: "bigint" }), "10n"]],
+  "modes of arrays": [
+    "timestamp without time zone[]",
+    '{"2026-01-02 03:04:05"}',
+    [() => timestamp({ mode: "date" }).array(), "[ 2026-01-02T03:04:05.000Z ]"],
+    [() => timestamp({ mode: "string" }).array(), "[ '2026-01-02 03:04:05' ]"],
+  ],
+};
+
+for (const [name, [type, cell, ...columns]] of Object.entries(columnPairs)) {
+  for (const relational of [false, true]) {
+    test(`each ${relational ? "findMany" : "select"} converts by its own schema: ${name}`, async (t) => {
+      const world = fakeWorld(t);
+      const app = mount(t, world.client());
+      const show = (order: typeof columns) =>
+        app.render(["a", "b"].map((key, i) => <Typed key={key} column={order[i]![0]} relational={relational} />));
+      show(columns);
+      const node = await world.connect();
+      node.step(...node.ids.map((id) => resetOfTypes(id, ["integer", type], ["1", cell])));
+      await world.pass(20);
+      for (const order of [columns, columns.toReversed()]) {
+        show(order);
+        assert.equal(app.page.textContent, order.map(([, shown]) => shown).join(""));
+      }
+      assert.ok(node.ids.length <= 2);
+    });
+  }
+}
+
+class Scale {
+  constructor(readonly rate: number) {}
+  mapFromDriverValue(value: string) {
+    return Number(value) * this.rate;
+  }
+}
+
+test("a later render's object for mapWith is noticed, though its method is the same", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  const show = (rate: number) => app.render(<Converted title={new Scale(rate) as never} />);
+  show(1);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "10"]));
+  await world.pass(20);
+  show(2);
+  assert.equal(app.page.textContent, "20");
 });
 
 test("known bug map-with: a later render's closure goes unnoticed if its values have no JSON form", async (t) => {
