@@ -151,10 +151,13 @@ type arm struct {
 	operand
 	constant bool
 	denied   error
+	// mutableBefore is the binder's mutable as it was ahead of the arm.
+	mutableBefore bool
 }
 
 func (s *scope) arm(bind func() operand) (a arm) {
 	before, sets := s.varying, s.setCalls
+	a.mutableBefore = s.mutable
 	a.denied = s.callsApart(func() { a.operand = bind() })
 	if a.constant = s.varying == before; s.setCalls > sets { // Its rows are joined to the query's.
 		s.denial.add(a.denied)
@@ -189,6 +192,9 @@ func notNull(v value.Value) bool { return !v.IsNull() }
 
 // reached gives an arm's value. If it is denied and ruled out, that is NULL. It stays in the tree until GROUP BY has checked it.
 func (s *scope) reached(a arm, ruledOut func() bool) operand {
+	if s.mutable != a.mutableBefore && ruledOut() {
+		s.restoreMutable(a.mutableBefore)
+	}
 	if a.denied != nil && ruledOut() {
 		s.ruledOut = true
 		return a.as(logical.If(logical.True, logical.Null, a.expr))
