@@ -50,6 +50,19 @@ function viewsOf(client: Client): Views {
   return views;
 }
 
+/** React 19.2 subscribes again when a hidden `Activity` is shown, but does not look for what it has missed. */
+function useStore<T>(watch: (changed: () => void) => () => void, read: () => T, readOnServer = read): T {
+  const subscribe = useMemo(
+    () => (changed: () => void) => {
+      const stop = watch(changed);
+      changed();
+      return stop;
+    },
+    [watch],
+  );
+  return useSyncExternalStore(subscribe, read, readOnServer);
+}
+
 /** The last result that was not loading. `left` is set once the hook has gone on to another query. */
 interface Last<R> {
   views: Views;
@@ -61,8 +74,7 @@ interface Last<R> {
 
 /** Rows are kept only across a change of the query, and never for a user who may not see them. */
 function usePrevious<R extends Result<unknown>>(views: Views, key: string, result: R, keep: boolean | undefined): R {
-  const readEra = () => (keep ? views.era : 0);
-  const era = useSyncExternalStore(views.watchEra, readEra, readEra);
+  const era = useStore(views.watchEra, () => (keep ? views.era : 0));
   const last = useRef<Last<R>>(undefined);
   const { current } = last;
   const holds = keep && current?.views === views && current.era === era && (current.left || current.key !== key);
@@ -117,7 +129,7 @@ export function useLiveQuery<Q extends Query>(
       ] as const,
     [views, key],
   );
-  const result = useSyncExternalStore(watch, read, () => loading);
+  const result = useStore(watch, read, () => loading);
   return usePrevious(views, key, useOwnRows(result, compiled), compiled && options.keepPrevious) as Result<RowOf<Q>>;
 }
 
@@ -143,11 +155,13 @@ export function useLivePages<Row>(
   const { key } = first;
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
   const pages = useMemo(() => new Pages(views, query, size, first.maker), [views, key, size]);
-  const read = () => pages.result;
   return usePrevious(
     views,
     `${size} ${key}`,
-    useOwnRows(useSyncExternalStore(pages.watch, read, read), first),
+    useOwnRows(
+      useStore(pages.watch, () => pages.result),
+      first,
+    ),
     keepPrevious,
   ) as PagesResult<Row>;
 }

@@ -290,6 +290,55 @@ test("a list of pages is stale just after a sleep, and has no old rows when it i
   assert.deepEqual([...new Set(app.commits)], ["loading[]"]);
 });
 
+/** Like a tab, which does not render when it is shown. */
+const inActivity = (mode: "visible" | "hidden", child: ReactNode) => (
+  <Activity key="tab" mode={mode}>
+    {child}
+  </Activity>
+);
+
+/** Lets React run what it has put off. */
+async function settle(world: ReturnType<typeof fakeWorld>) {
+  for (let turn = 0; turn < 5; turn++) await world.pass(10);
+}
+
+test("a hook that is shown again without a render has no old rows", async (t) => {
+  const { world, app, node, open } = await twoLists(t);
+  const [beside] = both();
+  app.render([beside, inActivity("visible", <List status="open" />)]);
+  const tab = <List status="open" />;
+  for (const mode of ["visible", "hidden"] as const) {
+    app.render([beside, inActivity(mode, tab)]);
+    await settle(world);
+  }
+  node.step(move(open, 0, 0, "A"));
+  await settle(world);
+  app.render([beside, inActivity("visible", tab)]);
+  await settle(world);
+  assert.equal(app.page.textContent, "live[Ab]live[Ab]");
+});
+
+test("a hook that is shown again without a render keeps no rows of a former user", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client({ token: "ann" });
+  const app = mount(t, client);
+  app.render(inActivity("visible", <List status="open" keepPrevious />));
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "ann's"]));
+  await settle(world);
+  app.render(inActivity("visible", <List status="done" keepPrevious />));
+  const tab = <List status="done" keepPrevious />;
+  for (const mode of ["visible", "hidden"] as const) {
+    app.render(inActivity(mode, tab));
+    await settle(world);
+  }
+  client.setToken("bob");
+  await settle(world);
+  app.render(inActivity("visible", tab));
+  await settle(world);
+  assert.equal(app.page.textContent, "loading[]");
+});
+
 test("on a server it is loading, and does not connect", async (t) => {
   const world = fakeWorld(t);
   const html = renderToString(<FanlightProvider client={world.client()}>{both()}</FanlightProvider>);
