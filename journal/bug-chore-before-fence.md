@@ -6,4 +6,4 @@
 
 **Fix.** It starts after the fence, at no cost.
 
-**Test.** Only that one, which meets the race by chance.
+**Test.** `TestAStreamOfWholeCommitsHasItsFenceBeforeItsChore`. It needs the race detector, which reports the read whichever goroutine comes first.

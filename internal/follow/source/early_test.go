@@ -77,6 +77,20 @@ func TestAStreamIsNotReopenedDuringACopy(t *testing.T) {
 	})
 }
 
+// Such a stream's chore reads the fence at once. If that could come before the fence is made, the race
+// detector says so, whichever came first.
+func TestAStreamOfWholeCommitsHasItsFenceBeforeItsChore(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), notes)
+	for i := range 5 {
+		m.stream.Close()
+		m.source.late.Store(true)
+		check(t, m.connect())
+		m.exec(fill("notes", 100+i, 1))
+		wantEqual(t, "inserts", countOps(m.verify(), entry.Insert), 1)
+	}
+}
+
 // The transaction stays open until the stream has turned, so that cannot have waited for its commit.
 func TestATransactionThatWasOpenDuringAMigrationIsNotReadToItsEnd(t *testing.T) {
 	t.Parallel()
