@@ -6,4 +6,4 @@
 
 **Fix.** `summary.Limits.Untimed` leaves that rule out. The test of cost sets it, and so do the tests of windows that count shared work. Their bounds are unchanged, and `TestACostlyFilterGetsTheVerdictOfTheUsersOwnLimit` still runs with the rule. Nodes never set it.
 
-**Test.** `TestCosts`, with `-seed 1 -only totals.0`. With the rule forced to strike, its second subscriber takes 17,913 rows without the fix and 23 with it.
+**Test.** `TestCosts`, with `-seed 1 -only totals.0`. With the rule forced to strike, its second subscriber takes 17,913 rows without the fix and 23 with it. `TestOnlyARunOfCostlyPiecesEndsTheSharing` and `TestCheapRowsAreSharedHoweverLongTheCallerPauses` check the rule itself, by a fake clock.

@@ -27,6 +27,8 @@ type rig struct {
 	worked  int
 	fails   error
 	elapsed time.Duration
+	// pause is how long Worked takes.
+	pause time.Duration
 }
 
 func newRig(t *testing.T, maxBytes int) *rig {
@@ -39,6 +41,7 @@ func newRig(t *testing.T, maxBytes int) *rig {
 
 func (r *rig) Worked(rows int, _ bool) error {
 	r.worked += rows
+	time.Sleep(r.pause)
 	return r.fails
 }
 
