@@ -10,16 +10,16 @@ const unitsPerCall = 4096;
 
 /** Reads fields, and throws a Violation at one that is cut short. */
 export class Reader {
-  private at = 0;
+  #at = 0;
 
   constructor(private readonly bytes: Uint8Array) {}
 
   get left(): number {
-    return this.bytes.length - this.at;
+    return this.bytes.length - this.#at;
   }
 
   byte(): number {
-    const byte = this.bytes[this.at++];
+    const byte = this.bytes[this.#at++];
     if (byte === undefined) throw new Violation("length");
     return byte;
   }
@@ -58,38 +58,38 @@ export class Reader {
 
   /** Each element takes a byte at least, which bounds what a message can make its reader allocate. */
   list<T>(element: () => T): T[] {
-    const list = new Array<T>(this.within(this.uint()));
+    const list = new Array<T>(this.#within(this.uint()));
     for (let i = 0; i < list.length; i++) list[i] = element();
     return list;
   }
 
   /** A copy, so that it does not keep the whole message alive. */
   opaque(): Uint8Array {
-    const size = this.within(this.uint());
-    this.at += size;
-    return this.bytes.slice(this.at - size, this.at);
+    const size = this.#within(this.uint());
+    this.#at += size;
+    return this.bytes.slice(this.#at - size, this.#at);
   }
 
   string(): string {
-    return this.text(this.uint());
+    return this.#text(this.uint());
   }
 
   readonly cell = (): Cell => {
     const size = this.uint();
-    return size ? this.text(size - 1) : null;
+    return size ? this.#text(size - 1) : null;
   };
 
-  private within(size: number): number {
+  #within(size: number): number {
     if (size > this.left) throw new Violation("length");
     return size;
   }
 
   /** Decodes UTF-8 by hand, because React Native has no TextDecoder. A node sends only valid text. */
-  private text(size: number): string {
+  #text(size: number): string {
     const { bytes } = this;
-    const end = this.at + this.within(size);
+    const end = this.#at + this.#within(size);
     let text = "";
-    for (let at = this.at; at < end; ) {
+    for (let at = this.#at; at < end; ) {
       const units: number[] = [];
       while (at < end && units.length < unitsPerCall) {
         let point = bytes[at++]!;
@@ -105,29 +105,29 @@ export class Reader {
       }
       text += String.fromCharCode.apply(null, units);
     }
-    this.at = end;
+    this.#at = end;
     return text;
   }
 }
 
 /** Appends fields. */
 export class Writer {
-  private buffer = new Uint8Array(64);
-  private size = 0;
+  #buffer = new Uint8Array(64);
+  #size = 0;
 
   /** What has been written. It is valid until the next write. */
   get bytes(): Uint8Array {
-    return this.buffer.subarray(0, this.size);
+    return this.#buffer.subarray(0, this.#size);
   }
 
   clear(): this {
-    this.size = 0;
+    this.#size = 0;
     return this;
   }
 
   byte(byte: number): this {
-    this.reserve(1);
-    this.buffer[this.size++] = byte;
+    this.#reserve(1);
+    this.#buffer[this.#size++] = byte;
     return this;
   }
 
@@ -155,23 +155,23 @@ export class Writer {
   }
 
   opaque(bytes: Uint8Array, lengthBias = 0): this {
-    this.uint(bytes.length + lengthBias).reserve(bytes.length);
-    this.buffer.set(bytes, this.size);
-    this.size += bytes.length;
+    this.uint(bytes.length + lengthBias).#reserve(bytes.length);
+    this.#buffer.set(bytes, this.#size);
+    this.#size += bytes.length;
     return this;
   }
 
   string(text: string, lengthBias = 0): this {
-    const start = this.size;
-    this.uint(text.length + lengthBias).reserve(text.length);
+    const start = this.#size;
+    this.uint(text.length + lengthBias).#reserve(text.length);
     // Most cells are a few ASCII characters, for which a call of TextEncoder costs more than the copy.
     for (let i = 0; i < text.length; i++) {
       const unit = text.charCodeAt(i);
       if (unit >= 0x80) {
-        this.size = start;
+        this.#size = start;
         return this.opaque(new TextEncoder().encode(text), lengthBias);
       }
-      this.buffer[this.size++] = unit;
+      this.#buffer[this.#size++] = unit;
     }
     return this;
   }
@@ -182,10 +182,10 @@ export class Writer {
     return this;
   }
 
-  private reserve(size: number): void {
-    if (this.size + size <= this.buffer.length) return;
-    const larger = new Uint8Array(2 * (this.size + size));
+  #reserve(size: number): void {
+    if (this.#size + size <= this.#buffer.length) return;
+    const larger = new Uint8Array(2 * (this.#size + size));
     larger.set(this.bytes);
-    this.buffer = larger;
+    this.#buffer = larger;
   }
 }

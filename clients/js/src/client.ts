@@ -56,10 +56,10 @@ export class Client {
   constructor(options: ClientOptions) {
     const emit = (event: ClientEvent) => this.listeners.emit(event);
     // A subscription may be removed amid a step, which must be whole before a waiter hears of it.
-    const removed = () => this.waiters.size > 0 && Promise.resolve().then(() => this.settle());
+    const removed = () => Promise.resolve().then(() => this.settle());
     const results = new Results(options, (request) => this.connection.send(request), emit, removed);
     this.results = results;
-    results.freshness.confirmed = () => this.waiters.size > 0 && this.settle();
+    results.freshness.confirmed = () => this.settle();
     this.connection = new Connection(options, {
       results,
       greet: (token, wantReset) => {
@@ -68,9 +68,8 @@ export class Client {
       },
       advance: (record) => {
         results.advance(record);
-        if (this.waiters.size > 0) this.settle();
+        this.settle();
       },
-      signingIn: () => results.onOutdated?.(),
       connected: (url) => {
         results.forget();
         emit({ kind: "connected", url });
@@ -206,6 +205,7 @@ export class Client {
   }
 
   private settle(): void {
+    if (this.waiters.size === 0) return;
     const { results } = this;
     const passed = [...this.waiters].filter(({ position }) => results.reached(position));
     const reached = passed.filter(({ called }) => results.freshness.covers(called));

@@ -21,8 +21,6 @@ export interface ConnectionOptions {
 export interface ConnectionOwner extends Pick<SessionOwner, "results" | "advance"> {
   /** Sends the hello, and all that the client holds and wants. After a step that did not fit, a replay would only bring it again. */
   greet(token: string, wantReset: boolean): void;
-  /** A token has been set or accepted, so the user may be another one now. */
-  signingIn(): void;
   connected(url: string): void;
   disconnected(url: string, error: Error): void;
   /** The connection has stopped, because trying again would not help. */
@@ -51,7 +49,8 @@ export class Connection {
     this.nodes = new Nodes([options.url ?? []].flat());
     this.tokens = new Tokens(options.token, (token) => {
       this.send(refresh(token));
-      owner.signingIn();
+      // From when a token is set until it is accepted, the user may become another one.
+      owner.results.onOutdated?.();
     });
     this.Socket = options.WebSocket ?? globalThis.WebSocket;
   }
@@ -137,25 +136,22 @@ export class Connection {
   }
 
   private begin(link: Link): void {
-    const scout = new Scout(this.Socket, this.nodes, link.node, (to, error) => session.end({ why: "left", error, to }));
-    const session = new Session(link, this.silences, scout, this.ownerAt(link.node));
-    this.session = session;
-    session.start();
-  }
-
-  private ownerAt(node: Node): SessionOwner {
     const { owner, tokens } = this;
-    return {
+    const { node } = link;
+    const scout = new Scout(this.Socket, this.nodes, node, (to, error) => session.end({ why: "left", error, to }));
+    const session = new Session(link, this.silences, scout, {
       results: owner.results,
-      advance: (record) => owner.advance(record),
+      advance: owner.advance,
       opened: () => owner.greet(tokens.forHello(), this.wantReset),
       serving: () => owner.connected(node.url),
       accepted: (lifetimeMs) => {
         tokens.accepted(lifetimeMs);
-        owner.signingIn();
+        owner.results.onOutdated?.();
       },
       ended: (ending) => this.ended(node, ending),
-    };
+    });
+    this.session = session;
+    session.start();
   }
 
   private ended(node: Node, ending: Ending): void {

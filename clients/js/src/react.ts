@@ -6,9 +6,12 @@ import {
   type ReactNode,
   useContext,
   useEffect,
+  useLayoutEffect,
   useMemo,
   useRef,
+  useState,
   useSyncExternalStore,
+  version,
 } from "react";
 import type { Client, SubscribeOptions } from "./client.js";
 import { differs, remake, type Values } from "./drizzle.js";
@@ -50,7 +53,13 @@ function viewsOf(client: Client): Views {
   return views;
 }
 
-/** React 19.2 subscribes again when a hidden `Activity` is shown, but does not look for what it has missed. */
+/** React 18 has no `Activity`, and warns of a layout effect on a server. */
+const useBeforePaint = version < "19" ? useEffect : useLayoutEffect;
+
+/**
+ * An `Activity` that is shown again has what it last rendered. React looks for what it has missed only after the
+ * paint, and 19.2 not even then.
+ */
 function useStore<T>(watch: (changed: () => void) => () => void, read: () => T, readOnServer = read): T {
   const subscribe = useMemo(
     () => (changed: () => void) => {
@@ -60,7 +69,12 @@ function useStore<T>(watch: (changed: () => void) => () => void, read: () => T, 
     },
     [watch],
   );
-  return useSyncExternalStore(subscribe, read, readOnServer);
+  const value = useSyncExternalStore(subscribe, read, readOnServer);
+  const [, render] = useState({});
+  useBeforePaint(() => {
+    if (read() !== value) render({});
+  });
+  return value;
 }
 
 /** The last result that was not loading. `left` is set once the hook has gone on to another query. */

@@ -83,12 +83,12 @@ const mergedFlag = 2;
 
 /** Reads the messages of one connection, in order. After it has thrown, it is useless. */
 export class Decoder {
-  private readonly place: { -readonly [Key in keyof Place]: Place[Key] };
-  private parts: Uint8Array[] = [];
+  readonly #place: { -readonly [Key in keyof Place]: Place[Key] };
+  #parts: Uint8Array[] = [];
 
   /** `start` is what the hello said. */
   constructor(start: Place) {
-    this.place = { ...start };
+    this.#place = { ...start };
   }
 
   /** Gives the records of the batch that this message ends, or none if the batch goes on. */
@@ -96,20 +96,20 @@ export class Decoder {
     if (typeof message === "string") throw new Violation("message");
     const bytes = new Uint8Array(message as ArrayBuffer);
     if (bytes[0] !== 0 && bytes[0] !== 1) throw new Violation("message");
-    this.parts.push(bytes.subarray(1));
+    this.#parts.push(bytes.subarray(1));
     if (bytes[0] === 1) return;
-    const input = new Reader(join(this.parts));
-    this.parts = [];
-    while (input.left > 0) yield this.record(input);
+    const input = new Reader(join(this.#parts));
+    this.#parts = [];
+    while (input.left > 0) yield this.#record(input);
   }
 
-  private record(input: Reader): NodeRecord {
-    const { place } = this;
+  #record(input: Reader): NodeRecord {
+    const place = this.#place;
     switch (input.byte()) {
       case 1:
-        return this.step(input);
+        return this.#step(input);
       case 2:
-        this.advance(input);
+        this.#advance(input);
         place.commitMicros += input.int();
         return { kind: "progress", ...place, freshAsOf: input.uint() };
       case 3: {
@@ -135,21 +135,21 @@ export class Decoder {
     throw new Violation("record");
   }
 
-  private advance(input: Reader): bigint {
-    if (!this.place.history) throw new Violation("position");
-    this.place.position += input.bigUint();
-    return this.place.position;
+  #advance(input: Reader): bigint {
+    if (!this.#place.history) throw new Violation("position");
+    this.#place.position += input.bigUint();
+    return this.#place.position;
   }
 
-  private step(input: Reader): Step {
+  #step(input: Reader): Step {
     const flags = input.byte();
     if (flags > (replayedFlag | mergedFlag)) throw new Violation("step");
-    const position = this.advance(input);
+    const position = this.#advance(input);
     const first = flags & mergedFlag ? position - input.bigUint() : undefined;
-    this.place.commitMicros += input.int();
+    this.#place.commitMicros += input.int();
     const items: Item[] = [];
     for (let kind = input.byte(); kind; kind = input.byte()) items.push(readItem(input, kind));
-    return { kind: "step", ...this.place, replayed: !!(flags & replayedFlag), first, items };
+    return { kind: "step", ...this.#place, replayed: !!(flags & replayedFlag), first, items };
   }
 }
 

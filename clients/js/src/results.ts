@@ -33,10 +33,6 @@ export class Results implements Registry {
     private readonly removed: () => void,
   ) {}
 
-  get isStale(): boolean {
-    return this.freshness.isStale;
-  }
-
   get all(): LiveQuery[] {
     return [...this.byID.values()];
   }

@@ -24,12 +24,8 @@ export class HeldRows {
     this.columns = reset.columns;
     this.cursor = reset.cursor;
     this.cells = reset.rows;
-    if (before && JSON.stringify(before.columns) === JSON.stringify(reset.columns)) {
-      const known = before.byText();
-      this.rows = this.cells.map((cells) => known.get(JSON.stringify(cells))?.pop() ?? makeRow(cells));
-    } else {
-      this.rows = this.cells.map((cells) => makeRow(cells));
-    }
+    const known = JSON.stringify(before?.columns) === JSON.stringify(reset.columns) ? before?.byText() : undefined;
+    this.rows = this.cells.map((cells) => known?.get(JSON.stringify(cells))?.pop() ?? makeRow(cells));
   }
 
   /** The rows, in an array that never changes. */

@@ -32,7 +32,7 @@ export type Ending =
 
 /** What a session works for. */
 export interface SessionOwner {
-  readonly results: Pick<Results, "place" | "freshness" | "reject" | "renew">;
+  readonly results: Results;
   /** The socket is open. The owner sends the hello. */
   opened(): void;
   /** The node has sent its first position. */

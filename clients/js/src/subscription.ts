@@ -51,7 +51,7 @@ export const loading: Result<never> = { state: "loading", rows: none, columns: n
 /** @internal What a subscription needs of its client. */
 export interface Registry {
   readonly place: Place;
-  readonly isStale: boolean;
+  readonly freshness: { readonly isStale: boolean };
   /** The result of every subscription that has no rows yet. */
   readonly pending: Result<never>;
   readonly options: RowOptions;
@@ -92,7 +92,7 @@ export class LiveQuery implements Subscription<unknown> {
     } else if (!held) {
       return this.registry.pending;
     } else {
-      const state = this.frozenAt !== undefined || this.registry.isStale ? "stale" : "live";
+      const state = this.frozenAt !== undefined || this.registry.freshness.isStale ? "stale" : "live";
       if (this.cached?.state !== state) this.cached = { state, rows: held.share(), columns: held.columns, error };
     }
     return this.cached;

@@ -63,7 +63,7 @@ export class Views {
   shown(key: string): Result<unknown> {
     const view = this.#byKey.get(key);
     // After a sleep, a render may come before the timer that marks results.
-    if (view?.shown.state === "live" && this.client.results.isStale) {
+    if (view?.shown.state === "live" && this.client.results.freshness.isStale) {
       view.shown = { ...view.shown, state: "stale" };
       this.#plan();
     }

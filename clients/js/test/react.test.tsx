@@ -13,7 +13,7 @@ import {
 } from "drizzle-orm/pg-core";
 import { drizzle } from "drizzle-orm/pg-proxy";
 import { Window } from "happy-dom";
-import { Activity, memo, Profiler, type ReactNode, StrictMode } from "react";
+import { Activity, memo, Profiler, type ReactNode, StrictMode, useLayoutEffect } from "react";
 import { flushSync } from "react-dom";
 import { createRoot } from "react-dom/client";
 import { renderToString } from "react-dom/server";
@@ -197,6 +197,23 @@ function Paged() {
   return `${state}[${rows.map((job) => job.title)}]`;
 }
 
+/** Like a tab, which does not render when it is shown. */
+const inActivity = (mode: "visible" | "hidden", child: ReactNode) => (
+  <Activity key="tab" mode={mode}>
+    {child}
+  </Activity>
+);
+
+/** Lets React run what it has put off. */
+async function settle(world: ReturnType<typeof fakeWorld>) {
+  for (let turn = 0; turn < 5; turn++) await world.pass(10);
+}
+
+function Tab({ mode, paint, children }: { mode: "visible" | "hidden"; paint(): void; children: ReactNode }) {
+  useLayoutEffect(() => queueMicrotask(paint));
+  return inActivity(mode, children);
+}
+
 function Why() {
   const { state, error } = useLiveQuery(sql`SELECT id, title FROM jobs WHERE status = ${"open"}`);
   return `${state} ${(error as FanlightError | undefined)?.code}`;
@@ -253,6 +270,36 @@ for (const [hook, list] of Object.entries({
     assert.equal(app.page.textContent, "live[a]live[a]live undefined");
   });
 
+  test(`a ${hook} that is shown again without a render has no old rows when the page is painted`, async (t) => {
+    const world = fakeWorld(t);
+    const client = world.client();
+    const page = window.document.createElement("div");
+    const root = createRoot(page as unknown as Element);
+    t.after(() => root.unmount());
+    const painted: string[] = [];
+    const tab = list("a");
+    // Under flushSync, React would run all effects before the paint.
+    const show = (mode: "visible" | "hidden") => {
+      root.render(
+        <FanlightProvider client={client}>
+          <Tab mode={mode} paint={() => painted.push(page.textContent)}>
+            {tab}
+          </Tab>
+        </FanlightProvider>,
+      );
+      return settle(world);
+    };
+    await show("visible");
+    const node = await world.connect();
+    node.step(reset(node.ids[0]!, ["1", "a"]));
+    await settle(world);
+    assert.equal(page.textContent, "live[a]");
+    await show("hidden");
+    await world.pass(1100);
+    await show("visible");
+    assert.equal(painted.at(-1), "loading[]");
+  });
+
   test(`a new ${hook} of a closed client has its error`, async (t) => {
     const world = fakeWorld(t);
     const client = world.client();
@@ -289,18 +336,6 @@ test("a list of pages is stale just after a sleep, and has no old rows when it i
   show("visible");
   assert.deepEqual([...new Set(app.commits)], ["loading[]"]);
 });
-
-/** Like a tab, which does not render when it is shown. */
-const inActivity = (mode: "visible" | "hidden", child: ReactNode) => (
-  <Activity key="tab" mode={mode}>
-    {child}
-  </Activity>
-);
-
-/** Lets React run what it has put off. */
-async function settle(world: ReturnType<typeof fakeWorld>) {
-  for (let turn = 0; turn < 5; turn++) await world.pass(10);
-}
 
 test("a hook that is shown again without a render has no old rows", async (t) => {
   const { world, app, node, open } = await twoLists(t);
