@@ -18,6 +18,9 @@ const maxJoinLag = 100 * time.Millisecond
 func (r *runner) restart(s *session, reason delivery.Reason) {
 	r.scope.evict(s)
 	s.mergeFrom = 0
+	for _, sub := range s.subscriptions {
+		sub.deferred = false // No replay follows.
+	}
 	// What a visitor's queries cost is not known before they have run.
 	var next *scope
 	alone := s.who.Visitor && len(s.subscriptions) > 0

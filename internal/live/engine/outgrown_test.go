@@ -64,3 +64,22 @@ func TestAQueryThatHasOutgrownAStartOutlivesAPageThatPassesALimit(t *testing.T) 
 	c.want(3, "initial 1", "54000")
 	c.want(2, "initial f", "update t", "update f")
 }
+
+func TestAQueryThatHadOutgrownAResetResumeFollowsMigrations(t *testing.T) {
+	for _, reason := range []string{"claims", "mismatch"} {
+		h, c := newOutgrown(t, 100)
+		other := c.subscribe(`SELECT auth.jwt() ->> 'iat'`)
+		c.disconnect()
+		h.commit(`TRUNCATE numbers`)
+		c.mu.Lock()
+		if c.newToken = reason == "claims"; !c.newToken {
+			c.results[other] = nil
+		}
+		c.mu.Unlock()
+		c.resume()
+		c.want(2, "initial f", "update t", reason+" f")
+		h.commit(`ALTER TABLE numbers ENABLE ROW LEVEL SECURITY`)
+		h.commit(`INSERT INTO numbers VALUES (1)`)
+		c.want(2, "initial f", "update t", reason+" f")
+	}
+}
