@@ -40,6 +40,7 @@ Examples:
 
 func (c *setupCommand) Run(ctx context.Context) error {
 	claims, err := c.claims()
+	options := setup.Options{Password: c.EnginePassword, KeepPassword: true, LeaveOut: c.LeaveOut, Claims: claims, RequireCap: !c.UncappedSlot}
 	switch {
 	case err != nil:
 		return err
@@ -47,15 +48,12 @@ func (c *setupCommand) Run(ctx context.Context) error {
 		_, err := fmt.Print(setup.UndoScript())
 		return err
 	case c.Print:
-		script, err := setup.InstallScript(c.LeaveOut)
+		script, err := setup.InstallScript(options)
 		if err != nil {
 			return err
 		}
 		if c.UncappedSlot {
 			script += setup.UncappedScript(true)
-		}
-		if claims != nil {
-			script += setup.MapSettingsScript(claims)
 		}
 		_, err = fmt.Print(script)
 		return err
@@ -64,10 +62,7 @@ func (c *setupCommand) Run(ctx context.Context) error {
 	case c.Undo:
 		return setup.Undo(ctx, c.DB)
 	}
-	engineURL, err := setup.Install(ctx, c.DB, setup.Options{Password: c.EnginePassword, KeepPassword: true, LeaveOut: c.LeaveOut, RequireCap: !c.UncappedSlot})
-	if err == nil && claims != nil {
-		err = setup.MapSettings(ctx, c.DB, claims)
-	}
+	engineURL, err := setup.Install(ctx, c.DB, options)
 	if err != nil {
 		return err
 	}

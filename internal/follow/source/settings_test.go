@@ -61,7 +61,8 @@ func followAsLogin(t *testing.T, url, script string) *mirror {
 			words, sql, _ := strings.Cut(rest, " ? ")
 			m.wantRefusal(sql, words)
 		case "map":
-			check(t, setup.MapSettings(t.Context(), m.ownerURL, must(catalog.ParseSettingClaims(strings.Fields(rest)))(t)))
+			claims := must(catalog.ParseSettingClaims(strings.Fields(rest)))(t)
+			must(setup.Install(t.Context(), m.ownerURL, setup.Options{KeepPassword: true, Claims: claims}))(t)
 		case "request":
 			request = rest
 		default:

@@ -45,13 +45,13 @@ func (c *Catalog) HeldTypes(opaque string) []value.Base {
 	return c.StyledTypes[opaque]
 }
 
-var settingClaim = regexp.MustCompile(`^(?:([\w$]+(?:\.[\w$]+)+)=([^*\n\r][^\n\r]*)|((?:[\w$]+\.)+\*)=(\*))$`)
+var settingClaim = regexp.MustCompile(`^(?:([\w$]+(?:\.[\w$]+)+)=[ \t]*([^*\s][^\n\r]*)|((?:[\w$]+\.)+\*)=[ \t]*(\*))$`)
 
-// ParseSettingClaims reads mappings of the form "setting=claim" or "prefix.*=*".
+// ParseSettingClaims reads mappings of the form "setting=claim" or "prefix.*=*". Blanks around a mapping or its claim do not count.
 func ParseSettingClaims(mappings []string) (map[string]string, error) {
 	claims := map[string]string{}
 	for _, mapping := range mappings {
-		parts := settingClaim.FindStringSubmatch(mapping)
+		parts := settingClaim.FindStringSubmatch(strings.TrimSpace(mapping))
 		if parts == nil {
 			return nil, fmt.Errorf("%q does not map a custom setting to a claim, as app.tenant_id=tenant_id or jwt.claims.*=* do", mapping)
 		}

@@ -6,11 +6,17 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/jackc/pgx/v5"
 )
 
-// MapSettingsScript is the SQL that MapSettings runs.
-func MapSettingsScript(claims map[string]string) string {
-	return begin() + comment(claims) + concatenate("keep-claims") + "COMMIT;\n"
+// claimsStatements replace the list of the custom settings that stand for claims. It is kept in the database, so all
+// nodes take it up at the same position.
+func claimsStatements(claims map[string]string) string {
+	if claims == nil {
+		return ""
+	}
+	return comment(claims) + concatenate("keep-claims")
 }
 
 func comment(claims map[string]string) string {
@@ -22,20 +28,12 @@ func comment(claims map[string]string) string {
 	return "COMMENT ON SCHEMA fanlight IS E'" + escape.Replace(strings.Join(lines, "\n")) + "';\n"
 }
 
-// MapSettings replaces a prepared database's list of the custom settings that stand for claims.
-// It is kept in the database, so all nodes take it up at the same position.
-func MapSettings(ctx context.Context, ownerURL string, claims map[string]string) error {
-	conn, _, err := connect(ctx, ownerURL)
-	if err != nil {
-		return err
+// mapOnStandIn does the same where the comment is all that there is.
+func mapOnStandIn(ctx context.Context, conn *pgx.Conn, claims map[string]string) error {
+	if claims == nil {
+		return nil
 	}
-	defer conn.Close(ctx)
-	if IsStandIn(conn.PgConn()) {
-		_, err = conn.Exec(ctx, comment(claims))
-	} else {
-		err = run(ctx, conn, MapSettingsScript(claims))
-	}
-	if err != nil {
+	if _, err := conn.Exec(ctx, comment(claims)); err != nil {
 		return fmt.Errorf("mapping settings to claims: %w", err)
 	}
 	return nil

@@ -10,10 +10,11 @@ import (
 var files embed.FS
 
 // InstallScript is the SQL that Install runs, in one transaction. Running it again changes nothing.
-// leaveOut is as in Options.
-func InstallScript(leaveOut []string) (string, error) {
-	choice, err := leaveOutStatement(leaveOut)
-	return begin() + concatenate("check-schema", "upgrade") + creation() + listOwn() + concatenate("namesake") + choice + "COMMIT;\n", err
+// It has the options' LeaveOut and Claims, so that nodes never find the schema without them.
+func InstallScript(options Options) (string, error) {
+	choices, err := leaveOutStatement(options.LeaveOut)
+	choices += claimsStatements(options.Claims)
+	return begin() + concatenate("check-schema", "upgrade") + creation() + listOwn() + concatenate("namesake") + choices + "COMMIT;\n", err
 }
 
 // creation makes the schema and all that is in it.

@@ -33,6 +33,8 @@ type Options struct {
 	// LeaveOut lists tables that are never published, as SCHEMA.TABLE, in which * stands for any text.
 	// Nil keeps the list of an earlier run.
 	LeaveOut []string
+	// Claims names the claims that custom settings stand for. Nil keeps the list of an earlier run.
+	Claims map[string]string
 	// RequireCap fails, before anything is made, if the log that a slot keeps has no limit and cannot be given one.
 	RequireCap bool
 }
@@ -41,7 +43,7 @@ type Options struct {
 // its login may not make a role for them, and for the stand-in, which needs nothing. It may be
 // repeated, also while nodes run.
 func Install(ctx context.Context, ownerURL string, options Options) (engineURL string, err error) {
-	script, err := InstallScript(options.LeaveOut)
+	script, err := InstallScript(options)
 	if err != nil {
 		return "", err
 	}
@@ -54,7 +56,7 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 		if len(options.LeaveOut) > 0 {
 			return "", errors.New("the stand-in sends every table to the nodes, so --leave-out needs PostgreSQL: revoke a table's grants to keep it from subscribers")
 		}
-		return ownerURL, nil
+		return ownerURL, mapOnStandIn(ctx, conn, options.Claims)
 	}
 	if err := checkSuitable(ctx, conn); err != nil {
 		return "", err

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -18,7 +19,8 @@ func (c *change) comment(stmt *pg.CommentStmt) (err error) {
 	if !c.role.Superuser {
 		return sqlerr.New(sqlerr.InsufficientPrivilege, "must be owner of schema fanlight")
 	}
-	lines := strings.FieldsFunc(stmt.Comment, func(r rune) bool { return r == '\n' })
+	lines := strings.FieldsFunc(stmt.Comment, func(r rune) bool { return r == '\n' || r == '\r' })
+	lines = slices.DeleteFunc(lines, func(line string) bool { return strings.TrimSpace(line) == "" })
 	if c.cat.SettingClaims, err = catalog.ParseSettingClaims(lines); err != nil {
 		return sqlerr.New(sqlerr.InvalidParameterValue, "%v", err)
 	}

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"maps"
 	"strings"
 	"testing"
 
@@ -35,6 +36,13 @@ func TestTableIDsAreNotUsedAgain(t *testing.T) {
 	const create = "CREATE TABLE t (id int);"
 	if first, second := build(t, create), build(t, create+"DROP TABLE t;"+create); first.TableNamed("public", "t").ID == second.TableNamed("public", "t").ID {
 		t.Error("a table that was made again has its old ID")
+	}
+}
+
+func TestMappedSettingsAreReadWhateverTheirLineEnds(t *testing.T) {
+	got := build(t, "COMMENT ON SCHEMA fanlight IS '\r\n  a.b= c \r\n \r\n\ta.d=e f\rg.*=*\r\n'").SettingClaims
+	if want := map[string]string{"a.b": "c", "a.d": "e f", "g.*": "*"}; !maps.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }
 

@@ -20,9 +20,20 @@ WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_da
   AND (setrole = 0 OR EXISTS (SELECT FROM pg_options_to_table(setconfig)
     WHERE lower(option_name COLLATE "C") = ANY (fanlight.bearing_settings()) OR strpos(option_name, '.') > 0));
 
--- The comment on the schema maps settings to claims. Any login can read it. After a restore without comments, its copy does.
+-- The comment on the schema maps settings to claims. Any login can read it. Its copy counts too, unless the comment is a list
+-- and nothing else: a restore may have left it out, or a note replaced it. A dump's line ends may have been changed.
 CREATE OR REPLACE VIEW fanlight.setting_claims AS
-SELECT coalesce(d.xmin, p.xmin) AS version, coalesce(description, (fanlight.option('settings'))[1]) AS description FROM pg_namespace n
+SELECT coalesce(d.xmin, p.xmin) AS version, (
+  WITH lines AS (
+    SELECT is_copy, place, lower(pair[1]) AS setting, pair[2] AS claim
+    FROM (VALUES (false, description), (true, (fanlight.option('settings'))[1])) kept (is_copy, list),
+      regexp_split_to_table(list, '[\r\n]') WITH ORDINALITY l (line, place), regexp_match(line, '^\s*([^\s=/]+\.[^\s=/]+)=\s*(.*\S)') pair
+    WHERE line ~ '\S')
+  SELECT string_agg(concat(setting, '=', claim), chr(10) ORDER BY setting) FROM (
+    SELECT DISTINCT ON (setting) setting, claim FROM lines
+    WHERE setting IS NOT NULL AND NOT (is_copy AND (SELECT coalesce(every(setting IS NOT NULL), false) FROM lines WHERE NOT is_copy))
+    ORDER BY setting, is_copy, place DESC) mappings) AS description
+FROM pg_namespace n
 LEFT JOIN pg_description d ON objoid = n.oid AND classoid = 'pg_namespace'::regclass
 LEFT JOIN pg_proc p ON pronamespace = n.oid AND proname = 'option_settings'
 WHERE nspname = 'fanlight';
@@ -138,7 +149,7 @@ BEGIN
         || coalesce((SELECT jsonb_object_agg(name, description) FROM altered WHERE setrole = 0), '{}'),
       'role_settings', (SELECT jsonb_object_agg(rolname, own) FROM pg_roles r
         JOIN (SELECT setrole, jsonb_object_agg(name, description) AS own FROM altered GROUP BY setrole) a ON r.oid = setrole),
-      'setting_claims', (SELECT jsonb_object_agg(lower(pair[1]), pair[2])
+      'setting_claims', (SELECT jsonb_object_agg(pair[1], pair[2])
         FROM fanlight.setting_claims, regexp_matches(description, '^([^\s=]+)=(.+)$', 'gn') pair),
       'glibc', glibc,
       'icu', icu,
