@@ -152,14 +152,19 @@ func verifies(key jwkset.JWKMarshal) bool {
 
 // find gives the keys that may have signed a token. It says that there is none only after a fetch that worked.
 func (s *keySet) find(ctx context.Context, token *jwt.Token) (any, error) {
-	_, named := token.Header[jwkset.HeaderKID]
-	isNamed := func(key jwkset.JWK) bool { return mayName(token, key) }
-	if keys := s.keys.Load(); keys == nil || named && !slices.ContainsFunc(*keys, isNamed) {
-		if err := s.lookUp(ctx); err != nil {
+	if !s.knows(token) {
+		if err := s.lookUp(ctx, token); err != nil {
 			return nil, err
 		}
 	}
 	return s.held(token)
+}
+
+// knows reports whether there are keys, and among them the one that a token names, if it names one.
+func (s *keySet) knows(token *jwt.Token) bool {
+	_, named := token.Header[jwkset.HeaderKID]
+	keys := s.keys.Load()
+	return keys != nil && (!named || slices.ContainsFunc(*keys, func(key jwkset.JWK) bool { return mayName(token, key) }))
 }
 
 // mayName is false if a token names another key.
@@ -201,14 +206,32 @@ func (s *keySet) recheck(ctx context.Context, token *jwt.Token, arrived time.Tim
 	return !s.failing.Load() && (issued == nil || issued.Add(time.Second).Before(s.asOf))
 }
 
-func (s *keySet) lookUp(ctx context.Context) error {
+// lookUp fetches the keys for a token that names an unknown one, unless a fetch that is under way brings it.
+func (s *keySet) lookUp(ctx context.Context, token *jwt.Token) error {
 	turn, cancel := context.WithTimeout(ctx, jwksTimeout)
 	defer cancel()
+	if !s.failing.Load() { // Otherwise that fetch may hang.
+		s.fetching.Lock()
+		// The turn is taken under the lock, so that nobody who has missed it misses its fetch too.
+		if !s.knows(token) && s.lookups.Allow() {
+			defer s.fetching.Unlock()
+			return orRetry(s.refreshLocked(context.WithoutCancel(ctx)))
+		}
+		s.fetching.Unlock()
+		if s.knows(token) {
+			return nil
+		}
+	}
 	if s.lookups.Wait(turn) != nil {
 		return &delivery.Refusal{Message: "the token's key is unknown, and the JWKS was fetched a moment ago", RetryAfter: jwksLookupGap}
 	}
 	// The fetch serves all who have that key, so it outlasts this client.
-	if s.refresh(context.WithoutCancel(ctx)) != nil {
+	return orRetry(s.refresh(context.WithoutCancel(ctx)))
+}
+
+// orRetry turns the failure of a lookup into a time to retry.
+func orRetry(err error) error {
+	if err != nil {
 		return &delivery.Refusal{Message: "the token's key is unknown, and the JWKS cannot be fetched now", RetryAfter: jwksLookupGap}
 	}
 	return nil

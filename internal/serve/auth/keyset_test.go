@@ -25,6 +25,8 @@ type provider struct {
 	verifier *Verifier
 	entries  atomic.Value
 	fetches  atomic.Int64
+	// delay is how long an answer takes.
+	delay atomic.Int64
 }
 
 func privateKey(id string) ed25519.PrivateKey {
@@ -42,6 +44,7 @@ func provide(t *testing.T, entries ...string) *provider {
 	p.publish(entries...)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		p.fetches.Add(1)
+		time.Sleep(time.Duration(p.delay.Load()))
 		if entries := p.entries.Load(); entries == "" {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else {
@@ -226,6 +229,22 @@ func TestForgedTokensShareOneFetchWithGoodOnes(t *testing.T) {
 	// They have used the turn, which must not make a client give up whose key is newer.
 	p.publish(underOneID("third", ""))
 	p.expectUnderOneID("third", time.Now(), "later")
+	if fetches := p.fetches.Load(); fetches != 2 {
+		t.Errorf("%d fetches, want the start's and one more", fetches)
+	}
+}
+
+func TestTokensThatArriveDuringTheFetchOfTheirKeyWaitForIt(t *testing.T) {
+	p := provide(t, entry("old", ""))
+	p.verifier.keys.jwks.lookups = rate.NewLimiter(rate.Every(time.Hour), 1)
+	p.delay.Store(int64(100 * time.Millisecond))
+	p.publish(entry("old", ""), entry("new", ""))
+	var clients sync.WaitGroup
+	for range 50 {
+		clients.Go(func() { p.expect("new", "accepted") })
+	}
+	clients.Wait()
+	p.expect("unknown", "later")
 	if fetches := p.fetches.Load(); fetches != 2 {
 		t.Errorf("%d fetches, want the start's and one more", fetches)
 	}
