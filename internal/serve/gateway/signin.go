@@ -59,10 +59,22 @@ func (g *Gateway) checkOrigin(header, origin []byte) error {
 	if len(g.config.Origins) == 0 || string(header) != "Origin" {
 		return nil
 	}
-	if slices.ContainsFunc(g.config.Origins, func(allowed string) bool { return strings.EqualFold(allowed, string(origin)) }) {
+	if slices.ContainsFunc(g.config.Origins, func(allowed string) bool { return plainOrigin(allowed) == plainOrigin(string(origin)) }) {
 		return nil
 	}
 	return errOrigin
+}
+
+// plainOrigin spells an origin as browsers do: in lower case, and without its scheme's default port.
+func plainOrigin(origin string) string {
+	origin = strings.ToLower(origin)
+	switch scheme, _, _ := strings.Cut(origin, ":"); scheme {
+	case "http":
+		return strings.TrimSuffix(origin, ":80")
+	case "https":
+		return strings.TrimSuffix(origin, ":443")
+	}
+	return origin
 }
 
 // signIn opens the engine's session. It checks the token before it reads anything that is resumed,

@@ -56,10 +56,16 @@ func TestBadOpenings(t *testing.T) {
 
 func TestOrigins(t *testing.T) {
 	t.Parallel()
-	n := gt.Start(t, func(config *gateway.Config) { config.Origins = []string{"https://app.example.com"} })
+	n := gt.Start(t, func(config *gateway.Config) {
+		config.Origins = []string{"https://app.example.com", "HTTPS://a.example.com:443", "http://b.example.com:80", "http://c.example.com:443"}
+	})
 	for origin, want := range map[string]error{
 		"https://app.example.com":          nil,
 		"https://app.example.com.evil.net": ws.StatusError(http.StatusForbidden),
+		"https://a.example.com":            nil,
+		"http://b.example.com":             nil,
+		"http://a.example.com":             ws.StatusError(http.StatusForbidden),
+		"http://c.example.com":             ws.StatusError(http.StatusForbidden),
 		"null":                             ws.StatusError(http.StatusForbidden),
 	} {
 		conn, _, _, err := ws.Dialer{Header: ws.HandshakeHeaderString("origin: " + origin + "\r\n")}.Dial(t.Context(), n.URL)
