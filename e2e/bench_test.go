@@ -170,6 +170,12 @@ func TestBenchOnARunningClusterWithWorkersThatJoin(t *testing.T) {
 	}
 }
 
+func TestBenchOnARunningClusterTakesLibpqsOptions(t *testing.T) {
+	cluster := startCluster(t, 1)
+	figures(t, startBench(t, "tallyhouse", "--db", cluster.DB+"&keepalives=1&ssl_min_protocol_version=TLSv1.2",
+		"--url", cluster.URLs()[0], "--jwt-secret", cluster.JWTSecret, "--admin", cluster.Nodes[0].Admin))
+}
+
 // waitUntilMeasuring waits until a benchmark's users are all signed in.
 func (p *process) waitUntilMeasuring(t *testing.T) {
 	t.Helper()

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 )
@@ -20,15 +22,27 @@ func Trusting(certificates []byte) (*tls.Config, error) {
 	if certificates == nil {
 		return nil, nil
 	}
-	config := &tls.Config{RootCAs: x509.NewCertPool()}
-	if text, err := readPEM(certificates); err != nil || !config.RootCAs.AppendCertsFromPEM(text) {
+	roots, found := Certificates(certificates)
+	if !found {
 		return nil, errors.New("--ca holds no PEM certificate")
 	}
-	return config, nil
+	return &tls.Config{RootCAs: roots}, nil
+}
+
+// Certificates gives those of a file's content, if it has any.
+func Certificates(data []byte) (pool *x509.CertPool, found bool) {
+	pool = x509.NewCertPool()
+	text, err := readPEM(data)
+	return pool, err == nil && pool.AppendCertsFromPEM(text)
 }
 
 // LoadKeyPair reads a certificate's chain and its key.
 func LoadKeyPair(certFile, keyFile string) (tls.Certificate, error) {
+	return LoadLockedKeyPair(certFile, keyFile, "")
+}
+
+// LoadLockedKeyPair is LoadKeyPair for a key that may have a password, in OpenSSL's traditional format.
+func LoadLockedKeyPair(certFile, keyFile, password string) (tls.Certificate, error) {
 	var texts [2][]byte
 	for i, name := range []string{certFile, keyFile} {
 		data, err := os.ReadFile(name)
@@ -38,6 +52,13 @@ func LoadKeyPair(certFile, keyFile string) (tls.Certificate, error) {
 		if err != nil {
 			return tls.Certificate{}, err
 		}
+	}
+	if block, _ := pem.Decode(texts[1]); block != nil && x509.IsEncryptedPEMBlock(block) { //nolint:staticcheck // libpq takes such keys.
+		key, err := x509.DecryptPEMBlock(block, []byte(password)) //nolint:staticcheck // Likewise.
+		if err != nil {
+			return tls.Certificate{}, fmt.Errorf("%s is encrypted: %w", keyFile, err)
+		}
+		texts[1] = pem.EncodeToMemory(&pem.Block{Type: block.Type, Bytes: key})
 	}
 	return tls.X509KeyPair(texts[0], texts[1])
 }

@@ -23,10 +23,10 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
-	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
 const (
@@ -127,10 +127,7 @@ type querier interface {
 
 // Open checks the URL. It does not connect.
 func Open(config Config) (*Source, error) {
-	pooled, err := pgxpool.ParseConfig(config.URL)
-	if err == nil {
-		err = setup.CleanLogin(&pooled.ConnConfig.Config)
-	}
+	pooled, err := dburl.Parse(config.URL)
 	if err != nil {
 		return nil, fmt.Errorf("reading the database URL: %w", err)
 	}

@@ -8,10 +8,9 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/base/dburl"
 )
 
 // dropLeftSlots drops nothing on a server that has been promoted meanwhile. No node reads a standby's log.
@@ -24,13 +23,11 @@ var dropLeftSlots = `SET search_path = pg_catalog; SET ROLE NONE;
 // keeps that server's log for good, and through its feedback it keeps VACUUM from working on the primary.
 // It also finds out whether one of them has replaced the stream's server.
 func (st *Stream) tendOtherServers(ctx context.Context, _ uint64) error {
-	config, err := pgx.ParseConfig(st.source.config.URL)
-	if err == nil {
-		err = setup.CleanLogin(&config.Config)
-	}
+	pooled, err := dburl.Parse(st.source.config.URL)
 	if err != nil {
 		return err
 	}
+	config := pooled.ConnConfig
 	config.Password, config.ValidateConnect = st.source.passwords.inUse(), nil
 	servers := serversOf(&config.Config)
 	for _, server := range servers {

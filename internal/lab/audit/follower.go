@@ -6,8 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/entry"
@@ -184,7 +183,7 @@ func (f *follower) finish(ctx context.Context, needed lsn.Position) ([][]byte, e
 
 // CurrentPosition asks the database for a position that includes every commit so far.
 func CurrentPosition(ctx context.Context, db string) (lsn.Position, error) {
-	conn, err := pgx.Connect(ctx, db)
+	conn, err := dburl.Connect(ctx, db)
 	if err != nil {
 		return 0, err
 	}

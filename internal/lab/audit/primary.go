@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -70,12 +71,12 @@ func pastQuestions(judges []*judge, lastCommitMicros int64) (questions []questio
 
 // askPrimary has the primary answer each question as that user, enforcing its policies itself.
 func askPrimary(ctx context.Context, db string, questions []question) error {
-	config, err := pgconn.ParseConfig(db)
+	pooled, err := dburl.Parse(db)
 	if err != nil {
 		return err
 	}
+	config := &pooled.ConnConfig.Config
 	// The database's zone and order of dates stay, since queries depend on them.
-	delete(config.RuntimeParams, "timezone")
 	maps.Copy(config.RuntimeParams, map[string]string{"DateStyle": "ISO", "IntervalStyle": "postgres", "extra_float_digits": "3", "bytea_output": "hex"})
 	var next atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)

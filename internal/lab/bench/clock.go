@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/jackc/pgx/v5"
+	"github.com/fanlight/fanlight/internal/base/dburl"
 )
 
 const clockRounds = 50
@@ -41,7 +41,7 @@ func (s skew) offset() time.Duration { return min(max(0, s.Low), s.High) }
 func (s skew) uncertainty() time.Duration { return max(s.High-s.offset(), s.offset()-s.Low) }
 
 func databaseSkew(ctx context.Context, db string) (skew, error) {
-	conn, err := pgx.Connect(ctx, db)
+	conn, err := dburl.Connect(ctx, db)
 	if err != nil {
 		return skew{}, err
 	}

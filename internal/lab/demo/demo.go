@@ -19,6 +19,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/lab/workload"
 	"github.com/fanlight/fanlight/workloads"
@@ -62,6 +63,10 @@ func Load(ctx context.Context, cluster *local.Cluster) (*Demo, error) {
 	if err != nil {
 		return nil, err
 	}
+	pooled, err := dburl.Parse(cluster.DB)
+	if err != nil {
+		return nil, err
+	}
 	d := &Demo{cluster: cluster, life: ctx}
 	if d.workload, err = workload.Read(folder, size); err != nil {
 		return nil, err
@@ -71,7 +76,7 @@ func Load(ctx context.Context, cluster *local.Cluster) (*Demo, error) {
 	}
 	d.URL = "http://" + d.listener.Addr().String()
 	d.server = &http.Server{Handler: d.handler(), ReadTimeout: 10 * time.Second, BaseContext: func(net.Listener) context.Context { return ctx }}
-	if d.db, err = pgxpool.New(ctx, cluster.DB); err != nil {
+	if d.db, err = pgxpool.NewWithConfig(ctx, pooled); err != nil {
 		return nil, errors.Join(err, d.listener.Close())
 	}
 	if err := d.workload.LoadWhole(ctx, cluster.DB, slog.New(slog.DiscardHandler)); err != nil {

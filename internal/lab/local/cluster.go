@@ -114,7 +114,6 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		if err := setup.Check(ctx, c.DB); err != nil {
 			return err
 		}
-		c.DB = setup.WithoutClientOptions(c.DB)
 		return checkVacant(ctx, c.DB)
 	}
 	listen, err := c.ports.address(primaryOffset)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
@@ -27,7 +28,7 @@ func Reach(ctx context.Context, db string) error {
 func connect(ctx context.Context, db string) (*pgx.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	conn, err := pgx.Connect(ctx, db)
+	conn, err := dburl.Connect(ctx, db)
 	if err != nil {
 		return nil, fmt.Errorf("cannot reach the database: %w", err)
 	}
@@ -68,7 +69,7 @@ func (c *Cluster) install(ctx context.Context) error {
 		return err
 	}
 	c.installed = !before
-	if !setup.HasPassword(c.engineDB) {
+	if !dburl.HasPassword(c.engineDB) {
 		c.engineDB = c.DB
 	}
 	return nil

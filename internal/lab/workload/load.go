@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/workloads"
 )
@@ -48,7 +49,7 @@ func (w *Workload) load(ctx context.Context, db string, log *slog.Logger, create
 	if err := Prelude(ctx, db); err != nil {
 		return err
 	}
-	conn, err := pgconn.Connect(ctx, db)
+	conn, err := dburl.ConnectRaw(ctx, db)
 	if err != nil {
 		return err
 	}
@@ -113,7 +114,7 @@ func (p *part) checkStamp(ctx context.Context, conn *pgconn.PgConn) error {
 // Prelude runs workloads/prelude.sql, unless the database has its functions. A schema auth that
 // serves another purpose is left alone, because the prelude would open it to every user.
 func Prelude(ctx context.Context, db string) error {
-	conn, err := pgconn.Connect(ctx, db)
+	conn, err := dburl.ConnectRaw(ctx, db)
 	if err != nil {
 		return err
 	}
@@ -136,7 +137,7 @@ func Prelude(ctx context.Context, db string) error {
 
 // ForeignTable names one of the database's tables. It gives "" if there is none, or if Load has run there.
 func ForeignTable(ctx context.Context, db string) (string, error) {
-	conn, err := pgconn.Connect(ctx, db)
+	conn, err := dburl.ConnectRaw(ctx, db)
 	if err != nil {
 		return "", err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -30,7 +31,7 @@ type session struct {
 // openSession prepares the scripts' statements, as pgbench -M prepared does. One such as
 // SELECT :a + :b runs only in pgbench's simple mode, so it is sent with its values in the text.
 func openSession(ctx context.Context, db string, transactions []*transaction) (*session, error) {
-	conn, err := pgconn.Connect(ctx, db)
+	conn, err := dburl.ConnectRaw(ctx, db)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/base/dburl"
 )
 
 // User is a signed-in user.
@@ -29,7 +30,7 @@ type Subscription struct {
 
 // Users runs the workload's "users" and "for" queries on a seeded database.
 func (w *Workload) Users(ctx context.Context, db string) ([]User, error) {
-	conn, err := pgconn.Connect(ctx, db)
+	conn, err := dburl.ConnectRaw(ctx, db)
 	if err != nil {
 		return nil, err
 	}

@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/base/wait"
 )
 
@@ -96,7 +96,7 @@ func (w *Workload) StartWriter(ctx context.Context, config WriterConfig) (*Write
 
 // connect opens enough sessions for the rate, within the database's limit.
 func (w *Writer) connect() ([]*session, error) {
-	conn, err := pgconn.Connect(w.running, w.config.DB)
+	conn, err := dburl.ConnectRaw(w.running, w.config.DB)
 	if err != nil {
 		return nil, err
 	}

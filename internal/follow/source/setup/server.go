@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/follow/source/pooler"
 )
 
@@ -29,18 +30,16 @@ const slotCap = "10GB"
 const LiftRestrictions = `SET exit_on_error = off;
 	SELECT set_config(name, '', false) FROM pg_settings WHERE name = 'restrict_nonsystem_relation_kind'`
 
-func connect(ctx context.Context, ownerURL string) (*pgx.Conn, address, error) {
-	server, err := splitAddress(ownerURL)
+func connect(ctx context.Context, ownerURL string) (*pgx.Conn, dburl.Address, error) {
+	server, err := dburl.Split(ownerURL)
 	if err != nil {
 		return nil, server, err
 	}
-	config, err := pgx.ParseConfig(ownerURL)
-	if err == nil {
-		err = CleanLogin(&config.Config)
-	}
+	pooled, err := dburl.Parse(ownerURL)
 	if err != nil {
 		return nil, server, err
 	}
+	config := pooled.ConnConfig
 	config.Database = cmp.Or(config.Database, config.User)
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
 	// The database's owner can set another path, and so choose which functions this login runs. A

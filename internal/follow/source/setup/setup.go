@@ -92,7 +92,7 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 			return "", fmt.Errorf("setting the engine's password: %w", err)
 		}
 	}
-	return server.as(login, conn.Config().Database), nil
+	return server.As(login, conn.Config().Database), nil
 }
 
 // Undo removes the schema, publications, slots and role that Install and the nodes made.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/lab/workload"
 )
@@ -79,7 +80,7 @@ func Run(ctx context.Context, config *Config) (_ *Report, err error) {
 	if err := workload.Prelude(ctx, r.cluster.DB); err != nil {
 		return nil, err
 	}
-	if r.db, err = pgconn.Connect(ctx, r.cluster.DB); err != nil {
+	if r.db, err = dburl.ConnectRaw(ctx, r.cluster.DB); err != nil {
 		return nil, err
 	}
 	defer r.db.Close(ctx)
@@ -95,7 +96,7 @@ func Run(ctx context.Context, config *Config) (_ *Report, err error) {
 }
 
 func dropTables(ctx context.Context, db string) error {
-	conn, err := pgconn.Connect(ctx, db)
+	conn, err := dburl.ConnectRaw(ctx, db)
 	if err != nil {
 		return err
 	}
