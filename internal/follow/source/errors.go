@@ -8,6 +8,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/pooler"
+	"github.com/fanlight/fanlight/internal/follow/source/refusal"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
@@ -44,17 +45,12 @@ const (
 	stateCanceled           = "57014"
 )
 
-func sqlState(err error) string {
-	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return refusal.Code
-	}
-	return ""
-}
+func sqlState(err error) string { return refusal.State(err) }
 
 // statementFailed tells the database's refusal of one statement from the loss of a connection.
 func statementFailed(err error) bool {
-	refusal, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && refusal.SeverityUnlocalized == "ERROR"
+	refused, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && refused.SeverityUnlocalized == "ERROR"
 }
 
 // explain says what was being done, and adds the remedy and the sentinel that the error calls for.

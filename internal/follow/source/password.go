@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/follow/source/refusal"
 )
 
 // passwords lets logins go on while a role's password is replaced. After the database has refused one of the two,
@@ -17,9 +19,11 @@ type passwords struct {
 
 func (p *passwords) inUse() string { return p.both[p.current.Load()] }
 
-// offer makes a configuration's logins use the current password. Each must have a copy of the configuration.
-func (p *passwords) offer(config *pgconn.Config) {
-	if p.both[1] == "" {
+// offerPassword makes a configuration's logins use the current password, and decides what follows a refusal.
+// Each must have a copy of the configuration.
+func (s *Source) offerPassword(config *pgconn.Config) {
+	p := &s.passwords
+	if p.both[1] == "" && len(s.servers) == 1 {
 		return
 	}
 	before, onError := config.AfterNetConnect, config.OnPgError
@@ -29,11 +33,15 @@ func (p *passwords) offer(config *pgconn.Config) {
 		}
 		used := p.current.Load()
 		login.Password = p.both[used]
-		login.OnPgError = func(conn *pgconn.PgConn, refusal *pgconn.PgError) bool {
-			if refusal.Code == stateBadPassword {
+		login.OnPgError = func(conn *pgconn.PgConn, refused *pgconn.PgError) bool {
+			switch {
+			case conn.PID() != 0: // The login is over.
+			case s.mayPassOver(ctx, socket.RemoteAddr(), refused.Code, p.both[1-used]):
+				refusal.PassOver(refused)
+			case refused.Code == stateBadPassword && p.both[1] != "":
 				p.current.CompareAndSwap(used, 1-used)
 			}
-			return onError(conn, refusal)
+			return onError(conn, refused)
 		}
 		return socket, err
 	}
