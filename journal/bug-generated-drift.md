@@ -12,14 +12,14 @@ parent. Any change of its type starts a copy, even one without a rewrite. Before
 
 Keeping the copied values would not be exact. An update computes the column again only if it sets one that it depends on, even to the same value, and the log does not show that.
 
-The comparison is not made where it could run a less trusted role's function as the engine, through an index, statistics, a domain's check or a cast. There, if it fails,
-or if it finds a difference with an extension's operator that the printed text cannot name, as in `NULLIF` on `citext`,
-the column is answered only if the transaction that made the table also stored its expression. A change of the type stores that anew.
+The comparison is not made where it could run a less trusted role's function as the engine, through an index, statistics, a domain's check or a cast. There, or if it fails,
+the column is refused only on [a sign of a change](bug-generated-refused.md). A difference with an extension's operator that the printed text cannot name, as in `NULLIF` on `citext`,
+counts unless the transaction that made the table also stored the expression.
 
 **Cost.** A copy scans the table once more for each such column, under its lock. A change of such a column's type copies the table, where one without a rewrite did not.
-A column that was added later and cannot be compared is refused even if it is right. The catalog document has two more optional fields.
+The catalog document has three more optional fields.
 
-**Still open.** Where no comparison is made, the expression's age misleads if one transaction made the table, filled it and changed the type, or if `pg_upgrade` came after the change.
+**Still open.** Where no comparison is made, a change of the type is missed if the cluster did not see it and the catalogs show no sign of it. That is so for a change before the first copy, or before a new copy of all tables, above all to a column that was added later or is the table's last.
 Refusing all of those columns would refuse every ordinary one beside an index on a function of the application's, under a setup by a superuser. On 18, the columns that nodes compute for that reason are
 not refused for the text of a float or a `bytea`, since the planner cannot tell them from virtual ones. Zone files or a collation library that change after a copy are not compared until the next.
 

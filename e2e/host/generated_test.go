@@ -101,27 +101,82 @@ func TestAGeneratedColumnIsNeverWrongForAWritersSettings(t *testing.T) {
 	s.refusedBefore18(s.subscribe("SELECT b_text FROM marks"), "b_text")
 }
 
+// theirs is a stranger's function, which fails if the engine runs it.
+const theirs = `CREATE FUNCTION theirs(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS
+	$$ BEGIN ASSERT session_user = 'app' OR current_user = 'authenticated'; RETURN n; END $$; ALTER FUNCTION theirs OWNER TO anon`
+
 // The nodes may not query these tables, since that would run a stranger's function. So they compute the columns in any version.
 func TestGeneratedColumnsThatCannotBeCompared(t *testing.T) {
 	t.Parallel()
-	const table = `CREATE TABLE @ (id int PRIMARY KEY, half int GENERATED ALWAYS AS (id / 2.0) STORED); INSERT INTO @ VALUES (1);
-		CREATE INDEX ON @ ((id + theirs(1))); GRANT SELECT ON @ TO authenticated;`
-	const change = "ALTER TABLE @ ALTER half TYPE numeric;"
+	const (
+		half   = "half int GENERATED ALWAYS AS (id / 2.0) STORED"
+		index  = "CREATE INDEX ON @ ((id + theirs(1)))"
+		change = "ALTER TABLE @ ALTER half TYPE numeric"
+	)
 	s := newSite(t, "")
-	s.sqlAs(s.admin, `CREATE FUNCTION theirs(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS
-		$$ BEGIN ASSERT session_user = 'app' OR current_user = 'authenticated'; RETURN n; END $$; ALTER FUNCTION theirs OWNER TO anon`)
-	s.sql(strings.ReplaceAll(table, "@", "kept") + strings.ReplaceAll(table, "@", "changed") + strings.ReplaceAll(table+change, "@", "at_once"))
-	s.sql(strings.ReplaceAll(change, "@", "changed"))
-	s.start(1)
-	s.view("SELECT half FROM kept").agree()
-	s.view("SELECT id FROM changed").agree()
-	if got, _ := s.subscribe("SELECT half FROM changed").reach(patience); got != "error 0A000" {
-		t.Errorf("a column whose type was changed gave %q", got)
+	s.sqlAs(s.admin, theirs)
+	migrate := func(table string, steps ...string) {
+		for _, step := range steps {
+			s.sql(strings.ReplaceAll(step, "@", table))
+		}
 	}
-	const query = "SELECT half FROM at_once"
+	create := func(columns string) string {
+		return "CREATE TABLE @ (id int PRIMARY KEY, " + columns + "); INSERT INTO @ VALUES (1); GRANT SELECT ON @ TO authenticated"
+	}
+	refused := func(table string) {
+		t.Helper()
+		s.view("SELECT id FROM " + table).agree()
+		if got, _ := s.subscribe("SELECT half FROM " + table).reach(patience); got != "error 0A000" {
+			t.Errorf("the column of %s, whose type was changed, gave %q", table, got)
+		}
+	}
+	migrate("kept", create(half), index)
+	migrate("added", create("n int"), "ALTER TABLE @ ADD "+half, "ALTER TABLE @ ADD later int", index)
+	migrate("indexed_live", create("n int"), "ALTER TABLE @ ADD "+half)
+	migrate("added_live", create("n int"), index)
+	migrate("changed", create(half+", later int DEFAULT 0"), index, change)
+	migrate("widened", create(strings.Replace(half, "int", "numeric(9,0)", 1)), index, change)
+	migrate("changed_live", create(half), index)
+	migrate("changed_first", create(half))
+	migrate("unseen", create(half), index, change)
+	s.start(1)
+	s.view("SELECT half FROM indexed_live").agree()
+	migrate("indexed_live", index)
+	migrate("added_live", "ALTER TABLE @ ADD "+half)
+	migrate("changed_live", change)
+	migrate("changed_first", change)
+	s.view("SELECT id FROM changed_first").agree()
+	migrate("changed_first", index)
+	for range 2 { // Neither another copy nor a restart changes a verdict.
+		for _, table := range []string{"kept", "added", "indexed_live", "added_live"} {
+			s.view("SELECT * FROM " + table).agree()
+		}
+		for _, table := range []string{"changed", "widened", "changed_live", "changed_first"} {
+			refused(table)
+		}
+		s.stopNodes()
+		for _, table := range []string{"added", "widened", "changed_live", "changed_first"} {
+			migrate(table, "ALTER TABLE @ ADD noise float8 DEFAULT random()", "ALTER TABLE @ DROP noise")
+		}
+		s.startNodes()
+	}
+	const query = "SELECT half FROM unseen"
 	var wrong error
 	if got, _ := s.subscribe(query).reach(patience); got != "error 0A000" && got != s.answer(query) {
 		wrong = fmt.Errorf("%s gave %q, and PostgreSQL gives %q", query, got, s.answer(query))
 	}
 	testkit.KnownBug(t, "generated-drift", wrong)
+}
+
+func TestAStrangersDomainDoesNotStopTheComparisonOfOtherColumns(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "")
+	s.sqlAs(s.admin, theirs)
+	s.sql(`CREATE DOMAIN checked AS int CHECK (theirs(VALUE) > 0); CREATE TYPE mood AS ENUM ('sad');
+		CREATE TABLE t (id int PRIMARY KEY, m mood, c checked); INSERT INTO t VALUES (1, 'sad', 1); GRANT SELECT ON t TO authenticated`)
+	s.sql(`ALTER TABLE t ADD twice int GENERATED ALWAYS AS (id * 2) STORED, ADD half int GENERATED ALWAYS AS (CASE WHEN m = 'sad' THEN id / 2.0 END) STORED`)
+	s.sql("ALTER TABLE t ALTER half TYPE numeric")
+	s.start(1)
+	s.view("SELECT twice FROM t").agree()
+	s.refusedBefore18(s.subscribe("SELECT half FROM t"), "half")
 }

@@ -155,6 +155,8 @@ type Table struct {
 	// Drifted lists the generated columns whose stored values the last copy did not find to be what their
 	// expressions give. Queries that read them are refused. It is empty while the table is being copied.
 	Drifted []int `json:"drifted,omitempty"`
+	// Suspect lists the stored generated columns that the next copy takes for Drifted if it cannot compare them.
+	Suspect []int `json:"suspect,omitempty"`
 }
 
 // Primary is a primary key that is not deferrable. It has no columns if there is none.

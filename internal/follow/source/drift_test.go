@@ -1,0 +1,78 @@
+package source
+
+import (
+	"context"
+	"net"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// computing reads a table whose last column nodes compute, in any version.
+func (m *mirror) computing(name, expression string) tableRead {
+	table := must(setup.Describe(m.t.Context(), m.ownerURL))(m.t).TableNamed("public", name)
+	last := table.Columns[len(table.Columns)-1]
+	last.Generated, last.Unsupported = expression, ""
+	return tableRead{table: table, chunking: chunking{stepTextBytes, 1}, take: func([]value.Row) {}}
+}
+
+func TestAStalledComparisonLetsAMigrationPass(t *testing.T) {
+	t.Parallel()
+	dir, front := pgtest.SocketDir(t), pgtest.SocketDir(t)
+	// The whole comparison would take over 1,000 s.
+	m := prepare(t, pgtest.Start(t, "unix_socket_directories="+dir).URL(), `CREATE FUNCTION slow(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+		$$ BEGIN PERFORM pg_sleep(0.05) WHERE current_setting('transaction_read_only')::bool; RETURN n; END $$;
+		CREATE TABLE long (id int PRIMARY KEY, same int GENERATED ALWAYS AS (slow(id)) STORED) WITH (fillfactor = 10);
+		INSERT INTO long SELECT generate_series(1, 20000); GRANT EXECUTE ON FUNCTION slow TO PUBLIC`)
+	engineURL, name := m.overSocket(front)
+	listener := must(net.Listen("unix", filepath.Join(front, name)))(t)
+	defer listener.Close()
+	d := &deafness{began: make(chan struct{}), ended: make(chan struct{}), mute: true}
+	d.passed.Store(-1 << 40)
+	go d.relay(listener, filepath.Join(dir, name))
+	defer close(d.ended)
+
+	s, read, long := open(t, Config{URL: engineURL}), make(chan error, 1), m.computing("long", "slow(id)")
+	check(t, s.widen(t.Context()))
+	go func() {
+		_, err := s.read(t.Context(), long)
+		read <- err
+	}()
+	owner := pgtest.Connect(t, m.ownerURL)
+	const look = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query LIKE '%slow(id)%')"
+	for comparing := false; !comparing; check(t, owner.QueryRow(t.Context(), look).Scan(&comparing)) {
+		select {
+		case err := <-read:
+			t.Fatalf("the read ended with %v", err)
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	d.passed.Store(1 << 40)
+	must(owner.Exec(t.Context(), "SET lock_timeout = '60s'"))(t)
+	must(owner.Exec(t.Context(), "ALTER TABLE long ADD extra int"))(t)
+}
+
+func TestAComparisonFindsOneRowInAnyBlock(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), `CREATE TABLE long (id int PRIMARY KEY, n int, half int GENERATED ALWAYS AS (n / 2.0) STORED) WITH (fillfactor = 10);
+		INSERT INTO long SELECT id, 2 FROM generate_series(1, 20000) id`)
+	check(t, m.source.widen(t.Context()))
+	for _, odd := range []string{"0", "1", "30", "11111", "20000"} {
+		m.exec("ALTER TABLE long ALTER half TYPE int; TRUNCATE long; INSERT INTO long SELECT id, 2 + (id = " + odd + ")::int FROM generate_series(1, 20000) id")
+		m.exec("ALTER TABLE long ALTER half TYPE numeric(9,1)")
+		found := must(m.source.read(t.Context(), m.computing("long", "n / 2.0")))(t)
+		wantEqual(t, "the finding for an odd row at "+odd, len(found.drifted) > 0, odd != "0")
+	}
+}
+
+func TestNothingIsAskedAboutColumnsThatTheLogHas(t *testing.T) {
+	t.Parallel()
+	conn := pgtest.Connect(t, pgtest.Start(t).URL())
+	check(t, conn.Close(context.Background()))
+	must(findDrifted(t.Context(), conn, &catalog.Table{Columns: []*catalog.Column{{Name: "logged"}, {Generated: "1", Unsupported: "its type"}}}))(t)
+}

@@ -1,0 +1,18 @@
+# An ordinary generated column was refused
+
+**How it showed.** With a setup by a superuser, a generated column that a migration had added gave `0A000` if its table had an index on a function of the application's.
+On PostgreSQL 15, an enum column and an unrelated domain's check had the same effect. A tester (a model) found both before a release.
+
+**Cause.** Where values [could not be compared](bug-generated-drift.md), any expression younger than its table counted as changed. Any column of a user's type made all domains count.
+
+**Fix.** Only the types of the column, of its expression and of the columns that it reads count, and an enum brings in no domain. Where no comparison can be made, a column is refused only if:
+
+- the cluster saw its expression stored anew, as a change of the type does, or an earlier copy found a difference;
+- the column is as old as the table and its expression is not. A later column or default of the table's age shows the first, and so does a table that was never rewritten.
+
+Comparing beside such an index is not safe. Only a planned query reads a generated column, and planning can run the index's functions.
+
+**Cost.** The gap that [stays open](bug-generated-drift.md) is wider: the catalogs cannot tell a column that was added from a last column whose type was changed.
+A harmless change of the type, or `SET EXPRESSION`, counts as a sign too.
+
+**Test.** `TestGeneratedColumnsThatCannotBeCompared` and `TestAStrangersDomainDoesNotStopTheComparisonOfOtherColumns`.
