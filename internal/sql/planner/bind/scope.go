@@ -227,7 +227,12 @@ func (s *scope) entryNamed(qualifier []string) *entry {
 func (s *scope) mustEntry(qualifier []string) *entry {
 	e := s.entryNamed(qualifier)
 	if e == nil {
-		fail(sqlerr.UndefinedTable, "missing FROM-clause entry for table %q", qualifier[len(qualifier)-1])
+		name := qualifier[len(qualifier)-1]
+		for level := s; level != nil && s.printed(); level = level.parent { // PostgreSQL 18 prints some that are not valid SQL.
+			hidden := slices.ContainsFunc(withHidden(level.entries), func(e *entry) bool { return e.name == name })
+			refuseIf(hidden, "a stored definition that aggregates or groups over a join's alias")
+		}
+		fail(sqlerr.UndefinedTable, "missing FROM-clause entry for table %q", name)
 	}
 	return e
 }
@@ -326,7 +331,9 @@ func (s *scope) wholeRow(e *entry) operand {
 		fields[i].name = name
 	}
 	row := record(fields)
-	if row.rowType = e.rowType; e.nullable {
+	// A USING alias stands for ROW of its columns, which no outer join makes NULL. Before version 16, so does a join's alias.
+	spelledOut := e.merged || e.hidden != nil && s.catalog.Release != 0 && s.catalog.Release < 16
+	if row.rowType = e.rowType; e.nullable && !spelledOut {
 		row.expr = logical.If(&plan.IsNull{Value: e.present}, logical.Null, row.expr)
 	}
 	s.noteRow(e, row)
