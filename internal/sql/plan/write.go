@@ -86,6 +86,8 @@ type Conflict struct {
 	// Where decides whether the existing row is updated. Then Existing must pass.
 	Where    Expr
 	Existing []Check
+	// Set lists the columns that DO UPDATE names.
+	Set []int
 	// Change has no Row for DO NOTHING.
 	Change
 }

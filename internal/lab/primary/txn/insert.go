@@ -6,7 +6,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/lab/primary/lock"
 	"github.com/fanlight/fanlight/internal/sql/access"
-	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -142,8 +141,5 @@ func (s *stepRun) resolve(existing, proposed value.Row) error {
 
 // setsKey reports whether DO UPDATE names a column of a key. PostgreSQL picks the row's lock before it knows the values.
 func (s *stepRun) setsKey(u *unique) bool {
-	return u.where == nil && u.exprs == nil && slices.ContainsFunc(u.columns, func(i int) bool {
-		kept, ok := s.Conflict.Row[i].(*plan.Column)
-		return !ok || kept.Index != i
-	})
+	return u.where == nil && u.exprs == nil && slices.ContainsFunc(u.columns, func(i int) bool { return slices.Contains(s.Conflict.Set, i) })
 }

@@ -104,6 +104,7 @@ func (w *writer) conflict(clause *pg.OnConflictClause) *plan.Conflict {
 	inner := w.seeing(w.target.namespace().and(excluded.namespace()), "UPDATE")
 	conflict.Where = inner.where(clause.GetWhereClause())
 	conflict.Row = w.assignments(inner, clause.GetTargetList())
+	conflict.Set = w.set
 	conflict.Existing = w.policyChecks(w.step.Target, "UPDATE", using, " (USING expression)")
 	conflict.Checks = w.checks("UPDATE")
 	return conflict

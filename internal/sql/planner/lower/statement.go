@@ -85,7 +85,7 @@ func (l *Lowerer) Step(st *logical.Step) *plan.Step {
 	if c := st.Conflict; c != nil {
 		both := s.over(slices.Concat(target, created))
 		out.Conflict = &plan.Conflict{
-			Indexes: c.Indexes, Where: both.expr(c.Where), Existing: checks(c.Existing, both), Change: change(c.Change, both, s.over(created)),
+			Indexes: c.Indexes, Set: c.Set, Where: both.expr(c.Where), Existing: checks(c.Existing, both), Change: change(c.Change, both, s.over(created)),
 		}
 	}
 	if st.Locking != nil {
