@@ -57,3 +57,23 @@ func TestNewZoneFilesAreLearntAtOnce(t *testing.T) {
 	}
 	testkit.KnownBug(t, "postgres-17", wrong)
 }
+
+// The policy on notes names teams, and does not change.
+func TestAnIndexBesideAnotherTablesLockDisturbsNobody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec("CREATE INDEX ON notes (a)", "BEGIN; LOCK TABLE teams")
+	testkit.KnownBug(t, "index-beside-lock", r.nothingFound())
+	r.exec("COMMIT")
+}
+
+func TestRebuildingAnIdentitysIndexDisturbsNobody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec("CREATE UNIQUE INDEX identity ON teams (id)", "ALTER TABLE teams REPLICA IDENTITY USING INDEX identity")
+	r.findings()
+	r.exec("REINDEX INDEX identity")
+	check(t, r.nothingFound())
+	r.exec("REINDEX INDEX CONCURRENTLY identity")
+	testkit.KnownBug(t, "reindexed-identity", r.nothingFound())
+}
