@@ -87,8 +87,10 @@ func (s *Source) control(ctx context.Context, sql string, args ...any) (c Contro
 			return conn.QueryRow(ctx, sql, args...).Scan(&c.Version, &c.Beat.Term, &c.Beat.Number, &c.Document)
 		}
 		err := query()
-		if sqlState(err) == stateNoPrivilege && regainAccess(ctx, conn) {
-			err = query()
+		if sqlState(err) == stateNoPrivilege {
+			if err = s.denial.regainAccess(ctx, conn, err); err == nil {
+				err = query()
+			}
 		}
 		if !errors.Is(err, pgx.ErrNoRows) {
 			return err
@@ -102,12 +104,6 @@ func (s *Source) control(ctx context.Context, sql string, args ...any) (c Contro
 		return Control{}, ErrConflict
 	}
 	return c, explain("using the control row", err)
-}
-
-// regainAccess mends what a restore without privileges has left, once it is over, and reports whether it has.
-func regainAccess(ctx context.Context, conn *pgx.Conn) bool {
-	tag, err := conn.Exec(ctx, "SELECT fanlight.grant_access() WHERE NOT "+restoreUnderWay)
-	return err == nil && tag.RowsAffected() > 0
 }
 
 // restoreControl puts the row back if it is gone, as after a crash of the server or a script that truncates every table.

@@ -1,0 +1,36 @@
+package source
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+func TestANodeThatIsDeniedLetsARestoreGiveItsPrivileges(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), "CREATE TABLE notes (id int PRIMARY KEY); CREATE FUNCTION one() RETURNS int LANGUAGE sql RETURN 1")
+	beatAfter := func(sql string) error {
+		m.source.denial.since = m.source.denial.since.Add(-grantsSettle)
+		m.exec(sql)
+		must(m.source.Control(t.Context()))(t)
+		m.beat.Number++
+		_, err := m.source.Heartbeat(t.Context(), m.beat)
+		return err
+	}
+	const deny = "REVOKE UPDATE ON fanlight.control FROM fanlight_postgres"
+	for _, steps := range [][]string{
+		{deny, "ALTER PUBLICATION fanlight ADD TABLE notes", "GRANT EXECUTE ON FUNCTION one TO pg_monitor", "GRANT SELECT ON notes TO pg_monitor"},
+		{deny}, // The same dump is restored again.
+	} {
+		for _, step := range steps {
+			if err := beatAfter(step); !errors.Is(err, errAwaitingGrants) || errors.Is(err, ErrUnprepared) {
+				t.Fatalf("right after %s got %v, want the node to wait", step, err)
+			}
+		}
+		check(t, beatAfter("SELECT"))
+	}
+	if err := beatAfter(deny + "; REVOKE ALL ON ALL FUNCTIONS IN SCHEMA fanlight FROM fanlight_postgres"); !errors.Is(err, ErrUnprepared) {
+		t.Errorf("a login that cannot mend it got %v", err)
+	}
+}
