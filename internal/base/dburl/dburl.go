@@ -47,7 +47,8 @@ func ConnectRaw(ctx context.Context, text string) (*pgconn.PgConn, error) {
 	return pgconn.ConnectConfig(ctx, &config.ConnConfig.Config)
 }
 
-// Parse gives a pool's configuration, which holds that of one connection.
+// Parse gives a pool's configuration, which holds that of one connection. Its logins pass over standbys, unless
+// target_session_attrs asks for some kind of server.
 func Parse(text string) (*pgxpool.Config, error) {
 	settings := settingsOf(text)
 	files := filesOf(settings)
@@ -59,6 +60,9 @@ func Parse(text string) (*pgxpool.Config, error) {
 		}
 		config := &pooled.ConnConfig.Config
 		takeOptions(config, settings)
+		if config.ValidateConnect == nil {
+			config.ValidateConnect = PassOverStandby
+		}
 		// Each of these holds at most once, and changes which ways the driver makes.
 		switch ways := waysOf(config); {
 		case settings["hostaddr"] != "" && slices.ContainsFunc(ways, isSocket):

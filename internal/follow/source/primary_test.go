@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -54,7 +55,7 @@ func TestALoginPassesOverAStandby(t *testing.T) {
 	if got, err := visit(standby + "," + primary.Host); got != want {
 		t.Errorf("got database %d and %v, want the primary's %d", got, err, want)
 	}
-	if _, err := visit(standby); !errors.Is(err, errStandby) {
+	if _, err := visit(standby); !errors.Is(err, dburl.ErrStandby) {
 		t.Errorf("a standby alone gave %v", err)
 	}
 }
@@ -64,7 +65,7 @@ func TestAStandbyMayBePromotedWhileItIsAskedItsTimeline(t *testing.T) {
 		&pgproto3.ParameterStatus{Name: "in_hot_standby", Value: "off"}, &pgproto3.ReadyForQuery{TxStatus: 'I'})
 	conn := must(pgconn.Connect(t.Context(), "postgres://ann@"+standby+"?sslmode=disable"))(t)
 	defer conn.Close(t.Context())
-	if seen, err := timelineOf(t.Context(), conn); !errors.Is(err, errStandby) {
+	if seen, err := timelineOf(t.Context(), conn); !errors.Is(err, dburl.ErrStandby) {
 		t.Errorf("got %+v, %v", seen, err)
 	}
 }

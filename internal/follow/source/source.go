@@ -135,9 +135,6 @@ func Open(config Config) (*Source, error) {
 	conn := &pooled.ConnConfig.Config
 	conn.Database = cmp.Or(conn.Database, conn.User)
 	conn.ConnectTimeout = cmp.Or(conn.ConnectTimeout, connectTimeout)
-	if conn.ValidateConnect == nil {
-		conn.ValidateConnect = passOverStandby
-	}
 	open := prometheus.NewGauge(prometheus.GaugeOpts{
 		Name: "fanlight_db_connections",
 		Help: "Connections to the database that this node has logged in on and not closed, replication included.",

@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
 
@@ -51,7 +52,7 @@ type vouched struct {
 // just used that server, since one that starts, or that gets the log from a peer, may have missed a promotion.
 func (s *Source) vouchFor(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
 	identity, err := identify(ctx, conn)
-	if err != nil || !s.comparesTimelines(conn) || isStandby(conn) {
+	if err != nil || !s.comparesTimelines(conn) || dburl.IsStandby(conn) {
 		return identity, err
 	}
 	seen, err := timelineOf(ctx, conn)
@@ -244,7 +245,7 @@ func (s *Source) compareWith(ctx context.Context, server *pgconn.Config, conn *p
 // askServer gives a candidate that beats none for a standby or a server that does not answer.
 func (s *Source) askServer(ctx context.Context, server *pgconn.Config, password string) candidate {
 	config := server.Copy()
-	config.Password, config.ValidateConnect = password, passOverStandby
+	config.Password, config.ValidateConnect = password, dburl.PassOverStandby
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return candidate{Timeline: lsn.Timeline{Host: hostName(server)}, full: sqlState(err) == stateTooManyConnections}

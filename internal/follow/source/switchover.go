@@ -70,7 +70,7 @@ func (s *Source) tendServer(ctx context.Context, server *pgconn.Config, spared s
 		return nil
 	}
 	defer conn.Close(ctx)
-	if !isStandby(conn) {
+	if !dburl.IsStandby(conn) {
 		return s.compareWith(ctx, server, conn)
 	}
 	results, err := conn.Exec(ctx, dropLeftSlots+"'"+spared+"'").ReadAll()

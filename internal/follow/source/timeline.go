@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
@@ -102,7 +103,7 @@ func timelineOf(ctx context.Context, conn *pgconn.PgConn) (lsn.Timeline, error) 
 	}
 	seen.Major, _, _ = strings.Cut(conn.ParameterStatus("server_version"), ".")
 	// The reply to any query may say that the standby has been promoted.
-	query, standby := timelineQuery, isStandby(conn)
+	query, standby := timelineQuery, dburl.IsStandby(conn)
 	if standby {
 		query = standbyTimelineQuery
 	}
@@ -112,7 +113,7 @@ func timelineOf(ctx context.Context, conn *pgconn.PgConn) (lsn.Timeline, error) 
 	case !standby:
 		seen.Number, err = strconv.ParseUint(string(results[0].Rows[0][0][:8]), 16, 32)
 	case len(results[0].Rows) == 0:
-		err = errStandby
+		err = dburl.ErrStandby
 	default:
 		seen.Number, err = strconv.ParseUint(string(results[0].Rows[0][0]), 10, 32)
 	}
@@ -168,7 +169,7 @@ func refuseFormer(seen, known lsn.Timeline) error {
 // checkTimeline sends a login past a former primary. It does the same for any server but the chosen one, unless
 // the node may have lost that and the session is one that vouchFor will look into.
 func (s *Source) checkTimeline(ctx context.Context, conn *pgconn.PgConn, replicates bool) error {
-	if !s.comparesTimelines(conn) || isStandby(conn) {
+	if !s.comparesTimelines(conn) || dburl.IsStandby(conn) {
 		return nil
 	}
 	seen, err := timelineOf(ctx, conn)
