@@ -8,7 +8,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/pooler"
-	"github.com/fanlight/fanlight/internal/follow/source/refusal"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
@@ -45,12 +44,17 @@ const (
 	stateCanceled           = "57014"
 )
 
-func sqlState(err error) string { return refusal.State(err) }
+func sqlState(err error) string {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return refusal.Code
+	}
+	return ""
+}
 
 // statementFailed tells the database's refusal of one statement from the loss of a connection.
 func statementFailed(err error) bool {
-	refused, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && refused.SeverityUnlocalized == "ERROR"
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && refusal.SeverityUnlocalized == "ERROR"
 }
 
 // explain says what was being done, and adds the remedy and the sentinel that the error calls for.

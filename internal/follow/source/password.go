@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
-
-	"github.com/fanlight/fanlight/internal/follow/source/refusal"
 )
 
 // passwords lets logins go on while a role's password is replaced. After the database has refused one of the two,
@@ -19,11 +17,9 @@ type passwords struct {
 
 func (p *passwords) inUse() string { return p.both[p.current.Load()] }
 
-// offerPassword makes a configuration's logins use the current password, and decides what follows a refusal.
-// Each must have a copy of the configuration.
-func (s *Source) offerPassword(config *pgconn.Config) {
-	p := &s.passwords
-	if p.both[1] == "" && len(s.servers) == 1 {
+// offer makes a configuration's logins use the current password. Each must have a copy of the configuration.
+func (p *passwords) offer(config *pgconn.Config) {
+	if p.both[1] == "" {
 		return
 	}
 	before, onError := config.AfterNetConnect, config.OnPgError
@@ -33,15 +29,11 @@ func (s *Source) offerPassword(config *pgconn.Config) {
 		}
 		used := p.current.Load()
 		login.Password = p.both[used]
-		login.OnPgError = func(conn *pgconn.PgConn, refused *pgconn.PgError) bool {
-			switch {
-			case conn.PID() != 0: // The login is over.
-			case s.mayPassOver(ctx, socket.RemoteAddr(), refused.Code, p.both[1-used]):
-				refusal.PassOver(refused)
-			case refused.Code == stateBadPassword && p.both[1] != "":
+		login.OnPgError = func(conn *pgconn.PgConn, refusal *pgconn.PgError) bool {
+			if refusal.Code == stateBadPassword {
 				p.current.CompareAndSwap(used, 1-used)
 			}
-			return onError(conn, refused)
+			return onError(conn, refusal)
 		}
 		return socket, err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // hotStandby greets each login as a server in recovery does, and hangs up after this reply to its first message.
@@ -68,4 +69,13 @@ func TestAStandbyMayBePromotedWhileItIsAskedItsTimeline(t *testing.T) {
 	if seen, err := timelineOf(t.Context(), conn); !errors.Is(err, dburl.ErrStandby) {
 		t.Errorf("got %+v, %v", seen, err)
 	}
+}
+
+// Each server of the tests has a password of its own.
+func TestALoginPassesOverAHostThatRefusesIt(t *testing.T) {
+	t.Parallel()
+	address, reinstalled := must(url.Parse(pgtest.Start(t).URL()))(t), must(url.Parse(pgtest.Start(t).URL()))(t)
+	address.Host = reinstalled.Host + "," + address.Host
+	_, err := open(t, Config{URL: address.String()}).Visit(t.Context())
+	testkit.KnownBug(t, "refusing-host", err)
 }

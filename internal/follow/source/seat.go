@@ -46,7 +46,7 @@ func (s *Source) connectReplication(ctx context.Context) (*pgconn.PgConn, error)
 func (s *Source) logInToReplicate(ctx context.Context) (*pgconn.PgConn, error) {
 	config := s.replication.Copy()
 	logIn := func() (*pgconn.PgConn, error) {
-		s.offerPassword(config)
+		s.passwords.offer(config)
 		return pgconn.ConnectConfig(ctx, config)
 	}
 	onPostgreSQL, err := s.onPostgreSQL(ctx)

@@ -176,8 +176,8 @@ func Open(config Config) (*Source, error) {
 	s.rationLogins(conn, false)
 	s.rationLogins(&s.seat.Config, true)
 	s.passwords.both = [2]string{conn.Password, config.AlternatePassword}
-	s.offerPassword(conn)
-	s.offerPassword(&s.seat.Config)
+	s.passwords.offer(conn)
+	s.passwords.offer(&s.seat.Config)
 	s.clearing.Interval, s.readTurns = clearEvery, newReadTurns(conn)
 
 	pooled.MinConns, pooled.MinIdleConns, pooled.MaxConns = 0, 0, readerPlaces

@@ -156,7 +156,7 @@ func (s *Source) survey(ctx context.Context, conn *pgconn.PgConn) (host string, 
 	for i, server := range s.servers {
 		asking.Go(func() {
 			if same[i] = listensAt(limited, server, conn.Conn().RemoteAddr()); !same[i] {
-				found[i] = s.askServer(limited, server, s.passwords.inUse())
+				found[i] = s.askServer(limited, server)
 			}
 		})
 	}
@@ -243,9 +243,9 @@ func (s *Source) compareWith(ctx context.Context, server *pgconn.Config, conn *p
 }
 
 // askServer gives a candidate that beats none for a standby or a server that does not answer.
-func (s *Source) askServer(ctx context.Context, server *pgconn.Config, password string) candidate {
+func (s *Source) askServer(ctx context.Context, server *pgconn.Config) candidate {
 	config := server.Copy()
-	config.Password, config.ValidateConnect = password, dburl.PassOverStandby
+	config.Password, config.ValidateConnect = s.passwords.inUse(), dburl.PassOverStandby
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return candidate{Timeline: lsn.Timeline{Host: hostName(server)}, full: sqlState(err) == stateTooManyConnections}

@@ -2,13 +2,14 @@ package fence
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
-	"github.com/fanlight/fanlight/internal/follow/source/refusal"
 )
 
 // Once its password has been replaced, a node that was not given the new one has only the sessions that are open. They must last until it is restarted.
@@ -18,7 +19,10 @@ const (
 	spareWait, placeWait = 5 * time.Second, time.Second
 )
 
-func passwordRefused(err error) bool { return refusal.State(err) == stateBadPassword }
+func passwordRefused(err error) bool {
+	refusal, refused := errors.AsType[*pgconn.PgError](err)
+	return refused && refusal.Code == stateBadPassword
+}
 
 // WithSpare runs something on a pooled session. A refused login is tried again, since the pool may have another
 // password. If none can log in, it waits for one that is open beside the lookout.
