@@ -223,7 +223,7 @@ func TestDevLeavesAnotherClustersSetupAlone(t *testing.T) {
 func TestDevTakesTheURLsThatSetupDoes(t *testing.T) {
 	socket := pgtest.SocketDir(t)
 	db := pgtest.Start(t, "unix_socket_directories="+socket).URL()
-	pgtest.Exec(t, db, "CREATE OR REPLACE FUNCTION auth.jwt() RETURNS jsonb LANGUAGE sql STABLE RETURN current_setting('request.jwt.claims')::jsonb")
+	pgtest.Exec(t, db, "CREATE OR REPLACE FUNCTION auth.jwt() RETURNS jsonb LANGUAGE sql IMMUTABLE RETURN current_setting('request.jwt.claims')::jsonb")
 	for _, address := range []string{db + "?keepalives=1&gssencmode=disable", strings.Replace(db, "127.0.0.1", url.PathEscape(socket), 1)} {
 		dev, _ := startDev(t, "--db", address, "--empty", "--nodes", "1")
 		check(t, dev.Process.Signal(syscall.SIGINT))

@@ -8,4 +8,4 @@
 
 **Test.** `TestDevTakesTheURLsThatSetupDoes` in `e2e`.
 
-**Beside it.** `dev --db` also failed if the application's own `auth.jwt()` fails without a token, since it ran the function to see whether it is there. It now only names it. The same tester found that, and the same test has it.
+**Beside it.** `dev --db` also failed if the application's own `auth.jwt()` fails without a token, since it ran the function to see whether it is there. It now only has a call parsed, since planning one runs a function that is declared `IMMUTABLE`. Two testers found those, and the same test has them.

@@ -119,7 +119,7 @@ func Prelude(ctx context.Context, db string) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	err = conn.Exec(ctx, "SELECT auth.jwt() WHERE false").Close() // The application's own may fail without a token.
+	_, err = conn.Prepare(ctx, "", "SELECT auth.jwt()", nil) // The application's own may fail without a token, even as it is planned.
 	if code := codeOf(err); code == invalidSchemaName {
 		err = conn.Exec(ctx, workloads.Prelude).Close()
 	} else if code == sqlerr.InsufficientPrivilege {
