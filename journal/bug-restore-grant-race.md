@@ -6,8 +6,10 @@
 
 **Cause.** A node that was denied the control row called `fanlight.grant_access` at once, unless it saw a restore. It cannot see what another role's `psql` does, and then went by the missing publications. A dump makes those before its grants, so the node's `REVOKE` and `GRANT` met the dump's.
 
-**Fix.** The node also waits until the numbers of published tables and of objects with grants have stood still for 2 s. Meanwhile the denial is no refusal, so it does not stop a node at its first start. The same restores then failed in 0 of 25 on each version.
+**Fix.** The node also waits until the number of published tables, and the grants on tables and functions, have stood still for 2 s. Meanwhile the denial is no refusal, so it does not stop a node at its first start. The same restores then failed in 0 of 25 on each version.
 
-**Cost.** After a restore with `--no-acl`, the cluster has a reader at least 2 s later. A restore that stalls for 2 s among its last steps, and goes on during the node's own grants, can still meet them.
+The reader had the same race where it takes back what default privileges have given on Fanlight's schema, in 5 restores of 40. It now waits in the same way.
 
-**Tests.** `TestANodeThatIsDeniedLetsARestoreGiveItsPrivileges`, `TestARestoreWithoutPrivilegesIsFollowed`.
+**Cost.** After a restore with `--no-acl`, the cluster has a reader at least 2 s later. Rights that default privileges gave on Fanlight's schema last that much longer. A restore that stalls for 2 s among its last steps, and goes on during the node's own grants, can still meet them.
+
+**Tests.** `TestANodeThatIsDeniedLetsARestoreGiveItsPrivileges`, `TestThePublisherLetsARestoreGiveItsPrivileges`, `TestARestoreWithoutPrivilegesIsFollowed`.

@@ -61,6 +61,9 @@ type publisher struct {
 	stuck     []uint32
 	patientAt time.Time
 	holders   holders
+	// closing is set while others have rights on Fanlight's schema, and opened waits for the restore that gave those.
+	closing bool
+	opened  grantWatch
 	// seen has when each version of a table that is to be altered was first seen. It is nil before a first copy,
 	// which is no reaction to a migration.
 	seen map[string]time.Time
@@ -80,6 +83,9 @@ func (p *publisher) run(ctx context.Context, changes func() <-chan struct{}) {
 			pause = minPublishPause
 		} else {
 			next, pause = pause, min(2*pause, maxPublishPause)
+		}
+		if p.closing {
+			next = min(next, grantsSettle)
 		}
 		p.rest(ctx, next, changed)
 	}
@@ -210,19 +216,27 @@ func (p *publisher) each(ctx context.Context, function string, tables []uint32, 
 	return err
 }
 
-// closeSchema takes back what a restore has given to the holders of default privileges.
-const closeSchema = `SELECT fanlight.grant_access() WHERE EXISTS (
+// schemaIsOpen tests for what a restore has given to the holders of default privileges.
+const schemaIsOpen = `SELECT EXISTS (
 	SELECT FROM (SELECT relacl FROM pg_class WHERE oid IN ('fanlight.control'::regclass, 'fanlight.lease'::regclass)
 		UNION ALL SELECT proacl FROM pg_proc WHERE oid = 'fanlight.repair'::regproc) objects, aclexplode(relacl)
 	WHERE privilege_type <> 'SELECT' AND grantee <> fanlight.publisher() AND pg_get_userbyid(grantee) <> ALL (fanlight.option('engine'))
 		AND grantee IN (SELECT grantee FROM pg_default_acl, aclexplode(defaclacl)))`
 
-func (p *publisher) repair(ctx context.Context, restoring bool) error {
-	if !restoring {
-		if _, err := p.pool.Exec(ctx, closeSchema); err != nil {
-			slog.Debug("could not check the privileges on Fanlight's schema", "error", err)
-		}
+// closeSchema takes that back once the restore is over.
+func (p *publisher) closeSchema(ctx context.Context) {
+	var open bool
+	err := p.pool.QueryRow(ctx, schemaIsOpen).Scan(&open)
+	if open {
+		err = p.opened.regainAccess(ctx, p.pool, nil)
 	}
+	if p.closing = errors.Is(err, errAwaitingGrants); err != nil && !p.closing {
+		slog.Debug("could not check the privileges on Fanlight's schema", "error", err)
+	}
+}
+
+func (p *publisher) repair(ctx context.Context, restoring bool) error {
+	p.closeSchema(ctx)
 	mayCreate := !restoring && !p.missingSince.IsZero() && time.Since(p.missingSince) >= restoreGrace
 	rows, _ := p.pool.Query(ctx, "SELECT fanlight.repair($1)", mayCreate)
 	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])

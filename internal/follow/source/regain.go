@@ -5,8 +5,6 @@ import (
 	"errors"
 	"sync"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 )
 
 // grantsSettle is how long a restore must have made no progress before it counts as one without privileges.
@@ -16,38 +14,38 @@ const grantsSettle = 2 * time.Second
 // the publications, and then gives the privileges. It is empty while a restore is seen.
 const restoreProgress = `SELECT CASE WHEN NOT ` + restoreUnderWay + ` THEN concat_ws(' ',
 	(SELECT xmin FROM pg_class WHERE oid = 'fanlight.control'::regclass), (SELECT count(*) FROM pg_publication_rel),
-	(SELECT count(*) FROM pg_proc WHERE proacl IS NOT NULL), (SELECT count(*) FROM pg_class WHERE relacl IS NOT NULL AND relpersistence <> 't')) ELSE '' END`
+	(SELECT sum(hashtext(concat(oid, proacl))) FROM pg_proc WHERE proacl IS NOT NULL),
+	(SELECT sum(hashtext(concat(oid, relacl))) FROM pg_class WHERE relacl IS NOT NULL AND relpersistence <> 't')) ELSE '' END`
 
 // errAwaitingGrants is no ErrUnprepared, which would stop a node at its first start.
 var errAwaitingGrants = errors.New("permission is denied, and this node waits in case a restore has yet to grant it")
 
-// denial is what a node remembers of being denied the control row.
-type denial struct {
+// grantWatch is what a node remembers while the privileges on Fanlight's schema are not as the setup left them.
+type grantWatch struct {
 	mu       sync.Mutex
 	progress string
 	since    time.Time
 }
 
-// regainAccess mends what a restore without privileges has left. It returns denied if this login cannot tell. It
+// regainAccess mends the privileges that a restore has left. It returns denied if this login cannot tell. It
 // waits until the restore is over, since one of two grants on an object fails if they come at the same moment.
-func (d *denial) regainAccess(ctx context.Context, conn *pgx.Conn, denied error) error {
+func (w *grantWatch) regainAccess(ctx context.Context, conn querier, denied error) error {
 	var progress string
 	if conn.QueryRow(ctx, restoreProgress).Scan(&progress) != nil {
 		return denied
 	}
-	if !d.settled(progress) {
+	if !w.settled(progress) {
 		return errAwaitingGrants
 	}
-	_, err := conn.Exec(ctx, "SELECT fanlight.grant_access()")
-	return err
+	return conn.QueryRow(ctx, "SELECT fanlight.grant_access()").Scan(nil)
 }
 
-func (d *denial) settled(progress string) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if progress != d.progress {
-		d.progress, d.since = progress, time.Now()
+func (w *grantWatch) settled(progress string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if progress != w.progress {
+		w.progress, w.since = progress, time.Now()
 		return false
 	}
-	return progress != "" && time.Since(d.since) >= grantsSettle
+	return progress != "" && time.Since(w.since) >= grantsSettle
 }

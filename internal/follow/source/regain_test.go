@@ -34,3 +34,20 @@ func TestANodeThatIsDeniedLetsARestoreGiveItsPrivileges(t *testing.T) {
 		t.Errorf("a login that cannot mend it got %v", err)
 	}
 }
+
+// With default privileges, the restored objects have grants from the start.
+func TestThePublisherLetsARestoreGiveItsPrivileges(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), "CREATE TABLE notes (id int PRIMARY KEY); GRANT SELECT ON notes TO anon")
+	p := &publisher{Source: m.source}
+	for _, step := range []struct{ sql, open string }{
+		{"ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO anon; GRANT ALL ON fanlight.control TO anon", "1"},
+		{"GRANT SELECT ON notes TO pg_monitor", "1"},
+		{"SELECT", "0"},
+	} {
+		p.opened.since = p.opened.since.Add(-grantsSettle)
+		m.exec(step.sql)
+		check(t, p.repair(t.Context(), false))
+		wantEqual(t, "anon's right after "+step.sql, m.ask("SELECT has_table_privilege('anon', 'fanlight.control', 'UPDATE')::int"), step.open)
+	}
+}

@@ -85,7 +85,7 @@ type Source struct {
 	seat      *pgx.ConnConfig
 	ration    *ration
 	passwords passwords
-	denial    denial
+	denial    grantWatch
 	// readTurns is set if each read of a table needs a watchdog.
 	readTurns *semaphore.Weighted
 	// polling makes the statements of a node that has one place take turns.

@@ -47,6 +47,9 @@ func (c *Catalog) HeldTypes(opaque string) []value.Base {
 
 var settingClaim = regexp.MustCompile(`^(?:([\w$]+(?:\.[\w$]+)+)=[ \t]*([^*\s][^\n\r]*)|((?:[\w$]+\.)+\*)=[ \t]*(\*))$`)
 
+// mistypedClaim finds a second mapping, or quotes that no shell took off. No token has such a claim, so its setting would keep the login's value.
+var mistypedClaim = regexp.MustCompile(`[\s;,][\w$]+\.[\w$.*]+=|^["']|["']$`)
+
 // ParseSettingClaims reads mappings of the form "setting=claim" or "prefix.*=*". Blanks around a mapping or its claim do not count.
 func ParseSettingClaims(mappings []string) (map[string]string, error) {
 	claims := map[string]string{}
@@ -56,6 +59,9 @@ func ParseSettingClaims(mappings []string) (map[string]string, error) {
 			return nil, fmt.Errorf("%q does not map a custom setting to a claim, as app.tenant_id=tenant_id or jwt.claims.*=* do", mapping)
 		}
 		setting, claim := strings.ToLower(parts[1]+parts[3]), parts[2]+parts[4]
+		if mistypedClaim.MatchString(claim) {
+			return nil, fmt.Errorf("%q has quotes around its claim, or a second mapping: give each mapping alone and unquoted", mapping)
+		}
 		if old, repeated := claims[setting]; repeated && old != claim {
 			return nil, fmt.Errorf("the setting %s is mapped to both %q and %q", setting, old, claim)
 		}
