@@ -171,8 +171,9 @@ func TestBenchOnARunningClusterWithWorkersThatJoin(t *testing.T) {
 }
 
 func TestBenchOnARunningClusterTakesLibpqsOptions(t *testing.T) {
-	cluster := startCluster(t, 1)
-	figures(t, startBench(t, "tallyhouse", "--db", cluster.DB+"&keepalives=1&ssl_min_protocol_version=TLSv1.2",
+	cluster := startDatabase(t, local.Config{Nodes: 1, DB: pgtest.Start(t).URL()}) // The stand-in takes any option.
+	startNodes(t, cluster)
+	figures(t, startBench(t, "tallyhouse", "--db", cluster.DB+"?keepalives=1&ssl_min_protocol_version=TLSv1.2",
 		"--url", cluster.URLs()[0], "--jwt-secret", cluster.JWTSecret, "--admin", cluster.Nodes[0].Admin))
 }
 

@@ -16,6 +16,6 @@ A migration that passed in development would then fail in production.
 An arm of `AND`, `OR`, `CASE` or `coalesce` that a constant rules out no longer counts.
 
 **Open.** What follows an unsupported part of an expression is not looked at, since the binder stops there. A strict SQL function counts as its body even where PostgreSQL does not expand it.
-A stable argument counts though a NULL beside it makes the call a constant, as in `now() < NULL`. No fix was built for these three. No row is wrong: a statement is taken or refused unlike in PostgreSQL.
+A stable argument counts though a NULL beside it makes the call a constant, as in `now() < NULL`. A generated column is also refused for some other constant conditions, such as `CASE WHEN NULL THEN at < now() END`, as a tester (a model) found. No fix was built for these. No row is wrong: a statement is taken or refused unlike in PostgreSQL.
 
 **Test.** `immutable.sql` in `pgwire`'s `TestScripts`, and `TestAReleasesMutableIndexStays`. `TestAnIndexIsMutableWherePostgreSQLSaysSo` is expected to fail.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/pooler"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
@@ -71,6 +72,10 @@ func explain(doing string, err error) error {
 	}
 	if err = pooler.Explain(err); errors.Is(err, pooler.ErrPooler) || errors.Is(err, setup.ErrOldRelease) {
 		return fmt.Errorf("%w: %w", ErrUnprepared, err)
+	}
+	// Under sslmode=prefer the driver tries a standby that it has passed over again without TLS, which pg_hba.conf may refuse.
+	if errors.Is(err, dburl.ErrStandby) && sqlState(err) == stateBadLogin {
+		return err
 	}
 	switch sqlState(err) {
 	case stateBadLogin, stateBadPassword, stateNoDatabase:
