@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
@@ -251,4 +253,36 @@ func TestStallsAmidOtherFaults(t *testing.T) {
 			t.Errorf("seed %d: %d copies, %v", seed, w.primary.copies, w.violation)
 		}
 	})
+}
+
+// The followers are told that their logs end with an earlier reader's doubts, as all can be after a takeover.
+func TestTheHistoryOutlastsOneDiskWhileTheOthersFetch(t *testing.T) {
+	lose := func(after time.Duration) error {
+		w := running(t, 1, 3)
+		w.run(5 * second)
+		reader := w.reader()
+		for _, place := range w.others(w.reader().place) {
+			n := w.machines[place].node
+			n.member.Ended(n.feed.ID, chain.ErrRetold)
+			n.machine.slowIntake = after == 0
+		}
+		installed := func(m *machine) bool { return m.node.held != nil }
+		w.runUntil(10*second, func() bool {
+			return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m != reader && installed(m) })
+		})
+		w.runUntil(10*second, func() bool { return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !installed(m) }) })
+		w.run(after)
+		emptyDisk.begin(w, reader)()
+		for _, m := range w.machines {
+			m.slowIntake = false
+		}
+		if w.settle(60 * second); w.primary.copies != 1 {
+			return fmt.Errorf("the tables were copied %d times", w.primary.copies)
+		}
+		return nil
+	}
+	if err := lose(5 * second); err != nil {
+		t.Error(err)
+	}
+	testkit.KnownBug(t, "all-fetch", lose(0))
 }
