@@ -148,7 +148,8 @@ func (f *Fence) Run(ctx context.Context) error {
 		for timer := time.NewTimer(idleEvery); err == nil && ctx.Err() == nil; {
 			var cleared int
 			if cleared, err = f.round(asking); err == nil {
-				err = f.pass(ctx, cleared)
+				err = f.foresee(cleared)
+				err = cmp.Or(f.pass(ctx, cleared), err)
 			}
 			if err == nil {
 				err = f.receive(ctx, timer)
@@ -156,6 +157,27 @@ func (f *Fence) Run(ctx context.Context) error {
 		}
 		return cmp.Or(err, context.Cause(ctx))
 	})
+}
+
+// foresee shows the account the commits that came during a look, before the first n of those that are held pass.
+func (f *Fence) foresee(n int) (err error) {
+	if n == 0 || len(f.account.unproven) == 0 {
+		return nil
+	}
+	if f.heldBytes < queue.MaxBytes {
+		_, err = f.take()
+	}
+	f.account.foresee(f.held, f.config.Head)
+	return err
+}
+
+// take holds the commits that have come, and counts them.
+func (f *Fence) take() (int, error) {
+	commits, err := f.config.In.Poll()
+	for _, c := range commits {
+		f.held, f.heldBytes = append(f.held, c), f.heldBytes+c.Bytes()
+	}
+	return len(commits), err
 }
 
 // receive returns when it is time for the next tick.
@@ -168,14 +190,8 @@ func (f *Fence) receive(ctx context.Context, timer *time.Timer) error {
 	for waited := false; ; waited = true {
 		if f.heldBytes >= queue.MaxBytes {
 			filled = nil
-		} else {
-			commits, err := f.config.In.Poll()
-			for _, c := range commits {
-				f.held, f.heldBytes = append(f.held, c), f.heldBytes+c.Bytes()
-			}
-			if err != nil || len(commits) > 0 && f.blocked < 10 {
-				return err
-			}
+		} else if n, err := f.take(); err != nil || n > 0 && f.blocked < 10 {
+			return err
 		}
 		if pause == 0 {
 			return nil

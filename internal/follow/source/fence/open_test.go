@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
@@ -76,4 +78,23 @@ func TestRebuildingAnIdentitysIndexDisturbsNobody(t *testing.T) {
 	check(t, r.nothingFound())
 	r.exec("REINDEX INDEX CONCURRENTLY identity")
 	testkit.KnownBug(t, "reindexed-identity", r.nothingFound())
+}
+
+func TestASettingThatCameAndWentIsDoubtedAheadOfTheFirstWrite(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	const lima, tokyo = "ALTER DATABASE THIS SET TimeZone = 'America/Lima'", "ALTER DATABASE THIS SET TimeZone = 'Asia/Tokyo'"
+	r.exec(lima)
+	r.findings()
+	r.exec(tokyo, lima)
+	r.tick()
+	coming := []*decode.Commit{{Entry: &entry.Entry{Position: 1}}, {Entry: &entry.Entry{Position: 2, Ops: []entry.Op{{Kind: entry.Insert}}}}}
+	var wrong error
+	if r.account.foresee(coming[:1], 0); r.doubts() == "" {
+		wrong = errors.New("a heartbeat passes under the other zone")
+	}
+	testkit.KnownBug(t, "passing-setting", wrong)
+	if r.account.foresee(coming, 0); r.doubts() != "everyone" {
+		t.Error("a heartbeat passes ahead of a write under the other zone")
+	}
 }

@@ -88,6 +88,18 @@ func (a *account) judgeWrites(c *decode.Commit) {
 	}
 }
 
+// foresee starts the doubts that one of the commits to come will prove, so that they cover the heartbeats before it too.
+func (a *account) foresee(coming []*decode.Commit, head lsn.Position) {
+	i := slices.IndexFunc(coming, func(c *decode.Commit) bool { return c.Position > head && hasRows(c) })
+	a.unproven = slices.DeleteFunc(a.unproven, func(s span) bool {
+		proven := i >= 0 && coming[i].Position <= s.until
+		if proven {
+			a.start(s)
+		}
+		return proven
+	})
+}
+
 // unjudged gives the catalog to log. While commits have yet to show whether a change matters, its stamp
 // differs from the database there, so that the next reader finds that change too.
 func (a *account) unjudged() *catalog.Catalog {
