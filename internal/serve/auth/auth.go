@@ -42,7 +42,8 @@ type Config struct {
 	JWKSURL string
 	// OutlastOutage lets a Verifier start while the JWKS's server is down. Its tokens are told to come back.
 	OutlastOutage bool
-	// Issuer and Audience, if set, must match the iss and aud claims. A JWKSURL needs an Audience.
+	// Issuer and Audience, if set, must match the iss and aud claims of every token but a visitor's.
+	// A JWKSURL needs both, and the Issuer may be AnyIssuer.
 	Issuer, Audience string
 	// Roles may be claimed. Empty means DefaultRoles.
 	Roles []string
@@ -50,9 +51,10 @@ type Config struct {
 
 // Verifier checks tokens. It may be used from any goroutine.
 type Verifier struct {
-	keys   *keys
-	parser *jwt.Parser
-	roles  []string
+	keys    *keys
+	parser  *jwt.Parser
+	parties parties
+	roles   []string
 }
 
 // Grant is what a good token gives.
@@ -64,26 +66,21 @@ type Grant struct {
 	Expires time.Time
 }
 
-var errNoAudience = errors.New("--jwks-url needs --jwt-audience, because a provider's keys also sign the tokens of other applications: " +
-	`give the aud claim of your tokens, which is "authenticated" on Supabase`)
-
 // NewVerifier fetches the JWKS, if there is one, and keeps it current until ctx ends.
 func NewVerifier(ctx context.Context, config Config) (*Verifier, error) {
-	if config.JWKSURL != "" && config.Audience == "" {
-		return nil, errNoAudience
+	parties, err := newParties(config)
+	if err != nil {
+		return nil, err
 	}
 	keys, err := newKeys(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	options := []jwt.ParserOption{jwt.WithJSONNumber(), jwt.WithLeeway(clockSkew), jwt.WithIssuer(config.Issuer)}
-	if config.Audience != "" {
-		options = append(options, jwt.WithAudience(config.Audience))
-	}
 	if len(config.Roles) == 0 {
 		config.Roles = DefaultRoles
 	}
-	return &Verifier{keys: keys, parser: jwt.NewParser(options...), roles: config.Roles}, nil
+	parser := jwt.NewParser(jwt.WithJSONNumber(), jwt.WithLeeway(clockSkew))
+	return &Verifier{keys: keys, parser: parser, parties: parties, roles: config.Roles}, nil
 }
 
 // KeySetFailing reports whether the last fetch of the JWKS failed.
@@ -98,11 +95,14 @@ var errOtherSecret = errors.New("signature is invalid: the token was not signed 
 
 // Verify checks a token. It fails with a *delivery.Refusal if the token's key cannot be looked up
 // for now, and otherwise with SQLSTATE 28000.
-func (v *Verifier) Verify(ctx context.Context, token string) (Grant, error) {
+func (v *Verifier) Verify(ctx context.Context, text string) (Grant, error) {
 	claims := jwt.MapClaims{}
-	err := v.keys.parse(ctx, v.parser, token, &boundedClaims{claims})
+	token, err := v.keys.parse(ctx, v.parser, text, &boundedClaims{claims})
 	if refusal, ok := errors.AsType[*delivery.Refusal](err); ok {
 		return Grant{}, refusal
+	}
+	if err == nil && !isVisitor(token, claims) {
+		err = v.parties.check(claims)
 	}
 	var grant Grant
 	switch {

@@ -135,10 +135,7 @@ func TestJWKSRotation(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(map[string]any{"keys": []any{jwk}})
 	}))
 	defer server.Close()
-	if _, err := NewVerifier(t.Context(), Config{JWKSURL: server.URL, Issuer: "us"}); !errors.Is(err, errNoAudience) {
-		t.Errorf("a key set without an audience: %v", err)
-	}
-	v := verifier(t, Config{JWKSURL: server.URL, Audience: "app"})
+	v := verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audience: "app"})
 	for _, claims := range []string{`{}`, `{"aud":"another"}`} {
 		if _, err := v.Verify(t.Context(), signText(t, jwt.SigningMethodEdDSA, key("first"), "first", claims)); err == nil {
 			t.Errorf("a token with %s was accepted", claims)
@@ -161,7 +158,7 @@ func TestJWKSRotation(t *testing.T) {
 	}
 
 	server.Close()
-	if _, err := NewVerifier(t.Context(), Config{JWKSURL: server.URL, Audience: "app"}); err == nil {
+	if _, err := NewVerifier(t.Context(), Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audience: "app"}); err == nil {
 		t.Error("a JWKS that cannot be fetched was accepted")
 	}
 }
@@ -197,7 +194,7 @@ func TestAKeyWithAThumbprintInHexadecimal(t *testing.T) {
 		}}})
 	}))
 	defer server.Close()
-	v := verifier(t, Config{JWKSURL: server.URL, Audience: "app"})
+	v := verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audience: "app"})
 	if _, err := v.Verify(t.Context(), signText(t, jwt.SigningMethodRS256, private, thumbprint, `{"aud":["app","userinfo"]}`)); err != nil {
 		t.Error(err)
 	}

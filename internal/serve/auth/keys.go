@@ -47,20 +47,21 @@ func isHMAC(token *jwt.Token) bool {
 }
 
 // parse verifies a token and reads its claims, with newer keys if the JWKS's do not fit.
-func (k *keys) parse(ctx context.Context, parser *jwt.Parser, text string, claims jwt.Claims) error {
+func (k *keys) parse(ctx context.Context, parser *jwt.Parser, text string, claims jwt.Claims) (*jwt.Token, error) {
 	arrived := time.Now()
 	misfit := func(err error) bool {
 		return errors.Is(err, jwt.ErrTokenSignatureInvalid) || errors.Is(err, errNotInSet)
 	}
 	token, err := parser.ParseWithClaims(text, claims, func(token *jwt.Token) (any, error) { return k.find(ctx, token) })
 	if !misfit(err) || isHMAC(token) {
-		return err
+		return token, err
 	}
 	final := k.jwks.recheck(ctx, token, arrived)
-	if _, err = parser.ParseWithClaims(text, claims, k.jwks.held); misfit(err) && !final {
-		return &delivery.Refusal{Message: "no known key verifies the token, and the JWKS cannot be fetched again yet", RetryAfter: jwksLookupGap}
+	token, err = parser.ParseWithClaims(text, claims, k.jwks.held)
+	if misfit(err) && !final {
+		return nil, &delivery.Refusal{Message: "no known key verifies the token, and the JWKS cannot be fetched again yet", RetryAfter: jwksLookupGap}
 	}
-	return err
+	return token, err
 }
 
 func (k *keys) find(ctx context.Context, token *jwt.Token) (any, error) {
