@@ -33,8 +33,8 @@ type nodeCommand struct {
 
 	JWTSecret         string   `group:"Tokens" name:"jwt-secret" placeholder:"SECRET" help:"Verifies HMAC tokens, and has 32 bytes or more. Give this, --jwks-url or both."`
 	PreviousJWTSecret string   `group:"Tokens" name:"previous-jwt-secret" placeholder:"SECRET" help:"Is accepted too, while a secret is being replaced."`
-	JWKSURL           string   `group:"Tokens" name:"jwks-url" placeholder:"URL" help:"Serves the public keys that verify tokens. It needs --jwt-audience."`
-	JWTIssuer         string   `group:"Tokens" name:"jwt-issuer" placeholder:"ISS" help:"What a token's iss claim must be."`
+	JWKSURL           string   `group:"Tokens" name:"jwks-url" placeholder:"URL" help:"Serves the public keys that verify tokens. It needs --jwt-issuer and --jwt-audience."`
+	JWTIssuer         string   `group:"Tokens" name:"jwt-issuer" placeholder:"ISS" help:"What a token's iss claim must be, or any."`
 	JWTAudience       string   `group:"Tokens" name:"jwt-audience" placeholder:"AUD" help:"What a token's aud claim must hold."`
 	Roles             []string `group:"Tokens" default:"anon,authenticated" placeholder:"ROLE" help:"The database roles that a token may claim (${default})."`
 
