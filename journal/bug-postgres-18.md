@@ -14,6 +14,11 @@ The right to use `pg_catalog` is described and stamped like any schema's, once `
 
 **Cost.** The catalog has about 800 more names. Each tick reads as many index entries, and about 600 rows of types, casts and aggregates. An edit resets everyone.
 
+**Minor releases.** The list for 15 was made on 15.20, which added the function 4551. On 15.18 it counted as deleted, and three tests failed. The guess that it was a vendor's patch was wrong.
+A list for each minor release would not help, since a database has what the release that ran `initdb` had. So the list marks such additions as optional: one may be missing, and counts if it differs.
+Its deletion goes unseen, which is harmless while the planner refuses it anyway. An object that is not listed at all counts by its present name once it has been written since `initdb`.
+Among 15.1, 15.2, 15.9, 15.14, 15.18, 15.20, 16.0, 16.7, 16.14, 17.0, 17.5, 17.10, 18.0 and 18.6, that function is the only difference in what the digests cover.
+
 **Limit.** Fanlight's own statements need the built-in objects that they use. If one of those is edited, such as `count`, the reader can stop, and results go stale.
 
 **Test.** `TestTheServersOwnCollationsAreFollowed`, `TestEditsOfBuiltInsAreFound`, `TestTuningBuiltInsEditsNone`, and `source/testdata/answers/edited.sql` against PostgreSQL's answers.

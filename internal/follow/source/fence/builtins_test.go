@@ -17,21 +17,81 @@ import (
 )
 
 // This takes PostgreSQL's own built-ins as the expected ones, which saves writing them by hand; that gain was not
-// measured. It is off because the test then checks nothing. Turn it on for a new release of PostgreSQL, and read the
-// diff. See journal/bug-postgres-18.md.
-var record = flag.Bool("record", false, "rewrite builtins.txt for the release of PostgreSQL that the tests use")
+// measured. It is off because the test then checks nothing. Turn it on for a new major or minor release of PostgreSQL, and
+// read the diff. See journal/bug-postgres-18.md.
+var record = flag.Bool("record", false, "add to builtins.txt the release of PostgreSQL that the tests use")
+
+// lastRecorded has the newest minor release of each that builtins.txt was compared with.
+var lastRecorded = map[int]int{15: 20, 16: 14, 17: 10, 18: 6}
 
 func TestEveryBuiltInIsListed(t *testing.T) {
 	t.Parallel()
 	conn := pgtest.Connect(t, pgtest.Start(t).URL())
-	var release int
-	check(t, conn.QueryRow(t.Context(), "SELECT current_setting('server_version_num')::int / 10000").Scan(&release))
+	var version int
+	check(t, conn.QueryRow(t.Context(), "SELECT current_setting('server_version_num')::int").Scan(&version))
+	release, minor := version/10000, version%10000
 	present, err := readBuiltins(t.Context(), conn, true)
 	check(t, err)
+	listed := listedBuiltins(release)
 	if *record {
-		writeBuiltins(t, release, present)
-	} else if diff := cmp.Diff(present, listedBuiltins(release), cmp.AllowUnexported(builtin{})); diff != "" {
-		t.Errorf("release %d (-PostgreSQL +builtins.txt):\n%s", release, diff)
+		writeBuiltins(t, release, mergeBuiltins(listed, present))
+		return
+	}
+	want := mergeBuiltins(listed, present)
+	if len(listed) > 0 && minor > lastRecorded[release] { // It may have added some.
+		maps.DeleteFunc(want, func(key string, _ builtin) bool { return listed[key] == builtin{} })
+	}
+	if diff := cmp.Diff(want, listed, cmp.AllowUnexported(builtin{})); diff != "" {
+		t.Errorf("release %d.%d (-PostgreSQL +builtins.txt):\n%s", release, minor, diff)
+	}
+}
+
+// mergeBuiltins adds one minor release to what is listed for the others.
+func mergeBuiltins(listed, present map[string]builtin) map[string]builtin {
+	merged := map[string]builtin{}
+	for key, b := range listed {
+		b.optional = true
+		merged[key] = b
+	}
+	for key, b := range present {
+		was, found := listed[key]
+		b.optional = was.optional || !found && len(listed) > 0
+		merged[key] = b
+	}
+	return merged
+}
+
+// Nothing shows that an optional one was deleted, so no answer may rest on it.
+func TestNoOptionalBuiltInIsServed(t *testing.T) {
+	t.Parallel()
+	for release := resolve.Oldest; release <= resolve.Newest; release++ {
+		for _, b := range listedBuiltins(release) {
+			if b.optional && !strings.HasPrefix(b.name, "binary_upgrade_") {
+				t.Errorf("only some databases of release %d have %s: make sure that the planner refuses it", release, b.name)
+			}
+		}
+	}
+}
+
+func TestMinorReleasesDifferWithoutEdits(t *testing.T) {
+	t.Parallel()
+	listed := map[string]builtin{"1": {name: "first", digest: "a"}, "2": {name: "added", digest: "b", optional: true}}
+	first := builtin{name: "first"}
+	for _, c := range []struct {
+		what    string
+		present map[string]builtin
+		want    string
+	}{
+		{"an older minor release", map[string]builtin{"1": first}, ""},
+		{"a newer one", map[string]builtin{"1": first, "2": {name: "added"}, "3": {name: "unlisted"}}, ""},
+		{"a grant on an addition", map[string]builtin{"1": first, "2": {name: "added", digest: "b"}}, ""},
+		{"a renamed addition", map[string]builtin{"1": first, "2": {name: "upper", digest: "c"}}, "added upper"},
+		{"a renamed one that is not listed", map[string]builtin{"1": first, "3": {name: "upper", digest: "c"}}, "upper"},
+		{"a deletion", map[string]builtin{"2": {name: "added"}}, "first"},
+	} {
+		if got := strings.Join(editedNames(listed, c.present), " "); got != c.want {
+			t.Errorf("%s has %q as edited, want %q", c.what, got, c.want)
+		}
 	}
 }
 
@@ -44,7 +104,11 @@ func writeBuiltins(t *testing.T, recorded int, present map[string]builtin) {
 		}
 		for key, b := range listed {
 			line := fmt.Sprintln(key, b.name, b.digest)
-			releases[line] = append(releases[line], strconv.Itoa(release))
+			in := strconv.Itoa(release)
+			if b.optional {
+				in += "?"
+			}
+			releases[line] = append(releases[line], in)
 		}
 	}
 	var text []byte

@@ -181,7 +181,7 @@ func (d *description) assemble(old *catalog.Catalog, stamp *catalog.Stamp, setti
 		stamp.Unread = slices.Sorted(slices.Values(unread(cat)))
 	}
 	if d.builtins != nil {
-		cat.Edited = editedNames(cat.Release, d.builtins)
+		cat.Edited = editedNames(listedBuiltins(cat.Release), d.builtins)
 	}
 	if !d.all {
 		keepOthers(cat, old, d.relations)
