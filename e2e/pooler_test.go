@@ -18,7 +18,7 @@ func startPooler(t *testing.T) (url string) {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			backend := pgproto3.NewBackend(conn, conn)
 			if _, err := backend.ReceiveStartupMessage(); err == nil {
-				backend.Send(&pgproto3.ErrorResponse{Severity: "FATAL", Code: "08P01", Message: "unsupported startup parameter: statement_timeout"})
+				backend.Send(&pgproto3.ErrorResponse{Severity: "FATAL", Code: "08P01", Message: "unsupported startup parameter: options"})
 				_ = backend.Flush()
 			}
 			conn.Close()

@@ -7,6 +7,8 @@
 
 **Fix.** Every command reads the URL through `internal/base/dburl`. It honours the limits on TLS versions, `hostaddr` and `requiressl`. It refuses by name what asks for security that the driver lacks, [as the docs list](../docs/postgres.md).
 
+`PGHOSTADDR` and `PGREQUIRESSL` were missed at first, since the driver reads neither. Both count as in libpq, where the second yields to any `sslmode`. `dev` keeps the first from redirecting its own stand-in's URL.
+
 **Cost.** A command now stops if its environment has `PGGSSENCMODE=require`, `PGSSLCRL` or `PGSSLCRLDIR` with TLS, or `PGREQUIREPEER` with a socket. It used to connect without that protection.
 
 **Tests.** `TestLoginsGoAsWithLibpq` in `dburl`, and `TestBenchOnARunningClusterTakesLibpqsOptions` in `e2e`.

@@ -35,7 +35,8 @@ func Connect(ctx context.Context, text string) (*pgx.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return pgx.ConnectConfig(ctx, config.ConnConfig)
+	conn, err := pgx.ConnectConfig(ctx, config.ConnConfig)
+	return conn, ExplainLogin(err)
 }
 
 // ConnectRaw is Connect for the driver's lower level.
@@ -44,11 +45,12 @@ func ConnectRaw(ctx context.Context, text string) (*pgconn.PgConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return pgconn.ConnectConfig(ctx, &config.ConnConfig.Config)
+	conn, err := pgconn.ConnectConfig(ctx, &config.ConnConfig.Config)
+	return conn, ExplainLogin(err)
 }
 
-// Parse gives a pool's configuration, which holds that of one connection. Its logins pass over standbys, unless
-// target_session_attrs asks for some kind of server.
+// Parse gives a pool's configuration, which holds that of one connection. Its logins refuse poolers. They pass over
+// standbys, unless target_session_attrs asks for some kind of server.
 func Parse(text string) (*pgxpool.Config, error) {
 	settings := settingsOf(text)
 	files := filesOf(settings)
@@ -75,6 +77,7 @@ func Parse(text string) (*pgxpool.Config, error) {
 		case files.root != "" && !slices.ContainsFunc(ways, isPlain) && slices.ContainsFunc(ways, isUnverified):
 			text = overriding(text, "sslmode", "verify-ca") // That is what require means beside a root certificate.
 		default:
+			refusePoolers(config)
 			return pooled, errors.Join(refuseUnsupported(ways, settings), limitVersions(ways, settings), files.load(config), redirect(config, settings))
 		}
 	}

@@ -116,6 +116,29 @@ func TestLoginsGoAsWithLibpq(t *testing.T) {
 		wantLogin(t, named+"?host=other.invalid,db.invalid&hostaddr=127.0.0.1,127.0.0.1&sslmode=verify-full&sslrootcert="+root, "TLSv1.3")
 		wantLogin(t, named+"?host=other.invalid&hostaddr=127.0.0.1&sslmode=verify-full&sslrootcert="+root, "not other.invalid")
 	})
+	t.Run("PGHOSTADDR", func(t *testing.T) {
+		t.Setenv("PGHOSTADDR", "127.0.0.1")
+		wantLogin(t, named+"?sslmode=verify-full&sslrootcert="+root, "TLSv1.3")
+		t.Setenv("PGHOSTADDR", "nowhere")
+		wantLogin(t, db, "IP address")
+		wantLogin(t, db+"?hostaddr=", "TLSv1.3")
+		wantLogin(t, named+"?hostaddr=127.0.0.1", "TLSv1.3")
+	})
+	t.Run("PGREQUIRESSL", func(t *testing.T) {
+		t.Setenv("PGREQUIRESSL", "1")
+		wantLogin(t, db+"?sslrootcert="+stranger, "unknown authority")
+		wantLogin(t, db+"?sslmode=disable", "plain")
+		wantLogin(t, db+"?requiressl=0&sslrootcert="+stranger, "TLSv1.3")
+		for text, wantTLS := range map[string]bool{"host=127.0.0.1": true, "host=127.0.0.1 sslmode = disable": false} {
+			config, err := dburl.Parse(text)
+			testkit.Check(t, err)
+			if c := config.ConnConfig; len(c.Fallbacks) > 0 || (c.TLSConfig != nil) != wantTLS {
+				t.Errorf("%s: TLS must be the only way: %t", text, wantTLS)
+			}
+		}
+		t.Setenv("PGSSLMODE", "disable")
+		wantLogin(t, db, "plain")
+	})
 	t.Run("the home directory, the environment, a service and the URL, from weakest to strongest", func(t *testing.T) {
 		file(".postgresql/root.crt", mark+annCert)
 		wantLogin(t, db+"?sslmode=require", "unknown authority")

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
-	"github.com/fanlight/fanlight/internal/follow/source/pooler"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
@@ -70,7 +69,7 @@ func explain(doing string, err error) error {
 	if errors.Is(err, decode.ErrDiverged) {
 		return fmt.Errorf("%w: %w", ErrHistory, err)
 	}
-	if err = pooler.Explain(err); errors.Is(err, pooler.ErrPooler) || errors.Is(err, setup.ErrOldRelease) {
+	if err = dburl.ExplainLogin(err); errors.Is(err, dburl.ErrPooler) || errors.Is(err, setup.ErrOldRelease) {
 		return fmt.Errorf("%w: %w", ErrUnprepared, err)
 	}
 	// Under sslmode=prefer the driver tries a standby that it has passed over again without TLS, which pg_hba.conf may refuse.

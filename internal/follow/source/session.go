@@ -10,15 +10,16 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
 // loginSettings hold from a connection's first moment.
 var loginSettings = map[string]string{
 	"client_encoding":      "UTF8",
-	"idle_session_timeout": "2000",
+	"idle_session_timeout": "2s",
 	"statement_timeout":    "0",
-	"wal_sender_timeout":   "10000",
+	"wal_sender_timeout":   "10s",
 }
 
 // settings make the text of values the same for every reader, and undo whatever the database or
@@ -61,13 +62,17 @@ func configure(pooled, replication *pgconn.Config) {
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		fmt.Fprintf(&set, "SET %s = '%s';", name, settings[name])
 	}
+	dburl.SetAtLogin(pooled, loginSettings)
 	afterLogin(pooled, set.String(), yielding+";"+postgresSettings)
-	maps.Copy(replication.RuntimeParams, settings)
+
+	all := maps.Clone(loginSettings)
+	maps.Copy(all, settings)
+	all["idle_session_timeout"] = "0"
+	dburl.SetAtLogin(replication, all)
 	afterLogin(replication, "", postgresSettings)
 }
 
 func afterLogin(config *pgconn.Config, sql, onPostgreSQL string) {
-	maps.Copy(config.RuntimeParams, loginSettings)
 	before := config.AfterConnect
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		all := sql

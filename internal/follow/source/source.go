@@ -164,11 +164,7 @@ func Open(config Config) (*Source, error) {
 	silent.passOver(conn)
 	silent.passOver(s.replication)
 	configure(conn, s.replication)
-	maps.Copy(s.replication.RuntimeParams, map[string]string{
-		"application_name":     s.name + " log",
-		"replication":          "database",
-		"idle_session_timeout": "0",
-	})
+	maps.Copy(s.replication.RuntimeParams, map[string]string{"application_name": s.name + " log", "replication": "database"})
 	s.name = fmt.Sprintf("%.*s", maxName, fmt.Sprintf("%s %+q", s.name, config.Node))
 	conn.RuntimeParams["application_name"] = s.name
 

@@ -17,7 +17,7 @@ func TestUnreadStreamWaits(t *testing.T) {
 	t.Parallel()
 	const commits, rowBytes = 170, 1 << 20
 	m := prepare(t, pgtest.Start(t).URL(), notes)
-	m.source.replication.RuntimeParams["wal_sender_timeout"] = "3s"
+	afterLogin(m.source.replication, "SET wal_sender_timeout = '3s';", "")
 	m.copy()
 	check(t, m.connect())
 	conn := pgtest.Connect(t, m.ownerURL)
@@ -70,7 +70,7 @@ func testSilentlyDeadStreamFails(t *testing.T, db string) {
 	m.copy()
 	var cut atomic.Bool
 	dial := m.source.replication.DialFunc
-	m.source.replication.RuntimeParams["wal_sender_timeout"] = "2000"
+	afterLogin(m.source.replication, "SET wal_sender_timeout = '2000';", "")
 	m.source.replication.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		lossy := lossyConn{Conn: conn, cut: &cut}

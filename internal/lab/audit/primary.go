@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -77,7 +76,7 @@ func askPrimary(ctx context.Context, db string, questions []question) error {
 	}
 	config := &pooled.ConnConfig.Config
 	// The database's zone and order of dates stay, since queries depend on them.
-	maps.Copy(config.RuntimeParams, map[string]string{"DateStyle": "ISO", "IntervalStyle": "postgres", "extra_float_digits": "3", "bytea_output": "hex"})
+	dburl.SetAtLogin(config, map[string]string{"DateStyle": "ISO", "IntervalStyle": "postgres", "extra_float_digits": "3", "bytea_output": "hex"})
 	var next atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for range min(len(questions)/questionsPerConnection+1, maxPrimaryConnections) {

@@ -122,6 +122,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	login := func(role string) string {
 		u := url.URL{Scheme: "postgres", User: url.UserPassword(role, c.secrets.Password), Host: listen, Path: "postgres", RawQuery: "sslmode=disable"}
+		if os.Getenv("PGHOSTADDR") != "" { // It would lead to another server.
+			u.RawQuery += "&hostaddr="
+		}
 		return u.String()
 	}
 	c.DB, c.engineDB = login("postgres"), login("fanlight")

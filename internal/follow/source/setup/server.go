@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/base/dburl"
-	"github.com/fanlight/fanlight/internal/follow/source/pooler"
 )
 
 const connectTimeout = 10 * time.Second
@@ -57,11 +55,11 @@ func connect(ctx context.Context, ownerURL string) (*pgx.Conn, dburl.Address, er
 			slog.Warn(notice.Message)
 		}
 	}
-	maps.Copy(config.RuntimeParams, map[string]string{
+	dburl.SetAtLogin(&config.Config, map[string]string{
 		"default_transaction_read_only": "off", "client_encoding": "UTF8", "statement_timeout": "0", "idle_session_timeout": "0",
 	})
 	conn, err := pgx.ConnectConfig(ctx, config)
-	return conn, server, pooler.Explain(err)
+	return conn, server, dburl.ExplainLogin(err)
 }
 
 // The SQL of this package and of the reader converts text by input functions, as in int4in(textout(x)).
