@@ -96,6 +96,17 @@ func (c *Catalog) SignaturesOf(schema, name string) []*Signature {
 	return filter(c.Signatures, func(s *Signature) bool { return s.Is(schema, name) })
 }
 
+// ExtensionSchemas lists the schemas in which an extension has a routine with this name.
+func (c *Catalog) ExtensionSchemas(name string) (schemas []string) {
+	c.consult(name)
+	for _, s := range c.Signatures {
+		if s.Name == name && s.Origin != "" && s.Origin != BuiltIn && !slices.Contains(schemas, s.Schema) {
+			schemas = append(schemas, s.Schema)
+		}
+	}
+	return schemas
+}
+
 // CastsFrom lists the casts from a type.
 func (c *Catalog) CastsFrom(typ string) []*Cast {
 	c.consult(typ)

@@ -116,6 +116,7 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 		}
 		s.failChoice(err, "function "+dotted(in.schema, in.name)+s.spellAll(found.Args))
 	}
+	s.refuseOffPathFunction(in)
 	s.requireKind(chosen, resolve.Function)
 	if chosen.Of.own != nil {
 		s.noteFunction(chosen.Of.own)

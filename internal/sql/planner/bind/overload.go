@@ -160,8 +160,12 @@ func (s *scope) mayMean(c *callee) bool {
 const firstOwnID = 16384
 
 func (s *scope) candidatesFor(in invocation) *candidates {
+	return s.candidatesIn(s.existingSchemas(in.schema), in)
+}
+
+func (s *scope) candidatesIn(schemas []string, in invocation) *candidates {
 	found := &candidates{Call: resolve.Call{Args: s.identities(in.args), Labels: in.labels, Packed: in.packed}}
-	for depth, schema := range s.existingSchemas(in.schema) {
+	for depth, schema := range schemas {
 		for _, c := range s.functionsIn(resolve.Name{Schema: schema, Name: in.name}) {
 			if s.mayMean(c) && s.mayReach(c, found.Call) {
 				found.Add(c, c.Signature, depth)
@@ -176,6 +180,7 @@ func (s *scope) chooseFunction(in invocation) *choice {
 	if err != nil {
 		s.failChoice(err, "function "+dotted(in.schema, in.name)+s.spellAll(s.identities(in.args)))
 	}
+	s.refuseOffPathFunction(in)
 	return chosen
 }
 
@@ -192,6 +197,8 @@ type operatorUse struct {
 	left, right   resolve.Type
 	bindings      *catalog.Bindings
 	implied       bool
+	// onSessionPath is the user, if the path is the session's.
+	onSessionPath *catalog.Authority
 }
 
 // chooseOperator takes one type for a prefix operator, and otherwise two.
@@ -204,6 +211,9 @@ func (s *scope) chooseOperator(name string, args ...resolve.Type) *choice {
 	if s.stored {
 		use.bindings = s.bindings
 	}
+	if s.followsSession(s.qualifier) {
+		use.onSessionPath = s.user
+	}
 	if s.operators[use] == nil {
 		chosen, err := s.operatorsIn(schemas, name, args).Operator(s.rules)
 		if errors.Is(err, resolve.ErrAmbiguous) && use.bindings != nil { // It was not when it was made, so a cast has come since.
@@ -212,6 +222,9 @@ func (s *scope) chooseOperator(name string, args ...resolve.Type) *choice {
 		}
 		if err != nil {
 			s.failChoice(err, "operator "+s.spellOperator(dotted(s.qualifier, name), args))
+		}
+		if use.onSessionPath != nil {
+			s.refuseOffPathOperator(schemas, name, args)
 		}
 		s.operators[use] = new(*chosen)
 	}

@@ -8,7 +8,35 @@ CREATE VIEW exact AS SELECT email = 'ann' AS equal, email IN ('ann', 'x') AS lis
 ? SELECT strictly('ann'), strictly('Ann'), loosely('ann')
 ? SELECT * FROM matches
 ? SELECT * FROM exact
-? SELECT email = 'ann', email IN ('ann', 'x'), email LIKE 'a%', email ~ 'a', email = ANY ('{ann}'), email OPERATOR(extensions.=) 'ann', nullif(email, 'ann'), regexp_replace(email, 'a', 'x') FROM invites
+
+-- An API may add that schema to the path, so what would then mean something else is refused.
+! ALTER ROLE "authenticated" SET search_path = "$user", "public", "extensions" ? SELECT email = 'ann' FROM invites
+! extension citext ? SELECT email IN ('ann', 'x') FROM invites
+! extension citext ? SELECT email IN (SELECT email FROM invites) FROM invites
+! extension citext ? SELECT email LIKE 'a%' FROM invites
+! extension citext ? SELECT email ~ 'a' FROM invites
+! extension citext ? SELECT email = ANY ('{ann}') FROM invites
+! extension citext ? SELECT email BETWEEN 'a' AND 'b' FROM invites
+! extension citext ? SELECT (1, email) < (1, 'b') FROM invites
+! extension citext ? SELECT email IS DISTINCT FROM 'ann' FROM invites
+! extension citext ? SELECT CASE email WHEN 'ann' THEN 1 END FROM invites
+! extension citext ? SELECT nullif(email, 'ann') FROM invites
+! extension citext ? SELECT FROM invites a JOIN invites b USING (email)
+! extension citext ? SELECT regexp_replace(email, 'a', 'x') FROM invites
+! extension citext ? SELECT strpos(email, 'a') FROM invites
+! extension citext ? SELECT max(email) FROM invites
+! extension citext ? SELECT min(email) OVER () FROM invites
+CREATE FUNCTION inherits(who extensions.citext) RETURNS boolean LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN EXISTS (SELECT FROM public.invites WHERE email = who); END $$
+CREATE FUNCTION passes_on(who extensions.citext) RETURNS boolean LANGUAGE sql SET search_path = public AS 'SELECT inherits(who)'
+CREATE VIEW invited AS SELECT inherits('ann')
+! extension citext ? SELECT inherits('ann')
+! extension citext ? TABLE invited
+! extension citext ? SELECT passes_on('ann'), email = email FROM invites
+? SELECT passes_on('ann')
+? SELECT email OPERATOR(extensions.=) 'ann', email OPERATOR(pg_catalog.=) 'ann', email::text = 'ann', email = text 'ann', pg_catalog.strpos(email, 'a'), lower(email), email || 'a' FROM invites GROUP BY email ORDER BY email
+REVOKE USAGE ON SCHEMA extensions FROM PUBLIC
+? SELECT email = 'ann', email IN ('ann', 'x'), email LIKE 'a%', email ~ 'a', email = ANY ('{ann}'), nullif(email, 'ann'), regexp_replace(email, 'a', 'x') FROM invites
+GRANT USAGE ON SCHEMA extensions TO PUBLIC
 
 -- The database's own settings.
 CREATE SCHEMA app; GRANT USAGE ON SCHEMA app TO PUBLIC; CREATE TABLE app.admins (name text); CREATE TABLE admins (name text); INSERT INTO admins VALUES ('ann')

@@ -53,7 +53,8 @@ SET search_path = public; CREATE FUNCTION apart() RETURNS int8 RETURN (SELECT co
 ? SELECT joined(), apart(), * FROM g
 CREATE VIEW casts AS SELECT true::extensions.citext AS a, 'a'::char(2)::extensions.citext AS b
 ? TABLE casts
-? SELECT count(*), min(h), max(l.h) OVER (), 'ANN' IN (SELECT h FROM l), 'ANN' OPERATOR(extensions.=) ANY (SELECT h FROM l) FROM l JOIN r USING (h) GROUP BY l.h
+CREATE FUNCTION by_case() RETURNS TABLE (a int8, b text, c text, d bool, e bool) LANGUAGE sql SET search_path = public AS $$ SELECT count(*), min(h), max(l.h) OVER (), 'ANN' IN (SELECT h FROM l), 'ANN' OPERATOR(extensions.=) ANY (SELECT h FROM l) FROM l JOIN r USING (h) GROUP BY l.h $$
+? SELECT * FROM by_case()
 SET search_path = a, pg_catalog; CREATE VIEW public.mine AS SELECT lower('A'), 1 = 1 AS a, CASE 1 WHEN 1 THEN 1 END AS b, (SELECT count(*) FROM public.l JOIN public.r USING (n))
 ? TABLE mine
 CREATE FUNCTION label(anyelement) RETURNS text LANGUAGE sql AS $$ SELECT 'any' $$; CREATE FUNCTION pad(int, int DEFAULT 0) RETURNS text RETURN 'two'; CREATE VIEW early AS SELECT label(1), pad(1), concat('a'::text, 'b'::text), 'a'::varchar IS DISTINCT FROM 'b'::varchar AS d, CASE 'a'::varchar WHEN 'b'::varchar THEN 1 END AS c
