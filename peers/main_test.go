@@ -5,7 +5,6 @@ import (
 	"net"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"testing"
 	"time"
 
@@ -23,14 +22,10 @@ func TestEachSystemDeliversWhatPostgreSQLAnswers(t *testing.T) {
 	if output, err := exec.Command("go", "build", "-o", bin, ".", "../cmd/fanlight").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	var cores []int
-	for core := range runtime.NumCPU() {
-		cores = append(cores, core)
-	}
 	for _, system := range []string{"fanlight", "polling"} {
 		t.Run(system, func(t *testing.T) {
 			config := &trial.Config{
-				System: system, Users: []int{100, 40}, Watched: 60, Cores: cores, Seed: 1, Port: freePort(t),
+				System: system, Users: []int{100, 40}, Watched: 60, Cores: testkit.Cores(), Seed: 1, Port: freePort(t),
 				Size: "small", Set: map[string]int{"users": 200, "regions": 4, "tps": 100},
 				WarmUp: 100 * time.Millisecond, Duration: 2 * time.Second, Patience: time.Minute, PollBatch: 7, PollConnections: 2,
 				DB: server.URL(), Root: "..", Fanlight: filepath.Join(bin, "fanlight"), Self: filepath.Join(bin, "peers"),

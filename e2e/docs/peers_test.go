@@ -5,11 +5,12 @@ import (
 	"net"
 	"os"
 	"regexp"
-	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/doctest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func TestPeersPage(t *testing.T) {
@@ -26,9 +27,13 @@ func TestPeersPage(t *testing.T) {
 		check(t, err)
 		return port
 	}
-	cores := fmt.Sprint("0-", runtime.NumCPU()-1)
+	var allowed []string
+	for _, core := range testkit.Cores() {
+		allowed = append(allowed, strconv.Itoa(core))
+	}
+	cores := strings.Join(allowed, ",")
 	sh.Run(fmt.Sprintf("export PEERS_DIR=%q PEERS_PORT=%s PEERS_DATABASE_CORES=%s PEERS_HARNESS_CORES=%s", dir, port("localhost:15432"), cores, cores))
-	small := "--size small --users 20 --cores 0 --warm-up 1s --duration 2s --patience 1m --port " + port("localhost:15440")
+	small := "--size small --users 20 --cores " + allowed[0] + " --warm-up 1s --duration 2s --patience 1m --port " + port("localhost:15440")
 	out := sh.Run(inRoot(regexp.MustCompile(`--users \S+`).ReplaceAllString(code, small)))
 	if strings.Count(out, " subs=48 ") != 2 || strings.Count(out, " behind=0 ") != 2 {
 		t.Errorf("the comparison printed:\n%s", out)

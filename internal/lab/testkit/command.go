@@ -1,6 +1,7 @@
 package testkit
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/invariants"
 )
+
+// CommandsVariable names a directory that BuildCommand has filled, so that test processes need not each link their own.
+const CommandsVariable = "FANLIGHT_TEST_COMMANDS"
 
 // Command is the fanlight command, built when a test first needs it. Call Remove from TestMain.
 type Command struct {
@@ -23,7 +27,9 @@ type Command struct {
 
 	once sync.Once
 	path string
-	err  error
+	// own is the directory that this process built it in, if any.
+	own string
+	err error
 }
 
 // Path returns where the command is.
@@ -35,6 +41,13 @@ func (c *Command) Path(t testing.TB) string {
 }
 
 func (c *Command) build() error {
+	checked := c.Invariants && invariants.Enabled
+	if shared := os.Getenv(CommandsVariable); shared != "" {
+		c.path = commandPath(shared, c.Race, checked)
+		if _, err := os.Stat(c.path); err == nil {
+			return nil
+		}
+	}
 	// go test caches a result by the directories that the test read, and does not see the compiler read them.
 	for _, dir := range []string{"client", "cmd", "internal", "workloads"} {
 		if err := filepath.WalkDir(filepath.Join(c.Root, dir), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
@@ -45,12 +58,22 @@ func (c *Command) build() error {
 	if err != nil {
 		return err
 	}
-	c.path = filepath.Join(dir, "fanlight")
+	c.own, c.path = dir, commandPath(dir, c.Race, checked)
+	return BuildCommand(context.Background(), c.Root, dir, c.Race, checked)
+}
+
+func commandPath(dir string, race, checked bool) string {
+	return filepath.Join(dir, fmt.Sprintf("race-%t-invariants-%t", race, checked), "fanlight")
+}
+
+// BuildCommand builds the repository at root into dir, with or without the race detector and the checks of invariants.
+func BuildCommand(ctx context.Context, root, dir string, race, checked bool) error {
 	tags := "-tags="
-	if c.Invariants && invariants.Enabled {
+	if checked {
 		tags += "invariants"
 	}
-	if output, err := exec.Command("go", "build", "-C", c.Root, fmt.Sprint("-race=", c.Race), tags, "-o", c.path, "./cmd/fanlight").CombinedOutput(); err != nil {
+	build := exec.CommandContext(ctx, "go", "build", "-C", root, fmt.Sprint("-race=", race), tags, "-o", commandPath(dir, race, checked), "./cmd/fanlight")
+	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("building fanlight: %w\n%s", err, output)
 	}
 	return nil
@@ -58,7 +81,7 @@ func (c *Command) build() error {
 
 // Remove deletes what Path built.
 func (c *Command) Remove() {
-	if c.path != "" {
-		_ = os.RemoveAll(filepath.Dir(c.path))
+	if c.own != "" {
+		_ = os.RemoveAll(c.own)
 	}
 }

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"slices"
+)
+
+// orderQueue puts the longest jobs first, so that all cores finish together.
+func orderQueue(jobs []*job) {
+	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(b.seconds, a.seconds) })
+	for i, j := range jobs {
+		j.place = i + 1
+	}
+}
+
+// runQueue starts each job in its turn, once enough cores are free, and passes on the results one at a time.
+// No job passes another, or narrow ones would keep a wide one waiting to the end.
+func runQueue(ctx context.Context, jobs []*job, cores []int, run func(*job, []int) result, done func(result)) {
+	type ending struct {
+		result result
+		cores  []int
+	}
+	free, endings := slices.Clone(cores), make(chan ending)
+	awaitFree := func(count int) {
+		for len(free) < count {
+			e := <-endings
+			free = append(free, e.cores...)
+			done(e.result)
+		}
+	}
+	for _, j := range jobs {
+		count := j.room.within(len(cores)).cores
+		awaitFree(count)
+		if ctx.Err() != nil {
+			break
+		}
+		slices.Sort(free)
+		own := slices.Clone(free[:count])
+		free = free[count:]
+		go func() { endings <- ending{run(j, own), own} }()
+	}
+	awaitFree(len(cores))
+}

@@ -1,0 +1,54 @@
+package main
+
+// room is what a job gets: cores of its own, and how many of its tests or subtests may run on them at once.
+type room struct{ cores, parallel int }
+
+// need says how to run some tests.
+type need struct {
+	selection
+	room room
+	// parts are patterns of subtests that each get a job. One more job runs the subtests that match none.
+	parts []string
+}
+
+// needs has the tests that one core does not suit. The first entry that matches counts.
+var needs = []need{
+	// These have many subtests that run in parallel.
+	{selection: pick("e2e/faults", "TakenAndGivenBack"), room: room{6, 4}},
+	{selection: pick("internal/live/engine", "UnderChurn"), room: room{4, 4}},
+	{selection: pick("internal/follow/cluster/simulation", "Planted"), room: room{2, 1}, parts: []string{"^[a-c]", "^[d-m]"}},
+
+	// These load a node fully, and need it to keep up.
+	{selection: pick("e2e", "BadInputDelaysNobodyElse"), room: room{3, 1}, parts: []string{"^two_cores$"}},
+	{selection: pick("e2e/faults", "WideCommits|Storm"), room: room{4, 2}},
+
+	// These keep real time, and a starved node rightly turns stale.
+	{selection: all("e2e/faults"), room: room{3, 2}},
+	{selection: all("e2e(/.*)?|clients(/.*)?|peers|internal/follow/(cluster|source)|internal/lab/bench"), room: room{2, 2}},
+	{selection: all("client|internal/serve/(gateway|watch)"), room: room{2, 4}},
+
+	// Their goroutines should truly run at once.
+	{selection: all("internal/live/engine|internal/tables/store|internal/serve/gateway/cost"), room: room{2, 2}},
+}
+
+var (
+	ordinaryNeed = need{room: room{1, 1}}
+	scriptRoom   = room{cores: 4}
+)
+
+func needOf(pkg, test string) *need {
+	for i := range needs {
+		if needs[i].has(pkg, test) {
+			return &needs[i]
+		}
+	}
+	return &ordinaryNeed
+}
+
+// within shrinks a room to fit a small machine, and runs fewer tests at once in proportion.
+func (r room) within(cores int) room {
+	if r.cores <= cores {
+		return r
+	}
+	return room{cores, max(1, r.parallel*cores/r.cores)}
+}
