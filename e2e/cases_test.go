@@ -22,6 +22,7 @@ import (
 // testCase is a file of testdata/cases, whose README describes it.
 type testCase struct {
 	Level         string
+	Since         int
 	MayRefuse     bool `json:"may_refuse"`
 	Setup         []string
 	Subscriptions []struct {
@@ -46,7 +47,10 @@ func TestCasesOnTheStandIn(t *testing.T) {
 func TestCasesOnPostgreSQL(t *testing.T) {
 	// As many cases run at once as there are cores, each with a database and a cluster of its own.
 	server := pgtest.Start(t, "max_connections=1000", "max_wal_senders=200", "max_replication_slots=200")
-	forEachCase(t, func(t *testing.T, _ *testCase) string { return server.NewDatabase(t) })
+	forEachCase(t, func(t *testing.T, c *testCase) string {
+		pgtest.NeedRelease(t, c.Since)
+		return server.NewDatabase(t)
+	})
 }
 
 // forEachCase runs each case twice: once with a setup that the nodes copy, and once with one that

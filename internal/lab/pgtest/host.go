@@ -42,6 +42,14 @@ func Release(t testing.TB) (major int) {
 	return major
 }
 
+// NeedRelease skips a test of what PostgreSQL lacks before some major version.
+func NeedRelease(t testing.TB, major int) {
+	t.Helper()
+	if have := Release(t); have < major {
+		t.Skipf("this test needs PostgreSQL %d, and the server is %d", major, have)
+	}
+}
+
 // unprivileged returns the account to run the server under, which refuses to run as root.
 // Nil is the caller's own.
 func unprivileged(t testing.TB) *syscall.Credential {

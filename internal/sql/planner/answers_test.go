@@ -48,10 +48,11 @@ type answer struct {
 // A file of answers has one statement on each line, after those of testdata/schema.sql. A line
 // that starts with "? " is a query, with its parameters after " <- ", and the next line has
 // PostgreSQL's answer. A line that starts with "as " gives the role and claims from there on.
+// A first line such as "-- Needs PostgreSQL 18." keeps the file from older servers.
 func TestAnswers(t *testing.T) {
 	eachScript(t, func(t *testing.T, file string) database {
 		if *record {
-			url := pgtest.Start(t).NewDatabase(t)
+			url := databaseFor(t, file)
 			write(t, file, play(t, postgres{t, pgtest.Connect(t, url).PgConn()}, read(t, file)))
 		}
 		return fanlight{sqltest.Open(t)}
@@ -59,14 +60,23 @@ func TestAnswers(t *testing.T) {
 }
 
 func TestAnswersWithPostgreSQLsCatalog(t *testing.T) {
-	eachScript(t, func(t *testing.T, _ string) database {
-		url := pgtest.Start(t).NewDatabase(t)
+	eachScript(t, func(t *testing.T, file string) database {
+		url := databaseFor(t, file)
 		if _, err := setup.Install(t.Context(), url, setup.Options{}); err != nil {
 			t.Fatal(err)
 		}
 		pgtest.Exec(t, url, "SELECT fanlight.serve_roles('{postgres}')")
 		return deparsed{fanlight{sqltest.Open(t)}, postgres{t, pgtest.Connect(t, url).PgConn()}}
 	})
+}
+
+// databaseFor starts a server, or skips a script that needs a later one.
+func databaseFor(t *testing.T, file string) (url string) {
+	var release int
+	if _, err := fmt.Sscanf(read(t, file), "-- Needs PostgreSQL %d", &release); err == nil {
+		pgtest.NeedRelease(t, release)
+	}
+	return pgtest.Start(t).NewDatabase(t)
 }
 
 func eachScript(t *testing.T, open func(t *testing.T, file string) database) {

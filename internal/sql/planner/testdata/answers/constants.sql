@@ -297,8 +297,6 @@ CREATE FUNCTION called_given(a int) RETURNS int LANGUAGE sql STRICT STABLE AS $$
 = ?column?:boolean | NULL | NULL | NULL
 ? SELECT nullif(name, 'x' COLLATE "C") < 'a' COLLATE "POSIX" FROM orgs
 = error 42P21
-? SELECT upper('éß' COLLATE pg_unicode_fast) AS a, upper('éß' COLLATE pg_c_utf8) AS b, upper('éß' COLLATE ucs_basic) AS c, 'a' < 'B' COLLATE pg_unicode_fast AS d
-= a:text, b:text, c:text, d:boolean | ÉSS, Éß, éß, f
 ? SELECT '0x1'::float8 AS a, ' -0X1e.8 '::float4 AS b, '0x1p-2'::float8 AS c, '0x0'::float8 AS d
 = a:double precision, b:real, c:double precision, d:double precision | 1, -30.5, 0.25, 0
 ? SELECT '0x'::float8
