@@ -7,7 +7,7 @@ import (
 
 const (
 	// batchSeconds is how much work quick tests are gathered into, since each process costs a second or so.
-	batchSeconds = 40
+	batchSeconds = 60
 	// A test with no recorded time is taken for a slow one of its kind, so that it does not start last.
 	unknownSeconds         = 10
 	unknownEndToEndSeconds = 60
@@ -53,7 +53,7 @@ func (b *binary) jobs(known times, wanted func(name string) bool) []*job {
 			j.seconds = known.of(j.String(), unknown)
 			batch := batches[n.room]
 			switch {
-			case len(n.parts) > 0 || j.seconds > batchSeconds/2:
+			case len(n.parts) > 0 || j.seconds > batchSeconds:
 				jobs = append(jobs, j)
 			case batch == nil || batch.seconds+j.seconds > batchSeconds:
 				jobs, batches[n.room] = append(jobs, j), j

@@ -15,20 +15,23 @@ type need struct {
 var needs = []need{
 	// These have many subtests that run in parallel.
 	{selection: pick("e2e/faults", "TakenAndGivenBack"), room: room{6, 4}},
-	{selection: pick("internal/live/engine", "UnderChurn"), room: room{4, 4}},
+	{selection: pick("e2e", "^TestCasesOn"), room: room{3, 4}},
+	{selection: pick("internal/live/engine", "^TestEveryStep"), room: room{3, 3}},
 	{selection: pick("internal/follow/cluster/simulation", "Planted"), room: room{2, 1}, parts: []string{"^[a-c]", "^[d-m]"}},
 
 	// These load a node fully, and need it to keep up.
-	{selection: pick("e2e", "BadInputDelaysNobodyElse"), room: room{3, 1}, parts: []string{"^two_cores$"}},
+	{selection: pick("e2e", "BadInputDelaysNobodyElse"), room: room{2, 1}, parts: []string{"^two_cores$"}},
 	{selection: pick("e2e/faults", "WideCommits|Storm"), room: room{4, 2}},
+	{selection: pick("e2e", "Storm|Huge"), room: room{3, 1}},
 
 	// These keep real time, and a starved node rightly turns stale.
 	{selection: all("e2e/faults"), room: room{3, 2}},
-	{selection: all("e2e(/.*)?|clients(/.*)?|peers|internal/follow/(cluster|source)|internal/lab/bench"), room: room{2, 2}},
-	{selection: all("client|internal/serve/(gateway|watch)"), room: room{2, 4}},
+	{selection: all("e2e(/.*)?|clients(/.*)?|peers|internal/follow/source"), room: room{2, 3}},
+	// These keep real time too, but mostly wait.
+	{selection: all("client|internal/serve/(gateway|watch)|internal/follow/(cluster|source/fence|source/setup)"), room: room{2, 4}},
 
 	// Their goroutines should truly run at once.
-	{selection: all("internal/live/engine|internal/tables/store|internal/serve/gateway/cost"), room: room{2, 2}},
+	{selection: all("internal/tables/store|internal/serve/gateway/cost"), room: room{2, 2}},
 }
 
 var (
