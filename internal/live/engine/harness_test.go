@@ -186,6 +186,11 @@ func (c *client) sync() {
 	head := c.h.db.Store.Head()
 	c.session.Await(head)
 	c.h.eventually("the client reaches the head", func() bool {
+		// A merged step that follows a flush too closely waits for the shard's next look. On a node a heartbeat
+		// brings that about. Here there are none, and an await does it without moving the log.
+		if c.merge {
+			c.session.Await(head)
+		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		return c.position >= head
