@@ -53,7 +53,7 @@ func (b *binary) jobs(known times, wanted func(name string) bool) []*job {
 			j.seconds = known.of(j.String(), unknown)
 			batch := batches[n.room]
 			switch {
-			case len(n.parts) > 0 || j.seconds > batchSeconds:
+			case n.alone || len(n.parts) > 0 || j.seconds > batchSeconds:
 				jobs = append(jobs, j)
 			case batch == nil || batch.seconds+j.seconds > batchSeconds:
 				jobs, batches[n.room] = append(jobs, j), j

@@ -7,6 +7,8 @@ type room struct{ cores, parallel int }
 type need struct {
 	selection
 	room room
+	// alone keeps other tests out of its job.
+	alone bool
 	// parts are patterns of subtests that each get a job. One more job runs the subtests that match none.
 	parts []string
 }
@@ -19,10 +21,13 @@ var needs = []need{
 	{selection: pick("internal/live/engine", "^TestEveryStep"), room: room{3, 3}},
 	{selection: pick("internal/follow/cluster/simulation", "Planted"), room: room{2, 1}, parts: []string{"^[a-c]", "^[d-m]"}},
 
-	// These load a node fully, and need it to keep up.
+	// These load a node fully, bound how long something takes, or race one of the product's timers.
 	{selection: pick("e2e", "BadInputDelaysNobodyElse"), room: room{2, 1}, parts: []string{"^two_cores$"}},
-	{selection: pick("e2e/faults", "WideCommits|Storm"), room: room{4, 2}},
-	{selection: pick("e2e", "Storm|Huge"), room: room{3, 1}},
+	{selection: pick("e2e", "Storm|HugeTransaction"), room: room{4, 1}, alone: true},
+	{selection: pick("e2e/faults", "WideCommits|Storm"), room: room{4, 2}, alone: true},
+	{selection: pick("e2e/faults", "Holds?NoLog|CutOffOneWay"), room: room{3, 2}, alone: true},
+	{selection: pick("internal/follow/source", "LinkIsTooSlow"), room: room{2, 1}, alone: true},
+	{selection: pick("internal/serve/gateway", "LateOutput"), room: room{2, 4}, alone: true},
 
 	// These keep real time, and a starved node rightly turns stale.
 	{selection: all("e2e/faults"), room: room{3, 2}},
