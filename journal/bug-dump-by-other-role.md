@@ -12,15 +12,33 @@ message, so one that knew the term could forge a heartbeat, and make stale resul
 leaves heartbeats out, so two readers still agree.
 
 A tester (a model) then restored such a dump into a database with default privileges, whose holders could call the functions that run as the setup's login.
-Those that change a table, a publication or the lease now refuse any login but that one and those with `REPLICATION`. Until the setup has run there, the holders
-can still write the control row, which no node reads before that. `TestARestoreIntoDefaultPrivilegesLendsNoPower` shows it.
+Those that change a table, a publication or the lease now refuse any login but that one and those with `REPLICATION`.
+`TestARestoreIntoDefaultPrivilegesLendsNoPower` shows it.
 
 **Cost.** Every role may use the schema, so only their own privileges guard its functions and views. A role named `fanlight` that is made after the setup
 cannot create a table without naming its schema, until the setup has run again.
 
 **Tests.** `TestABackupRoleCanDumpWithoutMoreGrants`, `TestAHeartbeatCannotBeForged`, `TestARestoreWithoutTheEnginesRoleOpensNoFunction`.
 
-**Open.** On a server with an ordinary role named `fanlight` the setup grants nothing to `PUBLIC`, because `"$user"` would lead that role into the schema.
-PostgreSQL has no grant to all roles but one, and a grant to each would fail their `DROP ROLE`. The schema also stays closed where default privileges for all schemas give
-more than `SELECT`. A tester (a model) showed that a restore would otherwise let their holders write the lease. Nodes take back what newer ones give
-(`TestARestoreUnderDefaultPrivilegesOpensNothing`, `TestNodesTakeBackDefaultPrivileges`). `TestABackupRoleCanDumpBesideARoleNamedFanlight` is expected to fail.
+## The two cases that stayed closed
+
+The first fix granted nothing to `PUBLIC` beside an ordinary role named `fanlight`, whose `"$user"` would lead into the schema. Nor did it where default privileges for all schemas give more than `SELECT`,
+since a restore hands those to everything that it makes, and a tester (a model) then wrote the lease. There a backup that had worked failed after the setup.
+
+| option | verdict |
+|---|---|
+| Refuse the setup there | It breaks no backup, but such default privileges are everyday. |
+| Grant to each other role | It fails their `DROP ROLE`, and misses later roles. And the role that dumps is often the holder of those privileges. |
+| Row security on the control table | `pg_dump` refuses such a table. |
+| Always open the schema, and make that harmless | Chosen. |
+
+**Fix.** A trigger refuses writes to the control row, except from the table's owner, a role with `REPLICATION`, and roles that may use every schema anyway. A restore makes it before it opens the schema.
+For a role named `fanlight`, the setup takes `"$user"` out of the database's path, as it did already where that role is the owner. If that role has sessions open, which would keep the old path, the setup stops and says what to do.
+
+**What the test found.** Four of the schema's views were updatable, so a holder could have written to PostgreSQL's catalogs as the setup's login. That was so before too, with default privileges newer than the setup.
+Each updatable view now has `security_invoker`.
+
+**Cost.** A heartbeat tests one membership more, which was not timed. Between a restore and the moment when nodes take the privileges back, a holder can still set the lease's sequence, lock the table or put a trigger on it.
+It can do all that to the application's tables too, also while the restore fills them. After a restore into another database, a role named `fanlight` needs the setup to run there.
+
+**Tests.** `TestABackupRoleCanDumpBesideARoleNamedFanlight`, `TestARestoreUnderDefaultPrivilegesOpensNothing`, `TestNodesTakeBackDefaultPrivileges`.

@@ -52,25 +52,45 @@ func TestARestoreUnderDefaultPrivilegesOpensNothing(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	db := server.NewDatabase(t)
-	pgtest.Exec(t, db, "ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO anon")
+	pgtest.Exec(t, db, `CREATE ROLE backup; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO backup;
+		ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO anon; ALTER DEFAULT PRIVILEGES GRANT ALL ON FUNCTIONS TO anon; CREATE TABLE notes (id int)`)
 	install(t, db, Options{})
-	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", "--exclude-schema=auth", db))
+	var dump string
+	for _, role := range []string{"backup", "anon"} {
+		dump = server.WriteFile(t, role, server.Run(t, "pg_dump", "--format=custom", "--role="+role, "--exclude-schema=auth", db))
+	}
 	server.Run(t, "pg_restore", "--clean", "--if-exists", "--dbname="+db, dump)
-	_, err := pgtest.Connect(t, db).Exec(t.Context(), "SET ROLE anon; UPDATE fanlight.control SET term = 1")
-	if err == nil || !strings.Contains(err.Error(), "permission denied") {
-		t.Errorf("got %v, want permission denied", err)
+	conn := pgtest.Connect(t, db)
+	for _, sql := range []string{
+		"UPDATE fanlight.control SET term = 1", "DELETE FROM fanlight.control", "TRUNCATE fanlight.control",
+		"SET LOCAL fanlight.restoring_control = on; INSERT INTO fanlight.control (version, term, beat, document) VALUES (1, 1, 1, '')",
+		"UPDATE fanlight.settings SET setconfig = NULL", "DELETE FROM fanlight.named_schemas", "DELETE FROM fanlight.publications",
+	} {
+		if _, err := conn.Exec(t.Context(), "SET LOCAL ROLE anon;"+sql); err == nil || !strings.Contains(err.Error(), "permission denied") {
+			t.Errorf("%s: got %v, want permission denied", sql, err)
+		}
 	}
 }
 
 func TestABackupRoleCanDumpBesideARoleNamedFanlight(t *testing.T) {
 	t.Parallel()
-	db := pgtest.Start(t).NewDatabase(t)
+	server := pgtest.Start(t)
+	db := server.NewDatabase(t)
+	pgtest.Exec(t, db, "CREATE ROLE backup; CREATE ROLE fanlight LOGIN PASSWORD 'its own'; GRANT CREATE ON SCHEMA public TO fanlight")
+	namesake, _ := url.Parse(db)
+	namesake.User = url.UserPassword("fanlight", "its own")
+	session := pgtest.Connect(t, namesake.String())
+	if _, err := Install(t.Context(), db, Options{}); err == nil || !strings.Contains(err.Error(), "open sessions") {
+		t.Errorf("beside a session of that role, the setup gave %v", err)
+	}
+	testkit.Check(t, session.Close(t.Context()))
+	owner := pgtest.Connect(t, db)
+	testkit.Eventually(t, "the session to end", func() bool {
+		return queryText(t, owner, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'fanlight'") == "0"
+	})
 	install(t, db, Options{})
-	pgtest.Exec(t, db, "CREATE ROLE backup; CREATE ROLE fanlight; GRANT CREATE ON SCHEMA public TO fanlight")
-	install(t, db, Options{})
-	pgtest.Exec(t, db, "SET ROLE fanlight; CREATE TABLE notes (); TABLE public.notes")
-	_, wrong := pgtest.Connect(t, db).Exec(t.Context(), "SET ROLE backup; LOCK fanlight.control IN ACCESS SHARE MODE; SELECT FROM fanlight.lease")
-	testkit.KnownBug(t, "dump-by-other-role", wrong)
+	pgtest.Exec(t, namesake.String(), "CREATE TABLE control AS SELECT 7 AS id; SELECT id FROM control; GRANT SELECT ON public.control TO backup")
+	server.Run(t, "pg_dump", "--role=backup", "--exclude-schema=auth", db)
 }
 
 func TestDumpsRestore(t *testing.T) {

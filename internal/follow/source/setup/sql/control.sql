@@ -30,6 +30,18 @@ CREATE UNLOGGED TABLE IF NOT EXISTS fanlight.control (
   version bigint NOT NULL, term bigint NOT NULL, beat bigint NOT NULL, document text NOT NULL)
 WITH (autovacuum_analyze_threshold = 2147483647, vacuum_truncate = off);
 
+-- What a restore makes takes the database's default privileges, until nodes take them back. The schema is open for dumps,
+-- so only this keeps their holders from the row meanwhile.
+CREATE OR REPLACE FUNCTION fanlight.guard_control() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT pg_has_role((SELECT relowner FROM pg_class WHERE oid = TG_RELID), 'USAGE') THEN
+    IF NOT EXISTS (SELECT FROM pg_roles WHERE rolreplication AND rolname = current_user) THEN
+      RAISE insufficient_privilege USING MESSAGE = 'permission denied: only nodes and the login of the setup may write fanlight.control';
+    END IF;
+  END IF;
+  RETURN NULL;
+END $$;
+
 -- It names the key, so that it fails on a table that a restore has yet to fill.
 CREATE OR REPLACE FUNCTION fanlight.restore_control() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -53,4 +65,10 @@ BEGIN
     PERFORM fanlight.keep_control(version, term, document) FROM fanlight.control;
   END IF;
   PERFORM fanlight.restore_control();
+  -- Making it holds up heartbeats. Its condition spares them the call: members of those roles may use any schema.
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'fanlight.control'::regclass AND tgname = 'guard') THEN
+    CREATE TRIGGER guard BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON fanlight.control
+    WHEN (NOT (pg_has_role('pg_read_all_data', 'USAGE') OR pg_has_role('pg_write_all_data', 'USAGE')))
+    EXECUTE FUNCTION fanlight.guard_control();
+  END IF;
 END $$;

@@ -58,16 +58,17 @@ BEGIN
     -- Where that role is missing, pg_restore fails to close the functions to PUBLIC. This makes it fail to open the schema too.
     PERFORM fanlight.run(format('GRANT USAGE ON SCHEMA fanlight TO %I', engine));
   END IF;
-  -- For a role named fanlight, the right to use the schema would put it first in the search path. And what a restore
-  -- makes here takes the default privileges, from which only the closed schema keeps their holders.
-  IF has_schema_privilege(to_regrole('fanlight'), 'fanlight', 'USAGE') IS NOT FALSE AND NOT EXISTS (
-      SELECT FROM pg_default_acl, aclexplode(defaclacl) WHERE defaclnamespace = 0 AND defaclobjtype IN ('r', 'S', 'f')
-        AND privilege_type <> 'SELECT' AND grantee NOT IN (defaclrole, fanlight.publisher()) AND (grantee, defaclobjtype) <> (0, 'f')) THEN
-    PERFORM fanlight.run('GRANT USAGE ON SCHEMA fanlight TO PUBLIC; GRANT SELECT ON fanlight.control, fanlight.lease TO PUBLIC');
-  END IF;
+  PERFORM fanlight.run('GRANT USAGE ON SCHEMA fanlight TO PUBLIC; GRANT SELECT ON fanlight.control, fanlight.lease TO PUBLIC');
 END $$;
 
 SELECT FROM fanlight.grant_access();
+
+-- After a restore, the holders of default privileges could otherwise write to PostgreSQL's catalogs as the views' owner.
+DO $$
+BEGIN
+  PERFORM fanlight.run(format('ALTER VIEW fanlight.%I SET (security_invoker = true)', relname)) FROM pg_class
+  WHERE CASE WHEN relnamespace = 'fanlight'::regnamespace AND relkind = 'v' THEN pg_relation_is_updatable(oid, false) <> 0 END;
+END $$;
 
 -- Nodes call built-in functions, also through operators and casts, which a hardened database keeps from PUBLIC.
 -- Their role gets back those that everyone had at first, apart from the ones that write large objects.

@@ -1,4 +1,4 @@
--- For a role named fanlight, "$user" in the search path has come to mean this schema, also in its SECURITY DEFINER functions.
+-- Every role may use this schema. For one named fanlight, "$user" in the search path has come to mean it, also in its SECURITY DEFINER functions.
 -- Its new tables would land there, and Fanlight's views would hide its own. So that entry leaves the database's path, if it
 -- meant nothing to anyone before.
 DO $$
@@ -38,6 +38,11 @@ BEGIN
     OR EXISTS (SELECT FROM pg_namespace JOIN pg_roles ON rolname = nspname WHERE nspname <> 'fanlight') THEN
     RAISE duplicate_schema USING MESSAGE = format(
       'for the role fanlight, "$user" in the search path would lead into Fanlight''s schema: rename that role, or run %s with a path that lacks it', mend);
+  -- An open session keeps its path. The role may be the application's, whose statements would then fail.
+  ELSIF EXISTS (SELECT FROM pg_stat_activity WHERE datid = here AND usesysid = namesake AND pid <> pg_backend_pid())
+    AND NOT (pg_has_role(namesake, 'pg_database_owner', 'USAGE') OR pg_has_role(namesake, 'pg_read_all_data', 'USAGE') OR pg_has_role(namesake, current_user, 'USAGE')) THEN
+    RAISE duplicate_schema USING MESSAGE = format(
+      'in the open sessions of the role fanlight, "$user" in the search path would lead into Fanlight''s schema: end them, or run %s with a path that lacks it and restart them', mend);
   END IF;
   PERFORM set_config('search_path', btrim(regexp_replace(given, entry, '', 'g'), ', '), true);
   EXECUTE mend OPERATOR(pg_catalog.||) ' FROM CURRENT';
