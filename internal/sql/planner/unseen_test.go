@@ -33,6 +33,16 @@ func unseen(t *testing.T, others bool) *sqltest.DB {
 		CREATE VIEW joined WITH (security_barrier) AS `+joined+`;
 		CREATE VIEW casting WITH (security_barrier) AS SELECT DISTINCT id, code::int AS n, code, note`+tested+`;
 		CREATE VIEW united WITH (security_barrier) AS SELECT id, 60 / n AS n, code, note`+tested+` UNION ALL SELECT 9, 9, '9', 'a';
+		CREATE VIEW plain_joined AS `+joined+`;
+		CREATE VIEW plain_tested AS SELECT *`+tested+`;
+		CREATE VIEW plain_casting AS SELECT DISTINCT id, code::int AS n, code, note`+tested+`;
+		CREATE VIEW plain_united AS SELECT id, 60 / n AS n, code, note`+tested+` UNION ALL SELECT 9, 9, '9', 'a';
+		CREATE VIEW plain_filtered AS SELECT * FROM raw WHERE id % 2 = 1 AND id < 4;
+		CREATE VIEW plain_unmatched AS SELECT d.* FROM raw d LEFT JOIN shares s ON s.doc = d.id AND s.who <> '1' WHERE s.doc IS NULL;
+		CREATE VIEW plain_grouped AS SELECT id, n, code, note FROM raw GROUP BY 1, 2, 3, 4 HAVING min(id) IN (1, 3);
+		CREATE VIEW plain_nested AS SELECT * FROM plain_joined WHERE id > 0;
+		CREATE VIEW invoked WITH (security_invoker) AS SELECT * FROM plain_joined;
+		GRANT SELECT ON plain_joined, plain_tested, plain_casting, plain_united, plain_filtered, plain_unmatched, plain_grouped, plain_nested, invoked TO authenticated;
 		CREATE FUNCTION listed()`+result+`$$ `+joined+` $$;
 		CREATE FUNCTION cast_rows()`+result+`$$ SELECT DISTINCT id, code::int, code, note`+tested+` $$;
 		GRANT SELECT ON shares, docs, joined, casting, united TO authenticated;
@@ -46,13 +56,18 @@ func unseen(t *testing.T, others bool) *sqltest.DB {
 }
 
 var (
-	unseenSources = []string{"docs", "docs", "joined", "casting", "united", "listed()", "cast_rows()"}
-	pryings       = []string{
+	unseenSources = []string{
+		"docs", "docs", "joined", "casting", "united", "listed()", "cast_rows()", "invoked",
+		"plain_joined", "plain_tested", "plain_casting", "plain_united", "plain_filtered", "plain_unmatched", "plain_grouped", "plain_nested",
+	}
+	pryings = []string{
 		"id = 2", "id IN (4, 5)", "id > 1", "n > 2", "n <= 0", "code > '5'", "note = 'a'", "code LIKE 's%'",
 		"6 / n > 0", "n + n > 0", "abs(n) > 0", "code::int > 0", "code::int = 30", "'x' LIKE code", "code ~ code", "repeat(code, n) <> ''",
 		"note = current_user::text::int::text", "note IN ('a', current_user::text::int::text)", "n = (auth.jwt() ->> 'sub')::int",
 		"md5(code) <> ''", "(n > 2 OR md5(note) = '')", "CASE WHEN n > 3 THEN md5(code) = '' ELSE true END",
-		"EXISTS (SELECT FROM shares x WHERE x.doc = 6 / n)",
+		"EXISTS (SELECT FROM shares x WHERE x.doc = 6 / n)", "id IN (SELECT 6 / (doc - 2) FROM shares WHERE who = '2')",
+		"note > current_user::text::int::text", "lower(note) = current_user::text::int::text", "note LIKE current_user::text::int::text",
+		"note > (now() + interval '999999 years')::text", "(id = 2 AND note = current_user::text::int::text OR id = 4)",
 	}
 	pryingForms = []string{
 		"SELECT id FROM %s WHERE %s",
@@ -60,6 +75,10 @@ var (
 		"SELECT sum(code::int), max(md5(code)) FROM %s WHERE %s",
 		"SELECT g, (SELECT count(*) FROM %s WHERE id >= g AND %s) FROM generate_series(1, 2) g",
 		"SELECT o.doc FROM (SELECT doc FROM shares) o JOIN %s ON id = o.doc WHERE %s",
+		"SELECT id FROM %s JOIN (SELECT doc FROM shares WHERE 6 / (doc - 2) > 0) o ON o.doc = id AND n = 0 WHERE %s",
+		"SELECT id FROM %s, LATERAL generate_series(1, code::int) g WHERE %s",
+		"SELECT doc FROM (SELECT doc FROM shares) o LEFT JOIN %s ON id = doc AND %s",
+		"SELECT k FROM (SELECT DISTINCT code::int AS k FROM %s WHERE %s) x WHERE k > 1",
 	}
 )
 
@@ -68,7 +87,7 @@ func TestUnseenRowsLeaveNoTrace(t *testing.T) {
 	without, with := unseen(t, false), unseen(t, true)
 	r := rand.New(rand.NewPCG(1, 1))
 	pick := func(list []string) string { return list[r.IntN(len(list))] }
-	for range 500 {
+	for range 3000 {
 		conditions := []string{pick(pryings), pick(pryings), pick(pryings)}[r.IntN(3):]
 		sql := fmt.Sprintf(pick(pryingForms), pick(unseenSources), strings.Join(conditions, " AND "))
 		if a, b := observe(t, without, sql), observe(t, with, sql); a != b {

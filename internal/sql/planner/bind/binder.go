@@ -110,6 +110,8 @@ type Binder struct {
 	// disclosed becomes the result's Disclosed.
 	disclosed []expr
 	readsNow  bool
+	// viewBarriers becomes the result's HasViewBarriers.
+	viewBarriers bool
 	// nesting names the views, functions and policies around the text in hand.
 	nesting  []string
 	settings settings
@@ -179,7 +181,7 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 		q := s.query(b.root)
 		bound.Result, columns = &q.Query, q.columns
 		bound.Columns = []plan.ResultColumn{} // Nil is for a statement without rows.
-		q.Outputs, q.Disclosed = exprsOf(columns), b.disclosed
+		q.Outputs, q.Disclosed, q.HasViewBarriers = exprsOf(columns), b.disclosed, b.viewBarriers
 	} else {
 		_, columns = s.write(node)
 	}

@@ -139,6 +139,8 @@ func neverNull(r logical.Rel, e expr) bool {
 		return i >= 0 && r.Table.Columns[i].NotNull
 	case *logical.Select:
 		return slices.ContainsFunc(r.Items, func(item logical.Item) bool { return !item.Outer && neverNull(item.Rel, e) })
+	case *logical.Compute:
+		return r.View && neverNull(r.Input, e)
 	default:
 		return false
 	}

@@ -310,6 +310,8 @@ func (s *scope) view(v *catalog.View) *query {
 	q := inside(s.Binder, "view "+v.Name, func() *query { return body.checked(body.prunable(s.viewQuery(v)), volatileColumn) })
 	if v.SecurityBarrier {
 		q.Rel = fenced(q.Rel)
+	} else if s.hidesFromSubscriber(body.reader) {
+		q.Rel, s.viewBarriers = logical.AsView(q.Rel), true
 	}
 	// A * in the view's text does not take in columns that were added to its table later.
 	q.columns = q.columns[:min(len(v.Columns), len(q.columns))]
@@ -323,6 +325,12 @@ func (s *scope) view(v *catalog.View) *query {
 		}}
 	}
 	return q
+}
+
+// hidesFromSubscriber reports whether a plain view that reads with these rights needs a barrier. PostgreSQL has
+// none there, but its users do not all send SQL. A policy's errors quote no value.
+func (s *scope) hidesFromSubscriber(reader *catalog.Authority) bool {
+	return (s.mode == Live || s.options.Subscriber) && reader.Name != s.options.Role && !s.inPolicy && len(s.expanding) == 0
 }
 
 // viewQuery refuses what PostgreSQL prints and its grammar cannot read back, such as the values of CYCLE.

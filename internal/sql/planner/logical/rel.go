@@ -11,6 +11,7 @@
 package logical
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
@@ -74,6 +75,33 @@ type Compute struct {
 	Defs  []Def
 	// Barrier keeps conditions away from rows that the input leaves out, unless they are harmless and cannot fail.
 	Barrier bool
+	// View marks a barrier, without Defs, that is there only to hide rows. Probes may pass it.
+	View bool
+}
+
+// AsView puts a view's barrier around r, unless no condition could meet a row that r leaves out.
+func AsView(r Rel) Rel {
+	if !hidesRows(r) {
+		return r
+	}
+	return &Compute{Input: r, Barrier: true, View: true}
+}
+
+func hidesRows(r Rel) bool {
+	switch r := r.(type) {
+	case *Select:
+		return len(r.Where) > 0 || len(r.Items) > 1 || len(r.Items) == 1 && hidesRows(r.Items[0].Rel)
+	case *Compute:
+		return !r.Barrier && hidesRows(r.Input)
+	case *Group:
+		return hidesRows(r.Input)
+	case *Window:
+		return hidesRows(r.Input)
+	case *Union:
+		return slices.ContainsFunc(r.Branches, func(b Branch) bool { return hidesRows(b.Rel) })
+	default:
+		return false
+	}
 }
 
 // Group exposes its keys and aggregates. A key that is a plain Var keeps that Var.

@@ -51,7 +51,7 @@ func (r *replacer) expr(e Expr) Expr {
 	return after
 }
 
-func (r *replacer) rel(rel Rel) Rel { return rebuild(rel, r.rel, r.expr) }
+func (r *replacer) rel(rel Rel) Rel { return Rebuild(rel, r.rel, r.expr) }
 
 // parts visits the inputs and expressions of a relation.
 type parts struct {
@@ -60,12 +60,12 @@ type parts struct {
 }
 
 func (p parts) visit(r Rel) {
-	rebuild(r, func(r Rel) Rel { p.rel(r); return r }, func(e Expr) Expr { p.expr(e); return e })
+	Rebuild(r, func(r Rel) Rel { p.rel(r); return r }, func(e Expr) Expr { p.expr(e); return e })
 }
 
-// rebuild copies r with its inputs and expressions mapped. An expression may be nil. A Scan has
+// Rebuild copies r with its inputs and expressions mapped. An expression may be nil. A Scan has
 // neither, since its policy is closed to the query around it.
-func rebuild(r Rel, rel func(Rel) Rel, expr func(Expr) Expr) Rel {
+func Rebuild(r Rel, rel func(Rel) Rel, expr func(Expr) Expr) Rel {
 	exprs := func(list []Expr) []Expr { return Each(list, expr) }
 	def := func(d Def) Def { d.Expr = expr(d.Expr); return d }
 	sort := func(s Sort) Sort { s.Expr = expr(s.Expr); return s }
@@ -79,7 +79,7 @@ func rebuild(r Rel, rel func(Rel) Rel, expr func(Expr) Expr) Rel {
 	case *Select:
 		return &Select{Items: Each(r.Items, func(i Item) Item { i.Rel = rel(i.Rel); return i }), Where: exprs(r.Where)}
 	case *Compute:
-		return &Compute{Input: rel(r.Input), Defs: Each(r.Defs, def), Barrier: r.Barrier}
+		return &Compute{Input: rel(r.Input), Defs: Each(r.Defs, def), Barrier: r.Barrier, View: r.View}
 	case *Group:
 		return &Group{Input: rel(r.Input), Keys: Each(r.Keys, def), Aggregates: Each(r.Aggregates, func(a Aggregate) Aggregate {
 			a.Args, a.Filter, a.Order = exprs(a.Args), expr(a.Filter), Each(a.Order, sort)

@@ -75,7 +75,7 @@ func replaceInResult(r Rel, replace func(Expr) Expr) Rel {
 		for i := range defs {
 			defs[i].Expr = Replace(defs[i].Expr, replace)
 		}
-		return &Compute{Input: replaceInResult(r.Input, replace), Defs: defs, Barrier: r.Barrier}
+		return &Compute{Input: replaceInResult(r.Input, replace), Defs: defs, Barrier: r.Barrier, View: r.View}
 	case *Select:
 		replaced := &Select{Items: slices.Clone(r.Items), Where: Each(r.Where, func(condition Expr) Expr {
 			if choosesRows(condition) {

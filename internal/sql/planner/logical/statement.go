@@ -16,6 +16,8 @@ type Query struct {
 	Sorted int
 	// Disclosed is set on a statement's result. It has what Disclose gave for its views and functions.
 	Disclosed []Expr
+	// HasViewBarriers is false if no Compute in it has View set.
+	HasViewBarriers bool
 }
 
 // Step is a plan.Step before lowering. Its expressions read Target, New and the Vars of Source.

@@ -41,13 +41,27 @@ func (l *Lowerer) harmless(condition expr, own logical.Set) bool {
 
 // passes reports whether a condition may go below a barrier: it is harmless, and cannot fail there.
 // An equality may have a value such as auth.uid() that can, since ahead computes that before any row.
+// At a view's barrier, any comparison of a column may have any such value.
 func (l *Lowerer) passes(r *logical.Compute, condition expr, own logical.Set) bool {
 	sum := l.summarize(condition)
-	if _, key, ok := l.equality(condition, own); ok && sum.Fallible {
+	if r.View && l.comparedValues(condition, own) != nil {
+		sum.Fallible = false
+	} else if _, key, ok := l.equality(condition, own); ok && sum.Fallible {
 		values := l.summarize(key.operands()...)
 		sum.Fallible = values.Input || len(values.Reads) > 0
 	}
 	return !sum.Fallible && l.harmless(condition, own) && !sum.Reads.Meets(l.fragile(r.Input, logical.Set{}))
+}
+
+// comparedValues gives the fixed values that a condition compares a column with, or nil if it has another form.
+func (l *Lowerer) comparedValues(condition expr, own logical.Set) []expr {
+	if _, key, ok := l.equality(condition, own); ok {
+		return slices.DeleteFunc(key.operands(), func(e expr) bool { return e == nil })
+	}
+	if v, _, other := comparison(condition, own); v != nil && l.fixed(other, own) {
+		return []expr{other}
+	}
+	return nil
 }
 
 // fragile adds to found the columns of r that stand for an expression which can fail. A condition on
@@ -92,8 +106,8 @@ func (l *Lowerer) fragile(r logical.Rel, found logical.Set) logical.Set {
 func (s *scope) ahead(in stream, passed []expr, own logical.Set) stream {
 	var values []expr
 	for _, condition := range passed {
-		if _, key, ok := s.equality(condition, own); ok && s.summarize(condition).Fallible {
-			values = append(values, slices.DeleteFunc(key.operands(), func(e expr) bool { return e == nil })...)
+		if s.summarize(condition).Fallible {
+			values = append(values, s.comparedValues(condition, own)...)
 		}
 	}
 	if len(values) == 0 {

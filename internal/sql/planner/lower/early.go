@@ -91,14 +91,14 @@ func (l *Lowerer) takeApart(input *logical.Select, i int, keys []logical.Def, ag
 			return nil
 		}
 	}
-	e.part.Input = logical.Filter(item.Rel, inside...)
+	e.part.Input = logical.Filter(item.Rel, l.withoutRiskyHints(inside, own)...)
 	for _, key := range keys {
 		if key.Expr != expr(key.Var) && l.reads(key.Expr, own) && ahead(key.Expr) {
 			e.part.Keys, key.Expr = append(e.part.Keys, key), key.Var
 		}
 		e.keys = append(e.keys, key)
 	}
-	read := l.summarizeRel(e.rest).Reads.With(logical.Each(e.keys, func(d logical.Def) expr { return d.Expr })...)
+	read := l.summarizeRel(e.rest).Reads.With(definitions(e.keys)...)
 	for column, v := range scan.Vars {
 		if !read[v] {
 			continue

@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -90,7 +91,7 @@ func (l *Lowerer) reduceOuter(r *logical.Select) *logical.Select {
 // rejectsNulls reports whether a condition cannot be true when all of vars are NULL.
 func rejectsNulls(e expr, vars logical.Set) bool {
 	rejects := func(e expr) bool { return rejectsNulls(e, vars) }
-	switch e := e.(type) {
+	switch e := cmp.Or(hintIn(e), e).(type) {
 	case *plan.And:
 		return slices.ContainsFunc(e.Terms, rejects)
 	case *plan.Or:
@@ -221,6 +222,9 @@ func (g *graph) step(m *member, placed logical.Set, first bool, hints []expr) st
 		if g.available(c.reads, placed, m.vars) && (first || c.reads.Meets(m.vars)) {
 			st.where = append(st.where, c.expr)
 		}
+	}
+	if !first {
+		st.where = g.withoutRiskyHints(st.where, m.vars)
 	}
 	if first && !m.Outer {
 		st.hints, _ = partition(hints, func(e expr) bool { return g.available(g.summarize(e).Reads, nil, m.vars) })

@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -209,7 +210,7 @@ const maxSides = 8
 func (g *graph) eitherSide(first step) (hints []expr) {
 	spans := func(e expr) bool { return !g.available(g.summarize(e).Reads, nil, first.vars) }
 	for i, e := range g.where {
-		or, ok := e.(*plan.Or)
+		or, ok := cmp.Or(hintIn(e), e).(*plan.Or)
 		if !ok || len(or.Terms) > maxSides || first.Outer || !spans(or) || g.rate(first.Rel, first.where) >= indirect {
 			continue
 		}

@@ -77,11 +77,20 @@ func (p prober) patterns(filters []expr) (early []expr) {
 		return nil
 	}
 	for _, e := range filters {
-		if patterns := p.patternsOf(e); len(patterns) > 0 && len(patterns) <= maxPatterns {
-			early = append(early, &plan.TrueOrFails{Value: logical.Or(&plan.Call{Func: anyLong, Args: patterns}, e)})
+		if search := p.lenientSearch(e, p.own); search != nil {
+			early = append(early, search)
 		}
 	}
 	return early
+}
+
+// lenientSearch restates one such search. It gives nil for any other condition.
+func (l *Lowerer) lenientSearch(e expr, own logical.Set) expr {
+	patterns := l.patternsOf(e, own)
+	if len(patterns) == 0 || len(patterns) > maxPatterns {
+		return nil
+	}
+	return &plan.TrueOrFails{Value: logical.Or(&plan.Call{Func: anyLong, Args: patterns}, e)}
 }
 
 // testsEachRow reports whether a policy has a subquery that reads a key of its table.
@@ -106,11 +115,11 @@ var anyLong = &builtin.Func{Name: "long", Infallible: true, Eval: func(patterns 
 
 // patternsOf matches LIKE and its kin between a column and a fixed pattern, or any of several such.
 // It gives the patterns, or none for anything else.
-func (p prober) patternsOf(e expr) (patterns []expr) {
+func (l *Lowerer) patternsOf(e expr, own logical.Set) (patterns []expr) {
 	switch e := e.(type) {
 	case *plan.Or:
 		for _, term := range e.Terms {
-			more := p.patternsOf(term)
+			more := l.patternsOf(term, own)
 			if len(more) == 0 {
 				return nil
 			}
@@ -118,7 +127,7 @@ func (p prober) patternsOf(e expr) (patterns []expr) {
 		}
 	case *plan.Call:
 		if plan.IsSearch(e.Func) {
-			if v, _ := e.Args[0].(*logical.Var); p.own[v] && p.fixed(e.Args[1], p.own) {
+			if v, _ := e.Args[0].(*logical.Var); own[v] && l.fixed(e.Args[1], own) {
 				return e.Args[1:]
 			}
 		}

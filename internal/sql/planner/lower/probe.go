@@ -116,6 +116,7 @@ func (p prober) policy() []choice {
 
 // implied gives probes that hold every row for which a condition is true.
 func (p prober) implied(e expr) choice {
+	e = cmp.Or(hintIn(e), e)
 	sum := p.summarize(e)
 	switch {
 	case sum.Volatile, logical.Is(e, value.True):

@@ -16,8 +16,11 @@ func (l *Lowerer) split(r logical.Rel, conditions []expr) (pushed, kept []expr) 
 	for _, condition := range conditions {
 		if below := l.push(r, own, condition); below != nil {
 			pushed = append(pushed, logical.Conjuncts(logical.Truth(below))...)
-		} else {
-			kept = append(kept, condition)
+			continue
+		}
+		kept = append(kept, condition)
+		if view, ok := r.(*logical.Compute); ok && view.View && !isHint(condition) {
+			pushed = append(pushed, l.standIns(view, condition, own)...)
 		}
 	}
 	return pushed, kept
@@ -31,14 +34,14 @@ func (l *Lowerer) push(r logical.Rel, own logical.Set, condition expr) expr {
 	}
 	switch r := r.(type) {
 	case *logical.Scan:
-		if l.scanTakes(own, condition, sum) && (r.Policy == nil || l.harmless(condition, own)) {
+		if !isHint(condition) && l.scanTakes(own, condition, sum) && (r.Policy == nil || l.harmless(condition, own)) {
 			return condition
 		}
 	case *logical.Union:
 		return condition
 	case *logical.Compute:
 		below := l.inline(condition, r.Defs)
-		if below != nil && (!r.Barrier || l.passes(r, below, own)) {
+		if below != nil && (!r.Barrier || r.View && isHint(below) || l.passes(r, below, own)) {
 			return below
 		}
 	case *logical.Group:

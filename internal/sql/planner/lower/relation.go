@@ -13,6 +13,8 @@ func (s *scope) relation(r logical.Rel, want request) stream {
 	s.budget.Spend(4 + len(want.need)/8)
 	var kept []expr
 	want.where, kept = s.split(r, want.where)
+	hints, kept := partition(kept, isHint)
+	want.hints = slices.Concat(logical.Each(hints, hintIn), want.hints)
 	if len(kept) > 0 {
 		if rows, ok := s.lookup(r, want, kept); ok {
 			return rows
@@ -87,11 +89,15 @@ func (s *scope) expand(in stream, r *logical.Expand, want request) stream {
 func (s *scope) compute(r *logical.Compute, want request) stream {
 	// A volatile call may be there for its effect.
 	defs, _ := partition(r.Defs, func(d logical.Def) bool { return want.need[d.Var] || !s.live && s.summarize(d.Expr).Volatile })
-	exprs := logical.Each(defs, func(d logical.Def) expr { return d.Expr })
+	exprs := definitions(defs)
 	below := want
 	below.need = want.need.With(exprs...)
 	below.hints, below.optional = nil, nil
-	if !r.Barrier {
+	if r.View { // Hints reach only the first scan, whose probes are computed before any row is read.
+		sent := logical.Each(want.where, hintIn)
+		_, below.hints = partition(want.hints, func(e expr) bool { return slices.Contains(sent, e) })
+		below.optional = want.optional
+	} else if !r.Barrier {
 		below.hints, _ = s.split(r, want.hints)
 	}
 	in := s.relation(r.Input, below)
@@ -118,7 +124,7 @@ func (s *scope) group(r *logical.Group, want request) stream {
 	if rows, ok := s.groupEarly(r, aggregates, want); ok {
 		return rows
 	}
-	keys := logical.Each(r.Keys, func(d logical.Def) expr { return d.Expr })
+	keys := definitions(r.Keys)
 	reads, sequenced := slices.Clone(keys), false
 	for _, a := range aggregates {
 		reads = append(append(append(reads, a.Args...), logical.Keys(a.Order)...), a.Filter)

@@ -12,6 +12,7 @@ import (
 // If the plan has alternatives, the Lowerer belongs to it from then on.
 func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 	s := l.newScope()
+	q = l.openViews(q)
 	l.asksUntil = l.budget.Left - askingSteps
 	l.disclose(q.Disclosed)
 	first := s.plan(q)

@@ -43,6 +43,7 @@ type stream struct {
 func unit() stream { return stream{node: &plan.Values{Rows: [][]plan.Expr{{}}}} }
 
 func (s *scope) filter(in stream, conditions []expr) stream {
+	_, conditions = partition(conditions, isHint)
 	if len(conditions) == 0 {
 		return in
 	}

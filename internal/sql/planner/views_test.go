@@ -1,0 +1,100 @@
+package planner_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/sql/plan"
+)
+
+// Each view has a twin with security_invoker, which has no barrier.
+var viewBodies = map[string]string{
+	"mine":    "SELECT * FROM tasks WHERE project_id = me()",
+	"joined":  "SELECT t.*, p.name, p.org_id FROM tasks t JOIN projects p ON p.id = t.project_id WHERE p.open",
+	"padded":  "SELECT t.*, u.name FROM tasks t LEFT JOIN users u ON u.id = t.owner_id WHERE points > 0",
+	"totals":  "SELECT project_id, title, due, count(*) AS n FROM tasks WHERE points > 0 GROUP BY 1, 2, 3",
+	"united":  "SELECT id, name FROM projects WHERE open UNION ALL SELECT id, name FROM users WHERE boss_id IS NULL",
+	"stacked": "SELECT * FROM joined WHERE points > 0",
+}
+
+func viewPlans(t *testing.T) func(sql string) (plain, invoked *plan.Query) {
+	var ddl []string
+	for _, name := range []string{"mine", "joined", "padded", "totals", "united", "stacked"} {
+		body := viewBodies[name]
+		ddl = append(ddl, fmt.Sprintf("CREATE VIEW %s AS %s; CREATE VIEW open_%[1]s WITH (security_invoker) AS %[3]s; GRANT SELECT ON %[1]s, open_%[1]s TO authenticated",
+			name, body, strings.Replace(body, "FROM joined", "FROM open_joined", 1)))
+	}
+	cat := sample(t, append(ddl, "ALTER TABLE projects DISABLE ROW LEVEL SECURITY")...)
+	return func(sql string) (plain, invoked *plan.Query) {
+		return live(t, cat, strings.ReplaceAll(sql, "~", "")), live(t, cat, strings.ReplaceAll(sql, "~", "open_"))
+	}
+}
+
+func TestHarmlessQueryOnAPlainViewHasNoBarrier(t *testing.T) {
+	plans := viewPlans(t)
+	for _, sql := range []string{
+		"SELECT upper(title), 1 / points FROM ~mine WHERE id = $1",
+		"SELECT name, sum(points) FROM ~joined WHERE org_id = $1 GROUP BY name",
+		"SELECT * FROM ~padded ORDER BY due DESC LIMIT 10",
+		"SELECT id, count(*) OVER () FROM ~stacked WHERE org_id = $1 ORDER BY id LIMIT 10",
+		"SELECT * FROM ~united ORDER BY id LIMIT 10",
+		"SELECT v.id, u.name FROM ~joined v JOIN users u ON u.id = v.owner_id WHERE u.id = $1",
+		"SELECT id, (SELECT count(*) FROM ~joined v WHERE v.owner_id = u.id) FROM users u",
+	} {
+		if plain, invoked := plans(sql); plan.Explain(plain) != plan.Explain(invoked) {
+			t.Errorf("%s has the plan\n%s\nwant\n%s", sql, plan.Explain(plain), plan.Explain(invoked))
+		}
+	}
+}
+
+// ways says how each scan finds its rows.
+func ways(q *plan.Query) (all []string) {
+	for _, scan := range q.Scans {
+		way := fmt.Sprint(scan.Table.Name, " ordered by ", scan.Order)
+		for _, p := range scan.Probes {
+			var keys []int
+			for _, k := range p.Keys {
+				keys = append(keys, k.Column)
+			}
+			slices.Sort(keys)
+			if way += fmt.Sprint(" keys ", keys); p.Span != nil {
+				way += fmt.Sprint(" span ", p.Span.Column)
+			}
+		}
+		all = append(all, way)
+	}
+	return slices.Sorted(slices.Values(all))
+}
+
+func TestProbesPassAPlainViewsBarrier(t *testing.T) {
+	plans := viewPlans(t)
+	for _, sql := range []string{
+		"SELECT id FROM ~mine WHERE due > now() - interval '1 day'",
+		"SELECT id FROM ~joined WHERE due > now() - $1::interval ORDER BY due LIMIT 5",
+		"SELECT id FROM ~joined WHERE org_id = $1 AND due > now() - interval '1 month'",
+		"SELECT id FROM ~joined WHERE org_id = $1 AND due >= date_trunc('day', now())",
+		"SELECT id FROM ~joined WHERE org_id = $1 AND due > $2::date + 1",
+		"SELECT id FROM ~joined WHERE org_id = (auth.jwt() ->> 'org')::int",
+		"SELECT id FROM ~joined WHERE lower(name) = $1",
+		"SELECT id FROM ~stacked WHERE lower(name) = lower($1)",
+		"SELECT id FROM ~joined WHERE name ILIKE $1 || '%'",
+		"SELECT id FROM ~joined WHERE org_id IN (SELECT org_id FROM members WHERE user_id = me())",
+		"SELECT id FROM ~joined WHERE owner_id = me() OR id = $1",
+		"SELECT id FROM ~joined WHERE owner_id::text = auth.jwt() ->> 'sub' ORDER BY due LIMIT 5",
+		"SELECT id FROM ~padded WHERE lower(name) = $1",
+		"SELECT n FROM ~totals WHERE project_id = me() AND due > now()",
+		"SELECT n FROM ~totals WHERE lower(title) = $1",
+		"SELECT * FROM ~united WHERE name LIKE $1 ORDER BY id LIMIT 10",
+		"SELECT v.id FROM users u JOIN ~joined v ON v.id = u.boss_id + 1 WHERE u.id = me()",
+		"SELECT v.id FROM users u JOIN ~joined v ON lower(v.title) = u.name WHERE u.id = me()",
+		"SELECT v.id FROM users u JOIN ~mine v ON md5(v.title) = u.name WHERE u.id = me()",
+		"SELECT v.id FROM members m JOIN ~mine v ON v.owner_id = m.user_id WHERE m.org_id = me() ORDER BY v.due LIMIT 5",
+		"SELECT id FROM users u WHERE EXISTS (SELECT FROM ~joined v WHERE v.owner_id = u.id AND v.org_id = me())",
+	} {
+		if plain, invoked := plans(sql); !slices.Equal(ways(plain), ways(invoked)) {
+			t.Errorf("%s has the plan\n%s\nwant the probes of\n%s", sql, plan.Explain(plain), plan.Explain(invoked))
+		}
+	}
+}
