@@ -211,7 +211,8 @@ func (s *scope) mergeColumns(joined *namespace, pairs [][2]*column, j *pg.JoinEx
 		default:
 			common.expr = sides[0]
 		}
-		return &column{name: pair[0].name, operand: common, eitherSide: j.GetJointype() == pg.JoinType_JOIN_FULL}
+		remerged := slices.ContainsFunc(pair[:], func(c *column) bool { return c.eitherSide || c.remerged })
+		return &column{name: pair[0].name, operand: common, eitherSide: j.GetJointype() == pg.JoinType_JOIN_FULL, remerged: remerged}
 	})
 	joined.columns = slices.Concat(merged, joined.columns)
 	if alias := j.GetJoinUsingAlias(); alias != nil {

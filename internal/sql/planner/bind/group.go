@@ -44,24 +44,13 @@ func (s *selection) group() {
 			g.add(c)
 		}
 	}
-	for _, c := range s.targets {
-		if v := g.vars[c]; v != nil {
-			c.expr = v
-		} else {
-			c.expr = g.rewrite(c.expr)
-		}
-	}
+	g.unlessDoubtful(func() {
+		g.rewriteClauses()
+		having = s.withoutRuledOut(g.rewrite(having))
+		g.checkPhrases()
+	})
 	// A key that is not selected or sorted by is no target any longer.
 	s.targets = s.targets[:targets]
-	for _, w := range s.calls.windows {
-		w.Input = &logical.Select{}
-		*w = *g.rewriteRel(w).(*logical.Window)
-	}
-	if set := s.calls.set; set != nil {
-		set.Rel = g.rewriteRel(set.Rel)
-	}
-	having = s.withoutRuledOut(g.rewrite(having))
-	g.checkPhrases()
 	g.node.Keys = logical.Each(g.keys, func(key groupKey) logical.Def { return logical.Def{Var: key.Var, Expr: s.actual(key.Expr)} })
 	g.node.Aggregates = s.actualRel(&logical.Group{Input: &logical.Select{}, Aggregates: s.calls.aggregates}).(*logical.Group).Aggregates
 	if s.rel, s.calls.order = g.node, nil; len(sets) > 1 || len(s.calls.groupings) > 0 {
@@ -69,6 +58,24 @@ func (s *selection) group() {
 	}
 	if having != logical.True {
 		s.rel = logical.Filter(s.rel, having)
+	}
+}
+
+// rewriteClauses makes the targets, the windows and the set function read the groups.
+func (g *grouping) rewriteClauses() {
+	for _, c := range g.targets {
+		if v := g.vars[c]; v != nil {
+			c.expr = v
+		} else {
+			c.expr = g.rewrite(c.expr)
+		}
+	}
+	for _, w := range g.calls.windows {
+		w.Input = &logical.Select{}
+		*w = *g.rewriteRel(w).(*logical.Window)
+	}
+	if set := g.calls.set; set != nil {
+		set.Rel = g.rewriteRel(set.Rel)
 	}
 }
 
@@ -174,6 +181,7 @@ func (g *grouping) rewrite(e expr) expr {
 			return g.rewrite(g.standIns.nested[v])
 		}
 		if key := g.keyFor(e); key != nil {
+			g.checkFolded(*key)
 			return key.Var
 		}
 		if pushed := g.pushedNot(e); pushed != nil {

@@ -115,6 +115,8 @@ type column struct {
 	untyped bool
 	// eitherSide marks a column that FULL JOIN merges.
 	eitherSide bool
+	// remerged marks one that USING makes of such a column.
+	remerged bool
 	// phrase is the text of an item of a select list.
 	phrase *phrase
 }

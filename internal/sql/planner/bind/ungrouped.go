@@ -25,10 +25,7 @@ type phraseCheck struct {
 	ownColumns map[*column]bool
 }
 
-func (g *grouping) checkPhrases() {
-	if g.stored { // PostgreSQL has checked it.
-		return
-	}
+func (g *grouping) phraseCheck() phraseCheck {
 	trial := *g
 	trial.keys = slices.Clip(g.keys)
 	check := phraseCheck{grouping: &trial, ownColumns: map[*column]bool{}}
@@ -37,6 +34,14 @@ func (g *grouping) checkPhrases() {
 			check.ownColumns[c] = true
 		}
 	}
+	return check
+}
+
+func (g *grouping) checkPhrases() {
+	if g.stored { // PostgreSQL has checked it.
+		return
+	}
+	check := g.phraseCheck()
 	for _, p := range g.calls.phrases {
 		if name := check.ungrouped(p, false); name != "" {
 			failUngrouped(name)
@@ -73,7 +78,8 @@ func (k phraseCheck) ungrouped(p *phrase, nested bool) (name string) {
 			}
 		}
 	}
-	if name == "" || (!nested || p.row != nil) && k.isKey(p) || !nested && k.impliesKeys(p, failing) {
+	if name != "" && ((!nested || p.row != nil) && k.isKey(p) || !nested && k.impliesKeys(p, failing)) {
+		k.checkRespelled(p)
 		return ""
 	}
 	return name
@@ -81,6 +87,9 @@ func (k phraseCheck) ungrouped(p *phrase, nested bool) (name string) {
 
 // isGrouped judges a column. One that FULL JOIN merges is an expression, so a subquery needs both of its sides.
 func (k phraseCheck) isGrouped(p *phrase, nested bool) bool {
+	if nested && p.column.remerged {
+		refuseRemergedKey(p.column.name)
+	}
 	if nested && p.column.eitherSide {
 		merged, named := p.column.expr.(*plan.Coalesce) // A join's alias hides the sides.
 		return named && !slices.ContainsFunc(merged.Terms, func(side expr) bool { return !k.rewrites(side) })
@@ -175,14 +184,14 @@ func (k phraseCheck) reads(p *phrase) (columns []expr) {
 }
 
 // unfolded puts back the keys in e, and leaves the columns told apart.
-func (k phraseCheck) unfolded(e expr) expr {
+func (g *grouping) unfolded(e expr) expr {
 	return logical.Replace(e, func(e expr) expr {
-		k.budget.Spend(1)
+		g.budget.Spend(1)
 		v, _ := e.(*logical.Var)
-		if column := k.standIns.nested[v]; column != nil {
+		if column := g.standIns.nested[v]; column != nil {
 			return column
-		} else if key := k.written[v]; key != nil {
-			return k.unfolded(key)
+		} else if key := g.written[v]; key != nil {
+			return g.unfolded(key)
 		}
 		return nil
 	})
