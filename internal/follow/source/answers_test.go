@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/exec"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -71,22 +70,6 @@ func TestPolicyErrorQuotesNoHiddenValue(t *testing.T) {
 	}
 	if _, err := planner.Live(m.catalog(), "dropped", "SELECT 1"); err == nil {
 		t.Error("a role that does not exist may query")
-	}
-}
-
-func TestAViewsWholeRowLacksALaterColumn(t *testing.T) {
-	t.Parallel()
-	m := follow(t, pgtest.Start(t).URL(), `CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1, 1);
-		CREATE TABLE c (id int PRIMARY KEY); INSERT INTO c VALUES (1); CREATE FUNCTION each_c() RETURNS SETOF c LANGUAGE sql STABLE AS 'TABLE c';
-		CREATE VIEW joined AS SELECT to_json(j) FROM (a CROSS JOIN (SELECT 1 AS one) b) j; CREATE VIEW called AS SELECT to_json(f) FROM each_c() f;
-		GRANT SELECT ON c, joined, called TO PUBLIC;
-		ALTER TABLE a DROP n; ALTER TABLE a ADD n int; ALTER TABLE c ADD n int DEFAULT 7`)
-	for _, sql := range []string{"TABLE joined", "TABLE called"} {
-		var wrong error
-		if got, want := outcome(m.answer(sql)), outcome(m.databaseAnswer(sql)); !slices.Equal(got, want) {
-			wrong = fmt.Errorf("%s: got %v, want %v", sql, got, want)
-		}
-		t.Run(sql, func(t *testing.T) { testkit.KnownBug(t, "printed-aliases", wrong) })
 	}
 }
 

@@ -16,6 +16,8 @@ type Function struct {
 	ResultDomain string `json:"result_domain,omitempty"`
 	// ResultRow is the qualified name of the table, view or composite type whose rows it returns.
 	ResultRow string `json:"result_row,omitempty"`
+	// DroppedColumns counts those that ResultRow has lost.
+	DroppedColumns int `json:"dropped_columns,omitempty"`
 	// Columns are those of ResultRow, or else the OUT or TABLE parameters.
 	Columns         []Argument `json:"columns,omitempty"`
 	Language        string     `json:"language"`
@@ -76,7 +78,7 @@ type Bindings struct {
 	// Coerced has the domains that it converts to implicitly, though it shows a cast. The value is
 	// true if it casts to that domain explicitly too.
 	Coerced map[string]bool `json:"coerced,omitempty"`
-	// Rows has the items of its FROM clauses other than tables and views, if it uses the whole row of any.
+	// Rows has the items of its FROM clauses, if it may use the whole row of one that is no table or view.
 	Rows []RowNames `json:"rows,omitempty"`
 }
 
@@ -84,6 +86,8 @@ type Bindings struct {
 type RowNames struct {
 	Alias  string   `json:"alias"`
 	Fields []string `json:"fields"`
+	// Width is how many columns a table, view or function had then, dropped ones included. Only a function has Fields too.
+	Width int `json:"width,omitempty"`
 }
 
 // Signature declares a routine whose body is not described: an extension's function, an aggregate, a

@@ -124,7 +124,7 @@ func (s *scope) rangeFunction(r *pg.RangeFunction) source {
 	}
 	// A function's only column takes the alias, unless the function gives it a name of its own.
 	single := len(q.columns) == 1 && !q.composite
-	e := &entry{name: name, scalar: single && !r.GetOrdinality()}
+	e := &entry{name: name, scalar: single && !r.GetOrdinality(), function: q.function}
 	if single && q.columns[0].name == name && r.GetAlias() != nil {
 		q.columns[0].name = r.GetAlias().GetAliasname()
 	}

@@ -261,7 +261,7 @@ func (s *scope) setResult(f *catalog.Function, args []operand, guards [][]expr) 
 	default:
 		q.Rel = fenced(onlyIf(called, q.Rel))
 	}
-	q.composite, q.rowType = body.routine.returnsRows(), f.ResultRow
+	q.composite, q.rowType, q.function = body.routine.returnsRows(), f.ResultRow, f
 	return q
 }
 

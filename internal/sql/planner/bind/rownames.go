@@ -5,7 +5,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 // fieldNames gives the names in a relation's whole row, or nil if they are those of its columns.
@@ -42,6 +44,51 @@ func (s *scope) fieldNames(e *entry) []string {
 	}
 	refuseIf(len(slices.CompactFunc(alike, slices.Equal)) > 1, "the whole row of "+e.name+", which PostgreSQL prints like another with other column names,")
 	return alike[0]
+}
+
+// refuseOutdatedRow refuses a stored whole row that may lack a column which its printed text has.
+func (s *scope) refuseOutdatedRow(e *entry) {
+	const remedy = "make the definition again, with a different alias for each item of FROM"
+	if !s.printed() || s.bindings == nil || len(s.bindings.Rows) == 0 {
+		return
+	}
+	// Any other new column of a join shows in its names.
+	if slices.ContainsFunc(withHidden(e.hidden), func(side *entry) bool { return side.mayReuseDroppedName() && s.mayHaveGrown(side) }) {
+		fail(sqlerr.FeatureNotSupported, "the whole row of the join %s, whose tables have lost and gained columns, is not supported: %s", e.name, remedy)
+	}
+	if f := e.function; f != nil && e.rowType != "" && takenAsSubquery(f) && s.mayHaveGrown(e) {
+		fail(sqlerr.FeatureNotSupported, "the whole row of the function %s, whose result has gained a column, is not supported: %s", f.Name, remedy)
+	}
+}
+
+// mayHaveGrown reports whether a table or a function's result may have gained a column since the text in hand was stored.
+func (s *scope) mayHaveGrown(e *entry) bool {
+	var width int
+	if e.table != nil {
+		width = len(e.table.Columns)
+	} else {
+		width = len(e.function.Columns) + e.function.DroppedColumns
+	}
+	s.budget.Spend(len(s.bindings.Rows) / 8)
+	found := false
+	for _, row := range s.bindings.Rows {
+		if row.Width == 0 || !mayPrintAs(row.Alias, e.name) || (len(row.Fields) == 0) != (e.table != nil) {
+			continue
+		}
+		if row.Width < width {
+			return true
+		}
+		found = true
+	}
+	return !found
+}
+
+// mayReuseDroppedName reports whether a column of a table or a function's result could have taken a dropped one's name.
+func (e *entry) mayReuseDroppedName() bool {
+	if e.table == nil {
+		return e.function != nil && e.function.DroppedColumns > 0
+	}
+	return slices.ContainsFunc(e.table.Columns, func(c *catalog.Column) bool { return c.Dropped })
 }
 
 // remaining picks a name for each label, in order. It is nil if one has none.

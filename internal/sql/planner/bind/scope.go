@@ -95,6 +95,8 @@ type entry struct {
 	merged bool
 	// hidden has the relations of a join, if this is its alias.
 	hidden []*entry
+	// function is set for a call of the application's set function.
+	function *catalog.Function
 	// These are set for a table.
 	table *catalog.Table
 	row   []*logical.Var
@@ -332,6 +334,7 @@ func (s *scope) wholeRow(e *entry) operand {
 	for i, name := range s.fieldNames(e) {
 		fields[i].name = name
 	}
+	s.refuseOutdatedRow(e)
 	row := record(fields)
 	// A USING alias stands for ROW of its columns, which no outer join makes NULL. Before version 16, so does a join's alias.
 	spelledOut := e.merged || e.hidden != nil && s.catalog.Release != 0 && s.catalog.Release < 16

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -22,6 +23,8 @@ type query struct {
 	// those of the table or type rowType, if it has a name.
 	composite bool
 	rowType   string
+	// function is the application's set function that gives the rows, or nil.
+	function *catalog.Function
 	// present, if set, is NULL where such a row is NULL as a whole.
 	present expr
 	// ordinality numbers the rows of a function.

@@ -66,9 +66,9 @@ func triesExpanding(f *catalog.Function) bool {
 }
 
 // isSubquery reports whether PostgreSQL takes a function that returns a set as a subquery.
-func (s *scope) isSubquery() bool {
-	return expandable(s.routine.Function) && s.routine.Volatility != "volatile"
-}
+func (s *scope) isSubquery() bool { return takenAsSubquery(s.routine.Function) }
+
+func takenAsSubquery(f *catalog.Function) bool { return expandable(f) && f.Volatility != "volatile" }
 
 // isExpression reports whether PostgreSQL takes a function as the expression that it selects.
 func (s *scope) isExpression() bool { return expandable(s.routine.Function) && s.selectsExpression() }

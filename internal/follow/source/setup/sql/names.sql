@@ -23,8 +23,8 @@ BEGIN
     FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE p.oid = function_id);
 END $$;
 
--- The aliases and column names of the subqueries, joins and functions in a tree. A backslash escapes a
--- character there, and a dropped column has an empty name.
+-- The aliases and column names of the subqueries, joins and functions in a tree, and the widths of its tables (kind 0)
+-- and functions (kind 3). A backslash escapes a character there, and a dropped column has an empty name.
 CREATE OR REPLACE FUNCTION fanlight.row_names(tree text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
   word CONSTANT text := E'((?:[^ )\\\\]|\\\\.)+)';
@@ -33,10 +33,12 @@ BEGIN
   RETURN (
     SELECT jsonb_agg(DISTINCT jsonb_build_object('alias', regexp_replace(item[1], escaped, E'\\1', 'g'), 'fields', ARRAY(
       SELECT regexp_replace(field[1], escaped, E'\\1', 'g')
-      FROM regexp_matches(item[2], concat('"', word, '"'), 'g') WITH ORDINALITY fields (field, n) ORDER BY n)))
+      FROM regexp_matches(item[2], concat('"', word, '"'), 'g') WITH ORDINALITY fields (field, n) WHERE kind <> '0' ORDER BY n),
+      'width', CASE WHEN kind IN ('0', '3') THEN (SELECT count(*) FROM regexp_matches(item[2], word, 'g')) END))
     FROM string_to_table(tree, ':eref {ALIAS :aliasname ') part,
-      regexp_match(split_part(part, '} :rtekind ', 1), concat('^', word, ' :colnames [(](.*)[)]$')) item
-    WHERE item IS NOT NULL AND NOT starts_with(split_part(part, '} :rtekind ', 2), '0 '));
+      regexp_match(split_part(part, '} :rtekind ', 1), concat('^', word, ' :colnames [(](.*)[)]$')) item,
+      split_part(split_part(part, '} :rtekind ', 2), ' ', 1) kind
+    WHERE item IS NOT NULL);
 END $$;
 
 -- What the names in an object's stored expression were resolved to. PostgreSQL prints no operator for
@@ -58,7 +60,8 @@ BEGIN
         FROM pg_proc p WHERE p.oid = id::oid) ORDER BY id)
         FILTER (WHERE NOT is_operator AND tree ~ format(':funcid %s [^{]*:funcformat [12] ', id)
           AND fanlight.extension_of('pg_proc', id::oid) IS DISTINCT FROM 'citext'),
-      'rows', CASE WHEN strpos(tree, ':varattno 0 :vartype 2249 ') > 0 THEN fanlight.row_names(tree) END,
+      'rows', CASE WHEN strpos(tree, ':varattno 0 :vartype 2249 ') > 0
+        OR strpos(tree, ':varattno 0 ') > 0 AND strpos(tree, '{RANGETBLFUNCTION ') > 0 THEN fanlight.row_names(tree) END,
       'coerced', CASE WHEN strpos(tree, ':coercionformat 2') > 0 THEN (
         SELECT jsonb_object_agg(name, explicit) FROM (
           SELECT name, bool_or(parts[2] = '1') AS explicit
@@ -83,6 +86,7 @@ SELECT p.oid, jsonb_build_object(
   'result_domain', fanlight.domain_of(t.oid),
   'result_row', (SELECT nspname || '.' || t.typname FROM pg_namespace WHERE oid = t.typnamespace AND t.typtype = 'c'),
   'returns_set', p.proretset,
+  'dropped_columns', (SELECT nullif(count(*), 0) FROM pg_attribute WHERE attrelid = t.typrelid AND attisdropped),
   'columns', CASE t.typtype
     WHEN 'c' THEN (SELECT jsonb_agg(jsonb_build_object('name', attname,
                      'type', fanlight.column_type(atttypid, atttypmod, attcollation), 'domain', fanlight.domain_of(atttypid),
