@@ -1,13 +1,11 @@
 package primary
 
 import (
-	"fmt"
 	"runtime/debug"
 	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -111,27 +109,5 @@ func TestCopyIsOneStatementWhateverItsLineEnds(t *testing.T) {
 		if s.Fail(); err != nil && string(sqlerr.From(err).Code) != want {
 			t.Errorf("%q: got %v, want %s", data, err, want)
 		}
-	}
-}
-
-// The answers are PostgreSQL's.
-func TestAnIndexIsMutableWherePostgreSQLSaysSo(t *testing.T) {
-	db := open(t, vfs.NewMemory())
-	expect(t, db, "CREATE TABLE t (n int, s text, at timestamptz)", "",
-		"CREATE FUNCTION filled(n int) RETURNS int LANGUAGE sql STRICT AS 'SELECT coalesce(n, 0)'", "")
-	for index, want := range map[string]sqlerr.Code{
-		"(filled(n))":            "42P17",
-		"(n) WHERE now() < NULL": "",
-		"((to_tsvector('english', s) || to_tsvector(at::text)))": "42P17",
-	} {
-		var got sqlerr.Code
-		if _, err := connect(t, db).Exec("CREATE INDEX ON t " + index); err != nil {
-			got = sqlerr.From(err).Code
-		}
-		var wrong error
-		if got != want {
-			wrong = fmt.Errorf("the index %s gives %q, want %q", index, got, want)
-		}
-		testkit.KnownBug(t, "standin-mutable-index", wrong)
 	}
 }

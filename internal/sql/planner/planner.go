@@ -106,15 +106,19 @@ func Expression(cat *catalog.Catalog, options Options, table *catalog.Table, sql
 	})
 }
 
-// Mutable reports whether an expression over a table's row has something that PostgreSQL takes as stable or volatile.
-// If the expression cannot be planned, only the part up to its error counts.
-func Mutable(cat *catalog.Catalog, options Options, table *catalog.Table, sql string) bool {
-	b := bind.New(cat, options, bind.Once, &logical.Budget{Left: readSteps})
-	_, _ = logical.Catch(func() logical.Expr {
-		e, _ := b.Scalar(table, sql, value.Type{})
-		return e
-	})
-	return b.Mutable()
+// Mutability says whether PostgreSQL takes an expression over a table's row for immutable.
+type Mutability = bind.Mutability
+
+// The verdicts, from best to worst.
+const (
+	Immutable    = bind.Immutable
+	MaybeMutable = bind.MaybeMutable
+	Mutable      = bind.Mutable
+)
+
+// MutabilityOf also judges an expression that cannot be planned.
+func MutabilityOf(cat *catalog.Catalog, options Options, table *catalog.Table, sql string) Mutability {
+	return bind.New(cat, options, bind.Once, &logical.Budget{Left: readSteps}).Mutability(table, sql)
 }
 
 // Stored gives the collation and the domain of each column of a SELECT.

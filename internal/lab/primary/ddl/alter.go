@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -56,7 +57,7 @@ func (c *change) runCommands(o *catalog.Object, nodes []*pg.Node) (err error) {
 	}
 	slices.SortStableFunc(cmds, func(a, b *pg.AlterTableCmd) int { return pass(a) - pass(b) })
 	t, v := c.table(nameOf(o)), c.view(nameOf(o))
-	var mutable []string
+	var mutable map[string]error
 	for _, cmd := range cmds {
 		switch {
 		case t != nil && cmd.Subtype == pg.AlterTableType_AT_AlterColumnType:
@@ -82,9 +83,10 @@ func (c *change) runCommands(o *catalog.Object, nodes []*pg.Node) (err error) {
 		if err := c.settleDependents(pg.DropBehavior_DROP_RESTRICT); err != nil {
 			return err
 		}
-		for _, index := range c.mutableIndexes(t) {
-			if !slices.Contains(mutable, index) {
-				return notImmutable(index)
+		refusals := c.mutableIndexes(t)
+		for _, index := range slices.Sorted(maps.Keys(refusals)) {
+			if mutable[index] == nil {
+				return refusals[index]
 			}
 		}
 	}

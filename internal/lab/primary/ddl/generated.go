@@ -45,8 +45,11 @@ func (c *change) checkGenerated(t *catalog.Table, columns ...*catalog.Column) er
 			continue
 		}
 		text, immutable := formula(c.cat, t, column)
-		if !immutable || planner.Mutable(c.cat, checking, t, column.Generated) {
+		switch verdict := planner.MutabilityOf(c.cat, checking, t, column.Generated); {
+		case verdict == planner.Mutable:
 			return sqlerr.New(invalidDefinition, "generation expression is not immutable")
+		case verdict == planner.MaybeMutable || !immutable:
+			return maybeMutable("the generated column " + Quote(column.Name))
 		}
 		empty := *c.cat
 		empty.Tables, empty.Views = nil, nil

@@ -30,31 +30,43 @@ func (c *change) createIndex(s *pg.IndexStmt) error {
 	if s.Unique {
 		c.prove(t)
 	}
-	if err := c.checkDefinitions(t); err != nil || !slices.Contains(c.mutableIndexes(t), s.Idxname) {
+	if err := c.checkDefinitions(t); err != nil {
 		return err
 	}
-	return notImmutable(s.Idxname)
+	return c.mutableIndexes(t)[s.Idxname]
 }
 
-// mutableIndexes names a table's indexes whose predicate or expressions are not immutable. Earlier
+// mutableIndexes has an error for each of a table's indexes that is not surely immutable. Earlier
 // releases made such indexes, and those stay.
-func (c *change) mutableIndexes(t *catalog.Table) (names []string) {
-	mutable := func(expr string) bool { return expr != "" && planner.Mutable(c.cat, checking, t, expr) }
-	for _, index := range t.Indexes {
-		if mutable(index.Where) {
-			names = append(names, index.Name)
+func (c *change) mutableIndexes(t *catalog.Table) map[string]error {
+	refusals := map[string]error{}
+	judge := func(index string, exprs ...string) {
+		worst := planner.Immutable
+		for _, expr := range exprs {
+			if expr != "" {
+				worst = max(worst, planner.MutabilityOf(c.cat, checking, t, expr))
+			}
 		}
+		switch worst {
+		case planner.Mutable:
+			refusals[index] = sqlerr.New(invalidDefinition, "functions in the predicate and expressions of index %q must be marked IMMUTABLE", index)
+		case planner.MaybeMutable:
+			refusals[index] = maybeMutable("the index " + Quote(index))
+		case planner.Immutable:
+		}
+	}
+	for _, index := range t.Indexes {
+		judge(index.Name, index.Where)
 	}
 	for _, index := range t.OtherIndexes {
-		if mutable(index.Where) || slices.ContainsFunc(index.Exprs, mutable) {
-			names = append(names, index.Name)
-		}
+		judge(index.Name, append([]string{index.Where}, index.Exprs...)...)
 	}
-	return names
+	return refusals
 }
 
-func notImmutable(index string) error {
-	return sqlerr.New(invalidDefinition, "functions in the predicate and expressions of index %q must be marked IMMUTABLE", index)
+func maybeMutable(what string) error {
+	return sqlerr.New(sqlerr.FeatureNotSupported, "the stand-in cannot tell whether %s is immutable: "+
+		"leave out what is stable or volatile, and mark its functions IMMUTABLE", what)
 }
 
 func (c *change) addIndex(t *catalog.Table, s *pg.IndexStmt) error {

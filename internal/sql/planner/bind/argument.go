@@ -39,6 +39,7 @@ func (s *scope) systemTypes(c *choice, args []operand) ([]value.Type, resolve.Ty
 	}
 	given := s.identities(args)
 	types := logical.Must(s.rules.Instantiate(given, c.Takes, c.Of.system.Result))
+	s.awaitBuiltIn(args, types)
 	takes := make([]value.Type, len(args))
 	for i, arg := range args {
 		if takes[i] = arg.typ; s.rules.Base(given[i]) != s.rules.Base(types[i]) && arg.typ.Base != value.BaseRecord {

@@ -192,6 +192,7 @@ func notNull(v value.Value) bool { return !v.IsNull() }
 
 // reached gives an arm's value. If it is denied and ruled out, that is NULL. It stays in the tree until GROUP BY has checked it.
 func (s *scope) reached(a arm, ruledOut func() bool) operand {
+	s.doubtIf(ruledOut)
 	if s.mutable != a.mutableBefore && ruledOut() {
 		s.restoreMutable(a.mutableBefore)
 	}

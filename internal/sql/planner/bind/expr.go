@@ -154,7 +154,9 @@ func (s *scope) logic(e *pg.BoolExpr) operand {
 		return term
 	})
 	arms.end()
-	if before := bound[0].mutableBefore; s.mutable != before && s.anyIs(bound, func(v value.Value) bool { return v == value.Bool(or) }) {
+	settled := func() bool { return s.anyIs(bound, func(v value.Value) bool { return v == value.Bool(or) }) }
+	s.doubtIf(settled)
+	if before := bound[0].mutableBefore; s.mutable != before && settled() {
 		s.restoreMutable(before)
 	}
 	if len(bound) > 1 && s.decided(bound, value.Bool(or)) {

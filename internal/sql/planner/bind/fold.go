@@ -27,6 +27,7 @@ type folding struct {
 	// constants lists them in PostgreSQL's order. Only their errors matter.
 	constants []expr
 	varying
+	judgement
 	// dropped is the call that a NULL argument has just made a constant.
 	dropped expr
 	// nulled is the call of the application's strict function that has just been given the constant NULL.
@@ -53,7 +54,7 @@ const (
 // folded binds an expression, and lists it if it is a constant.
 func (s *scope) folded(node *pg.Node) operand {
 	first, before := len(s.constants), s.varying
-	o := s.computed(s.byKind(node))
+	o := s.computed(s.judged(node))
 	_, isVar := o.expr.(*logical.Var)
 	switch isName := node.GetColumnRef() != nil || node.GetParamRef() != nil && s.routine != nil; {
 	case o.expr == s.dropped:
@@ -72,7 +73,9 @@ func (s *scope) folded(node *pg.Node) operand {
 			s.constants = s.constants[:len(s.constants)-1]
 		}
 	}
-	return s.asConstant(o)
+	o = s.asConstant(o)
+	s.doubtIf(func() bool { return s.isKnownNull(o) })
+	return o
 }
 
 func (f *folding) asConstant(o operand) operand {

@@ -56,6 +56,7 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 	defer s.noteCall(f, s.varying)
 	if f.Volatility == "immutable" {
 		defer s.restoreMutable(s.mutable)
+		defer s.await(f.Result, f.ResultDomain)
 	}
 	s.routine.noteStrict(f.Strict)
 	object := "function " + f.Schema + "." + f.Name
@@ -189,6 +190,10 @@ func (s *scope) scalarResult(f *catalog.Function, args []operand, guards [][]exp
 	body := s.enter(f, args)
 	o := body.result()
 	s.conflictInCall = s.conflictInCall || o.derivation == conflicting && triesExpanding(f)
+	if s.judging && triesExpanding(f) {
+		body.routine.countUses()
+		defer body.judgeExpansion()
+	}
 	if body.isExpression() {
 		o.expr = body.expansion(guards)
 		return o

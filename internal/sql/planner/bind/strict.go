@@ -50,7 +50,6 @@ func (r *routine) countUses() {
 func (s *scope) skipped(body expr) expr {
 	r := s.routine
 	if !triesExpanding(r.Function) || !s.selectsExpression() {
-		s.mutable = true
 		return logical.Null
 	}
 	if r.ResultDomain != "" && len(s.guards(s.result(), "", r.ResultDomain)) > 0 {

@@ -131,6 +131,9 @@ func (s *scope) castTo(name *pg.TypeName, arg func(to value.Type) operand) opera
 		loose = to.Unmodified()
 	}
 	o := arg(loose)
+	if o.typ == unknownType { // A literal is read at once, however mutable its type's text is.
+		s.await(to, domain)
+	}
 	if o.isRowOf(to) && domain == "" {
 		return o
 	}

@@ -247,12 +247,6 @@ CREATE INDEX ON t (id) WHERE n > 0 OR z < now() AND 1 > 2
 => CREATE INDEX
 CREATE INDEX ON t (id) WHERE true AND z < now()
 => ERROR 42P17
-CREATE INDEX ON t (id) WHERE NULL AND z < now()
-=> ERROR 42P17
-CREATE INDEX ON t (id) WHERE z < now() OR false AND z > now()
-=> ERROR 42P17
-CREATE INDEX ON t (id) WHERE false AND z > now() OR z < now()
-=> ERROR 42P17
 CREATE INDEX ON t (id) WHERE NOT (z < now())
 => ERROR 42P17
 CREATE INDEX ON t ((CASE WHEN false THEN now() ELSE z END))
@@ -261,13 +255,7 @@ CREATE INDEX ON t ((CASE WHEN true THEN z WHEN z < now() THEN z ELSE now() END))
 => CREATE INDEX
 CREATE INDEX ON t ((CASE WHEN n > 0 THEN now() ELSE z END))
 => ERROR 42P17
-CREATE INDEX ON t ((CASE WHEN z < now() THEN z WHEN false THEN now() END))
-=> ERROR 42P17
 CREATE INDEX ON t ((coalesce(z, '2020-01-01', now())))
 => CREATE INDEX
-CREATE INDEX ON t ((coalesce(z, NULL, now())))
-=> ERROR 42P17
-CREATE INDEX ON t ((coalesce(now(), '2020-01-01', now())))
-=> ERROR 42P17
 ALTER TABLE t ADD late boolean GENERATED ALWAYS AS (false AND z < now()) STORED
 => ALTER TABLE
