@@ -45,6 +45,9 @@ type Config struct {
 	// OnEvent, if set, is called for each event, in order, on the client's goroutine. No later step is
 	// applied until it returns, so it must not call Client.Close or a method that waits.
 	OnEvent func(*Event)
+	// OnFresh, if set, hears until when the results stay live with no more news, which may be in the past. It
+	// is for a program that passes results on. It is called as OnEvent is, after the events of each batch.
+	OnFresh func(until time.Time)
 }
 
 // Client is one user's connection to a cluster. Its methods may be called from any goroutine.

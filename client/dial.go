@@ -55,7 +55,7 @@ func (c *Client) connect(ctx context.Context) attempt {
 			}
 			c.nodes.ended(a.node)
 			c.nodes.failed(a.node, a.err, false, time.Now())
-			c.emit(Event{Kind: EventDisconnected, URL: a.node.url, Err: a.err})
+			c.report(Event{Kind: EventDisconnected, URL: a.node.url, Err: a.err})
 		case <-ctx.Done():
 			return attempt{node: n, err: ctx.Err()}
 		case <-due:

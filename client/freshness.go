@@ -17,7 +17,7 @@ type freshness struct{ asOf time.Time }
 
 // left is how long the results stay live with no more news.
 func (f freshness) left(now time.Time) time.Duration {
-	return protocol.StaleAfter - since(f.asOf, now)
+	return protocol.MarkAfter - since(f.asOf, now)
 }
 
 // nodeClock translates readings of a node's monotonic clock to local times that are never too late,
@@ -54,6 +54,12 @@ func (c *Client) confirm(asOf, now time.Time) {
 		c.freshness.asOf = asOf
 	}
 	c.releaseWaiters()
+}
+
+// report emits an event of the connection, after any mark that fell due while the client was held up.
+func (c *Client) report(event Event) {
+	c.markStaleness(time.Now())
+	c.emit(event)
 }
 
 // markStaleness announces a change between live and stale. It returns how long the results stay

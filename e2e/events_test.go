@@ -4,7 +4,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/url"
@@ -15,7 +15,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
@@ -132,25 +131,53 @@ func TestAStreamStopsAmidAnEventWhenItsTokenExpires(t *testing.T) {
 	}
 }
 
+// No mark can overtake an event in the caller's buffers, or leave a paused node. So each event says when it turns stale.
 func TestAnEventThatIsReadLateIsMarkedStale(t *testing.T) {
 	t.Parallel()
 	cluster := startLetters(t, local.Config{Nodes: 1}, nil)
 	address := strings.Replace(cluster.Nodes[0].URL, "ws", "http", 1) + "/live?sql=SELECT+id+FROM+letters"
-	var wrong error
-	// A slow machine may have the node mark the result by itself, which says nothing of the reader.
-	for try := 0; wrong == nil && try < 20; try++ {
-		request, err := http.NewRequestWithContext(bounded(t), http.MethodGet, address, nil)
-		check(t, err)
-		request.Header.Set("Authorization", "Bearer "+userToken(t, cluster.JWTSecret, "private-bob"))
-		response, err := http.DefaultClient.Do(request)
-		check(t, err)
-		time.Sleep(protocol.StaleAfter + 100*time.Millisecond)
-		if first, _ := bufio.NewReader(response.Body).ReadString('\n'); first == "event: reset\n" {
-			wrong = errors.New("a result that was read over 2 s late came with no mark before it")
+	request, err := http.NewRequestWithContext(bounded(t), http.MethodGet, address, nil)
+	check(t, err)
+	request.Header.Set("Authorization", "Bearer "+userToken(t, cluster.JWTSecret, "private-bob"))
+	response, err := http.DefaultClient.Do(request)
+	check(t, err)
+	defer response.Body.Close()
+	lines := bufio.NewScanner(response.Body)
+	next := func() (kind string, freshUntil time.Time) {
+		t.Helper()
+		for lines.Scan() {
+			if data, ok := strings.CutPrefix(lines.Text(), "data: "); ok {
+				var event struct {
+					Event      string
+					FreshUntil time.Time `json:"fresh_until"`
+				}
+				check(t, json.Unmarshal([]byte(data), &event))
+				if event.FreshUntil.IsZero() != (event.Event == "stale") {
+					t.Fatalf("got %s", data)
+				}
+				return event.Event, event.FreshUntil
+			}
 		}
-		response.Body.Close()
+		t.Fatalf("the stream ended: %v", lines.Err())
+		return "", time.Time{}
 	}
-	testkit.KnownBug(t, "edge-4", wrong)
+
+	time.Sleep(protocol.StaleAfter)
+	if kind, freshUntil := next(); freshUntil.After(time.Now()) {
+		t.Errorf("a %s that was read 2 s late is fresh until %v", kind, freshUntil)
+	}
+	for caughtUp := false; !caughtUp; {
+		_, freshUntil := next()
+		caughtUp = freshUntil.After(time.Now())
+	}
+
+	pgtest.Exec(t, cluster.DB, "DELETE FROM letters WHERE id = 2")
+	committed := time.Now()
+	for kind, freshUntil := next(); kind != "update"; kind, freshUntil = next() {
+		if freshUntil.After(committed.Add(protocol.StaleAfter)) {
+			t.Errorf("a result that lacks a commit from before %v is fresh until %v", committed, freshUntil)
+		}
+	}
 }
 
 // A process without a core marks nothing. Once it runs again, the mark must come before any result.

@@ -12,6 +12,10 @@ Input counts for four times its bytes, and the decoder asks for the room of each
 
 **Cost.** A stream that does not fit into 256 MiB with the others ends with 53000.
 
-**Stale marks** of a stream that is read slowly come late, and no node can change that. They follow the results that already lie in the caller's own buffers, and server-sent events have no way to pass those. A paused node cannot send a mark either, and a caller such as curl makes none. The client libraries judge by their own clocks. `e2e`'s `TestAnEventThatIsReadLateIsMarkedStale` is expected to fail.
+**Stale marks** of a stream that is read slowly come late, and no node can change that. They follow the results that already lie in the caller's own buffers, and server-sent events have no way to pass those. A paused node cannot send a mark either, and a caller such as curl makes none. The client libraries judge by their own clocks.
 
-**Test.** `node`'s `TestStreamsShareOneBoundOnMemory` and `TestAStreamIsChargedForItsCellsAsTheyAreDecoded`; `e2e`'s `TestAStreamCarriesTheLargestResultWhateverItsBytes`; `watch`'s `TestALargeEventIsWrittenInPieces`; `gateway`'s `TestResetsOfOneWindowAreHeldOnceAndCongestTheNode`.
+So each event now has `fresh_until`, and the caller judges too. An age would not do, since nobody knows how long an event lay in a buffer. The price is a clock that agrees with the node's, which a stream with no way back cannot avoid.
+A step comes before the progress record that proves it, so its event has the time of the batch before. In a quiet stream that runs out before the next record, so a `progress` follows at the same position. That is up to one more short event for each batch.
+`watch --json` has no such time: it is the client itself, and marks before it prints.
+
+**Test.** `e2e`'s `TestAnEventThatIsReadLateIsMarkedStale`; `watch`'s `TestARemoteReaderHearsEachNewTimeOfFreshness`; `node`'s `TestStreamsShareOneBoundOnMemory` and `TestAStreamIsChargedForItsCellsAsTheyAreDecoded`; `e2e`'s `TestAStreamCarriesTheLargestResultWhateverItsBytes`; `watch`'s `TestALargeEventIsWrittenInPieces`; `gateway`'s `TestResetsOfOneWindowAreHeldOnceAndCongestTheNode`.

@@ -6,9 +6,26 @@ If the node goes silent while a page is hidden, listeners can hear of it after 3
 **Cause.** A silent node sends nothing, so only a timer can announce the mark, and a browser wakes a hidden page's timers once a second.
 [An earlier fix](bug-background-tab.md) cut the delay from up to a minute.
 
-**Open.** A page cannot make its timers punctual. There are two ways around them, and neither was built:
+**Wrong guess.** This stayed open on the belief that a page cannot have a punctual timer without a worker.
 
-- Marking at 1 s in a hidden page would call results stale that are within the promise, again and again on a slow link.
-- A worker has timers of its own, but needs a script that the application serves, or a `blob:` address, which a content security policy may forbid.
+| option | why not, or why |
+|---|---|
+| Mark a second early in a hidden page | An idle result is up to 1.2 s old, so it would turn stale every second. Kept as the fallback. |
+| A worker | It needs a script that the application serves, or a `blob:` address, which a content security policy may forbid. |
+| `AbortSignal.timeout` | Held back too, and worse: see below. |
+| The timeout of `Atomics.waitAsync` | Chosen. A shared `WebAssembly.Memory` gives the buffer on a page that is not isolated, and compiles nothing, so `default-src 'self'` allows it. |
 
-**Test.** "known bug hidden-stale" in `clients/js/test/freshness.test.ts` is expected to fail.
+How late a timer of 300 ms was in a background tab of Chromium 156, set at a WebSocket's message every 730 ms for 400 s:
+
+| timer | median | worst |
+|---|---|---|
+| `setTimeout` | 500 ms | 1.4 s |
+| `AbortSignal.timeout` | 580 ms | 48 s |
+| `Atomics.waitAsync` | 0 ms | 4 ms |
+
+**Fix.** In a hidden page every timer of up to 2 s also waits on memory, and the first of the two runs the callback. That also makes hooks, pings and failovers punctual.
+The mark's timer is set anew when the page is hidden, offline too. Hooks publish a mark at once, without their rest between renders.
+
+**Cost.** 64 KiB of memory once a page has been hidden, and a few wake-ups a second. A browser without `waitAsync` gets the fallback's needless marks. Only Chromium was measured, and no standard says that the wait is never held back. A frozen page runs nothing, and is marked before its next event.
+
+**Test.** "a hidden page's listeners hear of a mark within 2 s" in `clients/js/test/freshness.test.ts`, with and without `waitAsync`.

@@ -1,9 +1,21 @@
-# Keys inside JSON miss Kysely's CamelCasePlugin (open)
+# Keys inside JSON missed Kysely's CamelCasePlugin
 
 **How it showed.** With `CamelCasePlugin` and `columnKey`, `jsonArrayFrom` gave `{ pet_name }` where the inferred type and `pg` have `{ petName }`. Found by a tester (a model) of the clients.
 
 **Cause.** Kysely runs a plugin's `transformResult` only on what its own driver returns. A query keeps its plugins and its driver in private fields, so the client cannot run them.
 
-**Why it is open.** No exact fix was found, and none was built. Applying `columnKey` inside JSON would be wrong for programs that have it without the plugin, or with `maintainNestedObjectKeys`, and would rename keys that released programs read. Compiling a probe tells whether the plugin is there, but not that option. A parser for `json` and `jsonb` that renames the keys gives the right rows.
+| option | why not, or why |
+|---|---|
+| Apply `columnKey` inside JSON | Wrong for programs that have it without the plugin, or with `maintainNestedObjectKeys`. |
+| Compile a probe | It tells whether the plugin is there, but not that option, nor of a plugin that changes only rows. |
+| Take the instance as an option, and read `getExecutor().plugins` | It misses `query.withPlugin`, `db.withPlugin`, `withoutPlugins` and a second instance, all in silence. |
+| Take the instance, and see which executor compiles the query | Chosen. The instance gives the executors' class, whose `compileQuery` is wrapped during one synchronous call. |
 
-**Test.** "known bug kysely-plugins…" in `clients/js/test/cluster/orm.test.ts`, which also checks such a parser.
+**Fix.** `transformResult` is asynchronous and takes whole results, while a step must be applied at once and row by row. So the client calls `CamelCasePlugin`'s own `mapRow`, which also follows its options and subclasses.
+Any other plugin gets an empty result behind a proxy. It passes only if it hands that to a promise at once and unread, as the four of Kysely's that change only the SQL do. Otherwise the query is refused by the plugin's name.
+Hooks share rows only if their plugins have one class and equal options.
+
+**Cost.** Every program with Kysely must give the option `kysely`, with plugins or not, since nothing else tells. A plugin that only reads results, as for a log, is refused too. One that hands a result on and changes it later would pass.
+With the fixes of [map-with](bug-map-with.md) and [hidden-stale](bug-hidden-stale.md), the client grew from under 15.4 kB to 16.2 kB with gzip.
+
+**Test.** The last two in `clients/js/test/cluster/orm.test.ts`.

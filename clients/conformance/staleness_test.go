@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
+	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 // keepFlushing plays an idle engine until the returned function is called, or the test ends.
@@ -52,6 +54,24 @@ func TestPrimaryDownIsStaleWithoutFlapping(t *testing.T) {
 		keepFlushing(t, session, 0x20)
 		s.expect(marks, "live")
 		s.expectNone(drops)
+	})
+}
+
+func TestResultsThatAreAboutToTurnStaleAskForProgress(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		n := gt.Start(t)
+		session, _ := s.hold(n, n.URL)
+		// A client that gets no core in that moment marks instead, so the node tries again.
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go func() {
+			for wait.Sleep(ctx, protocol.StaleAfter) == nil {
+				session.Sink.Flush(gt.History, 0x10, 0)
+			}
+		}()
+		if awaited := gt.Expect[gt.Awaited](session); awaited != 0x10 {
+			t.Errorf("it awaited %d, and not its own position", awaited)
+		}
 	})
 }
 

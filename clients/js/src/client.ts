@@ -98,7 +98,7 @@ export class Client {
 
   /** Starts a subscription. Its first result, or the database's error, arrives later. */
   subscribe<Q extends Query>(query: Q, options: SubscribeOptions = {}): Subscription<RowOf<Q>> {
-    return this.open(compile(query), options) as Subscription<RowOf<Q>>;
+    return this.open(compile(query, this.results.options), options) as Subscription<RowOf<Q>>;
   }
 
   /** @internal */

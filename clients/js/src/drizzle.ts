@@ -127,37 +127,6 @@ function convert({ column, decoder }: Leaf, values: Values): unknown {
   return value === null ? null : precise(decoder.mapFromDriverValue(sparingNulls(value, decoder)), value);
 }
 
-/** Is false if the conversion throws, and true if its value has a cycle. */
-function print(shaper: Shaper, values: Values): unknown {
-  let made: unknown;
-  try {
-    made = shaper(values);
-    return JSON.stringify(made, (_, value) =>
-      value instanceof Set || value instanceof Map
-        ? [...value]
-        : typeof value === "object"
-          ? value
-          : typeof value + String(value),
-    );
-  } catch {
-    return !!made;
-  }
-}
-
-/** A former function runs before and after the other, so one that reads the clock or draws at random shows no difference. */
-export function differs(rows: readonly Values[], maker: Maker, former: Maker): boolean {
-  return former.conversions.some(([oldSource, old], i) => {
-    const [source, shaper] = maker.conversions[i]!;
-    return (
-      source !== oldSource &&
-      rows.some((values) => {
-        const before = print(old, values);
-        return print(shaper, values) !== before && print(old, values) === before;
-      })
-    );
-  });
-}
-
 /** The columns of an object that all come from one outer-joined table. If they are NULL, so is the object. */
 function optionalColumns(shape: Shape, required: Record<string, boolean>): number[] {
   if (!Array.isArray(shape)) return [];

@@ -1,6 +1,10 @@
-import { clearTimer, type Moment, never, now, plus, setTimer, since, type Timer } from "./time.js";
+import { clearTimer, type Moment, never, now, plus, setTimer, since, type Timer, timerDelayMs } from "./time.js";
 
-const staleAfterMs = 2000;
+/** A result must be marked by 2 s. The rest is slack for a busy machine. */
+const markAfterMs = 1750;
+/** After a hiccup, a node may have a newer proof for most of a second before it tells an idle client. So that asks. */
+const renewAheadMs = 250;
+const renewEveryMs = 1000;
 
 /** Two clocks differ in rate by at most one part in this many. */
 const driftRatio = 2000;
@@ -34,13 +38,23 @@ export class Freshness {
   /** The latest time at which the client's position is known to have covered every commit. */
   private asOf = never;
   private timer: Timer | undefined;
+  private renewed = never;
   confirmed: (() => void) | undefined;
 
-  constructor(private readonly announce: () => void) {}
+  /** `renew` asks the node for progress. */
+  constructor(
+    private readonly announce: () => void,
+    private readonly renew: () => void,
+  ) {}
+
+  /** How long results stay live with no more news. Where a timer can be late, the mark is due that much sooner. */
+  private get leftMs(): number {
+    return markAfterMs - timerDelayMs() - since(this.asOf, now());
+  }
 
   /** Asks the clock too, because timers are late in a background tab and after sleep. */
   get isStale(): boolean {
-    return this.stale || since(this.asOf, now()) >= staleAfterMs;
+    return this.stale || this.leftMs <= 0;
   }
 
   confirm(asOf: Moment, at: Moment): void {
@@ -56,19 +70,32 @@ export class Freshness {
 
   /** Announces a change between live and stale, and looks again when results would turn stale. */
   judge(): void {
-    const left = staleAfterMs - since(this.asOf, now());
-    if (left > 0) {
-      this.timer ??= setTimer(() => {
-        this.timer = undefined;
-        this.judge();
-      }, left);
-    }
+    const left = this.leftMs;
+    if (left > 0) this.plan(left);
     if (this.stale === left <= 0) return;
     this.stale = left <= 0;
     this.announce();
   }
 
+  private plan(leftMs: number): void {
+    const ending = leftMs <= renewAheadMs;
+    if (ending && since(this.renewed, now()) >= renewEveryMs) {
+      this.renewed = now();
+      this.renew();
+    }
+    if (this.timer) return;
+    this.timer = setTimer(this.rejudge, ending ? leftMs : leftMs - renewAheadMs);
+    // A timer that was set before the page was hidden would be late.
+    globalThis.addEventListener?.("visibilitychange", this.rejudge);
+  }
+
+  private readonly rejudge = (): void => {
+    this.stop();
+    this.judge();
+  };
+
   stop(): void {
+    globalThis.removeEventListener?.("visibilitychange", this.rejudge);
     clearTimer(this.timer);
     this.timer = undefined;
   }

@@ -1,5 +1,5 @@
 import type { Maker, Values } from "./drizzle.js";
-import { compile, type Query } from "./query.js";
+import type { Query } from "./query.js";
 import { loading, type Result } from "./subscription.js";
 import type { Views } from "./views.js";
 
@@ -96,7 +96,9 @@ export class Pages {
     // The first render's conversions fit its query, but may not know what a later row refers to.
     const ends = cuts.map((cut) => this.maker?.shaper(cut as Values, true) ?? cut);
     const queries = [...ends, undefined].map((through, i) =>
-      compile(this.query({ after: ends[i - 1], through, limit: this.#limit(i < cuts.length) } as Page<never>), true),
+      this.views.compile(
+        this.query({ after: ends[i - 1], through, limit: this.#limit(i < cuts.length) } as Page<never>),
+      ),
     );
     const keys = queries.map(({ key }) => key);
     if (new Set(keys).size < keys.length) throw new TypeError("a page's query must use after and through");

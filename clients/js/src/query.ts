@@ -3,17 +3,12 @@
 import type { Cell } from "./bytes.js";
 import { kyselyParsers } from "./driver.js";
 import { type DrizzleQuery, drizzleParsers, drizzleRows, type Maker, type Shaper } from "./drizzle.js";
+import { compileKysely, type KyselyInstance, type KyselyQuery } from "./kysely.js";
 import type { Column } from "./records.js";
 import type { Statement } from "./requests.js";
 import type { AnyRow, TextQuery } from "./sql.js";
 import { printDriverDate } from "./timestamp.js";
 import { defaultParsers, type Parsers, parserFor, toCell } from "./values.js";
-
-/** A select of Kysely. */
-export interface KyselyQuery<Row = unknown> {
-  compile(): { readonly sql: string; readonly parameters: readonly unknown[] };
-  execute(): Promise<Row[]>;
-}
 
 /** A template of the `sql` tag, `{ sql, params }`, or a query of Drizzle or Kysely. */
 export type Query = TextQuery<unknown> | DrizzleQuery | KyselyQuery;
@@ -38,6 +33,8 @@ export interface RowOptions {
   parsers?: Parsers;
   /** Gives a row's key for a column's name, such as `createdAt` for `created_at`. */
   columnKey?: (name: string) => string;
+  /** Your instance of Kysely. Its queries need this, since they do not show which plugins change their rows. */
+  kysely?: KyselyInstance;
 }
 
 /** Makes a row from its cells. */
@@ -51,7 +48,7 @@ export interface Compiled extends Statement {
 }
 
 /** Throws a TypeError for anything that is not a query. With `forHook` it may have a `maker`, and its rows are then `Values`. */
-export function compile(query: Query, forHook?: boolean): Compiled {
+export function compile(query: Query, { kysely }: RowOptions = {}, forHook?: boolean): Compiled {
   const given: Partial<TextQuery<unknown> & DrizzleQuery & KyselyQuery> = Object(query);
   if (given.toSQL) {
     const statement = given.toSQL(); // This is also when a subquery gets its decoder.
@@ -59,13 +56,12 @@ export function compile(query: Query, forHook?: boolean): Compiled {
     return { ...compiled(statement, variant, (columns) => shaped(columns, shaper), printDriverDate), maker };
   }
   if (given.compile) {
-    const { sql, parameters: params } = given.compile();
-    return compiled(
-      { sql, params },
-      "kysely",
-      (columns, options) => keyed(columns, kyselyParsers, options),
-      printDriverDate,
-    );
+    const { statement, variant, mapRow } = compileKysely(query as KyselyQuery, kysely);
+    const rowMaker: Compiled["rowMaker"] = (columns, options) => {
+      const makeRow = keyed(columns, kyselyParsers, options);
+      return (cells) => mapRow(makeRow(cells));
+    };
+    return compiled(statement, variant, rowMaker, printDriverDate);
   }
   if (typeof given.sql !== "string") {
     throw new TypeError("not a query: want sql`SELECT …`, { sql, params }, or a select of Drizzle or Kysely");

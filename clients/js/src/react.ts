@@ -14,10 +14,11 @@ import {
   version,
 } from "react";
 import type { Client, SubscribeOptions } from "./client.js";
-import { differs, remake, type Values } from "./drizzle.js";
+import { differs } from "./differs.js";
+import { remake, type Values } from "./drizzle.js";
 import { asError } from "./errors.js";
 import { type Page, Pages, type PagesResult } from "./pages.js";
-import { type Compiled, compile, type Query, type RowOf } from "./query.js";
+import type { Compiled, Query, RowOf } from "./query.js";
 import { loading, type Result } from "./subscription.js";
 import { Views } from "./views.js";
 
@@ -132,7 +133,7 @@ export function useLiveQuery<Q extends Query>(
   options: SubscribeOptions & KeepOptions = {},
 ): Result<RowOf<Q>> {
   const views = viewsOf(useClient());
-  const compiled = query ? compile(query, true) : undefined;
+  const compiled = query ? views.compile(query) : undefined;
   const key = compiled ? compiled.key + (options.after ?? "") : "";
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query and its options
   const [watch, read] = useMemo(
@@ -165,7 +166,7 @@ export function useLivePages<Row>(
   { size = 50, keepPrevious }: KeepOptions & { /** The rows that each `loadMore` adds. */ size?: number } = {},
 ): PagesResult<Row> {
   const views = viewsOf(useClient());
-  const first = compile(query({ after: undefined, through: undefined, limit: size }), true);
+  const first = views.compile(query({ after: undefined, through: undefined, limit: size }));
   const { key } = first;
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
   const pages = useMemo(() => new Pages(views, query, size, first.maker), [views, key, size]);

@@ -14,10 +14,13 @@ const explainAfterMs = 3000;
 export class Results implements Registry {
   place: Place = nowhere;
   pending: Result<never> = loading;
-  readonly freshness = new Freshness(() => {
-    this.notifyAll();
-    this.emit({ kind: this.freshness.stale ? "stale" : "live" });
-  });
+  readonly freshness = new Freshness(
+    () => {
+      this.notifyAll();
+      this.emit({ kind: this.freshness.stale ? "stale" : "live" });
+    },
+    () => this.send(requests.awaitPosition(this.place.position)),
+  );
   /** In the order of their ids, which a connection needs. */
   private readonly byID = new Map<number, LiveQuery>();
   private lastID = 0;

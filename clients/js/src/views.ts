@@ -1,7 +1,7 @@
 import type { Client, SubscribeOptions } from "./client.js";
 import { type FanlightError, overLimit } from "./errors.js";
 import { Listeners } from "./listeners.js";
-import type { Compiled } from "./query.js";
+import { type Compiled, compile, type Query } from "./query.js";
 import { loading, type Result, type Subscription } from "./subscription.js";
 import { clearTimer, isHidden, setTimer, type Timer } from "./time.js";
 
@@ -51,7 +51,8 @@ export class Views {
 
   constructor(private readonly client: Client) {
     // Code that waited for its write expects to see it.
-    client.onEvent(({ kind }) => kind === "reached" && this.#publish());
+    // A mark has no time to spare for a rest either.
+    client.onEvent(({ kind }) => (kind === "reached" || kind === "stale") && this.#publish());
     client.results.onOutdated = () => {
       this.#outdated = true;
       this.#plan();
@@ -59,6 +60,10 @@ export class Views {
   }
 
   readonly watchEra = (changed: () => void): (() => void) => this.#listeners.add(changed);
+
+  compile(query: Query): Compiled {
+    return compile(query, this.client.results.options, true);
+  }
 
   shown(key: string): Result<unknown> {
     const view = this.#byKey.get(key);
@@ -127,7 +132,7 @@ export class Views {
 
   #plan(): void {
     this.#touched = true;
-    // A hidden page's timers may be a second late. The step at hand is whole before this runs.
+    // A hidden page's timers may be a second late in some browsers. The step at hand is whole before this runs.
     if (isHidden() && performance.now() - this.#started >= maxRestMs) {
       void Promise.resolve().then(() => this.#touched && this.#publish());
     }

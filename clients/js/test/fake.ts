@@ -131,13 +131,16 @@ export class FakeSocket {
   }
 }
 
-/** Replaces the clocks and setTimeout until the test ends. */
+/** Replaces the clocks and the timers until the test ends. */
 export function fakeWorld(t: TestContext) {
   let monotonic = 1000;
   let asleep = 0;
   t.mock.timers.enable({ apis: ["setTimeout"] });
   t.mock.method(performance, "now", () => monotonic);
   t.mock.method(Date, "now", () => 1.8e12 + monotonic + asleep);
+  const punctual = setTimeout;
+  const waitAsync = (...[, , , ms]: number[]) => ({ value: new Promise((resolve) => punctual(resolve, ms)) });
+  t.mock.method(Atomics as unknown as { waitAsync: typeof waitAsync }, "waitAsync", waitAsync);
   const sockets: FakeSocket[] = [];
   const WebSocket: typeof FakeSocket = class extends FakeSocket {
     constructor(url: string) {

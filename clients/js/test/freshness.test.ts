@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { Writer } from "../src/bytes.js";
 import { sql } from "../src/index.js";
 import { fakeWorld, insert, reset } from "./fake.js";
@@ -49,28 +49,67 @@ test("a step that comes before a late timer is announced as stale", async (t) =>
   assert.deepEqual(kinds.slice(0, 2), ["stale", "step"]);
 });
 
-test("known bug hidden-stale: in a hidden page, listeners hear of a stale mark only at the next whole second", async (t) => {
+test("a silent node is asked for progress once, and its results are marked a quarter second early", async (t) => {
   const world = fakeWorld(t);
-  const punctual = setTimeout;
-  Object.assign(globalThis, {
-    document: { hidden: true },
-    setTimeout: (run: () => void, ms = 0) =>
-      punctual(run, Math.ceil((performance.now() + ms) / 1000) * 1000 - performance.now()),
-  });
-  t.after(() => Reflect.deleteProperty(globalThis, "document"));
   const subscription = world.client().subscribe(query);
   const node = await world.connect();
   node.step(reset(node.ids[0]!, ["1", "a"]));
-  assert.equal(subscription.result.state, "live");
   const states: string[] = [];
-  const heard = new Promise((resolve) => subscription.onChange(({ state }) => resolve(states.push(state))));
-  await world.pass(2900);
-  assert.deepEqual(states, [], "it no longer shows: take it out of the README's known issues");
-  assert.equal(subscription.result.state, "stale");
-  await world.pass(100);
-  await heard;
-  assert.deepEqual(states, ["stale"]);
+  subscription.onChange(({ state }) => states.push(state));
+  const awaits = () => node.requests.filter((name) => name === "await").length;
+  await world.pass(1490);
+  assert.equal(awaits(), 0);
+  await world.pass(250);
+  assert.deepEqual([awaits(), states], [1, []]);
+  await world.pass(10);
+  assert.deepEqual([awaits(), states], [1, ["stale"]]);
 });
+
+/** Gives a function that hides the page, whose ordinary timers from then on wait for a whole second. */
+function hideablePage(t: TestContext): () => void {
+  const punctual = setTimeout;
+  const document = { hidden: false };
+  const page = new EventTarget();
+  const globals = {
+    document,
+    addEventListener: page.addEventListener.bind(page),
+    removeEventListener: page.removeEventListener.bind(page),
+  };
+  Object.assign(globalThis, globals, {
+    setTimeout: (run: () => void, ms = 0) =>
+      punctual(() => (document.hidden ? punctual(run, 999 - ((performance.now() + 999) % 1000)) : run()), ms),
+  });
+  t.after(() => {
+    for (const name of Object.keys(globals)) Reflect.deleteProperty(globalThis, name);
+  });
+  return () => {
+    document.hidden = true;
+    page.dispatchEvent(new Event("visibilitychange"));
+  };
+}
+
+for (const waits of [true, false]) {
+  for (const offline of [false, true]) {
+    test(`a hidden page's listeners hear of a mark within 2 s (waitAsync: ${waits}, offline: ${offline})`, async (t) => {
+      const world = fakeWorld(t);
+      const hide = hideablePage(t);
+      if (!waits) Object.assign(Atomics, { waitAsync: undefined });
+      const client = world.client();
+      const subscription = client.subscribe(query);
+      await world.pass(300);
+      const node = await world.connect();
+      node.step(reset(node.ids[0]!, ["1", "a"]));
+      if (offline) client.disconnect();
+      hide();
+      const states: string[] = [];
+      subscription.onChange(({ state }) => states.push(state));
+      await world.pass(waits ? 1740 : 740);
+      assert.equal(subscription.result.state, "live");
+      await world.pass(waits ? 10 : 1010);
+      assert.deepEqual(states, ["stale"]);
+    });
+  }
+}
 
 test("waitFor does not resolve while a result that a stale item named lacks the write", async (t) => {
   const world = fakeWorld(t);

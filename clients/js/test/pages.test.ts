@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type Page, Pages } from "../src/pages.js";
-import type { Compiled } from "../src/query.js";
+import { type Compiled, compile } from "../src/query.js";
 import type { Views } from "../src/views.js";
 
 test("a list gives up its last pages when very many rows come before them", () => {
@@ -10,6 +10,7 @@ test("a list gives up its last pages when very many rows come before them", () =
   const watched = new Map<() => void, number>();
   const bounds = new Map<string, number[]>();
   const views = {
+    compile,
     watch(key: string, { params }: Compiled, _: unknown, changed: () => void) {
       bounds.set(key, params.map(Number));
       watched.set(changed, (watched.get(changed) ?? 0) + 1);

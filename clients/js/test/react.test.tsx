@@ -13,7 +13,7 @@ import {
 } from "drizzle-orm/pg-core";
 import { drizzle } from "drizzle-orm/pg-proxy";
 import { Window } from "happy-dom";
-import { Activity, memo, Profiler, type ReactNode, StrictMode, useLayoutEffect } from "react";
+import { Activity, memo, Profiler, type ReactNode, StrictMode, useCallback, useLayoutEffect } from "react";
 import { flushSync } from "react-dom";
 import { createRoot } from "react-dom/client";
 import { renderToString } from "react-dom/server";
@@ -173,7 +173,7 @@ test("equal queries share a subscription, which ends after its last component", 
   assert.equal(app.page.textContent, "live[a]live[a]loading[]");
   app.render(null);
   await world.pass(1100);
-  const requests = node.requests.filter((name) => name !== "ping");
+  const requests = node.requests.filter((name) => name !== "ping" && name !== "await");
   assert.deepEqual(requests, ["hello", "subscribe", "unsubscribe"]);
 });
 
@@ -501,7 +501,7 @@ test("a mapWith that never gives the same twice makes no new result, and one tha
 });
 
 function Lazy({ rate, seen }: { rate: number; seen?: Set<unknown> }) {
-  const price = expression`id`.mapWith((id) => () => Number(id) * rate);
+  const price = expression`id`.mapWith(useCallback((id: unknown) => () => Number(id) * rate, [rate]));
   const { rows } = useLiveQuery(new QueryBuilder().select({ price, title: expression`title` }).from(expression`jobs`));
   for (const row of rows) seen?.add(row);
   return `[${rows.map((row) => row.price())}]`;
@@ -713,7 +713,7 @@ test("a later render's object for mapWith is noticed, though its method is the s
   assert.equal(app.page.textContent, "20");
 });
 
-test("known bug map-with: a later render's closure goes unnoticed if its values have no JSON form", async (t) => {
+test("a later render's mapWith is taken if its values are functions", async (t) => {
   const world = fakeWorld(t);
   const app = mount(t, world.client());
   app.render(<Lazy rate={1} />);
@@ -722,8 +722,60 @@ test("known bug map-with: a later render's closure goes unnoticed if its values 
   await world.pass(20);
   assert.equal(app.page.textContent, "[10]");
   app.render(<Lazy rate={2} />);
-  assert.notEqual(app.page.textContent, "[20]", "it no longer shows: take it out of the README's known issues");
+  assert.equal(app.page.textContent, "[20]");
 });
+
+function Made({ make, read, seen }: { make: () => unknown; read: (value: unknown) => unknown; seen: Set<unknown> }) {
+  const fields = { id: expression`id`.mapWith(make), title: expression`title` };
+  const { rows } = useLiveQuery(new QueryBuilder().select(fields).from(expression`jobs`));
+  for (const row of rows) seen.add(row);
+  return rows.map((row) => read(row.id)).join();
+}
+
+class Money {
+  readonly #cents: number;
+  constructor(cents: number) {
+    this.#cents = cents;
+  }
+  toString() {
+    return `${this.#cents}`;
+  }
+}
+
+const secret = Symbol();
+const known = [new Money(1), new Money(2)];
+
+function cycle(rate: number) {
+  const value = { self: {}, rate };
+  value.self = value;
+  return value;
+}
+
+for (const [name, make, read, stable] of [
+  ["private fields", (rate) => new Money(rate), String, false],
+  ["a class inside plain data", (rate) => new Map([[0, { at: [new Money(rate)] }]]), (v) => v.get(0).at[0], false],
+  ["instances that exist already", (rate) => known[rate - 1], String, true],
+  ["a symbol for a key", (rate) => ({ [secret]: rate }), (v) => v[secret], true],
+  ["a cycle", cycle, (v) => v.self.rate, true],
+  ["a random part", (rate) => [Math.random(), rate], (v) => v[1], true],
+  ["a Date", (rate) => new Date(rate), Number, true],
+  // biome-ignore lint/suspicious/noExplicitAny: each reads another shape
+] as [string, (rate: number) => unknown, (value: any) => unknown, boolean][]) {
+  test(`a later render's mapWith is noticed in a value with ${name}`, async (t) => {
+    const world = fakeWorld(t);
+    const app = mount(t, world.client());
+    const seen = new Set<unknown>();
+    const show = (rate: number) => app.render(<Made make={() => make(rate)} read={read} seen={seen} />);
+    show(1);
+    const node = await world.connect();
+    node.step(reset(node.ids[0]!, ["10", "a"]));
+    await world.pass(20);
+    show(1);
+    assert.deepEqual([app.page.textContent, seen.size === 1], ["1", stable]);
+    show(2);
+    assert.equal(app.page.textContent, "2");
+  });
+}
 
 test("known bug long-scroll: hooks that come and go send more requests than a node reads in that time", async (t) => {
   const { world, app, node } = await twoLists(t);

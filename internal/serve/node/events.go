@@ -129,6 +129,9 @@ type eventStream struct {
 // Impatient implements watch.ImpatientView, so that a refusal gets its HTTP status.
 func (*eventStream) Impatient() {}
 
+// Remote implements watch.RemoteView, since a caller may read slowly, and a paused node marks nothing.
+func (*eventStream) Remote() {}
+
 func (s *eventStream) Show(event *watch.Event) error {
 	if !s.expires.IsZero() && !time.Now().Before(s.expires) { // The client may hold steps from before.
 		return s.fail(errStreamExpired)

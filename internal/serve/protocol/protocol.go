@@ -20,6 +20,8 @@ const Version = 2
 const (
 	// StaleAfter is how far a result may be behind the primary before it is marked.
 	StaleAfter = 2 * time.Second
+	// MarkAfter is when a client sets out to mark it. The rest is slack for a busy machine.
+	MarkAfter = StaleAfter - 250*time.Millisecond
 	// ProgressEvery is how long a node leaves a connection with no steps without a progress record.
 	// These are a quarter of a busy node's writes, so it is as long as "about a second" allows.
 	ProgressEvery = 950 * time.Millisecond

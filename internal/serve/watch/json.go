@@ -10,14 +10,18 @@ import (
 
 // line is an event as scripts read it. The names are a promise to them. A result ends with "rows".
 type line struct {
-	Event    string          `json:"event"`
-	Position client.Position `json:"position,omitzero"`
-	First    client.Position `json:"first,omitzero"`
-	Reason   string          `json:"reason,omitzero"`
-	Columns  []string        `json:"columns,omitzero"`
-	Code     string          `json:"code,omitzero"`
-	Message  string          `json:"message,omitzero"`
+	Event      string          `json:"event"`
+	Position   client.Position `json:"position,omitzero"`
+	First      client.Position `json:"first,omitzero"`
+	FreshUntil string          `json:"fresh_until,omitzero"`
+	Reason     string          `json:"reason,omitzero"`
+	Columns    []string        `json:"columns,omitzero"`
+	Code       string          `json:"code,omitzero"`
+	Message    string          `json:"message,omitzero"`
 }
+
+// timeLayout has a fixed width, so that a script can compare two times as text.
+const timeLayout = "2006-01-02T15:04:05.000Z"
 
 // pieceBytes is the size at which part of a line is written, since all of it can be many times its result.
 const pieceBytes = 32 << 10
@@ -29,6 +33,9 @@ func NewJSON(out io.Writer) View { return jsonView{out} }
 
 func (v jsonView) Show(event *Event) error {
 	l := line{Event: event.Kind, Position: event.Position, First: event.First, Reason: event.Reason}
+	if !event.FreshUntil.IsZero() {
+		l.FreshUntil = event.FreshUntil.UTC().Format(timeLayout)
+	}
 	switch event.Kind {
 	case kindReset:
 		l.Columns = columnNames(event.Columns)

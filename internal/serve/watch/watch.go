@@ -36,6 +36,8 @@ type Event struct {
 	Columns         []client.Column
 	Rows            []client.Row
 	Err             *client.Error
+	// FreshUntil is set for a RemoteView: a reader who gets no later event by then must take the result for stale.
+	FreshUntil time.Time
 }
 
 // View shows events.
@@ -47,6 +49,12 @@ type View interface {
 type ImpatientView interface {
 	View
 	Impatient()
+}
+
+// RemoteView is a View whose reader may get events late, and so needs to know how long each one holds.
+type RemoteView interface {
+	View
+	Remote()
 }
 
 // watcher turns a client's events into those of its one subscription.
@@ -61,6 +69,8 @@ type watcher struct {
 	shown       bool // the view has had one
 	markedStale bool // the view has been told so
 	stopped     bool
+
+	remote *remote // nil unless the view is a RemoteView
 }
 
 // Run shows a query until ctx ends, and returns the error that ends it sooner.
@@ -69,6 +79,9 @@ func Run(ctx context.Context, config client.Config, query client.Query, view Vie
 	defer stop(nil)
 	w := &watcher{view: view, started: time.Now(), stop: stop}
 	config.OnEvent = w.handle
+	if _, ok := view.(RemoteView); ok {
+		w.remote, config.OnFresh = &remote{}, w.renew
+	}
 	c, err := client.New(config)
 	if err != nil {
 		reported, ok := errors.AsType[*client.Error](err)
@@ -90,11 +103,14 @@ func Run(ctx context.Context, config client.Config, query client.Query, view Vie
 func (w *watcher) handle(e *client.Event) {
 	reported, _ := errors.AsType[*client.Error](e.Err)
 	w.answered = w.answered || reported != nil || e.Kind == client.EventConnected
+	if w.remote != nil {
+		w.remote.position = e.Position
+	}
 	switch e.Kind {
 	case client.EventStep:
 		w.change(e, &e.Changes[0])
 	case client.EventProgress:
-		if w.loaded {
+		if w.loaded && w.remote == nil { // That gets it from renew, with the new time.
 			w.show(&Event{Kind: kindProgress, Position: e.Position})
 		}
 	case client.EventStale, client.EventLive:
@@ -155,6 +171,9 @@ func (w *watcher) fail(err *client.Error) {
 func (w *watcher) show(event *Event) {
 	if w.stopped {
 		return
+	}
+	if w.remote != nil {
+		w.remote.stamp(event)
 	}
 	if err := w.view.Show(event); err != nil {
 		w.stopped = true

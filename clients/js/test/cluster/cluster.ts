@@ -1,6 +1,7 @@
 // The tests in this folder need a running cluster. `go test ./clients` starts one, and runs them.
 
 import { after } from "node:test";
+import { Kysely, PostgresDialect } from "kysely";
 import pg from "pg";
 import WebSocket from "ws";
 import { type ClientOptions, createClient, type Query, type RowOf } from "../../src/index.js";
@@ -8,7 +9,7 @@ import { type ClientOptions, createClient, type Query, type RowOf } from "../../
 const { FANLIGHT_URL = "", FANLIGHT_TOKEN = "", OWNER_URL } = process.env;
 
 export const pool = new pg.Pool({ connectionString: OWNER_URL });
-export const client = connect();
+export const client = connect({ kysely: new Kysely({ dialect: new PostgresDialect({ pool }) }) });
 
 after(() => pool.end());
 

@@ -88,7 +88,7 @@ for (const zone of ["UTC", "America/New_York", "Europe/Berlin", "Asia/Tokyo"]) {
 }
 
 test("other types read as the driver reads them", () => {
-  const { rowMaker } = compile(kysely.selectFrom("visits").select("id"));
+  const { rowMaker } = compile(kysely.selectFrom("visits").select("id"), { kysely });
   for (const [type, oid, text] of [
     ["numeric[]", 1231, "{1.5,NULL}"],
     ["bigint[]", 1016, "{9007199254740993}"],

@@ -5,7 +5,14 @@ import { before, test } from "node:test";
 import { count, eq, gt, relations, sql } from "drizzle-orm";
 import { drizzle } from "drizzle-orm/node-postgres";
 import * as pg from "drizzle-orm/pg-core";
-import { CamelCasePlugin, Kysely, PostgresDialect } from "kysely";
+import {
+  CamelCasePlugin,
+  DeduplicateJoinsPlugin,
+  Kysely,
+  type KyselyPlugin,
+  ParseJSONResultsPlugin,
+  PostgresDialect,
+} from "kysely";
 import { jsonArrayFrom } from "kysely/helpers/postgres";
 import type { RowOf } from "../../src/index.js";
 import { compile } from "../../src/query.js";
@@ -153,20 +160,69 @@ test("Kysely's selects", async () => {
   for (const query of [nested, all]) assert.deepEqual(await rowsOf(query), await query.execute());
 });
 
-test("known bug kysely-plugins: keys inside JSON miss CamelCasePlugin, unless a parser renames them", async () => {
-  const query = new Kysely<{ people: { fullName: string } }>({
-    dialect: new PostgresDialect({ pool }),
-    plugins: [new CamelCasePlugin()],
-  }).selectNoFrom((eb) => jsonArrayFrom(eb.selectFrom("people").select("fullName").orderBy("fullName")).as("allNames"));
-  const columnKey = (name: string) => name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
-  const rename = (_: string, value: unknown) =>
-    value?.constructor === Object
-      ? Object.fromEntries(Object.entries(value).map(([key, member]) => [columnKey(key), member]))
-      : value;
-  const json = (text: string) => JSON.parse(text, rename);
+interface CamelDatabase {
+  people: { id: number; fullName: string };
+  tasks: { personId: number; dueAt: Date; details: unknown };
+}
 
-  const want = await query.execute();
-  assert.deepEqual((await connect({ columnKey, parsers: { json } }).subscribe(query).ready()).rows, want);
-  const { rows } = await connect({ columnKey }).subscribe(query).ready();
-  assert.notDeepEqual(rows, want, "it no longer shows: take it out of the README's known issues");
+class Shouting extends CamelCasePlugin {
+  protected override camelCase = (name: string) => name.toUpperCase();
+}
+
+test("CamelCasePlugin renames the keys that it does under Kysely's own driver, wherever it was added", async () => {
+  const plain = new Kysely<CamelDatabase>({ dialect: new PostgresDialect({ pool }) });
+  const select = (db: Kysely<CamelDatabase>) =>
+    db
+      .selectFrom("tasks")
+      .select((eb) => [
+        "dueAt",
+        "details",
+        jsonArrayFrom(eb.selectFrom("people").select("fullName").orderBy("fullName")).as("allNames"),
+      ])
+      .orderBy("dueAt");
+  const queries = [
+    select(plain.withPlugin(new CamelCasePlugin()).withSchema("public")),
+    select(plain.withPlugin(new CamelCasePlugin({ maintainNestedObjectKeys: true }))),
+    select(plain.withPlugin(new Shouting())),
+    select(plain).withPlugin(new CamelCasePlugin()).withPlugin(new DeduplicateJoinsPlugin()),
+  ];
+  for (const query of queries) assert.deepEqual(await rowsOf(query), await query.execute());
+
+  const keyOf = (plugin: KyselyPlugin) => compile(select(plain).withPlugin(plugin), { kysely: plain }).key;
+  const plugins = [new CamelCasePlugin(), new CamelCasePlugin({ maintainNestedObjectKeys: true }), new Shouting()];
+  const keys = [...plugins, new CamelCasePlugin()].map(keyOf);
+  assert.deepEqual(
+    keys.map((key) => keys.indexOf(key)),
+    [0, 1, 2, 0],
+  );
+});
+
+test("a query of Kysely is refused without an instance, or with another plugin that may change its rows", () => {
+  const kysely = new Kysely<Database>({ dialect: new PostgresDialect({ pool }) });
+  const query = kysely.selectFrom("people").select("id");
+  const { compileQuery } = kysely.getExecutor();
+  assert.throws(() => connect().subscribe(query), /kysely: db/);
+
+  class Emptying extends CamelCasePlugin {
+    override transformResult = async () => ({ rows: [] });
+  }
+  const plugin = (transformResult: KyselyPlugin["transformResult"]): KyselyPlugin => ({
+    transformQuery: ({ node }) => node,
+    transformResult,
+  });
+  assert.throws(() => client.subscribe(query.withPlugin(new ParseJSONResultsPlugin())), /ParseJSONResultsPlugin/);
+  for (const changing of [
+    new Emptying(),
+    plugin(async ({ result }) => ({ ...result, rows: [] })),
+    plugin(async ({ result }) => {
+      result.rows.pop();
+      return result;
+    }),
+    plugin(({ result }) => Promise.resolve().then(() => ({ rows: result.rows.slice(1) }))),
+    plugin(() => Promise.reject(new Error("failed"))),
+  ]) {
+    assert.throws(() => client.subscribe(query.withPlugin(changing)), /may change Kysely's rows/);
+  }
+  client.subscribe(query.withPlugin(plugin(({ result }) => Promise.resolve(result)))).close();
+  assert.equal(kysely.getExecutor().compileQuery, compileQuery);
 });

@@ -60,15 +60,20 @@ func (r recorder) Reidentify(who delivery.Identity) {
 	r.calls <- who
 }
 
-// Expect waits for the session's next call, which must be a T.
+// Expect waits for the session's next call, which must be a T. It passes over awaits for any other T,
+// since a client sends one by itself whenever its results are about to turn stale.
 func Expect[T any](s *Session) T {
 	s.t.Helper()
-	call := Receive(s.t, s.calls)
-	want, ok := call.(T)
-	if !ok {
-		s.t.Fatalf("the engine got %#v, want a %T", call, want)
+	for {
+		call := Receive(s.t, s.calls)
+		want, ok := call.(T)
+		if ok {
+			return want
+		}
+		if _, awaited := call.(Awaited); !awaited {
+			s.t.Fatalf("the engine got %#v, want a %T", call, want)
+		}
 	}
-	return want
 }
 
 // Send sends a step and flushes. Its history is History unless it has one.
