@@ -8,4 +8,4 @@
 
 **Cost.** Nothing.
 
-**Test.** `checker`'s `TestPlantedFaultsAreFound`, `client`'s `TestTheMarkComesAtExactlyTwoSeconds`, and `watch`'s `TestASlowReaderGetsTheMarkBeforeALateStep`.
+**Test.** `checker`'s `TestPlantedFaultsAreFound`, `client`'s `TestTheMarkComesAQuarterSecondEarly`, and `watch`'s `TestASlowReaderGetsTheMarkBeforeALateStep`.
