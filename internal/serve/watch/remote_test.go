@@ -18,7 +18,7 @@ func (v *recordedView) Show(event *Event) error {
 func TestARemoteReaderHearsEachNewTimeOfFreshness(t *testing.T) {
 	view := &recordedView{}
 	w := &watcher{view: view, remote: &remote{}}
-	at := func(ms int64) time.Time { return time.UnixMilli(ms) }
+	at := time.UnixMilli
 	step := func(position client.Position, kind client.ChangeKind) {
 		w.handle(&client.Event{Kind: client.EventStep, Position: position, Changes: []client.Change{{Kind: kind, Position: position}}})
 	}
