@@ -65,7 +65,11 @@ func (s *scope) refuseOutdatedRow(e *entry) {
 func (s *scope) mayHaveGrown(e *entry) bool {
 	var width int
 	if e.table != nil {
-		width = len(e.table.Columns)
+		for i, c := range e.table.Columns {
+			if !c.Dropped {
+				width = i + 1
+			}
+		}
 	} else {
 		width = len(e.function.Columns) + e.function.DroppedColumns
 	}
