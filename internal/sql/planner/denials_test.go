@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 // guarded is a database with a value that the user may not read, in a table, a view and two functions.
@@ -29,10 +30,35 @@ func guarded(t *testing.T, key string) *sqltest.DB {
 		CREATE POLICY keyed ON notices USING (id = api_key()::int)`, "?", key))
 }
 
-// neverComputed has the queries that are answered without the part for which PostgreSQL denies them.
+// neverComputed has queries that PostgreSQL denies for a part which their result does not need.
 var neverComputed = map[string]string{
 	"an unread column under a false filter": "SELECT id FROM (SELECT id, (SELECT code FROM vault) FROM t OFFSET 0) x WHERE false",
 	"the key of an unread partition":        "SELECT id FROM (SELECT id, max(id) OVER (PARTITION BY id + peek()) FROM t) x",
+}
+
+func TestPrivilegeOnWhatNothingReads(t *testing.T) {
+	db := guarded(t, "hunter2")
+	for name, sql := range neverComputed {
+		if got := outcome(db, sql); got != "42501" {
+			t.Errorf("%s gives %s", name, got)
+		}
+	}
+}
+
+// PostgreSQL drops these parts and answers. Fanlight may deny them instead, but must then name the object.
+func TestNeedlessDenialNamesItsObject(t *testing.T) {
+	db := guarded(t, "hunter2")
+	db.Exec("CREATE FUNCTION first_of(a int, b text) RETURNS int LANGUAGE sql STABLE AS 'SELECT a'")
+	for sql, object := range map[string]string{
+		"SELECT id FROM t WHERE true OR EXISTS (SELECT FROM vault)":                  "table vault",
+		"SELECT id FROM (SELECT id FROM t WHERE id::text = api_key()) x WHERE false": "function api_key",
+		"SELECT first_of(id, api_key()) FROM t":                                      "function api_key",
+	} {
+		_, err := db.Query("authenticated", "{}", sql)
+		if err == nil || sqlerr.From(err).Code != sqlerr.InsufficientPrivilege || !strings.Contains(err.Error(), object) {
+			t.Errorf("%s gives %v, want 42501 for %s", sql, err, object)
+		}
+	}
 }
 
 func TestOutcomeTellsNothingOfAValueThatIsNotGranted(t *testing.T) {

@@ -41,6 +41,10 @@ func unseen(t *testing.T, others bool) *sqltest.DB {
 		CREATE VIEW plain_unmatched AS SELECT d.* FROM raw d LEFT JOIN shares s ON s.doc = d.id AND s.who <> '1' WHERE s.doc IS NULL;
 		CREATE VIEW plain_grouped AS SELECT id, n, code, note FROM raw GROUP BY 1, 2, 3, 4 HAVING min(id) IN (1, 3);
 		CREATE VIEW plain_nested AS SELECT * FROM plain_joined WHERE id > 0;
+		CREATE VIEW plain_sorted AS SELECT *`+tested+` ORDER BY code::int;
+		CREATE VIEW sorted AS SELECT * FROM raw WHERE id > 0 ORDER BY code::int;
+		CREATE VIEW over_sorted AS SELECT * FROM (SELECT * FROM sorted ORDER BY 6 / n) x WHERE id % 2 = 1 AND id < 4;
+		GRANT SELECT ON plain_sorted, over_sorted TO authenticated;
 		CREATE VIEW invoked WITH (security_invoker) AS SELECT * FROM plain_joined;
 		GRANT SELECT ON plain_joined, plain_tested, plain_casting, plain_united, plain_filtered, plain_unmatched, plain_grouped, plain_nested, invoked TO authenticated;
 		CREATE FUNCTION listed()`+result+`$$ `+joined+` $$;
@@ -57,7 +61,7 @@ func unseen(t *testing.T, others bool) *sqltest.DB {
 
 var (
 	unseenSources = []string{
-		"docs", "docs", "joined", "casting", "united", "listed()", "cast_rows()", "invoked",
+		"docs", "docs", "joined", "casting", "united", "listed()", "cast_rows()", "invoked", "plain_sorted", "over_sorted",
 		"plain_joined", "plain_tested", "plain_casting", "plain_united", "plain_filtered", "plain_unmatched", "plain_grouped", "plain_nested",
 	}
 	pryings = []string{
@@ -78,6 +82,9 @@ var (
 		"SELECT id FROM %s JOIN (SELECT doc FROM shares WHERE 6 / (doc - 2) > 0) o ON o.doc = id AND n = 0 WHERE %s",
 		"SELECT id FROM %s, LATERAL generate_series(1, code::int) g WHERE %s",
 		"SELECT doc FROM (SELECT doc FROM shares) o LEFT JOIN %s ON id = doc AND %s",
+		"SELECT count(*) FROM (SELECT id FROM %s WHERE %s ORDER BY code::int) x",
+		"SELECT note, count(n) FROM (SELECT * FROM %s WHERE %s ORDER BY 6 / n) x GROUP BY note",
+		"SELECT doc FROM shares WHERE doc IN (SELECT id FROM %s WHERE %s ORDER BY 6 / n)",
 		"SELECT k FROM (SELECT DISTINCT code::int AS k FROM %s WHERE %s) x WHERE k > 1",
 	}
 )

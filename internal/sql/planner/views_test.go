@@ -98,3 +98,17 @@ func TestProbesPassAPlainViewsBarrier(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreadSortKeyCostsNoProbe(t *testing.T) {
+	cat := sample(t, "CREATE VIEW hot AS SELECT * FROM tasks ORDER BY points - id; GRANT SELECT ON hot TO authenticated")
+	for _, sql := range []string{
+		"SELECT count(*) FROM %s WHERE due > now() - interval '1 day'",
+		"SELECT id FROM %s WHERE lower(title) = $1 ORDER BY due LIMIT 5",
+		"SELECT id FROM users WHERE id = $1 AND id IN (SELECT owner_id FROM %s)",
+	} {
+		sorted, plain := live(t, cat, fmt.Sprintf(sql, "hot")), live(t, cat, fmt.Sprintf(sql, "tasks"))
+		if !slices.Equal(ways(sorted), ways(plain)) {
+			t.Errorf("%s reads %v, want %v", sql, ways(sorted), ways(plain))
+		}
+	}
+}

@@ -98,6 +98,9 @@ type Binder struct {
 	own    ownWrites
 	// denial is that of the part of the statement in hand.
 	denial *denial
+	// unplanned is that of the unread columns of subqueries that are planned by themselves. It counts if filtersAll is set.
+	unplanned  denial
+	filtersAll bool
 	// pruned has the subqueries whose unread columns PostgreSQL drops.
 	pruned map[*pg.SelectStmt]pruning
 	// merged has the sides of a UNION ALL that it merges into the query around them.
@@ -252,6 +255,9 @@ func (b *Binder) top() *scope {
 func (b *Binder) finish() {
 	for _, o := range b.tested {
 		b.leaveUntyped(b.inferred(o))
+	}
+	if b.filtersAll {
+		b.denial.add(b.unplanned.err)
 	}
 	if err := cmp.Or(b.untyped, b.denial.err); err != nil {
 		logical.Fail(err)

@@ -30,7 +30,8 @@ func (s *scope) carriedOrder(left, right source) []logical.Sort {
 // without an order of its own takes the rows as they come.
 func (s *selection) applyWindows() []logical.Sort {
 	order := s.calls.order
-	s.rel = s.evaluating(s.rel, s.windowGuards())
+	ofAll, ofPartitions := s.windowGuards()
+	s.rel = logical.Lastly(s.evaluating(s.rel, ofAll), ofPartitions)
 	for _, w := range s.calls.windows {
 		if w.Input, s.rel = s.rel, w; len(w.By) == 0 && len(w.Order) > 0 {
 			order = w.Order
@@ -49,17 +50,21 @@ func (s *selection) applyWindows() []logical.Sort {
 	return order
 }
 
-// windowGuards lists the guards in the windows' keys, which PostgreSQL computes even if nothing reads a call. It leaves
-// out those that read a row of a partition, since a condition around the query may rule that out.
-func (s *selection) windowGuards() (guards []expr) {
+// windowGuards lists the guards in the windows' keys, which PostgreSQL computes even if nothing reads a call. It sets
+// apart those that read a row of a partition, since a condition around the query may rule that out.
+func (s *selection) windowGuards() (ofAll, ofPartitions []expr) {
 	for _, w := range s.calls.windows {
 		for _, guard := range s.guardsAmong(slices.Concat(w.By, logical.Keys(w.Order))) {
-			if sum := s.reuse(1, guard); !sum.Volatile && (len(w.By) == 0 || !sum.Reads.Meets(logical.SetOf(s.rel.Exposed()))) {
-				guards = append(guards, guard)
+			switch sum := s.reuse(1, guard); {
+			case sum.Volatile:
+			case len(w.By) == 0 || !sum.Reads.Meets(logical.SetOf(s.rel.Exposed())):
+				ofAll = append(ofAll, guard)
+			default:
+				ofPartitions = append(ofPartitions, guard)
 			}
 		}
 	}
-	return guards
+	return ofAll, ofPartitions
 }
 
 // turns is the key that numbers the parts of a UNION ALL, below count. One more part goes on with that key.

@@ -42,7 +42,7 @@ func (b *Binder) pruningOf(stmt *pg.SelectStmt, item *pg.Node) pruning {
 }
 
 // prunableColumn binds a column of a select list.
-func (s *scope) prunableColumn(how pruning, bind func() *column) (c *column) {
+func (s *scope) prunableColumn(of *pg.SelectStmt, how pruning, bind func() *column) (c *column) {
 	if how == pruneNothing {
 		return bind()
 	}
@@ -59,8 +59,25 @@ func (s *scope) prunableColumn(how pruning, bind func() *column) (c *column) {
 		demand()
 	default:
 		c.expr, c.onUse = logical.Raise(err), demand
+		if !isBare(of) || len(of.GetGroupClause()) > 0 || of.GetHavingClause() != nil || s.calls.count() > 0 {
+			s.unplanned.add(err)
+		}
 	}
 	return c
+}
+
+// noteFilter notes whether PostgreSQL may find a condition false as it plans. It then plans no subquery
+// below that, so it drops none of their columns, and checks the tables in all of them.
+func (s *scope) noteFilter(condition expr) expr {
+	for _, e := range logical.Conjuncts(condition) {
+		if _, isComparison := e.(*plan.Compare); isComparison && hasConstant(e, value.Value.IsNull) {
+			s.filtersAll = true
+		} else if sum := s.reuse(1, e); len(sum.Reads) == 0 && sum.Plain() && !sum.Session {
+			v, err := s.fold(e)
+			s.filtersAll = s.filtersAll || err == nil && !v.IsTrue()
+		}
+	}
+	return condition
 }
 
 // isBare reports whether a query has no clause that applies to all the rows of a set operation.

@@ -3,6 +3,7 @@ package bind
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
@@ -122,6 +123,22 @@ func (s *scope) checked(q *query, computed func(*column) bool) *query {
 		}
 	}
 	q.Rel = s.evaluating(q.Rel, append(forced, s.guardsAmong(logical.Keys(q.Order[:min(q.Sorted, len(q.Order))]))...))
+	return s.sortChecked(q, failsOnData)
+}
+
+// sortChecked computes the sort keys of some risks, although the order may decide nothing. Those that can fail only on data
+// count in the query and the views that it names. Deeper down they would seal a function, or fail on rows that a view hides.
+func (s *scope) sortChecked(q *query, risks ...risk) *query {
+	if _, limited := q.Rel.(*logical.Limit); limited {
+		return q
+	}
+	shallow := len(s.nesting) == 0 || len(s.nesting) == 1 && strings.HasPrefix(s.nesting[0], "view ")
+	keys := slices.DeleteFunc(logical.Keys(q.Order[:min(q.Sorted, len(q.Order))]), func(key expr) bool {
+		r := s.riskOf(key)
+		return !slices.Contains(risks, r) || r == failsOnData && (!shallow || s.routine != nil)
+	})
+	s.reuse(1, keys...)
+	q.Rel = logical.Lastly(q.Rel, keys)
 	return q
 }
 

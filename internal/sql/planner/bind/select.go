@@ -98,10 +98,10 @@ func (s *scope) targetList(list []*pg.Node, of *pg.SelectStmt) []*column {
 		target, how := node.GetResTarget(), s.pruningOf(of, node)
 		if ref := target.GetVal().GetColumnRef(); isStar(ref) {
 			for _, c := range s.starred(ref) {
-				targets = append(targets, s.prunableColumn(min(how, pruneCalls), func() *column { return s.starredItem(c) }))
+				targets = append(targets, s.prunableColumn(of, min(how, pruneCalls), func() *column { return s.starredItem(c) }))
 			}
 		} else {
-			c := s.prunableColumn(how, func() *column { return s.item(target.GetVal()) })
+			c := s.prunableColumn(of, how, func() *column { return s.item(target.GetVal()) })
 			c.name, targets = s.targetName(target), append(targets, c)
 		}
 		if len(targets) > maxColumns {
@@ -143,7 +143,7 @@ func (s *scope) where(node *pg.Node) expr {
 	if node == nil {
 		return logical.True
 	}
-	return within(s, "WHERE", func() expr { return s.condition(node, "WHERE") })
+	return within(s, "WHERE", func() expr { return s.noteFilter(s.condition(node, "WHERE")) })
 }
 
 // sorted is an item of ORDER BY. It points to a target, whose expression may yet be replaced.

@@ -54,7 +54,7 @@ func (s *scope) subquery(link *pg.SubLink) *query {
 	}
 	q := s.query(link.GetSubselect().GetSelectStmt())
 	s.computeAll(q.columns)
-	return q
+	return s.sortChecked(q, failsOnData, mayRaise)
 }
 
 func onlyColumn(q *query) operand {

@@ -90,7 +90,7 @@ func AsView(r Rel) Rel {
 func hidesRows(r Rel) bool {
 	switch r := r.(type) {
 	case *Select:
-		return len(r.Where) > 0 || len(r.Items) > 1 || len(r.Items) == 1 && hidesRows(r.Items[0].Rel)
+		return slices.ContainsFunc(r.Where, func(e Expr) bool { return !IsLate(e) }) || len(r.Items) > 1 || len(r.Items) == 1 && hidesRows(r.Items[0].Rel)
 	case *Compute:
 		return !r.Barrier && hidesRows(r.Input)
 	case *Group:

@@ -36,7 +36,10 @@ func (s *scope) groupEarly(r *logical.Group, aggregates []logical.Aggregate, wan
 	if sum := s.summarizeRel(r); sum.Volatile || sum.Explicit {
 		return stream{}, false
 	}
-	input := s.reduceOuter(logical.Filter(r.Input, want.where...))
+	input := logical.Join(s.withoutLateChecks(s.reduceOuter(logical.Filter(r.Input, want.where...))))
+	if slices.ContainsFunc(input.Where, logical.IsLate) {
+		return stream{}, false
+	}
 	for i := range input.Items {
 		e := s.takeApart(input, i, r.Keys, aggregates)
 		if e == nil {

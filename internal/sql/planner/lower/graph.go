@@ -59,7 +59,7 @@ func (l *Lowerer) graph(r *logical.Select, where []expr) *graph {
 		rest = g.findClasses(rest)
 	}
 	for _, e := range rest {
-		if sum := l.summarize(e); sum.Volatile {
+		if sum := l.summarize(e); sum.Volatile || logical.IsLate(e) {
 			g.last = append(g.last, e)
 		} else {
 			g.conditions = append(g.conditions, condition{e, sum.Reads})

@@ -55,7 +55,34 @@ func (s *scope) join(r *logical.Select, want request) stream {
 		identities[st.member] = rows.identity[known:]
 	}
 	rows.identity = slices.Concat(logical.Each(guess, func(st step) []expr { return identities[st.member] })...)
-	return s.filter(rows, g.last)
+	late, last := partition(g.last, logical.IsLate)
+	return s.checkLast(s.filter(rows, last), late)
+}
+
+// checkLast applies late checks. A scan takes them if it has nothing left to test, since a group that stands right on one holds no rows.
+func (s *scope) checkLast(in stream, checks []expr) stream {
+	scan, isScan := in.node.(*plan.Scan)
+	if !isScan || !s.live || len(checks) == 0 || !s.summarize(checks...).Plain() || slices.ContainsFunc(scan.Filter, hasSubquery) {
+		return s.filter(in, checks)
+	}
+	scan.Filter = append(scan.Filter, s.over(in.layout).exprs(checks)...)
+	return in
+}
+
+func hasSubquery(e plan.Expr) (found bool) {
+	plan.EachSubquery(e, func(*plan.Subquery) { found = true })
+	return found
+}
+
+// withoutLateChecks drops the late checks of a join, other than guards. That is for a plan which would
+// compute them for other rows than the join's, or only for some.
+func (l *Lowerer) withoutLateChecks(r logical.Rel) logical.Rel {
+	join, ok := r.(*logical.Select)
+	if !ok || !slices.ContainsFunc(join.Where, logical.IsLate) {
+		return r
+	}
+	_, kept := partition(join.Where, func(e expr) bool { return logical.IsLate(e) && !l.summarize(e).Raises })
+	return &logical.Select{Items: join.Items, Where: kept}
 }
 
 // expands reports whether an item is a function of the rows before it.

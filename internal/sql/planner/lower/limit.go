@@ -12,6 +12,11 @@ import (
 )
 
 func (s *scope) limit(r *logical.Limit, want request) stream {
+	if r.Count != nil && !r.Spare {
+		limit := *r
+		limit.Input = s.withoutLateChecks(r.Input)
+		r = &limit
+	}
 	single := s.single
 	if r.Spare {
 		single = s.seemsSingle

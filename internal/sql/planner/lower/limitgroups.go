@@ -18,7 +18,10 @@ func (l *Lowerer) limitGroups(r *logical.Limit) *logical.Limit {
 	if slices.ContainsFunc(keys, isSecret) {
 		return r
 	}
-	joined := l.reduceOuter(logical.Join(group.Input))
+	joined := logical.Join(l.withoutLateChecks(l.reduceOuter(logical.Join(group.Input))))
+	if slices.ContainsFunc(joined.Where, logical.IsLate) {
+		return r
+	}
 	for i, item := range joined.Items {
 		scan, isScan := item.Rel.(*logical.Scan)
 		if !isScan || item.Outer {

@@ -176,7 +176,7 @@ func (l *Lowerer) decorrelate(r *logical.Select, vars logical.Set) (*logical.Sel
 		_, _, isKey := l.equality(e, own)
 		v, _, bound := comparison(e, own)
 		sum := l.summarize(e)
-		return !sum.Reads.Meets(dropped) && (isKey || v != nil && l.fixed(bound, own) || sum.Subquery || !sum.Fallible)
+		return !sum.Reads.Meets(dropped) && !logical.IsLate(e) && (isKey || v != nil && l.fixed(bound, own) || sum.Subquery || !sum.Fallible)
 	})
 	return loose, dropped
 }

@@ -83,7 +83,8 @@ func (o viewOpener) open(r logical.Rel, threatened bool) logical.Rel {
 // join opens a view only if the other items are inert. Its tables could otherwise be joined in turns
 // with those, and a hidden row would decide which of their rows fail.
 func (o viewOpener) join(r *logical.Select, threatened bool) logical.Rel {
-	threatened = threatened || !o.safe(r.Where...)
+	_, conditions := partition(r.Where, logical.IsLate)
+	threatened = threatened || !o.safe(conditions...)
 	_, active := partition(r.Items, func(item logical.Item) bool { return o.inert(item.Rel) })
 	opened := &logical.Select{}
 	for _, item := range r.Items {
