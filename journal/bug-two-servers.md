@@ -11,37 +11,49 @@ and its standby had died, or the reader alone lost its link to the primary. A no
 **Cause.** Nothing compared a pooled session's server with the stream's, and each login took the first host that was no standby. The first fixes kept the latest
 timeline in memory only, took a restart of the former primary for a restore, and always preferred the later timeline. A reader that was cut off waited a second, which is less than a takeover.
 
-**Fix.** While a copy or a stream runs, a session on another server than the replication connection's is closed, and a login there goes on to the next host. If the
-URL has no other, the stream ends.
+While a copy or a stream runs, a session on another server than the replication connection's is closed, and a login there ends the stream. That part of the first fix stands.
 
-Each node keeps the timeline that the cluster followed, and its host, on disk and in its statuses. It refuses an earlier one, and a reader that learns of a later one ends its
-stream. It goes back only if that very host answers on an earlier timeline, or `--db` no longer lists it. An epoch rises then, so that a peer's old news does not undo that.
+## What failed: ranking the servers
 
-A node asks the other hosts whenever it reaches a server that it has not used for 2 s. The later timeline wins, unless nodes are using the earlier and the later has no heartbeat of theirs. A slot is no such sign, since a standby can have a copy.
-A server counts as in use for 30 s after its reader was last heard, unless it has restarted. Of two with one number, the one in use wins, and then the one last followed.
-A reader asks the same every 10 s. A node that knows no better waits up to 30 s for a host that is too full to ask.
-A node that cannot reach the followed host takes no other that nodes have not used, until 5 s after it started, last used that host or last heard a peer read there.
+Release 0.2.0 ranked writable servers by timeline, by whether nodes were using them, by the heartbeat in the control row, and by five timers. Each round of testing added a case, and four stayed open:
 
-**Cost.** One or two more statements at each login. A node that starts or comes back to the database also logs in at the other hosts, which takes 2 s if one is silent.
-Since that costs it its turn at the lease, it then does not ask again for 30 s while it stays on one server, and could miss a failover in that time.
-A later timeline is followed no sooner than a second after the last use of the earlier, and no sooner than 5 s if its host does not answer as a primary. A restore to an earlier timeline on another host stays stale until the
-operator takes the promoted host out of `--db`. After a failover in which nodes never lose the former primary, they all stay there until it is stopped.
-Statuses have one more field, which nodes without it ignore, so no format has changed.
+- A node with an empty disk and no peer followed a former primary while the promoted server was down.
+- Nodes that lost the primary for over 5 s followed a standby that was promoted for a drill.
+- A node that missed an [upgrade](bug-upgrade-old-server.md) and started alone followed the old server.
+- A listed copy with nodes of its own drew the cluster at a restart of the primary.
 
-**Open.** A node with an empty disk and no peer follows a former primary while the promoted server is down. It stays there if that server lost its last heartbeat in a crash. The last part of `TestANewNodePassesOverAFormerPrimary` is
-expected to fail. No fix is possible: all that the node can reach is a primary with no record of a promotion, and a host that is down. It sees the same when the standby is down
-and nothing was promoted, and must start then.
+Each has a twin that looks the same to the node and calls for the opposite answer. We wrote that no fix was possible. That showed only that no guess is right: a node can also decline to guess.
 
-Three more cases have twins that call for the opposite answer, so `docs/cluster.md` tells the operator what to do. A name that leads back to the former primary looks like a restore
-at that address. A drill during which one node loses the primary, and hears of no reader there for 5 s, looks like a failover: in both, one address is silent and the other has
-a promoted server, and a failover must be followed. `TestNodesThatLoseThePrimaryForLongInADrillStayWithIt` is expected to fail for that. So does the return of a second server with the same timeline number, while the followed one is down.
+## Fix: follow only on proof
 
-A node that was down during an [upgrade](bug-upgrade-old-server.md), and starts alone while both servers run, follows the old one until it hears from a peer
-(`TestANodeThatMissedAnUpgradeAndStartsAloneTakesTheNewServer`). The new server's later control row is no proof, since a trial that had nodes of its own has one too.
+`internal/follow/source/choice` is a pure function from the record and each host's answer to a server and the next record. `docs/cluster.md` has the rule. `source/hosts` asks the hosts, and points each login at the chosen one alone.
+The ranking (`beats`, `succeeds`, `mayReadElsewhere`, `awaitFull`), its timers and its queries on the control row are gone. Choices within the rule:
 
-Just after the primary has restarted, a listed copy of the same version wins if it has nodes of its own. The same picture is right for a node that missed a move by a dump.
-The end of `TestATrialWithANodeOfItsOwnDrawsNoNodeDuringARestart` is expected to fail for that. Once nodes have followed a trial, they return only when it has left `--db`.
+| Question | Choice | Why |
+|---|---|---|
+| Two hosts took writes, and one is silent now | Stay stale. The record keeps the rival, and peers get it. | Otherwise a node that cannot reach the promoted server takes the lease and serves the former primary, and so does every node when that server restarts. |
+| What counts as a standby? | One of the same system and no later timeline. It must be receiving a log, unless the writer is later than the record. | A promoted server that restarts in recovery would otherwise vouch for the former primary. |
+| Who is a proven former primary? | Only servers that the operator's word ruled out, by host, system and timeline. | A switchover may have been a drill during a restart. The first design ruled out every lower timeline, but a lagging standby that is promoted next can get a lower number. |
+| For how long? | A drill or a trial until it restarts, and an earlier timeline or a system that was left for good. | The next real promotion gives a drill's number again. |
+| Which of two records is later? | A counter, which `fanlight follow` raises to the clock's reading. | With a counter alone, a command at a node with an empty disk loses to a peer that returns. With clocks alone, a node that missed the command overrules it. |
+| May the switch go back to an earlier timeline, or to another system? | No. | No promotion does that, so it is the fence that failed. |
 
-**Test.** `TestSessionsStayOnTheStreamsServerWhenAnEarlierHostStarts`, `TestAStreamEndsWhenItsNameLeadsToAnotherServer`, `TestRestartedNodesWaitForThePromotedServer`, and
-those of `internal/follow/source/timeline_test.go`. The first fixes' test that a former primary is followed once it restarts asserted the bug.
-`TestAnEarlierTimelineIsFollowedOnTheWordOfTheLatersHost` replaces it. `TestASilentServerIsUsedAgainOnceItAnswers` had a node leave one working server for another, and now stops that one first.
+**The orderly end.** At a clean shutdown the sender ends with `CommandComplete`, once its last position is acknowledged. The server ends all other sessions first, which can end the stream before that arrives.
+So a stream that ends asks whether its server is shutting down, and if so reads on and acknowledges for up to 10 s. The fork comes from `TIMELINE_HISTORY`, since SQL needs the right to read files for it.
+
+**What the simulation found.** It has crashes, clean stops, drills, real promotions, copies, cut links and lost disks, and knows which server the application uses. No node may follow another while it can reach that one.
+
+- A node that saw a clean shutdown, and then reaches neither the restarted primary nor a peer, takes a later drill for a switchover. A bound on how far past the end the fork may lie would narrow that, but a shutdown with archiving skips to the next segment, so it would be a guess again. The guide says to take a drill's host out of `--db`.
+- With `--db-fenced`, a replaced server that takes writes again can be followed while the named one is down. That breaks what the switch declares, which is why it is off.
+
+With those two excused, and a replaced server whose successor the node cannot reach, 100,000 seeds of 300 steps pass.
+
+**Cost.**
+
+- After a crash, a failover between listed hosts waits for `fanlight follow`, unless `--db-fenced` is given. So does a first start while a listed host is down.
+- A drill on a listed host makes results stale. The reader finds a second writer within about 10 s, and serves its own server until then.
+- A node logs in at every host before its first login, after a failed one, and after 10 s without any. That takes 2 s if a host is silent. The reader logs in at its own host once more when a stream ends.
+- The `timeline` file and statuses have new optional fields, and `left` is ignored, since it came from a guess. Release 0.2.0 ignores the new ones, so no format's number rose.
+
+**Tests.** `TestChoose` and `TestSimulation` in `source/choice`, `source/timeline_test.go` on real servers, and `e2e/host/failover_test.go` with whole nodes.
+The tests of the ranking went with it. `source/silent_test.go` now gives its two servers as two addresses of one name, since logins no longer try listed hosts in turn.

@@ -25,6 +25,5 @@ The `timeline` file and statuses have two more fields, which nodes without them 
 **Limit.** Nodes know of a move by a dump only if one of them followed the old server with several hosts listed, and may call `pg_control_system()`. Otherwise the two are
 [servers with one timeline number](bug-two-servers.md).
 
-**Test.** `TestTheServerFromBeforeAMoveByADumpIsAFormerPrimary`, `TestTheServerFromBeforeAnUpgradeIsAFormerPrimary`, `TestAnUpgradedServerWinsUnlessTheOldOneIsInUse`,
-`TestATrialOfAnUpgradeDrawsNoNodeAtARestart`, `TestAServerThatIsNotSetUpMakesNoFormerPrimary` and `TestANodeThatLosesThePrimaryTakesNoCopiedHeartbeatForItsPeers`.
-They have one version of PostgreSQL, and give the node a record of another. A model also ran real upgrades from 17 to 18: with both servers up, the new one down, a way back, and a trial.
+**Since then,** [the rule for two servers](bug-two-servers.md) has replaced this ranking, with its cost and its limit. Nodes move to an upgraded server or a copy on another listed host when the operator names it.
+`TestACopyByADumpIsFollowedOnlyOnTheOperatorsWord` and the upgrades in `TestChoose` cover that.

@@ -23,6 +23,7 @@ type cli struct {
 	Node          nodeCommand          `cmd:"" help:"Run one node of a cluster."`
 	Primary       primaryCommand       `cmd:"" help:"Run the stand-in database."`
 	Status        statusCommand        `cmd:"" help:"Show the state of a running cluster."`
+	Follow        followCommand        `cmd:"" help:"Tell a running cluster which of its database's hosts is the primary."`
 	Check         checkCommand         `cmd:"" help:"Tell which of an application's queries and the database's policies are supported."`
 	Explain       explainCommand       `cmd:"" help:"Show how a query is served for a user."`
 	Bench         benchCommand         `cmd:"" help:"Run a workload, measure the delay, and audit what was delivered."`

@@ -21,7 +21,11 @@ import (
 type nodeCommand struct {
 	DB                  string `name:"db" required:"" placeholder:"URL" help:"The database, with the URL that fanlight setup printed."`
 	AlternateDBPassword string `name:"alternate-db-password" placeholder:"PASSWORD" help:"Is tried when the database refuses the password of --db, while that is being replaced."`
-	Dir                 string `required:"" type:"path" placeholder:"DIR" help:"Where this node keeps its log and checkpoints. They hold unfiltered rows."`
+	// DBFenced lets a failover after a crash go on without fanlight follow, so it saves the operator's or the hook's delay.
+	// It is off because a drill, while nodes cannot reach the primary, then gives wrong results. Turn it on if your tools
+	// stop the old primary for good before each promotion of a listed host. See journal/bug-two-servers.md.
+	DBFenced bool   `name:"db-fenced" help:"Follow a promoted host of --db without fanlight follow. Only if your tools always stop the old primary first."`
+	Dir      string `required:"" type:"path" placeholder:"DIR" help:"Where this node keeps its log and checkpoints. They hold unfiltered rows."`
 
 	Listen         string        `group:"Clients" default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"The WebSocket address (${default})."`
 	PublicURL      string        `group:"Clients" name:"public-url" placeholder:"URL" help:"This node's URL in its clients' lists, if not its advertised host with the port of --listen."`
@@ -163,7 +167,7 @@ func (c *nodeCommand) config() node.Config {
 		Listen: c.Listen, PublicURL: c.PublicURL, Admin: c.Admin, AdminPassword: c.AdminPassword, Origins: c.Origins, History: c.History, Inherit: c.Inherit,
 		TLSCert: c.TLSCert, TLSKey: c.TLSKey, AdminTLS: c.AdminTLS, AllowedQueries: c.AllowedQueries, Version: version,
 		Cluster: cluster.Config{
-			DB: c.DB, AlternateDBPassword: c.AlternateDBPassword, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, MaxLogBytes: c.MaxLogMiB << 20,
+			DB: c.DB, Fenced: c.DBFenced, AlternateDBPassword: c.AlternateDBPassword, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, MaxLogBytes: c.MaxLogMiB << 20,
 			Secret: c.ClusterSecret, AlternateSecret: c.AlternateClusterSecret,
 		},
 		Auth: auth.Config{JWKSURL: c.JWKSURL, Issuer: c.JWTIssuer, Audience: c.JWTAudience, Roles: c.Roles},

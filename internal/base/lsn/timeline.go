@@ -1,59 +1,50 @@
 package lsn
 
-import (
-	"cmp"
-	"fmt"
-)
+import "cmp"
 
-// Timeline is the one of PostgreSQL's that a cluster last followed, if its URL lists several servers.
+// Timeline is a cluster's record of the server that it follows, if its URL lists several. Nodes keep it on disk and
+// tell it to each other. Package choice makes every change to it. Its slices are shared, and never changed in place.
 type Timeline struct {
-	// Epoch rises when a node gives a timeline up for one that is not later, as after a restore.
-	Epoch uint64 `json:"epoch"`
-	// Number is zero for none. An upgrade counts from 1 again, so the Major version comes first.
+	// Epoch rises when the cluster takes another server, and when EndedAt changes. Revision rises with Rivals.
+	Epoch    uint64 `json:"epoch"`
+	Revision uint64 `json:"revision,omitempty"`
+	// Host is spelt as in the URL.
+	Host string `json:"host"`
+	Branch
+	// EndedAt is how far the log went when the server ended the stream in order. It is zero once the server is back.
+	EndedAt Position `json:"ended_at,omitempty"`
+	// Rivals are the other hosts that were seen to take writes, and have not become standbys since.
+	Rivals []string `json:"rivals,omitempty"`
+	Former []Former `json:"former,omitempty"`
+}
+
+// Branch is one of PostgreSQL's timelines.
+type Branch struct {
+	// Number is zero for none. An upgrade to another Major version counts from 1 again.
 	Major  string `json:"major"`
 	Number uint64 `json:"number"`
-	// System is the server's system identifier, which only its standbys and copies of its disk share. Left is the one
-	// that the cluster followed before, as after a move by a dump. Each is zero if unknown.
+	// System is the system identifier, which only a server's standbys and copies of its disk share. It is zero if unknown.
 	System uint64 `json:"system,omitempty"`
-	Left   uint64 `json:"left,omitempty"`
-	// Host is the server that had it, as the URL spells it.
+}
+
+// Former is a server that the operator has ruled out, by naming another.
+type Former struct {
 	Host string `json:"host"`
+	Branch
+	// Run, unless zero, rules it out only until it restarts.
+	Run uint64 `json:"run,omitempty"`
 }
-
-// Replaces reports whether t is later news than old.
-func (t Timeline) Replaces(old Timeline) bool {
-	return t.Epoch > old.Epoch || t.Epoch == old.Epoch && old.Precedes(t)
-}
-
-// Precedes reports whether a promotion or an upgrade could lead from t to later, or the cluster has moved that way.
-func (t Timeline) Precedes(later Timeline) bool {
-	if later.hasLeft(t) || t.hasLeft(later) {
-		return !t.hasLeft(later)
-	}
-	return cmp.Or(cmp.Compare(t.version(), later.version()), cmp.Compare(t.Number, later.Number)) < 0
-}
-
-func (t Timeline) hasLeft(other Timeline) bool { return t.Left != 0 && t.Left == other.System }
 
 // Shares reports whether one of two servers may have been the other's standby.
-func (t Timeline) Shares(other Timeline) bool {
-	return t.Major == other.Major && (t.System == other.System || t.System == 0 || other.System == 0)
+func (b Branch) Shares(other Branch) bool {
+	return b.Major == other.Major && (b.System == other.System || b.System == 0 || other.System == 0)
 }
 
-// Then gives what follows t once the cluster is at another server.
-func (t Timeline) Then(next Timeline) Timeline {
-	next.Epoch, next.Left, next.System = t.Epoch, t.Left, cmp.Or(next.System, t.System)
-	if t.System != 0 && t.System != next.System {
-		next.Epoch, next.Left = t.Epoch+1, t.System
-	}
-	return next
+// Replaces reports whether t is later news than old. Nodes that are out of touch can reach one Epoch in different ways.
+// They then settle on the later timeline, and on the record that allows less.
+func (t Timeline) Replaces(old Timeline) bool {
+	return cmp.Or(
+		cmp.Compare(t.Epoch, old.Epoch), cmp.Compare(t.Number, old.Number), cmp.Compare(t.Host, old.Host), cmp.Compare(t.System, old.System),
+		cmp.Compare(old.EndedAt, t.EndedAt), cmp.Compare(t.Revision, old.Revision), cmp.Compare(len(t.Rivals), len(old.Rivals)),
+	) > 0
 }
-
-// version is zero for none, and leaves out what follows the digits, as in 18beta1.
-func (t Timeline) version() (major int) {
-	_, _ = fmt.Sscanf(t.Major, "%d", &major)
-	return major
-}
-
-// GivenUp gives what replaces t, and holds no server back.
-func (t Timeline) GivenUp() Timeline { return Timeline{Epoch: t.Epoch + 1, Host: t.Host} }

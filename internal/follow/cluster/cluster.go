@@ -51,8 +51,13 @@ type Cluster struct {
 	metrics  *metrics
 	proofs   proofs
 	replay   replay
-	// formerPrimary spaces out the warnings of one.
-	formerPrimary rate.Sometimes
+	// undecided spaces out the warnings that the primary is not known.
+	undecided rate.Sometimes
+	// stored is the timeline on disk. Its lock is held while that is written.
+	stored struct {
+		sync.Mutex
+		lsn.Timeline
+	}
 
 	// ctx ends when the node stops, with the reason as its cause.
 	ctx     context.Context
@@ -95,7 +100,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 		return nil, err
 	}
 	c := &Cluster{config: config, consumer: consumer, started: time.Now(), dir: vfs.Watch(dir), done: make(chan struct{})}
-	c.formerPrimary.Interval = warnEvery
+	c.undecided.Interval = warnEvery
 	defer func() {
 		if err != nil {
 			listener.Close()
@@ -110,7 +115,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	}
 	c.database, err = source.Open(source.Config{
 		URL: config.DB, AlternatePassword: config.AlternateDBPassword, Node: config.Advertise, Roles: config.Roles,
-		Registerer: config.Registerer, Applied: c.applied, Dir: c.dir, Timeline: timeline,
+		Registerer: config.Registerer, Applied: c.applied, Dir: c.dir, Timeline: timeline, Fenced: config.Fenced,
 	})
 	if err != nil {
 		return nil, err
@@ -122,7 +127,8 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	}
 	c.ctx, c.stop = context.WithCancelCause(ctx)
 	c.workers.Go(c.watchReplay)
-	c.workers.Go(func() { c.keepTimeline(timeline) })
+	c.stored.Timeline = timeline
+	c.workers.Go(c.keepTimeline)
 	c.join(held)
 	go func() {
 		c.run()

@@ -26,6 +26,8 @@ type Config struct {
 	DB string
 	// AlternateDBPassword is source.Config's AlternatePassword.
 	AlternateDBPassword string
+	// Fenced is source.Config's.
+	Fenced bool
 	// Roles are those that clients may claim, as in source.Config.
 	Roles []string
 	// Dir holds the node's checkpoint and log.

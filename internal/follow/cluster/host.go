@@ -11,6 +11,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/follow/source"
+	"github.com/fanlight/fanlight/internal/follow/source/choice"
 )
 
 // callTimeout is long, because giving up costs a new connection, and the member notices a slow call
@@ -50,8 +51,8 @@ func (h host) Disk() (disk member.Disk) {
 func (h host) Call(call member.Call) {
 	h.workers.Go(func() {
 		row, err := h.execute(call)
-		if errors.Is(err, source.ErrFormerPrimary) { // The member reports only the start of an outage.
-			h.formerPrimary.Do(func() { h.config.Logger.Warn("only a former primary answers, so results stay stale", "error", err) })
+		if errors.Is(err, choice.ErrUndecided) { // The member reports only the start of an outage.
+			h.undecided.Do(func() { h.config.Logger.Warn("no host of --db is followed, so results stay stale", "error", err) })
 		}
 		h.tell(func(m *member.Member, now time.Duration) {
 			if err != nil {

@@ -18,9 +18,7 @@ import (
 type handler struct{ *Cluster }
 
 func (h handler) Receive(status member.Status) {
-	if h.database.LearnTimeline(status.Timeline); status.Leading {
-		h.database.LearnReader(uint64(status.Database), status.Timeline)
-	}
+	h.database.LearnTimeline(status.Timeline)
 	h.tell(func(m *member.Member, now time.Duration) { m.Receive(now, status) })
 }
 

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -38,17 +39,43 @@ func (c *Cluster) storedTimeline() (stored lsn.Timeline, err error) {
 }
 
 // keepTimeline writes each change to disk, until the node stops.
-func (c *Cluster) keepTimeline(stored lsn.Timeline) {
+func (c *Cluster) keepTimeline() {
 	for running := true; running; {
 		running = wait.Sleep(c.ctx, timelineEvery) == nil
-		known := c.database.Timeline()
-		if known == stored {
-			continue
-		}
-		if err := changelog.WriteFile(c.dir, timelineFile, func(file io.Writer) error { return json.NewEncoder(file).Encode(known) }); err != nil {
-			c.fail(fmt.Errorf("writing to %s: %w", c.config.Dir, err))
+		if err := c.storeTimeline(); err != nil {
+			c.fail(err)
 			return
 		}
-		stored = known
 	}
 }
+
+func (c *Cluster) storeTimeline() error {
+	c.stored.Lock()
+	defer c.stored.Unlock()
+	known := c.database.Timeline()
+	if !known.Replaces(c.stored.Timeline) {
+		return nil
+	}
+	if err := changelog.WriteFile(c.dir, timelineFile, func(file io.Writer) error { return json.NewEncoder(file).Encode(known) }); err != nil {
+		return fmt.Errorf("writing to %s: %w", c.config.Dir, err)
+	}
+	c.stored.Timeline = known
+	return nil
+}
+
+// Follow takes the operator's word that one of the URL's hosts is the primary. When it returns, the word is on this
+// node's disk. Peers get it with the next status.
+func (c *Cluster) Follow(ctx context.Context, host string) (lsn.Timeline, error) {
+	named, err := c.database.Follow(ctx, host)
+	if err == nil {
+		err = context.Cause(c.ctx) // A node that has stopped has let go of its disk.
+	}
+	if err != nil {
+		return named, err
+	}
+	c.config.Logger.Info("the operator has named the primary", "host", named.Host, "timeline", named.Number)
+	return named, c.storeTimeline()
+}
+
+// Undecided says why the node follows none of the URL's hosts and what to run, if that takes an operator.
+func (c *Cluster) Undecided() string { return c.database.Undecided() }

@@ -2,13 +2,17 @@ package cluster
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net/url"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -42,17 +46,25 @@ func TestRestartedNodesWaitForThePromotedServer(t *testing.T) {
 	second, err := url.Parse(promoted.URL())
 	check(t, err)
 	both.Host += "," + second.Host
-	former.Stop(t)
-	promoted.Promote(t)
 
 	f := newFixture(t, 2)
-	f.owner = pgtest.Connect(t, promoted.URL())
+	f.owner = pgtest.Connect(t, former.URL())
 	var advised atomic.Bool
 	for _, n := range f.nodes {
-		n.config.DB, n.config.Logger = both.String(), slog.New(adviceSeen{n.config.Logger.Handler(), "take that host out of --db", &advised})
+		n.config.DB, n.config.Logger = both.String(), slog.New(adviceSeen{n.config.Logger.Handler(), "fanlight follow ", &advised})
 	}
+	for _, n := range f.nodes {
+		n.start()
+		eventually(t, "the node to be ready", n.Ready)
+	}
+	former.Crash(t)
+	promoted.Promote(t)
+	f.owner = pgtest.Connect(t, promoted.URL())
+	_, err = f.nodes[0].Follow(t.Context(), second.Host)
+	check(t, err)
 	f.converge(f.nodes...)
 	f.stopNodes()
+	advised.Store(false)
 	promoted.Stop(t)
 	former.Restart(t)
 
@@ -77,4 +89,18 @@ func TestRestartedNodesWaitForThePromotedServer(t *testing.T) {
 		n.config.DB = engineURL
 	}
 	f.converge(f.nodes...)
+}
+
+func TestTheTimelineOfRelease020IsKept(t *testing.T) {
+	t.Parallel()
+	c := &Cluster{dir: vfs.Watch(vfs.NewMemory())}
+	check(t, changelog.WriteFile(c.dir, timelineFile, func(file io.Writer) error {
+		_, err := io.WriteString(file, `{"epoch":1,"major":"18","number":2,"system":7,"left":6,"host":"db2:5432"}`+"\n")
+		return err
+	}))
+	got, err := c.storedTimeline()
+	check(t, err)
+	if want := (lsn.Timeline{Epoch: 1, Host: "db2:5432", Branch: lsn.Branch{Major: "18", Number: 2, System: 7}}); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
 }

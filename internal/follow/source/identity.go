@@ -1,75 +1,57 @@
 package source
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/fanlight/fanlight/internal/follow/source/setup"
-)
-
-const (
-	// A copy of a server's disk has its system identifier and its OIDs, but not the microsecond of its start.
-	// This may run before the session has its search_path.
-	identityQuery = `SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time()), oid
-		FROM pg_catalog.pg_database WHERE datname OPERATOR(pg_catalog.=) pg_catalog.current_database()`
-	identityKey = "identity"
+	"github.com/fanlight/fanlight/internal/follow/source/hosts"
 )
 
 // Identity names the database that the URL leads to, for as long as its server runs. It is not zero,
-// and costs one statement for each connection.
-func (s *Source) Identity(ctx context.Context) (identity uint64, err error) {
-	vouch := func(conn *pgx.Conn) (err error) {
-		identity, err = s.vouchFor(ctx, conn.PgConn())
-		return err
-	}
-	if err = s.withConn(ctx, vouch); misled(err) {
-		err = s.withConn(ctx, vouch)
-	}
-	return identity, explain("identifying the database", err)
+// and costs one statement for each connection. With several hosts, it fails unless that server is the one to follow.
+func (s *Source) Identity(ctx context.Context) (uint64, error) {
+	return s.identifyOn(ctx, "identifying the database", s.withConn)
 }
 
 // Visit is Identity on a connection that it closes at once, so that the next node can have its turn.
 func (s *Source) Visit(ctx context.Context) (uint64, error) {
-	identity, err := s.visit(ctx)
-	if misled(err) {
-		return s.visit(ctx)
-	}
-	return identity, err
+	return s.identifyOn(ctx, "logging in", s.withVisit)
 }
 
-func (s *Source) visit(ctx context.Context) (uint64, error) {
-	conn, err := withEither(&s.passwords, func() (*pgx.Conn, error) { return pgx.ConnectConfig(ctx, s.pool.Config().ConnConfig) })
+func (s *Source) identifyOn(ctx context.Context, doing string, with func(context.Context, func(*pgx.Conn) error) error) (identity uint64, err error) {
+	identify := func(conn *pgx.Conn) error {
+		err := s.hosts.Vet(ctx, conn.PgConn()) // The pool does not vet a lookout.
+		if err != nil {
+			conn.Close(ctx)
+			return err
+		}
+		identity, err = hosts.Identify(ctx, conn.PgConn())
+		return err
+	}
+	err = with(ctx, identify)
+	if errors.Is(err, hosts.ErrOutdated) {
+		err = with(ctx, identify)
+	}
+	if err != nil && sqlState(err) != stateTooManyConnections {
+		s.hosts.Lost()
+	}
+	return identity, explain(doing, err)
+}
+
+func (s *Source) withVisit(ctx context.Context, use func(*pgx.Conn) error) error {
+	config := s.pool.Config().ConnConfig
+	if err := s.hosts.Aim(ctx, &config.Config); err != nil {
+		return err
+	}
+	conn, err := withEither(&s.passwords, func() (*pgx.Conn, error) { return pgx.ConnectConfig(ctx, config) })
 	if errors.Is(err, errRationed) {
-		return s.Identity(ctx) // The node has its one connection already.
+		return s.withConn(ctx, use) // The node has its one connection already.
 	}
 	if err != nil {
-		return 0, explain("logging in", err)
+		return err
 	}
 	defer conn.Close(ctx)
-	identity, err := s.vouchFor(ctx, conn.PgConn())
-	return identity, explain("identifying the database", err)
-}
-
-func identify(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
-	known := conn.CustomData()
-	if identity, found := known[identityKey].(uint64); found {
-		return identity, nil
-	}
-	name := conn.ParameterStatus("fanlight_run")
-	if !setup.IsStandIn(conn) {
-		results, err := conn.Exec(ctx, identityQuery).ReadAll()
-		if err != nil {
-			return 0, err
-		}
-		name = string(bytes.Join(slices.Concat(results[0].Rows...), []byte(" ")))
-	}
-	identity := xxhash.Sum64String(name) | 1
-	known[identityKey] = identity
-	return identity, nil
+	return use(conn)
 }

@@ -15,7 +15,14 @@ type passwords struct {
 	current atomic.Uint32
 }
 
-func (p *passwords) inUse() string { return p.both[p.current.Load()] }
+// inOrder gives the current one first.
+func (p *passwords) inOrder() []string {
+	if p.both[1] == "" {
+		return p.both[:1]
+	}
+	current := p.current.Load()
+	return []string{p.both[current], p.both[1-current]}
+}
 
 // offer makes a configuration's logins use the current password. Each must have a copy of the configuration.
 func (p *passwords) offer(config *pgconn.Config) {

@@ -59,18 +59,18 @@ func passOn(node net.Conn, host string) {
 func (m *mirror) followAt(hosts string) {
 	m.source.Close()
 	m.source = open(m.t, Config{URL: withHosts(m.t, m.engineURL, hosts), Roles: []string{"postgres"}})
+	if m.source.hosts.Several() {
+		must(m.source.Follow(m.t.Context(), hostOf(m.t, m.engineURL)))(m.t)
+	}
 	m.copy()
 	check(m.t, m.connect())
 	m.verify()
 }
 
-func TestSessionsStayOnTheStreamsServerWhenAnEarlierHostStarts(t *testing.T) {
+func TestSessionsStayOnTheStreamsServerWhileAnEarlierHostTakesWrites(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), notes)
-	other := m.twin()
-	other.Stop(t)
-	m.followAt(hostOf(t, other.URL()) + "," + hostOf(t, m.engineURL))
-	other.Restart(t)
+	m.followAt(hostOf(t, m.twin().URL()) + "," + hostOf(t, m.engineURL))
 	m.source.pool.Reset()
 	m.exec("ALTER TABLE notes ALTER id TYPE bigint")
 	m.verify()

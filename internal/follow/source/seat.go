@@ -45,6 +45,9 @@ func (s *Source) connectReplication(ctx context.Context) (*pgconn.PgConn, error)
 
 func (s *Source) logInToReplicate(ctx context.Context) (*pgconn.PgConn, error) {
 	config := s.replication.Copy()
+	if err := s.hosts.Aim(ctx, config); err != nil {
+		return nil, err
+	}
 	logIn := func() (*pgconn.PgConn, error) {
 		s.passwords.offer(config)
 		return pgconn.ConnectConfig(ctx, config)
@@ -88,6 +91,9 @@ func (s *Source) logInToReplicate(ctx context.Context) (*pgconn.PgConn, error) {
 // takeSeat returns the connection that holds the seat. The caller closes it, also after an error.
 func (s *Source) takeSeat(ctx context.Context, name string) (*pgx.Conn, error) {
 	config := s.seat.Copy()
+	if err := s.hosts.Aim(ctx, &config.Config); err != nil {
+		return nil, err
+	}
 	config.RuntimeParams["application_name"] = seatPrefix + name
 	seat, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {

@@ -25,7 +25,7 @@ const (
 
 var errPassedOver = errors.New("the server has not answered lately")
 
-// silentServers lets logins pass over a server that is slow to fail, if the URL leads to others. Otherwise a dead
+// silentServers lets logins pass over a server that is slow to fail, if its name leads to others. Otherwise a dead
 // machine would use up the time of every login before the promoted standby's turn came. Whether it is back is
 // found out beside the logins, by a knock that starts no session. One that answers knocks and still hangs
 // is passed over for as long as another gives logins.
@@ -53,10 +53,8 @@ type knock struct {
 	ended    chan struct{}
 }
 
-func newSilentServers(dial pgconn.DialFunc, several bool) *silentServers {
-	s := &silentServers{dial: dial, knocks: map[string]*knock{}, failing: map[string]*failures{}}
-	s.several.Store(several)
-	return s
+func newSilentServers(dial pgconn.DialFunc) *silentServers {
+	return &silentServers{dial: dial, knocks: map[string]*knock{}, failing: map[string]*failures{}}
 }
 
 // passOver applies to a configuration that is metered.

@@ -12,13 +12,16 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
-// listingFirst puts a server that takes connections, and says nothing, before those of a URL.
-func listingFirst(t *testing.T, engineURL, options string) (both string, silent net.Listener) {
+// listingFirst puts a server that takes connections, and says nothing, before a URL's own, as two addresses of one name.
+func listingFirst(t *testing.T, engineURL, options string) (both Config, silent net.Listener) {
 	silent = must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { silent.Close() })
 	address := must(url.Parse(engineURL))(t)
-	address.Host, address.RawQuery = silent.Addr().String()+","+address.Host, options
-	return address.String(), silent
+	address.RawQuery = options
+	lookup := func(context.Context, string) ([]string, error) {
+		return []string{silent.Addr().String(), address.Host}, nil
+	}
+	return Config{URL: address.String(), Roles: []string{"postgres"}, lookup: lookup}, silent
 }
 
 // attempt gives a login as long as a node does. The identity is zero if it fails.
@@ -42,7 +45,7 @@ func TestLoginsPassOverASilentServer(t *testing.T) {
 			m := prepare(t, pgtest.Start(t).URL(), notes)
 			m.source.Close()
 			both, _ := listingFirst(t, m.engineURL, options)
-			m.source = open(t, Config{URL: both, Roles: []string{"postgres"}})
+			m.source = open(t, both)
 			visit(t, m.source)
 			m.copy()
 			check(t, m.connect())
@@ -58,7 +61,7 @@ func TestASilentServerIsUsedAgainOnceItAnswers(t *testing.T) {
 	m := prepare(t, second.URL(), notes)
 	first := hostOf(t, m.twin().URL())
 	both, silent := listingFirst(t, m.engineURL, "")
-	s, want := open(t, Config{URL: both}), visit(t, open(t, Config{URL: withHosts(t, m.engineURL, first)}))
+	s, want := open(t, both), visit(t, open(t, Config{URL: withHosts(t, m.engineURL, first)}))
 	if visit(t, s) == want {
 		t.Fatal("the two servers have one identity")
 	}
@@ -99,7 +102,7 @@ func TestLoginsPassOverAServerThatAnswersAndThenHangs(t *testing.T) {
 			var target atomic.Pointer[string]
 			var logins atomic.Int64
 			go hangAfterTLSRequest(hanging, &target, &logins)
-			s := open(t, Config{URL: both})
+			s := open(t, both)
 			eventually(t, "two logins to hang", func() bool { attempt(t, s); return logins.Load() >= 2 })
 			eventually(t, "five logins in a row that do not wait for it", func() bool {
 				before := logins.Load()

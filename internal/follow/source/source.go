@@ -27,6 +27,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
+	"github.com/fanlight/fanlight/internal/follow/source/hosts"
 )
 
 const (
@@ -68,6 +69,11 @@ type Config struct {
 	Dir vfs.Dir
 	// Timeline is what Source.Timeline last gave, before the node restarted.
 	Timeline lsn.Timeline
+	// Fenced is choice.Rule's. A private source has it, since no operator can name a host to one.
+	Fenced bool
+
+	// lookup, if set, replaces the resolver in tests.
+	lookup pgconn.LookupFunc
 }
 
 // Source is a bounded pool of connections to the database. It holds none while it is not used.
@@ -94,18 +100,7 @@ type Source struct {
 	// window is for the next replication connection. See holdback.
 	window atomic.Int64
 	pin    atomic.Pointer[pin]
-	// servers has a plain configuration for each host of the URL.
-	servers []*pgconn.Config
-	vouched atomic.Pointer[vouched]
-	// timeline is changed under mu. chosen is the server that this node last chose, and lastRead the last that a peer was reading.
-	timeline         atomic.Pointer[lsn.Timeline]
-	chosen, lastRead atomic.Pointer[vouched]
-	// recalled is when the node took the timeline from its disk.
-	recalled time.Time
-	// slowSurvey is when the others last failed to answer in time.
-	slowSurvey atomic.Pointer[time.Time]
-	// fullSince is when one of them first had no connection to spare.
-	fullSince atomic.Pointer[time.Time]
+	hosts  *hosts.List
 	// uncapped is what checkCap last found.
 	uncapped atomic.Bool
 
@@ -151,12 +146,14 @@ func Open(config Config) (*Source, error) {
 	if config.Private {
 		s.name, s.slotPrefix = "fanlight private "+id, slotPrefix("private_"+id)
 	}
-	s.servers = serversOf(conn)
-	s.recallTimeline(config.Timeline)
-	silent := newSilentServers(conn.DialFunc, len(s.servers) > 1)
+	if config.lookup != nil {
+		conn.LookupFunc = config.lookup
+	}
+	s.hosts = s.listHosts(conn)
+	silent := newSilentServers(conn.DialFunc)
 	s.replication = conn.Copy()
-	s.vetLogins(conn, false)
-	s.vetLogins(s.replication, true)
+	s.vetLogins(conn)
+	s.vetLogins(s.replication)
 	s.replication.DialFunc = paced(&s.window)
 	conn.DialFunc = unblocked(conn.DialFunc)
 	meter(conn, open)
@@ -178,6 +175,7 @@ func Open(config Config) (*Source, error) {
 
 	pooled.MinConns, pooled.MinIdleConns, pooled.MaxConns = 0, 0, readerPlaces
 	pooled.MaxConnIdleTime, pooled.HealthCheckPeriod = maxIdle, maxIdle/4
+	pooled.BeforeConnect = func(ctx context.Context, login *pgx.ConnConfig) error { return s.hosts.Aim(ctx, &login.Config) }
 	pooled.PrepareConn = s.vetSession
 	s.pool, err = pgxpool.NewWithConfig(context.Background(), pooled)
 	s.lookout, s.polling = fence.NewLookout(s.pool), semaphore.NewWeighted(1)

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/hosts"
 )
 
 const (
@@ -92,7 +93,7 @@ func (st *Stream) keepTables(ctx context.Context) {
 		st.running.Go(func() { st.watchLink(ctx) })
 		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
 		st.repeat(ctx, "read the slot's cap", sweepEvery, s.checkCap)
-		st.repeat(ctx, "look at the URL's other servers", sweepEvery, st.tendOtherServers)
+		st.repeat(ctx, "look at the URL's other servers", hosts.CheckEvery, st.tendOtherServers)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/follow/source/choice"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
@@ -49,6 +50,10 @@ type Stream struct {
 	entries    *queue.Queue[*entry.Entry]
 	stop       context.CancelCauseFunc
 	running    sync.WaitGroup
+	// server is where the stream comes from, if the URL lists several.
+	server choice.Server
+	// newest is the highest position of any message. Only the goroutine that reads the socket uses it.
+	newest lsn.Position
 
 	// These are nil on the stand-in, whose log carries its catalog.
 	commits  *queue.Queue[*decode.Commit]
@@ -87,8 +92,10 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	unpin := func() {}
+	var server choice.Server
 	conn, slot, err := s.startReplication(ctx, generation, skip, head, cat, func(conn *pgconn.PgConn) (err error) {
 		unpin, err = s.pinTo(ctx, conn, stop)
+		server, _ = s.hosts.Chosen()
 		return err
 	})
 	if err != nil {
@@ -98,7 +105,7 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	}
 	socket := meteredOf(conn.Conn).Conn.(*pacedConn)
 	st := &Stream{
-		source: s, generation: generation, start: slot.Confirmed, conn: conn, socket: socket, holdback: socket.holdBack(),
+		source: s, server: server, generation: generation, start: slot.Confirmed, conn: conn, socket: socket, holdback: socket.holdBack(),
 		entries: queue.New[*entry.Entry](), stop: stop, pinged: make(chan struct{}, 1),
 	}
 	decoder := decode.NewDecoder(head, cat, offer)
@@ -114,13 +121,22 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 			st.repeat(ctx, "see whether large transactions can be sent early", lateFor, func(ctx context.Context, _ uint64) error { return st.endLate(ctx, slot.Head) })
 		}
 	}
+	connected, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(connected, func() { conn.Conn.Close() })
 	context.AfterFunc(ctx, func() {
-		conn.Conn.Close()
 		st.entries.End(context.Cause(ctx))
+		st.awaitShutdown(connected)
+		hangUp()
 	})
 	socket.usedUp.Store(new(st.announce))
-	st.running.Go(func() { stop(st.receive(ctx, decoder, head)) })
-	st.running.Go(func() { stop(st.report(ctx)) })
+	st.running.Go(func() {
+		defer conn.Conn.Close() // So the slot is free when Close returns.
+		defer hangUp()
+		err := st.receive(ctx, decoder, head)
+		stop(err)
+		st.noteShutdown(err, head)
+	})
+	st.running.Go(func() { stop(st.report(connected)) })
 	st.running.Go(func() { stop(st.watch(ctx)) })
 	st.repeat(ctx, "drop the slots of other generations", sweepEvery, s.dropStrays)
 	context.AfterFunc(ctx, func() { st.running.Wait(); unpin() })
@@ -292,7 +308,9 @@ func (st *Stream) nextData() ([]byte, lsn.Position, error) {
 			switch data := message.Data; {
 			case len(data) >= dataHeader && data[0] == pglogrepl.XLogDataByteID:
 				st.holdback.sentAt = time.Duration(binary.BigEndian.Uint64(data[dataHeader-8:])) * time.Microsecond
-				return data[dataHeader:], lsn.Position(binary.BigEndian.Uint64(data[1:])), nil
+				position := lsn.Position(binary.BigEndian.Uint64(data[1:]))
+				st.newest = max(st.newest, position)
+				return data[dataHeader:], position, nil
 			case len(data) >= keepaliveLength && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
 				if sent := binary.BigEndian.Uint64(data[1:]); st.sent.Swap(sent) != sent && st.fence != nil {
 					st.fence.Stir()
@@ -306,6 +324,8 @@ func (st *Stream) nextData() ([]byte, lsn.Position, error) {
 		case *pgproto3.ErrorResponse:
 			return nil, 0, pgconn.ErrorResponseToPgError(message)
 		case *pgproto3.NoticeResponse, *pgproto3.ParameterStatus:
+		case *pgproto3.CommandComplete:
+			return nil, 0, errShutDown
 		default:
 			return nil, 0, errors.New("the database ended the stream")
 		}

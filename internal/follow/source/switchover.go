@@ -4,81 +4,81 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
-	"slices"
-	"strconv"
+	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
-	"github.com/fanlight/fanlight/internal/base/dburl"
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
 )
 
-// dropLeftSlots drops nothing on a server that has been promoted meanwhile. No node reads a standby's log.
+// shutdownWait is how long a stream that has ended goes on listening to a server that is shutting down.
+const shutdownWait = 10 * time.Second
+
+// errShutDown is the sender's last word at a clean shutdown, once it has sent all the log and heard that it arrived.
+var errShutDown = errors.New("the database has shut down")
+
+// dropSlots drops nothing on a server that has been promoted meanwhile. No node reads a standby's log.
 // The name that follows is the stream's own slot, which a tool for failovers may keep on standbys.
-var dropLeftSlots = `SET search_path = pg_catalog; SET ROLE NONE;
+var dropSlots = `SET search_path = pg_catalog; SET ROLE NONE;
 	SELECT slot_name, pg_drop_replication_slot(slot_name) FROM pg_replication_slots
 	WHERE pg_is_in_recovery() AND database = current_database() AND NOT active AND slot_name ~ '` + clusterSlot.String() + "' AND slot_name <> "
 
-// tendOtherServers drops the slots that a switchover has left on the URL's other servers. Such a slot
-// keeps that server's log for good, and through its feedback it keeps VACUUM from working on the primary.
-// It also finds out whether one of them has replaced the stream's server.
-func (st *Stream) tendOtherServers(ctx context.Context, _ uint64) error {
-	pooled, err := dburl.Parse(st.source.config.URL)
+// awaitShutdown keeps the socket of a stream that has ended open, if its server is shutting down. The server ends
+// all other sessions before its senders, and that usually ends the stream first. Only the sender's last word lets
+// nodes follow a switchover by themselves.
+func (st *Stream) awaitShutdown(connected context.Context) {
+	if st.source.hosts.Several() && connected.Err() == nil && st.source.hosts.Stopping(st.server.Host) {
+		_ = wait.Sleep(connected, shutdownWait) // The socket's end cuts it short.
+	}
+}
+
+// noteShutdown takes the error that ended receive, and reads on until the socket is closed. The stream began at head.
+func (st *Stream) noteShutdown(err error, head lsn.Position) {
+	if !st.source.hosts.Several() {
+		return
+	}
+	if !errors.Is(err, errShutDown) {
+		for err = nil; err == nil; {
+			_, _, err = st.nextData()
+		}
+	}
+	if errors.Is(err, errShutDown) {
+		st.source.hosts.Ended(st.server, max(lsn.Position(st.sent.Load()), st.newest, head))
+	}
+}
+
+// tendOtherServers ends the stream if another of the URL's servers takes writes too. It also drops the slots that
+// a switchover has left on the standbys. Such a slot keeps that server's log for good, and through its feedback it
+// keeps VACUUM from working on the primary.
+func (st *Stream) tendOtherServers(ctx context.Context, generation uint64) error {
+	s := st.source
+	if !s.hosts.Several() {
+		return nil
+	}
+	standbys, err := s.hosts.Check(ctx, st.server, st.conn.Conn.RemoteAddr())
 	if err != nil {
+		st.stop(err)
 		return err
 	}
-	config := pooled.ConnConfig
-	config.Password, config.ValidateConnect = st.source.passwords.inUse(), nil
-	servers := serversOf(&config.Config)
-	for _, server := range servers {
-		if len(servers) > 1 && !listensAt(ctx, server, st.conn.Conn.RemoteAddr()) {
-			err = errors.Join(err, st.source.tendServer(ctx, server, st.source.slotName(st.generation)))
-		}
+	for _, host := range standbys {
+		err = errors.Join(err, s.dropLeftSlots(ctx, host, s.slotName(generation)))
 	}
 	return err
 }
 
-// serversOf gives a configuration for each host and port that one lists.
-func serversOf(all *pgconn.Config) (servers []*pgconn.Config) {
-	for _, way := range slices.Insert(slices.Clone(all.Fallbacks), 0, &pgconn.FallbackConfig{Host: all.Host, Port: all.Port, TLSConfig: all.TLSConfig}) {
-		if i := slices.IndexFunc(servers, func(c *pgconn.Config) bool { return c.Host == way.Host && c.Port == way.Port }); i >= 0 {
-			servers[i].Fallbacks = append(servers[i].Fallbacks, way)
-			continue
-		}
-		one := all.Copy()
-		one.Host, one.Port, one.TLSConfig, one.Fallbacks = way.Host, way.Port, way.TLSConfig, nil
-		servers = append(servers, one)
-	}
-	return servers
-}
-
-// listensAt spares the primary a connection beyond those that the cluster may have.
-func listensAt(ctx context.Context, server *pgconn.Config, at net.Addr) bool {
-	if network, path := pgconn.NetworkAddress(server.Host, server.Port); network == "unix" {
-		return path == at.String()
-	}
-	hosts, _ := server.LookupFunc(ctx, server.Host) // Then the login fails too.
-	return slices.ContainsFunc(hosts, func(host string) bool { return net.JoinHostPort(host, strconv.Itoa(int(server.Port))) == at.String() })
-}
-
-func (s *Source) tendServer(ctx context.Context, server *pgconn.Config, spared string) error {
+func (s *Source) dropLeftSlots(ctx context.Context, host, spared string) error {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	conn, err := pgconn.ConnectConfig(ctx, server)
+	conn, err := s.hosts.LogIn(ctx, host)
 	if err != nil {
-		slog.Debug("a server in the database's URL takes no login", "host", server.Host, "error", err)
-		return nil
+		return err
 	}
 	defer conn.Close(ctx)
-	if !dburl.IsStandby(conn) {
-		return s.compareWith(ctx, server, conn)
-	}
-	results, err := conn.Exec(ctx, dropLeftSlots+"'"+spared+"'").ReadAll()
+	results, err := conn.Exec(ctx, dropSlots+"'"+spared+"'").ReadAll()
 	if err != nil {
 		return err
 	}
 	for _, row := range results[len(results)-1].Rows {
-		slog.Info("dropped a slot that was left on a former primary", "host", server.Host, "slot", string(row[0]))
+		slog.Info("dropped a slot that was left on a former primary", "host", host, "slot", string(row[0]))
 	}
 	return nil
 }

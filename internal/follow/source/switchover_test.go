@@ -34,7 +34,7 @@ func TestASlotIsNotLeftOnAFormerPrimary(t *testing.T) {
 	m.generation = 1
 	m.copy()
 	check(t, m.connect())
-	check(t, m.stream.tendOtherServers(t.Context(), 0))
+	check(t, m.stream.tendOtherServers(t.Context(), m.generation))
 	var unlisted error
 	if slots(former) != kept {
 		unlisted = errors.New("a server that the URL does not list keeps its slot")
@@ -44,11 +44,12 @@ func TestASlotIsNotLeftOnAFormerPrimary(t *testing.T) {
 	m.stream.Close()
 	m.source.Close()
 	m.source = open(t, Config{URL: all.String()})
+	must(m.source.Follow(t.Context(), engine.Host))(t)
 	m.beat = must(m.source.Seize(t.Context(), must(m.source.Control(t.Context()))(t), 8, "second"))(t).Beat
 	check(t, m.source.widen(t.Context()))
 	check(t, m.connect())
 	eventually(t, "the standby to lose Fanlight's slot", func() bool { return slots(former) == kept })
-	check(t, m.stream.tendOtherServers(t.Context(), 0))
+	check(t, m.stream.tendOtherServers(t.Context(), m.generation))
 	wantEqual(t, "the slots of a server that is no standby", slots(unrelated), "fanlight_postgres_1 "+kept)
 	m.verify()
 }

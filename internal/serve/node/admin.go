@@ -51,6 +51,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener, metrics pr
 	guarded.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, n.member.Status()) })
 	guarded.HandleFunc("GET /cluster", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, n.survey()) })
 	guarded.HandleFunc("POST /explain", n.serveExplain)
+	guarded.Handle("POST /follow", http.NewCrossOriginProtection().Handler(http.HandlerFunc(n.serveFollow)))
 	guarded.HandleFunc("GET /debug/pprof/", pprof.Index)
 	guarded.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	guarded.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

@@ -110,8 +110,9 @@ func (n *node) report() status.Report {
 	return n.recorder.Report(status.Node{
 		Address: view.Address, State: n.state(), Role: view.Role, Upstream: view.Upstream, Version: n.config.Version,
 		History: view.History, Position: view.Applied, Refused: view.Refused, Stalled: view.Stalled, Unbacked: view.Unbacked, Uncapped: n.member.SlotUncapped(),
-		URL:   n.clientURL(view.Address),
-		Admin: publicURL("http", n.config.AdminTLS, n.adminAddress, view.Address),
+		Undecided: n.member.Undecided(),
+		URL:       n.clientURL(view.Address),
+		Admin:     publicURL("http", n.config.AdminTLS, n.adminAddress, view.Address),
 	}, queries)
 }
 

@@ -58,7 +58,11 @@ func renew(ctx context.Context, pool *pgxpool.Pool) bool {
 		}
 		idle.Release()
 	}
-	conn, err := pgx.ConnectConfig(ctx, pool.Config().ConnConfig)
+	config := pool.Config()
+	if config.BeforeConnect != nil && config.BeforeConnect(ctx, config.ConnConfig) != nil {
+		return false
+	}
+	conn, err := pgx.ConnectConfig(ctx, config.ConnConfig)
 	if err == nil {
 		conn.Close(ctx)
 	}

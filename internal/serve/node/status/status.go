@@ -63,14 +63,16 @@ type Node struct {
 	Role     member.Role `json:"role,omitempty"`
 	Upstream string      `json:"upstream,omitempty"`
 	// Refused, Stalled and Unbacked are as in member.View, and Uncapped is Cluster.SlotUncapped.
-	Refused  bool         `json:"refused,omitempty"`
-	Stalled  bool         `json:"stalled,omitempty"`
-	Unbacked bool         `json:"unbacked,omitempty"`
-	Uncapped bool         `json:"uncapped,omitempty"`
-	Version  string       `json:"version,omitempty"`
-	UptimeS  float64      `json:"uptime_s"`
-	History  lsn.History  `json:"history"`
-	Position lsn.Position `json:"position"`
+	Refused  bool `json:"refused,omitempty"`
+	Stalled  bool `json:"stalled,omitempty"`
+	Unbacked bool `json:"unbacked,omitempty"`
+	Uncapped bool `json:"uncapped,omitempty"`
+	// Undecided is why the node follows none of the hosts of --db, with the command that settles it.
+	Undecided string       `json:"undecided,omitempty"`
+	Version   string       `json:"version,omitempty"`
+	UptimeS   float64      `json:"uptime_s"`
+	History   lsn.History  `json:"history"`
+	Position  lsn.Position `json:"position"`
 	// LagMS is how far behind the database the node's results may be.
 	LagMS       float64 `json:"lag_ms"`
 	LogBytes    int64   `json:"log_bytes"`
@@ -210,6 +212,12 @@ func (c *Cluster) addTimeline(points []Point) {
 
 func (c *Cluster) diagnose() {
 	problem := func(format string, args ...any) { c.Problems = append(c.Problems, fmt.Sprintf(format, args...)) }
+	for _, n := range c.Nodes {
+		advice := "Results are stale, because " + n.Undecided
+		if n.Undecided != "" && n.State != Ready && !slices.Contains(c.Problems, advice) {
+			problem("%s", advice)
+		}
+	}
 	if c.Reader == "" {
 		problem("No node reads the database's log.")
 	}

@@ -1,0 +1,103 @@
+package host
+
+import (
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+// listStandby starts the nodes again, with a new standby in their URL.
+func (s *site) listStandby() *pgtest.Server {
+	standby := s.server.NewStandby(s.t)
+	both := strings.Replace(s.engine, s.hostOf(s.server), s.hostOf(s.server)+","+s.hostOf(standby), 1)
+	s.stopNodes()
+	for _, node := range s.cluster.Nodes {
+		node.Env["FANLIGHT_DB"] = both
+	}
+	s.startNodes()
+	return standby
+}
+
+func (s *site) hostOf(server *pgtest.Server) string {
+	address, err := url.Parse(server.URL())
+	check(s.t, err)
+	return address.Host
+}
+
+// promote moves the application to a standby.
+func (s *site) promote(standby *pgtest.Server) {
+	standby.Promote(s.t)
+	moved := strings.NewReplacer(s.hostOf(s.server), s.hostOf(standby))
+	s.server, s.owner, s.admin = standby, moved.Replace(s.owner), moved.Replace(s.admin)
+}
+
+// awaitAdvice waits until no node is ready, and both fanlight status and a log give the command for a host.
+func (s *site) awaitAdvice(server *pgtest.Server) {
+	command := "fanlight follow " + s.hostOf(server)
+	eventually(s.t, "the advice "+command, func() bool {
+		report := s.fanlight("status", "--admin", s.cluster.Nodes[0].Admin)
+		logged := slices.ContainsFunc(s.cluster.Nodes, func(node *local.Node) bool {
+			log, err := os.ReadFile(node.Log)
+			return err == nil && strings.Contains(string(log), command)
+		})
+		return logged && strings.Contains(report, command) && strings.Count(report, "is not up to date") == len(s.cluster.Nodes)
+	})
+}
+
+// awaitAnswer is agree for a view that may still be in the last history, whose positions say nothing about this one's.
+func (v *view) awaitAnswer(want string) {
+	eventually(v.site.t, "the result "+want, func() bool { got, _ := v.reach(time.Second); return got == want })
+}
+
+func TestSubscribersFollowASwitchoverWithNoCommand(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "").start(3)
+	standby := s.listStandby()
+	notes := s.view(notesQuery)
+	s.server.Stop(t)
+	s.promote(standby)
+	s.sql("UPDATE notes SET body = 'moved'")
+	notes.awaitAnswer(s.answer(notesQuery))
+}
+
+func TestAfterACrashTheOperatorNamesThePrimary(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "").start(3)
+	former, standby := s.server, s.listStandby()
+	notes := s.view(notesQuery)
+	former.Crash(t)
+	s.promote(standby)
+	s.sql("UPDATE notes SET body = 'moved'")
+	s.awaitAdvice(standby)
+	s.fanlight("follow", "--admin", s.cluster.Nodes[2].Admin, s.hostOf(standby))
+	notes.awaitAnswer(s.answer(notesQuery))
+
+	former.Restart(t)
+	s.stopNodes()
+	s.startNodes()
+	s.sql("UPDATE notes SET body = 'stayed'")
+	notes.agree()
+}
+
+func TestResultsGoStaleWhileTwoHostsTakeWrites(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "").start(3)
+	drilled := s.listStandby()
+	notes := s.view(notesQuery)
+	drilled.Promote(t)
+	pgtest.Exec(t, drilled.URL(), "UPDATE notes SET body = 'drill'")
+	s.awaitAdvice(drilled)
+	s.awaitAdvice(s.server)
+	s.sql("UPDATE notes SET body = 'real'")
+	s.fanlight("follow", "--admin", s.cluster.Nodes[0].Admin, s.hostOf(s.server))
+	notes.agree()
+	if sent, _ := notes.history(); slices.Contains(sent, "1 drill") {
+		t.Errorf("the results were %q", sent)
+	}
+}

@@ -1,0 +1,192 @@
+package hosts
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/base/dburl"
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/choice"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+)
+
+// These may run before the session has its search_path.
+const (
+	// A copy of a server's disk has its system identifier and its OIDs, but not the microsecond of its start.
+	identityQuery = `SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time()), oid
+		FROM pg_catalog.pg_database WHERE datname OPERATOR(pg_catalog.=) pg_catalog.current_database()`
+	systemQuery  = `SELECT system_identifier FROM pg_catalog.pg_control_system()`
+	primaryQuery = `SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn())`
+	standbyQuery = `SELECT greatest(timeline_id, min_recovery_end_timeline), EXISTS (SELECT FROM pg_catalog.pg_stat_wal_receiver)
+		FROM pg_catalog.pg_control_checkpoint(), pg_catalog.pg_control_recovery()`
+)
+
+const identityKey = "identity"
+
+// The SQLSTATEs that this package tells apart.
+const (
+	stateBadPassword      = "28P01"
+	stateNoPrivilege      = "42501"
+	stateCannotConnectNow = "57P03"
+)
+
+var errPromoted = errors.New("the standby was promoted while it was asked")
+
+// Identify names a session's database, for as long as its server runs. It is not zero, and costs one statement for each connection.
+func Identify(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
+	known := conn.CustomData()
+	if identity, found := known[identityKey].(uint64); found {
+		return identity, nil
+	}
+	name := conn.ParameterStatus("fanlight_run")
+	if !setup.IsStandIn(conn) {
+		results, err := conn.Exec(ctx, identityQuery).ReadAll()
+		if err != nil {
+			return 0, err
+		}
+		name = string(bytes.Join(slices.Concat(results[0].Rows...), []byte(" ")))
+	}
+	identity := xxhash.Sum64String(name) | 1
+	known[identityKey] = identity
+	return identity, nil
+}
+
+// LogIn opens a session at one of the hosts, also if it is a standby. The caller closes it.
+func (l *List) LogIn(ctx context.Context, host string) (*pgconn.PgConn, error) {
+	return l.logIn(ctx, l.logins[host].Copy())
+}
+
+// logIn leaves alone the password that other logins use, since another host may be behind or ahead in a change of it.
+func (l *List) logIn(ctx context.Context, config *pgconn.Config) (conn *pgconn.PgConn, err error) {
+	for _, password := range l.passwords() {
+		config.Password = password
+		conn, err = pgconn.ConnectConfig(ctx, config)
+		if sqlState(err) != stateBadPassword {
+			break
+		}
+	}
+	return conn, err
+}
+
+// ask gives an Unreachable server, and why, unless the host tells all that the choice needs.
+func (l *List) ask(ctx context.Context, host string, known lsn.Timeline) (choice.Server, error) {
+	config := l.logins[host].Copy()
+	found := choice.Server{Host: host}
+	addresses := 1
+	config.LookupFunc = func(ctx context.Context, name string) ([]string, error) {
+		all, err := l.logins[host].LookupFunc(ctx, name)
+		addresses = len(all)
+		return all, err
+	}
+	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		server, err := describe(ctx, conn)
+		if err != nil {
+			return err
+		}
+		found, found.Host = server, host
+		if server.State == choice.Standby && addresses > 1 {
+			return dburl.ErrStandby // The name's next address may be the primary's.
+		}
+		return nil
+	}
+	conn, err := l.logIn(ctx, config)
+	if err == nil {
+		conn.Close(ctx)
+	}
+	switch {
+	case found.State == choice.Standby:
+		return found, dburl.ErrStandby
+	case err == nil && choice.NeedsFork(known, found):
+		found.Fork, err = l.askFork(ctx, found, known.Number)
+	}
+	return found, err
+}
+
+func describe(ctx context.Context, conn *pgconn.PgConn) (choice.Server, error) {
+	standby := dburl.IsStandby(conn)
+	run, err := Identify(ctx, conn)
+	if err != nil {
+		return choice.Server{}, err
+	}
+	server := choice.Server{State: choice.Writable, Run: run}
+	if setup.IsStandIn(conn) {
+		server.Number = 1
+		return server, nil
+	}
+	server.Major, _, _ = strings.Cut(conn.ParameterStatus("server_version"), ".")
+	if standby {
+		server.State = choice.Standby
+		err = askRow(ctx, conn, standbyQuery, "%d %t", &server.Number, &server.Streams)
+	} else {
+		err = askRow(ctx, conn, primaryQuery, "%8x", &server.Number)
+	}
+	// A host may withhold its control file. Those fields then stay zero, for unknown.
+	if err != nil && (!standby || sqlState(err) != stateNoPrivilege) {
+		return server, err
+	}
+	var system int64
+	if err := askRow(ctx, conn, systemQuery, "%d", &system); err != nil && sqlState(err) != stateNoPrivilege {
+		return server, err
+	}
+	server.System = uint64(system)
+	if dburl.IsStandby(conn) != standby {
+		return server, errPromoted
+	}
+	return server, nil
+}
+
+// askRow scans the text of a query's one row.
+func askRow(ctx context.Context, conn *pgconn.PgConn, sql, format string, into ...any) error {
+	results, err := conn.Exec(ctx, sql).ReadAll()
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Sscanf(string(bytes.Join(slices.Concat(results[0].Rows...), []byte(" "))), format, into...)
+	return err
+}
+
+// askFork gives the position at which a server's history left a timeline, or zero if it never was on it.
+// SQL would need the right to read files for that, so this takes a replication connection.
+func (l *List) askFork(ctx context.Context, server choice.Server, timeline uint64) (lsn.Position, error) {
+	config := l.logins[server.Host].Copy()
+	config.RuntimeParams["replication"] = "database"
+	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error { return isRun(ctx, conn, server.Run) }
+	conn, err := l.logIn(ctx, config)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close(ctx)
+	results, err := conn.Exec(ctx, fmt.Sprint("TIMELINE_HISTORY ", server.Number)).ReadAll()
+	if err != nil {
+		return 0, err
+	}
+	for line := range strings.Lines(string(results[0].Rows[0][1])) {
+		if fields := strings.Fields(line); len(fields) > 1 && fields[0] == strconv.FormatUint(timeline, 10) {
+			return lsn.Parse(fields[1])
+		}
+	}
+	return 0, nil
+}
+
+func isRun(ctx context.Context, conn *pgconn.PgConn, run uint64) error {
+	identity, err := Identify(ctx, conn)
+	if err == nil && identity != run {
+		return ErrOutdated
+	}
+	return err
+}
+
+func sqlState(err error) string {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return refusal.Code
+	}
+	return ""
+}
