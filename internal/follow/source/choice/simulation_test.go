@@ -107,19 +107,19 @@ func (w *world) stop(m *machine, clean bool) {
 	}
 }
 
-func (w *world) promote(m *machine, real bool) {
+func (w *world) promote(m *machine, forReal bool) {
 	if !m.up || m.upstream == nil {
 		return
 	}
-	if real && w.rule.Fenced {
+	if forReal && w.rule.Fenced {
 		w.stop(w.primary, false)
 	}
 	w.write()
 	m.data.forks[m.branch.Number] = m.data.end
 	m.upstream = nil
 	m.branch.Number++
-	w.tell("%s is promoted to %d, for real: %t", m.host, m.branch.Number, real)
-	if real {
+	w.tell("%s is promoted to %d, for real: %t", m.host, m.branch.Number, forReal)
+	if forReal {
 		m.data.era, w.primary = w.primary.data.era+1, m
 	}
 	w.write()
