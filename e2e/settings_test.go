@@ -62,7 +62,10 @@ func TestAPerRequestSettingIsRefusedUntilItIsMapped(t *testing.T) {
 			fanlight(t, "check", "--db", cluster.DB, "--setting", mapping, query).exits(t, 0)
 
 			fanlight(t, "setup", "--db", cluster.DB, "--setting", mapping).exits(t, 0)
-			fanlight(t, "setup", "--db", cluster.DB).exits(t, 0) // It keeps the list.
+			fanlight(t, "setup", "--db", cluster.DB).exits(t, 0) // It keeps the list, and so does a run with the other one.
+			fanlight(t, "setup", "--db", cluster.DB, "--fixed-setting", "app.region").exits(t, 0)
+			fanlight(t, "setup", "--db", cluster.DB, "--fixed-setting", "app.tenant_id").exits(t, 1)
+			fanlight(t, "setup", "--db", cluster.DB, "--setting", "app.region=region").exits(t, 1)
 			fanlight(t, "check", "--db", cluster.DB, query).exits(t, 0)
 			var explanation struct{ Arguments []string }
 			fanlight(t, "explain", "--json", "--db", cluster.DB, "--token", sign(t, cluster.JWTSecret, member("north")), query).next(t, &explanation)
@@ -81,6 +84,43 @@ func TestAPerRequestSettingIsRefusedUntilItIsMapped(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADefaultIsNoTenantUntilItIsDeclaredFixed(t *testing.T) {
+	t.Parallel()
+	cluster := startDatabase(t, local.Config{Nodes: 1, DB: pgtest.Start(t).URL()})
+	pgtest.Exec(t, cluster.DB, `CREATE TABLE orders (id int PRIMARY KEY, tenant text); GRANT SELECT ON orders TO authenticated;
+		INSERT INTO orders VALUES (1, 'north'), (2, 'south'); ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY own ON orders USING (tenant = current_setting('app.tenant', true))`)
+	fanlight(t, "setup", "--db", cluster.DB, "--setting", "app.tenant=org").exits(t, 0)
+	startNodes(t, cluster)
+	const query = "SELECT id FROM orders"
+	member, visitor := map[string]any{"role": "authenticated", "org": "south"}, map[string]any{"role": "authenticated", "org": nil}
+	wantRefusal := func(p *process, words string) {
+		t.Helper()
+		if got := p.outcome(t); got.Code != "0A000" || !strings.Contains(got.Message, words) {
+			t.Errorf("got %s %s %s, want a refusal with %q", got.Event, got.Rows, got.Message, words)
+		}
+	}
+	earlier := watchFrom(t, cluster, 0, visitor, query)
+	earlier.wantRows(t, `[]`)
+
+	pgtest.Exec(t, cluster.DB, "ALTER DATABASE postgres SET app.tenant = 'north'")
+	wantRefusal(earlier, "app.tenant")
+	wantRefusal(watchFrom(t, cluster, 0, visitor, query), "lacks the claim")
+	south := watchFrom(t, cluster, 0, member, query)
+	south.wantRows(t, `[["2"]]`)
+
+	fanlight(t, "setup", "--db", cluster.DB, "--setting", "none").exits(t, 0)
+	wantRefusal(south, "--fixed-setting app.tenant")
+	fanlight(t, "check", "--db", cluster.DB).exits(t, 1)
+	fanlight(t, "check", "--db", cluster.DB, "--fixed-setting", "app.tenant").exits(t, 0)
+
+	fanlight(t, "setup", "--db", cluster.DB, "--fixed-setting", "app.tenant").exits(t, 0)
+	anyone := watchFrom(t, cluster, 0, visitor, query)
+	anyone.wantRows(t, `[["1"]]`)
+	fanlight(t, "setup", "--db", cluster.DB, "--fixed-setting", "none").exits(t, 0)
+	wantRefusal(anyone, "--fixed-setting app.tenant")
 }
 
 func TestResultsFollowAChangeOfTheTimeZone(t *testing.T) {

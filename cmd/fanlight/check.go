@@ -56,6 +56,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		}
 	}
 	report := check.NewReport(verdicts, policies)
+	report.Settings = check.Settings(cat)
 	if err := printReport(report, c.JSON); err != nil || report.OK {
 		return err
 	}

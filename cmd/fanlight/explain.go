@@ -46,8 +46,8 @@ func (c *explainCommand) Validate() error {
 		return errors.New("give --admin to ask a node, or --db to work from the schema")
 	case c.Admin != "" && (c.Token == "" || c.Role != "" || c.Sub != "" || len(c.Claim) > 0 || c.Claims != "{}"):
 		return errors.New("--admin takes the user from --token alone, which the node verifies: fanlight token can sign one")
-	case c.Admin != "" && len(c.Setting) > 0:
-		return errors.New("--admin uses the database's own list of settings: change it with fanlight setup --setting")
+	case c.Admin != "" && len(c.Setting)+len(c.FixedSetting) > 0:
+		return errors.New("--admin uses the database's own lists of settings: change them with fanlight setup --setting and --fixed-setting")
 	}
 	return nil
 }

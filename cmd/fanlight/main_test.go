@@ -21,6 +21,7 @@ func TestCommandsShareAVariableOnlyIfTheyMeanTheSame(t *testing.T) {
 		"FANLIGHT_PARAM":           {"watch", "explain"},
 		"FANLIGHT_ROLE":            {"token", "check", "explain"},
 		"FANLIGHT_ROLES":           {"node", "check"},
+		"FANLIGHT_FIXED_SETTING":   {"setup", "check", "explain"},
 		"FANLIGHT_SETTING":         {"setup", "check", "explain"},
 		"FANLIGHT_SUB":             {"token", "explain"},
 		"FANLIGHT_TOKEN":           {"watch", "explain"},

@@ -2,36 +2,44 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// settingFlags map the custom settings that an application sets for each request to claims.
+// settingFlags say what subscribers have for each custom setting: a claim, or the database's default.
 type settingFlags struct {
-	Setting []string `placeholder:"SETTING=CLAIM" help:"Read a custom setting from a claim, as in app.tenant_id=tenant_id or jwt.claims.*=*. Repeat it for each. Together they replace the database's list, and \"none\" empties it."`
+	Setting      []string `placeholder:"SETTING=CLAIM" help:"Read a custom setting from a claim, as in app.tenant_id=tenant_id or jwt.claims.*=*. Repeat it for each. Together they replace the database's list, and \"none\" empties it."`
+	FixedSetting []string `placeholder:"SETTING" help:"Declare that a custom setting's default in the database is meant for every subscriber, and that your server never sets another value. Repeat it for each. Together they replace the database's list, and \"none\" empties it."`
 }
 
-// claims is nil if the flag was not given.
-func (f *settingFlags) claims() (map[string]string, error) {
+// options has nil for a flag that was not given.
+func (f *settingFlags) options() (setup.Options, error) {
+	claims, claimsErr := parseList(f.Setting, catalog.ParseSettingClaims)
+	fixed, fixedErr := parseList(f.FixedSetting, catalog.ParseFixedSettings)
+	return setup.Options{Claims: claims, Fixed: fixed}, errors.Join(claimsErr, fixedErr)
+}
+
+func parseList[T any](items []string, parse func([]string) (T, error)) (list T, err error) {
 	switch {
-	case len(f.Setting) == 0:
-		return nil, nil
-	case len(f.Setting) == 1 && f.Setting[0] == "none":
-		return map[string]string{}, nil
+	case len(items) == 0:
+		return list, nil
+	case len(items) == 1 && items[0] == "none":
+		return parse(nil)
 	}
-	return catalog.ParseSettingClaims(f.Setting)
+	return parse(items)
 }
 
 // describe gives a database's catalog, as it would be after setup with these flags.
 func (f *settingFlags) describe(ctx context.Context, url string) (*catalog.Catalog, error) {
-	claims, err := f.claims()
+	options, err := f.options()
 	if err != nil {
 		return nil, err
 	}
 	cat, err := setup.Describe(ctx, url)
-	if err == nil && claims != nil {
-		cat.SettingClaims = claims
+	if err != nil {
+		return nil, err
 	}
-	return cat, err
+	return cat, options.Apply(cat)
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/serve/check"
 )
 
 type setupCommand struct {
@@ -33,14 +35,14 @@ Examples:
 
   fanlight setup --db postgres://owner:secret@localhost/app
   fanlight setup --db postgres://owner:secret@localhost/app --leave-out 'public.events,archive.*'
-  fanlight setup --db postgres://owner:secret@localhost/app --setting app.tenant_id=tenant_id
+  fanlight setup --db postgres://owner:secret@localhost/app --setting app.tenant_id=tenant_id --fixed-setting app.region
   fanlight setup --print > fanlight.sql
   fanlight setup --undo --db postgres://owner:secret@localhost/app`
 }
 
 func (c *setupCommand) Run(ctx context.Context) error {
-	claims, err := c.claims()
-	options := setup.Options{Password: c.EnginePassword, KeepPassword: true, LeaveOut: c.LeaveOut, Claims: claims, RequireCap: !c.UncappedSlot}
+	options, err := c.options()
+	options.Password, options.KeepPassword, options.LeaveOut, options.RequireCap = c.EnginePassword, true, c.LeaveOut, !c.UncappedSlot
 	switch {
 	case err != nil:
 		return err
@@ -65,6 +67,11 @@ func (c *setupCommand) Run(ctx context.Context) error {
 	engineURL, err := setup.Install(ctx, c.DB, options)
 	if err != nil {
 		return err
+	}
+	if cat, err := setup.DescribeInstalled(ctx, c.DB); err != nil {
+		slog.Warn("could not list the settings that need a decision, which fanlight check also does", "error", err)
+	} else {
+		fmt.Fprint(os.Stderr, check.Settings(cat))
 	}
 	fmt.Fprintln(os.Stderr, "The database is ready. Give this URL to each node with --db:")
 	_, err = fmt.Println(engineURL)

@@ -142,6 +142,6 @@ func TestARestoreWithoutCommentsKeepsTheMappedSettings(t *testing.T) {
 	dump := s.server.WriteFile(t, "dump", s.server.Run(t, "pg_dump", "--format=custom", "--no-comments", s.owner))
 	s.server.Run(t, "pg_restore", "--clean", "--if-exists", "--dbname", s.owner, dump)
 	expect("1")
-	s.fanlight("setup", "--db", s.owner, "--setting", "none")
+	s.fanlight("setup", "--db", s.owner, "--setting", "none", "--fixed-setting", "app.tenant")
 	expect("2")
 }

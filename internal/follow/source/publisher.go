@@ -149,8 +149,9 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 		p.free(ctx, trapped), p.repair(ctx, restoring))
 	// A restore also gives tables their keys last.
 	if !restoring {
+		_, keepErr := p.pool.Exec(ctx, "SELECT fanlight.keep_options()")
 		identify, settleErr := p.settled(ctx, identify)
-		err = errors.Join(err, settleErr, p.each(ctx, "identify", unheld(identify), 1), p.each(ctx, "add_tables", add, publishBatch))
+		err = errors.Join(err, keepErr, settleErr, p.each(ctx, "identify", unheld(identify), 1), p.each(ctx, "add_tables", add, publishBatch))
 	}
 	p.stuck = slices.Concat(drop, add, rekey)
 	return err == nil && len(p.stuck) == 0 && p.missingSince.IsZero(), err

@@ -44,7 +44,8 @@ func TestCaseFollowsTheDatabasesLocale(t *testing.T) {
 }
 
 // followAsLogin runs a script that is as for TestAnswersOnPostgres, but the answers are those of a login of the
-// role. A line "map setting=claim…" maps settings, and "request SQL" is what the application's server then runs first.
+// role. A line "map setting=claim…" maps settings, "fix setting…" declares them fixed, and
+// "request SQL" is what the application's server then runs first.
 func followAsLogin(t *testing.T, url, script string) *mirror {
 	m := follow(t, url, "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO authenticated; ALTER ROLE authenticated LOGIN PASSWORD 'ann'")
 	request := ""
@@ -63,6 +64,9 @@ func followAsLogin(t *testing.T, url, script string) *mirror {
 		case "map":
 			claims := must(catalog.ParseSettingClaims(strings.Fields(rest)))(t)
 			must(setup.Install(t.Context(), m.ownerURL, setup.Options{KeepPassword: true, Claims: claims}))(t)
+		case "fix":
+			fixed := must(catalog.ParseFixedSettings(strings.Fields(rest)))(t)
+			must(setup.Install(t.Context(), m.ownerURL, setup.Options{KeepPassword: true, Fixed: fixed}))(t)
 		case "request":
 			request = rest
 		default:

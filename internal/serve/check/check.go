@@ -107,12 +107,16 @@ func Policies(cat *catalog.Catalog, roles []string) ([]PolicyVerdict, error) {
 	verdicts := []PolicyVerdict{}
 	for i, table := range cat.Tables {
 		for _, policy := range table.Policies {
-			if policy.Using != "" && (policy.Command == "SELECT" || policy.Command == "ALL") {
+			if isForReading(policy) {
 				verdicts = append(verdicts, PolicyVerdict{Table: qualified(table), Policy: policy.Name, Verdict: judgePolicy(cat, i, *policy, roles)})
 			}
 		}
 	}
 	return verdicts, nil
+}
+
+func isForReading(policy *catalog.Policy) bool {
+	return policy.Using != "" && (policy.Command == "SELECT" || policy.Command == "ALL")
 }
 
 // judgePolicy plans a read of a table that has this policy and no other.

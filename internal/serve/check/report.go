@@ -13,6 +13,8 @@ type Report struct {
 	OK       bool            `json:"ok"`
 	Queries  []QueryVerdict  `json:"queries"`
 	Policies []PolicyVerdict `json:"policies"`
+	// Settings fails no check by itself, since no query may read them.
+	Settings OpenSettings `json:"settings"`
 
 	refusedQueries, refusedPolicies int
 }
@@ -46,6 +48,7 @@ func (r *Report) String() string {
 	for _, p := range r.Policies {
 		p.write(&out, fmt.Sprintf("policy %q on %s", p.Policy, p.Table))
 	}
+	out.WriteString(r.Settings.String())
 	fmt.Fprintf(&out, "Queries refused: %d of %d. Policies refused: %d of %d.\n", r.refusedQueries, len(r.Queries), r.refusedPolicies, len(r.Policies))
 	return out.String()
 }

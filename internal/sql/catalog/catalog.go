@@ -32,6 +32,8 @@ type Catalog struct {
 	RoleSettings map[string]map[string]Setting `json:"role_settings,omitempty" doubt:"roles"`
 	// SettingClaims names the claims that custom settings stand for.
 	SettingClaims map[string]string `json:"setting_claims,omitempty" doubt:"settings"`
+	// FixedSettings holds the custom settings whose defaults the operator has declared to be meant for every subscriber.
+	FixedSettings map[string]bool `json:"fixed_settings,omitempty" doubt:"settings"`
 	// StyledTypes lists, for opaque types, the types inside them whose text depends on settings.
 	StyledTypes map[string][]value.Base `json:"styled_types,omitempty"`
 	// Glibc is the release of the database's C library, such as "2.36", or "none" if it is another.

@@ -2,7 +2,9 @@ package catalog
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -14,6 +16,9 @@ type Setting struct {
 	Value    string `json:"value,omitempty"`
 	Withheld bool   `json:"withheld,omitempty"`
 }
+
+// IsDefault reports whether a custom setting's value is more than an empty placeholder.
+func (s Setting) IsDefault() bool { return s.Value != "" || s.Withheld }
 
 // DateStyleAtLogin is listed with the settings. It is the whole DateStyle of a role that has none of its own.
 const DateStyleAtLogin = "datestyle_at_login"
@@ -39,6 +44,12 @@ func (c *Catalog) ClaimOf(setting string) (claim string, isMapped bool) {
 	return claim, isMapped
 }
 
+// IsFixed reports whether the operator has declared a custom setting the same for all subscribers.
+func (c *Catalog) IsFixed(setting string) bool {
+	c.consult(setting)
+	return c.FixedSettings[setting]
+}
+
 // HeldTypes lists the types inside an opaque one whose text depends on settings.
 func (c *Catalog) HeldTypes(opaque string) []value.Base {
 	c.consult(opaque)
@@ -47,7 +58,7 @@ func (c *Catalog) HeldTypes(opaque string) []value.Base {
 
 var settingClaim = regexp.MustCompile(`^(?:([\w$]+(?:\.[\w$]+)+)=[ \t]*([^*\s][^\n\r]*)|((?:[\w$]+\.)+\*)=[ \t]*(\*))$`)
 
-// mistypedClaim finds a second mapping, or quotes that no shell took off. No token has such a claim, so its setting would keep the login's value.
+// mistypedClaim finds a second mapping, or quotes that no shell took off. No token has such a claim, so its setting would be unset.
 var mistypedClaim = regexp.MustCompile(`[\s;,][\w$]+\.[\w$.*]+=|^["']|["']$`)
 
 // ParseSettingClaims reads mappings of the form "setting=claim" or "prefix.*=*". Blanks around a mapping or its claim do not count.
@@ -69,3 +80,39 @@ func ParseSettingClaims(mappings []string) (map[string]string, error) {
 	}
 	return claims, nil
 }
+
+var customSetting = regexp.MustCompile(`^[\w$]+(\.[\w$]+)+$`)
+
+// ParseFixedSettings reads names of custom settings. Blanks around one do not count.
+func ParseFixedSettings(names []string) (map[string]bool, error) {
+	fixed := map[string]bool{}
+	for _, written := range names {
+		name := strings.ToLower(strings.TrimSpace(written))
+		switch {
+		case !customSetting.MatchString(name):
+			return nil, fmt.Errorf("%q is not the name of a custom setting, as app.region is: a fixed setting takes its value from the database", written)
+		case IsTokenSetting(name):
+			return nil, fmt.Errorf("the setting %s comes from each subscriber's token, so it cannot be fixed", name)
+		}
+		fixed[name] = true
+	}
+	return fixed, nil
+}
+
+// IsTokenSetting reports whether a setting, named in lower case, holds claims without any mapping.
+func IsTokenSetting(name string) bool {
+	return name == "request.jwt.claims" || strings.HasPrefix(name+".", "request.jwt.claim.")
+}
+
+// CheckSettings fails if a setting is both mapped and fixed.
+func CheckSettings(claims map[string]string, fixed map[string]bool) error {
+	for _, name := range slices.Sorted(maps.Keys(fixed)) {
+		if _, isMapped := claims[name]; isMapped {
+			return fmt.Errorf(`the setting %s would be both mapped and fixed: give --setting or --fixed-setting again without it, or as "none"`, name)
+		}
+	}
+	return nil
+}
+
+// FixedPrefix starts a line that declares a fixed setting, in the comment that holds the stand-in's lists.
+const FixedPrefix = "fixed "

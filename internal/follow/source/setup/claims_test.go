@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -37,12 +38,20 @@ func TestMappedSettingsOutlastADumpWithoutComments(t *testing.T) {
 		expect("after the list was emptied", nil)
 
 		// 5b3f869 kept only the comment.
-		pgtest.Exec(t, db, "DROP FUNCTION IF EXISTS fanlight.option_settings;"+comment(claims))
+		forgetRecords(t, db)
+		pgtest.Exec(t, db, "COMMENT ON SCHEMA fanlight IS "+literal(strings.Join(mappings(claims), "\n")))
 		expect("before an upgrade", claims)
 		install(t, db, Options{})
 		restore()
 		expect("after an upgrade and a restore", claims)
 	}
+}
+
+// forgetRecords leaves the options as a release up to 0.2.0 had them, if it was given none.
+func forgetRecords(t *testing.T, db string) {
+	t.Helper()
+	pgtest.Exec(t, db, `SELECT fanlight.run('DROP PUBLICATION fanlight_options_' || number) FROM fanlight.records WHERE lasting;
+		DROP FUNCTION fanlight.option_record`)
 }
 
 func wantClaims(t *testing.T, db, when string, want map[string]string) {
@@ -62,13 +71,13 @@ func textOf(t *testing.T, db, query string) (text string) {
 
 func TestTheSchemaIsCommittedWithItsMappedSettings(t *testing.T) {
 	t.Parallel()
-	db := pgtest.Start(t).URL()
+	db := pgtest.Start(t, "track_commit_timestamp=on").URL()
 	claims := map[string]string{"app.tenant": "tenant"}
 	install(t, db, Options{Claims: claims})
 	wantClaims(t, db, "after the setup", claims)
-	// The comment is written outside any subtransaction, and so is the schema.
-	together := textOf(t, db, `SELECT concat(n.xmin = d.xmin) FROM pg_namespace n
-		JOIN pg_description d ON objoid = n.oid AND classoid = n.tableoid WHERE nspname = 'fanlight'`)
+	// The publication may be made in a subtransaction, so only its time of commit can be compared.
+	together := textOf(t, db, `SELECT concat(pg_xact_commit_timestamp(n.xmin) = pg_xact_commit_timestamp(p.xmin))
+		FROM pg_namespace n, pg_publication p WHERE nspname = 'fanlight' AND pubname ~ 'options'`)
 	if together != "t" {
 		t.Error("nodes could find the schema without the list")
 	}
@@ -101,7 +110,8 @@ func TestADumpWithOtherLineEndsRestoresTheSameSetup(t *testing.T) {
 	wantClaims(t, db, "after another setup", claims)
 }
 
-func TestOnlyAListReplacesTheMappedSettings(t *testing.T) {
+// Release 0.2.0 kept the list as the comment on the schema, with a copy.
+func TestTheMappedSettingsOfAnEarlierReleaseAreTakenOver(t *testing.T) {
 	t.Parallel()
 	db := pgtest.Start(t).URL()
 	claims := map[string]string{"app.tenant": "tenant", "app.user": "sub"}
@@ -114,18 +124,35 @@ func TestOnlyAListReplacesTheMappedSettings(t *testing.T) {
 		"app.org=org":                    {"app.org": "org"},
 		"\n  a.b= c \r\n\ta.d=e\ra.f=g ": {"a.b": "c", "a.d": "e", "a.f": "g"},
 	} {
-		install(t, db, Options{Claims: claims})
-		pgtest.Exec(t, db, "COMMENT ON SCHEMA fanlight IS '"+text+"'")
+		install(t, db, Options{})
+		forgetRecords(t, db)
+		pgtest.Exec(t, db, `SELECT fanlight.set_option('settings', ARRAY[E'app.tenant=tenant\napp.user=sub']); COMMENT ON SCHEMA fanlight IS `+literal(text))
 		wantClaims(t, db, text, want)
 		install(t, db, Options{})
 		wantClaims(t, db, text+", and a setup", want)
-		if got := textOf(t, db, "SELECT obj_description('fanlight'::regnamespace, 'pg_namespace')"); got != text {
-			t.Errorf("the setup changed the comment %q to %q", text, got)
+		left := textOf(t, db, "SELECT concat(obj_description('fanlight'::regnamespace, 'pg_namespace'))")
+		if strings.HasPrefix(text, "@omit") && left != "@omit" || !strings.HasPrefix(text, left) || strings.Contains(left, "app.") {
+			t.Errorf("the setup changed the comment %q to %q", text, left)
 		}
 		pgtest.Exec(t, db, "COMMENT ON SCHEMA fanlight IS NULL")
-		wantClaims(t, db, text+", by its copy", want)
+		wantClaims(t, db, text+", without the comment", want)
 	}
-	pgtest.Exec(t, db, "COMMENT ON SCHEMA fanlight IS '@omit'")
-	install(t, db, Options{Claims: map[string]string{}})
-	wantClaims(t, db, "after the list was emptied", nil)
+}
+
+func TestAMappingInTheCommentIsNotSilentlyIgnored(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).URL()
+	install(t, db, Options{Claims: map[string]string{"app.tenant": "tenant", "app.user": "sub"}})
+	pgtest.Exec(t, db, "COMMENT ON SCHEMA fanlight IS 'app.tenant=org'")
+	wantClaims(t, db, "under the comment", map[string]string{"app.user": "sub"})
+	wantFailure(t, db, Options{}, "only --setting")
+	install(t, db, Options{Claims: map[string]string{"app.tenant": "team"}})
+	wantClaims(t, db, "after the setup", map[string]string{"app.tenant": "team"})
+}
+
+func wantFailure(t *testing.T, db string, options Options, words string) {
+	t.Helper()
+	if _, err := Install(t.Context(), db, options); err == nil || !strings.Contains(err.Error(), words) {
+		t.Errorf("the setup gave %v, want an error with %q", err, words)
+	}
 }

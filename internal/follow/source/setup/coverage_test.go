@@ -38,8 +38,8 @@ func TestOnlyWhatClientsCanReachIsWanted(t *testing.T) {
 		"CREATE FUNCTION g() RETURNS int RETURN (TABLE b)":                                                            "",
 		"CREATE FUNCTION g() RETURNS int RETURN (TABLE b);" + definer + "LANGUAGE plpgsql AS 'BEGIN RETURN g(); END'": "b",
 		"CREATE FUNCTION t() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN DELETE FROM a; END'":         "",
-		"ALTER TABLE b INHERIT a; GRANT SELECT ON a, b TO anon; SELECT fanlight.set_option('left_out', '{public.a}')": "",
-		"GRANT SELECT ON a, b TO anon; SELECT fanlight.set_option('left_out', '{pub*.b,public._}')":                   "a",
+		"ALTER TABLE b INHERIT a; GRANT SELECT ON a, b TO anon; SELECT fanlight.choose(jsonb_build_object('left_out', '{public.a}'::text[]))": "",
+		"GRANT SELECT ON a, b TO anon; SELECT fanlight.choose(jsonb_build_object('left_out', '{pub*.b,public._}'::text[]))":                   "a",
 	} {
 		if _, err := conn.Exec(t.Context(), "BEGIN;"+sql); err != nil {
 			t.Fatalf("%s: %v", sql, err)

@@ -25,6 +25,24 @@ func Describe(ctx context.Context, url string) (*catalog.Catalog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the database's schema: %w", err)
 	}
+	return readCatalog(ctx, conn, script)
+}
+
+// DescribeInstalled is Describe for the login that ran Install. It writes nothing, so nodes notice nothing.
+func DescribeInstalled(ctx context.Context, ownerURL string) (*catalog.Catalog, error) {
+	conn, _, err := connect(ctx, ownerURL)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close(ctx)
+	if IsStandIn(conn.PgConn()) {
+		return readCatalog(ctx, conn, readDocument)
+	}
+	return readCatalog(ctx, conn, "BEGIN READ ONLY; SET LOCAL jit = off; SET LOCAL search_path = pg_catalog, pg_temp; SELECT fanlight.document()")
+}
+
+// readCatalog runs a script whose last result is the catalog document.
+func readCatalog(ctx context.Context, conn *pgx.Conn, script string) (*catalog.Catalog, error) {
 	results, err := conn.PgConn().Exec(ctx, script).ReadAll()
 	if err != nil {
 		return nil, fmt.Errorf("reading the database's schema: %w", err)

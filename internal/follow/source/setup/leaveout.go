@@ -9,21 +9,18 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-func leaveOutStatement(patterns []string) (string, error) {
-	if patterns == nil {
-		return "", nil
-	}
-	var literals []string
-	for _, pattern := range patterns {
+func leaveOutPatterns(given []string) ([]string, error) {
+	patterns := []string{}
+	for _, pattern := range given {
 		if !strings.Contains(pattern, ".") {
-			return "", fmt.Errorf("cannot leave out %q: give SCHEMA.TABLE, in which * stands for any text", pattern)
+			return nil, fmt.Errorf("cannot leave out %q: give SCHEMA.TABLE, in which * stands for any text", pattern)
 		}
-		literals = append(literals, "'"+strings.ReplaceAll(strings.TrimSpace(pattern), "'", "''")+"'")
+		patterns = append(patterns, strings.TrimSpace(pattern))
 	}
-	return "SELECT FROM fanlight.set_option('left_out', ARRAY[" + strings.Join(literals, ", ") + "]::text[]);\n\n", nil
+	return patterns, nil
 }
 
-// reportLeftOut says what each stored pattern matches. One that matches nothing stays, since its table may come later.
+// reportLeftOut says what each stored pattern leaves out, without descendants. One that matches nothing stays, since its table may come later.
 func reportLeftOut(ctx context.Context, conn *pgx.Conn) error {
 	var patterns []string
 	if err := conn.QueryRow(ctx, "SELECT fanlight.option('left_out')").Scan(&patterns); err != nil {
@@ -31,7 +28,9 @@ func reportLeftOut(ctx context.Context, conn *pgx.Conn) error {
 	}
 	for _, pattern := range patterns {
 		var tables *string
-		err := conn.QueryRow(ctx, "SELECT string_agg(DISTINCT format('%s', id::regclass), ', ') FROM fanlight.tables_like($1) id", []string{pattern}).Scan(&tables)
+		err := conn.QueryRow(ctx, `WITH held AS (SELECT id FROM fanlight.left_out_by($1))
+			SELECT string_agg(DISTINCT format('%s', id::regclass), ', ') FROM held
+			WHERE id NOT IN (SELECT inhrelid FROM pg_inherits JOIN held ON inhparent = id)`, []string{pattern}).Scan(&tables)
 		switch {
 		case err != nil:
 			return err

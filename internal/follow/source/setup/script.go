@@ -10,24 +10,23 @@ import (
 var files embed.FS
 
 // InstallScript is the SQL that Install runs, in one transaction. Running it again changes nothing.
-// It has the options' LeaveOut and Claims, so that nodes never find the schema without them.
+// It has the options' lists, so that nodes never find the schema without them.
 func InstallScript(options Options) (string, error) {
-	choices, err := leaveOutStatement(options.LeaveOut)
-	choices += claimsStatements(options.Claims)
-	return begin() + concatenate("check-schema", "upgrade") + creation() + listOwn() + concatenate("namesake") + choices + "COMMIT;\n", err
+	lists, err := listsStatement(options)
+	return begin() + concatenate("check-schema", "upgrade") + creation() + listOwn() + concatenate("namesake") + lists + concatenate("chosen") + "COMMIT;\n", err
 }
 
 // creation makes the schema and all that is in it.
 func creation() string {
-	return concatenate("objects", "reach") + description() + concatenate("publish", "control", "claims", "engine")
+	return concatenate("objects", "reach") + description() + concatenate("publish", "choose", "control", "engine")
 }
 
 var created = regexp.MustCompile(`(?m)^CREATE (?:OR REPLACE |UNLOGGED )?(\w+) (?:IF NOT EXISTS )?fanlight\.(\w+)`)
 
 // listOwn tells strangers.sql the kind and name of each object that a setup makes.
 func listOwn() string {
-	own := []string{"view described_settings"} // Earlier releases made it.
-	for _, option := range []string{"engine", "home", "left_out", "roles", "settings", "uncapped"} {
+	own := []string{"view described_settings", "view setting_claims", "function settings_stamp"} // Earlier releases made these.
+	for _, option := range []string{"engine", "home", "left_out", "record", "roles", "settings", "tables", "uncapped"} {
 		own = append(own, "function option_"+option)
 	}
 	for _, match := range created.FindAllStringSubmatch(creation(), -1) {
@@ -39,11 +38,11 @@ func listOwn() string {
 // UncappedScript follows InstallScript, and records whether the operator has accepted a slot without a cap.
 // Otherwise nodes report one.
 func UncappedScript(accepted bool) string {
-	list := "{}"
+	list := "[]"
 	if accepted {
-		list = "{accepted}"
+		list = `["accepted"]`
 	}
-	return begin() + "SELECT FROM fanlight.set_option('uncapped', '" + list + "');\nCOMMIT;\n"
+	return begin() + `SELECT FROM fanlight.choose('{"uncapped": ` + list + "}');\nCOMMIT;\n"
 }
 
 // UndoScript is the SQL that Undo runs.

@@ -7,7 +7,6 @@ package setup
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -35,6 +34,8 @@ type Options struct {
 	LeaveOut []string
 	// Claims names the claims that custom settings stand for. Nil keeps the list of an earlier run.
 	Claims map[string]string
+	// Fixed holds the custom settings whose defaults are meant for every subscriber. Nil keeps the list of an earlier run.
+	Fixed map[string]bool
 	// RequireCap fails, before anything is made, if the log that a slot keeps has no limit and cannot be given one.
 	RequireCap bool
 }
@@ -53,10 +54,7 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	}
 	defer conn.Close(ctx)
 	if IsStandIn(conn.PgConn()) {
-		if len(options.LeaveOut) > 0 {
-			return "", errors.New("the stand-in sends every table to the nodes, so --leave-out needs PostgreSQL: revoke a table's grants to keep it from subscribers")
-		}
-		return ownerURL, mapOnStandIn(ctx, conn, options.Claims)
+		return ownerURL, installOnStandIn(ctx, conn, options)
 	}
 	if err := checkSuitable(ctx, conn); err != nil {
 		return "", err

@@ -165,7 +165,8 @@ func TestPrivileges(t *testing.T) {
 		"SET LOCAL ROLE anon; UPDATE fanlight.control SET term = 1",
 		"SET LOCAL ROLE anon; SELECT fanlight.serve_roles('{postgres}')",
 		"SET LOCAL ROLE fanlight_postgres; SELECT fanlight.run('DELETE FROM public.notes')",
-		"SET LOCAL ROLE fanlight_postgres; SELECT fanlight.set_option('left_out', '{a.b}')",
+		"SET LOCAL ROLE fanlight_postgres; SELECT fanlight.set_option('record', '{a.b}')",
+		`SET LOCAL ROLE fanlight_postgres; SELECT fanlight.choose('{"left_out": ["a.b"]}')`,
 		"SET LOCAL ROLE fanlight_postgres; DELETE FROM notes",
 	} {
 		if _, err := conn.Exec(t.Context(), sql); err == nil || !strings.Contains(err.Error(), "permission denied") {

@@ -32,7 +32,7 @@ type folding struct {
 	dropped expr
 	// nulled is the call of the application's strict function that has just been given the constant NULL.
 	nulled expr
-	// paramChecks are those that PostgreSQL makes as it reads the parameters.
+	// paramChecks are those that PostgreSQL makes as it reads the parameters, and those of the token.
 	paramChecks []expr
 	env         plan.Env
 }

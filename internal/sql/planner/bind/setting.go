@@ -60,8 +60,9 @@ func (s *scope) settingOf(exprs []expr) operand {
 
 func textConstant(text string) expr { return &plan.Const{Value: value.Text(text)} }
 
-// subscriberSetting gives a setting's value from the token or from the role's login. Any other may be
-// one that the application's server sets for each request, so it must not be taken as unset.
+// subscriberSetting gives a setting's value from the token, or from the role's login if the operator has declared it
+// fixed. Any other may be one that the application's server sets for each request, so it must neither be taken as
+// unset nor as its default, which may be some tenant's.
 func (s *scope) subscriberSetting(written string, read *plan.Setting, chosenByUser bool) expr {
 	name := strings.ToLower(written)
 	switch {
@@ -72,20 +73,49 @@ func (s *scope) subscriberSetting(written string, read *plan.Setting, chosenByUs
 	case !strings.Contains(name, "."):
 		refuse("the setting %s in a live query", name)
 	}
+	if s.catalog.IsFixed(name) {
+		return s.fixedSetting(name, chosenByUser)
+	}
 	claim := s.claimOf(written)
 	preset, isSet := s.loginSetting(name)
 	switch {
-	case preset.Withheld || preset.Value != "" && chosenByUser:
-		fail(sqlerr.FeatureNotSupported, "the setting %s is not supported here: it may hold a secret, so only a policy, view or function that names it can read it", name)
-	case claim == nil && preset.Value == "": // An empty default is there to be replaced.
+	case claim == nil && preset.IsDefault():
+		fail(sqlerr.FeatureNotSupported, "the setting %s is not supported: its default in the database may not be meant for every subscriber. "+
+			"If your server sets it for each request, map it with: fanlight setup --setting %[1]s=CLAIM. "+
+			"If it is the same for all, declare that with: fanlight setup --fixed-setting %[1]s", name)
+	case claim == nil:
 		fail(sqlerr.FeatureNotSupported, "the setting %s is not supported: the database gives it no value, and no claim is mapped to it. "+
 			"If your server sets it for each request, map it with: fanlight setup --setting %[1]s=CLAIM", name)
-	case claim == nil:
-		return textConstant(preset.Value)
-	case isSet:
-		return &plan.Coalesce{Terms: []expr{claim, textConstant(preset.Value)}}
+	case preset.IsDefault():
+		s.requireClaim(name, claim)
+		return claim
+	case isSet: // An empty default is nobody's value.
+		return &plan.Coalesce{Terms: []expr{claim, textConstant("")}}
 	}
 	return &plan.Coalesce{Terms: []expr{claim, read}}
+}
+
+func (s *scope) fixedSetting(name string, chosenByUser bool) expr {
+	preset, isSet := s.loginSetting(name)
+	switch {
+	case !isSet: // The application may have it from the role that it logs in as.
+		fail(sqlerr.FeatureNotSupported, "the setting %s is not supported: it is declared fixed, but a login of %s has no value for it. "+
+			"Give it one with ALTER DATABASE or ALTER ROLE", name, s.options.Role)
+	case preset.Withheld || preset.Value != "" && chosenByUser:
+		fail(sqlerr.FeatureNotSupported, "the setting %s is not supported here: it may hold a secret, so only a policy, view or function that names it can read it", name)
+	}
+	return textConstant(preset.Value)
+}
+
+// requireClaim refuses a token that lacks a setting's claim, before any row is read. The default may be another user's
+// value, and a policy that counts on a default may show too much for NULL.
+func (s *scope) requireClaim(name string, claim expr) {
+	var refusal error = sqlerr.New(sqlerr.FeatureNotSupported, "the setting %s is not supported for this token: it lacks the claim that the setting "+
+		"is mapped to, and the database's default may not be meant for it. Give the token that claim, or remove the default", name)
+	if denied := s.denial.standing(); denied != nil { // The name may be a value that the role may not read.
+		refusal = denied
+	}
+	s.paramChecks = append(s.paramChecks, logical.If(&plan.IsNull{Value: claim}, logical.Raise(refusal), logical.Null))
 }
 
 // claimOf reads the claim that a setting stands for. It is nil if there is none.

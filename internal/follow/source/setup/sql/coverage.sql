@@ -80,13 +80,44 @@ BEGIN
     AND nspname || '.' || relname LIKE replace(regexp_replace(pattern, '([\\%_])', '\\\1', 'g'), '*', '%');
 END $$;
 
--- The tables that the operator's patterns name, with their descendants.
+-- The tables that have been left out, and their aliases, which have no ID. After a restore, the schema's copy
+-- of the options knows the dump's tables, and the newest publication those that came later.
+CREATE OR REPLACE FUNCTION fanlight.remembered_tables() RETURNS TABLE (pattern text, schema name, name name, id int8, system text)
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT DISTINCT t.*
+  FROM fanlight.present_record() present,
+    unnest(ARRAY[present -> 'tables', present -> 'aliases', fanlight.read_record((fanlight.kept('record'))[1]) -> 'aliases',
+      jsonb_in(textout((fanlight.kept('tables'))[1]))]) list,
+    jsonb_to_recordset(list) t (pattern text, schema name, name name, id int8, system text);
+END $$;
+
+-- The tables that each pattern names or has named, with their descendants. A table is known by its OID, which outlasts
+-- any change of its name, and by its name, which outlasts a dump. On another server that OID is some other table's,
+-- unless pg_upgrade kept it, so there it counts only if the name is gone.
+CREATE OR REPLACE FUNCTION fanlight.left_out_by(patterns text[]) RETURNS TABLE (pattern text, id oid)
+LANGUAGE plpgsql STABLE SET jit = off SET enable_nestloop = off AS $$
+BEGIN
+  IF patterns = '{}' THEN
+    RETURN;
+  END IF;
+  RETURN QUERY WITH RECURSIVE tables AS MATERIALIZED (
+    SELECT c.oid, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't'
+  ), remembered AS MATERIALIZED (
+    SELECT r.*, t.oid AS namesake FROM fanlight.remembered_tables() r LEFT JOIN tables t ON (nspname, relname) = (r.schema, r.name)
+    WHERE r.pattern = ANY (patterns)
+  ), family (given, member) AS (
+    SELECT given, fanlight.tables_like(ARRAY[given]) FROM unnest(patterns) given
+    UNION SELECT r.pattern, namesake FROM remembered r
+    UNION SELECT r.pattern, r.id::oid FROM remembered r WHERE namesake IS NULL OR system = (SELECT concat(system_identifier) FROM pg_control_system())
+    UNION SELECT given, inhrelid FROM family JOIN pg_inherits ON inhparent = member)
+  SELECT given, member FROM family JOIN tables ON tables.oid = member;
+END $$;
+
 CREATE OR REPLACE FUNCTION fanlight.left_out() RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN QUERY WITH RECURSIVE family (id) AS (
-    SELECT fanlight.tables_like(fanlight.option('left_out'))
-    UNION SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = id)
-  SELECT id FROM family;
+  RETURN QUERY SELECT DISTINCT id FROM fanlight.left_out_by(fanlight.option('left_out'));
 END $$;
 
 -- `refusal` says why a table is not followed. `publication` is NULL unless the log has all of the
@@ -98,7 +129,7 @@ BEGIN
   RETURN QUERY
   SELECT f.id, f.kind, f.identified, f.home, CASE
       WHEN f.hazard IS NOT NULL THEN f.hazard
-      WHEN f.id IN (SELECT fanlight.left_out()) THEN 'it is left out, by fanlight setup --leave-out'
+      WHEN f.id IN (SELECT fanlight.left_out()) THEN 'it is left out, by fanlight setup --leave-out, under this name or an earlier one'
       WHEN f.id NOT IN (SELECT fanlight.reached()) THEN 'it is not published, since none of the reading node''s --roles can reach it'
       WHEN f.kind = 'p' THEN NULL
       WHEN NOT f.owned AND (m.version IS NULL OR NOT has_table_privilege(e.reader, f.id, 'SELECT'))

@@ -37,7 +37,7 @@ EXCEPTION WHEN insufficient_privilege THEN
 END $$;
 
 -- A dump drops only the functions that it has, and then the schema. So those of the options are there from the start.
-SELECT FROM unnest('{roles,left_out,uncapped,home}'::text[]) name, fanlight.set_option(name, fanlight.option(name));
+SELECT FROM unnest('{roles,home}'::text[]) name, fanlight.set_option(name, fanlight.option(name));
 
 -- Nobody else may use what is in the schema, whatever default privileges the database has. But the database's owner may
 -- read all of it, and anyone the lease, because pg_dump fails without that. Nodes call it after a restore that left out privileges.

@@ -18,19 +18,6 @@ BEGIN
   EXECUTE statement;
 END $$;
 
-CREATE OR REPLACE FUNCTION fanlight.set_option(option_name text, list text[]) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  IF fanlight.option(option_name) <> list OR to_regproc(format('fanlight.%I', 'option_' || option_name)) IS NULL THEN
-    PERFORM fanlight.run(format('CREATE OR REPLACE FUNCTION fanlight.%I() RETURNS pg_catalog.jsonb LANGUAGE sql AS %L', 'option_' || option_name,
-      'SELECT $list$' || replace(concat(to_jsonb(list)), '$', '\u0024') || '$list$::pg_catalog.jsonb'));
-  END IF;
-END $$;
-
-CREATE OR REPLACE FUNCTION fanlight.serve_roles(roles text[]) RETURNS void
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' AS $$
-  SELECT fanlight.set_option('roles', ARRAY(SELECT DISTINCT unnest(roles) ORDER BY 1))
-$$;
-
 -- What is to be done for each table: identify, add or drop.
 CREATE OR REPLACE FUNCTION fanlight.chores() RETURNS TABLE (id oid, chore text) LANGUAGE sql STABLE SET enable_nestloop = off AS $$
   WITH wanted AS MATERIALIZED (SELECT id, identified, home FROM fanlight.coverage WHERE kind = 'r' AND refusal IS NULL)

@@ -1,6 +1,7 @@
 -- The settings that a login gets, as far as they bear on answers.
 
-DROP VIEW IF EXISTS fanlight.described_settings, fanlight.settings;
+DROP VIEW IF EXISTS fanlight.described_settings, fanlight.settings, fanlight.setting_claims;
+DROP FUNCTION IF EXISTS fanlight.settings_stamp;
 
 -- These and custom settings do. The planner has the same list.
 CREATE OR REPLACE FUNCTION fanlight.bearing_settings() RETURNS text[] LANGUAGE sql IMMUTABLE
@@ -20,30 +21,11 @@ WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_da
   AND (setrole = 0 OR EXISTS (SELECT FROM pg_options_to_table(setconfig)
     WHERE lower(option_name COLLATE "C") = ANY (fanlight.bearing_settings()) OR strpos(option_name, '.') > 0));
 
--- The comment on the schema maps settings to claims. Any login can read it. Its copy counts too, unless the comment is a list
--- and nothing else: a restore may have left it out, or a note replaced it. A dump's line ends may have been changed.
-CREATE OR REPLACE VIEW fanlight.setting_claims AS
-SELECT coalesce(d.xmin, p.xmin) AS version, (
-  WITH lines AS (
-    SELECT is_copy, place, lower(pair[1]) AS setting, pair[2] AS claim
-    FROM (VALUES (false, description), (true, (fanlight.option('settings'))[1])) kept (is_copy, list),
-      regexp_split_to_table(list, '[\r\n]') WITH ORDINALITY l (line, place), regexp_match(line, '^\s*([^\s=/]+\.[^\s=/]+)=\s*(.*\S)') pair
-    WHERE line ~ '\S')
-  SELECT string_agg(concat(setting, '=', claim), chr(10) ORDER BY setting) FROM (
-    SELECT DISTINCT ON (setting) setting, claim FROM lines
-    WHERE setting IS NOT NULL AND NOT (is_copy AND (SELECT coalesce(every(setting IS NOT NULL), false) FROM lines WHERE NOT is_copy))
-    ORDER BY setting, is_copy, place DESC) mappings) AS description
-FROM pg_namespace n
-LEFT JOIN pg_description d ON objoid = n.oid AND classoid = 'pg_namespace'::regclass
-LEFT JOIN pg_proc p ON pronamespace = n.oid AND proname = 'option_settings'
-WHERE nspname = 'fanlight';
-
--- A session keeps the values of its login, so a new one must describe them when this changes.
-CREATE OR REPLACE FUNCTION fanlight.settings_stamp() RETURNS text LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN concat_ws(' ', (SELECT string_agg(concat(version), ' ' ORDER BY setdatabase, setrole) FROM fanlight.settings),
-    (SELECT version FROM fanlight.setting_claims));
-END $$;
+-- The claims that the operator has mapped settings to. Whoever writes another mapping into the schema's comment, as earlier
+-- releases allowed, gets a refusal, and not the answers of the old one.
+CREATE OR REPLACE VIEW fanlight.mapped_settings AS
+SELECT pair[1] AS setting, pair[2] AS claim FROM unnest(fanlight.option('settings')) mapping, regexp_match(mapping, '^([^=]+)=(.+)$') pair
+WHERE NOT EXISTS (SELECT FROM fanlight.commented_claims WHERE NOT is_copy AND setting = pair[1] AND claim <> pair[2]);
 
 -- The values that this session started with, and where each came from. Only a reset shows that
 -- for a setting that has been set since. The failure undoes the resets.
@@ -139,8 +121,10 @@ BEGIN
       ORDER BY setrole, name, setdatabase DESC
     ), servers (name, description) AS (
       SELECT name, CASE WHEN is_servers THEN jsonb_build_object('value', value) ELSE '{"withheld": true}' END FROM login
-      UNION ALL SELECT name, jsonb_build_object('value', value) FROM unnest(named) name, fanlight.login_custom_setting(name) value
-      WHERE value IS NOT NULL AND name NOT IN (SELECT name FROM altered JOIN pg_roles r ON r.oid = setrole WHERE rolname = session_user)
+      UNION ALL SELECT name, CASE WHEN name = ANY (named) AND NOT hidden THEN jsonb_build_object('value', value) ELSE '{"withheld": true}' END
+      FROM (SELECT unnest(named) UNION SELECT setting FROM fanlight.mapped_settings) custom (name), fanlight.login_custom_setting(name) value,
+        LATERAL (SELECT name IN (SELECT a.name FROM altered a JOIN pg_roles r ON r.oid = setrole WHERE rolname = session_user) AS hidden) own
+      WHERE (value IS NOT NULL OR hidden) AND name <> ALL (bearing)
       -- DateStyle has two halves, and a value may give only one.
       UNION ALL SELECT 'datestyle_at_login', jsonb_build_object('value', value) FROM login WHERE name = 'datestyle' AND (is_servers OR is_everyones)
     )
@@ -149,8 +133,8 @@ BEGIN
         || coalesce((SELECT jsonb_object_agg(name, description) FROM altered WHERE setrole = 0), '{}'),
       'role_settings', (SELECT jsonb_object_agg(rolname, own) FROM pg_roles r
         JOIN (SELECT setrole, jsonb_object_agg(name, description) AS own FROM altered GROUP BY setrole) a ON r.oid = setrole),
-      'setting_claims', (SELECT jsonb_object_agg(pair[1], pair[2])
-        FROM fanlight.setting_claims, regexp_matches(description, '^([^\s=]+)=(.+)$', 'gn') pair),
+      'setting_claims', (SELECT jsonb_object_agg(setting, claim) FROM fanlight.mapped_settings),
+      'fixed_settings', (SELECT jsonb_object_agg(name, true) FROM unnest(fanlight.option('fixed_settings')) name),
       'glibc', glibc,
       'icu', icu,
       'styled_types', (SELECT jsonb_object_agg(name, holds) FROM fanlight.styled_types)));

@@ -5,6 +5,7 @@ DECLARE
   engine name;
   copied boolean;
   builtin regprocedure;
+  records text := (SELECT string_agg(pubname, ', ') FROM pg_publication WHERE pubname ~ '^fanlight_options_[0-9]{1,18}$' AND pg_has_role(pubowner, 'USAGE'));
   acting text := current_setting('role');
   -- The role and the slots outlast a DROP SCHEMA or a DROP OWNED. Then only their form shows that they are Fanlight's.
   unrecorded boolean := to_regnamespace('fanlight') IS NULL AND coalesce(current_setting('fanlight.engine', true), '') = '';
@@ -13,7 +14,7 @@ BEGIN
   IF unrecorded THEN
     engines := ARRAY(SELECT rolname FROM pg_roles WHERE rolname = ('fanlight_' || current_database())::name AND rolname NOT IN (session_user, current_user)
       AND rolcanlogin AND rolreplication AND rolbypassrls AND NOT rolsuper AND (pg_has_role(oid, 'pg_read_all_data', 'USAGE') OR rolconnlimit = 6));
-    IF engines = '{}' AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'fanlight_by_index')
+    IF engines = '{}' AND records IS NULL AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'fanlight_by_index')
       AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND slot_name ~ slot_form) THEN
       RETURN;
     END IF;
@@ -28,7 +29,7 @@ BEGIN
   PERFORM pg_terminate_backend(pid, 10000) FROM pg_stat_activity
   WHERE datname = current_database() AND application_name ~ '^fanlight (node|seat|private) ' AND pg_has_role(usesysid, 'USAGE');
   PERFORM set_config('role', acting, true);
-  DROP PUBLICATION IF EXISTS fanlight, fanlight_by_index;
+  EXECUTE concat_ws(', ', 'DROP PUBLICATION IF EXISTS fanlight, fanlight_by_index', records);
 -- include drop-schema
   -- A copy of another database names that one's role, until the setup has run in it. One that has taken over
   -- a name may have nodes with that name's role.

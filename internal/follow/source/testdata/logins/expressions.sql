@@ -38,6 +38,7 @@ CREATE DOMAIN day AS date CHECK (VALUE::text <> '10/03/2030')
 ? SELECT d::day FROM t
 
 -- No name that a subscriber chooses reads a custom setting.
+fix app.region
 CREATE FUNCTION tenant() RETURNS text LANGUAGE sql BEGIN ATOMIC SELECT current_setting('app.region'); END
 ? SELECT tenant()
 CREATE FUNCTION any_setting(n text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE k text := n; BEGIN RETURN current_setting(k); END $$

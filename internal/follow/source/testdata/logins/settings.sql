@@ -69,11 +69,15 @@ ALTER DATABASE postgres RESET ALL; ALTER ROLE authenticated SET row_security = o
 ? SELECT timestamptz '2030-01-01 00:00 UTC'::text, (timestamp '2030-01-01' AT TIME ZONE 'Asia/Tokyo')::text
 ALTER ROLE authenticated RESET ALL
 
--- The schema may read a custom setting. A subscriber's own text may not.
+-- The schema may read a custom setting that is declared fixed. A subscriber's own text may not.
 ALTER DATABASE postgres SET app.secret = 'hush'; ALTER ROLE authenticated SET app.locked = 'on'; ALTER ROLE anon SET app.locked = 'no'; ALTER DATABASE postgres SET app.tenant = ''
 INSERT INTO private VALUES (1), (2); CREATE POLICY readers ON private USING (id = 1 OR current_setting('app.locked', true) IS DISTINCT FROM 'on')
 CREATE VIEW place AS SELECT current_setting('app.region'); CREATE FUNCTION any_setting(name text) RETURNS text LANGUAGE sql AS $$ SELECT current_setting(name) $$
+! --fixed-setting app.locked ? SELECT id FROM private
+! --fixed-setting app.region ? SELECT * FROM place
+fix app.locked App.Region app.secret app.server_secret app.nowhere
 ? SELECT id, place.* FROM private, place
+! has no value ? SELECT current_setting('app.nowhere', true)
 ! app.secret ? SELECT current_setting('app.secret')
 ! app.locked ? SELECT current_setting('app.locked')
 ! app.region ? SELECT any_setting('app.region')
@@ -93,3 +97,24 @@ map app.tenant=missing
 request SELECT
 ? SELECT current_setting('app.tenant')
 ! app.who ? SELECT current_setting('app.who', true)
+
+-- A default is nobody's value once the setting is mapped, whether it is a role's, the database's or the server's.
+fix
+map app.locked=missing app.region=missing app.secret=missing app.server_secret=missing
+! app.locked is not supported for this token ? SELECT id FROM private
+! app.locked is not supported for this token ? SELECT id FROM private WHERE id = 1 LIMIT 0
+! app.region is not supported for this token ? SELECT * FROM place
+! app.secret is not supported for this token ? SELECT any_setting('app.secret') IS NULL
+! app.server_secret is not supported for this token ? SELECT current_setting('app.server_secret', true)
+map app.locked=sub app.region=sub app.secret=sub
+request SET app.locked = 'ann'; SET app.region = 'ann'; SET app.secret = 'ann'
+? SELECT id, place.*, current_setting('app.secret') FROM private, place
+
+-- The same goes for a pattern, and for the settings that need no mapping. A fixed setting is excepted from a pattern.
+ALTER DATABASE postgres SET request.jwt.claim.email = 'root@example.com'
+! request.jwt.claim.email is not supported for this token ? SELECT current_setting('request.jwt.claim.email', true)
+map app.*=*
+! app.locked is not supported for this token ? SELECT id FROM private
+fix app.locked
+request SELECT
+? SELECT id FROM private

@@ -1,0 +1,85 @@
+-- Writing the options. options.sql says where they are kept, and why.
+
+CREATE OR REPLACE FUNCTION fanlight.set_option(option_name text, list text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF fanlight.kept(option_name) <> list OR to_regproc(format('fanlight.%I', 'option_' || option_name)) IS NULL THEN
+    PERFORM fanlight.run(format('CREATE OR REPLACE FUNCTION fanlight.%I() RETURNS pg_catalog.jsonb LANGUAGE sql AS %L', 'option_' || option_name,
+      'SELECT $list$' || replace(concat(to_jsonb(list)), '$', '\u0024') || '$list$::pg_catalog.jsonb'));
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION fanlight.serve_roles(roles text[]) RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' AS $$
+  SELECT fanlight.set_option('roles', ARRAY(SELECT DISTINCT unnest(roles) ORDER BY 1))
+$$;
+
+-- The record that would hold with some lists replaced. Beside the lists it has `tables`, which are left out now, and
+-- `aliases`, the names that such tables have been given since, which a dump may bring back.
+--
+-- It gets a new number unless a publication has its lists and aliases already. A new table that a pattern
+-- names is no reason for that, since there may be one each day.
+CREATE OR REPLACE FUNCTION fanlight.next_record(changes jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  present jsonb := fanlight.present_record();
+  lists jsonb := (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each((present -> 'lists') || changes) WHERE value <> '[]');
+  patterns text[] := ARRAY(SELECT jsonb_array_elements_text(lists -> 'left_out'));
+  next_number numeric := (present -> 'number')::numeric;
+  tables jsonb;
+  aliases jsonb;
+  published jsonb;
+BEGIN
+  WITH remembered AS MATERIALIZED (SELECT * FROM fanlight.remembered_tables() WHERE pattern = ANY (patterns)),
+  held AS MATERIALIZED (
+    SELECT pattern, id::int8, nspname AS schema, relname AS name, (SELECT concat(system_identifier) FROM pg_control_system()) AS system
+    FROM fanlight.left_out_by(patterns) JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace),
+  renamed AS (
+    SELECT pattern, h.schema, h.name FROM held h JOIN remembered r USING (pattern, id)
+    WHERE (h.schema, h.name) <> (r.schema, r.name) AND (pattern, id) NOT IN (SELECT given, fanlight.tables_like(ARRAY[given]) FROM unnest(patterns) given))
+  SELECT (SELECT jsonb_agg(to_jsonb(held) ORDER BY pattern, id) FROM held), (
+    SELECT jsonb_agg(to_jsonb(names) ORDER BY pattern, schema, name) FROM (SELECT pattern, schema, name FROM remembered WHERE id IS NULL UNION TABLE renamed) names)
+  INTO tables, aliases;
+  SELECT fanlight.read_record(written) INTO published FROM fanlight.records WHERE lasting AND number = next_number;
+  IF (lists <> '{}' OR next_number > 0) AND (published -> 'lists', published -> 'aliases') IS DISTINCT FROM (lists, aliases) THEN
+    next_number := greatest(next_number + 1, to_number(to_char(statement_timestamp() AT TIME ZONE 'UTC', 'YYYYMMDDHH24MISSMS'), '99999999999999999'));
+  END IF;
+  RETURN jsonb_strip_nulls(jsonb_build_object('number', next_number, 'lists', lists, 'tables', coalesce(tables, '[]'), 'aliases', aliases));
+END $$;
+
+-- Replaces some lists, and stores the record. The lock keeps a node from storing old lists over a setup's. Only VACUUM waits for it.
+-- The copy has its tables apart, since they may be thousands.
+CREATE OR REPLACE FUNCTION fanlight.choose(changes jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  chosen jsonb;
+  contested text;
+BEGIN
+  PERFORM fanlight.check_caller();
+  LOCK TABLE fanlight.control IN SHARE UPDATE EXCLUSIVE MODE;
+  IF fanlight.present_record() ? 'lost' AND NOT changes ? 'left_out' THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'a restore without comments has lost the options of the last setup: '
+      'give fanlight setup its --setting, --fixed-setting and --leave-out again, the last as "" if no table is to be left out';
+  END IF;
+  chosen := fanlight.next_record(changes);
+  SELECT min(name) INTO contested FROM jsonb_array_elements_text(chosen #> '{lists,fixed_settings}') name
+  WHERE name IN (SELECT split_part(jsonb_array_elements_text(chosen #> '{lists,settings}'), '=', 1));
+  IF contested IS NOT NULL THEN
+    RAISE invalid_parameter_value USING MESSAGE = format(
+      'the setting %s would be both mapped and fixed: give --setting or --fixed-setting again without it, or as "none"', contested);
+  END IF;
+  IF chosen -> 'number' > fanlight.present_record() -> 'number' THEN
+    PERFORM fanlight.run(format('CREATE PUBLICATION %1$I WITH (publish = %3$L); COMMENT ON PUBLICATION %1$I IS %2$L',
+      concat('fanlight_options_', chosen -> 'number'), chosen, ''));
+  END IF;
+  PERFORM fanlight.set_option('record', ARRAY[concat(chosen - 'tables')]), fanlight.set_option('tables', ARRAY[concat(chosen -> 'tables')]);
+END $$;
+
+-- The node that reads the log calls this. It notes the tables that are left out now, and renews what a restore has
+-- left out or put back: the publication, or the schema's copy.
+CREATE OR REPLACE FUNCTION fanlight.keep_options() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET jit = off AS $$
+DECLARE
+  due jsonb := fanlight.next_record('{}');
+BEGIN
+  IF fanlight.kept('record') || fanlight.kept('tables') <> ARRAY[concat(due - 'tables'), concat(due -> 'tables')] THEN
+    PERFORM fanlight.choose('{}');
+  END IF;
+END $$;

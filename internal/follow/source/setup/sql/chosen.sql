@@ -1,0 +1,19 @@
+-- Stores the lists that this setup was given, and takes over those of an earlier release.
+DO $$
+DECLARE
+  changes jsonb := jsonb_in(textout(current_setting('fanlight.changes')));
+  note text := (SELECT string_agg(line, chr(10) ORDER BY place) FROM fanlight.commented_claims WHERE NOT is_copy AND setting IS NULL);
+  ignored text;
+BEGIN
+  SELECT min(setting) INTO ignored FROM fanlight.commented_claims
+  WHERE NOT is_copy AND setting IS NOT NULL AND concat(setting, '=', claim) <> ALL (fanlight.option('settings'));
+  IF ignored IS NOT NULL AND fanlight.kept('record') <> '{}' AND NOT changes ? 'settings' THEN
+    RAISE invalid_parameter_value USING MESSAGE = format(
+      'the comment on the schema fanlight maps %s, which only --setting can: give that flag for each setting', ignored);
+  END IF;
+  PERFORM fanlight.choose(changes);
+  IF EXISTS (SELECT FROM fanlight.commented_claims WHERE NOT is_copy AND setting IS NOT NULL) THEN
+    PERFORM fanlight.run(format('COMMENT ON SCHEMA fanlight IS %L', note));
+  END IF;
+  PERFORM fanlight.run('DROP FUNCTION IF EXISTS fanlight.option_left_out, fanlight.option_settings, fanlight.option_uncapped');
+END $$;

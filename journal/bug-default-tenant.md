@@ -1,0 +1,26 @@
+# A setting's default became every subscriber's tenant
+
+**Fixed.** A reviewer (a model) found it in the docs, where it was stated as a feature.
+
+**How it showed.** After `ALTER DATABASE … SET app.tenant = 'acme'`, a user of zeta got acme's rows while the setting was unmapped. Once it was mapped, a visitor without the claim did.
+
+**Cause.** A subscription had the settings of a login. That is exact, but the application's server replaces the value for each request, and nothing in the database shows that. `app.region = 'north'` and `app.tenant = 'acme'` look alike.
+
+**Fix.** The operator decides, with `--setting` or `--fixed-setting`, and until then a query that reads the setting is refused. That also makes every lost list safe.
+
+| case | options | chosen |
+|---|---|---|
+| mapped, with a default, and the token lacks the claim | The default leaks a tenant. `NULL` opens a policy such as `locked IS DISTINCT FROM 'on'`. | Refused. |
+| the same with an empty default | It is the usual way to keep `current_setting` from failing, and is nobody's value. | It reads as empty, as before. |
+| fixed, and the role has no value | `NULL` is what a login has, but the application may have a value from the role that it logs in as. | Refused. |
+| both mapped and fixed | "The claim, or else the default" is the old leak, one flag away from the error that asks for a decision. | The setup fails. |
+
+The missing claim is tested among the query's checks, when it is bound to a token. A `RAISE` inside the expression would fail only once a row reached it, and the planner treats one as a guard, which can cost the policy its probe. The check leaves the plan as it is for a claim without a default.
+
+**Two more holes of the kind,** found by reading the description's SQL. The server's default was only asked for names that the schema has beside `current_setting`, so a mapped name that reaches it as an argument looked unset. And a value for the nodes' own login hid the server's. Both now count as a default whose value is withheld.
+
+**Listing.** `setup` and `check` search the text of policies, views and functions. Planning each table instead would show one setting at a time, and miss functions that only queries call. A name that is passed through a function's argument is not listed, and is still refused.
+
+**Cost.** Set-ups that relied on a default need one flag. Visitors are refused where a mapped setting has a default, also if the branch that reads it would not have been taken for them.
+
+**Tests.** `TestADefaultIsNoTenantUntilItIsDeclaredFixed`, `TestSettingsAreThoseOfALogin` and `TestSettingsThatNeedADecisionAreListed`.

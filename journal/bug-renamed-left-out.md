@@ -1,0 +1,34 @@
+# A renamed table that was left out got published
+
+**Fixed.** A reviewer (a model) found it in the docs.
+
+**How it showed.** With `--leave-out public.cards`, `ALTER TABLE cards RENAME TO payment_cards` published the table. So did a move to another schema, a renamed schema and a detached partition. Grants still applied.
+
+**Cause.** The patterns were matched against present names only.
+
+**Options.**
+
+| remember a table by | why not alone |
+|---|---|
+| membership in a publication that sends nothing | It follows renames and dumps by itself, but needs the table's owner, and forbids `SET UNLOGGED`, for which the guide says to leave the table out. |
+| a `regclass` in a view or function | The dependency would fail the application's `DROP TABLE`. |
+| its OID | A restore gives new ones, and on another server the old one is some other table's. |
+| its name | That is the bug. |
+
+**Fix.** Both of the last two. The setup, and the reader after each migration, note each left-out table's pattern, OID, name and server. The OID holds from the instant of the rename, so there is no race with the reader. On another server it counts only if the name is gone, which is how a rename after `pg_upgrade` looks. A name that a table gets outside its pattern is kept for good, since a dump may bring it back, and makes a new [record of options](bug-restore-takes-back-options.md). New tables that a pattern names make none, or daily partitions would leave a publication each. A pattern's tables are forgotten when it leaves the list.
+
+**Cost,** with 2,000 left-out partitions on PostgreSQL 18, three runs each through `psql`, which takes 14 ms to start:
+
+| | before | the tables inside the record | the tables apart |
+|---|---|---|---|
+| the view `coverage` | 82 to 91 ms | 164 to 187 ms | 99 to 119 ms |
+| describing the settings | 39 to 49 ms | 140 to 164 ms | 48 to 52 ms |
+| `keep_options`, which delays no commit | | 180 to 198 ms | 104 to 109 ms |
+
+The first version parsed a record of 221 kB for each option that it read. The schema's copy is now 97 bytes, with the tables beside it.
+
+A table that is built in a left-out schema and then moved in stays out too. Nothing tells that from the bug.
+
+**What remains.** Nobody can know a table that matched only while no node or setup looked. A partition that was made and detached after the newest record is forgotten by a restore of an older dump.
+
+**Tests.** `TestATableStaysLeftOutUnderAnyName`, `TestNewLeftOutTablesMakeNoPublications` and `TestOptionsOutlastAnUpgradeRenamesAndARestore`.
