@@ -110,7 +110,7 @@ func (s *scope) fixedSetting(name string, chosenByUser bool) expr {
 // requireClaim refuses a token that lacks a setting's claim, before any row is read. The default may be another user's
 // value, and a policy that counts on a default may show too much for NULL.
 func (s *scope) requireClaim(name string, claim expr) {
-	var refusal error = sqlerr.New(sqlerr.FeatureNotSupported, "the setting %s is not supported for this token: it lacks the claim that the setting "+
+	refusal := sqlerr.New(sqlerr.FeatureNotSupported, "the setting %s is not supported for this token: it lacks the claim that the setting "+
 		"is mapped to, and the database's default may not be meant for it. Give the token that claim, or remove the default", name)
 	if denied := s.denial.standing(); denied != nil { // The name may be a value that the role may not read.
 		refusal = denied
