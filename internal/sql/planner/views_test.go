@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/lab/sqlgen"
+	"github.com/fanlight/fanlight/internal/lab/sqltest"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 )
 
@@ -109,6 +111,46 @@ func TestUnreadSortKeyCostsNoProbe(t *testing.T) {
 		sorted, plain := live(t, cat, fmt.Sprintf(sql, "hot")), live(t, cat, fmt.Sprintf(sql, "tasks"))
 		if !slices.Equal(ways(sorted), ways(plain)) {
 			t.Errorf("%s reads %v, want %v", sql, ways(sorted), ways(plain))
+		}
+	}
+}
+
+func TestSubqueryInAHiddenRowsColumnIsNotComputed(t *testing.T) {
+	const (
+		secret = "SELECT id, (SELECT code FROM vault) AS code FROM t WHERE id > 5"
+		union  = secret + " UNION ALL SELECT 7, '7'"
+	)
+	db := sqltest.Open(t, `
+		CREATE TABLE t (id int PRIMARY KEY);
+		CREATE TABLE vault (code text);
+		INSERT INTO t VALUES (1);
+		INSERT INTO vault VALUES ('hunter2');
+		CREATE VIEW plain AS `+secret+`;
+		CREATE VIEW limited AS `+secret+` LIMIT 5;
+		CREATE VIEW barrier WITH (security_barrier) AS `+secret+`;
+		CREATE VIEW united AS `+union+`;
+		CREATE VIEW nested AS SELECT * FROM united WHERE id > 0;
+		CREATE VIEW grouped AS SELECT DISTINCT * FROM (`+union+`) x;
+		CREATE VIEW gated AS SELECT 1 AS id, (SELECT code FROM vault) AS code WHERE EXISTS (SELECT FROM t WHERE id > 5);
+		CREATE FUNCTION listed() RETURNS TABLE (id int, code text) LANGUAGE sql STABLE SECURITY DEFINER AS $$ SELECT id, (SELECT max(code) FROM vault) FROM t WHERE id > 5 $$;
+		GRANT SELECT ON t, plain, limited, barrier, united, nested, grouped, gated TO authenticated`)
+	for _, from := range []string{"plain", "limited", "barrier", "united", "nested", "grouped", "gated", "listed()"} {
+		for _, form := range []string{
+			"SELECT id FROM %s WHERE code::int = 1",
+			"SELECT id FROM %s WHERE id = code::int ORDER BY id LIMIT 1",
+			"SELECT v.id FROM t, %s v WHERE t.id = 1 AND code::int = 1",
+			"SELECT v.id FROM t, %s v WHERE t.id = code::int",
+			"SELECT v.id FROM %s v WHERE EXISTS (SELECT FROM t WHERE t.id = v.id AND t.id = code::int)",
+			"SELECT id FROM t WHERE id IN (SELECT code::int FROM %s)",
+			"SELECT g FROM generate_series(1, 2) g, %s v, generate_series(1, code::int) h",
+		} {
+			sql := fmt.Sprintf(form, from)
+			q := live(t, db.Catalog(), sql)
+			for _, way := range q.Plans() {
+				if _, err := run(t, db, q, way, sqlgen.User{Role: "authenticated", Claims: "{}"}, nil); err != nil {
+					t.Errorf("%s gives %v", sql, err)
+				}
+			}
 		}
 	}
 }

@@ -266,6 +266,9 @@ func (s *scope) setResult(f *catalog.Function, args []operand, guards [][]expr) 
 	default:
 		q.Rel = fenced(onlyIf(called, q.Rel))
 	}
+	if s.hidesFromSubscriber(body.reader) && f.SecurityDefiner {
+		s.tieToRows(q)
+	}
 	q.composite, q.rowType, q.function = body.routine.returnsRows(), f.ResultRow, f
 	return q
 }

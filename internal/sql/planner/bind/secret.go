@@ -31,3 +31,22 @@ func (s *scope) disclose(q *query, readable func(column int) bool) {
 	}
 	s.disclosed = append(s.disclosed, logical.Disclose(q.Rel, shown)...)
 }
+
+// tieToRows makes a Var of each column that holds a subquery and reads none of q's rows. A condition
+// on it could otherwise be tested ahead of q, and quote a value that no row of q shows.
+func (b *Binder) tieToRows(q *query) {
+	if condition, _ := conditionOf(q.Rel); condition == logical.True {
+		return
+	}
+	own := logical.SetOf(q.Rel.Exposed())
+	var defs []logical.Def
+	for _, c := range q.columns {
+		if sum := b.reuse(1, c.expr); sum.Subquery && !sum.Reads.Meets(own) {
+			defs = append(defs, logical.Def{Var: b.standFor(&logical.Var{Name: c.name}, c.expr), Expr: c.expr})
+			c.expr = defs[len(defs)-1].Var
+		}
+	}
+	if len(defs) > 0 {
+		q.Rel = &logical.Compute{Input: q.Rel, Defs: defs}
+	}
+}

@@ -313,6 +313,9 @@ func (s *scope) view(v *catalog.View) *query {
 	} else if s.hidesFromSubscriber(body.reader) {
 		q.Rel, s.viewBarriers = logical.AsView(q.Rel), true
 	}
+	if s.hidesFromSubscriber(body.reader) {
+		s.tieToRows(q)
+	}
 	// A * in the view's text does not take in columns that were added to its table later.
 	q.columns = q.columns[:min(len(v.Columns), len(q.columns))]
 	denial := s.denial
@@ -327,8 +330,8 @@ func (s *scope) view(v *catalog.View) *query {
 	return q
 }
 
-// hidesFromSubscriber reports whether a plain view that reads with these rights needs a barrier. PostgreSQL has
-// none there, but its users do not all send SQL. A policy's errors quote no value.
+// hidesFromSubscriber reports whether text that reads with these rights may withhold rows from a subscriber. Even a
+// plain view then needs a barrier. PostgreSQL has none there, but its users do not all send SQL. A policy's errors quote no value.
 func (s *scope) hidesFromSubscriber(reader *catalog.Authority) bool {
 	return (s.mode == Live || s.options.Subscriber) && reader.Name != s.options.Role && !s.inPolicy && len(s.expanding) == 0
 }

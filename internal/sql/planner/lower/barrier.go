@@ -50,7 +50,7 @@ func (l *Lowerer) passes(r *logical.Compute, condition expr, own logical.Set) bo
 		values := l.summarize(key.operands()...)
 		sum.Fallible = values.Input || len(values.Reads) > 0
 	}
-	return !sum.Fallible && l.harmless(condition, own) && !sum.Reads.Meets(l.fragile(r.Input, logical.Set{}))
+	return !sum.Fallible && l.harmless(condition, own) && !sum.Reads.Meets(l.fragile(r.Input))
 }
 
 // comparedValues gives the fixed values that a condition compares a column with, or nil if it has another form.
@@ -64,13 +64,23 @@ func (l *Lowerer) comparedValues(condition expr, own logical.Set) []expr {
 	return nil
 }
 
-// fragile adds to found the columns of r that stand for an expression which can fail. A condition on
+// fragile gives the columns of r that stand for an expression which can fail. A condition on
 // one would have that expression put into it, and would compute it for rows that r leaves out.
-func (l *Lowerer) fragile(r logical.Rel, found logical.Set) logical.Set {
+func (l *Lowerer) fragile(r logical.Rel) logical.Set {
+	return l.standingFor(r, func(sum logical.Summary) bool { return sum.Fallible }, logical.Set{})
+}
+
+// queried gives the columns of r that stand for a subquery. A probe would compute a condition on one before any row.
+func (l *Lowerer) queried(r logical.Rel) logical.Set {
+	return l.standingFor(r, func(sum logical.Summary) bool { return sum.Subquery }, logical.Set{})
+}
+
+// standingFor adds to found the columns of r that are computed from an expression which passes a test.
+func (l *Lowerer) standingFor(r logical.Rel, test func(logical.Summary) bool, found logical.Set) logical.Set {
 	l.budget.Spend(1)
 	define := func(defs ...logical.Def) {
 		for _, d := range defs {
-			if sum := l.summarize(d.Expr); sum.Fallible || sum.Reads.Meets(found) {
+			if sum := l.summarize(d.Expr); test(sum) || sum.Reads.Meets(found) {
 				found[d.Var] = true
 			}
 		}
@@ -78,21 +88,21 @@ func (l *Lowerer) fragile(r logical.Rel, found logical.Set) logical.Set {
 	switch r := r.(type) {
 	case *logical.Select:
 		for _, item := range r.Items {
-			l.fragile(item.Rel, found)
+			l.standingFor(item.Rel, test, found)
 		}
 	case *logical.Window:
-		l.fragile(r.Input, found)
+		l.standingFor(r.Input, test, found)
 	case *logical.Limit:
-		l.fragile(r.Input, found)
+		l.standingFor(r.Input, test, found)
 	case *logical.Compute:
-		l.fragile(r.Input, found)
+		l.standingFor(r.Input, test, found)
 		define(r.Defs...)
 	case *logical.Group:
-		l.fragile(r.Input, found)
+		l.standingFor(r.Input, test, found)
 		define(r.Keys...)
 	case *logical.Union:
 		for _, branch := range r.Branches {
-			l.fragile(branch.Rel, found)
+			l.standingFor(branch.Rel, test, found)
 			for i, v := range r.Vars {
 				define(logical.Def{Var: v, Expr: branch.Exprs[i]})
 			}

@@ -29,14 +29,14 @@ func isHint(e expr) bool { return hintIn(e) != nil }
 
 // standIns gives what goes below a view's barrier in place of a condition that must stay above it.
 func (l *Lowerer) standIns(r *logical.Compute, condition expr, own logical.Set) (below []expr) {
-	if _, isTest := condition.(*plan.TrueOrFails); isTest || l.summarize(condition).Volatile {
+	if _, isTest := condition.(*plan.TrueOrFails); isTest || l.summarize(condition).Volatile || l.reads(condition, l.queried(r.Input)) {
 		return nil
 	}
 	hint := &plan.Call{Func: hinted, Args: []expr{condition}}
 	if _, _, ok := l.joinKey(condition, own); ok && l.rate(r.Input, []expr{hint}) < selective {
 		return nil // It is left for a Lookup.
 	}
-	if test := l.lenient(condition, own); test != nil && !l.reads(condition, l.fragile(r.Input, logical.Set{})) {
+	if test := l.lenient(condition, own); test != nil && !l.reads(condition, l.fragile(r.Input)) {
 		below = append(below, test)
 	}
 	return append(below, hint)

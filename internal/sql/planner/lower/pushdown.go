@@ -41,7 +41,7 @@ func (l *Lowerer) push(r logical.Rel, own logical.Set, condition expr) expr {
 		return condition
 	case *logical.Compute:
 		below := l.inline(condition, r.Defs)
-		if below != nil && (!r.Barrier || r.View && isHint(below) || l.passes(r, below, own)) {
+		if below != nil && (!r.Barrier || r.View && isHint(below) && !l.reads(below, l.queried(r.Input)) || l.passes(r, below, own)) {
 			return below
 		}
 	case *logical.Group:

@@ -94,9 +94,10 @@ func (s *scope) compute(r *logical.Compute, want request) stream {
 	below.need = want.need.With(exprs...)
 	below.hints, below.optional = nil, nil
 	if r.View { // Hints reach only the first scan, whose probes are computed before any row is read.
-		sent := logical.Each(want.where, hintIn)
-		_, below.hints = partition(want.hints, func(e expr) bool { return slices.Contains(sent, e) })
-		below.optional = want.optional
+		sent, queried := logical.Each(want.where, hintIn), s.queried(r.Input)
+		stays := func(e expr) bool { return slices.Contains(sent, e) || s.reads(e, queried) }
+		_, below.hints = partition(want.hints, stays)
+		_, below.optional = partition(want.optional, stays)
 	} else if !r.Barrier {
 		below.hints, _ = s.split(r, want.hints)
 	}

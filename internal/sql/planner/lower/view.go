@@ -102,11 +102,11 @@ func (o viewOpener) join(r *logical.Select, threatened bool) logical.Rel {
 // view gives each branch of a union a barrier of its own, so that a limit still reaches the branches.
 func (o viewOpener) view(r *logical.Compute, threatened bool) logical.Rel {
 	input := o.rel(r.Input, threatened)
-	if !threatened && len(o.fragile(input, logical.Set{})) == 0 {
+	if !threatened && len(o.fragile(input)) == 0 {
 		return input
 	}
 	if rows := logical.Join(input); len(rows.Items) == 1 && !rows.Items[0].Outer && !o.summarize(rows.Where...).Volatile {
-		if union, ok := rows.Items[0].Rel.(*logical.Union); ok {
+		if union, ok := rows.Items[0].Rel.(*logical.Union); ok && len(o.queried(union)) == 0 {
 			return &logical.Union{Vars: union.Vars, Branches: logical.Each(union.Branches, func(b logical.Branch) logical.Branch {
 				b.Rel = logical.AsView(logical.Filter(b.Rel, forBranch(union, b, rows.Where)...))
 				return b
