@@ -16,6 +16,20 @@ PostgreSQL also folds a key that comes to a constant, and then does not find it 
 **What was tried.** Matching the written expressions, with the conversions that binding makes, cut the differences in `42803` from 5,158 to 155 of 34,953 queries.
 Nearly all of the rest have a cast or `COLLATE` as a key. They need PostgreSQL's own tree beside Fanlight's.
 
-**Open.** Write a key in the select list as it stands in `GROUP BY`, and leave constants out of `ROLLUP`.
+**Fix.** `bind/doubtfulkey.go` refuses, with a remedy, where it cannot know what PostgreSQL finds. [The three forms](../docs/sql.md#keys-of-group-by) are in the manual. A key that is written the same is never refused for its casts.
 
-**Test.** `TestKeysThatMatchUnlikePostgreSQLs` is expected to fail.
+A model crossed keys with uses, in 6,147 queries, and compared the answers with PostgreSQL's.
+
+| | same outcome | other rows | `42803` missed | `42803` needless | valid, refused | invalid, refused |
+|---|---|---|---|---|---|---|
+| before, on 18 | 5,786 | 187 | 104 | 22 | 48 | 0 |
+| after, on 15 and 18 | 3,367 | 0 | 0 | 0 | 400 | 2,380 |
+
+The wrong rows were more than a `COALESCE` or `CASE` that a constant decides. `1 + 1`, `$1 + 1`, `now() > …`, `n > 1 AND 1 = 2` and `ROW(1, n) IS NULL` showed them too, and so did `b = true` beside the key `b`.
+
+**What failed.** Doubting every cast refused `points + 1.5 … GROUP BY points::numeric` and `lower(email) … GROUP BY email::text`, which were right. PostgreSQL implies those two casts where the binder does, so they pass.
+Refusing a foldable key wherever it is used was not needed: alone in the select list it is found by its position.
+
+**Cost.** The set is made of near misses, so most of it is refused. An invalid query with different casts of one column in its key and its select list gets `0A000` in place of `42803`.
+
+**Test.** `TestKeysThatPostgreSQLMayMatchOtherwiseAreRefused`.

@@ -15,13 +15,18 @@ function. The binder takes the names from the item that could have been printed 
 **Cost.** The catalog document has the optional field `rows` for those definitions. [Three rare forms](../docs/sql.md#names) are
 refused, since the text cannot be matched with the tree. That holds even where the names would not have shown, as in `count(j)`.
 
-**Still open.** A join is printed with its tables' present columns, while its row has those of the old ones that are left. If a table's
-last column is dropped and made again under its name, the names match, and the row of the join's alias has a field that PostgreSQL
+**Later columns.** A join is printed with its tables' present columns, while its row has those of the old ones that are left. If a table's
+last column is dropped and made again under its name, the names match, and the row of the join's alias had a field that PostgreSQL
 leaves out. Matching by name was tried for added and renamed columns too, and cannot tell a rename from a drop and an addition, so those
 are refused. Telling all of them apart takes each join's column numbers, followed down through the nested tree, which patterns cannot do.
 
 A difference with another cause showed beside it. Once a table gains a column, an older view of the whole row of an inlined
-`RETURNS SETOF` function of that table has the column's value. PostgreSQL 15 gives NULL there, and 18 fails with `XX000`.
+`RETURNS SETOF` function of that table had the column's value. PostgreSQL 15 gives NULL there, and 18 fails with `XX000`.
 
-**Tests.** The case `ddl-whole-rows-in-definitions`, and `whole-rows.sql` of `TestAnswersOnPostgres`.
-`TestAViewsWholeRowLacksALaterColumn` is expected to fail for each of the two.
+Both are now refused until the definition is made again. The bindings have the width that each table and function had in the stored tree, dropped columns
+included, and a function has the count of its result's dropped columns. A greater width today means a later column, whatever its name. A function that PostgreSQL does not inline gives the column's value on 15 and 18, and is still served.
+
+Refusing each join with a dropped column in a table was tried first. It refused a right answer of `whole-rows.sql`, and making the view again would not have helped.
+The cost is two optional fields in the catalog document, and a needless refusal if a definition gives one alias to two items of different widths.
+
+**Tests.** The case `ddl-whole-rows-in-definitions`, and `whole-rows.sql` and `outdated-rows.sql` of `TestAnswersOnPostgres`.

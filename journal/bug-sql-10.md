@@ -30,7 +30,9 @@ A table or a view must be bound to give its part a type, and binding has effects
 - an immutable call on constants, in a policy that PostgreSQL folds before the one that is `USING (true)`, or in a side of a `UNION ALL` that it merges;
 - a call that may raise an error and reads no row, in the select list of an `EXISTS` that is not plain;
 - such a call in the keys of a window that nothing reads, also on a row if the window has no `PARTITION BY`. Where the window is read, it is now computed twice.
-  Doing so for the rows of partitions too was tried. It raised errors in partitions that a condition such as `id + 1 = 2` rules out.
+  For the rows of partitions that first raised errors in those that a condition such as `id + 1 = 2` rules out. It is now a [late check](bug-unread-sort-key.md), which runs after such a condition;
+- a table in an unread column of a subquery that is planned by itself, if the statement has a `WHERE` that a literal makes false. Denying it without that filter was the other option.
+  It would deny each query on a sorted or grouped view with such a column, which PostgreSQL answers. A false `ON` does not count, since PostgreSQL answered there.
 
 **Leaks of a constant.** The binder expands a view before it reports the denial, so a constant in one could show. Hand-written queries found three ways, and all are closed:
 
@@ -38,11 +40,11 @@ A table or a view must be bound to give its part a type, and binding has effects
 - A cast in a function's body, or in a policy beside `USING (true)`, quoted it in `22P02`. A body's denial now comes first, and a denied policy's constants are left out with it.
 - `SELECT code || id FROM config, t GROUP BY 'guess' || id` gave `42501` for a right guess and `42803` for a wrong one. A value that is not granted now equals nothing that a query can write.
 
-**Open.** `TestPrivilegeOnWhatPostgreSQLDrops` has the needless denials, and `TestPrivilegeOnWhatOnlyPostgreSQLChecks` the queries that are answered without the part for which PostgreSQL denies them. Both are expected to fail.
-A generator that puts a denied call or table in a quarter of its operands gave 479 of the first kind and 12 of the second in 10,800 queries. No answer held a hidden value. Each kind follows from a step of PostgreSQL's planner that Fanlight does not have:
+**The rule for the rest.** A part that the result does not need may be denied or not. A needless `42501` names its object, so it is a refusal with a remedy, and `TestNeedlessDenialNamesItsObject` holds it to that.
+Before the last two fixes above, a generator that puts a denied call or table in a quarter of its operands gave 479 needless denials and 12 missed ones in 10,800 queries. It was not run again. No answer held a hidden value. Each kind follows from a step of PostgreSQL's planner that Fanlight does not have:
 
 - It drops a table beside `OR true`, all below a false filter, and an argument that an inlined body does not read.
 - It checks every table in a subquery that a false filter keeps from being planned, even in unread columns.
 - It runs a stable function to estimate a filter, and computes some values that nothing needs, such as the keys of unread partitions. Fanlight checks the privileges in a body when the call is computed.
 
-**Test.** `dropped.sql` and `guards.sql` in `TestAnswers`, `TestALiteralNullForgivesNoPrivilege`, `TestOutcomeTellsNothingOfAValueThatIsNotGranted`, `TestWithQueryThatIsPlannedAloneTakesItsPrivileges`, and the case `postgres-open-policy-beside-private`.
+**Test.** `dropped.sql`, `guards.sql` and `unread.sql` in `TestAnswers`, `TestPrivilegeOnWhatNothingReads`, `TestALiteralNullForgivesNoPrivilege`, `TestOutcomeTellsNothingOfAValueThatIsNotGranted`, `TestWithQueryThatIsPlannedAloneTakesItsPrivileges`, and the case `postgres-open-policy-beside-private`.

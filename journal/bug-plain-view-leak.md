@@ -1,0 +1,41 @@
+# An error quoted a row that a plain view hides
+
+**Found by** a review, by models.
+
+**How it showed.** With `my_keys` as a join of `keys` and the user's memberships, `SELECT id FROM my_keys WHERE id = 2 AND secret::int = 1` quoted another user's key in `22P02`.
+PostgreSQL does the same without `security_barrier`, and the docs said so. But there the application writes the SQL, and here every subscriber does.
+
+**Cause.** A plain view was merged into the query, so the user's conditions ran at its scans, ahead of its own joins and subqueries.
+
+**Options.**
+
+| option | why not |
+|---|---|
+| Every such view gets the barrier of `security_barrier` | It ends the leak. But `now()`, `lower(email)`, `LIKE`, a claim's cast and `IN (SELECT …)` lose their probes, and each rewrite that needs a flat join stops. |
+| The view's conditions become its scans' policy | That fits one table. In a join each scan would run the rest of the join for each row. Not built. |
+| No barrier, and risky conditions wait in the join order | Six rewrites copy or move a join's conditions, and each would have to keep the rule. Not built. |
+| Hints only to the first scan | They do not bear on which table is first, so a condition on the second table reads all of the first. Not built. |
+
+**Fix.** The barrier, with three things that give the speed back.
+
+- `lower/view.go` removes it if nothing in the query could be moved onto hidden rows: all conditions are harmless and cannot fail, the other tables of the join cannot fail either, and no column of the view stands for an expression that can.
+  The plan is then the same as without the fix.
+- A comparison of a column with any fixed value passes. The value is computed before any row, so its error tells nothing.
+- Any other condition stays above, and goes down as a hint (`lower/hint.go`). That is rated and gives probes, and is never evaluated. A harmless one, or a `LIKE`, also goes down in a form that lets failing rows through.
+  A hidden row decides whether the probes of a later table are computed, so there a hint counts only if it cannot fail. `now() - interval '1 month'` is tried at planning, for the years 2020 and 3020.
+
+**What failed.**
+
+- Removing the barrier by the user's conditions alone. `n > 2` is harmless, but in `SELECT DISTINCT code::int AS n` it pulled the view's own cast ahead. The generated test found that.
+- A column such as `(SELECT code FROM vault)` reads none of the view's rows, so a condition on it ran as a probe, or at an earlier table. That leaked through `security_barrier` views and definers' functions too.
+  Such a column is now computed above the barrier, and gives no hint.
+
+**Cost.** Plans were compared with those of the same views under `security_invoker`, and no time was measured. Where the barrier stays:
+
+- a condition that is not harmless, such as `@>` or a subquery, filters after the view's joins, so the window holds more rows;
+- the view is joined as a whole, and a `GROUP BY` above it holds the join's rows;
+- a later table in the view gets no probe from `now() - $1`, a `LIKE` or a subquery, only from its join.
+
+A constant in the select list is still folded into a user's expression, as in a barrier view. The stand-in's own clients get PostgreSQL's behaviour.
+
+**Tests.** `TestUnseenRowsLeaveNoTrace`, `TestSubqueryInAHiddenRowsColumnIsNotComputed`, `TestHarmlessQueryOnAPlainViewHasNoBarrier` and `TestProbesPassAPlainViewsBarrier`.
