@@ -13,7 +13,7 @@ PostgreSQL does the same without `security_barrier`, and the docs said so. But t
 |---|---|
 | Every such view gets the barrier of `security_barrier` | It ends the leak. But `now()`, `lower(email)`, `LIKE`, a claim's cast and `IN (SELECT …)` lose their probes, and each rewrite that needs a flat join stops. |
 | The view's conditions become its scans' policy | That fits one table. In a join each scan would run the rest of the join for each row. Not built. |
-| No barrier, and risky conditions wait in the join order | Six rewrites copy or move a join's conditions, and each would have to keep the rule. Not built. |
+| No barrier, and risky conditions wait in the join order | Several rewrites copy or move a join's conditions, and each would have to keep the rule. Not built. |
 | Hints only to the first scan | They do not bear on which table is first, so a condition on the second table reads all of the first. Not built. |
 
 **Fix.** The barrier, with three things that give the speed back.
