@@ -35,6 +35,10 @@ CREATE POLICY own ON members USING (user_id = me());
 CREATE POLICY team ON posts USING ((SELECT is_admin()) OR team_id IS NULL OR team_id IN (SELECT team_id FROM members));
 CREATE POLICY secret ON posts AS RESTRICTIVE USING (NOT secret OR owner_id = me());
 CREATE POLICY most ON tags USING (id % 50 <> me());
+CREATE VIEW feed AS SELECT p.* FROM members m JOIN posts p USING (team_id) WHERE m.user_id = me() AND NOT secret;
+CREATE VIEW tagged AS SELECT p.id, p.at, p.title, t.id AS tag_id, t.name AS tag FROM posts p LEFT JOIN tags t ON t.post_id = p.id WHERE NOT secret;
+CREATE VIEW authors AS SELECT owner_id, title, count(*) AS posts, sum(likes) AS likes FROM posts WHERE NOT secret GROUP BY 1, 2;
+GRANT SELECT ON feed, tagged, authors TO authenticated;
 ANALYZE;
 -- queries
 SELECT id, title FROM posts WHERE title LIKE 'ab%' ORDER BY id DESC LIMIT 15
@@ -108,6 +112,12 @@ SELECT m.team_id, p.id FROM members m LEFT JOIN LATERAL (SELECT id FROM posts WH
 SELECT t.id, p.id FROM tags t JOIN posts p ON lower(p.title) = 'aa' || chr(97 + t.id % 11) WHERE t.post_id BETWEEN 1 AND 12 ORDER BY 1, 2
 SELECT mood, count(*), min(name), max(score) FROM posts GROUP BY mood ORDER BY mood
 (SELECT id, name FROM posts WHERE team_id = 0 UNION ALL SELECT id, name FROM posts WHERE owner_id = 8) ORDER BY name, id LIMIT 12
+SELECT id FROM feed WHERE title ILIKE 'k%' ORDER BY id DESC LIMIT 15
+SELECT id FROM feed WHERE data ->> 'ref' = '7' AND at > now() - interval '1 month' ORDER BY id
+SELECT id FROM feed WHERE id IN (SELECT post_id FROM shares WHERE user_id = me()) ORDER BY id
+SELECT id, tag_id FROM tagged WHERE upper(tag) = 'T1' AND lower(title) = 'aaa' ORDER BY id, tag_id
+SELECT owner_id, title, posts, likes FROM authors WHERE lower(title) = 'aaa' ORDER BY owner_id, title COLLATE "C"
+SELECT sum(posts), sum(likes) FROM authors WHERE owner_id IN (SELECT team_id FROM members)
 -- writes
 UPDATE posts SET title = DEFAULT, name = DEFAULT, swedish = DEFAULT, email = DEFAULT, code = DEFAULT WHERE draw(60) = 0
 UPDATE posts SET likes = DEFAULT, dislikes = DEFAULT, score = DEFAULT, data = DEFAULT, mood = DEFAULT, at = DEFAULT WHERE draw(60) = 0
