@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // refusedBefore18 checks that a query is refused for a generated column, or from version 18 that it is right.
@@ -105,12 +103,12 @@ func TestAGeneratedColumnIsNeverWrongForAWritersSettings(t *testing.T) {
 const theirs = `CREATE FUNCTION theirs(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS
 	$$ BEGIN ASSERT session_user = 'app' OR current_user = 'authenticated'; RETURN n; END $$; ALTER FUNCTION theirs OWNER TO anon`
 
-// The nodes may not query these tables, since that would run a stranger's function. So they compute the columns in any version.
-func TestGeneratedColumnsThatCannotBeCompared(t *testing.T) {
+// Beside an index on a stranger's function, nodes compute the columns in any version.
+func TestGeneratedColumnsBesideAStrangersIndex(t *testing.T) {
 	t.Parallel()
 	const (
 		half   = "half int GENERATED ALWAYS AS (id / 2.0) STORED"
-		index  = "CREATE INDEX ON @ ((id + theirs(1)))"
+		index  = "CREATE INDEX ON @ (theirs(id))"
 		change = "ALTER TABLE @ ALTER half TYPE numeric"
 	)
 	s := newSite(t, "")
@@ -127,7 +125,7 @@ func TestGeneratedColumnsThatCannotBeCompared(t *testing.T) {
 		t.Helper()
 		s.view("SELECT id FROM " + table).agree()
 		if got, _ := s.subscribe("SELECT half FROM " + table).reach(patience); got != "error 0A000" {
-			t.Errorf("the column of %s, whose type was changed, gave %q", table, got)
+			t.Errorf("the column of %s gave %q", table, got)
 		}
 	}
 	migrate("kept", create(half), index)
@@ -139,6 +137,8 @@ func TestGeneratedColumnsThatCannotBeCompared(t *testing.T) {
 	migrate("changed_live", create(half), index)
 	migrate("changed_first", create(half))
 	migrate("unseen", create(half), index, change)
+	migrate("at_once", create(half)+"; "+index+"; "+change)
+	migrate("unchecked", create(half), "CREATE INDEX planning_runs_it ON @ ((id + theirs(1)))")
 	s.start(1)
 	s.view("SELECT half FROM indexed_live").agree()
 	migrate("indexed_live", index)
@@ -151,7 +151,7 @@ func TestGeneratedColumnsThatCannotBeCompared(t *testing.T) {
 		for _, table := range []string{"kept", "added", "indexed_live", "added_live"} {
 			s.view("SELECT * FROM " + table).agree()
 		}
-		for _, table := range []string{"changed", "widened", "changed_live", "changed_first"} {
+		for _, table := range []string{"changed", "widened", "changed_live", "changed_first", "unseen", "at_once", "unchecked"} {
 			refused(table)
 		}
 		s.stopNodes()
@@ -160,12 +160,13 @@ func TestGeneratedColumnsThatCannotBeCompared(t *testing.T) {
 		}
 		s.startNodes()
 	}
-	const query = "SELECT half FROM unseen"
-	var wrong error
-	if got, _ := s.subscribe(query).reach(patience); got != "error 0A000" && got != s.answer(query) {
-		wrong = fmt.Errorf("%s gave %q, and PostgreSQL gives %q", query, got, s.answer(query))
-	}
-	testkit.KnownBug(t, "generated-drift", wrong)
+
+	// The remedy that the manual gives.
+	s.sqlAs(s.admin, "DO $$ BEGIN EXECUTE format('ALTER FUNCTION theirs OWNER TO %s', fanlight.publisher()::regrole); END $$")
+	s.sqlAs(s.admin, "CREATE OR REPLACE FUNCTION theirs(n int) RETURNS int IMMUTABLE RETURN n")
+	s.sql("ALTER TABLE unchecked ALTER half TYPE int")
+	s.view("SELECT id FROM unchecked").agree()
+	s.view("SELECT half FROM unchecked").agree()
 }
 
 func TestAStrangersDomainDoesNotStopTheComparisonOfOtherColumns(t *testing.T) {
@@ -174,7 +175,7 @@ func TestAStrangersDomainDoesNotStopTheComparisonOfOtherColumns(t *testing.T) {
 	s.sqlAs(s.admin, theirs)
 	s.sql(`CREATE DOMAIN checked AS int CHECK (theirs(VALUE) > 0); CREATE TYPE mood AS ENUM ('sad');
 		CREATE TABLE t (id int PRIMARY KEY, m mood, c checked); INSERT INTO t VALUES (1, 'sad', 1); GRANT SELECT ON t TO authenticated`)
-	s.sql(`ALTER TABLE t ADD twice int GENERATED ALWAYS AS (id * 2) STORED, ADD half int GENERATED ALWAYS AS (CASE WHEN m = 'sad' THEN id / 2.0 END) STORED`)
+	s.sql(`ALTER TABLE t ADD twice int GENERATED ALWAYS AS (c * 2) STORED, ADD half int GENERATED ALWAYS AS (CASE WHEN m = 'sad' THEN id / 2.0 END) STORED`)
 	s.sql("ALTER TABLE t ALTER half TYPE numeric")
 	s.start(1)
 	s.view("SELECT twice FROM t").agree()

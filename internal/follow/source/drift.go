@@ -15,8 +15,9 @@ import (
 )
 
 // Where the log lacks a stored generated column, nodes compute it from today's expression and type. Old rows can hold
-// something else, since a change of the type only converts their values. So each copy has PostgreSQL compare the two.
-// Rows that are written later agree, until the next change of the type, which starts another copy.
+// something else, since a change of the type only converts their values. So each copy has PostgreSQL compare the two,
+// and a column is served only if all rows were compared and agree. Rows that are written later agree too, until
+// the type or a library changes, which starts another copy.
 
 // A comparison sends nothing while it runs, so the server cannot notice a stalled node. It goes in short
 // slices of the table, between which [yielding] ends the session of such a node.
@@ -35,35 +36,33 @@ type formula struct {
 	Column int
 	// Differs is a condition on a row.
 	Differs string
-	// Comparable is unset if the condition could run a less trusted role's function. It is also for
-	// a tsvector, which takes long to make and which nodes never compute.
-	Comparable bool
-	// Original is set if the expression is as old as the table. A change of the type stores it anew.
-	Original bool
-	// OriginalColumn is set if the column is known to be as old as the table: a later column or its default is,
-	// or the table was never rewritten, which adding a stored column does.
-	OriginalColumn bool
+	// Untrusted is set if the condition could run a less trusted role's function.
+	Untrusted bool
 	// Blocks is the size of the table.
 	Blocks int64
 }
 
 // listFormulas compares the text of rows, which needs no cast or operator that the application could have made.
-// Casts and domains' checks matter only if the column, its expression or a column that it reads has a type that is not built in.
+// A cast can run for any type in the expression or in a column that it reads. A domain's checks run only where a value
+// is made of it, so not for those columns.
 const listFormulas = `SELECT adnum - 1,
 		format('concat(ROW(%I)) <> concat(ROW((%s)::%s))', attname, pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod)),
-		atttypid <> 'tsvector'::regtype AND fanlight.plans_safely(adrelid) AND NOT EXISTS (
-			SELECT FROM fanlight.distrusted u WHERE (u.classid, u.objid) = (d.tableoid, d.oid) OR own.types AND u.classid = 'pg_cast'::regclass
-				OR own.domains AND (u.classid, u.objid) IN (SELECT tableoid, oid FROM pg_constraint WHERE contypid <> 0)),
-		EXISTS (SELECT FROM pg_depend t WHERE (t.classid, t.objid) = ('pg_type'::regclass, reltype) AND t.xmin = d.xmin),
-		relfilenode = c.oid OR EXISTS (SELECT FROM pg_depend t WHERE (t.classid, t.objid) = ('pg_type'::regclass, reltype) AND t.xmin = ANY (ARRAY(
-			SELECT xmin FROM pg_attribute WHERE attrelid = adrelid AND attnum > adnum
-			UNION ALL SELECT xmin FROM pg_depend WHERE (refclassid, refobjid) = (c.tableoid, c.oid) AND refobjsubid > adnum))),
+		EXISTS (
+			WITH RECURSIVE types (id, made) AS (
+				SELECT atttypid, true
+				UNION SELECT coalesce(a.atttypid, refobjid), a.atttypid IS NULL FROM pg_depend
+				LEFT JOIN pg_attribute a ON refclassid = 'pg_class'::regclass AND (a.attrelid, a.attnum) = (refobjid, refobjsubid)
+				WHERE (classid, objid) = (d.tableoid, d.oid) AND (refclassid = 'pg_type'::regclass OR a.attnum > 0)
+				UNION SELECT inside.id, made FROM types JOIN pg_type t ON t.oid = id, LATERAL (
+					VALUES (typelem), (typbasetype) UNION ALL SELECT a.atttypid FROM pg_attribute a WHERE a.attrelid = typrelid AND a.attnum > 0
+					UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) inside (id)
+				WHERE inside.id >= 16384)
+			SELECT FROM fanlight.distrusted WHERE (classid, objid) IN (
+				SELECT d.tableoid, d.oid
+				UNION ALL SELECT c.tableoid, c.oid FROM types JOIN pg_cast c ON id >= 16384 AND id IN (castsource, casttarget)
+				UNION ALL SELECT c.tableoid, c.oid FROM types JOIN pg_constraint c ON made AND contypid = id)),
 		pg_relation_size(adrelid) / int4in(textout(current_setting('block_size')))
-	FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_class c ON c.oid = adrelid, LATERAL (
-		SELECT count(*) > 0, bool_or(typtype NOT IN ('b', 'e') OR typelem <> 0) FROM (
-			SELECT d.tableoid, d.oid, 0 UNION ALL SELECT refclassid, refobjid, refobjsubid FROM pg_depend
-			WHERE (classid, objid, refclassid) = (d.tableoid, d.oid, c.tableoid)) part (classid, objid, objsubid)
-		JOIN pg_depend USING (classid, objid, objsubid) JOIN pg_type t ON (t.tableoid, t.oid) = (refclassid, refobjid)) own (types, domains)
+	FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
 	WHERE adrelid = $1 AND attgenerated = 's' ORDER BY adnum`
 
 // computed reports whether nodes compute a column.
@@ -79,36 +78,45 @@ func findDrifted(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (dri
 	if err != nil {
 		return nil, err
 	}
+	plansSafely, err := plansWithoutUntrusted(ctx, conn, table)
+	if err != nil {
+		return nil, err
+	}
 	for _, f := range formulas {
 		column := table.Columns[f.Column]
 		if !computed(column) {
 			continue
 		}
-		differs, err := f.drifted(ctx, conn, table)
+		f.Untrusted = f.Untrusted || !plansSafely
+		reason, err := f.doubt(ctx, conn, table)
 		if err != nil {
 			return nil, err
 		}
-		// An operator that the text does not show, as in NULLIF, may have been another one in the comparison.
-		if implies := column.Bindings != nil && len(column.Bindings.Implies) > 0; differs && (!implies || !f.Original) {
-			slog.Info("a generated column is refused, since its stored values may not be what its expression gives", "table", tableName(table), "column", column.Name)
+		if reason != "" {
+			slog.Info("a generated column is refused", "table", tableName(table), "column", column.Name, "reason", reason)
 			drifted = append(drifted, f.Column)
 		}
 	}
 	return drifted, nil
 }
 
-// drifted goes by the signs of a change where the values cannot be compared.
-func (f formula) drifted(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (bool, error) {
-	changed := slices.Contains(table.Suspect, f.Column) || f.OriginalColumn && !f.Original
-	if !f.Comparable {
-		return changed, nil
+// doubt says why the column cannot be served, or is empty if all its stored values are the expression's.
+func (f formula) doubt(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (string, error) {
+	switch {
+	case table.Columns[f.Column].Type.Name == "tsvector": // It takes long to make, and nodes cannot.
+		return "a tsvector is not computed", nil
+	case f.Untrusted:
+		return "comparing its stored values could run a less trusted role's function, in an index, statistics, a domain or a cast. " +
+			"Give that function to the role that ran the setup", nil
 	}
 	differs, err := f.compare(ctx, conn, table)
-	if errors.Is(err, errSlowSlice) || statementFailed(err) && !passing(err) {
-		// A data exception means that the expression has no value for some row.
-		return changed || strings.HasPrefix(sqlState(err), "22") && !f.Original, nil
+	switch {
+	case errors.Is(err, errSlowSlice) || statementFailed(err) && !passing(err):
+		return "comparing its stored values failed: " + err.Error(), nil
+	case differs:
+		return "a stored value is not what its expression gives", err
 	}
-	return differs, err
+	return "", err
 }
 
 // compare reports whether any row differs. It gives errSlowSlice if even one block takes too long.

@@ -4,12 +4,14 @@ import (
 	"context"
 	"net"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -75,4 +77,27 @@ func TestNothingIsAskedAboutColumnsThatTheLogHas(t *testing.T) {
 	conn := pgtest.Connect(t, pgtest.Start(t).URL())
 	check(t, conn.Close(context.Background()))
 	must(findDrifted(t.Context(), conn, &catalog.Table{Columns: []*catalog.Column{{Name: "logged"}, {Generated: "1", Unsupported: "its type"}}}))(t)
+}
+
+// The index has nodes compute the columns in any version.
+func TestAStoredColumnIsRefusedIfItsWritersSessionBearsOnIt(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), `CREATE ROLE developer; CREATE FUNCTION same(int) RETURNS int IMMUTABLE RETURN $1; ALTER FUNCTION same OWNER TO developer;
+		CREATE TABLE t (id int PRIMARY KEY, at timestamptz, zone text, f float8,
+			utc timestamp GENERATED ALWAYS AS (at AT TIME ZONE 'UTC') STORED, paris date GENERATED ALWAYS AS ((at AT TIME ZONE 'Europe/Paris')::date) STORED,
+			lima timestamptz GENERATED ALWAYS AS (timezone('America/Lima', timezone(interval '1 h', at))) STORED,
+			short timestamp GENERATED ALWAYS AS (at AT TIME ZONE 'IST') STORED, own timestamp GENERATED ALWAYS AS (at AT TIME ZONE zone) STORED,
+			f_text text GENERATED ALWAYS AS (f::text) STORED);
+		CREATE INDEX ON t (same(id)); INSERT INTO t VALUES (1, now(), 'UTC', 0.5); GRANT SELECT ON t TO authenticated`)
+	const served = "SELECT utc, paris, lima FROM t"
+	wantEqual(t, served, outcome(m.answer(served)), outcome(m.databaseAnswer(served)))
+	for _, column := range []string{"short", "own", "f_text"} {
+		m.wantRefusal("SELECT "+column+" FROM t", "the writer's settings")
+	}
+	mixed := m.catalog().Clone()
+	mixed.MixedZones = []string{"europe/paris"}
+	must(planner.Live(mixed, "authenticated", "SELECT utc, lima, at AT TIME ZONE 'Europe/Paris' FROM t"))(t)
+	if _, err := planner.Live(mixed, "authenticated", "SELECT paris FROM t"); err == nil || !strings.Contains(err.Error(), "until it restarts") {
+		t.Errorf("while the zone's rules are mixed, got %v", err)
+	}
 }

@@ -44,6 +44,9 @@ type Catalog struct {
 	ICU string `json:"icu,omitempty"`
 	// Zones is how the database's time zones differ from the built-in ones. See value.PatchedZones.
 	Zones string `json:"zones,omitempty" doubt:"settings"`
+	// MixedZones names, in lower case, the zones whose rules have changed since the server started. A session
+	// keeps the rules that it has read.
+	MixedZones []string `json:"mixed_zones,omitempty" doubt:"settings"`
 	// Release is PostgreSQL's major version. It is zero on the stand-in, whose stored text is as it was
 	// typed, and which has the functions of citext wherever they are asked for.
 	Release int `json:"release,omitempty"`
@@ -157,8 +160,6 @@ type Table struct {
 	// Drifted lists the generated columns whose stored values the last copy did not find to be what their
 	// expressions give. Queries that read them are refused. It is empty while the table is being copied.
 	Drifted []int `json:"drifted,omitempty"`
-	// Suspect lists the stored generated columns that the next copy takes for Drifted if it cannot compare them.
-	Suspect []int `json:"suspect,omitempty"`
 }
 
 // Primary is a primary key that is not deferrable. It has no columns if there is none.

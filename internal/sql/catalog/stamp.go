@@ -47,6 +47,8 @@ type Rows struct {
 	Types []uint32 `json:"types"`
 	// Formulas has the OID of each stored generated column's expression, by the column's index. Any change of the type gives another.
 	Formulas map[int]uint32 `json:"formulas,omitempty"`
+	// Libraries describes all else that the values of the stored columns that nodes compute depend on.
+	Libraries string `json:"libraries,omitempty"`
 	// Earlier is set while the table's columns are in doubt. It is Types as it was before that.
 	Earlier []uint32 `json:"earlier,omitzero"`
 	// Spelled lists the types whose Spellings the rows depend on.
@@ -57,6 +59,15 @@ type Rows struct {
 func SameValues(a, b uint32) bool {
 	const text, varchar = 25, 1043
 	return a == b || a == text && b == varchar || a == varchar && b == text
+}
+
+// StoresGenerated reports whether PostgreSQL stores a generated column in a table's rows. Before version 18 it stores all.
+func (c *Catalog) StoresGenerated(t *Table, column int) bool {
+	if c.Release < 18 || c.Stamp == nil {
+		return c.Release != 0 && c.Release < 18
+	}
+	rows := c.Stamp.Rows[t.ID]
+	return rows != nil && rows.Formulas[column] != 0
 }
 
 // OnPostgreSQL reports whether the catalog was read from outside. The stand-in logs its own.

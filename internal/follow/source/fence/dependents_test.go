@@ -169,6 +169,7 @@ func TestNewZoneFilesAreLearntWithoutAReload(t *testing.T) {
 			r.findings()
 			check(t, r.checkZones(t.Context()))
 			r.findings()
+			r.account.catalog.MixedZones = nil // A fresh description cannot know of the change.
 			r.wantTruth()
 		})
 	}

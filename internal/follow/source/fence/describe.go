@@ -74,6 +74,7 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 	if err != nil {
 		return nil, err
 	}
+	noteLibraries(cat)
 	for _, table := range cat.Tables {
 		if followed(table) && table.Publication == "" {
 			table.Copying = 1

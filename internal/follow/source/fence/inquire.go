@@ -37,7 +37,8 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	if first || len(found.changes[kindSettings]) > 0 {
 		f.pool.Reset() // A session keeps the settings of its login.
 	}
-	if len(found.changes) > 0 || found.unwatched || found.reloaded || len(found.before.Stamp.Unread) > 0 || first && found.before.Doubt != nil {
+	if len(found.changes) > 0 || found.unwatched || found.reloaded || len(found.before.Stamp.Unread) > 0 ||
+		first && (found.before.Doubt != nil || lacksLibraries(found.before)) {
 		err = f.learn(ctx, found, first)
 	} else {
 		_, err = conn.Exec(ctx, "COMMIT")
@@ -166,6 +167,8 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 			return err
 		}
 	}
+	cat.MixedZones = mixedZones(found.before, cat)
+	noteLibraries(cat)
 	if stamp.Buried, err = f.watch.bury(ctx, found, f.floor); err != nil {
 		return err
 	}

@@ -24,7 +24,6 @@ func markTables(before, after *catalog.Catalog, relabelled []string, mark int64)
 		default:
 			table.Copying, table.CopyFailure, table.Drifted = old.Copying, old.CopyFailure, old.Drifted
 		}
-		table.Suspect = suspects(old, oldRows, rows)
 		if rows.Earlier = oldRows.Earlier; rows.Earlier == nil && rows.Columns != oldRows.Columns {
 			rows.Earlier = append([]uint32{}, oldRows.Types...)
 		}
@@ -32,27 +31,11 @@ func markTables(before, after *catalog.Catalog, relabelled []string, mark int64)
 	after.FitBacklog()
 }
 
-// suspects gives a table's next Suspect. It gains the columns whose expressions were stored anew, as by a change of the type.
-func suspects(old *catalog.Table, oldRows, rows *catalog.Rows) (columns []int) {
-	for i := range old.Columns {
-		if was, is := oldRows.Formulas[i], rows.Formulas[i]; was != 0 && is != 0 && (was != is || uncleared(old, i)) {
-			columns = append(columns, i)
-		}
-	}
-	return columns
-}
-
-// uncleared reports whether a column has drifted, or is suspect and no copy has judged it since.
-func uncleared(t *catalog.Table, column int) bool {
-	judged := t.Copying == 0 && t.Columns[column].Generated != ""
-	return slices.Contains(t.Drifted, column) || slices.Contains(t.Suspect, column) && !judged
-}
-
 // sameRows reports whether the log has carried every change to what a table's rows read as.
 //
 // TRUNCATE, CLUSTER and VACUUM FULL give a table a new file too, but a rewrite that computes new values
 // also changes a column. Rows without a key are told apart by all their columns. After any change of
-// its type, a column that nodes compute must be compared with the stored values again.
+// its type or its libraries, a column that nodes compute must be compared with the stored values again.
 func sameRows(old, table *catalog.Table, oldRows, rows *catalog.Rows) bool {
 	if old.Publication != table.Publication || !slices.Equal(old.Key, table.Key) || rows.Key != oldRows.Key || len(old.Columns) > len(table.Columns) ||
 		rows.File != oldRows.File && rows.Columns != oldRows.Columns || len(table.Key) == 0 && !slices.Equal(oldRows.Types, rows.Types) {
@@ -60,7 +43,7 @@ func sameRows(old, table *catalog.Table, oldRows, rows *catalog.Rows) bool {
 	}
 	for i, was := range old.Columns {
 		if is := table.Columns[i]; !is.Dropped && (!catalog.SameValues(oldRows.Types[i], rows.Types[i]) ||
-			is.Generated != "" && oldRows.Formulas[i] != rows.Formulas[i] ||
+			is.Generated != "" && (oldRows.Formulas[i] != rows.Formulas[i] || oldRows.Formulas[i] != 0 && oldRows.Libraries != rows.Libraries) ||
 			(was.Generated == "") != (is.Generated == "") || oldRows.Types[i] == rows.Types[i] && was.Type.Base != is.Type.Base || !sameMissing(was, is)) {
 			return false
 		}
@@ -112,12 +95,6 @@ func withFailure(cat *catalog.Catalog, mark int64, failure string, ids ...catalo
 		if slices.Contains(ids, table.ID) {
 			marked.Tables[i] = new(*table)
 			marked.Tables[i].Copying, marked.Tables[i].CopyFailure, marked.Tables[i].Drifted = mark, failure, nil
-			marked.Tables[i].Suspect = nil
-			for column := range table.Columns {
-				if uncleared(table, column) {
-					marked.Tables[i].Suspect = append(marked.Tables[i].Suspect, column)
-				}
-			}
 		}
 	}
 	marked.FitBacklog()

@@ -133,6 +133,8 @@ type Binder struct {
 	mutable bool
 	// styledBy gathers the aspects that style has been asked for.
 	styledBy value.Aspects
+	// zonesUsed gathers the zones that calls name, in lower case. One that is no constant is empty.
+	zonesUsed []string
 }
 
 // New makes a Binder.

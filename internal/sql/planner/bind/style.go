@@ -169,6 +169,7 @@ func (b *Binder) styled(f *builtin.Func, args ...operand) *builtin.Func {
 	if f.Prints() {
 		b.checkHeldText(args)
 	}
+	b.noteZone(f, args)
 	return logical.Must(f.In(b.style))
 }
 

@@ -158,15 +158,9 @@ func (s *scope) generate(e *entry, c *column) {
 			if definition.Unsupported != "" {
 				fail(sqlerr.FeatureNotSupported, "the value is not known: %s", definition.Unsupported)
 			}
-			if s.hasDrifted(e.table, c.name) {
-				fail(sqlerr.FeatureNotSupported, "the value is not known: old rows may hold other values than its expression gives, as after a change of its type")
-			}
-			s.styledBy = 0
+			s.styledBy, s.zonesUsed = 0, nil
 			result := text.assign(text.boundBy(definition.Bindings).expr(s.expression(definition.Generated)), c.typ, "the column")
-			// Before version 18 every generated column is stored. PostgreSQL takes these texts for immutable.
-			if s.catalog.Release != 0 && s.catalog.Release < 18 && s.styledBy&(value.FloatOutput|value.ByteaOutput) != 0 {
-				fail(sqlerr.FeatureNotSupported, "the value is not known: it has the text of a float or a bytea, which depends on the writer's settings")
-			}
+			s.checkStored(e.table, c.name)
 			return result
 		})
 	})
@@ -176,12 +170,6 @@ func (s *scope) generate(e *entry, c *column) {
 	} else {
 		c.expr = computed.expr
 	}
-}
-
-// hasDrifted reports whether a column is among the Drifted of t, or of a descendant.
-func (b *Binder) hasDrifted(t *catalog.Table, column string) bool {
-	return t != nil && (slices.Contains(t.Drifted, t.ColumnIndex(column)) ||
-		slices.ContainsFunc(t.Children, func(id catalog.TableID) bool { return b.hasDrifted(b.catalog.Table(id), column) }))
 }
 
 // overRow is the scope of a table's policies, constraints and indexes.

@@ -50,7 +50,8 @@ SET search_path = public, extensions; CREATE VIEW v1 AS SELECT count(*) FROM l J
 ? SELECT * FROM v1, v2, v3, v4, v5
 SET search_path = public, extensions; CREATE FUNCTION joined() RETURNS int8 RETURN (SELECT count(*) FROM l JOIN r USING (h)); CREATE TABLE g (id int PRIMARY KEY, a citext, b citext, same int GENERATED ALWAYS AS (CASE a WHEN b THEN 1 END) STORED); INSERT INTO g VALUES (1, 'a', 'A')
 SET search_path = public; CREATE FUNCTION apart() RETURNS int8 RETURN (SELECT count(*) FROM l JOIN r USING (h)); ALTER TABLE g ADD equal int GENERATED ALWAYS AS (CASE a WHEN b THEN 1 END) STORED
-? SELECT joined(), apart(), * FROM g
+? SELECT joined(), apart(), id, a, b, equal FROM g
+!17 could not confirm ? SELECT same FROM g
 CREATE VIEW casts AS SELECT true::extensions.citext AS a, 'a'::char(2)::extensions.citext AS b
 ? TABLE casts
 CREATE FUNCTION by_case() RETURNS TABLE (a int8, b text, c text, d bool, e bool) LANGUAGE sql SET search_path = public AS $$ SELECT count(*), min(h), max(l.h) OVER (), 'ANN' IN (SELECT h FROM l), 'ANN' OPERATOR(extensions.=) ANY (SELECT h FROM l) FROM l JOIN r USING (h) GROUP BY l.h $$

@@ -1,0 +1,75 @@
+package fence
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// noteLibraries fills in the Libraries of each table that has a stored column which nodes compute.
+func noteLibraries(cat *catalog.Catalog) {
+	for _, table := range cat.Tables {
+		rows, expressions := cat.Stamp.Rows[table.ID], computedExpressions(cat, table)
+		if expressions == "" {
+			continue
+		}
+		rows.Libraries = fmt.Sprintln(cat.Glibc, cat.ICU, cat.Edited)
+		for line := range strings.Lines(cat.Zones) {
+			if strings.Contains(expressions, "'"+zoneOf(line)+"'") {
+				rows.Libraries += line
+			}
+		}
+		for _, zone := range cat.MixedZones { // Rows may have been written by either rule.
+			if strings.Contains(expressions, "'"+zone+"'") {
+				rows.Libraries += "mixed " + zone + "\n"
+			}
+		}
+	}
+}
+
+// computedExpressions joins, in lower case, those of a table's stored columns that nodes compute.
+func computedExpressions(cat *catalog.Catalog, table *catalog.Table) (joined string) {
+	rows := cat.Stamp.Rows[table.ID]
+	for i, column := range table.Columns {
+		if rows != nil && rows.Formulas[i] != 0 {
+			joined += strings.ToLower(column.Generated)
+		}
+	}
+	return joined
+}
+
+// lacksLibraries reports whether a catalog is from a release that served columns without comparing them.
+func lacksLibraries(cat *catalog.Catalog) bool {
+	return slices.ContainsFunc(cat.Tables, func(table *catalog.Table) bool {
+		return computedExpressions(cat, table) != "" && cat.Stamp.Rows[table.ID].Libraries == ""
+	})
+}
+
+// mixedZones gives the MixedZones of a catalog that was just described.
+func mixedZones(before, after *catalog.Catalog) []string {
+	if before.Stamp.Server.StartedMicros != after.Stamp.Server.StartedMicros {
+		return nil
+	}
+	mixed := slices.Clone(before.MixedZones)
+	if before.Zones == after.Zones {
+		return mixed
+	}
+	count := map[string]int{}
+	for line := range strings.Lines(before.Zones + after.Zones) {
+		count[line]++
+	}
+	for line, n := range count {
+		if n == 1 {
+			mixed = append(mixed, zoneOf(line))
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(mixed)))
+}
+
+// zoneOf takes a line of a catalog's Zones.
+func zoneOf(line string) string {
+	name, _, _ := strings.Cut(line, " ")
+	return name
+}

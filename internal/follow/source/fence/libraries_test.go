@@ -1,0 +1,57 @@
+package fence
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// Each case makes the stored catalog one from before a change on the server.
+func TestComputedColumnsAreComparedAgainUnderOtherLibraries(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	// The index has nodes compute the column in any version.
+	r.exec(`CREATE FUNCTION same(int) RETURNS int IMMUTABLE RETURN $1; ALTER FUNCTION same OWNER TO clerk; CREATE INDEX ON teams (same(id));
+		ALTER TABLE teams ADD at timestamptz, ADD day date GENERATED ALWAYS AS ((at AT TIME ZONE 'Asia/Dubai')::date) STORED`)
+	r.findings()
+	now := r.account.catalog
+	for _, c := range []struct {
+		what              string
+		before            func(*catalog.Catalog)
+		restarted, copies bool
+		mixed             []string
+	}{
+		{"nothing", func(*catalog.Catalog) {}, true, false, nil},
+		{"glibc", func(c *catalog.Catalog) { c.Glibc = "2.17" }, true, true, nil},
+		{"ICU", func(c *catalog.Catalog) { c.ICU = "58.0" }, true, true, nil},
+		{"another zone", func(c *catalog.Catalog) { c.Zones += "asia/tokyo 0\n" }, false, false, []string{"asia/tokyo"}},
+		{"its zone", func(c *catalog.Catalog) { c.Zones += "asia/dubai 0\n" }, false, true, []string{"asia/dubai"}},
+		{"its zone, with a restart", func(c *catalog.Catalog) { c.Zones += "asia/dubai 0\n" }, true, true, nil},
+		{"a reload after that", func(c *catalog.Catalog) { c.MixedZones = []string{"asia/dubai"} }, false, false, []string{"asia/dubai"}},
+		{"a restart after that", func(c *catalog.Catalog) { c.MixedZones = []string{"asia/dubai"} }, true, true, nil},
+	} {
+		old := now.Clone()
+		c.before(old)
+		noteLibraries(old)
+		old.Stamp.LoadedMicros--
+		if c.restarted {
+			old.Stamp.Server.StartedMicros--
+		}
+		r.start(old)
+		r.tick()
+		cat := r.account.catalog
+		if copies := cat.TableNamed("public", "teams").Copying != 0; copies != c.copies || len(cat.Copying()) > 1 || !slices.Equal(cat.MixedZones, c.mixed) {
+			t.Errorf("after a change of %s, %v are copied and %v are mixed", c.what, cat.Copying(), cat.MixedZones)
+		}
+	}
+
+	// Release 0.2.0 noted no libraries, and served columns that it had not compared.
+	old := now.Clone()
+	old.Stamp.Rows[old.TableNamed("public", "teams").ID].Libraries = ""
+	r.start(old)
+	if got := r.findings(); got != "+teams" {
+		t.Errorf("after an upgrade, found %q", got)
+	}
+}
