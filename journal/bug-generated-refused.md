@@ -12,7 +12,7 @@ On PostgreSQL 15, an enum column and an unrelated domain's check had the same ef
 
 Comparing beside such an index is not safe. Only a planned query reads a generated column, and planning can run the index's functions.
 
-**Cost.** The gap that [stays open](bug-generated-drift.md) is wider: the catalogs cannot tell a column that was added from a last column whose type was changed.
-A harmless change of the type, or `SET EXPRESSION`, counts as a sign too.
+**Cost.** The catalogs cannot tell a column that was added from a last column whose type was changed, so some wrong values were served.
+The signs were later [replaced by comparing beside most such indexes](bug-generated-drift.md#columns-that-were-not-compared).
 
-**Test.** `TestGeneratedColumnsThatCannotBeCompared` and `TestAStrangersDomainDoesNotStopTheComparisonOfOtherColumns`.
+**Test.** `TestGeneratedColumnsBesideAStrangersIndex` and `TestAStrangersDomainDoesNotStopTheComparisonOfOtherColumns`.

@@ -6,11 +6,16 @@
 
 **Cause,** by reading. Both changes were over before the reader looked. If the row of settings has another version anyway, nothing shows whether it had another value meanwhile. So that doubt started only with the first commit that has rows, and heartbeats before it passed.
 
-**Fix.** Before it passes commits, the reader takes those that came during its look. If one of them proves the doubt, that starts at once.
+**First fix.** Before it passed commits, the reader took those that came during its look, and started the doubt at once if one of them had rows.
+Without such a write a heartbeat still passed. Doubting without one was judged too dear.
 
-**Cost.** Such a doubt marks results stale from a few heartbeats earlier. It resets nobody else.
+**Fix.** A new version of a row of settings is doubted at once, for all who run under it. The stamp no longer has to hide such versions from the next reader.
 
-**Open.** If no rows are written in that time, or the write has yet to reach the reader, a heartbeat still passes with the answer from before and after the change. Doubting without a write would reset everyone at any `ALTER DATABASE … SET`, even on an idle database.
-No row that is written under the other value is delivered.
+Leaving the span's heartbeats out of the log would have reset nobody. But every reader must log the same commits, and the lease is renewed through them.
 
-**Test.** `TestASettingThatCameAndWentIsDoubtedAheadOfTheFirstWrite` in `internal/follow/source/fence`. Its part without a write is expected to fail.
+**Cost.** `ALTER DATABASE … SET` resets everyone on an idle database too, and `ALTER ROLE … SET` that role's subscriptions. Amid writes they already did.
+
+**What stays as it was.** A reload has no position in the log, so one between writes resets nobody. Under a login that may not read `pg_authid`, the
+[doubt of roles' attributes](bug-upstream-6.md) after an outage also starts only if rows were written. Counting heartbeats there would reset readers of tables with row security at each idle restart.
+
+**Test.** `TestASettingThatCameAndWentIsDoubtedAtOnce` and `TestAReloadBetweenWritesDisturbsNobody` in `internal/follow/source/fence`.

@@ -8,11 +8,11 @@
 
 A tester (a model) of the operator's tools found two more. A second `fanlight setup` reset the readers of a table named like one of its views, such as `members`. Under an owner's login an idle restart reset everyone, because any catalog that was logged in its span started the doubt.
 
-**Fix.** A doubt keeps each name's reason. The setup's relations no longer count by their names. A setting that no query reads, like a restart, resets only if rows were written in its span. Until the commits have shown that, the logged stamp differs from the database there, so that a takeover forgets nothing.
+**Fix.** A doubt keeps each name's reason. The setup's relations no longer count by their names. A restart resets only if rows were written in its span. So did a setting that no query reads, until that [gave a wrong answer](bug-passing-setting.md). Until the commits have shown that, the logged stamp differs from the database there, so that a takeover forgets nothing.
 
 **Cost.** None.
 
-**Open.** `TRUNCATE` resets its table's readers. Amid writes, so do an unrelated setting, a reload and a restart. Each has a twin that must reset, and that leaves the same for a reader to see:
+**Open.** `TRUNCATE` resets its table's readers. So does an unrelated setting, and amid writes a reload and a restart. Each has a twin that must reset, and that leaves the same for a reader to see:
 
 | harmless | twin | what both leave |
 |---|---|---|

@@ -82,6 +82,15 @@ func BuiltinEditions(name string) (all [][]ZonePeriod) {
 	return all
 }
 
+// PatchedPeriods gives the periods of a zone, by its name in lower case, if the table has a patch for it.
+func (z *Zones) PatchedPeriods(name string) []ZonePeriod {
+	if z == nil || z.patches[name] == "" {
+		return nil
+	}
+	periods, _ := parsePeriods(patched(name, z.patches[name]))
+	return periods
+}
+
 // ZonePatch describes a zone by how it differs from a built-in one: the edition, how many of its
 // periods to keep at the start and at the end, and those between. It is empty if the first fits.
 func ZonePatch(name string, periods []ZonePeriod) (shortest string) {

@@ -36,8 +36,6 @@ type span struct {
 	doubt *catalog.Doubt
 	until lsn.Position
 	shown bool
-	// versions has the keys of the stamp's versions that are the only sign of an unproven doubt.
-	versions []string
 }
 
 func newAccount(cat *catalog.Catalog, reader uint64) *account {

@@ -72,6 +72,8 @@ type Fence struct {
 	pace    *rate.Limiter
 	// rezoned is set when the zone files have changed, which counts as a reload.
 	rezoned atomic.Bool
+	// newZones is what a check has found, until a look has taken it up. The look's own survey may cover fewer years.
+	newZones atomic.Pointer[string]
 	// astray is the last answer of zones.Astray. The same one causes no second survey.
 	astray string
 

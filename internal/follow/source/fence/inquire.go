@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -75,7 +76,6 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 		return nil, err
 	}
 	found.changes.addVersions(found.before.Stamp.Versions, found.versions)
-	found.resettled = slices.Clone(found.changes[kindSettings])
 	if _, err = conn.Exec(ctx, indexPlans); err != nil {
 		return nil, err
 	}
@@ -161,9 +161,10 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		return err
 	}
 	var loaded time.Time
+	newZones := f.newZones.Load()
 	if found.reloaded {
 		stamp.LoadedMicros = f.watch.loadedMicros
-		if cat.Zones, loaded, err = surveyZones(ctx, f.pool, found.before.Zones); err != nil {
+		if cat.Zones, loaded, err = surveyZones(ctx, f.pool, *cmp.Or(newZones, &found.before.Zones)); err != nil {
 			return err
 		}
 	}
@@ -181,15 +182,15 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	} else if found.reloaded {
 		f.account.suspect(loaded.UnixMicro(), until)
 	}
+	if found.reloaded {
+		f.newZones.CompareAndSwap(newZones, nil)
+	}
 	doubt := found.doubt(cat)
 	if first {
 		doubt = doubt.Join(f.account.inherit(found.before))
 	}
 	if found.unwatched {
 		f.account.doubtWrites(attributeDoubt(cat), until)
-	}
-	for _, role := range found.resettled {
-		f.account.doubtWrites(settingsDoubt([]string{role}), until, kindSettings+" "+role)
 	}
 	if f.account.learn(cat, found.relabelled, doubt, until); f.account.due {
 		f.pace.Reserve()

@@ -24,8 +24,6 @@ type finding struct {
 	affected, users []string
 	// relabelled lists the enums' labels that may have been renamed, as the stamp's Spellings has them.
 	relabelled []string
-	// resettled lists the roles whose settings have a new version. The empty name is everyone's.
-	resettled []string
 	// unwatched is set if roles may have had other attributes unseen, and reloaded if the server has
 	// read its configuration again.
 	unwatched, reloaded bool
@@ -107,8 +105,9 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 		roles.Roles = append(roles.Roles, databaseOwner)
 		roles.Names = relationsWhere(after, mentions([]string{databaseOwner}))
 	}
+	// A row of settings with a new version may have had any value in between.
 	doubt := catalog.Differences(withoutMarks(f.before), f.newcomers.leftOut(withoutMarks(after)))
-	for _, d := range []*catalog.Doubt{&schema, &roles, settingsDoubt(f.passing[kindSettings])} {
+	for _, d := range []*catalog.Doubt{&schema, &roles, settingsDoubt(c[kindSettings])} {
 		if d.Everyone || len(d.Names)+len(d.Roles) > 0 {
 			doubt = doubt.Join(d)
 		}

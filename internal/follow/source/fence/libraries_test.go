@@ -55,3 +55,16 @@ func TestComputedColumnsAreComparedAgainUnderOtherLibraries(t *testing.T) {
 		t.Errorf("after an upgrade, found %q", got)
 	}
 }
+
+// The stored catalog has other rules than the server's files, as it does once those have been replaced.
+func TestNewZoneFilesAreLearntAtAReload(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t), true)
+	old := r.account.catalog.Clone()
+	old.Zones += "asia/dubai 0\n"
+	old.Stamp.LoadedMicros--
+	r.start(old)
+	if r.tick(); r.doubts() != "everyone" || r.account.catalog.Zones != r.truth().Zones {
+		t.Error("commits pass under the old rules")
+	}
+}

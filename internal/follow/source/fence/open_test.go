@@ -1,12 +1,9 @@
 package fence
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/follow/entry"
-	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
@@ -46,20 +43,6 @@ func TestAnOutageDisturbsNobodyWithoutTheRolesVersions(t *testing.T) {
 	testkit.KnownBug(t, "upstream-6", r.nothingFound())
 }
 
-// The stored catalog has other rules than the server's files, as it does once those have been replaced.
-func TestNewZoneFilesAreLearntAtOnce(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t), true)
-	old := r.account.catalog.Clone()
-	old.Zones += "asia/dubai 0\n"
-	r.start(old)
-	var wrong error
-	if r.findings(); r.account.catalog.Zones != r.truth().Zones {
-		wrong = errors.New("commits pass under the old rules")
-	}
-	testkit.KnownBug(t, "postgres-17", wrong)
-}
-
 // The policy on notes names teams, and does not change.
 func TestAnIndexBesideAnotherTablesLockDisturbsNobody(t *testing.T) {
 	t.Parallel()
@@ -78,23 +61,4 @@ func TestRebuildingAnIdentitysIndexDisturbsNobody(t *testing.T) {
 	check(t, r.nothingFound())
 	r.exec("REINDEX INDEX CONCURRENTLY identity")
 	testkit.KnownBug(t, "reindexed-identity", r.nothingFound())
-}
-
-func TestASettingThatCameAndWentIsDoubtedAheadOfTheFirstWrite(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
-	const lima, tokyo = "ALTER DATABASE THIS SET TimeZone = 'America/Lima'", "ALTER DATABASE THIS SET TimeZone = 'Asia/Tokyo'"
-	r.exec(lima)
-	r.findings()
-	r.exec(tokyo, lima)
-	r.tick()
-	coming := []*decode.Commit{{Entry: &entry.Entry{Position: 1}}, {Entry: &entry.Entry{Position: 2, Ops: []entry.Op{{Kind: entry.Insert}}}}}
-	var wrong error
-	if r.account.foresee(coming[:1], 0); r.doubts() == "" {
-		wrong = errors.New("a heartbeat passes under the other zone")
-	}
-	testkit.KnownBug(t, "passing-setting", wrong)
-	if r.account.foresee(coming, 0); r.doubts() != "everyone" {
-		t.Error("a heartbeat passes ahead of a write under the other zone")
-	}
 }

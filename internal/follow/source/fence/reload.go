@@ -2,7 +2,6 @@ package fence
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -71,15 +70,12 @@ func hasRows(c *decode.Commit) bool { return c.Writes() || len(c.Misfits) > 0 }
 
 // doubtWrites takes what may have changed and changed back before a position, with no sign that it did.
 // Nobody could tell unless rows were written meanwhile.
-func (a *account) doubtWrites(doubt *catalog.Doubt, until lsn.Position, versions ...string) {
-	a.unproven = append(a.unproven, span{doubt: doubt, until: until, versions: versions})
+func (a *account) doubtWrites(doubt *catalog.Doubt, until lsn.Position) {
+	a.unproven = append(a.unproven, span{doubt: doubt, until: until})
 }
 
 func (a *account) judgeWrites(c *decode.Commit) {
-	a.unproven = slices.DeleteFunc(a.unproven, func(s span) bool {
-		a.due = a.due || s.until < c.Position && len(s.versions) > 0
-		return s.until < c.Position
-	})
+	a.unproven = slices.DeleteFunc(a.unproven, func(s span) bool { return s.until < c.Position })
 	if len(a.unproven) > 0 && hasRows(c) {
 		for _, s := range a.unproven {
 			a.start(s)
@@ -100,23 +96,15 @@ func (a *account) foresee(coming []*decode.Commit, head lsn.Position) {
 	})
 }
 
-// unjudged gives the catalog to log. While commits have yet to show whether a change matters, its stamp
-// differs from the database there, so that the next reader finds that change too.
+// unjudged gives the catalog to log. While commits have yet to show whether a reload matters, its stamp
+// differs from the database there, so that the next reader finds that reload too.
 func (a *account) unjudged() *catalog.Catalog {
-	if a.reload == nil && len(a.unproven) == 0 {
+	if a.reload == nil {
 		return a.catalog
 	}
 	cat, stamp := *a.catalog, *a.catalog.Stamp
-	if a.reload != nil {
-		stamp.Server.Timeline, stamp.LoadedMicros = a.reload.timeline, 0
-		stamp.Reloading = a.reload.doubting && !a.reload.untimed && !slices.ContainsFunc(a.spans, func(s span) bool { return s.doubt.Everyone })
-	}
-	stamp.Versions = maps.Clone(stamp.Versions)
-	for _, s := range a.unproven {
-		for _, key := range s.versions {
-			stamp.Versions[key] = ^a.catalog.Stamp.Versions[key]
-		}
-	}
+	stamp.Server.Timeline, stamp.LoadedMicros = a.reload.timeline, 0
+	stamp.Reloading = a.reload.doubting && !a.reload.untimed && !slices.ContainsFunc(a.spans, func(s span) bool { return s.doubt.Everyone })
 	cat.Stamp = &stamp
 	return &cat
 }

@@ -27,24 +27,51 @@ func (r *rig) takeOver() {
 
 const afterAll = lsn.Position(1 << 62)
 
-func TestNewSettingsThatNoQueryReadsDisturbNobodyWithoutWrites(t *testing.T) {
+// No rows are written, so only a heartbeat could pass under the other zone.
+func TestASettingThatCameAndWentIsDoubtedAtOnce(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
-	for _, c := range [][2]string{{"ALTER DATABASE THIS SET work_mem = '8MB'", "everyone"}, {"ALTER ROLE clerk SET statement_timeout = '8s'", "@clerk"}} {
-		r.exec(c[0])
+	for _, c := range [][2]string{{"DATABASE THIS", "everyone"}, {"ROLE clerk", "@clerk"}} {
+		lima, tokyo := "ALTER "+c[0]+" SET TimeZone = 'America/Lima'", "ALTER "+c[0]+" SET TimeZone = 'Asia/Tokyo'"
+		r.exec(lima)
+		r.findings()
+		r.exec(tokyo, lima)
 		r.tick()
-		r.account.due = true
-		if r.beat(1); r.doubts() != "" {
-			t.Errorf("%s raised a doubt", c[0])
-		}
+		r.beat(1)
 		early := r.account.logged
-		r.beat(afterAll)
+		if r.beat(afterAll); early.Doubt == nil || r.account.logged.Doubt != nil {
+			t.Errorf("for %s, the doubt is %+v in the span and %+v after it", c[0], early.Doubt, r.account.logged.Doubt)
+		}
 		if r.takeOver(); r.findings() != "" {
 			t.Errorf("a new fence doubts %s after its span", c[0])
 		}
-		if r.start(early); r.findings() != c[1] {
-			t.Errorf("a new fence trusts a write in the span of %s", c[0])
+		r.start(early)
+		if r.tick(); r.doubts() != c[1] {
+			t.Errorf("a new fence trusts a heartbeat in the span of %s", c[0])
 		}
+	}
+}
+
+func TestAReloadBetweenWritesDisturbsNobody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	cat := r.account.catalog.Clone()
+	cat.Stamp.LoadedMicros--
+	r.start(cat)
+	r.tick()
+	if r.beat(1); r.account.reload == nil || r.account.catalog.Doubt != nil {
+		t.Errorf("the reload is %+v, and the doubt %+v", r.account.reload, r.account.catalog.Doubt)
+	}
+}
+
+func TestAnUnwatchedAttributeIsDoubtedAheadOfTheFirstWrite(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), false)
+	r.start(r.account.catalog)
+	r.tick()
+	coming := []*decode.Commit{{Entry: &entry.Entry{Position: 1}}, {Entry: &entry.Entry{Position: 2, Ops: []entry.Op{{Kind: entry.Insert}}}}}
+	if r.account.foresee(coming, 0); !strings.HasPrefix(r.doubts(), "notes") {
+		t.Error("a heartbeat passes ahead of the write")
 	}
 }
 

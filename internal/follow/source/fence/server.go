@@ -30,7 +30,7 @@ func surveyZones(ctx context.Context, pool *pgxpool.Pool, known string) (patches
 	err = WithSpare(ctx, pool, func(conn *pgx.Conn) error {
 		return patiently(ctx, conn, func() (err error) {
 			if patches = known; renewed {
-				if patches, err = zones.Survey(ctx, conn); err != nil {
+				if patches, err = zones.Resurvey(ctx, conn, known); err != nil {
 					return err
 				}
 			}
@@ -49,7 +49,7 @@ func (f *Fence) watchZones(ctx context.Context) {
 	}
 }
 
-// checkZones compares the zones if that is due, or if a clock has gone astray.
+// checkZones compares the zones in the recent years if a clock has gone astray, and in all years if that is due.
 func (f *Fence) checkZones(ctx context.Context) error {
 	cat, _ := f.Catalog()
 	var astray string
@@ -60,22 +60,41 @@ func (f *Fence) checkZones(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if astray != "" && astray != f.astray || time.Since(*f.config.Lookout.surveyedAt.Load()) >= zonesEvery {
-		if err := f.compareZones(ctx); err != nil {
+	switch {
+	case astray != "" && astray != f.astray:
+		patches, _, err := surveyZones(ctx, f.pool, cat.Zones)
+		if err != nil {
 			return err
 		}
+		f.compareZones(patches)
+	case time.Since(*f.config.Lookout.surveyedAt.Load()) >= zonesEvery:
+		patches, err := surveyAllYears(ctx, f.pool, cat.Zones)
+		if err != nil {
+			return err
+		}
+		f.compareZones(patches)
 		f.config.Lookout.surveyedAt.Store(new(time.Now()))
 	}
 	f.astray = astray
 	return nil
 }
 
+// surveyAllYears takes seconds, so it holds a session only for a part at a time.
+func surveyAllYears(ctx context.Context, pool *pgxpool.Pool, known string) (string, error) {
+	if !renew(ctx, pool) {
+		return known, nil
+	}
+	return zones.SurveyAllYears(ctx, func(work func(*pgx.Conn) error) error {
+		return WithSpare(ctx, pool, func(conn *pgx.Conn) error {
+			return patiently(ctx, conn, func() error { return work(conn) })
+		})
+	}, known)
+}
+
 // compareZones has the next round survey the zones, if they are not the catalog's.
-func (f *Fence) compareZones(ctx context.Context) error {
-	before, _ := f.Catalog()
-	patches, _, err := surveyZones(ctx, f.pool, before.Zones)
-	if cat, _ := f.Catalog(); err == nil && patches != cat.Zones {
+func (f *Fence) compareZones(patches string) {
+	if cat, _ := f.Catalog(); patches != cat.Zones {
+		f.newZones.Store(&patches)
 		f.rezoned.Store(true)
 	}
-	return err
 }

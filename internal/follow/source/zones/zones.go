@@ -6,9 +6,11 @@ package zones
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -27,18 +29,11 @@ func startOf(year int) int64 { return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC
 var (
 	// fine is closer than any two changes of one zone have been.
 	fine = grid{startOf(value.FirstZoneYear), startOf(value.LastZoneYear+1) - 1, 3 * day}
-	// coarse, with the known changes and nearby, shows whether a zone's rules are the known ones. A release of
-	// the rules that differs only by a new, short pair of changes far from the present could slip through.
-	coarse = grid{startOf(1970), startOf(2045), 56 * day}
+	// recent has the years that new laws are about, at a step that no period in them has been shorter than.
+	recent = grid{startOf(1970), startOf(2045), 6 * day}
+	// single leaves a look to the zones' own moments.
+	single = grid{fine.first, fine.first, 1}
 )
-
-// nearby gives moments in the years that new laws are about. No period since 1970 has been shorter than their step.
-func nearby(year int) (moments []int64) {
-	for at := startOf(year - 1); at < startOf(year+5); at += 6 * day {
-		moments = append(moments, at)
-	}
-	return moments
-}
 
 // listedOnce is needed because some systems list every zone twice.
 const listedOnce = `name !~ '^(posix|right)/|\s'`
@@ -54,10 +49,34 @@ SELECT before, at, east, abbreviation FROM (
   WINDOW w AS (ORDER BY at)) pairs
 WHERE before IS NULL OR east <> was_east OR abbreviation <> was`
 
+// digestSQL sums up what the clocks show along a series. For each moment it takes a quarter of the time of changesSQL.
+const digestSQL = `
+SELECT sha256(textsend(string_agg(to_char(to_timestamp(at), 'DSSSSTZ'), '')))
+FROM (SELECT generate_series($1::bigint, $2::bigint, $3::bigint)) moments (at)`
+
+// Lender runs some work on a session that has read no zone files which are older than the survey.
+type Lender func(work func(*pgx.Conn) error) error
+
+func lendOnly(conn *pgx.Conn) Lender {
+	return func(work func(*pgx.Conn) error) error { return work(conn) }
+}
+
 // Survey gives the lines for value.PatchedZones. Any login can run it, in a transaction or not, and
-// it changes nothing.
-func Survey(ctx context.Context, conn *pgx.Conn) (string, error) {
-	rules, err := observeAll(ctx, conn)
+// it changes nothing. Outside the recent years it finds no new pair of changes in a zone that is otherwise as known.
+func Survey(ctx context.Context, conn *pgx.Conn) (string, error) { return Resurvey(ctx, conn, "") }
+
+// Resurvey is a Survey that also knows the rules from an earlier one.
+func Resurvey(ctx context.Context, conn *pgx.Conn, known string) (string, error) {
+	return survey(ctx, lendOnly(conn), known, recent)
+}
+
+// SurveyAllYears is a Resurvey that leaves out no years. It takes several seconds, and gives the session back in between.
+func SurveyAllYears(ctx context.Context, lend Lender, known string) (string, error) {
+	return survey(ctx, lend, known, fine)
+}
+
+func survey(ctx context.Context, lend Lender, known string, series grid) (string, error) {
+	rules, err := observeAll(ctx, lend, value.PatchedZones(known), series)
 	if err != nil {
 		return "", fmt.Errorf("reading the database's time zones: %w", err)
 	}
@@ -75,41 +94,62 @@ func Survey(ctx context.Context, conn *pgx.Conn) (string, error) {
 	return lines.String(), nil
 }
 
-func observeAll(ctx context.Context, conn *pgx.Conn) (map[string][]value.ZonePeriod, error) {
-	rows, _ := conn.Query(ctx, "SELECT name FROM pg_timezone_names WHERE "+listedOnce, pgx.QueryExecModeExec)
-	names, err := pgx.CollectRows(rows, pgx.RowTo[string])
+func observeAll(ctx context.Context, lend Lender, known *value.Zones, series grid) (map[string][]value.ZonePeriod, error) {
+	// momentsAtOnce takes about half a second.
+	const momentsAtOnce = 1_500_000
+	var names []string
+	err := lend(func(conn *pgx.Conn) (err error) {
+		rows, _ := conn.Query(ctx, "SELECT name FROM pg_timezone_names WHERE "+listedOnce, pgx.QueryExecModeExec)
+		names, err = pgx.CollectRows(rows, pgx.RowTo[string])
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	return observe(ctx, conn, names)
-}
-
-// observe gives the periods of some zones, by their names in lower case.
-func observe(ctx context.Context, conn *pgx.Conn, names []string) (map[string][]value.ZonePeriod, error) {
 	rules := map[string][]value.ZonePeriod{}
-	var unsure []*zone
-	zones, near := make([]*zone, len(names)), nearby(time.Now().Year())
-	for i, name := range names {
-		zones[i] = &zone{name: name, moments: append([]int64{fine.first, fine.last}, near...)}
-		for _, periods := range value.BuiltinEditions(strings.ToLower(name)) {
-			zones[i].confirm(periods)
+	for some := range slices.Chunk(names, int(momentsAtOnce*series.step/(series.last-series.first))) {
+		err := lend(func(conn *pgx.Conn) error {
+			observed, err := observe(ctx, conn, some, known, series)
+			maps.Copy(rules, observed)
+			return err
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
-	if err := look(ctx, conn, zones, coarse); err != nil {
+	return rules, nil
+}
+
+// observe gives the periods of some zones, by their names in lower case. It takes known or built-in rules for a
+// zone if those fit around each of their changes and along a series.
+func observe(ctx context.Context, conn *pgx.Conn, names []string, known *value.Zones, series grid) (map[string][]value.ZonePeriod, error) {
+	zones := make([]*zone, len(names))
+	for i, name := range names {
+		zones[i] = newZone(name, known)
+	}
+	if err := look(ctx, conn, zones, single); err != nil {
 		return nil, err
 	}
+	var unsure, likely []*zone
 	for _, z := range zones {
-		matches := func(known []value.ZonePeriod) bool { return slices.Equal(known, z.periods) }
-		if len(z.gaps) > 0 || !slices.ContainsFunc(value.BuiltinEditions(strings.ToLower(z.name)), matches) {
+		if len(z.gaps) == 0 && z.expects(z.periods) {
+			likely = append(likely, z)
+		} else {
 			unsure = append(unsure, z)
 		}
 	}
-	for series := fine; len(unsure) > 0; series = (grid{fine.first, fine.first, 1}) {
+	others, err := unlike(ctx, conn, likely, series)
+	if err != nil {
+		return nil, err
+	}
+	unsure = append(unsure, others...)
+	for series := fine; len(unsure) > 0; series = single {
 		if err := look(ctx, conn, unsure, series); err != nil {
 			return nil, err
 		}
 		unsure = slices.DeleteFunc(unsure, func(z *zone) bool { return !z.narrow() })
 	}
+	rules := map[string][]value.ZonePeriod{}
 	for _, z := range zones {
 		rules[strings.ToLower(z.name)] = z.periods
 	}
@@ -119,11 +159,30 @@ func observe(ctx context.Context, conn *pgx.Conn, names []string) (map[string][]
 // zone is the observation of one zone.
 type zone struct {
 	name string
+	// expected has the rules that it may well have.
+	expected [][]value.ZonePeriod
 	// moments are where to look next.
 	moments []int64
 	periods []value.ZonePeriod
 	// gaps lists the spans in which something changes, at a second that is not yet known.
 	gaps [][2]int64
+}
+
+func newZone(name string, known *value.Zones) *zone {
+	z := &zone{name: name, expected: value.BuiltinEditions(strings.ToLower(name)), moments: []int64{fine.last}}
+	if periods := known.PatchedPeriods(strings.ToLower(name)); periods != nil && !z.expects(periods) {
+		z.expected = append(z.expected, periods)
+	}
+	for _, periods := range z.expected {
+		z.confirm(periods)
+	}
+	slices.Sort(z.moments)
+	z.moments = slices.Compact(z.moments)
+	return z
+}
+
+func (z *zone) expects(periods []value.ZonePeriod) bool {
+	return slices.ContainsFunc(z.expected, func(expected []value.ZonePeriod) bool { return slices.Equal(expected, periods) })
 }
 
 // confirm adds the moments on either side of some changes.
@@ -146,13 +205,51 @@ func (z *zone) narrow() bool {
 	return len(z.gaps) > 0
 }
 
-// look observes some zones at their moments and along a series, in one round trip.
+// look observes some zones at their moments and along a series.
 func look(ctx context.Context, conn *pgx.Conn, zones []*zone, series grid) error {
+	return inEach(ctx, conn, zones, func(batch *pgx.Batch, z *zone) {
+		batch.Queue(changesSQL, series.first, series.last, series.step, z.moments).Query(z.record)
+	})
+}
+
+// unlike gives the zones whose clocks show something else than their periods say, somewhere along a series.
+func unlike(ctx context.Context, conn *pgx.Conn, zones []*zone, series grid) (others []*zone, err error) {
+	err = inEach(ctx, conn, zones, func(batch *pgx.Batch, z *zone) {
+		batch.Queue(digestSQL, series.first, series.last, series.step).QueryRow(func(row pgx.Row) error {
+			var digest []byte
+			err := row.Scan(&digest)
+			if want := z.digest(series); !slices.Equal(digest, want[:]) {
+				others = append(others, z)
+			}
+			return err
+		})
+	})
+	return others, err
+}
+
+// digest is what digestSQL gives if the periods are right.
+func (z *zone) digest(series grid) [sha256.Size]byte {
+	var text []byte
+	periods := z.periods
+	for at := series.first; at <= series.last; at += series.step {
+		for len(periods) > 1 && periods[1].Start <= at {
+			periods = periods[1:]
+		}
+		local := time.Unix(at+periods[0].Offset, 0).UTC()
+		hour, minute, second := local.Clock()
+		text = strconv.AppendInt(append(text, '1'+byte(local.Weekday())), int64(hour*3600+minute*60+second), 10)
+		text = append(text, periods[0].Abbreviation...)
+	}
+	return sha256.Sum256(text)
+}
+
+// inEach asks something under each of some zones, in one round trip.
+func inEach(ctx context.Context, conn *pgx.Conn, zones []*zone, ask func(*pgx.Batch, *zone)) error {
 	var batch pgx.Batch
 	batch.Queue("SELECT set_config('jit', 'off', true)")
 	for _, z := range zones {
 		batch.Queue(setZoneSQL, z.name)
-		batch.Queue(changesSQL, series.first, series.last, series.step, z.moments).Query(z.record)
+		ask(&batch, z)
 	}
 	batch.Queue(setZoneSQL, conn.PgConn().ParameterStatus("TimeZone"))
 	return conn.SendBatch(ctx, &batch).Close()

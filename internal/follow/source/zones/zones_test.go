@@ -46,7 +46,7 @@ func TestEveryZoneIsAsInTheDatabase(t *testing.T) {
 func TestUnknownRulesAreFoundToTheSecond(t *testing.T) {
 	t.Parallel()
 	conn := pgtest.Connect(t, pgtest.Start(t).URL())
-	rules, err := observe(t.Context(), conn, []string{"AAA8BBB,J100/1:02:03,J105/4"})
+	rules, err := observe(t.Context(), conn, []string{"AAA8BBB,J100/1:02:03,J105/4"}, nil, recent)
 	testkit.Check(t, err)
 	patch := value.ZonePatch("america/vancouver", rules["aaa8bbb,j100/1:02:03,j105/4"])
 	zone, err := value.PatchedZones("america/vancouver " + patch).Named("America/Vancouver")

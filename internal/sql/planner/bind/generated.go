@@ -17,7 +17,7 @@ func (b *Binder) checkStored(t *catalog.Table, column string) {
 	unknown := func(reason string) { fail(sqlerr.FeatureNotSupported, "the value is not known: %s", reason) }
 	if b.anyDescendant(t, func(t *catalog.Table) bool { return slices.Contains(t.Drifted, t.ColumnIndex(column)) }) {
 		unknown("the copy could not confirm that old rows hold what its expression gives. Either they differ, as after a change of its type, " +
-			"and must be computed again, or the check would run a function that the role of the setup must own first. The reader's log says which")
+			"and must be computed again, or the check failed or would run a function that the setup's role must own first. The reader's log says which")
 	}
 	if !b.anyDescendant(t, func(t *catalog.Table) bool { return b.catalog.StoresGenerated(t, t.ColumnIndex(column)) }) {
 		return
