@@ -18,7 +18,6 @@ import (
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/lab/primary/lock"
 	"github.com/fanlight/fanlight/internal/lab/primary/txn"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -187,11 +186,54 @@ func TestAVolatileFunctionSeesTheCommitThatOvertookItsStatement(t *testing.T) {
 	expect(t, db, "CREATE TABLE orders (id int PRIMARY KEY, n int); CREATE TABLE items (n int); INSERT INTO orders VALUES (1, 0)", "",
 		"CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM items'", "")
 	s := overtaken(t, db, "INSERT INTO items VALUES (1); UPDATE orders SET n = 1")
-	var wrong error
 	if got := number(t, s, "UPDATE orders SET n = total() WHERE hook() RETURNING n"); got != 1 {
-		wrong = fmt.Errorf("the total is %d, want 1", got)
+		t.Errorf("the total is %d, want 1", got)
 	}
-	testkit.KnownBug(t, "standin-reruns", wrong)
+}
+
+// crowd has eight sessions run a transaction 50 times each. None may fail.
+func crowd(t *testing.T, db *DB, statements ...string) {
+	t.Helper()
+	var writers errgroup.Group
+	for range 8 {
+		s := connect(t, db)
+		writers.Go(func() error {
+			for _, sql := range slices.Repeat(slices.Concat([]string{"BEGIN"}, statements, []string{"COMMIT"}), 50) {
+				if _, err := s.Exec(sql); err != nil {
+					return fmt.Errorf("%s: %w", sql, err)
+				}
+				runtime.Gosched()
+			}
+			return nil
+		})
+	}
+	if err := writers.Wait(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestConcurrentTotalsMissNoItem(t *testing.T) {
+	for _, store := range []string{
+		"UPDATE orders SET n = total(id) WHERE id = 1",
+		"UPDATE orders SET n = total(1)",
+		"INSERT INTO orders VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = total(1)",
+		"WITH locked AS (SELECT total(id) AS n FROM orders FOR UPDATE) UPDATE orders SET n = locked.n FROM locked",
+	} {
+		db := open(t, vfs.NewMemory())
+		expect(t, db, "CREATE TABLE orders (id int PRIMARY KEY, n int); INSERT INTO orders VALUES (1, 0); CREATE TABLE items (o int); CREATE TABLE seen (n int)", "",
+			"CREATE FUNCTION total(int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM items WHERE o = $1'", "")
+		crowd(t, db, "INSERT INTO items VALUES (1)", store, "INSERT INTO seen SELECT n FROM orders")
+		if got := number(t, connect(t, db), "SELECT count(DISTINCT n) FROM seen"); got != 400 {
+			t.Errorf("%s stored %d different totals, want 400", store, got)
+		}
+	}
+}
+
+func TestThoseWhoShareAKeyThroughAnOuterJoinMayAllUpdateItsRow(t *testing.T) {
+	db := open(t, vfs.NewMemory())
+	expect(t, db, "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE u (id int PRIMARY KEY); INSERT INTO t VALUES (1, 0)", "")
+	crowd(t, db, "SELECT t.id FROM t LEFT JOIN u ON u.id = t.n FOR KEY SHARE OF t", "UPDATE t SET n = n + 1")
+	expect(t, db, "SELECT n FROM t", "400")
 }
 
 func TestAStatementThatRunsAgainHoldsOnlyItsOwnRows(t *testing.T) {
@@ -201,11 +243,9 @@ func TestAStatementThatRunsAgainHoldsOnlyItsOwnRows(t *testing.T) {
 	if id := number(t, s, "BEGIN; UPDATE t SET n = 1 WHERE code = 'a' AND hook() RETURNING id"); id != 2 {
 		t.Fatalf("row %d was updated, want 2", id)
 	}
-	var wrong error
 	if number(t, connect(t, db), "WITH free AS (SELECT id FROM t FOR UPDATE SKIP LOCKED) SELECT count(*) FROM free") != 1 {
-		wrong = errors.New("the other row is locked too")
+		t.Error("the other row is locked too")
 	}
-	testkit.KnownBug(t, "standin-waits", wrong)
 }
 
 func TestSkipLockedKeepsARowThatOthersOnlyShare(t *testing.T) {
@@ -213,11 +253,9 @@ func TestSkipLockedKeepsARowThatOthersOnlyShare(t *testing.T) {
 	s, other := connect(t, db), connect(t, db)
 	number(t, s, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1) RETURNING id")
 	number(t, other, "BEGIN; SELECT id FROM t FOR SHARE")
-	var wrong error
 	if number(t, s, "WITH shared AS (SELECT id FROM t FOR SHARE SKIP LOCKED) SELECT count(*) FROM shared") != 1 {
-		wrong = errors.New("the row was skipped")
+		t.Error("the row was skipped")
 	}
-	testkit.KnownBug(t, "standin-shared-locks", wrong)
 }
 
 // A second attempt would also find row 1.

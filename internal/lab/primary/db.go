@@ -74,6 +74,9 @@ func (db *DB) Storage() *storage.Storage { return db.storage }
 // Store is the committed tables.
 func (db *DB) Store() *store.Store { return db.storage.Tables }
 
+// Waiting counts the sessions that wait for a lock.
+func (db *DB) Waiting() int { return db.shared.Waiting() }
+
 // Secret is the stored form of a role's password, or "" if it has none.
 func (db *DB) Secret(role string) string {
 	pin := db.Store().PinHead()

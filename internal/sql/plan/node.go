@@ -115,7 +115,7 @@ type Node interface{ isNode() }
 // Scan yields whole rows of a table: those in any of Probes that pass Where, Policy and then Filter.
 type Scan struct {
 	Table *catalog.Table
-	// Current makes it see what its statement has written so far, as a volatile function does.
+	// Current makes it see what its statement has written so far or has waited for, as a volatile function does.
 	Current bool
 	// Derived adds columns to those rows, for Probes and Order. Derive sets it.
 	Derived     *access.Derived

@@ -12,7 +12,8 @@ type Write struct {
 	// Checks are as in a Query.
 	Checks []Expr
 	Steps  []*Step
-	// RowByRow is set if a Scan is Current. Each row must then be written before the next is computed.
+	// RowByRow is set if a Scan is Current. Each row must then be written before the next is computed,
+	// and those scans see the commits that came before the statement's last lock.
 	RowByRow bool
 	// Result runs last. If it is nil, the statement's count and rows are those of the last step.
 	Result *Query
@@ -92,12 +93,20 @@ type Conflict struct {
 	Change
 }
 
+// Strength is the kind of a lock on a row.
+type Strength uint8
+
+// The strengths, named as in SQL. The zero one is that of an update which keeps the row's keys.
+const (
+	ForNoKeyUpdate Strength = iota
+	ForUpdate
+	ForShare
+	ForKeyShare
+)
+
 // Locking says how a Lock step takes its rows.
 type Locking struct {
-	// ForUpdate is set if the rows may gain no children. The other clauses all lock as FOR NO KEY UPDATE.
-	ForUpdate bool
-	// KeyShare is set if a repeatable read may lock rows that were updated since its snapshot, but kept their keys.
-	KeyShare           bool
+	Strength           Strength
 	SkipLocked, NoWait bool
 	// Restart is set if Recheck cannot tell what becomes of a row whose target has changed.
 	Restart bool

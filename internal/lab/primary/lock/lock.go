@@ -23,6 +23,8 @@ type Mode uint8
 const (
 	Shared Mode = iota
 	Exclusive
+	// Joined is Shared that passes those who wait for the lock's sharers, as PostgreSQL's shared locks on rows do.
+	Joined
 )
 
 // ErrDeadlock is returned to the owner whose wait would never end.
@@ -107,7 +109,7 @@ func (s state) admits(o *Owner, mode Mode) bool {
 	if s.writer != nil {
 		return s.writer == o
 	}
-	return mode == Shared || s.crowd == nil || len(s.crowd.readers) == 0 || len(s.crowd.readers) == 1 && s.crowd.readers[0] == o
+	return mode != Exclusive || s.crowd == nil || len(s.crowd.readers) == 0 || len(s.crowd.readers) == 1 && s.crowd.readers[0] == o
 }
 
 func (s *state) admit(o *Owner, mode Mode) {
@@ -126,6 +128,18 @@ func (t *Table) Written(name Name) lsn.Position {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.stamps[name%stampSlots]
+}
+
+// Waiting counts the owners that wait.
+func (t *Table) Waiting() (count int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, s := range t.locks {
+		if s.crowd != nil {
+			count += len(s.crowd.queue)
+		}
+	}
+	return count
 }
 
 // Try takes a lock if that needs no wait.
@@ -154,10 +168,10 @@ func (t *Table) try(o *Owner, name Name, mode Mode) (Grant, bool) {
 			return grant, true
 		}
 	}
-	if !grant.Fresh && (mode == Shared || s.writer == o) {
+	if !grant.Fresh && (mode != Exclusive || s.writer == o) {
 		return grant, true
 	}
-	if !s.admits(o, mode) || grant.Fresh && s.crowd != nil && len(s.crowd.queue) > 0 {
+	if !s.admits(o, mode) || grant.Fresh && mode != Joined && s.crowd != nil && len(s.crowd.queue) > 0 {
 		return grant, false
 	}
 	s.admit(o, mode)

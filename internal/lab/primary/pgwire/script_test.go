@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,7 +56,8 @@ func TestScripts(t *testing.T) {
 				t.Fatal(err)
 			}
 			if *record {
-				if err := os.WriteFile(file, []byte(play(t, postgres.NewDatabase(t), string(script))), 0o644); err != nil {
+				url := postgres.NewDatabase(t)
+				if err := os.WriteFile(file, []byte(play(t, url, string(script), waitingOn(t, url))), 0o644); err != nil {
 					t.Fatal(err)
 				}
 				return
@@ -65,7 +67,7 @@ func TestScripts(t *testing.T) {
 			server := primarytest.StartIn(t, dir, primary.Options{})
 			replica := follow(t, server, nil)
 			recorded := strings.Split(string(script), "\n")
-			for i, got := range strings.Split(play(t, server.URL(), string(script)), "\n") {
+			for i, got := range strings.Split(play(t, server.URL(), string(script), server.DB.Waiting), "\n") {
 				if got != recorded[i] {
 					t.Errorf("line %d: %s\n  stand-in %s\nPostgreSQL %s", i, recorded[i-1], got, recorded[i])
 				}
@@ -84,11 +86,21 @@ func TestScripts(t *testing.T) {
 
 var scriptLine = regexp.MustCompile(`^(?:([a-z])([>&<]) ?)?(.*)$`)
 
-// headStart lets a statement that is meant to wait reach its lock. The scripts' answers are the
-// same if it does not.
-const headStart = 100 * time.Millisecond
+// waitingOn counts the sessions that wait for a lock in a database of PostgreSQL's.
+func waitingOn(t *testing.T, url string) func() int {
+	conn := pgtest.Connect(t, url)
+	return func() (count int) {
+		const query = "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND pg_blocking_pids(pid) <> '{}'"
+		if err := conn.QueryRow(t.Context(), query).Scan(&count); err != nil {
+			t.Fatal(err)
+		}
+		return count
+	}
+}
 
-func play(t *testing.T, url, script string) string {
+// play goes on after a line with & once each running statement has reached a lock. blocked counts those that have.
+func play(t *testing.T, url, script string, blocked func() int) string {
+	var running atomic.Int64
 	var out strings.Builder
 	sessions, waiting := map[string]*pgconn.PgConn{}, map[string]chan string{}
 	for line := range strings.Lines(script) {
@@ -105,10 +117,17 @@ func play(t *testing.T, url, script string) string {
 			sessions[name], waiting[name] = pgtest.Connect(t, url).PgConn(), make(chan string, 1)
 		}
 		if conn, answers := sessions[name], waiting[name]; mode != "<" {
-			go func() { answers <- answer(t.Context(), conn, sql) }()
+			running.Add(1)
+			go func() {
+				text := answer(t.Context(), conn, sql)
+				running.Add(-1)
+				answers <- text
+			}()
 		}
 		if mode == "&" {
-			time.Sleep(headStart)
+			for int64(blocked()) < running.Load() {
+				time.Sleep(time.Millisecond)
+			}
 			continue
 		}
 		select {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/lab/primary/lock"
 	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -77,7 +78,7 @@ func (s *stepRun) settledHolder(u *unique, key []access.Equal) (value.Row, error
 	// Looking before locking lets an upsert pass transactions that merely refer to the key.
 	existing, err := s.holder(s.shape, u, key, lock.Grant{})
 	if existing != "" && (s.Conflict.Row == nil || s.tx.fixed != nil) { // Otherwise the row's lock does the waiting.
-		if _, err = s.tx.lock(s.ctx, keyName(u.seed, key), lock.Shared); err == nil {
+		if _, err = s.lock(keyName(u.seed, key), lock.Shared); err == nil {
 			existing, err = s.holder(s.shape, u, key, lock.Grant{})
 		}
 		release()
@@ -108,14 +109,12 @@ func (s *stepRun) resolve(existing, proposed value.Row) error {
 	if s.changed[target{s.Table.ID, existing}] > 0 {
 		return sqlerr.New(sqlerr.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time")
 	}
-	replaced := s.replaced
-	current, err := s.lockRow(s.shape, existing, nil)
-	s.replaced = replaced                                                                     // An upsert looks again by itself.
-	if s.tx.fixed == nil && (errors.Is(err, errStale) || err == nil && current != existing) { // It may no longer conflict.
-		return s.insert(proposed)
-	}
+	unchanged, err := s.lockExisting(existing)
 	if err != nil {
 		return err
+	}
+	if !unchanged { // It may no longer conflict.
+		return s.insert(proposed)
 	}
 	both := value.Concat(existing, proposed)
 	if ok, err := s.holds(s.Conflict.Where, both); !ok {
@@ -131,12 +130,31 @@ func (s *stepRun) resolve(existing, proposed value.Row) error {
 	if err := s.update(s.Conflict.Checks, existing, updated); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(s.shape.uniques, s.setsKey) {
-		s.tx.claim(s.shape.table, existing)
-	}
 	s.touch(existing)
 	s.touch(updated)
 	return s.done(updated)
+}
+
+// lockExisting locks the row that DO UPDATE is to change, and reports whether that is still its newest version.
+// It gives the locks back if the row has lost a key, as it may be another then.
+func (s *stepRun) lockExisting(existing value.Row) (unchanged bool, err error) {
+	defer func(replaced bool) { s.replaced = replaced }(s.replaced) // An upsert looks again by itself.
+	mark, setsKey := s.tx.owner.Held(), slices.ContainsFunc(s.shape.uniques, s.setsKey)
+	if setsKey {
+		if err := s.lockIdentity(existing, nil); err != nil {
+			return false, err
+		}
+	}
+	current, _, err := s.lockRow(s.shape, existing, plan.Locking{})
+	switch {
+	case err != nil && !errors.Is(err, errGone):
+		return false, err
+	case current == existing && setsKey:
+		return true, s.claim(s.shape, existing)
+	case current != existing && s.lostKeys(existing, current) != nil:
+		s.tx.locks.Release(&s.tx.owner, mark, 0)
+	}
+	return current == existing, nil
 }
 
 // setsKey reports whether DO UPDATE names a column of a key. PostgreSQL picks the row's lock before it knows the values.

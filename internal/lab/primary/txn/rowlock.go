@@ -1,7 +1,9 @@
 package txn
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -13,16 +15,34 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// lockTarget locks the target of a source's row. It returns that row with the target's newest
-// version, or "" if the step is to skip it.
+// lockSource takes all locks that the step needs on the target of a source's row. It returns that row with
+// the target's newest version, or "" if the step is to skip it.
+//
+// If the target has lost its primary key, the locks are another row's or nobody's. To keep them could
+// make a deadlock. To give them back could starve the statement, so only its first attempts do.
+func (s *stepRun) lockSource(c candidate) (source value.Row, err error) {
+	mark := s.tx.owner.Held()
+	if s.Action == plan.Lock {
+		source, err = s.lockWithKeys(c.source)
+	} else {
+		source, err = s.lockToChange(c)
+	}
+	if s.courteous && (s.replaced || errors.Is(err, errGone)) {
+		s.tx.locks.Release(&s.tx.owner, mark, 0)
+		return "", errStale
+	}
+	return source, err
+}
+
+// lockTarget is lockSource for the row's own lock alone. It checks the step's condition again if the row was written meanwhile.
 func (s *stepRun) lockTarget(source, old value.Row) (value.Row, error) {
-	current, err := s.lockRow(s.shape, old, s.Locking)
+	current, written, err := s.lockRow(s.shape, old, *cmp.Or(s.Locking, &plan.Locking{}))
 	switch {
 	case err != nil || current == "":
 		return "", err
-	case current == old:
+	case !written:
 		return source, nil
-	case s.Locking != nil && s.Locking.Restart:
+	case current != old && s.Locking != nil && s.Locking.Restart:
 		return "", errStale
 	}
 	source = withTarget(source, current)
@@ -32,25 +52,41 @@ func (s *stepRun) lockTarget(source, old value.Row) (value.Row, error) {
 	return source, nil
 }
 
-// lockRow locks a row that was read in the statement's snapshot or later, and returns its newest
-// version. It returns "" for a row that SKIP LOCKED skips.
-func (r *run) lockRow(shape *shape, row value.Row, how *plan.Locking) (value.Row, error) {
-	t := shape.table
+// lockRow locks a row that was read in the statement's snapshot or later, and returns its newest version. FOR KEY SHARE
+// keeps the given one, unless the row's identity was taken. It returns "" for a row that SKIP LOCKED skips.
+// written says that conditions on the row may have another outcome now.
+func (r *run) lockRow(shape *shape, row value.Row, how plan.Locking) (current value.Row, written bool, err error) {
+	t, keyShare := shape.table, how.Strength == plan.ForKeyShare
 	if t.Key == nil {
-		return row, r.checkUnwritten(t, row, false) // The lock on all rows was taken when the statement began.
+		return row, false, r.checkUnwritten(t, row, false) // The lock on all rows was taken when the statement began.
 	}
-	name := keyName(shape.rowSeed, keyOf(row, shape.sortedKey))
-	grant, ok := r.tx.locks.Try(&r.tx.owner, lock.Name(name), lock.Exclusive)
+	name := shape.rowLock(row)
+	if keyShare {
+		name = shape.identityLock(row)
+	}
+	grant, ok := r.tx.locks.Try(&r.tx.owner, lock.Name(name), modeOf(how))
 	if !ok {
-		var err error
-		if grant, err = r.tx.waitFor(r.ctx, t, name, how); err != nil || how != nil && how.SkipLocked {
-			return "", err
+		if grant, err = r.tx.waitFor(r.ctx, t, name, how); err != nil || how.SkipLocked {
+			return "", false, err
 		}
 	}
-	if r.tx.fixed != nil || grant.Written <= r.snapshot.Position() {
-		return row, r.checkUnwritten(t, row, how != nil && how.KeyShare)
+	if err := r.catchUp(grant); err != nil {
+		return "", false, err
 	}
-	return r.newest(shape, row, grant)
+	at := r.snapshot.Position()
+	if r.tx.fixed != nil || grant.Written <= at || keyShare && !r.tx.written.after(at, t, row, true) {
+		return row, false, r.checkUnwritten(t, row, keyShare)
+	}
+	grant.Fresh = grant.Fresh && !keyShare // The transaction may have updated the row without that lock.
+	current, err = r.newest(shape, row, grant)
+	return current, current != row || r.rowByRow && r.tx.written.after(at, t, row, keyShare), err
+}
+
+func modeOf(how plan.Locking) lock.Mode {
+	if how.Strength == plan.ForShare || how.Strength == plan.ForKeyShare {
+		return lock.Joined
+	}
+	return lock.Exclusive
 }
 
 // newest finds the present version of a locked row.
@@ -63,7 +99,7 @@ func (r *run) newest(shape *shape, row value.Row, grant lock.Grant) (current val
 		current, err = first(r.latest(), shape.table.ID, key)
 	}
 	if err == nil && current == "" {
-		err = errStale
+		err = errGone
 	} else if current != row && r.mayBeAnother(shape, row, key) {
 		r.replaced = true
 	}
@@ -101,21 +137,21 @@ func (tx *Tx) gather(ctx context.Context, t *catalog.Table, names []uint64, how 
 		if tx.locks.Release(&tx.owner, mark, 0); waits == 0 {
 			return false, nil
 		}
-		if _, err := tx.waitFor(ctx, t, names[blocked], &how); err != nil || how.SkipLocked {
+		if _, err := tx.waitFor(ctx, t, names[blocked], how); err != nil || how.SkipLocked {
 			return false, err
 		}
 	}
 }
 
-// waitFor takes an exclusive lock that was not free, unless how forbids waiting.
-func (tx *Tx) waitFor(ctx context.Context, t *catalog.Table, name uint64, how *plan.Locking) (lock.Grant, error) {
+// waitFor takes a lock that was not free, unless how forbids waiting.
+func (tx *Tx) waitFor(ctx context.Context, t *catalog.Table, name uint64, how plan.Locking) (lock.Grant, error) {
 	switch {
-	case how != nil && how.SkipLocked:
+	case how.SkipLocked:
 		return lock.Grant{}, nil
-	case how != nil && how.NoWait:
+	case how.NoWait:
 		return lock.Grant{}, sqlerr.New(lockNotAvailable, "could not obtain lock on row in relation %q", t.Name)
 	}
-	return tx.lock(ctx, name, lock.Exclusive)
+	return tx.lock(ctx, name, modeOf(how))
 }
 
 // lostKeys names the locks of the keys that a foreign key could refer to, and that a row loses if it becomes another or "".
@@ -131,30 +167,39 @@ func (s *stepRun) lostKeys(row, other value.Row) (names []uint64) {
 	return names
 }
 
-// lockLostKeys locks a row together with the keys that it is to lose. Whoever shares one may still update the row meanwhile.
-func (s *stepRun) lockLostKeys(old, updated value.Row) error {
-	if s.Table.Key == nil || s.Action == plan.Update && updated == "" {
+// lockToChange is lockTarget for an update or a delete, with the keys that the row is known to lose.
+func (s *stepRun) lockToChange(c candidate) (value.Row, error) {
+	old := s.targetOf(c.source)
+	if s.Action == plan.Delete || c.updated != "" {
+		if keys := s.lostKeys(old, c.updated); keys != nil {
+			if err := s.lockIdentity(old, keys); err != nil {
+				return "", err
+			}
+		}
+	}
+	return s.lockTarget(c.source, old)
+}
+
+// lockIdentity tries to lock a row together with its identity and some keys. Whoever shares one of those may still update the row meanwhile.
+func (s *stepRun) lockIdentity(row value.Row, keys []uint64) error {
+	if s.Table.Key == nil {
 		return nil
 	}
-	names := s.lostKeys(old, updated)
-	if names == nil {
-		return nil
-	}
-	names = slices.Insert(names, 0, keyName(s.shape.rowSeed, keyOf(old, s.shape.sortedKey)))
+	names := append([]uint64{s.shape.rowLock(row), s.shape.identityLock(row)}, keys...)
 	_, err := s.tx.gather(s.ctx, s.Table, names, plan.Locking{}, courtesyWaits)
 	return err
 }
 
-// lockWithKeys is lockTarget that also locks the row's keys that foreign keys refer to, where the clause asks for that.
+// lockWithKeys is lockTarget that under FOR UPDATE also locks the row's identity, and its keys that foreign keys refer to.
 func (s *stepRun) lockWithKeys(source value.Row) (value.Row, error) {
 	row := s.targetOf(source)
-	if !s.Locking.ForUpdate || len(s.shape.children) == 0 {
+	if s.Locking.Strength != plan.ForUpdate {
 		return s.lockTarget(source, row)
 	}
 	exclude := func(row value.Row) (bool, error) {
 		var names []uint64
 		if s.Table.Key != nil {
-			names = append(names, keyName(s.shape.rowSeed, keyOf(row, s.shape.sortedKey)))
+			names = append(names, s.shape.rowLock(row), s.shape.identityLock(row))
 		}
 		for _, ref := range s.shape.children {
 			if key := keyOf(row, ref.to); key != nil {
@@ -167,7 +212,7 @@ func (s *stepRun) lockWithKeys(source value.Row) (value.Row, error) {
 		return "", err
 	}
 	current, err := s.lockTarget(source, row)
-	if current != "" && current != source { // Its keys may be others by now.
+	if current != "" && current != source && !s.replaced { // Its keys may be others by now.
 		if locked, err := exclude(s.targetOf(current)); !locked {
 			return "", err
 		}
@@ -175,11 +220,14 @@ func (s *stepRun) lockWithKeys(source value.Row) (value.Row, error) {
 	return current, err
 }
 
-// claim notes that this transaction's writes of a row conflict with FOR KEY SHARE.
-func (tx *Tx) claim(t *catalog.Table, row value.Row) {
-	if t.Key != nil {
-		tx.claimed = append(tx.claimed, rowName(t, row))
+// claim takes a locked row's identity, so that this transaction's writes of it conflict with FOR KEY SHARE.
+func (r *run) claim(s *shape, row value.Row) error {
+	if s.table.Key == nil {
+		return nil
 	}
+	r.tx.claimed = append(r.tx.claimed, rowName(s.table, row))
+	_, err := r.tx.lock(r.ctx, s.identityLock(row), lock.Exclusive)
+	return err
 }
 
 // lockRows runs SELECT FOR UPDATE. It asks the source for more rows while skipped ones leave too few.
@@ -196,11 +244,11 @@ func (s *stepRun) lockRows() error {
 			return err
 		}
 		for ; tried < len(sources) && locked < offset+count; tried++ {
-			source, err := s.lockWithKeys(sources[tried])
-			if source != "" {
-				if s.Locking.ForUpdate {
-					s.tx.claim(s.Table, s.targetOf(source))
-				}
+			source, err := s.lockSource(candidate{source: sources[tried]})
+			if source != "" && s.Locking.Strength == plan.ForUpdate {
+				err = s.claim(s.shape, s.targetOf(source))
+			}
+			if source != "" && err == nil {
 				if locked++; locked > offset {
 					err = s.done(source)
 				}

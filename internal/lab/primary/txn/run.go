@@ -29,7 +29,10 @@ type run struct {
 	snapshot store.Snapshot
 	catalog  *catalog.Catalog
 	// view is the tables as the statement began.
-	view     overlay.View
+	view overlay.View
+	// rowByRow is that of the plan. Its volatile functions then read current, which catchUp moves on.
+	rowByRow bool
+	current  store.Snapshot
 	executor *exec.Executor
 	outputs  map[catalog.TableID]overlay.Rows
 
@@ -42,6 +45,8 @@ type run struct {
 	duplicated []duplicate
 	// replaced is set if a row that it locked may have been another with the same key. The attempt goes on to gain its other locks.
 	replaced bool
+	// courteous is set in the first attempts, which end at such a row and give its locks back.
+	courteous bool
 }
 
 type target struct {
@@ -58,7 +63,7 @@ func (tx *Tx) begin(ctx context.Context, role string, params []value.Value) *run
 	r.catalog = cmp.Or(tx.writes.Catalog(), r.snapshot.Catalog())
 	r.view = tx.writes.View(&r.snapshot, r.snapshot.Catalog())
 	r.executor = exec.New(ctx, r, r)
-	r.executor.Current = func() access.Reader { return new(tx.writes.View(&r.snapshot, r.snapshot.Catalog())) }
+	r.current, r.executor.Current = r.snapshot, r.currentReader
 	return r
 }
 
@@ -73,6 +78,11 @@ func (r *run) Param(index int) value.Value { return r.params[index] }
 
 // Read implements access.Reader.
 func (r *run) Read(request *access.Request, yield func(value.Row) bool) error {
+	return r.read(&r.view, request, yield)
+}
+
+// read is Read with a view for the stored tables.
+func (r *run) read(view *overlay.View, request *access.Request, yield func(value.Row) bool) error {
 	if request.Table >= plan.FirstStepTable {
 		return r.outputs[request.Table].Read(request, yield)
 	}
@@ -85,7 +95,7 @@ func (r *run) Read(request *access.Request, yield func(value.Row) bool) error {
 			return overlay.Rows(rows).Read(request, yield)
 		}
 	}
-	return r.view.Read(request, yield)
+	return view.Read(request, yield)
 }
 
 // committed is the newest visible state, without the transaction's own changes.
@@ -145,6 +155,7 @@ func (r *run) execute(p *plan.Write, call *Call) (result Result, err error) {
 			return Result{}, err
 		}
 	}
+	r.rowByRow, r.courteous = p.RowByRow, call.reruns < courtesyWaits
 	firstOp := len(r.tx.writes.Ops())
 	if result, err = r.runSteps(p); err == nil {
 		err = r.checkDuplicated()
@@ -182,19 +193,19 @@ const maxReruns = 8
 func (r *run) runSteps(p *plan.Write) (result Result, err error) {
 	for i := 0; i < len(p.Steps) && err == nil; i++ {
 		if !p.Steps[i].Unread {
-			result, err = r.runStep(p, p.Steps[i])
+			result, err = r.runStep(p.Steps[i])
 		}
 	}
 	for _, step := range slices.Backward(p.Steps) {
 		if err == nil && step.Unread && step.Action != plan.Keep {
-			_, err = r.runStep(p, step)
+			_, err = r.runStep(step)
 		}
 	}
 	return result, err
 }
 
-func (r *run) runStep(p *plan.Write, step *plan.Step) (Result, error) {
-	s := &stepRun{run: r, Step: step, rowByRow: p.RowByRow, env: r.env(step.Args)}
+func (r *run) runStep(step *plan.Step) (Result, error) {
+	s := &stepRun{run: r, Step: step, env: r.env(step.Args)}
 	err := s.execute()
 	if step.Output != 0 {
 		if r.outputs == nil {

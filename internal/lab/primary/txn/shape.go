@@ -17,7 +17,8 @@ type shape struct {
 	table     *catalog.Table
 	role      string
 	sortedKey []int
-	rowSeed   uint64
+	// These start the names of a row's two locks.
+	rowSeed, identitySeed uint64
 	// tableLocks names the table, and those on either side of its foreign keys.
 	tableLocks []uint64
 	notNull    []int
@@ -46,13 +47,21 @@ func (tx *Tx) shape(cat *catalog.Catalog, id catalog.TableID, role string) (*sha
 		return s, nil
 	}
 	t := cat.Table(id)
-	s := &shape{table: t, role: role, sortedKey: slices.Sorted(slices.Values(t.Key)), rowSeed: lockSeed(rowLock, id)}
+	s := &shape{table: t, role: role, sortedKey: slices.Sorted(slices.Values(t.Key)), rowSeed: lockSeed(rowLock, id), identitySeed: lockSeed(identityLock, id)}
 	if err := cmp.Or(tx.addColumns(cat, s), tx.addUniques(cat, s)); err != nil {
 		return nil, err
 	}
 	s.addReferences(cat)
 	tx.shapes[shapeKey{id, role}] = s
 	return s, nil
+}
+
+// rowLock names the lock of a row in a table with a primary key.
+func (s *shape) rowLock(row value.Row) uint64 { return keyName(s.rowSeed, keyOf(row, s.sortedKey)) }
+
+// identityLock names the lock that keeps such a row from being deleted or getting new keys.
+func (s *shape) identityLock(row value.Row) uint64 {
+	return keyName(s.identitySeed, keyOf(row, s.sortedKey))
 }
 
 func (tx *Tx) expression(cat *catalog.Catalog, role string, t *catalog.Table, sql string, want value.Type) (*plan.Scalar, error) {

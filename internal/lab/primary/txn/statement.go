@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -77,8 +78,8 @@ type Call struct {
 	// Partial leaves foreign keys to a later EnforceSince, since the call is one part of a statement.
 	Partial bool
 
-	// replaced counts the attempts that met a replaced row.
-	replaced int
+	// reruns counts the earlier attempts, and replaced those that kept the lock of a replaced row.
+	reruns, replaced int
 }
 
 // Result is what a statement gave.
@@ -94,12 +95,15 @@ type Result struct {
 // errStale says that a statement must start again on a newer snapshot.
 var errStale = sqlerr.New(serializationFailure, "could not serialize access due to concurrent update")
 
+// errGone is errStale for a row that has been deleted, or has another primary key.
+var errGone = fmt.Errorf("%w", errStale)
+
 // Run executes a statement. After an error the caller must roll back.
 //
 // Where a row that it wants has been deleted or has a new key, or the schema has changed, the
-// statement starts again and keeps its locks, so each attempt has less to lose.
+// statement starts again. It keeps its locks, but for those that lockSource gives back, so each attempt has less to lose.
 func (tx *Tx) Run(ctx context.Context, s *Statement, call Call) (Result, error) {
-	for mark := tx.Mark(); ; {
+	for mark := tx.Mark(); ; call.reruns++ {
 		result, err := tx.attempt(ctx, s, &call)
 		if !errors.Is(err, errStale) || tx.fixed != nil {
 			return result, err
@@ -125,6 +129,10 @@ func (tx *Tx) attempt(ctx context.Context, s *Statement, call *Call) (Result, er
 			return Result{}, err
 		}
 	}
+	if tx.fixed == nil && asksForWrites(p) {
+		tx.written.watch(1)
+		defer tx.written.watch(-1)
+	}
 	r := tx.begin(ctx, call.Role, call.Params)
 	defer r.end()
 	if r.catalog != s.catalog || len(p.Steps) > 0 && tx.fixed != nil && r.snapshot.Catalog() != tx.storage.Catalog() {
@@ -133,6 +141,13 @@ func (tx *Tx) attempt(ctx context.Context, s *Statement, call *Call) (Result, er
 	defer func(outer []*plan.Step) { tx.steps = outer }(tx.steps)
 	tx.steps = p.Steps
 	return r.execute(p, call)
+}
+
+// asksForWrites reports whether a plan must know if a row was written since its snapshot, where the values do not show that.
+func asksForWrites(p *plan.Write) bool {
+	return p.RowByRow || slices.ContainsFunc(p.Steps, func(step *plan.Step) bool {
+		return step.Locking != nil && step.Locking.Strength == plan.ForKeyShare
+	})
 }
 
 func (tx *Tx) lockTables(ctx context.Context, s *Statement, step *plan.Step) error {

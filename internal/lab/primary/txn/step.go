@@ -15,7 +15,6 @@ type stepRun struct {
 	*plan.Step
 	env      *plan.Env
 	shape    *shape
-	rowByRow bool
 	count    int
 	returned []value.Row
 }
@@ -143,10 +142,7 @@ func (s *stepRun) changeRow(c candidate) error {
 	if left, err := s.hasUnchangedCopy(key); !left {
 		return err
 	}
-	if err := s.lockLostKeys(old, c.updated); err != nil {
-		return err
-	}
-	source, err := s.lockTarget(c.source, old)
+	source, err := s.lockSource(c)
 	if source == "" {
 		return err
 	}

@@ -4,6 +4,8 @@
 // Readers take no locks. A writer holds until it ends:
 //   - its tables, shared, and those that their foreign keys join. A schema change holds them exclusively.
 //   - each row that it updates or deletes, by primary key. A table without one has a single lock for all rows.
+//     FOR SHARE shares a row's lock.
+//   - the identity of each row that it deletes, gives new keys or locks FOR UPDATE. FOR KEY SHARE shares only that.
 //   - each unique key that it adds or removes, and, shared, each key that it refers to. FOR UPDATE
 //     takes those keys of a row that others may refer to.
 //   - each sequence that it advances or sets, shared. A change to how that counts holds it exclusively.
@@ -97,6 +99,9 @@ func NewShared(storage *storage.Storage) *Shared {
 	return &Shared{storage: storage, locks: lock.NewTable(), written: written{tables: map[catalog.TableID]tableWrites{}}}
 }
 
+// Waiting counts the transactions that wait for a lock.
+func (s *Shared) Waiting() int { return s.locks.Waiting() }
+
 // New returns a session's Tx.
 func New(shared *Shared, host Host) *Tx { return &Tx{Shared: shared, host: host} }
 
@@ -158,6 +163,7 @@ const (
 	rowLock
 	keyLock
 	sequenceLock
+	identityLock
 )
 
 func lockSeed(kind int, table catalog.TableID) uint64 {

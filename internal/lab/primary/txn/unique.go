@@ -19,6 +19,8 @@ import (
 type unique struct {
 	name                string
 	primary, deferrable bool
+	// identifies is set if it is over columns alone, generated ones too, and not partial.
+	identifies bool
 	// columns is sorted, and nil for an index over expressions.
 	columns []int
 	exprs   []*plan.Scalar
@@ -67,7 +69,7 @@ func sameKey(a, b []access.Equal) bool {
 func (tx *Tx) addUniques(cat *catalog.Catalog, s *shape) (err error) {
 	t := s.table
 	add := func(name, where string) *unique {
-		u := &unique{name: name, seed: keySeed(t.ID, name)}
+		u := &unique{name: name, identifies: where == "", seed: keySeed(t.ID, name)}
 		if err == nil {
 			u.where, err = tx.condition(cat, s.role, t, where)
 		}
@@ -89,6 +91,7 @@ func (tx *Tx) addUniques(cat *catalog.Catalog, s *shape) (err error) {
 			u := add(index.Name, index.Where)
 			u.exprs = make([]*plan.Scalar, len(index.Exprs))
 			for i := 0; i < len(u.exprs) && err == nil; i++ {
+				u.identifies = u.identifies && slices.ContainsFunc(t.Columns, func(c *catalog.Column) bool { return ddl.Quote(c.Name) == index.Exprs[i] })
 				u.exprs[i], err = tx.expression(cat, s.role, t, index.Exprs[i], value.Type{})
 			}
 		}
@@ -131,11 +134,12 @@ func (r *run) write(s *shape, old, row value.Row) error {
 		if err := r.moveKey(s, u, old, row); err != nil {
 			return err
 		}
-		// A key over a generated column is held as an expression.
-		losesKey = losesKey || u.where == nil && (u.exprs == nil || len(s.generated) > 0)
+		losesKey = losesKey || old != "" && u.identifies && (row == "" || u.exprs == nil || r.differ(u.exprs, old, row))
 	}
-	if losesKey && old != "" {
-		r.tx.claim(s.table, old)
+	if losesKey {
+		if err := r.claim(s, old); err != nil {
+			return err
+		}
 	}
 	kind := entry.Update
 	if old == "" {
@@ -147,6 +151,15 @@ func (r *run) write(s *shape, old, row value.Row) error {
 	r.tx.wroteBuiltIn = r.tx.wroteBuiltIn || s.table.ID < ddl.FirstUserID
 	r.tx.sendAhead()
 	return nil
+}
+
+// differ reports whether an expression has another value in one row than in the other. moveKey reports their errors.
+func (r *run) differ(exprs []*plan.Scalar, old, row value.Row) bool {
+	return slices.ContainsFunc(exprs, func(e *plan.Scalar) bool {
+		before, _ := r.eval(e, old)
+		after, _ := r.eval(e, row)
+		return value.NewRow(before) != value.NewRow(after)
+	})
 }
 
 func (r *run) moveKey(s *shape, u *unique, old, row value.Row) error {
@@ -203,7 +216,7 @@ func (r *run) checkDuplicated() error {
 
 // lockKey locks a unique key, and returns the row that has it, or "".
 func (r *run) lockKey(s *shape, u *unique, key []access.Equal) (value.Row, error) {
-	grant, err := r.tx.lock(r.ctx, keyName(u.seed, key), lock.Exclusive)
+	grant, err := r.lock(keyName(u.seed, key), lock.Exclusive)
 	if err != nil {
 		return "", err
 	}

@@ -177,8 +177,7 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 	if b.mode != Writing {
 		vetted(node)
 	}
-	b.own.statement = node
-	b.own.noteTargets(node)
+	b.own.begin(node, b.mode)
 	s := b.top()
 	bound := &Statement{}
 	var columns []*column

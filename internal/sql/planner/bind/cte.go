@@ -174,6 +174,11 @@ func (s *scope) output(step *logical.Step, q *query) func() *query {
 	}
 }
 
+var strengths = map[pg.LockClauseStrength]plan.Strength{
+	pg.LockClauseStrength_LCS_FORUPDATE: plan.ForUpdate, pg.LockClauseStrength_LCS_FORNOKEYUPDATE: plan.ForNoKeyUpdate,
+	pg.LockClauseStrength_LCS_FORSHARE: plan.ForShare, pg.LockClauseStrength_LCS_FORKEYSHARE: plan.ForKeyShare,
+}
+
 // lock makes a SELECT with a locking clause a step, which also applies its LIMIT and OFFSET.
 func (s *selection) lock(q *query, count, offset expr) *query {
 	refuseIf(s.mode != Writing || !s.fromUser, "FOR UPDATE or FOR SHARE")
@@ -195,8 +200,7 @@ func (s *selection) lock(q *query, count, offset expr) *query {
 		Action: plan.Lock, Table: e.table, Source: rows, Order: q.Order, Target: e.row, Recheck: recheck(e.scan, rows.Where...),
 		Locking: &plan.Locking{
 			SkipLocked: wait == pg.LockWaitPolicy_LockWaitSkip, NoWait: wait == pg.LockWaitPolicy_LockWaitError, Count: count, Offset: offset,
-			ForUpdate: clause.GetStrength() == pg.LockClauseStrength_LCS_FORUPDATE, Restart: s.dependsOn(rows, e.row),
-			KeyShare: clause.GetStrength() == pg.LockClauseStrength_LCS_FORKEYSHARE,
+			Strength: strengths[clause.GetStrength()], Restart: s.dependsOn(rows, e.row),
 		},
 	}
 	if s.own.scans > 0 && logical.Summarize(exprsOf(q.columns)...).Volatile { // Each call is to see the rows written before it.

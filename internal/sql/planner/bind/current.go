@@ -12,33 +12,32 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// ownWrites finds the scans that see what their statement has written so far: those within a volatile function.
+// ownWrites finds the scans that see past their statement's snapshot: those within a volatile function, in a
+// statement that writes or locks rows. They see what it has written so far, and the commits that it waited for.
 type ownWrites struct {
 	statement *pg.Node
-	// written has the names of the tables that the statement writes.
-	written            []string
+	// locks is set if the statement writes or locks rows.
+	locks              bool
 	inCall, inVolatile bool
 	scans              int
 	// configures is set once the query that is being bound has called set_config.
 	configures bool
 }
 
-type writeStmt interface {
-	GetRelation() *pg.RangeVar
-	GetWithClause() *pg.WithClause
-}
-
-// noteTargets adds the tables that a statement and its WITH queries write.
-func (o *ownWrites) noteTargets(node *pg.Node) {
-	with := node.GetSelectStmt().GetWithClause()
-	for _, stmt := range []writeStmt{node.GetInsertStmt(), node.GetUpdateStmt(), node.GetDeleteStmt()} {
-		if stmt.GetRelation() != nil {
-			o.written, with = append(o.written, stmt.GetRelation().GetRelname()), stmt.GetWithClause()
+// begin notes the statement that is to be bound.
+func (o *ownWrites) begin(statement *pg.Node, mode Mode) {
+	if o.statement = statement; mode != Writing {
+		return
+	}
+	if o.locks = statement.GetSelectStmt() == nil; o.locks {
+		return
+	}
+	walk(statement, func(node proto.Message) {
+		switch node.(type) {
+		case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.LockingClause:
+			o.locks = true
 		}
-	}
-	for _, cte := range with.GetCtes() {
-		o.noteTargets(cte.GetCommonTableExpr().GetCtequery())
-	}
+	})
 }
 
 // entering notes that a body is bound, which PostgreSQL runs by itself. That lasts until leave is called.
@@ -48,9 +47,9 @@ func (o *ownWrites) entering(f *catalog.Function) (leave func()) {
 	return func() { o.inVolatile = outer }
 }
 
-// isCurrent reports whether a new scan of t is Current, and counts it if so.
-func (o *ownWrites) isCurrent(t *catalog.Table) bool {
-	if !o.inVolatile || !slices.Contains(o.written, t.Name) {
+// isCurrent reports whether a new scan is Current, and counts it if so.
+func (o *ownWrites) isCurrent() bool {
+	if !o.inVolatile || !o.locks {
 		return false
 	}
 	o.scans++
@@ -66,11 +65,23 @@ func (o *ownWrites) call(bind func() (*query, operand)) (*query, operand) {
 	switch {
 	case nested || o.scans == before:
 	case q != nil:
-		q.Rel = fenced(onlyIf(call(anew(boolType), logical.True), q.Rel))
+		q.Rel = fenced(onlyIf(call(anew(boolType), logical.True), atOnce(q)))
 	default:
 		result.expr = call(anew(result.typ), result.expr)
 	}
 	return q, result
+}
+
+// atOnce reads all of q before it yields a row, so that no write or lock comes between its scans.
+func atOnce(q *query) logical.Rel {
+	computed := &logical.Compute{Input: q.Rel}
+	for _, c := range q.columns {
+		if logical.Summarize(c.expr).Subquery {
+			v := &logical.Var{Name: c.name}
+			computed.Defs, c.expr = append(computed.Defs, logical.Def{Var: v, Expr: c.expr}), v
+		}
+	}
+	return &logical.Limit{Input: computed, Order: q.Order}
 }
 
 func anew(t value.Type) *builtin.Func {

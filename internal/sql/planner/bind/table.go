@@ -77,7 +77,7 @@ func (b *Binder) newScan(t *catalog.Table) *logical.Scan {
 		}
 	}
 	b.budget.Spend(8 + len(t.Columns)/4)
-	return &logical.Scan{Table: b.asScanned(t), Vars: newRow(t), Current: b.own.isCurrent(t)}
+	return &logical.Scan{Table: b.asScanned(t), Vars: newRow(t), Current: b.own.isCurrent()}
 }
 
 // rowsOf reads the rows of a table that the reader may see, with those of its descendants.
