@@ -10,13 +10,14 @@
 
 **What failed.** Testers (models) broke the first fixes. Any lock on a key, with any delete in its table, counted as giving the key up, so a bulk update ran again until its timeout.
 Deletes are now recorded by key. `ALTER SEQUENCE` held the schema while it waited for the sequence, which made deadlocks.
-The fixes for [volatile functions](bug-standin-reruns.md) and [shared row locks](bug-standin-shared-locks.md) were undone.
+The fixes for [volatile functions](bug-standin-reruns.md) and [shared row locks](bug-standin-shared-locks.md) were undone then.
 
-**Cost.** A statement that runs again skips the sequence values that it had taken, and gets `40001` once nine attempts have met replaced rows. The record of deletes takes 512 KiB.
+**Cost.** A statement that runs again skips the sequence values that it had taken, and gets `40001` once nine attempts, after the first two, have met replaced rows. The record of deletes takes 512 KiB.
 A delete and `ALTER SEQUENCE` give way to others only twice, so as not to starve, and can still deadlock after that. `nextval` takes one more lock, and a delete asks for its locks twice.
 
-**Open.** A statement that runs again keeps the lock of the row that took its key. So two that wait for one swap can deadlock, where PostgreSQL updates both rows and the earlier code lost both updates.
-A tester (a model) of the fixes found it. `TestAStatementThatRunsAgainHoldsOnlyItsOwnRows` is expected to fail.
+**The lock of the wrong row.** A statement that ran again kept the lock of the row that took its key. So two that waited for one swap could deadlock, where PostgreSQL updates both rows. A tester (a model) of the fixes found it.
+Now the first two attempts give back all that they locked for that row, and end there: one that went on under a `LIMIT` would lock rows that the next does not choose. Later attempts keep the locks, so as not to starve.
+An upsert gives them back whenever the row has lost a key. Giving back the whole statement's locks would be simpler, but a bulk update would lose its progress. The cost is up to two more attempts.
 
-**Test.** `waits.sql` and `migrations.sql` in `pgwire`'s `TestScripts`, with answers recorded from PostgreSQL. `TestALockedKeyAndAnotherRowsDeleteMakeNoStatementRunAgain` and
+**Test.** `waits.sql`, `row-locks.sql` and `migrations.sql` in `pgwire`'s `TestScripts`, with answers recorded from PostgreSQL. `TestAStatementThatRunsAgainHoldsOnlyItsOwnRows`, `TestALockedKeyAndAnotherRowsDeleteMakeNoStatementRunAgain` and
 `TestAStatementWhoseRowsKeepBeingReplacedEnds`.
