@@ -7,6 +7,8 @@ package primary
 
 import (
 	"errors"
+	"fmt"
+	"log/slog"
 	"maps"
 	"math"
 	"slices"
@@ -62,7 +64,26 @@ func Open(dir vfs.Dir, options Options) (*DB, error) {
 			return nil, errors.Join(err, s.Close())
 		}
 	}
+	if err := upgrade(s); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
 	return &DB{storage: s, shared: txn.NewShared(s), sessions: map[int32]*Session{}}, nil
+}
+
+// upgrade commits the present edition of an earlier release's catalog. Nodes get it as they get any schema change.
+func upgrade(s *storage.Storage) error {
+	switch edition := s.Catalog().StandIn.Edition; {
+	case edition == ddl.Edition:
+		return nil
+	case edition > ddl.Edition:
+		return fmt.Errorf("the directory is from a later release: its definitions are of edition %d, and this one reads edition %d", edition, ddl.Edition)
+	}
+	cat, refusals := ddl.RefuseUnknown(s.Catalog())
+	for _, refusal := range refusals {
+		slog.Warn("refusing " + refusal)
+	}
+	_, err := s.Commit([]entry.Op{{Kind: entry.SetCatalog, Catalog: cat}}, nil, nil)
+	return err
 }
 
 // Close stops the database, and makes its sessions fail.

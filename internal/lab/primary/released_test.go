@@ -2,20 +2,18 @@ package primary
 
 import (
 	"archive/zip"
-	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// openReleased opens a copy of the directory that a release wrote.
-func openReleased(t *testing.T, release string) *DB {
+// releasedDirectory is a copy of a directory that a release wrote.
+func releasedDirectory(t *testing.T, release string) vfs.Dir {
 	archive, err := zip.OpenReader("testdata/" + release + ".zip")
 	if err != nil {
 		t.Fatal(err)
@@ -30,12 +28,7 @@ func openReleased(t *testing.T, release string) *DB {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { dir.Close() })
-	db, err := Open(dir, Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { db.Close() })
-	return db
+	return dir
 }
 
 // expect runs statements, each followed by its values or its error's code.
@@ -76,7 +69,7 @@ func TestACheckThatAReleaseDidNotMarkNotValidAllowsANewType(t *testing.T) {
 		}
 	}
 	expect(t, db, "ALTER TABLE t ALTER n TYPE bigint; ALTER TABLE p ALTER id TYPE bigint", "",
-		"ALTER TABLE t ALTER n TYPE int USING n + 10", "23514", "INSERT INTO t VALUES (0)", "23514")
+		"ALTER TABLE t ALTER n TYPE int USING n + 10", "0A000", "INSERT INTO t VALUES (0)", "23514")
 }
 
 func TestAReleasesUcsBasicConflictsWithNoNewOne(t *testing.T) {
@@ -97,7 +90,7 @@ func TestReleasedDirectoriesOpenWhole(t *testing.T) {
 		slots int
 	}{"4179e33": {"0A000", 1}, "5b3f869": {"1", 0}} {
 		t.Run(release, func(t *testing.T) {
-			db := openReleased(t, release)
+			db := open(t, releasedDirectory(t, release))
 			if slots := db.Storage().Slots.List(); len(slots) != want.slots || len(slots) > 0 && slots[0].Catalog.Version != catalog.Version {
 				t.Errorf("the slots are %+v", slots)
 			}
@@ -109,51 +102,13 @@ func TestReleasedDirectoriesOpenWhole(t *testing.T) {
 				"SELECT id FROM quotes WHERE is_small(net)", "1",
 				"INSERT INTO quotes (net) VALUES (1) RETURNING id", "3",
 				"ALTER TABLE quotes ADD secret text DEFAULT 'x'", "",
+				"SELECT * FROM places", "0A000",
+				"CREATE OR REPLACE VIEW places AS SELECT id, net, city FROM quotes JOIN cities USING (id)", "",
 				"SELECT * FROM places", "1 40 Oslo",
 				"DROP INDEX quotes_pkey", "2BP01",
 			)
 		})
 	}
-}
-
-// The catalog is what the releases store for COLLATE ucs_basic and for CHECK (n < 9) NOT VALID.
-func TestAnUpgradeKeepsUcsBasicAndNotValid(t *testing.T) {
-	db := open(t, vfs.NewMemory())
-	expect(t, db, "CREATE TABLE t (code text COLLATE pg_c_utf8, n int CHECK (n < 9)); INSERT INTO t VALUES ('é', 1)", "")
-	stored := db.Storage().Catalog()
-	for _, table := range stored.Tables {
-		for _, check := range table.Checks {
-			check.Validated = false
-		}
-	}
-	stored.Version = 1
-	stored.Upgrade()
-	s := connect(t, db)
-	var wrong error
-	if n := number(t, s, "SELECT count(*) FROM t WHERE upper(code) = 'é'"); n != 1 {
-		wrong = fmt.Errorf("upper leaves %d rows as they are, want 1", n)
-	}
-	testkit.KnownBug(t, "user-8", wrong)
-	_, err := s.Exec("ALTER TABLE t ALTER n TYPE bigint USING n + 10")
-	if err != nil && sqlerr.From(err).Code != "23514" {
-		t.Fatal(err)
-	}
-	testkit.KnownBug(t, "user-8", err)
-}
-
-// The catalog is what the releases store for RETURN (SELECT max(n) FROM t). PostgreSQL follows the rename.
-func TestAnUpgradeKeepsAStandardBodyBound(t *testing.T) {
-	db := open(t, vfs.NewMemory())
-	expect(t, db, "CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE FUNCTION most() RETURNS int LANGUAGE sql AS 'SELECT (SELECT max(n) FROM t)'", "")
-	stored := db.Storage().Catalog()
-	stored.Version = 1
-	stored.Upgrade()
-	expect(t, db, "ALTER TABLE t RENAME n TO m; ALTER TABLE t ADD n int DEFAULT 2", "")
-	var wrong error
-	if n := number(t, connect(t, db), "SELECT most()"); n != 1 {
-		wrong = fmt.Errorf("the function gives %d, want 1", n)
-	}
-	testkit.KnownBug(t, "user-8", wrong)
 }
 
 // The catalog is what the releases store for an index WHERE at < now().

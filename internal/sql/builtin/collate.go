@@ -11,10 +11,15 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
+var errOrBasic = sqlerr.New(sqlerr.FeatureNotSupported, "the case and classes of this column's letters are not known: %s", catalog.OrBasicRefusal)
+
 // Collate gives f as it behaves under a collation. Most functions come back as they are.
 func Collate(f *Func, c catalog.Collation) (*Func, error) {
 	if f.localized == nil {
 		return f, nil
+	}
+	if c.OrBasic {
+		return nil, errOrBasic
 	}
 	letters, err := collation.LettersOf(c)
 	if err != nil {
@@ -33,6 +38,9 @@ func CollateRows(f *SetFunc, c catalog.Collation) *SetFunc {
 	}
 	local, letters := *f, collation.PatternLettersOf(c)
 	local.Name, local.Eval, local.localized = f.Name+" "+string(letters), f.localized(letters), nil
+	if c.OrBasic {
+		local.Name, local.Eval = f.Name+" refused", func([]value.Value, func([]value.Value) error) error { return errOrBasic }
+	}
 	return &local
 }
 

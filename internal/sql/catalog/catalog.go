@@ -86,7 +86,8 @@ type Collation struct {
 	Version string `json:"-"`
 	// ID is set for the application's own, which conflicts even with another that orders alike.
 	ID uint32 `json:"id,omitempty"`
-	// OrBasic marks a pg_c_utf8 that may be ucs_basic, which the stand-in once stored alike. It conflicts with neither.
+	// OrBasic marks a pg_c_utf8 that may be ucs_basic, which the stand-in once stored alike. It conflicts with
+	// neither, and whatever would tell them apart is refused.
 	OrBasic bool `json:"or_basic,omitempty"`
 }
 
@@ -119,6 +120,8 @@ type Role struct {
 	BypassRLS bool   `json:"bypass_rls,omitempty"`
 	// Inherits lists the roles whose privileges this one inherits directly.
 	Inherits []string `json:"inherits,omitempty"`
+	// MayNotInherit has those of Inherits that an earlier stand-in may have listed wrongly. The role's queries are then refused.
+	MayNotInherit []string `json:"may_not_inherit,omitempty"`
 
 	Account Account `json:"account,omitzero"`
 }
@@ -189,7 +192,7 @@ type Column struct {
 	// plans compute it.
 	Generated string    `json:"generated,omitempty"`
 	Bindings  *Bindings `json:"bindings,omitempty"`
-	// Unsupported, if set, says why a generated column cannot be computed.
+	// Unsupported, if set, says why a generated column, or on the stand-in a default, cannot be computed.
 	Unsupported string `json:"unsupported,omitempty"`
 	// Missing is the text of the value in rows that are older than the column. Nil is NULL.
 	Missing *string `json:"missing,omitempty"`
@@ -212,6 +215,8 @@ type Index struct {
 	// Origin and Included, the columns of INCLUDE, are set only by the stand-in.
 	Origin   Origin `json:"origin,omitempty"`
 	Included []int  `json:"included,omitempty"`
+	// Unsupported, if set, says why the stand-in cannot enforce a unique index, and so refuses writes.
+	Unsupported string `json:"unsupported,omitempty"`
 }
 
 // Check is a CHECK constraint.
@@ -223,6 +228,8 @@ type Check struct {
 	// stand-in sets them, and its releases up to 5b3f869 set neither.
 	NotValid  bool `json:"not_valid,omitempty"`
 	Validated bool `json:"validated,omitempty"`
+	// Unsupported, if set, says why whatever must pass it is refused.
+	Unsupported string `json:"unsupported,omitempty"`
 }
 
 // ForeignKey is a REFERENCES constraint. Its actions are named as in SQL, and empty is NO ACTION.
@@ -235,8 +242,9 @@ type ForeignKey struct {
 	OnUpdate   string  `json:"on_update,omitempty"`
 	// Deferred is set if the constraint is checked at commit.
 	Deferred bool `json:"deferred,omitempty"`
-	// NotValid is as in Check.
-	NotValid bool `json:"not_valid,omitempty"`
+	// NotValid is as in Check. MayBeNotValid marks a key from an earlier stand-in, which may have lost that.
+	NotValid      bool `json:"not_valid,omitempty"`
+	MayBeNotValid bool `json:"may_be_not_valid,omitempty"`
 }
 
 // Policy is a row security policy.
@@ -248,6 +256,8 @@ type Policy struct {
 	Using       string    `json:"using,omitempty"`
 	WithCheck   string    `json:"with_check,omitempty"`
 	Bindings    *Bindings `json:"bindings,omitempty"`
+	// Unsupported, if set, says why the statements that it applies to are refused.
+	Unsupported string `json:"unsupported,omitempty"`
 }
 
 // View is a stored query.
@@ -258,4 +268,6 @@ type View struct {
 	SecurityInvoker bool      `json:"security_invoker,omitempty"`
 	SecurityBarrier bool      `json:"security_barrier,omitempty"`
 	Bindings        *Bindings `json:"bindings,omitempty"`
+	// Unsupported, if set, says why queries on the view are refused.
+	Unsupported string `json:"unsupported,omitempty"`
 }

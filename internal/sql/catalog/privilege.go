@@ -6,6 +6,8 @@ import "slices"
 type Authority struct {
 	Role
 	inherited map[string]bool
+	// Doubted, if set, is the role or one that it inherits from, and has MayNotInherit.
+	Doubted *Role
 }
 
 // Authority resolves a role's memberships. A role that does not exist has only what Public has.
@@ -19,6 +21,9 @@ func (c *Catalog) Authority(role string) *Authority {
 			a.inherited[name] = true
 			if r := c.Role(name); r != nil {
 				pending = append(pending, r.Inherits...)
+				if len(r.MayNotInherit) > 0 && !a.Superuser {
+					a.Doubted = r
+				}
 			}
 		}
 	}

@@ -6,7 +6,9 @@ import "github.com/fanlight/fanlight/internal/sql/value"
 // leaves it out.
 type StandIn struct {
 	// LastID is the highest ID that a table, a sequence or a counter ever had.
-	LastID        TableID         `json:"last_id"`
+	LastID TableID `json:"last_id"`
+	// Edition is that of the stored definitions. See ddl.Edition.
+	Edition       int             `json:"edition,omitempty"`
 	Sequences     []*Sequence     `json:"sequences,omitempty"`
 	DefaultGrants []*DefaultGrant `json:"default_grants,omitempty"`
 }
@@ -72,6 +74,8 @@ type OtherIndex struct {
 	Origin Origin   `json:"origin,omitempty"`
 	// Included has the columns of INCLUDE.
 	Included []int `json:"included,omitempty"`
+	// Unsupported is as in Index.
+	Unsupported string `json:"unsupported,omitempty"`
 }
 
 // Origin says which statement made an index.

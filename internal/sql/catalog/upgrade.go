@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -9,6 +10,7 @@ import (
 
 // Upgrade brings a catalog that the stand-in stored in format 1 to the present one, before it is
 // shared. Any other catalog of that format stays as it is, since its database can describe itself again.
+// The stand-in itself then refuses the definitions whose meaning was lost.
 func (c *Catalog) Upgrade() {
 	if c.Version != 1 || c.StandIn.LastID == 0 {
 		return
@@ -24,14 +26,9 @@ func (c *Catalog) Upgrade() {
 	for _, d := range c.Domains {
 		doubtCollation(d.Collation)
 	}
-	// A function without parameters does not show its release, so it is doubted only beside one that does.
-	doubted := slices.ContainsFunc(c.Functions, func(f *Function) bool { return len(f.Args)+len(f.Columns) > 0 && mayLackDomains(f) })
 	for _, f := range c.Functions {
 		if path, ok := f.Settings["search_path"]; ok {
 			f.Settings["search_path"] = quoteCapitals(path)
-		}
-		if doubted && mayLackDomains(f) {
-			doubtSignature(f, c.Domains)
 		}
 	}
 	for _, s := range c.StandIn.Sequences {
@@ -41,6 +38,15 @@ func (c *Catalog) Upgrade() {
 			}
 		}
 	}
+}
+
+// OrBasicRefusal says why the letters of a collation that is OrBasic are not known.
+const OrBasicRefusal = "an earlier release did not store whether the collation is ucs_basic or pg_c_utf8. Name it again with ALTER COLUMN … TYPE … COLLATE"
+
+// InheritanceRefusal says why the queries of a role with MayNotInherit are refused.
+func (r *Role) InheritanceRefusal() string {
+	groups := strings.Join(r.MayNotInherit, ", ")
+	return fmt.Sprintf("an earlier release may have lost its NOINHERIT. Run GRANT %s TO %s again, WITH INHERIT TRUE if it is to inherit", groups, r.Name)
 }
 
 func doubtCollation(c *Collation) {
@@ -75,31 +81,6 @@ func distinct(columns []int) (once []int) {
 		}
 	}
 	return once
-}
-
-func signatureOf(f *Function) []Argument {
-	return slices.Concat(f.Args, f.Columns, []Argument{{Type: f.Result, Domain: f.ResultDomain}})
-}
-
-// mayLackDomains reports whether a function may be from before a signature kept its domains. Only
-// a later one has positions, domains or a row type, so one without parameters may be of either release.
-func mayLackDomains(f *Function) bool {
-	builtIn := f.Schema == "auth" && len(f.Args) == 0 && slices.Contains([]string{"jwt", "uid", "role"}, f.Name)
-	return !builtIn && f.ResultRow == "" && !slices.ContainsFunc(signatureOf(f), func(a Argument) bool { return a.Position != 0 || a.Domain != "" })
-}
-
-// doubtSignature refuses such a function if what it lacks could change an answer.
-func doubtSignature(f *Function, domains []*Domain) {
-	signature := signatureOf(f)
-	for _, d := range domains {
-		over := func(a Argument) bool { return a.Type.Element().Unmodified() == d.Type.Element().Unmodified() }
-		if (d.NotNull || len(d.Checks) > 0 || d.Type.Mod != 0) && slices.ContainsFunc(signature, over) {
-			f.Unsupported = "an earlier release did not store whether it takes or returns the domain " + d.Name + ". Run its CREATE OR REPLACE FUNCTION again"
-		}
-	}
-	if len(f.Columns) == 1 && f.Result.Base == value.BaseRecord {
-		f.Unsupported = "an earlier release did not store whose rows it returns. Run its CREATE OR REPLACE FUNCTION again"
-	}
 }
 
 // quoteCapitals quotes the names in a search path that would otherwise be folded.

@@ -143,6 +143,7 @@ func (c *change) alterColumn(t *catalog.Table, cmd *pg.AlterTableCmd) error {
 			return sqlerr.New(sqlerr.SyntaxError, "column %q of relation %q is an identity or generated column", column.Name, t.Name)
 		}
 		column.Default, err = rowExprText(cmd.Def)
+		column.Unsupported = ""
 	case pg.AlterTableType_AT_SetNotNull:
 		column.NotNull = true
 		c.prove(t)

@@ -23,10 +23,15 @@ var checking = planner.Options{Role: Superuser, Function: func(name string, _ []
 }}
 
 // withoutBodies is a catalog whose functions return NULL. As in PostgreSQL, a definition depends
-// on a function's signature, and not on what its body names.
+// on a function's signature, and not on what its body names. Nor does it matter that a function or a view is refused.
 func withoutBodies(cat *catalog.Catalog) *catalog.Catalog {
 	shallow := *cat
-	shallow.Functions = nil
+	shallow.Functions, shallow.Views = nil, nil
+	for _, original := range cat.Views {
+		v := *original
+		v.Unsupported = ""
+		shallow.Views = append(shallow.Views, &v)
+	}
 	for _, original := range cat.Functions {
 		f := *original
 		if f.Language, f.Body = "sql", "SELECT "+nullOf(f.Result); f.Unsupported != sought {

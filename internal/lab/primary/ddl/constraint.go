@@ -55,7 +55,7 @@ func (c *change) validateConstraint(t *catalog.Table, name string) error {
 	case check != nil:
 		check.NotValid, check.Validated = false, true
 	case key != nil:
-		key.NotValid = false
+		key.NotValid, key.MayBeNotValid = false, false
 	case constraintName(t, name) != nil:
 		return sqlerr.New(wrongObjectType, "constraint %q of relation %q is not a foreign key or check constraint", name, t.Name)
 	default:

@@ -95,7 +95,7 @@ func (c *change) tableDependents(t *catalog.Table) (all []*dependent) {
 	}
 	for i, column := range t.Columns {
 		add("column", column.Name, column.Generated, func() error { return c.checkColumn(t, column) }, func() { c.dropColumn(t, i) })
-		add("default of column", column.Name, column.Default, func() error { return c.checkDefault(column) }, func() { column.Default = "" })
+		add("default of column", column.Name, column.Default, func() error { return c.checkDefault(column) }, func() { column.Default, column.Unsupported = "", "" })
 	}
 	return all
 }

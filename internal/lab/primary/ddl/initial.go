@@ -41,7 +41,7 @@ var Initial = sync.OnceValue(func() *catalog.Catalog {
 			column.Type = PositionType
 		}
 	}
-	cat.StandIn.LastID = FirstUserID - 1
+	cat.StandIn.LastID, cat.StandIn.Edition = FirstUserID-1, Edition
 	return cat
 })
 

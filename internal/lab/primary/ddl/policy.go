@@ -43,6 +43,9 @@ func (c *change) setPolicy(t *catalog.Table, p *catalog.Policy, roles []*pg.Node
 			return err
 		}
 	}
+	if (using != nil || p.Using == "") && (withCheck != nil || p.WithCheck == "") {
+		p.Unsupported = ""
+	}
 	for text, expr := range map[*string]*pg.Node{&p.Using: using, &p.WithCheck: withCheck} {
 		if expr == nil {
 			continue

@@ -23,6 +23,8 @@ type binder struct {
 	onRelation func(ref *pg.RangeVar, relation *catalog.Object)
 	// onMerged gets each column that USING names.
 	onMerged func(f field)
+	// onName gets each reference to a column or a row, as it is written.
+	onName func(ref *pg.ColumnRef, s *scope)
 	// onFree gets each name that is certain to be no column.
 	onFree func(ref *pg.Node)
 
@@ -90,6 +92,9 @@ func (b *binder) expr(tree proto.Message, s *scope) {
 }
 
 func (b *binder) column(ref *pg.ColumnRef, s *scope) {
+	if b.onName != nil {
+		b.onName(ref, s)
+	}
 	from, found := s.resolve(words(ref.Fields))
 	if b.note(found); from == nil {
 		return

@@ -136,6 +136,7 @@ func (c *change) join(member *catalog.Role, group string, options []*pg.Node) er
 
 func leave(member *catalog.Role, group string) {
 	member.Inherits, member.Account.MemberOf = without(member.Inherits, group), without(member.Account.MemberOf, group)
+	member.MayNotInherit = without(member.MayNotInherit, group)
 }
 
 func (c *change) grantRoles(s *pg.GrantRoleStmt) error {

@@ -68,8 +68,11 @@ func sameKey(a, b []access.Equal) bool {
 
 func (tx *Tx) addUniques(cat *catalog.Catalog, s *shape) (err error) {
 	t := s.table
-	add := func(name, where string) *unique {
+	add := func(name, where, unsupported string) *unique {
 		u := &unique{name: name, identifies: where == "", seed: keySeed(t.ID, name)}
+		if err == nil && unsupported != "" {
+			err = sqlerr.New(sqlerr.FeatureNotSupported, "index %s is not supported: %s", name, unsupported)
+		}
 		if err == nil {
 			u.where, err = tx.condition(cat, s.role, t, where)
 		}
@@ -78,7 +81,7 @@ func (tx *Tx) addUniques(cat *catalog.Catalog, s *shape) (err error) {
 	}
 	for _, index := range t.Indexes {
 		if index.Unique {
-			u := add(index.Name, index.Where)
+			u := add(index.Name, index.Where, index.Unsupported)
 			u.primary, u.deferrable = index.Primary, index.Deferrable
 			for _, order := range index.Columns {
 				u.columns = append(u.columns, order.Column)
@@ -88,7 +91,7 @@ func (tx *Tx) addUniques(cat *catalog.Catalog, s *shape) (err error) {
 	}
 	for _, index := range t.OtherIndexes {
 		if index.Unique {
-			u := add(index.Name, index.Where)
+			u := add(index.Name, index.Where, index.Unsupported)
 			u.exprs = make([]*plan.Scalar, len(index.Exprs))
 			for i := 0; i < len(u.exprs) && err == nil; i++ {
 				u.identifies = u.identifies && slices.ContainsFunc(t.Columns, func(c *catalog.Column) bool { return ddl.Quote(c.Name) == index.Exprs[i] })

@@ -35,7 +35,7 @@ func (r *run) validate(cat *catalog.Catalog, step ddl.Step, spared []string) err
 	}
 	for _, ref := range s.parents {
 		if wanted(ref.Name, ref.NotValid) {
-			checks = append(checks, r.hasParent(ref))
+			checks = append(checks, unlessNotValid(r.hasParent(ref), ref.Name, ref.MayBeNotValid))
 		}
 	}
 	err = r.scan(r.latest(), step.Table, func(row value.Row) (err error) {
@@ -47,10 +47,22 @@ func (r *run) validate(cat *catalog.Catalog, step ddl.Step, spared []string) err
 	for _, ref := range s.children {
 		if err == nil && !ref.NotValid && !slices.Contains(spared, qualified(ref.child, ref.Name)) &&
 			slices.ContainsFunc(step.Rewrite, func(c ddl.Computed) bool { return slices.Contains(ref.to, c.Column) }) {
-			err = r.scan(r.latest(), ref.child.ID, r.hasParent(ref))
+			err = r.scan(r.latest(), ref.child.ID, unlessNotValid(r.hasParent(ref), ref.Name, ref.MayBeNotValid))
 		}
 	}
 	return err
+}
+
+// unlessNotValid turns a violation into a refusal, if an earlier release may have lost the constraint's NOT VALID.
+func unlessNotValid(check func(value.Row) error, constraint string, mayBeNotValid bool) func(value.Row) error {
+	return func(row value.Row) error {
+		err := check(row)
+		if err == nil || !mayBeNotValid || !slices.Contains([]sqlerr.Code{checkViolation, foreignKeyViolation}, sqlerr.From(err).Code) {
+			return err
+		}
+		return sqlerr.New(sqlerr.FeatureNotSupported,
+			"a row would fail constraint %q, and an earlier release did not store whether that is NOT VALID. Run VALIDATE CONSTRAINT, or drop it and add it again", constraint)
+	}
 }
 
 // sparedConstraints names the constraints that a rewrite does not check again: each check that reads none
@@ -73,9 +85,9 @@ func (r *run) sparedConstraints(t *catalog.Table, rewrite []ddl.Computed) (spare
 }
 
 func (r *run) isBroken(t *catalog.Table, check *catalog.Check) bool {
-	only, err := r.conditions(r.catalog, t, func(name string, _ bool) bool { return name == check.Name }, false)
+	holds, err := r.condition(r.catalog, t, check.Expr, check.Name)
 	if err == nil {
-		err = r.scan(r.latest(), t.ID, only[0])
+		err = r.scan(r.latest(), t.ID, holds)
 	}
 	return err != nil && sqlerr.From(err).Code == checkViolation
 }
@@ -84,29 +96,38 @@ func qualified(t *catalog.Table, constraint string) string { return fmt.Sprint(t
 
 // conditions plans a table's wanted CHECK constraints, and perhaps its domains' as casts that may fail.
 func (r *run) conditions(cat *catalog.Catalog, t *catalog.Table, wanted func(name string, notValid bool) bool, domains bool) (checks []func(value.Row) error, err error) {
-	add := func(sql, name string) {
-		holds, planErr := r.tx.condition(cat, r.role, t, sql)
-		err = cmp.Or(err, planErr)
-		checks = append(checks, func(row value.Row) error {
-			v, err := r.eval(holds, row)
-			if err == nil && v == value.False {
-				return sqlerr.New(checkViolation, "check constraint %q of relation %q is violated by some row", name, t.Name)
-			}
-			return err
-		})
+	add := func(sql, name string, mayBeNotValid bool) {
+		holds, planErr := r.condition(cat, t, sql, name)
+		checks, err = append(checks, unlessNotValid(holds, name, mayBeNotValid)), cmp.Or(err, planErr)
 	}
 	for _, check := range t.Checks {
-		if wanted(check.Name, check.NotValid) {
-			add(check.Expr, check.Name)
+		if !wanted(check.Name, check.NotValid) {
+			continue
 		}
+		if check.Unsupported != "" {
+			return nil, sqlerr.New(sqlerr.FeatureNotSupported, "constraint %q is not supported: %s", check.Name, check.Unsupported)
+		}
+		add(check.Expr, check.Name, !check.Validated)
 	}
 	for _, column := range t.Columns {
 		if schema, name, ok := strings.Cut(column.Domain, "."); ok && domains {
 			// COALESCE gives the base type, so that the cast checks the value again.
-			add(fmt.Sprintf("nullif(coalesce(%s, NULL)::%s.%s IS NULL, false)", ddl.Quote(column.Name), ddl.Quote(schema), ddl.Quote(name)), name)
+			add(fmt.Sprintf("nullif(coalesce(%s, NULL)::%s.%s IS NULL, false)", ddl.Quote(column.Name), ddl.Quote(schema), ddl.Quote(name)), name, false)
 		}
 	}
 	return checks, err
+}
+
+// condition plans one constraint over the rows of t.
+func (r *run) condition(cat *catalog.Catalog, t *catalog.Table, sql, name string) (func(value.Row) error, error) {
+	holds, err := r.tx.condition(cat, r.role, t, sql)
+	return func(row value.Row) error {
+		v, err := r.eval(holds, row)
+		if err == nil && v == value.False {
+			return sqlerr.New(checkViolation, "check constraint %q of relation %q is violated by some row", name, t.Name)
+		}
+		return err
+	}, err
 }
 
 func (r *run) distinct(u *unique) func(value.Row) error {

@@ -269,6 +269,9 @@ func (b *Binder) authority(role string) *catalog.Authority {
 	if b.authorities[role] == nil {
 		b.authorities[role] = b.catalog.Authority(role)
 	}
+	if r := b.authorities[role].Doubted; r != nil {
+		refuseFor("role "+r.Name, r.InheritanceRefusal())
+	}
 	return b.authorities[role]
 }
 

@@ -93,7 +93,7 @@ func (b *Binder) collationOf(o operand) catalog.Collation {
 	switch {
 	case o.collation != nil:
 		rules := *o.collation
-		rules.ID, rules.OrBasic = 0, false
+		rules.ID = 0
 		return rules
 	case o.typ.Base == value.BaseName:
 		return collationC

@@ -113,6 +113,7 @@ func (s *scope) elementChecks(domain *catalog.Domain, array operand) []plan.Chec
 // constraint is true unless a CHECK is false.
 func (s *scope) constraint(check *catalog.Check) expr {
 	defer func(constants []expr) { s.constants = constants }(s.constants)
+	refuseFor("constraint "+strconv.Quote(check.Name), check.Unsupported)
 	return inside(s.Binder, "constraint "+strconv.Quote(check.Name), func() expr {
 		return &plan.Coalesce{Terms: []expr{s.boundBy(check.Bindings).condition(s.expression(check.Expr), "CHECK"), logical.True}}
 	})

@@ -80,6 +80,13 @@ func (b *Binder) newScan(t *catalog.Table) *logical.Scan {
 	return &logical.Scan{Table: b.asScanned(t), Vars: newRow(t), Current: b.own.isCurrent()}
 }
 
+// refuseFor refuses an object if the catalog gives a reason to.
+func refuseFor(object, reason string) {
+	if reason != "" {
+		fail(sqlerr.FeatureNotSupported, "%s is not supported: %s", object, reason)
+	}
+}
+
 // rowsOf reads the rows of a table that the reader may see, with those of its descendants.
 func (s *scope) rowsOf(t *catalog.Table, descendants bool) (logical.Rel, []*logical.Var) {
 	if !t.Partitioned && (len(t.Children) == 0 || !descendants) {
@@ -235,6 +242,9 @@ func (s *scope) policy(t *catalog.Table, row []*logical.Var, command string, cla
 	var restrictive []expr
 	var permissive []permission
 	for _, p := range policies {
+		if p.Unsupported != "" {
+			refuseFor(fmt.Sprintf("policy %q on table %s", p.Name, t.Name), p.Unsupported)
+		}
 		if applied := (plan.TablePolicy{Table: t, Policy: p}); !slices.Contains(s.policies, applied) {
 			s.policies = append(s.policies, applied)
 		}
@@ -291,6 +301,7 @@ func cheapFirst(conditions []expr) []expr {
 
 func (s *scope) view(v *catalog.View) *query {
 	s.requireAny("view", &v.Object, v.Columns)
+	refuseFor("view "+v.Name, v.Unsupported)
 	body := s.storedText().boundBy(v.Bindings)
 	if body.reader = s.user; !v.SecurityInvoker {
 		body.reader = s.owner(&v.Object, "view")

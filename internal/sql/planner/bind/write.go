@@ -125,6 +125,7 @@ func (w *writer) defaultOf(c *catalog.Column) operand {
 	if c.Default == "" || c.Generated != "" || c.Dropped {
 		return operand{expr: logical.Null, typ: c.Type}
 	}
+	refuseFor("the default of column "+c.Name, c.Unsupported)
 	return inside(w.Binder, "the default of column "+c.Name, func() operand {
 		return w.stored(w.storedText().seeing(namespace{}, "DEFAULT expressions").expr(w.expression(c.Default)), c)
 	})
