@@ -55,5 +55,7 @@ With those two excused, and a replaced server whose successor the node cannot re
 - A node logs in at every host before its first login, after a failed one, and after 10 s without any. That takes 2 s if a host is silent. The reader logs in at its own host once more when a stream ends.
 - The `timeline` file and statuses have new optional fields, and `left` is ignored, since it came from a guess. Release 0.2.0 ignores the new ones, so no format's number rose.
 
+**Measured** once, with three nodes and both servers of PostgreSQL 18 on three cores, small tables and two busy writers. Six switchovers back and forth needed no command, and a subscriber had the new server's rows 1.3 to 1.6 s after each promotion. After a crash it had them 2.6 s after `fanlight follow`. Both include the new copy of the tables.
+
 **Tests.** `TestChoose` and `TestSimulation` in `source/choice`, `source/timeline_test.go` on real servers, and `e2e/host/failover_test.go` with whole nodes.
 The tests of the ranking went with it. `source/silent_test.go` now gives its two servers as two addresses of one name, since logins no longer try listed hosts in turn.
