@@ -8,9 +8,9 @@ import (
 
 func TestCommandsShareAVariableOnlyIfTheyMeanTheSame(t *testing.T) {
 	shared := map[string][]string{
-		"FANLIGHT_ADMIN":           {"node", "status"},
-		"FANLIGHT_ADMIN_PASSWORD":  {"node", "status", "explain"},
-		"FANLIGHT_CA":              {"watch", "status", "explain", "bench"},
+		"FANLIGHT_ADMIN":           {"node", "status", "follow"},
+		"FANLIGHT_ADMIN_PASSWORD":  {"node", "status", "follow", "explain"},
+		"FANLIGHT_CA":              {"watch", "status", "follow", "explain", "bench"},
 		"FANLIGHT_CLAIM":           {"token", "explain"},
 		"FANLIGHT_CLAIMS":          {"token", "explain"},
 		"FANLIGHT_DB":              {"node", "check", "explain"},
