@@ -26,6 +26,8 @@ How late a timer of 300 ms was in a background tab of Chromium 156, set at a Web
 **Fix.** In a hidden page every timer of up to 2 s also waits on memory, and the first of the two runs the callback. That also makes hooks, pings and failovers punctual.
 The mark's timer is set anew when the page is hidden, offline too. Hooks publish a mark at once, without their rest between renders.
 
+With the real client in a background tab, six pauses of its node were each heard 1.1 to 1.6 s after they began. There was no needless mark in 15 s before them.
+
 **Cost.** 64 KiB of memory once a page has been hidden, and a few wake-ups a second. A browser without `waitAsync` gets the fallback's needless marks. Only Chromium was measured, and no standard says that the wait is never held back. A frozen page runs nothing, and is marked before its next event.
 
 **Test.** "a hidden page's listeners hear of a mark within 2 s" in `clients/js/test/freshness.test.ts`, with and without `waitAsync`.

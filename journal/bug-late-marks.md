@@ -35,6 +35,8 @@ Marks among 150 idle Go clients of each kind, all on one cluster at once, on thr
 | paused for 0.9 s | 275 | 363 | 118 |
 | paused for 1.2 s | 397 | 381 | 245 |
 
+The recorder then held on that seed, through three kills of the reader at a bulk commit, with at most 1.72 s unmarked. That was a lighter load, of 64 clients on three cores. The full load did not finish there, so the first sighting was not repeated as it was.
+
 **Cost.** One more request and answer for each client at a hiccup. An idle client on a link with a round trip of over about 0.5 s now sees marks, where it took about 0.8 s. That is from the ages above, and was not measured.
 
 **Tests.** `client`'s `TestTheMarkComesAQuarterSecondEarly` and `TestTheMarkComesBeforeTheEndOfAConnection`; `conformance`'s `TestResultsThatAreAboutToTurnStaleAskForProgress`. `e2e`'s `TestAClientThatWasStoppedMarksItsResultBeforeItShowsAnother` stops a client for over 2 s while a step reaches its socket. See also `client`'s `TestAStepBehindASlowOneInItsBatchIsStale`.
