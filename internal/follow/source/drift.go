@@ -36,6 +36,8 @@ type formula struct {
 	Column int
 	// Differs is a condition on a row.
 	Differs string
+	// Words is set for a tsvector, which takes long to make and which nodes never compute.
+	Words bool
 	// Untrusted is set if the condition could run a less trusted role's function.
 	Untrusted bool
 	// Blocks is the size of the table.
@@ -47,7 +49,7 @@ type formula struct {
 // is made of it, so not for those columns.
 const listFormulas = `SELECT adnum - 1,
 		format('concat(ROW(%I)) <> concat(ROW((%s)::%s))', attname, pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod)),
-		EXISTS (
+		atttypid = 'tsvector'::regtype, EXISTS (
 			WITH RECURSIVE types (id, made) AS (
 				SELECT atttypid, true
 				UNION SELECT coalesce(a.atttypid, refobjid), a.atttypid IS NULL FROM pg_depend
@@ -103,7 +105,7 @@ func findDrifted(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (dri
 // doubt says why the column cannot be served, or is empty if all its stored values are the expression's.
 func (f formula) doubt(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (string, error) {
 	switch {
-	case table.Columns[f.Column].Type.Name == "tsvector": // It takes long to make, and nodes cannot.
+	case f.Words:
 		return "a tsvector is not computed", nil
 	case f.Untrusted:
 		return "comparing its stored values could run a less trusted role's function, in an index, statistics, a domain or a cast. " +

@@ -101,3 +101,12 @@ func TestAStoredColumnIsRefusedIfItsWritersSessionBearsOnIt(t *testing.T) {
 		t.Errorf("while the zone's rules are mixed, got %v", err)
 	}
 }
+
+func TestATsvectorIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), `CREATE TABLE docs (id int PRIMARY KEY, body text, words tsvector GENERATED ALWAYS AS (to_tsvector('simple', body)) STORED);
+		INSERT INTO docs VALUES (1, 'a')`)
+	check(t, m.source.widen(t.Context()))
+	found := must(m.source.read(t.Context(), m.computing("docs", "to_tsvector('simple', body)")))(t)
+	wantEqual(t, "the columns that no comparison has cleared", found.drifted, []int{2})
+}
