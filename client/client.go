@@ -16,7 +16,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 

@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
 // since is the time from then until now by whichever clock says more. The monotonic clock stops

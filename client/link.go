@@ -9,7 +9,7 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
 // readBufferBytes holds a few ordinary batches. Larger ones are read past the buffer.

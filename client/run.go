@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
 var (

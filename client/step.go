@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
 // advance applies a step, or a progress record as a step with no items. If the record is not valid

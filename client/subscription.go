@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
 // Subscription is one live result. Its methods may be called from any goroutine.

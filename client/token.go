@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 

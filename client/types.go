@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
 // Position is a place in the database's log. It prints as a PostgreSQL LSN, such as 0/16B3748.

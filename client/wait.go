@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
 // askAgainAfter is half the time between a cluster's heartbeats.

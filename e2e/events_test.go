@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 func TestServerSentEvents(t *testing.T) {

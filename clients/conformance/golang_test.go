@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 // goDriver drives the Go client, in the test's own process.

@@ -22,8 +22,8 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/follow/cluster/peer"
 	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
-	"github.com/fanlight/fanlight/internal/follow/entry"
 	"github.com/fanlight/fanlight/internal/follow/source"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/follow/cluster/peer"
 	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
 // handler is the network's view of the Cluster.

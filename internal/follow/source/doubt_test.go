@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )

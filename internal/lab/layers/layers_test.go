@@ -10,15 +10,16 @@ import (
 
 const module = "github.com/fanlight/fanlight/"
 
-// layers lists package trees from the bottom up, along a commit's path. A package may import from
-// its own tree and from lower layers, and not from another tree of its own layer.
+// layers lists folders from the bottom up, along a commit's path. A package may import from its own
+// folder and from lower layers, and not from another folder of its own layer. A folder is in one
+// layer whole, so no two import each other. A format that two of them share goes in internal/format.
 var layers = [][]string{
 	{"internal/base", "workloads"},
-	{"internal/sql", "internal/follow/changelog"},
-	{"internal/follow/entry", "internal/serve/protocol"},
-	{"internal/tables", "internal/live/delivery"},
+	{"internal/sql"},
+	{"internal/format"},
+	{"internal/tables"},
 	{"internal/follow"},
-	{"internal/live", "internal/serve/protocol/encode", "client"},
+	{"internal/live", "client"},
 	{"internal/serve"},
 	{"internal/lab"},
 	{"cmd", "e2e", "clients", "peers"},
@@ -40,16 +41,16 @@ var forbidden = map[string][]string{
 
 func within(path, tree string) bool { return path == tree || strings.HasPrefix(path, tree+"/") }
 
-// placeOf finds the longest tree that holds a package.
+// placeOf finds the folder that holds a package.
 func placeOf(path string) (layer int, tree string) {
 	for i, trees := range layers {
 		for _, candidate := range trees {
-			if within(path, candidate) && len(candidate) > len(tree) {
-				layer, tree = i, candidate
+			if within(path, candidate) {
+				return i, candidate
 			}
 		}
 	}
-	return layer, tree
+	return 0, ""
 }
 
 // list gives each package's own packages in a field of go list.
@@ -69,6 +70,17 @@ func list(t *testing.T, field string) map[string][]string {
 		packages[own[0]] = own[1:]
 	}
 	return packages
+}
+
+func TestNoFolderSpansLayers(t *testing.T) {
+	trees := slices.Concat(layers...)
+	for i, inner := range trees {
+		for j, outer := range trees {
+			if i != j && within(inner, outer) {
+				t.Errorf("%s has a layer of its own, and lies in %s: move the package instead", inner, outer)
+			}
+		}
+	}
 }
 
 func TestImportsRunOneWay(t *testing.T) {

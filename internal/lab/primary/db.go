@@ -15,7 +15,7 @@ import (
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
 	"github.com/fanlight/fanlight/internal/lab/primary/storage"
 	"github.com/fanlight/fanlight/internal/lab/primary/txn"

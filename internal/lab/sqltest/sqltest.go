@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/primary"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 	"github.com/fanlight/fanlight/internal/sql/catalog"

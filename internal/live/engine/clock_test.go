@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
 func TestResultsFollowAClockThatIsSetBack(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/tables/store"

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
 // Offering each change to each route would cost rows times routes. So a bucket of more than fewRoutes

@@ -2,7 +2,7 @@ package match
 
 import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
 // The routes with equal hashes form an interval tree: a treap ordered by the low end of their

@@ -6,7 +6,7 @@ import (
 	"sort"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
 // Run is consecutive commits of a Log.

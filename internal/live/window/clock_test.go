@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
 // tick is a commit that changes nothing, some time after the harness's last.

@@ -3,7 +3,7 @@ package window
 import (
 	"slices"
 
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 

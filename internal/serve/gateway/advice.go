@@ -5,8 +5,8 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/live/delivery"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 // firstAdviceGap is how long a client that has not followed advice gets no more. It grows fourfold each

@@ -13,9 +13,9 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/live/delivery"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
-	"github.com/fanlight/fanlight/internal/serve/protocol/encode"
+	"github.com/fanlight/fanlight/internal/serve/encode"
 )
 
 // connection is one client. It is the engine's delivery.Sink.

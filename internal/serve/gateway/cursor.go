@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/live/delivery"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 // A cursor is a node's word that one security context has held one query since a position of one

@@ -7,8 +7,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/live/delivery"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 // A slow client may be minutes behind its output. It gets that only for as long as its user has a good

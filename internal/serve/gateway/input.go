@@ -8,7 +8,7 @@ import (
 	"github.com/gobwas/ws"
 	"golang.org/x/time/rate"
 
-	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
 // readBufferBytes holds a ping. Larger requests are read past the buffer.

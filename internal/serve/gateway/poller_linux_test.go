@@ -6,9 +6,9 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 func TestIdleConnectionsHaveNoGoroutine(t *testing.T) {

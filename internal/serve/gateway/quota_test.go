@@ -7,11 +7,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/fanlight/fanlight/internal/serve/protocol"
-	"github.com/fanlight/fanlight/internal/serve/protocol/encode"
+	"github.com/fanlight/fanlight/internal/format/protocol"
+	"github.com/fanlight/fanlight/internal/serve/encode"
 )
 
 // spool extends a socket's backlog by batches that are not yet fully encoded, and by all that follow

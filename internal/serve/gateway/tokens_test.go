@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 func TestARefreshDoesNotExtendTheStepsOfTheFormerToken(t *testing.T) {

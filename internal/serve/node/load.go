@@ -10,9 +10,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
 	"github.com/fanlight/fanlight/internal/serve/node/balance"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 // manyResumes is how many may wait for a core before handshakes give way to them.

@@ -7,8 +7,8 @@ import (
 	"unsafe"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 func TestStreamsShareOneBoundOnMemory(t *testing.T) {

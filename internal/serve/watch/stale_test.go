@@ -7,8 +7,8 @@ import (
 
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
 )
 
 // A slow machine only makes the step later, so the mark is due on any.

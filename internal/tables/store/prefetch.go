@@ -3,7 +3,7 @@ package store
 import (
 	"cmp"
 
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 

@@ -1,6 +1,6 @@
 package store
 
-import "github.com/fanlight/fanlight/internal/follow/entry"
+import "github.com/fanlight/fanlight/internal/format/entry"
 
 // Try gives the error that Apply would give now for an entry with these ops. It changes nothing.
 func (s *Store) Try(ops []entry.Op) error {

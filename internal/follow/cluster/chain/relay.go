@@ -6,7 +6,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/spool"
 	"github.com/fanlight/fanlight/internal/base/vfs"
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
 // Between nodes each part has a frame of its own, and can go before its transaction is whole. Both

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
 // maxAheadBytes bounds the parts that are offered. If a transaction is cut off, its parts stay here

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
 func TestOfferedParts(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
 // BeatPrefix marks the logical messages that are heartbeats on PostgreSQL. Their text is the term, the

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/large"
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 

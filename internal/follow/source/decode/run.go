@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/base/spool"
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 

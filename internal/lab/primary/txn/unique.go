@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/follow/entry"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
 	"github.com/fanlight/fanlight/internal/lab/primary/lock"
 	"github.com/fanlight/fanlight/internal/sql/access"

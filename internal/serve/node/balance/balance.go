@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
 // Every is how often a node takes a Reading.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
 // model is a node whose deliveries fall behind while it has more clients than it can carry.

@@ -5,8 +5,8 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/live/delivery"
-	"github.com/fanlight/fanlight/internal/serve/protocol"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
