@@ -19,6 +19,7 @@ var needs = []need{
 	{selection: pick("e2e/faults", "TakenAndGivenBack"), room: room{6, 4}},
 	{selection: pick("e2e", "^TestCasesOn"), room: room{3, 4}},
 	{selection: pick("internal/live/engine", "^TestEveryStep"), room: room{3, 3}},
+	{selection: all("internal/lab/(costtest|sqltest)"), room: room{2, 2}},
 	{selection: pick("internal/follow/cluster/simulation", "Planted"), room: room{2, 1}, parts: []string{"^[a-c]", "^[d-m]"}},
 
 	// These load a node fully, bound how long something takes, or race one of the product's timers.
