@@ -35,6 +35,23 @@ type Former struct {
 	Run uint64 `json:"run,omitempty"`
 }
 
+// FlatTimeline is only which server a Timeline has. It embeds no Branch, since gob would send that as one field.
+type FlatTimeline struct {
+	Epoch, Number, System uint64
+	Host, Major           string
+}
+
+// Flat leaves out the servers that are in doubt or ruled out. It is one Epoch behind, so that a node which stored
+// only this, or a guess made from it, does not overrule the whole record once it is upgraded.
+func (t Timeline) Flat() FlatTimeline {
+	return FlatTimeline{Epoch: max(t.Epoch, 1) - 1, Number: t.Number, System: t.System, Host: t.Host, Major: t.Major}
+}
+
+// Timeline undoes Flat, as far as that can be done.
+func (f FlatTimeline) Timeline() Timeline {
+	return Timeline{Epoch: f.Epoch, Host: f.Host, Branch: Branch{Major: f.Major, Number: f.Number, System: f.System}}
+}
+
 // Shares reports whether one of two servers may have been the other's standby.
 func (b Branch) Shares(other Branch) bool {
 	return b.Major == other.Major && (b.System == other.System || b.System == 0 || other.System == 0)

@@ -22,7 +22,8 @@ const callTimeout = 5 * time.Second
 type host struct{ *Cluster }
 
 func (h host) Send(to string, status member.Status) {
-	status.Timeline = h.database.Timeline()
+	status.Record = h.database.Timeline()
+	status.Timeline = status.Record.Flat()
 	h.network.Send(to, status)
 }
 

@@ -18,7 +18,9 @@ import (
 type handler struct{ *Cluster }
 
 func (h handler) Receive(status member.Status) {
-	h.database.LearnTimeline(status.Timeline)
+	if !h.hearTimeline(status) {
+		return
+	}
 	h.tell(func(m *member.Member, now time.Duration) { m.Receive(now, status) })
 }
 

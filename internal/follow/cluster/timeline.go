@@ -12,6 +12,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
+	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 )
 
 // The timeline is kept apart from the tables, so that a node which gives those up still knows a former primary.
@@ -20,6 +21,15 @@ const (
 	timelineEvery = 100 * time.Millisecond
 	warnEvery     = 10 * time.Second
 )
+
+// hearTimeline takes a peer's news of the primary, and reports whether the rest of its status counts.
+//
+// Release 0.2.0 sends no record. Its timeline is a guess, made without the servers that the operator has ruled out.
+// So that is no news, and a peer that has guessed another server must not draw the node there as its reader.
+func (c *Cluster) hearTimeline(status member.Status) bool {
+	c.database.LearnTimeline(status.Record)
+	return status.Record.Host != "" || !c.database.Contradicts(status.Timeline.Timeline())
+}
 
 // storedTimeline gives none if the file is damaged. Peers have it too.
 func (c *Cluster) storedTimeline() (stored lsn.Timeline, err error) {

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
+	"encoding/gob"
 	"io"
 	"log/slog"
 	"net/url"
@@ -13,6 +15,8 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
+	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/follow/source"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -102,5 +106,47 @@ func TestTheTimelineOfRelease020IsKept(t *testing.T) {
 	check(t, err)
 	if want := (lsn.Timeline{Epoch: 1, Host: "db2:5432", Branch: lsn.Branch{Major: "18", Number: 2, System: 7}}); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestAPeerOfRelease020CountsOnlyWhileItFollowsTheSameServer(t *testing.T) {
+	t.Parallel()
+	named := lsn.Timeline{Epoch: 9, Host: "127.0.0.1:1", Branch: lsn.Branch{Major: "18", Number: 1, System: 7}}
+	drill := lsn.Timeline{Epoch: 9, Host: "127.0.0.1:2", Branch: lsn.Branch{Major: "18", Number: 2, System: 7}}
+	database, err := source.Open(source.Config{URL: "postgres://fanlight_app@127.0.0.1:1,127.0.0.1:2/app", Timeline: named}) // It does not connect.
+	check(t, err)
+	defer database.Close()
+	c := &Cluster{database: database}
+	for name, peer := range map[string]struct {
+		told   lsn.Timeline
+		counts bool
+	}{"at the same server": {named, true}, "with one address": {lsn.Timeline{}, true}, "at a drill": {drill, false}} {
+		if counts := c.hearTimeline(member.Status{Timeline: peer.told.Flat()}); counts != peer.counts || database.Timeline().Host != named.Host {
+			t.Errorf("a peer %s counts: %t, and the node follows %s", name, counts, database.Timeline().Host)
+		}
+	}
+	if !c.hearTimeline(member.Status{Record: drill, Timeline: drill.Flat()}) || database.Timeline().Host != drill.Host {
+		t.Error("a peer with proof does not count")
+	}
+}
+
+func TestAPeerOfRelease020CanReadTheTimeline(t *testing.T) {
+	t.Parallel()
+	type timeline struct {
+		Epoch, Number, System, Left uint64
+		Major, Host                 string
+	}
+	record := lsn.Timeline{Epoch: 9, Host: "db2:5432", Branch: lsn.Branch{Major: "18", Number: 2, System: 7}}
+	var wire bytes.Buffer
+	check(t, gob.NewEncoder(&wire).Encode(member.Status{Record: record, Timeline: record.Flat()}))
+	var got struct{ Timeline timeline }
+	check(t, gob.NewDecoder(&wire).Decode(&got))
+	if want := (timeline{Epoch: 8, Number: 2, System: 7, Major: "18", Host: "db2:5432"}); got.Timeline != want {
+		t.Errorf("got %+v, want %+v", got.Timeline, want)
+	}
+	guess := record.Flat().Timeline()
+	guess.Number++
+	if guess.Replaces(record) {
+		t.Error("a guess that such a peer has stored overrules the record")
 	}
 }

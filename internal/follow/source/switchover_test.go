@@ -34,7 +34,7 @@ func TestASlotIsNotLeftOnAFormerPrimary(t *testing.T) {
 	m.generation = 1
 	m.copy()
 	check(t, m.connect())
-	check(t, m.stream.tendOtherServers(t.Context(), m.generation))
+	check(t, m.stream.tendOtherServers(t.Context(), 0))
 	var unlisted error
 	if slots(former) != kept {
 		unlisted = errors.New("a server that the URL does not list keeps its slot")
@@ -49,7 +49,7 @@ func TestASlotIsNotLeftOnAFormerPrimary(t *testing.T) {
 	check(t, m.source.widen(t.Context()))
 	check(t, m.connect())
 	eventually(t, "the standby to lose Fanlight's slot", func() bool { return slots(former) == kept })
-	check(t, m.stream.tendOtherServers(t.Context(), m.generation))
+	check(t, m.stream.tendOtherServers(t.Context(), 0))
 	wantEqual(t, "the slots of a server that is no standby", slots(unrelated), "fanlight_postgres_1 "+kept)
 	m.verify()
 }

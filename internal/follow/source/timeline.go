@@ -27,6 +27,9 @@ func (s *Source) Timeline() lsn.Timeline { return s.hosts.Record() }
 // LearnTimeline takes a peer's Timeline.
 func (s *Source) LearnTimeline(told lsn.Timeline) { s.hosts.Learn(told) }
 
+// Contradicts reports whether a peer's Timeline has another of the URL's servers than this node's.
+func (s *Source) Contradicts(told lsn.Timeline) bool { return s.hosts.Contradicts(told) }
+
 // Follow takes the operator's word that one of the URL's hosts is the primary, and gives the new Timeline.
 func (s *Source) Follow(ctx context.Context, host string) (lsn.Timeline, error) {
 	return s.hosts.Name(ctx, host)

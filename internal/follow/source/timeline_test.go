@@ -2,8 +2,10 @@ package source
 
 import (
 	"errors"
+	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/choice"
@@ -252,6 +254,9 @@ func TestTheReaderLeavesItsServerOnAPeersWord(t *testing.T) {
 	peer := p.node(lsn.Timeline{}, p.first, p.second)
 	p.name(peer, p.second)
 	s.LearnTimeline(peer.Timeline())
+	if got, _ := s.Identity(t.Context()); got == p.identityOf(p.first) { // It fails, or is at the promoted server already.
+		t.Error("the reader still vouches for the former primary")
+	}
 	_ = p.streamEnd()
 	p.wantAt(s, p.second)
 }
@@ -269,6 +274,77 @@ func TestAPromotedServerInRecoveryIsNoStandbyOfTheFormerPrimary(t *testing.T) {
 	p.wantAt(s, p.first)
 }
 
+func TestAPrimaryThatStartsInRecoveryIsNoStandbyOfADrill(t *testing.T) {
+	p := newPair(t)
+	s := p.follower()
+	p.second.Promote(t)
+	p.name(s, p.first)
+	p.first.WriteFile(t, "data/standby.signal", nil)
+	p.first.Restart(t)
+	wantUndecided(t, p.restarted(s), p.host(p.second))
+	wantUndecided(t, p.node(lsn.Timeline{}, p.first, p.second), p.host(p.second))
+}
+
+// The rival answers only after the time that a survey gives a host which it does not need.
+func TestTheOperatorsWordRulesOutASlowRival(t *testing.T) {
+	p := newPair(t)
+	recorded := p.follower().Timeline()
+	p.second.Promote(t)
+	slow := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { slow.Close() })
+	drilled := p.host(p.second)
+	go func() {
+		for node, err := slow.Accept(); err == nil; node, err = slow.Accept() {
+			time.AfterFunc(2500*time.Millisecond, func() { passOn(node, drilled) })
+		}
+	}()
+	recorded.Rivals = []string{slow.Addr().String()}
+	both := withHosts(t, p.engineURL, p.host(p.first)+","+slow.Addr().String()) + "?sslmode=disable"
+	eventually(t, "the rival to be ruled out", func() bool { // A busy machine may not answer a survey in time.
+		return len(must(open(t, Config{URL: both, Timeline: recorded}).Follow(t.Context(), p.host(p.first)))(t).Former) == 1
+	})
+}
+
+func TestANewNodeWaitsWhileThePromotedServerIsFull(t *testing.T) {
+	p := newPair(t)
+	p.second.Promote(t)
+	pgtest.Exec(t, p.second.URL(), "ALTER ROLE fanlight_postgres CONNECTION LIMIT 0")
+	s := p.node(lsn.Timeline{}, p.first, p.second)
+	wantUndecided(t, s, p.host(p.first))
+	pgtest.Exec(t, p.second.URL(), "ALTER ROLE fanlight_postgres CONNECTION LIMIT 6")
+	wantUndecided(t, s, p.host(p.first), p.host(p.second))
+}
+
+func TestOfTwoServersWithOneTimelineNumberTheNamedIsFollowed(t *testing.T) {
+	p := newPair(t)
+	third := p.first.NewStandby(t)
+	p.first.Stop(t)
+	p.second.Promote(t)
+	third.Promote(t)
+	s := p.node(lsn.Timeline{}, p.second, third)
+	p.name(s, third)
+	p.wantAt(p.node(s.Timeline(), p.second, third), third)
+	third.Stop(t)
+	wantUndecided(t, s, p.host(p.second))
+}
+
+func TestAHostThatIsRestoredToAnEarlierTimelineCanBeNamed(t *testing.T) {
+	p := newPair(t)
+	p.second.Promote(t)
+	s := p.node(lsn.Timeline{}, p.first, p.second)
+	p.name(s, p.second)
+	later := s.Timeline()
+	p.second.Follow(t, p.first) // A snapshot of the first's disk is started there.
+	p.second.Stop(t)
+	p.first.Stop(t)
+	p.second.RemoveFile(t, "data/standby.signal")
+	p.second.Restart(t)
+	wantUndecided(t, s, p.host(p.second))
+	p.name(s, p.second)
+	s.LearnTimeline(later)
+	wantEqual(t, "the timeline after a peer's old news", s.Timeline().Number, 1)
+}
+
 func TestACopyByADumpIsFollowedOnlyOnTheOperatorsWord(t *testing.T) {
 	p := newStrangers(t)
 	s := p.node(lsn.Timeline{}, p.first, p.second)
@@ -280,10 +356,17 @@ func TestACopyByADumpIsFollowedOnlyOnTheOperatorsWord(t *testing.T) {
 	p.first.Restart(t)
 	p.wantAt(s, p.first)
 
+	before := s.Timeline()
 	p.name(s, p.second)
 	p.first.Restart(t)
+	s.LearnTimeline(before)
 	p.wantAt(p.restarted(s), p.second)
 	p.wantAt(p.node(s.Timeline(), p.first), p.first)
+
+	p.second.Stop(t)
+	missed := p.node(before, p.first, p.second)
+	missed.LearnTimeline(s.Timeline())
+	wantUndecided(t, missed, p.host(p.first))
 }
 
 func TestOnlyAListedHostThatTakesWritesCanBeNamed(t *testing.T) {

@@ -20,8 +20,10 @@ type Status struct {
 
 	// Database is the one that the sender follows, once it has been there.
 	Database Database
-	// Timeline passes from Host to Host, also between nodes that have yet to find the same Database.
-	Timeline lsn.Timeline
+	// Record passes from Host to Host, also between nodes that have yet to find the same Database.
+	// Timeline is the part of it that release 0.2.0 sends and reads.
+	Record   lsn.Timeline
+	Timeline lsn.FlatTimeline
 
 	History lsn.History
 	Head    lsn.Position

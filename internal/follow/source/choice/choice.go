@@ -121,10 +121,12 @@ func writers(known lsn.Timeline, seen []Server) (found []Server) {
 
 // unexplained gives the hosts that lead neither to a server nor to a standby of it.
 func unexplained(known lsn.Timeline, primary Server, seen []Server) (hosts []string) {
-	// A standby that gets no log may be the recorded server in recovery, on its way to a timeline that it does not show yet.
+	// A standby that gets no log may be the real primary, starting in recovery. It is then on its way to a timeline that it
+	// does not show yet, or on the one that a drill has left.
 	trustIdle := known.Number == 0 || isLater(known, primary)
 	for _, s := range seen {
-		standsBy := mayStandBy(s, primary.Branch) && (s.Streams || trustIdle)
+		behind := s.Number != 0 && s.Number < primary.Number
+		standsBy := mayStandBy(s, primary.Branch) && (s.Streams || trustIdle && !behind)
 		if !standsBy && !leadsTo(seen, s.Host, primary) {
 			hosts = append(hosts, s.Host)
 		}

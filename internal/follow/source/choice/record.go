@@ -22,6 +22,11 @@ func (r Rule) Accepts(known, told lsn.Timeline) bool {
 	return told.Replaces(known) && r.concerns(told)
 }
 
+// Contradicts reports whether a peer follows another of the listed servers than the node's own record has.
+func (r Rule) Contradicts(known, told lsn.Timeline) bool {
+	return r.concerns(told) && told.Number != 0 && !isRecorded(known, Server{Host: told.Host, State: Writable, Branch: told.Branch})
+}
+
 func (r Rule) concerns(record lsn.Timeline) bool {
 	return len(r.Hosts) > 1 && slices.Contains(r.Hosts, record.Host)
 }

@@ -106,6 +106,9 @@ func (l *List) Learn(told lsn.Timeline) {
 	}
 }
 
+// Contradicts is choice.Rule's, for a peer's Record.
+func (l *List) Contradicts(told lsn.Timeline) bool { return l.rule.Contradicts(l.Record(), told) }
+
 // revise is called with mu held.
 func (l *List) revise(next lsn.Timeline, why error) {
 	if next.Host != "" && (next.Host != l.record.Host || next.Branch != l.record.Branch) {
@@ -282,7 +285,14 @@ func (l *List) Name(ctx context.Context, name string) (lsn.Timeline, error) {
 	i := slices.Index(l.rule.Hosts, host)
 	writes := func(seen []choice.Server) bool { return seen[i].State == choice.Writable }
 	for began := time.Now(); ; {
-		found, err := l.survey(ctx, l.Record(), nil, writes)
+		known := l.Record()
+		found, err := l.survey(ctx, known, nil, func(seen []choice.Server) bool {
+			// Only a rival that answers can be ruled out. Check waits for a slow one, and would find it again.
+			awaited := func(s choice.Server) bool {
+				return s.State == choice.Unreachable && slices.Contains(known.Rivals, s.Host)
+			}
+			return writes(seen) && !slices.ContainsFunc(seen, awaited)
+		})
 		switch {
 		case errors.Is(err, errRecordChanged):
 		case err != nil:
