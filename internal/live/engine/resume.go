@@ -11,13 +11,9 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
-const (
-	// maxResumeWait is how long a node that is behind a client tries to get there, before it sends
-	// the client elsewhere.
-	maxResumeWait = time.Second
-	// maxDrainWait is how long a replay waits for a client to read.
-	maxDrainWait = 30 * time.Second
-)
+// maxResumeWait is how long a node that is behind a client tries to get there, before it sends
+// the client elsewhere.
+const maxResumeWait = time.Second
 
 // resume builds a session's windows as they were at its position, in a scope of its own. If they are
 // what the client holds, catching up delivers every step that it missed.
@@ -208,18 +204,4 @@ func (ep *epoch) outlived(position lsn.Position) bool {
 	missed, _ := ep.log.After(position)
 	return missed.Len() > 0 && position < ep.retention.recent() &&
 		ep.log.Head().ElapsedMicros-missed.First().ElapsedMicros > ep.config.Retain.Microseconds()
-}
-
-// pace holds a replay back until the client has read what it was sent.
-func (r *runner) pace(s *session) {
-	if s.sink.Backlog() <= maxBacklogBytes {
-		return
-	}
-	r.scope.flush(r.scope.at, clock())
-	ctx, cancel := context.WithTimeout(s.ctx, maxDrainWait)
-	defer cancel()
-	var err error
-	if r.idle(func() { err = s.sink.Drain(ctx) }); err != nil {
-		r.scope.close(s, refusal("the client is not reading"))
-	}
 }

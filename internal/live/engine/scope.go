@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/live/window"
@@ -67,43 +66,6 @@ type scope struct {
 	ready   []*session // with commands
 }
 
-// wake has a runner look at the scope, and run the session's commands if there is one.
-func (sc *scope) wake(p priority, s *session) {
-	sc.mu.Lock()
-	defer sc.mu.Unlock()
-	if sc.woken = true; s != nil {
-		sc.ready = append(sc.ready, s)
-	}
-	if !sc.running {
-		sc.running = true
-		go newRunner(sc, p).run()
-	}
-}
-
-// nextCommand takes the sessions' commands in turn.
-func (sc *scope) nextCommand() (*session, command) {
-	sc.mu.Lock()
-	defer sc.mu.Unlock()
-	for len(sc.ready) > 0 {
-		s := sc.ready[0]
-		sc.ready = sc.ready[1:]
-		if c := s.dequeue(sc); c != nil {
-			sc.ready = append(sc.ready, s)
-			return s, c
-		}
-	}
-	sc.ready, sc.woken = nil, false
-	return nil, nil
-}
-
-// rest ends the runner's watch, unless the scope was woken since its last command.
-func (sc *scope) rest() bool {
-	sc.mu.Lock()
-	defer sc.mu.Unlock()
-	sc.running = sc.woken
-	return !sc.running
-}
-
 func (sc *scope) admit(s *session) {
 	sc.sessions = append(sc.sessions, s)
 	s.unflushed = true
@@ -136,28 +98,6 @@ func (sc *scope) closeAbandoned() {
 	}
 }
 
-// advance applies the commit that the set was offered. The sessions' steps are left to send.
-func (sc *scope) advance(p *window.Pass, c *entry.Commit) {
-	var outcomes []window.Outcome
-	if len(sc.sessions) > 1 && sc.sessions[0].who.Visitor {
-		outcomes = sc.advanceForVisitors(p)
-	} else {
-		outcomes = sc.epoch.costs.advance(sc.set, p)
-	}
-	for _, outcome := range outcomes {
-		v := outcome.Window.Tag.(*view)
-		if v.latest = nil; outcome.Err == nil {
-			for _, sub := range v.subscriptions {
-				sub.session.update(sub, c, outcome.Output, outcome.Edits)
-			}
-			continue
-		}
-		for len(v.subscriptions) > 0 {
-			sc.end(v.subscriptions[0], outcome.Err)
-		}
-	}
-}
-
 // send queues each session's step on its sink. It may pause, so each subscription must have its window or be parked.
 func (sc *scope) send(at match.Mark, pause func()) {
 	for _, s := range sc.sessions {
@@ -179,33 +119,3 @@ func (sc *scope) flush(at match.Mark, now time.Duration) (due time.Duration) {
 	sc.dropSnapshots()
 	return due
 }
-
-// alarm is when a scope next needs its runner: at a position or at a time, whichever comes first.
-type alarm struct {
-	position lsn.Position
-	time     time.Duration
-}
-
-var noAlarm = alarm{position: never, time: math.MaxInt64}
-
-func (sc *scope) alarm() alarm {
-	a := noAlarm
-	for _, s := range sc.sessions {
-		for _, position := range s.awaited {
-			a.position = min(a.position, position)
-		}
-		for _, w := range s.waiting {
-			if w.After > sc.at.Position {
-				a.position = min(a.position, w.After)
-			} else if w.unknown == nil {
-				a.time = clock() + admissionPoll
-			}
-		}
-	}
-	return a
-}
-
-var processStart = time.Now()
-
-// clock is monotonic time, in a form that is compact to store and compare.
-func clock() time.Duration { return time.Since(processStart) }

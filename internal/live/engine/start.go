@@ -5,15 +5,10 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
-	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 const (
-	// maxAdmissionWait is how long a subscription waits for the node before it is refused.
-	maxAdmissionWait = 5 * time.Second
-	// admissionPoll is how often it is tried meanwhile. The node needs its cores to catch up.
-	admissionPoll = 50 * time.Millisecond
 	// retryWhenFull is when to try again a query that the node had no memory or time for. Each try may be costly.
 	retryWhenFull = 2 * time.Second
 	// smallResultBytes is what may start however much output the node has queued.
@@ -21,18 +16,6 @@ const (
 )
 
 var errCongested = sqlerr.New(sqlerr.InsufficientResources, "this node has too much unsent output to start a large result")
-
-// waiter is a subscription that has not started, because of its position, the node, its socket or the catalog.
-type waiter struct {
-	delivery.Subscription
-	asked time.Time
-	// deadline is set once it has waited for the node, and not just for its position.
-	deadline time.Duration
-	// unknown has its planning's reads while it would be parked. Only a migration can end that.
-	unknown *catalog.Reads
-	// group is one whose visitors have all asked for it.
-	group group
-}
 
 // start gives subscriptions without a window their whole results, in one step.
 func (r *runner) start(s *session, subscriptions []*subscription, reason delivery.Reason) {
@@ -108,47 +91,4 @@ func (r *runner) announce(sub *subscription, reason delivery.Reason, err error) 
 	default:
 		sub.reset(reason)
 	}
-}
-
-// subscribe starts a subscription, or has it wait. That is decided before any costly work.
-func (r *runner) subscribe(s *session, w waiter) {
-	sc := r.scope
-	// A refresh may have passed it, and the result is then the new token's.
-	behind := !sc.holds(w.asked) || !sc.holds(s.asked) || sc.shard.lag() > maxShardLag
-	switch now := clock(); {
-	case w.After > sc.at.Position:
-		w.deadline = 0
-		s.waiting = append(s.waiting, w)
-	case behind && w.deadline != 0 && now > w.deadline:
-		sc.epoch.metrics.refusals.Inc()
-		err := &sqlerr.Error{Code: sqlerr.InsufficientResources, Message: behindMessage}
-		s.step.Ends = append(s.step.Ends, delivery.End{ID: w.ID, Err: err, RetryAfter: retryAfter})
-		r.send(s)
-	case behind || s.sink.Backlog() > maxBacklogBytes:
-		if behind && w.deadline == 0 {
-			w.deadline = now + maxAdmissionWait
-			// A shard looks at alarms only when the log moves, and it may have stopped.
-			time.AfterFunc(maxAdmissionWait+admissionPoll, func() { sc.wake(priorityLive, nil) })
-		}
-		s.waiting = append(s.waiting, w)
-	default:
-		r.begin(s, w)
-	}
-}
-
-func (r *runner) attendAll() {
-	for _, s := range r.scope.sessions {
-		r.attend(s)
-	}
-}
-
-// attend does what the session was waiting to do at the scope's position.
-func (r *runner) attend(s *session) {
-	waiting := s.waiting
-	s.waiting = nil
-	for _, w := range waiting {
-		w.unknown = nil
-		r.subscribe(s, w)
-	}
-	s.reach(r.scope.at.Position)
 }

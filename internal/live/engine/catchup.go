@@ -1,0 +1,140 @@
+package engine
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/live/match"
+)
+
+// maxDrainWait is how long a replay waits for a client to read.
+const maxDrainWait = 30 * time.Second
+
+// catchUp applies the log to the scope up to a position, or up to its present head.
+func (r *runner) catchUp(upTo lsn.Position) {
+	sc, log := r.scope, r.scope.epoch.log
+	if len(sc.sessions) > 0 && !r.replay(min(upTo, log.Head().Position)) {
+		for _, s := range slices.Clone(sc.sessions) {
+			sc.close(s, refusal("this node has moved on from the connection's position"))
+		}
+	}
+	if len(sc.sessions) > 0 {
+		return
+	}
+	// Without windows there is nothing to replay.
+	sc.at = log.Head()
+	for !r.repin(sc.at.Position) {
+		sc.at = log.Head()
+	}
+}
+
+// replay reports whether the scope can go on.
+func (r *runner) replay(upTo lsn.Position) bool {
+	sc, ep := r.scope, r.scope.epoch
+	if ep.ctx.Err() != nil || !r.repin(sc.at.Position) {
+		return false
+	}
+	defer r.away.following.Store(false)
+	r.catchingUp = true
+	defer func() { r.catchingUp = false }()
+	for r.away.moveTo(sc.at); sc.at.Position < upTo && len(sc.sessions) > 0; r.away.moveTo(sc.at) {
+		run, ok := ep.log.After(sc.at.Position)
+		if !ok {
+			ep.outrun()
+			return false
+		}
+		live := r.resuming() == nil
+		r.flushedAt = clock()
+		r.away.following.Store(live)
+		run = run.UpTo(upTo)
+		for c := range sc.router.Replay(run, r.pause) {
+			r.away.elapsedMicros.Store(c.ElapsedMicros)
+			if r.apply(c); live && c.Catalog.Doubt == nil { // A doubt may end within the run, and then marks nothing stale.
+				r.flushIfDue()
+			}
+		}
+		if sc.at = run.Last(); sc.at.Position < upTo {
+			r.betweenRuns()
+		}
+	}
+	return true
+}
+
+func (r *runner) flushIfDue() {
+	if now := clock(); now-r.flushedAt > maxUnflushed {
+		r.scope.flush(r.scope.at, now)
+		r.flushedAt = now
+	}
+}
+
+// betweenRuns looks after the clients during a long catch-up. One that is resuming is sent its
+// steps in bulk, as fast as it reads. Others get theirs at once, and are never waited for.
+func (r *runner) betweenRuns() {
+	sc := r.scope
+	sc.closeAbandoned()
+	if s := r.resuming(); s != nil {
+		r.pace(s)
+	} else {
+		sc.flush(sc.at, clock())
+	}
+	r.pause()
+}
+
+// resuming gives the scope's session, if it has one alone that has yet to have the steps that it missed.
+func (r *runner) resuming() *session {
+	if sc := r.scope; len(sc.sessions) == 1 && sc.at.Position < sc.sessions[0].replayTo {
+		return sc.sessions[0]
+	}
+	return nil
+}
+
+// pace holds a replay back until the client has read what it was sent.
+func (r *runner) pace(s *session) {
+	if s.sink.Backlog() <= maxBacklogBytes {
+		return
+	}
+	r.scope.flush(r.scope.at, clock())
+	ctx, cancel := context.WithTimeout(s.ctx, maxDrainWait)
+	defer cancel()
+	var err error
+	if r.idle(func() { err = s.sink.Drain(ctx) }); err != nil {
+		r.scope.close(s, refusal("the client is not reading"))
+	}
+}
+
+// drive has the runner work on another scope, which nothing else drives.
+func (r *runner) drive(other *scope, work func()) {
+	own, pin := r.scope, r.pin
+	r.scope, r.pin = other, nil
+	work()
+	r.unpin()
+	r.scope, r.pin = own, pin
+}
+
+// repin moves the pin to a position, and reports whether the tables can still be read there.
+func (r *runner) repin(position lsn.Position) bool {
+	r.away.position.Store(int64(position))
+	if r.pin != nil && r.pin.Position() <= position {
+		r.pin.Advance(position)
+		return true
+	}
+	r.unpin()
+	var err error
+	r.pin, err = r.scope.epoch.tables.Pin(position)
+	return err == nil
+}
+
+func (r *runner) unpin() {
+	if r.pin != nil {
+		r.pin.Release()
+		r.pin = nil
+	}
+}
+
+// readAt points the pass at a position. A read that needs a new index waits for it, without a turn.
+func (r *runner) readAt(at match.Mark) {
+	r.pass.NowMicros = at.NowMicros
+	r.pass.Reader = r.pin.At(at.Position).Patient(r.await)
+}
