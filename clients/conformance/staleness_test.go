@@ -69,7 +69,7 @@ func TestResultsThatAreAboutToTurnStaleAskForProgress(t *testing.T) {
 				session.Sink.Flush(gt.History, 0x10, 0)
 			}
 		}()
-		if awaited := gt.Expect[gt.Awaited](session); awaited != 0x10 {
+		if awaited := gt.Expect[gt.Renewal](session); awaited != 0x10 {
 			t.Errorf("it awaited %d, and not its own position", awaited)
 		}
 	})

@@ -16,9 +16,10 @@ type engine struct {
 }
 
 func (e *engine) Open(who delivery.Identity, options delivery.Options, sink delivery.Sink) (delivery.Session, error) {
-	s := &Session{Who: who, Options: options, Sink: sink, t: e.t, calls: make(chan any, 256)}
+	noting := newNotingSink(sink, options.Resume)
+	s := &Session{Who: who, Options: options, Sink: noting, t: e.t, calls: make(chan any, 256)}
 	e.opened <- s
-	return recorder{s.calls, s}, nil
+	return recorder{s.calls, s, noting}, nil
 }
 
 // Session is the engine's side of a connection.
@@ -33,7 +34,7 @@ type Session struct {
 	calls chan any
 }
 
-// The calls on a session, besides a delivery.Subscription and a delivery.Identity.
+// The calls on a session, besides a delivery.Subscription, a delivery.Identity and a Renewal.
 type (
 	// Unsubscribed holds the id.
 	Unsubscribed uint32
@@ -46,11 +47,12 @@ type (
 type recorder struct {
 	calls   chan any
 	session *Session
+	sink    *notingSink
 }
 
 func (r recorder) Subscribe(s delivery.Subscription) { r.calls <- s }
 func (r recorder) Unsubscribe(id uint32)             { r.calls <- Unsubscribed(id) }
-func (r recorder) Await(p lsn.Position)              { r.calls <- Awaited(p) }
+func (r recorder) Await(p lsn.Position)              { r.calls <- r.sink.awaitCall(p) }
 func (r recorder) Close()                            { r.calls <- Closed{} }
 
 func (r recorder) Reidentify(who delivery.Identity) {
@@ -60,8 +62,8 @@ func (r recorder) Reidentify(who delivery.Identity) {
 	r.calls <- who
 }
 
-// Expect waits for the session's next call, which must be a T. It passes over awaits for any other T,
-// since a client sends one by itself whenever its results are about to turn stale.
+// Expect waits for the session's next call, which must be a T. For any other T it passes over renewals,
+// since those depend on how busy the machine is.
 func Expect[T any](s *Session) T {
 	s.t.Helper()
 	for {
@@ -70,7 +72,7 @@ func Expect[T any](s *Session) T {
 		if ok {
 			return want
 		}
-		if _, awaited := call.(Awaited); !awaited {
+		if _, renewal := call.(Renewal); !renewal {
 			s.t.Fatalf("the engine got %#v, want a %T", call, want)
 		}
 	}
