@@ -23,7 +23,7 @@ Later the recorder saw a Go client 2.29 s behind and unmarked, after the reader 
 One gap was in the Go client. It judged before steps and reads, but not before it reported a connection, its end or a rejection, which is what a client hears when its node is killed. One that had been held up told those first. It now judges before each.
 
 **Fix.** Both clients mark at 1.75 s. A healthy idle result was at most 1.22 s old, on three nodes with PostgreSQL over loopback. Slack alone made needless marks after hiccups, because an idle client hears only every 950 ms, while its node may have had a newer proof for most of that.
-So at 1.5 s a client asks for progress, with an await for its own position, at most once a second. That needs no change of the protocol. More frequent progress was rejected, since it is a quarter of a busy node's writes.
+So at 1.5 s a client asks for progress, with an await for its own position, at most twice a second. That needs no change of the protocol. More frequent progress was rejected, since it is a quarter of a busy node's writes.
 
 Marks among 150 idle Go clients of each kind, all on one cluster at once, on three cores. Each cell sums three pauses, or five kills:
 
@@ -37,6 +37,24 @@ Marks among 150 idle Go clients of each kind, all on one cluster at once, on thr
 
 The recorder then held on that seed, through three kills of the reader at a bulk commit, with at most 1.72 s unmarked. That was a lighter load, of 64 clients on three cores. The full load did not finish there, so the first sighting was not repeated as it was.
 
-**Cost.** One more request and answer for each client at a hiccup. An idle client on a link with a round trip of over about 0.5 s now sees marks, where it took about 0.8 s. That is from the ages above, and was not measured.
+**Cost.** One more request and answer for each client at a hiccup.
 
-**Tests.** `client`'s `TestTheMarkComesAQuarterSecondEarly` and `TestTheMarkComesBeforeTheEndOfAConnection`; `conformance`'s `TestResultsThatAreAboutToTurnStaleAskForProgress`. `e2e`'s `TestAClientThatWasStoppedMarksItsResultBeforeItShowsAnother` stops a client for over 2 s while a step reaches its socket. See also `client`'s `TestAStepBehindASlowOneInItsBatchIsStale`.
+## Slow links
+
+A round trip adds its whole length to a result's age: half in the bound on the node's clock, and half on the way. With the slack, idle results on a satellite's link turned stale about every second. Asking at 1.5 s did not help, since the answer came after the mark.
+So if its quickest ping took over 250 ms, a client asks that much sooner, and again every 500 ms while the mark is that near. The quickest, because a node that answers late from overload must not get more requests.
+
+Marks in 30 s among three idle clients of each kind, behind a delaying proxy, on the second of two nodes with PostgreSQL 18. One run each. Messages are those of all six to the node.
+
+| round trip | marks before, Go and TypeScript | after | messages before | after |
+|---|---|---|---|---|
+| 100 ms | 0 and 0 | 0 | 6 | 6 |
+| 300 ms | 0 and 0 | 0 | 115 | 177 |
+| 450 ms | 0 and 0 | 0 | 142 | 203 |
+| 550 ms | 34 and 53 | 0 | 167 | 363 |
+| 800 ms | 66 and 69 | 0 | 205 | 365 |
+| 1 s | 70 and 76 | 0 | 227 | 361 |
+
+The fake engine's `Expect` had passed over every await, and could take a client's own for that of a `WaitFor`. It now passes over only one for a position that the client has.
+
+**Tests.** `client`'s `TestAnIdleClientStaysLiveOnASlowLink`, `TestTheMarkComesAQuarterSecondEarly` and `TestTheMarkComesBeforeTheEndOfAConnection`; `conformance`'s `TestResultsThatAreAboutToTurnStaleAskForProgress`. `e2e`'s `TestAClientThatWasStoppedMarksItsResultBeforeItShowsAnother` stops a client for over 2 s while a step reaches its socket. See also `client`'s `TestAStepBehindASlowOneInItsBatchIsStale`.

@@ -19,6 +19,18 @@ That stayed open because JavaScript cannot compare what two functions close over
 So a new function or instance of a class now counts as different, and plain data, Dates, Sets, Maps and instances that exist already are compared. A random part no longer hides a change beside it.
 A stable wrapper that calls the latest function was rejected, since it leaves memoized children with the old values.
 
-It costs new rows at each render for an inline function that makes such values, and an effect on those rows that sets state loops, which React reports. `useCallback` or a function outside the component ends both.
+**Instances of a class.** Counting each as different made an everyday use loop: an inline `mapWith` that makes a `Decimal`, with an effect on the rows that sets state. And a subclass of `Date` was compared only by its time, so it kept an outdated field. Found by a tester (a model).
+
+| option | why not, or why |
+|---|---|
+| Compare `toString` or `toJSON` | A private field need not show in either. |
+| Keep the rows once a loop is seen | The state that the effect sets may be just what the function reads. |
+| Compare the properties, unless a class may hold more | Chosen. |
+
+A class may hold more if its text, or that of one that it extends, has a private field, calls `set`, passes `this` to a helper as compiled private fields do, or is native. `Date`, `Set`, `Map`, `URL`, `RegExp` and Temporal's are known.
+Tried by hand: decimal.js, big.js and Day.js keep their rows. A private field is noticed also after esbuild has compiled and minified it. Luxon passes `this` to helpers, so it counts as different. Temporal was not tried.
+
+**What remains.** An inline function that makes functions or such instances gives new rows at each render, and an effect on them that sets state loops, which React reports. `useCallback` or a function outside the component ends both.
+A class with public fields that also files its instances in a table of another module, by a call such as `register(this)`, would pass for public.
 
 **Test.** In `react.test.tsx`, those with `mapWith` in their names, and "each hook has its own values that have no JSON form, and keeps a row that has not changed".

@@ -13,15 +13,45 @@ function attempt(shaper: Shaper, values: Values): unknown {
   }
 }
 
-/** All that a value holds, or undefined if it may hold more, as a function or an instance of a class can. */
+/**
+ * Signs in a class's text of state that is no property: a private field, a WeakMap, which compilers make of one
+ * (`helper(this, map)` or `map.set(this`), or code that cannot be read.
+ */
+const hiddenState = /\.#|\.set\(|\(this,\s*[^\s"'`]|\[(native |byte)code\]/;
+
+const hiders = /* @__PURE__ */ new WeakMap<object, boolean>();
+
+function hidesState(maker: object): boolean {
+  if (!hiders.has(maker)) hiders.set(maker, hiddenState.test(Function.prototype.toString.call(maker)));
+  return hiders.get(maker)!;
+}
+
+/** What a built-in class holds of a value besides its properties, if that is known. */
+function contentsOf(value: object, maker: unknown): unknown[] | undefined {
+  if (maker === Date) return [Date.prototype.getTime.call(value)];
+  if (maker === Set || maker === Map) return [...(value as unknown[])];
+  const printsAll = maker === RegExp || maker === globalThis.URL;
+  const temporal = Object.prototype.toString.call(value).startsWith("[object Temporal.");
+  return printsAll || (temporal && maker === value.constructor) ? [`${value}`] : undefined;
+}
+
+const isRoot = (kind: object) => kind === Object.prototype || kind === Array.prototype;
+
+/** All that a value holds, or undefined if it may hold more, as a function or an instance with private fields can. */
 function membersOf(value: unknown): unknown[] | undefined {
-  if (value instanceof Date) return [Date, value.toJSON()];
-  if (value instanceof Uint8Array) return [Uint8Array, value.join()];
-  const kind = Object(value) === value ? Object.getPrototypeOf(value) : undefined;
-  if ([Array.prototype, Set.prototype, Map.prototype].includes(kind))
-    return [kind.constructor, ...(value as unknown[])];
-  if (kind !== null && kind !== Object.prototype) return undefined;
-  return Reflect.ownKeys(value as object).flatMap((key) => [key, Reflect.get(value as object, key)]);
+  if (typeof value !== "object" || !value) return undefined;
+  const kind = Object.getPrototypeOf(value);
+  if (ArrayBuffer.isView(value) && "length" in value) return [kind, Array.prototype.join.call(value)];
+  const members = Reflect.ownKeys(value).flatMap((key) => [key, Reflect.get(value, key)]);
+  if (!kind || isRoot(kind)) return [kind, ...members];
+  for (let at = value; at && !isRoot(at); at = Object.getPrototypeOf(at)) {
+    if (!Object.hasOwn(at, "constructor") || typeof at.constructor !== "function") continue;
+    const contents = contentsOf(value, at.constructor);
+    if (contents) return [kind, ...members, ...contents];
+    if (hidesState(at.constructor)) return undefined;
+  }
+  // Without a class or a property, as an iterator is, it has its state elsewhere.
+  return members.length > 0 && value.constructor !== Object ? [kind, ...members] : undefined;
 }
 
 /**

@@ -4,7 +4,7 @@ import { clearTimer, type Moment, never, now, plus, setTimer, since, type Timer,
 const markAfterMs = 1750;
 /** After a hiccup, a node may have a newer proof for most of a second before it tells an idle client. So that asks. */
 const renewAheadMs = 250;
-const renewEveryMs = 1000;
+const renewEveryMs = 500;
 
 /** Two clocks differ in rate by at most one part in this many. */
 const driftRatio = 2000;
@@ -17,6 +17,8 @@ export class NodeClock {
   /** A local time at or before the one at which the node's clock read zero. */
   private zero = never;
   private syncedAt = never;
+  /** The least time that a ping took. */
+  roundTripMs = Infinity;
 
   /** The node read its clock no earlier than the ping was sent. A ping that was held up gives a poor bound, so the better one stays. */
   sync(pingSent: Moment, reading: number, at: Moment): void {
@@ -24,6 +26,7 @@ export class NodeClock {
     const zero = plus(pingSent, -reading);
     this.zero = since(zero, at) < since(old, at) ? zero : old;
     this.syncedAt = at;
+    this.roundTripMs = Math.min(this.roundTripMs, since(pingSent, at));
   }
 
   local(reading: number): Moment {
@@ -39,6 +42,7 @@ export class Freshness {
   private asOf = never;
   private timer: Timer | undefined;
   private renewed = never;
+  private aheadMs = renewAheadMs;
   confirmed: (() => void) | undefined;
 
   /** `renew` asks the node for progress. */
@@ -55,6 +59,11 @@ export class Freshness {
   /** Asks the clock too, because timers are late in a background tab and after sleep. */
   get isStale(): boolean {
     return this.stale || this.leftMs <= 0;
+  }
+
+  /** On a slow link the client asks for progress a round trip sooner, or the answer would come after the mark. */
+  allowFor(roundTripMs: number): void {
+    this.aheadMs = renewAheadMs + (roundTripMs > renewAheadMs ? roundTripMs : 0);
   }
 
   confirm(asOf: Moment, at: Moment): void {
@@ -78,13 +87,14 @@ export class Freshness {
   }
 
   private plan(leftMs: number): void {
-    const ending = leftMs <= renewAheadMs;
+    const ending = leftMs <= this.aheadMs;
     if (ending && since(this.renewed, now()) >= renewEveryMs) {
       this.renewed = now();
       this.renew();
     }
     if (this.timer) return;
-    this.timer = setTimer(this.rejudge, ending ? leftMs : leftMs - renewAheadMs);
+    const waitMs = ending ? Math.min(leftMs, renewEveryMs - since(this.renewed, now())) : leftMs - this.aheadMs;
+    this.timer = setTimer(this.rejudge, waitMs);
     // A timer that was set before the page was hidden would be late.
     globalThis.addEventListener?.("visibilitychange", this.rejudge);
   }

@@ -16,8 +16,9 @@ export interface KyselyInstance {
 
 interface Plugin {
   transformResult(args: { result: object; queryId: unknown }): unknown;
-  /** Only `CamelCasePlugin` has it. */
+  /** Only `CamelCasePlugin` has these. */
   mapRow?(row: unknown): unknown;
+  camelCase?(name: string): string;
 }
 
 interface Executor {
@@ -50,35 +51,68 @@ function compileWithPlugins(query: KyselyQuery, kysely: KyselyInstance | undefin
 function isCamelCase(plugin: Plugin): boolean {
   let definitions = 0;
   for (let at = plugin; at; at = Object.getPrototypeOf(at)) if (Object.hasOwn(at, "transformResult")) definitions++;
-  return definitions === 1 && !!plugin.mapRow && "snakeCase" in plugin;
+  return definitions === 1 && !!plugin.mapRow && !!plugin.camelCase;
 }
 
-/** Whether a plugin hands on a result at once and unread. A promise that it resolves reads `then`, and nothing else. */
-function leavesRows(plugin: Plugin, queryId: unknown): boolean {
+/**
+ * Throws unless a plugin hands a result to a promise at once and unread: that reads `then`, and nothing else. The
+ * plugin may still go on from there, so this gives a check for the time when rows have come. That throws unless the
+ * plugin has given back the same result, still unread.
+ */
+function requireLeavesRows(plugin: Plugin, queryId: unknown): () => void {
   const read = new Set<unknown>();
   const result = new Proxy({ rows: [] }, { get: (target, key) => read.add(key) && Reflect.get(target, key) });
+  const check = (sound: boolean) => {
+    if (sound && read.size === 1 && read.has("then")) return;
+    throw new TypeError(`${plugin.constructor.name} may change Kysely's rows: want a query without that plugin`);
+  };
+  let returned: unknown;
   try {
-    Promise.resolve(plugin.transformResult({ result, queryId })).catch(() => {});
+    Promise.resolve(plugin.transformResult({ result, queryId })).then(
+      (value) => (returned = value),
+      () => {},
+    );
   } catch {
-    return false;
+    check(false);
   }
-  return read.size === 1 && read.has("then");
+  check(true);
+  return () => check(returned === result);
+}
+
+function orNothing(compute: () => string): string | undefined {
+  try {
+    return compute();
+  } catch {
+    return undefined;
+  }
+}
+
+/** A subclass may hold a logger, which has no JSON form, or private names. What it makes of the query's words shows those. */
+function describeMapper(plugin: Plugin, sql: string): unknown {
+  const members = Object.values(plugin).map((member) => orNothing(() => JSON.stringify(member)));
+  const names = [...new Set(sql.match(/\w+/g))].map((word) => orNothing(() => plugin.camelCase!(word)));
+  return [`${plugin.constructor}`, members, names];
 }
 
 /** `variant` is equal for two queries of one text only if their plugins make the same rows. */
 export function compileKysely(
   query: KyselyQuery,
   kysely: KyselyInstance | undefined,
-): { statement: TextQuery; variant: unknown; mapRow(row: unknown): unknown } {
+): { statement: TextQuery; variant: unknown; rowMapper(): (row: unknown) => unknown } {
   const { sql, parameters: params, queryId, plugins } = compileWithPlugins(query, kysely);
   const mappers = plugins.filter(isCamelCase);
-  const other = plugins.find((plugin) => !mappers.includes(plugin) && !leavesRows(plugin, queryId));
-  if (other)
-    throw new TypeError(`${other.constructor.name} may change Kysely's rows: want a query without that plugin`);
+  const others = plugins.filter((plugin) => !mappers.includes(plugin));
+  const checks = others.map((plugin) => requireLeavesRows(plugin, queryId));
   return {
     statement: { sql, params },
-    // A render may make its plugin anew, so that is known by its class and its options.
-    variant: { kysely: mappers.map((plugin) => [`${plugin.constructor}`, plugin]) },
-    mapRow: (row) => mappers.reduce((mapped, plugin) => plugin.mapRow!(mapped), row),
+    // A render may make its plugin anew, so that is known by what it does, and not by its identity.
+    variant: {
+      mappers: mappers.map((plugin) => describeMapper(plugin, sql)),
+      others: others.map((plugin) => `${plugin.transformResult}`),
+    },
+    rowMapper() {
+      for (const check of checks) check();
+      return (row) => mappers.reduce((mapped, plugin) => plugin.mapRow!(mapped), row);
+    },
   };
 }

@@ -56,9 +56,10 @@ export function compile(query: Query, { kysely }: RowOptions = {}, forHook?: boo
     return { ...compiled(statement, variant, (columns) => shaped(columns, shaper), printDriverDate), maker };
   }
   if (given.compile) {
-    const { statement, variant, mapRow } = compileKysely(query as KyselyQuery, kysely);
+    const { statement, variant, rowMapper } = compileKysely(query as KyselyQuery, kysely);
     const rowMaker: Compiled["rowMaker"] = (columns, options) => {
       const makeRow = keyed(columns, kyselyParsers, options);
+      const mapRow = rowMapper();
       return (cells) => mapRow(makeRow(cells));
     };
     return compiled(statement, variant, rowMaker, printDriverDate);

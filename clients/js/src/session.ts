@@ -151,6 +151,7 @@ export class Session {
         this.pinging = false;
         this.tripMs = Math.min(this.tripMs, patientTrips * since(this.pinged, this.heard));
         this.clock.sync(this.pinged, record.clock, this.heard);
+        results.freshness.allowFor(this.clock.roundTripMs);
         this.confirm(0);
         this.scout.probe(record.standing, results.freshness.stale);
         break;

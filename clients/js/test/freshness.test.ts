@@ -65,6 +65,25 @@ test("a silent node is asked for progress once, and its results are marked a qua
   assert.deepEqual([awaits(), states], [1, ["stale"]]);
 });
 
+test("on a slow link, progress is asked for a round trip sooner, and again if none comes", async (t) => {
+  const world = fakeWorld(t);
+  world.client().subscribe(query);
+  await world.pass(10);
+  const node = world.sockets[0]!;
+  node.onopen();
+  await world.pass(600);
+  node.pong();
+  node.acceptToken();
+  // The client must take this for 600 ms old, since the node may have read its clock as the ping left.
+  node.step(reset(node.ids[0]!, ["1", "a"]));
+  const awaits: number[] = [];
+  for (const ms of [290, 20, 480, 20]) {
+    await world.pass(ms);
+    awaits.push(node.requests.filter((name) => name === "await").length);
+  }
+  assert.deepEqual(awaits, [0, 1, 1, 2]);
+});
+
 /** Gives a function that hides the page, whose ordinary timers from then on wait for a whole second. */
 function hideablePage(t: TestContext): () => void {
   const punctual = setTimeout;

@@ -13,7 +13,7 @@ import {
 } from "drizzle-orm/pg-core";
 import { drizzle } from "drizzle-orm/pg-proxy";
 import { Window } from "happy-dom";
-import { Activity, memo, Profiler, type ReactNode, StrictMode, useCallback, useLayoutEffect } from "react";
+import { Activity, memo, Profiler, type ReactNode, StrictMode, useCallback, useLayoutEffect, useState } from "react";
 import { flushSync } from "react-dom";
 import { createRoot } from "react-dom/client";
 import { renderToString } from "react-dom/server";
@@ -173,8 +173,9 @@ test("equal queries share a subscription, which ends after its last component", 
   assert.equal(app.page.textContent, "live[a]live[a]loading[]");
   app.render(null);
   await world.pass(1100);
-  const requests = node.requests.filter((name) => name !== "ping" && name !== "await");
-  assert.deepEqual(requests, ["hello", "subscribe", "unsubscribe"]);
+  const requests = node.requests.filter((name) => name !== "ping");
+  // The node has been silent for 1.5 s by then, so the client asks for progress.
+  assert.deepEqual(requests, ["hello", "subscribe", "await", "unsubscribe"]);
 });
 
 test("a query that passes a limit beside unmounted ones takes their place, once", async (t) => {
@@ -742,6 +743,36 @@ class Money {
   }
 }
 
+/** This is what compilers make of a private field. */
+const centsOf = new WeakMap<object, number>();
+class CompiledMoney {
+  readonly currency = "EUR";
+  constructor(cents: number) {
+    centsOf.set(this, cents);
+  }
+}
+
+class Decimal {
+  constructor(readonly digits: number[]) {}
+}
+
+class TaxedDecimal extends Decimal {
+  readonly #rate: number;
+  constructor(rate: number) {
+    super([0]);
+    this.#rate = rate;
+  }
+  rate() {
+    return this.#rate;
+  }
+}
+
+class ZonedDate extends Date {
+  constructor(readonly offset: number) {
+    super(0);
+  }
+}
+
 const secret = Symbol();
 const known = [new Money(1), new Money(2)];
 
@@ -759,6 +790,12 @@ for (const [name, make, read, stable] of [
   ["a cycle", cycle, (v) => v.self.rate, true],
   ["a random part", (rate) => [Math.random(), rate], (v) => v[1], true],
   ["a Date", (rate) => new Date(rate), Number, true],
+  ["a subclass of Date", (rate) => new ZonedDate(rate), (v) => v.offset, true],
+  ["a class of public fields", (rate) => new Decimal([rate]), (v) => v.digits, true],
+  ["a private field beside public ones", (rate) => new TaxedDecimal(rate), (v) => v.rate(), false],
+  ["a compiled private field", (rate) => new CompiledMoney(rate), (v) => centsOf.get(v), false],
+  ["a URL", (rate) => new URL(`ws://a/#${rate}`), (v) => v.hash.slice(1), true],
+  ["a typed array", (rate) => new Float32Array([rate]), String, true],
   // biome-ignore lint/suspicious/noExplicitAny: each reads another shape
 ] as [string, (rate: number) => unknown, (value: any) => unknown, boolean][]) {
   test(`a later render's mapWith is noticed in a value with ${name}`, async (t) => {
@@ -776,6 +813,24 @@ for (const [name, make, read, stable] of [
     assert.equal(app.page.textContent, "2");
   });
 }
+
+function Copied() {
+  const fields = { id: expression`id`.mapWith((id) => new Decimal([Number(id)])), title: expression`title` };
+  const { rows } = useLiveQuery(new QueryBuilder().select(fields).from(expression`jobs`));
+  const [copy, setCopy] = useState<typeof rows>([]);
+  useLayoutEffect(() => setCopy(rows), [rows]);
+  return copy.map((row) => row.id.digits).join();
+}
+
+test("an effect may set state from rows whose inline mapWith makes instances", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  app.render(<Copied />);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["10", "a"]));
+  await world.pass(20);
+  assert.equal(app.page.textContent, "10");
+});
 
 test("known bug long-scroll: hooks that come and go send more requests than a node reads in that time", async (t) => {
   const { world, app, node } = await twoLists(t);

@@ -226,3 +226,54 @@ test("a query of Kysely is refused without an instance, or with another plugin t
   client.subscribe(query.withPlugin(plugin(({ result }) => Promise.resolve(result)))).close();
   assert.equal(kysely.getExecutor().compileQuery, compileQuery);
 });
+
+test("a plugin that hands a result on, and changes it afterwards, fails its query", async () => {
+  const kysely = new Kysely<Database>({ dialect: new PostgresDialect({ pool }) });
+  const query = kysely.selectFrom("people").select("id").orderBy("id");
+  class Trimming extends DeduplicateJoinsPlugin {
+    override async transformResult(args: Parameters<KyselyPlugin["transformResult"]>[0]) {
+      const result = await super.transformResult(args);
+      result.rows.pop();
+      return result;
+    }
+  }
+  const plugin = (transformResult: KyselyPlugin["transformResult"]): KyselyPlugin => ({
+    transformQuery: ({ node }) => node,
+    transformResult,
+  });
+  for (const changing of [
+    new Trimming(),
+    plugin(({ result }) => Promise.resolve(result).then(() => ({ rows: [] }))),
+    plugin(({ result }) => Promise.resolve(result).then(() => Promise.reject(new Error("failed")))),
+    plugin(({ result }) => Promise.resolve(result).then(() => new Promise(() => {}))),
+  ]) {
+    await assert.rejects(rowsOf(query.withPlugin(changing)), /may change Kysely's rows/);
+    assert.notEqual(compile(query.withPlugin(changing), { kysely }).key, compile(query, { kysely }).key);
+  }
+  const harmless = query.withPlugin(plugin(async ({ result }) => await Promise.resolve(result)));
+  assert.deepEqual(await rowsOf(harmless), await harmless.execute());
+});
+
+test("a subclass of CamelCasePlugin may have private options, and members without a JSON form", async () => {
+  class Prefixing extends CamelCasePlugin {
+    readonly self = this;
+    readonly #prefix: string;
+    constructor(prefix: string) {
+      super();
+      this.#prefix = prefix;
+    }
+    protected override camelCase(name: string) {
+      return this.#prefix + name;
+    }
+  }
+  class Application extends Kysely<Database> {}
+  const kysely = new Application({ dialect: new PostgresDialect({ pool }) });
+  const select = (prefix: string) =>
+    kysely.withPlugin(new Prefixing(prefix)).selectFrom("people").select("id").orderBy("id");
+  assert.deepEqual((await connect({ kysely }).subscribe(select("a")).ready()).rows, await select("a").execute());
+  const keys = ["a", "b", "a"].map((prefix) => compile(select(prefix), { kysely }).key);
+  assert.deepEqual(
+    keys.map((key) => keys.indexOf(key)),
+    [0, 1, 0],
+  );
+});

@@ -1,0 +1,98 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+
+	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/format/protocol"
+	"github.com/fanlight/fanlight/internal/serve/encode"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
+)
+
+// playIdleNode plays a healthy node at the far end of a link, until conn closes. It counts the awaits.
+func playIdleNode(conn net.Conn, roundTrip time.Duration, awaits *atomic.Int64) {
+	const proofAge = 250 * time.Millisecond
+	if _, err := ws.Upgrade(conn); err != nil {
+		return
+	}
+	zero, encoder := time.Now().Add(-clock), new(encode.Encoder)
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	requests := make(chan protocol.RequestKind, 100)
+	go func() {
+		defer stop()
+		for message, err := wsutil.ReadClientBinary(conn); err == nil; message, err = wsutil.ReadClientBinary(conn) {
+			request, _ := protocol.ParseRequest(message)
+			time.AfterFunc(roundTrip/2, func() { requests <- request.Kind })
+		}
+	}()
+	for due := time.After(roundTrip); ; {
+		var kind protocol.RequestKind
+		select {
+		case <-ctx.Done():
+			return
+		case kind = <-requests:
+			if kind == protocol.RequestAwait {
+				awaits.Add(1)
+			}
+		case <-due:
+			kind = protocol.RequestAwait
+		}
+		batch := make([]byte, protocol.Headroom)
+		switch kind {
+		case protocol.RequestPing:
+			batch = protocol.AppendPong(batch, time.Since(zero), protocol.Ready)
+		case protocol.RequestAwait:
+			batch, due = encoder.AppendProgress(batch, gt.History, 1, 0, time.Since(zero)-proofAge), time.After(protocol.ProgressEvery)
+		default:
+			continue
+		}
+		time.AfterFunc(roundTrip/2, func() { _ = protocol.WriteBatch(conn, batch) })
+	}
+}
+
+func TestAnIdleClientStaysLiveOnASlowLink(t *testing.T) {
+	for _, ms := range []time.Duration{20, 200, 400, 560, 700, 900} {
+		roundTrip := ms * time.Millisecond
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				near, far := net.Pipe()
+				var marks, awaits, connections atomic.Int64
+				go playIdleNode(far, roundTrip, &awaits)
+				c, err := client.New(client.Config{
+					URLs: []string{"ws://a"}, Token: "token",
+					Dial: func(context.Context, string, string) (net.Conn, error) { return near, nil },
+					OnEvent: func(e *client.Event) {
+						switch e.Kind {
+						case client.EventStale:
+							marks.Add(1)
+						case client.EventConnected:
+							connections.Add(1)
+						}
+					},
+				})
+				gt.Check(t, err)
+				defer c.Close()
+				// A first await cannot leave before the first progress has come.
+				time.Sleep(5 * time.Second)
+				marks.Store(0)
+				awaits.Store(0)
+				time.Sleep(time.Minute)
+				if marks.Load() != 0 || connections.Load() != 1 {
+					t.Errorf("%d marks and %d connections", marks.Load(), connections.Load())
+				}
+				if asked := awaits.Load(); asked > 121 || ms <= 200 && asked > 0 {
+					t.Errorf("it asked for progress %d times in a minute", asked)
+				}
+			})
+		})
+	}
+}
