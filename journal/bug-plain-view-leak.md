@@ -30,6 +30,18 @@ PostgreSQL does the same without `security_barrier`, and the docs said so. But t
 - A column such as `(SELECT code FROM vault)` reads none of the view's rows, so a condition on it ran as a probe, or at an earlier table. That leaked through `security_barrier` views and definers' functions too.
   Such a column is now computed above the barrier, and gives no hint.
 
+**Keys from hidden rows.** A tester (a model) compared errors with and without hidden rows, over about 40 more views and 50 forms of query, in every plan. All four faults were in probes that take their keys from another table.
+
+| query | what it told | fix |
+|---|---|---|
+| `id = 2 AND code::int IN (SELECT …) OR note = 'x'`, across a view's tables | The error quoted the hidden `code`. Each side of the hint was run as a real condition. | The sides stay hints. |
+| `6 / (doc - 2) > 0 AND doc IN (SELECT id FROM v WHERE code = 'guess')` | A right guess raised an error. The keys came from a loosened copy of the view, and had row 2 fetched. | A view in a condition's subquery keeps its barrier. |
+| `6 / (id - 2) > 0 AND code = 'guess' OR id = 7`, where `code` is from a `LEFT JOIN` with more in its `ON` | The same. | A hint gives keys only if their source loses nothing but the key. |
+| The same, where `code` is a subquery of the view | Whether the hidden row exists. | So does a subquery in a view's column. |
+
+Leaving out only the hints was not enough: they had already made the outer join an inner one. And a source left out hints that can fail, which cost `a = me() OR b = me()` its probes, so it now keeps them.
+So a condition that stays above a barrier gives no keys across a join on several columns, and a view's subquery gives none if it has a second correlated condition. No time was measured.
+
 **Cost.** Plans were compared with those of the same views under `security_invoker`, and no time was measured. Where the barrier stays:
 
 - a condition that is not harmless, such as `@>` or a subquery, filters after the view's joins, so the window holds more rows;
@@ -38,4 +50,4 @@ PostgreSQL does the same without `security_barrier`, and the docs said so. But t
 
 A constant in the select list is still folded into a user's expression, as in a barrier view. The stand-in's own clients get PostgreSQL's behaviour.
 
-**Tests.** `TestUnseenRowsLeaveNoTrace`, `TestSubqueryInAHiddenRowsColumnIsNotComputed`, `TestHarmlessQueryOnAPlainViewHasNoBarrier` and `TestProbesPassAPlainViewsBarrier`.
+**Tests.** `TestUnseenRowsLeaveNoTrace`, `TestSubqueryInAHiddenRowsColumnIsNotComputed`, `TestHiddenRowsGiveAProbeNoKeys`, `TestHarmlessQueryOnAPlainViewHasNoBarrier` and `TestProbesPassAPlainViewsBarrier`.

@@ -18,12 +18,13 @@ var viewBodies = map[string]string{
 	"padded":  "SELECT t.*, u.name FROM tasks t LEFT JOIN users u ON u.id = t.owner_id WHERE points > 0",
 	"totals":  "SELECT project_id, title, due, count(*) AS n FROM tasks WHERE points > 0 GROUP BY 1, 2, 3",
 	"united":  "SELECT id, name FROM projects WHERE open UNION ALL SELECT id, name FROM users WHERE boss_id IS NULL",
+	"flagged": "SELECT id, EXISTS (SELECT FROM tasks t WHERE t.project_id = p.id AND t.owner_id = me()) AS is_mine FROM projects p",
 	"stacked": "SELECT * FROM joined WHERE points > 0",
 }
 
 func viewPlans(t *testing.T) func(sql string) (plain, invoked *plan.Query) {
 	var ddl []string
-	for _, name := range []string{"mine", "joined", "padded", "totals", "united", "stacked"} {
+	for _, name := range []string{"mine", "joined", "padded", "totals", "united", "stacked", "flagged"} {
 		body := viewBodies[name]
 		ddl = append(ddl, fmt.Sprintf("CREATE VIEW %s AS %s; CREATE VIEW open_%[1]s WITH (security_invoker) AS %[3]s; GRANT SELECT ON %[1]s, open_%[1]s TO authenticated",
 			name, body, strings.Replace(body, "FROM joined", "FROM open_joined", 1)))
@@ -85,6 +86,12 @@ func TestProbesPassAPlainViewsBarrier(t *testing.T) {
 		"SELECT id FROM ~joined WHERE org_id IN (SELECT org_id FROM members WHERE user_id = me())",
 		"SELECT id FROM ~joined WHERE owner_id = me() OR id = $1",
 		"SELECT id FROM ~joined WHERE owner_id::text = auth.jwt() ->> 'sub' ORDER BY due LIMIT 5",
+		"SELECT id FROM ~padded WHERE project_id = me() OR name = auth.jwt() ->> 'name'",
+		"SELECT id FROM ~joined WHERE org_id = me() AND lower(name) = $1 ORDER BY due LIMIT 5",
+		"SELECT id FROM users WHERE id IN (SELECT owner_id FROM ~joined WHERE org_id = $1) ORDER BY name LIMIT 5",
+		"SELECT id FROM users WHERE id IN (SELECT owner_id FROM ~mine)",
+		"SELECT id FROM users WHERE id = $1 AND id NOT IN (SELECT id FROM ~joined)",
+		"SELECT id FROM ~flagged WHERE is_mine",
 		"SELECT id FROM ~padded WHERE lower(name) = $1",
 		"SELECT n FROM ~totals WHERE project_id = me() AND due > now()",
 		"SELECT n FROM ~totals WHERE lower(title) = $1",
@@ -150,6 +157,36 @@ func TestSubqueryInAHiddenRowsColumnIsNotComputed(t *testing.T) {
 				if _, err := run(t, db, q, way, sqlgen.User{Role: "authenticated", Claims: "{}"}, nil); err != nil {
 					t.Errorf("%s gives %v", sql, err)
 				}
+			}
+		}
+	}
+}
+
+// A probe's keys may come from another table. Its hidden rows must not decide whether a visible row raises an error.
+func TestHiddenRowsGiveAProbeNoKeys(t *testing.T) {
+	const views = `
+		CREATE VIEW padded AS SELECT doc AS id, code FROM shares s LEFT JOIN raw r ON r.id = doc AND who = '1';
+		CREATE VIEW masked AS SELECT doc AS id, (SELECT code FROM raw WHERE id = doc AND who = '1') AS code FROM shares;
+		CREATE VIEW computed AS SELECT id, code FROM raw JOIN shares ON doc = id WHERE who::int = 1;
+		CREATE VIEW ranged AS SELECT doc AS id, code FROM shares JOIN raw ON id = doc WHERE who < '2';
+		CREATE VIEW siblings AS SELECT doc AS id, code FROM shares s JOIN raw r ON r.note = s.note AND r.id < doc AND r.id % 2 = 1 + doc - doc;
+		GRANT SELECT ON padded, masked, computed, ranged, siblings TO authenticated`
+	without, with := unseen(t, false), unseen(t, true)
+	without.Exec(views)
+	with.Exec(views)
+	for _, from := range []string{"padded", "masked", "computed", "ranged", "siblings"} {
+		for _, form := range []string{
+			"SELECT id FROM %s WHERE id = 2 AND code::int IN (SELECT doc FROM shares) OR code = '7'",
+			"SELECT id FROM %s WHERE code = 'secret' AND code::int IN (SELECT doc FROM shares) OR id = 7",
+			"SELECT id FROM %s WHERE 6 / (id - 2) > 0 AND code = 'secret' OR id = 7",
+			"SELECT id FROM %s WHERE 6 / (id - 2) > 0 AND code = 'secret'",
+			"SELECT id FROM %s WHERE 6 / (id - 2) > 0 AND lower(code) = 'secret' ORDER BY id LIMIT 1",
+			"SELECT doc FROM shares WHERE 6 / (doc - 2) > 0 AND doc IN (SELECT id FROM %s WHERE code = 'secret')",
+			"SELECT doc FROM shares WHERE 6 / (doc - 2) = (SELECT id FROM %s WHERE id = doc AND code = 'secret')",
+		} {
+			sql := fmt.Sprintf(form, from)
+			if a, b := observe(t, without, sql), observe(t, with, sql); a != b {
+				t.Errorf("%s\nalone:  %s\nbeside: %s", sql, a, b)
 			}
 		}
 	}

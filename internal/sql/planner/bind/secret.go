@@ -32,6 +32,18 @@ func (s *scope) disclose(q *query, readable func(column int) bool) {
 	s.disclosed = append(s.disclosed, logical.Disclose(q.Rel, shown)...)
 }
 
+// withholdInColumns marks the subqueries in the columns of q, which a subscriber's conditions take in.
+func withholdInColumns(q *query) {
+	for _, c := range q.columns {
+		logical.Replace(c.expr, func(e expr) expr {
+			if sub, ok := e.(*logical.Subquery); ok {
+				sub.Withholds = true
+			}
+			return nil
+		})
+	}
+}
+
 // tieToRows makes a Var of each column that holds a subquery and reads none of q's rows. A condition
 // on it could otherwise be tested ahead of q, and quote a value that no row of q shows.
 func (b *Binder) tieToRows(q *query) {

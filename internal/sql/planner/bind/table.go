@@ -313,6 +313,7 @@ func (s *scope) view(v *catalog.View) *query {
 		q.Rel, s.viewBarriers = logical.AsView(q.Rel), true
 	}
 	if s.hidesFromSubscriber(body.reader) {
+		withholdInColumns(q)
 		s.tieToRows(q)
 	}
 	// A * in the view's text does not take in columns that were added to its table later.

@@ -42,6 +42,8 @@ type Subquery struct {
 	unlowered
 	Rel    Rel
 	Result Expr
+	// Withholds is set in a view's column, where the rows that Rel leaves out must leave no trace.
+	Withholds bool
 
 	summary *Summary
 }

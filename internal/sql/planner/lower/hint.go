@@ -17,6 +17,8 @@ import (
 // hinted marks a hint among conditions.
 var hinted = &builtin.Func{Name: "hint", Infallible: true, Eval: func([]value.Value) (value.Value, error) { return value.True, nil }}
 
+func asHint(condition expr) expr { return &plan.Call{Func: hinted, Args: []expr{condition}} }
+
 // hintIn gives the condition that e is a hint of, or nil.
 func hintIn(e expr) expr {
 	if call, ok := e.(*plan.Call); ok && call.Func == hinted {
@@ -27,12 +29,17 @@ func hintIn(e expr) expr {
 
 func isHint(e expr) bool { return hintIn(e) != nil }
 
+func withoutHints(r *logical.Select) *logical.Select {
+	_, where := partition(r.Where, isHint)
+	return &logical.Select{Items: r.Items, Where: where}
+}
+
 // standIns gives what goes below a view's barrier in place of a condition that must stay above it.
 func (l *Lowerer) standIns(r *logical.Compute, condition expr, own logical.Set) (below []expr) {
 	if _, isTest := condition.(*plan.TrueOrFails); isTest || l.summarize(condition).Volatile || l.reads(condition, l.queried(r.Input)) {
 		return nil
 	}
-	hint := &plan.Call{Func: hinted, Args: []expr{condition}}
+	hint := asHint(condition)
 	if _, _, ok := l.joinKey(condition, own); ok && l.rate(r.Input, []expr{hint}) < selective {
 		return nil // It is left for a Lookup.
 	}

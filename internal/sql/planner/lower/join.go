@@ -245,7 +245,11 @@ func (g *graph) eitherSide(first step) (hints []expr) {
 			if !spans(term) {
 				return term
 			}
-			return g.joins(first.member, slices.Concat(g.where[:i], logical.Conjuncts(term), g.where[i+1:]))
+			conditions := logical.Conjuncts(term)
+			if isHint(e) { // That join is run, over rows that a view hides.
+				conditions = logical.Each(conditions, asHint)
+			}
+			return g.joins(first.member, slices.Concat(g.where[:i], conditions, g.where[i+1:]))
 		})...))
 	}
 	return hints

@@ -46,7 +46,7 @@ func (p prober) throughSubquery(e expr) choice {
 	for _, part := range required(e) {
 		// EXISTS is never NULL, so it says something only if it is the whole condition.
 		if sub, ok := part.(*logical.Subquery); ok && (sub.Result != nil || part == e) {
-			if found := p.throughRows(sub.Rel); found != nil {
+			if found := p.throughRows(sub); found != nil {
 				return found
 			}
 		}
@@ -64,8 +64,8 @@ func (p prober) sourced(column int, from source) choice {
 
 // throughRows finds the narrowest source, given that a correlated relation has a row. It gives nil
 // if there is none, or if the source would itself read a whole table.
-func (p prober) throughRows(r logical.Rel) choice {
-	if found := p.keysOfRows(r); len(found) > 0 && (found[0].rating >= indirect || p.anyKeys) {
+func (p prober) throughRows(sub *logical.Subquery) choice {
+	if found := p.keysOfRows(sub); len(found) > 0 && (found[0].rating >= indirect || p.anyKeys) {
 		return found[0].probes
 	}
 	return nil
@@ -78,8 +78,9 @@ type keyed struct {
 }
 
 // keysOfRows gives a source for each column that a relation is correlated on, the narrowest first.
-func (p prober) keysOfRows(r logical.Rel) (found []keyed) {
-	original := p.reduceOuter(logical.Join(unlimited(r)))
+func (p prober) keysOfRows(sub *logical.Subquery) (found []keyed) {
+	given := logical.Join(unlimited(sub.Rel))
+	original, hasHints := p.reduceOuter(given), slices.ContainsFunc(given.Where, isHint)
 	loose, dropped := p.decorrelate(original, p.own)
 	inner := logical.SetOf(loose.Exposed())
 	for _, condition := range original.Where {
@@ -91,7 +92,15 @@ func (p prober) keysOfRows(r logical.Rel) (found []keyed) {
 		if sum.Fallible || !sum.Reads.Meets(inner) || sum.Reads.Meets(dropped) {
 			continue
 		}
-		column, rows := slices.Index(p.scan.Vars, v), p.bearingOn(loose, sum.Reads)
+		column, rows := slices.Index(p.scan.Vars, v), loose
+		switch {
+		case sub.Withholds && !p.isExact(original, loose, condition, nil):
+			continue
+		case hasHints && !p.isExact(original, loose, condition, given.Where):
+			return p.keysOfRows(&logical.Subquery{Rel: withoutHints(given)})
+		case !sub.Withholds && !hasHints:
+			rows = p.bearingOn(loose, sum.Reads)
+		}
 		// Of several correlated columns, the last is usually the most specific, as in (org, project).
 		at := len(found)
 		if identifies(p.scan.Table, column) {
@@ -101,6 +110,19 @@ func (p prober) keysOfRows(r logical.Rel) (found []keyed) {
 	}
 	slices.SortStableFunc(found, func(a, b keyed) int { return cmp.Compare(b.rating, a.rating) })
 	return found
+}
+
+// isExact reports whether a source has no row that a view hides: it lacks only its key, the
+// subscriber's own tests, and conditions on the scan alone that are applied anyway. A hidden row would
+// otherwise have a visible one fetched, and the subscriber's error on that would tell of it.
+func (p prober) isExact(original, loose *logical.Select, key expr, applied []expr) bool {
+	inner := logical.SetOf(original.Exposed())
+	_, required := partition(original.Items, func(item logical.Item) bool { return item.Outer })
+	return len(loose.Items) == len(required) && !slices.ContainsFunc(original.Where, func(e expr) bool {
+		_, isTest := e.(*plan.TrueOrFails)
+		ofScan := slices.Contains(applied, e) && !p.reads(e, inner)
+		return e != key && !isHint(e) && !isTest && !ofScan && !slices.Contains(loose.Where, e)
+	})
 }
 
 // bearingOn loosens a join to the items that narrow some of its columns. An item that no condition
@@ -176,7 +198,7 @@ func (l *Lowerer) decorrelate(r *logical.Select, vars logical.Set) (*logical.Sel
 		_, _, isKey := l.equality(e, own)
 		v, _, bound := comparison(e, own)
 		sum := l.summarize(e)
-		return !sum.Reads.Meets(dropped) && !logical.IsLate(e) && (isKey || v != nil && l.fixed(bound, own) || sum.Subquery || !sum.Fallible)
+		return !sum.Reads.Meets(dropped) && !logical.IsLate(e) && (isKey || v != nil && l.fixed(bound, own) || sum.Subquery || isHint(e) || !sum.Fallible)
 	})
 	return loose, dropped
 }

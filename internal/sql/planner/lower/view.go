@@ -13,7 +13,7 @@ import (
 type viewOpener struct {
 	*Lowerer
 	rels       map[placedRel]logical.Rel
-	subqueries map[*logical.Subquery]expr
+	subqueries map[placedSubquery]expr
 }
 
 // placedRel is a relation, and whether something that is not safe could be moved in among its rows.
@@ -22,12 +22,17 @@ type placedRel struct {
 	threatened bool
 }
 
+type placedSubquery struct {
+	subquery   *logical.Subquery
+	threatened bool
+}
+
 // openViews removes the barriers of views where they are not needed.
 func (l *Lowerer) openViews(q *logical.Query) *logical.Query {
 	if !q.HasViewBarriers {
 		return q
 	}
-	o := viewOpener{Lowerer: l, rels: map[placedRel]logical.Rel{}, subqueries: map[*logical.Subquery]expr{}}
+	o := viewOpener{Lowerer: l, rels: map[placedRel]logical.Rel{}, subqueries: map[placedSubquery]expr{}}
 	opened := *q
 	opened.Rel, opened.Outputs = o.rel(q.Rel, false), logical.Each(q.Outputs, o.expr)
 	opened.Order = logical.Each(q.Order, func(key logical.Sort) logical.Sort {
@@ -37,16 +42,23 @@ func (l *Lowerer) openViews(q *logical.Query) *logical.Query {
 	return &opened
 }
 
-func (o viewOpener) expr(e expr) expr {
+func (o viewOpener) expr(e expr) expr { return o.inSubqueries(e, false) }
+
+// condition keeps the barriers in a condition's subqueries. A probe takes its keys from a loosened copy of
+// one, so a hidden row could otherwise decide whether another condition meets a row on which it fails.
+func (o viewOpener) condition(e expr) expr { return o.inSubqueries(e, true) }
+
+func (o viewOpener) inSubqueries(e expr, threatened bool) expr {
 	return logical.Replace(e, func(e expr) expr {
 		sub, ok := e.(*logical.Subquery)
 		if !ok {
 			return nil
 		}
-		if o.subqueries[sub] == nil {
-			o.subqueries[sub] = &logical.Subquery{Rel: o.rel(sub.Rel, false), Result: o.expr(sub.Result)}
+		placed := placedSubquery{sub, threatened}
+		if o.subqueries[placed] == nil {
+			o.subqueries[placed] = &logical.Subquery{Rel: o.rel(sub.Rel, threatened), Result: o.inSubqueries(sub.Result, threatened), Withholds: sub.Withholds}
 		}
-		return o.subqueries[sub]
+		return o.subqueries[placed]
 	})
 }
 
@@ -95,7 +107,7 @@ func (o viewOpener) join(r *logical.Select, threatened bool) logical.Rel {
 			opened.Items = append(opened.Items, item)
 		}
 	}
-	opened.Where = append(opened.Where, logical.Each(r.Where, o.expr)...)
+	opened.Where = append(opened.Where, logical.Each(r.Where, o.condition)...)
 	return opened
 }
 

@@ -73,7 +73,7 @@ func (p prober) splits(e expr, implied choice) (factors []choice) {
 		return factors
 	}
 	if sub, ok := e.(*logical.Subquery); ok && sub.Result == nil {
-		found := p.keysOfRows(sub.Rel)
+		found := p.keysOfRows(sub)
 		return append(factors, logical.Each(found[len(factors):], func(k keyed) choice { return k.probes })...)
 	}
 	if p.anyKeys = true; len(factors) == 0 {
