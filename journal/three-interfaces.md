@@ -1,0 +1,361 @@
+# Three interfaces: reading tables, a job, and rebuilding a subscription
+
+## Problem
+
+Three pieces of work rebuild the same code at once: tables on disk, a lower p99, and migrations that reset nobody. They meet where
+a window reads, where work waits or takes memory, and where a subscription gets another window. Each is a set of cases today:
+
+- A read may wait only for an index, and only on a runner.
+- `window.Pass` has five callbacks and two flags, which `engine` sets and restores. The rule for hidden rows appears in 13 files.
+- `rewind`, `restart`, `carryOver`, `rejoin`, `reshape` and `reidentify` each reopen windows in their own way.
+
+This is the agreement, made from reading the code at 2138bf12. **None of the signatures is built or measured yet.** Whoever changes one rewrites
+its section, and says why.
+
+| Order | Lands first, with no change of behaviour | By the owner of | Lets others start |
+|---|---|---|---|
+| 1 | `wait.Func`, and `Request.Wait` | `store` | cold reads; `Job` |
+| 2 | `Job` and `Worker`, with their call sites in `engine` | `window` | a new scheduler; `rebuild` |
+| any | `base/memory` | `window` | the tables' budget; the outbox |
+| any | `held`, `decide` and `rebuild` | subscriptions | migrations that keep windows |
+
+## Waiting
+
+All three share one way to wait.
+
+```go
+package wait // internal/base/wait
+
+// Cause says what is waited for, so that the scheduler can choose a deadline or refuse.
+type Cause uint8
+
+const (
+	ForDisk       Cause = iota // rows that are not in memory
+	ForIndex                   // an index that is being built
+	ForSharedWork              // a summary that another set is computing
+	ForMemory                  // a place among the costly work
+)
+
+// Func returns nil once done is closed. Meanwhile the caller's core serves others. An error ends the work.
+type Func func(cause Cause, done <-chan struct{}) error
+```
+
+The caller holds no lock that another user or the log's writer needs. Whatever closes `done` runs on another goroutine, and goes on if the waiter gives up.
+
+## C. Reading tables
+
+```go
+package access
+
+// Reader is unchanged, so the executor, the stand-in and the audit need nothing new.
+type Reader interface {
+	Read(request *Request, yield func(value.Row) bool) error
+}
+
+// Tables is a Reader that knows its position. store.Snapshot is one.
+type Tables interface {
+	Reader
+	Position() lsn.Position
+}
+
+type Request struct {
+	// Table, Ranges, Derived, Order, After, Examined and Expected stay.
+
+	// Wait, if set, is called in place of blocking. Without it, a cold read blocks its goroutine.
+	Wait wait.Func
+	// WaitForIndex has a read that proves slow wait for a better index. It needs Wait.
+	WaitForIndex bool
+}
+
+// Patient sets both on each request, for callers that do not make their own.
+func Patient(r Reader, w wait.Func) Reader
+
+// ErrUnavailable is wrapped by every failure of the disk. It is no verdict on the query.
+var ErrUnavailable error
+```
+
+`Store.Pin`, `Pin.At`, `Pin.Advance` and `Pin.Release` keep their signatures, and never touch the disk.
+
+1. **One answer.** A read gives the rows at its position, each once and in order, whatever is in memory and however often it waits.
+2. **A hot read never calls `Wait`,** takes no lock, and allocates no more than today. `Wait` runs on the caller's goroutine, between rows.
+   It may come after some rows, and in a read that `yield` makes.
+3. **Rows are lent.** A row is immutable, and the collector owns its bytes, so the store never reuses them and never hands out the disk cache's.
+   A job may hold rows until it ends. What outlives the job is copied, by `keep` or `keepAll`, or it holds a slab that nobody counts.
+4. **The caller's pin covers the position** until `Read` returns, also across a wait. The store itself pins what a fill needs.
+5. **Limits do not show what is in memory.** `Examined` counts no row that was fetched ahead or merged away, and time in `Wait` counts for nothing.
+   `Examined` feeds the limit on rows, so a preference for an index that is in memory must not change a verdict. It may break ties. If it
+   does more, a read that passes the limit is judged again on the other index.
+6. **A failed read ends the work,** even if an expression drops the error, so `window` passes it to `Meter.Fail`. After `ErrUnavailable`, `engine` tells
+   the connection to resume. It never ends a query for it.
+7. **A commit is whole.** Its old and new rows are in memory before `Engine.Advance`, so routing never reads the disk.
+
+`window` makes all reads through one method of `Pass`, which sets `Wait`. `summary` wraps `Wait` to stop its piece timer. A rival plan waits for the disk as its
+favourite does, but still not for shared work, which may be the favourite's.
+
+**It deletes** `store.patient`, `Snapshot.Patient` and `window.positioned`. With the image go `writeCheckpoint`, `checkpointTarget` and the rebuilding of
+indexes at a start. The count of strikes in `cluster/replay.go` goes once a replay stays within the budget, and not before.
+
+**Options that lost.**
+
+- *Rows that are good only until `yield` returns* would save one copy of a cold row. But `scanner.read` collects a list before it copies it, the executor keeps
+  rows, and one mistake would show a user another's bytes.
+- *The wait inside the reader,* as in today's `Patient`, cannot be forgotten by a caller. But neither the meter nor a summary's timer can see it.
+- *Deleting `Store.Slab`* was proposed. A row that changed within the history is always in memory, so the packed log can still point into slabs, and that is
+  what hides it from the collector. It stays. Slabs that only the log keeps alive count as the log's memory.
+
+## D. One job, and one account of memory
+
+```go
+package window
+
+// Kind says why a window is computed or changed.
+type Kind uint8
+
+const (
+	Start   Kind = iota // the client gets a whole result
+	Resume              // the client comes back with this result
+	Replace             // a connected client holds this result
+	Commit              // for Advance
+)
+
+// Job is one call of Open or Advance. It is passed by value, and nothing changes it.
+type Job struct {
+	Kind      Kind
+	Tables    access.Tables // at the position that the set is brought to
+	NowMicros int64
+	Worker    Worker
+	// WaitForIndex goes into each request.
+	WaitForIndex bool
+	// Observe, if set, is called in Advance after each piece of work, with the window that it was for.
+	Observe func(*Window)
+}
+
+// Worker is the scheduler's side of a job.
+type Worker interface {
+	// Pause is called after about each millisecond of work. It may block.
+	Pause()
+	// Wait is a wait.Func.
+	Wait(cause wait.Cause, done <-chan struct{}) error
+	// Abandoned ends the job with its error, which must not go away.
+	Abandoned() error
+}
+
+func (set *Set) Open(p *Pass, job Job, spec Spec) (*Window, error)
+func (set *Set) Advance(p *Pass, job Job) []Outcome
+
+// uncharged runs work on rows that a policy may hide. It takes its turns, and counts towards no limit of the user's.
+func (p *Pass) uncharged(do func() error) error
+
+// as runs work in a mode that was noted earlier: a cell's own, or the caller's once a row has passed the policy.
+func (p *Pass) as(mode charging, do func() error) error
+```
+
+`Pass` keeps the scratch space and the counts of the work in progress, and has no exported field. Limits stay in `Config`, since the kind says how they apply:
+
+| Kind | Today | Limits on rows and time | Waits for memory among | A full node |
+|---|---|---|---|---|
+| `Start` | neither flag | as set | starts | refuses it |
+| `Resume` | `Carried` | 8 times | starts | refuses it |
+| `Replace` | `Live` and `Carried` | 8 times | commits | refuses only a user who grows and is large, or past 5/4 of the bound above the average |
+| `Commit` | `Advance` | as set | commits | the same |
+
+1. A set has one job at a time, on one goroutine. During `Pause` and `Wait` nobody else reads or changes its windows.
+2. A caller that wants other behaviour wraps the `Worker`: a visitor's share of time, a refusal to wait for memory, or the timing of a sample. Nothing is set and restored.
+3. `Set.rebuild` derives its own jobs, and a rival plan gets a copy of its favourite's. Once results begin to change, `Abandoned` is no longer asked.
+4. A `Commit` job allocates nothing of its own. The closures of `uncharged` and `as` are on the path of each row, so they must not escape. Measure that first.
+
+One function for the hidden-row rule was proposed, and is not enough. `scanner.admits` charges again from inside uncharged work, and `cell.refresh` and
+the tracer go back to the mode in which they were made. Hence `as`.
+
+```go
+package memory // internal/base/memory
+
+type Use uint8
+
+const (
+	Tables Use = iota // rows, versions and indexes
+	DiskCache
+	Log
+	Windows
+	Summaries
+	Plans
+	Output
+	Working // what unfinished jobs, copies and index builds have made
+	uses
+)
+
+// Payer is a hash of a user, or of a visitor's connection. Zero is the node.
+type Payer uint64
+
+// Node counts all that one node holds. Any goroutine may use it.
+type Node struct{ /* … */ }
+
+func NewNode(limit int64, bounds map[Use]int64) *Node
+func (n *Node) Used(use Use) int64
+func (n *Node) UsedBy(use Use, payer Payer) int64
+// Room is what is left of the use's bound or of the node's limit, whichever is less. It may be negative.
+func (n *Node) Room(use Use) int64
+// OnPressure names who can give memory back. It is called on the account's own goroutine, without locks.
+func (n *Node) OnPressure(use Use, shrink func(bytes int64))
+
+// Account is one holder's bytes. It is a value in its holder, whose goroutine alone uses it.
+func (n *Node) Account(use Use, payer Payer) Account
+func (a *Account) Resize(bytes int64)         // for memory that is taken already; zero closes it
+func (a *Account) TryResize(bytes int64) bool // shrinking always succeeds
+
+// Work is a place among the costly work. Starts and commits queue apart, as do users and visitors.
+type Queue struct{ Starts, Visitors bool }
+
+func (n *Node) Begin(queue Queue, payer Payer) Work
+func (w *Work) Grow(madeBytes int64, await wait.Func) error // the oldest never waits
+func (w *Work) Idle()                                       // it is about to wait for something else
+func (w *Work) End()
+```
+
+1. **There are still two counts.** A user's own (`Limits.HeldBytes`) stays in `window`. It counts only visible rows, and alone can fail a query. The node's counts
+   what is really held, so it can only have a query wait or try again.
+2. The account counts and queues. Who is refused when it is full stays with each user of it, as in `checkNode` and `hasRoomFor`.
+3. Under pressure, what can be read again goes first: the disk's cache, cold rows, summaries and the log's spare part. Then starts are refused. The log's writer never waits for a user.
+4. An account tells the node only of steps of 2 KiB, as `Set.publish` does, so ordinary commits share no cache line.
+5. Work that others wait for never calls `Grow` in a way that waits: it could be behind them. That is today's `ticket.sharing`.
+
+**It deletes** the exported fields of `Pass`, `Pass.Idle`, `insist`, `excuse` and `resume`, and `runner.await` and `queue`. `window/admission.go` moves to `memory`.
+These counters become accounts: `Counts.Bytes`, `WorkingBytes` and `users`, those of `livePlans` and `summary.Registry`, and the gateway's `Budget` and `backlogBytes`.
+
+## B. Rebuilding a subscription
+
+All six ways do the same: note what the client holds, get a window at some position under some identity and catalog, compare, and tell the client.
+
+```go
+package engine
+
+type state uint8
+
+const (
+	waiting state = iota // the client has had no result
+	live                 // it has a window, and the client follows that
+	parked               // it has no window, and the client keeps an earlier result
+)
+
+// held is what a client has of one subscription. It is a value, and needs no window.
+type held struct {
+	state    state
+	plan     *planned // nil if another node sent the rows, by a plan that this one lacks
+	binding  delivery.Binding
+	rows     *snapshot         // nil for a resume, and unless it is live
+	resumed  *delivery.Resumed // the hash of the rows, for a resume
+	parkedBy *unknown
+	stale    bool // the client has been told so
+}
+
+type cause uint8
+
+const (
+	subscribed cause = iota
+	resumed
+	migrated
+	refreshed // the same user's new token, or a visitor's move
+	joined    // to the scope of the user's other connections
+	restarted
+)
+
+// target is where a rebuild leads. The mark has the position and the catalog.
+type target struct {
+	at     match.Mark
+	who    delivery.Identity
+	cause  cause
+	reason delivery.Reason // for restarted
+	commit *entry.Commit   // for migrated: the set has yet to apply it
+}
+
+type action uint8
+
+const (
+	keep    action = iota // with a new cursor if the identity or the binding has changed
+	edit
+	reset
+	park    // or go on waiting
+	end
+	restart // the whole connection, at the present
+	refuse  // the whole connection, whose client resumes
+)
+
+// attempt is what came of planning and opening: a plan and rows, or an error.
+type attempt struct {
+	plan *planned
+	rows *snapshot
+	err  error
+}
+
+type verdict struct {
+	action action
+	reason delivery.Reason
+	output []int
+	edits  []delivery.Edit
+	err    error
+}
+
+// decide is pure. It reads no clock, table or scope.
+func decide(to target, before held, now attempt) verdict
+
+// rebuild opens and closes windows. It changes no subscription's held, no identity and no step.
+func (r *runner) rebuild(to target, subscriptions []*subscription, w window.Worker) *proposal
+
+// A proposal has a verdict and perhaps a window for each subscription. Exactly one of these is called for each session in it.
+func (p *proposal) accept(s *session)  // cannot fail, pause or wait
+func (p *proposal) discard(s *session) // closes its new windows
+```
+
+`decide` is this table, which is today's behaviour:
+
+| Cause | Job | Same rows and columns | Other rows or columns | Not known here | Error |
+|---|---|---|---|---|---|
+| `subscribed` | `Start` | | reset `initial` | go on waiting | end |
+| `resumed` | `Resume` | keep | restart `mismatch` | park | past a limit, park until the present; no room, refuse; else restart `mismatch` |
+| `migrated` | `Replace` | keep | edit; reset `schema` for other columns | park | end |
+| `refreshed` | `Replace` | keep | restart `claims` | park | end |
+| `joined` | `Replace` | keep | reset `mismatch` | park | end |
+| `restarted` | `Start` | reset, for its reason | the same | park if `expired`; else end, to be tried again | end |
+
+- A parked subscription whose answer is known again is reset, for the reason that parked it.
+- A resumed one that its client calls stale stays parked until the present. One whose plan reads the token's times, under a new token, restarts for `claims`.
+- Before a refresh is rebuilt, the arguments are bound under both tokens. Another user, role or argument makes it `restarted`, whatever the rows.
+  Within one context, only the subscriptions that read the token's times are.
+
+1. **Nothing that the client can see changes before `accept`,** and then all of it goes into one step at one position.
+2. **Windows are disposable, and `held` is not.** After `discard`, the session can be rebuilt from its `held` at the earlier position, in any scope. That is all that a withdrawal needs.
+3. **A migration closes the old windows first,** then advances the set, then opens the new ones. So no row of the commit meets an old policy, and no new window inherits
+   from an old one. The edits of surviving windows are part of the proposal too. In a scope of strangers, their rows are noted in `held` beforehand.
+4. **A window survives** if its bound plan, its columns and the tables' shapes are unchanged (`survives`). It is not opened again. The work on migrations narrows
+   `migration.touches` and `survives`, and needs nothing else of this interface.
+5. **Nothing starts in the past.** For `subscribed` and `restarted`, the caller has proved the position (`scope.holds`). A client's word never earns it a whole result from an earlier one.
+6. **A verdict follows from the target and `held`,** so every node reaches the same. Only a want of memory, disk or time differs, and that says to try again.
+7. The caller holds a pin at `to.at`, and drives the scope. `rebuild` may pause and wait. It never picks a scope, or moves a session.
+
+**It deletes** `withdraw.go`, `reacquire`, `results`, `replace`, `reopen`, `announce`, `postpone` and `shownResult`. `restart`, `carryOver` and `rejoin` keep only the choice of a scope.
+A subscription has a state and two plans, that of `held` and the latest, in place of four plans and the flags `marked` and `deferred`. The charge for a plan goes with its window.
+
+**The option that lost:** a rebuild that changes *nothing* before its verdict, with new windows beside the old. It breaks rule 3, and both would count towards the
+user's limit, so a migration could fail a query that fits.
+
+## Who has which file of `engine`
+
+Seven files held both jobs, and were split by moving declarations.
+
+| Part | Files |
+|---|---|
+| Scheduling: who runs what, and when | `absent`, `arrivals`, `await`, `catchup`, `clock`, `commands`, `costs`, `crew`, `engine`, `epoch`, `load`, `metrics`, `proofs`, `retention`, `runner`, `shard`, `solitary`, `turns`, `visitors`, `waiting`, `wake`, `worker` |
+| Subscriptions: what a client is told | `apply`, `binding`, `catalogs`, `crowding`, `inspect`, `liveplans`, `migration`, `move`, `park`, `plans`, `present`, `refresh`, `reshape`, `resume`, `scope`, `session`, `snapshot`, `start`, `step`, `subscription`, `withdraw` |
+
+The structs `scope` and `session` still have fields of both. Scheduling's are those under `mu` in each, and in `scope` also `slot`, `unflushed`, `router`, `serving`, `next`, `handedIn`,
+`shard`, `members`, `away`, `solitary` and `finishing`. Its first change should make them one embedded struct each, in `wake.go` and `commands.go`.
+
+| Direction | The calls that a new scheduler must keep, or change on both sides |
+|---|---|
+| Scheduling calls | `runner.apply`, `begin`, `send` and `rejoinIfStray`; `scope.advance`, `send`, `flush`, `close`, `closeAbandoned` and `holds`; `reshapes` and `migration.touchesScope` |
+| Subscriptions call | `runner.pause`, `wait`, `catchUp`, `drive`, `repin`, `readAt`, `awaitProof`, `workTime` and `chooseGroup`; `session.enqueue` and `moveTo`; `epoch.newScope`, `join` and `leave` |
+
+One goroutine drives a scope at a time, and gives it every commit that was routed to it, in order. It never flushes a position before all commits up to that are applied.
+`rejoin` is the one function that still does both jobs: it makes a runner that never runs, to hold the log.
+
+`simulation/planted_test.go` quotes lines of `resume.go`, `apply.go`, `plans.go`, `park.go`, `migration.go` and `engine.go`. Whoever moves one plants the same bug in its new place.
