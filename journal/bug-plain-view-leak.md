@@ -37,7 +37,7 @@ PostgreSQL does the same without `security_barrier`, and the docs said so. But t
 | `id = 2 AND code::int IN (SELECT …) OR note = 'x'`, across a view's tables | The error quoted the hidden `code`. Each side of the hint was run as a real condition. | The sides stay hints. |
 | `6 / (doc - 2) > 0 AND doc IN (SELECT id FROM v WHERE code = 'guess')` | A right guess raised an error. The keys came from a loosened copy of the view, and had row 2 fetched. | A view in a condition's subquery keeps its barrier. |
 | `6 / (id - 2) > 0 AND code = 'guess' OR id = 7`, where `code` is from a `LEFT JOIN` with more in its `ON` | The same. | A hint gives keys only if their source loses nothing but the key. |
-| The same, where `code` is a subquery of the view | Whether the hidden row exists. | So does a subquery in a view's column. |
+| The same, where `code` is a subquery of the view, also in a union | Whether the hidden row exists. | So does a subquery in a view's column. |
 
 Leaving out only the hints was not enough: they had already made the outer join an inner one. And a source left out hints that can fail, which cost `a = me() OR b = me()` its probes, so it now keeps them.
 So a condition that stays above a barrier gives no keys across a join on several columns, and a view's subquery gives none if it has a second correlated condition. No time was measured.

@@ -170,11 +170,12 @@ func TestHiddenRowsGiveAProbeNoKeys(t *testing.T) {
 		CREATE VIEW computed AS SELECT id, code FROM raw JOIN shares ON doc = id WHERE who::int = 1;
 		CREATE VIEW ranged AS SELECT doc AS id, code FROM shares JOIN raw ON id = doc WHERE who < '2';
 		CREATE VIEW siblings AS SELECT doc AS id, code FROM shares s JOIN raw r ON r.note = s.note AND r.id < doc AND r.id % 2 = 1 + doc - doc;
-		GRANT SELECT ON padded, masked, computed, ranged, siblings TO authenticated`
+		CREATE VIEW branched AS SELECT doc AS id, (SELECT code FROM raw WHERE id = doc AND who = '1') AS code FROM shares UNION ALL SELECT 9, '9';
+		GRANT SELECT ON padded, masked, branched, computed, ranged, siblings TO authenticated`
 	without, with := unseen(t, false), unseen(t, true)
 	without.Exec(views)
 	with.Exec(views)
-	for _, from := range []string{"padded", "masked", "computed", "ranged", "siblings"} {
+	for _, from := range []string{"padded", "masked", "branched", "computed", "ranged", "siblings"} {
 		for _, form := range []string{
 			"SELECT id FROM %s WHERE id = 2 AND code::int IN (SELECT doc FROM shares) OR code = '7'",
 			"SELECT id FROM %s WHERE code = 'secret' AND code::int IN (SELECT doc FROM shares) OR id = 7",

@@ -34,8 +34,24 @@ func (s *scope) disclose(q *query, readable func(column int) bool) {
 
 // withholdInColumns marks the subqueries in the columns of q, which a subscriber's conditions take in.
 func withholdInColumns(q *query) {
-	for _, c := range q.columns {
-		logical.Replace(c.expr, func(e expr) expr {
+	withhold(exprsOf(q.columns))
+	withholdInUnions(q.Rel)
+}
+
+// withholdInUnions does that for the branches of unions, whose columns are put into a condition too.
+func withholdInUnions(r logical.Rel) logical.Rel {
+	if union, ok := r.(*logical.Union); ok {
+		for _, branch := range union.Branches {
+			withhold(branch.Exprs)
+		}
+	}
+	logical.Rebuild(r, withholdInUnions, func(e expr) expr { return e })
+	return r
+}
+
+func withhold(columns []expr) {
+	for _, column := range columns {
+		logical.Replace(column, func(e expr) expr {
 			if sub, ok := e.(*logical.Subquery); ok {
 				sub.Withholds = true
 			}
