@@ -1,5 +1,5 @@
 # Example alerts for Prometheus, for one cluster that is scraped as the job "fanlight".
-# docs/runbook.md has a section for each.
+# docs/operations/runbook.md has a section for each.
 groups:
   - name: fanlight
     rules:

@@ -4,7 +4,7 @@
 
 **Cause.** A node cannot give a result then, and the old rows are another history's, so it refuses for now. The client subscribed anew, which the node takes for a new subscription, and sent the old history's position again.
 
-**Fix.** Both clients remember the history of a subscription's last result. Once it has had one they send no position, and an `initial` reset in another history has the reason `history`. `docs/protocol.md` tells other clients to do the same.
+**Fix.** Both clients remember the history of a subscription's last result. Once it has had one they send no position, and an `initial` reset in another history has the reason `history`. `docs/reference/protocol.md` tells other clients to do the same.
 
 **Cost.** None to the protocol's format. For the size, see `bug-old-error.md`.
 

@@ -8,6 +8,6 @@
 
 **Fixed.** A node that has had tables logs such a refusal and tries again, so a setup mends the cluster. The functions that hold options are made by the first setup, since a later one failed a restore in the same way within one release.
 
-**Why the rest stays.** The dump's statements were written before this release, and its `DROP SCHEMA` runs even with `--exclude-schema`. Newer objects would have to be in another schema and depend on nothing in this one. Even then the restore would put the earlier release's functions back, and need a setup with the nodes stopped. `docs/postgres.md` has those steps.
+**Why the rest stays.** The dump's statements were written before this release, and its `DROP SCHEMA` runs even with `--exclude-schema`. Newer objects would have to be in another schema and depend on nothing in this one. Even then the restore would put the earlier release's functions back, and need a setup with the nodes stopped. `docs/guide/postgres.md` has those steps.
 
 **Tests.** `TestANodeOutlastsASchemaThatNeedsTheSetup`, `TestADumpFromBeforeAnOptionWasSetIsRestored`, and `TestADumpFromAnEarlierReleaseIsRestored`, which shows the open part and takes the steps.

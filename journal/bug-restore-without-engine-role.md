@@ -8,6 +8,6 @@
 
 **What was tried.** Only built-in roles exist on every server, so the grants went to `pg_read_all_data`, of which the engine's role is a member. The dump then restored. But any other member, such as an analyst's login, could write the lease and lock its table, and so stall every subscription. It was taken back.
 
-A trigger would stop the write but not the lock, and row security fails a backup role's dump. What is left is to move each write of the control row into a `SECURITY DEFINER` function that checks its caller, and to guard all other functions likewise. That changes every heartbeat, and was not tried. `docs/postgres.md` has the statement that makes the role first.
+A trigger would stop the write but not the lock, and row security fails a backup role's dump. What is left is to move each write of the control row into a `SECURITY DEFINER` function that checks its caller, and to guard all other functions likewise. That changes every heartbeat, and was not tried. `docs/guide/postgres.md` has the statement that makes the role first.
 
 **Tests.** `TestADumpWithGrantsRestoresWhereTheEnginesRoleIsNot` is expected to fail, and then takes the guide's step. `TestALoginThatMayOnlyReadCannotHoldUpTheLease` fails under the attempt.

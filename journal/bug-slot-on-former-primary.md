@@ -10,6 +10,6 @@
 
 **Cost.** One short connection to each of those servers every 10 s.
 
-**Why the rest stays.** Behind one name that moves, nodes have no address for the former primary. They cannot drop the slot beforehand, since a shutdown for a switchover looks like one for a restart. A temporary slot would make each takeover a new copy. `max_slot_wal_keep_size` ends the slot in time, and `docs/postgres.md` has the statement that drops it.
+**Why the rest stays.** Behind one name that moves, nodes have no address for the former primary. They cannot drop the slot beforehand, since a shutdown for a switchover looks like one for a restart. A temporary slot would make each takeover a new copy. `max_slot_wal_keep_size` ends the slot in time, and `docs/guide/postgres.md` has the statement that drops it.
 
 **Test.** `TestASlotIsNotLeftOnAFormerPrimary`, which also shows the open part.

@@ -26,7 +26,7 @@ Each has a twin that looks the same to the node and calls for the opposite answe
 
 ## Fix: follow only on proof
 
-`internal/follow/source/choice` is a pure function from the record and each host's answer to a server and the next record. `docs/cluster.md` has the rule. `source/hosts` asks the hosts, and points each login at the chosen one alone.
+`internal/follow/source/choice` is a pure function from the record and each host's answer to a server and the next record. `docs/operations/cluster.md` has the rule. `source/hosts` asks the hosts, and points each login at the chosen one alone.
 The ranking (`beats`, `succeeds`, `mayReadElsewhere`, `awaitFull`), its timers and its queries on the control row are gone. Choices within the rule:
 
 | Question | Choice | Why |

@@ -1,6 +1,6 @@
 # Comparing with Zero and with polling
 
-The figures are in [the docs](../docs/peers.md). This is how the method came about.
+The figures are in [the docs](../docs/internals/peers.md). This is how the method came about.
 
 ## Timing a system that names no commits
 

@@ -53,7 +53,7 @@ func benchShell(t *testing.T) *doctest.Shell {
 }
 
 func TestBenchPage(t *testing.T) {
-	page, sh := doctest.Open(t, "docs/bench.md"), benchShell(t)
+	page, sh := doctest.Open(t, "docs/internals/bench.md"), benchShell(t)
 	worker, driver, _ := strings.Cut(page.Take("bench-worker"), "\n\n")
 	requirePrograms(t, "jq")
 	sh.Replace("2s --json", "2s --json --timeline timeline.jsonl")
@@ -89,7 +89,7 @@ func TestPerformancePage(t *testing.T) {
 }
 
 func TestGuaranteesPage(t *testing.T) {
-	page, sh := doctest.Open(t, "docs/guarantees.md"), newShell(t)
+	page, sh := doctest.Open(t, "docs/reference/guarantees.md"), newShell(t)
 	cluster := startDemo(t, sh)
 	sh.Set("OWNER_URL", cluster.DB)
 	sh.Set("SECRET", cluster.JWTSecret)
@@ -105,7 +105,7 @@ func TestGuaranteesPage(t *testing.T) {
 }
 
 func TestCostTestPage(t *testing.T) {
-	page, sh := doctest.Open(t, "docs/cost-test.md"), newShell(t)
+	page, sh := doctest.Open(t, "docs/internals/cost-test.md"), newShell(t)
 	command, _, _ := strings.Cut(page.Take("unmet.txt"), " | ")
 	listTests(t, sh, command)
 	listTests(t, sh, page.Take("go test"))

@@ -51,7 +51,7 @@ func matches(text, pattern string) (found []string) {
 func TestCurlPage(t *testing.T) {
 	t.Parallel()
 	sh, _ := operate(t)
-	sh.Start(doctest.Open(t, "docs/curl.md").Take("curl -N"))
+	sh.Start(doctest.Open(t, "docs/guide/curl.md").Take("curl -N"))
 	sh.WaitOutput(`"reason":"initial","columns":["count"]`)
 	sh.WaitOutput("event: update\ndata: {\"event\":\"update\"")
 }
@@ -60,7 +60,7 @@ func TestMonitoringPage(t *testing.T) {
 	t.Parallel()
 	testkit.Need(t, "jq")
 	testkit.Need(t, "promtool")
-	page := doctest.Open(t, "docs/monitoring.md")
+	page := doctest.Open(t, "docs/operations/monitoring.md")
 	sh, cluster := operate(t)
 	wantPrinted(t, sh.Run(page.Take("fanlight status")), "reader", "true")
 	wantPrinted(t, sh.Run(page.Take("fanlight explain")), "Result: 10 rows", "public.jobs where region_id = 1 and status = open", "Window:", "Cost:")
@@ -72,15 +72,15 @@ func TestMonitoringPage(t *testing.T) {
 	metrics := sh.Run("curl -sf " + cluster.Nodes[0].Admin + "/metrics | tee metrics")
 	sh.Run("grep -E '^(# [A-Z]+ )?fanlight_' metrics | promtool check metrics")
 	served := append(matches(metrics, `# TYPE (\w+)`), "fanlight_reload_failed", "fanlight_certificate_expiry_timestamp_seconds", "fanlight_allowed_queries")
-	listed := readFile(t, "docs/node.md")
-	for _, name := range matches(readFile(t, "deploy/alerts.yml")+readFile(t, "docs/runbook.md")+listed, `\b((?:fanlight|process)_\w+)`) {
+	listed := readFile(t, "docs/reference/node.md")
+	for _, name := range matches(readFile(t, "deploy/alerts.yml")+readFile(t, "docs/operations/runbook.md")+listed, `\b((?:fanlight|process)_\w+)`) {
 		if !slices.Contains(served, strings.TrimSuffix(name, "_bucket")) {
 			t.Errorf("a node has no metric %s", name)
 		}
 	}
 	for _, name := range served {
 		if strings.HasPrefix(name, "fanlight_") && !strings.Contains(listed, "`"+name+"`") {
-			t.Errorf("docs/node.md lacks the metric %s", name)
+			t.Errorf("docs/reference/node.md lacks the metric %s", name)
 		}
 	}
 }
@@ -88,7 +88,7 @@ func TestMonitoringPage(t *testing.T) {
 func TestEachAlertFiresAndIsInTheRunbook(t *testing.T) {
 	t.Parallel()
 	alerts := matches(readFile(t, "deploy/alerts.yml"), `- alert: (\w+)`)
-	if sections := matches(readFile(t, "docs/runbook.md"), `### (\w+)`); !slices.Equal(alerts, sections) {
+	if sections := matches(readFile(t, "docs/operations/runbook.md"), `### (\w+)`); !slices.Equal(alerts, sections) {
 		t.Errorf("the alerts are %v, and the runbook has %v", alerts, sections)
 	}
 	const cases = "e2e/docs/testdata/alerts_test.yml"
@@ -101,7 +101,7 @@ func TestEachAlertFiresAndIsInTheRunbook(t *testing.T) {
 func TestSecurityPage(t *testing.T) {
 	t.Parallel()
 	sh, _ := operate(t)
-	wantPrinted(t, sh.Run(doctest.Open(t, "docs/security.md").Take("queries")), "supported  queries/board.sql:2")
+	wantPrinted(t, sh.Run(doctest.Open(t, "docs/operations/security.md").Take("queries")), "supported  queries/board.sql:2")
 
 	// The nodes of another demo take the list from the shell.
 	sh.Run(`fanlight dev --port 0 --nodes 1 --json >second.json &

@@ -16,7 +16,7 @@ func TestRunningPageAndPackages(t *testing.T) {
 	t.Parallel()
 	testkit.Need(t, "git")
 	testkit.Need(t, "curl")
-	page, sh := doctest.Open(t, "docs/running.md"), newClone(t)
+	page, sh := doctest.Open(t, "docs/operations/running.md"), newClone(t)
 	sh.Set("ELSEWHERE", t.TempDir())
 
 	// The repository's URL leads to this copy, and other modules come from those that are downloaded.

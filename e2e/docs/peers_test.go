@@ -14,7 +14,7 @@ import (
 )
 
 func TestPeersPage(t *testing.T) {
-	page, sh := doctest.Open(t, "docs/peers.md"), newShell(t)
+	page, sh := doctest.Open(t, "docs/internals/peers.md"), newShell(t)
 	code := page.Take("peers/run")
 	requirePrograms(t, "taskset", "initdb")
 	// The directories of t.TempDir are closed to PostgreSQL's account.

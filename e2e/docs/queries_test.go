@@ -12,7 +12,7 @@ import (
 
 func TestSQLPage(t *testing.T) {
 	t.Parallel()
-	db, page, sh := pgtest.Start(t).URL(), doctest.Open(t, "docs/sql.md"), newShell(t)
+	db, page, sh := pgtest.Start(t).URL(), doctest.Open(t, "docs/reference/sql.md"), newShell(t)
 	pgtest.Exec(t, db, `
 		CREATE ROLE staff;
 		CREATE TABLE regions (id int PRIMARY KEY);
@@ -39,5 +39,5 @@ func TestSQLPage(t *testing.T) {
 
 func TestFunctionsPage(t *testing.T) {
 	t.Parallel()
-	listTests(t, newShell(t), doctest.Open(t, "docs/functions.md").Take("go test"))
+	listTests(t, newShell(t), doctest.Open(t, "docs/reference/functions.md").Take("go test"))
 }

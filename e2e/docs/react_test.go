@@ -37,7 +37,7 @@ func barePostgres(t *testing.T) *pgtest.Server {
 func TestReactGuide(t *testing.T) {
 	t.Parallel()
 	jstest.Require(t)
-	server, guide, sh := barePostgres(t), doctest.Open(t, "docs/react.md"), newClone(t)
+	server, guide, sh := barePostgres(t), doctest.Open(t, "docs/guide/react.md"), newClone(t)
 	page := browsertest.Open(t, "about:blank")
 	sh.Replace("postgres://postgres@localhost/app", "'"+server.URL()+"'")
 	sh.Replace("npm run dev", "npm run dev -- --port 0")

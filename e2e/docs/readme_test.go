@@ -1,7 +1,6 @@
 package docs
 
 import (
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -67,14 +66,16 @@ func TestReadme(t *testing.T) {
 
 func TestEachPageWithSamplesHasATest(t *testing.T) {
 	var tests strings.Builder
+	pages := []string{"README.md"}
 	for path, text := range readSource(t) {
 		if strings.HasSuffix(path, "_test.go") {
 			tests.WriteString(text)
 		}
+		if strings.HasPrefix(path, "docs/") && strings.HasSuffix(path, ".md") {
+			pages = append(pages, path)
+		}
 	}
-	pages, err := fs.Glob(os.DirFS(doctest.Root()), "docs/*.md")
-	check(t, err)
-	for _, page := range append(pages, "README.md") {
+	for _, page := range pages {
 		if len(doctest.Samples(t, page)) > 0 && !strings.Contains(tests.String(), `doctest.Open(t, "`+page+`")`) {
 			t.Errorf("no test runs the samples of %s: add one to e2e/docs", page)
 		}

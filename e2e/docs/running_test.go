@@ -17,7 +17,7 @@ const waitReady = "curl --silent --fail --retry 180 --retry-delay 1 --retry-conn
 
 func TestPostgresGuide(t *testing.T) {
 	t.Parallel()
-	server, page, sh := barePostgres(t), doctest.Open(t, "docs/postgres.md"), newShell(t)
+	server, page, sh := barePostgres(t), doctest.Open(t, "docs/guide/postgres.md"), newShell(t)
 	check(t, os.Symlink(filepath.Join(doctest.Root(), "workloads"), filepath.Join(sh.Dir, "workloads")))
 	relocateDefaults(t, sh)
 	sh.Set("OWNER_URL", server.URL())
@@ -43,7 +43,7 @@ func preparedPostgres(t *testing.T, sh *doctest.Shell) string {
 
 func TestNodePage(t *testing.T) {
 	t.Parallel()
-	page, sh := doctest.Open(t, "docs/node.md"), newShell(t)
+	page, sh := doctest.Open(t, "docs/reference/node.md"), newShell(t)
 	sh.Set("ENGINE_URL", preparedPostgres(t, sh))
 	relocateDefaults(t, sh)
 	relocate(t, sh, "127.0.0.1:7410", "127.0.0.1:7411", "127.0.0.1:7412")
@@ -53,7 +53,7 @@ func TestNodePage(t *testing.T) {
 
 func TestClusterPage(t *testing.T) {
 	t.Parallel()
-	page, sh := doctest.Open(t, "docs/cluster.md"), newShell(t)
+	page, sh := doctest.Open(t, "docs/operations/cluster.md"), newShell(t)
 	sh.Replace("postgres://…", "'"+preparedPostgres(t, sh)+"'")
 	sh.Replace("SECRET=…", "SECRET="+local.NewSecret())
 	sh.Replace("/var/lib/fanlight", "data")
@@ -66,7 +66,7 @@ func TestClusterPage(t *testing.T) {
 
 func TestStandInPage(t *testing.T) {
 	t.Parallel()
-	page, sh := doctest.Open(t, "docs/stand-in.md"), newShell(t)
+	page, sh := doctest.Open(t, "docs/reference/stand-in.md"), newShell(t)
 	requirePrograms(t, "psql", "curl")
 	sh.Set("PASSWORD", local.NewSecret())
 	address := relocate(t, sh, "127.0.0.1:5432")

@@ -10,7 +10,7 @@ import (
 )
 
 func TestTimingsPage(t *testing.T) {
-	page, sh := doctest.Open(t, "docs/timings.md"), newShell(t)
+	page, sh := doctest.Open(t, "docs/internals/timings.md"), newShell(t)
 	sh.Set("DB", pgtest.Start(t).URL())
 	code := regexp.MustCompile(`--rows \d+`).ReplaceAllString(page.Take("bench-features"), "--rows 2000 --only 'by key'")
 	if out := sh.Run(code); strings.Count(out, "first copy") != 2 {

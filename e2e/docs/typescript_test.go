@@ -86,7 +86,7 @@ func openProgram(t *testing.T, sh *doctest.Shell, cluster *local.Cluster, code s
 func TestTypeScriptReference(t *testing.T) {
 	t.Parallel()
 	sh := newShell(t)
-	cluster, reference := startDemo(t, sh), doctest.Open(t, "docs/typescript.md")
+	cluster, reference := startDemo(t, sh), doctest.Open(t, "docs/reference/typescript.md")
 	listTests(t, sh, reference.Take("go test"))
 	page := openProgram(t, sh, &cluster, strings.Join(reference.TakeAll(""), "\n")+`
 		import { StrictMode } from "react";

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Report is the outcome for one number of users. docs/peers.md defines the figures.
+// Report is the outcome for one number of users. docs/internals/peers.md defines the figures.
 type Report struct {
 	System               string
 	Users, Subscriptions int

@@ -1,4 +1,4 @@
-// What a node says, as docs/protocol.md defines it.
+// What a node says, as docs/reference/protocol.md defines it.
 
 import { type Cell, Reader } from "./bytes.js";
 import { FanlightError, Violation } from "./errors.js";

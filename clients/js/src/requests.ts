@@ -1,4 +1,4 @@
-// What a client says, as docs/protocol.md defines it. Each function gives one WebSocket message.
+// What a client says, as docs/reference/protocol.md defines it. Each function gives one WebSocket message.
 
 import { type Cell, Writer } from "./bytes.js";
 import type { Place } from "./records.js";

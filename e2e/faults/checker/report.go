@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Promise names one of the promises in docs/guarantees.md.
+// Promise names one of the promises in docs/reference/guarantees.md.
 type Promise string
 
 // The promises that a record can show to be broken.

@@ -1,4 +1,4 @@
-// Package protocol is the wire format between a client and a node, as docs/protocol.md states it.
+// Package protocol is the wire format between a client and a node, as docs/reference/protocol.md states it.
 //
 // A client sends one request in each WebSocket message. A node sends batches of records. Package
 // encode writes the records that hold SQL values, so that clients need not link the SQL packages.

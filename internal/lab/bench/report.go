@@ -17,7 +17,7 @@ const (
 	mostClientLag    = 10 * time.Millisecond
 )
 
-// Report is a run's figures. docs/bench.md defines each. Those that come from the nodes' metrics
+// Report is a run's figures. docs/internals/bench.md defines each. Those that come from the nodes' metrics
 // are nil if their admin addresses are not known.
 type Report struct {
 	Size      string  `json:"size"`

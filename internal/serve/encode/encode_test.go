@@ -131,7 +131,7 @@ func TestUpdatesDoNotAllocate(t *testing.T) {
 }
 
 func TestDocumentedExample(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/protocol.md")
+	page, err := os.ReadFile("../../../docs/reference/protocol.md")
 	if err != nil {
 		t.Fatal(err)
 	}

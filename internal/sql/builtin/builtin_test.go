@@ -202,7 +202,7 @@ func BenchmarkAccumulators(b *testing.B) {
 }
 
 func TestManualListsEveryName(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/functions.md")
+	manual, err := os.ReadFile("../../../docs/reference/functions.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -212,7 +212,7 @@ func TestManualListsEveryName(t *testing.T) {
 	for _, s := range slices.Concat(signatures(all.funcs), signatures(all.setFuncs), signatures(all.aggregates), signatures(all.windows)) {
 		name := strings.Replace(strings.Replace(s.name, "jsonb", "json", 1), "json", "json[b]", 1)
 		if !slices.Contains(internal, s.name) && !strings.Contains(text, "`"+s.name+"`") && !strings.Contains(text, "`"+name+"`") {
-			t.Errorf("docs/functions.md lacks %s", s.name)
+			t.Errorf("docs/reference/functions.md lacks %s", s.name)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 // Package features times each kind of query and policy, migrations, the first copy and a restart,
 // through the public client on a cluster of its own. Results are compared with the primary's.
-// docs/timings.md defines every figure.
+// docs/internals/timings.md defines every figure.
 package features
 
 import (
