@@ -39,7 +39,8 @@ type nodeCommand struct {
 	PreviousJWTSecret string   `group:"Tokens" name:"previous-jwt-secret" placeholder:"SECRET" help:"Is accepted too, while a secret is being replaced."`
 	JWKSURL           string   `group:"Tokens" name:"jwks-url" placeholder:"URL" help:"Serves the public keys that verify tokens. It needs --jwt-issuer and --jwt-audience."`
 	JWTIssuer         string   `group:"Tokens" name:"jwt-issuer" placeholder:"ISS" help:"What a token's iss claim must be, or any."`
-	JWTAudience       string   `group:"Tokens" name:"jwt-audience" placeholder:"AUD" help:"What a token's aud claim must hold."`
+	JWTAudience       []string `group:"Tokens" name:"jwt-audience" placeholder:"AUD" help:"A token's aud claim must hold one of these. Without that claim, its client_id or azp must."`
+	JWTDefaultRole    string   `group:"Tokens" name:"jwt-default-role" placeholder:"ROLE" help:"The role of a token that has a sub claim and no role claim, if not anon. It must be among --roles."`
 	Roles             []string `group:"Tokens" default:"anon,authenticated" placeholder:"ROLE" help:"The database roles that a token may claim (${default})."`
 
 	Peer                   string   `group:"Cluster" default:"127.0.0.1:7402" placeholder:"HOST:PORT" help:"The address for other nodes (${default})."`
@@ -170,7 +171,7 @@ func (c *nodeCommand) config() node.Config {
 			DB: c.DB, Fenced: c.DBFenced, AlternateDBPassword: c.AlternateDBPassword, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, MaxLogBytes: c.MaxLogMiB << 20,
 			Secret: c.ClusterSecret, AlternateSecret: c.AlternateClusterSecret,
 		},
-		Auth: auth.Config{JWKSURL: c.JWKSURL, Issuer: c.JWTIssuer, Audience: c.JWTAudience, Roles: c.Roles},
+		Auth: auth.Config{JWKSURL: c.JWKSURL, Issuer: c.JWTIssuer, Audiences: c.JWTAudience, DefaultRole: c.JWTDefaultRole, Roles: c.Roles},
 		WindowLimits: window.Limits{
 			ResultRows: c.MaxResultRows, ResultBytes: c.MaxResultMiB << 20, HeldBytes: c.MaxUserMiB << 20, ExaminedRows: c.MaxExaminedRows,
 			Time: c.MaxQueryTime, NodeBytes: max(c.MaxWindowsMiB, 2*c.MaxUserMiB) << 20,

@@ -2,6 +2,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -42,9 +43,12 @@ type Config struct {
 	JWKSURL string
 	// OutlastOutage lets a Verifier start while the JWKS's server is down. Its tokens are told to come back.
 	OutlastOutage bool
-	// Issuer and Audience, if set, must match the iss and aud claims of every token but a visitor's.
-	// A JWKSURL needs both, and the Issuer may be AnyIssuer.
-	Issuer, Audience string
+	// Issuer, if set, must be the iss claim of every token but a visitor's. A JWKSURL needs one, or AnyIssuer.
+	Issuer string
+	// Audiences, if set, are those whom such a token may be for. A JWKSURL needs one.
+	Audiences []string
+	// DefaultRole is the role of a token that has a sub claim and names no role. Empty means AnonymousRole.
+	DefaultRole string
 	// Roles may be claimed. Empty means DefaultRoles.
 	Roles []string
 }
@@ -55,6 +59,8 @@ type Verifier struct {
 	parser  *jwt.Parser
 	parties parties
 	roles   []string
+	// defaultRole is that of a token that names a user and no role.
+	defaultRole string
 }
 
 // Grant is what a good token gives.
@@ -72,15 +78,18 @@ func NewVerifier(ctx context.Context, config Config) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(config.Roles) == 0 {
+		config.Roles = DefaultRoles
+	}
+	if config.DefaultRole != "" && !slices.Contains(config.Roles, config.DefaultRole) {
+		return nil, fmt.Errorf("--jwt-default-role is %q: want one of --roles, which are %s", config.DefaultRole, strings.Join(config.Roles, ", "))
+	}
 	keys, err := newKeys(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	if len(config.Roles) == 0 {
-		config.Roles = DefaultRoles
-	}
 	parser := jwt.NewParser(jwt.WithJSONNumber(), jwt.WithLeeway(clockSkew))
-	return &Verifier{keys: keys, parser: parser, parties: parties, roles: config.Roles}, nil
+	return &Verifier{keys: keys, parser: parser, parties: parties, roles: config.Roles, defaultRole: cmp.Or(config.DefaultRole, AnonymousRole)}, nil
 }
 
 // KeySetFailing reports whether the last fetch of the JWKS failed.
@@ -123,8 +132,11 @@ func (v *Verifier) grant(claims jwt.MapClaims) (Grant, error) {
 	var grant Grant
 	switch role := claims["role"].(type) {
 	case nil:
-		// PostgREST too shows policies the role that it chose.
-		grant.Role, claims["role"] = AnonymousRole, AnonymousRole
+		grant.Role = AnonymousRole
+		if namesUser(claims) {
+			grant.Role = v.defaultRole
+		}
+		claims["role"] = grant.Role // PostgREST too shows policies the role that it chose.
 	case string:
 		grant.Role = role
 	default:
@@ -151,18 +163,20 @@ func (v *Verifier) grant(claims jwt.MapClaims) (Grant, error) {
 	}
 	maps.DeleteFunc(claims, func(name string, _ any) bool { return slices.Contains(timeClaims, name) })
 	grant.Claims, err = canonical(claims)
-	if sub := claims["sub"]; sub != nil && sub != "" {
-		grant.Subject = fmt.Sprintf("%#v %#v", claims["iss"], sub)
+	if namesUser(claims) {
+		grant.Subject = fmt.Sprintf("%#v %#v", claims["iss"], claims["sub"])
 	}
 	grant.User = userOf(grant.Identity, claims)
 	return grant, err
 }
 
+func namesUser(claims jwt.MapClaims) bool { return claims["sub"] != nil && claims["sub"] != "" }
+
 // userOf is the role and the sub claim. Without that claim, a token that says anything of its bearer
 // is a user of its own. Its times count, because the other claims may be those of a whole tenant.
 func userOf(who delivery.Identity, claims jwt.MapClaims) string {
-	if sub := claims["sub"]; sub != nil && sub != "" {
-		return fmt.Sprintf("%q %v", who.Role, sub)
+	if namesUser(claims) {
+		return fmt.Sprintf("%q %v", who.Role, claims["sub"])
 	}
 	for name := range claims {
 		if who.Role != AnonymousRole && name != "sub" && !slices.Contains(commonClaims, name) {

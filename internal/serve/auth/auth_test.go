@@ -89,7 +89,7 @@ func TestPoliciesReadTheRoleOfATokenThatNamesNone(t *testing.T) {
 
 func TestWhichTokensAreGood(t *testing.T) {
 	plain := verifier(t, Config{Secrets: []string{"s"}})
-	strict := verifier(t, Config{Secrets: []string{"s"}, Issuer: "us", Audience: "app", Roles: []string{"staff"}})
+	strict := verifier(t, Config{Secrets: []string{"s"}, Issuer: "us", Audiences: []string{"app"}, Roles: []string{"staff"}})
 	for name, test := range map[string]struct {
 		verifier      *Verifier
 		token         string
@@ -135,7 +135,7 @@ func TestJWKSRotation(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(map[string]any{"keys": []any{jwk}})
 	}))
 	defer server.Close()
-	v := verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audience: "app"})
+	v := verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}})
 	for _, claims := range []string{`{}`, `{"aud":"another"}`} {
 		if _, err := v.Verify(t.Context(), signText(t, jwt.SigningMethodEdDSA, key("first"), "first", claims)); err == nil {
 			t.Errorf("a token with %s was accepted", claims)
@@ -158,7 +158,7 @@ func TestJWKSRotation(t *testing.T) {
 	}
 
 	server.Close()
-	if _, err := NewVerifier(t.Context(), Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audience: "app"}); err == nil {
+	if _, err := NewVerifier(t.Context(), Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}}); err == nil {
 		t.Error("a JWKS that cannot be fetched was accepted")
 	}
 }
@@ -194,7 +194,7 @@ func TestAKeyWithAThumbprintInHexadecimal(t *testing.T) {
 		}}})
 	}))
 	defer server.Close()
-	v := verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audience: "app"})
+	v := verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}})
 	if _, err := v.Verify(t.Context(), signText(t, jwt.SigningMethodRS256, private, thumbprint, `{"aud":["app","userinfo"]}`)); err != nil {
 		t.Error(err)
 	}

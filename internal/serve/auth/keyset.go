@@ -29,8 +29,10 @@ const (
 	// jwksLookupGap is the least time between fetches for tokens that no known key verifies, which anyone can
 	// cause. A fetch that failed is repeated after it too.
 	jwksLookupGap = 5 * time.Second
-	// jwksTimeout bounds a fetch, and apart from that a token's wait for its turn to cause one.
-	jwksTimeout  = 3 * time.Second
+	// jwksTimeout bounds a fetch that tokens may wait for, and apart from that a token's wait for its turn to cause one.
+	jwksTimeout = 3 * time.Second
+	// jwksPatience bounds a fetch without which the node would not start, or would stay without current keys.
+	jwksPatience = 15 * time.Second
 	maxJWKSBytes = 4 << 20
 )
 
@@ -57,7 +59,11 @@ func (e outageError) Unwrap() error { return e.error }
 // followKeySet fetches the keys, and keeps them current until ctx ends.
 func followKeySet(ctx context.Context, address string, outlastOutage bool) (*keySet, error) {
 	s := &keySet{url: address, lookups: rate.NewLimiter(rate.Every(jwksLookupGap), 1)}
-	keys, err := s.fetch(ctx)
+	timeout := jwksPatience
+	if outlastOutage {
+		timeout = jwksTimeout // The node need not wait, since it tries again.
+	}
+	keys, err := s.fetch(ctx, timeout)
 	switch _, outage := errors.AsType[outageError](err); {
 	case err == nil:
 		s.keys.Store(&keys)
@@ -69,7 +75,13 @@ func followKeySet(ctx context.Context, address string, outlastOutage bool) (*key
 	}
 	go func() {
 		for due := time.Now().Add(jwksRefresh); wait.Sleep(ctx, jwksLookupGap) == nil; {
-			if (s.failing.Load() || !time.Now().Before(due)) && s.refresh(ctx) == nil {
+			timeout := jwksTimeout
+			if s.failing.Load() {
+				timeout = jwksPatience
+			} else if time.Now().Before(due) {
+				continue
+			}
+			if s.refresh(ctx, timeout) == nil {
 				due = time.Now().Add(jwksRefresh)
 			}
 		}
@@ -77,15 +89,15 @@ func followKeySet(ctx context.Context, address string, outlastOutage bool) (*key
 	return s, nil
 }
 
-func (s *keySet) refresh(ctx context.Context) error {
+func (s *keySet) refresh(ctx context.Context, timeout time.Duration) error {
 	s.fetching.Lock()
 	defer s.fetching.Unlock()
-	return s.refreshLocked(ctx)
+	return s.refreshLocked(ctx, timeout)
 }
 
-func (s *keySet) refreshLocked(ctx context.Context) error {
+func (s *keySet) refreshLocked(ctx context.Context, timeout time.Duration) error {
 	began := time.Now()
-	keys, err := s.fetch(ctx)
+	keys, err := s.fetch(ctx, timeout)
 	if failed := s.failing.Swap(err != nil); err == nil {
 		s.keys.Store(&keys)
 		s.asOf = began
@@ -95,8 +107,8 @@ func (s *keySet) refreshLocked(ctx context.Context) error {
 	return err
 }
 
-func (s *keySet) fetch(ctx context.Context) ([]jwkset.JWK, error) {
-	ctx, cancel := context.WithTimeout(ctx, jwksTimeout)
+func (s *keySet) fetch(ctx context.Context, timeout time.Duration) ([]jwkset.JWK, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url, nil)
 	if err != nil {
@@ -177,7 +189,7 @@ func mayName(token *jwt.Token, key jwkset.JWK) bool {
 func (s *keySet) held(token *jwt.Token) (any, error) {
 	var found jwt.VerificationKeySet
 	for _, key := range *s.keys.Load() {
-		if alg := key.Marshal().ALG.String(); mayName(token, key) && (alg == "" || alg == token.Method.Alg()) {
+		if alg := key.Marshal().ALG.String(); mayName(token, key) && (alg == "" || algorithm(alg) == algorithm(token.Method.Alg())) {
 			found.Keys = append(found.Keys, key.Key())
 		}
 	}
@@ -199,7 +211,7 @@ func (s *keySet) recheck(ctx context.Context, token *jwt.Token, arrived time.Tim
 		return true
 	}
 	if s.lookups.Allow() {
-		return s.refreshLocked(context.WithoutCancel(ctx)) == nil
+		return s.refreshLocked(context.WithoutCancel(ctx), jwksTimeout) == nil
 	}
 	// The bearers of the replaced key's tokens must hear that they need new ones. The claim is in whole seconds.
 	issued, _ := token.Claims.GetIssuedAt()
@@ -215,7 +227,7 @@ func (s *keySet) lookUp(ctx context.Context, token *jwt.Token) error {
 		// The turn is taken under the lock, so that nobody who has missed it misses its fetch too.
 		if !s.knows(token) && s.lookups.Allow() {
 			defer s.fetching.Unlock()
-			return orRetry(s.refreshLocked(context.WithoutCancel(ctx)))
+			return orRetry(s.refreshLocked(context.WithoutCancel(ctx), jwksTimeout))
 		}
 		s.fetching.Unlock()
 		if s.knows(token) {
@@ -225,8 +237,14 @@ func (s *keySet) lookUp(ctx context.Context, token *jwt.Token) error {
 	if s.lookups.Wait(turn) != nil {
 		return &delivery.Refusal{Message: "the token's key is unknown, and the JWKS was fetched a moment ago", RetryAfter: jwksLookupGap}
 	}
+	if !s.failing.Load() {
+		s.fetching.Lock()
+	} else if !s.fetching.TryLock() {
+		return orRetry(errNotInSet) // The fetch that is under way may take all of jwksPatience.
+	}
+	defer s.fetching.Unlock()
 	// The fetch serves all who have that key, so it outlasts this client.
-	return orRetry(s.refresh(context.WithoutCancel(ctx)))
+	return orRetry(s.refreshLocked(context.WithoutCancel(ctx), jwksTimeout))
 }
 
 // orRetry turns the failure of a lookup into a time to retry.

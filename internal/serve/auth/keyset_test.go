@@ -52,7 +52,7 @@ func provide(t *testing.T, entries ...string) *provider {
 		}
 	}))
 	t.Cleanup(server.Close)
-	p.verifier = verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audience: "app", OutlastOutage: true})
+	p.verifier = verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}, OutlastOutage: true})
 	p.verifier.keys.jwks.lookups.SetLimit(rate.Inf)
 	return p
 }
@@ -137,7 +137,7 @@ func TestAFailedFetchShowsNoSecret(t *testing.T) {
 	server := httptest.NewServer(http.NotFoundHandler())
 	address := strings.Replace(server.URL, "//", "//user:hunter2@", 1) + "/keys?key=hunter2"
 	fails := func(address string) {
-		if _, err := NewVerifier(t.Context(), Config{JWKSURL: address, Issuer: AnyIssuer, Audience: "app"}); err == nil || strings.Contains(err.Error(), "hunter2") {
+		if _, err := NewVerifier(t.Context(), Config{JWKSURL: address, Issuer: AnyIssuer, Audiences: []string{"app"}}); err == nil || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("got %v", err)
 		}
 	}
@@ -152,7 +152,7 @@ func TestARestartOutlastsAnOutageOfTheKeySetButNotAWrongURL(t *testing.T) {
 	if p.expect("key", "later"); !p.verifier.Keyless() || !p.verifier.KeySetFailing() {
 		t.Error("a verifier without keys does not say so")
 	}
-	if _, err := NewVerifier(t.Context(), Config{JWKSURL: p.verifier.keys.jwks.url, Issuer: AnyIssuer, Audience: "app"}); err == nil {
+	if _, err := NewVerifier(t.Context(), Config{JWKSURL: p.verifier.keys.jwks.url, Issuer: AnyIssuer, Audiences: []string{"app"}}); err == nil {
 		t.Error("a first start passed with no keys")
 	}
 	p.publish(entry("key", ""))
@@ -161,7 +161,7 @@ func TestARestartOutlastsAnOutageOfTheKeySetButNotAWrongURL(t *testing.T) {
 	}
 	missing := httptest.NewServer(http.NotFoundHandler())
 	defer missing.Close()
-	if _, err := NewVerifier(t.Context(), Config{JWKSURL: missing.URL, Issuer: AnyIssuer, Audience: "app", OutlastOutage: true}); err == nil {
+	if _, err := NewVerifier(t.Context(), Config{JWKSURL: missing.URL, Issuer: AnyIssuer, Audiences: []string{"app"}, OutlastOutage: true}); err == nil {
 		t.Error("a wrong URL passed for an outage")
 	}
 }
@@ -170,10 +170,10 @@ func TestARestartOutlastsAnAnswerThatIsNoKeySet(t *testing.T) {
 	for _, body := range []string{"", `{"keys":[`, "<h1>Back soon</h1>", `{"message":"back soon"}`} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, body) }))
 		t.Cleanup(server.Close)
-		if !verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audience: "app", OutlastOutage: true}).Keyless() {
+		if !verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}, OutlastOutage: true}).Keyless() {
 			t.Errorf("%q gave keys", body)
 		}
-		if _, err := NewVerifier(t.Context(), Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audience: "app"}); err == nil {
+		if _, err := NewVerifier(t.Context(), Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}}); err == nil {
 			t.Errorf("a first start passed with %q", body)
 		}
 	}
@@ -184,7 +184,7 @@ func TestAKeySetMayStartWithAByteOrderMark(t *testing.T) {
 		fmt.Fprintf(w, "\ufeff"+`{"keys":[%s]}`, entry("a", ""))
 	}))
 	defer server.Close()
-	p := provider{t: t, verifier: verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audience: "app"})}
+	p := provider{t: t, verifier: verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}})}
 	p.expect("a", "accepted")
 }
 

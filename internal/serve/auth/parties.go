@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/golang-jwt/jwt/v5"
 )
@@ -20,13 +21,22 @@ var (
 )
 
 // parties are who must have issued a token, and for whom. An empty one is not checked.
-type parties struct{ issuer, audience string }
+type parties struct {
+	issuer    string
+	audiences []string
+}
 
 func newParties(config Config) (parties, error) {
-	p := parties{issuer: config.Issuer, audience: config.Audience}
+	p := parties{issuer: config.Issuer}
+	for _, audience := range config.Audiences {
+		// An empty one is what an unset variable gives, and must match no token.
+		if trimmed := strings.TrimSpace(audience); trimmed != "" {
+			p.audiences = append(p.audiences, trimmed)
+		}
+	}
 	if config.JWKSURL != "" {
 		var missing []error
-		if p.audience == "" {
+		if p.audiences == nil {
 			missing = append(missing, errNoAudience)
 		}
 		if p.issuer == "" {
@@ -48,11 +58,28 @@ func (p parties) check(claims jwt.MapClaims) error {
 	if p.issuer != "" && issuer != p.issuer {
 		return fmt.Errorf("its iss claim is %q, which is not this node's issuer", issuer)
 	}
-	audiences, _ := claims.GetAudience()
-	if p.audience != "" && !slices.Contains(audiences, p.audience) {
-		return fmt.Errorf("its aud claim is %q, which lacks this node's audience", []string(audiences))
+	claim, audiences := audiencesOf(claims)
+	ours := func(audience string) bool { return slices.Contains(p.audiences, audience) }
+	if p.audiences != nil && !slices.ContainsFunc(audiences, ours) {
+		return fmt.Errorf("its %s claim is %q, which lacks this node's audience", claim, audiences)
 	}
 	return nil
+}
+
+// audiencesOf gives whom a token is for, and the claim that says so. Cognito's access tokens and Clerk's session
+// tokens have no aud, and name only the application that got them. Beside an aud, that proves nothing: the
+// application may have got the token for another service.
+func audiencesOf(claims jwt.MapClaims) (claim string, audiences []string) {
+	if _, addressed := claims["aud"]; !addressed {
+		for _, name := range []string{"client_id", "azp"} {
+			if value, present := claims[name]; present {
+				application, _ := value.(string)
+				return name, []string{application}
+			}
+		}
+	}
+	audiences, _ = claims.GetAudience()
+	return "aud", audiences
 }
 
 // isVisitor reports whether a verified token is one that an application publishes for all its visitors, as

@@ -13,10 +13,10 @@ import (
 )
 
 func TestAKeySetNeedsAnIssuerAndAnAudience(t *testing.T) {
-	for _, config := range []Config{{}, {Issuer: "us"}, {Issuer: AnyIssuer}, {Audience: "app"}} {
+	for _, config := range []Config{{}, {Issuer: "us"}, {Issuer: AnyIssuer}, {Audiences: []string{"app"}}} {
 		config.JWKSURL, config.Secrets = "never fetched", []string{"s"}
 		_, err := NewVerifier(t.Context(), config)
-		if errors.Is(err, errNoIssuer) != (config.Issuer == "") || errors.Is(err, errNoAudience) != (config.Audience == "") {
+		if errors.Is(err, errNoIssuer) != (config.Issuer == "") || errors.Is(err, errNoAudience) != (config.Audiences == nil) {
 			t.Errorf("%+v: %v", config, err)
 		}
 	}
@@ -31,9 +31,9 @@ func TestIssuerAndAudienceBindAllButAVisitor(t *testing.T) {
 	defer server.Close()
 	byKey := func(claims string) string { return signText(t, jwt.SigningMethodEdDSA, key, "k", claims) }
 	bySecret := func(claims string) string { return hs256(t, "s", claims) }
-	ours := verifier(t, Config{Secrets: []string{"s"}, JWKSURL: server.URL, Issuer: "us", Audience: "app"})
-	anyones := verifier(t, Config{Secrets: []string{"s"}, JWKSURL: server.URL, Issuer: AnyIssuer, Audience: "app"})
-	noVisitors := verifier(t, Config{Secrets: []string{"s"}, Issuer: "us", Audience: "app", Roles: []string{"staff"}})
+	ours := verifier(t, Config{Secrets: []string{"s"}, JWKSURL: server.URL, Issuer: "us", Audiences: []string{"app"}})
+	anyones := verifier(t, Config{Secrets: []string{"s"}, JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}})
+	noVisitors := verifier(t, Config{Secrets: []string{"s"}, Issuer: "us", Audiences: []string{"app"}, Roles: []string{"staff"}})
 	for name, test := range map[string]struct {
 		verifier    *Verifier
 		token, role string
