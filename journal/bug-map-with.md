@@ -25,12 +25,13 @@ A stable wrapper that calls the latest function was rejected, since it leaves me
 |---|---|
 | Compare `toString` or `toJSON` | A private field need not show in either. |
 | Keep the rows once a loop is seen | The state that the effect sets may be just what the function reads. |
-| Compare the properties, unless a class may hold more | Chosen. |
+| Compare the properties, unless a class's text shows signs of private state | Built first. A class that files its instances elsewhere, as by `register(this)`, passed for public and kept outdated values. No reading of a text can rule that out. |
+| Compare only classes that are known to show all their state | Chosen. |
 
-A class may hold more if its text, or that of one that it extends, has a private field, calls `set`, passes `this` to a helper as compiled private fields do, or is native. `Date`, `Set`, `Map`, `URL`, `RegExp` and Temporal's are known.
-Tried by hand: decimal.js, big.js and Day.js keep their rows. A private field is noticed also after esbuild has compiled and minified it. Luxon passes `this` to helpers, so it counts as different. Temporal was not tried.
+Known are `Date` and the client's own with microseconds, `Set`, `Map`, `URL`, `RegExp`, typed arrays, `Buffer`, Temporal's, and those with the marks of decimal.js, big.js, bignumber.js or Day.js. A subclass of one is not.
+With the four real libraries, equal values kept their rows and other values were noticed. Temporal was not tried.
 
-**What remains.** An inline function that makes functions or such instances gives new rows at each render, and an effect on them that sets state loops, which React reports. `useCallback` or a function outside the component ends both.
-A class with public fields that also files its instances in a table of another module, by a call such as `register(this)`, would pass for public.
+**What remains.** An inline function that makes functions or instances of any other class gives new rows at each render, and an effect on them that sets state loops, which React reports. `useCallback` or a function outside the component ends both.
+Known values count as data, so what a program attaches to one by its identity, as in a `WeakMap`, is not compared.
 
 **Test.** In `react.test.tsx`, those with `mapWith` in their names, and "each hook has its own values that have no JSON form, and keeps a row that has not changed".

@@ -2,6 +2,7 @@
 // so their values are compared, and one that cannot be seen through counts as different.
 
 import type { Maker, Shaper, Values } from "./drizzle.js";
+import { PreciseDate } from "./timestamp.js";
 
 const thrown = /* @__PURE__ */ Symbol();
 
@@ -13,45 +14,44 @@ function attempt(shaper: Shaper, values: Values): unknown {
   }
 }
 
-/**
- * Signs in a class's text of state that is no property: a private field, a WeakMap, which compilers make of one
- * (`helper(this, map)` or `map.set(this`), or code that cannot be read.
- */
-const hiddenState = /\.#|\.set\(|\(this,\s*[^\s"'`]|\[(native |byte)code\]/;
-
-const hiders = /* @__PURE__ */ new WeakMap<object, boolean>();
-
-function hidesState(maker: object): boolean {
-  if (!hiders.has(maker)) hiders.set(maker, hiddenState.test(Function.prototype.toString.call(maker)));
-  return hiders.get(maker)!;
+/** The marks of libraries whose values keep all their state in properties. */
+interface Marks {
+  toStringTag?: unknown;
+  _isBigNumber?: unknown;
+  $isDayjsObject?: unknown;
+  constructor?: { roundHalfEven?: unknown; DP?: unknown };
 }
 
-/** What a built-in class holds of a value besides its properties, if that is known. */
-function contentsOf(value: object, maker: unknown): unknown[] | undefined {
-  if (maker === Date) return [Date.prototype.getTime.call(value)];
-  if (maker === Set || maker === Map) return [...(value as unknown[])];
-  const printsAll = maker === RegExp || maker === globalThis.URL;
-  const temporal = Object.prototype.toString.call(value).startsWith("[object Temporal.");
-  return printsAll || (temporal && maker === value.constructor) ? [`${value}`] : undefined;
+/** Whether it is of decimal.js, bignumber.js, Day.js or big.js, or of a subclass. */
+function isOfLibrary(value: Marks): boolean {
+  const big = value.constructor?.roundHalfEven === 2 && typeof value.constructor.DP === "number";
+  return value.toStringTag === "[object Decimal]" || value._isBigNumber === true || !!value.$isDayjsObject || big;
 }
 
-const isRoot = (kind: object) => kind === Object.prototype || kind === Array.prototype;
+const parentOf = Object.getPrototypeOf;
 
-/** All that a value holds, or undefined if it may hold more, as a function or an instance with private fields can. */
+/** What a value holds besides its properties, if its class is a known one. A subclass is not, as it may hold more. */
+function contentsOf(value: object, kind: object | null): unknown[] | undefined {
+  if (!kind || kind === Object.prototype || kind === Array.prototype) return [];
+  if (kind === Date.prototype) return [Date.prototype.getTime.call(value)];
+  if (kind === PreciseDate.prototype) return [(value as Date).toJSON()];
+  if (kind === Set.prototype || kind === Map.prototype) return [...(value as unknown[])];
+  if (kind === RegExp.prototype || kind === globalThis.URL?.prototype) return [`${value}`];
+  if (parentOf(kind) !== Object.prototype) return undefined;
+  if (Object.prototype.toString.call(value).startsWith("[object Temporal.")) return [`${value}`];
+  return isOfLibrary(value as Marks) ? [] : undefined;
+}
+
+/** All that a value holds, or undefined if it may hold more, as a function or an instance of an unknown class can. */
 function membersOf(value: unknown): unknown[] | undefined {
   if (typeof value !== "object" || !value) return undefined;
-  const kind = Object.getPrototypeOf(value);
-  if (ArrayBuffer.isView(value) && "length" in value) return [kind, Array.prototype.join.call(value)];
-  const members = Reflect.ownKeys(value).flatMap((key) => [key, Reflect.get(value, key)]);
-  if (!kind || isRoot(kind)) return [kind, ...members];
-  for (let at = value; at && !isRoot(at); at = Object.getPrototypeOf(at)) {
-    if (!Object.hasOwn(at, "constructor") || typeof at.constructor !== "function") continue;
-    const contents = contentsOf(value, at.constructor);
-    if (contents) return [kind, ...members, ...contents];
-    if (hidesState(at.constructor)) return undefined;
+  const kind = parentOf(value);
+  const buffer = (globalThis as { Buffer?: { prototype: object } }).Buffer;
+  if (kind && (parentOf(kind) === parentOf(Uint8Array.prototype) || kind === buffer?.prototype)) {
+    return [kind, Array.prototype.join.call(value)];
   }
-  // Without a class or a property, as an iterator is, it has its state elsewhere.
-  return members.length > 0 && value.constructor !== Object ? [kind, ...members] : undefined;
+  const contents = contentsOf(value, kind);
+  return contents && [kind, ...Reflect.ownKeys(value).flatMap((key) => [key, Reflect.get(value, key)]), ...contents];
 }
 
 /**

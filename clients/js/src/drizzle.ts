@@ -99,7 +99,7 @@ function describe(shape: Shape, conversions: Conversion[]): unknown {
 
 /**
  * How one render's query makes its rows. Two functions with one text can close over other values, so hooks
- * share only the `Values` of a query that has an expression or a custom type.
+ * share only the `Values` of a query that has an expression, a custom type or Kysely's `CamelCasePlugin`.
  */
 export interface Maker {
   shaper: Shaper;

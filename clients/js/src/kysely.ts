@@ -79,40 +79,20 @@ function requireLeavesRows(plugin: Plugin, queryId: unknown): () => void {
   return () => check(returned === result);
 }
 
-function orNothing(compute: () => string): string | undefined {
-  try {
-    return compute();
-  } catch {
-    return undefined;
-  }
-}
-
-/** A subclass may hold a logger, which has no JSON form, or private names. What it makes of the query's words shows those. */
-function describeMapper(plugin: Plugin, sql: string): unknown {
-  const members = Object.values(plugin).map((member) => orNothing(() => JSON.stringify(member)));
-  const names = [...new Set(sql.match(/\w+/g))].map((word) => orNothing(() => plugin.camelCase!(word)));
-  return [`${plugin.constructor}`, members, names];
-}
-
-/** `variant` is equal for two queries of one text only if their plugins make the same rows. */
-export function compileKysely(
-  query: KyselyQuery,
-  kysely: KyselyInstance | undefined,
-): { statement: TextQuery; variant: unknown; rowMapper(): (row: unknown) => unknown } {
+/** A query, what its plugins do to its rows, and a check that throws if another plugin has changed them. */
+export function compileKysely(query: KyselyQuery, kysely: KyselyInstance | undefined) {
   const { sql, parameters: params, queryId, plugins } = compileWithPlugins(query, kysely);
   const mappers = plugins.filter(isCamelCase);
   const others = plugins.filter((plugin) => !mappers.includes(plugin));
   const checks = others.map((plugin) => requireLeavesRows(plugin, queryId));
   return {
-    statement: { sql, params },
-    // A render may make its plugin anew, so that is known by what it does, and not by its identity.
-    variant: {
-      mappers: mappers.map((plugin) => describeMapper(plugin, sql)),
-      others: others.map((plugin) => `${plugin.transformResult}`),
-    },
-    rowMapper() {
+    statement: { sql, params } satisfies TextQuery,
+    /** Equal for two queries of one text only if their rows are, before `mapRow`. */
+    variant: { mappers: mappers.length, others: others.map((plugin) => `${plugin.transformResult}`) },
+    mappers: mappers as readonly object[],
+    mapRow: (row: unknown) => mappers.reduce((mapped, plugin) => plugin.mapRow!(mapped), row),
+    check() {
       for (const check of checks) check();
-      return (row) => mappers.reduce((mapped, plugin) => plugin.mapRow!(mapped), row);
     },
   };
 }

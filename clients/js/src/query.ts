@@ -41,7 +41,7 @@ export interface RowOptions {
 export type RowMaker = (cells: readonly Cell[]) => unknown;
 
 export interface Compiled extends Statement {
-  /** Equal for two queries only if their results are, after `remake`. */
+  /** Equal for two hooks' queries only if their results are, before `remake`. */
   readonly key: string;
   rowMaker(columns: readonly Column[], options: RowOptions): RowMaker;
   readonly maker?: Maker | undefined;
@@ -56,13 +56,19 @@ export function compile(query: Query, { kysely }: RowOptions = {}, forHook?: boo
     return { ...compiled(statement, variant, (columns) => shaped(columns, shaper), printDriverDate), maker };
   }
   if (given.compile) {
-    const { statement, variant, rowMapper } = compileKysely(query as KyselyQuery, kysely);
+    const { statement, variant, mappers, mapRow, check } = compileKysely(query as KyselyQuery, kysely);
+    // Nothing shows that two plugins rename alike, so hooks share a row only as it is before them, as one value.
+    const shaper: Shaper = (values) => mapRow(values[0]!());
+    const maker: Maker | undefined =
+      forHook && mappers[0]
+        ? { shaper, conversions: mappers.map((plugin) => [plugin, shaper]), rows: new WeakMap() }
+        : undefined;
     const rowMaker: Compiled["rowMaker"] = (columns, options) => {
       const makeRow = keyed(columns, kyselyParsers, options);
-      const mapRow = rowMapper();
-      return (cells) => mapRow(makeRow(cells));
+      check();
+      return (cells) => (maker ? [() => makeRow(cells)] : mapRow(makeRow(cells)));
     };
-    return compiled(statement, variant, rowMaker, printDriverDate);
+    return { ...compiled(statement, variant, rowMaker, printDriverDate), maker };
   }
   if (typeof given.sql !== "string") {
     throw new TypeError("not a query: want sql`SELECT …`, { sql, params }, or a select of Drizzle or Kysely");

@@ -7,7 +7,7 @@ const endOfTime = 8.64e15;
  * A Date that keeps the microseconds, and prints them. A page that starts after the last row's time
  * would otherwise skip or repeat the rows of that millisecond.
  */
-class PreciseDate extends Date {
+export class PreciseDate extends Date {
   readonly #digits: string;
 
   /** Libraries such as date-fns and Lodash copy a Date by calling its constructor with one argument. */

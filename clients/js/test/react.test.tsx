@@ -13,12 +13,14 @@ import {
 } from "drizzle-orm/pg-core";
 import { drizzle } from "drizzle-orm/pg-proxy";
 import { Window } from "happy-dom";
+import { CamelCasePlugin, Kysely, PostgresDialect } from "kysely";
 import { Activity, memo, Profiler, type ReactNode, StrictMode, useCallback, useLayoutEffect, useState } from "react";
 import { flushSync } from "react-dom";
 import { createRoot } from "react-dom/client";
 import { renderToString } from "react-dom/server";
 import { type Client, type FanlightError, sql } from "../src/index.js";
 import { FanlightProvider, useLivePages, useLiveQuery } from "../src/react.js";
+import { PreciseDate } from "../src/timestamp.js";
 import { end, fakeWorld, insert, move, reset, resetOfTypes } from "./fake.js";
 
 const window = new Window();
@@ -752,8 +754,18 @@ class CompiledMoney {
   }
 }
 
+/** It has the mark of decimal.js. */
 class Decimal {
+  readonly toStringTag = "[object Decimal]";
   constructor(readonly digits: number[]) {}
+}
+
+const register = (owner: object, cents: number) => centsOf.set(owner, cents);
+class RegisteredMoney {
+  readonly currency = "EUR";
+  constructor(cents: number) {
+    register(this, cents);
+  }
 }
 
 class TaxedDecimal extends Decimal {
@@ -790,8 +802,10 @@ for (const [name, make, read, stable] of [
   ["a cycle", cycle, (v) => v.self.rate, true],
   ["a random part", (rate) => [Math.random(), rate], (v) => v[1], true],
   ["a Date", (rate) => new Date(rate), Number, true],
-  ["a subclass of Date", (rate) => new ZonedDate(rate), (v) => v.offset, true],
-  ["a class of public fields", (rate) => new Decimal([rate]), (v) => v.digits, true],
+  ["a Date with microseconds", (rate) => new PreciseDate(0, `00${rate}`), (v) => v.toISOString().at(-2), true],
+  ["a subclass of Date", (rate) => new ZonedDate(rate), (v) => v.offset, false],
+  ["a known library's class", (rate) => new Decimal([rate]), (v) => v.digits, true],
+  ["state in a table elsewhere", (rate) => new RegisteredMoney(rate), (v) => centsOf.get(v), false],
   ["a private field beside public ones", (rate) => new TaxedDecimal(rate), (v) => v.rate(), false],
   ["a compiled private field", (rate) => new CompiledMoney(rate), (v) => centsOf.get(v), false],
   ["a URL", (rate) => new URL(`ws://a/#${rate}`), (v) => v.hash.slice(1), true],
@@ -830,6 +844,40 @@ test("an effect may set state from rows whose inline mapWith makes instances", a
   node.step(reset(node.ids[0]!, ["10", "a"]));
   await world.pass(20);
   assert.equal(app.page.textContent, "10");
+});
+
+class Prefixing extends CamelCasePlugin {
+  readonly #prefix: string;
+  constructor(prefix: string) {
+    super();
+    this.#prefix = prefix;
+  }
+  protected override camelCase(name: string) {
+    return name === "title" ? this.#prefix + name : name;
+  }
+}
+
+const kysely = new Kysely<{ jobs: { id: number } }>({ dialect: new PostgresDialect({ pool: {} as never }) });
+
+function Prefixed({ prefix, seen }: { prefix: string; seen?: Set<unknown> }) {
+  const { rows } = useLiveQuery(kysely.withPlugin(new Prefixing(prefix)).selectFrom("jobs").selectAll());
+  if (rows[0]) seen?.add(rows);
+  return `${rows.flatMap(Object.keys)};`;
+}
+
+test("each hook renames with its own CamelCasePlugin, also keys that are not in the query", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client({ kysely }));
+  const seen = new Set<unknown>();
+  const show = (prefix: string) =>
+    app.render([<Prefixed key="1" prefix="a" seen={seen} />, <Prefixed key="2" prefix={prefix} />]);
+  show("b");
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["10", "a"]));
+  await world.pass(20);
+  assert.equal(app.page.textContent, "id,atitle;id,btitle;");
+  show("c");
+  assert.deepEqual([app.page.textContent, seen.size, node.ids.length], ["id,atitle;id,ctitle;", 1, 1]);
 });
 
 test("known bug long-scroll: hooks that come and go send more requests than a node reads in that time", async (t) => {

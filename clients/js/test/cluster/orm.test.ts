@@ -187,14 +187,6 @@ test("CamelCasePlugin renames the keys that it does under Kysely's own driver, w
     select(plain).withPlugin(new CamelCasePlugin()).withPlugin(new DeduplicateJoinsPlugin()),
   ];
   for (const query of queries) assert.deepEqual(await rowsOf(query), await query.execute());
-
-  const keyOf = (plugin: KyselyPlugin) => compile(select(plain).withPlugin(plugin), { kysely: plain }).key;
-  const plugins = [new CamelCasePlugin(), new CamelCasePlugin({ maintainNestedObjectKeys: true }), new Shouting()];
-  const keys = [...plugins, new CamelCasePlugin()].map(keyOf);
-  assert.deepEqual(
-    keys.map((key) => keys.indexOf(key)),
-    [0, 1, 2, 0],
-  );
 });
 
 test("a query of Kysely is refused without an instance, or with another plugin that may change its rows", () => {
@@ -271,9 +263,5 @@ test("a subclass of CamelCasePlugin may have private options, and members withou
   const select = (prefix: string) =>
     kysely.withPlugin(new Prefixing(prefix)).selectFrom("people").select("id").orderBy("id");
   assert.deepEqual((await connect({ kysely }).subscribe(select("a")).ready()).rows, await select("a").execute());
-  const keys = ["a", "b", "a"].map((prefix) => compile(select(prefix), { kysely }).key);
-  assert.deepEqual(
-    keys.map((key) => keys.indexOf(key)),
-    [0, 1, 0],
-  );
+  assert.deepEqual(await rowsOf(select("b")), await select("b").execute());
 });
