@@ -1,0 +1,441 @@
+# The journal
+
+Each entry records one decision or one bug: the problem, the options with their numbers, what failed, and why one won.
+Entries describe the code of their time. [The manual](../README.md#documentation) describes today's, and
+[known issues](../docs/known-issues.md) lists the bugs that are open.
+
+To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its topic here.
+
+## Decisions
+
+### Foundations
+
+- [research](research.md): Research: what we took and what we left
+- [baseline](baseline.md): The baseline
+- [three-interfaces](three-interfaces.md): Three interfaces: reading tables, a job, and rebuilding a subscription
+- [postgres-review](postgres-review.md): A review against PostgreSQL
+
+### Following PostgreSQL
+
+- [reading-the-log](reading-the-log.md): Reading PostgreSQL's log quickly
+- [sender-headroom](sender-headroom.md): Giving PostgreSQL's sender room
+- [publishing](publishing.md): What gets published, and how tables are copied
+- [following-from-outside](following-from-outside.md): Following PostgreSQL's catalog from outside
+- [doubts](doubts.md): Holding back only what a change of the catalog touches
+- [role-changes](role-changes.md): Changes to roles on PostgreSQL
+- [rewritten-tables](rewritten-tables.md): Rows that change without being logged
+- [large-transactions](large-transactions.md): Getting a large transaction to every node
+- [huge-transactions](huge-transactions.md): A transaction of any size
+
+### The cluster
+
+- [cluster-membership](cluster-membership.md): Who reads the log, and how nodes find each other
+- [cluster-log](cluster-log.md): The chain, the relay and checkpoints
+- [relay-shape](relay-shape.md): The shape of the relay
+- [takeover](takeover.md): Shortening a takeover
+- [operating-a-fleet](operating-a-fleet.md): Seeing a cluster, and changing it while it runs
+- [storms](storms.md): Storms, and sending load where there is room
+
+### SQL and plans
+
+- [values](values.md): How values are held
+- [collations](collations.md): Ordering text as the database does
+- [settings](settings.md): Settings
+- [resolving-names](resolving-names.md): What a name resolves to
+- [function-bodies](function-bodies.md): Running function bodies exactly
+- [planner](planner.md): The planner: one pass down, with no projections and no statistics
+- [plans-by-cost](plans-by-cost.md): Plans by cost: measure them instead of estimating
+- [derived-columns](derived-columns.md): Derived columns, and other plans that read too much
+
+### Tables and windows
+
+- [store-layout](store-layout.md): How the store holds versions
+- [automatic-indexes](automatic-indexes.md): Choosing and building indexes without statistics
+- [windows](windows.md): How windows are kept current
+- [inheritance](inheritance.md): Inheritance between a user's windows
+- [what-windows-keep](what-windows-keep.md): Keeping only what a result needs
+- [shared-work](shared-work.md): Work that is done once for a node
+
+### Latency and load
+
+- [scheduling](scheduling.md): Shards, runners and crews
+- [socket-writes](socket-writes.md): Who writes to a client's socket
+- [collector](collector.md): The garbage collector sets the p99
+- [monitor-thread](monitor-thread.md): A tenth of a node's CPU was Go's monitor thread
+- [cost-of-following](cost-of-following.md): What a node's CPU goes on
+- [query-costs](query-costs.md): What each query costs
+- [costly-input](costly-input.md): Bounding what a query costs
+- [one-costly-connection](one-costly-connection.md): One connection must not stall a node
+
+### Clients and sign-in
+
+- [client-staleness](client-staleness.md): How a client knows that it is stale
+- [merge](merge.md): Every commit as a step, or merged steps
+- [typescript-client](typescript-client.md): The TypeScript client
+
+### The stand-in
+
+- [stand-in-log](stand-in-log.md): The stand-in's log and its stream
+- [stand-in-transactions](stand-in-transactions.md): Transactions on the stand-in
+
+### Testing and measuring
+
+- [audit](audit.md): How the audit knows the right answer
+- [differential-test](differential-test.md): Judging the judge
+- [fault-checker](fault-checker.md): Checking the promises from outside
+- [cluster-simulation](cluster-simulation.md): The cluster's simulation
+- [load-generator](load-generator.md): The load generator
+- [peers](peers.md): Comparing with Zero and with polling
+
+## Bugs
+
+### Following PostgreSQL
+
+- [chore-before-fence](bug-chore-before-fence.md): A node crashed as it opened a stream of whole commits
+- [copy-restarts](bug-copy-restarts.md): A table's copy never ended while a job refilled another
+- [default-tenant](bug-default-tenant.md): A setting's default became every subscriber's tenant
+- [dropped-login-settings](bug-dropped-login-settings.md): A proxy dropped the login's settings
+- [earlier-1](bug-earlier-1.md): Revoking a built-in function from PUBLIC stopped every table
+- [earlier-4](bug-earlier-4.md): Faults that were found in work that was never released
+- [earlier-4-casts-from-text](bug-earlier-4-casts-from-text.md): An application's cast from text ran inside the description
+- [earlier-4-first-temporary-table](bug-earlier-4-first-temporary-table.md): A session's first temporary table reset readers of its namesake
+- [earlier-4-grant-meets-identity](bug-earlier-4-grant-meets-identity.md): A GRANT failed when it met the reader's ALTER TABLE
+- [earlier-4-source-casts](bug-earlier-4-source-casts.md): The application's casts from text ran in the source's SQL
+- [generated-drift](bug-generated-drift.md): A generated column had other values than those stored
+- [generated-refused](bug-generated-refused.md): An ordinary generated column was refused
+- [generated-scan](bug-generated-scan.md): A stalled node's comparison held up a migration
+- [index-beside-lock](bug-index-beside-lock.md): An index resets a table's readers if another table is locked
+- [index-waits-for-copy](bug-index-waits-for-copy.md): An index that is built concurrently waits for a copy
+- [late-origin](bug-late-origin.md): An origin's commit time was taken for the database's
+- [lost-column-default](bug-lost-column-default.md): Old rows could keep a default that the database had lost
+- [passing-setting](bug-passing-setting.md): A heartbeat inside a setting that came and went had the old answer
+- [postgres-1](bug-postgres-1.md): Maintenance of the catalogs hung or failed beside a node
+- [postgres-2](bug-postgres-2.md): A policy over a function's rows kept its old text
+- [postgres-3](bug-postgres-3.md): A label that was first used and renamed in one span stayed in the rows
+- [postgres-4](bug-postgres-4.md): One row that PostgreSQL cannot print stopped every table
+- [postgres-5](bug-postgres-5.md): An undone setting was missed when an old grave was cleared
+- [postgres-7](bug-postgres-7.md): See postgres-1
+- [postgres-8](bug-postgres-8.md): REPLICA IDENTITY FULL was left behind, and failed updates for good
+- [postgres-9](bug-postgres-9.md): A replica of FOR ALL TABLES stopped
+- [postgres-10](bug-postgres-10.md): Updates fail just after a table loses its key
+- [postgres-12](bug-postgres-12.md): A stalled node kept a migration waiting
+- [postgres-13](bug-postgres-13.md): An undone policy on an unlogged partitioned table was missed
+- [postgres-14](bug-postgres-14.md): Two built-in roles were modelled wrongly
+- [postgres-15](bug-postgres-15.md): See postgres-1
+- [postgres-16](bug-postgres-16.md): An extension or a range type reset everyone
+- [postgres-17](bug-postgres-17.md): A short new period of a time zone was never learnt
+- [postgres-18](bug-postgres-18.md): A superuser's edits of built-in objects were not followed
+- [postgres-19](bug-postgres-19.md): More than 8 connections under an owner's login
+- [postgres-20](bug-postgres-20.md): A table with a generated column was never copied again
+- [postgres-21](bug-postgres-21.md): Three settings stopped the reader
+- [postgres-22](bug-postgres-22.md): Rows were lost while a table was in the schema fanlight
+- [promises-2](bug-promises-2.md): An old grave reset its subscriptions again
+- [promises-3](bug-promises-3.md): See promises-2
+- [promises-8](bug-promises-8.md): Resets where nothing that the query depends on has changed
+- [reindexed-identity](bug-reindexed-identity.md): REINDEX CONCURRENTLY copies a table again if its identity is a plain index
+- [upstream-1](bug-upstream-1.md): A replication origin switched off the guard against migrations
+- [upstream-2](bug-upstream-2.md): Older minor releases of PostgreSQL sent an enum's old label
+- [upstream-3](bug-upstream-3.md): The heartbeat cancelled long queries on a hot standby
+- [upstream-4](bug-upstream-4.md): The first copy never ended on a busy database
+- [upstream-5](bug-upstream-5.md): A login that sets its role could not fail over
+- [upstream-6](bug-upstream-6.md): Under an owner's login, any large migration on the server reset everyone
+- [upstream-7](bug-upstream-7.md): One session's name kept every node from reading
+- [upstream-8](bug-upstream-8.md): A role named fanlight_… lost its memberships
+- [upstream-9](bug-upstream-9.md): A node served another database than its `--db`
+- [upstream-10](bug-upstream-10.md): A promoted standby's configuration was never read
+- [upstream-11](bug-upstream-11.md): `after` missed a commit under `synchronous_commit = off`
+- [upstream-12](bug-upstream-12.md): The first copy showed a commit that waited for its standby
+- [upstream-13](bug-upstream-13.md): A renamed database kept its old slot
+- [visiting-partition](bug-visiting-partition.md): A partition's visit to another parent was missed
+
+### The cluster and failover
+
+- [all-fetch](bug-all-fetch.md): One lost disk starts a new history, just after the other nodes have fetched
+- [backlog-silence](bug-backlog-silence.md): Nodes fell silent as a backlog ended
+- [behind-node-keeps-lease](bug-behind-node-keeps-lease.md): A node that was far behind kept the lease
+- [cluster-2](bug-cluster-2.md): One row that PostgreSQL cannot print failed the first copy of all tables
+- [cluster-3](bug-cluster-3.md): `now()` stayed in the future after the database's clock was set back
+- [cluster-4](bug-cluster-4.md): A counter beside a large value filled memory
+- [cluster-5](bug-cluster-5.md): A reader whose disk stalled kept the lease
+- [cluster-6](bug-cluster-6.md): A node outran its own history, and reset clients that never left
+- [cluster-7](bug-cluster-7.md): A reader that got no log kept the lease
+- [cluster-8](bug-cluster-8.md): Idle connections stopped a node
+- [cluster-9](bug-cluster-9.md): One large value took ten times its size
+- [cluster-10](bug-cluster-10.md): The file of a huge transaction stayed open
+- [cluster-11](bug-cluster-11.md): A new node that was first up threw the history away
+- [cluster-13](bug-cluster-13.md): A takeover made every other node erase its tables
+- [decoded-twice](bug-decoded-twice.md): A takeover decoded a huge transaction twice
+- [earlier-4-restart-after-kill](bug-earlier-4-restart-after-kill.md): A node that was started at once after a kill exited
+- [earlier-4-slow-first-contact](bug-earlier-4-slow-first-contact.md): A new node stopped if the database was slow
+- [half-lost](bug-half-lost.md): The slot stands still when half of the nodes are lost
+- [mixed-doubts](bug-mixed-doubts.md): A node of an earlier commit misread a newer reader's doubts
+- [promises-4](bug-promises-4.md): More than 8 connections under an owner's login
+- [promises-9](bug-promises-9.md): Lost nodes made the database keep log for 30 s
+- [promoted-mid-query](bug-promoted-mid-query.md): A node panicked in a failover
+- [purge-starves-fetch](bug-purge-starves-fetch.md): Regular truncations kept a new node from joining
+- [refusing-host](bug-refusing-host.md): A listed host that refuses the login hides the primary after it
+- [reopen-panic](bug-reopen-panic.md): A node crashed as it went back to its own tables
+- [reopen-passes-lease](bug-reopen-passes-lease.md): A takeover amid a migration with a backfill passed the lease round the cluster
+- [same-node-name](bug-same-node-name.md): A node with the reader's name waited without a word
+- [silent-first-host](bug-silent-first-host.md): Nodes never followed a promoted standby if the first host died silently
+- [slot-on-former-primary](bug-slot-on-former-primary.md): After a switchover, the old slot kept log and stopped VACUUM
+- [slow-dial](bug-slow-dial.md): Followers kept hanging up on a new reader
+- [slow-reader](bug-slow-reader.md): A reader with a slow link kept the lease
+- [standby-wants-tls](bug-standby-wants-tls.md): A node stopped if it started during an outage, beside a standby that wants TLS
+- [tools-on-standby](bug-tools-on-standby.md): The tools stopped at a standby that the URL listed first
+- [two-servers](bug-two-servers.md): Nodes mixed up two servers that take writes
+- [user-1](bug-user-1.md): A node on a restored copy joined the original's cluster
+- [user-3](bug-user-3.md): Nodes of two releases accepted each other
+- [user-6](bug-user-6.md): Replacing the database password could stop the whole cluster
+- [user-7](bug-user-7.md): A node with a wrong login was ready
+- [user-9](bug-user-9.md): A renamed database kept its old slot
+- [user-10](bug-user-10.md): A frozen database still had a reader
+- [user-13](bug-user-13.md): An empty variable stood for the working directory
+
+### Windows, memory and load
+
+- [checks-without-text](bug-checks-without-text.md): A migration killed nodes that served a query with a computed parameter
+- [deferred-after-reset](bug-deferred-after-reset.md): A subscription ignored every migration after a resume that was reset
+- [design-1](bug-design-1.md): Plans relied on a unique index at commits before it was made
+- [design-2](bug-design-2.md): A refresh was judged by a plan that a migration had replaced
+- [design-3](bug-design-3.md): One user's catch-up built a gigabyte of indexes over the log
+- [design-4](bug-design-4.md): One user's refreshes kept every newcomer waiting
+- [design-5](bug-design-5.md): Any request from a user with many routes stopped the shard
+- [design-6](bug-design-6.md): A child's row was taken for the padding of an outer join
+- [earlier-4-reset-inside-doubt](bug-earlier-4-reset-inside-doubt.md): A resume that was due a reset lost its subscriptions inside a doubt
+- [grown-query](bug-grown-query.md): A query that had outgrown the limits on a start cost its connection steps
+- [promises-1](bug-promises-1.md): A node that was short of CPU ended a cheap query for good
+- [slow-recovery](bug-slow-recovery.md): Clients stayed stale for minutes on saturated cores
+- [stress-1](bug-stress-1.md): One commit for many users took a node out of memory
+- [stress-2](bug-stress-2.md): A storm of costly queries never ended
+- [stress-3](bug-stress-3.md): One user's `ORDER BY` kept twelve times the table
+- [stress-4](bug-stress-4.md): A bulk update ended live queries on a node that was half full
+- [stress-5](bug-stress-5.md): Each migration kept a copy of the whole catalog
+- [stress-6](bug-stress-6.md): A node was ready while all of its users were a minute late
+- [stress-7](bug-stress-7.md): One anonymous visitor stalled the others
+- [stress-8](bug-stress-8.md): First results passed the node's limit on unsent output
+- [stress-9](bug-stress-9.md): Plans counted towards no limit
+- [stress-10](bug-stress-10.md): Overload that outlasted the history reset clients that never left
+- [stress-11](bug-stress-11.md): Nodes kept dying in a log whose table was gone
+- [totals-by-catalog](bug-totals-by-catalog.md): Resuming users added up a whole table at each catalog
+- [windows-1](bug-windows-1.md): A function's `SET` clause opened a table to the user's other queries
+- [windows-2](bug-windows-2.md): A helper's guard dropped an error amid a commit, and then missed a revocation
+- [windows-3](bug-windows-3.md): A window kept a plan that relied on a dropped unique index
+- [windows-4](bug-windows-4.md): Ties in a window function followed the plan
+- [windows-5](bug-windows-5.md): Shared totals counted rows twice where the ranges of one probe overlapped
+- [windows-6](bug-windows-6.md): After an error amid a commit, a shared total was never dropped
+- [windows-7](bug-windows-7.md): Shared totals ran a user's expressions on hidden rows
+- [windows-8](bug-windows-8.md): A condition that tells equal keys apart went below a window or a group
+- [windows-9](bug-windows-9.md): `FILTER` did not guard an aggregate's argument
+- [windows-10](bug-windows-10.md): A unique index that is finer than `=` was taken to mean one row
+- [windows-11](bug-windows-11.md): A comparison with a shifted `now()` failed on a row near either end of time
+
+### SQL and policies
+
+- [carried-order](bug-carried-order.md): A subquery's order was lost in window functions and in UNION ALL
+- [definer-size](bug-definer-size.md): A huge stored text could tell of a definer's withheld rows
+- [earlier-3](bug-earlier-3.md): A hidden row that a node cannot handle failed other users' queries
+- [earlier-4-spared-row](bug-earlier-4-spared-row.md): A probe spared a row on which a helper fails
+- [earlier-4-strict-null](bug-earlier-4-strict-null.md): NULL met a domain, a collation or a later cast in another way than in PostgreSQL
+- [extension-off-path](bug-extension-off-path.md): `citext` compared by case on Supabase
+- [final-sigma](bug-final-sigma.md): A sigma was taken for final where PostgreSQL does not
+- [group-keys](bug-group-keys.md): A key of GROUP BY matches other expressions than in PostgreSQL
+- [initcap-words](bug-initcap-words.md): `initcap` found other words than PostgreSQL
+- [join-alias-row](bug-join-alias-row.md): The whole row of a join's alias
+- [negated-class](bug-negated-class.md): `[\W_]` and `[\s\S]` were refused
+- [plain-view-leak](bug-plain-view-leak.md): An error quoted a row that a plain view hides
+- [printed-aliases](bug-printed-aliases.md): A whole row in a view had made-up names
+- [printed-parameters](bug-printed-parameters.md): A function's parameter was taken for a column, or for another parameter
+- [regex-classes](bug-regex-classes.md): Everyday text ended live queries with `\s`, `\w` or `\y`
+- [scalar-name](bug-scalar-name.md): A scalar subquery with * had no name
+- [set-function-reads-all](bug-set-function-reads-all.md): Everyday set functions read all their rows, and a guard still depended on the caller
+- [sql-1](bug-sql-1.md): A deep chain of operators killed the node
+- [sql-2](bug-sql-2.md): The limit on computed values told of hidden rows
+- [sql-3](bug-sql-3.md): A guard in a column that nothing reads was skipped
+- [sql-4](bug-sql-4.md): Errors told of rows behind a barrier view or a definer's function
+- [sql-5](bug-sql-5.md): A row stayed visible for up to a second past its policy's deadline
+- [sql-6](bug-sql-6.md): A short list of numerics printed as gigabytes
+- [sql-6-ranges](bug-sql-6-ranges.md): One long key was copied for each of a scan's ranges
+- [sql-7](bug-sql-7.md): Planning, or one call, ran far past the limit
+- [sql-8](bug-sql-8.md): The order of rows ranked a column that the user may not read
+- [sql-9](bug-sql-9.md): Text was ordered and folded by Fanlight's tables
+- [sql-10](bug-sql-10.md): A public table gave 42501 for a policy that PostgreSQL drops
+- [sql-11](bug-sql-11.md): `CASE` and other fences did not guard
+- [sql-12](bug-sql-12.md): A policy's error quoted a value
+- [sql-13](bug-sql-13.md): Wrong values in edge cases
+- [sql-14](bug-sql-14.md): Rows came where PostgreSQL fails
+- [sql-small-differences](bug-sql-small-differences.md): Small differences from PostgreSQL's SQL
+- [ucs-basic](bug-ucs-basic.md): `ucs_basic` was taken for `"C"`
+- [ungrouped-column](bug-ungrouped-column.md): A column that cannot matter did not have to be grouped
+- [unread-sort-key](bug-unread-sort-key.md): A sort key that nothing reads raised no error
+- [upstream-14](bug-upstream-14.md): Some inputs were read by the rules of another release
+
+### Sign-in and the gateway
+
+- [claim-not-jsonb](bug-claim-not-jsonb.md): One claim that jsonb cannot hold hid all the others
+- [edge-1](bug-edge-1.md): A refresh kept an expired token's rows coming
+- [edge-2](bug-edge-2.md): Streams at `/live` took all of a node's files
+- [edge-3](bug-edge-3.md): Parameters filled a node's memory
+- [edge-4](bug-edge-4.md): Output filled a node's memory
+- [edge-5](bug-edge-5.md): On a slow link a large result never arrived
+- [edge-6](bug-edge-6.md): Merged steps and resumes of one user stalled the others
+- [edge-12](bug-edge-12.md): A withdrawn key went on working, and a published one was refused for good
+- [edge-13](bug-edge-13.md): A stale mark earned a whole result from before a revocation
+- [edge-16](bug-edge-16.md): Some tokens that must be refused were accepted, and a failed start printed passwords
+- [jwks-start](bug-jwks-start.md): A node could not restart while its key server was down
+- [key-rotation](bug-key-rotation.md): A new key's tokens were turned away while it was being fetched
+- [live-refused](bug-live-refused.md): `/live` never answered a query that its node refused
+- [marked-pem](bug-marked-pem.md): A byte order mark spoilt certificates, keys and key sets
+- [merge-migration-panic](bug-merge-migration-panic.md): A merging connection crashed its node at a migration
+- [origin-port](bug-origin-port.md): An allowed origin with its default port matched no page
+- [other-issuer](bug-other-issuer.md): A key set accepted another issuer's tokens
+- [pointer-into-array](bug-pointer-into-array.md): A JSON pointer into an array found no claim
+- [promises-6](bug-promises-6.md): A new subscription got a row that had been revoked before it was asked for
+- [promises-7](bug-promises-7.md): A refresh of unread claims reset a connection that had resumed with a stale result
+- [promises-10](bug-promises-10.md): A cursor was signed for a later token than its rows
+- [provider-tokens](bug-provider-tokens.md): Common providers' tokens did not work as issued
+- [refresh-after-policy](bug-refresh-after-policy.md): A refresh ended a stale result after a policy that reads no claim
+- [refresh-resets](bug-refresh-resets.md): `auth.jwt() @> '{…}'` made every refresh a reset
+- [replaced-key](bug-replaced-key.md): A key that was replaced under its `kid` was refused for 5 minutes
+- [result-after-expiry](bug-result-after-expiry.md): A slow client got a result after its token had expired
+- [role-claim](bug-role-claim.md): Policies read no role in a token that names none
+- [user-11](bug-user-11.md): A key that was mended with `chown` was never read
+- [whole-claims](bug-whole-claims.md): Computing with the whole claims makes each refresh a reset
+
+### Clients
+
+- [activity](bug-activity.md): A hook in an `Activity` that was shown again had old rows as `live`
+- [background-tab](bug-background-tab.md): A background tab showed rows a minute old as live
+- [browser-attempts](bug-browser-attempts.md): A browser stayed stale for 48 s behind a balancer
+- [cached-token](bug-cached-token.md): A client gave up when its application's cache outlived a token
+- [column-conversions](bug-column-conversions.md): Hooks got the values of another Drizzle schema
+- [drizzle](bug-drizzle.md): Under Drizzle, a Date selected the wrong day, and a subquery as a field threw
+- [edge-7](bug-edge-7.md): A client never resumed over a slow uplink
+- [edge-8](bug-edge-8.md): Kysely's dates selected the wrong day, and `bytea` was no Buffer
+- [edge-9](bug-edge-9.md): `keepPrevious` showed the former user's rows
+- [edge-10](bug-edge-10.md): Both clients gave up while they held a good token
+- [edge-11](bug-edge-11.md): An old first result was called live in TypeScript
+- [edge-14](bug-edge-14.md): The Go client went back to the former user
+- [edge-15](bug-edge-15.md): `waitFor` resolved while a result lacked the write
+- [extras-key](bug-extras-key.md): Two hooks got the keys of one `findMany`
+- [hidden-stale](bug-hidden-stale.md): A hidden page's listeners hear of a stale mark late
+- [kysely-plugins](bug-kysely-plugins.md): Keys inside JSON missed Kysely's CamelCasePlugin
+- [late-marks](bug-late-marks.md): Go clients marked results stale late on a starved machine
+- [late-move](bug-late-move.md): A client that was a minute late moved to another node, and was reset
+- [lingering-limit](bug-lingering-limit.md): Unmounted hooks took the subscriptions of those on show
+- [long-scroll](bug-long-scroll.md): After a long scroll, the visible rows stay loading
+- [map-with](bug-map-with.md): Hooks got wrong values from Drizzle's `mapWith`
+- [null-elements](bug-null-elements.md): A NULL in an array of Drizzle's read as 0, or ended the subscription
+- [old-error](bug-old-error.md): A hook that mounted got an error that no longer held
+- [old-pages](bug-old-pages.md): useLivePages rendered old rows as live
+- [own-date](bug-own-date.md): A Date from an application's own conversion selected other rows
+- [pages-bulk](bug-pages-bulk.md): One large commit ended a list of pages
+- [promises-5](bug-promises-5.md): A client that was held up showed old results before it said `stale`
+- [retry-in-outage](bug-retry-in-outage.md): One hook's retry took the error from the others in an outage
+- [sorted-rows](bug-sorted-rows.md): Sorting a result's rows in place spoilt later results
+- [type-names](bug-type-names.md): Types that a node holds as text reached clients under internal names
+- [unanswered-refresh](bug-unanswered-refresh.md): A refresh that was never answered cost a reset
+- [wait-after-failover](bug-wait-after-failover.md): After a failover, `waitFor` ended before the write showed
+
+### The demo and the dashboard
+
+- [pages-1](bug-pages-1.md): Assign took another job than the one aimed at
+- [pages-2](bug-pages-2.md): Start finished a job
+- [pages-3](bug-pages-3.md): A stale page reported a write that did not happen
+- [pages-4](bug-pages-4.md): The dashboard showed false figures after all nodes restarted
+- [pages-5](bug-pages-5.md): A selected query was lost when its rank changed
+
+### Tests
+
+- [cluster-12](bug-cluster-12.md): The simulation failed about one seed in 200
+- [flaky-1](bug-flaky-1.md): An old first result was handed over as live
+- [flaky-2](bug-flaky-2.md): The clients handed over late steps with no mark
+- [flaky-3](bug-flaky-3.md): `TestTheDashboardInABrowser` failed one run in three
+- [flaky-4](bug-flaky-4.md): A test of refreshes raced the refresh
+- [flaky-5](bug-flaky-5.md): A test of shared steps had to move 40 MiB in 10 s
+- [flaky-6](bug-flaky-6.md): A test raced the end of a table's read
+- [flaky-7](bug-flaky-7.md): Two tests of the source raced the product
+- [flaky-8](bug-flaky-8.md): The checker's rule for stale marks depended on the scheduler
+- [flaky-9](bug-flaky-9.md): CI starved its own tests
+- [flaky-10](bug-flaky-10.md): Smaller faults of the suite
+- [flaky-early-eviction](bug-flaky-early-eviction.md): A test's first node evicted one that was still being set up
+- [flaky-fast-machine](bug-flaky-fast-machine.md): A fast machine finished a query that a test took for too costly
+- [flaky-long-read](bug-flaky-long-read.md): A test's read outlasted the server's patience
+- [flaky-running-sender](bug-flaky-running-sender.md): A test could not read the state of a running sender
+- [flaky-socket-dir](bug-flaky-socket-dir.md): A test needed a temporary directory that every account may write in
+- [flaky-timed-totals](bug-flaky-timed-totals.md): The test of cost failed on a starved machine
+- [promises-11](bug-promises-11.md): Fault tests and promises were loosened after 4179e33
+
+### The stand-in
+
+- [cluster-1](bug-cluster-1.md): A row of over 8 MiB made the stand-in's log unreadable
+- [failed-sync](bug-failed-sync.md): After a failed sync, the stand-in confirmed commits that a power cut lost
+- [leave-out-on-stand-in](bug-leave-out-on-stand-in.md): The stand-in ignored `--leave-out`
+- [standin-1](bug-standin-1.md): One statement ended the stand-in for good
+- [standin-2](bug-standin-2.md): Stored definitions lost their parentheses
+- [standin-3](bug-standin-3.md): A migration changed what a view or a policy meant
+- [standin-4](bug-standin-4.md): A table's owner read every table of the stand-in
+- [standin-5](bug-standin-5.md): The stand-in lost updates and missed conflicts
+- [standin-6](bug-standin-6.md): Constraints that were declared did not hold
+- [standin-7](bug-standin-7.md): A generated column was not computed on write
+- [standin-8](bug-standin-8.md): A sequence's restart took effect though it was rolled back
+- [standin-9](bug-standin-9.md): A long cascade overflowed the stand-in's stack
+- [standin-10](bug-standin-10.md): One wrong bit erased the commits after it
+- [standin-11](bug-standin-11.md): Gaps in the stand-in's privileges
+- [standin-12](bug-standin-12.md): Statements that differed from PostgreSQL on the stand-in
+- [standin-advice](bug-standin-advice.md): The stand-in's advice for a damaged log destroyed commits
+- [standin-cascade-conflict](bug-standin-cascade-conflict.md): A cascade under REPEATABLE READ was reported as a violation
+- [standin-constraint-index](bug-standin-constraint-index.md): The stand-in dropped a unique constraint's index
+- [standin-effects](bug-standin-effects.md): On the stand-in, a statement's effects were lost or came in another order
+- [standin-key-share](bug-standin-key-share.md): On the stand-in, FOR KEY SHARE failed after an update that kept the keys
+- [standin-migrations](bug-standin-migrations.md): On the stand-in, a migration skipped a check or lost a column
+- [standin-mutable-index](bug-standin-mutable-index.md): The stand-in took indexes that are not immutable
+- [standin-reruns](bug-standin-reruns.md): On the stand-in, a volatile function missed a commit that its statement waited for
+- [standin-search-path](bug-standin-search-path.md): The stand-in dropped a search path, and emptied another table
+- [standin-shared-locks](bug-standin-shared-locks.md): On the stand-in, SKIP LOCKED left out rows that others only shared
+- [standin-shared-sequence](bug-standin-shared-sequence.md): The stand-in gave a stored sequence value again
+- [standin-small-differences](bug-standin-small-differences.md): Small differences of the stand-in's locks and migrations
+- [standin-unchecked](bug-standin-unchecked.md): The stand-in checked more, or less, than PostgreSQL
+- [standin-upserts](bug-standin-upserts.md): On the stand-in, an upsert lost its row or changed another
+- [standin-volatile](bug-standin-volatile.md): On the stand-in, a volatile function missed its statement's rows
+- [standin-waits](bug-standin-waits.md): On the stand-in, a statement that met another transaction gave a wrong answer
+- [user-2](bug-user-2.md): A node erased the stand-in's database
+- [user-8](bug-user-8.md): An upgraded stand-in ignored its functions' domains
+
+### Setup, dumps, restores and upgrades
+
+- [copies-share-role](bug-copies-share-role.md): Two restored copies got the same engine role
+- [dev-start-cut](bug-dev-start-cut.md): `dev --dir` never started again after its first start was cut short
+- [dev-urls](bug-dev-urls.md): dev refused URLs that setup takes
+- [dump-by-other-role](bug-dump-by-other-role.md): A backup role's dump fails on Fanlight's schema
+- [earlier-2](bug-earlier-2.md): Without a superuser, or beside another slot, nothing capped the slot
+- [leave-out-after-upgrade](bug-leave-out-after-upgrade.md): An upgrade kept publishing tables that `--leave-out` had missed
+- [libpq-options](bug-libpq-options.md): URLs that psql takes were refused
+- [merge-span-skips-undone](bug-merge-span-skips-undone.md): A merged span started after changes that no position had covered
+- [owner-restore-locks-setup](bug-owner-restore-locks-setup.md): After the owner restored a dump, no login could run or undo the setup
+- [parallel-dump](bug-parallel-dump.md): A parallel dump failed behind the reader
+- [partial-restore](bug-partial-restore.md): A part of a dump does not restore where Fanlight is not
+- [postgres-6](bug-postgres-6.md): A restored copy under the database's name was never followed
+- [postgres-11](bug-postgres-11.md): A plain dump did not restore over the live database
+- [reassigned-setup](bug-reassigned-setup.md): After `REASSIGN OWNED`, the setup's errors led nowhere
+- [refused-at-restore](bug-refused-at-restore.md): A restore during a migration went unannounced, or stranded a subscription
+- [renamed-left-out](bug-renamed-left-out.md): A renamed table that was left out got published
+- [restore-across-releases](bug-restore-across-releases.md): A dump from an earlier release does not restore with `--clean`
+- [restore-data-only](bug-restore-data-only.md): A dump of data alone could not be restored
+- [restore-grant-race](bug-restore-grant-race.md): Nodes made a plain restore fail among its grants
+- [restore-no-acl](bug-restore-no-acl.md): A restore without privileges stopped the cluster
+- [restore-takes-back-options](bug-restore-takes-back-options.md): A restore takes back a newer `--leave-out` or `--setting`
+- [restore-without-engine-role](bug-restore-without-engine-role.md): A dump does not restore on a server that lacks the engine's role
+- [setting-after-schema](bug-setting-after-schema.md): The setup committed the schema before `--setting`
+- [setting-comment](bug-setting-comment.md): Other line ends or a note undid `--setting`
+- [setting-without-comments](bug-setting-without-comments.md): A restore without comments lost `--setting`
+- [silent-seize](bug-silent-seize.md): Nodes on an earlier release's setup waited in silence
+- [swap-keeps-copys-role](bug-swap-keeps-copys-role.md): A copy that took over the name kept the copy's role
+- [undo-beside-copy](bug-undo-beside-copy.md): The setup could not be undone beside a restored copy
+- [undo-drops-tables](bug-undo-drops-tables.md): Undoing the setup dropped the application's tables
+- [undo-keeps-login](bug-undo-keeps-login.md): After two databases swapped names, undoing the setup left a login
+- [undo-without-schema](bug-undo-without-schema.md): `setup --undo` left the slot or the role once the schema was gone
+- [upgrade-old-server](bug-upgrade-old-server.md): Nodes followed the server from before an upgrade
+- [user-4](bug-user-4.md): --leave-out silently left tables in
+- [user-5](bug-user-5.md): A table that was left out stayed on every disk
+- [user-12](bug-user-12.md): The setup printed a URL that nodes could not use
