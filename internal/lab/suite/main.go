@@ -108,6 +108,6 @@ func (o *options) prepare(ctx context.Context, programs string, known times) ([]
 	if len(jobs) == 0 {
 		return nil, errors.New("no test matches: --list shows the names")
 	}
-	orderQueue(jobs)
+	orderQueue(jobs, len(testkit.Cores()))
 	return jobs, nil
 }

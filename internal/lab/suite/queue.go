@@ -3,12 +3,20 @@ package main
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 )
 
-// orderQueue puts the longest jobs first, so that all cores finish together.
-func orderQueue(jobs []*job) {
-	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(b.seconds, a.seconds) })
+// orderQueue puts the longest jobs first, so that all cores finish together. Before even those go the jobs
+// that need every core: later, each would leave cores idle while it waited for the others to end.
+func orderQueue(jobs []*job, cores int) {
+	urgency := func(j *job) float64 {
+		if j.room.cores >= cores {
+			return math.Inf(1)
+		}
+		return j.seconds
+	}
+	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(urgency(b), urgency(a)) })
 	for i, j := range jobs {
 		j.place = i + 1
 	}

@@ -18,7 +18,7 @@ var needs = []need{
 	// These have many subtests that run in parallel.
 	{selection: pick("e2e/faults", "TakenAndGivenBack"), room: room{6, 4}},
 	{selection: pick("e2e", "^TestCasesOn"), room: room{3, 4}},
-	{selection: pick("internal/live/engine", "^TestEveryStep"), room: room{3, 3}},
+	{selection: pick("internal/live/engine", "^TestEveryStep|WideCommits"), room: room{3, 3}},
 	{selection: all("internal/lab/(costtest|sqltest)"), room: room{2, 2}},
 	{selection: pick("internal/follow/cluster/simulation", "Planted"), room: room{2, 1}, parts: []string{"^[a-c]", "^[d-m]"}},
 

@@ -28,7 +28,7 @@ func sample(t *testing.T) *binary {
 func runJobs(t *testing.T, jobs ...*job) (counts, string) {
 	var out strings.Builder
 	r, logs := &report{out: &out, times: times{}}, t.TempDir()
-	orderQueue(jobs)
+	orderQueue(jobs, len(testkit.Cores()))
 	runQueue(t.Context(), jobs, testkit.Cores(), func(j *job, cores []int) result { return j.run(t.Context(), cores, logs, logs) }, r.add)
 	r.finish()
 	return r.counts, out.String()
@@ -118,7 +118,7 @@ func TestNoTwoJobsShareACore(t *testing.T) {
 		for i := range 200 {
 			jobs = append(jobs, &job{room: room{cores: 1 + i%6}, seconds: float64(i % 7)})
 		}
-		orderQueue(jobs)
+		orderQueue(jobs, len(cores))
 		var busy sync.Map
 		ended := 0
 		runQueue(t.Context(), jobs, cores, func(j *job, own []int) result {
