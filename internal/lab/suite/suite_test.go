@@ -139,3 +139,25 @@ func TestNoTwoJobsShareACore(t *testing.T) {
 		}
 	}
 }
+
+// A package that moves would otherwise drop out of its pass, or lose its cores, unnoticed.
+func TestEachSelectionNamesAPackage(t *testing.T) {
+	t.Chdir("../../..")
+	packages, err := packagesWithTests(t.Context(), nil)
+	testkit.Check(t, err)
+	var selections []selection
+	for _, n := range needs {
+		selections = append(selections, n.selection)
+	}
+	for _, p := range slices.Concat(suites["quick"], suites["full"]) {
+		selections = slices.Concat(selections, p.tests, p.except)
+		for pkg := range p.flags {
+			selections = append(selections, all(pkg))
+		}
+	}
+	for _, s := range selections {
+		if !slices.ContainsFunc(packages, s.packages.MatchString) {
+			t.Errorf("no package matches %s", s.packages)
+		}
+	}
+}
