@@ -75,3 +75,6 @@ Two tests of `peers` pinned their processes to cores 0 and up, whatever their ow
   Its merging clients now repeat their await. Of 600 repeats none hung, and one took the 100 ms.
 - Two tests used collations that PostgreSQL 15 lacks. Those queries moved to files of their own that name the release
   they need, so the others still run on 15.
+- `TestTheCountOfBytesIsNearTheHeap` failed once in a new batch: its first query seemed to take 98 kB, and 608 kB were
+  counted. The likely cause is what earlier tests left in pools, which outlasts one collection and so was freed during
+  the measurement. It now collects twice, with the same limits.

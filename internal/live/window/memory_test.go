@@ -135,6 +135,7 @@ func TestLargeStartsDoNotAllRunAtOnce(t *testing.T) {
 func TestTheCountOfBytesIsNearTheHeap(t *testing.T) {
 	heap := func() int64 {
 		var stats runtime.MemStats
+		runtime.GC() // What earlier tests left in pools outlasts one collection.
 		runtime.GC()
 		runtime.ReadMemStats(&stats)
 		return int64(stats.HeapAlloc)
