@@ -19,6 +19,11 @@ The missing claim is tested among the query's checks, when it is bound to a toke
 
 **Two more holes of the kind,** found by reading the description's SQL. The server's default was only asked for names that the schema has beside `current_setting`, so a mapped name that reaches it as an argument looked unset. And a value for the nodes' own login hid the server's. Both now count as a default whose value is withheld.
 
+**Two that a tester (a model) found afterwards.** Both gave `NULL` to a token without the claim, which opened a policy such as `locked IS DISTINCT FROM 'on'`.
+
+- The default was on the role that the application logs in as, such as PostgREST's `authenticator`. `SET ROLE` keeps it, but only the subscriber's role was asked. Now the default of any role that can log in counts for all. Memberships cannot narrow that, since a server need not switch to the token's role at all. The cost is a refusal where only an administrator's login has `app.bypass_rls`. An empty default for the subscribers' role ends it.
+- The server's default was missed if a pattern mapped the setting and its name reached `current_setting` through a helper, as in `config('app.locked')`. A fixed setting that was read so was refused as a secret. The search for names now follows one such call, but not a helper's helper. With 3,000 functions and 500 views, describing the settings takes 64 to 76 ms in place of 47 to 61 ms (three alternating runs on PostgreSQL 18).
+
 **Listing.** `setup` and `check` search the text of policies, views and functions. Planning each table instead would show one setting at a time, and miss functions that only queries call. A name that is passed through a function's argument is not listed, and is still refused.
 
 **Cost.** Set-ups that relied on a default need one flag. Visitors are refused where a mapped setting has a default, also if the branch that reads it would not have been taken for them.

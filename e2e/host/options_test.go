@@ -1,6 +1,8 @@
 package host
 
 import (
+	"os"
+	"strings"
 	"testing"
 )
 
@@ -46,4 +48,31 @@ func TestOptionsOutlastAnUpgradeRenamesAndARestore(t *testing.T) {
 	s.server.Run(t, "pg_restore", "--clean", "--if-exists", "--dbname", s.owner, dump)
 	eventually(t, "the dump's publication to be put right", func() bool { return s.sql(inAny+"'keys'") == "0" })
 	expect("restored", "files")
+}
+
+func TestADumpOfTheLastReleaseTakesBackNoOption(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, tenantSchema)
+	current := s.binary
+	s.binary = buildReleased(t, optionsInSchema)
+	s.fanlight("setup", "--db", s.owner, "--setting", "app.tenant=role", "--leave-out", "public.cards")
+	dump := s.server.WriteFile(t, "dump", s.server.Run(t, "pg_dump", "--format=custom", s.owner))
+	s.binary = current
+	s.fanlight("setup", "--db", s.owner, "--setting", "app.tenant=sub")
+	s.start(1, newPassword)
+
+	// As psql does by default, this goes on after the errors that the newer objects cause.
+	script := s.server.Run(t, "pg_restore", "--clean", "--if-exists", "--file=-", dump)
+	s.server.Run(t, "psql", "--no-psqlrc", "--file", s.server.WriteFile(t, "script", script), s.owner)
+	eventually(t, "the reader to ask for a setup", func() bool {
+		log, err := os.ReadFile(s.cluster.Nodes[0].Log)
+		check(t, err)
+		return strings.Contains(string(log), "an earlier release has replaced parts of the schema")
+	})
+	s.fanlight("setup", "--db", s.owner, "--setting", "app.tenant=sub")
+	s.sql("CREATE TABLE later (id int PRIMARY KEY)")
+	s.view("SELECT * FROM later")
+	if got, _ := s.subscribe("SELECT id FROM files").reach(patience); got != "1" {
+		t.Errorf("a subscriber got %s, want 1", got)
+	}
 }

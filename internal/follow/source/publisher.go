@@ -149,7 +149,10 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 		p.free(ctx, trapped), p.repair(ctx, restoring))
 	// A restore also gives tables their keys last.
 	if !restoring {
-		_, keepErr := p.pool.Exec(ctx, "SELECT fanlight.keep_options()")
+		_, keepErr := p.pool.Exec(ctx, "SELECT fanlight.keep_options() FROM fanlight.check_release()")
+		if sqlState(keepErr) == statePrerequisiteUnmet { // The list of chores may have tables that are left out.
+			identify, add = nil, nil
+		}
 		identify, settleErr := p.settled(ctx, identify)
 		err = errors.Join(err, keepErr, settleErr, p.each(ctx, "identify", unheld(identify), 1), p.each(ctx, "add_tables", add, publishBatch))
 	}

@@ -96,7 +96,7 @@ type scope struct {
 // fields holds some of a catalog document's.
 type fields map[string]json.RawMessage
 
-const settingsSQL = "SELECT fanlight.described_settings()"
+const settingsSQL = "SELECT fanlight.described_settings() FROM fanlight.check_release()"
 
 type querier interface {
 	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row

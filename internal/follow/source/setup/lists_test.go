@@ -109,3 +109,15 @@ func TestASettingIsNotBothMappedAndFixed(t *testing.T) {
 	wantFailure(t, db, Options{Claims: map[string]string{"app.region": "region"}}, "app.region would be both")
 	wantNewerLists(t, db, "after the refusals")
 }
+
+func TestAnEarlierReleasesPatternIsNotDroppedUnasked(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).URL()
+	pgtest.Exec(t, db, "CREATE TABLE secrets (); CREATE TABLE cards ()")
+	install(t, db, newerLists)
+	pgtest.Exec(t, db, "SELECT fanlight.set_option('left_out', '{public.secrets,public.cards}')")
+	wantFailure(t, db, Options{}, "leaves out public.cards")
+	install(t, db, Options{LeaveOut: newerLists.LeaveOut})
+	install(t, db, Options{})
+	wantNewerLists(t, db, "after the list was given again")
+}

@@ -11,6 +11,11 @@ BEGIN
     RAISE invalid_parameter_value USING MESSAGE = format(
       'the comment on the schema fanlight maps %s, which only --setting can: give that flag for each setting', ignored);
   END IF;
+  SELECT min(pattern) INTO ignored FROM unnest(fanlight.kept('left_out')) pattern WHERE pattern <> ALL (fanlight.option('left_out'));
+  IF ignored IS NOT NULL AND fanlight.kept('record') <> '{}' AND NOT changes ? 'left_out' THEN
+    RAISE invalid_parameter_value USING MESSAGE = format(
+      'a dump or a setup of an earlier release leaves out %s, and the last setup of this one does not: give --leave-out again', ignored);
+  END IF;
   PERFORM fanlight.choose(changes);
   IF EXISTS (SELECT FROM fanlight.commented_claims WHERE NOT is_copy AND setting IS NOT NULL) THEN
     PERFORM fanlight.run(format('COMMENT ON SCHEMA fanlight IS %L', note));

@@ -61,3 +61,12 @@ CREATE OR REPLACE FUNCTION fanlight.option(option_name text) RETURNS text[] LANG
   RETURN CASE WHEN option_name IN ('left_out', 'settings', 'fixed_settings', 'uncapped')
     THEN ARRAY(SELECT jsonb_array_elements_text(fanlight.present_record() -> 'lists' -> option_name))
     ELSE fanlight.kept(option_name) END;
+
+-- An earlier release's dump or setup puts back that release's functions, which know nothing of the records. It leaves
+-- this one alone, so nodes call it before they trust the others.
+CREATE OR REPLACE FUNCTION fanlight.check_release() RETURNS void LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_class WHERE relnamespace = to_regnamespace('fanlight') AND relname = 'setting_claims') THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'a dump or a setup of an earlier release has replaced parts of the schema fanlight';
+  END IF;
+END $$;

@@ -60,16 +60,20 @@ END $$;
 -- The custom settings that policies, views and functions name. Stored expressions are searched as
 -- trees, since printing them waits for locks. There a text is a list of bytes, after four of length.
 CREATE OR REPLACE VIEW fanlight.named_settings AS
-WITH trees (tree) AS (
+WITH helpers AS ( -- These may take the name as an argument.
+  SELECT oid, proname FROM pg_proc WHERE oid >= 16384 AND pronargs > 0 AND (prosrc ~* 'current_setting"?\s*\(\s*[^\s'']'
+    OR concat(prosqlbody) ~ format(':funcid (%s|%s) ', 'current_setting(text)'::regprocedure::oid, 'current_setting(text, boolean)'::regprocedure::oid))
+), trees (tree) AS (
   SELECT concat(polqual) FROM pg_policy
   UNION ALL SELECT concat(ev_action) FROM pg_rewrite WHERE oid >= 16384
   UNION ALL SELECT concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384
 ), texts (text) AS (
   SELECT (SELECT string_agg(chr(to_number(byte, '999')::int), '' ORDER BY n) FROM unnest(string_to_array(found[1], ' ')) WITH ORDINALITY b (byte, n))
-  FROM trees, regexp_matches(tree, ':consttype 25 [^][{}]*\[ \S+ \S+ \S+ \S+ ([1-9][0-9]+(?: [1-9][0-9]+)*) \]', 'g') found
-  WHERE tree ~ format(':funcid (%s|%s) ', 'current_setting(text)'::regprocedure::oid, 'current_setting(text, boolean)'::regprocedure::oid)
+  FROM trees, regexp_matches(tree, ':consttype (?:25|1043) [^][{}]*\[ \S+ \S+ \S+ \S+ ([1-9][0-9]+(?: [1-9][0-9]+)*) \]', 'g') found
+  WHERE tree ~ format(':funcid (%s) ', concat_ws('|', 'current_setting(text)'::regprocedure::oid, 'current_setting(text, boolean)'::regprocedure::oid,
+    (SELECT string_agg(concat(oid), '|') FROM helpers)))
   UNION ALL SELECT found[1] FROM pg_proc, regexp_matches(prosrc, '''([\w$]+\.[\w$.]+)''', 'g') found
-  WHERE oid >= 16384 AND prosrc ~* 'current_setting')
+  WHERE oid >= 16384 AND prosrc ~* (SELECT concat_ws('|', 'current_setting', string_agg(regexp_replace(proname, '\W', '.', 'g'), '|')) FROM helpers))
 SELECT DISTINCT lower(text) AS name FROM texts WHERE text ~ '^[\w$]+(\.[\w$]+)+$';
 
 -- The types of columns whose text holds that of other types, with those of which it depends on settings.
@@ -93,6 +97,8 @@ CREATE OR REPLACE FUNCTION fanlight.described_settings() RETURNS jsonb LANGUAGE 
 DECLARE
   bearing text[] := fanlight.bearing_settings();
   named text[] := ARRAY(SELECT name FROM fanlight.named_settings);
+  fixed text[] := fanlight.option('fixed_settings');
+  empty jsonb := '{"value": ""}';
   glibc text := coalesce((SELECT coalesce(pg_database_collation_actual_version(oid), 'none') FROM pg_database
       WHERE datname = current_database() AND datlocprovider = 'c' AND datcollate !~* '^(C|POSIX)(\.|$)'),
     (SELECT coalesce(pg_collation_actual_version(oid), 'none') FROM pg_collation
@@ -127,14 +133,20 @@ BEGIN
       WHERE (value IS NOT NULL OR hidden) AND name <> ALL (bearing)
       -- DateStyle has two halves, and a value may give only one.
       UNION ALL SELECT 'datestyle_at_login', jsonb_build_object('value', value) FROM login WHERE name = 'datestyle' AND (is_servers OR is_everyones)
+    ), everyones (settings) AS (
+      SELECT (SELECT jsonb_object_agg(name, description) FROM servers)
+        || coalesce((SELECT jsonb_object_agg(name, description) FROM altered WHERE setrole = 0), '{}')
+    ), logins (name, description) AS (
+      -- The application may log in as any role, and keeps that one's defaults after SET ROLE. So they count for everyone.
+      SELECT DISTINCT name, '{"withheld": true}'::jsonb FROM altered JOIN pg_roles r ON r.oid = setrole, everyones
+      WHERE rolcanlogin AND description <> empty AND coalesce(settings -> name, empty) = empty AND name <> ALL (bearing || fixed)
     )
     SELECT jsonb_build_object(
-      'settings', (SELECT jsonb_object_agg(name, description) FROM servers)
-        || coalesce((SELECT jsonb_object_agg(name, description) FROM altered WHERE setrole = 0), '{}'),
+      'settings', (TABLE everyones) || coalesce((SELECT jsonb_object_agg(name, description) FROM logins), '{}'),
       'role_settings', (SELECT jsonb_object_agg(rolname, own) FROM pg_roles r
         JOIN (SELECT setrole, jsonb_object_agg(name, description) AS own FROM altered GROUP BY setrole) a ON r.oid = setrole),
       'setting_claims', (SELECT jsonb_object_agg(setting, claim) FROM fanlight.mapped_settings),
-      'fixed_settings', (SELECT jsonb_object_agg(name, true) FROM unnest(fanlight.option('fixed_settings')) name),
+      'fixed_settings', (SELECT jsonb_object_agg(name, true) FROM unnest(fixed) name),
       'glibc', glibc,
       'icu', icu,
       'styled_types', (SELECT jsonb_object_agg(name, holds) FROM fanlight.styled_types)));

@@ -118,3 +118,25 @@ map app.*=*
 fix app.locked
 request SELECT
 ? SELECT id FROM private
+
+-- The application may log in as another role, whose default outlasts SET ROLE. An empty one for the subscriber's role prevails.
+CREATE ROLE web_of_settings; ALTER ROLE web_of_settings SET App.Strict = 'on'; ALTER DATABASE postgres SET app.strict = ''
+? SELECT current_setting('app.strict', true)
+ALTER ROLE web_of_settings LOGIN
+! app.strict is not supported for this token ? SELECT current_setting('app.strict', true)
+ALTER DATABASE postgres RESET app.strict
+! app.strict is not supported for this token ? SELECT current_setting('app.strict', true)
+ALTER ROLE authenticated SET app.strict = ''
+? SELECT current_setting('app.strict', true)
+
+-- A name also counts if the schema gives it to a function that reads settings.
+CREATE FUNCTION optional(name varchar) RETURNS text LANGUAGE sql STABLE RETURN current_setting(name, true)
+CREATE VIEW by_helper AS SELECT optional('app.server_secret')
+! app.server_secret is not supported for this token ? TABLE by_helper
+DROP VIEW by_helper
+ALTER DATABASE postgres SET app.shade = 'blue'; ALTER DATABASE postgres SET app.size = 'big'
+CREATE VIEW shade AS SELECT any_setting('app.shade'); CREATE FUNCTION size() RETURNS text LANGUAGE sql STABLE AS $$ SELECT Optional('app.size') $$
+fix app.shade app.size
+? SELECT *, size() FROM shade
+! may hold a secret ? SELECT any_setting('app.shade')
+! may hold a secret ? SELECT optional('app.size')
