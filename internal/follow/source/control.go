@@ -60,9 +60,11 @@ func (s *Source) Heartbeat(ctx context.Context, beat entry.Beat) (Control, error
 
 // On PostgreSQL the row is unlogged. These calls put into the log what must be there.
 var (
-	keepLease = logCall{sql: "fanlight.keep_control(version, term, document)"}
+	// The message tells a later reader that this transaction was no change to a role. Naming kept makes it the later call.
+	keepLease = logCall{sql: "fanlight.keep_control(version, term, document) kept, " +
+		decode.EmitSQL("kept::text || current_setting('fanlight.subtransactions', true)")}
 	// The seal is a parameter, because those who monitor the server can read a statement's text.
-	logBeat = logCall{"pg_logical_emit_message(true, '" + decode.BeatPrefix + "', concat_ws(' ', term, beat, $3::text))", []any{decode.Seal}}
+	logBeat = logCall{decode.EmitSQL("0", "term", "beat", "$3::text"), []any{decode.Seal}}
 )
 
 // logCall has arguments that follow those of its statement.

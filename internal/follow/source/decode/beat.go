@@ -10,12 +10,27 @@ import (
 	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
-// BeatPrefix marks the logical messages that are heartbeats on PostgreSQL. Their text is the term, the
-// number and the sender's seal, or empty for a commit that only has to be in the stream.
+// BeatPrefix marks the logical messages that are heartbeats on PostgreSQL. Their text is "ended=" with
+// a Tally, and then the term, the number and the sender's seal. A commit that only has to be in the stream lacks those three.
 //
 // The control row is not published there, because pg_dump 18 would name it in a dump that leaves out
 // its schema.
 const BeatPrefix = "fanlight beat"
+
+// Tally is what a transaction of Fanlight's own says about transaction IDs. It is zero for any other.
+type Tally struct {
+	// Ended is the value of EndedSQL, and Subtransactions counts the IDs that the transaction took besides its own.
+	Ended, Subtransactions int64
+}
+
+// EndedSQL counts the transactions on the whole server that had ended when a statement began.
+const EndedSQL = "(SELECT pg_snapshot_xmax(s)::text::int8 - (SELECT count(*) FROM pg_snapshot_xip(s)) FROM pg_current_snapshot() s)"
+
+// EmitSQL gives the call that puts its transaction into the stream. It takes expressions for the count, and for the rest of a heartbeat's text.
+func EmitSQL(subtransactions string, rest ...string) string {
+	fields := strings.Join(append([]string{"concat('ended=', " + EndedSQL + ", '+', " + subtransactions + ")"}, rest...), ", ")
+	return "pg_logical_emit_message(true, '" + BeatPrefix + "', concat_ws(' ', " + fields + "))"
+}
 
 // Seal is this process's secret. Any login can read the term and send a message, so only the seal shows that a
 // heartbeat is real. A reader needs no heartbeats but its own, and takes the others for commits without one.
@@ -48,6 +63,10 @@ func (r *run) setBeat(rel *relation, message string) error {
 	var beat entry.Beat
 	if rel == beatMessages {
 		text, _ := readMessage(message)
+		if rest, counted := strings.CutPrefix(text, "ended="); counted {
+			rest, text, _ = strings.Cut(rest, " ")
+			_, _ = fmt.Sscanf(rest, "%d+%d", &r.tally.Ended, &r.tally.Subtransactions) // What is missing is zero.
+		}
 		if text, sealed := strings.CutSuffix(text, " "+Seal); sealed {
 			_, _ = fmt.Sscan(text, &beat.Term, &beat.Number) // Other text is no beat.
 		}

@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -14,6 +15,7 @@ import (
 type Commit struct {
 	*entry.Entry
 	Transaction uint32
+	Tally       Tally
 	// SentFrom is where the transaction's first change is, if it was sent before its commit.
 	SentFrom lsn.Position
 	// Misfits lists the tables of PostgreSQL's that had changes which Ops lacks. They must be copied again.
@@ -64,6 +66,7 @@ func (c *Commit) resolve(cat *catalog.Catalog) (*catalog.Catalog, error) {
 		if count += len(r.ops); r.beat.Number > 0 {
 			c.Beat = r.beat
 		}
+		c.Tally = cmp.Or(r.tally, c.Tally)
 		if c.Misfits = append(c.Misfits, r.misfits...); r.part != nil {
 			c.Parts = append(c.Parts, r.part)
 		}

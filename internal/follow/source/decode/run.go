@@ -43,6 +43,7 @@ type outcome struct {
 	ops           []entry.Op
 	part          *entry.Part
 	beat          entry.Beat
+	tally         Tally
 	misfits       []Misfit
 	err           error
 }

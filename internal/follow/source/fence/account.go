@@ -25,8 +25,8 @@ type account struct {
 	copying  []catalog.TableID
 	lastMark int64
 	spans    []span
-	// unproven has the doubts that start only if a commit up to their ends has rows.
-	unproven []span
+	// unproven has the doubts that start only if a commit lies where they could matter.
+	unproven []blindSpan
 	reload   *reload
 }
 
@@ -108,7 +108,6 @@ func (a *account) pass(c *decode.Commit, steps []Step) (*entry.Entry, error) {
 		return nil, err
 	}
 	a.judgeReload(c)
-	a.judgeWrites(c)
 	e := c.Entry
 	if len(c.Misfits) > 0 {
 		a.markMisfits(c.Misfits)

@@ -150,8 +150,10 @@ func (f *Fence) Run(ctx context.Context) error {
 		for timer := time.NewTimer(idleEvery); err == nil && ctx.Err() == nil; {
 			var cleared int
 			if cleared, err = f.round(asking); err == nil {
-				err = f.foresee(cleared)
-				err = cmp.Or(f.pass(ctx, cleared), err)
+				err = f.foresee(ctx, cleared)
+			}
+			if err == nil {
+				err = f.pass(ctx, cleared)
 			}
 			if err == nil {
 				err = f.receive(ctx, timer)
@@ -159,18 +161,6 @@ func (f *Fence) Run(ctx context.Context) error {
 		}
 		return cmp.Or(err, context.Cause(ctx))
 	})
-}
-
-// foresee shows the account the commits that came during a look, before the first n of those that are held pass.
-func (f *Fence) foresee(n int) (err error) {
-	if n == 0 || len(f.account.unproven) == 0 {
-		return nil
-	}
-	if f.heldBytes < queue.MaxBytes {
-		_, err = f.take()
-	}
-	f.account.foresee(f.held, f.config.Head)
-	return err
 }
 
 // take holds the commits that have come, and counts them.

@@ -38,7 +38,7 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	if first || len(found.changes[kindSettings]) > 0 {
 		f.pool.Reset() // A session keeps the settings of its login.
 	}
-	if len(found.changes) > 0 || found.unwatched || found.reloaded || len(found.before.Stamp.Unread) > 0 ||
+	if len(found.changes) > 0 || first && found.unwatched != nil || found.reloaded || len(found.before.Stamp.Unread) > 0 ||
 		first && (found.before.Doubt != nil || lacksLibraries(found.before)) {
 		err = f.learn(ctx, found, first)
 	} else {
@@ -47,8 +47,8 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	if err != nil {
 		return err
 	}
-	if f.lookedAt = time.Now(); a.anyRole && !first && !f.watch.versioned {
-		f.account.doubtWrites(attributeDoubt(f.account.catalog), f.watch.since)
+	if f.lookedAt = time.Now(); found.unwatched != nil {
+		f.doubtBlind(*found.unwatched)
 	}
 	return nil
 }
@@ -100,12 +100,16 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 		}
 	}
 	// Without versions, only the probe shows that a role's attributes were switched and switched back.
-	if roles, watched := a.roles, true; !f.watch.versioned {
+	if roles, watched := a.roles, !a.anyRole; !f.watch.versioned {
 		if first {
 			roles, watched = f.watch.rolesSince(f.config.Head)
 		}
 		found.changes.add(kindRole, roles...)
-		found.unwatched = !watched
+		if !watched {
+			if found.unwatched, err = readMoment(ctx, conn); err != nil {
+				return nil, err
+			}
+		}
 	}
 	// Each session has its own time for one reload. A new one has the server's, which is the earliest.
 	stamp := found.before.Stamp
@@ -188,9 +192,6 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	doubt := found.doubt(cat)
 	if first {
 		doubt = doubt.Join(f.account.inherit(found.before))
-	}
-	if found.unwatched {
-		f.account.doubtWrites(attributeDoubt(cat), until)
 	}
 	if f.account.learn(cat, found.relabelled, doubt, until); f.account.due {
 		f.pace.Reserve()

@@ -24,9 +24,10 @@ type finding struct {
 	affected, users []string
 	// relabelled lists the enums' labels that may have been renamed, as the stamp's Spellings has them.
 	relabelled []string
-	// unwatched is set if roles may have had other attributes unseen, and reloaded if the server has
-	// read its configuration again.
-	unwatched, reloaded bool
+	// unwatched is the look's snapshot, if roles may have had other attributes unseen.
+	unwatched *moment
+	// reloaded is set if the server has read its configuration again.
+	reloaded bool
 }
 
 func (f *finding) cameOrWent(kind string) func(name string) bool {
@@ -81,7 +82,7 @@ func (f *finding) scope() scope {
 }
 
 // doubt gives all that may have been otherwise than in after, at any time since before. It leaves out what
-// matters only if rows were written.
+// matters only if a commit lies in a blind span.
 func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 	c := f.changes
 	// Nothing but an error can have come from a table that is not followed.

@@ -156,7 +156,7 @@ func (r *rig) findings() string {
 }
 
 func (r *rig) doubtsAfterAWrite() string {
-	r.account.judgeWrites(&decode.Commit{Entry: &entry.Entry{Ops: []entry.Op{{Kind: entry.Insert}}}})
+	r.account.judgeBlind([]*decode.Commit{{Entry: &entry.Entry{Position: 1, Ops: []entry.Op{{Kind: entry.Insert}}}}}, false)
 	return r.doubts()
 }
 

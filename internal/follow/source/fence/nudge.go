@@ -27,7 +27,7 @@ func (n nudger) run(ctx context.Context, pool *pgxpool.Pool) {
 		var sql string
 		select {
 		case <-n.entry:
-			sql = "SELECT pg_logical_emit_message(true, '" + decode.BeatPrefix + "', '')"
+			sql = "SELECT " + decode.EmitSQL("0")
 		case <-n.position:
 			sql = "SELECT pg_logical_emit_message(true, 'fanlight', '')"
 		case <-ctx.Done():

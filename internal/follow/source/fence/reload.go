@@ -68,34 +68,6 @@ func (a *account) inherit(head *catalog.Catalog) *catalog.Doubt {
 
 func hasRows(c *decode.Commit) bool { return c.Writes() || len(c.Misfits) > 0 }
 
-// doubtWrites takes what may have changed and changed back before a position, with no sign that it did.
-// Nobody could tell unless rows were written meanwhile.
-func (a *account) doubtWrites(doubt *catalog.Doubt, until lsn.Position) {
-	a.unproven = append(a.unproven, span{doubt: doubt, until: until})
-}
-
-func (a *account) judgeWrites(c *decode.Commit) {
-	a.unproven = slices.DeleteFunc(a.unproven, func(s span) bool { return s.until < c.Position })
-	if len(a.unproven) > 0 && hasRows(c) {
-		for _, s := range a.unproven {
-			a.start(s)
-		}
-		a.unproven = nil
-	}
-}
-
-// foresee starts the doubts that one of the commits to come will prove, so that they cover the heartbeats before it too.
-func (a *account) foresee(coming []*decode.Commit, head lsn.Position) {
-	i := slices.IndexFunc(coming, func(c *decode.Commit) bool { return c.Position > head && hasRows(c) })
-	a.unproven = slices.DeleteFunc(a.unproven, func(s span) bool {
-		proven := i >= 0 && coming[i].Position <= s.until
-		if proven {
-			a.start(s)
-		}
-		return proven
-	})
-}
-
 // unjudged gives the catalog to log. While commits have yet to show whether a reload matters, its stamp
 // differs from the database there, so that the next reader finds that reload too.
 func (a *account) unjudged() *catalog.Catalog {

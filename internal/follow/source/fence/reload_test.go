@@ -64,17 +64,6 @@ func TestAReloadBetweenWritesDisturbsNobody(t *testing.T) {
 	}
 }
 
-func TestAnUnwatchedAttributeIsDoubtedAheadOfTheFirstWrite(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), false)
-	r.start(r.account.catalog)
-	r.tick()
-	coming := []*decode.Commit{{Entry: &entry.Entry{Position: 1}}, {Entry: &entry.Entry{Position: 2, Ops: []entry.Op{{Kind: entry.Insert}}}}}
-	if r.account.foresee(coming, 0); !strings.HasPrefix(r.doubts(), "notes") {
-		t.Error("a heartbeat passes ahead of the write")
-	}
-}
-
 // The login may not read pg_authid, so the outage may have hidden anything about roles.
 func TestARestartWithoutWritesDisturbsNobody(t *testing.T) {
 	t.Parallel()

@@ -156,13 +156,10 @@ func (w *watch) noteRoles(ctx context.Context, a *alarm) error {
 	return nil
 }
 
-// rolesSince gives the roles that may have changed since a commit passed a fence, unless the session is too young to know.
+// rolesSince gives the roles that may have changed since a commit passed a fence, and whether the session is old enough to know them all.
 func (w *watch) rolesSince(commit lsn.Position) (roles []string, known bool) {
-	if w.since >= commit {
-		return nil, false
-	}
 	maps.DeleteFunc(w.stirredRoles, func(_ string, at lsn.Position) bool { return at < commit })
-	return slices.Collect(maps.Keys(w.stirredRoles)), true
+	return slices.Collect(maps.Keys(w.stirredRoles)), w.since < commit
 }
 
 // tick runs two transactions, because a session learns of changes when it starts one. The roles' probes come

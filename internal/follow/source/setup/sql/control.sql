@@ -5,12 +5,14 @@
 CREATE SEQUENCE IF NOT EXISTS fanlight.lease MINVALUE 0;
 
 -- If the application's event trigger refuses the comment, an older lease stays. After a crash that costs a new copy.
+-- The setting counts the IDs that the comment took, so that a reader does not take them for others' transactions.
 CREATE OR REPLACE FUNCTION fanlight.keep_control(version bigint, term bigint, document text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
 BEGIN
   PERFORM fanlight.check_caller();
   PERFORM setval('fanlight.lease', term);
   PERFORM fanlight.run(format('COMMENT ON SEQUENCE fanlight.lease IS %L', concat(version, ' ', document)));
+  PERFORM set_config('fanlight.subtransactions', '1', true);
 EXCEPTION WHEN OTHERS THEN
   RAISE WARNING 'Fanlight''s lease will not outlast a crash: %', SQLERRM;
 END $$;

@@ -1,0 +1,75 @@
+package source
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+// Each case is an outage under a login that may not read pg_authid. "beat" is a heartbeat, and "swap" a change of the control row.
+func TestAnUnwatchedAttributeIsDoubtedWhereAHeartbeatCouldShowIt(t *testing.T) {
+	t.Parallel()
+	const on, off = "ALTER ROLE authenticated BYPASSRLS", "ALTER ROLE authenticated NOBYPASSRLS"
+	for _, c := range []struct {
+		name    string
+		steps   []string
+		doubted bool
+	}{
+		{"nothing", nil, false},
+		{"only own commits", []string{"beat", "swap", "beat"}, false},
+		{"no commit in the span", []string{on, off}, false},
+		{"heartbeats after the span", []string{on, off, "beat", "swap"}, false},
+		{"an open transaction", []string{"BEGIN; SELECT pg_current_xact_id()", "beat", "beat"}, false},
+		{"a heartbeat in the span", []string{on, "beat", off}, true},
+		{"a swap in the span", []string{"beat", on, "swap", off, "beat"}, true},
+		{"a change back that began earlier", []string{on, "BEGIN; " + off, "beat", "COMMIT"}, true},
+		{"a heartbeat ahead of a write", []string{on, "beat", "INSERT INTO notes VALUES (7, 'x')", off}, true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), 5*patience)
+			defer cancel()
+			m := follow(t, pgtest.Start(t, "autovacuum=off").URL(), notes+"; ALTER TABLE notes ENABLE ROW LEVEL SECURITY")
+			m.likeAnOwner()
+			eventually(t, "the doubts to end", func() bool {
+				m.beatAndApply()
+				return m.catalog().Doubt == nil && !m.copying()
+			})
+			owner := pgtest.Connect(t, m.ownerURL)
+			m.beatAndApply()
+			m.stream.Close()
+			m.source.lookout.Close()
+			for _, step := range c.steps {
+				switch step {
+				case "beat":
+					m.beat.Number++
+					must(m.source.Heartbeat(ctx, m.beat))(t)
+				case "swap":
+					must(m.source.Swap(ctx, must(m.source.Control(ctx))(t), "other"))(t)
+				default:
+					must(owner.Exec(ctx, step))(t)
+				}
+			}
+			check(t, m.connect())
+			if !slices.Contains(c.steps, "beat") {
+				m.beat.Number++
+				must(m.source.Heartbeat(ctx, m.beat))(t)
+			}
+			for head := m.tables.Head(); m.tables.Head() == head; {
+				for _, e := range must(m.next(ctx))(t) {
+					if m.tables.Head() == head {
+						must(m.apply([]*entry.Entry{e}))(t)
+					}
+				}
+			}
+			doubt := m.catalog().Doubt
+			if doubted := doubt != nil && slices.Contains(doubt.Names, "notes"); doubted != c.doubted {
+				t.Errorf("after %s, the doubt at the first commit is %+v", strings.Join(c.steps, "; "), doubt)
+			}
+		})
+	}
+}
