@@ -15,7 +15,32 @@ Leaving the span's heartbeats out of the log would have reset nobody. But every 
 
 **Cost.** `ALTER DATABASE … SET` resets everyone on an idle database too, and `ALTER ROLE … SET` that role's subscriptions. Amid writes they already did.
 
-**What stays as it was.** A reload has no position in the log, so one between writes resets nobody. Under a login that may not read `pg_authid`, the
-[doubt of roles' attributes](bug-upstream-6.md) after an outage also starts only if rows were written. Counting heartbeats there would reset readers of tables with row security at each idle restart.
+**What stays as it was.** A reload has no position in the log, so one between writes resets nobody.
 
 **Test.** `TestASettingThatCameAndWentIsDoubtedAtOnce` and `TestAReloadBetweenWritesDisturbsNobody` in `internal/follow/source/fence`.
+
+## Roles' attributes had the same hole
+
+Under a login that may not read `pg_authid`, the [doubt of roles' attributes](bug-upstream-6.md) after an outage also started only if rows were written.
+With `BYPASSRLS`, a heartbeat and `NOBYPASSRLS` while nobody watched, that heartbeat had the old result.
+
+| Option | Verdict |
+|---|---|
+| Count every heartbeat as a write | Resets readers of tables with row security at each idle restart, since the new reader commits before it watches. |
+| Look for gaps between the stream's positions | Checkpoints and page images make gaps too. |
+| Look for gaps between the stream's transaction IDs | Misses a change back that got its ID before the heartbeat and committed after it. |
+| Count ended transactions | Chosen. |
+
+**Fix.** Each commit of Fanlight's own says how many transactions had ended on the server when it began: its snapshot's `xmax`, less those that were running.
+The look's snapshot gives the same count. If Fanlight's own commits in the stream make up the difference from the span's first commit, nothing was changed back after any of them.
+Otherwise the doubt starts at that first commit. The fence holds the span's commits until one past the look has come, so the verdict does not depend on how fast the stream is.
+Before, a write that came late left the heartbeats ahead of it undoubted.
+
+**What failed.** Taking the lease was not in the stream, so it looked like a stranger. It now sends a message too. It then still looked like one, because its `EXCEPTION` block takes a second ID.
+`keep_control` now reports that ID, and only if the block succeeded: a fixed allowance would hide a real stranger where an event trigger refuses the comment.
+Taking the second count at the tick, and not in the look's snapshot, would have missed a change back between the two.
+
+**Cost.** One stranger after the span's first heartbeat is enough, be it a write to another database, a rollback or an automatic `ANALYZE`. Asking for one before the heartbeat too needs the count at the head,
+which the log does not keep. A heartbeat of an earlier release has no count, and is doubted. The count is not sealed, because the next reader must read it. A login that sends a false one can vouch for its own commit, and for the heartbeats after it.
+
+**Test.** `TestAnUnwatchedAttributeIsDoubtedWhereAHeartbeatCouldShowIt` in `internal/follow/source`.
