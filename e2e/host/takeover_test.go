@@ -36,3 +36,21 @@ func (s *site) reads(node *local.Node) bool {
 	check(s.t, json.NewDecoder(response.Body).Decode(&status))
 	return status.Role == "reader"
 }
+
+// Nobody watches the roles meanwhile, but only the nodes themselves commit.
+func TestARestartOnAnIdleServerResetsNobodyThoughRolesHaveNoVersions(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON notes USING (id > 0)")
+	s.sqlAs(s.admin, "ALTER SYSTEM SET autovacuum = off")
+	s.sqlAs(s.admin, "SELECT pg_reload_conf()")
+	notes := s.start(1).view(notesQuery)
+	notes.agree()
+	for range 3 {
+		s.stopNodes()
+		s.startNodes()
+		notes.agree()
+	}
+	if _, resets := notes.history(); len(resets) > 0 {
+		t.Errorf("the resets were %q", resets)
+	}
+}
