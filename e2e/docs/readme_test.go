@@ -15,7 +15,7 @@ func TestReadme(t *testing.T) {
 	t.Parallel()
 	readme := doctest.Open(t, "README.md")
 	samples := map[string]string{}
-	for _, words := range []string{"go run", ".ci/test", "go install", "useLiveQuery", "client.New"} {
+	for _, words := range []string{"go run", ".ci/test", "go install", "useLiveQuery"} {
 		samples[words] = readme.Take(words)
 	}
 
@@ -49,19 +49,21 @@ func TestReadme(t *testing.T) {
 			`+samples["useLiveQuery"])
 		page.WaitText("ul.live", "Service call")
 	})
-	t.Run("Go", func(t *testing.T) {
-		sh := newShell(t)
-		cluster := startDemo(t, sh)
-		pgtest.Exec(t, cluster.DB, "INSERT INTO region_members VALUES (10, 7, 'dispatcher', true)")
-		writeFiles(t, sh.Dir, map[string]string{"main.go": `package main
-			import ("fmt"; "os"; "github.com/fanlight/fanlight/client")
-			func main() { panic(run(os.Getenv("TOKEN"))) }
-			func run(jwt string) error {
-			` + sh.Adapt(samples["client.New"]) + "}"})
-		sh.Set("TOKEN", dispatcherToken(t, &cluster))
-		sh.Start(inRoot("go run '" + filepath.Join(sh.Dir, "main.go") + "'"))
-		printed(t, sh, `live \[\[.*Service call`)
-	})
+}
+
+func TestGoGuide(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	cluster := startDemo(t, sh)
+	pgtest.Exec(t, cluster.DB, "INSERT INTO region_members VALUES (10, 7, 'dispatcher', true)")
+	writeFiles(t, sh.Dir, map[string]string{"main.go": `package main
+		import ("fmt"; "os"; "github.com/fanlight/fanlight/client")
+		func main() { panic(run(os.Getenv("TOKEN"))) }
+		func run(jwt string) error {
+		` + sh.Adapt(doctest.Open(t, "docs/guide/go.md").Take("client.New")) + "}"})
+	sh.Set("TOKEN", dispatcherToken(t, &cluster))
+	sh.Start(inRoot("go run '" + filepath.Join(sh.Dir, "main.go") + "'"))
+	printed(t, sh, `live \[\[.*Service call`)
 }
 
 func TestEachPageWithSamplesHasATest(t *testing.T) {

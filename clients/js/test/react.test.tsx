@@ -889,5 +889,5 @@ test("known bug long-scroll: hooks that come and go send more requests than a no
     await world.pass(10);
   }
   // That is more than a node's burst and two seconds at its rate.
-  assert.ok(node.requests.length > 5500, "it no longer shows: take it out of the README's known issues");
+  assert.ok(node.requests.length > 5500, "it no longer shows: take it out of docs/known-issues.md");
 });
