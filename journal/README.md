@@ -86,6 +86,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [cluster-simulation](cluster-simulation.md): The cluster's simulation
 - [load-generator](load-generator.md): The load generator
 - [peers](peers.md): Comparing with Zero and with polling
+- [one-queue](one-queue.md): One queue for all tests
 
 ## Bugs
 
