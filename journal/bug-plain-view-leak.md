@@ -42,6 +42,14 @@ PostgreSQL does the same without `security_barrier`, and the docs said so. But t
 Leaving out only the hints was not enough: they had already made the outer join an inner one. And a source left out hints that can fail, which cost `a = me() OR b = me()` its probes, so it now keeps them.
 So a condition that stays above a barrier gives no keys across a join on several columns, and a view's subquery gives none if it has a second correlated condition. No time was measured.
 
+**The same through a scalar definer's function.** `6 / (doc - 2) > 0 AND has(doc, 'guess')` raised its error only if a row of the function's table matched the guess, though the function gave false for it.
+Of 11 bodies, 8 leaked, in SQL and in PL/pgSQL: those with a condition that can fail, a second correlated condition, an outer join or an unconnected table. A policy's subquery, or such a function in a policy, leaked in no form tried.
+
+- The body's subqueries now give only exact keys, and one that returns a value gives none, since the function need not tell a row that gives false from no row.
+- That holds only if something in the query, outside such functions, can fail (`lower/prying.go`). Otherwise a row fetched in excess cannot show, and `WHERE role_in(org) = 'admin'` keeps its probe.
+- Exempting a comparison with a fixed value, as for views, failed: `note = current_user::text::int::text AND has(doc, 'guess')` still told the two databases apart.
+- So beside a condition that can fail, even `owner = auth.uid()`, such a function filters and gives no probe. Policies keep theirs. The plans of the queries in `workloads/` that plan for `authenticated` are unchanged. No time was measured.
+
 **Cost.** Plans were compared with those of the same views under `security_invoker`, and no time was measured. Where the barrier stays:
 
 - a condition that is not harmless, such as `@>` or a subquery, filters after the view's joins, so the window holds more rows;
@@ -50,4 +58,4 @@ So a condition that stays above a barrier gives no keys across a join on several
 
 A constant in the select list is still folded into a user's expression, as in a barrier view. The stand-in's own clients get PostgreSQL's behaviour.
 
-**Tests.** `TestUnseenRowsLeaveNoTrace`, `TestSubqueryInAHiddenRowsColumnIsNotComputed`, `TestHiddenRowsGiveAProbeNoKeys`, `TestHarmlessQueryOnAPlainViewHasNoBarrier` and `TestProbesPassAPlainViewsBarrier`.
+**Tests.** `TestUnseenRowsLeaveNoTrace`, `TestSubqueryInAHiddenRowsColumnIsNotComputed`, `TestHiddenRowsGiveAProbeNoKeys`, `TestRowsThatAFunctionHidesGiveAProbeNoKeys`, `TestQueryThatCannotFailOnARowKeepsAFunctionsKeys`, `TestHarmlessQueryOnAPlainViewHasNoBarrier` and `TestProbesPassAPlainViewsBarrier`.

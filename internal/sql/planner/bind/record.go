@@ -97,7 +97,7 @@ func field(e expr, index int) expr {
 	case *plan.Case:
 		return &plan.Case{Conditions: e.Conditions, Results: logical.Each(e.Results, of), Else: of(e.Else)}
 	case *logical.Subquery:
-		return &logical.Subquery{Rel: e.Rel, Result: of(e.Result), Withholds: e.Withholds}
+		return &logical.Subquery{Rel: e.Rel, Result: of(e.Result), Withholds: e.Withholds, OfDefiner: e.OfDefiner}
 	}
 	if e == logical.Null {
 		return e

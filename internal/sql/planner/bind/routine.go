@@ -208,6 +208,9 @@ func (s *scope) scalarResult(f *catalog.Function, args []operand, guards [][]exp
 			return o
 		}
 	}
+	if f.SecurityDefiner && s.hidesFromSubscriber(body.reader) {
+		s.markDefinersSubqueries(o.expr, args)
+	}
 	checks, skip := entering(f, args, guards)
 	if skip != logical.False {
 		o.expr = logical.If(skip, body.skipped(o.expr), o.expr)

@@ -1,6 +1,8 @@
 package bind
 
 import (
+	"slices"
+
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 )
@@ -58,6 +60,24 @@ func withhold(columns []expr) {
 			return nil
 		})
 	}
+}
+
+// markDefinersSubqueries marks the subqueries in the value of a definer's function. The arguments stand
+// in them, so one that can fail on a row has them withhold whatever the rest of the query does.
+func (b *Binder) markDefinersSubqueries(result expr, args []operand) {
+	risky := slices.ContainsFunc(args, func(arg operand) bool {
+		sum := b.reuse(1, arg.expr)
+		return sum.Fallible && (len(sum.Reads) > 0 || sum.Subquery)
+	})
+	logical.Replace(result, func(e expr) expr {
+		if slices.ContainsFunc(args, func(arg operand) bool { return arg.expr == e }) {
+			return e // It is the caller's.
+		}
+		if sub, ok := e.(*logical.Subquery); ok {
+			sub.OfDefiner, sub.Withholds = true, sub.Withholds || risky
+		}
+		return nil
+	})
 }
 
 // tieToRows makes a Var of each column that holds a subquery and reads none of q's rows. A condition

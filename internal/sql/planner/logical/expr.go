@@ -44,6 +44,8 @@ type Subquery struct {
 	Result Expr
 	// Withholds is set in a view's column, where the rows that Rel leaves out must leave no trace.
 	Withholds bool
+	// OfDefiner is set in the body of a definer's function that a subscriber calls. It Withholds if the query can fail.
+	OfDefiner bool
 
 	summary *Summary
 }

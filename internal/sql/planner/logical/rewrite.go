@@ -41,7 +41,7 @@ func (r *replacer) expr(e Expr) Expr {
 	case *Let:
 		after = &Let{Var: e.Var, Value: r.expr(e.Value), Body: r.expr(e.Body)}
 	case *Subquery:
-		after = &Subquery{Rel: r.rel(e.Rel), Result: r.expr(e.Result), Withholds: e.Withholds}
+		after = &Subquery{Rel: r.rel(e.Rel), Result: r.expr(e.Result), Withholds: e.Withholds, OfDefiner: e.OfDefiner}
 	default:
 		after = plan.Rewrite(e, r.expr)
 	}

@@ -30,6 +30,8 @@ type Lowerer struct {
 	disclosed []condition
 	// asksUntil is what is left of the budget when the search for alternatives ends.
 	asksUntil int
+	// canPry reports whether the query has a part that may fail on a row that a probe fetches in excess.
+	canPry func() bool
 	lowering
 }
 

@@ -79,6 +79,11 @@ type keyed struct {
 
 // keysOfRows gives a source for each column that a relation is correlated on, the narrowest first.
 func (p prober) keysOfRows(sub *logical.Subquery) (found []keyed) {
+	pried := sub.OfDefiner && (sub.Withholds || p.canPry != nil && p.canPry())
+	if pried && sub.Result != nil {
+		return nil // The function need not tell a row that gives NULL or false from no row.
+	}
+	withholds := sub.Withholds || pried
 	given := logical.Join(unlimited(sub.Rel))
 	original, hasHints := p.reduceOuter(given), slices.ContainsFunc(given.Where, isHint)
 	loose, dropped := p.decorrelate(original, p.own)
@@ -94,11 +99,11 @@ func (p prober) keysOfRows(sub *logical.Subquery) (found []keyed) {
 		}
 		column, rows := slices.Index(p.scan.Vars, v), loose
 		switch {
-		case sub.Withholds && !p.isExact(original, loose, condition, nil):
+		case withholds && !p.isExact(original, loose, condition, nil):
 			continue
 		case hasHints && !p.isExact(original, loose, condition, given.Where):
 			return p.keysOfRows(&logical.Subquery{Rel: withoutHints(given)})
-		case !sub.Withholds && !hasHints:
+		case !withholds && !hasHints:
 			rows = p.bearingOn(loose, sum.Reads)
 		}
 		// Of several correlated columns, the last is usually the most specific, as in (org, project).

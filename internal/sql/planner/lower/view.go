@@ -56,7 +56,7 @@ func (o viewOpener) inSubqueries(e expr, threatened bool) expr {
 		}
 		placed := placedSubquery{sub, threatened}
 		if o.subqueries[placed] == nil {
-			o.subqueries[placed] = &logical.Subquery{Rel: o.rel(sub.Rel, threatened), Result: o.inSubqueries(sub.Result, threatened), Withholds: sub.Withholds}
+			o.subqueries[placed] = &logical.Subquery{Rel: o.rel(sub.Rel, threatened), Result: o.inSubqueries(sub.Result, threatened), Withholds: sub.Withholds, OfDefiner: sub.OfDefiner}
 		}
 		return o.subqueries[placed]
 	})
