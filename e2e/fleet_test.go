@@ -226,9 +226,7 @@ var balancers = map[string]struct {
 
 func startBalancer(t *testing.T, name string, nodes []*local.Node) (address string) {
 	program, dir := testkit.Need(t, name), t.TempDir()
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	address = free.Addr().String()
+	address = fmt.Sprint("127.0.0.1:", testkit.FreePort(t))
 	text, err := os.ReadFile(filepath.Join("../deploy", balancers[name].file))
 	check(t, err)
 	replacements := []string{"bind :8400", "bind " + address, "listen 8400", "listen " + address}
@@ -241,7 +239,6 @@ func startBalancer(t *testing.T, name string, nodes []*local.Node) (address stri
 	}
 	path := filepath.Join(dir, balancers[name].file)
 	check(t, os.WriteFile(path, []byte(config), 0o600))
-	free.Close()
 	start(t, nil, append([]string{program}, balancers[name].command(t, dir, path)...)...)
 	return address
 }

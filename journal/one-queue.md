@@ -78,3 +78,6 @@ Two tests of `peers` pinned their processes to cores 0 and up, whatever their ow
 - `TestTheCountOfBytesIsNearTheHeap` failed once in a new batch: its first query seemed to take 98 kB, and 608 kB were
   counted. The likely cause is what earlier tests left in pools, which outlasts one collection and so was freed during
   the measurement. It now collects twice, with the same limits.
+- `TestNodePage` failed in the first run on 32 cores, which took 13 min 33 s: its two nodes were given one peer port. The test asked the kernel
+  for ports in two calls and let go of them in between, so it could get one twice. It and the two other tests that hand a port to
+  another process now take theirs from `testkit.FreePort`, which holds each until the test ends.

@@ -2,9 +2,9 @@ package main
 
 import (
 	"log/slog"
-	"net"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -25,7 +25,7 @@ func TestEachSystemDeliversWhatPostgreSQLAnswers(t *testing.T) {
 	for _, system := range []string{"fanlight", "polling"} {
 		t.Run(system, func(t *testing.T) {
 			config := &trial.Config{
-				System: system, Users: []int{100, 40}, Watched: 60, Cores: testkit.Cores(), Seed: 1, Port: freePort(t),
+				System: system, Users: []int{100, 40}, Watched: 60, Cores: testkit.Cores(), Seed: 1, Port: testkit.FreePorts(t, 2*runtime.NumCPU()),
 				Size: "small", Set: map[string]int{"users": 200, "regions": 4, "tps": 100},
 				WarmUp: 100 * time.Millisecond, Duration: 2 * time.Second, Patience: time.Minute, PollBatch: 7, PollConnections: 2,
 				DB: server.URL(), Root: "..", Fanlight: filepath.Join(bin, "fanlight"), Self: filepath.Join(bin, "peers"),
@@ -44,11 +44,4 @@ func TestEachSystemDeliversWhatPostgreSQLAnswers(t *testing.T) {
 			}
 		})
 	}
-}
-
-func freePort(t *testing.T) int {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	testkit.Check(t, err)
-	defer listener.Close()
-	return listener.Addr().(*net.TCPAddr).Port
 }

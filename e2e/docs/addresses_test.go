@@ -2,10 +2,10 @@ package docs
 
 import (
 	"fmt"
-	"net"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/doctest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // inRoot makes a sample start in the repository.
@@ -14,11 +14,7 @@ func inRoot(code string) string { return fmt.Sprintf("cd %q\n%s", doctest.Root()
 // relocate gives a free address to each of those that samples name, and returns the first.
 func relocate(t *testing.T, sh *doctest.Shell, addresses ...string) string {
 	for _, address := range addresses {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		check(t, err)
-		// It is held until the end, so that no two get the same port.
-		defer listener.Close()
-		sh.Replace(address, listener.Addr().String())
+		sh.Replace(address, fmt.Sprint("127.0.0.1:", testkit.FreePort(t)))
 	}
 	return sh.Adapt(addresses[0])
 }
