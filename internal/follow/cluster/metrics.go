@@ -78,6 +78,9 @@ func (c *Cluster) SlotUncapped() bool {
 	return c.Status().Role == member.RoleReader && c.database.Uncapped()
 }
 
+// Waits says what holds up results on the database's side, with the remedy. Only the reader knows.
+func (c *Cluster) Waits() []string { return c.database.Waits() }
+
 func one(condition bool) float64 {
 	if condition {
 		return 1

@@ -62,6 +62,9 @@ func (s *Source) copyAll(ctx context.Context, generation uint64, options store.O
 	temporary := s.config.Private && !s.config.KeepSlot
 	slog.Info("creating the replication slot, which waits for open transactions", "slot", s.slotName(generation))
 	create := func(snapshot string) (pglogrepl.CreateReplicationSlotResult, error) {
+		if published != nil {
+			defer s.explainSlotWait(ctx, conn.PID())()
+		}
 		return pglogrepl.CreateReplicationSlot(ctx, conn, s.slotName(generation), "pgoutput",
 			pglogrepl.CreateReplicationSlotOptions{Temporary: temporary, SnapshotAction: snapshot})
 	}

@@ -118,7 +118,7 @@ func TestAPredicateLockHoldsNoTableBack(t *testing.T) {
 		"SELECT relation FROM pg_locks WHERE relation = 'fresh'::regclass AND mode = 'SIReadLock'").Scan(&table))
 	var seen holders
 	for range 2 {
-		wantEqual(t, "the tables that are held", len(must(seen.staying(t.Context(), m.source, []uint32{table}))(t)), 0)
+		wantEqual(t, "the tables that are held", len(staying(must(seen.look(t.Context(), m.source, []uint32{table}))(t))), 0)
 		time.Sleep(heldFor)
 	}
 }

@@ -61,6 +61,7 @@ type publisher struct {
 	stuck     []uint32
 	patientAt time.Time
 	holders   holders
+	vacuums   interrupter
 	// closing is set while others have rights on Fanlight's schema, and opened waits for the restore that gave those.
 	closing bool
 	opened  grantWatch
@@ -71,7 +72,8 @@ type publisher struct {
 
 // run makes a pass whenever the catalog changes, until ctx ends.
 func (p *publisher) run(ctx context.Context, changes func() <-chan struct{}) {
-	p.seen = map[string]time.Time{}
+	p.seen, p.vacuums.ended = map[string]time.Time{}, make(chan struct{}, 1)
+	defer p.vacuums.running.Wait()
 	for pause := minPublishPause; ctx.Err() == nil; {
 		changed, next := changes(), reviewEvery
 		done, err := p.pass(ctx)
@@ -91,7 +93,7 @@ func (p *publisher) run(ctx context.Context, changes func() <-chan struct{}) {
 	}
 }
 
-// rest returns early if the catalog changes, or if the publications need an urgent repair.
+// rest returns early if the catalog changes, if autovacuum may have given way, or if the publications need an urgent repair.
 func (p *publisher) rest(ctx context.Context, most time.Duration, changed <-chan struct{}) {
 	for over, due := time.After(most), false; !due; {
 		select {
@@ -100,6 +102,8 @@ func (p *publisher) rest(ctx context.Context, most time.Duration, changed <-chan
 		case <-over:
 			return
 		case <-changed:
+			return
+		case <-p.vacuums.ended:
 			return
 		case <-ctx.Done():
 			return
@@ -110,7 +114,12 @@ func (p *publisher) rest(ctx context.Context, most time.Duration, changed <-chan
 // prepare returns when the publications exist, and hold the tables that could be added in a short while.
 func (p *publisher) prepare(ctx context.Context) error {
 	for deadline := time.Now().Add(firstPublishWait); ; {
+		before := p.vacuums.started
 		done, err := p.pass(ctx)
+		if p.vacuums.started > before { // The first copy is much quicker than a later one.
+			p.vacuums.running.Wait()
+			deadline = time.Now().Add(firstPublishWait)
+		}
 		switch late := time.Now().After(deadline); {
 		case done:
 			return nil
@@ -140,7 +149,8 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 		p.stuck = nil
 		return false, errors.Join(err, listErr)
 	}
-	held, heldErr := p.holders.staying(ctx, p.Source, slices.Concat(rekey, identify))
+	locks, heldErr := p.holders.look(ctx, p.Source, slices.Concat(rekey, add))
+	held := staying(locks)
 	unheld := func(tables []uint32) []uint32 {
 		return slices.DeleteFunc(slices.Clone(tables), func(table uint32) bool { return slices.Contains(held, table) })
 	}
@@ -153,6 +163,7 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 		if sqlState(keepErr) == statePrerequisiteUnmet { // The list of chores may have tables that are left out.
 			identify, add = nil, nil
 		}
+		p.vacuums.consider(ctx, p.Source, add, identify, locks)
 		identify, settleErr := p.settled(ctx, identify)
 		err = errors.Join(err, keepErr, settleErr, p.each(ctx, "identify", unheld(identify), 1), p.each(ctx, "add_tables", add, publishBatch))
 	}

@@ -103,6 +103,7 @@ type Source struct {
 	hosts  *hosts.List
 	// uncapped is what checkCap last found.
 	uncapped atomic.Bool
+	waits    board
 
 	// late is set while PostgreSQL is asked for whole commits.
 	late          atomic.Bool

@@ -111,6 +111,7 @@ func (n *node) report() status.Report {
 		Address: view.Address, State: n.state(), Role: view.Role, Upstream: view.Upstream, Version: n.config.Version,
 		History: view.History, Position: view.Applied, Refused: view.Refused, Stalled: view.Stalled, Unbacked: view.Unbacked, Uncapped: n.member.SlotUncapped(),
 		Undecided: n.member.Undecided(),
+		Waits:     n.member.Waits(),
 		URL:       n.clientURL(view.Address),
 		Admin:     publicURL("http", n.config.AdminTLS, n.adminAddress, view.Address),
 	}, queries)

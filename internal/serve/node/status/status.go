@@ -68,11 +68,13 @@ type Node struct {
 	Unbacked bool `json:"unbacked,omitempty"`
 	Uncapped bool `json:"uncapped,omitempty"`
 	// Undecided is why the node follows none of the hosts of --db, with the command that settles it.
-	Undecided string       `json:"undecided,omitempty"`
-	Version   string       `json:"version,omitempty"`
-	UptimeS   float64      `json:"uptime_s"`
-	History   lsn.History  `json:"history"`
-	Position  lsn.Position `json:"position"`
+	Undecided string `json:"undecided,omitempty"`
+	// Waits is what holds up results on the database's side, each with its remedy.
+	Waits    []string     `json:"waits,omitempty"`
+	Version  string       `json:"version,omitempty"`
+	UptimeS  float64      `json:"uptime_s"`
+	History  lsn.History  `json:"history"`
+	Position lsn.Position `json:"position"`
 	// LagMS is how far behind the database the node's results may be.
 	LagMS       float64 `json:"lag_ms"`
 	LogBytes    int64   `json:"log_bytes"`
@@ -217,6 +219,7 @@ func (c *Cluster) diagnose() {
 		if n.Undecided != "" && n.State != Ready && !slices.Contains(c.Problems, advice) {
 			problem("%s", advice)
 		}
+		c.Problems = append(c.Problems, n.Waits...)
 	}
 	if c.Reader == "" {
 		problem("No node reads the database's log.")

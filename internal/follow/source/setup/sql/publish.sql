@@ -1,5 +1,5 @@
 -- Keeping the publications as fanlight.coverage wants them. The node that reads the log calls each
--- function in a transaction of its own. None waits for a lock long enough to be part of a deadlock.
+-- function in a transaction of its own. None that holds a lock waits long enough to be part of a deadlock.
 
 -- A restore gives these functions to the holders of its database's default privileges, until the setup has run there.
 CREATE OR REPLACE FUNCTION fanlight.check_caller() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -46,6 +46,25 @@ BEGIN
       WHEN insufficient_privilege THEN RETURN NEXT t.oid;  -- A table that was given away can still be dropped from a publication.
     END;
   END LOOP;
+END $$;
+
+-- PostgreSQL cancels an autovacuum for whoever has waited behind it for deadlock_timeout, unless it prevents wraparound.
+-- This may wait that long: it holds no lock meanwhile, and only what the vacuum itself keeps out can queue behind it.
+CREATE OR REPLACE FUNCTION fanlight.interrupt_autovacuum(id oid) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' AS $$
+BEGIN
+  BEGIN
+    PERFORM fanlight.check_caller();
+    RAISE no_data_found;  -- This lets go of the catalogs.
+  EXCEPTION WHEN no_data_found THEN NULL;
+  END;
+  IF has_parameter_privilege('deadlock_timeout', 'SET') THEN
+    SET LOCAL deadlock_timeout = '10ms';
+  END IF;
+  PERFORM set_config('lock_timeout',
+    concat(least(10000, 500 + ceil(1000 * extract(epoch FROM interval_in(textout(current_setting('deadlock_timeout')), 0, -1))))), true);
+  EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', id::regclass);
+EXCEPTION WHEN lock_not_available OR undefined_table OR invalid_schema_name THEN NULL;
 END $$;
 
 -- Gives tables without a key the replica identity FULL. That is undone only where it breaks updates, since the

@@ -1,0 +1,143 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+const (
+	// A wait is looked at once in explainEvery, and told of once it has lasted for explainAfter.
+	explainEvery, explainAfter = time.Second, 3 * time.Second
+	// maxExplained is how many tables are named.
+	maxExplained = 10
+)
+
+// waitingTable is one that the catalog marks, so that its readers are stale.
+type waitingTable struct {
+	*catalog.Table
+	// since is when its mark was first seen.
+	since time.Time
+	// keyless is set if it needs REPLICA IDENTITY FULL.
+	keyless bool
+	// name is quoted for SQL.
+	name string
+}
+
+// explainWaits posts what the marked tables wait for, until ctx ends. It only looks on, and asks nothing while there is no mark.
+func (st *Stream) explainWaits(ctx context.Context) {
+	const topic = "tables"
+	s := st.source
+	defer s.waits.post(topic)
+	var seen holders
+	var waiting map[uint32]*waitingTable
+	for wait.Sleep(ctx, explainEvery) == nil {
+		cat, _ := st.fence.Catalog()
+		waiting = stillWaiting(waiting, cat)
+		sentences, err := s.explainTables(ctx, waiting, &seen)
+		if err != nil {
+			slog.Debug("could not see what tables wait for", "error", err)
+			continue
+		}
+		s.waits.post(topic, sentences...)
+	}
+}
+
+func stillWaiting(before map[uint32]*waitingTable, cat *catalog.Catalog) map[uint32]*waitingTable {
+	waiting := map[uint32]*waitingTable{}
+	for _, table := range cat.Tables {
+		if table.Copying == 0 {
+			continue
+		}
+		id, since := uint32(table.ID), time.Now()
+		if old := before[id]; old != nil && old.Copying == table.Copying && old.Publication == table.Publication {
+			since = old.since
+		}
+		waiting[id] = &waitingTable{Table: table, since: since, name: tableName(table)}
+	}
+	return waiting
+}
+
+func (s *Source) explainTables(ctx context.Context, waiting map[uint32]*waitingTable, seen *holders) (sentences []string, err error) {
+	ids := slices.Sorted(maps.Keys(waiting))
+	locks, err := seen.look(ctx, s, ids)
+	ids = slices.DeleteFunc(ids, func(id uint32) bool { return time.Since(waiting[id].since) < explainAfter })
+	if err != nil || len(ids) == 0 {
+		return nil, err
+	}
+	var id uint32
+	var name string
+	var keyless, restoring bool
+	rows, _ := s.pool.Query(ctx, "SELECT id, concat(id::regclass), NOT identified, "+restoreUnderWay+" FROM fanlight.fitness WHERE id = ANY ($1)", ids)
+	_, err = pgx.ForEachRow(rows, []any{&id, &name, &keyless, &restoring}, func() error {
+		waiting[id].name, waiting[id].keyless = name, keyless
+		return nil
+	})
+	for _, id := range ids {
+		if cause := waiting[id].cause(locks, restoring); cause != "" {
+			sentences = append(sentences, "Results that read "+waiting[id].name+" wait for "+cause)
+		}
+	}
+	if more := len(sentences) - maxExplained; more > 0 {
+		sentences = append(sentences[:maxExplained], fmt.Sprintf("%d more tables wait.", more))
+	}
+	return sentences, err
+}
+
+// cause is empty for a table that is being copied, or waits only for its turn.
+func (w *waitingTable) cause(locks []tableLock, restoring bool) string {
+	at := slices.IndexFunc(locks, w.waitsBehind)
+	switch {
+	case at >= 0:
+		return locks[at].blame()
+	case w.CopyFailure != "":
+		return "a copy that the database keeps refusing, with " + w.CopyFailure + ". See the reader's log."
+	case w.Publication != "":
+		return ""
+	case restoring:
+		return "a restore to end. No table is published while pg_restore is connected, or psql is restoring."
+	case w.keyless:
+		return "a moment in which no query uses it, since it has no primary key. Give it one, or run ALTER TABLE " + w.name + " REPLICA IDENTITY FULL."
+	}
+	return "it to be published. See the reader's log."
+}
+
+func (w *waitingTable) waitsBehind(lock tableLock) bool {
+	switch {
+	case lock.table != uint32(w.ID) || time.Since(lock.since) < explainEvery:
+		return false
+	case w.Publication == "":
+		return w.keyless || lock.barsPublishing()
+	}
+	// A copy waits for no writer that began after the mark.
+	return lock.mode == "AccessExclusiveLock" || lock.mode == "RowExclusiveLock" && lock.since.Sub(w.since) < explainEvery
+}
+
+// explainSlotWait posts which transaction the process that creates a slot waits for, until stop is called.
+func (s *Source) explainSlotWait(ctx context.Context, pid uint32) (stop func()) {
+	const topic = "slot"
+	const sql = "SELECT " + processColumns + " FROM unnest(pg_blocking_pids($1)) pid LEFT JOIN pg_stat_activity a USING (pid)"
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		defer s.waits.post(topic)
+		for pause := explainAfter; wait.Sleep(ctx, pause) == nil; pause = explainEvery {
+			var p process
+			if s.pool.QueryRow(ctx, sql, pid).Scan(&p.pid, &p.application, &p.autovacuum) != nil {
+				s.waits.post(topic)
+				continue
+			}
+			s.waits.post(topic, "The copy of all tables waits for "+p.blame())
+		}
+	})
+	return func() { cancel(); running.Wait() }
+}

@@ -1,0 +1,127 @@
+package source
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+// slowlyVacuumed makes a table on which autovacuum works for many minutes.
+func slowlyVacuumed(name, key string) string {
+	return fmt.Sprintf(`CREATE TABLE %[1]s (id int %[2]s, body text) WITH (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1, fillfactor = 10);
+		INSERT INTO %[1]s SELECT n, repeat('x', 500) FROM generate_series(1, 3000) n;`, name, key)
+}
+
+func (m *mirror) awaitVacuums(count string) {
+	eventually(m.t, "autovacuum to start", func() bool {
+		return m.ask("SELECT count(*) FROM pg_stat_progress_vacuum JOIN pg_class c ON c.oid = relid WHERE relnamespace = 'public'::regnamespace") == count
+	})
+}
+
+// awaitWait keeps the stream going until one sentence has all the words.
+func (m *mirror) awaitWait(words ...string) {
+	m.t.Helper()
+	eventually(m.t, fmt.Sprintf("a wait with %q", words), func() bool {
+		if m.stream != nil {
+			m.beatAndApply()
+		}
+		return slices.ContainsFunc(m.source.Waits(), func(sentence string) bool {
+			return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(sentence, word) })
+		})
+	})
+}
+
+func (m *mirror) awaitNoWait() {
+	m.verify()
+	eventually(m.t, "the waits to end", func() bool { return len(m.source.Waits()) == 0 })
+}
+
+func TestTheFirstCopyHasTheTablesThatAutovacuumIsWorkingOn(t *testing.T) {
+	t.Parallel()
+	for _, login := range []string{"superuser", "owner"} {
+		t.Run(login, func(t *testing.T) {
+			t.Parallel()
+			admin, url := pgtest.Start(t, "autovacuum_naptime=1s").NewOwnedDatabase(t)
+			if login == "superuser" {
+				url = admin
+			}
+			m := prepare(t, url, slowlyVacuumed("keyed", "PRIMARY KEY")+slowlyVacuumed("keyless", ""))
+			m.ownerURL = admin
+			m.awaitVacuums("2")
+			m.copy()
+			wantEqual(t, "the tables that are left for later", len(m.catalog().Copying()), 0)
+			check(t, m.connect())
+			m.verify()
+		})
+	}
+}
+
+func TestATableThatIsGrantedBesideAutovacuumIsServed(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t, "autovacuum_naptime=1s").URL(), notes+";"+slowlyVacuumed("later", "PRIMARY KEY"))
+	m.source.config.Roles = []string{"authenticated"}
+	m.copy()
+	check(t, m.connect())
+	m.awaitVacuums("1")
+	m.exec("GRANT SELECT ON later TO authenticated")
+	eventually(t, "the table's rows", func() bool { m.catchUp(); return len(m.storedRows(m.table("later"))) == 3000 })
+}
+
+func TestWhatATableWaitsForIsNamed(t *testing.T) {
+	t.Parallel()
+	for name, hold := range map[string]string{
+		"a lock":           "LOCK held IN SHARE UPDATE EXCLUSIVE MODE",
+		"an early writer":  "INSERT INTO held VALUES (1)",
+		"a keyless reader": "SELECT FROM held",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := prepare(t, pgtest.Start(t).URL(), notes)
+			m.copy()
+			m.exec("CREATE TABLE held (id int)")
+			if name != "a keyless reader" {
+				m.exec("ALTER TABLE held ADD PRIMARY KEY (id)")
+			}
+			holder := pgtest.Connect(t, m.ownerURL)
+			must(holder.Exec(t.Context(), "SET application_name = report; BEGIN;"+hold))(t)
+			check(t, m.connect())
+			m.awaitWait("public.held", `"report"`, fmt.Sprintf("pg_terminate_backend(%d)", holder.PgConn().PID()))
+			must(holder.Exec(t.Context(), "COMMIT"))(t)
+			m.awaitNoWait()
+		})
+	}
+}
+
+func TestAKeylessTableThatIsNeverFreeIsNamedWithItsRemedy(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	m.copy()
+	m.exec(`CREATE TABLE "Clicks" (page text)`)
+	cat := m.catalog()
+	var id uint32
+	check(t, m.source.pool.QueryRow(t.Context(), `SELECT 'public."Clicks"'::regclass::oid`).Scan(&id))
+	unpublished := *cat.TableNamed("public", "notes")
+	unpublished.Publication = ""
+	sentences := must(m.source.explainTables(t.Context(), map[uint32]*waitingTable{id: {Table: &unpublished}}, new(holders)))(t)
+	if len(sentences) != 1 || !strings.HasSuffix(sentences[0], `ALTER TABLE public."Clicks" REPLICA IDENTITY FULL.`) {
+		t.Errorf("the waits are %q", sentences)
+	}
+}
+
+func TestATransactionThatHoldsUpTheFirstCopyIsNamed(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	m := prepare(t, server.URL(), notes)
+	elsewhere := pgtest.Connect(t, server.NewDatabase(t))
+	must(elsewhere.Exec(t.Context(), "BEGIN; SELECT pg_current_xact_id()"))(t)
+	var copying sync.WaitGroup
+	copying.Go(m.copy)
+	m.awaitWait("all tables", fmt.Sprintf("pg_terminate_backend(%d)", elsewhere.PgConn().PID()))
+	must(elsewhere.Exec(t.Context(), "COMMIT"))(t)
+	copying.Wait()
+	wantEqual(t, "the waits", len(m.source.Waits()), 0)
+}
