@@ -22,7 +22,9 @@ The missing claim is tested among the query's checks, when it is bound to a toke
 **Two that a tester (a model) found afterwards.** Both gave `NULL` to a token without the claim, which opened a policy such as `locked IS DISTINCT FROM 'on'`.
 
 - The default was on the role that the application logs in as, such as PostgREST's `authenticator`. `SET ROLE` keeps it, but only the subscriber's role was asked. Now the default of any role that can log in counts for all. Memberships cannot narrow that, since a server need not switch to the token's role at all. The cost is a refusal where only an administrator's login has `app.bypass_rls`. An empty default for the subscribers' role ends it.
-- The server's default was missed if a pattern mapped the setting and its name reached `current_setting` through a helper, as in `config('app.locked')`. A fixed setting that was read so was refused as a secret. The search for names now follows one such call, but not a helper's helper. With 3,000 functions and 500 views, describing the settings takes 64 to 76 ms in place of 47 to 61 ms (three alternating runs on PostgreSQL 18).
+- The server's default was missed if a pattern mapped the setting and its name reached `current_setting` through a helper, as in `config('app.locked')`. A fixed setting that was read so was refused as a secret. The search for names that may be read now follows one such call. With 3,000 functions and 500 views, describing the settings takes 64 to 76 ms in place of 47 to 61 ms (three alternating runs on PostgreSQL 18).
+
+**A helper's helper, dollar quotes and the subscriber's own SQL** still read a server's default as `NULL` under a pattern. Following calls further would leave the next way to spell a name, and placeholders are hidden from `pg_settings`. So the catalog now says which names were asked about, and any other name under a pattern needs its claim. To keep that refusal rare, every dotted word in the schema under a pattern is asked about, with its value withheld. I had feared for helpers such as `current_setting('app.' || key)`, but computed names were refused already. `request.jwt.claim.*` in a subscriber's own SQL stays unset, since refusing it would end the queries of visitors to guard against a default that nobody has a use for. The test is `TestAServersDefaultIsNeverTakenAsUnset`.
 
 **Listing.** `setup` and `check` search the text of policies, views and functions. Planning each table instead would show one setting at a time, and miss functions that only queries call. A name that is passed through a function's argument is not listed, and is still refused.
 

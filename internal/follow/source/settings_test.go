@@ -22,6 +22,11 @@ func TestSettingsAreThoseOfALogin(t *testing.T) {
 	}
 }
 
+func TestAServersDefaultIsNeverTakenAsUnset(t *testing.T) {
+	t.Parallel()
+	followAsLogin(t, pgtest.Start(t, "app.deep=on", "app.quoted=on", "app.own=on", "request.jwt.claim.deep=on").URL(), "defaults.sql")
+}
+
 func TestEveryKindOfExpressionFollowsTheSettings(t *testing.T) {
 	t.Parallel()
 	followAsLogin(t, pgtest.Start(t, "timezone=America/New_York", "datestyle=SQL,DMY", "app.region=north").URL(), "expressions.sql")

@@ -34,6 +34,9 @@ type Catalog struct {
 	SettingClaims map[string]string `json:"setting_claims,omitempty" doubt:"settings"`
 	// FixedSettings holds the custom settings whose defaults the operator has declared to be meant for every subscriber.
 	FixedSettings map[string]bool `json:"fixed_settings,omitempty" doubt:"settings"`
+	// AskedSettings holds the settings of claims for which the server's own default was looked up, since those cannot
+	// be listed. It has all of SettingClaims, patterns too, except on the stand-in and from an earlier release's setup.
+	AskedSettings map[string]bool `json:"asked_settings,omitempty" doubt:"settings"`
 	// StyledTypes lists, for opaque types, the types inside them whose text depends on settings.
 	StyledTypes map[string][]value.Base `json:"styled_types,omitempty"`
 	// Glibc is the release of the database's C library, such as "2.36", or "none" if it is another.

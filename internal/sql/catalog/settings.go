@@ -44,6 +44,23 @@ func (c *Catalog) ClaimOf(setting string) (claim string, isMapped bool) {
 	return claim, isMapped
 }
 
+// MayHaveUnseenDefault reports whether a pattern maps a setting that the server's configuration may give a value, unknown to Settings.
+func (c *Catalog) MayHaveUnseenDefault(setting string) bool {
+	if c.consult(setting); c.AskedSettings[setting] {
+		return false
+	}
+	for end := range len(setting) {
+		if setting[end] != '.' {
+			continue
+		}
+		pattern := setting[:end] + ".*"
+		if c.consult(pattern); c.AskedSettings[pattern] {
+			return true
+		}
+	}
+	return false
+}
+
 // IsFixed reports whether the operator has declared a custom setting the same for all subscribers.
 func (c *Catalog) IsFixed(setting string) bool {
 	c.consult(setting)

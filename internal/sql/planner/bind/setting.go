@@ -87,10 +87,14 @@ func (s *scope) subscriberSetting(written string, read *plan.Setting, chosenByUs
 		fail(sqlerr.FeatureNotSupported, "the setting %s is not supported: the database gives it no value, and no claim is mapped to it. "+
 			"If your server sets it for each request, map it with: fanlight setup --setting %[1]s=CLAIM", name)
 	case preset.IsDefault():
-		s.requireClaim(name, claim)
+		s.requireClaim(name, claim, "the database's default may not be meant for it. Give the token that claim, or remove the default")
 		return claim
 	case isSet: // An empty default is nobody's value.
 		return &plan.Coalesce{Terms: []expr{claim, textConstant("")}}
+	case s.catalog.MayHaveUnseenDefault(name):
+		s.requireClaim(name, claim, "the server's configuration may have a default for it. "+
+			"To have that looked up, map it by its name too, with: fanlight setup --setting "+name+"=CLAIM")
+		return claim
 	}
 	return &plan.Coalesce{Terms: []expr{claim, read}}
 }
@@ -109,9 +113,9 @@ func (s *scope) fixedSetting(name string, chosenByUser bool) expr {
 
 // requireClaim refuses a token that lacks a setting's claim, before any row is read. The default may be another user's
 // value, and a policy that counts on a default may show too much for NULL.
-func (s *scope) requireClaim(name string, claim expr) {
+func (s *scope) requireClaim(name string, claim expr, reason string) {
 	refusal := sqlerr.New(sqlerr.FeatureNotSupported, "the setting %s is not supported for this token: it lacks the claim that the setting "+
-		"is mapped to, and the database's default may not be meant for it. Give the token that claim, or remove the default", name)
+		"is mapped to, and %s", name, reason)
 	if denied := s.denial.standing(); denied != nil { // The name may be a value that the role may not read.
 		refusal = denied
 	}

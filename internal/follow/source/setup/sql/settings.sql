@@ -57,24 +57,43 @@ EXCEPTION WHEN SQLSTATE 'FLNDO' OR insufficient_privilege OR cant_change_runtime
   RETURN value;
 END $$;
 
--- The custom settings that policies, views and functions name. Stored expressions are searched as
--- trees, since printing them waits for locks. There a text is a list of bytes, after four of length.
+-- Stored expressions are searched as trees, since printing them waits for locks.
+CREATE OR REPLACE VIEW fanlight.stored_trees (tree) AS
+SELECT concat(polqual) FROM pg_policy
+UNION ALL SELECT concat(ev_action) FROM pg_rewrite WHERE oid >= 16384
+UNION ALL SELECT concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384;
+
+-- A tree's constant texts that have a dot. There a text is a list of bytes, after four of length.
+CREATE OR REPLACE FUNCTION fanlight.dotted_texts(tree text) RETURNS SETOF text LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT (SELECT string_agg(chr(to_number(byte, '999')::int), '' ORDER BY n) FROM unnest(string_to_array(found[1], ' ')) WITH ORDINALITY b (byte, n))
+  FROM regexp_matches(tree, ':consttype (?:25|1043) [^][{}]*\[ \S+ \S+ \S+ \S+ ([1-9][0-9]+(?: [1-9][0-9]+)*) \]', 'g') found
+  WHERE strpos(found[1], ' 46 ') > 0;
+END;
+
+-- The custom settings that policies, views and functions name where they read one.
 CREATE OR REPLACE VIEW fanlight.named_settings AS
 WITH helpers AS ( -- These may take the name as an argument.
   SELECT oid, proname FROM pg_proc WHERE oid >= 16384 AND pronargs > 0 AND (prosrc ~* 'current_setting"?\s*\(\s*[^\s'']'
     OR concat(prosqlbody) ~ format(':funcid (%s|%s) ', 'current_setting(text)'::regprocedure::oid, 'current_setting(text, boolean)'::regprocedure::oid))
-), trees (tree) AS (
-  SELECT concat(polqual) FROM pg_policy
-  UNION ALL SELECT concat(ev_action) FROM pg_rewrite WHERE oid >= 16384
-  UNION ALL SELECT concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384
 ), texts (text) AS (
-  SELECT (SELECT string_agg(chr(to_number(byte, '999')::int), '' ORDER BY n) FROM unnest(string_to_array(found[1], ' ')) WITH ORDINALITY b (byte, n))
-  FROM trees, regexp_matches(tree, ':consttype (?:25|1043) [^][{}]*\[ \S+ \S+ \S+ \S+ ([1-9][0-9]+(?: [1-9][0-9]+)*) \]', 'g') found
+  SELECT fanlight.dotted_texts(tree) FROM fanlight.stored_trees
   WHERE tree ~ format(':funcid (%s) ', concat_ws('|', 'current_setting(text)'::regprocedure::oid, 'current_setting(text, boolean)'::regprocedure::oid,
     (SELECT string_agg(concat(oid), '|') FROM helpers)))
   UNION ALL SELECT found[1] FROM pg_proc, regexp_matches(prosrc, '''([\w$]+\.[\w$.]+)''', 'g') found
   WHERE oid >= 16384 AND prosrc ~* (SELECT concat_ws('|', 'current_setting', string_agg(regexp_replace(proname, '\W', '.', 'g'), '|')) FROM helpers))
 SELECT DISTINCT lower(text) AS name FROM texts WHERE text ~ '^[\w$]+(\.[\w$]+)+$';
+
+-- The settings that stand for claims and whose names are known: those that are mapped, and those under a pattern that
+-- stand anywhere in the schema. A name can reach current_setting through any number of functions.
+CREATE OR REPLACE VIEW fanlight.claimed_settings AS
+WITH prefixes AS MATERIALIZED (
+  SELECT ARRAY(SELECT rtrim(setting, '*') FROM fanlight.mapped_settings WHERE claim = '*' UNION SELECT 'request.jwt.claim.') AS list
+), texts (text) AS (
+  SELECT fanlight.dotted_texts(tree) FROM fanlight.stored_trees WHERE strpos(tree, ' 46 ') > 0
+  UNION ALL SELECT prosrc FROM pg_proc, prefixes WHERE oid >= 16384 AND EXISTS (SELECT FROM unnest(list) prefix WHERE strpos(lower(prosrc), prefix) > 0))
+SELECT found[1] AS name FROM prefixes, texts, regexp_matches(lower(text COLLATE "C"), '\w+(?:\.\w+)+', 'g') found WHERE found[1] ^@ ANY (list)
+UNION SELECT setting FROM fanlight.mapped_settings;
 
 -- The types of columns whose text holds that of other types, with those of which it depends on settings.
 CREATE OR REPLACE VIEW fanlight.styled_types AS
@@ -97,6 +116,7 @@ CREATE OR REPLACE FUNCTION fanlight.described_settings() RETURNS jsonb LANGUAGE 
 DECLARE
   bearing text[] := fanlight.bearing_settings();
   named text[] := ARRAY(SELECT name FROM fanlight.named_settings);
+  claimed text[] := ARRAY(SELECT name FROM fanlight.claimed_settings);
   fixed text[] := fanlight.option('fixed_settings');
   empty jsonb := '{"value": ""}';
   glibc text := coalesce((SELECT coalesce(pg_database_collation_actual_version(oid), 'none') FROM pg_database
@@ -128,7 +148,7 @@ BEGIN
     ), servers (name, description) AS (
       SELECT name, CASE WHEN is_servers THEN jsonb_build_object('value', value) ELSE '{"withheld": true}' END FROM login
       UNION ALL SELECT name, CASE WHEN name = ANY (named) AND NOT hidden THEN jsonb_build_object('value', value) ELSE '{"withheld": true}' END
-      FROM (SELECT unnest(named) UNION SELECT setting FROM fanlight.mapped_settings) custom (name), fanlight.login_custom_setting(name) value,
+      FROM (SELECT unnest(named) UNION SELECT unnest(claimed)) custom (name), fanlight.login_custom_setting(name) value,
         LATERAL (SELECT name IN (SELECT a.name FROM altered a JOIN pg_roles r ON r.oid = setrole WHERE rolname = session_user) AS hidden) own
       WHERE (value IS NOT NULL OR hidden) AND name <> ALL (bearing)
       -- DateStyle has two halves, and a value may give only one.
@@ -146,6 +166,7 @@ BEGIN
       'role_settings', (SELECT jsonb_object_agg(rolname, own) FROM pg_roles r
         JOIN (SELECT setrole, jsonb_object_agg(name, description) AS own FROM altered GROUP BY setrole) a ON r.oid = setrole),
       'setting_claims', (SELECT jsonb_object_agg(setting, claim) FROM fanlight.mapped_settings),
+      'asked_settings', (SELECT jsonb_object_agg(name, true) FROM unnest(claimed) name),
       'fixed_settings', (SELECT jsonb_object_agg(name, true) FROM unnest(fixed) name),
       'glibc', glibc,
       'icu', icu,

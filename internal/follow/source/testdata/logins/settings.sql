@@ -91,7 +91,8 @@ request SET request.jwt.claim.sub = 'ann'; SET app.tenant = 'ann'; SET jwt.claim
 ? SELECT current_setting('request.jwt.claim.sub'), current_setting('request.jwt.claim.email', true)
 ? SELECT coalesce(nullif(current_setting('request.jwt.claim', true), ''), current_setting('request.jwt.claims', true))::jsonb
 map app.tenant=sub jwt.claims.*=* app.who=/sub app.none=missing
-? SELECT current_setting('App.Tenant'), current_setting('jwt.claims.ROLE'), current_setting('app.who'), current_setting('app.none', true), current_setting('jwt.claims.x', true)
+? SELECT current_setting('App.Tenant'), current_setting('jwt.claims.ROLE'), current_setting('app.who'), current_setting('app.none', true)
+! --setting jwt.claims.x=CLAIM ? SELECT current_setting('jwt.claims.x', true)
 ? SELECT current_setting('app.none')
 map app.tenant=missing
 request SELECT
