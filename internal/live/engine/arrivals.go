@@ -30,17 +30,17 @@ func (s *shard) attach(sc *scope, due time.Duration) bool {
 	return true
 }
 
-// takeArrivals makes members of the arrivals. Later ones must be at or past from. It needs mu.
-func (s *shard) takeArrivals(from lsn.Position) {
-	a := &s.arrivals
+// takeArrivals makes members of the arrivals, if this is the front lane. Later ones must be at or past from. It needs mu.
+func (l *lane) takeArrivals(from lsn.Position) {
+	if !l.isFront() {
+		return
+	}
+	a := &l.shard.arrivals
 	a.mu.Lock()
 	arrived := a.members
 	a.members, a.from = nil, max(a.from, from)
 	a.mu.Unlock()
 	for _, m := range arrived {
-		m.scope.set.Attach(&s.router, m.scope.at.Position)
-		m.scope.slot = len(s.members)
-		s.members = append(s.members, m)
-		s.until = min(s.until, m.alarm.position)
+		l.add(m)
 	}
 }

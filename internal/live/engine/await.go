@@ -36,20 +36,23 @@ func (s *session) idleScope() *scope {
 
 // await reports whether the session is on the shard, which then sees to it.
 func (s *shard) await(sc *scope, asker *session, position lsn.Position) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.takeArrivals(s.at.Position); sc.slot == detached || !slices.Contains(sc.sessions, asker) {
+	l := s.lockLaneOf(sc)
+	if l == nil {
+		return false
+	}
+	defer l.mu.Unlock()
+	if !slices.Contains(sc.sessions, asker) {
 		return false
 	}
 	asker.noteAwaited(position)
-	m := &s.members[sc.slot]
-	s.ring(m)
-	s.until = min(s.until, m.alarm.position)
+	m := &l.members[sc.slot]
+	l.ring(m)
+	l.until = min(l.until, m.alarm.position)
 	return true
 }
 
 // ring answers a member's awaits, and leaves anything else that it waits for to a runner.
-func (s *shard) ring(m *member) {
+func (l *lane) ring(m *member) {
 	sc := m.scope
 	if slices.ContainsFunc(sc.sessions, func(one *session) bool { return len(one.waiting) > 0 }) {
 		m.alarm = noAlarm
@@ -57,10 +60,10 @@ func (s *shard) ring(m *member) {
 		return
 	}
 	for _, one := range sc.sessions {
-		one.reach(s.markFor(sc).Position)
+		one.reach(l.markFor(sc).Position)
 	}
 	m.alarm = sc.alarm()
-	s.flushMember(m, clock())
+	l.flushMember(m, clock())
 }
 
 func (s *session) noteAwaited(position lsn.Position) {

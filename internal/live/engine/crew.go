@@ -4,69 +4,88 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/fanlight/fanlight/internal/base/nonblock"
 	"github.com/fanlight/fanlight/internal/live/match"
 )
 
-// crew is the goroutines that share out a wide commit among a shard's part of the cores. The shard
-// itself does nothing meanwhile.
-type crew struct {
-	taken atomic.Int64 // of the shard's touched sets
+// yieldEvery is how often a crew lets other goroutines run. With every core busy, Go would leave the log's
+// socket and the front lanes waiting for 10 ms at a time.
+const yieldEvery = time.Millisecond
 
+// crew is the goroutines that share out a wide commit, or many flushes, among a shard's part of the cores.
+// The lane itself does nothing meanwhile.
+type crew struct {
+	taken   atomic.Int64 // of the job's items
 	working sync.WaitGroup
-	// mu guards idle, and the shard's members against workers that hand over at the same time.
-	mu   sync.Mutex
-	idle []*shardWorker
+	// mu guards the lane's members against workers that hand over at the same time.
+	mu sync.Mutex
 }
 
-// callCrew finishes the commit in progress. Each user's step leaves as soon as it is made.
-func (s *shard) callCrew() {
-	s.epoch.metrics.wideCommits.Inc()
-	at, now := match.MarkOf(&s.batch[0]), clock()
-	for _, sc := range s.unflushed {
-		if sc.unflushed && !sc.set.Touched() {
-			sc.flush(at, now)
+// muster runs work on each of the crew's goroutines, and waits until as many have said that they are done.
+func (l *lane) muster(items int, work func()) {
+	shards := len(l.shard.epoch.shards)
+	l.crew.taken.Store(0)
+	for range min(items, (runtime.GOMAXPROCS(0)+shards-1)/shards) { // Rounding up leaves no core idle.
+		l.crew.working.Add(1)
+		go work()
+	}
+	l.crew.working.Wait()
+}
+
+// share yields the numbers of the items that one goroutine takes.
+func (c *crew) share(items int) func(yield func(int) bool) {
+	return func(yield func(int) bool) {
+		since := clock()
+		for i := int(c.taken.Add(1)); i <= items && yield(i-1); i = int(c.taken.Add(1)) {
+			if clock()-since > yieldEvery {
+				nonblock.Yield()
+				since = clock()
+			}
 		}
 	}
-	for _, set := range s.touched {
-		s.flushLater(set.Tag.(*scope)) // That also finds out when it is next due.
-	}
-	c := &s.crew
-	c.taken.Store(0)
-	shards := len(s.epoch.shards)
-	for range min(len(s.touched), (runtime.GOMAXPROCS(0)+shards-1)/shards) { // Rounding up leaves no core idle.
-		c.working.Add(1)
-		go s.workInCrew()
-	}
-	c.working.Wait()
-	s.touched = nil
 }
 
-func (s *shard) workInCrew() {
-	c, commit := &s.crew, &s.batch[0]
-	w := s.hire()
-	for i := c.taken.Add(1); i <= int64(len(s.touched)); i = c.taken.Add(1) {
-		sc := s.touched[i-1].Tag.(*scope)
+// callCrew finishes the commit in progress. The steps of a rear lane's first commit leave as soon as they
+// are made. Any other commit is part of a backlog, whose steps share a write at the end of the batch.
+func (l *lane) callCrew() {
+	l.shard.epoch.metrics.wideCommits.Inc()
+	at, now := match.MarkOf(&l.batch[0]), clock()
+	if l.progress.opening || l.isFront() {
+		for _, sc := range l.unflushed {
+			if l.owesFlush(sc) && !sc.set.Touched() {
+				sc.flush(at, now)
+			}
+		}
+	}
+	for _, set := range l.progress.touched {
+		l.flushLater(set.Tag.(*scope)) // That also finds out when it is next due.
+	}
+	l.muster(len(l.progress.touched), l.workInCrew)
+	l.progress.touched = nil
+}
+
+func (l *lane) workInCrew() {
+	commit, w := &l.batch[0], l.hire(l.workInCrew)
+	for i := range l.crew.share(len(l.progress.touched)) {
+		sc := l.progress.touched[i].Tag.(*scope)
 		if !w.step(sc, commit) {
 			return
 		}
-		sc.flush(match.MarkOf(commit), clock())
+		if l.progress.opening {
+			sc.flush(match.MarkOf(commit), clock())
+		}
 	}
-	c.mu.Lock()
-	c.idle = append(c.idle, w)
-	c.mu.Unlock()
-	c.working.Done()
+	w.dismiss()
+	l.crew.working.Done()
 }
 
-// hire gives a worker of the crew. They are kept for their scratch space.
-func (s *shard) hire() (w *shardWorker) {
-	c := &s.crew
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	last := len(c.idle) - 1
-	if last < 0 {
-		return s.newWorker(s.workInCrew)
-	}
-	w, c.idle = c.idle[last], c.idle[:last]
-	return w
+func (l *lane) flushInCrew(scopes []*scope) {
+	l.muster(len(scopes), func() {
+		defer l.crew.working.Done()
+		for i := range l.crew.share(len(scopes)) {
+			l.flushMember(&l.members[scopes[i].slot], clock())
+		}
+	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
+	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
 // Wide commits come amid narrow ones, in batches, and some of them move what their users watch: a top
@@ -27,7 +28,7 @@ func TestWideCommitsAmidNarrowOnes(t *testing.T) {
 				"GRANT SELECT ON items, tags TO authenticated",
 				"INSERT INTO tags SELECT n, 0 FROM generate_series(0, 99) n",
 				fmt.Sprintf("INSERT INTO items SELECT n, n %% %d, n, n %% 100, 0 FROM generate_series(0, %d) n", users, 30*users-1))
-			h.engine.pace = pace{soloTime: -1, uncheckedMask: 3}
+			h.engine.pace = pace{soloTime: -1, uncheckedMask: 3, wideSteps: 4}
 			h.engine.replace(newEpoch(h.engine, 1, h.db.Store, 1+int(seed%2)))
 			var all []*watched
 			watch := func(c *client, sql string) {
@@ -36,7 +37,7 @@ func TestWideCommitsAmidNarrowOnes(t *testing.T) {
 				all = append(all, w)
 			}
 			for n := range users {
-				watch(h.connect(user(n)), fmt.Sprintf("SELECT i.id, note, name FROM items i JOIN tags t ON t.id = tag WHERE owner = %d ORDER BY rank, i.id LIMIT 3", n))
+				watch(h.connectUneven(user(n)), fmt.Sprintf("SELECT i.id, note, name FROM items i JOIN tags t ON t.id = tag WHERE owner = %d ORDER BY rank, i.id LIMIT 3", n))
 			}
 			for round := range 25 {
 				var batch []entry.Commit
@@ -54,7 +55,8 @@ func TestWideCommitsAmidNarrowOnes(t *testing.T) {
 						w.ask()
 					}
 				}
-				h.engine.Advance(batch)
+				h.engine.Advance(batch[:round%len(batch)])
+				h.engine.Advance(batch[round%len(batch):])
 				c := all[r.IntN(users)].client // It leaves its shard, perhaps amid a wide commit.
 				c.sync()
 			}
@@ -66,6 +68,23 @@ func TestWideCommitsAmidNarrowOnes(t *testing.T) {
 			if wide := testutil.ToFloat64(h.engine.metrics.wideCommits); wide < 10 {
 				t.Errorf("only %v commits had a crew", wide)
 			}
+			if lanes := testutil.ToFloat64(h.engine.metrics.rearLanes); lanes < 10 {
+				t.Errorf("only %v commits had a rear lane", lanes)
+			}
 		})
 	}
+}
+
+// uneven is a connection at which a few steps are slow, so that lanes drift apart.
+type uneven struct{ *sink }
+
+func (h *harness) connectUneven(who delivery.Identity) *client {
+	return h.connectThrough(who, func(s *sink) delivery.Sink { return uneven{s} })
+}
+
+func (u uneven) Step(step *delivery.Step) {
+	if rand.IntN(40) == 0 {
+		time.Sleep(rand.N(5 * time.Millisecond))
+	}
+	u.sink.Step(step)
 }

@@ -1,8 +1,11 @@
 package engine
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// Lag is how far deliveries are behind the tables: those of the slowest shard, or of a good part of the
+// Lag is how far deliveries are behind the tables: those of the slowest lane, or of a good part of the
 // users who are away from theirs. A few users' own costly work is left out.
 func (e *Engine) Lag() time.Duration {
 	ep, attached := e.current.Load(), 0
@@ -10,7 +13,9 @@ func (e *Engine) Lag() time.Duration {
 		return 0
 	}
 	for _, s := range ep.shards {
-		attached += int(s.occupants.Load())
+		for l := range s.lanes {
+			attached += int(l.occupants.Load())
+		}
 	}
 	return max(e.shardLag(), ep.absent.lag(ep.log.Head(), attached))
 }
@@ -23,8 +28,10 @@ func (e *Engine) MeanLag() time.Duration {
 	}
 	sum, scopes := ep.absent.sumLags(ep.log.Head())
 	for _, s := range ep.shards {
-		occupants := time.Duration(s.occupants.Load())
-		sum, scopes = sum+occupants*s.lag(), scopes+int(occupants)
+		for _, l := range slices.Collect(s.lanes) {
+			occupants := time.Duration(l.occupants.Load())
+			sum, scopes = sum+occupants*l.lag(), scopes+int(occupants)
+		}
 	}
 	return sum / time.Duration(max(scopes, 1))
 }

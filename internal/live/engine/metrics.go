@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,8 +12,8 @@ type metrics struct {
 	subscriptions prometheus.Gauge
 	refusals      prometheus.Counter
 	// applied and delivered are the delays from a commit until the store, and then a shard, is past it.
-	applied, delivered     prometheus.Observer
-	handOvers, wideCommits prometheus.Counter
+	applied, delivered                prometheus.Observer
+	handOvers, wideCommits, rearLanes prometheus.Counter
 }
 
 func newMetrics(e *Engine) *metrics {
@@ -54,6 +55,7 @@ func newMetrics(e *Engine) *metrics {
 		subscriptions: factory.NewGauge(prometheus.GaugeOpts{Name: "fanlight_subscriptions", Help: "Live subscriptions."}),
 		refusals:      factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_engine_refusals_total", Help: "Connections and subscriptions told to try again."}),
 		wideCommits:   factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_wide_commits_total", Help: "Times that a shard shared a commit out among its part of the cores."}),
+		rearLanes:     factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_rear_lanes_total", Help: "Times that a shard let its other users go ahead of those whom a commit reached."}),
 		handOvers:     factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_hand_overs_total", Help: "Times that a user's share of a commit was moved off its shard."}),
 	}
 }
@@ -61,7 +63,9 @@ func newMetrics(e *Engine) *metrics {
 func (e *Engine) shardLag() (lag time.Duration) {
 	if ep := e.current.Load(); ep != nil {
 		for _, s := range ep.shards {
-			lag = max(lag, s.lag())
+			for _, l := range slices.Collect(s.lanes) { // The log's writer takes the list's lock inside the log's.
+				lag = max(lag, l.lag())
+			}
 		}
 	}
 	return lag

@@ -83,12 +83,13 @@ func (r *runner) run() {
 }
 
 // takeBack takes the scope off its shard, which may mean waiting for the end of a batch. Work of the first
-// priority lets others have its turn meanwhile. Any other would get ahead of its place by that.
+// priority lets others have its turn meanwhile. Any other would get ahead of its place by that, and does so
+// only for the long batch of a rear lane.
 func (r *runner) takeBack() {
 	sc := r.scope
 	switch {
 	case !sc.handedIn:
-	case r.priority == priorityLive:
+	case r.priority == priorityLive || sc.inRear():
 		r.idle(func() { sc.shard.detach(sc) })
 	default:
 		sc.shard.detach(sc)

@@ -23,15 +23,16 @@ const (
 type scope struct {
 	epoch *epoch
 
-	// These are guarded by shard.mu.
-	slot      int // in shard.members, or detached
+	// lane is the last that has made it a member, and nil once it is off the shard. The next two are guarded by its mu.
+	lane      atomic.Pointer[lane]
+	slot      int // in lane.members, or detached
 	unflushed bool
 
 	// These belong to whoever drives the scope.
 	set      *window.Set
 	sessions []*session
 	room     [1]*session // for the first of those, as in view
-	// at is the last commit applied. The shard does not update it: see shard.markFor.
+	// at is the last commit applied. A lane does not update it: see lane.markFor.
 	at match.Mark
 	// router is the set's while it is detached.
 	router window.Router

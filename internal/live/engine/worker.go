@@ -10,19 +10,25 @@ import (
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
-// pace says how shards treat wide commits. Tests change it, so that a few users make one.
+// pace says how lanes treat wide commits. Tests change it, so that a few users make one.
 type pace struct {
-	// soloTime is how long a shard works on one commit before it calls its crew. It looks at the
+	// soloTime is how long a lane works on one commit before it counts as wide. It looks at the
 	// time when the number of scopes left has none of the bits of uncheckedMask.
 	soloTime      time.Duration
 	uncheckedMask int
+	// A commit that reaches more than uncheckedMask scopes is crowded. wideSteps is how many steps those
+	// of one batch may make before they count as wide, and how many flushes are worth a crew.
+	wideSteps int
 }
 
-var usualPace = pace{soloTime: 2 * time.Millisecond, uncheckedMask: 31}
+var usualPace = pace{soloTime: 2 * time.Millisecond, uncheckedMask: 31, wideSteps: 512}
 
-// shardWorker is one of a shard's goroutines. This is the path of an ordinary commit.
+// longRouting is how many changes take so long to route that earlier steps should not wait for it.
+const longRouting = 4096
+
+// shardWorker is one of a lane's goroutines. This is the path of an ordinary commit.
 type shardWorker struct {
-	shard    *shard
+	lane     *lane
 	pass     window.Pass
 	snapshot store.Snapshot
 	scope    *scope // the one being advanced
@@ -32,78 +38,122 @@ type shardWorker struct {
 	straggler *runner
 }
 
-func (s *shard) newWorker(successor func()) *shardWorker {
-	w := &shardWorker{shard: s, successor: successor}
-	w.pass.Reader, w.pass.Pause, w.pass.Await = &w.snapshot, w.handOver, w.await
+func (l *lane) hire(successor func()) (w *shardWorker) {
+	s := l.shard
+	s.idleMu.Lock()
+	defer s.idleMu.Unlock()
+	if last := len(s.idle) - 1; last >= 0 {
+		w, s.idle[last], s.idle = s.idle[last], nil, s.idle[:last]
+	} else {
+		w = new(shardWorker)
+		w.pass.Reader, w.pass.Pause, w.pass.Await = &w.snapshot, w.handOver, w.await
+	}
+	w.lane, w.successor = l, successor
 	return w
 }
 
-// applyBacklog applies the shard's batch, and further ones while it is far behind. It reports
-// whether it still drives the shard.
+// dismiss keeps a worker that is done with its job for the next hire.
+func (w *shardWorker) dismiss() {
+	s := w.lane.shard
+	w.lane, w.successor, w.scope = nil, nil, nil
+	s.idleMu.Lock()
+	defer s.idleMu.Unlock()
+	s.idle = append(s.idle, w)
+}
+
+// applyBacklog applies the lane's batch, and further ones while it is far behind. It reports
+// whether it still drives the lane.
 func (w *shardWorker) applyBacklog() bool {
-	s, start := w.shard, clock()
+	l := w.lane
 	for w.applyBatch() {
-		s.atMicros.Store(s.at.ElapsedMicros)
-		if s.lag() < 2*maxUnflushed || clock()-start > maxUnflushed {
+		l.atMicros.Store(l.at.ElapsedMicros)
+		if l.lag() < 2*maxUnflushed || clock()-l.batchStart > l.flushAfter() {
 			return true
 		}
-		s.takeBatch()
+		l.takeBatch()
 	}
 	return false
 }
 
-// applyBatch applies the rest of the shard's batch. It reports whether it still drives the shard.
+func (l *lane) flushAfter() time.Duration {
+	if l.isFront() {
+		return maxUnflushed
+	}
+	return maxCrowdedBatch
+}
+
+// applyBatch applies the rest of the lane's batch, or a part that has taken long. It reports whether it still drives the lane.
 func (w *shardWorker) applyBatch() bool {
-	s := w.shard
-	for ; len(s.batch) > 0; s.batch, s.routed = s.batch[1:], false {
-		c := &s.batch[0]
-		if !s.routed {
-			if reshapes(c, s.at) {
-				s.releaseTouched(c)
-			}
-			s.touched, s.routed, s.commitStart = s.router.Route(c), true, 0
+	l := w.lane
+	for len(l.batch) > 0 {
+		c := &l.batch[0]
+		if !l.progress.routed {
+			l.route(c)
 		}
 		if !w.applyCommit(c) {
 			return false
 		}
-		s.at = match.MarkOf(c)
+		if l.crowded() && clock()-l.batchStart > maxCrowdedBatch {
+			l.batch = l.batch[:1]
+		}
+		l.at, l.batch, l.progress = match.MarkOf(c), l.batch[1:], progress{}
 	}
 	return true
 }
+
+func (l *lane) route(c *entry.Commit) {
+	if reshapes(c, l.at) {
+		l.releaseTouched(c)
+	} else if len(c.Changes) >= longRouting {
+		l.flushSteps()
+	}
+	reached := l.routes.Route(c)
+	l.progress = progress{routed: true, reached: reached, touched: reached}
+	if l.crowded() {
+		l.crowdedSteps += len(reached)
+	}
+}
+
+func (l *lane) crowded() bool { return len(l.progress.reached) > l.shard.epoch.pace.uncheckedMask }
 
 func (w *shardWorker) applyCommit(c *entry.Commit) bool {
-	s := w.shard
-	for len(s.touched) > 0 {
-		if len(s.touched)&s.epoch.pace.uncheckedMask == 0 && s.overdue() {
-			s.callCrew()
+	l := w.lane
+	p, pace := &l.progress, &l.shard.epoch.pace
+	if p.opening {
+		l.callCrew()
+	}
+	for len(p.touched) > 0 {
+		if len(p.touched)&pace.uncheckedMask == 0 && l.shareOut() {
 			break
 		}
-		sc := s.touched[0].Tag.(*scope)
-		if s.touched = s.touched[1:]; !w.step(sc, c) {
+		sc := p.touched[0].Tag.(*scope)
+		if p.touched = p.touched[1:]; !w.step(sc, c) {
 			return false
 		}
-		s.flushLater(sc)
+		l.flushLater(sc)
 	}
 	return true
 }
 
-func (s *shard) overdue() bool {
-	if s.commitStart == 0 {
-		s.commitStart = clock()
+// shareOut reports whether the commit in progress has proved wide, and a rear lane or the crew has taken the rest.
+func (l *lane) shareOut() bool {
+	p, pace := &l.progress, &l.shard.epoch.pace
+	if p.start == 0 {
+		p.start = clock()
 	}
-	return clock()-s.commitStart > s.epoch.pace.soloTime
-}
-
-func (s *shard) flushLater(sc *scope) {
-	if !sc.unflushed {
-		sc.unflushed = true
-		s.unflushed = append(s.unflushed, sc)
+	wide := len(p.touched) >= pace.wideSteps || clock()-p.start > pace.soloTime
+	if (wide || l.crowdedSteps >= pace.wideSteps) && l.leaveBehind() {
+		return true
 	}
+	if wide {
+		l.callCrew()
+	}
+	return wide
 }
 
 // step applies a commit to one scope. It reports whether the worker still has its job.
 func (w *shardWorker) step(sc *scope, c *entry.Commit) bool {
-	w.scope, w.snapshot, w.pass.NowMicros = sc, w.shard.pin.At(c.Position), c.NowMicros
+	w.scope, w.snapshot, w.pass.NowMicros = sc, w.lane.pin.At(c.Position), c.NowMicros
 	sc.advance(&w.pass, c)
 	sc.send(match.MarkOf(c), w.pass.Pause)
 	if w.straggler == nil {
@@ -131,15 +181,15 @@ func (w *shardWorker) handOver() {
 		w.straggler.pause()
 		return
 	}
-	s, sc := w.shard, w.scope
-	s.epoch.metrics.handOvers.Inc()
+	l, sc := w.lane, w.scope
+	sc.epoch.metrics.handOvers.Inc()
 	w.straggler = newRunner(sc, priorityLive)
 	w.straggler.pass, w.straggler.catchingUp = &w.pass, true
-	w.straggler.repin(w.snapshot.Position()) // The shard's pin is earlier, so this cannot fail.
+	w.straggler.repin(w.snapshot.Position()) // The lane's pin is earlier, so this cannot fail.
 	sc.finishing.Lock()
-	s.crew.mu.Lock()
-	s.remove(sc)
-	s.crew.mu.Unlock()
+	l.crew.mu.Lock()
+	l.remove(sc)
+	l.crew.mu.Unlock()
 	go w.successor()
 	runtime.Gosched()
 	w.straggler.takeTurn()

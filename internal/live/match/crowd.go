@@ -84,6 +84,8 @@ func (s Stretch) Shared(name string, build func() any) any {
 
 // probing is a probe in progress.
 type probing struct {
+	lanes    []Lane // by seat
+	lane     Lane
 	position lsn.Position
 	changes  []entry.TableChange
 	number   int // of the change in hand
@@ -104,7 +106,7 @@ type gathering struct {
 func (p *probing) hit(b *bucket, rank uint64) {
 	change := &p.changes[p.number]
 	if !p.wide || b.routes <= fewRoutes {
-		stab(b.root, rank, p.position, change)
+		p.stab(b.root, rank, change)
 		return
 	}
 	if rank > b.root.maxHigh {
@@ -148,18 +150,21 @@ func (p *probing) finish() {
 	for _, g := range p.gathered {
 		if len(g.hits) > 0 {
 			slices.SortFunc(g.hits, func(a, b hit) int { return cmp.Compare(a.rank, b.rank) })
-			g.offer(g.root, p.position)
+			g.offer(g.root, p)
 		}
 		g.root = nil
 	}
 }
 
 // offer gives each route of a tree its stretch.
-func (c *crowd) offer(r *Route, position lsn.Position) {
+func (c *crowd) offer(r *Route, p *probing) {
 	least, greatest := c.hits[0].rank, c.hits[len(c.hits)-1].rank
 	for ; r != nil && least <= r.maxHigh; r = r.right {
-		if c.offer(r.left, position); greatest < r.low {
+		if c.offer(r.left, p); greatest < r.low {
 			return
+		}
+		if !p.reaches(r) {
+			continue
 		}
 		s := Stretch{crowd: c, to: len(c.hits)}
 		if least < r.low {
@@ -169,7 +174,7 @@ func (c *crowd) offer(r *Route, position lsn.Position) {
 			s.to = sort.Search(len(c.hits), func(i int) bool { return c.hits[i].rank > r.high })
 		}
 		if s.from < s.to {
-			r.target.OfferMany(position, s)
+			r.target.OfferMany(p.position, s)
 		}
 	}
 }

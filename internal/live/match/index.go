@@ -12,7 +12,7 @@ import (
 )
 
 // Index holds routes. A probe costs one hash lookup for each shape of route on the change's table,
-// and a logarithmic search among the routes with those values. It belongs to one goroutine.
+// and a logarithmic search among the routes with those values. It is for one goroutine at a time.
 // The zero Index is empty.
 type Index struct {
 	// Pause, if set, is called now and then amid the changes of a wide commit.
@@ -21,6 +21,9 @@ type Index struct {
 	tables map[catalog.TableID][]*shapeIndex
 	added  uint64 // how many routes were ever added
 	routes int
+	// lanes has the lane of each seat, unless none was ever given.
+	lanes     []Lane
+	freeSeats []Seat
 }
 
 type shapeIndex struct {
@@ -45,7 +48,10 @@ func (x *Index) Empty() bool { return x.routes == 0 }
 func (x *Index) Len() int { return x.routes }
 
 // Add starts offering changes to a route.
-func (x *Index) Add(r *Route) {
+func (x *Index) Add(r *Route) { x.AddAt(0, r) }
+
+// AddAt is Add for a route of a seat.
+func (x *Index) AddAt(seat Seat, r *Route) {
 	s := x.find(r.form.Value().shape)
 	if s == nil {
 		if x.tables == nil {
@@ -56,7 +62,7 @@ func (x *Index) Add(r *Route) {
 	}
 	x.added++
 	x.routes++
-	r.serial = x.added
+	r.serial = x.added<<seatBits | uint64(seat)
 	s.buckets[r.hash] = s.buckets[r.hash].with(r)
 	if s.known.add(r.hash); s.known.worn() {
 		s.known.reset(len(s.buckets))
@@ -160,7 +166,12 @@ func (x *Index) Derives(table catalog.TableID, derived *access.Derived) bool {
 
 // Probe offers each change to the routes that its old or its new row lies in.
 func (x *Index) Probe(position lsn.Position, changes []entry.TableChange) {
-	p := probing{position: position, changes: changes, wide: len(changes) > fewChanges}
+	x.ProbeLane(0, position, changes)
+}
+
+// ProbeLane is Probe for the routes of one lane.
+func (x *Index) ProbeLane(lane Lane, position lsn.Position, changes []entry.TableChange) {
+	p := probing{lanes: x.lanes, lane: lane, position: position, changes: changes, wide: len(changes) > fewChanges}
 	var shapes []*shapeIndex
 	for i := range changes {
 		if i == 0 || changes[i].Table != changes[i-1].Table {
@@ -179,7 +190,7 @@ func (x *Index) Probe(position lsn.Position, changes []entry.TableChange) {
 
 // probeSome is Probe for the changes with some numbers, of which the commit's first has start.
 func (x *Index) probeSome(c *entry.Commit, numbers []uint32, start uint32) {
-	p := probing{position: c.Position, changes: c.Changes, wide: len(numbers) > fewChanges}
+	p := probing{lanes: x.lanes, position: c.Position, changes: c.Changes, wide: len(numbers) > fewChanges}
 	for i, number := range numbers {
 		if i%lookAhead == lookAhead-1 && x.Pause != nil {
 			x.Pause()

@@ -1,7 +1,6 @@
 package match
 
 import (
-	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
@@ -85,14 +84,14 @@ func merge(before, after *Route) *Route {
 }
 
 // stab offers the change to each route whose span holds the rank.
-func stab(r *Route, rank uint64, position lsn.Position, change *entry.TableChange) {
+func (p *probing) stab(r *Route, rank uint64, change *entry.TableChange) {
 	for ; r != nil && rank <= r.maxHigh; r = r.right {
-		stab(r.left, rank, position, change)
+		p.stab(r.left, rank, change)
 		if rank < r.low {
 			return
 		}
-		if rank <= r.high {
-			r.target.Offer(position, change)
+		if rank <= r.high && p.reaches(r) {
+			r.target.Offer(p.position, change)
 		}
 	}
 }

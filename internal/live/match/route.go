@@ -35,7 +35,7 @@ type Route struct {
 	left, right *Route
 	target      Target
 
-	serial uint64 // breaks ties on low, and seeds the priority
+	serial uint64 // breaks ties on low, seeds the priority, and ends with the seat
 	hash   uint64 // of the equalities' values
 	form   unique.Handle[form]
 }

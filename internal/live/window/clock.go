@@ -18,7 +18,7 @@ type clockOp struct {
 	*host
 	node *plan.Clock
 	row  value.Row
-	// dueMicros and slot place it among its router's timers, while it is in set.clocks.
+	// dueMicros and slot place it among its lane's timers, while it is in set.clocks.
 	dueMicros int64
 	slot      int
 }
@@ -58,7 +58,7 @@ func (c *clockOp) waitFor(due time.Time) {
 	c.dueMicros, c.set.clocks[c] = due.UnixMicro(), struct{}{}
 	c.set.router.mu.Lock()
 	defer c.set.router.mu.Unlock()
-	c.set.router.timers.add(c)
+	c.set.lane.timers.add(c)
 }
 
 func (c *clockOp) close() {
@@ -66,7 +66,7 @@ func (c *clockOp) close() {
 		delete(c.set.clocks, c)
 		c.set.router.mu.Lock()
 		defer c.set.router.mu.Unlock()
-		c.set.router.timers.remove(c)
+		c.set.lane.timers.remove(c)
 	}
 }
 

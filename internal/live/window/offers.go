@@ -32,7 +32,7 @@ type stretchOffer struct {
 // Offer implements match.Target.
 func (s *scanner) Offer(position lsn.Position, c *entry.TableChange) {
 	if first := s.offered.first; (first == nil || first.change != c) && s.accepts(position, c.Same) {
-		s.offered.first = s.home.set.router.newOffer(c, first)
+		s.offered.first = s.home.set.lane.newOffer(c, first)
 	}
 }
 

@@ -15,46 +15,22 @@ import (
 // itself. Between its calls, different sets may work on different goroutines. The zero Router is
 // ready to use.
 type Router struct {
-	mu      sync.Mutex // for those sets, to change index and timers
-	index   match.Index
-	timers  timers
-	touched []*Set
-	// offers is where the next offers are made. Those of a commit are not moved when it fills up.
-	offers []offer
-}
-
-// maxOffers bounds the offers that are made in one allocation.
-const maxOffers = 1 << 12
-
-func (r *Router) newOffer(c *entry.TableChange, next *offer) *offer {
-	if len(r.offers) == cap(r.offers) {
-		r.offers = make([]offer, 0, min(2*cap(r.offers)+4, maxOffers))
-	}
-	r.offers = append(r.offers, offer{c, next})
-	return &r.offers[len(r.offers)-1]
-}
-
-// forget drops what the last commit left, once its sets have advanced.
-func (r *Router) forget() {
-	clear(r.touched)
-	clear(r.offers)
-	r.touched, r.offers = r.touched[:0], r.offers[:0]
+	mu    sync.Mutex // guards index, and each lane's timers against its sets
+	index match.Index
+	// lane has the sets that have not joined another.
+	lane     Lane
+	lastLane match.Lane
 }
 
 // Route offers a commit, and returns the sets that it may change. Each must Advance before the next
 // call, and the slice is valid until then.
-func (r *Router) Route(c *entry.Commit) []*Set {
-	r.forget()
-	r.index.Probe(c.Position, c.Changes)
-	r.timers.fire(c.NowMicros)
-	return r.touched
-}
+func (r *Router) Route(c *entry.Commit) []*Set { return r.lane.route(r, c) }
 
 // Costlier reports whether routing one change can take more than so many hashes and offers.
 func (r *Router) Costlier(work int) bool { return r.index.Costlier(work) }
 
 // Len counts the routes and timers, each of which Set.Attach has to move.
-func (r *Router) Len() int { return r.index.Len() + len(r.timers) }
+func (r *Router) Len() int { return r.index.Len() + len(r.lane.timers) }
 
 // Replay is Route for one commit of a run after another. It may skip commits that reach no set and
 // leave the catalog and the tables' shapes alone. It calls pause, unless that is nil, amid a wide commit.
@@ -64,14 +40,14 @@ func (r *Router) Replay(run match.Run, pause func()) iter.Seq[*entry.Commit] {
 		defer func() { r.index.Pause = nil }()
 		rest, end := run, run.Last().NowMicros
 		// Any commit can set off a timer, so none can be skipped once one is due within the run.
-		if !r.timers.dueBy(end) {
+		if !r.lane.timers.dueBy(end) {
 			rest = match.Run{}
-			r.forget()
+			r.lane.forget()
 			for c := range run.Replay(&r.index) {
 				if !yield(c) {
 					return
 				}
-				if r.forget(); r.timers.dueBy(end) {
+				if r.lane.forget(); r.lane.timers.dueBy(end) {
 					rest = run.After(c.Position)
 					break
 				}
@@ -130,7 +106,7 @@ func (s *scanner) addRoutes(ranges rangeList, order []value.Order, e extent) boo
 		route := s.routeAt(s.routes)
 		*route = match.NewRoute(s.scan.Table.ID, r, s)
 		route.Derive(derived)
-		router.index.Add(route)
+		router.index.AddAt(s.home.set.seat, route)
 		s.routes++
 	}
 	return true

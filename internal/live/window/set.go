@@ -19,6 +19,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
@@ -77,6 +78,8 @@ type Set struct {
 	Summaries *summary.Registry
 
 	router      *Router
+	lane        *Lane
+	seat        match.Seat
 	routedAfter lsn.Position
 	touched     bool
 	config      *Config
@@ -113,36 +116,13 @@ type Outcome struct {
 
 // NewSet makes an empty set, attached to a router.
 func NewSet(config *Config, router *Router) *Set {
-	return &Set{config: config, router: router, windows: map[string]*Window{}}
-}
-
-// Attach moves the set to a router, which the caller has to itself. The set ignores that router's
-// commits up to a position, since it has already seen them.
-func (set *Set) Attach(router *Router, position lsn.Position) {
-	left := set.router
-	left.mu.Lock()
-	defer left.mu.Unlock()
-	for _, s := range set.scanners {
-		for route := range s.allRoutes {
-			left.index.Remove(route)
-			router.index.Add(route)
-		}
-	}
-	// A set that leaves amid a commit takes its offers along, so their memory must not be used again.
-	if set.touched || left.index.Empty() {
-		left.offers = nil
-	}
-	for c := range set.clocks {
-		left.timers.remove(c)
-		router.timers.add(c)
-	}
-	set.router, set.routedAfter = router, position
+	return &Set{config: config, router: router, lane: &router.lane, windows: map[string]*Window{}}
 }
 
 func (set *Set) touch() {
 	if !set.touched {
 		set.touched = true
-		set.router.touched = append(set.router.touched, set)
+		set.lane.touched = append(set.lane.touched, set)
 	}
 }
 

@@ -171,7 +171,7 @@ func (r *tracer) route(t *trace, like []match.Route) {
 	defer r.set.router.mu.Unlock()
 	for i := range routes {
 		routes[i] = like[i].For(t)
-		r.set.router.index.Add(&routes[i])
+		r.set.router.index.AddAt(r.set.seat, &routes[i])
 	}
 }
 

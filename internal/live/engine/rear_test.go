@@ -1,0 +1,248 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+)
+
+// gated is a connection whose steps can be made to cost without end. It counts its flushes.
+type gated struct {
+	*sink
+	flushes atomic.Int64
+	// heldFrom is the first position whose step may be held.
+	heldFrom      atomic.Uint64
+	gate          sync.Mutex
+	reached, open chan struct{}
+}
+
+// connectThrough is connect with something between the engine and the client.
+func (h *harness) connectThrough(who delivery.Identity, wrap func(*sink) delivery.Sink) *client {
+	c := h.newClient(who)
+	c.sink = &sink{c}
+	session, err := h.engine.Open(who, delivery.Options{}, wrap(c.sink))
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	c.session = session
+	return c
+}
+
+func (h *harness) connectGated(who delivery.Identity) *gated {
+	g := new(gated)
+	h.connectThrough(who, func(s *sink) delivery.Sink {
+		g.sink = s
+		return g
+	})
+	return g
+}
+
+// hold calls start, and holds up whoever makes the step that this causes, until release is called.
+func (g *gated) hold(start func()) (release func()) {
+	reached, open := make(chan struct{}), make(chan struct{})
+	g.gate.Lock()
+	g.reached, g.open = reached, open
+	g.gate.Unlock()
+	release = sync.OnceFunc(func() { close(open) })
+	g.h.t.Cleanup(release)
+	start()
+	<-reached
+	return release
+}
+
+func (g *gated) Step(step *delivery.Step) {
+	g.gate.Lock()
+	var reached, open chan struct{}
+	if uint64(step.Position) >= g.heldFrom.Load() {
+		reached, open, g.reached = g.reached, g.open, nil
+	}
+	g.gate.Unlock()
+	if reached != nil {
+		close(reached)
+		<-open
+	}
+	g.sink.Step(step)
+}
+
+func (g *gated) Flush(history lsn.History, position lsn.Position, commitMicros int64) {
+	g.flushes.Add(1)
+	g.sink.Flush(history, position, commitMicros)
+}
+
+const (
+	firstItem   = `SELECT name FROM items JOIN tags t ON t.id = tag WHERE items.id = 1`
+	validPasses = `SELECT id FROM passes WHERE expires > now()`
+)
+
+func tagName(id int) string { return fmt.Sprint("SELECT name FROM tags WHERE id = ", id) }
+func bumpTag(id int) string { return fmt.Sprint("UPDATE tags SET name = name + 1 WHERE id = ", id) }
+
+// everyCommitIsWide gives a rear lane to whomever a commit reaches.
+var everyCommitIsWide = pace{soloTime: -1}
+
+// newItems has one shard.
+func newItems(t *testing.T, p pace, retain time.Duration) *harness {
+	h := newHarness(t, retain,
+		"CREATE TABLE tags (id int PRIMARY KEY, name int)",
+		"CREATE TABLE items (id int PRIMARY KEY, tag int)",
+		"CREATE TABLE passes (id int PRIMARY KEY, expires timestamptz)",
+		"GRANT SELECT ON items, tags, passes TO authenticated",
+		"INSERT INTO tags SELECT n, n FROM generate_series(1, 300) n",
+		"INSERT INTO items VALUES (1, 1)",
+		"INSERT INTO passes VALUES (1, now() + interval '10 minutes')")
+	h.engine.pace = p
+	h.engine.replace(newEpoch(h.engine, 1, h.db.Store, 1))
+	return h
+}
+
+func (c *client) awaitEvents(id uint32, count int) {
+	c.h.t.Helper()
+	c.h.eventually("the steps come", func() bool { return len(c.eventsOf(id)) >= count })
+}
+
+func TestLaterCommitsOvertakeAWideOneAndReachItsUsersAfterwards(t *testing.T) {
+	h := newItems(t, everyCommitIsWide, time.Hour)
+	slow := h.connectGated(user(1))
+	item, passes := slow.subscribe(firstItem), slow.subscribe(validPasses)
+	bystander := h.connect(user(2))
+	tag, theirPasses := bystander.subscribe(tagName(2)), bystander.subscribe(validPasses)
+	h.eventually("both are on the shard", h.allAttached(2))
+
+	before := h.db.Store.Head()
+	release := slow.hold(func() { h.commit("UPDATE items SET tag = 2") })
+	h.commit(bumpTag(2)) // Only the held commit has made the slow user watch it.
+	late := h.db.Exec(bumpTag(2))
+	late[0].NowMicros += (20 * time.Minute).Microseconds() // The pass has ended.
+	h.engine.Advance(late)
+	bystander.want(tag, "initial 2", "update 3", "update 4")
+	bystander.want(theirPasses, "initial 1", "update")
+	if slow.mu.Lock(); slow.position > before {
+		t.Errorf("a user who lacks the commit after %v was told %v", before, slow.position)
+	}
+	slow.mu.Unlock()
+
+	release()
+	slow.want(item, "initial 1", "update 2", "update 3", "update 4")
+	slow.want(passes, "initial 1", "update")
+	if got, want := slow.eventsOf(passes)[1].position, late[0].Position; got != want {
+		t.Errorf("the pass ended at %v, and not at %v", got, want)
+	}
+	h.eventually("both are in the front lane", h.allAttached(2))
+}
+
+// The bubble's clock stands still while anything works, so only the number of watchers makes a commit wide.
+func TestAHotRowHoldsUpOnlyItsWatchersWhoseStepsShareWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commits = 30
+		h := newItems(t, usualPace, time.Hour)
+		bystander := h.connect(user(0))
+		tag := bystander.subscribe(tagName(2))
+		var watchers []*gated
+		for n := range usualPace.wideSteps + 1 {
+			w := h.connectGated(user(1 + n))
+			w.request(delivery.Subscription{SQL: tagName(1)})
+			watchers = append(watchers, w)
+		}
+		for _, w := range watchers {
+			w.awaitEvents(1, 1)
+			w.flushes.Store(0)
+		}
+		h.eventually("all are on the shard", h.allAttached(1+len(watchers)))
+
+		release := watchers[len(watchers)/2].hold(func() { h.commit(bumpTag(1)) })
+		want := []string{"initial 1", "update 2"}
+		for n := range commits {
+			h.commit(bumpTag(1))
+			want = append(want, fmt.Sprint("update ", 3+n))
+		}
+		h.commit(bumpTag(2))
+		bystander.want(tag, "initial 2", "update 3")
+		bystander.want(bystander.subscribe(tagName(3)), "initial 3")
+
+		release()
+		synctest.Wait()
+		for _, w := range watchers {
+			if flushes := w.flushes.Load(); flushes > 3 {
+				t.Fatalf("%d steps took %d flushes", commits+1, flushes)
+			}
+			w.want(1, want...)
+		}
+	})
+}
+
+func TestEachOfSeveralWideCommitsHoldsUpOnlyItsOwnUsers(t *testing.T) {
+	h := newItems(t, everyCommitIsWide, time.Hour)
+	var users []*gated
+	for n := range maxRearLanes + 1 { // The last has to do without a rear lane.
+		users = append(users, h.connectGated(user(n)))
+		users[n].subscribe(tagName(1 + n))
+	}
+	h.eventually("all are on the shard", h.allAttached(len(users)))
+	var releases []func()
+	for n, u := range users[:maxRearLanes] {
+		releases = append(releases, u.hold(func() { h.commit(bumpTag(1 + n)) }))
+	}
+	h.commit(bumpTag(len(users)))
+	h.commit("UPDATE tags SET name = 0")
+	users[maxRearLanes].want(1, fmt.Sprint("initial ", len(users)), fmt.Sprint("update ", len(users)+1), "update 0")
+	for n, release := range releases {
+		release()
+		users[n].want(1, fmt.Sprint("initial ", 1+n), fmt.Sprint("update ", 2+n), "update 0")
+	}
+}
+
+func TestARearLaneLeavesAHotRowsWatchersBehindInTurn(t *testing.T) {
+	h := newItems(t, everyCommitIsWide, time.Hour)
+	watcher, other := h.connectGated(user(1)), h.connectGated(user(2))
+	watcher.subscribe(tagName(1))
+	other.subscribe(tagName(2))
+	h.eventually("both are on the shard", h.allAttached(2))
+	commits := slices.Concat(h.db.Exec("UPDATE tags SET name = 0"), h.db.Exec(bumpTag(1)), h.db.Exec(bumpTag(2)))
+	watcher.heldFrom.Store(uint64(commits[1].Position))
+	release := watcher.hold(func() { h.engine.Advance(commits) })
+	other.want(1, "initial 2", "update 0", "update 1")
+	release()
+	watcher.want(1, "initial 1", "update 0", "update 1")
+}
+
+func TestAUserInARearLaneGetsMigrationsAndRequestsInOrder(t *testing.T) {
+	h := newItems(t, everyCommitIsWide, time.Hour)
+	slow, bystander := h.connectGated(user(1)), h.connect(user(2))
+	tag, theirs := slow.subscribe(tagName(1)), bystander.subscribe(tagName(2))
+	h.eventually("both are on the shard", h.allAttached(2))
+	release := slow.hold(func() { h.commit(bumpTag(1)) })
+	h.commit(bumpTag(1))
+	h.commit("ALTER TABLE tags ENABLE ROW LEVEL SECURITY")
+	h.commit(bumpTag(1))
+	bystander.want(theirs, "initial 2", "update")
+	item := slow.request(delivery.Subscription{SQL: "SELECT tag FROM items"})
+	release()
+	slow.want(tag, "initial 1", "update 2", "update 3", "update")
+	slow.want(item, "initial 1")
+}
+
+func TestTheLogKeepsWhatARearLaneLacks(t *testing.T) {
+	h := newItems(t, everyCommitIsWide, 0)
+	slow, bystander := h.connectGated(user(1)), h.connect(user(2))
+	tag := slow.subscribe(tagName(1))
+	bystander.subscribe(tagName(2))
+	h.eventually("both are on the shard", h.allAttached(2))
+	release := slow.hold(func() { h.commit(bumpTag(1)) })
+	h.commit(bumpTag(1))
+	for range 4 {
+		h.pass(time.Second, 1000)
+		bystander.sync()
+	}
+	if lag := h.engine.Lag(); lag < time.Second {
+		t.Errorf("the node's lag of %v leaves out its rear lane", lag)
+	}
+	release()
+	slow.want(tag, "initial 1", "update 2", "update 3")
+}
