@@ -60,6 +60,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 ### Latency and load
 
 - [scheduling](scheduling.md): Shards, runners and crews
+- [lanes](lanes.md): A wide commit or a hot row holds up only those whom it reaches
 - [socket-writes](socket-writes.md): Who writes to a client's socket
 - [collector](collector.md): The garbage collector sets the p99
 - [monitor-thread](monitor-thread.md): A tenth of a node's CPU was Go's monitor thread

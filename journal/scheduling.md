@@ -78,7 +78,7 @@ The two overloaded nodes showed no gain either. So overtaking went, with the sec
 
 **It has a price that this test did not show.** When 18,000 users each watch a total that one commit changes, a bystander now waits for all of them:
 150 to 260 ms at a load average of 250. With overtaking it had waited 38 to 100 ms, at a load average of 63. That was found afterwards, and was not
-repeated on equal terms. Tallyhouse's update reaches a third of a node's users, so few can overtake it. A commit that misses the busy users is the case for overtaking.
+repeated on equal terms. Tallyhouse's update reaches a third of a node's users, so few can overtake it. A commit that misses the busy users is the case for overtaking, which [rear lanes](lanes.md) now do.
 
 Two more switches, with `--node-cores 4`, TLS and an update every 3 s, on the machine alone, four or five updates each:
 

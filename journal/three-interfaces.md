@@ -344,7 +344,7 @@ Seven files held both jobs, and were split by moving declarations.
 
 | Part | Files |
 |---|---|
-| Scheduling: who runs what, and when | `absent`, `arrivals`, `await`, `catchup`, `clock`, `commands`, `costs`, `crew`, `engine`, `epoch`, `load`, `metrics`, `proofs`, `retention`, `runner`, `shard`, `solitary`, `turns`, `visitors`, `waiting`, `wake`, `worker` |
+| Scheduling: who runs what, and when | `absent`, `arrivals`, `await`, `catchup`, `clock`, `commands`, `costs`, `crew`, `engine`, `epoch`, `lane`, `load`, `metrics`, `proofs`, `rear`, `retention`, `runner`, `shard`, `solitary`, `turns`, `visitors`, `waiting`, `wake`, `worker` |
 | Subscriptions: what a client is told | `apply`, `binding`, `catalogs`, `crowding`, `inspect`, `liveplans`, `migration`, `move`, `park`, `plans`, `present`, `refresh`, `reshape`, `resume`, `scope`, `session`, `snapshot`, `start`, `step`, `subscription`, `withdraw` |
 
 The structs `scope` and `session` still have fields of both. Scheduling's are those under `mu` in each, and in `scope` also `slot`, `unflushed`, `router`, `serving`, `next`, `handedIn`,

@@ -1,0 +1,46 @@
+# Rear lanes: a wide commit or a hot row holds up only those whom it reaches
+
+## Problem
+
+A shard had one position, so all its users waited for each wide commit. A hot row was worse: the crew flushed every user after every commit,
+so a backlog never got cheaper. When 300 commits came at once to a row that 6,000 users watch, on two cores, a bystander waited 14.5 s.
+
+## Options
+
+| | Outcome |
+|---|---|
+| Give the commit's users to runners, or probe for debtors | [Both lost before](scheduling.md). |
+| One goroutine, two passes: the shard goes ahead while its crew works, then turns back for those behind (`cc7ecc0e`) | Read, and not rebuilt. Nobody goes ahead during the second pass, and a second wide commit is waited for. So it does nothing for a hot row. |
+| An inbox for each user, and one pool of workers | Not built. A commit may change a user's routes, so what was routed meanwhile is incomplete, and each such user must catch up alone. |
+| **A lane is a loop of its own, on the shard's index** | Chosen. |
+
+A lane has members, a position, a pin, timers and a goroutine: all that a shard had, but for the index. A route carries its user's seat, and a table gives each
+seat's lane, so changing lanes moves no route. The users whom a wide commit reaches get a new lane, which ends when it has caught up with the front one.
+
+- **Those who have applied the commit go too.** A lane works alone for 2 ms before it knows that a commit is wide. If those users stayed, each commit to a hot row would cost the front lane 2 ms again.
+- **Only a lane's first commit is flushed user by user.** Later ones are a backlog. They are applied for up to 200 ms, and the crew then shares out the writes.
+- **Smaller crowds count together.** Commits that reach 32 users or more are wide once a batch has 512 such steps. These two numbers are not tuned.
+- **A rear lane splits too,** so a user who was caught by one bulk update does not stay among a hot row's watchers.
+- **The crew yields** each millisecond, by `nonblock.Yield`. Go looks at its sockets only when a core is idle, or every 10 ms, and `Gosched` does not make it look. We did not measure that by itself.
+
+## What it assumes
+
+| Assumption | Test that fails without it |
+|---|---|
+| A probe never reads the target of another lane's route, as a crew may be changing it | `TestWideCommitsAmidNarrowOnes` |
+| A rear lane probes each later commit itself, after its members' routes have moved, and has its own timers | `TestLaterCommitsOvertakeAWideOneAndReachItsUsersAfterwards` |
+| It ends only at or past the end of the front lane's batch | `TestWideCommitsAmidNarrowOnes` |
+| The log keeps what it lacks | `TestTheLogKeepsWhatARearLaneLacks` |
+
+A lane's number is never used again. The members of one that has ended keep it until the front lane's next batch, and a new lane with that number would offer them commits twice.
+All of a connection's subscriptions are in one scope, and so in one lane. A lane tells only its own members of its position.
+
+## Results
+
+`scale-hot-row-stalls-everyone`, one run each: a socket write carried 1.0 steps before and 16.7 after, and the bystander waited 14.5 s and 0.1 s.
+
+## Limits
+
+- A shard has at most four rear lanes, and they do not merge. With all in use, a lane waits for its crew as before, though its steps still share writes.
+- A probe still walks past the routes of other lanes, and holds the index's lock. So routing a large commit holds up all of a shard's lanes.
+- A user in a rear lane waits with all its other queries, as one connection has one position. Its requests wait for the end of the lane's batch.
