@@ -65,11 +65,9 @@ func TestWideCommitsAmidNarrowOnes(t *testing.T) {
 				w.answers = slices.CompactFunc(w.answers, func(a, b answer) bool { return a.position == b.position })
 				w.check(t)
 			}
-			if wide := testutil.ToFloat64(h.engine.metrics.wideCommits); wide < 10 {
-				t.Errorf("only %v commits had a crew", wide)
-			}
-			if lanes := testutil.ToFloat64(h.engine.metrics.rearLanes); lanes < 10 {
-				t.Errorf("only %v commits had a rear lane", lanes)
+			wide, lanes := testutil.ToFloat64(h.engine.metrics.wideCommits), testutil.ToFloat64(h.engine.metrics.rearLanes)
+			if min(wide, lanes) < 10 {
+				t.Errorf("only %v commits had a crew, and %v a rear lane", wide, lanes)
 			}
 		})
 	}
