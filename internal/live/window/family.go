@@ -85,7 +85,7 @@ func (t *tap) appendRelatives(dst []*source) []*source {
 func (t *tap) findParent() (best *source) {
 	var scratch [maxRelatives]*source
 	for _, s := range t.appendRelatives(scratch[:0]) {
-		if !s.canServe(t.order, t.kin.conditions) || !s.canHold(t) || !s.suits(t, 0) {
+		if !s.canServe(t.order, t.kin.conditions) || !s.hasWhole(t.scan.used) || !s.canHold(t) || !s.suits(t, 0) {
 			continue
 		}
 		if best == nil || s.ordered && !best.ordered || s.ordered == best.ordered && s.size() < best.size() {
@@ -183,8 +183,12 @@ func (s *source) adopt(p *Pass, others ...*source) bool {
 		taps = append(taps, other.taps...)
 	}
 	allowed := s.allowance()
+	var used columnMask
 	for _, t := range taps {
-		allowed += rowsPerUse * t.rows
+		allowed, used = allowed+rowsPerUse*t.rows, used|t.scan.used
+	}
+	if !s.keepWhole(used) {
+		return false
 	}
 	err := p.try(4*allowed, func() error {
 		for _, t := range taps {

@@ -21,7 +21,7 @@ const (
 )
 
 // copies remembers recent copies by a hash of the original's address, so that the users whom a change
-// reaches share one. Rows are whole and immutable, so sharing them shows nothing of one user to another.
+// reaches share one. Rows are immutable and compared first, so sharing them shows nothing of one user to another.
 type copies [keptRows]value.Row
 
 // keep gives a row from a table in memory that a window may hold on to.
@@ -29,15 +29,33 @@ func (p *Pass) keep(row value.Row) value.Row {
 	if len(row) >= bigRowBytes {
 		return row
 	}
-	if p.copies == nil {
-		p.copies = new(copies)
-	}
-	address := uint64(uintptr(unsafe.Pointer(unsafe.StringData(string(row)))))
-	known := &p.copies[address*0x9e3779b97f4a7c15>>32%keptRows]
+	known := p.copyOf(row)
 	if *known != row {
 		*known = value.Row(strings.Clone(string(row)))
 	}
 	return *known
+}
+
+// keepCells is keep for the row that has some cells in place of its own.
+func (p *Pass) keepCells(row value.Row, cells []string) value.Row {
+	known := p.copyOf(row)
+	same := *known != "" && known.Len() == len(cells)
+	for i := 0; same && i < len(cells); i++ {
+		same = known.Cell(i) == cells[i]
+	}
+	if !same {
+		*known = value.JoinCells(cells)
+	}
+	return *known
+}
+
+// copyOf is where a recent copy of a row would be. Any other row may be there instead.
+func (p *Pass) copyOf(row value.Row) *value.Row {
+	if p.copies == nil {
+		p.copies = new(copies)
+	}
+	address := uint64(uintptr(unsafe.Pointer(unsafe.StringData(string(row)))))
+	return &p.copies[address*0x9e3779b97f4a7c15>>32%keptRows]
 }
 
 // keepAll is keep for the rows of a read. They go side by side, which leaves fewer objects to

@@ -1,8 +1,6 @@
 package window
 
 import (
-	"slices"
-
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -26,7 +24,7 @@ func leafOf(sub *plan.Subplan) *plan.Map {
 	if ok {
 		_, ok = node.Input.(*plan.Scan)
 	}
-	if !ok || node.Columns == nil || readsSubquery(node.Where) || slices.ContainsFunc(node.Columns, readsSubquery) {
+	if !ok || !onlyComputes(node) {
 		node = nil
 	}
 	sub.Memo.Store(node)

@@ -5,7 +5,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// mapOp filters and computes rows. It remembers only the rows whose evaluation read a subquery.
+// mapOp filters and computes rows. It must remember only the rows whose evaluation read a subquery.
 // Any other row gives the same output when it is evaluated again to take it back.
 type mapOp struct {
 	*host
@@ -13,6 +13,8 @@ type mapOp struct {
 	input    operator
 	mapped   map[value.Row]*mappedRow
 	suspects []*mappedRow
+	// recall is set once it has had a large row.
+	recall *recall
 }
 
 // mappedRow is a remembered input row.
@@ -44,11 +46,8 @@ func (m *mapOp) pull(p *Pass, dst []change) ([]change, error) {
 	}
 	// Input goes first, so that a row that is gone is not evaluated against the new subqueries.
 	for _, c := range changes {
-		var out change
-		if out.Old, err = m.remove(p, c.Old); err != nil {
-			return nil, err
-		}
-		if out.New, err = m.add(p, c.New); err != nil {
+		out, err := m.apply(p, c)
+		if err != nil {
 			return nil, err
 		}
 		dst = appendChange(dst, out)
@@ -61,6 +60,16 @@ func (m *mapOp) pull(p *Pass, dst []change) ([]change, error) {
 	}
 	m.suspects = emptied(m.suspects)
 	return dst, nil
+}
+
+func (m *mapOp) apply(p *Pass, c change) (out change, err error) {
+	if m.recalls(c) {
+		return m.applyRecalling(p, c)
+	}
+	if out.Old, err = m.remove(p, c.Old); err == nil {
+		out.New, err = m.add(p, c.New)
+	}
+	return out, err
 }
 
 func (m *mapOp) add(p *Pass, row value.Row) (value.Row, error) {

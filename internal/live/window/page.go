@@ -76,7 +76,7 @@ func (g *page) moveTo(s *source) {
 		if len(mine) == 0 {
 			break
 		}
-		if it == mine[0] {
+		if it.digest == mine[0].digest && g.tap.rowFrom(s, it.row) == mine[0].row {
 			g.passing.set(rank)
 			mine = mine[1:]
 		}
@@ -99,12 +99,16 @@ func (g *page) unmarkFrom(at place) {
 // item is the tap's row with n others before it.
 func (g *page) item(n int) item {
 	rows := &g.tap.source.rows
-	return rows.itemAt(rows.placeOf(g.passing.nth(n)))
+	it := rows.itemAt(rows.placeOf(g.passing.nth(n)))
+	return item{it.digest, g.tap.own(it.row)}
 }
 
 // receive follows a change to the source. A row that it fails on counts as not passing.
 func (g *page) receive(p *Pass, m *shift) (err error) {
 	t := g.tap
+	if t.source.hasSurplusFor(t) {
+		m = &shift{change{Old: t.own(m.Old), New: t.own(m.New)}, m.same, m.digest, m.from, m.to}
+	}
 	was := m.Old != "" && g.passing.has(m.from)
 	is := was
 	if m.New == "" || m.Old == "" || !m.same.Covers(g.decides) {
@@ -259,7 +263,7 @@ func (g *page) rows() []value.Row {
 	for it := range g.tap.source.rows.from(place{}) {
 		if g.passing.has(rank) {
 			if g.shown.has(n) {
-				if rows = append(rows, it.row); len(rows) == count {
+				if rows = append(rows, g.tap.own(it.row)); len(rows) == count {
 					break
 				}
 			}

@@ -44,7 +44,7 @@ type reading struct {
 	err     error
 }
 
-// read gives the wanted rows in their order, and how far they go. The rows are still the store's,
+// read gives the wanted rows in their order, and how far they go. The rows are trimmed, but may be the store's,
 // their list is lent by p.items, and their digests are of w.order.
 func (s *scanner) read(p *Pass, w wanted) (rows []item, reached extent, err error) {
 	if s.ranges.len() == 0 {
@@ -117,9 +117,10 @@ func (r *reading) take(row value.Row) bool {
 		err = r.each.takeRow(p, row)
 		p.resume(inside)
 	default:
-		r.rows, r.bytes = append(r.rows, it), r.bytes+rowBytes(row)
+		it.row = r.scanner.trim(row)
+		r.rows, r.bytes = append(r.rows, it), r.bytes+rowBytes(it.row)
 		// Whoever takes the rows will be charged for them. This only stops a read that is too large.
-		if p.madeBytes += rowBytes(row); !r.excused {
+		if p.madeBytes += rowBytes(it.row); !r.excused {
 			err = p.afford(r.bytes)
 		} else if r.bytes > p.set.config.HeldBytes {
 			err = errNodeFull

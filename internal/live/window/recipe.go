@@ -21,6 +21,8 @@ type recipe struct {
 	keySources, guards []*plan.Subplan
 	// reads is the only columns whose changes can show, or empty if all can.
 	reads entry.ColumnSet
+	// used is the columns that are never trimmed.
+	used columnMask
 	// filters is the columns that say whether a row belongs to the scan.
 	filters entry.ColumnSet
 	// byKey and byOrder are total orders of the rows: by the table's key, and by Order first.
@@ -33,7 +35,7 @@ func recipeOf(scan *plan.Scan) *recipe {
 		return known
 	}
 	r := &recipe{Scan: scan, sieve: summary.NewSieve(scan)}
-	r.reads = r.columns(scan.Reads...)
+	r.reads, r.used = r.columns(scan.Reads...), usedColumns(scan)
 	r.findFilters()
 	r.findKeySources()
 	r.policyTests, r.filterTests = testsOf(scan.Policy), testsOf(scan.Filter...)

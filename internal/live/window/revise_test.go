@@ -13,12 +13,14 @@ import (
 type thresholds struct {
 	revisedRows                             int32
 	tracedCells, packedGroups, packedRanges int
+	wideBytes, recalledBytes                int
 }
 
 // use sets the thresholds, and gives those from before.
 func (t thresholds) use() thresholds {
-	before := thresholds{minRevisedRows, minTracedCells, minPackedGroups, minPackedRanges}
+	before := thresholds{minRevisedRows, minTracedCells, minPackedGroups, minPackedRanges, wideCellBytes, minRecalledBytes}
 	minRevisedRows, minTracedCells, minPackedGroups, minPackedRanges = t.revisedRows, t.tracedCells, t.packedGroups, t.packedRanges
+	wideCellBytes, minRecalledBytes = t.wideBytes, t.recalledBytes
 	return before
 }
 
@@ -30,9 +32,9 @@ func useUsualThresholds(t testing.TB) {
 	t.Cleanup(func() { lowered.use() })
 }
 
-// The random schemas are too small for revising, traces and packing to pay, and those must be tested on them all the same.
+// The random schemas are too small for revising, traces, packing, trimming and recall to pay, and those must be tested on them all the same.
 func TestMain(m *testing.M) {
-	usualThresholds = thresholds{revisedRows: 1, tracedCells: 2, packedGroups: 2, packedRanges: 3}.use()
+	usualThresholds = thresholds{revisedRows: 1, tracedCells: 2, packedGroups: 2, packedRanges: 3, wideBytes: 3, recalledBytes: 20}.use()
 	os.Exit(m.Run())
 }
 

@@ -25,6 +25,7 @@ type scanner struct {
 	routes int32
 	home   *host
 	scan   *recipe
+	trimmer
 
 	dependent dependent
 	maxLinks  int32
@@ -46,7 +47,7 @@ type scanner struct {
 
 func (s *scanner) open(p *Pass, home *host, scan *recipe) {
 	set := home.set
-	s.inPolicy = p.excused
+	s.inPolicy, s.trimmer = p.excused, trimmer{kept: scan.used}
 	s.home, s.scan, s.slot, s.dependent.owner = home, scan, int32(len(set.scanners)), s
 	set.scanners = append(set.scanners, s)
 }

@@ -47,6 +47,7 @@ func newSource(p *Pass, scan *recipe, t *tap) (*source, error) {
 	s := &source{ordered: t.order != nil}
 	s.account, s.taps = host{set: p.set, parent: s, args: t.args}, s.firstTap[:0]
 	s.open(p, &s.account, scan)
+	s.kept = t.scan.used // A common parent reads nothing of its own.
 	switch {
 	case t.page != nil:
 		s.rows.keys = t.page.keys()
@@ -135,7 +136,7 @@ func (s *source) apply(p *Pass, b *batch, offered *entry.TableChange, m *shift) 
 	at, held := s.find(c.Old)
 	if offered.Same.Covers(s.decides) && !b.revised {
 		if held {
-			m.New, m.same, m.from = p.keep(c.New), offered.Same, s.rankOf(at)
+			m.New, m.same, m.from = s.keepTrimmed(p, c.New), offered.Same, s.rankOf(at)
 			old := s.rows.swap(at, m.New)
 			m.Old, m.digest, m.to = old.row, old.digest, m.from
 		}
@@ -149,7 +150,7 @@ func (s *source) apply(p *Pass, b *batch, offered *entry.TableChange, m *shift) 
 				return err
 			}
 			if keep {
-				kept = item{it.digest, p.keep(c.New)}
+				kept = item{it.digest, s.keepTrimmed(p, c.New)}
 			}
 		}
 	}

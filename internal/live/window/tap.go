@@ -54,7 +54,7 @@ func (t *tap) refresh(p *Pass) error {
 	}
 	if t.window != nil {
 		t.kin = &kin{variant: t.window.spec.Variant, conditions: t.scan.describe(p.at(t.args, ""))}
-		if parent := t.findParent(); parent != nil && parent.startHolding(p) {
+		if parent := t.findParent(); parent != nil && parent.keepWhole(t.scan.used) && parent.startHolding(p) {
 			t.attach(parent)
 		}
 	}
@@ -101,6 +101,9 @@ func (t *tap) moveOut(p *Pass) error {
 }
 
 func (t *tap) attach(s *source) {
+	if t.scan.used&^s.kept != 0 {
+		panic("window: a tap has moved to a source that trims what it reads")
+	}
 	if t.page != nil && !slices.Equal(s.rows.order(), *t.page.keys()) {
 		t.page.unfold()
 	}
@@ -147,7 +150,7 @@ func (t *tap) receive(p *Pass, m *shift) error {
 	if t.page != nil {
 		return t.page.receive(p, m)
 	}
-	c := m.change
+	c := change{Old: t.own(m.Old), New: t.own(m.New)}
 	for _, row := range [...]*value.Row{&c.Old, &c.New} {
 		if *row == "" || !t.extent.coversRow(t.order, *row) {
 			*row = ""
@@ -161,7 +164,7 @@ func (t *tap) receive(p *Pass, m *shift) error {
 			*row = ""
 		}
 	}
-	if c != (change{}) {
+	if c.Old != c.New {
 		t.queue(p, c)
 		t.wake()
 	}
@@ -233,10 +236,10 @@ func (t *tap) takeNext(p *Pass, want int) error {
 			return err
 		case keep && t.page != nil:
 			t.page.passing.set(rank)
-			t.count(change{New: it.row})
+			t.count(change{New: t.own(it.row)})
 			last = it
 		case keep:
-			t.queue(p, change{New: it.row})
+			t.queue(p, change{New: t.own(it.row)})
 			last = it
 		}
 		rank++
@@ -287,7 +290,7 @@ func (t *tap) queueBetween(p *Pass, shorter, longer extent, changeFor func(value
 			return err
 		}
 		if keep {
-			t.queue(p, changeFor(it.row))
+			t.queue(p, changeFor(t.own(it.row)))
 		}
 	}
 	return p.look(s.rows.len / 8)
