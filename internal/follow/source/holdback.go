@@ -69,10 +69,11 @@ func (h *holdback) pause(now time.Duration, bytes int) (_ time.Duration, pressed
 	if h.sentAt == 0 {
 		return 0, false
 	}
-	// A message cannot arrive before it was sent. That it seems late says little while reads are held back.
+	// A message cannot arrive before it was sent. That it seems late tells of the clocks only if it was
+	// not held back, and no others were queued behind it.
 	if offset := h.readAt - h.sentAt; offset < h.offset || !h.started {
 		h.offset, h.started = offset, true
-	} else if h.readAt >= h.pressedUntil {
+	} else if h.readAt >= h.pressedUntil && bytes < narrowWindow/2 {
 		h.offset += (offset - h.offset) / 16
 	}
 	late := false

@@ -81,6 +81,17 @@ func TestHoldingSurvivesTimeAndJumpsOfTheClock(t *testing.T) {
 	}
 }
 
+func TestABacklogDoesNotLengthenTheHold(t *testing.T) {
+	l := calmStream(t, ms, 2000)
+	for range 100 {
+		l.read(narrowWindow, 50*ms, ms)
+	}
+	l.large = true
+	if pause, _ := l.read(narrowWindow, 20*ms, ms); pause != l.delay-20*ms {
+		t.Errorf("a message that has waited 20 ms gives a pause of %v", pause)
+	}
+}
+
 func TestOnlyANearPrimaryGetsANarrowWindow(t *testing.T) {
 	for trip, want := range map[time.Duration]int{0: narrowWindow, ms / 5: narrowWindow, ms: 0, 3 * ms: 0} {
 		if got := windowFor(trip); got != want {
