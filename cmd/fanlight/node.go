@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/hugepages"
 	"github.com/fanlight/fanlight/internal/follow/cluster"
 	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/live/window"
@@ -151,6 +152,7 @@ func (c *nodeCommand) Validate() error {
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
+	hugepages.Request(cluster.MemoryLimit())
 	slog.SetLogLoggerLevel(c.LogLevel)
 	if c.LogFormat == "text" {
 		return node.Run(ctx, c.config())

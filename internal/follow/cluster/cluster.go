@@ -139,7 +139,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 }
 
 func (c *Cluster) replicaOptions() replica.Options {
-	tables := store.Options{Retain: c.config.Retain, MaxPastBytes: memoryLimit() / pastShare, ShareCatalogs: true}
+	tables := store.Options{Retain: c.config.Retain, MaxPastBytes: MemoryLimit() / pastShare, ShareCatalogs: true}
 	return replica.Options{MaxLogBytes: c.config.MaxLogBytes, Store: tables}
 }
 

@@ -101,7 +101,7 @@ func TestANodeThatKeepsDyingInItsLogGivesItUp(t *testing.T) {
 	for _, death := range []struct {
 		times     int
 		usedBytes int64
-	}{{3, memoryLimit()}, {6, heavyBytes}} {
+	}{{3, MemoryLimit()}, {6, heavyBytes}} {
 		for range 2 {
 			die(death.times-1, death.usedBytes)
 			if f.converge(n); n.seen().history != history {

@@ -23,9 +23,9 @@ func memoryUsed() int64 {
 	return int64(samples[0].Value.Uint64() - samples[1].Value.Uint64())
 }
 
-// memoryLimit is the least that is known to bound this process: the machine's memory, its control
+// MemoryLimit is the least that is known to bound this process: the machine's memory, its control
 // groups', its own limits and GOMEMLIMIT.
-func memoryLimit() int64 {
+func MemoryLimit() int64 {
 	limit := uint64(debug.SetMemoryLimit(-1))
 	for _, resource := range []int{syscall.RLIMIT_AS, syscall.RLIMIT_DATA} {
 		if own := (syscall.Rlimit{}); syscall.Getrlimit(resource, &own) == nil {

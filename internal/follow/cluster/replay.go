@@ -66,7 +66,7 @@ func (c *Cluster) recoverAtStart() (*replica.Replica, error) {
 	held, err := c.recover()
 	if held != nil {
 		head, _ := held.Head()
-		r.underWay, r.end, r.limitBytes = true, head.Position, memoryLimit()
+		r.underWay, r.end, r.limitBytes = true, head.Position, MemoryLimit()
 		c.weighReplay()
 	}
 	return held, err

@@ -1,0 +1,48 @@
+//go:build !race
+
+package hugepages
+
+import (
+	"os"
+	"runtime/debug"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+func request(bytes int) {
+	if !wanted() {
+		return
+	}
+	// Go would end the process if the system refused so much address space.
+	trial, err := unix.Mmap(-1, 0, bytes+trialMarginBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil || unix.Munmap(trial) != nil {
+		return
+	}
+	start := advise(bytes)
+	debug.FreeOSMemory()
+	go touchAhead(start, uintptr(bytes))
+}
+
+// advise gives the address of an allocation that is garbage at once.
+//
+// If any of it was used before, make would clear it all, and so make it resident. A Builder never clears its room.
+func advise(bytes int) uintptr {
+	var room strings.Builder
+	room.Grow(bytes)
+	room.WriteByte(0)
+	memory := unsafe.Slice(unsafe.StringData(room.String()), bytes)
+	_ = unix.Madvise(memory[smallHeapBytes:], unix.MADV_HUGEPAGE) // Without the advice, pages are as usual.
+	return uintptr(unsafe.Pointer(unsafe.SliceData(memory)))
+}
+
+// trialMarginBytes allows for Go's rounding and records.
+const trialMarginBytes = 256 << 20
+
+// wanted is false under strict accounting too, where untouched memory is denied to other processes.
+func wanted() bool {
+	mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
+	overcommit, _ := os.ReadFile("/proc/sys/vm/overcommit_memory")
+	return strings.Contains(string(mode), "[madvise]") && strings.TrimSpace(string(overcommit)) != "2"
+}
