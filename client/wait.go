@@ -8,7 +8,7 @@ import (
 	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
-// askAgainAfter is half the time between a cluster's heartbeats.
+// askAgainAfter is half the usual time between a cluster's heartbeats.
 const askAgainAfter = 50 * time.Millisecond
 
 type waiter struct {
@@ -21,7 +21,7 @@ type waiter struct {
 // WaitFor returns when every result is at or past a position, also one that got ChangeStale. To read
 // your own write, commit it, ask the database for pg_current_wal_insert_lsn(), and wait for that.
 //
-// It also waits for a heartbeat that began after the call, which takes up to about 200 ms. A position
+// It also waits for a heartbeat that began after the call, which the node brings forward. A position
 // alone proves nothing after a failover, when the client may still be in a history that has ended.
 func (c *Client) WaitFor(ctx context.Context, position Position) error {
 	return c.wait(ctx, waiter{position: position, called: time.Now()})
@@ -94,7 +94,7 @@ func (c *Client) isFreshFor(w waiter) bool {
 	return w.called.IsZero() || since(c.freshness.asOf, now) <= since(w.called, now)
 }
 
-// askAgain asks for another progress record in a moment. A heartbeat brings none by itself.
+// askAgain asks for another progress record in a moment, in case the one that follows the heartbeat seems too old.
 func (c *Client) askAgain() {
 	if c.askingAgain || c.stale {
 		return

@@ -33,6 +33,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [cluster-membership](cluster-membership.md): Who reads the log, and how nodes find each other
 - [cluster-log](cluster-log.md): The chain, the relay and checkpoints
 - [relay-shape](relay-shape.md): The shape of the relay
+- [early-heartbeats](early-heartbeats.md): First results without waiting for the next heartbeat
 - [takeover](takeover.md): Shortening a takeover
 - [operating-a-fleet](operating-a-fleet.md): Seeing a cluster, and changing it while it runs
 - [storms](storms.md): Storms, and sending load where there is room

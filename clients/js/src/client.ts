@@ -29,7 +29,7 @@ interface Waiter {
   settle(error?: unknown): void;
 }
 
-/** Half the time between a cluster's heartbeats. */
+/** Half the usual time between a cluster's heartbeats. */
 const askAgainAfterMs = 50;
 
 /** A browser's signs that the device has woken or changed networks. */
@@ -119,7 +119,7 @@ export class Client {
    * Resolves when every result is at or past a position. To read your own write, have your server
    * run `SELECT pg_current_wal_insert_lsn()` after the commit, and wait for that.
    *
-   * It also waits for a heartbeat that began after the call, which takes up to about 200 ms. A position
+   * It also waits for a heartbeat that began after the call, which the node brings forward. A position
    * alone proves nothing after a failover, when the client may still be in a history that has ended.
    */
   waitFor(position: Position, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
@@ -214,7 +214,7 @@ export class Client {
     for (const waiter of reached) waiter.settle();
   }
 
-  /** Asks for another progress record in a moment. A heartbeat brings none by itself. */
+  /** Asks for another progress record in a moment, in case the one that follows the heartbeat seems too old. */
   private askAgain(): void {
     this.timer ??= setTimer(() => {
       this.timer = undefined;

@@ -50,6 +50,8 @@ type Cluster struct {
 	network  *peer.Network
 	metrics  *metrics
 	proofs   proofs
+	wanted   wantedProof
+	wake     *time.Timer // the member's WakeAfter
 	replay   replay
 	// undecided spaces out the warnings that the primary is not known.
 	undecided rate.Sometimes
@@ -101,6 +103,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	}
 	c := &Cluster{config: config, consumer: consumer, started: time.Now(), dir: vfs.Watch(dir), done: make(chan struct{})}
 	c.undecided.Interval = warnEvery
+	c.wanted.raised, c.wake = make(chan struct{}, 1), time.NewTimer(0)
 	defer func() {
 		if err != nil {
 			listener.Close()
@@ -189,10 +192,14 @@ func (c *Cluster) tell(event func(m *member.Member, now time.Duration)) {
 func (c *Cluster) run() {
 	ticker := time.NewTicker(member.TickEvery)
 	defer ticker.Stop()
-	for c.ctx.Err() == nil {
-		c.tell(c.tick)
+	for c.tell(c.tick); c.ctx.Err() == nil; {
 		select {
 		case <-ticker.C:
+			c.tell(c.tick)
+		case <-c.wake.C:
+			c.tell((*member.Member).Wake)
+		case <-c.wanted.raised:
+			c.tell(func(m *member.Member, now time.Duration) { m.WantProof(now, time.Duration(c.wanted.asOf.Load())) })
 		case <-c.ctx.Done():
 		}
 	}

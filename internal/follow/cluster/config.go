@@ -22,6 +22,8 @@ const (
 
 // Config describes one node.
 type Config struct {
+	// Proved, if set, is called whenever FreshAsOf may have a later answer. It must not block.
+	Proved func()
 	// DB is the URL of the primary, with the engine's role.
 	DB string
 	// AlternateDBPassword is source.Config's AlternatePassword.

@@ -8,13 +8,14 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+	"github.com/fanlight/fanlight/internal/follow/source/queue"
 )
 
 const (
 	// staleAfter is how far behind the primary a node may be and still count as ready.
 	staleAfter = 2 * time.Second
-	// keptProofs covers several times staleAfter, at one for each heartbeat.
-	keptProofs = 128
+	// keptProofs is how far back proofs are kept from the latest, which covers several times staleAfter.
+	keptProofs = 12 * time.Second
 )
 
 // proofs holds the latest proofs, oldest first. There is one writer, and readers take no lock.
@@ -31,8 +32,28 @@ func (p *proofs) all() []chain.Proof {
 
 func (p *proofs) add(proof chain.Proof) {
 	list := p.all()
-	list = append(list[max(0, len(list)-keptProofs):], proof)
+	for len(list) > 1 && list[1].At < proof.At-keptProofs {
+		list = list[1:]
+	}
+	list = append(list, proof)
 	p.list.Store(&list)
+}
+
+// wantedProof gathers the calls of WantProof, so that the member hears of many at once.
+type wantedProof struct {
+	asOf   atomic.Int64
+	raised chan struct{}
+}
+
+// WantProof has FreshAsOf reach an instant as soon as it can. That may be a few milliseconds ahead. It does not
+// block, and however often nodes call it, the primary gets at most 200 heartbeats a second.
+func (c *Cluster) WantProof(asOf time.Time) {
+	w, next := &c.wanted, int64(asOf.Sub(c.started))
+	for last := w.asOf.Load(); last < next; last = w.asOf.Load() {
+		if w.asOf.CompareAndSwap(last, next) {
+			queue.Signal(w.raised)
+		}
+	}
 }
 
 // FreshAsOf returns the latest instant at which a position is known to have covered every commit on

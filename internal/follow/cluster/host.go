@@ -35,7 +35,14 @@ func (h host) Confirm(position lsn.Position) { h.feed.stream.Confirm(position) }
 
 func (h host) Stop(err error) { h.fail(err) }
 
-func (h host) Prove(proof chain.Proof) { h.proofs.add(proof) }
+func (h host) Prove(proof chain.Proof) {
+	h.proofs.add(proof)
+	if h.config.Proved != nil {
+		h.config.Proved()
+	}
+}
+
+func (h host) WakeAfter(delay time.Duration) { h.wake.Reset(delay) }
 
 func (h host) Disk() (disk member.Disk) {
 	if held := h.holding.Load(); held != nil {
@@ -76,6 +83,9 @@ func (c *Cluster) execute(call member.Call) (member.Row, error) {
 	if call.Kind == member.Visit {
 		database, err := c.database.Visit(ctx)
 		return member.Row{Database: member.Database(database)}, err
+	}
+	if call.Kind == member.EarlyBeat {
+		return member.Row{}, c.database.EarlyBeat(ctx, call.Beat)
 	}
 	database, err := c.database.Identity(ctx)
 	if err != nil {

@@ -58,6 +58,23 @@ func (s *Source) Heartbeat(ctx context.Context, beat entry.Beat) (Control, error
 	return c, err
 }
 
+// EarlyBeat is a Heartbeat that renews no lease. On PostgreSQL it leaves the row alone, whose old versions
+// an open snapshot would keep, and so it does not notice that the term is over.
+func (s *Source) EarlyBeat(ctx context.Context, beat entry.Beat) error {
+	is, err := s.onPostgreSQL(ctx)
+	if err == nil && (!is || s.ration.hasLost(beat.Term)) {
+		_, err = s.Heartbeat(ctx, beat)
+		return err
+	}
+	if err == nil {
+		err = s.withConn(ctx, func(conn *pgx.Conn) error {
+			_, err := conn.Exec(ctx, "SELECT "+decode.EmitSQL("0", "$1::int8", "$2::int8", "$3::text"), beat.Term, beat.Number, decode.Seal)
+			return err
+		})
+	}
+	return explain("making a heartbeat", err)
+}
+
 // On PostgreSQL the row is unlogged. These calls put into the log what must be there.
 var (
 	// The message tells a later reader that this transaction was no change to a role. Naming kept makes it the later call.

@@ -11,6 +11,12 @@ import (
 
 // Await implements delivery.Session.
 func (s *session) Await(position lsn.Position) {
+	s.flushAt(position)
+	s.flushWhenProved()
+}
+
+// flushAt has progress sent as soon as the session is at or past a position.
+func (s *session) flushAt(position lsn.Position) {
 	ask := func() { s.enqueue(priorityLive, func(*runner) { s.noteAwaited(position) }) }
 	if !s.awaiting.CompareAndSwap(false, true) { // That bounds the goroutines.
 		ask()

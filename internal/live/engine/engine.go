@@ -37,7 +37,9 @@ type Config struct {
 	// Ready reports whether the node's tables are current. Nothing new starts while they are not.
 	Ready func() bool
 	// FreshAsOf gives the latest instant at which a position is known to have covered every commit.
-	FreshAsOf  func(lsn.History, lsn.Position) time.Time
+	FreshAsOf func(lsn.History, lsn.Position) time.Time
+	// WantProof, if set, has FreshAsOf reach an instant sooner. It must not block.
+	WantProof  func(asOf time.Time)
 	Registerer prometheus.Registerer
 }
 
@@ -101,6 +103,7 @@ func (e *Engine) Advance(commits []entry.Commit) {
 		ep.noteArrival()
 		oldest := ep.log.Append(commits)
 		ep.pin.Advance(oldest)
+		ep.checkProofs()
 		e.plans.followLog(commits, oldest)
 		ep.summaries.Tend()
 		observeSince(e.metrics.applied, commits[0].CommitMicros)

@@ -50,6 +50,7 @@ func newEpoch(e *Engine, history lsn.History, tables *store.Store, shards int) *
 	ep := &epoch{Engine: e, history: history, tables: tables, pin: tables.PinHead(), scopes: map[scopeKey]*scope{}}
 	ep.ctx, ep.end = context.WithCancel(context.Background())
 	ep.migrations, ep.retention.needed = newMigrations(), never
+	ep.proofs.moved = make(chan struct{}, 1)
 	start := ep.pin.Snapshot()
 	ep.log = match.NewLog(match.Mark{Position: start.Position(), NowMicros: tables.NowMicros(), Catalog: start.Catalog()}, e.config.Retain)
 	e.plans.startLog(ep.log.Head())

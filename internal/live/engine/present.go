@@ -4,8 +4,8 @@ import "time"
 
 // Nothing starts in the past, where a policy may still allow what it now forbids: neither a new
 // subscription nor the whole result that follows new claims or a failed resume. Each waits until a
-// heartbeat that began after its request has proved a position. Heartbeats keep their own pace, so
-// requests cost the primary nothing. It is not enough that the node has reached that position. A
+// heartbeat that began after its request has proved a position. A subscribe brings that heartbeat
+// forward. It is not enough that the node has reached that position. A
 // scope that has been busy may be far behind its node.
 
 // maxStartAge is the age of the oldest commit that such a result may lack, however early its request was.

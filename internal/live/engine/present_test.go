@@ -2,10 +2,12 @@ package engine
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
@@ -152,4 +154,56 @@ func TestAClaimToBeStaleEarnsNoResultFromThePast(t *testing.T) {
 	h.commit(`UPDATE notes SET author = 2`)
 	c.resume()
 	c.want(notes, "initial 1", "schema")
+}
+
+func TestRequestsAskForAProofAndAreAnsweredAtIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newNotes(t, time.Hour)
+		c := h.newClient(user(1))
+		c.sink = &sink{c}
+		counting := &flushCounter{sink: c.sink}
+		var err error
+		if c.session, err = h.engine.Open(c.who, delivery.Options{}, counting); err != nil {
+			t.Fatal(err)
+		}
+		var wanted time.Time
+		h.engine.config.WantProof = func(asOf time.Time) { wanted = asOf }
+		prove := func(asOf time.Time) {
+			h.provenAt.Store(&asOf)
+			h.engine.Proved()
+			synctest.Wait()
+		}
+		prove(time.Now())
+		time.Sleep(time.Millisecond)
+
+		id := c.request(delivery.Subscription{SQL: myNotes})
+		if prove(wanted.Add(-1)); !wanted.Equal(time.Now()) || len(c.eventsOf(id)) > 0 {
+			t.Errorf("a subscribe wanted a proof as of %v, and before that got %v", wanted, c.eventsOf(id))
+		}
+		if prove(wanted); len(c.eventsOf(id)) != 1 {
+			t.Errorf("the proof brought %v", c.eventsOf(id))
+		}
+
+		c.session.Await(h.db.Store.Head())
+		time.Sleep(time.Until(wanted))
+		synctest.Wait()
+		before := counting.flushes.Load()
+		if prove(wanted); counting.flushes.Load() != before+1 {
+			t.Error("the proof that an await wanted brought no progress")
+		}
+		time.Sleep(time.Millisecond)
+		if prove(time.Now()); counting.flushes.Load() != before+1 || h.engine.current.Load().proofs.running.Load() {
+			t.Error("the await is still being answered")
+		}
+	})
+}
+
+type flushCounter struct {
+	*sink
+	flushes atomic.Int64
+}
+
+func (s *flushCounter) Flush(history lsn.History, position lsn.Position, commitMicros int64) {
+	s.flushes.Add(1)
+	s.sink.Flush(history, position, commitMicros)
 }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/fanlight/fanlight/internal/base/wait"
 )
 
-// proofPoll is how often the latest proof is looked at while anyone waits. One may come with no commit.
-const proofPoll = 5 * time.Millisecond
+// clientClockSlack is how much older than it is a client usually takes a proof to be. It is told whole
+// milliseconds, and allows for its ping's way. One that is further out asks again.
+const clientClockSlack = 3 * time.Millisecond
 
 // awaitProof follows the log until that is proved as of an instant, or for maxStartAge.
 func (r *runner) awaitProof(ctx context.Context, asked time.Time) {
@@ -37,9 +37,13 @@ func (r *runner) awaitProof(ctx context.Context, asked time.Time) {
 
 // proofWatch looks at the proofs for all who wait. It has a goroutine while there are any.
 type proofWatch struct {
-	mu       sync.Mutex
+	mu sync.Mutex
+	// watchers are those that the goroutine has yet to take.
 	watchers []watcher
-	running  bool
+	running  atomic.Bool
+	// told is the instant that it last told, and moved says that there may be a later one, or a new watcher.
+	told  atomic.Pointer[time.Time]
+	moved chan struct{}
 }
 
 // watcher is told the instant as of which the log holds every commit, until it reports that it is done.
@@ -57,29 +61,102 @@ func (ep *epoch) watchProofs(w watcher) {
 	p := &ep.proofs
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.watchers = append(p.watchers, w); !p.running {
-		p.running = true
-		go ep.pollProofs()
+	p.watchers = append(p.watchers, w)
+	if p.running.Swap(true) {
+		p.signal()
+	} else {
+		go ep.tellWatchers()
 	}
 }
 
-func (ep *epoch) pollProofs() {
-	var watchers []watcher
-	var told time.Time
-	for toldAt := clock(); wait.Sleep(ep.ctx, proofPoll) == nil; {
-		asOf := ep.provenAsOf()
-		if asOf.Equal(told) && clock()-toldAt < admissionPoll {
-			continue
+// Proved says that FreshAsOf may have a later answer. It does not block.
+func (e *Engine) Proved() {
+	if ep := e.current.Load(); ep != nil && ep.proofs.running.Load() {
+		ep.proofs.signal()
+	}
+}
+
+// checkProofs follows new commits, since a proof may have come before its position. Most bring none, and wake nobody.
+func (ep *epoch) checkProofs() {
+	if p := &ep.proofs; p.running.Load() {
+		if told := p.told.Load(); told == nil || !ep.provenAsOf().Equal(*told) {
+			p.signal()
 		}
-		told, toldAt = asOf, clock()
-		p := &ep.proofs
+	}
+}
+
+func (p *proofWatch) signal() {
+	select {
+	case p.moved <- struct{}{}:
+	default:
+	}
+}
+
+func (ep *epoch) tellWatchers() {
+	p, ticker := &ep.proofs, time.NewTicker(admissionPoll)
+	defer ticker.Stop()
+	var watchers []watcher
+	for due := true; ; {
 		p.mu.Lock()
-		watchers, p.watchers = append(watchers, p.watchers...), nil
-		p.running = len(watchers) > 0
+		added := p.watchers
+		p.watchers = nil
+		running := len(watchers)+len(added) > 0
+		p.running.Store(running)
 		p.mu.Unlock()
-		if len(watchers) == 0 {
+		if !running {
 			return
 		}
-		watchers = slices.DeleteFunc(watchers, func(w watcher) bool { return w(asOf) })
+		// A proof may have come since a new watcher's own look.
+		asOf, first := ep.provenAsOf(), len(watchers)
+		if told := p.told.Swap(&asOf); due || !asOf.Equal(*told) {
+			first = 0
+		}
+		watchers = append(watchers, added...)
+		left := slices.DeleteFunc(watchers[first:], func(w watcher) bool { return w(asOf) })
+		watchers = watchers[:first+len(left)]
+		if due = false; len(watchers) == 0 {
+			continue
+		}
+		select {
+		case <-p.moved:
+		case <-ticker.C:
+			due = true
+		case <-ep.ctx.Done():
+			return
+		}
 	}
+}
+
+func (ep *epoch) wantProof(asOf time.Time) {
+	if ep.config.WantProof != nil {
+		ep.config.WantProof(asOf)
+	}
+}
+
+// flushWhenProved follows an await with progress that is fresh as of its arrival, which a client's wait for a write needs.
+func (s *session) flushWhenProved() {
+	s.mu.Lock()
+	ep, arrived, watched := s.scope.epoch, time.Now(), !s.awaitedAt.IsZero()
+	s.awaitedAt = arrived
+	s.mu.Unlock()
+	if ep.config.WantProof == nil {
+		return
+	}
+	if ep.wantProof(arrived.Add(clientClockSlack)); watched {
+		return
+	}
+	flushed := arrived
+	ep.watchProofs(func(asOf time.Time) bool {
+		if asOf.After(flushed) {
+			flushed = asOf
+			s.flushAt(ep.log.Head().Position)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		done := asOf.Sub(s.awaitedAt) >= clientClockSlack || time.Since(s.awaitedAt) > maxStartAge || s.closed
+		if done {
+			s.awaitedAt = time.Time{}
+		}
+		return done
+	})
 }

@@ -60,6 +60,8 @@ type session struct {
 	released int
 	watched  bool
 	refresh  refresh
+	// awaitedAt is when the last await came, while it waits for a proof of that instant.
+	awaitedAt time.Time
 	// listed is set while the scope has the session among those that are ready.
 	listed bool
 	closed bool // written only by whoever drives the scope

@@ -31,12 +31,14 @@ type waiter struct {
 // Subscribe implements delivery.Session.
 func (s *session) Subscribe(request delivery.Subscription) {
 	s.mu.Lock()
+	asked := time.Now()
 	if !s.closed {
-		s.requests = append(s.requests, waiter{Subscription: request, asked: time.Now()})
+		s.requests = append(s.requests, waiter{Subscription: request, asked: asked})
 	}
 	ep, watched := s.scope.epoch, s.watched
 	s.watched = true
 	s.mu.Unlock()
+	ep.wantProof(asked)
 	if !watched {
 		ep.watchProofs(s.releaseRequests)
 	}

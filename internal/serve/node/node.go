@@ -108,12 +108,14 @@ func Run(ctx context.Context, config Config) error {
 	n.engine = engine.New(engine.Config{
 		Retain: config.Cluster.Retain, Limits: config.WindowLimits, Inherit: config.Inherit, Summaries: config.Summaries,
 		Ready: n.caughtUp, Registerer: metrics,
-		// This is first used for a connection, long after the member is set.
+		// These are first used for a connection, long after the member is set.
+		WantProof: func(asOf time.Time) { n.member.WantProof(asOf) },
 		FreshAsOf: func(history lsn.History, position lsn.Position) time.Time {
 			return n.member.FreshAsOf(history, position)
 		},
 	})
 	defer n.engine.Close()
+	config.Cluster.Proved = n.engine.Proved
 	if n.member, err = cluster.Start(running, config.Cluster, n.engine); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package member
 
 import (
 	"errors"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
@@ -28,6 +29,8 @@ type Host interface {
 	Confirm(lsn.Position)
 	// Prove reports a proof for a position that has been appended. Each is later than the last.
 	Prove(chain.Proof)
+	// WakeAfter has Wake called after a time, in place of any such call that is still to come.
+	WakeAfter(time.Duration)
 	// Stop ends the node.
 	Stop(error)
 }
@@ -71,6 +74,8 @@ const (
 	Heartbeat
 	// Visit answers with the Database alone, and keeps no connection.
 	Visit
+	// EarlyBeat commits Beat for a proof alone. It renews no lease, and answers with no row.
+	EarlyBeat
 )
 
 // Call is a statement on the control row.

@@ -62,6 +62,11 @@ func (m *Member) Answered(now time.Duration, row Row) {
 	m.now = now
 	s := &m.standing
 	asked := s.call
+	if asked.Kind == EarlyBeat {
+		s.call = nil
+		m.act()
+		return
+	}
 	if s.failures > 1 {
 		m.logger.Info("the database answers again")
 	}
@@ -104,7 +109,7 @@ func (m *Member) Failed(now time.Duration, err error) {
 		s.keepUntil = m.awake + keepFor
 	}
 	if errors.Is(err, ErrConflict) {
-		if asked.Kind == Heartbeat {
+		if asked.Kind == Heartbeat || asked.Kind == EarlyBeat {
 			m.resign("another node took the lease")
 		}
 		m.act()

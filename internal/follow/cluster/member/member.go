@@ -70,6 +70,7 @@ type Member struct {
 	standing standing
 	relay    relay
 	feed     feed
+	haste    haste
 	reader   *reader // nil unless this node believes that it holds the lease
 	leaving  bool
 	load     Load
@@ -84,6 +85,7 @@ func New(config Config, host Host) *Member {
 		incarnation: config.Rand.Uint64() | 1, history: config.History, head: config.Head, databaseAt: longAgo,
 	}
 	m.standing = standing{contactAt: -silentAfter, unfitUntil: longAgo, polledAt: longAgo, companyAt: longAgo}
+	m.haste, m.mesh.vouchedAt = haste{wantedAt: longAgo}, longAgo
 	for _, address := range config.Join {
 		m.meet(address)
 	}

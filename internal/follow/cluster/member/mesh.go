@@ -58,6 +58,8 @@ type Status struct {
 	Echo time.Duration
 	// Vouch is a proof as of one of the recipient's stamps.
 	Vouch chain.Proof
+	// Hurry is the last Stamp that the recipient was asked to vouch for as soon as it can.
+	Hurry time.Duration
 	// The reader tells each node whom to follow, and one that it is next in line.
 	Parent  string
 	Standby bool
@@ -66,6 +68,8 @@ type Status struct {
 type mesh struct {
 	peers                  []*peer // sorted by address
 	announceAt, gossipedAt time.Duration
+	// vouchedAt is when a proof last prompted statuses to all, or is about to.
+	vouchedAt time.Duration
 }
 
 type peer struct {
@@ -84,6 +88,8 @@ type peer struct {
 	shunUntil  time.Duration
 	questions  []question
 	vouchGiven chain.Proof
+	// hurriedAt is the Hurry that it is sent.
+	hurriedAt time.Duration
 }
 
 func (p *peer) silentSince() time.Duration { return max(p.metAt, p.heardAt) }
@@ -148,7 +154,7 @@ func (m *Member) Receive(now time.Duration, status Status) {
 	old, wasLive, wasHeard := p.Status, m.live(p), m.heard(p)
 	status = m.admit(p, status)
 	if status.Incarnation != old.Incarnation {
-		p.questions, p.vouchGiven, p.heardAt, p.metAt, old.Echo = nil, chain.Proof{}, longAgo, m.awake, 0
+		p.questions, p.vouchGiven, p.heardAt, p.metAt, old.Echo, old.Hurry = nil, chain.Proof{}, longAgo, m.awake, 0, 0
 	}
 	if status.For != m.incarnation {
 		status.Echo, status.Vouch, status.Parent, status.Standby = old.Echo, chain.Proof{}, old.Parent, old.Standby
@@ -164,7 +170,7 @@ func (m *Member) Receive(now time.Duration, status Status) {
 		m.meet(address)
 	}
 	m.noteFork(p)
-	m.noteQuestion(p)
+	m.noteQuestion(p, status.Hurry > old.Hurry)
 	m.noteVouch(p)
 	m.noteLeader(p, old)
 	if status.Incarnation != old.Incarnation || !wasLive && m.live(p) || !wasHeard && m.heard(p) {
@@ -197,6 +203,15 @@ func (m *Member) tendPeers() {
 
 // announceSoon sends statuses at the end of the current event.
 func (m *Member) announceSoon() { m.mesh.announceAt = m.awake }
+
+// announceVouches has statuses sent for a proof: at once for heartbeats at their usual pace, and hardly more often for early ones.
+func (m *Member) announceVouches() {
+	mesh := &m.mesh
+	if mesh.vouchedAt <= m.awake {
+		mesh.vouchedAt = max(m.awake, mesh.vouchedAt+vouchEvery)
+	}
+	mesh.announceAt = min(mesh.announceAt, mesh.vouchedAt)
+}
 
 func (m *Member) announceIfDue() {
 	if m.awake >= m.mesh.announceAt && !m.leaving {
@@ -242,7 +257,7 @@ func (m *Member) status(withPeers bool) Status {
 }
 
 func (m *Member) send(p *peer, status Status) {
-	status.For, status.Echo, status.Vouch = p.Incarnation, p.Stamp, p.vouchGiven
+	status.For, status.Echo, status.Vouch, status.Hurry = p.Incarnation, p.Stamp, p.vouchGiven, p.hurriedAt
 	if r := m.reader; r != nil {
 		status.Parent, status.Standby = r.parents[p.address], p.address == r.standby
 	}

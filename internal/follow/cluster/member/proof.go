@@ -26,11 +26,16 @@ type question struct {
 	stamp, receivedAt time.Duration
 	history           lsn.History
 	head              lsn.Position
+	hurried           bool
 }
 
-func (m *Member) noteQuestion(p *peer) {
-	if p.kin {
-		p.questions = enqueue(p.questions, question{p.Stamp, m.now, p.History, p.Head})
+func (m *Member) noteQuestion(p *peer, hurried bool) {
+	if !p.kin {
+		return
+	}
+	p.questions = enqueue(p.questions, question{p.Stamp, m.now, p.History, p.Head, hurried})
+	if hurried {
+		m.want(m.now)
 	}
 }
 
@@ -69,10 +74,11 @@ func (m *Member) prove(proof chain.Proof) {
 	if proof.At <= m.provedAt || m.forked == m.history {
 		return
 	}
+	m.standing.noteProof(m.awake, proof.At-m.provedAt)
 	m.provedAt = proof.At
-	m.standing.noteProof(m.awake)
 	m.host.Prove(proof)
 	for _, p := range m.mesh.peers {
+		hurried := false
 		for len(p.questions) > 0 && p.questions[0].receivedAt < proof.At {
 			q := p.questions[0]
 			p.questions = p.questions[1:]
@@ -81,9 +87,16 @@ func (m *Member) prove(proof chain.Proof) {
 				break
 			}
 			p.vouchGiven = chain.Proof{History: proof.History, Position: proof.Position, At: q.stamp}
+			hurried = hurried || q.hurried
+		}
+		if hurried {
+			m.send(p, m.status(false))
 		}
 	}
-	m.announceSoon()
+	m.announceVouches()
+	if m.haste.wantedAt >= m.provedAt {
+		m.want(m.haste.wantedAt) // Too many may have been unanswered.
+	}
 }
 
 // fork gives up the history that this node holds. The news spreads until the reader replaces it.

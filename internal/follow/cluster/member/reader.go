@@ -24,6 +24,8 @@ type reader struct {
 	beatNumber        uint64
 	beatAt, renewedAt time.Duration
 	beats             []beat // begun, and not yet seen in the stream
+	// begunAt is when the last heartbeat of either kind began, in real time.
+	begunAt time.Duration
 	// mayEvict is set by a sign that the lease holds, and used up by each attempt on the slot. So a
 	// deposed reader cannot go on evicting its successor.
 	mayEvict bool
@@ -57,7 +59,7 @@ func (m *Member) takeOffice(row Row, l lease) {
 	m.standing.standby = false
 	m.reader = &reader{
 		term: row.Beat.Term, row: row, lease: l, mayEvict: true,
-		beatAt: longAgo, renewedAt: m.awake, workingAt: m.awake, hopefulAt: m.awake, readAt: m.awake, backedAt: m.awake,
+		beatAt: longAgo, begunAt: longAgo, renewedAt: m.awake, workingAt: m.awake, hopefulAt: m.awake, readAt: m.awake, backedAt: m.awake,
 		quorum: quorum{metAt: m.awake},
 	}
 	m.relay.retryAt = m.awake
@@ -110,15 +112,30 @@ func (m *Member) lead() {
 		return
 	}
 	// A slow primary makes a heartbeat always due, so the two statements take turns.
-	if r.wanted != nil && !r.swapped {
+	switch {
+	case r.wanted != nil && !r.swapped:
 		r.swapped = true
 		m.ask(Call{Kind: Swap, Old: r.row, Document: r.wanted.document()})
-	} else if m.awake-r.beatAt >= beatEvery-TickEvery/2 {
-		r.beatAt, r.swapped = m.awake, false
-		r.beatNumber++
-		r.beats = enqueue(r.beats, beat{r.beatNumber, m.now})
-		m.ask(Call{Kind: Heartbeat, Beat: entry.Beat{Term: r.term, Number: r.beatNumber}})
+	case m.awake-r.beatAt >= beatEvery-TickEvery/2:
+		m.beat(Heartbeat)
+	case m.needsEarlyBeat():
+		m.beat(EarlyBeat)
 	}
+}
+
+// beat begins a heartbeat, or has the node woken when it may.
+func (m *Member) beat(kind CallKind) {
+	r := m.reader
+	if m.now-r.begunAt < beatGap {
+		m.wakeAt(r.begunAt + beatGap)
+		return
+	}
+	if kind == Heartbeat {
+		r.beatAt, r.swapped = m.awake, false
+	}
+	r.beatNumber++
+	r.beats, r.begunAt = enqueue(r.beats, beat{r.beatNumber, m.now}), m.now
+	m.ask(Call{Kind: kind, Beat: entry.Beat{Term: r.term, Number: r.beatNumber}})
 }
 
 // hasSuccessor reports whether a peer could do what this reader is doing.

@@ -109,8 +109,9 @@ func (m *Member) stopped(row Row, l lease) bool {
 	return s.standby && row.Beat.Term == s.signTerm && len(l.Roster) > 0 && m.awake-s.signAt >= max(timeout, s.decodedFor)
 }
 
-func (s *standing) noteProof(awake time.Duration) {
-	s.contactAt, s.flowingAt, s.decodedFor, s.patience = awake, awake, max(0, s.decodedFor-beatEvery), 0
+// noteProof takes how much later the proof is than the one before.
+func (s *standing) noteProof(awake, gained time.Duration) {
+	s.contactAt, s.flowingAt, s.decodedFor, s.patience = awake, awake, max(0, s.decodedFor-min(gained, beatEvery)), 0
 	s.hangs = 0
 }
 

@@ -15,6 +15,7 @@ const (
 	beatEvery = 100 * time.Millisecond
 	// announceEvery is for when no heartbeats arrive. Otherwise each one prompts a status.
 	announceEvery = 150 * time.Millisecond
+	vouchEvery    = beatEvery - TickEvery
 	gossipEvery   = time.Second
 	silentAfter   = 700 * time.Millisecond
 	redialAfter   = 2 * time.Second

@@ -45,7 +45,7 @@ func (e *endpoint) Serve(_ context.Context, request Request, sender *Sender) err
 
 func listen(t *testing.T, secret string) *endpoint { return listenWith(t, secret, "") }
 
-func listenWith(t *testing.T, secret, alternate string) *endpoint {
+func listenWith(t *testing.T, secret, alternate string, changes ...func(*tls.Config)) *endpoint {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -54,6 +54,9 @@ func listenWith(t *testing.T, secret, alternate string) *endpoint {
 	e := &endpoint{address: listener.Addr().String(), statuses: make(chan member.Status, 1), gone: make(chan string, 1)}
 	if e.Network, err = New(listener, secret, alternate, e, slog.New(slog.DiscardHandler)); err != nil {
 		t.Fatal(err)
+	}
+	for _, change := range changes {
+		change(e.tls)
 	}
 	e.Start()
 	t.Cleanup(e.Close)
@@ -161,5 +164,28 @@ func TestIdleStrangersAreClosedAndKeepNoPeerOut(t *testing.T) {
 	}
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAPeerOfTheFormerProtocolIsHeardAndHears(t *testing.T) {
+	// A status of that protocol has no Hurry.
+	type formerStatus struct {
+		From  string
+		Stamp time.Duration
+	}
+	current, former := listen(t, "secret"), listenWith(t, "secret", "", func(c *tls.Config) { c.NextProtos = []string{formerProtocol} })
+	_, encoder, err := former.dial(t.Context(), current.address, Request{Kind: statuses})
+	if err == nil {
+		err = encoder.Encode(formerStatus{"former", 7})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if status := <-current.statuses; status.Stamp != 7 || status.Hurry != 0 {
+		t.Errorf("got %+v", status)
+	}
+	current.Send(former.address, member.Status{From: "current", Hurry: 7})
+	if status := <-former.statuses; status.From != "current" {
+		t.Errorf("got %+v", status)
 	}
 }

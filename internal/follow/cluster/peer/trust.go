@@ -14,9 +14,11 @@ import (
 
 const (
 	// protocol names the version of everything that peers send each other. TLS negotiates it, and
-	// refuses a peer that offers another.
-	protocol = "fanlight-peer/3"
-	certName = "fanlight-peer"
+	// refuses a peer that offers neither this nor the former.
+	protocol = "fanlight-peer/4"
+	// formerProtocol is release 0.2.0's, so that nodes can be replaced one at a time. Its statuses lack Hurry, and it ignores ours.
+	formerProtocol = "fanlight-peer/3"
+	certName       = "fanlight-peer"
 	// keyRounds slows down guessing the secret from the public key, which anyone who connects sees.
 	keyRounds = 100_000
 )
@@ -39,7 +41,7 @@ func trust(secret, alternate string) (*tls.Config, error) {
 	return &tls.Config{
 		Certificates: []tls.Certificate{own},
 		RootCAs:      pool, ClientCAs: pool, ClientAuth: tls.RequireAndVerifyClientCert, ServerName: certName,
-		MinVersion: tls.VersionTLS13, NextProtos: []string{protocol},
+		MinVersion: tls.VersionTLS13, NextProtos: []string{protocol, formerProtocol},
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}, nil
 }

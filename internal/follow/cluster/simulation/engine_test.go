@@ -22,7 +22,7 @@ var origin = time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
 
 func (n *node) newEngine() *engine.Engine {
 	return engine.New(engine.Config{
-		Retain: retain, Inherit: true, Ready: n.ready, FreshAsOf: n.freshAsOf,
+		Retain: retain, Inherit: true, Ready: n.ready, FreshAsOf: n.freshAsOf, WantProof: n.wantProof,
 		Limits: window.Limits{ResultRows: 100, ResultBytes: 1 << 20, ExaminedRows: 10_000, HeldBytes: 1 << 20},
 	})
 }
@@ -66,6 +66,7 @@ func (w *world) runTimers() {
 
 func (w *world) standStill(wake func()) {
 	w.shared.Unlock()
+	defer w.passOnWants()
 	defer w.shared.Lock()
 	wake()
 	synctest.Wait()

@@ -68,7 +68,10 @@ type node struct {
 	excusedUntil map[string]time.Duration
 	usefulAt     map[string]time.Duration
 	proofs       []chain.Proof
-	finished     []func() // run when the node dies, to break its connections
+	// wanted is the instant that the engine has just asked to have proved, and wakes counts the member's alarms.
+	wanted   time.Duration
+	wakes    int
+	finished []func() // run when the node dies, to break its connections
 }
 
 // holding is a replica in use.
@@ -238,6 +241,9 @@ func (n *node) Append(batch *chain.Batch) {
 func (n *node) Prove(proof chain.Proof) {
 	n.checkProof(proof)
 	n.proofs = append(n.proofs, proof)
+	if n.engine != nil {
+		n.w.after(0, n.process, func() { n.useEngine((*engine.Engine).Proved) })
+	}
 }
 
 // fresh is what makes a real node ready.

@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-// planted shows that the simulation can find bugs: it found all 26. It is off because each takes a build. Turn it on
+// planted shows that the simulation can find bugs: it finds all of them. It is off because each takes a build. Turn it on
 // after changing the cluster or the simulation, as CI does. See journal/cluster-simulation.md.
 var planted = flag.Bool("planted", false, "check that the seeds find planted bugs, which takes a build for each")
 
@@ -26,6 +26,10 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"the first node up copies again", "../member/reader.go", "\treturn majorityFor", "\treturn settleFor"},
 	{"dates a heartbeat by its arrival", "../member/reader.go", "At: b.begunAt", "At: m.now"},
 	{"vouches for a question that came too late", "../member/proof.go", " && p.questions[0].receivedAt < proof.At", ""},
+	{"makes a heartbeat for every request", "../member/reader.go", "if m.now-r.begunAt < beatGap {", "if false {"},
+	{"takes a heartbeat under way for one that is wanted", "../member/hurry.go", "\tif m.reader != nil {\n",
+		"\tif m.reader != nil {\n\t\tif n := len(m.reader.beats); n > 0 {\n\t\t\tm.reader.beats[n-1].begunAt = m.now\n\t\t}\n"},
+	{"starts a result on a proof from before its request", "../../../live/engine/present.go", "!sc.provenAsOf().Before(asked)", "true"},
 	{"believes a vouch meant for an earlier process", "../member/mesh.go", "status.For != m.incarnation", "status.For == 0"},
 	{"joins batches by position alone", "../chain/batch.go", "if b.Prev == head {\n\t\treturn b, nil", "if b.Prev.Position == head.Position {\n\t\tb.Prev = head\n\t\treturn b, nil"},
 	{"forgets a change of catalog", "../replica/replica.go", "len(batch.Catalog) > 0", "false"},

@@ -82,6 +82,8 @@ type primary struct {
 	company []string
 	// The lease has had one holder, and no pause that would have freed it, from beatingSince to beatAt.
 	beatingSince, beatAt time.Duration
+	// beats has when the heartbeats of the last second were committed.
+	beats []time.Duration
 	// savedSlots is where the slots go back to in a crash.
 	savedSlots map[uint64]lsn.Position
 	// byMicros finds any commit that was ever made.
@@ -198,6 +200,11 @@ func (p *primary) execute(call member.Call) (member.Row, error) {
 		}
 		p.row.Beat, p.beatAt = call.Beat, p.w.now
 		p.commit(call.Beat)
+		p.checkBeatRate()
+	case member.EarlyBeat: // As on PostgreSQL, it commits even after its term.
+		p.commit(call.Beat)
+		p.checkBeatRate()
+		return member.Row{}, nil
 	}
 	row := p.row
 	row.Database = p.name

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// staleAfter is how far in the past a first result may be.
+	// staleAfter is how far behind the primary a node that takes clients may be.
 	staleAfter = 2 * second
 	// ampleLogBytes is a log that holds four times retain of the primary's writes. With less, a node
 	// that loads a checkpoint may bring back less history.
@@ -110,8 +110,8 @@ func (c *client) checkResets(step *delivery.Step, to *commit) bool {
 		if held && (c.connection.answered || !c.deserves(reset.Reason, step, to)) || !held && reset.Reason != delivery.ReasonInitial {
 			c.violate("was reset at %s for no good reason: %s", step.Position, reset.Reason)
 		}
-		if to.madeAt < c.connection.openedAt-staleAfter {
-			c.violate("was given a whole result from %v ago", c.connection.openedAt-to.madeAt)
+		if to.madeAt < c.connection.openedAt {
+			c.violate("was given a whole result from %v before it asked", c.connection.openedAt-to.madeAt)
 		}
 	}
 	if replaced != 0 && replaced != len(c.results) {

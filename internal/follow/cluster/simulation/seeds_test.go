@@ -57,6 +57,7 @@ func simulate(t *testing.T, seed uint64, options ...func(*world)) *world {
 			}
 		}()
 		w.boot(1+w.rng.IntN(3), second)
+		w.every(func() time.Duration { return w.between(5*second, 25*second) }, nil, func() { w.clamour(w.between(0, 1500*ms)) })
 		if seed%2 == 1 {
 			w.sufferAnything()
 		} else {

@@ -72,6 +72,8 @@ type world struct {
 	origins map[lsn.History]*commit
 	// dialDelay is what it takes to open a connection for a peer's log.
 	dialDelay time.Duration
+	// clamourUntil is when the nodes stop wanting proofs all the time.
+	clamourUntil time.Duration
 	// together is set while no node has left, or waited long enough, for another to go on alone.
 	together  bool
 	violation error
