@@ -55,15 +55,26 @@ func (v *view) awaitAnswer(want string) {
 	eventually(v.site.t, "the result "+want, func() bool { got, _ := v.reach(time.Second); return got == want })
 }
 
+// awaitNewHistory is for a view that has the new primary's answer.
+func (v *view) awaitNewHistory() {
+	v.site.t.Helper()
+	v.awaitMark(false)
+	if _, resets := v.history(); !slices.Contains(resets, "history") {
+		v.site.t.Errorf("the resets were %q", resets)
+	}
+}
+
 func TestSubscribersFollowASwitchoverWithNoCommand(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, "").start(3)
 	standby := s.listStandby()
 	notes := s.view(notesQuery)
 	s.server.Stop(t)
+	notes.awaitMark(true)
 	s.promote(standby)
 	s.sql("UPDATE notes SET body = 'moved'")
 	notes.awaitAnswer(s.answer(notesQuery))
+	notes.awaitNewHistory()
 }
 
 func TestAfterACrashTheOperatorNamesThePrimary(t *testing.T) {
@@ -75,8 +86,10 @@ func TestAfterACrashTheOperatorNamesThePrimary(t *testing.T) {
 	s.promote(standby)
 	s.sql("UPDATE notes SET body = 'moved'")
 	s.awaitAdvice(standby)
+	notes.awaitMark(true)
 	s.fanlight("follow", "--admin", s.cluster.Nodes[2].Admin, s.hostOf(standby))
 	notes.awaitAnswer(s.answer(notesQuery))
+	notes.awaitNewHistory()
 
 	former.Restart(t)
 	s.stopNodes()
@@ -94,9 +107,11 @@ func TestResultsGoStaleWhileTwoHostsTakeWrites(t *testing.T) {
 	pgtest.Exec(t, drilled.URL(), "UPDATE notes SET body = 'drill'")
 	s.awaitAdvice(drilled)
 	s.awaitAdvice(s.server)
+	notes.awaitMark(true)
 	s.sql("UPDATE notes SET body = 'real'")
 	s.fanlight("follow", "--admin", s.cluster.Nodes[0].Admin, s.hostOf(s.server))
 	notes.agree()
+	notes.awaitMark(false)
 	if sent, _ := notes.history(); slices.Contains(sent, "1 drill") {
 		t.Errorf("the results were %q", sent)
 	}

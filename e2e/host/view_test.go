@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ type view struct {
 	mutex sync.Mutex
 	// sent has each result, and resets the reasons of those that were neither the first nor an update.
 	sent, resets []string
+	// stale is set while the client marks its results so.
+	stale bool
 }
 
 func (s *site) token() string {
@@ -48,6 +51,9 @@ func (s *site) view(query string) *view {
 func (v *view) observe(e *client.Event) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if e.Kind == client.EventStale || e.Kind == client.EventLive {
+		v.stale = e.Kind == client.EventStale
+	}
 	for _, change := range e.Changes {
 		if change.Kind == client.ChangeUpdate || change.Kind == client.ChangeReset {
 			v.sent = append(v.sent, render(change.Rows))
@@ -62,6 +68,16 @@ func (v *view) history() (sent, resets []string) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return slices.Clone(v.sent), slices.Clone(v.resets)
+}
+
+// awaitMark waits until the client has said that its results are stale, or live.
+func (v *view) awaitMark(stale bool) {
+	v.site.t.Helper()
+	eventually(v.site.t, fmt.Sprint("the stale mark to be ", stale), func() bool {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		return v.stale == stale
+	})
 }
 
 // reach gives the result or the error once it includes every commit so far, if that is soon enough.

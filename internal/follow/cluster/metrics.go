@@ -81,6 +81,9 @@ func (c *Cluster) SlotUncapped() bool {
 // Waits says what holds up results on the database's side, with the remedy. Only the reader knows.
 func (c *Cluster) Waits() []string { return c.database.Waits() }
 
+// Notes says what a failover of the database would cost, and how to avoid that. Only the reader knows.
+func (c *Cluster) Notes() []string { return c.database.Notes() }
+
 func one(condition bool) float64 {
 	if condition {
 		return 1

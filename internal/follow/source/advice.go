@@ -39,3 +39,6 @@ func (b *board) read() (sentences []string) {
 
 // Waits says what holds up results on the database's side, while this node copies the tables or reads the log.
 func (s *Source) Waits() []string { return s.waits.read() }
+
+// Notes says what a failover would cost and how to avoid that, while this node reads the log.
+func (s *Source) Notes() []string { return s.notes.read() }

@@ -103,7 +103,10 @@ type Source struct {
 	hosts  *hosts.List
 	// uncapped is what checkCap last found.
 	uncapped atomic.Bool
-	waits    board
+	// waits has what holds up results, and notes what does not yet.
+	waits, notes board
+	// markedForFailover is what the last stream asked of its slot. standbyStalled has the next one go without that mark.
+	markedForFailover, standbyStalled atomic.Bool
 
 	// late is set while PostgreSQL is asked for whole commits.
 	late          atomic.Bool

@@ -93,9 +93,11 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	ctx, stop := context.WithCancelCause(ctx)
 	unpin := func() {}
 	var server choice.Server
+	var mayFailOver bool
 	conn, slot, err := s.startReplication(ctx, generation, skip, head, cat, func(conn *pgconn.PgConn) (err error) {
 		unpin, err = s.pinTo(ctx, conn, stop)
 		server, _ = s.hosts.Chosen()
+		mayFailOver = !s.config.Private && setup.HasFailoverSlots(conn)
 		return err
 	})
 	if err != nil {
@@ -117,6 +119,9 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 		st.fence = fence.New(fence.Config{Lookout: s.lookout, Head: head, Catalog: cat, In: st.commits, Out: st.entries, Expect: decoder.Expect})
 		st.running.Go(func() { stop(s.checkFence(st.fence.Run(ctx))) })
 		st.keepTables(ctx)
+		if mayFailOver {
+			st.running.Go(func() { st.watchStandbys(ctx) })
+		}
 		if s.late.Load() {
 			st.repeat(ctx, "see whether large transactions can be sent early", lateFor, func(ctx context.Context, _ uint64) error { return st.endLate(ctx, slot.Head) })
 		}
@@ -165,7 +170,12 @@ func (s *Source) startReplication(ctx context.Context, generation uint64, skip, 
 	if err != nil {
 		return nil, slot, err
 	}
-	startErr := whenReleased(ctx, func() error { return requestLog(ctx, conn, s.slotName(generation), skip, options) })
+	startErr := whenReleased(ctx, func() error {
+		if err := s.markForFailover(ctx, conn, s.slotName(generation)); err != nil {
+			return err
+		}
+		return requestLog(ctx, conn, s.slotName(generation), skip, options)
+	})
 	slot, err = s.Slot(ctx, generation)
 	if err == nil {
 		err = slot.continues(head)
@@ -226,6 +236,7 @@ func (st *Stream) Confirm(position lsn.Position) { st.confirmed.Store(uint64(pos
 func (st *Stream) Close() {
 	st.stop(errClosed)
 	st.running.Wait()
+	st.source.notes.post(listedStandbys)
 }
 
 // receive decodes messages until the connection fails. reached starts as the caller's head.

@@ -112,6 +112,7 @@ func (n *node) report() status.Report {
 		History: view.History, Position: view.Applied, Refused: view.Refused, Stalled: view.Stalled, Unbacked: view.Unbacked, Uncapped: n.member.SlotUncapped(),
 		Undecided: n.member.Undecided(),
 		Waits:     n.member.Waits(),
+		Notes:     n.member.Notes(),
 		URL:       n.clientURL(view.Address),
 		Admin:     publicURL("http", n.config.AdminTLS, n.adminAddress, view.Address),
 	}, queries)

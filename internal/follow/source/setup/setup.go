@@ -73,6 +73,9 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	if err := reportLeftOut(ctx, conn); err != nil {
 		return "", fmt.Errorf("listing the tables that are left out: %w", err)
 	}
+	if err := reportFailover(ctx, conn); err != nil {
+		return "", fmt.Errorf("looking for standbys: %w", err)
+	}
 	var role *string
 	var old bool
 	if err := conn.QueryRow(ctx, "SELECT e[1], e[:1] && $1 FROM fanlight.option('engine') e", earlierRoles).Scan(&role, &old); err != nil {

@@ -70,7 +70,9 @@ type Node struct {
 	// Undecided is why the node follows none of the hosts of --db, with the command that settles it.
 	Undecided string `json:"undecided,omitempty"`
 	// Waits is what holds up results on the database's side, each with its remedy.
-	Waits    []string     `json:"waits,omitempty"`
+	Waits []string `json:"waits,omitempty"`
+	// Notes is advice on what harms no result yet.
+	Notes    []string     `json:"notes,omitempty"`
 	Version  string       `json:"version,omitempty"`
 	UptimeS  float64      `json:"uptime_s"`
 	History  lsn.History  `json:"history"`

@@ -24,6 +24,11 @@ func (c *Cluster) String() string {
 	for _, problem := range c.Problems {
 		fmt.Fprintln(&out, problem)
 	}
+	for _, n := range c.Nodes {
+		for _, note := range n.Notes {
+			fmt.Fprintln(&out, "Note:", note)
+		}
+	}
 	table := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "\nReader\t%s, at %s, %.0f commits/s\n", cmp.Or(c.Reader, "none"), c.Position, c.CommitsPerS)
 	fmt.Fprintf(table, "Database\t%d of at most %d connections, %s of log unconfirmed\n", c.DBConnections, maxDBConnections, size(c.UnconfirmedBytes))

@@ -1,0 +1,203 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+// Each commit of the ledger's writer moves one unit and counts itself, so its number gives its whole result.
+const (
+	ledger = `CREATE TABLE ledger (id int PRIMARY KEY, n int); INSERT INTO ledger VALUES (1, 0), (2, 0);
+		GRANT SELECT ON ledger TO authenticated;`
+	ledgerQuery = "SELECT n FROM ledger ORDER BY id"
+	transfer    = "UPDATE ledger SET n = n + 1 WHERE id = 1; UPDATE ledger SET n = n - 1 WHERE id = 2"
+)
+
+// startWithSlotCopy gives three nodes that list a standby which has their slot.
+func startWithSlotCopy(t *testing.T, settings ...string) (*site, *pgtest.Server) {
+	t.Parallel()
+	pgtest.NeedRelease(t, 17)
+	s := newSite(t, ledger, settings...).start(3)
+	standby := s.listStandby()
+	s.awaitStatus("A failover")
+	standby.CopySlotsOf(t, s.server)
+	standby.AwaitSlotCopy(t, s.server)
+	return s, standby
+}
+
+func (s *site) awaitStatus(words string) {
+	s.t.Helper()
+	eventually(s.t, "the status to say "+words, func() bool {
+		return strings.Contains(s.fanlight("status", "--admin", s.cluster.Nodes[0].Admin), words)
+	})
+}
+
+// writeSteadily commits transfers at whichever server takes them, until stop is called.
+func (s *site) writeSteadily(servers ...*pgtest.Server) (stop func()) {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	var writing sync.WaitGroup
+	for _, server := range servers {
+		login := strings.Replace(s.owner, s.hostOf(s.server), s.hostOf(server), 1) + "?target_session_attrs=primary"
+		writing.Go(func() {
+			for wait.Sleep(ctx, 200*time.Millisecond) == nil {
+				conn, err := pgconn.Connect(ctx, login)
+				if err != nil {
+					continue
+				}
+				for err == nil && wait.Sleep(ctx, 10*time.Millisecond) == nil {
+					err = conn.Exec(context.WithoutCancel(ctx), transfer).Close()
+				}
+				conn.Close(ctx)
+			}
+		})
+	}
+	stop = func() { cancel(); writing.Wait() }
+	s.t.Cleanup(stop)
+	return stop
+}
+
+// awaitSteps waits for more results, and for the client to be live.
+func (v *view) awaitSteps() {
+	v.site.t.Helper()
+	before, _ := v.history()
+	eventually(v.site.t, "more steps", func() bool { sent, _ := v.history(); return len(sent) > len(before)+20 })
+	v.awaitMark(false)
+}
+
+// wantEveryTransfer compares each result that the ledger's view got with what the commit before it left.
+func (v *view) wantEveryTransfer() {
+	t := v.site.t
+	t.Helper()
+	v.agree()
+	sent, resets := v.history()
+	skips := 0
+	for i, n := 0, -1; i < len(sent); i++ {
+		first, _, _ := strings.Cut(sent[i], ";")
+		next, _ := strconv.Atoi(first)
+		if sent[i] != fmt.Sprintf("%d; %d", next, -next) || next < n {
+			t.Fatalf("after transfer %d came %q", n, sent[i])
+		}
+		if next != n+1 {
+			skips++
+		}
+		n = next
+	}
+	t.Logf("%d results, %d skips, and the resets %q", len(sent), skips, resets)
+	if skips > len(resets) || slices.ContainsFunc(resets, func(reason string) bool { return reason != "settings" }) {
+		t.Errorf("steps were skipped or repeated %d times, with the resets %q", skips, resets)
+	}
+}
+
+// wantNoCopy is for nodes that have restarted since the first copy.
+func (s *site) wantNoCopy() {
+	s.t.Helper()
+	for _, node := range s.cluster.Nodes {
+		request, err := http.NewRequestWithContext(bounded(s.t), http.MethodGet, node.Admin+"/metrics", nil)
+		check(s.t, err)
+		response, err := http.DefaultClient.Do(request)
+		check(s.t, err)
+		page, err := io.ReadAll(response.Body)
+		response.Body.Close()
+		check(s.t, err)
+		if !strings.Contains(string(page), "\nfanlight_primary_copies_total 0\n") {
+			s.t.Errorf("%s has copied the tables", node.Name)
+		}
+	}
+}
+
+func TestASwitchoverAndTheWayBackCopyNothing(t *testing.T) {
+	s, standby := startWithSlotCopy(t, "synchronized_standby_slots=standby")
+	v := s.view(ledgerQuery)
+	stop := s.writeSteadily(s.server, standby)
+	for range 2 {
+		former := s.server
+		v.awaitSteps()
+		former.Stop(t)
+		v.awaitMark(true)
+		s.promote(standby)
+		v.awaitSteps() // The new primary is set to wait for a standby that it has yet to get.
+		s.awaitStatus("take it out of synchronized_standby_slots")
+		standby = former
+		standby.CopySlotsOf(t, s.server)
+		standby.AwaitSlotCopy(t, s.server)
+	}
+	stop()
+	v.wantEveryTransfer()
+	s.wantNoCopy()
+}
+
+func TestAFailoverAfterACrashCopiesNothingThoughANodeDiesToo(t *testing.T) {
+	s, standby := startWithSlotCopy(t, "synchronized_standby_slots=standby")
+	for _, node := range s.cluster.Nodes {
+		node.Stop()
+		node.Env["FANLIGHT_DB_FENCED"] = "true"
+	}
+	s.startNodes()
+	standby.AwaitSlotCopy(t, s.server)
+	v := s.view(ledgerQuery)
+	stop := s.writeSteadily(s.server, standby)
+	v.awaitSteps()
+	s.server.Crash(t)
+	s.cluster.Nodes[0].Kill()
+	v.awaitMark(true)
+	s.promote(standby)
+	v.awaitSteps()
+	check(t, s.cluster.Nodes[0].Start())
+	check(t, s.cluster.WaitReady(bounded(t)))
+	stop()
+	v.wantEveryTransfer()
+	s.wantNoCopy()
+}
+
+func TestAPromotedStandbyThatLacksDeliveredCommitsStartsANewHistory(t *testing.T) {
+	s, standby := startWithSlotCopy(t)
+	s.awaitStatus("Add standby to the primary's synchronized_standby_slots")
+	notes := s.view(notesQuery)
+	standby.Stop(t)
+	s.sql("INSERT INTO notes VALUES (2, 'lost')")
+	notes.agree()
+	s.server.Crash(t)
+	notes.awaitMark(true)
+	standby.Restart(t)
+	s.promote(standby)
+	// The new primary has the slot, and a log that goes past all that the nodes hold.
+	s.sqlAs(s.admin, "INSERT INTO notes VALUES (3, 'kept'); SELECT pg_switch_wal(); "+beat+"; SELECT pg_switch_wal()")
+	if slots := s.sql("SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical' AND wal_status <> 'lost'"); slots != "1" {
+		t.Fatalf("the new primary has %s slots", slots)
+	}
+	s.fanlight("follow", "--admin", s.cluster.Nodes[1].Admin, s.hostOf(standby))
+	notes.awaitAnswer("1 first; 3 kept")
+	notes.awaitNewHistory()
+	if sent, _ := notes.history(); slices.Contains(sent, "1 first; 2 lost; 3 kept") {
+		t.Errorf("the results were %q", sent)
+	}
+}
+
+func TestResultsGoOnWhileAnAwaitedStandbyIsDown(t *testing.T) {
+	s, standby := startWithSlotCopy(t, "synchronized_standby_slots=standby")
+	v := s.view(ledgerQuery)
+	stop := s.writeSteadily(s.server)
+	v.awaitSteps()
+	standby.Crash(t)
+	s.awaitStatus("no standby takes the log through standby")
+	v.awaitSteps()
+	standby.Restart(t)
+	eventually(t, "the slot to be marked again", func() bool { return s.sql("SELECT count(*) FROM pg_replication_slots WHERE failover") == "1" })
+	v.awaitSteps()
+	stop()
+	v.wantEveryTransfer()
+	s.wantNoCopy()
+}
