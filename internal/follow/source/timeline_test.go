@@ -380,3 +380,16 @@ func TestOnlyAListedHostThatTakesWritesCanBeNamed(t *testing.T) {
 	}
 	wantEqual(t, "the record", s.Timeline(), before)
 }
+
+func TestAFirstStartBesideAStandbyWithoutAReceiver(t *testing.T) {
+	p := newPair(t)
+	p.exec(`SET allow_system_table_mods = on; ALTER VIEW pg_catalog.pg_stat_wal_receiver RENAME TO former_receiver;
+		CREATE FUNCTION unsupported() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RAISE feature_not_supported; END';
+		CREATE VIEW pg_catalog.pg_stat_wal_receiver AS SELECT WHERE unsupported()`)
+	standby := pgtest.Connect(t, p.second.URL())
+	eventually(t, "the standby to refuse", func() bool {
+		_, err := standby.Exec(t.Context(), "SELECT FROM pg_stat_wal_receiver")
+		return sqlState(err) == "0A000"
+	})
+	p.follower()
+}

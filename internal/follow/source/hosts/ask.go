@@ -25,14 +25,15 @@ const (
 		FROM pg_catalog.pg_database WHERE datname OPERATOR(pg_catalog.=) pg_catalog.current_database()`
 	systemQuery  = `SELECT system_identifier FROM pg_catalog.pg_control_system()`
 	primaryQuery = `SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn())`
-	standbyQuery = `SELECT greatest(timeline_id, min_recovery_end_timeline), EXISTS (SELECT FROM pg_catalog.pg_stat_wal_receiver)
-		FROM pg_catalog.pg_control_checkpoint(), pg_catalog.pg_control_recovery()`
+	standbyQuery = `SELECT greatest(timeline_id, min_recovery_end_timeline) FROM pg_catalog.pg_control_checkpoint(), pg_catalog.pg_control_recovery()`
+	streamsQuery = `SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_wal_receiver)`
 )
 
 const identityKey = "identity"
 
 // The SQLSTATEs that this package tells apart.
 const (
+	stateUnsupported      = "0A000"
 	stateBadPassword      = "28P01"
 	stateNoPrivilege      = "42501"
 	stateCannotConnectNow = "57P03"
@@ -124,16 +125,18 @@ func describe(ctx context.Context, conn *pgconn.PgConn) (choice.Server, error) {
 	server.Major, _, _ = strings.Cut(conn.ParameterStatus("server_version"), ".")
 	if standby {
 		server.State = choice.Standby
-		err = askRow(ctx, conn, standbyQuery, "%d %t", &server.Number, &server.Streams)
+		err = unlessWithheld(askRow(ctx, conn, standbyQuery, "%d", &server.Number))
+		if server.Number != 0 { // A log from an unknown timeline vouches for no primary.
+			err = unlessWithheld(askRow(ctx, conn, streamsQuery, "%t", &server.Streams))
+		}
 	} else {
 		err = askRow(ctx, conn, primaryQuery, "%8x", &server.Number)
 	}
-	// A host may withhold its control file. Those fields then stay zero, for unknown.
-	if err != nil && (!standby || sqlState(err) != stateNoPrivilege) {
+	if err != nil {
 		return server, err
 	}
 	var system int64
-	if err := askRow(ctx, conn, systemQuery, "%d", &system); err != nil && sqlState(err) != stateNoPrivilege {
+	if err := unlessWithheld(askRow(ctx, conn, systemQuery, "%d", &system)); err != nil {
 		return server, err
 	}
 	server.System = uint64(system)
@@ -141,6 +144,14 @@ func describe(ctx context.Context, conn *pgconn.PgConn) (choice.Server, error) {
 		return server, errPromoted
 	}
 	return server, nil
+}
+
+// unlessWithheld is for what a host may keep to itself, or lack, as Aurora lacks a receiver. The field then stays zero, for unknown.
+func unlessWithheld(err error) error {
+	if state := sqlState(err); state == stateNoPrivilege || state == stateUnsupported {
+		return nil
+	}
+	return err
 }
 
 // askRow scans the text of a query's one row.

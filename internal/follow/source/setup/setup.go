@@ -6,7 +6,6 @@ package setup
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -145,17 +144,4 @@ func Installed(ctx context.Context, ownerURL string) (installed bool, err error)
 // IsStandIn reports whether the database is the stand-in, whose log carries its catalog.
 func IsStandIn(conn *pgconn.PgConn) bool {
 	return strings.Contains(conn.ParameterStatus("server_version"), "Fanlight stand-in")
-}
-
-// setPassword makes a random password if it is given none.
-func setPassword(ctx context.Context, conn *pgx.Conn, role, password string) (*url.Userinfo, error) {
-	if password == "" {
-		password = rand.Text()
-	}
-	verifier, err := scramVerifier(password)
-	if err != nil {
-		return nil, err
-	}
-	_, err = conn.Exec(ctx, fmt.Sprintf("ALTER ROLE %s PASSWORD '%s'", pgx.Identifier{role}.Sanitize(), verifier))
-	return url.UserPassword(role, password), err
 }
