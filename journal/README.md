@@ -21,6 +21,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [sender-headroom](sender-headroom.md): Giving PostgreSQL's sender room
 - [publishing](publishing.md): What gets published, and how tables are copied
 - [waiting-tables](waiting-tables.md): Tables that wait to be published
+- [failover-slots](failover-slots.md): A failover that copies nothing
 - [following-from-outside](following-from-outside.md): Following PostgreSQL's catalog from outside
 - [doubts](doubts.md): Holding back only what a change of the catalog touches
 - [role-changes](role-changes.md): Changes to roles on PostgreSQL

@@ -1,0 +1,40 @@
+# A failover that copies nothing
+
+**Problem.** A switchover copied every table, though the standby synchronised slots: nodes never marked theirs for failover. With 2.4 million rows, users were
+live after 19 s. A large database would take hours.
+
+**Design.** On version 17 or later, each stream first runs `ALTER_REPLICATION_SLOT … (FAILOVER …)`. That one place covers new slots and those of earlier releases.
+Creating the slot with the mark would gain nothing, since a standby keeps a copy only once the slot has moved.
+
+**What it assumes.** Nothing new decides whether a history goes on. The promoted server is treated as a primary that may have been restored: its stream must repeat
+the reader's last commit, with the same position and time (`findHead`), and a peer that holds more forks the history too. So a standby with the slot, but without a delivered
+commit, still starts a new history. The slot's copy lags, which only lengthens the overlap.
+
+## The mark can stop all results
+
+PostgreSQL sends a marked slot only what every standby in `synchronized_standby_slots` has flushed. It waits without limit for one that is down or missing. That is
+the ordinary state after a failover: the new primary has the same setting, and its standby is the server that just failed.
+
+| Option | Outcome |
+|---|---|
+| Always mark, and name the standby in `status` | Every failover, and every standby's outage, makes all results stale until an operator acts. That is worse than the copy. |
+| A flag, off by default | The same for whoever turns it on, and the copy for everyone else. |
+| Clear the mark while an awaited standby is away | Chosen. |
+
+The mark can change only between streams. So the reader looks each second, and opens the stream again after three looks in a row that call for the other state. A standby counts as away if it
+is not connected, or if it is behind and has not moved. One that merely lags keeps the mark and delays results: clearing it for lag would reopen the stream amid each bulk load, when that costs most.
+
+**Cost.** A standby that dies makes results about 4 s late, once. While the mark is off, other standbys drop their copies, and a failover copies the tables. With the setting,
+each commit also waits for the standbys' disks. That delay was not measured.
+
+## Switching back
+
+The former primary has its own slot of the same name, and PostgreSQL's worker then refuses to synchronise any slot there. The reader used to spare that name on listed standbys, since a tool such as
+Patroni keeps a copy under it. It now drops it where `sync_replication_slots` is on, or where nothing has used it for 5 minutes. It leaves PostgreSQL's own copies, which cannot be dropped.
+
+## Results
+
+With three nodes and a writer that commits about 70 times a second, on PostgreSQL 18: a switchover, the way back, and a crash failover beside a killed node each copied nothing and began no new history.
+Each promotion still gave the reset `settings`, which is the fence's doubt of a new timeline. A standby's crash and return skipped none of 580 steps.
+
+**Tests.** `e2e/host/failoverslot_test.go`.
