@@ -27,14 +27,20 @@ func TestMain(m *testing.M) {
 
 // startCluster starts a stand-in and one node, and returns a user's token too.
 func startCluster(t *testing.T) (*local.Cluster, string) {
-	cluster, err := local.Start(t.Context(), local.Config{Binary: program.Path(t), Nodes: 1})
-	testkit.Check(t, err)
-	t.Cleanup(func() { testkit.Check(t, cluster.Close()) })
-	testkit.Check(t, cluster.StartNodes(t.Context(), nil))
-	testkit.Check(t, cluster.WaitReady(t.Context()))
+	cluster := startNodes(t, local.Config{Nodes: 1}, nil)
 	token, err := auth.Sign(cluster.JWTSecret, map[string]any{"sub": "ann", "role": "authenticated"})
 	testkit.Check(t, err)
 	return cluster, token
+}
+
+func startNodes(t *testing.T, config local.Config, env map[string]string) *local.Cluster {
+	config.Binary = program.Path(t)
+	cluster, err := local.Start(t.Context(), config)
+	testkit.Check(t, err)
+	t.Cleanup(func() { testkit.Check(t, cluster.Close()) })
+	testkit.Check(t, cluster.StartNodes(t.Context(), env))
+	testkit.Check(t, cluster.WaitReady(t.Context()))
+	return cluster
 }
 
 // runTests runs the compiled tests of one folder.
@@ -62,6 +68,14 @@ func TestTypeScriptOnACluster(t *testing.T) {
 
 // servePage bundles a script, and gives a function that opens it in a browser as a user of a cluster.
 func servePage(t *testing.T, source string) func(*testing.T, *local.Cluster, string) *browsertest.Page {
+	site := serveScript(t, source)
+	return func(t *testing.T, cluster *local.Cluster, token string) *browsertest.Page {
+		return browsertest.Open(t, site+"?"+url.Values{"url": {cluster.Nodes[0].URL}, "token": {token}}.Encode())
+	}
+}
+
+// serveScript bundles a script, and gives the URL of a page that runs it.
+func serveScript(t *testing.T, source string) string {
 	jstest.Build(t)
 	script := jstest.Run(t, "node_modules/.bin/esbuild", source, "--bundle", "--minify", "--log-level=error")
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -75,7 +89,5 @@ func servePage(t *testing.T, source string) func(*testing.T, *local.Cluster, str
 		}
 	}))
 	t.Cleanup(server.Close)
-	return func(t *testing.T, cluster *local.Cluster, token string) *browsertest.Page {
-		return browsertest.Open(t, server.URL+"?"+url.Values{"url": {cluster.Nodes[0].URL}, "token": {token}}.Encode())
-	}
+	return server.URL
 }

@@ -59,11 +59,13 @@ func openProgram(t *testing.T, sh *doctest.Shell, cluster *local.Cluster, code s
 			console.log = (...words) => document.querySelector("pre")?.append(words.join(" "), "\n");` +
 			sh.Adapt(code) +
 			`createRoot(document.querySelector("main")!).render(app);`,
-		"native.ts":  `export const AppState = { addEventListener: (_: "change", listener: (state: string) => void) => listener("active") };`,
+		"native.ts": `export const AppState = { addEventListener: (_: "change", listener: (state: string) => void) => listener("active") };
+			export default { getItem: async () => null, setItem: async () => {}, removeItem: async () => {}, getAllKeys: async () => [] };`,
 		"index.html": `<!doctype html><pre></pre><main></main><script type="module" src="main.js"></script>`,
 		"tsconfig.json": fmt.Sprintf(`{"files": ["main.tsx"], "compilerOptions": {
 			"strict": true, "noEmit": true, "skipLibCheck": true, "module": "preserve", "target": "es2022", "jsx": "react-jsx",
-			"paths": {"@fanlight/client": ["%[1]s/index"], "@fanlight/client/react": ["%[1]s/react"], "react-native": ["./native.ts"]}}}`,
+			"paths": {"@fanlight/client": ["%[1]s/index"], "@fanlight/client/react": ["%[1]s/react"], "react-native": ["./native.ts"],
+				"@fanlight/client/offline": ["%[1]s/offline/index"], "@react-native-async-storage/async-storage": ["./native.ts"]}}}`,
 			filepath.Join(js, "dist", "src")),
 	})
 	sh.Run(fmt.Sprintf("(cd %q; node_modules/.bin/tsc; node_modules/.bin/esbuild main.tsx --bundle --format=esm --outfile=main.js)", dir))
@@ -92,7 +94,7 @@ func TestTypeScriptReference(t *testing.T) {
 		import { StrictMode } from "react";
 		const second = createRoot(document.body.appendChild(document.createElement("aside")));
 		second.render(<StrictMode><SignedIn user="10"><Board skill="heating" /></SignedIn></StrictMode>);`)
-	for _, line := range []string{"10 live jobs", "Technician 1", "Customer 7", "now includes the write", "0/"} {
+	for _, line := range []string{"10 live jobs", "Technician 1", "Customer 7", "now includes the write", "10 jobs for the road", "0/"} {
 		page.WaitText("pre", line)
 	}
 	pgtest.Exec(t, cluster.DB, "UPDATE jobs SET title = 'Boiler', price = 99.90 WHERE region_id = 1 AND skill = 'heating'")

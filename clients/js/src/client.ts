@@ -1,6 +1,7 @@
 import { Connection, type ConnectionOptions } from "./connection.js";
 import { badToken, closedError, type FanlightError } from "./errors.js";
 import type { ClientEvent } from "./events.js";
+import type { OfflineStorage } from "./keeper.js";
 import { Listeners } from "./listeners.js";
 import { formatPosition, type Position, parsePosition } from "./position.js";
 import { type Compiled, compile, type Query, type RowOf, type RowOptions } from "./query.js";
@@ -16,6 +17,8 @@ export interface ClientOptions extends ConnectionOptions, RowOptions {
    * result. See journal/merge.md.
    */
   merge?: boolean;
+  /** Saves results, and shows them as stale at the next start. Pass `offlineStorage()` of `@fanlight/client/offline`. */
+  storage?: OfflineStorage | undefined;
 }
 
 export interface SubscribeOptions {
@@ -44,6 +47,7 @@ export class Client {
   /** @internal */
   readonly results: Results;
   private readonly connection: Connection;
+  private readonly storage: OfflineStorage | undefined;
   private readonly listeners = new Listeners<ClientEvent>();
   private readonly waiters = new Set<Waiter>();
   private timer: Timer | undefined;
@@ -84,6 +88,8 @@ export class Client {
         emit({ kind: "failed", url, error });
       },
     });
+    this.storage = options.storage;
+    results.keeper = this.storage?.attach(results, this.connection, emit);
   }
 
   /** Where all of the client's results stand. It is `0/0` until a node has served the client. */
@@ -105,7 +111,7 @@ export class Client {
   open(query: Compiled, { after }: SubscribeOptions): LiveQuery {
     const subscription = new LiveQuery(this.results, query, after === undefined ? 0n : parsePosition(after));
     this.use();
-    this.results.request(subscription);
+    if (!this.results.keeper?.adopt(subscription)) this.results.request(subscription);
     if (this.error) subscription.drop(this.error);
     return subscription;
   }
@@ -174,6 +180,12 @@ export class Client {
     this.end(closedError());
   }
 
+  /** Closes the client, and erases all that its `storage` has saved. */
+  async signOut(): Promise<void> {
+    this.close();
+    await this.storage?.clear();
+  }
+
   private readonly wake = (): void => {
     if (this.error) return;
     if (this.results.place.history) this.results.freshness.judge();
@@ -224,6 +236,7 @@ export class Client {
 
   private end(error: FanlightError): void {
     this.error = error;
+    this.results.keeper?.stop(error);
     this.stop();
     this.results.freshness.stop();
     for (const subscription of this.results.all) subscription.drop(error);

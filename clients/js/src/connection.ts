@@ -32,8 +32,8 @@ export class Connection {
   readonly tokens: Tokens;
   private readonly nodes: Nodes;
   private readonly Socket: WebSocketClass;
-  private running = false;
-  private session: Session | undefined;
+  running = false;
+  session: Session | undefined;
   /** The attempts under way. The first to open gets the session. */
   private readonly dialing = new Set<Link>();
   /** The wait before the next attempt, or for its token. */
@@ -51,6 +51,7 @@ export class Connection {
       this.send(refresh(token));
       // From when a token is set until it is accepted, the user may become another one.
       owner.results.onOutdated?.();
+      owner.results.keeper?.tokenChanged();
     });
     this.Socket = options.WebSocket ?? globalThis.WebSocket;
   }
@@ -107,6 +108,7 @@ export class Connection {
       attempt.waitMs = 0;
       try {
         await this.tokens.ensure();
+        await this.owner.results.keeper?.restored;
         if (this.attempt === attempt) this.dial(node);
       } catch (error) {
         if (this.attempt === attempt) this.ended(node, { why: "broken", error: asError(error) });
@@ -146,6 +148,7 @@ export class Connection {
       serving: () => owner.connected(node.url),
       accepted: (lifetimeMs) => {
         tokens.accepted(lifetimeMs);
+        owner.results.keeper?.accepted();
         owner.results.onOutdated?.();
       },
       ended: (ending) => this.ended(node, ending),

@@ -24,5 +24,7 @@ export type ClientEvent =
   | { readonly kind: "connected"; readonly url: string }
   /** A connection, or an attempt at one, ended. The client tries again. */
   | { readonly kind: "disconnected"; readonly url: string; readonly error: Error }
+  /** The `storage` could not be read or written. The client works on without it, and tries again. */
+  | { readonly kind: "unsaved"; readonly error: Error }
   /** The client has given up, as on a bad token, and every subscription has that error. */
   | { readonly kind: "failed"; readonly url: string; readonly error: FanlightError };

@@ -15,11 +15,17 @@ function extend(before: number, bytes: Uint8Array): number {
 
 export const crc32 = (bytes: Uint8Array): number => ~extend(-1, bytes) >>> 0;
 
-/** The CRC-32 of a result as a reset encodes it. A node compares it with its own before it replays. */
-export function hashResult(columns: readonly Column[], rows: readonly (readonly Cell[])[]): number {
+/** Writes all of a result but its rows. */
+export function heading(columns: readonly Column[], rowCount: number): Writer {
   const out = new Writer().uint(columns.length);
   for (const { name, type } of columns) out.string(name).string(type);
-  let crc = extend(-1, out.uint(rows.length).bytes);
+  return out.uint(rowCount);
+}
+
+/** The CRC-32 of a result as a reset encodes it. A node compares it with its own before it replays. */
+export function hashResult(columns: readonly Column[], rows: readonly (readonly Cell[])[]): number {
+  const out = heading(columns, rows.length);
+  let crc = extend(-1, out.bytes);
   for (const row of rows) crc = extend(crc, out.clear().row(row).bytes);
   return ~crc >>> 0;
 }

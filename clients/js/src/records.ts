@@ -31,6 +31,8 @@ export interface Reset {
   cursor: Uint8Array;
   columns: Column[];
   rows: Cell[][];
+  /** Set while `rows` has only those that the client lacks. It says where the others go. */
+  patch?: Uint8Array | undefined;
 }
 
 export type Item = { id: number } & (
@@ -174,14 +176,15 @@ function readItem(input: Reader, kind: number): Item {
       for (let edit = input.byte(); edit; edit = input.byte()) edits.push(readEdit(input, edit));
       return { kind: "update", id, edits };
     }
-    case 2: {
+    case 2:
+    case 5: {
       const reason = input.string();
       const cursor = input.opaque();
       const columns = input.list(() => ({ name: input.string(), type: input.string() }));
       const rows = input.list(() => input.list(input.cell));
       if (rows.some((row) => row.length !== columns.length)) throw new Violation("row");
       if (cursor.length === 0) throw new Violation("cursor");
-      return { kind: "reset", id, reason, cursor, columns, rows };
+      return { kind: "reset", id, reason, cursor, columns, rows, patch: kind === 5 ? input.opaque() : undefined };
     }
     case 3:
       return { kind: "end", id, error: readError(input) };

@@ -18,8 +18,16 @@ export function hello(token: string, merge: boolean, place: Place, resumes: numb
   return out.fixed64(place.history).bigUint(place.position).int(place.commitMicros).uint(resumes).bytes;
 }
 
-export const resume = (id: number, { sql, params }: Statement, cursor: Uint8Array, hash: number): Uint8Array =>
-  request(2).uint(id).string(sql).row(params).opaque(cursor).uint(hash).bytes;
+export function resume(
+  id: number,
+  query: Statement,
+  cursor: Uint8Array,
+  hash: number,
+  summary?: Uint8Array,
+): Uint8Array {
+  const out = request(2).uint(id).string(query.sql).row(query.params).opaque(cursor).uint(hash);
+  return (summary ? out.opaque(summary) : out).bytes;
+}
 
 export const subscribe = (id: number, { sql, params }: Statement, after: bigint): Uint8Array =>
   request(3).uint(id).string(sql).row(params).bigUint(after).bytes;

@@ -1,6 +1,7 @@
 import { FanlightError, Violation } from "./errors.js";
 import type { ClientEvent } from "./events.js";
 import { Freshness } from "./freshness.js";
+import type { Keeper } from "./keeper.js";
 import { formatPosition } from "./position.js";
 import type { RowOptions } from "./query.js";
 import { type Item, nowhere, type Place, type Progress, type Step } from "./records.js";
@@ -22,8 +23,10 @@ export class Results implements Registry {
     () => this.send(requests.awaitPosition(this.place.position)),
   );
   /** In the order of their ids, which a connection needs. */
-  private readonly byID = new Map<number, LiveQuery>();
+  readonly byID = new Map<number, LiveQuery>();
   private lastID = 0;
+  /** @internal Set if the client has a `storage`. */
+  keeper: Keeper | undefined;
   /** Hears that rows which are no longer kept current may be another user's, or another history's. */
   onOutdated: (() => void) | undefined;
   /** When the first attempt failed, unless a node has served the client since. */
@@ -83,7 +86,9 @@ export class Results implements Registry {
     const { all } = this;
     this.send(requests.hello(token, merge, this.place, all.filter(({ held }) => held).length));
     for (const { id, query, held } of all) {
-      if (held) this.send(requests.resume(id, query, wantReset ? new Uint8Array() : held.cursor, held.hash()));
+      if (!held) continue;
+      const summary = wantReset ? undefined : this.keeper?.summary(held);
+      this.send(requests.resume(id, query, wantReset ? new Uint8Array() : held.cursor, held.hash(), summary));
     }
     for (const subscription of all) {
       if (!subscription.held && subscription.retry === undefined) this.request(subscription);
@@ -97,6 +102,7 @@ export class Results implements Registry {
     this.check(record, items);
     this.place = { history: record.history, position: record.position, commitMicros: record.commitMicros };
     const changes = items.flatMap((item) => this.byID.get(item.id)?.apply(item, before.position) ?? []);
+    this.keeper?.advanced(record);
     if (record.history !== before.history || changes.some(({ reason }) => reason === "claims")) this.onOutdated?.();
     if (record.kind === "step" && changes.length > 0) {
       this.announce(changes, record);
@@ -136,6 +142,7 @@ export class Results implements Registry {
     const named = new Map<number, Item>();
     for (const item of items) {
       const subscription = this.byID.get(item.id);
+      this.keeper?.complete(item);
       if (subscription && (named.has(item.id) || !subscription.fits(item, moves))) {
         throw new Violation("step");
       }

@@ -10,7 +10,7 @@ import type { Column, Edit, Reset } from "./records.js";
 export class HeldRows {
   readonly columns: readonly Column[];
   cursor: Uint8Array;
-  private readonly cells: Cell[][];
+  readonly cells: Cell[][];
   private readonly rows: unknown[];
   /** The application's copy of `rows`. Edits go by place, so they must not meet an array that it may have sorted. */
   private shared: unknown[] | undefined;

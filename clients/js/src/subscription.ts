@@ -1,4 +1,5 @@
 import { asError, closedError } from "./errors.js";
+import type { Keeper } from "./keeper.js";
 import { Listeners } from "./listeners.js";
 import { formatPosition, type Position } from "./position.js";
 import type { Compiled, RowOptions } from "./query.js";
@@ -55,6 +56,7 @@ export interface Registry {
   /** The result of every subscription that has no rows yet. */
   readonly pending: Result<never>;
   readonly options: RowOptions;
+  readonly keeper: Keeper | undefined;
   /** Asks for a first result, under a new id. */
   request(subscription: LiveQuery): void;
   /** Forgets a subscription, and tells the node. */
@@ -121,6 +123,7 @@ export class LiveQuery implements Subscription<unknown> {
   }
 
   close(): void {
+    this.registry.keeper?.keep(this);
     this.registry.remove(this);
     if (!this.error) this.drop(closedError());
     this.notify();
@@ -134,7 +137,7 @@ export class LiveQuery implements Subscription<unknown> {
   /** Whether an item can be applied. Only a step that moves the position may update rows. */
   fits(item: Item, moves: boolean): boolean {
     if (item.kind === "update") return moves && this.frozenAt === undefined && !!this.held?.fits(item.edits);
-    return item.kind !== "stale" || !!this.held;
+    return item.kind === "reset" ? !item.patch : item.kind === "end" || !!this.held;
   }
 
   /** `before` is the client's position before the step. An item that says nothing new gives no change. */
@@ -194,6 +197,7 @@ export class LiveQuery implements Subscription<unknown> {
   private end(error: Error): Change {
     this.registry.remove(this);
     this.drop(error);
+    this.registry.keeper?.ended();
     return { subscription: this, kind: "end" };
   }
 }

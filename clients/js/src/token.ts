@@ -19,7 +19,7 @@ const expiryGraceMs = 60_000;
 
 /** Holds the token to sign in with, and replaces it before it expires. */
 export class Tokens {
-  private token = "";
+  token = "";
   private readonly source: TokenSource | undefined;
   private setAt: Moment = never;
   /** How often a token was set. */
@@ -27,7 +27,7 @@ export class Tokens {
   /** Those that the last socket was given and has not accepted, oldest first. */
   private unanswered: string[] = [];
   /** The one that a refusal is known to be about: the hello's, or the last that was accepted. */
-  private judged = "";
+  judged = "";
   private refusals = 0;
   private lastGood = "";
   /** The last one that was refused, and when that first happened. */

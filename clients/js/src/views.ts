@@ -110,7 +110,10 @@ export class Views {
     };
     const subscription = subscribe();
     const crowded = this.#lingering.size > 0;
-    const view: View = { subscribe, subscription, listeners: new Listeners(), shown: subscription.result, crowded };
+    // Rows that a `storage` has kept may be ahead of those on show.
+    const shown = subscription.held ? loading : subscription.result;
+    if (subscription.held) this.#plan();
+    const view: View = { subscribe, subscription, listeners: new Listeners(), shown, crowded };
     this.#byKey.set(key, view);
     return view;
   }

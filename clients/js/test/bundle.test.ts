@@ -26,6 +26,15 @@ test("the client and its hook are under 16.9 kB compressed", (t) => {
   assert.ok(compressed < 16_900);
 });
 
+test("only a program that imports offline storage has its code, which is under 5 kB compressed", (t) => {
+  const plain = bundle('export * from "@fanlight/client"');
+  const offline = bundle('export * from "@fanlight/client"; export * from "@fanlight/client/offline"');
+  const added = gzipSync(offline, { level: 9 }).length - gzipSync(plain, { level: 9 }).length;
+  t.diagnostic(`${added} bytes more with gzip`);
+  assert.ok(added < 5000);
+  assert.deepEqual([plain.includes("getAllKeys"), offline.includes("getAllKeys")], [false, true]);
+});
+
 test("it needs no global that React Native lacks", async (t) => {
   const world = fakeWorld(t);
   const globals = { WebSocket: world.WebSocket, TextEncoder, performance, setTimeout, clearTimeout };

@@ -20,6 +20,21 @@ export const resetOfTypes =
 
 export const reset = (id: number, ...rows: Cell[][]): Item => resetOfTypes(id, ["bigint", "text"], ...rows);
 
+/** A reset with only the new rows, and a recipe for the whole. */
+export const patch =
+  (id: number, recipe: Uint8Array, ...rows: Cell[][]): Item =>
+  (out) => {
+    const start = out.bytes.length;
+    reset(id, ...rows)(out);
+    out.bytes[start] = 5;
+    out.opaque(recipe);
+  };
+
+export const stale =
+  (id: number): Item =>
+  (out) =>
+    out.byte(4).uint(id);
+
 export const insert =
   (id: number, to: number, row: Cell[]): Item =>
   (out) =>
@@ -52,6 +67,7 @@ export class FakeSocket {
   token = "";
   /** That of the last resume, which must have no parameters. */
   cursor = "";
+  summarized = false;
   /** The position of the last subscribe, which must have no parameters. */
   after: number | undefined;
   private hasHistory = false;
@@ -69,7 +85,11 @@ export class FakeSocket {
     const name = requestNames[input.byte()]!;
     this.requests.push(name);
     if (name === "resume" || name === "subscribe") this.ids.push(input.uint());
-    if (name === "resume" && input.string() && input.uint() === 0) this.cursor = input.string();
+    if (name === "resume" && input.string() && input.uint() === 0) {
+      this.cursor = input.string();
+      input.uint();
+      this.summarized = input.left > 0;
+    }
     if (name === "subscribe" && input.string() && input.uint() === 0) this.after = input.uint();
     if (name === "hello" && input.uint()) {
       this.token = input.string();

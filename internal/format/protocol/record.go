@@ -38,6 +38,8 @@ const (
 	ItemReset                      // Reason, Cursor, Columns, Rows
 	ItemEnd                        // Err
 	ItemStale                      // none
+	// ItemPatch is a reset that leaves out rows. Only a resume with a Summary gets one, and Decoder does not read it.
+	ItemPatch
 )
 
 // EditKind is the first byte of an edit.

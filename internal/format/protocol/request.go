@@ -15,7 +15,7 @@ type RequestKind byte
 // The requests, with the fields of Request that each uses.
 const (
 	RequestHello       RequestKind = 1 + iota // Token, Merge, History, Position, CommitMicros, Resumes
-	RequestResume                             // ID, SQL, Params, Cursor, Hash
+	RequestResume                             // ID, SQL, Params, Cursor, Hash, Summary
 	RequestSubscribe                          // ID, SQL, Params, Position
 	RequestUnsubscribe                        // ID
 	RequestRefresh                            // Token
@@ -40,6 +40,8 @@ type Request struct {
 	Params  Row
 	Cursor  string
 	Hash    uint32
+	// Summary is nil unless the client can take a patch.
+	Summary *Summary
 }
 
 // Append appends the request's encoding.
@@ -52,7 +54,7 @@ func (r *Request) Append(dst []byte) []byte {
 		dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(r.Position)), r.CommitMicros)
 		return binary.AppendUvarint(dst, uint64(r.Resumes))
 	case RequestResume:
-		return binary.AppendUvarint(AppendString(r.appendQuery(dst), r.Cursor), uint64(r.Hash))
+		return r.Summary.append(binary.AppendUvarint(AppendString(r.appendQuery(dst), r.Cursor), uint64(r.Hash)))
 	case RequestSubscribe:
 		return binary.AppendUvarint(r.appendQuery(dst), uint64(r.Position))
 	case RequestUnsubscribe:
@@ -89,7 +91,7 @@ func ParseRequest(message []byte) (Request, error) {
 		r.History, r.Position, r.CommitMicros, r.Resumes = lsn.History(in.fixed64()), lsn.Position(in.uint()), in.int(), in.place()
 	case RequestResume:
 		r.ID, r.SQL, r.Params = in.uint32(), in.string(), in.params()
-		r.Cursor, r.Hash = in.string(), in.uint32()
+		r.Cursor, r.Hash, r.Summary = in.string(), in.uint32(), in.summary()
 	case RequestSubscribe:
 		r.ID, r.SQL, r.Params = in.uint32(), in.string(), in.params()
 		r.Position = lsn.Position(in.uint())

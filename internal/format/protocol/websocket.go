@@ -19,6 +19,8 @@ type MessageReader struct {
 	source *bufio.Reader
 	side   ws.State
 	pong   func(payload []byte)
+	// grown is nil unless messages may be compressed.
+	grown  func(bytes int) error
 	header [ws.MaxHeaderSize]byte
 }
 
@@ -29,12 +31,15 @@ func NewMessageReader(source *bufio.Reader, side ws.State, pong func(payload []b
 
 // Append appends the next message to dst, up to limit bytes of it. A close frame gives io.EOF.
 func (r *MessageReader) Append(dst []byte, limit int) ([]byte, error) {
-	state, end := r.side, len(dst)+limit
+	state, start, end := r.side, len(dst), len(dst)+limit
 	var outcome error
-	for {
-		header, err := r.dataFrame(state)
+	for deflated := false; ; {
+		header, marked, err := r.dataFrame(state)
 		if err != nil {
 			return dst, err
+		}
+		if marked {
+			deflated, end = true, start+deflatedLimit(limit)
 		}
 		kept := min(header.Length, int64(end-len(dst)))
 		if dst, err = r.appendPayload(dst, header, int(kept)); err != nil {
@@ -46,6 +51,9 @@ func (r *MessageReader) Append(dst []byte, limit int) ([]byte, error) {
 				return dst, err
 			}
 		}
+		if header.Fin && deflated {
+			return r.inflate(dst, start, limit, outcome)
+		}
 		if header.Fin {
 			return dst, outcome
 		}
@@ -54,26 +62,27 @@ func (r *MessageReader) Append(dst []byte, limit int) ([]byte, error) {
 }
 
 // dataFrame deals with control frames until it has the header of one with data.
-func (r *MessageReader) dataFrame(state ws.State) (ws.Header, error) {
+func (r *MessageReader) dataFrame(state ws.State) (_ ws.Header, deflated bool, _ error) {
 	for {
 		header, err := ws.ReadHeaderBuffer(r.source, r.header[:])
 		if err != nil {
-			return header, err
+			return header, false, err
 		}
+		deflated = r.isDeflated(&header, state)
 		if err := ws.CheckHeader(header, state); err != nil {
-			return header, Violation("%v", err)
+			return header, false, Violation("%v", err)
 		}
 		switch header.OpCode {
 		case ws.OpBinary, ws.OpContinuation:
-			return header, nil
+			return header, deflated, nil
 		case ws.OpText:
-			return header, Violation("messages must be binary")
+			return header, false, Violation("messages must be binary")
 		case ws.OpClose:
-			return header, io.EOF
+			return header, false, io.EOF
 		}
 		payload, err := r.appendPayload(nil, header, int(header.Length))
 		if err != nil {
-			return header, err
+			return header, false, err
 		}
 		if header.OpCode == ws.OpPing {
 			r.pong(payload)

@@ -26,6 +26,8 @@ type Encoder struct {
 	History      lsn.History
 	Position     lsn.Position
 	CommitMicros int64
+	// Summaries has what the client held when it resumed, by subscription. They count only until its first step or progress.
+	Summaries map[uint32]*protocol.Summary
 }
 
 // AppendStep appends a step, or nothing if the client would see no change. It counts the results
@@ -36,6 +38,7 @@ func (e *Encoder) AppendStep(dst []byte, step *delivery.Step, signer Signer) (ou
 		return dst, nil, 0, fmt.Errorf("a step at %s follows position %s", step.Position, e.Position)
 	}
 	before, start := *e, len(dst)
+	e.Summaries = nil
 	dst = e.appendStepHeader(dst, step)
 	items, end := len(dst), start+promptBytes
 	var left leftOut
@@ -52,8 +55,7 @@ func (e *Encoder) AppendStep(dst []byte, step *delivery.Step, signer Signer) (ou
 	for i := range step.Resets {
 		reset := &step.Resets[i]
 		if cursor := signer.Cursor(reset, step); cursor != "" {
-			dst = protocol.AppendString(appendItem(dst, protocol.ItemReset, reset.ID), string(reset.Reason))
-			dst = left.appendRows(appendHeading(protocol.AppendString(dst, cursor), &reset.Result), &reset.Result, end-len(dst))
+			dst = left.appendReset(dst, reset, cursor, before.Summaries[reset.ID], end)
 			delivered++
 		}
 	}
@@ -89,6 +91,7 @@ func (e *Encoder) appendStepHeader(dst []byte, step *delivery.Step) []byte {
 // AppendProgress says that every result holds at a position, which covered every commit when the
 // node's clock read freshAsOf. A client that is already past the position stays where it is.
 func (e *Encoder) AppendProgress(dst []byte, history lsn.History, position lsn.Position, commitMicros int64, freshAsOf time.Duration) []byte {
+	e.Summaries = nil
 	dst = append(e.appendHistory(dst, history), byte(protocol.RecordProgress))
 	if position < e.Position {
 		position, commitMicros = e.Position, e.CommitMicros

@@ -109,7 +109,7 @@ func TestHiddenChangeLeavesNoTrace(t *testing.T) {
 	step.CommitMicros = 5
 	step.Resets = []delivery.Reset{{ID: 2}}
 	batch, _, delivered, err := encoder.AppendStep(nil, step, fixedSigner(""))
-	if len(batch) > 0 || delivered > 0 || err != nil || encoder != (Encoder{History: 1, Position: 100}) {
+	if len(batch) > 0 || delivered > 0 || err != nil || !cmp.Equal(encoder, Encoder{History: 1, Position: 100}) {
 		t.Errorf("got %q, %d, %v, and the state %+v", batch, delivered, err, encoder)
 	}
 }

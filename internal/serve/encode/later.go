@@ -23,13 +23,18 @@ type Later struct {
 	output []int
 	rows   []value.Row
 	edits  []delivery.Edit
+	// patch, if set, writes the rows.
+	patch *patch
 }
 
 // Len is the number of its rows or edits.
 func (l *Later) Len() int { return len(l.rows) + len(l.edits) }
 
-// Append appends one of them.
+// Append appends one of them. They must be taken in order, and once.
 func (l *Later) Append(dst []byte, i int) []byte {
+	if l.patch != nil {
+		return l.patch.appendRow(dst, i)
+	}
 	if l.rows != nil {
 		return appendRow(dst, l.rows[i], l.output)
 	}
@@ -46,7 +51,8 @@ const (
 type leftOut struct {
 	list []Later
 	// measured has each list that was measured. Subscriptions to one window have the same lists.
-	measured map[listKey]*Later
+	measured     map[listKey]*Later
+	patchedBytes int
 }
 
 // listKey names a list by its first item.
@@ -102,14 +108,7 @@ func (o *leftOut) appendRows(dst []byte, result *delivery.Result, room int) []by
 	if len(result.Rows) == 0 {
 		return dst
 	}
-	later := o.measure(listKey{row: &result.Rows[0], length: len(result.Rows)}, func() Later {
-		later := Later{output: result.Output, rows: result.Rows}
-		for _, row := range result.Rows {
-			later.Bytes += rowBytes(row, result.Output)
-			later.Held += heldPerRow + len(row)
-		}
-		return later
-	})
+	later := o.measureRows(result)
 	if later.Bytes > room {
 		o.leave(later, len(dst))
 		return dst
@@ -119,6 +118,18 @@ func (o *leftOut) appendRows(dst []byte, result *delivery.Result, room int) []by
 		dst = appendRow(dst, row, result.Output)
 	}
 	return dst
+}
+
+// measureRows takes a result that has rows.
+func (o *leftOut) measureRows(result *delivery.Result) *Later {
+	return o.measure(listKey{row: &result.Rows[0], length: len(result.Rows)}, func() Later {
+		later := Later{output: result.Output, rows: result.Rows}
+		for _, row := range result.Rows {
+			later.Bytes += rowBytes(row, result.Output)
+			later.Held += heldPerRow + len(row)
+		}
+		return later
+	})
 }
 
 // editBytes is about what an edit takes besides its cells.

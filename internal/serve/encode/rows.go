@@ -23,11 +23,15 @@ func Hash(result *delivery.Result) uint32 {
 
 // appendHeading appends all of a result but its rows.
 func appendHeading(dst []byte, result *delivery.Result) []byte {
+	return appendCount(appendColumns(dst, result), len(result.Rows))
+}
+
+func appendColumns(dst []byte, result *delivery.Result) []byte {
 	dst = appendCount(dst, len(result.Columns))
 	for _, column := range result.Columns {
 		dst = protocol.AppendColumn(dst, protocol.Column{Name: column.Name, Type: column.Type.ColumnName()})
 	}
-	return appendCount(dst, len(result.Rows))
+	return dst
 }
 
 // appendEdit appends nothing if the edit does not show.

@@ -38,6 +38,8 @@ type connection struct {
 	refreshes            []credential
 	upgraded             bool
 	ended                bool
+	// deflates is set in the handshake if messages may be compressed.
+	deflates bool
 	// cutoff is set while output may be left of a user before holder, who has the latest token.
 	cutoff *cutoff
 	holder holder

@@ -35,19 +35,30 @@ func newInput(c *connection) *input {
 	}
 	in.buffered = bufio.NewReaderSize(in, readBufferBytes)
 	in.messages = protocol.NewMessageReader(in.buffered, ws.StateServerSide, in.pong)
+	if c.deflates {
+		in.messages.AllowDeflate(in.count)
+	}
 	return in
 }
 
 // Read is the source of the messages.
 func (in *input) Read(p []byte) (int, error) {
 	n, err := in.connection.stream.Read(p)
+	if refusal := in.count(n); refusal != nil {
+		return 0, refusal
+	}
+	return n, err
+}
+
+// count charges for bytes that were read or unpacked.
+func (in *input) count(n int) error {
 	if n > 0 {
 		in.charge(in.bytes, n)
 	}
 	if g := in.connection.gateway; !g.queryMemory.Resize(&in.pending, min(in.pending+n, g.config.Limits.requestBytes())) {
-		return 0, errNoQueryMemory
+		return errNoQueryMemory
 	}
-	return n, err
+	return nil
 }
 
 // peek fails with errWouldWait if no input is left above the socket, in this buffer or in that of TLS.

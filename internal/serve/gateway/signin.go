@@ -35,7 +35,7 @@ func (c *connection) upgrade() error {
 	}
 	var request, response bytes.Buffer
 	c.socket.handshake = &handshake{socket: &c.socket}
-	_, err := ws.Upgrader{OnRequest: c.noteRequest, OnHeader: c.gateway.checkOrigin}.Upgrade(struct {
+	_, err := ws.Upgrader{OnRequest: c.noteRequest, OnHeader: c.gateway.checkOrigin, Negotiate: c.negotiateDeflate}.Upgrade(struct {
 		io.Reader
 		io.Writer
 	}{io.TeeReader(io.LimitReader(c.stream, handshakeBytes), &request), &response})
@@ -130,6 +130,7 @@ func (c *connection) readHello() (protocol.Request, error) {
 // else uses its encoder or its subscriptions.
 func (c *connection) readResume(hello *protocol.Request) (*delivery.Resume, error) {
 	c.encoder = encode.Encoder{History: hello.History, Position: hello.Position, CommitMicros: hello.CommitMicros}
+	c.encoder.Summaries = map[uint32]*protocol.Summary{}
 	resume := &delivery.Resume{History: hello.History, Position: hello.Position, CommitMicros: hello.CommitMicros}
 	// The client's ping waits behind its resumes, so on a slow link it would hear nothing.
 	spoke := time.Now()
@@ -153,6 +154,9 @@ func (c *connection) readResume(hello *protocol.Request) (*delivery.Resume, erro
 		}
 		reason, newToken := c.checkCursor(&request, hello.History, hello.Position)
 		resume.Reset = cmp.Or(resume.Reset, reason)
+		if request.Summary != nil {
+			c.encoder.Summaries[request.ID] = request.Summary
+		}
 		hash, cursor := request.Hash, splitCursor(request.Cursor)
 		resume.Subscriptions = append(resume.Subscriptions, delivery.Resumed{
 			Subscription: subscriptionOf(&request),

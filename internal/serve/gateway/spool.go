@@ -8,7 +8,7 @@ import (
 	"github.com/fanlight/fanlight/internal/serve/encode"
 )
 
-// spool extends a socket's backlog by batches that are not yet fully encoded, and by all that follow
+// spool extends a socket's backlog by batches that are not yet fully encoded or compressed, and by all that follow
 // them. Its goroutine encodes as fast as the client reads, so a large step takes neither the engine's
 // time nor memory of its size. A connection has one only while that lasts, and its mu guards it.
 type spool struct {
@@ -96,7 +96,12 @@ func (w spoolWriter) Write(part []byte) (int, error) {
 	sent := min(len(part), w.s.unsent)
 	w.s.unsent -= sent
 	defer w.c.spooledBytes.Add(-int64(sent))
+	frame := part
+	if w.c.deflates {
+		frame = protocol.DeflateFrame(part)
+	}
 	w.c.mu.Lock()
 	defer w.c.mu.Unlock()
-	return w.c.stream.Write(part)
+	_, err := w.c.stream.Write(frame)
+	return len(part), err
 }

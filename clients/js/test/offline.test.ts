@@ -1,0 +1,271 @@
+import assert from "node:assert/strict";
+import { createHash, randomBytes } from "node:crypto";
+import { type TestContext, test } from "node:test";
+import type { Cell, Writer } from "../src/bytes.js";
+import { heading } from "../src/hash.js";
+import { type ClientEvent, type ClientOptions, type Subscription, sql } from "../src/index.js";
+import { type OfflineOptions, offlineStorage, type Store } from "../src/offline/index.js";
+import { ownerOf } from "../src/offline/owner.js";
+import { sha256 } from "../src/offline/sha256.js";
+import { end, fakeWorld, insert, patch, reset, stale } from "./fake.js";
+
+const jwt = (claims: string) => `h.${Buffer.from(claims).toString("base64url")}.s`;
+const tokenOf = (sub: string, more = {}) => jwt(JSON.stringify({ role: "authenticated", sub, ...more }));
+const ann = tokenOf("ann");
+const jobs = sql<{ title: string }>`SELECT id, title FROM jobs`;
+const notes = sql<{ title: string }>`SELECT id, title FROM notes`;
+const shown = ({ result }: Subscription<{ title: string }>) =>
+  [result.state, ...result.rows.map(({ title }) => title)].join(" ");
+
+/** A device on which ann has seen a job and a note, and closed the application. */
+async function device(t: TestContext, options: OfflineOptions = {}) {
+  const world = fakeWorld(t);
+  const disk = new Map<string, string>();
+  const tab = (): Store => ({
+    getItem: async (key) => disk.get(key) ?? null,
+    setItem: async (key, value) => disk.set(key, value),
+    removeItem: async (key) => disk.delete(key),
+    getAllKeys: async () => [...disk.keys()],
+  });
+  const launch = async (token: ClientOptions["token"] = ann, store = tab()) => {
+    const client = world.client({ token, storage: offlineStorage({ store, ...options }) });
+    const events: ClientEvent[] = [];
+    client.onEvent((event) => events.push(event));
+    const list = client.subscribe(jobs);
+    await world.pass(10);
+    return { client, list, events };
+  };
+  const { client } = await launch();
+  client.subscribe(notes);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "boiler"]), reset(node.ids[1]!, ["1", "gate"]));
+  client.close();
+  await world.pass(10);
+  return { ...world, disk, tab, launch, has: (text: string) => [...disk.values()].join().includes(text) };
+}
+
+test("saved rows show as stale, and all queries resume together, also one that is opened later", async (t) => {
+  const { launch, connect } = await device(t);
+  const { client, list, events } = await launch(async () => tokenOf("ann", { exp: 1, iat: 2, jti: "new" }));
+  assert.deepEqual(
+    [shown(list), shown(client.subscribe(jobs)), client.position],
+    ["stale boiler", "stale boiler", "0/1"],
+  );
+  const node = await connect();
+  assert.deepEqual(node.requests.slice(0, 5), ["ping", "hello", "resume", "resume", "resume"]);
+  node.step(insert(node.ids[0]!, 0, ["2", "roof"]), insert(node.ids[1]!, 0, ["2", "dog"]));
+  assert.deepEqual([shown(list), shown(client.subscribe(notes))], ["live roof boiler", "live dog gate"]);
+  const changes = events.flatMap((event) => (event.kind === "step" ? event.changes : []));
+  assert.deepEqual(changes, [{ subscription: list, kind: "update" }]);
+  assert.ok(!node.requests.includes("subscribe"));
+});
+
+test("a client that starts disconnected shows them too", async (t) => {
+  const world = await device(t);
+  const client = world.client({ token: () => ann, storage: offlineStorage({ store: world.tab() }) });
+  client.disconnect();
+  const list = client.subscribe(jobs);
+  await world.pass(10);
+  assert.deepEqual([shown(list), world.sockets.length], ["stale boiler", 1]);
+});
+
+test("a client that connects before its first subscription has them too", async (t) => {
+  const world = await device(t);
+  const client = world.client({ token: ann, storage: offlineStorage({ store: world.tab() }) });
+  client.waitFor("0/9").catch(() => {});
+  await world.pass(10);
+  (await world.connect()).step();
+  assert.equal(shown(client.subscribe(jobs)), "live boiler");
+});
+
+test("another user, role or tenant sees none, and neither does a client with no token", async (t) => {
+  const { launch } = await device(t);
+  const others = [
+    tokenOf("bob"),
+    tokenOf("ann", { role: "boss" }),
+    tokenOf("ann", { tenant: 2 }),
+    "no JWT",
+    () => null,
+  ];
+  for (const token of others) assert.equal(shown((await launch(token)).list), "loading");
+  assert.equal(shown((await launch()).list), "stale boiler");
+});
+
+test("claims are told apart by every digit, and not by their order", () => {
+  const owners = ["9007199254740992", "9007199254740993", '"9007199254740993"', '"#9007199254740993"'].map((tenant) =>
+    ownerOf(jwt(`{"tenant":${tenant}}`)),
+  );
+  assert.equal(new Set([...owners, undefined]).size, 5);
+  assert.equal(ownerOf(jwt('{"a":{"x":1,"y":"ü"},"b":2}')), ownerOf(jwt('{"b":2, "a":{"y":"ü","x":1}}')));
+  assert.notEqual(ownerOf(jwt('{"jti":"a"}')), ownerOf(jwt('{"jti":"b"}')));
+});
+
+test("another user's token takes restored rows off the screen at once", async (t) => {
+  const { launch, connect, pass } = await device(t);
+  const { client, list } = await launch();
+  client.setToken(tokenOf("bob"));
+  assert.deepEqual([shown(list), shown(client.subscribe(notes))], ["loading", "loading"]);
+  await pass(2000);
+  assert.ok(!(await connect()).requests.includes("resume"));
+  assert.equal(shown((await launch(tokenOf("bob"))).list), "loading");
+});
+
+test("rows are saved under new claims only once a node has computed them for those", async (t) => {
+  const { launch, connect, pass } = await device(t);
+  const { client } = await launch();
+  const node = await connect();
+  node.step();
+  const moved = tokenOf("ann", { tenant: 2 });
+  const reopened = async () => {
+    await pass(1100);
+    const { client, list } = await launch(moved);
+    client.disconnect();
+    return shown(list);
+  };
+  client.setToken(moved);
+  assert.equal(shown(client.subscribe(notes)), "loading");
+  node.step(insert(node.ids[0]!, 0, ["2", "roof"]));
+  assert.equal(await reopened(), "loading");
+  node.acceptToken();
+  assert.equal(await reopened(), "loading");
+  node.step(reset(node.ids[0]!, ["9", "other"]));
+  assert.equal(await reopened(), "stale other");
+});
+
+test("a query's error erases its rows at once, and a result that is held up is not saved", async (t) => {
+  const { launch, connect, pass, has } = await device(t);
+  const { client } = await launch();
+  const node = await connect();
+  node.step();
+  await pass(10);
+  node.step(end(node.ids[0]!, "42501"));
+  await pass(10);
+  assert.deepEqual([has("boiler"), has("gate")], [false, true]);
+  const held = client.subscribe(notes);
+  node.step(stale(node.ids[1]!));
+  await pass(1100);
+  assert.deepEqual([shown(held), has("gate")], ["stale gate", false]);
+});
+
+test("a token that is given up on erases its rows", async (t) => {
+  const { launch, connect, pass, has } = await device(t);
+  await launch();
+  (await connect()).refuse("28000");
+  await pass(10);
+  assert.ok(!has("boiler"));
+});
+
+test("signing out erases all, another tab saves no more, and the next user's client does", async (t) => {
+  const { launch, connect, pass, has, tab } = await device(t);
+  await launch();
+  const otherTab = await connect();
+  otherTab.step();
+  const store = tab();
+  const { client } = await launch(ann, store);
+  const done = client.signOut();
+  await launch(tokenOf("bob"), store);
+  await done;
+  otherTab.step(insert(otherTab.ids[0]!, 0, ["2", "roof"]));
+  const node = await connect();
+  node.step(reset(node.ids[0]!, ["3", "bob's"]));
+  await pass(1100);
+  assert.deepEqual(["boiler", "gate", "roof", "bob's"].filter(has), ["bob's"]);
+});
+
+test("a tab that was never served does not write older rows over newer ones", async (t) => {
+  const { launch, connect, pass, has } = await device(t);
+  const idle = await launch();
+  await launch();
+  const node = await connect();
+  node.step(reset(node.ids[0]!));
+  await pass(10);
+  idle.client.close();
+  await pass(10);
+  assert.ok(!has("boiler"));
+});
+
+test("only so many closed queries and so many users are kept", async (t) => {
+  const { launch, connect, pass, has, disk } = await device(t, { keep: 1 });
+  const { client, list } = await launch();
+  const node = await connect();
+  for (let second = 0; second < 11; second++) {
+    node.step();
+    await pass(1000);
+  }
+  list.close();
+  list.close();
+  node.step();
+  await pass(1100);
+  assert.deepEqual([has("boiler"), has("gate"), shown(client.subscribe(jobs))], [true, false, "live boiler"]);
+  assert.equal(node.requests.filter((request) => request === "unsubscribe").length, 1);
+  client.close();
+  for (const user of ["b", "c", "d", "e"]) {
+    const other = await launch(tokenOf(user));
+    (await connect()).step(reset(1, ["1", user]));
+    other.client.close();
+    await pass(10);
+  }
+  assert.deepEqual([has("boiler"), disk.size], [false, 8]);
+});
+
+test("a store that is damaged, full or silent costs only the saved rows", async (t) => {
+  const { launch, connect, pass, has, tab, disk, sockets } = await device(t);
+  const full = await launch(ann, { ...tab(), setItem: () => Promise.reject(new Error("full")) });
+  const intact = [...disk];
+  const node = await connect();
+  node.step(reset(node.ids[0]!, ["2", "roof"]));
+  await pass(10);
+  assert.deepEqual([shown(full.list), has("boiler"), full.events.at(-1)?.kind], ["live roof", false, "unsaved"]);
+  full.client.close();
+  await pass(10);
+
+  for (const [key, value] of intact) disk.set(key, value.replace("boiler", "broken"));
+  const damaged = await launch();
+  assert.equal(shown(damaged.list), "loading");
+  damaged.client.close();
+
+  const before = sockets.length;
+  await launch(ann, { ...tab(), getItem: () => new Promise(() => {}) });
+  await pass(3100);
+  assert.equal(sockets.length, before + 1);
+});
+
+function recipe(whole: Cell[][], ...numbers: number[]): Uint8Array {
+  const columns = [
+    { name: "id", type: "bigint" },
+    { name: "title", type: "text" },
+  ];
+  const encoded = whole.reduce((out: Writer, row) => out.row(row), heading(columns, whole.length)).bytes;
+  return Uint8Array.from([...createHash("sha256").update(encoded).digest().subarray(0, 16), ...numbers]);
+}
+
+test("a patch is applied only if its digest proves the whole, and otherwise all is asked for", async (t) => {
+  const { launch, connect, pass } = await device(t);
+  const boiler = ["1", "boiler"];
+  const roof = ["2", "roof"];
+  const good = await launch();
+  const first = await connect();
+  assert.ok(first.summarized);
+  first.step(patch(first.ids[0]!, recipe([roof, boiler, roof], 1, 0, 1), roof, roof));
+  assert.equal(shown(good.list), "live roof boiler roof");
+  good.client.close();
+  await pass(10);
+
+  for (const wrong of [recipe([["1", "else"]], 0, 1, 1), recipe([boiler], 0, 9, 1), new Uint8Array()]) {
+    const { client, list } = await launch();
+    const node = await connect();
+    node.step(reset(node.ids[0]!), patch(node.ids[1]!, wrong));
+    assert.equal(shown(list), "stale roof boiler roof");
+    await pass(500);
+    const next = await connect();
+    assert.deepEqual([node.closed, next.requests[2], next.cursor, next.summarized], [true, "resume", "", false]);
+    client.close();
+  }
+});
+
+test("SHA-256 is Node's at every length around a block", () => {
+  for (const size of [...Array(200).keys(), 1 << 20]) {
+    const bytes = randomBytes(size);
+    assert.deepEqual(Buffer.from(sha256(bytes)), createHash("sha256").update(bytes).digest());
+  }
+});
