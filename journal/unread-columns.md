@@ -10,7 +10,7 @@ document twice for each user whenever any column of the row changed.
 
 | option | outcome |
 |---|---|
-| Only count shared rows once | It mends rows of 64 KiB and more. Smaller ones are still copied, joins copy all, and the user's own limit still counts unread bytes. Not enough by itself. |
+| **Count shared rows once** | It mends rows of 64 KiB and more. Smaller ones are still copied, joins copy all, and the user's own limit still counts unread bytes. So it is chosen only for what trimming leaves, in `window/bigrows.go`. |
 | Project each scan onto the columns that it reads | Two windows could then share a source only if one read all of the other's columns, which ends most [inheritance](inheritance.md). Not built. |
 | **Empty the unread cells of 128 bytes or more** | Chosen, in `window/trim.go`. Ordinary rows stay as they are, and so do their families. |
 | Decide by the total of a row's unread bytes | It would catch many middling cells. But a parent's trimming could take a row below the threshold, so a child's rows would depend on its source. |
@@ -23,6 +23,7 @@ document twice for each user whenever any column of the row changed.
   random query checks that.
 - A tap's rows are the same from any source, since operators take rows back by their bytes. So a tap trims again, and never moves to a source
   that has emptied a cell which it reads. `TestRandomFamiliesOverWideRows` covers both.
+- A big row is known by its address, so a source must let go of the very string that it took. The tests' harness checks that none is left over.
 - No limit learns of a hidden row. A row is trimmed only after the policy has passed it, and a user is charged for the tap's rows.
 
 ## Measured
@@ -38,7 +39,10 @@ shared cores, and vary by half between runs.
 | `doc ->> 'title'` | 10 KB | 11 | 2.8 | 404,288 | 205,859 |
 | `doc ->> 'title'` | 100 KB | 92 to 109 | 8 | 4,004,488 | 4,006,079 |
 
-The bytes are trimming's gain alone, and the last row's time is recall's alone.
+The bytes are trimming's gain alone, and the last row's time is recall's alone. They are one set's, in which a big row counts in full, so that the node knows its large users.
+
+On PostgreSQL, with 1,500 users and 100 KB of JSON in each row, the node's own count was 2 KiB a user for `SELECT id, n`. For 15 rows with a part of
+the JSON, which counts each big row once, it was 33 KiB. The whole node took 165 MiB.
 
 ## Wrong guesses
 
