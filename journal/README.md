@@ -57,6 +57,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [windows](windows.md): How windows are kept current
 - [inheritance](inheritance.md): Inheritance between a user's windows
 - [what-windows-keep](what-windows-keep.md): Keeping only what a result needs
+- [unread-columns](unread-columns.md): Columns that a query does not read
 - [shared-work](shared-work.md): Work that is done once for a node
 
 ### Latency and load
@@ -67,6 +68,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [collector](collector.md): The garbage collector sets the p99
 - [monitor-thread](monitor-thread.md): A tenth of a node's CPU was Go's monitor thread
 - [cost-of-following](cost-of-following.md): What a node's CPU goes on
+- [waiting-for-memory](waiting-for-memory.md): Waiting for memory
 - [query-costs](query-costs.md): What each query costs
 - [costly-input](costly-input.md): Bounding what a query costs
 - [one-costly-connection](one-costly-connection.md): One connection must not stall a node
