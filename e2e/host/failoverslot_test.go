@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -200,4 +201,61 @@ func TestResultsGoOnWhileAnAwaitedStandbyIsDown(t *testing.T) {
 	stop()
 	v.wantEveryTransfer()
 	s.wantNoCopy()
+}
+
+// The node that goes on never had the lost commit, so only the client and the nodes that return can tell.
+func TestACommitThatOnlyTheClientAndDeadNodesHoldIsTakenBack(t *testing.T) {
+	s, standby := startWithSlotCopy(t)
+	notes := s.view(notesQuery)
+	behind, ahead := s.cluster.Nodes[0], s.cluster.Nodes[1:]
+	behind.Kill()
+	s.sql(beat)
+	reached := s.position().String()
+	eventually(t, "the standby to have all that the node has", func() bool {
+		return s.sqlAs(standby.URL(), "SELECT pg_last_wal_replay_lsn() >= '"+reached+"'") == "t"
+	})
+	standby.Stop(t)
+	s.sql("INSERT INTO notes VALUES (2, 'lost')")
+	notes.agree()
+	for _, node := range ahead {
+		node.Kill()
+	}
+	s.server.Crash(t)
+	standby.Restart(t)
+	s.promote(standby)
+	s.sqlAs(s.admin, "SELECT pg_switch_wal(); "+beat+"; SELECT pg_switch_wal()")
+	behind.Env["FANLIGHT_DB_FENCED"] = "true"
+	check(t, behind.Start())
+	notes.awaitAnswer("1 first")
+	for _, node := range ahead {
+		check(t, node.Start())
+	}
+	check(t, s.cluster.WaitReady(bounded(t)))
+	behind.Stop()
+	s.sql("INSERT INTO notes VALUES (3, 'kept')")
+	notes.awaitAnswer("1 first; 3 kept")
+	sent, resets := notes.history()
+	t.Logf("the results were %q, with the resets %q", sent, resets)
+	if len(resets) == 0 || slices.Contains(sent, "1 first; 2 lost; 3 kept") {
+		t.Error("the lost commit was not taken back by a reset")
+	}
+}
+
+func TestResultsGoOnWhileAnAwaitedStandbyStandsStill(t *testing.T) {
+	s, standby := startWithSlotCopy(t, "synchronized_standby_slots=standby", "wal_sender_timeout=0")
+	v := s.view(ledgerQuery)
+	stop := s.writeSteadily(s.server)
+	v.awaitSteps()
+	receiver, err := strconv.Atoi(s.sqlAs(standby.URL(), "SELECT pid FROM pg_stat_wal_receiver"))
+	check(t, err)
+	check(t, syscall.Kill(receiver, syscall.SIGSTOP))
+	resume := sync.OnceFunc(func() { check(t, syscall.Kill(receiver, syscall.SIGCONT)) })
+	defer resume()
+	s.awaitStatus("no standby takes the log through standby")
+	v.awaitSteps()
+	resume()
+	eventually(t, "the slot to be marked again", func() bool { return s.sql("SELECT count(*) FROM pg_replication_slots WHERE failover") == "1" })
+	v.awaitSteps()
+	stop()
+	v.wantEveryTransfer()
 }
