@@ -135,6 +135,9 @@ func (c *Cluster) stream(ctx context.Context, f *feed, held *holding) error {
 			return err
 		}
 		c.tell(func(m *member.Member, now time.Duration) { m.Streamed(now, f.ID, run) })
+		if stream.Growing() {
+			c.WantProof(time.Now()) // Its heartbeat flushes the log, and brings the next batch.
+		}
 		if err := awaitRoom(ctx, held); err != nil {
 			return err
 		}

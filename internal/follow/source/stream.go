@@ -64,6 +64,7 @@ type Stream struct {
 	// committedAt is the time of the last commit that was made on the primary itself. Only receive sets it.
 	committedAt atomic.Int64
 	choked      atomic.Bool
+	growth      growth
 
 	confirmed atomic.Uint64
 	// sent is the primary's position in its last keepalive, and pinged says that it wants a reply.
@@ -263,6 +264,7 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached 
 		st.noteCost(decoder, c)
 		if c != nil && err == nil {
 			st.heard.Store(true)
+			st.growth.noteCommit(decoder.OpenBytes(), time.Now())
 			reached = max(reached, c.Position)
 			committedAt := time.Duration(c.CommitMicros-value.EpochSeconds*value.Second) * time.Microsecond
 			st.holdback.noteCommit(committedAt)
