@@ -28,7 +28,7 @@ func (c *Catalog) Encode() ([]byte, error) { return json.Marshal(c) }
 func (c *Catalog) Table(id TableID) *Table {
 	for _, t := range c.Tables {
 		if t.ID == id {
-			c.consult(t.Name)
+			c.consultRelation(t.Schema, t.Name)
 			return t
 		}
 	}

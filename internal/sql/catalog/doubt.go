@@ -18,6 +18,8 @@ type Doubt struct {
 	Roles []string `json:"roles,omitempty"`
 	// Names lists objects and settings of any kind, without their schemas.
 	Names []string `json:"names,omitempty"`
+	// Parts narrows some of Names to relations, or to parts of those. It is safe to ignore, as earlier releases do.
+	Parts map[string][]Part `json:"parts,omitempty"`
 	// Reasons has the names that are doubted for another reason than Reason. The empty name is for Everyone.
 	Reasons map[string]string `json:"reasons,omitempty"`
 }
@@ -36,7 +38,7 @@ func (d *Doubt) Join(other *Doubt) *Doubt {
 	}
 	joined := &Doubt{
 		Reason: d.Reason, Everyone: d.Everyone || other.Everyone,
-		Roles: union(d.Roles, other.Roles), Names: union(d.Names, other.Names),
+		Roles: union(d.Roles, other.Roles), Names: union(d.Names, other.Names), Parts: joinParts(d, other),
 	}
 	if d.Reason == other.Reason && len(d.Reasons)+len(other.Reasons) == 0 {
 		return joined
@@ -86,8 +88,25 @@ func (d *Doubt) Touches(r *Reads) bool { return d != nil && d.Toucher()(r) }
 func (d *Doubt) Toucher() func(*Reads) bool {
 	everyone, names, roles := d.Everyone, setOf(d.Names), setOf(d.Roles)
 	return func(r *Reads) bool {
-		return everyone || roles.meets(r.roles) || names.meets(r.names) || r.anyName && len(names) > 0
+		if everyone || roles.meets(r.roles) || r.anyName && len(names) > 0 {
+			return true
+		}
+		for name := range names.common(r.names) {
+			if d.touchesName(name, r) {
+				return true
+			}
+		}
+		return false
 	}
+}
+
+// touchesName takes one of the doubt's names.
+func (d *Doubt) touchesName(name string, r *Reads) bool {
+	parts := d.Parts[name]
+	if len(parts) == 0 || r.unplaced[name] {
+		return r.names[name]
+	}
+	return slices.ContainsFunc(parts, func(p Part) bool { return p.touches(name, r) })
 }
 
 // ReasonFor gives the reason to tell a subscription that the doubt touches.
@@ -98,7 +117,7 @@ func (d *Doubt) ReasonFor(r *Reads) string {
 	var joined string
 	if len(d.Reasons) > 0 {
 		for name, reason := range d.reasons() {
-			if name == "" || r.anyName || r.names[name] {
+			if name == "" || r.anyName || d.touchesName(name, r) {
 				joined = joinReasons(joined, reason)
 			}
 		}

@@ -39,13 +39,13 @@ func (c *Catalog) Role(name string) *Role {
 
 // TableNamed finds a table, or returns nil.
 func (c *Catalog) TableNamed(schema, name string) *Table {
-	c.consult(name)
+	c.consultRelation(schema, name)
 	return find(c.Tables, func(t *Table) bool { return t.Is(schema, name) })
 }
 
 // View finds a view, or returns nil.
 func (c *Catalog) View(schema, name string) *View {
-	c.consult(name)
+	c.consultRelation(schema, name)
 	return find(c.Views, func(v *View) bool { return v.Is(schema, name) })
 }
 
@@ -150,7 +150,7 @@ func (c *Catalog) Type(schema, name string) *Type {
 
 // Relation finds one of Relations, or returns nil.
 func (c *Catalog) Relation(schema, name string) *Relation {
-	c.consult(name)
+	c.consultRelation(schema, name)
 	return find(c.Relations, func(r *Relation) bool { return r.Name == name && r.Schema == schema })
 }
 

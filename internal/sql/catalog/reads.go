@@ -1,9 +1,17 @@
 package catalog
 
+import "iter"
+
 // Reads holds every name and role that was looked up in a catalog, found or not. Whatever was worked
 // out from those look-ups is the same under any catalog that differs only by other names and roles.
 type Reads struct {
 	names, roles set
+	// places has the look-ups of relations, and without a schema the names that were searched for along a path.
+	// unplaced has those of names that were also looked up as anything else.
+	places   map[Place]bool
+	unplaced set
+	// columns has the names that were looked up as columns of any relation, and wholeRows the tables of which all columns count.
+	columns, wholeRows set
 	// anyName is set after a look-up that an object of any name could have answered.
 	anyName bool
 }
@@ -18,14 +26,23 @@ func setOf(names []string) set {
 	return s
 }
 
-func (s set) meets(other set) bool {
+// common costs as much as the smaller set.
+func (s set) common(other set) iter.Seq[string] {
 	if len(s) > len(other) {
 		s, other = other, s
 	}
-	for name := range s {
-		if other[name] {
-			return true
+	return func(yield func(string) bool) {
+		for name := range s {
+			if other[name] && !yield(name) {
+				return
+			}
 		}
+	}
+}
+
+func (s set) meets(other set) bool {
+	for range s.common(other) {
+		return true
 	}
 	return false
 }
@@ -33,7 +50,7 @@ func (s set) meets(other set) bool {
 // Recording gives a view of the catalog, for one goroutine, whose methods add their look-ups to reads.
 func (c *Catalog) Recording() (view *Catalog, reads *Reads) {
 	recording := *c
-	recording.reads = &Reads{names: set{}, roles: set{Public: true}}
+	recording.reads = &Reads{names: set{}, roles: set{Public: true}, places: map[Place]bool{}, unplaced: set{}, columns: set{}, wholeRows: set{}}
 	return &recording, recording.reads
 }
 
@@ -56,7 +73,30 @@ func (c *Catalog) MeetsEdited(plan func(*Catalog)) string {
 // calls it, or one of those below, and a test checks that.
 func (c *Catalog) consult(name string) {
 	if c.reads != nil {
-		c.reads.names[name] = true
+		c.reads.names[name], c.reads.unplaced[name] = true, true
+	}
+}
+
+func (c *Catalog) consultRelation(schema, name string) {
+	if c.reads != nil {
+		c.reads.names[name], c.reads.places[Place{schema, name}] = true, true
+	}
+}
+
+// NoteSearch records that a relation is looked for along a search path. A schema that is missing from that may have had one.
+func (c *Catalog) NoteSearch(name string) { c.consultRelation("", name) }
+
+// NoteColumn records that a name is looked for among columns.
+func (c *Catalog) NoteColumn(name string) {
+	if c.reads != nil {
+		c.reads.columns[name] = true
+	}
+}
+
+// NoteWholeRow records that any new column of a table could matter.
+func (c *Catalog) NoteWholeRow(table string) {
+	if c.reads != nil {
+		c.reads.wholeRows[table] = true
 	}
 }
 

@@ -40,7 +40,7 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 		if stamp.Server, err = readServer(ctx, conn); err != nil {
 			return err
 		}
-		if stamp.Versions, err = readVersions(ctx, conn); err != nil {
+		if stamp.Versions, _, err = readVersions(ctx, conn); err != nil {
 			return err
 		}
 		if stamp.Known, err = readKnown(ctx, conn, nil); err != nil {
@@ -89,9 +89,19 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 type scope struct {
 	all bool
 	// names is for all that is no table, view, role or setting.
-	names     bool
-	relations []string
+	names bool
+	// The relations are those with one of the bare names or in one of the places. ids lists those that exist.
+	bare   map[string]bool
+	places map[catalog.Place]bool
+	ids    []uint32
 }
+
+func (s scope) has(place catalog.Place) bool { return s.bare[place.Name] || s.places[place] }
+
+// relationsByIDSQL is fanlight.described_relations for some OIDs.
+const relationsByIDSQL = `SELECT fanlight.described_relations('{}') || jsonb_build_object(
+	'tables', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_tables WHERE oid IN (SELECT unnest($1::oid[]))),
+	'views', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_views WHERE oid IN (SELECT unnest($1::oid[]))))`
 
 // fields holds some of a catalog document's.
 type fields map[string]json.RawMessage
@@ -131,11 +141,12 @@ type coverage struct {
 
 func readDescription(ctx context.Context, conn *pgx.Conn, s scope) (d *description, err error) {
 	d = &description{scope: s}
-	relations := append([]string{}, s.relations...)
 	if s.all {
-		relations = nil
+		d.fields, err = readFields(ctx, conn, "SELECT fanlight.described_relations(NULL)")
+	} else {
+		d.fields, err = readFields(ctx, conn, relationsByIDSQL, s.ids)
 	}
-	if d.fields, err = readFields(ctx, conn, "SELECT fanlight.described_relations($1)", relations); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if s.all || s.names {
@@ -185,7 +196,7 @@ func (d *description) assemble(old *catalog.Catalog, stamp *catalog.Stamp, setti
 		cat.Edited = editedNames(listedBuiltins(cat.Release), d.builtins)
 	}
 	if !d.all {
-		keepOthers(cat, old, d.relations)
+		keepOthers(cat, old, d.scope)
 	}
 	slices.SortFunc(cat.Tables, func(a, b *catalog.Table) int { return cmp.Compare(a.ID, b.ID) })
 	slices.SortFunc(cat.Views, func(a, b *catalog.View) int {
@@ -206,19 +217,14 @@ func otherFields(cat *catalog.Catalog) (document fields, err error) {
 	return document, err
 }
 
-func keepOthers(cat, old *catalog.Catalog, described []string) {
-	slices.Sort(described)
-	kept := func(name string) bool {
-		_, found := slices.BinarySearch(described, name)
-		return !found
-	}
+func keepOthers(cat, old *catalog.Catalog, described scope) {
 	for _, table := range old.Tables {
-		if kept(table.Name) && table.ID != catalog.BacklogID {
+		if !described.has(table.Place()) && table.ID != catalog.BacklogID {
 			cat.Tables = append(cat.Tables, new(*table))
 		}
 	}
 	for _, view := range old.Views {
-		if kept(view.Name) {
+		if !described.has(view.Place()) {
 			cat.Views = append(cat.Views, view)
 		}
 	}
@@ -264,7 +270,7 @@ func tablesByID(cat *catalog.Catalog) map[catalog.TableID]*catalog.Table {
 // unread names the objects whose descriptions are incomplete.
 func unread(cat *catalog.Catalog) []string {
 	locked := func(text []byte) bool { return bytes.Contains(text, []byte(lockedText)) }
-	return slices.Concat(relationsWhere(cat, locked), namesWhere(cat.Functions, func(f *catalog.Function) string { return f.Name }, locked),
+	return slices.Concat(bareNames(relationsWhere(cat, locked)), namesWhere(cat.Functions, func(f *catalog.Function) string { return f.Name }, locked),
 		namesWhere(cat.Domains, func(d *catalog.Domain) string { return d.Name }, locked))
 }
 

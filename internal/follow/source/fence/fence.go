@@ -79,6 +79,8 @@ type Fence struct {
 
 	watch   *watch
 	account *account
+	// inventory goes with the account's stamp. It is nil until the first look.
+	inventory *inventory
 	// held has arrived and not passed. blocked counts the ticks since the last that passed any of it.
 	held      []*decode.Commit
 	heldBytes int

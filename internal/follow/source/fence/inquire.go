@@ -42,11 +42,12 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 		first && (found.before.Doubt != nil || lacksLibraries(found.before)) {
 		err = f.learn(ctx, found, first)
 	} else {
-		_, err = conn.Exec(ctx, "COMMIT")
+		err = found.conclude(ctx, conn)
 	}
 	if err != nil {
 		return err
 	}
+	f.inventory = cmp.Or(found.inventory, f.inventory)
 	if f.lookedAt = time.Now(); found.unwatched != nil {
 		f.doubtBlind(*found.unwatched)
 	}
@@ -68,11 +69,11 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	if err := f.watch.askVersioned(ctx); err != nil {
 		return nil, err
 	}
-	found = &finding{before: f.account.catalog, changes: changes{}, passing: changes{}}
+	found = &finding{before: f.account.catalog, earlier: f.inventory, changes: changes{}, passing: changes{}}
 	if _, err = conn.Exec(ctx, anyPlan); err != nil {
 		return nil, err
 	}
-	if found.versions, err = readVersions(ctx, conn); err != nil {
+	if found.versions, found.shares, err = readVersions(ctx, conn); err != nil {
 		return nil, err
 	}
 	found.changes.addVersions(found.before.Stamp.Versions, found.versions)
@@ -117,8 +118,25 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	return found, nil
 }
 
+// conclude ends the transaction of a look that has nothing to learn.
+func (f *finding) conclude(ctx context.Context, conn *pgx.Conn) (err error) {
+	if f.earlier == nil {
+		if f.inventory, err = readInventory(ctx, conn, f.shares); err != nil {
+			return err
+		}
+	}
+	_, err = conn.Exec(ctx, "COMMIT")
+	return err
+}
+
 // describe ends the work of a look's transaction.
 func (f *finding) describe(ctx context.Context, conn *pgx.Conn) (_ *description, err error) {
+	if f.inventory, err = readInventory(ctx, conn, f.shares); err != nil {
+		return nil, err
+	}
+	if err = f.readSteady(ctx, conn); err != nil {
+		return nil, err
+	}
 	if f.known, err = readKnown(ctx, conn, f.before.Stamp.Known); err != nil {
 		return nil, err
 	}

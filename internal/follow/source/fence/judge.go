@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -21,7 +22,15 @@ type finding struct {
 	changes, passing changes
 	newcomers        newcomers
 	// affected names what holds or gives a changed type, and users the tables and views whose definitions use any of that.
-	affected, users []string
+	affected []string
+	users    []uint32
+	// earlier is the inventory of the last look, if this reader made that. This look takes one if it has anything to learn.
+	earlier, inventory *inventory
+	shares             map[share]int64
+	// steady has the changed tables whose two descriptions show all that they were, and harmless the roles whose
+	// changed settings no plan can read.
+	steady   map[uint32]bool
+	harmless map[string]bool
 	// relabelled lists the enums' labels that may have been renamed, as the stamp's Spellings has them.
 	relabelled []string
 	// unwatched is the look's snapshot, if roles may have had other attributes unseen.
@@ -36,14 +45,15 @@ func (f *finding) cameOrWent(kind string) func(name string) bool {
 
 // readDependents fills in what the database knows to depend on the changes.
 func (f *finding) readDependents(ctx context.Context, conn *pgx.Conn) error {
-	var spreads bool
+	var user uint32
 	var name string
-	rows, _ := conn.Query(ctx, dependentsSQL, slices.Concat(f.changes[kindRelation], f.changes[kindName]))
-	_, err := pgx.ForEachRow(rows, []any{&spreads, &name}, func() error {
-		if spreads {
+	ids, names := f.changed(kindRelation)
+	rows, _ := conn.Query(ctx, dependentsSQL, slices.Concat(names, f.changes[kindName]), append([]uint32{}, ids...))
+	_, err := pgx.ForEachRow(rows, []any{&user, &name}, func() error {
+		if user == 0 {
 			f.affected = append(f.affected, name)
 		} else {
-			f.users = append(f.users, name)
+			f.users = append(f.users, user)
 		}
 		return nil
 	})
@@ -57,28 +67,50 @@ func (f *finding) scope() scope {
 	if len(c[kindSetup])+len(c[kindBuiltin]) > 0 {
 		return scope{all: true}
 	}
-	changed := slices.Concat(c[kindRelation], c[kindName], c[kindCast], c[kindRoleName], f.affected)
+	relations, relationNames := f.changed(kindRelation)
+	details, detailNames := f.changed(kindDetail)
+	changed := slices.Concat(relationNames, c[kindName], c[kindCast], c[kindRoleName], f.affected)
 	for _, name := range c[kindOther] {
 		if _, stays := f.versions[kindOther+" "+name]; !stays { // A sequence may have been renamed.
 			changed = append(changed, name)
 		}
 	}
-	var doubted []string
-	if f.before.Doubt != nil {
-		doubted = f.before.Doubt.Names
+	doubted := cmp.Or(f.before.Doubt, &catalog.Doubt{})
+	bare, places := slices.Concat(relationNames, detailNames), f.places(slices.Concat(relations, details, f.users))
+	for _, name := range doubted.Names {
+		if doubted.Parts[name] == nil {
+			bare = append(bare, name)
+		}
+		for _, part := range doubted.Parts[name] {
+			places = append(places, catalog.Place{Schema: part.Schema, Name: name})
+		}
 	}
-	s := scope{relations: slices.Concat(c[kindRelation], c[kindDetail], f.users, doubted)}
+	if len(changed)+len(relations) > 0 {
+		byName, byPlace := mentions(changed), mentionsRelations(f.places(relations))
+		places = append(places, relationsWhere(f.before, func(text []byte) bool { return byName(text) || byPlace(text) })...)
+	}
+	s := scope{bare: setOf(bare), places: setOf(places)}
+	for id, r := range f.inventory.relations {
+		if s.has(r.place()) {
+			s.ids = append(s.ids, id)
+		}
+	}
 	s.names = len(c[kindName])+len(c[kindCast])+len(c[kindOrder]) > 0 ||
 		slices.ContainsFunc(c[kindRelation], f.cameOrWent(kindRelation)) || slices.ContainsFunc(c[kindOther], f.cameOrWent(kindOther))
-	if len(changed) > 0 {
-		s.relations = append(s.relations, relationsWhere(f.before, mentions(changed))...)
-	}
-	if !s.names && len(changed)+len(doubted) > 0 {
+	if words := slices.Concat(changed, c[kindRelation], doubted.Names); !s.names && len(words) > 0 {
 		rest := *f.before
 		rest.Tables, rest.Views, rest.Roles, rest.Stamp, rest.Doubt = nil, nil, nil, nil, nil
-		s.names = mentions(slices.Concat(changed, doubted))(asJSON(&rest))
+		s.names = mentions(words)(asJSON(&rest))
 	}
 	return s
+}
+
+func setOf[T comparable](items []T) map[T]bool {
+	set := make(map[T]bool, len(items))
+	for _, item := range items {
+		set[item] = true
+	}
+	return set
 }
 
 // doubt gives all that may have been otherwise than in after, at any time since before. It leaves out what
@@ -95,20 +127,31 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 			read[view.Name] = true
 		}
 	}
+	ids, names := f.changed(kindRelation)
 	schema := catalog.Doubt{Reason: catalog.ReasonSchema, Names: slices.Concat(f.newcomers.narrow(c[kindName], after), c[kindOrder], f.before.Stamp.Unread,
-		slices.DeleteFunc(slices.Clone(c[kindRelation]), func(name string) bool { return !read[name] }))}
+		slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !read[name] }))}
 	schema.Names = slices.DeleteFunc(schema.Names, func(name string) bool { return slices.Contains(after.Stamp.Unread, name) })
+	parts := map[string][]catalog.Part{}
+	for _, place := range f.places(slices.DeleteFunc(ids, func(id uint32) bool { return f.steady[id] })) {
+		if !read[place.Name] || slices.Contains(after.Stamp.Unread, place.Name) {
+			continue
+		}
+		parts[place.Name] = append(parts[place.Name], catalog.Part{Schema: place.Schema})
+		if slices.Contains(c[kindName], place.Schema) { // It may have had another name.
+			parts[place.Name] = append(parts[place.Name], catalog.Part{})
+		}
+	}
 	// Planning does not record the types that it casts, unless they are new.
 	schema.Everyone = len(c[kindBuiltin]) > 0 || slices.ContainsFunc(c[kindCast], func(name string) bool { return !f.cameOrWent(kindName)(name) })
 
 	roles := catalog.Doubt{Reason: catalog.ReasonRoles, Roles: c[kindRole]}
 	if len(c[kindOwner]) > 0 {
 		roles.Roles = append(roles.Roles, databaseOwner)
-		roles.Names = relationsWhere(after, mentions([]string{databaseOwner}))
+		roles.Names = bareNames(relationsWhere(after, mentions([]string{databaseOwner})))
 	}
-	// A row of settings with a new version may have had any value in between.
-	doubt := catalog.Differences(withoutMarks(f.before), f.newcomers.leftOut(withoutMarks(after)))
-	for _, d := range []*catalog.Doubt{&schema, &roles, settingsDoubt(c[kindSettings])} {
+	settings := slices.DeleteFunc(slices.Clone(c[kindSettings]), func(role string) bool { return f.harmless[role] })
+	doubt := catalog.QueryDifferences(withoutMarks(f.before), f.newcomers.leftOut(withoutMarks(after))).Join(catalog.DoubtOfParts(parts))
+	for _, d := range []*catalog.Doubt{&schema, &roles, settingsDoubt(settings)} {
 		if d.Everyone || len(d.Names)+len(d.Roles) > 0 {
 			doubt = doubt.Join(d)
 		}

@@ -48,14 +48,29 @@ func asJSON(described any) []byte {
 	return bytes.TrimSpace(text.Bytes())
 }
 
-// relationsWhere names the tables and views whose descriptions pass a test.
-func relationsWhere(cat *catalog.Catalog, test func(text []byte) bool) []string {
-	return slices.Concat(
-		namesWhere(cat.Tables, func(t *catalog.Table) string { return t.Name }, test),
-		namesWhere(cat.Views, func(v *catalog.View) string { return v.Name }, test))
+// mentionsRelations is mentions for relations. A description names one with its schema, unless that is pg_catalog.
+func mentionsRelations(places []catalog.Place) func(text []byte) bool {
+	var schemas []string
+	for _, place := range places {
+		schemas = append(schemas, place.Schema)
+	}
+	name, schema, unqualified := mentions(bareNames(places)), mentions(schemas), slices.Contains(schemas, "pg_catalog")
+	return func(text []byte) bool { return name(text) && (unqualified || schema(text)) }
 }
 
-func namesWhere[T any](objects []T, name func(T) string, test func(text []byte) bool) (names []string) {
+func bareNames(places []catalog.Place) (names []string) {
+	for _, place := range places {
+		names = append(names, place.Name)
+	}
+	return names
+}
+
+// relationsWhere lists the tables and views whose descriptions pass a test.
+func relationsWhere(cat *catalog.Catalog, test func(text []byte) bool) []catalog.Place {
+	return slices.Concat(namesWhere(cat.Tables, (*catalog.Table).Place, test), namesWhere(cat.Views, (*catalog.View).Place, test))
+}
+
+func namesWhere[T, Name any](objects []T, name func(T) Name, test func(text []byte) bool) (names []Name) {
 	for _, object := range objects {
 		if test(asJSON(object)) {
 			names = append(names, name(object))

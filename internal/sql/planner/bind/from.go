@@ -169,6 +169,9 @@ func (s *scope) join(j *pg.JoinExpr, before namespace) source {
 	s.mergeColumns(&joined.namespace, pairs, j)
 	if alias := j.GetAlias(); alias != nil {
 		e := &entry{hidden: joined.entries, columns: logical.Each(joined.columns, func(c *column) *column { return new(*c) })}
+		if len(alias.GetColnames()) > 0 { // They go by place.
+			s.noteWholeRows(e)
+		}
 		e.rename(alias)
 		joined.namespace = e.namespace()
 	}
@@ -176,11 +179,12 @@ func (s *scope) join(j *pg.JoinExpr, before namespace) source {
 }
 
 // usingPairs lists the columns that USING or NATURAL equates.
-func (*scope) usingPairs(j *pg.JoinExpr, left, right source) [][2]*column {
+func (s *scope) usingPairs(j *pg.JoinExpr, left, right source) [][2]*column {
 	common := names(j.GetUsingClause())
 	if j.GetIsNatural() {
+		s.noteWholeRows(slices.Concat(left.entries, right.entries)...)
 		for _, c := range left.columns {
-			if findColumn(right.columns, c.name) != nil {
+			if s.lookUpColumn(right.columns, c.name) != nil {
 				common = append(common, c.name)
 			}
 		}
@@ -189,7 +193,7 @@ func (*scope) usingPairs(j *pg.JoinExpr, left, right source) [][2]*column {
 		fail(duplicateColumn, "a column name appears more than once in USING clause")
 	}
 	return logical.Each(common, func(name string) [2]*column {
-		pair := [2]*column{findColumn(left.columns, name), findColumn(right.columns, name)}
+		pair := [2]*column{s.lookUpColumn(left.columns, name), s.lookUpColumn(right.columns, name)}
 		if slices.Contains(pair[:], nil) {
 			fail(sqlerr.UndefinedColumn, "column %q specified in USING clause does not exist in both tables", name)
 		}

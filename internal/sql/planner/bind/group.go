@@ -89,7 +89,7 @@ func (s *selection) groupKeys(list []*pg.Node) []*column {
 		}
 		// Unlike in ORDER BY, the name of an input column comes before that of an output.
 		var c *column
-		if parts := names(node.GetColumnRef().GetFields()); len(parts) != 1 || findColumn(s.columns, parts[0]) == nil {
+		if parts := names(node.GetColumnRef().GetFields()); len(parts) != 1 || s.lookUpColumn(s.columns, parts[0]) == nil {
 			c = s.listed(node, "GROUP BY")
 		}
 		written := c

@@ -84,7 +84,7 @@ func (s *selection) noteKeys(items []*pg.Node, listed []*pg.ResTarget) {
 			s.noteKeys(node.GetRowExpr().GetArgs(), listed)
 		case position > 0 && position <= len(listed):
 			note(listed[position-1].GetVal())
-		case len(parts) == 1 && findColumn(s.columns, parts[0]) == nil:
+		case len(parts) == 1 && s.lookUpColumn(s.columns, parts[0]) == nil:
 			s.budget.Spend(len(listed) / 8)
 			if i := slices.IndexFunc(listed, func(t *pg.ResTarget) bool { return s.targetName(t) == parts[0] }); i >= 0 {
 				note(listed[i].GetVal())

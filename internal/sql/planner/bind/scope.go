@@ -200,10 +200,25 @@ func findColumn(columns []*column, name string) *column {
 	return found
 }
 
+// lookUpColumn is findColumn among the columns of relations, which a migration can add to.
+func (b *Binder) lookUpColumn(columns []*column, name string) *column {
+	b.catalog.NoteColumn(name)
+	return findColumn(columns, name)
+}
+
+// noteWholeRows records that any new column of some relations could matter.
+func (b *Binder) noteWholeRows(entries ...*entry) {
+	for _, e := range withHidden(entries) {
+		if e.table != nil {
+			b.catalog.NoteWholeRow(e.table.Name)
+		}
+	}
+}
+
 func (s *scope) columnNamed(name string) *column {
 	for level := s; level != nil; level = level.parent {
 		s.budget.Spend(len(level.columns) / 64)
-		if c := findColumn(level.columns, name); c != nil {
+		if c := s.lookUpColumn(level.columns, name); c != nil {
 			level.resolved++
 			return c
 		}
@@ -266,7 +281,7 @@ func (s *scope) columnRef(ref *pg.ColumnRef) operand {
 		return s.bareName(name)
 	}
 	e := s.mustEntry(qualifier)
-	if c := findColumn(e.columns, name); c != nil {
+	if c := s.lookUpColumn(e.columns, name); c != nil {
 		return s.useGrouped(c)
 	}
 	refuseSystemColumn(name, e)
@@ -282,7 +297,7 @@ func (s *scope) namesColumn(qualifier []string, name string) bool {
 		return s.columnNamed(name) != nil || s.entryNamed([]string{name}) != nil
 	}
 	e := s.entryNamed(qualifier)
-	return e != nil && findColumn(e.columns, name) != nil
+	return e != nil && s.lookUpColumn(e.columns, name) != nil
 }
 
 // prefersVariable reports whether a variable's name stands for it, given that a column or a table may have it too.
@@ -306,17 +321,19 @@ func (s *scope) bareName(name string) operand {
 
 // starred lists the columns that * or name.* stands for.
 func (s *scope) starred(ref *pg.ColumnRef) []*column {
-	columns := s.columns
+	columns, entries := s.columns, s.entries
 	qualifier := names(ref.GetFields()[:len(ref.GetFields())-1])
 	switch row := s.routine.variable(qualifier); {
 	case row != nil && (row.typ == recordType || row.typ.Composite) && s.prefersVariable(qualifier, s.entryNamed(qualifier) != nil):
 		refuseIf(s.assignedRow(row).shape == nil || row.rowType == "", "expanding a record variable with *")
 		return s.expand(row.operand)
 	case len(qualifier) > 0:
-		columns = s.mustEntry(qualifier).columns
+		entries = []*entry{s.mustEntry(qualifier)}
+		columns = entries[0].columns
 	case len(s.entries) == 0:
 		fail(sqlerr.SyntaxError, "SELECT * with no tables specified is not valid")
 	}
+	s.noteWholeRows(entries...)
 	return columns
 }
 
@@ -329,6 +346,7 @@ func (s *scope) wholeRow(e *entry) operand {
 		s.noteColumn(e.columns[0])
 		return s.use(e.columns[0])
 	}
+	s.noteWholeRows(e)
 	fields := s.useAll(e.columns)
 	s.computeAll(fields)
 	for i, name := range s.fieldNames(e) {

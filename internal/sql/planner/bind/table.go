@@ -18,6 +18,9 @@ import (
 // lookup finds the table or the view that a name stands for.
 func (s *scope) lookup(name *pg.RangeVar) (*catalog.Table, *catalog.View) {
 	refuseIf(name.GetCatalogname() != "", "a name that includes a database")
+	if name.GetSchemaname() == "" {
+		s.catalog.NoteSearch(name.GetRelname())
+	}
 	for _, schema := range s.schemas(name.GetSchemaname()) {
 		table, view := s.catalog.TableNamed(schema, name.GetRelname()), s.catalog.View(schema, name.GetRelname())
 		if table != nil || view != nil {
@@ -61,6 +64,9 @@ func (e *entry) hasHeirs() bool {
 
 // requireAny checks the privilege that even count(*) takes.
 func (s *scope) requireAny(kind string, o *catalog.Object, columns []*catalog.Column) {
+	if !s.reader.May("SELECT", o) { // The grant of any column would do.
+		s.catalog.NoteWholeRow(o.Name)
+	}
 	readable := func(c *catalog.Column) bool { return !c.Dropped && s.reader.MayColumn("SELECT", o, c) }
 	s.require(s.reader.May("SELECT", o) || slices.ContainsFunc(columns, readable), kind, o.Name)
 }
@@ -196,6 +202,9 @@ func (s *scope) tableEntry(t *catalog.Table, row []*logical.Var, alias *pg.Alias
 			e.read = true
 			denial.require(s.reader.MayColumn("SELECT", &t.Object, definition), "table", t.Name)
 		}
+	}
+	if len(alias.GetColnames()) > 0 { // They go by place.
+		s.noteWholeRows(e)
 	}
 	e.rename(alias)
 	return e

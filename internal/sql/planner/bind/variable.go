@@ -206,6 +206,7 @@ func (s *scope) rowOf(schema, name string) operand {
 	var relation catalog.Object
 	var columns []*catalog.Column
 	if table, view := s.lookup(&pg.RangeVar{Schemaname: schema, Relname: name}); table != nil {
+		s.catalog.NoteWholeRow(table.Name)
 		relation, columns = table.Object, table.Columns
 	} else {
 		relation, columns = view.Object, view.Columns

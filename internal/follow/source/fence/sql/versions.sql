@@ -1,4 +1,4 @@
--- A digest of the catalogs' rows for each kind of thing and bare name. A row's xmin changes with every
+-- A digest of the catalogs' rows for each kind of thing and bare name, and apart for each relation. A row's xmin changes with every
 -- update, also one that restores it. VACUUM, ANALYZE and CREATE INDEX write to pg_class in place.
 WITH relations AS MATERIALIZED (
   SELECT oid, xmin, relname, relkind, relnamespace FROM pg_class
@@ -13,21 +13,27 @@ WITH relations AS MATERIALIZED (
   UNION ALL SELECT oprname, oid, xmin FROM pg_operator o WHERE oid < 10000 AND EDITED{o}
 ), database AS (
   SELECT oid, xmin FROM pg_database WHERE datname = current_database()
-), rows (kind, name, id, version) AS (
+), shares (kind, name, relation, id, version) AS (
   SELECT CASE WHEN relkind IN ('r', 'p', 'v', 'm', 'f') THEN 'relation' WHEN relkind = 'c' THEN 'name' ELSE 'other' END,
-    relname, oid::int8, xmin FROM relations
-  UNION ALL SELECT CASE relkind WHEN 'c' THEN 'name' ELSE 'relation' END, relname, (r.oid::int8 << 16) + attnum, a.xmin
+    relname, oid, oid::int8, xmin FROM relations
+  UNION ALL SELECT CASE relkind WHEN 'c' THEN 'name' ELSE 'relation' END, relname, r.oid, (r.oid::int8 << 16) + attnum, a.xmin
     FROM relations r JOIN pg_attribute a ON attrelid = r.oid WHERE attrelid >= 16384 AND attnum > 0 AND relkind IN ('r', 'p', 'v', 'c')
-  UNION ALL SELECT 'relation', relname, p.oid::int8, p.xmin FROM relations r JOIN pg_policy p ON polrelid = r.oid
-  UNION ALL SELECT 'relation', relname, w.oid::int8, w.xmin FROM relations r JOIN pg_rewrite w ON ev_class = r.oid WHERE ev_type = '1'
-  UNION ALL SELECT 'relation', r.relname, child.oid::int8, i.xmin FROM relations r JOIN pg_inherits i ON inhparent = r.oid
+  -- A policy's command never changes, and no query is under one for writes.
+  UNION ALL SELECT CASE WHEN polcmd IN ('r', '*') THEN 'relation' ELSE 'detail' END, relname, r.oid, p.oid::int8, p.xmin
+    FROM relations r JOIN pg_policy p ON polrelid = r.oid
+  UNION ALL SELECT 'relation', relname, r.oid, w.oid::int8, w.xmin FROM relations r JOIN pg_rewrite w ON ev_class = r.oid WHERE ev_type = '1'
+  UNION ALL SELECT 'relation', r.relname, r.oid, child.oid::int8, i.xmin FROM relations r JOIN pg_inherits i ON inhparent = r.oid
     JOIN relations child ON child.oid = inhrelid WHERE r.relkind <> 'I'
-  UNION ALL SELECT 'detail', relname, indexrelid::int8, i.xmin FROM relations r JOIN pg_index i ON indrelid = r.oid
-  UNION ALL SELECT 'detail', r.relname, -x.oid::int8, x.xmin FROM relations r JOIN pg_index ON indrelid = r.oid JOIN relations x ON x.oid = indexrelid
-  UNION ALL SELECT 'detail', relname, c.oid::int8, c.xmin FROM relations r JOIN pg_constraint c ON conrelid = r.oid WHERE contype = 'n'
-  UNION ALL SELECT 'detail', relname, s.oid::int8, s.xmin FROM relations r JOIN pg_statistic_ext s ON stxrelid = r.oid
-
-  UNION ALL SELECT 'name', typname, oid::int8, xmin FROM types
+  UNION ALL SELECT 'detail', relname, r.oid, indexrelid::int8, i.xmin FROM relations r JOIN pg_index i ON indrelid = r.oid
+  UNION ALL SELECT 'detail', r.relname, r.oid, -x.oid::int8, x.xmin FROM relations r JOIN pg_index ON indrelid = r.oid JOIN relations x ON x.oid = indexrelid
+  UNION ALL SELECT 'detail', relname, r.oid, c.oid::int8, c.xmin FROM relations r JOIN pg_constraint c ON conrelid = r.oid WHERE contype = 'n'
+  UNION ALL SELECT 'detail', relname, r.oid, s.oid::int8, s.xmin FROM relations r JOIN pg_statistic_ext s ON stxrelid = r.oid
+  -- A schema that had another name for a while may have put all that is in it on a search path.
+  UNION ALL SELECT CASE relkind WHEN 'c' THEN 'name' ELSE 'relation' END, relname, r.oid, -r.oid::int8, n.xmin
+    FROM relations r JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'c') AND nspname <> 'fanlight' AND NOT starts_with(nspname, 'pg_')
+), rows (kind, name, id, version) AS (
+  SELECT 'name', typname, oid::int8, xmin FROM types
   UNION ALL SELECT 'name', typname, e.oid::int8, e.xmin FROM types t JOIN pg_enum e ON enumtypid = t.oid
   UNION ALL SELECT 'name', typname, c.oid::int8, c.xmin FROM types t JOIN pg_constraint c ON contypid = t.oid
   UNION ALL SELECT CASE WHEN nspname = 'fanlight' THEN 'setup' ELSE 'name' END, CASE WHEN nspname = 'fanlight' THEN '' ELSE proname END, p.oid::int8, p.xmin
@@ -36,10 +42,9 @@ WITH relations AS MATERIALIZED (
   UNION ALL SELECT 'name', oprname, oid::int8, xmin FROM pg_operator WHERE oid >= 16384
   UNION ALL SELECT 'name', collname, oid::int8, xmin FROM pg_collation WHERE oid >= 16384
   UNION ALL SELECT 'name', nspname, oid::int8, xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_') OR nspname = 'pg_catalog'
-  -- A schema that had another name for a while may have put all that is in it on a search path.
+  -- These count their schema's version as relations do.
   UNION ALL SELECT kind, name, -id::int8, n.xmin FROM pg_namespace n JOIN (
-    SELECT CASE relkind WHEN 'c' THEN 'name' ELSE 'relation' END, relname, oid, relnamespace FROM relations WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'c')
-    UNION ALL SELECT 'name', typname, oid, typnamespace FROM types
+    SELECT 'name', typname, oid, typnamespace FROM types
     UNION ALL SELECT 'name', proname, oid, pronamespace FROM pg_proc WHERE oid >= 16384
     UNION ALL SELECT 'name', oprname, oid, oprnamespace FROM pg_operator WHERE oid >= 16384
     UNION ALL SELECT 'name', collname, oid, collnamespace FROM pg_collation WHERE oid >= 16384) inside (kind, name, id, schema) ON n.oid = schema
@@ -73,4 +78,5 @@ WITH relations AS MATERIALIZED (
   UNION ALL SELECT 'publication', '', oid::int8, xmin FROM pg_publication
   UNION ALL SELECT 'publication', '', oid::int8, xmin FROM pg_publication_rel
 )
-SELECT kind || ' ' || name, bit_xor(hashint8extended(int8in(xidout(version)), id)) FROM rows GROUP BY kind, name
+SELECT kind, name::text, relation, bit_xor(hashint8extended(int8in(xidout(version)), id)) FROM shares GROUP BY kind, name, relation
+UNION ALL SELECT kind, name::text, 0, bit_xor(hashint8extended(int8in(xidout(version)), id)) FROM rows GROUP BY kind, name

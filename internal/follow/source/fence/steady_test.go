@@ -1,0 +1,102 @@
+package fence
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// parts ticks, and tells what is then in doubt: a bare name, or schema.name with any +column or @grantee. It ends the doubts.
+func (r *rig) parts() string {
+	r.t.Helper()
+	r.tick()
+	d := r.account.catalog.Doubt
+	if rest := r.doubts(); d == nil || d.Everyone || len(d.Roles) > 0 {
+		return rest
+	}
+	var found []string
+	for _, name := range d.Names {
+		if d.Parts[name] == nil {
+			found = append(found, name)
+		}
+		for _, p := range d.Parts[name] {
+			found = append(found, strings.TrimSuffix(strings.TrimSuffix(fmt.Sprintf("%s.%s+%s", p.Schema, name, p.Column), "+")+"@"+p.Grantee, "@"))
+		}
+	}
+	slices.Sort(found)
+	return strings.Join(found, " ")
+}
+
+// Each case has what must be found, and then its transactions, all between two ticks. A tick comes at "".
+var partCases = [][]string{
+	{"public.notes+c", "ALTER TABLE notes ADD c int"},
+	{"public.notes+c public.notes+d", "ALTER TABLE notes ADD c int NOT NULL DEFAULT 0 CHECK (c >= 0)", "ALTER TABLE notes ADD d text DEFAULT 'd'"},
+	{"public.visits+c public.visits_30+c", "ALTER TABLE visits ADD c int"},
+	{"public.notes+c public.notes@barred", "ALTER TABLE notes ADD c int REFERENCES teams; GRANT SELECT ON notes TO barred"},
+	{"public.teams@barred", "GRANT SELECT ON teams TO barred"},
+	{"public.teams@barred", "GRANT SELECT ON teams TO barred", "", "REVOKE SELECT ON teams FROM barred"},
+	{"", "GRANT INSERT ON teams TO authenticated"},
+	{"", "ALTER TABLE teams SET (fillfactor = 90)"},
+	{"", "CREATE POLICY adding ON notes FOR INSERT WITH CHECK (true)", "", "DROP POLICY adding ON notes"},
+	{"", "CREATE POLICY adding ON notes FOR UPDATE USING (true)"},
+	{"", "ALTER TABLE private ADD FOREIGN KEY (id) REFERENCES teams"},
+	{"", "ALTER DATABASE THIS SET work_mem = 100", "ALTER ROLE clerk SET statement_timeout = '8s'"},
+	{"", "ALTER DATABASE THIS SET search_path = early", "", "ALTER DATABASE THIS SET work_mem = 100"},
+	{"early.teams", "CREATE TABLE early.teams (id int PRIMARY KEY)"},
+	{".teams public.teams", "ALTER SCHEMA public RENAME TO x; ALTER SCHEMA x RENAME TO public"},
+
+	// Each of these ends as one above does, but had a third state.
+	{"public.teams", "REVOKE SELECT ON teams FROM authenticated", "GRANT SELECT ON teams TO authenticated"},
+	{"public.notes public.notes+c", "ALTER TABLE notes DISABLE ROW LEVEL SECURITY", "ALTER TABLE notes ENABLE ROW LEVEL SECURITY, ADD c int"},
+	{"public.notes public.notes+c", "ALTER TABLE notes ADD code int", "ALTER TABLE notes RENAME code TO c"},
+	{"public.notes public.notes+c", "ALTER TABLE notes ADD c int, OWNER TO barred", "ALTER TABLE notes OWNER TO clerk", "VACUUM pg_class"},
+	{"public.notes public.notes+c", "ALTER TABLE notes ADD c int, OWNER TO barred", "ALTER TABLE notes OWNER TO clerk", "VACUUM FULL pg_class"},
+	{"public.notes public.notes+c", "ALTER POLICY seen ON notes TO barred", "ALTER POLICY seen ON notes TO PUBLIC; ALTER TABLE notes ADD c int"},
+	{"notes", "CREATE POLICY bar ON notes USING (true)", "DROP POLICY bar ON notes; ALTER TABLE notes ADD c int"},
+	{"everyone", "ALTER DATABASE THIS SET search_path = early", "ALTER DATABASE THIS SET work_mem = 100", "ALTER DATABASE THIS RESET search_path"},
+	{"everyone", "ALTER DATABASE THIS SET search_path = early", "ALTER DATABASE THIS RESET ALL", "ALTER DATABASE THIS SET work_mem = 100"},
+	{"everyone", "ALTER DATABASE THIS SET work_mem = 100", "", "ALTER DATABASE THIS SET search_path = early", "ALTER DATABASE THIS RESET search_path"},
+	{"everyone", "ALTER DATABASE THIS SET work_mem = 100", "", "ALTER DATABASE THIS SET App.Tenant = 1"},
+}
+
+func TestOnlyWhatAChangeConcernsIsDoubted(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t, "autovacuum=off")
+	for _, c := range partCases {
+		t.Run(strings.Join(c[1:], ", "), func(t *testing.T) {
+			r := newRig(t, server, true)
+			defer r.close()
+			for _, sql := range c[1:] {
+				if sql == "" {
+					r.findings()
+				} else {
+					r.exec(sql)
+				}
+			}
+			got := r.parts()
+			if strings.HasPrefix(c[1], "ALTER SCHEMA") { // So is all else in it.
+				got = strings.Join(slices.DeleteFunc(strings.Fields(got), func(part string) bool { return !strings.HasSuffix(part, "teams") }), " ")
+			}
+			if got != c[0] {
+				t.Errorf("found %q, want %q", got, c[0])
+			}
+			if d := catalog.Changes(withoutMarks(r.truth()), withoutMarks(r.account.catalog)); d != nil {
+				t.Errorf("the catalog is wrong in %+v", d)
+			}
+		})
+	}
+}
+
+// The places of rows that an earlier reader saw may have been used again.
+func TestANewReaderCountsNoUpdates(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec("ALTER TABLE notes ADD c int")
+	if r.start(r.account.catalog); r.parts() != "notes" {
+		t.Error("only a part of the table is in doubt")
+	}
+}

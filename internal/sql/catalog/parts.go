@@ -1,0 +1,133 @@
+package catalog
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+)
+
+// Place is where a relation is found.
+type Place struct{ Schema, Name string }
+
+// Place gives an object's.
+func (o *Object) Place() Place { return Place{o.Schema, o.Name} }
+
+// Part narrows the doubt of a name to a relation that has it. With neither Column nor Grantee, it is all of that relation.
+type Part struct {
+	// Schema is the relation's. It is empty for one whose schema may have had any name, and so have been on any search path.
+	Schema string `json:"schema,omitempty"`
+	// Column is a column that the table may not have had yet.
+	Column string `json:"column,omitempty"`
+	// Grantee is a role whose grants on the table may have been others.
+	Grantee string `json:"grantee,omitempty"`
+}
+
+func compareParts(a, b Part) int {
+	return cmp.Or(cmp.Compare(a.Schema, b.Schema), cmp.Compare(a.Column, b.Column), cmp.Compare(a.Grantee, b.Grantee))
+}
+
+// touches reports whether reads that have the name depend on this part of it.
+func (p Part) touches(name string, r *Reads) bool {
+	switch {
+	case !r.places[Place{p.Schema, name}]:
+		return false
+	case p.Column != "":
+		return r.columns[p.Column] || r.wholeRows[name]
+	case p.Grantee != "":
+		return r.roles[p.Grantee]
+	}
+	return true
+}
+
+// DoubtOfParts doubts parts of relations, by their names. It is nil if there is none.
+func DoubtOfParts(parts map[string][]Part) *Doubt {
+	d := &Doubt{Reason: ReasonSchema, Parts: map[string][]Part{}}
+	for name, own := range parts {
+		if len(own) > 0 {
+			d.Names = append(d.Names, name)
+			d.Parts[name] = slices.Compact(slices.SortedFunc(slices.Values(own), compareParts))
+		}
+	}
+	if len(d.Names) == 0 {
+		return nil
+	}
+	slices.Sort(d.Names)
+	return d
+}
+
+// joinParts keeps a name narrow only if neither doubt has all of it.
+func joinParts(a, b *Doubt) (joined map[string][]Part) {
+	if len(a.Parts)+len(b.Parts) == 0 {
+		return nil
+	}
+	parts := map[string][]Part{}
+	for _, d := range []*Doubt{a, b} {
+		for name, own := range d.Parts {
+			parts[name] = append(parts[name], own...)
+		}
+	}
+	for _, d := range []*Doubt{a, b} {
+		for _, name := range d.Names {
+			if d.Parts[name] == nil {
+				delete(parts, name)
+			}
+		}
+	}
+	if narrow := DoubtOfParts(parts); narrow != nil {
+		return narrow.Parts
+	}
+	return nil
+}
+
+// QueryDifferences is Differences for queries alone. Unlike a write, those depend only on some parts of a relation.
+func QueryDifferences(before, after *Catalog) *Doubt {
+	parts := map[string][]Part{}
+	a, b := before.withoutIndexes(), after.withoutIndexes()
+	addChangedParts(parts, a.Tables, b.Tables, (*Table).Place, tableParts)
+	addChangedParts(parts, a.Views, b.Views, (*View).Place, nil)
+	addChangedParts(parts, a.Relations, b.Relations, func(r *Relation) Place { return Place{r.Schema, r.Name} }, nil)
+	a.Tables, a.Views, a.Relations = nil, nil, nil
+	b.Tables, b.Views, b.Relations = nil, nil, nil
+	return Changes(a, b).Join(DoubtOfParts(parts))
+}
+
+// addChangedParts compares two lists of relations by place. If narrow is set, it says how two that differ do so.
+func addChangedParts[T any](parts map[string][]Part, before, after []*T, placeOf func(*T) Place, narrow func(old, now *T) []Part) {
+	left := make(map[Place]*T, len(before))
+	for _, old := range before {
+		left[placeOf(old)] = old
+	}
+	for _, now := range after {
+		place := placeOf(now)
+		old := left[place]
+		delete(left, place)
+		switch {
+		case same(reflect.ValueOf(old), reflect.ValueOf(now)):
+		case old != nil && narrow != nil:
+			parts[place.Name] = append(parts[place.Name], narrow(old, now)...)
+		default:
+			parts[place.Name] = append(parts[place.Name], Part{Schema: place.Schema})
+		}
+	}
+	for place := range left {
+		parts[place.Name] = append(parts[place.Name], Part{Schema: place.Schema})
+	}
+}
+
+// tableParts gives a table's new columns and changed grants, or all of it if anything else differs.
+func tableParts(old, now *Table) (parts []Part) {
+	rest := *now
+	rest.Grants, rest.Columns = old.Grants, now.Columns[:min(len(old.Columns), len(now.Columns))]
+	if !same(reflect.ValueOf(old), reflect.ValueOf(&rest)) {
+		return []Part{{Schema: now.Schema}}
+	}
+	for _, c := range now.Columns[len(old.Columns):] {
+		parts = append(parts, Part{Schema: now.Schema, Column: c.Name})
+	}
+	for _, g := range slices.Concat(old.Grants, now.Grants) {
+		if slices.Contains(old.Grants, g) != slices.Contains(now.Grants, g) {
+			parts = append(parts, Part{Schema: now.Schema, Grantee: g.Role})
+		}
+	}
+	return parts
+}
