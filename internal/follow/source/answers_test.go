@@ -12,7 +12,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/exec"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -99,12 +101,16 @@ func (m *mirror) answer(sql string) (texts []string, err error) {
 	if err != nil {
 		return nil, err
 	}
+	return m.run(pin.Snapshot(), q)
+}
+
+func (m *mirror) run(tables access.Reader, q *plan.Query) (texts []string, err error) {
 	session := must(q.Subscriber(nil, "authenticated", annsClaims, value.Null))(m.t)
 	args, err := q.Arguments(session)
 	if err != nil {
 		return nil, err
 	}
-	rows, err := exec.Query(m.t.Context(), pin.Snapshot(), q, args, session)
+	rows, err := exec.Query(m.t.Context(), tables, q, args, session)
 	for _, row := range rows {
 		cells := make([][]byte, len(q.Output))
 		for i, column := range q.Output {

@@ -16,14 +16,11 @@ func (r *rig) nothingFound() error {
 	return nil
 }
 
-func TestChangesThatNoQueryDependsOnDisturbNobody(t *testing.T) {
+func TestATruncationDisturbsNobody(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
-	for _, change := range []string{"TRUNCATE notes", "ALTER DATABASE THIS SET work_mem = '8MB'"} {
-		r.exec(change)
-		wrong := r.nothingFound()
-		t.Run(change, func(t *testing.T) { testkit.KnownBug(t, "promises-8", wrong) })
-	}
+	r.exec("TRUNCATE notes")
+	testkit.KnownBug(t, "promises-8", r.nothingFound())
 }
 
 func TestAGraveThatCannotBeCountedIsDoubtedOnce(t *testing.T) {

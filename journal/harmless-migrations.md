@@ -1,0 +1,54 @@
+# Telling a harmless migration from one that was undone
+
+## Problem
+
+A new column, a grant to another role or a foreign key reset all of a table's readers, and those of every table with its name in any schema. Ten such migrations
+made 16,000 users 36 s late. Comparing two descriptions is easy. The trouble is the twin: `REVOKE`, a write, `GRANT` and then a new column leave the same row in `pg_class`
+as the new column alone. [An earlier entry](bug-promises-8.md) concluded that only a superuser can see the versions in between.
+
+## Options
+
+| option | verdict, by reasoning unless it says otherwise |
+|---|---|
+| Compare the two descriptions, or the two plans | Leaks in the twin. With the count of updates switched off, the tests fail. |
+| Account for every transaction ID between two ticks | An application's write may hold a `GRANT` too. |
+| Keep a snapshot from before, and read the old version's `xmax` | Exact, also for many statements in one transaction. But it takes a connection, holds up `CREATE INDEX CONCURRENTLY`, and delays pruning in the application's hot tables. |
+| Ask `currtid2` for each place in the page, and count those that lead to the present version | It cannot tell a version from before the last look from one that took its place after pruning. |
+| **Count the pages that `currtid2` asks for** | Chosen. It costs nothing until a row has changed. |
+
+`currtid2` follows a row's versions from any place to the latest, for anyone who may read the table. It asks for a page at each step, even the same page, and
+`pg_stat_get_xact_blocks_fetched` counts that. So from the place that the last look saw, the count is the number of updates since.
+
+A row that was updated once has had only the two values that were described. Some updates explain themselves: one for each new column, and one each for a first trigger,
+a first child and a changed number of checks. A table is *steady* if at most one update is left, its other catalog rows are unchanged, and no column has a grave under another name.
+Its doubt is then only how the descriptions differ: new columns, by name, and the roles whose grants differ. Planning records the names that it looked for among columns, and the tables whose
+whole rows count. Anything else doubts the whole relation, by schema and name.
+
+A row of settings is treated alike, if the settings that a plan could read are the same in both snapshots. The descriptions cannot vouch for that, because another session reads them a moment later.
+A new row has no earlier place, so its page is searched for a predecessor, and its index for a grave.
+
+## What this assumes
+
+- **The versions since the last look are still there.** The slot keeps them until it is confirmed past them, as it does graves. Places are kept only in the reader's memory, since a logged stamp may be older than the slot. So a new reader's first look goes by bare names.
+- **`pg_class` has not been rewritten.** Its file is compared.
+- **Each step asks for a page.** Other reads only add to the count, and a count of zero proves nothing. The cases with a third state in `TestOnlyWhatAChangeConcernsIsDoubted` fail on a release that counts less.
+- **An update that explains itself changes nothing else.** So it is in PostgreSQL 15 to 18, as far as the tests show.
+- **A schema whose row is unchanged has kept its name.** A new or changed one may have been on any search path, so its relations count for all unqualified uses of their names.
+
+A doubt still lists bare names, and its parts only narrow them. A node that ignores the parts resets more, so no format changed.
+
+## Describing by identity
+
+A look describes the relations whose OIDs changed, those that depend on them, and those whose text has both their name and their schema. Before, a new tenant had all its namesakes described again.
+
+FIGURES
+
+## What is left
+
+- Two updates of a table's row that do not explain themselves, within one look, reset its readers. Two grants in one transaction do. So does a next migration that commits during the look.
+- After a new column, subscribers keep every step, but their windows are computed again: the store lists no changes for a table whose columns changed.
+- An empty partition resets its parent's readers. It is not published when it is made, so nothing shows that it was empty all along.
+- A change to an existing column resets all of the table's readers, and not only those of that column. `TRUNCATE` does too.
+- Functions, types and a table's row type still go by bare name.
+
+**Tests.** `TestOnlyWhatAChangeConcernsIsDoubted` has each case with its twin. `TestRandomMigrationsGiveNoWrongRowAndDisturbOnlyThoseConcerned` compares twelve queries with PostgreSQL at each write, while the reader's looks are made to miss the states in between.
