@@ -417,6 +417,10 @@ func TestTheApplicationsCastsDisturbNoLook(t *testing.T) {
 	if r.start(r.account.catalog); r.findings() != "everyone" {
 		t.Error("nobody is in doubt")
 	}
+	for _, change := range []string{"ALTER ROLE clerk SET work_mem = 100", "ALTER ROLE clerk SET work_mem = 200", "GRANT INSERT ON teams TO barred"} {
+		r.exec(change)
+		check(t, r.nothingFound())
+	}
 }
 
 func TestALockedTableStaysInDoubtAndHoldsUpNothing(t *testing.T) {
