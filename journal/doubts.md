@@ -23,7 +23,7 @@ every step. The engine had two tools, and neither fitted:
 Planning is a function of its look-ups. If the real catalog differs from the logged one only by names that
 were never asked for, it takes the same path under both. Inherited roles, view owners and definers need no
 rule of their own, because `Authority` looks them up. Names have no schema and no kind, so a table `count`
-costs a reset for queries that call `count`. That is the price of a reader that need not know how names resolve.
+costs a reset for queries that call `count`. That is the price of a reader that need not know how names resolve. Relations have since been [narrowed](harmless-migrations.md).
 
 The binder was being rewritten at the same time, so the record is kept by the catalog's own methods. One test
 reads the planner's source and fails on a direct use of a field with names. Another plans each query of the

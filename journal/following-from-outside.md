@@ -97,6 +97,6 @@ Nothing was wrong or reset. The noise is larger than the 1 ms that we allowed ou
 
 ## What is left
 
-- A change to a table's row in `pg_class` cannot be told from a revoked and restored grant. So `TRUNCATE`, `VACUUM FULL` and a
-  new column reset its readers. An index, `VACUUM` and `ANALYZE` do not.
+- A change to a table's row in `pg_class` cannot be told from a revoked and restored grant. So `TRUNCATE` and `VACUUM FULL`
+  reset its readers, as a new column did until [its updates were counted](harmless-migrations.md). An index, `VACUUM` and `ANALYZE` do not.
 - A grave [without an OID](bug-promises-2.md) can cause a second reset while a slot keeps it.
