@@ -40,7 +40,7 @@ var watched = map[string]string{
 	"SELECT id, n FROM notes":                                       "public.notes",
 	"SELECT * FROM globex.notes":                                    "globex.notes globex.notes*",
 	"TABLE counted":                                                 "globex.notes",
-	"SELECT m::text FROM members m":                                 "public.members public.members* m",
+	"SELECT m::text FROM members m":                                 "members m",
 	"SELECT width(g) FROM globex.notes g":                           "notes",
 	"SELECT count(*) FROM members NATURAL JOIN public.notes":        "public.members public.members* public.notes public.notes*",
 	"SELECT z FROM (members CROSS JOIN acme.notes) j(x, y, z)":      "public.members public.members* acme.notes acme.notes*",
