@@ -10,7 +10,7 @@ as the new column alone. [An earlier entry](bug-promises-8.md) concluded that on
 
 | option | verdict, by reasoning unless it says otherwise |
 |---|---|
-| Compare the two descriptions, or the two plans | Leaks in the twin. With the count of updates switched off, the tests fail. |
+| Compare the two descriptions, or the two plans | Leaks in the twin. |
 | Account for every transaction ID between two ticks | An application's write may hold a `GRANT` too. |
 | Keep a snapshot from before, and read the old version's `xmax` | Exact, also for many statements in one transaction. But it takes a connection, holds up `CREATE INDEX CONCURRENTLY`, and delays pruning in the application's hot tables. |
 | Ask `currtid2` for each place in the page, and count those that lead to the present version | It cannot tell a version from before the last look from one that took its place after pruning. |
@@ -40,8 +40,6 @@ A doubt still lists bare names, and its parts only narrow them. A node that igno
 ## Describing by identity
 
 A look describes the relations whose OIDs changed, those that depend on them, and those whose text has both their name and their schema. Before, a new tenant had all its namesakes described again.
-
-FIGURES
 
 ## What is left
 
