@@ -127,6 +127,18 @@ func (m *migrating) step(change string, together bool) {
 	m.truths = append(m.truths, truth)
 }
 
+// stepAlone is step for a change that the reader sees by itself. It may disturb only the queries that it concerns.
+func (m *migrating) stepAlone(change migration, together bool) {
+	clear(m.doubted)
+	m.step(change.transactions[0], together)
+	m.catchUp()
+	for sql := range m.doubted {
+		if !slices.ContainsFunc(strings.Fields(watched[sql]), func(key string) bool { return slices.Contains(change.keys, key) }) {
+			m.t.Errorf("%s disturbed %s", change.transactions[0], sql)
+		}
+	}
+}
+
 // judge takes each entry once it has been applied.
 func (m *migrating) judge(e *entry.Entry) {
 	pin := m.tables.PinHead()
@@ -168,14 +180,7 @@ func TestRandomMigrationsGiveNoWrongRowAndDisturbOnlyThoseConcerned(t *testing.T
 			// A grave can repeat its doubt, so the brief ones come last.
 			for serial := 0; len(m.script) < 25; serial++ {
 				if change := randomMigration(random, serial); !change.brief {
-					clear(m.doubted)
-					m.step(change.transactions[0], random.IntN(2) == 0)
-					m.catchUp()
-					for sql := range m.doubted {
-						if !slices.ContainsFunc(strings.Fields(watched[sql]), func(key string) bool { return slices.Contains(change.keys, key) }) {
-							t.Errorf("%s disturbed %s", change.transactions[0], sql)
-						}
-					}
+					m.stepAlone(change, random.IntN(2) == 0)
 				}
 			}
 			m.sure = 0
