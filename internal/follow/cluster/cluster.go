@@ -38,6 +38,8 @@ type Consumer interface {
 	// Advance passes commits that were just applied, in order, heartbeats included. The slice is
 	// used again, so the consumer copies those that it keeps. If it blocks, only this node's tables fall behind.
 	Advance([]entry.Commit)
+	// Foresee passes changes that open transactions are expected to make. Any of them may be wrong.
+	Foresee([]entry.TableChange)
 }
 
 // Cluster is one node's part in a cluster.

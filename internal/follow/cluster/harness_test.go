@@ -213,6 +213,8 @@ func (n *node) Install(history lsn.History, tables *store.Store) {
 	}
 }
 
+func (*node) Foresee([]entry.TableChange) {}
+
 func (n *node) Advance(commits []entry.Commit) {
 	n.gate.Lock()
 	defer n.gate.Unlock()

@@ -150,7 +150,7 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 		}
 		return nil
 	}, func(parts []*entry.Part) error {
-		tables.Stage(parts)
+		c.consumer.Foresee(tables.Stage(parts))
 		return nil
 	})
 }

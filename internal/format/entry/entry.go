@@ -95,4 +95,6 @@ type Commit struct {
 	// key it changed, or whose copy it began or ended, or in which it changed too many rows to list.
 	// What was derived from them must be read again.
 	Reshaped []catalog.TableID
+	// Groups, if set, is Changes in a form that is quicker to route: see match.Forecast. It is never stored.
+	Groups any
 }

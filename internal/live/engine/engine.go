@@ -101,6 +101,7 @@ func (e *Engine) replace(next *epoch) {
 func (e *Engine) Advance(commits []entry.Commit) {
 	if ep := e.current.Load(); ep != nil && len(commits) > 0 {
 		ep.noteArrival()
+		ep.settleForecast(commits)
 		oldest := ep.log.Append(commits)
 		ep.pin.Advance(oldest)
 		ep.checkProofs()

@@ -30,6 +30,8 @@ type epoch struct {
 	history lsn.History
 	tables  *store.Store
 	log     *match.Log
+	// forecast belongs to the log's writer.
+	forecast match.Forecast
 	// pin keeps the store readable as far back as the log goes.
 	pin        *store.Pin
 	migrations migrations

@@ -12,8 +12,8 @@ type metrics struct {
 	subscriptions prometheus.Gauge
 	refusals      prometheus.Counter
 	// applied and delivered are the delays from a commit until the store, and then a shard, is past it.
-	applied, delivered                prometheus.Observer
-	handOvers, wideCommits, rearLanes prometheus.Counter
+	applied, delivered                          prometheus.Observer
+	handOvers, wideCommits, rearLanes, foreseen prometheus.Counter
 }
 
 func newMetrics(e *Engine) *metrics {
@@ -56,6 +56,7 @@ func newMetrics(e *Engine) *metrics {
 		refusals:      factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_engine_refusals_total", Help: "Connections and subscriptions told to try again."}),
 		wideCommits:   factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_wide_commits_total", Help: "Times that a shard shared a commit out among its part of the cores."}),
 		rearLanes:     factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_rear_lanes_total", Help: "Times that a shard let its other users go ahead of those whom a commit reached."}),
+		foreseen:      factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_foreseen_commits_total", Help: "Large commits whose changes were grouped for routing while they were open."}),
 		handOvers:     factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_hand_overs_total", Help: "Times that a user's share of a commit was moved off its shard."}),
 	}
 }

@@ -22,6 +22,8 @@ type crowd struct {
 	same entry.ColumnSet
 	// repeats is set if a change is listed for both of its rows.
 	repeats bool
+	// foreseen is set if a Forecast made it.
+	foreseen bool
 
 	mu sync.Mutex
 	// shared has nil for what was asked for only once.
@@ -62,6 +64,9 @@ func (s Stretch) Same() entry.ColumnSet { return s.crowd.same }
 
 // Repeats reports whether a change may be listed twice.
 func (s Stretch) Repeats() bool { return s.crowd.repeats }
+
+// Foreseen reports whether routing has left the rows unread, and so out of the cache.
+func (s Stretch) Foreseen() bool { return s.crowd.foreseen }
 
 // Shared gives what the targets with this very stretch keep under a name. The first to ask gets nil,
 // and for the second it is made. It goes with the last of their stretches.
@@ -116,15 +121,21 @@ func (p *probing) hit(b *bucket, rank uint64) {
 	if rank < g.minLow {
 		return
 	}
-	h := hit{rank, p.number}
-	if n := len(g.hits); n > 0 && g.hits[n-1].number == h.number {
-		if g.hits[n-1] == h {
+	g.add(hit{rank, p.number}, change.Same)
+}
+
+// add lists a change that leaves some columns alone. The hits of one change must come in a row.
+func (c *crowd) add(h hit, same entry.ColumnSet) {
+	if n := len(c.hits); n > 0 && c.hits[n-1].number == h.number {
+		if c.hits[n-1] == h {
 			return
 		}
-		g.repeats = true
+		c.repeats = true
 	}
-	g.hits, g.same = append(g.hits, h), g.same&change.Same
+	c.hits, c.same = append(c.hits, h), c.same&same
 }
+
+func compareHits(a, b hit) int { return cmp.Compare(a.rank, b.rank) }
 
 func (p *probing) gatheringAt(root *Route) *gathering {
 	if p.last != nil && p.last.root == root {
@@ -149,7 +160,7 @@ func (p *probing) gatheringAt(root *Route) *gathering {
 func (p *probing) finish() {
 	for _, g := range p.gathered {
 		if len(g.hits) > 0 {
-			slices.SortFunc(g.hits, func(a, b hit) int { return cmp.Compare(a.rank, b.rank) })
+			slices.SortFunc(g.hits, compareHits)
 			g.offer(g.root, p)
 		}
 		g.root = nil

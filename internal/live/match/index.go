@@ -30,6 +30,21 @@ type shapeIndex struct {
 	shape
 	buckets map[uint64]bucket // by hash
 	known   filter
+	spans   []spanCount
+}
+
+// spanCount is how many of a shape's routes span a column, or none.
+type spanCount struct{ column, routes int }
+
+func (s *shapeIndex) countSpan(column, by int) {
+	i := slices.IndexFunc(s.spans, func(span spanCount) bool { return span.column == column })
+	if i < 0 {
+		i, s.spans = len(s.spans), append(s.spans, spanCount{column: column})
+	}
+	s.spans[i].routes += by
+	if s.spans[i].routes == 0 {
+		s.spans = slices.Delete(s.spans, i, i+1)
+	}
 }
 
 // bucket holds the routes with equal values, in one interval tree for each column that they span.
@@ -60,6 +75,7 @@ func (x *Index) AddAt(seat Seat, r *Route) {
 		s = &shapeIndex{shape: r.form.Value().shape, buckets: map[uint64]bucket{}}
 		x.tables[s.table] = append(x.tables[s.table], s)
 	}
+	s.countSpan(r.spanColumn(), 1)
 	x.added++
 	x.routes++
 	r.serial = x.added<<seatBits | uint64(seat)
@@ -88,6 +104,7 @@ func (b bucket) with(r *Route) bucket {
 func (x *Index) Remove(r *Route) {
 	x.routes--
 	s := x.find(r.form.Value().shape)
+	s.countSpan(r.spanColumn(), -1)
 	if b := s.buckets[r.hash].without(r); b.root != nil {
 		s.buckets[r.hash] = b
 		return
@@ -166,26 +183,39 @@ func (x *Index) Derives(table catalog.TableID, derived *access.Derived) bool {
 
 // Probe offers each change to the routes that its old or its new row lies in.
 func (x *Index) Probe(position lsn.Position, changes []entry.TableChange) {
-	x.ProbeLane(0, position, changes)
+	x.ProbeLane(0, &entry.Commit{Position: position, Changes: changes})
 }
 
-// ProbeLane is Probe for the routes of one lane.
-func (x *Index) ProbeLane(lane Lane, position lsn.Position, changes []entry.TableChange) {
-	p := probing{lanes: x.lanes, lane: lane, position: position, changes: changes, wide: len(changes) > fewChanges}
-	var shapes []*shapeIndex
-	for i := range changes {
-		if i == 0 || changes[i].Table != changes[i-1].Table {
-			shapes = x.tables[changes[i].Table]
+// ProbeLane is Probe for the routes of one lane. It uses the groups that a Forecast has left in the commit.
+func (x *Index) ProbeLane(lane Lane, c *entry.Commit) {
+	p := probing{lanes: x.lanes, lane: lane, position: c.Position, changes: c.Changes, wide: len(c.Changes) > fewChanges}
+	grouped, _ := c.Groups.(*groupedCommit)
+	var covered []*shapeIndex
+	for first, run := range tableRuns(c.Changes) {
+		shapes := x.tables[run[0].Table]
+		if grouped != nil {
+			covered = append(covered, slices.DeleteFunc(slices.Clone(shapes), func(s *shapeIndex) bool { return !grouped.covers(s) })...)
+			shapes = slices.DeleteFunc(slices.Clone(shapes), grouped.covers)
 		}
-		if i%lookAhead == 0 && len(shapes) > 0 {
+		x.probeRun(&p, shapes, first, first+len(run))
+	}
+	p.finish()
+	for _, s := range covered {
+		grouped.offer(s, &p)
+	}
+}
+
+// probeRun looks up the rows of the changes between two numbers.
+func (x *Index) probeRun(p *probing, shapes []*shapeIndex, from, to int) {
+	for i := from; i < to && len(shapes) > 0; i++ {
+		if i%lookAhead == 0 {
 			if i > 0 && x.Pause != nil {
 				x.Pause()
 			}
-			warm(changes[i:min(i+lookAhead, len(changes))])
+			warm(p.changes[i:min(i+lookAhead, len(p.changes))])
 		}
 		p.probe(shapes, i)
 	}
-	p.finish()
 }
 
 // probeSome is Probe for the changes with some numbers, of which the commit's first has start.
@@ -236,14 +266,22 @@ func (p *probing) search(s *shapeIndex, row, second value.Row) {
 	}
 	first, ok := s.buckets[hash]
 	for b := &first; ok && b != nil; b = b.next {
-		switch column := b.spanColumn; {
-		case column == noSpan:
-			p.hit(b, 0)
-		case column < row.Len():
-			p.hit(b, rank(row.Value(column)))
-			if second != "" && s.derived.Formula(column) == nil && !p.changes[p.number].Same.Covers(entry.Columns(column)) {
-				p.hit(b, rank(second.Value(column)))
-			}
+		ranks, count := s.ranks(b.spanColumn, &p.changes[p.number], row, second)
+		for _, rank := range ranks[:count] {
+			p.hit(b, rank)
 		}
 	}
+}
+
+// ranks gives those of an extended row in a column that routes span, and of a second row of the change if it may differ.
+func (s *shape) ranks(column int, change *entry.TableChange, row, second value.Row) (ranks [2]uint64, count int) {
+	switch {
+	case column == noSpan:
+		return ranks, 1
+	case row == "" || column >= row.Len():
+		return ranks, 0
+	case second != "" && s.derived.Formula(column) == nil && !change.Same.Covers(entry.Columns(column)):
+		return [2]uint64{rank(row.Value(column)), rank(second.Value(column))}, 2
+	}
+	return [2]uint64{rank(row.Value(column))}, 1
 }

@@ -69,7 +69,7 @@ func (r Run) Replay(x *Index) iter.Seq[*entry.Commit] {
 		commits := rest.Commits()
 		for i := range commits {
 			c := &commits[i]
-			if x.Probe(c.Position, c.Changes); !yield(c) {
+			if x.ProbeLane(0, c); !yield(c) {
 				return
 			}
 		}

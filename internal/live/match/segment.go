@@ -108,6 +108,9 @@ func (s *segment) add(c entry.Commit, before *catalog.Catalog) {
 	s.ends = append(s.ends, s.start(len(s.commits))+uint32(len(c.Changes)))
 	s.commits = append(s.commits, c)
 	s.bytes += commitBytes + changeBytes*len(c.Changes)
+	if grouped, ok := c.Groups.(*groupedCommit); ok {
+		s.bytes += grouped.bytes
+	}
 	for i := range c.Changes {
 		s.bytes += len(c.Changes[i].Old) + len(c.Changes[i].New)
 	}

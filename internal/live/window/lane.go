@@ -25,6 +25,13 @@ func (r *Router) NewLane() *Lane {
 	return &Lane{router: r, number: r.lastLane}
 }
 
+// CountForms adds the routes of all lanes to a count.
+func (r *Router) CountForms(forms match.Forms) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.index.CountForms(forms)
+}
+
 // Route offers a commit to the lane's sets, which the caller has to itself, and returns those that it may
 // change. Each must Advance or leave before the next call, and the slice is valid until then.
 func (l *Lane) Route(c *entry.Commit) []*Set { return l.route(l.router, c) }
@@ -32,7 +39,7 @@ func (l *Lane) Route(c *entry.Commit) []*Set { return l.route(l.router, c) }
 func (l *Lane) route(r *Router, c *entry.Commit) []*Set {
 	l.forget()
 	r.mu.Lock()
-	r.index.ProbeLane(l.number, c.Position, c.Changes)
+	r.index.ProbeLane(l.number, c)
 	r.mu.Unlock()
 	l.timers.fire(c.NowMicros)
 	return l.touched

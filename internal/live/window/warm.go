@@ -87,7 +87,13 @@ func (s *source) warmRows(offered offers) (sum byte) {
 		return 0
 	}
 	count = min(count, maxWarmed)
-	// A stretch has other readers, so its rows are in the cache.
+	// A stretch has other readers, so its rows are in the cache, unless it was made before its commit.
+	for o := offered.stretches; o != nil; o = o.next {
+		for i := 0; o.Foreseen() && i < min(o.Len(), count); i++ {
+			c := &o.Changes()[o.Number(i)]
+			sum += warmRow(c.Old) + warmRow(c.New)
+		}
+	}
 	for o, i := offered.first, 0; o != nil && i < count; o, i = o.next, i+1 {
 		sum += warmRow(o.change.Old) + warmRow(o.change.New)
 	}

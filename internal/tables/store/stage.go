@@ -39,7 +39,8 @@ type guess struct {
 
 // Stage does the lookups for parts whose transaction has not committed yet, so that later commits
 // wait less for Apply. It changes no table, and it does no harm if the transaction never commits.
-func (s *Store) Stage(parts []*entry.Part) {
+// It gives the changes that it expects of those parts that are new to it.
+func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 	entry.Unpack(parts)
 	s.writer.Lock()
 	defer s.writer.Unlock()
@@ -65,9 +66,14 @@ func (s *Store) Stage(parts []*entry.Part) {
 	onEveryCore(len(fresh), func(i int) { current.guessRuns(fresh[i]) })
 	for _, guesses := range fresh {
 		for i := range guesses {
-			st.claim(&guesses[i])
+			g := &guesses[i]
+			st.claim(g)
+			if g.view != nil && g.old != "" {
+				expected = append(expected, entry.TableChange{Table: g.op.Table, Same: g.same, Change: entry.Change{Old: g.old, New: g.new}})
+			}
 		}
 	}
+	return expected
 }
 
 // claim withdraws a guess if its row has one already.

@@ -1,0 +1,201 @@
+package match
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+	"unsafe"
+
+	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+const (
+	// minGrouped is how many changes a commit must make to a table for their groups to be used.
+	minGrouped = 256
+	// maxForms bounds the forms that one table's changes are grouped for.
+	maxForms = 16
+	// maxForeseen bounds the guesses times their forms, and so the memory, to some tens of MiB.
+	maxForeseen = 1 << 19
+	// forecastLife is how long guesses are kept when no more come. Their transaction may have been rolled back.
+	forecastLife = 10 * time.Second
+)
+
+// Forms counts routes by their form. The zero value is not ready for use.
+type Forms map[form]int
+
+// CountForms adds the index's routes to a count. Those with derived columns are left out, as their formulas may be costly.
+func (x *Index) CountForms(forms Forms) {
+	for _, shapes := range x.tables {
+		for _, s := range shapes {
+			for _, span := range s.spans {
+				if s.derived == nil {
+					forms[form{s.shape, span.column}] += span.routes
+				}
+			}
+		}
+	}
+}
+
+// Forecast groups the changes that open transactions will probably make, by their hash in each form of route.
+// Their commit is then routed by its groups, and not by its rows. Grouping reads no route, so nothing that
+// happens meanwhile can spoil it. A guess counts only for a change that is equal to it, so it may come from anywhere.
+//
+// It belongs to one goroutine. The zero Forecast is empty.
+type Forecast struct {
+	forms  Forms
+	tables map[catalog.TableID]*tableForecast
+	size   int
+	// idleSince is the time of the first commit after the last guess, if idle is set.
+	idle      bool
+	idleSince int64
+}
+
+type tableForecast struct {
+	guesses []entry.TableChange
+	// byOld finds a guess by the address of its old row.
+	byOld map[*byte]int32
+	forms map[form]*grouping
+}
+
+func address(row value.Row) *byte { return unsafe.StringData(string(row)) }
+
+// Add takes guesses at updates and deletes. It calls count for the first since the last large commit.
+func (f *Forecast) Add(guesses []entry.TableChange, count func(Forms)) {
+	if f.forms == nil {
+		f.forms, f.tables = Forms{}, map[catalog.TableID]*tableForecast{}
+		count(f.forms)
+	}
+	f.idle = false
+	for _, run := range tableRuns(guesses) {
+		t := f.table(run[0].Table)
+		size := len(run) * (1 + len(t.forms))
+		if len(t.forms) == 0 || f.size+size > maxForeseen {
+			continue
+		}
+		f.size += size
+		for i := range run {
+			if run[i].Old != "" {
+				t.byOld[address(run[i].Old)] = int32(len(t.guesses) + i)
+			}
+		}
+		t.extend(run)
+	}
+}
+
+// tableRuns yields each run of changes to one table, with the number of its first.
+func tableRuns(changes []entry.TableChange) func(func(int, []entry.TableChange) bool) {
+	return func(yield func(int, []entry.TableChange) bool) {
+		for from, to := 0, 0; from < len(changes); from = to {
+			for to < len(changes) && changes[to].Table == changes[from].Table {
+				to++
+			}
+			if !yield(from, changes[from:to]) {
+				return
+			}
+		}
+	}
+}
+
+func (f *Forecast) table(id catalog.TableID) *tableForecast {
+	if t := f.tables[id]; t != nil {
+		return t
+	}
+	t := &tableForecast{byOld: map[*byte]int32{}, forms: map[form]*grouping{}}
+	forms := slices.DeleteFunc(slices.Collect(maps.Keys(f.forms)), func(other form) bool { return other.table != id })
+	slices.SortFunc(forms, func(a, b form) int { return cmp.Compare(f.forms[b], f.forms[a]) })
+	for _, one := range forms[:min(len(forms), maxForms)] {
+		t.forms[one] = &grouping{groups: map[uint64]*group{}}
+	}
+	f.tables[id] = t
+	return t
+}
+
+func (t *tableForecast) extend(changes []entry.TableChange) {
+	for one, g := range t.forms {
+		g.extend(&one, changes, len(t.guesses))
+	}
+	t.guesses = append(t.guesses, changes...)
+}
+
+// Settle gives a commit the groups that were made for it, if any. It must see each commit, before any index does.
+func (f *Forecast) Settle(c *entry.Commit) {
+	if f.forms == nil {
+		return
+	}
+	if !f.idle {
+		f.idle, f.idleSince = true, c.ElapsedMicros
+	}
+	if !f.foresaw(c.Changes) {
+		if c.ElapsedMicros-f.idleSince > forecastLife.Microseconds() {
+			*f = Forecast{}
+		}
+		return
+	}
+	grouped := &groupedCommit{changes: c.Changes, forms: map[form]*grouping{}}
+	runs := map[catalog.TableID]int{}
+	for _, run := range tableRuns(c.Changes) {
+		runs[run[0].Table]++
+	}
+	for first, run := range tableRuns(c.Changes) {
+		// Groups must have all of a table's changes.
+		if t := f.tables[run[0].Table]; t != nil && runs[run[0].Table] == 1 && len(run) >= minGrouped && t.check(run, first) {
+			maps.Copy(grouped.forms, t.forms)
+			grouped.bytes += len(t.guesses) * len(t.forms) * hitBytes
+			for _, g := range t.forms {
+				grouped.bytes += len(g.groups) * groupBytes
+			}
+		}
+	}
+	if len(grouped.forms) > 0 {
+		c.Groups = grouped
+	}
+	*f = Forecast{}
+}
+
+// foresaw reports whether a commit changes a row that was guessed at. An open transaction has its rows locked, so
+// that ends it. Of a small commit only the first change is looked at.
+func (f *Forecast) foresaw(changes []entry.TableChange) bool {
+	if len(changes) < minGrouped {
+		changes = changes[:min(len(changes), 1)]
+	}
+	for _, run := range tableRuns(changes) {
+		t := f.tables[run[0].Table]
+		for i := 0; t != nil && i < len(run); i++ {
+			if _, found := t.byOld[address(run[i].Old)]; found {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// check pairs a commit's changes to the table with the guesses that equal them, and groups the rest. It gives
+// up if those are most of them. The first change has a number in the commit.
+func (t *tableForecast) check(changes []entry.TableChange, first int) bool {
+	numbers := slices.Repeat([]int32{noChange}, len(t.guesses))
+	var unforeseen []entry.TableChange
+	next := int32(0)
+	for i := range changes {
+		c, number := &changes[i], int32(first+i)
+		at := next
+		if int(at) == len(t.guesses) || address(t.guesses[at].Old) != address(c.Old) {
+			at = t.byOld[address(c.Old)]
+		}
+		if int(at) < len(t.guesses) && numbers[at] == noChange && t.guesses[at] == *c {
+			numbers[at], next = number, at+1
+			continue
+		}
+		if len(unforeseen) >= len(changes)/2 {
+			return false
+		}
+		unforeseen, numbers = append(unforeseen, *c), append(numbers, number)
+	}
+	t.extend(unforeseen)
+	for _, g := range t.forms {
+		g.numbers = numbers
+	}
+	return true
+}

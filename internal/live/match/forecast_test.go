@@ -1,0 +1,157 @@
+package match
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// strict is a watcher that also checks what a stretch says of itself.
+type strict struct {
+	*watcher
+	t         *testing.T
+	stretches int
+}
+
+func (w *strict) OfferMany(position lsn.Position, s Stretch) {
+	w.stretches++
+	seen := map[int]bool{}
+	for i := range s.Len() {
+		if c := s.Changes()[s.Number(i)]; s.Same()&^c.Same != 0 || seen[s.Number(i)] && !s.Repeats() {
+			w.t.Errorf("a stretch hides a changed column, or repeats a change: %v", c)
+		}
+		seen[s.Number(i)] = true
+	}
+	w.watcher.OfferMany(position, s)
+}
+
+// guessAt gives guesses of which some are missing, out of order, doubled, or wrong in the new row alone.
+func guessAt(r *rand.Rand, changes []entry.TableChange) (guesses []entry.TableChange) {
+	for _, c := range changes {
+		switch luck := r.IntN(40); {
+		case c.Old == "" || luck == 0:
+			continue
+		case luck == 1 && c.New != "":
+			c.New = value.NewRow(c.New.Value(0), c.New.Value(1), randomValue(r))
+		case luck == 2: // Another transaction's.
+			guesses = append(guesses, randomChange(r))
+		case luck == 3:
+			guesses = append(guesses, c)
+		}
+		c.New = value.Row(strings.Clone(string(c.New)))
+		guesses = append(guesses, c)
+	}
+	for range 20 {
+		i, j := r.IntN(len(guesses)), r.IntN(len(guesses))
+		guesses[i], guesses[j] = guesses[j], guesses[i]
+	}
+	return guesses
+}
+
+func TestAForeseenCommitReachesExactlyItsRoutesWhateverWasGuessed(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 7))
+			var index Index
+			var watchers []*strict
+			watch := func(count int) {
+				for range count {
+					w := &strict{watcher: randomWatcher(r), t: t}
+					index.Add(new(NewRoute(w.table, w.rng, w)))
+					watchers = append(watchers, w)
+				}
+			}
+			watch([]int{12, 300}[seed%2]) // With few, some forms come only after the guesses.
+			c := entry.Commit{Position: 1}
+			for range 1000 {
+				c.Changes = append(c.Changes, randomChange(r))
+			}
+			slices.SortStableFunc(c.Changes, func(a, b entry.TableChange) int { return int(a.Table) - int(b.Table) })
+			var f Forecast
+			for part := range slices.Chunk(guessAt(r, c.Changes), 70) {
+				f.Add(part, index.CountForms)
+				f.Settle(&entry.Commit{Changes: []entry.TableChange{randomChange(r)}})
+			}
+			watch(100)
+			if f.Settle(&c); c.Groups == nil {
+				t.Fatal("the commit has no groups")
+			}
+			index.ProbeLane(0, &c)
+			for _, w := range watchers {
+				wanted := 0
+				for i := range c.Changes {
+					if w.wants(&c.Changes[i]) {
+						wanted++
+					}
+				}
+				stray := slices.ContainsFunc(w.offered, func(c *entry.TableChange) bool { return !w.wants(c) })
+				if stray || len(w.offered) != wanted || w.stretches > 1 {
+					t.Fatalf("route %+v got %d changes in %d stretches, and wants %d", w.rng, len(w.offered), w.stretches, wanted)
+				}
+			}
+		})
+	}
+}
+
+// bulk updates rows of some owners, of which a third are watched in two forms.
+func bulk(rows, owners int) (*Index, entry.Commit) {
+	index, c := new(Index), entry.Commit{Position: 1}
+	for owner := 0; owner < owners; owner += 3 {
+		equal := []access.Equal{{Column: 1, Value: value.Int(int64(owner))}}
+		index.Add(new(NewRoute(0, access.Range{Equal: equal}, new(counter))))
+		index.Add(new(NewRoute(0, access.Range{Equal: equal, Span: &access.Span{Column: 2, Low: value.Int(500)}}, new(counter))))
+	}
+	for i := range rows {
+		row := func(n int64) value.Row {
+			return value.NewRow(value.Int(int64(i)), value.Int(int64(i%owners)), value.Int(int64(i*7919%1000)), value.Int(n))
+		}
+		change := entry.Change{Old: row(0), New: row(1)}
+		c.Changes = append(c.Changes, entry.TableChange{Same: entry.SameColumns(change.Old, change.New), Change: change})
+	}
+	return index, c
+}
+
+func TestGuessesOfATransactionThatNeverCommitsAreBoundedAndDropped(t *testing.T) {
+	index, c := bulk(10_000, 10)
+	var f Forecast
+	for range 20 {
+		f.Add(c.Changes, index.CountForms)
+	}
+	if kept := len(f.tables[0].guesses); kept == 0 || 3*kept > maxForeseen {
+		t.Errorf("%d guesses are kept", kept)
+	}
+	f.Settle(&entry.Commit{ElapsedMicros: 1})
+	if f.Settle(&entry.Commit{ElapsedMicros: 2 + forecastLife.Microseconds()}); f.tables != nil {
+		t.Error("the guesses have outlived their transaction")
+	}
+}
+
+// BenchmarkRoutingABulkUpdate times what comes after the commit, for three shards in turn.
+func BenchmarkRoutingABulkUpdate(b *testing.B) {
+	for _, foreseen := range []bool{false, true} {
+		b.Run(fmt.Sprint("foreseen=", foreseen), func(b *testing.B) {
+			index, c := bulk(40_000, 2000)
+			for b.Loop() {
+				b.StopTimer()
+				var f Forecast
+				for part := range slices.Chunk(c.Changes, 1000) {
+					if foreseen {
+						f.Add(part, index.CountForms)
+					}
+				}
+				b.StartTimer()
+				f.Settle(&c)
+				for range 3 {
+					index.ProbeLane(0, &c)
+				}
+			}
+		})
+	}
+}

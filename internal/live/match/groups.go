@@ -1,0 +1,132 @@
+package match
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// Roughly what a hit and a group take.
+const hitBytes, groupBytes = 24, 128
+
+// groupedCommit is what a Forecast leaves in a commit's Groups. Any goroutine may probe it.
+type groupedCommit struct {
+	changes []entry.TableChange
+	forms   map[form]*grouping
+	bytes   int
+}
+
+// grouping is all of a table's changes, by their hash in one form.
+type grouping struct {
+	groups map[uint64]*group
+	// numbers gives each guess's place in the commit, or noChange.
+	numbers []int32
+}
+
+const noChange = -1
+
+// group is the crowd of one hash. Its hits number guesses until it is settled, which only those are that a route wants.
+type group struct {
+	crowd
+	// sorted is how many of the hits are in order.
+	sorted  int
+	settled sync.Once
+}
+
+// extend adds some guesses, of which the first has a number. It finds what probing.probe would.
+func (g *grouping) extend(f *form, guesses []entry.TableChange, first int) {
+	var grown []*group
+	add := func(i int, row, second value.Row) {
+		hash, ok := f.hashExtended(row)
+		ranks, count := f.ranks(f.spanColumn, &guesses[i], row, second)
+		if !ok || count == 0 {
+			return
+		}
+		to := g.groups[hash]
+		if to == nil {
+			to = &group{crowd: crowd{same: ^entry.ColumnSet(0), foreseen: true}}
+			g.groups[hash] = to
+		}
+		if to.sorted == len(to.hits) {
+			grown = append(grown, to)
+		}
+		for _, rank := range ranks[:count] {
+			to.add(hit{rank, first + i}, guesses[i].Same)
+		}
+	}
+	for i := range guesses {
+		if c := &guesses[i]; c.Same.Covers(f.set) {
+			add(i, c.New, c.Old)
+		} else {
+			add(i, c.Old, "")
+			add(i, c.New, "")
+		}
+	}
+	var scratch []hit
+	for _, one := range grown {
+		scratch = one.sort(scratch)
+	}
+}
+
+// sort merges the new hits into the rest, from the back.
+func (g *group) sort(scratch []hit) []hit {
+	fresh := append(scratch[:0], g.hits[g.sorted:]...)
+	slices.SortFunc(fresh, compareHits)
+	for old, left := g.sorted, len(fresh); left > 0; {
+		if old > 0 && g.hits[old-1].rank > fresh[left-1].rank {
+			g.hits[old+left-1] = g.hits[old-1]
+			old--
+		} else {
+			g.hits[old+left-1] = fresh[left-1]
+			left--
+		}
+	}
+	g.sorted = len(g.hits)
+	return fresh
+}
+
+// settle has the hits number the commit's own changes, and drops those of wrong guesses.
+func (g *group) settle(changes []entry.TableChange, numbers []int32) {
+	g.settled.Do(func() {
+		kept := g.hits[:0]
+		for _, h := range g.hits {
+			if number := numbers[h.number]; number != noChange {
+				kept = append(kept, hit{h.rank, int(number)})
+			}
+		}
+		g.changes, g.hits = changes, kept
+	})
+}
+
+// covers reports whether the commit has groups for each of a shape's routes.
+func (c *groupedCommit) covers(s *shapeIndex) bool {
+	return !slices.ContainsFunc(s.spans, func(span spanCount) bool { return c.forms[form{s.shape, span.column}] == nil })
+}
+
+// offer gives the routes of a shape that it covers their stretches. It costs the fewer of their hashes and the commit's.
+func (c *groupedCommit) offer(s *shapeIndex, p *probing) {
+	for _, span := range s.spans {
+		g := c.forms[form{s.shape, span.column}]
+		meet := func(one *group, first bucket) {
+			for b := &first; one != nil && b != nil; b = b.next {
+				if b.root == nil || b.spanColumn != span.column {
+					continue
+				}
+				if one.settle(c.changes, g.numbers); len(one.hits) > 0 {
+					one.offer(b.root, p)
+				}
+			}
+		}
+		if len(s.buckets) < len(g.groups) {
+			for hash, b := range s.buckets {
+				meet(g.groups[hash], b)
+			}
+			continue
+		}
+		for hash, one := range g.groups {
+			meet(one, s.buckets[hash])
+		}
+	}
+}
