@@ -29,7 +29,7 @@ seat's lane, so changing lanes moves no route. The users whom a wide commit reac
 |---|---|
 | A probe never reads the target of another lane's route, as a crew may be changing it | `TestWideCommitsAmidNarrowOnes` |
 | A rear lane probes each later commit itself, after its members' routes have moved, and has its own timers | `TestLaterCommitsOvertakeAWideOneAndReachItsUsersAfterwards` |
-| It ends only at or past the end of the front lane's batch | `TestWideCommitsAmidNarrowOnes` |
+| It ends only at or past the end of the front lane's batch | those of `rear_test.go` |
 | The log keeps what it lacks | `TestTheLogKeepsWhatARearLaneLacks` |
 
 A lane's number is never used again. The members of one that has ended keep it until the front lane's next batch, and a new lane with that number would offer them commits twice.

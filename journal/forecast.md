@@ -1,0 +1,40 @@
+# Grouping a large transaction for routing while it is open
+
+## Problem
+
+Routing the 40,000-row update took each shard 13 ms, nearly all of it in reading and hashing rows. [Rear lanes](lanes.md) cannot hide that: until a commit is routed,
+nobody knows whom it leaves alone. But PostgreSQL streams such a transaction for hundreds of milliseconds before it commits, and `Store.Stage` already guesses each change.
+
+## Options
+
+| | Outcome |
+|---|---|
+| Route the guesses to users | Not built. Routes move with each commit meanwhile. |
+| Group by hash, and accept a guess whose old row, unchanged columns and length fit | The prototype: 13 ms fell to 2.5. Unsound, since another transaction's guess can fit and have another new row. |
+| Prove that a guess came from the commit's own part | Not built. It ties the store's bookkeeping to routing, and the store makes some guesses again at the commit. |
+| **Group by hash, and accept a guess that equals the change** | Chosen. A group is a function of the change's bytes alone, so where the guess came from does not matter. |
+
+The old row's address finds the guess, and is only a hint. Changes without an equal guess are added to the groups at the commit. Probing them apart would give a route
+two stretches, or cost rows times routes. Groups are kept in order of rank as they grow, and stay with the commit in the log, so rear lanes, resumes and summaries use them too.
+A probe goes through the fewer of its own hashes and the commit's.
+
+## What it assumes
+
+- Rows do not change while a guess holds them.
+- A form's groups have all of the table's changes. A shape with any form that was not grouped is probed row by row.
+
+`TestAForeseenCommitReachesExactlyItsRoutesWhateverWasGuessed` and `TestEveryStepOfForeseenCommits` both failed when the check compared only old rows. The second also failed when unforeseen changes were left out.
+
+## Results
+
+`BenchmarkRoutingABulkUpdate` has 40,000 rows, and three shards in turn. With the check, it takes 1.4 ms against 4.3, in one run. Its rows are in the cache and it has one shape of route, so it flatters the old way.
+On PostgreSQL 18, a reader and a follower each foresaw five of six updates of 40,000 rows, which followed a rollback of the same rows. [The lanes' entry](lanes.md#results) has the runs at `slice`.
+
+## Limits
+
+In each of these cases the commit is routed row by row, as before.
+
+- Inserts, changes of key and routes on derived columns are not foreseen. A table needs 256 changes, at least half of them foreseen, and only its 16 commonest forms are grouped.
+- The first large commit uses up the guesses of all open transactions. After a rollback the store makes no second guess at the same rows, until a large commit or 10 s have passed.
+
+Writing staged rows into slabs before the commit, which may save 5 of `Apply`'s 8 ms, is not built.
