@@ -32,6 +32,19 @@ func (w *strict) OfferMany(position lsn.Position, s Stretch) {
 	w.watcher.OfferMany(position, s)
 }
 
+func (w *strict) checkExactly(changes []entry.TableChange) {
+	wanted := 0
+	for i := range changes {
+		if w.wants(&changes[i]) {
+			wanted++
+		}
+	}
+	stray := slices.ContainsFunc(w.offered, func(c *entry.TableChange) bool { return !w.wants(c) })
+	if stray || len(w.offered) != wanted || w.stretches > 1 {
+		w.t.Fatalf("route %+v got %d changes in %d stretches, and wants %d", w.rng, len(w.offered), w.stretches, wanted)
+	}
+}
+
 // guessAt gives guesses of which some are missing, out of order, doubled, or wrong in the new row alone.
 func guessAt(r *rand.Rand, changes []entry.TableChange) (guesses []entry.TableChange) {
 	for _, c := range changes {
@@ -85,16 +98,7 @@ func TestAForeseenCommitReachesExactlyItsRoutesWhateverWasGuessed(t *testing.T) 
 			}
 			index.ProbeLane(0, &c)
 			for _, w := range watchers {
-				wanted := 0
-				for i := range c.Changes {
-					if w.wants(&c.Changes[i]) {
-						wanted++
-					}
-				}
-				stray := slices.ContainsFunc(w.offered, func(c *entry.TableChange) bool { return !w.wants(c) })
-				if stray || len(w.offered) != wanted || w.stretches > 1 {
-					t.Fatalf("route %+v got %d changes in %d stretches, and wants %d", w.rng, len(w.offered), w.stretches, wanted)
-				}
+				w.checkExactly(c.Changes)
 			}
 		})
 	}

@@ -70,9 +70,9 @@ func (g *grouping) extend(f *form, guesses []entry.TableChange, first int) {
 	}
 }
 
-// sort merges the new hits into the rest, from the back.
-func (g *group) sort(scratch []hit) []hit {
-	fresh := append(scratch[:0], g.hits[g.sorted:]...)
+// sort merges the new hits into the rest, from the back. It takes and returns scratch space.
+func (g *group) sort(fresh []hit) []hit {
+	fresh = append(fresh[:0], g.hits[g.sorted:]...)
 	slices.SortFunc(fresh, compareHits)
 	for old, left := g.sorted, len(fresh); left > 0; {
 		if old > 0 && g.hits[old-1].rank > fresh[left-1].rank {
