@@ -74,6 +74,16 @@ With no context takeover a connection holds no state for it. Small batches are n
 As with compressed HTTP, someone who can both write into a user's result and watch the sizes of that user's packets may guess at other text within the same 32 KiB.
 Tokens are never in a node's output.
 
+## The client's time
+
+One run each in Node.js 20 on a busy machine, with a store in memory. The rows have four columns.
+
+| result | save | load | summary | applying a patch |
+|---|---|---|---|---|
+| 4,400 rows, 0.2 MB | 4 ms | 4 ms | 16 ms | 22 ms |
+| 10,000 rows, 1.3 MB | 10 ms | 15 ms | 18 ms | 42 ms |
+| 10,000 rows, 15 MB | 93 ms | 107 ms | 89 ms | 376 ms |
+
 ## A wrong guess
 
 The browser test first waited twice the history, and got a replay where it expected a reset. A node allows 5 seconds more than `--history`.
@@ -81,3 +91,12 @@ The browser test first waited twice the history, and got a replay where it expec
 ## Not done
 
 The Go client has no storage, patches or compression. A storm of browsers with large results was not measured with compression.
+
+`client.mutate` is not built. Three things stand in the way of the obvious design, which patches the latest rows until `waitFor` resolves:
+
+- The commit's step usually arrives before the write returns, and the position that it returns may be past the commit. Meanwhile a patch such as "add one" counts twice.
+  So either patches must be idempotent, or a patched query must keep its rows from before the write, and be marked stale if that lasts.
+- Under overlapping writes such rows would never advance, unless each write starts after the one before has settled.
+- A hook's Drizzle or Kysely rows are converted only when it renders, and an endless list takes its cuts from its rows. Patches must apply after both.
+
+The saved rows are the node's cells, apart from the application's rows, so an optimistic row could not reach the store.

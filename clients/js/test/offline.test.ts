@@ -7,6 +7,7 @@ import { type ClientEvent, type ClientOptions, type Subscription, sql } from "..
 import { type OfflineOptions, offlineStorage, type Store } from "../src/offline/index.js";
 import { ownerOf } from "../src/offline/owner.js";
 import { sha256 } from "../src/offline/sha256.js";
+import { Views } from "../src/views.js";
 import { end, fakeWorld, insert, patch, reset, stale } from "./fake.js";
 
 const jwt = (claims: string) => `h.${Buffer.from(claims).toString("base64url")}.s`;
@@ -76,6 +77,21 @@ test("a client that connects before its first subscription has them too", async 
   await world.pass(10);
   (await world.connect()).step();
   assert.equal(shown(client.subscribe(jobs)), "live boiler");
+});
+
+test("a hook gets kept rows only together with the other hooks' rows of that position", async (t) => {
+  const { launch, connect, pass } = await device(t);
+  const { client, list } = await launch();
+  list.close();
+  const views = new Views(client);
+  views.watch("jobs", views.compile(jobs), {}, () => {});
+  const node = await connect();
+  node.step(insert(node.ids[0]!, 0, ["2", "roof"]), insert(node.ids[1]!, 0, ["2", "dog"]));
+  views.watch("notes", views.compile(notes), {}, () => {});
+  const lengths = () => ["jobs", "notes"].map((key) => views.shown(key).rows.length);
+  assert.deepEqual(lengths(), [1, 0]);
+  await pass(50);
+  assert.deepEqual(lengths(), [2, 2]);
 });
 
 test("another user, role or tenant sees none, and neither does a client with no token", async (t) => {
