@@ -142,6 +142,7 @@ test("rows are saved under new claims only once a node has computed them for tho
   assert.equal(shown(client.subscribe(notes)), "loading");
   node.step(insert(node.ids[0]!, 0, ["2", "roof"]));
   assert.equal(await reopened(), "loading");
+  node.step();
   node.acceptToken();
   assert.equal(await reopened(), "loading");
   node.step(reset(node.ids[0]!, ["9", "other"]));
