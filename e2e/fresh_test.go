@@ -64,7 +64,7 @@ func TestRequestsBringHeartbeatsForwardWithinTheCap(t *testing.T) {
 					if result, err := counter.Wait(bounded(t)); err != nil || result.Rows[0][0].Text != strconv.Itoa(n) {
 						t.Errorf("after write %d a first result is %v, %v", n, result, err)
 					}
-					if err := c.WaitFor(bounded(t), written); err != nil {
+					if err := c.WaitFor(bounded(t), c.Position()); err != nil {
 						t.Error(err)
 					}
 				})

@@ -18,6 +18,8 @@ PostgreSQL also sends only log that is flushed. On a quiet primary the last 100 
 ## Design
 
 - `Engine` calls `WantProof` at a subscribe or an await. Resumes and refreshes do not, since P8 names who may.
+- A first version hurried at every await. But a client that is about to turn stale awaits its own position, so a storm of resumes could have reached the primary.
+  Such a position is over a second old, and a write that somebody waits for is not. Telling them apart so needs no change to clients.
 - The reader begins heartbeats at least 5.1 ms apart, one at a time. With 5.0, a slow one and 200 quick ones could fall in one second.
 - A follower sends its upstream a status with `Hurry`, at most once a millisecond, and gets its vouch at the next proof. `Hurry` is a stamp and not a flag,
   so a status that overtakes it says the same. Other peers hear of proofs at most every 75 ms, or 50 nodes would send 500,000 statuses a second.

@@ -12,7 +12,7 @@ import (
 // Await implements delivery.Session.
 func (s *session) Await(position lsn.Position) {
 	s.flushAt(position)
-	s.flushWhenProved()
+	s.flushWhenProved(position)
 }
 
 // flushAt has progress sent as soon as the session is at or past a position.

@@ -195,6 +195,11 @@ func TestRequestsAskForAProofAndAreAnsweredAtIt(t *testing.T) {
 		if prove(time.Now()); counting.flushes.Load() != before+1 || h.engine.current.Load().proofs.running.Load() {
 			t.Error("the await is still being answered")
 		}
+
+		time.Sleep(recentWrite)
+		if c.session.Await(h.db.Store.Head()); wanted.After(time.Now()) {
+			t.Error("a client that is about to turn stale brought a heartbeat forward")
+		}
 	})
 }
 

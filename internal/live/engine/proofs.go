@@ -6,11 +6,17 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
 )
 
 // clientClockSlack is how much older than it is a client usually takes a proof to be. It is told whole
 // milliseconds, and allows for its ping's way. One that is further out asks again.
 const clientClockSlack = 3 * time.Millisecond
+
+// recentWrite is how old an awaited position may be to bring a heartbeat forward. A client that is about to turn stale, as
+// after a resume, awaits an older one, and that must cost the primary nothing.
+const recentWrite = time.Second
 
 // awaitProof follows the log until that is proved as of an instant, or for maxStartAge.
 func (r *runner) awaitProof(ctx context.Context, asked time.Time) {
@@ -134,7 +140,7 @@ func (ep *epoch) wantProof(asOf time.Time) {
 }
 
 // flushWhenProved follows an await with progress that is fresh as of its arrival, which a client's wait for a write needs.
-func (s *session) flushWhenProved() {
+func (s *session) flushWhenProved(awaited lsn.Position) {
 	s.mu.Lock()
 	ep, arrived, watched := s.scope.epoch, time.Now(), !s.awaitedAt.IsZero()
 	s.awaitedAt = arrived
@@ -142,7 +148,10 @@ func (s *session) flushWhenProved() {
 	if ep.config.WantProof == nil {
 		return
 	}
-	if ep.wantProof(arrived.Add(clientClockSlack)); watched {
+	if arrived.Sub(ep.config.FreshAsOf(ep.history, awaited)) < recentWrite {
+		ep.wantProof(arrived.Add(clientClockSlack))
+	}
+	if watched {
 		return
 	}
 	flushed := arrived
