@@ -149,6 +149,7 @@ func (s *scope) rowEntry(t *catalog.Table, row []*logical.Var) *entry {
 		if c.Generated != "" {
 			generated = append(generated, named)
 		} else if c.NotNull && e.present == nil {
+			s.catalog.NoteColumn(c.Name) // A new one may have been NULL at first.
 			e.present = row[i]
 		}
 	}
