@@ -10,7 +10,7 @@ as the new column alone. [An earlier entry](bug-promises-8.md) concluded that on
 
 | option | verdict, by reasoning unless it says otherwise |
 |---|---|
-| Compare the two descriptions, or the two plans | Leaks in the twin. |
+| Compare the two descriptions, or the two plans | Leaks in the twin. Measured: with the count of updates ignored, the generated test gives a forbidden row. |
 | Account for every transaction ID between two ticks | An application's write may hold a `GRANT` too. |
 | Keep a snapshot from before, and read the old version's `xmax` | Exact, also for many statements in one transaction. But it takes a connection, holds up `CREATE INDEX CONCURRENTLY`, and delays pruning in the application's hot tables. |
 | Ask `currtid2` for each place in the page, and count those that lead to the present version | It cannot tell a version from before the last look from one that took its place after pruning. |
@@ -40,6 +40,22 @@ A doubt still lists bare names, and its parts only narrow them. A node that igno
 ## Describing by identity
 
 A look describes the relations whose OIDs changed, those that depend on them, and those whose text has both their name and their schema. Before, a new tenant had all its namesakes described again.
+
+One run each on PostgreSQL 18, side by side on three busy cores, beside 200 schemas of 20 tables. It is the longest wait of an unrelated table's update:
+
+| a new tenant has | by bare name | by identity |
+|---|---|---|
+| the same names | 4.0 s | 2.1 s |
+| new names | 2.0 s | 1.6 s |
+
+The rest is work that grows with the whole catalog, which is still read and shipped at each change.
+
+## What it gains
+
+Of eight harmless migrations amid writes, with 500 users, only the empty partition still resets. The node reads 4.0 times the rows that opening those queries took: once for that, and once for each of three new columns.
+
+**Wrong guesses.** That a change which causes no doubt need not be logged: the next reader would have found it by the old stamp, and reset for it at any later takeover. And that a query which names no new column cannot depend on one: an outer join takes
+a table's first `NOT NULL` column to show that a row is there, and a new one may have been filled in only later. Both were found by reading.
 
 ## What is left
 

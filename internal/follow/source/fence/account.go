@@ -68,6 +68,13 @@ func (a *account) learn(cat *catalog.Catalog, relabelled []string, doubt *catalo
 	a.set(a.doubting(cat))
 }
 
+// restamp has the catalog logged after changes that may have caused no doubt. The next reader could not tell that they were harmless.
+func (a *account) restamp(until lsn.Position) {
+	cat := a.doubting(a.catalog)
+	cat.Stamp.Changed, a.due = until, true
+	a.set(cat)
+}
+
 // know replaces the stamp's Known, for the next reader too.
 func (a *account) know(known map[string]string) {
 	cat := a.doubting(a.catalog)

@@ -211,7 +211,10 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	if first {
 		doubt = doubt.Join(f.account.inherit(found.before))
 	}
-	if f.account.learn(cat, found.relabelled, doubt, until); f.account.due {
+	if f.account.learn(cat, found.relabelled, doubt, until); len(found.steady)+len(found.harmless) > 0 {
+		f.account.restamp(until)
+	}
+	if f.account.due {
 		f.pace.Reserve()
 		f.nudger.wantEntry()
 	}

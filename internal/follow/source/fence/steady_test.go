@@ -100,3 +100,15 @@ func TestANewReaderCountsNoUpdates(t *testing.T) {
 		t.Error("only a part of the table is in doubt")
 	}
 }
+
+func TestAHarmlessChangeIsNotDoubtedByTheNextReader(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	for _, change := range []string{"ALTER TABLE teams SET (fillfactor = 90)", "ALTER DATABASE THIS SET work_mem = 100"} {
+		r.exec(change)
+		check(t, r.nothingFound())
+		r.account.log(nil)
+		r.start(r.account.logged)
+		check(t, r.nothingFound())
+	}
+}
