@@ -8,10 +8,10 @@ type Row = { id: number; round: number; note: string | null };
 
 /** Each has the row 0, whose round says which commit the result is from. */
 const texts = [
-  "SELECT id, round, note FROM visits ORDER BY id",
-  "SELECT id, round, note FROM visits ORDER BY round DESC, id LIMIT 300",
-  "SELECT id, round, note FROM visits WHERE id % 50 = 0 ORDER BY note, id",
-  "SELECT least(id, 1) AS id, round, NULL::text AS note FROM visits ORDER BY 1, 2",
+  "SELECT id, round, note FROM errands ORDER BY id",
+  "SELECT id, round, note FROM errands ORDER BY round DESC, id LIMIT 300",
+  "SELECT id, round, note FROM errands WHERE id % 50 = 0 ORDER BY note, id",
+  "SELECT least(id, 1) AS id, round, NULL::text AS note FROM errands ORDER BY 1, 2",
 ];
 
 test("through random restarts, closes and patches, all results are those of one commit", async (t) => {
@@ -20,9 +20,9 @@ test("through random restarts, closes and patches, all results are those of one 
     seed = (seed * 48271) % 2147483647;
     return seed % limit;
   };
-  await write(`CREATE TABLE visits (id int PRIMARY KEY, round int NOT NULL, note text);
-    GRANT SELECT ON visits TO authenticated;
-    INSERT INTO visits SELECT n, 0, CASE WHEN n % 3 > 0 THEN 'größe 🌧 ' || n END FROM generate_series(0, 999) n`);
+  await write(`CREATE TABLE errands (id int PRIMARY KEY, round int NOT NULL, note text);
+    GRANT SELECT ON errands TO authenticated;
+    INSERT INTO errands SELECT n, 0, CASE WHEN n % 3 > 0 THEN 'größe 🌧 ' || n END FROM generate_series(0, 999) n`);
   const answers: Row[][][] = [];
   const record = async () => answers.push(await Promise.all(texts.map(async (text) => (await pool.query(text)).rows)));
   await record();
@@ -79,8 +79,8 @@ test("through random restarts, closes and patches, all results are those of one 
     check();
 
     const from = 1 + random(999);
-    await pool.query(`UPDATE visits SET round = ${round} WHERE id = 0 OR id BETWEEN ${from} AND ${from + random(30)};
-      DELETE FROM visits WHERE id = ${1 + random(999)}; INSERT INTO visits VALUES (${1000 + round}, ${round}, '')`);
+    await pool.query(`UPDATE errands SET round = ${round} WHERE id = 0 OR id BETWEEN ${from} AND ${from + random(30)};
+      DELETE FROM errands WHERE id = ${1 + random(999)}; INSERT INTO errands VALUES (${1000 + round}, ${round}, '')`);
     await record();
     check();
     client.reconnect();
