@@ -49,6 +49,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [function-bodies](function-bodies.md): Running function bodies exactly
 - [planner](planner.md): The planner: one pass down, with no projections and no statistics
 - [plans-by-cost](plans-by-cost.md): Plans by cost: measure them instead of estimating
+- [search-and-paths](search-and-paths.md): Text search and JSON paths
 - [derived-columns](derived-columns.md): Derived columns, and other plans that read too much
 
 ### Tables and windows

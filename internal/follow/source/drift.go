@@ -36,8 +36,6 @@ type formula struct {
 	Column int
 	// Differs is a condition on a row.
 	Differs string
-	// Words is set for a tsvector, which takes long to make and which nodes never compute.
-	Words bool
 	// Untrusted is set if the condition could run a less trusted role's function.
 	Untrusted bool
 	// Blocks is the size of the table.
@@ -49,7 +47,7 @@ type formula struct {
 // is made of it, so not for those columns.
 const listFormulas = `SELECT adnum - 1,
 		format('concat(ROW(%I)) <> concat(ROW((%s)::%s))', attname, pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod)),
-		atttypid = 'tsvector'::regtype, EXISTS (
+		EXISTS (
 			WITH RECURSIVE types (id, made) AS (
 				SELECT atttypid, true
 				UNION SELECT coalesce(a.atttypid, refobjid), a.atttypid IS NULL FROM pg_depend
@@ -104,10 +102,7 @@ func findDrifted(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (dri
 
 // doubt says why the column cannot be served, or is empty if all its stored values are the expression's.
 func (f formula) doubt(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (string, error) {
-	switch {
-	case f.Words:
-		return "a tsvector is not computed", nil
-	case f.Untrusted:
+	if f.Untrusted {
 		return "comparing its stored values could run a less trusted role's function, in an index, statistics, a domain or a cast. " +
 			"Give that function to the role that ran the setup", nil
 	}

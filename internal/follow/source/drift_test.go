@@ -102,11 +102,16 @@ func TestAStoredColumnIsRefusedIfItsWritersSessionBearsOnIt(t *testing.T) {
 	}
 }
 
-func TestATsvectorIsNotMadeAgain(t *testing.T) {
+func TestATsvectorIsComparedToo(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), `CREATE TABLE docs (id int PRIMARY KEY, body text, words tsvector GENERATED ALWAYS AS (to_tsvector('simple', body)) STORED);
 		INSERT INTO docs VALUES (1, 'a')`)
 	check(t, m.source.widen(t.Context()))
 	found := must(m.source.read(t.Context(), m.computing("docs", "to_tsvector('simple', body)")))(t)
-	wantEqual(t, "the columns that no comparison has cleared", found.drifted, []int{2})
+	wantEqual(t, "the number of columns that differ", len(found.drifted), 0)
+
+	m.exec(`ALTER TEXT SEARCH DICTIONARY simple (StopWords = english); INSERT INTO docs VALUES (2, 'the');
+		ALTER TEXT SEARCH DICTIONARY simple (StopWords)`)
+	found = must(m.source.read(t.Context(), m.computing("docs", "to_tsvector('simple', body)")))(t)
+	wantEqual(t, "the columns that differ", found.drifted, []int{2})
 }

@@ -31,6 +31,8 @@ type Func struct {
 	restyle func(*value.Style) evalFunc
 	depends dependence
 	prints  bool
+	// searchesByDefault is set if default_text_search_config matters.
+	searchesByDefault bool
 }
 
 // SetFunc is one overload of a function that returns rows, such as generate_series or unnest.

@@ -210,6 +210,7 @@ func TestManualListsEveryName(t *testing.T) {
 	// The grammar turns syntax into calls of these.
 	internal := []string{"array", "subscript", "slice", "like_escape", "similar_to_escape", "~~", "!~~", "~~*", "!~~*"}
 	for _, s := range slices.Concat(signatures(all.funcs), signatures(all.setFuncs), signatures(all.aggregates), signatures(all.windows)) {
+		s.name = strings.TrimSuffix(s.name, "_tz") // The manual has one remark for all those.
 		name := strings.Replace(strings.Replace(s.name, "jsonb", "json", 1), "json", "json[b]", 1)
 		if !slices.Contains(internal, s.name) && !strings.Contains(text, "`"+s.name+"`") && !strings.Contains(text, "`"+name+"`") {
 			t.Errorf("docs/reference/functions.md lacks %s", s.name)

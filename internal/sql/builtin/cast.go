@@ -155,7 +155,7 @@ func findCast(s *value.Style, from, to value.Type) cast {
 }
 
 func inputCast(s *value.Style, context CastContext, to value.Type) cast {
-	if kind := to.Kind(); kind == value.KindText && to.Base != value.BaseName && to.Base != value.BaseOpaque {
+	if kind := to.Kind(); kind == value.KindText && to.Base != value.BaseName && to.Base != value.BaseOpaque && !to.Base.HeldAsPrinted() {
 		c := totalCast(context, func(v value.Value) value.Value { return value.Text(v.Str()) })
 		c.infallible = to.Base != value.BaseEnum
 		return c

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -34,6 +35,14 @@ func evaluate(t testing.TB, declaration string, texts ...string) (value.Value, e
 func TestCostlyCallsAreRefused(t *testing.T) {
 	const limit, overflow = sqlerr.ProgramLimitExceeded, sqlerr.NumericValueOutOfRange
 	long, deep := strings.Repeat("a", 1<<20), strings.Repeat("[", 9000)+strings.Repeat("]", 9000)
+	var manyPlaces, manyWords string
+	for i := range 200 {
+		manyPlaces += fmt.Sprint(i+1, ",")
+	}
+	manyPlaces += "201"
+	for i := range 1000 {
+		manyWords += fmt.Sprintf(" w%d:%s", i, manyPlaces)
+	}
 	for _, c := range []struct {
 		declaration string
 		args        []string
@@ -66,6 +75,28 @@ func TestCostlyCallsAreRefused(t *testing.T) {
 		{"jsonb_pretty(jsonb)", []string{deep}, limit},
 		{"jsonb_strip_nulls(jsonb)", []string{deep}, limit},
 		{"@>(jsonb, jsonb)", []string{"[" + strings.Repeat("0,", 9000) + "1]", "[" + strings.Repeat("1,", 9000) + "1]"}, limit},
+		{"to_tsvector(text)", []string{strings.Repeat("1_", 1<<19)}, limit},
+		{"to_tsvector(text)", []string{strings.Repeat("<!--", 1<<18)}, limit},
+		{"to_tsvector(text)", []string{strings.Repeat("<a '", 1<<18) + "/" + strings.Repeat("./", 1<<19)}, limit},
+		{"to_tsvector(text)", []string{long + long + long}, limit},
+		{"to_tsquery(text)", []string{strings.Repeat("(", 1<<20)}, limit},
+		{"websearch_to_tsquery(text)", []string{strings.Repeat("cat ", 1<<18)}, limit},
+		{"websearch_to_tsquery(text)", []string{strings.Repeat(`"`+strings.Repeat("1_", 1000)+`" `, 500)}, limit},
+		{"to_tsvector(jsonb)", []string{"[" + strings.Repeat(`"`+strings.Repeat("1_", 1000)+`",`, 500) + "1]"}, limit},
+		{"cast(text) tsquery", []string{strings.Repeat("a&", 1<<19) + "a"}, limit},
+		{"cast(text) tsvector", []string{strings.Repeat(long[:2000]+"b ", 5000)}, limit},
+		{"@@(tsvector, tsquery)", []string{manyWords, strings.Repeat("w:* <0> ", 999) + "w:*"}, limit},
+		{"ts_rank_cd(tsvector, tsquery)", []string{manyWords, strings.Repeat("w:* & ", 9) + "x"}, limit},
+		{"ts_rank(tsvector, tsquery)", []string{manyWords + " a:" + manyPlaces + " b:" + manyPlaces, "a & b & w:*"}, limit},
+		{"ts_headline(text, tsquery)", []string{strings.Repeat("b ", 1<<19), "b"}, limit},
+		{"ts_headline(text, tsquery)", []string{"b c", strings.Repeat("(b & c) | ", 40) + "b"}, limit},
+		{"word_similarity(text, text)", []string{"aaa", long}, limit},
+		{"similarity(text, text)", []string{"a", long + "a"}, limit},
+		{"jsonb_path_query_array(jsonb, jsonpath)", []string{deep, "$.**.**.**"}, limit},
+		{"@?(jsonb, jsonpath)", []string{"[" + strings.Repeat("0,", 9000) + "0]", "$[*] ? ($[*] > $[*])"}, limit},
+		{"@@(jsonb, jsonpath)", []string{"1e900", "$ * $ * $ > 0"}, limit},
+		{"@?(jsonb, jsonpath)", []string{"1", "$" + strings.Repeat(` ? (@ like_regex "a{250}")`, 200)}, limit},
+		{"cast(text) jsonpath", []string{strings.Repeat("(", 1<<20)}, limit},
 	} {
 		if _, err := evaluate(t, c.declaration, c.args...); err == nil || sqlerr.From(err).Code != c.want {
 			t.Errorf("%s gave %v, want %s", c.declaration, err, c.want)

@@ -6,12 +6,32 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // A value of an opaque type is held as the text that its output function gave. This file has what
 // is known of such texts.
+
+// The types whose values name a part of text search. They are held as they were written.
+var (
+	RegConfig     = value.Type{Base: value.BaseOpaque, Name: "pg_catalog.regconfig", Naming: true}
+	RegDictionary = value.Type{Base: value.BaseOpaque, Name: "pg_catalog.regdictionary", Naming: true}
+)
+
+// operandTypes has the opaque types that some function takes.
+var operandTypes = map[resolve.Type]value.Type{
+	"regconfig": RegConfig, "regdictionary": RegDictionary, "char": {Base: value.BaseOpaque, Name: "pg_catalog.char"},
+}
+
+// OperandType gives how to hold such a type. It is zero for any other.
+func OperandType(name resolve.Type) value.Type { return operandTypes[name] }
+
+// IsOperandType reports whether t is one of them.
+func IsOperandType(t value.Type) bool {
+	return t.Base == value.BaseOpaque && t == operandTypes[resolve.Type(strings.TrimPrefix(t.Name, "pg_catalog."))]
+}
 
 // opaqueText gives what turns the output of an opaque type into its cast to text. It is nil for
 // the many types in which those are the same.
@@ -63,7 +83,7 @@ func isOutput(t value.Type, text string) bool {
 	case strings.HasSuffix(name, "range"):
 		return text == "empty" || text == "(,)"
 	default:
-		return name == "tsvector" && text == ""
+		return name == "char" && len(text) == 1
 	}
 }
 
@@ -84,6 +104,12 @@ func isAddress(text string, network bool) bool {
 // OpaqueCheck gives a function that passes on a value of an opaque type, or an array of them, if
 // that is already as PostgreSQL would write it. Fanlight cannot run the type's input function.
 func OpaqueCheck(t value.Type) *Func {
+	if t.Element() == RegConfig {
+		return styledCheck("configuration", t, value.SearchConfigurations, func(s *value.Style, v value.Value) error {
+			_, err := configurationNamed(s, v.Str())
+			return err
+		})
+	}
 	return elementwise("output", t, t.Element(), func(v value.Value) (value.Value, error) {
 		if !isOutput(t, v.Str()) {
 			return value.Null, sqlerr.Unsupported("reading %s as a value of type %s", value.Excerpt(v.Str()), t.Element())

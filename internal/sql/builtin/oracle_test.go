@@ -61,10 +61,15 @@ func loadSamples(t testing.TB) map[string][]string {
 
 // newOracle needs PostgreSQL 18, since older releases lack functions and differ at the edges.
 func newOracle(t *testing.T, url string) *oracle {
-	o := &oracle{T: t, style: value.Plain, conn: pgtest.Connect(t, url).PgConn(), random: rand.New(rand.NewPCG(*seed, 0)), samples: loadSamples(t), reported: map[string]int{}}
+	o := anyReleaseOracle(t, url)
 	if version := o.conn.ParameterStatus("server_version"); version < "18" {
 		t.Skipf("the comparison of built-in functions needs PostgreSQL 18, and this is %s", version)
 	}
+	return o
+}
+
+func anyReleaseOracle(t *testing.T, url string) *oracle {
+	o := &oracle{T: t, style: value.Plain, conn: pgtest.Connect(t, url).PgConn(), random: rand.New(rand.NewPCG(*seed, 0)), samples: loadSamples(t), reported: map[string]int{}}
 	o.ask("SET statement_timeout = '2s'")
 	t.Cleanup(func() { t.Logf("seed %d: %d compared, %d refused", *seed, o.compared, o.refused) })
 	return o
@@ -76,7 +81,7 @@ func (o *oracle) ask(sql string) answer {
 	if fields := result.FieldDescriptions(); len(fields) > 0 {
 		a.oid = fields[0].DataTypeOID
 	}
-	if a.oid >= 16384 { // citext
+	if _, known := value.TypeOfOID(a.oid, -1); !known && a.oid != 0 { // Such as citext or tsvector, which go as text.
 		a.oid = value.Of(value.BaseText).OID()
 	}
 	for result.NextRow() {
@@ -131,6 +136,8 @@ func (o *oracle) expect(topic, sql string, got answer) {
 func sqlName(t value.Type) string {
 	if t.Array {
 		return string(t.Base) + "[]"
+	} else if IsOperandType(t) {
+		return `"` + string(identity(t)) + `"`
 	}
 	return string(t.Base)
 }

@@ -15,7 +15,7 @@ import (
 
 func TestAgainstPostgres(t *testing.T) {
 	url := pgtest.Start(t).URL()
-	pgtest.Exec(t, url, "CREATE EXTENSION citext")
+	pgtest.Exec(t, url, "CREATE EXTENSION citext; "+searchSetup)
 	for name, compare := range map[string]func(*oracle){
 		"input": compareInput, "binary": compareBinary, "order": compareOrder, "casts": compareCasts, "modifiers": compareModifiers,
 		"resolution": compareResolution, "functions": compareFunctions,

@@ -128,7 +128,11 @@ func Implements(name string) bool {
 // or to search without regard to case.
 func checkOperands(name string, args []value.Type) error {
 	switch name {
-	case "@>", "<@", "&&", "array_position", "array_positions", "array_remove", "array_replace", "min", "max":
+	case "&&", "@>", "<@":
+		if args[0].Array {
+			return CheckEquality(args[0])
+		}
+	case "array_position", "array_positions", "array_remove", "array_replace", "min", "max":
 		return CheckEquality(args[0])
 	case "strpos", "replace", "split_part", "translate":
 		if args[0].Base == value.BaseCIText {
@@ -146,5 +150,6 @@ var definitions = []func(*registry){
 	defineIntegers, defineFloats, defineNumerics, defineTimeArithmetic, defineText, defineLike,
 	defineJSONAccess, defineJSONBuilders, defineJSONB, defineArrays, defineSetFuncs,
 	defineMath, defineVolatile, defineEncodings, defineFormat, defineRegexps, defineTimeParts, defineTime,
+	defineSearch, defineSearchParts, definePaths, defineExtensions,
 	defineAggregates, defineSums, defineCollections, defineWindows,
 }

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -41,7 +42,7 @@ func parseSignature(text string) signature {
 func parseTypes(list string) (types []value.Type) {
 	for name := range strings.FieldsSeq(strings.ReplaceAll(list, ",", " ")) {
 		base, array := strings.CutSuffix(name, "[]")
-		types = append(types, value.Type{Base: value.Base(base), Array: array})
+		types = append(types, cmp.Or(operandTypes[resolve.Type(name)], value.Type{Base: value.Base(base), Array: array}))
 	}
 	return types
 }
@@ -64,6 +65,8 @@ func identity(t value.Type) resolve.Type {
 	switch {
 	case pseudoTypes[t] != "":
 		return pseudoTypes[t]
+	case IsOperandType(t):
+		return resolve.Type(strings.TrimPrefix(t.Name, "pg_catalog."))
 	case t.Name != "":
 		id += resolve.Type(" " + t.Name)
 	}

@@ -140,3 +140,13 @@ func (a *Aggregate) In(styles Styles) (*Aggregate, error) {
 
 // Prints reports whether the result holds the text of the arguments, whatever their types.
 func (a *Aggregate) Prints() bool { return a.body.depends != nil }
+
+// styledCheck gives a function that passes on a value of type t, if it or each of its elements passes a check.
+func styledCheck(name string, t value.Type, aspects value.Aspects, check func(*value.Style, value.Value) error) *Func {
+	in := func(s *value.Style) *Func {
+		return elementwise(name, t, t.Element(), func(v value.Value) (value.Value, error) { return v, check(s, v) })
+	}
+	f := in(value.Plain)
+	f.depends, f.restyle = always(aspects), func(s *value.Style) evalFunc { return in(s).Eval }
+	return f
+}

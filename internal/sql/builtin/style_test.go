@@ -16,7 +16,7 @@ import (
 // claim to depend on none.
 func TestStylesAgainstPostgres(t *testing.T) {
 	url := pgtest.Start(t).URL()
-	pgtest.Exec(t, url, "CREATE EXTENSION citext")
+	pgtest.Exec(t, url, "CREATE EXTENSION citext; "+searchSetup)
 	patches, err := zones.Survey(t.Context(), pgtest.Connect(t, url))
 	if err != nil {
 		t.Fatal(err)

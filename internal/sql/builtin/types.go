@@ -57,9 +57,9 @@ func isString(t value.Type) bool { return categoryOf(t) == categoryString }
 // CheckEquality fails for a type whose values cannot be compared.
 func CheckEquality(t value.Type) error {
 	switch t.Base {
-	case value.BaseJSON:
+	case value.BaseJSON, value.BaseJSONPath:
 		return sqlerr.New(sqlerr.UndefinedFunction, "could not identify an equality operator for type %s", t)
-	case value.BaseOpaque:
+	case value.BaseOpaque, value.BaseTSVector, value.BaseTSQuery:
 		return sqlerr.Unsupported("comparing values of type %s", t)
 	}
 	return nil

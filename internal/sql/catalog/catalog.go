@@ -55,6 +55,13 @@ type Catalog struct {
 	Release int `json:"release,omitempty"`
 	// CITextSchema is where citext is installed.
 	CITextSchema string `json:"citext_schema,omitempty" doubt:"citext"`
+	// CType is the database's LC_CTYPE, which text search and trigrams follow under any provider.
+	CType string `json:"ctype,omitempty"`
+	// Searches has the schemas of the text search configurations simple and english, and of the dictionary
+	// unaccent. One is missing if it has been altered, or if another of its kind has its name.
+	Searches map[string]string `json:"searches,omitempty"`
+	// SearchVersion changes whenever one of those configurations is altered, even if it is then restored.
+	SearchVersion string `json:"search_version,omitempty" doubt:"nobody"`
 	// These hold all else that is not built in and that a name can stand for, extensions' included.
 	Signatures []*Signature      `json:"signatures,omitempty"`
 	Operators  []*Operator       `json:"operators,omitempty"`

@@ -73,6 +73,12 @@ func (c *Catalog) HeldTypes(opaque string) []value.Base {
 	return c.StyledTypes[opaque]
 }
 
+// StandardSearch gives the schema of one of Searches, or "".
+func (c *Catalog) StandardSearch(name string) string {
+	c.consult(name)
+	return c.Searches[name]
+}
+
 var settingClaim = regexp.MustCompile(`^(?:([\w$]+(?:\.[\w$]+)+)=[ \t]*([^*\s][^\n\r]*)|((?:[\w$]+\.)+\*)=[ \t]*(\*))$`)
 
 // mistypedClaim finds a second mapping, or quotes that no shell took off. No token has such a claim, so its setting would be unset.

@@ -2,6 +2,7 @@ package planner_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -85,6 +86,50 @@ func TestQueryThatCannotFailOnARowKeepsAFunctionsKeys(t *testing.T) {
 	} {
 		if got := ways(live(t, cat, sql)); slices.Contains(got, whole) {
 			t.Errorf("%s reads all projects: %q", sql, got)
+		}
+	}
+}
+
+// The same holds for a definer's function that returns a set, and for one that a view calls.
+func TestSetFunctionsAndViewsGiveAProbeNoHiddenKeys(t *testing.T) {
+	const definer = " STABLE SECURITY DEFINER AS "
+	for _, body := range []string{
+		"FROM raw WHERE code = guess AND n > 0",
+		"FROM raw WHERE code = guess AND 1 = id % 2",
+		"FROM raw JOIN shares ON doc = id WHERE code = guess AND who = auth.jwt() ->> 'sub'",
+		"FROM raw LEFT JOIN shares ON doc = id WHERE code = guess AND coalesce(who, '1') = '1'",
+		"FROM raw, shares WHERE code = guess AND who = '9'",
+	} {
+		ddl := `
+			CREATE FUNCTION ids(guess text) RETURNS SETOF int LANGUAGE sql` + definer + `$$ SELECT id ` + body + ` $$;
+			CREATE FUNCTION ids_pl(guess text) RETURNS SETOF int LANGUAGE plpgsql` + definer + `$$ BEGIN RETURN QUERY SELECT id ` + body + `; END $$;
+			CREATE FUNCTION id_array(guess text) RETURNS int[] LANGUAGE sql` + definer + `$$ SELECT array(SELECT id ` + body + `) $$;
+			CREATE FUNCTION has(d int, guess text) RETURNS bool LANGUAGE sql` + definer + `$$ SELECT EXISTS (SELECT ` + body + ` AND id = d) $$;
+			CREATE VIEW by_call AS SELECT doc FROM shares WHERE has(doc, 'secret');
+			CREATE VIEW by_set AS SELECT doc FROM shares WHERE doc IN (SELECT ids('secret'));
+			CREATE VIEW by_column AS SELECT doc, has(doc, 'secret') AS ok FROM shares;
+			CREATE VIEW invoked_call WITH (security_invoker) AS SELECT doc FROM shares WHERE has(doc, 'secret');
+			CREATE VIEW invoked_set WITH (security_invoker) AS SELECT doc FROM shares WHERE doc IN (SELECT ids('secret'));
+			CREATE VIEW invoked_column WITH (security_invoker) AS SELECT doc, has(doc, 'secret') AS ok FROM shares;
+			GRANT SELECT ON by_call, by_set, by_column, invoked_call, invoked_set, invoked_column TO authenticated`
+		without, with := unseen(t, false), unseen(t, true)
+		without.Exec(ddl)
+		with.Exec(ddl)
+		for _, rows := range []string{
+			"shares WHERE doc IN (SELECT ids('secret')) AND", "shares WHERE doc IN (SELECT * FROM ids_pl('secret')) AND",
+			"shares WHERE doc = ANY (id_array('secret')) AND", "shares WHERE EXISTS (SELECT FROM ids('secret') i WHERE i = doc) AND",
+			"shares JOIN ids('secret') i ON i = doc WHERE", "shares WHERE doc IN (SELECT doc FROM by_call) AND",
+			"shares WHERE doc IN (SELECT doc FROM invoked_call) AND", "by_call WHERE", "by_set WHERE", "by_column WHERE ok AND",
+			"invoked_call WHERE", "invoked_set WHERE", "invoked_column WHERE ok AND",
+		} {
+			sql := "SELECT doc FROM " + rows + " 6 / (doc - 2) > 0"
+			if a, b := observe(t, without, sql), observe(t, with, sql); a != b {
+				t.Errorf("%s\nwith %s\nalone:  %s\nbeside: %s", sql, body, a, b)
+			}
+			sql = "SELECT doc FROM " + strings.Replace(rows, "WHERE", "WHERE 6 / (doc - 2) > 0 AND", 1) + " true"
+			if a, b := observe(t, without, sql), observe(t, with, sql); a != b {
+				t.Errorf("%s\nwith %s\nalone:  %s\nbeside: %s", sql, body, a, b)
+			}
 		}
 	}
 }

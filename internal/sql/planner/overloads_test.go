@@ -28,7 +28,8 @@ var operands = []string{
 	"(SELECT ROW(2, 'a'::text))",
 }
 
-const overloadsSchema = `CREATE EXTENSION citext; CREATE TYPE mood AS ENUM ('2', '1'); CREATE DOMAIN amount AS int;
+const overloadsSchema = `CREATE EXTENSION citext; CREATE EXTENSION pg_trgm; CREATE EXTENSION unaccent;
+	CREATE TYPE mood AS ENUM ('2', '1'); CREATE DOMAIN amount AS int;
 	CREATE DOMAIN word AS varchar; CREATE DOMAIN feeling AS mood; CREATE DOMAIN amounts AS int[]`
 
 // Each built-in name is called with operands of all types. Fanlight must give PostgreSQL's type and value,

@@ -68,6 +68,8 @@ var (
 		"id = 2", "id IN (4, 5)", "id > 1", "n > 2", "n <= 0", "code > '5'", "note = 'a'", "code LIKE 's%'",
 		"6 / n > 0", "n + n > 0", "abs(n) > 0", "code::int > 0", "code::int = 30", "'x' LIKE code", "code ~ code", "repeat(code, n) <> ''",
 		"note = current_user::text::int::text", "note IN ('a', current_user::text::int::text)", "n = (auth.jwt() ->> 'sub')::int",
+		"code::tsquery @@ 'a'::tsvector", "to_tsvector(code) @@ 'secret'", "similarity(code, 'secret') > 0", "code % 'secret'",
+		"jsonb_path_exists(to_jsonb(n), '$ ? (6 / @ > 0)')", "jsonb_path_match(to_jsonb(n), '6 / $')",
 		"md5(code) <> ''", "(n > 2 OR md5(note) = '')", "CASE WHEN n > 3 THEN md5(code) = '' ELSE true END",
 		"EXISTS (SELECT FROM shares x WHERE x.doc = 6 / n)", "id IN (SELECT 6 / (doc - 2) FROM shares WHERE who = '2')",
 		"note > current_user::text::int::text", "lower(note) = current_user::text::int::text", "note LIKE current_user::text::int::text",

@@ -51,9 +51,12 @@ func (f Folding) CIText(s string) Value {
 func (v Value) IsCIText() bool { return v.kind == KindCIText || v.kind == KindLocalCIText }
 
 // Folded is the text by which citext is compared.
-func (v Value) Folded() string {
-	rules, u := Folding(v.aux).split()
-	return u.Convert(unicode.LowerCase, v.s, rules.lower)
+func (v Value) Folded() string { return Folding(v.aux).Lower(v.s) }
+
+// Lower puts text in lower case.
+func (f Folding) Lower(s string) string {
+	rules, u := f.split()
+	return u.Convert(unicode.LowerCase, s, rules.lower)
 }
 
 func (f Folding) lower(s string) string {

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value/lexeme"
 )
 
 const notInRepertoire sqlerr.Code = "22021"
@@ -80,6 +81,14 @@ func (s *Style) parseScalar(t Type, text string) (Value, error) {
 		return ParseJSONB(text)
 	case BaseRecord:
 		return Null, sqlerr.Unsupported("input of anonymous composite types")
+	case BaseJSONPath:
+		_, printed, err := ParsePath(text)
+		return Text(printed), err
+	case BaseTSVector:
+		printed, err := lexeme.ParseVector(text)
+		return Text(printed), err
+	case BaseTSQuery:
+		return TSQuery(lexeme.Syntax{}.Parse(text))
 	default:
 		return Text(text), nil
 	}

@@ -27,9 +27,12 @@ const (
 )
 
 func parseStored(t Type, text string) (Value, error) {
+	if t.Base.HeldAsPrinted() && !t.Array {
+		return Text(text), CheckText(text)
+	}
 	v, err := Parse(t, text)
 	switch {
-	case err == nil:
+	case err == nil && !t.Base.HeldAsPrinted():
 	case t.Array:
 		if texts, textErr := Parse(Type{Base: BaseText, Array: true}, text); textErr == nil {
 			return texts.MapElements(func(element Value) (Value, error) { return parseStored(t.Element(), element.s) })

@@ -26,6 +26,18 @@ type Style struct {
 	NoArrayNulls  bool
 	Folding       Folding
 
+	// These say what text search and trigrams take for a word, and how they put it in lower case.
+	Alphabet Alphabet
+	WordCase Folding
+	// These are set if the text search configuration of that name is not as PostgreSQL ships it.
+	OtherSimple, OtherEnglish bool
+	// SearchConfiguration is the default one, or empty for english.
+	SearchConfiguration string
+	// PatternLetters is the collation.Letters that like_regex follows, or empty for the simple ones.
+	PatternLetters string
+	// Thresholds has pg_trgm's three, or nil for its defaults.
+	Thresholds *[3]float64
+
 	// Foreign lists the locale aspects under which text is not as in C.
 	Foreign Aspects
 	// Unknown lists the aspects whose settings could not be read, or have a value that is not modelled.
@@ -37,6 +49,16 @@ var Plain = &Style{}
 
 // Since reports whether values behave as they have since a release of PostgreSQL.
 func (s *Style) Since(release int) bool { return s.Release == 0 || s.Release >= release }
+
+// Alphabet says which characters are letters.
+type Alphabet uint8
+
+// The alphabets.
+const (
+	GlibcAlphabet Alphabet = iota
+	ASCIIAlphabet          // that of the locales C and POSIX
+	UnknownAlphabet
+)
 
 // DateOrder says how the numbers of an ambiguous date are read.
 type DateOrder uint8
@@ -71,7 +93,7 @@ const (
 )
 
 // Aspects is a set of the ways in which a Style can bear on an answer.
-type Aspects uint16
+type Aspects uint32
 
 // The aspects.
 const (
@@ -88,6 +110,11 @@ const (
 	NumberLocale
 	TimeLocale
 	CITextCase
+	Words
+	SearchConfigurations
+	DefaultSearch
+	Thresholds
+	PathPatterns
 	// These stand for what a release of PostgreSQL has changed.
 	Release16
 	Release17
@@ -96,7 +123,8 @@ const (
 
 var aspectSettings = [...]string{
 	"TimeZone", "timezone_abbreviations", "DateStyle", "DateStyle", "IntervalStyle", "IntervalStyle", "extra_float_digits",
-	"bytea_output", "array_nulls", "lc_monetary", "lc_numeric", "lc_time", "lc_ctype",
+	"bytea_output", "array_nulls", "lc_monetary", "lc_numeric", "lc_time", "lc_ctype", "lc_ctype", "", "default_text_search_config",
+	"a threshold of pg_trgm", "lc_ctype",
 }
 
 // Each lists the aspects one by one.
@@ -182,6 +210,13 @@ func (s *Style) Differences(in Aspects) string {
 	note(ByteaOutput, s.EscapedBytes, "escaped bytes")
 	note(ArrayInput, s.NoArrayNulls, "no array nulls")
 	note(CITextCase, s.Folding != SimpleFolding, "%s case", s.Folding)
+	note(Words, s.WordCase != SimpleFolding, "words in %s case", s.WordCase)
+	note(Words, s.Alphabet != GlibcAlphabet, "%s letters", [...]string{"glibc's", "ASCII", "unknown"}[s.Alphabet])
+	note(SearchConfigurations, s.OtherSimple, "other simple")
+	note(SearchConfigurations, s.OtherEnglish, "other english")
+	note(DefaultSearch, s.SearchConfiguration != "", "search by %q", s.SearchConfiguration)
+	note(PathPatterns, s.PatternLetters != "", "patterns in %s", s.PatternLetters)
+	note(Thresholds, s.Thresholds != nil, "thresholds %v", s.Thresholds)
 	for i, release := range []Aspects{Release16, Release17, Release18} {
 		note(release, !s.Since(16+i), "before release %d", 16+i)
 	}

@@ -27,6 +27,9 @@ const (
 	BaseInterval    Base = "interval"
 	BaseJSON        Base = "json"
 	BaseJSONB       Base = "jsonb"
+	BaseJSONPath    Base = "jsonpath"
+	BaseTSVector    Base = "tsvector"
+	BaseTSQuery     Base = "tsquery"
 	BaseRecord      Base = "record"
 	BaseEnum        Base = "enum"   // held as its label
 	BaseOpaque      Base = "opaque" // any other type: its text can be selected, and nothing else

@@ -13,7 +13,7 @@ type baseInfo struct {
 	display       string
 }
 
-// Types without a fixed OID are described to clients as text.
+// Types without a fixed OID, or whose binary form is not implemented, are described to clients as text.
 const textOID, textArrayOID = 25, 1009
 
 var bases = map[Base]baseInfo{
@@ -40,6 +40,9 @@ var bases = map[Base]baseInfo{
 	BaseJSON:        {KindJSON, 114, 199, "json"},
 	BaseJSONB:       {KindJSONB, 3802, 3807, "jsonb"},
 	BaseRecord:      {KindRecord, 2249, 2287, "record"},
+	BaseJSONPath:    {KindText, 0, 0, "jsonpath"},
+	BaseTSVector:    {KindText, 0, 0, "tsvector"},
+	BaseTSQuery:     {KindText, 0, 0, "tsquery"},
 	BaseEnum:        {KindText, 0, 0, ""},
 	BaseOpaque:      {KindText, 0, 0, ""},
 }

@@ -30,7 +30,7 @@ const (
 	KindUnchanged   // in a logged update, a column that keeps its old value
 
 	// These use s alone.
-	KindText   // text, varchar, name, enums and types that Fanlight does not know
+	KindText   // text, varchar, name, enums and the types that are held as they are printed
 	KindChar   // character(n): trailing spaces do not count in comparisons
 	KindCIText // case does not count in comparisons
 	KindBytes

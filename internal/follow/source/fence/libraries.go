@@ -16,6 +16,9 @@ func noteLibraries(cat *catalog.Catalog) {
 			continue
 		}
 		rows.Libraries = fmt.Sprintln(cat.Glibc, cat.ICU, cat.Edited)
+		if strings.Contains(expressions, "to_ts") || strings.Contains(expressions, "ts_headline") {
+			rows.Libraries += fmt.Sprintln("search", cat.SearchVersion)
+		}
 		for line := range strings.Lines(cat.Zones) {
 			if strings.Contains(expressions, "'"+zoneOf(line)+"'") {
 				rows.Libraries += line

@@ -2,6 +2,7 @@ package fence
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -53,6 +54,24 @@ func TestComputedColumnsAreComparedAgainUnderOtherLibraries(t *testing.T) {
 	r.start(old)
 	if got := r.findings(); got != "+teams" {
 		t.Errorf("after an upgrade, found %q", got)
+	}
+}
+
+// Rows that were written meanwhile have words that the restored configuration does not give.
+func TestComputedWordsAreComparedAgainAfterAConfigurationIsRestored(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec(`CREATE FUNCTION same(int) RETURNS int IMMUTABLE RETURN $1; ALTER FUNCTION same OWNER TO clerk; CREATE INDEX ON teams (same(id));
+		ALTER TABLE teams ADD motto text, ADD words tsvector GENERATED ALWAYS AS (to_tsvector('english', motto)) STORED`)
+	r.findings()
+	for _, sql := range []string{
+		"ALTER TEXT SEARCH DICTIONARY english_stem (StopWords); ALTER TEXT SEARCH DICTIONARY english_stem (StopWords = 'english')",
+		"ALTER TEXT SEARCH CONFIGURATION english DROP MAPPING FOR word; ALTER TEXT SEARCH CONFIGURATION english ADD MAPPING FOR word WITH english_stem",
+	} {
+		r.exec(sql)
+		if got := r.findings(); !strings.Contains(got, "+teams") {
+			t.Errorf("after %s, found %q", sql, got)
+		}
 	}
 }
 

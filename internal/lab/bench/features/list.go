@@ -71,6 +71,13 @@ var list = []feature{
 	{name: "LIKE with a prefix", sql: columns + "WHERE code LIKE $1 ORDER BY id", param: formatted("C%d-%%")},
 	{name: "ILIKE with a prefix", sql: columns + "WHERE code ILIKE $1 ORDER BY id", param: formatted("c%d-%%")},
 	{name: "LIKE in a group", sql: inGroup + "AND code LIKE '%-st%' " + newest, param: groupOf},
+	{name: "search by words", sql: columns + "WHERE to_tsvector('simple', code) @@ plainto_tsquery('simple', $1) " + newest, param: formatted("c%d-star")},
+	{name: "search by ILIKE", sql: columns + "WHERE code ILIKE $1 " + newest, param: formatted("%%c%d-sta%%")},
+	{name: "search by similarity", sql: columns + "WHERE code % $1 ORDER BY code <-> $1, id LIMIT 20", param: formatted("c%d-starr")},
+	{name: "search without accents", sql: columns + "WHERE unaccent(code) ILIKE unaccent($1) " + newest, param: formatted("%%c%d-stà%%")},
+	{name: "JSON path", sql: inGroup + "AND data @? '$ ? (@.size < 2)' " + newest, param: groupOf},
+	{name: "PostgREST's wrapper", param: groupOf, sql: `WITH pgrst_source AS (` + inGroup + newest + `)
+		SELECT count(t), coalesce(json_agg(t), '[]'), nullif(current_setting('response.status', true), '') FROM (SELECT * FROM pgrst_source) t`},
 	{name: "lower() =", sql: columns + "WHERE lower(code) = $1 ORDER BY id", param: formatted("c%d-star")},
 	{name: "IS NULL", sql: inGroup + "AND parent_id IS NULL " + newest, param: groupOf},
 	{name: "jsonb field =", sql: columns + "WHERE data ->> 'ref' = $1 ORDER BY id", param: formatted("R%d")},

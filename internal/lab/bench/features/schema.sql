@@ -8,6 +8,9 @@ CREATE ROLE features_plpgsql;
 CREATE ROLE features_either;
 CREATE ROLE features_chain;
 
+CREATE EXTENSION IF NOT EXISTS pg_trgm;
+CREATE EXTENSION IF NOT EXISTS unaccent;
+
 CREATE TYPE level AS ENUM ('urgent', 'high', 'normal', 'low');
 
 CREATE TABLE items (

@@ -184,7 +184,7 @@ func (c *change) createSchema(s *pg.CreateSchemaStmt) (err error) {
 
 // createExtension accepts the extensions that schemas load only for what is built in here.
 func createExtension(s *pg.CreateExtensionStmt) error {
-	if !slices.Contains([]string{"citext", "pgcrypto", "uuid-ossp", "plpgsql"}, s.Extname) {
+	if !slices.Contains([]string{"citext", "pg_trgm", "pgcrypto", "unaccent", "uuid-ossp", "plpgsql"}, s.Extname) {
 		return sqlerr.Unsupported("the extension %q", s.Extname)
 	}
 	return nil

@@ -295,3 +295,6 @@ func mayBeEmpty(n *syntax.Regexp) bool {
 func isAnchor(n *syntax.Regexp) bool {
 	return syntax.OpBeginLine <= n.Op && n.Op <= syntax.OpNoWordBoundary
 }
+
+// Size is about what matching costs for each byte of text.
+func (re *Regex) Size() int { return re.instructions }

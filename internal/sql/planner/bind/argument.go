@@ -45,7 +45,7 @@ func (s *scope) systemTypes(c *choice, args []operand) ([]value.Type, resolve.Ty
 		if takes[i] = arg.typ; s.rules.Base(given[i]) != s.rules.Base(types[i]) && arg.typ.Base != value.BaseRecord {
 			takes[i] = s.held(types[i], args...)
 		}
-		if takes[i].Base == value.BaseOpaque && c.Takes[i] != resolve.Any && !c.Takes[i].Polymorphic() {
+		if takes[i].Base == value.BaseOpaque && !builtin.IsOperandType(takes[i]) && c.Takes[i] != resolve.Any && !c.Takes[i].Polymorphic() {
 			refuseIf(takes[i].Nondeterministic, "an expression on "+takes[i].String()+", which is nondeterministic,")
 			s.refuseCallee(c.Of)
 		}

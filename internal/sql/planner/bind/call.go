@@ -128,7 +128,7 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 		in.args = unpacked(in.args)
 	}
 	if chosen.Places != nil {
-		in.args = withDefaults(inPlaces(chosen, in.args, slices.Max(chosen.Places)+1))
+		in.args = withDefaults(in.name, inPlaces(chosen, in.args, slices.Max(chosen.Places)+1))
 	}
 	q, o := s.systemFunction(in, returns)
 	if q == nil {
@@ -193,12 +193,16 @@ func unpacked(args []operand) []operand {
 	return append(args[:len(args)-1], logical.Each(array.Args, last.as)...)
 }
 
-// withDefaults fills the gaps between named arguments. Of the built-in functions that Fanlight has,
-// only make_interval can be left with any, and its defaults are zero.
-func withDefaults(args []operand) []operand {
+// withDefaults fills the gaps between named arguments. Of the built-in functions that Fanlight has, only
+// make_interval can be left with any, whose defaults are zero, and those of jsonpath, without variables.
+func withDefaults(name string, args []operand) []operand {
+	missing := operand{expr: &plan.Const{Value: value.Int(0)}, typ: int4Type}
+	if strings.HasPrefix(name, "jsonb_path_") {
+		missing = operand{expr: &plan.Const{Value: value.JSONB("{}")}, typ: value.Of(value.BaseJSONB)}
+	}
 	for i, arg := range args {
 		if arg.expr == nil {
-			args[i] = operand{expr: &plan.Const{Value: value.Int(0)}, typ: int4Type}
+			args[i] = missing
 		}
 	}
 	return args
@@ -222,6 +226,12 @@ func (s *scope) systemFunction(in invocation, returns resolve.Type) (*query, ope
 	case len(in.args) == 1 && name == "enum_range" && !in.args[0].typ.Array && in.args[0].typ.Base == value.BaseEnum:
 		labels := logical.Each(s.labels(in.args[0].typ), value.Text)
 		return nil, operand{expr: &plan.Const{Value: value.Array(labels)}, typ: in.args[0].typ.ArrayOf()}
+	case name == "ts_headline" && in.args[0].typ == builtin.RegConfig: // The result holds no text of that.
+		f := logical.Must(builtin.Function(name, typesOf(in.args)))
+		s.routine.noteStrict(f.Strict)
+		return nil, result(call(s.styled(f), s.coerceAll(in.args, f.Args)...), f.Result, in.args[1:]...)
+	case name == "unaccent":
+		in.args = s.withoutDictionary(in.args)
 	case name == "current_setting" && (len(in.args) == 1 || len(in.args) == 2):
 		return nil, s.setting(in.args)
 	case slices.Contains([]string{"set_config", "nextval", "setval", "currval", "pg_sleep", "clock_timestamp"}, name):

@@ -16,6 +16,7 @@ func (b *Binder) converts(o operand, to value.Type, context builtin.CastContext)
 
 // cast is an explicit cast, which may call one of the application's functions.
 func (s *scope) cast(o operand, to value.Type) operand {
+	o = s.dictionary(o, to)
 	if !s.printed() || s.bindings == nil {
 		return s.presentCast(o, to)
 	}
@@ -113,6 +114,7 @@ func (b *Binder) altered(name string, matches func(*catalog.Signature) bool) *ca
 // convertImplicitly casts to the type that was chosen for a value, held as `to`. If that is a domain or an
 // array of one, its modifier and constraints apply.
 func (s *scope) convertImplicitly(o operand, to value.Type, chosen resolve.Type) operand {
+	o = s.dictionary(o, to)
 	domain := s.typed(operand{typ: to}, chosen).domain
 	if domain == "" || domain == o.domain || chosen == s.rules.Base(s.typeOf(o)) {
 		return s.coerce(o, to, builtin.Implicit)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/resolve"
@@ -198,6 +199,8 @@ func (b *Binder) usuallyHeld(t resolve.Type) value.Type {
 		}
 	} else if base := value.Base(t); base.Known() {
 		return value.Of(base)
+	} else if held := builtin.OperandType(t); held.Base != "" {
+		return held
 	}
 	kind, name := b.rules.Info(t).Kind, string(t)
 	if !strings.Contains(name, ".") {

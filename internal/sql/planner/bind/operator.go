@@ -69,7 +69,7 @@ func (s *scope) operator(name string, args ...operand) operand {
 		}
 		return s.unlessNull(boolean(&plan.Compare{Op: op, Left: call(key, left.expr), Right: call(key, right.expr)}), args)
 	}
-	return s.unlessNull(s.returning(s.apply(builtinOperator(chosen.Of, typesOf(args)), args...), returns, args), args)
+	return s.unlessNull(s.returning(matchingTexts(s.apply(builtinOperator(chosen.Of, typesOf(args)), args...)), returns, args), args)
 }
 
 func builtinOperator(c *callee, takes []value.Type) *builtin.Func {

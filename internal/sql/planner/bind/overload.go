@@ -34,7 +34,7 @@ type (
 )
 
 // knownExtensions have functions that Fanlight implements.
-var knownExtensions = []string{"citext", "pgcrypto", "uuid-ossp"}
+var knownExtensions = []string{"citext", "pg_trgm", "pgcrypto", "unaccent", "uuid-ossp"}
 
 func builtIn(name resolve.Name, routines []*resolve.Routine) []*callee {
 	return logical.Each(routines, func(r *resolve.Routine) *callee {

@@ -35,7 +35,8 @@ var modelled = map[string]string{
 	"search_path": `"$user", public`, "timezone": "UTC", "timezone_abbreviations": "Default", "datestyle": "ISO, MDY",
 	"intervalstyle": "postgres", "extra_float_digits": "1", "bytea_output": "hex", "array_nulls": "on", "row_security": "on",
 	"transform_null_equals": "off", "standard_conforming_strings": "on", "lc_monetary": "C", "lc_numeric": "C", "lc_time": "C",
-	"plpgsql.variable_conflict": "error", "plpgsql.extra_errors": "none", "plpgsql.check_asserts": "on",
+	"default_text_search_config": "pg_catalog.english",
+	"plpgsql.variable_conflict":  "error", "plpgsql.extra_errors": "none", "plpgsql.check_asserts": "on",
 }
 
 // harmless matches the settings that only bear on how an answer is reached, or on what is logged.

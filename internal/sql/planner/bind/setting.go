@@ -14,6 +14,9 @@ import (
 // legacyClaims is where older releases of PostgREST put the claims, and below it each by itself.
 const legacyClaims = "request.jwt.claim"
 
+// responseSettings are how a function tells PostgREST what to respond. Each of its queries reads them back.
+var responseSettings = []string{"response.headers", "response.status"}
+
 // setting binds current_setting.
 func (s *scope) setting(args []operand) operand {
 	exprs := append(s.coerceAll(args, []value.Type{textType, boolType}), logical.False)
@@ -83,6 +86,11 @@ func (s *scope) subscriberSetting(written string, read *plan.Setting, chosenByUs
 		fail(sqlerr.FeatureNotSupported, "the setting %s is not supported: its default in the database may not be meant for every subscriber. "+
 			"If your server sets it for each request, map it with: fanlight setup --setting %[1]s=CLAIM. "+
 			"If it is the same for all, declare that with: fanlight setup --fixed-setting %[1]s", name)
+	case claim == nil && chosenByUser && slices.Contains(responseSettings, name): // A live query can set nothing.
+		if isSet {
+			return textConstant("")
+		}
+		return read
 	case claim == nil:
 		fail(sqlerr.FeatureNotSupported, "the setting %s is not supported: the database gives it no value, and no claim is mapped to it. "+
 			"If your server sets it for each request, map it with: fanlight setup --setting %[1]s=CLAIM", name)

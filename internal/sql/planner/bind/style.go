@@ -84,6 +84,7 @@ func (b *Binder) style(aspects value.Aspects) *value.Style {
 			s.Unknown |= reader.aspects
 		}
 	}
+	b.readSearch(s, aspects)
 	if b.settings.styles == nil {
 		b.settings.styles = map[value.Aspects]*value.Style{}
 	}
@@ -170,7 +171,8 @@ func (b *Binder) styled(f *builtin.Func, args ...operand) *builtin.Func {
 		b.checkHeldText(args)
 	}
 	b.noteZone(f, args)
-	return logical.Must(f.In(b.style))
+	f = logical.Must(f.In(b.style))
+	return logical.Must(f, f.CheckDefaultSearch())
 }
 
 // checkHeldText refuses to print a value of an opaque type, which is held as its text in the plain

@@ -113,7 +113,10 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 			return call(builtin.EnumCheck(to, b.labels(to)), e)
 		}
 		if to.Base == value.BaseOpaque {
-			return call(builtin.OpaqueCheck(to), e)
+			return call(b.styled(builtin.OpaqueCheck(to)), e)
+		}
+		if to.Base == value.BaseJSONPath {
+			return call(b.styled(builtin.PathCheck(to)), e)
 		}
 		return e
 	}

@@ -1,6 +1,8 @@
 -- The lines of builtin.txt for this server, without their releases.
 CREATE SCHEMA "*";
 CREATE EXTENSION citext SCHEMA "*";
+CREATE EXTENSION pg_trgm SCHEMA "*";
+CREATE EXTENSION unaccent SCHEMA "*";
 -- These stand for the ones of uuid-ossp and pgcrypto, which not every installation has.
 CREATE FUNCTION "*".uuid_generate_v4() RETURNS uuid RETURN NULL::uuid;
 CREATE FUNCTION "*".gen_random_uuid() RETURNS uuid RETURN NULL::uuid;

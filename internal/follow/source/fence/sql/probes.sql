@@ -51,6 +51,10 @@ SELECT
       UNION ALL SELECT xmin, oid FROM pg_type WHERE oid < 10000
       UNION ALL SELECT xmin, oid FROM pg_cast WHERE oid < 16384
       UNION ALL SELECT xmin, aggfnoid::oid FROM pg_aggregate WHERE aggfnoid::oid < 10000
+      UNION ALL SELECT xmin, oid FROM pg_ts_config WHERE cfgname IN ('simple', 'english')
+      UNION ALL SELECT xmin, oid FROM pg_ts_dict WHERE dictname IN ('simple', 'english_stem', 'unaccent')
+      UNION ALL SELECT xmin, ((mapcfg::int8 << 16) + (maptokentype << 8) + mapseqno & 4294967295)::oid FROM pg_ts_config_map
+        WHERE mapcfg = ANY (ARRAY(SELECT oid FROM pg_ts_config WHERE cfgname IN ('simple', 'english')))
       UNION ALL SELECT xmin, oid FROM pg_enum WHERE oid > 0
       UNION ALL SELECT xmin, oid FROM pg_publication WHERE oid > 0) rows)),
   pg_conf_load_time(), pg_snapshot_xmin(pg_current_snapshot())::xid

@@ -42,6 +42,11 @@ WITH relations AS MATERIALIZED (
   UNION ALL SELECT 'name', oprname, oid::int8, xmin FROM pg_operator WHERE oid >= 16384
   UNION ALL SELECT 'name', collname, oid::int8, xmin FROM pg_collation WHERE oid >= 16384
   UNION ALL SELECT 'name', nspname, oid::int8, xmin FROM pg_namespace WHERE NOT starts_with(nspname, 'pg_') OR nspname = 'pg_catalog'
+  UNION ALL SELECT 'name', cfgname, oid::int8, xmin FROM pg_ts_config WHERE cfgname IN ('simple', 'english')
+  UNION ALL SELECT 'name', cfgname, (mapcfg::int8 << 16) + (maptokentype << 8) + mapseqno, m.xmin
+    FROM pg_ts_config c JOIN pg_ts_config_map m ON mapcfg = c.oid WHERE cfgname IN ('simple', 'english')
+  UNION ALL SELECT 'name', used_by, d.oid::int8, d.xmin FROM pg_ts_dict d JOIN (VALUES ('simple'::name, 'simple'::name),
+    ('simple', 'english'), ('english_stem', 'english'), ('unaccent', 'unaccent')) uses (dictname, used_by) USING (dictname)
   -- These count their schema's version as relations do.
   UNION ALL SELECT kind, name, -id::int8, n.xmin FROM pg_namespace n JOIN (
     SELECT 'name', typname, oid, typnamespace FROM types

@@ -154,6 +154,24 @@ WHERE oid < 16384 AND collnamespace = 'pg_catalog'::regnamespace AND collencodin
   WHEN collprovider = 'c' THEN collname IN (collcollate, regexp_replace(collcollate, '\.[^@]*', '')) OR (collname, collcollate) = ('ucs_basic', 'C')
   ELSE (fanlight.describe_collation(to_jsonb(c)) ->> 'locale') = CASE collname WHEN 'unicode' THEN 'und' ELSE substring(collname FROM '^(.*)-x-icu$') END END;
 
+-- The text search configurations and the dictionary that nodes know, where each is alone with its name and as it was shipped.
+CREATE OR REPLACE VIEW fanlight.standard_searches AS
+WITH dictionaries AS (
+  SELECT d.oid, dictname, dictnamespace, concat(tmplname, ': ', dictinitoption) AS definition, d.oid < 16384 AND dictname IN ('simple', 'english_stem') AS built_in
+  FROM pg_ts_dict d JOIN pg_ts_template t ON t.oid = dicttemplate)
+SELECT cfgname AS name, cfgnamespace AS schema FROM pg_ts_config c
+WHERE cfgname IN ('simple', 'english') AND oid < 16384 AND cfgnamespace = 'pg_catalog'::regnamespace
+  AND NOT EXISTS (SELECT FROM pg_ts_config WHERE cfgname = c.cfgname AND oid <> c.oid)
+  AND ARRAY(
+    SELECT CASE WHEN built_in AND definition = CASE WHEN cfgname = 'english' AND maptokentype IN (1, 2, 10, 11, 16, 17)
+      THEN $$snowball: language = 'english', stopwords = 'english'$$ ELSE 'simple: ' END THEN maptokentype END
+    FROM pg_ts_config_map JOIN dictionaries d ON d.oid = mapdict WHERE mapcfg = c.oid ORDER BY maptokentype
+  ) = '{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 15, 16, 17, 18, 19, 20, 21, 22}'
+UNION ALL
+SELECT dictname, dictnamespace FROM dictionaries d JOIN pg_extension ON (extname, extnamespace) = (dictname, dictnamespace)
+WHERE dictname = 'unaccent' AND definition = $$unaccent: rules = 'unaccent'$$
+  AND NOT EXISTS (SELECT FROM pg_ts_dict WHERE dictname = d.dictname AND oid <> d.oid);
+
 CREATE OR REPLACE FUNCTION fanlight.described_names() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (WITH builtin AS MATERIALIZED (SELECT * FROM fanlight.builtin_collations) SELECT jsonb_build_object(
@@ -162,6 +180,11 @@ BEGIN
     'signatures', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_signatures),
     'release', to_number(current_setting('server_version_num'), '999999')::int / 10000,
     'citext_schema', (SELECT nspname FROM pg_extension JOIN pg_namespace n ON n.oid = extnamespace WHERE extname = 'citext'),
+    'ctype', (SELECT datctype FROM pg_database WHERE datname = current_database()),
+    'searches', (SELECT jsonb_object_agg(name, nspname) FROM fanlight.standard_searches JOIN pg_namespace n ON n.oid = schema),
+    'search_version', (SELECT concat(count(*), ' ', sum(int8in(xidout(xmin)))) FROM (
+      SELECT m.xmin FROM pg_ts_config c JOIN pg_ts_config_map m ON mapcfg = c.oid WHERE cfgname IN ('simple', 'english')
+      UNION ALL SELECT xmin FROM pg_ts_dict WHERE dictname IN ('simple', 'english_stem')) parts),
     'operators', (
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', oprname, 'id', o.oid::bigint,
         'args', array_remove(ARRAY[(SELECT name FROM fanlight.type_names WHERE oid = oprleft),

@@ -7,7 +7,7 @@ DROP FUNCTION IF EXISTS fanlight.settings_stamp;
 CREATE OR REPLACE FUNCTION fanlight.bearing_settings() RETURNS text[] LANGUAGE sql IMMUTABLE
   RETURN '{search_path, timezone, timezone_abbreviations, datestyle, intervalstyle, extra_float_digits, bytea_output,
     array_nulls, row_security, transform_null_equals, standard_conforming_strings, lc_monetary, lc_numeric, lc_time, role,
-    restrict_nonsystem_relation_kind, plpgsql.variable_conflict, plpgsql.extra_errors, plpgsql.check_asserts}'::text[];
+    default_text_search_config, restrict_nonsystem_relation_kind, plpgsql.variable_conflict, plpgsql.extra_errors, plpgsql.check_asserts}'::text[];
 
 -- A role's settings are in the encoding of whichever database they were set from.
 CREATE OR REPLACE FUNCTION fanlight.is_utf8(text) RETURNS boolean LANGUAGE sql STABLE
@@ -71,7 +71,7 @@ BEGIN ATOMIC
   WHERE strpos(found[1], ' 46 ') > 0;
 END;
 
--- The custom settings that policies, views and functions name where they read one.
+-- The custom settings that policies, views and functions name where they read one, and those of pg_trgm.
 CREATE OR REPLACE VIEW fanlight.named_settings AS
 WITH helpers AS ( -- These may take the name as an argument.
   SELECT oid, proname FROM pg_proc WHERE oid >= 16384 AND pronargs > 0 AND (prosrc ~* 'current_setting"?\s*\(\s*[^\s'']'
@@ -81,7 +81,8 @@ WITH helpers AS ( -- These may take the name as an argument.
   WHERE tree ~ format(':funcid (%s) ', concat_ws('|', 'current_setting(text)'::regprocedure::oid, 'current_setting(text, boolean)'::regprocedure::oid,
     (SELECT string_agg(concat(oid), '|') FROM helpers)))
   UNION ALL SELECT found[1] FROM pg_proc, regexp_matches(prosrc, '''([\w$]+\.[\w$.]+)''', 'g') found
-  WHERE oid >= 16384 AND prosrc ~* (SELECT concat_ws('|', 'current_setting', string_agg(regexp_replace(proname, '\W', '.', 'g'), '|')) FROM helpers))
+  WHERE oid >= 16384 AND prosrc ~* (SELECT concat_ws('|', 'current_setting', string_agg(regexp_replace(proname, '\W', '.', 'g'), '|')) FROM helpers)
+  UNION ALL SELECT format('pg_trgm.%ssimilarity_threshold', kind) FROM unnest(ARRAY['', 'word_', 'strict_word_']) kind)
 SELECT DISTINCT lower(text) AS name FROM texts WHERE text ~ '^[\w$]+(\.[\w$]+)+$';
 
 -- The settings that stand for claims and whose names are known: those that are mapped, and those under a pattern that

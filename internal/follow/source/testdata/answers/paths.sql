@@ -86,7 +86,8 @@ CREATE TABLE lists (a int[], b int8[], t text); INSERT INTO lists VALUES ('{1,2}
 ? SELECT b::int[] && '{1}' FROM lists
 ? SELECT b::int[] OPERATOR(pg_catalog.&&) '{1}' FROM lists
 ! of the extension intarray ? SELECT a - 1 FROM lists
-! of the extension pg_trgm ? SELECT t % 'x' FROM lists
+? SELECT t % 'x' FROM lists
+! show_trgm ? SELECT show_trgm(t) FROM lists
 ! of the extension fuzzystrmatch ? SELECT soundex(t) FROM lists
 
 -- Types of which only the text is known.
