@@ -42,7 +42,7 @@ Making the vector of 60 words takes 52 to 70 µs, for each row and each subscrib
 | Look for the query's words in the text first | no memory, and it also serves `to_tsvector(title) @@ q` on any release | Needs to know how a stem can differ from its word. |
 
 The third takes 5.3 to 5.8 µs a row, with a query whose words few rows have. A stem is a start of its word, apart from six endings. A test checks that on generated words.
-An inverted index, which would make a search a probe, was not built.
+[Sketches](search-sketches.md) later put an index on the same test.
 
 ## What the comparison with PostgreSQL caught
 
@@ -62,7 +62,7 @@ All of the above was built in cc7ecc0e, 156 fixes before it was released. The fi
 | `like_regex` | It followed `citext`'s folding. | It follows the database's letters for patterns, which now know their library's version. |
 | Memory | A path of 8 KiB could compile 300 patterns of 4,096 instructions, and a cache held 2,176 such paths. | A path's patterns share one pattern's limit, and each cache has 288 slots, as that of patterns has 256. |
 
-No function of these is on the whitelist of `plan.Harmless`, so none is called on a row that a policy or a view hides. `TestUnseenRowsLeaveNoTrace` draws them.
+No function of these is on the whitelist of `plan.Harmless`, so no query calls one on a row that a policy or a view hides. `TestUnseenRowsLeaveNoTrace` draws them.
 
 PostgREST's wrapper needed only `response.headers` and `response.status` to count as unset. That holds only where the subscriber names them. In a policy or a function
 they are refused like any other custom setting.

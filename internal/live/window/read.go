@@ -57,6 +57,9 @@ func (s *scanner) read(p *Pass, w wanted) (rows []item, reached extent, err erro
 	if !w.after.empty() {
 		r.request.After = appendKeys(make([]value.Value, 0, len(w.order)), w.after.last.row, w.order)
 	}
+	if s.scan.search != nil {
+		r.request.Search = func() *access.Search { return s.scan.search.For(s.home.args) }
+	}
 	if p.allowance > 0 {
 		r.request.Expected = r.expect
 	}

@@ -28,13 +28,14 @@ type recipe struct {
 	// byKey and byOrder are total orders of the rows: by the table's key, and by Order first.
 	byKey, byOrder []value.Order
 	sieve          *summary.Sieve
+	search         *plan.Search
 }
 
 func recipeOf(scan *plan.Scan) *recipe {
 	if known, ok := scan.Memo.Load().(*recipe); ok {
 		return known
 	}
-	r := &recipe{Scan: scan, sieve: summary.NewSieve(scan)}
+	r := &recipe{Scan: scan, sieve: summary.NewSieve(scan), search: plan.SearchOf(scan)}
 	r.reads, r.used = r.columns(scan.Reads...), usedColumns(scan)
 	r.findFilters()
 	r.findKeySources()

@@ -5,6 +5,7 @@ package access
 import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/sql/value/sketch"
 )
 
 // Reader reads tables as they are at one position. It applies no policy.
@@ -30,6 +31,16 @@ type Request struct {
 	// Expected, if set, may be told beforehand that about so many more rows will be looked at. Its
 	// error ends the read.
 	Expected func(rows int) error
+	// Search, if set, may be called once the read has proved long. The rows that its result rules out may
+	// then be left out. It may give nil.
+	Search func() *Search
+}
+
+// Search rules out the rows whose sketches do not meet a need.
+type Search struct {
+	// Sketch gives a row's sketch as a text, or NULL if it has none.
+	Sketch *Formula
+	Need   sketch.Need
 }
 
 // Range is a conjunction of simple conditions. The zero Range is the whole table.

@@ -27,6 +27,8 @@ type Formula struct {
 	Reads []int
 	// Value cannot fail, takes time in proportion to what it reads, and may run on any goroutine.
 	Value func(value.Row) value.Value
+	// IsSketch is set for that of a Search.
+	IsSketch bool
 }
 
 // FormulaID gives the ID for a formula's canonical text.

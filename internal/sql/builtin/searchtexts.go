@@ -20,12 +20,16 @@ func (f *Func) MakesVectors() bool {
 	return f.Result == value.Of(value.BaseTSVector) && (name == "setweight" || name == "||" || name == "to_tsvector" && isString(f.Args[len(f.Args)-1]))
 }
 
+// recipeMatch starts the name of each function that Match gives.
+const recipeMatch = "@@ of "
+
 // Match gives the operator @@ over the recipe's arguments, in order, and then a query. It makes no
 // vector of texts that lack the query's words.
 func (r Recipe) Match() *Func {
 	f := &Func{Result: value.Of(value.BaseBool), Strict: true}
 	style := value.Plain
-	f.Name = "@@ of " + r.describe(f, &style)
+	f.Name = recipeMatch + r.describe(f, &style)
+	f.Style = style
 	f.Args = append(f.Args, value.Of(value.BaseTSQuery))
 	f.Eval = func(args []value.Value) (value.Value, error) {
 		q, err := searchQuery(args[len(args)-1])

@@ -40,15 +40,20 @@ func checkCells(e Expr) Expr {
 var envs = sync.Pool{New: func() any { return new(Env) }}
 
 func orNull(e Expr, row value.Row) value.Value {
+	v, err := evalOn(e, row)
+	if err != nil {
+		return value.Null
+	}
+	return v
+}
+
+func evalOn(e Expr, row value.Row) (value.Value, error) {
 	env := envs.Get().(*Env)
 	env.Row = row
 	v, err := e.Eval(env)
 	env.Row, env.Meter = "", Meter{}
 	envs.Put(env)
-	if err != nil {
-		return value.Null
-	}
-	return v
+	return v, err
 }
 
 // EachColumn calls f for each use of a column in some expressions, which may be nil.

@@ -37,6 +37,8 @@ type reading struct {
 	worst         *access.Range
 	worstExamined int
 
+	search searching
+
 	streams []stream
 	heap    candidates
 	seen    map[uint32]struct{} // slots that were yielded, where they could come again
@@ -72,6 +74,9 @@ func (s Snapshot) read(request *access.Request, wait waiter, yield func(value.Ro
 	}
 	if r.report(); r.wasted(wasteRows) {
 		s.store.noteWaste(v, r.worst, r.plan, r.examined-r.yielded)
+	}
+	if r.search.lacking != nil {
+		s.store.demandSketches(v, r.search.lacking, r.examined)
 	}
 	err := r.err
 	r.release()
@@ -194,6 +199,9 @@ func (r *reading) next(s *stream) candidate {
 		if !found {
 			break
 		}
+		if r.passesOver(s, slot) {
+			continue
+		}
 		r.count(s)
 		row := r.request.Derived.Extend(r.view.row(slot, r.snapshot.position))
 		if (s.path.exact || s.asked.Contains(row)) && (len(after) == 0 || value.CompareToKey(order, row, after) > 0) {
@@ -210,6 +218,7 @@ func (r *reading) count(s *stream) {
 	r.examined++
 	if r.unreported++; r.unreported == reportRows {
 		r.report()
+		r.considerSketches(s)
 		r.considerWaiting(s)
 	}
 }

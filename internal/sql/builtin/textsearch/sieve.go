@@ -6,6 +6,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/builtin/words"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/sql/value/lexeme"
+	"github.com/fanlight/fanlight/internal/sql/value/sketch"
 )
 
 // RulesOut reports whether the query cannot match a vector that is made of some texts, under either
@@ -34,4 +35,30 @@ func origin(word string) string {
 		}
 	}
 	return word
+}
+
+// NeedOfTexts is not met by the trigrams of texts, in lower case, only if RulesOut holds for them.
+func (q *Query) NeedOfTexts() sketch.Need {
+	return q.need(q.root, func(operand *lexeme.Query) []sketch.Term { return sketch.AppendTrigrams(nil, origin(operand.Word)) })
+}
+
+// NeedOfVector is met by the words of each vector that matches.
+func (q *Query) NeedOfVector() sketch.Need {
+	return q.need(q.root, func(operand *lexeme.Query) []sketch.Term {
+		return sketch.AppendWord(nil, operand.Word, !operand.Prefix)
+	})
+}
+
+func (q *Query) need(part *lexeme.Query, termsOf func(operand *lexeme.Query) []sketch.Term) sketch.Need {
+	switch {
+	case part == nil || q.printed == nil || part.Op == lexeme.Not:
+		return sketch.Need{}
+	case part.Op == lexeme.Word:
+		return sketch.All(termsOf(part))
+	}
+	both := sketch.Need{Parts: []sketch.Need{q.need(part.Left, termsOf), q.need(part.Right, termsOf)}, Least: 2}
+	if part.Op == lexeme.Or {
+		both.Least = 1
+	}
+	return both
 }

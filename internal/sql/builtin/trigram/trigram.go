@@ -10,6 +10,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/builtin/words"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/sql/value/sketch"
 )
 
 const (
@@ -139,4 +140,12 @@ func bestStretch(sought, within *Text, whole bool) (best float32, err error) {
 		best = max(best, score)
 	}
 	return best, nil
+}
+
+// AppendTerms appends a term for each distinct trigram.
+func (t *Text) AppendTerms(terms []sketch.Term) []sketch.Term {
+	for _, each := range t.distinct {
+		terms = append(terms, sketch.TermOf(uint64(each)))
+	}
+	return terms
 }

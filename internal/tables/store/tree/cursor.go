@@ -23,6 +23,8 @@ type Cursor struct {
 
 	leaf     leaf
 	pending  uint32 // mask of the leaf's entries that are still to come
+	current  int    // the entry that Next gave
+	keys     keys
 	lastLeaf bool
 }
 
@@ -48,8 +50,7 @@ func (c *Cursor) Seek(t *Tree, low, high string, at lsn.Position, backward bool)
 		}
 	}
 	c.enter()
-	k := c.leaf.keys()
-	if before := below(k.rank(start, false)); backward {
+	if before := below(c.keys.rank(start, false)); backward {
 		c.pending &= before
 	} else {
 		c.pending &^= before
@@ -67,8 +68,8 @@ func (c *Cursor) Close() {
 // enter loads the leaf at the end of the path.
 func (c *Cursor) enter() {
 	c.leaf = c.path[0].node.leaf(c.path[0].child)
-	k := c.leaf.keys()
-	before := k.rank(c.stop, false)
+	c.keys = c.leaf.keys()
+	before := c.keys.rank(c.stop, false)
 	if c.backward {
 		c.pending, c.lastLeaf = c.leaf.visible(c.at)&^below(before), before > 0
 	} else {
@@ -89,8 +90,13 @@ func (c *Cursor) Next() (slot uint32, found bool) {
 	if c.backward {
 		i = bits.Len32(c.pending) - 1
 	}
-	c.pending &^= 1 << i
+	c.pending, c.current = c.pending&^(1<<i), i
 	return c.leaf.slot(i), true
+}
+
+// AppendKey appends the key of the entry that Next gave.
+func (c *Cursor) AppendKey(dst []byte) []byte {
+	return append(append(dst, c.keys.prefix...), c.keys.suffix(c.current)...)
 }
 
 // advance moves the path to the next leaf, and reports whether there is one.

@@ -1,0 +1,103 @@
+package window
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/sqlgen"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+)
+
+const searchedRows = 3000
+
+// searchedWords have stems that differ from them, and letters whose case changes their length.
+var searchedWords = strings.Fields(`hoping happy possibility dying skies boilers Boiler leak leaked well-known a.bc/d ΟΔΟΣ İstanbul
+	Crème CAFÉ 日本語 100% a_b it's x on the pump pumps pumping valve`)
+
+func phrase(r *rand.Rand, most int, between ...string) string {
+	text := searchedWords[r.IntN(len(searchedWords))]
+	for range r.IntN(most) {
+		text += between[r.IntN(len(between))] + searchedWords[r.IntN(len(searchedWords))]
+	}
+	return text
+}
+
+func quotedPhrase(r *rand.Rand) string {
+	if r.IntN(20) == 0 {
+		return "NULL"
+	}
+	return "'" + strings.ReplaceAll(phrase(r, 3, " "), "'", "''") + "'"
+}
+
+func newSearchHarness(t *testing.T, r *rand.Rand) *harness {
+	rows := make([]string, searchedRows)
+	for i := range rows {
+		rows[i] = fmt.Sprintf("(%d, %d, %s, %s)", i, i%3, quotedPhrase(r), quotedPhrase(r))
+	}
+	return newHarness(t, `CREATE TABLE posts (id int PRIMARY KEY, team int, title text, body text, words tsvector)`,
+		`CREATE TABLE members (user_id int, team int, PRIMARY KEY (user_id, team))`,
+		`GRANT SELECT ON posts, members TO authenticated`,
+		`ALTER TABLE posts ENABLE ROW LEVEL SECURITY`,
+		`CREATE POLICY member ON posts USING (team IN (SELECT team FROM members WHERE user_id = (auth.jwt() ->> 'sub')::int))`,
+		`INSERT INTO members VALUES (1, 0), (1, 1), (2, 0), (2, 1), (2, 2)`,
+		`INSERT INTO posts VALUES `+strings.Join(rows, ", "),
+		`UPDATE posts SET title = repeat('long ', 1000) || title WHERE id % 500 = 1`,
+		`UPDATE posts SET words = to_tsvector(title)`)
+}
+
+// The plain executor, with which the harness compares, uses no sketch.
+func TestSketchesSpareRowsAndChangeNoAnswer(t *testing.T) {
+	web := func(r *rand.Rand) string { return phrase(r, 3, " ", " or ", " -", ` "`) }
+	start := func(r *rand.Rand) string {
+		word := []rune(strings.ReplaceAll(phrase(r, 1), "'", ""))
+		return string(word[:1+r.IntN(len(word))]) + ":*"
+	}
+	pattern := func(r *rand.Rand) string {
+		return "%" + strings.NewReplacer("oi", "_i", "a_", `a\_`, "ea", `\ea`).Replace(phrase(r, 2, " ", "%")) + "%"
+	}
+	misspelt := func(r *rand.Rand) string { return strings.ReplaceAll(phrase(r, 2, " "), "e", "") }
+	for _, c := range []struct {
+		condition string
+		draw      func(*rand.Rand) string
+	}{
+		{"words @@ websearch_to_tsquery($1)", web},
+		{"to_tsquery($1) @@ words", start},
+		{"setweight(to_tsvector(title), 'A') || to_tsvector('simple', coalesce(body, '')) @@ websearch_to_tsquery($1)", web},
+		{"to_tsvector(title || ' ' || body) @@ to_tsquery($1)", start},
+		{"title LIKE $1", pattern},
+		{"title ILIKE $1 OR unaccent(body) ILIKE unaccent($1)", pattern},
+		{"title % $1", misspelt},
+		{"$1 % title OR body % $1", misspelt},
+		{"$1 <% title OR body %>> $1", misspelt},
+	} {
+		t.Run(c.condition, func(t *testing.T) {
+			t.Parallel()
+			r := rand.New(rand.NewPCG(*firstSeed, 2))
+			h, sql := newSearchHarness(t, r), "SELECT id, title FROM posts WHERE "+c.condition
+			rare := "zygomorphic"
+			if strings.Contains(c.condition, "LIKE") {
+				rare = "%" + rare + "%"
+			}
+			testkit.Eventually(t, "a rare word to spare most rows", func() bool {
+				return h.lookedAt(func() { h.close(h.open(user(2), sql, rare)) }) < searchedRows/2
+			})
+			for range 12 {
+				sought := c.draw(r)
+				found := h.try(user(1), sqlgen.Query{SQL: sql + []string{"", " ORDER BY id DESC LIMIT 150"}[r.IntN(2)], Params: []*string{&sought}})
+				if found.err != nil {
+					t.Fatalf("%s: %v", sought, found.err)
+				}
+				rows := fmt.Sprint(" WHERE id % 50 = ", r.IntN(50))
+				h.commit([]string{
+					fmt.Sprintf("UPDATE posts SET title = %s, words = to_tsvector(%[1]s::text)", quotedPhrase(r)) + rows,
+					"UPDATE posts SET body = " + quotedPhrase(r) + rows,
+					"DELETE FROM posts" + rows,
+					"UPDATE members SET team = 3 - team WHERE user_id = 1 AND team > 0",
+				}[r.IntN(4)])
+				h.close(found)
+			}
+		})
+	}
+}

@@ -1,0 +1,48 @@
+# An index for searches that has one entry for a row
+
+## The problem
+
+A trial of 0.2.0 took 0.5 to 1.0 s for a rare term in `ILIKE '%…%'` over 200,000 rows. The target is 20 ms, for words and trigrams too.
+
+## Options
+
+| option | for | against |
+|---|---|---|
+| An inverted index, with an entry for each term of a row | A rare term costs only its rows, in a table of any size. | By estimate, 60 trigrams for each of 200,000 rows are 200 MB, nearly the whole budget for indexes, and 670 MB while they are sorted. A write edits up to 120 leaves. Its rows come in no order, so a common term under a limit needs another path, chosen by counts that include hidden rows. Not built. |
+| A search as a probe | Writes would be routed by word. | A range is a conjunction of single values, in the store, the router and every window. Not built. |
+| A sketch of each row, as the key of a derived index | One entry for a row, so history, budget, builds and writes are those that exist. `OR`, prefixes and "4 of these 11 trigrams" are tests of bits. | A search still tests every sketch. Long texts fill theirs. |
+
+We built the third. It is a scan of keys and no look-up, so at 2 million rows it should take ten times as long and miss the target. That was not measured.
+
+The first draft had the read start again from the rows that the sketches leave, and sort them. That needs a guess of how many there are, and a list of the rows already given.
+Now the read keeps its path and its order, and only passes over slots in a bitmap. It makes that bitmap once it has proved long, so a common word under a limit never pays.
+
+## Numbers
+
+`BenchmarkRareSearch`, three runs on three cores of a busy machine. [The manual](../docs/reference/search.md#cost) has the table. The first search of each run is the same code without an index.
+A build took 0.12 to 0.37 s, and up to 1.1 s beside other tests. `ILIKE` on 30 words is at the target, and in one run over it.
+
+`%` first took 122 ms. We had asked only for 30% of the sought trigrams, and common ones such as `"  t"` nearly give that. A sketch's size tells how many trigrams its row has, and the
+similarity is over both sides, so the true need is about 9 of 11. With that it took 15 ms.
+
+Not measured: what a sketch adds to a write. The writer makes two for an update of a searched column, and none for other updates.
+
+## What it assumes
+
+Nodes differ in which indexes they have, and whether a read uses one depends on how many rows its ranges have, hidden ones too. So passing over a row must change no answer and no error.
+
+| assumption | kept by | broken on purpose |
+|---|---|---|
+| A sketch never lacks a term that a match needs. | `TestSketchesSpareRowsAndChangeNoAnswer`, against the plain executor | It fails with stems in place of what they come from, with a prefix as a whole word, and with the bound by size on a shared sketch. |
+| The search cannot fail on a row that is passed over. | A row that it may fail on has no sketch. Both sides are short, the call is tried on an empty text, and a pattern that ends in an escape needs nothing. | |
+| No earlier conjunct can. | `TestWhichSearchesHaveSketches`, `TestSearchThatMayFailRulesNothingOut` | The second fails if a failed argument is ignored. |
+| A row's sketch is cheap, though it is made for hidden rows and on the writer. | Cheap functions of at most 4 KiB, no stemming, four indexes for a table and one build at a time | |
+
+What remains: a policy that fails on some row raises its error only if that row is judged, as with a probe. And a query that is within a few rows of a limit on work can pass it
+with sketches and not without, which tells at most that its ranges hold a 32nd of the table. Its time tells that too.
+
+## Next
+
+- Searches from outside a view's barrier. Their hints give probes, and could give sketches.
+- Routing writes by word. Each open search is tested on each write in its ranges.
+- `ORDER BY … <->` alone, and `@>` on arrays and `jsonb`, whose elements could be terms.
