@@ -41,3 +41,11 @@ func TestFunctionsPage(t *testing.T) {
 	t.Parallel()
 	listTests(t, newShell(t), doctest.Open(t, "docs/reference/functions.md").Take("go test"))
 }
+
+func TestSearchPage(t *testing.T) {
+	t.Parallel()
+	db, sh := pgtest.Start(t).URL(), newShell(t)
+	pgtest.Exec(t, db, "CREATE TABLE posts (id int PRIMARY KEY, team_id int, title text, search tsvector); GRANT SELECT ON posts TO authenticated")
+	writeFiles(t, sh.Dir, map[string]string{"search.sql": doctest.Open(t, "docs/reference/search.md").Take("websearch_to_tsquery")})
+	sh.Run("fanlight check --db '" + db + "' search.sql")
+}
