@@ -39,6 +39,19 @@ All of a connection's subscriptions are in one scope, and so in one lane. A lane
 
 `scale-hot-row-stalls-everyone`, one run each: a socket write carried 1.0 steps before and 16.7 after, and the bystander waited 14.5 s and 0.1 s.
 
+Below is `slice` on the stand-in, at 20,000 tx/s, with one node of 4 cores and no TLS. Each column is **one run of 45 s with two bulk updates**, on 13 cores of a machine whose others were
+busy. All three were valid, and their audits found nothing wrong. None was run on PostgreSQL.
+
+| | before | lanes | lanes and [forecast](forecast.md) |
+|---|---|---|---|
+| p50, p99, p99.9, ms | 2.6, 35, 75 | 3.0, 32, 132 | 2.8, 20, 60 |
+| the update's last delivery, ms | 96 | 157 | 71 |
+| the longest wait of other users, ms | 84 | 77 | 34 |
+| engine cores | 1.60 | 1.74 | 1.57 |
+
+We had expected lanes alone to halve the others' wait, and **this run does not show that**: its last delivery was much later too. The front lanes take cores from the crew, but two updates cannot tell that from
+a collection or a busy neighbour.
+
 ## Limits
 
 - A shard has at most four rear lanes, and they do not merge. With all in use, a lane waits for its crew as before, though its steps still share writes.
