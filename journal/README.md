@@ -24,6 +24,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [failover-slots](failover-slots.md): A failover that copies nothing
 - [following-from-outside](following-from-outside.md): Following PostgreSQL's catalog from outside
 - [harmless-migrations](harmless-migrations.md): Telling a harmless migration from one that was undone
+- [fence-pace](fence-pace.md): Fewer and cheaper ticks
 - [doubts](doubts.md): Holding back only what a change of the catalog touches
 - [role-changes](role-changes.md): Changes to roles on PostgreSQL
 - [rewritten-tables](rewritten-tables.md): Rows that change without being logged

@@ -15,7 +15,9 @@ import (
 type Commit struct {
 	*entry.Entry
 	Transaction uint32
-	Tally       Tally
+	// RecordAt is where the commit's record begins in the log. It ends at Position.
+	RecordAt lsn.Position
+	Tally    Tally
 	// SentFrom is where the transaction's first change is, if it was sent before its commit.
 	SentFrom lsn.Position
 	// Misfits lists the tables of PostgreSQL's that had changes which Ops lacks. They must be copied again.

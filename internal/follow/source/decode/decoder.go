@@ -167,6 +167,7 @@ func (d *Decoder) commit(tx *transaction, fields []byte) (*Commit, error) {
 	}
 	cat := d.catalog.Load()
 	c := tx.finish(cat)
+	c.RecordAt = lsn.Position(binary.BigEndian.Uint64(fields[1:]))
 	c.Position = lsn.Position(binary.BigEndian.Uint64(fields[9:]))
 	c.CommitMicros = int64(binary.BigEndian.Uint64(fields[17:])) + value.EpochSeconds*value.Second
 	if c.Position <= d.head {

@@ -1,7 +1,7 @@
 // Package fence follows PostgreSQL's catalog from outside, since the logical log leaves it out.
 //
 // No commit passes until a session has checked that nothing in the catalog has changed since it last
-// looked. That is a tick, and costs one round trip for all commits that wait. If it raises an alarm,
+// looked. That is a tick, and costs one round trip for all commits that are in the log. If it raises an alarm,
 // a look compares the catalog's stamp with the database, and describes again what has changed.
 //
 // Nobody can tell at which commits between two looks a change held. So the new catalog goes into the
@@ -69,7 +69,8 @@ type Fence struct {
 	pool    *pgxpool.Pool
 	nudger  nudger
 	stirred chan struct{}
-	pace    *rate.Limiter
+	// pace is for descriptions.
+	pace, tickPace *rate.Limiter
 	// rezoned is set when the zone files have changed, which counts as a reload.
 	rezoned atomic.Bool
 	// newZones is what a check has found, until a look has taken it up. The look's own survey may cover fewer years.
@@ -85,6 +86,8 @@ type Fence struct {
 	held      []*decode.Commit
 	heldBytes int
 	blocked   int
+	// calm is the last tick, if its round needed no look.
+	calm *tick
 	// owed is the alarm of a look that failed.
 	owed     alarm
 	failures failures
@@ -93,8 +96,9 @@ type Fence struct {
 	strangers   *strangers
 	// unsettled has the names that graves had at the last look.
 	unsettled []string
-	// floor is that of the last tick that a round has answered for.
-	floor uint32
+	// floor is that of the last tick that a round has answered for, and that listed the locks. That was at listedAt.
+	floor    uint32
+	listedAt time.Time
 	// tickedAt and lookedAt are zero at first.
 	tickedAt, lookedAt time.Time
 
@@ -108,7 +112,8 @@ type Fence struct {
 func New(config Config) *Fence {
 	return &Fence{
 		config: config, pool: config.Lookout.pool, nudger: newNudger(), pace: rate.NewLimiter(rate.Every(describeEvery), describeBurst),
-		account: newAccount(config.Catalog, rand.Uint64()|1), passed: config.Catalog, changed: make(chan struct{}), stirred: make(chan struct{}, 1),
+		tickPace: rate.NewLimiter(rate.Every(tickEvery), tickBurst),
+		account:  newAccount(config.Catalog, rand.Uint64()|1), passed: config.Catalog, changed: make(chan struct{}), stirred: make(chan struct{}, 1),
 	}
 }
 
@@ -151,7 +156,7 @@ func (f *Fence) Run(ctx context.Context) error {
 		f.watch = w
 		for timer := time.NewTimer(idleEvery); err == nil && ctx.Err() == nil; {
 			var cleared int
-			if cleared, err = f.round(asking); err == nil {
+			if cleared, err = f.clear(asking); err == nil {
 				err = f.foresee(ctx, cleared)
 			}
 			if err == nil {
@@ -210,36 +215,40 @@ func (f *Fence) receive(ctx context.Context, timer *time.Timer) error {
 // round ticks, looks if it must, and counts the commits that this has cleared. After a failure that may
 // pass it clears none, and the next round makes up for it in the same session.
 func (f *Fence) round(ctx context.Context) (int, error) {
-	t, err := f.watch.tick(ctx)
+	f.calm = nil
+	t, err := f.watch.tickPast(ctx, f.snapshotSufficesPast())
 	if err != nil {
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
 	f.tickedAt, t.reloaded = time.Now(), f.rezoned.Swap(false) || t.reloaded
 	t.join(f.owed)
 	err = f.review(ctx, &t.alarm)
-	if err == nil && (t.raised() || f.lookedAt.IsZero() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery) {
+	looks := t.raised() || f.lookedAt.IsZero() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery
+	if err == nil && looks {
 		err = f.look(ctx, &t.alarm)
 	}
 	if err != nil {
 		f.owed = t.alarm
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
-	f.owed, f.floor = alarm{}, t.floor
+	f.owed = alarm{}
+	if t.unseenFrom == 0 {
+		f.floor, f.listedAt = t.floor, f.tickedAt
+	}
 	if err = f.meetStrangers(ctx, t.running); err != nil {
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
 	f.failures = 0
+	if !looks {
+		f.calm = &t
+	}
 	return f.cleared(&t), nil
 }
 
-// cleared counts the held commits that a tick answers for.
-//
-// A commit's own changes to the catalog are noticed once it has wholly ended. Another transaction may have
-// logged a change before it, and still be ending. That change acts later, which nobody can tell, unless
-// its client is then given this commit's position as the end of the log.
+// cleared counts the held commits that a tick answers for. All of them arrived before it.
 func (f *Fence) cleared(t *tick) int {
 	n := slices.IndexFunc(f.held, func(c *decode.Commit) bool {
-		return c.Position > f.config.Head && (slices.Contains(t.running, c.Transaction) || len(t.running) > 0 && c.Position >= t.written)
+		return c.Position > f.config.Head && f.watch.holdsUp(&t.endings, c)
 	})
 	switch {
 	case n < 0:
@@ -248,7 +257,7 @@ func (f *Fence) cleared(t *tick) int {
 	case n > 0:
 		f.blocked = 0
 	default:
-		if f.blocked++; f.blocked == 2 && !slices.Contains(t.running, f.held[0].Transaction) || f.blocked%100 == 0 {
+		if f.blocked++; f.blocked == 2 && !t.runs(f.held[0].Transaction) || f.blocked%100 == 0 {
 			f.nudger.wantPosition()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -44,6 +45,8 @@ type watch struct {
 	conn                   *pgx.Conn
 	running, probes, roles *pgconn.StatementDescription
 	server                 catalog.Server
+	// pageBytes is the size of the log's pages.
+	pageBytes lsn.Position
 	// versioned is set if the session could read the roles' versions when it last tried.
 	versioned bool
 	// since is a position after the last tick that could not tell which roles had changed, and stirredRoles has one after the last change to each role since.
@@ -69,10 +72,8 @@ type watch struct {
 
 // tick is what one round trip found.
 type tick struct {
-	// written is the end of the log, and running lists the transactions that had not wholly ended after that.
-	written lsn.Position
-	running []uint32
-	// floor is as floorAt gives it.
+	endings
+	// floor is as floorAt gives it. It counts only if the locks were listed.
 	floor uint32
 	// The rest was read after those.
 	alarm
@@ -122,6 +123,9 @@ func newWatch(ctx context.Context, conn *pgx.Conn) (w *watch, err error) {
 	if w.running, err = conn.Prepare(ctx, "running", runningSQL); err != nil {
 		return nil, err
 	}
+	if err = conn.QueryRow(ctx, "SELECT int8in(textout(current_setting('wal_block_size')))").Scan((*uint64)(&w.pageBytes)); err != nil {
+		return nil, err
+	}
 	if w.probes, err = conn.Prepare(ctx, "probes", probesSQL); err != nil {
 		return nil, err
 	}
@@ -162,16 +166,23 @@ func (w *watch) rolesSince(commit lsn.Position) (roles []string, known bool) {
 	return slices.Collect(maps.Keys(w.stirredRoles)), w.since < commit
 }
 
-// tick runs two transactions, because a session learns of changes when it starts one. The roles' probes come
+// tick lists the locks.
+func (w *watch) tick(ctx context.Context) (tick, error) { return w.tickPast(ctx, never) }
+
+// tickPast asks a snapshot in place of the locks if the log is past a position.
+//
+// It runs two transactions, because a session learns of changes when it starts one. The roles' probes come
 // last, when the locks that they need are held, so a tick that gives up on a lock has hardly ever used them up.
-func (w *watch) tick(ctx context.Context) (t tick, err error) {
+func (w *watch) tickPast(ctx context.Context, position lsn.Position) (t tick, err error) {
 	pipeline := w.conn.PgConn().StartPipeline(ctx)
-	for _, transaction := range [][]*pgconn.StatementDescription{{w.running}, {w.probes, w.roles}} {
-		for _, statement := range transaction {
-			pipeline.SendQueryPrepared(statement.Name, nil, nil, []int16{pgx.BinaryFormatCode})
-		}
-		pipeline.SendPipelineSync()
+	send := func(statement *pgconn.StatementDescription, args ...[]byte) {
+		pipeline.SendQueryPrepared(statement.Name, args, nil, []int16{pgx.BinaryFormatCode})
 	}
+	send(w.running, strconv.AppendUint(nil, uint64(position), 10))
+	pipeline.SendPipelineSync()
+	send(w.probes)
+	send(w.roles)
+	pipeline.SendPipelineSync()
 	var counts, droppedBefore, droppedAfter bool
 	var probed [len(probedKinds)]bool
 	var graves, digests []int64
@@ -179,7 +190,7 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 	var digest string
 	var oldest uint32
 	if err = pipeline.Flush(); err == nil {
-		err = w.scan(pipeline, (*uint64)(&t.written), &t.running)
+		err = w.scan(pipeline, (*uint64)(&t.written), &t.running, &t.unseenFrom)
 	}
 	usedRoles := true // Unless the statement before theirs has failed.
 	if err == nil {

@@ -1,0 +1,54 @@
+package fence
+
+import (
+	"context"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/queue"
+)
+
+// After a burst there is one tick in tickEvery, which bounds what a busy stream costs the primary. See journal/fence-pace.md.
+const (
+	tickEvery = 2 * time.Millisecond
+	tickBurst = 4
+)
+
+// clear counts the held commits that may pass, and makes a round if the first needs one.
+func (f *Fence) clear(ctx context.Context) (int, error) {
+	if n := f.answered(0); n > 0 {
+		return n, nil
+	}
+	if pause := f.tickPace.Reserve().Delay(); pause > 0 {
+		if err := wait.Sleep(ctx, pause); err != nil {
+			return 0, err
+		}
+		f.takeMore()
+	}
+	n, err := f.round(ctx)
+	if err == nil && f.calm != nil {
+		f.takeMore()
+		n = f.answered(n)
+	}
+	return n, err
+}
+
+// takeMore leaves the end of the queue for receive to find.
+func (f *Fence) takeMore() {
+	if f.heldBytes < queue.MaxBytes {
+		_, _ = f.take()
+	}
+}
+
+// answered extends a count of held commits by those that the last tick answers for, however late they arrived. What a
+// tick finds depends on what was in the log before it, and not on what the sender had sent.
+func (f *Fence) answered(n int) int {
+	t := f.calm
+	if t == nil || time.Since(f.tickedAt) >= idleEvery {
+		return n
+	}
+	for n < len(f.held) && f.held[n].Position <= t.written && !f.watch.holdsUp(&t.endings, f.held[n]) {
+		n, f.blocked = n+1, 0
+	}
+	return n
+}
