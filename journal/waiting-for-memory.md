@@ -17,6 +17,8 @@ that waits for the last took 490 ns, and 320 on huge pages. Linux mostly gives t
 | with | 1.44 | 2.4 | 5.8 | 3,585 |
 | without | 1.68 | 3.1 | 10.5 | 3,525 |
 | with, under `perf` | 1.60 | 2.8 | 13.8 | 4,077 |
+| with, as it is now, under `perf` | 1.57 | 2.9 | 15.7 | 3,771 |
+| without | 1.55 | 2.6 | 10.0 | 3,579 |
 
 | option | outcome |
 |---|---|
@@ -24,6 +26,29 @@ that waits for the last took 490 ns, and 320 on huge pages. Linux mostly gives t
 | Touch pages ahead of the heap | Kept. By that journal a first touch takes 6 ms here, and the store had a large commit after 25 ms in place of 53. It is 6% of the CPU while the heap grows, and holds up to 192 MiB more. |
 | Collapse Go's own records of the heap too | It was in the runs above. That journal gives it 2 to 3%, near the noise, and it locks the address space every 10 s. Left out. |
 | Advise the whole heap, whatever the limit | A small container would pay hundreds of MiB. So the first 256 MiB stay on small pages, and nothing is advised below a limit of 3 GiB. |
+
+## Prefetching
+
+Go has no prefetch instruction outside its runtime, so `internal/base/prefetch` has a few lines of assembly. A source notes the addresses that its last change
+led to, up to the user's connection, and asks for them all when it is offered the next. They are numbers, so a stale one does no harm and the collector ignores it. Before, a source read
+ahead with ordinary loads, a level of pointers at a time, which held the processor up.
+
+Runs differ by more than this gains. So the two took turns each quarter second within one node at `slice`, on huge pages, with 46 turns or more each:
+
+| medians, in cores | loads | prefetching | each turn against its neighbours: median, and quartiles |
+|---|---|---|---|
+| routing, windows and encoding, as elapsed time | 0.363 | 0.314 | 12% less, from 7 to 16 |
+| the whole node | 1.48 | 1.43 | 3% less, from 5 less to 1 more |
+
+It costs 128 bytes a source. The store's and the matcher's prefetching, and that of TLS keys, are in cc7ecc0e and were not tried again.
+
+## What is left
+
+One profile at `slice`, on huge pages and before prefetching, had these shares: socket writes 27%, applying commits to the tables 14%, windows 13%, Go's scheduler 7%, reading and
+decoding 6%, routing 5%, runners 5% and encoding 3%. The writes are at their floor.
+
+The collector is still in the tail: it marked for 0.40 and 0.43 s with 2.4 GB live, against 0.08 s before any user came. No one place makes a tenth of the 2 million objects. Cells are the largest group, at about
+14% with their keys and rows, and then a connection's input and context. So only a new layout would help, and none was built.
 
 ## The holdback's clock offset
 

@@ -37,6 +37,7 @@ func (sc *scope) advance(p *window.Pass, c *entry.Commit) {
 		if v.latest = nil; outcome.Err == nil {
 			for _, sub := range v.subscriptions {
 				sub.session.update(sub, c, outcome.Output, outcome.Edits)
+				sc.noteMemory(outcome.Window, sub)
 			}
 			continue
 		}

@@ -19,7 +19,7 @@ const (
 	rowOverheadBytes = 32
 	windowBytes      = 768
 	operatorBytes    = 160
-	sourceBytes      = 640
+	sourceBytes      = 768
 	cellBytes        = 576
 	tracerBytes      = 512
 	traceBytes       = 80
