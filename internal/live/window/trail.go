@@ -17,7 +17,8 @@ const tapSpans = 3 + len(Window{}.Beside)
 
 // noteTrail follows the pointers that a change is about to, which are in the cache if the last trail held.
 func (s *source) noteTrail() {
-	spans := append(s.trail[:0], prefetch.Of(s.account.set), prefetch.Items(s.rows.head), prefetch.Items(s.account.args))
+	spans := s.trail[:0]
+	spans = append(spans, prefetch.Of(s.account.set), prefetch.Items(s.rows.head), prefetch.Items(s.account.args))
 	if policy := s.dependent.first.cell; policy != nil {
 		spans = append(spans, prefetch.Of(policy), prefetch.Text(policy.key))
 	}
