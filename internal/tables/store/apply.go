@@ -70,11 +70,16 @@ func (s *Store) write(d *draft) *view {
 	tx := &s.tx
 	tx.supersededBytes += d.supersededBytes()
 	v, horizon := tx.schema.views[d.table], s.horizon
-	if old := tx.before.views[d.table]; old == nil || old.table != v.table {
+	old := tx.before.views[d.table]
+	isNew := old == nil || old.table != v.table
+	if isNew {
 		horizon = tx.position // No earlier position has the table, so its entries need no intervals.
 	}
 	tx.sharedBytes += v.writeVersions(d.changes, tx.position, horizon)
 	s.writeIndexes(v, d.changes, horizon)
+	if s.hasImage && !isNew { // A new table is saved whole.
+		s.noteUnsaved(v, d.changes)
+	}
 	v.tally = d.tally
 	return v
 }

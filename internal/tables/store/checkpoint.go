@@ -19,6 +19,8 @@ import (
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
+// This is the stand-in's checkpoint. Nodes keep an image instead: see record.go.
+//
 // A checkpoint is checkpointMagic, a byte for its format, and then frames. A frame is the size of
 // its body, a CRC-32C of all bodies so far, and the body, so frames cannot go missing or swap.
 //

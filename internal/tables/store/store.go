@@ -54,6 +54,9 @@ type Store struct {
 	wasteBytes int   // a field so that tests can move rows all the time
 	wholeBytes int   // and write small entries in slices
 	indexBytes int64 // and crowd automatic indexes
+	// hasImage is set once tables list their unsaved changes, whose keys are made in unsavedKey.
+	hasImage   bool
+	unsavedKey batch
 	// builder admits one background build at a time, which bounds their working memory.
 	builder sync.Mutex
 }

@@ -26,6 +26,9 @@ type table struct {
 	// These belong to the writer.
 	retired  queue[retirement]
 	building *build
+	unsaved  unsaved
+
+	filing filing
 
 	advising sync.Mutex
 	waste    map[string]int // rows examined in vain, by the index that would have spared them

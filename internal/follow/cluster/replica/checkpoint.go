@@ -7,78 +7,50 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+	"github.com/fanlight/fanlight/internal/tables/image"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
-const (
-	checkpointName = "checkpoint"
-	// arrivingName holds a peer's checkpoint until it is whole.
-	arrivingName = "arriving"
-	// format rises whenever the copies of earlier releases cannot be read or trusted.
-	format = 2
-	// minCheckpointGapBytes keeps small tables from being written out again and again.
-	minCheckpointGapBytes = 32 << 20
-	compressBlockBytes    = 64 << 10
-)
+// checkpointGapBytes is how much log a checkpoint moves over, so that a row which often changes is seldom written.
+const checkpointGapBytes = 32 << 20
 
-// ErrOutdated says that a replica is an earlier release's. It may hold wrong rows, so it counts as none.
-var ErrOutdated = errors.New("the copy of the tables is from an earlier release")
-
-// header is the first line of a checkpoint. The store's own stream follows, compressed.
-type header struct {
-	Format  int // missing in format 1
+// note is the replica's part of the image's record.
+type note struct {
 	History lsn.History
 	Mark    chain.Mark
-	Catalog json.RawMessage
 	// Purged is the position up to which the log is not kept, because it has rows of a table that is gone.
 	Purged lsn.Position
 }
 
-func readHeader(source *bufio.Reader) (h header, err error) {
-	line, err := source.ReadBytes('\n')
-	if err != nil && !errors.Is(err, io.EOF) {
-		return h, err
-	}
-	if err := json.Unmarshal(line, &h); err != nil {
-		return h, fmt.Errorf("%w: the checkpoint's header: %w", changelog.ErrCorrupt, err)
-	}
-	return h, nil
-}
-
-// openHeader checks the whole file, because the node will offer it to peers and count toward a
-// majority on the strength of it.
-func openHeader(dir vfs.Dir) (h header, size int64, err error) {
-	file, err := changelog.OpenFile(dir, checkpointName)
+func readNote(from image.Image) (n note, catalog []byte, err error) {
+	record, err := store.ReadRecord(from)
 	if err != nil {
-		return h, 0, err
+		return n, nil, err
 	}
-	defer file.Close()
-	source := bufio.NewReaderSize(file, compressBlockBytes)
-	if h, err = readHeader(source); err == nil {
-		_, err = source.WriteTo(io.Discard)
+	if err := json.Unmarshal(record.Note, &n); err != nil || n.Mark.Position != record.Position {
+		return n, nil, fmt.Errorf("%w: its record has no place in the log", image.ErrDamaged)
 	}
-	if err == nil {
-		err = h.check()
-	}
-	return h, file.Size(), err
+	return n, record.Catalog, nil
 }
 
-func (h header) check() error {
-	switch {
-	case h.Format > format:
-		return fmt.Errorf("%w: the checkpoint has format %d and this release reads %d, so run the release that wrote it", changelog.ErrVersion, h.Format, format)
-	case h.History == 0:
-		return fmt.Errorf("%w: its checkpoint is not a node's", changelog.ErrKind)
-	case h.Format < format:
-		return ErrOutdated
+func (n note) save(snapshot store.Snapshot, to image.Image, progress Progress) error {
+	encoded, err := json.Marshal(n)
+	if err != nil {
+		return err
 	}
-	return nil
+	return snapshot.Save(to, encoded, progress)
+}
+
+// asCorrupt lets callers treat a damaged image as they do a damaged log.
+func asCorrupt(err error) error {
+	if errors.Is(err, image.ErrDamaged) {
+		return fmt.Errorf("%w: %w", changelog.ErrCorrupt, err)
+	}
+	return err
 }
 
 // Progress is told of each piece of a long job. An error from it ends the job.
@@ -87,25 +59,6 @@ type Progress func(bytes int) error
 // Write implements io.Writer.
 func (p Progress) Write(data []byte) (int, error) { return len(data), p(len(data)) }
 
-// writeCheckpoint fills in the header's format and catalog.
-func writeCheckpoint(dir vfs.Dir, h header, snapshot store.Snapshot, progress Progress) (size int64, err error) {
-	h.Format = format
-	if h.Catalog, err = snapshot.Catalog().Encode(); err != nil {
-		return 0, err
-	}
-	count := Progress(func(bytes int) error { size += int64(bytes); return progress(bytes) })
-	err = changelog.WriteFile(dir, checkpointName, func(file io.Writer) error {
-		file = io.MultiWriter(file, count)
-		if err := json.NewEncoder(file).Encode(h); err != nil {
-			return err
-		}
-		compressor := s2.NewWriter(file, s2.WriterConcurrency(1), s2.WriterBlockSize(compressBlockBytes))
-		_, err := snapshot.WriteTo(compressor)
-		return errors.Join(err, compressor.Close())
-	})
-	return size, err
-}
-
 // Create replaces whatever a directory holds with the first copy of a history.
 func Create(dir vfs.Dir, options Options, history lsn.History, tables *store.Store, progress Progress) (*Replica, error) {
 	if err := erase(dir); err != nil {
@@ -113,10 +66,9 @@ func Create(dir vfs.Dir, options Options, history lsn.History, tables *store.Sto
 	}
 	pin := tables.PinHead()
 	defer pin.Release()
-	if _, err := writeCheckpoint(dir, header{History: history, Mark: chain.Origin(history, tables.Head())}, pin.Snapshot(), progress); err != nil {
-		return nil, err
-	}
-	return Open(dir, options)
+	return replace(dir, options, func(to image.Image) error {
+		return note{History: history, Mark: chain.Origin(history, pin.Position())}.save(pin.Snapshot(), to, progress)
+	})
 }
 
 // Send writes the checkpoint for Receive. What it wrote is good only if the error is nil.
@@ -126,62 +78,54 @@ func (r *Replica) Send(peer io.Writer) error {
 	r.demand.note(base)
 	r.mu.Unlock()
 	stillSending := Progress(func(int) error { r.demand.note(base); return nil })
-	return changelog.ReadFile(r.dir, checkpointName, func(file io.Reader) error {
-		_, err := io.Copy(io.MultiWriter(peer, stillSending), file)
+	if err := (label{Format: format, History: r.history}).write(peer); err != nil {
 		return err
-	})
+	}
+	return asCorrupt(image.Send(r.image, io.MultiWriter(peer, stillSending)))
 }
 
 // Receive replaces whatever a directory holds with a checkpoint that a peer sends, once all of it has come.
 func Receive(dir vfs.Dir, options Options, peer io.Reader) (*Replica, error) {
-	err := changelog.WriteFile(dir, arrivingName, func(file io.Writer) error {
-		_, err := io.Copy(file, peer)
-		return err
-	})
-	if err == nil {
-		err = erase(dir)
-	}
-	if err == nil {
-		err = errors.Join(dir.Rename(arrivingName, checkpointName), dir.Sync())
-	}
+	source := bufio.NewReader(peer)
+	line, err := source.ReadBytes('\n')
 	if err != nil {
 		return nil, err
 	}
-	return Open(dir, options)
+	l, err := parseLabel(line)
+	if err != nil {
+		return nil, err
+	}
+	return replace(dir, options, func(to image.Image) error {
+		if l.Format == streamFormat {
+			return convertStream(to, line, source)
+		}
+		return image.Receive(to, source)
+	})
 }
 
-// Load builds the tables from the checkpoint.
-func (r *Replica) Load(progress Progress) (tables *store.Store, err error) {
-	file, err := changelog.OpenFile(r.dir, checkpointName)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	source := bufio.NewReaderSize(io.TeeReader(file, progress), compressBlockBytes)
-	if _, err := readHeader(source); err != nil {
-		return nil, err
-	}
-	return store.ReadFrom(s2.NewReader(source, s2.ReaderMaxBlockSize(compressBlockBytes)), r.options.Store)
+// Load builds the tables from the checkpoint. It reads all of that, and so finds any damage.
+func (r *Replica) Load(progress Progress) (*store.Store, error) {
+	tables, err := store.Load(r.image, r.options.Store, progress)
+	return tables, asCorrupt(err)
 }
 
 // CheckpointBytes is the size of the checkpoint.
-func (r *Replica) CheckpointBytes() int64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.baseBytes
-}
+func (r *Replica) CheckpointBytes() int64 { return r.image.Bytes() }
 
-// Maintain writes a new checkpoint if one is due, and trims the log. It runs beside the writer of
-// the tables.
+// Maintain moves the checkpoint on if that is due, and trims the log. It runs beside the writer of
+// the tables, which must be those that Load gave or Create took.
 func (r *Replica) Maintain(tables *store.Store, progress Progress) (wrote bool, err error) {
-	target, due := r.checkpointTarget(tables)
+	if err := r.image.Err(); err != nil {
+		return false, asCorrupt(err)
+	}
+	target, due := r.nextBase(tables)
 	purged := r.purgeThrough(tables)
 	if purged > r.purged {
 		target, due = max(target, purged), true
 	}
 	if due {
 		if wrote, err = r.checkpoint(tables, target, purged, progress); err != nil {
-			return false, err
+			return false, asCorrupt(err)
 		}
 	}
 	// The log before the checkpoint is for peers that are behind, or still receiving the last one.
@@ -194,9 +138,9 @@ func (r *Replica) Maintain(tables *store.Store, progress Progress) (wrote bool, 
 	return wrote, err
 }
 
-// checkpointTarget aims at the oldest version of the tables, so that replaying the log from there
+// nextBase aims at the oldest version of the tables, so that replaying the log from there
 // brings back all the history that clients can resume in. It aims later if the log would not fit.
-func (r *Replica) checkpointTarget(tables *store.Store) (target lsn.Position, due bool) {
+func (r *Replica) nextBase(tables *store.Store) (target lsn.Position, due bool) {
 	limit := r.options.MaxLogBytes
 	_, durable := r.log.Bounds()
 	target = max(tables.Oldest(), r.log.Within(limit/2))
@@ -204,8 +148,7 @@ func (r *Replica) checkpointTarget(tables *store.Store) (target lsn.Position, du
 		target = durable
 	}
 	target = min(target, durable, tables.Head())
-	// Checkpoints cost in proportion to the tables, so larger tables are written out less often.
-	gap := min(limit/4, max(minCheckpointGapBytes, r.baseBytes))
+	gap := min(limit/4, checkpointGapBytes)
 	backlog := r.log.BytesAfter(r.base)
 	return target, target > r.base && (backlog-r.log.BytesAfter(target) >= gap || backlog > limit)
 }
@@ -225,7 +168,7 @@ func (r *Replica) purgeThrough(tables *store.Store) lsn.Position {
 	return r.purged
 }
 
-// checkpoint writes the tables as of the end of the batch that holds target. If they have moved on
+// checkpoint saves the tables as of the end of the batch that holds target. If they have moved on
 // meanwhile, or are in the middle of that batch, it leaves the work to the next call.
 func (r *Replica) checkpoint(tables *store.Store, target, purged lsn.Position, progress Progress) (bool, error) {
 	pin, err := tables.Pin(target)
@@ -243,12 +186,11 @@ func (r *Replica) checkpoint(tables *store.Store, target, purged lsn.Position, p
 		return false, err
 	}
 	mark := batch.Last
-	size, err := writeCheckpoint(r.dir, header{History: r.history, Mark: mark, Purged: purged}, pin.At(mark.Position), progress)
-	if err != nil {
+	if err := (note{History: r.history, Mark: mark, Purged: purged}).save(pin.At(mark.Position), r.image, progress); err != nil {
 		return false, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.base, r.baseBytes, r.purged = mark.Position, size, purged
+	r.base, r.purged = mark.Position, purged
 	return true, nil
 }

@@ -1,12 +1,14 @@
 // Package replica is one node's copy of one history: a checkpoint of the tables, and the log of
-// batches that follows it. It starts no goroutines. Its user calls Sync and Maintain,
+// batches that follows it. Only its image starts goroutines. Its user calls Sync and Maintain,
 // each from one goroutine at a time.
 //
-// On disk, the log always reaches from the checkpoint or before to the checkpoint or after. A
-// directory without a checkpoint holds no replica, whatever else is in it.
+// The checkpoint is an image, which moves on by the rows that have changed. On disk, the log always
+// reaches from the checkpoint or before to the checkpoint or after. A directory without a label
+// holds no replica, whatever else is in it.
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -17,6 +19,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/tables/image"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
@@ -25,7 +28,11 @@ type Options struct {
 	// MaxLogBytes bounds the log. Past it the replica is backlogged until a checkpoint lets it trim.
 	MaxLogBytes int64
 	Store       store.Options
+	// Images is image.Pebble unless it is set. A simulation needs one without goroutines.
+	Images image.Format
 }
+
+func (o Options) images() image.Format { return cmp.Or[image.Format](o.Images, image.Pebble{}) }
 
 func (o Options) segmentBytes() int64 { return min(changelog.DefaultSegmentBytes, o.MaxLogBytes/16) }
 
@@ -43,13 +50,14 @@ type Replica struct {
 	dir     vfs.Dir
 	options Options
 	history lsn.History
+	image   image.Image
 	log     *changelog.Log
 	// large is the last batch that was read and left its parts in the log. Checking it can take longer
 	// than a peer waits, which then gets it at once when it asks again.
 	large  atomic.Pointer[chain.Batch]
 	demand demand
 
-	// These belong to Maintain. purged is as in the header, and purging is the removal that is next to be purged.
+	// These belong to Maintain. purged is as in the note, and purging is the removal that is next to be purged.
 	purged, purging lsn.Position
 	// shelved belongs to Sync. It is the last batch in the tail that keeps a spool, and the syncs since it came.
 	shelved struct {
@@ -67,7 +75,6 @@ type Replica struct {
 	ahead                    ahead
 	grown                    chan struct{}
 	base                     lsn.Position // of the checkpoint
-	baseBytes                int64
 	// huge is the last batch that would take much of the log's bound by itself.
 	huge struct {
 		position lsn.Position
@@ -78,21 +85,37 @@ type Replica struct {
 // Open recovers the replica in a directory. The error matches fs.ErrNotExist if there is none, and
 // changelog.ErrCorrupt if it cannot be trusted.
 func Open(dir vfs.Dir, options Options) (*Replica, error) {
-	if err := changelog.Discard(dir, arrivingName); err != nil {
-		return nil, err
+	l, err := tidy(dir)
+	if err == nil && l.Format == streamFormat {
+		l, err = migrate(dir, options)
 	}
-	header, size, err := openHeader(dir)
+	if err != nil {
+		return nil, asCorrupt(err)
+	}
+	opened, err := options.images().Open(dir, l.Image)
+	if err != nil {
+		return nil, asCorrupt(err)
+	}
+	r, err := openWith(dir, options, opened)
+	if err != nil {
+		opened.Close()
+	}
+	return r, asCorrupt(err)
+}
+
+func openWith(dir vfs.Dir, options Options, opened image.Image) (*Replica, error) {
+	note, catalog, err := readNote(opened)
 	if err != nil {
 		return nil, err
 	}
-	base := header.Mark.Position
+	base := note.Mark.Position
 	log, err := changelog.Open(dir, changelog.Options{Start: base, SegmentBytes: options.segmentBytes()})
 	if err != nil {
 		return nil, err
 	}
 	r := &Replica{
-		dir: dir, options: options, history: header.History, log: log,
-		head: header.Mark, catalog: header.Catalog, base: base, baseBytes: size, purged: header.Purged, grown: make(chan struct{}),
+		dir: dir, options: options, history: note.History, image: opened, log: log,
+		head: note.Mark, catalog: catalog, base: base, purged: note.Purged, grown: make(chan struct{}),
 	}
 	if err := r.recover(); err != nil {
 		log.Close()
@@ -130,17 +153,6 @@ func (r *Replica) advance(batch *chain.Batch) {
 	if len(batch.Catalog) > 0 {
 		r.catalog = append([]byte(nil), batch.Catalog...) // The batch's own would keep its body alive.
 	}
-}
-
-// erase removes the replica in a directory, which must not be open.
-func erase(dir vfs.Dir) error {
-	if err := changelog.Discard(dir, checkpointName); err != nil {
-		return err
-	}
-	if err := dir.Sync(); err != nil {
-		return err
-	}
-	return changelog.Remove(dir)
 }
 
 // History names the history that the replica holds.
@@ -235,5 +247,8 @@ func (r *Replica) Sync() error {
 	return nil
 }
 
-// Close releases the log. It does not sync.
-func (r *Replica) Close() error { return r.log.Close() }
+// Close releases the image and the log. It does not sync.
+func (r *Replica) Close() error {
+	r.image.Close()
+	return r.log.Close()
+}

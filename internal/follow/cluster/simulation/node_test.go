@@ -91,7 +91,7 @@ type holding struct {
 }
 
 func (m *machine) options() replica.Options {
-	return replica.Options{MaxLogBytes: m.w.logBytes, Store: store.Options{Retain: retain, ShareCatalogs: true}}
+	return replica.Options{MaxLogBytes: m.w.logBytes, Store: store.Options{Retain: retain, ShareCatalogs: true}, Images: fakeImages{}}
 }
 
 func (m *machine) start() {

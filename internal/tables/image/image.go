@@ -1,0 +1,52 @@
+// Package image keeps sorted keys and values on a node's disk, and changes them in steps that are
+// whole or absent after a power cut. Package store decides what they mean.
+package image
+
+import (
+	"errors"
+
+	"github.com/fanlight/fanlight/internal/base/vfs"
+)
+
+// ErrDamaged says that an image's files cannot be trusted. Any other failure is the disk's.
+var ErrDamaged = errors.New("the image of the tables is damaged")
+
+// Span is the keys from From on that are less than To.
+type Span struct{ From, To string }
+
+// Everything holds all keys, none of which may begin with the byte 0xff.
+var Everything = Span{"", "\xff"}
+
+// Image is safe for concurrent use, apart from two calls of Write. Once a call has failed for damage or
+// for the disk, the files stay as a crash at that moment would have left them, and all later calls fail.
+type Image interface {
+	// Scan passes the entries in a span to yield, in order and all of one moment. Their memory is reused.
+	// An error from yield ends the scan, and is returned as it is.
+	Scan(span Span, yield func(key, value []byte) error) error
+	// Write makes the changes that fill gives, all at once and durably. If fill fails there are none.
+	Write(fill func(Writer) error) error
+	// Reclaim takes the bytes of a span that was cleared off the disk.
+	Reclaim(Span) error
+	// Bytes is the size on disk.
+	Bytes() int64
+	// Err reports a failure, which may be one of work in the background.
+	Err() error
+	// Close does not wait for scans. No file changes after it has returned.
+	Close()
+}
+
+// Writer takes changes in rising order of their keys, which may not repeat or lie in a cleared span.
+// It keeps none of their memory.
+type Writer interface {
+	Set(key, value []byte) error
+	Delete(key []byte) error
+	Clear(Span) error
+}
+
+// Format makes and opens images. One consists of the files in a directory whose names have a prefix.
+type Format interface {
+	// Create makes an empty image, where no file has the prefix.
+	Create(dir vfs.Dir, prefix string) (Image, error)
+	// Open fails with ErrDamaged if there is none. It does not read all entries, so a scan may still find damage.
+	Open(dir vfs.Dir, prefix string) (Image, error)
+}

@@ -1,0 +1,189 @@
+package image
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/fanlight/fanlight/internal/base/vfs"
+)
+
+const (
+	// fileBytes is the size at which a sorted file ends.
+	fileBytes = 32 << 20
+	// syncEveryBytes keeps a file from piling up dirty pages, which the log's next sync would have to wait for.
+	syncEveryBytes = 1 << 20
+	// cacheBytes is outside Go's heap. Scans read each block once, and gain nothing from more.
+	cacheBytes = 8 << 20
+)
+
+var errClosed = errors.New("the image is closed")
+
+// Pebble is the Format of real nodes. See journal/image-as-checkpoint.md for its settings.
+type Pebble struct{}
+
+// Create implements Format.
+func (Pebble) Create(dir vfs.Dir, prefix string) (Image, error) {
+	return openPebble(dir, prefix, &pebble.Options{ErrorIfExists: true})
+}
+
+// Open implements Format.
+func (Pebble) Open(dir vfs.Dir, prefix string) (Image, error) {
+	return openPebble(dir, prefix, &pebble.Options{ErrorIfNotExists: true})
+}
+
+// database gets all its entries as sorted files, so Pebble's own log and memory table stay empty.
+type database struct {
+	db      *pebble.DB
+	files   *files
+	options *pebble.Options
+
+	mu sync.Mutex
+	// users counts the calls under way, and one more until Close. The last closes db.
+	users  int
+	closed bool
+}
+
+func openPebble(dir vfs.Dir, prefix string, options *pebble.Options) (Image, error) {
+	d := &database{files: &files{dir: dir, prefix: prefix}, options: options, users: 1}
+	d.configure()
+	if err := d.files.removeStaged(); err != nil {
+		return nil, err
+	}
+	var err error
+	if d.db, err = pebble.Open("", options); err != nil {
+		return nil, d.files.explain(err)
+	}
+	if err := d.Err(); err != nil {
+		d.Close()
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *database) configure() {
+	o := d.options
+	o.FS, o.Logger = d.files, logger{d.files}
+	o.FormatMajorVersion = pebble.FormatTableFormatV6 // Raise the replica's format with it.
+	o.DisableWAL, o.MemTableSize, o.CacheSize = true, 256<<10, cacheBytes
+	o.BytesPerSync = syncEveryBytes
+	o.MaxOpenFiles = 128
+	o.MaxManifestFileSize = 1 << 20
+	o.L0StopWritesThreshold = 1000
+	o.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
+	o.Experimental.ReadSamplingMultiplier = -1
+	o.Experimental.TombstoneDenseCompactionThreshold = -1 // Tables that are queues would be merged again and again.
+	o.EventListener = &pebble.EventListener{
+		BackgroundError: func(err error) { _ = d.files.explain(err) },
+		DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.files.explain(info.Details) },
+	}
+	for i := range o.Levels {
+		o.Levels[i].BlockSize, o.Levels[i].IndexBlockSize = 8<<10, 32<<10
+		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.MinLZCompression }
+		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+		o.TargetFileSizes[i] = fileBytes
+	}
+	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	o.EnsureDefaults()
+}
+
+// logger keeps Pebble from ending the process. Since files hides the disk's failures from it, what
+// is fatal to it is damage, such as a missing file.
+type logger struct{ files *files }
+
+func (logger) Infof(string, ...any)  {}
+func (logger) Errorf(string, ...any) {}
+
+func (l logger) Fatalf(format string, args ...any) { _ = l.files.explain(fmt.Errorf(format, args...)) }
+
+// use keeps the database open during a call.
+func (d *database) use(call func() error) error {
+	d.mu.Lock()
+	if err := d.Err(); err != nil {
+		d.mu.Unlock()
+		return err
+	}
+	d.users++
+	d.mu.Unlock()
+	defer d.leave()
+	return cmp.Or(call(), d.Err())
+}
+
+func (d *database) leave() {
+	d.mu.Lock()
+	d.users--
+	last := d.users == 0
+	d.mu.Unlock()
+	if last {
+		_ = d.db.Close() // It has nothing to save.
+	}
+}
+
+func (d *database) Close() {
+	d.files.stop(errClosed)
+	d.files.settle()
+	d.mu.Lock()
+	again := d.closed
+	d.closed = true
+	d.mu.Unlock()
+	if !again {
+		d.leave()
+	}
+}
+
+func (d *database) Err() error { return d.files.err() }
+
+func (d *database) Bytes() (bytes int64) {
+	_ = d.use(func() error { bytes = d.db.Metrics().Total().TablesSize; return nil })
+	return bytes
+}
+
+func (d *database) Scan(span Span, yield func(key, value []byte) error) error {
+	return d.use(func() error {
+		bounds := &pebble.IterOptions{UpperBound: []byte(span.To)}
+		if span.From != "" {
+			bounds.LowerBound = []byte(span.From)
+		}
+		entries, err := d.db.NewIter(bounds)
+		if err != nil {
+			return d.files.explain(err)
+		}
+		defer entries.Close()
+		for found := entries.First(); found; found = entries.Next() {
+			value, err := entries.ValueAndErr()
+			if err != nil {
+				return d.files.explain(err)
+			}
+			if err := yield(entries.Key(), value); err != nil {
+				return err
+			}
+		}
+		return d.files.explain(entries.Error())
+	})
+}
+
+func (d *database) Write(fill func(Writer) error) error {
+	return d.use(func() error {
+		w := &stagedWriter{files: d.files, options: d.options.MakeWriterOptions(0, d.db.TableFormat())}
+		err := fill(w)
+		if err = cmp.Or(err, w.finishFile()); err == nil && len(w.names) > 0 {
+			err = d.files.explain(d.db.Ingest(context.Background(), w.names))
+		}
+		if err != nil {
+			_ = d.files.removeStaged() // Only to free the space: the next Open does it too.
+		}
+		return err
+	})
+}
+
+func (d *database) Reclaim(span Span) error {
+	return d.use(func() error {
+		return d.files.explain(d.db.Compact(context.Background(), []byte(span.From), []byte(span.To), false))
+	})
+}

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/tables/image"
+)
+
+// An image holds the tables at one position. A key is a table's number, a byte for an index, and the key
+// in that index. Only the primary index is there, as 0, with the rows as its values. A table gets a new
+// number whenever it is written whole, so its old rows are one span to clear. Number 0 has the record.
+
+// tableNumber names a table's rows in an image.
+type tableNumber uint32
+
+func (n tableNumber) prefix() []byte { return binary.BigEndian.AppendUint32(nil, uint32(n)) }
+
+// rowPrefix comes before the primary key of each row.
+func (n tableNumber) rowPrefix() []byte { return append(n.prefix(), 0) }
+
+func (n tableNumber) span() image.Span {
+	return image.Span{From: string(n.prefix()), To: string((n + 1).prefix())}
+}
+
+// Record describes an image. It changes together with the rows.
+type Record struct {
+	Position  lsn.Position
+	NowMicros int64
+	// Catalog is the catalog's document.
+	Catalog []byte
+	// Note is what the caller of Save gave.
+	Note json.RawMessage
+
+	Tables map[catalog.TableID]tableRecord
+	// LastNumber is the greatest that was ever used. Cleared lists those whose rows may still take room.
+	LastNumber tableNumber
+	Cleared    []tableNumber
+}
+
+type tableRecord struct {
+	Number tableNumber
+	// Missing is view.missing as a row. The catalog may have forgotten those values.
+	Missing []byte
+	// Dropped counts the columns that were dropped, and of which the rows hold nothing.
+	Dropped int
+}
+
+// ReadRecord fails with image.ErrDamaged if there is none.
+func ReadRecord(from image.Image) (Record, error) {
+	record, found, err := findRecord(from)
+	if err == nil && !found {
+		err = fmt.Errorf("%w: it has no record", image.ErrDamaged)
+	}
+	return record, err
+}
+
+func findRecord(from image.Image) (record Record, found bool, err error) {
+	err = from.Scan(tableNumber(0).span(), func(_, encoded []byte) error {
+		found = true
+		return damaged(json.Unmarshal(encoded, &record))
+	})
+	return record, found, err
+}
+
+func (r Record) write(w image.Writer) error {
+	encoded, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return w.Set(tableNumber(0).prefix(), encoded)
+}
+
+func (r Record) reclaim(in image.Image) error {
+	for _, number := range r.Cleared {
+		if err := in.Reclaim(number.span()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func damaged(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", image.ErrDamaged, err)
+}
