@@ -164,6 +164,9 @@ func TestANodeCatchesUpBeforeItAnswers(t *testing.T) {
 		},
 		"damaged log":        func(r *rig, _ *checker.Run, node *local.Node) { rewrite(r.t, node, "*.log", flipMiddle) },
 		"damaged checkpoint": func(r *rig, _ *checker.Run, node *local.Node) { rewrite(r.t, node, "checkpoint", flipMiddle) },
+		"damaged image": func(r *rig, _ *checker.Run, node *local.Node) {
+			rewrite(r.t, node, "image-*.sst", func(file []byte) []byte { file[20] ^= 0x10; return file }) // in its first entries
+		},
 		// The other database has a table of the same name, and its positions are far ahead.
 		"foreign disk": func(r *rig, _ *checker.Run, node *local.Node) {
 			other := prepare(r.t, standIn, 1, nil)

@@ -15,8 +15,8 @@ import (
 	"github.com/fanlight/fanlight/internal/base/vfs"
 )
 
-// These are Pebble's names for its sorted files, and for those that name its manifest and its format.
-const sortedSuffix, markerPrefix = ".sst", "marker."
+// These are Pebble's names for its sorted files, its lists of them, and the files that name the current list and the format.
+const sortedSuffix, manifestPrefix, markerPrefix = ".sst", "MANIFEST-", "marker."
 
 // files is Pebble's file system: the files of a vfs.Dir that have a prefix. So a stalled call is
 // noticed as the log's would be, and tests can fail any call.

@@ -25,8 +25,8 @@ type Image interface {
 	Scan(span Span, yield func(key, value []byte) error) error
 	// Write makes the changes that fill gives, all at once and durably. If fill fails there are none.
 	Write(fill func(Writer) error) error
-	// Reclaim takes the bytes of a span that was cleared off the disk.
-	Reclaim(Span) error
+	// Reclaim takes the bytes of cleared spans off the disk, at the latest when the scans under way have ended.
+	Reclaim([]Span) error
 	// Bytes is the size on disk.
 	Bytes() int64
 	// Err reports a failure, which may be one of work in the background.

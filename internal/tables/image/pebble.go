@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -48,6 +49,8 @@ type database struct {
 	// users counts the calls under way, and one more until Close. The last closes db.
 	users  int
 	closed bool
+	// staleManifest is set while the manifest may name cleared keys, as the bounds of files that are gone.
+	staleManifest bool
 }
 
 func openPebble(dir vfs.Dir, prefix string, options *pebble.Options) (Image, error) {
@@ -111,18 +114,40 @@ func (d *database) use(call func() error) error {
 	}
 	d.users++
 	d.mu.Unlock()
-	defer d.leave()
-	return cmp.Or(call(), d.Err())
+	err := call()
+	d.leave()
+	return cmp.Or(err, d.Err())
 }
 
 func (d *database) leave() {
 	d.mu.Lock()
-	d.users--
-	last := d.users == 0
-	d.mu.Unlock()
-	if last {
+	defer d.mu.Unlock()
+	switch d.users--; {
+	case d.users == 0 && d.db != nil:
 		_ = d.db.Close() // It has nothing to save.
+	case d.users == 1 && d.staleManifest && d.Err() == nil:
+		d.staleManifest = false
+		_ = d.files.explain(d.renewManifest()) // Err reports it.
 	}
+}
+
+// renewManifest opens the database again, which is the only sure way to make Pebble start another.
+func (d *database) renewManifest() error {
+	_ = d.db.Close()
+	names, err := d.files.List("")
+	if d.db = nil; err != nil {
+		return err
+	}
+	d.options.ErrorIfExists, d.options.ErrorIfNotExists = false, true
+	if d.db, err = pebble.Open("", d.options); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, manifestPrefix) {
+			_ = d.files.Remove(name)
+		}
+	}
+	return nil
 }
 
 func (d *database) Close() {
@@ -182,8 +207,16 @@ func (d *database) Write(fill func(Writer) error) error {
 	})
 }
 
-func (d *database) Reclaim(span Span) error {
+func (d *database) Reclaim(spans []Span) error {
 	return d.use(func() error {
-		return d.files.explain(d.db.Compact(context.Background(), []byte(span.From), []byte(span.To), false))
+		for _, span := range spans {
+			if err := d.db.Compact(context.Background(), []byte(span.From), []byte(span.To), false); err != nil {
+				return d.files.explain(err)
+			}
+		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.staleManifest = d.staleManifest || len(spans) > 0
+		return nil
 	})
 }

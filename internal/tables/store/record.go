@@ -75,12 +75,11 @@ func (r Record) write(w image.Writer) error {
 }
 
 func (r Record) reclaim(in image.Image) error {
+	var spans []image.Span
 	for _, number := range r.Cleared {
-		if err := in.Reclaim(number.span()); err != nil {
-			return err
-		}
+		spans = append(spans, number.span())
 	}
-	return nil
+	return in.Reclaim(spans)
 }
 
 func damaged(err error) error {

@@ -75,10 +75,10 @@ func (f *fakeImage) Write(fill func(image.Writer) error) error {
 	return f.failure
 }
 
-func (f *fakeImage) Reclaim(image.Span) error { return f.failure }
-func (f *fakeImage) Bytes() int64             { return f.bytes }
-func (f *fakeImage) Err() error               { return f.failure }
-func (f *fakeImage) Close()                   {}
+func (f *fakeImage) Reclaim([]image.Span) error { return f.failure }
+func (f *fakeImage) Bytes() int64               { return f.bytes }
+func (f *fakeImage) Err() error                 { return f.failure }
+func (f *fakeImage) Close()                     {}
 
 // fakeWriter insists on the order that Pebble needs.
 type fakeWriter struct {

@@ -1,0 +1,216 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/image"
+)
+
+func quiet(int) error { return nil }
+
+// newImage saves a store for the first time.
+func newImage(t testing.TB, s *Store, dir vfs.Dir) image.Image {
+	t.Helper()
+	made, err := image.Pebble{}.Create(dir, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(made.Close)
+	saveHead(t, s, made)
+	return made
+}
+
+// saveHead gives the bytes of keys and rows that were written.
+func saveHead(t testing.TB, s *Store, to image.Image) (written int) {
+	t.Helper()
+	pin := s.PinHead()
+	defer pin.Release()
+	if err := pin.Snapshot().Save(to, nil, func(bytes int) error { written += bytes; return nil }); err != nil {
+		t.Fatal(err)
+	}
+	return written
+}
+
+func load(t testing.TB, from image.Image, options Options) *Store {
+	t.Helper()
+	s, err := Load(from, options, quiet)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func allRows(t testing.TB, s *Store, table catalog.TableID) []value.Row {
+	pin := s.PinHead()
+	defer pin.Release()
+	return readAll(t, pin.Snapshot(), &access.Request{Table: table, Ranges: []access.Range{{}}})
+}
+
+// checkImage also makes sure that the image holds nothing but those rows and its record.
+func checkImage(t *testing.T, saved image.Image, m *model) {
+	t.Helper()
+	loaded, extra := load(t, saved, Options{}), -1
+	if err := saved.Scan(image.Everything, func(_, _ []byte) error { extra++; return nil }); err != nil {
+		t.Fatal(err)
+	}
+	for _, table := range m.catalog.Tables {
+		if extra -= len(m.rows[table.ID]); !sameRows(allRows(t, loaded, table.ID), m.rows[table.ID]) {
+			t.Fatalf("at %s, the image has other rows in table %d", m.position, table.ID)
+		}
+	}
+	if loaded.Head() != m.position || extra != 0 {
+		t.Fatalf("at %s, the image is at %s and has %d entries too many", m.position, loaded.Head(), extra)
+	}
+}
+
+// The image follows at a distance, beside the writer, through migrations, slices, failed entries,
+// abandoned saves and restarts.
+func TestSavesAgainstModel(t *testing.T) {
+	for seed, size := range []modelSize{{8, 6, 900, false}, {40, 30, 500, false}, {2000, 200, 120, false}, {8, 10, 150, true}} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			options := Options{Retain: 40 * time.Millisecond}
+			w, s := newWriter(uint64(seed)+*stressSeed, size.keys, size.maxOps), New(options)
+			saved, savedStep := newImage(t, s, vfs.NewMemory()), 0
+			history, entries := []model{w.model}, []*entry.Entry{nil}
+			apply := func(step int) {
+				e := entries[step]
+				if s.wasteBytes, s.wholeBytes = 0, size.maxOps*draftOpBytes/8; step > 1 && w.IntN(30) == 0 {
+					pin, head := s.PinHead(), history[step-1]
+					head.catalog = pin.Snapshot().Catalog() // After a restart it is an equal one.
+					pin.Release()
+					checkFailure(t, s, newWriter(w.Uint64(), size.keys, 0), e, &head)
+				}
+				if w.IntN(15) == 0 {
+					e = packed(e, 2)
+				}
+				if _, err := s.Apply(e); err != nil {
+					t.Fatal(err)
+				}
+			}
+			advance := func() {
+				entries = append(entries, w.entry())
+				history = append(history, w.model)
+				apply(len(entries) - 1)
+			}
+			for len(entries) < size.commits {
+				for range 1 + w.IntN(8) {
+					advance()
+				}
+				step := max(savedStep, len(history)-1-w.IntN(8))
+				pin, err := s.Pin(history[step].position)
+				if err != nil {
+					t.Fatal(err)
+				}
+				var interruption error
+				if w.IntN(8) == 0 {
+					interruption = errors.New("stop")
+				}
+				done := make(chan error, 1)
+				go func() { done <- pin.Snapshot().Save(saved, nil, func(int) error { return interruption }) }()
+				advance()
+				if err := <-done; !errors.Is(err, interruption) {
+					t.Fatal(err)
+				}
+				if pin.Release(); interruption == nil {
+					savedStep = step
+				}
+				if checkImage(t, saved, &history[savedStep]); w.IntN(6) == 0 {
+					s = load(t, saved, options)
+					for step := savedStep + 1; step < len(entries); step++ {
+						apply(step)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestFaultsComeBackFromAnImage(t *testing.T) {
+	rng, s, m := rand.New(rand.NewPCG(3, 4)), New(Options{}), handlesModel{}
+	commit(t, s, handlesCatalog([]int{0}))
+	saved := newImage(t, s, vfs.NewMemory())
+	for range 300 {
+		for range 1 + rng.IntN(3) {
+			commit(t, s, m.change(rng))
+		}
+		saveHead(t, s, saved)
+		loaded := load(t, saved, Options{})
+		if got := failing(loaded.PinHead().Snapshot(), 2); got != m.failing(true) || !sameRows(allRows(t, loaded, handles), allRows(t, s, handles)) {
+			t.Fatalf("with %v the image has the faults %s and the rows %q", m, got, allRows(t, loaded, handles))
+		}
+		if rng.IntN(4) == 0 {
+			s = loaded
+		}
+	}
+}
+
+func TestASaveWritesEachChangedRowOnce(t *testing.T) {
+	s := seeded(t, 5000, 0)
+	saved := newImage(t, s, vfs.NewMemory())
+	for _, restart := range []bool{false, true} {
+		if restart {
+			s = load(t, saved, Options{})
+		}
+		for n := range 100 {
+			commit(t, s, update(job(n%2, "open", int64(n))))
+		}
+		if written, row := saveHead(t, s, saved), len(job(1, "open", 99)); written < row || written > 3*row {
+			t.Errorf("two rows of %d bytes took %d", row, written)
+		}
+		if written := saveHead(t, s, saved); written != 0 {
+			t.Errorf("no change took %d bytes", written)
+		}
+	}
+}
+
+func TestAnImageOfOtherTablesIsRefused(t *testing.T) {
+	saved := newImage(t, seeded(t, 10, 0), vfs.NewMemory())
+	if err := seeded(t, 20, 0).PinHead().Snapshot().Save(saved, nil, quiet); err == nil {
+		t.Error("it was saved to")
+	}
+}
+
+func BenchmarkImage(b *testing.B) {
+	s := benchStore()
+	disk := func() vfs.Dir {
+		dir, err := vfs.OpenDisk(b.TempDir())
+		if err != nil {
+			b.Fatal(err)
+		}
+		return dir
+	}
+	var saved image.Image
+	parent := b
+	b.Run("first", func(b *testing.B) {
+		for b.Loop() {
+			saved = newImage(parent, s, disk())
+		}
+		b.ReportMetric(float64(saved.Bytes())/benchRows, "B/row")
+	})
+	b.Run("load", func(b *testing.B) {
+		for b.Loop() {
+			load(b, saved, Options{})
+		}
+	})
+	b.Run("200,000 scattered changes", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			for rows := range slices.Chunk(rand.Perm(benchRows)[:200_000], 2) {
+				commit(b, s, update(job(rows[0], "done", rand.Int64())), update(job(rows[1], "done", rand.Int64())))
+			}
+			b.StartTimer()
+			saveHead(b, s, saved)
+		}
+	})
+}
