@@ -33,6 +33,13 @@ type files struct {
 	changing sync.RWMutex
 }
 
+// Pebble makes an empty log even if it is told to keep none. That must not look like a part of the node's.
+const logSuffix, walSuffix = ".log", ".wal"
+
+func (f *files) onDisk(name string) string {
+	return f.prefix + strings.Replace(name, logSuffix, walSuffix, 1)
+}
+
 func (f *files) stop(err error) { f.failure.CompareAndSwap(nil, &err) }
 
 // settle waits for the changes that began before stop.
@@ -83,7 +90,7 @@ func (f *files) removeStaged() error {
 	names, err := f.List("")
 	for _, name := range names {
 		if err == nil && strings.HasPrefix(name, stagedPrefix) {
-			err = f.dir.Remove(f.prefix + name)
+			err = f.dir.Remove(f.onDisk(name))
 		}
 	}
 	return err
@@ -104,7 +111,7 @@ func (f *files) Create(name string, _ pebblefs.DiskWriteCategory) (pebblefs.File
 		if err := f.beforeMarker(name); err != nil {
 			return err
 		}
-		opened, err := f.dir.Create(f.prefix + name)
+		opened, err := f.dir.Create(f.onDisk(name))
 		if err == nil {
 			created.open = opened
 		}
@@ -118,7 +125,7 @@ func (f *files) Create(name string, _ pebblefs.DiskWriteCategory) (pebblefs.File
 }
 
 func (f *files) Open(name string, _ ...pebblefs.OpenOption) (pebblefs.File, error) {
-	opened, err := f.dir.Open(f.prefix + name)
+	opened, err := f.dir.Open(f.onDisk(name))
 	if err != nil {
 		return nil, f.noteRead(err)
 	}
@@ -131,7 +138,7 @@ func (f *files) Remove(name string) error {
 	_ = f.change(name, func() error {
 		err := f.beforeMarker(name)
 		if err == nil {
-			err = f.dir.Remove(f.prefix + name)
+			err = f.dir.Remove(f.onDisk(name))
 		}
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
@@ -142,7 +149,7 @@ func (f *files) Remove(name string) error {
 }
 
 func (f *files) Rename(from, to string) error {
-	return f.change(to, func() error { return f.dir.Rename(f.prefix+from, f.prefix+to) })
+	return f.change(to, func() error { return f.dir.Rename(f.onDisk(from), f.onDisk(to)) })
 }
 
 // Link moves the file. Pebble links only the staged files that it takes in, and then removes them.
@@ -152,7 +159,7 @@ func (f *files) List(string) (names []string, err error) {
 	all, err := f.dir.List()
 	for _, name := range all {
 		if own, found := strings.CutPrefix(name, f.prefix); found {
-			names = append(names, own)
+			names = append(names, strings.Replace(own, walSuffix, logSuffix, 1))
 		}
 	}
 	return names, f.noteRead(err)
