@@ -131,7 +131,7 @@ func (s Snapshot) writeImage(w *rowWriter, record Record, saves map[tableNumber]
 	numbers := slices.AppendSeq(slices.Clone(record.Cleared), maps.Keys(saves))
 	slices.Sort(numbers)
 	for i := 0; i < len(numbers) && err == nil; i++ {
-		w.key = numbers[i].rowPrefix()
+		w.prefix = numbers[i].rowPrefix()
 		switch save := saves[numbers[i]]; {
 		case save.view == nil:
 			err = w.Clear(numbers[i].span())
@@ -182,25 +182,25 @@ func (s *Store) noteSaved(saves map[tableNumber]tableSave) {
 	}
 }
 
-// rowWriter writes the rows of the table whose prefix is in key.
+// rowWriter writes the rows of the table that has the prefix.
 type rowWriter struct {
 	image.Writer
-	key  []byte
-	pace pace
+	prefix, key []byte
+	pace        pace
 }
 
 // put deletes the key if the row is empty.
 func (w *rowWriter) put(key string, row value.Row) (err error) {
-	full := append(w.key, key...)
-	if w.key = full[:len(w.key)]; row == "" {
-		err = w.Delete(full)
+	w.key = append(append(w.key[:0], w.prefix...), key...)
+	if row == "" {
+		err = w.Delete(w.key)
 	} else {
-		err = w.Set(full, unsafe.Slice(unsafe.StringData(string(row)), len(row))) // A row may be too large to copy.
+		err = w.Set(w.key, unsafe.Slice(unsafe.StringData(string(row)), len(row))) // A row may be too large to copy.
 	}
 	if err != nil {
 		return err
 	}
-	return w.pace.add(len(full) + len(row))
+	return w.pace.add(len(w.key) + len(row))
 }
 
 // pace reports progress in pieces.

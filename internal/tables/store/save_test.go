@@ -73,63 +73,87 @@ func checkImage(t *testing.T, saved image.Image, m *model) {
 	}
 }
 
+// following is a store with its image, and all the entries and models that led to them.
+type following struct {
+	t         *testing.T
+	size      modelSize
+	w         *writer
+	s         *Store
+	saved     image.Image
+	savedStep int
+	history   []model
+	entries   []*entry.Entry
+}
+
+var followingOptions = Options{Retain: 40 * time.Millisecond}
+
+func (f *following) apply(step int) {
+	e := f.entries[step]
+	f.s.wasteBytes, f.s.wholeBytes = 0, f.size.maxOps*draftOpBytes/8
+	if step > 1 && f.w.IntN(30) == 0 {
+		pin, head := f.s.PinHead(), f.history[step-1]
+		head.catalog = pin.Snapshot().Catalog() // After a restart it is an equal one.
+		pin.Release()
+		checkFailure(f.t, f.s, newWriter(f.w.Uint64(), f.size.keys, 0), e, &head)
+	}
+	if f.w.IntN(15) == 0 {
+		e = packed(e, 2)
+	}
+	if _, err := f.s.Apply(e); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *following) advance() {
+	f.entries = append(f.entries, f.w.entry())
+	f.history = append(f.history, f.w.model)
+	f.apply(len(f.entries) - 1)
+}
+
+// save aims at a recent step, while the next is applied.
+func (f *following) save() {
+	step := max(f.savedStep, len(f.history)-1-f.w.IntN(8))
+	pin, err := f.s.Pin(f.history[step].position)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	defer pin.Release()
+	var interruption error
+	if f.w.IntN(8) == 0 {
+		interruption = errors.New("stop")
+	} else {
+		f.savedStep = step
+	}
+	done := make(chan error, 1)
+	go func() { done <- pin.Snapshot().Save(f.saved, nil, func(int) error { return interruption }) }()
+	f.advance()
+	if err := <-done; !errors.Is(err, interruption) {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *following) restart() {
+	f.s = load(f.t, f.saved, followingOptions)
+	for step := f.savedStep + 1; step < len(f.entries); step++ {
+		f.apply(step)
+	}
+}
+
 // The image follows at a distance, beside the writer, through migrations, slices, failed entries,
 // abandoned saves and restarts.
 func TestSavesAgainstModel(t *testing.T) {
 	for seed, size := range []modelSize{{8, 6, 900, false}, {40, 30, 500, false}, {2000, 200, 120, false}, {8, 10, 150, true}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
-			options := Options{Retain: 40 * time.Millisecond}
-			w, s := newWriter(uint64(seed)+*stressSeed, size.keys, size.maxOps), New(options)
-			saved, savedStep := newImage(t, s, vfs.NewMemory()), 0
-			history, entries := []model{w.model}, []*entry.Entry{nil}
-			apply := func(step int) {
-				e := entries[step]
-				if s.wasteBytes, s.wholeBytes = 0, size.maxOps*draftOpBytes/8; step > 1 && w.IntN(30) == 0 {
-					pin, head := s.PinHead(), history[step-1]
-					head.catalog = pin.Snapshot().Catalog() // After a restart it is an equal one.
-					pin.Release()
-					checkFailure(t, s, newWriter(w.Uint64(), size.keys, 0), e, &head)
-				}
-				if w.IntN(15) == 0 {
-					e = packed(e, 2)
-				}
-				if _, err := s.Apply(e); err != nil {
-					t.Fatal(err)
-				}
-			}
-			advance := func() {
-				entries = append(entries, w.entry())
-				history = append(history, w.model)
-				apply(len(entries) - 1)
-			}
-			for len(entries) < size.commits {
+			w, s := newWriter(uint64(seed)+*stressSeed, size.keys, size.maxOps), New(followingOptions)
+			f := following{t: t, size: size, w: w, s: s, saved: newImage(t, s, vfs.NewMemory()), history: []model{w.model}, entries: []*entry.Entry{nil}}
+			for len(f.entries) < size.commits {
 				for range 1 + w.IntN(8) {
-					advance()
+					f.advance()
 				}
-				step := max(savedStep, len(history)-1-w.IntN(8))
-				pin, err := s.Pin(history[step].position)
-				if err != nil {
-					t.Fatal(err)
-				}
-				var interruption error
-				if w.IntN(8) == 0 {
-					interruption = errors.New("stop")
-				}
-				done := make(chan error, 1)
-				go func() { done <- pin.Snapshot().Save(saved, nil, func(int) error { return interruption }) }()
-				advance()
-				if err := <-done; !errors.Is(err, interruption) {
-					t.Fatal(err)
-				}
-				if pin.Release(); interruption == nil {
-					savedStep = step
-				}
-				if checkImage(t, saved, &history[savedStep]); w.IntN(6) == 0 {
-					s = load(t, saved, options)
-					for step := savedStep + 1; step < len(entries); step++ {
-						apply(step)
-					}
+				f.save()
+				if checkImage(t, f.saved, &f.history[f.savedStep]); w.IntN(6) == 0 {
+					f.restart()
 				}
 			}
 		})
