@@ -1,14 +1,20 @@
 package store
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/image"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
+
+// loadAdders check and add rows beside the scan of an image, which could not feed more.
+const loadAdders = 3
 
 // Load makes a store from an image, which Snapshot.Save can then keep current. An error from progress ends it.
 func Load(from image.Image, options Options, progress func(bytes int) error) (*Store, error) {
@@ -50,28 +56,57 @@ func (l *Loader) addSaved(from image.Image, id catalog.TableID, table tableRecor
 		return damaged(errors.New("its record does not fit its catalog"))
 	}
 	v.missing, v.filing.number = missing.AppendValues(nil), table.Number
-	prefix := table.Number.rowPrefix()
-	var key batch
-	var rows []value.Row
-	text := make([]byte, 0, progressBytes)
-	err := from.Scan(table.Number.span(), func(savedKey, saved []byte) error {
-		row := value.Row(tree.Borrow(saved))
-		if err := value.CheckRow(row); err != nil {
-			return damaged(err)
+	var otherKeys atomic.Bool
+	add := func(rows []savedRow) error {
+		other, err := l.addSavedRows(v, rows)
+		otherKeys.CompareAndSwap(false, other)
+		return err
+	}
+	var adders errgroup.Group // The scan takes only a third of the time.
+	adders.SetLimit(loadAdders)
+	var rows []savedRow
+	var text []byte
+	prefixBytes := len(table.Number.rowPrefix())
+	err := from.Scan(table.Number.span(), func(key, row []byte) error {
+		key = key[min(prefixBytes, len(key)):]
+		bytes := len(key) + len(row)
+		if err := pace.add(bytes); err != nil {
+			return err
 		}
-		key.text = key.text[:0]
-		if v.primary.key(&key, v, row, 0) != tree.Borrow(bytes.TrimPrefix(savedKey, prefix)) {
-			v.filing.otherKeys = true
+		if bytes > progressBytes { // It is not worth copying.
+			return add([]savedRow{{tree.Borrow(key), value.Row(tree.Borrow(row))}})
 		}
-		if len(saved) > cap(text)-len(text) {
-			l.Add(id, append(rows, row)...)
-			rows, text = rows[:0], text[:0]
-		} else {
-			text = append(text, saved...)
-			rows = append(rows, value.Row(tree.Borrow(text[len(text)-len(saved):])))
+		if len(text)+bytes > progressBytes {
+			full := rows
+			adders.Go(func() error { return add(full) })
+			rows, text = make([]savedRow, 0, len(full)+1), make([]byte, 0, progressBytes)
 		}
-		return pace.add(len(savedKey) + len(saved))
+		text = append(append(text, key...), row...)
+		copied := tree.Borrow(text[len(text)-bytes:])
+		rows = append(rows, savedRow{copied[:len(key)], value.Row(copied[len(key):])})
+		return nil
 	})
-	l.Add(id, rows...)
+	err = cmp.Or(err, adders.Wait(), add(rows))
+	v.filing.otherKeys = otherKeys.Load()
 	return err
+}
+
+type savedRow struct {
+	key string
+	row value.Row
+}
+
+// addSavedRows reports whether any has another key in the image than it gets in memory.
+func (l *Loader) addSavedRows(v *view, saved []savedRow) (otherKeys bool, err error) {
+	var scratch batch
+	rows := make([]value.Row, len(saved))
+	for i, s := range saved {
+		if err := value.CheckRow(s.row); err != nil {
+			return false, damaged(err)
+		}
+		scratch.text = scratch.text[:0]
+		rows[i], otherKeys = s.row, otherKeys || v.primary.key(&scratch, v, s.row, 0) != s.key
+	}
+	l.Add(v.definition.ID, rows...)
+	return otherKeys, nil
 }
