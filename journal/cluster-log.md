@@ -29,6 +29,8 @@ In a profile of the follower on PostgreSQL, `Store.Apply` was 0.13 cores, which 
 
 ## Checkpoints
 
+The figures here are for a checkpoint that was one stream, which [an image](image-as-checkpoint.md) has replaced.
+
 One checkpoint at the head would lose the past that clients resume in, and two would double the disk. The store can be read in the past, so the one checkpoint is taken at its oldest version.
 
 A checkpoint of 10 million rows is 474 MiB. It took 10 to 11 s at 0.3 cores, and raised a follower's p99 from 7 to 11 ms meanwhile. Syncing it every 1 MiB instead of every 8 shortened the log's own syncs beside it, at the p90, from 2.1 to 0.5 ms.

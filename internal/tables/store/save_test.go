@@ -198,6 +198,21 @@ func TestASaveWritesEachChangedRowOnce(t *testing.T) {
 	}
 }
 
+// PostgreSQL forgets an added column's default when it rewrites the table, which sends no rows.
+func TestASavedRowKeepsADefaultThatTheCatalogForgets(t *testing.T) {
+	s := New(Options{})
+	commit(t, s, handlesCatalog([]int{0}), entry.Op{Kind: entry.Insert, Table: handles, New: handle("ann", "1")})
+	saved := newImage(t, s, vfs.NewMemory())
+	for _, missing := range []*string{new("7"), nil, nil} {
+		commit(t, s, handlesCatalog([]int{0}, &catalog.Column{Name: "added", Type: value.Of(value.BaseInt4), Missing: missing}))
+		saveHead(t, s, saved)
+		s = load(t, saved, Options{})
+		if rows := allRows(t, s, handles); len(rows) != 1 || rows[0] != value.NewRow(value.CIText("ann"), value.Int(1), value.Int(7)) {
+			t.Fatalf("got %q", rows)
+		}
+	}
+}
+
 func TestAnImageOfOtherTablesIsRefused(t *testing.T) {
 	saved := newImage(t, seeded(t, 10, 0), vfs.NewMemory())
 	if err := seeded(t, 20, 0).PinHead().Snapshot().Save(saved, nil, quiet); err == nil {
