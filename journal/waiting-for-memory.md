@@ -20,8 +20,9 @@ that waits for the last took 490 ns, and 320 on huge pages. Linux mostly gives t
 | with, as it is now, under `perf` | 1.57 | 2.9 | 15.7 | 3,771 |
 | without | 1.55 | 2.6 | 10.0 | 3,579 |
 | with, as it is now | 1.49 | 2.7 | 12.0 | 3,818 |
+| without | 1.65 | 3.0 | 13.3 | 3,718 |
 
-Without `perf`, that is 1.44 to 1.49 cores against 1.54 to 1.68, or about 6% less. These runs show no gain in the p99.
+Without `perf`, that is 1.44 to 1.49 cores against 1.54 to 1.68, or about 9% less on average. These runs show no gain in the p99.
 
 | option | outcome |
 |---|---|
