@@ -52,6 +52,9 @@ busy. All three were valid, and their audits found nothing wrong. None was run o
 We had expected lanes alone to halve the others' wait, and **this run does not show that**: its last delivery was much later too. The front lanes take cores from the crew, but two updates cannot tell that from
 a collection or a busy neighbour.
 
+One unaudited run with both changes had an update every 3 s. The last deliveries of five came after 81, 83, 85, 107 and 118 ms, and other users waited up to 26, 31, 36, 99 and 58. A sixth
+took 175 ms, with no figure for others. So the targets of 70 and 25 ms are missed. The matching run of the old build did not finish in its time.
+
 ## Limits
 
 - A shard has at most four rear lanes, and they do not merge. With all in use, a lane waits for its crew as before, though its steps still share writes.
