@@ -30,13 +30,13 @@ type binary struct {
 
 // buildAll compiles into dir what the passes need of some packages, each binary once, and lists the tests.
 func buildAll(ctx context.Context, passes []*pass, patterns []string, dir string) ([]*binary, error) {
-	packages, err := packagesWithTests(ctx, patterns)
-	if err != nil {
-		return nil, err
-	}
 	var binaries []*binary
 	byBuild := map[build][]*binary{}
 	for _, p := range passes {
+		packages, err := p.build.packagesWithTests(ctx, patterns)
+		if err != nil {
+			return nil, err
+		}
 		for _, pkg := range packages {
 			if !p.hasPackage(pkg) {
 				continue
@@ -73,12 +73,14 @@ func buildAll(ctx context.Context, passes []*pass, patterns []string, dir string
 	return binaries, lists.Wait()
 }
 
-func packagesWithTests(ctx context.Context, patterns []string) ([]string, error) {
+// packagesWithTests leaves out a package whose tests are all for other builds, since it gets no binary.
+func (how build) packagesWithTests(ctx context.Context, patterns []string) ([]string, error) {
 	if len(patterns) == 0 {
 		patterns = []string{"./..."}
 	}
 	const format = "{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}"
-	listed, err := output(exec.CommandContext(ctx, "go", append([]string{"list", "-tags=invariants", "-f", format}, patterns...)...))
+	args := []string{"list", fmt.Sprint("-race=", how.race), "-tags=" + how.tags, "-f", format}
+	listed, err := output(exec.CommandContext(ctx, "go", append(args, patterns...)...))
 	return strings.Fields(strings.ReplaceAll(listed, module, "")), err
 }
 

@@ -143,7 +143,7 @@ func TestNoTwoJobsShareACore(t *testing.T) {
 // A package that moves would otherwise drop out of its pass, or lose its cores, unnoticed.
 func TestEachSelectionNamesAPackage(t *testing.T) {
 	t.Chdir("../../..")
-	packages, err := packagesWithTests(t.Context(), nil)
+	packages, err := build{tags: "invariants"}.packagesWithTests(t.Context(), nil)
 	testkit.Check(t, err)
 	var selections []selection
 	for _, n := range needs {
