@@ -38,8 +38,23 @@ Nodes differ in which indexes they have, and whether a read uses one depends on 
 | No earlier conjunct can. | `TestWhichSearchesHaveSketches`, `TestSearchThatMayFailRulesNothingOut` | The second fails if a failed argument is ignored. |
 | A row's sketch is cheap, though it is made for hidden rows and on the writer. | Cheap functions of at most 4 KiB, no stemming, four indexes for a table and one build at a time | |
 
-What remains: a policy that fails on some row raises its error only if that row is judged, as with a probe. And a query that is within a few rows of a limit on work can pass it
-with sketches and not without, which tells at most that its ranges hold a 32nd of the table. Its time tells that too.
+What remains: a policy that fails on some row raises its error only if that row is judged, as with a probe.
+
+## Limits and hidden rows
+
+At first a row that was passed over counted towards no limit, though a visible one counts when it is judged. Hidden rows decide whether a read uses sketches, so they
+moved the verdict: a search of 300 visible rows needed a limit of 302 rows alone, and of 258 among 2,700 hidden ones. The gap grows with the visible rows.
+
+| option | verdict |
+|---|---|
+| Ask the policy of each row that is passed over, and count it | That reads each row, which is the cost that sketches save. |
+| Count no row that a search rejects, with sketches or without | Exact, but only time would then bound such a scan. |
+| Count those rows as spared, as totals do. If the sum may pass the limit, run again without sketches. | Chosen. `TestSketchesDoNotMoveALimit` failed before it. |
+
+A commit has no exact second run. Its failure rebuilds all the user's windows, which hidden rows must not bring about, so under a policy a commit's reads use no sketches. They cost what they did in 0.2.0.
+Nor does a read use them while its expressions hold over half of their limit on memory, since judging one more row could pass that.
+
+Time is measured, so it cannot be made equal: a search that is too slow without sketches can pass with them. That tells what any clock does, that its ranges hold a 32nd of the table.
 
 ## Next
 

@@ -58,7 +58,7 @@ func (s *scanner) read(p *Pass, w wanted) (rows []item, reached extent, err erro
 		r.request.After = appendKeys(make([]value.Value, 0, len(w.order)), w.after.last.row, w.order)
 	}
 	if s.scan.search != nil {
-		r.request.Search = func() *access.Search { return s.scan.search.For(s.home.args) }
+		r.request.Search = r.search
 	}
 	if p.allowance > 0 {
 		r.request.Expected = r.expect
@@ -76,6 +76,22 @@ func (s *scanner) read(p *Pass, w wanted) (rows []item, reached extent, err erro
 	*r = reading{pass: p, yield: r.yield, examine: r.examine, expect: r.expect}
 	p.readings = append(p.readings, r)
 	return rows, reached, err
+}
+
+// search lets the store pass over rows, where that cannot move a limit. Hidden rows decide whether it does so,
+// and a visible row would have counted. So it is spared, as for totals, and a verdict near a limit is found without sketches.
+// A commit has no such second run.
+func (r *reading) search() *access.Search {
+	p, s := r.pass, r.scanner
+	guarded := s.scan.Policy != nil && !r.excused
+	if guarded && (p.exact || p.kind == applying || p.env.Meter.HalfFull()) {
+		return nil
+	}
+	search := s.scan.search.For(s.home.args)
+	if guarded && search != nil {
+		search.Spared = p.spare
+	}
+	return search
 }
 
 // noteRead records what reading everything costs. A limit may take several reads to do that.

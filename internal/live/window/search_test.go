@@ -3,6 +3,7 @@ package window
 import (
 	"fmt"
 	"math/rand/v2"
+	"sort"
 	"strings"
 	"testing"
 
@@ -99,5 +100,47 @@ func TestSketchesSpareRowsAndChangeNoAnswer(t *testing.T) {
 				h.close(found)
 			}
 		})
+	}
+}
+
+// Hidden rows decide whether a read uses sketches, so a limit must be the same with and without them.
+func TestSketchesDoNotMoveALimit(t *testing.T) {
+	const visible = 300
+	for _, condition := range []string{"title LIKE '%zygomorphic%'", "to_tsvector(title) @@ 'zygomorphic'"} {
+		t.Run(condition, func(t *testing.T) {
+			t.Parallel()
+			q := sqlgen.Query{SQL: "SELECT id FROM posts WHERE " + condition}
+			build := func(rows int) *harness {
+				return newHarness(t, `CREATE TABLE posts (id int PRIMARY KEY, owner int, title text)`, `GRANT SELECT ON posts TO authenticated`,
+					`ALTER TABLE posts ENABLE ROW LEVEL SECURITY`, `CREATE POLICY own ON posts USING (owner + id - id = (auth.jwt() ->> 'sub')::int)`,
+					fmt.Sprintf(`INSERT INTO posts SELECT i, (i <= %d)::int, 'a pump' FROM generate_series(1, %d) i`, visible, rows))
+			}
+			alone, crowded := build(visible), build(searchedRows)
+			testkit.Eventually(t, "sketches to spare most rows", func() bool {
+				return crowded.lookedAt(func() { crowded.close(crowded.open(user(1), q.SQL)) }) < searchedRows/2
+			})
+			least := func(h *harness) int {
+				return sort.Search(1<<14, func(limit int) bool {
+					h.closeAll()
+					h.config.ExaminedRows = limit
+					return h.try(user(1), q).err == nil
+				})
+			}
+			if want, got := least(alone), least(crowded); got != want || want < visible {
+				t.Errorf("the query needs %d rows alone, and %d among hidden ones", want, got)
+			}
+		})
+	}
+}
+
+func TestACommitPassesOverNoRowThatWouldCount(t *testing.T) {
+	h, sql := newSearchHarness(t, rand.New(rand.NewPCG(1, 2))), "SELECT id FROM posts WHERE words @@ 'zygomorphic' ORDER BY id LIMIT 1"
+	testkit.Eventually(t, "sketches to spare most rows", func() bool {
+		return h.lookedAt(func() { h.close(h.open(user(2), sql)) }) < searchedRows/2
+	})
+	h.commit("UPDATE posts SET words = 'zygomorphic' WHERE id < 200")
+	h.open(user(2), sql)
+	if looked := h.lookedAt(func() { h.commit("DELETE FROM posts WHERE id < 200") }); looked < searchedRows-200 {
+		t.Errorf("the commit looked at only %d rows", looked)
 	}
 }

@@ -41,6 +41,8 @@ type Search struct {
 	// Sketch gives a row's sketch as a text, or NULL if it has none.
 	Sketch *Formula
 	Need   sketch.Need
+	// Spared, if set, is told how many rows were left out, before the read ends.
+	Spared func(rows int)
 }
 
 // Range is a conjunction of simple conditions. The zero Range is the whole table.

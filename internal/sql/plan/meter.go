@@ -94,6 +94,9 @@ func (m *Meter) holdsTooMuch() bool {
 	return m.heldBytes > m.MaxBytes && m.MaxBytes > 0 && (!m.excused || m.heldBytes-m.heldBefore > max(m.MaxBytes, minExcusedBytes))
 }
 
+// HalfFull reports whether the values that are held take over half of MaxBytes.
+func (m *Meter) HalfFull() bool { return m.MaxBytes > 0 && m.heldBytes > m.MaxBytes/2 }
+
 func (m *Meter) mark() int { return m.heldBytes }
 
 func (m *Meter) release(mark int) { m.heldBytes = mark }

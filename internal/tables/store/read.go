@@ -75,6 +75,9 @@ func (s Snapshot) read(request *access.Request, wait waiter, yield func(value.Ro
 	if r.report(); r.wasted(wasteRows) {
 		s.store.noteWaste(v, r.worst, r.plan, r.examined-r.yielded)
 	}
+	if r.search.spared != nil {
+		r.search.spared(r.search.passed)
+	}
 	if r.search.lacking != nil {
 		s.store.demandSketches(v, r.search.lacking, r.examined)
 	}

@@ -30,6 +30,7 @@ type searching struct {
 	// ruledOut has a bit for each slot.
 	ruledOut []uint64
 	passed   int
+	spared   func(rows int)
 }
 
 func (s *searching) rulesOut(slot uint32) bool {
@@ -59,6 +60,7 @@ func (r *reading) considerSketches(s *stream) {
 	}
 	indexes := r.view.indexList()
 	if i := slices.IndexFunc(indexes, func(ix *index) bool { return ix.isSketch() && ix.columns[0].Column == search.Sketch.ID }); i >= 0 {
+		r.search.spared = search.Spared
 		r.testSketches(indexes[i], search)
 	} else {
 		r.search.lacking = search.Sketch
