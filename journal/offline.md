@@ -29,7 +29,8 @@ rejected: the next person at that browser would see the rows. A token that is se
 a node's accept and then a progress record. That assumes what the protocol promises: no progress comes between an accept and the resets that it causes.
 
 **Signing out beside another tab.** Erasing alone is undone by that tab's next save. So a sign-out changes an era in the store, which each
-save reads before and after it writes. A tab that has never been served does not save at all, or closing it would bring back a row that another tab had seen revoked.
+save reads before and after it writes. A client notes the era as it starts. At first it did so with its first load, so a tab whose token was
+on its way during a sign-out saved that user's rows afterwards. A tab that has never been served does not save at all, or closing it would bring back a row that another tab had seen revoked.
 
 **The bundle.** The client has only calls to an optional keeper: 0.23 kB with gzip. The rest, 3.8 kB, is in `@fanlight/client/offline`.
 

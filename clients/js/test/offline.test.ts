@@ -189,6 +189,36 @@ test("signing out erases all, another tab saves no more, and the next user's cli
   assert.deepEqual(["boiler", "gate", "roof", "bob's"].filter(has), ["bob's"]);
 });
 
+test("a tab that was still waiting for its token at a sign-out saves nothing", async (t) => {
+  const { launch, connect, pass, has } = await device(t);
+  let arrive = (_: string) => {};
+  const token = new Promise<string>((resolve) => {
+    arrive = resolve;
+  });
+  const { list } = await launch(() => token);
+  await (await launch()).client.signOut();
+  arrive(ann);
+  const node = await connect();
+  node.step(reset(node.ids[0]!, ["1", "boiler"]));
+  await pass(1100);
+  assert.deepEqual([shown(list), has("boiler")], ["live boiler", false]);
+});
+
+test("a token that is set amid a resume gets none of its rows, on the screen or in the store", async (t) => {
+  const { launch, connect, pass } = await device(t);
+  const bob = tokenOf("bob");
+  const { client, list } = await launch();
+  const node = await connect();
+  const [resumed] = node.ids;
+  client.setToken(bob);
+  node.step(insert(resumed!, 0, ["2", "roof"]));
+  node.acceptToken();
+  node.step();
+  await pass(1100);
+  const reopened = await launch(bob);
+  assert.deepEqual([list, client.subscribe(notes), reopened.list].map(shown), ["loading", "loading", "loading"]);
+});
+
 test("a tab that was never served does not write older rows over newer ones", async (t) => {
   const { launch, connect, pass, has } = await device(t);
   const idle = await launch();

@@ -188,6 +188,7 @@ export class ResultKeeper implements Keeper {
   #start(): void {
     if (this.#started || this.#stopped) return;
     this.#started = true;
+    this.shelf.open();
     this.tokenChanged();
     // A connection that runs asks for the token by itself, and reports a failure.
     this.#timer = setTimer(() => this.connection.running || this.connection.tokens.ensure().catch(() => {}), 0);

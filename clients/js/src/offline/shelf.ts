@@ -58,6 +58,11 @@ export class Shelf {
     this.#prefix = `fanlight/${encodeURIComponent(name)}/`;
   }
 
+  /** Notes the era, so that a sign-out counts even before the client knows its user. A load reports a store that fails. */
+  open(): void {
+    this.#inTurn(() => this.#inEra()).catch(() => {});
+  }
+
   /** What is damaged, or of another format, counts as nothing. */
   load(owner: string): Promise<Snapshot | undefined> {
     return this.#inTurn(async () => {
