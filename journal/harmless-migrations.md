@@ -57,6 +57,15 @@ Of eight harmless migrations amid writes, with 500 users, only the empty partiti
 **Wrong guesses.** That a change which causes no doubt need not be logged: the next reader would have found it by the old stamp, and reset for it at any later takeover. And that a query which names no new column cannot depend on one: an outer join takes
 a table's first `NOT NULL` column to show that a row is there, and a new one may have been filled in only later. Both were found by reading.
 
+## An attempt to break it
+
+Two nodes served 38 queries through random migrations amid writes, and each result was compared with PostgreSQL's at its position. Most migrations ran while the reader's looks
+were held up, and some while a node was killed. They had grants on columns, through `PUBLIC` and through memberships, replaced policies, partitions, heirs, swapped tables and schemas, and search paths.
+In 1,482 commits on PostgreSQL 18 and 706 on 15, no result was wrong and no step was skipped. With the count of updates ignored, 14 subscriptions failed in 398 commits.
+
+- **Found:** settings were compared by MD5, which a server in FIPS mode refuses. With `md5` revoked, which stood in for that mode, every look failed. They now use the kind of hash that versions do.
+- **Wrong guess:** that in a large catalog the search for a column's former name would take the other index of `pg_attribute`, and count nothing. With up to 4,300 tables it did not, analysed or not, on 15 and 18.
+
 ## What is left
 
 - Two updates of a table's row that do not explain themselves, within one look, reset its readers. Two grants in one transaction do. So does a next migration that commits during the look.

@@ -28,7 +28,7 @@ func (r *rig) parts() string {
 		}
 	}
 	slices.Sort(found)
-	return strings.Join(found, " ")
+	return strings.Join(slices.Compact(found), " ")
 }
 
 // Each case has what must be found, and then its transactions, all between two ticks. A tick comes at "".
@@ -57,6 +57,10 @@ var partCases = [][]string{
 	{"public.notes public.notes+c", "ALTER TABLE notes ADD c int, OWNER TO barred", "ALTER TABLE notes OWNER TO clerk", "VACUUM FULL pg_class"},
 	{"public.notes public.notes+c", "ALTER POLICY seen ON notes TO barred", "ALTER POLICY seen ON notes TO PUBLIC; ALTER TABLE notes ADD c int"},
 	{"notes", "CREATE POLICY bar ON notes USING (true)", "DROP POLICY bar ON notes; ALTER TABLE notes ADD c int"},
+	{"public.notes public.notes+c", "GRANT SELECT (a) ON notes TO barred", "REVOKE SELECT (a) ON notes FROM barred; ALTER TABLE notes ADD c int"},
+	{"notes", "CREATE POLICY adding ON notes USING (true)", "DROP POLICY adding ON notes; CREATE POLICY adding ON notes FOR UPDATE USING (true)"},
+	{"teams", "CREATE TABLE heir () INHERITS (teams)", "DROP TABLE heir"},
+	{"public.teams", "ALTER TABLE teams ENABLE ROW LEVEL SECURITY, ADD CHECK (id > 0)", "ALTER TABLE teams DISABLE ROW LEVEL SECURITY"},
 	{"everyone", "ALTER DATABASE THIS SET search_path = early", "ALTER DATABASE THIS SET work_mem = 100", "ALTER DATABASE THIS RESET search_path"},
 	{"everyone", "ALTER DATABASE THIS SET search_path = early", "ALTER DATABASE THIS RESET ALL", "ALTER DATABASE THIS SET work_mem = 100"},
 	{"everyone", "ALTER DATABASE THIS SET work_mem = 100", "", "ALTER DATABASE THIS SET search_path = early", "ALTER DATABASE THIS RESET search_path"},
@@ -110,5 +114,19 @@ func TestAHarmlessChangeIsNotDoubtedByTheNextReader(t *testing.T) {
 		r.account.log(nil)
 		r.start(r.account.logged)
 		check(t, r.nothingFound())
+	}
+}
+
+// A server in FIPS mode has no MD5. Here it is kept from the reader, which has the same effect.
+func TestSettingsAreComparedWithoutMD5(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec("REVOKE EXECUTE ON FUNCTION md5(text), md5(bytea) FROM PUBLIC", "ALTER ROLE clerk SET app.tenant = 1")
+	r.findings()
+	r.exec("ALTER ROLE clerk SET work_mem = 100")
+	check(t, r.nothingFound())
+	r.exec("ALTER ROLE clerk SET app.tenant = 2")
+	if got := r.findings(); got != "@clerk" {
+		t.Errorf("found %q, want @clerk", got)
 	}
 }
