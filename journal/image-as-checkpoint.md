@@ -51,6 +51,12 @@ So a first copy is about 3 s longer for 10 million rows, of which 3.2 of 4.3 CPU
 - I expected a cleared and merged span to be gone. Its files' first and last keys were still in the manifest, and a primary key can be an address. Only opening the database again surely starts a new manifest, so `Reclaim` does that once no scan is running.
 - Pebble makes an empty `*.log` even with its log off. The fault test of damaged logs picked that file. It is now stored as `*.wal`.
 
+## Deleted rows
+
+No merge need ever reach a deleted row in a quiet table, where 0.2.0 dropped it with the next checkpoint. So the record counts the saves since a table's first changed row, and after 64 the table is written whole. That is about 2 GiB of log, which is how long the log itself keeps the row by default, and the count survives restarts. The cost is one paced rewrite of each changing table for that much log. Its effect on a cluster's p99 was not measured.
+
+Merging everything instead would need no second copy on disk. But it is not paced, and a delete's own key can stay in a file that is only moved down. Step 5 must solve that, since it cannot rewrite large tables.
+
 ## What it assumes
 
 - Every change goes through `Store.write`, and the primary index's key names a row. `TestSavesAgainstModel` fails if a new key, a slice or a reloaded table without a key is left out.
@@ -60,7 +66,9 @@ So a first copy is about 3 s longer for 10 million rows, of which 3.2 of 4.3 CPU
 
 ## Limits, and the next steps
 
-- A deleted row's bytes stay until a merge reaches them, which in a quiet table may be never. Before, they left with the next checkpoint.
+- Rows of 32 MiB raised the peak by 420 MiB in a write, 590 MiB in a merge and 140 MiB in `Send` (the image alone, `GOGC=20`, one run). Large values should lie outside Pebble's blocks.
+- A step's file runs from the record to the last table, so `Reclaim` may merge tables that did not change. The first truncate of a tiny table rewrote all 45 MiB of an image, in 2 s. 0.2.0 also wrote everything then.
+- A merge that fills the disk leaves its unfinished file, and Pebble writes a manifest before it removes that. So the image opens again only once some space is freed. Removing the file first would only let the merge fail again.
 - Damage that appears later is found only by a merge, a peer or a restart. There is no check in the background.
 - Step 2: keys have a byte for the index, and `writeIndexes` has each index's changed keys for a list like `unsaved`. The interface lacks point reads and backward scans. The record lacks counts and `tally`, which a load computes today.
 - Step 5: whole rewrites must not be the answer for large tables.

@@ -47,6 +47,8 @@ type tableRecord struct {
 	Missing []byte
 	// Dropped counts the columns that were dropped, and of which the rows hold nothing.
 	Dropped int
+	// StaleSaves counts the saves from the first that wrote single rows, whose old values may still be on disk.
+	StaleSaves int
 }
 
 // ReadRecord fails with image.ErrDamaged if there is none.

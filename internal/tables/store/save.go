@@ -20,6 +20,9 @@ const (
 	// A table is written whole if it has more changes than rows, and more than manyChanges. That bounds
 	// the memory for sorting their keys.
 	manyChanges = 1 << 20
+	// maxStaleSaves is how many saves a replaced or deleted row may outlast on disk. No merge need ever reach it,
+	// so its table is then written whole.
+	maxStaleSaves = 64
 )
 
 // filing is a table's place in the image. It belongs to Save.
@@ -97,7 +100,7 @@ func (s Snapshot) planSaves(before Record, record *Record, lists map[catalog.Tab
 			save.number = record.LastNumber
 		}
 		saves[save.number] = save
-		record.Tables[table.ID] = tableRecord{save.number, []byte(value.NewRow(save.view.missing...)), len(save.view.dropped)}
+		record.Tables[table.ID] = save.record(before.Tables[table.ID])
 	}
 	for _, table := range before.Tables {
 		if saves[table.Number].view == nil {
@@ -114,6 +117,7 @@ func (s Snapshot) planSave(v *view, before tableRecord, list unsaved) tableSave 
 	switch {
 	case before.Number == 0 || v.filing.number != before.Number, // It is new, or was emptied, or has another key.
 		len(v.dropped) != before.Dropped, // A dropped column's values must leave the disk.
+		before.StaleSaves >= maxStaleSaves,
 		v.filing.otherKeys && count > 0,
 		count > max(manyChanges, int(v.rows.Load())):
 		save.whole = true
@@ -124,6 +128,14 @@ func (s Snapshot) planSave(v *view, before tableRecord, list unsaved) tableSave 
 		save.whole = count > 0 && save.keys[0] == anyKey
 	}
 	return save
+}
+
+func (save tableSave) record(before tableRecord) tableRecord {
+	after := tableRecord{Number: save.number, Missing: []byte(value.NewRow(save.view.missing...)), Dropped: len(save.view.dropped)}
+	if !save.whole && (before.StaleSaves > 0 || len(save.keys) > 0) {
+		after.StaleSaves = before.StaleSaves + 1
+	}
+	return after
 }
 
 func (s Snapshot) writeImage(w *rowWriter, record Record, saves map[tableNumber]tableSave) error {

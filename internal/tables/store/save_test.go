@@ -3,8 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -195,6 +197,54 @@ func TestASaveWritesEachChangedRowOnce(t *testing.T) {
 		if written := saveHead(t, s, saved); written != 0 {
 			t.Errorf("no change took %d bytes", written)
 		}
+	}
+}
+
+func holds(t *testing.T, disk vfs.Dir, text string) bool {
+	t.Helper()
+	names, err := disk.List()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return slices.ContainsFunc(names, func(name string) bool {
+		file, err := disk.Open(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		content, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<30))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return strings.Contains(string(content), text)
+	})
+}
+
+func TestADeletedRowLeavesTheDiskOfAQuietTable(t *testing.T) {
+	const secret = "zq8#kv2!"
+	s, disk := New(Options{}), vfs.NewMemory()
+	commit(t, s, handlesCatalog([]int{0}),
+		entry.Op{Kind: entry.Insert, Table: handles, New: handle("ann", "1")},
+		entry.Op{Kind: entry.Insert, Table: handles, New: handle(secret, "2")})
+	saved := newImage(t, s, disk)
+	if !holds(t, disk.Clone(), secret) {
+		t.Fatal("the search does not find a row that is there")
+	}
+	commit(t, s, entry.Op{Kind: entry.Delete, Table: handles, Old: handle(secret, "2")})
+	rewrites := 0
+	for n := range 3 * maxStaleSaves {
+		if written := saveHead(t, s, saved); n > 0 && written > 0 {
+			rewrites++
+		}
+		if n == maxStaleSaves && holds(t, disk.Clone(), secret) {
+			t.Error("the row is still there")
+		}
+		if n%10 == 0 {
+			s = load(t, saved, Options{})
+		}
+	}
+	if rows := allRows(t, load(t, saved, Options{}), handles); rewrites != 1 || !slices.Equal(rows, []value.Row{handle("ann", "1")}) {
+		t.Errorf("%d rewrites left %q", rewrites, rows)
 	}
 }
 
