@@ -51,6 +51,8 @@ So a first copy is about 3 s longer for 10 million rows, of which 3.2 of 4.3 CPU
 - I expected a cleared and merged span to be gone. Its files' first and last keys were still in the manifest, and a primary key can be an address. Only opening the database again surely starts a new manifest, so `Reclaim` does that once no scan is running.
 - Pebble makes an empty `*.log` even with its log off. The fault test of damaged logs picked that file. It is now stored as `*.wal`.
 
+Tests from outside found no wrong row. Two nodes on PostgreSQL met 45 kills, with 18 fetches from a peer and 169 checkpoints. Their tables had duplicates, swapped keys, keys that are equal only under their type, truncates and migrations. A conversion was killed at six moments, and a merge was failed by a limit on file size.
+
 ## Deleted rows
 
 No merge need ever reach a deleted row in a quiet table, where 0.2.0 dropped it with the next checkpoint. So the record counts the saves since a table's first changed row, and after 64 the table is written whole. That is about 2 GiB of log, which is how long the log itself keeps the row by default, and the count survives restarts. The cost is one paced rewrite of each changing table for that much log. Its effect on a cluster's p99 was not measured.

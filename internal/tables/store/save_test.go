@@ -248,6 +248,35 @@ func TestADeletedRowLeavesTheDiskOfAQuietTable(t *testing.T) {
 	}
 }
 
+func TestAScanKeepsItsRowsThroughTruncates(t *testing.T) {
+	const rows, secret = 5000, "zq8#kv2!"
+	s, disk, seen := New(Options{}), vfs.NewMemory(), 0
+	ops := []entry.Op{handlesCatalog([]int{0})}
+	for n := range rows {
+		ops = append(ops, entry.Op{Kind: entry.Insert, Table: handles, New: handle(fmt.Sprint(secret, n), "1")})
+	}
+	commit(t, s, ops...)
+	saved := newImage(t, s, disk)
+	err := saved.Scan(image.Everything, func(_, row []byte) error {
+		if strings.Contains(string(row), secret) {
+			if seen++; seen%(rows/10) == 1 {
+				commit(t, s, entry.Op{Kind: entry.Truncate, Table: handles}, entry.Op{Kind: entry.Insert, Table: handles, New: handle("ann", "1")})
+				saveHead(t, s, saved)
+			}
+		}
+		return nil
+	})
+	if err != nil || seen != rows {
+		t.Fatalf("the scan gave %d rows, and %v", seen, err)
+	}
+	if holds(t, disk.Clone(), secret) {
+		t.Error("the rows outlasted the scan")
+	}
+	if got := allRows(t, load(t, saved, Options{}), handles); !slices.Equal(got, []value.Row{handle("ann", "1")}) {
+		t.Errorf("got %q", got)
+	}
+}
+
 // PostgreSQL forgets an added column's default when it rewrites the table, which sends no rows.
 func TestASavedRowKeepsADefaultThatTheCatalogForgets(t *testing.T) {
 	s := New(Options{})
