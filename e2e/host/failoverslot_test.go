@@ -9,10 +9,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
@@ -258,4 +260,59 @@ func TestResultsGoOnWhileAnAwaitedStandbyStandsStill(t *testing.T) {
 	v.awaitSteps()
 	stop()
 	v.wantEveryTransfer()
+}
+
+// slowStandby takes the log through the slot standby. Each of its reports gains one byte, unless it keeps up.
+type slowStandby struct {
+	keepsUp atomic.Bool
+	reports atomic.Int32
+}
+
+func (s *site) startSlowStandby() *slowStandby {
+	t, standby := s.t, new(slowStandby)
+	reached, err := pglogrepl.ParseLSN(s.sql("SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = 'standby'"))
+	check(t, err)
+	sender := pgtest.Connect(t, s.admin+"?replication=true").PgConn()
+	check(t, pglogrepl.StartReplication(t.Context(), sender, "standby", reached, pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication}))
+	asker := pgtest.Connect(t, s.admin+"?replication=true").PgConn()
+	var reporting sync.WaitGroup
+	t.Cleanup(reporting.Wait)
+	reporting.Go(func() {
+		for ctx := t.Context(); wait.Sleep(ctx, 50*time.Millisecond) == nil; standby.reports.Add(1) {
+			reached++
+			if primary, err := pglogrepl.IdentifySystem(ctx, asker); err == nil && standby.keepsUp.Load() {
+				reached = primary.XLogPos
+			}
+			if err := pglogrepl.SendStandbyStatusUpdate(ctx, sender, pglogrepl.StandbyStatusUpdate{WALWritePosition: reached}); err != nil {
+				return // The test then waits in vain for a report.
+			}
+		}
+	})
+	return standby
+}
+
+func TestResultsGoOnWhileAnAwaitedStandbyCatchesUp(t *testing.T) {
+	t.Parallel()
+	pgtest.NeedRelease(t, 17)
+	s := newSite(t, ledger, "synchronized_standby_slots=standby", "wal_sender_timeout=0")
+	s.sql("SELECT pg_create_physical_replication_slot('standby', true)")
+	v := s.start(1).view(ledgerQuery)
+	stop := s.writeSteadily(s.server)
+	standby := s.startSlowStandby()
+	eventually(t, "the reader to have looked at the standby several times", func() bool { return standby.reports.Load() > 120 })
+	v.awaitSteps()
+	s.stopNodes()
+	s.startNodes()
+	v.awaitSteps()
+	s.awaitStatus("has yet to catch up")
+
+	standby.keepsUp.Store(true)
+	eventually(t, "the slot to be marked", func() bool { return s.sql("SELECT count(*) FROM pg_replication_slots WHERE failover") == "1" })
+	v.awaitSteps()
+	standby.keepsUp.Store(false)
+	s.awaitStatus("Results wait for a standby that lags")
+	standby.keepsUp.Store(true)
+	v.awaitSteps()
+	stop()
+	v.agree()
 }

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -17,40 +18,52 @@ import (
 // promoted one. No answer depends on the mark: every stream checks that its server has the commits that nodes hold.
 //
 // The mark has a price. PostgreSQL sends such a slot only what the standbys in synchronized_standby_slots have, and
-// waits for good for one that is down, as the former primary is after a failover. So the slot goes without it meanwhile.
+// waits for good for one that is down, as the former primary is after a failover. So the slot goes without it
+// until that standby has caught up with the nodes.
 
 // The mark changes once standbyLooks in a row, one in standbyLookEvery, have called for that.
 const standbyLookEvery, standbyLooks = time.Second, 3
 
-// askAwaited gives the slots in synchronized_standby_slots, how far each has got, and whether that is all the log.
-const askAwaited = `SELECT name, coalesce(active AND slot_type = 'physical', false), coalesce(restart_lsn, '0/0')::text,
-		coalesce(restart_lsn >= pg_current_wal_flush_lsn(), false)
+// askAwaited gives the slots in synchronized_standby_slots, whether each is in use and has all that the nodes' slot has
+// confirmed, how far it has got, and how far the log has.
+const askAwaited = `SELECT name,
+		coalesce(active AND slot_type = 'physical' AND restart_lsn >= (SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = $1), false),
+		coalesce(restart_lsn, '0/0')::text, pg_current_wal_flush_lsn()::text
 	FROM regexp_split_to_table(lower(current_setting('synchronized_standby_slots')), '[\s,"]+') name
 	LEFT JOIN pg_replication_slots ON slot_name = name WHERE name <> ''`
 
-// awaitedStandbys has the position of each standby that a failover slot waits for, by the name of its own slot.
-type awaitedStandbys map[string]lsn.Position
+// awaitedStandbys has the standbys that a failover slot waits for, by the names of their own slots.
+type awaitedStandbys map[string]awaitedStandby
 
-// look gives those that are not connected, or have stood still behind the primary since the last look.
-func (a *awaitedStandbys) look(ctx context.Context, s *Source) (stalled []string, err error) {
-	rows, _ := s.pool.Query(ctx, askAwaited)
+// awaitedStandby has a standby's position and the primary's, at one look.
+type awaitedStandby struct{ reached, primary lsn.Position }
+
+// look gives those that are away: not connected, behind the nodes, or standing still behind the primary since the
+// last look. Of the others, it gives those that lack what the primary had at the last look.
+func (a *awaitedStandbys) look(ctx context.Context, s *Source, slot string) (away, lagging []string, err error) {
+	rows, _ := s.pool.Query(ctx, askAwaited, slot)
 	defer rows.Close()
 	seen := awaitedStandbys{}
 	for rows.Next() {
-		var name, text string
-		var connected, current bool
-		if err := rows.Scan(&name, &connected, &text, &current); err != nil {
-			return nil, err
+		var name, reached, primary string
+		var following bool
+		var now awaitedStandby
+		if err := rows.Scan(&name, &following, &reached, &primary); err != nil {
+			return nil, nil, err
 		}
-		if seen[name], err = lsn.Parse(text); err != nil {
-			return nil, err
+		if err := errors.Join(parsePosition(&now.reached, &reached), parsePosition(&now.primary, &primary)); err != nil {
+			return nil, nil, err
 		}
-		if before, known := (*a)[name]; !connected || known && !current && seen[name] == before {
-			stalled = append(stalled, name)
+		seen[name] = now
+		switch before := (*a)[name]; {
+		case !following || now.reached < now.primary && now.reached == before.reached:
+			away = append(away, name)
+		case now.reached < before.primary:
+			lagging = append(lagging, name)
 		}
 	}
 	*a = seen
-	return stalled, rows.Err()
+	return away, lagging, rows.Err()
 }
 
 // markForFailover sets or clears the mark, which PostgreSQL allows only while the slot is not being read.
@@ -58,11 +71,11 @@ func (s *Source) markForFailover(ctx context.Context, replication *pgconn.PgConn
 	if s.config.Private || !setup.HasFailoverSlots(replication) {
 		return nil
 	}
-	stalled, err := new(awaitedStandbys).look(ctx, s)
+	away, _, err := new(awaitedStandbys).look(ctx, s, slot)
 	if err != nil {
 		return err
 	}
-	marked := len(stalled) == 0 && !s.standbyStalled.Load()
+	marked := len(away) == 0 && !s.standbyStalled.Load()
 	s.markedForFailover.Store(marked)
 	err = replication.Exec(ctx, fmt.Sprintf("ALTER_REPLICATION_SLOT %s (FAILOVER %t)", slot, marked)).Close()
 	if statementFailed(err) && sqlState(err) != stateInUse {
@@ -71,23 +84,30 @@ func (s *Source) markForFailover(ctx context.Context, replication *pgconn.PgConn
 	return err
 }
 
-// watchStandbys ends the stream when the slot's mark must change.
+// watchStandbys ends the stream when the slot's mark must change, and names a standby that delays results.
 func (st *Stream) watchStandbys(ctx context.Context) {
 	const topic = "awaited standbys"
 	s := st.source
 	defer s.notes.post(topic)
+	defer s.waits.post(topic)
 	var awaited awaitedStandbys
 	for contrary := 0; wait.Sleep(ctx, standbyLookEvery) == nil; {
-		stalled, err := awaited.look(ctx, s)
+		away, lagging, err := awaited.look(ctx, s, s.slotName(st.generation))
 		marked := s.markedForFailover.Load()
+		if marked && len(lagging) > 0 {
+			s.waits.post(topic, "Results wait for a standby that lags, on the slot "+strings.Join(lagging, " and ")+
+				". Let it catch up, or take it out of synchronized_standby_slots.")
+		} else {
+			s.waits.post(topic)
+		}
 		switch {
 		case err != nil: // Heartbeats report a database that does not answer.
-		case marked && len(stalled) == 0:
+		case marked && len(away) == 0:
 			contrary = 0
-		case !marked && len(stalled) > 0:
+		case !marked && len(away) > 0:
 			contrary = 0
-			s.notes.post(topic, "A failover would copy all tables: no standby takes the log through "+strings.Join(stalled, " or ")+
-				". Start it, or take it out of synchronized_standby_slots.")
+			s.notes.post(topic, "A failover would copy all tables: no standby takes the log through "+strings.Join(away, " or ")+
+				", or it has yet to catch up. Start it, or take it out of synchronized_standby_slots.")
 		case contrary+1 < standbyLooks:
 			contrary++
 		case marked || !st.Costly():
@@ -115,7 +135,7 @@ func (s *Source) failoverNote(ctx context.Context, standby *pgconn.PgConn, host,
 	row := results[len(results)-1].Rows[0]
 	copied, ownSlot, copies := string(row[0]) == "t", string(row[1]), string(row[2]) == "t"
 	var awaited awaitedStandbys
-	_, err = awaited.look(ctx, s)
+	_, _, err = awaited.look(ctx, s, slot)
 	_, isAwaited := awaited[ownSlot]
 	switch {
 	case !copied && (!copies || ownSlot == ""):
