@@ -22,7 +22,10 @@ the ordinary state after a failover: the new primary has the same setting, and i
 | Clear the mark while an awaited standby is away | Chosen. |
 
 The mark can change only between streams. So the reader looks each second, and opens the stream again after three looks in a row that call for the other state. A standby counts as away if it
-is not connected, or if it is behind and has not moved. One that merely lags keeps the mark and delays results: clearing it for lag would reopen the stream amid each bulk load, when that costs most.
+is not connected, if it is behind and has not moved, or if it lacks what the nodes have confirmed. One that merely lags keeps the mark and delays results, and `status` names it: clearing it for lag would reopen the stream amid each bulk load, when that costs most.
+
+The third condition was missing at first, as a tester (a model) found. A standby that returned far behind got the mark back after 3 s, and all results stood still until it had caught up, with no cause in `status`.
+That is the ordinary way in which a former primary returns. A limit in bytes or seconds was not built: the slot's confirmed position needs none, and any node can read it. A standby behind it could not continue the history anyway.
 
 **Cost.** A standby that dies makes results about 4 s late, once. While the mark is off, other standbys drop their copies, and a failover copies the tables. With the setting,
 each commit also waits for the standbys' disks. That delay was not measured.
@@ -38,5 +41,8 @@ With three nodes and a writer that commits about 70 times a second, on PostgreSQ
 Each promotion still gave the reset `settings`, which is the fence's doubt of a new timeline. A standby's crash and return skipped none of 580 steps.
 
 A standby whose receiver was paused skipped none either. When only a client and two dead nodes held the lost commit, the client got the reset `history` twice: from the node that went on, and when the others returned.
+
+The tester ran these tests on PostgreSQL 17.10 too, and once each on 18, behind one address that moves: a crash amid an open transaction of 400,000 rows, a slot's copy that was held back across migrations and a `VACUUM`,
+and a standby that crashed three times during a transaction of 600,000 rows. A standby that lacked delivered commits, and was written past them before the address moved, gave the reset `history`. No result differed from the database's.
 
 **Tests.** `e2e/host/failoverslot_test.go`.

@@ -18,6 +18,8 @@ A login that may set `deadlock_timeout` waits 10 ms instead.
 
 - Without `pg_read_all_stats` a session's type is hidden. But autovacuum is the only holder of a table's lock that has no `usesysid`.
 - The wait runs beside the publisher, whose repairs end failures of the application's updates and cannot stand still for a second.
+- The wait has a snapshot, so `CREATE INDEX CONCURRENTLY` on any table waited for it. A tester (a model) made one fail with a `lock_timeout` of 500 ms. A function cannot wait without a snapshot, and the nodes' role may not lock
+  the table itself. So the reader looks every 50 ms, and ends the wait if a session waits for it. Five such builds then took 55 to 115 ms. That counts as no attempt.
 - The first copy waits for it, since a table that is copied later takes several times as long.
 - A table gets three attempts from each reader. Otherwise one that stays unpublished for another reason would never be vacuumed.
 - The wait is at most 10 s. With a longer `deadlock_timeout`, or against wraparound, the vacuum stays and is named.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -69,6 +70,34 @@ func TestATableThatIsGrantedBesideAutovacuumIsServed(t *testing.T) {
 	m.awaitVacuums("1")
 	m.exec("GRANT SELECT ON later TO authenticated")
 	eventually(t, "the table's rows", func() bool { m.catchUp(); return len(m.storedRows(m.table("later"))) == 3000 })
+}
+
+// The build waits for every older snapshot. A lock stands for a vacuum that stays, so a wait that does not yield lasts 10 s.
+func TestAWaitBehindAutovacuumGivesWayToAnIndexBuild(t *testing.T) {
+	t.Parallel()
+	_, url := pgtest.Start(t, "deadlock_timeout=1h").NewOwnedDatabase(t)
+	m := prepare(t, url, notes)
+	m.copy()
+	m.exec("CREATE TABLE held (id int)")
+	must(pgtest.Connect(t, url).Exec(t.Context(), "BEGIN; LOCK held IN SHARE UPDATE EXCLUSIVE MODE"))(t)
+	var table uint32
+	check(t, m.source.pool.QueryRow(t.Context(), "SELECT 'public.held'::regclass::oid").Scan(&table))
+	var waiting sync.WaitGroup
+	var built atomic.Bool
+	waiting.Go(func() {
+		for !built.Load() {
+			if yielded, _ := m.source.waitBehindAutovacuum(t.Context(), table); yielded {
+				return
+			}
+		}
+		t.Error("the build waited until the lock timed out")
+	})
+	defer waiting.Wait()
+	defer built.Store(true)
+	eventually(t, "the wait to begin", func() bool {
+		return m.ask("SELECT count(*) FROM pg_locks WHERE relation = 'held'::regclass AND NOT granted") == "1"
+	})
+	m.exec("CREATE INDEX CONCURRENTLY ON notes (id)")
 }
 
 func TestWhatATableWaitsForIsNamed(t *testing.T) {
