@@ -27,6 +27,8 @@ is not connected, if it is behind and has not moved, or if it lacks what the nod
 The third condition was missing at first, as a tester (a model) found. A standby that returned far behind got the mark back after 3 s, and all results stood still until it had caught up, with no cause in `status`.
 That is the ordinary way in which a former primary returns. A limit in bytes or seconds was not built: the slot's confirmed position needs none, and any node can read it. A standby behind it could not continue the history anyway.
 
+A database that keeps one of the look's functions from the nodes stopped the stream from opening. Its slot now goes without the mark, and the log says so.
+
 **Cost.** A standby that dies makes results about 4 s late, once. While the mark is off, other standbys drop their copies, and a failover copies the tables. With the setting,
 each commit also waits for the standbys' disks. That delay was not measured.
 

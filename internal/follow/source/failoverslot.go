@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 	"time"
 
@@ -72,10 +73,12 @@ func (s *Source) markForFailover(ctx context.Context, replication *pgconn.PgConn
 		return nil
 	}
 	away, _, err := new(awaitedStandbys).look(ctx, s, slot)
-	if err != nil {
+	if statementFailed(err) {
+		slog.Warn("cannot see which standbys are awaited, so a failover would copy all tables", "error", err)
+	} else if err != nil {
 		return err
 	}
-	marked := len(away) == 0 && !s.standbyStalled.Load()
+	marked := err == nil && len(away) == 0 && !s.standbyStalled.Load()
 	s.markedForFailover.Store(marked)
 	err = replication.Exec(ctx, fmt.Sprintf("ALTER_REPLICATION_SLOT %s (FAILOVER %t)", slot, marked)).Close()
 	if statementFailed(err) && sqlState(err) != stateInUse {

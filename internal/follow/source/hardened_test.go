@@ -49,3 +49,12 @@ func TestASettingInAnotherDatabasesEncoding(t *testing.T) {
 	m.verify()
 	wantEqual(t, "the role's settings", m.catalog().RoleSettings["other"], map[string]catalog.Setting{"app.größe€😀": {Withheld: true}, "search_path": {Withheld: true}})
 }
+
+func TestTheLogIsReadThoughStandbysCannotBeLookedAt(t *testing.T) {
+	t.Parallel()
+	superuser, owner := pgtest.Start(t).NewOwnedDatabase(t)
+	pgtest.Exec(t, superuser, "REVOKE EXECUTE ON FUNCTION pg_current_wal_flush_lsn FROM PUBLIC")
+	m := follow(t, owner, notes)
+	m.exec("CREATE TABLE later AS SELECT 1 AS n")
+	m.verify()
+}
