@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -94,8 +95,7 @@ func (s *Source) waitBehindAutovacuum(ctx context.Context, table uint32) (yielde
 				return err
 			})
 		}
-		<-result
-		return waiter.Conn().Close(ctx) // The signal may have come after the statement.
+		return errors.Join(<-result, waiter.Conn().Close(ctx)) // The signal may have come after the statement.
 	})
 	return yielded, err
 }
