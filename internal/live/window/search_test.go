@@ -144,3 +144,17 @@ func TestACommitPassesOverNoRowThatWouldCount(t *testing.T) {
 		t.Errorf("the commit looked at only %d rows", looked)
 	}
 }
+
+// Judging one more row could pass the limit on memory there.
+func TestNoSketchesBesideLargeValues(t *testing.T) {
+	h := newSearchHarness(t, rand.New(rand.NewPCG(1, 2)))
+	h.config.HeldBytes = 8 << 20
+	lookedAt := func(bytes string) int {
+		const sql = "SELECT length(repeat('x', $1 + team) || (SELECT count(*) FROM posts WHERE words @@ 'zygomorphic' AND id <> m.team)) FROM members m WHERE user_id = 1 AND team = 0"
+		return h.lookedAt(func() { h.close(h.open(user(2), sql, bytes)) })
+	}
+	testkit.Eventually(t, "sketches to spare most rows", func() bool { return lookedAt("10") < searchedRows/2 })
+	if looked := lookedAt("5000000"); looked < searchedRows {
+		t.Errorf("looked at only %d rows", looked)
+	}
+}
