@@ -51,6 +51,16 @@ request, and start a result on an earlier proof.
 
 The peer protocol is at 4. Nodes also offer 3, whose statuses only lack `Hurry`, so a rolling upgrade from 0.2.0 still works.
 
+## Review
+
+A second author found no fault.
+
+- Beside the flips of [fence-pace](fence-pace.md#review), none of 4,177 first results lacked the write that was confirmed just before its request.
+- Through six takeovers under constant subscribing, the primary's log had at most 180 heartbeats in any second. The machine was busy, so the simulation is the stricter check.
+- It passes 500 new seeds in which all nodes want proofs throughout, with logs of 64 KiB and more, and still finds all 32 planted bugs.
+  With logs from 8 KiB, one seed did not settle: the heartbeats had a peer's log trimmed before a new node had loaded its checkpoint. The default log is 2 GiB.
+- A rolling upgrade from 0.2.0 under those flips gave no wrong answer, with either release as the reader.
+
 ## Measured
 
 Three nodes, PostgreSQL 18 with `fsync` on or the stand-in, and the clients shared 13 cores of a busy 32-core machine. One client on each node took turns to subscribe,

@@ -35,6 +35,12 @@ The p99 was 19 to 20 ms in every run, before too, and its cause was not looked f
 
 **The target of 0.15 core is missed.** A tick still costs 0.7 to 0.85 ms under load, so that would take one in 5 to 6 ms, and by arithmetic add 1.5 to 2 ms to the median.
 
+## Review
+
+A second author took access away and gave it back around a secret row, in four ways and at random pauses of up to 4 ms, beside 1,600 to 3,700 tx/s on two nodes.
+No secret was sent in 1,479 rounds: on PostgreSQL 18 with `synchronous_commit` off, on, and at `remote_apply` with a standby, and on 15 in the first and last of those.
+With a planted bug, by which the last tick answers for every late commit, one such run leaked 304 times.
+
 ## Not built
 
 | | why not |

@@ -89,6 +89,11 @@ One run each in Node.js 20 on a busy machine, with a store in memory. The rows h
 
 The browser test first waited twice the history, and got a replay where it expected a reset. A node allows 5 seconds more than `--history`.
 
+## Review
+
+Four tabs shared one store and a real node for 45 s, with three sets of claims, 1,133 calls of `setToken`, 32 sign-outs and 59 patches at random moments.
+None of 1,558 saves held another's row, and no new subscription was given one.
+
 ## Not done
 
 The Go client has no storage, patches or compression. A storm of browsers with large results was not measured with compression.
