@@ -49,7 +49,7 @@ func hotStandby(t *testing.T, inRecovery string, rows ...string) *pgconn.PgConn 
 }
 
 func TestAStandbyMayBePromotedWhileItIsAsked(t *testing.T) {
-	rows := []string{"started", "12 t", "7"}
+	rows := []string{"started", "12", "t", "7"}
 	got, err := describe(t.Context(), hotStandby(t, "on", rows...))
 	if err != nil || got.State != choice.Standby || !got.Streams || got.Branch != (lsn.Branch{Major: "18", Number: 12, System: 7}) {
 		t.Errorf("a standby gave %+v, %v", got, err)
