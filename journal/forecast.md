@@ -37,4 +37,6 @@ In each of these cases the commit is routed row by row, as before.
 - Inserts, changes of key and routes on derived columns are not foreseen. A table needs 256 changes, at least half of them foreseen, and only its 16 commonest forms are grouped.
 - The first large commit uses up the guesses of all open transactions. After a rollback the store makes no second guess at the same rows, until a large commit or 10 s have passed.
 
+What sieves keep of a group stays in the log with its commit, and is not counted. That is at most 1,024 entries for each group of `--share-from-rows` changes or more.
+
 Writing staged rows into slabs before the commit, which may save 5 of `Apply`'s 8 ms, is not built.

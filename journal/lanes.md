@@ -55,6 +55,24 @@ a collection or a busy neighbour.
 One unaudited run with both changes had an update every 3 s. The last deliveries of five came after 81, 83, 85, 107 and 118 ms, and other users waited up to 26, 31, 36, 99 and 58. A sixth
 took 175 ms, with no figure for others. So the targets of 70 and 25 ms are missed. The matching run of the old build did not finish in its time.
 
+## Review
+
+A second model tried to break lanes, the [forecast](forecast.md) and [trimming](unread-columns.md), and found no wrong step.
+
+- `TestEveryStepOfWideCommitsToWideRowsUnderChurn` has all three beside subscribes, resumes, refreshes and `ADD COLUMN`. It passed for 30 seeds.
+- On PostgreSQL 18, two nodes and 720 users followed 52 rounds of streamed updates of thousands of rows. Those had rollbacks, savepoints, rows changed twice, migrations and
+  other commits in between. All 37,720 results equalled PostgreSQL's, in order. The nodes counted 72 foreseen commits and 83 rear lanes.
+
+It found one cost. 3,000 users watched 20 rows, which one commit changed, on a node with two busy, shared cores. The table has the ms until the last step: the median of five commits, for each of three runs.
+
+| | before | with lanes |
+|---|---|---|
+| nothing else runs | 95, 107, 89 | 102, 92, 81 |
+| four other users start costly queries | 100, 105, 103 | 181, 177, 225 |
+
+The likely cause, which we did not isolate, is that a crew now yields each millisecond, and a runner then keeps the core for two. Longer turns after a long wait might mend that.
+But a crew also waits for its own members, so its turns could grow until the front lanes lose their gain. That needs a run at `slice`, and was not tried.
+
 ## Limits
 
 - A shard has at most four rear lanes, and they do not merge. With all in use, a lane waits for its crew as before, though its steps still share writes.

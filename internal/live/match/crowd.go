@@ -69,7 +69,7 @@ func (s Stretch) Repeats() bool { return s.crowd.repeats }
 func (s Stretch) Foreseen() bool { return s.crowd.foreseen }
 
 // Shared gives what the targets with this very stretch keep under a name. The first to ask gets nil,
-// and for the second it is made. It goes with the last of their stretches.
+// and for the second it is made. It goes with the last of their stretches, or with its commit if that was foreseen.
 func (s Stretch) Shared(name string, build func() any) any {
 	c, key := s.crowd, sharedKey{s.from, s.to, name}
 	c.mu.Lock()
