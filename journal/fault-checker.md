@@ -54,3 +54,16 @@ no progress either, and the client marks the result itself.
 - That a reset shows every commit that was confirmed before the reconnect. The node may be a few
   milliseconds behind, which showed only on two cores.
 - That another user's cursor is a `mismatch`. It reads as a change of claims.
+
+## Two blind spots of the outside recorder
+
+**It never starts a rear lane.** A lane looks at a commit's width only at every 32nd scope, and the recorder's few identities
+are spread over four shards: halfway through a run at 45c50a5f, `fanlight_rear_lanes_total` was 0 on all five nodes. So one run used a
+build of 7419ec9c with `uncheckedMask: 1, wideSteps: 3` in `usualPace`. Four nodes had started 1,890 to 11,197 rear lanes each
+within its first minute. It held through 12 faults and 67 migrations (seed 441076087).
+
+**It misses a quick resume of `fanlight watch`.** Seed 400338606 at 45c50a5f reported two resets `roles` with no change in their span.
+A reader that was cut off had doubted a change up to 0/15E712E8. Its successor began before that change, and doubted up to
+0/15EABC08. Clients that moved from one to the other got both resets, as the guide says. The recorder allows that after a resume,
+but `watch` prints none, so it takes a stale mark for one. These two moved in 1.5 s and were never stale. A library client with
+the same positions passed. The rule is unchanged, and the run counts as failed.
