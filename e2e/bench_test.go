@@ -205,8 +205,10 @@ func TestBenchFailsWhenResultsAreWrong(t *testing.T) {
 	db := pgtest.Start(t).URL()
 	bench := startBench(t, "chat", "--db", db, "--nodes", "1", "--duration", "5s")
 	bench.waitUntilMeasuring(t)
-	// Nodes have built-in functions of their own, so they go on with the one that was called left.
-	pgtest.Exec(t, db, `ALTER FUNCTION pg_catalog."left" RENAME TO was_left; ALTER FUNCTION pg_catalog.repeat RENAME TO "left"`)
+	// The audit's login now finds another function called left. The nodes' users do not log in so, and keep the built-in one.
+	pgtest.Exec(t, db, `CREATE SCHEMA other; GRANT USAGE ON SCHEMA other TO PUBLIC;
+		CREATE FUNCTION other."left"(text, int) RETURNS text LANGUAGE sql RETURN 'other';
+		ALTER ROLE CURRENT_USER SET search_path = other, pg_catalog, public`)
 	var line struct{ Wrong int }
 	bench.next(t, &line)
 	bench.exits(t, 1)
