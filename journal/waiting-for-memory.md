@@ -44,7 +44,7 @@ Runs differ by more than this gains. So the two took turns each quarter second w
 | routing, windows and encoding, as elapsed time | 0.363 | 0.314 | 12% less, from 7 to 16 |
 | the whole node | 1.48 | 1.43 | 3% less, from 5 less to 1 more |
 
-It costs 128 bytes a source. The store's and the matcher's prefetching, and that of TLS keys, are in cc7ecc0e and were not tried again.
+It costs 128 bytes a source. The trial, with its switch, is commit e01169a4. The store's and the matcher's prefetching, and that of TLS keys, are in cc7ecc0e and were not tried again.
 
 ## What is left
 
