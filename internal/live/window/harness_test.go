@@ -252,7 +252,8 @@ func (h *harness) closeAll() {
 	if h.summaries != nil && h.summaries.InUse() > 0 {
 		h.fail("%d summaries still have a user", h.summaries.InUse())
 	}
-	if counts := &h.config.Counts; counts.Windows.Load() != 0 || counts.ChildWindows.Load() != 0 || counts.Bytes.Load()+counts.WorkingBytes.Load()+counts.sets.Load() != 0 {
+	if counts := &h.config.Counts; counts.Windows.Load() != 0 || counts.ChildWindows.Load() != 0 || counts.Bytes.Load()+counts.WorkingBytes.Load()+counts.sets.Load() != 0 ||
+		len(counts.bigRows.holders) > 0 {
 		h.fail("%d windows and %d children, or some bytes, are still counted", counts.Windows.Load(), counts.ChildWindows.Load())
 	}
 }

@@ -87,7 +87,11 @@ func (l *limitOp) fit(p *Pass, dst []change) (_ []change, err error) {
 func (l *limitOp) take(p *Pass, dst []change) ([]change, error) {
 	changes, err := l.input.pull(p, p.buffer())
 	l.rows.reserve(len(changes))
-	l.track(changes)
+	if _, lent := l.input.(*tap); lent {
+		l.trackLent(changes...)
+	} else {
+		l.track(changes)
+	}
 	for i := 0; i < len(changes) && err == nil; i++ {
 		dst = l.apply(dst, changes[i])
 		err = p.examine(1)

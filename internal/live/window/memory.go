@@ -88,6 +88,10 @@ const publishedStep = 2 << 10
 // publish brings the node's count up to date, and reports whether it grew.
 func (set *Set) publish() (grew bool) {
 	bytes, counts := set.bytes-set.publishedBytes, &set.config.Counts
+	if set.repeatedBytes != 0 {
+		counts.Bytes.Add(-int64(set.repeatedBytes))
+		set.repeatedBytes = 0
+	}
 	if bytes == 0 || max(bytes, -bytes) < publishedStep && set.bytes > 0 && set.publishedBytes > 0 {
 		return false
 	}

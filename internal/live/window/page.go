@@ -287,7 +287,7 @@ func (g *page) unfold() {
 		for n := range t.rows {
 			it := g.item(n)
 			op.rows.insertItem(it)
-			w.resize(rowBytes(it.row))
+			w.trackLent(change{New: it.row})
 		}
 		w.op = op
 	}

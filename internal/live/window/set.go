@@ -64,8 +64,9 @@ type Counts struct {
 	// LookedAt sums Pass.LookedAt over all finished work.
 	LookedAt atomic.Int64
 
-	sets  atomic.Int64 // those that hold anything
-	users [1 << 14]atomic.Int64
+	sets    atomic.Int64 // those that hold anything
+	users   [1 << 14]atomic.Int64
+	bigRows nodeBigRows
 }
 
 // Set is the windows of one security context, all at one position.
@@ -87,6 +88,10 @@ type Set struct {
 	// heldBytes is what the user is charged for, and bytes what the node holds for it.
 	heldBytes, bytes, publishedBytes int
 	userBytes                        *atomic.Int64
+
+	// repeatedBytes is what the node has yet to take off for bigRows that others hold too.
+	repeatedBytes int
+	bigRows       bigRowHolders
 
 	// These are empty between commits.
 	dirtySources *source
@@ -345,5 +350,6 @@ func (set *Set) dropState() {
 	}
 	set.heldBytes, set.bytes, set.dirtySources, set.dirtyWindows, set.idleCells = 0, 0, nil, nil, nil
 	set.cells, set.scanners, set.shared = nil, nil, nil
+	set.dropBigRows()
 	set.publish()
 }

@@ -201,6 +201,8 @@ func (s *source) rankOf(at place) int {
 // deliver goes on after an error, because a page must follow every shift to know what it showed.
 func (s *source) deliver(p *Pass, m *shift) (err error) {
 	s.account.resize(growth(m.change))
+	s.account.set.countHolder(m.New, +1)
+	s.account.set.countHolder(m.Old, -1)
 	for _, t := range s.taps {
 		if failed := t.receive(p, m); failed != nil {
 			err = failed
@@ -227,6 +229,7 @@ func (s *source) extend(p *Pass, upTo extent, enough int) error {
 	bytes := 0
 	for _, it := range rows {
 		s.rows.insertItem(it)
+		s.account.set.countHolder(it.row, +1)
 		bytes += rowBytes(it.row)
 	}
 	s.account.resize(bytes)
@@ -277,6 +280,7 @@ func (s *source) shrink() {
 	}
 	end, bytes := needed.end(s.order(), &s.rows), 0
 	for it := range s.rows.from(end) {
+		s.account.set.countHolder(it.row, -1)
 		bytes += rowBytes(it.row)
 	}
 	s.account.resize(-bytes)
@@ -339,6 +343,11 @@ func (s *source) close() {
 	s.scanner.close()
 	if s.kin != nil {
 		s.account.set.leaveFamily(s)
+	}
+	if set := s.account.set; len(set.bigRows) > 0 {
+		for row := range s.rows.all() {
+			set.countHolder(row, -1)
+		}
 	}
 	s.account.release()
 	s.dirty = false

@@ -97,6 +97,37 @@ func TestAnExpressionIsNotComputedAgainWhileItsColumnsStay(t *testing.T) {
 	h.closeAll()
 }
 
+func TestTheNodeCountsABigRowOnce(t *testing.T) {
+	useUsualThresholds(t)
+	const users, tableBytes = 30, 20 * 200_000
+	for _, sql := range []string{
+		`SELECT id, doc FROM articles ORDER BY id`,
+		`SELECT doc ->> 'title', views FROM articles ORDER BY id`,
+		`SELECT doc ->> 'title', views FROM articles ORDER BY views, id LIMIT 15`,
+	} {
+		h := newArticles(t, 100_000)
+		for u := range users {
+			h.openUnchecked(sharedPlans{}, user(u), sql)
+		}
+		for _, write := range []string{`UPDATE articles SET views = id`, `UPDATE articles SET views = 0 WHERE id > 15`} {
+			if counted := h.config.Counts.Bytes.Load(); counted < tableBytes/2 || counted > 2*tableBytes {
+				t.Errorf("%s: %d bytes are counted for rows of %d", sql, counted, tableBytes)
+			}
+			h.commit(write)
+		}
+		for u := range users {
+			set := h.sets[user(u)]
+			if u%2 == 0 {
+				set.dropState()
+			}
+			for _, w := range set.windows {
+				set.Close(w)
+			}
+		}
+		h.closeAll()
+	}
+}
+
 func BenchmarkChangeBesideAWideColumn(b *testing.B) {
 	useUsualThresholds(b)
 	for _, bytes := range []int{10, 10_000, 100_000} {
