@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/live/window"
+	"reflect"
 )
 
 // apply delivers one commit that has been routed to the scope.
@@ -36,7 +38,12 @@ func (sc *scope) advance(p *window.Pass, c *entry.Commit) {
 		v := outcome.Window.Tag.(*view)
 		if v.latest = nil; outcome.Err == nil {
 			for _, sub := range v.subscriptions {
-				sub.session.update(sub, c, outcome.Output, outcome.Edits)
+				s := sub.session
+				s.update(sub, c, outcome.Output, outcome.Edits)
+				if prefetch.On.Load() {
+					outcome.Window.Beside = [...]prefetch.Span{prefetch.Of(v), prefetch.Of(sub)}
+					sc.set.Beside = [...]prefetch.Span{prefetch.Of(sc), prefetch.Bytes(s, 192), prefetch.Items(s.step.Updates), prefetch.Behind(reflect.ValueOf(s.sink))}
+				}
 			}
 			continue
 		}

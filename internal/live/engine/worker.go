@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/live/window"
@@ -84,6 +85,7 @@ func (l *lane) flushAfter() time.Duration {
 
 // applyBatch applies the rest of the lane's batch, or a part that has taken long. It reports whether it still drives the lane.
 func (w *shardWorker) applyBatch() bool {
+	defer prefetch.Time(time.Now())
 	l := w.lane
 	for len(l.batch) > 0 {
 		c := &l.batch[0]

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/live/summary"
@@ -73,6 +74,8 @@ type Counts struct {
 type Set struct {
 	// Tag is the caller's.
 	Tag any
+	// Beside is the caller's memory that a step leads to.
+	Beside [4]prefetch.Span
 	// User, if set, is equal for the sets of one person.
 	User string
 	// Summaries, if set, lets aggregates take the node's totals. Results do not depend on it.
@@ -127,6 +130,9 @@ func NewSet(config *Config, router *Router) *Set {
 func (set *Set) touch() {
 	if !set.touched {
 		set.touched = true
+		if prefetch.On.Load() {
+			prefetch.All(set.Beside[:])
+		}
 		set.lane.touched = append(set.lane.touched, set)
 	}
 }

@@ -3,6 +3,7 @@ package window
 import (
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -29,7 +30,8 @@ type source struct {
 	extent   extent
 
 	// kin is set on a source that windows may share.
-	kin *kin
+	kin   *kin
+	trail trail
 }
 
 // shift is a change to a source's rows, with what a tap needs to follow it quickly.
@@ -80,6 +82,10 @@ func (s *source) markDirty() {
 		return
 	}
 	s.dirty = true
+	if prefetch.On.Load() {
+		prefetch.Of(s).Fetch()
+		prefetch.All(s.trail[:])
+	}
 	if set := s.account.set; s.kin != nil {
 		s.nextDirty, set.dirtySources = set.dirtySources, s
 	} else {
@@ -93,7 +99,11 @@ func (s *source) refresh(p *Pass) error {
 		return nil
 	}
 	s.dirty = false
-	s.warm()
+	if prefetch.On.Load() {
+		s.noteTrail()
+	} else {
+		s.warm()
+	}
 	for i := 0; s.pages > 0 && s.rows.len > maxPagedRows; i++ {
 		if g := s.taps[i].page; g != nil {
 			g.unfold()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -45,6 +46,8 @@ func (s Spec) Equal(other Spec) bool { return s.key() == other.key() }
 type Window struct {
 	// Tag is the caller's.
 	Tag any
+	// Beside is the caller's memory that a change to the result leads to.
+	Beside [2]prefetch.Span
 
 	// spec has the plan that the window runs.
 	spec      Spec
