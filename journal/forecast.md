@@ -40,3 +40,14 @@ In each of these cases the commit is routed row by row, as before.
 What sieves keep of a group stays in the log with its commit, and is not counted. That is at most 1,024 entries for each group of `--share-from-rows` changes or more.
 
 Writing staged rows into slabs before the commit, which may save 5 of `Apply`'s 8 ms, is not built.
+
+## A forecast that never ended
+
+The first full run of the suite failed `TestEveryStepOfForeseenCommits`: one of its eight commits was foreseen. No step was wrong. On many cores it failed 150 of 150 times.
+
+- **In the product,** a forecast that had found no route kept no guess, so no commit could end it. It kept its empty count of forms for as long as large transactions
+  came under 10 s apart. Now it ends at the next commit. With that alone, 2 to 7 of the eight were foreseen.
+- **In the test,** each client sent five awaits in a row. One that overlaps another is a request, which takes the user's routes off the shard, and so out of the next count.
+  Each client now sends one. The test's bound is unchanged.
+
+The first guess, that routes in rear lanes were not counted, was wrong: all lanes share one index.

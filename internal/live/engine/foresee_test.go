@@ -58,8 +58,9 @@ func TestEveryStepOfForeseenCommits(t *testing.T) {
 		for _, w := range all {
 			w.ask()
 		}
-		for _, w := range all[5:] {
-			w.client.sync()
+		// Once for each client: an await that overlaps another takes its routes off the shard, perhaps in the next round.
+		for queries := range slices.Chunk(all[5:], 5) {
+			queries[0].client.sync()
 		}
 	}
 	away.resume()

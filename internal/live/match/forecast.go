@@ -125,6 +125,11 @@ func (f *Forecast) Settle(c *entry.Commit) {
 	if f.forms == nil {
 		return
 	}
+	// No commit can end a forecast that has kept no guess, so its count of forms would outlast the routes.
+	if f.size == 0 {
+		*f = Forecast{}
+		return
+	}
 	if !f.idle {
 		f.idle, f.idleSince = true, c.ElapsedMicros
 	}

@@ -137,6 +137,17 @@ func TestGuessesOfATransactionThatNeverCommitsAreBoundedAndDropped(t *testing.T)
 	}
 }
 
+func TestATransactionThatNoRouteWatchedDoesNotSpoilTheNextForecast(t *testing.T) {
+	index, c := bulk(1000, 10)
+	var f Forecast
+	f.Add(c.Changes, new(Index).CountForms)
+	f.Settle(&c)
+	f.Add(c.Changes, index.CountForms)
+	if f.Settle(&c); c.Groups == nil {
+		t.Error("the second commit was not foreseen")
+	}
+}
+
 // BenchmarkRoutingABulkUpdate times what comes after the commit, for three shards in turn.
 func BenchmarkRoutingABulkUpdate(b *testing.B) {
 	for _, foreseen := range []bool{false, true} {
