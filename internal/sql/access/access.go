@@ -3,6 +3,7 @@
 package access
 
 import (
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/sql/value/sketch"
@@ -34,6 +35,10 @@ type Request struct {
 	// Search, if set, may be called once the read has proved long. The rows that its result rules out may
 	// then be left out. It may give nil.
 	Search func() *Search
+	// Wait, if set, is called in place of blocking, between rows. Without it, a cold read blocks its goroutine.
+	Wait wait.Func
+	// WaitForIndex has a read that proves slow wait for a better index. It needs Wait.
+	WaitForIndex bool
 }
 
 // Search rules out the rows whose sketches do not meet a need.

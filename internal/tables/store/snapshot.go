@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -43,6 +44,9 @@ func (s Snapshot) Get(table catalog.TableID, key ...value.Value) (row value.Row,
 // Read implements access.Reader. It makes do with the indexes that exist, and has a better one
 // built in the background once reads of one shape have wasted about as much as that costs.
 func (s Snapshot) Read(request *access.Request, yield func(value.Row) bool) error {
+	if request.WaitForIndex {
+		return s.read(request, func(built <-chan struct{}) error { return request.Wait(wait.ForIndex, built) }, yield)
+	}
 	return s.read(request, nil, yield)
 }
 
