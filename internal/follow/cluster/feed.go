@@ -13,6 +13,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/cluster/peer"
 	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
 	"github.com/fanlight/fanlight/internal/follow/source"
+	"github.com/fanlight/fanlight/internal/follow/stages"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
@@ -124,6 +125,7 @@ func (c *Cluster) stream(ctx context.Context, f *feed, held *holding) error {
 		return err
 	}
 	defer stream.Close()
+	stream.Time(c.metrics.delays)
 	var scratch []byte
 	for {
 		entries, err := stream.Next(ctx)
@@ -135,6 +137,7 @@ func (c *Cluster) stream(ctx context.Context, f *feed, held *holding) error {
 			return err
 		}
 		c.tell(func(m *member.Member, now time.Duration) { m.Streamed(now, f.ID, run) })
+		c.metrics.delays.NoteEntries(stages.Logged, time.Now(), entries...)
 		if stream.Growing() {
 			c.WantProof(time.Now()) // Its heartbeat flushes the log, and brings the next batch.
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
+	"github.com/fanlight/fanlight/internal/follow/stages"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
@@ -118,7 +119,9 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 	cursor := h.Cursor(tables.Head())
 	defer cursor.Close()
 	advance := func(commits []entry.Commit) {
+		c.metrics.delays.NoteCommits(stages.Applied, time.Now(), commits)
 		c.consumer.Advance(commits)
+		c.metrics.delays.NoteCommits(stages.Advanced, time.Now(), commits)
 		c.metrics.commits.Add(float64(len(commits)))
 	}
 	applier := replica.Applier{Spill: advance}

@@ -10,9 +10,11 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
+	"github.com/fanlight/fanlight/internal/follow/stages"
 )
 
 type metrics struct {
+	delays                          *stages.Delays
 	commits, checkpoints, sentBytes prometheus.Counter
 	feeds                           map[member.FeedKind]prometheus.Counter
 }
@@ -61,6 +63,7 @@ func newMetrics(c *Cluster) *metrics {
 	gauge("fanlight_log_backlogged", "1 while the node takes no more log, because its disk or its tables are behind.",
 		held(func(h *holding) float64 { return one(h.Backlogged()) }))
 	return &metrics{
+		delays:      stages.New(c.config.Registerer),
 		commits:     counter("fanlight_commits_applied_total", "Commits applied to the tables, heartbeats included."),
 		checkpoints: counter("fanlight_checkpoints_written_total", "Periodic checkpoints written."),
 		sentBytes:   counter("fanlight_relay_sent_bytes_total", "Bytes of log and checkpoints sent to peers."),

@@ -31,8 +31,9 @@ type pacedConn struct {
 	timer   *nonblock.Timer
 	buffer  *bufio.Reader
 	limiter *rate.Limiter
-	// last is how much the last read of the socket got.
-	last int
+	// last is how much the last read of the socket got, and readAt is when, counted from born.
+	last   int
+	readAt time.Duration
 	// window is the size of the receive buffer, or zero if that is up to the kernel.
 	window int
 	held   atomic.Pointer[holdback]
@@ -128,7 +129,8 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 	n, err := c.buffer.Read(p)
 	readAt := time.Since(c.born)
 	c.waited.Add(int64(readAt) - c.waitsSince.Swap(0))
-	if c.last = n + c.buffer.Buffered(); h != nil {
+	c.last, c.readAt = n+c.buffer.Buffered(), readAt
+	if h != nil {
 		h.readAt = readAt
 	}
 	return n, err

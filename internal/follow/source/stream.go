@@ -20,6 +20,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/stages"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -65,6 +66,7 @@ type Stream struct {
 	committedAt atomic.Int64
 	choked      atomic.Bool
 	growth      growth
+	delays      atomic.Pointer[stages.Delays]
 
 	confirmed atomic.Uint64
 	// sent is the primary's position in its last keepalive, and pinged says that it wants a reply.
@@ -224,11 +226,15 @@ func (st *Stream) Start() lsn.Position { return st.start }
 // error that is not ctx's own, the stream must be closed.
 func (st *Stream) Next(ctx context.Context) ([]*entry.Entry, error) {
 	entries, err := st.entries.Take(ctx)
+	st.delays.Load().NoteEntries(stages.Fenced, time.Now(), entries...)
 	if st.recopier != nil && err == nil {
 		err = st.recopier.observe(entries)
 	}
 	return entries, explain("reading the log", err)
 }
+
+// Time has the stream note its stages from now on.
+func (st *Stream) Time(delays *stages.Delays) { st.delays.Store(delays) }
 
 // Confirm lets the primary drop the log up to an entry's position. It does not wait.
 func (st *Stream) Confirm(position lsn.Position) { st.confirmed.Store(uint64(position)) }
@@ -264,7 +270,9 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached 
 		st.noteCost(decoder, c)
 		if c != nil && err == nil {
 			st.heard.Store(true)
-			st.growth.noteCommit(decoder.OpenBytes(), time.Now())
+			now := time.Now()
+			st.growth.noteCommit(decoder.OpenBytes(), now)
+			st.noteDelays(c, now)
 			reached = max(reached, c.Position)
 			committedAt := time.Duration(c.CommitMicros-value.EpochSeconds*value.Second) * time.Microsecond
 			st.holdback.noteCommit(committedAt)
@@ -276,6 +284,13 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached 
 			return err
 		}
 	}
+}
+
+func (st *Stream) noteDelays(c *decode.Commit, decodedAt time.Time) {
+	delays := st.delays.Load()
+	delays.NoteEntries(stages.Sent, time.Unix(value.EpochSeconds, 0).Add(st.holdback.sentAt), c.Entry)
+	delays.NoteEntries(stages.Read, decodedAt.Add(st.socket.readAt-decodedAt.Sub(st.socket.born)), c.Entry)
+	delays.NoteEntries(stages.Decoded, decodedAt, c.Entry)
 }
 
 func (st *Stream) noteCost(decoder *decode.Decoder, c *decode.Commit) {

@@ -56,6 +56,7 @@ type usage struct {
 	dbConnections float64 // the most at once
 	// These are of the latest reading.
 	windows, childWindows float64
+	stages                stageTotals
 	unreachable           error
 }
 
@@ -74,11 +75,19 @@ func (m *monitor) read(ctx context.Context) usage {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	readings, errs := make([]map[string]float64, len(m.admins)), make([]error, len(m.admins))
+	families := make([]map[string]*dto.MetricFamily, len(m.admins))
 	var group sync.WaitGroup
 	for i, admin := range m.admins {
-		group.Go(func() { readings[i], errs[i] = scrape(ctx, admin) })
+		group.Go(func() { families[i], errs[i] = scrape(ctx, admin) })
 	}
 	group.Wait()
+	m.usage.stages = stageTotals{}
+	for i, scraped := range families {
+		if errs[i] == nil {
+			readings[i] = sumOverLabels(scraped)
+			m.usage.stages.add(scraped)
+		}
+	}
 	m.readings.Store(&readings)
 	since := m.lastRead
 	m.lastRead = time.Now()
@@ -135,8 +144,7 @@ func (m *monitor) forgetPeakMemory() {
 	m.usage.peakMemory = 0
 }
 
-// scrape reads a node's counters and gauges, each summed over its labels.
-func scrape(ctx context.Context, admin string) (map[string]float64, error) {
+func scrape(ctx context.Context, admin string) (map[string]*dto.MetricFamily, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, admin+"/metrics", nil)
@@ -154,10 +162,10 @@ func scrape(ctx context.Context, admin string) (map[string]float64, error) {
 		return nil, fmt.Errorf("%s answers %s", request.URL.Redacted(), response.Status)
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	return sumOverLabels(families), err
+	return parser.TextToMetricFamilies(response.Body)
 }
 
+// sumOverLabels gives a node's counters and gauges.
 func sumOverLabels(families map[string]*dto.MetricFamily) map[string]float64 {
 	sums := map[string]float64{}
 	for name, family := range families {

@@ -62,6 +62,7 @@ type Report struct {
 	ResumeP99MS      float64 `json:"resume_p99_ms"`
 	ClockErrorMS     float64 `json:"clock_error_ms"`
 
+	Stages  []StageFigures `json:"stages,omitempty"`
 	Queries []QueryFigures `json:"queries,omitempty"`
 	Timed   []TimedFigures `json:"timed,omitempty"`
 	Faults  []FaultFigures `json:"faults,omitempty"`
@@ -144,6 +145,7 @@ func (r *Report) setRates(start, end, last *reading, members []*member, nodesKno
 		r.ClientLoad = max(r.ClientLoad, round(used.Seconds()/seconds/float64(m.capacity.Cores)))
 	}
 	if nodesKnown {
+		r.Stages = end.nodes.stages.since(&start.nodes.stages)
 		r.EngineCores = new(round((end.nodes.cpuSeconds - start.nodes.cpuSeconds) / seconds))
 		r.NodePeakRSSMB, r.DBConnections = new(int(end.nodes.peakMemory/(1<<20))), new(int(last.nodes.dbConnections))
 	}
@@ -213,6 +215,7 @@ func (r *Report) Print(to io.Writer) error {
 	fmt.Fprintf(w, "writes\t%.0f tx/s of %.0f, %d retried, %d failed\n", r.TPS, r.TargetTPS, r.TxRetried, r.TxFailed)
 	fmt.Fprintf(w, "deliveries\t%.0f a second, %.0f bytes each\n", r.DeliveriesPerS, r.BytesPerDelivery)
 	fmt.Fprintf(w, "delay\tp50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms (clock error %.2f ms)\n", r.P50MS, r.P99MS, r.P999MS, r.MaxMS, r.ClockErrorMS)
+	printStages(w, r.Stages)
 	for _, t := range r.Timed {
 		fmt.Fprintf(w, "%s\t%d commits of up to %d deliveries, the last after %.1f ms; other users waited up to %.1f ms\n", t.Name, len(t.Runs), t.Deliveries, t.LastMS, t.OthersMaxMS)
 	}
