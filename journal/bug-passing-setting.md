@@ -41,6 +41,10 @@ Before, a write that came late left the heartbeats ahead of it undoubted.
 Taking the second count at the tick, and not in the look's snapshot, would have missed a change back between the two.
 
 **Cost.** One stranger after the span's first heartbeat is enough, be it a write to another database, a rollback or an automatic `ANALYZE`. Asking for one before the heartbeat too needs the count at the head,
-which the log does not keep. A heartbeat of an earlier release has no count, and is doubted. The count is not sealed, because the next reader must read it. A login that sends a false one can vouch for its own commit, and for the heartbeats after it.
+which the log does not keep. A heartbeat of an earlier release has no count, and is doubted.
 
-**Test.** `TestAnUnwatchedAttributeIsDoubtedWhereAHeartbeatCouldShowIt` in `internal/follow/source`.
+**The seal.** The count first had none, because the next reader must read it and a heartbeat's seal is one process's. So any login's lookalike message took the doubt away: in the span,
+in the change back, or afterwards with a false count of subtransactions. A count now carries an HMAC under `--cluster-secret`, and the alternate secret's is accepted too.
+A secret in the database was the other way, but dumps must read all of Fanlight's schema. It costs 33 bytes a heartbeat. Like the process's seal, it is open to whoever may read the log or logged parameters.
+
+**Test.** `TestAnUnwatchedAttributeIsDoubtedWhereAHeartbeatCouldShowIt` in `internal/follow/source`, and `TestOnlyASharedSecretVouchesForATally`.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -14,6 +15,10 @@ import (
 func TestAnUnwatchedAttributeIsDoubtedWhereAHeartbeatCouldShowIt(t *testing.T) {
 	t.Parallel()
 	const on, off = "ALTER ROLE authenticated BYPASSRLS", "ALTER ROLE authenticated NOBYPASSRLS"
+	// lookalike is an application's message that claims the seal and a hundred subtransactions.
+	lookalike := func(seal string) string {
+		return "SELECT pg_logical_emit_message(true, 'fanlight beat', concat('ended=', " + decode.EndedSQL + ", '+100" + seal + "'))"
+	}
 	for _, c := range []struct {
 		name    string
 		steps   []string
@@ -28,6 +33,9 @@ func TestAnUnwatchedAttributeIsDoubtedWhereAHeartbeatCouldShowIt(t *testing.T) {
 		{"a swap in the span", []string{"beat", on, "swap", off, "beat"}, true},
 		{"a change back that began earlier", []string{on, "BEGIN; " + off, "beat", "COMMIT"}, true},
 		{"a heartbeat ahead of a write", []string{on, "beat", "INSERT INTO notes VALUES (7, 'x')", off}, true},
+		{"a lookalike in the span", []string{on, lookalike(""), off}, true},
+		{"a lookalike in the change back", []string{on, "beat", off + ";" + lookalike("@")}, true},
+		{"a lookalike after the span", []string{on, "beat", off, lookalike("@GUESS")}, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

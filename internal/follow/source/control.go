@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strconv"
 
 	"github.com/jackc/pgx/v5"
 
@@ -30,14 +31,14 @@ func (s *Source) Control(ctx context.Context) (Control, error) {
 
 // Swap replaces the document, or returns ErrConflict if it has changed since old.
 func (s *Source) Swap(ctx context.Context, old Control, document string) (Control, error) {
-	return s.update(ctx, keepLease, "UPDATE fanlight.control SET version = version + 1, document = $2 "+
+	return s.update(ctx, s.keepLease, "UPDATE fanlight.control SET version = version + 1, document = $2 "+
 		"WHERE id = 1 AND version = $1 RETURNING "+controlColumns, old.Version, document)
 }
 
 // Seize is Swap that also starts a term, which must be below 2^63. A heartbeat since old is a
 // conflict too, so a reader that is alive keeps its lease.
 func (s *Source) Seize(ctx context.Context, old Control, term uint64, document string) (Control, error) {
-	c, err := s.update(ctx, keepLease, "UPDATE fanlight.control SET version = version + 1, term = $4, beat = 0, document = $3 "+
+	c, err := s.update(ctx, s.keepLease, "UPDATE fanlight.control SET version = version + 1, term = $4, beat = 0, document = $3 "+
 		"WHERE id = 1 AND version = $1 AND beat = $2 RETURNING "+controlColumns, old.Version, old.Beat.Number, document, term)
 	if err == nil {
 		s.ration.holdTerm(term)
@@ -51,7 +52,7 @@ func (s *Source) Heartbeat(ctx context.Context, beat entry.Beat) (Control, error
 	if s.ration.hasLost(beat.Term) {
 		return Control{}, ErrConflict
 	}
-	c, err := s.update(ctx, logBeat, "UPDATE fanlight.control SET beat = $2 WHERE id = 1 AND term = $1 RETURNING "+controlColumns, beat.Term, beat.Number)
+	c, err := s.update(ctx, s.logBeat, "UPDATE fanlight.control SET beat = $2 WHERE id = 1 AND term = $1 RETURNING "+controlColumns, beat.Term, beat.Number)
 	if errors.Is(err, ErrConflict) {
 		s.loseTerm(beat.Term)
 	}
@@ -68,26 +69,25 @@ func (s *Source) EarlyBeat(ctx context.Context, beat entry.Beat) error {
 	}
 	if err == nil {
 		err = s.withConn(ctx, func(conn *pgx.Conn) error {
-			_, err := conn.Exec(ctx, "SELECT "+decode.EmitSQL("0", "$1::int8", "$2::int8", "$3::text"), beat.Term, beat.Number, decode.Seal)
+			_, err := conn.Exec(ctx, "SELECT "+decode.EmitSQL("0", "$1", "$2::int8", "$3::int8", "$4::text"), s.seals.Own(), beat.Term, beat.Number, decode.Seal)
 			return err
 		})
 	}
 	return explain("making a heartbeat", err)
 }
 
-// On PostgreSQL the row is unlogged. These calls put into the log what must be there.
-var (
-	// The message tells a later reader that this transaction was no change to a role. Naming kept makes it the later call.
-	keepLease = logCall{sql: "fanlight.keep_control(version, term, document) kept, " +
-		decode.EmitSQL("kept::text || current_setting('fanlight.subtransactions', true)")}
-	// The seal is a parameter, because those who monitor the server can read a statement's text.
-	logBeat = logCall{decode.EmitSQL("0", "term", "beat", "$3::text"), []any{decode.Seal}}
-)
+// logCall gives the SQL that puts into the log what must be there, since on PostgreSQL the row is unlogged.
+// parameter adds a value to the statement's, and gives its placeholder.
+type logCall func(parameter func(string) string) string
 
-// logCall has arguments that follow those of its statement.
-type logCall struct {
-	sql  string
-	args []any
+// keepLease sends a message that tells a later reader that this transaction was no change to a role. Naming kept makes it the later call.
+func (s *Source) keepLease(parameter func(string) string) string {
+	return "fanlight.keep_control(version, term, document) kept, " +
+		decode.EmitSQL("kept::text || current_setting('fanlight.subtransactions', true)", parameter(s.seals.Own()))
+}
+
+func (s *Source) logBeat(parameter func(string) string) string {
+	return decode.EmitSQL("0", parameter(s.seals.Own()), "term", "beat", parameter(decode.Seal)+"::text")
 }
 
 // update runs a statement that changes the row. On PostgreSQL it also makes a call with the new columns.
@@ -95,7 +95,10 @@ func (s *Source) update(ctx context.Context, call logCall, sql string, args ...a
 	if is, err := s.onPostgreSQL(ctx); err != nil {
 		return Control{}, explain("using the control row", err)
 	} else if is {
-		sql, args = "WITH c AS ("+sql+") SELECT c.* FROM c, "+call.sql, append(args, call.args...)
+		sql = "WITH c AS (" + sql + ") SELECT c.* FROM c, " + call(func(value string) string {
+			args = append(args, value)
+			return "$" + strconv.Itoa(len(args))
+		})
 	}
 	return s.control(ctx, sql, args...)
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/hosts"
 )
@@ -51,6 +52,8 @@ type Config struct {
 	URL string
 	// AlternatePassword, if set, is tried when the database refuses the one in the URL, and the other way round.
 	AlternatePassword string
+	// Secret is the cluster's, by which a reader knows the other nodes' commits. They may have AlternateSecret instead.
+	Secret, AlternateSecret string
 	// Node names this node in pg_stat_activity.
 	Node string
 	// Roles are those that clients may claim. On PostgreSQL, only the tables that they can reach are
@@ -86,6 +89,7 @@ type Source struct {
 	slotPrefix  string
 	pool        *pgxpool.Pool
 	lookout     *fence.Lookout
+	seals       decode.ClusterSeals
 	replication *pgconn.Config
 	// seat configures the connection that holds a seat.
 	seat      *pgx.ConnConfig
@@ -146,6 +150,7 @@ func Open(config Config) (*Source, error) {
 
 	id := strings.ToLower(rand.Text()[:8])
 	s := &Source{config: config, name: NodePrefix + id, database: conn.Database, slotPrefix: slotPrefix(conn.Database)}
+	s.seals = decode.NewClusterSeals(config.Secret, config.AlternateSecret)
 	s.maxEarlyBytes, s.maxHeldBytes, s.costlyBytes = maxEarlyBytes, maxHeldBytes, costlyBytes
 	if config.Private {
 		s.name, s.slotPrefix = "fanlight private "+id, slotPrefix("private_"+id)

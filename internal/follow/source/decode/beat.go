@@ -1,9 +1,14 @@
 package decode
 
 import (
+	"cmp"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -11,24 +16,50 @@ import (
 )
 
 // BeatPrefix marks the logical messages that are heartbeats on PostgreSQL. Their text is "ended=" with
-// a Tally, and then the term, the number and the sender's seal. A commit that only has to be in the stream lacks those three.
+// a Tally, and then the term, the number and the sender's Seal. A commit that only has to be in the stream lacks those three.
 //
 // The control row is not published there, because pg_dump 18 would name it in a dump that leaves out
 // its schema.
 const BeatPrefix = "fanlight beat"
 
-// Tally is what a transaction of Fanlight's own says about transaction IDs. It is zero for any other.
+// Tally is what a transaction says about transaction IDs. Any login can send one, so it counts only with a ClusterSeal.
 type Tally struct {
 	// Ended is the value of EndedSQL, and Subtransactions counts the IDs that the transaction took besides its own.
 	Ended, Subtransactions int64
+	ClusterSeal            string
 }
+
+// ClusterSeals tell the cluster's transactions from others', also for a later reader. The first is the one to send.
+type ClusterSeals []string
+
+// NewClusterSeals derives a seal from each secret that is given. Without any, only this process knows the seal.
+func NewClusterSeals(secrets ...string) (seals ClusterSeals) {
+	for _, secret := range secrets {
+		if secret != "" {
+			mac := hmac.New(sha256.New, []byte(secret))
+			mac.Write([]byte(BeatPrefix))
+			seals = append(seals, hex.EncodeToString(mac.Sum(nil)[:16]))
+		}
+	}
+	if seals == nil {
+		return ClusterSeals{Seal}
+	}
+	return seals
+}
+
+// Own gives the seal to send.
+func (s ClusterSeals) Own() string { return cmp.Or(s...) }
+
+// Vouch reports whether a tally is the cluster's.
+func (s ClusterSeals) Vouch(t Tally) bool { return slices.Contains(s, t.ClusterSeal) }
 
 // EndedSQL counts the transactions on the whole server that had ended when a statement began.
 const EndedSQL = "(SELECT pg_snapshot_xmax(s)::text::int8 - (SELECT count(*) FROM pg_snapshot_xip(s)) FROM pg_current_snapshot() s)"
 
-// EmitSQL gives the call that puts its transaction into the stream. It takes expressions for the count, and for the rest of a heartbeat's text.
-func EmitSQL(subtransactions string, rest ...string) string {
-	fields := strings.Join(append([]string{"concat('ended=', " + EndedSQL + ", '+', " + subtransactions + ")"}, rest...), ", ")
+// EmitSQL gives the call that puts its transaction into the stream. It takes expressions for the count, the cluster's seal
+// and the rest of a heartbeat's text. Seals must be parameters, because those who monitor the server can read a statement's text.
+func EmitSQL(subtransactions, clusterSeal string, rest ...string) string {
+	fields := strings.Join(append([]string{"concat('ended=', " + EndedSQL + ", '+', " + subtransactions + ", '@', " + clusterSeal + "::text)"}, rest...), ", ")
 	return "pg_logical_emit_message(true, '" + BeatPrefix + "', concat_ws(' ', " + fields + "))"
 }
 
@@ -65,6 +96,7 @@ func (r *run) setBeat(rel *relation, message string) error {
 		text, _ := readMessage(message)
 		if rest, counted := strings.CutPrefix(text, "ended="); counted {
 			rest, text, _ = strings.Cut(rest, " ")
+			rest, r.tally.ClusterSeal, _ = strings.Cut(rest, "@")
 			_, _ = fmt.Sscanf(rest, "%d+%d", &r.tally.Ended, &r.tally.Subtransactions) // What is missing is zero.
 		}
 		if text, sealed := strings.CutSuffix(text, " "+Seal); sealed {

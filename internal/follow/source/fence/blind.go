@@ -36,13 +36,14 @@ func (m moment) sees(transaction uint32) bool {
 // has no commit, or if all transactions that ended between its first commit and the look are Fanlight's own.
 type blindSpan struct {
 	span
-	look moment
+	look  moment
+	seals decode.ClusterSeals
 }
 
 // doubtBlind takes the snapshot of a look that could not tell which roles had changed. The span ends
 // when the probes began to tell, or with the commits that will pass before they are asked again.
 func (f *Fence) doubtBlind(look moment) {
-	s := blindSpan{span{doubt: attributeDoubt(f.account.catalog), until: f.watch.since}, look}
+	s := blindSpan{span{doubt: attributeDoubt(f.account.catalog), until: f.watch.since}, look, f.config.Seals}
 	if len(f.held) > 0 {
 		s.until = max(s.until, f.held[len(f.held)-1].Position)
 	}
@@ -56,7 +57,7 @@ func (s blindSpan) judge(coming []*decode.Commit) (doubted, final bool) {
 	}
 	others := s.look.ended - coming[0].Tally.Ended
 	for _, c := range coming {
-		own := c.Tally.Ended != 0 && !hasRows(c)
+		own := s.seals.Vouch(c.Tally) && !hasRows(c)
 		if !own && c.Position <= s.until {
 			return true, true
 		}

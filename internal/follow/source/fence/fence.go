@@ -61,6 +61,7 @@ type Config struct {
 	Out     *queue.Queue[*entry.Entry]
 	// Expect is told each catalog under which the next commits will probably pass.
 	Expect func(*catalog.Catalog)
+	Seals  decode.ClusterSeals
 }
 
 // Fence turns commits into entries that have the catalog, its doubts and the copies of tables.
@@ -145,7 +146,7 @@ func (f *Fence) Run(ctx context.Context) error {
 	defer beside.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	beside.Go(func() { f.nudger.run(ctx, f.pool) })
+	beside.Go(func() { f.nudger.run(ctx, f.pool, f.config.Seals.Own()) })
 	beside.Go(func() { f.watchZones(ctx) })
 
 	// A query that is cancelled ends its session, which the next fence could use.

@@ -22,18 +22,19 @@ func newNudger() nudger { return nudger{make(chan struct{}, 1), make(chan struct
 func (n nudger) wantEntry()    { queue.Signal(n.entry) }
 func (n nudger) wantPosition() { queue.Signal(n.position) }
 
-func (n nudger) run(ctx context.Context, pool *pgxpool.Pool) {
+func (n nudger) run(ctx context.Context, pool *pgxpool.Pool, clusterSeal string) {
 	for {
 		var sql string
+		var args []any
 		select {
 		case <-n.entry:
-			sql = "SELECT " + decode.EmitSQL("0")
+			sql, args = "SELECT "+decode.EmitSQL("0", "$1"), []any{clusterSeal}
 		case <-n.position:
 			sql = "SELECT pg_logical_emit_message(true, 'fanlight', '')"
 		case <-ctx.Done():
 			return
 		}
-		if _, err := pool.Exec(ctx, sql); err != nil {
+		if _, err := pool.Exec(ctx, sql, args...); err != nil {
 			slog.Debug("could not move the log on", "error", err)
 		}
 	}
