@@ -11,12 +11,9 @@ func (r *runner) apply(c *entry.Commit) {
 	sc := r.scope
 	switch {
 	case reshapes(c, sc.at):
-		r.pass.Live = true
 		r.reshape(c)
-		r.pass.Live = false
 	case sc.set.Touched():
-		r.readAt(match.MarkOf(c))
-		sc.advance(r.pass, c)
+		sc.advance(r.pass, r.jobAt(match.MarkOf(c), window.Commit), c)
 	default:
 		return
 	}
@@ -25,12 +22,12 @@ func (r *runner) apply(c *entry.Commit) {
 }
 
 // advance applies the commit that the set was offered. The sessions' steps are left to send.
-func (sc *scope) advance(p *window.Pass, c *entry.Commit) {
+func (sc *scope) advance(p *window.Pass, job window.Job, c *entry.Commit) {
 	var outcomes []window.Outcome
 	if len(sc.sessions) > 1 && sc.sessions[0].who.Visitor {
-		outcomes = sc.advanceForVisitors(p)
+		outcomes = sc.advanceForVisitors(p, job)
 	} else {
-		outcomes = sc.epoch.costs.advance(sc.set, p)
+		outcomes = sc.epoch.costs.advance(sc.set, p, job)
 	}
 	for _, outcome := range outcomes {
 		v := outcome.Window.Tag.(*view)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/live/match"
 )
 
 // maxDrainWait is how long a replay waits for a client to read.
@@ -131,10 +130,4 @@ func (r *runner) unpin() {
 		r.pin.Release()
 		r.pin = nil
 	}
-}
-
-// readAt points the pass at a position. A read that needs a new index waits for it, without a turn.
-func (r *runner) readAt(at match.Mark) {
-	r.pass.NowMicros = at.NowMicros
-	r.pass.Reader = r.pin.At(at.Position).Patient(r.await)
 }

@@ -12,6 +12,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/sql/parse"
 )
@@ -151,34 +152,44 @@ func (l *ledger) makeRoom(now time.Duration) bool {
 }
 
 // advance is set.Advance, which it times now and then.
-func (l *ledger) advance(set *window.Set, p *window.Pass) []window.Outcome {
+func (l *ledger) advance(set *window.Set, p *window.Pass, job window.Job) []window.Outcome {
 	if skip := l.skip.Load(); rand.Uint32()&skip == 0 {
-		return l.sample(set, p, float64(skip)+1)
+		return l.sample(set, p, job, float64(skip)+1)
 	}
-	return set.Advance(p)
+	return set.Advance(p, job)
+}
+
+// timedWorker moves since on by the time that is no work.
+type timedWorker struct {
+	window.Worker
+	since time.Duration
+}
+
+func (t *timedWorker) skip(from time.Duration) { t.since += clock() - from }
+
+func (t *timedWorker) Pause() {
+	defer t.skip(clock())
+	t.Worker.Pause()
+}
+
+func (t *timedWorker) Wait(cause wait.Cause, done <-chan struct{}) error {
+	defer t.skip(clock())
+	return t.Worker.Wait(cause, done)
 }
 
 // sample stands for weight advances.
-func (l *ledger) sample(set *window.Set, p *window.Pass, weight float64) []window.Outcome {
-	pause, since, looked := p.Pause, clock(), p.LookedAt()
-	defer func() { p.Pause, p.Charge = pause, nil }()
-	if pause != nil {
-		p.Pause = func() {
-			before := clock()
-			pause()
-			since += clock() - before
-		}
-	}
-	p.Charge = func(w *window.Window) {
+func (l *ledger) sample(set *window.Set, p *window.Pass, job window.Job, weight float64) []window.Outcome {
+	timed, looked := &timedWorker{job.Worker, clock()}, p.LookedAt()
+	job.Worker, job.Observe = timed, func(w *window.Window) {
 		now := clock()
-		l.add(w, now, weight*(now-since).Seconds(), weight*float64(p.LookedAt()-looked), 0)
-		since, looked = clock(), p.LookedAt()
+		l.add(w, now, weight*(now-timed.since).Seconds(), weight*float64(p.LookedAt()-looked), 0)
+		timed.since, looked = clock(), p.LookedAt()
 	}
-	outcomes := set.Advance(p)
+	outcomes := set.Advance(p, job)
 	for _, outcome := range outcomes {
-		l.add(outcome.Window, since, 0, 0, weight)
+		l.add(outcome.Window, timed.since, 0, 0, weight)
 	}
-	l.pace(since)
+	l.pace(timed.since)
 	return outcomes
 }
 

@@ -125,10 +125,11 @@ func TestAnInspectionFindsAWindowsFamilyAndLeavesNoTrace(t *testing.T) {
 // BenchmarkAccounting gives what it adds to a user's share of a commit, with a set that has no work.
 func BenchmarkAccounting(b *testing.B) {
 	l, set, pass := newLedger(), window.NewSet(&window.Config{}, new(window.Router)), new(window.Pass)
+	job := window.Job{Kind: window.Commit}
 	for name, advance := range map[string]func(){
-		"none":    func() { set.Advance(pass) },
-		"sampled": func() { l.advance(set, pass) },
-		"always":  func() { l.sample(set, pass, 1) },
+		"none":    func() { set.Advance(pass, job) },
+		"sampled": func() { l.advance(set, pass, job) },
+		"always":  func() { l.sample(set, pass, job, 1) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -5,12 +5,26 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/live/window"
 )
 
 const heldUpMessage = "another visitor's query holds this connection up"
 
 var errCrowding = errors.New("the query is too costly for a scope that strangers share")
+
+// guest is a worker that gives up where it would keep strangers waiting for memory.
+type guest struct {
+	window.Worker
+	giveUp func() error
+}
+
+func (g guest) Wait(cause wait.Cause, done <-chan struct{}) error {
+	if cause == wait.ForMemory {
+		return g.giveUp()
+	}
+	return g.Worker.Wait(cause, done)
+}
 
 // acquireAsGuest is acquire for a visitor's new subscription. Past its share it fails with errCrowding.
 func (r *runner) acquireAsGuest(sub *subscription) error {
@@ -23,15 +37,14 @@ func (r *runner) acquireAsGuest(sub *subscription) error {
 		crowding = true
 		return errCrowding
 	}
-	queue := r.pass.Queue
-	r.pass.Queue = func(<-chan struct{}) error { return giveUp() }
-	err := r.acquireUnless(sub, func() error {
+	job := r.jobAt(sc.at, window.Start)
+	job.Worker = guest{job.Worker, giveUp}
+	err := r.acquireBy(sub, unless(job, func() error {
 		if total().time > maxGuestTime {
 			return giveUp()
 		}
 		return s.ctx.Err()
-	})
-	r.pass.Queue = queue
+	}))
 	switch {
 	case err != nil && !crowding:
 		return err
@@ -68,27 +81,27 @@ func (s *session) stepAside() {
 
 // advanceForVisitors applies a commit to the set, unless that keeps strangers waiting. Then they part without it,
 // and it gives no outcomes.
-func (sc *scope) advanceForVisitors(p *window.Pass) []window.Outcome {
-	start := clock()
+func (sc *scope) advanceForVisitors(p *window.Pass, job window.Job) []window.Outcome {
+	start, worker := clock(), job.Worker
 	verdict := sync.OnceValue(func() error {
 		if !sc.hasStrangers() {
 			return nil
 		}
-		p.Pause() // After that the scope is off its shard, and knows its position.
+		worker.Pause() // After that the scope is off its shard, and knows its position.
 		return errCrowding
 	})
-	p.Abandoned = func() error {
+	job = unless(job, func() error {
 		if clock()-start <= maxSharedCommit {
 			return nil
 		}
 		return verdict()
-	}
-	outcomes := sc.epoch.costs.advance(sc.set, p)
-	if p.Abandoned = nil; len(outcomes) > 0 && outcomes[0].Before != nil {
+	})
+	outcomes := sc.epoch.costs.advance(sc.set, p, job)
+	if len(outcomes) > 0 && outcomes[0].Before != nil {
 		for _, o := range outcomes {
 			o.Window.Tag.(*view).latest = &snapshot{Result: *o.Before}
 		}
-		sc.scatter(p.Pause)
+		sc.scatter(worker.Pause)
 		return nil
 	}
 	if clock()-start > maxSharedCommit {

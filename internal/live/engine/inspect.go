@@ -102,13 +102,11 @@ func (e *Engine) Inspect(ctx context.Context, who delivery.Identity, request del
 }
 
 // visit has a scope's runner do work for a session that gets no steps, and then gives up its place.
-func (sc *scope) visit(ctx context.Context, who delivery.Identity, sub *subscription, work func(*runner, *subscription) error) error {
+func (sc *scope) visit(ctx context.Context, who delivery.Identity, sub *subscription, work func(*runner, window.Job, *subscription) error) error {
 	s, done := &session{who: who, scope: sc}, make(chan error, 1)
 	sub.session = s
 	s.enqueue(priorityNew, func(r *runner) {
-		r.pass.Abandoned = ctx.Err
-		err := work(r, sub)
-		r.pass.Abandoned = nil
+		err := work(r, unless(r.jobAt(r.scope.at, window.Start), ctx.Err), sub)
 		sc.epoch.leave(sc)
 		done <- err
 	})
@@ -120,23 +118,22 @@ func (sc *scope) visit(ctx context.Context, who delivery.Identity, sub *subscrip
 	}
 }
 
-func (in *Inspection) measure(r *runner, sub *subscription) (err error) {
+func (in *Inspection) measure(r *runner, job window.Job, sub *subscription) (err error) {
 	sc := r.scope
 	if in.Spec, err = r.bindHere(sub); err != nil {
 		return err
 	}
-	r.readAt(sc.at)
 	if in.Spec.Query.Alternatives != nil { // What the other plans read is no part of the window.
-		w, err := sc.set.Open(r.pass, in.Spec)
+		w, err := sc.set.Open(r.pass, job, in.Spec)
 		if err != nil {
 			return err
 		}
 		in.Spec.Plan = w.Plan()
 		sc.set.Close(w)
 	}
-	r.pass.Reader = &recorder{in: in, reader: r.pass.Reader, snapshot: r.pin.At(sc.at.Position)}
+	job.Tables = &recorder{in, r.pin.At(sc.at.Position)}
 	before := r.workTime()
-	w, err := sc.set.Open(r.pass, in.Spec)
+	w, err := sc.set.Open(r.pass, job, in.Spec)
 	if err != nil {
 		return err
 	}
@@ -146,7 +143,7 @@ func (in *Inspection) measure(r *runner, sub *subscription) (err error) {
 	return nil
 }
 
-func (in *Inspection) place(r *runner, sub *subscription) error {
+func (in *Inspection) place(r *runner, job window.Job, sub *subscription) error {
 	sc := r.scope
 	if in.Connections = len(sc.sessions); in.Connections == 0 {
 		return nil
@@ -155,8 +152,7 @@ func (in *Inspection) place(r *runner, sub *subscription) error {
 	if err != nil {
 		return err
 	}
-	r.readAt(sc.at)
-	w, err := sc.set.Open(r.pass, spec)
+	w, err := sc.set.Open(r.pass, job, spec)
 	if err != nil {
 		return err
 	}
@@ -175,9 +171,8 @@ func (in *Inspection) place(r *runner, sub *subscription) error {
 
 // recorder notes the reads that pass through it.
 type recorder struct {
-	in       *Inspection
-	reader   access.Reader
-	snapshot store.Snapshot
+	in *Inspection
+	store.Snapshot
 }
 
 func (r *recorder) Read(request *access.Request, yield func(value.Row) bool) error {
@@ -186,10 +181,10 @@ func (r *recorder) Read(request *access.Request, yield func(value.Row) bool) err
 		r.in.ExaminedRows += rows
 		return request.Examined(rows)
 	}
-	err := r.reader.Read(&counted, yield)
+	err := r.Snapshot.Read(&counted, yield)
 	// A read that goes on after a row has the ranges of the one before it.
 	if err == nil && request.After == nil && len(r.in.Reads) < maxInspectedRanges {
-		for i, index := range r.snapshot.IndexesFor(request) {
+		for i, index := range r.IndexesFor(request) {
 			r.in.Reads = append(r.in.Reads, Read{Table: request.Table, Derived: request.Derived, Range: request.Ranges[i], Index: index})
 		}
 	}

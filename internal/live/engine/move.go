@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/live/window"
 )
 
 // A session that moves to another scope leaves its windows behind, and gets others there. Unless it
@@ -126,15 +127,13 @@ func (s *session) results() map[*subscription]*snapshot {
 // reacquire gives windows to the subscriptions that held results, and returns those whose results now differ.
 func (r *runner) reacquire(s *session, held map[*subscription]*snapshot) (changed []*subscription) {
 	same := map[[2]*snapshot]bool{}
-	r.pass.Live, r.pass.Carried = true, true
-	defer func() { r.pass.Live, r.pass.Carried = false, false }()
 	for _, sub := range s.inOrder() {
 		before := held[sub]
 		if before == nil {
 			continue
 		}
 		columns := sub.shown.query.Columns
-		switch err := r.acquire(sub); {
+		switch err := r.acquire(sub, window.Replace); {
 		case asUnknown(err) != nil:
 			sub.unknown, sub.sent, sub.behind, s.unmarked = asUnknown(err), nil, false, true
 		case err != nil:

@@ -8,6 +8,7 @@ import (
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 )
@@ -37,8 +38,7 @@ func (r *runner) reshape(c *entry.Commit) {
 		}
 	}
 	sc.at = match.MarkOf(c)
-	r.readAt(sc.at)
-	sc.advance(r.pass, c)
+	sc.advance(r.pass, r.jobAt(sc.at, window.Commit), c)
 	for _, s := range slices.Clone(sc.sessions) {
 		w := sc.withdrawals
 		abandoned := w.abandoner(r, s)
@@ -76,9 +76,8 @@ type shownResult struct {
 
 // replace gives a window to a subscription that lost its own to a commit, or was parked if before is nil.
 func (r *runner) replace(sub *subscription, before *shownResult, c *entry.Commit, abandoned func() error) {
-	r.pass.Carried = true
-	err := r.acquireUnless(sub, abandoned)
-	switch r.pass.Carried = false; {
+	err := r.acquireBy(sub, unless(r.jobAt(r.scope.at, window.Replace), abandoned))
+	switch {
 	case asUnknown(err) != nil:
 		sub.park(asUnknown(err))
 	case err != nil:

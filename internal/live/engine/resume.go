@@ -168,9 +168,7 @@ func (sub *subscription) adopt(binding delivery.Binding) {
 
 // reopen opens the window of a resumed subscription, unless it is parked, and checks it.
 func (r *runner) reopen(sub *subscription, resumed *delivery.Resumed) delivery.Reason {
-	r.pass.Carried = true
-	s, err := sub.session, r.acquire(sub)
-	r.pass.Carried = false
+	s, err := sub.session, r.acquire(sub, window.Resume)
 	if sub.unknown = asUnknown(err); err != nil && sqlerr.From(err).Code == sqlerr.ProgramLimitExceeded {
 		// A live query can outgrow even these limits. That says nothing of what the client holds, so
 		// the others keep their steps, and this one is tried again at the present.

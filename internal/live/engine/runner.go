@@ -18,10 +18,6 @@ const timeSlice = 2 * time.Millisecond
 // them, it would have more to replay at each of its turns.
 const resumeTime = 25 * time.Millisecond
 
-// maxQueueWait is how long a costly start waits for room before it is told to try again. The user's
-// other subscriptions wait with it.
-const maxQueueWait = 15 * time.Second
-
 // runner drives a scope while it is off its shard. It works only while it has a turn.
 type runner struct {
 	scope    *scope
@@ -32,6 +28,7 @@ type runner struct {
 	pass *window.Pass // while run runs
 	// pin keeps the tables readable from the scope's position on.
 	pin       *store.Pin
+	snapshot  store.Snapshot // that of its latest job
 	turnSince time.Duration
 	// flushedAt is when it last flushed amid a replay, or began a run of one.
 	flushedAt time.Duration
@@ -63,7 +60,6 @@ func (r *runner) run() {
 	defer r.unpin()
 	r.pass = passes.Get().(*window.Pass)
 	defer passes.Put(r.pass)
-	r.pass.Pause, r.pass.Await, r.pass.Queue = r.pause, r.await, r.queue
 	for {
 		r.takeBack()
 		if !sc.finishing.TryLock() {
@@ -166,18 +162,6 @@ func (r *runner) idle(block func()) {
 	r.endTurn()
 	block()
 	r.takeTurn()
-}
-
-func (r *runner) await(done <-chan struct{}) error {
-	r.pass.Idle()
-	return r.wait(r.scope.epoch.ctx, done)
-}
-
-// queue is the Queue of the runner's pass.
-func (r *runner) queue(admitted <-chan struct{}) error {
-	ctx, cancel := context.WithTimeout(r.scope.epoch.ctx, maxQueueWait)
-	defer cancel()
-	return r.wait(ctx, admitted)
 }
 
 func (r *runner) wait(ctx context.Context, done <-chan struct{}) (err error) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -56,7 +57,7 @@ func (r *runner) begin(s *session, w waiter) {
 	case s.isGuest() && (w.group == 0 || w.group != r.scope.group):
 		err = r.acquireAsGuest(sub)
 	default:
-		err = r.acquire(sub)
+		err = r.acquire(sub, window.Start)
 	}
 	if errors.Is(err, errCrowding) {
 		s.waiting = append(s.waiting, w)
@@ -73,7 +74,7 @@ func (r *runner) begin(s *session, w waiter) {
 // open adds the whole results of subscriptions without a window to their session's step.
 func (r *runner) open(subscriptions []*subscription, reason delivery.Reason) {
 	for _, sub := range subscriptions {
-		r.announce(sub, reason, r.acquire(sub))
+		r.announce(sub, reason, r.acquire(sub, window.Start))
 		r.pause()
 	}
 }

@@ -75,7 +75,7 @@ func (r *runner) specOf(query *plan.Query, params []*string, who delivery.Identi
 	if query.ReadsTokenTimes {
 		spec.Variant, claims = who.AllClaims, who.AllClaims
 	}
-	spec.Args, err = query.Bind(params, who.Role, claims, r.pass.Pause)
+	spec.Args, err = query.Bind(params, who.Role, claims, r.pause)
 	return spec, err
 }
 
@@ -98,10 +98,12 @@ func (r *runner) bindHere(sub *subscription) (window.Spec, error) {
 }
 
 // acquire gives a subscription its window at the scope's position.
-func (r *runner) acquire(sub *subscription) error { return r.acquireUnless(sub, sub.session.ctx.Err) }
+func (r *runner) acquire(sub *subscription, kind window.Kind) error {
+	return r.acquireBy(sub, unless(r.jobAt(r.scope.at, kind), sub.session.ctx.Err))
+}
 
-// acquireUnless gives up long work once abandoned fails.
-func (r *runner) acquireUnless(sub *subscription, abandoned func() error) error {
+// acquireBy is acquire with the caller's job.
+func (r *runner) acquireBy(sub *subscription, job window.Job) error {
 	sc := r.scope
 	if err := sub.session.ctx.Err(); err != nil {
 		return err
@@ -113,11 +115,9 @@ func (r *runner) acquireUnless(sub *subscription, abandoned func() error) error 
 	if sub.shown == nil && !sc.epoch.plans.live.hasRoomFor(sub, sc.epoch.config.Limits.NodeBytes) {
 		return errNoRoomForPlan
 	}
-	r.readAt(sc.at)
 	before := r.spent()
-	r.pass.Abandoned = abandoned
-	w, err := sc.set.Open(r.pass, spec)
-	if r.pass.Abandoned = nil; err != nil {
+	w, err := sc.set.Open(r.pass, job, spec)
+	if err != nil {
 		return err
 	}
 	if w.Tag == nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/live/window"
 )
 
 func visitor() delivery.Identity {
@@ -28,7 +29,7 @@ func (c *client) scope() *scope {
 func (c *client) hold(id uint32, sql string) {
 	c.onRunner(func(r *runner, s *session) {
 		sub := &subscription{session: s, Subscription: delivery.Subscription{ID: id, SQL: sql}}
-		r.announce(sub, delivery.ReasonInitial, r.acquire(sub))
+		r.announce(sub, delivery.ReasonInitial, r.acquire(sub, window.Start))
 		r.send(s)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/live/window"
@@ -30,6 +31,7 @@ const longRouting = 4096
 type shardWorker struct {
 	lane     *lane
 	pass     window.Pass
+	pause    func() // the method Pause
 	snapshot store.Snapshot
 	scope    *scope // the one being advanced
 	// successor carries on with the worker's job, on a new goroutine, if the worker leaves it.
@@ -46,7 +48,7 @@ func (l *lane) hire(successor func()) (w *shardWorker) {
 		w, s.idle[last], s.idle = s.idle[last], nil, s.idle[:last]
 	} else {
 		w = new(shardWorker)
-		w.pass.Reader, w.pass.Pause, w.pass.Await = &w.snapshot, w.handOver, w.await
+		w.pause = w.Pause
 	}
 	w.lane, w.successor = l, successor
 	return w
@@ -153,9 +155,9 @@ func (l *lane) shareOut() bool {
 
 // step applies a commit to one scope. It reports whether the worker still has its job.
 func (w *shardWorker) step(sc *scope, c *entry.Commit) bool {
-	w.scope, w.snapshot, w.pass.NowMicros = sc, w.lane.pin.At(c.Position), c.NowMicros
-	sc.advance(&w.pass, c)
-	sc.send(match.MarkOf(c), w.pass.Pause)
+	w.scope, w.snapshot = sc, w.lane.pin.At(c.Position)
+	sc.advance(&w.pass, window.Job{Kind: window.Commit, Tables: &w.snapshot, NowMicros: c.NowMicros, Worker: w}, c)
+	sc.send(match.MarkOf(c), w.pause)
 	if w.straggler == nil {
 		return true
 	}
@@ -169,14 +171,18 @@ func (w *shardWorker) step(sc *scope, c *entry.Commit) bool {
 	return false
 }
 
-func (w *shardWorker) await(done <-chan struct{}) error {
-	w.handOver()
-	return w.straggler.await(done)
+// Wait implements window.Worker.
+func (w *shardWorker) Wait(cause wait.Cause, done <-chan struct{}) error {
+	w.Pause()
+	return w.straggler.Wait(cause, done)
 }
 
-// handOver is called amid long work on a scope. The first time, it takes the scope off the shard
+// Abandoned implements window.Worker.
+func (*shardWorker) Abandoned() error { return nil }
+
+// Pause is called amid long work on a scope. The first time, it takes the scope off the shard
 // and starts the worker's successor. From then on the worker takes turns as a runner does.
-func (w *shardWorker) handOver() {
+func (w *shardWorker) Pause() {
 	if w.straggler != nil {
 		w.straggler.pause()
 		return

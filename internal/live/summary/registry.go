@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/sql/access"
@@ -125,7 +126,7 @@ func (r *Registry) Open(b *Bound, bounds access.Range, reader access.Reader, pos
 		case s != nil:
 			return r.build(s, reader, caller)
 		default:
-			if waited, err := caller.Wait(built); !waited || err != nil {
+			if err := caller.Wait(wait.ForSharedWork, built); err != nil {
 				return nil, err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/sql/access"
@@ -18,8 +19,8 @@ import (
 type Caller interface {
 	// Worked accounts for a piece of work. No lock is held, so it may pause, and should if the piece was slow.
 	Worked(rows int, slow bool) error
-	// Wait returns once done is closed. It reports false if the caller cannot wait.
-	Wait(done <-chan struct{}) (bool, error)
+	// Wait is a wait.Func.
+	Wait(cause wait.Cause, done <-chan struct{}) error
 }
 
 // Summary is the totals of one range, at each recent position.
@@ -88,6 +89,11 @@ func (s *Summary) read(reader access.Reader, caller Caller) (pays bool, err erro
 		defer s.startPiece()
 		pays = s.endPiece() && pays
 		return caller.Worked(rows, s.slow)
+	}
+	request.Wait = func(cause wait.Cause, done <-chan struct{}) error {
+		defer s.startPiece()
+		pays = s.endPiece() && pays
+		return caller.Wait(cause, done)
 	}
 	s.startPiece()
 	readErr := reader.Read(&request, func(row value.Row) bool {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
 	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/sql/access"
@@ -45,7 +46,7 @@ func (r *rig) Worked(rows int, _ bool) error {
 	return r.fails
 }
 
-func (*rig) Wait(<-chan struct{}) (bool, error) { return false, nil }
+func (*rig) Wait(wait.Cause, <-chan struct{}) error { return errors.New("this test does not wait") }
 
 // commit makes a commit a second after the last.
 func (r *rig) commit(statements ...string) lsn.Position {

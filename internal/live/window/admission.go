@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/base/frugal"
+	"github.com/fanlight/fanlight/internal/base/wait"
 )
 
 // Work in progress takes memory that nobody can use until it ends. If thousands of users advanced
@@ -49,12 +50,10 @@ type ticket struct {
 	// These belong to the work.
 	line  *line
 	entry *list.Element
-	// made is the bytes of all its passes. await is the first one's Await, or its Queue for a start.
+	// made is the bytes of all its passes.
 	made, pauses int
-	await        func(<-chan struct{}) error
 	// sharing counts its passes that others may be waiting for. It must not wait for them in turn.
 	sharing int
-	waiting bool
 	// refused is set once it has given up waiting. No other plan waits again.
 	refused error
 	// endFrugality is set once it has met a crowded node.
@@ -69,16 +68,15 @@ type ticket struct {
 }
 
 // enter begins a call of Open or Advance, which must end with leave.
-func (p *Pass) enter(set *Set, kind work) {
+func (p *Pass) enter(set *Set, job Job) {
 	lines := &set.config.users
 	if set.User == "" {
 		lines = &set.config.visitors
 	}
-	p.ticket, p.own = &p.own, ticket{line: &lines.commits, user: set.User, await: p.Await}
-	if kind == starting {
-		if p.own.line = &lines.starts; p.Queue != nil {
-			p.own.await = p.Queue
-		}
+	p.job, p.irrevocable = job, false
+	p.ticket, p.own = &p.own, ticket{line: &lines.commits, user: set.User}
+	if job.Kind.IsNew() {
+		p.own.line = &lines.starts
 	}
 }
 
@@ -89,7 +87,7 @@ func (p *Pass) leave() {
 	if end := p.own.endFrugality; end != nil {
 		end()
 	}
-	p.own = ticket{}
+	p.job, p.own = Job{}, ticket{}
 }
 
 // A node is crowded while it is past its bound, and has a crowdedShare of that in progress.
@@ -103,11 +101,8 @@ func (t *ticket) spareGarbage(config *Config) {
 	}
 }
 
-// Idle says that the work in progress is about to wait for something else, so that others may go first.
-func (p *Pass) Idle() { p.own.unreserve() }
-
 func (t *ticket) unreserve() {
-	if t.entry != nil && t.reserved && !t.waiting {
+	if t.entry != nil && t.reserved {
 		t.line.change(func() { t.reserved = false })
 	}
 }
@@ -119,14 +114,12 @@ func (p *Pass) paused() {
 			t.unreserve()
 		}
 	}
-	if p.Pause != nil {
-		p.Pause()
-	}
+	p.job.Worker.Pause()
 	p.env.Meter.Fail(p.abandoned())
 }
 
 // proceed returns once there is room for the work to go on. It fails if that cannot be waited for.
-func (t *ticket) proceed(nodeBytes int) error {
+func (t *ticket) proceed(nodeBytes int, w Worker) error {
 	if nodeBytes == 0 || t.sharing > 0 || t.entry == nil && t.made < costlyBytes {
 		return nil
 	}
@@ -146,9 +139,7 @@ func (t *ticket) proceed(nodeBytes int) error {
 		return nil
 	default:
 	}
-	t.waiting = true
-	defer func() { t.waiting = false }()
-	if t.await != nil && t.await(admitted) == nil {
+	if w.Wait(wait.ForMemory, admitted) == nil {
 		return nil
 	}
 	l.change(func() { t.admitted = nil })

@@ -30,9 +30,8 @@ func isFrugal() bool {
 	return sample[0].Value.Uint64() == frugal.Percent
 }
 
-func (h *harness) together(sets []*Set, work func(user int, p *Pass)) *crowd {
+func (h *harness) together(sets []*Set, kind Kind, work func(user int, job Job)) *crowd {
 	c := &crowd{waits: map[int]<-chan struct{}{}, stopped: make(chan struct{})}
-	passes := make([]Pass, len(sets))
 	var all sync.WaitGroup
 	for u := range sets {
 		resume := make(chan struct{})
@@ -42,13 +41,11 @@ func (h *harness) together(sets []*Set, work func(user int, p *Pass)) *crowd {
 			c.stopped <- struct{}{}
 			<-resume
 		}
-		passes[u] = Pass{Reader: h, Pause: func() { wait(nil) }, Await: func(done <-chan struct{}) error {
-			wait(done)
-			return nil
-		}}
+		job := h.job(kind)
+		job.Worker = &testWorker{pause: func() { wait(nil) }, wait: wait}
 		all.Go(func() {
 			<-resume
-			work(u, &passes[u])
+			work(u, job)
 			delete(c.waits, u)
 			c.stopped <- struct{}{}
 		})
@@ -104,8 +101,8 @@ func (h *harness) advanceTogether(sets []*Set, statement string) (c *crowd, ende
 	commit := h.db.Exec(statement)[0]
 	h.pin.Advance(commit.Position)
 	h.router.Route(&commit)
-	c = h.together(sets, func(u int, p *Pass) {
-		for _, o := range sets[u].Advance(p) {
+	c = h.together(sets, Commit, func(u int, job Job) {
+		for _, o := range sets[u].Advance(new(Pass), job) {
 			if o.Err != nil && !IsRefusal(o.Err) {
 				h.t.Error(o.Err)
 			} else if o.Err != nil {
@@ -138,14 +135,14 @@ func TestStartsThatFitTogetherAreAllServedAtOnce(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	w, err := sets[0].Open(&h.pass, spec)
+	w, err := sets[0].Open(&h.pass, h.job(Start), spec)
 	if err != nil {
 		t.Fatal(err)
 	}
 	h.config.NodeBytes = 2 * len(sets) * sets[0].bytes
 	sets[0].Close(w)
 	failures := make([]error, len(sets))
-	h.together(sets, func(u int, p *Pass) { _, failures[u] = sets[u].Open(p, spec) })
+	h.together(sets, Start, func(u int, job Job) { _, failures[u] = sets[u].Open(new(Pass), job, spec) })
 	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
 		t.Fatalf("%d of %d starts failed, the first with %v", len(failures), len(sets), failures[0])
 	}
@@ -168,7 +165,7 @@ func TestALineTakesOnePieceOfWorkFromAUserAndNoneHoldsItByComputing(t *testing.T
 	var l line
 	join := func(user string) (*ticket, bool) {
 		t := &ticket{line: &l, user: user, made: costlyBytes}
-		return t, t.proceed(nodeBytes) == nil
+		return t, t.proceed(nodeBytes, new(testWorker)) == nil
 	}
 	first, _ := join("ann")
 	if _, ok := join("ann"); ok {
@@ -182,10 +179,10 @@ func TestALineTakesOnePieceOfWorkFromAUserAndNoneHoldsItByComputing(t *testing.T
 		}
 	}
 	for range reservedPauses {
-		(&Pass{ticket: first}).paused()
-		(&Pass{ticket: second}).paused()
+		(&Pass{job: Job{Worker: new(testWorker)}, ticket: first}).paused()
+		(&Pass{job: Job{Worker: new(testWorker)}, ticket: second}).paused()
 	}
-	if err := last.proceed(nodeBytes); err != nil {
+	if err := last.proceed(nodeBytes, new(testWorker)); err != nil {
 		t.Errorf("work that makes nothing kept its place: %v", err)
 	}
 }
@@ -215,7 +212,7 @@ func TestHugeWorkHoldsUpOnlyItsLike(t *testing.T) {
 	const nodeBytes = 1 << 30
 	var l line
 	for i, made := range []int{nodeBytes / 4, nodeBytes / 16, 4 * costlyBytes} {
-		if err := (&ticket{line: &l, made: made}).proceed(nodeBytes); (err != nil) != (i == 1) {
+		if err := (&ticket{line: &l, made: made}).proceed(nodeBytes, new(testWorker)); (err != nil) != (i == 1) {
 			t.Errorf("work of %d bytes got error %v", made, err)
 		}
 	}
@@ -243,10 +240,10 @@ func TestModestWorkPassesAHundredPiecesThatAreLarge(t *testing.T) {
 	const nodeBytes = 2 << 30
 	var l line
 	for n := range 100 {
-		_ = (&ticket{line: &l, user: fmt.Sprint(n), made: 16 << 20}).proceed(nodeBytes)
+		_ = (&ticket{line: &l, user: fmt.Sprint(n), made: 16 << 20}).proceed(nodeBytes, new(testWorker))
 	}
 	work := &ticket{line: &l, user: "ann", made: costlyBytes}
-	for work.proceed(nodeBytes) == nil && work.made < nodeBytes {
+	for work.proceed(nodeBytes, new(testWorker)) == nil && work.made < nodeBytes {
 		work.made = nextAsk(work.made)
 	}
 	if work.made < 512<<10 || work.made > 1<<20 {
@@ -257,12 +254,12 @@ func TestModestWorkPassesAHundredPiecesThatAreLarge(t *testing.T) {
 func TestVisitorsHoldUpNoUser(t *testing.T) {
 	h, sets := newWide(t, 3000, 2)
 	h.config.NodeBytes, sets[0].User = 256<<20, "ann"
-	for _, kind := range []work{starting, applying} {
+	for _, kind := range []Kind{Start, Commit} {
 		for range 200 {
 			var visitor Pass
-			visitor.enter(sets[1], kind)
+			visitor.enter(sets[1], h.job(kind))
 			visitor.own.made = 16 << 20
-			_ = visitor.own.proceed(h.config.NodeBytes)
+			_ = visitor.own.proceed(h.config.NodeBytes, new(testWorker))
 		}
 	}
 	h.open(user(0), `SELECT * FROM t`)

@@ -27,7 +27,7 @@ func (h *harness) openUnchecked(plans sharedPlans, u sqlgen.User, sql string, pa
 	spec.Query = plans[sql]
 	start := time.Now()
 	if err == nil {
-		_, err = h.sets[u].Open(&h.pass, spec)
+		_, err = h.sets[u].Open(&h.pass, h.job(Start), spec)
 	}
 	if err != nil {
 		h.t.Fatal(err)
@@ -117,7 +117,7 @@ func BenchmarkOpen(b *testing.B) {
 		}
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				w, err := set.Open(&h.pass, spec)
+				w, err := set.Open(&h.pass, h.job(Start), spec)
 				if err != nil {
 					b.Fatal(err)
 				}

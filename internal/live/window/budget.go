@@ -10,10 +10,10 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// rowsPerPause is how much work, about a millisecond, is done between calls of Pass.Pause.
+// rowsPerPause is how much work, about a millisecond, is done between calls of Worker.Pause.
 const rowsPerPause = 2048
 
-// carriedFactor is how many times the limits on rows and time a window has for Pass.Carried.
+// carriedFactor is how many times the limits on rows and time a window has if a client holds its result.
 const carriedFactor = 8
 
 // work is what a budget is for.
@@ -72,12 +72,12 @@ type budget struct {
 func (p *Pass) begin(set *Set, kind work) {
 	p.set, p.window, p.env.Subqueries = set, nil, (*subqueries)(p)
 	if p.onPause == nil {
-		p.onPause = p.paused
+		p.onPause, p.onWait = p.paused, p.wait
 	}
 	p.env.Meter = plan.Meter{MaxTime: set.config.Time, MaxBytes: set.config.HeldBytes, Pause: p.onPause}
 	p.lookedBefore += p.lookedAt
 	p.budget = budget{kind: kind, maxRows: set.config.ExaminedRows, bytesBefore: set.bytes, nextPause: rowsPerPause, nextReport: costlyBytes}
-	if p.Carried {
+	if p.job.Kind.isCarried() {
 		p.maxRows, p.env.Meter.MaxTime = carried(p.maxRows), carried(set.config.Time)
 	}
 	p.grownAt.bytes = set.bytes
@@ -191,7 +191,7 @@ func (p *Pass) seekRoom() error {
 	p.nextReport = nextAsk(p.reportedBytes)
 	if t := p.ticket; t.refused == nil {
 		t.spareGarbage(p.set.config)
-		p.env.Meter.Wait(func() { t.refused = t.proceed(p.set.config.NodeBytes) })
+		p.env.Meter.Wait(func() { t.refused = t.proceed(p.set.config.NodeBytes, p.job.Worker) })
 	}
 	return cmp.Or(p.ticket.refused, p.checkNode())
 }

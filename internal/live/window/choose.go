@@ -219,6 +219,7 @@ func (w *Window) twin() *Window {
 
 // reconsider moves a window that has outgrown its plan to a better one, if there is any.
 func (set *Set) reconsider(p *Pass, w *Window) {
+	p.irrevocable = false // A twin changes no result.
 	twin, running := w.twin(), w.choice.plan
 	winner, err := twin.compete(p, restarting, running, nil)
 	if err == nil {
@@ -236,7 +237,7 @@ func (set *Set) reconsider(p *Pass, w *Window) {
 // move has a window run another plan, after a commit. All plans should give one result, and then its
 // subscribers notice nothing. But later edits go by place, so any difference joins the commit's step.
 func (set *Set) move(p *Pass, w *Window, to int) {
-	defer p.insist()()
+	p.irrevocable = true
 	set.config.Counts.PlanChanges.Add(1)
 	held, o := w.Result(), Outcome{Window: w}
 	w.close()

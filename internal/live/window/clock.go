@@ -28,7 +28,7 @@ func (c *clockOp) pull(p *Pass, dst []change) ([]change, error) {
 		return dst, nil
 	}
 	p.clocksRead++
-	before, now := c.row, time.UnixMicro(p.NowMicros)
+	before, now := c.row, time.UnixMicro(p.job.NowMicros)
 	switch {
 	case c.node.Reached != nil:
 		at, err := c.node.Reached.Eval(p.at(c.args, ""))

@@ -9,7 +9,7 @@ import (
 
 // tick is a commit that changes nothing, some time after the harness's last.
 func (h *harness) tick(after time.Duration) {
-	h.apply(entry.Commit{Position: h.pin.Position(), NowMicros: h.pass.NowMicros + after.Microseconds()})
+	h.apply(entry.Commit{Position: h.pin.Position(), NowMicros: h.nowMicros + after.Microseconds()})
 }
 
 func TestResultsFollowTheTimeAndWakeOnlyWhenDue(t *testing.T) {
@@ -56,7 +56,7 @@ func TestADayAgoFollowsTheZonesClocks(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		h.tick(now.Sub(time.UnixMicro(h.pass.NowMicros)))
+		h.tick(now.Sub(time.UnixMicro(h.nowMicros)))
 		recent.want(t, ids...)
 	}
 	// The clocks go forward at 07:00 UTC, and a day is then 23 hours.

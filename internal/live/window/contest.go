@@ -117,8 +117,7 @@ func (c *contest) advance(r *rival, allowed int) {
 
 func (c *contest) start(r *rival) {
 	p, w := c.pass, c.window.twin()
-	// It awaits no shared work, since that may be the favourite's, which waits for it.
-	r.pass = Pass{Reader: p.Reader, NowMicros: p.NowMicros, Pause: p.Pause, Abandoned: p.Abandoned, Carried: p.Carried, ticket: p.ticket}
+	r.pass = Pass{job: p.job, irrevocable: p.irrevocable, ticket: p.ticket}
 	w.use(c.window.choice.query.Plan(r.plan))
 	r.resume, r.stop = iter.Pull(func(yield func(struct{}) bool) {
 		r.err = w.open(&r.pass, c.kind, func(cost int) int {

@@ -31,8 +31,8 @@ func (p *Pass) LookedAt() int { return p.lookedBefore + p.lookedAt }
 
 // charge reports the work since the last charge as a window's.
 func (p *Pass) charge(w *Window) {
-	if p.grow(w); p.Charge != nil {
-		p.Charge(w)
+	if p.grow(w); p.job.Observe != nil {
+		p.job.Observe(w)
 	}
 }
 

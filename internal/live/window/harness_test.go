@@ -1,6 +1,7 @@
 package window
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
@@ -25,12 +27,16 @@ import (
 // harness holds users' windows over a database. After each commit it plays the edits on a copy of
 // each result, as a client would, and compares that with the plain executor's answer.
 type harness struct {
-	t      testing.TB
-	db     *sqltest.DB
-	config *Config
-	router Router
-	pass   Pass
-	pin    *store.Pin
+	t         testing.TB
+	db        *sqltest.DB
+	config    *Config
+	router    Router
+	pass      Pass
+	pin       *store.Pin
+	worker    testWorker
+	nowMicros int64
+	// reader, if set, stands between the windows and the harness.
+	reader access.Reader
 	// These are nil unless share was called.
 	log       *match.Log
 	summaries *summary.Registry
@@ -67,7 +73,7 @@ func newHarness(t testing.TB, schema ...string) *harness {
 		OnPanic: func(v any, stack []byte) { t.Errorf("panic: %v\n%s", v, stack) },
 	}
 	h.pin = h.db.Store.PinHead()
-	h.pass.Reader, h.pass.NowMicros = h, h.db.Store.NowMicros()
+	h.nowMicros = h.db.Store.NowMicros()
 	return h
 }
 
@@ -77,7 +83,50 @@ func (h *harness) share(minRows int) {
 	h.summaries = summary.NewRegistry(h.log, summary.Limits{MinRows: minRows, MaxBytes: 64 << 20, Untimed: true})
 }
 
-// Position implements positioned.
+func (h *harness) job(kind Kind) Job {
+	job := Job{Kind: kind, Tables: h, NowMicros: h.nowMicros, Worker: &h.worker}
+	if h.reader != nil {
+		job.Tables = readerAt{h.reader, h.Position()}
+	}
+	return job
+}
+
+type readerAt struct {
+	access.Reader
+	position lsn.Position
+}
+
+func (r readerAt) Position() lsn.Position { return r.position }
+
+// testWorker never pauses, waits or gives up, unless it has the function for that.
+type testWorker struct {
+	pause     func()
+	wait      func(done <-chan struct{})
+	abandoned func() error
+}
+
+func (w *testWorker) Pause() {
+	if w.pause != nil {
+		w.pause()
+	}
+}
+
+func (w *testWorker) Wait(_ wait.Cause, done <-chan struct{}) error {
+	if w.wait == nil {
+		return errors.New("this test does not wait")
+	}
+	w.wait(done)
+	return nil
+}
+
+func (w *testWorker) Abandoned() error {
+	if w.abandoned == nil {
+		return nil
+	}
+	return w.abandoned()
+}
+
+// Position implements access.Tables.
 func (h *harness) Position() lsn.Position { return h.pin.Position() }
 
 // Read implements access.Reader.
@@ -117,7 +166,7 @@ func (h *harness) try(u sqlgen.User, q sqlgen.Query) *held {
 	r := &held{user: u, query: q}
 	spec, err := h.spec(u, q)
 	if err == nil {
-		r.window, err = h.sets[u].Open(&h.pass, spec)
+		r.window, err = h.sets[u].Open(&h.pass, h.job(Start), spec)
 	}
 	if r.err = err; err != nil {
 		return r
@@ -172,10 +221,10 @@ func (h *harness) apply(c entry.Commit) {
 	if h.log != nil {
 		h.log.Append([]entry.Commit{c})
 	}
-	h.pass.NowMicros = c.NowMicros
+	h.nowMicros = c.NowMicros
 	for _, set := range h.router.Route(&c) {
 		h.touched++
-		for _, outcome := range set.Advance(&h.pass) {
+		for _, outcome := range set.Advance(&h.pass, h.job(Commit)) {
 			h.deliver(outcome)
 		}
 	}

@@ -96,12 +96,12 @@ func (s slowReader) Read(request *access.Request, yield func(value.Row) bool) er
 func TestHiddenRowsCostTurnsButNoTimeOfTheLimit(t *testing.T) {
 	for hidden, refused := range map[int]bool{5000: false, 20_000: true} {
 		h, pauses := newSecretive(t, hidden), 0
-		h.config.Time, h.pass.Reader, h.pass.Pause = time.Second, slowReader{h}, func() { pauses++ }
+		h.config.Time, h.reader, h.worker.pause = time.Second, slowReader{h}, func() { pauses++ }
 		spec, err := h.spec(user(1), sqlgen.Query{SQL: `SELECT count(*) FROM notes`})
 		if err != nil {
 			t.Fatal(err)
 		}
-		synctest.Test(t, func(*testing.T) { _, err = NewSet(h.config, &h.router).Open(&h.pass, spec) })
+		synctest.Test(t, func(*testing.T) { _, err = NewSet(h.config, &h.router).Open(&h.pass, h.job(Start), spec) })
 		if (err != nil) != refused || refused && !IsRefusal(err) || pauses < 10 {
 			t.Errorf("with %d hidden rows: error %v after %d pauses", hidden, err, pauses)
 		}
@@ -110,7 +110,7 @@ func TestHiddenRowsCostTurnsButNoTimeOfTheLimit(t *testing.T) {
 
 func TestAStartThatNobodyWaitsForEnds(t *testing.T) {
 	h := newSecretive(t, 20_000)
-	h.pass.Abandoned = func() error { return context.Canceled }
+	h.worker.abandoned = func() error { return context.Canceled }
 	if r := h.try(user(1), sqlgen.Query{SQL: `SELECT count(*) FROM notes`}); !errors.Is(r.err, context.Canceled) {
 		t.Errorf("got error %v", r.err)
 	}

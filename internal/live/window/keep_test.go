@@ -55,7 +55,7 @@ func TestWindowsKeepNoSlabAlive(t *testing.T) {
 		`INSERT INTO teams SELECT 'team ' || n, n % 2 FROM generate_series(0, 5) n`,
 		`INSERT INTO notes SELECT n, 'team ' || n % 7, 'title ' || n, 'body ' || n FROM generate_series(1, 100) n`)
 	s := &slabs{Reader: h}
-	h.pass.Reader = s
+	h.reader = s
 	for _, sql := range []string{
 		`SELECT * FROM notes ORDER BY title LIMIT 5`,
 		`SELECT id FROM notes WHERE team = 'team 1' ORDER BY title LIMIT 2`,

@@ -118,10 +118,9 @@ func TestLargeStartsDoNotAllRunAtOnce(t *testing.T) {
 	h.config.HeldBytes, h.config.NodeBytes = 4<<20, 16<<20
 	const crossJoin = `SELECT count(*) FROM jobs a, jobs b, jobs c`
 	var second, small *held
-	h.pass.Pause = func() {
+	h.worker.pause = func() {
 		if second == nil && h.config.Counts.WorkingBytes.Load() > 3<<20 {
 			other := &harness{t: t, db: h.db, config: h.config, pin: h.pin, sets: map[sqlgen.User]*Set{}}
-			other.pass.Reader = other
 			second, small = other.try(user(2), sqlgen.Query{SQL: crossJoin}), other.open(user(2), topOf("", 3))
 			other.close(small)
 		}
@@ -159,7 +158,7 @@ func TestTheCountOfBytesIsNearTheHeap(t *testing.T) {
 			}
 			h.sets[user(u+1)] = NewSet(h.config, &h.router)
 			if spec.Args, err = spec.Query.Bind(nil, "authenticated", user(u+1).Claims, nil); err == nil {
-				_, err = h.sets[user(u+1)].Open(&h.pass, spec)
+				_, err = h.sets[user(u+1)].Open(&h.pass, h.job(Start), spec)
 			}
 			if err != nil {
 				t.Fatal(err)

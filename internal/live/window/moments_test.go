@@ -35,7 +35,7 @@ func TestEachFormOfTheTimeIsExact(t *testing.T) {
 			h.share(1)
 			rows, total := h.open(user(1), "SELECT id FROM passes"+where), h.open(user(2), "SELECT count(*) FROM passes"+where)
 			at := func(offset time.Duration) {
-				h.tick(time.Date(2099, 3, 7, 12, 0, 0, 0, time.UTC).Add(offset).Sub(time.UnixMicro(h.pass.NowMicros)))
+				h.tick(time.Date(2099, 3, 7, 12, 0, 0, 0, time.UTC).Add(offset).Sub(time.UnixMicro(h.nowMicros)))
 			}
 			isQuiet := func(from time.Duration) {
 				at(from)
@@ -63,7 +63,7 @@ func TestRowComesAtItsMomentWithinASecond(t *testing.T) {
 	h := newHarness(t, `CREATE TABLE posts (id int PRIMARY KEY, at timestamp)`, `GRANT SELECT ON posts TO authenticated`,
 		`INSERT INTO posts VALUES (1, '2099-03-07 12:00:00.5')`)
 	due := h.open(user(1), `SELECT id, now() AT TIME ZONE 'utc' - at FROM posts WHERE at <= now() AT TIME ZONE 'utc'`)
-	h.tick(time.Date(2099, 3, 7, 12, 0, 0, 4e8, time.UTC).Sub(time.UnixMicro(h.pass.NowMicros)))
+	h.tick(time.Date(2099, 3, 7, 12, 0, 0, 4e8, time.UTC).Sub(time.UnixMicro(h.nowMicros)))
 	due.want(t)
 	h.tick(100 * time.Millisecond)
 	due.want(t, "1|00:00:00")
@@ -75,7 +75,7 @@ func TestDateWakesNobodyWithinASecond(t *testing.T) {
 	h := newHarness(t)
 	h.open(user(1), `SELECT current_date - 30, date_trunc('hour', now() - interval '1 month'), extract(year FROM localtimestamp),
 		to_char(now(), 'YYYY-MM'), (now() AT TIME ZONE 'Asia/Tokyo')::date, age(timestamp '2000-01-01')`)
-	h.tick(time.Date(2099, 3, 7, 12, 0, 0, 0, time.UTC).Sub(time.UnixMicro(h.pass.NowMicros)))
+	h.tick(time.Date(2099, 3, 7, 12, 0, 0, 0, time.UTC).Sub(time.UnixMicro(h.nowMicros)))
 	touched := h.touched
 	if h.tick(time.Millisecond); h.touched != touched {
 		t.Error("a commit within the second reached the user")

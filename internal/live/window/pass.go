@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"runtime/debug"
 
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/live/delivery"
-	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -17,34 +17,17 @@ const (
 	maxSpareLength = 1 << 12
 )
 
-// Pass is what a Set needs from its caller while it works, and its scratch space. One goroutine
-// may use a Pass for any number of sets.
+// Pass is the scratch space of a job, and the counts of its work. One goroutine may use a Pass for any
+// number of sets.
 type Pass struct {
-	// Reader reads the tables at the position that the set is being brought to.
-	Reader access.Reader
-	// NowMicros is the value of now() there.
-	NowMicros int64
-	// Pause, if set, is called now and then during long work. It may block, and may move the set
-	// to another Router.
-	Pause func()
-	// Charge, if set, is called during Advance after each piece of work, with the window that it was for.
-	Charge func(*Window)
-	// Abandoned, if set, is called now and then during a long Open or Advance. Its error ends that, and must not go away.
-	Abandoned func() error
-	// Await, if set, waits for shared work that another set is doing. It may move the set, as Pause may.
-	Await func(done <-chan struct{}) error
-	// Queue, if set, takes the place of Await for a start that waits for room. If it gives up, the start is refused.
-	Queue func(done <-chan struct{}) error
-	// Live says that Open replaces a window that a client holds. That waits as a commit does, and is
-	// not refused for being new.
-	Live bool
-	// Carried says that a client holds the window at this position, where it may have outgrown the limits on a start.
-	Carried bool
-
-	// ticket is own, or that of the Pass whose rival this is. onPause is the method paused.
+	job Job
+	// irrevocable is set while results are changing, so that the job cannot be abandoned.
+	irrevocable bool
+	// ticket is own, or that of the Pass whose rival this is. onPause and onWait are the methods paused and wait.
 	ticket  *ticket
 	own     ticket
 	onPause func()
+	onWait  wait.Func
 	set     *Set
 	// window is the one that is being computed or pulled.
 	window *Window
@@ -87,20 +70,6 @@ func (p *Pass) run(set *Set, kind work, do func() error) (err error) {
 		}
 	}
 	return do()
-}
-
-func (p *Pass) abandoned() error {
-	if p.Abandoned == nil {
-		return nil
-	}
-	return p.Abandoned()
-}
-
-// insist has what follows run to its end, until the caller calls the result.
-func (p *Pass) insist() (undo func()) {
-	abandoned := p.Abandoned
-	p.Abandoned = nil
-	return func() { p.Abandoned = abandoned }
 }
 
 // catchPanic makes a panic an error, so that a fault in one query cannot stop the node.

@@ -64,7 +64,7 @@ func (s *scanner) read(p *Pass, w wanted) (rows []item, reached extent, err erro
 		r.request.Expected = r.expect
 	}
 	r.excused = s.excuse(p)
-	err = p.Reader.Read(&r.request, r.yield)
+	err = p.readTables(&r.request, r.yield)
 	if p.resume(r.excused); r.err != nil {
 		err = r.err
 	}

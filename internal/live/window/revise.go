@@ -138,7 +138,7 @@ func (s *scanner) unchangedRows(p *Pass, b *batch, request access.Request, upTo 
 	most, went := int(s.lookedAt)/2+spareRevisedRows, b.went // The closure would put every batch on the heap.
 	request.Table, request.Derived, request.Examined = s.scan.Table.ID, s.scan.Derived, p.look
 	err = p.try(int(s.lookedAt)+spareRevisedRows, func() error {
-		return p.Reader.Read(&request, func(row value.Row) bool {
+		return p.readTables(&request, func(row value.Row) bool {
 			if !upTo.coversRow(request.Order, row) {
 				return false
 			}

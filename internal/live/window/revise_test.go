@@ -61,7 +61,7 @@ func TestAChangeOfAccessReadsOnlyTheRowsThatItBearsOn(t *testing.T) {
 				`INSERT INTO members SELECT 1, generate_series(1, 99)`,
 				`INSERT INTO jobs SELECT n, n % 100, n % 4, n, 0 FROM generate_series(1, 2000) n`)...)
 			reader := &countingReader{Reader: h}
-			h.pass.Reader = reader
+			h.reader = reader
 			for u, sql := range []string{
 				`SELECT kind, count(*), sum(score) FROM jobs GROUP BY kind`, `SELECT id, note FROM jobs ORDER BY id`,
 				`SELECT count(*) FROM members m WHERE user_id + region IN (SELECT score + 1 FROM jobs) OR (SELECT 1 FROM jobs WHERE note = 9) = 1`,

@@ -138,18 +138,18 @@ func (set *Set) touch() {
 // Touched reports whether the set was offered changes that it has not applied.
 func (set *Set) Touched() bool { return set.touched }
 
-// Open gives the window for a query, computed through p.Reader unless the set has it already.
+// Open gives the window for a query, which it computes unless the set has it already.
 // The set must not be Touched.
-func (set *Set) Open(p *Pass, spec Spec) (*Window, error) {
+func (set *Set) Open(p *Pass, job Job, spec Spec) (*Window, error) {
 	key := spec.key()
 	if w := set.windows[key]; w != nil {
 		return w, nil
 	}
 	w, kind := newWindow(set, spec, key), starting
-	if p.Live {
+	if !job.Kind.IsNew() {
 		kind = restarting
 	}
-	p.enter(set, kind)
+	p.enter(set, job)
 	defer p.leave()
 	if err := w.choose(p, kind); err != nil {
 		set.publish()
@@ -172,16 +172,16 @@ func (set *Set) Close(w *Window) {
 	set.publish()
 }
 
-// Advance applies the commit that the set was offered, as one unit, with p.Reader at that commit.
+// Advance applies the commit that the set was offered, as one unit.
 // It returns the windows whose result changed or failed, valid until p is next used. If the commit is
 // abandoned, that is all of them, each with Before.
-func (set *Set) Advance(p *Pass) []Outcome {
+func (set *Set) Advance(p *Pass, job Job) []Outcome {
 	for i := range p.outcomes {
 		p.editLists.give(p.outcomes[i].Edits)
 	}
 	clear(p.outcomes)
 	p.outcomes = p.outcomes[:0]
-	p.enter(set, applying)
+	p.enter(set, job)
 	defer p.leave()
 	var failed *source
 	err := p.run(set, applying, func() (err error) {
@@ -205,7 +205,7 @@ func (set *Set) Advance(p *Pass) []Outcome {
 
 // finishAll changes the results, after which the commit can no longer be abandoned.
 func (set *Set) finishAll(p *Pass) {
-	defer p.insist()()
+	p.irrevocable = true
 	for w := set.dirtyWindows; w != nil; w = set.dirtyWindows {
 		set.dirtyWindows, w.nextDirty, w.dirty = w.nextDirty, nil, false
 		o := Outcome{Window: w}
@@ -283,7 +283,7 @@ func (set *Set) closeIdleCells() {
 // smallest go first, so that if they no longer all fit, the one that fails is the one that grew.
 func (set *Set) rebuild(p *Pass, cause error, culprits ...*Window) {
 	if errors.Is(cause, errInternal) { // Some results are lost.
-		defer p.insist()()
+		p.irrevocable = true
 	}
 	set.config.Counts.Rebuilds.Add(1)
 	if p.window != nil {
@@ -306,9 +306,11 @@ func (set *Set) rebuild(p *Pass, cause error, culprits ...*Window) {
 	culprits, pastLimit := append(culprits, p.window), sqlerr.From(cause).Code == sqlerr.ProgramLimitExceeded
 	for i, o := range outcomes {
 		if o.Err = cmp.Or(o.Err, p.abandoned()); o.Err == nil {
-			p.Carried = !pastLimit || !slices.Contains(culprits, o.Window)
+			if !pastLimit || !slices.Contains(culprits, o.Window) {
+				p.job.Kind = Replace
+			}
 			o.Err = o.Window.choose(p, restarting)
-			p.Carried = false
+			p.job.Kind = Commit
 		}
 		if err := p.abandoned(); err != nil {
 			set.abandon(p, windows, before, err)

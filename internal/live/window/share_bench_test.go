@@ -165,7 +165,7 @@ func (s *share) openAll() (windows int) {
 		set := NewSet(s.config, &s.router)
 		s.sets, set.Summaries = append(s.sets, set), s.summaries
 		for _, spec := range specs {
-			if _, err := set.Open(&s.pass, spec); err != nil {
+			if _, err := set.Open(&s.pass, s.job(Start), spec); err != nil {
 				s.t.Fatal(err)
 			}
 			windows++
@@ -191,7 +191,7 @@ func (s *share) applyAll(commits []entry.Commit) (deliveries int) {
 			s.summaries.Tend()
 		}
 		for _, set := range s.router.Route(c) {
-			deliveries += len(set.Advance(&s.pass))
+			deliveries += len(set.Advance(&s.pass, s.job(Commit)))
 		}
 	}
 	return deliveries

@@ -110,9 +110,11 @@ func TestAChangeOfPlanSendsWhatDiffers(t *testing.T) {
 	c := h.db.Exec(`UPDATE jobs SET score = 9 WHERE id = 1`)[0]
 	h.pin.Advance(c.Position)
 	set := h.router.Route(&c)[0]
-	set.Advance(&h.pass)
+	set.Advance(&h.pass, h.job(Commit))
 	r.window.choice.query, r.window.spec.Args = other.Query, other.Args
+	h.pass.enter(set, h.job(Commit))
 	set.move(&h.pass, r.window, 0)
+	h.pass.leave()
 	for _, o := range h.pass.outcomes {
 		h.deliver(o)
 	}
@@ -189,7 +191,7 @@ func TestWhatATotalCostsTellsNothingOfAHiddenRow(t *testing.T) {
 		set.Summaries = h.summaries
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		w, err := set.Open(&h.pass, spec)
+		w, err := set.Open(&h.pass, h.job(Start), spec)
 		if runtime.ReadMemStats(&after); err != nil {
 			t.Fatal(err)
 		}

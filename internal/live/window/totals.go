@@ -3,7 +3,7 @@ package window
 import (
 	"errors"
 
-	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -38,9 +38,6 @@ func (s *scanner) closeSummaries() {
 	}
 }
 
-// positioned is a Reader that knows where it reads. No other can share work.
-type positioned interface{ Position() lsn.Position }
-
 // sharer is a Pass as a summary sees it.
 type sharer Pass
 
@@ -59,12 +56,17 @@ func (s *sharer) Worked(rows int, slow bool) error {
 	return err
 }
 
-// Wait implements summary.Caller.
-func (s *sharer) Wait(done <-chan struct{}) (bool, error) {
-	if s.Await == nil {
-		return false, nil
+// Wait implements summary.Caller. A rival awaits no shared work, since that may be the favourite's, which waits for it.
+func (s *sharer) Wait(cause wait.Cause, done <-chan struct{}) error {
+	if isRival := s.ticket != &s.own; isRival && cause == wait.ForSharedWork {
+		return errUnshared
 	}
-	return true, s.Await(done)
+	return (*Pass)(s).wait(cause, done)
+}
+
+// Read implements access.Reader.
+func (s *sharer) Read(request *access.Request, yield func(value.Row) bool) error {
+	return (*Pass)(s).readTables(request, yield)
 }
 
 // errUnshared says that the rows must be read instead. It comes before anything is counted.
@@ -73,7 +75,7 @@ var errUnshared = errors.New("window: no totals")
 // takeTotals has a tap's group count the totals of the ranges, in place of what it has counted.
 func (s *source) takeTotals(p *Pass, t *tap) error {
 	shape := summary.ShapeOf(t.group.node)
-	if _, ok := p.Reader.(positioned); !ok || p.set.Summaries == nil || p.exact || p.env.Meter.Overdue() || shape == nil || s.ranges.len() > maxSummaries {
+	if p.set.Summaries == nil || p.exact || p.env.Meter.Overdue() || shape == nil || s.ranges.len() > maxSummaries {
 		return errUnshared
 	}
 	opened, totals, err := s.openSummaries(p, shape)
@@ -126,13 +128,13 @@ func (s *source) openSummaries(p *Pass, shape *summary.Shape) (opened summaries,
 	if err := s.checkLarge(p); err != nil {
 		return nil, nil, err
 	}
-	bound, position := shape.Bind(s.home.args), p.Reader.(positioned).Position()
+	bound, position := shape.Bind(s.home.args), p.job.Tables.Position()
 	if bound == nil {
 		return nil, nil, errUnshared
 	}
 	p.spare(0)
 	for i, r := range s.ranges.list() {
-		one, err := p.set.Summaries.Open(bound, r, p.Reader, position, (*sharer)(p))
+		one, err := p.set.Summaries.Open(bound, r, (*sharer)(p), position, (*sharer)(p))
 		if one == nil {
 			return opened, nil, orUnshared(err)
 		}
@@ -173,7 +175,7 @@ func (s *source) checkLarge(p *Pass) error {
 		}
 		return nil
 	}
-	err := p.Reader.Read(&request, func(value.Row) bool {
+	err := p.readTables(&request, func(value.Row) bool {
 		missing--
 		return missing > 0
 	})
@@ -229,12 +231,11 @@ func (s *source) followTotals(p *Pass, t *tap) error {
 
 func (s *source) changedTotals(p *Pass, dst []summary.Change) ([]summary.Change, error) {
 	defer p.resume(p.excuse(true))
-	reader, ok := p.Reader.(positioned)
-	if !ok || s.summaries == nil {
+	if s.summaries == nil {
 		return nil, errUnshared
 	}
 	for i, one := range *s.summaries {
-		changes, ok, err := one.Changes(reader.Position(), (*sharer)(p))
+		changes, ok, err := one.Changes(p.job.Tables.Position(), (*sharer)(p))
 		if !ok {
 			return nil, orUnshared(err)
 		}

@@ -295,11 +295,11 @@ func TestACostlyFilterGetsTheVerdictOfTheUsersOwnLimit(t *testing.T) {
 		}
 		set := NewSet(h.config, &h.router)
 		set.Summaries, h.config.Time = h.summaries, 150*time.Millisecond
-		if _, err = set.Open(&h.pass, query); err == nil && !costlyFromTheStart {
+		if _, err = set.Open(&h.pass, h.job(Start), query); err == nil && !costlyFromTheStart {
 			c := h.db.Exec(`UPDATE jobs SET note = 1`)
 			h.pin.Advance(c[0].Position)
 			h.log.Append(c)
-			err = h.router.Route(&c[0])[0].Advance(&h.pass)[0].Err
+			err = h.router.Route(&c[0])[0].Advance(&h.pass, h.job(Commit))[0].Err
 		}
 		if err == nil || sqlerr.From(err).Code != sqlerr.ProgramLimitExceeded {
 			t.Errorf("got error %v", err)

@@ -46,7 +46,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"rewinds under today's policy", "../../../live/engine/resume.go", "\tmark.Position = from.Position\n", "\tmark.Position, mark.Catalog = from.Position, r.scope.epoch.log.Head().Catalog\n"},
 	{"skips the first commit of a replay", "../../../live/engine/resume.go", "\tsc.admit(s)\n", "\tsc.admit(s)\n\tsc.at.Position = min(sc.at.Position+8, ep.log.Head().Position)\n"},
 	{"forgets what a merging client holds", "../../../live/engine/resume.go", "sub.sent = sub.view.snapshot()", "sub.sent = new(snapshot)"},
-	{"replays with today's rows", "../../../live/engine/apply.go", "r.readAt(match.MarkOf(c))", "r.readAt(sc.epoch.log.Head())"},
+	{"replays with today's rows", "../../../live/engine/apply.go", "r.jobAt(match.MarkOf(c),", "r.jobAt(sc.epoch.log.Head(),"},
 	{"answers inside a doubt", "../../../live/engine/plans.go", "doubt.Touches(reads) {", "false {"},
 	{"moves on without a stale mark", "../../../live/engine/park.go", "s.unmarked = true", "s.unmarked = false"},
 	{"misses the end of a doubt", "../../../live/engine/migration.go", ".Join(before.Doubt)", ""},

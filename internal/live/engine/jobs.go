@@ -1,0 +1,61 @@
+package engine
+
+import (
+	"context"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/live/match"
+	"github.com/fanlight/fanlight/internal/live/window"
+)
+
+// maxQueueWait is how long a costly start waits for room before it is told to try again. The user's
+// other subscriptions wait with it.
+const maxQueueWait = 15 * time.Second
+
+// jobAt makes a job that is good until the runner's next. A read that needs a new index waits for it, without a turn.
+func (r *runner) jobAt(at match.Mark, kind window.Kind) window.Job {
+	r.snapshot = r.pin.At(at.Position)
+	job := window.Job{Kind: kind, Tables: &r.snapshot, NowMicros: at.NowMicros, Worker: r, WaitForIndex: true}
+	if kind.IsNew() {
+		job.Worker = starter{r}
+	}
+	return job
+}
+
+// Pause implements window.Worker.
+func (r *runner) Pause() { r.pause() }
+
+// Wait implements window.Worker.
+func (r *runner) Wait(_ wait.Cause, done <-chan struct{}) error {
+	return r.wait(r.scope.epoch.ctx, done)
+}
+
+// Abandoned implements window.Worker.
+func (*runner) Abandoned() error { return nil }
+
+// starter is a runner that waits for memory only for maxQueueWait.
+type starter struct{ *runner }
+
+func (s starter) Wait(cause wait.Cause, done <-chan struct{}) error {
+	if cause != wait.ForMemory {
+		return s.runner.Wait(cause, done)
+	}
+	ctx, cancel := context.WithTimeout(s.scope.epoch.ctx, maxQueueWait)
+	defer cancel()
+	return s.wait(ctx, done)
+}
+
+// quitter is a worker that gives up long work once abandoned fails.
+type quitter struct {
+	window.Worker
+	abandoned func() error
+}
+
+func (q quitter) Abandoned() error { return q.abandoned() }
+
+// unless gives a job that ends once abandoned fails.
+func unless(job window.Job, abandoned func() error) window.Job {
+	job.Worker = quitter{job.Worker, abandoned}
+	return job
+}
