@@ -99,7 +99,7 @@ func (v *view) wantEveryTransfer() {
 		n = next
 	}
 	t.Logf("%d results, %d skips, and the resets %q", len(sent), skips, resets)
-	if skips > len(resets) || slices.ContainsFunc(resets, func(reason string) bool { return reason != "settings" }) {
+	if skips+len(resets) > 0 {
 		t.Errorf("steps were skipped or repeated %d times, with the resets %q", skips, resets)
 	}
 }

@@ -46,10 +46,10 @@ type Catalog struct {
 	// That of release 73 ends in ".73".
 	ICU string `json:"icu,omitempty"`
 	// Zones is how the database's time zones differ from the built-in ones. See value.PatchedZones.
-	Zones string `json:"zones,omitempty" doubt:"settings"`
+	Zones string `json:"zones,omitempty" doubt:"zones"`
 	// MixedZones names, in lower case, the zones whose rules have changed since the server started. A session
 	// keeps the rules that it has read.
-	MixedZones []string `json:"mixed_zones,omitempty" doubt:"settings"`
+	MixedZones []string `json:"mixed_zones,omitempty" doubt:"zones"`
 	// Release is PostgreSQL's major version. It is zero on the stand-in, whose stored text is as it was
 	// typed, and which has the functions of citext wherever they are asked for.
 	Release int `json:"release,omitempty"`

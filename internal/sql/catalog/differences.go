@@ -14,6 +14,7 @@ import (
 //	doubt:"roles"     its names are those of roles
 //	doubt:"settings"  its names are those of settings
 //	doubt:"citext"    it bears only on that name
+//	doubt:"zones"     it bears only on those who use the rules of time zones
 
 // Differences gives all that can make an answer differ between two catalogs, or nil if nothing can.
 // It leaves out their own doubts.
@@ -40,6 +41,8 @@ func fieldChanges(field reflect.StructField, before, after reflect.Value) *Doubt
 	switch {
 	case tag == citext && !same(before, after):
 		d.Names = []string{citext}
+	case tag == "zones" && !same(before, after):
+		return DoubtOfZones()
 	case !hasNames(field):
 		d.Everyone = !same(before, after)
 	case tag == ReasonRoles:

@@ -13,6 +13,8 @@ type Doubt struct {
 	// Reason is for the reset that follows the doubt. It is one of the constants below.
 	Reason   string `json:"reason,omitempty"`
 	Everyone bool   `json:"everyone,omitempty"`
+	// Only narrows Everyone. It is safe to ignore, as earlier releases do.
+	Only *ServerFiles `json:"only,omitempty"`
 	// Roles lists the roles whose own attributes, settings or memberships may differ. Those who inherit
 	// from them need not be listed.
 	Roles []string `json:"roles,omitempty"`
@@ -37,7 +39,7 @@ func (d *Doubt) Join(other *Doubt) *Doubt {
 		return cmp.Or(d, other)
 	}
 	joined := &Doubt{
-		Reason: d.Reason, Everyone: d.Everyone || other.Everyone,
+		Reason: d.Reason, Everyone: d.Everyone || other.Everyone, Only: joinServerFiles(d, other),
 		Roles: union(d.Roles, other.Roles), Names: union(d.Names, other.Names), Parts: joinParts(d, other),
 	}
 	if d.Reason == other.Reason && len(d.Reasons)+len(other.Reasons) == 0 {
@@ -86,9 +88,9 @@ func (d *Doubt) Touches(r *Reads) bool { return d != nil && d.Toucher()(r) }
 
 // Toucher gives Touches for use on many reads. Its cost does not grow with the doubt.
 func (d *Doubt) Toucher() func(*Reads) bool {
-	everyone, names, roles := d.Everyone, setOf(d.Names), setOf(d.Roles)
+	names, roles := setOf(d.Names), setOf(d.Roles)
 	return func(r *Reads) bool {
-		if everyone || roles.meets(r.roles) || r.anyName && len(names) > 0 {
+		if d.touchesAsOneOfAll(r) || roles.meets(r.roles) || r.anyName && len(names) > 0 {
 			return true
 		}
 		for name := range names.common(r.names) {
@@ -117,7 +119,7 @@ func (d *Doubt) ReasonFor(r *Reads) string {
 	var joined string
 	if len(d.Reasons) > 0 {
 		for name, reason := range d.reasons() {
-			if name == "" || r.anyName || d.touchesName(name, r) {
+			if name == "" && d.touchesAsOneOfAll(r) || name != "" && (r.anyName || d.touchesName(name, r)) {
 				joined = joinReasons(joined, reason)
 			}
 		}

@@ -14,6 +14,9 @@ type Reads struct {
 	columns, wholeRows set
 	// anyName is set after a look-up that an object of any name could have answered.
 	anyName bool
+	// These are what the server's own files bear on. See ServerFiles.
+	serverSetting, zones bool
+	onServersPath        set
 }
 
 type set map[string]bool
@@ -50,7 +53,7 @@ func (s set) meets(other set) bool {
 // Recording gives a view of the catalog, for one goroutine, whose methods add their look-ups to reads.
 func (c *Catalog) Recording() (view *Catalog, reads *Reads) {
 	recording := *c
-	recording.reads = &Reads{names: set{}, roles: set{Public: true}, places: map[Place]bool{}, unplaced: set{}, columns: set{}, wholeRows: set{}}
+	recording.reads = &Reads{names: set{}, roles: set{Public: true}, places: map[Place]bool{}, unplaced: set{}, columns: set{}, wholeRows: set{}, onServersPath: set{}}
 	return &recording, recording.reads
 }
 

@@ -28,6 +28,7 @@ type account struct {
 	// unproven has the doubts that start only if a commit lies where they could matter.
 	unproven []blindSpan
 	reload   *reload
+	survey   *awaitedSurvey
 }
 
 // span is a doubt that lasts until a position. It also lasts for at least one commit, so that a change
@@ -89,7 +90,10 @@ func (a *account) doubting(cat *catalog.Catalog) *catalog.Catalog {
 		doubt = doubt.Join(s.doubt)
 	}
 	if a.reload != nil && a.reload.doubting {
-		doubt = doubt.Join(settingsDoubt([]string{""}))
+		doubt = doubt.Join(catalog.DoubtOfServerSettings(cat))
+	}
+	if a.survey != nil && a.survey.doubting {
+		doubt = doubt.Join(catalog.DoubtOfZones())
 	}
 	cat = cat.Doubting(doubt)
 	cat.Stamp = new(*cat.Stamp)
@@ -115,6 +119,7 @@ func (a *account) pass(c *decode.Commit, steps []Step) (*entry.Entry, error) {
 		return nil, err
 	}
 	a.judgeReload(c)
+	a.judgeZones(c)
 	e := c.Entry
 	if len(c.Misfits) > 0 {
 		a.markMisfits(c.Misfits)

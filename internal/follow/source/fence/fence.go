@@ -19,7 +19,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -72,12 +71,7 @@ type Fence struct {
 	stirred chan struct{}
 	// pace is for descriptions.
 	pace, tickPace *rate.Limiter
-	// rezoned is set when the zone files have changed, which counts as a reload.
-	rezoned atomic.Bool
-	// newZones is what a check has found, until a look has taken it up. The look's own survey may cover fewer years.
-	newZones atomic.Pointer[string]
-	// astray is the last answer of zones.Astray. The same one causes no second survey.
-	astray string
+	surveyor       *surveyor
 
 	watch   *watch
 	account *account
@@ -113,8 +107,8 @@ type Fence struct {
 func New(config Config) *Fence {
 	return &Fence{
 		config: config, pool: config.Lookout.pool, nudger: newNudger(), pace: rate.NewLimiter(rate.Every(describeEvery), describeBurst),
-		tickPace: rate.NewLimiter(rate.Every(tickEvery), tickBurst),
-		account:  newAccount(config.Catalog, rand.Uint64()|1), passed: config.Catalog, changed: make(chan struct{}), stirred: make(chan struct{}, 1),
+		tickPace: rate.NewLimiter(rate.Every(tickEvery), tickBurst), surveyor: newSurveyor(config.Catalog.Zones),
+		account: newAccount(config.Catalog, rand.Uint64()|1), passed: config.Catalog, changed: make(chan struct{}), stirred: make(chan struct{}, 1),
 	}
 }
 
@@ -221,10 +215,11 @@ func (f *Fence) round(ctx context.Context) (int, error) {
 	if err != nil {
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
-	f.tickedAt, t.reloaded = time.Now(), f.rezoned.Swap(false) || t.reloaded
+	f.tickedAt = time.Now()
 	t.join(f.owed)
 	err = f.review(ctx, &t.alarm)
-	looks := t.raised() || f.lookedAt.IsZero() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery
+	rezoned := f.takeSurvey()
+	looks := rezoned || t.raised() || f.lookedAt.IsZero() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery
 	if err == nil && looks {
 		err = f.look(ctx, &t.alarm)
 	}

@@ -38,7 +38,7 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	if first || len(found.changes[kindSettings]) > 0 {
 		f.pool.Reset() // A session keeps the settings of its login.
 	}
-	if len(found.changes) > 0 || first && found.unwatched != nil || found.reloaded || len(found.before.Stamp.Unread) > 0 ||
+	if len(found.changes) > 0 || first && found.unwatched != nil || found.reloaded || len(found.before.Stamp.Unread) > 0 || found.zones != found.before.Zones ||
 		first && (found.before.Doubt != nil || lacksLibraries(found.before)) {
 		err = f.learn(ctx, found, first)
 	} else {
@@ -115,6 +115,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	// Each session has its own time for one reload. A new one has the server's, which is the earliest.
 	stamp := found.before.Stamp
 	found.reloaded = f.watch.server != stamp.Server || f.watch.loadedMicros > stamp.LoadedMicros || a.reloaded && !first
+	found.zones = f.surveyor.last.Load().patches
 	return found, nil
 }
 
@@ -160,17 +161,10 @@ func (f *finding) describe(ctx context.Context, conn *pgx.Conn) (_ *description,
 func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	conn := f.watch.conn
 	var settings fields
+	var loaded time.Time
 	var settingsErr error
 	var beside sync.WaitGroup
-	beside.Go(func() {
-		if found.reloaded {
-			renew(ctx, f.pool) // An open session takes up a reload too, apart from what holds from its login.
-		}
-		settingsErr = WithSpare(ctx, f.pool, func(spare *pgx.Conn) (err error) {
-			settings, err = readFields(ctx, spare, settingsSQL)
-			return err
-		})
-	})
+	beside.Go(func() { settings, loaded, settingsErr = f.readSettings(ctx, found.reloaded) })
 	read, err := found.describe(ctx, conn)
 	_, endErr := conn.Exec(ctx, "ROLLBACK")
 	beside.Wait()
@@ -182,15 +176,11 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	if err != nil {
 		return err
 	}
-	var loaded time.Time
-	newZones := f.newZones.Load()
 	if found.reloaded {
 		stamp.LoadedMicros = f.watch.loadedMicros
-		if cat.Zones, loaded, err = surveyZones(ctx, f.pool, *cmp.Or(newZones, &found.before.Zones)); err != nil {
-			return err
-		}
 	}
-	cat.MixedZones = mixedZones(found.before, cat)
+	cat.Zones = found.zones
+	cat.MixedZones = mixedZones(found.before, cat, f.account.survey)
 	noteLibraries(cat)
 	if stamp.Buried, err = f.watch.bury(ctx, found, f.floor); err != nil {
 		return err
@@ -205,7 +195,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		f.account.suspect(loaded.UnixMicro(), until)
 	}
 	if found.reloaded {
-		f.newZones.CompareAndSwap(newZones, nil)
+		f.askForSurvey()
 	}
 	doubt := found.doubt(cat)
 	if first {

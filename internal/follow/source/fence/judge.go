@@ -37,6 +37,8 @@ type finding struct {
 	unwatched *moment
 	// reloaded is set if the server has read its configuration again.
 	reloaded bool
+	// zones is what the last survey found.
+	zones string
 }
 
 func (f *finding) cameOrWent(kind string) func(name string) bool {

@@ -51,12 +51,13 @@ func lacksLibraries(cat *catalog.Catalog) bool {
 }
 
 // mixedZones gives the MixedZones of a catalog that was just described.
-func mixedZones(before, after *catalog.Catalog) []string {
+func mixedZones(before, after *catalog.Catalog, awaited *awaitedSurvey) []string {
 	if before.Stamp.Server.StartedMicros != after.Stamp.Server.StartedMicros {
 		return nil
 	}
 	mixed := slices.Clone(before.MixedZones)
-	if before.Zones == after.Zones {
+	restarted := awaited != nil && awaited.startedMicros != after.Stamp.Server.StartedMicros
+	if before.Zones == after.Zones || restarted {
 		return mixed
 	}
 	count := map[string]int{}

@@ -1,10 +1,13 @@
 package fence
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -85,5 +88,34 @@ func TestNewZoneFilesAreLearntAtAReload(t *testing.T) {
 	r.start(old)
 	if r.tick(); r.doubts() != "everyone" || r.account.catalog.Zones != r.truth().Zones {
 		t.Error("commits pass under the old rules")
+	}
+}
+
+func TestAWriteDuringTheSurveyIsDoubtedOnlyForThoseWhoUseZones(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	old := r.account.catalog.Clone()
+	old.Stamp.LoadedMicros--
+	r.start(old)
+	r.tickBeforeSurvey()
+	if r.beat(afterAll); r.account.logged.Doubt != nil {
+		t.Errorf("a heartbeat has the doubt %+v", r.account.logged.Doubt)
+	}
+	r.account.judgeZones(&decode.Commit{Entry: &entry.Entry{Ops: []entry.Op{{Kind: entry.Insert}}}})
+	for _, reader := range []string{"the first", "the next"} {
+		if r.beat(afterAll); !reflect.DeepEqual(r.account.logged.Doubt, catalog.DoubtOfZones()) {
+			t.Fatalf("%s reader logs the doubt %+v", reader, r.account.logged.Doubt)
+		}
+		r.start(r.account.logged)
+		r.tickBeforeSurvey()
+		r.beat(afterAll)
+	}
+	r.tick()
+	if r.beat(afterAll); r.account.logged.Doubt != nil {
+		t.Errorf("the doubt %+v outlasts the survey", r.account.logged.Doubt)
+	}
+	r.start(r.account.logged)
+	if r.tickBeforeSurvey(); r.account.survey != nil {
+		t.Error("a later reader surveys again")
 	}
 }

@@ -138,8 +138,15 @@ func (r *rig) fenceFrom(cat *catalog.Catalog, head lsn.Position) *Fence {
 	})
 }
 
-// tick runs rounds until one has answered for all so far.
+// tick runs rounds until one has answered for all so far, and for the survey that a reload asks for.
 func (r *rig) tick() {
+	r.t.Helper()
+	for r.tickBeforeSurvey(); r.account.survey != nil; r.tickBeforeSurvey() {
+		check(r.t, r.checkZones(r.t.Context()))
+	}
+}
+
+func (r *rig) tickBeforeSurvey() {
 	r.t.Helper()
 	// A round that is excused has found nothing yet, as when autovacuum holds a catalog.
 	for done := false; !done; done = !r.watch.failed && !r.owed.raised() && r.failures == 0 {

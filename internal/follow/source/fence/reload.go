@@ -17,7 +17,7 @@ type reload struct {
 	until  lsn.Position
 	// timeline is the one from before it.
 	timeline string
-	// doubting is set while everyone is in doubt for it, and untimed once a commit has had another server's time.
+	// doubting is set while there is a doubt for it, and untimed once a commit has had another server's time.
 	doubting, untimed bool
 }
 
@@ -30,7 +30,7 @@ func (a *account) suspect(loadedMicros int64, until lsn.Position) {
 	r.micros, r.until, a.reload = max(r.micros, loadedMicros), until, r
 }
 
-// judgeReload starts a doubt of everyone if a commit may have been made under other settings. The commits'
+// judgeReload starts a doubt if a commit may have been made under other settings. The commits'
 // times also end it, so a reader that passes them again ends it at the same one, and resets nobody twice.
 func (a *account) judgeReload(c *decode.Commit) {
 	r := a.reload
@@ -56,11 +56,15 @@ func (a *account) judgeReload(c *decode.Commit) {
 
 // inherit gives the doubt at a new fence's head, apart from what the reload that it suspects stands for.
 func (a *account) inherit(head *catalog.Catalog) *catalog.Doubt {
+	if d := head.Doubt; d != nil && d.Only != nil && d.Only.Zones && a.survey != nil {
+		a.survey.doubting = true
+	}
 	if !head.Stamp.Reloading || head.Doubt == nil || a.reload == nil {
 		return head.Doubt
 	}
 	rest := *head.Doubt
-	if a.reload.doubting, rest.Everyone = true, false; len(rest.Names)+len(rest.Roles) == 0 {
+	a.reload.doubting, rest.Everyone, rest.Only = true, false, nil
+	if len(rest.Names)+len(rest.Roles) == 0 {
 		return nil
 	}
 	return &rest
@@ -68,15 +72,21 @@ func (a *account) inherit(head *catalog.Catalog) *catalog.Doubt {
 
 func hasRows(c *decode.Commit) bool { return c.Writes() || len(c.Misfits) > 0 }
 
-// unjudged gives the catalog to log. While commits have yet to show whether a reload matters, its stamp
+// unjudged gives the catalog to log. While commits or a survey have yet to show whether a reload matters, its stamp
 // differs from the database there, so that the next reader finds that reload too.
 func (a *account) unjudged() *catalog.Catalog {
-	if a.reload == nil {
+	if a.reload == nil && a.survey == nil {
 		return a.catalog
 	}
 	cat, stamp := *a.catalog, *a.catalog.Stamp
-	stamp.Server.Timeline, stamp.LoadedMicros = a.reload.timeline, 0
-	stamp.Reloading = a.reload.doubting && !a.reload.untimed && !slices.ContainsFunc(a.spans, func(s span) bool { return s.doubt.Everyone })
+	stamp.LoadedMicros = 0
+	if r := a.reload; r != nil {
+		stamp.Server.Timeline = r.timeline
+		stamp.Reloading = r.doubting && !r.untimed && !slices.ContainsFunc(a.spans, func(s span) bool { return s.doubt.Everyone })
+	}
+	if a.survey != nil {
+		stamp.Server.StartedMicros = a.survey.startedMicros
+	}
 	cat.Stamp = &stamp
 	return &cat
 }

@@ -63,14 +63,16 @@ func lendOnly(conn *pgx.Conn) Lender {
 
 // Survey gives the lines for value.PatchedZones. Any login can run it, in a transaction or not, and
 // it changes nothing. Outside the recent years it finds no new pair of changes in a zone that is otherwise as known.
-func Survey(ctx context.Context, conn *pgx.Conn) (string, error) { return Resurvey(ctx, conn, "") }
-
-// Resurvey is a Survey that also knows the rules from an earlier one.
-func Resurvey(ctx context.Context, conn *pgx.Conn, known string) (string, error) {
-	return survey(ctx, lendOnly(conn), known, recent)
+func Survey(ctx context.Context, conn *pgx.Conn) (string, error) {
+	return Resurvey(ctx, lendOnly(conn), "")
 }
 
-// SurveyAllYears is a Resurvey that leaves out no years. It takes several seconds, and gives the session back in between.
+// Resurvey is a Survey that also knows the rules from an earlier one, and gives the session back in between.
+func Resurvey(ctx context.Context, lend Lender, known string) (string, error) {
+	return survey(ctx, lend, known, recent)
+}
+
+// SurveyAllYears is a Resurvey that leaves out no years. It takes several seconds.
 func SurveyAllYears(ctx context.Context, lend Lender, known string) (string, error) {
 	return survey(ctx, lend, known, fine)
 }

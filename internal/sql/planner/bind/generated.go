@@ -26,6 +26,7 @@ func (b *Binder) checkStored(t *catalog.Table, column string) {
 		unknown("it has the text of a float or a bytea, which depends on the writer's settings")
 	}
 	for _, zone := range b.zonesUsed {
+		b.catalog.NoteZones()
 		if slices.Contains(b.catalog.MixedZones, zone) {
 			unknown("the rules of " + zone + " have changed, and the database's older sessions write by the old ones until it restarts")
 		}

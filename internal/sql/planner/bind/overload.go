@@ -160,6 +160,9 @@ func (s *scope) mayMean(c *callee) bool {
 const firstOwnID = 16384
 
 func (s *scope) candidatesFor(in invocation) *candidates {
+	if s.followsServer(in.schema) {
+		s.noteOtherFunctions(in)
+	}
 	return s.candidatesIn(s.existingSchemas(in.schema), in)
 }
 
@@ -225,6 +228,9 @@ func (s *scope) chooseOperator(name string, args ...resolve.Type) *choice {
 		}
 		if use.onSessionPath != nil {
 			s.refuseOffPathOperator(schemas, name, args)
+		}
+		if s.followsServer(s.qualifier) {
+			s.noteOtherOperators(name, args)
 		}
 		s.operators[use] = new(*chosen)
 	}

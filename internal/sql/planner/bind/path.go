@@ -50,7 +50,9 @@ func (s *scope) schemas(given string) []string {
 	return found
 }
 
-func isSystem(schema string) bool { return schema == systemSchema || schema == "information_schema" }
+var systemSchemas = []string{systemSchema, "information_schema"}
+
+func isSystem(schema string) bool { return slices.Contains(systemSchemas, schema) }
 
 // existingSchemas is schemas for a function, an operator or a type, whose schema must exist.
 func (s *scope) existingSchemas(given string) []string {

@@ -59,10 +59,14 @@ func (b *Binder) lookUp(name string) (text string, known bool) {
 	if own, isSet := b.settings.own[name]; isSet {
 		return own, true
 	}
-	if setting, isSet := b.loginSetting(name); isSet {
-		return setting.Value, !setting.Withheld
+	setting, isSet := b.loginSetting(name)
+	if !isSet {
+		setting.Value = modelled[name]
 	}
-	return modelled[name], true
+	if !onlyForbids(name, setting.Value) {
+		b.noteSetting(name)
+	}
+	return setting.Value, !setting.Withheld
 }
 
 // settingText is lookUp for a setting that the current text depends on.

@@ -108,6 +108,7 @@ func (s *scope) subscriberSetting(written string, read *plan.Setting, chosenByUs
 }
 
 func (s *scope) fixedSetting(name string, chosenByUser bool) expr {
+	s.noteSetting(name)
 	preset, isSet := s.loginSetting(name)
 	switch {
 	case !isSet: // The application may have it from the role that it logs in as.

@@ -84,6 +84,9 @@ func (b *Binder) style(aspects value.Aspects) *value.Style {
 			s.Unknown |= reader.aspects
 		}
 	}
+	if aspects&value.NamedZones != 0 || s.Zone != (value.Zone{}) || s.Unknown&value.OwnZone != 0 {
+		b.catalog.NoteZones()
+	}
 	b.readSearch(s, aspects)
 	if b.settings.styles == nil {
 		b.settings.styles = map[value.Aspects]*value.Style{}
@@ -147,6 +150,9 @@ func (b *Binder) readDateStyle(s *value.Style) bool {
 			return false
 		}
 		d = d.or(next)
+	}
+	if d.format < 0 || d.order < 0 {
+		b.catalog.NoteServerSetting()
 	}
 	// The server's halves show in a plain login, unless the database's own value replaces them there.
 	whole, _ := b.catalog.Setting(catalog.DateStyleAtLogin)

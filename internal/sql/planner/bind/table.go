@@ -21,6 +21,9 @@ func (s *scope) lookup(name *pg.RangeVar) (*catalog.Table, *catalog.View) {
 	if name.GetSchemaname() == "" {
 		s.catalog.NoteSearch(name.GetRelname())
 	}
+	if s.followsServer(name.GetSchemaname()) {
+		s.catalog.NoteServersPath(name.GetRelname())
+	}
 	for _, schema := range s.schemas(name.GetSchemaname()) {
 		table, view := s.catalog.TableNamed(schema, name.GetRelname()), s.catalog.View(schema, name.GetRelname())
 		if table != nil || view != nil {

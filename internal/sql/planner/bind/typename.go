@@ -29,6 +29,9 @@ func (s *scope) collate(clause *pg.CollateClause) operand {
 
 // collationNamed finds a collation along the search path. It is nil for the database's own.
 func (s *scope) collationNamed(given, name string) *catalog.Collation {
+	if s.followsServer(given) {
+		s.noteNamesakes(s.catalog.CollationSchemas(name))
+	}
 	schemas := s.existingSchemas(given)
 	for _, schema := range schemas {
 		if c := s.catalog.CollationNamed(schema, name); c != nil {
@@ -102,6 +105,9 @@ func (s *scope) findType(given, name string) resolve.Type {
 			return typeID(schema, name)
 		}
 		return s.rules.Types[resolve.Name{Schema: schema, Name: name}]
+	}
+	if s.followsServer(given) {
+		s.noteNamesakes(s.typeSchemas(name))
 	}
 	for _, schema := range s.existingSchemas(given) {
 		if t := in(schema, name); t != "" {

@@ -1,0 +1,87 @@
+package planner_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/planner"
+)
+
+const namesakesSchema = `CREATE SCHEMA decoy; GRANT USAGE ON SCHEMA decoy TO PUBLIC; CREATE EXTENSION citext; CREATE EXTENSION pg_trgm;
+	CREATE TABLE notes (id int PRIMARY KEY, body text, nick citext, label varchar, at timestamptz, ratio float8, raw bytea, span interval);
+	INSERT INTO notes VALUES (1, 'cats', 'Ann', 'x', '2020-02-03 23:00Z', 0.1::float8 + 0.2, 'a', '1 day');
+	ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+	CREATE FUNCTION me() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN (auth.jwt() ->> 'sub')::int; END $$;
+	CREATE POLICY own ON notes USING (id = me());
+	CREATE VIEW twin AS SELECT 1 AS n; CREATE VIEW decoy.twin AS SELECT 2 AS n; CREATE VIEW of_twin AS TABLE twin;
+	CREATE FUNCTION loose() RETURNS int LANGUAGE sql STABLE AS 'TABLE twin';
+	CREATE FUNCTION pinned() RETURNS int LANGUAGE sql STABLE SET search_path = public AS 'TABLE twin';
+	CREATE FUNCTION utc_day(at timestamptz) RETURNS date LANGUAGE sql STABLE SET timezone = 'UTC' AS 'SELECT at::date';
+	CREATE FUNCTION same(int) RETURNS int IMMUTABLE RETURN 1; CREATE FUNCTION decoy.same(int) RETURNS int IMMUTABLE RETURN 2;
+	CREATE FUNCTION wide(int8) RETURNS int IMMUTABLE RETURN 1; CREATE FUNCTION decoy.wide(int) RETURNS int IMMUTABLE RETURN 2;
+	CREATE FUNCTION decoy.upper(text) RETURNS text IMMUTABLE RETURN 'other'; CREATE FUNCTION decoy.uuid(text) RETURNS int IMMUTABLE RETURN 2;
+	CREATE FUNCTION decoy.body(notes) RETURNS text IMMUTABLE RETURN 'other';
+	CREATE OPERATOR decoy.* (leftarg = int, rightarg = int, function = int4mi);
+	CREATE DOMAIN amount AS int; CREATE DOMAIN decoy.amount AS numeric; CREATE DOMAIN lone AS int; CREATE DOMAIN decoy.int2 AS numeric;
+	CREATE COLLATION decoy."C" (locale = 'C.UTF-8');
+	GRANT SELECT ON ALL TABLES IN SCHEMA public, decoy TO authenticated`
+
+var otherSettings = []string{
+	"search_path = decoy", "search_path = decoy, public", "search_path = public, decoy", "search_path = decoy, public, pg_catalog", "search_path = ''",
+	"timezone = 'Asia/Tokyo'", "datestyle = 'German'", "intervalstyle = iso_8601", "extra_float_digits = -3", "bytea_output = escape",
+	"array_nulls = off", "row_security = off", "transform_null_equals = on", "standard_conforming_strings = off",
+	"default_text_search_config = simple", "plpgsql.variable_conflict = use_column", "pg_trgm.similarity_threshold = 0.9",
+}
+
+func TestAReloadConcernsJustThoseWhomAnotherSettingGivesOtherRows(t *testing.T) {
+	t.Parallel()
+	url := pgtest.Start(t, "timezone=UTC", "default_text_search_config=pg_catalog.english").NewDatabase(t)
+	conn := pgtest.Connect(t, url).PgConn()
+	postgres{t, conn}.exec(namesakesSchema + `; SET request.jwt.claims = '{"sub": "1"}'`)
+	cat, err := setup.Describe(t.Context(), url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	under := func(setting, sql string) (rows string, err error) {
+		postgres{t, conn}.exec("BEGIN; SET LOCAL " + setting + "; SET LOCAL ROLE authenticated")
+		defer postgres{t, conn}.exec("ROLLBACK")
+		result := conn.ExecParams(t.Context(), sql, nil, nil, nil, nil).Read()
+		return fmt.Sprintf("%q", result.Rows), result.Err
+	}
+	concerned := func(cat *catalog.Catalog, sql string) bool {
+		view, reads := cat.Recording()
+		if _, err := planner.Live(view, "authenticated", sql); err != nil {
+			t.Errorf("%s: %v", sql, err)
+		}
+		return catalog.DoubtOfServerSettings(cat).Join(catalog.DoubtOfZones()).Touches(reads)
+	}
+	for item := range strings.SplitSeq(`id; body = 'cats'; label = 'x'; nick = 'ann'; max(id); max(body); count(*); lower(body); upper(body); id + 2; id * 2;
+		id::text; at IS NULL; at::date - (at AT TIME ZONE 'UTC')::date; utc_day(at) - utc_day(at); utc_day(at)::text; span::text; ratio::text; raw::text;
+		(TABLE twin); (TABLE public.twin); (TABLE of_twin); loose(); pinned(); same(1); public.same(1); wide(1); wide(1::int8); body(notes);
+		uuid(md5(body)); 1.5::amount; 1.5::lone; 1.5::int2; 1.5::smallint; lower('É' COLLATE "C"); lower('É' COLLATE "POSIX");
+		('{NULL}'::text[])[1]; id = NULL; 'a\b'; to_tsvector(body)::text; body % 'cat'`, ";") {
+		sql := "SELECT " + strings.TrimSpace(item) + " FROM public.notes"
+		usual, err := under("jit = off", sql)
+		if err != nil {
+			t.Fatalf("%s: %v", sql, err)
+		}
+		var causes []string
+		for _, setting := range otherSettings {
+			if rows, err := under(setting, sql); err == nil && rows != usual {
+				causes = append(causes, setting)
+			}
+		}
+		if got := concerned(cat, sql); got != (len(causes) > 0) {
+			t.Errorf("%s: concerned is %v, and it has other rows under %q", sql, got, causes)
+		}
+	}
+
+	cat.RoleSettings = map[string]map[string]catalog.Setting{"authenticated": {"search_path": {Value: "public"}, "timezone": {Value: "UTC"}}}
+	if concerned(cat, "SELECT at::date, same(1), nick = 'ann' FROM notes, twin") {
+		t.Error("a reload concerns a role that has settings of its own")
+	}
+}
