@@ -42,11 +42,12 @@ type benchCommand struct {
 	Nodes     int    `group:"A cluster of its own" default:"3" help:"How many nodes to start."`
 	NodeCores int    `group:"A cluster of its own" placeholder:"N" help:"How many cores each node may use. By default, all."`
 	DB        string `group:"A cluster of its own" placeholder:"URL" env:"FANLIGHT_BENCH_DB" help:"Use this database, as a superuser, in place of a stand-in. The workload's tables stay in it."`
+	Postgres  string `group:"A cluster of its own" type:"existingdir" placeholder:"BIN" env:"FANLIGHT_BENCH_POSTGRES" help:"Start a throwaway PostgreSQL from this directory of its programs, in place of a stand-in."`
 	Dir       string `group:"A cluster of its own" placeholder:"DIR" env:"FANLIGHT_BENCH_DIR" help:"Keep the data and the logs here. A later run then needs no seeding."`
 	// TLS puts its cost into the figures: a write took 12.1 to 12.8 µs with it, and 9.6 to 10.0 without. It is off because
 	// it is off in nodes. Turn it on if your nodes end TLS themselves. See journal/socket-writes.md.
 	TLS   bool          `group:"A cluster of its own" help:"Serve the clients over TLS."`
-	Fault []bench.Fault `group:"A cluster of its own" placeholder:"ACTION:NODE@TIME[+LENGTH]" help:"Kill, pause or stop the reader, a follower or a named node during the measurement, and bring it back after LENGTH."`
+	Fault []bench.Fault `group:"A cluster of its own" placeholder:"EVENT@TIME[+LENGTH]" help:"During the measurement, kill, pause or stop a node, as in kill:reader, and bring it back after LENGTH. The database's events are migrate:FILE, reload, restart, switchover and failover."`
 
 	URL       []string `group:"A running cluster" env:"FANLIGHT_BENCH_URL" help:"Its nodes. It needs --db and --jwt-secret."`
 	JWTSecret string   `group:"A running cluster" placeholder:"SECRET" help:"The secret that its nodes check tokens with."`
@@ -66,6 +67,7 @@ Examples:
   fanlight bench --workload workloads/tallyhouse --size small --duration 25s
   fanlight bench --workload workloads/tallyhouse --size slice --nodes 1 --duration 65s --json
   fanlight bench --workload workloads/tallyhouse --fault kill:reader@10s+5s --fault pause:follower@40s
+  fanlight bench --workload workloads/tallyhouse --postgres /usr/lib/postgresql/18/bin --fault switchover@10s
   fanlight bench --workload workloads/tallyhouse --db $DB --url ws://a:7400,ws://b:7400 --jwt-secret $SECRET`
 }
 
@@ -79,6 +81,14 @@ func (c *benchCommand) Validate() error {
 		return errors.New("--url needs --jwt-secret or FANLIGHT_JWT_SECRET, to sign the users' tokens")
 	case len(c.URL) > 0 && len(c.Fault) > 0:
 		return errors.New("--fault needs a cluster of the benchmark's own: with --url, cause the faults yourself")
+	case c.Postgres != "" && (c.DB != "" || c.Dir != ""):
+		return errors.New("--postgres starts a database that is thrown away, so it goes with neither --db nor --dir")
+	case c.Postgres == "" && slices.ContainsFunc(c.Fault, bench.Fault.StopsPostgres):
+		return errors.New("a restart, switchover or failover needs a database of the benchmark's own: give --postgres")
+	case c.Postgres == "" && c.DB == "" && slices.ContainsFunc(c.Fault, bench.Fault.NeedsPostgres):
+		return errors.New("the stand-in has no configuration to reload: give --postgres or --db")
+	case len(c.Fault)-len(slices.DeleteFunc(slices.Clone(c.Fault), bench.Fault.Promotes)) > 1:
+		return errors.New("a run has one standby, and so one switchover or failover")
 	case slices.ContainsFunc(c.Fault, func(f bench.Fault) bool { return f.End() >= c.Duration }):
 		return errors.New("each --fault must be over within --duration")
 	case c.WorkerListen != "" && c.WorkerSecret == "":
@@ -122,9 +132,9 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		Workload: w, Size: c.Size, WarmUp: c.WarmUp, Duration: c.Duration, TPS: cmp.Or(c.TPS, w.TPS), Seed: cmp.Or(c.Seed, uint64(rand.Uint32())),
 		Users: c.Users, Merge: c.Merge, AtOnce: c.AtOnce, Faults: c.Fault, Timeline: timeline,
 		Config:    local.Config{Binary: binary, Nodes: c.Nodes, DB: c.DB, Dir: c.Dir, TLS: c.TLS},
-		NodeCores: c.NodeCores,
-		Running:   bench.Target{URLs: c.URL, Admins: c.Admin, JWTSecret: c.JWTSecret, Certificates: c.CA},
-		Workers:   c.Workers, WorkerListen: c.WorkerListen, WorkerSecret: c.WorkerSecret,
+		NodeCores: c.NodeCores, Postgres: c.Postgres,
+		Running: bench.Target{URLs: c.URL, Admins: c.Admin, JWTSecret: c.JWTSecret, Certificates: c.CA},
+		Workers: c.Workers, WorkerListen: c.WorkerListen, WorkerSecret: c.WorkerSecret,
 		Log: slog.Default(),
 	})
 	if err != nil {

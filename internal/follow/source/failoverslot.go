@@ -67,9 +67,14 @@ func (a *awaitedStandbys) look(ctx context.Context, s *Source, slot string) (awa
 	return away, lagging, rows.Err()
 }
 
+// mayFailOver reports whether standbys could keep a copy of the slot.
+func (s *Source) mayFailOver(conn *pgconn.PgConn) bool {
+	return (!s.config.Private || s.config.KeepSlot) && setup.HasFailoverSlots(conn)
+}
+
 // markForFailover sets or clears the mark, which PostgreSQL allows only while the slot is not being read.
 func (s *Source) markForFailover(ctx context.Context, replication *pgconn.PgConn, slot string) error {
-	if s.config.Private || !setup.HasFailoverSlots(replication) {
+	if !s.mayFailOver(replication) {
 		return nil
 	}
 	away, _, err := new(awaitedStandbys).look(ctx, s, slot)

@@ -100,7 +100,7 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	conn, slot, err := s.startReplication(ctx, generation, skip, head, cat, func(conn *pgconn.PgConn) (err error) {
 		unpin, err = s.pinTo(ctx, conn, stop)
 		server, _ = s.hosts.Chosen()
-		mayFailOver = !s.config.Private && setup.HasFailoverSlots(conn)
+		mayFailOver = s.mayFailOver(conn)
 		return err
 	})
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"io"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -37,13 +38,15 @@ type Config struct {
 	Merge bool
 	// AtOnce signs all users in at the same moment.
 	AtOnce bool
-	// Faults are caused in the run's own nodes.
+	// Faults are caused in the run's own nodes, and in its database.
 	Faults []Fault
 	// Timeline, if not nil, is sent a line of JSON for each second of the measurement.
 	Timeline io.Writer
 
 	// Config is the cluster to start, unless Running has URLs. Its DB and Binary count either way.
 	local.Config
+	// Postgres, if set, is the directory of PostgreSQL's programs. The run then starts a server in place of DB.
+	Postgres string
 	// NodeCores, if positive, is the GOMAXPROCS of each node that is started.
 	NodeCores int
 	Running   Target
@@ -64,13 +67,14 @@ type run struct {
 	// spared holds the IDs of the processes that faults have ended.
 	spared sync.Map
 
-	cluster *local.Cluster // nil for a running one
-	db      string
-	target  Target
-	users   []workload.User
-	auditor *audit.Auditor
-	monitor *monitor
-	fleet   fleet
+	cluster  *local.Cluster // nil for a running one
+	postgres postgres
+	db       string
+	target   Target
+	users    []workload.User
+	auditor  *audit.Auditor
+	monitor  *monitor
+	fleet    fleet
 }
 
 // Run runs the benchmark. A wrong result is no error: the Report counts it.
@@ -100,10 +104,11 @@ func (r *run) close() error {
 	if r.auditor != nil {
 		r.auditor.Close()
 	}
+	var err error
 	if r.cluster != nil {
-		return r.cluster.Close()
+		err = r.cluster.Close()
 	}
-	return nil
+	return errors.Join(err, r.postgres.close())
 }
 
 // prepare gets the database, the nodes, the audit and the workers ready. The database is seeded
@@ -119,6 +124,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if r.users, err = draw(r.users, r.Users, r.Seed); err != nil {
+		return err
+	}
+	if err := r.postgres.startStandby(ctx); err != nil {
 		return err
 	}
 	if r.cluster != nil {
@@ -153,7 +161,14 @@ func (r *run) startDatabase(ctx context.Context) (err error) {
 		// A wrong URL or secret should show before a long seeding.
 		return r.target.reach(ctx, 1, reachTimeout)
 	}
-	if r.cluster, err = local.Start(ctx, r.Config.Config); err != nil {
+	config := r.Config.Config
+	if r.Postgres != "" {
+		if err := r.postgres.start(ctx, r.Postgres, slices.ContainsFunc(r.Faults, Fault.Promotes)); err != nil {
+			return err
+		}
+		config.DB = r.postgres.url()
+	}
+	if r.cluster, err = local.Start(ctx, config); err != nil {
 		return err
 	}
 	r.db = r.cluster.DB
@@ -165,6 +180,9 @@ func (r *run) startNodes(ctx context.Context) error {
 	env := map[string]string{"FANLIGHT_ROLES": strings.Join(roles(r.users), ",")}
 	if budget := r.Workload.NodeMemoryMB; budget > 0 {
 		env["GOMEMLIMIT"] = fmt.Sprint(budget, "MiB")
+	}
+	if r.postgres.standby != nil { // It is promoted only once the primary has ended.
+		env["FANLIGHT_DB_FENCED"] = "true"
 	}
 	if r.NodeCores > 0 {
 		env["GOMAXPROCS"] = fmt.Sprint(r.NodeCores)

@@ -50,6 +50,9 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := r.postgres.awaitSlotCopies(ctx); err != nil {
+		return nil, err
+	}
 	if err := r.warmUp(ctx, report); err != nil {
 		return nil, err
 	}

@@ -224,6 +224,10 @@ func (r *Report) Print(to io.Writer) error {
 		if f.ReadyS != nil {
 			back = fmt.Sprintf("ready %.1f s after its return", *f.ReadyS)
 		}
+		if f.Node == theDatabase && f.ReadyS != nil {
+			fmt.Fprintf(w, "fault\t%s took %.1f s, and the nodes were current %.2f s later\n", f.Fault, f.TookS, *f.ReadyS)
+			continue
+		}
 		fmt.Fprintf(w, "fault\t%s hit %s at %.1f s, which was %s\n", f.Fault, f.Node, f.AtS, back)
 	}
 	for _, l := range r.Losses {

@@ -59,7 +59,7 @@ type Cluster struct {
 
 	config   Config
 	secrets  secrets
-	ports    ports
+	ports    Ports
 	engineDB string
 	// installed is set once StartNodes has run setup on a database that was without it.
 	installed bool
@@ -79,7 +79,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if config.Nodes < 1 {
 		return nil, fmt.Errorf("a cluster needs at least one node, and %d were asked for", config.Nodes)
 	}
-	c := &Cluster{config: config, ports: ports{first: config.Port}, DB: config.DB}
+	c := &Cluster{config: config, ports: Ports{first: config.Port}, DB: config.DB}
 	if err := c.makeDir(); err != nil {
 		return nil, err
 	}
@@ -292,7 +292,7 @@ func (c *Cluster) Close() error {
 	if c.Primary != nil {
 		stop(c.Primary)
 	}
-	c.ports.release()
+	c.ports.Release()
 	if c.config.Dir != "" {
 		return nil
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 func TestFreePortsAreNotGivenTwiceUntilReleased(t *testing.T) {
-	var clusters [4]ports
+	var clusters [4]Ports
 	given := map[string]bool{}
 	for i := range 200 {
 		address, err := clusters[i%len(clusters)].address(0)
@@ -19,7 +19,7 @@ func TestFreePortsAreNotGivenTwiceUntilReleased(t *testing.T) {
 		given[address] = true
 	}
 	for i := range clusters {
-		clusters[i].release()
+		clusters[i].Release()
 	}
 }
 

@@ -23,35 +23,42 @@ const (
 	freePortTries   = 100
 )
 
-// ports hands out the addresses of one cluster.
-type ports struct {
+// Ports hands out the addresses of one cluster.
+type Ports struct {
 	// first is zero if any free ports will do.
 	first int
-	// A free port is even, and the cluster holds the odd one above it until release. Clusters that
+	// A free port is even, and the cluster holds the odd one above it until Release. Clusters that
 	// start at the same time therefore never pick one port, nor that of another's stopped process.
 	held []net.PacketConn
 }
 
 // address gives the address at an offset from the first port, if nothing else is there.
-func (p *ports) address(offset int) (address string, err error) {
+func (p *Ports) address(offset int) (string, error) {
 	if p.first != 0 {
 		return claim(p.first + offset)
 	}
+	port, err := p.Free()
+	return loopback(port), err
+}
+
+// Free gives a port of loopback, which stays the caller's until Release.
+func (p *Ports) Free() (port int, err error) {
 	for range freePortTries {
-		port := lowestFreePort + 2*rand.IntN((highestFreePort-lowestFreePort)/2)
+		port = lowestFreePort + 2*rand.IntN((highestFreePort-lowestFreePort)/2)
 		var hold net.PacketConn
 		if hold, err = net.ListenPacket("udp", loopback(port+1)); err != nil {
 			continue
 		}
 		p.held = append(p.held, hold)
-		if address, err = claim(port); err == nil {
-			return address, nil
+		if _, err = claim(port); err == nil {
+			return port, nil
 		}
 	}
-	return "", fmt.Errorf("found no free port: %w", err)
+	return 0, fmt.Errorf("found no free port: %w", err)
 }
 
-func (p *ports) release() {
+// Release lets others have the ports.
+func (p *Ports) Release() {
 	for _, hold := range p.held {
 		_ = hold.Close()
 	}

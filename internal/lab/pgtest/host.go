@@ -4,17 +4,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"os/user"
 	"path/filepath"
-	"strconv"
-	"syscall"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
-// findPrograms returns the directory of PostgreSQL's server programs, or skips the test.
-func findPrograms(t testing.TB) string {
+// Programs returns the directory of PostgreSQL's server programs, or skips the test.
+func Programs(t testing.TB) string {
 	t.Helper()
 	if dir := os.Getenv("FANLIGHT_TEST_POSTGRES_BIN"); dir != "" {
 		return dir
@@ -35,7 +32,7 @@ func findPrograms(t testing.TB) string {
 // Release is the major version of the servers that Start starts.
 func Release(t testing.TB) (major int) {
 	t.Helper()
-	version, err := exec.CommandContext(t.Context(), filepath.Join(findPrograms(t), "postgres"), "--version").Output()
+	version, err := exec.CommandContext(t.Context(), filepath.Join(Programs(t), "postgres"), "--version").Output()
 	testkit.Check(t, err)
 	_, err = fmt.Sscanf(string(version), "postgres (PostgreSQL) %d", &major)
 	testkit.Check(t, err)
@@ -48,21 +45,6 @@ func NeedRelease(t testing.TB, major int) {
 	if have := Release(t); have < major {
 		t.Skipf("this test needs PostgreSQL %d, and the server is %d", major, have)
 	}
-}
-
-// unprivileged returns the account to run the server under, which refuses to run as root.
-// Nil is the caller's own.
-func unprivileged(t testing.TB) *syscall.Credential {
-	if os.Geteuid() != 0 {
-		return nil
-	}
-	nobody, err := user.Lookup("nobody")
-	testkit.Check(t, err)
-	uid, err := strconv.ParseUint(nobody.Uid, 10, 32)
-	testkit.Check(t, err)
-	gid, err := strconv.ParseUint(nobody.Gid, 10, 32)
-	testkit.Check(t, err)
-	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
 }
 
 // SocketDir makes a directory for a server's Unix socket. Its path is short, and the server's account may write in it.
