@@ -92,6 +92,26 @@ func TestBenchCausesFaultsAndReportsTheWaits(t *testing.T) {
 	}
 }
 
+func TestBenchAuditsTheDatabasesEvents(t *testing.T) {
+	pgtest.NeedRelease(t, 17)
+	migration := filepath.Join(t.TempDir(), "migration.sql")
+	if err := os.WriteFile(migration, []byte("ALTER TABLE customers ADD extra text"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	bench := startBench(t, "tallyhouse", "--postgres", pgtest.Programs(t), "--nodes", "1", "--users", "30", "--duration", "5s",
+		"--fault", "migrate:"+migration+"@0s", "--fault", "reload@1s", "--fault", "failover@4s")
+	var line struct {
+		Audited, Wrong int
+		TxFailed       int `json:"tx_failed"`
+		Faults         []struct{ Node string }
+	}
+	bench.next(t, &line)
+	bench.exits(t, 0)
+	if line.Audited == 0 || line.Wrong > 0 || line.TxFailed == 0 || len(line.Faults) != 3 {
+		t.Errorf("got %+v\n%s", line, &bench.stderr)
+	}
+}
+
 func TestBenchMovesUsersBetweenScreens(t *testing.T) {
 	line := figures(t, startBench(t, "issue_board", "--nodes", "1"))
 	if line["missing"] != 0.0 || line["moves_per_s"].(float64) < 6 || line["first_results"].(float64) < 30 || len(line["queries"].([]any)) < 3 {

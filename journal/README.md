@@ -22,6 +22,8 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [publishing](publishing.md): What gets published, and how tables are copied
 - [waiting-tables](waiting-tables.md): Tables that wait to be published
 - [failover-slots](failover-slots.md): A failover that copies nothing
+- [reloads](reloads.md): A reload that resets only those whom a setting could concern
+- [database-events](database-events.md): Measuring the database's everyday events
 - [following-from-outside](following-from-outside.md): Following PostgreSQL's catalog from outside
 - [harmless-migrations](harmless-migrations.md): Telling a harmless migration from one that was undone
 - [fence-pace](fence-pace.md): Fewer and cheaper ticks

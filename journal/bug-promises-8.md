@@ -12,7 +12,7 @@ A tester (a model) of the operator's tools found two more. A second `fanlight se
 
 **Cost.** None.
 
-**Open.** `TRUNCATE` resets its table's readers. So do a reload and a restart amid writes, and so did an unrelated setting. Each has a twin that must reset, and that leaves the same for a reader to see:
+**Open.** `TRUNCATE` resets its table's readers. So did [a reload or a restart amid writes](reloads.md), and an unrelated setting. Each has a twin that must reset, and that leaves the same for a reader to see:
 
 | harmless | twin | what both leave |
 |---|---|---|

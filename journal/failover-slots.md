@@ -40,7 +40,7 @@ Patroni keeps a copy under it. It now drops it where `sync_replication_slots` is
 ## Results
 
 With three nodes and a writer that commits about 70 times a second, on PostgreSQL 18: a switchover, the way back, and a crash failover beside a killed node each copied nothing and began no new history.
-Each promotion still gave the reset `settings`, which is the fence's doubt of a new timeline. A standby's crash and return skipped none of 580 steps.
+Each promotion still gave the reset `settings`, until [that doubt was narrowed](reloads.md). A standby's crash and return skipped none of 580 steps.
 
 A standby whose receiver was paused skipped none either. When only a client and two dead nodes held the lost commit, the client got the reset `history` twice: from the node that went on, and when the others returned.
 

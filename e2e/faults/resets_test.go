@@ -73,7 +73,7 @@ func (r *rig) change(sql string, causes ...checker.Cause) {
 	r.during(func() { r.sql(sql) }, causes...)
 }
 
-// restart is one of PostgreSQL amid writes, which promises-8 names. Nobody can tell which configuration it had
+// restart is one of PostgreSQL amid writes. Nobody can tell which configuration it had
 // while no node was connected. That is found out as the nodes catch up, so its span must last until they have.
 var restart = checker.Cause{Reason: "settings"}
 
