@@ -27,7 +27,7 @@ var forms = map[sqlType][]string{
 		"(<int> = ANY (<int[]>::int[]))", "(<int> <> ALL (<int[]>::int[]))", "(<int[]> && <int[]>)", "(<boolean> IS NOT TRUE)", "(<int> < <bigint>)",
 		"(<numeric(12,2)> >= <int>)", "((<int>, <text>) > (<int>, <text>))", "(<date> <= <timestamptz>)", "is_member(<int>)",
 		"(<smallint> = <int>)", "(<bigint> = <int>)", "(<varchar(8)> = <text>)", "(<char(3)> = <text>)", "(<float8> > <int>)", "(<int> = <numeric(12,2)>)",
-		"(<int> < 1.5)", "((<int>, <int>) IN ((1, 2), (0, 0), (3, <int>)))", "(<int> IN (<int>, NULL, 2))",
+		"under_mine(<int>)", "(<int> < 1.5)", "((<int>, <int>) IN ((1, 2), (0, 0), (3, <int>)))", "(<int> IN (<int>, NULL, 2))",
 	},
 	numeric:   {"(<numeric(12,2)> + <int>)", "round(<numeric(12,2)> * 1.075, 2)", "(<numeric(12,2)> / 3)::numeric(12,2)", "abs(<numeric(12,2)>)"},
 	float:     {"(<float8> + <int>)", "abs(<float8>)"},

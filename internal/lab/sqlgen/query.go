@@ -34,6 +34,10 @@ func (g *Generator) Query() Query {
 		body := q.selection(nil, nil, 1)
 		q.ctes = []*table{{name: "w", columns: body.columns}}
 		with = "WITH w AS " + pick(g, "", "", "MATERIALIZED ") + "(" + body.sql + ") "
+	} else if q.chance(10) && q.spend() {
+		w := &table{name: "w"}
+		with, w.columns = q.recursion()
+		q.ctes = []*table{w, w, w}
 	}
 	s := q.selection(nil, nil, 3)
 	return Query{SQL: with + s.sql, Params: q.params, Ordered: s.ordered}

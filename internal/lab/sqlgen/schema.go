@@ -36,6 +36,7 @@ func (g *Generator) invent() {
 			{sql: "label", typ: text}, {sql: "active", typ: boolean},
 		}})
 	}
+	g.schema = append(g.schema, g.treeFunctions())
 	for _, t := range g.tables {
 		if g.chance(80) {
 			g.schema = append(g.schema, "ALTER TABLE "+t.name+" ENABLE ROW LEVEL SECURITY")
@@ -147,7 +148,7 @@ func (g *Generator) teamsFunction() string {
 func (g *Generator) memberFunction() string {
 	test := "EXISTS (SELECT 1 FROM members m WHERE m.owner = me() AND m.team = wanted" + g.membership("m.") + ")"
 	return "CREATE OR REPLACE FUNCTION is_member(wanted int) RETURNS boolean STABLE SECURITY DEFINER SET search_path = public LANGUAGE " +
-		pick(g, "sql AS $$ SELECT "+test+" $$", "plpgsql AS $$ BEGIN RETURN "+test+"; END $$")
+		pick(g, "sql AS $$ SELECT "+test+" $$", "plpgsql AS $$ BEGIN RETURN "+test+"; END $$", "plpgsql AS $$ "+pick(g, procedures(g.membership("m."))...)+" $$")
 }
 
 // membership is a further condition on a row of members, or none.
@@ -183,7 +184,8 @@ func (g *Generator) rule(t *table) string {
 			"EXISTS (SELECT 1 FROM members m WHERE m.owner = me() AND m.team = "+t.name+".team"+g.membership("m.")+")",
 			"EXISTS (SELECT 1 FROM members m WHERE m.owner = me() AND m.team = "+t.name+".team AND (m.level = 0 OR "+t.name+".active))",
 			"NOT EXISTS (SELECT 1 FROM members m WHERE m.owner = "+t.name+".owner AND NOT m.active)",
-			"EXISTS (SELECT 1 FROM members m WHERE m.owner = me() AND m.level = 3)")
+			"EXISTS (SELECT 1 FROM members m WHERE m.owner = me() AND m.level = 3)",
+			pick(g, "id", "ref")+" IN (SELECT below_mine())", "under_mine("+pick(g, "id", "ref")+")")
 	}
 	if position > 1 {
 		parent := pick(g, g.tables[1:position]...).name

@@ -89,7 +89,7 @@ func (g *Generator) Migration() []string {
 	case kind < 6:
 		return []string{"ALTER TABLE " + t.name + pick(g, " ENABLE", " ENABLE", " DISABLE") + " ROW LEVEL SECURITY"}
 	case kind < 7:
-		return []string{pick(g, g.teamsFunction, g.memberFunction)()}
+		return []string{pick(g, g.teamsFunction, g.memberFunction, g.treeFunctions)()}
 	case kind < 8:
 		return []string{"TRUNCATE " + t.name, g.insert(t, ids)}
 	case kind < 9:

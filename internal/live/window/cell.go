@@ -184,6 +184,10 @@ type subqueries Pass
 // First implements plan.Subqueries.
 func (s *subqueries) First(sub *plan.Subplan, args []value.Value) (value.Row, int, error) {
 	p, inThePast := (*Pass)(s), s.inThePast
+	if test := p.listTest(sub); test != nil {
+		count, err := p.countListed(test, args)
+		return "", count, err
+	}
 	key := p.cellKey(sub, args)
 	if d := p.dependent; d != nil {
 		if r, ok := d.owner.(*tracer); ok {

@@ -70,6 +70,8 @@ type lookupIndex struct {
 	columns []int
 	rows    map[string]*sortedRows
 	next    *lookupIndex
+	// gains, once computed, sums up the cell's delta.
+	gains map[string]gain
 }
 
 func (c *cell) lookupIndex(columns []int) *lookupIndex {
@@ -87,6 +89,7 @@ func (c *cell) lookupIndex(columns []int) *lookupIndex {
 }
 
 func (x *lookupIndex) apply(c change) {
+	x.gains = nil
 	if c.Old != "" {
 		key := string(appendKey(nil, c.Old, x.columns))
 		if x.rows[key].update(change{Old: c.Old}); x.rows[key].len == 0 {

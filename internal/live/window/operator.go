@@ -84,6 +84,10 @@ func (b *builder) build(node plan.Node) operator {
 			}
 		}
 		return op
+	case *plan.Attempt:
+		return &attemptOp{host: b.host, node: n}
+	case *plan.Recurse:
+		return &recurseOp{host: b.host, node: n, seed: b.build(n.Seed)}
 	case *plan.Union:
 		inputs := make(unionOp, len(n.Inputs))
 		for i, input := range n.Inputs {

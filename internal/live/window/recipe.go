@@ -17,6 +17,8 @@ type recipe struct {
 	conjuncts []conjunct
 	// tests is the subqueries of the policy, and then those of the filter.
 	tests, policyTests, filterTests []rowTest
+	// lists is those of them that are answered from a list.
+	lists []*plan.ListTest
 	// keySources is the subplans that probes take rows from. A change to one of guards may alter any range.
 	keySources, guards []*plan.Subplan
 	// reads is the only columns whose changes can show, or empty if all can.
@@ -41,6 +43,7 @@ func recipeOf(scan *plan.Scan) *recipe {
 	r.findKeySources()
 	r.policyTests, r.filterTests = testsOf(scan.Policy), testsOf(scan.Filter...)
 	r.tests = slices.Concat(r.policyTests, r.filterTests)
+	r.lists = plan.ListTests(append([]plan.Expr{scan.Policy}, scan.Filter...)...)
 	r.byKey, r.byOrder = r.withKey(nil), r.withKey(scan.Order)
 	for i, e := range slices.Concat(scan.Where, scan.Filter) {
 		r.conjuncts = append(r.conjuncts, newConjunct(e))

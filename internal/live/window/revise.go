@@ -160,7 +160,26 @@ func (s *scanner) testedRanges(keys []string) (tested []access.Range, known bool
 	if s.ranges.len() <= maxPinnedRanges {
 		within = s.ranges.list()
 	}
+	add := func(pins ...access.Equal) {
+		for _, r := range within {
+			if narrowed, possible := pinned(r, pins); possible {
+				tested = append(tested, narrowed)
+			}
+		}
+	}
 	for _, key := range keys {
+		for _, test := range s.scan.lists {
+			if !runBy(key)(test.From.Plan) {
+				continue
+			}
+			values, known := s.home.set.cells[key].relisted(test)
+			if !known || len(tested)+len(values) > s.mostRevisedRanges() {
+				return nil, false
+			}
+			for _, pin := range values {
+				add(pin)
+			}
+		}
 		for _, test := range s.scan.tests {
 			if !runBy(key)(test.Plan) {
 				continue
@@ -169,11 +188,7 @@ func (s *scanner) testedRanges(keys []string) (tested []access.Range, known bool
 			if len(pins) == 0 || len(tested) > s.mostRevisedRanges() {
 				return nil, false
 			}
-			for _, r := range within {
-				if narrowed, possible := pinned(r, pins); possible {
-					tested = append(tested, narrowed)
-				}
-			}
+			add(pins...)
 		}
 	}
 	return tested, true

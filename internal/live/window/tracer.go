@@ -104,7 +104,8 @@ func (r *tracer) closeCells() {
 
 func (r *tracer) traceable(c *cell) bool {
 	return c.disposable() && c.readers.next == nil && c.excused() == r.excused && r.traces[maphash.String(traceSeed, c.key)] == nil &&
-		r.testOf(c.key) >= 0 && len(r.tests) < everyTest && !slices.ContainsFunc(r.scanner.scan.keySources, runBy(c.key))
+		r.testOf(c.key) >= 0 && len(r.tests) < everyTest && !slices.ContainsFunc(r.scanner.scan.keySources, runBy(c.key)) &&
+		!r.scanner.scan.isList(c.key)
 }
 
 func (r *tracer) testOf(key string) int {

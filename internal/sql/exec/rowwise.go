@@ -34,6 +34,10 @@ func (f *frame) run(node plan.Node, beyond cutoff, yield sink) error {
 		return f.expand(n, beyond, yield)
 	case *plan.Union:
 		return f.union(n, yield)
+	case *plan.Attempt:
+		return f.emit([]plan.Expr{n.Caught}, yield)
+	case *plan.Recurse:
+		return f.recurse(n, yield)
 	case *plan.Lookup:
 		return f.lookup(n, yield)
 	case *plan.Group:

@@ -31,18 +31,25 @@ type Function struct {
 	Conflicts string `json:"-"`
 }
 
-// Variable is a scalar, a record, or the list of targets of an INTO.
-type Variable struct {
-	Scalar *struct {
-		Name string `json:"refname"`
+// Scalar is a variable of any type but record.
+type Scalar struct {
+	Name string `json:"refname"`
+	Type struct {
 		Type struct {
-			Type struct {
-				Name string `json:"typname"`
-			} `json:"PLpgSQL_type"`
-		} `json:"datatype"`
-		NotNull bool     `json:"notnull"`
-		Default Fragment `json:"default_val"`
-	} `json:"PLpgSQL_var"`
+			Name string `json:"typname"`
+		} `json:"PLpgSQL_type"`
+	} `json:"datatype"`
+	NotNull bool     `json:"notnull"`
+	Default Fragment `json:"default_val"`
+}
+
+// Variable is a scalar, a record, a field of one, or the list of targets of an INTO.
+type Variable struct {
+	Scalar *Scalar `json:"PLpgSQL_var"`
+	Field  *struct {
+		Name   string `json:"fieldname"`
+		Record int    `json:"recparentno"`
+	} `json:"PLpgSQL_recfield"`
 	Record *struct {
 		Name     string `json:"refname"`
 		Variable int    `json:"dno"`
@@ -83,7 +90,7 @@ type Parts struct {
 	// These are the parts of a RAISE.
 	Level     int         `json:"elog_level"`
 	Condition string      `json:"condname"`
-	Message   *string     `json:"message"`
+	Message   *Message    `json:"message"`
 	Params    []Fragment  `json:"params"`
 	Options   []Statement `json:"options"`
 	Option    int         `json:"opt_type"`
@@ -94,6 +101,53 @@ type Parts struct {
 	Whens           []Statement `json:"case_when_list"`
 	HasElse         bool        `json:"have_else"`
 	CaseElse        []Statement `json:"else_stmts"`
+
+	// These are the parts of loops, and of EXIT and CONTINUE.
+	Items   Variable `json:"var"`
+	Lower   Fragment `json:"lower"`
+	Upper   Fragment `json:"upper"`
+	Step    Fragment `json:"step"`
+	Reverse bool     `json:"reverse"`
+	IsExit  bool     `json:"is_exit"`
+
+	// Declared numbers the variables of a block or a loop, and Failure a block's SQLSTATE and SQLERRM.
+	Declared []int `json:"-"`
+	Failure  []int `json:"-"`
+
+	// These are the parts of an EXCEPTION clause, and of its handlers.
+	Exceptions struct {
+		Block struct {
+			Handlers []Statement `json:"exc_list"`
+		} `json:"PLpgSQL_exception_block"`
+	} `json:"exceptions"`
+	Conditions []Statement `json:"conditions"`
+	Action     []Statement `json:"action"`
+
+	// These are the parts of GET DIAGNOSTICS.
+	Stacked     bool `json:"is_stacked"`
+	Diagnostics []struct {
+		Item struct {
+			Kind     string `json:"kind"`
+			Variable int    `json:"target"`
+		} `json:"PLpgSQL_diag_item"`
+	} `json:"diag_items"`
+}
+
+// Handlers lists the WHEN clauses of a block.
+func (p Parts) Handlers() []Statement { return p.Exceptions.Block.Handlers }
+
+// Message is the text of a RAISE, or the expression of an ASSERT.
+type Message struct {
+	Text string
+	Fragment
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (m *Message) UnmarshalJSON(text []byte) error {
+	if text[0] == '"' {
+		return json.Unmarshal(text, &m.Text)
+	}
+	return json.Unmarshal(text, &m.Fragment)
 }
 
 // Unwrap gives a statement's kind, such as "if" or "return", and its parts.
@@ -104,18 +158,23 @@ func (s Statement) Unwrap() (kind string, parts Parts) {
 	return kind, parts
 }
 
-// Procedure parses a CREATE FUNCTION statement in PL/pgSQL, whose body is given as well. It refuses
-// whatever a Function would not show.
-func Procedure(definition, body string) (*Function, error) {
-	var tokens int
-	for _, text := range []string{definition, body} {
-		count, err := guard(text, MaxBytes)
-		if err != nil {
-			return nil, err
-		}
-		tokens += count
+// Procedure parses a PL/pgSQL body, given the start of a CREATE FUNCTION statement with so many
+// parameters. It refuses whatever a Function would not show.
+func Procedure(head string, parameters int, body string) (*Function, error) {
+	bodyTokens, err := guard(body, MaxBytes)
+	if err != nil {
+		return nil, err
 	}
-	tree, err := withStackFor(tokens, func() (string, error) { return pg.ParsePlPgSqlToJSON(definition) })
+	outline, err := readOutline(body)
+	if err != nil {
+		return nil, err
+	}
+	definition := head + " LANGUAGE plpgsql AS '" + strings.ReplaceAll(outline.text, "'", "''") + "'"
+	headTokens, err := guard(definition, MaxBytes)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := withStackFor(headTokens+bodyTokens, func() (string, error) { return pg.ParsePlPgSqlToJSON(definition) })
 	if err != nil {
 		// The parser has no catalog, so it rejects some bodies that PostgreSQL has accepted.
 		return nil, sqlerr.Unsupported("a PL/pgSQL body that cannot be read (%v)", err)
@@ -132,7 +191,9 @@ func Procedure(definition, body string) (*Function, error) {
 	if err := checkNodes(nodes); err != nil {
 		return nil, err
 	}
-	return &functions[0].Function, functions[0].Function.readDeclarations(body)
+	f := &functions[0].Function
+	f.Conflicts = outline.conflicts
+	return f, f.number(outline, parameters)
 }
 
 // modelled lists the kinds of node that a Function shows, each with those of its fields that the
@@ -145,7 +206,20 @@ var modelled = map[string]string{
 	"recfield":          "fieldname recparentno",
 	"row":               "refname fields",
 	"expr":              "query parseMode",
-	"stmt_block":        "label body",
+	"stmt_block":        "label body exceptions",
+	"exception_block":   "exc_list",
+	"exception":         "conditions action",
+	"condition":         "condname",
+	"stmt_loop":         "label body",
+	"stmt_while":        "label cond body",
+	"stmt_fori":         "label var lower upper step reverse body",
+	"stmt_fors":         "label var query body",
+	"stmt_foreach_a":    "label varno expr body",
+	"stmt_exit":         "is_exit label cond",
+	"stmt_return_next":  "expr",
+	"stmt_assert":       "cond message",
+	"stmt_getdiag":      "is_stacked diag_items",
+	"diag_item":         "kind target",
 	"stmt_assign":       "varno expr",
 	"stmt_if":           "cond then_body elsif_list else_body",
 	"if_elsif":          "cond stmts",
@@ -161,7 +235,7 @@ var modelled = map[string]string{
 
 // spelled has the SQL for the fields whose names do not say it.
 var spelled = map[string]string{
-	"exceptions": "EXCEPTION", "dynquery": "RETURN QUERY EXECUTE", "cursor_explicit_expr": "a cursor",
+	"slice": "FOREACH with SLICE", "dynquery": "RETURN QUERY EXECUTE", "cursor_explicit_expr": "a cursor",
 	"cursor_explicit_argrow": "a cursor", "cursor_options": "a cursor",
 }
 
@@ -192,62 +266,9 @@ func checkNodes(tree any) error {
 	return nil
 }
 
-// readDeclarations reads or refuses what the parser's JSON leaves out.
-func (f *Function) readDeclarations(body string) error {
-	tokens, err := scan(body)
-	if err != nil {
-		return err
-	}
-	var previous string
-	var declaration []string // up to its default
-	begun, inDefault := false, false
-	for t := range tokens {
-		word := strings.ToLower(t.text)
-		switch {
-		case begun:
-			if word == "declare" && slices.Contains([]string{";", "begin", "then", "else", "loop", ">>"}, previous) {
-				return sqlerr.Unsupported("DECLARE in a nested block")
-			}
-		case slices.Equal(declaration[max(len(declaration)-2, 0):], []string{"#", "variable_conflict"}):
-			f.Conflicts, declaration = word, nil
-		case word == "declare":
-			declaration = nil
-		case word == ";":
-			if err := checkDeclaration(declaration, inDefault); err != nil {
-				return err
-			}
-			declaration, inDefault = nil, false
-		case inDefault:
-		case word == "begin":
-			begun = true
-		case word == ":=" || word == "=" || word == "default":
-			inDefault = true
-		case word != "constant":
-			declaration = append(declaration, word)
-		}
-		previous = word
-	}
-	return nil
-}
-
-func checkDeclaration(words []string, hasDefault bool) error {
-	switch {
-	case len(words) < 2:
-		return nil
-	case words[1] == "alias" && len(words) > 2 && words[2] == "for":
-		return sqlerr.Unsupported("ALIAS in a declaration")
-	case slices.Contains(words, "collate"):
-		return sqlerr.Unsupported("COLLATE in a declaration")
-	case words[1] == "record" && hasDefault:
-		return sqlerr.Unsupported("a default for a record variable")
-	case slices.Contains([]string{"r", "re", "rec", "reco", "recor"}, words[1]) && (len(words) == 2 || words[2] == "not"):
-		return sqlerr.Unsupported("a variable of the type %s, unless that is named with its schema,", words[1]) // The parser takes it for record.
-	}
-	return nil
-}
-
-// Assigned gives the expression of a PL/pgSQL assignment to a whole variable.
-func Assigned(assignment string) (string, error) {
+// Assigned gives the expression of a PL/pgSQL assignment to a variable or to a field of one,
+// whose name has at most so many dots.
+func Assigned(assignment string, dots int) (string, error) {
 	scanned, err := pg.Scan(assignment)
 	if err != nil {
 		return "", syntaxError(err)
@@ -256,8 +277,12 @@ func Assigned(assignment string) (string, error) {
 		switch t.GetToken() {
 		case pg.Token_COLON_EQUALS, pg.Token_ASCII_61:
 			return assignment[t.GetEnd():], nil
-		case pg.Token_ASCII_46, pg.Token_ASCII_91:
-			return "", sqlerr.Unsupported("assigning to part of a variable")
+		case pg.Token_ASCII_46:
+			if dots--; dots < 0 {
+				return "", sqlerr.Unsupported("assigning to part of a variable, other than a field of a row that the body declares,")
+			}
+		case pg.Token_ASCII_91:
+			return "", sqlerr.Unsupported("assigning to an element of a variable")
 		}
 	}
 	return "", sqlerr.New(sqlerr.SyntaxError, "%q is not an assignment", assignment)

@@ -14,6 +14,8 @@ import (
 type token struct {
 	kind pg.Token
 	text string
+	// start is its offset in the statement.
+	start int
 	// spaced is set if white space or a comment stands before it.
 	spaced bool
 	// unquoted is set on a keyword or a plain name, whose case means nothing.
@@ -41,7 +43,7 @@ func scan(sql string) (iter.Seq[token], error) {
 			}
 			text := strings.TrimRight(sql[start:end], " \t\r\n\f\v")
 			unquoted := t.GetKeywordKind() != pg.KeywordKind_NO_KEYWORD || t.GetToken() == pg.Token_IDENT && !strings.HasPrefix(text, `"`)
-			if !yield(token{kind: t.GetToken(), text: text, spaced: start > previousEnd, unquoted: unquoted}) {
+			if !yield(token{kind: t.GetToken(), text: text, start: start, spaced: start > previousEnd, unquoted: unquoted}) {
 				return
 			}
 			previousEnd = start + len(text)

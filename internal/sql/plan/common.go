@@ -84,6 +84,11 @@ func (m marker) node(node *Node, common Common) {
 		m.node(&n.Input, common)
 	case *Limit:
 		m.node(&n.Input, common)
+	case *Attempt:
+		m.exprs(common, n.Caught)
+	case *Recurse:
+		m.apply(n.Step, common)
+		m.node(&n.Seed, common)
 	case *Union:
 		for i := range n.Inputs {
 			m.node(&n.Inputs[i], common)

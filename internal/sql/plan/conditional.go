@@ -29,7 +29,11 @@ type Quantified struct {
 }
 
 // Let computes Value once, for the Locals in Body. A volatile operand that is read twice needs it.
-type Let struct{ Value, Body Expr }
+type Let struct {
+	Value, Body Expr
+	// Loop, if set, evaluates Body again and again.
+	Loop *Loop
+}
 
 // Local reads the value of an enclosing Let: the innermost one if Depth is 0.
 type Local struct{ Depth int }
@@ -132,8 +136,16 @@ func (e *Let) Eval(env *Env) (value.Value, error) {
 	if err != nil {
 		return value.Null, err
 	}
+	if e.Loop != nil {
+		return e.Loop.run(env, v, e.Body)
+	}
+	return env.with(v, e.Body)
+}
+
+// with evaluates a body whose innermost Local is v.
+func (env *Env) with(v value.Value, body Expr) (value.Value, error) {
 	env.locals = append(env.locals, v)
-	v, err = env.beside(v, e.Body)
+	v, err := env.beside(v, body)
 	env.locals = env.locals[:len(env.locals)-1]
 	return v, err
 }

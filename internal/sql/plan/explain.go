@@ -89,10 +89,18 @@ func (p *printer) node(node Node, depth int) {
 		p.order(n.Order)
 		inputs = []Node{n.Input}
 	case *Clock:
+		p.clocked = true
 		p.print("clock")
 		p.when(n.Reached != nil, " reached ", n.Reached)
 		p.when(n.Loose, " loose")
 		p.when(n.Step != 0, " every ", n.Step.String())
+	case *Attempt:
+		p.print("attempt ", n.Caught)
+	case *Recurse:
+		p.print("recurse ")
+		p.when(n.Distinct, "distinct ")
+		p.print(n.Step)
+		inputs = []Node{n.Seed}
 	case *Union:
 		p.print("union")
 		inputs = n.Inputs

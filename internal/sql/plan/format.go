@@ -32,6 +32,7 @@ type printer struct {
 	within   *Scan      // names the columns
 	scans    []*Scan    // in the order in which they were printed
 	subplans []*Subplan // in the order in which they were mentioned
+	clocked  bool       // whether a Clock was printed
 }
 
 // print writes strings as they are, and anything else in its own form.
@@ -121,7 +122,11 @@ func (p *printer) operation(e Expr) {
 	case *IsNull:
 		p.print(e.Value, " is null")
 	case *Let:
-		p.print("let ", e.Value, " in ", e.Body)
+		p.print("let ", e.Value, " in ")
+		p.when(e.Loop != nil, e.Loop, " ")
+		p.expr(e.Body)
+	case *Caught:
+		p.print("error of ", e.Value)
 	case *Case:
 		for i, condition := range e.Conditions {
 			p.print("when ", condition, " then ", e.Results[i], " ")

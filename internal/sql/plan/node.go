@@ -108,8 +108,9 @@ type Apply struct {
 	Args []Expr
 }
 
-// Node is one of the pointer types below. Only a Scan's Gate, Policy and Filter, the ends of a Span and
-// a Map's expressions may hold a Subquery.
+// Node is one of the pointer types below, a Clock, a Recurse or an Attempt.
+// Only a Scan's Gate, Policy and Filter, the ends of a Span, an
+// Attempt and a Map's expressions may hold a Subquery.
 type Node interface{ isNode() }
 
 // Scan yields whole rows of a table: those in any of Probes that pass Where, Policy and then Filter.

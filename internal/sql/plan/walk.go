@@ -32,7 +32,9 @@ func Rewrite(e Expr, f func(Expr) Expr) Expr {
 	case *Quantified:
 		return either(e, Quantified{Op: e.Op, Func: e.Func, All: e.All, Value: r.one(e.Value), Array: r.one(e.Array)}, &r)
 	case *Let:
-		return either(e, Let{Value: r.one(e.Value), Body: r.one(e.Body)}, &r)
+		return either(e, Let{Value: r.one(e.Value), Body: r.one(e.Body), Loop: e.Loop}, &r)
+	case *Caught:
+		return either(e, Caught{Value: r.one(e.Value)}, &r)
 	case *Setting:
 		return either(e, Setting{Name: r.one(e.Name), Optional: r.one(e.Optional)}, &r)
 	case *Subquery:

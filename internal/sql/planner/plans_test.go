@@ -175,11 +175,10 @@ func TestReadsTokenTimes(t *testing.T) {
 
 func TestRefusals(t *testing.T) {
 	cat := sample(t,
-		`CREATE FUNCTION loops() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN LOOP RETURN true; END LOOP; END $$`,
+		`CREATE FUNCTION loops() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN LOOP EXECUTE 'SELECT 1'; END LOOP; END $$`,
 		`CREATE FUNCTION aliased(a int, b int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE a ALIAS FOR $2; BEGIN RETURN a; END $$`,
 		`CREATE FUNCTION collated() RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE a text COLLATE "en-x-icu" := 'a'; BEGIN RETURN a < 'B'; END $$`,
 		`CREATE FUNCTION preset() RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE r record := ROW(1); BEGIN RETURN r IS NULL; END $$`,
-		`CREATE FUNCTION shadowed(a int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN DECLARE a int := 2; BEGIN END; RETURN a; END $$`,
 		`CREATE FUNCTION logs() RETURNS int LANGUAGE sql AS $$ INSERT INTO notes VALUES (1) RETURNING 1 $$`,
 		`ALTER TABLE notes ENABLE ROW LEVEL SECURITY`, `CREATE POLICY odd ON notes USING (loops())`)
 	for sql, named := range map[string]string{
@@ -195,21 +194,36 @@ func TestRefusals(t *testing.T) {
 		"SELECT aliased(1, 2)":                                           "ALIAS",
 		"SELECT collated()":                                              "COLLATE",
 		"SELECT preset()":                                                "record variable",
-		"SELECT shadowed(1)":                                             "nested block",
 		"SELECT mode() WITHIN GROUP (ORDER BY tags) FROM users":          "array",
 		"SELECT logs()":                                                  "function public.logs",
-		"SELECT 1 FROM notes":                                            `LOOP is not supported, in function public.loops, in policy "odd" on table notes`,
+		"SELECT 1 FROM notes":                                            `EXECUTE is not supported, in function public.loops, in policy "odd" on table notes`,
 		"SELECT 1 FROM users TABLESAMPLE system (1)":                     "SAMPLE",
 		"SELECT id FROM users ORDER BY id USING >":                       "USING",
 		"SELECT 1 FROM users ORDER BY id FETCH NEXT ROW WITH TIES":       "WITH TIES",
 		"SELECT rank(1) WITHIN GROUP (ORDER BY id) FROM users":           "WITHIN GROUP",
 		"SELECT (SELECT max(u.id)) FROM users u":                         "outer query",
 		"SELECT sum(id) OVER (ORDER BY id RANGE 1 PRECEDING) FROM users": "RANGE",
-		"WITH RECURSIVE r AS (SELECT 1 UNION SELECT 1 FROM r) TABLE r":   "RECURSIVE",
+		"WITH RECURSIVE r AS (SELECT 1 UNION (TABLE r LIMIT 1)) TABLE r": "LIMIT or OFFSET over the recursive reference",
 		"SELECT generate_series(1, 2), generate_series(1, 3)":            "more than one set-returning",
 	} {
 		_, err := planner.Live(cat, "authenticated", sql)
 		if err == nil || sqlerr.From(err).Code != sqlerr.FeatureNotSupported || !strings.Contains(err.Error(), named) {
+			t.Errorf("%s: got %v, want a refusal that names %s", sql, err, named)
+		}
+	}
+}
+
+// These would show what only PostgreSQL knows: its own message, and how far its plan had come.
+func TestRefusalsThatWaitForAnError(t *testing.T) {
+	db := sqltest.Open(t,
+		`CREATE FUNCTION told(n int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 1 / n; EXCEPTION WHEN OTHERS THEN RETURN SQLERRM; END $$`,
+		`CREATE FUNCTION cut(n int) RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN
+			RETURN QUERY SELECT 1 / i FROM generate_series(2, n, -1) i; EXCEPTION WHEN OTHERS THEN RETURN; END $$`)
+	for sql, named := range map[string]string{"SELECT told($1)": "message or details of a caught error", "SELECT * FROM cut($1)": "amid the rows"} {
+		if _, err := db.Query("authenticated", "{}", sql, new("1")); err != nil {
+			t.Errorf("%s without an error: %v", sql, err)
+		}
+		if _, err := db.Query("authenticated", "{}", sql, new("0")); err == nil || sqlerr.From(err).Code != sqlerr.FeatureNotSupported || !strings.Contains(err.Error(), named) {
 			t.Errorf("%s: got %v, want a refusal that names %s", sql, err, named)
 		}
 	}

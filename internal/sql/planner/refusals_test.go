@@ -76,7 +76,7 @@ func TestWhatTheBoundTreeCannotTellIsRefused(t *testing.T) {
 
 func TestRecursionIsNamed(t *testing.T) {
 	const plpgsql = "(n int) RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN IF n = 0 THEN RETURN 0; END IF; RETURN "
-	cat := sample(t, "CREATE FUNCTION down"+plpgsql+"down(n - 1); END $$",
+	cat := sample(t, "CREATE FUNCTION down"+plpgsql+"1 + down(n - 1); END $$",
 		"CREATE FUNCTION ping"+plpgsql+"pong(n - 1); END $$", "CREATE FUNCTION pong"+plpgsql+"ping(n - 1); END $$",
 		"CREATE VIEW circle AS SELECT 1 AS n", "GRANT SELECT ON circle TO authenticated")
 	cat.View("public", "circle").Query = "SELECT n FROM circle"

@@ -22,6 +22,7 @@ func unseen(t *testing.T, others bool) *sqltest.DB {
 	const (
 		joined = "SELECT d.id, d.n, d.code, s.note FROM raw d JOIN shares s ON s.doc = d.id WHERE s.who = auth.jwt() ->> 'sub'"
 		tested = " FROM raw WHERE id NOT IN (SELECT doc FROM shares WHERE who <> '1')"
+		walk   = "WITH RECURSIVE w AS (SELECT * FROM raw WHERE id = 1 UNION SELECT d.* FROM raw d JOIN w ON d.id = w.id + 2 AND d.id < 4) TABLE w"
 		result = " RETURNS TABLE (id int, n int, code text, note text) LANGUAGE sql STABLE SECURITY DEFINER AS "
 	)
 	db := sqltest.Open(t, `
@@ -49,7 +50,15 @@ func unseen(t *testing.T, others bool) *sqltest.DB {
 		GRANT SELECT ON plain_joined, plain_tested, plain_casting, plain_united, plain_filtered, plain_unmatched, plain_grouped, plain_nested, invoked TO authenticated;
 		CREATE FUNCTION listed()`+result+`$$ `+joined+` $$;
 		CREATE FUNCTION cast_rows()`+result+`$$ SELECT DISTINCT id, code::int, code, note`+tested+` $$;
-		GRANT SELECT ON shares, docs, joined, casting, united TO authenticated;
+		CREATE VIEW walked AS `+walk+`;
+		CREATE FUNCTION walk()`+result+`$$ `+walk+` $$;
+		CREATE FUNCTION looped() RETURNS SETOF raw LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+			DECLARE r raw; BEGIN FOR r IN SELECT * FROM raw LOOP IF r.id IN (1, 3) THEN RETURN NEXT r; END IF; END LOOP; END $$;
+		CREATE FUNCTION handled() RETURNS SETOF raw LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+			BEGIN RETURN QUERY SELECT * FROM raw WHERE id IN ((auth.jwt() ->> 'sub')::int, 3); EXCEPTION WHEN OTHERS THEN RETURN; END $$;
+		CREATE FUNCTION insists(code text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+			BEGIN RETURN code::int > 0; EXCEPTION WHEN OTHERS THEN RAISE 'no'; END $$;
+		GRANT SELECT ON walked, shares, docs, joined, casting, united TO authenticated;
 		INSERT INTO shares VALUES (1, '1', 'a'), (3, '1', 'b'), (2, '2', 'a'), (4, '2', 'b'), (5, '2', 'a');
 		INSERT INTO raw VALUES (1, 1, '1', 'a'), (3, 3, '30', 'b')`)
 	if others {
@@ -62,6 +71,7 @@ func unseen(t *testing.T, others bool) *sqltest.DB {
 var (
 	unseenSources = []string{
 		"docs", "docs", "joined", "casting", "united", "listed()", "cast_rows()", "invoked", "plain_sorted", "over_sorted",
+		"walked", "walk()", "looped()", "handled()",
 		"plain_joined", "plain_tested", "plain_casting", "plain_united", "plain_filtered", "plain_unmatched", "plain_grouped", "plain_nested",
 	}
 	pryings = []string{
@@ -70,6 +80,7 @@ var (
 		"note = current_user::text::int::text", "note IN ('a', current_user::text::int::text)", "n = (auth.jwt() ->> 'sub')::int",
 		"code::tsquery @@ 'a'::tsvector", "to_tsvector(code) @@ 'secret'", "similarity(code, 'secret') > 0", "code % 'secret'",
 		"jsonb_path_exists(to_jsonb(n), '$ ? (6 / @ > 0)')", "jsonb_path_match(to_jsonb(n), '6 / $')",
+		"insists(code)", "EXISTS (WITH RECURSIVE r AS (SELECT n AS k UNION SELECT 6 / k FROM r) SELECT FROM r WHERE k = 2)",
 		"md5(code) <> ''", "(n > 2 OR md5(note) = '')", "CASE WHEN n > 3 THEN md5(code) = '' ELSE true END",
 		"EXISTS (SELECT FROM shares x WHERE x.doc = 6 / n)", "id IN (SELECT 6 / (doc - 2) FROM shares WHERE who = '2')",
 		"note > current_user::text::int::text", "lower(note) = current_user::text::int::text", "note LIKE current_user::text::int::text",

@@ -114,3 +114,25 @@ func TestAStoredValueThatIsTooLargeTellsNothingOfWithheldRows(t *testing.T) {
 		}
 	}
 }
+
+func TestEndlessWorkTellsNothingOfWithheldRows(t *testing.T) {
+	db := sqltest.Open(t, `
+		CREATE TABLE orders (id int PRIMARY KEY, card int, next int);
+		INSERT INTO orders VALUES (1, 1111, NULL), (2, 7777, 2);
+		CREATE FUNCTION ends(at int) RETURNS boolean LANGUAGE plpgsql STABLE AS $$ BEGIN WHILE at = 2 LOOP END LOOP; RETURN true; END $$;
+		CREATE FUNCTION looped() RETURNS SETOF orders LANGUAGE sql STABLE SECURITY DEFINER AS $$ SELECT * FROM orders WHERE ends(next) $$;
+		CREATE FUNCTION walked() RETURNS SETOF orders LANGUAGE sql STABLE SECURITY DEFINER AS $$ SELECT * FROM orders WHERE EXISTS (
+			WITH RECURSIVE w AS (SELECT next AS at UNION ALL SELECT at FROM w WHERE at = 2) SELECT FROM w WHERE at IS NULL) $$;
+		CREATE FUNCTION asks(guess int, answer boolean) RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER
+			AS $$ SELECT CASE WHEN EXISTS (SELECT FROM orders WHERE card > guess) THEN answer ELSE true END $$`)
+	for _, sql := range []string{
+		"SELECT id FROM looped() WHERE id = 2 AND card > $1",
+		"SELECT id FROM walked() WHERE id = 2 AND card > $1",
+		"SELECT asks($1, EXISTS (WITH RECURSIVE w AS (SELECT 1 UNION ALL TABLE w) TABLE w))",
+		"SELECT asks($1, ends(2))",
+	} {
+		if below, above := outcome(db, sql, new("7776")), outcome(db, sql, new("7777")); below != above {
+			t.Errorf("%s gives %q and %q for guesses on either side of a withheld card", sql, below, above)
+		}
+	}
+}

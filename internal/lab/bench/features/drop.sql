@@ -1,5 +1,5 @@
-DROP TABLE items, notes, groups, members, team_members, tick CASCADE;
-DROP FUNCTION may_read, is_member, viewer;
+DROP TABLE items, notes, groups, members, team_members, folders, tick CASCADE;
+DROP FUNCTION walks_up, loops_up, tries, may_read, is_member, viewer;
 DROP TYPE level;
 DROP ROLE features_plain, features_owner, features_claim, features_in, features_exists, features_definer,
-  features_plpgsql, features_either, features_chain;
+  features_plpgsql, features_either, features_chain, features_recursive, features_loop, features_handler;

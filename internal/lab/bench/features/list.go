@@ -130,6 +130,9 @@ var list = []feature{
 	{name: "top 20 with rank()", param: groupOf,
 		sql: "SELECT id, n, rank() OVER (ORDER BY n DESC) FROM items WHERE group_id = $1 ORDER BY n DESC, id LIMIT 20"},
 	{name: "top 20 with a total", sql: "SELECT id, n, count(*) OVER () FROM items WHERE group_id = $1 " + newest, param: groupOf},
+	{name: "WITH RECURSIVE", param: groupOf, do: "INSERT INTO folders VALUES (0, 22)", undo: "DELETE FROM folders WHERE id = 0",
+		sql: `WITH RECURSIVE below (id, depth) AS (SELECT $1::int, 0 UNION ALL SELECT f.id, depth + 1 FROM folders f JOIN below ON parent_id = below.id)
+		SELECT * FROM below ORDER BY id LIMIT 100`},
 
 	{name: "policy: owner", role: "owner", sql: columns + newest},
 	{name: "policy: claim", role: "claim", sql: columns + newest},
@@ -139,6 +142,9 @@ var list = []feature{
 	{name: "policy: plpgsql", role: "plpgsql", sql: columns + newest},
 	{name: "policy: either of three", role: "either", sql: columns + newest},
 	{name: "policy: two joins", role: "chain", sql: columns + newest},
+	{name: "policy: recursive", role: "recursive", sql: columns + newest},
+	{name: "policy: loop", role: "loop", sql: columns + newest},
+	{name: "policy: handler", role: "handler", sql: columns + newest},
 	{name: "revoke, top 20", role: "exists", sql: columns + newest, do: leaveOwn, undo: joinOwn},
 	{name: "revoke, totals", role: "exists", sql: totals, do: leaveOwn, undo: joinOwn},
 	{name: "grant 10 rows, totals", role: "exists", sql: totals, do: joinSmall, undo: leaveSmall},

@@ -7,6 +7,9 @@ CREATE ROLE features_definer;
 CREATE ROLE features_plpgsql;
 CREATE ROLE features_either;
 CREATE ROLE features_chain;
+CREATE ROLE features_recursive;
+CREATE ROLE features_loop;
+CREATE ROLE features_handler;
 
 CREATE EXTENSION IF NOT EXISTS pg_trgm;
 CREATE EXTENSION IF NOT EXISTS unaccent;
@@ -38,11 +41,12 @@ CREATE INDEX ON notes (item_id);
 CREATE TABLE groups (id int PRIMARY KEY, team_id int NOT NULL, title text NOT NULL);
 CREATE TABLE members (user_id int NOT NULL, group_id int NOT NULL, active boolean NOT NULL, PRIMARY KEY (user_id, group_id));
 CREATE TABLE team_members (user_id int NOT NULL, team_id int NOT NULL, PRIMARY KEY (user_id, team_id));
+CREATE TABLE folders (id int PRIMARY KEY, parent_id int);
 
 -- Every user also watches this row, so a commit that changes it shows when each has got that far.
 CREATE TABLE tick (id int PRIMARY KEY, n bigint NOT NULL);
 
-GRANT SELECT ON items, notes, groups, members, team_members, tick TO PUBLIC;
+GRANT SELECT ON items, notes, groups, members, team_members, folders, tick TO PUBLIC;
 
 CREATE FUNCTION viewer() RETURNS int LANGUAGE sql STABLE AS $$ SELECT (auth.jwt() ->> 'sub')::int $$;
 CREATE FUNCTION is_member(wanted int) RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER
@@ -53,6 +57,25 @@ BEGIN
     RETURN true;
   END IF;
   RETURN EXISTS (SELECT 1 FROM members WHERE user_id = viewer() AND group_id = wanted AND active);
+END $$;
+CREATE FUNCTION walks_up(wanted int) RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER AS $$
+  WITH RECURSIVE up (id) AS (SELECT wanted UNION SELECT parent_id FROM folders JOIN up USING (id))
+  SELECT EXISTS (SELECT 1 FROM up JOIN members ON group_id = id WHERE user_id = viewer() AND active) $$;
+CREATE FUNCTION loops_up(wanted int) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+BEGIN
+  WHILE wanted IS NOT NULL LOOP
+    IF EXISTS (SELECT 1 FROM members WHERE user_id = viewer() AND group_id = wanted AND active) THEN
+      RETURN true;
+    END IF;
+    SELECT parent_id INTO wanted FROM folders WHERE id = wanted;
+  END LOOP;
+  RETURN false;
+END $$;
+CREATE FUNCTION tries(wanted int) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+BEGIN
+  RETURN EXISTS (SELECT 1 FROM members WHERE user_id = viewer() AND group_id = wanted AND active);
+EXCEPTION WHEN OTHERS THEN
+  RETURN false;
 END $$;
 GRANT USAGE ON SCHEMA auth TO PUBLIC;
 
@@ -69,3 +92,6 @@ CREATE POLICY plpgsql ON items TO features_plpgsql USING (may_read(group_id));
 CREATE POLICY either ON items TO features_either USING (owner_id = viewer() OR auth.jwt() ->> 'admin' = 'true');
 CREATE POLICY chain ON items TO features_chain
   USING (group_id IN (SELECT g.id FROM groups g JOIN team_members t ON t.team_id = g.team_id WHERE t.user_id = viewer()));
+CREATE POLICY walking ON items TO features_recursive USING (walks_up(group_id));
+CREATE POLICY looping ON items TO features_loop USING (loops_up(group_id));
+CREATE POLICY trying ON items TO features_handler USING (tries(group_id));

@@ -15,5 +15,6 @@ UPDATE items SET group_id = 21 WHERE id BETWEEN 1001 AND 1010;
 INSERT INTO members SELECT u, 1 + (u - 1) % 20, true FROM generate_series(1, 1000) AS u;
 INSERT INTO members VALUES (1, 21, false);
 INSERT INTO team_members SELECT u, 1 + (u - 1) % 20 FROM generate_series(1, 1000) AS u;
+INSERT INTO folders SELECT f, CASE WHEN f > 21 THEN (f - 18) / 4 END FROM generate_series(1, :rows / 10) AS f;
 INSERT INTO tick VALUES (1, 0);
 ANALYZE;

@@ -124,10 +124,8 @@ func (w *writer) statement(result sqlType, depth int) string {
 		}
 		return pick(w.Generator, w.raise(), w.exit(result), w.exit(result))
 	}
-	if w.sometimes(oddities, 30) {
-		return pick(w.Generator, "ASSERT "+w.condition()+"; ", "FOR i IN 1..2 LOOP "+branch()+"END LOOP; ",
-			"BEGIN "+branch()+"EXCEPTION WHEN OTHERS THEN "+w.exit(result)+"END; ", "DECLARE "+target.name+" int := 1; BEGIN "+branch()+"END; ",
-			"DECLARE id int := 1; BEGIN PERFORM 1 FROM "+things+" WHERE id = 9; IF NOT FOUND THEN "+w.raise()+"END IF; END; ")
+	if depth > 0 && w.chance(35) {
+		return w.control(result, func() string { return w.statement(result, pick(w.Generator, 0, 0, 0, depth)) })
 	}
 	switch kind := w.rand.IntN(20); {
 	case kind < 4:

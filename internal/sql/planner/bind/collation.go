@@ -110,6 +110,8 @@ func (b *Binder) sortKey(o operand) *builtin.Func {
 		return withoutCollation(&builtin.Func{Name: "sort key", Args: []value.Type{o.typ}})
 	case o.typ == recordType && o.shape != nil:
 		return b.rowKey(o.shape)
+	case o.typ == recordType.ArrayOf() && o.elements != nil:
+		return arrayKey(b.rowKey(o.elements))
 	default:
 		rules := collation.Versioned(b.collationOf(o), b.catalog)
 		key := logical.Must(builtin.SortKey(o.typ.Unmodified(), rules, b.labels(o.typ)))

@@ -43,7 +43,7 @@ func (s *scope) with(clause *pg.WithClause) *scope {
 			if c.define = nil; clause.GetRecursive() {
 				visible = s
 			}
-			c.read = visible.define(c)
+			c.read = visible.define(c, clause.GetRecursive())
 		}
 		all, s = append(all, c), s.child()
 		s.cte = c
@@ -56,11 +56,9 @@ func (s *scope) with(clause *pg.WithClause) *scope {
 	return s.child()
 }
 
-func (s *scope) define(c *cte) func() *query {
+func (s *scope) define(c *cte, recursive bool) func() *query {
 	definition := c.definition
-	refuseIf(definition.GetSearchClause() != nil || definition.GetCycleClause() != nil, "SEARCH or CYCLE")
-	stmt := definition.GetCtequery().GetSelectStmt()
-	if stmt == nil {
+	if definition.GetCtequery().GetSelectStmt() == nil {
 		step, columns := s.write(definition.GetCtequery())
 		read := s.output(step, &query{columns: columns})
 		return func() *query {
@@ -72,7 +70,7 @@ func (s *scope) define(c *cte) func() *query {
 	steps, calls, current, configures := len(s.steps), s.volatileCalls, s.own.scans, s.own.configures
 	var first *query
 	var constants []expr
-	c.denied = s.apart(func() { constants = s.withheld(func() { first = s.prunable(stmt) }) })
+	c.denied = s.apart(func() { constants = s.withheld(func() { first = s.withQuery(definition, recursive, s.prunable) }) })
 	c.columns = slices.Clone(first.columns)
 	renameColumns(definition.GetCtename(), first.columns, definition.GetAliascolnames())
 	volatile := logical.SummarizeRel(first.Rel).Volatile
@@ -91,7 +89,7 @@ func (s *scope) define(c *cte) func() *query {
 		s.constants = append(s.constants, constants...)
 		if first = nil; q == nil {
 			refuseIf(volatile, "reading a volatile WITH query twice")
-			q, materialized = s.query(stmt), materialized || hint != pg.CTEMaterialize_CTEMaterializeNever
+			q, materialized = s.withQuery(definition, recursive, s.query), materialized || hint != pg.CTEMaterialize_CTEMaterializeNever
 		} else {
 			s.denial.add(c.denied)
 		}
@@ -124,7 +122,7 @@ func (s *scope) readCTE(c *cte, reference *pg.RangeVar) *query {
 	if c.define != nil {
 		c.define()
 	}
-	refuseIf(c.read == nil, "WITH RECURSIVE")
+	refuseIf(c.read == nil, "mutual recursion between WITH queries")
 	if c.references[reference] = true; c.plannedAlone() {
 		c.denial.add(s.apart(func() {
 			s.denial.add(c.denied)

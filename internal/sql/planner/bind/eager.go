@@ -77,6 +77,8 @@ func (b *Binder) startsWith(e, part expr) bool {
 		if isRowCall(e) { // Only the fields that are read will be left of it.
 			operands = nil
 		}
+	case *plan.Caught:
+		return false
 	case *plan.Compare, *plan.IsNull, *plan.Not, *plan.Quantified:
 	default:
 		operands = operands[:min(len(operands), 1)]

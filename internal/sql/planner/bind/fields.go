@@ -18,6 +18,8 @@ var consumed = map[protoreflect.Name]string{
 		values_lists sort_clause limit_offset limit_count limit_option locking_clause with_clause op all larg rarg`,
 	"WithClause":      "ctes recursive",
 	"CommonTableExpr": "ctename aliascolnames ctematerialized ctequery search_clause cycle_clause",
+	"CTESearchClause": "search_col_list search_breadth_first search_seq_column",
+	"CTECycleClause":  "cycle_col_list cycle_mark_column cycle_mark_value cycle_mark_default cycle_path_column",
 	"ResTarget":       "name indirection val",
 	"RangeVar":        "catalogname schemaname relname inh alias",
 	"RangeSubselect":  "lateral subquery alias",

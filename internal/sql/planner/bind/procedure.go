@@ -2,6 +2,7 @@ package bind
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,96 +23,49 @@ const (
 	missingReturn sqlerr.Code = "2F005"
 )
 
-// interpreter turns a PL/pgSQL body without loops into one expression. A variable stands for the
-// expression that was last assigned to it, and an IF becomes a CASE with the rest of the body in
-// each branch.
+// interpreter turns a PL/pgSQL body into one expression. A variable stands for the expression that was
+// last assigned to it, and an IF becomes a CASE with the rest of the body in each branch.
 type interpreter struct {
 	*scope
+	// variables is as the parser has them. Each has a declaration once its block has been entered.
+	variables    []parse.Variable
 	declarations []declaration
 	// outputs numbers the variables that are OUT parameters.
 	outputs []int
-	// parts are the rows of each RETURN QUERY, and reached has the condition under which it is run.
+	// returned and output number two variables without names: the value of a RETURN, and the rows that a round has put out.
+	returned, output int
+	// parts are the rows that the function may return, and reached has the condition under which it does each.
 	parts   []*query
 	reached []expr
-	// checks are what the statement in hand has computed.
+	// checks are what the statement in hand has computed, and torn the variables that it may have assigned when one fails.
 	checks []expr
+	torn   []int
+	// loop is the innermost one.
+	loop *loop
+	// watched has the variables whose onUse only tells a loop that they are read.
+	watched map[*column]bool
+	// handles is set if the body has an EXCEPTION clause, and quoting while the parts of a RAISE are bound.
+	handles, quoting bool
+	// recurs is set if it may have a tail call.
+	recurs bool
 }
 
 func (s *scope) procedure() expr { return (&interpreter{scope: s}).body() }
-
-// setProcedure gives the rows of a body, which is run only if called is true.
-func (s *scope) setProcedure(called expr) *query {
-	in := &interpreter{scope: s}
-	outcome := in.body()
-	whenCalled := func(e expr) expr {
-		if logical.Is(called, value.True) {
-			return e
-		}
-		return logical.If(called, e, logical.False)
-	}
-	// A body that may fail is run before anything else can rule its rows out.
-	fails := s.mayFail(outcome)
-	for i, part := range in.parts {
-		if guard := in.reached[i]; fails {
-			s.reuse(1, outcome, called)
-			part.Rel = logical.Filter(part.Rel, whenCalled(logical.After([]expr{outcome}, guard)))
-		} else {
-			part.Rel = logical.Filter(part.Rel, guard)
-		}
-	}
-	sum := logical.Summarize(outcome, called)
-	if !fails || !sum.Explicit && len(in.parts) > 0 {
-		return in.allParts()
-	}
-	// It must fail even if there is no row.
-	run := whenCalled(logical.Force(outcome))
-	if len(sum.Reads) == 0 && len(in.parts) > 0 {
-		q := in.allParts()
-		q.Rel = logical.Join(&logical.Limit{Input: logical.Filter(&logical.Select{}, logical.Not(run))}, q.Rel)
-		return q
-	}
-	// A join might leave out the rows that it reads first, so it is a part of its own that has no rows.
-	none := &query{columns: in.resultColumns()}
-	none.Rel = &logical.Limit{Input: logical.Filter(&logical.Select{}, run)}
-	in.parts = append(in.parts, none)
-	return in.allParts()
-}
-
-// allParts gives the rows of each RETURN QUERY in turn.
-func (in *interpreter) allParts() *query {
-	if len(in.parts) == 1 {
-		return in.parts[0]
-	}
-	q := &query{columns: in.resultColumns()}
-	union := &logical.Union{Vars: logical.NewVars(len(q.columns))}
-	for i, c := range q.columns {
-		c.expr = in.standFor(union.Vars[i], logical.Each(in.parts, func(part *query) expr { return part.columns[i].expr })...)
-	}
-	if q.Rel = union; len(in.parts) == 0 {
-		q.Rel = &logical.Values{Vars: union.Vars}
-	}
-	for _, part := range in.parts {
-		union.Branches = append(union.Branches, logical.Branch{Rel: part.Rel, Exprs: exprsOf(part.columns)})
-	}
-	q.Order = in.inTurn(union, in.parts)
-	return q
-}
 
 func (in *interpreter) body() expr {
 	f, returns := in.routine, "int"
 	if f.ReturnsSet {
 		returns = "SETOF int"
 	}
-	definition := fmt.Sprintf("CREATE FUNCTION %s(%s) RETURNS %s LANGUAGE plpgsql AS '%s'", quoted(f.Name), in.takeParameters(), returns, strings.ReplaceAll(f.Body, "'", "''"))
-	in.budget.Spend(len(definition))
-	tree := logical.Must(parse.Procedure(definition, f.Body))
-	_, block := tree.Action.Unwrap()
-	f.label, f.conflicts = block.Label, cmp.Or(tree.Conflicts, strings.ToLower(in.settingText("plpgsql.variable_conflict")))
+	head := fmt.Sprintf("CREATE FUNCTION %s(%s) RETURNS %s", quoted(f.Name), in.takeParameters(), returns)
+	in.budget.Spend(len(head) + len(f.Body))
+	tree := logical.Must(parse.Procedure(head, f.parameters, f.Body))
+	f.conflicts = cmp.Or(tree.Conflicts, strings.ToLower(in.settingText("plpgsql.variable_conflict")))
 	f.fields = &fieldTypes{seen: map[[2]string]value.Type{}}
-	for _, variable := range tree.Variables[f.parameters:] {
-		in.declare(variable)
-	}
-	return in.after(in.takeChecks(), in.run(append(block.Body, parse.Statement{"return": {}}), logical.True))
+	in.reserve(tree.Variables)
+	in.watched = map[*column]bool{}
+	parse.Walk([]parse.Statement{tree.Action}, func(_ string, st parse.Parts) { in.handles = in.handles || len(st.Handlers()) > 0 })
+	return in.run([]parse.Statement{in.looped(tree.Action), {resultMark: {}}}, logical.True)
 }
 
 func (in *interpreter) takeChecks() (checks []expr) {
@@ -135,46 +89,122 @@ func (in *interpreter) evaluate(sql string) operand {
 	return scalar(q.Rel, o)
 }
 
+// sequel gives the value that is returned after a statement, which has passed if guard is true.
+type sequel func(guard expr) expr
+
+func endsWith(e expr) sequel { return func(expr) expr { return e } }
+
 // run gives the value that statements return. They are reached if guard is true.
 func (in *interpreter) run(stmts []parse.Statement, guard expr) expr {
-	defer func(r *routine) { in.routine = r }(in.routine)
+	before := in.routine
+	defer func() { in.routine = before }()
 	in.budget.Spend(8)
 	kind, st := stmts[0].Unwrap()
 	in.routine.fields.statement = fmt.Sprint(kind, st.Variable, cmp.Or(st.Cond.Expr.Query, st.Expr.Expr.Query, st.SQL.Expr.Query, st.Query.Expr.Query, st.Subject.Expr.Query))
-	rest := stmts[1:]
-	next := func() expr { return in.run(rest, guard) }
-	ends := func(e expr) { next = func() expr { return e } }
-	parts := len(in.parts)
-	err := in.whenRun(func() {
-		switch kind {
-		case "block":
-			rest = slices.Concat(st.Body, rest)
-		case "case":
-			rest = slices.Concat(in.choose(st), rest)
-		case "if":
-			condition := logical.Truth(in.convert(in.evaluate(cmp.Or(st.Cond.Expr.Query, st.Expr.Expr.Query)), boolean(nil)).expr)
-			in.checks = nil // The branch evaluates it.
-			next = func() expr { return in.branch(condition, st, rest, guard) }
-		case "return":
-			ends(in.result(st))
-		case "raise":
-			if e := in.raise(st); e != nil {
-				ends(e)
-			}
-		default:
-			in.step(kind, st, guard)
-		}
-	})
-	if checks := in.takeChecks(); err == nil {
-		return in.after(checks, next())
+	var next sequel
+	in.torn = nil
+	err, refusal := logical.Catch(func() error { return in.whenRun(func() { next = in.step(kind, st, stmts[1:]) }) })
+	if errors.Is(refusal, errUnquoted) {
+		in.checks = nil
+		return logical.Raise(sqlerr.New(sqlerr.FeatureNotSupported, "%s, in function %s", refusal, in.routine.Name))
+	} else if refusal != nil {
+		logical.Fail(refusal)
 	}
-	in.parts, in.reached = in.parts[:parts], in.reached[:parts]
-	return logical.Raise(err)
+	if err != nil {
+		if next = endsWith(logical.Raise(err)); len(in.handlers(stmts[1:])) > 0 {
+			in.checks = []expr{next(nil)}
+		} else {
+			in.checks = nil
+		}
+	}
+	return in.protect(in.takeChecks(), in.tear(before), stmts[1:], guard, next)
 }
 
-func (in *interpreter) result(st parse.Parts) expr {
+// tear gives the variables as a handler finds them.
+func (in *interpreter) tear(before *routine) *routine {
+	defer func(after *routine) { in.routine = after }(in.routine)
+	in.routine = before
+	for _, number := range in.torn {
+		c := *in.routine.variables[number]
+		c.onUse = func() { refuse("reading %s after an error amid the assignment of several variables", c.name) }
+		in.put(number, &c)
+	}
+	return in.routine
+}
+
+// step runs a statement. What it computes is among the checks if a handler may have to take its error.
+func (in *interpreter) step(kind string, st parse.Parts, rest []parse.Statement) sequel {
+	protected := len(in.handlers(rest)) > 0
+	computed := func(e expr) expr {
+		if protected {
+			in.checks = append(in.checks, e)
+		}
+		return e
+	}
+	var inner []parse.Statement
+	var rows *query
+	switch kind {
+	case "block":
+		inner = in.enterBlock(st)
+	case "case":
+		inner = in.choose(st)
+	case "assert":
+		inner = in.assertion(st)
+	case "if":
+		condition := logical.Truth(in.convert(in.evaluate(cmp.Or(st.Cond.Expr.Query, st.Expr.Expr.Query)), boolean(nil)).expr)
+		in.checks = nil // The branch evaluates it.
+		computed(condition)
+		return func(guard expr) expr { return in.branch(condition, st, rest, guard) }
+	case "loop", "while", "fori", "fors", "foreach_a":
+		r := in.rounds(kind, st, protected)
+		return func(guard expr) expr { return in.runLoop(kind, st, r, rest, guard) }
+	case "exit":
+		if st.Cond.Expr.Query == "" {
+			return func(guard expr) expr { return in.jump(rest, exitTarget(st, rest), guard) }
+		}
+		inner = []parse.Statement{{"if": {Cond: st.Cond, Then: []parse.Statement{{"exit": {IsExit: st.IsExit, Label: st.Label}}}}}}
+	case "return":
+		if in.recurs && in.tailCall(kind, st) != nil {
+			if next := in.startAgain(in.tailCall(kind, st), rest); next != nil {
+				return next
+			}
+		}
+		if sql := st.Expr.Expr.Query; sql != "" && !in.routine.ReturnsSet && !in.routine.returnsVoid() && len(in.outputs) == 0 {
+			o := in.evaluate(sql)
+			computed(o.expr)
+			in.put(in.returned, &column{operand: o})
+		}
+		return func(guard expr) expr { return in.jump(rest, target{1, noHandler}, guard) }
+	case "raise":
+		if e := in.raise(st, rest); e != nil {
+			return endsWith(computed(e))
+		}
+	case "return_query":
+		rows = in.returnQuery(st, protected)
+	case "return_next":
+		rows = in.returnNext(st)
+	case takeMark:
+		in.loop.take()
+	case roundMark:
+		return endsWith(in.endRound())
+	case endMark:
+		in.leave([]parse.Statement{{endMark: st}})
+	case resultMark:
+		return endsWith(in.result())
+	default:
+		in.assignment(kind, st, rest, protected)
+	}
+	return func(guard expr) expr {
+		if rows != nil {
+			in.emit(rows, guard)
+		}
+		return in.run(slices.Concat(inner, rest), guard)
+	}
+}
+
+func (in *interpreter) result() expr {
 	result := in.scope.result()
-	switch sql := st.Expr.Expr.Query; {
+	switch o := in.routine.variables[in.returned].operand; {
 	case in.routine.ReturnsSet:
 		return logical.Null
 	case in.routine.returnsVoid():
@@ -186,12 +216,11 @@ func (in *interpreter) result(st parse.Parts) expr {
 			c.expr = in.use(in.routine.variables[in.outputs[i]]).expr
 		}
 		return record(result.shape).expr
-	case sql == "":
+	case o.expr == nil:
 		return logical.Raise(sqlerr.New(missingReturn, "control reached end of function without RETURN"))
 	case result.typ != recordType:
-		return in.convert(in.evaluate(sql), result).expr
+		return in.convert(o, result).expr
 	default:
-		o := in.evaluate(sql)
 		if o.expr == logical.Null {
 			return o.expr
 		}
@@ -207,11 +236,20 @@ func (in *interpreter) result(st parse.Parts) expr {
 	}
 }
 
-// step runs a statement after which the next one follows.
-func (in *interpreter) step(kind string, st parse.Parts, guard expr) {
+// spelledKinds has the SQL for the kinds of statement whose names do not say it.
+var spelledKinds = map[string]string{"dynexecute": "execute", "dynfors": "for … in execute", "forc": "for over a cursor"}
+
+// assignment runs a statement that only sets variables.
+func (in *interpreter) assignment(kind string, st parse.Parts, rest []parse.Statement, protected bool) {
 	switch kind {
 	case "assign":
-		in.assignText(st.Variable, logical.Must(parse.Assigned(st.Expr.Expr.Query)))
+		dots := 0
+		if in.variables[st.Variable].Field != nil {
+			dots++
+		}
+		in.assignText(st.Variable, logical.Must(parse.Assigned(st.Expr.Expr.Query, dots)))
+	case "getdiag":
+		in.diagnose(st, rest)
 	case "perform":
 		q := in.bodyQuery(in.statement(st.Expr.Expr.Query))
 		in.checks = append(in.checks, in.runThrough(q))
@@ -221,25 +259,10 @@ func (in *interpreter) step(kind string, st parse.Parts, guard expr) {
 		if st.Strict {
 			in.requireOneRow(q)
 		}
-		in.selectInto(q, st.Target)
+		in.selectInto(q, st.Target, protected)
 		in.noteFound(q)
-	case "return_query":
-		q := in.bodyQuery(in.statement(st.Query.Expr.Query))
-		in.computeAll(q.columns)
-		in.noteFound(q)
-		declared := in.resultColumns()
-		refuseIf(declared[0].typ == recordType, "a function that returns record and has no OUT parameters")
-		if !sameFields(q.columns, declared) {
-			in.checks = append(in.checks, logical.Raise(sqlerr.New(sqlerr.DatatypeMismatch, "structure of query does not match function result type")))
-			return
-		}
-		for i, c := range declared {
-			c.expr = q.columns[i].expr
-		}
-		in.reuse(1, guard)
-		q.columns, in.parts, in.reached = declared, append(in.parts, q), append(in.reached, guard)
 	default:
-		refuse("the PL/pgSQL statement %s", strings.ToUpper(strings.ReplaceAll(kind, "_", " ")))
+		refuse("the PL/pgSQL statement %s", strings.ToUpper(cmp.Or(spelledKinds[kind], kind)))
 	}
 }
 
@@ -251,23 +274,29 @@ func (in *interpreter) requireOneRow(q *query) {
 		logical.If(second, logical.Raise(sqlerr.New(tooManyRows, "query returned more than one row")), logical.Null))
 }
 
-func (in *interpreter) selectInto(q *query, target parse.Variable) {
-	var numbers []int
-	switch {
-	case target.Record != nil:
-		numbers = []int{target.Record.Variable}
-	case target.Row != nil:
+// targetsOf numbers the variables after INTO or FOR.
+func targetsOf(target parse.Variable) (numbers []int) {
+	if target.Record != nil {
+		return []int{target.Record.Variable}
+	}
+	if target.Row != nil {
 		for _, field := range target.Row.Fields {
 			numbers = append(numbers, field.Variable)
 		}
-	default:
+	}
+	return numbers
+}
+
+func (in *interpreter) selectInto(q *query, target parse.Variable, protected bool) {
+	numbers := targetsOf(target)
+	if numbers == nil {
 		fail(sqlerr.SyntaxError, "query has no destination for result data")
 	}
 	values, earlier := in.firstRow(q), len(in.checks)
 	// A column that cannot fail by itself needs no check but that of the query.
 	var harmless []expr
 	for i, c := range q.columns {
-		if !in.mayFail(c.expr) {
+		if !protected && !in.mayFail(c.expr) {
 			harmless = append(harmless, values[i].expr)
 		}
 	}
@@ -275,8 +304,15 @@ func (in *interpreter) selectInto(q *query, target parse.Variable) {
 		sorted := &query{Query: q.Query, columns: []*column{{operand: boolean(logical.Force(keys...))}}}
 		in.checks = append(in.checks, in.firstRow(sorted)[0].expr)
 	}
-	if in.declarations[numbers[0]].typ == recordType {
-		row := logical.Each(q.columns, func(c *column) *column { return new(*c) })
+	in.setRow(numbers, q.columns, values, exists(q.Rel))
+	own := slices.DeleteFunc(slices.Clone(in.checks[earlier:]), func(e expr) bool { return slices.Contains(harmless, e) })
+	in.checks = slices.Concat(in.checks[:earlier], []expr{exists(q.Rel)}, own)
+}
+
+// setRow assigns the values of some columns to variables, or to one record. They are NULL unless found is true or nil.
+func (in *interpreter) setRow(numbers []int, columns []*column, values []operand, found expr) {
+	if in.declarationOf(numbers[0]).typ == recordType {
+		row := logical.Each(columns, func(c *column) *column { return new(*c) })
 		for i, c := range row {
 			c.operand = values[i]
 		}
@@ -287,16 +323,29 @@ func (in *interpreter) selectInto(q *query, target parse.Variable) {
 			in.checks = append(in.checks, o.expr)
 			continue
 		}
-		if o.domain != "" && o.domain == in.declarations[numbers[i]].domain { // The NULL of a missing row is of no domain.
-			in.checks = append(in.checks, logical.If(exists(q.Rel), logical.Null, logical.Force(in.guards(o.as(logical.Null), "", o.domain)...)))
+		if found != nil && o.domain != "" && o.domain == in.declarationOf(numbers[i]).domain { // The NULL of a missing row is of no domain.
+			in.checks = append(in.checks, logical.If(found, logical.Null, logical.Force(in.guards(o.as(logical.Null), "", o.domain)...)))
 		}
-		in.set(numbers[i], o)
+		earlier := len(in.checks)
+		if in.set(numbers[i], o); in.handles && slices.ContainsFunc(in.checks[earlier:], func(e expr) bool { return e != o.expr && in.mayFail(e) }) {
+			in.torn = logical.Each(numbers[:i], in.holder)
+		}
 	}
 	for _, number := range numbers[min(len(values), len(numbers)):] {
 		in.set(number, operand{expr: logical.Null, typ: unknownType})
 	}
-	own := slices.DeleteFunc(slices.Clone(in.checks[earlier:]), func(e expr) bool { return slices.Contains(harmless, e) })
-	in.checks = slices.Concat(in.checks[:earlier], []expr{exists(q.Rel)}, own)
+}
+
+// assertion restates an ASSERT as an IF.
+func (in *interpreter) assertion(st parse.Parts) []parse.Statement {
+	if !in.settingIsOn("plpgsql.check_asserts") {
+		return nil
+	}
+	raise := parse.Parts{Level: parse.LevelError, Condition: string(logical.AssertFailure), Message: &parse.Message{Text: "assertion failed"}}
+	if st.Message != nil {
+		raise.Message, raise.Params = &parse.Message{Text: "%"}, []parse.Fragment{st.Message.Fragment}
+	}
+	return []parse.Statement{{"if": {Cond: st.Cond, Else: []parse.Statement{{"raise": raise}}}}}
 }
 
 func (in *interpreter) noteFound(q *query) {
@@ -314,7 +363,7 @@ func (in *interpreter) choose(st parse.Parts) []parse.Statement {
 		in.replace(st.SubjectVariable, in.routine.collated(o))
 	}
 	if !st.HasElse {
-		st.CaseElse = []parse.Statement{{"raise": {Level: parse.LevelError, Condition: string(caseNotFound), Message: new("case not found")}}}
+		st.CaseElse = []parse.Statement{{"raise": {Level: parse.LevelError, Condition: string(caseNotFound), Message: &parse.Message{Text: "case not found"}}}}
 	}
 	return chain(st.Whens, st.CaseElse)
 }

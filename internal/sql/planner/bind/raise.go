@@ -41,13 +41,21 @@ type raising struct {
 }
 
 // raise gives the expression that fails as a RAISE does, or nil if that only sends a notice.
-func (in *interpreter) raise(st parse.Parts) expr {
+func (in *interpreter) raise(st parse.Parts, rest []parse.Statement) expr {
+	in.quoting = true
+	defer func() { in.quoting = false }()
 	if st.Message == nil && st.Condition == "" && len(st.Options) == 0 {
+		if failure := in.caught(rest); failure != nil {
+			again := func(args []value.Value) error {
+				return sqlerr.New(cmp.Or(sqlerr.Code(args[0].Str()), noActiveHandler), "%s", args[1].Str())
+			}
+			return logical.RaiseWith("again", again, exprsOf(in.useAll(failure))...)
+		}
 		return logical.Raise(sqlerr.New(noActiveHandler, "RAISE without parameters cannot be used outside an exception handler"))
 	}
 	r := raising{Condition: st.Condition, Fails: st.Level >= parse.LevelError}
 	if st.Message != nil {
-		r.Pieces = pieces(*st.Message)
+		r.Pieces = pieces(st.Message.Text)
 	}
 	fragments := slices.Clip(st.Params)
 	for _, wrapped := range st.Options {

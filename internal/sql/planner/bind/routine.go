@@ -17,9 +17,10 @@ type routine struct {
 	// variables start with the parameters. Those of a PL/pgSQL body are as they are at the current statement.
 	variables  []*column
 	parameters int
-	// label is that of a PL/pgSQL body's block, and conflicts says what a name stands for that is
-	// both a variable's and a column's.
-	label, conflicts string
+	// labels has that of each variable's block.
+	labels []string
+	// conflicts says what a name stands for that is both a variable's and a column's.
+	conflicts string
 	// input has the collation of the call's arguments together, if any has one.
 	input *operand
 	// fields has the types that a PL/pgSQL body's statements have found in fields of records.
@@ -124,11 +125,11 @@ func (s *scope) expandCall(f *catalog.Function, object string, args []operand, d
 	})
 }
 
-// forDefiner has an argument computed ahead if it is an expression of the time that a user may have written.
+// forDefiner has an argument computed ahead if a user may have written it, and it reads the time or repeats.
 // Plans take those to be unable to fail, and where one did fail would tell what the body has reached.
 func (s *scope) forDefiner(arg expr) expr {
 	byUser := !s.inPolicy && len(s.expanding) == 0 && s.user.Name == s.options.Role
-	if sum := s.reuse(1, arg); !byUser || !sum.Time || !sum.Fallible || s.mayFail(arg) {
+	if sum := s.reuse(1, arg); !byUser || !sum.Time && !sum.Repeats || !sum.Fallible || s.mayFail(arg) {
 		return arg
 	}
 	return logical.After([]expr{arg}, arg)

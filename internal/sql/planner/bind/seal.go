@@ -12,6 +12,9 @@ import (
 // whether that then fails would tell of rows that it withholds. No user writes the conditions of a policy,
 // so those may enter unless a guard or a row decides.
 func (s *scope) mustSeal(r logical.Rel) bool {
+	if !s.inPolicy && logical.SummarizeRel(r).Repeats {
+		return true
+	}
 	r = logical.WithoutSizeFailures(r, true, s.mayFail)
 	risk := s.riskOf(&logical.Subquery{Rel: r})
 	return risk == mayRaise || risk == failsOnData && (!s.inPolicy || logical.MayFailOnSomeRows(r))
@@ -32,7 +35,7 @@ const maxPlannedTwice = 2000
 // Then r is sealed only for a user for whom such a value does fail, and others keep their probes.
 func (b *Binder) sealedIfFailing(r logical.Rel, called expr) logical.Rel {
 	body := &logical.Subquery{Rel: onlyIf(called, r)}
-	if sum := b.reuse(1, body); sum.Size > maxPlannedTwice || sum.Volatile {
+	if sum := b.reuse(1, body); sum.Size > maxPlannedTwice || sum.Volatile || sum.Repeats {
 		return b.sealed(r, called)
 	}
 	failing, rest := b.apartFromFixed(body.Rel, true)

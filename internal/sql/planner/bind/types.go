@@ -37,6 +37,8 @@ type operand struct {
 	domain string
 	// shape has the names and types of a record's fields, if they are known.
 	shape []*column
+	// elements is the shape of the rows in an array, if that is known.
+	elements []*column
 	// inner has the types of the values inside records whose fields are not known, at any depth.
 	inner []value.Type
 	// rowType is the qualified name of the table or view that a record is a row of.

@@ -2,6 +2,7 @@ package bind
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -29,20 +30,17 @@ const (
 )
 
 // variable finds a parameter or a variable by its name, which may be qualified by the function's or
-// by the block's label.
+// by its block's label.
 func (r *routine) variable(parts []string) *column {
-	var visible []*column
-	switch {
-	case r == nil || len(parts) == 0 || len(parts) > 2:
-	case len(parts) == 1:
-		visible = r.variables
-	case parts[0] == r.label:
-		visible = r.variables[r.parameters+1:]
-	case parts[0] == r.Name:
-		visible = r.variables[:min(r.parameters+1, len(r.variables))] // FOUND follows the parameters.
+	if r == nil || len(parts) == 0 || len(parts) > 2 {
+		return nil
 	}
-	for _, c := range slices.Backward(visible) {
-		if c.name == parts[len(parts)-1] {
+	for i, c := range slices.Backward(r.variables) {
+		label := r.Name
+		if i > r.parameters { // FOUND follows the parameters.
+			label = r.labels[i]
+		}
+		if c.name == parts[len(parts)-1] && (len(parts) == 1 || parts[0] == label) {
 			return c
 		}
 	}
@@ -96,25 +94,35 @@ type declaration struct {
 	notNull bool
 }
 
-// declare adds a variable, and gives it its first value.
-func (in *interpreter) declare(v parse.Variable) {
+// reserve makes a place for each variable. Until its block is entered, it has no name.
+func (in *interpreter) reserve(variables []parse.Variable) {
+	r := in.routine
+	in.variables, in.returned, in.output = append(slices.Clip(variables), parse.Variable{}, parse.Variable{}), len(variables), len(variables)+1
+	for _, v := range in.variables[r.parameters:] {
+		var d declaration
+		if len(r.variables) == r.parameters {
+			d.name, d.operand = "found", boolean(logical.False)
+		} else if v.IsSubject() {
+			d.name, d.operand = v.Scalar.Name, in.ofType(int4Type, "")
+		}
+		in.declarations, r.variables = append(in.declarations, d), append(r.variables, &d.column)
+	}
+	r.labels = make([]string, len(r.variables))
+}
+
+// declare brings a variable of a block into being, and gives it its first value.
+func (in *interpreter) declare(number int, label string) {
 	var d declaration
-	d.expr = logical.Null
-	number := len(in.declarations)
-	switch {
-	case v.Record != nil:
+	v := in.variables[number]
+	if d.expr = logical.Null; v.Record != nil {
 		d.name, d.typ = v.Record.Name, recordType
-	case v.Scalar == nil:
-	case number == in.routine.parameters:
-		d.name, d.operand = "found", boolean(logical.False)
-	default:
+	} else {
 		d.name, d.operand, d.notNull = v.Scalar.Name, in.declared(strings.TrimSpace(v.Scalar.Type.Type.Name)), v.Scalar.NotNull
 	}
-	in.declarations, in.routine.variables = append(in.declarations, d), append(in.routine.variables, &d.column)
-	if v.Scalar == nil || number == in.routine.parameters {
+	if in.declarations[number], in.routine.labels[number] = d, label; v.Scalar == nil {
+		in.put(number, &d.column)
 		return
 	}
-	in.routine.variables[number] = &column{} // Its default cannot see it.
 	earlier := len(in.checks)
 	err := in.whenRun(func() {
 		if sql := v.Scalar.Default.Expr.Query; sql != "" {
@@ -127,7 +135,8 @@ func (in *interpreter) declare(v parse.Variable) {
 		}
 	})
 	if err != nil {
-		in.checks, in.routine.variables[number] = append(in.checks[:earlier], logical.Raise(err)), &d.column
+		in.checks = append(in.checks[:earlier], logical.Raise(err))
+		in.put(number, &d.column)
 	}
 }
 
@@ -143,7 +152,7 @@ func (in *interpreter) assignText(number int, sql string) {
 	}
 	d := in.declarations[number]
 	name, optional := settingRead(in.statement("SELECT " + sql).GetSelectStmt())
-	if !strings.HasPrefix(refusal.Error(), "the setting "+name+" is not supported") || d.typ != textType || d.domain != "" || d.notNull {
+	if !strings.HasPrefix(refusal.Error(), "the setting "+name+" is not supported") || d.typ != textType || d.domain != "" || d.notNull || in.handles {
 		logical.Fail(refusal)
 	}
 	if _, isSet := in.loginSetting(name); !isSet && !optional {
@@ -172,9 +181,6 @@ func (in *interpreter) declared(name string) operand {
 	suffix = strings.ToLower(strings.TrimSpace(suffix))
 	refuseIf(copied && suffix != "type" && suffix != "rowtype", "the type "+name)
 	var parts []string
-	if reference == `pg_catalog."integer"` { // The parser gives this to the subject of a CASE.
-		return in.ofType(int4Type, "")
-	}
 	if copied {
 		parts = names(in.expression(reference).GetColumnRef().GetFields())
 	} else {
@@ -266,23 +272,48 @@ func (in *interpreter) convertRow(o, to operand) operand {
 	return to.as(logical.If(absent, logical.Null, record(fields).expr))
 }
 
-// set assigns to a variable.
+// holder numbers the variable that holds what a number stands for, which may be a field.
+func (in *interpreter) holder(number int) int {
+	if f := in.variables[number].Field; f != nil {
+		return f.Record
+	}
+	return number
+}
+
+// declarationOf is that of a variable, or of a field as its record now has it.
+func (in *interpreter) declarationOf(number int) declaration {
+	f := in.variables[number].Field
+	if f == nil {
+		return in.declarations[number]
+	}
+	return declaration{column: column{name: f.Name, operand: fieldNamed(in.assignedRow(in.routine.variables[f.Record]), f.Name)}}
+}
+
+// set assigns to a variable, or to a field of one.
 func (in *interpreter) set(number int, o operand) {
-	d := in.declarations[number]
+	d := in.declarationOf(number)
 	if o = in.convert(o, d.operand); d.notNull {
-		err := sqlerr.New(nullNotAllowed, "null value cannot be assigned to variable %q declared NOT NULL", d.name)
-		if v, isConstant := logical.Constant(o.expr); !isConstant || v.IsNull() {
-			in.checks = append(in.checks, logical.If(&plan.IsNull{Value: o.expr}, logical.Raise(err), logical.Null))
-		}
+		in.requireValue(o, fmt.Sprintf("null value cannot be assigned to variable %q declared NOT NULL", d.name))
+	}
+	if holder := in.holder(number); holder != number {
+		row := in.routine.variables[holder].operand
+		fields := in.expand(row)
+		findColumn(fields, d.name).operand = o
+		number, o = holder, row.as(record(fields).expr)
 	}
 	in.replace(number, o)
 }
 
-// replace changes a variable in a copy of the routine, which leaves other branches their own.
 func (in *interpreter) replace(number int, o operand) {
+	in.put(number, &column{name: in.declarations[number].name, operand: o})
+}
+
+// put changes a variable in a copy of the routine, which leaves other branches their own.
+func (in *interpreter) put(number int, c *column) {
+	in.budget.Spend(len(in.routine.variables) / 16)
 	r := *in.routine
 	r.variables = slices.Clone(r.variables)
-	r.variables[number] = &column{name: in.declarations[number].name, operand: o}
+	r.variables[number] = c
 	in.routine = &r
 }
 

@@ -35,6 +35,8 @@ type Let struct {
 	unlowered
 	Var         *Var
 	Value, Body Expr
+	// Loop is that of a plan.Let.
+	Loop *plan.Loop
 }
 
 // Subquery is the Result of the only row of Rel, or EXISTS if Result is nil.
@@ -139,7 +141,7 @@ func (m *matcher) expr(a, b Expr) bool {
 		return m.renamed[a] == b
 	case *Let:
 		b := b.(*Let)
-		return m.expr(a.Value, b.Value) && !Summarize(a.Value).Volatile && m.rename([]*Var{a.Var}, []*Var{b.Var}) && m.expr(a.Body, b.Body)
+		return a.Loop == b.Loop && m.expr(a.Value, b.Value) && !Summarize(a.Value).Volatile && m.rename([]*Var{a.Var}, []*Var{b.Var}) && m.expr(a.Body, b.Body)
 	case *Subquery:
 		b := b.(*Subquery)
 		return m.rel(a.Rel, b.Rel) && m.expr(a.Result, b.Result)

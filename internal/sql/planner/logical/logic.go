@@ -139,7 +139,7 @@ func caseTruth(e *plan.Case) Expr {
 	switch {
 	case len(results) == 0:
 		return otherwise
-	case len(results) == 1 && Is(results[0], value.True) && !guards(e.Conditions[0], otherwise):
+	case len(results) == 1 && Is(results[0], value.True) && !guards(e.Conditions[0], otherwise) && !IsHandles(e.Conditions[0]):
 		return Or(Truth(e.Conditions[0]), otherwise)
 	default:
 		return &plan.Case{Conditions: e.Conditions[:len(results)], Results: results, Else: otherwise}

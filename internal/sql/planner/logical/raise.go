@@ -58,7 +58,10 @@ func After(checks []Expr, e Expr) Expr {
 
 // MayFail reports whether evaluating e can raise an error. Unlike Summary.Fallible, it looks into
 // subqueries and their policies, and does not count what only a limit can end.
-func MayFail(e Expr) bool { return failures{}.expr(e) }
+func MayFail(e Expr) bool { return failures{known: map[*Subquery]bool{}}.expr(e) }
+
+// FailsByRow is MayFail, apart from what reads no row, such as the cast of a claim.
+func FailsByRow(e Expr) bool { return failures{known: map[*Subquery]bool{}, byRow: true}.expr(e) }
 
 // MayFailOnSomeRows reports whether r can raise an error on one row after it has given another.
 func MayFailOnSomeRows(r Rel) bool {
@@ -88,32 +91,47 @@ func MayFailOnSomeRows(r Rel) bool {
 	return found
 }
 
-func (r *Expand) mayFail() bool { return r.Func.Name != "unnest" }
+func (r *Expand) mayFail() bool { return r.Func.Name != "unnest" && r.Func != Elements }
 
-// failures holds the subqueries that were found not to fail.
-type failures map[*Subquery]bool
+// failures is a search for what may fail.
+type failures struct {
+	// known holds the subqueries that were found not to.
+	known map[*Subquery]bool
+	byRow bool
+}
+
+// counts reports whether an expression that may fail is one that the search is for.
+func (safe failures) counts(e Expr) bool {
+	if !safe.byRow {
+		return true
+	}
+	sum := Summarize(e)
+	return !sum.Plain() || len(sum.Reads) > 0 || sum.Explicit
+}
 
 func (safe failures) expr(e Expr) bool {
 	switch e := e.(type) {
 	case *plan.Setting:
 		if optional, _ := Constant(e.Optional); !optional.IsTrue() {
-			return true
+			return safe.counts(e)
 		}
 	case *plan.Call:
 		if !e.Func.Infallible && !shiftsTime(e) {
-			return true
+			return safe.counts(e)
 		}
 	case *plan.Quantified:
 		if e.Func != nil && !e.Func.Infallible {
-			return true
+			return safe.counts(e)
 		}
+	case *plan.Caught:
+		return false
 	case *Let:
 		return safe.expr(e.Value) || safe.expr(e.Body)
 	case *Subquery:
-		if !safe[e] && (e.Result != nil && !atMostOne(e.Rel) || safe.expr(e.Result) || safe.rel(e.Rel)) {
+		if !safe.known[e] && (e.Result != nil && !atMostOne(e.Rel) || safe.expr(e.Result) || safe.rel(e.Rel)) {
 			return true
 		}
-		safe[e] = true
+		safe.known[e] = true
 	}
 	return slices.ContainsFunc(Operands(e), safe.expr)
 }

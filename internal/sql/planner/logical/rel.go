@@ -19,7 +19,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/plan"
 )
 
-// Rel is one of the pointer types in this file.
+// Rel is one of the pointer types in this file, or a Recursive.
 type Rel interface {
 	// Exposed lists the Vars that the relation's rows have. The caller must not change the list.
 	Exposed() []*Var
@@ -99,6 +99,8 @@ func hidesRows(r Rel) bool {
 		return hidesRows(r.Input)
 	case *Union:
 		return slices.ContainsFunc(r.Branches, func(b Branch) bool { return hidesRows(b.Rel) })
+	case *Recursive:
+		return hidesRows(r.Seed.Rel) || hidesRows(r.Step.Rel)
 	default:
 		return false
 	}

@@ -39,7 +39,7 @@ func (r *replacer) expr(e Expr) Expr {
 	var after Expr
 	switch e := e.(type) {
 	case *Let:
-		after = &Let{Var: e.Var, Value: r.expr(e.Value), Body: r.expr(e.Body)}
+		after = &Let{Var: e.Var, Value: r.expr(e.Value), Body: r.expr(e.Body), Loop: e.Loop}
 	case *Subquery:
 		after = &Subquery{Rel: r.rel(e.Rel), Result: r.expr(e.Result), Withholds: e.Withholds, OfDefiner: e.OfDefiner}
 	default:
@@ -69,6 +69,7 @@ func Rebuild(r Rel, rel func(Rel) Rel, expr func(Expr) Expr) Rel {
 	exprs := func(list []Expr) []Expr { return Each(list, expr) }
 	def := func(d Def) Def { d.Expr = expr(d.Expr); return d }
 	sort := func(s Sort) Sort { s.Expr = expr(s.Expr); return s }
+	branch := func(b Branch) Branch { return Branch{Rel: rel(b.Rel), Exprs: exprs(b.Exprs)} }
 	switch r := r.(type) {
 	case *Values:
 		return &Values{Vars: r.Vars, Rows: Each(r.Rows, exprs)}
@@ -91,7 +92,9 @@ func Rebuild(r Rel, rel func(Rel) Rel, expr func(Expr) Expr) Rel {
 	case *Limit:
 		return &Limit{Input: rel(r.Input), Order: Each(r.Order, sort), Count: expr(r.Count), Offset: expr(r.Offset), Spare: r.Spare}
 	case *Union:
-		return &Union{Vars: r.Vars, Branches: Each(r.Branches, func(b Branch) Branch { return Branch{Rel: rel(b.Rel), Exprs: exprs(b.Exprs)} })}
+		return &Union{Vars: r.Vars, Branches: Each(r.Branches, branch)}
+	case *Recursive:
+		return &Recursive{Vars: r.Vars, Previous: r.Previous, Seed: branch(r.Seed), Step: branch(r.Step), Distinct: r.Distinct}
 	default:
 		return r
 	}

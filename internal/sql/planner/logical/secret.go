@@ -45,6 +45,11 @@ func conceal(r Rel) {
 		for _, a := range r.Aggregates {
 			define(a.Var, a.Args...)
 		}
+	case *Recursive:
+		// A step may move a value to any column, so one secret among them makes each a secret.
+		for _, v := range r.Vars[:len(r.Previous)] {
+			define(v, slices.Concat(r.Seed.Exprs, r.Step.Exprs)...)
+		}
 	case *Union:
 		for _, branch := range r.Branches {
 			for i, v := range r.Vars {

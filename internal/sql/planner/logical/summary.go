@@ -64,6 +64,10 @@ type Summary struct {
 	Explicit, Raises bool
 	// Time is set if they hold a Time outside their subqueries.
 	Time bool
+	// Loop is set if they hold a loop outside their subqueries. That may take long, so it is not computed on the chance of a use.
+	Loop bool
+	// Repeats is set if they hold a loop or a recursion anywhere. Those have limits that a user can pass at little cost.
+	Repeats bool
 }
 
 // Summarize describes expressions, some of which may be nil.
@@ -85,6 +89,9 @@ func summarizeQuery(r Rel, result Expr) Summary {
 	var visit func(r Rel)
 	visit = func(r Rel) {
 		sum.Size++
+		if _, ok := r.(*Recursive); ok {
+			sum.Repeats = true
+		}
 		defines = append(defines, ownVars(r)...)
 		parts{rel: visit, expr: func(e Expr) { sum.add(e) }}.visit(r)
 	}
@@ -125,6 +132,9 @@ func (s *Summary) visit(e Expr) Expr {
 	case *Let:
 		s.add(e.Value, e.Body)
 		delete(s.Reads, e.Var)
+		if e.Loop != nil {
+			s.Fallible, s.Loop, s.Repeats = true, true, true
+		}
 	case *Subquery:
 		s.subquery(e)
 	}
@@ -157,6 +167,7 @@ func (s *Summary) subquery(e *Subquery) {
 	s.Volatile = s.Volatile || e.summary.Volatile
 	s.Explicit, s.Raises = s.Explicit || e.summary.Explicit, s.Raises || e.summary.Raises
 	s.Input = s.Input || e.summary.Input
+	s.Repeats = s.Repeats || e.summary.Repeats
 	s.Session = s.Session || e.summary.Session
 }
 
@@ -169,6 +180,8 @@ func ownVars(r Rel) []*Var {
 		return defined(r.Defs)
 	case *Window:
 		return r.Vars
+	case *Recursive:
+		return r.defined()
 	default:
 		return r.Exposed()
 	}

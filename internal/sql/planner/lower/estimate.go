@@ -49,6 +49,8 @@ func (l *Lowerer) rate(r logical.Rel, conditions []expr) rating {
 			worst = min(worst, l.rate(branch.Rel, forBranch(r, branch, pushed)))
 		}
 		return worst
+	case *logical.Recursive:
+		return min(l.rate(r.Seed.Rel, nil), selective)
 	case *logical.Compute:
 		return l.rate(r.Input, pushed)
 	case *logical.Group:

@@ -186,13 +186,15 @@ func (p prober) byCases(e expr) expr {
 func (p prober) branches(conditions, results []expr, otherwise expr, isCase bool) choice {
 	var alternatives []choice
 	var passed probe
-	afterSubquery, afterRow := false, false
+	afterSubquery, afterRow, protected := false, false, false
 	add := func(parts ...expr) {
 		found := p.implied(p.inOrder(parts))
 		if len(passed.when) > 0 && !found.trivial() && p.summarize(parts...).Fallible {
 			found = logical.Each(found, func(one probe) probe { return p.merge(passed, one) })
 		}
-		if afterSubquery || afterRow {
+		if protected {
+			found = p.unlessCaught(found)
+		} else if afterSubquery || afterRow {
 			found = p.unlessFailing(found, afterRow)
 		}
 		alternatives = append(alternatives, found)
@@ -200,9 +202,12 @@ func (p prober) branches(conditions, results []expr, otherwise expr, isCase bool
 	for i, condition := range conditions {
 		afterRow = afterRow || isCase && p.reads(condition, p.own)
 		add(condition, results[i])
-		if p.fixed(condition, p.own) {
+		switch {
+		case p.fixed(condition, p.own):
 			passed.when = append(passed.when, logical.Not(logical.IsTrue(condition)))
-		} else if !p.reads(condition, p.own) {
+		case logical.IsHandles(condition):
+			protected = true
+		case !p.reads(condition, p.own):
 			afterSubquery = true
 		}
 	}

@@ -22,6 +22,9 @@ func (l *Lowerer) failsOnRows(q *logical.Query) bool {
 }
 
 func (s *failureSearch) rel(r logical.Rel) logical.Rel {
+	if _, ok := r.(*logical.Recursive); ok {
+		s.found = true // It fails if it goes too deep.
+	}
 	logical.Rebuild(r, s.rel, s.expr)
 	return r
 }

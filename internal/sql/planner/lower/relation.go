@@ -32,7 +32,7 @@ func (s *scope) relation(r logical.Rel, want request) stream {
 func (s *scope) node(r logical.Rel, want request) stream {
 	switch r := r.(type) {
 	case *logical.Scan:
-		return s.scan(r, want)
+		return s.scan(s.turnWalks(r, want.where), want)
 	case *logical.Select:
 		return s.join(r, want)
 	case *logical.Clock:
@@ -49,6 +49,8 @@ func (s *scope) node(r logical.Rel, want request) stream {
 		return s.window(r, want)
 	case *logical.Limit:
 		return s.limit(r, want)
+	case *logical.Recursive:
+		return s.recursive(r, want)
 	case *logical.Union:
 		return s.union(r, want)
 	default:

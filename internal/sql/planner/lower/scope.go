@@ -28,6 +28,9 @@ type Lowerer struct {
 	derived map[*logical.Scan][]expr
 	// disclosed has the expressions of secret columns that the user may read.
 	disclosed []condition
+	// turned has the relations whose walks have been looked at, and turnedScans the scans whose policies have.
+	turned      map[logical.Rel]turned
+	turnedScans map[*logical.Scan]*logical.Scan
 	// asksUntil is what is left of the budget when the search for alternatives ends.
 	asksUntil int
 	// canPry reports whether the query has a part that may fail on a row that a probe fetches in excess.
@@ -60,7 +63,10 @@ type subplan struct {
 
 // New makes a Lowerer. Its methods report errors through logical.Fail.
 func New(budget *logical.Budget, live bool) *Lowerer {
-	return &Lowerer{budget: budget, live: live, policies: map[*logical.Scan][]choice{}, derived: map[*logical.Scan][]expr{}, lowering: newLowering(nil)}
+	return &Lowerer{
+		budget: budget, live: live, policies: map[*logical.Scan][]choice{}, derived: map[*logical.Scan][]expr{},
+		turned: map[logical.Rel]turned{}, turnedScans: map[*logical.Scan]*logical.Scan{}, lowering: newLowering(nil),
+	}
 }
 
 func (l *Lowerer) summarize(exprs ...expr) logical.Summary {
@@ -120,7 +126,7 @@ func closed(e expr, lets []*logical.Var) plan.Expr {
 	case *logical.Literal:
 		return &plan.Const{Value: e.Value}
 	case *logical.Let:
-		return &plan.Let{Value: closed(e.Value, lets), Body: closed(e.Body, append([]*logical.Var{e.Var}, lets...))}
+		return &plan.Let{Value: closed(e.Value, lets), Body: closed(e.Body, append([]*logical.Var{e.Var}, lets...)), Loop: e.Loop}
 	case *logical.Var:
 		if depth := slices.Index(lets, e); depth >= 0 {
 			return &plan.Local{Depth: depth}
@@ -162,7 +168,7 @@ func (f *frame) expr(e expr) plan.Expr {
 	}
 	sum := f.summarize(e)
 	independent := !sum.Reads.Meets(f.local)
-	if sum.Plain() && independent {
+	if sum.Plain() && independent && (!sum.Loop || len(sum.Reads) == 0) {
 		return f.argument(e)
 	}
 	if search := f.searched(e); search != nil && f.live {
@@ -177,7 +183,7 @@ func (f *frame) expr(e expr) plan.Expr {
 	case *logical.Var:
 		return &plan.Local{Depth: len(f.lets) - 1 - slices.Index(f.lets, e)}
 	case *logical.Let:
-		let := &plan.Let{Value: f.expr(e.Value)}
+		let := &plan.Let{Value: f.expr(e.Value), Loop: e.Loop}
 		f.lets, f.local[e.Var] = append(f.lets, e.Var), true
 		let.Body = f.expr(e.Body)
 		f.lets = f.lets[:len(f.lets)-1]
@@ -186,6 +192,10 @@ func (f *frame) expr(e expr) plan.Expr {
 		apply := f.query(source{e.Rel, e.Result})
 		apply.Args = afresh(apply.Args, sum)
 		return &plan.Subquery{Apply: apply, Exists: e.Result == nil}
+	case *plan.Caught:
+		if sum.Subquery {
+			return f.attempt(e)
+		}
 	case *plan.Compare:
 		if !f.reads(e.Left, f.local) && f.reads(e.Right, f.local) {
 			return &plan.Compare{Op: e.Op.Flipped(), Left: f.expr(e.Right), Right: f.expr(e.Left)}

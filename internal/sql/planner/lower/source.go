@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -18,27 +17,12 @@ type source struct {
 	result expr
 }
 
-var elements = &builtin.SetFunc{
-	Name: "elements",
-	Eval: func(args []value.Value, yield func([]value.Value) error) error {
-		if args[0].IsNull() {
-			return nil
-		}
-		for _, element := range args[0].Elements() {
-			if err := yield([]value.Value{element}); err != nil {
-				return err
-			}
-		}
-		return nil
-	},
-}
-
 // throughSubquery finds a source for a condition that reads both the scan and a subquery.
 func (p prober) throughSubquery(e expr) choice {
 	if v, k := membership(e, p.own); v != nil && len(k.values) <= 1 && !comparesTime(e) && !p.summarize(k.operands()...).Reads.Meets(p.own) {
 		column := slices.Index(p.scan.Vars, v)
 		if k.array != nil {
-			rows := &logical.Expand{Func: elements, Args: []expr{k.array}, Vars: logical.NewVars(2)}
+			rows := &logical.Expand{Func: logical.Elements, Args: []expr{k.array}, Vars: logical.NewVars(2)}
 			return p.sourced(column, source{rows, rows.Vars[0]})
 		}
 		return p.sourced(column, source{&logical.Select{}, k.values[0]})
@@ -46,6 +30,9 @@ func (p prober) throughSubquery(e expr) choice {
 	for _, part := range required(e) {
 		// EXISTS is never NULL, so it says something only if it is the whole condition.
 		if sub, ok := part.(*logical.Subquery); ok && (sub.Result != nil || part == e) {
+			if walked := p.walked(sub); walked != nil {
+				return p.implied(walked)
+			}
 			if found := p.throughRows(sub); found != nil {
 				return found
 			}
@@ -77,9 +64,14 @@ type keyed struct {
 	rating rating
 }
 
+// pries reports whether the query's errors could tell which keys a definer's subquery supplies.
+func (p prober) pries(sub *logical.Subquery) bool {
+	return sub.OfDefiner && (sub.Withholds || p.canPry != nil && p.canPry())
+}
+
 // keysOfRows gives a source for each column that a relation is correlated on, the narrowest first.
 func (p prober) keysOfRows(sub *logical.Subquery) (found []keyed) {
-	pried := sub.OfDefiner && (sub.Withholds || p.canPry != nil && p.canPry())
+	pried := p.pries(sub)
 	if pried && sub.Result != nil {
 		return nil // The function need not tell a row that gives NULL or false from no row.
 	}

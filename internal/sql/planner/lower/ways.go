@@ -72,7 +72,7 @@ func (p prober) splits(e expr, implied choice) (factors []choice) {
 	if sum := p.summarize(e); !sum.Subquery || sum.Volatile || !sum.Reads.Meets(p.own) {
 		return factors
 	}
-	if sub, ok := e.(*logical.Subquery); ok && sub.Result == nil {
+	if sub, ok := e.(*logical.Subquery); ok && sub.Result == nil && p.walked(sub) == nil {
 		found := p.keysOfRows(sub)
 		return append(factors, logical.Each(found[len(factors):], func(k keyed) choice { return k.probes })...)
 	}

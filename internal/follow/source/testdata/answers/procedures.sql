@@ -277,17 +277,17 @@ CREATE TABLE rec (a numeric(3, 1))
 CREATE FUNCTION prefix() RETURNS text LANGUAGE plpgsql AS $$ DECLARE r rec; BEGIN SELECT 1.25 INTO r; RETURN r.a; END $$
 ! type rec ? SELECT prefix()
 CREATE FUNCTION part() RETURNS text LANGUAGE plpgsql AS $$ DECLARE r one; BEGIN r.name := 'a'; RETURN r.name; END $$
-! cannot be read ? SELECT part()
+? SELECT part()
 CREATE FUNCTION cursored() RETURNS int LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT 1; BEGIN RETURN 1; END $$
 ! cursor ? SELECT cursored()
 CREATE FUNCTION caught() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 2; END $$
-! EXCEPTION ? SELECT caught()
+? SELECT caught()
 CREATE FUNCTION asserted() RETURNS int LANGUAGE plpgsql AS $$ BEGIN ASSERT false; RETURN 1; END $$
-! ASSERT ? SELECT asserted()
+? SELECT asserted()
 CREATE FUNCTION dynamic() RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY EXECUTE 'SELECT 1'; END $$
 ! EXECUTE ? SELECT dynamic()
 CREATE FUNCTION nexts() RETURNS TABLE (a int) LANGUAGE plpgsql AS $$ BEGIN a := 1; RETURN NEXT; END $$
-! RETURN NEXT ? SELECT nexts()
+? SELECT nexts()
 CREATE FUNCTION preset() RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE r record NOT NULL := ROW(1); BEGIN RETURN r IS NULL; END $$
 ! record variable ? SELECT preset()
 

@@ -1,0 +1,17 @@
+package logical
+
+import "slices"
+
+// Recursive is a plan.Recurse. The last of its Vars is the depth.
+type Recursive struct {
+	Vars []*Var
+	// Previous is the row that Step is run for.
+	Previous   []*Var
+	Seed, Step Branch
+	Distinct   bool
+}
+
+// Exposed implements Rel.
+func (r *Recursive) Exposed() []*Var { return r.Vars }
+
+func (r *Recursive) defined() []*Var { return slices.Concat(r.Vars, r.Previous) }

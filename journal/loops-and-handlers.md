@@ -1,0 +1,42 @@
+# PL/pgSQL's loops and EXCEPTION blocks
+
+## The problem
+
+A body becomes [one expression](function-bodies.md), so that its subqueries can supply a scan's keys. Loops and handlers have no place in a `CASE`. An interpreter would
+have made every helper with `EXCEPTION WHEN OTHERS THEN RETURN false` opaque, and that is the commonest form of them.
+
+## Handlers
+
+PostgreSQL does not roll back variables, so a handler must know which statement failed. Each statement that may fail is therefore tried by itself:
+`CASE WHEN its error is handled THEN handler ELSE the rest END`. The rest is unchanged, and still gives probes. Those are guarded, since a probe must not raise an error that would have been caught.
+
+A cell that fails is closed, and nothing then says when it would succeed. Catching its error would have left the answer stale.
+
+| option | verdict |
+|---|---|
+| Carry errors as rows through every operator | Exact and cheap, and doubles each operator. Not built. |
+| Refuse a handler around a subquery that may fail | A cast of a claim may fail, so nearly all would be refused. |
+| **Watch the failed subquery's tables whole, and try again** | Chosen. It is dear only while something fails. |
+
+An error in a cell that is already live still rebuilds the user's windows, and the attempt then catches it at the start. We had assumed that such an error always reached
+the top. A probe's guard could already swallow it, so it now sticks to the pass.
+
+## Loops
+
+| option | verdict |
+|---|---|
+| Unroll | Only for constant ranges. |
+| A recursion with a row for each round | It keeps a cell for each round, also of a loop that reads no table. |
+| **An expression that repeats a `Let`** | Chosen. Its subqueries are ordinary cells, so running it again reads nothing. |
+
+Two kinds of loop do better than that. One whose rounds are independent becomes a join or an `EXISTS`. One that [climbs a tree](recursion.md) becomes a recursion.
+
+## Wrong guesses
+
+- A function's result is converted after its blocks have ended, so no handler catches that.
+- A loop that read no row of its subplan was computed ahead, like any argument. Two nested loops in a `CASE` arm that was never taken then ran until the test timed out.
+- Copying a loop into each place that reads its variables passed the planner's budget with two levels and two handlers. Inner loops, and those that read a row, are now computed once.
+- The parser's output has no block's variables, and drops the variable of `RETURN NEXT r`. Both come from the tokens.
+- PostgreSQL itself is not steady: `owner = me()` with a NULL owner and a bad claim was caught on the first call in a statement, and gave NULL once an earlier call had failed. We give the first answer.
+- Our messages are not PostgreSQL's word for word, so `SQLERRM` in a result is refused, once a query gets there.
+
