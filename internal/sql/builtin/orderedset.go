@@ -13,18 +13,22 @@ import (
 func OrderedSet(name string, args []value.Type) (*Func, error) {
 	float, sorted := value.Of(value.BaseFloat8), args[0].Unmodified()
 	_, notNumber := Cast(sorted.Element(), float, Implicit)
-	oneFraction := len(args) == 2 && !args[1].Array
 	f := &Func{Name: name, Args: []value.Type{sorted, float}, Result: sorted.Element()}
 	switch {
 	case name == "mode" && len(args) == 1:
 		f.Args, f.Eval = f.Args[:1], mode
-	case name == "percentile_disc" && oneFraction:
-		f.Eval = percentile(discrete)
-	case name == "percentile_cont" && oneFraction && notNumber == nil:
-		f.Args[0], f.Result, f.Eval = float.ArrayOf(), float, percentile(continuous)
+		return f, nil
+	case name == "percentile_disc" && len(args) == 2:
+		f.Eval = percentiles(discrete)
+	case name == "percentile_cont" && len(args) == 2 && notNumber == nil:
+		f.Args[0], f.Result, f.Eval = float.ArrayOf(), float, percentiles(continuous(betweenFloats))
+	case name == "percentile_cont" && len(args) == 2:
+		f.Result = value.Of(value.BaseInterval)
+		f.Args[0], f.Eval = f.Result.ArrayOf(), percentiles(continuous(betweenIntervals))
 	default:
 		return nil, sqlerr.Unsupported("this form of %s WITHIN GROUP", name)
 	}
+	f.Args[1].Array, f.Result.Array = args[1].Array, args[1].Array
 	return f, nil
 }
 
@@ -50,33 +54,60 @@ func mode(args []value.Value) (value.Value, error) {
 	return best, nil
 }
 
-func percentile(pick func(values []value.Value, fraction float64) value.Value) evalFunc {
+// percentile gives the value at a fraction of the way through some, of which there is at least one.
+type percentile func(values []value.Value, fraction float64) (value.Value, error)
+
+// percentiles takes a fraction, or an array of them.
+func percentiles(pick percentile) evalFunc {
 	return func(args []value.Value) (value.Value, error) {
-		if args[1].IsNull() {
-			return value.Null, nil
-		}
-		fraction := args[1].Float()
-		if fraction < 0 || fraction > 1 || math.IsNaN(fraction) {
-			return value.Null, sqlerr.New(sqlerr.NumericValueOutOfRange, "percentile value %g is not between 0 and 1", fraction)
-		}
 		values := withoutNulls(args[0])
-		if len(values) == 0 {
-			return value.Null, nil
+		at := func(v value.Value) (value.Value, error) {
+			switch fraction := v.Float(); {
+			case fraction < 0 || fraction > 1 || math.IsNaN(fraction):
+				return value.Null, sqlerr.New(sqlerr.NumericValueOutOfRange, "percentile value %g is not between 0 and 1", fraction)
+			case v.IsNull() || len(values) == 0:
+				return value.Null, nil
+			default:
+				return pick(values, fraction)
+			}
 		}
-		return pick(values, fraction), nil
+		switch {
+		case args[1].Kind() != value.KindArray:
+			return at(args[1])
+		case len(values) == 0:
+			return value.Null, nil
+		default:
+			return args[1].MapElements(at)
+		}
 	}
 }
 
-func discrete(values []value.Value, fraction float64) value.Value {
-	return values[max(int(math.Ceil(fraction*float64(len(values))))-1, 0)]
+func discrete(values []value.Value, fraction float64) (value.Value, error) {
+	return values[max(int(math.Ceil(fraction*float64(len(values))))-1, 0)], nil
 }
 
 // continuous converts its products, so that no processor fuses them with a sum and rounds otherwise.
-func continuous(values []value.Value, fraction float64) value.Value {
-	whole, part := math.Modf(float64(fraction * float64(len(values)-1)))
-	if part == 0 {
-		return values[int(whole)]
+func continuous(between func(low, high value.Value, part float64) (value.Value, error)) percentile {
+	return func(values []value.Value, fraction float64) (value.Value, error) {
+		whole, part := math.Modf(float64(fraction * float64(len(values)-1)))
+		if part == 0 {
+			return values[int(whole)], nil
+		}
+		return between(values[int(whole)], values[int(whole)+1], part)
 	}
-	low, high := values[int(whole)].Float(), values[int(whole)+1].Float()
-	return value.Float8(low + float64(part*(high-low)))
+}
+
+func betweenFloats(low, high value.Value, part float64) (value.Value, error) {
+	return value.Float8(low.Float() + float64(part*(high.Float()-low.Float()))), nil
+}
+
+func betweenIntervals(low, high value.Value, part float64) (value.Value, error) {
+	gap, err := addIntervals(high, low, -1)
+	if err == nil {
+		gap, err = multiplyInterval(gap, value.Float8(part))
+	}
+	if err != nil {
+		return value.Null, err
+	}
+	return addIntervals(gap, low, 1)
 }

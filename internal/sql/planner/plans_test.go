@@ -204,7 +204,7 @@ func TestRefusals(t *testing.T) {
 		"SELECT (SELECT max(u.id)) FROM users u":                         "outer query",
 		"SELECT sum(id) OVER (ORDER BY id RANGE 1 PRECEDING) FROM users": "RANGE",
 		"WITH RECURSIVE r AS (SELECT 1 UNION (TABLE r LIMIT 1)) TABLE r": "LIMIT or OFFSET over the recursive reference",
-		"SELECT generate_series(1, 2), generate_series(1, 3)":            "more than one set-returning",
+		"SELECT generate_series(1, 2), generate_series(1, 3) GROUP BY 1": "several set-returning",
 	} {
 		_, err := planner.Live(cat, "authenticated", sql)
 		if err == nil || sqlerr.From(err).Code != sqlerr.FeatureNotSupported || !strings.Contains(err.Error(), named) {

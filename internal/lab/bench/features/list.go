@@ -130,6 +130,10 @@ var list = []feature{
 	{name: "top 20 with rank()", param: groupOf,
 		sql: "SELECT id, n, rank() OVER (ORDER BY n DESC) FROM items WHERE group_id = $1 ORDER BY n DESC, id LIMIT 20"},
 	{name: "top 20 with a total", sql: "SELECT id, n, count(*) OVER () FROM items WHERE group_id = $1 " + newest, param: groupOf},
+	{name: "two set functions", param: groupOf,
+		sql: "SELECT id, generate_subscripts(tags, 1), unnest(tags) FROM (SELECT * FROM items WHERE group_id = $1 " + newest + ") top ORDER BY 1, 2"},
+	{name: "percentiles of intervals", param: own,
+		sql: "SELECT percentile_cont(ARRAY[0.5, 1]) WITHIN GROUP (ORDER BY n * interval '1 second') FROM items WHERE owner_id = $1"},
 	{name: "WITH RECURSIVE", param: groupOf, do: "INSERT INTO folders VALUES (0, 22)", undo: "DELETE FROM folders WHERE id = 0",
 		sql: `WITH RECURSIVE below (id, depth) AS (SELECT $1::int, 0 UNION ALL SELECT f.id, depth + 1 FROM folders f JOIN below ON parent_id = below.id)
 		SELECT * FROM below ORDER BY id LIMIT 100`},

@@ -16,9 +16,9 @@ type calls struct {
 	aggregates []logical.Aggregate
 	groupings  []groupingCall
 	windows    []*logical.Window
-	// set is the rows of the one set-returning function, which setCall calls.
-	set     *query
-	setCall invocation
+	// set is the rows of all the set-returning functions in sets.
+	set  *query
+	sets []setCall
 	// definitions is the WINDOW clause, and named has them once they are needed.
 	definitions []*pg.Node
 	named       windowDefs

@@ -27,6 +27,7 @@ func (s *selection) group() {
 	if set := s.calls.set; set != nil && slices.ContainsFunc(keys, func(c *column) bool { return c.expands }) {
 		// Grouping by a function's rows expands them first.
 		refuseIf(len(s.calls.windows) > 0, "a window function together with grouping by a set-returning function")
+		refuseIf(len(s.calls.sets) > 1, "grouping by one of several set-returning functions")
 		s.rel, s.calls.set = logical.Join(s.rel, s.actualRel(set.Rel)), nil
 		for _, c := range s.targets {
 			c.expands = false
