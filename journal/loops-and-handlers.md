@@ -39,4 +39,3 @@ Two kinds of loop do better than that. One whose rounds are independent becomes 
 - The parser's output has no block's variables, and drops the variable of `RETURN NEXT r`. Both come from the tokens.
 - PostgreSQL itself is not steady: `owner = me()` with a NULL owner and a bad claim was caught on the first call in a statement, and gave NULL once an earlier call had failed. We give the first answer.
 - Our messages are not PostgreSQL's word for word, so `SQLERRM` in a result is refused, once a query gets there.
-

@@ -30,6 +30,9 @@ func (s *scope) joinSet(in invocation, q *query) operand {
 	default:
 		s.calls.set, s.calls.sets = s.inLockstep(s.calls.set, q), append(s.calls.sets, setCall{in, q})
 	}
+	if q.ordinality != nil && len(q.columns) > 1 {
+		q.present = q.columns[0].expr // It is a key, so it is NULL only once the function has ended.
+	}
 	return s.wholeRow(&entry{
 		columns: q.columns, scalar: len(q.columns) == 1 && !q.composite, rowType: q.rowType, nullable: q.present != nil, present: q.present,
 	})
