@@ -109,7 +109,7 @@ func (ix *index) key(b *batch, v *view, row value.Row, slot uint32) string {
 
 // edits gives what changes do to the index, unsorted. They may be in the memory of scratch.
 func (ix *index) edits(v *view, changes []change, at lsn.Position, scratch *batch) []tree.Entry {
-	for len(changes) > 0 && ix.ignores(&changes[0]) {
+	for used := ix.uses(); len(changes) > 0 && changes[0].same.Covers(used); {
 		changes = changes[1:] // Often that is all of them, and no goroutine is needed.
 	}
 	return gather(len(changes), editing{ix, v, changes, at}, scratch, editing.add)
@@ -143,11 +143,15 @@ func (e editing) add(b *batch, i int) {
 }
 
 // ignores reports whether a change surely leaves the row's key as it is.
-func (ix *index) ignores(c *change) bool {
+func (ix *index) ignores(c *change) bool { return c.same.Covers(ix.uses()) }
+
+// uses gives the columns that keys are made from.
+func (ix *index) uses() entry.ColumnSet {
+	used := entry.Columns(ix.reads...)
 	for _, column := range ix.columns {
-		if column.Column >= 0 && !c.same.Covers(entry.Columns(column.Column)) {
-			return false
+		if column.Column >= 0 {
+			used |= entry.Columns(column.Column)
 		}
 	}
-	return c.same.Covers(entry.Columns(ix.reads...))
+	return used
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/large"
@@ -62,6 +63,8 @@ type slabs struct {
 	// currentBytes and usedBytes add up usage.
 	currentBytes, usedBytes int
 	retired                 queue[retiredSlab]
+	// spare has empty slabs of the full size, which were made while a large transaction was open.
+	spare [][]byte
 }
 
 // block is a slab's memory. That of a lone row has only its header, since the row may later be held in
@@ -107,7 +110,7 @@ func (s *slabs) reserve(rowBytes int) place {
 		number, rowBytes = s.add(headerBytes), 0
 	} else {
 		if s.room < bytes {
-			s.room = min(max(s.currentBytes/4, minSlabBytes, bytes), maxSlabBytes)
+			s.room = max(s.nextBytes(), bytes)
 			s.open = s.add(s.room)
 		}
 		number, s.room = s.open, s.room-bytes
@@ -119,13 +122,35 @@ func (s *slabs) reserve(rowBytes int) place {
 	return p
 }
 
+// nextBytes is the size of the next slab.
+func (s *slabs) nextBytes() int { return min(max(s.currentBytes/4, minSlabBytes), maxSlabBytes) }
+
 func (s *slabs) add(bytes int) (number uint32) {
 	number = s.blocks.take()
-	if s.blocks.at(number).bytes = make([]byte, bytes); int(number) == len(s.usage) {
+	if s.blocks.at(number).bytes = s.allocate(bytes); int(number) == len(s.usage) {
 		s.usage = append(s.usage, slabUsage{})
 	}
 	s.list(s.blocks.at(number).bytes)
 	return number
+}
+
+func (s *slabs) allocate(bytes int) []byte {
+	last := len(s.spare) - 1
+	if last < 0 || bytes != maxSlabBytes {
+		return make([]byte, bytes)
+	}
+	slab := s.spare[last]
+	s.spare = slices.Delete(s.spare, last, last+1)
+	return slab
+}
+
+// spareSlab writes to each page, since the kernel provides one only then.
+func spareSlab() []byte {
+	slab := make([]byte, maxSlabBytes)
+	for i := 0; i < len(slab); i += 4 << 10 {
+		slab[i] = 0
+	}
+	return slab
 }
 
 // put copies a version's row to its place, and gives the copy. Different places may be put at once.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
@@ -25,7 +26,14 @@ type stage struct {
 	// claimed has the rows that are guessed at. A second op on one of them gets no guess.
 	claimed map[*header]struct{}
 	ops     int
+	spares  map[*table]*spares
 	usedAt  int64 // Store.seconds at the last part
+}
+
+// spares has empty slabs for the bytes that guesses add to a table.
+type spares struct {
+	bytes int
+	slabs [][]byte
 }
 
 // guess is the effect of one update or delete. It holds until the old row's header is disowned, which
@@ -46,7 +54,7 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 	defer s.writer.Unlock()
 	st, current := &s.tx.stage, s.schema.Load()
 	if st.usedAt = s.seconds.Load(); st.guesses == nil {
-		st.guesses, st.claimed = map[*entry.Part][]guess{}, map[*header]struct{}{}
+		st.guesses, st.claimed, st.spares = map[*entry.Part][]guess{}, map[*header]struct{}{}, map[*table]*spares{}
 	}
 	var fresh [][]guess
 	for _, part := range parts {
@@ -70,10 +78,27 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 			st.claim(g)
 			if g.view != nil && g.old != "" {
 				expected = append(expected, entry.TableChange{Table: g.op.Table, Same: g.same, Change: entry.Change{Old: g.old, New: g.new}})
+				st.provide(g.view.table, len(g.new))
 			}
 		}
 	}
 	return expected
+}
+
+// provide makes room for a new row, if that would go in a slab of the full size.
+func (st *stage) provide(t *table, rowBytes int) {
+	if rowBytes == 0 || rowBytes > loneBytes || t.slabs.nextBytes() < maxSlabBytes {
+		return
+	}
+	s := st.spares[t]
+	if s == nil {
+		s = &spares{}
+		st.spares[t] = s
+	}
+	s.bytes += headerBytes + rowBytes
+	if len(s.slabs) < s.bytes/maxSlabBytes {
+		s.slabs = append(s.slabs, spareSlab())
+	}
 }
 
 // claim withdraws a guess if its row has one already.
@@ -131,6 +156,10 @@ func (st *stage) net(current *schema, d *draft, parts []*entry.Part) (guessed bo
 	if guessed = st.appendChanges(current, d, parts); !guessed {
 		d.changes = recycle(d.changes)
 	}
+	t := current.views[d.table].table
+	if s := st.spares[t]; s != nil {
+		t.slabs.spare, s.slabs = s.slabs, nil
+	}
 	return guessed
 }
 
@@ -140,8 +169,11 @@ func (st *stage) appendChanges(current *schema, d *draft, parts []*entry.Part) b
 	for _, part := range parts {
 		guesses := st.guesses[part]
 		for i := range guesses {
+			if i+2*lookAhead < len(guesses) {
+				prefetch.Of(guesses[i+2*lookAhead].header).Fetch()
+			}
 			g := &guesses[i]
-			if g.op.Table != d.table {
+			if g.view != v && g.op.Table != d.table {
 				continue
 			}
 			if g.view != v || g.header.version() == none {

@@ -91,3 +91,47 @@ func TestTheGuessesOfATransactionThatNeverCommitsAreDropped(t *testing.T) {
 		t.Error("the guesses are kept")
 	}
 }
+
+func TestACommitFillsTheSlabsThatWereMadeWhileItWasOpen(t *testing.T) {
+	const rows = 20_000
+	s := New(Options{})
+	if _, err := s.Apply(seedJobs(rows)); err != nil {
+		t.Fatal(err)
+	}
+	ops := make([]entry.Op, rows)
+	for n := range ops {
+		ops[n] = update(job(n, "done", 1))
+	}
+	parts, v := entry.Split(ops), s.schema.Load().views[jobs]
+	s.Stage(parts)
+	if len(s.tx.stage.spares[v.table].slabs) == 0 {
+		t.Fatal("no slab was made")
+	}
+	c, err := s.Apply(&entry.Entry{Position: 2, Ops: ops, Parts: parts})
+	if err != nil || len(c.Changes) != rows || len(v.slabs.spare) > 0 {
+		t.Fatalf("%d changes left %d slabs unused: %v", len(c.Changes), len(v.slabs.spare), err)
+	}
+	for n, change := range c.Changes {
+		if change.New != ops[n].New {
+			t.Fatalf("row %d is %v", n, change.New)
+		}
+	}
+}
+
+func TestTheVacuumOfALargeCommitIsSpreadOverTime(t *testing.T) {
+	h := history{newOps: 40_000}
+	rounds := func(commits int) (ops int) {
+		for range commits {
+			ops += h.round()
+			h.newOps, h.elapsed = h.newOps+2, h.elapsed+50
+		}
+		return ops
+	}
+	if ops := rounds(400); ops > 4000 {
+		t.Errorf("its first 20 ms answer for %d ops", ops)
+	}
+	rounds(20_000)
+	if h.owedOps > roundOps {
+		t.Errorf("a second later %d are owed", h.owedOps)
+	}
+}

@@ -95,10 +95,11 @@ func (s *Store) noteUnsaved(v *view, changes []change) {
 	}
 	for i := range changes {
 		c := &changes[i]
-		if c.old != "" {
+		// Where both have one key, the new row is the one in the cache.
+		if c.old != "" && (c.new == "" || v.primary.keyless || !v.primary.ignores(c)) {
 			note(c, c.old)
 		}
-		if c.new != "" && (c.old == "" || v.primary.keyless || !v.primary.ignores(c)) {
+		if c.new != "" {
 			note(c, c.new)
 		}
 	}

@@ -18,9 +18,10 @@ const (
 	// A commit counts as at least one op for each opBytes of rows that it supersedes. Otherwise wide
 	// rows would fill slabs faster than rounds empty them.
 	opBytes = 256
-	// A round answers for at least this fraction of the ops since earlier rounds, which spreads a
-	// large transaction's work over the commits after it.
-	roundShare = 16
+	// A round answers for at most this fraction of the ops that earlier rounds have left. Beside many small commits it takes
+	// less, so that a large transaction's work is spread over about spreadMicros, and not over the commits that wait behind it.
+	roundShare   = 16
+	spreadMicros = 1_000_000
 	// roundMargin is how much more a round may free than its ops can have left behind.
 	roundMargin = 4
 	// A commit time that is this far before the last one is a clock that was set back, rather than
@@ -54,8 +55,9 @@ type history struct {
 	floor           lsn.Position
 	warnings        rate.Sometimes
 
-	owedOps   int
-	lastRound int64
+	// newOps counts those since the last round, and owedOps what rounds have left.
+	newOps, owedOps int
+	lastRound       int64
 }
 
 type mark struct {
@@ -114,16 +116,18 @@ func (h *history) record(e *entry.Entry, nowMicros int64, ops int, bytes int64) 
 	}
 	h.bytes += min(bytes, h.maxBytes/leastCommits)
 	h.recent.push(mark{e.Position, h.elapsed, nowMicros, h.bytes})
-	h.owedOps += 1 + ops
+	h.newOps += 1 + ops
 }
 
 // round gives the number of ops that a round of vacuum is to answer for, or 0 if none is due.
 func (h *history) round() (ops int) {
-	if h.owedOps < roundOps && h.elapsed-h.lastRound < roundMicros {
+	micros := min(h.elapsed-h.lastRound, spreadMicros)
+	if h.newOps < roundOps && micros < roundMicros {
 		return 0
 	}
-	ops = max(roundOps, h.owedOps/roundShare)
-	h.owedOps, h.lastRound = max(0, h.owedOps-ops), h.elapsed
+	paced := h.newOps + int(int64(h.owedOps)*micros/spreadMicros)
+	ops = roundOps + min(h.owedOps/roundShare, paced)
+	h.newOps, h.owedOps, h.lastRound = 0, max(0, h.owedOps+h.newOps-ops), h.elapsed
 	return ops
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -127,8 +128,32 @@ type versionWrite struct {
 	at, horizon lsn.Position
 }
 
+// lookAhead is how many changes of a large transaction wait for memory at once.
+const lookAhead = 8
+
+// prefetch asks for the memory that a later change names, and for what that of a sooner one leads to.
+func (w *versionWrite) prefetch(soon, later *change) {
+	if later.old != "" {
+		prefetch.Of(w.slabs.header(later.oldPlace)).Fetch()
+		prefetch.Of(w.versions.at(later.oldVersion)).Fetch()
+		prefetch.Of(w.slots.at(later.slot)).Fetch()
+	}
+	if later.new != "" {
+		prefetch.Of(w.versions.at(later.newVersion)).Fetch()
+		prefetch.Text(later.new).Fetch()
+	}
+	if soon.old != "" {
+		if skipTo := w.versions.at(soon.oldVersion).far; skipTo != none {
+			prefetch.Of(w.versions.at(skipTo)).Fetch()
+		}
+	}
+}
+
 func (w versionWrite) run(start, end int) {
 	for i := start; i < end; i++ {
+		if i+2*lookAhead < end {
+			w.prefetch(&w.changes[i+lookAhead], &w.changes[i+2*lookAhead])
+		}
 		c := &w.changes[i]
 		if c.old != "" {
 			w.slabs.header(c.oldPlace).disown()
