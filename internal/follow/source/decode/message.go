@@ -2,6 +2,7 @@ package decode
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"strings"
 )
@@ -54,14 +55,17 @@ const (
 )
 
 func (r *reader) field() (kind byte, text string) {
-	switch kind = r.byte(); kind {
-	case fieldText:
-		text = r.take(int(r.number(4)))
-	case fieldNull, fieldUnchanged:
-	default:
+	if rest := r.rest; len(rest) >= 5 && rest[0] == fieldText {
+		if end := 5 + uint64(binary.BigEndian.Uint32([]byte(rest[1:5]))); end <= uint64(len(rest)) {
+			r.rest = rest[end:]
+			return fieldText, rest[5:end]
+		}
+	}
+	kind = r.byte()
+	if kind != fieldNull && kind != fieldUnchanged {
 		r.fail(errMalformed)
 	}
-	return kind, text
+	return kind, ""
 }
 
 // The tags that precede a tuple: the new row, the old key, or the whole old row.

@@ -63,10 +63,11 @@ func (t *transaction) add(rel *relation, message []byte, guess *catalog.Catalog)
 
 // endRun starts to decode the changes so far.
 func (t *transaction) endRun(guess *catalog.Catalog) {
-	r := t.cut()
-	if r == nil {
+	if len(t.changes) == 0 {
 		return
 	}
+	r := &run{}
+	t.cut(r)
 	if t.workers == nil {
 		t.workers = newWorkers()
 	}
@@ -90,17 +91,14 @@ func (t *transaction) startShelf() {
 	}
 }
 
-func (t *transaction) cut() *run {
-	if len(t.changes) == 0 {
-		return nil
-	}
-	r := &run{content: content{large.Take(&t.messages), slices.Clone(t.changes)}, count: len(t.changes)}
-	r.bytes = len(r.messages)
+// cut moves the changes so far into an empty run.
+func (t *transaction) cut(r *run) {
+	r.messages, r.changes = large.Take(&t.messages), append(r.changes, t.changes...)
+	r.count, r.bytes = len(r.changes), len(r.messages)
 	t.runs, t.changes = append(t.runs, r), t.changes[:0]
 	if cap(t.messages) > 4*chunkBytes {
 		t.messages = nil // One huge row should not be paid for forever.
 	}
-	return r
 }
 
 func (t *transaction) settle() {
@@ -124,15 +122,26 @@ func (t *transaction) keep(n int) {
 	}
 }
 
+// smallCommit is what a commit of a few rows needs beside its entry, in one allocation.
+type smallCommit struct {
+	commit  Commit
+	run     run
+	runs    [1]*run
+	changes [2]change
+}
+
 // finish leaves the transaction empty.
 func (t *transaction) finish(guess *catalog.Catalog) *Commit {
-	if t.workers == nil {
-		t.cut()
-	} else {
+	small := new(smallCommit)
+	if t.workers != nil {
 		t.endRun(guess)
 		t.settle()
+	} else if len(t.changes) > 0 {
+		t.runs, small.run.changes = small.runs[:0], small.changes[:0]
+		t.cut(&small.run)
 	}
-	c := &Commit{Entry: &entry.Entry{Replicated: t.replicated}, Transaction: t.id, runs: t.runs, shelf: t.shelf}
+	c := &small.commit
+	*c = Commit{Entry: &entry.Entry{Replicated: t.replicated}, Transaction: t.id, runs: t.runs, shelf: t.shelf}
 	t.shelf, t.heldBytes, t.bytes = nil, 0, 0
 	t.runs, t.count, t.workers, t.replicated, t.setsCatalog = nil, 0, nil, false, false
 	return c
