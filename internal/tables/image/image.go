@@ -23,6 +23,10 @@ type Image interface {
 	// Scan passes the entries in a span to yield, in order and all of one moment. Their memory is reused.
 	// An error from yield ends the scan, and is returned as it is.
 	Scan(span Span, yield func(key, value []byte) error) error
+	// ScanBackward is Scan from the last entry to the first.
+	ScanBackward(span Span, yield func(key, value []byte) error) error
+	// Get passes the value of each key that has one to yield. Its memory is reused. Sorted keys are found sooner.
+	Get(keys []string, yield func(i int, value []byte)) error
 	// Write makes the changes that fill gives, all at once and durably. If fill fails there are none.
 	Write(fill func(Writer) error) error
 	// Reclaim takes the bytes of cleared spans off the disk, at the latest when the scans under way have ended.

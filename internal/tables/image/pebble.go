@@ -20,23 +20,26 @@ const (
 	fileBytes = 32 << 20
 	// syncEveryBytes keeps a file from piling up dirty pages, which the log's next sync would have to wait for.
 	syncEveryBytes = 1 << 20
-	// cacheBytes is outside Go's heap. Scans read each block once, and gain nothing from more.
-	cacheBytes = 8 << 20
+	// minCacheBytes is enough for scans, which read each block once.
+	minCacheBytes = 8 << 20
 )
 
 var errClosed = errors.New("the image is closed")
 
 // Pebble is the Format of real nodes. See journal/image-as-checkpoint.md for its settings.
-type Pebble struct{}
+type Pebble struct {
+	// CacheBytes bounds the blocks that are kept in memory.
+	CacheBytes int64
+}
 
 // Create implements Format.
-func (Pebble) Create(dir vfs.Dir, prefix string) (Image, error) {
-	return openPebble(dir, prefix, &pebble.Options{ErrorIfExists: true})
+func (p Pebble) Create(dir vfs.Dir, prefix string) (Image, error) {
+	return openPebble(dir, prefix, &pebble.Options{ErrorIfExists: true, CacheSize: p.CacheBytes})
 }
 
 // Open implements Format.
-func (Pebble) Open(dir vfs.Dir, prefix string) (Image, error) {
-	return openPebble(dir, prefix, &pebble.Options{ErrorIfNotExists: true})
+func (p Pebble) Open(dir vfs.Dir, prefix string) (Image, error) {
+	return openPebble(dir, prefix, &pebble.Options{ErrorIfNotExists: true, CacheSize: p.CacheBytes})
 }
 
 // database gets all its entries as sorted files, so Pebble's own log and memory table stay empty.
@@ -74,7 +77,7 @@ func (d *database) configure() {
 	o := d.options
 	o.FS, o.Logger = d.files, logger{d.files}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6 // Raise the replica's format with it.
-	o.DisableWAL, o.MemTableSize, o.CacheSize = true, 256<<10, cacheBytes
+	o.DisableWAL, o.MemTableSize, o.CacheSize = true, 256<<10, max(o.CacheSize, minCacheBytes)
 	o.BytesPerSync = syncEveryBytes
 	o.MaxOpenFiles = 128
 	o.MaxManifestFileSize = 1 << 20
@@ -170,6 +173,35 @@ func (d *database) Bytes() (bytes int64) {
 }
 
 func (d *database) Scan(span Span, yield func(key, value []byte) error) error {
+	return d.scan(span, (*pebble.Iterator).First, (*pebble.Iterator).Next, yield)
+}
+
+func (d *database) ScanBackward(span Span, yield func(key, value []byte) error) error {
+	return d.scan(span, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, yield)
+}
+
+func (d *database) Get(keys []string, yield func(i int, value []byte)) error {
+	return d.use(func() error {
+		entries, err := d.db.NewIter(nil)
+		if err != nil {
+			return d.files.explain(err)
+		}
+		defer entries.Close()
+		for i := 0; i < len(keys) && entries.Error() == nil; i++ {
+			if !entries.SeekPrefixGE([]byte(keys[i])) {
+				continue
+			}
+			value, err := entries.ValueAndErr()
+			if err != nil {
+				return d.files.explain(err)
+			}
+			yield(i, value)
+		}
+		return d.files.explain(entries.Error())
+	})
+}
+
+func (d *database) scan(span Span, first, next func(*pebble.Iterator) bool, yield func(key, value []byte) error) error {
 	return d.use(func() error {
 		bounds := &pebble.IterOptions{UpperBound: []byte(span.To)}
 		if span.From != "" {
@@ -180,7 +212,7 @@ func (d *database) Scan(span Span, yield func(key, value []byte) error) error {
 			return d.files.explain(err)
 		}
 		defer entries.Close()
-		for found := entries.First(); found; found = entries.Next() {
+		for found := first(entries); found; found = next(entries) {
 			value, err := entries.ValueAndErr()
 			if err != nil {
 				return d.files.explain(err)

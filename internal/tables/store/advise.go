@@ -103,7 +103,11 @@ func (s *Store) demandIndex(v *view, r *access.Range, request *access.Request) <
 	v.advising.Lock()
 	defer v.advising.Unlock()
 	for _, ix := range v.indexList() {
-		if p := v.match(ix, r, order); p.ideal(order) { // It was finished during the read.
+		p := v.match(ix, r, order)
+		if v.partial.Load() != nil && !ix.disk.complete.Load() && p.useful() && p.pinned == len(r.Equal) {
+			return ix.disk.settled
+		}
+		if p.ideal(order) { // It was finished during the read.
 			built := make(chan struct{})
 			close(built)
 			return built
@@ -123,7 +127,10 @@ func (s *Store) demandIndex(v *view, r *access.Range, request *access.Request) <
 // dropIdleIndexes drops the automatic indexes that were not read for some time. The writer's lock is held.
 func (s *Store) dropIdleIndexes(seconds int64) {
 	for _, v := range s.schema.Load().views {
-		v.dropIndexes(func(ix *index) bool { return s.seconds.Load()-ix.usedAt.Load() > seconds && !v.declares(ix.columns) })
+		v.dropIndexes(func(ix *index) bool {
+			unfinished := v.partial.Load() != nil && !ix.disk.complete.Load()
+			return s.seconds.Load()-ix.usedAt.Load() > seconds && !v.declares(ix.columns) && !unfinished
+		})
 	}
 }
 
@@ -132,5 +139,10 @@ func (t *table) dropIndexes(unwanted func(*index) bool) {
 	if secondary := t.indexList()[1:]; slices.ContainsFunc(secondary, unwanted) {
 		kept := append([]*index{t.primary}, slices.DeleteFunc(slices.Clone(secondary), unwanted)...)
 		t.indexes.Store(&kept)
+		for _, ix := range secondary {
+			if !slices.Contains(kept, ix) {
+				ix.disk.settle()
+			}
+		}
 	}
 }

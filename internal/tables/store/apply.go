@@ -48,6 +48,9 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 			commit.Changes = d.appendChanges(commit.Changes)
 		}
 	}
+	if s.residence.steps > 0 {
+		s.evict()
+	}
 	s.publish(e.Position)
 	commit.Changes = slices.Clip(commit.Changes)
 	s.nowMicros.Store(commit.NowMicros)
@@ -80,6 +83,12 @@ func (s *Store) write(d *draft) *view {
 	if s.hasImage && !isNew { // A new table is saved whole.
 		s.noteUnsaved(v, d.changes)
 	}
+	if s.hasImage && !maps.Equal(v.tally.unreadable, d.tally.unreadable) {
+		v.pastTallies = append(v.pastTallies, pastTally{tx.position, v.tally})
+	}
+	if v.partial.Load() != nil || s.residence.crowded && v.divisible() {
+		tx.insertedBytes += d.insertedBytes(v)
+	}
 	v.tally = d.tally
 	return v
 }
@@ -90,12 +99,20 @@ func (s *Store) publish(since lsn.Position) {
 		tx.schema.since = since
 		tx.schema.older.Store(tx.before)
 		s.schema.Store(tx.schema)
+		for _, old := range tx.before.views {
+			if old.partial.Load() != nil && !s.isCurrent(old) {
+				for _, ix := range old.indexList() {
+					ix.disk.settle()
+				}
+			}
+		}
 	}
 }
 
 // transaction works out what an entry does. Apart from slices, that changes nothing that is shared.
 // Its memory is reused from one entry to the next.
 type transaction struct {
+	store         *Store
 	shareCatalogs bool
 
 	position lsn.Position
@@ -103,7 +120,9 @@ type transaction struct {
 	before, base, schema *schema
 	sliced               []catalog.TableID
 	ops, supersededBytes int
-	sharedBytes          int // the part of supersededBytes that takes no memory
+	sharedBytes          int   // the part of supersededBytes that takes no memory
+	insertedBytes        int64 // of rows that may leave memory once the history has passed them
+	fetching             fetching
 	drafts               []draft
 	scratch              batch
 	sides                []uint32              // the change that each row of each op belongs to
@@ -128,7 +147,7 @@ type draft struct {
 
 func (tx *transaction) begin(before *schema, position lsn.Position) {
 	tx.before, tx.base, tx.schema, tx.position = before, before, before, position
-	tx.sliced, tx.ops, tx.supersededBytes, tx.sharedBytes = nil, 0, 0, 0
+	tx.sliced, tx.ops, tx.supersededBytes, tx.sharedBytes, tx.insertedBytes = nil, 0, 0, 0, 0
 }
 
 func (tx *transaction) end() {
@@ -157,6 +176,9 @@ func recycle[T any](items []T) []T {
 
 // prepare leaves each draft with its changes.
 func (s *Store) prepare(e *entry.Entry) error {
+	if s.broken != nil {
+		return s.broken
+	}
 	if head := s.Head(); e.Position <= head {
 		return fmt.Errorf("the tables are already at %s", head)
 	}
@@ -285,12 +307,11 @@ func (tx *transaction) reinsert(d *draft) error {
 	if err := tx.net(d); err != nil {
 		return err
 	}
-	tx.insertAll(d)
-	return nil
+	return tx.insertAll(d)
 }
 
 // insertAll is reinsert for a draft that has its changes.
-func (tx *transaction) insertAll(d *draft) {
+func (tx *transaction) insertAll(d *draft) error {
 	d.ops = nil
 	insert := func(row value.Row) { d.ops = append(d.ops, &entry.Op{Kind: entry.Insert, New: row}) }
 	replaced := map[value.Row]int{}
@@ -299,7 +320,8 @@ func (tx *transaction) insertAll(d *draft) {
 			insert(c.new)
 		}
 	}
-	tx.schema.views[d.table].each(tx.position, func(row value.Row) bool {
+	d.changes = nil
+	return tx.store.each(tx.schema.views[d.table], tx.position, func(row value.Row) bool {
 		if replaced[row] > 0 {
 			replaced[row]--
 		} else {
@@ -307,7 +329,6 @@ func (tx *transaction) insertAll(d *draft) {
 		}
 		return true
 	})
-	d.changes = nil
 }
 
 // roomChanges is the number of changes that small commits allocate together. Each keeps the rows of all alive.
@@ -343,6 +364,15 @@ func (d draft) hasLargeRow() bool {
 func (d *draft) supersededBytes() (bytes int) {
 	for i := range d.changes {
 		bytes += len(d.changes[i].old)
+	}
+	return bytes
+}
+
+func (d *draft) insertedBytes(v *view) (bytes int64) {
+	for i := range d.changes {
+		if c := &d.changes[i]; c.old == "" {
+			bytes += v.memoryFor(1, len(c.new))
+		}
 	}
 	return bytes
 }

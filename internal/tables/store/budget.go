@@ -70,7 +70,7 @@ func (w *weight) count(edits []tree.Entry, at, horizon lsn.Position) {
 func (s *Store) room() int64 {
 	room := s.indexBytes
 	for _, v := range s.schema.Load().views {
-		room += v.rowBytes.Load() / 2
+		room += min(v.rowBytes.Load(), int64(v.slabs.currentBytes)) / 2
 		for _, ix := range v.automatic() {
 			room -= ix.weight.bytes
 		}
@@ -80,7 +80,7 @@ func (s *Store) room() int64 {
 
 // hasRoom reports whether a new automatic index may fit, by a sample of its keys. The writer's lock is held.
 func (s *Store) hasRoom(v *view, ix *index) bool {
-	return ix.rowBytes*v.rows.Load() <= s.room() && len(v.automatic()) < maxAutomatic && v.allowsDerived(ix)
+	return ix.rowBytes*int64(v.residentRows) <= s.room() && len(v.automatic()) < maxAutomatic && v.allowsDerived(ix)
 }
 
 // outgrows counts edits to an index, and reports whether it must go in place of taking them.

@@ -27,6 +27,8 @@ type build struct {
 	// These are guarded by the writer's lock.
 	missed      []tree.Entry
 	interrupted bool
+	// installed has the slots of the rows that came from the disk meanwhile. They are among the missed edits.
+	installed []uint32
 	// room is what the budget had left when the build began.
 	room int64
 }
@@ -46,7 +48,7 @@ func (s *Store) followCatalog(before, after *schema, at lsn.Position) {
 			case v.hasIndex(columns):
 			case v.rows.Load() <= inlineRows:
 				ix := newIndex(v, columns)
-				ix.fill(v, s.horizon, at, math.MaxInt64)
+				ix.fill(v, v.lives(s.horizon, at), s.horizon, at, math.MaxInt64)
 				v.addIndex(ix)
 			default:
 				v.advising.Lock()
@@ -57,9 +59,17 @@ func (s *Store) followCatalog(before, after *schema, at lsn.Position) {
 	}
 }
 
-func (t *table) hasIndex(columns []value.Order) bool {
-	return slices.ContainsFunc(t.indexList(), func(ix *index) bool { return slices.Equal(ix.columns, columns) })
+// indexOn gives nil if there is none with those columns.
+func (t *table) indexOn(columns []value.Order) *index {
+	for _, ix := range t.indexList() {
+		if slices.Equal(ix.columns, columns) {
+			return ix
+		}
+	}
+	return nil
 }
+
+func (t *table) hasIndex(columns []value.Order) bool { return t.indexOn(columns) != nil }
 
 func (t *table) addIndex(ix *index) {
 	if !t.hasIndex(ix.columns) {
@@ -116,7 +126,8 @@ func (s *Store) run(b *build, v *view) {
 		return
 	}
 	defer pin.Release()
-	if !b.index.fill(v, pin.Position(), at, b.room) {
+	lives := s.withoutInstalled(b, v.lives(pin.Position(), at))
+	if !b.index.fill(v, lives, pin.Position(), at, b.room) {
 		s.abandon(b, v)
 		return
 	}
@@ -124,6 +135,18 @@ func (s *Store) run(b *build, v *view) {
 		tree.Sort(missed)
 		b.index.tree.Apply(missed, pin.Position())
 	}
+}
+
+func (s *Store) withoutInstalled(b *build, lives []life) []life {
+	s.writer.Lock()
+	installed := b.installed
+	b.installed = nil
+	s.writer.Unlock()
+	slices.Sort(installed)
+	return slices.DeleteFunc(lives, func(l life) bool {
+		_, found := slices.BinarySearch(installed, l.slot)
+		return found
+	})
 }
 
 func (s *Store) abandon(b *build, v *view) {
@@ -152,10 +175,8 @@ func (s *Store) admit(b *build, asked *view) (*view, *Pin, lsn.Position) {
 		}
 		b.room = s.room()
 	}
-	v.building = b
-	s.pinning.Lock()
-	defer s.pinning.Unlock()
-	return v, s.addPin(s.horizon), s.Head()
+	v.building, b.installed = b, nil
+	return v, s.pinHorizon(), s.Head()
 }
 
 // finish publishes the index, unless it has missed many edits. Then it gives those.
@@ -173,31 +194,43 @@ func (s *Store) finish(b *build, v *view, pin *Pin) (missed []tree.Entry) {
 	b.index.tree.Apply(missed, pin.Position())
 	b.index.usedAt.Store(s.seconds.Load())
 	v.building = nil
-	v.addIndex(b.index)
+	if !b.index.isSketch() || v.partial.Load() == nil {
+		v.addIndex(b.index)
+	}
 	return nil
 }
 
 func (ix *index) measure(v *view, at lsn.Position) {
 	var keys []byte
 	rows := 0
-	v.each(at, func(row value.Row) bool {
-		keys, rows = ix.appendColumns(keys, v, row), rows+1
-		return rows < sampleRows
-	})
+	for slot := range v.primary.slots(at) {
+		keys, rows = ix.appendColumns(keys, v, v.row(slot, at)), rows+1
+		if rows == sampleRows {
+			break
+		}
+	}
 	ix.rowBytes = int64(entryBytes + len(keys)/max(rows, 1))
 }
 
-// fill gives an empty index the entries for every position from horizon to at, unless they weigh more than room.
-func (ix *index) fill(v *view, horizon, at lsn.Position, room int64) (fits bool) {
-	lives := make([]life, 0, v.rows.Load())
-	v.primary.tree.Entries(horizon, func(e tree.Entry) {
+// lives lists the rows that memory has at any position from horizon to at.
+func (t *table) lives(horizon, at lsn.Position) []life {
+	var lives []life
+	if t.partial.Load() == nil {
+		lives = make([]life, 0, t.rows.Load())
+	}
+	t.primary.tree.Entries(horizon, func(e tree.Entry) {
 		if e.End > at {
 			e.End = tree.Live
 		}
 		if e.Begin <= at {
-			lives = append(lives, life{e.Slot, e.End})
+			lives = append(lives, life{e.Slot, e.Begin, e.End})
 		}
 	})
+	return lives
+}
+
+// fill gives an empty index the entries for every position from horizon to at, unless they weigh more than room.
+func (ix *index) fill(v *view, lives []life, horizon, at lsn.Position, room int64) (fits bool) {
 	left := newAllowance(room)
 	entries := gather(len(lives), lives, &batch{}, func(lives []life, b *batch, i int) {
 		if first := len(b.entries); !left.spent() {
@@ -213,10 +246,10 @@ func (ix *index) fill(v *view, horizon, at lsn.Position, room int64) (fits bool)
 	return true
 }
 
-// life is a row's slot, and the position at which the row was deleted.
+// life is a row's slot, and the interval for which memory has the row.
 type life struct {
-	slot uint32
-	end  lsn.Position
+	slot       uint32
+	begin, end lsn.Position
 }
 
 // addHistory adds an entry for each run of a row's versions that have one key.
@@ -227,9 +260,9 @@ func (ix *index) addHistory(b *batch, v *view, l life, horizon, at lsn.Position)
 		if last := len(b.entries) - 1; version.begin() == end { // A later slice of its own commit replaced it.
 			b.text = b.text[:len(b.text)-len(key)]
 		} else if last >= first && b.entries[last].Key == key {
-			b.entries[last].Begin, b.text = version.begin(), b.text[:len(b.text)-len(key)]
+			b.entries[last].Begin, b.text = max(version.begin(), l.begin), b.text[:len(b.text)-len(key)]
 		} else {
-			b.entries = append(b.entries, tree.Entry{Key: key, Slot: l.slot, Begin: version.begin(), End: end})
+			b.entries = append(b.entries, tree.Entry{Key: key, Slot: l.slot, Begin: max(version.begin(), l.begin), End: end})
 		}
 		if version.begin() <= horizon || version.older == none {
 			return

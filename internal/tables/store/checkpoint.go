@@ -53,13 +53,16 @@ func (s Snapshot) WriteTo(w io.Writer) (int64, error) {
 	for _, table := range s.Catalog().Tables {
 		body = binary.AppendUvarint(body[:0], uint64(table.ID))
 		start := len(body)
-		s.schema.views[table.ID].each(s.position, func(row value.Row) bool {
+		err := s.store.each(s.schema.views[table.ID], s.position, func(row value.Row) bool {
 			if body = append(binary.AppendUvarint(body, uint64(len(row))), row...); len(body) >= frameBytes {
 				out.frame(body)
 				body = body[:start]
 			}
 			return out.err == nil
 		})
+		if err != nil {
+			return out.written, err
+		}
 		if len(body) > start {
 			out.frame(body)
 		}

@@ -19,7 +19,7 @@ type IndexUse struct {
 func (s Snapshot) IndexesFor(request *access.Request) (uses []IndexUse) {
 	v, plan := s.schema.views[request.Table], inIndexTerms(request)
 	for i := range plan.Ranges {
-		p := v.choose(&plan.Ranges[i], plan.Order, new(bounds))
+		p := v.choose(&plan.Ranges[i], plan.Order, v.partialAt(s.position) != nil, new(bounds))
 		uses = append(uses, IndexUse{Columns: p.index.columns, Automatic: p.index != v.primary && !v.declares(p.index.columns), Ideal: p.ideal(plan.Order)})
 	}
 	return uses

@@ -41,6 +41,22 @@ type tally struct {
 	clashes int
 }
 
+// pastTally is the one that a table had before a commit.
+type pastTally struct {
+	until lsn.Position
+	tally
+}
+
+// unreadableAt gives those counts for a position of the view. The writer's lock is held.
+func (v *view) unreadableAt(position lsn.Position) map[int]int {
+	for _, past := range v.pastTallies {
+		if past.until > position {
+			return past.unreadable
+		}
+	}
+	return v.tally.unreadable
+}
+
 func (t tally) faults(v *view) access.Fault {
 	return access.Fault{Unreadable: slices.DeleteFunc(slices.Sorted(maps.Keys(t.unreadable)), v.lacks), Clash: t.clashes > 0}
 }
@@ -119,7 +135,9 @@ func (v *view) rowsWithKey(key string, at lsn.Position) (rows int) {
 func (tx *transaction) netExactly(d *draft) error {
 	v, ops := tx.schema.views[d.table], d.ops
 	d.ops, d.changes = nil, nil
-	tx.insertAll(d)
+	if err := tx.insertAll(d); err != nil {
+		return err
+	}
 	d.ops = append(d.ops, ops...)
 	exact := *v
 	exact.exact = true
@@ -132,7 +150,9 @@ func (tx *transaction) assess(d *draft) error {
 	v := tx.schema.views[d.table]
 	if d.tally = v.tally.countUnreadable(d.changes); v.exact {
 		if d.tally.clashes = v.clashesAfter(d.changes, tx.position); d.tally.clashes == 0 {
-			tx.insertAll(d)
+			if err := tx.insertAll(d); err != nil {
+				return err
+			}
 			tx.replace(v.emptied())
 			if err := tx.net(d); err != nil {
 				return err

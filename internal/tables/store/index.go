@@ -30,10 +30,15 @@ type index struct {
 	budgeted bool
 	rowBytes int64
 	weight   weight
+
+	// view is the one that it was made for, which has all its columns.
+	view *view
+	disk filedIndex
 }
 
 func newIndex(v *view, columns []value.Order) *index {
-	ix := &index{tree: tree.New(), columns: columns, keyless: len(v.definition.Key) == 0}
+	ix := &index{tree: tree.New(), columns: columns, keyless: len(v.definition.Key) == 0, view: v}
+	ix.disk.settled = make(chan struct{})
 	if v.exact {
 		ix.exact = v.definition.Key
 	}
@@ -106,6 +111,9 @@ func (ix *index) key(b *batch, v *view, row value.Row, slot uint32) string {
 	}
 	return tree.Borrow(b.text[start:])
 }
+
+// keyOf is key for a divisible table, and a row that was stored under any of its views.
+func (ix *index) keyOf(b *batch, row value.Row) string { return ix.key(b, ix.view, row, none) }
 
 // edits gives what changes do to the index, unsorted. They may be in the memory of scratch.
 func (ix *index) edits(v *view, changes []change, at lsn.Position, scratch *batch) []tree.Entry {

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -31,11 +32,22 @@ func Load(from image.Image, options Options, progress func(bytes int) error) (*S
 	}
 	l := NewLoader(c, record.Position, options)
 	l.nowMicros = record.NowMicros
-	for _, table := range c.Tables {
-		if l.err != nil {
-			break
+	if l.err != nil {
+		return nil, damaged(l.err)
+	}
+	views := l.schema.ordered()
+	large := oversized(views, options.MaxBytes, func(v *view) int64 {
+		table := record.Tables[v.definition.ID]
+		return v.memoryFor(int(table.Rows), int(table.RowBytes))
+	})
+	large = slices.DeleteFunc(large, func(v *view) bool { return !record.Tables[v.definition.ID].Divisible })
+	for _, v := range views {
+		table := record.Tables[v.definition.ID]
+		err := v.follow(table)
+		if err == nil && !slices.Contains(large, v) {
+			err = l.addSaved(from, v, &pace{progress: progress})
 		}
-		if err := l.addSaved(from, table.ID, record.Tables[table.ID], &pace{progress: progress}); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -47,15 +59,57 @@ func Load(from image.Image, options Options, progress func(bytes int) error) (*S
 		v.filing.otherKeys = v.filing.otherKeys || v.exact || v.primary.keyless // Those keys have slots, which are new.
 	}
 	s.hasImage = true
+	s.UseImage(from)
+	for _, v := range large {
+		if err := s.openPartial(from, v, record.Tables[v.definition.ID]); err != nil {
+			return nil, err
+		}
+	}
+	for slices.ContainsFunc(large, func(v *view) bool { return !v.primary.disk.complete.Load() }) { // It was saved as a whole table.
+		if _, err := s.Tend(from, progress); err != nil {
+			return nil, err
+		}
+	}
+	s.weigh(l.schema, 0)
 	return s, nil
 }
 
-func (l *Loader) addSaved(from image.Image, id catalog.TableID, table tableRecord, pace *pace) error {
-	v, missing := l.schema.views[id], value.Row(table.Missing)
+// follow makes a new view that of a table in an image.
+func (v *view) follow(table tableRecord) error {
+	missing := value.Row(table.Missing)
 	if table.Number == 0 || value.CheckRow(missing) != nil || missing.Len() != len(v.missing) {
 		return damaged(errors.New("its record does not fit its catalog"))
 	}
 	v.missing, v.filing.number = missing.AppendValues(nil), table.Number
+	return nil
+}
+
+// openPartial leaves all rows of a table on the disk.
+func (s *Store) openPartial(from image.Image, v *view, table tableRecord) error {
+	v.rows.Store(table.Rows)
+	v.rowBytes.Store(table.RowBytes)
+	v.tally.unreadable = table.Unreadable
+	v.faults = v.tally.faults(v)
+	s.divide(v, s.Head(), 0)
+	for _, saved := range table.Indexes {
+		if slices.ContainsFunc(saved.Columns, v.lacksKey) {
+			continue // Its column comes later in the log.
+		}
+		automatic := newIndex(v, saved.Columns)
+		automatic.budgeted = true
+		automatic.usedAt.Store(s.NowMicros() / 1e6)
+		v.addIndex(automatic)
+		ix := v.indexOn(saved.Columns)
+		ix.disk.begin(saved.Number)
+		if err := ix.disk.loadSample(from); err != nil {
+			return err
+		}
+		s.completeIndex(ix)
+	}
+	return nil
+}
+
+func (l *Loader) addSaved(from image.Image, v *view, pace *pace) error {
 	var otherKeys atomic.Bool
 	add := func(rows []savedRow) error {
 		other, err := l.addSavedRows(v, rows)
@@ -66,8 +120,8 @@ func (l *Loader) addSaved(from image.Image, id catalog.TableID, table tableRecor
 	adders.SetLimit(loadAdders)
 	var rows []savedRow
 	var text []byte
-	prefixBytes := len(table.Number.rowPrefix())
-	err := from.Scan(table.Number.span(), func(key, row []byte) error {
+	prefixBytes := len(v.filing.number.rowPrefix())
+	err := from.Scan(v.filing.number.span(), func(key, row []byte) error {
 		key = key[min(prefixBytes, len(key)):]
 		bytes := len(key) + len(row)
 		if err := pace.add(bytes); err != nil {

@@ -20,6 +20,11 @@ var (
 // net turns a draft's ops into one change for each row that ends up different.
 func (tx *transaction) net(d *draft) (err error) {
 	v := tx.schema.views[d.table]
+	if v.partial.Load() != nil {
+		if err := tx.store.fetchNow(v, d.ops); err != nil {
+			return err
+		}
+	}
 	if v.primary.keyless {
 		err = tx.netKeyless(v, d)
 	} else {

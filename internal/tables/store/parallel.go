@@ -46,6 +46,14 @@ type batch struct {
 	text    []byte
 }
 
+// renew starts on fresh memory when there is much text. Growing would copy it, and the keys would keep every copy alive.
+func (b *batch) renew() {
+	const textBytes = 64 << 10
+	if len(b.text) > textBytes-longKeyBytes {
+		b.text = make([]byte, 0, textBytes)
+	}
+}
+
 // gather gives the entries that add makes for count items, in order. They may be in the memory of scratch.
 func gather[J any](count int, job J, scratch *batch, add func(job J, b *batch, i int)) []tree.Entry {
 	scratch.entries, scratch.text = scratch.entries[:0], scratch.text[:0]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
@@ -27,6 +28,8 @@ type path struct {
 	// range fixes them all.
 	sorted          int
 	walks, backward bool
+	// filed is set if the table is read as a partial one.
+	filed bool
 }
 
 func (v *view) match(ix *index, r *access.Range, order []value.Order) path {
@@ -79,22 +82,38 @@ func (p *path) ideal(order []value.Order) bool {
 	return p.exact && p.sorted == len(order) || !p.index.keyless && p.pinned == len(p.index.columns)
 }
 
-// choose picks a path. Where several indexes could serve, it measures the range in each.
-func (v *view) choose(r *access.Range, order []value.Order, scratch *bounds) path {
+func (p *path) useful() bool { return p.pinned > 0 || p.spans || p.walks }
+
+// partialAt is nil if memory has all rows of a position.
+func (t *table) partialAt(position lsn.Position) *partial {
+	if p := t.partial.Load(); p != nil && position >= p.since {
+		return p
+	}
+	return nil
+}
+
+// choose picks a path, among the indexes that the image has if filed is set. Where several could serve, it measures the range in each.
+func (v *view) choose(r *access.Range, order []value.Order, filed bool, scratch *bounds) path {
 	var room [4]path
 	useful := room[:0]
 	for _, ix := range v.indexList() {
+		if filed && !ix.disk.complete.Load() {
+			continue
+		}
 		p := v.match(ix, r, order)
+		p.filed = filed
 		if p.ideal(order) {
 			return p
 		}
-		if p.pinned > 0 || p.spans || p.walks {
+		if p.useful() {
 			useful = append(useful, p)
 		}
 	}
 	switch len(useful) {
 	case 0:
-		return v.match(v.primary, r, order)
+		p := v.match(v.primary, r, order)
+		p.filed = filed
+		return p
 	case 1:
 		return useful[0]
 	default:
@@ -129,7 +148,14 @@ func cheapest(paths []path, r *access.Range, order []value.Order, scratch *bound
 
 func (p *path) estimate(r *access.Range, scratch *bounds) int {
 	scratch.cover(p, r)
-	return p.index.tree.Estimate(tree.Borrow(scratch.low), tree.Borrow(scratch.high))
+	return p.measure(scratch)
+}
+
+func (p *path) measure(b *bounds) int {
+	if p.filed {
+		return p.index.disk.estimate(tree.Borrow(b.low), tree.Borrow(b.high), p.pinned)
+	}
+	return p.index.tree.Estimate(tree.Borrow(b.low), tree.Borrow(b.high))
 }
 
 // bounds is the keys from low until just before high. Both start with prefix bytes for the pinned

@@ -18,6 +18,8 @@ var (
 type Pin struct {
 	store    *Store
 	position atomic.Uint64
+	// own is set in the store's own pins, which hold only the horizon.
+	own bool
 }
 
 // Pin holds a position, which need not be that of a commit. It fails with ErrTooOld or ErrFuture.
@@ -25,7 +27,7 @@ func (s *Store) Pin(p lsn.Position) (*Pin, error) {
 	s.pinning.Lock()
 	defer s.pinning.Unlock()
 	switch {
-	case p < s.horizon:
+	case p < s.oldest:
 		return nil, ErrTooOld
 	case p > s.Head():
 		return nil, ErrFuture
@@ -38,6 +40,21 @@ func (s *Store) PinHead() *Pin {
 	s.pinning.Lock()
 	defer s.pinning.Unlock()
 	return s.addPin(s.Head())
+}
+
+// pinHorizon keeps the horizon where it is.
+func (s *Store) pinHorizon() *Pin { return s.pinOwn(&s.horizon) }
+
+// pinImage holds a position that the image has reached, and that no reader is before. So a row that changes after
+// it stays in memory. Holding the horizon would do too, but reads that overlap would then keep it from ever moving.
+func (s *Store) pinImage() *Pin { return s.pinOwn(&s.nextHorizon) }
+
+func (s *Store) pinOwn(position *lsn.Position) *Pin {
+	s.pinning.Lock()
+	defer s.pinning.Unlock()
+	pin := s.addPin(*position)
+	pin.own = true
+	return pin
 }
 
 func (s *Store) addPin(p lsn.Position) *Pin {
@@ -57,11 +74,7 @@ func (p *Pin) Snapshot() Snapshot { return p.At(p.Position()) }
 // The snapshot is valid until the pin is released or advanced past it.
 func (p *Pin) At(position lsn.Position) Snapshot {
 	p.mustCover(position)
-	schema := p.store.schema.Load()
-	for schema.since > position {
-		schema = schema.older.Load()
-	}
-	return Snapshot{store: p.store, schema: schema, position: position}
+	return Snapshot{store: p.store, schema: p.store.schema.Load().at(position), position: position}
 }
 
 // Advance lets go of the positions before one that is at most the head. It never moves back.

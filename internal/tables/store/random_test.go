@@ -115,13 +115,17 @@ func checkSnapshot(t *testing.T, w *writer, snapshot Snapshot, m *model) {
 	for range 12 {
 		request := w.request(table)
 		if w.IntN(60) == 0 {
-			if built := snapshot.store.demandIndex(snapshot.schema.views[table.ID], &request.Ranges[0], request); built != nil {
+			built := snapshot.store.demandIndex(snapshot.schema.views[table.ID], &request.Ranges[0], request)
+			if built != nil && snapshot.store.residence.maxBytes == 0 { // One on disk waits for Tend.
 				<-built
 			}
 		}
+		if len(request.Ranges) == 2 {
+			request.Wait = sleepOn
+		}
 		checkRead(t, snapshot, m, request)
 	}
-	if rows := m.rows[table.ID]; len(rows) > 0 && len(table.Key) > 0 {
+	if rows := m.rows[table.ID]; len(rows) > 0 && len(table.Key) > 0 && snapshot.store.residence.maxBytes == 0 {
 		want := rows[w.IntN(len(rows))]
 		var key []value.Value
 		for _, column := range table.Key {

@@ -39,13 +39,19 @@ type reading struct {
 
 	search searching
 
+	// partial is nil if memory has all rows. Otherwise the read may bring mayKeep more there.
+	partial *partial
+	mayKeep int
+	// seenRows stands in for seen, since rows on disk have no slots.
+	seenRows map[value.Row]struct{}
+
 	streams []stream
 	heap    candidates
 	seen    map[uint32]struct{} // slots that were yielded, where they could come again
 	key     []byte
 }
 
-var readings = sync.Pool{New: func() any { return &reading{seen: map[uint32]struct{}{}} }}
+var readings = sync.Pool{New: func() any { return &reading{seen: map[uint32]struct{}{}, seenRows: map[value.Row]struct{}{}} }}
 
 // stream walks one range.
 type stream struct {
@@ -54,6 +60,7 @@ type stream struct {
 	path          path
 	bounds        bounds
 	cursor        tree.Cursor
+	cold          coldWalk
 	examined      int
 	// queued counts the stream's rows in the heap, and ahead is the row that follows them.
 	queued int
@@ -65,9 +72,12 @@ func (s Snapshot) read(request *access.Request, wait waiter, yield func(value.Ro
 	if v == nil {
 		return sqlerr.New(sqlerr.UndefinedTable, "relation with OID %d does not exist", request.Table)
 	}
-	r := readings.Get().(*reading)
-	if r.snapshot, r.view, r.request, r.plan, r.yield = s, v, request, inIndexTerms(request), yield; wait != nil {
+	r := s.startReading(v, request, yield)
+	if wait != nil {
 		r.waits = patientWaits
+	}
+	if r.partial != nil {
+		r.waits *= 2 // An index is built in memory first, and then on disk.
 	}
 	for r.run(); r.built != nil; r.run() {
 		r.err, r.built, r.worst, r.examined, r.worstExamined = wait(r.built), nil, nil, 0, 0
@@ -84,6 +94,13 @@ func (s Snapshot) read(request *access.Request, wait waiter, yield func(value.Ro
 	err := r.err
 	r.release()
 	return err
+}
+
+func (s Snapshot) startReading(v *view, request *access.Request, yield func(value.Row) bool) *reading {
+	r := readings.Get().(*reading)
+	r.snapshot, r.view, r.request, r.plan, r.yield = s, v, request, inIndexTerms(request), yield
+	r.partial, r.mayKeep = v.partialAt(s.position), keptRows
+	return r
 }
 
 func (r *reading) run() {
@@ -109,11 +126,12 @@ func (r *reading) wasted(more int) bool {
 }
 
 func (r *reading) release() {
-	if cap(r.streams) > keptItems || len(r.seen) > keptItems {
+	if cap(r.streams) > keptItems || len(r.seen)+len(r.seenRows) > keptItems {
 		return
 	}
 	clear(r.seen)
-	*r = reading{streams: r.streams, heap: candidates{items: r.heap.items}, seen: r.seen, key: r.key}
+	clear(r.seenRows)
+	*r = reading{streams: r.streams, heap: candidates{items: r.heap.items}, seen: r.seen, seenRows: r.seenRows, key: r.key}
 	readings.Put(r)
 }
 
@@ -182,7 +200,7 @@ func (r *reading) open(s *stream, i int) bool {
 		return false
 	}
 	wanted := &r.plan.Ranges[i]
-	s.wanted, s.asked, s.examined, s.path = wanted, &r.request.Ranges[i], 0, r.view.choose(wanted, r.plan.Order, &s.bounds)
+	s.wanted, s.asked, s.examined, s.path = wanted, &r.request.Ranges[i], 0, r.view.choose(wanted, r.plan.Order, r.partial != nil, &s.bounds)
 	if now := r.snapshot.store.seconds.Load(); s.path.index.usedAt.Load() != now {
 		s.path.index.usedAt.Store(now)
 	}
@@ -190,7 +208,11 @@ func (r *reading) open(s *stream, i int) bool {
 		s.bounds.resume(&s.path, wanted, r.plan)
 	}
 	r.announce(s)
-	s.cursor.Seek(s.path.index.tree, tree.Borrow(s.bounds.low), tree.Borrow(s.bounds.high), r.snapshot.position, s.path.backward)
+	if r.partial == nil {
+		s.cursor.Seek(s.path.index.tree, tree.Borrow(s.bounds.low), tree.Borrow(s.bounds.high), r.snapshot.position, s.path.backward)
+	} else if r.err == nil {
+		r.startCold(s)
+	}
 	return r.err == nil
 }
 
@@ -199,14 +221,21 @@ func (r *reading) next(s *stream) candidate {
 	order, after := r.request.Order, r.request.After
 	for r.err == nil {
 		slot, found := s.cursor.Next()
+		var row value.Row
+		switch {
+		case !found && r.partial != nil:
+			row, found = r.nextCold(s)
+		case found && !r.passesOver(s, slot):
+			row = r.view.row(slot, r.snapshot.position)
+		}
 		if !found {
 			break
 		}
-		if r.passesOver(s, slot) {
+		if row == "" {
 			continue
 		}
 		r.count(s)
-		row := r.request.Derived.Extend(r.view.row(slot, r.snapshot.position))
+		row = r.request.Derived.Extend(row)
 		if (s.path.exact || s.asked.Contains(row)) && (len(after) == 0 || value.CompareToKey(order, row, after) > 0) {
 			return candidate{row: row, slot: slot, stream: s}
 		}
@@ -258,12 +287,19 @@ func (r *reading) emit(c candidate) bool {
 	if r.err != nil {
 		return false
 	}
-	if _, repeated := r.seen[c.slot]; repeated {
+	mayRepeat := len(r.request.Ranges) > 1 || r.waits > 0 && r.worst != nil
+	if r.partial == nil && repeats(r.seen, c.slot, mayRepeat) || r.partial != nil && repeats(r.seenRows, c.row, mayRepeat) {
 		return true
-	}
-	if len(r.request.Ranges) > 1 || r.waits > 0 && r.worst != nil {
-		r.seen[c.slot] = struct{}{}
 	}
 	r.yielded++
 	return r.yield(c.row)
+}
+
+// repeats reports whether a row was seen before. If not, it may note it.
+func repeats[Name comparable](seen map[Name]struct{}, row Name, note bool) bool {
+	_, repeated := seen[row]
+	if note && !repeated {
+		seen[row] = struct{}{}
+	}
+	return repeated
 }

@@ -4,23 +4,33 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/image"
 )
 
-// An image holds the tables at one position. A key is a table's number, a byte for an index, and the key
-// in that index. Only the primary index is there, as 0, with the rows as its values. A table gets a new
-// number whenever it is written whole, so its old rows are one span to clear. Number 0 has the record.
+// An image holds the tables at one position. A row's key is its table's number, a zero, and its primary key. A table gets
+// a new number whenever it is written whole, so its old rows are one span to clear. Number 0 has the record.
+//
+// Each index of a partial table has a number too. After a zero come its keys, which lead to primary keys, and after a
+// one those of its sample.
 
-// tableNumber names a table's rows in an image.
+// tableNumber names a table's rows in an image, or an index.
 type tableNumber uint32
 
 func (n tableNumber) prefix() []byte { return binary.BigEndian.AppendUint32(nil, uint32(n)) }
 
 // rowPrefix comes before the primary key of each row.
 func (n tableNumber) rowPrefix() []byte { return append(n.prefix(), 0) }
+
+func (n tableNumber) samplePrefix() []byte { return append(n.prefix(), 1) }
+
+func (n tableNumber) rowSpan() image.Span {
+	return image.Span{From: string(n.rowPrefix()), To: string(n.samplePrefix())}
+}
 
 func (n tableNumber) span() image.Span {
 	return image.Span{From: string(n.prefix()), To: string((n + 1).prefix())}
@@ -39,6 +49,35 @@ type Record struct {
 	// LastNumber is the greatest that was ever used. Cleared lists those whose rows may still take room.
 	LastNumber tableNumber
 	Cleared    []tableNumber
+	// Spare lists those that a restart has no use for: unfinished and derived indexes, and what only old readers need.
+	Spare []tableNumber `json:",omitempty"`
+}
+
+func (r *Record) nextNumber() tableNumber {
+	r.LastNumber++
+	return r.LastNumber
+}
+
+// numbers lists, in order, all that have entries.
+func (r *Record) numbers() []tableNumber {
+	numbers := slices.Clone(r.Spare)
+	for _, table := range r.Tables {
+		numbers = append(numbers, table.Number)
+		for _, ix := range table.Indexes {
+			numbers = append(numbers, ix.Number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+// addIndex notes a complete one. A formula cannot be stored.
+func (r *Record) addIndex(table *tableRecord, ix *index, number tableNumber) {
+	if ix.formulas == nil {
+		table.Indexes = append(table.Indexes, indexRecord{number, ix.columns})
+	} else {
+		r.Spare = append(r.Spare, number)
+	}
 }
 
 type tableRecord struct {
@@ -49,6 +88,18 @@ type tableRecord struct {
 	Dropped int
 	// StaleSaves counts the saves from the first that wrote single rows, whose old values may still be on disk.
 	StaleSaves int
+	// Divisible is set if the table can be opened as a partial one.
+	Divisible bool
+	// Rows and RowBytes are only about right, unless it has Indexes.
+	Rows, RowBytes int64
+	// Unreadable is that of its tally.
+	Unreadable map[int]int   `json:",omitempty"`
+	Indexes    []indexRecord `json:",omitempty"`
+}
+
+type indexRecord struct {
+	Number  tableNumber
+	Columns []value.Order
 }
 
 // ReadRecord fails with image.ErrDamaged if there is none.
@@ -68,7 +119,7 @@ func findRecord(from image.Image) (record Record, found bool, err error) {
 	return record, found, err
 }
 
-func (r Record) write(w image.Writer) error {
+func (r *Record) write(w image.Writer) error {
 	encoded, err := json.Marshal(r)
 	if err != nil {
 		return err
@@ -76,7 +127,7 @@ func (r Record) write(w image.Writer) error {
 	return w.Set(tableNumber(0).prefix(), encoded)
 }
 
-func (r Record) reclaim(in image.Image) error {
+func (r *Record) reclaim(in image.Image) error {
 	var spans []image.Span
 	for _, number := range r.Cleared {
 		spans = append(spans, number.span())

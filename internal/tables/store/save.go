@@ -1,17 +1,16 @@
 package store
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
 	"unsafe"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/image"
-	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
 const (
@@ -35,12 +34,19 @@ type filing struct {
 
 // tableSave is what one Save does about one table.
 type tableSave struct {
-	view   *view
-	number tableNumber
-	// whole is set if all rows are written, under a new number. Otherwise those with keys are.
-	whole bool
-	keys  []string
-	saved unsavedPlace
+	view *view
+	// These are as the writer had them when the Save began. divides is set if the table is to become partial.
+	unsaved     unsaved
+	headIndexes []*index
+	divides     bool
+
+	record tableRecord
+	// whole is set if all rows are written, under a new number. Otherwise those with keys are, or a partial table's changes.
+	whole   bool
+	keys    []string
+	changes []rowChange
+	indexes []*indexSave
+	saved   unsavedPlace
 }
 
 // Save brings an image to the snapshot's position, beside the store's writer, and keeps a note in its record.
@@ -53,7 +59,7 @@ func (s Snapshot) Save(to image.Image, note json.RawMessage, progress func(bytes
 	if err != nil {
 		return err
 	}
-	lists, follows := s.followChanges(found)
+	saves, follows := s.followChanges(found)
 	if !follows || s.position < before.Position {
 		return errors.New("the image is not of these tables, or is ahead of them")
 	}
@@ -64,104 +70,139 @@ func (s Snapshot) Save(to image.Image, note json.RawMessage, progress func(bytes
 	if record.Catalog, err = s.Catalog().Encode(); err != nil {
 		return err
 	}
-	saves := s.planSaves(before, &record, lists)
-	err = to.Write(func(w image.Writer) error {
-		return s.writeImage(&rowWriter{Writer: w, pace: pace{progress: progress}}, record, saves)
-	})
+	pace := &pace{progress: progress}
+	for _, save := range saves {
+		if err := s.planSave(save, before.Tables[save.view.definition.ID], &record, pace); err != nil {
+			return err
+		}
+	}
+	s.store.retire(before, &record)
+	err = to.Write(func(w image.Writer) error { return s.writeImage(&rowWriter{Writer: w, pace: pace}, record, saves) })
 	if err != nil {
 		return err
 	}
-	s.store.noteSaved(saves)
+	s.store.UseImage(to)
+	s.store.noteSaved(saves, s.position)
 	return record.reclaim(to)
 }
 
-// followChanges has the store list changes from now on, and clones the lists. It reports whether they
+// followChanges has the store list changes from now on, and starts a save for each table. It reports whether the lists
 // reach back to the image's position.
-func (s Snapshot) followChanges(savedBefore bool) (lists map[catalog.TableID]unsaved, follows bool) {
+func (s Snapshot) followChanges(savedBefore bool) (saves []*tableSave, follows bool) {
 	s.store.writer.Lock()
 	defer s.store.writer.Unlock()
 	if !savedBefore && s.position == s.store.Head() {
 		s.store.hasImage = true
 	}
-	lists = map[catalog.TableID]unsaved{}
-	for id, v := range s.schema.views {
-		lists[id] = unsaved{slices.Clone(v.unsaved.chunks)}
+	outgrown := s.store.outgrown(s.schema)
+	for _, v := range s.schema.ordered() {
+		saves = append(saves, &tableSave{
+			view: v, unsaved: unsaved{slices.Clone(v.unsaved.chunks)}, headIndexes: v.indexList(), divides: slices.Contains(outgrown, v.definition.ID),
+			record: tableRecord{
+				Missing: []byte(value.NewRow(v.missing...)), Dropped: len(v.dropped), Divisible: v.divisible(),
+				Rows: v.rows.Load(), RowBytes: v.rowBytes.Load(), Unreadable: v.unreadableAt(s.position),
+			},
+		})
 	}
-	return lists, s.store.hasImage
+	return saves, s.store.hasImage
 }
 
-// planSaves also completes the record.
-func (s Snapshot) planSaves(before Record, record *Record, lists map[catalog.TableID]unsaved) map[tableNumber]tableSave {
-	saves := map[tableNumber]tableSave{}
-	for _, table := range s.Catalog().Tables {
-		save := s.planSave(s.schema.views[table.ID], before.Tables[table.ID], lists[table.ID])
-		if save.whole {
-			record.LastNumber++
-			save.number = record.LastNumber
-		}
-		saves[save.number] = save
-		record.Tables[table.ID] = save.record(before.Tables[table.ID])
+// planSave also adds the table to the record.
+func (s Snapshot) planSave(save *tableSave, before tableRecord, record *Record, pace *pace) error {
+	save.chooseRows(before, s.position)
+	save.record.Number = before.Number
+	if save.whole {
+		save.record.Number = record.nextNumber()
+	} else if before.StaleSaves > 0 || len(save.keys) > 0 {
+		save.record.StaleSaves = before.StaleSaves + 1
 	}
-	for _, table := range before.Tables {
-		if saves[table.Number].view == nil {
-			record.Cleared = append(record.Cleared, table.Number)
+	if p := save.view.partial.Load(); p != nil {
+		save.record.Rows, save.record.RowBytes, save.record.Dropped = before.Rows, before.RowBytes, before.Dropped
+		if err := s.planFlush(save, p, pace); err != nil {
+			return err
+		}
+	} else if save.divides {
+		s.planDivision(save, record)
+	}
+	for _, saved := range save.indexes {
+		if save.divides || saved.index.disk.complete.Load() {
+			record.addIndex(&save.record, saved.index, saved.number)
+		} else {
+			record.Spare = append(record.Spare, saved.number)
 		}
 	}
-	slices.Sort(record.Cleared)
-	return saves
+	save.record.Divisible = save.record.Divisible && (save.whole || !save.view.filing.otherKeys)
+	record.Tables[save.view.definition.ID] = save.record
+	return nil
 }
 
-func (s Snapshot) planSave(v *view, before tableRecord, list unsaved) tableSave {
-	keys, count, saved := list.through(s.position)
-	save := tableSave{view: v, number: before.Number, saved: saved}
+func (save *tableSave) chooseRows(before tableRecord, at lsn.Position) {
+	v := save.view
+	keys, count, saved := save.unsaved.through(at)
+	save.saved = saved
 	switch {
+	case v.partial.Load() != nil:
 	case before.Number == 0 || v.filing.number != before.Number, // It is new, or was emptied, or has another key.
 		len(v.dropped) != before.Dropped, // A dropped column's values must leave the disk.
 		before.StaleSaves >= maxStaleSaves,
-		v.filing.otherKeys && count > 0,
+		v.filing.otherKeys && (count > 0 || save.divides),
 		count > max(manyChanges, int(v.rows.Load())):
 		save.whole = true
-	default:
-		save.keys = slices.AppendSeq(make([]string, 0, count), keys)
-		slices.Sort(save.keys)
-		save.keys = slices.Compact(save.keys)
-		save.whole = count > 0 && save.keys[0] == anyKey
+		return
 	}
-	return save
+	save.keys = slices.AppendSeq(make([]string, 0, count), keys)
+	slices.Sort(save.keys)
+	save.keys = slices.Compact(save.keys)
+	save.whole = count > 0 && save.keys[0] == anyKey
 }
 
-func (save tableSave) record(before tableRecord) tableRecord {
-	after := tableRecord{Number: save.number, Missing: []byte(value.NewRow(save.view.missing...)), Dropped: len(save.view.dropped)}
-	if !save.whole && (before.StaleSaves > 0 || len(save.keys) > 0) {
-		after.StaleSaves = before.StaleSaves + 1
+func (s Snapshot) writeImage(w *rowWriter, record Record, saves []*tableSave) error {
+	writes := map[tableNumber]func() error{0: func() error { return record.write(w) }}
+	for _, number := range record.Cleared {
+		writes[number] = func() error { return w.Clear(number.span()) }
 	}
-	return after
-}
-
-func (s Snapshot) writeImage(w *rowWriter, record Record, saves map[tableNumber]tableSave) error {
-	err := record.write(w)
-	numbers := slices.AppendSeq(slices.Clone(record.Cleared), maps.Keys(saves))
-	slices.Sort(numbers)
-	for i := 0; i < len(numbers) && err == nil; i++ {
-		w.prefix = numbers[i].rowPrefix()
-		switch save := saves[numbers[i]]; {
-		case save.view == nil:
-			err = w.Clear(numbers[i].span())
-		case save.whole:
-			err = s.writeAllRows(w, save.view)
-		default:
-			err = s.writeRows(w, save.view, save.keys)
+	for _, save := range saves {
+		writes[save.record.Number] = func() error { return s.writeRows(w, save) }
+		for _, saved := range save.indexes {
+			writes[saved.number] = func() (err error) {
+				saved.sampled, err = w.putIndex(saved.number, saved.index == save.view.primary, saved.edits)
+				return err
+			}
 		}
 	}
-	return cmp.Or(err, w.pace.report())
+	for _, number := range slices.Sorted(maps.Keys(writes)) {
+		if err := writes[number](); err != nil {
+			return err
+		}
+	}
+	return w.pace.report()
+}
+
+func (s Snapshot) writeRows(w *rowWriter, save *tableSave) (err error) {
+	v := save.view
+	w.prefix = save.record.Number.rowPrefix()
+	switch {
+	case save.whole:
+		return s.writeAllRows(w, v)
+	case v.partial.Load() != nil:
+		for i := 0; i < len(save.changes) && err == nil; i++ {
+			err = w.put(save.changes[i].key, save.changes[i].new)
+		}
+	default:
+		for i := 0; i < len(save.keys) && err == nil; i++ {
+			row := v.storedAt(save.keys[i], s.position)
+			if row != "" {
+				row = v.fit(row)
+			}
+			err = w.put(save.keys[i], row)
+		}
+	}
+	return err
 }
 
 func (s Snapshot) writeAllRows(w *rowWriter, v *view) error {
-	var cursor tree.Cursor
-	defer cursor.Close()
 	var scratch batch
-	cursor.Seek(v.primary.tree, "", string([]byte{pastAll}), s.position, false)
-	for slot, found := cursor.Next(); found; slot, found = cursor.Next() {
+	for slot := range v.primary.slots(s.position) {
 		row := v.row(slot, s.position)
 		scratch.text = scratch.text[:0]
 		if err := w.put(v.primary.key(&scratch, v, row, slot), row); err != nil {
@@ -171,26 +212,27 @@ func (s Snapshot) writeAllRows(w *rowWriter, v *view) error {
 	return nil
 }
 
-func (s Snapshot) writeRows(w *rowWriter, v *view, keys []string) error {
-	for _, key := range keys {
-		var row value.Row
-		if slot, found := v.primary.tree.Find(key, s.position); found {
-			row = v.row(slot, s.position)
-		}
-		if err := w.put(key, row); err != nil {
-			return err
+func (s *Store) noteSaved(saves []*tableSave, at lsn.Position) {
+	for _, save := range saves {
+		for _, saved := range save.indexes {
+			if save.divides {
+				saved.index.disk.begin(saved.number)
+			}
+			saved.index.disk.resample(saved.sampled)
 		}
 	}
-	return nil
-}
-
-func (s *Store) noteSaved(saves map[tableNumber]tableSave) {
 	s.writer.Lock()
 	defer s.writer.Unlock()
 	for _, save := range saves {
-		if save.view.unsaved.dropBefore(save.saved); save.whole {
-			save.view.filing = filing{number: save.number}
+		v := save.view
+		v.unsaved.dropBefore(save.saved)
+		if save.whole {
+			v.filing = filing{number: save.record.Number}
 		}
+		for len(v.pastTallies) > 0 && v.pastTallies[0].until <= at {
+			v.pastTallies = v.pastTallies[1:]
+		}
+		s.noteFlushed(save, at)
 	}
 }
 
@@ -198,7 +240,7 @@ func (s *Store) noteSaved(saves map[tableNumber]tableSave) {
 type rowWriter struct {
 	image.Writer
 	prefix, key []byte
-	pace        pace
+	pace        *pace
 }
 
 // put deletes the key if the row is empty.

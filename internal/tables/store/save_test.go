@@ -101,8 +101,15 @@ func (f *following) apply(step int) {
 	if f.w.IntN(15) == 0 {
 		e = packed(e, 2)
 	}
-	if _, err := f.s.Apply(e); err != nil {
+	if step%2 == 0 {
+		f.s.Fetch([]*entry.Entry{e, e})
+	}
+	commit, err := f.s.Apply(e)
+	if err != nil {
 		f.t.Fatal(err)
+	}
+	if f.s.residence.maxBytes > 0 {
+		checkCommit(f.t, &f.history[step-1], &f.history[step], commit)
 	}
 }
 
@@ -134,8 +141,9 @@ func (f *following) save() {
 	}
 }
 
-func (f *following) restart() {
-	f.s = load(f.t, f.saved, followingOptions)
+func (f *following) restart(options Options) {
+	f.s = load(f.t, f.saved, options)
+	f.s.firstPageRows, f.s.stepBytes = 2, 8<<10
 	for step := f.savedStep + 1; step < len(f.entries); step++ {
 		f.apply(step)
 	}
@@ -155,7 +163,7 @@ func TestSavesAgainstModel(t *testing.T) {
 				}
 				f.save()
 				if checkImage(t, f.saved, &f.history[f.savedStep]); w.IntN(6) == 0 {
-					f.restart()
+					f.restart(followingOptions)
 				}
 			}
 		})

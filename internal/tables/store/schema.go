@@ -9,7 +9,6 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
-	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
 // schema is the catalog and the set of tables from one position on. A truncated table, or one
@@ -19,6 +18,22 @@ type schema struct {
 	catalog *catalog.Catalog
 	views   map[catalog.TableID]*view
 	older   atomic.Pointer[schema]
+}
+
+// at goes back to the schema of a readable position.
+func (s *schema) at(position lsn.Position) *schema {
+	for s.since > position {
+		s = s.older.Load()
+	}
+	return s
+}
+
+// ordered lists the views in the order of the catalog.
+func (s *schema) ordered() (views []*view) {
+	for _, definition := range s.catalog.Tables {
+		views = append(views, s.views[definition.ID])
+	}
+	return views
 }
 
 // lacksTableOf reports whether a table that ever had rows in another schema is gone, or has been emptied.
@@ -45,6 +60,8 @@ type view struct {
 	exact  bool
 	faults access.Fault
 	tally  tally
+	// pastTallies has those that commits have replaced since the last save, oldest first.
+	pastTallies []pastTally
 }
 
 // newView describes a table. It carries on the rows of old, unless that is nil or identifies them
@@ -179,7 +196,7 @@ func (v *view) fit(row value.Row) value.Row {
 		return row
 	}
 	var scratch [32]value.Value
-	values := append(row.AppendValues(scratch[:0]), v.missing[row.Len():]...)
+	values := append(row.AppendValues(scratch[:0]), v.missing[min(row.Len(), len(v.missing)):]...)
 	for _, column := range v.dropped {
 		values[column] = value.Null
 	}
@@ -191,12 +208,20 @@ func (v *view) row(slot uint32, at lsn.Position) value.Row {
 	return v.fit(v.stored(v.version(slot, at)))
 }
 
-// each calls yield with every row at a position, until it returns false.
-func (v *view) each(at lsn.Position, yield func(value.Row) bool) {
-	var cursor tree.Cursor
-	defer cursor.Close()
-	cursor.Seek(v.primary.tree, "", string([]byte{pastAll}), at, false)
-	for slot, found := cursor.Next(); found && yield(v.row(slot, at)); {
-		slot, found = cursor.Next()
+// storedAt is the row that memory has for a primary key at a position, as it was written. It may be none.
+func (t *table) storedAt(key string, at lsn.Position) value.Row {
+	if slot, found := t.primary.tree.Find(key, at); found {
+		return t.stored(t.version(slot, at))
 	}
+	return ""
+}
+
+// each calls yield with every row of a table at a position, until it returns false. The writer may call it.
+func (s *Store) each(v *view, at lsn.Position, yield func(value.Row) bool) error {
+	r := Snapshot{store: s, position: at}.startReading(v, &access.Request{Ranges: []access.Range{{}}}, yield)
+	r.mayKeep = 0
+	r.run()
+	err := r.err
+	r.release()
+	return err
 }

@@ -47,7 +47,7 @@ func (s *searching) ruleOut(slot uint32) {
 // considerSketches is called between two reports.
 func (r *reading) considerSketches(s *stream) {
 	rows := int(r.view.rows.Load())
-	if r.request.Search == nil || r.search.considered || r.err != nil || r.examined < rows/searchDelay {
+	if r.request.Search == nil || r.partial != nil || r.search.considered || r.err != nil || r.examined < rows/searchDelay {
 		return
 	}
 	if max(r.examined, len(r.plan.Ranges)*s.path.estimate(s.wanted, &bounds{})) < rows/sketchesPerRow {

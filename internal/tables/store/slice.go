@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -93,8 +94,9 @@ func (s *Store) takeBack() error {
 	tx.base, tx.schema = tx.before, tx.before
 	for _, id := range tx.sliced {
 		if v := tx.before.views[id]; v != nil {
-			copied, err := v.copyAt(head)
+			copied, err := s.copyAt(v, head)
 			if err != nil {
+				s.broken = err
 				return err
 			}
 			tx.replace(copied)
@@ -105,10 +107,15 @@ func (s *Store) takeBack() error {
 	return nil
 }
 
-func (v *view) copyAt(at lsn.Position) (*view, error) {
+func (s *Store) copyAt(v *view, at lsn.Position) (*view, error) {
+	if v.partial.Load() != nil && v.rowBytes.Load() > wholeBytes {
+		return nil, fmt.Errorf("table %s is too large to take a failed commit back", v.definition.Name)
+	}
 	id := v.definition.ID
 	l := NewLoader(&catalog.Catalog{Tables: []*catalog.Table{v.definition}}, at, Options{})
-	v.each(at, func(row value.Row) bool { l.Add(id, row); return true })
+	if err := s.each(v, at, func(row value.Row) bool { l.Add(id, row); return true }); err != nil {
+		return nil, err
+	}
 	if _, err := l.Finish(); err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ func (s Snapshot) Position() lsn.Position { return s.position }
 // Catalog is the catalog at the snapshot's position.
 func (s Snapshot) Catalog() *catalog.Catalog { return s.schema.catalog }
 
-// Get finds a row by the values of its table's Key, in that order.
+// Get finds a row by the values of its table's Key, in that order. It is for stores without Options.MaxBytes.
 func (s Snapshot) Get(table catalog.TableID, key ...value.Value) (row value.Row, found bool) {
 	v := s.schema.views[table]
 	if v == nil || len(key) == 0 || len(key) != len(v.primary.columns) {

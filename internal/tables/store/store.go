@@ -1,4 +1,4 @@
-// Package store holds tables in memory, readable at every recent commit.
+// Package store holds tables, readable at every recent commit. They are in memory, or partly in an image: see partial.go.
 //
 // One writer applies transactions. Readers take no lock: each reads at a position that was
 // complete before it began, and the writer only adds what later positions see. A row has a slot,
@@ -27,6 +27,8 @@ type Options struct {
 	Retain time.Duration
 	// MaxPastBytes, unless it is zero, bounds what replaced rows take. Past it, less than Retain is kept.
 	MaxPastBytes int64
+	// MaxBytes, unless it is zero, is what current rows and their indexes may take in memory, in a store that has an image.
+	MaxBytes int64
 	// ShareCatalogs is for catalogs that were each decoded whole. The store then keeps an equal one in its
 	// place, which shares what is unchanged with the one before.
 	ShareCatalogs bool
@@ -44,7 +46,14 @@ type Store struct {
 
 	pinning sync.Mutex
 	pins    map[*Pin]struct{}
-	horizon lsn.Position // changes under both pinning and writer
+	// These change under both pinning and writer. The store's own work may hold the horizon before the oldest position
+	// that others can pin.
+	horizon, oldest lsn.Position
+	// nextHorizon is where the horizon would be without the store's own pins.
+	nextHorizon lsn.Position
+
+	disk      disk
+	residence residence
 
 	// writer is held for a whole Apply, and briefly by the builder of an index.
 	writer     sync.Mutex
@@ -54,6 +63,10 @@ type Store struct {
 	wasteBytes int   // a field so that tests can move rows all the time
 	wholeBytes int   // and write small entries in slices
 	indexBytes int64 // and crowd automatic indexes
+	// firstPageRows and stepBytes are fields so that tests need few rows.
+	firstPageRows, stepBytes int
+	// broken is why no entry can be applied any more.
+	broken error
 	// hasImage is set once tables list their unsaved changes, whose keys are made in unsavedKey.
 	hasImage   bool
 	unsavedKey batch
@@ -68,14 +81,19 @@ func New(options Options) *Store {
 
 func newStore(first *schema, nowMicros int64, options Options) *Store {
 	s := &Store{
-		pins:       map[*Pin]struct{}{},
-		horizon:    first.since,
-		wasteBytes: wasteBytes,
-		wholeBytes: wholeBytes,
-		indexBytes: budgetBytes,
-		history:    history{retainMicros: options.Retain.Microseconds(), maxBytes: options.MaxPastBytes, base: mark{position: first.since, nowMicros: nowMicros}},
+		pins:          map[*Pin]struct{}{},
+		horizon:       first.since,
+		oldest:        first.since,
+		nextHorizon:   first.since,
+		firstPageRows: firstPageRows,
+		stepBytes:     stepBytes,
+		disk:          disk{pageReads: make(chan struct{}, maxPageReads), readable: map[tableNumber]bool{}, lingering: map[tableNumber]lsn.Position{}},
+		wasteBytes:    wasteBytes,
+		wholeBytes:    wholeBytes,
+		indexBytes:    budgetBytes,
+		history:       history{retainMicros: options.Retain.Microseconds(), maxBytes: options.MaxPastBytes, base: mark{position: first.since, nowMicros: nowMicros}},
 	}
-	s.tx.shareCatalogs = options.ShareCatalogs
+	s.tx.store, s.tx.shareCatalogs, s.residence.maxBytes = s, options.ShareCatalogs, options.MaxBytes
 	s.schema.Store(first)
 	s.nowMicros.Store(nowMicros)
 	s.head.Store(uint64(first.since))
@@ -98,14 +116,14 @@ func (s *Store) Retained() lsn.Position { return lsn.Position(s.retained.Load())
 func (s *Store) nowAt(p lsn.Position) int64 {
 	s.writer.Lock()
 	defer s.writer.Unlock()
-	return s.history.last(func(m mark) bool { return m.position <= p }).nowMicros
+	return s.history.at(p).nowMicros
 }
 
 // Oldest is the least position that Pin accepts now.
 func (s *Store) Oldest() lsn.Position {
 	s.pinning.Lock()
 	defer s.pinning.Unlock()
-	return s.horizon
+	return s.oldest
 }
 
 // Stats describes the tables at about the head.
@@ -113,6 +131,26 @@ type Stats struct {
 	Rows, RowBytes int64
 	// Indexes counts all indexes, and AutomaticIndexes those that the catalog does not ask for.
 	Indexes, AutomaticIndexes int
+	// DiskReads counts the times that a query or the log waited for the image, and DiskTime adds up those waits.
+	DiskReads int64
+	DiskTime  time.Duration
+}
+
+// TableStats describes one table at about the head.
+type TableStats struct {
+	Table *catalog.Table
+	// MemoryBytes is about what its current rows and their indexes take in memory.
+	Rows, RowBytes, MemoryBytes int64
+	// Partial is set if some rows may be only on disk.
+	Partial bool
+}
+
+// TableStats never waits for the writer.
+func (s *Store) TableStats() (tables []TableStats) {
+	for _, v := range s.schema.Load().ordered() {
+		tables = append(tables, TableStats{v.definition, v.rows.Load(), v.rowBytes.Load(), v.memoryBytes.Load(), v.partial.Load() != nil})
+	}
+	return tables
 }
 
 // Stats never waits for the writer.
@@ -123,5 +161,6 @@ func (s *Store) Stats() (stats Stats) {
 		stats.Indexes += len(v.indexList())
 		stats.AutomaticIndexes += len(v.automatic())
 	}
+	stats.DiskReads, stats.DiskTime = s.disk.reads.Load(), time.Duration(s.disk.readNanos.Load())
 	return stats
 }

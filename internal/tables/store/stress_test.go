@@ -14,10 +14,12 @@ import (
 	"weak"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/image"
 )
 
 // bulk makes a transaction that touches many rows of one table once each. Half of them end with a
@@ -86,6 +88,19 @@ type stress struct {
 	models sync.Map // by position, from before it is committed until the horizon has passed it
 	keys   int
 	done   atomic.Bool
+	// saves, if the store has an image, starts each save.
+	saves chan struct{}
+}
+
+func (s *stress) save(to image.Image) {
+	for range s.saves {
+		pin := s.store.PinHead()
+		err := pin.Snapshot().Save(to, nil, quiet)
+		pin.Release()
+		if _, tendErr := s.store.Tend(to, quiet); err != nil || tendErr != nil {
+			s.Error(err, tendErr)
+		}
+	}
 }
 
 // pinHead also gives the model of that position.
@@ -182,6 +197,10 @@ func (s *stress) write(w *writer, commits int) {
 		if w.IntN(10) == 0 {
 			s.store.Stage(ahead[w.IntN(len(ahead))].Parts)
 		}
+		if s.saves != nil && commits%4 == 0 {
+			s.saves <- struct{}{}
+			s.store.FetchParts(ahead[1].Parts)
+		}
 		s.store.Stage(ahead[0].Parts)
 		if err := s.applyDecoded(&arena, ahead[0]); err != nil {
 			s.Error(err)
@@ -196,23 +215,34 @@ var stressSeed = flag.Uint64("seed", 0, "added to the seeds of TestStress")
 
 // Everything that moves or reuses memory does so all the time, under quick readers and slow ones.
 func TestStress(t *testing.T) {
-	for seed, size := range []struct{ keys, commits int }{{60, 2000}, {800, 600}, {8000, 80}} {
+	for seed, size := range []struct{ keys, commits, budget int }{{60, 2000, 0}, {800, 600, 0}, {8000, 80, 0}, {200, 1000, 16 << 10}, {2000, 300, 128 << 10}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
-			s, w := &stress{T: t, store: New(Options{}), keys: size.keys}, newWriter(uint64(seed)+*stressSeed, size.keys, 12)
-			s.store.wasteBytes = 0
+			s, w := &stress{T: t, store: New(Options{MaxBytes: int64(size.budget)}), keys: size.keys}, newWriter(uint64(seed)+*stressSeed, size.keys, 12)
+			s.store.wasteBytes, s.store.firstPageRows, s.store.stepBytes = 0, 4, 64<<10
 			if _, err := s.store.Apply(w.entry()); err != nil {
 				t.Fatal(err)
 			}
 			s.models.Store(w.position, new(w.model))
 			var readers sync.WaitGroup
+			if size.budget > 0 {
+				saved := newImage(t, s.store, vfs.NewMemory())
+				s.saves = make(chan struct{})
+				readers.Go(func() { s.save(saved) })
+			}
 			for i := range 4 {
 				seed := w.Uint64()
 				readers.Go(func() { s.read(seed, i == 0) })
 			}
 			s.write(w, size.commits)
 			s.done.Store(true)
+			if s.saves != nil {
+				close(s.saves)
+			}
 			readers.Wait()
+			if size.budget > 0 && s.store.Stats().DiskReads == 0 {
+				t.Error("the disk was never read")
+			}
 		})
 	}
 }

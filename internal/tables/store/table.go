@@ -21,12 +21,18 @@ type table struct {
 	versions pool[version]
 	slabs    slabs
 
-	rows, rowBytes atomic.Int64
+	// rows and rowBytes count those on disk too.
+	rows, rowBytes, memoryBytes atomic.Int64
+	// partial is nil while all rows are in memory.
+	partial atomic.Pointer[partial]
 
 	// These belong to the writer.
 	retired  queue[retirement]
 	building *build
 	unsaved  unsaved
+	// unlistedAt is the last commit whose keys unsaved lacks.
+	unlistedAt   lsn.Position
+	residentRows int
 
 	filing filing
 

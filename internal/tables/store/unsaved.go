@@ -85,7 +85,8 @@ func (u *unsaved) dropBefore(place unsavedPlace) {
 // noteUnsaved lists the keys of changes that have been written.
 func (s *Store) noteUnsaved(v *view, changes []change) {
 	tx := &s.tx
-	if slices.Contains(tx.sliced, v.definition.ID) {
+	if slices.Contains(tx.sliced, v.definition.ID) && v.partial.Load() == nil {
+		v.unlistedAt = tx.position
 		v.unsaved.add(tx.position, anyKey)
 		return
 	}

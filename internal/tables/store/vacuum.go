@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
 const (
@@ -73,6 +74,11 @@ func (h *history) last(test func(mark) bool) mark {
 	return h.base
 }
 
+// at is the last commit up to a position.
+func (h *history) at(position lsn.Position) mark {
+	return h.last(func(m mark) bool { return m.position <= position })
+}
+
 // retained is the commit that was current when the retained time began, or a later one if the rows that
 // were replaced since then take too much memory.
 func (h *history) retained() lsn.Position {
@@ -133,7 +139,7 @@ func (h *history) round() (ops int) {
 
 // vacuum moves the horizon after a commit, and frees a bounded part of what lies behind it.
 func (s *Store) vacuum(e *entry.Entry, commitOps int) {
-	s.history.record(e, s.NowMicros(), commitOps, int64(s.tx.supersededBytes-s.tx.sharedBytes+s.tx.ops*pastOpBytes))
+	s.history.record(e, s.NowMicros(), commitOps, int64(s.tx.supersededBytes-s.tx.sharedBytes+s.tx.ops*pastOpBytes)+s.tx.insertedBytes)
 	ops := s.history.round()
 	if ops == 0 {
 		return
@@ -141,15 +147,12 @@ func (s *Store) vacuum(e *entry.Entry, commitOps int) {
 	s.moveHorizon()
 	s.history.forget(s.horizon)
 	newest := s.schema.Load()
-	oldest := newest
-	for oldest.since > s.horizon {
-		oldest = oldest.older.Load()
-	}
-	oldest.older.Store(nil)
+	newest.at(s.oldest).older.Store(nil)
 	for _, v := range newest.views {
 		v.vacuum(s.horizon, roundMargin*ops)
 	}
 	s.compact(newest, ops)
+	s.weigh(newest, ops)
 	if seconds := s.history.elapsed / 1e6; seconds != s.seconds.Load() {
 		s.seconds.Store(seconds)
 		s.dropIdleIndexes(unusedSeconds)
@@ -188,12 +191,30 @@ func (s *Store) compact(current *schema, ops int) {
 func (s *Store) moveHorizon() {
 	s.pinning.Lock()
 	defer s.pinning.Unlock()
-	horizon := s.history.retained()
-	s.retained.Store(uint64(horizon))
+	oldest, horizon := s.history.retained(), s.savedAt()
+	s.retained.Store(uint64(oldest))
+	s.nextHorizon = horizon
 	for pin := range s.pins {
-		horizon = min(horizon, pin.Position())
+		if pin.own {
+			horizon = min(horizon, pin.Position())
+		} else {
+			oldest = min(oldest, pin.Position())
+		}
 	}
-	s.horizon = horizon
+	s.oldest, s.nextHorizon, s.horizon = oldest, min(s.nextHorizon, oldest), min(horizon, oldest)
+}
+
+// savedAt is the position of the partial tables in the image, or tree.Live if there are none.
+func (s *Store) savedAt() lsn.Position {
+	position := tree.Live
+	if s.disk.inUse.Load() {
+		for _, v := range s.schema.Load().views {
+			if p := v.partial.Load(); p != nil {
+				position = p.floor(position)
+			}
+		}
+	}
+	return position
 }
 
 func (t *table) vacuum(horizon lsn.Position, budget int) {
@@ -203,11 +224,18 @@ func (t *table) vacuum(horizon lsn.Position, budget int) {
 			break
 		}
 		if t.versions.give(r.version); r.slot != none {
-			t.slots.give(r.slot)
+			t.freeSlot(r.slot)
 		}
 	}
 	t.slabs.release(horizon)
 	for _, ix := range t.indexList() {
 		ix.tree.Sweep(horizon, budget)
 	}
+}
+
+func (t *table) freeSlot(slot uint32) {
+	if p := t.partial.Load(); p != nil {
+		p.marks.at(slot).Store(unused)
+	}
+	t.slots.give(slot)
 }

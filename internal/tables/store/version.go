@@ -79,11 +79,18 @@ type retirement struct {
 	version, slot uint32
 }
 
-// writeVersions puts the new rows in their slots, and leaves the store's copies in changes. Only
-// taking numbers and places is sequential, as the rest waits for cache misses. It gives the bytes of
-// the old rows that they share with older ones.
+// writeVersions is placeVersions for changes to the table itself, and not only to what memory has of it.
 func (t *table) writeVersions(changes []change, at, horizon lsn.Position) (sharedBytes int) {
-	var rows, bytes int
+	rows, bytes, sharedBytes := t.placeVersions(changes, at, horizon)
+	t.rows.Add(int64(rows))
+	t.rowBytes.Add(int64(bytes))
+	return sharedBytes
+}
+
+// placeVersions puts the new rows in their slots, and leaves the store's copies in changes. Only
+// taking numbers and places is sequential, as the rest waits for cache misses. It gives the rows and bytes
+// that were added, and the bytes of the old rows that they share with older ones.
+func (t *table) placeVersions(changes []change, at, horizon lsn.Position) (rows, bytes, sharedBytes int) {
 	for i := range changes {
 		c := &changes[i]
 		switch bytes += len(c.new) - len(c.old); {
@@ -104,10 +111,12 @@ func (t *table) writeVersions(changes []change, at, horizon lsn.Position) (share
 			sharedBytes += t.share(c, horizon)
 		}
 	}
-	t.rows.Add(int64(rows))
-	t.rowBytes.Add(int64(bytes))
+	t.residentRows += rows
+	if p := t.partial.Load(); p != nil {
+		p.addMarks(t)
+	}
 	inPieces(len(changes), versionWrite{t, changes, at, horizon}, versionWrite.run)
-	return sharedBytes
+	return rows, bytes, sharedBytes
 }
 
 // share keeps a large value that updates leave alone from being held once for each of them.

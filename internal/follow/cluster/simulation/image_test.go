@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"maps"
 	"slices"
 
@@ -50,8 +51,25 @@ type fakeImage struct {
 }
 
 func (f *fakeImage) Scan(span image.Span, yield func(key, value []byte) error) error {
+	return f.scan(span, slices.All, yield)
+}
+
+func (f *fakeImage) ScanBackward(span image.Span, yield func(key, value []byte) error) error {
+	return f.scan(span, slices.Backward, yield)
+}
+
+func (f *fakeImage) Get(keys []string, yield func(i int, value []byte)) error {
+	for i, key := range keys {
+		if value, found := f.entries[key]; found && f.failure == nil {
+			yield(i, []byte(value))
+		}
+	}
+	return f.failure
+}
+
+func (f *fakeImage) scan(span image.Span, order func([]string) iter.Seq2[int, string], yield func(key, value []byte) error) error {
 	err := f.failure
-	for _, key := range slices.Sorted(maps.Keys(f.entries)) {
+	for _, key := range order(slices.Sorted(maps.Keys(f.entries))) {
 		if err == nil && span.From <= key && key < span.To {
 			err = yield([]byte(key), []byte(f.entries[key]))
 		}

@@ -72,6 +72,20 @@ func (t *Tree) FindLive(key string) (slot uint32, found bool) {
 	return l.slot(newest), true
 }
 
+// Newest gives the slot and the End of the last entry with a key. One that ended at or before the horizon may be missed.
+func (t *Tree) Newest(key string) (slot uint32, end lsn.Position, found bool) {
+	defer t.arena.enter().Add(-1)
+	l, newest := t.newest(key)
+	if newest < 0 {
+		return 0, 0, false
+	}
+	end = Live
+	if l.live()&(1<<newest) == 0 {
+		_, end = readStamp(l[l.stampAt(newest):])
+	}
+	return l.slot(newest), end, true
+}
+
 // newest finds the last entry with a key. Its number in the leaf is -1 if there is none.
 func (t *Tree) newest(key string) (leaf, int) {
 	n := t.root.Load()

@@ -1,0 +1,135 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/image"
+)
+
+// installRows is how many fetched rows are installed before the writer gets its turn.
+const installRows = 256
+
+// fetching is the rows of one partial table that ops need, and memory lacks.
+type fetching struct {
+	view  *view
+	floor lsn.Position
+	rows  []savedRow
+	keys  batch
+}
+
+func newFetching(v *view, horizon lsn.Position) *fetching {
+	return &fetching{view: v, floor: v.partial.Load().floor(horizon)}
+}
+
+// add trusts the database that a new key is free, unless keys of its kind can clash.
+func (f *fetching) add(op *entry.Op) {
+	if op.Kind == entry.Update || op.Kind == entry.Delete {
+		f.need(cmp.Or(op.Old, op.New))
+	}
+	if (op.Kind == entry.Insert || op.Kind == entry.Update && op.Old != "") && f.view.mayClash(op.New) {
+		f.need(op.New)
+	}
+}
+
+func (f *fetching) need(row value.Row) {
+	if row == "" {
+		return
+	}
+	key := f.view.primary.keyOf(&f.keys, row)
+	if known, _ := f.view.knows(key, f.floor); known {
+		f.keys.text = f.keys.text[:len(f.keys.text)-len(key)]
+	} else {
+		f.rows = append(f.rows, savedRow{key: key})
+	}
+}
+
+// mayClash reports whether other bytes can make a key that is equal to a row's.
+func (v *view) mayClash(row value.Row) bool {
+	return row != "" && slices.ContainsFunc(v.definition.Key, func(column int) bool {
+		return !slices.Contains(plainKinds, v.value(row, column).Kind())
+	})
+}
+
+var plainKinds = []value.Kind{
+	value.KindInt, value.KindUUID, value.KindText, value.KindBytes, value.KindBool,
+	value.KindDate, value.KindTime, value.KindTimestamp, value.KindTimestampTZ,
+}
+
+func (f *fetching) read(d *disk) error {
+	if len(f.rows) == 0 {
+		return nil
+	}
+	slices.SortFunc(f.rows, func(a, b savedRow) int { return cmp.Compare(a.key, b.key) })
+	f.rows = slices.Compact(f.rows)
+	return d.read(func(from image.Image) error { return getRows(from, f.view.partial.Load().number, f.rows) })
+}
+
+// Fetch brings the rows that entries will change from the disk into memory. Their reads overlap, and no lock is held meanwhile.
+// Apply needs no Fetch: it reads what is still missing by itself, and reports a failure.
+func (s *Store) Fetch(entries []*entry.Entry) {
+	if s.disk.inUse.Load() {
+		s.fetch(len(entries), func(i int) []entry.Op { return entries[i].Ops })
+	}
+}
+
+// FetchParts is Fetch for the parts of a transaction, which may still be open. It may run beside the writer.
+func (s *Store) FetchParts(parts []*entry.Part) {
+	if s.disk.inUse.Load() {
+		s.fetch(len(parts), func(i int) []entry.Op {
+			ops, _ := parts[i].Ops() // Joining the parts finds the error again.
+			return ops
+		})
+	}
+}
+
+func (s *Store) fetch(runs int, run func(i int) []entry.Op) {
+	pin := s.pinImage()
+	defer pin.Release()
+	current := s.schema.Load()
+	var tables []*fetching
+	for i := range runs {
+		ops := run(i)
+		for j := range ops {
+			v := current.views[ops[j].Table]
+			if v == nil || v.partial.Load() == nil {
+				continue
+			}
+			at := slices.IndexFunc(tables, func(f *fetching) bool { return f.view == v })
+			if at < 0 {
+				at, tables = len(tables), append(tables, newFetching(v, pin.Position()))
+			}
+			tables[at].add(&ops[j])
+		}
+	}
+	for _, f := range tables {
+		if f.read(&s.disk) != nil {
+			return
+		}
+		for rows := range slices.Chunk(f.rows, installRows) {
+			s.writer.Lock()
+			if s.isCurrent(f.view) {
+				s.install(f.view.table, rows)
+			}
+			s.writer.Unlock()
+		}
+	}
+}
+
+// fetchNow gives memory every row of a partial table that ops name. The writer's lock is held.
+func (s *Store) fetchNow(v *view, ops []*entry.Op) error {
+	f := &s.tx.fetching
+	*f = fetching{view: v, floor: s.horizon, keys: batch{text: recycle(f.keys.text)}}
+	defer func() { f.view, f.rows = nil, nil }()
+	for _, op := range ops {
+		f.add(op)
+	}
+	if err := f.read(&s.disk); err != nil {
+		return err
+	}
+	s.install(v.table, f.rows)
+	return nil
+}

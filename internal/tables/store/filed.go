@@ -1,0 +1,109 @@
+package store
+
+import (
+	"iter"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/image"
+	"github.com/fanlight/fanlight/internal/tables/store/tree"
+)
+
+// sampleShare is part of the image's format. One in so many of an index's keys is in its sample.
+const sampleShare = 256
+
+// filedIndex is what an index of a partial table has beside its tree.
+type filedIndex struct {
+	// number is 0 until its entries are being written. Saves keep them current from then on.
+	number tableNumber
+	// sample has some of the image's keys, chosen by their hash. Ranges are measured in it. So that never waits for the disk,
+	// and neither the choice of an index nor a verdict on a query depends on which rows are in memory.
+	sample *tree.Tree
+	// complete is set once the image has all entries. Only then may a reader use the fields above.
+	complete atomic.Bool
+	covers   covers
+
+	// settled is closed when the index is complete, or never will be.
+	settled  chan struct{}
+	settling sync.Once
+}
+
+func (f *filedIndex) begin(number tableNumber) { f.number, f.sample = number, tree.New() }
+
+func (f *filedIndex) settle() { f.settling.Do(func() { close(f.settled) }) }
+
+func (s *Store) completeIndex(ix *index) {
+	s.disk.readable[ix.disk.number] = true
+	ix.disk.complete.Store(true)
+	ix.usedAt.Store(max(ix.usedAt.Load(), s.seconds.Load()))
+	ix.disk.settle()
+}
+
+// estimate guesses the rows of a range. Of two that the sample misses, the one that fixes more columns is taken to be smaller.
+func (f *filedIndex) estimate(low, high string, pinned int) int {
+	return sampleShare*f.sample.Estimate(low, high) + sampleShare>>(1+pinned)
+}
+
+// indexEdit leads from a key of an index to a primary key, or deletes it if that is empty.
+type indexEdit struct{ key, primary string }
+
+// putIndex writes sorted edits, whose memory it does not keep, and gives those of the sample. The primary
+// index has only its sample, since the rows are its entries.
+func (w *rowWriter) putIndex(number tableNumber, isPrimary bool, edits iter.Seq[indexEdit]) (sampled []indexEdit, err error) {
+	w.prefix = number.rowPrefix()
+	for edit := range edits {
+		if xxhash.Sum64String(edit.key)%sampleShare == 0 {
+			sampled = append(sampled, indexEdit{strings.Clone(edit.key), strings.Clone(edit.primary)})
+		}
+		if isPrimary {
+			err = w.pace.add(len(edit.key))
+		} else {
+			err = w.put(edit.key, value.Row(edit.primary))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	w.prefix = number.samplePrefix()
+	for _, edit := range sampled {
+		if err := w.put(edit.key, value.Row(edit.primary)); err != nil {
+			return nil, err
+		}
+	}
+	return sampled, nil
+}
+
+// resample makes sorted edits to the sample, which has no history.
+func (f *filedIndex) resample(edits []indexEdit) {
+	const ended = 1
+	var entries []tree.Entry
+	for _, edit := range edits {
+		switch _, found := f.sample.FindLive(edit.key); {
+		case found && edit.primary == "":
+			entries = append(entries, tree.Ending(edit.key, ended))
+		case !found && edit.primary != "":
+			entries = append(entries, tree.Entry{Key: edit.key, End: tree.Live})
+		}
+	}
+	f.sample.Apply(entries, ended)
+	f.sample.Sweep(ended, len(entries))
+}
+
+func (f *filedIndex) loadSample(from image.Image) error {
+	prefix := string(f.number.samplePrefix())
+	var edits []indexEdit
+	err := from.Scan(image.Span{From: prefix, To: f.number.span().To}, func(key, primary []byte) error {
+		edits = append(edits, indexEdit{string(key[len(prefix):]), string(primary)})
+		if len(edits) == recycledItems {
+			f.resample(edits)
+			edits = edits[:0]
+		}
+		return nil
+	})
+	f.resample(edits)
+	return err
+}

@@ -1,0 +1,158 @@
+package store
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/store/tree"
+)
+
+// This is the part of a Save that is for tables which are partial, or become so.
+
+// indexSave is what one Save does about one index.
+type indexSave struct {
+	index   *index
+	number  tableNumber
+	edits   iter.Seq[indexEdit]
+	sampled []indexEdit
+}
+
+// rowChange is the difference between the image and a snapshot at one key. The rows are as they are stored. A reader
+// with an earlier catalog could not use one that was fitted to the snapshot's.
+type rowChange struct {
+	key      string
+	old, new value.Row
+}
+
+// planFlush is for a partial table. Memory has each changed row as the image has it too.
+func (s Snapshot) planFlush(save *tableSave, p *partial, pace *pace) error {
+	v, savedAt := save.view, lsn.Position(p.savedAt.Load())
+	save.changes = make([]rowChange, 0, len(save.keys))
+	for _, key := range save.keys {
+		c := rowChange{key, v.storedAt(key, savedAt), v.storedAt(key, s.position)}
+		if c.old != c.new {
+			save.changes = append(save.changes, c)
+			save.record.Rows += int64(min(len(c.new), 1) - min(len(c.old), 1))
+			save.record.RowBytes += int64(len(c.new) - len(c.old))
+		}
+		if err := pace.add(len(key) + len(c.new)); err != nil {
+			return err
+		}
+	}
+	for _, ix := range save.headIndexes {
+		if ix.disk.number != 0 {
+			save.indexes = append(save.indexes, &indexSave{index: ix, number: ix.disk.number, edits: ix.editsFor(save.changes)})
+		}
+	}
+	return nil
+}
+
+func (ix *index) editsFor(changes []rowChange) iter.Seq[indexEdit] {
+	return func(yield func(indexEdit) bool) {
+		var keys batch
+		var edits []indexEdit
+		for _, c := range changes {
+			var before, after string
+			if c.old != "" {
+				before = ix.keyOf(&keys, c.old)
+			}
+			if c.new != "" {
+				after = ix.keyOf(&keys, c.new)
+			}
+			if before == after {
+				keys.text = keys.text[:len(keys.text)-2*len(before)]
+				continue
+			}
+			if before != "" {
+				edits = append(edits, indexEdit{key: before})
+			}
+			if after != "" {
+				edits = append(edits, indexEdit{after, c.key})
+			}
+			keys.renew()
+		}
+		slices.SortFunc(edits, func(a, b indexEdit) int { return cmp.Compare(a.key, b.key) })
+		slices.Values(edits)(yield)
+	}
+}
+
+// planDivision has all indexes of a whole table written from memory.
+func (s Snapshot) planDivision(save *tableSave, record *Record) {
+	v := save.view
+	var rows int64
+	for range v.primary.slots(s.position) {
+		rows++
+	}
+	save.record.Rows, save.record.RowBytes = rows, rows*(save.record.RowBytes/max(save.record.Rows, 1))
+	for _, ix := range save.headIndexes {
+		if !ix.isSketch() {
+			save.indexes = append(save.indexes, &indexSave{index: ix, number: record.nextNumber(), edits: v.entriesOf(ix, s.position)})
+		}
+	}
+}
+
+func (ix *index) slots(at lsn.Position) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		var cursor tree.Cursor
+		defer cursor.Close()
+		cursor.Seek(ix.tree, "", string([]byte{pastAll}), at, false)
+		for slot, found := cursor.Next(); found && yield(slot); {
+			slot, found = cursor.Next()
+		}
+	}
+}
+
+func (t *table) entriesOf(ix *index, at lsn.Position) iter.Seq[indexEdit] {
+	return func(yield func(indexEdit) bool) {
+		var keys batch
+		for slot := range ix.slots(at) {
+			row := t.stored(t.version(slot, at))
+			keys.text = keys.text[:0]
+			if !yield(indexEdit{ix.keyOf(&keys, row), t.primary.keyOf(&keys, row)}) {
+				return
+			}
+		}
+	}
+}
+
+// noteFlushed follows a Save that has succeeded. The writer's lock is held.
+func (s *Store) noteFlushed(save *tableSave, at lsn.Position) {
+	v := save.view
+	switch p := v.partial.Load(); {
+	case p != nil:
+		p.savedAt.Store(uint64(at))
+		if p.scrub == nil && len(v.dropped) > save.record.Dropped {
+			p.scrub = &scrub{view: v, since: at}
+		}
+	case save.divides && v.unlistedAt <= at && s.isCurrent(v): // Otherwise the next Save clears these indexes.
+		for _, saved := range save.indexes {
+			s.completeIndex(saved.index)
+		}
+		s.divide(v, at, s.Head()+1)
+	}
+}
+
+// retire sorts out the numbers of an earlier record that a new one has no use for.
+func (s *Store) retire(before Record, record *Record) {
+	inUse := map[tableNumber]bool{}
+	for _, number := range record.numbers() {
+		inUse[number] = true
+	}
+	for _, number := range before.numbers() {
+		if inUse[number] {
+			continue
+		}
+		if s.disk.readable[number] {
+			delete(s.disk.readable, number)
+			s.disk.lingering[number] = s.Head()
+		}
+		if _, lingers := s.disk.lingering[number]; lingers {
+			record.Spare = append(record.Spare, number)
+		} else {
+			record.Cleared = append(record.Cleared, number)
+		}
+	}
+}

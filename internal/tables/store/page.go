@@ -1,0 +1,155 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/image"
+)
+
+// page is one read of an index from the image.
+type page struct {
+	view     *view
+	index    *index
+	at       lsn.Position
+	backward bool
+	maxRows  int
+	// keep has its rows installed, if there is room, and cover has its interval covered too.
+	keep, cover bool
+
+	// The interval is cut short if it has more than maxRows.
+	low, high string
+	// entries are in the order of the walk. With what the index has in memory, they are all rows of the interval.
+	entries []pageEntry
+}
+
+// pageEntry is an entry of the image. Its row is the one that has the key at the page's position, and may be none.
+type pageEntry struct {
+	// successor is the key in the index, and a zero.
+	successor string
+	savedRow
+	// known is set if the row is from memory.
+	known bool
+}
+
+func (e *pageEntry) indexKey() string { return e.successor[:len(e.successor)-1] }
+
+var errEnough = errors.New("the scan has found enough")
+
+// readPage holds its pin throughout. So a row that changes meanwhile stays known, and a row that is
+// not known after it was read was the same all the time.
+func (s *Store) readPage(p *page) error {
+	pin := s.pinImage()
+	defer pin.Release()
+	floor := p.view.partial.Load().floor(pin.Position())
+	s.disk.pageReads <- struct{}{}
+	err := s.disk.read(func(from image.Image) error {
+		if err := p.scan(from); err != nil || p.index == p.view.primary {
+			return err
+		}
+		return p.fetch(from, floor)
+	})
+	<-s.disk.pageReads
+	if err != nil {
+		return err
+	}
+	p.preferMemory(floor)
+	if p.keep && s.residence.spareBytes.Load() > 0 {
+		s.keepPage(p)
+	}
+	return nil
+}
+
+func (p *page) scan(from image.Image) error {
+	isPrimary, number, scan := p.index == p.view.primary, p.index.disk.number, from.Scan
+	if isPrimary {
+		number = p.view.partial.Load().number
+	}
+	if p.backward {
+		scan = from.ScanBackward
+	}
+	prefix := string(number.rowPrefix())
+	err := scan(image.Span{From: prefix + p.low, To: prefix + p.high}, func(key, stored []byte) error {
+		e := pageEntry{successor: string(key[len(prefix):]) + "\x00"}
+		switch {
+		case len(p.entries) == p.maxRows && p.backward:
+			p.low = e.successor
+			return errEnough
+		case len(p.entries) == p.maxRows:
+			p.high = e.indexKey()
+			return errEnough
+		case isPrimary:
+			e.savedRow = savedRow{e.indexKey(), value.Row(stored)}
+		default:
+			e.key = string(stored)
+		}
+		p.entries = append(p.entries, e)
+		return nil
+	})
+	if errors.Is(err, errEnough) {
+		return nil
+	}
+	return err
+}
+
+// fetch gets the rows that the entries of a secondary index name, unless memory has them.
+func (p *page) fetch(from image.Image, floor lsn.Position) error {
+	var absent []savedRow
+	for i := range p.entries {
+		e := &p.entries[i]
+		e.known, _ = p.view.knows(e.key, floor)
+		if !e.known {
+			absent = append(absent, e.savedRow)
+		}
+	}
+	err := getRows(from, p.view.partial.Load().number, absent)
+	for i := range p.entries {
+		if e := &p.entries[i]; !e.known {
+			e.row, absent = absent[0].row, absent[1:]
+		}
+	}
+	return err
+}
+
+// preferMemory takes known rows from the primary index. The page's own may have been dropped, and then lacks those that
+// were installed since. Its entries in the image are no longer kept current either, so each key is checked.
+func (p *page) preferMemory(floor lsn.Position) {
+	v := p.view
+	var scratch batch
+	for i := range p.entries {
+		e := &p.entries[i]
+		if !e.known {
+			e.known, _ = v.knows(e.key, floor)
+		}
+		if e.known {
+			e.row = v.storedAt(e.key, p.at)
+		}
+		scratch.text = scratch.text[:0]
+		if e.row != "" && p.index != v.primary && p.index.keyOf(&scratch, e.row) != e.indexKey() {
+			e.row = ""
+		}
+	}
+}
+
+func (s *Store) keepPage(p *page) {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	v, whole := p.view, true
+	if !s.isCurrent(v) || !slices.Contains(v.indexList(), p.index) {
+		return
+	}
+	var rows []savedRow
+	for i := range p.entries {
+		if e := &p.entries[i]; !e.known {
+			rows = append(rows, e.savedRow)
+		} else if still, _ := v.knows(e.key, s.horizon); !still {
+			whole = false // It was evicted during the read.
+		}
+	}
+	s.install(v.table, rows)
+	if whole && (p.cover || len(rows) == 0) {
+		p.index.disk.covers.add(p.low, p.high, v.partial.Load().lap.Load())
+	}
+}

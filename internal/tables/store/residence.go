@@ -1,0 +1,130 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+const (
+	// A row in memory takes about rowOverheadBytes for its header, slot and version, and indexedBytes in each index.
+	rowOverheadBytes, indexedBytes = 38, 20
+	// A table of less than one part in smallShare of the budget always stays whole.
+	smallShare = 256
+	// A save is due once it would free one part in unsavedShare of the budget, and at least minUnsavedBytes.
+	unsavedShare, minUnsavedBytes = 16, 1 << 20
+)
+
+// residence keeps what the tables hold in memory within Options.MaxBytes. The smallest tables are whole, in up to three
+// quarters of it. Partial ones share the rest, and evict from three quarters of that on, because an evicted row's memory
+// returns only when the horizon has passed.
+type residence struct {
+	maxBytes int64
+	// spareBytes is what reads may still bring in.
+	spareBytes atomic.Int64
+
+	// The others belong to the writer. crowded is set if the whole tables have more than their share.
+	crowded bool
+	// The next commit has the hands look at steps rows, of partialRows in all.
+	steps, partialRows int
+	leaving            queue[endedKeys]
+	leavingBytes       int64
+}
+
+func threeQuarters(bytes int64) int64 { return bytes - bytes/4 }
+
+func (t *table) memoryFor(rows, rowBytes int) int64 {
+	return int64(rowBytes + rows*(rowOverheadBytes+indexedBytes*len(t.indexList())))
+}
+
+// memory is about what a table's current rows take. The writer's lock is held.
+func (t *table) memory() int64 {
+	bytes := t.memoryFor(t.residentRows, t.slabs.currentBytes-headerBytes*t.residentRows)
+	for _, ix := range t.indexList() {
+		bytes += ix.disk.covers.bytes
+	}
+	return bytes
+}
+
+// weigh is part of a round of vacuum, which answers for some ops.
+func (s *Store) weigh(current *schema, ops int) {
+	r := &s.residence
+	var whole, divided int64
+	r.partialRows = 0
+	for _, v := range current.views {
+		bytes := v.memory()
+		v.memoryBytes.Store(bytes)
+		if v.partial.Load() == nil {
+			whole += bytes
+		} else {
+			divided, r.partialRows = divided+bytes, r.partialRows+v.residentRows
+		}
+	}
+	for {
+		left, found := r.leaving.popIf(func(rows endedKeys) bool { return rows.at <= s.horizon })
+		if !found {
+			break
+		}
+		r.leavingBytes -= left.bytes
+	}
+	room := max(r.maxBytes-whole, r.maxBytes/4)
+	r.spareBytes.Store(room - divided - r.leavingBytes)
+	r.crowded = r.maxBytes > 0 && whole > threeQuarters(r.maxBytes)
+	if excess := divided - threeQuarters(room); excess > 0 {
+		r.steps = min(2*ops, 16+int(2*float64(r.partialRows)*float64(excess)/float64(divided)))
+	}
+}
+
+// oversized picks the tables that must be partial, by what each would take whole.
+func oversized(views []*view, maxBytes int64, memory func(*view) int64) (picked []*view) {
+	if maxBytes == 0 {
+		return nil
+	}
+	left := threeQuarters(maxBytes)
+	for _, v := range views {
+		if v.divisible() && memory(v) > maxBytes/smallShare {
+			picked = append(picked, v)
+		} else {
+			left -= memory(v)
+		}
+	}
+	slices.SortStableFunc(picked, func(a, b *view) int { return cmp.Compare(memory(a), memory(b)) })
+	for len(picked) > 0 && memory(picked[0]) <= left {
+		left, picked = left-memory(picked[0]), picked[1:]
+	}
+	return picked
+}
+
+// outgrown lists the whole tables of the head that must become partial, as far as an earlier schema has them. The writer's lock is held.
+func (s *Store) outgrown(earlier *schema) (tables []catalog.TableID) {
+	if !s.residence.crowded {
+		return nil
+	}
+	whole := slices.DeleteFunc(s.schema.Load().ordered(), func(v *view) bool { return v.partial.Load() != nil })
+	for _, v := range oversized(whole, s.residence.maxBytes, func(v *view) int64 { return v.memory() }) {
+		if old := earlier.views[v.definition.ID]; old != nil && old.table == v.table {
+			tables = append(tables, v.definition.ID)
+		}
+	}
+	return tables
+}
+
+// WantsSave reports whether memory waits for a Save at Oldest.
+func (s *Store) WantsSave() bool {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	if len(s.outgrown(s.schema.Load().at(s.oldest))) > 0 {
+		return true
+	}
+	r, savedAt := &s.residence, s.savedAt()
+	if savedAt >= s.oldest {
+		return false
+	}
+	held := s.history.at(s.oldest).bytes - s.history.at(savedAt).bytes
+	if _, found := r.leaving.last(func(rows endedKeys) bool { return rows.at <= s.oldest }); found && r.spareBytes.Load() <= 0 {
+		return s.history.at(s.oldest).elapsed-s.history.at(savedAt).elapsed >= s.history.retainMicros/unsavedShare
+	}
+	return held >= max(r.maxBytes/unsavedShare, minUnsavedBytes)
+}

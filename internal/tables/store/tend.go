@@ -1,0 +1,247 @@
+package store
+
+import (
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/image"
+	"github.com/fanlight/fanlight/internal/tables/store/tree"
+)
+
+const (
+	// stepBytes is the working memory of one step of a pass.
+	stepBytes = 64 << 20
+	// sortedBytes is what sorting takes for a key, beside itself.
+	sortedBytes = 48
+)
+
+// pass goes through a partial table's rows in the image, a step at a time, to give indexes their entries or to scrub the rows.
+// Saves between the steps edit those indexes as if they were complete. That is right for the rows that the pass has seen, and
+// does no harm for the others.
+type pass struct {
+	indexes []*index
+	scrub   *scrub
+	// next is the least key that it has not seen.
+	next           string
+	rows, rowBytes int64
+}
+
+// scrub takes the values of a view's dropped columns off the disk, once no reader is before since.
+type scrub struct {
+	view  *view
+	since lsn.Position
+}
+
+// Tend does one step of the work on the store's image that is no Save, and reports whether there was any. Its calls must not
+// overlap with each other or with those of Save.
+func (s *Store) Tend(in image.Image, progress func(bytes int) error) (worked bool, err error) {
+	if !s.disk.inUse.Load() {
+		return false, nil
+	}
+	oldest := s.Oldest()
+	unread := slices.DeleteFunc(slices.Sorted(maps.Keys(s.disk.lingering)), func(n tableNumber) bool { return s.disk.lingering[n] >= oldest })
+	if len(unread) > 0 {
+		return true, s.clearUnread(in, unread)
+	}
+	for _, v := range s.schema.Load().ordered() {
+		p := v.partial.Load()
+		if p == nil {
+			continue
+		}
+		if p.pass == nil {
+			p.pass, err = startPass(in, v, oldest)
+		}
+		if err != nil {
+			return true, err
+		}
+		if p.pass != nil {
+			return true, s.step(in, v, &pace{progress: progress})
+		}
+	}
+	return false, nil
+}
+
+func (s *Store) clearUnread(in image.Image, numbers []tableNumber) error {
+	record, err := ReadRecord(in)
+	if err != nil {
+		return err
+	}
+	// A Save that failed may have left the record as it was. The next one clears those numbers.
+	record.Cleared = slices.DeleteFunc(slices.Clone(numbers), func(n tableNumber) bool { return !slices.Contains(record.Spare, n) })
+	record.Spare = slices.DeleteFunc(record.Spare, func(n tableNumber) bool { return slices.Contains(numbers, n) })
+	err = in.Write(func(w image.Writer) error {
+		err := record.write(w)
+		for _, number := range record.Cleared {
+			err = errors.Join(err, w.Clear(number.span()))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		delete(s.disk.lingering, number)
+	}
+	return record.reclaim(in)
+}
+
+// startPass gives nil if a table needs none.
+func startPass(in image.Image, v *view, oldest lsn.Position) (*pass, error) {
+	started := &pass{indexes: slices.DeleteFunc(slices.Clone(v.indexList()), func(ix *index) bool { return ix.disk.complete.Load() })}
+	if due := v.partial.Load().scrub; due != nil && due.since <= oldest {
+		started.scrub = due
+	} else if len(started.indexes) == 0 {
+		return nil, nil
+	}
+	record, err := ReadRecord(in)
+	if err != nil {
+		return nil, err
+	}
+	first := record.LastNumber + 1
+	for range started.indexes {
+		record.Spare = append(record.Spare, record.nextNumber())
+	}
+	if err := in.Write(record.write); err != nil {
+		return nil, err
+	}
+	for i, ix := range started.indexes {
+		ix.disk.begin(first + tableNumber(i))
+	}
+	return started, nil
+}
+
+// stretch is what one step of a pass has made of the rows that it saw.
+type stretch struct {
+	// The key of each entry is followed by the primary key, and its Slot is the size of the former.
+	entries        [][]tree.Entry
+	scrubbed       []savedRow
+	rows, rowBytes int64
+	// next is empty at the end of the table.
+	next string
+}
+
+func (s *Store) step(in image.Image, v *view, pace *pace) error {
+	p := v.partial.Load()
+	current := p.pass
+	current.indexes = slices.DeleteFunc(current.indexes, func(ix *index) bool { return !slices.Contains(v.indexList(), ix) })
+	if len(current.indexes) == 0 && current.scrub == nil {
+		p.pass = nil
+		return nil
+	}
+	seen, err := current.scan(in, p.number, s.stepBytes, pace)
+	if err == nil {
+		err = current.write(in, v, seen, pace)
+	}
+	if err != nil {
+		return err
+	}
+	current.next, current.rows, current.rowBytes = seen.next, current.rows+seen.rows, current.rowBytes+seen.rowBytes
+	if seen.next != "" {
+		return nil
+	}
+	p.pass = nil
+	return s.finishPass(in, v, current)
+}
+
+func (p *pass) scan(in image.Image, number tableNumber, room int, pace *pace) (*stretch, error) {
+	seen, span := &stretch{entries: make([][]tree.Entry, len(p.indexes))}, number.rowSpan()
+	prefixBytes := len(span.From)
+	span.From += p.next
+	var keys batch
+	err := in.Scan(span, func(key, stored []byte) error {
+		key, row := key[prefixBytes:], value.Row(tree.Borrow(stored))
+		if room <= 0 {
+			seen.next = string(key)
+			return errEnough
+		}
+		if err := value.CheckRow(row); err != nil {
+			return damaged(err)
+		}
+		seen.rows, seen.rowBytes, room = seen.rows+1, seen.rowBytes+int64(len(row)), room-len(key)
+		for i, ix := range p.indexes {
+			keys.renew()
+			start := len(keys.text)
+			size := len(ix.keyOf(&keys, row))
+			keys.text = append(keys.text, key...)
+			seen.entries[i] = append(seen.entries[i], tree.Entry{Key: tree.Borrow(keys.text[start:]), Slot: uint32(size)})
+			room -= sortedBytes + size + len(key)
+		}
+		if p.scrub != nil && p.scrub.view.holdsDropped(row) {
+			seen.scrubbed = append(seen.scrubbed, savedRow{string(key), p.scrub.view.fit(row)})
+			room -= sortedBytes + len(row)
+		}
+		return pace.add(len(key) + len(row))
+	})
+	if errors.Is(err, errEnough) {
+		err = nil
+	}
+	return seen, err
+}
+
+func (v *view) holdsDropped(row value.Row) bool {
+	return slices.ContainsFunc(v.dropped, func(column int) bool { return column < row.Len() && row.Cell(column) != "" })
+}
+
+func (p *pass) write(in image.Image, v *view, seen *stretch, pace *pace) error {
+	sampled := make([][]indexEdit, len(p.indexes))
+	err := in.Write(func(to image.Writer) (err error) {
+		w := &rowWriter{Writer: to, pace: pace, prefix: v.partial.Load().number.rowPrefix()}
+		for i := 0; i < len(seen.scrubbed) && err == nil; i++ {
+			err = w.put(seen.scrubbed[i].key, seen.scrubbed[i].row)
+		}
+		for i := 0; i < len(p.indexes) && err == nil; i++ {
+			sampled[i], err = w.putIndex(p.indexes[i].disk.number, p.indexes[i] == v.primary, sortedEdits(seen.entries[i]))
+		}
+		return err
+	})
+	for i := 0; i < len(p.indexes) && err == nil; i++ {
+		p.indexes[i].disk.resample(sampled[i])
+	}
+	return err
+}
+
+func sortedEdits(entries []tree.Entry) iter.Seq[indexEdit] {
+	return func(yield func(indexEdit) bool) {
+		tree.Sort(entries)
+		for _, e := range entries {
+			if !yield(indexEdit{e.Key[:e.Slot], e.Key[e.Slot:]}) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Store) finishPass(in image.Image, v *view, done *pass) error {
+	record, err := ReadRecord(in)
+	if err != nil {
+		return err
+	}
+	table := record.Tables[v.definition.ID]
+	for _, ix := range done.indexes {
+		record.Spare = slices.DeleteFunc(record.Spare, func(n tableNumber) bool { return n == ix.disk.number })
+		record.addIndex(&table, ix, ix.disk.number)
+		if ix == v.primary { // That pass comes before any commit, and the record had only a guess.
+			table.Rows, table.RowBytes = done.rows, done.rowBytes
+			v.rows.Store(done.rows)
+			v.rowBytes.Store(done.rowBytes)
+		}
+	}
+	if done.scrub != nil {
+		if err := in.Reclaim([]image.Span{table.Number.span()}); err != nil {
+			return err
+		}
+		table.Dropped, v.partial.Load().scrub = len(done.scrub.view.dropped), nil
+	}
+	record.Tables[v.definition.ID] = table
+	if err := in.Write(record.write); err != nil {
+		return err
+	}
+	for _, ix := range done.indexes {
+		s.completeIndex(ix)
+	}
+	return nil
+}
