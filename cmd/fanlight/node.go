@@ -61,6 +61,7 @@ type nodeCommand struct {
 
 	History              time.Duration `group:"Limits" default:"60s" help:"How long a client can be away and still resume."`
 	MaxLogMiB            int64         `group:"Limits" name:"max-log-mib" default:"2048" help:"The size of the node's own log on disk."`
+	MaxTablesMiB         *int64        `group:"Limits" name:"max-tables-mib" placeholder:"INT" help:"The rows and indexes that stay in memory. Others are read from the disk. The default is a third of the node's memory."`
 	MaxSQLBytes          int           `group:"Limits" name:"max-sql-bytes" default:"65536" help:"The size of a query's text."`
 	MaxSubscriptions     int           `group:"Limits" default:"1000" help:"The subscriptions of one connection."`
 	MaxUserConnections   int           `group:"Limits" default:"100" help:"The connections of one user to this node. A user is a role and a sub claim."`
@@ -113,6 +114,9 @@ func (c *nodeCommand) Validate() error {
 		}
 	}
 	limit("max-log-mib", c.MaxLogMiB)
+	if c.MaxTablesMiB != nil {
+		limit("max-tables-mib", *c.MaxTablesMiB)
+	}
 	limit("max-sql-bytes", int64(c.MaxSQLBytes))
 	limit("max-subscriptions", int64(c.MaxSubscriptions))
 	limit("max-user-connections", int64(c.MaxUserConnections))
@@ -190,6 +194,9 @@ func (c *nodeCommand) config() node.Config {
 		if secret != "" {
 			config.Auth.Secrets = append(config.Auth.Secrets, secret)
 		}
+	}
+	if c.MaxTablesMiB != nil {
+		config.Cluster.MaxTablesBytes = *c.MaxTablesMiB << 20
 	}
 	return config
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
 	"github.com/fanlight/fanlight/internal/follow/source"
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/tables/image"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
@@ -145,8 +146,9 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 }
 
 func (c *Cluster) replicaOptions() replica.Options {
-	tables := store.Options{Retain: c.config.Retain, MaxPastBytes: MemoryLimit() / pastShare, ShareCatalogs: true}
-	return replica.Options{MaxLogBytes: c.config.MaxLogBytes, Store: tables}
+	tables := store.Options{Retain: c.config.Retain, MaxPastBytes: MemoryLimit() / pastShare, MaxBytes: c.config.MaxTablesBytes, ShareCatalogs: true}
+	images := image.Pebble{CacheBytes: min(MemoryLimit()/cacheShare, c.config.MaxTablesBytes)}
+	return replica.Options{MaxLogBytes: c.config.MaxLogBytes, Store: tables, Images: images}
 }
 
 // recover returns nil if the disk has nothing to use.

@@ -46,6 +46,8 @@ type Config struct {
 	Retain time.Duration
 	// MaxLogBytes bounds the log on disk. Zero means DefaultMaxLogBytes.
 	MaxLogBytes int64
+	// MaxTablesBytes bounds the rows and indexes in memory. Zero means a third of MemoryLimit.
+	MaxTablesBytes int64
 	// Registerer may be nil. A nil Logger means the default one.
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
@@ -60,6 +62,7 @@ func (c *Config) listen() (net.Listener, error) {
 	if c.memoryUsed == nil {
 		c.memoryUsed = memoryUsed
 	}
+	c.MaxTablesBytes = cmp.Or(c.MaxTablesBytes, MemoryLimit()/tablesShare)
 	if c.MaxLogBytes = cmp.Or(c.MaxLogBytes, DefaultMaxLogBytes); c.MaxLogBytes < minLogBytes {
 		return nil, fmt.Errorf("a log of %d bytes is too small: allow at least %d", c.MaxLogBytes, minLogBytes)
 	}

@@ -39,6 +39,7 @@ type holding struct {
 	cancel   context.CancelFunc
 	applied  atomic.Uint64
 	caughtUp atomic.Bool
+	tables   atomic.Pointer[store.Store] // nil until they are loaded
 }
 
 // hold starts to use a replica. It loads the tables unless they are given. The caller holds mu.
@@ -109,6 +110,7 @@ func (c *Cluster) useTables(h *holding, tables *store.Store, workers *sync.WaitG
 			return err
 		}
 	}
+	h.tables.Store(tables)
 	c.consumer.Install(h.History(), tables)
 	c.noteApplied(tables.Head(), false)
 	workers.Go(func() { c.react(h, c.maintain(h, tables)) })
@@ -153,6 +155,7 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 		}
 		return nil
 	}, func(parts []*entry.Part) error {
+		tables.FetchAhead(parts)
 		c.consumer.Foresee(tables.Stage(parts))
 		return nil
 	})

@@ -16,6 +16,9 @@ import (
 // Replaced rows may take one part in pastShare of the memory. The collector's headroom doubles that.
 const pastShare = 4
 
+// By default the tables may take one part in tablesShare, and the cache of their image one in cacheShare.
+const tablesShare, cacheShare = 3, 16
+
 // memoryUsed is what this process has taken from the system, and not given back.
 func memoryUsed() int64 {
 	samples := []runtimemetrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}

@@ -62,6 +62,9 @@ func newMetrics(c *Cluster) *metrics {
 	gauge("fanlight_log_bytes", "Size of the node's log on disk.", held(func(h *holding) float64 { return float64(h.LogBytes()) }))
 	gauge("fanlight_log_backlogged", "1 while the node takes no more log, because its disk or its tables are behind.",
 		held(func(h *holding) float64 { return one(h.Backlogged()) }))
+	if c.config.Registerer != nil {
+		c.config.Registerer.MustRegister(tableMetrics{c})
+	}
 	return &metrics{
 		delays:      stages.New(c.config.Registerer),
 		commits:     counter("fanlight_commits_applied_total", "Commits applied to the tables, heartbeats included."),

@@ -29,6 +29,8 @@ type DB struct {
 	// Store has every commit so far, and stays readable at all of them.
 	Store *store.Store
 
+	// cold is nil until GoCold.
+	cold    *coldCopy
 	t       testing.TB
 	session *primary.Session
 	mu      sync.Mutex
@@ -68,6 +70,9 @@ func (db *DB) Exec(statements ...string) (commits []entry.Commit) {
 	defer db.mu.Unlock()
 	for _, e := range db.entries {
 		commit, err := db.Store.Apply(e)
+		if err == nil && db.cold != nil {
+			commit, err = db.cold.tables.Apply(e)
+		}
 		if err != nil {
 			db.t.Fatal(err)
 		}

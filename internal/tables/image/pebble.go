@@ -47,6 +47,8 @@ type database struct {
 	db      *pebble.DB
 	files   *files
 	options *pebble.Options
+	// openCache lets the cache grow past minCacheBytes, which is of no use while all tables are in memory.
+	openCache func()
 
 	mu sync.Mutex
 	// users counts the calls under way, and one more until Close. The last closes db.
@@ -58,12 +60,13 @@ type database struct {
 
 func openPebble(dir vfs.Dir, prefix string, options *pebble.Options) (Image, error) {
 	d := &database{files: &files{dir: dir, prefix: prefix}, options: options, users: 1}
-	d.configure()
 	if err := d.files.removeStaged(); err != nil {
 		return nil, err
 	}
+	d.configure()
 	var err error
 	if d.db, err = pebble.Open("", options); err != nil {
+		options.Cache.Unref()
 		return nil, d.files.explain(err)
 	}
 	if err := d.Err(); err != nil {
@@ -78,6 +81,8 @@ func (d *database) configure() {
 	o.FS, o.Logger = d.files, logger{d.files}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6 // Raise the replica's format with it.
 	o.DisableWAL, o.MemTableSize, o.CacheSize = true, 256<<10, max(o.CacheSize, minCacheBytes)
+	o.Cache = pebble.NewCache(o.CacheSize)
+	d.openCache = sync.OnceFunc(o.Cache.Reserve(int(o.CacheSize - minCacheBytes)))
 	o.BytesPerSync = syncEveryBytes
 	o.MaxOpenFiles = 128
 	o.MaxManifestFileSize = 1 << 20
@@ -126,8 +131,11 @@ func (d *database) leave() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch d.users--; {
-	case d.users == 0 && d.db != nil:
-		_ = d.db.Close() // It has nothing to save.
+	case d.users == 0:
+		if d.db != nil {
+			_ = d.db.Close() // It has nothing to save.
+		}
+		d.options.Cache.Unref()
 	case d.users == 1 && d.staleManifest && d.Err() == nil:
 		d.staleManifest = false
 		_ = d.files.explain(d.renewManifest()) // Err reports it.
@@ -182,6 +190,7 @@ func (d *database) ScanBackward(span Span, yield func(key, value []byte) error) 
 
 func (d *database) Get(keys []string, yield func(i int, value []byte)) error {
 	return d.use(func() error {
+		d.openCache()
 		entries, err := d.db.NewIter(nil)
 		if err != nil {
 			return d.files.explain(err)
@@ -218,6 +227,7 @@ func (d *database) scan(span Span, first, next func(*pebble.Iterator) bool, yiel
 				return d.files.explain(err)
 			}
 			if err := yield(entries.Key(), value); err != nil {
+				d.openCache() // It was no scan of a whole table.
 				return err
 			}
 		}

@@ -17,15 +17,16 @@ const (
 	// Rows are fetched by up to maxFetchers at once, each of which has at least fetcherRows.
 	maxFetchers, fetcherRows = 16, 8
 	// maxPageReads bounds what queries ask of the disk at once. The log does not queue behind them.
-	maxPageReads = 16
+	maxPageReads    = 16
+	maxFetchesAhead = 64
 )
 
 // disk is the store's side of its image.
 type disk struct {
 	image atomic.Pointer[image.Image]
 	// inUse is set once any table has been partial.
-	inUse     atomic.Bool
-	pageReads chan struct{}
+	inUse                   atomic.Bool
+	pageReads, fetchesAhead chan struct{}
 
 	reads, readNanos atomic.Int64
 

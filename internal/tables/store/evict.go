@@ -34,7 +34,7 @@ func (s *Store) moveHand(v *view, steps int) (leaving []change) {
 		}
 		number := v.slots.at(slot).Load()
 		newest := v.versions.at(number)
-		if newest.begin() > s.horizon || p.marks.at(slot).Swap(unused) == used {
+		if p.marks.at(slot).Swap(unused) == used || newest.begin() > s.horizon {
 			continue
 		}
 		c := change{old: v.stored(newest), slot: slot, oldVersion: number, oldPlace: place(newest.place.Load())}

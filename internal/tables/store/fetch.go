@@ -76,13 +76,29 @@ func (s *Store) Fetch(entries []*entry.Entry) {
 	}
 }
 
-// FetchParts is Fetch for the parts of a transaction, which may still be open. It may run beside the writer.
+// FetchParts is Fetch for the parts of a transaction.
 func (s *Store) FetchParts(parts []*entry.Part) {
 	if s.disk.inUse.Load() {
 		s.fetch(len(parts), func(i int) []entry.Op {
 			ops, _ := parts[i].Ops() // Joining the parts finds the error again.
 			return ops
 		})
+	}
+}
+
+// FetchAhead is FetchParts in the background, for a transaction that is still open. If the disk is behind, it does nothing.
+func (s *Store) FetchAhead(parts []*entry.Part) {
+	if !s.disk.inUse.Load() {
+		return
+	}
+	select {
+	case s.disk.fetchesAhead <- struct{}{}:
+		own := slices.Clone(parts)
+		go func() {
+			s.FetchParts(own)
+			<-s.disk.fetchesAhead
+		}()
+	default:
 	}
 }
 

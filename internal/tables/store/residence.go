@@ -73,7 +73,7 @@ func (s *Store) weigh(current *schema, ops int) {
 	r.spareBytes.Store(room - divided - r.leavingBytes)
 	r.crowded = r.maxBytes > 0 && whole > threeQuarters(r.maxBytes)
 	if excess := divided - threeQuarters(room); excess > 0 {
-		r.steps = min(2*ops, 16+int(2*float64(r.partialRows)*float64(excess)/float64(divided)))
+		r.steps = min(roundMargin*ops, 16+int(2*float64(r.partialRows)*float64(excess)/float64(divided)))
 	}
 }
 

@@ -87,11 +87,14 @@ func newStore(first *schema, nowMicros int64, options Options) *Store {
 		nextHorizon:   first.since,
 		firstPageRows: firstPageRows,
 		stepBytes:     stepBytes,
-		disk:          disk{pageReads: make(chan struct{}, maxPageReads), readable: map[tableNumber]bool{}, lingering: map[tableNumber]lsn.Position{}},
-		wasteBytes:    wasteBytes,
-		wholeBytes:    wholeBytes,
-		indexBytes:    budgetBytes,
-		history:       history{retainMicros: options.Retain.Microseconds(), maxBytes: options.MaxPastBytes, base: mark{position: first.since, nowMicros: nowMicros}},
+		disk: disk{
+			pageReads: make(chan struct{}, maxPageReads), fetchesAhead: make(chan struct{}, maxFetchesAhead),
+			readable: map[tableNumber]bool{}, lingering: map[tableNumber]lsn.Position{},
+		},
+		wasteBytes: wasteBytes,
+		wholeBytes: wholeBytes,
+		indexBytes: budgetBytes,
+		history:    history{retainMicros: options.Retain.Microseconds(), maxBytes: options.MaxPastBytes, base: mark{position: first.since, nowMicros: nowMicros}},
 	}
 	s.tx.store, s.tx.shareCatalogs, s.residence.maxBytes = s, options.ShareCatalogs, options.MaxBytes
 	s.schema.Store(first)

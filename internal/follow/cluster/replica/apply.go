@@ -7,6 +7,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/spool"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
@@ -45,6 +46,8 @@ func (a *Applier) Apply(tables *store.Store, batches []*chain.Batch) ([]entry.Co
 	for _, batch := range batches {
 		if err := a.apply(tables, batch); errors.Is(err, spool.ErrDisk) {
 			return nil, err
+		} else if errors.Is(err, access.ErrUnavailable) {
+			return nil, asCorrupt(err)
 		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrDiverged, err)
 		}
@@ -57,6 +60,7 @@ func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
 		return fmt.Errorf("they are at %s, and it continues from %s", head, batch.Prev.Position)
 	}
 	if len(batch.Parts) > 0 && entry.Joinable(batch.Parts) {
+		tables.FetchParts(batch.Parts)
 		tables.Stage(batch.Parts) // The last ones come with their commit.
 	}
 	defer a.arena.Reset()
@@ -64,6 +68,7 @@ func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
 	if err != nil {
 		return err
 	}
+	tables.Fetch(entries)
 	for i, e := range entries {
 		if i%store.PrefetchEntries == 0 {
 			tables.Prefetch(entries[i:min(i+store.PrefetchEntries, len(entries))])

@@ -66,9 +66,13 @@ func Create(dir vfs.Dir, options Options, history lsn.History, tables *store.Sto
 	}
 	pin := tables.PinHead()
 	defer pin.Release()
-	return replace(dir, options, func(to image.Image) error {
+	r, err := replace(dir, options, func(to image.Image) error {
 		return note{History: history, Mark: chain.Origin(history, pin.Position())}.save(pin.Snapshot(), to, progress)
 	})
+	if err == nil {
+		tables.UseImage(r.image)
+	}
+	return r, err
 }
 
 // Send writes the checkpoint for Receive. What it wrote is good only if the error is nil.
@@ -103,7 +107,7 @@ func Receive(dir vfs.Dir, options Options, peer io.Reader) (*Replica, error) {
 	})
 }
 
-// Load builds the tables from the checkpoint. It reads all of that, and so finds any damage.
+// Load builds the tables from the checkpoint. It finds any damage to those that it reads whole.
 func (r *Replica) Load(progress Progress) (*store.Store, error) {
 	tables, err := store.Load(r.image, r.options.Store, progress)
 	return tables, asCorrupt(err)
@@ -112,7 +116,7 @@ func (r *Replica) Load(progress Progress) (*store.Store, error) {
 // CheckpointBytes is the size of the checkpoint.
 func (r *Replica) CheckpointBytes() int64 { return r.image.Bytes() }
 
-// Maintain moves the checkpoint on if that is due, and trims the log. It runs beside the writer of
+// Maintain moves the checkpoint on if that is due, tends its image, and trims the log. It runs beside the writer of
 // the tables, which must be those that Load gave or Create took.
 func (r *Replica) Maintain(tables *store.Store, progress Progress) (wrote bool, err error) {
 	if err := r.image.Err(); err != nil {
@@ -127,6 +131,9 @@ func (r *Replica) Maintain(tables *store.Store, progress Progress) (wrote bool, 
 		if wrote, err = r.checkpoint(tables, target, purged, progress); err != nil {
 			return false, asCorrupt(err)
 		}
+	}
+	if _, err := tables.Tend(r.image, progress); err != nil {
+		return wrote, asCorrupt(err)
 	}
 	// The log before the checkpoint is for peers that are behind, or still receiving the last one.
 	unneeded := min(r.purged, r.demand.round())
@@ -150,7 +157,7 @@ func (r *Replica) nextBase(tables *store.Store) (target lsn.Position, due bool) 
 	target = min(target, durable, tables.Head())
 	gap := min(limit/4, checkpointGapBytes)
 	backlog := r.log.BytesAfter(r.base)
-	return target, target > r.base && (backlog-r.log.BytesAfter(target) >= gap || backlog > limit)
+	return target, target > r.base && (backlog-r.log.BytesAfter(target) >= gap || backlog > limit || tables.WantsSave())
 }
 
 // purgeThrough gives the end of the log that has rows of tables which are gone, once no client can resume

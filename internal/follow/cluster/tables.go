@@ -1,0 +1,50 @@
+package cluster
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fanlight/fanlight/internal/tables/store"
+)
+
+// Tables describes each table, and is empty until they are loaded.
+func (c *Cluster) Tables() []store.TableStats {
+	if tables := c.tables(); tables != nil {
+		return tables.TableStats()
+	}
+	return nil
+}
+
+func (c *Cluster) tables() *store.Store {
+	if h := c.holding.Load(); h != nil {
+		return h.tables.Load()
+	}
+	return nil
+}
+
+var (
+	rowBytesMetric    = prometheus.NewDesc("fanlight_tables_row_bytes", "Size of all rows, in memory or not.", nil, nil)
+	memoryBytesMetric = prometheus.NewDesc("fanlight_tables_memory_bytes", "What current rows and their indexes take in memory.", nil, nil)
+	partialMetric     = prometheus.NewDesc("fanlight_partial_tables", "Tables that are only partly in memory.", nil, nil)
+	diskReadsMetric   = prometheus.NewDesc("fanlight_disk_reads_total", "Times that a query or the log waited for rows from the disk.", nil, nil)
+	diskSecondsMetric = prometheus.NewDesc("fanlight_disk_read_seconds_total", "How long those reads took.", nil, nil)
+)
+
+type tableMetrics struct{ cluster *Cluster }
+
+func (m tableMetrics) Describe(to chan<- *prometheus.Desc) { prometheus.DescribeByCollect(m, to) }
+
+func (m tableMetrics) Collect(to chan<- prometheus.Metric) {
+	var stats store.Stats
+	if tables := m.cluster.tables(); tables != nil {
+		stats = tables.Stats()
+	}
+	var memoryBytes, partial float64
+	for _, table := range m.cluster.Tables() {
+		memoryBytes, partial = memoryBytes+float64(table.MemoryBytes), partial+one(table.Partial)
+	}
+	to <- prometheus.MustNewConstMetric(rowBytesMetric, prometheus.GaugeValue, float64(stats.RowBytes))
+	to <- prometheus.MustNewConstMetric(memoryBytesMetric, prometheus.GaugeValue, memoryBytes)
+	to <- prometheus.MustNewConstMetric(partialMetric, prometheus.GaugeValue, partial)
+	to <- prometheus.MustNewConstMetric(diskReadsMetric, prometheus.CounterValue, float64(stats.DiskReads))
+	to <- prometheus.MustNewConstMetric(diskSecondsMetric, prometheus.CounterValue, stats.DiskTime.Seconds())
+}

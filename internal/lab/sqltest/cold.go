@@ -1,0 +1,36 @@
+package sqltest
+
+import (
+	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/tables/image"
+	"github.com/fanlight/fanlight/internal/tables/store"
+)
+
+type coldCopy struct {
+	image  image.Image
+	tables *store.Store
+}
+
+// GoCold gives the tables as a node with little memory has them after a restart. Until the next call they follow
+// Store, and Exec gives their commits. Query is still answered from memory.
+func (db *DB) GoCold(maxBytes int64) *store.Store {
+	db.t.Helper()
+	must := func(err error) {
+		if err != nil {
+			db.t.Fatal(err)
+		}
+	}
+	if db.cold == nil {
+		made, err := image.Pebble{}.Create(vfs.NewMemory(), "")
+		must(err)
+		db.t.Cleanup(made.Close)
+		db.cold = &coldCopy{made, db.Store}
+	}
+	pin, quiet := db.cold.tables.PinHead(), func(int) error { return nil }
+	defer pin.Release()
+	must(pin.Snapshot().Save(db.cold.image, nil, quiet))
+	tables, err := store.Load(db.cold.image, store.Options{MaxBytes: maxBytes}, quiet)
+	must(err)
+	db.cold.tables = tables
+	return tables
+}
