@@ -61,6 +61,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 ### Tables and windows
 
 - [store-layout](store-layout.md): How the store holds versions
+- [partial-tables](partial-tables.md): Tables larger than memory
 - [image-as-checkpoint](image-as-checkpoint.md): A checkpoint that moves on by the rows that changed
 - [automatic-indexes](automatic-indexes.md): Choosing and building indexes without statistics
 - [windows](windows.md): How windows are kept current

@@ -227,11 +227,6 @@ func (c *Cluster) copy(ctx context.Context, f *feed) (*replica.Replica, *store.S
 	if err := c.database.Evict(ctx); err != nil {
 		return nil, nil, err
 	}
-	options := c.replicaOptions()
-	tables, err := c.database.Copy(ctx, f.Generation, options.Store)
-	if err != nil {
-		return nil, nil, err
-	}
-	made, err := replica.Create(c.dir, options, f.History, tables, c.newMeter("writing the first checkpoint").progress(ctx))
-	return made, tables, err
+	load := func(options store.Options) (*store.Store, error) { return c.database.Copy(ctx, f.Generation, options) }
+	return replica.Copy(c.dir, c.replicaOptions(), f.History, load, c.newMeter("writing the first checkpoint").progress(ctx))
 }

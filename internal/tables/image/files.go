@@ -86,10 +86,10 @@ func (f *files) noteRead(err error) error {
 	return err
 }
 
-func (f *files) removeStaged() error {
+func (f *files) removeStaged(prefix string) error {
 	names, err := f.List("")
 	for _, name := range names {
-		if err == nil && strings.HasPrefix(name, stagedPrefix) {
+		if err == nil && strings.HasPrefix(name, prefix) {
 			err = f.dir.Remove(f.onDisk(name))
 		}
 	}

@@ -17,7 +17,10 @@ type Span struct{ From, To string }
 // Everything holds all keys, none of which may begin with the byte 0xff.
 var Everything = Span{"", "\xff"}
 
-// Image is safe for concurrent use, apart from two calls of Write. Once a call has failed for damage or
+// sectionBytes is the size of the prefix that the keys of one table or index share. No 0xff follows it.
+const sectionBytes = 4
+
+// Image is safe for concurrent use, if writes that overlap have no key in common. Once a call has failed for damage or
 // for the disk, the files stay as a crash at that moment would have left them, and all later calls fail.
 type Image interface {
 	// Scan passes the entries in a span to yield, in order and all of one moment. Their memory is reused.
@@ -29,6 +32,8 @@ type Image interface {
 	Get(keys []string, yield func(i int, value []byte)) error
 	// Write makes the changes that fill gives, all at once and durably. If fill fails there are none.
 	Write(fill func(Writer) error) error
+	// Bulk says that many large writes follow, and few reads, until finish is called. No Write may run beside that.
+	Bulk() (finish func() error)
 	// Reclaim takes the bytes of cleared spans off the disk, at the latest when the scans under way have ended.
 	Reclaim([]Span) error
 	// Bytes is the size on disk.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -20,6 +22,8 @@ const (
 	fileBytes = 32 << 20
 	// syncEveryBytes keeps a file from piling up dirty pages, which the log's next sync would have to wait for.
 	syncEveryBytes = 1 << 20
+	// An image keeps minOpenFiles open, or one in openShare of what the process may have. Clients leave twice that.
+	minOpenFiles, openShare = 128, 40
 	// minCacheBytes is enough for scans, which read each block once.
 	minCacheBytes = 8 << 20
 )
@@ -49,18 +53,23 @@ type database struct {
 	options *pebble.Options
 	// openCache lets the cache grow past minCacheBytes, which is of no use while all tables are in memory.
 	openCache func()
+	// stagings numbers the writes.
+	stagings atomic.Int64
 
 	mu sync.Mutex
 	// users counts the calls under way, and one more until Close. The last closes db.
 	users  int
 	closed bool
-	// staleManifest is set while the manifest may name cleared keys, as the bounds of files that are gone.
-	staleManifest bool
+	// mustReopen is set while the manifest may name cleared keys, as the bounds of files that are gone, and
+	// when a bulk load begins or ends.
+	mustReopen bool
+	// runs counts the writes to each section in a bulk load, and is nil otherwise.
+	runs map[string]int
 }
 
 func openPebble(dir vfs.Dir, prefix string, options *pebble.Options) (Image, error) {
 	d := &database{files: &files{dir: dir, prefix: prefix}, options: options, users: 1}
-	if err := d.files.removeStaged(); err != nil {
+	if err := d.files.removeStaged(stagedPrefix); err != nil {
 		return nil, err
 	}
 	d.configure()
@@ -84,7 +93,9 @@ func (d *database) configure() {
 	o.Cache = pebble.NewCache(o.CacheSize)
 	d.openCache = sync.OnceFunc(o.Cache.Reserve(int(o.CacheSize - minCacheBytes)))
 	o.BytesPerSync = syncEveryBytes
-	o.MaxOpenFiles = 128
+	var allowed syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &allowed) // It fails only for a bad argument.
+	o.MaxOpenFiles = max(minOpenFiles, int(min(allowed.Cur, 1<<20)/openShare))
 	o.MaxManifestFileSize = 1 << 20
 	o.L0StopWritesThreshold = 1000
 	o.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
@@ -136,20 +147,21 @@ func (d *database) leave() {
 			_ = d.db.Close() // It has nothing to save.
 		}
 		d.options.Cache.Unref()
-	case d.users == 1 && d.staleManifest && d.Err() == nil:
-		d.staleManifest = false
-		_ = d.files.explain(d.renewManifest()) // Err reports it.
+	case d.users == 1 && d.mustReopen && d.Err() == nil:
+		d.mustReopen = false
+		_ = d.files.explain(d.reopen()) // Err reports it.
 	}
 }
 
-// renewManifest opens the database again, which is the only sure way to make Pebble start another.
-func (d *database) renewManifest() error {
+// reopen opens the database again, which is the only sure way to make Pebble start another manifest, or take other options.
+func (d *database) reopen() error {
 	_ = d.db.Close()
 	names, err := d.files.List("")
 	if d.db = nil; err != nil {
 		return err
 	}
 	d.options.ErrorIfExists, d.options.ErrorIfNotExists = false, true
+	d.options.DisableAutomaticCompactions = d.runs != nil
 	if d.db, err = pebble.Open("", d.options); err != nil {
 		return err
 	}
@@ -236,14 +248,21 @@ func (d *database) scan(span Span, first, next func(*pebble.Iterator) bool, yiel
 }
 
 func (d *database) Write(fill func(Writer) error) error {
+	return d.stage(fill, func(names []string) error { return d.db.Ingest(context.Background(), names) })
+}
+
+func (d *database) stage(fill func(Writer) error, ingest func(names []string) error) error {
 	return d.use(func() error {
-		w := &stagedWriter{files: d.files, options: d.options.MakeWriterOptions(0, d.db.TableFormat())}
+		w := &stagedWriter{
+			files: d.files, options: d.options.MakeWriterOptions(0, d.db.TableFormat()),
+			prefix: fmt.Sprint(stagedPrefix, d.stagings.Add(1), "-"), noteRun: d.noteRun,
+		}
 		err := fill(w)
 		if err = cmp.Or(err, w.finishFile()); err == nil && len(w.names) > 0 {
-			err = d.files.explain(d.db.Ingest(context.Background(), w.names))
+			err = d.files.explain(ingest(w.names))
 		}
 		if err != nil {
-			_ = d.files.removeStaged() // Only to free the space: the next Open does it too.
+			_ = d.files.removeStaged(w.prefix) // Only to free the space: the next Open does it too.
 		}
 		return err
 	})
@@ -258,7 +277,7 @@ func (d *database) Reclaim(spans []Span) error {
 		}
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.staleManifest = d.staleManifest || len(spans) > 0
+		d.mustReopen = d.mustReopen || len(spans) > 0
 		return nil
 	})
 }

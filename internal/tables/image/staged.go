@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	pebblefs "github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +17,9 @@ const stagedPrefix = "staged-"
 type stagedWriter struct {
 	files   *files
 	options sstable.WriterOptions
+	prefix  string
+	noteRun func(section string) (bulk bool)
+	section string // of the last key
 	names   []string
 	// open is the last of names, or nil once that is finished. It has taken so many bytes, before compression.
 	open  *sstable.Writer
@@ -23,36 +27,46 @@ type stagedWriter struct {
 }
 
 func (w *stagedWriter) Set(key, value []byte) error {
-	if err := w.makeRoom(len(key) + len(value)); err != nil {
+	if err := w.makeRoom(key, len(value)); err != nil {
 		return err
 	}
 	return w.open.Set(key, value)
 }
 
 func (w *stagedWriter) Delete(key []byte) error {
-	if err := w.makeRoom(len(key)); err != nil {
+	if err := w.makeRoom(key, 0); err != nil {
 		return err
 	}
 	return w.open.Delete(key)
 }
 
 func (w *stagedWriter) Clear(span Span) error {
-	if err := w.makeRoom(len(span.From) + len(span.To)); err != nil {
+	if err := w.makeRoom([]byte(span.From), len(span.To)); err != nil {
 		return err
 	}
 	return w.open.DeleteRange([]byte(span.From), []byte(span.To))
 }
 
-func (w *stagedWriter) makeRoom(bytes int) error {
-	if w.bytes > 2*fileBytes {
+// makeRoom gives a large section files of its own, so that merging them touches no other.
+func (w *stagedWriter) makeRoom(key []byte, moreBytes int) error {
+	full := w.bytes > 2*fileBytes
+	if section := key[:min(len(key), sectionBytes)]; string(section) != w.section {
+		w.section = string(section)
+		bulk := w.noteRun(w.section)
+		full = bulk || w.bytes > syncEveryBytes
+		if bulk { // Those files end up in the lowest level.
+			w.options.FilterPolicy = pebble.NoFilterPolicy
+		}
+	}
+	if full {
 		if err := w.finishFile(); err != nil {
 			return err
 		}
 	}
-	if w.bytes += bytes; w.open != nil {
+	if w.bytes += len(key) + moreBytes; w.open != nil {
 		return nil
 	}
-	name := fmt.Sprint(stagedPrefix, len(w.names), sortedSuffix)
+	name := fmt.Sprint(w.prefix, len(w.names), sortedSuffix)
 	file, err := w.files.Create(name, pebblefs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -34,6 +34,8 @@ type disk struct {
 	// is left at the position given.
 	readable  map[tableNumber]bool
 	lingering map[tableNumber]lsn.Position
+	// spilled describes what a Loader has put in an image that has no record yet.
+	spilled Record
 }
 
 // UseImage says where partial tables are read from, if the store's image has been opened again since Load or Save.

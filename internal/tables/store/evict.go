@@ -8,6 +8,9 @@ import (
 // The next read covers again what it needs.
 const maxSparedRows = 2 * maxPageRows
 
+// stepWork is how many used or young rows the hand passes for the cost of judging one by its covers.
+const stepWork = 8
+
 // evict ends a commit, before any reader has its position. Each table's hand takes about as long for a lap.
 func (s *Store) evict() {
 	r := &s.residence
@@ -26,7 +29,7 @@ func (s *Store) moveHand(v *view, steps int) (leaving []change) {
 	var cursor tree.Cursor
 	defer cursor.Close()
 	cursor.Seek(v.primary.tree, p.hand, string([]byte{pastAll}), s.tx.position, false)
-	for range steps {
+	for work := steps * stepWork; work > 0; work-- {
 		slot, found := cursor.Next()
 		if !found {
 			p.endLap(v)
@@ -37,6 +40,7 @@ func (s *Store) moveHand(v *view, steps int) (leaving []change) {
 		if p.marks.at(slot).Swap(unused) == used || newest.begin() > s.horizon {
 			continue
 		}
+		work -= stepWork
 		c := change{old: v.stored(newest), slot: slot, oldVersion: number, oldPlace: place(newest.place.Load())}
 		if p.uncover(v, &c, &s.tx.scratch) {
 			leaving = append(leaving, c)

@@ -72,7 +72,7 @@ func (ix *index) editsFor(changes []rowChange) iter.Seq[indexEdit] {
 			if after != "" {
 				edits = append(edits, indexEdit{after, c.key})
 			}
-			keys.renew()
+			keys.renew(longKeyBytes)
 		}
 		slices.SortFunc(edits, func(a, b indexEdit) int { return cmp.Compare(a.key, b.key) })
 		slices.Values(edits)(yield)

@@ -65,13 +65,26 @@ func Load(from image.Image, options Options, progress func(bytes int) error) (*S
 			return nil, err
 		}
 	}
-	for slices.ContainsFunc(large, func(v *view) bool { return !v.primary.disk.complete.Load() }) { // It was saved as a whole table.
-		if _, err := s.Tend(from, progress); err != nil {
-			return nil, err
-		}
+	if err := s.fileFirstIndexes(from, large, progress); err != nil {
+		return nil, err
 	}
 	s.weigh(l.schema, 0)
 	return s, nil
+}
+
+// fileFirstIndexes is for partial tables that were saved as whole ones.
+func (s *Store) fileFirstIndexes(in image.Image, views []*view, progress func(bytes int) error) error {
+	lacksIndexes := func(v *view) bool { return !v.primary.disk.complete.Load() }
+	if !slices.ContainsFunc(views, lacksIndexes) {
+		return nil
+	}
+	finish := in.Bulk()
+	for slices.ContainsFunc(views, lacksIndexes) {
+		if _, err := s.Tend(in, progress); err != nil {
+			return err
+		}
+	}
+	return finish()
 }
 
 // follow makes a new view that of a table in an image.

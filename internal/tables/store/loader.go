@@ -22,19 +22,20 @@ const minPassRows, indexPasses = 2 << 20, 8
 
 // Loader makes a store from a copy of all tables at one position.
 type Loader struct {
-	schema    *schema
-	nowMicros int64
-	options   Options
-	passRows  int // a field so that tests can index in many passes
+	schema             *schema
+	nowMicros          int64
+	options            Options
+	passRows, runBytes int // fields so that tests can have many passes and runs
 
-	mu      sync.Mutex
-	changes []change
-	err     error // the first
+	mu       sync.Mutex
+	changes  []change
+	spilling spilling
+	err      error // the first
 }
 
 // NewLoader starts a copy.
 func NewLoader(c *catalog.Catalog, position lsn.Position, options Options) *Loader {
-	l := &Loader{schema: &schema{since: position, catalog: c, views: map[catalog.TableID]*view{}}, options: options, passRows: minPassRows}
+	l := &Loader{schema: &schema{since: position, catalog: c, views: map[catalog.TableID]*view{}}, options: options, passRows: minPassRows, runBytes: runBytesFor(options.MaxBytes)}
 	for _, definition := range c.Tables {
 		v, err := newView(definition, nil)
 		l.schema.views[definition.ID], l.err = v, cmp.Or(l.err, err)
@@ -71,13 +72,19 @@ func (l *Loader) add(table catalog.TableID, rows []value.Row) error {
 	l.changes = recycle(l.changes)
 	for _, row := range rows {
 		if row.Len() > len(v.missing) {
-			return fmt.Errorf("loading table %s: %w", v.definition.Name, errWideRow)
+			return whileLoading(v, errWideRow)
 		}
 		row = v.fit(row)
 		l.changes = append(l.changes, change{new: row, unreadable: hasUnreadable(row)})
 	}
 	v.tally = v.tally.countUnreadable(l.changes)
+	if t := l.spilledAs(v); t != nil {
+		l.spill(t, l.changes)
+		return l.options.Image.Err()
+	}
+	before := v.memory()
 	v.writeVersions(l.changes, l.schema.since, l.schema.since)
+	l.makeRoom(v.memory() - before)
 	return nil
 }
 
@@ -90,22 +97,27 @@ func (l *Loader) Finish() (*Store, error) {
 	for _, definition := range l.schema.catalog.Tables {
 		v := l.schema.views[definition.ID]
 		if err := v.indexLoaded(l.schema.since, l.passRows); err != nil {
-			return nil, fmt.Errorf("loading table %s: %w", definition.Name, err)
+			return nil, whileLoading(v, err)
 		}
 		v.faults = v.tally.faults(v)
 		rows += v.rows.Load()
 	}
+	s := newStore(l.schema, l.nowMicros, l.options)
+	if err := l.finishSpilled(s); err != nil {
+		return nil, err
+	}
+	s.weigh(l.schema, 0)
 	if rows >= collectRows {
 		runtime.GC()
 	}
-	return newStore(l.schema, l.nowMicros, l.options), nil
+	return s, nil
 }
 
 // indexLoaded indexes rows that were only ever added, and so fill the first slots. It takes one index
 // and a share of the rows at a time, which bounds its working memory.
 func (v *view) indexLoaded(at lsn.Position, passRows int) error {
 	var scratch batch
-	rows := int(v.rows.Load())
+	rows := v.residentRows
 	passRows = max(passRows, rows/indexPasses+1)
 	for _, ix := range v.indexList() {
 		clashes := 0

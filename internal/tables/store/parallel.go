@@ -46,11 +46,10 @@ type batch struct {
 	text    []byte
 }
 
-// renew starts on fresh memory when there is much text. Growing would copy it, and the keys would keep every copy alive.
-func (b *batch) renew() {
-	const textBytes = 64 << 10
-	if len(b.text) > textBytes-longKeyBytes {
-		b.text = make([]byte, 0, textBytes)
+// renew makes room for about so many more bytes of text. Growing would copy it, and the keys would keep every copy alive.
+func (b *batch) renew(bytes int) {
+	if cap(b.text)-len(b.text) < bytes {
+		b.text = make([]byte, 0, max(bytes, min(2*cap(b.text), maxChunkBytes)))
 	}
 }
 

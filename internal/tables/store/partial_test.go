@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -90,7 +91,7 @@ func TestPartialTablesAgainstModel(t *testing.T) {
 			var readers sync.WaitGroup
 			defer readers.Wait()
 			var diskReads int64
-			s.firstPageRows, s.stepBytes = 2, 8<<10
+			s.firstPageRows, s.runBytes = 2, 8<<10
 			for len(f.entries) < size.commits && !t.Failed() {
 				for range 1 + w.IntN(8) {
 					f.advance()
@@ -360,5 +361,84 @@ func TestCoversAgainstBitmap(t *testing.T) {
 	}
 	if set.removeAll(func(*cover) bool { return true }); set.bytes != 0 || len(set.list()) > 0 {
 		t.Errorf("an empty set has %d bytes", set.bytes)
+	}
+}
+
+func TestACopyGoesToTheDiskInRuns(t *testing.T) {
+	for seed := range uint64(4) {
+		w := newWriter(seed+*stressSeed, 2000, 400)
+		for range 30 {
+			w.entry()
+		}
+		saved, err := image.Pebble{}.Create(vfs.NewMemory(), "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(saved.Close)
+		options := Options{MaxBytes: 32 << 10, Image: saved}
+		l := NewLoader(w.catalog, w.position, options)
+		l.runBytes = 16 << 10
+		for _, table := range w.catalog.Tables {
+			for rows := range slices.Chunk(w.rows[table.ID], 7) {
+				l.Add(table.ID, rows...)
+			}
+		}
+		s, err := l.Finish()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for range 4 {
+			saveHead(t, s, saved)
+			checkFiledIndexes(t, saved)
+			for range 6 {
+				checkSnapshot(t, w, s.PinHead().Snapshot(), &w.model)
+			}
+			if _, err := s.Apply(w.entry()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if len(l.spilling.tables) == 0 || s.Stats().DiskReads == 0 {
+			t.Errorf("with seed %d, the disk was not used", seed)
+		}
+	}
+}
+
+func TestALargeCopyLosesNoRowToAnEqualKey(t *testing.T) {
+	for _, between := range []int{0, 500} {
+		saved, err := image.Pebble{}.Create(vfs.NewMemory(), "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(saved.Close)
+		l := NewLoader(jobsCatalog(), 1, Options{MaxBytes: 1, Image: saved})
+		l.runBytes = 16 << 10
+		for n := range 1 + between {
+			l.Add(jobs, value.NewRow(value.Float8(float64(n))))
+		}
+		l.Add(jobs, value.NewRow(value.Float8(math.Copysign(0, -1))))
+		if _, err := l.Finish(); !errors.Is(err, errLargeClash) {
+			t.Errorf("with %d rows between them: %v", between, err)
+		}
+	}
+}
+
+func TestRowsThatComeFromTheDiskDuringABuildAreIndexedOnce(t *testing.T) {
+	s, saved := coldJobs(t, 2000, 256<<10)
+	v := s.schema.Load().views[jobs]
+	b := &build{index: newIndex(v, v.complete([]value.Order{{Column: due}}))}
+	_, pin, at := s.admit(b, v)
+	diskWaits(t, s, jobWithID(1))
+	lives := s.withoutInstalled(b, v.lives(pin.Position(), at))
+	diskWaits(t, s, jobWithID(2))
+	b.index.fill(v, lives, pin.Position(), at, b.room)
+	s.finish(b, v, pin)
+	tendAll(t, s, saved)
+	request := jobWithID(0)
+	request.Ranges[0].Equal[0] = access.Equal{Column: due, Value: value.Int(8e14)}
+	request.Ranges[0].Span = &access.Span{Column: id, High: value.Int(9)}
+	for range 2 {
+		if rows := readAll(t, s.PinHead().Snapshot(), &request); len(rows) != 10 || b.index.disk.covers.bytes == 0 {
+			t.Errorf("it found %d rows, or used another index", len(rows))
+		}
 	}
 }

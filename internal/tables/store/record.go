@@ -58,6 +58,11 @@ func (r *Record) nextNumber() tableNumber {
 	return r.LastNumber
 }
 
+func (r *Record) spareNumber() tableNumber {
+	r.Spare = append(r.Spare, r.nextNumber())
+	return r.LastNumber
+}
+
 // numbers lists, in order, all that have entries.
 func (r *Record) numbers() []tableNumber {
 	numbers := slices.Clone(r.Spare)

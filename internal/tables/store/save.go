@@ -59,6 +59,9 @@ func (s Snapshot) Save(to image.Image, note json.RawMessage, progress func(bytes
 	if err != nil {
 		return err
 	}
+	if !found {
+		before = s.store.disk.spilled
+	}
 	saves, follows := s.followChanges(found)
 	if !follows || s.position < before.Position {
 		return errors.New("the image is not of these tables, or is ahead of them")

@@ -143,7 +143,7 @@ func (f *following) save() {
 
 func (f *following) restart(options Options) {
 	f.s = load(f.t, f.saved, options)
-	f.s.firstPageRows, f.s.stepBytes = 2, 8<<10
+	f.s.firstPageRows, f.s.runBytes = 2, 8<<10
 	for step := f.savedStep + 1; step < len(f.entries); step++ {
 		f.apply(step)
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/tables/image"
 )
 
 // Options configure a Store.
@@ -29,6 +30,8 @@ type Options struct {
 	MaxPastBytes int64
 	// MaxBytes, unless it is zero, is what current rows and their indexes may take in memory, in a store that has an image.
 	MaxBytes int64
+	// Image is where a Loader puts the tables that pass MaxBytes. It must be empty, and then take the first Save.
+	Image image.Image
 	// ShareCatalogs is for catalogs that were each decoded whole. The store then keeps an equal one in its
 	// place, which shares what is unchanged with the one before.
 	ShareCatalogs bool
@@ -63,8 +66,8 @@ type Store struct {
 	wasteBytes int   // a field so that tests can move rows all the time
 	wholeBytes int   // and write small entries in slices
 	indexBytes int64 // and crowd automatic indexes
-	// firstPageRows and stepBytes are fields so that tests need few rows.
-	firstPageRows, stepBytes int
+	// firstPageRows and runBytes are fields so that tests need few rows.
+	firstPageRows, runBytes int
 	// broken is why no entry can be applied any more.
 	broken error
 	// hasImage is set once tables list their unsaved changes, whose keys are made in unsavedKey.
@@ -86,7 +89,7 @@ func newStore(first *schema, nowMicros int64, options Options) *Store {
 		oldest:        first.since,
 		nextHorizon:   first.since,
 		firstPageRows: firstPageRows,
-		stepBytes:     stepBytes,
+		runBytes:      runBytesFor(options.MaxBytes),
 		disk: disk{
 			pageReads: make(chan struct{}, maxPageReads), fetchesAhead: make(chan struct{}, maxFetchesAhead),
 			readable: map[tableNumber]bool{}, lingering: map[tableNumber]lsn.Position{},

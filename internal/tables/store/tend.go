@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"iter"
 	"maps"
 	"slices"
 
@@ -10,13 +9,6 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/image"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
-)
-
-const (
-	// stepBytes is the working memory of one step of a pass.
-	stepBytes = 64 << 20
-	// sortedBytes is what sorting takes for a key, beside itself.
-	sortedBytes = 48
 )
 
 // pass goes through a partial table's rows in the image, a step at a time, to give indexes their entries or to scrub the rows.
@@ -103,7 +95,7 @@ func startPass(in image.Image, v *view, oldest lsn.Position) (*pass, error) {
 	}
 	first := record.LastNumber + 1
 	for range started.indexes {
-		record.Spare = append(record.Spare, record.nextNumber())
+		record.spareNumber()
 	}
 	if err := in.Write(record.write); err != nil {
 		return nil, err
@@ -114,16 +106,6 @@ func startPass(in image.Image, v *view, oldest lsn.Position) (*pass, error) {
 	return started, nil
 }
 
-// stretch is what one step of a pass has made of the rows that it saw.
-type stretch struct {
-	// The key of each entry is followed by the primary key, and its Slot is the size of the former.
-	entries        [][]tree.Entry
-	scrubbed       []savedRow
-	rows, rowBytes int64
-	// next is empty at the end of the table.
-	next string
-}
-
 func (s *Store) step(in image.Image, v *view, pace *pace) error {
 	p := v.partial.Load()
 	current := p.pass
@@ -132,69 +114,62 @@ func (s *Store) step(in image.Image, v *view, pace *pace) error {
 		p.pass = nil
 		return nil
 	}
-	seen, err := current.scan(in, p.number, s.stepBytes, pace)
+	seen, next, err := current.scan(in, p.number, s.runBytes, pace)
 	if err == nil {
 		err = current.write(in, v, seen, pace)
 	}
 	if err != nil {
 		return err
 	}
-	current.next, current.rows, current.rowBytes = seen.next, current.rows+seen.rows, current.rowBytes+seen.rowBytes
-	if seen.next != "" {
+	current.next = next
+	current.rows += int64(len(seen.rows))
+	current.rowBytes += int64(seen.bytes - sortedBytes*len(seen.rows))
+	if next != "" {
 		return nil
 	}
 	p.pass = nil
 	return s.finishPass(in, v, current)
 }
 
-func (p *pass) scan(in image.Image, number tableNumber, room int, pace *pace) (*stretch, error) {
-	seen, span := &stretch{entries: make([][]tree.Entry, len(p.indexes))}, number.rowSpan()
+// scan gives the next rows, and the key after them. That is empty at the end of the table.
+func (p *pass) scan(in image.Image, number tableNumber, maxBytes int, pace *pace) (seen *run, next string, err error) {
+	seen, span := new(run), number.rowSpan()
 	prefixBytes := len(span.From)
 	span.From += p.next
-	var keys batch
-	err := in.Scan(span, func(key, stored []byte) error {
-		key, row := key[prefixBytes:], value.Row(tree.Borrow(stored))
-		if room <= 0 {
-			seen.next = string(key)
+	err = in.Scan(span, func(key, stored []byte) error {
+		if seen.bytes >= maxBytes {
+			next = string(key[prefixBytes:])
 			return errEnough
 		}
+		row := value.Row(tree.Borrow(stored))
 		if err := value.CheckRow(row); err != nil {
 			return damaged(err)
 		}
-		seen.rows, seen.rowBytes, room = seen.rows+1, seen.rowBytes+int64(len(row)), room-len(key)
-		for i, ix := range p.indexes {
-			keys.renew()
-			start := len(keys.text)
-			size := len(ix.keyOf(&keys, row))
-			keys.text = append(keys.text, key...)
-			seen.entries[i] = append(seen.entries[i], tree.Entry{Key: tree.Borrow(keys.text[start:]), Slot: uint32(size)})
-			room -= sortedBytes + size + len(key)
-		}
-		if p.scrub != nil && p.scrub.view.holdsDropped(row) {
-			seen.scrubbed = append(seen.scrubbed, savedRow{string(key), p.scrub.view.fit(row)})
-			room -= sortedBytes + len(row)
-		}
+		seen.add(row)
 		return pace.add(len(key) + len(row))
 	})
 	if errors.Is(err, errEnough) {
 		err = nil
 	}
-	return seen, err
+	return seen, next, err
 }
 
 func (v *view) holdsDropped(row value.Row) bool {
 	return slices.ContainsFunc(v.dropped, func(column int) bool { return column < row.Len() && row.Cell(column) != "" })
 }
 
-func (p *pass) write(in image.Image, v *view, seen *stretch, pace *pace) error {
+func (p *pass) write(in image.Image, v *view, seen *run, pace *pace) error {
+	seen.findKeys(v.primary)
 	sampled := make([][]indexEdit, len(p.indexes))
 	err := in.Write(func(to image.Writer) (err error) {
 		w := &rowWriter{Writer: to, pace: pace, prefix: v.partial.Load().number.rowPrefix()}
-		for i := 0; i < len(seen.scrubbed) && err == nil; i++ {
-			err = w.put(seen.scrubbed[i].key, seen.scrubbed[i].row)
+		for _, saved := range seen.rows {
+			if err == nil && p.scrub != nil && p.scrub.view.holdsDropped(saved.row) {
+				err = w.put(saved.key, p.scrub.view.fit(saved.row))
+			}
 		}
 		for i := 0; i < len(p.indexes) && err == nil; i++ {
-			sampled[i], err = w.putIndex(p.indexes[i].disk.number, p.indexes[i] == v.primary, sortedEdits(seen.entries[i]))
+			sampled[i], err = seen.writeIndex(w, v.table, p.indexes[i])
 		}
 		return err
 	})
@@ -202,17 +177,6 @@ func (p *pass) write(in image.Image, v *view, seen *stretch, pace *pace) error {
 		p.indexes[i].disk.resample(sampled[i])
 	}
 	return err
-}
-
-func sortedEdits(entries []tree.Entry) iter.Seq[indexEdit] {
-	return func(yield func(indexEdit) bool) {
-		tree.Sort(entries)
-		for _, e := range entries {
-			if !yield(indexEdit{e.Key[:e.Slot], e.Key[e.Slot:]}) {
-				return
-			}
-		}
-	}
 }
 
 func (s *Store) finishPass(in image.Image, v *view, done *pass) error {

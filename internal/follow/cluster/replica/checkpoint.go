@@ -59,20 +59,34 @@ type Progress func(bytes int) error
 // Write implements io.Writer.
 func (p Progress) Write(data []byte) (int, error) { return len(data), p(len(data)) }
 
-// Create replaces whatever a directory holds with the first copy of a history.
+// Create is Copy for tables that are in memory already.
 func Create(dir vfs.Dir, options Options, history lsn.History, tables *store.Store, progress Progress) (*Replica, error) {
-	if err := erase(dir); err != nil {
-		return nil, err
-	}
-	pin := tables.PinHead()
-	defer pin.Release()
-	r, err := replace(dir, options, func(to image.Image) error {
+	r, _, err := Copy(dir, options, history, func(store.Options) (*store.Store, error) { return tables, nil }, progress)
+	return r, err
+}
+
+// Copy replaces whatever a directory holds with the first copy of a history, unless load fails. That must pass its options to a store.Loader.
+func Copy(dir vfs.Dir, options Options, history lsn.History, load func(store.Options) (*store.Store, error), progress Progress) (*Replica, *store.Store, error) {
+	var tables *store.Store
+	r, err := replace(dir, options, func(to image.Image) (err error) {
+		loading := options.Store
+		loading.Image = to
+		tables, err = load(loading)
+		if err == nil {
+			err = erase(dir)
+		}
+		if err != nil {
+			return err
+		}
+		pin := tables.PinHead()
+		defer pin.Release()
 		return note{History: history, Mark: chain.Origin(history, pin.Position())}.save(pin.Snapshot(), to, progress)
 	})
-	if err == nil {
-		tables.UseImage(r.image)
+	if err != nil {
+		return nil, nil, err
 	}
-	return r, err
+	tables.UseImage(r.image)
+	return r, tables, nil
 }
 
 // Send writes the checkpoint for Receive. What it wrote is good only if the error is nil.

@@ -94,6 +94,7 @@ func (f *fakeImage) Write(fill func(image.Writer) error) error {
 }
 
 func (f *fakeImage) Reclaim([]image.Span) error { return f.failure }
+func (f *fakeImage) Bulk() func() error         { return f.Err }
 func (f *fakeImage) Bytes() int64               { return f.bytes }
 func (f *fakeImage) Err() error                 { return f.failure }
 func (f *fakeImage) Close()                     {}

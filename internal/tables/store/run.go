@@ -1,0 +1,81 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/store/tree"
+)
+
+const (
+	// A run takes one part in runShare of the tables' budget, within these bounds.
+	runShare, minRunBytes, maxRunBytes = 8, 16 << 20, 128 << 20
+	// sortedBytes is about what sorting takes for a row, beside itself.
+	sortedBytes = 128
+)
+
+func runBytesFor(maxBytes int64) int {
+	return int(min(max(maxBytes/runShare, minRunBytes), maxRunBytes))
+}
+
+// run is as many rows of a large table as can be sorted in memory, on their way to the image.
+type run struct {
+	rows  []savedRow
+	bytes int
+	// copies holds rows and primary keys, and sorted one index's entries at a time.
+	copies, sorted batch
+}
+
+// add copies a row.
+func (r *run) add(row value.Row) {
+	r.copies.renew(len(row))
+	r.copies.text = append(r.copies.text, row...)
+	r.hold(value.Row(tree.Borrow(r.copies.text[len(r.copies.text)-len(row):])))
+}
+
+// hold takes a row that never changes.
+func (r *run) hold(row value.Row) {
+	r.rows, r.bytes = append(r.rows, savedRow{row: row}), r.bytes+sortedBytes+len(row)
+}
+
+func (r *run) findKeys(primary *index) {
+	for i := range r.rows {
+		r.copies.renew(longKeyBytes)
+		r.rows[i].key = primary.keyOf(&r.copies, r.rows[i].row)
+	}
+}
+
+// sort gives an index's entries, whose slots are places in rows. They are good until the next call.
+func (r *run) sort(ix *index) []tree.Entry {
+	b := &r.sorted
+	b.entries, b.text = slices.Grow(b.entries[:0], len(r.rows)), slices.Grow(b.text[:0], 32*len(r.rows))
+	for i := range r.rows {
+		b.entries = append(b.entries, tree.Entry{Key: ix.keyOf(b, r.rows[i].row), Slot: uint32(i)})
+	}
+	tree.Sort(b.entries)
+	return b.entries
+}
+
+func (r *run) writeRows(w *rowWriter, t *table) error {
+	w.prefix = t.filing.number.rowPrefix()
+	entries := r.sort(t.primary)
+	for i, e := range entries {
+		if i > 0 && e.Key == entries[i-1].Key {
+			return errLargeClash
+		}
+		if err := w.put(e.Key, r.rows[e.Slot].row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) writeIndex(w *rowWriter, t *table, ix *index) (sampled []indexEdit, err error) {
+	return w.putIndex(ix.disk.number, ix == t.primary, func(yield func(indexEdit) bool) {
+		for _, e := range r.sort(ix) {
+			if !yield(indexEdit{e.Key, r.rows[e.Slot].key}) {
+				return
+			}
+		}
+	})
+}
