@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,7 +34,9 @@ type audience struct {
 	t       *testing.T
 	db      string
 	clients []*client.Client
-	// sentAway has the times at which clients were told that their node is stopping.
+	// moved counts the clients that had their next connection before they left.
+	moved atomic.Int64
+	// sentAway has the times at which clients left at their node's word.
 	mu       sync.Mutex
 	sentAway []time.Time
 }
@@ -68,7 +72,10 @@ func (a *audience) follower() func(*client.Event) {
 		if e.Kind == client.EventFailed {
 			a.t.Errorf("a client gave up: %v", e.Err)
 		}
-		if codeOf(e.Err) == "57P01" {
+		if errors.Is(e.Err, client.ErrMoved) {
+			a.moved.Add(1)
+		}
+		if codeOf(e.Err) == "57P01" || errors.Is(e.Err, client.ErrMoved) {
 			a.mu.Lock()
 			a.sentAway = append(a.sentAway, time.Now())
 			a.mu.Unlock()
@@ -150,6 +157,9 @@ func TestAStoppingNodeSpreadsItsClientsOut(t *testing.T) {
 	defer a.mu.Unlock()
 	if len(a.sentAway) < size/2 { // On a starved machine some may have left by themselves.
 		t.Errorf("%d clients were sent away", len(a.sentAway))
+	}
+	if a.moved.Load() == 0 {
+		t.Error("no client was handed over")
 	}
 	for i, at := range a.sentAway { // A busy machine can only make them later.
 		if at.Sub(began) < time.Duration(i)*time.Millisecond {

@@ -34,7 +34,7 @@ type nodeCommand struct {
 	TLSKey         string        `group:"Clients" name:"tls-key" and:"tls" type:"existingfile" placeholder:"FILE" help:"The certificate's PEM key."`
 	Origins        []string      `group:"Clients" placeholder:"ORIGIN" help:"The web origins that may connect, such as https://app.example.com. The default is any."`
 	AllowedQueries string        `group:"Clients" type:"path" placeholder:"PATH" help:"A file of queries, or a directory of .sql files. Clients may subscribe to no others. It is read again when it changes."`
-	DrainTime      time.Duration `group:"Clients" default:"10s" help:"The longest that a stopping node takes to send its clients away. It sends 1,000 a second if that is enough."`
+	DrainTime      time.Duration `group:"Clients" default:"10s" help:"The longest that a stopping node takes to hand its clients over to the others."`
 
 	JWTSecret         string   `group:"Tokens" name:"jwt-secret" placeholder:"SECRET" help:"Verifies HMAC tokens, and has 32 bytes or more. Give this, --jwks-url or both."`
 	PreviousJWTSecret string   `group:"Tokens" name:"previous-jwt-secret" placeholder:"SECRET" help:"Is accepted too, while a secret is being replaced."`

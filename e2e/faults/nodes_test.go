@@ -91,8 +91,8 @@ func TestEachOfFourNodesFailsInTurn(t *testing.T) {
 				if report.Replayed == 0 {
 					t.Error("no client resumed")
 				}
-				if name == "stopped" && report.Closes["57P01"] == 0 {
-					t.Error("no client was told that its node was shutting down")
+				if name == "stopped" && report.Moves+report.Closes["57P01"] == 0 {
+					t.Error("no client was sent on by a node that was shutting down")
 				}
 			})
 		})

@@ -14,7 +14,7 @@ import (
 
 const (
 	// stopGrace is how long a process may take to stop before it is killed.
-	stopGrace   = 8 * time.Second
+	stopGrace   = 15 * time.Second
 	probePeriod = 20 * time.Millisecond
 	tailLines   = 15
 )

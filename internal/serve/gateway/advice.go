@@ -50,6 +50,13 @@ func (g *Gateway) Connections() int {
 	return len(g.connections) - len(g.plain)
 }
 
+// Advisable counts the connections that have signed in and take advice.
+func (g *Gateway) Advisable() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.advisable)
+}
+
 // Handshakes counts those that wait for a core.
 func (g *Gateway) Handshakes() int { return g.gate.waiting() }
 

@@ -61,8 +61,10 @@ type Config struct {
 	// Allow fails for a query that clients may not subscribe to.
 	Allow func(sql string) error
 	// HTTP answers the requests that open no WebSocket. A response must end by itself in a drain.
-	HTTP   http.Handler
-	Limits Limits
+	HTTP http.Handler
+	// HandedOver puts off the drain until it is closed, so that clients can first leave by advice.
+	HandedOver <-chan struct{}
+	Limits     Limits
 }
 
 // Gateway accepts clients and joins each to a session of the engine.
@@ -126,7 +128,7 @@ func New(config Config) (*Gateway, error) {
 // Keep the engine running until then.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	defer g.poller.close()
-	defer g.drain()
+	defer g.drain(ctx)
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {
 		conn, err := listener.Accept()
@@ -184,12 +186,20 @@ func (g *Gateway) openConnections() []*connection {
 	return slices.Collect(maps.Keys(g.connections))
 }
 
-func (g *Gateway) drain() {
+// DrainTime is that of the Limits, or its default.
+func (g *Gateway) DrainTime() time.Duration { return g.config.Limits.DrainTime }
+
+func (g *Gateway) drain(ctx context.Context) {
+	deadline := time.Now().Add(g.DrainTime())
+	if g.config.HandedOver != nil && ctx.Err() != nil {
+		slog.Info("handing the clients over to other nodes", "connections", g.Connections())
+		<-g.config.HandedOver
+	}
 	connections := g.openConnections()
 	g.mu.Lock()
 	connections = slices.DeleteFunc(connections, func(c *connection) bool { return g.plain[c] })
 	g.mu.Unlock()
-	gap := min(drainGap, g.config.Limits.DrainTime/time.Duration(cmp.Or(len(connections), 1)))
+	gap := min(drainGap, max(time.Until(deadline), 0)/time.Duration(cmp.Or(len(connections), 1)))
 	slog.Info("sending the clients to other nodes", "connections", len(connections), "over", (gap * time.Duration(len(connections))).String())
 	start := time.Now()
 	for i, c := range connections {

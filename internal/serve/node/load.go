@@ -21,18 +21,20 @@ const manyResumes = 128
 // ready reports whether both the tables and the deliveries are fresh, and clients can sign in.
 func (n *node) ready() bool { return n.member.Ready() && !n.overloaded.Load() && !n.verifier.Keyless() }
 
-// watchLoad keeps the node's work in order until ctx ends: the log and connected users first, then
+// watchLoad keeps the node's work in order: the log and connected users first, then
 // resumes, handshakes and new subscriptions. It also tells peers and clients where there is room.
+// Once ctx has ended, it returns when the clients that can be handed over have been.
 func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics prometheus.Registerer) {
 	overloaded := promauto.With(metrics).NewGauge(prometheus.GaugeOpts{Name: "fanlight_overloaded", Help: "1 while the node is not ready because its deliveries are late."})
-	balancer := balance.Balancer{History: n.config.History}
+	balancer := balance.Balancer{History: n.config.History, DrainTime: front.DrainTime()}
 	if own, err := url.Parse(n.clientURL(n.member.Status().Address)); err == nil {
 		balancer.Name = protocol.NameOf(own)
 	}
 	for started := time.Now(); ; {
+		stopping := ctx.Err() != nil
 		reading := balance.Reading{
-			Now: time.Since(started), Fresh: n.member.Ready() && ctx.Err() == nil, Staleness: n.member.Staleness(),
-			Lag: n.engine.Lag(), MeanLag: n.engine.MeanLag(), Connections: front.Connections(), Keyless: n.verifier.Keyless(),
+			Now: time.Since(started), Fresh: n.member.Ready() && !stopping, Stopping: stopping, Staleness: n.member.Staleness(),
+			Lag: n.engine.Lag(), MeanLag: n.engine.MeanLag(), Connections: front.Connections(), Advisable: front.Advisable(), Keyless: n.verifier.Keyless(),
 		}
 		reading.Peers, reading.Majority = n.member.PeerLoads()
 		verdict := balancer.Judge(reading)
@@ -55,10 +57,14 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 			overloaded.Set(0)
 			slog.Info("deliveries have caught up", "connections", reading.Connections)
 		}
-		if ctx.Err() != nil { // The last reading told the peers that the node is stopping.
+		switch {
+		case verdict.HandedOver:
 			return
+		case stopping:
+			time.Sleep(balance.Every)
+		default:
+			_ = wait.Sleep(ctx, balance.Every)
 		}
-		_ = wait.Sleep(ctx, balance.Every)
 	}
 }
 

@@ -179,14 +179,18 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener, metrics 
 		w.Header().Set("Upgrade", "websocket")
 		http.Error(w, "this is a Fanlight node's address for clients, not its dashboard. It wants a WebSocket, so a proxy must pass on the headers Upgrade and Connection", http.StatusUpgradeRequired)
 	})
+	handedOver := make(chan struct{})
 	front, err := gateway.New(gateway.Config{
-		Engine: n.engine, Verifier: n.verifier, FreshAsOf: n.member.FreshAsOf, Ready: n.ready,
+		Engine: n.engine, Verifier: n.verifier, FreshAsOf: n.member.FreshAsOf, Ready: n.ready, HandedOver: handedOver,
 		CursorSecret: n.config.Cluster.Secret, AlternateCursorSecret: n.config.Cluster.AlternateSecret,
 		TLS: n.tls, Origins: n.config.Origins, Allow: n.allow, HTTP: plain, Limits: n.config.GatewayLimits, Registerer: metrics,
 	})
 	if err != nil {
 		return err
 	}
-	go n.watchLoad(ctx, front, metrics)
+	go func() {
+		defer close(handedOver)
+		n.watchLoad(ctx, front, metrics)
+	}()
 	return front.Serve(ctx, listener)
 }

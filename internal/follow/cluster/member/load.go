@@ -10,6 +10,8 @@ type Load struct {
 	// Ready says that its tables and its deliveries are fresh, Calm that they are well within that, and
 	// Room that it asks for more clients.
 	Ready, Calm, Room bool
+	// Stopping asks the peers to make room for its clients.
+	Stopping bool
 }
 
 // SetLoad sets what the next statuses say.

@@ -57,7 +57,9 @@ type Reading struct {
 	Staleness time.Duration
 	// Lag is how far deliveries are behind the tables, and MeanLag the mean over all users.
 	Lag, MeanLag time.Duration
-	Connections  int
+	// Advisable counts those of Connections that take advice.
+	Connections, Advisable int
+	Stopping               bool
 	// Keyless says that it can sign nobody in.
 	Keyless bool
 	// Peers are those that the node hears, and Majority says that with it they are most that it knows.
@@ -81,14 +83,19 @@ type Verdict struct {
 	// Advised is how many clients get Advice now.
 	Advised int
 	Advice  protocol.Advice
+	// HandedOver says that a stopping node should now send away the clients that it still has.
+	HandedOver bool
 }
 
-// Balancer is one node's state. Only Name and History must be set.
+// Balancer is one node's state. Only its exported fields must be set.
 type Balancer struct {
 	Name protocol.Name
 	// History is how far back a client can resume.
 	History time.Duration
+	// DrainTime is how long a stopping node may take to be rid of its clients.
+	DrainTime time.Duration
 
+	handOver           *handOver
 	last               time.Duration
 	overloaded, asking bool
 	// timelyAt and filledAt are when the node was last neither late, nor short of clients.
@@ -112,7 +119,7 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	b.last = r.Now
 	b.judgeLateness(r)
 	v := Verdict{Pressed: r.Lag > pressedLag || r.Staleness > pressedStaleness, Overloaded: b.overloaded}
-	v.Load = member.Load{Known: true, Name: uint32(b.Name), Connections: r.Connections, Ready: r.Fresh && !b.overloaded && !r.Keyless}
+	v.Load = member.Load{Known: true, Name: uint32(b.Name), Connections: r.Connections, Ready: r.Fresh && !b.overloaded && !r.Keyless, Stopping: r.Stopping}
 	v.Load.Calm = v.Load.Ready && !v.Pressed
 	v.Hold = b.catchesUp(r) || v.Load.Ready
 
@@ -129,7 +136,8 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	}
 	mean := float64(total) / float64(1+len(ready))
 	b.judgeShortage(r, v.Load.Ready, mean)
-	if v.Load.Room = b.asking && !v.Pressed; v.Load.Room {
+	v.Load.Room = b.asking && !v.Pressed || v.Load.Ready && makesRoom(r)
+	if v.Load.Room {
 		v.Standing |= protocol.Room
 	}
 	if r.Fresh {
@@ -141,12 +149,16 @@ func (b *Balancer) Judge(r Reading) Verdict {
 		v.Standing |= protocol.Stay
 	}
 	v.TurnAway = b.overloaded && spare
+	if r.Stopping {
+		b.judgeStop(r, elapsed, &v)
+		return v
+	}
 
 	var targets []member.Load
 	var perSecond float64
 	if v.TurnAway {
 		targets, perSecond = calm, max(float64(r.Connections)/shedTime.Seconds(), 1)
-	} else if v.Load.Ready && spare {
+	} else if v.Load.Ready && spare && !anyStopping(r.Peers) {
 		targets, perSecond = share(r.Connections, ready, mean)
 	}
 	if b.owed += perSecond * elapsed.Seconds(); b.owed >= 1 && len(targets) > 0 {

@@ -14,7 +14,7 @@ type model struct {
 	Balancer
 	connections, capacity int
 	lag                   time.Duration
-	keyless               bool
+	keyless, stopping     bool
 	verdict               Verdict
 }
 
@@ -34,7 +34,7 @@ type advised struct {
 func newFleet(connections ...int) *fleet {
 	f := &fleet{}
 	for i, count := range connections {
-		f.nodes = append(f.nodes, &model{Balancer: Balancer{Name: protocol.Name(i), History: time.Minute}, connections: count, capacity: 20_000})
+		f.nodes = append(f.nodes, &model{Balancer: Balancer{Name: protocol.Name(i), History: time.Minute, DrainTime: 10 * time.Second}, connections: count, capacity: 20_000})
 	}
 	return f
 }
@@ -48,7 +48,7 @@ func (f *fleet) run(length time.Duration) {
 		for i, n := range f.nodes {
 			n.lag = max(n.lag+Every*time.Duration(n.connections-n.capacity)/time.Duration(n.capacity), 0)
 			peers := slices.Delete(slices.Clone(loads), i, i+1)
-			n.verdict = n.Judge(Reading{Now: f.now, Fresh: true, Lag: n.lag, MeanLag: n.lag, Connections: n.connections, Keyless: n.keyless, Peers: peers, Majority: true})
+			n.verdict = n.Judge(Reading{Now: f.now, Fresh: !n.stopping, Stopping: n.stopping, Advisable: n.connections, Lag: n.lag, MeanLag: n.lag, Connections: n.connections, Keyless: n.keyless, Peers: peers, Majority: true})
 			for range n.verdict.Advised {
 				if n.verdict.Hold && n.lag > n.History*3/4 {
 					break
