@@ -42,7 +42,7 @@ function contentsOf(value: object, kind: object | null): unknown[] | undefined {
   return isOfLibrary(value as Marks) ? [] : undefined;
 }
 
-/** All that a value holds, or undefined if it may hold more, as a function or an instance of an unknown class can. */
+/** A value's class and all that it holds, or undefined if it may hold more, as one of an unknown class can. */
 function membersOf(value: unknown): unknown[] | undefined {
   if (typeof value !== "object" || !value) return undefined;
   const kind = parentOf(value);
@@ -65,6 +65,7 @@ function changed(before: unknown, made: unknown, after: unknown, seen: Map<unkno
   seen.set(before, made);
   const [old, members, again] = [before, made, after].map(membersOf);
   if (!old || !members) return true;
+  if (old[0] !== members[0]) return old[0] === again?.[0];
   if (old.length !== members.length) return old.length === again?.length;
   return old.some((member, i) => changed(member, members[i], again?.[i], seen));
 }
@@ -74,6 +75,10 @@ export function differs(rows: readonly Values[], maker: Maker, former: Maker): b
     const [source, shaper] = maker.conversions[i]!;
     const changes = (values: Values) =>
       changed(attempt(old, values), attempt(shaper, values), attempt(old, values), new Map());
-    return source !== oldSource && rows.some(changes);
+    try {
+      return source !== oldSource && rows.some(changes);
+    } catch {
+      return true; // A getter threw, or a value is too deep.
+    }
   });
 }
