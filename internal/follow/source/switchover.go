@@ -77,6 +77,13 @@ func (st *Stream) tendOtherServers(ctx context.Context, generation uint64) error
 	return err
 }
 
+func (st *Stream) tendReturnedServers(ctx context.Context, generation uint64) error {
+	if !st.source.hosts.Returned(ctx) {
+		return nil
+	}
+	return st.tendOtherServers(ctx, generation)
+}
+
 // tendStandby gives its failoverNote.
 func (s *Source) tendStandby(ctx context.Context, host, slot string) (note string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)

@@ -168,6 +168,26 @@ func TestASwitchoverNeedsNoCommand(t *testing.T) {
 	wantUndecided(t, p.restarted(s), p.host(p.first), p.host(p.second))
 }
 
+func TestTheReaderOfADrillNoticesThatThePrimaryIsBack(t *testing.T) {
+	p := newPair(t)
+	s := p.follower()
+	p.read(s)
+	p.first.Stop(t)
+	_ = p.streamEnd()
+	p.second.Promote(t)
+	p.wantAt(s, p.second)
+	drill, _ := s.hosts.Chosen()
+	look := func() error {
+		_, err := s.hosts.Check(t.Context(), drill, &net.TCPAddr{})
+		return err
+	}
+	check(t, look())
+	wantEqual(t, "whether the stopped primary is back", s.hosts.Returned(t.Context()), false)
+	p.first.Restart(t)
+	eventually(t, "the primary to be back", func() bool { return s.hosts.Returned(t.Context()) })
+	eventually(t, "the choice to be withdrawn", func() bool { return errors.Is(look(), choice.ErrUndecided) })
+}
+
 // The server ends the reader's other sessions first, and the reader may close its stream for that.
 func TestAShutdownIsHeardAfterTheStreamWasClosed(t *testing.T) {
 	p := newPair(t)

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -24,6 +25,8 @@ import (
 const (
 	// CheckEvery is how often the reader must call Check. A choice that nobody has used for that long is made again.
 	CheckEvery = 10 * time.Second
+	// ReturnEvery is how often the reader must call Returned.
+	ReturnEvery = time.Second
 	// promotionWait is how long Name waits for its host to take writes, since a hook may run before the promotion ends.
 	promotionWait, promotionPoll = 10 * time.Second, 250 * time.Millisecond
 	// stoppingWait is how long a host has to say that it is shutting down.
@@ -66,6 +69,8 @@ type List struct {
 	// doubt is why the last survey chose none, if it takes an operator. News ends it.
 	doubt   error
 	doubtAt time.Time
+	// down has the hosts that were so at the last Check.
+	down []string
 }
 
 // New does not connect.
@@ -237,14 +242,48 @@ func (l *List) Check(ctx context.Context, streamed choice.Server, at net.Addr) (
 	if errors.Is(err, errRecordChanged) {
 		return l.Check(ctx, streamed, at)
 	}
+	var down []string
 	for i, server := range found.servers {
+		if isDown(server, found.failures[i]) {
+			down = append(down, server.Host)
+		}
 		if server.State == choice.Standby {
 			standbys = append(standbys, server.Host)
 		} else if sqlState(found.failures[i]) != "" {
 			slog.Warn("a host in --db refuses the login, so its promotion would go unseen", "host", server.Host, "error", found.failures[i])
 		}
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.down = down
 	return standbys, err
+}
+
+// Returned reports whether a host that was down answers again, so that a Check is due. After a switchover, nothing
+// else can show that the old primary was only restarting.
+func (l *List) Returned(ctx context.Context) bool {
+	l.mu.Lock()
+	down, known := l.down, l.record
+	l.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, shortWait)
+	defer cancel()
+	var asking sync.WaitGroup
+	var returned atomic.Bool
+	for _, host := range down {
+		asking.Go(func() {
+			if !isDown(l.ask(ctx, host, known)) {
+				returned.Store(true)
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	return returned.Load()
+}
+
+// isDown tells a host that is stopped, starting or cut off from one that answers, be it with a refusal.
+func isDown(server choice.Server, failure error) bool {
+	return server.State == choice.Unreachable && (sqlState(failure) == "" || sqlState(failure) == stateCannotConnectNow)
 }
 
 func listensAt(ctx context.Context, login *pgconn.Config, at net.Addr) bool {
