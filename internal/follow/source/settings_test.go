@@ -24,7 +24,8 @@ func TestSettingsAreThoseOfALogin(t *testing.T) {
 
 func TestAServersDefaultIsNeverTakenAsUnset(t *testing.T) {
 	t.Parallel()
-	followAsLogin(t, pgtest.Start(t, "app.deep=on", "app.quoted=on", "app.own=on", "request.jwt.claim.deep=on").URL(), "defaults.sql")
+	followAsLogin(t, pgtest.Start(t, "app.deep=on", "app.quoted=on", "app.own=on", "request.jwt.claim.deep=on",
+		"App.Mixed=on", "app.a$b=on", "app.größe=on", "app.typed=on", "request.jwt.claim.a$b=on", "app.empty=", "app.blank=").URL(), "defaults.sql")
 }
 
 func TestEveryKindOfExpressionFollowsTheSettings(t *testing.T) {

@@ -49,8 +49,8 @@ CREATE OR REPLACE FUNCTION fanlight.login_custom_setting(name text) RETURNS text
 DECLARE
   value text;
 BEGIN
-  IF current_setting(name, true) <> '' THEN
-    value := nullif(set_config(name, NULL, true), '');
+  IF current_setting(name, true) IS NOT NULL THEN
+    value := set_config(name, NULL, true);
   END IF;
   RAISE SQLSTATE 'FLNDO';
 EXCEPTION WHEN SQLSTATE 'FLNDO' OR insufficient_privilege OR cant_change_runtime_param THEN
@@ -93,7 +93,10 @@ WITH prefixes AS MATERIALIZED (
 ), texts (text) AS (
   SELECT fanlight.dotted_texts(tree) FROM fanlight.stored_trees WHERE strpos(tree, ' 46 ') > 0
   UNION ALL SELECT prosrc FROM pg_proc, prefixes WHERE oid >= 16384 AND EXISTS (SELECT FROM unnest(list) prefix WHERE strpos(lower(prosrc), prefix) > 0))
-SELECT found[1] AS name FROM prefixes, texts, regexp_matches(lower(text COLLATE "C"), '\w+(?:\.\w+)+', 'g') found WHERE found[1] ^@ ANY (list)
+SELECT found[1] AS name FROM prefixes, texts,
+  unnest(ARRAY['\w+(?:\.\w+)+', '[\w$]+(?:\.[\w$]+)+']) word, -- A dollar sign is part of a name, or of its quotes.
+  regexp_matches(lower(text COLLATE "C"), word, 'g') found
+WHERE found[1] ^@ ANY (list)
 UNION SELECT setting FROM fanlight.mapped_settings;
 
 -- The types of columns whose text holds that of other types, with those of which it depends on settings.
@@ -148,7 +151,7 @@ BEGIN
       ORDER BY setrole, name, setdatabase DESC
     ), servers (name, description) AS (
       SELECT name, CASE WHEN is_servers THEN jsonb_build_object('value', value) ELSE '{"withheld": true}' END FROM login
-      UNION ALL SELECT name, CASE WHEN name = ANY (named) AND NOT hidden THEN jsonb_build_object('value', value) ELSE '{"withheld": true}' END
+      UNION ALL SELECT name, CASE WHEN (name = ANY (named) OR value = '') AND NOT hidden THEN jsonb_build_object('value', value) ELSE '{"withheld": true}' END
       FROM (SELECT unnest(named) UNION SELECT unnest(claimed)) custom (name), fanlight.login_custom_setting(name) value,
         LATERAL (SELECT name IN (SELECT a.name FROM altered a JOIN pg_roles r ON r.oid = setrole WHERE rolname = session_user) AS hidden) own
       WHERE (value IS NOT NULL OR hidden) AND name <> ALL (bearing)

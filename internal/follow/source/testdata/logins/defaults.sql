@@ -19,3 +19,21 @@ map app.*=* app.own=own app.other=other
 ? SELECT outer_helper('app.other')
 request SET app.sub = 'ann'
 ? SELECT outer_helper('app.sub')
+
+-- The configuration also has App.Mixed, app.a$b, app.größe, app.typed and request.jwt.claim.a$b, and empty values for app.empty and app.blank.
+CREATE FUNCTION joined(name text) RETURNS text LANGUAGE sql STABLE RETURN current_setting('app.' || name, true)
+CREATE VIEW mixed AS SELECT outer_helper('APP.mixED')
+CREATE VIEW dollar AS SELECT outer_helper('app.a$b')
+CREATE VIEW dollar_claim AS SELECT outer_helper('request.jwt.claim.a$b')
+CREATE VIEW umlaut AS SELECT current_setting('app.größe', true)
+CREATE VIEW typed AS SELECT outer_helper('app.typed'::name)
+CREATE VIEW empty AS SELECT current_setting('app.empty', true)
+CREATE VIEW deep_empty AS SELECT outer_helper('app.blank')
+! remove the default ? TABLE mixed
+! computed name ? SELECT joined('deep')
+! remove the default ? TABLE dollar
+! remove the default ? TABLE dollar_claim
+! =CLAIM ? TABLE umlaut
+! =CLAIM ? TABLE typed
+? TABLE empty
+? TABLE deep_empty
