@@ -1,6 +1,8 @@
 package setup
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -106,5 +108,44 @@ func TestNewLeftOutTablesMakeNoPublications(t *testing.T) {
 	install(t, db, Options{LeaveOut: []string{"public.log_*"}})
 	if got := textOf(t, db, "SELECT concat(count(*)) FROM fanlight.records WHERE lasting"); got != "1" {
 		t.Errorf("%s publications hold options, want 1", got)
+	}
+}
+
+func TestATableThatNobodySawUnderItsLeftOutNameStaysOut(t *testing.T) {
+	t.Parallel()
+	db, owner := pgtest.Start(t).NewOwnedDatabase(t)
+	pgtest.Exec(t, owner, `CREATE SCHEMA vault; CREATE SCHEMA other; CREATE SCHEMA third; CREATE TABLE report (); CREATE TABLE third.pins ();
+		CREATE TABLE logs (n int, body text) PARTITION BY LIST (n); CREATE TABLE third.base (secret text)`)
+	pgtest.Exec(t, db, "CREATE ROLE keeper ROLE "+textOf(t, owner, "SELECT quote_ident(current_user)")+"; GRANT CREATE ON SCHEMA public TO keeper")
+	install(t, owner, Options{LeaveOut: []string{"public.cards", `public."Key_"*`, "vault.*", "public.logs", "third.pins", "third.base"}})
+	for _, c := range []struct {
+		migration, table string
+		out              bool
+	}{
+		{"CREATE TABLE cards (id int PRIMARY KEY); ALTER TABLE cards RENAME TO a", "a", true},
+		{"CREATE TABLE cards (id int PRIMARY KEY); COMMIT; ALTER TABLE cards RENAME TO b", "b", true},
+		{"CREATE TABLE cards AS SELECT 1 id; ALTER TABLE cards RENAME TO c; ALTER TABLE c ADD PRIMARY KEY (id)", "c", true},
+		{`CREATE TABLE "Key_1" (id int CONSTRAINT own PRIMARY KEY); ALTER TABLE "Key_1" RENAME TO d`, "d", true},
+		{"CREATE TABLE vault.e (); ALTER TABLE vault.e SET SCHEMA public", "e", true},
+		{"CREATE TABLE f PARTITION OF logs FOR VALUES IN (1); ALTER TABLE logs DETACH PARTITION f", "f", true},
+		{"CREATE TABLE g (body text, n int); ALTER TABLE logs ATTACH PARTITION g DEFAULT; COMMIT; ALTER TABLE logs DETACH PARTITION g", "g", true},
+		{"CREATE TABLE h (more int) INHERITS (third.base); ALTER TABLE h NO INHERIT third.base", "h", true},
+		{"CREATE TABLE i (id serial PRIMARY KEY); ALTER TABLE i ADD x int, ENABLE ROW LEVEL SECURITY; GRANT SELECT ON i TO PUBLIC", "i", false},
+		{"CREATE TABLE draft (id int PRIMARY KEY); ALTER TABLE draft RENAME TO j", "j", false},
+		{"CREATE TABLE k (LIKE logs INCLUDING ALL)", "k", false},
+		{"CREATE TABLE l (); ALTER TABLE l OWNER TO keeper", "l", false},
+		{"CREATE TABLE other.draft (); ALTER TABLE other.draft RENAME TO m", "other.m", false},
+		{"CREATE TABLE third.draft (); ALTER TABLE third.draft RENAME TO n", "third.n", false},
+		{"CREATE TABLE other.o ();" + keepOptions + "; ALTER TABLE other.o SET SCHEMA public", "o", false},
+		{"CREATE TABLE draft (); DROP TABLE report; ALTER TABLE draft RENAME TO report", "report", false},
+		{"CREATE TABLE other.report (); DROP TABLE report; ALTER TABLE other.report SET SCHEMA public", "report", false},
+		{"CREATE TABLE vault.p (); ALTER SCHEMA vault RENAME TO safe", "safe.p", true},
+	} {
+		for _, step := range []string{c.migration, keepOptions} {
+			pgtest.Exec(t, owner, step)
+			if all := leftOut(t, db); slices.Contains(strings.Fields(all), c.table) != c.out {
+				t.Errorf("after %s: left out %s, but for %s want %t", step, all, c.table, c.out)
+			}
+		}
 	}
 }

@@ -45,11 +45,16 @@ BEGIN
   RETURN jsonb_strip_nulls(jsonb_build_object('number', next_number, 'lists', lists, 'tables', coalesce(tables, '[]'), 'aliases', aliases));
 END $$;
 
+-- What the schema keeps beside a record: the tables that are left out, and which others were there.
+CREATE OR REPLACE FUNCTION fanlight.noted_tables(chosen jsonb) RETURNS text[] LANGUAGE sql STABLE
+  RETURN ARRAY[concat(chosen -> 'tables')] || ARRAY(SELECT concat(fanlight.census()) WHERE chosen -> 'lists' ? 'left_out');
+
 -- Replaces some lists, and stores the record. The lock keeps a node from storing old lists over a setup's. Only VACUUM waits for it.
 -- The copy has its tables apart, since they may be thousands.
 CREATE OR REPLACE FUNCTION fanlight.choose(changes jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   chosen jsonb;
+  noted text[];
   contested text;
 BEGIN
   PERFORM fanlight.check_caller();
@@ -58,7 +63,7 @@ BEGIN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'a restore without comments has lost the options of the last setup: '
       'give fanlight setup its --setting, --fixed-setting and --leave-out again, the last as "" if no table is to be left out';
   END IF;
-  chosen := fanlight.next_record(changes);
+  SELECT due, fanlight.noted_tables(due) INTO chosen, noted FROM fanlight.next_record(changes) due; -- Both need one snapshot.
   SELECT min(name) INTO contested FROM jsonb_array_elements_text(chosen #> '{lists,fixed_settings}') name
   WHERE name IN (SELECT split_part(jsonb_array_elements_text(chosen #> '{lists,settings}'), '=', 1));
   IF contested IS NOT NULL THEN
@@ -69,7 +74,7 @@ BEGIN
     PERFORM fanlight.run(format('CREATE PUBLICATION %1$I WITH (publish = %3$L); COMMENT ON PUBLICATION %1$I IS %2$L',
       concat('fanlight_options_', chosen -> 'number'), chosen, ''));
   END IF;
-  PERFORM fanlight.set_option('record', ARRAY[concat(chosen - 'tables')]), fanlight.set_option('tables', ARRAY[concat(chosen -> 'tables')]);
+  PERFORM fanlight.set_option('record', ARRAY[concat(chosen - 'tables')]), fanlight.set_option('tables', noted);
 END $$;
 
 -- The node that reads the log calls this. It notes the tables that are left out now, and renews what a restore has
@@ -79,7 +84,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock
 DECLARE
   due jsonb := fanlight.next_record('{}');
 BEGIN
-  IF fanlight.kept('record') || fanlight.kept('tables') <> ARRAY[concat(due - 'tables'), concat(due -> 'tables')] THEN
+  IF fanlight.kept('record') || fanlight.kept('tables') <> concat(due - 'tables') || fanlight.noted_tables(due) THEN
     PERFORM fanlight.choose('{}');
   END IF;
 END $$;

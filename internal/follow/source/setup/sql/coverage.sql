@@ -66,8 +66,8 @@ LATERAL (SELECT relreplident = 'f' OR indexrelid IS NOT NULL
   AND CASE WHEN (indkey::int2[])[:indnkeyatts - 1] && g.numbers THEN fanlight.logs_generated(c.oid) ELSE true END AS identified) u
 WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm', 'f') AND relpersistence <> 't';
 
--- The tables that any of the patterns names: letter for letter, without the spaces around it, or as SQL reads a name.
-CREATE OR REPLACE FUNCTION fanlight.tables_like(patterns text[]) RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
+-- The patterns for LIKE: letter for letter, without the spaces around each, or as SQL reads a name.
+CREATE OR REPLACE FUNCTION fanlight.like_patterns(patterns text[]) RETURNS SETOF text LANGUAGE plpgsql STABLE ROWS 3 AS $$
 DECLARE
   readings text[] := ARRAY(
     SELECT DISTINCT unnest(ARRAY[given, trimmed, (
@@ -75,9 +75,15 @@ DECLARE
       FROM regexp_matches(trimmed, '"((?:[^"]|"")*)"|[[:space:]]*([.])[[:space:]]*|(.)', 'g') WITH ORDINALITY p (part, n))])
     FROM unnest(patterns) given, regexp_replace(given, '^[[:space:]]+|[[:space:]]+$', '', 'g') trimmed);
 BEGIN
-  RETURN QUERY SELECT c.oid FROM unnest(readings) pattern
+  RETURN QUERY SELECT replace(regexp_replace(reading, '([\\%_])', '\\\1', 'g'), '*', '%') FROM unnest(readings) reading;
+END $$;
+
+-- The tables that any of the patterns names.
+CREATE OR REPLACE FUNCTION fanlight.tables_like(patterns text[]) RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT c.oid FROM fanlight.like_patterns(patterns) pattern
   JOIN (pg_class c JOIN pg_namespace n ON n.oid = relnamespace) ON c.oid >= 16384 AND relkind IN ('r', 'p')
-    AND nspname || '.' || relname LIKE replace(regexp_replace(pattern, '([\\%_])', '\\\1', 'g'), '*', '%');
+    AND nspname || '.' || relname LIKE pattern;
 END $$;
 
 -- The tables that have been left out, and their aliases, which have no ID. After a restore, the schema's copy
@@ -97,21 +103,33 @@ END $$;
 -- unless pg_upgrade kept it, so there it counts only if the name is gone.
 CREATE OR REPLACE FUNCTION fanlight.left_out_by(patterns text[]) RETURNS TABLE (pattern text, id oid)
 LANGUAGE plpgsql STABLE SET jit = off SET enable_nestloop = off AS $$
+DECLARE
+  census jsonb;
+  watched text[]; -- The patterns that have held since the census.
 BEGIN
   IF patterns = '{}' THEN
     RETURN;
   END IF;
+  census := fanlight.last_census();
+  watched := ARRAY(SELECT unnest(patterns) INTERSECT SELECT unnest(fanlight.option('left_out')));
   RETURN QUERY WITH RECURSIVE tables AS MATERIALIZED (
     SELECT c.oid, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't'
   ), remembered AS MATERIALIZED (
     SELECT r.*, t.oid AS namesake FROM fanlight.remembered_tables() r LEFT JOIN tables t ON (nspname, relname) = (r.schema, r.name)
     WHERE r.pattern = ANY (patterns)
+  ), descents (child, parent, is_former) AS MATERIALIZED (
+    SELECT inhrelid, inhparent, false FROM pg_inherits UNION ALL SELECT *, true FROM fanlight.former_parents(census)
   ), family (given, member) AS (
     SELECT given, fanlight.tables_like(ARRAY[given]) FROM unnest(patterns) given
+    -- An unknown name fits any pattern for its schema, but for a single name that a known table still has.
+    UNION SELECT given, f.id FROM fanlight.former_names(census) f, unnest(watched) given, fanlight.like_patterns(ARRAY[given]) shape
+    WHERE CASE WHEN f.name IS NOT NULL THEN f.schema || '.' || f.name LIKE shape
+      WHEN f.schema LIKE split_part(shape, '.', 1) THEN strpos(given, '*') > 0
+        OR NOT EXISTS (SELECT FROM fanlight.tables_like(ARRAY[given]) holder WHERE census -> 'tables' ? concat(holder)) END
     UNION SELECT r.pattern, namesake FROM remembered r
     UNION SELECT r.pattern, r.id::oid FROM remembered r WHERE namesake IS NULL OR system = (SELECT concat(system_identifier) FROM pg_control_system())
-    UNION SELECT given, inhrelid FROM family JOIN pg_inherits ON inhparent = member)
+    UNION SELECT given, child FROM family JOIN descents ON parent = member WHERE NOT is_former OR given = ANY (watched))
   SELECT given, member FROM family JOIN tables ON tables.oid = member;
 END $$;
 
