@@ -26,6 +26,8 @@ The missing claim is tested among the query's checks, when it is bound to a toke
 
 **A helper's helper, dollar quotes and the subscriber's own SQL** still read a server's default as `NULL` under a pattern. Following calls further would leave the next way to spell a name, and placeholders are hidden from `pg_settings`. So the catalog now says which names were asked about, and any other name under a pattern needs its claim. To keep that refusal rare, every dotted word in the schema under a pattern is asked about, with its value withheld. I had feared for helpers such as `current_setting('app.' || key)`, but computed names were refused already. `request.jwt.claim.*` in a subscriber's own SQL stays unset, since refusing it would end the queries of visitors to guard against a default that nobody has a use for. The test is `TestAServersDefaultIsNeverTakenAsUnset`.
 
+**A third tester (a model) found two more.** An empty default in the server's configuration read as `NULL`, because the probe took an empty value for none. And the search for names stopped at a dollar sign, so `request.jwt.claim.a$b` was never asked about. The same test has both. Mixed case held, and so did computed, non-ASCII and `name`-typed names under a pattern.
+
 **Listing.** `setup` and `check` search the text of policies, views and functions. Planning each table instead would show one setting at a time, and miss functions that only queries call. A name that is passed through a function's argument is not listed, and is still refused.
 
 **Cost.** Set-ups that relied on a default need one flag. Visitors are refused where a mapped setting has a default, also if the branch that reads it would not have been taken for them.

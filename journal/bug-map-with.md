@@ -31,6 +31,8 @@ A stable wrapper that calls the latest function was rejected, since it leaves me
 Known are `Date` and the client's own with microseconds, `Set`, `Map`, `URL`, `RegExp`, typed arrays, `Buffer`, Temporal's, and those with the marks of decimal.js, big.js, bignumber.js or Day.js. A subclass of one is not.
 With the four real libraries, equal values kept their rows and other values were noticed. Temporal was not tried.
 
+**A change of class threw in the render,** as from an array to a `Set`: the two prototypes were compared member by member, which called `size` on one. Classes are now compared by identity, and a value whose getter throws counts as different. Found by a tester (a model), and tested in `differs.test.ts`.
+
 **What remains.** An inline function that makes functions or instances of any other class gives new rows at each render, and an effect on them that sets state loops, which React reports. `useCallback` or a function outside the component ends both.
 Known values count as data, so what a program attaches to one by its identity, as in a `WeakMap`, is not compared.
 

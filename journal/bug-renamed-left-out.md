@@ -29,6 +29,34 @@ The first version parsed a record of 221 kB for each option that it read. The sc
 
 A table that is built in a left-out schema and then moved in stays out too. Nothing tells that from the bug.
 
-**What remains.** Nobody can know a table that matched only while no node or setup looked. A partition that was made and detached after the newest record is forgotten by a restore of an older dump.
+**What remains.** A partition that was made and detached after the newest record is forgotten by a restore of an older dump.
 
 **Tests.** `TestATableStaysLeftOutUnderAnyName`, `TestNewLeftOutTablesMakeNoPublications` and `TestOptionsOutlastAnUpgradeRenamesAndARestore`.
+
+## Tables that nobody saw
+
+A table that was made and renamed between two looks, as in one migration, was still published. So was a partition that was made and detached. The catalogs keep no former names.
+
+| option | verdict |
+|---|---|
+| An event trigger | Exact, but it needs a superuser and runs in the application's transactions. |
+| Leave out each new table that was changed after it was made | Safe, but nearly every migration adds a key or a grant. |
+| Judge new tables by their traces, and leave one out where those leave the question open | Chosen. |
+
+**Fix.** Each look stores which schemas and tables there are. For any other table, `unseen.sql` compares the command that made it with those that last wrote its type (a rename),
+its dependency on the schema (a move) and its columns (leaving a parent). A primary key keeps the first name, and so clears the usual "build, then rename".
+A table without one is cleared if it takes the name of a known table.
+
+**Cost.** An innocent table stays out if it is made and moved at once under a pattern such as `vault.*`, or made without such a key and renamed in a schema that has a pattern.
+With 2,000 left-out partitions, measured as above, `coverage` takes 102 to 109 ms in place of 80 to 84. Beside 1,000 unseen tables it takes 178 to 212 ms in place of 114 to 120.
+The reader rewrites a function of its own after each new table, if any pattern is set.
+
+**What remains.** These leave no usable trace if all steps come between two looks:
+
+- The matching name was neither the table's first nor its last, or the table was known under another before.
+- A table without such a key was renamed, and then moved, given another owner or put in a known table's place. Or any table was moved into such a place.
+- Its schema was itself made and renamed.
+- It was detached and got another parent, or its parent then gained a column or was dropped.
+- The database was restored, and nobody has looked since.
+
+**Test.** `TestATableThatNobodySawUnderItsLeftOutNameStaysOut`.

@@ -83,3 +83,10 @@ The rewrite of the tests had lost some checks, which are back. A server that is 
 
 **Tests.** `TestChoose` and `TestSimulation` in `source/choice`, `source/timeline_test.go` on real servers, and `e2e/host/failover_test.go` with whole nodes.
 The tests of the ranking went with it. `source/silent_test.go` now gives its two servers as two addresses of one name, since logins no longer try listed hosts in turn.
+
+## A drill during a restart
+
+The rule takes it for a switchover, and nothing can show otherwise until the primary is back. But the reader then learnt that only at its next look, up to 10 s later.
+It now asks each second after the hosts that were down at its last look. Looking at all hosts that often would have cost each healthy standby ten times the logins.
+
+With three nodes on two cores, a subscriber was stale 2.3 to 2.4 s after the primary was back, where it took 9.8 to 10.5 s (three alternating runs). The test is `TestTheReaderOfADrillNoticesThatThePrimaryIsBack`.

@@ -55,6 +55,7 @@ A commit has no exact second run. Its failure rebuilds all the user's windows, w
 Nor does a read use them while its expressions hold over half of their limit on memory, since judging one more row could pass that.
 
 Time is measured, so it cannot be made equal: a search that is too slow without sketches can pass with them. That tells what any clock does, that its ranges hold a 32nd of the table.
+The error needs visible rows that alone take too long, so hidden rows can only turn it into the right answer. The one equal verdict would be to use no sketches under a policy, which gives up their gain.
 
 ## What a review found to hold
 
