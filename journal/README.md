@@ -200,6 +200,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [same-node-name](bug-same-node-name.md): A node with the reader's name waited without a word
 - [silent-first-host](bug-silent-first-host.md): Nodes never followed a promoted standby if the first host died silently
 - [slot-on-former-primary](bug-slot-on-former-primary.md): After a switchover, the old slot kept log and stopped VACUUM
+- [traceless-left-out](bug-traceless-left-out.md): A left-out table that leaves no trace gets published
 - [slow-dial](bug-slow-dial.md): Followers kept hanging up on a new reader
 - [slow-reader](bug-slow-reader.md): A reader with a slow link kept the lease
 - [standby-wants-tls](bug-standby-wants-tls.md): A node stopped if it started during an outage, beside a standby that wants TLS

@@ -51,12 +51,6 @@ A table without one is cleared if it takes the name of a known table.
 With 2,000 left-out partitions, measured as above, `coverage` takes 102 to 109 ms in place of 80 to 84. Beside 1,000 unseen tables it takes 178 to 212 ms in place of 114 to 120.
 The reader rewrites a function of its own after each new table, if any pattern is set.
 
-**What remains.** These leave no usable trace if all steps come between two looks:
-
-- The matching name was neither the table's first nor its last, or the table was known under another before.
-- A table without such a key was renamed, and then moved, given another owner or put in a known table's place. Or any table was moved into such a place.
-- Its schema was itself made and renamed.
-- It was detached and got another parent, or its parent then gained a column or was dropped.
-- The database was restored, and nobody has looked since.
+**What remains.** [Further changes can erase the traces](bug-traceless-left-out.md).
 
 **Test.** `TestATableThatNobodySawUnderItsLeftOutNameStaysOut`.

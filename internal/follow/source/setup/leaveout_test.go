@@ -1,11 +1,13 @@
 package setup
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func TestLeaveOutReadsNamesAsTheyAreUsuallyWritten(t *testing.T) {
@@ -148,4 +150,11 @@ func TestATableThatNobodySawUnderItsLeftOutNameStaysOut(t *testing.T) {
 			}
 		}
 	}
+
+	pgtest.Exec(t, owner, "CREATE TABLE first (id int PRIMARY KEY); ALTER TABLE first RENAME TO cards; ALTER TABLE cards RENAME TO q")
+	var published error
+	if !slices.Contains(strings.Fields(leftOut(t, db)), "q") {
+		published = errors.New("a table whose second name of three matched is not left out")
+	}
+	testkit.KnownBug(t, "traceless-left-out", published)
 }

@@ -1,0 +1,13 @@
+# A left-out table that leaves no trace gets published
+
+**Open.** It is what remains of [the fix for renamed tables](bug-renamed-left-out.md#tables-that-nobody-saw), which has the options. Grants and policies still apply to such a table.
+
+**Cause.** The catalogs keep no former names. These leave no usable trace if all steps come between two looks:
+
+- The matching name was neither the table's first nor its last, or the table was known under another before.
+- A table without such a key was renamed, and then moved, given another owner or put in a known table's place. Or any table was moved into such a place.
+- Its schema was itself made and renamed.
+- It was detached and got another parent, or its parent then gained a column or was dropped.
+- The database was restored, and nobody has looked since.
+
+**Test.** The end of `TestATableThatNobodySawUnderItsLeftOutNameStaysOut`.
