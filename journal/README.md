@@ -322,7 +322,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [result-after-expiry](bug-result-after-expiry.md): A slow client got a result after its token had expired
 - [role-claim](bug-role-claim.md): Policies read no role in a token that names none
 - [user-11](bug-user-11.md): A key that was mended with `chown` was never read
-- [whole-claims](bug-whole-claims.md): Computing with the whole claims makes each refresh a reset
+- [whole-claims](bug-whole-claims.md): Computing with the whole claims made each refresh a reset
 
 ### Clients
 

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -47,3 +48,19 @@ func member(object value.Document, want string, matches func(a, b string) bool) 
 	}
 	return found
 }
+
+// OnlyMembers takes jsonb and some keys, and leaves out an object's other members.
+var OnlyMembers = &Func{Name: "only members", Result: value.Of(value.BaseJSONB), Strict: true, Infallible: true, Eval: func(args []value.Value) (value.Value, error) {
+	whole := args[0].Document()
+	if whole.Type() != value.JSONObject {
+		return args[0], nil
+	}
+	var kept []string
+	for quoted, item := range whole.Items() {
+		key, _ := quoted.Unquote() // It is valid in jsonb.
+		if slices.ContainsFunc(args[1:], func(wanted value.Value) bool { return wanted.Str() == key }) {
+			kept = append(kept, string(quoted)+": "+string(item))
+		}
+	}
+	return value.JSONB(value.Document("{" + strings.Join(kept, ", ") + "}")), nil
+}}

@@ -49,7 +49,14 @@ func (set claimSet) readBy(e plan.Expr) bool {
 		if logical.Is(e.Right, value.Text("")) && set.isClaims(e.Left) {
 			return false
 		}
+		// Claims always have a role, so they are never empty.
+		if isEmptyObject(e.Right) && set.isClaims(e.Left) || isEmptyObject(e.Left) && set.isClaims(e.Right) {
+			return false
+		}
 	case *plan.Call:
+		if (e.Func.Name == "jsonb_typeof" || e.Func.Name == "json_typeof") && set.isClaims(e.Args[0]) {
+			return false
+		}
 		if logical.IsForce(e) {
 			return slices.ContainsFunc(e.Args, func(e plan.Expr) bool { return !set.isClaims(e) && set.readBy(e) })
 		}
@@ -71,6 +78,8 @@ func claimNames(f *builtin.Func, args []plan.Expr) (names []string, ok bool) {
 	}
 	keys := constantsOf(args[1])
 	switch {
+	case f == builtin.OnlyMembers:
+		keys = slices.Concat(logical.Each(args[1:], constantsOf)...)
 	case len(keys) == 0 || keys[0].IsNull():
 		return nil, false
 	case f.Name == "@>" || f.Name == "<@":
@@ -91,6 +100,11 @@ func claimNames(f *builtin.Func, args []plan.Expr) (names []string, ok bool) {
 		names = append(names, key.Str())
 	}
 	return names, true
+}
+
+func isEmptyObject(e plan.Expr) bool {
+	v, _ := logical.Constant(e)
+	return v.Kind() == value.KindJSONB && v.String() == "{}"
 }
 
 // constantsOf gives a constant, or the elements of an array. Whatever is not constant is NULL.

@@ -69,7 +69,8 @@ func (s *scope) operator(name string, args ...operand) operand {
 		}
 		return s.unlessNull(boolean(&plan.Compare{Op: op, Left: call(key, left.expr), Right: call(key, right.expr)}), args)
 	}
-	return s.unlessNull(s.returning(matchingTexts(s.apply(builtinOperator(chosen.Of, typesOf(args)), args...)), returns, args), args)
+	applied := s.apply(builtinOperator(chosen.Of, typesOf(args)), args...)
+	return s.unlessNull(s.returning(narrowingClaims(matchingTexts(applied)), returns, args), args)
 }
 
 func builtinOperator(c *callee, takes []value.Type) *builtin.Func {

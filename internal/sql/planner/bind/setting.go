@@ -150,3 +150,28 @@ func (b *Binder) claimOf(written string) expr {
 	}
 	return nil
 }
+
+// narrowingClaims has a test of whether the claims contain a built object read only that object's keys.
+// The whole claims would otherwise be an argument of the plan, which each refresh of the token changes.
+func narrowingClaims(o operand) operand {
+	test, isCall := o.expr.(*plan.Call)
+	if !isCall || test.Func.Name != "@>" && test.Func.Name != "<@" {
+		return o
+	}
+	outer := slices.Index([]string{"@>", "<@"}, test.Func.Name)
+	built, isCall := test.Args[1-outer].(*plan.Call)
+	if !isCall || built.Func.Name != "jsonb_build_object" || len(built.Args)%2 != 0 || !logical.Summarize(test.Args[outer]).Session {
+		return o
+	}
+	narrowed := []expr{test.Args[outer]}
+	for pair := range slices.Chunk(built.Args, 2) {
+		key, _ := logical.Constant(pair[0])
+		if key.Kind() != value.KindText {
+			return o
+		}
+		narrowed = append(narrowed, textConstant(key.Str()))
+	}
+	args := slices.Clone(test.Args)
+	args[outer] = call(builtin.OnlyMembers, narrowed...)
+	return o.as(call(test.Func, args...))
+}
