@@ -24,7 +24,7 @@ The doubt still says `Everyone`, and `Only` narrows it. A node that ignores that
 ## What it assumes
 
 - **A value that only makes a query fail is no other answer.** `row_security = off`, or a path without the table's schema, may have held for a moment. The subscriber then keeps steps that its policies allow, where it could have got an error.
-  Counting those would reset nearly everyone. A value that stays is a difference between two catalogs, and acts as before.
+  Counting those would reset nearly everyone. They do count inside a function with an `EXCEPTION` clause, which turns the failure into another answer. A value that stays is a difference between two catalogs, and acts as before.
 - The same goes for a server's default for a setting that is mapped to a claim, since Fanlight would refuse the token and never use that default. Supabase's `auth.uid()` reads such a setting.
 - A plan is made again when a function, operator, type or collation of a name that it used comes or goes.
 
@@ -36,5 +36,5 @@ Tallyhouse has no reset at a reload, a restart, a switchover or a failover: see 
 **Left.** `ALTER DATABASE … SET` also fixes a value, but the catalog does not tell that from the server's. Planning notes a setting for a type, and not for a value: `'{1}'::int[]` counts for `array_nulls`.
 With a login that may not read `pg_authid`, a restart still resets readers of tables with row security, [for another reason](bug-upstream-6.md).
 
-**Tests.** `TestAReloadConcernsJustThoseWhomAnotherSettingGivesOtherRows` asks PostgreSQL 41 queries under 17 settings, and wants a plan concerned exactly if its rows differ under one.
+**Tests.** `TestAReloadConcernsJustThoseWhomAnotherSettingGivesOtherRows` asks PostgreSQL 44 queries under 17 settings, and wants a plan concerned exactly if its rows differ under one.
 `TestAServerSettingThatIsChangedAndChangedBackLeaksNothing` is as it was.

@@ -14,12 +14,15 @@ import (
 const namesakesSchema = `CREATE SCHEMA decoy; GRANT USAGE ON SCHEMA decoy TO PUBLIC; CREATE EXTENSION citext; CREATE EXTENSION pg_trgm;
 	CREATE TABLE notes (id int PRIMARY KEY, body text, nick citext, label varchar, at timestamptz, ratio float8, raw bytea, span interval);
 	INSERT INTO notes VALUES (1, 'cats', 'Ann', 'x', '2020-02-03 23:00Z', 0.1::float8 + 0.2, 'a', '1 day');
-	ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+	CREATE TABLE guarded (id int PRIMARY KEY); INSERT INTO guarded VALUES (1); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
 	CREATE FUNCTION me() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN (auth.jwt() ->> 'sub')::int; END $$;
-	CREATE POLICY own ON notes USING (id = me());
+	CREATE POLICY own ON guarded USING (id = me());
 	CREATE VIEW twin AS SELECT 1 AS n; CREATE VIEW decoy.twin AS SELECT 2 AS n; CREATE VIEW of_twin AS TABLE twin;
 	CREATE FUNCTION loose() RETURNS int LANGUAGE sql STABLE AS 'TABLE twin';
 	CREATE FUNCTION pinned() RETURNS int LANGUAGE sql STABLE SET search_path = public AS 'TABLE twin';
+	CREATE FUNCTION try_claim() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN auth.jwt() ->> 'sub'; EXCEPTION WHEN others THEN RETURN 0; END $$;
+	CREATE FUNCTION try_call() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN me(); EXCEPTION WHEN others THEN RETURN 0; END $$;
+	CREATE FUNCTION try_read() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN (SELECT max(id) FROM public.guarded); EXCEPTION WHEN others THEN RETURN 0; END $$;
 	CREATE FUNCTION utc_day(at timestamptz) RETURNS date LANGUAGE sql STABLE SET timezone = 'UTC' AS 'SELECT at::date';
 	CREATE FUNCTION same(int) RETURNS int IMMUTABLE RETURN 1; CREATE FUNCTION decoy.same(int) RETURNS int IMMUTABLE RETURN 2;
 	CREATE FUNCTION wide(int8) RETURNS int IMMUTABLE RETURN 1; CREATE FUNCTION decoy.wide(int) RETURNS int IMMUTABLE RETURN 2;
@@ -59,11 +62,11 @@ func TestAReloadConcernsJustThoseWhomAnotherSettingGivesOtherRows(t *testing.T) 
 		}
 		return catalog.DoubtOfServerSettings(cat).Join(catalog.DoubtOfZones()).Touches(reads)
 	}
-	for item := range strings.SplitSeq(`id; body = 'cats'; label = 'x'; nick = 'ann'; max(id); max(body); count(*); lower(body); upper(body); id + 2; id * 2;
+	for item := range strings.SplitSeq(`id; body = 'cats'; label = 'x'; nick = 'ann'; max(id); max(body); (SELECT count(*) FROM guarded); lower(body); upper(body); id + 2; id * 2;
 		id::text; at IS NULL; at::date - (at AT TIME ZONE 'UTC')::date; utc_day(at) - utc_day(at); utc_day(at)::text; span::text; ratio::text; raw::text;
 		(TABLE twin); (TABLE public.twin); (TABLE of_twin); loose(); pinned(); same(1); public.same(1); wide(1); wide(1::int8); body(notes);
 		uuid(md5(body)); 1.5::amount; 1.5::lone; 1.5::int2; 1.5::smallint; lower('É' COLLATE "C"); lower('É' COLLATE "POSIX");
-		('{NULL}'::text[])[1]; id = NULL; 'a\b'; to_tsvector(body)::text; body % 'cat'`, ";") {
+		('{NULL}'::text[])[1]; id = NULL; 'a\b'; to_tsvector(body)::text; body % 'cat'; public.try_claim(); public.try_call(); public.try_read()`, ";") {
 		sql := "SELECT " + strings.TrimSpace(item) + " FROM public.notes"
 		usual, err := under("jit = off", sql)
 		if err != nil {

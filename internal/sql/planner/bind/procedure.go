@@ -65,6 +65,7 @@ func (in *interpreter) body() expr {
 	in.reserve(tree.Variables)
 	in.watched = map[*column]bool{}
 	parse.Walk([]parse.Statement{tree.Action}, func(_ string, st parse.Parts) { in.handles = in.handles || len(st.Handlers()) > 0 })
+	in.settings.catching = in.settings.catching || in.handles
 	return in.run([]parse.Statement{in.looped(tree.Action), {resultMark: {}}}, logical.True)
 }
 

@@ -36,6 +36,20 @@ func (b *Binder) noteSetting(name string) {
 	}
 }
 
+// noteFailure is for a setting whose other values could make the current text fail. A handler turns that into another answer.
+func (b *Binder) noteFailure(name string) {
+	if b.settings.catching {
+		b.noteSetting(name)
+	}
+}
+
+// noteMissing takes the schemas that have a name. A path may lack any but pg_catalog.
+func (b *Binder) noteMissing(schemas []string) {
+	if len(schemas) > 0 && !slices.Contains(schemas, systemSchema) {
+		b.noteFailure("search_path")
+	}
+}
+
 // followsServer reports whether a name with this qualifier is looked up along a path that the server may set.
 func (s *scope) followsServer(qualifier string) bool {
 	return s.followsSession(qualifier) && s.serverMaySet("search_path")
@@ -43,6 +57,7 @@ func (s *scope) followsServer(qualifier string) bool {
 
 // noteNamesakes takes the schemas that have an object of some kind and name.
 func (s *scope) noteNamesakes(schemas []string) {
+	s.noteMissing(schemas)
 	if slices.ContainsFunc(schemas, func(schema string) bool { return schema != schemas[0] }) {
 		s.catalog.NoteServerSetting()
 	}
@@ -93,6 +108,7 @@ const maxTriedSchemas = 4
 // namesake alone says little. Each set of schemas is tried in both directions, since the order only decides between two that take the same types.
 func (s *scope) noteOtherChoices(schemas []string, choose func(path []string) (*choice, error)) {
 	schemas = slices.Compact(slices.Sorted(slices.Values(schemas)))
+	s.noteMissing(schemas)
 	if len(schemas) < 2 {
 		return
 	}
@@ -103,7 +119,10 @@ func (s *scope) noteOtherChoices(schemas []string, choose func(path []string) (*
 		meant, _ := choose(s.schemas(""))
 		return slices.ContainsFunc(pathsOver(schemas), func(path []string) bool {
 			other, err := choose(path)
-			return err == nil && (meant == nil || other.Of.Schema != meant.Of.Schema || !other.Of.takesSame(meant.Of))
+			if err != nil {
+				return meant != nil && s.settings.catching
+			}
+			return meant == nil || other.Of.Schema != meant.Of.Schema || !other.Of.takesSame(meant.Of)
 		})
 	})
 	if differs || refusal != nil {

@@ -20,6 +20,8 @@ type settings struct {
 	// dateStyles lists their values of DateStyle, the innermost first. Each may give only one half.
 	dateStyles []string
 	styles     map[value.Aspects]*value.Style
+	// catching is set if one of those functions handles errors.
+	catching bool
 }
 
 // changes is equal for two places only if a policy means the same in both.
@@ -94,7 +96,7 @@ func (b *Binder) checkLogin() {
 // enterSettings applies a function's SET clauses to its body. They hold until inside returns.
 func (s *scope) enterSettings(f *catalog.Function) {
 	if len(f.Settings) > 0 {
-		s.settings = settings{own: maps.Collect(maps.All(s.settings.own)), dateStyles: s.settings.dateStyles}
+		s.settings = settings{own: maps.Collect(maps.All(s.settings.own)), dateStyles: s.settings.dateStyles, catching: s.settings.catching}
 	}
 	for _, written := range slices.Sorted(maps.Keys(f.Settings)) {
 		name, text := strings.ToLower(written), f.Settings[written]

@@ -23,6 +23,7 @@ func (s *scope) lookup(name *pg.RangeVar) (*catalog.Table, *catalog.View) {
 	}
 	if s.followsServer(name.GetSchemaname()) {
 		s.catalog.NoteServersPath(name.GetRelname())
+		s.noteFailure("search_path")
 	}
 	for _, schema := range s.schemas(name.GetSchemaname()) {
 		table, view := s.catalog.TableNamed(schema, name.GetRelname()), s.catalog.View(schema, name.GetRelname())
@@ -219,6 +220,7 @@ func (s *scope) secure(scan *logical.Scan, t *catalog.Table, row []*logical.Var,
 	if s.reader.Bypasses(t) {
 		return
 	}
+	s.noteFailure("row_security")
 	if s.unfiltered {
 		fail(sqlerr.InsufficientPrivilege, "query would be affected by row-level security policy for table %q", t.Name)
 	}
