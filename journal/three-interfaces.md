@@ -9,7 +9,7 @@ a window reads, where work waits or takes memory, and where a subscription gets 
 - `window.Pass` has five callbacks and two flags, which `engine` sets and restores. The rule for hidden rows appears in 13 files.
 - `rewind`, `restart`, `carryOver`, `rejoin`, `reshape` and `reidentify` each reopen windows in their own way.
 
-This is the agreement, made from reading the code at 2138bf12. **None of the signatures is built or measured yet.** Whoever changes one rewrites
+This is the agreement, made from reading the code at 2138bf12. Whoever changes a signature rewrites
 its section, and says why.
 
 | Order | Lands first, with no change of behaviour | By the owner of | Lets others start |
@@ -167,50 +167,14 @@ func (p *Pass) as(mode charging, do func() error) error
 One function for the hidden-row rule was proposed, and is not enough. `scanner.admits` charges again from inside uncharged work, and `cell.refresh` and
 the tracer go back to the mode in which they were made. Hence `as`.
 
-```go
-package memory // internal/base/memory
+`internal/base/memory` is built, with `Node`, `Account` and `Work`. It differs from the first plan in these ways:
 
-type Use uint8
-
-const (
-	Tables Use = iota // rows, versions and indexes
-	DiskCache
-	Log
-	Windows
-	Summaries
-	Plans
-	Output
-	Working // what unfinished jobs, copies and index builds have made
-	uses
-)
-
-// Payer is a hash of a user, or of a visitor's connection. Zero is the node.
-type Payer uint64
-
-// Node counts all that one node holds. Any goroutine may use it.
-type Node struct{ /* … */ }
-
-func NewNode(limit int64, bounds map[Use]int64) *Node
-func (n *Node) Used(use Use) int64
-func (n *Node) UsedBy(use Use, payer Payer) int64
-// Room is what is left of the use's bound or of the node's limit, whichever is less. It may be negative.
-func (n *Node) Room(use Use) int64
-// OnPressure names who can give memory back. It is called on the account's own goroutine, without locks.
-func (n *Node) OnPressure(use Use, shrink func(bytes int64))
-
-// Account is one holder's bytes. It is a value in its holder, whose goroutine alone uses it.
-func (n *Node) Account(use Use, payer Payer) Account
-func (a *Account) Resize(bytes int64)         // for memory that is taken already; zero closes it
-func (a *Account) TryResize(bytes int64) bool // shrinking always succeeds
-
-// Work is a place among the costly work. Starts and commits queue apart, as do users and visitors.
-type Queue struct{ Starts, Visitors bool }
-
-func (n *Node) Begin(queue Queue, payer Payer) Work
-func (w *Work) Grow(madeBytes int64, await wait.Func) error // the oldest never waits
-func (w *Work) Idle()                                       // it is about to wait for something else
-func (w *Work) End()
-```
+- The zero `Node` is ready, and each part sets its own bound with `SetBound`. A constructor would have needed every part's defaults. `SetLimit` is for all together.
+- `Add` and `TryAdd` serve holders that several goroutines change, such as a socket's backlog.
+- `Requests` and `Streams` are uses too, since the gateway had a budget for each.
+- A `Queue` carries its room, which is a share of the windows' bound.
+- Summaries keep their own count, and `Engine.Advance` copies the current epoch's into an account. Nobody closes the summaries of an ended epoch, so they would have counted for ever.
+- Payers are counted exactly, in a map. Windows had 16,384 shared counters, in which two users could meet.
 
 1. **There are still two counts.** A user's own (`Limits.HeldBytes`) stays in `window`. It counts only visible rows, and alone can fail a query. The node's counts
    what is really held, so it can only have a query wait or try again.

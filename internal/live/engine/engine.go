@@ -9,6 +9,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"runtime"
@@ -18,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/summary"
@@ -30,6 +32,8 @@ type Config struct {
 	// Retain is how far back a connection can resume.
 	Retain time.Duration
 	Limits window.Limits
+	// Memory, if set, is the account that the engine shares with the rest of its node.
+	Memory *memory.Node
 	// Inherit lets narrower windows take their rows from wider ones.
 	Inherit bool
 	// Summaries says which aggregates are added up once for all users. None is if it has no bytes.
@@ -57,18 +61,22 @@ type Engine struct {
 	turns   *turns
 	metrics *metrics
 	current atomic.Pointer[epoch]
+	// summaryBytes belongs to the caller of Advance, and follows the current epoch.
+	summaryBytes memory.Account
 }
 
 // New makes an engine, which refuses connections until Install.
 func New(config Config) *Engine {
+	config.Memory = cmp.Or(config.Memory, new(memory.Node))
 	e := &Engine{
 		config:  config,
-		windows: window.Config{Limits: config.Limits, Inherit: config.Inherit, OnPanic: logPanic},
+		windows: window.Config{Limits: config.Limits, Inherit: config.Inherit, OnPanic: logPanic, Memory: config.Memory},
 		pace:    usualPace,
-		plans:   newPlanCache(),
+		plans:   newPlanCache(config.Memory),
 		costs:   newLedger(),
 		turns:   newTurns(spareCores()),
 	}
+	e.summaryBytes = config.Memory.Account(memory.Summaries, 0)
 	e.metrics = newMetrics(e)
 	return e
 }
@@ -107,6 +115,8 @@ func (e *Engine) Advance(commits []entry.Commit) {
 		ep.checkProofs()
 		e.plans.followLog(commits, oldest)
 		ep.summaries.Tend()
+		_, bytes := ep.summaries.Size()
+		e.summaryBytes.Resize(int64(bytes))
 		observeSince(e.metrics.applied, commits[0].CommitMicros)
 	}
 }

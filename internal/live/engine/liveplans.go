@@ -4,6 +4,7 @@ import (
 	"sync"
 	"weak"
 
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -23,9 +24,8 @@ var errNoRoomForPlan = sqlerr.New(sqlerr.InsufficientResources, "this node has n
 // livePlans counts the plans that subscriptions hold, whether or not the cache still does. Plans are
 // shared, so each counts once: for the user who asked for it first, until nobody holds it.
 type livePlans struct {
-	mu      sync.Mutex
-	bytes   int
-	byPayer map[payer]int
+	mu     sync.Mutex
+	memory *memory.Node
 }
 
 // payer is a user. One without a subject is its connection, or a visitor could use up the share of all.
@@ -45,17 +45,19 @@ func (s *session) payer() payer {
 func (l *livePlans) hasRoomFor(sub *subscription, bound int) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch p := sub.planned; {
-	case bound == 0 || p.holders > 0:
+	if bound == 0 || sub.planned.holders > 0 {
 		return true
-	case sub.resumed && l.byPayer[sub.session.payer()] < bound/heavyPayersShare:
-		return l.bytes < bound // Another node may have given the user that much.
-	case l.byPayer[sub.session.payer()] > bound/payerShare:
-		return l.bytes < bound/heavyPayersShare
-	case p.bytes > largePlanBytes:
-		return l.bytes < bound/largePlansShare
+	}
+	all, own := int(l.memory.Used(memory.Plans)), int(l.memory.UsedBy(memory.Plans, memory.PayerOf(sub.session.payer())))
+	switch {
+	case sub.resumed && own < bound/heavyPayersShare:
+		return all < bound // Another node may have given the user that much.
+	case own > bound/payerShare:
+		return all < bound/heavyPayersShare
+	case sub.planned.bytes > largePlanBytes:
+		return all < bound/largePlansShare
 	default:
-		return l.bytes < bound
+		return all < bound
 	}
 }
 
@@ -78,8 +80,5 @@ func (l *livePlans) charge(sub *subscription, p *planned) {
 }
 
 func (l *livePlans) add(who payer, bytes int) {
-	l.bytes += bytes
-	if l.byPayer[who] += bytes; l.byPayer[who] == 0 {
-		delete(l.byPayer, who)
-	}
+	l.memory.Add(memory.Plans, memory.PayerOf(who), int64(bytes))
 }

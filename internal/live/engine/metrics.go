@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fanlight/fanlight/internal/base/memory"
 )
 
 type metrics struct {
@@ -26,7 +28,7 @@ func newMetrics(e *Engine) *metrics {
 	gauge("fanlight_child_windows", "Live windows that inherit from a wider one.", func() float64 { return float64(counts.ChildWindows.Load()) })
 	gauge("fanlight_window_bytes", "About what windows and summaries hold, with long work in progress.", func() float64 {
 		_, shared := e.summaries()
-		return float64(counts.Bytes.Load() + counts.WorkingBytes.Load() + int64(shared))
+		return float64(e.config.Memory.Used(memory.Windows) + e.config.Memory.Used(memory.Working) + int64(shared))
 	})
 	gauge("fanlight_summaries", "Ranges whose totals are kept once for all users.", func() float64 {
 		count, _ := e.summaries()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 	"github.com/fanlight/fanlight/internal/live/delivery"
@@ -165,5 +166,5 @@ func (m *mixture) run(t *testing.T) {
 		w.check(t)
 	}
 	m.eventually("no window is left", func() bool { return m.windows() == 0 })
-	m.eventually("no memory is counted", func() bool { return m.engine.windows.Counts.Bytes.Load() == 0 })
+	m.eventually("no memory is counted", func() bool { return m.engine.windows.Memory.Used(memory.Windows) == 0 })
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -63,8 +64,8 @@ type planKey struct {
 	faults string
 }
 
-func newPlanCache() *planCache {
-	c := &planCache{live: livePlans{byPayer: map[payer]int{}}}
+func newPlanCache(account *memory.Node) *planCache {
+	c := &planCache{live: livePlans{memory: account}}
 	// These fail only for a size below 1.
 	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ planKey, entry *cachedPlan) { c.bytes -= entry.bytes })
 	c.catalogs, _ = simplelru.NewLRU(maxCachedCatalogs, func(old *catalog.Catalog, _ struct{}) { c.forget(map[*catalog.Catalog]bool{old: true}) })

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
@@ -34,10 +35,8 @@ func TestThePlansOfLiveSubscriptionsAreBounded(t *testing.T) {
 	c.want(c.subscribe(longQuery(2)), "initial 1")
 	c.disconnect()
 	h.eventually("no plan counts", func() bool {
-		live := &h.engine.plans.live
-		live.mu.Lock()
-		defer live.mu.Unlock()
-		return live.bytes == 0 && len(live.byPayer) == 0
+		account := h.engine.config.Memory
+		return account.Used(memory.Plans) == 0 && account.UsedBy(memory.Plans, memory.PayerOf(payer{subject: user(1).Subject})) == 0
 	})
 }
 
@@ -88,10 +87,8 @@ func TestAResumeGetsTheRoomForPlansThatAnIdleNodeGave(t *testing.T) {
 	}
 	c.disconnect()
 	h.eventually("its plans go", func() bool {
-		live := &h.engine.plans.live
-		live.mu.Lock()
-		defer live.mu.Unlock()
-		return live.bytes == 0
+		account := h.engine.config.Memory
+		return account.Used(memory.Plans) == 0
 	})
 	for name, full := 100, false; !full; name++ {
 		other := h.connect(visitor())

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/frugal"
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 )
 
@@ -153,37 +154,32 @@ func TestABulkUpdateEndsNoWindowOnANodeThatIsHalfFull(t *testing.T) {
 	for u := range sets {
 		h.open(user(u), `SELECT id, body FROM t ORDER BY abs(x - 100), id LIMIT 3`)
 	}
-	h.config.NodeBytes = 3 * int(h.config.Counts.Bytes.Load()) / 2
+	h.config.NodeBytes = 3 * int(h.config.Memory.Used(memory.Windows)) / 2
 	if _, ended := h.advanceTogether(sets, `UPDATE t SET x = x + 1`); ended > 0 || h.config.Counts.Rebuilds.Load() > 0 {
 		t.Errorf("%d of %d windows were ended, after %d rebuilds", ended, len(sets), h.config.Counts.Rebuilds.Load())
 	}
 	h.closeAll()
 }
 
-func TestALineTakesOnePieceOfWorkFromAUserAndNoneHoldsItByComputing(t *testing.T) {
-	const nodeBytes = 1 << 30
-	var l line
-	join := func(user string) (*ticket, bool) {
-		t := &ticket{line: &l, user: user, made: costlyBytes}
-		return t, t.proceed(nodeBytes, new(testWorker)) == nil
-	}
-	first, _ := join("ann")
-	if _, ok := join("ann"); ok {
-		t.Error("a user has two pieces of work")
-	}
-	second, _ := join("bob")
-	var last *ticket
-	for ok, n := true, 0; ok; n++ {
-		if last, ok = join(fmt.Sprint(n)); n > 4096 {
+func TestNoWorkHoldsItsPlaceByComputing(t *testing.T) {
+	h, sets := newWide(t, 0, 1)
+	h.config.NodeBytes = 1 << 30
+	var line []*Pass
+	for admitted := true; admitted; {
+		if len(line) > 4096 {
 			t.Fatal("the line never fills")
 		}
+		p := new(Pass)
+		p.enter(sets[0], h.job(Start))
+		p.own.made = memory.CostlyBytes
+		line, admitted = append(line, p), p.own.proceed(&p.job) == nil
 	}
 	for range reservedPauses {
-		(&Pass{job: Job{Worker: new(testWorker)}, ticket: first}).paused()
-		(&Pass{job: Job{Worker: new(testWorker)}, ticket: second}).paused()
+		line[0].paused()
+		line[1].paused()
 	}
-	if err := last.proceed(nodeBytes, new(testWorker)); err != nil {
-		t.Errorf("work that makes nothing kept its place: %v", err)
+	if last := line[len(line)-1]; last.own.proceed(&last.job) != nil {
+		t.Error("work that makes nothing kept its place")
 	}
 }
 
@@ -194,7 +190,7 @@ func TestRoutesCannotTakeTheNodeForOneUser(t *testing.T) {
 	for n := 0; err == nil && n < 100; n++ {
 		err = h.try(user(0), sqlgen.Query{SQL: `SELECT id FROM t WHERE id = ANY ($1::int[]) AND x = ANY ($1::int[])`, Params: []*string{new(numbersFrom(64*n, 64))}}).err
 	}
-	if bytes := h.config.Counts.Bytes.Load(); !IsRefusal(err) || bytes > 5<<20 {
+	if bytes := h.config.Memory.Used(memory.Windows); !IsRefusal(err) || bytes > 5<<20 {
 		t.Errorf("the user holds %d bytes, and got error %v", bytes, err)
 	}
 	h.closeAll()
@@ -208,16 +204,6 @@ func numbersFrom(first, count int) string {
 	return "{" + strings.Join(numbers, ",") + "}"
 }
 
-func TestHugeWorkHoldsUpOnlyItsLike(t *testing.T) {
-	const nodeBytes = 1 << 30
-	var l line
-	for i, made := range []int{nodeBytes / 4, nodeBytes / 16, 4 * costlyBytes} {
-		if err := (&ticket{line: &l, made: made}).proceed(nodeBytes, new(testWorker)); (err != nil) != (i == 1) {
-			t.Errorf("work of %d bytes got error %v", made, err)
-		}
-	}
-}
-
 func TestOneUsersSetsCannotTakeTheNodeTogether(t *testing.T) {
 	h, sets := newWide(t, 2000, 40)
 	h.config.NodeBytes, h.config.HeldBytes = 32<<20, 2<<20
@@ -227,27 +213,12 @@ func TestOneUsersSetsCannotTakeTheNodeTogether(t *testing.T) {
 			served++
 		}
 	}
-	if bytes := h.config.Counts.Bytes.Load(); served < 5 || bytes > 10<<20 {
+	if bytes := h.config.Memory.Used(memory.Windows); served < 5 || bytes > 10<<20 {
 		t.Errorf("%d of the user's sets hold %d bytes", served, bytes)
 	}
 	h.open(user(0), `SELECT * FROM t`)
-	if h.closeAll(); h.config.Counts.ofUser("ann").Load() != 0 {
+	if h.closeAll(); h.config.Memory.UsedBy(memory.Windows, memory.PayerOf("ann")) != 0 {
 		t.Error("the user is still charged")
-	}
-}
-
-func TestModestWorkPassesAHundredPiecesThatAreLarge(t *testing.T) {
-	const nodeBytes = 2 << 30
-	var l line
-	for n := range 100 {
-		_ = (&ticket{line: &l, user: fmt.Sprint(n), made: 16 << 20}).proceed(nodeBytes, new(testWorker))
-	}
-	work := &ticket{line: &l, user: "ann", made: costlyBytes}
-	for work.proceed(nodeBytes, new(testWorker)) == nil && work.made < nodeBytes {
-		work.made = nextAsk(work.made)
-	}
-	if work.made < 512<<10 || work.made > 1<<20 {
-		t.Errorf("the work had to wait at %d KiB", work.made>>10)
 	}
 }
 
@@ -259,7 +230,7 @@ func TestVisitorsHoldUpNoUser(t *testing.T) {
 			var visitor Pass
 			visitor.enter(sets[1], h.job(kind))
 			visitor.own.made = 16 << 20
-			_ = visitor.own.proceed(h.config.NodeBytes, new(testWorker))
+			_ = visitor.own.proceed(&visitor.job)
 		}
 	}
 	h.open(user(0), `SELECT * FROM t`)

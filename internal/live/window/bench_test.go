@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -100,7 +101,7 @@ func BenchmarkInheritance(b *testing.B) {
 			})
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*users), "ns/user")
 			b.ReportMetric(float64(opening)/users, "open-ns/user")
-			b.ReportMetric(float64(h.config.Counts.Bytes.Load())/users, "B/user")
+			b.ReportMetric(float64(h.config.Memory.Used(memory.Windows))/users, "B/user")
 			b.ReportMetric(float64(h.config.Counts.ChildWindows.Load())/users, "children/user")
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -76,7 +77,7 @@ func (p *Pass) begin(set *Set, kind work) {
 	}
 	p.env.Meter = plan.Meter{MaxTime: set.config.Time, MaxBytes: set.config.HeldBytes, Pause: p.onPause}
 	p.lookedBefore += p.lookedAt
-	p.budget = budget{kind: kind, maxRows: set.config.ExaminedRows, bytesBefore: set.bytes, nextPause: rowsPerPause, nextReport: costlyBytes}
+	p.budget = budget{kind: kind, maxRows: set.config.ExaminedRows, bytesBefore: set.bytes, nextPause: rowsPerPause, nextReport: memory.CostlyBytes}
 	if p.job.Kind.isCarried() {
 		p.maxRows, p.env.Meter.MaxTime = carried(p.maxRows), carried(set.config.Time)
 	}
@@ -180,7 +181,7 @@ func (p *Pass) look(rows int) error {
 func (p *Pass) made() int { return max(p.madeBytes, p.set.bytes-p.bytesBefore) }
 
 func (p *Pass) report(bytes int) {
-	p.set.config.Counts.WorkingBytes.Add(int64(bytes - p.reportedBytes))
+	p.set.config.Memory.Add(memory.Working, 0, int64(bytes-p.reportedBytes))
 	p.ticket.made += bytes - p.reportedBytes
 	p.reportedBytes = bytes
 }
@@ -188,10 +189,10 @@ func (p *Pass) report(bytes int) {
 // seekRoom tells the node what the work has made, and waits until it may make more.
 func (p *Pass) seekRoom() error {
 	p.report(p.made())
-	p.nextReport = nextAsk(p.reportedBytes)
+	p.nextReport = memory.NextAsk(p.reportedBytes)
 	if t := p.ticket; t.refused == nil {
 		t.spareGarbage(p.set.config)
-		p.env.Meter.Wait(func() { t.refused = t.proceed(p.set.config.NodeBytes, p.job.Worker) })
+		p.env.Meter.Wait(func() { t.refused = t.proceed(&p.job) })
 	}
 	return cmp.Or(p.ticket.refused, p.checkNode())
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
@@ -70,6 +71,7 @@ func newHarness(t testing.TB, schema ...string) *harness {
 	h.config = &Config{
 		Limits:  Limits{ResultRows: 10_000, ResultBytes: 16 << 20, ExaminedRows: 5_000_000, HeldBytes: 256 << 20},
 		Inherit: true,
+		Memory:  new(memory.Node),
 		OnPanic: func(v any, stack []byte) { t.Errorf("panic: %v\n%s", v, stack) },
 	}
 	h.pin = h.db.Store.PinHead()
@@ -301,7 +303,7 @@ func (h *harness) closeAll() {
 	if h.summaries != nil && h.summaries.InUse() > 0 {
 		h.fail("%d summaries still have a user", h.summaries.InUse())
 	}
-	if counts := &h.config.Counts; counts.Windows.Load() != 0 || counts.ChildWindows.Load() != 0 || counts.Bytes.Load()+counts.WorkingBytes.Load()+counts.sets.Load() != 0 ||
+	if counts := &h.config.Counts; counts.Windows.Load() != 0 || counts.ChildWindows.Load() != 0 || h.config.Memory.Used(memory.Windows)+h.config.Memory.Used(memory.Working)+counts.sets.Load() != 0 ||
 		len(counts.bigRows.holders) > 0 {
 		h.fail("%d windows and %d children, or some bytes, are still counted", counts.Windows.Load(), counts.ChildWindows.Load())
 	}

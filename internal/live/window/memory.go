@@ -2,9 +2,8 @@ package window
 
 import (
 	"cmp"
-	"hash/maphash"
-	"sync/atomic"
 
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -81,41 +80,24 @@ func (h *host) release() {
 	h.bytes = 0
 }
 
-// publishedStep is how far a set's bytes may be from what the node has counted for it. It keeps
-// ordinary commits from contending for the count.
-const publishedStep = 2 << 10
-
 // publish brings the node's count up to date, and reports whether it grew.
 func (set *Set) publish() (grew bool) {
-	bytes, counts := set.bytes-set.publishedBytes, &set.config.Counts
+	config, before := set.config, set.account.Counted()
 	if set.repeatedBytes != 0 {
-		counts.Bytes.Add(-int64(set.repeatedBytes))
+		config.Memory.Add(memory.Windows, 0, -int64(set.repeatedBytes))
 		set.repeatedBytes = 0
 	}
-	if bytes == 0 || max(bytes, -bytes) < publishedStep && set.bytes > 0 && set.publishedBytes > 0 {
+	switch {
+	case before == 0 && set.bytes == 0:
 		return false
+	case before == 0:
+		config.Counts.sets.Add(1)
+		set.account = config.Memory.Account(memory.Windows, memory.PayerOf(set.User))
+	case set.bytes == 0:
+		config.Counts.sets.Add(-1)
 	}
-	if set.publishedBytes == 0 {
-		counts.sets.Add(1)
-	} else if set.bytes == 0 {
-		counts.sets.Add(-1)
-	}
-	if set.publishedBytes == 0 && set.User != "" {
-		set.userBytes = counts.ofUser(set.User)
-	}
-	if set.userBytes != nil {
-		set.userBytes.Add(int64(bytes))
-	}
-	counts.Bytes.Add(int64(bytes))
-	set.publishedBytes = set.bytes
-	return bytes > 0
-}
-
-var userSeed = maphash.MakeSeed()
-
-// ofUser is the count that all of a user's sets go into. Few users share one.
-func (c *Counts) ofUser(user string) *atomic.Int64 {
-	return &c.users[maphash.String(userSeed, user)%uint64(len(c.users))]
+	set.account.Resize(int64(set.bytes))
+	return set.account.Counted() > before
 }
 
 var errNodeFull = sqlerr.New(sqlerr.InsufficientResources, "this node has no memory to spare for the query")
@@ -132,20 +114,17 @@ func IsRefusal(err error) bool {
 //	past the bound          nobody starts anything, and a large user that grows loses a query
 //	past 5/4                so does any user that grows beyond the average
 //
-// Work counts what it has made itself, and not what others have under way: see admission.go.
+// Work counts what it has made itself, and not what others have under way: see memory.Work.
 const largeShare = 256
 
 // checkStart refuses a start before it begins. Only then does others' work in progress count against it,
 // all of which is older. The user's own limit leaves out routes, a policy's rows and the user's other
 // sets, so a user with a quarter of the node starts nothing more either.
 func (p *Pass) checkStart() error {
-	config, counts := p.set.config, &p.set.config.Counts
-	if bound := config.NodeBytes; bound > 0 && p.ticket.entry == nil {
-		own := p.set.bytes
-		if p.set.User != "" {
-			own = max(own, int(counts.ofUser(p.set.User).Load()))
-		}
-		if counts.Bytes.Load()+counts.WorkingBytes.Load() > int64(bound) || own/2 > max(bound/8, config.HeldBytes) {
+	config, node := p.set.config, p.set.config.Memory
+	if bound := config.NodeBytes; bound > 0 && p.ticket.work == nil {
+		own := max(p.set.bytes, int(node.UsedBy(memory.Windows, memory.PayerOf(p.set.User))))
+		if node.Used(memory.Windows)+node.Used(memory.Working) > int64(bound) || own/2 > max(bound/8, config.HeldBytes) {
 			return errNodeFull
 		}
 	}
@@ -160,7 +139,7 @@ func (p *Pass) checkNode() error {
 	if p.kind == applying {
 		own = min(own, max(set.bytes-p.bytesBefore, 0))
 	}
-	bound, total := int64(set.config.NodeBytes), counts.Bytes.Load()+int64(own)
+	bound, total := int64(set.config.NodeBytes), set.config.Memory.Used(memory.Windows)+int64(own)
 	large := int64(max(own, set.bytes)) > bound/largeShare
 	var full bool
 	switch {

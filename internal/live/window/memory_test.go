@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 )
 
@@ -86,7 +87,7 @@ func TestAFullNodeRefusesLargeUsersFirstAndEndsNoSmallOne(t *testing.T) {
 	}
 	large := fill(1, growing)
 	all := fill(large, `SELECT id FROM jobs WHERE id = 1`)
-	if bytes := h.config.Counts.Bytes.Load(); large < 5 || all < large+100 || bytes > 4<<20 {
+	if bytes := h.config.Memory.Used(memory.Windows); large < 5 || all < large+100 || bytes > 4<<20 {
 		t.Errorf("%d large and %d small users hold %d bytes", large-1, all-large, bytes)
 	}
 
@@ -105,7 +106,7 @@ func TestAFullNodeRefusesLargeUsersFirstAndEndsNoSmallOne(t *testing.T) {
 			h.close(r)
 		}
 	}
-	if bytes := h.config.Counts.Bytes.Load(); ended == 0 || ended > large/2 || bytes > 4<<20 {
+	if bytes := h.config.Memory.Used(memory.Windows); ended == 0 || ended > large/2 || bytes > 4<<20 {
 		t.Errorf("%d of %d large users were ended, and the node holds %d bytes", ended, large-1, bytes)
 	}
 	h.commit(`UPDATE jobs SET score = 0 WHERE id = 1`)
@@ -119,7 +120,7 @@ func TestLargeStartsDoNotAllRunAtOnce(t *testing.T) {
 	const crossJoin = `SELECT count(*) FROM jobs a, jobs b, jobs c`
 	var second, small *held
 	h.worker.pause = func() {
-		if second == nil && h.config.Counts.WorkingBytes.Load() > 3<<20 {
+		if second == nil && h.config.Memory.Used(memory.Working) > 3<<20 {
 			other := &harness{t: t, db: h.db, config: h.config, pin: h.pin, sets: map[sqlgen.User]*Set{}}
 			second, small = other.try(user(2), sqlgen.Query{SQL: crossJoin}), other.open(user(2), topOf("", 3))
 			other.close(small)
@@ -154,7 +155,7 @@ func TestTheCountOfBytesIsNearTheHeap(t *testing.T) {
 		var before int64
 		for u := range 200 {
 			if u == 1 {
-				before = heap() - h.config.Counts.Bytes.Load()
+				before = heap() - h.config.Memory.Used(memory.Windows)
 			}
 			h.sets[user(u+1)] = NewSet(h.config, &h.router)
 			if spec.Args, err = spec.Query.Bind(nil, "authenticated", user(u+1).Claims, nil); err == nil {
@@ -165,9 +166,9 @@ func TestTheCountOfBytesIsNearTheHeap(t *testing.T) {
 			}
 		}
 		used := heap() - before
-		if counted := h.config.Counts.Bytes.Load(); counted < used/2 || counted > used*2 {
+		if counted := h.config.Memory.Used(memory.Windows); counted < used/2 || counted > used*2 {
 			t.Errorf("%s: counted %d bytes of %d", sql, counted, used)
 		}
-		t.Log(h.config.Counts.Bytes.Load(), used)
+		t.Log(h.config.Memory.Used(memory.Windows), used)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/match"
@@ -48,9 +49,9 @@ type Config struct {
 	AlwaysChoose bool
 	// OnPanic is told of a broken invariant. The work fails, and no row of it is delivered.
 	OnPanic func(value any, stack []byte)
-	Counts  Counts
-
-	users, visitors lines
+	// Memory counts what the sets hold, and what long work in progress has made.
+	Memory *memory.Node
+	Counts Counts
 }
 
 // Counts are kept up to date by all sets with one Config.
@@ -60,13 +61,10 @@ type Counts struct {
 	Rebuilds atomic.Int64
 	// PlanChanges counts the live windows that have moved to another plan.
 	PlanChanges atomic.Int64
-	// Bytes is about what the sets hold, and WorkingBytes what long work in progress has made.
-	Bytes, WorkingBytes atomic.Int64
 	// LookedAt sums Pass.LookedAt over all finished work.
 	LookedAt atomic.Int64
 
 	sets    atomic.Int64 // those that hold anything
-	users   [1 << 14]atomic.Int64
 	bigRows nodeBigRows
 }
 
@@ -89,8 +87,8 @@ type Set struct {
 	config      *Config
 
 	// heldBytes is what the user is charged for, and bytes what the node holds for it.
-	heldBytes, bytes, publishedBytes int
-	userBytes                        *atomic.Int64
+	heldBytes, bytes int
+	account          memory.Account
 
 	// repeatedBytes is what the node has yet to take off for bigRows that others hold too.
 	repeatedBytes int

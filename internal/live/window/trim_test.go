@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -110,7 +111,7 @@ func TestTheNodeCountsABigRowOnce(t *testing.T) {
 			h.openUnchecked(sharedPlans{}, user(u), sql)
 		}
 		for _, write := range []string{`UPDATE articles SET views = id`, `UPDATE articles SET views = 0 WHERE id > 15`} {
-			if counted := h.config.Counts.Bytes.Load(); counted < tableBytes/2 || counted > 2*tableBytes {
+			if counted := h.config.Memory.Used(memory.Windows); counted < tableBytes/2 || counted > 2*tableBytes {
 				t.Errorf("%s: %d bytes are counted for rows of %d", sql, counted, tableBytes)
 			}
 			h.commit(write)

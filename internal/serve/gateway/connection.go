@@ -61,7 +61,7 @@ type connection struct {
 }
 
 func newConnection(g *Gateway, conn net.Conn) (*connection, error) {
-	c := &connection{gateway: g, subscriptions: subscriptions{secret: g.config.CursorSecret, memory: &g.queryMemory}}
+	c := &connection{gateway: g, subscriptions: subscriptions{secret: g.config.CursorSecret, memory: g.queryMemory}}
 	if c.stream = &c.socket; g.config.TLS != nil {
 		c.stream = tls.Server(&c.socket, g.config.TLS)
 	}

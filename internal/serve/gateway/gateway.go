@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/auth"
 )
@@ -65,6 +66,8 @@ type Config struct {
 	// HandedOver puts off the drain until it is closed, so that clients can first leave by advice.
 	HandedOver <-chan struct{}
 	Limits     Limits
+	// Memory is the account that the gateway shares with the rest of its node.
+	Memory *memory.Node
 }
 
 // Gateway accepts clients and joins each to a session of the engine.
@@ -77,11 +80,9 @@ type Gateway struct {
 	// clockZero is when the clock that clients see read zero. It is long enough ago that every
 	// instant that matters has a positive reading.
 	clockZero time.Time
-	// backlogBytes is the memory that all sockets and spools hold.
-	backlogBytes atomic.Int64
 	// queryMemory is that of requests, and of the subscriptions' texts and parameters.
-	queryMemory Budget
-	plainMemory Budget
+	queryMemory *Budget
+	plainMemory *Budget
 	quotas      quotas
 
 	mu          sync.Mutex
@@ -110,11 +111,12 @@ func New(config Config) (*Gateway, error) {
 		config.TLS.DynamicRecordSizingDisabled = true
 		shareTickets(config.TLS, config.CursorSecret, config.AlternateCursorSecret)
 	}
+	config.Memory = cmp.Or(config.Memory, new(memory.Node))
 	g := &Gateway{config: config, clockZero: time.Now().Add(-time.Hour), connections: map[*connection]struct{}{}}
 	g.plain, g.quotas.users = map[*connection]bool{}, map[string]*usage{}
 	g.advisable, g.gate = map[*connection]advised{}, newGate(&g.load)
-	g.queryMemory.Limit, g.queryMemory.Free = config.Limits.NodeQueryBytes, smallQueryBytes
-	g.plainMemory.Limit, g.plainMemory.Free = config.Limits.NodeBacklogBytes/4, smallQueryBytes
+	g.queryMemory = NewBudget(config.Memory, memory.Requests, config.Limits.NodeQueryBytes, smallQueryBytes)
+	g.plainMemory = NewBudget(config.Memory, memory.Streams, config.Limits.NodeBacklogBytes/4, smallQueryBytes)
 	g.SetLoad(Load{})
 	if g.poller, err = newPoller(); err != nil {
 		return nil, err

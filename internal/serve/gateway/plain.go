@@ -101,7 +101,7 @@ type connectionKey struct{}
 func Serving(ctx context.Context) *Gateway { return ctx.Value(connectionKey{}).(*connection).gateway }
 
 // PlainMemory is for what Config.HTTP holds for its requests.
-func (g *Gateway) PlainMemory() *Budget { return &g.plainMemory }
+func (g *Gateway) PlainMemory() *Budget { return g.plainMemory }
 
 var errFull = errors.New("this node has all the connections that its limit on open files allows")
 

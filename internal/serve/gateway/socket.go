@@ -113,7 +113,7 @@ func (s *socket) Write(p []byte) (int, error) {
 
 func (s *socket) count(bytes int64) {
 	s.backlog.Add(bytes)
-	s.gateway.backlogBytes.Add(bytes)
+	s.gateway.countBacklog(bytes)
 }
 
 func (s *socket) sendBacklog() {

@@ -32,7 +32,7 @@ func (c *connection) enspool(batch []byte, later []encode.Later) {
 		s.unsent, s.held = s.unsent+l.Bytes, s.held+l.Held
 	}
 	c.spooledBytes.Add(int64(s.unsent))
-	c.gateway.backlogBytes.Add(int64(s.held))
+	c.gateway.countBacklog(int64(s.held))
 	if c.spool == nil {
 		c.spool = &spool{emptied: make(chan struct{})}
 		go c.unspool()
@@ -50,7 +50,7 @@ func (c *connection) unspool() {
 			}
 		}
 		c.spooledBytes.Add(-int64(s.unsent))
-		c.gateway.backlogBytes.Add(-int64(s.held))
+		c.gateway.countBacklog(-int64(s.held))
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/cluster"
 	"github.com/fanlight/fanlight/internal/live/engine"
@@ -63,6 +64,7 @@ const historyMargin = 5 * time.Second
 type node struct {
 	config   Config
 	verifier *auth.Verifier
+	memory   memory.Node
 	// allow fails for a query that clients may not subscribe to.
 	allow         func(sql string) error
 	tls           *tls.Config
@@ -107,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Cluster.Retain, config.Cluster.Registerer, config.Cluster.Answer = config.History+historyMargin, metrics, n.answer
 	n.engine = engine.New(engine.Config{
 		Retain: config.Cluster.Retain, Limits: config.WindowLimits, Inherit: config.Inherit, Summaries: config.Summaries,
-		Ready: n.caughtUp, Registerer: metrics,
+		Memory: &n.memory, Ready: n.caughtUp, Registerer: metrics,
 		// These are first used for a connection, long after the member is set.
 		WantProof: func(asOf time.Time) { n.member.WantProof(asOf) },
 		FreshAsOf: func(history lsn.History, position lsn.Position) time.Time {
@@ -181,7 +183,7 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener, metrics 
 	})
 	handedOver := make(chan struct{})
 	front, err := gateway.New(gateway.Config{
-		Engine: n.engine, Verifier: n.verifier, FreshAsOf: n.member.FreshAsOf, Ready: n.ready, HandedOver: handedOver,
+		Engine: n.engine, Memory: &n.memory, Verifier: n.verifier, FreshAsOf: n.member.FreshAsOf, Ready: n.ready, HandedOver: handedOver,
 		CursorSecret: n.config.Cluster.Secret, AlternateCursorSecret: n.config.Cluster.AlternateSecret,
 		TLS: n.tls, Origins: n.config.Origins, Allow: n.allow, HTTP: plain, Limits: n.config.GatewayLimits, Registerer: metrics,
 	})

@@ -8,13 +8,14 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
 )
 
 func TestStreamsShareOneBoundOnMemory(t *testing.T) {
-	budget := &gateway.Budget{Limit: 1 << 20, Free: 1 << 10}
+	budget := gateway.NewBudget(new(memory.Node), memory.Streams, 1<<20, 1<<10)
 	rows := []client.Row{{{Text: strings.Repeat("x", 700<<10)}}}
 	first, second, third := &streamMemory{budget: budget}, &streamMemory{budget: budget}, &streamMemory{budget: budget}
 	if !first.keepRows(rows) || second.keepRows(rows) {
@@ -40,15 +41,15 @@ func TestAStreamIsChargedForItsCellsAsTheyAreDecoded(t *testing.T) {
 	}
 	batch = append(batch, protocol.EndOfList)
 	decode := func(limit int) (*protocol.Record, *streamMemory, error) {
-		memory := &streamMemory{budget: &gateway.Budget{Limit: limit}}
-		record, _, err := (&protocol.Decoder{History: 1, Meter: memory}).Next(batch)
-		return record, memory, err
+		stream := &streamMemory{budget: gateway.NewBudget(new(memory.Node), memory.Streams, limit, 0)}
+		record, _, err := (&protocol.Decoder{History: 1, Meter: stream}).Next(batch)
+		return record, stream, err
 	}
-	record, memory, err := decode(1 << 30)
+	record, stream, err := decode(1 << 30)
 	testkit.Check(t, err)
-	charged := memory.held
-	if memory.keepRows(record.Items[0].Rows); memory.held != charged || charged < rows*columns*cellBytes {
-		t.Errorf("the rows take %d bytes, and counted for %d", memory.held, charged)
+	charged := stream.held
+	if stream.keepRows(record.Items[0].Rows); stream.held != charged || charged < rows*columns*cellBytes {
+		t.Errorf("the rows take %d bytes, and counted for %d", stream.held, charged)
 	}
 	if record, _, err = decode(charged / 2); !errors.Is(err, errNoStreamMemory) || record.Items[0].Rows[rows/2] != nil {
 		t.Errorf("decoding went on past the bound, and gave %v", err)
