@@ -107,7 +107,7 @@ func (n *node) report() status.Report {
 		queries = append(queries, status.Query(cost))
 	}
 	view := n.member.Status()
-	return n.recorder.Report(status.Node{
+	report := n.recorder.Report(status.Node{
 		Address: view.Address, State: n.state(), Role: view.Role, Upstream: view.Upstream, Version: n.config.Version,
 		History: view.History, Position: view.Applied, Refused: view.Refused, Stalled: view.Stalled, Unbacked: view.Unbacked, Uncapped: n.member.SlotUncapped(),
 		Undecided: n.member.Undecided(),
@@ -116,6 +116,14 @@ func (n *node) report() status.Report {
 		URL:       n.clientURL(view.Address),
 		Admin:     publicURL("http", n.config.AdminTLS, n.adminAddress, view.Address),
 	}, queries)
+	for _, t := range n.member.Tables() {
+		if t.Rows > 0 {
+			name := t.Table.Schema + "." + t.Table.Name
+			report.Tables = append(report.Tables, status.Table{Name: name, Rows: t.Rows, Bytes: t.RowBytes, MemoryBytes: t.MemoryBytes, Partial: t.Partial})
+		}
+	}
+	report.Tables = status.Largest(report.Tables)
+	return report
 }
 
 // publicURL is how a listener is reached from where the node's peers are, or empty if it is not.

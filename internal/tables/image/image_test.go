@@ -240,19 +240,17 @@ func TestATransferIsWholeOrNothing(t *testing.T) {
 	want, err := read(source)
 	check(t, err)
 	var sent bytes.Buffer
-	check(t, Send(source, &sent))
+	check(t, source.Send(&sent))
 	whole, flipped := sent.Bytes(), bytes.Clone(sent.Bytes())
-	flipped[100] ^= 1
-	target, err := Pebble{}.Create(vfs.NewMemory(), prefix)
-	check(t, err)
-	defer target.Close()
-	for _, bad := range [][]byte{nil, whole[:100], whole[:len(whole)-1], flipped} {
-		err := Receive(target, bytes.NewReader(bad))
-		if got, readErr := read(target); err == nil || readErr != nil || len(got) > 0 {
-			t.Fatalf("%d bad bytes gave %v, and then %d entries and %v", len(bad), err, len(got), readErr)
+	flipped[len(flipped)-2] ^= 1
+	for _, bad := range [][]byte{nil, []byte("\n"), []byte("../x 0\n\x00\x00\x00\x00\n"), whole[:100], whole[:len(whole)-1], flipped} {
+		if _, err := (Pebble{}).Receive(vfs.NewMemory(), prefix, bytes.NewReader(bad)); err == nil {
+			t.Fatalf("%d bad bytes were taken", len(bad))
 		}
 	}
-	check(t, Receive(target, &sent))
+	target, err := Pebble{}.Receive(vfs.NewMemory(), prefix, &sent)
+	check(t, err)
+	defer target.Close()
 	if got, err := read(target); err != nil || !maps.Equal(got, want) || got["z"] != large {
 		t.Errorf("got %d entries and %v, want %d", len(got), err, len(want))
 	}
@@ -265,6 +263,54 @@ func TestCloseDoesNotWaitForAScan(t *testing.T) {
 	check(t, err)
 	check(t, newRun(5).step(made))
 	if err := made.Scan(Everything, func(_, _ []byte) error { made.Close(); return nil }); !errors.Is(err, errClosed) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// meddler works before the first bytes that it takes.
+type meddler struct {
+	bytes.Buffer
+	first func()
+}
+
+func (m *meddler) Write(p []byte) (int, error) {
+	if m.Len() == 0 {
+		m.first()
+	}
+	return m.Buffer.Write(p)
+}
+
+func TestATransferIsOfOneMomentThoughItsFilesAreMergedAway(t *testing.T) {
+	t.Parallel()
+	source, err := Pebble{}.Create(vfs.NewMemory(), prefix)
+	check(t, err)
+	defer source.Close()
+	r := newRun(6)
+	check(t, errors.Join(r.step(source), r.step(source)))
+	sent := &meddler{first: func() { check(t, errors.Join(r.step(source), source.Reclaim([]Span{{"a", "z"}}))) }}
+	check(t, source.Send(sent))
+	target, err := Pebble{}.Receive(vfs.NewMemory(), prefix, sent)
+	check(t, err)
+	defer target.Close()
+	if got, err := read(target); err != nil || !maps.Equal(got, r.states[2]) {
+		t.Errorf("got %d entries and %v, want %d", len(got), err, len(r.states[2]))
+	}
+}
+
+func TestDamageIsNotSent(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMemory()
+	source, err := Pebble{}.Create(disk, prefix)
+	check(t, err)
+	defer source.Close()
+	check(t, source.Write(func(w Writer) error { return w.Set([]byte("key"), []byte("value")) }))
+	names, err := disk.List()
+	check(t, err)
+	sorted, err := disk.Open(names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, sortedSuffix) })])
+	check(t, err)
+	_, err = sorted.WriteAt([]byte("damage"), 2)
+	check(t, err)
+	if err := source.Send(io.Discard); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
 }

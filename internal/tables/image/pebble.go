@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	pebblefs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
 )
@@ -48,12 +49,14 @@ func (p Pebble) Open(dir vfs.Dir, prefix string) (Image, error) {
 
 // database gets all its entries as sorted files, so Pebble's own log and memory table stay empty.
 type database struct {
-	db      *pebble.DB
-	files   *files
-	options *pebble.Options
+	db       *pebble.DB
+	files    *files
+	outgoing *outgoing
+	options  *pebble.Options
+	reading  sstable.ReaderOptions
 	// openCache lets the cache grow past minCacheBytes, which is of no use while all tables are in memory.
 	openCache func()
-	// stagings numbers the writes.
+	// stagings numbers the writes and the transfers.
 	stagings atomic.Int64
 
 	mu sync.Mutex
@@ -87,7 +90,8 @@ func openPebble(dir vfs.Dir, prefix string, options *pebble.Options) (Image, err
 
 func (d *database) configure() {
 	o := d.options
-	o.FS, o.Logger = d.files, logger{d.files}
+	d.outgoing = &outgoing{files: d.files, memory: pebblefs.NewMem()}
+	o.FS, o.Logger = d.outgoing, logger{d.files}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6 // Raise the replica's format with it.
 	o.DisableWAL, o.MemTableSize, o.CacheSize = true, 256<<10, max(o.CacheSize, minCacheBytes)
 	o.Cache = pebble.NewCache(o.CacheSize)
@@ -113,6 +117,7 @@ func (d *database) configure() {
 	}
 	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	o.EnsureDefaults()
+	d.reading = o.MakeReaderOptions()
 }
 
 // logger keeps Pebble from ending the process. Since files hides the disk's failures from it, what

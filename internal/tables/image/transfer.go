@@ -2,75 +2,142 @@ package image
 
 import (
 	"bufio"
-	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
+	"regexp"
+	"strings"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	pebblefs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fanlight/fanlight/internal/base/vfs"
 )
 
-// A transfer is compressed, in blocks with checksums. It has each entry as its key and its value, each after
-// its size, and ends with an empty key.
-const transferBlockBytes = 64 << 10
+// A transfer has, for each file, a line with its name and size, then its bytes and their CRC-32C. An empty line ends it.
+const (
+	transferBytes = 256 << 10
+	// A node that receives has no log whose syncs could wait for these.
+	receiveSyncBytes = 16 << 20
+)
 
-// Send writes an image's entries of one moment, for Receive. It reads them all, so damage does not spread.
-func Send(from Image, to io.Writer) error {
-	compressor := s2.NewWriter(to, s2.WriterConcurrency(1), s2.WriterBlockSize(transferBlockBytes))
-	var head []byte
-	err := from.Scan(Everything, func(key, value []byte) error {
-		head = append(binary.AppendUvarint(head[:0], uint64(len(key))), key...)
-		head = binary.AppendUvarint(head, uint64(len(value)))
-		if _, err := compressor.Write(head); err != nil {
-			return err
-		}
-		_, err := compressor.Write(value)
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	plainName  = regexp.MustCompile(`^[\w.-]+$`)
+)
+
+func (d *database) Send(to io.Writer) error {
+	dir := fmt.Sprint(outgoingPrefix, d.stagings.Add(1))
+	defer func() { _ = d.outgoing.RemoveAll(dir) }()
+	if err := d.use(func() error { return d.files.explain(d.db.Checkpoint(dir)) }); err != nil {
 		return err
-	})
+	}
+	names, err := d.outgoing.List(dir)
+	buffer := make([]byte, transferBytes)
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = d.sendFile(to, dir, names[i], buffer)
+	}
+	if err == nil {
+		_, err = fmt.Fprintln(to)
+	}
+	return err
+}
+
+func (d *database) sendFile(to io.Writer, dir, name string, buffer []byte) error {
+	from, err := d.outgoing.take(dir + "/" + name)
 	if err != nil {
 		return err
 	}
-	_, err = compressor.Write([]byte{0})
-	return errors.Join(err, compressor.Close())
-}
-
-// Receive fills an empty image with all that Send wrote, or with nothing.
-func Receive(to Image, from io.Reader) error {
-	source := bufio.NewReaderSize(s2.NewReader(from, s2.ReaderMaxBlockSize(transferBlockBytes)), transferBlockBytes)
-	return to.Write(func(w Writer) error {
-		var key, value bytes.Buffer
-		for {
-			if err := readSized(source, &key); err != nil {
-				return err
-			}
-			if key.Len() == 0 {
-				_, err := source.WriteTo(io.Discard) // The sender's own failure comes last.
-				return err
-			}
-			if err := readSized(source, &value); err != nil {
-				return err
-			}
-			if err := w.Set(key.Bytes(), value.Bytes()); err != nil {
-				return err
-			}
-		}
-	})
-}
-
-// readSized grows the buffer as bytes arrive, so a wrong size cannot take much memory.
-func readSized(source *bufio.Reader, into *bytes.Buffer) error {
-	into.Reset()
-	left, err := binary.ReadUvarint(source)
-	for left > 0 && err == nil {
-		var piece []byte
-		piece, err = source.Peek(int(min(left, transferBlockBytes)))
-		into.Write(piece)
-		_, _ = source.Discard(len(piece))
-		left -= uint64(len(piece))
+	defer from.Close()
+	info, err := from.Stat()
+	if err == nil && strings.HasSuffix(name, sortedSuffix) {
+		err = d.checkBlocks(from)
 	}
-	if errors.Is(err, io.EOF) {
-		return fmt.Errorf("receiving an image: %w", io.ErrUnexpectedEOF)
+	if err := d.files.explain(err); err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintln(to, name, info.Size()); err != nil {
+		return err
+	}
+	checksum := crc32.New(castagnoli)
+	if _, err := io.CopyBuffer(io.MultiWriter(to, checksum), io.NewSectionReader(from, 0, info.Size()), buffer); err != nil {
+		return err
+	}
+	return binary.Write(to, binary.LittleEndian, checksum.Sum32())
+}
+
+// keptOpen lends a file to a reader that would close it.
+type keptOpen struct{ pebblefs.File }
+
+func (keptOpen) Close() error { return nil }
+
+func (d *database) checkBlocks(sorted pebblefs.File) error {
+	readable, err := sstable.NewSimpleReadable(keptOpen{sorted})
+	if err != nil {
+		return err
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, d.reading)
+	if err != nil {
+		return err
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}
+
+// Receive implements Format.
+func (p Pebble) Receive(dir vfs.Dir, prefix string, from io.Reader) (Image, error) {
+	source, into := bufio.NewReaderSize(from, transferBytes), &files{dir: dir, prefix: prefix}
+	for {
+		line, err := source.ReadSlice('\n')
+		if err == nil && len(line) == 1 {
+			break
+		}
+		if err == nil {
+			err = receiveFile(into, string(line), source)
+		}
+		if errors.Is(err, io.EOF) {
+			return nil, fmt.Errorf("receiving an image: %w", io.ErrUnexpectedEOF)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if _, err := source.WriteTo(io.Discard); err != nil { // The sender's own failure comes last.
+		return nil, err
+	}
+	if err := dir.Sync(); err != nil {
+		return nil, err
+	}
+	return p.Open(dir, prefix)
+}
+
+func receiveFile(into *files, line string, source io.Reader) error {
+	var name string
+	var size int64
+	if _, err := fmt.Sscanln(line, &name, &size); err != nil || !plainName.MatchString(name) {
+		return errors.New("receiving an image: a file has no proper name or size")
+	}
+	made, err := into.dir.Create(into.onDisk(name))
+	if err != nil {
+		return err
+	}
+	defer made.Close()
+	checksum := crc32.New(castagnoli)
+	to := io.MultiWriter(io.NewOffsetWriter(made, 0), checksum)
+	for ; size > 0; size -= receiveSyncBytes {
+		if _, err := io.CopyN(to, source, min(size, receiveSyncBytes)); err != nil {
+			return err
+		}
+		if err := made.Sync(); err != nil {
+			return err
+		}
+	}
+	var sent uint32
+	err = binary.Read(source, binary.LittleEndian, &sent)
+	if err == nil && sent != checksum.Sum32() {
+		return fmt.Errorf("receiving an image: %s has changed on the way", name)
 	}
 	return err
 }

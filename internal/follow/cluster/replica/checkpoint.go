@@ -68,7 +68,7 @@ func Create(dir vfs.Dir, options Options, history lsn.History, tables *store.Sto
 // Copy replaces whatever a directory holds with the first copy of a history, unless load fails. That must pass its options to a store.Loader.
 func Copy(dir vfs.Dir, options Options, history lsn.History, load func(store.Options) (*store.Store, error), progress Progress) (*Replica, *store.Store, error) {
 	var tables *store.Store
-	r, err := replace(dir, options, func(to image.Image) (err error) {
+	r, err := replace(dir, options, filledBy(dir, options, func(to image.Image) (err error) {
 		loading := options.Store
 		loading.Image = to
 		tables, err = load(loading)
@@ -81,7 +81,7 @@ func Copy(dir vfs.Dir, options Options, history lsn.History, load func(store.Opt
 		pin := tables.PinHead()
 		defer pin.Release()
 		return note{History: history, Mark: chain.Origin(history, pin.Position())}.save(pin.Snapshot(), to, progress)
-	})
+	}))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -99,7 +99,7 @@ func (r *Replica) Send(peer io.Writer) error {
 	if err := (label{Format: format, History: r.history}).write(peer); err != nil {
 		return err
 	}
-	return asCorrupt(image.Send(r.image, io.MultiWriter(peer, stillSending)))
+	return asCorrupt(r.image.Send(io.MultiWriter(peer, stillSending)))
 }
 
 // Receive replaces whatever a directory holds with a checkpoint that a peer sends, once all of it has come.
@@ -113,12 +113,10 @@ func Receive(dir vfs.Dir, options Options, peer io.Reader) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	return replace(dir, options, func(to image.Image) error {
-		if l.Format == streamFormat {
-			return convertStream(to, line, source)
-		}
-		return image.Receive(to, source)
-	})
+	if l.Format == streamFormat {
+		return replace(dir, options, filledBy(dir, options, func(to image.Image) error { return convertStream(to, line, source) }))
+	}
+	return replace(dir, options, func(prefix string) (image.Image, error) { return options.images().Receive(dir, prefix, source) })
 }
 
 // Load builds the tables from the checkpoint. It finds any damage to those that it reads whole.

@@ -39,7 +39,7 @@ func convertStream(to image.Image, firstLine []byte, rest io.Reader) error {
 // until the label takes its place.
 func migrate(dir vfs.Dir, options Options) (l label, err error) {
 	l = label{Format: format, Image: firstImage}
-	l.History, err = makeImage(dir, options, l.Image, func(to image.Image) error {
+	l.History, err = makeImage(l.Image, filledBy(dir, options, func(to image.Image) error {
 		return changelog.ReadFile(dir, labelName, func(file io.Reader) error {
 			source := bufio.NewReader(file)
 			line, err := source.ReadBytes('\n')
@@ -48,7 +48,7 @@ func migrate(dir vfs.Dir, options Options) (l label, err error) {
 			}
 			return convertStream(to, line, source)
 		})
-	})
+	}))
 	if err != nil {
 		return l, err
 	}

@@ -100,8 +100,26 @@ func removeImagesBut(dir vfs.Dir, kept string) error {
 	return err
 }
 
-// replace fills a new image, and then makes it the replica of a directory, whose old one must not be open.
-func replace(dir vfs.Dir, options Options, fill func(image.Image) error) (*Replica, error) {
+// imageSource makes an image under a prefix.
+type imageSource func(prefix string) (image.Image, error)
+
+// filledBy is for an image that begins empty.
+func filledBy(dir vfs.Dir, options Options, fill func(image.Image) error) imageSource {
+	return func(prefix string) (image.Image, error) {
+		made, err := options.images().Create(dir, prefix)
+		if err != nil {
+			return nil, err
+		}
+		if err := fill(made); err != nil {
+			made.Close()
+			return nil, err
+		}
+		return made, nil
+	}
+}
+
+// replace gets a new image, and then makes it the replica of a directory, whose old one must not be open.
+func replace(dir vfs.Dir, options Options, from imageSource) (*Replica, error) {
 	old, err := tidy(dir)
 	if err != nil && !isUnusable(err) {
 		return nil, err
@@ -110,7 +128,7 @@ func replace(dir vfs.Dir, options Options, fill func(image.Image) error) (*Repli
 	if old.Image == firstImage {
 		l.Image = secondImage
 	}
-	if l.History, err = makeImage(dir, options, l.Image, fill); err != nil {
+	if l.History, err = makeImage(l.Image, from); err != nil {
 		_ = removeImagesBut(dir, old.Image) // Only to free the space: the next call does it too.
 		return nil, asCorrupt(err)
 	}
@@ -127,15 +145,12 @@ func replace(dir vfs.Dir, options Options, fill func(image.Image) error) (*Repli
 	return Open(dir, options)
 }
 
-func makeImage(dir vfs.Dir, options Options, name string, fill func(image.Image) error) (lsn.History, error) {
-	made, err := options.images().Create(dir, name)
+func makeImage(name string, from imageSource) (lsn.History, error) {
+	made, err := from(name)
 	if err != nil {
 		return 0, err
 	}
 	defer made.Close()
-	if err := fill(made); err != nil {
-		return 0, err
-	}
 	n, _, err := readNote(made)
 	return n.History, err
 }

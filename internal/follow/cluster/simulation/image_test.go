@@ -42,6 +42,14 @@ func (fakeImages) Open(dir vfs.Dir, prefix string) (image.Image, error) {
 	return f, err
 }
 
+func (images fakeImages) Receive(dir vfs.Dir, prefix string, from io.Reader) (image.Image, error) {
+	err := changelog.WriteFile(dir, prefix+"entries", func(file io.Writer) error { _, err := io.Copy(file, from); return err })
+	if err != nil {
+		return nil, err
+	}
+	return images.Open(dir, prefix)
+}
+
 type fakeImage struct {
 	dir     vfs.Dir
 	name    string
@@ -82,15 +90,24 @@ func (f *fakeImage) Write(fill func(image.Writer) error) error {
 	if err := errors.Join(f.failure, fill(w)); err != nil {
 		return err
 	}
-	var content []byte
-	for _, key := range slices.Sorted(maps.Keys(w.entries)) {
-		for _, text := range []string{key, w.entries[key]} {
-			content = append(binary.AppendUvarint(content, uint64(len(text))), text...)
-		}
-	}
+	content := encodeEntries(w.entries)
 	f.entries, f.bytes = w.entries, int64(len(content))
 	f.failure = changelog.WriteFile(f.dir, f.name, func(file io.Writer) error { _, err := file.Write(content); return err })
 	return f.failure
+}
+
+func encodeEntries(entries map[string]string) (content []byte) {
+	for _, key := range slices.Sorted(maps.Keys(entries)) {
+		for _, text := range []string{key, entries[key]} {
+			content = append(binary.AppendUvarint(content, uint64(len(text))), text...)
+		}
+	}
+	return content
+}
+
+func (f *fakeImage) Send(to io.Writer) error {
+	_, err := to.Write(encodeEntries(f.entries))
+	return errors.Join(f.failure, err)
 }
 
 func (f *fakeImage) Reclaim([]image.Span) error { return f.failure }

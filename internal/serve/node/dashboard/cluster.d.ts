@@ -27,6 +27,16 @@ export interface Node extends Delay, Load {
   uptime_s: number;
   lag_ms: number;
   log_bytes: number;
+  disk_reads_per_s: number;
+  disk_read_ms: number;
+}
+
+export interface Table {
+  name: string;
+  rows: number;
+  bytes: number;
+  memory_bytes: number;
+  partial: boolean;
 }
 
 export interface Query {
@@ -53,6 +63,7 @@ export interface Cluster extends Delay, Load {
   commits_per_s: number;
   lag_ms: number;
   nodes: Node[];
+  tables?: Table[];
   queries: Query[];
   timeline: Point[];
   period_s: number;

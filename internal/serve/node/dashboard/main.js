@@ -1,4 +1,4 @@
-/** @import { Cluster, Node, Query } from "./cluster" */
+/** @import { Cluster, Node, Query, Table } from "./cluster" */
 /** @import { Column } from "./dom.js" */
 import { drawChart } from "./chart.js";
 import { byId, element, fill, fillTable } from "./dom.js";
@@ -41,10 +41,21 @@ const nodeColumns = [
   figure("Cores", (n) => n.cores.toFixed(2)),
   figure("Memory", (n) => size(n.memory_bytes)),
   figure("Log", (n) => size(n.log_bytes)),
+  figure("Disk reads/s", (n) => count(n.disk_reads_per_s)),
+  figure("Each", (n) => measured(n.disk_read_ms)),
   figure("Pool", (n) => count(n.db_connections)),
   figure("Up", (n) => age(n.uptime_s)),
   figure("Version", (n) => n.version ?? ""),
   { title: "Clients at", className: "words", cell: (n) => n.url ?? "–" },
+];
+
+/** @type {Column<Table>[]} */
+const tableColumns = [
+  { title: "Table", className: "words", cell: (t) => t.name },
+  { title: "Rows", cell: (t) => count(t.rows) },
+  { title: "Size", cell: (t) => size(t.bytes) },
+  { title: "Memory, with indexes", cell: (t) => size(t.memory_bytes) },
+  { title: "Held", className: "words", cell: (t) => (t.partial ? "in part" : "whole") },
 ];
 
 /** @param {Query} query */
@@ -126,6 +137,7 @@ function draw(c) {
     short,
   );
   fillTable("nodes", nodeColumns, c.nodes, (n) => n.address, "");
+  fillTable("tables", tableColumns, c.tables ?? [], (t) => t.name, "No table has rows.");
   fillTable("queries", queryColumns(c.queries), c.queries, (q) => q.sql, "Nobody is subscribed.");
 }
 

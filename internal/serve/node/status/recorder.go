@@ -92,6 +92,10 @@ func (r *Recorder) Report(n Node, queries []Query) Report {
 	if before.serving() {
 		n.Delay, n.CommitsPerS = now.delaySince(before), now.rate(before, "fanlight_commits_applied_total")
 	}
+	n.DiskReadsPerS = max(0, now.rate(before, "fanlight_disk_reads_total")) // New tables count from zero.
+	if n.DiskReadsPerS > 0 {
+		n.DiskReadMS = 1000 * max(0, now.rate(before, "fanlight_disk_read_seconds_total")) / n.DiskReadsPerS
+	}
 	n.Load = Load{
 		Connections: count("fanlight_connections"), Subscriptions: count("fanlight_subscriptions"),
 		Windows: count("fanlight_windows"), ChildWindows: count("fanlight_child_windows"),

@@ -16,6 +16,7 @@ const (
 	// A node reports more queries than the cluster lists, since its own ranking is not the cluster's.
 	reportedQueries = 50
 	listedQueries   = 20
+	listedTables    = 50
 	// maxDBConnections is what a cluster promises to stay within.
 	maxDBConnections = 8
 )
@@ -81,8 +82,28 @@ type Node struct {
 	LagMS       float64 `json:"lag_ms"`
 	LogBytes    int64   `json:"log_bytes"`
 	CommitsPerS float64 `json:"commits_per_s"`
+	// DiskReadsPerS is how often a query or the log waits for rows from the disk, and DiskReadMS the mean of those waits.
+	DiskReadsPerS float64 `json:"disk_reads_per_s"`
+	DiskReadMS    float64 `json:"disk_read_ms"`
 	Delay
 	Load
+}
+
+// Table is one table as a node holds it.
+type Table struct {
+	Name  string `json:"name"`
+	Rows  int64  `json:"rows"`
+	Bytes int64  `json:"bytes"`
+	// MemoryBytes includes its indexes.
+	MemoryBytes int64 `json:"memory_bytes"`
+	// Partial is set if some of its rows may be only on disk.
+	Partial bool `json:"partial"`
+}
+
+// Largest keeps the tables that are worth listing.
+func Largest(tables []Table) []Table {
+	slices.SortStableFunc(tables, func(a, b Table) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	return tables[:min(len(tables), listedTables)]
 }
 
 // Query is what all subscriptions to one query cost, over about the last minute.
@@ -114,6 +135,7 @@ type Report struct {
 	Node     Node    `json:"node"`
 	Queries  []Query `json:"queries"`
 	Timeline []Point `json:"timeline"`
+	Tables   []Table `json:"tables,omitempty"`
 }
 
 // Cluster is the reports of all nodes, merged. As JSON it is the output of fanlight status --json.
@@ -130,6 +152,8 @@ type Cluster struct {
 	Delay
 	Load
 	Nodes []Node `json:"nodes"`
+	// Tables are those of the node that was asked, the largest first.
+	Tables []Table `json:"tables,omitempty"`
 	// Queries are the costliest first.
 	Queries []Query `json:"queries"`
 	// Timeline has a point for each PeriodS, oldest first, with the worst delay and lag of any node.
@@ -139,7 +163,7 @@ type Cluster struct {
 
 // Merge puts reports together. The first is that of the node that was asked.
 func Merge(reports []Report) *Cluster {
-	c := &Cluster{Asked: reports[0].Node.Address, Problems: []string{}, Timeline: []Point{}, PeriodS: Period.Seconds()}
+	c := &Cluster{Asked: reports[0].Node.Address, Tables: reports[0].Tables, Problems: []string{}, Timeline: []Point{}, PeriodS: Period.Seconds()}
 	queries := map[string]Query{}
 	for _, report := range reports {
 		c.Nodes = append(c.Nodes, report.Node)

@@ -3,6 +3,7 @@ package status
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -45,6 +46,7 @@ func (c *Cluster) String() string {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%.2f\t%s\t%s\t%s\t%s\t%s\n", n.Address, n.State, n.Role, span(n.LagMS), span(n.P99MS),
 			n.Connections, n.Subscriptions, n.Windows, n.ChildWindows, n.Cores, size(n.MemoryBytes), size(n.LogBytes), time.Duration(n.UptimeS)*time.Second, n.Version, cmp.Or(n.URL, "-"))
 	}
+	c.writeTables(table)
 	if len(c.Queries) > 0 {
 		fmt.Fprintln(table, "\nCPU MS/S\tROWS/S\tMEMORY\tSUBS\tDELIVERIES/S\tCOSTLIEST QUERIES")
 	}
@@ -57,6 +59,25 @@ func (c *Cluster) String() string {
 	}
 	table.Flush()
 	return out.String()
+}
+
+// writeTables says nothing while all rows are in memory.
+func (c *Cluster) writeTables(out io.Writer) {
+	if !slices.ContainsFunc(c.Tables, func(t Table) bool { return t.Partial }) {
+		return
+	}
+	fmt.Fprintln(out, "\nROWS\tSIZE\tMEMORY\tHELD\tLARGEST TABLES")
+	for _, t := range c.Tables[:min(len(c.Tables), printedQueries)] {
+		held := "whole"
+		if t.Partial {
+			held = "in part"
+		}
+		fmt.Fprintf(out, "%d\t%s\t%s\t%s\t%s\n", t.Rows, size(t.Bytes), size(t.MemoryBytes), held, t.Name)
+	}
+	fmt.Fprintln(out, "\nDISK READS/S\tEACH\tNODE")
+	for _, n := range c.Nodes {
+		fmt.Fprintf(out, "%.0f\t%s\t%s\n", n.DiskReadsPerS, span(n.DiskReadMS), n.Address)
+	}
 }
 
 func span(ms float64) string {
