@@ -25,6 +25,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [reloads](reloads.md): A reload that resets only those whom a setting could concern
 - [database-events](database-events.md): Measuring the database's everyday events
 - [following-from-outside](following-from-outside.md): Following PostgreSQL's catalog from outside
+- [partitions](partitions.md): Reading a partitioned table as one
 - [harmless-migrations](harmless-migrations.md): Telling a harmless migration from one that was undone
 - [fence-pace](fence-pace.md): Fewer and cheaper ticks
 - [doubts](doubts.md): Holding back only what a change of the catalog touches

@@ -231,6 +231,9 @@ func (m *mirror) databaseRows(conn *pgx.Conn, table *catalog.Table) (rows []stri
 		columns = append(columns, pgx.Identifier{name}.Sanitize())
 	}
 	sql := fmt.Sprintf("SELECT %s FROM ONLY %s", strings.Join(columns, ", "), pgx.Identifier{table.Schema, table.Name}.Sanitize())
+	if table.Partitioned && m.catalog().AsOne(table) != nil {
+		sql = strings.Replace(sql, " FROM ONLY ", " FROM ", 1)
+	}
 	for _, row := range must(conn.PgConn().Exec(m.t.Context(), sql).ReadAll())(m.t)[0].Rows {
 		rows = append(rows, rowText(row))
 	}

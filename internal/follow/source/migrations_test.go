@@ -24,14 +24,16 @@ const (
 		CREATE TABLE acme.notes (LIKE members INCLUDING ALL); CREATE TABLE globex.notes (LIKE members INCLUDING ALL);
 		INSERT INTO members VALUES (1, 0), (2, 0); INSERT INTO notes VALUES (1, 0), (3, 0);
 		INSERT INTO acme.notes VALUES (1, 100), (4, 100); INSERT INTO globex.notes VALUES (2, 200), (5, 200);
+		CREATE TABLE events (gone int, id int PRIMARY KEY, n int) PARTITION BY RANGE (id); CREATE TABLE events_0 PARTITION OF events FOR VALUES FROM (MINVALUE) TO (0);
+		ALTER TABLE events DROP gone; INSERT INTO events VALUES (-1, 0);
 		GRANT SELECT ON ALL TABLES IN SCHEMA public, acme, globex TO authenticated;
 		ALTER TABLE acme.notes ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON acme.notes USING (id IN (SELECT id FROM members));
 		CREATE VIEW counted AS SELECT count(*) FROM globex.notes; GRANT SELECT ON counted TO authenticated;
 		CREATE FUNCTION width(r globex.notes) RETURNS int LANGUAGE sql STABLE AS 'SELECT length(r::text)'`
-	everyTablesWrite = "UPDATE members SET n = n + 1; UPDATE public.notes SET n = n + 1; UPDATE acme.notes SET n = n + 1; UPDATE globex.notes SET n = n + 1"
+	everyTablesWrite = "UPDATE events SET n = n + 1; UPDATE members SET n = n + 1; UPDATE public.notes SET n = n + 1; UPDATE acme.notes SET n = n + 1; UPDATE globex.notes SET n = n + 1"
 )
 
-var migratedTables = []string{"public.members", "public.notes", "acme.notes", "globex.notes"}
+var migratedTables = []string{"public.members", "public.notes", "acme.notes", "globex.notes", "public.events"}
 
 // watched has queries, each with its tables, "*" after those whose new columns it takes in, and the names that a new column could take over.
 // A row's type is known by its bare name.
@@ -39,6 +41,10 @@ var watched = map[string]string{
 	"SELECT id, n FROM acme.notes":                                  "acme.notes public.members",
 	"SELECT id, n FROM notes":                                       "public.notes",
 	"SELECT * FROM globex.notes":                                    "globex.notes globex.notes*",
+	"SELECT id, n FROM events":                                      "public.events",
+	"SELECT * FROM events WHERE id > 3 ORDER BY id DESC LIMIT 2":    "public.events public.events*",
+	"SELECT e.a FROM events e":                                      "public.events a",
+	"SELECT id FROM acme.notes WHERE notes.b IS NOT NULL":           "acme.notes public.members b",
 	"TABLE counted":                                                 "globex.notes",
 	"SELECT m::text FROM members m":                                 "members m",
 	"SELECT width(g) FROM globex.notes g":                           "notes",
@@ -66,7 +72,12 @@ func randomMigration(random *rand.Rand, serial int) migration {
 	}
 	brief := func(transactions ...string) migration { return migration{transactions: transactions, brief: true} }
 	addition := "ADD " + column + " int " + pick("", "DEFAULT 3", "NOT NULL DEFAULT 4 CHECK (id > 0)")
+	partition := fmt.Sprintf("CREATE TABLE %s PARTITION OF events FOR VALUES FROM (%d) TO (%d)", name, serial, serial+1)
+	event := fmt.Sprintf("INSERT INTO events (id, n) VALUES (%d, 0)", serial)
 	all := []migration{
+		harmless(partition),
+		harmless(alter + "ALTER n SET STATISTICS " + fmt.Sprint(1+serial)),
+		harmless(alter+"ALTER "+pick("a", "b", "c")+" DROP NOT NULL", table+"*", "a", "b", "c"),
 		harmless(alter+addition, table+"*", column),
 		harmless(alter+addition+", ADD y"+name+" text", table+"*", column),
 		harmless(pick("GRANT SELECT ON "+table+" TO reporting", "REVOKE SELECT ON "+table+" FROM reporting", "GRANT INSERT ON "+table+" TO authenticated")),
@@ -76,6 +87,13 @@ func randomMigration(random *rand.Rand, serial int) migration {
 		harmless(fmt.Sprintf("ALTER %s SET work_mem = %d", pick("DATABASE postgres", "ROLE authenticated"), 100+serial)),
 		harmless("CREATE POLICY "+name+" ON "+table+" USING (id = 0)", table),
 
+		brief(partition, event),
+		brief(partition, event, pick("TRUNCATE ", "DROP TABLE ", "ALTER TABLE events DETACH PARTITION ")+name),
+		brief(fmt.Sprintf("INSERT INTO events (id, n) VALUES (%d, 0)", serial-1)),
+		brief("ALTER TABLE events DETACH PARTITION events_0", "ALTER TABLE events ATTACH PARTITION events_0 FOR VALUES FROM (MINVALUE) TO (0)"),
+		brief(alter + "DROP " + column + ", ADD " + name + " int DEFAULT 6"),
+		brief(alter+"DROP "+column+", ADD "+column+" int DEFAULT 6", alter+"RENAME "+column+" TO "+name),
+		brief(alter+"RENAME "+column+" TO "+name, alter+"DROP "+name+", ADD "+name+" int DEFAULT 6"),
 		brief("REVOKE SELECT ON "+table+" FROM authenticated", "GRANT SELECT ON "+table+" TO authenticated"),
 		brief("ALTER TABLE acme.notes DISABLE ROW LEVEL SECURITY", "ALTER TABLE acme.notes ENABLE ROW LEVEL SECURITY, ADD "+name+" int"),
 		brief("ALTER TABLE acme.notes OWNER TO authenticated", "ALTER TABLE acme.notes OWNER TO postgres; GRANT SELECT ON acme.notes TO authenticated"),
@@ -204,11 +222,40 @@ func TestRandomMigrationsGiveNoWrongRowAndDisturbOnlyThoseConcerned(t *testing.T
 }
 
 // unseen has the reader's looks fail while something runs, so that it learns only how that ended.
-func (m *migrating) unseen(run func()) {
+func (m *mirror) unseen(run func()) {
 	const lookTimesOut = 150 * time.Millisecond
 	holder := pgtest.Connect(m.t, m.ownerURL)
 	defer holder.Close(m.t.Context())
 	must(holder.Exec(m.t.Context(), "BEGIN; ALTER VIEW fanlight.described_views OWNER TO CURRENT_USER"))(m.t)
 	run()
 	time.Sleep(lookTimesOut)
+}
+
+// The rows that are written before the reader has looked have as many fields as those after.
+func TestAddingOneColumnAndDroppingAnotherCopiesOnlyIfNamesCannotTellThemApart(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t, "fsync=off", "autovacuum=off").URL(), "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO authenticated")
+	for i, c := range []struct {
+		copied  bool
+		changes []string
+	}{
+		{false, []string{"ALTER TABLE T ADD fresh int DEFAULT 7, DROP spare"}},
+		{false, []string{"ALTER TABLE T DROP spare", "ALTER TABLE T ADD fresh int DEFAULT 7", "ALTER TABLE T DROP other"}},
+		{true, []string{"ALTER TABLE T RENAME spare TO fresh", "ALTER TABLE T DROP fresh, ADD fresh int DEFAULT 7"}},
+		{true, []string{"ALTER TABLE T DROP spare, ADD spare int DEFAULT 7", "ALTER TABLE T RENAME spare TO fresh"}},
+		{true, []string{"ALTER TABLE T RENAME filled TO fresh", "ALTER TABLE T DROP fresh, ADD fresh int DEFAULT 7"}},
+	} {
+		name := fmt.Sprint("t", i)
+		exec := func(sql string) { m.exec(strings.ReplaceAll(sql, " T ", " "+name+" ")) }
+		exec("CREATE TABLE T (id int PRIMARY KEY, spare int, n int, other int, filled int DEFAULT 5); INSERT INTO T VALUES (1, 2, 3, 4)")
+		m.verify()
+		m.unseen(func() {
+			for j, sql := range c.changes {
+				exec(fmt.Sprintf("INSERT INTO T VALUES (%d, 20, 30, 40); %s; INSERT INTO T VALUES (%d, 21, 31, 41)", 10+j, sql, 20+j))
+			}
+		})
+		if copied := countOps(m.verify(), entry.Truncate) > 0; copied != c.copied {
+			t.Errorf("copied: %v, after %q", copied, c.changes)
+		}
+	}
 }

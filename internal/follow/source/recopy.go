@@ -172,14 +172,6 @@ func (r *recopier) trimBacklogs(ctx context.Context) {
 	}
 }
 
-// listWriters gives the transactions that have written each table, and are open. A transaction holds
-// the lock on its own ID until others can see its commit, also while it is prepared.
-const listWriters = `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
-	SELECT w.relation, array_agg(oidin(xidout(x.transactionid))) FROM locks w JOIN locks x USING (virtualtransaction)
-	WHERE w.database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND w.relation = ANY ($1)
-		AND w.mode = 'RowExclusiveLock' AND x.locktype = 'transactionid' AND x.mode = 'ExclusiveLock'
-	GROUP BY 1`
-
 // ready gives the jobs that can be tried now, those that have waited longest first.
 func (r *recopier) ready(ctx context.Context) (ready []*job) {
 	var tables []uint32
@@ -194,7 +186,7 @@ func (r *recopier) ready(ctx context.Context) (ready []*job) {
 	open := map[catalog.TableID][]uint32{}
 	var table uint32
 	var writers []uint32
-	rows, _ := r.source.pool.Query(ctx, listWriters, tables)
+	rows, _ := r.source.pool.Query(ctx, fence.WritersSQL, tables)
 	_, err := pgx.ForEachRow(rows, []any{&table, &writers}, func() error { open[catalog.TableID(table)] = slices.Clone(writers); return nil })
 	ready = slices.DeleteFunc(ready, func(j *job) bool {
 		if err != nil {

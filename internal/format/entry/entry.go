@@ -89,11 +89,11 @@ type Commit struct {
 	Catalog *catalog.Catalog
 	// Changes names each row at most once, in no particular order. A change of key is a delete and
 	// an insert. It holds nothing for the tables in Reshaped, those that are being copied again, and
-	// their backlog. It is complete for all others.
+	// their backlog. It is complete for all others, so a partition's row is there for each of its ancestors too.
 	Changes []TableChange
 	// Reshaped lists the tables that the commit created, dropped or truncated, or whose columns or
 	// key it changed, or whose copy it began or ended, or in which it changed too many rows to list.
-	// What was derived from them must be read again.
+	// What was derived from them must be read again. A table with a key may gain columns without that.
 	Reshaped []catalog.TableID
 	// Groups, if set, is Changes in a form that is quicker to route: see match.Forecast. It is never stored.
 	Groups any

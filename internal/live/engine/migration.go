@@ -46,13 +46,14 @@ func (all migrations) at(c *entry.Commit, mark match.Mark) *migration {
 		m = earlier
 	}
 	m.once.Do(func() {
-		before, reshaped := mark.Catalog, &catalog.Doubt{Everyone: setsBack(c, mark)}
+		before, parts := mark.Catalog, map[string][]catalog.Part{}
 		for _, t := range slices.Concat(before.Tables, c.Catalog.Tables) {
 			if _, found := slices.BinarySearch(c.Reshaped, t.ID); found {
-				reshaped.Names = append(reshaped.Names, t.Name)
+				parts[t.Name] = append(parts[t.Name], catalog.Part{Schema: t.Schema})
 			}
 		}
-		m.touches = catalog.Changes(before, c.Catalog).Join(reshaped).Join(before.Doubt).Join(c.Catalog.Doubt).Toucher()
+		reshaped := catalog.DoubtOfParts(parts).Join(&catalog.Doubt{Everyone: setsBack(c, mark)})
+		m.touches = catalog.QueryDifferences(before, c.Catalog).Join(reshaped).Join(before.Doubt).Join(c.Catalog.Doubt).Toucher()
 	})
 	return m
 }

@@ -2,11 +2,55 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
+
+func TestWindowsOutliveMigrationsThatCannotChangeThem(t *testing.T) {
+	h := newHarness(t, time.Hour, `CREATE TABLE teams (id int PRIMARY KEY, name text)`, `CREATE TABLE tasks (id int PRIMARY KEY, team int, title text, spare int)`,
+		`GRANT SELECT ON teams, tasks TO authenticated`, `ALTER TABLE tasks ENABLE ROW LEVEL SECURITY`, `CREATE POLICY own ON tasks USING (team IN (SELECT id FROM teams))`,
+		`INSERT INTO teams VALUES (0, 'x'), (1, 'y')`, `INSERT INTO tasks SELECT g, g % 3, 'T' || g % 4, g FROM generate_series(1, 90) g`)
+	queries := []string{
+		`SELECT id, title FROM tasks ORDER BY id LIMIT 5`, `SELECT id FROM tasks WHERE lower(title) = 't1' ORDER BY id DESC LIMIT 3`,
+		`SELECT name, title FROM teams JOIN tasks ON team = teams.id ORDER BY tasks.id LIMIT 7`, `SELECT title, count(*) FROM tasks GROUP BY 1 ORDER BY 1`,
+		`SELECT id FROM tasks WHERE team = 1 ORDER BY upper(title), id`,
+	}
+	c := h.connect(user(1))
+	for _, sql := range queries {
+		c.subscribe(sql)
+	}
+	for i, migration := range []string{
+		`ALTER TABLE tasks ADD a int DEFAULT 3`, `ALTER TABLE teams ADD b text`, `CREATE INDEX ON tasks (team, a)`, `GRANT SELECT ON tasks TO anon`,
+		`ALTER TABLE tasks RENAME spare TO other`, `ALTER TABLE tasks ADD c int`,
+	} {
+		c.sync()
+		before := h.engine.windows.Counts.LookedAt.Load()
+		h.commit(migration)
+		c.sync()
+		if rows := h.engine.windows.Counts.LookedAt.Load() - before; rows > 0 {
+			t.Errorf("%s had %d rows read", migration, rows)
+		}
+		h.commit(`UPDATE tasks SET title = 'T1' WHERE id % 7 = ` + fmt.Sprint(i))
+		h.commit(fmt.Sprintf(`DELETE FROM tasks WHERE id < %d OR id > %d`, 5*i, 90-5*i), `UPDATE teams SET id = 2 - id WHERE id <> 1`)
+		c.sync()
+		// The same user's later windows have wider rows.
+		queries = append(queries, fmt.Sprintf(`SELECT id, a + %d FROM tasks ORDER BY id LIMIT 3`, i))
+		c.subscribe(queries[len(queries)-1])
+		fresh := h.connect(user(2 + i))
+		for _, sql := range queries {
+			id := fresh.subscribe(sql)
+			events := c.eventsOf(id)
+			if got, want := events[len(events)-1].rows, fresh.eventsOf(id)[0].rows; len(want) == 0 || !slices.Equal(got, want) {
+				t.Fatalf("after %s, %s gives %q, want %q", migration, sql, got, want)
+			}
+		}
+		fresh.disconnect()
+		h.eventually("its windows close", func() bool { return h.windows() == len(queries) })
+	}
+}
 
 // BenchmarkUnrelatedMigration times a migration that none of 30,000 subscriptions depends on, and a
 // commit after it, until its user has the step and all users are on their shards.

@@ -32,10 +32,14 @@ func (u *unknown) Unwrap() error { return u.refusal }
 
 var errCopying = &unknown{delivery.ReasonCopy, &sqlerr.Error{Code: objectInUse, Message: "a table that the query reads is being copied again"}}
 
-// whyCopying is for a query of which some table is being copied. It waits, unless that copy keeps failing.
+// whyCopying is nil unless one of a query's tables is being copied. It then waits, unless that copy keeps failing.
 func whyCopying(cat *catalog.Catalog, tables []catalog.TableID) error {
-	for _, id := range tables {
-		if t := cat.Table(id); t != nil && t.CopyFailure != "" {
+	copying := cat.CopyingAmong(tables)
+	if len(copying) == 0 {
+		return nil
+	}
+	for _, t := range copying {
+		if t.CopyFailure != "" {
 			return sqlerr.New(objectNotReady, "table %s cannot be copied: the database answers with SQLSTATE %s, and the reader's log has its message", t.Name, t.CopyFailure)
 		}
 	}

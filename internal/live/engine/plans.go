@@ -47,6 +47,8 @@ type planned struct {
 	// err is an *unknown if the catalog has a doubt about one of the reads.
 	err   error
 	reads *catalog.Reads
+	// copying is set if the query cannot be run because of a copy.
+	copying error
 	// bytes is about its size.
 	bytes int
 
@@ -135,7 +137,7 @@ func (k planKey) plan(faults map[catalog.TableID]access.Fault) *planned {
 func (k planKey) planUnder(p *planned, view *catalog.Catalog, faults map[catalog.TableID]access.Fault) (err error) {
 	defer catchPanic(&err)
 	if p.query, err = planner.LiveAround(view, k.role, k.sql, faults); err == nil {
-		p.binding = bindingOf(p.query)
+		p.binding, p.copying = bindingOf(p.query), whyCopying(k.catalog, p.query.Tables)
 	}
 	return err
 }

@@ -62,10 +62,7 @@ func (r *runner) bind(sub *subscription, cat *catalog.Catalog) (_ window.Spec, e
 		return window.Spec{}, sub.planned.err
 	}
 	spec, err := r.specOf(sub.planned.query, sub.Params, who)
-	if err == nil && cat.AnyCopying(spec.Query.Tables) {
-		err = whyCopying(cat, spec.Query.Tables)
-	}
-	return spec, err
+	return spec, cmp.Or(err, sub.planned.copying)
 }
 
 // specOf binds a plan's arguments.

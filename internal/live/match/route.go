@@ -104,7 +104,7 @@ func (r *Route) Derive(derived *access.Derived) {
 
 // extend gives a row as the shape's routes see it, or no row for one from before the table's last change.
 func (s *shape) extend(row value.Row) value.Row {
-	if s.derived != nil && row != "" && row.Len() != s.derived.Width {
+	if s.derived != nil && row != "" && row.Len() < s.derived.Width {
 		return ""
 	}
 	return s.derived.Extend(row)

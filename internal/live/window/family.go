@@ -71,7 +71,7 @@ func (s *source) founder() *tap {
 // appendRelatives appends the newest sources of the tap's family, other than its own.
 func (t *tap) appendRelatives(dst []*source) []*source {
 	for _, s := range slices.Backward(t.set.shared[max(0, len(t.set.shared)-maxSearched):]) {
-		if s != t.source && s.scan.Table.ID == t.scan.Table.ID && s.scan.As == t.scan.As &&
+		if s != t.source && s.scan.Table.ID == t.scan.Table.ID && len(s.scan.Table.Columns) == len(t.scan.Table.Columns) && s.scan.As == t.scan.As &&
 			s.scan.Derived == t.scan.Derived && s.kin.variant == t.kin.variant && t.hidesAlike(s) {
 			if dst = append(dst, s); len(dst) == maxRelatives {
 				break

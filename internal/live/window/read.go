@@ -118,6 +118,7 @@ func (p *Pass) newReading() *reading {
 }
 
 func (r *reading) take(row value.Row) bool {
+	row = r.scanner.scan.RowRead(row)
 	p, it := r.pass, newItem(r.order, row)
 	if !r.upTo.covers(r.order, it) {
 		r.reached = r.upTo

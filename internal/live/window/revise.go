@@ -133,12 +133,13 @@ func (s *scanner) unchangedRows(p *Pass, b *batch, request access.Request, upTo 
 	}
 	changed := map[value.Row]bool{}
 	for c := range b.all {
-		changed[s.scan.Derived.Extend(c.New)] = true
+		changed[s.scan.RowOf(c.New)] = true
 	}
 	most, went := int(s.lookedAt)/2+spareRevisedRows, b.went // The closure would put every batch on the heap.
 	request.Table, request.Derived, request.Examined = s.scan.Table.ID, s.scan.Derived, p.look
 	err = p.try(int(s.lookedAt)+spareRevisedRows, func() error {
 		return p.readTables(&request, func(row value.Row) bool {
+			row = s.scan.RowRead(row)
 			if !upTo.coversRow(request.Order, row) {
 				return false
 			}

@@ -156,12 +156,12 @@ func (s *scanner) filter(p *Pass, env *plan.Env) (bool, error) {
 	return keep, err
 }
 
-// extended gives a change's rows with the scan's derived columns.
+// extended gives a change's rows as the scan has them.
 func (s *scanner) extended(c *entry.TableChange) change {
-	if s.scan.Derived == nil || c.Old == c.New { // A revised row was read with them.
+	if c.Old == c.New { // A revised row was read so.
 		return c.Change
 	}
-	return change{Old: s.scan.Derived.Extend(c.Old), New: s.scan.Derived.Extend(c.New)}
+	return change{Old: s.scan.RowOf(c.Old), New: s.scan.RowOf(c.New)}
 }
 
 // sift gives the part of a change that belongs to the scan, for an owner that holds no rows to

@@ -70,7 +70,7 @@ func (d *Derived) Formula(column int) *Formula {
 	return d.Formulas[column-d.Width]
 }
 
-// Extend appends the derived columns to a row of the table. No row stays no row.
+// Extend appends the derived columns to a row of the table, in place of any that it has gained since. No row stays no row.
 func (d *Derived) Extend(row value.Row) value.Row {
 	if d == nil || row == "" {
 		return row
@@ -80,7 +80,7 @@ func (d *Derived) Extend(row value.Row) value.Row {
 
 func (d *Derived) extend(row value.Row) value.Row {
 	var scratch [32]value.Value
-	values := row.AppendValues(scratch[:0])
+	values := row.AppendValues(scratch[:0])[:d.Width]
 	for _, f := range d.Formulas {
 		values = append(values, f.Value(row))
 	}

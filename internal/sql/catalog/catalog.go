@@ -160,6 +160,8 @@ type Table struct {
 	Children []TableID `json:"children,omitempty"`
 	// Partitioned is set if the table has no rows of its own.
 	Partitioned bool `json:"partitioned,omitempty"`
+	// Bound is set on a partition, if nodes can compare its values as the database does.
+	Bound *Bound `json:"bound,omitempty"`
 	// Unsupported, if set, says why queries on the table are refused.
 	Unsupported string `json:"unsupported,omitempty"`
 	// Publication changes whenever PostgreSQL may have left some of the table's changes out of the log.

@@ -60,9 +60,25 @@ func (c *Catalog) Copying() (tables []TableID) {
 	return tables
 }
 
-// AnyCopying reports whether one of these tables is being copied again.
-func (c *Catalog) AnyCopying(tables []TableID) bool {
-	return slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.Copying != 0 && slices.Contains(tables, t.ID) })
+// AnyCopying reports whether one of these tables is being copied again, or a partition of one.
+func (c *Catalog) AnyCopying(tables []TableID) bool { return len(c.CopyingAmong(tables)) > 0 }
+
+// CopyingAmong lists those of some tables and their partitions that are being copied again.
+func (c *Catalog) CopyingAmong(tables []TableID) (copying []*Table) {
+	if len(c.Copying()) == 0 {
+		return nil
+	}
+	all := byID(c.Tables)
+	for pending := slices.Clone(tables); len(pending) > 0; pending = pending[1:] {
+		switch t := all[pending[0]]; {
+		case t == nil:
+		case t.Partitioned:
+			pending = append(pending, t.Children...)
+		case t.Copying != 0:
+			copying = append(copying, t)
+		}
+	}
+	return copying
 }
 
 // FitBacklog gives a catalog the backlog if it needs one, and otherwise none. It is called before the

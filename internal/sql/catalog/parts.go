@@ -16,7 +16,7 @@ func (o *Object) Place() Place { return Place{o.Schema, o.Name} }
 type Part struct {
 	// Schema is the relation's. It is empty for one whose schema may have had any name, and so have been on any search path.
 	Schema string `json:"schema,omitempty"`
-	// Column is a column that the table may not have had yet.
+	// Column is the name of a column that may have been otherwise, or not there.
 	Column string `json:"column,omitempty"`
 	// Grantee is a role whose grants on the table may have been others.
 	Grantee string `json:"grantee,omitempty"`
@@ -80,10 +80,22 @@ func joinParts(a, b *Doubt) (joined map[string][]Part) {
 }
 
 // QueryDifferences is Differences for queries alone. Unlike a write, those depend only on some parts of a relation.
+// It leaves out which partitions a table has, since that matters only if rows come or go with them.
 func QueryDifferences(before, after *Catalog) *Doubt {
 	parts := map[string][]Part{}
 	a, b := before.withoutIndexes(), after.withoutIndexes()
-	addChangedParts(parts, a.Tables, b.Tables, (*Table).Place, tableParts)
+	were, are := before.Partitionings(), after.Partitionings()
+	addChangedParts(parts, a.Tables, b.Tables, (*Table).Place, func(old, now *Table) []Part {
+		if were[old.ID].answersAlike(are[now.ID]) {
+			now.Children = old.Children
+		}
+		return tableParts(old, now)
+	})
+	for _, t := range after.Tables {
+		if was, is := were[t.ID], are[t.ID]; was != is && !was.answersAlike(is) {
+			parts[t.Name] = append(parts[t.Name], Part{Schema: t.Schema})
+		}
+	}
 	addChangedParts(parts, a.Views, b.Views, (*View).Place, nil)
 	addChangedParts(parts, a.Relations, b.Relations, func(r *Relation) Place { return Place{r.Schema, r.Name} }, nil)
 	a.Tables, a.Views, a.Relations = nil, nil, nil
@@ -114,15 +126,26 @@ func addChangedParts[T any](parts map[string][]Part, before, after []*T, placeOf
 	}
 }
 
-// tableParts gives a table's new columns and changed grants, or all of it if anything else differs.
+// tableParts gives a table's changed columns and grants, or all of it if anything else differs.
 func tableParts(old, now *Table) (parts []Part) {
 	rest := *now
-	rest.Grants, rest.Columns = old.Grants, now.Columns[:min(len(old.Columns), len(now.Columns))]
-	if !same(reflect.ValueOf(old), reflect.ValueOf(&rest)) {
+	rest.Grants, rest.Columns, rest.Bound = old.Grants, old.Columns, old.Bound
+	if len(old.Columns) > len(now.Columns) || !same(reflect.ValueOf(old), reflect.ValueOf(&rest)) {
 		return []Part{{Schema: now.Schema}}
 	}
-	for _, c := range now.Columns[len(old.Columns):] {
-		parts = append(parts, Part{Schema: now.Schema, Column: c.Name})
+	for i, is := range now.Columns {
+		was := is
+		if i < len(old.Columns) {
+			was = old.Columns[i]
+			if readAlike(was, is) {
+				continue
+			}
+		}
+		for _, c := range []*Column{was, is} {
+			if !c.Dropped {
+				parts = append(parts, Part{Schema: now.Schema, Column: c.Name})
+			}
+		}
 	}
 	for _, g := range slices.Concat(old.Grants, now.Grants) {
 		if slices.Contains(old.Grants, g) != slices.Contains(now.Grants, g) {
@@ -130,4 +153,11 @@ func tableParts(old, now *Table) (parts []Part) {
 		}
 	}
 	return parts
+}
+
+// readAlike reports whether two columns differ only in what planning a query does not read.
+func readAlike(was, is *Column) bool {
+	rest := *is
+	rest.Default, rest.Missing = was.Default, was.Missing
+	return same(reflect.ValueOf(was), reflect.ValueOf(&rest))
 }

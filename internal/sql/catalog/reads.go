@@ -96,7 +96,7 @@ func (c *Catalog) NoteColumn(name string) {
 	}
 }
 
-// NoteWholeRow records that any new column of a table could matter.
+// NoteWholeRow records that any column of a table could matter.
 func (c *Catalog) NoteWholeRow(table string) {
 	if c.reads != nil {
 		c.reads.wholeRows[table] = true

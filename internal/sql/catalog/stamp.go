@@ -7,6 +7,8 @@ import "github.com/fanlight/fanlight/internal/base/lsn"
 type Stamp struct {
 	// Versions has a digest for each kind of thing and bare name, such as "relation notes".
 	Versions map[string]int64 `json:"versions"`
+	// Namesakes has each relation's part of such a digest, for the names that several have.
+	Namesakes map[string][]int64 `json:"namesakes,omitempty"`
 	// Rows has an item for each table that is followed.
 	Rows map[TableID]*Rows `json:"rows,omitempty"`
 	// Spellings has what decides the text of the values of each enumerated or composite type in those
@@ -43,6 +45,8 @@ type Rows struct {
 	Columns int64  `json:"columns"`
 	// Key is the OID of the constraint or index that keeps the key unique. Between two, it may not have been.
 	Key uint32 `json:"key,omitempty"`
+	// Unique has the OIDs of the indexes that are unique at every moment, the key's first.
+	Unique []uint32 `json:"unique,omitempty"`
 	// Types has the OID of each column's type, or zero for a column that the log leaves out.
 	Types []uint32 `json:"types"`
 	// Formulas has the OID of each stored generated column's expression, by the column's index. Any change of the type gives another.
@@ -51,6 +55,10 @@ type Rows struct {
 	Libraries string `json:"libraries,omitempty"`
 	// Earlier is set while the table's columns are in doubt. It is Types as it was before that.
 	Earlier []uint32 `json:"earlier,omitzero"`
+	// Dropped may be set with Earlier. It has the name of each column that has gone since, which no other has had meanwhile.
+	Dropped map[int]string `json:"dropped,omitzero"`
+	// Unwritten is set for a new partition that has never had a row. It is never logged.
+	Unwritten bool `json:"-"`
 	// Spelled lists the types whose Spellings the rows depend on.
 	Spelled []uint32 `json:"spelled,omitempty"`
 }

@@ -21,6 +21,22 @@ func (n *Scan) Derive(exprs []Expr) {
 	n.derivations, n.Derived = exprs, access.Derive(len(n.Table.Columns), formulas)
 }
 
+// RowOf gives a row of the table as the scan has it: with its derived columns, and without any that the table has gained since.
+func (n *Scan) RowOf(stored value.Row) value.Row {
+	if n.Derived != nil {
+		return n.Derived.Extend(stored)
+	}
+	return stored.Prefix(len(n.Table.Columns))
+}
+
+// RowRead is RowOf for a row that was read with the derived columns.
+func (n *Scan) RowRead(row value.Row) value.Row {
+	if n.Derived != nil {
+		return row
+	}
+	return row.Prefix(len(n.Table.Columns))
+}
+
 // checkedCell is a Column that fails on an unreadable value. An index or a route may meet one that the
 // plan which it was made for never does.
 type checkedCell struct{ index int }

@@ -136,6 +136,22 @@ func (r Row) AppendValues(dst []Value) []Value {
 	return dst
 }
 
+// Prefix is the row without any columns past the first n. No row stays no row.
+func (r Row) Prefix(n int) Row {
+	if r == "" || r.Len() <= n {
+		return r
+	}
+	return r.cut(n)
+}
+
+func (r Row) cut(n int) Row {
+	cells := make([]string, 0, 32)
+	for i := range n {
+		cells = append(cells, r.Cell(i))
+	}
+	return JoinCells(cells)
+}
+
 // Concat is the row with the columns of left, then those of right.
 func Concat(left, right Row) Row {
 	l, r := int(left.uint16At(0)), int(right.uint16At(0))

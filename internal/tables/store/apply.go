@@ -48,6 +48,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 			commit.Changes = d.appendChanges(commit.Changes)
 		}
 	}
+	tx.schema.partitioned().Complete(&commit, before.partitioned(), tx.schema.isEmpty)
 	if s.residence.steps > 0 {
 		s.evict()
 	}

@@ -18,6 +18,9 @@ type IndexUse struct {
 // IndexesFor describes the index that Read would use now for each range of a request. Its table must exist.
 func (s Snapshot) IndexesFor(request *access.Request) (uses []IndexUse) {
 	v, plan := s.schema.views[request.Table], inIndexTerms(request)
+	if t := s.schema.partitionsOf(v); t != nil {
+		v = s.schema.views[t.Sample(request)]
+	}
 	for i := range plan.Ranges {
 		p := v.choose(&plan.Ranges[i], plan.Order, v.partialAt(s.position) != nil, new(bounds))
 		uses = append(uses, IndexUse{Columns: p.index.columns, Automatic: p.index != v.primary && !v.declares(p.index.columns), Ideal: p.ideal(plan.Order)})

@@ -23,11 +23,11 @@ import (
 // Faults gives those that some tables have. It is nil if they have none.
 func (s Snapshot) Faults(tables []catalog.TableID) (faults map[catalog.TableID]access.Fault) {
 	for _, id := range tables {
-		if v := s.schema.views[id]; v != nil && !v.faults.Equal(access.Fault{}) {
+		if fault := s.schema.faultOf(id); !fault.Equal(access.Fault{}) {
 			if faults == nil {
 				faults = map[catalog.TableID]access.Fault{}
 			}
-			faults[id] = v.faults
+			faults[id] = fault
 		}
 	}
 	return faults

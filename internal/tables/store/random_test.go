@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -34,11 +35,27 @@ func checkRead(t *testing.T, reader access.Reader, m *model, request *access.Req
 	}
 }
 
+// widened copies rows. Those with a key get the table's new columns, which do not reshape it.
+func widened(table *catalog.Table, rows []value.Row) []value.Row {
+	rows = slices.Clone(rows)
+	for i := 0; i < len(rows) && len(table.Key) > 0; i++ {
+		values := rows[i].AppendValues(nil)
+		for _, c := range table.Columns[len(values):] {
+			values = append(values, value.Null)
+			if c.Missing != nil && !c.Dropped {
+				values[len(values)-1] = value.Stored(c.Type, *c.Missing)
+			}
+		}
+		rows[i] = value.NewRow(values...)
+	}
+	return rows
+}
+
 // checkCommit replays a commit's changes on the rows before it.
 func checkCommit(t *testing.T, before, after *model, commit entry.Commit) {
 	t.Helper()
 	for _, table := range after.catalog.Tables {
-		rows, reshaped := slices.Clone(before.rows[table.ID]), slices.Contains(commit.Reshaped, table.ID)
+		rows, reshaped := widened(table, before.rows[table.ID]), slices.Contains(commit.Reshaped, table.ID)
 		var added []value.Row
 		for _, c := range commit.Changes {
 			if c.Table != table.ID {

@@ -72,6 +72,9 @@ func (s Snapshot) read(request *access.Request, wait waiter, yield func(value.Ro
 	if v == nil {
 		return sqlerr.New(sqlerr.UndefinedTable, "relation with OID %d does not exist", request.Table)
 	}
+	if t := s.schema.partitionsOf(v); t != nil {
+		return t.Read(&patient{s, wait}, request, yield)
+	}
 	r := s.startReading(v, request, yield)
 	if wait != nil {
 		r.waits = patientWaits

@@ -9,6 +9,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/partition"
 )
 
 // schema is the catalog and the set of tables from one position on. A truncated table, or one
@@ -18,6 +19,8 @@ type schema struct {
 	catalog *catalog.Catalog
 	views   map[catalog.TableID]*view
 	older   atomic.Pointer[schema]
+	// partitions is made when it is first needed.
+	partitions atomic.Pointer[partition.Tables]
 }
 
 // at goes back to the schema of a readable position.
@@ -164,12 +167,16 @@ func (v *view) withoutRows() *view {
 	return v
 }
 
-// sameShape reports whether two views give the same rows.
+// sameShape reports whether a view gives the same rows as an earlier one. Rows with a key may have gained columns.
 func (v *view) sameShape(other *view) bool {
 	if !v.definition.Queried() || !other.definition.Queried() {
 		return v.definition.Queried() == other.definition.Queried()
 	}
-	return v.table == other.table && v.faults.Equal(other.faults) && slices.EqualFunc(v.definition.Columns, other.definition.Columns,
+	columns := v.definition.Columns
+	if len(v.definition.Key) > 0 {
+		columns = columns[:min(len(columns), len(other.definition.Columns))]
+	}
+	return v.table == other.table && v.faults.Equal(other.faults) && slices.EqualFunc(columns, other.definition.Columns,
 		func(a, b *catalog.Column) bool { return a.Dropped == b.Dropped && a.Type == b.Type })
 }
 

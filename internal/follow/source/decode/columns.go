@@ -37,7 +37,8 @@ func byName(table *catalog.Table, rel *relation) ([]int, error) {
 // byPlace gives the columns of a row that was written while its table's columns were changing. Their
 // names then prove nothing, since two may have been swapped. But fields come in the columns' order,
 // so their number is enough unless columns both came and went.
-func byPlace(rows *catalog.Rows, fields int) ([]int, error) {
+func byPlace(rows *catalog.Rows, rel *relation) ([]int, error) {
+	fields := len(rel.columns)
 	before, now := sentColumns(rows.Earlier), sentColumns(rows.Types)
 	added := len(rows.Types) - len(rows.Earlier)
 	switch onlyAdded := len(now) == len(before)+added && slices.Equal(now[:len(before)], before); {
@@ -47,8 +48,32 @@ func byPlace(rows *catalog.Rows, fields int) ([]int, error) {
 		return before, nil
 	case added == 0 && fields == len(now):
 		return now, nil
+	case rows.Dropped != nil:
+		return byDroppedNames(rows, rel)
 	}
-	return nil, errors.New("its columns changed in more than one way")
+	return nil, errAmbiguous
+}
+
+var errAmbiguous = errors.New("its columns changed in more than one way")
+
+// byDroppedNames is byPlace where names do show which of the dropped columns a row still had.
+func byDroppedNames(rows *catalog.Rows, rel *relation) (columns []int, err error) {
+	old := 0
+	for i, typ := range rows.Types {
+		name, dropped := rows.Dropped[i]
+		switch isNew := i >= len(rows.Earlier); {
+		case isNew && typ == 0, !isNew && !dropped && typ != rows.Earlier[i]:
+			return nil, errAmbiguous
+		case isNew:
+			columns = append(columns, i)
+		case typ != 0, dropped && slices.ContainsFunc(rel.columns, func(c sentColumn) bool { return c.name == name }):
+			columns, old = append(columns, i), old+1
+		}
+	}
+	if len(rel.columns) < old || len(rel.columns) > len(columns) {
+		return nil, errAmbiguous
+	}
+	return columns[:len(rel.columns)], nil
 }
 
 func sentColumns(types []uint32) (columns []int) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
@@ -24,7 +25,9 @@ type account struct {
 	// copying lists the marked tables of catalog, and lastMark is the greatest mark so far.
 	copying  []catalog.TableID
 	lastMark int64
-	spans    []span
+	// unpublished has the tables that await publication without a mark, and since when.
+	unpublished map[catalog.TableID]time.Time
+	spans       []span
 	// unproven has the doubts that start only if a commit lies where they could matter.
 	unproven []blindSpan
 	reload   *reload
@@ -48,12 +51,14 @@ func newAccount(cat *catalog.Catalog, reader uint64) *account {
 	return a
 }
 
-func (a *account) set(cat *catalog.Catalog) { a.catalog, a.copying = cat, cat.Copying() }
+func (a *account) set(cat *catalog.Catalog) {
+	a.catalog, a.copying, a.unpublished = cat, cat.Copying(), a.unpublishedIn(cat)
+}
 
 // learn takes a catalog that was just described, and what may have been otherwise until a position.
-func (a *account) learn(cat *catalog.Catalog, relabelled []string, doubt *catalog.Doubt, until lsn.Position) {
+func (a *account) learn(cat *catalog.Catalog, markTables func(*catalog.Catalog, int64), doubt *catalog.Doubt, until lsn.Position) {
 	a.lastMark++
-	markTables(a.catalog, cat, relabelled, a.lastMark)
+	markTables(cat, a.lastMark)
 	tables := tablesByID(cat)
 	for _, old := range a.catalog.Tables {
 		if now := tables[old.ID]; now != nil && followed(old) && (now.Copying == a.lastMark || !followed(now)) {
@@ -101,7 +106,7 @@ func (a *account) doubting(cat *catalog.Catalog) *catalog.Catalog {
 	for _, table := range cat.Tables {
 		if rows := cat.Stamp.Rows[table.ID]; rows != nil && rows.Earlier != nil && (doubt == nil || !slices.Contains(doubt.Names, table.Name)) {
 			cat.Stamp.Rows[table.ID] = new(*rows)
-			cat.Stamp.Rows[table.ID].Earlier = nil
+			cat.Stamp.Rows[table.ID].Earlier, cat.Stamp.Rows[table.ID].Dropped = nil, nil
 		}
 	}
 	return cat
@@ -217,7 +222,7 @@ func (a *account) log(ops []entry.Op) []entry.Op {
 			ops = append(ops, entry.Op{Kind: entry.Truncate, Table: table.ID})
 		}
 	}
-	a.logged, a.due, a.voided = a.unjudged(), false, nil
+	a.logged, a.due, a.voided = a.hidingUnpublished(a.unjudged()), false, nil
 	return append(ops, entry.Op{Kind: entry.SetCatalog, Catalog: a.logged})
 }
 

@@ -66,8 +66,8 @@ func TestRowsAreCopiedAgainIfTheLogMayHaveAPassingSpelling(t *testing.T) {
 	const tone = "CREATE TYPE tone AS ENUM ('low', 'high'); ALTER TABLE notes ADD tone tone"
 	for _, c := range [][]string{
 		{"notes tone", tone},
-		{"notes tone +notes", tone + "; ALTER TYPE tone RENAME VALUE 'low' TO 'deep'"},
-		{"mood notes +notes +diary", "ALTER TABLE notes ADD mood mood", "ALTER TYPE mood RENAME VALUE 'sad' TO 'low'"},
+		{"notes tone +notes", tone + "; INSERT INTO notes (id, tone) VALUES (1, 'low'); ALTER TYPE tone RENAME VALUE 'low' TO 'deep'"},
+		{"mood notes +notes +diary", "ALTER TABLE notes ADD mood mood; INSERT INTO notes (id, mood) VALUES (1, 'sad')", "ALTER TYPE mood RENAME VALUE 'sad' TO 'low'"},
 		{"mood +diary", "ALTER TYPE mood ADD VALUE 'glad'", "ALTER TYPE mood RENAME VALUE 'glad' TO 'merry'"},
 		{"duo notes +notes", "CREATE TYPE duo AS (x int, y int); ALTER TABLE notes ADD duo duo", "ALTER TYPE duo DROP ATTRIBUTE x"},
 	} {

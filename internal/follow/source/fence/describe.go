@@ -40,9 +40,15 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 		if stamp.Server, err = readServer(ctx, conn); err != nil {
 			return err
 		}
-		if stamp.Versions, _, err = readVersions(ctx, conn); err != nil {
+		var shares map[share]int64
+		if stamp.Versions, shares, err = readVersions(ctx, conn); err != nil {
 			return err
 		}
+		in, err := readRelations(ctx, conn, shares)
+		if err != nil {
+			return err
+		}
+		stamp.Namesakes = in.namesakes()
 		if stamp.Known, err = readKnown(ctx, conn, nil); err != nil {
 			return err
 		}
@@ -130,6 +136,7 @@ type description struct {
 	// coverage says which tables are followed, and rows what their rows depend on. A grant anywhere can change that.
 	coverage []coverage
 	rows     []byte
+	bounds   []printedBound
 }
 
 // coverage is a row of the view of that name.
@@ -161,6 +168,10 @@ func readDescription(ctx context.Context, conn *pgx.Conn, s scope) (d *descripti
 	}
 	rows, _ := conn.Query(ctx, "SELECT id, kind = 'p', coalesce(refusal, ''), coalesce(publication, '') FROM fanlight.coverage")
 	if d.coverage, err = pgx.CollectRows(rows, pgx.RowToStructByPos[coverage]); err != nil {
+		return nil, err
+	}
+	rows, _ = conn.Query(ctx, boundsSQL)
+	if d.bounds, err = pgx.CollectRows(rows, pgx.RowToStructByPos[printedBound]); err != nil {
 		return nil, err
 	}
 	var ids []uint32
@@ -243,6 +254,11 @@ func (d *description) cover(cat *catalog.Catalog) error {
 			if followed(table) {
 				table.Publication = c.Publication
 			}
+		}
+	}
+	for _, b := range d.bounds {
+		if table := tables[catalog.TableID(b.ID)]; table != nil && table.Bound == nil {
+			table.Bound = b.of(table)
 		}
 	}
 	err := json.Unmarshal(d.rows, cat.Stamp)

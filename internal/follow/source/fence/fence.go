@@ -73,6 +73,9 @@ type Fence struct {
 	pace, tickPace *rate.Limiter
 	surveyor       *surveyor
 
+	// labelSearchLimit is longer in tests.
+	labelSearchLimit time.Duration
+
 	watch   *watch
 	account *account
 	// inventory goes with the account's stamp. It is nil until the first look.
@@ -109,6 +112,7 @@ func New(config Config) *Fence {
 		config: config, pool: config.Lookout.pool, nudger: newNudger(), pace: rate.NewLimiter(rate.Every(describeEvery), describeBurst),
 		tickPace: rate.NewLimiter(rate.Every(tickEvery), tickBurst), surveyor: newSurveyor(config.Catalog.Zones),
 		account: newAccount(config.Catalog, rand.Uint64()|1), passed: config.Catalog, changed: make(chan struct{}), stirred: make(chan struct{}, 1),
+		labelSearchLimit: labelSearchLimit,
 	}
 }
 
@@ -222,6 +226,9 @@ func (f *Fence) round(ctx context.Context) (int, error) {
 	looks := rezoned || t.raised() || f.lookedAt.IsZero() || len(f.account.catalog.Stamp.Unread) > 0 && time.Since(f.lookedAt) >= idleEvery
 	if err == nil && looks {
 		err = f.look(ctx, &t.alarm)
+	}
+	if err == nil {
+		err = f.checkUnpublished(ctx)
 	}
 	if err != nil {
 		f.owed = t.alarm

@@ -122,7 +122,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 // conclude ends the transaction of a look that has nothing to learn.
 func (f *finding) conclude(ctx context.Context, conn *pgx.Conn) (err error) {
 	if f.earlier == nil {
-		if f.inventory, err = readInventory(ctx, conn, f.shares); err != nil {
+		if f.inventory, err = readInventory(ctx, conn, f.shares, nil); err != nil {
 			return err
 		}
 	}
@@ -132,10 +132,10 @@ func (f *finding) conclude(ctx context.Context, conn *pgx.Conn) (err error) {
 
 // describe ends the work of a look's transaction.
 func (f *finding) describe(ctx context.Context, conn *pgx.Conn) (_ *description, err error) {
-	if f.inventory, err = readInventory(ctx, conn, f.shares); err != nil {
+	if f.inventory, err = readInventory(ctx, conn, f.shares, f.earlier); err != nil {
 		return nil, err
 	}
-	if err = f.readSteady(ctx, conn); err != nil {
+	if err = f.readHistories(ctx, conn); err != nil {
 		return nil, err
 	}
 	if f.known, err = readKnown(ctx, conn, f.before.Stamp.Known); err != nil {
@@ -157,6 +157,21 @@ func (f *finding) describe(ctx context.Context, conn *pgx.Conn) (_ *description,
 	return readDescription(ctx, conn, f.scope())
 }
 
+// judgeTables first completes the histories with what only new partitions can tell, once the look's transaction has ended.
+func (f *finding) judgeTables(ctx context.Context, conn *pgx.Conn, after *catalog.Catalog) error {
+	if err := f.readUnwritten(ctx, conn, after); err != nil {
+		return err
+	}
+	if err := f.readNewPartitions(ctx, conn, after); err != nil {
+		return err
+	}
+	f.verdicts = map[catalog.TableID]tableVerdict{}
+	for id, h := range f.tables {
+		f.verdicts[id] = h.judge()
+	}
+	return nil
+}
+
 // learn describes what has changed, and ends the look's transaction. The first time, it also takes over the doubt at the head.
 func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	conn := f.watch.conn
@@ -172,10 +187,15 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		return err
 	}
 	stamp := &catalog.Stamp{Versions: found.versions, Known: found.known, Server: f.watch.server, LoadedMicros: found.before.Stamp.LoadedMicros}
+	stamp.Namesakes = found.inventory.namesakes()
 	cat, err := read.assemble(found.before, stamp, settings)
 	if err != nil {
 		return err
 	}
+	if err := found.judgeTables(ctx, conn, cat); err != nil {
+		return err
+	}
+	found.searchLabels(ctx, f.pool, cat, f.labelSearchLimit)
 	if found.reloaded {
 		stamp.LoadedMicros = f.watch.loadedMicros
 	}
@@ -201,7 +221,8 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	if first {
 		doubt = doubt.Join(f.account.inherit(found.before))
 	}
-	if f.account.learn(cat, found.relabelled, doubt, until); len(found.steady)+len(found.harmless) > 0 {
+	f.account.learn(cat, found.markTables, doubt, until)
+	if found.spares(cat) {
 		f.account.restamp(until)
 	}
 	if f.account.due {

@@ -1,22 +1,25 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// inventory is what one look saw of each relation and each row of settings, by identity. A stamp has only bare names.
+// inventory is what one look saw of each relation and each row of settings, by identity. A stamp has only digests.
 //
 // It is never logged. The places of rows mean something only while the slot keeps their next versions, so only for the
-// reader that has looked at every change since. A new reader has none for its first look, and judges by name.
+// reader that has looked at every change since. A new reader has none for its first look, and counts no updates.
 type inventory struct {
 	relations map[uint32]relation
 	presets   []preset
+	// columns has those of each table, and formerNames the names that they have had and that still have dead rows.
+	columns     map[uint32][]columnRow
+	formerNames map[uint32][]string
 	// shares has each relation's part of the versions of its name.
 	shares map[share]int64
 }
@@ -33,12 +36,17 @@ type relation struct {
 	Schema, Name string
 	IsTable      bool
 	File         uint32
-	// At is where the row is in CatalogFile, and Version its part of the relation's share.
-	At                    pgtype.TID
-	CatalogFile           uint32
-	Version               int64
-	Columns, Checks       int
-	HasTriggers, HasHeirs bool
+	rowVersion
+	Columns, Checks                 int
+	HasTriggers, HasHeirs, HasToast bool
+}
+
+// columnRow is a row of pg_attribute.
+type columnRow struct {
+	Table                           uint32
+	Name                            string
+	Dropped, HasDefault, HasMissing bool
+	rowVersion
 }
 
 func (r relation) place() catalog.Place { return catalog.Place{Schema: r.Schema, Name: r.Name} }
@@ -47,14 +55,13 @@ func (r relation) place() catalog.Place { return catalog.Place{Schema: r.Schema,
 type preset struct {
 	Role, Database uint32
 	RoleName       string
-	At             pgtype.TID
-	CatalogFile    uint32
-	Version        int64
+	rowVersion
 	// Bearing is a digest of the settings that a plan could read. It is empty if there is none.
 	Bearing string
 }
 
-func readInventory(ctx context.Context, conn *pgx.Conn, shares map[share]int64) (*inventory, error) {
+// readRelations gives an inventory without columns or settings.
+func readRelations(ctx context.Context, conn *pgx.Conn, shares map[share]int64) (*inventory, error) {
 	rows, _ := conn.Query(ctx, relationsSQL)
 	relations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[relation])
 	if err != nil {
@@ -64,9 +71,85 @@ func readInventory(ctx context.Context, conn *pgx.Conn, shares map[share]int64) 
 	for _, r := range relations {
 		in.relations[r.ID] = r
 	}
-	rows, _ = conn.Query(ctx, presetsSQL)
+	return in, nil
+}
+
+func readInventory(ctx context.Context, conn *pgx.Conn, shares map[share]int64, earlier *inventory) (*inventory, error) {
+	in, err := readRelations(ctx, conn, shares)
+	if err != nil {
+		return nil, err
+	}
+	if err := in.readColumns(ctx, conn, cmp.Or(earlier, &inventory{})); err != nil {
+		return nil, err
+	}
+	rows, _ := conn.Query(ctx, presetsSQL)
 	in.presets, err = pgx.CollectRows(rows, pgx.RowToStructByPos[preset])
 	return in, err
+}
+
+// readColumns reads only those of the tables that have changed.
+func (in *inventory) readColumns(ctx context.Context, conn *pgx.Conn, earlier *inventory) error {
+	in.columns, in.formerNames = make(map[uint32][]columnRow, len(in.relations)), map[uint32][]string{}
+	var unread []uint32
+	for id, r := range in.relations {
+		if names := earlier.formerNames[id]; names != nil {
+			in.formerNames[id] = names
+		}
+		if own := (share{kindRelation, id}); earlier.shares[own] == in.shares[own] {
+			in.columns[id] = earlier.columns[id]
+		} else if r.IsTable {
+			unread = append(unread, id)
+		}
+	}
+	rows, _ := conn.Query(ctx, columnsSQL, unread)
+	columns, err := pgx.CollectRows(rows, pgx.RowToStructByPos[columnRow])
+	for _, c := range columns {
+		in.columns[c.Table] = append(in.columns[c.Table], c)
+	}
+	return err
+}
+
+// namesakes gives a stamp's Namesakes.
+func (in *inventory) namesakes() map[string][]int64 {
+	byName := map[string][]int64{}
+	for id, r := range in.relations {
+		if version, found := in.shares[share{kindRelation, id}]; found {
+			byName[r.Name] = append(byName[r.Name], version)
+		}
+	}
+	for name, versions := range byName {
+		slices.Sort(versions)
+		if len(versions) == 1 {
+			delete(byName, name)
+		}
+	}
+	return byName
+}
+
+// placeByStamp narrows changed names for a reader that has no earlier inventory. A relation whose share the stamp has is
+// as it was. It gives the places of the others that have such a namesake, and the names that are left.
+func (f *finding) placeByStamp(names []string) (places []catalog.Place, left []string) {
+	if f.earlier != nil || len(names) == 0 {
+		return nil, names
+	}
+	stamp, asked := f.before.Stamp, setOf(names)
+	same, narrowed := map[catalog.Place]bool{}, map[string]bool{}
+	for id, r := range f.inventory.relations {
+		version := f.shares[share{kindRelation, id}]
+		known := version != 0 && (stamp.Versions[kindRelation+" "+r.Name] == version || slices.Contains(stamp.Namesakes[r.Name], version))
+		if known && asked[r.Name] && !slices.Contains(f.passing[kindRelation], r.Name) {
+			same[r.place()], narrowed[r.Name] = true, true
+		}
+		places = append(places, r.place())
+	}
+	for _, t := range f.before.Tables {
+		places = append(places, t.Place())
+	}
+	for _, v := range f.before.Views {
+		places = append(places, v.Place())
+	}
+	places = slices.DeleteFunc(places, func(p catalog.Place) bool { return !narrowed[p.Name] || same[p] })
+	return places, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return narrowed[name] })
 }
 
 // changedSince lists the relations that have come or gone, or whose rows of a kind have other versions.

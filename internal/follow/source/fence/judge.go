@@ -27,10 +27,15 @@ type finding struct {
 	// earlier is the inventory of the last look, if this reader made that. This look takes one if it has anything to learn.
 	earlier, inventory *inventory
 	shares             map[share]int64
-	// steady has the changed tables whose two descriptions show all that they were, and harmless the roles whose
-	// changed settings no plan can read.
-	steady   map[uint32]bool
-	harmless map[string]bool
+	// tables and presets have the histories of changed tables, and of roles' changed settings, as far as those are known.
+	tables   map[catalog.TableID]*tableHistory
+	presets  map[string][]*presetHistory
+	verdicts map[catalog.TableID]tableVerdict
+	// unwritten has new partitions that have never had a row.
+	unwritten map[catalog.TableID]bool
+	respelled map[uint32]respelling
+	// unlabelled has the tables in which no row has a renamed label, with the columns that could have.
+	unlabelled map[catalog.TableID][]int
 	// relabelled lists the enums' labels that may have been renamed, as the stamp's Spellings has them.
 	relabelled []string
 	// unwatched is the look's snapshot, if roles may have had other attributes unseen.
@@ -39,6 +44,42 @@ type finding struct {
 	reloaded bool
 	// zones is what the last survey found.
 	zones string
+}
+
+// verdict is for a relation that has changed.
+func (f *finding) verdict(id catalog.TableID) tableVerdict {
+	if v, judged := f.verdicts[id]; judged {
+		return v
+	}
+	return tableVerdict{answer: unknown}
+}
+
+// settingsOf answers for those that a plan could read, of a role whose settings have changed.
+func (f *finding) settingsOf(role string) answer {
+	histories, read := f.presets[role]
+	if !read || slices.Contains(f.passing[kindSettings], role) {
+		return unknown
+	}
+	all := unchanged
+	for _, h := range histories {
+		all = max(all, h.judge())
+	}
+	return all
+}
+
+// spares reports whether the look may have spared something that a reader with the old stamp would doubt or copy.
+func (f *finding) spares(after *catalog.Catalog) bool {
+	for _, v := range f.verdicts {
+		if v.answer != unknown {
+			return true
+		}
+	}
+	for id, rows := range after.Stamp.Rows {
+		if old := f.before.Stamp.Rows[id]; old != nil && old.Key != rows.Key {
+			return true
+		}
+	}
+	return len(f.presets) > 0
 }
 
 func (f *finding) cameOrWent(kind string) func(name string) bool {
@@ -130,11 +171,13 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 		}
 	}
 	ids, names := f.changed(kindRelation)
+	places, names := f.placeByStamp(names)
+	places = append(places, f.places(slices.DeleteFunc(ids, func(id uint32) bool { return f.verdict(catalog.TableID(id)).answer != unknown }))...)
 	schema := catalog.Doubt{Reason: catalog.ReasonSchema, Names: slices.Concat(f.newcomers.narrow(c[kindName], after), c[kindOrder], f.before.Stamp.Unread,
 		slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !read[name] }))}
 	schema.Names = slices.DeleteFunc(schema.Names, func(name string) bool { return slices.Contains(after.Stamp.Unread, name) })
-	parts := map[string][]catalog.Part{}
-	for _, place := range f.places(slices.DeleteFunc(ids, func(id uint32) bool { return f.steady[id] })) {
+	parts := f.doubtedColumns(after)
+	for _, place := range places {
 		if !read[place.Name] || slices.Contains(after.Stamp.Unread, place.Name) {
 			continue
 		}
@@ -151,14 +194,29 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 		roles.Roles = append(roles.Roles, databaseOwner)
 		roles.Names = bareNames(relationsWhere(after, mentions([]string{databaseOwner})))
 	}
-	settings := slices.DeleteFunc(slices.Clone(c[kindSettings]), func(role string) bool { return f.harmless[role] })
+	settings := slices.DeleteFunc(slices.Clone(c[kindSettings]), func(role string) bool { return f.settingsOf(role) == unchanged })
 	doubt := catalog.QueryDifferences(withoutMarks(f.before), f.newcomers.leftOut(withoutMarks(after))).Join(catalog.DoubtOfParts(parts))
 	for _, d := range []*catalog.Doubt{&schema, &roles, settingsDoubt(settings)} {
 		if d.Everyone || len(d.Names)+len(d.Roles) > 0 {
 			doubt = doubt.Join(d)
 		}
 	}
-	return doubt
+	return after.WithAncestors(doubt, f.unwritten)
+}
+
+// doubtedColumns gives, by their tables' names, those whose two descriptions do not show all that they were.
+func (f *finding) doubtedColumns(after *catalog.Catalog) map[string][]catalog.Part {
+	parts := map[string][]catalog.Part{}
+	for _, table := range after.Tables {
+		names := slices.Clip(f.verdicts[table.ID].doubted)
+		for _, i := range f.unlabelled[table.ID] {
+			names = append(names, table.Columns[i].Name)
+		}
+		for _, name := range names {
+			parts[table.Name] = append(parts[table.Name], catalog.Part{Schema: table.Schema, Column: name})
+		}
+	}
+	return parts
 }
 
 // settingsDoubt gives all who run under the settings of some roles. The empty name is everyone's.

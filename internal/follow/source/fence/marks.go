@@ -2,53 +2,93 @@ package fence
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // markTables completes a catalog that was just described. Each table whose stored rows may no longer be the
 // database's gets the mark, and any other keeps the mark that it had.
-func markTables(before, after *catalog.Catalog, relabelled []string, mark int64) {
-	tables, respelled := tablesByID(before), respelledTypes(before.Stamp, after.Stamp, relabelled)
+func (f *finding) markTables(after *catalog.Catalog, mark int64) {
+	tables := tablesByID(f.before)
 	for _, table := range after.Tables {
-		old, rows, oldRows := tables[table.ID], after.Stamp.Rows[table.ID], before.Stamp.Rows[table.ID]
-		switch table.CopyFailure, table.Drifted = "", nil; {
-		case rows == nil:
+		c := tableChange{old: tables[table.ID], now: table, oldRows: f.before.Stamp.Rows[table.ID], rows: after.Stamp.Rows[table.ID], verdict: f.verdict(table.ID)}
+		table.CopyFailure, table.Drifted = "", nil
+		switch {
+		case c.rows == nil:
 			continue
-		case oldRows == nil:
-			table.Copying = mark
+		case c.oldRows == nil || awaitsPublication(f.before, c.old):
+			if !f.unwritten[table.ID] {
+				table.Copying = mark
+			}
+			c.rows.Unwritten = f.unwritten[table.ID]
 			continue
-		case !sameRows(old, table, oldRows, rows) || slices.ContainsFunc(rows.Spelled, func(id uint32) bool { return respelled[id] }):
+		case !c.sameRows() || f.respells(c.rows) && (f.unlabelled[table.ID] == nil || c.old.Copying != 0):
 			table.Copying = mark
 		default:
-			table.Copying, table.CopyFailure, table.Drifted = old.Copying, old.CopyFailure, old.Drifted
+			table.Copying, table.CopyFailure, table.Drifted = c.old.Copying, c.old.CopyFailure, c.old.Drifted
 		}
-		if rows.Earlier = oldRows.Earlier; rows.Earlier == nil && rows.Columns != oldRows.Columns {
-			rows.Earlier = append([]uint32{}, oldRows.Types...)
-		}
+		c.noteEarlierColumns()
 	}
 	after.FitBacklog()
 }
 
-// sameRows reports whether the log has carried every change to what a table's rows read as.
+// tableChange is a table that is followed at two looks.
+type tableChange struct {
+	old, now      *catalog.Table
+	oldRows, rows *catalog.Rows
+	verdict       tableVerdict
+}
+
+// noteEarlierColumns tells the decoder how to read the rows that were written before the look.
+func (c *tableChange) noteEarlierColumns() {
+	old, rows := c.oldRows, c.rows
+	switch {
+	case rows.Columns == old.Columns:
+		rows.Earlier, rows.Dropped = old.Earlier, old.Dropped
+	case old.Earlier == nil:
+		rows.Earlier, rows.Dropped = append([]uint32{}, old.Types...), c.verdict.dropped
+	case old.Dropped != nil && len(old.Dropped) == 0:
+		rows.Earlier, rows.Dropped = old.Earlier, c.verdict.dropped
+	default:
+		rows.Earlier = old.Earlier
+	}
+}
+
+// sameRows reports whether the log has carried every change to what the table's rows read as.
 //
 // TRUNCATE, CLUSTER and VACUUM FULL give a table a new file too, but a rewrite that computes new values
 // also changes a column. Rows without a key are told apart by all their columns. After any change of
 // its type or its libraries, a column that nodes compute must be compared with the stored values again.
-func sameRows(old, table *catalog.Table, oldRows, rows *catalog.Rows) bool {
-	if old.Publication != table.Publication || !slices.Equal(old.Key, table.Key) || rows.Key != oldRows.Key || len(old.Columns) > len(table.Columns) ||
-		rows.File != oldRows.File && rows.Columns != oldRows.Columns || len(table.Key) == 0 && !slices.Equal(oldRows.Types, rows.Types) {
+func (c *tableChange) sameRows() bool {
+	old, table, oldRows, rows := c.old, c.now, c.oldRows, c.rows
+	if old.Publication != table.Publication || !c.sameKey() || len(old.Columns) > len(table.Columns) || len(table.Key) == 0 && !slices.Equal(oldRows.Types, rows.Types) {
+		return false
+	}
+	rewritten := rows.File != oldRows.File && rows.Columns != oldRows.Columns
+	if rewritten && !c.onlyStoredDefaults() {
 		return false
 	}
 	for i, was := range old.Columns {
 		if is := table.Columns[i]; !is.Dropped && (!catalog.SameValues(oldRows.Types[i], rows.Types[i]) ||
 			is.Generated != "" && (oldRows.Formulas[i] != rows.Formulas[i] || oldRows.Formulas[i] != 0 && oldRows.Libraries != rows.Libraries) ||
-			(was.Generated == "") != (is.Generated == "") || oldRows.Types[i] == rows.Types[i] && was.Type.Base != is.Type.Base || !sameMissing(was, is)) {
+			(was.Generated == "") != (is.Generated == "") || oldRows.Types[i] == rows.Types[i] && was.Type.Base != is.Type.Base || !rewritten && !sameMissing(was, is)) {
 			return false
 		}
 	}
 	return true
+}
+
+// sameKey reports whether the same columns have been unique all along. They have if their new index already was at the last look.
+func (c *tableChange) sameKey() bool {
+	old, rows := c.oldRows, c.rows
+	moved := old.Key != 0 && len(c.now.Key) > 0 && rows.Columns == old.Columns && len(rows.Unique) > 0 && slices.Contains(old.Unique, rows.Unique[0])
+	return slices.Equal(c.old.Key, c.now.Key) && (rows.Key == old.Key || moved)
+}
+
+// onlyStoredDefaults reports whether a rewrite has changed the columns only by forgetting the values of older rows, which
+// nodes keep. Rows that have yet to reach them would need those.
+func (c *tableChange) onlyStoredDefaults() bool {
+	return c.verdict.answer == changed && c.oldRows.Earlier == nil && c.old.Copying == 0
 }
 
 // sameMissing reports whether the rows that are older than a column have the same value in it. A crash can
@@ -61,27 +101,6 @@ func sameMissing(was, is *catalog.Column) bool {
 	return *was.Missing == *is.Missing || is.Type.Naming
 }
 
-// respelledTypes gives the types whose values may have been printed in another way since a stamp. The log has
-// each row as it printed when it was written, so that includes a label that was added, used and renamed.
-func respelledTypes(before, after *catalog.Stamp, relabelled []string) map[uint32]bool {
-	types := map[uint32]bool{}
-	for id, items := range after.Spellings {
-		old := map[string]bool{}
-		for _, item := range before.Spellings[id] {
-			old[item] = true
-		}
-		for _, item := range items {
-			// A composite type has one item, which lists its attributes. Nothing shows what a new one has been.
-			if !old[item] && (strings.HasPrefix(item, "{") || slices.Contains(relabelled, item)) {
-				types[id] = true
-			}
-			delete(old, item)
-		}
-		types[id] = types[id] || len(old) > 0
-	}
-	return types
-}
-
 // withMarks gives a catalog in which some tables have another mark.
 func withMarks(cat *catalog.Catalog, mark int64, ids ...catalog.TableID) *catalog.Catalog {
 	return withFailure(cat, mark, "", ids...)
@@ -89,10 +108,10 @@ func withMarks(cat *catalog.Catalog, mark int64, ids ...catalog.TableID) *catalo
 
 // withFailure is withMarks that also says how their copies fail.
 func withFailure(cat *catalog.Catalog, mark int64, failure string, ids ...catalog.TableID) *catalog.Catalog {
-	marked := *cat
+	marked, chosen := *cat, setOf(ids)
 	marked.Tables = slices.Clone(cat.Tables)
 	for i, table := range marked.Tables {
-		if slices.Contains(ids, table.ID) {
+		if chosen[table.ID] {
 			marked.Tables[i] = new(*table)
 			marked.Tables[i].Copying, marked.Tables[i].CopyFailure, marked.Tables[i].Drifted = mark, failure, nil
 		}

@@ -20,6 +20,13 @@ func TestATruncationDisturbsNobody(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec("TRUNCATE notes")
+	check(t, r.nothingFound())
+}
+
+func TestTwoGrantsAtOnceDisturbNobodyElse(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec("GRANT INSERT ON notes TO barred; GRANT INSERT ON notes TO auditor")
 	testkit.KnownBug(t, "promises-8", r.nothingFound())
 }
 

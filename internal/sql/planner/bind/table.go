@@ -99,8 +99,8 @@ func refuseFor(object, reason string) {
 
 // rowsOf reads the rows of a table that the reader may see, with those of its descendants.
 func (s *scope) rowsOf(t *catalog.Table, descendants bool) (logical.Rel, []*logical.Var) {
-	if !t.Partitioned && (len(t.Children) == 0 || !descendants) {
-		scan := s.newScan(t)
+	if scanned := s.asOneScan(t, descendants); scanned != nil {
+		scan := s.newScan(scanned)
 		s.markSecrets(t, scan.Vars)
 		s.secure(scan, t, scan.Vars, "SELECT")
 		return scan, scan.Vars
@@ -133,6 +133,17 @@ func (s *scope) rowsOf(t *catalog.Table, descendants bool) (logical.Rel, []*logi
 	return union, union.Vars
 }
 
+// asOneScan gives the table that has all those rows, or nil if they take a union.
+func (s *scope) asOneScan(t *catalog.Table, descendants bool) *catalog.Table {
+	switch {
+	case t.Partitioned && descendants:
+		return s.catalog.AsOne(t)
+	case t.Partitioned, descendants && len(t.Children) > 0:
+		return nil
+	}
+	return t
+}
+
 func generatesAlike(parent, child *catalog.Table) bool {
 	return !slices.ContainsFunc(parent.Columns, func(c *catalog.Column) bool {
 		i := child.ColumnIndex(c.Name)
@@ -149,6 +160,7 @@ func (s *scope) rowEntry(t *catalog.Table, row []*logical.Var) *entry {
 			continue
 		}
 		named := &column{name: c.Name, operand: operand{expr: s.cell(t, row, i), typ: c.Type, domain: c.Domain, collation: c.Collation}}
+		named.onUse = func() { s.catalog.NoteColumn(c.Name) }
 		e.columns = append(e.columns, named)
 		if c.Generated != "" {
 			generated = append(generated, named)
@@ -199,11 +211,9 @@ func (s *scope) overRow(t *catalog.Table, row []*logical.Var) *scope {
 func (s *scope) tableEntry(t *catalog.Table, row []*logical.Var, alias *pg.Alias) *entry {
 	e, denial := s.rowEntry(t, row), s.denial
 	for _, c := range e.columns {
-		definition, unsupported := t.Columns[t.ColumnIndex(c.name)], c.onUse
+		definition, use := t.Columns[t.ColumnIndex(c.name)], c.onUse
 		c.onUse = func() {
-			if unsupported != nil {
-				unsupported()
-			}
+			use()
 			e.read = true
 			denial.require(s.reader.MayColumn("SELECT", &t.Object, definition), "table", t.Name)
 		}

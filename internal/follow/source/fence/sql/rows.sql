@@ -15,6 +15,8 @@ WITH RECURSIVE columns AS MATERIALIZED (
 )
 SELECT json_build_object(
   'rows', (SELECT json_object_agg(c.oid, json_build_object('file', relfilenode::int8, 'columns', digest, 'types', types, 'spelled', s.parts, 'formulas', formulas,
+      'unique', (SELECT array_agg(indexrelid::int8 ORDER BY CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END DESC, indexrelid)
+        FROM pg_index WHERE indrelid = c.oid AND indisvalid AND indisunique AND indimmediate),
       'key', (SELECT coalesce(k.oid, indexrelid)::int8 FROM pg_index
         LEFT JOIN pg_constraint k ON conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')
         WHERE indrelid = c.oid AND indisvalid AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END)))

@@ -31,6 +31,20 @@ func (r *rig) parts() string {
 	return strings.Join(slices.Compact(found), " ")
 }
 
+// execTicking ticks at each empty statement, and ends the doubts and the copies.
+func (r *rig) execTicking(statements []string) {
+	r.t.Helper()
+	for _, sql := range statements {
+		if sql == "" {
+			r.findings()
+		} else {
+			r.exec(sql)
+		}
+	}
+}
+
+const newBranch = "CREATE TABLE a PARTITION OF visits DEFAULT PARTITION BY RANGE (yr); CREATE TABLE b PARTITION OF a DEFAULT"
+
 // Each case has what must be found, and then its transactions, all between two ticks. A tick comes at "".
 var partCases = [][]string{
 	{"public.notes+c", "ALTER TABLE notes ADD c int"},
@@ -46,6 +60,14 @@ var partCases = [][]string{
 	{"", "ALTER TABLE private ADD FOREIGN KEY (id) REFERENCES teams"},
 	{"", "ALTER DATABASE THIS SET work_mem = 100", "ALTER ROLE clerk SET statement_timeout = '8s'"},
 	{"", "ALTER DATABASE THIS SET search_path = early", "", "ALTER DATABASE THIS SET work_mem = 100"},
+	{"", "TRUNCATE notes", "", "VACUUM FULL notes", "", "CLUSTER notes USING notes_pkey"},
+	{"", "ALTER TABLE notes ALTER a SET DEFAULT 'a', ALTER b SET STATISTICS 5"},
+	{"public.notes+a", "ALTER TABLE notes DROP a"},
+	{"public.notes+a public.notes+z", "ALTER TABLE notes RENAME a TO z"},
+	{"public.notes+a public.notes+b", "ALTER TABLE notes ALTER a SET NOT NULL, ALTER b TYPE varchar(20)"},
+	{"public.notes+a public.notes+c", "ALTER TABLE notes DROP a", "", "ALTER TABLE notes ADD c int"},
+	{"public.visits_31", "CREATE TABLE visits_31 PARTITION OF visits FOR VALUES IN (2031)"},
+	{"public.a public.b", newBranch},
 	{"early.teams", "CREATE TABLE early.teams (id int PRIMARY KEY)"},
 	{".teams public.teams", "ALTER SCHEMA public RENAME TO x; ALTER SCHEMA x RENAME TO public"},
 
@@ -57,8 +79,16 @@ var partCases = [][]string{
 	{"public.notes public.notes+c", "ALTER TABLE notes ADD c int, OWNER TO barred", "ALTER TABLE notes OWNER TO clerk", "VACUUM FULL pg_class"},
 	{"public.notes public.notes+c", "ALTER POLICY seen ON notes TO barred", "ALTER POLICY seen ON notes TO PUBLIC; ALTER TABLE notes ADD c int"},
 	{"notes", "CREATE POLICY bar ON notes USING (true)", "DROP POLICY bar ON notes; ALTER TABLE notes ADD c int"},
-	{"public.notes public.notes+c", "GRANT SELECT (a) ON notes TO barred", "REVOKE SELECT (a) ON notes FROM barred; ALTER TABLE notes ADD c int"},
+	{"public.notes+a public.notes+c", "GRANT SELECT (a) ON notes TO barred", "REVOKE SELECT (a) ON notes FROM barred; ALTER TABLE notes ADD c int"},
 	{"notes", "CREATE POLICY adding ON notes USING (true)", "DROP POLICY adding ON notes; CREATE POLICY adding ON notes FOR UPDATE USING (true)"},
+	{"public.notes", "REVOKE SELECT ON notes FROM authenticated", "GRANT SELECT ON notes TO authenticated; TRUNCATE notes"},
+	{"public.notes", "ALTER TABLE notes RENAME a TO code", "ALTER TABLE notes RENAME code TO a"},
+	{"public.notes+a", "ALTER TABLE notes ALTER a SET NOT NULL", "ALTER TABLE notes ALTER a DROP NOT NULL"},
+	{"public.notes+a public.notes+b", "ALTER TABLE notes DROP a", "", "ALTER TABLE notes RENAME b TO a", "ALTER TABLE notes RENAME a TO b"},
+	{"public.a public.b public.visits", newBranch, "INSERT INTO visits VALUES (1)"},
+	{"public.a public.b public.visits", newBranch, "INSERT INTO visits VALUES (1)", "TRUNCATE b"},
+	{"public.a public.b public.visits", newBranch, "INSERT INTO visits VALUES (1)", "DELETE FROM b", "VACUUM b"},
+	{"a public.b public.visits", newBranch, "INSERT INTO visits VALUES (1)", "", "ALTER TABLE a DETACH PARTITION b", "ALTER TABLE a ATTACH PARTITION b DEFAULT"},
 	{"teams", "CREATE TABLE heir () INHERITS (teams)", "DROP TABLE heir"},
 	{"public.teams", "ALTER TABLE teams ENABLE ROW LEVEL SECURITY, ADD CHECK (id > 0)", "ALTER TABLE teams DISABLE ROW LEVEL SECURITY"},
 	{"everyone", "ALTER DATABASE THIS SET search_path = early", "ALTER DATABASE THIS SET work_mem = 100", "ALTER DATABASE THIS RESET search_path"},
@@ -74,13 +104,7 @@ func TestOnlyWhatAChangeConcernsIsDoubted(t *testing.T) {
 		t.Run(strings.Join(c[1:], ", "), func(t *testing.T) {
 			r := newRig(t, server, true)
 			defer r.close()
-			for _, sql := range c[1:] {
-				if sql == "" {
-					r.findings()
-				} else {
-					r.exec(sql)
-				}
-			}
+			r.execTicking(c[1:])
 			got := r.parts()
 			if strings.HasPrefix(c[1], "ALTER SCHEMA") { // So is all else in it.
 				got = strings.Join(slices.DeleteFunc(strings.Fields(got), func(part string) bool { return !strings.HasSuffix(part, "teams") }), " ")
@@ -102,6 +126,23 @@ func TestANewReaderCountsNoUpdates(t *testing.T) {
 	r.exec("ALTER TABLE notes ADD c int")
 	if r.start(r.account.catalog); r.parts() != "notes" {
 		t.Error("only a part of the table is in doubt")
+	}
+}
+
+func TestANewReaderSparesUnchangedNamesakes(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	for _, c := range [][2]string{
+		{"CREATE VIEW early.teams AS SELECT 1", "early.teams"},
+		{"GRANT SELECT ON early.teams TO anon; REVOKE SELECT ON early.teams FROM anon", "early.teams"},
+		{"GRANT SELECT ON teams TO anon; REVOKE SELECT ON teams FROM anon", "public.teams"},
+		{"GRANT SELECT ON early.teams TO anon; CREATE POLICY bar ON teams; DROP POLICY bar ON teams", "teams"},
+	} {
+		r.exec(c[0])
+		r.start(r.account.catalog)
+		if got := r.parts(); got != c[1] {
+			t.Errorf("after %s found %q, want %q", c[0], got, c[1])
+		}
 	}
 }
 

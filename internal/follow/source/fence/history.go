@@ -1,0 +1,172 @@
+package fence
+
+import (
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+)
+
+// A row with a new version may have had any value in between, as after REVOKE and GRANT. But the slot keeps the versions
+// that the reader has not yet answered for, and they can be counted. A row that was updated once has had only the two
+// values that were seen. This file judges such counts, and does no I/O. journal/harmless-migrations.md has the assumptions.
+
+// answer says what something did between two looks. The greater of two holds for both together.
+type answer uint8
+
+const (
+	unchanged answer = iota
+	// changed is for what went straight from the state that one look saw to that of the next.
+	changed
+	// unknown is for what may have had any third state.
+	unknown
+)
+
+// rowVersion is one version of a row of PostgreSQL's catalogs.
+type rowVersion struct {
+	// At is where it is in CatalogFile, and Version its part of a digest in sql/versions.sql.
+	At          pgtype.TID
+	CatalogFile uint32
+	Version     int64
+}
+
+// rowHistory is a row's versions at two looks, and at most how many updates lie between. That is zero if it is not known.
+type rowHistory struct {
+	old, now rowVersion
+	updates  int
+}
+
+// judge takes the number of updates that are known to have changed only what the descriptions show.
+func (h rowHistory) judge(explained int) answer {
+	switch {
+	case h.old.Version == h.now.Version:
+		return unchanged
+	case h.updates < 1 || h.updates > 1+explained:
+		return unknown
+	}
+	return changed
+}
+
+// tableHistory is what a look has found out about a changed table that the last look saw in the same place.
+type tableHistory struct {
+	old, now relation
+	row      rowHistory
+	// columns has an item for each of oldColumns.
+	oldColumns, newColumns []columnRow
+	columns                []rowHistory
+	// formerNames are those that its columns had before the last look.
+	formerNames []string
+	// deadRows counts those of its columns, and deadByName those under any name that they are known to have had.
+	// They are counted only if a column is new or has changed.
+	deadRows   int
+	deadByName map[string]int
+	// rest is how its digest has changed, apart from its own row, its columns and its new empty partitions.
+	rest int64
+}
+
+// tableVerdict is what follows from a tableHistory. The other fields count only if answer is changed.
+type tableVerdict struct {
+	answer answer
+	// doubted lists the names that may have stood for something that neither description shows.
+	doubted []string
+	// dropped has the last names of the columns that have gone. It is nil unless each was that column's alone all along,
+	// and no other old column has changed.
+	dropped map[int]string
+}
+
+func (h *tableHistory) judge() tableVerdict {
+	named := 0
+	for _, dead := range h.deadByName {
+		named += dead
+	}
+	if h.rest != 0 || h.deadRows != named || h.row.judge(knownUpdates(h.old, h.now)) == unknown || h.mayBeRecomputed() ||
+		slices.ContainsFunc(h.newColumns[len(h.oldColumns):], func(c columnRow) bool { return c.Dropped }) {
+		return tableVerdict{answer: unknown}
+	}
+	v, plain := tableVerdict{answer: changed, dropped: map[int]string{}}, true
+	for i, was := range h.oldColumns {
+		is, explained := h.newColumns[i], 0
+		if is.Dropped && was.HasDefault { // The default goes first.
+			explained++
+		}
+		column := h.columns[i].judge(explained)
+		switch {
+		case column == unchanged:
+		case column == changed && is.Dropped && h.deadByName[was.Name] <= 1 && !slices.Contains(liveNames(h.newColumns), was.Name):
+			v.dropped[i] = was.Name
+		case column == changed:
+			plain = false
+		default:
+			v.doubted, plain = append(v.doubted, liveNames([]columnRow{was, is})...), false
+		}
+	}
+	for _, name := range h.formerNames {
+		if h.deadByName[name] > 0 { // That may be a newer one than was accounted for.
+			v.doubted = append(v.doubted, name)
+		}
+	}
+	if !plain {
+		v.dropped = nil
+	}
+	return v
+}
+
+// mayBeRecomputed reports whether a rewrite may have given rows new values, which changes a column. One that only puts
+// a column's default into the older rows forgets that in one update. A change of type makes a second.
+func (h *tableHistory) mayBeRecomputed() bool {
+	if h.old.File == h.now.File {
+		return false
+	}
+	for i, was := range h.oldColumns {
+		is, column := h.newColumns[i], h.columns[i].judge(0)
+		forgot := column == changed && !is.Dropped && was.HasMissing && !is.HasMissing
+		if column != unchanged && !forgot {
+			return true
+		}
+	}
+	return len(h.newColumns) > len(h.oldColumns)
+}
+
+func liveNames(columns []columnRow) (names []string) {
+	for _, c := range columns {
+		if !c.Dropped {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
+// knownUpdates counts the updates of a table's row that its fields account for. PostgreSQL makes one for each new column,
+// and changes each of the other fields in an update that changes nothing else. VACUUM clears the flags in place.
+func knownUpdates(old, now relation) int {
+	updates := now.Columns - old.Columns
+	for _, differs := range []bool{
+		old.Checks != now.Checks, !old.HasTriggers && now.HasTriggers, !old.HasHeirs && now.HasHeirs,
+		!old.HasToast && now.HasToast && old.File == now.File,
+	} {
+		if differs {
+			updates++
+		}
+	}
+	return updates
+}
+
+// presetHistory is what a look has found out about a row of settings. Either end is nil if the row was not there.
+type presetHistory struct {
+	old, now *preset
+	row      rowHistory
+	// first is set for a new row that had no predecessor.
+	first bool
+}
+
+// judge answers for the settings that a plan could read. The descriptions cannot vouch for a change of those.
+func (h *presetHistory) judge() answer {
+	switch {
+	case h.now == nil:
+		return unknown
+	case h.old == nil && h.first && h.now.Bearing == "":
+		return unchanged
+	case h.old == nil || h.old.Bearing != h.now.Bearing || h.row.judge(0) == unknown:
+		return unknown
+	}
+	return unchanged
+}

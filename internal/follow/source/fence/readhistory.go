@@ -1,0 +1,140 @@
+package fence
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// mayCountSQL fails only in a hardened database, which then gets the resets.
+const mayCountSQL = `SELECT has_function_privilege('currtid2(text, tid)', 'EXECUTE') AND has_function_privilege('pg_relation_size(regclass)', 'EXECUTE')
+	AND has_function_privilege('pg_stat_get_xact_blocks_fetched(oid)', 'EXECUTE')`
+
+// readHistories gathers what history.go judges. It needs indexPlans.
+func (f *finding) readHistories(ctx context.Context, conn *pgx.Conn) error {
+	if f.earlier == nil || len(f.changes[kindRelation])+len(f.changes[kindSettings]) == 0 {
+		return nil
+	}
+	var mayCount bool
+	if err := conn.QueryRow(ctx, mayCountSQL).Scan(&mayCount); err != nil || !mayCount {
+		return err
+	}
+	var batch pgx.Batch
+	f.tables, f.presets = map[catalog.TableID]*tableHistory{}, map[string][]*presetHistory{}
+	for _, id := range f.inventory.changedSince(f.earlier, kindRelation) {
+		if h := f.askTable(&batch, id); h != nil {
+			f.tables[catalog.TableID(id)] = h
+		}
+	}
+	for _, role := range f.changes[kindSettings] {
+		f.presets[role] = f.askPresets(&batch, role)
+	}
+	return conn.SendBatch(ctx, &batch).Close()
+}
+
+// askTable gives a history that the batch completes, or nil if none can be had.
+func (f *finding) askTable(batch *pgx.Batch, id uint32) *tableHistory {
+	old, now, own := f.earlier.relations[id], f.inventory.relations[id], share{kindRelation, id}
+	h := &tableHistory{
+		old: old, now: now, oldColumns: f.earlier.columns[id], newColumns: f.inventory.columns[id], formerNames: f.earlier.formerNames[id],
+		rest: f.earlier.shares[own] ^ old.Version ^ f.inventory.shares[own] ^ now.Version,
+	}
+	if !old.IsTable || !now.IsTable || old.place() != now.place() || len(h.oldColumns) > len(h.newColumns) {
+		return nil
+	}
+	h.row.ask(batch, "pg_class", old.rowVersion, now.rowVersion)
+	h.columns = make([]rowHistory, len(h.oldColumns))
+	for i, was := range h.oldColumns {
+		h.columns[i].ask(batch, "pg_attribute", was.rowVersion, h.newColumns[i].rowVersion)
+	}
+	var columns int64
+	for _, c := range slices.Concat(h.oldColumns, h.newColumns) {
+		columns ^= c.Version
+	}
+	if columns != 0 {
+		h.rest ^= columns
+		f.askNames(batch, h)
+	}
+	return h
+}
+
+// askNames also leaves the inventory the former names that still have dead rows.
+func (f *finding) askNames(batch *pgx.Batch, h *tableHistory) {
+	id, present := h.now.ID, liveNames(h.newColumns)
+	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.formerNames, columnNames(h.oldColumns), columnNames(h.newColumns)))))
+	batch.Queue(columnNamesSQL, id, names) // This clears the dead rows that nobody needs.
+	batch.Queue(columnNamesSQL, id, names).QueryRow(func(row pgx.Row) error {
+		var counts []int
+		err := row.Scan(&h.deadRows, &counts)
+		h.deadByName = map[string]int{}
+		delete(f.inventory.formerNames, id)
+		for i, dead := range counts {
+			h.deadByName[names[i]] = dead
+			if dead > 0 && !slices.Contains(present, names[i]) {
+				f.inventory.formerNames[id] = append(f.inventory.formerNames[id], names[i])
+			}
+		}
+		return err
+	})
+}
+
+func columnNames(columns []columnRow) (names []string) {
+	for _, c := range columns {
+		names = append(names, c.Name)
+	}
+	return names
+}
+
+// readNewPartitions takes those that have never had a row out of their parents' histories. A link that has changed
+// since the look's snapshot has another version, and explains nothing.
+func (f *finding) readNewPartitions(ctx context.Context, conn *pgx.Conn, after *catalog.Catalog) error {
+	for id, h := range f.tables {
+		if h.rest == 0 || !h.now.HasHeirs {
+			continue
+		}
+		old, now := f.before.Table(id), after.Table(id)
+		if old == nil || now == nil {
+			continue
+		}
+		empty := slices.DeleteFunc(newChildren(old, now), func(id catalog.TableID) bool { return !f.unwritten[id] })
+		var links int64
+		if err := conn.QueryRow(ctx, childrenSQL, id, empty).Scan(&links); err != nil {
+			return err
+		}
+		h.rest ^= links
+	}
+	return nil
+}
+
+// askPresets gives the histories of a role's rows of settings, which the batch completes.
+func (f *finding) askPresets(batch *pgx.Batch, role string) (histories []*presetHistory) {
+	others := func(p preset) bool { return p.RoleName != role }
+	left := slices.DeleteFunc(slices.Clone(f.earlier.presets), others)
+	for _, now := range slices.DeleteFunc(slices.Clone(f.inventory.presets), others) {
+		h := &presetHistory{now: &now}
+		histories = append(histories, h)
+		i := slices.IndexFunc(left, func(p preset) bool { return p.Role == now.Role && p.Database == now.Database })
+		if i < 0 {
+			batch.Queue(firstPresetSQL, now.Role, now.Database, now.At).QueryRow(func(row pgx.Row) error { return row.Scan(&h.first) })
+			continue
+		}
+		h.old = new(left[i])
+		h.row.ask(batch, "pg_db_role_setting", h.old.rowVersion, now.rowVersion)
+		left = slices.Delete(left, i, i+1)
+	}
+	for _, old := range left {
+		histories = append(histories, &presetHistory{old: &old})
+	}
+	return histories
+}
+
+// ask has a batch count the updates between two versions of a catalog's row.
+func (h *rowHistory) ask(batch *pgx.Batch, catalog string, old, now rowVersion) {
+	h.old, h.now = old, now
+	if old.Version != now.Version && old.CatalogFile == now.CatalogFile {
+		batch.Queue(updatesSQL, catalog, old.At, now.At).QueryRow(func(row pgx.Row) error { return row.Scan(&h.updates) })
+	}
+}
