@@ -24,6 +24,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [failover-slots](failover-slots.md): A failover that copies nothing
 - [reloads](reloads.md): A reload that resets only those whom a setting could concern
 - [database-events](database-events.md): Measuring the database's everyday events
+- [splitting-source](splitting-source.md): Taking the connections out of `source`
 - [following-from-outside](following-from-outside.md): Following PostgreSQL's catalog from outside
 - [partitions](partitions.md): Reading a partitioned table as one
 - [harmless-migrations](harmless-migrations.md): Telling a harmless migration from one that was undone

@@ -50,7 +50,7 @@ func TestAnUnwatchedAttributeIsDoubtedWhereAHeartbeatCouldShowIt(t *testing.T) {
 			owner := pgtest.Connect(t, m.ownerURL)
 			m.beatAndApply()
 			m.stream.Close()
-			m.source.lookout.Close()
+			m.source.conns.Lookout.Close()
 			for _, step := range c.steps {
 				switch step {
 				case "beat":

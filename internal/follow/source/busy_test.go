@@ -136,7 +136,7 @@ func TestAFirstCopyShowsNoCommitThatWaitsForItsStandby(t *testing.T) {
 func TestALongFirstCopyKeepsItsSnapshot(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), notes)
-	conn := must(m.source.connectReplication(t.Context()))(t)
+	conn := must(m.source.conns.Replicate(t.Context()))(t)
 	defer conn.Close(t.Context())
 	check(t, conn.Exec(t.Context(), boundExport).Close())
 	slot := must(pglogrepl.CreateReplicationSlot(t.Context(), conn, "long", "pgoutput",

@@ -41,7 +41,7 @@ func (s *Source) Seize(ctx context.Context, old Control, term uint64, document s
 	c, err := s.update(ctx, s.keepLease, "UPDATE fanlight.control SET version = version + 1, term = $4, beat = 0, document = $3 "+
 		"WHERE id = 1 AND version = $1 AND beat = $2 RETURNING "+controlColumns, old.Version, old.Beat.Number, document, term)
 	if err == nil {
-		s.ration.holdTerm(term)
+		s.conns.HoldTerm(term)
 	}
 	return c, err
 }
@@ -49,12 +49,12 @@ func (s *Source) Seize(ctx context.Context, old Control, term uint64, document s
 // Heartbeat makes a commit whose entry has beat, or returns ErrConflict if that term is over.
 // Numbers start at 1. On the stand-in, a later Swap in the term repeats the last beat in its own entry.
 func (s *Source) Heartbeat(ctx context.Context, beat entry.Beat) (Control, error) {
-	if s.ration.hasLost(beat.Term) {
+	if s.conns.HasLost(beat.Term) {
 		return Control{}, ErrConflict
 	}
 	c, err := s.update(ctx, s.logBeat, "UPDATE fanlight.control SET beat = $2 WHERE id = 1 AND term = $1 RETURNING "+controlColumns, beat.Term, beat.Number)
 	if errors.Is(err, ErrConflict) {
-		s.loseTerm(beat.Term)
+		s.conns.LoseTerm(beat.Term)
 	}
 	return c, err
 }
@@ -62,13 +62,13 @@ func (s *Source) Heartbeat(ctx context.Context, beat entry.Beat) (Control, error
 // EarlyBeat is a Heartbeat that renews no lease. On PostgreSQL it leaves the row alone, whose old versions
 // an open snapshot would keep, and so it does not notice that the term is over.
 func (s *Source) EarlyBeat(ctx context.Context, beat entry.Beat) error {
-	is, err := s.onPostgreSQL(ctx)
-	if err == nil && (!is || s.ration.hasLost(beat.Term)) {
+	is, err := s.conns.OnPostgreSQL(ctx)
+	if err == nil && (!is || s.conns.HasLost(beat.Term)) {
 		_, err = s.Heartbeat(ctx, beat)
 		return err
 	}
 	if err == nil {
-		err = s.withConn(ctx, func(conn *pgx.Conn) error {
+		err = s.conns.With(ctx, func(conn *pgx.Conn) error {
 			_, err := conn.Exec(ctx, "SELECT "+decode.EmitSQL("0", "$1", "$2::int8", "$3::int8", "$4::text"), s.seals.Own(), beat.Term, beat.Number, decode.Seal)
 			return err
 		})
@@ -92,7 +92,7 @@ func (s *Source) logBeat(parameter func(string) string) string {
 
 // update runs a statement that changes the row. On PostgreSQL it also makes a call with the new columns.
 func (s *Source) update(ctx context.Context, call logCall, sql string, args ...any) (Control, error) {
-	if is, err := s.onPostgreSQL(ctx); err != nil {
+	if is, err := s.conns.OnPostgreSQL(ctx); err != nil {
 		return Control{}, explain("using the control row", err)
 	} else if is {
 		sql = "WITH c AS (" + sql + ") SELECT c.* FROM c, " + call(func(value string) string {
@@ -104,7 +104,7 @@ func (s *Source) update(ctx context.Context, call logCall, sql string, args ...a
 }
 
 func (s *Source) control(ctx context.Context, sql string, args ...any) (c Control, err error) {
-	err = s.withConn(ctx, func(conn *pgx.Conn) error {
+	err = s.conns.With(ctx, func(conn *pgx.Conn) error {
 		query := func() error {
 			return conn.QueryRow(ctx, sql, args...).Scan(&c.Version, &c.Beat.Term, &c.Beat.Number, &c.Document)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/tables/store"
@@ -20,8 +21,8 @@ import (
 // marked, for the stream to copy. It drops the slots of that generation and earlier ones.
 func (s *Source) Copy(ctx context.Context, generation uint64, options store.Options) (*store.Store, error) {
 	started := time.Now()
-	s.lookout.Close() // The copy needs its connection.
-	tables, err := withEither(&s.passwords, func() (*store.Store, error) { return s.copyAll(ctx, generation, options) })
+	s.conns.Lookout.Close() // The copy needs its connection.
+	tables, err := connect.WithEitherPassword(s.conns, func() (*store.Store, error) { return s.copyAll(ctx, generation, options) })
 	if err == nil {
 		slog.Info("copied the tables", "position", tables.Head(), "took", time.Since(started).Round(time.Millisecond))
 	}
@@ -40,7 +41,7 @@ func (s *Source) copyAll(ctx context.Context, generation uint64, options store.O
 		return nil, err
 	}
 	// The snapshot can be imported only while this connection stays open and idle.
-	conn, err := s.connectReplication(ctx)
+	conn, err := s.conns.Replicate(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +50,7 @@ func (s *Source) copyAll(ctx context.Context, generation uint64, options store.O
 			conn.Close(ctx)
 		}
 	}()
-	unpin, err := s.pinTo(ctx, conn, func(error) {}) // The login that fails ends the copy.
+	unpin, err := s.conns.PinTo(ctx, conn, func(error) {}) // The login that fails ends the copy.
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +102,7 @@ func (s *Source) copyAll(ctx context.Context, generation uint64, options store.O
 
 // publishFirst publishes the tables, and gives the version of each one's publication. For the stand-in it gives nil.
 func (s *Source) publishFirst(ctx context.Context) (map[catalog.TableID]string, error) {
-	if is, err := s.onPostgreSQL(ctx); err != nil || !is {
+	if is, err := s.conns.OnPostgreSQL(ctx); err != nil || !is {
 		return nil, err
 	}
 	if err := (&publisher{Source: s}).prepare(ctx); err != nil {

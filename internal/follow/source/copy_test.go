@@ -138,7 +138,7 @@ func TestALabelThatIsRenamedDuringTheFirstCopyIsNoticed(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), "CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE a (x mood PRIMARY KEY); INSERT INTO a VALUES ('sad')")
 	c := &copier{source: m.source, published: must(m.source.publishFirst(t.Context()))(t)}
-	sender := must(m.source.connectReplication(t.Context()))(t)
+	sender := must(m.source.conns.Replicate(t.Context()))(t)
 	slot := must(pglogrepl.CreateReplicationSlot(t.Context(), sender, m.source.slotName(0), "pgoutput",
 		pglogrepl.CreateReplicationSlotOptions{SnapshotAction: "EXPORT_SNAPSHOT"}))(t)
 	m.exec("DELETE FROM a; INSERT INTO a VALUES ('sad'); ALTER TYPE mood RENAME VALUE 'sad' TO 'low'")

@@ -20,7 +20,7 @@ import (
 // the type or a library changes, which starts another copy.
 
 // A comparison sends nothing while it runs, so the server cannot notice a stalled node. It goes in short
-// slices of the table, between which [yielding] ends the session of such a node.
+// slices of the table, between which the server ends the session of such a node.
 const (
 	maxSliceBlocks = 256
 	// quickSlice is the time under which the next slice is larger.

@@ -28,7 +28,7 @@ func (s *Source) Evict(ctx context.Context) error {
 			if !setup.IsStandIn(conn.PgConn()) {
 				sql += " AND (usename = session_user OR current_setting('is_superuser') = 'on')"
 			}
-			rows, _ := conn.Query(ctx, sql, append([]any{s.database, s.name}, args...)...)
+			rows, _ := conn.Query(ctx, sql, append([]any{s.database, s.conns.Name}, args...)...)
 			pids, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (pid int32, err error) {
 				err = row.Scan(&pid, nil)
 				return pid, err
@@ -49,10 +49,22 @@ func (s *Source) Evict(ctx context.Context) error {
 // asLogin runs one statement with the rights of the login itself. A role that the login sets by default may
 // own the tables, but has no right to its sessions or to slots.
 func (s *Source) asLogin(ctx context.Context, use func(*pgx.Conn) error) error {
-	return s.withConn(ctx, func(conn *pgx.Conn) error {
+	return s.conns.With(ctx, func(conn *pgx.Conn) error {
 		if setup.IsStandIn(conn.PgConn()) {
 			return use(conn)
 		}
 		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL ROLE NONE"}, func(pgx.Tx) error { return use(conn) })
 	})
+}
+
+// widen gives the node as many connections as a reader needs. The caller has evicted the other nodes.
+func (s *Source) widen(ctx context.Context) error {
+	if s.config.Private {
+		return nil
+	}
+	row, err := s.Control(ctx)
+	if err != nil {
+		return err
+	}
+	return s.conns.TakeReaderPlaces(row.Beat.Term)
 }

@@ -37,7 +37,7 @@ func TestNodesThatLogInAtOnceStayWithinEightConnections(t *testing.T) {
 	for range tooMany {
 		s := open(t, Config{URL: m.engineURL})
 		nodes.Go(func() {
-			_ = s.withConn(ctx, func(conn *pgx.Conn) error {
+			_ = s.conns.With(ctx, func(conn *pgx.Conn) error {
 				_, err := conn.Exec(ctx, "SET lock_timeout = 0; SELECT pg_advisory_lock(1)") // A statement that is slow.
 				return err
 			})

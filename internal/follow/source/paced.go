@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fanlight/fanlight/internal/base/nonblock"
+	"github.com/fanlight/fanlight/internal/follow/source/connect"
 )
 
 const (
@@ -46,17 +47,6 @@ type pacedConn struct {
 	usedUp atomic.Pointer[func()]
 }
 
-// unblocked keeps the frequent calls on a socket from waking Go's scheduler.
-func unblocked(dial pgconn.DialFunc) pgconn.DialFunc {
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return nonblock.Wrap(conn)
-	}
-}
-
 // paced dials with the window that is set at the time. TCP cannot take back one that it has offered.
 func paced(window *atomic.Int64) pgconn.DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -85,7 +75,7 @@ func paced(window *atomic.Int64) pgconn.DialFunc {
 
 // windowTo chooses the window for the primary at the other end of a pooled connection.
 func windowTo(conn *pgconn.PgConn) int {
-	if tcp, ok := meteredOf(conn.Conn()).Conn.(*nonblock.Conn).Conn.(*net.TCPConn); ok {
+	if tcp, ok := connect.Socket(conn.Conn()).(*nonblock.Conn).Conn.(*net.TCPConn); ok {
 		if trip, known := roundTrip(tcp); known {
 			return windowFor(trip)
 		}

@@ -74,5 +74,5 @@ func TestAReaderOfSeveralHostsGoesOnAfterItsPasswordIsReplaced(t *testing.T) {
 	for range 2 { // The second has to ask all hosts.
 		_, _ = p.source.Visit(t.Context())
 	}
-	check(t, p.source.vet(t.Context(), held.Conn().PgConn()))
+	check(t, p.source.conns.Vet(t.Context(), held.Conn().PgConn()))
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -59,7 +60,7 @@ func passOn(node net.Conn, host string) {
 func (m *mirror) followAt(hosts string) {
 	m.source.Close()
 	m.source = open(m.t, Config{URL: withHosts(m.t, m.engineURL, hosts), Roles: []string{"postgres"}})
-	if m.source.hosts.Several() {
+	if m.source.conns.Hosts.Several() {
 		must(m.source.Follow(m.t.Context(), hostOf(m.t, m.engineURL)))(m.t)
 	}
 	m.copy()
@@ -88,7 +89,7 @@ func TestAStreamEndsWhenItsNameLeadsToAnotherServer(t *testing.T) {
 	m.exec("ALTER TABLE notes ALTER id TYPE bigint")
 	var err error
 	eventually(t, "the stream to end", func() bool { _, err = m.stream.Next(t.Context()); return err != nil })
-	if !errors.Is(err, errOtherServer) {
+	if !errors.Is(err, connect.ErrOtherServer) {
 		t.Errorf("it ended with %v", err)
 	}
 }

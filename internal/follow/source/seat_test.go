@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -38,12 +39,12 @@ func TestNoNumberOfReadersGetsANinthConnection(t *testing.T) {
 				if i%2 == 0 {
 					_ = s.Evict(ctx) // Another node may have evicted this one.
 				}
-				conn, err := s.connectReplication(ctx)
+				conn, err := s.conns.Replicate(ctx)
 				if err == nil {
 					opened.Add(1)
 					time.Sleep(800 * time.Millisecond)
 					conn.Close(ctx)
-				} else if errors.Is(err, errNoSeat) || Busy(err) {
+				} else if errors.Is(err, connect.ErrNoSeat) || Busy(err) {
 					refused.Add(1)
 				}
 			}
@@ -55,7 +56,7 @@ func TestNoNumberOfReadersGetsANinthConnection(t *testing.T) {
 	eventually(t, "streams to be opened and refused", func() bool {
 		var all, streams int
 		check(t, owner.QueryRow(ctx, "SELECT ("+countEngine+"), ("+countStreams+")").Scan(&all, &streams))
-		if all > 8 || streams > seats {
+		if all > 8 || streams > connect.Seats {
 			t.Fatalf("the nodes hold %d connections, of which %d are streams", all, streams)
 		}
 		return opened.Load() >= 6 && refused.Load() >= 6
@@ -82,14 +83,14 @@ func TestANodeThatIsPausedBeforeItsLoginKeepsItsSeat(t *testing.T) {
 	ctx := t.Context()
 	sleeper := open(t, Config{URL: m.engineURL})
 	check(t, errors.Join(sleeper.widen(ctx), m.source.widen(ctx)))
-	paused, resume, woke, dial := make(chan struct{}, 1), make(chan struct{}), make(chan error, 1), sleeper.replication.DialFunc
-	sleeper.replication.AfterConnect, sleeper.replication.ConnectTimeout = nil, patience
-	sleeper.replication.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+	paused, resume, woke, dial := make(chan struct{}, 1), make(chan struct{}), make(chan error, 1), sleeper.conns.Replication.DialFunc
+	sleeper.conns.Replication.AfterConnect, sleeper.conns.Replication.ConnectTimeout = nil, patience
+	sleeper.conns.Replication.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		return &pausedConn{conn, paused, resume}, err
 	}
 	go func() {
-		conn, err := sleeper.connectReplication(ctx)
+		conn, err := sleeper.conns.Replicate(ctx)
 		if woke <- err; err == nil {
 			<-ctx.Done()
 			conn.Close(ctx)
@@ -99,12 +100,12 @@ func TestANodeThatIsPausedBeforeItsLoginKeepsItsSeat(t *testing.T) {
 
 	time.Sleep(2500 * time.Millisecond) // Any other idle connection has ended by then.
 	check(t, m.source.Evict(ctx))
-	defer must(m.source.connectReplication(ctx))(t).Close(ctx)
-	_, err := m.source.connectReplication(ctx)
-	wantError(t, err, errNoSeat)
+	defer must(m.source.conns.Replicate(ctx))(t).Close(ctx)
+	_, err := m.source.conns.Replicate(ctx)
+	wantError(t, err, connect.ErrNoSeat)
 
 	close(resume)
 	check(t, <-woke)
 	check(t, m.source.Evict(ctx))
-	defer must(m.source.connectReplication(ctx))(t).Close(ctx)
+	defer must(m.source.conns.Replicate(ctx))(t).Close(ctx)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -26,7 +27,7 @@ func listingFirst(t *testing.T, engineURL, options string) (both Config, silent 
 
 // attempt gives a login as long as a node does. The identity is zero if it fails.
 func attempt(t *testing.T, s *Source) uint64 {
-	ctx, cancel := context.WithTimeout(t.Context(), connectTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), connect.Timeout)
 	defer cancel()
 	identity, _ := s.Visit(ctx)
 	return identity

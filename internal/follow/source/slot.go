@@ -55,7 +55,7 @@ func (s *Source) slotName(generation uint64) string {
 func (s *Source) Slot(ctx context.Context, generation uint64) (Slot, error) {
 	var slot Slot
 	var confirmed, restart, status, head *string
-	err := s.withConn(ctx, func(conn *pgx.Conn) error {
+	err := s.conns.With(ctx, func(conn *pgx.Conn) error {
 		err := conn.QueryRow(ctx, "SELECT active, confirmed_flush_lsn::text, restart_lsn::text, wal_status FROM pg_replication_slots "+
 			"WHERE slot_name = $1 AND database = $2", s.slotName(generation), s.database).Scan(&slot.Active, &confirmed, &restart, &status)
 		if slot.Exists = err == nil; err != nil && !errors.Is(err, pgx.ErrNoRows) {

@@ -4,17 +4,13 @@
 package source
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
-	"fmt"
 	"log/slog"
-	"maps"
 	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -23,28 +19,18 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
-	"github.com/fanlight/fanlight/internal/follow/source/fence"
-	"github.com/fanlight/fanlight/internal/follow/source/hosts"
 )
 
 const (
-	// copyWorkers is how many tables are copied at once. With one more connection for the control
-	// row and one for the slot, the reader holds five.
-	copyWorkers = 3
-
-	// maxIdle is shorter than idle_session_timeout, so the database ends only the connections of a
-	// node that is paused. Those would otherwise count against the role's limit for good.
-	maxIdle        = time.Second
-	connectTimeout = 5 * time.Second
+	// copyWorkers is how many tables are copied at once. That leaves the reader a connection for the control row.
+	copyWorkers = connect.ReaderPlaces - 1
 
 	// NodePrefix starts the application_name of every node's connections.
-	NodePrefix = "fanlight node "
-	// maxName is the length that PostgreSQL cuts names to.
-	maxName = 63
+	NodePrefix = connect.NodePrefix
 )
 
 // Config says which database to use, and as what.
@@ -79,32 +65,23 @@ type Config struct {
 	lookup pgconn.LookupFunc
 }
 
-// Source is a bounded pool of connections to the database. It holds none while it is not used.
+// Source follows one database. It holds no connection while it is not used.
 // Its methods may be called concurrently, but only one Copy or Stream may run at a time.
-// Those are for the node that has the lease and has evicted the others. See ration.
+// Those are for the node that has the lease and has evicted the others.
 type Source struct {
-	config      Config
-	name        string // the application_name of pooled connections
-	database    string
-	slotPrefix  string
-	pool        *pgxpool.Pool
-	lookout     *fence.Lookout
-	seals       decode.ClusterSeals
-	replication *pgconn.Config
-	// seat configures the connection that holds a seat.
-	seat      *pgx.ConnConfig
-	ration    *ration
-	passwords passwords
-	denial    grantWatch
+	config     Config
+	database   string
+	slotPrefix string
+	conns      *connect.Connections
+	// pool is that of conns.
+	pool   *pgxpool.Pool
+	seals  decode.ClusterSeals
+	denial grantWatch
 	// readTurns is set if each read of a table needs a watchdog.
 	readTurns *semaphore.Weighted
-	// polling makes the statements of a node that has one place take turns.
-	polling  *semaphore.Weighted
-	clearing rate.Sometimes
+	clearing  rate.Sometimes
 	// window is for the next replication connection. See holdback.
 	window atomic.Int64
-	pin    atomic.Pointer[pin]
-	hosts  *hosts.List
 	// uncapped is what checkCap last found.
 	uncapped atomic.Bool
 	// waits has what holds up results, and notes what does not yet.
@@ -131,69 +108,30 @@ type querier interface {
 
 // Open checks the URL. It does not connect.
 func Open(config Config) (*Source, error) {
-	pooled, err := dburl.Parse(config.URL)
-	if err != nil {
-		return nil, fmt.Errorf("reading the database URL: %w", err)
-	}
-	conn := &pooled.ConnConfig.Config
-	conn.Database = cmp.Or(conn.Database, conn.User)
-	conn.ConnectTimeout = cmp.Or(conn.ConnectTimeout, connectTimeout)
-	open := prometheus.NewGauge(prometheus.GaugeOpts{
-		Name: "fanlight_db_connections",
-		Help: "Connections to the database that this node has logged in on and not closed, replication included.",
-	})
-	if config.Registerer != nil {
-		if err := config.Registerer.Register(open); err != nil {
-			return nil, err
-		}
-	}
-
 	id := strings.ToLower(rand.Text()[:8])
-	s := &Source{config: config, name: NodePrefix + id, database: conn.Database, slotPrefix: slotPrefix(conn.Database)}
+	s := &Source{config: config}
 	s.seals = decode.NewClusterSeals(config.Secret, config.AlternateSecret)
 	s.maxEarlyBytes, s.maxHeldBytes, s.costlyBytes = maxEarlyBytes, maxHeldBytes, costlyBytes
+	conns, err := connect.Open(connect.Config{
+		URL: config.URL, AlternatePassword: config.AlternatePassword, ID: id, Node: config.Node, Private: config.Private,
+		Timeline: config.Timeline, Fenced: config.Fenced || config.Private, Registerer: config.Registerer, Lookup: config.lookup,
+		DialReplication: paced(&s.window), BeforeReplication: func(pooled *pgconn.PgConn) { s.window.Store(int64(windowTo(pooled))) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	login := &conns.Pool.Config().ConnConfig.Config
+	s.conns, s.pool, s.database, s.slotPrefix = conns, conns.Pool, login.Database, slotPrefix(login.Database)
 	if config.Private {
-		s.name, s.slotPrefix = "fanlight private "+id, slotPrefix("private_"+id)
+		s.slotPrefix = slotPrefix("private_" + id)
 	}
-	if config.lookup != nil {
-		conn.LookupFunc = config.lookup
-	}
-	s.hosts = s.listHosts(conn)
-	silent := newSilentServers(conn.DialFunc)
-	s.replication = conn.Copy()
-	s.vetLogins(conn)
-	s.vetLogins(s.replication)
-	s.replication.DialFunc = paced(&s.window)
-	conn.DialFunc = unblocked(conn.DialFunc)
-	meter(conn, open)
-	meter(s.replication, open)
-	silent.passOver(conn)
-	silent.passOver(s.replication)
-	configure(conn, s.replication)
-	maps.Copy(s.replication.RuntimeParams, map[string]string{"application_name": s.name + " log", "replication": "database"})
-	s.name = fmt.Sprintf("%.*s", maxName, fmt.Sprintf("%s %+q", s.name, config.Node))
-	conn.RuntimeParams["application_name"] = s.name
-
-	s.ration, s.seat = newRation(config.Private), pooled.ConnConfig.Copy()
-	s.rationLogins(conn, false)
-	s.rationLogins(&s.seat.Config, true)
-	s.passwords.both = [2]string{conn.Password, config.AlternatePassword}
-	s.passwords.offer(conn)
-	s.passwords.offer(&s.seat.Config)
-	s.clearing.Interval, s.readTurns = clearEvery, newReadTurns(conn)
-
-	pooled.MinConns, pooled.MinIdleConns, pooled.MaxConns = 0, 0, readerPlaces
-	pooled.MaxConnIdleTime, pooled.HealthCheckPeriod = maxIdle, maxIdle/4
-	pooled.BeforeConnect = func(ctx context.Context, login *pgx.ConnConfig) error { return s.hosts.Aim(ctx, &login.Config) }
-	pooled.PrepareConn = s.vetSession
-	s.pool, err = pgxpool.NewWithConfig(context.Background(), pooled)
-	s.lookout, s.polling = fence.NewLookout(s.pool), semaphore.NewWeighted(1)
-	return s, err
+	s.clearing.Interval, s.readTurns = clearEvery, newReadTurns(login)
+	return s, nil
 }
 
 // Close ends the connections, and with them a private slot. Streams must be closed first.
 func (s *Source) Close() {
-	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), connect.Timeout)
 	defer cancel()
 	if holder := s.swapSlotHolder(nil); holder != nil {
 		holder.Close(ctx)
@@ -203,7 +141,7 @@ func (s *Source) Close() {
 			slog.Warn("a private slot was left behind", "prefix", s.slotPrefix, "error", err)
 		}
 	}
-	s.lookout.Close()
+	s.conns.Lookout.Close()
 	s.pool.Close()
 }
 

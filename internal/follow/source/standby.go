@@ -21,23 +21,20 @@ const clearSpare = `WITH nodes AS MATERIALIZED (
 // StandBy is for a node that may have to read the log next, which calls it a few times a second. On PostgreSQL
 // it may make the node's connection a lookout, so that taking over resets no subscriber.
 func (s *Source) StandBy(ctx context.Context) {
-	if is, err := s.onPostgreSQL(ctx); !is || err != nil {
+	if is, err := s.conns.OnPostgreSQL(ctx); !is || err != nil {
 		return
 	}
 	s.clearing.Do(func() {
 		_ = s.asLogin(ctx, func(conn *pgx.Conn) error { // The next call tries again.
-			_, err := conn.Exec(ctx, clearSpare, s.name)
+			_, err := conn.Exec(ctx, clearSpare, s.conns.Name)
 			return err
 		})
 	})
-	if s.polling.Acquire(ctx, 1) == nil {
-		defer s.polling.Release(1)
-		s.lookout.Keep(ctx)
-	}
+	s.conns.KeepLookout(ctx)
 }
 
 // StandDown closes the node's connection, so that another node can have its place.
 func (s *Source) StandDown() {
-	s.lookout.Close()
+	s.conns.Lookout.Close()
 	s.pool.Reset()
 }

@@ -29,16 +29,16 @@ func TestPausedStandbysLeaveTheReaderItsFiveConnections(t *testing.T) {
 			must(standby.Control(ctx))(t)
 			var all, own int
 			check(t, owner.QueryRow(ctx, `SELECT count(*), count(*) FILTER (WHERE application_name = $1)
-				FROM pg_stat_activity WHERE application_name LIKE '%"standby"'`, standby.name).Scan(&all, &own))
+				FROM pg_stat_activity WHERE application_name LIKE '%"standby"'`, standby.conns.Name).Scan(&all, &own))
 			if all > 2 || own > 1 {
 				t.Fatalf("the standbys hold %d connections, and the newest %d", all, own)
 			}
 			standby.StandBy(ctx)
-			watches, _ := standby.lookout.Borrow(func(*pgx.Conn) error { return nil })
+			watches, _ := standby.conns.Lookout.Borrow(func(*pgx.Conn) error { return nil })
 			return watches && all == 1
 		})
 		// A paused node closes nothing.
-		go standby.lookout.Borrow(func(*pgx.Conn) error { <-ctx.Done(); return nil }) //nolint:errcheck // It gives nil.
+		go standby.conns.Lookout.Borrow(func(*pgx.Conn) error { <-ctx.Done(); return nil }) //nolint:errcheck // It gives nil.
 	}
 	m.beatAndApply() // The reader has kept its own.
 }

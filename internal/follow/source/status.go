@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/hosts"
 )
 
@@ -109,7 +110,7 @@ func (st *Stream) watch(ctx context.Context) error {
 			unanswered = false
 			continue
 		}
-		askCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+		askCtx, cancel := context.WithTimeout(ctx, connect.Timeout)
 		slot, err := st.source.Slot(askCtx, st.generation)
 		silent := err == nil && st.socket.silence() > silenceLimit && st.senderWaits(askCtx, "WalSender%")
 		cancel()

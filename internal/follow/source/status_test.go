@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -17,7 +18,7 @@ func TestUnreadStreamWaits(t *testing.T) {
 	t.Parallel()
 	const commits, rowBytes = 170, 1 << 20
 	m := prepare(t, pgtest.Start(t).URL(), notes)
-	afterLogin(m.source.replication, "SET wal_sender_timeout = '3s';", "")
+	connect.AfterLogin(m.source.conns.Replication, "SET wal_sender_timeout = '3s';", "")
 	m.copy()
 	check(t, m.connect())
 	conn := pgtest.Connect(t, m.ownerURL)
@@ -69,9 +70,9 @@ func testSilentlyDeadStreamFails(t *testing.T, db string) {
 	m := prepare(t, db, notes)
 	m.copy()
 	var cut atomic.Bool
-	dial := m.source.replication.DialFunc
-	afterLogin(m.source.replication, "SET wal_sender_timeout = '2000';", "")
-	m.source.replication.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+	dial := m.source.conns.Replication.DialFunc
+	connect.AfterLogin(m.source.conns.Replication, "SET wal_sender_timeout = '2000';", "")
+	m.source.conns.Replication.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		lossy := lossyConn{Conn: conn, cut: &cut}
 		lossy.closed, lossy.close = context.WithCancel(t.Context())

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/choice"
+	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
@@ -98,8 +99,8 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	var server choice.Server
 	var mayFailOver bool
 	conn, slot, err := s.startReplication(ctx, generation, skip, head, cat, func(conn *pgconn.PgConn) (err error) {
-		unpin, err = s.pinTo(ctx, conn, stop)
-		server, _ = s.hosts.Chosen()
+		unpin, err = s.conns.PinTo(ctx, conn, stop)
+		server, _ = s.conns.Hosts.Chosen()
 		mayFailOver = s.mayFailOver(conn)
 		return err
 	})
@@ -108,7 +109,7 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 		unpin()
 		return nil, explain("opening the log", err)
 	}
-	socket := meteredOf(conn.Conn).Conn.(*pacedConn)
+	socket := connect.Socket(conn.Conn).(*pacedConn)
 	st := &Stream{
 		source: s, server: server, generation: generation, start: slot.Confirmed, conn: conn, socket: socket, holdback: socket.holdBack(),
 		entries: queue.New[*entry.Entry](), stop: stop, pinged: make(chan struct{}, 1),
@@ -119,7 +120,7 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	}
 	if cat.OnPostgreSQL() {
 		st.commits = queue.New[*decode.Commit]()
-		st.fence = fence.New(fence.Config{Lookout: s.lookout, Head: head, Catalog: cat, In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals})
+		st.fence = fence.New(fence.Config{Lookout: s.conns.Lookout, Head: head, Catalog: cat, In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals})
 		st.running.Go(func() { stop(s.checkFence(st.fence.Run(ctx))) })
 		st.keepTables(ctx)
 		if mayFailOver {
@@ -158,7 +159,7 @@ func (s *Source) startReplication(ctx context.Context, generation uint64, skip, 
 	}
 	conn := s.swapSlotHolder(nil)
 	if conn == nil {
-		if conn, err = s.connectReplication(ctx); err != nil {
+		if conn, err = s.conns.Replicate(ctx); err != nil {
 			return nil, slot, err
 		}
 	}

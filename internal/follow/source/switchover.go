@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/connect"
 )
 
 // shutdownWait is how long a stream that has ended goes on listening to a server that is shutting down.
@@ -33,14 +34,14 @@ var dropSlots = `SET search_path = pg_catalog; SET ROLE NONE;
 // all other sessions before its senders, and that usually ends the stream first. Only the sender's last word lets
 // nodes follow a switchover by themselves.
 func (st *Stream) awaitShutdown(connected context.Context) {
-	if st.source.hosts.Several() && connected.Err() == nil && st.source.hosts.Stopping(st.server.Host) {
+	if st.source.conns.Hosts.Several() && connected.Err() == nil && st.source.conns.Hosts.Stopping(st.server.Host) {
 		_ = wait.Sleep(connected, shutdownWait) // The socket's end cuts it short.
 	}
 }
 
 // noteShutdown takes the error that ended receive, and reads on until the socket is closed. The stream began at head.
 func (st *Stream) noteShutdown(err error, head lsn.Position) {
-	if !st.source.hosts.Several() {
+	if !st.source.conns.Hosts.Several() {
 		return
 	}
 	if !errors.Is(err, errShutDown) {
@@ -49,7 +50,7 @@ func (st *Stream) noteShutdown(err error, head lsn.Position) {
 		}
 	}
 	if errors.Is(err, errShutDown) {
-		st.source.hosts.Ended(st.server, max(lsn.Position(st.sent.Load()), st.newest, head))
+		st.source.conns.Hosts.Ended(st.server, max(lsn.Position(st.sent.Load()), st.newest, head))
 	}
 }
 
@@ -58,10 +59,10 @@ func (st *Stream) noteShutdown(err error, head lsn.Position) {
 // keeps VACUUM from working on the primary. And it notes the standbys that are not ready for a failover.
 func (st *Stream) tendOtherServers(ctx context.Context, generation uint64) error {
 	s := st.source
-	if !s.hosts.Several() {
+	if !s.conns.Hosts.Several() {
 		return nil
 	}
-	standbys, err := s.hosts.Check(ctx, st.server, st.conn.Conn.RemoteAddr())
+	standbys, err := s.conns.Hosts.Check(ctx, st.server, st.conn.Conn.RemoteAddr())
 	if err != nil {
 		st.stop(err)
 		return err
@@ -78,7 +79,7 @@ func (st *Stream) tendOtherServers(ctx context.Context, generation uint64) error
 }
 
 func (st *Stream) tendReturnedServers(ctx context.Context, generation uint64) error {
-	if !st.source.hosts.Returned(ctx) {
+	if !st.source.conns.Hosts.Returned(ctx) {
 		return nil
 	}
 	return st.tendOtherServers(ctx, generation)
@@ -86,9 +87,9 @@ func (st *Stream) tendReturnedServers(ctx context.Context, generation uint64) er
 
 // tendStandby gives its failoverNote.
 func (s *Source) tendStandby(ctx context.Context, host, slot string) (note string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, connect.Timeout)
 	defer cancel()
-	conn, err := s.hosts.LogIn(ctx, host)
+	conn, err := s.conns.Hosts.LogIn(ctx, host)
 	if err != nil {
 		return "", err
 	}

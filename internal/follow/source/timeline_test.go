@@ -176,15 +176,15 @@ func TestTheReaderOfADrillNoticesThatThePrimaryIsBack(t *testing.T) {
 	_ = p.streamEnd()
 	p.second.Promote(t)
 	p.wantAt(s, p.second)
-	drill, _ := s.hosts.Chosen()
+	drill, _ := s.conns.Hosts.Chosen()
 	look := func() error {
-		_, err := s.hosts.Check(t.Context(), drill, &net.TCPAddr{})
+		_, err := s.conns.Hosts.Check(t.Context(), drill, &net.TCPAddr{})
 		return err
 	}
 	check(t, look())
-	wantEqual(t, "whether the stopped primary is back", s.hosts.Returned(t.Context()), false)
+	wantEqual(t, "whether the stopped primary is back", s.conns.Hosts.Returned(t.Context()), false)
 	p.first.Restart(t)
-	eventually(t, "the primary to be back", func() bool { return s.hosts.Returned(t.Context()) })
+	eventually(t, "the primary to be back", func() bool { return s.conns.Hosts.Returned(t.Context()) })
 	eventually(t, "the choice to be withdrawn", func() bool { return errors.Is(look(), choice.ErrUndecided) })
 }
 
@@ -195,7 +195,7 @@ func TestAShutdownIsHeardAfterTheStreamWasClosed(t *testing.T) {
 	p.read(s)
 	lingering := pgtest.Connect(t, p.first.URL())
 	p.first.Run(t, "pg_ctl", "stop", "--pgdata=data", "--mode=smart", "--no-wait")
-	eventually(t, "the shutdown to begin", func() bool { return s.hosts.Stopping(p.host(p.first)) })
+	eventually(t, "the shutdown to begin", func() bool { return s.conns.Hosts.Stopping(p.host(p.first)) })
 	p.stream.stop(errClosed)
 	p.first.Stop(t)
 	p.stream.Close()

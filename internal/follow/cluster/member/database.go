@@ -24,7 +24,7 @@ func (m *Member) admit(p *peer, status Status) Status {
 		return status
 	}
 	if status.History != 0 || status.Leading {
-		m.standing.companyAt = m.awake
+		m.candidacy.companyAt = m.awake
 	}
 	masked := Status{
 		From: status.From, Incarnation: status.Incarnation, Stamp: status.Stamp, For: status.For, Echo: status.Echo,
@@ -49,7 +49,7 @@ func (m *Member) learnDatabase(database Database, asOf time.Duration) {
 // visit finds out which database this node's URL leads to. Nodes that start together take turns, so
 // that they leave the reader its connections. A node whose login was refused tries again now and then.
 func (m *Member) visit() {
-	s := &m.standing
+	s := &m.candidacy
 	again := s.refused && m.awake-s.polledAt >= complainEvery
 	if s.call == nil && (again || m.database == 0 && m.awake-s.polledAt >= beatEvery && m.firstInLine()) && m.hasRoom() {
 		m.poll(Visit)

@@ -55,7 +55,7 @@ func (m *Member) reopen() {
 
 func (m *Member) hold(history lsn.History, head chain.Mark) {
 	m.hadData = m.hadData || m.history != 0
-	m.history, m.head, m.heads, m.relay.best, m.standing.behind = history, head, nil, nil, 0
+	m.history, m.head, m.heads, m.relay.best, m.candidacy.behind = history, head, nil, nil, 0
 	m.disk = Disk{Start: head.Position, Durable: head.Position}
 	m.announceSoon()
 }
@@ -76,7 +76,7 @@ func (m *Member) Connected(id uint64) {
 func (m *Member) Receiving(id uint64) {
 	if id == m.feed.ID {
 		m.feed.activeAt, m.feed.partial = m.awake, true
-		m.standing.noteSign(m.awake)
+		m.candidacy.noteSign(m.awake)
 	}
 }
 
@@ -92,7 +92,7 @@ func (m *Member) Relayed(now time.Duration, id uint64, batch *chain.Batch) {
 		return
 	}
 	m.append(batch)
-	m.standing.noteSign(m.awake)
+	m.candidacy.noteSign(m.awake)
 	m.feed.activeAt, m.feed.linked, m.feed.partial, m.relay.patience = m.awake, true, false, 0
 	m.redeemVouches()
 	m.announceIfDue()

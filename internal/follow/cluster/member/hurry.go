@@ -71,7 +71,7 @@ func (m *Member) Wake(now time.Duration) {
 func (m *Member) needsEarlyBeat() bool {
 	r := m.reader
 	streaming := m.feed.Kind == Stream && m.feed.linked
-	return m.haste.wantedAt >= r.begunAt && streaming && m.leading() && m.standing.failures == 0 && len(r.beats) < maxOpenBeats
+	return m.haste.wantedAt >= r.begunAt && streaming && m.leading() && m.candidacy.failures == 0 && len(r.beats) < maxOpenBeats
 }
 
 // hurryUpstream does not repeat a status that is lost. The next ordinary one says the same.

@@ -53,14 +53,14 @@ type call struct {
 }
 
 func (m *Member) ask(c Call) {
-	m.standing.call = &call{c, m.awake, m.now}
+	m.candidacy.call = &call{c, m.awake, m.now}
 	m.host.Call(c)
 }
 
 // Answered takes the row that the last Call left.
 func (m *Member) Answered(now time.Duration, row Row) {
 	m.now = now
-	s := &m.standing
+	s := &m.candidacy
 	asked := s.call
 	if asked.Kind == EarlyBeat {
 		s.call = nil
@@ -103,7 +103,7 @@ func (m *Member) Answered(now time.Duration, row Row) {
 // Failed reports that the last Call failed. Unless that is ErrConflict, it may have taken effect.
 func (m *Member) Failed(now time.Duration, err error) {
 	m.now = now
-	s := &m.standing
+	s := &m.candidacy
 	asked := s.call
 	if s.call = nil; !errors.Is(err, ErrAbsent) {
 		s.keepUntil = m.awake + keepFor
@@ -142,15 +142,15 @@ func (m *Member) Failed(now time.Duration, err error) {
 func (m *Member) seizeFailed(err error) {
 	if errors.Is(err, ErrRefused) && m.current == 0 && m.history == 0 && !m.hadData {
 		m.host.Stop(fmt.Errorf("cannot take the lease: %w", err))
-	} else if m.standing.seizeFailed {
+	} else if m.candidacy.seizeFailed {
 		m.complain("cannot take the lease, and will keep trying", "error", err)
 	}
-	m.standing.seizeFailed = true
+	m.candidacy.seizeFailed = true
 }
 
 // hopeless tells a mistake in the set-up, which should stop the node, from an outage or a slow database.
 func (m *Member) hopeless(err error) bool {
-	s := &m.standing
+	s := &m.candidacy
 	if s.reached || m.current != 0 {
 		return false
 	}

@@ -66,14 +66,14 @@ type Member struct {
 	database   Database
 	databaseAt time.Duration
 
-	mesh     mesh
-	standing standing
-	relay    relay
-	feed     feed
-	haste    haste
-	reader   *reader // nil unless this node believes that it holds the lease
-	leaving  bool
-	load     Load
+	mesh      mesh
+	candidacy candidacy
+	relay     relay
+	feed      feed
+	haste     haste
+	reader    *reader // nil unless this node believes that it holds the lease
+	leaving   bool
+	load      Load
 
 	complainAt time.Duration
 }
@@ -84,13 +84,13 @@ func New(config Config, host Host) *Member {
 		host: host, address: config.Address, join: config.Join, rand: config.Rand, logger: config.Logger,
 		incarnation: config.Rand.Uint64() | 1, history: config.History, head: config.Head, databaseAt: longAgo,
 	}
-	m.standing = standing{contactAt: -silentAfter, unfitUntil: longAgo, polledAt: longAgo, companyAt: longAgo}
+	m.candidacy = candidacy{contactAt: -silentAfter, unfitUntil: longAgo, polledAt: longAgo, companyAt: longAgo}
 	m.haste, m.mesh.vouchedAt = haste{wantedAt: longAgo}, longAgo
 	for _, address := range config.Join {
 		m.meet(address)
 	}
 	if len(config.Join) > 0 && !slices.Contains(config.Join, config.Address) {
-		m.standing.lonelyUntil = m.jitter(lonelyStart)
+		m.candidacy.lonelyUntil = m.jitter(lonelyStart)
 	}
 	return m
 }
@@ -205,7 +205,7 @@ type PeerView struct {
 // View describes the node.
 func (m *Member) View() View {
 	view := View{Address: m.address, Role: RoleFollower, History: m.history, Head: m.head.Position, Durable: m.disk.Durable, Upstream: m.feed.Peer}
-	if view.Refused, view.Stalled = m.standing.refused, m.disk.Stalled; m.standing.standby {
+	if view.Refused, view.Stalled = m.candidacy.refused, m.disk.Stalled; m.candidacy.standby {
 		view.Role = RoleStandby
 	}
 	if p := m.leader(); p != nil {

@@ -240,7 +240,7 @@ func (m *Member) status(withPeers bool) Status {
 	status := Status{
 		From: m.address, Incarnation: m.incarnation, Stamp: m.now, Database: m.database,
 		History: m.history, Head: m.head.Position, Disk: m.disk, Forked: m.forked, Spare: m.spare,
-		Orphan: m.orphan(), Polling: m.polling(), Guest: m.guest(), Unfit: m.unfit(), Hangs: m.standing.hangs, Leaving: m.leaving, Load: m.load,
+		Orphan: m.orphan(), Polling: m.polling(), Guest: m.guest(), Unfit: m.unfit(), Hangs: m.candidacy.hangs, Leaving: m.leaving, Load: m.load,
 		Loading: m.feed.Kind == Fetch || m.feed.partial,
 	}
 	if r := m.reader; r != nil {

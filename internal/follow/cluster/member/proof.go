@@ -74,7 +74,7 @@ func (m *Member) prove(proof chain.Proof) {
 	if proof.At <= m.provedAt || m.forked == m.history {
 		return
 	}
-	m.standing.noteProof(m.awake, proof.At-m.provedAt)
+	m.candidacy.noteProof(m.awake, proof.At-m.provedAt)
 	m.provedAt = proof.At
 	m.host.Prove(proof)
 	for _, p := range m.mesh.peers {

@@ -56,7 +56,7 @@ type beat struct {
 
 func (m *Member) takeOffice(row Row, l lease) {
 	m.logger.Info("this node is now the reader")
-	m.standing.standby = false
+	m.candidacy.standby = false
 	m.reader = &reader{
 		term: row.Beat.Term, row: row, lease: l, mayEvict: true,
 		beatAt: longAgo, begunAt: longAgo, renewedAt: m.awake, workingAt: m.awake, hopefulAt: m.awake, readAt: m.awake, backedAt: m.awake,
@@ -71,7 +71,7 @@ func (m *Member) resign(reason string) {
 		return
 	}
 	m.logger.Info("this node is no longer the reader", "reason", reason)
-	m.reader, m.standing.contactAt, m.standing.flowingAt = nil, m.awake, m.awake
+	m.reader, m.candidacy.contactAt, m.candidacy.flowingAt = nil, m.awake, m.awake
 	if m.feed.Kind == Stream || m.feed.Kind == Copy {
 		m.start(Feed{})
 	}
@@ -79,7 +79,7 @@ func (m *Member) resign(reason string) {
 }
 
 func (m *Member) giveWay(reason string) {
-	m.standing.unfitUntil = m.awake + unfitFor
+	m.candidacy.unfitUntil = m.awake + unfitFor
 	m.resign(reason)
 }
 
@@ -108,7 +108,7 @@ func (m *Member) lead() {
 	}
 	m.leadFeed()
 	r := m.reader
-	if r == nil || m.standing.call != nil {
+	if r == nil || m.candidacy.call != nil {
 		return
 	}
 	// A slow primary makes a heartbeat always due, so the two statements take turns.
@@ -149,7 +149,7 @@ func (m *Member) hasSuccessor() bool {
 // streamEnded gives way if a stream has brought no commit, and none has come for a while. Heartbeats
 // are small, so they renew the lease over a link that loses the log.
 func (m *Member) streamEnded(err error) {
-	r, s := m.reader, &m.standing
+	r, s := m.reader, &m.candidacy
 	if r.mayEvict = false; errors.Is(err, ErrReopen) {
 		r.readAt = m.awake
 	}
@@ -192,8 +192,8 @@ func (m *Member) watchSelf() {
 	}
 	if m.feed.opened && !m.disk.Backlogged {
 		r.workingAt = m.awake
-	} else if r.standby != "" && m.awake-r.workingAt > m.standing.patience.stretch(timeout) {
-		m.standing.patience.grow()
+	} else if r.standby != "" && m.awake-r.workingAt > m.candidacy.patience.stretch(timeout) {
+		m.candidacy.patience.grow()
 		m.giveWay(reason)
 	}
 }
@@ -260,7 +260,7 @@ func (m *Member) recoverHistory() {
 	case replaceable && m.history != r.lease.History:
 		m.giveWay("it has no copy of the tables, and another node has")
 	case replaceable && m.awake-r.readAt > giveWayAfter:
-		m.standing.behind = r.confirmed
+		m.candidacy.behind = r.confirmed
 		m.giveWay("its log is far behind another node's")
 	default:
 		r.hopefulAt = m.awake

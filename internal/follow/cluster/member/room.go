@@ -13,7 +13,7 @@ const (
 
 // UsesDatabase reports whether the node is about to need its connection again. When that ends, the Host closes it.
 func (m *Member) UsesDatabase() bool {
-	s := &m.standing
+	s := &m.candidacy
 	return m.reader != nil || s.call != nil || m.awake < s.keepUntil
 }
 
@@ -22,7 +22,7 @@ func (m *Member) guest() bool { return m.reader == nil && m.UsesDatabase() }
 
 // hasRoom reports whether the node may call the database. Nodes that it cannot hear do not count, since they may be dead.
 func (m *Member) hasRoom() bool {
-	if m.guest() && m.standing.failures == 0 {
+	if m.guest() && m.candidacy.failures == 0 {
 		return true
 	}
 	guests := slices.DeleteFunc(slices.Clone(m.mesh.peers), func(p *peer) bool { return !p.Guest || p.foreign || !m.heard(p) })

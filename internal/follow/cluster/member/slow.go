@@ -24,7 +24,7 @@ type slip struct {
 
 // watchLinks runs at each of a reader's ticks.
 func (m *Member) watchLinks() {
-	r, s := m.reader, &m.standing
+	r, s := m.reader, &m.candidacy
 	var reason string
 	switch outrun := m.outrunsMajority(); {
 	case m.disk.Costly:

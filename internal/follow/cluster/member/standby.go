@@ -14,8 +14,8 @@ import (
 // else the first in line of those that hear no reader. That is what keeps the number of database
 // connections the same for a cluster of any size.
 
-// standing is a node's relation to the lease.
-type standing struct {
+// candidacy is a node's relation to the lease.
+type candidacy struct {
 	standby bool
 	// contactAt is when there was last a sign of a working reader.
 	contactAt time.Duration
@@ -61,19 +61,19 @@ type standing struct {
 }
 
 func (m *Member) orphan() bool {
-	return m.reader == nil && m.awake-m.standing.contactAt >= silentAfter
+	return m.reader == nil && m.awake-m.candidacy.contactAt >= silentAfter
 }
 
-func (m *Member) polling() bool { return m.awake-m.standing.polledAt < silentAfter }
+func (m *Member) polling() bool { return m.awake-m.candidacy.polledAt < silentAfter }
 
 func (m *Member) unfit() bool {
-	s := &m.standing
+	s := &m.candidacy
 	behind := s.behind != 0 && m.history == m.current && !m.reaches(s.behind)
 	return behind || m.awake < s.unfitUntil || m.disk.Stalled || s.call != nil && m.awake-s.call.askedAt > slowCall
 }
 
 func (m *Member) noteLeader(p *peer, old Status) {
-	s := &m.standing
+	s := &m.candidacy
 	if p.Leading && p == m.leader() {
 		m.learnDatabase(p.Database, p.Echo)
 		if m.orphan() {
@@ -94,7 +94,7 @@ func (m *Member) noteLeader(p *peer, old Status) {
 	}
 }
 
-func (s *standing) noteSign(at time.Duration) {
+func (s *candidacy) noteSign(at time.Duration) {
 	if gap := at - s.signAt; gap > 0 && s.signTerm != 0 {
 		s.signAt, s.silence = at, max(s.silence-gap/forgetSilence, min(gap, leaseFor))
 	}
@@ -104,19 +104,19 @@ func (s *standing) noteSign(at time.Duration) {
 // waits for the database goes on sending statuses. A process that is killed is silent long before it
 // is gone, because the kernel frees its memory before it closes its sockets.
 func (m *Member) stopped(row Row, l lease) bool {
-	s := &m.standing
+	s := &m.candidacy
 	timeout := s.patience.stretch(max(stoppedAfter, 2*s.silence))
 	return s.standby && row.Beat.Term == s.signTerm && len(l.Roster) > 0 && m.awake-s.signAt >= max(timeout, s.decodedFor)
 }
 
 // noteProof takes how much later the proof is than the one before.
-func (s *standing) noteProof(awake, gained time.Duration) {
+func (s *candidacy) noteProof(awake, gained time.Duration) {
 	s.contactAt, s.flowingAt, s.decodedFor, s.patience = awake, awake, max(0, s.decodedFor-min(gained, beatEvery)), 0
 	s.hangs = 0
 }
 
 func (m *Member) standBy() {
-	s := &m.standing
+	s := &m.candidacy
 	if s.standby && m.orphan() && m.unfit() {
 		s.standby = false
 	}
@@ -133,14 +133,14 @@ func (m *Member) poll(kind CallKind) {
 	if !m.polling() || !m.guest() {
 		m.announceSoon()
 	}
-	m.standing.polledAt, m.standing.pollNow = m.awake, false
+	m.candidacy.polledAt, m.candidacy.pollNow = m.awake, false
 	m.ask(Call{Kind: kind})
 }
 
 // firstInLine reports whether it falls to this node to find out what has become of the reader. The nodes
 // that have yet to visit the database have a line of their own.
 func (m *Member) firstInLine() bool {
-	s := &m.standing
+	s := &m.candidacy
 	if !m.orphan() || m.awake < s.restUntil {
 		return false
 	}
@@ -187,7 +187,7 @@ func lineRank(unfit bool, hangs uint16, polling, empty bool) int {
 
 // consider decides, from a fresh look at the row, whether to take the lease.
 func (m *Member) consider(row Row, l lease, asked *call) {
-	s := &m.standing
+	s := &m.candidacy
 	if row.Beat.Term != s.seen.Beat.Term && s.seen.Beat.Term != 0 {
 		s.patience.grow()
 	}
@@ -237,7 +237,7 @@ func (m *Member) succeed(row Row, l lease, beating bool, stillFor time.Duration)
 // leaseTimeout is longer while a takeover would throw away long work, which is also when a reader is
 // most likely to stall: a first copy, or a large transaction.
 func (m *Member) leaseTimeout(l lease) time.Duration {
-	s := &m.standing
+	s := &m.candidacy
 	if len(l.Roster) == 0 {
 		return max(s.patience.stretch(leaseFor), longWorkFor)
 	}
@@ -265,7 +265,7 @@ func (m *Member) outnumber(l lease) bool {
 
 // rest leaves the database alone for a while, because the reader works and this node is cut off.
 func (m *Member) rest(holder *peer) {
-	s := &m.standing
+	s := &m.candidacy
 	s.restUntil = m.awake + time.Second + m.jitter(2*turnFor*time.Duration(len(m.mesh.peers)))
 	// The standby that the reader named may not have heard that it was replaced.
 	s.standby = s.standby && m.awake-s.contactAt < redialAfter

@@ -20,7 +20,7 @@ func TestANodeSaysThatAnotherHasItsName(t *testing.T) {
 	m := New(Config{Address: "a:1", Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.NewTextHandler(&log, nil))}, caller{})
 	row := Row{Database: 1, Beat: entry.Beat{Term: 1}, Document: lease{Format: leaseFormat, Holder: "a:1", History: 1}.document()}
 	for now := TickEvery; now < leaseFor; now += TickEvery {
-		if m.Tick(now); m.standing.call != nil {
+		if m.Tick(now); m.candidacy.call != nil {
 			row.Beat.Number++
 			m.Answered(now, row)
 		}

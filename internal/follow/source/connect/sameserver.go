@@ -1,4 +1,4 @@
-package source
+package connect
 
 import (
 	"context"
@@ -10,7 +10,8 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/hosts"
 )
 
-var errOtherServer = errors.New("the server is not the one whose log is being read")
+// ErrOtherServer refuses a session that is not on the pinned server.
+var ErrOtherServer = errors.New("the server is not the one whose log is being read")
 
 // pin keeps all of a source's sessions on the server of its replication connection, while a copy or a stream
 // runs. A URL may lead to two servers that take writes, and rows or a catalog from one must not enter the other's history.
@@ -20,65 +21,66 @@ type pin struct {
 	moved context.CancelCauseFunc
 }
 
-// pinTo holds until unpin, or until the next call.
-func (s *Source) pinTo(ctx context.Context, replication *pgconn.PgConn, moved context.CancelCauseFunc) (unpin func(), err error) {
+// PinTo holds until unpin, or until the next call.
+func (c *Connections) PinTo(ctx context.Context, replication *pgconn.PgConn, moved context.CancelCauseFunc) (unpin func(), err error) {
 	identity, err := hosts.Identify(ctx, replication)
 	if err != nil {
 		return func() {}, err
 	}
 	p := &pin{identity, moved}
-	s.pin.Store(p)
-	s.lookout.Vet(func(conn *pgx.Conn) bool { return s.checkPin(ctx, conn.PgConn()) == nil })
-	return func() { s.pin.CompareAndSwap(p, nil) }, s.hosts.Vet(ctx, replication) // News may have come since the login.
+	c.pin.Store(p)
+	c.Lookout.Vet(func(conn *pgx.Conn) bool { return c.checkPin(ctx, conn.PgConn()) == nil })
+	return func() { c.pin.CompareAndSwap(p, nil) }, c.Hosts.Vet(ctx, replication) // News may have come since the login.
 }
 
-func (s *Source) checkPin(ctx context.Context, conn *pgconn.PgConn) error {
-	p := s.pin.Load()
+func (c *Connections) checkPin(ctx context.Context, conn *pgconn.PgConn) error {
+	p := c.pin.Load()
 	if p == nil {
 		return nil
 	}
 	identity, err := hosts.Identify(ctx, conn)
 	if err == nil && identity != p.identity {
-		return errOtherServer
+		return ErrOtherServer
 	}
 	return err
 }
 
 // leavePinned ends the copy or the stream, if there is one.
-func (s *Source) leavePinned(why error) {
-	if p := s.pin.Load(); p != nil {
+func (c *Connections) leavePinned(why error) {
+	if p := c.pin.Load(); p != nil {
 		p.moved(why)
 	}
 }
 
 // vetLogins fails a login that has reached the wrong server.
-func (s *Source) vetLogins(config *pgconn.Config) {
+func (c *Connections) vetLogins(config *pgconn.Config) {
 	before := config.ValidateConnect
 	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		err := before(ctx, conn)
 		if err == nil {
-			err = s.vet(ctx, conn)
+			err = c.Vet(ctx, conn)
 		}
-		if errors.Is(err, errOtherServer) {
-			s.leavePinned(err)
+		if errors.Is(err, ErrOtherServer) {
+			c.leavePinned(err)
 		}
 		if err != nil {
-			s.hosts.Lost()
+			c.Hosts.Lost()
 		}
 		return err
 	}
 }
 
-func (s *Source) vet(ctx context.Context, conn *pgconn.PgConn) error {
-	if err := s.checkPin(ctx, conn); err != nil {
+// Vet fails for a session that is not on the pinned and chosen server.
+func (c *Connections) Vet(ctx context.Context, conn *pgconn.PgConn) error {
+	if err := c.checkPin(ctx, conn); err != nil {
 		return err
 	}
-	return s.hosts.Vet(ctx, conn)
+	return c.Hosts.Vet(ctx, conn)
 }
 
 // vetSession has the pool close a session that was opened before the pin or the choice, on another server.
-func (s *Source) vetSession(ctx context.Context, conn *pgx.Conn) (bool, error) {
-	if s.vet(ctx, conn.PgConn()) != nil {
+func (c *Connections) vetSession(ctx context.Context, conn *pgx.Conn) (bool, error) {
+	if c.Vet(ctx, conn.PgConn()) != nil {
 		return false, ctx.Err()
 	}
 	return true, nil

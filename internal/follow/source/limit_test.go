@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -31,7 +32,7 @@ func TestReadersThatWereReplacedGetOneConnectionEach(t *testing.T) {
 	defer stop()
 	owner := pgtest.Connect(t, m.ownerURL)
 	count := func() (all, own int) {
-		check(t, owner.QueryRow(ctx, "SELECT ("+countEngine+"), ("+countEngine+" AND application_name = $1)", m.source.name).Scan(&all, &own))
+		check(t, owner.QueryRow(ctx, "SELECT ("+countEngine+"), ("+countEngine+" AND application_name = $1)", m.source.conns.Name).Scan(&all, &own))
 		if all > 8 {
 			t.Fatalf("the nodes hold %d connections", all)
 		}
@@ -43,14 +44,14 @@ func TestReadersThatWereReplacedGetOneConnectionEach(t *testing.T) {
 			check(t, m.connect())
 		}
 		s := m.source
-		for range 2 * readerPlaces {
+		for range 2 * connect.ReaderPlaces {
 			greedy.Go(func() {
 				for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 					_, _ = s.pool.Exec(ctx, "SELECT pg_sleep(0.02)") // Most are refused.
 				}
 			})
 		}
-		eventually(t, "the reader to use all its places", func() bool { _, own := count(); return own == readerPlaces })
+		eventually(t, "the reader to use all its places", func() bool { _, own := count(); return own == connect.ReaderPlaces })
 		for end := time.Now().Add(300 * time.Millisecond); time.Now().Before(end); {
 			count()
 		}
@@ -62,13 +63,13 @@ func TestAPlaceIsFreeOnlyWhenItsSessionHasEnded(t *testing.T) {
 	ctx := t.Context()
 	m := prepare(t, pgtest.Start(t).URL(), notes)
 	s := open(t, Config{URL: m.engineURL, Node: "hasty"})
-	check(t, s.withConn(ctx, func(conn *pgx.Conn) error {
+	check(t, s.conns.With(ctx, func(conn *pgx.Conn) error {
 		conn.PgConn().Exec(ctx, "SELECT pg_sleep(0.5)")
 		return conn.Close(ctx)
 	}))
 	var own int
-	check(t, s.withConn(ctx, func(conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, countEngine+" AND application_name = $1", s.name).Scan(&own)
+	check(t, s.conns.With(ctx, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, countEngine+" AND application_name = $1", s.conns.Name).Scan(&own)
 	}))
 	if own != 1 {
 		t.Errorf("the node holds %d connections", own)

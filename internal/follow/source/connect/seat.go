@@ -1,4 +1,4 @@
-package source
+package connect
 
 import (
 	"context"
@@ -22,9 +22,9 @@ import (
 // the others there, so of two that race, at least one sees both. Nobody evicts it, and if its node is
 // paused it lasts until the server has given up on the login, whose socket was opened first.
 const (
-	seats = 2
-	// seatPrefix has the length of NodePrefix. What follows it is the same for a seat and its stream.
-	seatPrefix = "fanlight seat "
+	Seats = 2
+	// SeatPrefix has the length of NodePrefix. What follows it is the same for a seat and its stream.
+	SeatPrefix = "fanlight seat "
 	// seatWait is for connections that were evicted, and have not yet gone.
 	seatWait = 500 * time.Millisecond
 
@@ -35,40 +35,41 @@ const (
 		WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight (node|seat) \w+ log'`
 )
 
-var errNoSeat = errors.New("two other nodes have a replication connection")
+// ErrNoSeat refuses a replication connection.
+var ErrNoSeat = errors.New("two other nodes have a replication connection")
 
-// connectReplication opens a replication connection. The stand-in's own limit covers those.
-func (s *Source) connectReplication(ctx context.Context) (*pgconn.PgConn, error) {
-	s.pin.Store(nil)
-	return withEither(&s.passwords, func() (*pgconn.PgConn, error) { return s.logInToReplicate(ctx) })
+// Replicate opens a replication connection. The stand-in's own limit covers those.
+func (c *Connections) Replicate(ctx context.Context) (*pgconn.PgConn, error) {
+	c.pin.Store(nil)
+	return WithEitherPassword(c, func() (*pgconn.PgConn, error) { return c.logInToReplicate(ctx) })
 }
 
-func (s *Source) logInToReplicate(ctx context.Context) (*pgconn.PgConn, error) {
-	config := s.replication.Copy()
-	if err := s.hosts.Aim(ctx, config); err != nil {
+func (c *Connections) logInToReplicate(ctx context.Context) (*pgconn.PgConn, error) {
+	config := c.Replication.Copy()
+	if err := c.Hosts.Aim(ctx, config); err != nil {
 		return nil, err
 	}
 	logIn := func() (*pgconn.PgConn, error) {
-		s.passwords.offer(config)
+		c.passwords.offer(config)
 		return pgconn.ConnectConfig(ctx, config)
 	}
-	onPostgreSQL, err := s.onPostgreSQL(ctx)
+	OnPostgreSQL, err := c.OnPostgreSQL(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if !onPostgreSQL {
+	if !OnPostgreSQL {
 		return logIn()
 	}
-	err = s.withConn(ctx, func(conn *pgx.Conn) error {
-		if !s.config.Private {
-			s.window.Store(int64(windowTo(conn.PgConn())))
+	err = c.With(ctx, func(conn *pgx.Conn) error {
+		if !c.config.Private {
+			c.config.BeforeReplication(conn.PgConn())
 		}
 		return setup.CheckRelease(ctx, conn)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if s.config.Private {
+	if c.config.Private {
 		return logIn()
 	}
 	name := config.RuntimeParams["application_name"] + " " + strings.ToLower(rand.Text()[:8])
@@ -82,24 +83,24 @@ func (s *Source) logInToReplicate(ctx context.Context) (*pgconn.PgConn, error) {
 	defer leave()
 	config.AfterNetConnect = func(ctx context.Context, _ *pgconn.Config, socket net.Conn) (_ net.Conn, err error) {
 		leave() // The URL may allow several attempts.
-		seat, err = s.takeSeat(ctx, strings.TrimPrefix(name, NodePrefix))
+		seat, err = c.takeSeat(ctx, strings.TrimPrefix(name, NodePrefix))
 		return socket, err
 	}
 	return logIn()
 }
 
 // takeSeat returns the connection that holds the seat. The caller closes it, also after an error.
-func (s *Source) takeSeat(ctx context.Context, name string) (*pgx.Conn, error) {
-	config := s.seat.Copy()
-	if err := s.hosts.Aim(ctx, &config.Config); err != nil {
+func (c *Connections) takeSeat(ctx context.Context, name string) (*pgx.Conn, error) {
+	config := c.seat.Copy()
+	if err := c.Hosts.Aim(ctx, &config.Config); err != nil {
 		return nil, err
 	}
-	config.RuntimeParams["application_name"] = seatPrefix + name
+	config.RuntimeParams["application_name"] = SeatPrefix + name
 	seat, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	if s.ration.granted() == nil {
+	if c.limiter.granted() == nil {
 		return seat, errDeposed
 	}
 	for deadline := time.Now().Add(seatWait); ; {
@@ -107,11 +108,11 @@ func (s *Source) takeSeat(ctx context.Context, name string) (*pgx.Conn, error) {
 		switch {
 		case err != nil:
 			return seat, err
-		case taken <= seats:
+		case taken <= Seats:
 			_, err = seat.Exec(ctx, outlastLogin)
 			return seat, err
 		case time.Now().After(deadline):
-			return seat, errNoSeat
+			return seat, ErrNoSeat
 		}
 		if err := wait.Sleep(ctx, releasePoll); err != nil {
 			return seat, err

@@ -1,4 +1,4 @@
-package source
+package connect
 
 import (
 	"context"
@@ -88,3 +88,17 @@ func linger(conn net.Conn) (gone func()) {
 		}
 	}
 }
+
+// unblocked keeps the frequent calls on a socket from waking Go's scheduler.
+func unblocked(dial pgconn.DialFunc) pgconn.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return nonblock.Wrap(conn)
+	}
+}
+
+// Socket gives what was dialled for a connection, under TLS and the meter.
+func Socket(conn net.Conn) net.Conn { return meteredOf(conn).Conn }

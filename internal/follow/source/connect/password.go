@@ -1,12 +1,15 @@
-package source
+package connect
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
+
+const stateBadPassword = "28P01"
 
 // passwords lets logins go on while a role's password is replaced. After the database has refused one of the two,
 // logins use the other.
@@ -46,10 +49,11 @@ func (p *passwords) offer(config *pgconn.Config) {
 	}
 }
 
-// withEither runs something again if a login in it was refused and there is another password.
-func withEither[T any](p *passwords, try func() (T, error)) (T, error) {
+// WithEitherPassword runs something again if a login in it was refused and there is another password.
+func WithEitherPassword[T any](c *Connections, try func() (T, error)) (T, error) {
 	result, err := try()
-	if sqlState(err) == stateBadPassword && p.both[1] != "" {
+	refusal, refused := errors.AsType[*pgconn.PgError](err)
+	if refused && refusal.Code == stateBadPassword && c.passwords.both[1] != "" {
 		return try()
 	}
 	return result, err

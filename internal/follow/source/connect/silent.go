@@ -1,4 +1,4 @@
-package source
+package connect
 
 import (
 	"context"
@@ -163,7 +163,7 @@ func (s *silentServers) knock(network, address string, suspect bool) *knock {
 
 // answers reports whether anything at all comes back in time. A refusal costs a login no time, and so counts.
 func (s *silentServers) answers(network, address string) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
 	began := time.Now()
 	conn, err := s.dial(ctx, network, address)

@@ -1,4 +1,4 @@
-package source
+package connect
 
 import (
 	"context"
@@ -63,16 +63,17 @@ func configure(pooled, replication *pgconn.Config) {
 		fmt.Fprintf(&set, "SET %s = '%s';", name, settings[name])
 	}
 	dburl.SetAtLogin(pooled, loginSettings)
-	afterLogin(pooled, set.String(), yielding+";"+postgresSettings)
+	AfterLogin(pooled, set.String(), yielding+";"+postgresSettings)
 
 	all := maps.Clone(loginSettings)
 	maps.Copy(all, settings)
 	all["idle_session_timeout"] = "0"
 	dburl.SetAtLogin(replication, all)
-	afterLogin(replication, "", postgresSettings)
+	AfterLogin(replication, "", postgresSettings)
 }
 
-func afterLogin(config *pgconn.Config, sql, onPostgreSQL string) {
+// AfterLogin has each login of a configuration run some statements, and more on PostgreSQL.
+func AfterLogin(config *pgconn.Config, sql, onPostgreSQL string) {
 	before := config.AfterConnect
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		all := sql
@@ -86,9 +87,9 @@ func afterLogin(config *pgconn.Config, sql, onPostgreSQL string) {
 	}
 }
 
-// onPostgreSQL tells PostgreSQL from the stand-in.
-func (s *Source) onPostgreSQL(ctx context.Context) (is bool, err error) {
-	err = s.withConn(ctx, func(conn *pgx.Conn) error {
+// OnPostgreSQL tells PostgreSQL from the stand-in.
+func (c *Connections) OnPostgreSQL(ctx context.Context) (is bool, err error) {
+	err = c.With(ctx, func(conn *pgx.Conn) error {
 		is = !setup.IsStandIn(conn.PgConn())
 		return nil
 	})

@@ -1,0 +1,154 @@
+// Package connect keeps a node's connections to the database: how many it may have, which server they lead to, and
+// their logins and settings. It knows nothing of slots, copies or the log.
+package connect
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fanlight/fanlight/internal/base/dburl"
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/fence"
+	"github.com/fanlight/fanlight/internal/follow/source/hosts"
+)
+
+const (
+	// Timeout bounds a login, unless the URL does.
+	Timeout = 5 * time.Second
+	// maxIdle is shorter than idle_session_timeout, so the database ends only the connections of a
+	// node that is paused. Those would otherwise count against the role's limit for good.
+	maxIdle = time.Second
+	// releasePoll is the time between tries while a place or a seat is taken.
+	releasePoll = 10 * time.Millisecond
+
+	// NodePrefix starts the application_name of every node's connections.
+	NodePrefix = "fanlight node "
+	// maxName is the length that PostgreSQL cuts names to.
+	maxName = 63
+)
+
+// Config says where to connect, and as what.
+type Config struct {
+	URL string
+	// AlternatePassword, if set, is tried when the database refuses the one in the URL, and the other way round.
+	AlternatePassword string
+	// ID and Node name the connections in pg_stat_activity. The first is one word, and unique.
+	ID, Node string
+	// Private connections are no node's, so the cluster's limits leave them out.
+	Private bool
+	// Timeline and Fenced are for the choice among the URL's hosts.
+	Timeline lsn.Timeline
+	Fenced   bool
+	// DialReplication opens the sockets of replication connections. Before a node's, BeforeReplication
+	// is shown another connection to the same PostgreSQL.
+	DialReplication   pgconn.DialFunc
+	BeforeReplication func(*pgconn.PgConn)
+	// Registerer and Lookup may be nil.
+	Registerer prometheus.Registerer
+	Lookup     pgconn.LookupFunc
+}
+
+// Connections holds none while it is not used. Its methods may be called concurrently.
+type Connections struct {
+	// Name is the application_name of pooled connections.
+	Name    string
+	Pool    *pgxpool.Pool
+	Lookout *fence.Lookout
+	Hosts   *hosts.List
+	// Replication is the login that Replicate starts from.
+	Replication *pgconn.Config
+
+	config Config
+	// seat configures the connection that holds a seat.
+	seat      *pgx.ConnConfig
+	limiter   *limiter
+	passwords passwords
+	// polling makes the statements of a node that has one place take turns.
+	polling *semaphore.Weighted
+	pin     atomic.Pointer[pin]
+}
+
+// Open checks the URL. It does not connect.
+func Open(config Config) (*Connections, error) {
+	pooled, err := dburl.Parse(config.URL)
+	if err != nil {
+		return nil, fmt.Errorf("reading the database URL: %w", err)
+	}
+	open := prometheus.NewGauge(prometheus.GaugeOpts{
+		Name: "fanlight_db_connections",
+		Help: "Connections to the database that this node has logged in on and not closed, replication included.",
+	})
+	if config.Registerer != nil {
+		if err := config.Registerer.Register(open); err != nil {
+			return nil, err
+		}
+	}
+	c := &Connections{config: config, limiter: newLimiter(config.Private), polling: semaphore.NewWeighted(1)}
+	c.configureLogins(pooled.ConnConfig, open)
+
+	pooled.MinConns, pooled.MinIdleConns, pooled.MaxConns = 0, 0, ReaderPlaces
+	pooled.MaxConnIdleTime, pooled.HealthCheckPeriod = maxIdle, maxIdle/4
+	pooled.BeforeConnect = func(ctx context.Context, login *pgx.ConnConfig) error { return c.Hosts.Aim(ctx, &login.Config) }
+	pooled.PrepareConn = c.vetSession
+	c.Pool, err = pgxpool.NewWithConfig(context.Background(), pooled)
+	c.Lookout = fence.NewLookout(c.Pool)
+	return c, err
+}
+
+// configureLogins completes the pool's login, and derives the others from it. Each step wraps the hooks of those before.
+func (c *Connections) configureLogins(pooled *pgx.ConnConfig, open prometheus.Gauge) {
+	login := &pooled.Config
+	login.Database = cmp.Or(login.Database, login.User)
+	login.ConnectTimeout = cmp.Or(login.ConnectTimeout, Timeout)
+	if c.config.Lookup != nil {
+		login.LookupFunc = c.config.Lookup
+	}
+	c.Hosts, c.Replication = c.listHosts(login), login.Copy()
+	silent := newSilentServers(login.DialFunc)
+	login.DialFunc, c.Replication.DialFunc = unblocked(login.DialFunc), c.config.DialReplication
+	for _, config := range []*pgconn.Config{login, c.Replication} {
+		c.vetLogins(config)
+		meter(config, open)
+		silent.passOver(config)
+	}
+	configure(login, c.Replication)
+
+	name := NodePrefix + c.config.ID
+	if c.config.Private {
+		name = "fanlight private " + c.config.ID
+	}
+	maps.Copy(c.Replication.RuntimeParams, map[string]string{"application_name": name + " log", "replication": "database"})
+	c.Name = fmt.Sprintf("%.*s", maxName, fmt.Sprintf("%s %+q", name, c.config.Node))
+	login.RuntimeParams["application_name"] = c.Name
+
+	c.seat = pooled.Copy()
+	c.limitLogins(login, false)
+	c.limitLogins(&c.seat.Config, true)
+	c.passwords.both = [2]string{login.Password, c.config.AlternatePassword}
+	c.passwords.offer(login)
+	c.passwords.offer(&c.seat.Config)
+}
+
+// listHosts takes the URL's configuration before anything meters or limits its logins.
+func (c *Connections) listHosts(plain *pgconn.Config) *hosts.List {
+	login := plain.Copy()
+	login.RuntimeParams["application_name"] = "fanlight survey"
+	dburl.SetAtLogin(login, loginSettings)
+	return hosts.New(hosts.Config{Login: login, Passwords: c.passwords.inOrder, Fenced: c.config.Fenced, Stored: c.config.Timeline, Withdrawn: c.leavePinned})
+}
+
+// Close ends all but the replication connections.
+func (c *Connections) Close() {
+	c.Lookout.Close()
+	c.Pool.Close()
+}
