@@ -141,6 +141,8 @@ func findCast(s *value.Style, from, to value.Type) cast {
 		return inputCast(s, Explicit, to)
 	case from.Array || to.Array:
 		return noCast
+	case value.MultirangeTypes[to.Base] == from.Base:
+		return totalCast(Explicit, func(v value.Value) value.Value { return value.Multirange([]value.Value{v}) })
 	case categoryOf(from) == categoryNumber && categoryOf(to) == categoryNumber:
 		return numberCast(from.Base, to.Base)
 	case from.Base == value.BaseJSONB && (categoryOf(to) == categoryNumber || to.Base == value.BaseBool):
@@ -161,7 +163,7 @@ func inputCast(s *value.Style, context CastContext, to value.Type) cast {
 		return c
 	}
 	return cast{context: context, convert: func(v value.Value) (value.Value, error) {
-		if context == Explicit && (to.Array || to.Base == value.BaseJSONB) && len(v.Str()) > maxParsedBytes {
+		if context == Explicit && (to.Array || to.Base == value.BaseJSONB || to.Kind() == value.KindMultirange) && len(v.Str()) > maxParsedBytes {
 			return value.Null, sqlerr.New(sqlerr.ProgramLimitExceeded, "a text that is cast to %s exceeds the limit of 1 MiB", to)
 		}
 		return s.Parse(to, v.Str())
@@ -296,4 +298,10 @@ func numberCast(from, to value.Base) cast {
 	default:
 		return cast{context, toFloat8, source != value.KindNumeric}
 	}
+}
+
+// ReadStored gives the function that reads a table's text of a value. PostgreSQL printed that, so it cannot fail.
+func ReadStored(t value.Type) *Func {
+	read := func(v value.Value) (value.Value, error) { return value.ParseStored(t, v.Str()) }
+	return &Func{Name: "stored", Args: []value.Type{value.Of(value.BaseText)}, Result: t, Strict: true, Infallible: true, Eval: unary(read)}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -82,7 +83,8 @@ func (o *oracle) ask(sql string) answer {
 		a.oid = fields[0].DataTypeOID
 	}
 	if _, known := value.TypeOfOID(a.oid, -1); !known && a.oid != 0 { // Such as citext or tsvector, which go as text.
-		a.oid = value.Of(value.BaseText).OID()
+		arrayOfRanges := slices.Contains([]uint32{3905, 3907, 3909, 3911, 3913, 3927, 6150, 6152, 6153, 6155, 6157}, a.oid)
+		a.oid = value.Type{Base: value.BaseText, Array: arrayOfRanges}.OID()
 	}
 	for result.NextRow() {
 		for _, cell := range result.Values() {
@@ -197,19 +199,31 @@ func (o *oracle) drawAll(name string, types []value.Type) (values []value.Value,
 }
 
 var (
-	scalarTypes = parseTypes("bool int2 int4 int8 float4 float8 numeric text varchar bpchar name citext bytea uuid date time timestamp timestamptz interval json jsonb")
-	arrayTypes  = parseTypes("int4[] text[] numeric[] timestamptz[] jsonb[]")
-	allTypes    = slices.Concat(scalarTypes, arrayTypes)
+	scalarTypes = parseTypes("bool int2 int4 int8 float4 float8 numeric text varchar bpchar name citext bytea uuid date time timestamp timestamptz interval json jsonb " +
+		"int4range int8range numrange daterange tsrange tstzrange int4multirange datemultirange tstzmultirange")
+	arrayTypes = parseTypes("int4[] text[] numeric[] timestamptz[] jsonb[]")
+	allTypes   = slices.Concat(scalarTypes, arrayTypes)
 )
 
 // instantiate picks concrete types for a signature.
 func (o *oracle) instantiate(s signature) (types []value.Type) {
 	variable, count := pick(o, arrayTypes).Element(), len(s.args)
+	span := pick(o, slices.Sorted(maps.Keys(value.RangeTypes)))
+	if multirangeOf(span) == "" && slices.Contains(slices.Concat(s.args, s.results), value.Of(anyMultirange)) {
+		span = "int4range"
+	}
+	if s.takesRange() {
+		variable.Base = value.RangeTypes[span]
+	}
 	if s.variadic {
 		count += o.random.IntN(4)
 	}
 	for i := range count {
 		switch t := s.arg(i); {
+		case t.Base == anyMultirange:
+			types = append(types, value.Of(multirangeOf(span)))
+		case t.Base == anyRange:
+			types = append(types, value.Of(span))
 		case isPolymorphic(t):
 			types = append(types, value.Type{Base: variable.Base, Array: t.Array})
 		case t.Base == anyType && o.random.IntN(8) == 0:

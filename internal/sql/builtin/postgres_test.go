@@ -61,7 +61,7 @@ func compareBinary(o *oracle) {
 	for _, t := range allTypes {
 		for range *draws {
 			v, sql := o.draw(t, "")
-			if v.IsNull() || strings.Contains(v.String(), "NaN") { // The bits of NaN are the platform's.
+			if v.IsNull() || value.BoundsOf(t.Base) != "" || strings.Contains(v.String(), "NaN") { // Ranges go as text. The bits of NaN are the platform's.
 				continue
 			}
 			want := o.conn.ExecParams(o.Context(), "SELECT "+sql, nil, nil, nil, []int16{1}).Read().Rows[0][0]
@@ -167,6 +167,8 @@ func compareResolution(o *oracle) {
 			f, err := Function(s.name, types)
 			// Overloads for types that Fanlight lacks can make a call without any known type ambiguous.
 			known := s.name != "overlaps" && slices.ContainsFunc(sql, func(arg string) bool { return arg != "NULL" })
+			// PostgreSQL runs a range's constructor ahead of time, and that fails without brackets. A multirange's takes no NULL.
+			known = known && (value.RangeTypes[value.Base(s.name)] == "" || len(types) < 3) && value.MultirangeTypes[value.Base(s.name)] == ""
 			if err == nil && known && !f.Volatile && f.Result != value.Of(value.BaseCIText).ArrayOf() && s.name != "array" && s.name != "subscript" && s.name != "slice" {
 				o.expect(s.name, "SELECT "+callSQL(s.name, sql)+" WHERE false", rowsOf(f.Result))
 			}

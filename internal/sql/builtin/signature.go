@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/resolve"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -15,6 +16,8 @@ const (
 	anyNonArray   value.Base = "nonarray"   // the same, but no array
 	anyElement    value.Base = "element"    // one type for all such arguments
 	anyEnum       value.Base = "anyenum"    // the same, but an enum
+	anyRange      value.Base = "range"      // one type of range, whose bounds are then the element
+	anyMultirange value.Base = "multirange" // the multirange of that
 	anyCompatible value.Base = "compatible" // the common type of all such arguments
 )
 
@@ -51,12 +54,12 @@ func parseTypes(list string) (types []value.Type) {
 func (s *signature) arg(i int) value.Type { return s.args[min(i, len(s.args)-1)] }
 
 func isPolymorphic(t value.Type) bool {
-	return t.Base == anyElement || t.Base == anyEnum || t.Base == anyCompatible
+	return t.Base == anyElement || t.Base == anyEnum || t.Base == anyRange || t.Base == anyMultirange || t.Base == anyCompatible
 }
 
 // pseudoTypes has PostgreSQL's names for those above.
 var pseudoTypes = map[value.Type]resolve.Type{
-	{Base: anyNonArray}: "anynonarray", {Base: anyElement}: "anyelement", {Base: anyElement, Array: true}: "anyarray",
+	{Base: anyRange}: "anyrange", {Base: anyMultirange}: "anymultirange", {Base: anyNonArray}: "anynonarray", {Base: anyElement}: "anyelement", {Base: anyElement, Array: true}: "anyarray",
 	{Base: anyCompatible}: "anycompatible", {Base: anyCompatible, Array: true}: "anycompatiblearray",
 }
 
@@ -89,6 +92,8 @@ func (s *signature) variable(given []value.Type, takes []resolve.Type) (value.Ty
 	i := slices.IndexFunc(s.args, isPolymorphic)
 	if i < 0 {
 		return value.Type{}, nil
+	} else if s.takesRange() {
+		return s.rangeAmong(given)
 	}
 	types, err := rules().Instantiate(identities(given), takes, identity(s.args[i].Element()))
 	if err != nil {
@@ -104,6 +109,30 @@ func (s *signature) variable(given []value.Type, takes []resolve.Type) (value.Ty
 	return value.Of(value.BaseText), nil
 }
 
+func (s *signature) takesRange() bool {
+	return slices.Contains(s.args, value.Of(anyRange)) || slices.Contains(s.args, value.Of(anyMultirange))
+}
+
+// rangeAmong gives the type of range that the arguments have settled on, if the results' types exist for it.
+func (s *signature) rangeAmong(given []value.Type) (value.Type, error) {
+	for _, t := range given {
+		t.Base = cmp.Or(value.MultirangeTypes[t.Base], t.Base)
+		if t.Kind() == value.KindRange && (multirangeOf(t.Base) != "" || !slices.Contains(slices.Concat(s.args, s.results), value.Of(anyMultirange))) {
+			return t, nil
+		}
+	}
+	return value.Type{}, sqlerr.Unsupported("the %s", describeCall(s.name, given))
+}
+
+func multirangeOf(ranges value.Base) value.Base {
+	for t, each := range value.MultirangeTypes {
+		if each == ranges {
+			return t
+		}
+	}
+	return ""
+}
+
 // bind gives the types that the arguments must be cast to, and those of the results.
 func (s *signature) bind(given []value.Type, takes []resolve.Type) (args, results []value.Type, err error) {
 	variable, err := s.variable(given, takes)
@@ -115,6 +144,11 @@ func (s *signature) bind(given []value.Type, takes []resolve.Type) (args, result
 			return t
 		}
 		actual := variable
+		if t.Base == anyElement && s.takesRange() {
+			actual.Base = value.RangeTypes[variable.Base]
+		} else if t.Base == anyMultirange {
+			actual.Base = multirangeOf(variable.Base)
+		}
 		actual.Array = actual.Array || t.Array
 		return actual
 	}

@@ -23,8 +23,16 @@ func inZone(args []value.Type) value.Aspects { return value.Writing(args...) & v
 
 func asText(args []value.Type) value.Aspects { return value.Writing(args...) }
 
-// asJSON leaves out DateStyle, since JSON's dates are always ISO 8601.
-func asJSON(args []value.Type) value.Aspects { return value.Writing(args...) &^ value.DateOutput }
+// asJSON leaves out DateStyle, since JSON's dates are ISO 8601 except in a range.
+func asJSON(args []value.Type) value.Aspects {
+	aspects := value.Writing(args...) &^ value.DateOutput
+	for _, t := range args {
+		if value.BoundsOf(t.Base) != "" {
+			aspects |= value.Writing(t)
+		}
+	}
+	return aspects
+}
 
 // styled declares a strict function that settings bear on.
 func (r *registry) styled(declaration string, depends dependence, eval styledFunc) *Func {

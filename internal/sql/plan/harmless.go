@@ -164,7 +164,7 @@ func IsSearch(f *builtin.Func) bool {
 	return len(f.Args) == 2 && slices.Contains([]string{"~~", "!~~", "~~*", "!~~*", "starts_with", "^@"}, nameOf(f))
 }
 
-var cheap = strings.Fields("sort lower upper btrim length -> ->> #> #>> cast date date_trunc abs + - * / enum raise")
+var cheap = strings.Fields("sort stored lower upper btrim length -> ->> #> #>> cast date date_trunc abs + - * / enum raise")
 
 // IsCheap matches the functions whose time and result are at most in proportion to their arguments.
 func IsCheap(f *builtin.Func) bool { return slices.Contains(cheap, nameOf(f)) && !costly(f) }

@@ -43,6 +43,8 @@ func AppendBinary(dst []byte, t Type, v Value) []byte {
 			dst = appendBinaryElement(appendBigEndian(dst, textOID, 4), Of(BaseText), field)
 		}
 		return dst
+	case KindRange, KindMultirange:
+		return AppendText(dst, v)
 	case KindNumeric:
 		return appendBinaryNumeric(dst, v)
 	case KindInterval:

@@ -68,6 +68,10 @@ func validCell(cell string, depth int) bool {
 		return validNumeric(v)
 	case KindInterval:
 		return len(v.s) == 0 || len(v.s) == 4
+	case KindMultirange:
+		return depth < maxListDepth-1 && validMultirange(v)
+	case KindRange:
+		return depth < maxListDepth && validRange(v)
 	case KindArray, KindRecord:
 		return depth < maxListDepth && validList(v, depth+1)
 	default:

@@ -75,7 +75,7 @@ const (
 // if Compare gives 0. No key is a prefix of another, so keys can be concatenated, and inverted to
 // descend.
 func AppendKey(dst []byte, v Value) []byte {
-	if v.kind == KindJSONB || v.kind == KindArray || v.kind == KindRecord {
+	if v.kind == KindJSONB || v.kind == KindArray || v.kind == KindRecord || v.kind >= KindRange {
 		// Passing dst into the recursion would move every caller's scratch buffer to the heap.
 		return append(dst, appendNestedKey(make([]byte, 0, len(v.s)+8), v)...)
 	}
@@ -147,7 +147,9 @@ func appendNestedKey(key []byte, v Value) []byte {
 	switch {
 	case v.kind == KindJSONB:
 		return AppendJSONBKey(key, v, Text)
-	case v.kind != KindArray && v.kind != KindRecord:
+	case v.kind == KindRange:
+		return appendRangeKey(key, v)
+	case v.kind != KindArray && v.kind != KindRecord && v.kind != KindMultirange:
 		return appendScalarKey(key, v)
 	}
 	key = append(key, keyPresent)
@@ -155,7 +157,7 @@ func appendNestedKey(key []byte, v Value) []byte {
 		key = appendNestedKey(key, element)
 	}
 	key = append(key, keyEnd)
-	if v.kind == KindRecord {
+	if v.kind != KindArray {
 		return key
 	}
 	dimensions := v.Dimensions()

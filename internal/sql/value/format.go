@@ -44,6 +44,10 @@ func (s *Style) AppendText(dst []byte, v Value) []byte {
 		return append(dst, s.arrayText(v)...)
 	case KindRecord:
 		return append(dst, s.recordText(v)...)
+	case KindMultirange:
+		return append(dst, s.multirangeText(v)...)
+	case KindRange:
+		return append(dst, s.rangeText(v)...)
 	default:
 		return append(dst, v.s...)
 	}

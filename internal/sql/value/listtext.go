@@ -75,15 +75,21 @@ func (s *Style) recordText(v Value) []byte {
 		if i > 0 {
 			text = append(text, ',')
 		}
-		switch item := s.Text(field); {
-		case field.IsNull():
-		case needsQuotes(item, "()"):
-			text = appendQuoted(text, item, func(c byte) byte { return c })
-		default:
-			text = append(text, item...)
-		}
+		text = s.appendField(text, field)
 	}
 	return append(text, ')')
+}
+
+// appendField writes a field of a record or a bound of a range.
+func (s *Style) appendField(dst []byte, field Value) []byte {
+	switch item := s.Text(field); {
+	case field.IsNull():
+		return dst
+	case needsQuotes(item, "()"):
+		return appendQuoted(dst, item, func(c byte) byte { return c })
+	default:
+		return append(dst, item...)
+	}
 }
 
 // CheckList fails if a computed array or record of these values would be too large. It counts the

@@ -43,8 +43,14 @@ func CheckText(s string) error {
 
 func (s *Style) parseScalar(t Type, text string) (Value, error) {
 	// Digits could not be grouped, or have another base.
-	if !s.Since(16) && Reading(t)&Release16 != 0 && strings.ContainsAny(text, "_xXoObB") {
+	if !s.Since(16) && BoundsOf(t.Base) == "" && Reading(t)&Release16 != 0 && strings.ContainsAny(text, "_xXoObB") {
 		return Null, invalidText(t.String(), text)
+	}
+	switch t.Kind() {
+	case KindRange:
+		return parseRange(t.Base, text, s.parseScalar)
+	case KindMultirange:
+		return parseMultirange(t.Base, text, s.parseScalar)
 	}
 	switch t.Base {
 	case BaseBool:

@@ -19,26 +19,36 @@ func TSQuery(q *lexeme.Query, err error) (Value, error) {
 	return Text(printed), err
 }
 
-// A catalog document describes a type that is held as printed as an opaque one. Its rows are the same either
+// ReadAtUse reports whether tables hold the text of such a value, which a plan reads with ParseStored.
+func (t Type) ReadAtUse() bool { return BoundsOf(t.Base) != "" }
+
+// A catalog document describes as opaque each type whose text tables hold. Its rows are the same either
 // way, so a table needs no new copy when a release learns such a type, and a release that lacks it still reads them.
 type documentType Type
 
 const builtInPrefix = "pg_catalog."
 
-// MarshalJSON writes the type as a catalog document has it.
-func (t Type) MarshalJSON() ([]byte, error) {
-	if t.Base.HeldAsPrinted() && !t.Array {
-		t = Type{Base: BaseOpaque, Name: builtInPrefix + string(t.Base)}
+// described is the type as a catalog document has it.
+func (t Type) described() Type {
+	switch {
+	case t.ReadAtUse() && t.Array:
+		return Type{Base: BaseOpaque, Name: builtInPrefix + "_" + string(t.Base), Structured: true}
+	case t.ReadAtUse(), t.Base.HeldAsPrinted() && !t.Array:
+		return Type{Base: BaseOpaque, Name: builtInPrefix + string(t.Base)}
+	default:
+		return t
 	}
-	return json.Marshal(documentType(t))
 }
+
+// MarshalJSON writes the type as a catalog document has it.
+func (t Type) MarshalJSON() ([]byte, error) { return json.Marshal(documentType(t.described())) }
 
 // UnmarshalJSON reads what MarshalJSON writes.
 func (t *Type) UnmarshalJSON(text []byte) error {
 	err := json.Unmarshal(text, (*documentType)(t))
-	name, builtIn := strings.CutPrefix(t.Name, builtInPrefix)
-	if builtIn && Base(name).HeldAsPrinted() && *t == (Type{Base: BaseOpaque, Name: t.Name}) {
-		*t = Of(Base(name))
+	element, isArray := strings.CutPrefix(strings.TrimPrefix(t.Name, builtInPrefix), "_")
+	if known := (Type{Base: Base(element), Array: isArray}); known.described() == *t {
+		*t = known
 	}
 	return err
 }

@@ -13,7 +13,10 @@ import (
 // Any other text that Parse refuses gives a value of KindFailed, so that its row can still be kept, found
 // and deleted. Two of those are equal only if their texts are, and they show nothing of the text.
 func Stored(t Type, text string) Value {
-	v, err := parseStored(t.Unmodified(), text)
+	if t.ReadAtUse() {
+		t = Of(BaseText)
+	}
+	v, err := ParseStored(t.Unmodified(), text)
 	if err != nil {
 		return Failed(sqlerr.Unsupported("the stored value with the digest %x", sha256.Sum256([]byte(text))))
 	}
@@ -26,7 +29,8 @@ const (
 	endOfTime                    = "294277-01-01 00:00:00"
 )
 
-func parseStored(t Type, text string) (Value, error) {
+// ParseStored gives the value that plans compute with, from what PostgreSQL printed.
+func ParseStored(t Type, text string) (Value, error) {
 	if t.Base.HeldAsPrinted() && !t.Array {
 		return Text(text), CheckText(text)
 	}
@@ -35,8 +39,12 @@ func parseStored(t Type, text string) (Value, error) {
 	case err == nil && !t.Base.HeldAsPrinted():
 	case t.Array:
 		if texts, textErr := Parse(Type{Base: BaseText, Array: true}, text); textErr == nil {
-			return texts.MapElements(func(element Value) (Value, error) { return parseStored(t.Element(), element.s) })
+			return texts.MapElements(func(element Value) (Value, error) { return ParseStored(t.Element(), element.s) })
 		}
+	case t.Kind() == KindRange:
+		return parseRange(t.Base, text, ParseStored)
+	case t.Kind() == KindMultirange:
+		return parseMultirange(t.Base, text, ParseStored)
 	case t.Base == BaseInterval && strings.HasSuffix(text, leastClock):
 		if v, err = Parse(t, strings.TrimSuffix(text, leastClock)+nearlyLeastClock); err == nil {
 			var sum SpanSum

@@ -1,6 +1,7 @@
 package value
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
@@ -162,13 +163,16 @@ func Reading(t Type) (a Aspects) {
 	case BaseCIText:
 		return a | CITextCase
 	}
+	if bound := BoundsOf(t.Base); bound != "" {
+		return a | Reading(Of(bound))
+	}
 	return a
 }
 
 // Writing gives the aspects that may bear on the text of some types.
 func Writing(types ...Type) (a Aspects) {
 	for _, t := range types {
-		switch t.Base {
+		switch cmp.Or(BoundsOf(t.Base), t.Base) {
 		case BaseTimestampTZ:
 			a |= OwnZone | DateOutput
 		case BaseDate, BaseTimestamp:

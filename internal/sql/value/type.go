@@ -3,7 +3,7 @@ package value
 // Base is a scalar type, under PostgreSQL's internal name for it.
 type Base string
 
-// The scalar types.
+// The scalar types, apart from RangeTypes and MultirangeTypes.
 const (
 	BaseUnknown     Base = "unknown" // a literal or parameter whose type is not yet inferred
 	BaseBool        Base = "bool"

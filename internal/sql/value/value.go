@@ -45,6 +45,8 @@ const (
 	KindArray
 	KindRecord
 	KindLocalCIText // citext under the Folding in aux
+	KindRange       // these two are only computed: tables hold their text
+	KindMultirange
 )
 
 // Value is one immutable SQL value. The zero Value is NULL.

@@ -130,6 +130,8 @@ var list = []feature{
 	{name: "top 20 with rank()", param: groupOf,
 		sql: "SELECT id, n, rank() OVER (ORDER BY n DESC) FROM items WHERE group_id = $1 ORDER BY n DESC, id LIMIT 20"},
 	{name: "top 20 with a total", sql: "SELECT id, n, count(*) OVER () FROM items WHERE group_id = $1 " + newest, param: groupOf},
+	{name: "ranges overlap", param: groupOf,
+		sql: inGroup + "AND tstzrange(at, at + interval '1 hour') && tstzrange(current_date, NULL) " + newest},
 	{name: "two set functions", param: groupOf,
 		sql: "SELECT id, generate_subscripts(tags, 1), unnest(tags) FROM (SELECT * FROM items WHERE group_id = $1 " + newest + ") top ORDER BY 1, 2"},
 	{name: "percentiles of intervals", param: own,

@@ -220,6 +220,7 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 // Stored gives the collation and the domain of each column of a SELECT, which a table that is made of it keeps.
 func (b *Binder) Stored(stmt *pg.SelectStmt) []catalog.Column {
 	return logical.Each(b.top().query(stmt).columns, func(c *column) catalog.Column {
+		refuseIf(c.typ.ReadAtUse(), "the type "+c.typ.String())
 		return catalog.Column{Collation: c.exported().collation, Domain: c.domain}
 	})
 }
@@ -245,7 +246,7 @@ func (b *Binder) Scalar(table *catalog.Table, sql string, want value.Type) (logi
 // Type resolves the name of a type.
 func (b *Binder) Type(name *pg.TypeName) value.Type {
 	t, _ := b.top().typeNamed(name)
-	refuseIf(t.Base == value.BaseOpaque, "the type "+t.String())
+	refuseIf(t.Base == value.BaseOpaque || t.ReadAtUse(), "the type "+t.String())
 	return t
 }
 

@@ -112,7 +112,7 @@ func (f *folding) computeAll(columns []*column) {
 // noteCast and noteCallee count what is not immutable.
 func (b *Binder) noteCast(cast resolve.Cast, from resolve.Type, sides ...value.Type) {
 	readsState := func(t value.Type) bool {
-		return t.Array || slices.Contains([]value.Base{
+		return t.Array || value.BoundsOf(t.Base) != "" || slices.Contains([]value.Base{
 			value.BaseDate, value.BaseTime, value.BaseTimestamp, value.BaseTimestampTZ, value.BaseInterval, value.BaseEnum, value.BaseRecord, value.BaseOpaque,
 		}, t.Base)
 	}

@@ -64,7 +64,7 @@ func (b *Binder) doubtIf(folds func() bool) { b.doubted = b.doubted || b.judging
 // hasMutableText reports whether a type's function for text, "in" or "out", may not be immutable.
 func (b *Binder) hasMutableText(t value.Type, way string) bool {
 	b.doubted = b.doubted || t.Base == value.BaseOpaque
-	return t.Array || t.Base == value.BaseOpaque || len(b.rules.Mutable[string(t.Base)+"_"+way]) > 0
+	return t.Array || value.BoundsOf(t.Base) != "" || t.Base == value.BaseOpaque || len(b.rules.Mutable[string(t.Base)+"_"+way]) > 0
 }
 
 // judged is byKind, but a value of the right type takes the place of a call that is not supported, so that the rest is judged too.

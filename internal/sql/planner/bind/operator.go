@@ -69,6 +69,9 @@ func (s *scope) operator(name string, args ...operand) operand {
 		}
 		return s.unlessNull(boolean(&plan.Compare{Op: op, Left: call(key, left.expr), Right: call(key, right.expr)}), args)
 	}
+	if o, ok := s.holdsPresent(name, args); ok {
+		return o
+	}
 	applied := s.apply(builtinOperator(chosen.Of, typesOf(args)), args...)
 	return s.unlessNull(s.returning(narrowingClaims(matchingTexts(applied)), returns, args), args)
 }

@@ -185,26 +185,38 @@ func (b *Binder) styled(f *builtin.Func, args ...operand) *builtin.Func {
 // style, if the settings would change that text.
 func (b *Binder) checkHeldText(args []operand) {
 	for _, t := range typesInside(args...) {
-		if t.Base != value.BaseOpaque {
-			continue
+		aspects := b.heldAspects(t)
+		if value.BoundsOf(t.Base) != "" && !slices.Contains(typesOf(args), t) {
+			aspects = value.Writing(t) & value.DateOutput // A row's JSON is made without that.
 		}
-		for _, held := range b.catalog.HeldTypes(t.Name) {
-			aspects := value.Writing(value.Of(held))
-			if held == "money" {
-				aspects = value.MoneyLocale
-			}
-			for _, aspect := range aspects.Each() {
-				if s := b.style(aspect); s.Unknown != 0 || s.Differences(aspect) != "" {
-					refuse("the text of type %s, under this %s,", t, aspect.Setting())
-				}
+		for _, aspect := range aspects.Each() {
+			if s := b.style(aspect); s.Unknown != 0 || s.Differences(aspect) != "" {
+				refuse("the text of type %s, under this %s,", t, aspect.Setting())
 			}
 		}
 	}
 }
 
-// storedValue gives a column's value as plans compute with it. That differs from the table's only for
-// citext, in a database whose locale folds case in another way.
+// heldAspects gives what the text of an opaque type depends on.
+func (b *Binder) heldAspects(t value.Type) (aspects value.Aspects) {
+	if t.Base != value.BaseOpaque {
+		return 0
+	}
+	for _, held := range b.catalog.HeldTypes(t.Name) {
+		aspects |= value.Writing(value.Of(held))
+		if held == "money" {
+			aspects |= value.MoneyLocale
+		}
+	}
+	return aspects
+}
+
+// storedValue gives a column's value as plans compute with it. That differs from the table's for a type
+// whose text that holds, and for citext in a database whose locale folds case in another way.
 func (b *Binder) storedValue(e expr, t value.Type) expr {
+	if t.ReadAtUse() {
+		return call(builtin.ReadStored(t), e)
+	}
 	if t.Base != value.BaseCIText {
 		return e
 	}

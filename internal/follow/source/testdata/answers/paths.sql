@@ -96,14 +96,14 @@ INSERT INTO things VALUES (1, NULL, '10.0.0.1', NULL, NULL, NULL, NULL, '<?xml v
 ? SELECT coalesce(ages, '[0,100)'), coalesce(ages, 'empty'), coalesce(ips, '{}'), coalesce(ip, '0.0.0.0'), CASE WHEN id = 2 THEN ip END, coalesce(NULL::inet, ip::inet), ip || '', quote_literal(ip), page FROM things
 CREATE VIEW optional AS SELECT CASE WHEN id = 1 THEN ips END AS a, CASE WHEN id = 1 THEN ages END AS b, coalesce(ip, '0.0.0.0'), (ARRAY[ip, NULL])[1] FROM things
 ? TABLE optional
-! int4range ? SELECT coalesce(ages, '[0,99]') FROM things
+? SELECT coalesce(ages, '[0,99]') FROM things
 ! macaddr ? SELECT mac FROM things UNION ALL SELECT '08-00-2B-01-02-03'
 ! money ? SELECT CASE WHEN true THEN '1' ELSE cost END FROM things
-! int4range ? SELECT lag(ages, 1, '[1,1]') OVER () FROM things
+? SELECT lag(ages, 1, '[1,1]') OVER () FROM things
 ! cast from cidr to inet ? SELECT coalesce(ip, net) FROM things
 ! cast from xml ? SELECT page::text FROM things
-! numrange ? SELECT ROW(ratio) = r FROM things, LATERAL (SELECT ROW(ratio)) s (r)
-! numrange ? SELECT count(DISTINCT ROW(ratio)) FROM things
+? SELECT ROW(ratio) = r FROM things, LATERAL (SELECT ROW(ratio)) s (r)
+? SELECT count(DISTINCT ROW(ratio)) FROM things
 ? SELECT id, source IS NULL, count(kinds) FROM (TABLE things) t GROUP BY 1, 2
 ! regclass ? SELECT source FROM things
 ! regclass ? SELECT id FROM things WHERE source::text = 'things'
