@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -28,8 +29,16 @@ const annsClaims = `{"sub": "ann", "role": "authenticated"}`
 // to version 17, and later ones must answer it.
 func TestAnswersOnPostgres(t *testing.T) {
 	t.Parallel()
-	server := pgtest.Start(t, "max_prepared_transactions=1")
-	for _, path := range must(filepath.Glob("testdata/answers/*.sql"))(t) {
+	checkAnswers(t, pgtest.Start(t, "max_prepared_transactions=1"), "testdata/answers/*.sql")
+}
+
+func TestAnswersWithInstalledExtensions(t *testing.T) {
+	t.Parallel()
+	checkAnswers(t, pgtest.StartWithExtensions(t), "testdata/answers/installed/*.sql")
+}
+
+func checkAnswers(t *testing.T, server *pgtest.Server, files string) {
+	for _, path := range must(filepath.Glob(files))(t) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			if strings.HasPrefix(filepath.Base(path), "icu") {
 				needICU(t, server)
@@ -105,7 +114,8 @@ func (m *mirror) answer(sql string) (texts []string, err error) {
 }
 
 func (m *mirror) run(tables access.Reader, q *plan.Query) (texts []string, err error) {
-	session := must(q.Subscriber(nil, "authenticated", annsClaims, value.Null))(m.t)
+	now := must(value.Parse(value.Of(value.BaseTimestampTZ), time.Now().Format(time.RFC3339)))(m.t)
+	session := must(q.Subscriber(nil, "authenticated", annsClaims, now))(m.t)
 	args, err := q.Arguments(session)
 	if err != nil {
 		return nil, err

@@ -33,7 +33,22 @@ type Server struct {
 // installed, the test is skipped.
 func Start(t testing.TB, settings ...string) *Server {
 	t.Helper()
-	s := newServer(t, slices.Concat(defaults, settings))
+	return start(t, Programs(t), settings)
+}
+
+// StartWithExtensions is Start for an installation that has PostGIS and pgvector.
+func StartWithExtensions(t testing.TB) *Server {
+	t.Helper()
+	programs := os.Getenv("FANLIGHT_TEST_EXTENDED_POSTGRES_BIN")
+	if programs == "" {
+		t.Skip("set FANLIGHT_TEST_EXTENDED_POSTGRES_BIN to the programs of a PostgreSQL that has PostGIS and pgvector")
+	}
+	return start(t, programs, nil)
+}
+
+func start(t testing.TB, programs string, settings []string) *Server {
+	t.Helper()
+	s := newServer(t, programs, slices.Concat(defaults, settings))
 	testkit.Check(t, s.server.Init(t.Context()))
 	for _, database := range []string{"postgres", "template1"} {
 		Exec(t, s.server.URL(database), workloads.Prelude)
@@ -41,9 +56,9 @@ func Start(t testing.TB, settings ...string) *Server {
 	return s
 }
 
-func newServer(t testing.TB, settings []string) *Server {
+func newServer(t testing.TB, programs string, settings []string) *Server {
 	t.Helper()
-	server, err := pgserver.New(Programs(t), testkit.FreePort(t), settings)
+	server, err := pgserver.New(programs, testkit.FreePort(t), settings)
 	testkit.Check(t, err)
 	s := &Server{server: server}
 	t.Cleanup(func() {

@@ -9,7 +9,7 @@ import (
 // NewStandby runs a streaming standby of the server.
 func (s *Server) NewStandby(t testing.TB) *Server {
 	t.Helper()
-	standby := newServer(t, s.server.Settings)
+	standby := newServer(t, Programs(t), s.server.Settings)
 	standby.Follow(t, s)
 	return standby
 }

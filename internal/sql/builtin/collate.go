@@ -59,6 +59,8 @@ func SortKey(t value.Type, c catalog.Collation, enumLabels []string) (*Func, err
 	switch {
 	case t.Base == value.BaseEnum:
 		return elementwise(fmt.Sprintf("sort key %q", enumLabels), t, value.Of(value.BaseInt4), enumPosition(t, enumLabels)), nil
+	case t.Understood() == value.LTreeType:
+		return ltreeKey(t), nil
 	case t.Base == value.BaseName: // Its own collation is C.
 		return nil, nil
 	case !isString(t.Element()) && t.Base != value.BaseUnknown && t.Base != value.BaseJSONB && t.Base != value.BaseRecord:

@@ -3,7 +3,6 @@ package builtin
 import (
 	"net/netip"
 	"regexp"
-	"strconv"
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/resolve"
@@ -22,7 +21,7 @@ var (
 
 // operandTypes has the opaque types that some function takes.
 var operandTypes = map[resolve.Type]value.Type{
-	"regconfig": RegConfig, "regdictionary": RegDictionary, "char": {Base: value.BaseOpaque, Name: "pg_catalog.char"},
+	"point": Point, "regconfig": RegConfig, "regdictionary": RegDictionary, "char": {Base: value.BaseOpaque, Name: "pg_catalog.char"},
 }
 
 // OperandType gives how to hold such a type. It is zero for any other.
@@ -56,10 +55,7 @@ func opaqueText(t value.Type) conversion {
 // log has. The output of xml drops the declaration.
 func losesText(t value.Type) bool { return t.Base == value.BaseOpaque && t.Name == "pg_catalog.xml" }
 
-var (
-	macAddress   = regexp.MustCompile(`^[0-9a-f]{2}(:[0-9a-f]{2}){5}$`)
-	integerRange = regexp.MustCompile(`^(?:\(|\[(0|-?[1-9]\d{0,8})),(0|-?[1-9]\d{0,8})?\)$`)
-)
+var macAddress = regexp.MustCompile(`^[0-9a-f]{2}(:[0-9a-f]{2}){5}$`)
 
 // isOutput reports whether a text is surely valid for an opaque type, and is its own output.
 func isOutput(t value.Type, text string) bool {
@@ -68,18 +64,13 @@ func isOutput(t value.Type, text string) bool {
 	case t.Nondeterministic:
 		return !t.Structured
 	case !builtIn:
-		return text == "" && (strings.HasSuffix(name, ".hstore") || strings.HasSuffix(name, ".ltree"))
+		return false
 	case strings.HasPrefix(name, "_") || strings.HasSuffix(name, "multirange"):
 		return text == "{}"
 	case name == "inet" || name == "cidr":
 		return isAddress(text, name == "cidr")
 	case name == "macaddr":
 		return macAddress.MatchString(text)
-	case (name == "int4range" || name == "int8range") && integerRange.MatchString(text):
-		ends := integerRange.FindStringSubmatch(text)
-		low, lowErr := strconv.Atoi(ends[1])
-		high, highErr := strconv.Atoi(ends[2])
-		return lowErr != nil || highErr != nil || low < high
 	case strings.HasSuffix(name, "range"):
 		return text == "empty" || text == "(,)"
 	default:
@@ -112,7 +103,7 @@ func OpaqueCheck(t value.Type) *Func {
 	}
 	return elementwise("output", t, t.Element(), func(v value.Value) (value.Value, error) {
 		if !isOutput(t, v.Str()) {
-			return value.Null, sqlerr.Unsupported("reading %s as a value of type %s", value.Excerpt(v.Str()), t.Element())
+			return value.Null, sqlerr.Unsupported("reading this text as a value of type %s", t.Element())
 		}
 		return v, nil
 	})

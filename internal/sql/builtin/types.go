@@ -56,6 +56,9 @@ func isString(t value.Type) bool { return categoryOf(t) == categoryString }
 
 // CheckEquality fails for a type whose values cannot be compared.
 func CheckEquality(t value.Type) error {
+	if t.Understood() == value.LTreeType {
+		return nil
+	}
 	switch t.Base {
 	case value.BaseJSON, value.BaseJSONPath:
 		return sqlerr.New(sqlerr.UndefinedFunction, "could not identify an equality operator for type %s", t)

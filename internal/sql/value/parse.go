@@ -43,7 +43,7 @@ func CheckText(s string) error {
 
 func (s *Style) parseScalar(t Type, text string) (Value, error) {
 	// Digits could not be grouped, or have another base.
-	if !s.Since(16) && BoundsOf(t.Base) == "" && Reading(t)&Release16 != 0 && strings.ContainsAny(text, "_xXoObB") {
+	if !s.Since(16) && BoundsOf(t.Base) == "" && t.Base != BaseOpaque && Reading(t)&Release16 != 0 && strings.ContainsAny(text, "_xXoObB") {
 		return Null, invalidText(t.String(), text)
 	}
 	switch t.Kind() {
@@ -53,6 +53,8 @@ func (s *Style) parseScalar(t Type, text string) (Value, error) {
 		return parseMultirange(t.Base, text, s.parseScalar)
 	}
 	switch t.Base {
+	case BaseOpaque:
+		return s.parseOpaque(t, text)
 	case BaseBool:
 		return parseBool(text)
 	case BaseInt2:

@@ -20,7 +20,9 @@ func TSQuery(q *lexeme.Query, err error) (Value, error) {
 }
 
 // ReadAtUse reports whether tables hold the text of such a value, which a plan reads with ParseStored.
-func (t Type) ReadAtUse() bool { return BoundsOf(t.Base) != "" }
+func (t Type) ReadAtUse() bool {
+	return BoundsOf(t.Base) != "" || t.Array && (t.Understood() == LTreeType || t.Understood() == LQueryType)
+}
 
 // A catalog document describes as opaque each type whose text tables hold. Its rows are the same either
 // way, so a table needs no new copy when a release learns such a type, and a release that lacks it still reads them.
@@ -31,6 +33,8 @@ const builtInPrefix = "pg_catalog."
 // described is the type as a catalog document has it.
 func (t Type) described() Type {
 	switch {
+	case t.ReadAtUse() && t.Base == BaseOpaque:
+		return Type{Base: BaseOpaque, Name: strings.TrimSuffix(t.Name, t.Understood()) + "_" + t.Understood(), Structured: true}
 	case t.ReadAtUse() && t.Array:
 		return Type{Base: BaseOpaque, Name: builtInPrefix + "_" + string(t.Base), Structured: true}
 	case t.ReadAtUse(), t.Base.HeldAsPrinted() && !t.Array:
@@ -47,8 +51,10 @@ func (t Type) MarshalJSON() ([]byte, error) { return json.Marshal(documentType(t
 func (t *Type) UnmarshalJSON(text []byte) error {
 	err := json.Unmarshal(text, (*documentType)(t))
 	element, isArray := strings.CutPrefix(strings.TrimPrefix(t.Name, builtInPrefix), "_")
-	if known := (Type{Base: Base(element), Array: isArray}); known.described() == *t {
-		*t = known
+	for _, known := range []Type{{Base: Base(element), Array: isArray}, {Base: BaseOpaque, Name: strings.Replace(t.Name, "._", ".", 1), Array: true}} {
+		if known.described() == *t {
+			*t = known
+		}
 	}
 	return err
 }

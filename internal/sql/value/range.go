@@ -62,7 +62,7 @@ func (v Value) Bounds() (lower, upper Bound) {
 func NewRange(t Base, from, to Value, brackets string) (Value, error) {
 	lower, upper := Bound{from, !from.IsNull() && brackets[0] == '('}, Bound{to, to.IsNull() || brackets[1] == ']'}
 	if !from.IsNull() && !to.IsNull() && Compare(from, to) > 0 {
-		return Null, sqlerr.New("22000", "range lower bound must be less than or equal to range upper bound")
+		return Null, sqlerr.New(dataException, "range lower bound must be less than or equal to range upper bound")
 	}
 	if CompareBounds(lower, upper) < 0 {
 		for _, b := range []*Bound{&lower, &upper} {

@@ -31,12 +31,13 @@ const (
 
 // ParseStored gives the value that plans compute with, from what PostgreSQL printed.
 func ParseStored(t Type, text string) (Value, error) {
-	if t.Base.HeldAsPrinted() && !t.Array {
+	asPrinted := t.Base.HeldAsPrinted() || t.Base == BaseOpaque
+	if asPrinted && !t.Array {
 		return Text(text), CheckText(text)
 	}
 	v, err := Parse(t, text)
 	switch {
-	case err == nil && !t.Base.HeldAsPrinted():
+	case err == nil && !asPrinted:
 	case t.Array:
 		if texts, textErr := Parse(Type{Base: BaseText, Array: true}, text); textErr == nil {
 			return texts.MapElements(func(element Value) (Value, error) { return ParseStored(t.Element(), element.s) })

@@ -163,6 +163,9 @@ func Reading(t Type) (a Aspects) {
 	case BaseCIText:
 		return a | CITextCase
 	}
+	if name := t.Understood(); name == LTreeType || name == LQueryType {
+		return a | Release16
+	}
 	if bound := BoundsOf(t.Base); bound != "" {
 		return a | Reading(Of(bound))
 	}

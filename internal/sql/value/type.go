@@ -32,7 +32,7 @@ const (
 	BaseTSQuery     Base = "tsquery"
 	BaseRecord      Base = "record"
 	BaseEnum        Base = "enum"   // held as its label
-	BaseOpaque      Base = "opaque" // any other type: its text can be selected, and nothing else
+	BaseOpaque      Base = "opaque" // any other type: it is held as its text, and a few are Understood
 )
 
 // Type is the static type of a column or an expression. A domain appears as its base type.

@@ -11,11 +11,11 @@ var Functions = map[string]func(float64) float64{
 	"exp":   func(x float64) float64 { return float64(C.exp(C.double(x))) },
 	"ln":    func(x float64) float64 { return float64(C.log(C.double(x))) },
 	"log10": func(x float64) float64 { return float64(C.log10(C.double(x))) },
-	"cbrt":  func(x float64) float64 { return float64(C.cbrt(C.double(x))) },
-	"sin":   func(x float64) float64 { return float64(C.sin(C.double(x))) },
-	"cos":   func(x float64) float64 { return float64(C.cos(C.double(x))) },
+	"cbrt":  Cbrt,
+	"sin":   Sin,
+	"cos":   Cos,
 	"tan":   func(x float64) float64 { return float64(C.tan(C.double(x))) },
-	"asin":  func(x float64) float64 { return float64(C.asin(C.double(x))) },
+	"asin":  Asin,
 	"acos":  func(x float64) float64 { return float64(C.acos(C.double(x))) },
 	"atan":  func(x float64) float64 { return float64(C.atan(C.double(x))) },
 }
@@ -25,3 +25,18 @@ func Pow(x, y float64) float64 { return float64(C.pow(C.double(x), C.double(y)))
 
 // Atan2 is the angle of the point x, y.
 func Atan2(y, x float64) float64 { return float64(C.atan2(C.double(y), C.double(x))) }
+
+// Sin is the sine.
+func Sin(x float64) float64 { return float64(C.sin(C.double(x))) }
+
+// Cos is the cosine.
+func Cos(x float64) float64 { return float64(C.cos(C.double(x))) }
+
+// Asin is the inverse of Sin.
+func Asin(x float64) float64 { return float64(C.asin(C.double(x))) }
+
+// Cbrt is the cube root.
+func Cbrt(x float64) float64 { return float64(C.cbrt(C.double(x))) }
+
+// Hypot is the distance of the point x, y.
+func Hypot(x, y float64) float64 { return float64(C.hypot(C.double(x), C.double(y))) }

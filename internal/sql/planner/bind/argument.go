@@ -45,7 +45,7 @@ func (s *scope) systemTypes(c *choice, args []operand) ([]value.Type, resolve.Ty
 		if takes[i] = arg.typ; s.rules.Base(given[i]) != s.rules.Base(types[i]) && arg.typ.Base != value.BaseRecord {
 			takes[i] = s.held(types[i], args...)
 		}
-		if takes[i].Base == value.BaseOpaque && !builtin.IsOperandType(takes[i]) && c.Takes[i] != resolve.Any && !c.Takes[i].Polymorphic() {
+		if takes[i].Base == value.BaseOpaque && !builtin.IsOperandType(takes[i]) && takes[i].Understood() == "" && c.Takes[i] != resolve.Any && !c.Takes[i].Polymorphic() {
 			refuseIf(takes[i].Nondeterministic, "an expression on "+takes[i].String()+", which is nondeterministic,")
 			s.refuseCallee(c.Of)
 		}
@@ -65,9 +65,17 @@ func (s *scope) systemArgs(c *choice, args []operand) ([]operand, resolve.Type) 
 		cast[i] = s.convertedAhead(arg, func(o operand) operand { return s.convertImplicitly(o, takes[i], types[i]) })
 		if c.Takes[i].Polymorphic() && c.Of.castsToText() {
 			cast[i] = s.asText(cast[i], c.Of.function() != "quote_nullable")
+		} else if makesJSON(c, i) {
+			cast[i] = s.inJSONForm(cast[i])
 		}
 	}
 	return cast, returns
+}
+
+// makesJSON reports whether a callee turns an argument of any type into JSON.
+func makesJSON(c *choice, arg int) bool {
+	takes, gives := c.Takes[arg], c.Of.system.Result
+	return (gives == "json" || gives == "jsonb") && (takes.Polymorphic() || takes == resolve.Any || takes == resolve.Record)
 }
 
 // castsToText reports whether it is written in SQL, with a cast.

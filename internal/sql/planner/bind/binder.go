@@ -206,7 +206,9 @@ func (b *Binder) Statement(node *pg.Node) *Statement {
 		case value.BaseEnum:
 			bound.Checks = append(bound.Checks, call(builtin.EnumCheck(t, b.labels(t)), &plan.Param{Index: i}))
 		case value.BaseOpaque:
-			bound.Checks = append(bound.Checks, call(b.styled(builtin.OpaqueCheck(t)), &plan.Param{Index: i}))
+			if t.Understood() == "" {
+				bound.Checks = append(bound.Checks, call(b.styled(builtin.OpaqueCheck(t)), &plan.Param{Index: i}))
+			}
 		case value.BaseJSONPath:
 			bound.Checks = append(bound.Checks, call(b.styled(builtin.PathCheck(t)), &plan.Param{Index: i}))
 		}

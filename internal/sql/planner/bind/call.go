@@ -124,6 +124,9 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	}
 	var returns resolve.Type
 	in.args, returns = s.systemArgs(chosen, in.args)
+	if chosen.Of.extension != nil {
+		return s.callExtension(chosen, in.args, returns)
+	}
 	if in.packed && chosen.Of.Variadic {
 		in.args = unpacked(in.args)
 	}
@@ -262,7 +265,10 @@ func (b *Binder) collated(f *builtin.Func, args ...operand) *builtin.Func {
 
 func (s *scope) setFunction(name string, args []operand) *query {
 	f := logical.Must(logical.Must(builtin.LookupSetFunc(name, typesOf(args))).In(s.style))
-	f = builtin.CollateRows(f, collation.Versioned(s.collationOf(inputCollation(args...)), s.catalog))
+	return s.expansionOf(builtin.CollateRows(f, collation.Versioned(s.collationOf(inputCollation(args...)), s.catalog)), args)
+}
+
+func (s *scope) expansionOf(f *builtin.SetFunc, args []operand) *query {
 	rows := &logical.Expand{Func: f, Args: s.coerceAll(args, f.Args), Vars: logical.NewVars(len(f.Results) + 1)}
 	q := &query{ordinality: rows.Vars[len(f.Results)]}
 	q.Rel, rows.Vars[len(f.Results)].Ordinal = rows, true

@@ -53,6 +53,11 @@ func (s *scope) asText(o operand, strict bool) operand {
 }
 
 func (s *scope) castBy(cast *catalog.Cast, o operand, to value.Type) operand {
+	// An extension's cast of a type to itself applies a modifier, which typeCast does.
+	present := s.database.ownCast(resolve.Type(cast.Name), resolve.Type(cast.Target))
+	if present != nil && present.Calls == cast.Calls && (s.extensionCast(cast) != nil || cast.Name == cast.Target && to.Understood() != "") {
+		return s.coerce(o, to, builtin.Explicit)
+	}
 	f := s.catalog.Function(cast.Calls)
 	if f == nil || len(f.Args) != 1 || f.Result != to.Unmodified() || f.Args[0].Type.Array != o.typ.Array {
 		refuse("the cast from %s to %s", s.spell(resolve.Type(cast.Name)), s.spell(resolve.Type(cast.Target)))
@@ -68,6 +73,11 @@ func (b *Binder) castFunction(o operand, to value.Type, context builtin.CastCont
 		fail(cannotCoerce, "cannot cast type %s to %s", b.spell(from), b.spell(target))
 	}
 	cast, _ := b.rules.Path(from, target, context)
+	if cast.Own && cast.Method == resolve.ByFunction && to.Mod == 0 {
+		if f := b.extensionCast(b.database.ownCast(b.rules.Base(from), target)); f != nil {
+			return f.Func([]value.Type{o.typ}, to)
+		}
+	}
 	sides := []value.Type{o.typ, to}
 	if cast.Method == resolve.ByElement {
 		sides = logical.Each(sides, value.Type.Element)

@@ -317,7 +317,10 @@ func (s *scope) indirection(e *pg.A_Indirection) operand {
 		}
 		return o
 	}
-	refuseIf(o.typ.Base == value.BaseOpaque && !o.typ.Array || o.typ == value.Of(value.BaseName), "a subscript of type "+o.typ.String())
+	if o.typ.Base == value.BaseOpaque && !o.typ.Array {
+		return s.opaqueSubscript(o, indices)
+	}
+	refuseIf(o.typ == value.Of(value.BaseName), "a subscript of type "+o.typ.String())
 	if !o.typ.Array {
 		fail(sqlerr.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", o.typ)
 	}

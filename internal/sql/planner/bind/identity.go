@@ -209,7 +209,9 @@ func (b *Binder) usuallyHeld(t resolve.Type) value.Type {
 	if kind == resolve.Enum {
 		return value.Type{Base: value.BaseEnum, Name: name}
 	}
-	return value.Type{Base: value.BaseOpaque, Name: name, Composite: kind == resolve.Composite, Structured: kind == resolve.Composite}
+	held := value.Type{Base: value.BaseOpaque, Name: name, Composite: kind == resolve.Composite}
+	held.Structured = held.Composite || held.Understood() != "" && b.database.ownCast(t, "json") != nil
+	return held
 }
 
 // spell is a type's name as PostgreSQL's messages give it.

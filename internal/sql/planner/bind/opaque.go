@@ -35,6 +35,9 @@ func (o operand) refuseOpaque(inputs []operand) {
 	if o.typ.Array && isArray {
 		refuse("adding a dimension to a value of type %s", o.typ.Element())
 	}
+	if name := o.typ.Understood(); o.typ.Array && (name == value.GeometryType || name == value.GeographyType) {
+		refuse("an array of type %s", o.typ.Element()) // Its text has colons for commas.
+	}
 	isJSON := o.typ.Base == value.BaseJSON || o.typ.Base == value.BaseJSONB
 	for _, in := range inputs {
 		if in.typ.Base != value.BaseOpaque && in.typ.Base != value.BaseRecord {
@@ -75,10 +78,14 @@ func (b *Binder) refuseOwnJSON(args []operand) {
 // refuseOwnOrder fails if an operator class that is not built in sorts or groups a type.
 func (b *Binder) refuseOwnOrder(t value.Type) {
 	for _, t := range []value.Type{t, t.Element()} {
-		if order := b.catalog.OrderOf(string(b.database.identify(t, ""))); order != nil {
+		if order := b.catalog.OrderOf(string(b.database.identify(t, ""))); order != nil && !isLTreeOrder(t, order.Class) {
 			refuse("sorting or grouping %s by the operator class %s", t, order.Class)
 		}
 	}
+}
+
+func isLTreeOrder(t value.Type, class string) bool {
+	return t.Understood() == value.LTreeType && (class == "ltree_ops" || class == "hash_ltree_ops")
 }
 
 // requireEquality fails unless values can be grouped.
@@ -105,7 +112,7 @@ func (b *Binder) requireOrder(o operand) {
 	b.refuseOwnOrder(o.typ)
 	for _, t := range o.inner {
 		b.requireEquality(operand{typ: t})
-		refuseIf(t.Base == value.BaseEnum, "ordering rows that hold type "+t.String()+" and whose fields are not known")
+		refuseIf(t.Base == value.BaseEnum || t.Base == value.BaseOpaque, "ordering rows that hold type "+t.String()+" and whose fields are not known")
 	}
 }
 

@@ -58,6 +58,10 @@ func (s *scope) operator(name string, args ...operand) operand {
 		return o
 	}
 	args, returns := s.systemArgs(chosen, args)
+	if chosen.Of.extension != nil {
+		_, o := s.callExtension(chosen, args, returns)
+		return o
+	}
 	if op, ok := comparisons[name]; ok {
 		left, right := s.alike(args[0], args[1])
 		var key *builtin.Func
@@ -77,6 +81,9 @@ func (s *scope) operator(name string, args ...operand) operand {
 }
 
 func builtinOperator(c *callee, takes []value.Type) *builtin.Func {
+	if c.extension != nil { // Only ANY and ALL come here for such.
+		return c.extension.Func(takes, boolType)
+	}
 	f := logical.Must(builtin.Function(c.Name.Name, takes))
 	if c.origin == "intarray" {
 		return builtin.WithoutNullElements(f)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/resolve"
@@ -21,9 +22,11 @@ type callee struct {
 	kind string
 	// id is zero if it is built in.
 	id uint32
-	// system is set if it is as PostgreSQL or citext defines it.
+	// system is set if it is as PostgreSQL or a known extension defines it.
 	system *resolve.Routine
 	own    *catalog.Function
+	// extension is set, beside system, if it belongs to an extension with types of its own.
+	extension *builtin.ExtensionFunc
 	// origin is the extension that it belongs to.
 	origin string
 }
@@ -80,7 +83,7 @@ func (b *Binder) functionsIn(name resolve.Name) []*callee {
 			c := &callee{Name: name, kind: s.Kind, id: s.ID, origin: s.Origin, Signature: &resolve.Signature{
 				Args: identities(s.Args), Labels: s.Labels, Defaults: s.Defaults, Variadic: s.Variadic,
 			}}
-			add(c.recognize(b.rules.Functions))
+			add(b.implement(c.recognize(b.rules.Functions), ""))
 		}
 	}
 	for _, f := range b.catalog.Overloads(name.Schema, name.Name) {
@@ -123,7 +126,10 @@ func (s *scope) ownOperators(name string, args []resolve.Type) (own []*callee) {
 		if c.origin == "intarray" && slices.Equal(c.Args, []resolve.Type{"int4[]", "int4[]"}) && slices.Contains([]string{"&&", "@>", "<@"}, name) {
 			c.system = &resolve.Routine{Result: "bool", Calls: op.Calls.Name}
 		}
-		own = append(own, c.recognize(s.rules.Operators))
+		if _, compares := comparisons[name]; compares && c.origin == "ltree" {
+			c.system = &resolve.Routine{Result: "bool", Calls: op.Calls.Name}
+		}
+		own = append(own, s.implement(c.recognize(s.rules.Operators), op.Calls.Name))
 	}
 	return own
 }

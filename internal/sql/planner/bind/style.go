@@ -201,6 +201,8 @@ func (b *Binder) checkHeldText(args []operand) {
 func (b *Binder) heldAspects(t value.Type) (aspects value.Aspects) {
 	if t.Base != value.BaseOpaque {
 		return 0
+	} else if name := t.Understood(); name == value.PointType || name == value.CubeType { // A query can make one, where no column has any.
+		return value.FloatOutput
 	}
 	for _, held := range b.catalog.HeldTypes(t.Name) {
 		aspects |= value.Writing(value.Of(held))

@@ -121,12 +121,13 @@ func (s *scope) findType(given, name string) resolve.Type {
 }
 
 func (s *scope) typeCast(cast *pg.TypeCast) operand {
-	return s.castTo(cast.GetTypeName(), func(to value.Type) operand {
+	name, modifiers := s.apartFromModifiers(cast.GetTypeName())
+	return modified(s.castTo(name, func(to value.Type) operand {
 		if array := cast.GetArg().GetAArrayExpr(); array != nil && to.Array {
 			return s.array(array, to)
 		}
 		return s.expr(cast.GetArg())
-	})
+	}), modifiers)
 }
 
 // castTo is an explicit cast of a value, which may be made to suit the type.

@@ -114,7 +114,7 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 		if e = call(cast, e); to.Base == value.BaseEnum && o.typ.Name != to.Name {
 			return call(builtin.EnumCheck(to, b.labels(to)), e)
 		}
-		if to.Base == value.BaseOpaque {
+		if to.Base == value.BaseOpaque && to.Understood() == "" {
 			return call(b.styled(builtin.OpaqueCheck(to)), e)
 		}
 		if to.Base == value.BaseJSONPath {
@@ -124,6 +124,7 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 	}
 	text, isConstant := logical.Constant(o.expr)
 	if !isConstant || o.typ != unknownType {
+		o.typ.Structured = false // A cast to JSON is that form itself.
 		return result(convert(o.expr), to, o)
 	}
 	// As in PostgreSQL, a bad literal fails the statement at once. One that breaks only the modifier fails when it is folded.

@@ -126,7 +126,11 @@ SELECT p.oid, jsonb_build_object(
     ARRAY(SELECT label FROM unnest(proargnames, proargmodes) a (label, mode) WHERE coalesce(mode, 'i') IN ('i', 'b', 'v')) END,
   'defaults', nullif(pronargdefaults, 0),
   'variadic', nullif(provariadic <> 0, false),
-  'origin', CASE WHEN p.oid < 16384 AND NOT replaced THEN 'pg_catalog' ELSE extname END,
+  'origin', CASE WHEN p.oid < 16384 AND NOT replaced THEN 'pg_catalog'
+    -- The manual suggests replacing earth() for other units. A body in the standard's form has the bytes of the radius.
+    WHEN (extname, proname) = ('earthdistance', 'earth') AND concat(prosrc, prosqlbody)
+      !~ $r$^SELECT '6378168'::float8$|:expr [{]CONST [^{}]* 0 0 0 0 (-82|174) 84 88 65 $r$ THEN NULL
+    ELSE extname END,
   'restricted', nullif(restricted, false),
   'grants', CASE WHEN restricted THEN fanlight.grants(proacl, NULL) END) AS description
 FROM types, pg_proc p

@@ -8,9 +8,9 @@ INSERT INTO hosts VALUES (1, '10.0.0.1', '10.0.0.1', (NULL, NULL), 'a=>1', '{10.
 ! address ? SELECT id FROM hosts WHERE at IS NULL
 ! address ? SELECT id FROM hosts WHERE at IS NOT NULL
 ? SELECT to_json(ip), json_build_object('net', net), concat(ip) FROM hosts
-! hstore ? SELECT tags || 'b=>2' FROM hosts
+? SELECT tags || 'b=>2' FROM hosts
 ! address ? SELECT to_json(at) FROM hosts
-! hstore ? SELECT to_json(tags) FROM hosts
+? SELECT to_json(tags) FROM hosts
 ! inet ? SELECT to_json(ips) FROM hosts
 ! address ? SELECT json_agg(h) FROM (SELECT id, at FROM hosts) h
 

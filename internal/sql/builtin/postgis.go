@@ -1,0 +1,180 @@
+package builtin
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/fanlight/fanlight/internal/sql/builtin/geodesic"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// definePostGIS declares functions of points. Any other shape is refused when it is met.
+func definePostGIS(r *registry) {
+	r.aliases("st_makepoint st_point", "(float8, float8) geometry", makePlace)
+	r.def("st_point(float8, float8, int4) geometry", makePlace)
+	r.def("geometry(point) geometry", ofOne(value.ParsePoint, func(p value.Point, _ []value.Value) (value.Value, error) { return inSystem(value.Place{Point: p}, nil) }))
+	r.aliases("st_geomfromtext st_geometryfromtext st_geomfromewkt", "(text) geometry", ofOne(readWKT, inSystem))
+	r.aliases("st_geomfromtext st_geometryfromtext", "(text, int4) geometry", ofOne(readWKT, inSystem))
+	r.aliases("st_geogfromtext st_geographyfromtext", "(text) geography", ofOne(readWKT, func(p value.Place, _ []value.Value) (value.Value, error) {
+		p, err := value.ParsePlaceOnEarth(p.Value().Str())
+		return p.Value(), err
+	}))
+	r.def("geography(geometry) geography", ofOne(value.ParsePlaceOnEarth, inSystem))
+	r.total("text(geometry) text", func(a []value.Value) value.Value { return a[0] })
+	for declaration, f := range map[string]func(value.Place, []value.Value) (value.Value, error){
+		"geometry(text) geometry": inSystem, "geometry(geography) geometry": inSystem, "st_setsrid(geometry, int4) geometry": inSystem,
+		"st_x(geometry) float8": func(p value.Place, _ []value.Value) (value.Value, error) { return value.Float8(p.X), nil },
+		"st_y(geometry) float8": func(p value.Place, _ []value.Value) (value.Value, error) { return value.Float8(p.Y), nil },
+		"point(geometry) point": func(p value.Place, _ []value.Value) (value.Value, error) { return p.Point.Value(), nil },
+		"json(geometry) json":   placeAsJSON(value.BaseJSON), "jsonb(geometry) jsonb": placeAsJSON(value.BaseJSONB),
+	} {
+		r.def(declaration, ofOne(value.ParsePlace, f))
+	}
+	for t, options := range map[string]int{value.GeometryType: namesOtherSystem, value.GeographyType: 0} {
+		r.def("st_srid("+t+") int4", ofOne(value.ParsePlace, func(p value.Place, _ []value.Value) (value.Value, error) { return integer(p.SRID), nil }))
+		r.def("st_astext("+t+") text", ofOne(value.ParsePlace, asWKT))
+		r.def("st_astext("+t+", int4) text", ofOne(value.ParsePlace, asWKT))
+		r.def("st_asgeojson("+t+", int4, int4) text", ofOne(value.ParsePlace, func(p value.Place, a []value.Value) (value.Value, error) {
+			return textOrError(geoJSON(p, optional(a, 0, integer(9)).Int(), optional(a, 1, integer(options)).Int()))
+		}))
+	}
+	definePlaceDistances(r)
+}
+
+func definePlaceDistances(r *registry) {
+	r.aliases("st_distance <->", "(geometry, geometry) float8", ofTwo(value.ParsePlace, flatDistance))
+	r.def("st_dwithin(geometry, geometry, float8) bool", ofTwo(value.ParsePlace, func(a, b value.Place, rest []value.Value) (value.Value, error) {
+		if rest[0].Float() < 0 {
+			return value.Null, sqlerr.Unsupported("a negative distance for st_dwithin")
+		}
+		apart, err := flatDistance(a, b, nil)
+		return value.Bool(apart.Float() <= rest[0].Float()), err
+	}))
+	onEarth := func(declaration string, f func(a, b geodesic.Position, rest []value.Value) value.Value) {
+		r.def(declaration, ofTwo(value.ParsePlaceOnEarth, func(a, b value.Place, rest []value.Value) (value.Value, error) {
+			return f(geodesic.At(a.X, a.Y), geodesic.At(b.X, b.Y), rest), nil
+		}))
+	}
+	onEarth("<->(geography, geography) float8", func(a, b geodesic.Position, _ []value.Value) value.Value {
+		return value.Float8(geodesic.OnSphere(a, b))
+	})
+	onEarth("st_distancesphere(geometry, geometry) float8", func(a, b geodesic.Position, _ []value.Value) value.Value {
+		return roundedMetres(geodesic.OnSphere(a, b))
+	})
+	onEarth("st_distance(geography, geography, bool) float8", func(a, b geodesic.Position, rest []value.Value) value.Value {
+		if optional(rest, 0, value.True).IsTrue() {
+			return roundedMetres(geodesic.OnSpheroid(a, b))
+		}
+		return roundedMetres(geodesic.OnSphere(a, b))
+	})
+	onEarth("st_dwithin(geography, geography, float8, bool) bool", func(a, b geodesic.Position, rest []value.Value) value.Value {
+		// The sphere is within one percent, and decides all but the close cases.
+		metres, most := geodesic.OnSphere(a, b), rest[0].Float()
+		if optional(rest, 1, value.True).IsTrue() && metres >= 0.95*most && metres <= 1.05*most+1 {
+			metres = geodesic.OnSpheroid(a, b)
+		}
+		return value.Bool(metres <= most)
+	})
+}
+
+func roundedMetres(metres float64) value.Value { return value.Float8(math.Round(metres*1e8) / 1e8) }
+
+func flatDistance(a, b value.Place, _ []value.Value) (value.Value, error) {
+	across, up := b.X-a.X, b.Y-a.Y
+	apart := math.Sqrt(float64(across*across) + float64(up*up))
+	if a.SRID != b.SRID || apart >= math.MaxFloat32 {
+		return value.Null, sqlerr.Unsupported("a distance between geometries with mixed SRIDs, or one above 3e38,")
+	}
+	return value.Float8(apart), nil
+}
+
+func makePlace(args []value.Value) (value.Value, error) {
+	return inSystem(value.Place{Point: value.Point{X: args[0].Float(), Y: args[1].Float()}}, args[2:])
+}
+
+// inSystem gives a place the SRID that may follow it.
+func inSystem(p value.Place, srid []value.Value) (value.Value, error) {
+	p, err := value.NewPlace(p.Point, int(optional(srid, 0, integer(p.SRID)).Int()))
+	return p.Value(), err
+}
+
+func readWKT(text string) (value.Place, error) {
+	if strings.HasPrefix(text, "0") {
+		return value.Place{}, sqlerr.Unsupported("hexadecimal in place of WKT")
+	}
+	return value.ParsePlace(text)
+}
+
+// placeModifier takes (Point) and (Point, SRID).
+func placeModifier(modifiers []string) conversion {
+	if !strings.EqualFold(modifiers[0], "point") || len(modifiers) > 2 {
+		return nil
+	}
+	return func(v value.Value) (value.Value, error) {
+		p, err := value.ParsePlace(v.Str())
+		if err == nil && len(modifiers) == 2 && modifiers[1] != strconv.Itoa(p.SRID) {
+			err = sqlerr.Unsupported("a cast of a point to another SRID")
+		}
+		return v, err
+	}
+}
+
+func asWKT(p value.Place, digits []value.Value) (value.Value, error) {
+	both, err := coordinatesText(p, " ", optional(digits, 0, integer(15)).Int())
+	return textOrError("POINT("+both+")", err)
+}
+
+// The options of st_asgeojson.
+const namesSystem, namesOtherSystem = 2, 8
+
+func placeAsJSON(t value.Base) func(value.Place, []value.Value) (value.Value, error) {
+	return func(p value.Place, _ []value.Value) (value.Value, error) {
+		text, err := geoJSON(p, 15, namesSystem)
+		return documentMaker(t)([]byte(text), err)
+	}
+}
+
+func geoJSON(p value.Place, digits, options int64) (string, error) {
+	system := ""
+	switch {
+	case options != 0 && (options != namesSystem && options != namesOtherSystem || p.SRID != 0 && p.SRID != value.WGS84):
+		return "", sqlerr.Unsupported("GeoJSON with a bounding box, or with the name of an SRID other than %d,", value.WGS84)
+	case options == namesSystem && p.SRID != 0:
+		system = `"crs":{"type":"name","properties":{"name":"EPSG:4326"}},`
+	}
+	both, err := coordinatesText(p, ",", digits)
+	return fmt.Sprintf(`{"type":"Point",%s"coordinates":[%s]}`, system, both), err
+}
+
+func coordinatesText(p value.Place, separator string, digits int64) (string, error) {
+	var both []string
+	for _, f := range []float64{p.X, p.Y} {
+		if size := math.Abs(f); f != 0 && size <= 1e-8 || size >= 1e15 {
+			return "", sqlerr.Unsupported("the text of a coordinate below 1e-8 or above 1e15")
+		}
+		both = append(both, roundedDecimal(f, int(max(digits, 0))))
+	}
+	return strings.Join(both, separator), nil
+}
+
+// roundedDecimal rounds the shortest text of a number, and not the number itself. A tie goes to the even digit.
+func roundedDecimal(f float64, digits int) string {
+	text := strconv.FormatFloat(f, 'f', -1, 64)
+	whole, fraction, _ := strings.Cut(text, ".")
+	if len(fraction) > digits {
+		kept, _ := strconv.ParseUint(strings.TrimPrefix(whole, "-")+fraction[:digits], 10, 64) // It has at most 17 digits.
+		if dropped := fraction[digits:]; dropped > "5" || dropped == "5" && kept%2 == 1 {
+			kept++
+		}
+		padded := fmt.Sprintf("%0*d", digits+1, kept)
+		point := len(padded) - digits
+		text = strings.TrimRight(whole, "0123456789") + padded[:point] + strings.TrimRight("."+padded[point:], ".0")
+	}
+	if text == "-0" {
+		return "0"
+	}
+	return text
+}
