@@ -114,8 +114,7 @@ func (m *mirror) answer(sql string) (texts []string, err error) {
 }
 
 func (m *mirror) run(tables access.Reader, q *plan.Query) (texts []string, err error) {
-	now := must(value.Parse(value.Of(value.BaseTimestampTZ), time.Now().Format(time.RFC3339)))(m.t)
-	session := must(q.Subscriber(nil, "authenticated", annsClaims, now))(m.t)
+	session := must(q.Subscriber(nil, "authenticated", annsClaims, value.TimestampTZ(time.Now())))(m.t)
 	args, err := q.Arguments(session)
 	if err != nil {
 		return nil, err

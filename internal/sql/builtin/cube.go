@@ -49,6 +49,7 @@ func checkedCube(c value.Cube) (value.Value, error) {
 // extendCube adds a number or an array to each corner. One argument serves for both.
 func extendCube(c value.Cube, args []value.Value) (value.Value, error) {
 	extend := func(corner []float64, v value.Value) []float64 {
+		corner = slices.Clip(corner) // A point has one slice for both.
 		if v.Kind() != value.KindArray {
 			return append(corner, v.Float())
 		}

@@ -68,7 +68,7 @@ type Cube struct{ From, To []float64 }
 // ParseCube reads one or two corners. It refuses NaN, with which the text does not say whether the cube is a point.
 func ParseCube(text string) (Cube, error) {
 	inside, bracketed := enclosed(text, "[]")
-	corners := []string{inside, inside}
+	corners := []string{inside}
 	if end := strings.IndexByte(inside, ')') + 1; end > 0 && trimSpace(inside[end:]) != "" {
 		second, separated := strings.CutPrefix(trimSpace(inside[end:]), ",")
 		if _, whole := enclosed(second, "()"); !separated || !whole {
@@ -85,7 +85,7 @@ func ParseCube(text string) (Cube, error) {
 		if err != nil || slices.ContainsFunc(floats, math.IsNaN) || strings.ContainsAny(list, "xX") {
 			return Cube{}, unreadable(CubeType)
 		}
-		both[i] = floats
+		both[i], both[1] = floats, floats
 	}
 	if len(both[0]) != len(both[1]) {
 		return Cube{}, invalidText(CubeType, text)

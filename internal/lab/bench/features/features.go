@@ -61,20 +61,23 @@ type run struct {
 	cluster *local.Cluster
 	db      *pgconn.PgConn
 	report  Report
+	// features is the list and the extensions. drop removes all that was made for them.
+	features []feature
+	drop     string
 	// ticks is the value in the table tick.
 	ticks int
 }
 
 // Run runs the benchmark. A result that differs from the primary's is an error.
 func Run(ctx context.Context, config *Config) (_ *Report, err error) {
-	r := &run{Config: config, report: Report{Rows: config.Rows}}
+	r := &run{Config: config, report: Report{Rows: config.Rows}, features: slices.Clone(list), drop: dropSQL}
 	if r.cluster, err = local.Start(ctx, config.Config); err != nil {
 		return nil, err
 	}
 	created := false
 	defer func() {
 		if err = errors.Join(err, r.cluster.Close()); created && config.DB != "" {
-			err = errors.Join(err, dropTables(context.WithoutCancel(ctx), config.DB))
+			err = errors.Join(err, dropTables(context.WithoutCancel(ctx), config.DB, r.drop))
 		}
 	}()
 	if err := workload.Prelude(ctx, r.cluster.DB); err != nil {
@@ -92,16 +95,19 @@ func Run(ctx context.Context, config *Config) (_ *Report, err error) {
 	if err := r.exec(ctx, strings.ReplaceAll(seedSQL, ":rows", strconv.Itoa(r.Rows))); err != nil {
 		return nil, err
 	}
+	if err := r.addExtensions(ctx); err != nil {
+		return nil, err
+	}
 	return &r.report, r.measure(ctx)
 }
 
-func dropTables(ctx context.Context, db string) error {
+func dropTables(ctx context.Context, db, sql string) error {
 	conn, err := dburl.ConnectRaw(ctx, db)
 	if err != nil {
 		return err
 	}
 	defer conn.Close(ctx)
-	return conn.Exec(ctx, dropSQL).Close()
+	return conn.Exec(ctx, sql).Close()
 }
 
 func (r *run) exec(ctx context.Context, sql string) error { return r.db.Exec(ctx, sql).Close() }
@@ -110,7 +116,7 @@ func (r *run) measure(ctx context.Context) error {
 	if err := r.firstCopy(ctx); err != nil {
 		return fmt.Errorf("the first copy: %w", err)
 	}
-	for _, f := range list {
+	for _, f := range r.features {
 		if !r.Only.MatchString(f.name) {
 			continue
 		}
