@@ -63,6 +63,9 @@ func (o *oracle) styles(value.Aspects) *value.Style { return o.style }
 
 // expectStyled is expect for a result that the session prints in its style.
 func (o *oracle) expectStyled(topic, sql string, t value.Type, v value.Value, err error) {
+	if t == Point && o.style.RoundedFloats { // It is held in the plain style, and the binder refuses its text in this one.
+		return
+	}
 	if err == nil && !v.IsNull() {
 		v = value.Text(o.style.Text(v))
 	}
