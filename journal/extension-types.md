@@ -23,7 +23,7 @@ This assumes that an opaque type with one of those names is the extension's. Onl
 ## The last digit
 
 - **PostGIS** rounds a spheroid's distance to 10 nm, and a double near 10,000 km is spaced at 2 nm, so an error in the last place shows. The ports of Karney's method to Go use Go's
-  own trigonometry, which differs from glibc's. So `geodesic` is written here, on the C library. All 7,744 pairs of the test's 88 rows agree with PostGIS 3.4.3 and 3.6.3, poles and antipodes included.
+  own trigonometry, which differs from glibc's. So `geodesic` is written here, on the C library. All 7,744 pairs of the test's 88 rows agree with PostGIS 3.4.3 and 3.6.3, poles and antipodes included, and 3.3.2 prints the same.
   Two guesses were wrong: the flat distance is a square root and not `hypot`, and points within 5e-14 radians are at distance zero on the spheroid too.
 - **pgvector** is compiled with leave to reorder sums of reals, so it has no one answer. We read the order from conda-forge's 0.8.1: eight fused lanes, then four, then single elements. With that,
   768 random pairs of 1 to 1,536 dimensions agreed in each of three measures. The committed test uses numbers whose sums are exact, so that another compiler does not fail it.
