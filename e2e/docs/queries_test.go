@@ -49,3 +49,12 @@ func TestSearchPage(t *testing.T) {
 	writeFiles(t, sh.Dir, map[string]string{"search.sql": doctest.Open(t, "docs/reference/search.md").Take("websearch_to_tsquery")})
 	sh.Run("fanlight check --db '" + db + "' search.sql")
 }
+
+func TestExtensionsPage(t *testing.T) {
+	t.Parallel()
+	db, sh := pgtest.StartWithExtensions(t).URL(), newShell(t)
+	pgtest.Exec(t, db, `CREATE EXTENSION postgis; CREATE TABLE technicians (id int PRIMARY KEY, region_id int, name text, location geography);
+		GRANT SELECT ON technicians TO authenticated`)
+	writeFiles(t, sh.Dir, map[string]string{"near.sql": doctest.Open(t, "docs/reference/extensions.md").Take("ST_DWithin")})
+	sh.Run("fanlight check --db '" + db + "' near.sql")
+}
