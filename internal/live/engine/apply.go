@@ -18,7 +18,7 @@ func (r *runner) apply(c *entry.Commit) {
 		return
 	}
 	sc.at = match.MarkOf(c)
-	sc.send(sc.at, r.pause)
+	sc.send(sc.at, r.onPause)
 }
 
 // advance applies the commit that the set was offered. The sessions' steps are left to send.

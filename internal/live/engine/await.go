@@ -1,13 +1,12 @@
 package engine
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
-
-// A client may await each of its writes. A runner would take all of the user's routes off the shard
-// and put them back for that, so the shard answers by itself wherever it can.
 
 // Await implements delivery.Session.
 func (s *session) Await(position lsn.Position) {
@@ -15,61 +14,21 @@ func (s *session) Await(position lsn.Position) {
 	s.flushWhenProved(position)
 }
 
-// flushAt has progress sent as soon as the session is at or past a position.
+// flushAt has progress sent as soon as the session is at or past a position. A client may await each of its
+// writes, so that takes no runner unless there are requests that must go first.
 func (s *session) flushAt(position lsn.Position) {
-	ask := func() { s.enqueue(priorityLive, func(*runner) { s.noteAwaited(position) }) }
-	if !s.awaiting.CompareAndSwap(false, true) { // That bounds the goroutines.
-		ask()
-		return
-	}
-	go func() {
-		defer s.awaiting.Store(false)
-		if sc := s.idleScope(); sc == nil || !sc.shard.await(sc, s, position) {
-			ask()
-		}
-	}()
-}
-
-// idleScope is the session's scope, unless it has requests that must go first.
-func (s *session) idleScope() *scope {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.commands) > 0 {
-		return nil
+	sc, direct := s.scope, len(s.commands) == 0
+	if direct && len(s.newAwaits) < maxCommands {
+		s.newAwaits = append(s.newAwaits, position)
+		s.awaiting.Store(true)
 	}
-	return s.scope
-}
-
-// await reports whether the session is on the shard, which then sees to it.
-func (s *shard) await(sc *scope, asker *session, position lsn.Position) bool {
-	l := s.lockLaneOf(sc)
-	if l == nil {
-		return false
+	s.mu.Unlock()
+	if direct {
+		sc.visitSoon()
+	} else {
+		s.enqueue(priorityLive, func(*runner) { s.noteAwaited(position) })
 	}
-	defer l.mu.Unlock()
-	if !slices.Contains(sc.sessions, asker) {
-		return false
-	}
-	asker.noteAwaited(position)
-	m := &l.members[sc.slot]
-	l.ring(m)
-	l.until = min(l.until, m.alarm.position)
-	return true
-}
-
-// ring answers a member's awaits, and leaves anything else that it waits for to a runner.
-func (l *lane) ring(m *member) {
-	sc := m.scope
-	if slices.ContainsFunc(sc.sessions, func(one *session) bool { return len(one.waiting) > 0 }) {
-		m.alarm = noAlarm
-		sc.wake(priorityLive, nil)
-		return
-	}
-	for _, one := range sc.sessions {
-		one.reach(l.markFor(sc).Position)
-	}
-	m.alarm = sc.alarm()
-	l.flushMember(m, clock())
 }
 
 func (s *session) noteAwaited(position lsn.Position) {
@@ -80,8 +39,63 @@ func (s *session) noteAwaited(position lsn.Position) {
 
 // reach has the next flush answer the awaits up to a position.
 func (s *session) reach(position lsn.Position) {
-	before := len(s.awaited)
-	if s.awaited = slices.DeleteFunc(s.awaited, func(awaited lsn.Position) bool { return awaited <= position }); len(s.awaited) < before {
-		s.unflushed = true
+	if s.awaiting.Load() {
+		s.mu.Lock()
+		for _, awaited := range s.newAwaits {
+			s.noteAwaited(awaited)
+		}
+		s.newAwaits = nil
+		s.awaiting.Store(false)
+		s.mu.Unlock()
 	}
+	before := len(s.awaited)
+	s.awaited = slices.DeleteFunc(s.awaited, func(awaited lsn.Position) bool { return awaited <= position })
+	s.unflushed = s.unflushed || len(s.awaited) < before
+}
+
+// alarm is when a scope's sessions next need attention: at a position or at a time, whichever comes first.
+type alarm struct {
+	position lsn.Position
+	time     time.Duration
+}
+
+var noAlarm = alarm{position: never, time: math.MaxInt64}
+
+// setAlarm follows attending to all sessions.
+func (sc *scope) setAlarm() {
+	a := noAlarm
+	for _, s := range sc.sessions {
+		for _, position := range s.awaited {
+			a.position = min(a.position, position)
+		}
+		for _, w := range s.waiting {
+			if w.After > sc.at.Position {
+				a.position = min(a.position, w.After)
+			} else if w.unknown == nil {
+				a.time = clock() + admissionPoll
+			}
+		}
+	}
+	sc.alarm = a
+}
+
+func (sc *scope) hasWaiters() bool {
+	return slices.ContainsFunc(sc.sessions, func(s *session) bool { return len(s.waiting) > 0 })
+}
+
+// ring answers the awaits that are due. If subscriptions are waiting, it leaves both to a runner.
+func (sc *scope) ring() {
+	due := sc.alarm.position <= sc.at.Position || sc.alarm.time != noAlarm.time && sc.alarm.time <= clock()
+	if !due && !slices.ContainsFunc(sc.sessions, func(s *session) bool { return s.awaiting.Load() }) {
+		return
+	}
+	if sc.hasWaiters() {
+		sc.alarm = noAlarm
+		sc.wake(priorityLive, nil)
+		return
+	}
+	for _, s := range sc.sessions {
+		s.reach(sc.at.Position)
+	}
+	sc.setAlarm()
 }

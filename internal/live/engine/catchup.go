@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/live/match"
 )
 
 // maxDrainWait is how long a replay waits for a client to read.
@@ -35,30 +37,67 @@ func (r *runner) replay(upTo lsn.Position) bool {
 	if ep.ctx.Err() != nil || !r.repin(sc.at.Position) {
 		return false
 	}
+	if sc.watching && sc.shard.posted.Load().Position < upTo {
+		began := clock()
+		sc.shard.routeTo(upTo)
+		r.turnSince += clock() - began // That was for everyone.
+	}
 	defer r.away.following.Store(false)
 	r.catchingUp = true
 	defer func() { r.catchingUp = false }()
-	for r.away.moveTo(sc.at); sc.at.Position < upTo && len(sc.sessions) > 0; r.away.moveTo(sc.at) {
+	for r.away.moveTo(&sc.at); sc.at.Position < upTo && len(sc.sessions) > 0; r.away.moveTo(&sc.at) {
 		run, ok := ep.log.After(sc.at.Position)
 		if !ok {
 			ep.outrun()
 			return false
 		}
-		live := r.resuming() == nil
-		r.flushedAt = clock()
-		r.away.following.Store(live)
-		run = run.UpTo(upTo)
-		for c := range sc.router.Replay(run, r.pause) {
-			r.away.elapsedMicros.Store(c.ElapsedMicros)
-			if r.apply(c); live && c.Catalog.Doubt == nil { // A doubt may end within the run, and then marks nothing stale.
-				r.flushIfDue()
-			}
+		if !r.replayRun(run.UpTo(upTo)) {
+			r.away.moveTo(&sc.at)
+			break
 		}
-		if sc.at = run.Last(); sc.at.Position < upTo {
+		if sc.at.Position < upTo {
 			r.betweenRuns()
 		}
 	}
 	return true
+}
+
+// replayRun reports whether it has applied the whole run. A worker stops when its visit has taken long enough.
+func (r *runner) replayRun(run match.Run) (whole bool) {
+	sc, live := r.scope, r.resuming() == nil
+	r.flushedAt, whole = clock(), true
+	r.away.following.Store(live)
+	last := run.Last()
+	sc.set.Replay(r.pass, run, r.onPause, func(c *entry.Commit) bool {
+		if before, ok := run.Before(c); ok { // A migration is told by the commit before it, which may have been skipped.
+			sc.at = before
+		}
+		if reshapes(c, sc.at) {
+			r.prepareFor(c)
+		} else if !sc.set.Touched() {
+			return true
+		}
+		r.away.elapsedMicros.Store(c.ElapsedMicros)
+		r.apply(c)
+		switch {
+		case r.inPool:
+			whole = c.Position == last.Position || clock()-r.turnSince <= sc.epoch.pace.visitTime
+		case live && c.Catalog.Doubt == nil: // A doubt may end within the run, and then marks nothing stale.
+			r.flushIfDue()
+		}
+		return whole
+	})
+	if whole {
+		sc.at = last
+	}
+	return whole
+}
+
+// prepareFor leaves the pool before a migration that has the scope plan again.
+func (r *runner) prepareFor(c *entry.Commit) {
+	if sc := r.scope; r.inPool && sc.epoch.migrations.at(c, sc.at).touchesScope(sc) {
+		r.takeOwnTurn()
+	}
 }
 
 func (r *runner) flushIfDue() {
@@ -72,6 +111,10 @@ func (r *runner) flushIfDue() {
 // steps in bulk, as fast as it reads. Others get theirs at once, and are never waited for.
 func (r *runner) betweenRuns() {
 	sc := r.scope
+	if r.inPool {
+		r.pause()
+		return
+	}
 	sc.closeAbandoned()
 	if s := r.resuming(); s != nil {
 		r.pace(s)

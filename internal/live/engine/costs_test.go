@@ -124,7 +124,7 @@ func TestAnInspectionFindsAWindowsFamilyAndLeavesNoTrace(t *testing.T) {
 
 // BenchmarkAccounting gives what it adds to a user's share of a commit, with a set that has no work.
 func BenchmarkAccounting(b *testing.B) {
-	l, set, pass := newLedger(), window.NewSet(&window.Config{}, new(window.Router)), new(window.Pass)
+	l, set, pass := newLedger(), window.NewSet(&window.Config{}), new(window.Pass)
 	job := window.Job{Kind: window.Commit}
 	for name, advance := range map[string]func(){
 		"none":    func() { set.Advance(pass, job) },

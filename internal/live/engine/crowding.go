@@ -87,7 +87,6 @@ func (sc *scope) advanceForVisitors(p *window.Pass, job window.Job) []window.Out
 		if !sc.hasStrangers() {
 			return nil
 		}
-		worker.Pause() // After that the scope is off its shard, and knows its position.
 		return errCrowding
 	})
 	job = unless(job, func() error {

@@ -201,7 +201,7 @@ func TestAMigrationCostsNothingForThoseThatItDoesNotTouch(t *testing.T) {
 	h := newNotes(t, time.Hour)
 	c := h.connect(user(1))
 	notes := c.subscribe(myNotes)
-	h.eventually("the user is on its shard", h.allAttached(1))
+	h.eventually("the user is on its shard", h.allSeated(1))
 	sc := c.session.(*session).scope
 	h.eventually("its runner has gone", func() bool {
 		sc.mu.Lock()

@@ -1,11 +1,12 @@
 // Package engine drives the windows: it decides which goroutine applies which commit to which
 // user, and turns the outcomes into steps for connections.
 //
-// The windows and connections of one security context form a scope. A scope that is up to date is
-// attached to a shard, which applies each commit to all its scopes in turn. Anything that could
-// hold up other users takes the scope off its shard and gives it a runner of its own: a new
-// subscription, a resume, a migration, or a commit that proves expensive. The runner does the work,
-// catches up from the log, and attaches the scope again.
+// The windows and connections of one security context form a scope, which has a position of its own. Shards
+// route each commit to the scopes' inboxes, and one pool of workers drains those. A scope gets a runner, which takes
+// turns with others, for anything that may be slow: a new subscription, a resume, a migration, or a commit that
+// proves expensive. Its routes stay where they are meanwhile.
+//
+// Start with wake.go for who drives a scope, shard.go for routing, and worker.go for a commit's path.
 package engine
 
 import (
@@ -47,9 +48,9 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
-// maxShards bounds the shards, since each of them wakes for every batch and probes every change.
-// Crews use the further cores of a large machine.
-const maxShards = 4
+// A node has a shard for every coresPerShard. Each probes every change, but routes that change at the same time
+// in different shards do not wait for each other.
+const coresPerShard, maxShards = 2, 16
 
 // Engine implements delivery.Engine over the commits that it is given.
 type Engine struct {
@@ -81,8 +82,8 @@ func New(config Config) *Engine {
 	return e
 }
 
-// spareCores is how many shards, or runners, can work at once. It leaves a quarter of the cores to
-// the log, the store and the collector.
+// spareCores is how many runners can work at once. It leaves a quarter of the cores to
+// the pool, the log, the store and the collector.
 func spareCores() int { return max(1, runtime.GOMAXPROCS(0)*3/4) }
 
 func logPanic(value any, stack []byte) {
@@ -92,7 +93,7 @@ func logPanic(value any, stack []byte) {
 // Install starts serving from a store's head. Connections to an earlier store are told to come
 // back, and then resume or reset as they would on any other node.
 func (e *Engine) Install(history lsn.History, tables *store.Store) {
-	e.replace(newEpoch(e, history, tables, min(spareCores(), maxShards)))
+	e.replace(newEpoch(e, history, tables, min(max(runtime.GOMAXPROCS(0)/coresPerShard, 1), maxShards)))
 }
 
 // Close ends all connections.
@@ -111,6 +112,7 @@ func (e *Engine) Advance(commits []entry.Commit) {
 		ep.noteArrival()
 		ep.settleForecast(commits)
 		oldest := ep.log.Append(commits)
+		ep.routeSoon(commits)
 		ep.pin.Advance(oldest)
 		ep.checkProofs()
 		e.plans.followLog(commits, oldest)

@@ -207,10 +207,10 @@ func TestMergedStepsOfOneCommitAndOfSeveralFollowEachOther(t *testing.T) {
 	c.want(1, "initial 1", "update 1 2", "update 2 3", "update 3")
 }
 
-func TestAnExpensiveCommitLeavesTheShardAndLosesNoStep(t *testing.T) {
+func TestAnExpensiveCommitLeavesThePoolAndLosesNoStep(t *testing.T) {
 	h := newNotes(t, time.Hour)
 	var clients []*client
-	for sub := range 2 * maxShards {
+	for sub := range 8 {
 		c := h.connect(user(sub))
 		c.subscribe(myNotes)
 		if clients = append(clients, c); sub%3 == 0 {
@@ -218,7 +218,7 @@ func TestAnExpensiveCommitLeavesTheShardAndLosesNoStep(t *testing.T) {
 		}
 		c.sync()
 	}
-	h.eventually("the users are back on their shards", h.allAttached(len(clients)))
+	h.eventually("the users rest", h.allSeated(len(clients)))
 	h.commit(`INSERT INTO numbers SELECT generate_series(1, 100)`, `INSERT INTO notes VALUES (2, NULL)`)
 	h.commit(`DELETE FROM numbers WHERE n > 10`, `DELETE FROM notes WHERE id = 1`)
 	for sub, c := range clients {
@@ -227,22 +227,31 @@ func TestAnExpensiveCommitLeavesTheShardAndLosesNoStep(t *testing.T) {
 		}
 	}
 	if testutil.ToFloat64(h.engine.metrics.handOvers) == 0 {
-		t.Error("the expensive work stayed on the shards")
+		t.Error("the expensive work stayed in the pool")
 	}
 }
 
-func (h *harness) allAttached(scopes int) func() bool {
+// allSeated reports whether so many scopes rest, with all their routes in their shards.
+func (h *harness) allSeated(scopes int) func() bool {
 	return func() bool {
-		attached := 0
-		for _, s := range h.engine.current.Load().shards {
-			s.mu.Lock()
-			s.takeArrivals(s.at.Position)
-			attached += len(s.members)
-			s.mu.Unlock()
-		}
-		return attached == scopes
+		return h.countScopes(func(sc *scope) bool { return !sc.running && !sc.driven && !sc.owed && sc.set.Inbox.Seated() }) == scopes
 	}
 }
+
+func (h *harness) countScopes(picks func(*scope) bool) (n int) {
+	for _, s := range h.engine.current.Load().shards {
+		for _, sc := range s.roster.all {
+			sc.mu.Lock()
+			if picks(sc) {
+				n++
+			}
+			sc.mu.Unlock()
+		}
+	}
+	return n
+}
+
+func (h *harness) runners() int { return h.countScopes(func(sc *scope) bool { return sc.running }) }
 
 func TestANewStoreSendsConnectionsAway(t *testing.T) {
 	h := newNotes(t, time.Hour)
@@ -259,7 +268,7 @@ func TestANewStoreSendsConnectionsAway(t *testing.T) {
 func TestACommitThatReachesEveryoneIsOneStepForEach(t *testing.T) {
 	h := newNotes(t, time.Hour)
 	var clients []*client
-	for sub := range 8 * (usualPace.uncheckedMask + 1) * len(h.engine.current.Load().shards) {
+	for sub := range usualPace.wide {
 		c := h.connect(user(sub))
 		c.request(delivery.Subscription{SQL: `SELECT count(*) FROM notes`})
 		if clients = append(clients, c); sub%50 == 0 {
@@ -269,7 +278,7 @@ func TestACommitThatReachesEveryoneIsOneStepForEach(t *testing.T) {
 	for _, c := range clients {
 		c.want(1, "initial 1")
 	}
-	h.eventually("the users are back on their shards", h.allAttached(len(clients)))
+	h.eventually("the users rest", h.allSeated(len(clients)))
 	h.commit(`INSERT INTO notes SELECT generate_series(2, 200)`)
 	h.commit(`DELETE FROM notes WHERE id > 100`)
 	for sub, c := range clients {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
@@ -38,7 +39,9 @@ type epoch struct {
 	summaries  *summary.Registry
 	proofs     proofWatch
 
-	absent    absentees
+	// hadClient is set once any scope has had a request.
+	hadClient atomic.Bool
+	pool      pool
 	retention retention
 	shards    []*shard
 	nextShard atomic.Uint64
@@ -62,19 +65,32 @@ func newEpoch(e *Engine, history lsn.History, tables *store.Store, shards int) *
 	for range shards {
 		ep.shards = append(ep.shards, newShard(ep))
 	}
-	for _, s := range ep.shards {
-		s.mu.Lock()
-		go s.run()
-	}
+	ep.pool.epoch = ep
+	context.AfterFunc(ep.ctx, ep.dismissAll)
 	return ep
+}
+
+// dismissAll has each scope find that the epoch has ended, and tell its clients to resume.
+func (ep *epoch) dismissAll() {
+	ep.pool.stop()
+	for _, s := range ep.shards {
+		for _, sc := range s.roster.all {
+			sc.wake(priorityLive, nil)
+		}
+	}
+}
+
+// lagOf is how far a commit is behind the log's head, in the primary's time.
+func (ep *epoch) lagOf(elapsedMicros int64) time.Duration {
+	return time.Duration(ep.log.Head().ElapsedMicros-elapsedMicros) * time.Microsecond
 }
 
 // newScope makes a scope for one session, which no other will join.
 func (ep *epoch) newScope(context delivery.Context) *scope {
-	sc := &scope{epoch: ep, scopeKey: scopeKey{context: context}, members: 1, slot: detached}
+	sc := &scope{epoch: ep, scopeKey: scopeKey{context: context}, members: 1, alarm: noAlarm}
 	sc.shard = ep.shards[ep.nextShard.Add(1)%uint64(len(ep.shards))]
-	sc.set = window.NewSet(&ep.windows, &sc.router)
-	sc.set.Tag, sc.sessions = sc, sc.room[:0]
+	sc.set = window.NewSet(&ep.windows)
+	sc.set.Inbox.Tag, sc.sessions = sc, sc.room[:0]
 	if ep.config.Summaries.MaxBytes > 0 {
 		sc.set.Summaries = ep.summaries
 	}

@@ -14,7 +14,9 @@ func (e *Engine) Foresee(guesses []entry.TableChange) {
 	}
 	ep.forecast.Add(guesses, func(forms match.Forms) {
 		for _, s := range ep.shards {
+			s.router.Lock()
 			s.router.CountForms(forms)
+			s.router.Unlock()
 		}
 	})
 }

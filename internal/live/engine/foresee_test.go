@@ -43,7 +43,7 @@ func TestEveryStepOfForeseenCommits(t *testing.T) {
 	away := all[0].client
 	away.disconnect()
 	for round := range rounds {
-		h.eventually("the others are on their shards", h.allAttached(3))
+		h.eventually("the others are on their shards", h.allSeated(3))
 		commits := h.db.Exec("UPDATE items SET " + []string{
 			"note = note + 1", "rank = (rank * 7 + 13) % 601", "owner = (owner + id) % 6, note = note + 1", "tag = (tag + 11) % 100",
 		}[round%4])

@@ -13,10 +13,10 @@ import (
 // other subscriptions wait with it.
 const maxQueueWait = 15 * time.Second
 
-// jobAt makes a job that is good until the runner's next. A read that needs a new index waits for it, without a turn.
+// jobAt makes a job that is good until the runner's next. Outside the pool, a read that needs a new index waits for it.
 func (r *runner) jobAt(at match.Mark, kind window.Kind) window.Job {
 	r.snapshot = r.pin.At(at.Position)
-	job := window.Job{Kind: kind, Tables: &r.snapshot, NowMicros: at.NowMicros, Worker: r, WaitForIndex: true}
+	job := window.Job{Kind: kind, Tables: &r.snapshot, NowMicros: at.NowMicros, Worker: r, WaitForIndex: !r.inPool}
 	if kind.IsNew() {
 		job.Worker = starter{r}
 	}
@@ -24,7 +24,17 @@ func (r *runner) jobAt(at match.Mark, kind window.Kind) window.Job {
 }
 
 // Pause implements window.Worker.
-func (r *runner) Pause() { r.pause() }
+func (r *runner) Pause() {
+	r.takeOwnTurn()
+	r.pause()
+}
+
+// takeOwnTurn keeps long work out of the pool.
+func (r *runner) takeOwnTurn() {
+	if r.inPool {
+		r.idle(func() {})
+	}
+}
 
 // Wait implements window.Worker.
 func (r *runner) Wait(_ wait.Cause, done <-chan struct{}) error {

@@ -76,7 +76,7 @@ func (h *harness) offline(who delivery.Identity) *client {
 	h.eventually("the client has left", func() bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		return s.closed && h.engine.current.Load().absent.count() == 0
+		return s.closed && h.runners() == 0
 	})
 	return c
 }
@@ -225,7 +225,7 @@ func TestAConnectionKeepsItsCommitsWhileItWaitsToJoinOthers(t *testing.T) {
 			s := joining.session.(*session)
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			return s.scope == held.session.(*session).idleScope()
+			return s.scope == held.scope()
 		})
 		h.fillSegments()
 		h.commit(`INSERT INTO notes VALUES (2, 1)`)

@@ -5,19 +5,50 @@ import (
 	"time"
 )
 
-// Lag is how far deliveries are behind the tables: those of the slowest lane, or of a good part of the
-// users who are away from theirs. A few users' own costly work is left out.
+// One in lateShare of a node's users must be late for the node to be, and at least minLate.
+const lateShare, minLate = 4, 8
+
+// Lag is how far deliveries are behind the tables: by the longest wait for routing or for the pool, or by
+// a good part of the users. A few users' own costly work is left out.
 func (e *Engine) Lag() time.Duration {
-	ep, attached := e.current.Load(), 0
+	ep := e.current.Load()
 	if ep == nil {
 		return 0
 	}
+	var reached []int64
+	scopes, seen := 0, map[uint64]bool{}
 	for _, s := range ep.shards {
-		for l := range s.lanes {
-			attached += int(l.occupants.Load())
+		for m, sc := range s.roster.all {
+			scopes++
+			if !m.following.Load() {
+				continue
+			}
+			if user := sc.user.Load(); user == 0 || !seen[user] {
+				seen[user], reached = true, append(reached, m.elapsedMicros.Load())
+			}
 		}
 	}
-	return max(e.shardLag(), ep.absent.lag(ep.log.Head(), attached))
+	enough := max(minLate, scopes/lateShare)
+	if len(reached) < enough {
+		return e.shardLag()
+	}
+	slices.Sort(reached)
+	return max(e.shardLag(), ep.lagOf(reached[enough-1]))
+}
+
+// shardLag is the longest wait for routing or for the pool.
+func (e *Engine) shardLag() time.Duration {
+	if ep := e.current.Load(); ep != nil {
+		return ep.lagUpTo(rankWide)
+	}
+	return 0
+}
+
+func (ep *epoch) lagUpTo(r rank) (lag time.Duration) {
+	for _, s := range ep.shards {
+		lag = max(lag, s.lag())
+	}
+	return max(lag, ep.pool.lag(r))
 }
 
 // MeanLag is the mean of all scopes' lags. Late users catch up one after another, so it falls long before Lag does.
@@ -26,14 +57,20 @@ func (e *Engine) MeanLag() time.Duration {
 	if ep == nil {
 		return 0
 	}
-	sum, scopes := ep.absent.sumLags(ep.log.Head())
+	var sum, scopes time.Duration
 	for _, s := range ep.shards {
-		for _, l := range slices.Collect(s.lanes) {
-			occupants := time.Duration(l.occupants.Load())
-			sum, scopes = sum+occupants*l.lag(), scopes+int(occupants)
+		resting, head := s.lag(), ep.log.Head()
+		for m := range s.roster.all {
+			scopes++
+			// A resume knows its position before its time.
+			if elapsed := m.elapsedMicros.Load(); elapsed != 0 && m.position.Load() != 0 {
+				sum += time.Duration(max(head.ElapsedMicros-elapsed, 0)) * time.Microsecond
+			} else {
+				sum += resting
+			}
 		}
 	}
-	return sum / time.Duration(max(scopes, 1))
+	return sum / max(scopes, 1)
 }
 
 // HeadMicros is the commit time of the log's head, or zero.

@@ -26,7 +26,7 @@ func (t *turns) enqueue(h *harness, p priority, user uint64) <-chan struct{} {
 
 func TestEveryPriorityGetsAShareOfTheTurns(t *testing.T) {
 	h := &harness{t: t}
-	for p := priorityResume; p < priorities; p++ {
+	for p := priorityResume; p <= priorityLong; p++ {
 		turns := newTurns(1)
 		turns.acquire(priorityLive, 0, 0)
 		turns.enqueue(h, p, 0)
@@ -62,7 +62,7 @@ func TestAUsersRepeatedWorkSinksToTheLastPriority(t *testing.T) {
 	<-other
 }
 
-func TestAUserWithManyRoutesStaysOffTheShards(t *testing.T) {
+func TestAUsersManyRoutesAreSeatedAFewAtATime(t *testing.T) {
 	h := newNotes(t, time.Hour, `CREATE TABLE stock (shop int, item int, PRIMARY KEY (shop, item))`, `GRANT SELECT ON stock TO authenticated`)
 	list := func(from int) string {
 		numbers := make([]string, 64)
@@ -77,19 +77,13 @@ func TestAUserWithManyRoutesStaysOffTheShards(t *testing.T) {
 	}
 	h.commit(`INSERT INTO stock VALUES (1, 2)`)
 	c.want(1, "initial", "update 2")
-	ep := h.engine.current.Load()
-	h.eventually("the user rests", func() bool { return ep.absent.count() == 0 })
-	for _, s := range ep.shards {
-		if s.occupants.Load() > 0 {
-			t.Error("the user is on a shard")
-		}
-	}
-}
-
-func (a *absentees) count() int {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return len(a.runners)
+	h.eventually("all its routes are seated", func() bool {
+		h.pass(time.Millisecond, 1)
+		c.sync()
+		return h.allSeated(1)()
+	})
+	h.commit(`INSERT INTO stock VALUES (130, 5)`)
+	c.want(3, "initial", "update 5")
 }
 
 // pass commits nothing, after some of the primary's time.
@@ -122,7 +116,7 @@ func TestAConnectedClientKeepsEveryStepBeyondTheHistory(t *testing.T) {
 			h := newNotes(t, 0)
 			c := h.connect(user(1))
 			c.subscribe(myNotes)
-			h.eventually("the user is on its shard", h.allAttached(1))
+			h.eventually("the user is on its shard", h.allSeated(1))
 			write := func() {
 				h.commit(`INSERT INTO notes VALUES (2, 1)`)
 				h.commit(`INSERT INTO notes VALUES (3, 1)`)
@@ -131,10 +125,10 @@ func TestAConnectedClientKeepsEveryStepBeyondTheHistory(t *testing.T) {
 			if holder == "runner" {
 				h.holdUp(c, write)()
 			} else {
-				s := c.session.(*session).idleScope().shard
-				s.mu.Lock()
+				s := c.scope().shard
+				s.router.Lock()
 				write()
-				s.mu.Unlock()
+				s.router.Unlock()
 			}
 			h.eventually("the last step comes", func() bool { return c.refused() || len(c.eventsOf(1)) == 3 })
 			if c.refused() {

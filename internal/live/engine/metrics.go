@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,9 +12,9 @@ import (
 type metrics struct {
 	subscriptions prometheus.Gauge
 	refusals      prometheus.Counter
-	// applied and delivered are the delays from a commit until the store, and then a shard, is past it.
-	applied, delivered                          prometheus.Observer
-	handOvers, wideCommits, rearLanes, foreseen prometheus.Counter
+	// applied and delivered are the delays from a commit until the store, and then the pool, is past it.
+	applied, delivered               prometheus.Observer
+	handOvers, wideCommits, foreseen prometheus.Counter
 }
 
 func newMetrics(e *Engine) *metrics {
@@ -36,7 +35,7 @@ func newMetrics(e *Engine) *metrics {
 	})
 	gauge("fanlight_window_limit_bytes", "The bytes at which the node refuses new windows.", func() float64 { return float64(e.config.Limits.NodeBytes) })
 	gauge("fanlight_waiting_runners", "Users whose subscribe, resume or catch-up waits for a core.", func() float64 { return float64(e.turns.queued()) })
-	gauge("fanlight_shard_lag_seconds", "How far the slowest shard is behind this node's log.", func() float64 { return e.shardLag().Seconds() })
+	gauge("fanlight_shard_lag_seconds", "How far routing, or the longest wait for a worker, is behind this node's log.", func() float64 { return e.shardLag().Seconds() })
 	gauge("fanlight_tables_copying", "Tables that are being copied again after a migration.", func() float64 { return float64(e.tablesCopying()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "fanlight_window_rebuilds_total", Help: "Commits after which a user's windows were computed afresh because of an error.",
@@ -56,22 +55,10 @@ func newMetrics(e *Engine) *metrics {
 		delivered:     delay.WithLabelValues("delivered"),
 		subscriptions: factory.NewGauge(prometheus.GaugeOpts{Name: "fanlight_subscriptions", Help: "Live subscriptions."}),
 		refusals:      factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_engine_refusals_total", Help: "Connections and subscriptions told to try again."}),
-		wideCommits:   factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_wide_commits_total", Help: "Times that a shard shared a commit out among its part of the cores."}),
-		rearLanes:     factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_rear_lanes_total", Help: "Times that a shard let its other users go ahead of those whom a commit reached."}),
+		wideCommits:   factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_wide_commits_total", Help: "Times that a shard found a commit to reach so many users that others go ahead of them."}),
 		foreseen:      factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_foreseen_commits_total", Help: "Large commits whose changes were grouped for routing while they were open."}),
-		handOvers:     factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_hand_overs_total", Help: "Times that a user's share of a commit was moved off its shard."}),
+		handOvers:     factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_hand_overs_total", Help: "Times that a user's share of a commit took so long, or had to wait, that it left the pool of workers."}),
 	}
-}
-
-func (e *Engine) shardLag() (lag time.Duration) {
-	if ep := e.current.Load(); ep != nil {
-		for _, s := range ep.shards {
-			for _, l := range slices.Collect(s.lanes) { // The log's writer takes the list's lock inside the log's.
-				lag = max(lag, l.lag())
-			}
-		}
-	}
-	return lag
 }
 
 func (e *Engine) summaries() (count, bytes int) {

@@ -68,12 +68,12 @@ func BenchmarkUnrelatedMigration(b *testing.B) {
 			c.request(delivery.Subscription{SQL: fmt.Sprintf(`SELECT id + %d FROM notes`, i)})
 		}
 	}
-	h.eventually("all have started", func() bool { return h.windows() == users*each && h.allAttached(users)() })
+	h.eventually("all have started", func() bool { return h.windows() == users*each && h.allSeated(users)() })
 	for i := 0; b.Loop(); i++ {
 		b.StopTimer()
 		commits := append(h.db.Exec(fmt.Sprintf(`ALTER TABLE numbers ADD c%d int`, i)), h.db.Exec(fmt.Sprintf(`INSERT INTO notes VALUES (%d, %d)`, i+2, users-1))...)
 		b.StartTimer()
 		h.engine.Advance(commits)
-		h.eventually("the step comes", func() bool { return len(c.eventsOf(1)) == i+2 && h.allAttached(users)() })
+		h.eventually("the step comes", func() bool { return len(c.eventsOf(1)) == i+2 && h.allSeated(users)() })
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
-// Rear lanes, foreseen commits and trimmed rows meet subscribes, resumes, refreshes and migrations. The table has
+// Wide commits, foreseen commits and trimmed rows meet subscribes, resumes, refreshes and migrations. The table has
 // a wide key, and wide columns that are 64 apart.
 func TestEveryStepOfWideCommitsToWideRowsUnderChurn(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+max(*seeds/3, 1); seed++ {
@@ -50,7 +50,7 @@ func newMixture(t *testing.T, seed uint64) *mixture {
 		fmt.Sprintf(`INSERT INTO pages (slug, id, team, rank, views, parent, a, b, c, d)
 			SELECT n || repeat('s', n %% 3 * 70), n, n %% %d, n, 0, n / 16, repeat('a', n %% 200), 'b', repeat('c', n %% 2 * 1100), 'd'
 			FROM generate_series(0, %d) n`, mixtureUsers, mixtureRows-1))}
-	m.engine.pace = []pace{everyCommitIsWide, {soloTime: -1, uncheckedMask: 1, wideSteps: 2}, {soloTime: time.Hour, uncheckedMask: 1, wideSteps: 6}}[seed%3]
+	m.engine.pace = []pace{everyCommitIsWide, fewAreACrowd, {crowded: 2, wide: 6, visitsPerWorker: 3, visitTime: time.Hour}}[seed%3]
 	m.engine.replace(newEpoch(m.engine, 1, m.db.Store, 1))
 	for n := range mixtureUsers + 2 { // Two users have two connections.
 		m.online = append(m.online, m.connectUneven(themed(fmt.Sprint(n%mixtureUsers), 0)))
@@ -111,8 +111,8 @@ func (m *mixture) act(round int) {
 	i := m.r.IntN(len(m.online))
 	switch c, luck := m.online[i], m.r.IntN(8); {
 	case luck < 3 || round == 0:
-		// Behind a late front lane a subscribe waits for a heartbeat, and here there are none. Rear lanes stay late.
-		m.eventually("the front lane is on time", func() bool { return m.engine.current.Load().shards[0].lag() == 0 })
+		// Behind a late pool a subscribe waits for a heartbeat, and here there are none. The users of wide commits stay late.
+		m.eventually("narrow commits are on time", func() bool { return m.engine.current.Load().lagUpTo(rankNarrow) == 0 })
 		sql := m.query()
 		w := &watched{client: c, id: c.subscribe(sql), query: sqlgen.Query{SQL: sql}}
 		w.ask()

@@ -12,7 +12,7 @@ import (
 // A session that moves to another scope leaves its windows behind, and gets others there. Unless it
 // restarts, the results should be the same. They are compared all the same, since edits go by place.
 
-// maxJoinLag is how far behind its shard a session may be when it joins others.
+// maxJoinLag is how far behind the log a session may be when it joins others.
 const maxJoinLag = 100 * time.Millisecond
 
 // restart moves a session to a scope of its context, where all its subscriptions are reset at once.
@@ -81,7 +81,8 @@ func (sc *scope) carryOverFrom(s *session, at match.Mark, held map[*subscription
 // while it catches up with them, so one that is late goes on alone until it is not.
 func (r *runner) rejoin(s *session) {
 	own := r.scope
-	if own.stray = own.shard.atMicros.Load()-own.at.ElapsedMicros > maxJoinLag.Microseconds(); own.stray {
+	own.stray = own.isLate()
+	if own.stray {
 		return
 	}
 	shared := own.epoch.join(scopeKey{own.context, r.chooseGroup(s)}, own)
@@ -89,10 +90,9 @@ func (r *runner) rejoin(s *session) {
 		return
 	}
 	r.abdicated = true
-	keeper := newRunner(own, priorityResume) // It never runs, and keeps the log from the session's position on.
 	s.moveTo(shared, func(r *runner) {
 		r.drive(own, func() { r.catchUp(shared.at.Position) })
-		own.epoch.absent.remove(keeper)
+		defer own.retire()
 		if s.closed {
 			own.epoch.leave(shared)
 			return

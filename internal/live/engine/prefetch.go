@@ -17,3 +17,10 @@ func (sc *scope) noteMemory(w *window.Window, sub *subscription) {
 		prefetch.Of(sc), prefetch.Bytes(s, unsafe.Offsetof(s.who)), prefetch.Items(s.step.Updates), prefetch.Behind(reflect.ValueOf(s.sink)),
 	}
 }
+
+// prefetch asks for the memory that a visit begins with.
+func (v *visit) prefetch() {
+	prefetch.Of(v.scope).Fetch()
+	prefetch.Bytes(v.inbox, unsafe.Sizeof(window.Set{})).Fetch() // It is the start of its set.
+	prefetch.All(v.scope.set.Beside[:])
+}

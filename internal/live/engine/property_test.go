@@ -88,9 +88,9 @@ func TestEveryStepUnderChurn(t *testing.T) {
 			t.Parallel()
 			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), usualPace)
 		})
-		t.Run(fmt.Sprint("seed ", seed, " with a crew for every commit"), func(t *testing.T) {
+		t.Run(fmt.Sprint("seed ", seed, " with a visit for every commit"), func(t *testing.T) {
 			t.Parallel()
-			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), pace{soloTime: -1})
+			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), everyCommitIsWide)
 		})
 	}
 }

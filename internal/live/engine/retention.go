@@ -45,7 +45,7 @@ type headAt struct {
 func (ep *epoch) noteArrival() {
 	r, now, every := &ep.retention, clock(), ep.config.Retain/lookups
 	// A node that starts goes through old commits, which nobody is waiting for.
-	if !ep.absent.ever.Load() || r.notedAt != 0 && now-r.notedAt < every {
+	if !ep.hadClient.Load() || r.notedAt != 0 && now-r.notedAt < every {
 		return
 	}
 	r.notedAt, r.needed = now, never
@@ -63,7 +63,7 @@ func (ep *epoch) wanted(commit lsn.Position) bool {
 	if r.needed < commit || r.recent() < commit {
 		return true
 	}
-	r.needed = ep.absent.earliest()
+	r.needed = never
 	for _, s := range ep.shards {
 		r.needed = min(r.needed, s.needs())
 	}
@@ -84,7 +84,7 @@ func (r *retention) recent() lsn.Position {
 	return r.heads[0].position
 }
 
-// outrun is called for each scope or shard that has fallen out of the log.
+// outrun is called for each scope that has fallen out of the log.
 func (ep *epoch) outrun() {
 	r := &ep.retention
 	r.mu.Lock()

@@ -18,14 +18,20 @@ const timeSlice = 2 * time.Millisecond
 // them, it would have more to replay at each of its turns.
 const resumeTime = 25 * time.Millisecond
 
-// runner drives a scope while it is off its shard. It works only while it has a turn.
+// maxUnflushed is how long a runner that is behind works before it flushes. Socket writes are half of its
+// work, and the more steps share one, the sooner it catches up.
+const maxUnflushed = 40 * time.Millisecond
+
+// runner drives a scope. It works only while it has a turn.
 type runner struct {
 	scope    *scope
 	priority priority
-	// away is that of its own scope, and slot its place among the absentees.
-	away *whereabouts
-	slot int
-	pass *window.Pass // while run runs
+	// inPool is set while it is one of the pool's workers, and has no scope of its own.
+	inPool bool
+	// away tells others where its own scope is.
+	away    *member
+	onPause func()       // the method pause
+	pass    *window.Pass // while run runs
 	// pin keeps the tables readable from the scope's position on.
 	pin       *store.Pin
 	snapshot  store.Snapshot // that of its latest job
@@ -45,56 +51,38 @@ type runner struct {
 // passes saves a runner, which seldom lives a millisecond, from growing its scratch space anew.
 var passes = sync.Pool{New: func() any { return new(window.Pass) }}
 
-// newRunner lists the runner among the absentees, which it must leave.
 func newRunner(sc *scope, p priority) *runner {
-	r := &runner{scope: sc, priority: p, away: &sc.away}
-	sc.epoch.absent.add(r)
+	r := &runner{scope: sc, priority: p}
+	r.onPause = r.pause
 	return r
 }
 
 func (r *runner) run() {
 	sc := r.scope
-	r.takeTurn() // Until it comes, the scope stays live on its shard.
+	r.takeTurn() // Until it comes, the pool keeps the scope current.
 	defer r.endTurn()
-	defer sc.epoch.absent.remove(r)
 	defer r.unpin()
+	if handed := sc.claim(); handed != nil {
+		// It has waited its turn, and the user's steps now wait with it.
+		own := r.priority
+		r.priority = priorityLive
+		r.idle(func() { <-handed })
+		r.priority = own
+	}
 	r.pass = passes.Get().(*window.Pass)
 	defer passes.Put(r.pass)
-	for {
-		r.takeBack()
-		if !sc.finishing.TryLock() {
-			r.idle(sc.finishing.Lock)
-		}
-		sc.finishing.Unlock()
-		for done := false; !done; {
-			if r.serve(); r.abdicated {
-				return
-			}
-			done = len(sc.sessions) == 0 || sc.settle()
-		}
-		if sc.rest() {
+	for done := false; !done; {
+		r.serve()
+		if r.abdicated {
 			return
 		}
+		sc.setAlarm()
+		done = sc.settle() && (len(sc.sessions) == 0 || !sc.stray && !sc.isLate()) && sc.dismissRunner()
 	}
-}
-
-// takeBack takes the scope off its shard, which may mean waiting for the end of a batch. Work of the first
-// priority lets others have its turn meanwhile. Any other would get ahead of its place by that, and does so
-// only for the long batch of a rear lane.
-func (r *runner) takeBack() {
-	sc := r.scope
-	switch {
-	case !sc.handedIn:
-	case r.priority == priorityLive || sc.inRear():
-		r.idle(func() { sc.shard.detach(sc) })
-	default:
-		sc.shard.detach(sc)
-	}
-	sc.handedIn = false
 }
 
 // serve runs commands until there are none, each at the log's head. They may never run out, so it
-// sees to those who wait, and flushes, between them as often as a shard that is behind does.
+// sees to those who wait, and flushes, between them every maxUnflushed.
 func (r *runner) serve() {
 	for flushedAt := clock(); !r.abdicated; {
 		if clock()-flushedAt > maxUnflushed {
@@ -112,7 +100,7 @@ func (r *runner) serve() {
 		}
 		if c, sc.next = sc.next, nil; c != nil && !s.closed { // It goes with a session that has had to move.
 			r.scope.set.User = s.who.Subject
-			r.away.belongTo(s.who.Subject)
+			sc.belongTo(s.who.Subject)
 			c(r)
 		}
 		sc.serving = nil
@@ -126,11 +114,11 @@ func (r *runner) takeTurn() {
 	if r.catchingUp {
 		reached = lsn.Position(r.away.position.Load())
 	}
-	r.scope.epoch.turns.acquire(r.priority, r.away.user.Load(), reached)
+	r.scope.epoch.turns.acquire(r.priority, r.scope.user.Load(), reached)
 	r.turnSince = clock()
 }
 
-func (r *runner) endTurn() { r.scope.epoch.turns.release(r.away.user.Load(), clock()-r.turnSince) }
+func (r *runner) endTurn() { r.scope.epoch.turns.release(r.scope.user.Load(), clock()-r.turnSince) }
 
 // pause lets others work once the time slice is used up.
 func (r *runner) pause() {
@@ -159,7 +147,11 @@ func (r *runner) workTime() time.Duration { return r.worked + clock() - r.turnSi
 // idle gives up the turn while block runs.
 func (r *runner) idle(block func()) {
 	r.worked = r.workTime()
-	r.endTurn()
+	if r.inPool {
+		r.leavePool()
+	} else {
+		r.endTurn()
+	}
 	block()
 	r.takeTurn()
 }

@@ -3,8 +3,6 @@ package engine
 import (
 	"math"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -13,29 +11,22 @@ import (
 	"github.com/fanlight/fanlight/internal/live/window"
 )
 
-const (
-	detached = -1
-	never    = lsn.Position(math.MaxUint64)
-)
+const never = lsn.Position(math.MaxUint64)
 
 // scope is the windows of one security context and the connections that hold them. They all move
-// through the log together, driven by the scope's shard while it is attached and else by its runner.
+// through the log together.
 type scope struct {
+	schedule
 	epoch *epoch
-
-	// lane is the last that has made it a member, and nil once it is off the shard. The next two are guarded by its mu.
-	lane      atomic.Pointer[lane]
-	slot      int // in lane.members, or detached
-	unflushed bool
+	shard *shard
 
 	// These belong to whoever drives the scope.
 	set      *window.Set
 	sessions []*session
 	room     [1]*session // for the first of those, as in view
-	// at is the last commit applied. A lane does not update it: see lane.markFor.
-	at match.Mark
-	// router is the set's while it is detached.
-	router window.Router
+	// at is the last commit applied. A scope that rests is further on: see schedule.
+	at    match.Mark
+	alarm alarm
 	// snapshotted has the views that keep a snapshot.
 	snapshotted []*view
 
@@ -46,25 +37,9 @@ type scope struct {
 	withdrawals *withdrawals
 	// stray is set while its one session is too late to join the scope of its context.
 	stray bool
-	// handedIn is set from when a runner gives the scope to its shard until one takes it back.
-	handedIn bool
 
-	shard *shard
 	scopeKey
 	members int // guarded by epoch.mu
-
-	away whereabouts
-
-	// solitary is set while a goroutine waits to wake the scope at the next commit.
-	solitary atomic.Bool
-
-	// finishing is held by a shard's former goroutine while it completes a commit for the scope.
-	finishing sync.Mutex
-
-	mu      sync.Mutex
-	running bool
-	woken   bool
-	ready   []*session // with commands
 }
 
 func (sc *scope) admit(s *session) {

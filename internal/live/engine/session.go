@@ -12,6 +12,9 @@ import (
 
 // session implements delivery.Session.
 type session struct {
+	// awaiting is set while there are newAwaits.
+	awaiting atomic.Bool
+
 	// These belong to whoever drives the session's scope.
 	sink      delivery.Sink
 	unflushed bool
@@ -48,9 +51,6 @@ type session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	// awaiting is set while an await is on its way to the shard.
-	awaiting atomic.Bool
-
 	mu       sync.Mutex
 	scope    *scope
 	commands []command
@@ -60,6 +60,8 @@ type session struct {
 	released int
 	watched  bool
 	refresh  refresh
+	// newAwaits have yet to be added to awaited.
+	newAwaits []lsn.Position
 	// awaitedAt is when the last await came, while it waits for a proof of that instant.
 	awaitedAt time.Time
 	// listed is set while the scope has the session among those that are ready.

@@ -1,87 +1,253 @@
 package engine
 
 import (
-	"sync"
+	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/live/window"
+	"github.com/fanlight/fanlight/internal/base/prefetch"
+	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/live/match"
 )
 
-// maxShardLag is how far behind the log a shard's front lane may be and still take new subscriptions.
-const maxShardLag = 2 * time.Second
+const (
+	// maxShardLag is how far behind the log ordinary deliveries may be while new subscriptions still start.
+	maxShardLag = 2 * time.Second
+	// sweepInterval is how often a shard looks for idle connections that are due a flush.
+	sweepInterval = 10 * time.Millisecond
+	// longRouting is how many changes, or scopes reached, take so long that earlier commits should not wait for them.
+	longRouting = 4096
+)
 
-// shard has the routes of its share of the scopes in one index. Each scope is a member of one of its lanes:
-// the front lane, or for a while a rear one. See rear.go.
+// shard routes each commit to the inboxes of its share of the scopes, and has the pool visit those. It
+// has no goroutine, and does none of their work. Whoever needs it to be further on routes for it.
 type shard struct {
-	lane     // the front one
-	epoch    *epoch
-	router   window.Router
-	arrivals arrivals
+	epoch  *epoch
+	roster roster
+	// watchers counts the scopes that rely on it to be woken. Without any it stands still.
+	watchers atomic.Int64
+	// asked is set from when the pool is asked to route for it until that is done.
+	asked atomic.Bool
+	// posted is the last commit whose letters are in the inboxes, and woken the last whose scopes know of that.
+	posted, woken atomic.Pointer[match.Mark]
 
-	// lanesMu guards rear, and is held while occupants pass from one lane to another.
-	lanesMu sync.Mutex
-	rear    []*lane
-
-	// idle has workers that are kept for their scratch space.
-	idleMu sync.Mutex
-	idle   []*shardWorker
+	// The router's lock guards the rest.
+	router match.Router
+	// visits is those that the commits after posted call for.
+	visits []visit
+	// No member waits for a commit before wakePosition and wakeMicros.
+	wakePosition lsn.Position
+	wakeMicros   int64
+	sweptAt      time.Duration
 }
 
 func newShard(ep *epoch) *shard {
 	s := &shard{epoch: ep}
-	s.lane = lane{shard: s, routes: s.router.NewLane(), pin: ep.tables.PinHead(), at: ep.log.Head(), until: never}
-	s.atMicros.Store(s.at.ElapsedMicros)
-	s.arrivals.from = s.at.Position
+	s.jumpTo(ep.log.Head())
 	return s
 }
 
-// lanes yields all of them, unlocked. No scope changes its lane meanwhile.
-func (s *shard) lanes(yield func(*lane) bool) {
-	s.lanesMu.Lock()
-	defer s.lanesMu.Unlock()
-	more := yield(&s.lane)
-	for i := 0; more && i < len(s.rear); i++ {
-		more = yield(s.rear[i])
+func (s *shard) jumpTo(at match.Mark) {
+	s.posted.Store(&at)
+	s.woken.Store(&at)
+}
+
+// lag is how far routing is behind the log, in the primary's time.
+func (s *shard) lag() time.Duration {
+	if s.watchers.Load() == 0 {
+		return 0
 	}
+	return s.epoch.lagOf(s.woken.Load().ElapsedMicros)
 }
 
 // needs is the position that the shard's scopes have to go on from, or one a little earlier.
 func (s *shard) needs() lsn.Position {
-	least := never
-	for l := range s.lanes {
-		if l.occupants.Load() > 0 {
-			least = min(least, l.pin.Position())
+	least := s.restsAt()
+	for m := range s.roster.all {
+		if position := lsn.Position(m.position.Load()); position != 0 {
+			least = min(least, position)
 		}
 	}
-	return least
+	return min(least, s.restsAt()) // Its first watcher may have come to rest meanwhile.
 }
 
-// lockLaneOf gives the lane that has a scope, locked, or nil if the scope is off the shard.
-func (s *shard) lockLaneOf(sc *scope) *lane {
-	for {
-		s.mu.Lock()
-		s.takeArrivals(s.at.Position)
-		l := sc.lane.Load()
-		if l == &s.lane {
-			return l
-		}
-		s.mu.Unlock()
-		if l == nil {
-			return nil
-		}
-		l.mu.Lock()
-		if sc.lane.Load() == l && !l.closed {
-			return l
-		}
-		l.mu.Unlock()
+func (s *shard) restsAt() lsn.Position {
+	if s.watchers.Load() == 0 {
+		return never
+	}
+	return s.woken.Load().Position
+}
+
+// routeTo posts the commits up to one that the log has.
+func (s *shard) routeTo(position lsn.Position) {
+	for more := true; more && s.watchers.Load() > 0 && s.posted.Load().Position < position; {
+		s.router.Lock()
+		more = s.routeSome(position)
+		s.router.Unlock()
 	}
 }
 
-// detach makes sure that a scope is off the shard.
-func (s *shard) detach(sc *scope) {
-	if l := s.lockLaneOf(sc); l != nil {
-		defer l.mu.Unlock()
-		l.remove(sc)
+// routeSome reports whether it got any further.
+func (s *shard) routeSome(upTo lsn.Position) bool {
+	ep, at := s.epoch, *s.posted.Load()
+	run, ok := ep.log.After(at.Position)
+	if !ok { // Each scope finds out for itself.
+		s.publish(ep.log.Head(), true, 0)
+		return true
 	}
+	commits, everyone := run.UpTo(upTo).Commits(), false
+	for i := range commits {
+		c := &commits[i]
+		if i > 0 && len(s.visits)+len(c.Changes) >= longRouting {
+			break
+		}
+		s.route(c)
+		everyone, at = everyone || reshapes(c, at), match.MarkOf(c)
+	}
+	if len(commits) > 0 {
+		s.router.Post()
+		s.publish(at, everyone, commits[0].CommitMicros)
+	}
+	return len(commits) > 0
+}
+
+func (s *shard) route(c *entry.Commit) {
+	reached := s.router.Route(c)
+	rank := s.epoch.pace.rankOf(len(reached) * len(s.epoch.shards))
+	if rank != rankNarrow {
+		s.epoch.metrics.wideCommits.Inc()
+	}
+	for _, inbox := range reached {
+		s.visits = append(s.visits, visit{inbox: inbox, rank: rank})
+	}
+}
+
+// publish lets scopes go on to a commit that has been posted, and wakes those that have a reason to.
+func (s *shard) publish(at match.Mark, everyone bool, oldestMicros int64) {
+	s.posted.Store(&at)
+	for i := range s.visits {
+		v := &s.visits[i]
+		v.scope = v.inbox.Tag.(*scope)
+		prefetch.Of(&v.scope.schedule).Fetch()
+	}
+	if now := clock(); everyone || now >= s.sweptAt+sweepInterval || at.Position >= s.wakePosition || at.NowMicros >= s.wakeMicros {
+		s.sweep(&at, now, everyone)
+	}
+	queued := s.visits[:0]
+	for _, v := range s.visits {
+		if v.scope.owe(&v) {
+			v.elapsedMicros = at.ElapsedMicros
+			queued = append(queued, v)
+		}
+	}
+	s.woken.Store(&at)
+	if len(queued) > 0 {
+		queued[lastServed(queued)].commitMicros = oldestMicros
+		s.epoch.pool.add(queued)
+	} else if oldestMicros != 0 {
+		observeSince(s.epoch.metrics.delivered, oldestMicros)
+	}
+	clear(s.visits)
+	s.visits = s.visits[:0]
+}
+
+// sweep adds visits to the members whose time or commit has come.
+func (s *shard) sweep(at *match.Mark, now time.Duration, everyone bool) {
+	s.sweptAt, s.wakePosition, s.wakeMicros = now, never, math.MaxInt64
+	for m, sc := range s.roster.all {
+		position, nowMicros := m.wakesAt()
+		if position > at.Position {
+			s.wakePosition = min(s.wakePosition, position)
+		}
+		if nowMicros > at.NowMicros {
+			s.wakeMicros = min(s.wakeMicros, nowMicros)
+		}
+		switch due := m.due.Load(); {
+		case position <= at.Position:
+			s.visits = append(s.visits, visit{scope: sc, rank: rankNarrow})
+		case everyone || nowMicros <= at.NowMicros:
+			s.visits = append(s.visits, visit{scope: sc, rank: rankWide})
+		case due <= int64(now) && m.due.CompareAndSwap(due, math.MaxInt64):
+			s.visits = append(s.visits, visit{scope: sc, rank: rankWide})
+		}
+	}
+}
+
+// watch seats a scope's loose routes, and has it woken by any commit that bears on it, or is at or past a
+// position. It fails if that takes a change, and the shard has routed a commit that the scope lacks.
+func (s *shard) watch(sc *scope, position lsn.Position) bool {
+	inbox, nowMicros := &sc.set.Inbox, sc.set.DueMicros()
+	seatable := inbox.Seatable()
+	if p, micros := sc.member.wakesAt(); sc.watching && inbox.Seated() && p == position && micros == nowMicros {
+		return true
+	}
+	s.routeTo(sc.at.Position)
+	if s.posted.Load().Position > sc.at.Position {
+		return false
+	}
+	s.router.Lock()
+	defer s.router.Unlock()
+	if s.watchers.Load() == 0 && s.posted.Load().Position < sc.at.Position {
+		s.jumpTo(sc.at)
+	}
+	if s.posted.Load().Position != sc.at.Position {
+		return false
+	}
+	if seatable {
+		inbox.Seat(&s.router)
+	}
+	if !inbox.Seated() {
+		position = sc.at.Position + 1
+	}
+	sc.member.wakeAt(position, nowMicros)
+	s.wakePosition, s.wakeMicros = min(s.wakePosition, position), min(s.wakeMicros, nowMicros)
+	if !sc.watching {
+		sc.watching = true
+		s.watchers.Add(1)
+		s.askIfBehind()
+	}
+	return true
+}
+
+// forget undoes watch, for a scope that has no session left.
+func (s *shard) forget(sc *scope) {
+	sc.set.Inbox.Leave()
+	if sc.watching {
+		sc.watching = false
+		s.watchers.Add(-1)
+	}
+}
+
+// ask reports whether the pool must now be told to route for the shard.
+func (s *shard) ask() bool { return s.watchers.Load() > 0 && s.asked.CompareAndSwap(false, true) }
+
+func (s *shard) askIfBehind() {
+	if s.posted.Load().Position < s.epoch.log.Head().Position && s.ask() {
+		s.epoch.pool.route([]*shard{s}, 1)
+	}
+}
+
+// routeSoon has the pool route commits that the log has just taken.
+func (ep *epoch) routeSoon(commits []entry.Commit) {
+	var room [maxShards]*shard
+	due, watched := room[:0], false
+	for _, s := range ep.shards {
+		watched = watched || s.watchers.Load() > 0
+		if s.ask() {
+			due = append(due, s)
+		}
+	}
+	// A node that is catching up with nobody on it delays nobody.
+	if !watched && ep.config.Ready() {
+		observeSince(ep.metrics.delivered, commits[0].CommitMicros)
+	}
+	if len(due) == 0 {
+		return
+	}
+	changes := 0
+	for i := range commits {
+		changes += len(commits[i].Changes)
+	}
+	ep.pool.route(due, min(len(due), 1+changes*len(due)/changesPerWorker))
 }

@@ -16,7 +16,7 @@ const (
 	mergeInterval = 100 * time.Millisecond
 	// maxBacklogBytes is the backlog above which a connection gets no more that can wait.
 	maxBacklogBytes = 1 << 20
-	// maxPromptMerge is how many cells a merged step may compare without a pause, as on a shard.
+	// maxPromptMerge is how many cells a merged step may compare without a pause, as in the pool.
 	maxPromptMerge = 16 << 10
 	// maxKeptEdits is the most edits of one commit that a merging subscription keeps, to spare a diff.
 	maxKeptEdits = 64

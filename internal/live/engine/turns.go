@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -11,10 +12,11 @@ import (
 type priority int
 
 const (
-	priorityLive   priority = iota // keeping results current
-	priorityResume                 // bringing a connection back
-	priorityNew                    // starting a subscription
-	priorityLong                   // anything that has used up a time slice
+	priorityLive    priority = iota // keeping results current
+	priorityResume                  // bringing a connection back
+	priorityNew                     // starting a subscription
+	priorityLong                    // anything that has used up a time slice
+	priorityDeliver                 // the pool's workers, who go first but for the shares
 	priorities
 )
 
@@ -31,11 +33,14 @@ const (
 // heldBackGap keeps other work from starving what is held back.
 const heldBackGap = 10 * time.Millisecond
 
-// turns limits how many runners work at once. A scope has one runner at most, so the queues are
-// bounded by the connections.
+// turns shares out the cores. Runners may have only some of them, so that a commit always finds one. A scope
+// has one runner at most, so the queues are bounded by the connections.
 type turns struct {
-	mu        sync.Mutex
-	all, free int
+	mu sync.Mutex
+	// all and free count the turns of runners, and cores and freeCores those of runners and workers together.
+	all, free, cores, freeCores int
+	// shared counts the calls of share.
+	shared int
 	// heldBack marks the priorities whose work must leave cores to others. takenAt is their last turn.
 	heldBack [priorities]bool
 	takenAt  [priorities]time.Duration
@@ -53,7 +58,10 @@ type request struct {
 	reached lsn.Position
 }
 
-func newTurns(n int) *turns { return &turns{all: n, free: n} }
+func newTurns(runners int) *turns {
+	cores := max(runtime.GOMAXPROCS(0), runners+1)
+	return &turns{all: runners, free: runners, cores: cores, freeCores: cores}
+}
 
 // acquire waits for a turn. The user is a hash, or zero for none. Work that catches up says which position
 // it has reached, and any other gives zero.
@@ -66,6 +74,10 @@ func (t *turns) acquire(p priority, user uint64, reached lsn.Position) {
 		t.mu.Unlock()
 		return
 	}
+	t.unlockAndWait(p, reached)
+}
+
+func (t *turns) unlockAndWait(p priority, reached lsn.Position) {
 	granted := make(chan struct{})
 	t.waiting[p] = append(t.waiting[p], request{granted, reached})
 	t.mu.Unlock()
@@ -83,9 +95,33 @@ func (t *turns) release(user uint64, worked time.Duration) {
 		*until = min(max(*until, now)+fairShare*worked, now+maxDebt)
 	}
 	t.free++
-	t.granted++
-	t.grant(shares[t.granted%len(shares)])
+	t.freeCores++
+	if !t.grant(priorityDeliver) {
+		t.granted++
+		t.grant(shares[t.granted%len(shares)])
+	}
 	t.grantAll()
+}
+
+// releaseCore ends a worker's turn.
+func (t *turns) releaseCore() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.freeCores++
+	t.grantAll()
+}
+
+// share has a busy worker give its core to a runner, if one waits at the priority whose share has come.
+func (t *turns) share() {
+	t.mu.Lock()
+	t.shared++
+	t.freeCores++
+	if t.grant(shares[t.shared%len(shares)]) {
+		t.unlockAndWait(priorityDeliver, 0)
+		return
+	}
+	t.freeCores--
+	t.mu.Unlock()
 }
 
 func (t *turns) holdBack(p priority, hold bool) {
@@ -98,7 +134,7 @@ func (t *turns) holdBack(p priority, hold bool) {
 // take takes a turn if there is one for the priority. One that is held back gets it while less than
 // a third of them are in use, or after heldBackGap.
 func (t *turns) take(p priority) bool {
-	if t.free == 0 {
+	if t.freeCores == 0 || p != priorityDeliver && t.free == 0 {
 		return false
 	}
 	if t.heldBack[p] {
@@ -107,12 +143,15 @@ func (t *turns) take(p priority) bool {
 		}
 		t.takenAt[p] = clock()
 	}
-	t.free--
+	if p != priorityDeliver {
+		t.free--
+	}
+	t.freeCores--
 	return true
 }
 
 func (t *turns) grantAll() {
-	for p := range priorities {
+	for _, p := range [...]priority{priorityDeliver, priorityLive, priorityResume, priorityNew, priorityLong} {
 		for granted := true; granted; {
 			granted = t.grant(p)
 		}
@@ -160,7 +199,7 @@ func (t *turns) queuedAt(p priority) int {
 func (t *turns) queued() (n int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, queue := range t.waiting {
+	for _, queue := range t.waiting[:priorityDeliver] {
 		n += len(queue)
 	}
 	return n

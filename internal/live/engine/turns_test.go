@@ -21,27 +21,17 @@ func TestHeldBackSubscriptionsLeaveTurnsToOtherWork(t *testing.T) {
 	}
 }
 
-func TestAResumeDoesNotWaitForABusyShard(t *testing.T) {
+func TestAResumeGetsItsStepsWhileTheShardsAreBusy(t *testing.T) {
 	h := newNotes(t, time.Hour)
-	c := h.connect(user(1))
-	c.subscribe(myNotes)
-	h.eventually("the user is on its shard", h.allAttached(1))
-	ep := h.engine.current.Load()
-	sc := ep.newScope(user(2).Context)
-	sc.at = ep.log.Head()
-	sc.shard.mu.Lock()
-	defer sc.shard.mu.Unlock()
-	if newRunner(sc, priorityResume).takeBack(); !sc.shard.attach(sc, 0) {
-		t.Fatal("a scope at the head was not taken")
+	h.connect(user(2)).subscribe(myNotes)
+	c := h.offline(user(1))
+	for _, s := range h.engine.current.Load().shards {
+		s.router.Lock()
+		defer s.router.Unlock()
 	}
-	sc.shard.takeArrivals(sc.at.Position + 1)
-	if sc.slot == detached {
-		t.Error("the scope is no member")
-	}
-	late := ep.newScope(user(3).Context)
-	if late.at = sc.at; sc.shard.attach(late, 0) {
-		t.Error("a scope that lacks the shard's batch was taken")
-	}
+	h.commit(`INSERT INTO notes VALUES (2, 1)`)
+	c.resume()
+	c.awaitEvents(1, 2)
 }
 
 // Runners that wake together each find the turn free. They must come to wait for it, and not in Go's own

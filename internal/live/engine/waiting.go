@@ -89,7 +89,7 @@ func (s *session) withdraw(id uint32) bool {
 func (r *runner) subscribe(s *session, w waiter) {
 	sc := r.scope
 	// A refresh may have passed it, and the result is then the new token's.
-	behind := !sc.holds(w.asked) || !sc.holds(s.asked) || sc.shard.lag() > maxShardLag
+	behind := !sc.holds(w.asked) || !sc.holds(s.asked) || sc.epoch.lagUpTo(rankNarrow) > maxShardLag
 	switch now := clock(); {
 	case w.After > sc.at.Position:
 		w.deadline = 0

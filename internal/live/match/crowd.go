@@ -6,7 +6,6 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
@@ -87,14 +86,16 @@ func (s Stretch) Shared(name string, build func() any) any {
 	return shared
 }
 
+// postbox takes the letters of a probe.
+type postbox interface{ accept(letter) }
+
 // probing is a probe in progress.
 type probing struct {
-	lanes    []Lane // by seat
-	lane     Lane
-	position lsn.Position
-	changes  []entry.TableChange
-	number   int // of the change in hand
-	wide     bool
+	postbox postbox // or nil
+	commit  *entry.Commit
+	changes []entry.TableChange
+	number  int // of the change in hand
+	wide    bool
 	// gathered has the crowds in the order of their first changes, and byRoot finds them.
 	gathered []*gathering
 	byRoot   map[*Route]*gathering
@@ -174,7 +175,7 @@ func (c *crowd) offer(r *Route, p *probing) {
 		if c.offer(r.left, p); greatest < r.low {
 			return
 		}
-		if !p.reaches(r) {
+		if r.ignores(c.same) {
 			continue
 		}
 		s := Stretch{crowd: c, to: len(c.hits)}
@@ -184,8 +185,12 @@ func (c *crowd) offer(r *Route, p *probing) {
 		if greatest > r.high {
 			s.to = sort.Search(len(c.hits), func(i int) bool { return c.hits[i].rank > r.high })
 		}
-		if s.from < s.to {
-			r.target.OfferMany(p.position, s)
+		switch {
+		case s.from >= s.to:
+		case p.postbox != nil:
+			p.postbox.accept(letter{commit: p.commit, route: r, serial: r.serial, crowd: c, from: int32(s.from), to: int32(s.to)})
+		default:
+			r.target.OfferMany(p.commit.Position, s)
 		}
 	}
 }

@@ -96,7 +96,7 @@ func TestAForeseenCommitReachesExactlyItsRoutesWhateverWasGuessed(t *testing.T) 
 			if f.Settle(&c); c.Groups == nil {
 				t.Fatal("the commit has no groups")
 			}
-			index.ProbeLane(0, &c)
+			index.probeCommit(&c, nil)
 			for _, w := range watchers {
 				w.checkExactly(c.Changes)
 			}
@@ -164,7 +164,7 @@ func BenchmarkRoutingABulkUpdate(b *testing.B) {
 				b.StartTimer()
 				f.Settle(&c)
 				for range 3 {
-					index.ProbeLane(0, &c)
+					index.probeCommit(&c, nil)
 				}
 			}
 		})

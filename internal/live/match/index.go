@@ -6,7 +6,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/format/entry"
-	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -21,9 +20,8 @@ type Index struct {
 	tables map[catalog.TableID][]*shapeIndex
 	added  uint64 // how many routes were ever added
 	routes int
-	// lanes has the lane of each seat, unless none was ever given.
-	lanes     []Lane
-	freeSeats []Seat
+	// spare is an empty one, for the next new shape.
+	spare *shapeIndex
 }
 
 type shapeIndex struct {
@@ -63,22 +61,25 @@ func (x *Index) Empty() bool { return x.routes == 0 }
 func (x *Index) Len() int { return x.routes }
 
 // Add starts offering changes to a route.
-func (x *Index) Add(r *Route) { x.AddAt(0, r) }
+func (x *Index) Add(r *Route) { x.add(0, r) }
 
-// AddAt is Add for a route of a seat.
-func (x *Index) AddAt(seat Seat, r *Route) {
-	s := x.find(r.form.Value().shape)
+func (x *Index) add(at seat, r *Route) {
+	s := x.find(r.kind.Value().shape)
 	if s == nil {
 		if x.tables == nil {
 			x.tables = map[catalog.TableID][]*shapeIndex{}
 		}
-		s = &shapeIndex{shape: r.form.Value().shape, buckets: map[uint64]bucket{}}
+		s, x.spare = x.spare, nil
+		if s == nil {
+			s = &shapeIndex{buckets: map[uint64]bucket{}}
+		}
+		s.shape = r.kind.Value().shape
 		x.tables[s.table] = append(x.tables[s.table], s)
 	}
 	s.countSpan(r.spanColumn(), 1)
 	x.added++
 	x.routes++
-	r.serial = x.added<<seatBits | uint64(seat)
+	r.serial = x.added<<seatBits | uint64(at)
 	s.buckets[r.hash] = s.buckets[r.hash].with(r)
 	if s.known.add(r.hash); s.known.worn() {
 		s.known.reset(len(s.buckets))
@@ -103,15 +104,20 @@ func (b bucket) with(r *Route) bucket {
 // Remove takes out a route that was added.
 func (x *Index) Remove(r *Route) {
 	x.routes--
-	s := x.find(r.form.Value().shape)
+	s := x.find(r.kind.Value().shape)
 	s.countSpan(r.spanColumn(), -1)
-	if b := s.buckets[r.hash].without(r); b.root != nil {
+	b := s.buckets[r.hash].without(r)
+	r.serial = 0
+	if b.root != nil {
 		s.buckets[r.hash] = b
 		return
 	}
 	delete(s.buckets, r.hash)
 	if len(s.buckets) == 0 {
 		x.tables[s.table] = slices.DeleteFunc(x.tables[s.table], func(other *shapeIndex) bool { return other == s })
+		if s.known.words == nil { // Its map is small.
+			s.known, x.spare = filter{}, s
+		}
 	}
 }
 
@@ -137,11 +143,8 @@ func (x *Index) find(want shape) *shapeIndex {
 	return nil
 }
 
-// Costlier reports whether one change can take more than so many hashes and offers.
-func (x *Index) Costlier(work int) bool {
-	if x.routes <= work {
-		return false
-	}
+// work is the most hashes and offers that one change can take.
+func (x *Index) work() (most int) {
 	for _, shapes := range x.tables {
 		sum := 0
 		for _, s := range shapes {
@@ -151,11 +154,26 @@ func (x *Index) Costlier(work int) bool {
 			}
 			sum += fullest
 		}
-		if sum > work {
-			return true
+		most = max(most, sum)
+	}
+	return most
+}
+
+// appendRoutes lists some of the routes, up to a length.
+func (x *Index) appendRoutes(routes []*Route, limit int) []*Route {
+	for _, shapes := range x.tables {
+		for _, s := range shapes {
+			for _, first := range s.buckets {
+				for b := &first; b != nil; b = b.next {
+					routes = appendTree(routes, b.root)
+				}
+				if len(routes) >= limit {
+					return routes[:limit]
+				}
+			}
 		}
 	}
-	return false
+	return routes
 }
 
 func (b *bucket) size() int {
@@ -165,30 +183,15 @@ func (b *bucket) size() int {
 	return b.routes + b.next.size()
 }
 
-// maxDerived bounds the shapes on a table that compute columns for each of its changes.
-const maxDerived = 8
-
-// Derives reports whether routes on a table may use some derived columns.
-func (x *Index) Derives(table catalog.TableID, derived *access.Derived) bool {
-	count := 0
-	for _, s := range x.tables[table] {
-		if s.derived == derived {
-			return true
-		} else if s.derived != nil {
-			count++
-		}
-	}
-	return count < maxDerived
-}
-
 // Probe offers each change to the routes that its old or its new row lies in.
 func (x *Index) Probe(position lsn.Position, changes []entry.TableChange) {
-	x.ProbeLane(0, &entry.Commit{Position: position, Changes: changes})
+	x.probeCommit(&entry.Commit{Position: position, Changes: changes}, nil)
 }
 
-// ProbeLane is Probe for the routes of one lane. It uses the groups that a Forecast has left in the commit.
-func (x *Index) ProbeLane(lane Lane, c *entry.Commit) {
-	p := probing{lanes: x.lanes, lane: lane, position: c.Position, changes: c.Changes, wide: len(c.Changes) > fewChanges}
+// probeCommit is Probe, and uses the groups that a Forecast has left in the commit. With a postbox, it makes
+// letters in place of offers.
+func (x *Index) probeCommit(c *entry.Commit, to postbox) {
+	p := probing{postbox: to, commit: c, changes: c.Changes, wide: len(c.Changes) > fewChanges}
 	grouped, _ := c.Groups.(*groupedCommit)
 	var covered []*shapeIndex
 	for first, run := range tableRuns(c.Changes) {
@@ -220,7 +223,7 @@ func (x *Index) probeRun(p *probing, shapes []*shapeIndex, from, to int) {
 
 // probeSome is Probe for the changes with some numbers, of which the commit's first has start.
 func (x *Index) probeSome(c *entry.Commit, numbers []uint32, start uint32) {
-	p := probing{lanes: x.lanes, position: c.Position, changes: c.Changes, wide: len(numbers) > fewChanges}
+	p := probing{commit: c, changes: c.Changes, wide: len(numbers) > fewChanges}
 	for i, number := range numbers {
 		if i%lookAhead == lookAhead-1 && x.Pause != nil {
 			x.Pause()

@@ -90,8 +90,20 @@ func (p *probing) stab(r *Route, rank uint64, change *entry.TableChange) {
 		if rank < r.low {
 			return
 		}
-		if rank <= r.high && p.reaches(r) {
-			r.target.Offer(p.position, change)
+		if rank > r.high || r.ignores(change.Same) {
+			continue
+		}
+		if p.postbox != nil {
+			p.postbox.accept(letter{commit: p.commit, route: r, serial: r.serial, from: int32(p.number)})
+		} else {
+			r.target.Offer(p.commit.Position, change)
 		}
 	}
+}
+
+func appendTree(routes []*Route, r *Route) []*Route {
+	for ; r != nil; r = r.right {
+		routes = append(appendTree(routes, r.left), r)
+	}
+	return routes
 }

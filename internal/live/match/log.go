@@ -96,7 +96,7 @@ func (l *Log) grow(commits []entry.Commit) {
 			l.segments, l.lasts = append(l.segments, newSegment()), append(l.lasts, 0)
 			l.fresh++
 		}
-		l.segments[len(l.segments)-1].add(commits[i], l.head.Catalog)
+		l.segments[len(l.segments)-1].add(commits[i], l.head)
 		l.head, l.lasts[len(l.lasts)-1] = MarkOf(&commits[i]), commits[i].Position
 	}
 	l.trim()

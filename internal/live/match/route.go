@@ -35,18 +35,31 @@ type Route struct {
 	left, right *Route
 	target      Target
 
-	serial uint64 // breaks ties on low, seeds the priority, and ends with the seat
+	serial uint64 // breaks ties on low, seeds the priority, and ends with the seat; zero in no index
 	hash   uint64 // of the equalities' values
-	form   unique.Handle[form]
+	kind   unique.Handle[kind]
 }
 
-// form is what a route has in common with thousands of others.
+// kind is what a route has in common with thousands of others.
+type kind struct {
+	form
+	// reads, if set, is the only columns whose changes matter.
+	reads entry.ColumnSet
+}
+
+// ignores reports whether the route's target has no use for a change that leaves some columns alone.
+func (r *Route) ignores(same entry.ColumnSet) bool {
+	reads := r.kind.Value().reads
+	return reads != 0 && same.Covers(reads)
+}
+
+// form is the columns by which a route is found.
 type form struct {
 	shape
 	spanColumn int // or noSpan
 }
 
-func (r *Route) spanColumn() int { return r.form.Value().spanColumn }
+func (r *Route) spanColumn() int { return r.kind.Value().spanColumn }
 
 const noSpan = -1
 
@@ -80,13 +93,13 @@ func NewRoute(table catalog.TableID, r access.Range, target Target) Route {
 			route.low = rank(span.Low)
 		}
 	}
-	route.form = unique.Make(f)
+	route.kind = unique.Make(kind{form: f})
 	return route
 }
 
 // For gives a route like r for another target, in no index.
 func (r *Route) For(target Target) Route {
-	return Route{low: r.low, high: r.high, target: target, hash: r.hash, form: r.form}
+	return Route{low: r.low, high: r.high, target: target, hash: r.hash, kind: r.kind}
 }
 
 // Derive says which derived columns the range of a new route may name.
@@ -94,12 +107,19 @@ func (r *Route) Derive(derived *access.Derived) {
 	if derived == nil {
 		return
 	}
-	f := r.form.Value()
-	f.derived = derived
+	k := r.kind.Value()
+	k.derived = derived
 	for _, formula := range derived.Formulas {
-		f.set |= entry.Columns(formula.Reads...)
+		k.set |= entry.Columns(formula.Reads...)
 	}
-	r.form = unique.Make(f)
+	r.kind = unique.Make(k)
+}
+
+// Reads spares a route, which is in no index, the changes that leave some columns alone. The empty set spares it none.
+func (r *Route) Reads(columns entry.ColumnSet) {
+	if k := r.kind.Value(); k.reads != columns {
+		r.kind = unique.Make(kind{k.form, columns})
+	}
 }
 
 // extend gives a row as the shape's routes see it, or no row for one from before the table's last change.

@@ -13,7 +13,7 @@ import (
 type Run struct {
 	contents
 	from, to int
-	sealed   *segment // set if the run is the end of a segment that can be searched
+	sealed   *segment // set if the run is of a segment that can be searched
 }
 
 // Len counts the commits.
@@ -25,10 +25,22 @@ func (r Run) First() Mark { return r.mark(r.from) }
 // Last is the last commit, of a run that has one.
 func (r Run) Last() Mark { return r.mark(r.to - 1) }
 
+// Before gives the commit before one of the run's, by which a migration is told. It fails for the first, and in a run
+// that has no migration nearby.
+func (r Run) Before(c *entry.Commit) (_ Mark, ok bool) {
+	if len(r.reshaping) == 0 {
+		return Mark{}, false
+	}
+	if i := r.after(c.Position) - 1; i > r.from {
+		return r.mark(i - 1), true
+	}
+	return Mark{}, false
+}
+
 // UpTo leaves out the commits after a position.
 func (r Run) UpTo(position lsn.Position) Run {
-	if to := max(r.after(position), r.from); to < r.to {
-		r.to, r.sealed = to, nil
+	if r.Len() > 0 && position < r.position(r.to-1) {
+		r.to = max(r.after(position), r.from)
 	}
 	return r
 }
@@ -59,19 +71,21 @@ func (r Run) Commits() []entry.Commit {
 // commits that match no route, unless they change the catalog or reshape a table, and leave out such
 // changes. It finds the others by key where it can. The loop's body may change x.
 func (r Run) Replay(x *Index) iter.Seq[*entry.Commit] {
-	return func(yield func(*entry.Commit) bool) {
-		rest := r
-		if r.sealed != nil && x.keys() < r.Len() {
-			if rest.from = r.search(x, yield); rest.Len() == 0 {
-				return
-			}
-		}
-		commits := rest.Commits()
-		for i := range commits {
-			c := &commits[i]
-			if x.ProbeLane(0, c); !yield(c) {
-				return
-			}
+	return func(yield func(*entry.Commit) bool) { r.replay(x, yield) }
+}
+
+func (r Run) replay(x *Index, yield func(*entry.Commit) bool) {
+	if r.sealed != nil && x.keys() < r.Len() {
+		r.from = r.search(x, yield)
+	}
+	if r.Len() == 0 {
+		return
+	}
+	commits := r.Commits()
+	for i := range commits {
+		x.probeCommit(&commits[i], nil)
+		if !yield(&commits[i]) {
+			return
 		}
 	}
 }
@@ -81,7 +95,7 @@ func (r Run) search(x *Index, yield func(*entry.Commit) bool) (next int) {
 	var scratch [32]uint32
 	next = r.from
 	numbers, ok := r.sealed.find(scratch[:0], x, r.start(next))
-	for len(numbers) > 0 {
+	for len(numbers) > 0 && numbers[0] < r.start(r.to) {
 		i := sort.Search(len(r.ends), func(i int) bool { return r.ends[i] > numbers[0] })
 		own, _ := slices.BinarySearch(numbers, r.ends[i])
 		c := r.probe(x, i, numbers[:own])

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/format/entry"
-	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -18,9 +17,6 @@ type segment struct {
 	contents
 	// bytes is about what its commits keep alive.
 	bytes int
-	// reshapes is set if a commit changed the catalog or reshaped a table. Every reader must
-	// see such a commit, whatever its routes.
-	reshapes bool
 
 	mu sync.Mutex
 	// indexes holds, sorted, the top half of each row's hash above the number of its change.
@@ -39,6 +35,9 @@ type contents struct {
 	packed  *packed
 	// ends counts the changes up to and including each commit.
 	ends []uint32
+	// reshaping lists the commits that changed the catalog, reshaped a table or set the clock back. Every reader
+	// must see those, whatever its routes.
+	reshaping []uint16
 }
 
 func newSegment() *segment {
@@ -55,12 +54,23 @@ func (c *contents) mark(commit int) Mark {
 	return MarkOf(&c.commits[commit])
 }
 
+func (c *contents) position(commit int) lsn.Position {
+	if c.packed != nil {
+		return c.packed.marks[commit].position
+	}
+	return c.commits[commit].Position
+}
+
+func (c *contents) nowMicros(commit int) int64 {
+	if c.packed != nil {
+		return c.packed.marks[commit].nowMicros
+	}
+	return c.commits[commit].NowMicros
+}
+
 // after counts the commits up to a position.
 func (c *contents) after(position lsn.Position) int {
-	if c.packed != nil {
-		return sort.Search(len(c.ends), func(i int) bool { return c.packed.marks[i].position > position })
-	}
-	return sort.Search(len(c.ends), func(i int) bool { return c.commits[i].Position > position })
+	return sort.Search(len(c.ends), func(i int) bool { return c.position(i) > position })
 }
 
 // start counts the changes before a commit.
@@ -94,7 +104,7 @@ func (s *segment) full() bool {
 // ordinary reports whether a segment may be packed and searched. One with a wide commit may not: each
 // of its readers would unpack a copy, and an index of it is large and takes long.
 func (s *segment) ordinary() bool {
-	return !s.reshapes && s.start(len(s.ends)) <= maxPackedChanges
+	return len(s.reshaping) == 0 && s.start(len(s.ends)) <= maxPackedChanges
 }
 
 func (s *segment) copyIndexes() (_ map[shape][]uint64, entries int) {
@@ -103,8 +113,10 @@ func (s *segment) copyIndexes() (_ map[shape][]uint64, entries int) {
 	return maps.Clone(s.indexes), s.entries
 }
 
-func (s *segment) add(c entry.Commit, before *catalog.Catalog) {
-	s.reshapes = s.reshapes || c.Catalog != before || len(c.Reshaped) > 0
+func (s *segment) add(c entry.Commit, before Mark) {
+	if c.Catalog != before.Catalog || len(c.Reshaped) > 0 || c.NowMicros < before.NowMicros {
+		s.reshaping = append(s.reshaping, uint16(len(s.commits)))
+	}
 	s.ends = append(s.ends, s.start(len(s.commits))+uint32(len(c.Changes)))
 	s.commits = append(s.commits, c)
 	s.bytes += commitBytes + changeBytes*len(c.Changes)

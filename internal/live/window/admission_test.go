@@ -87,7 +87,7 @@ func newWide(t *testing.T, rows, users int) (*harness, []*Set) {
 	h := newHarness(t, `CREATE TABLE t (id int PRIMARY KEY, x int, body text)`, `GRANT SELECT ON t TO authenticated`, addWide(1, rows))
 	sets := make([]*Set, users)
 	for u := range sets {
-		sets[u] = NewSet(h.config, &h.router)
+		sets[u] = h.router.newSet(h.config)
 		h.sets[user(u)] = sets[u]
 	}
 	return h, sets

@@ -19,7 +19,7 @@ type sharedPlans map[string]*plan.Query
 // openUnchecked opens a window that no subscriber follows, and says how long that took after planning.
 func (h *harness) openUnchecked(plans sharedPlans, u sqlgen.User, sql string, params ...*string) time.Duration {
 	if h.sets[u] == nil {
-		h.sets[u] = NewSet(h.config, &h.router)
+		h.sets[u] = h.router.newSet(h.config)
 	}
 	spec, err := h.spec(u, sqlgen.Query{SQL: sql, Params: params})
 	if plans[sql] == nil {
@@ -110,7 +110,7 @@ func BenchmarkInheritance(b *testing.B) {
 // A window over a range of a thousand rows is opened and closed.
 func BenchmarkOpen(b *testing.B) {
 	h := newBoard(b, 1000)
-	set := NewSet(h.config, &h.router)
+	set := h.router.newSet(h.config)
 	for name, sql := range map[string]string{"counts": `SELECT kind, count(*) FROM jobs WHERE region = 1 GROUP BY kind`, "top": topOf("", 50)} {
 		spec, err := h.spec(user(1), sqlgen.Query{SQL: sql})
 		if err != nil {

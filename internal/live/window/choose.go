@@ -212,7 +212,7 @@ func (w *Window) compete(p *Pass, kind work, favourite int, failed []error) (win
 
 // twin makes a window for the same query in a set of its own, where a plan can be measured.
 func (w *Window) twin() *Window {
-	set := NewSet(w.set.config, new(Router))
+	set := NewSet(w.set.config)
 	set.Summaries = w.set.Summaries
 	return newWindow(set, Spec{Query: w.choice.query, Args: w.spec.Args, Variant: w.spec.Variant}, w.key)
 }

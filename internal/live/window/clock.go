@@ -18,13 +18,14 @@ type clockOp struct {
 	*host
 	node *plan.Clock
 	row  value.Row
-	// dueMicros and slot place it among its lane's timers, while it is in set.clocks.
+	// dueMicros and slot place it among its set's timers, while it is waiting.
 	dueMicros int64
 	slot      int
+	waiting   bool
 }
 
 func (c *clockOp) pull(p *Pass, dst []change) ([]change, error) {
-	if _, waiting := c.set.clocks[c]; waiting {
+	if c.waiting {
 		return dst, nil
 	}
 	p.clocksRead++
@@ -52,38 +53,25 @@ func (c *clockOp) pull(p *Pass, dst []change) ([]change, error) {
 }
 
 func (c *clockOp) waitFor(due time.Time) {
-	if c.set.clocks == nil {
-		c.set.clocks = map[*clockOp]struct{}{}
-	}
-	c.dueMicros, c.set.clocks[c] = due.UnixMicro(), struct{}{}
-	c.set.router.mu.Lock()
-	defer c.set.router.mu.Unlock()
-	c.set.lane.timers.add(c)
+	c.dueMicros, c.waiting = due.UnixMicro(), true
+	heap.Push(&c.set.timers, c)
 }
 
 func (c *clockOp) close() {
-	if _, waiting := c.set.clocks[c]; waiting {
-		delete(c.set.clocks, c)
-		c.set.router.mu.Lock()
-		defer c.set.router.mu.Unlock()
-		c.set.lane.timers.remove(c)
+	if c.waiting {
+		c.waiting = false
+		heap.Remove(&c.set.timers, c.slot)
 	}
 }
 
 // timers is a heap of waiting clocks, the earliest first.
 type timers []*clockOp
 
-func (t *timers) add(c *clockOp)    { heap.Push(t, c) }
-func (t *timers) remove(c *clockOp) { heap.Remove(t, c.slot) }
-
-func (t *timers) dueBy(nowMicros int64) bool { return len(*t) > 0 && (*t)[0].dueMicros <= nowMicros }
-
 func (t *timers) fire(nowMicros int64) {
-	for t.dueBy(nowMicros) {
+	for len(*t) > 0 && (*t)[0].dueMicros <= nowMicros {
 		c := (*t)[0]
 		c.close()
-		c.parent.markDirty()
-		c.set.touch()
+		c.set.touch(c.parent)
 	}
 }
 

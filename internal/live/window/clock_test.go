@@ -37,7 +37,7 @@ func TestResultsFollowTheTimeAndWakeOnlyWhenDue(t *testing.T) {
 	h.tick(time.Hour)
 	valid.want(t, "3")
 	soon.want(t)
-	if h.closeAll(); len(h.router.lane.timers) > 0 {
+	if h.closeAll(); len(h.sets[user(1)].timers)+len(h.sets[user(2)].timers) > 0 {
 		t.Error("a closed window still waits for a time")
 	}
 }

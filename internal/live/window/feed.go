@@ -93,6 +93,6 @@ func (s *source) startHolding(p *Pass) bool {
 		s.feeding, s.extent = true, wholeExtent
 		return false
 	}
-	s.reads = 0
+	s.readAllColumns()
 	return true
 }

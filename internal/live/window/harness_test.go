@@ -31,7 +31,7 @@ type harness struct {
 	t         testing.TB
 	db        *sqltest.DB
 	config    *Config
-	router    Router
+	router    lockstep
 	pass      Pass
 	pin       *store.Pin
 	worker    testWorker
@@ -162,7 +162,7 @@ func (h *harness) spec(u sqlgen.User, q sqlgen.Query) (Spec, error) {
 func (h *harness) try(u sqlgen.User, q sqlgen.Query) *held {
 	h.t.Helper()
 	if h.sets[u] == nil {
-		h.sets[u] = NewSet(h.config, &h.router)
+		h.sets[u] = h.router.newSet(h.config)
 		h.sets[u].Summaries = h.summaries
 	}
 	r := &held{user: u, query: q}
@@ -296,7 +296,7 @@ func (h *harness) closeAll() {
 		h.close(h.held[0])
 	}
 	for u, set := range h.sets {
-		if n := len(set.windows) + len(set.cells) + len(set.scanners) + len(set.clocks) + len(set.shared) + set.heldBytes + set.bytes; n != 0 {
+		if n := len(set.windows) + len(set.cells) + len(set.scanners) + len(set.timers) + len(set.shared) + set.heldBytes + set.bytes; n != 0 {
 			h.fail("%s leaves %d cells, %d sources and %d bytes", u.Claims, len(set.cells), len(set.scanners), set.heldBytes)
 		}
 	}

@@ -101,7 +101,7 @@ func TestHiddenRowsCostTurnsButNoTimeOfTheLimit(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		synctest.Test(t, func(*testing.T) { _, err = NewSet(h.config, &h.router).Open(&h.pass, h.job(Start), spec) })
+		synctest.Test(t, func(*testing.T) { _, err = h.router.newSet(h.config).Open(&h.pass, h.job(Start), spec) })
 		if (err != nil) != refused || refused && !IsRefusal(err) || pauses < 10 {
 			t.Errorf("with %d hidden rows: error %v after %d pauses", hidden, err, pauses)
 		}

@@ -40,8 +40,7 @@ type Job struct {
 	Observe func(*Window)
 }
 
-// Worker is the scheduler's side of a job. During Pause and Wait the set may move to another Router,
-// but nobody else may use its windows.
+// Worker is the scheduler's side of a job. During Pause and Wait nobody else may use the set.
 type Worker interface {
 	// Pause is called after about each millisecond of work. It may block.
 	Pause()

@@ -157,7 +157,7 @@ func TestTheCountOfBytesIsNearTheHeap(t *testing.T) {
 			if u == 1 {
 				before = heap() - h.config.Memory.Used(memory.Windows)
 			}
-			h.sets[user(u+1)] = NewSet(h.config, &h.router)
+			h.sets[user(u+1)] = h.router.newSet(h.config)
 			if spec.Args, err = spec.Query.Bind(nil, "authenticated", user(u+1).Claims, nil); err == nil {
 				_, err = h.sets[user(u+1)].Open(&h.pass, h.job(Start), spec)
 			}

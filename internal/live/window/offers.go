@@ -30,32 +30,26 @@ type stretchOffer struct {
 }
 
 // Offer implements match.Target.
-func (s *scanner) Offer(position lsn.Position, c *entry.TableChange) {
-	if first := s.offered.first; (first == nil || first.change != c) && s.accepts(position, c.Same) {
-		s.offered.first = s.home.set.lane.newOffer(c, first)
+func (s *scanner) Offer(_ lsn.Position, c *entry.TableChange) {
+	if first := s.offered.first; (first == nil || first.change != c) && s.accepts(c.Same) {
+		s.offered.first = s.home.set.offers.add(c, first)
 	}
 }
 
 // OfferMany implements match.Target.
-func (s *scanner) OfferMany(position lsn.Position, stretch match.Stretch) {
-	if s.accepts(position, stretch.Same()) {
+func (s *scanner) OfferMany(_ lsn.Position, stretch match.Stretch) {
+	if s.accepts(stretch.Same()) {
 		s.offered.stretches = &stretchOffer{Stretch: stretch, next: s.offered.stretches}
 	}
 }
 
 // accepts reports whether to keep an offer that leaves some columns alone, and marks all above the first.
-func (s *scanner) accepts(position lsn.Position, same entry.ColumnSet) bool {
-	return (s.reads == 0 || !same.Covers(s.reads)) && s.home.set.accepts(position, s.home.parent, s.offered != offers{})
-}
-
-// accepts reports whether the set takes a commit's offer, and marks all above it unless that is done.
-func (set *Set) accepts(position lsn.Position, above parent, marked bool) bool {
-	if !marked {
-		if position <= set.routedAfter {
-			return false
-		}
-		above.markDirty()
-		set.touch()
+func (s *scanner) accepts(same entry.ColumnSet) bool {
+	if s.reads != 0 && same.Covers(s.reads) {
+		return false
+	}
+	if s.offered == (offers{}) {
+		s.home.set.touch(s.home.parent)
 	}
 	return true
 }

@@ -43,6 +43,7 @@ type Pass struct {
 	// sharing is set during work that others may be waiting for, so that a rival must not stop there.
 	sharing bool
 
+	offers       offerSpace
 	outcomes     []Outcome
 	outgrown     []*Window
 	changedCells []*cell

@@ -1,66 +1,12 @@
 package window
 
 import (
-	"iter"
 	"slices"
-	"sync"
 
-	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
-
-// Router offers commits to the sets that are attached to it. Route needs the router and all its sets to
-// itself. Between its calls, different sets may work on different goroutines. The zero Router is
-// ready to use.
-type Router struct {
-	mu    sync.Mutex // guards index, and each lane's timers against its sets
-	index match.Index
-	// lane has the sets that have not joined another.
-	lane     Lane
-	lastLane match.Lane
-}
-
-// Route offers a commit, and returns the sets that it may change. Each must Advance before the next
-// call, and the slice is valid until then.
-func (r *Router) Route(c *entry.Commit) []*Set { return r.lane.route(r, c) }
-
-// Costlier reports whether routing one change can take more than so many hashes and offers.
-func (r *Router) Costlier(work int) bool { return r.index.Costlier(work) }
-
-// Len counts the routes and timers, each of which Set.Attach has to move.
-func (r *Router) Len() int { return r.index.Len() + len(r.lane.timers) }
-
-// Replay is Route for one commit of a run after another. It may skip commits that reach no set and
-// leave the catalog and the tables' shapes alone. It calls pause, unless that is nil, amid a wide commit.
-func (r *Router) Replay(run match.Run, pause func()) iter.Seq[*entry.Commit] {
-	return func(yield func(*entry.Commit) bool) {
-		r.index.Pause = pause
-		defer func() { r.index.Pause = nil }()
-		rest, end := run, run.Last().NowMicros
-		// Any commit can set off a timer, so none can be skipped once one is due within the run.
-		if !r.lane.timers.dueBy(end) {
-			rest = match.Run{}
-			r.lane.forget()
-			for c := range run.Replay(&r.index) {
-				if !yield(c) {
-					return
-				}
-				if r.lane.forget(); r.lane.timers.dueBy(end) {
-					rest = run.After(c.Position)
-					break
-				}
-			}
-		}
-		commits := rest.Commits()
-		for i := range commits {
-			if r.Route(&commits[i]); !yield(&commits[i]) {
-				return
-			}
-		}
-	}
-}
 
 func (s *scanner) routeAt(i int32) *match.Route {
 	if i == 0 {
@@ -88,11 +34,9 @@ func (s *scanner) addRoutes(ranges rangeList, order []value.Order, e extent) boo
 	if int(s.routes)+len(ranges) > 1+len(s.moreRoutes) {
 		return false
 	}
-	router := s.home.set.router
-	router.mu.Lock()
-	defer router.mu.Unlock()
+	inbox := &s.home.set.Inbox
 	derived := s.scan.Derived
-	if derived != nil && (!slices.ContainsFunc(ranges, s.needsDerived) || !router.index.Derives(s.scan.Table.ID, derived)) {
+	if derived != nil && (!slices.ContainsFunc(ranges, s.needsDerived) || !inbox.Derives(s.scan.Table.ID, derived)) {
 		derived = nil
 	}
 	for _, r := range ranges {
@@ -106,13 +50,25 @@ func (s *scanner) addRoutes(ranges rangeList, order []value.Order, e extent) boo
 		route := s.routeAt(s.routes)
 		*route = match.NewRoute(s.scan.Table.ID, r, s)
 		route.Derive(derived)
-		router.index.AddAt(s.home.set.seat, route)
+		route.Reads(s.reads)
+		inbox.Add(route)
 		s.routes++
 	}
 	return true
 }
 
-// allRoutes yields the routes that the scanner and its traces have in the router.
+// readAllColumns has the scanner offered the changes that it was spared.
+func (s *scanner) readAllColumns() {
+	s.reads = 0
+	for i := range s.routes {
+		route := s.routeAt(i)
+		s.home.set.Inbox.Remove(route)
+		route.Reads(0)
+		s.home.set.Inbox.Add(route)
+	}
+}
+
+// allRoutes yields the routes that the scanner and its traces have.
 func (s *scanner) allRoutes(yield func(*match.Route) bool) {
 	for i := range s.routes {
 		if !yield(s.routeAt(i)) {
@@ -139,14 +95,9 @@ func (s *scanner) needsDerived(r access.Range) bool {
 
 // removeRoutes also lets go of the summaries, which the scanner can no longer follow.
 func (s *scanner) removeRoutes() {
-	if s.closeSummaries(); s.routes == 0 {
-		return
-	}
-	router := s.home.set.router
-	router.mu.Lock()
-	defer router.mu.Unlock()
+	s.closeSummaries()
 	for ; s.routes > 0; s.routes-- {
-		router.index.Remove(s.routeAt(s.routes - 1))
+		s.home.set.Inbox.Remove(s.routeAt(s.routes - 1))
 	}
 }
 

@@ -21,7 +21,7 @@ type scanner struct {
 	offered offers
 	// reads, if set, is the only columns whose changes matter.
 	reads entry.ColumnSet
-	// routes counts route and moreRoutes, while they are in the router.
+	// routes counts route and moreRoutes, while they are in the inbox.
 	routes int32
 	home   *host
 	scan   *recipe

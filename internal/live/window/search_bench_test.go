@@ -45,7 +45,7 @@ func BenchmarkRareSearch(b *testing.B) {
 			spec, err := h.spec(user(1), sqlgen.Query{SQL: "SELECT id FROM posts WHERE " + c[0] + " ORDER BY id DESC LIMIT 20", Params: []*string{&c[1]}})
 			testkit.Check(b, err)
 			open := func() {
-				w, err := NewSet(h.config, &h.router).Open(&h.pass, h.job(Start), spec)
+				w, err := h.router.newSet(h.config).Open(&h.pass, h.job(Start), spec)
 				testkit.Check(b, err)
 				if len(w.Result().Rows) < 10 {
 					b.Fatal("rows are missing")

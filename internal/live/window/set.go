@@ -1,7 +1,7 @@
 // Package window keeps query results current by incremental view maintenance.
 //
 // A Set holds all the windows of one security context, and nothing in it is reachable from another
-// Set. A commit goes in through a Router, and edits to results come out of Advance. The package
+// Set. A commit goes in through Replay, and edits to results come out of Advance. The package
 // owns no socket, clock or goroutine.
 //
 // Start with cell.go for how a commit flows through the operators, scanner.go for how rows enter,
@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/live/delivery"
@@ -70,8 +69,8 @@ type Counts struct {
 
 // Set is the windows of one security context, all at one position.
 type Set struct {
-	// Tag is the caller's.
-	Tag any
+	// Inbox has the set's routes. The caller may seat them in a router.
+	Inbox match.Inbox
 	// Beside is the caller's memory that a step leads to.
 	Beside [4]prefetch.Span
 	// User, if set, is equal for the sets of one person.
@@ -79,12 +78,10 @@ type Set struct {
 	// Summaries, if set, lets aggregates take the node's totals. Results do not depend on it.
 	Summaries *summary.Registry
 
-	router      *Router
-	lane        *Lane
-	seat        match.Seat
-	routedAfter lsn.Position
-	touched     bool
-	config      *Config
+	offers  *offerSpace // during a replay
+	timers  timers
+	touched bool
+	config  *Config
 
 	// heldBytes is what the user is charged for, and bytes what the node holds for it.
 	heldBytes, bytes int
@@ -104,8 +101,7 @@ type Set struct {
 	cells    map[string]*cell
 	windows  map[string]*Window
 	scanners []*scanner
-	shared   []*source             // those that have kin, the oldest first
-	clocks   map[*clockOp]struct{} // those that wait for a time
+	shared   []*source // those that have kin, the oldest first
 }
 
 // Outcome is what a commit did to a window.
@@ -120,17 +116,17 @@ type Outcome struct {
 	Before *delivery.Result
 }
 
-// NewSet makes an empty set, attached to a router.
-func NewSet(config *Config, router *Router) *Set {
-	return &Set{config: config, router: router, lane: &router.lane, windows: map[string]*Window{}}
+// NewSet makes an empty set.
+func NewSet(config *Config) *Set {
+	set := &Set{config: config, windows: map[string]*Window{}}
+	set.Inbox.Owner = set
+	return set
 }
 
-func (set *Set) touch() {
-	if !set.touched {
-		set.touched = true
-		prefetch.All(set.Beside[:])
-		set.lane.touched = append(set.lane.touched, set)
-	}
+// touch notes that the commit in progress may change something below a parent.
+func (set *Set) touch(above parent) {
+	above.markDirty()
+	set.touched = true
 }
 
 // Touched reports whether the set was offered changes that it has not applied.
@@ -332,18 +328,14 @@ func (set *Set) abandon(p *Pass, windows []*Window, before []delivery.Result, er
 // dropState leaves the set with windows that hold nothing. It relies on no operator's state.
 func (set *Set) dropState() {
 	set.remains = nil
-	set.router.mu.Lock()
-	for _, s := range set.scanners {
-		for route := range s.allRoutes {
-			set.router.index.Remove(route)
-		}
+	for route := range set.Routes {
+		set.Inbox.Remove(route)
 	}
-	set.router.mu.Unlock()
 	for _, s := range set.scanners {
 		s.closeSummaries()
 	}
-	for c := range set.clocks {
-		c.close()
+	for len(set.timers) > 0 {
+		set.timers[0].close()
 	}
 	for _, w := range set.windows {
 		for _, t := range w.taps {

@@ -162,7 +162,7 @@ func (s *share) specsOf(u int) (specs []Spec) {
 
 func (s *share) openAll() (windows int) {
 	for _, specs := range s.specs {
-		set := NewSet(s.config, &s.router)
+		set := s.router.newSet(s.config)
 		s.sets, set.Summaries = append(s.sets, set), s.summaries
 		for _, spec := range specs {
 			if _, err := set.Open(&s.pass, s.job(Start), spec); err != nil {

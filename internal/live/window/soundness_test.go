@@ -187,7 +187,7 @@ func TestWhatATotalCostsTellsNothingOfAHiddenRow(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		set := NewSet(h.config, &h.router)
+		set := h.router.newSet(h.config)
 		set.Summaries = h.summaries
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

@@ -293,7 +293,7 @@ func TestACostlyFilterGetsTheVerdictOfTheUsersOwnLimit(t *testing.T) {
 		if costlyFromTheStart {
 			h.commit(`UPDATE jobs SET note = 1`)
 		}
-		set := NewSet(h.config, &h.router)
+		set := h.router.newSet(h.config)
 		set.Summaries, h.config.Time = h.summaries, 150*time.Millisecond
 		if _, err = set.Open(&h.pass, h.job(Start), query); err == nil && !costlyFromTheStart {
 			c := h.db.Exec(`UPDATE jobs SET note = 1`)

@@ -81,15 +81,16 @@ func (r *tracer) newTrace(c *cell) *trace {
 var traceSeed = maphash.MakeSeed()
 
 // Offer implements match.Target.
-func (t *trace) Offer(position lsn.Position, c *entry.TableChange) { t.wake(position, c.Same) }
+func (t *trace) Offer(_ lsn.Position, c *entry.TableChange) { t.wake(c.Same) }
 
 // OfferMany implements match.Target.
-func (t *trace) OfferMany(position lsn.Position, stretch match.Stretch) {
-	t.wake(position, stretch.Same())
+func (t *trace) OfferMany(_ lsn.Position, stretch match.Stretch) {
+	t.wake(stretch.Same())
 }
 
-func (t *trace) wake(position lsn.Position, same entry.ColumnSet) {
-	if r := t.tracer; !same.Covers(r.reads) && r.set.accepts(position, r.scanner.home.parent, t.dirty) && !t.dirty {
+func (t *trace) wake(same entry.ColumnSet) {
+	if r := t.tracer; !same.Covers(r.reads) && !t.dirty {
+		r.set.touch(r.scanner.home.parent)
 		t.dirty, r.dirty = true, append(r.dirty, t)
 	}
 }

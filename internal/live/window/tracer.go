@@ -168,11 +168,9 @@ func (r *tracer) route(t *trace, like []match.Route) {
 	routes := make([]match.Route, len(like))
 	t.firstRoute, t.routeCount = unsafe.SliceData(routes), int32(len(routes))
 	r.account(t, +1)
-	r.set.router.mu.Lock()
-	defer r.set.router.mu.Unlock()
 	for i := range routes {
 		routes[i] = like[i].For(t)
-		r.set.router.index.AddAt(r.set.seat, &routes[i])
+		r.set.Inbox.Add(&routes[i])
 	}
 }
 
@@ -200,10 +198,8 @@ func (left *remains) take(s *scanner) {
 
 func (r *tracer) remove(t *trace) {
 	r.account(t, -1)
-	r.set.router.mu.Lock()
-	defer r.set.router.mu.Unlock()
 	for i := range t.routeCount {
-		r.set.router.index.Remove(&t.routes()[i])
+		r.set.Inbox.Remove(&t.routes()[i])
 	}
 }
 

@@ -84,8 +84,14 @@ const (
 func tagName(id int) string { return fmt.Sprint("SELECT name FROM tags WHERE id = ", id) }
 func bumpTag(id int) string { return fmt.Sprint("UPDATE tags SET name = name + 1 WHERE id = ", id) }
 
-// everyCommitIsWide gives a rear lane to whomever a commit reaches.
-var everyCommitIsWide = pace{soloTime: -1}
+var (
+	// everyCommitIsWide also wakes a worker for each visit, which ends after one commit.
+	everyCommitIsWide = pace{crowded: 1, wide: 1, visitsPerWorker: 1, visitTime: -1}
+	fewAreACrowd      = pace{crowded: 3, wide: 8, visitsPerWorker: 2, visitTime: usualPace.visitTime}
+)
+
+// heldUsers is how many a test may hold up, each of which keeps a core.
+const heldUsers = 4
 
 // newItems has one shard.
 func newItems(t *testing.T, p pace, retain time.Duration) *harness {
@@ -97,7 +103,7 @@ func newItems(t *testing.T, p pace, retain time.Duration) *harness {
 		"INSERT INTO tags SELECT n, n FROM generate_series(1, 300) n",
 		"INSERT INTO items VALUES (1, 1)",
 		"INSERT INTO passes VALUES (1, now() + interval '10 minutes')")
-	h.engine.pace = p
+	h.engine.pace, h.engine.turns = p, newTurns(2*heldUsers)
 	h.engine.replace(newEpoch(h.engine, 1, h.db.Store, 1))
 	return h
 }
@@ -113,7 +119,7 @@ func TestLaterCommitsOvertakeAWideOneAndReachItsUsersAfterwards(t *testing.T) {
 	item, passes := slow.subscribe(firstItem), slow.subscribe(validPasses)
 	bystander := h.connect(user(2))
 	tag, theirPasses := bystander.subscribe(tagName(2)), bystander.subscribe(validPasses)
-	h.eventually("both are on the shard", h.allAttached(2))
+	h.eventually("both are on the shard", h.allSeated(2))
 
 	before := h.db.Store.Head()
 	release := slow.hold(func() { h.commit("UPDATE items SET tag = 2") })
@@ -134,7 +140,7 @@ func TestLaterCommitsOvertakeAWideOneAndReachItsUsersAfterwards(t *testing.T) {
 	if got, want := slow.eventsOf(passes)[1].position, late[0].Position; got != want {
 		t.Errorf("the pass ended at %v, and not at %v", got, want)
 	}
-	h.eventually("both are in the front lane", h.allAttached(2))
+	h.eventually("both rest", h.allSeated(2))
 }
 
 // The bubble's clock stands still while anything works, so only the number of watchers makes a commit wide.
@@ -145,7 +151,7 @@ func TestAHotRowHoldsUpOnlyItsWatchersWhoseStepsShareWrites(t *testing.T) {
 		bystander := h.connect(user(0))
 		tag := bystander.subscribe(tagName(2))
 		var watchers []*gated
-		for n := range usualPace.wideSteps + 1 {
+		for n := range usualPace.wide / 2 {
 			w := h.connectGated(user(1 + n))
 			w.request(delivery.Subscription{SQL: tagName(1)})
 			watchers = append(watchers, w)
@@ -154,7 +160,7 @@ func TestAHotRowHoldsUpOnlyItsWatchersWhoseStepsShareWrites(t *testing.T) {
 			w.awaitEvents(1, 1)
 			w.flushes.Store(0)
 		}
-		h.eventually("all are on the shard", h.allAttached(1+len(watchers)))
+		h.eventually("all are on the shard", h.allSeated(1+len(watchers)))
 
 		release := watchers[len(watchers)/2].hold(func() { h.commit(bumpTag(1)) })
 		want := []string{"initial 1", "update 2"}
@@ -180,30 +186,30 @@ func TestAHotRowHoldsUpOnlyItsWatchersWhoseStepsShareWrites(t *testing.T) {
 func TestEachOfSeveralWideCommitsHoldsUpOnlyItsOwnUsers(t *testing.T) {
 	h := newItems(t, everyCommitIsWide, time.Hour)
 	var users []*gated
-	for n := range maxRearLanes + 1 { // The last has to do without a rear lane.
+	for n := range heldUsers + 1 {
 		users = append(users, h.connectGated(user(n)))
 		users[n].subscribe(tagName(1 + n))
 	}
-	h.eventually("all are on the shard", h.allAttached(len(users)))
+	h.eventually("all are on the shard", h.allSeated(len(users)))
 	var releases []func()
-	for n, u := range users[:maxRearLanes] {
+	for n, u := range users[:heldUsers] {
 		releases = append(releases, u.hold(func() { h.commit(bumpTag(1 + n)) }))
 	}
 	h.commit(bumpTag(len(users)))
 	h.commit("UPDATE tags SET name = 0")
-	users[maxRearLanes].want(1, fmt.Sprint("initial ", len(users)), fmt.Sprint("update ", len(users)+1), "update 0")
+	users[heldUsers].want(1, fmt.Sprint("initial ", len(users)), fmt.Sprint("update ", len(users)+1), "update 0")
 	for n, release := range releases {
 		release()
 		users[n].want(1, fmt.Sprint("initial ", 1+n), fmt.Sprint("update ", 2+n), "update 0")
 	}
 }
 
-func TestARearLaneLeavesAHotRowsWatchersBehindInTurn(t *testing.T) {
+func TestAWideCommitsUserDoesNotWaitForAHotRowsWatchers(t *testing.T) {
 	h := newItems(t, everyCommitIsWide, time.Hour)
 	watcher, other := h.connectGated(user(1)), h.connectGated(user(2))
 	watcher.subscribe(tagName(1))
 	other.subscribe(tagName(2))
-	h.eventually("both are on the shard", h.allAttached(2))
+	h.eventually("both are on the shard", h.allSeated(2))
 	commits := slices.Concat(h.db.Exec("UPDATE tags SET name = 0"), h.db.Exec(bumpTag(1)), h.db.Exec(bumpTag(2)))
 	watcher.heldFrom.Store(uint64(commits[1].Position))
 	release := watcher.hold(func() { h.engine.Advance(commits) })
@@ -212,11 +218,11 @@ func TestARearLaneLeavesAHotRowsWatchersBehindInTurn(t *testing.T) {
 	watcher.want(1, "initial 1", "update 0", "update 1")
 }
 
-func TestAUserInARearLaneGetsMigrationsAndRequestsInOrder(t *testing.T) {
+func TestAUserWhoIsBehindGetsMigrationsAndRequestsInOrder(t *testing.T) {
 	h := newItems(t, everyCommitIsWide, time.Hour)
 	slow, bystander := h.connectGated(user(1)), h.connect(user(2))
 	tag, theirs := slow.subscribe(tagName(1)), bystander.subscribe(tagName(2))
-	h.eventually("both are on the shard", h.allAttached(2))
+	h.eventually("both are on the shard", h.allSeated(2))
 	release := slow.hold(func() { h.commit(bumpTag(1)) })
 	h.commit(bumpTag(1))
 	h.commit("ALTER TABLE tags ENABLE ROW LEVEL SECURITY")
@@ -228,20 +234,20 @@ func TestAUserInARearLaneGetsMigrationsAndRequestsInOrder(t *testing.T) {
 	slow.want(item, "initial 1")
 }
 
-func TestTheLogKeepsWhatARearLaneLacks(t *testing.T) {
+func TestTheLogKeepsWhatAUserWhoIsBehindLacks(t *testing.T) {
 	h := newItems(t, everyCommitIsWide, 0)
 	slow, bystander := h.connectGated(user(1)), h.connect(user(2))
 	tag := slow.subscribe(tagName(1))
 	bystander.subscribe(tagName(2))
-	h.eventually("both are on the shard", h.allAttached(2))
+	h.eventually("both are on the shard", h.allSeated(2))
 	release := slow.hold(func() { h.commit(bumpTag(1)) })
 	h.commit(bumpTag(1))
 	for range 4 {
 		h.pass(time.Second, 1000)
 		bystander.sync()
 	}
-	if lag := h.engine.Lag(); lag < time.Second {
-		t.Errorf("the node's lag of %v leaves out its rear lane", lag)
+	if lag := h.engine.MeanLag(); lag < time.Second {
+		t.Errorf("the mean lag of %v leaves out that user", lag)
 	}
 	release()
 	slow.want(tag, "initial 1", "update 2", "update 3")

@@ -28,7 +28,7 @@ func TestWideCommitsAmidNarrowOnes(t *testing.T) {
 				"GRANT SELECT ON items, tags TO authenticated",
 				"INSERT INTO tags SELECT n, 0 FROM generate_series(0, 99) n",
 				fmt.Sprintf("INSERT INTO items SELECT n, n %% %d, n, n %% 100, 0 FROM generate_series(0, %d) n", users, 30*users-1))
-			h.engine.pace = pace{soloTime: -1, uncheckedMask: 3, wideSteps: 4}
+			h.engine.pace = fewAreACrowd
 			h.engine.replace(newEpoch(h.engine, 1, h.db.Store, 1+int(seed%2)))
 			var all []*watched
 			watch := func(c *client, sql string) {
@@ -57,7 +57,7 @@ func TestWideCommitsAmidNarrowOnes(t *testing.T) {
 				}
 				h.engine.Advance(batch[:round%len(batch)])
 				h.engine.Advance(batch[round%len(batch):])
-				c := all[r.IntN(users)].client // It leaves its shard, perhaps amid a wide commit.
+				c := all[r.IntN(users)].client // It goes ahead, perhaps amid a wide commit.
 				c.sync()
 			}
 			for _, w := range all {
@@ -65,15 +65,14 @@ func TestWideCommitsAmidNarrowOnes(t *testing.T) {
 				w.answers = slices.CompactFunc(w.answers, func(a, b answer) bool { return a.position == b.position })
 				w.check(t)
 			}
-			wide, lanes := testutil.ToFloat64(h.engine.metrics.wideCommits), testutil.ToFloat64(h.engine.metrics.rearLanes)
-			if min(wide, lanes) < 10 {
-				t.Errorf("only %v commits had a crew, and %v a rear lane", wide, lanes)
+			if wide := testutil.ToFloat64(h.engine.metrics.wideCommits); wide < 10 {
+				t.Errorf("only %v commits were wide", wide)
 			}
 		})
 	}
 }
 
-// uneven is a connection at which a few steps are slow, so that lanes drift apart.
+// uneven is a connection at which a few steps are slow, so that users drift apart.
 type uneven struct{ *sink }
 
 func (h *harness) connectUneven(who delivery.Identity) *client {

@@ -27,7 +27,7 @@ func TestAUserWithCostlyRoutesStaysOffTheShardAndLosesNoStep(t *testing.T) {
 	}
 	bystander.sync()
 	searcher.sync()
-	h.eventually("only the bystander is on a shard", h.allAttached(1))
+	h.eventually("only the bystander is on a shard", h.allSeated(1))
 	h.commit("INSERT INTO wide VALUES (7" + row + ")")
 	h.commit("DELETE FROM wide")
 	searcher.want(searches[0], "initial", "update 7", "update")
@@ -36,5 +36,5 @@ func TestAUserWithCostlyRoutesStaysOffTheShardAndLosesNoStep(t *testing.T) {
 	for _, id := range searches[1:] {
 		searcher.session.Unsubscribe(id)
 	}
-	h.eventually("both are on shards", h.allAttached(2))
+	h.eventually("both are on shards", h.allSeated(2))
 }

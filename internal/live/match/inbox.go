@@ -1,0 +1,219 @@
+package match
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/fanlight/fanlight/internal/sql/access"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// Inbox is one owner's routes, and the changes that a Router has found for them.
+//
+// A router may be any number of commits ahead of the owner, and has probed those without the routes that the
+// owner adds now. So a new route is loose: it is in an index of the owner's own, with which Replay probes the log.
+// Once the owner has caught up with the router, Seat moves it there, and there it stays. Thus each commit meets
+// each route exactly once, in one index or the other.
+//
+// It is for one goroutine at a time, beside the router's.
+type Inbox struct {
+	mail mail
+	// Owner must be set before the first use, and Tag is the caller's.
+	Tag   any
+	Owner Owner
+
+	// taken is the collected letters, of which the first few have been read.
+	taken []letter
+	read  int
+	loose *Index
+
+	router *Router
+	seat   seat
+	seated int32
+	// work is at least what one change costs the router for the seated routes. It is no more if exact is set.
+	work  int32
+	exact bool
+
+	derived []derivedUse
+}
+
+// Owner is whoever has an Inbox.
+type Owner interface {
+	// Routes yields all that it has added and not removed.
+	Routes(yield func(*Route) bool)
+	// DueMicros is the NowMicros from which it must see a commit, whatever that changes.
+	DueMicros() int64
+}
+
+const (
+	// maxSharedWork bounds what one change may cost a router on behalf of one owner, in hashes and letters. A router
+	// works for all at once, and can neither charge that to one of them nor put it down. Costlier routes stay loose.
+	maxSharedWork = 64
+	// maxSeatedAtOnce bounds how long Seat keeps the router from its work, at about a microsecond a route.
+	maxSeatedAtOnce = 1024
+)
+
+// looseIndexes saves an owner, who has loose routes only for a moment, from keeping an index or making one.
+var looseIndexes = sync.Pool{New: func() any { return new(Index) }}
+
+func (b *Inbox) hasLoose() bool { return b.loose != nil && !b.loose.Empty() }
+
+// Seated reports whether the router has all the routes, and so finds every commit that bears on them.
+func (b *Inbox) Seated() bool { return !b.hasLoose() }
+
+// Add has a route offered the commits that follow the last which the owner was given.
+func (b *Inbox) Add(r *Route) {
+	b.countDerived(r, 1)
+	b.addLoose(r)
+}
+
+func (b *Inbox) addLoose(r *Route) {
+	if b.loose == nil {
+		b.loose = looseIndexes.Get().(*Index)
+	}
+	b.loose.Add(r)
+}
+
+// Remove ends a route's offers, also those that have been posted. Its memory may then be used again.
+func (b *Inbox) Remove(r *Route) {
+	b.countDerived(r, -1)
+	if seatOf(r.serial) == 0 {
+		b.loose.Remove(r)
+	} else {
+		b.unseat(r)
+	}
+}
+
+func (b *Inbox) unseat(r *Route) {
+	b.router.Lock()
+	defer b.router.Unlock()
+	b.router.index.Remove(r)
+	b.seated--
+	b.work, b.exact = min(b.work, b.seated), false
+}
+
+// loosen takes all routes back from the router.
+func (b *Inbox) loosen() {
+	for r := range b.Owner.Routes {
+		if seatOf(r.serial) != 0 {
+			b.unseat(r)
+			b.addLoose(r)
+		}
+	}
+	b.discardAll()
+}
+
+// Seatable reports whether there are loose routes, and a router can afford them.
+func (b *Inbox) Seatable() bool {
+	if !b.hasLoose() {
+		b.dropLoose()
+		return false
+	}
+	if int(b.work)+b.loose.Len() <= maxSharedWork {
+		return true
+	}
+	more := b.loose.work()
+	if more <= maxSharedWork && int(b.work)+more > maxSharedWork && !b.exact {
+		b.work, b.exact = int32(b.seatedWork()), true
+	}
+	return int(b.work)+more <= maxSharedWork
+}
+
+// seatedWork is Index.work for the seated routes alone.
+func (b *Inbox) seatedWork() (most int) {
+	type key struct {
+		shape
+		hash uint64
+	}
+	buckets, fullest, tables := map[key]int{}, map[shape]int{}, map[catalog.TableID]int{}
+	for r := range b.Owner.Routes {
+		if seatOf(r.serial) == 0 {
+			continue
+		}
+		k := key{r.kind.Value().shape, r.hash}
+		buckets[k]++
+		if buckets[k] > fullest[k.shape] {
+			fullest[k.shape]++
+			tables[k.table]++
+			most = max(most, tables[k.table])
+		}
+	}
+	return most
+}
+
+// Seat moves loose routes that are Seatable to a router, which is the same until Leave. The caller has its lock.
+// The owner must have been given exactly the commits that it has routed.
+func (b *Inbox) Seat(router *Router) {
+	if b.seat == 0 {
+		b.router, b.seat = router, router.newSeat(b)
+	}
+	var room [16]*Route
+	routes := b.loose.appendRoutes(room[:0], maxSeatedAtOnce)
+	more := len(routes)
+	if more > len(room) {
+		more = b.loose.work()
+	}
+	for _, r := range routes {
+		b.loose.Remove(r)
+		router.index.add(b.seat, r)
+	}
+	b.seated += int32(len(routes))
+	b.work, b.exact = b.work+int32(more), false
+	b.dropLoose()
+}
+
+func (b *Inbox) dropLoose() {
+	if b.loose != nil && b.loose.Empty() {
+		looseIndexes.Put(b.loose)
+		b.loose = nil
+	}
+}
+
+// Leave gives up the seat of an inbox that has no routes left. It may be used again.
+func (b *Inbox) Leave() {
+	if b.seat != 0 && b.seated == 0 {
+		b.router.Lock()
+		b.router.freeSeat(b.seat)
+		b.router.Unlock()
+		b.router, b.seat = nil, 0
+		b.discardAll()
+	}
+	b.dropLoose()
+}
+
+// maxDerived bounds an owner's sets of derived columns on a table, as each is computed for each of its changes.
+const maxDerived = 8
+
+type derivedUse struct {
+	table   catalog.TableID
+	derived *access.Derived
+	routes  int
+}
+
+func (b *Inbox) countDerived(r *Route, by int) {
+	s := r.kind.Value().shape
+	if s.derived == nil {
+		return
+	}
+	i := slices.IndexFunc(b.derived, func(u derivedUse) bool { return u.table == s.table && u.derived == s.derived })
+	if i < 0 {
+		i, b.derived = len(b.derived), append(b.derived, derivedUse{table: s.table, derived: s.derived})
+	}
+	b.derived[i].routes += by
+	if b.derived[i].routes == 0 {
+		b.derived = slices.Delete(b.derived, i, i+1)
+	}
+}
+
+// Derives reports whether routes on a table may use some derived columns.
+func (b *Inbox) Derives(table catalog.TableID, derived *access.Derived) bool {
+	others := 0
+	for _, u := range b.derived {
+		if u.table == table && u.derived == derived {
+			return true
+		} else if u.table == table {
+			others++
+		}
+	}
+	return others < maxDerived
+}

@@ -1,0 +1,140 @@
+package match
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/format/entry"
+)
+
+// An inbox takes no further commit once it has maxMailedCommits or maxLetters. Its owner then finds its changes
+// in the log, which costs one who is that far behind little more, and no memory.
+const maxMailedCommits, maxLetters = 128, 1 << 16
+
+// keptLetters is the room that an empty list of letters keeps.
+const keptLetters = 8
+
+// mail is the letters that a router has posted, and their owner has yet to collect.
+type mail struct {
+	mu      sync.Mutex
+	letters []letter
+	// last is the last commit that has had a letter, and commits counts those that are unread.
+	last    lsn.Position
+	commits int32
+	// overflowed is set once letters have been dropped.
+	overflowed bool
+}
+
+func (m *mail) add(l *letter) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.last != l.commit.Position {
+		m.last = l.commit.Position
+		m.commits++
+		if m.commits > maxMailedCommits || len(m.letters) > maxLetters {
+			m.letters, m.overflowed = nil, true
+		}
+	}
+	if !m.overflowed {
+		m.letters = append(m.letters, *l)
+	}
+}
+
+// collect takes what has been posted, and drops the letters up to a position.
+func (b *Inbox) collect(after lsn.Position) {
+	m := &b.mail
+	m.mu.Lock()
+	overflowed, unread := m.overflowed, len(b.taken)-b.read
+	if unread == 0 {
+		b.taken, m.letters, m.commits = m.letters, b.taken, 0
+	} else if len(m.letters) > 0 {
+		b.taken, b.read = append(slices.Delete(b.taken, 0, b.read), m.letters...), 0
+		m.letters, m.commits = emptied(m.letters), min(m.commits, int32(len(b.taken)))
+	}
+	m.mu.Unlock()
+	if overflowed {
+		b.loosen()
+	}
+	b.discard(after)
+}
+
+// discard drops the collected letters up to a position.
+func (b *Inbox) discard(upTo lsn.Position) {
+	for b.read < len(b.taken) && b.taken[b.read].commit.Position <= upTo {
+		b.read++
+	}
+	if b.read > 0 && b.read == len(b.taken) {
+		b.taken, b.read = emptied(b.taken), 0
+	}
+}
+
+// discardAll is for an inbox without seated routes.
+func (b *Inbox) discardAll() {
+	m := &b.mail
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	b.taken, b.read, m.letters, m.commits, m.overflowed = nil, 0, nil, 0, false
+}
+
+func emptied(letters []letter) []letter {
+	if cap(letters) > keptLetters {
+		return nil
+	}
+	clear(letters)
+	return letters[:0]
+}
+
+// nextMailed is the first commit that has a collected letter, or nil.
+func (b *Inbox) nextMailed() *entry.Commit {
+	if b.read == len(b.taken) {
+		return nil
+	}
+	return b.taken[b.read].commit
+}
+
+// open makes the offers of nextMailed, to the seated and the loose routes.
+func (b *Inbox) open() {
+	letters := b.taken[b.read:]
+	c := letters[0].commit
+	if end := slices.IndexFunc(letters, func(l letter) bool { return l.commit != c }); end >= 0 {
+		letters = letters[:end]
+	}
+	if b.hasLoose() {
+		letters = b.withLoose(letters)
+	}
+	for i := range letters {
+		switch l := &letters[i]; {
+		case l.route.serial != l.serial:
+		case l.crowd == nil:
+			l.route.target.Offer(c.Position, &c.Changes[l.from])
+		default:
+			l.route.target.OfferMany(c.Position, Stretch{l.crowd, int(l.from), int(l.to)})
+		}
+	}
+	b.discard(c.Position)
+}
+
+// withLoose adds the letters of the loose routes to those of one commit. A target may have routes of both
+// kinds, and must get the repeats of a change in a row.
+func (b *Inbox) withLoose(letters []letter) []letter {
+	all := pile(slices.Clip(letters))
+	b.loose.probeCommit(letters[0].commit, &all)
+	if len(all) > len(letters) {
+		slices.SortFunc(all, func(x, y letter) int { return cmp.Compare(x.order(), y.order()) })
+	}
+	return all
+}
+
+func (l *letter) order() int32 {
+	if l.crowd != nil {
+		return math.MaxInt32
+	}
+	return l.from
+}
+
+type pile []letter
+
+func (p *pile) accept(l letter) { *p = append(*p, l) }
