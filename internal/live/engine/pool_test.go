@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
@@ -251,4 +253,102 @@ func TestTheLogKeepsWhatAUserWhoIsBehindLacks(t *testing.T) {
 	}
 	release()
 	slow.want(tag, "initial 1", "update 2", "update 3")
+}
+
+// counted is a connection that notes how many updates the node had made before each of its own.
+type counted struct {
+	*sink
+	all, before *atomic.Int64
+}
+
+func (c counted) Step(step *delivery.Step) {
+	if len(step.Updates) > 0 {
+		c.before.Store(c.all.Add(1) - 1)
+	}
+	c.sink.Step(step)
+}
+
+// The bubble's clock stands still while anything works, so no rank earns a turn by waiting.
+func TestTheUsersOfANarrowCommitGoAheadOfAWideOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newItems(t, pace{crowded: 10, wide: 20, visitsPerWorker: 1000, visitTime: time.Hour}, time.Hour)
+		var all atomic.Int64
+		before := make([]atomic.Int64, 50)
+		var clients []*client
+		for n := range before {
+			clients = append(clients, h.connectThrough(user(n), func(s *sink) delivery.Sink { return counted{s, &all, &before[n]} }))
+			clients[n].subscribe(tagName(1 + n))
+		}
+		synctest.Wait()
+		const bystander, both = 49, 25
+		h.engine.Advance(slices.Concat(h.db.Exec("UPDATE tags SET name = 0 WHERE id < 50"), h.db.Exec(bumpTag(1+bystander)), h.db.Exec(bumpTag(1+both))))
+		synctest.Wait()
+		if first, second := before[bystander].Load(), before[both].Load(); first != 0 || second != 2 || all.Load() != 51 {
+			t.Errorf("the narrow commits' steps came after %d and %d of %d", first, second, all.Load())
+		}
+		clients[both].want(1, "initial 26", "update 0", "update 1")
+	})
+}
+
+func TestEveryRankGetsAShareOfThePoolsTime(t *testing.T) {
+	for later := rankCrowded; later < ranks; later++ {
+		var p pool
+		var last task
+		var took time.Duration
+		var spent [ranks]time.Duration
+		p.queues[rankNarrow].push(visit{rank: rankNarrow})
+		p.queues[later].push(visit{rank: later})
+		for range 10_000 {
+			last, _ = p.next(&last, took, nil)
+			p.queues[last.rank].push(visit{rank: last.rank})
+			took = map[rank]time.Duration{rankNarrow: 20 * time.Microsecond, later: time.Millisecond}[last.rank]
+			spent[last.rank] += took
+		}
+		if share := float64(spent[later]) / float64(spent[rankNarrow]); share < 0.2 || share > 0.3 {
+			t.Errorf("rank %d had %.2f of the first one's time", later, share)
+		}
+	}
+}
+
+func TestAWorkerThatWaitsAmidAVisitGivesUpItsCore(t *testing.T) {
+	h := newItems(t, usualPace, time.Hour)
+	ep := h.engine.current.Load()
+	bystander := h.connect(user(1))
+	tag := bystander.subscribe(tagName(1))
+	h.eventually("the user rests", h.allSeated(1))
+	read := make(chan struct{})
+	var waiting sync.WaitGroup
+	for range 2 * ep.turns.cores {
+		ep.turns.acquire(priorityDeliver, 0, 0)
+		ep.pool.mu.Lock()
+		ep.pool.awake++
+		ep.pool.mu.Unlock()
+		r := newRunner(ep.newScope(user(2).Context), priorityLive)
+		r.inPool = true
+		waiting.Go(func() {
+			defer r.endTurn()
+			testkit.Check(t, r.Wait(wait.ForDisk, read))
+		})
+	}
+	h.commit(bumpTag(1))
+	bystander.want(tag, "initial 1", "update 2")
+	bystander.want(bystander.subscribe(tagName(2)), "initial 2")
+	close(read)
+	waiting.Wait()
+}
+
+func TestAUserWhoseInboxOverflowsLosesNoStep(t *testing.T) {
+	h := newItems(t, usualPace, time.Hour)
+	c := h.connect(user(1))
+	item, want := c.subscribe(firstItem), []string{"initial 1"}
+	h.holdUp(c, func() {
+		for n := range 200 {
+			h.commit(bumpTag(1))
+			want = append(want, fmt.Sprint("update ", 2+n))
+		}
+		h.commit("UPDATE items SET tag = 2")
+	})()
+	h.eventually("the user rests", h.allSeated(1))
+	h.commit(bumpTag(2))
+	c.want(item, append(want, "update 2", "update 3")...)
 }
