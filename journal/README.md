@@ -79,6 +79,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [scheduling](scheduling.md): Shards, runners and crews
 - [lanes](lanes.md): A wide commit or a hot row holds up only those whom it reaches
 - [forecast](forecast.md): Grouping a large transaction for routing while it is open
+- [inboxes](inboxes.md): Routing fills inboxes, and one pool drains them, in place of lanes and crews
 - [slice-after-lanes](slice-after-lanes.md): The main job after lanes, early heartbeats and the image
 - [socket-writes](socket-writes.md): Who writes to a client's socket
 - [collector](collector.md): The garbage collector sets the p99

@@ -1,5 +1,7 @@
 # Rear lanes: a wide commit or a hot row holds up only those whom it reaches
 
+[Inboxes](inboxes.md) have replaced lanes. The code is at 720cfd48.
+
 ## Problem
 
 A shard had one position, so all its users waited for each wide commit. A hot row was worse: the crew flushed every user after every commit,

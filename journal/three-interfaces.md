@@ -308,11 +308,10 @@ Seven files held both jobs, and were split by moving declarations.
 
 | Part | Files |
 |---|---|
-| Scheduling: who runs what, and when | `absent`, `arrivals`, `await`, `catchup`, `clock`, `commands`, `costs`, `crew`, `engine`, `epoch`, `lane`, `load`, `metrics`, `proofs`, `rear`, `retention`, `runner`, `shard`, `solitary`, `turns`, `visitors`, `waiting`, `wake`, `worker` |
+| Scheduling: who runs what, and when | `await`, `catchup`, `clock`, `commands`, `costs`, `engine`, `epoch`, `load`, `metrics`, `pool`, `proofs`, `retention`, `roster`, `runner`, `shard`, `turns`, `visitors`, `waiting`, `wake`, `worker` |
 | Subscriptions: what a client is told | `apply`, `binding`, `catalogs`, `crowding`, `inspect`, `liveplans`, `migration`, `move`, `park`, `plans`, `present`, `refresh`, `reshape`, `resume`, `scope`, `session`, `snapshot`, `start`, `step`, `subscription`, `withdraw` |
 
-The structs `scope` and `session` still have fields of both. Scheduling's are those under `mu` in each, and in `scope` also `slot`, `unflushed`, `router`, `serving`, `next`, `handedIn`,
-`shard`, `members`, `away`, `solitary` and `finishing`. Its first change should make them one embedded struct each, in `wake.go` and `commands.go`.
+Scheduling's fields of `scope` are in the embedded `schedule`. Those of `session` are under its `mu`.
 
 | Direction | The calls that a new scheduler must keep, or change on both sides |
 |---|---|
@@ -320,6 +319,6 @@ The structs `scope` and `session` still have fields of both. Scheduling's are th
 | Subscriptions call | `runner.pause`, `wait`, `catchUp`, `drive`, `repin`, `readAt`, `awaitProof`, `workTime` and `chooseGroup`; `session.enqueue` and `moveTo`; `epoch.newScope`, `join` and `leave` |
 
 One goroutine drives a scope at a time, and gives it every commit that was routed to it, in order. It never flushes a position before all commits up to that are applied.
-`rejoin` is the one function that still does both jobs: it makes a runner that never runs, to hold the log.
+`rejoin` is the one function that still does both jobs: its scope stays on the roster, to hold the log, until `scope.retire`.
 
 `simulation/planted_test.go` quotes lines of `resume.go`, `apply.go`, `plans.go`, `park.go`, `migration.go` and `engine.go`. Whoever moves one plants the same bug in its new place.

@@ -234,7 +234,7 @@ func TestWideCommitsAmidFaults(t *testing.T) {
 
 func wideAmidFaults(t *testing.T, kind databaseKind) {
 	r := prepare(t, kind, 3, nil)
-	// That gives one shard with a crew of two, and three shards that each work alone.
+	// That gives one shard with two workers, and two shards with four.
 	r.Nodes[0].Env["GOMAXPROCS"], r.Nodes[1].Env["GOMAXPROCS"] = "2", "4"
 	r.start(r.Nodes...)
 	r.sql(fmt.Sprintf(wideSchema, wideUsers, teams, tasks))
@@ -299,6 +299,6 @@ func wideAmidFaults(t *testing.T, kind databaseKind) {
 		t.Errorf("%d faults, among them %q", len(faults), faults[:min(len(faults), 5)])
 	}
 	if wide == 0 || handedOver == 0 {
-		t.Error("no commit had a crew, or no user was handed over")
+		t.Error("no commit was wide, or no user was handed over")
 	}
 }

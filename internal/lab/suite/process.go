@@ -15,7 +15,7 @@ import (
 const (
 	// jobTimeout ends a test that hangs, with the stacks of its goroutines. It grows if the job lacks cores.
 	jobTimeout = 20 * time.Minute
-	// leastThreads is the GOMAXPROCS at which a node has all its shards. With the one or two that its cores would
+	// leastThreads is the GOMAXPROCS at which a node has several shards. With the one or two that its cores would
 	// give it, a job would leave the concurrent paths untested.
 	leastThreads = 6
 )

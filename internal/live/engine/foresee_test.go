@@ -58,7 +58,6 @@ func TestEveryStepOfForeseenCommits(t *testing.T) {
 		for _, w := range all {
 			w.ask()
 		}
-		// Once for each client: an await that overlaps another takes its routes off the shard, perhaps in the next round.
 		for queries := range slices.Chunk(all[5:], 5) {
 			queries[0].client.sync()
 		}
