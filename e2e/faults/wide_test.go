@@ -23,7 +23,7 @@ var wideRounds = flag.Int("wide-rounds", 3, "the number of rounds in TestWideCom
 
 // A banner is in every user's results, so a change to it is a wide commit. Each user is in one team,
 // whose tasks have parts that no other team's have. So a commit to a task or a part reaches few users,
-// and leaves the others to a crew.
+// who go ahead of the others.
 const (
 	wideUsers, teams, tasksPerTeam = 600, 120, 12
 
