@@ -11,6 +11,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
@@ -166,10 +167,12 @@ func TestAHotRowHoldsUpOnlyItsWatchersWhoseStepsShareWrites(t *testing.T) {
 
 		release := watchers[len(watchers)/2].hold(func() { h.commit(bumpTag(1)) })
 		want := []string{"initial 1", "update 2"}
+		var backlog []entry.Commit
 		for n := range commits {
-			h.commit(bumpTag(1))
+			backlog = append(backlog, h.db.Exec(bumpTag(1))...)
 			want = append(want, fmt.Sprint("update ", 3+n))
 		}
+		h.engine.Advance(backlog)
 		h.commit(bumpTag(2))
 		bystander.want(tag, "initial 2", "update 3")
 		bystander.want(bystander.subscribe(tagName(3)), "initial 3")

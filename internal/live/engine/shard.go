@@ -16,7 +16,7 @@ const (
 	maxShardLag = 2 * time.Second
 	// sweepInterval is how often a shard looks for idle connections that are due a flush.
 	sweepInterval = 10 * time.Millisecond
-	// longRouting is how many changes, or scopes reached, take so long that earlier commits should not wait for them.
+	// longRouting is how many changes take so long that earlier commits should not wait for them. A letter takes an eighth as long.
 	longRouting = 4096
 )
 
@@ -96,41 +96,40 @@ func (s *shard) routeSome(upTo lsn.Position) bool {
 		s.publish(ep.log.Head(), true, 0)
 		return true
 	}
-	commits, everyone := run.UpTo(upTo).Commits(), false
+	commits, everyone, reached := run.UpTo(upTo).Commits(), false, 0
 	for i := range commits {
 		c := &commits[i]
-		if i > 0 && len(s.visits)+len(c.Changes) >= longRouting {
+		if i > 0 && (len(c.Changes) >= longRouting || reached >= 8*longRouting) {
 			break
 		}
-		s.route(c)
+		reached += s.route(c)
 		everyone, at = everyone || reshapes(c, at), match.MarkOf(c)
 	}
 	if len(commits) > 0 {
-		s.router.Post()
+		s.router.Post(func(inbox *match.Inbox, fewest int) {
+			sc := inbox.Tag.(*scope)
+			prefetch.Of(&sc.schedule).Fetch()
+			s.visits = append(s.visits, visit{scope: sc, inbox: inbox, rank: s.rankOf(fewest)})
+		})
 		s.publish(at, everyone, commits[0].CommitMicros)
 	}
 	return len(commits) > 0
 }
 
-func (s *shard) route(c *entry.Commit) {
+// route counts the scopes that a commit reaches.
+func (s *shard) route(c *entry.Commit) int {
 	reached := s.router.Route(c)
-	rank := s.epoch.pace.rankOf(len(reached) * len(s.epoch.shards))
-	if rank != rankNarrow {
+	if s.rankOf(reached) != rankNarrow {
 		s.epoch.metrics.wideCommits.Inc()
 	}
-	for _, inbox := range reached {
-		s.visits = append(s.visits, visit{inbox: inbox, rank: rank})
-	}
+	return reached
 }
+
+func (s *shard) rankOf(reached int) rank { return s.epoch.pace.rankOf(reached * len(s.epoch.shards)) }
 
 // publish lets scopes go on to a commit that has been posted, and wakes those that have a reason to.
 func (s *shard) publish(at match.Mark, everyone bool, oldestMicros int64) {
 	s.posted.Store(&at)
-	for i := range s.visits {
-		v := &s.visits[i]
-		v.scope = v.inbox.Tag.(*scope)
-		prefetch.Of(&v.scope.schedule).Fetch()
-	}
 	if now := clock(); everyone || now >= s.sweptAt+sweepInterval || at.Position >= s.wakePosition || at.NowMicros >= s.wakeMicros {
 		s.sweep(&at, now, everyone)
 	}

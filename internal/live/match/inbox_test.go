@@ -126,7 +126,7 @@ func TestAnInboxHasExactlyItsChangesHoweverFarTheRouterIsAhead(t *testing.T) {
 		for end := min(routed+1+r.IntN(40), len(all)); routed < end; routed++ {
 			router.Route(&all[routed])
 		}
-		router.Post()
+		router.Post(func(*Inbox, int) {})
 		for n, f := range followers {
 			if r.IntN(1+n/2) > 0 {
 				continue
@@ -199,7 +199,7 @@ func TestAChangeOfUnreadColumnsWakesNobody(t *testing.T) {
 	row := func(a, b int64) value.Row { return value.NewRow(value.Int(a), value.Int(b)) }
 	for want, after := range []value.Row{row(1, 2), row(2, 1)} {
 		change := entry.TableChange{Change: entry.Change{Old: row(1, 1), New: after}, Same: entry.SameColumns(row(1, 1), after)}
-		if got := len(router.Route(&entry.Commit{Position: lsn.Position(1 + want), Changes: []entry.TableChange{change}})); got != want {
+		if got := router.Route(&entry.Commit{Position: lsn.Position(1 + want), Changes: []entry.TableChange{change}}); got != want {
 			t.Errorf("change %d reached %d inboxes", want, got)
 		}
 	}

@@ -20,7 +20,8 @@ type Router struct {
 	free  []seat
 	// unposted is the letters that are not yet in their inboxes. Posting many at once overlaps the cache misses.
 	unposted []letter
-	reached  []*Inbox
+	// latest is the seats that the last commit reached, and reached all since Post.
+	latest, reached []seat
 }
 
 // seat stands for an inbox in a Router. A route in any other index has the zero seat.
@@ -35,6 +36,8 @@ type occupant struct {
 	inbox *Inbox
 	// reachedAt is the last commit that had a letter for it.
 	reachedAt lsn.Position
+	// fewest is for Post, and zero unless it is among the reached.
+	fewest int32
 }
 
 // letter is an offer that has yet to be made.
@@ -51,30 +54,50 @@ type letter struct {
 // maxUnposted keeps the letters of a huge commit from being held twice.
 const maxUnposted = 1024
 
-// Route makes the letters of a commit, which must stay as it is. It returns the inboxes that they are for, in a
-// slice that is valid until the next call. They have them all after Post.
-func (r *Router) Route(c *entry.Commit) []*Inbox {
-	clear(r.reached)
-	r.reached = r.reached[:0]
+// Route makes the letters of a commit, which must stay as it is, and counts the inboxes that they are for.
+func (r *Router) Route(c *entry.Commit) int {
+	r.latest = r.latest[:0]
 	if !r.index.Empty() {
 		r.index.probeCommit(c, r)
 	}
-	return r.reached
+	count := int32(len(r.latest))
+	for _, s := range r.latest {
+		if to := &r.seats[s]; to.fewest == 0 {
+			to.fewest, r.reached = count, append(r.reached, s)
+		} else {
+			to.fewest = min(to.fewest, count)
+		}
+	}
+	return int(count)
 }
 
 func (r *Router) accept(l letter) {
-	if to := &r.seats[seatOf(l.serial)]; to.reachedAt != l.commit.Position {
-		to.reachedAt, r.reached = l.commit.Position, append(r.reached, to.inbox)
-		prefetch.Of(&to.inbox.mail).Fetch()
+	s := seatOf(l.serial)
+	if to := &r.seats[s]; to.reachedAt != l.commit.Position {
+		to.reachedAt, r.latest = l.commit.Position, append(r.latest, s)
+		if to.fewest == 0 {
+			prefetch.Of(&to.inbox.mail).Fetch()
+		}
 	}
 	r.unposted = append(r.unposted, l)
 	if len(r.unposted) == maxUnposted {
-		r.Post()
+		r.postLetters()
 	}
 }
 
-// Post puts the letters of all routed commits in their inboxes.
-func (r *Router) Post() {
+// Post completes the inboxes that commits have reached since its last call. It gives each to a function, with
+// the fewest inboxes that any of its commits reached.
+func (r *Router) Post(each func(b *Inbox, fewest int)) {
+	r.postLetters()
+	for _, s := range r.reached {
+		to := &r.seats[s]
+		each(to.inbox, int(to.fewest))
+		to.fewest = 0
+	}
+	r.reached = r.reached[:0]
+}
+
+func (r *Router) postLetters() {
 	for i := range r.unposted {
 		l := &r.unposted[i]
 		r.seats[seatOf(l.serial)].inbox.mail.add(l)

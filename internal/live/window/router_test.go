@@ -46,14 +46,13 @@ func (l *lockstep) Route(c *entry.Commit) []*Set {
 			l.dueMicros = 0
 		}
 	}
-	reached := l.router.Route(c)
-	l.router.Post()
-	l.router.Unlock()
-	for _, inbox := range reached {
+	l.router.Route(c)
+	l.router.Post(func(inbox *match.Inbox, _ int) {
 		if inbox.Seated() { // Any other is listed already.
 			sets = append(sets, inbox.Tag.(*Set))
 		}
-	}
+	})
+	l.router.Unlock()
 	l.touched = nil
 	for _, set := range sets {
 		if set.touched {
