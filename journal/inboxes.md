@@ -41,3 +41,13 @@ and the bounds of four shards and four rear lanes. It is no shorter: the pool an
 | The log keeps what a user lacks from the moment that they are woken | `TestTheLogKeepsWhatAUserWhoIsBehindLacks` |
 
 ## Results
+
+`BenchmarkDelivery` has 12,000 users in one process, on two cores. The figures are ms from `Advance` to the last flush, as means of 20, in one run each.
+
+| | lanes | inboxes |
+|---|---|---|
+| 200 narrow commits | 9.8 | 7.0 |
+| a commit for 4,000 users | 64 | 61 |
+| the same beside four users' costly starts | 113 | 64 |
+| 20 commits to a row that 4,000 watch | 259 | 57 |
+| 500 users open and close a query | 47 | 20 |
