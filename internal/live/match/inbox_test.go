@@ -88,6 +88,29 @@ func (f *follower) take(all []entry.Commit, c *entry.Commit) {
 	f.next, f.single, f.offered = f.next+1, nil, nil
 }
 
+// follow moves routes and sets its timer on the way, and now and then stops short.
+func (f *follower) follow(r *rand.Rand, log *Log, all []entry.Commit, upTo lsn.Position) {
+	for whole := true; whole && f.next < len(all) && all[f.next].Position <= upTo; {
+		run, _ := log.After(all[f.next].Position - 1)
+		run = run.UpTo(upTo)
+		f.inbox.Replay(run, nil, func(c *entry.Commit) bool {
+			touched := len(f.offered) > 0
+			f.take(all, c)
+			if touched && r.IntN(8) == 0 {
+				f.move(r, r.IntN(len(f.routes)))
+			}
+			if c.NowMicros >= f.due || touched && r.IntN(20) == 0 {
+				f.due = c.NowMicros + 1 + r.Int64N(300)
+			}
+			whole = r.IntN(200) > 0
+			return whole
+		})
+		if whole {
+			f.skipTo(all, run.Last().Position+1)
+		}
+	}
+}
+
 func eventfulLog(r *rand.Rand) (*Log, []entry.Commit) {
 	log := NewLog(Mark{}, time.Hour)
 	log.Slabs = func(_ catalog.TableID, row value.Row) (string, int) { return string(row), 0 }
@@ -134,26 +157,7 @@ func TestAnInboxHasExactlyItsChangesHoweverFarTheRouterIsAhead(t *testing.T) {
 			if f.inbox.mail.overflowed {
 				overflows++
 			}
-			upTo, whole := all[max(routed-1-r.IntN(2)*r.IntN(10), 0)].Position, true
-			for whole && f.next < len(all) && all[f.next].Position <= upTo {
-				run, _ := log.After(all[f.next].Position - 1)
-				run = run.UpTo(upTo)
-				f.inbox.Replay(run, nil, func(c *entry.Commit) bool {
-					touched := len(f.offered) > 0
-					f.take(all, c)
-					if touched && r.IntN(8) == 0 {
-						f.move(r, r.IntN(len(f.routes)))
-					}
-					if c.NowMicros >= f.due || touched && r.IntN(20) == 0 {
-						f.due = c.NowMicros + 1 + r.Int64N(300)
-					}
-					whole = r.IntN(200) > 0
-					return whole
-				})
-				if whole {
-					f.skipTo(all, run.Last().Position+1)
-				}
-			}
+			f.follow(r, log, all, all[max(routed-1-r.IntN(2)*r.IntN(10), 0)].Position)
 			if f.next == routed && f.inbox.Seatable() {
 				f.inbox.Seat(&router)
 			}
