@@ -64,6 +64,19 @@ func checkFiledIndexes(t *testing.T, saved image.Image) {
 	}
 }
 
+// churn has reads bring rows in and the next commit evict them, far more often than any budget would.
+func churn(s *Store, rng *rand.Rand) {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	s.residence.spareBytes.Store(int64(rng.IntN(4)) << 30)
+	s.residence.steps = rng.IntN(2) * rng.IntN(1+s.residence.partialRows)
+	for _, v := range s.schema.Load().ordered() {
+		if p := v.partial.Load(); p != nil {
+			p.lap.Add(rng.Uint32N(2))
+		}
+	}
+}
+
 // checkPast reads at a recent step, beside what follows.
 func (f *following) checkPast(readers *sync.WaitGroup) {
 	past := f.history[max(1, len(f.history)-1-f.w.IntN(10))]
@@ -216,24 +229,32 @@ func TestAFailedDiskGivesNoAnswerAndChangesNothing(t *testing.T) {
 	}
 }
 
-// slowImage lets a test work between the moment that a scan sees and its results.
+// slowImage lets a test work between the moment that a read sees and its results.
 type slowImage struct {
 	image.Image
-	meanwhile func()
+	afterScan, afterGet func()
+	once                sync.Once
 }
 
 func (s *slowImage) Scan(span image.Span, yield func(key, value []byte) error) error {
-	err := s.Image.Scan(span, yield)
-	if work := s.meanwhile; work != nil {
-		s.meanwhile = nil
-		work()
+	defer s.dawdle(s.afterScan)
+	return s.Image.Scan(span, yield)
+}
+
+func (s *slowImage) Get(keys []string, yield func(i int, value []byte)) error {
+	defer s.dawdle(s.afterGet)
+	return s.Image.Get(keys, yield)
+}
+
+func (s *slowImage) dawdle(work func()) {
+	if work != nil {
+		s.once.Do(work)
 	}
-	return err
 }
 
 func TestASlowReadBringsNoOldRowBack(t *testing.T) {
 	s, saved := coldJobs(t, 2000, 64<<10)
-	s.UseImage(&slowImage{saved, func() {
+	s.UseImage(&slowImage{Image: saved, afterScan: func() {
 		commit(t, s, entry.Op{Kind: entry.Delete, Table: jobs, Old: job(1, "", 0)})
 		settle(t, s, saved)
 	}})
@@ -251,7 +272,7 @@ func TestASlowReadBringsNoOldRowBack(t *testing.T) {
 func TestARowThatLeavesDuringAReadIsNotCovered(t *testing.T) {
 	s, saved := coldJobs(t, 2000, 64<<10)
 	diskWaits(t, s, jobWithID(0))
-	s.UseImage(&slowImage{saved, func() {
+	s.UseImage(&slowImage{Image: saved, afterGet: func() {
 		for range 2 {
 			s.residence.steps, s.residence.partialRows = 10, 1
 			commit(t, s)
@@ -329,6 +350,7 @@ func TestFaultsOfPartialTables(t *testing.T) {
 			t.Fatalf("with %v it has the faults %s and the rows %q", m, got, allRows(t, s, handles))
 		}
 		diskReads += s.Stats().DiskReads
+		s = load(t, saved, options) // That read has brought rows into memory.
 	}
 	if diskReads == 0 {
 		t.Error("the disk was never read")

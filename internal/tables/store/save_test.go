@@ -109,6 +109,7 @@ func (f *following) apply(step int) {
 		f.t.Fatal(err)
 	}
 	if f.s.residence.maxBytes > 0 {
+		churn(f.s, rand.New(rand.NewPCG(uint64(step), 0)))
 		checkCommit(f.t, &f.history[step-1], &f.history[step], commit)
 	}
 }

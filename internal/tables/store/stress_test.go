@@ -197,6 +197,9 @@ func (s *stress) write(w *writer, commits int) {
 		if w.IntN(10) == 0 {
 			s.store.Stage(ahead[w.IntN(len(ahead))].Parts)
 		}
+		if s.saves != nil {
+			churn(s.store, rand.New(rand.NewPCG(uint64(commits), 0)))
+		}
 		if s.saves != nil && commits%4 == 0 {
 			s.saves <- struct{}{}
 			s.store.FetchParts(ahead[1].Parts)
