@@ -162,7 +162,11 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 }
 
 func (c *Cluster) maintain(h *holding, tables *store.Store) error {
+	leaveRoomForCache := sync.OnceFunc(c.config.leaveRoomForCache)
 	for wait.Sleep(h.ctx, maintainEvery) == nil {
+		if tables.ReadsDisk() {
+			leaveRoomForCache()
+		}
 		began := time.Now()
 		rested := began
 		wrote, err := h.Maintain(tables, func(int) (err error) {

@@ -8,6 +8,7 @@ import (
 	runtimemetrics "runtime/metrics"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -19,6 +20,16 @@ const pastShare = 4
 // By default the tables may take one part in tablesShare, and the cache of their image one in cacheShare.
 const tablesShare, cacheShare = 3, 16
 
+func (c *Config) cacheBytes() int64 { return min(MemoryLimit()/cacheShare, c.MaxTablesBytes) }
+
+// leaveRoomForCache keeps Go's heap from taking all memory, once the image's cache is in use. That is outside
+// the heap, and so is about as much again that its allocator holds.
+func (c *Config) leaveRoomForCache() {
+	const touchedAheadShare = 16
+	heap := MemoryLimit() - MemoryLimit()/touchedAheadShare - 2*c.cacheBytes()
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), heap))
+}
+
 // memoryUsed is what this process has taken from the system, and not given back.
 func memoryUsed() int64 {
 	samples := []runtimemetrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
@@ -28,7 +39,12 @@ func memoryUsed() int64 {
 
 // MemoryLimit is the least that is known to bound this process: the machine's memory, its control
 // groups', its own limits and GOMEMLIMIT.
-func MemoryLimit() int64 {
+func MemoryLimit() int64 { return memoryLimit() }
+
+// memoryLimit is found once, before leaveRoomForCache can lower Go's.
+var memoryLimit = sync.OnceValue(findMemoryLimit)
+
+func findMemoryLimit() int64 {
 	limit := uint64(debug.SetMemoryLimit(-1))
 	for _, resource := range []int{syscall.RLIMIT_AS, syscall.RLIMIT_DATA} {
 		if own := (syscall.Rlimit{}); syscall.Getrlimit(resource, &own) == nil {

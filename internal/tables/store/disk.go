@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,10 +15,11 @@ import (
 )
 
 const (
-	// Rows are fetched by up to maxFetchers at once, each of which has at least fetcherRows.
+	// The log has up to maxFetchers helpers. A helper has at least fetcherRows.
 	maxFetchers, fetcherRows = 16, 8
 	// maxPageReads bounds what queries ask of the disk at once. The log does not queue behind them.
-	maxPageReads    = 16
+	// They share as many helpers. With many more, reads that the kernel has cached would crowd the log off the cores.
+	maxPageReads    = 8
 	maxFetchesAhead = 64
 )
 
@@ -25,8 +27,11 @@ const (
 type disk struct {
 	image atomic.Pointer[image.Image]
 	// inUse is set once any table has been partial.
-	inUse                   atomic.Bool
-	pageReads, fetchesAhead chan struct{}
+	inUse                                            atomic.Bool
+	pageReads, pageHelpers, logHelpers, fetchesAhead chan struct{}
+
+	// fetchingAhead lets one of those read at a time.
+	fetchingAhead sync.Mutex
 
 	reads, readNanos atomic.Int64
 
@@ -41,6 +46,9 @@ type disk struct {
 // UseImage says where partial tables are read from, if the store's image has been opened again since Load or Save.
 func (s *Store) UseImage(opened image.Image) { s.disk.image.Store(&opened) }
 
+// ReadsDisk reports whether any table is partial, or has been.
+func (s *Store) ReadsDisk() bool { return s.disk.inUse.Load() }
+
 // read counts and times one use of the image.
 func (d *disk) read(use func(image.Image) error) error {
 	began := time.Now()
@@ -53,8 +61,8 @@ func (d *disk) read(use func(image.Image) error) error {
 	return nil
 }
 
-// getRows fills in the row of each key that an image has.
-func getRows(from image.Image, number tableNumber, rows []savedRow) error {
+// getRows fills in the row of each key that an image has. It starts goroutines while helpers has room.
+func getRows(from image.Image, number tableNumber, rows []savedRow, helpers chan struct{}) error {
 	prefix := string(number.rowPrefix())
 	get := func(rows []savedRow) error {
 		keys := make([]string, len(rows))
@@ -67,13 +75,29 @@ func getRows(from image.Image, number tableNumber, rows []savedRow) error {
 		return nil
 	}
 	var fetchers errgroup.Group
-	for share := max(fetcherRows, len(rows)/maxFetchers+1); len(rows) > share; rows = rows[share:] {
-		own := rows[:share]
-		fetchers.Go(func() error { return get(own) })
+	for hired := hire(helpers, len(rows)/fetcherRows-1); hired > 0; hired-- {
+		own := rows[:len(rows)/(hired+1)]
+		rows = rows[len(own):]
+		fetchers.Go(func() error {
+			defer func() { <-helpers }()
+			return get(own)
+		})
 	}
 	err := get(rows)
 	if others := fetchers.Wait(); others != nil {
 		return others
 	}
 	return err
+}
+
+// hire takes up to so many places, without waiting.
+func hire(places chan struct{}, wanted int) (hired int) {
+	for ; hired < wanted; hired++ {
+		select {
+		case places <- struct{}{}:
+		default:
+			return hired
+		}
+	}
+	return hired
 }

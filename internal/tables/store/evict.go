@@ -8,6 +8,10 @@ import (
 // The next read covers again what it needs.
 const maxSparedRows = 2 * maxPageRows
 
+// maxLaps bounds the laps in one length of the history. If changed rows alone pass the budget, the hand
+// would race round in vain, and take every cover for idle.
+const maxLaps = 4
+
 // stepWork is how many used or young rows the hand passes for the cost of judging one by its covers.
 const stepWork = 8
 
@@ -15,8 +19,10 @@ const stepWork = 8
 func (s *Store) evict() {
 	r := &s.residence
 	for _, definition := range s.tx.schema.catalog.Tables {
+		v := s.tx.schema.views[definition.ID]
+		p := v.partial.Load()
 		// A build could not tell the order of an eviction and an install at one position.
-		if v := s.tx.schema.views[definition.ID]; v.partial.Load() != nil && v.building == nil {
+		if p != nil && v.building == nil && s.history.elapsed >= p.restUntil {
 			s.evictRows(v, s.moveHand(v, 1+r.steps*min(v.residentRows, r.partialRows)/max(r.partialRows, 1)))
 		}
 	}
@@ -33,6 +39,7 @@ func (s *Store) moveHand(v *view, steps int) (leaving []change) {
 		slot, found := cursor.Next()
 		if !found {
 			p.endLap(v)
+			p.restUntil = max(s.history.elapsed, p.restUntil+s.history.retainMicros/maxLaps)
 			return leaving
 		}
 		number := v.slots.at(slot).Load()

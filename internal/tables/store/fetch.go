@@ -65,7 +65,7 @@ func (f *fetching) read(d *disk) error {
 	}
 	slices.SortFunc(f.rows, func(a, b savedRow) int { return cmp.Compare(a.key, b.key) })
 	f.rows = slices.Compact(f.rows)
-	return d.read(func(from image.Image) error { return getRows(from, f.view.partial.Load().number, f.rows) })
+	return d.read(func(from image.Image) error { return getRows(from, f.view.partial.Load().number, f.rows, d.logHelpers) })
 }
 
 // Fetch brings the rows that entries will change from the disk into memory. Their reads overlap, and no lock is held meanwhile.
@@ -95,6 +95,8 @@ func (s *Store) FetchAhead(parts []*entry.Part) {
 	case s.disk.fetchesAhead <- struct{}{}:
 		own := slices.Clone(parts)
 		go func() {
+			s.disk.fetchingAhead.Lock()
+			defer s.disk.fetchingAhead.Unlock()
 			s.FetchParts(own)
 			<-s.disk.fetchesAhead
 		}()

@@ -25,7 +25,7 @@ type page struct {
 	entries []pageEntry
 }
 
-// pageEntry is an entry of the image. Its row is the one that has the key at the page's position, and may be none.
+// pageEntry is an entry of the image. Its row is the one that has the key at the page's position, and is none if the cursor will find it.
 type pageEntry struct {
 	// successor is the key in the index, and a zero.
 	successor string
@@ -49,7 +49,7 @@ func (s *Store) readPage(p *page) error {
 		if err := p.scan(from); err != nil || p.index == p.view.primary {
 			return err
 		}
-		return p.fetch(from, floor)
+		return p.fetch(from, floor, s.disk.pageHelpers)
 	})
 	<-s.disk.pageReads
 	if err != nil {
@@ -95,7 +95,7 @@ func (p *page) scan(from image.Image) error {
 }
 
 // fetch gets the rows that the entries of a secondary index name, unless memory has them.
-func (p *page) fetch(from image.Image, floor lsn.Position) error {
+func (p *page) fetch(from image.Image, floor lsn.Position, helpers chan struct{}) error {
 	var absent []savedRow
 	for i := range p.entries {
 		e := &p.entries[i]
@@ -104,7 +104,7 @@ func (p *page) fetch(from image.Image, floor lsn.Position) error {
 			absent = append(absent, e.savedRow)
 		}
 	}
-	err := getRows(from, p.view.partial.Load().number, absent)
+	err := getRows(from, p.view.partial.Load().number, absent, helpers)
 	for i := range p.entries {
 		if e := &p.entries[i]; !e.known {
 			e.row, absent = absent[0].row, absent[1:]
@@ -113,18 +113,23 @@ func (p *page) fetch(from image.Image, floor lsn.Position) error {
 	return err
 }
 
-// preferMemory takes known rows from the primary index. The page's own may have been dropped, and then lacks those that
-// were installed since. Its entries in the image are no longer kept current either, so each key is checked.
+// preferMemory leaves known rows to the cursor. But an index that was dropped lacks the rows that were installed since, so
+// they are taken from the primary one. Its entries in the image are no longer kept current either, so each key is checked.
 func (p *page) preferMemory(floor lsn.Position) {
 	v := p.view
+	for i := range p.entries {
+		if e := &p.entries[i]; !e.known {
+			e.known, _ = v.knows(e.key, floor)
+		}
+	}
+	dropped := !slices.Contains(v.indexList(), p.index)
 	var scratch batch
 	for i := range p.entries {
 		e := &p.entries[i]
-		if !e.known {
-			e.known, _ = v.knows(e.key, floor)
-		}
-		if e.known {
+		if e.known && dropped {
 			e.row = v.storedAt(e.key, p.at)
+		} else if e.known {
+			e.row = ""
 		}
 		scratch.text = scratch.text[:0]
 		if e.row != "" && p.index != v.primary && p.index.keyOf(&scratch, e.row) != e.indexKey() {
@@ -148,6 +153,8 @@ func (s *Store) keepPage(p *page) {
 			whole = false // It was evicted during the read.
 		}
 	}
+	before := v.memory()
+	defer func() { s.residence.readBytes += v.memory() - before }()
 	s.install(v.table, rows)
 	if whole && (p.cover || len(rows) == 0) {
 		p.index.disk.covers.add(p.low, p.high, v.partial.Load().lap.Load())

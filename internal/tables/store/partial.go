@@ -29,6 +29,8 @@ type partial struct {
 	// lap counts the rounds of the hand, which is the key that eviction looks at next, and belongs to the writer.
 	lap  atomic.Uint32
 	hand string
+	// The hand rests until restUntil, by the history's clock.
+	restUntil int64
 
 	// These belong to Save and Tend.
 	pass  *pass
@@ -124,7 +126,7 @@ func (s *Store) install(t *table, rows []savedRow) {
 		tree.Sort(b.entries)
 		return b.entries
 	}
-	for _, ix := range slices.Backward(t.indexList()) {
+	for _, ix := range slices.Backward(t.indexList()) { // A row that the primary index knows must be in all others.
 		edits := entries(ix)
 		if ix.budgeted {
 			ix.weight.count(edits, 0, s.horizon)

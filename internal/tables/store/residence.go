@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -13,6 +14,8 @@ const (
 	rowOverheadBytes, indexedBytes = 38, 20
 	// A table of less than one part in smallShare of the budget always stays whole.
 	smallShare = 256
+	// However many rows change, queries may bring in one part in readShare of the room for each length of the history.
+	readShare = 4
 	// A save is due once it would free one part in unsavedShare of the budget, and at least minUnsavedBytes.
 	unsavedShare, minUnsavedBytes = 16, 1 << 20
 )
@@ -31,6 +34,8 @@ type residence struct {
 	steps, partialRows int
 	leaving            queue[endedKeys]
 	leavingBytes       int64
+	// readBytes is what queries have brought in during this length of the history.
+	period, readBytes int64
 }
 
 func threeQuarters(bytes int64) int64 { return bytes - bytes/4 }
@@ -70,7 +75,10 @@ func (s *Store) weigh(current *schema, ops int) {
 		r.leavingBytes -= left.bytes
 	}
 	room := max(r.maxBytes-whole, r.maxBytes/4)
-	r.spareBytes.Store(room - divided - r.leavingBytes)
+	if period := s.history.elapsed / max(s.history.retainMicros, time.Second.Microseconds()); period != r.period {
+		r.period, r.readBytes = period, 0
+	}
+	r.spareBytes.Store(max(room-divided-r.leavingBytes, room/readShare-r.readBytes))
 	r.crowded = r.maxBytes > 0 && whole > threeQuarters(r.maxBytes)
 	if excess := divided - threeQuarters(room); excess > 0 {
 		r.steps = min(roundMargin*ops, 16+int(2*float64(r.partialRows)*float64(excess)/float64(divided)))

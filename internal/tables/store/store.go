@@ -92,6 +92,7 @@ func newStore(first *schema, nowMicros int64, options Options) *Store {
 		runBytes:      runBytesFor(options.MaxBytes),
 		disk: disk{
 			pageReads: make(chan struct{}, maxPageReads), fetchesAhead: make(chan struct{}, maxFetchesAhead),
+			pageHelpers: make(chan struct{}, maxPageReads), logHelpers: make(chan struct{}, maxFetchers),
 			readable: map[tableNumber]bool{}, lingering: map[tableNumber]lsn.Position{},
 		},
 		wasteBytes: wasteBytes,
