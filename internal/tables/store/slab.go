@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/large"
@@ -27,6 +26,11 @@ type header [headerBytes]byte
 
 func (h *header) version() uint32 { return binary.LittleEndian.Uint32(h[:]) }
 func (h *header) size() int       { return int(binary.LittleEndian.Uint16(h[4:])) }
+
+func (h *header) set(version uint32, size int) {
+	binary.LittleEndian.PutUint32(h[:], version)
+	binary.LittleEndian.PutUint16(h[4:], uint16(size))
+}
 
 // disown keeps a superseded row from being moved. It is apart from slabs.supersede because it misses
 // the cache, and different rows may be disowned at once.
@@ -63,8 +67,6 @@ type slabs struct {
 	// currentBytes and usedBytes add up usage.
 	currentBytes, usedBytes int
 	retired                 queue[retiredSlab]
-	// spare has empty slabs of the full size, which were made while a large transaction was open.
-	spare [][]byte
 }
 
 // block is a slab's memory. That of a lone row has only its header, since the row may later be held in
@@ -107,11 +109,11 @@ func (s *slabs) reserve(rowBytes int) place {
 	var number uint32
 	bytes := headerBytes + rowBytes
 	if rowBytes > loneBytes {
-		number, rowBytes = s.add(headerBytes), 0
+		number, rowBytes = s.add(make([]byte, headerBytes)), 0
 	} else {
 		if s.room < bytes {
 			s.room = max(s.nextBytes(), bytes)
-			s.open = s.add(s.room)
+			s.open = s.add(make([]byte, s.room))
 		}
 		number, s.room = s.open, s.room-bytes
 	}
@@ -125,43 +127,24 @@ func (s *slabs) reserve(rowBytes int) place {
 // nextBytes is the size of the next slab.
 func (s *slabs) nextBytes() int { return min(max(s.currentBytes/4, minSlabBytes), maxSlabBytes) }
 
-func (s *slabs) add(bytes int) (number uint32) {
+func (s *slabs) add(bytes []byte) (number uint32) {
 	number = s.blocks.take()
-	if s.blocks.at(number).bytes = s.allocate(bytes); int(number) == len(s.usage) {
+	s.blocks.at(number).bytes = bytes
+	if int(number) == len(s.usage) {
 		s.usage = append(s.usage, slabUsage{})
 	}
 	s.list(s.blocks.at(number).bytes)
 	return number
 }
 
-func (s *slabs) allocate(bytes int) []byte {
-	last := len(s.spare) - 1
-	if last < 0 || bytes != maxSlabBytes {
-		return make([]byte, bytes)
-	}
-	slab := s.spare[last]
-	s.spare = slices.Delete(s.spare, last, last+1)
-	return slab
-}
-
-// spareSlab writes to each page, since the kernel provides one only then.
-func spareSlab() []byte {
-	slab := make([]byte, maxSlabBytes)
-	for i := 0; i < len(slab); i += 4 << 10 {
-		slab[i] = 0
-	}
-	return slab
-}
-
-// put copies a version's row to its place, and gives the copy. Different places may be put at once.
+// put copies a version's row to its place, unless it is there, and gives the copy. Different places may be put at once.
 func (s *slabs) put(p place, version uint32, row value.Row) value.Row {
 	b := s.blocks.at(p.slab())
 	record := b.bytes[p.offset():]
-	binary.LittleEndian.PutUint32(record, version)
-	binary.LittleEndian.PutUint16(record[4:], uint16(p.size()))
+	(*header)(record).set(version, p.size())
 	if p.size() == 0 {
 		b.lone.Store(value.Unshared(value.Row(tree.Borrow(append(large.Grow(nil, len(row)), row...)))))
-	} else {
+	} else if address(tree.Borrow(record[headerBytes:])) != address(string(row)) {
 		copy(record[headerBytes:], row)
 	}
 	return s.row(p)

@@ -26,14 +26,8 @@ type stage struct {
 	// claimed has the rows that are guessed at. A second op on one of them gets no guess.
 	claimed map[*header]struct{}
 	ops     int
-	spares  map[*table]*spares
+	loose   map[*table]*looseRows
 	usedAt  int64 // Store.seconds at the last part
-}
-
-// spares has empty slabs for the bytes that guesses add to a table.
-type spares struct {
-	bytes int
-	slabs [][]byte
 }
 
 // guess is the effect of one update or delete. It holds until the old row's header is disowned, which
@@ -45,7 +39,7 @@ type guess struct {
 	header *header
 }
 
-// Stage does the lookups for parts whose transaction has not committed yet, so that later commits
+// Stage does the lookups and the copying for parts whose transaction has not committed yet, so that later commits
 // wait less for Apply. It changes no table, and it does no harm if the transaction never commits.
 // It gives the changes that it expects of those parts that are new to it.
 func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
@@ -54,7 +48,7 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 	defer s.writer.Unlock()
 	st, current := &s.tx.stage, s.schema.Load()
 	if st.usedAt = s.seconds.Load(); st.guesses == nil {
-		st.guesses, st.claimed, st.spares = map[*entry.Part][]guess{}, map[*header]struct{}{}, map[*table]*spares{}
+		st.guesses, st.claimed, st.loose = map[*entry.Part][]guess{}, map[*header]struct{}{}, map[*table]*looseRows{}
 	}
 	var fresh [][]guess
 	for _, part := range parts {
@@ -73,32 +67,26 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 	}
 	onEveryCore(len(fresh), func(i int) { current.guessRuns(fresh[i]) })
 	for _, guesses := range fresh {
+		expected = slices.Grow(expected, len(guesses))
 		for i := range guesses {
 			g := &guesses[i]
 			st.claim(g)
 			if g.view != nil && g.old != "" {
+				st.looseRowsOf(g.view.table).put(&g.change)
 				expected = append(expected, entry.TableChange{Table: g.op.Table, Same: g.same, Change: entry.Change{Old: g.old, New: g.new}})
-				st.provide(g.view.table, len(g.new))
 			}
 		}
 	}
 	return expected
 }
 
-// provide makes room for a new row, if that would go in a slab of the full size.
-func (st *stage) provide(t *table, rowBytes int) {
-	if rowBytes == 0 || rowBytes > loneBytes || t.slabs.nextBytes() < maxSlabBytes {
-		return
+func (st *stage) looseRowsOf(t *table) *looseRows {
+	rows := st.loose[t]
+	if rows == nil {
+		rows = &looseRows{}
+		st.loose[t] = rows
 	}
-	s := st.spares[t]
-	if s == nil {
-		s = &spares{}
-		st.spares[t] = s
-	}
-	s.bytes += headerBytes + rowBytes
-	if len(s.slabs) < s.bytes/maxSlabBytes {
-		s.slabs = append(s.slabs, spareSlab())
-	}
+	return rows
 }
 
 // claim withdraws a guess if its row has one already.
@@ -155,10 +143,6 @@ func (st *stage) net(current *schema, d *draft, parts []*entry.Part) (guessed bo
 	}
 	if guessed = st.appendChanges(current, d, parts); !guessed {
 		d.changes = recycle(d.changes)
-	}
-	t := current.views[d.table].table
-	if s := st.spares[t]; s != nil {
-		t.slabs.spare, s.slabs = s.slabs, nil
 	}
 	return guessed
 }

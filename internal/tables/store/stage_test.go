@@ -92,32 +92,6 @@ func TestTheGuessesOfATransactionThatNeverCommitsAreDropped(t *testing.T) {
 	}
 }
 
-func TestACommitFillsTheSlabsThatWereMadeWhileItWasOpen(t *testing.T) {
-	const rows = 20_000
-	s := New(Options{})
-	if _, err := s.Apply(seedJobs(rows)); err != nil {
-		t.Fatal(err)
-	}
-	ops := make([]entry.Op, rows)
-	for n := range ops {
-		ops[n] = update(job(n, "done", 1))
-	}
-	parts, v := entry.Split(ops), s.schema.Load().views[jobs]
-	s.Stage(parts)
-	if len(s.tx.stage.spares[v.table].slabs) == 0 {
-		t.Fatal("no slab was made")
-	}
-	c, err := s.Apply(&entry.Entry{Position: 2, Ops: ops, Parts: parts})
-	if err != nil || len(c.Changes) != rows || len(v.slabs.spare) > 0 {
-		t.Fatalf("%d changes left %d slabs unused: %v", len(c.Changes), len(v.slabs.spare), err)
-	}
-	for n, change := range c.Changes {
-		if change.New != ops[n].New {
-			t.Fatalf("row %d is %v", n, change.New)
-		}
-	}
-}
-
 func TestTheVacuumOfALargeCommitIsSpreadOverTime(t *testing.T) {
 	h := history{newOps: 40_000}
 	rounds := func(commits int) (ops int) {
@@ -133,5 +107,51 @@ func TestTheVacuumOfALargeCommitIsSpreadOverTime(t *testing.T) {
 	rounds(20_000)
 	if h.owedOps > roundOps {
 		t.Errorf("a second later %d are owed", h.owedOps)
+	}
+}
+
+// Two open transactions share loose slabs, and only one commits. Some of its guesses have failed by then.
+func TestRowsThatWereCopiedEarlyAreReadAndMovedLikeOthers(t *testing.T) {
+	const rows = 16_000
+	s := seeded(t, rows, 0)
+	v, want := s.schema.Load().views[jobs], make([]value.Row, rows)
+	e := &entry.Entry{}
+	for first := 0; first < rows; first += 100 {
+		var ops []entry.Op
+		commits := first%200 == 0
+		for n := first; n < first+100; n++ {
+			ops, want[n] = append(ops, update(job(n, "done", 1))), job(n, statuses[min(n%83, 3)], 0)
+			if commits {
+				want[n] = job(n, "done", 1)
+			}
+		}
+		part := entry.NewPart(ops)
+		s.Stage([]*entry.Part{part})
+		if commits {
+			e.Ops, e.Parts = append(e.Ops, ops...), append(e.Parts, part)
+			commit(t, s, update(job(first, "open", 2)))
+		}
+	}
+	loose := s.tx.stage.loose[v.table].last
+	e.Position = s.Head() + 1
+	if _, err := s.Apply(e); err != nil || loose.number == none {
+		t.Fatalf("the last loose slab has not joined the table: %v", err)
+	}
+	verify := func() {
+		t.Helper()
+		if !slices.Equal(readAll(t, s.PinHead().Snapshot(), allJobs), want) {
+			t.Fatal("the rows differ")
+		}
+		if bytes := int(v.rowBytes.Load()) + rows*headerBytes; v.slabs.currentBytes != bytes {
+			t.Fatalf("slabs count %d bytes, want %d", v.slabs.currentBytes, bytes)
+		}
+	}
+	verify()
+	for number, share := v.slabs.emptiest(); share < 1; number, share = v.slabs.emptiest() {
+		v.slabs.evacuate(number, s.Head(), func(version uint32, to place) { v.versions.at(version).place.Store(uint64(to)) })
+	}
+	verify()
+	if waste := v.slabs.usedBytes - v.slabs.currentBytes; waste < 0 || waste > maxSlabBytes {
+		t.Errorf("%d bytes are wasted", waste)
 	}
 }

@@ -104,7 +104,7 @@ func (t *table) placeVersions(changes []change, at, horizon lsn.Position) (rows,
 			t.retired.push(retirement{at, c.oldVersion, none})
 		}
 		if c.new != "" {
-			c.newVersion, c.newPlace = t.versions.take(), t.slabs.reserve(len(c.new))
+			c.newVersion, c.newPlace = t.versions.take(), t.slabs.placeFor(c)
 		}
 		if c.old != "" {
 			t.slabs.supersede(c.oldPlace, at)
@@ -149,6 +149,10 @@ func (w *versionWrite) prefetch(soon, later *change) {
 	}
 	if later.new != "" {
 		prefetch.Of(w.versions.at(later.newVersion)).Fetch()
+	}
+	if later.loose != nil {
+		prefetch.Of(w.slabs.header(later.newPlace)).Fetch()
+	} else {
 		prefetch.Text(later.new).Fetch()
 	}
 	if soon.old != "" {

@@ -19,6 +19,10 @@ const (
 // xidHeader is the length of a message's kind and a transaction ID.
 const xidHeader = 5
 
+// earlyChunkBytes takes the place of chunkBytes while an early transaction is in memory. The tables then prepare for a
+// block while it arrives, and the commits that follow it wait only for its last piece.
+const earlyChunkBytes = 32 << 10
+
 // earlyTransaction is one that is being sent before its commit. Its entry is the same as if it had
 // been sent whole.
 type earlyTransaction struct {
@@ -143,5 +147,8 @@ func (d *Decoder) feedBlock(message []byte) error {
 	err := d.add(&tx.transaction, plain)
 	plain[0] = last
 	tx.size = extent{tx.size.bytes + len(message), tx.count}
+	if tx.shelf == nil && len(tx.messages) >= earlyChunkBytes {
+		tx.endRun(d.catalog.Load())
+	}
 	return err
 }
