@@ -15,6 +15,11 @@ const (
 	// maxSegment lets several segments fit the window. Loopback's own would never be sent.
 	maxSegment = 4000
 
+	// In longestHold even ordinary commits fill two windows. But every commit waits for it, and a sender that has
+	// a backlog fills them in shortestHold. So the hold is that, and one part in holdShare of the sender's lateness.
+	shortestHold, longestHold = 2 * time.Millisecond, 8 * time.Millisecond
+	holdShare                 = 4
+
 	// A sender is pressed if one read brings busyBytes, and a large transaction is arriving or its commits
 	// were sent later than holding them would make them. It is taken to stay so for a while after each.
 	busyBytes  = 4 << 10
@@ -34,9 +39,6 @@ func windowFor(trip time.Duration) int {
 
 // holdback decides when to read. Its times are on the primary's clock or on the node's, and those need not agree.
 type holdback struct {
-	// delay is long enough for a pressed sender to fill two windows.
-	delay time.Duration
-
 	// These are about the last read: when it returned, when its last message was sent, the least time from
 	// a commit to its sending, and whether it ended amid a large transaction.
 	readAt, sentAt, lag time.Duration
@@ -50,10 +52,6 @@ type holdback struct {
 	started              bool
 }
 
-func newHoldback(window int) *holdback {
-	return &holdback{delay: 4*time.Millisecond + time.Duration(window)*time.Millisecond/(4<<10)}
-}
-
 // noteCommit takes the time of a commit in the last message.
 func (h *holdback) noteCommit(at time.Duration) {
 	if lag := h.sentAt - at; !h.committed || lag < h.lag {
@@ -63,6 +61,11 @@ func (h *holdback) noteCommit(at time.Duration) {
 
 // age is how long the last message had waited when it was read.
 func (h *holdback) age() time.Duration { return h.readAt - h.sentAt - h.offset }
+
+// hold is how long after its sending a message is read while the sender is pressed.
+func (h *holdback) hold() time.Duration {
+	return min(shortestHold+max(0, h.lag-h.leastLag)/holdShare, longestHold)
+}
 
 // pause says how long to wait before the next read, if the sender is pressed. The last read got some bytes.
 func (h *holdback) pause(now time.Duration, bytes int) (_ time.Duration, pressed bool) {
@@ -79,14 +82,14 @@ func (h *holdback) pause(now time.Duration, bytes int) (_ time.Duration, pressed
 	late := false
 	if h.committed {
 		h.leastLag, h.leastLagAt = max(0, min(h.lag, h.leastLag+(now-h.leastLagAt)/1000)), now
-		late, h.committed = h.lag > 2*h.leastLag+h.delay, false
+		late, h.committed = h.lag > 2*h.leastLag+longestHold, false
 	}
 	switch {
 	case bytes < busyBytes:
 	case h.large:
 		h.pressedUntil = now + afterLarge
 	case late:
-		h.pressedUntil = max(h.pressedUntil, now+h.delay)
+		h.pressedUntil = max(h.pressedUntil, now+longestHold)
 	}
-	return h.sentAt + h.offset + h.delay - now, now < h.pressedUntil
+	return h.sentAt + h.offset + h.hold() - now, now < h.pressedUntil
 }

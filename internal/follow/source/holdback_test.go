@@ -23,7 +23,7 @@ func (l *playedStream) read(bytes int, age, lag time.Duration) (time.Duration, b
 
 func calmStream(t *testing.T, lag time.Duration, reads int) *playedStream {
 	t.Helper()
-	l := &playedStream{holdback: newHoldback(narrowWindow), skew: time.Hour}
+	l := &playedStream{holdback: &holdback{}, skew: time.Hour}
 	pressed := false
 	for range reads {
 		_, pressed = l.read(busyBytes, 0, lag)
@@ -40,17 +40,27 @@ func TestReadsAreHeldOnlyWhileTheSenderIsPressed(t *testing.T) {
 		t.Error("one slow commit holds back a quiet stream")
 	}
 	for _, age := range []time.Duration{0, 5 * ms, 20 * ms} {
-		if pause, pressed := l.read(busyBytes, age, 50*ms); !pressed || pause != l.delay-age {
+		if pause, pressed := l.read(busyBytes, age, 50*ms); !pressed || pause != longestHold-age {
 			t.Errorf("after a message %v old, got a pause of %v, %v", age, pause, pressed)
 		}
 	}
-	l.now += l.delay
+	l.now += longestHold
 	if _, pressed := l.read(busyBytes, 0, ms); pressed {
 		t.Error("reads are held back after the sender has caught up")
 	}
 	l.large = true
 	if _, pressed := l.read(busyBytes, 0, ms); !pressed {
 		t.Error("a large transaction is not held back")
+	}
+}
+
+func TestTheHoldGrowsWithTheSendersLateness(t *testing.T) {
+	for lag, want := range map[time.Duration]time.Duration{ms: shortestHold, 9 * ms: 4 * ms, time.Second: longestHold} {
+		l := calmStream(t, ms, 2000)
+		l.large = true
+		if pause, _ := l.read(busyBytes, 0, lag); (pause - want).Abs() > ms/100 {
+			t.Errorf("a lag of %v gives a hold of %v, want %v", lag, pause, want)
+		}
 	}
 }
 
@@ -61,13 +71,13 @@ func TestHoldingSurvivesTimeAndJumpsOfTheClock(t *testing.T) {
 	l.large = true
 	l.read(busyBytes, 0, ms)
 	for range 100_000 {
-		if pause, _ := l.read(busyBytes, l.delay-ms, ms); pause != ms {
+		if pause, _ := l.read(busyBytes, shortestHold-ms, ms); pause != ms {
 			t.Fatalf("the pause has crept to %v", pause)
 		}
 	}
 	for _, jump := range []time.Duration{time.Minute, -time.Minute} {
 		l.skew += jump
-		if pause, _ := l.read(busyBytes, 0, ms); pause > l.delay {
+		if pause, _ := l.read(busyBytes, 0, ms); pause > shortestHold {
 			t.Errorf("a jump of %v gives a pause of %v", jump, pause)
 		}
 		l.large = false
@@ -75,7 +85,7 @@ func TestHoldingSurvivesTimeAndJumpsOfTheClock(t *testing.T) {
 			l.read(busyBytes, 0, ms)
 		}
 		l.large = true
-		if pause, _ := l.read(busyBytes, 0, ms); (pause - l.delay).Abs() > ms/10 {
+		if pause, _ := l.read(busyBytes, 0, ms); (pause - shortestHold).Abs() > ms/10 {
 			t.Errorf("a second after a jump of %v, the pause is %v", jump, pause)
 		}
 	}
@@ -87,7 +97,7 @@ func TestABacklogDoesNotLengthenTheHold(t *testing.T) {
 		l.read(narrowWindow, 50*ms, ms)
 	}
 	l.large = true
-	if pause, _ := l.read(narrowWindow, 20*ms, ms); pause != l.delay-20*ms {
+	if pause, _ := l.read(narrowWindow, 20*ms, ms); pause != shortestHold-20*ms {
 		t.Errorf("a message that has waited 20 ms gives a pause of %v", pause)
 	}
 }

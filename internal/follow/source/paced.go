@@ -86,7 +86,7 @@ func windowTo(conn *pgconn.PgConn) int {
 // holdBack starts to hold reads back if the window is narrow. The caller reads the socket from now on,
 // and tells the result what it has read.
 func (c *pacedConn) holdBack() *holdback {
-	h := newHoldback(c.window)
+	h := &holdback{}
 	if c.window > 0 {
 		c.held.Store(h)
 	}
