@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/spool"
@@ -21,6 +22,9 @@ import (
 const (
 	// backlogPoll is how often a feed that is held back looks again.
 	backlogPoll = 10 * time.Millisecond
+	// flushAfter is how long the log of a growing transaction waits for other commits to flush it. A needless
+	// heartbeat would make a first result wait for the next.
+	flushAfter = 3 * time.Millisecond
 )
 
 // feed is a running member.Feed.
@@ -126,6 +130,9 @@ func (c *Cluster) stream(ctx context.Context, f *feed, held *holding) error {
 	}
 	defer stream.Close()
 	stream.Time(c.metrics.delays)
+	// A heartbeat flushes the log, and brings the next batch.
+	flush := time.AfterFunc(math.MaxInt64, func() { c.WantProof(time.Now()) })
+	defer flush.Stop()
 	var scratch []byte
 	for {
 		entries, err := stream.Next(ctx)
@@ -139,7 +146,7 @@ func (c *Cluster) stream(ctx context.Context, f *feed, held *holding) error {
 		c.tell(func(m *member.Member, now time.Duration) { m.Streamed(now, f.ID, run) })
 		c.metrics.delays.NoteEntries(stages.Logged, time.Now(), entries...)
 		if stream.Growing() {
-			c.WantProof(time.Now()) // Its heartbeat flushes the log, and brings the next batch.
+			flush.Reset(flushAfter)
 		}
 		if err := awaitRoom(ctx, held); err != nil {
 			return err
