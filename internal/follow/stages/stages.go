@@ -34,8 +34,12 @@ const (
 // Names has each stage's label.
 var Names = [...]string{"sent", "read", "decoded", "fenced", "logged", "applied", "advanced"}
 
-// largeRows is the least that a large commit changes.
-const largeRows = 10_000
+const (
+	// largeRows is the least that a large commit changes.
+	largeRows = 10_000
+	// The histograms take one commit in sampleEvery, and the same at each stage. All would cost a busy node 1% more.
+	sampleEvery = 7
+)
 
 // Delays holds the metrics. Any goroutine may use it.
 type Delays struct {
@@ -46,7 +50,7 @@ type Delays struct {
 func New(registerer prometheus.Registerer) *Delays {
 	factory := promauto.With(registerer)
 	all := factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name: Metric, Help: "Time from each commit until a stage is done with it. It includes the difference between the primary's clock and the node's.",
+		Name: Metric, Help: "Time from one commit in seven until a stage is done with it. It includes the difference between the primary's clock and the node's.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, math.Sqrt2, 21),
 	}, []string{"stage"})
 	large := factory.NewSummaryVec(prometheus.SummaryOpts{Name: LargeMetric, Help: "The same for commits of 10,000 rows or more."}, []string{"stage"})
@@ -60,7 +64,9 @@ func New(registerer prometheus.Registerer) *Delays {
 // note takes a commit of some rows that passed a stage at a time.
 func (d *Delays) note(stage Stage, at time.Time, commitMicros int64, rows int) {
 	seconds := float64(at.UnixMicro()-commitMicros) / 1e6
-	d.all[stage].Observe(seconds)
+	if commitMicros%sampleEvery == 0 {
+		d.all[stage].Observe(seconds)
+	}
 	if rows >= largeRows {
 		d.large[stage].Observe(seconds)
 	}
