@@ -29,6 +29,8 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [partitions](partitions.md): Reading a partitioned table as one
 - [harmless-migrations](harmless-migrations.md): Telling a harmless migration from one that was undone
 - [fence-pace](fence-pace.md): Fewer and cheaper ticks
+- [census](census.md): Passing commits without reading the catalog
+- [path-of-a-commit](path-of-a-commit.md): From a commit to the engine
 - [doubts](doubts.md): Holding back only what a change of the catalog touches
 - [role-changes](role-changes.md): Changes to roles on PostgreSQL
 - [rewritten-tables](rewritten-tables.md): Rows that change without being logged

@@ -48,4 +48,4 @@ With a planted bug, by which the last tick answers for every late commit, one su
 | Read built-in casts and aggregates by page, or hash only their edited rows. | Each saved about 0.02 ms, in one run. |
 | A cache probe for built-in types, casts and aggregates. | We found no cached list of those catalogs, and a probe for each row would cost more than the scan. |
 | Scan the built-ins only now and then. | Unsound: commits would pass under an edited cast. |
-| Skip the probes while every transaction that has ended is a short commit in the stream. | This is the way to 0.15 core, since a tick would be one snapshot. But it must wait for the stream to reach that snapshot, and any rollback, savepoint or write to another table or database spoils the count. |
+| Skip the probes while every transaction that has ended is a short commit in the stream. | This is the way to 0.15 core, since a tick would be one snapshot. But it must wait for the stream to reach that snapshot, and any rollback, savepoint or write to another table or database spoils the count. It was [built later](census.md). |

@@ -39,7 +39,7 @@ In each of these cases the commit is routed row by row, as before.
 
 What sieves keep of a group stays in the log with its commit, and is not counted. That is at most 1,024 entries for each group of `--share-from-rows` changes or more.
 
-Writing staged rows into slabs before the commit, which may save 5 of `Apply`'s 8 ms, is not built.
+Writing staged rows into slabs before the commit, which may save 5 of `Apply`'s 8 ms, [came later](path-of-a-commit.md).
 
 ## A forecast that never ended
 

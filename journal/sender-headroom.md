@@ -47,7 +47,7 @@ window never stays open. On a busy machine of family 26, with reads held back al
 
 The delay must cover two windows, which the last row's does not. It adds to every commit, so it is used only while the sender is
 late or a large transaction arrives. 16 KiB leaves more room than 8 for a reader that waits for a core. Loopback's segments are larger than
-that, and such a window then stalls for good, so the reader asks for segments of 4,000 bytes. Both are set before it connects.
+that, and such a window then stalls for good, so the reader asks for segments of 4,000 bytes. Both are set before it connects. The delay has since [become 2 to 8 ms](path-of-a-commit.md#holding-reads-back).
 
 ## From commit to client
 

@@ -56,12 +56,14 @@ func (w *watch) mayChangeCatalog(c *decode.Commit) bool {
 	return bytes >= leastChangingRecord
 }
 
+func (f *Fence) awaitsWriters() bool {
+	return f.strangers != nil || slices.ContainsFunc(f.watch.read[:], func(c readCatalog) bool { return c.rose || len(c.writers) > 0 })
+}
+
 // snapshotSufficesPast gives the position that the log must be past for the next tick to do without the locks.
 // Whatever waits for writers to end needs them, and so does the floor now and then.
 func (f *Fence) snapshotSufficesPast() lsn.Position {
-	w := f.watch
-	awaitsWriters := f.strangers != nil || slices.ContainsFunc(w.read[:], func(c readCatalog) bool { return c.rose || len(c.writers) > 0 })
-	if awaitsWriters || len(f.held) == 0 || f.blocked > 0 || time.Since(f.listedAt) >= idleEvery || slices.ContainsFunc(f.held, w.mayChangeCatalog) {
+	if f.awaitsWriters() || len(f.held) == 0 || f.blocked > 0 || time.Since(f.listedAt) >= idleEvery || slices.ContainsFunc(f.held, f.watch.mayChangeCatalog) {
 		return never
 	}
 	return f.held[len(f.held)-1].Position

@@ -2,7 +2,8 @@
 //
 // No commit passes until a session has checked that nothing in the catalog has changed since it last
 // looked. That is a tick, and costs one round trip for all commits that are in the log. If it raises an alarm,
-// a look compares the catalog's stamp with the database, and describes again what has changed.
+// a look compares the catalog's stamp with the database, and describes again what has changed. On a busy stream,
+// a census takes the place of most ticks.
 //
 // Nobody can tell at which commits between two looks a change held. So the new catalog goes into the
 // first commit that has not passed, with a doubt that names all that may have been otherwise. The doubt
@@ -85,7 +86,8 @@ type Fence struct {
 	heldBytes int
 	blocked   int
 	// calm is the last tick, if its round needed no look.
-	calm *tick
+	calm     *tick
+	counting counting
 	// owed is the alarm of a look that failed.
 	owed     alarm
 	failures failures
@@ -162,6 +164,9 @@ func (f *Fence) Run(ctx context.Context) error {
 				err = f.pass(ctx, cleared)
 			}
 			if err == nil {
+				err = f.glanceInTurn(asking)
+			}
+			if err == nil {
 				err = f.receive(ctx, timer)
 			}
 		}
@@ -172,19 +177,30 @@ func (f *Fence) Run(ctx context.Context) error {
 // take holds the commits that have come, and counts them.
 func (f *Fence) take() (int, error) {
 	commits, err := f.config.In.Poll()
+	f.noteArrivals(commits)
 	for _, c := range commits {
 		f.held, f.heldBytes = append(f.held, c), f.heldBytes+c.Bytes()
 	}
 	return len(commits), err
 }
 
-// receive returns when it is time for the next tick.
-func (f *Fence) receive(ctx context.Context, timer *time.Timer) error {
-	pause := idleEvery
-	if len(f.held) > 0 {
-		pause = min(time.Duration(f.blocked*f.blocked)*20*time.Microsecond, maxPause)
+// patience is how long to wait for more commits.
+func (f *Fence) patience() time.Duration {
+	counts := f.counting.census != nil
+	switch {
+	case len(f.held) == 0 && counts:
+		return stirredEvery
+	case len(f.held) == 0:
+		return idleEvery
+	case counts && !f.vouchesFor(f.held[0]):
+		return glanceEvery
 	}
-	filled := f.config.In.Filled()
+	return min(time.Duration(f.blocked*f.blocked)*20*time.Microsecond, maxPause)
+}
+
+// receive returns when it is time for the next tick or glance.
+func (f *Fence) receive(ctx context.Context, timer *time.Timer) error {
+	pause, filled := f.patience(), f.config.In.Filled()
 	for waited := false; ; waited = true {
 		if f.heldBytes >= queue.MaxBytes {
 			filled = nil
@@ -213,7 +229,10 @@ func (f *Fence) receive(ctx context.Context, timer *time.Timer) error {
 
 // round ticks, looks if it must, and counts the commits that this has cleared. After a failure that may
 // pass it clears none, and the next round makes up for it in the same session.
+//
+// A census passes commits with no round, so needsRounds must cover any question here that is not about the catalog.
 func (f *Fence) round(ctx context.Context) (int, error) {
+	f.endCensus()
 	f.calm = nil
 	t, err := f.watch.tickPast(ctx, f.snapshotSufficesPast())
 	if err != nil {
@@ -244,6 +263,9 @@ func (f *Fence) round(ctx context.Context) (int, error) {
 	f.failures = 0
 	if !looks {
 		f.calm = &t
+	}
+	if !looks && t.unseenFrom == 0 {
+		f.beginCensus(&t)
 	}
 	return f.cleared(&t), nil
 }

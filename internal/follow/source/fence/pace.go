@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 )
 
@@ -16,8 +17,15 @@ const (
 
 // clear counts the held commits that may pass, and makes a round if the first needs one.
 func (f *Fence) clear(ctx context.Context) (int, error) {
+	if f.needsRounds() {
+		f.endCensus()
+	}
 	if n := f.answered(0); n > 0 {
+		f.counting.idleGlances = 0
 		return n, nil
+	}
+	if f.censusLasts() {
+		return 0, nil
 	}
 	if pause := f.tickPace.Reserve().Delay(); pause > 0 {
 		if err := wait.Sleep(ctx, pause); err != nil {
@@ -40,15 +48,22 @@ func (f *Fence) takeMore() {
 	}
 }
 
-// answered extends a count of held commits by those that the last tick answers for, however late they arrived. What a
-// tick finds depends on what was in the log before it, and not on what the sender had sent.
+// answered extends a count of held commits by those that need no further tick.
 func (f *Fence) answered(n int) int {
-	t := f.calm
-	if t == nil || time.Since(f.tickedAt) >= idleEvery {
+	if time.Since(f.tickedAt) >= idleEvery {
 		return n
 	}
-	for n < len(f.held) && f.held[n].Position <= t.written && !f.watch.holdsUp(&t.endings, f.held[n]) {
+	for n < len(f.held) && f.vouchesFor(f.held[n]) {
 		n, f.blocked = n+1, 0
 	}
 	return n
+}
+
+// vouchesFor reports whether the census or the last tick answers for a commit, however late that arrived. What a
+// tick finds depends on what was in the log before it, and not on what the sender had sent.
+func (f *Fence) vouchesFor(c *decode.Commit) bool {
+	if census := f.counting.census; census != nil && !f.watch.holdsUp(&census.counted, c) {
+		return true
+	}
+	return f.calm != nil && c.Position <= f.calm.written && !f.watch.holdsUp(&f.calm.endings, c)
 }

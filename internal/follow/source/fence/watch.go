@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -42,9 +43,12 @@ var (
 
 // watch is a session that notices changes to the catalogs. It sees only what happens while it lasts.
 type watch struct {
-	conn                   *pgx.Conn
-	running, probes, roles *pgconn.StatementDescription
-	server                 catalog.Server
+	conn                          *pgx.Conn
+	running, probes, roles        *pgconn.StatementDescription
+	written, snapshot, rolledBack *pgconn.StatementDescription
+	server                        catalog.Server
+	// next is that of the last glance's snapshot.
+	next uint64
 	// pageBytes is the size of the log's pages.
 	pageBytes lsn.Position
 	// versioned is set if the session could read the roles' versions when it last tried.
@@ -73,6 +77,8 @@ type watch struct {
 // tick is what one round trip found.
 type tick struct {
 	endings
+	// snapshot was taken first.
+	snapshot snapshot
 	// floor is as floorAt gives it. It counts only if the locks were listed.
 	floor uint32
 	// The rest was read after those.
@@ -120,16 +126,18 @@ func newWatch(ctx context.Context, conn *pgx.Conn) (w *watch, err error) {
 	if _, err = conn.Exec(ctx, byIndex+";"+patient); err != nil {
 		return nil, err
 	}
-	if w.running, err = conn.Prepare(ctx, "running", runningSQL); err != nil {
-		return nil, err
-	}
 	if err = conn.QueryRow(ctx, "SELECT int8in(textout(current_setting('wal_block_size')))").Scan((*uint64)(&w.pageBytes)); err != nil {
 		return nil, err
 	}
-	if w.probes, err = conn.Prepare(ctx, "probes", probesSQL); err != nil {
-		return nil, err
+	prepare := func(name, sql string) (statement *pgconn.StatementDescription) {
+		if err == nil {
+			statement, err = conn.Prepare(ctx, name, sql)
+		}
+		return statement
 	}
-	if w.roles, err = conn.Prepare(ctx, "roles", rolesSQL); err != nil {
+	w.running, w.probes, w.roles = prepare("running", runningSQL), prepare("probes", probesSQL), prepare("roles", rolesSQL)
+	w.written, w.snapshot, w.rolledBack = prepare("written", writtenSQL), prepare("snapshot", snapshotSQL), prepare("rolled back", rolledBackSQL)
+	if err != nil {
 		return nil, err
 	}
 	if w.server, err = readServer(ctx, conn); err != nil {
@@ -190,7 +198,7 @@ func (w *watch) tickPast(ctx context.Context, position lsn.Position) (t tick, er
 	var digest string
 	var oldest uint32
 	if err = pipeline.Flush(); err == nil {
-		err = w.scan(pipeline, (*uint64)(&t.written), &t.running, &t.unseenFrom)
+		err = w.scanEndings(pipeline, &t)
 	}
 	usedRoles := true // Unless the statement before theirs has failed.
 	if err == nil {
@@ -223,6 +231,19 @@ func (w *watch) tickPast(ctx context.Context, position lsn.Position) (t tick, er
 	t.other, t.reloaded = digest != w.digest, loaded.UnixMicro() != w.loadedMicros
 	w.digest, w.loadedMicros, w.oldest, w.failed, w.rolesFailed = digest, loaded.UnixMicro(), oldest, false, false
 	return t, nil
+}
+
+// scanEndings reads the answer to sql/running.sql.
+func (w *watch) scanEndings(pipeline *pgconn.Pipeline, t *tick) (err error) {
+	var encoded pgtype.UndecodedBytes
+	if err = w.scan(pipeline, (*uint64)(&t.written), &t.running, &encoded); err != nil {
+		return err
+	}
+	t.snapshot, err = parseSnapshot(encoded)
+	if t.running == nil {
+		t.endings = t.snapshot.endings(t.written)
+	}
+	return err
 }
 
 // scan reads the one row of a pipeline's next statement.
