@@ -87,8 +87,10 @@ func (q *query) join(left scope, depth int) (sql string, both scope) {
 	switch kind := q.rand.IntN(20); {
 	case kind < 1:
 		alias := q.name("a")
-		call := pick(q.Generator, "unnest("+q.column(left, integers).sql+")", "generate_series(1, "+q.column(left, integer).sql+" % 3)")
-		return fmt.Sprintf(" CROSS JOIN LATERAL %s %s(n)", call, alias), append(left, column{sql: alias + ".n", typ: integer})
+		array, n := q.column(left, integers).sql, q.column(left, integer).sql
+		call := pick(q.Generator, "unnest("+array+") ?(n)", "jsonb_to_record(jsonb_build_object('n', "+n+")) ?(n int)", "generate_series(1, "+n+" % 3) ?(n)",
+			"json_to_recordset(json_build_array(json_build_object('n', "+n+", 'a', "+array+"), '{}'::json)) ?(n int, a int[])")
+		return " CROSS JOIN LATERAL " + strings.Replace(call, " ?(", " "+alias+"(", 1), append(left, column{sql: alias + ".n", typ: integer})
 	case kind < 2:
 		alias := q.name("a")
 		return fmt.Sprintf(" %s JOIN LATERAL owned_by(%s) %s ON true", pick(q.Generator, "INNER", "LEFT"), q.column(left, integer).sql, alias),

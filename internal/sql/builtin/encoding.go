@@ -17,6 +17,7 @@ import (
 
 // defineEncodings declares what works on bytes, and between bytes and text.
 func defineEncodings(r *registry) {
+	r.total("uuid_send(uuid) bytea", func(a []value.Value) value.Value { return value.Bytes(a[0].Str()) })
 	for _, t := range []string{"text", "bytea"} {
 		r.total("md5("+t+") text", func(a []value.Value) value.Value { return value.Text(hex.EncodeToString(digest(md5.New(), a[0]))) })
 	}

@@ -27,9 +27,9 @@ var operandTypes = map[resolve.Type]value.Type{
 // OperandType gives how to hold such a type. It is zero for any other.
 func OperandType(name resolve.Type) value.Type { return operandTypes[name] }
 
-// IsOperandType reports whether t is one of them.
+// IsOperandType reports whether t is one of them, or an array of one.
 func IsOperandType(t value.Type) bool {
-	return t.Base == value.BaseOpaque && t == operandTypes[resolve.Type(strings.TrimPrefix(t.Name, "pg_catalog."))]
+	return t.Base == value.BaseOpaque && t.Element() == operandTypes[resolve.Type(strings.TrimPrefix(t.Name, "pg_catalog."))]
 }
 
 // opaqueText gives what turns the output of an opaque type into its cast to text. It is nil for

@@ -137,7 +137,7 @@ func (o *oracle) expect(topic, sql string, got answer) {
 
 func sqlName(t value.Type) string {
 	if t.Array {
-		return string(t.Base) + "[]"
+		return sqlName(t.Element()) + "[]"
 	} else if IsOperandType(t) {
 		return `"` + string(identity(t)) + `"`
 	}

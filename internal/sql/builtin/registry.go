@@ -150,6 +150,6 @@ var definitions = []func(*registry){
 	defineIntegers, defineFloats, defineNumerics, defineTimeArithmetic, defineText, defineLike,
 	defineJSONAccess, defineJSONBuilders, defineJSONB, defineArrays, defineSetFuncs,
 	defineMath, defineVolatile, defineEncodings, defineFormat, defineRegexps, defineTimeParts, defineTime,
-	definePoints, defineRanges, defineMultiranges, defineSearch, defineSearchParts, definePaths, defineExtensions,
+	defineSizes, definePoints, defineRanges, defineMultiranges, defineSearch, defineSearchParts, definePaths, defineExtensions,
 	defineAggregates, defineSums, defineCollections, defineWindows,
 }

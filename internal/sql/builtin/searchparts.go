@@ -25,6 +25,7 @@ func defineSearchParts(r *registry) {
 			return textOrError(textsearch.Edit(a[0].Str(), func(e *lexeme.Entry) bool { return !unwanted[e.Word] }))
 		})
 	}
+	r.def("ts_filter(tsvector, char[]) tsvector", binary(withWeights))
 	r.total("length(tsvector) int4", func(a []value.Value) value.Value { return integer(len(lexeme.Read(a[0].Str()))) })
 	r.total("tsvector_to_array(tsvector) text[]", func(a []value.Value) value.Value {
 		var words []value.Value
@@ -82,6 +83,21 @@ func setWeight(args []value.Value) (value.Value, error) {
 			}
 		}
 		return true
+	}))
+}
+
+func withWeights(vector, letters value.Value) (value.Value, error) {
+	var wanted [4]bool
+	for letter := range letters.All() {
+		weight, ok := lexeme.WeightOf((letter.Str() + " ")[0])
+		if !ok {
+			return value.Null, sqlerr.Unsupported("a weight other than A, B, C or D")
+		}
+		wanted[weight] = true
+	}
+	return textOrError(textsearch.Edit(vector.Str(), func(e *lexeme.Entry) bool {
+		e.Positions = slices.DeleteFunc(e.Positions, func(p lexeme.Position) bool { return !wanted[p.Weight] })
+		return len(e.Positions) > 0
 	}))
 }
 

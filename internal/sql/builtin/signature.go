@@ -45,7 +45,9 @@ func parseSignature(text string) signature {
 func parseTypes(list string) (types []value.Type) {
 	for name := range strings.FieldsSeq(strings.ReplaceAll(list, ",", " ")) {
 		base, array := strings.CutSuffix(name, "[]")
-		types = append(types, cmp.Or(operandTypes[resolve.Type(name)], value.Type{Base: value.Base(base), Array: array}))
+		t := cmp.Or(operandTypes[resolve.Type(base)], value.Of(value.Base(base)))
+		t.Array = array
+		types = append(types, t)
 	}
 	return types
 }
@@ -69,7 +71,7 @@ func identity(t value.Type) resolve.Type {
 	case pseudoTypes[t] != "":
 		return pseudoTypes[t]
 	case IsOperandType(t):
-		return resolve.Type(strings.TrimPrefix(t.Name, "pg_catalog."))
+		id = resolve.Type(strings.TrimPrefix(t.Name, "pg_catalog."))
 	case t.Name != "":
 		id += resolve.Type(" " + t.Name)
 	}

@@ -24,6 +24,8 @@ type invocation struct {
 	labels []string
 	// packed is set if VARIADIC precedes the last argument.
 	packed bool
+	// definitions is the column definition list that follows it in FROM.
+	definitions []*pg.Node
 }
 
 func (s *scope) invocation(c *pg.FuncCall) invocation {
@@ -92,6 +94,7 @@ func (s *scope) sameCall(a, b invocation) bool {
 
 // invoke calls a function. It gives a query if that returns rows, and otherwise its value.
 func (s *scope) invoke(in invocation) (*query, operand) {
+	refuseIf(in.definitions != nil && !makesRecords(in.name), "a column definition list, other than for json_to_record and its kin,")
 	if in.schema == "" && in.name == "unnest" && len(in.args) > 1 && s.clause == "functions in FROM" {
 		return s.setFunction(in.name, in.args), operand{} // This is syntax, and no name.
 	}
@@ -119,8 +122,13 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	s.refuseOffPathFunction(in)
 	s.requireKind(chosen, resolve.Function)
 	if chosen.Of.own != nil {
+		refuseIf(in.definitions != nil, "a column definition list for one of your functions")
 		s.noteFunction(chosen.Of.own)
 		return s.inline(s.ownCall(chosen, in.args))
+	}
+	if makesRecords(in.name) {
+		s.systemTypes(chosen, in.args)
+		return s.jsonRecords(in)
 	}
 	var returns resolve.Type
 	in.args, returns = s.systemArgs(chosen, in.args)

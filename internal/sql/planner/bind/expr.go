@@ -305,7 +305,7 @@ func (s *scope) indirection(e *pg.A_Indirection) operand {
 		return o
 	}
 	indices := logical.Each(steps, (*pg.Node).GetAIndices)
-	refuseIf(slices.Contains(indices, nil), "(...).*, or a field of an array's element,")
+	refuseIf(slices.Contains(indices, nil), "(...).* outside a select list, or a field of an array's element,")
 	if o.typ == value.Of(value.BaseJSONB) {
 		for _, index := range indices {
 			refuseIf(index.GetIsSlice(), "a slice of jsonb")

@@ -99,15 +99,15 @@ func renameColumns(relation string, columns []*column, labels []*pg.Node) {
 func (s *scope) rangeFunction(r *pg.RangeFunction) source {
 	refuseIf(len(r.GetFunctions()) != 1, "ROWS FROM with several functions")
 	parts := r.GetFunctions()[0].GetList().GetItems()
-	refuseIf(len(r.GetColdeflist())+len(parts[1].GetList().GetItems()) > 0, "a column definition list")
 	name, _ := s.columnName(parts[0])
 	var q *query
 	var o operand
 	if c := parts[0].GetFuncCall(); c != nil && unread(c, "funcname", "args", "func_variadic", "funcformat") == "" && !builtin.IsAggregate(name) {
 		in := s.invocation(c)
-		s.outputName = ""
+		s.outputName, in.definitions = "", definitionsOf(r, parts)
 		q, o = s.invoke(in)
 	} else {
+		refuseIf(definitionsOf(r, parts) != nil, "a column definition list")
 		o, s.outputName = s.expr(parts[0]), ""
 	}
 	if q == nil {

@@ -136,3 +136,14 @@ func (s *scope) noteAggregate(direct int) {
 		}
 	}
 }
+
+// unphrased binds an expression only to learn its type, so it need not be grouped.
+func (s *scope) unphrased(node *pg.Node) operand {
+	if s.calls != nil {
+		defer func(before []*phrase) { s.calls.phrases = before }(s.calls.phrases)
+	}
+	if around := s.openPhrase(); around != nil {
+		defer func(before []*phrase) { around.parts = before }(around.parts)
+	}
+	return s.item(node).operand
+}

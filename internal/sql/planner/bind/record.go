@@ -63,7 +63,9 @@ func (s *scope) rowExpr(row *pg.RowExpr) operand {
 		refuseIf(slices.ContainsFunc(level.entries, func(e *entry) bool { return e.merged && len(e.columns) == len(columns) }),
 			"a row that may be that of a USING alias")
 	}
-	return record(columns)
+	whole := record(columns)
+	whole.listed = true
+	return whole
 }
 
 func fieldNamed(o operand, name string) operand {

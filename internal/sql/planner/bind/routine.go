@@ -75,6 +75,7 @@ func (s *scope) inline(f *catalog.Function, args []operand) (*query, operand) {
 		if defaulted {
 			args[i] = inside(s.Binder, object, func() operand { return s.storedText().boundBy(f.Bindings).expr(s.expression(arg.Default)) })
 		}
+		args[i] = s.asRowOf(args[i], arg.Type, builtin.Implicit)
 		if domains[i] = args[i].domain; !args[i].isRowOf(arg.Type) {
 			args[i] = s.convertedAhead(args[i], func(o operand) operand { return s.coerce(o, arg.Type, builtin.Assignment) })
 			if args[i].domain = arg.Domain; domains[i] != arg.Domain { // One that needs no conversion keeps its own collation.
@@ -171,6 +172,7 @@ func (s *scope) enter(f *catalog.Function, args []operand) *scope {
 		if arg.collation, arg.derivation = s.ofType(arg.typ, arg.domain).collation, implicit; !r.standard() {
 			arg = r.collated(arg)
 		}
+		arg.listed = false
 		r.variables = append(r.variables, &column{name: f.Args[i].Name, operand: arg})
 	}
 	return body

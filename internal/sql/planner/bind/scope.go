@@ -354,6 +354,7 @@ func (s *scope) wholeRow(e *entry) operand {
 	}
 	s.refuseOutdatedRow(e)
 	row := record(fields)
+	row.listed = true
 	// A USING alias stands for ROW of its columns, which no outer join makes NULL. Before version 16, so does a join's alias.
 	spelledOut := e.merged || e.hidden != nil && s.catalog.Release != 0 && s.catalog.Release < 16
 	if row.rowType = e.rowType; e.nullable && !spelledOut {

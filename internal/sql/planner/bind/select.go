@@ -101,8 +101,10 @@ func (s *scope) targetList(list []*pg.Node, of *pg.SelectStmt) []*column {
 				targets = append(targets, s.prunableColumn(of, min(how, pruneCalls), func() *column { return s.starredItem(c) }))
 			}
 		} else {
-			c := s.prunableColumn(of, how, func() *column { return s.item(target.GetVal()) })
-			c.name, targets = s.targetName(target), append(targets, c)
+			for _, item := range s.spread(target) {
+				c := s.prunableColumn(of, how, func() *column { return s.item(item.GetVal()) })
+				c.name, targets = s.targetName(item), append(targets, c)
+			}
 		}
 		if len(targets) > maxColumns {
 			fail("54011", "target lists can have at most %d entries", maxColumns)

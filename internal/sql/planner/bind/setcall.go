@@ -30,7 +30,7 @@ func (s *scope) joinSet(in invocation, q *query) operand {
 	default:
 		s.calls.set, s.calls.sets = s.inLockstep(s.calls.set, q), append(s.calls.sets, setCall{in, q})
 	}
-	if q.ordinality != nil && len(q.columns) > 1 {
+	if q.isExpansion() && len(q.columns) > 1 {
 		q.present = q.columns[0].expr // It is a key, so it is NULL only once the function has ended.
 	}
 	return s.wholeRow(&entry{
@@ -38,14 +38,17 @@ func (s *scope) joinSet(in invocation, q *query) operand {
 	})
 }
 
+// isExpansion reports whether q is only the rows of built-in set functions.
+func (q *query) isExpansion() bool { return q.ordinality != nil && !q.composite }
+
 // inLockstep adds a function to those of a select list. They run in lockstep, but one that reads another's value
 // runs for each row of that, with the others that are nested as deeply.
 func (b *Binder) inLockstep(earlier, q *query) *query {
 	if earlier == nil {
 		return q
 	}
-	added, isBuiltIn := q.Rel.(*logical.Expand)
-	refuseIf(!isBuiltIn || q.ordinality == nil || earlier.ordinality == nil, "one of your set-returning functions beside another in a select list")
+	refuseIf(!q.isExpansion() || !earlier.isExpansion(), "a set-returning function of yours, or one that fills rows from JSON, beside another in a select list")
+	added := q.Rel.(*logical.Expand)
 	levels, reads, depth := logical.Join(earlier.Rel), b.reuse(1, added.Args...).Reads, 0
 	for i, level := range levels.Items {
 		if reads.Meets(logical.SetOf(level.Rel.Exposed())) {

@@ -141,6 +141,9 @@ func (s *scope) castTo(name *pg.TypeName, arg func(to value.Type) operand) opera
 	if o.typ == unknownType { // A literal is read at once, however mutable its type's text is.
 		s.await(to, domain)
 	}
+	if domain == "" {
+		o = s.asRowOf(o, to, builtin.Explicit)
+	}
 	if o.isRowOf(to) && domain == "" {
 		return o
 	}

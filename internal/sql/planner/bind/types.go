@@ -37,6 +37,8 @@ type operand struct {
 	domain string
 	// shape has the names and types of a record's fields, if they are known.
 	shape []*column
+	// listed marks a ROW or a relation's whole row, where it is written. PostgreSQL casts no other record.
+	listed bool
 	// elements is the shape of the rows in an array, if that is known.
 	elements []*column
 	// inner has the types of the values inside records whose fields are not known, at any depth.
