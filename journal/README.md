@@ -60,6 +60,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [recursion](recursion.md): Keeping WITH RECURSIVE live
 - [loops-and-handlers](loops-and-handlers.md): PL/pgSQL's loops and EXCEPTION blocks
 - [extension-types](extension-types.md): Ranges, and the types of extensions
+- [eight-applications](eight-applications.md): Eight more applications
 - [search-and-paths](search-and-paths.md): Text search and JSON paths
 - [search-sketches](search-sketches.md): An index for searches that has one entry for a row
 - [derived-columns](derived-columns.md): Derived columns, and other plans that read too much

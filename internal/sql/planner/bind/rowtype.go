@@ -67,6 +67,9 @@ func (s *scope) spread(item *pg.ResTarget) []*pg.ResTarget {
 		return []*pg.ResTarget{item}
 	}
 	ending := func(field ...*pg.Node) *pg.Node {
+		if last+len(field) == 0 {
+			return written.GetArg()
+		}
 		return &pg.Node{Node: &pg.Node_AIndirection{AIndirection: &pg.A_Indirection{Arg: written.GetArg(), Indirection: slices.Concat(steps[:last], field)}}}
 	}
 	whole := s.unphrased(ending())
