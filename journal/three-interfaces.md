@@ -193,84 +193,20 @@ All six ways do the same: note what the client holds, get a window at some posit
 ```go
 package engine
 
-type state uint8
-
-const (
-	waiting state = iota // the client has had no result
-	live                 // it has a window, and the client follows that
-	parked               // it has no window, and the client keeps an earlier result
-)
-
-// held is what a client has of one subscription. It is a value, and needs no window.
-type held struct {
-	state    state
-	plan     *planned // nil if another node sent the rows, by a plan that this one lacks
-	binding  delivery.Binding
-	rows     *snapshot         // nil for a resume, and unless it is live
-	resumed  *delivery.Resumed // the hash of the rows, for a resume
-	parkedBy *unknown
-	stale    bool // the client has been told so
-}
-
-type cause uint8
-
-const (
-	subscribed cause = iota
-	resumed
-	migrated
-	refreshed // the same user's new token, or a visitor's move
-	joined    // to the scope of the user's other connections
-	restarted
-)
-
-// target is where a rebuild leads. The mark has the position and the catalog.
-type target struct {
-	at     match.Mark
-	who    delivery.Identity
-	cause  cause
-	reason delivery.Reason // for restarted
-	commit *entry.Commit   // for migrated: the set has yet to apply it
-}
-
-type action uint8
-
-const (
-	keep    action = iota // with a new cursor if the identity or the binding has changed
-	edit
-	reset
-	park    // or go on waiting
-	end
-	restart // the whole connection, at the present
-	refuse  // the whole connection, whose client resumes
-)
-
-// attempt is what came of planning and opening: a plan and rows, or an error.
-type attempt struct {
-	plan *planned
-	rows *snapshot
-	err  error
-}
-
-type verdict struct {
-	action action
-	reason delivery.Reason
-	output []int
-	edits  []delivery.Edit
-	err    error
-}
-
 // decide is pure. It reads no clock, table or scope.
 func decide(to target, before held, now attempt) verdict
 
-// rebuild opens and closes windows. It changes no subscription's held, no identity and no step.
-func (r *runner) rebuild(to target, subscriptions []*subscription, w window.Worker) *proposal
+// rebuild opens windows for subscriptions of one session, and fills in their verdicts. It gives one on the whole connection.
+func (r *runner) rebuild(to target, all []rebuilding, abandoned func() error) (stop *verdict)
 
-// A proposal has a verdict and perhaps a window for each subscription. Exactly one of these is called for each session in it.
-func (p *proposal) accept(s *session)  // cannot fail, pause or wait
-func (p *proposal) discard(s *session) // closes its new windows
+// accept cannot fail, pause or wait.
+func (sc *scope) accept(to target, all ...rebuilding)
 ```
 
-`decide` is this table, which is today's behaviour:
+A target has no position or identity, as it was first agreed to: every caller has already put those in the scope and the session. There is no `discard`, since a session
+whose verdicts are not accepted leaves its scope, which closes its windows.
+
+`decide` is this table:
 
 | Cause | Job | Same rows and columns | Other rows or columns | Not known here | Error |
 |---|---|---|---|---|---|
@@ -287,17 +223,20 @@ func (p *proposal) discard(s *session) // closes its new windows
   Within one context, only the subscriptions that read the token's times are.
 
 1. **Nothing that the client can see changes before `accept`,** and then all of it goes into one step at one position.
-2. **Windows are disposable, and `held` is not.** After `discard`, the session can be rebuilt from its `held` at the earlier position, in any scope. That is all that a withdrawal needs.
+2. **Windows are disposable, and `held` is not.** Until `accept`, the session can be rebuilt from its `held` at the earlier position, in any scope. That is all that a withdrawal needs.
 3. **A migration closes the old windows first,** then advances the set, then opens the new ones. So no row of the commit meets an old policy, and no new window inherits
-   from an old one. The edits of surviving windows are part of the proposal too. In a scope of strangers, their rows are noted in `held` beforehand.
+   from an old one. In a scope of strangers, the rows of surviving windows are noted in `held` beforehand.
 4. **A window survives** if its bound plan, its columns and the tables' shapes are unchanged (`survives`). It is not opened again. The work on migrations narrows
    `migration.touches` and `survives`, and needs nothing else of this interface.
 5. **Nothing starts in the past.** For `subscribed` and `restarted`, the caller has proved the position (`scope.holds`). A client's word never earns it a whole result from an earlier one.
 6. **A verdict follows from the target and `held`,** so every node reaches the same. Only a want of memory, disk or time differs, and that says to try again.
-7. The caller holds a pin at `to.at`, and drives the scope. `rebuild` may pause and wait. It never picks a scope, or moves a session.
+7. The caller holds a pin at the scope's position, and drives the scope. `rebuild` may pause and wait. It never picks a scope, or moves a session.
 
-**It deletes** `withdraw.go`, `reacquire`, `results`, `replace`, `reopen`, `announce`, `postpone` and `shownResult`. `restart`, `carryOver` and `rejoin` keep only the choice of a scope.
-A subscription has a state and two plans, that of `held` and the latest, in place of four plans and the flags `marked` and `deferred`. The charge for a plan goes with its window.
+**It deleted** `reacquire`, `results`, `replace`, `reopen`, `announce`, `postpone`, `shownResult`, and one of a subscription's four plans. The code is no shorter, but the table above is in one place.
+`withdraw.go` stays, as do the flags `marked` and `deferred`. The windows that survive a migration still put their edits straight into the step, by the path of an ordinary commit, and a withdrawal must undo that.
+
+**Readiness.** A changed policy makes all nodes late at once, and they all failed `/readyz`, which left clients nowhere to go. Lateness that includes a migration's rebuilds now counts only after half
+of `--history`, or once half of the peers are calm. Results are still marked stale. The rebuilds themselves are no faster than before.
 
 **The option that lost:** a rebuild that changes *nothing* before its verdict, with new windows beside the old. It breaks rule 3, and both would count towards the
 user's limit, so a migration could fail a query that fits.
@@ -321,4 +260,4 @@ Scheduling's fields of `scope` are in the embedded `schedule`. Those of `session
 One goroutine drives a scope at a time, and gives it every commit that was routed to it, in order. It never flushes a position before all commits up to that are applied.
 `rejoin` is the one function that still does both jobs: its scope stays on the roster, to hold the log, until `scope.retire`.
 
-`simulation/planted_test.go` quotes lines of `resume.go`, `apply.go`, `plans.go`, `park.go`, `migration.go` and `engine.go`. Whoever moves one plants the same bug in its new place.
+`simulation/planted_test.go` quotes lines of `resume.go`, `decide.go`, `rebuild.go`, `apply.go`, `plans.go`, `park.go`, `migration.go` and `engine.go`. Whoever moves one plants the same bug in its new place.

@@ -39,7 +39,7 @@ func (r *runner) acquireAsGuest(sub *subscription) error {
 	}
 	job := r.jobAt(sc.at, window.Start)
 	job.Worker = guest{job.Worker, giveUp}
-	err := r.acquireBy(sub, unless(job, func() error {
+	err := r.acquire(sub, unless(job, func() error {
 		if total().time > maxGuestTime {
 			return giveUp()
 		}

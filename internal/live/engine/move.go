@@ -6,7 +6,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/match"
-	"github.com/fanlight/fanlight/internal/live/window"
 )
 
 // A session that moves to another scope leaves its windows behind, and gets others there. Unless it
@@ -46,9 +45,9 @@ func (r *runner) restart(s *session, reason delivery.Reason) {
 
 // carryOver gives a session, which holds nothing back, new windows at the position that it has. The
 // client is sent only new cursors.
-func (sc *scope) carryOver(s *session) { sc.carryOverFrom(s, sc.at, s.results()) }
+func (sc *scope) carryOver(s *session) { sc.carryOverFrom(s, sc.at, s.noteLive()) }
 
-func (sc *scope) carryOverFrom(s *session, at match.Mark, held map[*subscription]*snapshot) {
+func (sc *scope) carryOverFrom(s *session, at match.Mark, live []rebuilding) {
 	sc.evict(s)
 	s.moveTo(sc.epoch.newScope(s.who.Context), func(r *runner) {
 		sc := r.scope
@@ -58,10 +57,12 @@ func (sc *scope) carryOverFrom(s *session, at match.Mark, held map[*subscription
 		}
 		sc.at = at
 		sc.admit(s)
-		if len(r.reacquire(s, held)) > 0 {
-			r.restart(s, delivery.ReasonClaims)
+		to := target{cause: forRefresh}
+		if stop := r.rebuild(to, live, s.ctx.Err); stop != nil {
+			r.restart(s, stop.reason)
 			return
 		}
+		sc.accept(to, live...)
 		for _, sub := range s.inOrder() {
 			if sub.parked() {
 				sub.marked = false // Another stale item renews its cursor.
@@ -97,12 +98,11 @@ func (r *runner) rejoin(s *session) {
 			own.epoch.leave(shared)
 			return
 		}
-		held := s.results()
+		to, live := target{cause: forJoin}, s.noteLive()
 		own.evict(s)
 		shared.admit(s)
-		for _, sub := range r.reacquire(s, held) {
-			sub.reset(delivery.ReasonMismatch)
-		}
+		r.rebuild(to, live, s.ctx.Err)
+		shared.accept(to, live...)
 		r.send(s)
 	})
 }
@@ -113,41 +113,7 @@ func (r *runner) rejoinIfStray() {
 	}
 }
 
-// results has those of the subscriptions that are not parked.
-func (s *session) results() map[*subscription]*snapshot {
-	held := make(map[*subscription]*snapshot, len(s.subscriptions))
-	for _, sub := range s.subscriptions {
-		if !sub.parked() {
-			held[sub] = sub.view.snapshot()
-		}
-	}
-	return held
-}
-
-// reacquire gives windows to the subscriptions that held results, and returns those whose results now differ.
-func (r *runner) reacquire(s *session, held map[*subscription]*snapshot) (changed []*subscription) {
-	same := map[[2]*snapshot]bool{}
-	for _, sub := range s.inOrder() {
-		before := held[sub]
-		if before == nil {
-			continue
-		}
-		columns := sub.shown.query.Columns
-		switch err := r.acquire(sub, window.Replace); {
-		case asUnknown(err) != nil:
-			sub.unknown, sub.sent, sub.behind, s.unmarked = asUnknown(err), nil, false, true
-		case err != nil:
-			r.scope.end(sub, err)
-		default:
-			pair := [2]*snapshot{before, sub.view.snapshot()}
-			if _, known := same[pair]; !known {
-				same[pair] = before.looksLike(pair[1])
-			}
-			if !same[pair] || !slices.Equal(columns, sub.query.Columns) {
-				changed = append(changed, sub)
-			}
-		}
-		r.pause()
-	}
-	return changed
+// noteLive notes what the client holds of the subscriptions that are not parked.
+func (s *session) noteLive() []rebuilding {
+	return noteHeld(slices.DeleteFunc(s.inOrder(), (*subscription).parked)...)
 }

@@ -90,18 +90,3 @@ func (s *session) addStale() {
 		}
 	}
 }
-
-// postpone takes a subscription that is due a whole result for some reason, and cannot have it yet.
-func (sc *scope) postpone(sub *subscription, reason delivery.Reason, why *unknown) {
-	switch s := sub.session; reason {
-	case delivery.ReasonInitial:
-		s.waiting = append(s.waiting, waiter{Subscription: sub.Subscription, unknown: sub.planned.reads})
-	case delivery.ReasonExpired:
-		sub.marked = false
-		sub.park(why)
-	default:
-		// The client's rows are another user's or another history's, or may be wrong.
-		sc.unsubscribe(s, sub.ID)
-		s.step.Ends = append(s.step.Ends, delivery.End{ID: sub.ID, Err: why.refusal, RetryAfter: retryAfter})
-	}
-}

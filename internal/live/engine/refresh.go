@@ -71,7 +71,7 @@ func (r *runner) changeContext(s *session, next refresh) {
 	s.become(next)
 	for _, sub := range s.inOrder() {
 		if sub.shown == nil && mayRead(sub.binding, changed()) {
-			r.scope.postpone(sub, delivery.ReasonClaims, sub.unknown)
+			r.scope.endForNow(sub, sub.unknown)
 		}
 	}
 	r.scope.carryOver(s)

@@ -1,16 +1,13 @@
 package engine
 
 import (
-	"errors"
 	"reflect"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/format/entry"
-	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/match"
 	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
-	"github.com/fanlight/fanlight/internal/sql/plan"
 )
 
 // reshape applies a migration. The subscriptions that it touches are planned again, and those whose
@@ -19,37 +16,32 @@ import (
 func (r *runner) reshape(c *entry.Commit) {
 	sc := r.scope
 	m := sc.epoch.migrations.at(c, sc.at)
-	held := map[*subscription]*shownResult{}
-	stale := map[*session][]*subscription{}
+	to, stale := target{cause: forMigration, commit: c}, map[*session][]rebuilding{}
 	sc.withdrawals = sc.allowWithdrawals(r.workTime())
 	defer func() { sc.withdrawals = nil }()
 	for _, s := range sc.sessions {
 		for _, sub := range s.inOrder() {
 			switch {
 			case sub.deferred || !m.touches(sub.planned.reads):
-			case sub.parked():
-				stale[s] = append(stale[s], sub)
-			case setsBack(c, sc.at) || !r.survives(sub, c):
-				held[sub] = &shownResult{sub.view.snapshot(), sub.query.Columns}
-				stale[s] = append(stale[s], sub)
+			case sub.parked() || setsBack(c, sc.at) || !r.survives(sub, c):
+				stale[s] = append(stale[s], noteHeld(sub)...)
 				sc.release(sub)
 			}
 			r.pause()
 		}
 	}
+	if len(stale) > 0 && c.Catalog != sc.at.Catalog {
+		sc.epoch.migrations.rebuiltAt.Store(int64(clock()))
+	}
 	sc.at = match.MarkOf(c)
 	sc.advance(r.pass, r.jobAt(sc.at, window.Commit), c)
 	for _, s := range slices.Clone(sc.sessions) {
 		w := sc.withdrawals
-		abandoned := w.abandoner(r, s)
-		for _, sub := range stale[s] {
-			if !errors.Is(abandoned(), errCrowding) { // A small window opens without asking.
-				r.replace(sub, held[sub], c, abandoned)
-			}
-			if w != nil && w.due == s {
-				w.withdraw(sc, s)
-				break
-			}
+		r.rebuild(to, stale[s], w.abandoner(r, s))
+		if w != nil && w.due == s {
+			w.withdraw(sc, s)
+		} else {
+			sc.accept(to, stale[s]...)
 		}
 	}
 	for _, s := range sc.sessions {
@@ -68,37 +60,12 @@ func (s *session) renewBindings() {
 	}
 }
 
-// shownResult is what a subscription showed before a migration.
-type shownResult struct {
-	*snapshot
-	columns []plan.ResultColumn
-}
-
-// replace gives a window to a subscription that lost its own to a commit, or was parked if before is nil.
-func (r *runner) replace(sub *subscription, before *shownResult, c *entry.Commit, abandoned func() error) {
-	err := r.acquireBy(sub, unless(r.jobAt(r.scope.at, window.Replace), abandoned))
-	switch {
-	case asUnknown(err) != nil:
-		sub.park(asUnknown(err))
-	case err != nil:
-		r.scope.end(sub, err)
-	case before == nil:
-		sub.reset(sub.unknown.reason)
-	case !slices.Equal(before.columns, sub.query.Columns):
-		sub.reset(delivery.ReasonSchema)
-	default:
-		output, edits := before.diff(sub.view.snapshot())
-		sub.session.update(sub, c, output, edits)
-	}
-	r.pause()
-}
-
 // survives reports whether a subscription keeps its window across a migration. It then takes the new
 // plan, which may read other claims for the same arguments. The window may still move to an
 // alternative of the old one, so nothing that those know of a table may have changed.
 func (r *runner) survives(sub *subscription, c *entry.Commit) bool {
 	spec, err := r.bind(sub, c.Catalog)
-	if err != nil || !sub.view.window.Is(spec) || !slices.Equal(spec.Query.Columns, sub.query.Columns) {
+	if err != nil || !sub.view.window.Is(spec) || !slices.Equal(spec.Query.Columns, sub.shown.query.Columns) {
 		return false
 	}
 	changed := slices.ContainsFunc(spec.Query.Tables, func(id catalog.TableID) bool {
@@ -107,7 +74,7 @@ func (r *runner) survives(sub *subscription, c *entry.Commit) bool {
 			!reflect.DeepEqual(before.Columns, after.Columns) || !reflect.DeepEqual(before.Indexes, after.Indexes)
 	})
 	if !changed {
-		sub.query, sub.shown = spec.Query, sub.planned
+		sub.shown = sub.planned
 		r.scope.epoch.plans.live.charge(sub, sub.planned)
 	}
 	return !changed

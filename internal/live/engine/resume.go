@@ -7,8 +7,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/live/delivery"
-	"github.com/fanlight/fanlight/internal/live/window"
-	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 // maxResumeWait is how long a node that is behind a client tries to get there, before it sends
@@ -61,8 +59,10 @@ func (r *runner) startDeferred(s *session) bool {
 	}
 	for _, sub := range deferred {
 		sub.deferred = false
-		r.replace(sub, nil, nil, s.ctx.Err)
 	}
+	to, all := target{cause: forMigration}, noteHeld(deferred...)
+	r.rebuild(to, all, s.ctx.Err)
+	r.scope.accept(to, all...)
 	r.send(s)
 	return true
 }
@@ -114,7 +114,7 @@ func (r *runner) turnAway(s *session, position lsn.Position, arrived time.Time) 
 		sc.close(s, refusal("this node is behind the client"))
 		return
 	}
-	r.open(s.inOrder(), delivery.ReasonHistory)
+	r.open(s, s.inOrder(), delivery.ReasonHistory)
 	s.send(^ep.history, sc.at)
 	if !s.muted {
 		s.sink.Flush(^ep.history, sc.at.Position, sc.at.CommitMicros)
@@ -134,63 +134,18 @@ func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
 	mark.Position = from.Position
 	r.scope.at, r.catchingUp = mark, true
 	defer func() { r.catchingUp = false }()
-	for _, resumed := range from.Subscriptions {
-		if reason := r.reopen(s.subscriptions[resumed.ID], &resumed); reason != "" {
-			return reason
-		}
-		r.pause()
+	to, all := target{cause: forResume}, make([]rebuilding, len(from.Subscriptions))
+	for i := range all {
+		resumed := &from.Subscriptions[i]
+		all[i] = rebuilding{subscription: s.subscriptions[resumed.ID], before: held{resumed: resumed}}
 	}
-	// Two readers of the log may doubt different spans. So the client may have come from a node that
-	// parked other subscriptions at this position than this one does.
-	for _, resumed := range from.Subscriptions {
-		sub := s.subscriptions[resumed.ID]
-		if resumed.Stale && !sub.parked() {
-			// The client's word must not earn it a whole result from the past.
-			r.scope.release(sub)
-			sub.unknown, sub.deferred = doubted(string(delivery.ReasonSchema)), true
-		}
-		if !sub.parked() {
-			continue
-		}
-		sub.adopt(resumed.Binding)
-		sub.marked = resumed.Stale
-		sub.park(sub.unknown)
-	}
-	return ""
-}
-
-// adopt takes a parked subscription's plan for that of the rows that another node sent, if it has their binding.
-func (sub *subscription) adopt(binding delivery.Binding) {
-	if sub.shown = nil; sub.planned.query != nil && sameDigest(sub.planned.binding, binding) {
-		sub.shown = sub.planned
-	}
-}
-
-// reopen opens the window of a resumed subscription, unless it is parked, and checks it.
-func (r *runner) reopen(sub *subscription, resumed *delivery.Resumed) delivery.Reason {
-	s, err := sub.session, r.acquire(sub, window.Resume)
-	if sub.unknown = asUnknown(err); err != nil && sqlerr.From(err).Code == sqlerr.ProgramLimitExceeded {
-		// A live query can outgrow even these limits. That says nothing of what the client holds, so
-		// the others keep their steps, and this one is tried again at the present.
-		sub.unknown, sub.deferred = doubted(string(delivery.ReasonExpired)), true
-	} else if err != nil && sub.unknown == nil {
-		if window.IsRefusal(err) { // Another node may have room, and spare the client a reset.
-			r.scope.close(s, refusal(err.Error()))
-		}
-		return delivery.ReasonMismatch
-	}
-	if resumed.NewToken && sub.planned.readsTokenTimes() {
-		return delivery.ReasonClaims
-	}
-	if sub.parked() || resumed.Stale {
-		return "" // The client may hold an earlier result.
-	}
-	result := sub.result()
-	if !resumed.Holds(&result) {
-		return delivery.ReasonMismatch
-	}
-	if s.merge {
-		sub.sent = sub.view.snapshot()
+	switch stop := r.rebuild(to, all, s.ctx.Err); {
+	case stop == nil:
+		r.scope.accept(to, all...)
+	case stop.action == doRefuse:
+		r.scope.close(s, refusal(stop.err.Error()))
+	default:
+		return stop.reason
 	}
 	return ""
 }

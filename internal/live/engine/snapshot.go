@@ -18,6 +18,9 @@ type snapshot struct {
 	next   weak.Pointer[snapshot]
 	output []int
 	edits  []delivery.Edit
+	// compared is the last that looksLike was asked about, and alike its answer.
+	compared weak.Pointer[snapshot]
+	alike    bool
 }
 
 // snapshot is kept until the window changes, or its scope is next flushed.
@@ -38,7 +41,7 @@ func (sc *scope) dropSnapshots() {
 
 func (sub *subscription) result() delivery.Result {
 	result := sub.view.snapshot().Result
-	result.Columns = sub.query.Columns
+	result.Columns = sub.shown.query.Columns
 	return result
 }
 
@@ -52,7 +55,12 @@ func (s *snapshot) diff(next *snapshot) (output []int, edits []delivery.Edit) {
 
 // looksLike reports whether a client could not tell two results apart. They may come from different plans.
 func (s *snapshot) looksLike(other *snapshot) bool {
-	return slices.EqualFunc(s.Rows, other.Rows, func(a, b value.Row) bool {
+	if s.compared.Value() == other {
+		return s.alike
+	}
+	s.compared = weak.Make(other)
+	s.alike = slices.EqualFunc(s.Rows, other.Rows, func(a, b value.Row) bool {
 		return slices.EqualFunc(s.Output, other.Output, func(i, j int) bool { return a.Cell(i) == b.Cell(j) })
 	})
+	return s.alike
 }

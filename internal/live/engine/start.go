@@ -20,7 +20,8 @@ var errCongested = sqlerr.New(sqlerr.InsufficientResources, "this node has too m
 
 // start gives subscriptions without a window their whole results, in one step.
 func (r *runner) start(s *session, subscriptions []*subscription, reason delivery.Reason) {
-	if r.open(subscriptions, reason); s.mustNotStart(subscriptions...) {
+	r.open(s, subscriptions, reason)
+	if s.mustNotStart(subscriptions...) {
 		r.scope.close(s, &delivery.Refusal{Message: errCongested.Error(), RetryAfter: retryWhenFull})
 		return
 	}
@@ -57,7 +58,7 @@ func (r *runner) begin(s *session, w waiter) {
 	case s.isGuest() && (w.group == 0 || w.group != r.scope.group):
 		err = r.acquireAsGuest(sub)
 	default:
-		err = r.acquire(sub, window.Start)
+		err = r.acquire(sub, unless(r.jobAt(r.scope.at, window.Start), s.ctx.Err))
 	}
 	if errors.Is(err, errCrowding) {
 		s.waiting = append(s.waiting, w)
@@ -67,29 +68,19 @@ func (r *runner) begin(s *session, w waiter) {
 	if err == nil && s.mustNotStart(sub) {
 		err = errCongested
 	}
-	r.announce(sub, delivery.ReasonInitial, err)
+	r.scope.answer(sub, err)
 	r.send(s)
 }
 
-// open adds the whole results of subscriptions without a window to their session's step.
-func (r *runner) open(subscriptions []*subscription, reason delivery.Reason) {
-	for _, sub := range subscriptions {
-		r.announce(sub, reason, r.acquire(sub, window.Start))
-		r.pause()
-	}
+// answer adds to the step what came of giving a new subscription a window.
+func (sc *scope) answer(sub *subscription, err error) {
+	to := target{cause: forSubscribe}
+	sc.accept(to, rebuilding{subscription: sub, verdict: decide(to, held{}, sub.outcome(err))})
 }
 
-// announce adds to the step what came of giving a subscription a window.
-func (r *runner) announce(sub *subscription, reason delivery.Reason, err error) {
-	switch {
-	case asUnknown(err) != nil:
-		if reason == delivery.ReasonExpired && sub.shown == nil {
-			sub.adopt(sub.binding)
-		}
-		r.scope.postpone(sub, reason, asUnknown(err))
-	case err != nil:
-		r.scope.end(sub, err)
-	default:
-		sub.reset(reason)
-	}
+// open adds the whole results of subscriptions without a window to their session's step.
+func (r *runner) open(s *session, subscriptions []*subscription, reason delivery.Reason) {
+	to, all := target{cause: forRestart, reason: reason}, noteHeld(subscriptions...)
+	r.rebuild(to, all, s.ctx.Err)
+	r.scope.accept(to, all...)
 }

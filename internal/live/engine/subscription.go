@@ -16,9 +16,8 @@ import (
 type subscription struct {
 	session *session
 	delivery.Subscription
-	// query and view are nil while it holds no window. Between steps, that means that it is parked.
-	query *plan.Query
-	view  *view
+	// view is nil while it holds no window. Between steps, that means that it is parked.
+	view *view
 	// shown is the plan of the rows that the client holds, also while it is parked. It is nil if
 	// another node sent those, by a plan that may read other claims than this node's.
 	shown *planned
@@ -95,12 +94,7 @@ func (r *runner) bindHere(sub *subscription) (window.Spec, error) {
 }
 
 // acquire gives a subscription its window at the scope's position.
-func (r *runner) acquire(sub *subscription, kind window.Kind) error {
-	return r.acquireBy(sub, unless(r.jobAt(r.scope.at, kind), sub.session.ctx.Err))
-}
-
-// acquireBy is acquire with the caller's job.
-func (r *runner) acquireBy(sub *subscription, job window.Job) error {
+func (r *runner) acquire(sub *subscription, job window.Job) error {
 	sc := r.scope
 	if err := sub.session.ctx.Err(); err != nil {
 		return err
@@ -122,7 +116,7 @@ func (r *runner) acquireBy(sub *subscription, job window.Job) error {
 		v := &view{window: w, scope: sc, account: sc.epoch.costs.open(sub.SQL, cost), openedBytes: cost.bytes}
 		w.Tag, v.subscriptions = v, v.room[:0]
 	}
-	sub.query, sub.shown, sub.view = spec.Query, sub.planned, w.Tag.(*view)
+	sub.shown, sub.view = sub.planned, w.Tag.(*view)
 	sc.epoch.plans.live.charge(sub, sub.planned)
 	sub.view.subscriptions = append(sub.view.subscriptions, sub)
 	sub.session.subscriptions[sub.ID] = sub
@@ -137,7 +131,7 @@ func (sc *scope) release(sub *subscription) {
 	if v == nil {
 		return
 	}
-	sub.query, sub.view = nil, nil
+	sub.view = nil
 	sc.epoch.plans.live.charge(sub, nil)
 	sc.epoch.metrics.subscriptions.Dec()
 	v.account.subscriptions.Add(-1)

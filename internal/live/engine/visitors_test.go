@@ -29,7 +29,7 @@ func (c *client) scope() *scope {
 func (c *client) hold(id uint32, sql string) {
 	c.onRunner(func(r *runner, s *session) {
 		sub := &subscription{session: s, Subscription: delivery.Subscription{ID: id, SQL: sql}}
-		r.announce(sub, delivery.ReasonInitial, r.acquire(sub, window.Start))
+		r.scope.answer(sub, r.acquire(sub, r.jobAt(r.scope.at, window.Start)))
 		r.send(s)
 	})
 }

@@ -15,16 +15,16 @@ import (
 // withdrawals lets visitors leave a migration that is under way. Nobody can leave a nil one.
 type withdrawals struct {
 	at     match.Mark
-	before map[*session]*standing
+	before map[*session]*savedSession
 	// until is the runner's work time at which the migration has had maxSharedCommit.
 	until time.Duration
 	// due is the session that has given up on a window, and must leave.
 	due *session
 }
 
-// standing is all of a session that a migration changes before its step is sent.
-type standing struct {
-	held          map[*subscription]*snapshot
+// savedSession is all of a session that a migration changes before its step is sent.
+type savedSession struct {
+	live          []rebuilding
 	subscriptions map[*subscription]subscription
 	unmarked      bool
 	mergeFrom     lsn.Position
@@ -35,12 +35,12 @@ func (sc *scope) allowWithdrawals(start time.Duration) *withdrawals {
 	if len(sc.sessions) < 2 || !sc.sessions[0].who.Visitor || !sc.hasStrangers() {
 		return nil
 	}
-	w := &withdrawals{at: sc.at, before: map[*session]*standing{}, until: start + maxSharedCommit}
+	w := &withdrawals{at: sc.at, before: map[*session]*savedSession{}, until: start + maxSharedCommit}
 	for _, s := range sc.sessions {
 		if sc.isAmidCommand(s) || s.hasStep() {
 			continue
 		}
-		before := &standing{s.results(), map[*subscription]subscription{}, s.unmarked, s.mergeFrom, s.mergeWork}
+		before := &savedSession{s.noteLive(), map[*subscription]subscription{}, s.unmarked, s.mergeFrom, s.mergeWork}
 		for _, sub := range s.subscriptions {
 			before.subscriptions[sub] = *sub
 		}
@@ -77,10 +77,10 @@ func (w *withdrawals) withdraw(sc *scope, s *session) {
 		sc.release(sub)
 	}
 	for sub, former := range before.subscriptions {
-		former.query, former.view, former.charged = nil, nil, nil
+		former.view, former.charged = nil, nil
 		*sub, s.subscriptions[sub.ID] = former, sub
 	}
 	s.step, s.unmarked, s.mergeFrom, s.mergeWork = delivery.Step{}, before.unmarked, before.mergeFrom, before.mergeWork
 	sc.dismiss(s)
-	sc.carryOverFrom(s, w.at, before.held)
+	sc.carryOverFrom(s, w.at, before.live)
 }

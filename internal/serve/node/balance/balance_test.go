@@ -200,3 +200,24 @@ func TestNobodyIsSentToANodeWithoutKeys(t *testing.T) {
 		t.Error("it got no clients once it had its keys")
 	}
 }
+
+func TestAMigrationThatMakesAllNodesLateLeavesThemReady(t *testing.T) {
+	for name, c := range map[string]struct {
+		migrates, peerIsCalm bool
+		readyFor             time.Duration
+	}{
+		"without one":                {false, false, overloadAfter},
+		"with one":                   {true, false, 30 * time.Second},
+		"beside a node that is calm": {true, true, overloadAfter},
+	} {
+		b := Balancer{History: time.Minute}
+		r := Reading{Fresh: true, Peers: []member.Load{{Known: true, Ready: true, Calm: c.peerIsCalm}}}
+		for !b.Judge(r).Overloaded && r.Now < time.Minute {
+			r.Now += Every
+			r.Lag, r.Rebuilding = 5*time.Second, c.migrates && r.Now < time.Second
+		}
+		if r.Now < c.readyFor || r.Now > c.readyFor+time.Second {
+			t.Errorf("%s, it was ready for %v, want %v", name, r.Now, c.readyFor)
+		}
+	}
+}
