@@ -63,3 +63,18 @@ What is left is the sender itself. It takes half of its core between updates, 60
 
 - A growing transaction asked for a heartbeat at each batch, so a first result could wait 5 ms for the next, just when commits were slowest. It now asks after 3 ms without a commit. Not timed.
 - Decoding two rows makes six allocations and not nine, and reads a field in one step. `BenchmarkDecoder` took 2.2, 1.8 and 1.7 µs against 2.5, 2.3 and 1.8, and for 40,000 rows 26, 17 and 17 ms against 30, 22 and 23.
+
+## Where it stands
+
+**No gain from commit to client is shown, and the targets are not: 12 ms for the large commit, a p50 of 4 ms, and 15 ms for a first result.**
+The one audited run with all of this had none of 142,441 results wrong, and no reset. But its host withheld 1.1 cores, and it does not count: even `sent` had a p50 of 2.7 ms, three times the first run's.
+
+With the update every 3 s on such a host, it took 9 to 11 ms from the start of its batch to the end of `Advance` at best, and over 20 at worst. By arithmetic a quiet host would give about 18 in all:
+5 for the sender, 2.5 for the hold, 1.5 for the fence and 9 for that.
+
+| next | what it might give |
+|---|---|
+| List the image's keys while the transaction is open, and join no ops at its commit. | About 2.5 ms of the 9. |
+| Blocks of 64 kB in place of 256. | Side by side, once, the p90 beside the update was 37 ms against 61. But more transactions would be sent early, and each such commit drops all guesses. |
+| Take a settled glance as a proof of freshness. It shows that the stream has all that was visible. | A first result would need no heartbeat on a busy primary. Its p99 is still that of the stream. |
+| Find why the commits behind one large update in ten were read on time, and then waited 60 ms in the fence. | A guess is a look after autovacuum's `ANALYZE`. |
