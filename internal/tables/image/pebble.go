@@ -56,6 +56,9 @@ type database struct {
 	reading  sstable.ReaderOptions
 	// openCache lets the cache grow past minCacheBytes, which is of no use while all tables are in memory.
 	openCache func()
+	// Closing db waits for its merges. So it is left to a later call if the log may wait for a read meanwhile.
+	readByKey atomic.Bool
+	merging   atomic.Int32
 	// stagings numbers the writes and the transfers.
 	stagings atomic.Int64
 
@@ -106,6 +109,8 @@ func (d *database) configure() {
 	o.Experimental.ReadSamplingMultiplier = -1
 	o.Experimental.TombstoneDenseCompactionThreshold = -1 // Tables that are queues would be merged again and again.
 	o.EventListener = &pebble.EventListener{
+		CompactionBegin: func(pebble.CompactionInfo) { d.merging.Add(1) },
+		CompactionEnd:   func(pebble.CompactionInfo) { d.merging.Add(-1) },
 		BackgroundError: func(err error) { _ = d.files.explain(err) },
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.files.explain(info.Details) },
 	}
@@ -152,7 +157,7 @@ func (d *database) leave() {
 			_ = d.db.Close() // It has nothing to save.
 		}
 		d.options.Cache.Unref()
-	case d.users == 1 && d.mustReopen && d.Err() == nil:
+	case d.users == 1 && d.mustReopen && d.Err() == nil && (!d.readByKey.Load() || d.merging.Load() == 0):
 		d.mustReopen = false
 		_ = d.files.explain(d.reopen()) // Err reports it.
 	}
@@ -208,6 +213,7 @@ func (d *database) ScanBackward(span Span, yield func(key, value []byte) error) 
 func (d *database) Get(keys []string, yield func(i int, value []byte)) error {
 	return d.use(func() error {
 		d.openCache()
+		d.readByKey.Store(true)
 		entries, err := d.db.NewIter(nil)
 		if err != nil {
 			return d.files.explain(err)
