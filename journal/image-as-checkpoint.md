@@ -1,6 +1,6 @@
 # The image as the checkpoint
 
-This is the first of five steps toward tables that are larger than memory. All tables are still whole in memory.
+This is the first of five steps toward tables that are larger than memory. [The next ones](partial-tables.md) let tables leave memory, and gave peers files.
 
 ## The problem
 

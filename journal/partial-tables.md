@@ -36,8 +36,65 @@ Other inserts trust the database, so a log that inserts a key twice is not notic
 
 **Pebble's overlapping files are the runs of the merge sort.** A first copy stops its merges, ingests sorted runs, and then replaces each table and index by one scan of itself. That needs no format for spilled runs.
 
+**A peer gets the files.** Entries ran at the pace of Pebble's file writer. `DB.Checkpoint` writes to a directory that is only in memory, whose links are open files. The sender checks every block. A transfer still cannot resume.
+
+**Whole tables have no cap of 2 GiB,** which the plan had for the sake of restarts. A database that fits should not meet the disk at all.
+
+## Measured
+
+Whole tables, before and after: the store's benchmarks on 10 million jobs, three times, side by side on four cores each of a busy machine.
+
+| | Before | After |
+|---|---|---|
+| Read by a cached key; by any key, µs | 0.29–0.39; 2.0–2.8 | 0.28–0.37; 1.9–2.8 |
+| Top 10, µs | 5.3–7.9 | 3.9–8.4 |
+| A commit in a prefetched batch, µs | 5.3–7.0 | 5.5–5.8 |
+| One row and both indexes, µs | 15.1–16.3 | 17.0–19.8 |
+| 40,000 rows, ms | 27–31 | 26–29 |
+
+The fourth line looked like a cost, so it ran six more times each with a fixed count: the medians were 16.6 and 16.9.
+
+`BenchmarkLargeTable`, once: 50 million jobs with three indexes, 1,365 MiB, four cores, and its files dropped from the page cache after the transfer. Queries had more helpers for their reads then.
+
+| | |
+|---|---|
+| First copy, without a database | 75 s, and 223 CPU seconds |
+| Disk | 67 bytes a row |
+| Transfer, without a network | 8.2 s |
+| Opening, before any log | 0.33 s |
+| Top 50: cold p50, p99; hot p50 | 2.9, 4.4 ms; 6 µs |
+| Update of one row: cold p50, p99; hot p50 | 0.11, 0.32 ms; 3 µs |
+| 40,000 scattered rows: cold; hot | 0.8 s; 41 ms |
+
+In proportion, a billion rows would take 67 GB, 25 minutes to copy, 3 minutes to transfer and 7 s to open. That is an estimate from one size.
+
+The outside recorder of promises held through 38 faults on three nodes with `--max-tables-mib 1`, 64 clients and 100 transactions a second. It does not report reads of the disk.
+
+### Under the whole load, it fell over
+
+`archive` with `history`, cut to 10 million rows, ran on PostgreSQL 18 at 20,000 transactions a second, with one node of four cores and 4 GiB.
+
+1. With 400 MiB for tables, changed rows alone filled the room. The hand raced round in vain for 0.28 core on the log's goroutine, no read could bring a row in, and each page started eight goroutines. Delays were seconds. Now laps are bounded in time, reads have an allowance of their own, and helpers are shared.
+2. With the default, p50 was about 10 ms until the cache of rows had filled. The live heap then reached 3.0 GiB, the collector ran without a break, and the node never caught up. Rows that come and go take about half as much again as their estimate, and Pebble's cache is outside the heap. Now partial tables get half the room, and that cache is half the size.
+
+## What can hold up the log
+
+While all tables are whole, the applier never calls the image. `Save` takes the writer's lock only for work in memory, and the changelog shares no lock with Pebble, so neither its syncs nor a stall of its writes can block them. Three ties remain: the file system's own journal, the bound on the log if saves stop, and the watch for stalled calls, which does not tell the image's from the log's.
+
+With partial tables the applier waits for cold rows. `Reclaim` reopens the database under a lock that reads need, and closing waits for merges, so that is now put off while one runs.
+
+## Not done
+
+- Huge transactions, later copies of a table, a new key and a first clash are not within the budget. They need saves between slices, with their progress in the record.
+- Tables without a key are always whole. A large table's deleted rows leave the disk only when merged.
+- The tables and the cache are not yet in `memory.Node`.
+- One table is copied over one connection, and no time left is shown.
+- Equal fetches are not shared, and the ranges of one read wait one after another.
+- Merges are not paced, and took 0.23 core under that load.
+
 ## Wrong guesses
 
+- The model tests passed at once, and three of eight planted faults survived them: under a tiny budget nothing was installed, so nothing was covered. They now force rows in and out.
 - An installed version was to begin where its eviction ended. But `farAfter` tells a reused version by its later beginning, so it must begin at 0.
 - Each read was to pin the horizon. Reads that overlap would then hold it for ever. They pin where it would be without them.
 - Saves fitted rows to their own catalog. A reader at an earlier position cannot use those, so a partial table's rows go to disk as they are stored, and a pass takes dropped columns out later.

@@ -18,7 +18,7 @@ import (
 const pastShare = 4
 
 // By default the tables may take one part in tablesShare, and the cache of their image one in cacheShare.
-const tablesShare, cacheShare = 3, 16
+const tablesShare, cacheShare = 3, 32
 
 func (c *Config) cacheBytes() int64 { return min(MemoryLimit()/cacheShare, c.MaxTablesBytes) }
 

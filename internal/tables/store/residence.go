@@ -21,7 +21,8 @@ const (
 )
 
 // residence keeps what the tables hold in memory within Options.MaxBytes. The smallest tables are whole, in up to three
-// quarters of it. Partial ones share the rest, and evict from three quarters of that on, because an evicted row's memory
+// quarters of it. Partial ones share half of the rest, or a quarter, since rows that come and go leave holes in slabs and
+// leaves. They evict from three quarters of that on, because an evicted row's memory
 // returns only when the horizon has passed.
 type residence struct {
 	maxBytes int64
@@ -74,7 +75,7 @@ func (s *Store) weigh(current *schema, ops int) {
 		}
 		r.leavingBytes -= left.bytes
 	}
-	room := max(r.maxBytes-whole, r.maxBytes/4)
+	room := max((r.maxBytes-whole)/2, r.maxBytes/4)
 	if period := s.history.elapsed / max(s.history.retainMicros, time.Second.Microseconds()); period != r.period {
 		r.period, r.readBytes = period, 0
 	}
