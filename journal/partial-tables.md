@@ -66,6 +66,8 @@ The fourth line looked like a cost, so it ran six more times each with a fixed c
 | Update of one row: cold p50, p99; hot p50 | 0.11, 0.32 ms; 3 µs |
 | 40,000 scattered rows: cold; hot | 0.8 s; 41 ms |
 
+On a node, a new index on 8 million rows took 29 s at a third of a core.
+
 In proportion, a billion rows would take 67 GB, 25 minutes to copy, 3 minutes to transfer and 7 s to open. That is an estimate from one size.
 
 The outside recorder of promises held through 38 faults on three nodes with `--max-tables-mib 1`, 64 clients and 100 transactions a second. It does not report reads of the disk.
