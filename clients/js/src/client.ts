@@ -3,6 +3,7 @@ import { badToken, closedError, type FanlightError } from "./errors.js";
 import type { ClientEvent } from "./events.js";
 import type { OfflineStorage } from "./keeper.js";
 import { Listeners } from "./listeners.js";
+import { type Mutation, Overlay, type Patch, unsettled } from "./optimistic.js";
 import { formatPosition, type Position, parsePosition } from "./position.js";
 import { type Compiled, compile, type Query, type RowOf, type RowOptions } from "./query.js";
 import { awaitPosition } from "./requests.js";
@@ -104,7 +105,9 @@ export class Client {
 
   /** Starts a subscription. Its first result, or the database's error, arrives later. */
   subscribe<Q extends Query>(query: Q, options: SubscribeOptions = {}): Subscription<RowOf<Q>> {
-    return this.open(compile(query, this.results.options), options) as Subscription<RowOf<Q>>;
+    const subscription = this.open(compile(query, this.results.options), options);
+    subscription.overlay = new Overlay(subscription.query);
+    return subscription as Subscription<RowOf<Q>>;
   }
 
   /** @internal */
@@ -148,6 +151,34 @@ export class Client {
       this.waiters.add(waiter);
       this.connection.send(awaitPosition(waiter.position));
     });
+  }
+
+  /**
+   * Shows a write at once, and resolves when the real rows have taken its place. If `run` fails, the patches
+   * are taken back, and it rejects with that error.
+   */
+  async mutate({ optimistic, run }: Mutation): Promise<void> {
+    const { results } = this;
+    const write: Patch["write"] = {};
+    const patches: Patch[] = [];
+    const add = (exact: boolean) => (query: Query, change: unknown) => {
+      const { sql, params } = compile(query, results.options);
+      patches.push({
+        sql,
+        params: exact ? JSON.stringify(params) : undefined,
+        change: change as Patch["change"],
+        write,
+      });
+    };
+    optimistic?.({ patch: add(true), patchAll: add(false) });
+    results.setPatches([...results.patches, ...patches]);
+    try {
+      await this.waitFor(await run());
+      write.outcome = "arrived";
+    } finally {
+      write.outcome ??= "failed";
+      results.setPatches(unsettled(results.patches));
+    }
   }
 
   /**

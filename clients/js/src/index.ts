@@ -1,6 +1,7 @@
 export { type Client, type ClientOptions, createClient, type SubscribeOptions } from "./client.js";
 export { FanlightError } from "./errors.js";
 export type { ClientEvent } from "./events.js";
+export type { Mutation, Patcher, RowPatch } from "./optimistic.js";
 export type { Position } from "./position.js";
 export type { Query, RowOf } from "./query.js";
 export type { Column } from "./records.js";

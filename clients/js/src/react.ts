@@ -17,6 +17,7 @@ import type { Client, SubscribeOptions } from "./client.js";
 import { differs } from "./differs.js";
 import { remake, type Values } from "./drizzle.js";
 import { asError } from "./errors.js";
+import { Overlay } from "./optimistic.js";
 import { type Page, Pages, type PagesResult } from "./pages.js";
 import type { Compiled, Query, RowOf } from "./query.js";
 import { loading, type Result } from "./subscription.js";
@@ -89,7 +90,7 @@ interface Last<R> {
 
 /** Rows are kept only across a change of the query, and never for a user who may not see them. */
 function usePrevious<R extends Result<unknown>>(views: Views, key: string, result: R, keep: boolean | undefined): R {
-  const era = useStore(views.watchEra, () => (keep ? views.era : 0));
+  const era = useStore(views.watchShared, () => (keep ? views.era : 0));
   const last = useRef<Last<R>>(undefined);
   const { current } = last;
   const holds = keep && current?.views === views && current.era === era && (current.left || current.key !== key);
@@ -120,6 +121,14 @@ function useOwnRows<R extends Result<unknown>>(result: R, { maker, key }: Partia
   }, [result, own]);
 }
 
+/** Converts a result's rows, and lays the writes that are under way over them. */
+function useShown<R extends Result<unknown>>(views: Views, shared: R, query: Compiled | undefined): R {
+  const result = useOwnRows(shared, query);
+  // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
+  const overlay = useMemo(() => query && new Overlay(query), [views, query?.key]);
+  return useStore(views.watchShared, () => overlay?.show(result, views.patches) ?? result);
+}
+
 /**
  * Keeps a query's result current. The query may be built anew in each render: it is subscribed to
  * again only when its text or its parameters differ. Without a query, the result stays `loading`.
@@ -145,7 +154,9 @@ export function useLiveQuery<Q extends Query>(
     [views, key],
   );
   const result = useStore(watch, read, () => loading);
-  return usePrevious(views, key, useOwnRows(result, compiled), compiled && options.keepPrevious) as Result<RowOf<Q>>;
+  return usePrevious(views, key, useShown(views, result, compiled), compiled && options.keepPrevious) as Result<
+    RowOf<Q>
+  >;
 }
 
 /**
@@ -173,7 +184,8 @@ export function useLivePages<Row>(
   return usePrevious(
     views,
     `${size} ${key}`,
-    useOwnRows(
+    useShown(
+      views,
       useStore(pages.watch, () => pages.result),
       first,
     ),

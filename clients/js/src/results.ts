@@ -2,6 +2,7 @@ import { FanlightError, Violation } from "./errors.js";
 import type { ClientEvent } from "./events.js";
 import { Freshness } from "./freshness.js";
 import type { Keeper } from "./keeper.js";
+import type { Patch } from "./optimistic.js";
 import { formatPosition } from "./position.js";
 import type { RowOptions } from "./query.js";
 import { type Item, nowhere, type Place, type Progress, type Step } from "./records.js";
@@ -29,6 +30,9 @@ export class Results implements Registry {
   keeper: Keeper | undefined;
   /** Hears that rows which are no longer kept current may be another user's, or another history's. */
   onOutdated: (() => void) | undefined;
+  /** @internal Those of the writes under way, oldest first. */
+  patches: readonly Patch[] = [];
+  onPatched: (() => void) | undefined;
   /** When the first attempt failed, unless a node has served the client since. */
   private failingSince: number | undefined;
 
@@ -63,6 +67,15 @@ export class Results implements Registry {
 
   notifyAll(): void {
     for (const subscription of this.all) subscription.notify();
+  }
+
+  /** @internal */
+  setPatches(patches: readonly Patch[]): void {
+    this.patches = patches;
+    // A patch must meet the rows from before its write, also where nobody listens.
+    for (const subscription of this.all) void subscription.result;
+    this.notifyAll();
+    this.onPatched?.();
   }
 
   /** Hears why a connection or an attempt ended. A wrong URL would otherwise look like a slow query for ever. */
@@ -103,7 +116,9 @@ export class Results implements Registry {
     this.place = { history: record.history, position: record.position, commitMicros: record.commitMicros };
     const changes = items.flatMap((item) => this.byID.get(item.id)?.apply(item, before.position) ?? []);
     this.keeper?.advanced(record);
-    if (record.history !== before.history || changes.some(({ reason }) => reason === "claims")) this.onOutdated?.();
+    const otherClaims = changes.some(({ reason }) => reason === "claims");
+    if (otherClaims) this.patches = [];
+    if (record.history !== before.history || otherClaims) this.onOutdated?.();
     if (record.kind === "step" && changes.length > 0) {
       this.announce(changes, record);
     } else if (record.position !== before.position || record.history !== before.history) {

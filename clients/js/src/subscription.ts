@@ -1,6 +1,7 @@
 import { asError, closedError } from "./errors.js";
 import type { Keeper } from "./keeper.js";
 import { Listeners } from "./listeners.js";
+import type { Overlay, Patch } from "./optimistic.js";
 import { formatPosition, type Position } from "./position.js";
 import type { Compiled, RowOptions } from "./query.js";
 import type { Column, Item, Place } from "./records.js";
@@ -57,6 +58,7 @@ export interface Registry {
   readonly pending: Result<never>;
   readonly options: RowOptions;
   readonly keeper: Keeper | undefined;
+  readonly patches: readonly Patch[];
   /** Asks for a first result, under a new id. */
   request(subscription: LiveQuery): void;
   /** Forgets a subscription, and tells the node. */
@@ -71,6 +73,8 @@ export class LiveQuery implements Subscription<unknown> {
   retry: Timer | undefined;
   /** Hears of each change without a result being made, which would copy the rows. */
   onTouch: (() => void) | undefined;
+  /** A hook's subscription has none, since the hook patches rows once it has converted them. */
+  overlay: Overlay | undefined;
   private error: Error | undefined;
   /** Set while the rows stand still, because a stale item has named them. */
   private frozenAt: bigint | undefined;
@@ -88,6 +92,10 @@ export class LiveQuery implements Subscription<unknown> {
   ) {}
 
   get result(): Result<unknown> {
+    return this.overlay?.show(this.real, this.registry.patches) ?? this.real;
+  }
+
+  private get real(): Result<unknown> {
     const { error, held } = this;
     if (error) {
       this.cached ??= { ...loading, state: "error", error };

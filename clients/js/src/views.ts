@@ -1,6 +1,7 @@
 import type { Client, SubscribeOptions } from "./client.js";
 import { type FanlightError, overLimit } from "./errors.js";
 import { Listeners } from "./listeners.js";
+import type { Patch } from "./optimistic.js";
 import { type Compiled, compile, type Query } from "./query.js";
 import { loading, type Result, type Subscription } from "./subscription.js";
 import { clearTimer, isHidden, setTimer, type Timer } from "./time.js";
@@ -46,6 +47,8 @@ export class Views {
   #started = -Infinity;
   /** Rises, together with the results, whenever rows from before may be another user's or another history's. */
   era = 0;
+  /** @internal They are published with the results, so that none goes before its write is on show. */
+  patches: readonly Patch[] = [];
   #outdated = false;
   readonly #listeners = new Listeners<void>();
 
@@ -53,13 +56,15 @@ export class Views {
     // Code that waited for its write expects to see it.
     // A mark has no time to spare for a rest either.
     client.onEvent(({ kind }) => (kind === "reached" || kind === "stale") && this.#publish());
+    client.results.onPatched = () => this.#publish();
     client.results.onOutdated = () => {
       this.#outdated = true;
       this.#plan();
     };
   }
 
-  readonly watchEra = (changed: () => void): (() => void) => this.#listeners.add(changed);
+  /** Hears of a change of `era` or `patches`. */
+  readonly watchShared = (changed: () => void): (() => void) => this.#listeners.add(changed);
 
   compile(query: Query): Compiled {
     return compile(query, this.client.results.options, true);
@@ -185,7 +190,9 @@ export class Views {
     const outdated = this.#outdated;
     this.#outdated = false;
     if (outdated) this.era++;
+    const { patches } = this;
+    this.patches = this.client.results.patches;
     for (const view of changed) view.listeners.emit();
-    if (outdated) this.#listeners.emit();
+    if (outdated || patches !== this.patches) this.#listeners.emit();
   }
 }

@@ -4,9 +4,11 @@ import { resolve } from "node:path";
 import { pathToFileURL } from "node:url";
 import { buildSync } from "esbuild";
 
+const files = ["react", "conversions", "mutate"];
 const outfile = resolve("dist/older-react.js");
 buildSync({
-  entryPoints: ["dist/test/react.test.js"],
+  stdin: { contents: files.map((name) => `import "./${name}.test.js";`).join(""), resolveDir: "dist/test" },
+  ignoreAnnotations: true,
   outfile,
   bundle: true,
   platform: "node",

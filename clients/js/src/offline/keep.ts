@@ -121,6 +121,7 @@ export class ResultKeeper implements Keeper {
     const wanted = ownerOf(this.connection.tokens.token);
     if (!this.#started || wanted === this.#wanted) return;
     this.#saver.flush();
+    if (this.#wanted && this.results.patches.length > 0) this.results.setPatches([]);
     this.#wanted = wanted;
     for (const key of this.#kept.keys()) this.#discard(key);
     if (!this.results.place.history) {

@@ -1,0 +1,125 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { sql as expression } from "drizzle-orm";
+import { integer, pgTable, QueryBuilder } from "drizzle-orm/pg-core";
+import { type Client, type Mutation, sql } from "../src/index.js";
+import { type Page, useLivePages, useLiveQuery } from "../src/react.js";
+import { end, fakeWorld, insert, move, reset } from "./fake.js";
+import { type Job, mount, twoLists } from "./page.js";
+
+const list = (status: string) => sql<Job>`SELECT id, title FROM jobs WHERE status = ${status}`;
+
+/** Starts a write whose answer the test gives. */
+function begin(client: Client, optimistic: Mutation["optimistic"]) {
+  let answer!: (position: string | Promise<string>) => void;
+  const done = client.mutate({ optimistic, run: () => new Promise((resolve) => (answer = resolve)) });
+  const fail = () => {
+    answer(Promise.reject(new Error("denied")));
+    return assert.rejects(done, /denied/);
+  };
+  return { done, answer, fail };
+}
+
+async function tally(t: TestContext) {
+  const world = fakeWorld(t);
+  const client = world.client();
+  const subscription = client.subscribe(list("open"));
+  const node = await world.connect();
+  node.step(reset(1, ["1", "I"]));
+  const seen: string[] = [];
+  subscription.onChange(({ rows, state }) => {
+    const text = rows[0]?.title ?? state;
+    if (text !== seen.at(-1)) seen.push(text);
+  });
+  const addOne = () =>
+    begin(client, ({ patch }) => patch(list("open"), (_, [row]) => [{ id: 1n, title: `${row!.title}I` }]));
+  const heartbeat = async () => {
+    await world.pass(10);
+    node.step();
+    await world.pass(10);
+  };
+  return { client, node, seen, addOne, heartbeat };
+}
+
+test("a write shows in all hooks in one render, under others' commits, and settles with no flicker", async (t) => {
+  const { world, client, app, node, open, done } = await twoLists(t);
+  const write = begin(client, ({ patch }) => {
+    patch(list("open"), (rows) => rows.map((job) => (job.id === 1n ? { ...job, title: "A" } : job)));
+    patch(list("done"), (rows) => [{ id: 3n, title: "c" }, ...rows.filter(({ id }) => id !== 3n)]);
+  });
+  await world.pass(20);
+  node.step(move(open, 1, 1, "B"));
+  await world.pass(40);
+  write.answer("0/3");
+  await world.pass(1);
+  node.step(move(open, 0, 0, "A"), insert(done, 0, ["3", "c"]));
+  await write.done;
+  node.step(move(open, 0, 0, "z"));
+  await world.pass(40);
+  const changes = app.commits.filter((text, i) => text !== app.commits[i - 1]);
+  assert.deepEqual(changes, ["live[Ab]live[c]", "live[AB]live[c]", "live[zB]live[c]"]);
+});
+
+test("overlapping writes count once, though their commits come first and their answers out of order", async (t) => {
+  const { node, seen, addOne, heartbeat } = await tally(t);
+  const [first, second] = [addOne(), addOne()];
+  node.step(move(1, 0, 0, "II"));
+  node.step(move(1, 0, 0, "III"));
+  for (const write of [second, first]) {
+    write.answer("0/3");
+    await heartbeat();
+    await write.done;
+  }
+  node.step(move(1, 0, 0, "X"));
+  assert.deepEqual(seen, ["II", "III", "X"]);
+});
+
+test("a failed write is taken back, also from under a later one", async (t) => {
+  const { seen, addOne } = await tally(t);
+  for (const write of [addOne(), addOne()]) await write.fail();
+  assert.deepEqual(seen, ["II", "III", "II", "I"]);
+});
+
+test("a patch that throws is an error while it lasts, and no patch outlives its rows", async (t) => {
+  const { client, node, seen, addOne } = await tally(t);
+  await begin(client, ({ patch }) => patch(list("open"), () => assert.fail())).fail();
+  addOne();
+  node.step(end(1, "42501"));
+  assert.deepEqual(seen, ["error", "I", "II", "error"]);
+});
+
+test("other claims drop the patches", async (t) => {
+  const { node, seen, addOne } = await tally(t);
+  addOne();
+  node.step((out) => out.byte(2).uint(1).string("claims").string("cursor").uint(0).uint(0));
+  assert.deepEqual(seen, ["II", "live"]);
+});
+
+test("patchAll reaches each query of a text, and gives its parameters", async (t) => {
+  const { world, client, app } = await twoLists(t);
+  begin(client, ({ patchAll }) => patchAll(list(""), (_rows, _before, [status]) => [{ id: 1n, title: status! }]));
+  await world.pass(1);
+  assert.deepEqual(app.commits, ["live[open]live[done]"]);
+});
+
+test("patches meet Drizzle's converted rows, and an endless list whole", async (t) => {
+  const jobs = pgTable("jobs", { id: integer() });
+  const title = expression`title`.mapWith((text: string) => text.toUpperCase());
+  const loud = new QueryBuilder().select({ id: jobs.id, title }).from(jobs);
+  const page = ({ after, through, limit }: Partial<Page<Job>>) =>
+    sql<Job>`SELECT ${after?.id ?? null}, ${through?.id ?? null}, ${limit}`;
+  const Both = () => [...useLiveQuery(loud).rows, ...useLivePages<Job>(page).rows].map((job) => job.title).join();
+  const world = fakeWorld(t);
+  const client = world.client();
+  const app = mount(t, client);
+  app.render(<Both />);
+  const node = await world.connect();
+  node.step(...node.ids.map((id) => reset(id, ["1", "a"])));
+  await world.pass(20);
+  begin(client, ({ patch }) => {
+    patch(loud, (rows) => rows.map((job) => ({ ...job, title: `${job.title}!` })));
+    patch(page({ limit: 50 }), (rows) => [...rows, { id: 2n, title: "b" }]);
+  });
+  await world.pass(1);
+  assert.equal(app.page.textContent, "A!,a,b");
+});
