@@ -77,7 +77,8 @@ type Client struct {
 	waiters       []waiter
 	askingAgain   bool
 	tokens        tokens
-	link          *link // nil unless a hello has been sent on an open connection
+	link          *link            // nil unless a hello has been sent on an open connection
+	feeds         map[*Client]bool // the connections of Changes
 	offline       bool
 	err           error // why the client has ended
 
@@ -93,7 +94,10 @@ type Client struct {
 }
 
 // New starts a client, which connects in the background. It fails only if config is not valid.
-func New(config Config) (*Client, error) {
+func New(config Config) (*Client, error) { return start(config, func(*Client) {}) }
+
+// start calls prepare before the client's goroutine runs.
+func start(config Config, prepare func(*Client)) (*Client, error) {
 	nodes, err := newNodes(config.URLs)
 	if err != nil {
 		return nil, err
@@ -110,8 +114,10 @@ func New(config Config) (*Client, error) {
 		wake:          make(chan struct{}, 1),
 		nodes:         nodes,
 		subscriptions: map[uint32]*Subscription{},
+		feeds:         map[*Client]bool{},
 		tokens:        tokens{current: config.Token, setAt: time.Now()},
 	}
+	prepare(c)
 	go c.run(ctx)
 	return c, nil
 }
@@ -158,6 +164,9 @@ func (c *Client) setOffline(offline bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.offline = offline
+	for feed := range c.feeds {
+		feed.setOffline(offline)
+	}
 	if offline && c.link != nil {
 		_ = c.link.drop(errOffline)
 	}

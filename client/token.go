@@ -44,6 +44,9 @@ func (c *Client) SetToken(token string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.setToken(token)
+	for feed := range c.feeds {
+		feed.SetToken(token)
+	}
 }
 
 // setToken needs mu.

@@ -154,4 +154,6 @@ type Change struct {
 	Columns  []Column
 	Rows     []Row
 	Err      *Error
+
+	edits []protocol.Edit
 }

@@ -11,7 +11,7 @@ export class HeldRows {
   readonly columns: readonly Column[];
   cursor: Uint8Array;
   readonly cells: Cell[][];
-  private readonly rows: unknown[];
+  readonly rows: unknown[];
   /** The application's copy of `rows`. Edits go by place, so they must not meet an array that it may have sorted. */
   private shared: unknown[] | undefined;
 

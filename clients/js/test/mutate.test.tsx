@@ -25,7 +25,7 @@ async function tally(t: TestContext) {
   const client = world.client();
   const subscription = client.subscribe(list("open"));
   const node = await world.connect();
-  node.step(reset(1, ["1", "I"]));
+  node.step(reset(node.ids[0]!, ["1", "I"]));
   const seen: string[] = [];
   subscription.onChange(({ rows, state }) => {
     const text = rows[0]?.title ?? state;
@@ -63,14 +63,14 @@ test("a write shows in all hooks in one render, under others' commits, and settl
 test("overlapping writes count once, though their commits come first and their answers out of order", async (t) => {
   const { node, seen, addOne, heartbeat } = await tally(t);
   const [first, second] = [addOne(), addOne()];
-  node.step(move(1, 0, 0, "II"));
-  node.step(move(1, 0, 0, "III"));
+  node.step(move(node.ids[0]!, 0, 0, "II"));
+  node.step(move(node.ids[0]!, 0, 0, "III"));
   for (const write of [second, first]) {
     write.answer("0/3");
     await heartbeat();
     await write.done;
   }
-  node.step(move(1, 0, 0, "X"));
+  node.step(move(node.ids[0]!, 0, 0, "X"));
   assert.deepEqual(seen, ["II", "III", "X"]);
 });
 
@@ -84,14 +84,14 @@ test("a patch that throws is an error while it lasts, and no patch outlives its 
   const { client, node, seen, addOne } = await tally(t);
   await begin(client, ({ patch }) => patch(list("open"), () => assert.fail())).fail();
   addOne();
-  node.step(end(1, "42501"));
+  node.step(end(node.ids[0]!, "42501"));
   assert.deepEqual(seen, ["error", "I", "II", "error"]);
 });
 
 test("other claims drop the patches", async (t) => {
   const { node, seen, addOne } = await tally(t);
   addOne();
-  node.step((out) => out.byte(2).uint(1).string("claims").string("cursor").uint(0).uint(0));
+  node.step((out) => out.byte(2).uint(node.ids[0]!).string("claims").string("cursor").uint(0).uint(0));
   assert.deepEqual(seen, ["II", "live"]);
 });
 
@@ -102,13 +102,14 @@ test("patchAll reaches each query of a text, and gives its parameters", async (t
   assert.deepEqual(app.commits, ["live[open]live[done]"]);
 });
 
-test("patches meet Drizzle's converted rows, and an endless list whole", async (t) => {
   const jobs = pgTable("jobs", { id: integer() });
   const title = expression`title`.mapWith((text: string) => text.toUpperCase());
   const loud = new QueryBuilder().select({ id: jobs.id, title }).from(jobs);
   const page = ({ after, through, limit }: Partial<Page<Job>>) =>
     sql<Job>`SELECT ${after?.id ?? null}, ${through?.id ?? null}, ${limit}`;
   const Both = () => [...useLiveQuery(loud).rows, ...useLivePages<Job>(page).rows].map((job) => job.title).join();
+
+test("patches meet Drizzle's converted rows, and an endless list whole", async (t) => {
   const world = fakeWorld(t);
   const client = world.client();
   const app = mount(t, client);

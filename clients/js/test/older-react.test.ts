@@ -4,7 +4,7 @@ import { resolve } from "node:path";
 import { pathToFileURL } from "node:url";
 import { buildSync } from "esbuild";
 
-const files = ["react", "conversions", "mutate"];
+const files = ["react", "conversions", "mutate", "preloaded"];
 const outfile = resolve("dist/older-react.js");
 buildSync({
   stdin: { contents: files.map((name) => `import "./${name}.test.js";`).join(""), resolveDir: "dist/test" },

@@ -108,10 +108,14 @@ func (n *node) serveExplain(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, http.StatusOK, explanation)
 }
 
-func writeJSON(w http.ResponseWriter, code int, body any) {
+func setJSONHeaders(w http.ResponseWriter) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
+}
+
+func writeJSON(w http.ResponseWriter, code int, body any) {
+	setJSONHeaders(w)
 	w.WriteHeader(code)
 	_ = json.NewEncoder(w).Encode(body) // It fails only if the caller has gone.
 }

@@ -25,10 +25,23 @@ var (
 )
 
 // serveEvents streams one query's results as server-sent events, for trying a query with curl.
-//
-// It is an ordinary client of this node's own gateway. That costs two more sockets and a copy of the
-// result, and leaves tokens, quotas, limits and staleness with the one implementation that they have.
 func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
+	var query client.Query
+	read := func(config *client.Config) (err error) {
+		config.Merge, query, err = readSubscription(r)
+		return err
+	}
+	n.serveAsClient(w, r, read, func(config client.Config, memory *streamMemory, expires time.Time) {
+		stream := &eventStream{response: w, lines: watch.NewJSON(w), memory: memory, expires: expires}
+		_ = watch.Run(r.Context(), config, query, stream) // The stream has had any error.
+	})
+}
+
+// serveAsClient checks a request's token, has its body read, and has it answered by a client that connects once.
+//
+// That is an ordinary client of this node's own gateway. That costs two more sockets and a copy of the
+// result, and leaves tokens, quotas, limits and staleness with the one implementation that they have.
+func (n *node) serveAsClient(w http.ResponseWriter, r *http.Request, read func(*client.Config) error, answer func(config client.Config, memory *streamMemory, expires time.Time)) {
 	front := gateway.Serving(r.Context())
 	memory := &streamMemory{budget: front.PlainMemory()}
 	defer memory.release()
@@ -36,11 +49,10 @@ func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
 		io.Reader
 		io.Closer
 	}{memory.meter(r.Body), r.Body}
-	var config client.Config
-	var query client.Query
 	token, expires, err := n.readToken(r)
+	config := client.Config{URLs: []string{"ws://" + n.clientAddress}, Token: token}
 	if err == nil {
-		config, query, err = n.readSubscription(r, token)
+		err = read(&config)
 	}
 	if memory.exhausted() {
 		err = sqlerr.New(sqlerr.Code(errNoStreamMemory.Code), "%s", errNoStreamMemory.Message)
@@ -70,7 +82,7 @@ func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
 		}
 		return meteredConn{conn, memory, memory.meter(conn)}, nil
 	}
-	_ = watch.Run(r.Context(), config, query, &eventStream{response: w, lines: watch.NewJSON(w), memory: memory, expires: expires}) // The stream has had any error.
+	answer(config, memory, expires)
 }
 
 // readToken checks the token before the gateway does, since a stranger must not make the node hold a form of megabytes.
@@ -84,12 +96,11 @@ func (n *node) readToken(r *http.Request) (token string, expires time.Time, err 
 	return token, grant.Expires, err
 }
 
-func (n *node) readSubscription(r *http.Request, token string) (config client.Config, query client.Query, err error) {
+func readSubscription(r *http.Request) (merge bool, query client.Query, err error) {
 	bad := func(format string, args ...any) error { return sqlerr.New(sqlerr.ProtocolViolation, format, args...) }
 	if err := r.ParseForm(); err != nil {
-		return config, query, bad("%v: encode each value, as curl's --data-urlencode does", err)
+		return merge, query, bad("%v: encode each value, as curl's --data-urlencode does", err)
 	}
-	config = client.Config{URLs: []string{"ws://" + n.clientAddress}, Token: token}
 	for name, values := range r.Form {
 		switch name {
 		case "sql":
@@ -100,21 +111,21 @@ func (n *node) readSubscription(r *http.Request, token string) (config client.Co
 			}
 		case "after":
 			if err := query.After.UnmarshalText([]byte(values[0])); err != nil {
-				return config, query, bad("after: %v", err)
+				return merge, query, bad("after: %v", err)
 			}
 		// It is off unless the URL asks. client.Config.Merge has what it gains and when to ask, from journal/merge.md.
 		case "merge":
-			if config.Merge, err = strconv.ParseBool(values[0]); err != nil {
-				return config, query, bad("merge is %q, and must be true or false", values[0])
+			if merge, err = strconv.ParseBool(values[0]); err != nil {
+				return merge, query, bad("merge is %q, and must be true or false", values[0])
 			}
 		default:
-			return config, query, bad("%q is none of sql, param, after and merge", name)
+			return merge, query, bad("%q is none of sql, param, after and merge", name)
 		}
 	}
 	if len(r.Form["sql"]) != 1 {
-		return config, query, bad("give one query, as sql")
+		return merge, query, bad("give one query, as sql")
 	}
-	return config, query, nil
+	return merge, query, nil
 }
 
 // eventStream holds its headers back until the first event, so that an error gets its HTTP status.

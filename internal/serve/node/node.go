@@ -177,6 +177,7 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener, metrics 
 	plain := n.healthChecks()
 	plain.HandleFunc("GET /live", n.serveEvents)
 	plain.HandleFunc("POST /live", n.serveEvents)
+	plain.HandleFunc("POST /query", n.serveQuery)
 	plain.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Upgrade", "websocket")
 		http.Error(w, "this is a Fanlight node's address for clients, not its dashboard. It wants a WebSocket, so a proxy must pass on the headers Upgrade and Connection", http.StatusUpgradeRequired)

@@ -55,7 +55,7 @@ func (v jsonView) Show(event *Event) error {
 			if i > 0 {
 				piece.WriteByte(',')
 			}
-			if err := encoder.Encode(nullable(row)); err != nil {
+			if err := encoder.Encode(Nullable(row)); err != nil {
 				return err
 			}
 			if piece.Truncate(piece.Len() - len("\n")); piece.Len() >= pieceBytes {
@@ -78,7 +78,8 @@ func columnNames(columns []client.Column) []string {
 	return names
 }
 
-func nullable(row client.Row) []*string {
+// Nullable gives a row as JSON has it.
+func Nullable(row client.Row) []*string {
 	out := make([]*string, len(row))
 	for i := range row {
 		if !row[i].Null {

@@ -1,0 +1,80 @@
+"use client";
+
+import { useEffect, useMemo, useSyncExternalStore } from "react";
+import type { Client } from "./client.js";
+import { Listeners } from "./listeners.js";
+import { compile, type Query, type RowOf } from "./query.js";
+import { type KeepOptions, useClient, useLiveQuery } from "./react.js";
+import type { Preloaded } from "./server.js";
+import type { Result } from "./subscription.js";
+
+export type { Preloaded };
+
+/** Takes the hooks of one preload to their live rows together, and for good. */
+class Handover {
+  done = false;
+  /** The first to mount it. Any other may be another user's. */
+  client: Client | undefined;
+  readonly #hooks = new Set<{ answered: boolean }>();
+  readonly #listeners = new Listeners<void>();
+
+  readonly watch = (changed: () => void) => this.#listeners.add(changed);
+
+  /** Returns a function that takes the hook out again. */
+  join(client: Client, answered: boolean): () => void {
+    const hook = { answered };
+    this.client ??= client;
+    this.#hooks.add(hook);
+    this.#judge();
+    return () => {
+      this.#hooks.delete(hook);
+      this.#judge();
+    };
+  }
+
+  /** It waits for the other effects of the render. */
+  #judge(): void {
+    void Promise.resolve().then(() => {
+      if (this.done || this.#hooks.size === 0 || [...this.#hooks].some(({ answered }) => !answered)) return;
+      this.done = true;
+      this.#listeners.emit();
+    });
+  }
+}
+
+const handovers = new WeakMap<Preloaded, Handover>();
+
+function preloadedResult(query: Query, { results }: Preloaded, client: Client): Result<unknown> | undefined {
+  const { options } = client.results;
+  const { sql, params, rowMaker } = compile(query, options);
+  const found = results.find((one) => one.sql === sql && JSON.stringify(one.params) === JSON.stringify(params));
+  if (!found) return undefined;
+  const { columns, rows } = found;
+  return { state: "stale", rows: rows.map(rowMaker(columns, options)), columns, error: undefined };
+}
+
+/**
+ * `useLiveQuery`, with the rows of a `preload` in place of `loading`, on the server and in the browser. They are
+ * `stale`, and go once every mounted hook of that preload has its answer.
+ */
+export function usePreloadedQuery<Q extends Query>(
+  query: Q,
+  preloaded: Preloaded,
+  options: KeepOptions = {},
+): Result<RowOf<Q>> {
+  const client = useClient();
+  const live = useLiveQuery(query, options);
+  const handover = handovers.get(preloaded) ?? new Handover();
+  handovers.set(preloaded, handover);
+  const over = useSyncExternalStore(
+    handover.watch,
+    () => handover.done || (handover.client ?? client) !== client,
+    () => false,
+  );
+  const key = over ? "" : compile(query, client.results.options, true).key;
+  // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
+  const early = useMemo(() => (key ? preloadedResult(query, preloaded, client) : undefined), [key, preloaded, client]);
+  const answered = live.state !== "loading";
+  useEffect(() => handover.join(client, answered), [handover, client, answered]);
+  return (early && live.state !== "error" ? early : live) as Result<RowOf<Q>>;
+}

@@ -1,0 +1,66 @@
+// Queries that are answered once, over HTTP.
+
+import type { Cell } from "./bytes.js";
+import { asError, FanlightError } from "./errors.js";
+import type { Position } from "./position.js";
+import { compile, type Query, type RowOf, type RowOptions } from "./query.js";
+import type { Column } from "./records.js";
+import type { Statement } from "./requests.js";
+
+export interface RequestOptions extends RowOptions {
+  /** A node or several, as for `createClient` or with `http`. They are tried in order. */
+  url: string | readonly string[];
+  /** The JWT of the user whose rows are wanted. */
+  token: string;
+  /** The queries are answered only at or past this position. */
+  after?: Position | undefined;
+  signal?: AbortSignal | undefined;
+  /** How long each node may take. 10 seconds by default. */
+  timeoutMs?: number | undefined;
+}
+
+/** Results at one position. It is plain JSON, so any framework can hand it to the browser. */
+export interface Preloaded {
+  readonly position: Position;
+  readonly results: readonly (Statement & { readonly columns: readonly Column[]; readonly rows: readonly Cell[][] })[];
+}
+
+/** Answers queries at one position, for `usePreloadedQuery`. It rejects with the first error of any. */
+export async function preload(queries: readonly Query[], options: RequestOptions): Promise<Preloaded> {
+  const statements = queries.map((one) => compile(one, options)).map(({ sql, params }) => ({ sql, params }));
+  const { position, results } = await ask(JSON.stringify({ queries: statements, after: options.after }), options);
+  return { position, results: results.map((result, i) => ({ ...result, ...statements[i] })) };
+}
+
+/** Gives a query's rows once, as a subscription would. */
+export async function query<Q extends Query>(
+  query: Q,
+  options: RequestOptions,
+): Promise<{ rows: RowOf<Q>[]; columns: readonly Column[]; position: Position }> {
+  const compiled = compile(query, options);
+  const { position, results } = await preload([compiled], options);
+  const { columns, rows } = results[0]!;
+  return { rows: rows.map(compiled.rowMaker(columns, options)) as RowOf<Q>[], columns, position };
+}
+
+async function ask(body: string, { url, token, signal, timeoutMs = 10_000 }: RequestOptions): Promise<Preloaded> {
+  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
+  let failure: Error = new TypeError("no url: want a node's address");
+  for (const node of [url ?? []].flat()) {
+    const address = new URL(node.replace(/^ws/i, "http"));
+    address.pathname = address.pathname.replace(/\/?$/, "/query");
+    try {
+      const limit = AbortSignal.timeout(timeoutMs);
+      const either = signal ? AbortSignal.any([signal, limit]) : limit;
+      const response = await fetch(address, { method: "POST", headers, body, signal: either });
+      const answer = await response.json();
+      if (response.ok) return answer;
+      failure = new FanlightError(answer.code, answer.message);
+      if (response.status < 500 && response.status !== 429) break;
+    } catch (error) {
+      signal?.throwIfAborted();
+      failure = new FanlightError("08001", `no answer from ${address}: ${asError(error).message}`);
+    }
+  }
+  throw failure;
+}

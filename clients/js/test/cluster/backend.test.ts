@@ -1,0 +1,69 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import WebSocket from "ws";
+import { sql } from "../../src/index.js";
+import { preload, query } from "../../src/server.js";
+import { createClient } from "../../src/worker/index.js";
+import { client, pool, write } from "./cluster.js";
+
+const options = { url: process.env.FANLIGHT_URL!, token: process.env.FANLIGHT_TOKEN!, WebSocket };
+const create = (table: string) =>
+  write(`CREATE TABLE ${table} (id int PRIMARY KEY, n int); GRANT SELECT ON ${table} TO authenticated;
+    INSERT INTO ${table} VALUES (1, 0), (2, 0)`);
+
+test("a query over HTTP gives a subscription's values and errors", async () => {
+  const { rows } = await query(sql`SELECT ${7n}::bigint AS n, ${null}::text AS none, ${"<🌧>"} AS text`, options);
+  assert.deepEqual(rows, [{ n: 7n, none: null, text: "<🌧>" }]);
+  await assert.rejects(preload([sql`SELECT 1`, sql`SELEC`], options), { code: "42601" });
+  await assert.rejects(query(sql`SELECT 1`, { ...options, token: "bad" }), { code: "28000" });
+  await assert.rejects(query(sql`SELECT 1`, { ...options, after: "soon" }), { code: "08P01" });
+  await assert.rejects(preload([], options), { code: "08P01" });
+  await assert.rejects(preload(Array(101).fill(sql`SELECT 1`), options), { code: "54000" });
+});
+
+test("a count never flickers under overlapping writes, and a preload among them is of one commit", async () => {
+  await create("likes");
+  const likes = (id: number) => sql<{ n: number }>`SELECT n FROM likes WHERE id = ${id}`;
+  const subscription = client.subscribe(likes(1));
+  await subscription.ready();
+  const seen = [0];
+  subscription.onChange(({ rows }) => rows[0] && rows[0].n !== seen.at(-1) && seen.push(rows[0].n));
+  let last: Promise<unknown> = Promise.resolve();
+  const like = () =>
+    client.mutate({
+      optimistic: ({ patch }) => patch(likes(1), (_, [before]) => [{ n: before!.n + 1 }]),
+      run: async () => {
+        last = last.then(() => pool.query("UPDATE likes SET n = n + 1"));
+        await last;
+        return (await pool.query("SELECT pg_current_wal_insert_lsn() AS position")).rows[0].position;
+      },
+    });
+  for (let round = 0; round < 5; round++) {
+    const [{ results }] = await Promise.all([preload([likes(1), likes(2)], options), like(), like(), like()]);
+    assert.deepEqual(results[0]!.rows, results[1]!.rows);
+  }
+  assert.deepEqual(seen, [...Array(16).keys()]);
+});
+
+test("a worker goes on from its cursor, and sees a row that left and came back", async (t) => {
+  await create("chores");
+  const worker = createClient(options);
+  t.after(() => worker.close());
+  const open = sql`SELECT id, n FROM chores WHERE n >= 0 ORDER BY n, id`;
+  let from: string | undefined;
+  const restart = async () => {
+    for await (const { reset, added, changed, removed, cursor } of worker.changes(open, { from })) {
+      from = cursor;
+      return JSON.stringify([reset, added, changed, removed]).replaceAll('"', "");
+    }
+  };
+  assert.equal(await restart(), "[initial,[{id:1,n:0},{id:2,n:0}],[],[]]");
+  for (const n of [-1, 0, 5]) await write(`UPDATE chores SET n = ${n} WHERE id = 1`);
+  assert.equal(await restart(), "[null,[],[],[{id:1,n:0}]]");
+  assert.equal(await restart(), "[null,[{id:1,n:0}],[],[]]");
+  assert.equal(await restart(), "[null,[],[{before:{id:1,n:0},after:{id:1,n:5}}],[]]");
+  from = from!.replace('["1","5"]', '["1","6"]');
+  assert.equal(await restart(), "[mismatch,[{id:2,n:0},{id:1,n:5}],[],[]]");
+  await assert.rejects(worker.changes(sql`SELECT 1`, { from }).next(), /not one of this query/);
+  await assert.rejects(worker.changes(sql`SELEC`).next(), { code: "42601" });
+});

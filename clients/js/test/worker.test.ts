@@ -1,0 +1,30 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { createClient } from "../src/worker/index.js";
+import { fakeWorld, move, reset } from "./fake.js";
+
+test("a slow loop pauses its connection and misses nothing, and an idle one gets cursors", async (t) => {
+  const world = fakeWorld(t);
+  const client = createClient({ url: "ws://a", token: "token", WebSocket: world.WebSocket });
+  const changes = client.changes({ sql: "q" });
+  const first = changes.next();
+  let node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "0"]));
+  const initial = (await first).value!;
+  const { cursor } = initial;
+  let sent = 0;
+  while (!node.closed && sent < 1000) node.step(move(node.ids[0]!, 0, 0, `${++sent}`));
+  assert.equal(sent, 500);
+  for (let i = 1; i <= sent; i++) assert.equal((await changes.next()).value!.changed[0]!.after.title, `${i}`);
+  assert.equal(initial.cursor, cursor);
+  node = await world.connect();
+  assert.deepEqual([world.sockets.length, node.cursor], [2, "cursor"]);
+  for (let second = 0; second < 11; second++) {
+    await world.pass(1000);
+    node.step();
+  }
+  assert.deepEqual((await changes.next()).value!.changed, []);
+  const last = changes.next();
+  client.close();
+  await assert.rejects(last, { code: "08003" });
+});

@@ -1,0 +1,163 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/serve/watch"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+const (
+	// answerLimit bounds the wait for a position that never comes, or for a table that is being copied.
+	answerLimit = 30 * time.Second
+	maxQueries  = 100
+	// decodedPerByte allows for a body of empty objects, each of which becomes a struct in a slice that grows.
+	decodedPerByte = 32
+)
+
+var errNoAnswer = &client.Error{Code: string(codeCannotConnectNow), Message: fmt.Sprintf("there was no fresh answer within %s: ask again", answerLimit)}
+
+type queryRequest struct {
+	Queries []struct {
+		SQL    string    `json:"sql"`
+		Params []*string `json:"params"`
+	} `json:"queries"`
+	After client.Position `json:"after"`
+}
+
+// serveQuery answers several queries once, all at one position.
+func (n *node) serveQuery(w http.ResponseWriter, r *http.Request) {
+	var body json.RawMessage
+	read := func(*client.Config) error { return badBody(json.NewDecoder(r.Body).Decode(&body)) }
+	n.serveAsClient(w, r, read, func(config client.Config, memory *streamMemory, expires time.Time) {
+		var results []client.Result
+		queries, err := readQueries(body, memory)
+		if err == nil {
+			results, err = askOnce(r.Context(), config, queries)
+		}
+		if err == nil && !expires.IsZero() && !time.Now().Before(expires) {
+			err = errStreamExpired
+		}
+		if reported, ok := errors.AsType[*client.Error](err); ok {
+			err = sqlerr.New(sqlerr.Code(reported.Code), "%s", reported.Message)
+		}
+		if err != nil {
+			writeFailure(w, err)
+			return
+		}
+		writeResults(w, results)
+	})
+}
+
+func badBody(err error) error {
+	if err == nil {
+		return nil
+	}
+	return sqlerr.New(sqlerr.ProtocolViolation, `%v: want a body such as {"queries": [{"sql": "SELECT $1", "params": ["7"]}]}`, err)
+}
+
+func readQueries(body []byte, memory *streamMemory) ([]client.Query, error) {
+	if err := memory.Reserve(decodedPerByte * len(body)); err != nil {
+		return nil, err
+	}
+	var request queryRequest
+	if err := json.Unmarshal(body, &request); err != nil {
+		return nil, badBody(err)
+	}
+	if len(request.Queries) == 0 {
+		return nil, badBody(errors.New("no query"))
+	} else if len(request.Queries) > maxQueries {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "the limit is %d queries a request", maxQueries)
+	}
+	queries := make([]client.Query, len(request.Queries))
+	for i, given := range request.Queries {
+		params := slices.Repeat([]client.Cell{client.Null}, len(given.Params))
+		for j, text := range given.Params {
+			if text != nil {
+				params[j] = client.Text(*text)
+			}
+		}
+		queries[i] = client.Query{SQL: given.SQL, Params: params, After: request.After}
+	}
+	return queries, nil
+}
+
+// askOnce waits until all queries are live together. A refusal is an error, since the caller may ask another node.
+func askOnce(ctx context.Context, config client.Config, queries []client.Query) ([]client.Result, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errNoAnswer)
+	defer cancel()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	changed := make(chan struct{}, 1)
+	config.OnEvent = func(event *client.Event) {
+		if event.Kind == client.EventFailed {
+			fail(event.Err)
+		}
+		for _, change := range event.Changes {
+			if change.Err != nil {
+				fail(change.Err)
+			}
+		}
+		select {
+		case changed <- struct{}{}:
+		default:
+		}
+	}
+	c, err := client.New(config)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	subscriptions := make([]*client.Subscription, len(queries))
+	for i, query := range queries {
+		subscriptions[i] = c.Subscribe(query)
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-changed:
+		}
+		results := c.Results(subscriptions...)
+		if !slices.ContainsFunc(results, func(r client.Result) bool { return r.State != client.Live }) {
+			return results, nil
+		}
+	}
+}
+
+// writeResults goes row by row, since the JSON can be many times its result. Writes fail only if the caller has gone.
+func writeResults(w http.ResponseWriter, results []client.Result) {
+	setJSONHeaders(w)
+	out := bufio.NewWriterSize(w, 32<<10)
+	encoder := json.NewEncoder(out)
+	comma := func(i int) {
+		if i > 0 {
+			fmt.Fprint(out, ",")
+		}
+	}
+	fmt.Fprintf(out, `{"position":"%s","results":[`, results[0].Position)
+	for i, result := range results {
+		comma(i)
+		fmt.Fprint(out, `{"columns":[`)
+		for j, column := range result.Columns {
+			comma(j)
+			_ = encoder.Encode(map[string]string{"name": column.Name, "type": column.Type})
+		}
+		fmt.Fprint(out, `],"rows":[`)
+		for j, row := range result.Rows {
+			comma(j)
+			_ = encoder.Encode(watch.Nullable(row))
+		}
+		fmt.Fprint(out, "]}")
+	}
+	fmt.Fprintln(out, "]}")
+	_ = out.Flush()
+}
