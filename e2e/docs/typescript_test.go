@@ -65,6 +65,7 @@ func openProgram(t *testing.T, sh *doctest.Shell, cluster *local.Cluster, code s
 		"tsconfig.json": fmt.Sprintf(`{"files": ["main.tsx"], "compilerOptions": {
 			"strict": true, "noEmit": true, "skipLibCheck": true, "module": "preserve", "target": "es2022", "jsx": "react-jsx",
 			"paths": {"@fanlight/client": ["%[1]s/index"], "@fanlight/client/react": ["%[1]s/react"], "react-native": ["./native.ts"],
+				"@fanlight/client/server": ["%[1]s/server"], "@fanlight/client/preloaded": ["%[1]s/preloaded"], "@fanlight/client/worker": ["%[1]s/worker/index"],
 				"@fanlight/client/offline": ["%[1]s/offline/index"], "@react-native-async-storage/async-storage": ["./native.ts"]}}}`,
 			filepath.Join(js, "dist", "src")),
 	})

@@ -102,12 +102,12 @@ test("patchAll reaches each query of a text, and gives its parameters", async (t
   assert.deepEqual(app.commits, ["live[open]live[done]"]);
 });
 
-  const jobs = pgTable("jobs", { id: integer() });
-  const title = expression`title`.mapWith((text: string) => text.toUpperCase());
-  const loud = new QueryBuilder().select({ id: jobs.id, title }).from(jobs);
-  const page = ({ after, through, limit }: Partial<Page<Job>>) =>
-    sql<Job>`SELECT ${after?.id ?? null}, ${through?.id ?? null}, ${limit}`;
-  const Both = () => [...useLiveQuery(loud).rows, ...useLivePages<Job>(page).rows].map((job) => job.title).join();
+const jobs = pgTable("jobs", { id: integer() });
+const title = expression`title`.mapWith((text: string) => text.toUpperCase());
+const loud = new QueryBuilder().select({ id: jobs.id, title }).from(jobs);
+const page = ({ after, through, limit }: Partial<Page<Job>>) =>
+  sql<Job>`SELECT ${after?.id ?? null}, ${through?.id ?? null}, ${limit}`;
+const Both = () => [...useLiveQuery(loud).rows, ...useLivePages<Job>(page).rows].map((job) => job.title).join();
 
 test("patches meet Drizzle's converted rows, and an endless list whole", async (t) => {
   const world = fakeWorld(t);

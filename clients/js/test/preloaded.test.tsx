@@ -52,7 +52,7 @@ test("an error or another client ends preloaded rows at once", async (t) => {
   const children = lists();
   render(children);
   const node = await world.connect();
-node.step(end(node.ids[0]!, "42501"));
+  node.step(end(node.ids[0]!, "42501"));
   await world.pass(40);
   assert.equal(page.textContent, "error[]stale[done]");
   render(children, world.client());

@@ -1,0 +1,38 @@
+# Optimistic writes, server rendering and workers
+
+An adopter's trial needed glue for each. `useOptimistic` patched one component. Server rendering opened a WebSocket for each
+request and serialised values by hand. A restarted worker missed a job that had closed and reopened.
+
+## `mutate`
+
+A commit's step usually arrives before the write returns, and no client can tell which step is its own. The options were reasoned, and only the last was built.
+
+| option | outcome |
+|---|---|
+| Patch the latest rows | "Add one" counts twice between the step and the answer. |
+| Freeze a patched query until the write settles | Others' commits and revocations wait behind the application's server, and for ever under overlapping writes. |
+| A write's id in a table, which the client watches | Exact, but each application needs a table and a statement in each transaction. |
+| Patch the latest rows, and also give the rows from before the write | Any patch can be written so that it repeats safely. A total that is counted from `before` misses others' commits until it settles. |
+
+Two rules follow from overlapping writes. A settled patch stays while an earlier one of its text is open, or the earlier one would cover its value.
+A failed patch is taken out of the `before` of later ones. Hooks patch after Drizzle's conversions and after pages are joined, so no guessed row becomes a cut.
+
+It assumes that a hook renders before the commit's step arrives. `mutate` therefore publishes at once, without the usual rest.
+
+**The bundle.** No bundler drops a method, so `mutate` costs every application about 0.6 kB with gzip (17,485 bytes in all), and the limit went from 16.9 to 17.6 kB.
+Most pages that read also write. The other two features are entry points, and cost the core nothing.
+
+## `preload`
+
+`POST /query` is a client of the node's own gateway, as `/live` is, so tokens, quotas and the allow-list have one implementation. It takes several queries,
+since two requests could show half a transaction. Cells travel as text, and both sides parse them, so `bigint` and microseconds need no serialiser.
+
+The browser subscribes afresh, and so gets the rows twice. Resuming from the preload would spare that, but resumes come only with a hello, and a navigation's preload meets an open connection.
+A hook that hydrates after the others of its preload have gone live shows `loading` for a moment. Rows that came back later could be revoked ones.
+
+## `changes`
+
+Each loop has its own connection, because a connection has one position, and a slow loop must not hold up other results. Go stops reading. JavaScript cannot, so it disconnects at 500 waiting steps and has the rest replayed.
+
+The cursor holds the rows: edits go by place, and a resume must hash the result. A short cursor needs the node to send the result at the old position, which the engine
+computes for the hash but does not deliver. That is the next step if cursors of large results prove costly.
