@@ -97,12 +97,3 @@ None of 1,558 saves held another's row, and no new subscription was given one.
 ## Not done
 
 The Go client has no storage, patches or compression. A storm of browsers with large results was not measured with compression.
-
-`client.mutate` is not built. Three things stand in the way of the obvious design, which patches the latest rows until `waitFor` resolves:
-
-- The commit's step usually arrives before the write returns, and the position that it returns may be past the commit. Meanwhile a patch such as "add one" counts twice.
-  So either patches must be idempotent, or a patched query must keep its rows from before the write, and be marked stale if that lasts.
-- Under overlapping writes such rows would never advance, unless each write starts after the one before has settled.
-- A hook's Drizzle or Kysely rows are converted only when it renders, and an endless list takes its cuts from its rows. Patches must apply after both.
-
-The saved rows are the node's cells, apart from the application's rows, so an optimistic row could not reach the store.
