@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"weak"
 
 	"github.com/fanlight/fanlight/internal/format/entry"
 )
@@ -25,9 +26,14 @@ type crowd struct {
 	foreseen bool
 
 	mu sync.Mutex
-	// shared has nil for what was asked for only once.
-	shared map[sharedKey]any
+	// A foreseen crowd stays in the log, which does not count what its targets share. So only kept holds that, for any
+	// other crowd, and a collection may have them compute it again.
+	shared weak.Pointer[sharedResults]
+	kept   *sharedResults
 }
+
+// sharedResults has nil for what was asked for only once.
+type sharedResults struct{ byKey map[sharedKey]any }
 
 type sharedKey struct {
 	from, to int
@@ -68,20 +74,25 @@ func (s Stretch) Repeats() bool { return s.crowd.repeats }
 func (s Stretch) Foreseen() bool { return s.crowd.foreseen }
 
 // Shared gives what the targets with this very stretch keep under a name. The first to ask gets nil,
-// and for the second it is made. It goes with the last of their stretches, or with its commit if that was foreseen.
+// and for the second it is made. It goes with the last of their stretches, or at any time if its commit was foreseen.
 func (s Stretch) Shared(name string, build func() any) any {
 	c, key := s.crowd, sharedKey{s.from, s.to, name}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	shared, asked := c.shared[key]
+	results := c.shared.Value()
+	if results == nil {
+		results = &sharedResults{map[sharedKey]any{}}
+		c.shared = weak.Make(results)
+	}
+	if !c.foreseen {
+		c.kept = results
+	}
+	shared, asked := results.byKey[key]
 	if asked && shared == nil {
 		shared = build()
 	}
-	if c.shared == nil {
-		c.shared = map[sharedKey]any{}
-	}
-	if asked || len(c.shared) < maxShared {
-		c.shared[key] = shared
+	if asked || len(results.byKey) < maxShared {
+		results.byKey[key] = shared
 	}
 	return shared
 }

@@ -18,6 +18,8 @@ import (
 // It is for one goroutine at a time, beside the router's.
 type Inbox struct {
 	mail mail
+	// seated counts the routes in the router, and changes only under its lock.
+	seated int32
 	// Owner must be set before the first use, and Tag is the caller's.
 	Tag   any
 	Owner Owner
@@ -29,7 +31,6 @@ type Inbox struct {
 
 	router *Router
 	seat   seat
-	seated int32
 	// work is at least what one change costs the router for the seated routes. It is no more if exact is set.
 	work  int32
 	exact bool
@@ -84,19 +85,22 @@ func (b *Inbox) Remove(r *Route) {
 	}
 }
 
-func (b *Inbox) unseat(r *Route) {
+func (b *Inbox) unseat(routes ...*Route) {
 	b.router.Lock()
 	defer b.router.Unlock()
-	b.router.index.Remove(r)
-	b.seated--
+	for _, r := range routes {
+		b.router.index.Remove(r)
+	}
+	b.seated -= int32(len(routes))
 	b.work, b.exact = min(b.work, b.seated), false
 }
 
 // loosen takes all routes back from the router.
 func (b *Inbox) loosen() {
-	for r := range b.Owner.Routes {
-		if seatOf(r.serial) != 0 {
-			b.unseat(r)
+	seated := slices.DeleteFunc(slices.Collect(b.Owner.Routes), func(r *Route) bool { return seatOf(r.serial) == 0 })
+	for some := range slices.Chunk(seated, maxSeatedAtOnce) {
+		b.unseat(some...)
+		for _, r := range some {
 			b.addLoose(r)
 		}
 	}

@@ -3,6 +3,7 @@ package match
 import (
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -205,6 +206,34 @@ func TestAChangeOfUnreadColumnsWakesNobody(t *testing.T) {
 		change := entry.TableChange{Change: entry.Change{Old: row(1, 1), New: after}, Same: entry.SameColumns(row(1, 1), after)}
 		if got := router.Route(&entry.Commit{Position: lsn.Position(1 + want), Changes: []entry.TableChange{change}}); got != want {
 			t.Errorf("change %d reached %d inboxes", want, got)
+		}
+	}
+}
+
+func TestAHotRowStopsCostingTheRouterForWatchersWhoAreBehind(t *testing.T) {
+	var router Router
+	f := &follower{t: t}
+	f.routes, f.inbox.Owner = []Route{NewRoute(0, access.Range{}, f)}, f
+	f.inbox.Add(&f.routes[0])
+	f.inbox.Seat(&router)
+	reached, changes := 0, []entry.TableChange{{Change: entry.Change{New: value.NewRow(value.Int(1))}}}
+	for n := range 10 * minMailedCommits {
+		reached += router.Route(&entry.Commit{Position: lsn.Position(1 + n), Changes: changes})
+		router.Post(func(*Inbox, int) {})
+	}
+	if reached != minMailedCommits+1 {
+		t.Errorf("%d commits were routed to it", reached)
+	}
+}
+
+func TestOnlyAForeseenCommitLetsGoOfWhatItsTargetsShare(t *testing.T) {
+	for _, foreseen := range []bool{false, true} {
+		s, build := Stretch{crowd: &crowd{foreseen: foreseen}}, func() any { return true }
+		s.Shared("sieve", build)
+		s.Shared("sieve", build)
+		runtime.GC()
+		if gone := s.Shared("sieve", build) == nil; gone != foreseen {
+			t.Errorf("foreseen is %v, and gone is %v", foreseen, gone)
 		}
 	}
 }

@@ -103,12 +103,23 @@ func (b bucket) with(r *Route) bucket {
 
 // Remove takes out a route that was added.
 func (x *Index) Remove(r *Route) {
+	x.evict(r)
+	r.serial, r.left = 0, nil
+}
+
+// evict has probes find a route no more, and leaves it for Remove. It changes nothing that the route's owner reads.
+func (x *Index) evict(r *Route) {
+	if r.left != r { // That marks it.
+		x.unlink(r)
+		r.left = r
+	}
+}
+
+func (x *Index) unlink(r *Route) {
 	x.routes--
 	s := x.find(r.kind.Value().shape)
 	s.countSpan(r.spanColumn(), -1)
-	b := s.buckets[r.hash].without(r)
-	r.serial = 0
-	if b.root != nil {
+	if b := s.buckets[r.hash].without(r); b.root != nil {
 		s.buckets[r.hash] = b
 		return
 	}

@@ -10,9 +10,9 @@ import (
 	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
-// An inbox takes no further commit once it has maxMailedCommits or maxLetters. Its owner then finds its changes
-// in the log, which costs one who is that far behind little more, and no memory.
-const maxMailedCommits, maxLetters = 128, 1 << 16
+// An inbox is full once it has a commit for each seated route, within these bounds, or maxLetters. Its owner then
+// takes its routes back and finds its changes in the log, which costs one who is that far behind little more.
+const minMailedCommits, maxMailedCommits, maxLetters = 64, 1024, 1 << 16
 
 // keptLetters is the room that an empty list of letters keeps.
 const keptLetters = 8
@@ -28,19 +28,21 @@ type mail struct {
 	overflowed bool
 }
 
-func (m *mail) add(l *letter) {
+// add reports whether there was room, for an owner with so many routes.
+func (m *mail) add(l *letter, routes int32) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.last != l.commit.Position {
 		m.last = l.commit.Position
 		m.commits++
-		if m.commits > maxMailedCommits || len(m.letters) > maxLetters {
+		if m.commits > min(max(routes, minMailedCommits), maxMailedCommits) || len(m.letters) > maxLetters {
 			m.letters, m.overflowed = nil, true
 		}
 	}
 	if !m.overflowed {
 		m.letters = append(m.letters, *l)
 	}
+	return !m.overflowed
 }
 
 // collect takes what has been posted, and drops the letters up to a position.

@@ -11,7 +11,7 @@ import (
 // Router probes each commit once for the routes of many owners, and leaves what it finds in their inboxes.
 // It reads no target, so the owners may be at work meanwhile, each at a position of its own.
 //
-// Its methods need its lock. The zero Router is empty.
+// Its methods need its lock, which must be held from a Route to the next Post. The zero Router is empty.
 type Router struct {
 	sync.Mutex
 	index Index
@@ -20,6 +20,8 @@ type Router struct {
 	free  []seat
 	// unposted is the letters that are not yet in their inboxes. Posting many at once overlaps the cache misses.
 	unposted []letter
+	// refused is the routes whose inboxes were full. They are probed no more, or a hot row would cost the router ever more.
+	refused []*Route
 	// latest is the seats that the last commit reached, and reached all since Post.
 	latest, reached []seat
 }
@@ -60,6 +62,7 @@ func (r *Router) Route(c *entry.Commit) int {
 	if !r.index.Empty() {
 		r.index.probeCommit(c, r)
 	}
+	r.evictRefused()
 	count := int32(len(r.latest))
 	for _, s := range r.latest {
 		if to := &r.seats[s]; to.fewest == 0 {
@@ -89,6 +92,7 @@ func (r *Router) accept(l letter) {
 // the fewest inboxes that any of its commits reached.
 func (r *Router) Post(each func(b *Inbox, fewest int)) {
 	r.postLetters()
+	r.evictRefused()
 	for _, s := range r.reached {
 		to := &r.seats[s]
 		each(to.inbox, int(to.fewest))
@@ -100,10 +104,20 @@ func (r *Router) Post(each func(b *Inbox, fewest int)) {
 func (r *Router) postLetters() {
 	for i := range r.unposted {
 		l := &r.unposted[i]
-		r.seats[seatOf(l.serial)].inbox.mail.add(l)
+		if to := r.seats[seatOf(l.serial)].inbox; !to.mail.add(l, to.seated) {
+			r.refused = append(r.refused, l.route)
+		}
 	}
 	clear(r.unposted)
 	r.unposted = r.unposted[:0]
+}
+
+// evictRefused must not be called amid a probe.
+func (r *Router) evictRefused() {
+	for _, route := range r.refused {
+		r.index.evict(route)
+	}
+	r.refused = nil
 }
 
 // CountForms adds the seated routes to a count.
