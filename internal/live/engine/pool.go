@@ -8,14 +8,15 @@ import (
 )
 
 // rank is the order in which scopes are visited. The fewer users a commit reaches, the sooner they have it, so a
-// wide commit or a hot row holds up only its own users. One of those whom a narrow commit reaches gets both at once.
+// wide commit or a hot row holds up only its own users.
 type rank uint8
 
 const (
 	rankNarrow rank = iota
 	rankCrowded
-	rankWide   // also migrations, timers and progress marks
-	rankCostly // whoever's last visit took long, whatever the commit
+	rankPromoted // a wide commit's user, whom a smaller one has reached too
+	rankWide     // also migrations, timers and progress marks
+	rankCostly   // whoever's last visit took long, whatever the commit
 	ranks
 )
 
@@ -54,8 +55,8 @@ type visit struct {
 	// elapsedMicros is where the shard was at the time. commitMicros is set for the last visit of a batch, to time that.
 	elapsedMicros, commitMicros int64
 	rank                        rank
-	// early is set if it was taken ahead of an earlier rank.
-	early bool
+	// wide is set if any of its commits is, and early if it was taken ahead of an earlier rank.
+	wide, early bool
 }
 
 // lastServed finds the visit with letters whose turn comes last.

@@ -286,7 +286,7 @@ func TestTheUsersOfANarrowCommitGoAheadOfAWideOnes(t *testing.T) {
 		const bystander, both = 49, 25
 		h.engine.Advance(slices.Concat(h.db.Exec("UPDATE tags SET name = 0 WHERE id < 50"), h.db.Exec(bumpTag(1+bystander)), h.db.Exec(bumpTag(1+both))))
 		synctest.Wait()
-		if first, second := before[bystander].Load(), before[both].Load(); max(first, second) > 2 || all.Load() != 51 {
+		if first, second := before[bystander].Load(), before[both].Load(); first != 0 || second != 2 || all.Load() != 51 {
 			t.Errorf("the narrow commits' steps came after %d and %d of %d", first, second, all.Load())
 		}
 		clients[both].want(1, "initial 26", "update 0", "update 1")

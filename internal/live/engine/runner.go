@@ -57,6 +57,15 @@ func newRunner(sc *scope, p priority) *runner {
 	return r
 }
 
+// growStack makes room for opening a window while the stack is short. Go would otherwise double it several
+// times, and each time go through all its frames.
+//
+//go:noinline
+func growStack() {
+	var room [10 << 10]byte
+	runtime.KeepAlive(&room)
+}
+
 func (r *runner) run() {
 	sc := r.scope
 	r.takeTurn() // Until it comes, the pool keeps the scope current.
@@ -69,6 +78,7 @@ func (r *runner) run() {
 		r.idle(func() { <-handed })
 		r.priority = own
 	}
+	growStack()
 	r.pass = passes.Get().(*window.Pass)
 	defer passes.Put(r.pass)
 	for done := false; !done; {

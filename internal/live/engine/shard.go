@@ -106,10 +106,10 @@ func (s *shard) routeSome(upTo lsn.Position) bool {
 		everyone, at = everyone || reshapes(c, at), match.MarkOf(c)
 	}
 	if len(commits) > 0 {
-		s.router.Post(func(inbox *match.Inbox, fewest int) {
+		s.router.Post(func(inbox *match.Inbox, fewest, most int) {
 			sc := inbox.Tag.(*scope)
 			prefetch.Of(&sc.schedule).Fetch()
-			s.visits = append(s.visits, visit{scope: sc, inbox: inbox, rank: s.rankOf(fewest)})
+			s.visits = append(s.visits, visit{scope: sc, inbox: inbox, rank: s.rankOf(fewest), wide: s.rankOf(most) == rankWide})
 		})
 		s.publish(at, everyone, commits[0].CommitMicros)
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ const (
 	priorityResume                  // bringing a connection back
 	priorityNew                     // starting a subscription
 	priorityLong                    // anything that has used up a time slice
-	priorityDeliver                 // the pool's workers, who go first but for the shares
+	priorityDeliver                 // the pool's workers, who go first but for the runners' credit
 	priorities
 )
 
@@ -39,8 +40,8 @@ type turns struct {
 	mu sync.Mutex
 	// all and free count the turns of runners, and cores and freeCores those of runners and workers together.
 	all, free, cores, freeCores int
-	// shared counts the calls of share.
-	shared int
+	// credit is the time for which runners may go ahead of workers.
+	credit time.Duration
 	// heldBack marks the priorities whose work must leave cores to others. takenAt is their last turn.
 	heldBack [priorities]bool
 	takenAt  [priorities]time.Duration
@@ -70,14 +71,15 @@ func (t *turns) acquire(p priority, user uint64, reached lsn.Position) {
 	if user != 0 && *t.debt(user)-clock() > fairShare*burstTime {
 		p = priorityLong
 	}
+	t.takeAndUnlock(p, reached)
+}
+
+// takeAndUnlock takes a turn, or waits for one.
+func (t *turns) takeAndUnlock(p priority, reached lsn.Position) {
 	if t.take(p) {
 		t.mu.Unlock()
 		return
 	}
-	t.unlockAndWait(p, reached)
-}
-
-func (t *turns) unlockAndWait(p priority, reached lsn.Position) {
 	granted := make(chan struct{})
 	t.waiting[p] = append(t.waiting[p], request{granted, reached})
 	t.mu.Unlock()
@@ -96,11 +98,19 @@ func (t *turns) release(user uint64, worked time.Duration) {
 	}
 	t.free++
 	t.freeCores++
-	if !t.grant(priorityDeliver) {
-		t.granted++
-		t.grant(shares[t.granted%len(shares)])
+	if len(t.waiting[priorityDeliver]) > 0 {
+		t.credit -= min(worked, 2*timeSlice)
+	}
+	if t.credit > 0 || !t.grant(priorityDeliver) {
+		t.grantRunner()
 	}
 	t.grantAll()
+}
+
+// grantRunner starts with the priority whose share has come.
+func (t *turns) grantRunner() bool {
+	t.granted++
+	return slices.ContainsFunc([]priority{shares[t.granted%len(shares)], priorityLive, priorityResume, priorityNew, priorityLong}, t.grant)
 }
 
 // releaseCore ends a worker's turn.
@@ -111,17 +121,15 @@ func (t *turns) releaseCore() {
 	t.grantAll()
 }
 
-// share has a busy worker give its core to a runner, if one waits at the priority whose share has come.
-func (t *turns) share() {
+// share has a busy worker give its core to a runner that waits, for one part in laterShare of the time that it has worked.
+func (t *turns) share(worked time.Duration) {
 	t.mu.Lock()
-	t.shared++
+	t.credit = min(t.credit+worked/laterShare, timeSlice)
 	t.freeCores++
-	if t.grant(shares[t.shared%len(shares)]) {
-		t.unlockAndWait(priorityDeliver, 0)
-		return
+	if t.credit > 0 && t.free > 0 {
+		t.grantRunner()
 	}
-	t.freeCores--
-	t.mu.Unlock()
+	t.takeAndUnlock(priorityDeliver, 0)
 }
 
 func (t *turns) holdBack(p priority, hold bool) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -58,5 +59,40 @@ func TestACrowdOfRunnersWaitsForTurnsAndNotForTheCore(t *testing.T) {
 		if all.Wait(); unqueued.Load() > crowd/2 {
 			t.Fatalf("%d of %d runners had their first slice while nobody waited for a turn", unqueued.Load(), crowd)
 		}
+	}
+}
+
+func TestBusyWorkersLeaveRunnersAFifthOfTheCoresHoweverShortTheirTurns(t *testing.T) {
+	for _, turn := range []time.Duration{50 * time.Microsecond, timeSlice} {
+		synctest.Test(t, func(t *testing.T) {
+			const cores, length = 4, 400 * time.Millisecond
+			turns, end := &turns{all: 3, free: 3, cores: cores, freeCores: cores}, time.Now().Add(length)
+			var all sync.WaitGroup
+			var ran atomic.Int64
+			for range cores {
+				turns.acquire(priorityDeliver, 0, 0)
+			}
+			for range cores {
+				all.Go(func() {
+					defer turns.releaseCore()
+					for time.Now().Before(end) {
+						time.Sleep(yieldEvery)
+						turns.share(yieldEvery)
+					}
+				})
+				all.Go(func() {
+					for time.Now().Before(end) {
+						turns.acquire(priorityNew, 0, 0)
+						time.Sleep(turn)
+						ran.Add(int64(turn))
+						turns.release(0, turn)
+					}
+				})
+			}
+			all.Wait()
+			if share := float64(ran.Load()) / float64(cores*length); share < 0.15 || share > 0.25 {
+				t.Errorf("with turns of %v, runners had %.2f of the cores", turn, share)
+			}
+		})
 	}
 }

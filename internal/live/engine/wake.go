@@ -21,8 +21,8 @@ type schedule struct {
 	rank rank
 	// queued marks the ranks in which it waits, perhaps for a visit that it has had.
 	queued [ranks]bool
-	// costly is set if its last visit took long.
-	costly bool
+	// costly is set if its last visit took long, and owedWide while it is owed a wide commit.
+	costly, owedWide bool
 	// running is set while it has a runner, and woken if that has yet to look at it again.
 	running, woken bool
 	// watching belongs to the driver, and is set once the shard can wake it.
@@ -75,8 +75,11 @@ func (sc *scope) oweLocked(v *visit) bool {
 	if !sc.owed || v.rank < sc.rank {
 		sc.owed, sc.rank = true, v.rank
 	}
-	if sc.costly {
+	switch {
+	case sc.costly:
 		v.rank = rankCostly
+	case v.wide || sc.owedWide:
+		v.rank, sc.owedWide = max(v.rank, rankPromoted), true
 	}
 	if sc.driven || sc.queued[v.rank] || sc.queued[rankNarrow] {
 		return false
@@ -104,14 +107,14 @@ func (sc *scope) take() {
 	if sc.restedTo != nil && sc.restedTo.Position > sc.at.Position {
 		sc.at = *sc.restedTo
 	}
-	sc.driven, sc.owed, sc.restedTo = true, false, nil
+	sc.driven, sc.owed, sc.owedWide, sc.restedTo = true, false, false, nil
 }
 
 // letGo leaves the scope to its next driver, if it needs any. It needs mu.
 func (sc *scope) letGo() {
 	if sc.handOff != nil {
 		close(sc.handOff)
-		sc.handOff, sc.owed = nil, false
+		sc.handOff, sc.owed, sc.owedWide = nil, false, false
 		return
 	}
 	sc.driven = false

@@ -42,7 +42,7 @@ func (p *pool) drain(r *runner, bell chan struct{}) {
 		took := now - began
 		if now-yieldedAt > yieldEvery {
 			nonblock.Yield()
-			p.epoch.turns.share()
+			p.epoch.turns.share(now - yieldedAt)
 			now = clock()
 			yieldedAt = now
 		}

@@ -150,7 +150,7 @@ func TestAnInboxHasExactlyItsChangesHoweverFarTheRouterIsAhead(t *testing.T) {
 		for end := min(routed+1+r.IntN(40), len(all)); routed < end; routed++ {
 			router.Route(&all[routed])
 		}
-		router.Post(func(*Inbox, int) {})
+		router.Post(func(*Inbox, int, int) {})
 		for n, f := range followers {
 			if r.IntN(1+n/2) > 0 {
 				continue
@@ -219,7 +219,7 @@ func TestAHotRowStopsCostingTheRouterForWatchersWhoAreBehind(t *testing.T) {
 	reached, changes := 0, []entry.TableChange{{Change: entry.Change{New: value.NewRow(value.Int(1))}}}
 	for n := range 10 * minMailedCommits {
 		reached += router.Route(&entry.Commit{Position: lsn.Position(1 + n), Changes: changes})
-		router.Post(func(*Inbox, int) {})
+		router.Post(func(*Inbox, int, int) {})
 	}
 	if reached != minMailedCommits+1 {
 		t.Errorf("%d commits were routed to it", reached)

@@ -38,8 +38,8 @@ type occupant struct {
 	inbox *Inbox
 	// reachedAt is the last commit that had a letter for it.
 	reachedAt lsn.Position
-	// fewest is for Post, and zero unless it is among the reached.
-	fewest int32
+	// These are for Post. The first is zero unless it is among the reached.
+	fewest, most int32
 }
 
 // letter is an offer that has yet to be made.
@@ -66,9 +66,9 @@ func (r *Router) Route(c *entry.Commit) int {
 	count := int32(len(r.latest))
 	for _, s := range r.latest {
 		if to := &r.seats[s]; to.fewest == 0 {
-			to.fewest, r.reached = count, append(r.reached, s)
+			to.fewest, to.most, r.reached = count, count, append(r.reached, s)
 		} else {
-			to.fewest = min(to.fewest, count)
+			to.fewest, to.most = min(to.fewest, count), max(to.most, count)
 		}
 	}
 	return int(count)
@@ -89,13 +89,13 @@ func (r *Router) accept(l letter) {
 }
 
 // Post completes the inboxes that commits have reached since its last call. It gives each to a function, with
-// the fewest inboxes that any of its commits reached.
-func (r *Router) Post(each func(b *Inbox, fewest int)) {
+// the fewest and the most inboxes that any of its commits reached.
+func (r *Router) Post(each func(b *Inbox, fewest, most int)) {
 	r.postLetters()
 	r.evictRefused()
 	for _, s := range r.reached {
 		to := &r.seats[s]
-		each(to.inbox, int(to.fewest))
+		each(to.inbox, int(to.fewest), int(to.most))
 		to.fewest = 0
 	}
 	r.reached = r.reached[:0]

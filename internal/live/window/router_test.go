@@ -47,7 +47,7 @@ func (l *lockstep) Route(c *entry.Commit) []*Set {
 		}
 	}
 	l.router.Route(c)
-	l.router.Post(func(inbox *match.Inbox, _ int) {
+	l.router.Post(func(inbox *match.Inbox, _, _ int) {
 		if inbox.Seated() { // Any other is listed already.
 			sets = append(sets, inbox.Tag.(*Set))
 		}
