@@ -2,6 +2,7 @@ package match
 
 import (
 	"cmp"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"time"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
-	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 const (
@@ -55,14 +55,21 @@ type Forecast struct {
 
 type tableForecast struct {
 	guesses []entry.TableChange
-	// byOld finds a guess by the address of its old row.
-	byOld map[*byte]int32
-	forms map[form]*grouping
+	byHint  map[uint64]int32
+	forms   map[form]*grouping
 }
 
-func address(row value.Row) *byte { return unsafe.StringData(string(row)) }
+var hintSeed = maphash.MakeSeed()
 
-// Add takes guesses at updates and deletes. It calls count for the first since the last large commit.
+// hint finds a change's guess: by the address of its old row, or for an insert by a hash of the new one.
+func hint(c *entry.TableChange) uint64 {
+	if c.Old == "" {
+		return maphash.String(hintSeed, string(c.New))
+	}
+	return uint64(uintptr(unsafe.Pointer(unsafe.StringData(string(c.Old)))))
+}
+
+// Add takes guesses at changes. It calls count for the first since the last large commit.
 func (f *Forecast) Add(guesses []entry.TableChange, count func(Forms)) {
 	if f.forms == nil {
 		f.forms, f.tables = Forms{}, map[catalog.TableID]*tableForecast{}
@@ -77,9 +84,7 @@ func (f *Forecast) Add(guesses []entry.TableChange, count func(Forms)) {
 		}
 		f.size += size
 		for i := range run {
-			if run[i].Old != "" {
-				t.byOld[address(run[i].Old)] = int32(len(t.guesses) + i)
-			}
+			t.byHint[hint(&run[i])] = int32(len(t.guesses) + i)
 		}
 		t.extend(run)
 	}
@@ -103,7 +108,7 @@ func (f *Forecast) table(id catalog.TableID) *tableForecast {
 	if t := f.tables[id]; t != nil {
 		return t
 	}
-	t := &tableForecast{byOld: map[*byte]int32{}, forms: map[form]*grouping{}}
+	t := &tableForecast{byHint: map[uint64]int32{}, forms: map[form]*grouping{}}
 	forms := slices.DeleteFunc(slices.Collect(maps.Keys(f.forms)), func(other form) bool { return other.table != id })
 	slices.SortFunc(forms, func(a, b form) int { return cmp.Compare(f.forms[b], f.forms[a]) })
 	for _, one := range forms[:min(len(forms), maxForms)] {
@@ -169,7 +174,7 @@ func (f *Forecast) foresaw(changes []entry.TableChange) bool {
 	for _, run := range tableRuns(changes) {
 		t := f.tables[run[0].Table]
 		for i := 0; t != nil && i < len(run); i++ {
-			if _, found := t.byOld[address(run[i].Old)]; found {
+			if _, found := t.byHint[hint(&run[i])]; found {
 				return true
 			}
 		}
@@ -185,11 +190,12 @@ func (t *tableForecast) check(changes []entry.TableChange, first int) bool {
 	next := int32(0)
 	for i := range changes {
 		c, number := &changes[i], int32(first+i)
-		at := next
-		if int(at) == len(t.guesses) || address(t.guesses[at].Old) != address(c.Old) {
-			at = t.byOld[address(c.Old)]
+		at, equal := next, int(next) < len(t.guesses) && t.guesses[next] == *c
+		if !equal {
+			at = t.byHint[hint(c)]
+			equal = int(at) < len(t.guesses) && t.guesses[at] == *c
 		}
-		if int(at) < len(t.guesses) && numbers[at] == noChange && t.guesses[at] == *c {
+		if equal && numbers[at] == noChange {
 			numbers[at], next = number, at+1
 			continue
 		}

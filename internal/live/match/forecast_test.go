@@ -49,7 +49,7 @@ func (w *strict) checkExactly(changes []entry.TableChange) {
 func guessAt(r *rand.Rand, changes []entry.TableChange) (guesses []entry.TableChange) {
 	for _, c := range changes {
 		switch luck := r.IntN(40); {
-		case c.Old == "" || luck == 0:
+		case luck == 0:
 			continue
 		case luck == 1 && c.New != "":
 			c.New = value.NewRow(c.New.Value(0), c.New.Value(1), randomValue(r))
@@ -90,7 +90,9 @@ func TestAForeseenCommitReachesExactlyItsRoutesWhateverWasGuessed(t *testing.T) 
 			var f Forecast
 			for part := range slices.Chunk(guessAt(r, c.Changes), 70) {
 				f.Add(part, index.CountForms)
-				f.Settle(&entry.Commit{Changes: []entry.TableChange{randomChange(r)}})
+				other := randomChange(r)
+				other.New = value.NewRow(value.Int(domain), randomValue(r), randomValue(r)) // No open transaction has that key.
+				f.Settle(&entry.Commit{Changes: []entry.TableChange{other}})
 			}
 			watch(100)
 			if f.Settle(&c); c.Groups == nil {
@@ -120,6 +122,19 @@ func bulk(rows, owners int) (*Index, entry.Commit) {
 		c.Changes = append(c.Changes, entry.TableChange{Same: entry.SameColumns(change.Old, change.New), Change: change})
 	}
 	return index, c
+}
+
+func TestABulkInsertIsForeseen(t *testing.T) {
+	index, c := bulk(1000, 10)
+	for i := range c.Changes {
+		c.Changes[i].Old, c.Changes[i].Same = "", 0
+	}
+	var f Forecast
+	f.Add(c.Changes, index.CountForms)
+	slices.Reverse(c.Changes)
+	if f.Settle(&c); c.Groups == nil {
+		t.Error("the commit has no groups")
+	}
 }
 
 func TestGuessesOfATransactionThatNeverCommitsAreBoundedAndDropped(t *testing.T) {
