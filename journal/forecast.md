@@ -14,7 +14,7 @@ nobody knows whom it leaves alone. But PostgreSQL streams such a transaction for
 | Prove that a guess came from the commit's own part | Not built. It ties the store's bookkeeping to routing, and the store makes some guesses again at the commit. |
 | **Group by hash, and accept a guess that equals the change** | Chosen. A group is a function of the change's bytes alone, so where the guess came from does not matter. |
 
-The old row's address finds the guess, and is only a hint. Changes without an equal guess are added to the groups at the commit. Probing them apart would give a route
+The old row's address finds the guess, or for an insert a hash of the new row. That is only a hint. Changes without an equal guess are added to the groups at the commit. Probing them apart would give a route
 two stretches, or cost rows times routes. Groups are kept in order of rank as they grow, and stay with the commit in the log, so rear lanes, resumes and summaries use them too.
 A probe goes through the fewer of its own hashes and the commit's.
 
@@ -34,10 +34,12 @@ On PostgreSQL 18, a reader and a follower each foresaw five of six updates of 40
 
 In each of these cases the commit is routed row by row, as before.
 
-- Inserts, changes of key and routes on derived columns are not foreseen. A table needs 256 changes, at least half of them foreseen, and only its 16 commonest forms are grouped.
+- Changes of key are not foreseen. Nor are routes on derived columns: a user writes their formulas, and the log's writer would run them.
+  A table needs 256 changes, at least half of them foreseen, and only its 16 commonest forms are grouped.
 - The first large commit uses up the guesses of all open transactions. After a rollback the store makes no second guess at the same rows, until a large commit or 10 s have passed.
 
-What sieves keep of a group stays in the log with its commit, and is not counted. That is at most 1,024 entries for each group of `--share-from-rows` changes or more.
+What sieves kept of a group stayed in the log with its commit, uncounted. Now the group has only a weak pointer to it, so a collection frees it, and at worst
+has it computed again. An allowance that is counted in advance would have ended the sharing for whoever came after it was used up.
 
 Writing staged rows into slabs before the commit, which may save 5 of `Apply`'s 8 ms, [came later](path-of-a-commit.md).
 

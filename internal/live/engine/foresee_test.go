@@ -44,9 +44,13 @@ func TestEveryStepOfForeseenCommits(t *testing.T) {
 	away.disconnect()
 	for round := range rounds {
 		h.eventually("the others are on their shards", h.allSeated(3))
-		commits := h.db.Exec("UPDATE items SET " + []string{
+		statement := "UPDATE items SET " + []string{
 			"note = note + 1", "rank = (rank * 7 + 13) % 601", "owner = (owner + id) % 6, note = note + 1", "tag = (tag + 11) % 100",
-		}[round%4])
+		}[round%4]
+		if round == rounds-1 {
+			statement = "INSERT INTO items SELECT n, n % 6, n - 700, n % 100, 1 FROM generate_series(600, 999) n"
+		}
+		commits := h.db.Exec(statement)
 		guesses := slices.DeleteFunc(slices.Clone(commits[0].Changes), func(entry.TableChange) bool { return r.IntN(10) == 0 })
 		for range 20 {
 			guesses[r.IntN(len(guesses))].New = guesses[r.IntN(len(guesses))].Old
@@ -67,7 +71,7 @@ func TestEveryStepOfForeseenCommits(t *testing.T) {
 		w.client.sync()
 		w.check(t)
 	}
-	if foreseen := testutil.ToFloat64(h.engine.metrics.foreseen); foreseen < rounds/2 {
+	if foreseen := testutil.ToFloat64(h.engine.metrics.foreseen); foreseen < rounds {
 		t.Errorf("only %v commits were foreseen", foreseen)
 	}
 }

@@ -74,6 +74,8 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 			if g.view != nil && g.old != "" {
 				st.looseRowsOf(g.view.table).put(&g.change)
 				expected = append(expected, entry.TableChange{Table: g.op.Table, Same: g.same, Change: entry.Change{Old: g.old, New: g.new}})
+			} else if v := current.views[g.op.Table]; g.op.Kind == entry.Insert && v != nil && v.check(g.op) == nil && v.isWhole(g.op.New) {
+				expected = append(expected, entry.TableChange{Table: g.op.Table, Change: entry.Change{New: g.op.New}})
 			}
 		}
 	}

@@ -68,11 +68,11 @@ func TestStagingChangesNoOutcome(t *testing.T) {
 }
 
 func TestStagingTellsOfEachExpectedChangeOnce(t *testing.T) {
-	ops := []entry.Op{update(job(1, "started", 1)), update(job(2, "done", 2))}
+	ops := []entry.Op{update(job(1, "started", 1)), update(job(2, "done", 2)), insert(job(99, "open", 1))}
 	s, parts := seeded(t, 10, time.Second), []*entry.Part{entry.NewPart(ops)}
 	expected, again := s.Stage(parts), s.Stage(parts)
 	got, err := s.Apply(&entry.Entry{Position: s.Head() + 1, Ops: ops, Parts: parts})
-	if err != nil || len(expected) != 2 || len(again) > 0 || !slices.Equal(expected, got.Changes) {
+	if err != nil || len(expected) != len(ops) || len(again) > 0 || !slices.Equal(expected, got.Changes) {
 		t.Errorf("it expected %v and then %v, and the commit made %v (%v)", expected, again, got.Changes, err)
 	}
 }
