@@ -23,7 +23,7 @@ We had turned inboxes down before, because a commit may change a user's routes w
 - A new route is *loose*. A replay merges the letters with what the loose routes find in the log. They are seated when user and shard are at one commit.
 - The same mechanism serves a resume, costly routes, which stay loose, and a full inbox, whose routes all turn loose.
 - A user with no letters *rests* wherever the shard is, and is not touched. Timers, awaits and progress marks are alarms in the shard's roster.
-- Visits are ranked by how many users their commit reaches. A later narrow commit promotes its user, so it is not late for a wide one's sake.
+- Visits are ranked by how many users their commit reaches. A later narrow commit promotes its user above the wide one's others.
 - Workers and runners take their cores from one count. A worker that must pause or wait keeps its user, and gives its core to a successor.
 
 It deleted `lane`, `rear`, `crew`, `arrivals`, `absent`, `solitary`, `window.Router`, `window.Lane`, `Set.Attach` and `Set.Join`, the bound of 8,192 routes,
@@ -31,7 +31,9 @@ and the bounds of four shards and four rear lanes. It is no shorter: the pool an
 
 ## What it assumes
 
-| Assumption | Test that fails without it |
+We broke each of these on purpose, but for the fifth, and its first test failed.
+
+| Assumption | Test |
 |---|---|
 | A letter for a route that has gone, or whose memory is in use again, is void | `TestAnInboxHasExactlyItsChangesHoweverFarTheRouterIsAhead` |
 | A target with seated and loose routes gets the repeats of a change in a row | the same |
@@ -47,7 +49,66 @@ and the bounds of four shards and four rear lanes. It is no shorter: the pool an
 | | lanes | inboxes |
 |---|---|---|
 | 200 narrow commits | 9.8 | 7.0 |
+| 200 that move a route | 9.7 | 10.4 |
 | a commit for 4,000 users | 64 | 61 |
-| the same beside four users' costly starts | 113 | 64 |
+| one that also moves five routes of each | 186 | 287 |
+| the first of those beside four users' costly starts | 113 | 64 |
 | 20 commits to a row that 4,000 watch | 259 | 57 |
 | 500 users open and close a query | 47 | 20 |
+
+**Moving routes costs more,** since each is added twice. A profile gave that a tenth of the time, and we did not isolate the rest of the difference.
+A bystander behind the 20 commits also waited longer, 18 ms against 7: their letters are all made before its own.
+
+Next is `slice` with `history=2` on the stand-in, at 20,000 tx/s, with one node of 4 cores and the 40,000-row update every 5 s. So the p99 is the update's own.
+These are two alternating runs of 23 s each, unaudited, on 16 cores of a machine whose others were busy.
+
+| | lanes | inboxes |
+|---|---|---|
+| p50, ms | 2.6, 2.9 | 2.6, 2.4 |
+| the update's last delivery, worst of four | 96, 214 | 96, 260 |
+| the longest wait of other users | 83, 74 | 38, 70 |
+| first result, p99 | 25, 46 | 15, 21 |
+| engine cores | 1.72, 1.77 | 1.78, 1.72 |
+
+With ten variants of each query there are 300,000 subscriptions. This is one node of 8 cores at 15,000 tx/s, in one unaudited run of 23 s each, with one update.
+The host withheld 7 CPU-seconds from the first and 34 from the second. Runs so short say nothing of the collector.
+
+| | lanes | inboxes |
+|---|---|---|
+| p50, p99, ms | 4.5, 70 | 6.2, 42 |
+| the update's last delivery; other users | 343; 123 | 318; 72 |
+| first result and resume, p99 | 117, 26 | 88, 140 |
+| engine cores | 3.84 | 3.99 |
+
+We had expected seated routes to save half a core there, and **they saved nothing that shows**. Routing is 4% of that node's time, and its windows are over half.
+
+### What came after those runs
+
+- **A rank for promoted users.** At first they went among the narrow commits' users, but each such visit includes the wide commit. Three ways took turns within one run
+  at `slice`, with six updates each. Timed inside the node, the median of the bystanders' longest waits was 29 ms without the rank, 28 with it, and 24 with no promotion at all.
+  That is within the noise. Promotion stays because, by arithmetic, a 300 ms update would otherwise make a further 0.2% of deliveries late.
+  Two further ways, a core kept from wide visits and a yield every 250 µs, were spoiled by a fault in the experiment.
+- **Runners get a fifth of the time** while the pool is busy. They had one turn in eight, which is fewer than 1,500 short requests a second need. We did not measure the gain.
+- **A full inbox's routes are evicted** by the router, so watchers who are behind stop costing it anything. `scale-hot-row-stalls-everyone` did not show a gain:
+  its bystander waits 0.3 s either way, and waited 0.1 s with lanes. A write carries over 170 steps, against 17.
+- **A runner grows its stack at once.** Growing it by steps was 2% of the 8-core node's time. We did not measure again.
+
+### The targets for the 40,000-row update are missed
+
+These are typical figures from that run, inside the node, on 4 cores.
+
+| | ms after the commit | floor |
+|---|---|---|
+| the engine has it | 13 to 17 | not the scheduler's |
+| routed | 6 later | about 3, with a shard for each core, which costs each ordinary commit more |
+| the bystanders' longest wait; target 25 | 20 to 29 | the two above |
+| the last delivery; target 70 | 81 at best, and mostly 90 to 130 | 20 + 170 / 2.3 = 94 |
+
+Its 4,200 visits take 40 µs each, or 170 core-ms, and ordinary commits leave 2.3 of the 4 cores. So no order of visits reaches 70 ms.
+That takes a visit of 27 µs, or cheaper ordinary commits. A socket write alone is 11 µs. A collection makes both figures two to four times as long.
+
+## Limits
+
+- Removing or seating a route takes its shard's lock, and so waits while that shard routes a large commit.
+- One user's requests and commits still go in order, so a costly start holds up that user's other queries.
+- A letter takes 40 bytes, and one commit's are not bounded.

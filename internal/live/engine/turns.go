@@ -2,7 +2,6 @@ package engine
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -108,9 +107,13 @@ func (t *turns) release(user uint64, worked time.Duration) {
 }
 
 // grantRunner starts with the priority whose share has come.
-func (t *turns) grantRunner() bool {
+func (t *turns) grantRunner() {
 	t.granted++
-	return slices.ContainsFunc([]priority{shares[t.granted%len(shares)], priorityLive, priorityResume, priorityNew, priorityLong}, t.grant)
+	for _, p := range [...]priority{shares[t.granted%len(shares)], priorityLive, priorityResume, priorityNew, priorityLong} {
+		if t.grant(p) {
+			return
+		}
+	}
 }
 
 // releaseCore ends a worker's turn.
