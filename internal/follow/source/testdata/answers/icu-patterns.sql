@@ -7,5 +7,5 @@ INSERT INTO posts SELECT id, t, t, t FROM unnest(ARRAY['fix the  boiler #todo', 
 ? SELECT id, word FROM posts, regexp_split_to_table(own, '\W+') WITH ORDINALITY x (word, n) ORDER BY id, n
 ? SELECT regexp_matches(body, '#(\w+)', 'g'), regexp_matches(body, '#(\w+)', 'g') FROM posts WHERE id = 3
 ? SELECT regexp_matches(body COLLATE "C", '#(\w+)', 'g') FROM posts WHERE id = 3
-! set-returning ? SELECT regexp_matches(body, '#(\w+)', 'g'), regexp_matches(body COLLATE "C", '#(\w+)', 'g') FROM posts WHERE id = 3
+? SELECT regexp_matches(body, '#(\w+)', 'g'), regexp_matches(body COLLATE "C", '#(\w+)', 'g') FROM posts WHERE id = 3
 ? SELECT id, found FROM posts, regexp_matches(body, 'CAFÉ|[[:punct:]]', 'gi') WITH ORDINALITY x (found, n) ORDER BY id, n
