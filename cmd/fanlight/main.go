@@ -25,6 +25,7 @@ type cli struct {
 	Status        statusCommand        `cmd:"" help:"Show the state of a running cluster."`
 	Follow        followCommand        `cmd:"" help:"Tell a running cluster which of its database's hosts is the primary."`
 	Check         checkCommand         `cmd:"" help:"Tell which of an application's queries and the database's policies are supported."`
+	Types         typesCommand         `cmd:"" help:"Write TypeScript for an application's named queries."`
 	Explain       explainCommand       `cmd:"" help:"Show how a query is served for a user."`
 	Bench         benchCommand         `cmd:"" help:"Run a workload, measure the delay, and audit what was delivered."`
 	BenchWorker   benchWorkerCommand   `cmd:"" help:"Hold clients for a benchmark that runs on another machine."`

@@ -124,3 +124,16 @@ test("patches meet Drizzle's converted rows, and an endless list whole", async (
   await world.pass(1);
   assert.equal(app.page.textContent, "A!,a,b");
 });
+
+test("a write that follows another at once counts from its outcome", async (t) => {
+  const { world, client, app, node, open } = await twoLists(t);
+  const extend = () =>
+    begin(client, ({ patch }) => patch(list("open"), (_, [job]) => [{ id: 1n, title: `${job!.title}+` }]));
+  const first = extend();
+  void first.done.then(extend);
+  first.answer("0/2");
+  await world.pass(1);
+  node.step(move(open, 0, 0, "a+"));
+  await world.pass(40);
+  assert.equal(app.page.textContent, "live[a++]live[]");
+});

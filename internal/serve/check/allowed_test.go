@@ -28,7 +28,7 @@ func TestAllowedQueries(t *testing.T) {
 		"SELECT '":                                              false,
 		"":                                                      false,
 	} {
-		if list.Has(sql) != want {
+		if _, got := list.Find("anon", sql); got != want {
 			t.Errorf("%q is allowed: %t", sql, !want)
 		}
 	}

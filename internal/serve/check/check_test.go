@@ -102,7 +102,7 @@ func TestReadTakesFilesAsEditorsSaveThem(t *testing.T) {
 			for argument, source := range map[string]string{path: path, dir: path, "-": "stdin"} {
 				got, err := Read([]string{argument}, strings.NewReader(content))
 				testkit.Check(t, err)
-				wantEqual(t, got, []Query{{source, 2, "SELECT 'é;'\nFROM t"}, {source, 5, "TABLE t"}})
+				wantEqual(t, got, []Query{{Source: source, Line: 2, SQL: "SELECT 'é;'\nFROM t"}, {Source: source, Line: 5, SQL: "TABLE t"}})
 			}
 		})
 	}

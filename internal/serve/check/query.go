@@ -18,6 +18,10 @@ type Query struct {
 	Source string `json:"source"`
 	Line   int    `json:"line"`
 	SQL    string `json:"sql"`
+	// Name, Roles and the names of Params are from the comments "-- @name" and "-- @roles" above it. With no roles it is for all.
+	Name   string   `json:"name,omitempty"`
+	Roles  []string `json:"roles,omitempty"`
+	Params []string `json:"params,omitempty"`
 }
 
 // Read gathers the statements that a command's arguments stand for. Each is a file, a directory
@@ -92,5 +96,5 @@ func readScript(source string, r io.Reader) ([]Query, error) {
 		line, counted = line+strings.Count(script[counted:piece.Offset], "\n"), piece.Offset
 		queries[i] = Query{Source: source, Line: line, SQL: piece.SQL}
 	}
-	return queries, nil
+	return queries, annotate(source, script, pieces, queries)
 }

@@ -43,6 +43,8 @@ type connection struct {
 	// cutoff is set while output may be left of a user before holder, who has the latest token.
 	cutoff *cutoff
 	holder holder
+	// byRole is set once a query was allowed only for the role. Only the reader of requests uses it.
+	byRole bool
 	// reachedMicros is the commit time of the last position that it was sent, or zero.
 	reachedMicros atomic.Int64
 

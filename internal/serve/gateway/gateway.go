@@ -60,7 +60,7 @@ type Config struct {
 	// allows all, which is safe because a page must hold a token: no cookie signs it in.
 	Origins []string
 	// Allow fails for a query that clients may not subscribe to.
-	Allow func(sql string) error
+	Allow Allow
 	// HTTP answers the requests that open no WebSocket. A response must end by itself in a drain.
 	HTTP http.Handler
 	// HandedOver puts off the drain until it is closed, so that clients can first leave by advice.

@@ -92,11 +92,11 @@ func TestAUserHasAQuotaOfSubscriptions(t *testing.T) {
 func TestAQueryThatIsNotAllowedNeverReachesTheEngine(t *testing.T) {
 	t.Parallel()
 	n := gt.Start(t, withLimits(gateway.Limits{Subscriptions: 1}), func(config *gateway.Config) {
-		config.Allow = func(sql string) error {
+		config.Allow = func(_, sql string) (gateway.Permit, error) {
 			if sql != "listed" {
-				return sqlerr.New(sqlerr.InsufficientPrivilege, "not listed")
+				return gateway.Permit{}, sqlerr.New(sqlerr.InsufficientPrivilege, "not listed")
 			}
-			return nil
+			return gateway.Permit{SQL: sql}, nil
 		}
 	})
 	p := dial(t, n, nil)

@@ -8,7 +8,6 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/live/delivery"
-	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 func (c *connection) nextRequest(within time.Duration) (protocol.Request, error) {
@@ -51,9 +50,11 @@ func (c *connection) handle(ctx context.Context, request *protocol.Request, read
 func (c *connection) admit(request *protocol.Request, readErr error) (admitted bool, err error) {
 	limits := &c.gateway.config.Limits
 	var excess *protocol.Error
+	var denied error
 	if errors.Is(readErr, protocol.ErrTooLong) {
 		excess = overLimit("the query is too long: the limits are %d bytes of SQL and %d of parameters, and %d parameters", limits.SQLBytes, paramBytes, protocol.MaxParams)
 	} else if err = readErr; err == nil {
+		denied = c.resolve(request)
 		c.mu.Lock()
 		excess, err = c.subscriptions.add(request, limits)
 		c.mu.Unlock()
@@ -62,24 +63,13 @@ func (c *connection) admit(request *protocol.Request, readErr error) (admitted b
 		c.gateway.metrics.rejected.Inc()
 		c.reply(protocol.AppendReject(newBatch(), request.ID, excess))
 	}
-	return err == nil && excess == nil && c.allowed(request), err
-}
-
-// allowed takes back and rejects a subscription whose query is not allowed.
-func (c *connection) allowed(request *protocol.Request) bool {
-	if c.gateway.config.Allow == nil {
-		return true
+	if err != nil || excess != nil {
+		return false, err
 	}
-	err := c.gateway.config.Allow(request.SQL)
-	if err == nil {
-		return true
+	if denied != nil {
+		c.deny(request.ID, denied)
 	}
-	c.mu.Lock()
-	c.subscriptions.remove(request.ID)
-	c.mu.Unlock()
-	c.gateway.metrics.notAllowed.Inc()
-	c.reply(protocol.AppendReject(newBatch(), request.ID, protocol.NewError(sqlerr.From(err).Code, err.Error(), 0)))
-	return false
+	return denied == nil, nil
 }
 
 func subscriptionOf(request *protocol.Request) delivery.Subscription {
@@ -103,7 +93,11 @@ func (c *connection) unsubscribe(id uint32) {
 
 func (c *connection) refresh(ctx context.Context, token string) error {
 	c.input.charge(c.input.requests, refreshCost)
+	role := c.holder.role
 	who, err := c.checkToken(ctx, token, false)
+	if err == nil && c.byRole && who.Role != role {
+		return errOtherRole
+	}
 	if err == nil {
 		c.session.Reidentify(who)
 	}

@@ -62,10 +62,11 @@ func (n *node) explainIfConnected(ctx context.Context, request *ExplainRequest) 
 }
 
 func (n *node) explainHere(ctx context.Context, who delivery.Identity, request *ExplainRequest) (*check.Explanation, error) {
-	if err := n.allow(request.SQL); err != nil {
+	permit, err := n.allow(who.Role, request.SQL)
+	if err != nil {
 		return nil, err
 	}
-	in, err := n.engine.Inspect(ctx, who, delivery.Subscription{SQL: request.SQL, Params: request.Params})
+	in, err := n.engine.Inspect(ctx, who, delivery.Subscription{SQL: permit.SQL, Params: request.Params})
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ type node struct {
 	verifier *auth.Verifier
 	memory   memory.Node
 	// allow fails for a query that clients may not subscribe to.
-	allow         func(sql string) error
+	allow         gateway.Allow
 	tls           *tls.Config
 	clientAddress string
 	adminAddress  string

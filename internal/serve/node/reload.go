@@ -14,10 +14,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/fanlight/fanlight/internal/base/textfile"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/serve/check"
+	"github.com/fanlight/fanlight/internal/serve/gateway"
+	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -123,10 +126,18 @@ func followCertificate(ctx context.Context, metrics prometheus.Registerer, certF
 
 var errNotAllowed = sqlerr.New(sqlerr.InsufficientPrivilege, "this query is not on the node's list of allowed queries")
 
+var errNoNames = sqlerr.New(sqlerr.SyntaxError, "a query's name needs a node with --allowed-queries")
+
+const (
+	refusalsLoggedPerSecond = 1
+	refusalsLoggedAtOnce    = 20
+	loggedQueryBytes        = 4096
+)
+
 // followAllowed gives a function that fails for a query that is not in the files.
-func followAllowed(ctx context.Context, metrics prometheus.Registerer, path string) (func(sql string) error, error) {
+func followAllowed(ctx context.Context, metrics prometheus.Registerer, path string) (gateway.Allow, error) {
 	if path == "" {
-		return func(string) error { return nil }, nil
+		return allowAll, nil
 	}
 	list, err := follow(ctx, metrics, "allowed-queries", func() (*check.Allowed, error) { return check.ReadAllowed(path) }, path)
 	if err != nil {
@@ -135,10 +146,22 @@ func followAllowed(ctx context.Context, metrics prometheus.Registerer, path stri
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "fanlight_allowed_queries", Help: "Queries on the list of those that are allowed.",
 	}, func() float64 { return float64(list.Load().Len()) })
-	return func(sql string) error {
-		if !list.Load().Has(sql) {
-			return errNotAllowed
+	logging := rate.NewLimiter(refusalsLoggedPerSecond, refusalsLoggedAtOnce)
+	return func(role, sent string) (gateway.Permit, error) {
+		if query, found := list.Load().Find(role, sent); found {
+			return gateway.Permit{SQL: query.SQL, ByRole: query.Roles != nil}, nil
 		}
-		return nil
+		if logging.Allow() {
+			text, _ := parse.Redact(sent) // Literals may be private. It is empty for what cannot be scanned.
+			slog.Warn("refused a query that is not allowed", "role", role, "query", text[:min(len(text), loggedQueryBytes)])
+		}
+		return gateway.Permit{}, errNotAllowed
 	}, nil
+}
+
+func allowAll(_, sent string) (gateway.Permit, error) {
+	if strings.HasPrefix(sent, "@") {
+		return gateway.Permit{}, errNoNames
+	}
+	return gateway.Permit{SQL: sent}, nil
 }
