@@ -99,6 +99,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [merge](merge.md): Every commit as a step, or merged steps
 - [offline](offline.md): Opening offline, and catching up cheaply
 - [writes-servers-workers](writes-servers-workers.md): Optimistic writes, server rendering and workers
+- [named-queries](named-queries.md): Named queries, roles and types
 - [typescript-client](typescript-client.md): The TypeScript client
 
 ### The stand-in
