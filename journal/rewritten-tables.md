@@ -125,3 +125,24 @@ I made two wrong guesses.
   would leave it set, and that session's later commits would be lost.
 - I paced the steps by their way back through the stream. Applying one costs more, and more as the second
   index grows, so commits queued in front of the store and the delay rose throughout the copy.
+
+## A quicker copy
+
+Each step of 1,024 rows made a round trip through the database before the next began, and none began until the table had been read.
+The same test, on 16 quiet cores, in one run each unless a range is given:
+
+| | until the result | another table's p99 during the copy |
+|---|---|---|
+| before | 9.1 s | 6 ms |
+| sending while reading | 8.7 s | 6 ms |
+| and 4,096 rows a step | 6.1 s | 12 ms |
+| and two steps under way | 2.9 s | 33 ms |
+| or three | 2.3 s | 111 ms |
+| or three of 2,048 rows | 3.2 s | 46 ms |
+| **two of 4,096, with the second index built afterwards** | 2.0 s, twice | 15 to 17 ms |
+| the same with three | 1.4 s | 31 ms |
+
+The last two are from a later build, with another store and scheduler. Their result needs only the key, so it leaves out the index's build.
+
+I expected the overlap with the read to matter, and it hardly did. Once steps overlapped, the limit was the writer's random inserts into the second index, and other commits queued behind those.
+Three steps are quicker still, but keep the writer so busy that others miss their 20 ms, and a slower node would fall behind.

@@ -3,24 +3,28 @@ package source
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io"
 	"log/slog"
 	"runtime"
-	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
+	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 const (
-	// stepOps is about how many rows or changes go into one commit, and so what another commit can be behind.
-	stepOps = 1024
+	// One commit has at most stepRows, or about stepOps changes. Another commit can be behind stepsUnderWay of them.
+	stepRows, stepOps, stepsUnderWay = 4096, 1024, 2
 	// stepTextBytes is about the most of a table's text that goes into one step.
-	stepTextBytes = 128 << 10
+	stepTextBytes = 320 << 10
 	// smallBytes is the size on disk up to which a table goes in one step.
 	smallBytes  = 256 << 10
 	appliedPoll = 500 * time.Microsecond
@@ -59,41 +63,65 @@ func (r *recopier) readSmall(ctx context.Context, table *catalog.Table) (fence.S
 	return lastStep(table, found, ops...), err
 }
 
-// copyLarge holds the rows compressed, and lets go of each step that it has sent.
+// copyLarge sends rows while it reads. The read does not wait for that, so it holds those that are ahead compressed.
 func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
-	started := time.Now()
-	var mu sync.Mutex
-	// The first step removes what earlier attempts left.
-	steps, count := [][]byte{entry.NewPart([]entry.Op{{Kind: entry.Truncate, Table: table.ID}}).Bytes}, 0
-	// The node is serving, so most of its cores are left alone.
-	decoders := (runtime.GOMAXPROCS(0) + 3) / 4
-	found, err := r.source.read(ctx, tableRead{table: table, chunking: chunking{stepTextBytes, decoders}, take: func(rows []value.Row) {
-		for run := range slices.Chunk(rows, stepOps) {
-			step := entry.NewPart(inserts(table.ID, run)).Bytes
-			mu.Lock()
-			steps, count = append(steps, step), count+len(run)
-			mu.Unlock()
-		}
-	}})
-	if err != nil {
-		return err
-	}
-	slog.Info("copying a table again", "table", tableName(table), "rows", count)
-	for i := range steps {
-		ops, err := (&entry.Part{Bytes: steps[i]}).Ops()
+	started, parts := time.Now(), queue.New[[]byte]()
+	var found findings
+	var count atomic.Int64
+	both, copying := errgroup.WithContext(ctx)
+	both.Go(func() (err error) {
+		// The node is serving, so most of its cores are left alone.
+		decoders := (runtime.GOMAXPROCS(0) + 3) / 4
+		found, err = r.source.read(copying, tableRead{table: table, chunking: chunking{stepTextBytes, decoders}, take: func(rows []value.Row) {
+			count.Add(int64(len(rows)))
+			for steps := (len(rows) + stepRows - 1) / stepRows; steps > 0; steps-- {
+				run := rows[:len(rows)/steps]
+				_ = parts.Put(copying, 0, entry.NewPart(inserts(table.ID, run)).Bytes) // Without a size it cannot wait, or fail.
+				rows = rows[len(run):]
+			}
+		}})
 		if err == nil {
-			err = r.step(ctx, table, ops...)
+			parts.End(io.EOF)
 		}
-		if err != nil {
-			return err
-		}
-		steps[i] = nil
+		return err
+	})
+	both.Go(func() error { return r.sendRows(copying, table, parts) })
+	if err := both.Wait(); err != nil {
+		return err
 	}
 	if err := r.replay(ctx, table, found); err != nil {
 		return err
 	}
-	slog.Info("copied a table again", "table", tableName(table), "took", time.Since(started).Round(time.Millisecond))
+	slog.Info("copied a table again", "table", tableName(table), "rows", count.Load(), "took", time.Since(started).Round(time.Millisecond))
 	return nil
+}
+
+// sendRows replaces what earlier attempts left by the rows of some parts, whose order does not matter.
+func (r *recopier) sendRows(ctx context.Context, table *catalog.Table, parts *queue.Queue[[]byte]) error {
+	ready, err := parts.Take(ctx)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	slog.Info("copying a table again", "table", tableName(table))
+	if err := r.step(ctx, table, entry.Op{Kind: entry.Truncate, Table: table.ID}); err != nil {
+		return err
+	}
+	senders, sending := errgroup.WithContext(ctx)
+	senders.SetLimit(stepsUnderWay)
+	for ; len(ready) > 0 && sending.Err() == nil; ready, _ = parts.Take(sending) {
+		for i := 0; i < len(ready) && sending.Err() == nil; i++ {
+			part := &entry.Part{Bytes: ready[i]}
+			ready[i] = nil
+			senders.Go(func() error {
+				ops, err := part.Ops()
+				if err != nil {
+					return err
+				}
+				return r.step(sending, table, ops...)
+			})
+		}
+	}
+	return cmp.Or(senders.Wait(), ctx.Err())
 }
 
 // replay works off the backlog, and ends the copy with what is left when that is little.

@@ -101,7 +101,11 @@ func newView(definition *catalog.Table, old *view) (*view, error) {
 	return v, nil
 }
 
+// declareIndexes leaves those of a table that is being copied until its end. They are then built in the background, and far quicker.
 func (v *view) declareIndexes() {
+	if !v.definition.Queried() {
+		return
+	}
 	key := v.complete(nil)
 	for _, declared := range v.definition.Indexes {
 		if declared.Where != "" || slices.ContainsFunc(declared.Columns, v.lacksKey) {
