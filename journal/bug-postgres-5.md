@@ -8,6 +8,6 @@
 
 **Cost.** One more query in each round while a small catalog has graves. Commits can wait 100 ms for graves that are being cleared.
 
-**Test.** `TestAClearedGraveHidesNoNewOne` and its neighbours in `fence/graves_test.go`.
+**Test.** `TestAClearedDeadRowHidesNoNewOne` and its neighbours in `fence/deadrows_test.go`.
 
-Graves that stay are also scanned by a new session. A node whose password was replaced skips that, since it could not open its sessions again: `TestGravesThatStayAfterThePasswordIsReplacedCostNoSession`.
+Graves that stay are also scanned by a new session. A node whose password was replaced skips that, since it could not open its sessions again: `TestDeadRowsThatStayAfterThePasswordIsReplacedCostNoSession`.

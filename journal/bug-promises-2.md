@@ -18,7 +18,7 @@ three nodes just after such a reset did not show the repeat, in two tries, so th
 
 **Open.** Some graves still count again:
 
-- One without an OID whose row no stamp saw alive, that was made while no reader watched, or that outlasts a restart or the slots. Its number is no proof, since a row that is not yet committed counts the same, and may commit and be deleted while the number stands still. `TestAGraveThatCannotBeCountedIsDoubtedOnce` shows it.
+- One without an OID whose row no stamp saw alive, that was made while no reader watched, or that outlasts a restart or the slots. Its number is no proof, since a row that is not yet committed counts the same, and may commit and be deleted while the number stands still. `TestADeadRowThatCannotBeCountedIsDoubtedOnce` shows it.
 - That of a table or type whose name is also in another schema.
 - A known one, while its catalog has an unknown one too. The index by table and the index by OID are cleared apart, so their counts cannot be set against each other.
 
@@ -29,4 +29,4 @@ Under an owner's login on version 15, the promise check reports hundreds of seco
 subscription, so it covers three causes. In a run that logged each new reader's findings, 8 of 18 doubted [a time that no session had watched](bug-upstream-6.md), and found no grave. Two more also
 found a membership's grave that no stamp had counted, which is the first case above. Of that run's 51 such resets, 16 came after the one kind and 35 after the other.
 
-**Test.** `TestTheGravesOfKnownRowsDisturbNobody`, `TestARowThatCameAndWentIsDoubtedOnce`, `TestACountedGraveHidesNoOther`.
+**Test.** `TestTheDeadRowsOfKnownRowsDisturbNobody`, `TestARowThatCameAndWentIsDoubtedOnce`, `TestACountedDeadRowHidesNoOther`.

@@ -195,7 +195,7 @@ func TestRandomMigrationsGiveNoWrongRowAndDisturbOnlyThoseConcerned(t *testing.T
 			m.owner = pgtest.Connect(t, m.ownerURL)
 			m.catchUp()
 			m.observe = m.judge
-			// A grave can repeat its doubt, so the brief ones come last.
+			// A dead row can repeat its doubt, so the brief ones come last.
 			for serial := 0; len(m.script) < 25; serial++ {
 				if change := randomMigration(random, serial); !change.brief {
 					m.stepAlone(change, random.IntN(2) == 0)

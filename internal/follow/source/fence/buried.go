@@ -10,9 +10,9 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// The rows of settings have no OIDs, nor do memberships before version 16, so their graves can only be counted.
-// A row that one stamp has and the next lacks has left a grave. That is still there for as long as a slot keeps
-// what the transactions from some ID on have deleted. A place with no more graves than those has hidden nothing.
+// The rows of settings have no OIDs, nor do memberships before version 16, so their dead rows can only be counted.
+// A row that one stamp has and the next lacks has left a dead row. That is still there for as long as a slot keeps
+// what the transactions from some ID on have deleted. A place with no more dead rows than those has hidden nothing.
 
 // buried is a catalog.Stamp.Buried.
 type buried map[string][]int64
@@ -32,7 +32,7 @@ func floorAt(earlier uint32, running []uint32) uint32 {
 const slotsSQL = `SELECT int8in(xid8out(pg_snapshot_xmax(pg_current_snapshot()))), ARRAY(SELECT catalog_xmin FROM pg_replication_slots
 	WHERE slot_type = 'logical' AND catalog_xmin IS NOT NULL AND wal_status IS DISTINCT FROM 'lost')`
 
-// kept gives the graves that are surely still there, together with new ones that were made from floor on.
+// kept gives the dead rows that are surely still there, together with new ones that were made from floor on.
 func (b buried) kept(ctx context.Context, conn *pgx.Conn, floor uint32, places ...string) (buried, error) {
 	if len(b)+len(places) == 0 {
 		return nil, nil
@@ -60,7 +60,7 @@ func (b buried) kept(ctx context.Context, conn *pgx.Conn, floor uint32, places .
 	return kept, nil
 }
 
-// places has an item for each grave.
+// places has an item for each dead row.
 func (b buried) places() (places []string) {
 	for place, floors := range b {
 		places = append(places, slices.Repeat([]string{place}, len(floors))...)
@@ -68,7 +68,7 @@ func (b buried) places() (places []string) {
 	return places
 }
 
-// buried gives the graves that the stamp can answer for. A crash may have lost a row, or its deletion.
+// buried gives the dead rows that the stamp can answer for. A crash may have lost a row, or its deletion.
 func (w *watch) buried(stamp *catalog.Stamp) buried {
 	if stamp.Server != w.server {
 		return nil
@@ -76,7 +76,7 @@ func (w *watch) buried(stamp *catalog.Stamp) buried {
 	return stamp.Buried
 }
 
-// bury gives the next stamp's graves. The rows that have gone since the last were deleted from floor on.
+// bury gives the next stamp's dead rows. The rows that have gone since the last were deleted from floor on.
 func (w *watch) bury(ctx context.Context, found *finding, floor uint32) (buried, error) {
 	var places []string
 	for _, row := range found.changes[kindRow] {

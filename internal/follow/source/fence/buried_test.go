@@ -12,7 +12,7 @@ var rowsWithoutOIDs = [][2]string{
 	{"GRANT barred TO clerk", "REVOKE barred FROM clerk"},
 }
 
-func TestACountedGraveHidesNoOther(t *testing.T) {
+func TestACountedDeadRowHidesNoOther(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t, "autovacuum=off")
 	for _, c := range rowsWithoutOIDs {
@@ -28,20 +28,20 @@ func TestACountedGraveHidesNoOther(t *testing.T) {
 					r.settle()
 				}
 				if r.start(r.account.catalog); r.findings() != "" {
-					t.Error("a new fence doubts the grave again")
+					t.Error("a new fence doubts the dead row again")
 				}
 				meanwhile(r)
 				r.exec(c[:]...)
 				if r.start(r.account.catalog); r.findings() != "@clerk" {
-					t.Error("an old grave explained a new one")
+					t.Error("an old dead row explained a new one")
 				}
 			})
 		}
 	}
 }
 
-// A row that a crash has lost leaves no grave.
-func TestALostRowExplainsNoGrave(t *testing.T) {
+// A row that a crash has lost leaves no dead row.
+func TestALostRowExplainsNoDeadRow(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec(rowsWithoutOIDs[0][0])
@@ -51,6 +51,6 @@ func TestALostRowExplainsNoGrave(t *testing.T) {
 	cat := r.account.catalog.Clone()
 	cat.Stamp.Server.StartedMicros--
 	if r.start(cat); r.findings() != "@clerk" {
-		t.Error("graves were counted across a restart")
+		t.Error("dead rows were counted across a restart")
 	}
 }

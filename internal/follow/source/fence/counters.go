@@ -15,11 +15,11 @@ var files embed.FS
 // The statements, by the names of their files.
 var (
 	runningSQL, probesSQL        = statement("running"), statement("probes")
-	touchedSQL, gravesSQL        = statement("touched"), statement("graves")
+	touchedSQL, deadRowsSQL      = statement("touched"), statement("deadrows")
 	versionsSQL, rowsSQL         = statement("versions"), statement("rows")
 	rolesSQL, horizonSQL         = statement("roles"), statement("horizon")
 	dependentsSQL, relabelledSQL = statement("dependents"), statement("relabelled")
-	knownSQL, strangersSQL       = statement("known"), statement("strangers")
+	knownSQL, unseenSQL          = statement("known"), statement("unseen")
 	unknownSQL, builtinsSQL      = statement("unknown"), statement("builtins")
 	newcomersSQL, relationsSQL   = statement("newcomers"), statement("relations")
 	presetsSQL, firstPresetSQL   = statement("presets"), statement("firstpreset")
@@ -27,7 +27,7 @@ var (
 	columnNamesSQL, childrenSQL  = statement("columnnames"), statement("children")
 	unwrittenSQL, boundsSQL      = statement("unwritten"), statement("bounds")
 	edited                       = regexp.MustCompile(`EDITED\{(\w+)\}`)
-	counted                      = regexp.MustCompile(`(SCANS|GRAVES)\{([\w ]+): ([^}]+)\}`)
+	counted                      = regexp.MustCompile(`(SCANS|DEAD_ROWS)\{([\w ]+): ([^}]+)\}`)
 )
 
 // byIndex makes a session read the catalogs through their indexes, whatever the database sets.
@@ -38,9 +38,9 @@ const byIndex = `SET enable_seqscan = off; SET enable_bitmapscan = off; SET enab
 // Both rely on operands being evaluated from left to right.
 //
 //	SCANS{index: expression}  is how often evaluating the expression scanned the index.
-//	GRAVES{indexes: query}    is how many more index entries the query read than the rows that it counted.
+//	DEAD_ROWS{indexes: query}    is how many more index entries the query read than the rows that it counted.
 //
-// A grave is an entry whose row was deleted or replaced, or cannot be seen yet. The indexes are all
+// A dead row is one that an index still lists, and that was deleted or replaced, or cannot be seen yet. The indexes are all
 // that the planner might choose.
 //
 // EDITED{table} tests whether a built-in function, operator, type or cast has been written since initdb, which

@@ -57,7 +57,7 @@ func (w *watch) mayChangeCatalog(c *decode.Commit) bool {
 }
 
 func (f *Fence) awaitsWriters() bool {
-	return f.strangers != nil || slices.ContainsFunc(f.watch.read[:], func(c readCatalog) bool { return c.rose || len(c.writers) > 0 })
+	return f.unseenDeadRows != nil || slices.ContainsFunc(f.watch.read[:], func(c readCatalog) bool { return c.rose || len(c.writers) > 0 })
 }
 
 // snapshotSufficesPast gives the position that the log must be past for the next tick to do without the locks.

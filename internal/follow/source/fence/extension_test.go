@@ -136,7 +136,7 @@ func TestALookWaitsForAnExtensionThatIsBeingInstalled(t *testing.T) {
 		return found, nil
 	})
 	if check(t, err); !slices.Contains(passing[0], "=") {
-		t.Errorf("the first graves are those of %q", passing[0])
+		t.Errorf("the first dead rows are those of %q", passing[0])
 	}
 	check(t, r.learn(t.Context(), found, false))
 	if got := r.doubted(everydayQueries...); got != nil {

@@ -91,10 +91,10 @@ type Fence struct {
 	// owed is the alarm of a look that failed.
 	owed     alarm
 	failures failures
-	// unexplained lists the catalogs whose graves have caused a doubt since strangers were last read.
-	unexplained []string
-	strangers   *strangers
-	// unsettled has the names that graves had at the last look.
+	// unexplained lists the catalogs whose dead rows have caused a doubt since unseenDeadRows were last read.
+	unexplained    []string
+	unseenDeadRows *unseenDeadRows
+	// unsettled has the names that dead rows had at the last look.
 	unsettled []string
 	// floor is that of the last tick that a round has answered for, and that listed the locks. That was at listedAt.
 	floor    uint32
@@ -257,7 +257,7 @@ func (f *Fence) round(ctx context.Context) (int, error) {
 	if t.unseenFrom == 0 {
 		f.floor, f.listedAt = t.floor, f.tickedAt
 	}
-	if err = f.meetStrangers(ctx, t.running); err != nil {
+	if err = f.recordUnseenDeadRows(ctx, t.running); err != nil {
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
 	f.failures = 0

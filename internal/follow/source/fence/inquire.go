@@ -81,7 +81,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 		return nil, err
 	}
 	stirred := slices.DeleteFunc(slices.Clone(a.stirred), func(kind string) bool { return kind == kindOrders && !a.classes })
-	// The probes may not have heard of a change that the versions show, and the next stamp will explain its graves.
+	// The probes may not have heard of a change that the versions show, and the next stamp will explain its dead rows.
 	if len(found.changes[kindName]) > 0 {
 		stirred = append(stirred, "functions", "operators", "collations")
 	}
@@ -90,11 +90,11 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 			return nil, err
 		}
 	}
-	graves, err := f.watch.graves(ctx, found.before.Stamp, found.changes, a.tables, stirred)
+	deadRows, err := f.watch.deadRows(ctx, found.before.Stamp, found.changes, a.tables, stirred)
 	if err != nil {
 		return nil, err
 	}
-	for in, things := range graves {
+	for in, things := range deadRows {
 		found.passing.join(things)
 		if found.changes.join(things); !slices.Contains(f.unexplained, in) {
 			f.unexplained = append(f.unexplained, in)

@@ -18,7 +18,7 @@ type finding struct {
 	before   *catalog.Catalog
 	versions map[string]int64
 	known    map[string]string
-	// passing has those of changes that graves have shown.
+	// passing has those of changes that dead rows have shown.
 	changes, passing changes
 	newcomers        newcomers
 	// affected names what holds or gives a changed type, and users the tables and views whose definitions use any of that.

@@ -11,9 +11,9 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// A row that was altered or dropped leaves a grave too, for as long as the slot holds it. Its OID tells it
+// A row that was altered or dropped leaves a dead row too, for as long as the slot holds it. Its OID tells it
 // from one that came and went: a stamp has seen it alive, and so versions show all that became of it.
-// A catalog whose graves all have such OIDs has hidden nothing.
+// A catalog whose dead rows all have such OIDs has hidden nothing.
 
 // numbered is a catalog whose rows are identified by OIDs.
 type numbered struct {
@@ -63,7 +63,7 @@ func readKnown(ctx context.Context, conn *pgx.Conn, before map[string]string) (m
 	return known, conn.SendBatch(ctx, &batch).Close()
 }
 
-// explains reports whether a stamp knows all the graves of a catalog. changed is how the versions differ from it.
+// explains reports whether a stamp knows all the dead rows of a catalog. changed is how the versions differ from it.
 func explains(ctx context.Context, conn *pgx.Conn, stamp *catalog.Stamp, changed changes, name string) (bool, error) {
 	i := slices.IndexFunc(numberedCatalogs, func(n numbered) bool { return n.name == name })
 	if i < 0 || stamp.Known[name] == "" {
@@ -73,10 +73,10 @@ func explains(ctx context.Context, conn *pgx.Conn, stamp *catalog.Stamp, changed
 	if n.mover == kindName && len(changed[kindEdited]) > 0 || slices.ContainsFunc(changed[n.mover], func(name string) bool { _, was := stamp.Versions[n.mover+" "+name]; return was }) {
 		return false, nil
 	}
-	var strangers bool
-	err := conn.QueryRow(ctx, n.statement(strangersSQL), stamp.Known[name]).Scan(&strangers)
-	if err == nil && strangers { // That has cleared the graves that nobody needs.
-		err = conn.QueryRow(ctx, n.statement(strangersSQL), stamp.Known[name]).Scan(&strangers)
+	var unseenDeadRows bool
+	err := conn.QueryRow(ctx, n.statement(unseenSQL), stamp.Known[name]).Scan(&unseenDeadRows)
+	if err == nil && unseenDeadRows { // That has cleared the dead rows that nobody needs.
+		err = conn.QueryRow(ctx, n.statement(unseenSQL), stamp.Known[name]).Scan(&unseenDeadRows)
 	}
-	return !strangers, err
+	return !unseenDeadRows, err
 }

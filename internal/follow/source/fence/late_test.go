@@ -16,7 +16,7 @@ func (r *rig) lookLate(statements ...string) {
 	check(r.t, r.look(r.t.Context(), &seen.alarm))
 }
 
-// The look's stamp has the partition back in its place, and so explains the grave under the other parent.
+// The look's stamp has the partition back in its place, and so explains the dead row under the other parent.
 func TestAVisitToAnotherParentJustBeforeALookIsFound(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)

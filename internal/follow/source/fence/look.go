@@ -12,7 +12,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// The kinds of thing that sql/versions.sql and sql/graves.sql name.
+// The kinds of thing that sql/versions.sql and sql/deadrows.sql name.
 const (
 	kindRelation    = "relation"    // a table or a view
 	kindDetail      = "detail"      // of a table, such as an index
@@ -138,7 +138,7 @@ func (w *watch) touchLate(ctx context.Context, a *alarm) error {
 }
 
 // noteClasses asks whether a change to an operator class may have been committed since it last did so, which has
-// every statement planned again. Until then a grave of one is a row that is not yet committed, as of a new extension.
+// every statement planned again. Until then a dead row of one is a row that is not yet committed, as of a new extension.
 // Other changes have that effect too, so each look asks. The answer is then used up, so this look must search.
 func (w *watch) noteClasses(ctx context.Context, a *alarm) error {
 	var at time.Time
@@ -150,15 +150,15 @@ func (w *watch) noteClasses(ctx context.Context, a *alarm) error {
 	return nil
 }
 
-// graves finds, by catalog, what may have come and gone since a stamp, given how the versions differ from it. It is called
-// inside the transaction that read those, so whatever that cannot see is a grave.
-func (w *watch) graves(ctx context.Context, stamp *catalog.Stamp, changed changes, tables []uint32, stirred []string) (map[string]changes, error) {
-	// A known grave counts only if it is still kept after the scan.
+// deadRows finds, by catalog, what may have come and gone since a stamp, given how the versions differ from it. It is called
+// inside the transaction that read those, so whatever that cannot see is a dead row.
+func (w *watch) deadRows(ctx context.Context, stamp *catalog.Stamp, changed changes, tables []uint32, stirred []string) (map[string]changes, error) {
+	// A known dead row counts only if it is still kept after the scan.
 	var byCatalog map[string]changes
 	for known, settled := w.buried(stamp), false; !settled; {
 		var err error
 		counted := known.places()
-		if byCatalog, err = w.scanGraves(ctx, tables, stirred, counted); err != nil {
+		if byCatalog, err = w.scanDeadRows(ctx, tables, stirred, counted); err != nil {
 			return nil, err
 		}
 		if known, err = known.kept(ctx, w.conn, 0); err != nil {
@@ -178,12 +178,12 @@ func (w *watch) graves(ctx context.Context, stamp *catalog.Stamp, changed change
 	return byCatalog, nil
 }
 
-// scanGraves runs sql/graves.sql. A scan also counts the graves that nobody needs, and clears them for the next.
-func (w *watch) scanGraves(ctx context.Context, tables []uint32, stirred, known []string) (byCatalog map[string]changes, err error) {
+// scanDeadRows runs sql/deadrows.sql. A scan also counts the dead rows that nobody needs, and clears them for the next.
+func (w *watch) scanDeadRows(ctx context.Context, tables []uint32, stirred, known []string) (byCatalog map[string]changes, err error) {
 	for range 2 {
 		byCatalog = map[string]changes{}
 		var in, kind, name string
-		rows, _ := w.conn.Query(ctx, gravesSQL, tables, stirred, append([]string{}, known...))
+		rows, _ := w.conn.Query(ctx, deadRowsSQL, tables, stirred, append([]string{}, known...))
 		_, err := pgx.ForEachRow(rows, []any{&in, &kind, &name}, func() error {
 			if byCatalog[in] == nil {
 				byCatalog[in] = changes{}

@@ -349,7 +349,7 @@ func TestWhatATickSawIsDoubtedThoughItIsGoneByTheLook(t *testing.T) {
 	}
 }
 
-// The row is inserted before one tick and commits after it, so the count of graves never changes.
+// The row is inserted before one tick and commits after it, so the count of dead rows never changes.
 func TestASettingThatLivesBetweenTwoTicksIsFound(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t), true)
@@ -400,7 +400,7 @@ func TestEachReloadIsDoubtedOnce(t *testing.T) {
 	}
 }
 
-func TestOldGravesCountOnlyWhenTheirOwnTableChanges(t *testing.T) {
+func TestOldDeadRowsCountOnlyWhenTheirOwnTableChanges(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	const both = "CREATE POLICY bar ON notes USING (true); CREATE POLICY bar ON visits USING (true)"

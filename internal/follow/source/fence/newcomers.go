@@ -19,7 +19,7 @@ type newcomers struct {
 	routines map[string][]uint32
 }
 
-// readNewcomers needs a name's version to be the old one with just those rows added, and no grave under that name.
+// readNewcomers needs a name's version to be the old one with just those rows added, and no dead row under that name.
 func (f *finding) readNewcomers(ctx context.Context, conn *pgx.Conn) error {
 	before := f.before.Stamp.Versions
 	changed := func(t *catalog.Type) bool { return t.Kind == "b" && slices.Contains(f.changes[kindName], t.Name) }

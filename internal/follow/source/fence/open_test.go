@@ -30,7 +30,7 @@ func TestTwoGrantsAtOnceDisturbNobodyElse(t *testing.T) {
 	testkit.KnownBug(t, "promises-8", r.nothingFound())
 }
 
-func TestAGraveThatCannotBeCountedIsDoubtedOnce(t *testing.T) {
+func TestADeadRowThatCannotBeCountedIsDoubtedOnce(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec("ALTER ROLE clerk SET app.x = 1", "ALTER ROLE clerk RESET ALL")

@@ -11,30 +11,30 @@ import (
 )
 
 const (
-	// A slot shows that it has let go of graves before it does so, while it writes itself to disk.
+	// A slot shows that it has let go of dead rows before it does so, while it writes itself to disk.
 	releaseWait = 100 * time.Millisecond
 	releasePoll = 2 * time.Millisecond
-	// ticksToClear is how many ticks see graves go once they may: one clears them, and the next lacks them.
+	// ticksToClear is how many ticks see dead rows go once they may: one clears them, and the next lacks them.
 	ticksToClear = 2
 )
 
-// readCatalog follows a catalog that has no probe, by its rows and the number of its graves. That number
+// readCatalog follows a catalog that has no probe, by its rows and the number of its dead rows. That number
 // may stay as it is while a row lives and dies between two ticks, in two ways. The row may have been
-// counted already, since one that is not yet committed looks like a grave. Or an old grave may be cleared.
+// counted already, since one that is not yet committed looks like a dead row. Or an old dead row may be cleared.
 type readCatalog struct {
-	digest, graves int64
-	// rose is set if the last tick found more graves, and writers were running at the tick after such a one.
+	digest, deadRows int64
+	// rose is set if the last tick found more dead rows, and writers were running at the tick after such a one.
 	rose    bool
 	writers []uint32
 
-	// floor is a transaction ID before which none of the graves was made, or zero. keepers is from the last tick.
+	// floor is a transaction ID before which none of the dead rows was made, or zero. keepers is from the last tick.
 	floor   uint32
 	keepers []int64
-	// release is set while graves are being cleared.
+	// release is set while dead rows are being cleared.
 	release *release
 }
 
-// release is the time after whatever kept graves has changed.
+// release is the time after whatever kept dead rows has changed.
 type release struct {
 	by time.Time
 	// oldest is the oldest transaction that was running, and ticks counts those since by.
@@ -52,21 +52,21 @@ type horizon struct {
 
 // stirred takes what the next tick found, and reports whether a row may have come since the last. Even
 // one that this tick saw may be gone by the time of the look. oldest was running at the last tick.
-func (c *readCatalog) stirred(digest, graves int64, running []uint32, oldest uint32) bool {
+func (c *readCatalog) stirred(digest, deadRows int64, running []uint32, oldest uint32) bool {
 	before := len(c.writers)
 	c.writers = slices.DeleteFunc(c.writers, func(id uint32) bool { return !slices.Contains(running, id) })
-	stirred := digest != c.digest || graves != 0 && (graves != c.graves || c.rose || len(c.writers) < before)
+	stirred := digest != c.digest || deadRows != 0 && (deadRows != c.deadRows || c.rose || len(c.writers) < before)
 	if c.rose {
 		c.writers = slices.Clone(running)
 	}
-	if c.graves == 0 {
+	if c.deadRows == 0 {
 		c.floor, c.keepers, c.release = oldest, nil, nil
 	}
-	c.digest, c.graves, c.rose = digest, graves, graves > c.graves
+	c.digest, c.deadRows, c.rose = digest, deadRows, deadRows > c.deadRows
 	return stirred
 }
 
-// clearing takes the horizon after a tick that found graves, and reports whether some may have gone since the last.
+// clearing takes the horizon after a tick that found dead rows, and reports whether some may have gone since the last.
 func (c *readCatalog) clearing(h horizon, oldest uint32, now time.Time) bool {
 	kept := c.floor != 0 && h.Oldest != 0 && int32(h.Oldest-c.floor) <= 0
 	switch r := c.release; {
@@ -82,10 +82,10 @@ func (c *readCatalog) clearing(h horizon, oldest uint32, now time.Time) bool {
 	return c.release != nil
 }
 
-// clearing gives the places in readKinds of the catalogs whose old graves may be hiding a new one. It follows
-// a tick, and costs a query only while there are graves.
+// clearing gives the places in readKinds of the catalogs whose old dead rows may be hiding a new one. It follows
+// a tick, and costs a query only while there are dead rows.
 func (w *watch) clearing(ctx context.Context) (places []int, err error) {
-	if !slices.ContainsFunc(w.read[:], func(c readCatalog) bool { return c.graves != 0 }) {
+	if !slices.ContainsFunc(w.read[:], func(c readCatalog) bool { return c.deadRows != 0 }) {
 		return nil, nil
 	}
 	rows, _ := w.conn.Query(ctx, horizonSQL)
@@ -98,14 +98,14 @@ func (w *watch) clearing(ctx context.Context) (places []int, err error) {
 		if kind == kindSettings {
 			h = horizons[1]
 		}
-		if w.read[i].graves != 0 && w.read[i].clearing(h, w.oldest, time.Now()) {
+		if w.read[i].deadRows != 0 && w.read[i].clearing(h, w.oldest, time.Now()) {
 			places = append(places, i)
 		}
 	}
 	return places, nil
 }
 
-// review raises the alarm for each catalog whose graves are being cleared, unless all that matter have gone.
+// review raises the alarm for each catalog whose dead rows are being cleared, unless all that matter have gone.
 // One that was made since the last tick cannot go, because the slot has not been confirmed past it.
 func (f *Fence) review(ctx context.Context, a *alarm) error {
 	places, err := f.watch.clearing(ctx)
@@ -130,7 +130,7 @@ func (f *Fence) awaitRelease(ctx context.Context, a *alarm, kind string, r *rele
 			}
 		}
 		r.renewed = late
-		found, err := f.watch.graves(ctx, f.account.catalog.Stamp, nil, nil, []string{kind})
+		found, err := f.watch.deadRows(ctx, f.account.catalog.Stamp, nil, nil, []string{kind})
 		if err != nil {
 			return err
 		}
@@ -144,7 +144,7 @@ func (f *Fence) awaitRelease(ctx context.Context, a *alarm, kind string, r *rele
 	}
 }
 
-// clearAfresh has a new session scan for graves. An old one does not ask again what may be cleared until
+// clearAfresh has a new session scan for dead rows. An old one does not ask again what may be cleared until
 // the oldest running transaction has ended, so others could clear them at any time.
 func (f *Fence) clearAfresh(ctx context.Context, kinds []string) error {
 	if !renew(ctx, f.pool) {
@@ -157,7 +157,7 @@ func (f *Fence) clearAfresh(ctx context.Context, kinds []string) error {
 	defer conn.Release()
 	defer conn.Conn().Close(ctx) // Its settings are no use to others.
 	if _, err = conn.Exec(ctx, byIndex+";"+probesSQL); err == nil {
-		_, err = conn.Exec(ctx, gravesSQL, []uint32{}, kinds, []string{})
+		_, err = conn.Exec(ctx, deadRowsSQL, []uint32{}, kinds, []string{})
 	}
 	return err
 }

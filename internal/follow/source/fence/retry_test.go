@@ -10,7 +10,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// One catalog is read by a tick, one by the search for graves, and one by a description.
+// One catalog is read by a tick, one by the search for dead rows, and one by a description.
 func TestARoundThatMeetsALockLetsGoAndIsMadeUpFor(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t, "autovacuum=off")

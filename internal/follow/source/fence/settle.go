@@ -10,7 +10,7 @@ import (
 )
 
 // An overload that is not yet committed looks like one that came and went, which puts all uses of its name in
-// doubt. A script that installs several extensions always has such a one. So a look that finds new graves of
+// doubt. A script that installs several extensions always has such a one. So a look that finds new dead rows of
 // names starts again, until they have gone, nothing has changed for settleQuiet, or settleLimit has passed.
 const (
 	settleQuiet = 100 * time.Millisecond

@@ -87,7 +87,7 @@ type tick struct {
 
 // alarm says what may have changed since the tick before.
 type alarm struct {
-	// stirred lists the kinds of thing, as sql/graves.sql names them, that may have come and gone.
+	// stirred lists the kinds of thing, as sql/deadrows.sql names them, that may have come and gone.
 	stirred []string
 	// roles lists those whose own rows may have changed. If anyRole is set, their probes could not tell.
 	roles   []string
@@ -193,7 +193,7 @@ func (w *watch) tickPast(ctx context.Context, position lsn.Position) (t tick, er
 	pipeline.SendPipelineSync()
 	var counts, droppedBefore, droppedAfter bool
 	var probed [len(probedKinds)]bool
-	var graves, digests []int64
+	var deadRows, digests []int64
 	var loaded time.Time
 	var digest string
 	var oldest uint32
@@ -202,7 +202,7 @@ func (w *watch) tickPast(ctx context.Context, position lsn.Position) (t tick, er
 	}
 	usedRoles := true // Unless the statement before theirs has failed.
 	if err == nil {
-		err = w.scan(pipeline, &counts, &probed[0], &probed[1], &probed[2], &probed[3], &graves, &digests, &digest, &loaded, &oldest)
+		err = w.scan(pipeline, &counts, &probed[0], &probed[1], &probed[2], &probed[3], &deadRows, &digests, &digest, &loaded, &oldest)
 		usedRoles = err == nil
 	}
 	if err == nil {
@@ -225,7 +225,7 @@ func (w *watch) tickPast(ctx context.Context, position lsn.Position) (t tick, er
 		t.note(probedKinds[i], fired || w.failed)
 	}
 	for i, kind := range readKinds {
-		t.note(kind, w.read[i].stirred(digests[i], graves[i], t.running, w.oldest))
+		t.note(kind, w.read[i].stirred(digests[i], deadRows[i], t.running, w.oldest))
 	}
 	t.floor = floorAt(w.oldest, t.running)
 	t.other, t.reloaded = digest != w.digest, loaded.UnixMicro() != w.loadedMicros

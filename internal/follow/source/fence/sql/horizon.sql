@@ -1,4 +1,4 @@
--- What may have changed the number of graves unseen.
+-- What may have changed the number of dead rows unseen.
 --
 -- That is whatever keeps them from being cleared, first in this database's catalogs and then in the shared ones: the oldest
 -- transaction ID that is surely kept, and all that may be kept up to there. VACUUM and senders keep none of

@@ -1,5 +1,5 @@
 -- What may have changed since this session last asked. It locks none of the application's tables.
--- counters.go explains SCANS and GRAVES.
+-- counters.go explains SCANS and DEAD_ROWS.
 WITH settings AS MATERIALIZED (
   SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), setrole::int8 + setdatabase::int8)) AS digest
   FROM pg_db_role_setting WHERE setdatabase = ANY (ARRAY[0, (SELECT oid FROM pg_database WHERE datname = current_database())])
@@ -13,7 +13,7 @@ WITH settings AS MATERIALIZED (
 ), collations AS MATERIALIZED (
   SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) AS digest FROM pg_collation WHERE oid >= 16384
 ), imported AS MATERIALIZED (
-  -- The server comes with about 800. To drop one changes their number, and to rename one leaves a grave.
+  -- The server comes with about 800. To drop one changes their number, and to rename one leaves a dead row.
   SELECT count(*) AS rows FROM pg_collation WHERE oid < 16384
 ), orders AS MATERIALIZED (
   SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) AS digest FROM pg_opclass WHERE oid >= 16384
@@ -31,12 +31,12 @@ SELECT
 
   -- The other catalogs have no such cache, and are read. The two lists are in the order of readKinds.
   ARRAY[
-    GRAVES{pg_db_role_setting_databaseid_rol_index: SELECT rows FROM settings},
-    GRAVES{pg_type_oid_index: SELECT rows FROM types},
-    GRAVES{pg_cast_oid_index: SELECT rows FROM casts},
-    GRAVES{pg_constraint_contypid_index pg_constraint_conrelid_contypid_conname_index: SELECT rows FROM checks},
-    GRAVES{pg_collation_oid_index: SELECT collations.rows + imported.rows FROM collations, imported},
-    GRAVES{pg_opclass_oid_index: SELECT rows FROM orders}],
+    DEAD_ROWS{pg_db_role_setting_databaseid_rol_index: SELECT rows FROM settings},
+    DEAD_ROWS{pg_type_oid_index: SELECT rows FROM types},
+    DEAD_ROWS{pg_cast_oid_index: SELECT rows FROM casts},
+    DEAD_ROWS{pg_constraint_contypid_index pg_constraint_conrelid_contypid_conname_index: SELECT rows FROM checks},
+    DEAD_ROWS{pg_collation_oid_index: SELECT collations.rows + imported.rows FROM collations, imported},
+    DEAD_ROWS{pg_opclass_oid_index: SELECT rows FROM orders}],
   array_replace(ARRAY[(SELECT digest FROM settings), (SELECT digest FROM types), (SELECT digest FROM casts), (SELECT digest FROM checks),
     (SELECT coalesce(digest, 0) # imported.rows FROM collations, imported), (SELECT digest FROM orders)], NULL, 0),
   -- Nothing that comes and goes in these matters by itself.

@@ -21,14 +21,14 @@ func (r *rig) letGo() {
 	}
 }
 
-// settle ticks until the counts of graves stand still, and drops what that finds.
+// settle ticks until the counts of dead rows stand still, and drops what that finds.
 func (r *rig) settle() {
 	for range 4 {
 		r.findings()
 	}
 }
 
-// quiet fails if anything is found while graves may be going.
+// quiet fails if anything is found while dead rows may be going.
 func (r *rig) quiet(when string) {
 	r.t.Helper()
 	for range ticksToClear + 3 {
@@ -49,7 +49,7 @@ var passingRows = [][4]string{
 	{"any order", "pg_opclass", "CREATE OPERATOR CLASS own FOR TYPE int USING hash AS OPERATOR 1 =, FUNCTION 1 hashint4(int)", "DROP OPERATOR FAMILY own USING hash"},
 }
 
-func TestAClearedGraveHidesNoNewOne(t *testing.T) {
+func TestAClearedDeadRowHidesNoNewOne(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t, "autovacuum=off")
 	for _, c := range passingRows {
@@ -68,7 +68,7 @@ func TestAClearedGraveHidesNoNewOne(t *testing.T) {
 }
 
 // The slot lets go long before a reader does, in any database.
-func TestAGraveThatAReaderKeptHidesNoNewOne(t *testing.T) {
+func TestADeadRowThatAReaderKeptHidesNoNewOne(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t, "autovacuum=off")
 	r, c, reader := newRig(t, server, true), passingRows[0], pgtest.Connect(t, server.URL())
@@ -77,7 +77,7 @@ func TestAGraveThatAReaderKeptHidesNoNewOne(t *testing.T) {
 	r.exec(c[2:]...)
 	r.settle()
 	r.letGo()
-	r.quiet("while a reader keeps the grave")
+	r.quiet("while a reader keeps the dead row")
 	_, err = reader.Exec(t.Context(), "COMMIT")
 	check(t, err)
 	r.exec("VACUUM (INDEX_CLEANUP on) "+c[1], c[2], c[3])
@@ -86,7 +86,7 @@ func TestAGraveThatAReaderKeptHidesNoNewOne(t *testing.T) {
 	}
 }
 
-func TestClearingGravesDisturbsNobody(t *testing.T) {
+func TestClearingDeadRowsDisturbsNobody(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	for _, c := range passingRows {
@@ -98,7 +98,7 @@ func TestClearingGravesDisturbsNobody(t *testing.T) {
 }
 
 // The slot moves twice while one transaction is the oldest, and the session has asked in between what may be cleared.
-func TestGravesAreClearedBesideALongTransaction(t *testing.T) {
+func TestDeadRowsAreClearedBesideALongTransaction(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec(passingRows[2][2:]...)
@@ -116,8 +116,8 @@ func TestGravesAreClearedBesideALongTransaction(t *testing.T) {
 	r.quiet("as the second went")
 }
 
-// Each change is found once. Its graves then mean nothing to a new fence, or when a probe fires for nothing.
-func TestTheGravesOfKnownRowsDisturbNobody(t *testing.T) {
+// Each change is found once. Its dead rows then mean nothing to a new fence, or when a probe fires for nothing.
+func TestTheDeadRowsOfKnownRowsDisturbNobody(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec("CREATE POLICY bar ON teams USING (true)", "CREATE CAST (int AS date) WITHOUT FUNCTION", "GRANT barred TO clerk",
@@ -143,11 +143,11 @@ func TestTheGravesOfKnownRowsDisturbNobody(t *testing.T) {
 	}
 	r.exec("CREATE POLICY bar ON teams USING (true)", "DROP POLICY bar ON teams")
 	if r.start(r.account.catalog); r.findings() != "notes teams" {
-		t.Error("an old grave explained a new one")
+		t.Error("an old dead row explained a new one")
 	}
 }
 
-// The function's grave has an OID that the stamp knows.
+// The function's dead row has an OID that the stamp knows.
 func TestAKnownFunctionThatBorrowsANameIsFound(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t), true)
@@ -179,7 +179,7 @@ func TestARowThatCameAndWentIsDoubtedOnce(t *testing.T) {
 	}
 }
 
-// The row looks like a grave while its transaction is open, and becomes one later.
+// The row looks like a dead row while its transaction is open, and becomes one later.
 func TestARowThatIsNotYetCommittedIsNotTakenForKnown(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
@@ -233,7 +233,7 @@ func TestTheCastsAndClassesOfANewTypeDisturbNobodyElse(t *testing.T) {
 	}
 }
 
-func TestGravesThatStayAfterThePasswordIsReplacedCostNoSession(t *testing.T) {
+func TestDeadRowsThatStayAfterThePasswordIsReplacedCostNoSession(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec(passingRows[0][2:]...)
@@ -257,6 +257,6 @@ func TestGravesThatStayAfterThePasswordIsReplacedCostNoSession(t *testing.T) {
 	var seen alarm
 	check(t, r.awaitRelease(t.Context(), &seen, kindSettings, &release{oldest: r.watch.oldest}))
 	if check(t, r.pool.Ping(t.Context())); !seen.raised() {
-		t.Error("the grave raised no alarm")
+		t.Error("the dead row raised no alarm")
 	}
 }
