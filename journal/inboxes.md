@@ -44,22 +44,36 @@ We broke each of these on purpose, but for the fifth, and its first test failed.
 
 ## Results
 
-`BenchmarkDelivery` has 12,000 users in one process, on two cores. The figures are ms from `Advance` to the last flush, as means of 20, in one run each.
+`BenchmarkDelivery` has 12,000 users in one process, on two cores of a busy machine. The figures are ms from `Advance` to the last flush, as means of 15,
+in three alternating runs. They include the later changes below.
 
 | | lanes | inboxes |
 |---|---|---|
-| 200 narrow commits | 9.8 | 7.0 |
-| 200 that move a route | 9.7 | 10.4 |
-| a commit for 4,000 users | 64 | 61 |
-| one that also moves five routes of each | 186 | 287 |
-| the first of those beside four users' costly starts | 113 | 64 |
-| 20 commits to a row that 4,000 watch | 259 | 57 |
-| 500 users open and close a query | 47 | 20 |
+| 200 narrow commits | 20, 19, 18 | 11, 10, 12 |
+| 200 that each move a route | 14, 13, 15 | 16, 17, 16 |
+| a commit for 4,000 users | 118, 103, 102 | 91, 109, 95 |
+| the same beside four users' costly starts | 172, 146, 162 | 124, 114, 137 |
+| one that moves five routes of each | 410, 358, 451 | 451, 478, 528 |
+| 20 commits at once to a row that 4,000 watch | 383, 368, 355 | 142, 101, 151 |
+| a bystander's commit behind those 20 | 10, 10, 9 | 58, 37, 68 |
+| 500 users open and close a query | 64, 62, 61 | 24, 23, 27 |
 
-**Moving routes costs more,** since each is added twice. A profile gave that a tenth of the time, and we did not isolate the rest of the difference.
-A bystander behind the 20 commits also waited longer, 18 ms against 7: their letters are all made before its own.
+**Inboxes lose twice.** Moving a route costs about a fifth more, probably since it is added twice. And a burst's letters are all made before a bystander's,
+where a rear lane routed for itself.
 
-Next is `slice` with `history=2` on the stand-in, at 20,000 tx/s, with one node of 4 cores and the 40,000-row update every 5 s. So the p99 is the update's own.
+On PostgreSQL 18, `slice` with `history=2` ran once with each, for 43 s at 12,000 tx/s on one node of 4 cores. **That pair shows no gain.** The host withheld 6 CPU-seconds
+from the first and 11 from the second. Only the second was audited, and none of its 125,765 results was wrong. A run at 20,000 tx/s was not valid on 16 cores.
+
+| | lanes | inboxes |
+|---|---|---|
+| p50, p99, ms | 3.9, 41 | 4.4, 48 |
+| the engine has the 40,000-row update, ms | 26 | 33 |
+| its last delivery; other users | 91; 37 | 121; 55 |
+| engine cores | 1.47 | 1.54 |
+
+We kept inboxes for the other rows here, for large nodes, and since a wait for the disk now moves no route.
+
+Next is the same on the stand-in, at 20,000 tx/s, with one node of 4 cores and the 40,000-row update every 5 s. So the p99 is the update's own.
 These are two alternating runs of 23 s each, unaudited, on 16 cores of a machine whose others were busy.
 
 | | lanes | inboxes |
