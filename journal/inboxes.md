@@ -59,7 +59,7 @@ in three alternating runs. They include the later changes below.
 | 500 users open and close a query | 64, 62, 61 | 24, 23, 27 |
 
 **Inboxes lose twice.** Moving a route costs about a fifth more, probably since it is added twice. And a burst's letters are all made before a bystander's,
-where a rear lane routed for itself.
+where a rear lane routed for itself. In a profile, a third of that routing walks the routes, and a third grows the lists of letters.
 
 On PostgreSQL 18, `slice` with `history=2` ran once with each, for 43 s at 12,000 tx/s on one node of 4 cores. **That pair shows no gain.** The host withheld 6 CPU-seconds
 from the first and 11 from the second. Only the second was audited, and none of its 125,765 results was wrong. A run at 20,000 tx/s was not valid on 16 cores.
