@@ -78,6 +78,9 @@ The outside recorder of promises held through 38 faults on three nodes with `--m
 
 1. With 400 MiB for tables, changed rows alone filled the room. The hand raced round in vain for 0.28 core on the log's goroutine, no read could bring a row in, and each page started eight goroutines. Delays were seconds. Now laps are bounded in time, reads have an allowance of their own, and helpers are shared.
 2. With the default, p50 was about 10 ms until the cache of rows had filled. The live heap then reached 3.0 GiB, the collector ran without a break, and the node never caught up. Rows that come and go take about half as much again as their estimate, and Pebble's cache is outside the heap. Now partial tables get half the room, and that cache is half the size.
+3. After those changes, and with others to the engine, the 12,500 users had not all signed in after 205 s, where the second run took 57. No profile was taken, so the cause is not known. The smaller room and cache may be it.
+
+So **no run at that load has finished,** and neither the targets for delay nor the one for memory is met: the first two runs reached 4.6 and 4.3 GiB. At 300 and 500 transactions a second the same tables passed their audits, as did all six workloads at `small` with 1 MiB.
 
 ## What can hold up the log
 
