@@ -165,7 +165,7 @@ func (p *Pass) as(mode charging, do func() error) error
 4. A `Commit` job allocates nothing of its own. The closures of `uncharged` and `as` are on the path of each row, so they must not escape. Measure that first.
 
 One function for the hidden-row rule was proposed, and is not enough. `scanner.admits` charges again from inside uncharged work, and `cell.refresh` and
-the tracer go back to the mode in which they were made. Hence `as`.
+the tracer go back to the mode in which they were made. Hence `as`. **Those two are not built:** `excuse` and `resume` remain.
 
 `internal/base/memory` is built, with `Node`, `Account` and `Work`. It differs from the first plan in these ways:
 
