@@ -60,12 +60,15 @@ func (r *RowChanges) Cursor() string {
 // Changes gives each transaction's changes to a query's result, until an error ends it. It goes on from a
 // cursor, or begins with a reset if that is empty or older than the nodes' history.
 //
+// Key names the columns that identify a row. By default that is id, if there is one. With none, a row that
+// changes is removed and added.
+//
 // It has a connection of its own, so a slow reader holds up no subscription.
-func (c *Client) Changes(ctx context.Context, query Query, from string) iter.Seq2[*RowChanges, error] {
+func (c *Client) Changes(ctx context.Context, query Query, from string, key ...string) iter.Seq2[*RowChanges, error] {
 	return func(yield func(*RowChanges, error) bool) {
 		ctx, stop := context.WithCancelCause(ctx)
 		defer stop(nil)
-		f := &feed{out: make(chan *RowChanges), done: ctx.Done(), stop: stop, sent: time.Now()}
+		f := &feed{key: key, out: make(chan *RowChanges), done: ctx.Done(), stop: stop, sent: time.Now()}
 		own, err := c.startFeed(f, query, from)
 		if err != nil {
 			yield(nil, err)
@@ -102,6 +105,9 @@ func (c *Client) startFeed(f *feed, query Query, from string) (*Client, error) {
 		if err != nil || saved.Format != cursorFormat || saved.SQL != query.SQL || !slices.Equal(saved.Params, query.Params) {
 			return nil, ErrCursor
 		}
+		if err := f.restart(saved.Columns, saved.Rows); err != nil {
+			return nil, err
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -112,7 +118,7 @@ func (c *Client) startFeed(f *feed, query Query, from string) (*Client, error) {
 		own.offline = c.offline
 		s := own.Subscribe(query)
 		s.history, s.cursor, s.columns, s.rows = own.history, string(saved.Cursor), saved.Columns, saved.Rows
-		f.subscription, f.rows = s, slices.Clone(saved.Rows)
+		f.subscription = s
 		c.feeds[own] = true
 	})
 }
@@ -121,6 +127,8 @@ func (c *Client) startFeed(f *feed, query Query, from string) (*Client, error) {
 type feed struct {
 	subscription *Subscription
 	rows         []Row // those before the next edit
+	key          []string
+	places       []int // those of the key among the columns
 	sent         time.Time
 	out          chan *RowChanges
 	done         <-chan struct{}
@@ -138,7 +146,11 @@ func (f *feed) handle(event *Event) {
 		case ChangeEnd:
 			f.stop(change.Err)
 		case ChangeReset:
-			f.rows = slices.Clone(change.Rows)
+			if err := f.restart(change.Columns, change.Rows); err != nil {
+				f.subscription.Close()
+				f.stop(err)
+				return
+			}
 			f.send(&RowChanges{Reset: change.Reason, Added: slices.Clone(f.rows)})
 		case ChangeUpdate:
 			f.send(f.apply(change.edits))
@@ -148,23 +160,24 @@ func (f *feed) handle(event *Event) {
 }
 
 func (f *feed) apply(edits []protocol.Edit) *RowChanges {
-	changes := &RowChanges{}
+	var gone, come []Row
 	for _, edit := range edits {
-		var before Row
 		if edit.Kind != protocol.EditInsert {
-			before = f.rows[edit.From]
+			gone = append(gone, f.rows[edit.From])
 		}
 		f.rows = applyEdit(f.rows, &edit)
-		switch {
-		case edit.Kind == protocol.EditInsert:
-			changes.Added = append(changes.Added, edit.Row)
-		case edit.Kind == protocol.EditRemove:
-			changes.Removed = append(changes.Removed, before)
-		case len(edit.Cells) > 0:
-			changes.Changed = append(changes.Changed, ChangedRow{before, f.rows[edit.To]})
+		if edit.Kind != protocol.EditRemove {
+			come = append(come, f.rows[edit.To])
 		}
 	}
-	return changes
+	return pairRows(gone, come, f.places)
+}
+
+// restart takes a whole result. It fails if that lacks the key.
+func (f *feed) restart(columns []Column, rows []Row) (err error) {
+	f.rows = slices.Clone(rows)
+	f.places, err = keyPlaces(columns, f.key)
+	return err
 }
 
 func (f *feed) send(changes *RowChanges) {

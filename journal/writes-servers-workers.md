@@ -36,3 +36,20 @@ Each loop has its own connection, because a connection has one position, and a s
 
 The cursor holds the rows: edits go by place, and a resume must hash the result. A short cursor needs the node to send the result at the old position, which the engine
 computes for the hash but does not deliver. That is the next step if cursors of large results prove costly.
+
+**A wrong guess.** The first version took a change edit for a changed row, and its tests passed. A mirror by key, under 300 random transactions on a list with a `LIMIT`, then counted 518 faults: an edit turned job 39 into
+job 56, and a row that stayed was removed and inserted. Edits promise only the right result, and a node may not reveal its keys. So the client cancels equal rows and pairs the rest by a key that the caller names. The mirror then counted none.
+
+## Times
+
+Medians of 15 in ms, over two runs: Node.js 20, one node and the stand-in, all on two cores, with rows of three columns. `changes` was timed before it paired rows.
+
+| | 10 rows | 10,000 rows |
+|---|---|---|
+| `query` over HTTP | 13–16 | 35–48 |
+| A new WebSocket until its first result | 13 | 39–47 |
+| `mutate` until settled, with the write | 13 | 12–15 |
+| A write until `changes` gives it | 3–4 | 3–7 |
+| Reading a cursor (0.7 kB and 308 kB) | under 0.1 | 3 |
+
+HTTP is no faster than a WebSocket here, since the node opens one to itself. What it saves is the glue.

@@ -28,3 +28,20 @@ test("a slow loop pauses its connection and misses nothing, and an idle one gets
   client.close();
   await assert.rejects(last, { code: "08003" });
 });
+
+test("an edit that gives a row another key is a removal and an addition", async (t) => {
+  const world = fakeWorld(t);
+  const client = createClient({ url: "ws://a", token: "token", WebSocket: world.WebSocket });
+  t.after(() => client.close());
+  const changes = client.changes({ sql: "q" }, { key: ["title"] });
+  void changes.next();
+  let node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "a"]));
+  node.step(move(node.ids[0]!, 0, 0, "b"));
+  const { added, changed, removed } = (await changes.next()).value!;
+  assert.deepEqual([added, changed, removed], [[{ id: 1n, title: "b" }], [], [{ id: 1n, title: "a" }]]);
+  const misspelt = client.changes({ sql: "q" }, { key: ["titel"] }).next();
+  node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  await assert.rejects(misspelt, /titel is not a column/);
+});

@@ -5,17 +5,13 @@ import type { Compiled } from "../query.js";
 import type { Item } from "../records.js";
 import { type Change, LiveQuery } from "../subscription.js";
 import { parseCursor, printCursor } from "./cursor.js";
+import { type ChangedRow, keyPlaces, pairRows, type Version } from "./pair.js";
 
 /** This keeps the saved cursor of a quiet query within the nodes' history. */
 const idleCursorEveryMs = 10_000;
 /** A socket cannot be paused. So with this many changes waiting it is closed, and the rest is replayed later. */
 const maxWaiting = 500;
 const closedCode = closedError().code;
-
-export interface ChangedRow<Row> {
-  readonly before: Row;
-  readonly after: Row;
-}
 
 /** What one transaction did to a result. While none does, one with no changes comes every 10 seconds, for its cursor. */
 export interface RowChanges<Row> {
@@ -43,8 +39,13 @@ export class Feed extends LiveQuery {
     private readonly client: Client,
     query: Compiled,
     from: string | null | undefined,
+    private readonly key: readonly string[] | undefined,
   ) {
-    super(client.results, query, 0n);
+    const rowMaker: Compiled["rowMaker"] = (columns, options) => {
+      keyPlaces(columns, key); // A key that the columns lack ends the subscription.
+      return query.rowMaker(columns, options);
+    };
+    super(client.results, { ...query, rowMaker }, 0n);
     client.results.request(this);
     if (from) {
       const { cursor, columns, rows, ...place } = parseCursor(query, from);
@@ -84,21 +85,18 @@ export class Feed extends LiveQuery {
       if (change?.kind === "reset") this.#queue({ reset: change.reason, added: this.held!.share() });
       return change;
     }
-    const { cells, rows } = this.held!;
-    const added: unknown[] = [];
-    const changed: ChangedRow<unknown>[] = [];
-    const removed: unknown[] = [];
+    const { cells, rows, columns } = this.held!;
+    const gone: Version[] = [];
+    const come: Version[] = [];
     for (const edit of item.edits) {
-      const old = edit.kind === "insert" ? undefined : rows[edit.from];
+      if (edit.kind !== "insert") gone.push({ cells: cells[edit.from]!, row: rows[edit.from] });
       // Earlier cursors still need the cells as they were.
       if (edit.kind === "change") cells[edit.from] = [...cells[edit.from]!];
       const change = super.apply({ ...item, edits: [edit] }, before);
       if (change?.kind === "end") return change;
-      if (edit.kind === "insert") added.push(rows[edit.to]);
-      else if (edit.kind === "remove") removed.push(old);
-      else if (edit.cells.length > 0) changed.push({ before: old, after: rows[edit.to] });
+      if (edit.kind !== "remove") come.push({ cells: cells[edit.to]!, row: rows[edit.to] });
     }
-    this.#queue({ added, changed, removed });
+    this.#queue(pairRows(gone, come, keyPlaces(columns, this.key)));
     return { subscription: this, kind: "update" };
   }
 

@@ -1,13 +1,16 @@
 import { Client, type ClientOptions } from "../client.js";
 import { closedError } from "../errors.js";
 import { compile, type Query, type RowOf } from "../query.js";
-import { type ChangedRow, Feed, type RowChanges } from "./feed.js";
+import { Feed, type RowChanges } from "./feed.js";
+import type { ChangedRow } from "./pair.js";
 
 export type { ChangedRow, RowChanges };
 
 export interface ChangesOptions {
   /** The cursor of the last changes that were handled. Without one, the first are a reset. */
   from?: string | null | undefined;
+  /** The names of the columns that identify a row. By default `id`, if there is one. With none, no row counts as changed. */
+  key?: readonly string[] | undefined;
   /** Ends the loop with its reason. */
   signal?: AbortSignal | undefined;
 }
@@ -30,14 +33,14 @@ export class WorkerClient extends Client {
    */
   async *changes<Q extends Query>(query: Q, options: ChangesOptions = {}): AsyncGenerator<RowChanges<RowOf<Q>>, void> {
     if (this.#closed) throw closedError();
-    const { from, signal } = options;
+    const { from, key, signal } = options;
     signal?.throwIfAborted();
     const own = new Client(this.#options);
     const close = () => own.close();
     this.#feeds.add(own);
     signal?.addEventListener("abort", close);
     try {
-      const feed = new Feed(own, compile(query, this.#options), from);
+      const feed = new Feed(own, compile(query, this.#options), from, key);
       for (;;) yield (await feed.next()) as RowChanges<RowOf<Q>>;
     } catch (error) {
       throw signal?.aborted ? signal.reason : error;
