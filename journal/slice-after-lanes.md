@@ -29,4 +29,37 @@ Only the summary was kept, so these are guesses:
 | The image's writes or merges delayed the log's syncs | They are new and unpaced, and share the disk with PostgreSQL. | Two runs had none. |
 | Huge pages: the kernel compacted memory, or the node neared its limit | They are new, and that run's peak was 0.4 GiB higher. | The backlog alone could explain the peak. |
 
-Next: repeat with the node's log kept, for 5 minutes, and switch off the image's flush and huge pages in turn. That comes before more work on speed.
+## Looking for the stall
+
+Twelve more audited runs kept each second's figures. None had a wrong result, a reset or a refusal.
+
+| build | node's cores | length | p99, ms | withheld |
+|---|---|---|---|---|
+| 720cfd48 | all 32 | 105 s | 65, 49, 72 | 110, 4, 38 |
+| 053f1ffc, its parent, alternating with it | 4 | 105 s | 205, 66, 75 | 63, 63, 2 |
+| 720cfd48 | 4 | 65 s | 205, 137, 17,760 | 590, 107, 1,442 |
+| 40992ea2, with inboxes and the census, alternating with it | 4 | 65 s | 188, 42, 424 | 581, 1, 352 |
+
+The first and third runs of the third row were invalid, since the load's own timers were late.
+
+- **A stall came back only where the host withheld most.** The worst run lost 6 cores on average, and even its ordinary seconds had a p99 of 300 ms or more.
+  After the third large transaction, users were up to 25 s late, while the node got 2.5 to 3 cores. So the host starts it. Whether the node then makes it worse is not shown here.
+- **Huge pages were not seen to stall.** The kernel counted no stall for compaction in the first six runs, the only ones in which that was read.
+- **Nor was the image.** In those six, a process beside the load timed a sync every 10 ms. In the 16 worst seconds of each run it took over 50 ms twice,
+  both in the last second, when a thread that only slept stood still too. Neither was switched off, so neither is ruled out for the first stall.
+- **The large transaction still decides the p99.** Its seconds hold over 90% of the slowest hundredth in each of the first six runs.
+- **`bench` gives a node all cores unless told otherwise,** which flatters that transaction: its second had a p99 of 65 to 81 ms on 32 cores, and 106 to 188 on 4, in the two quietest runs.
+
+## PostgreSQL stands still at each new segment
+
+Half of the ordinary seconds had a p99 near 20 ms, and the writers' own transactions were as slow in just those. The guess was that a backend fills each new
+16 MB segment of the log with zeros while others wait to commit. A commit's timestamp is taken before that wait, so it counts as our delay.
+The last six runs watched for the temporary file of a new segment. In the one on a quiet host, as medians:
+
+| seconds | how many | their p99, ms | their slowest transaction, ms |
+|---|---|---|---|
+| with a new segment, whose file was seen for 8 ms | 37 | 17.4 | 16.3 |
+| without | 29 | 9.7 | 7.5 |
+
+The other five agree in direction. A server that has passed a few checkpoints reuses old segments and should not pay this, but the benchmark's is new.
+The method stays as it is, so that figures compare with earlier ones. It leaves little room: commits were already 10.7 ms old at p99 when PostgreSQL sent them.
