@@ -20,6 +20,9 @@ const (
 	restRatio = 3
 	leastRest = 5 * time.Millisecond
 	maxUse    = 10 * time.Millisecond
+	// After yieldEvery of use, a place waits behind all that is ready to run. On few cores, handshakes would
+	// otherwise each find a free place, and queue in Go's scheduler ahead of the log and the deliveries.
+	yieldEvery = time.Millisecond
 	// crowdedRest follows each use while the node is crowded. The trickle lets health checks through.
 	crowdedRest = 25 * time.Millisecond
 )
@@ -34,9 +37,9 @@ type gate struct {
 	mu   sync.Mutex
 	free int
 	// begun and newcomers are in order of arrival.
-	begun, newcomers []*handshake
-	owedRest         time.Duration
-	sweeping         bool
+	begun, newcomers     []*handshake
+	owedRest, sinceYield time.Duration
+	sweeping             bool
 }
 
 func newGate(load *atomic.Pointer[Load]) *gate {
@@ -126,9 +129,25 @@ func (g *gate) leave(used time.Duration) {
 	}
 	if rest > 0 {
 		time.AfterFunc(rest, g.pass)
+	} else if g.owesYield(used) {
+		go func() {
+			runtime.Gosched()
+			g.pass()
+		}()
 	} else {
 		g.pass()
 	}
+}
+
+func (g *gate) owesYield(used time.Duration) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.sinceYield += used
+	if g.sinceYield < yieldEvery {
+		return false
+	}
+	g.sinceYield = 0
+	return true
 }
 
 // pass gives a place to whoever is next.
