@@ -46,6 +46,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [takeover](takeover.md): Shortening a takeover
 - [operating-a-fleet](operating-a-fleet.md): Seeing a cluster, and changing it while it runs
 - [handing-over](handing-over.md): Handing a stopping node's clients over
+- [handshakes-yield](handshakes-yield.md): Why storms made connected users late
 - [storms](storms.md): Storms, and sending load where there is room
 
 ### SQL and plans

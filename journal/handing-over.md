@@ -17,6 +17,16 @@ and peers of an earlier release. A node that is itself 2 s behind, or whose peer
 
 **Wrong guess.** That a node with no ready peer could give up at once. In a rolling restart, the peer that has just passed `/readyz` has not always said so yet, and the first test handed nobody over.
 
+**Results.** 16,000 users over TLS at 1,300 transactions a second, on four nodes of one core and PostgreSQL 18. Each cell is one run's p99 of all deliveries.
+
+| Run | Closing | Handing over |
+|---|---|---|
+| two followers in turn, beside the bulk transaction | 507 ms | 246 ms |
+| one follower | 617 ms | 111 ms |
+| the reader | | 66 ms |
+
+The last two rows also have [the gate's yield](handshakes-yield.md). In the first, lost connections fell from 9,168 to none, and the fullest node ended with 5,331 users in place of 6,173. The target of 100 ms is missed in two of three.
+
 **Cost.** A node with clients takes up to 8.5 s to stop, where one with 4,000 took 4 s.
 
 **Tests.** `balance/handover_test.go`, and `TestAStoppingNodeSpreadsItsClientsOut`. `TestAdviceIsFollowed` has both libraries' part.

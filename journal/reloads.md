@@ -31,6 +31,7 @@ The doubt still says `Everyone`, and `Only` narrows it. A node that ignores that
 ## Results
 
 A reload holds commits for 63 to 90 ms in the fence's test rig, on two busy cores. Of that, 50 ms is describing the settings in a new session. The survey, which took 1.0 to 1.1 s more, holds none.
+The promise check held, with no violation, through two each of restarts, crashes and reloads under its default load.
 Tallyhouse has no reset at a reload, a restart, a switchover or a failover: see [database-events](database-events.md).
 
 **Left.** `ALTER DATABASE … SET` also fixes a value, but the catalog does not tell that from the server's. Planning notes a setting for a type, and not for a value: `'{1}'::int[]` counts for `array_nulls`.
