@@ -15,5 +15,7 @@ A profile showed little to save. A moved user took 0.71 ms: 0.22 for the key exc
 
 Each figure is one run of `bench --at-once --fault kill:follower`, with 16,000 users over TLS at 1,300 transactions a second, on four nodes of one core and PostgreSQL 18. The builds took turns on a machine that grew busier.
 
+**Cost.** `TestAStormOfImpatientClientsEnds` took 19 to 35 s on a busy machine, against 14 s on record. Pausing the yields after a long one gave 18 to 30 s, and was not kept.
+
 **Missed.** Moved users are not live in 2 s. Each survivor has about a second of work for them and half a core to spare, and a user who has waited a second dials again.
 With the yield, a killed reader's users took 2.8 s and the others 584 ms. A paused node's users took 5.0 s, against a target of 4: clients wait 2.8 s before they leave a silent node.

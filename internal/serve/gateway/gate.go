@@ -127,14 +127,15 @@ func (g *gate) leave(used time.Duration) {
 		}
 		g.mu.Unlock()
 	}
-	if rest > 0 {
+	switch {
+	case rest > 0:
 		time.AfterFunc(rest, g.pass)
-	} else if g.owesYield(used) {
+	case g.owesYield(used):
 		go func() {
 			runtime.Gosched()
 			g.pass()
 		}()
-	} else {
+	default:
 		g.pass()
 	}
 }
