@@ -50,6 +50,7 @@ So a first copy is about 3 s longer for 10 million rows, of which 3.2 of 4.3 CPU
 - Pebble moves a marker by making one file and removing another, with one sync after both. A disk that keeps any subset of unsynced names can lose both. `beforeMarker` syncs between them, and `TestATornDiskHasWholeSteps` fails without it.
 - I expected a cleared and merged span to be gone. Its files' first and last keys were still in the manifest, and a primary key can be an address. Only opening the database again surely starts a new manifest, so `Reclaim` does that once no scan is running.
 - Pebble makes an empty `*.log` even with its log off. The fault test of damaged logs picked that file. It is now stored as `*.wal`.
+- After a failure Pebble retries its own merge without end, and with one merge at a time `Reclaim`'s never got a turn. `TestATornDiskHasWholeSteps` hung on that once, through a million tries. `Reclaim` now ends at the first failure.
 
 Tests from outside found no wrong row. Two nodes on PostgreSQL met 45 kills, with 18 fetches from a peer and 169 checkpoints. Their tables had duplicates, swapped keys, keys that are equal only under their type, truncates and migrations. A conversion was killed at six moments, and a merge was failed by a limit on file size.
 

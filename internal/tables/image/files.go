@@ -1,6 +1,7 @@
 package image
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -29,8 +30,17 @@ type files struct {
 	prefix string
 
 	failure atomic.Pointer[error]
+	// working ends at the first failure.
+	working    context.Context
+	endWorking context.CancelFunc
 	// changing is held for reading during each change.
 	changing sync.RWMutex
+}
+
+func newFiles(dir vfs.Dir, prefix string) *files {
+	f := &files{dir: dir, prefix: prefix}
+	f.working, f.endWorking = context.WithCancel(context.Background())
+	return f
 }
 
 // Pebble makes an empty log even if it is told to keep none. That must not look like a part of the node's.
@@ -40,7 +50,10 @@ func (f *files) onDisk(name string) string {
 	return f.prefix + strings.Replace(name, logSuffix, walSuffix, 1)
 }
 
-func (f *files) stop(err error) { f.failure.CompareAndSwap(nil, &err) }
+func (f *files) stop(err error) {
+	f.failure.CompareAndSwap(nil, &err)
+	f.endWorking()
+}
 
 // settle waits for the changes that began before stop.
 func (f *files) settle() {

@@ -74,7 +74,7 @@ type database struct {
 }
 
 func openPebble(dir vfs.Dir, prefix string, options *pebble.Options) (Image, error) {
-	d := &database{files: &files{dir: dir, prefix: prefix}, options: options, users: 1}
+	d := &database{files: newFiles(dir, prefix), options: options, users: 1}
 	if err := d.files.removeStaged(stagedPrefix); err != nil {
 		return nil, err
 	}
@@ -282,7 +282,8 @@ func (d *database) stage(fill func(Writer) error, ingest func(names []string) er
 func (d *database) Reclaim(spans []Span) error {
 	return d.use(func() error {
 		for _, span := range spans {
-			if err := d.db.Compact(context.Background(), []byte(span.From), []byte(span.To), false); err != nil {
+			// After a failure Pebble retries its own merges for ever, so this one may never get its turn.
+			if err := d.db.Compact(d.files.working, []byte(span.From), []byte(span.To), false); err != nil {
 				return d.files.explain(err)
 			}
 		}

@@ -88,7 +88,7 @@ func (d *database) checkBlocks(sorted pebblefs.File) error {
 
 // Receive implements Format.
 func (p Pebble) Receive(dir vfs.Dir, prefix string, from io.Reader) (Image, error) {
-	source, into := bufio.NewReaderSize(from, transferBytes), &files{dir: dir, prefix: prefix}
+	source, into := bufio.NewReaderSize(from, transferBytes), newFiles(dir, prefix)
 	for {
 		line, err := source.ReadSlice('\n')
 		if err == nil && len(line) == 1 {
