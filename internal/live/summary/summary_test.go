@@ -150,7 +150,7 @@ func TestHistoryIsBounded(t *testing.T) {
 }
 
 func TestASummaryEndsAtACommitThatListsNoRows(t *testing.T) {
-	for _, statement := range []string{`TRUNCATE t`, `ALTER TABLE t ADD y int`} {
+	for _, statement := range []string{`TRUNCATE t`, `ALTER TABLE t ALTER id TYPE bigint`} {
 		r := newRig(t, 1<<20)
 		s := r.open(byKind, r.db.Store.Head())
 		before, after := r.commit(`UPDATE t SET x = 2`), r.commit(statement)

@@ -17,9 +17,11 @@ ALTER DATABASE postgres SET extra_float_digits = -5; ALTER DATABASE postgres SET
 
 -- The text of a type that is not modelled, however it is wrapped.
 ! extra_float_digits ? SELECT pt::text FROM t
-! DateStyle ? SELECT dr::text FROM t
-! DateStyle ? SELECT to_json(dr) FROM t
-! DateStyle ? SELECT array_agg(dr)::text FROM t
+! extra_float_digits ? SELECT to_json(pt) FROM t
+! extra_float_digits ? SELECT array_agg(pt)::text FROM t
+? SELECT dr::text FROM t
+? SELECT to_json(dr) FROM t
+? SELECT array_agg(dr)::text FROM t
 ! DateStyle ? SELECT array_agg(ROW(dr))::text FROM t
 ! DateStyle ? SELECT coalesce(ROW(dr), ROW(dr))::text FROM t
 ! DateStyle ? SELECT (SELECT ROW(id, dr) FROM t)::text

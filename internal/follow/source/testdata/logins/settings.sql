@@ -14,15 +14,16 @@ CREATE VIEW stored AS SELECT timestamptz '2030-02-01 00:00'::text AS at, date '0
 ? SELECT * FROM stored
 
 -- The text of a type that is not modelled is refused only if a setting changes it.
-! TimeZone ? SELECT during::text FROM events
+? SELECT during::text FROM events
 ! TimeZone ? SELECT concat(stay) FROM events
-! TimeZone ? SELECT e::text FROM (SELECT id, during FROM events) e
+! TimeZone ? SELECT e::text FROM (SELECT id, stay FROM events) e
+! DateStyle ? SELECT e::text FROM (SELECT id, during FROM events) e
 ? SELECT ages::text, pair::text, address::text, concat(address), quote_literal(address), quote_nullable(address), format('%L', address), concat(doc) FROM events
 ? SELECT array_agg(address ORDER BY id)::text, array_agg(address ORDER BY id)::text[] FROM events
 ! xml ? SELECT doc::text FROM events
 ! xml ? SELECT quote_literal(doc) FROM events
 ? SELECT coalesce(ages, '[0,100)'), coalesce(address, '0.0.0.0') FROM events
-! int4range ? SELECT coalesce(ages, '[0,99]') FROM events
+? SELECT coalesce(ages, '[0,99]') FROM events
 ! inet ? SELECT coalesce(address, '10.0.0.1/32') FROM events
 ? SELECT (id || '50')::interval minute::text, '150'::interval minute::text, '{150}'::interval minute[]::text FROM events
 
