@@ -52,15 +52,18 @@ BEGIN
 END $$;
 
 -- The parents that such tables may have had. Leaving a parent writes the rows of all inherited columns again.
+-- So does a column's default, even in CREATE TABLE, so columns that only their defaults have written prove nothing by themselves.
 CREATE OR REPLACE FUNCTION fanlight.former_parents(census jsonb) RETURNS TABLE (child oid, parent oid)
 LANGUAGE plpgsql STABLE STRICT SET enable_nestloop = on AS $$
 BEGIN
   RETURN QUERY WITH orphans AS MATERIALIZED (
     SELECT id, ARRAY(SELECT concat(atttypid, ' ', attname) FROM pg_attribute a
-      WHERE attrelid = id AND attnum > 0 AND concat(a.xmin, ' ', a.cmin) <> birth) AS columns
+      WHERE attrelid = id AND attnum > 0 AND concat(a.xmin, ' ', a.cmin) <> birth) AS columns,
+      ARRAY(SELECT concat(atttypid, ' ', attname) FROM pg_attribute a JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
+      WHERE attrelid = id AND concat(a.xmin, ' ', a.cmin) = concat(d.xmin, ' ', d.cmin)) AS defaulted
     FROM fanlight.unseen_tables(census) WHERE NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = id)
   ), parents AS MATERIALIZED (
     SELECT c.oid, ARRAY(SELECT concat(atttypid, ' ', attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped) AS columns
     FROM pg_class c WHERE c.oid >= 16384 AND (relkind = 'p' OR relkind = 'r' AND relhassubclass) AND EXISTS (TABLE orphans))
-  SELECT o.id, p.oid FROM orphans o JOIN parents p ON o.columns @> p.columns AND p.columns <> '{}';
+  SELECT o.id, p.oid FROM orphans o JOIN parents p ON o.columns @> p.columns AND NOT o.defaulted @> p.columns;
 END $$;
