@@ -12,13 +12,20 @@ import (
 )
 
 var (
-	// annotation also finds near misses, since roles that went unnoticed would leave a query open to all.
+	// annotation and rolesWord also find near misses, since roles that went unnoticed would leave a query open to all.
+	rolesWord  = regexp.MustCompile(`(?i)\B@roles\b`)
 	annotation = regexp.MustCompile(`(?im)^(.*?)(--|/?\*)[ \t]*@(name|roles?)\b(.*)$`)
 	signature  = regexp.MustCompile(`^([A-Za-z_]\w*)\s*(?:\(\s*([A-Za-z_]\w*(?:\s*,\s*[A-Za-z_]\w*)*)?\s*\))?$`)
 )
 
+var errMisplacedRoles = errors.New("write -- @roles on a line of its own, above its query")
+
 // annotate gives queries what the comments above them say.
 func annotate(source, script string, pieces []parse.Piece, queries []Query) error {
+	failAt := func(offset int, err error) error {
+		return fmt.Errorf("%s:%d: %w", source, 1+strings.Count(script[:offset], "\n"), err)
+	}
+	heeded := map[int]bool{} // by where the word ends
 	for _, at := range annotation.FindAllStringSubmatchIndex(script, -1) {
 		part := func(i int) string { return strings.TrimSpace(script[at[2*i]:at[2*i+1]]) }
 		isName := strings.EqualFold(part(3), "name")
@@ -30,10 +37,17 @@ func annotate(source, script string, pieces []parse.Piece, queries []Query) erro
 		case placed:
 			err = queries[next].addRoles(part(4))
 		case !isName: // Other tools have a @name of their own.
-			err = errors.New("write -- @roles on a line of its own, above its query")
+			err = errMisplacedRoles
 		}
 		if err != nil {
-			return fmt.Errorf("%s:%d: %w", source, 1+strings.Count(script[:at[0]], "\n"), err)
+			return failAt(at[0], err)
+		}
+		heeded[at[7]] = true
+	}
+	for _, at := range rolesWord.FindAllStringIndex(script, -1) {
+		inQuery := slices.ContainsFunc(pieces, func(piece parse.Piece) bool { return piece.Offset <= at[0] && at[1] <= piece.Offset+len(piece.SQL) })
+		if !heeded[at[1]] && !inQuery {
+			return failAt(at[0], errMisplacedRoles)
 		}
 	}
 	return nil
@@ -53,9 +67,15 @@ func (q *Query) setName(text string) error {
 }
 
 func (q *Query) addRoles(text string) error {
-	q.Roles = append(q.Roles, words(text)...)
-	if len(q.Roles) == 0 {
+	if text == "" {
 		return errors.New("@roles names no role")
+	}
+	for item := range strings.SplitSeq(text, ",") {
+		names := strings.Fields(item)
+		if len(names) != 1 { // A remark may name the very role that is to stay out.
+			return errors.New("want only roles with commas between them, such as -- @roles authenticated, staff")
+		}
+		q.Roles = append(q.Roles, names[0])
 	}
 	return nil
 }

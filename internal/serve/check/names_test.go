@@ -44,6 +44,10 @@ func TestTypeScriptOfNamedQueries(t *testing.T) {
 		"SELECT 1; -- @roles staff\nSELECT 2":         "stdin:1: write -- @roles",
 		"SELECT\n-- @roles staff\n1; SELECT 2":        "stdin:2: write -- @roles",
 		"/* @roles staff */\nSELECT 1":                "write -- @roles",
+		"/*\n @roles staff\n*/\nSELECT 1":             "stdin:2: write -- @roles",
+		"-- Pay. @roles staff\nSELECT 1":              "write -- @roles",
+		"-- @roles staff -- never anon\nSELECT 1":     "want only roles",
+		"-- @name a\nSELECT '@roles' AS b":            `"b": string`,
 		"-- @roles\nSELECT 1":                         "names no role",
 		"SELECT 1":                                    "no query has a name",
 	} {
