@@ -47,7 +47,8 @@ const wakeEvents = ["online", "visibilitychange", "pageshow"];
 export class Client {
   /** @internal */
   readonly results: Results;
-  private readonly connection: Connection;
+  /** @internal */
+  readonly connection: Connection;
   private readonly storage: OfflineStorage | undefined;
   private readonly listeners = new Listeners<ClientEvent>();
   private readonly waiters = new Set<Waiter>();

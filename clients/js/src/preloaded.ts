@@ -1,12 +1,13 @@
 "use client";
 
-import { useEffect, useMemo, useSyncExternalStore } from "react";
+import { useCallback, useEffect, useMemo, useSyncExternalStore } from "react";
 import type { Client } from "./client.js";
 import { Listeners } from "./listeners.js";
 import { compile, type Query, type RowOf } from "./query.js";
 import { type KeepOptions, useClient, useLiveQuery } from "./react.js";
 import type { Preloaded } from "./server.js";
 import type { Result } from "./subscription.js";
+import { userOf } from "./user.js";
 
 export type { Preloaded };
 
@@ -44,6 +45,17 @@ class Handover {
 
 const handovers = new WeakMap<Preloaded, Handover>();
 
+/** A router may keep a page's preload past a sign-out. A client that awaits its first token cannot tell yet. */
+function useIsAnotherUsers({ user }: Preloaded, client: Client): boolean {
+  const watch = useCallback((changed: () => void) => client.onEvent(changed), [client]);
+  const token = useSyncExternalStore(
+    watch,
+    () => client.connection.tokens.token,
+    () => "",
+  );
+  return useMemo(() => !!user && !!token && userOf(token) !== user, [user, token]);
+}
+
 function preloadedResult(query: Query, { results }: Preloaded, client: Client): Result<unknown> | undefined {
   const { options } = client.results;
   const { sql, params, rowMaker } = compile(query, options);
@@ -66,15 +78,18 @@ export function usePreloadedQuery<Q extends Query>(
   const live = useLiveQuery(query, options);
   const handover = handovers.get(preloaded) ?? new Handover();
   handovers.set(preloaded, handover);
+  const answered = live.state !== "loading";
+  // biome-ignore lint/correctness/useExhaustiveDependencies: only the answer that a preload first meets counts
+  const late = useMemo(() => answered, [handover]);
+  const foreign = useIsAnotherUsers(preloaded, client);
   const over = useSyncExternalStore(
     handover.watch,
-    () => handover.done || (handover.client ?? client) !== client,
+    () => late || foreign || handover.done || (handover.client ?? client) !== client,
     () => false,
   );
   const key = over ? "" : compile(query, client.results.options, true).key;
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
   const early = useMemo(() => (key ? preloadedResult(query, preloaded, client) : undefined), [key, preloaded, client]);
-  const answered = live.state !== "loading";
   useEffect(() => handover.join(client, answered), [handover, client, answered]);
   return (early && live.state !== "error" ? early : live) as Result<RowOf<Q>>;
 }

@@ -6,6 +6,7 @@ import type { Position } from "./position.js";
 import { compile, type Query, type RowOf, type RowOptions } from "./query.js";
 import type { Column } from "./records.js";
 import type { Statement } from "./requests.js";
+import { userOf } from "./user.js";
 
 export interface RequestOptions extends RowOptions {
   /** A node or several, as for `createClient` or with `http`. They are tried in order. */
@@ -22,6 +23,8 @@ export interface RequestOptions extends RowOptions {
 /** Results at one position. It is plain JSON, so any framework can hand it to the browser. */
 export interface Preloaded {
   readonly position: Position;
+  /** The `sub` claim of its token, or empty. A client of another user does not show it. */
+  readonly user: string;
   readonly results: readonly (Statement & { readonly columns: readonly Column[]; readonly rows: readonly Cell[][] })[];
 }
 
@@ -29,7 +32,8 @@ export interface Preloaded {
 export async function preload(queries: readonly Query[], options: RequestOptions): Promise<Preloaded> {
   const statements = queries.map((one) => compile(one, options)).map(({ sql, params }) => ({ sql, params }));
   const { position, results } = await ask(JSON.stringify({ queries: statements, after: options.after }), options);
-  return { position, results: results.map((result, i) => ({ ...result, ...statements[i] })) };
+  const user = userOf(options.token);
+  return { position, user, results: results.map((result, i) => ({ ...result, ...statements[i] })) };
 }
 
 /** Gives a query's rows once, as a subscription would. */
@@ -43,7 +47,9 @@ export async function query<Q extends Query>(
   return { rows: rows.map(compiled.rowMaker(columns, options)) as RowOf<Q>[], columns, position };
 }
 
-async function ask(body: string, { url, token, signal, timeoutMs = 10_000 }: RequestOptions): Promise<Preloaded> {
+type Answer = Omit<Preloaded, "user">;
+
+async function ask(body: string, { url, token, signal, timeoutMs = 10_000 }: RequestOptions): Promise<Answer> {
   const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
   let failure: Error = new TypeError("no url: want a node's address");
   for (const node of [url ?? []].flat()) {
@@ -54,7 +60,8 @@ async function ask(body: string, { url, token, signal, timeoutMs = 10_000 }: Req
       const either = signal ? AbortSignal.any([signal, limit]) : limit;
       const response = await fetch(address, { method: "POST", headers, body, signal: either });
       const answer = await response.json();
-      if (response.ok) return answer;
+      if (response.ok && answer.results) return answer;
+      if (!/^[0-9A-Z]{5}$/.test(answer.code)) throw new Error(`status ${response.status} is not from a node`);
       failure = new FanlightError(answer.code, answer.message);
       if (response.status < 500 && response.status !== 429) break;
     } catch (error) {

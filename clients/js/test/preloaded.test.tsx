@@ -17,9 +17,13 @@ function List({ status, from }: { status: string; from: Preloaded }) {
   return <p>{`${state}[${rows.map((job) => job.title)}]`}</p>;
 }
 
-function lists() {
+function preloaded(user = "") {
   const results = statuses.map((status) => ({ sql: list(status).sql, params: [status], columns, rows: [[status]] }));
-  const from = { position: "0/1", results };
+  return { position: "0/1", user, results };
+}
+
+function lists() {
+  const from = preloaded();
   return statuses.map((status) => <List key={status} status={status} from={from} />);
 }
 
@@ -57,4 +61,40 @@ test("an error or another client ends preloaded rows at once", async (t) => {
   assert.equal(page.textContent, "error[]stale[done]");
   render(children, world.client());
   assert.equal(page.textContent, "loading[]loading[]");
+});
+
+function Parsed({ shown }: { shown: string[] }) {
+  // As from JSON.parse, each render has another object.
+  const { state } = usePreloadedQuery(list("open"), preloaded());
+  if (shown.push(state) > 50) throw new Error("it renders without end");
+  return null;
+}
+
+test("a preload that comes after the live rows never replaces them", async (t) => {
+  const world = fakeWorld(t);
+  const { render } = mount(t, world.client());
+  const shown: string[] = [];
+  render(<Parsed shown={shown} />);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  await world.pass(100);
+  assert.equal(shown.splice(0).at(-1), "live");
+  render(<Parsed shown={shown} />);
+  assert.deepEqual([...new Set(shown)], ["live"]);
+});
+
+test("a client never shows what was preloaded for another user", (t) => {
+  const world = fakeWorld(t);
+  for (const [user, claims, want] of [
+    ["zoë", { sub: "zoë" }, "stale[open]"],
+    ["zoë", { sub: "bob" }, "loading[]"],
+    ["zoë", { role: "anon" }, "loading[]"],
+    ["", { sub: "bob" }, "stale[open]"],
+  ] as const) {
+    const client = world.client();
+    client.setToken(`e30.${Buffer.from(JSON.stringify(claims)).toString("base64url")}.e30`);
+    const { page, render } = mount(t, client);
+    render(<List status="open" from={preloaded(user)} />);
+    assert.equal(page.textContent, want);
+  }
 });

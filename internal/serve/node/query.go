@@ -2,6 +2,7 @@ package node
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -69,7 +70,9 @@ func readQueries(body []byte, memory *streamMemory) ([]client.Query, error) {
 		return nil, err
 	}
 	var request queryRequest
-	if err := json.Unmarshal(body, &request); err != nil {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields() // An after in the wrong place would go unheeded.
+	if err := decoder.Decode(&request); err != nil {
 		return nil, badBody(err)
 	}
 	if len(request.Queries) == 0 {

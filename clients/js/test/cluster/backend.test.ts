@@ -19,6 +19,12 @@ test("a query over HTTP gives a subscription's values and errors", async () => {
   await assert.rejects(query(sql`SELECT 1`, { ...options, after: "soon" }), { code: "08P01" });
   await assert.rejects(preload([], options), { code: "08P01" });
   await assert.rejects(preload(Array(101).fill(sql`SELECT 1`), options), { code: "54000" });
+  const misplaced = await fetch(new URL("/query", options.url.replace(/^ws/, "http")), {
+    method: "POST",
+    headers: { Authorization: `Bearer ${options.token}` },
+    body: JSON.stringify({ queries: [{ sql: "SELECT 1", after: "FF/0" }] }),
+  });
+  assert.match((await misplaced.json()).message, /unknown field "after"/);
 });
 
 test("a count never flickers under overlapping writes, and a preload among them is of one commit", async () => {
