@@ -48,6 +48,8 @@ its dependency on the schema (a move) and its columns (leaving a parent). A prim
 A table without one is cleared if it takes the name of a known table.
 
 **Cost.** An innocent table stays out if it is made and moved at once under a pattern such as `vault.*`, or made without such a key and renamed in a schema that has a pattern.
+So does one without such a key that is at once given to the server's first superuser, and one that has all columns of a left-out parent and at once alters or grants each.
+A default writes its column again too, so at first a plain `CREATE TABLE` could pass for a detached partition. Defaults alone no longer count.
 With 2,000 left-out partitions, measured as above, `coverage` takes 102 to 109 ms in place of 80 to 84. Beside 1,000 unseen tables it takes 178 to 212 ms in place of 114 to 120.
 The reader rewrites a function of its own after each new table, if any pattern is set.
 

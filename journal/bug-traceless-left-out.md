@@ -8,6 +8,7 @@
 - A table without such a key was renamed, and then moved, given another owner or put in a known table's place. Or any table was moved into such a place.
 - Its schema was itself made and renamed.
 - It was detached and got another parent, or its parent then gained a column or was dropped.
+- It was detached, and then an inherited column was renamed or dropped, or each got a new default.
 - The database was restored, and nobody has looked since.
 
 **Test.** The end of `TestATableThatNobodySawUnderItsLeftOutNameStaysOut`.

@@ -27,6 +27,8 @@ and peers of an earlier release. A node that is itself 2 s behind, or whose peer
 
 The last two rows also have [the gate's yield](handshakes-yield.md). In the first, lost connections fell from 9,168 to none, and the fullest node ended with 5,331 users in place of 6,173. The target of 100 ms is missed in two of three.
 
+Behind HAProxy, which hides the nodes' names, TypeScript clients of this release and of 0.2.0 also moved by advice: of 80, two stops sent none away.
+
 **Cost.** A node with clients takes up to 8.5 s to stop, where one with 4,000 took 4 s.
 
 **Tests.** `balance/handover_test.go`, and `TestAStoppingNodeSpreadsItsClientsOut`. `TestAdviceIsFollowed` has both libraries' part.

@@ -8,6 +8,7 @@ The gateway replaces it before it counts limits and signs cursors, so a resume u
 
 **Comments begin with `@`.** With `-- roles:`, a remark in an existing list would have begun to refuse users. A misplaced `@roles` is an error, since ignoring it
 leaves a query open to all. A name may repeat with the same query, because a Kubernetes volume shows each file twice.
+A tester (a model) found that one inside a block comment, or after other words, was still ignored, and that `-- @roles staff -- never anon` let `anon` in. These are errors now.
 
 **A refresh can change the role.** Keeping each text to judge it again costs memory on every connection. So a connection that has used a query with roles is closed
 with a time to retry, and its resumes are judged.

@@ -30,6 +30,10 @@ since two requests could show half a transaction. Cells travel as text, and both
 The browser subscribes afresh, and so gets the rows twice. Resuming from the preload would spare that, but resumes come only with a hello, and a navigation's preload meets an open connection.
 A hook that hydrates after the others of its preload have gone live shows `loading` for a moment. Rows that came back later could be revoked ones.
 
+**What a tester (a model) found.** A preload that came after the live rows replaced them, and one that was parsed in each render never gave way. A hook now passes over a preload that it first meets with an answer.
+Any client showed a preload that no other had mounted, as a router may keep one past a sign-out. It now names its token's `sub`. All claims would be stricter, but a server may sign its own token for the user.
+A proxy's JSON error counted as a node's, so the next URL was not tried. `POST /query` ignored a misplaced `after`.
+
 ## `changes`
 
 Each loop has its own connection, because a connection has one position, and a slow loop must not hold up other results. Go stops reading. JavaScript cannot, so it disconnects at 500 waiting steps and has the rest replayed.
@@ -39,6 +43,8 @@ computes for the hash but does not deliver. That is the next step if cursors of 
 
 **A wrong guess.** The first version took a change edit for a changed row, and its tests passed. A mirror by key, under 300 random transactions on a list with a `LIMIT`, then counted 518 faults: an edit turned job 39 into
 job 56, and a row that stayed was removed and inserted. Edits promise only the right result, and a node may not reveal its keys. So the client cancels equal rows and pairs the rest by a key that the caller names. The mirror then counted none.
+
+On PostgreSQL 18, a worker of each library got each of 7,583 commits once, through its own restarts, a pause of 5 s, two stopped nodes and a killed one.
 
 ## Times
 
