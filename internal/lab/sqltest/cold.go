@@ -1,13 +1,15 @@
 package sqltest
 
 import (
+	"sync/atomic"
+
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/tables/image"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
 type coldCopy struct {
-	image  image.Image
+	image  *hookedImage
 	tables *store.Store
 }
 
@@ -24,7 +26,7 @@ func (db *DB) GoCold(maxBytes int64) *store.Store {
 		made, err := image.Pebble{}.Create(vfs.NewMemory(), "")
 		must(err)
 		db.t.Cleanup(made.Close)
-		db.cold = &coldCopy{made, db.Store}
+		db.cold = &coldCopy{&hookedImage{Image: made}, db.Store}
 	}
 	pin, quiet := db.cold.tables.PinHead(), func(int) error { return nil }
 	defer pin.Release()
@@ -33,4 +35,21 @@ func (db *DB) GoCold(maxBytes int64) *store.Store {
 	must(err)
 	db.cold.tables = tables
 	return tables
+}
+
+// BeforeDiskRead has each scan of the cold tables' image call hook, and fail with its error.
+func (db *DB) BeforeDiskRead(hook func() error) { db.cold.image.hook.Store(&hook) }
+
+type hookedImage struct {
+	image.Image
+	hook atomic.Pointer[func() error]
+}
+
+func (h *hookedImage) Scan(span image.Span, yield func(key, value []byte) error) error {
+	if hook := h.hook.Load(); hook != nil {
+		if err := (*hook)(); err != nil {
+			return err
+		}
+	}
+	return h.Image.Scan(span, yield)
 }

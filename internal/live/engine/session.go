@@ -100,3 +100,11 @@ func (s *session) Close() {
 	s.cancel()
 	s.enqueue(priorityLive, func(r *runner) { r.scope.close(s, nil) })
 }
+
+// cutOff is scope.close for the middle of a step. The client gets none of that step, and no later position.
+func (s *session) cutOff(why *delivery.Refusal) {
+	if !s.muted {
+		s.muted = true
+		s.enqueue(priorityLive, func(r *runner) { r.scope.close(s, why) })
+	}
+}

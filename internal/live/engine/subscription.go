@@ -2,11 +2,13 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/window"
+	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -142,10 +144,14 @@ func (sc *scope) release(sub *subscription) {
 	}
 }
 
-// end adds a subscription's failure to its session's step.
+// end adds a subscription's failure to its session's step. A failure of the disk is the node's, so the client resumes.
 func (sc *scope) end(sub *subscription, err error) {
 	s := sub.session
 	sc.unsubscribe(s, sub.ID)
+	if errors.Is(err, access.ErrUnavailable) {
+		s.cutOff(refusal(access.ErrUnavailable.Error()))
+		return
+	}
 	end := delivery.End{ID: sub.ID, Err: sqlerr.From(err)}
 	if window.IsRefusal(err) {
 		sc.epoch.metrics.refusals.Inc()
