@@ -68,6 +68,10 @@ func Load(from image.Image, options Options, progress func(bytes int) error) (*S
 	if err := s.fileFirstIndexes(from, large, progress); err != nil {
 		return nil, err
 	}
+	for _, number := range record.Spare { // Their readers and builds ended with the last run, and no Save may be due for long.
+		s.disk.lingering[number] = 0
+		s.disk.inUse.Store(true)
+	}
 	s.weigh(l.schema, 0)
 	return s, nil
 }

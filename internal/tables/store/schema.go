@@ -42,7 +42,7 @@ func (s *schema) ordered() (views []*view) {
 // lacksTableOf reports whether a table that ever had rows in another schema is gone, or has been emptied.
 func (s *schema) lacksTableOf(other *schema) bool {
 	for id, old := range other.views {
-		if v := s.views[id]; (v == nil || v.table != old.table) && len(old.slabs.usage) > 0 {
+		if v := s.views[id]; (v == nil || v.table != old.table) && (len(old.slabs.usage) > 0 || old.partial.Load() != nil) {
 			return true
 		}
 	}
