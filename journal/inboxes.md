@@ -42,6 +42,10 @@ We broke each of these on purpose, but for the fifth, and its first test failed.
 | A shard wakes everyone at a migration, and a user at their timer | `TestAUserWhoIsBehindGetsMigrationsAndRequestsInOrder`, and the one above |
 | The log keeps what a user lacks from the moment that they are woken | `TestTheLogKeepsWhatAUserWhoIsBehindLacks` |
 
+Two tests had lost something in their move from lanes. The hot row's backlog came as one batch, and nothing checked that `Lag` counts a wait for the pool.
+`TestWatchersWhoWaitForThePoolCountInTheLagAndTheirStepsShareWrites` has both again. Steps now share a write only while the pool is busy.
+`TestASlowDiskHoldsUpOnlyItsReaderWhoLosesNoStep` fills an inbox during a cold read, and then adds a bulk update, a timer and a migration. It passed at once.
+
 ## Results
 
 `BenchmarkDelivery` has 12,000 users in one process, on two cores of a busy machine. The figures are ms from `Advance` to the last flush, as means of 15,

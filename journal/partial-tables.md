@@ -88,6 +88,21 @@ While all tables are whole, the applier never calls the image. `Save` takes the 
 
 With partial tables the applier waits for cold rows. `Reclaim` reopens the database under a lock that reads need, and closing waits for merges, so that is now put off while one runs.
 
+## Trying to break it
+
+Reading the code found three faults. Each has a test that failed before its fix.
+
+- **A failed read ended the query with 53000,** and amid a commit also another of that user's. Now the connection gets none of that step, and is told to resume.
+- **A table that was dropped or left out stayed on the disk** until a checkpoint was due for another reason, if none of its rows had been in memory since the start.
+  "It has had rows" was judged by its slabs.
+- **So did one whose node restarted while it waited for its last reader.** Only the next save cleared spare numbers. Now `Tend` does.
+
+`TestColdRowsStayRight` compares each result of nine queries with PostgreSQL's, on two nodes with 1 MiB for 18,000 rows. It mixes migrations, truncates, new keys and indexes,
+streamed and rolled-back updates and TOASTed values with pauses, kills, wiped nodes and damaged files. It has found no wrong answer.
+Its first version slept for up to 3 s a round, and a look showed most rows still in memory. It now waits for the memory to fall, so it runs only with `-cold-rounds`.
+
+`TestATransferIsWholeOrNothing` had become weaker with the transfer of files: it changed only a checksum, and its bad name came with no image, which fails anyway. Both are mended.
+
 ## Not done
 
 - Huge transactions, later copies of a table, a new key and a first clash are not within the budget. They need saves between slices, with their progress in the record.

@@ -61,7 +61,8 @@ type site struct {
 	binary       string
 	cluster      *local.Cluster
 	// engine is the URL that the first setup printed.
-	engine string
+	engine    string
+	nodeFlags []string
 }
 
 // newSite creates the database, and leaves Fanlight to start.
@@ -103,7 +104,7 @@ func (s *site) start(nodes int, flags ...string) *site {
 	}
 	secret := local.NewSecret()
 	for _, node := range s.cluster.Nodes {
-		node.Command = append(node.Command, "--join", strings.Join(peers, ","))
+		node.Command = slices.Concat(node.Command, s.nodeFlags, []string{"--join", strings.Join(peers, ",")})
 		node.Env = map[string]string{"FANLIGHT_DB": s.engine, "FANLIGHT_JWT_SECRET": s.cluster.JWTSecret, "FANLIGHT_CLUSTER_SECRET": secret}
 	}
 	s.startNodes()

@@ -258,6 +258,39 @@ func TestTheLogKeepsWhatAUserWhoIsBehindLacks(t *testing.T) {
 	slow.want(tag, "initial 1", "update 2", "update 3")
 }
 
+// With one core, the held watcher has the whole pool wait. The commits come one at a time.
+func TestWatchersWhoWaitForThePoolCountInTheLagAndTheirStepsShareWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newItems(t, fewAreACrowd, time.Hour)
+		h.engine.turns = &turns{all: 1, free: 1, cores: 1, freeCores: 1}
+		var watchers []*gated
+		for n := range fewAreACrowd.wide {
+			watchers = append(watchers, h.connectGated(user(n)))
+			watchers[n].subscribe(tagName(1))
+			synctest.Wait()
+			watchers[n].flushes.Store(0)
+		}
+		release := watchers[len(watchers)/2].hold(func() { h.commit(bumpTag(1)) })
+		want := []string{"initial 1", "update 2"}
+		for n := range 30 {
+			h.commit(bumpTag(1))
+			want = append(want, fmt.Sprint("update ", 3+n))
+		}
+		h.pass(2*time.Second, 1)
+		if lag := h.engine.Lag(); lag < time.Second {
+			t.Errorf("the node's lag of %v leaves out the pool", lag)
+		}
+		release()
+		synctest.Wait()
+		for _, w := range watchers {
+			if flushes := w.flushes.Load(); flushes > 3 {
+				t.Fatalf("%d steps took %d flushes", len(want)-1, flushes)
+			}
+			w.want(1, want...)
+		}
+	})
+}
+
 // counted is a connection that notes how many updates the node had made before each of its own.
 type counted struct {
 	*sink

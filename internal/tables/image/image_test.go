@@ -241,9 +241,15 @@ func TestATransferIsWholeOrNothing(t *testing.T) {
 	check(t, err)
 	var sent bytes.Buffer
 	check(t, source.Send(&sent))
-	whole, flipped := sent.Bytes(), bytes.Clone(sent.Bytes())
-	flipped[len(flipped)-2] ^= 1
-	for _, bad := range [][]byte{nil, []byte("\n"), []byte("../x 0\n\x00\x00\x00\x00\n"), whole[:100], whole[:len(whole)-1], flipped} {
+	whole := sent.Bytes()
+	flipped := func(at int) []byte {
+		bad := bytes.Clone(whole)
+		bad[at] ^= 1
+		return bad
+	}
+	inAValue, inAChecksum := bytes.Index(whole, []byte("wide ")), len(whole)-2
+	badName := append([]byte("../x 0\n\x00\x00\x00\x00"), whole...)
+	for _, bad := range [][]byte{nil, []byte("\n"), badName, whole[:100], whole[:len(whole)-1], flipped(inAValue), flipped(inAChecksum)} {
 		if _, err := (Pebble{}).Receive(vfs.NewMemory(), prefix, bytes.NewReader(bad)); err == nil {
 			t.Fatalf("%d bad bytes were taken", len(bad))
 		}
