@@ -19,7 +19,7 @@ Package `partition` sends a read to the leaves whose bounds meet its ranges, so 
 leaf only when its values are reached if the order starts with the partition key. A commit lists each change to a leaf again for each ancestor. Leaves may number their columns differently,
 since a new one lacks its parent's dropped columns.
 
-The table has a key only if every level has the same primary key. Planning records no look-up of a partition. The catalogs' comparison covers what it took from them, and a doubt about a middle level is passed up.
+The table has a key only if every level has the same primary key. Planning records no look-up of a leaf. The catalogs' comparison covers what it took from them, and a doubt about a middle level is passed up.
 
 ## An empty partition
 
@@ -43,6 +43,20 @@ On PostgreSQL 18, in one run, a subscriber of one day's page under a policy hold
 | a week, by ID | 7 | 20 µs |
 | the latest, by the partition key | 3 | 150 µs |
 | all, by ID | 2,000 | 7 ms |
+
+## An attempt to break it
+
+One or two nodes served up to about 80 queries through random writes and migrations, and each result was compared with PostgreSQL's at its commit. The tables had two levels, default partitions and other column orders.
+Nodes were paused and killed, and some ran 0.2.0. All that was found had one cause: a doubt about a partition no longer reached the readers of its ancestors.
+
+| found | fix |
+|---|---|
+| A row had a renamed label, and lost it before the look. Only the leaf's column was in doubt, so its parent's readers were sent the old label. | The ancestors' column is doubted too. |
+| A reader of 0.2.0 passes no doubt up. When a partition came and went under a middle level, the root's count missed its row. | Planning records the middle levels. So their own doubts and locks hold up the root's readers, as in 0.2.0. |
+| By reading: a middle level that was locked at two looks passed nothing up, though it lost a partition between them. | It does if it has changed. |
+| By reading: a plan knows nothing of a later leaf, whose generated column may have had another expression for a while. | A leaf's doubt covers its ancestors' generated columns. |
+
+Three writers also raced 60 new partitions to their publication, with five kills of a node. In 55,874 comparisons with an unpartitioned twin, none differed.
 
 ## Limits
 

@@ -25,13 +25,17 @@ type Partitioning struct {
 	Leaves, Branches []*Table
 }
 
-// AsOne gives a partitioned table as one scan reads it, or nil if none can. It records no look-up of a partition: all that
-// one means for the plan is in the result, which QueryDifferences compares.
+// AsOne gives a partitioned table as one scan reads it, or nil if none can. It records no look-up of a leaf: all that
+// one means for the plan is in the result, which QueryDifferences compares. It does record the middle levels, since
+// a reader of 0.2.0 doubts only the level that has lost a partition.
 func (c *Catalog) AsOne(t *Table) *Table {
 	c.consultRelation(t.Schema, t.Name)
 	p := partitioningOf(t, byID(c.Tables))
 	if p == nil {
 		return nil
+	}
+	for _, branch := range p.Branches {
+		c.consultRelation(branch.Schema, branch.Name)
 	}
 	return p.Table
 }
@@ -134,18 +138,30 @@ func (p *Partitioning) copyFailure() (state string) {
 	return state
 }
 
-// WithAncestors adds to a doubt the tables above the partitioned ones that it has whole. Those may have had other rows.
+// WithAncestors adds to a doubt what it means for the tables above. Those may have had other rows if it has all of a
+// middle level, and other values in a generated column that it has of a leaf.
 func (c *Catalog) WithAncestors(d *Doubt, alwaysEmpty map[TableID]bool) *Doubt {
 	if d == nil {
 		return nil
 	}
 	names, parts := setOf(d.Names), map[string][]Part{}
-	doubted := func(t *Table) bool {
-		return names[t.Name] && !alwaysEmpty[t.ID] && (d.Parts[t.Name] == nil || slices.Contains(d.Parts[t.Name], Part{Schema: t.Schema}))
+	// An empty column asks for a whole table.
+	anyDoubted := func(tables []*Table, column string) bool {
+		return slices.ContainsFunc(tables, func(t *Table) bool {
+			own := d.Parts[t.Name]
+			return names[t.Name] && !alwaysEmpty[t.ID] &&
+				(own == nil || slices.Contains(own, Part{Schema: t.Schema}) || slices.Contains(own, Part{Schema: t.Schema, Column: column}))
+		})
 	}
 	for _, p := range c.Partitionings() {
-		if slices.ContainsFunc(p.Branches, doubted) {
-			parts[p.Table.Name] = append(parts[p.Table.Name], Part{Schema: p.Table.Schema})
+		t := p.Table
+		if anyDoubted(p.Branches, "") {
+			parts[t.Name] = append(parts[t.Name], Part{Schema: t.Schema})
+		}
+		for _, column := range t.Columns {
+			if column.Generated != "" && anyDoubted(p.Leaves, column.Name) {
+				parts[t.Name] = append(parts[t.Name], Part{Schema: t.Schema, Column: column.Name})
+			}
 		}
 	}
 	return d.Join(DoubtOfParts(parts))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -43,7 +44,10 @@ func (r *rig) execTicking(statements []string) {
 	}
 }
 
-const newBranch = "CREATE TABLE a PARTITION OF visits DEFAULT PARTITION BY RANGE (yr); CREATE TABLE b PARTITION OF a DEFAULT"
+const (
+	newBranch = "CREATE TABLE a PARTITION OF visits DEFAULT PARTITION BY RANGE (yr); CREATE TABLE b PARTITION OF a DEFAULT"
+	newState  = "CREATE TYPE state AS ENUM ('open', 'held'); ALTER TABLE visits ADD state state"
+)
 
 // Each case has what must be found, and then its transactions, all between two ticks. A tick comes at "".
 var partCases = [][]string{
@@ -89,6 +93,8 @@ var partCases = [][]string{
 	{"public.a public.b public.visits", newBranch, "INSERT INTO visits VALUES (1)", "TRUNCATE b"},
 	{"public.a public.b public.visits", newBranch, "INSERT INTO visits VALUES (1)", "DELETE FROM b", "VACUUM b"},
 	{"a public.b public.visits", newBranch, "INSERT INTO visits VALUES (1)", "", "ALTER TABLE a DETACH PARTITION b", "ALTER TABLE a ATTACH PARTITION b DEFAULT"},
+	{"public.visits+state public.visits_30+state state", newState, "INSERT INTO visits (yr, state) VALUES (2030, 'held')", "",
+		"ALTER TYPE state RENAME VALUE 'held' TO 'due'", "DELETE FROM visits"},
 	{"teams", "CREATE TABLE heir () INHERITS (teams)", "DROP TABLE heir"},
 	{"public.teams", "ALTER TABLE teams ENABLE ROW LEVEL SECURITY, ADD CHECK (id > 0)", "ALTER TABLE teams DISABLE ROW LEVEL SECURITY"},
 	{"everyone", "ALTER DATABASE THIS SET search_path = early", "ALTER DATABASE THIS SET work_mem = 100", "ALTER DATABASE THIS RESET search_path"},
@@ -104,6 +110,7 @@ func TestOnlyWhatAChangeConcernsIsDoubted(t *testing.T) {
 		t.Run(strings.Join(c[1:], ", "), func(t *testing.T) {
 			r := newRig(t, server, true)
 			defer r.close()
+			r.labelSearchLimit = time.Minute
 			r.execTicking(c[1:])
 			got := r.parts()
 			if strings.HasPrefix(c[1], "ALTER SCHEMA") { // So is all else in it.
@@ -116,6 +123,20 @@ func TestOnlyWhatAChangeConcernsIsDoubted(t *testing.T) {
 				t.Errorf("the catalog is wrong in %+v", d)
 			}
 		})
+	}
+}
+
+func TestAMiddleLevelThatIsLockedAtTwoLooksStillPassesItsDoubtUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.execTicking([]string{newBranch, "CREATE TABLE c PARTITION OF a FOR VALUES FROM (1) TO (2); INSERT INTO visits VALUES (1)", "", "CREATE POLICY few ON a USING (yr > 0)"})
+	migrator := pgtest.Connect(t, r.url)
+	for _, sql := range []string{"", "ALTER TABLE a DETACH PARTITION c; COMMIT;"} {
+		_, err := migrator.Exec(t.Context(), sql+"BEGIN; LOCK TABLE ONLY a")
+		check(t, err)
+		if got := r.parts(); !slices.Contains(strings.Fields(got), "public.visits") {
+			t.Errorf("after %q found %q", sql, got)
+		}
 	}
 }
 

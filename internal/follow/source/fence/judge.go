@@ -177,6 +177,11 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 		slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !read[name] }))}
 	schema.Names = slices.DeleteFunc(schema.Names, func(name string) bool { return slices.Contains(after.Stamp.Unread, name) })
 	parts := f.doubtedColumns(after)
+	for _, t := range after.Tables { // What is unread is in doubt anyway, but the tables above it are not.
+		if t.Partitioned && slices.Contains(after.Stamp.Unread, t.Name) && slices.Contains(c[kindRelation], t.Name) {
+			parts[t.Name] = append(parts[t.Name], catalog.Part{Schema: t.Schema})
+		}
+	}
 	for _, place := range places {
 		if !read[place.Name] || slices.Contains(after.Stamp.Unread, place.Name) {
 			continue
@@ -207,13 +212,22 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 // doubtedColumns gives, by their tables' names, those whose two descriptions do not show all that they were.
 func (f *finding) doubtedColumns(after *catalog.Catalog) map[string][]catalog.Part {
 	parts := map[string][]catalog.Part{}
+	add := func(table *catalog.Table, column string) {
+		parts[table.Name] = append(parts[table.Name], catalog.Part{Schema: table.Schema, Column: column})
+	}
 	for _, table := range after.Tables {
-		names := slices.Clip(f.verdicts[table.ID].doubted)
-		for _, i := range f.unlabelled[table.ID] {
-			names = append(names, table.Columns[i].Name)
+		for _, name := range f.verdicts[table.ID].doubted {
+			add(table, name)
 		}
-		for _, name := range names {
-			parts[table.Name] = append(parts[table.Name], catalog.Part{Schema: table.Schema, Column: name})
+		for _, i := range f.unlabelled[table.ID] {
+			add(table, table.Columns[i].Name)
+		}
+	}
+	for _, p := range after.Partitionings() { // A row that had a renamed label shows in each ancestor too.
+		for _, leaf := range p.Leaves {
+			for _, i := range f.unlabelled[leaf.ID] {
+				add(p.Table, leaf.Columns[i].Name)
+			}
 		}
 	}
 	return parts
