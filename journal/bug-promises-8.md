@@ -42,3 +42,11 @@ Each look makes two more queries at most. A name that did come and go delays all
 What remains goes by name, since a grave shows neither its transaction nor whether that has committed. Five extensions create and drop an operator `~` in their
 scripts. An extension whose transaction outlasts that wait, beside another change, leaves graves under all its names. `DROP EXTENSION` counts by name too,
 because a cast to a type that has gone cannot be searched for.
+
+## A column that comes and goes
+
+A recording of clients amid 271 changes of columns had one reset that lay after its cause. A column that no query read was added and dropped, or the reverse, within 30 ms.
+Rows are decoded by their number of fields until the doubt ends, so the next write did not fit, and the table was copied. All results were right.
+While any change of a column reset all readers, that reset hid this one.
+
+Not built: a row with only as many fields as there are lasting columns can have no others. That would spare the copy if the drop came last.
