@@ -232,7 +232,8 @@ func TestBenchFailsWhenResultsAreWrong(t *testing.T) {
 	var line struct{ Wrong int }
 	bench.next(t, &line)
 	bench.exits(t, 1)
-	if line.Wrong == 0 || !strings.Contains(bench.stderr.String(), "wrong: activity") {
+	log := bench.stderr.String()
+	if line.Wrong == 0 || !strings.Contains(log, "wrong: activity") || strings.Count(log, "wrong: ") != strings.Count(log, "wrong: activity") {
 		t.Errorf("bench counts %d wrong, and said:\n%s", line.Wrong, &bench.stderr)
 	}
 }

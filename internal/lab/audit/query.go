@@ -30,7 +30,7 @@ func (p *plans) get(key planKey) (*plan.Query, error) {
 	cached, ok := p.cache.Load(key)
 	if !ok {
 		cached, _ = p.cache.LoadOrStore(key, sync.OnceValues(func() (*plan.Query, error) {
-			view, reads := key.catalog.Recording()
+			view, reads := key.catalog.AssumingDefaults().Recording()
 			query, err := planner.Live(view, key.role, key.sql)
 			if key.catalog.Doubt.Touches(reads) {
 				return nil, sqlerr.New(unknown, "the audit's catalog is in doubt")

@@ -30,6 +30,15 @@ func (c *Catalog) Setting(name string) (setting Setting, isSet bool) {
 	return setting, isSet
 }
 
+// AssumingDefaults is for a catalog that was read through another login than the nodes'. That one's own
+// settings may hide the server's, and PostgreSQL's defaults then stand in.
+func (c *Catalog) AssumingDefaults() *Catalog {
+	assuming := *c
+	assuming.Settings = maps.Clone(c.Settings)
+	maps.DeleteFunc(assuming.Settings, func(name string, s Setting) bool { return s.Withheld && !strings.Contains(name, ".") })
+	return &assuming
+}
+
 // RoleSetting finds what ALTER ROLE has set for one role.
 func (c *Catalog) RoleSetting(role, name string) (setting Setting, isSet bool) {
 	c.consultRole(role)

@@ -3,7 +3,6 @@ package setup
 import (
 	"context"
 	"fmt"
-	"maps"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -48,11 +47,10 @@ func readCatalog(ctx context.Context, conn *pgx.Conn, script string) (*catalog.C
 		return nil, fmt.Errorf("reading the database's schema: %w", err)
 	}
 	cat, err := catalog.Decode(results[len(results)-1].Rows[0][0])
-	if err == nil {
-		// This login's own settings may hide the server's, which the nodes' login does not. The defaults stand in.
-		maps.DeleteFunc(cat.Settings, func(name string, s catalog.Setting) bool { return s.Withheld && !strings.Contains(name, ".") })
+	if err != nil {
+		return nil, err
 	}
-	return cat, err
+	return cat.AssumingDefaults(), nil
 }
 
 func describeScript(ctx context.Context, conn *pgx.Conn) (string, error) {
