@@ -28,7 +28,7 @@ func JSONColumn(member value.Type, array, quoted bool) *Func {
 	}
 	f := &Func{Name: fmt.Sprint("column quoted ", quoted), Args: []value.Type{member}, Result: value.Of(value.BaseText), Strict: true}
 	f.Result.Array = array
-	f.Eval = func(a []value.Value) (value.Value, error) {
+	eval := func(s *value.Style, a []value.Value) (value.Value, error) {
 		switch d := a[0].Document(); {
 		case !array || d == "null":
 			return text(d)
@@ -37,10 +37,14 @@ func JSONColumn(member value.Type, array, quoted bool) *Func {
 			if err != nil {
 				return value.Null, err
 			}
-			return value.Parse(f.Result, literal)
+			return s.Parse(f.Result, literal)
 		default:
 			return arrayOfJSON(d, text)
 		}
+	}
+	f.Eval = inStyle(value.Plain, eval)
+	if array {
+		f.depends, f.restyle = always(value.Reading(f.Result)), func(s *value.Style) evalFunc { return inStyle(s, eval) }
 	}
 	return f
 }

@@ -24,6 +24,9 @@ const namesakesSchema = `CREATE SCHEMA decoy; GRANT USAGE ON SCHEMA decoy TO PUB
 	CREATE FUNCTION try_call() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN me(); EXCEPTION WHEN others THEN RETURN 0; END $$;
 	CREATE FUNCTION try_read() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN (SELECT max(id) FROM public.guarded); EXCEPTION WHEN others THEN RETURN 0; END $$;
 	CREATE FUNCTION utc_day(at timestamptz) RETURNS date LANGUAGE sql STABLE SET timezone = 'UTC' AS 'SELECT at::date';
+	CREATE FUNCTION half_styled(at timestamptz) RETURNS text LANGUAGE sql STABLE SET timezone = 'UTC' SET datestyle = 'MDY' AS 'SELECT at::text';
+	CREATE FUNCTION try_operator() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN 'a'::text <-> 'b'; EXCEPTION WHEN others THEN RETURN 0; END $$;
+	CREATE FUNCTION unreached(n int) RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN IF n = 0 THEN RETURN 'a'::text <-> 'b'; END IF; RETURN 0; END $$;
 	CREATE FUNCTION same(int) RETURNS int IMMUTABLE RETURN 1; CREATE FUNCTION decoy.same(int) RETURNS int IMMUTABLE RETURN 2;
 	CREATE FUNCTION wide(int8) RETURNS int IMMUTABLE RETURN 1; CREATE FUNCTION decoy.wide(int) RETURNS int IMMUTABLE RETURN 2;
 	CREATE FUNCTION decoy.upper(text) RETURNS text IMMUTABLE RETURN 'other'; CREATE FUNCTION decoy.uuid(text) RETURNS int IMMUTABLE RETURN 2;
@@ -66,7 +69,8 @@ func TestAReloadConcernsJustThoseWhomAnotherSettingGivesOtherRows(t *testing.T) 
 		id::text; at IS NULL; at::date - (at AT TIME ZONE 'UTC')::date; utc_day(at) - utc_day(at); utc_day(at)::text; span::text; ratio::text; raw::text;
 		(TABLE twin); (TABLE public.twin); (TABLE of_twin); loose(); pinned(); same(1); public.same(1); wide(1); wide(1::int8); body(notes);
 		uuid(md5(body)); 1.5::amount; 1.5::lone; 1.5::int2; 1.5::smallint; lower('É' COLLATE "C"); lower('É' COLLATE "POSIX");
-		('{NULL}'::text[])[1]; id = NULL; 'a\b'; to_tsvector(body)::text; body % 'cat'; public.try_claim(); public.try_call(); public.try_read()`, ";") {
+		('{NULL}'::text[])[1]; id = NULL; 'a\b'; to_tsvector(body)::text; body % 'cat'; public.try_claim(); public.try_call(); public.try_read();
+		public.unreached(id) + public.try_operator(); half_styled(at); (SELECT a[1] FROM json_to_record('{"a": "{NULL}"}') r (a text[]))`, ";") {
 		sql := "SELECT " + strings.TrimSpace(item) + " FROM public.notes"
 		usual, err := under("jit = off", sql)
 		if err != nil {

@@ -87,7 +87,7 @@ func (s *scope) jsonColumn(object operand, c *column) operand {
 	s.reuse(2, object.expr)
 	member := s.builtin("->", object, operand{expr: &plan.Const{Value: value.Text(c.name)}, typ: textType})
 	read := builtin.JSONColumn(member.typ, c.typ.Array, c.typ.Base == value.BaseJSON || c.typ.Base == value.BaseJSONB)
-	o := operand{expr: call(read, member.expr), typ: read.Result}
+	o := operand{expr: call(s.styled(read), member.expr), typ: read.Result}
 	if o = s.coerce(s.coerce(o, c.typ.Unmodified(), builtin.Explicit), c.typ, builtin.Assignment); c.expr != logical.Null {
 		o.expr = logical.If(&plan.IsNull{Value: member.expr}, c.expr, o.expr)
 	}

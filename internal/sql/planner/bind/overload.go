@@ -206,6 +206,8 @@ type operatorUse struct {
 	left, right   resolve.Type
 	bindings      *catalog.Bindings
 	implied       bool
+	// catching bears only on what the choice notes about the server's path.
+	catching bool
 	// onSessionPath is the user, if the path is the session's.
 	onSessionPath *catalog.Authority
 }
@@ -213,7 +215,7 @@ type operatorUse struct {
 // chooseOperator takes one type for a prefix operator, and otherwise two.
 func (s *scope) chooseOperator(name string, args ...resolve.Type) *choice {
 	schemas := s.existingSchemas(s.qualifier)
-	use := operatorUse{name: name, schemas: strings.Join(schemas, "\x00"), right: args[len(args)-1], implied: s.implied}
+	use := operatorUse{name: name, schemas: strings.Join(schemas, "\x00"), right: args[len(args)-1], implied: s.implied, catching: s.settings.catching}
 	if len(args) == 2 {
 		use.left = args[0]
 	}

@@ -144,14 +144,19 @@ func (b *Binder) readDateStyle(s *value.Style) bool {
 		login.Value = modelled["datestyle"]
 	}
 	d := dateStyle{-1, -1}
-	for _, text := range slices.Concat(texts, []string{login.Value}) {
+	_, byRole := b.catalog.RoleSetting(b.options.Role, "datestyle")
+	pinned := d // These are the halves that the server's configuration cannot set.
+	for i, text := range slices.Concat(texts, []string{login.Value}) {
 		next, ok := parseDateStyle(text)
 		if !ok {
 			return false
 		}
 		d = d.or(next)
+		if i < len(texts) || byRole {
+			pinned = d
+		}
 	}
-	if d.format < 0 || d.order < 0 {
+	if pinned.format < 0 || pinned.order < 0 {
 		b.catalog.NoteServerSetting()
 	}
 	// The server's halves show in a plain login, unless the database's own value replaces them there.

@@ -62,6 +62,7 @@ CREATE FUNCTION as_team() RETURNS text LANGUAGE plpgsql SET app.team = 'blue' AS
 ALTER DATABASE postgres SET transform_null_equals = on; ALTER DATABASE postgres SET array_nulls = off; ALTER DATABASE postgres SET standard_conforming_strings = off
 ? SELECT doc = NULL, NULL = id, id <> NULL, '{a,"NULL"}'::text[] FROM events
 ! array_nulls ? SELECT '{a,NULL}'::text[]
+! array_nulls ? SELECT a FROM json_to_record('{"a": "{a,NULL}"}') r (a text[])
 ! standard_conforming_strings ? SELECT 'a\tb'
 CREATE TABLE private (id int PRIMARY KEY); ALTER TABLE private ENABLE ROW LEVEL SECURITY
 ALTER DATABASE postgres RESET ALL; ALTER ROLE authenticated SET row_security = off; ALTER ROLE authenticated SET timezone_abbreviations = 'India'
