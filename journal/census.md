@@ -56,3 +56,12 @@ The session took 0.10 core against 0.35, and the median commit passed after 3.2 
   A commit waits for the stream to pass a snapshot, so it waits for that too. Glancing right after each read was no slower, 3.0 ms against 3.5, and needs no timer.
 - That a census which passes nothing for 3 ms is spoilt. On a host that withheld CPU that happened 20 times a second, and the pauses after it left the primary at 0.24 to 0.27 core.
   Lateness now causes a tick and no pause.
+
+## Trying to break it
+
+Nothing leaked. A build that logged why each look began showed how often a census was under way.
+
+- `-flip-busy NULL` gives `TestAccessIsTakenAndGivenBackBesideWrites` a busy stream. Six guards had ten rounds each, and 60 looks followed a census. Then 55 guards had two rounds each.
+- A script hid a secret 15 times each by a prepared transaction, with and without a write, a savepoint, a grant from another database, an asynchronous commit, a setting and a reload,
+  and in two ways beside a synchronous standby. It also wrote to new partitions. In these 150 rounds, 92 looks followed a census.
+- With unknown IDs ignored, the four kinds whose change has no published write leaked 5 to 13 times. The four with such a write did not, since their long commit record also ends a census.

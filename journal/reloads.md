@@ -37,5 +37,26 @@ Tallyhouse has no reset at a reload, a restart, a switchover or a failover: see 
 **Left.** `ALTER DATABASE … SET` also fixes a value, but the catalog does not tell that from the server's. Planning notes a setting for a type, and not for a value: `'{1}'::int[]` counts for `array_nulls`.
 With a login that may not read `pg_authid`, a restart still resets readers of tables with row security, [for another reason](bug-upstream-6.md).
 
-**Tests.** `TestAReloadConcernsJustThoseWhomAnotherSettingGivesOtherRows` asks PostgreSQL 44 queries under 17 settings, and wants a plan concerned exactly if its rows differ under one.
-`TestAServerSettingThatIsChangedAndChangedBackLeaksNothing` is as it was.
+**Tests.** `TestAReloadConcernsJustThoseWhomAnotherSettingGivesOtherRows` asks PostgreSQL 47 queries under 17 settings, and wants a plan concerned exactly if its rows differ under one.
+
+## Trying to break it
+
+**The decoy's rows after the path was changed back.** `TestAServerSettingThatIsChangedAndChangedBackLeaksNothing` failed so once on slow cores. We suspected a lost second reload, and were wrong.
+The node had taken up the first, and the subscriber held the decoy's rows, rightly, at the log's end. The second reload logs nothing, so the test's wait for that position ended at once.
+No node can close that gap, and [the guarantees](../docs/reference/guarantees.md) allow either value between two writes. The survey had hidden it, by holding commits until the second reload was over.
+
+With a pause before the second reload, 720cfd48 kept the old rows for 2.9 s and this design for 0.6 s, once each on busy cores. Neither did in the 22 rounds with a write after that reload.
+So the test's running node now gets such a write. `TestAReloadHoldsFromTheNextWriteAndArrivesWithoutOne` always lets the subscriber reach the log's end first.
+
+**Three plans missed a note.** About 130 more expressions were compared with PostgreSQL under the 17 settings. Those with ranges, points, cubes and `hstore` were right.
+
+- `json_to_record` read an array that is given as a string without asking for `array_nulls`. That was a wrong answer without any reload too.
+- A function that sets one half of `DateStyle` counted as setting both.
+- The choice of an operator was remembered from outside an `EXCEPTION` clause, so its use inside one noted nothing. This was found by reading.
+
+A view, table, function, operator or domain that got a namesake after the subscription began leaked nothing, whether that stayed or was dropped unseen.
+A namesake that is not followed, such as a materialized view, is not counted: PostgreSQL would give its rows, but Fanlight only an error.
+
+**The audit called every result wrong** if its own login had a `search_path`, which hides the server's. Its planner then refused all queries.
+`TestBenchFailsWhenResultsAreWrong` passed only when the one query that it falsifies was among the 20 faults that are logged, in 2 runs of 3.
+The audit now assumes PostgreSQL's defaults, as `fanlight check` does, and the test wants no other fault.

@@ -32,6 +32,9 @@ var (
 	// journal/following-from-outside.md.
 	allManaged = flag.Bool("flip-managed", false, "set up Fanlight without a superuser for every guard")
 	onlyFault  = flag.String("flip-fault", "", "have only the failures whose names contain this")
+	// busyWith has rounds begin while the fence passes commits by a census. It is off because each guard then takes a
+	// core. Turn it on after a change to the census. See journal/census.md.
+	busyWith = flag.String("flip-busy", "", "commit thousands of writes a second beside each round, with this PL/pgSQL statement, such as NULL, in one of 80")
 )
 
 // A round forbids a table, writes a secret to it, removes that and restores access, in one to four
@@ -369,6 +372,12 @@ func (f *flips) catchUp() {
 }
 
 func (f *flips) ordinaryRound() {
+	if *busyWith != "" {
+		f.roundBeside(time.Duration(250+f.random.IntN(100))*time.Millisecond, fmt.Sprintf(`FOR i IN 1..3000 LOOP UPDATE aside.noise SET n = n + 1;
+			IF i %% 80 = 0 THEN %s; END IF; IF i %% 8 = 0 THEN PERFORM pg_sleep(0.001); END IF; COMMIT; END LOOP`, *busyWith))
+		f.catchUp()
+		return
+	}
 	roamer := f.steady[len(f.steady)-1]
 	switch f.random.IntN(8) {
 	case 0: // It falls between two of the reader's looks at the catalog.
@@ -385,17 +394,23 @@ func (f *flips) ordinaryRound() {
 		f.round()
 		return
 	case 3, 4: // Other commits keep the reader looking.
-		if f.noise == nil {
-			f.noise = pgtest.Connect(f.t, f.DB).PgConn()
-		}
-		noise := f.noise.Exec(bounded(f.t), "DO $$ BEGIN FOR i IN 1..20 LOOP UPDATE aside.noise SET n = n + 1; COMMIT; PERFORM pg_sleep(0.001 * (i % 2)); END LOOP; END $$")
-		time.Sleep(time.Duration(f.random.IntN(5)) * time.Millisecond)
-		f.round()
-		check(f.t, noise.Close())
+		f.roundBeside(time.Duration(f.random.IntN(5))*time.Millisecond,
+			"FOR i IN 1..20 LOOP UPDATE aside.noise SET n = n + 1; COMMIT; PERFORM pg_sleep(0.001 * (i % 2)); END LOOP")
 	default:
 		f.round()
 	}
 	f.catchUp()
+}
+
+// roundBeside has a round once a loop of other commits has run for a while.
+func (f *flips) roundBeside(lead time.Duration, loop string) {
+	if f.noise == nil {
+		f.noise = pgtest.Connect(f.t, f.DB).PgConn()
+	}
+	noise := f.noise.Exec(bounded(f.t), "DO $$ BEGIN "+loop+"; END $$")
+	time.Sleep(lead)
+	f.round()
+	check(f.t, noise.Close())
 }
 
 func (f *flips) failOver() {

@@ -33,25 +33,31 @@ func TestNodesFollowWhateverTheSessionDefaults(t *testing.T) {
 	}
 }
 
-// A reload has no position, but it has acted once a new session shows it.
+const decoyNotes = "CREATE SCHEMA decoy; GRANT USAGE ON SCHEMA decoy TO PUBLIC; CREATE VIEW decoy.notes AS SELECT 0 AS id, '' AS body; GRANT SELECT ON decoy.notes TO PUBLIC"
+
+// setServersPath needs a superuser. A reload has no position, but it has acted once a new session shows it.
+func (s *session) setServersPath(path string) {
+	s.take(step{sql: "ALTER SYSTEM SET search_path = " + path})
+	s.take(step{sql: "SELECT pg_reload_conf()"})
+	eventually(s.t, "the reload", func() bool { return s.sql("SHOW search_path") == path })
+}
+
 func TestAServerSettingThatIsChangedAndChangedBackLeaksNothing(t *testing.T) {
 	t.Parallel()
 	for _, manner := range []string{"running", "paused", "down"} {
 		t.Run(manner, func(t *testing.T) {
 			t.Parallel()
-			s := startSite(t, "CREATE SCHEMA decoy; GRANT USAGE ON SCHEMA decoy TO PUBLIC; CREATE VIEW decoy.notes AS SELECT 0 AS id, '' AS body; GRANT SELECT ON decoy.notes TO PUBLIC")
+			s := startSite(t, decoyNotes)
 			notes, admin := s.view(notesQuery), s.session("admin")
-			configure := func(path string) {
-				admin.take(step{sql: "ALTER SYSTEM SET search_path = " + path})
-				admin.take(step{sql: "SELECT pg_reload_conf()"})
-				eventually(t, "the reload", func() bool { return s.sql("SHOW search_path") == path })
-			}
 			for range 5 {
 				resume := s.interrupt(manner)
-				configure("decoy")
+				admin.setServersPath("decoy")
 				admin.take(step{sql: "INSERT INTO public.notes VALUES (2, 'secret')"})
 				admin.take(step{sql: "DELETE FROM public.notes WHERE id = 2"})
-				configure("public")
+				admin.setServersPath("public")
+				if manner == "running" { // The subscriber may have reached the log's end while the decoy was right.
+					s.sql(beat)
+				}
 				resume()
 				notes.agree()
 			}
@@ -59,6 +65,26 @@ func TestAServerSettingThatIsChangedAndChangedBackLeaksNothing(t *testing.T) {
 				t.Errorf("the subscriber got %q", sent)
 			}
 		})
+	}
+}
+
+// Each reload finds the subscriber at the log's end, and most come while the zones are surveyed for the one before.
+func TestAReloadHoldsFromTheNextWriteAndArrivesWithoutOne(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, decoyNotes)
+	notes, admin := s.view(notesQuery), s.session("admin")
+	for _, path := range []string{"decoy", "public", "decoy"} {
+		admin.setServersPath(path)
+		admin.take(step{sql: "UPDATE public.pulse SET n = n + 1"})
+		notes.agree()
+	}
+	admin.take(step{sql: "INSERT INTO public.notes VALUES (2, 'secret')"})
+	admin.take(step{sql: "DELETE FROM public.notes WHERE id = 2"})
+	notes.agree()
+	admin.setServersPath("public")
+	eventually(t, "the real notes", func() bool { return render(notes.subscription.Result().Rows) == "1 first" })
+	if sent, _ := notes.history(); strings.Contains(strings.Join(sent, ""), "secret") {
+		t.Errorf("the subscriber got %q", sent)
 	}
 }
 
