@@ -88,6 +88,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [socket-writes](socket-writes.md): Who writes to a client's socket
 - [collector](collector.md): The garbage collector sets the p99
 - [where-the-heap-is](where-the-heap-is.md): Where the heap is, and what a collection costs
+- [visits](visits.md): What a visit costs, and why some wide commits are slower
 - [monitor-thread](monitor-thread.md): A tenth of a node's CPU was Go's monitor thread
 - [cost-of-following](cost-of-following.md): What a node's CPU goes on
 - [waiting-for-memory](waiting-for-memory.md): Waiting for memory
