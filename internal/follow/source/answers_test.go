@@ -73,11 +73,38 @@ func needICU(t *testing.T, server *pgtest.Server) {
 
 func TestPolicyErrorQuotesNoHiddenValue(t *testing.T) {
 	t.Parallel()
-	m := follow(t, pgtest.Start(t).URL(), `CREATE TABLE notes (id int PRIMARY KEY, team text); INSERT INTO notes VALUES (1, 'secret');
-		GRANT SELECT ON notes TO PUBLIC; ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY team ON notes USING (team::int = 1)`)
-	_, err := m.answer("SELECT id FROM notes")
-	if err == nil || sqlerr.From(err).Code != sqlerr.InvalidText || strings.Contains(err.Error(), "secret") {
-		t.Errorf("got %v, want 22P02 without the value", err)
+	m := follow(t, pgtest.Start(t).URL(), `CREATE EXTENSION ltree; CREATE EXTENSION hstore; CREATE EXTENSION cube;
+		CREATE TABLE notes (id int PRIMARY KEY, team text, card text); INSERT INTO notes VALUES (1, 'secret', '7777777777777777');
+		GRANT SELECT ON notes TO PUBLIC; ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY team ON notes USING (false);
+		CREATE FUNCTION again(team text) RETURNS text LANGUAGE plpgsql STABLE
+			AS $$ BEGIN RETURN jsonb_path_query_first('1', ('$' || team)::jsonpath); EXCEPTION WHEN OTHERS THEN RAISE; END $$`)
+	for computed, want := range map[string]string{
+		"team::int":             "22P02 a row security policy failed",
+		"team::int4range":       "22P02 a row security policy failed",
+		"team::inet":            "0A000 reading this text",
+		"team::point":           "22P02 a row security policy failed",
+		"team::hstore":          "0A000 reading this text",
+		"team::cube":            "0A000 reading this text",
+		"(team || '!')::ltree":  "42601 ltree syntax error",
+		"(team || '{')::lquery": "0A000 reading this text",
+		"again(team)":           "42704 could not find jsonpath variable <hidden>",
+
+		`to_char(id, team || E''' \n' || team)`:           "0A000 the template <hidden> for a number",
+		"convert_to('a', team::name)":                     "0A000 the encoding <hidden>",
+		"ts_headline('simple', 'a', 'a'::tsquery, team)":  "0A000 ts_headline with the options <hidden>",
+		"('a:' || card)::tsvector":                        "0A000 a position",
+		"to_timestamp(id) AT TIME ZONE (team || '5dst')":  "0A000 the time zone <hidden>",
+		"jsonb_path_exists('1', ('$' || team)::jsonpath)": "42704 could not find jsonpath variable <hidden>",
+	} {
+		m.exec("ALTER POLICY team ON notes USING ((" + computed + ") IS NULL)")
+		_, err := m.answer("SELECT id FROM notes")
+		if err == nil {
+			t.Fatalf("%s did not fail", computed)
+		}
+		got := string(sqlerr.From(err).Code) + " " + err.Error()
+		if !strings.HasPrefix(got, want) || strings.Contains(got, "secret") || strings.Contains(got, "7777") {
+			t.Errorf("%s: got %q, want %q without the value", computed, got, want)
+		}
 	}
 	if _, err := planner.Live(m.catalog(), "dropped", "SELECT 1"); err == nil {
 		t.Error("a role that does not exist may query")

@@ -132,7 +132,11 @@ func findCast(s *value.Style, from, to value.Type) cast {
 		return inputCast(s, Implicit, to)
 	case from.Array && to.Array:
 		c := findCast(s, from.Element(), to.Element())
-		return cast{context: c.context, convert: c.convert.overArray()}
+		convert := c.convert.overArray()
+		if isString(from.Element()) && (to.Understood() != "" || to.Element().Kind() == value.KindMultirange) {
+			convert = shortEnoughFor(to).then(convert)
+		}
+		return cast{context: c.context, convert: convert}
 	case isString(from) && isString(to):
 		return stringCast(s, from.Base, to.Base)
 	case isString(to):
@@ -162,12 +166,21 @@ func inputCast(s *value.Style, context CastContext, to value.Type) cast {
 		c.infallible = to.Base != value.BaseEnum
 		return c
 	}
-	return cast{context: context, convert: func(v value.Value) (value.Value, error) {
-		if context == Explicit && (to.Array || to.Base == value.BaseJSONB || to.Kind() == value.KindMultirange) && len(v.Str()) > maxParsedBytes {
+	read := conversion(func(v value.Value) (value.Value, error) { return s.Parse(to, v.Str()) })
+	if context == Explicit && (to.Array || to.Base == value.BaseJSONB || to.Kind() == value.KindMultirange) {
+		read = shortEnoughFor(to).then(read)
+	}
+	return cast{context: context, convert: read}
+}
+
+// shortEnoughFor passes on a text, or an array of texts, that is within maxParsedBytes.
+func shortEnoughFor(to value.Type) conversion {
+	return func(v value.Value) (value.Value, error) {
+		if len(v.Str()) > maxParsedBytes {
 			return value.Null, sqlerr.New(sqlerr.ProgramLimitExceeded, "a text that is cast to %s exceeds the limit of 1 MiB", to)
 		}
-		return s.Parse(to, v.Str())
-	}}
+		return v, nil
+	}
 }
 
 func outputCast(s *value.Style, from, to value.Type) cast {

@@ -50,7 +50,7 @@ func digest(h hash.Hash, v value.Value) []byte {
 
 func expectUTF8(encoding value.Value) error {
 	if !strings.EqualFold(strings.ReplaceAll(encoding.Str(), "-", ""), "utf8") {
-		return sqlerr.Unsupported("the encoding %s", value.Excerpt(encoding.Str()))
+		return sqlerr.Unsupported("the encoding %s", value.Literal(encoding.Str()))
 	}
 	return nil
 }

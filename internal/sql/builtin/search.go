@@ -43,7 +43,7 @@ func configurationNamed(s *value.Style, written string) (textsearch.Configuratio
 	name := strings.TrimPrefix(value.ASCIIFolding.Lower(written), "pg_catalog.")
 	switch {
 	case name != "simple" && name != "english":
-		return textsearch.Configuration{}, sqlerr.Unsupported("the text search configuration %s", value.Excerpt(written))
+		return textsearch.Configuration{}, sqlerr.Unsupported("the text search configuration %s", value.Literal(written))
 	case name == "simple" && s.OtherSimple, name == "english" && s.OtherEnglish:
 		return textsearch.Configuration{}, sqlerr.Unsupported("the text search configuration %s, which was altered or shares its name with another,", name)
 	}

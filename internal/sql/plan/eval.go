@@ -22,19 +22,32 @@ func (env *Env) Permits(policy Expr) (bool, error) {
 	return holds, OfPolicy(err)
 }
 
-// OfPolicy is what a user is told of a policy's error. The message of a data exception may quote a value
-// that the user has no right to see, so only its code is kept.
+// OfPolicy is what a user is told of a policy's error, which may quote a value that the user has no right to see.
+// Of a data exception only the code is kept. Any other still says what is refused or missing.
 func OfPolicy(err error) error {
 	if !MayQuote(err) {
 		return err
 	}
-	return sqlerr.New(sqlerr.From(err).Code, "a row security policy failed on an invalid value, in a row or in the claims")
+	failure := sqlerr.From(err)
+	if isDataException(failure.Code) {
+		return sqlerr.New(failure.Code, "a row security policy failed on an invalid value, in a row or in the claims")
+	}
+	return sqlerr.New(failure.Code, "%s", value.WithoutLiterals(failure.Message))
 }
 
-// MayQuote reports whether an error is a data exception.
+// MayQuote reports whether an error's message may hold a value.
 func MayQuote(err error) bool {
-	return err != nil && strings.HasPrefix(string(sqlerr.From(err).Code), "22")
+	if err == nil {
+		return false
+	}
+	failure := sqlerr.From(err)
+	if failure.Code == sqlerr.FeatureNotSupported || failure.Code == sqlerr.UndefinedObject {
+		return value.WithoutLiterals(failure.Message) != failure.Message
+	}
+	return isDataException(failure.Code)
 }
+
+func isDataException(code sqlerr.Code) bool { return strings.HasPrefix(string(code), "22") }
 
 // AppendValues evaluates exprs and appends their values to dst.
 func (env *Env) AppendValues(dst []value.Value, exprs []Expr) ([]value.Value, error) {

@@ -48,7 +48,7 @@ func (s *Style) parseInterval(text string, typmod int32) (Value, error) {
 	}
 	switch {
 	case errors.Is(err, errTimeFormat) && !s.Since(17) && strayWords.MatchString(text):
-		return Null, sqlerr.Unsupported("the interval %s, before PostgreSQL 17,", Excerpt(text))
+		return Null, sqlerr.Unsupported("the interval %s, before PostgreSQL 17,", Literal(text))
 	case errors.Is(err, errTimeField) || err == nil && !p.fits():
 		return Null, sqlerr.New(intervalFieldOverflow, "interval field value out of range: %s", Excerpt(text))
 	case err != nil:

@@ -39,7 +39,7 @@ func (s *Style) parseMoment(t Type, text string) (Value, error) {
 		return Null, timeError(errTimeFormat, t, text)
 	}
 	if !s.Since(16) && changedIn16.MatchString(text) {
-		return Null, sqlerr.Unsupported("the time %s, before PostgreSQL 16,", Excerpt(text))
+		return Null, sqlerr.Unsupported("the time %s, before PostgreSQL 16,", Literal(text))
 	}
 	r := momentReader{style: s, zone: s.Zone, timeOnly: kind == KindTime}
 	v, err := r.read(kind, fields)

@@ -299,7 +299,7 @@ func (r *momentReader) word(text string) error {
 		}
 		return errTimeFormat
 	case word.kind == refusedWord:
-		return sqlerr.New(sqlerr.FeatureNotSupported, "%q in a date or time is not supported: for the present, use now() or current_date", text)
+		return sqlerr.New(sqlerr.FeatureNotSupported, "%s in a date or time is not supported: for the present, use now() or current_date", Literal(text))
 	case word.kind == fillerWord:
 		return nil
 	case word.kind == meridiemWord:

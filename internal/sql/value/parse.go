@@ -106,14 +106,6 @@ func invalidText(typeName, text string) error {
 	return sqlerr.New(sqlerr.InvalidText, "invalid input syntax for type %s: %s", typeName, Excerpt(text))
 }
 
-// Excerpt quotes the start of a text for a message.
-func Excerpt(text string) string {
-	if end := RuneOffset(text, 200); end < len(text) {
-		text = text[:end] + "..."
-	}
-	return `"` + text + `"`
-}
-
 func isSpace(c byte) bool { return c == ' ' || '\t' <= c && c <= '\r' }
 func isDigit(c byte) bool { return '0' <= c && c <= '9' }
 func isAlpha(c byte) bool { return 'a' <= c|0x20 && c|0x20 <= 'z' }

@@ -66,7 +66,7 @@ func (s *Style) abbreviated(name string) (zone Zone, found bool, err error) {
 	}
 	meaning, found := abbreviations()[name]
 	if s.OtherAbbreviations && meaning != "0" && !strings.Contains(name, "/") {
-		return Zone{}, true, sqlerr.Unsupported("the time zone %s, under this timezone_abbreviations,", Excerpt(name))
+		return Zone{}, true, sqlerr.Unsupported("the time zone %s, under this timezone_abbreviations,", Literal(name))
 	}
 	if seconds, err := strconv.ParseInt(meaning, 10, 32); !found || err == nil {
 		return FixedZone(seconds * Second), found, nil
@@ -87,7 +87,7 @@ func (z *Zones) Named(name string) (Zone, error) {
 	}
 	parts := posixZone.FindStringSubmatch(name)
 	if parts != nil && parts[6] != "" || strings.HasPrefix(name, "posix") || strings.HasPrefix(name, "right/") || strings.HasPrefix(name, ":") {
-		return Zone{}, sqlerr.Unsupported("the time zone %s", Excerpt(name))
+		return Zone{}, sqlerr.Unsupported("the time zone %s", Literal(name))
 	}
 	if parts != nil {
 		hours, _ := strconv.ParseInt(parts[3], 10, 32)

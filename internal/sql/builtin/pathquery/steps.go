@@ -124,7 +124,7 @@ func (r *run) step(n *node, d item, out *[]item) (err error) {
 		d = item(strconv.Itoa(r.last))
 	case jsonpath.Variable:
 		if d = r.member(r.Variables, n.Text); d == "" {
-			return sqlerr.New(sqlerr.UndefinedObject, "could not find jsonpath variable %s", n.Text)
+			return sqlerr.New(sqlerr.UndefinedObject, "could not find jsonpath variable %s", value.Literal(n.Text))
 		}
 	case jsonpath.Key:
 		if d = r.member(d, n.Text); d == "" {

@@ -17,7 +17,7 @@ var numberTemplate = regexp.MustCompile(`^(FM|fm)?([$€£¥#]*)(FM|fm)?([09][09
 func FormatNumber(s *value.Style, v value.Value, template string) (value.Value, error) {
 	parts := numberTemplate.FindStringSubmatch(template)
 	if parts == nil || len(template) > 100 {
-		return value.Null, sqlerr.Unsupported("the template %s for a number", value.Excerpt(template))
+		return value.Null, sqlerr.Unsupported("the template %s for a number", value.Literal(template))
 	}
 	if s.Foreign&value.NumberLocale != 0 && strings.ContainsAny(template, "GgDd") {
 		return value.Null, sqlerr.Unsupported("G or D in to_char, under this lc_numeric,")

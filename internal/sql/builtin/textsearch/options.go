@@ -25,7 +25,7 @@ func ParseOptions(text string) (Options, error) {
 	o := Options{minWords: 15, maxWords: 35, shortWord: 3, start: "<b>", stop: "</b>", delimiter: " ... "}
 	numbers := map[string]*int{"minwords": &o.minWords, "maxwords": &o.maxWords, "shortword": &o.shortWord, "maxfragments": &o.maxFragments}
 	texts := map[string]*string{"startsel": &o.start, "stopsel": &o.stop, "fragmentdelimiter": &o.delimiter}
-	unsupported := sqlerr.Unsupported("ts_headline with the options %s", value.Excerpt(text))
+	unsupported := sqlerr.Unsupported("ts_headline with the options %s", value.Literal(text))
 	for rest := text; strings.Trim(rest, " \t\r\n,") != ""; {
 		parts := option.FindStringSubmatch(rest)
 		if parts == nil || len(text) > 1000 {

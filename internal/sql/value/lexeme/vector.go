@@ -212,7 +212,7 @@ func (s *scanner) position() (p Position) {
 	digits := s.digits()
 	place, err := strconv.ParseInt(digits, 10, 32)
 	if digits != "" && err != nil {
-		s.fail(sqlerr.Unsupported("the position %.20s in a tsvector", digits))
+		s.fail(sqlerr.Unsupported("a position beyond 32 bits in a tsvector"))
 	} else if place == 0 {
 		s.malformed()
 	}
