@@ -171,12 +171,14 @@ func (in *interpreter) takeExit(l *loop, result expr, short shortcut, rest []par
 	choice := &plan.Case{Else: logical.Null}
 	for turn := range ends {
 		i := (short.exit + turn) % len(ends)
+		// The state has 0 for the end after all exits, where the items have run out.
+		noted := (i + 1) % (len(l.exits) + 1)
 		in.routine = before
-		if in.afterLoop(l, ends[i], result, i >= len(l.exits)); turn == len(ends)-1 {
+		if in.afterLoop(l, ends[i], result, noted == 0); turn == len(ends)-1 {
 			choice.Else = in.jump(rest, ends[i].target, guard)
 			break
 		}
-		taken := cmp.Or(short.taken, logical.Equals(slot(result, plan.ExitSlot), number(i+1)))
+		taken := cmp.Or(short.taken, logical.Equals(slot(result, plan.ExitSlot), number(noted)))
 		in.reuse(2, taken)
 		choice.Conditions, choice.Results = append(choice.Conditions, taken), append(choice.Results, in.jump(rest, ends[i].target, logical.And(guard, taken)))
 		guard, short.taken = logical.And(guard, logical.Not(taken)), nil

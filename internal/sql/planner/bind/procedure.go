@@ -40,6 +40,8 @@ type interpreter struct {
 	// checks are what the statement in hand has computed, and torn the variables that it may have assigned when one fails.
 	checks []expr
 	torn   []int
+	// fetched is set if it has a query that sets FOUND before the statement can fail.
+	fetched *fetch
 	// loop is the innermost one.
 	loop *loop
 	// watched has the variables whose onUse only tells a loop that they are read.
@@ -48,6 +50,12 @@ type interpreter struct {
 	handles, quoting bool
 	// recurs is set if it may have a tail call.
 	recurs bool
+}
+
+// fetch is the query of a SELECT INTO. It has set FOUND unless one of the values that it computes fails.
+type fetch struct {
+	found    expr
+	computes []expr
 }
 
 func (s *scope) procedure() expr { return (&interpreter{scope: s}).body() }
@@ -103,7 +111,7 @@ func (in *interpreter) run(stmts []parse.Statement, guard expr) expr {
 	kind, st := stmts[0].Unwrap()
 	in.routine.fields.statement = fmt.Sprint(kind, st.Variable, cmp.Or(st.Cond.Expr.Query, st.Expr.Expr.Query, st.SQL.Expr.Query, st.Query.Expr.Query, st.Subject.Expr.Query))
 	var next sequel
-	in.torn = nil
+	in.torn, in.fetched = nil, nil
 	err, refusal := logical.Catch(func() error { return in.whenRun(func() { next = in.step(kind, st, stmts[1:]) }) })
 	if errors.Is(refusal, errUnquoted) {
 		in.checks = nil
@@ -129,6 +137,16 @@ func (in *interpreter) tear(before *routine) *routine {
 		c := *in.routine.variables[number]
 		c.onUse = func() { refuse("reading %s after an error amid the assignment of several variables", c.name) }
 		in.put(number, &c)
+	}
+	if in.fetched != nil && in.handles {
+		earlier := before.variables[before.parameters]
+		found := *earlier
+		found.expr = in.fetched.found
+		if risky := in.failing(in.fetched.computes...); len(risky) > 0 {
+			found.expr = logical.If(&plan.IsNull{Value: &plan.Caught{Value: logical.Force(risky...)}}, found.expr, earlier.expr)
+		}
+		in.watched[&found] = in.watched[earlier]
+		in.put(before.parameters, &found)
 	}
 	return in.routine
 }
@@ -257,6 +275,7 @@ func (in *interpreter) assignment(kind string, st parse.Parts, rest []parse.Stat
 		in.noteFound(q)
 	case "execsql":
 		q := in.bodyQuery(in.statement(st.SQL.Expr.Query))
+		in.fetched = &fetch{found: exists(q.Rel), computes: []expr{exists(q.Rel)}}
 		if st.Strict {
 			in.requireOneRow(q)
 		}
@@ -270,6 +289,7 @@ func (in *interpreter) assignment(kind string, st parse.Parts, rest []parse.Stat
 func (in *interpreter) requireOneRow(q *query) {
 	in.reuse(2, &logical.Subquery{Rel: q.Rel})
 	second := exists(&logical.Limit{Input: q.Rel, Count: logical.One, Offset: logical.One})
+	in.fetched.computes = append(in.fetched.computes, second)
 	in.checks = append(in.checks,
 		logical.If(exists(q.Rel), logical.Null, logical.Raise(sqlerr.New(noDataFound, "query returned no rows"))),
 		logical.If(second, logical.Raise(sqlerr.New(tooManyRows, "query returned more than one row")), logical.Null))
@@ -297,6 +317,7 @@ func (in *interpreter) selectInto(q *query, target parse.Variable, protected boo
 	// A column that cannot fail by itself needs no check but that of the query.
 	var harmless []expr
 	for i, c := range q.columns {
+		in.fetched.computes = append(in.fetched.computes, values[i].expr)
 		if !protected && !in.mayFail(c.expr) {
 			harmless = append(harmless, values[i].expr)
 		}

@@ -119,3 +119,12 @@ as authenticated {"sub": "nobody", "org": "1"}
 CREATE FUNCTION reported(n int) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN jsonb_build_object('n', 4 / n); EXCEPTION WHEN OTHERS THEN RETURN jsonb_build_object('error', SQLERRM); END $$
 ? SELECT reported(n) FROM generate_series(1, 2) n
 = reported:jsonb | {"n": 2} | {"n": 4}
+
+-- SELECT INTO sets FOUND once its query has run, also if STRICT or a conversion then fails.
+CREATE TABLE codes (id int, code text); GRANT SELECT ON codes TO authenticated; INSERT INTO codes VALUES (1, '1'), (2, 'x'), (3, '3'), (3, '4')
+CREATE FUNCTION finds(wanted int, before boolean, way int) RETURNS boolean LANGUAGE plpgsql STABLE AS $$ DECLARE n int; BEGIN PERFORM WHERE before; BEGIN CASE way WHEN 1 THEN SELECT id INTO STRICT n FROM codes WHERE id = wanted; WHEN 2 THEN SELECT code INTO n FROM codes WHERE id = wanted; ELSE SELECT code::int INTO n FROM codes WHERE id = wanted; END CASE; EXCEPTION WHEN OTHERS THEN NULL; END; RETURN FOUND; END $$
+? SELECT n, b, finds(n, b, 1), finds(n, b, 2), finds(n, b, 3) FROM generate_series(1, 4) n, unnest(ARRAY[false, true]) b
+= n:integer, b:boolean, finds:boolean, finds:boolean, finds:boolean | 1, f, t, t, t | 1, t, t, t, t | 2, f, t, t, f | 2, t, t, t, t | 3, f, t, t, t | 3, t, t, t, t | 4, f, f, f, f | 4, t, f, f, f
+CREATE FUNCTION finds_each() RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLARE n int; t text := ''; BEGIN FOR i IN 1..4 LOOP BEGIN SELECT code::int INTO STRICT n FROM codes WHERE id = i; EXCEPTION WHEN OTHERS THEN t := t || FOUND; END; END LOOP; RETURN t; END $$
+? SELECT finds_each()
+= finds_each:text | truetruefalse

@@ -184,6 +184,12 @@ CREATE FUNCTION climb9(who int) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY
 ALTER POLICY p ON users USING (climb9(boss_id))
 ? SELECT id FROM users
 = id:integer | 6
+CREATE FUNCTION climb10(who int) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$ BEGIN FOR i IN 1..2 LOOP IF who = 3 THEN RETURN false; END IF; IF who = 2 THEN RETURN true; END IF; SELECT boss_id INTO who FROM users WHERE id = who; END LOOP; RETURN NULL; END $$
+? SELECT n, climb10(n) FROM unnest(ARRAY[1, 2, 3, 4, 5, 6, 7, NULL]) n
+= n:integer, climb10:boolean | 1, NULL | 2, t | 3, f | 4, t | 5, NULL | 6, NULL | 7, NULL | NULL, NULL
+ALTER POLICY p ON users USING (NOT climb10(id))
+? SELECT id FROM users
+= id:integer | 3
 
 -- Functions that end by calling themselves.
 CREATE FUNCTION under(who int, boss int) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$ DECLARE up int; BEGIN IF who IS NULL THEN RETURN false; ELSIF who = boss THEN RETURN true; END IF; SELECT boss_id INTO up FROM users WHERE id = who; RETURN under(up, boss); END $$
