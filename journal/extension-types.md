@@ -31,8 +31,16 @@ This assumes that an opaque type with one of those names is the extension's. Onl
 
 ## Hidden rows
 
-A policy's error loses its message only if it is a data exception. The refusal of a text that could not be read as an opaque type quoted that text, so `code::inet` in a policy could show
+A policy's error loses its whole message only if it is a data exception. The refusal of a text that could not be read as an opaque type quoted that text, so `code::inet` in a policy could show
 a hidden row's value. Those refusals now quote nothing.
+
+A tester (a model) found that others still did: of a time zone, a template, an encoding or the options of `ts_headline`, and also the error for a missing variable of a JSON path.
+Dropping those messages whole would leave a policy's author without the name of what is refused. So they put a value in single quotes, by `value.Literal`, and a policy hides that part.
+A refusal still names a construct from a fixed list, such as a flag of a regular expression. `TestPolicyErrorQuotesNoHiddenValue` has the cases.
+
+## Time
+
+No limit interrupts a single call, and one cast of 15 MB of `text[]` to `lquery[]` took 12 s on a shared core. Each element was within its own bound. Such an array now has the bound of a single text, 1 MiB.
 
 ## Not built
 

@@ -39,3 +39,13 @@ Two kinds of loop do better than that. One whose rounds are independent becomes 
 - The parser's output has no block's variables, and drops the variable of `RETURN NEXT r`. Both come from the tokens.
 - PostgreSQL itself is not steady: `owner = me()` with a NULL owner and a bad claim was caught on the first call in a statement, and gave NULL once an earlier call had failed. We give the first answer.
 - Our messages are not PostgreSQL's word for word, so `SQLERRM` in a result is refused, once a query gets there.
+
+## What a tester found
+
+A tester (a model) drew helper functions from grammars of policies, and compared about 8,000 with PostgreSQL 18. Two faults showed rows that PostgreSQL hides:
+
+- **A `FOR` that climbs took the wrong way out.** The climb tests its goal first, so running out of rounds was no longer the last case, and was tested by a number that the state never has.
+  That needs another exit before the goal, with another result than the end has. Four of 2,040 functions differed.
+- **A handler saw the old `FOUND`.** PostgreSQL sets it once the query of a `SELECT INTO` has run, before `STRICT` and the conversions. Only a failure of the query itself leaves it alone. Four of 1,260 differed.
+
+After the fixes, 1,140 climbs, 1,320 bodies with handlers and 1,200 recursive walks agreed. `loops.sql` and `exceptions.sql` among the planner's answers have the cases.
