@@ -51,6 +51,8 @@ func TestLargeQueries(t *testing.T) {
 		"many keys":            {"SELECT 1 FROM tasks GROUP BY " + list("id+1+1+#", ",", 5000), false},
 		"many aggregates":      {"SELECT 1 FROM tasks HAVING " + list("sum(id+#)>0", " OR ", 3500), false},
 		"many windows":         {"SELECT " + list("rank() OVER (ORDER BY id+#)", ",", 1600) + " FROM tasks", false},
+		"some set functions":   {"SELECT " + list("generate_series(1,#)", ",", 50), true},
+		"many set functions":   {"SELECT " + list("generate_series(1,#)", ",", 300), false},
 		"many orders":          {"SELECT 1 FROM tasks ORDER BY " + list("id+#", ",", 7000), false},
 		"a long row":           {"SELECT 1 FROM tasks WHERE (" + list("id", ",", 9000) + ") < (" + list("1", ",", 9000) + ")", false},
 		"doubling columns":     {nest("SELECT id + id AS id FROM (%s) s", "SELECT id FROM tasks"), false},
