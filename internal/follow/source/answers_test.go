@@ -111,6 +111,17 @@ func TestPolicyErrorQuotesNoHiddenValue(t *testing.T) {
 	}
 }
 
+func TestACastReadsOnlySoManyTexts(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), `CREATE EXTENSION ltree; CREATE TABLE sizes (n int PRIMARY KEY); INSERT INTO sizes VALUES (2), (2000);
+		GRANT SELECT ON sizes TO PUBLIC`)
+	for to, text := range map[string]string{"lquery": strings.Repeat("a.", 400) + "a", "int4multirange": "{" + strings.Repeat("[1,2),", 130) + "empty}"} {
+		sql := fmt.Sprintf("SELECT string_to_array(repeat('%s;', n), ';', '')::%s[] FROM sizes WHERE n = ", text, to)
+		must(m.answer(sql + "2"))(t)
+		wantEqual(t, to, outcome(m.answer(sql+"2000")), []string{"error 54000"})
+	}
+}
+
 func (m *mirror) wantRefusal(sql, words string) {
 	m.t.Helper()
 	rows, err := m.answer(sql)

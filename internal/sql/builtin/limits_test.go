@@ -83,8 +83,6 @@ func TestCostlyCallsAreRefused(t *testing.T) {
 		{"websearch_to_tsquery(text)", []string{strings.Repeat("cat ", 1<<18)}, limit},
 		{"websearch_to_tsquery(text)", []string{strings.Repeat(`"`+strings.Repeat("1_", 1000)+`" `, 500)}, limit},
 		{"to_tsvector(jsonb)", []string{"[" + strings.Repeat(`"`+strings.Repeat("1_", 1000)+`",`, 500) + "1]"}, limit},
-		{"cast(text[]) int4multirange[]", []string{"{" + strings.Repeat(`"{[1,2)}",`, 1<<18) + "NULL}"}, limit},
-		{"cast(text[]) lquery[]", []string{"{" + strings.Repeat("a.b.c.d,", 1<<18) + "a}"}, limit},
 		{"cast(text) tsquery", []string{strings.Repeat("a&", 1<<19) + "a"}, limit},
 		{"cast(text) tsvector", []string{strings.Repeat(long[:2000]+"b ", 5000)}, limit},
 		{"@@(tsvector, tsquery)", []string{manyWords, strings.Repeat("w:* <0> ", 999) + "w:*"}, limit},
