@@ -75,6 +75,20 @@ from the first and 11 from the second. Only the second was audited, and none of 
 | its last delivery; other users | 91; 37 | 121; 55 |
 | engine cores | 1.47 | 1.54 |
 
+Three alternating audited runs then had the whole `slice` on a machine of their own, for 65 s with a node of 4 cores. They compare de2f94b5 with 606cfcf8,
+which differ only in inboxes, before the later changes below. All were valid, with nothing wrong or reset.
+
+| | lanes | inboxes |
+|---|---|---|
+| p99, ms | 108, 86, 64 | 135, 170, 75 |
+| the update's last delivery | 177, 204, 212 | 516, 574, 334 |
+| other users | 151, 230, 229 | 240, 344, 131 |
+| engine cores | 1.96, 2.08, 1.92 | 2.10, 2.22, 2.08 |
+| CPU-seconds withheld | 7, 46, 4 | 267, 113, 5 |
+
+**So by themselves inboxes lost on the main job, in every pair.** Only the third had the same host for both. There they helped the bystanders, but took 8% more cores,
+and half as long again for the last delivery. Lanes have not been run beside the later changes.
+
 We kept inboxes for the other rows here, for large nodes, and since a wait for the disk now moves no route.
 
 Next is the same on the stand-in, at 20,000 tx/s, with one node of 4 cores and the 40,000-row update every 5 s. So the p99 is the update's own.
