@@ -26,18 +26,6 @@ func (a *Account) Resize(bytes int64) {
 	}
 }
 
-// TryResize is Resize, unless there is no Room. Shrinking always succeeds.
-func (a *Account) TryResize(bytes int64) bool {
-	if !a.isFarFrom(bytes) {
-		return true
-	}
-	if !a.node.TryAdd(a.use, a.payer, bytes-a.counted) {
-		return false
-	}
-	a.counted = bytes
-	return true
-}
-
 func (a *Account) isFarFrom(bytes int64) bool {
 	return max(bytes-a.counted, a.counted-bytes) >= stepBytes || (bytes == 0) != (a.counted == 0)
 }

@@ -5,7 +5,6 @@ package memory
 
 import (
 	"hash/maphash"
-	"math"
 	"sync"
 	"sync/atomic"
 )
@@ -13,12 +12,11 @@ import (
 // Use is what memory is held for.
 type Use uint8
 
-// The uses. Under pressure they give memory back in this order.
+// The uses.
 const (
-	DiskCache Use = iota
-	Tables        // rows, versions and indexes
+	DiskCache Use = iota // what is set aside for the image's blocks
+	Tables               // current rows and their indexes
 	Summaries
-	Log
 	Windows
 	Plans
 	Requests // what clients are sending, and their subscriptions' texts and parameters
@@ -27,6 +25,20 @@ const (
 	Working  // what unfinished jobs, copies and index builds have made
 	uses
 )
+
+var useNames = [uses]string{
+	DiskCache: "disk_cache", Tables: "tables", Summaries: "summaries", Windows: "windows", Plans: "plans",
+	Requests: "requests", Output: "output", Streams: "streams", Working: "working",
+}
+
+func (u Use) String() string { return useNames[u] }
+
+// Uses yields them all.
+func Uses(yield func(Use) bool) {
+	for use := Use(0); use < uses && yield(use); {
+		use++
+	}
+}
 
 // Payer is a hash of a user, or of a visitor's connection. Zero is the node.
 type Payer uint64
@@ -42,27 +54,20 @@ func PayerOf[T comparable](who T) Payer {
 	return Payer(maphash.Comparable(payerSeed, who) | 1<<63)
 }
 
-// Node counts all that one node holds. Any goroutine may use it. The zero Node has no limit and no bounds.
+// Node counts all that one node holds. Any goroutine may use it. The zero Node has no bounds.
 type Node struct {
-	limit   atomic.Int64
 	ledgers [uses]ledger
 	lines   [4]line
-	// relieving is set while a goroutine asks for memory back.
-	relieving atomic.Bool
 }
 
 // ledger is the count of one use.
 type ledger struct {
 	used, bound atomic.Int64
-	shrink      atomic.Pointer[func(bytes int64)]
 
 	mu      sync.Mutex
 	byPayer map[Payer]int64
-	_       [24]byte // fills a cache line
+	_       [32]byte // fills a cache line
 }
-
-// SetLimit bounds all uses together. Zero is no limit.
-func (n *Node) SetLimit(bytes int64) { n.limit.Store(bytes) }
 
 // SetBound bounds one use. Zero is no bound.
 func (n *Node) SetBound(use Use, bytes int64) { n.ledgers[use].bound.Store(bytes) }
@@ -78,25 +83,6 @@ func (n *Node) UsedBy(use Use, payer Payer) int64 {
 	return l.byPayer[payer]
 }
 
-// Room is what is left of the use's bound or of the node's limit, whichever is less. It may be negative.
-func (n *Node) Room(use Use) int64 {
-	if bound := n.ledgers[use].bound.Load(); bound > 0 {
-		return min(bound-n.Used(use), n.room())
-	}
-	return n.room()
-}
-
-func (n *Node) room() int64 {
-	room := n.limit.Load()
-	if room == 0 {
-		return math.MaxInt64
-	}
-	for use := range uses {
-		room -= n.Used(use)
-	}
-	return room
-}
-
 // Add counts memory that has been taken or, if bytes is negative, freed.
 func (n *Node) Add(use Use, payer Payer, bytes int64) {
 	l := &n.ledgers[use]
@@ -104,15 +90,12 @@ func (n *Node) Add(use Use, payer Payer, bytes int64) {
 	if payer != 0 {
 		l.addFor(payer, bytes)
 	}
-	if bytes > 0 && n.room() < 0 && n.relieving.CompareAndSwap(false, true) {
-		go n.relieve()
-	}
 }
 
-// TryAdd is Add, unless there is no Room. Freeing always succeeds.
+// TryAdd is Add, unless the use would pass its bound. Freeing always succeeds.
 func (n *Node) TryAdd(use Use, payer Payer, bytes int64) bool {
 	n.Add(use, payer, bytes)
-	if bytes > 0 && n.Room(use) < 0 {
+	if bound := n.ledgers[use].bound.Load(); bytes > 0 && bound > 0 && n.Used(use) > bound {
 		n.Add(use, payer, -bytes)
 		return false
 	}
@@ -128,18 +111,5 @@ func (l *ledger) addFor(payer Payer, bytes int64) {
 	l.byPayer[payer] += bytes
 	if l.byPayer[payer] == 0 {
 		delete(l.byPayer, payer)
-	}
-}
-
-// OnPressure names who can give a use's memory back while the node is past its limit. It takes the place
-// of any named before. Shrink is called on a goroutine of the Node's, without locks, and may give less.
-func (n *Node) OnPressure(use Use, shrink func(bytes int64)) { n.ledgers[use].shrink.Store(&shrink) }
-
-func (n *Node) relieve() {
-	defer n.relieving.Store(false)
-	for use := range uses {
-		if shrink, room := n.ledgers[use].shrink.Load(), n.room(); shrink != nil && room < 0 {
-			(*shrink)(-room)
-		}
 	}
 }

@@ -2,9 +2,7 @@ package memory
 
 import (
 	"errors"
-	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 )
@@ -21,38 +19,16 @@ func TestAnAccountTellsOfLargeStepsAndOfItsEnd(t *testing.T) {
 	}
 }
 
-func TestGrowthStopsAtTheBoundAndAtTheLimit(t *testing.T) {
+func TestGrowthStopsAtTheBoundOfItsUse(t *testing.T) {
 	var n Node
-	n.SetLimit(100_000)
 	n.SetBound(Output, 50_000)
-	a := n.Account(Output, 0)
-	if a.TryResize(60_000) || !a.TryResize(30_000) {
+	if n.TryAdd(Output, 0, 60_000) || !n.TryAdd(Tables, 0, 90_000) || !n.TryAdd(Output, 0, 50_000) {
 		t.Error("the bound did not decide")
 	}
-	n.Add(Tables, 0, 90_000)
-	if a.TryResize(40_000) || !a.TryResize(20_000) || n.Room(Output) != -10_000 {
-		t.Errorf("the limit did not decide, and the room is %d", n.Room(Output))
+	n.Add(Output, 0, 20_000)
+	if n.TryAdd(Output, 0, 1) || !n.TryAdd(Output, 0, -10_000) || n.Used(Output) != 60_000 {
+		t.Errorf("past its bound, the use came to %d bytes", n.Used(Output))
 	}
-}
-
-func TestWhatCanBeReadAgainGoesFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var n Node
-		var asked []int64
-		n.SetLimit(100)
-		for _, use := range []Use{Log, Tables, DiskCache} {
-			n.Add(use, 0, 30)
-			n.OnPressure(use, func(bytes int64) {
-				asked = append(asked, bytes)
-				n.Add(use, 0, -min(bytes, 30))
-			})
-		}
-		n.Add(Windows, 0, 50)
-		synctest.Wait()
-		if !slices.Equal(asked, []int64{40, 10}) || n.Used(DiskCache) != 0 || n.Used(Log) != 30 {
-			t.Errorf("it asked for %v bytes", asked)
-		}
-	})
 }
 
 func giveUp(wait.Cause, <-chan struct{}) error { return errors.New("it would wait") }

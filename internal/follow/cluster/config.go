@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/base/wait"
 )
 
@@ -48,6 +49,8 @@ type Config struct {
 	MaxLogBytes int64
 	// MaxTablesBytes bounds the rows and indexes in memory. Zero means a third of MemoryLimit.
 	MaxTablesBytes int64
+	// Memory, if set, is told what the tables and the cache of their image take.
+	Memory *memory.Node
 	// Registerer may be nil. A nil Logger means the default one.
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
@@ -59,6 +62,7 @@ type Config struct {
 // listen checks the configuration, fills in its defaults and opens the peer port.
 func (c *Config) listen() (net.Listener, error) {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.Memory = cmp.Or(c.Memory, new(memory.Node))
 	if c.memoryUsed == nil {
 		c.memoryUsed = memoryUsed
 	}

@@ -162,11 +162,10 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 }
 
 func (c *Cluster) maintain(h *holding, tables *store.Store) error {
-	leaveRoomForCache := sync.OnceFunc(c.config.leaveRoomForCache)
+	accounts := c.config.openAccounts()
+	defer accounts.close()
 	for wait.Sleep(h.ctx, maintainEvery) == nil {
-		if tables.ReadsDisk() {
-			leaveRoomForCache()
-		}
+		accounts.count(tables)
 		began := time.Now()
 		rested := began
 		wrote, err := h.Maintain(tables, func(int) (err error) {

@@ -12,6 +12,9 @@ import (
 	"syscall"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/fanlight/fanlight/internal/base/memory"
+	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
 // Replaced rows may take one part in pastShare of the memory. The collector's headroom doubles that.
@@ -28,6 +31,29 @@ func (c *Config) leaveRoomForCache() {
 	const touchedAheadShare = 16
 	heap := MemoryLimit() - MemoryLimit()/touchedAheadShare - 2*c.cacheBytes()
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), heap))
+}
+
+// tableAccounts is one replica's part of the node's memory.
+type tableAccounts struct {
+	config        *Config
+	tables, cache memory.Account
+}
+
+func (c *Config) openAccounts() *tableAccounts {
+	return &tableAccounts{c, c.Memory.Account(memory.Tables, 0), c.Memory.Account(memory.DiskCache, 0)}
+}
+
+func (a *tableAccounts) count(tables *store.Store) {
+	a.tables.Resize(tables.Stats().MemoryBytes)
+	if tables.ReadsDisk() && a.cache.Counted() == 0 {
+		a.cache.Resize(a.config.cacheBytes())
+		a.config.leaveRoomForCache()
+	}
+}
+
+func (a *tableAccounts) close() {
+	a.tables.Resize(0)
+	a.cache.Resize(0)
 }
 
 // memoryUsed is what this process has taken from the system, and not given back.

@@ -38,12 +38,12 @@ func (m tableMetrics) Collect(to chan<- prometheus.Metric) {
 	if tables := m.cluster.tables(); tables != nil {
 		stats = tables.Stats()
 	}
-	var memoryBytes, partial float64
+	var partial float64
 	for _, table := range m.cluster.Tables() {
-		memoryBytes, partial = memoryBytes+float64(table.MemoryBytes), partial+one(table.Partial)
+		partial += one(table.Partial)
 	}
 	to <- prometheus.MustNewConstMetric(rowBytesMetric, prometheus.GaugeValue, float64(stats.RowBytes))
-	to <- prometheus.MustNewConstMetric(memoryBytesMetric, prometheus.GaugeValue, memoryBytes)
+	to <- prometheus.MustNewConstMetric(memoryBytesMetric, prometheus.GaugeValue, float64(stats.MemoryBytes))
 	to <- prometheus.MustNewConstMetric(partialMetric, prometheus.GaugeValue, partial)
 	to <- prometheus.MustNewConstMetric(diskReadsMetric, prometheus.CounterValue, float64(stats.DiskReads))
 	to <- prometheus.MustNewConstMetric(diskSecondsMetric, prometheus.CounterValue, stats.DiskTime.Seconds())

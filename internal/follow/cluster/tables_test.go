@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -28,7 +29,7 @@ func TestTablesLargerThanMemoryThroughACopyAPeerRestartsAndDamage(t *testing.T) 
 	f := newFixture(t, 2)
 	f.exec("CREATE INDEX ON filler (body); INSERT INTO filler SELECT n, 'body ' || n FROM generate_series(1, 3000) n")
 	for _, n := range f.nodes {
-		n.config.MaxTablesBytes = 64 << 10
+		n.config.MaxTablesBytes, n.config.Memory = 64<<10, new(memory.Node)
 	}
 	verify := func() {
 		t.Helper()
@@ -40,6 +41,9 @@ func TestTablesLargerThanMemoryThroughACopyAPeerRestartsAndDamage(t *testing.T) 
 			if n.metric("fanlight_disk_reads_total") == 0 || n.metric("fanlight_partial_tables") != 1 {
 				t.Fatal("a node did not read its disk")
 			}
+			eventually(t, "the tables and the cache are counted once", func() bool {
+				return n.config.Memory.Used(memory.Tables) > 0 && n.config.Memory.Used(memory.DiskCache) == n.config.cacheBytes()
+			})
 		}
 	}
 	f.converge(f.nodes...)

@@ -117,7 +117,8 @@ func Run(ctx context.Context, config Config) error {
 		},
 	})
 	defer n.engine.Close()
-	config.Cluster.Proved = n.engine.Proved
+	config.Cluster.Proved, config.Cluster.Memory = n.engine.Proved, &n.memory
+	showMemory(&n.memory, metrics)
 	if n.member, err = cluster.Start(running, config.Cluster, n.engine); err != nil {
 		return err
 	}

@@ -135,7 +135,8 @@ func (s *Store) Oldest() lsn.Position {
 
 // Stats describes the tables at about the head.
 type Stats struct {
-	Rows, RowBytes int64
+	// These add up those of TableStats.
+	Rows, RowBytes, MemoryBytes int64
 	// Indexes counts all indexes, and AutomaticIndexes those that the catalog does not ask for.
 	Indexes, AutomaticIndexes int
 	// DiskReads counts the times that a query or the log waited for the image, and DiskTime adds up those waits.
@@ -165,6 +166,7 @@ func (s *Store) Stats() (stats Stats) {
 	for _, v := range s.schema.Load().views {
 		stats.Rows += v.rows.Load()
 		stats.RowBytes += v.rowBytes.Load()
+		stats.MemoryBytes += v.memoryBytes.Load()
 		stats.Indexes += len(v.indexList())
 		stats.AutomaticIndexes += len(v.automatic())
 	}

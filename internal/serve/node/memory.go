@@ -1,0 +1,16 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fanlight/fanlight/internal/base/memory"
+)
+
+func showMemory(account *memory.Node, metrics prometheus.Registerer) {
+	for use := range memory.Uses {
+		promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "fanlight_memory_bytes", Help: "About what the node holds for each use.", ConstLabels: prometheus.Labels{"use": use.String()},
+		}, func() float64 { return float64(account.Used(use)) })
+	}
+}
