@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,9 @@ const (
 	// third of one core and never keeps a commit waiting for long.
 	checkpointBurst = 2 * time.Millisecond
 	checkpointRest  = 4 * time.Millisecond
+	// Queries wait while an index is built on the disk, and hold the history meanwhile. So a node with
+	// hurryCores gives that one of them. See journal/partial-tables.md.
+	hurryCores = 3
 	// largeBatchBytes is where applying a batch takes long enough to be worth a line in the log.
 	largeBatchBytes = 32 << 20
 )
@@ -164,12 +168,14 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 func (c *Cluster) maintain(h *holding, tables *store.Store) error {
 	accounts := c.config.openAccounts()
 	defer accounts.close()
-	for wait.Sleep(h.ctx, maintainEvery) == nil {
+	pause := maintainEvery
+	for wait.Sleep(h.ctx, pause) == nil {
 		accounts.count(tables)
+		hurries := tables.FilesIndex() && runtime.GOMAXPROCS(0) >= hurryCores
 		began := time.Now()
 		rested := began
 		wrote, err := h.Maintain(tables, func(int) (err error) {
-			if time.Since(rested) > checkpointBurst && !h.Backlogged() {
+			if !hurries && time.Since(rested) > checkpointBurst && !h.Backlogged() {
 				err, rested = wait.Sleep(h.ctx, checkpointRest), time.Now()
 			}
 			return errors.Join(err, h.ctx.Err())
@@ -180,6 +186,10 @@ func (c *Cluster) maintain(h *holding, tables *store.Store) error {
 		if wrote {
 			c.metrics.checkpoints.Inc()
 			c.config.Logger.Debug("wrote a checkpoint", "mib", h.CheckpointBytes()>>20, "took", time.Since(began))
+		}
+		pause = maintainEvery
+		if tables.FilesIndex() {
+			pause = checkpointRest
 		}
 	}
 	return nil

@@ -23,7 +23,9 @@ func (s *Store) evict() {
 		p := v.partial.Load()
 		// A build could not tell the order of an eviction and an install at one position.
 		if p != nil && v.building == nil && s.history.elapsed >= p.restUntil {
-			s.evictRows(v, s.moveHand(v, 1+r.steps*min(v.residentRows, r.partialRows)/max(r.partialRows, 1)))
+			leaving := s.moveHand(v, 1+r.steps*min(v.residentRows, r.partialRows)/max(r.partialRows, 1))
+			s.evictRows(v, leaving)
+			r.deletes = recycle(leaving)
 		}
 	}
 	r.steps = 0
@@ -32,6 +34,7 @@ func (s *Store) evict() {
 // moveHand looks at some rows, and gives a delete for each that may go. It has removed their covers.
 func (s *Store) moveHand(v *view, steps int) (leaving []change) {
 	p := v.partial.Load()
+	leaving = s.residence.deletes
 	var cursor tree.Cursor
 	defer cursor.Close()
 	cursor.Seek(v.primary.tree, p.hand, string([]byte{pastAll}), s.tx.position, false)

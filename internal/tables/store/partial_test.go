@@ -303,6 +303,22 @@ func TestAPatientReadWaitsForAnIndexOnDiskThatSurvivesARestart(t *testing.T) {
 	}
 }
 
+func TestAnIndexIsBeingFiledFromItsBuildInMemoryUntilItsLastStep(t *testing.T) {
+	s, saved := coldJobs(t, 2000, 16<<10)
+	s.runBytes = 8 << 10
+	before := s.FilesIndex()
+	request := access.Request{Ranges: []access.Range{{Equal: []access.Equal{{Column: 6, Value: value.Int(1500)}}}}}
+	<-s.demandIndex(s.schema.Load().views[jobs], &request.Ranges[0], &request)
+	during := s.FilesIndex()
+	tendAll(t, s, saved)
+	if before || !during || s.FilesIndex() {
+		t.Errorf("before, during and after the build it says %v, %v and %v", before, during, s.FilesIndex())
+	}
+	if rows := examined(t, s.PinHead().Snapshot(), request, 2); rows != 1 {
+		t.Errorf("the read examines %d rows", rows)
+	}
+}
+
 func imageHolds(t *testing.T, saved image.Image, text string) (found bool) {
 	err := saved.Scan(image.Everything, func(key, row []byte) error {
 		found = found || strings.Contains(string(key)+string(row), text)

@@ -35,6 +35,8 @@ type residence struct {
 	steps, partialRows int
 	leaving            queue[endedKeys]
 	leavingBytes       int64
+	// deletes is room for the hand's list.
+	deletes []change
 	// readBytes is what queries have brought in during this length of the history.
 	period, readBytes int64
 }

@@ -38,6 +38,12 @@ func (r *run) hold(row value.Row) {
 	r.rows, r.bytes = append(r.rows, savedRow{row: row}), r.bytes+sortedBytes+len(row)
 }
 
+// empty lets go of the rows, and keeps the room for listing and sorting them.
+func (r *run) empty() {
+	clear(r.rows)
+	*r = run{rows: r.rows[:0], sorted: r.sorted}
+}
+
 func (r *run) findKeys(primary *index) {
 	for i := range r.rows {
 		r.copies.renew(longKeyBytes)

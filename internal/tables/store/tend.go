@@ -20,6 +20,8 @@ type pass struct {
 	// next is the least key that it has not seen.
 	next           string
 	rows, rowBytes int64
+	// seen is one step's rows. Its lists are used again, or they would be most of a node's garbage.
+	seen run
 }
 
 // scrub takes the values of a view's dropped columns off the disk, once no reader is before since.
@@ -55,6 +57,19 @@ func (s *Store) Tend(in image.Image, progress func(bytes int) error) (worked boo
 		}
 	}
 	return false, nil
+}
+
+// FilesIndex reports whether an index of a partial table waits for Tend. It never waits for the writer.
+func (s *Store) FilesIndex() bool {
+	if !s.disk.inUse.Load() {
+		return false
+	}
+	for _, v := range s.schema.Load().views {
+		if v.partial.Load() != nil && slices.ContainsFunc(v.indexList(), func(ix *index) bool { return !ix.disk.complete.Load() }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Store) clearUnread(in image.Image, numbers []tableNumber) error {
@@ -114,6 +129,7 @@ func (s *Store) step(in image.Image, v *view, pace *pace) error {
 		p.pass = nil
 		return nil
 	}
+	defer current.seen.empty()
 	seen, next, err := current.scan(in, p.number, s.runBytes, pace)
 	if err == nil {
 		err = current.write(in, v, seen, pace)
@@ -133,7 +149,7 @@ func (s *Store) step(in image.Image, v *view, pace *pace) error {
 
 // scan gives the next rows, and the key after them. That is empty at the end of the table.
 func (p *pass) scan(in image.Image, number tableNumber, maxBytes int, pace *pace) (seen *run, next string, err error) {
-	seen, span := new(run), number.rowSpan()
+	seen, span := &p.seen, number.rowSpan()
 	prefixBytes := len(span.From)
 	span.From += p.next
 	err = in.Scan(span, func(key, stored []byte) error {
