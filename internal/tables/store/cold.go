@@ -13,7 +13,7 @@ const (
 	// A stream's pages double from firstPageRows to maxPageRows, as long as they have about pageBytes at most.
 	firstPageRows, maxPageRows, pageBytes = 64, 1024, 1 << 20
 	// keptRows is how many rows one read may bring into memory. A scan would push out what others need.
-	keptRows = 1024
+	keptRows = 256
 )
 
 // coldWalk is a stream's place in an index of a partial table. It goes from stretch to stretch, each a cover or a page.

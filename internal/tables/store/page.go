@@ -96,7 +96,7 @@ func (p *page) scan(from image.Image) error {
 
 // fetch gets the rows that the entries of a secondary index name, unless memory has them.
 func (p *page) fetch(from image.Image, floor lsn.Position, helpers chan struct{}) error {
-	var absent []savedRow
+	absent := make([]savedRow, 0, len(p.entries))
 	for i := range p.entries {
 		e := &p.entries[i]
 		e.known, _ = p.view.knows(e.key, floor)
@@ -145,7 +145,7 @@ func (s *Store) keepPage(p *page) {
 	if !s.isCurrent(v) || !slices.Contains(v.indexList(), p.index) {
 		return
 	}
-	var rows []savedRow
+	rows := make([]savedRow, 0, len(p.entries))
 	for i := range p.entries {
 		if e := &p.entries[i]; !e.known {
 			rows = append(rows, e.savedRow)

@@ -50,7 +50,22 @@ type task struct {
 // apply gives the nodes that replace n, or nil if n stays.
 func (n *node) apply(edits []Entry, p pass) []child {
 	var scratch [4]task
-	tasks := n.divide(scratch[:0], edits)
+	if len(edits) > len(scratch) {
+		return n.applyMany(edits, p)
+	}
+	return n.applyWith(scratch[:0], edits, p)
+}
+
+// applyMany is apart so that a small commit need not clear so much stack.
+//
+//go:noinline
+func (n *node) applyMany(edits []Entry, p pass) []child {
+	var scratch [nodeChildren]task
+	return n.applyWith(scratch[:0], edits, p)
+}
+
+func (n *node) applyWith(scratch []task, edits []Entry, p pass) []child {
+	tasks := n.divide(scratch, edits)
 	if n.height > 0 && len(edits) >= parallelEdits {
 		tasks = n.applyInParallel(append([]task(nil), tasks...), p)
 	} else {
