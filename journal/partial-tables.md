@@ -78,9 +78,33 @@ The outside recorder of promises held through 38 faults on three nodes with `--m
 
 1. With 400 MiB for tables, changed rows alone filled the room. The hand raced round in vain for 0.28 core on the log's goroutine, no read could bring a row in, and each page started eight goroutines. Delays were seconds. Now laps are bounded in time, reads have an allowance of their own, and helpers are shared.
 2. With the default, p50 was about 10 ms until the cache of rows had filled. The live heap then reached 3.0 GiB, the collector ran without a break, and the node never caught up. Rows that come and go take about half as much again as their estimate, and Pebble's cache is outside the heap. Now partial tables get half the room, and that cache is half the size.
-3. After those changes, and with others to the engine, the 12,500 users had not all signed in after 205 s, where the second run took 57. No profile was taken, so the cause is not known. The smaller room and cache may be it.
+3. After those changes, and with others to the engine, the 12,500 users had not all signed in after 205 s, where the second run took 57. No profile was taken.
 
 So **no run at that load has finished,** and neither the targets for delay nor the one for memory is met: the first two runs reached 4.6 and 4.3 GiB. At 300 and 500 transactions a second the same tables passed their audits, as did all six workloads at `small` with 1 MiB.
+
+### With profiles, at lower rates
+
+The tables and the node were the same, but all programs shared nine to eleven cores of a busy machine. The page cache held the image. Each run was made once.
+
+4. At a target of 20,000 a second, sign-in stood still again, at 179 users. PostgreSQL took six of the nine cores, and the node got 0.7 of one. It fell 10 s behind and refused clients. Others waited for an index, whose build got 0.1 core: it rested like a checkpoint, by the wall clock, and 250 ms between steps. The third run may have been the same. The smaller room was a wrong guess: the tables had 340 MiB. Now a build does not rest on a node of three cores or more.
+5. At 12,000, with four cores for the node alone, builds got up to 0.64 core, and all signed in. But `history` caused **three** automatic indexes, one after another, where one was expected: on the customer, on the region and customer, and on the region and time. Builds and their merges took 0.7 core and made a quarter of the garbage, and the node fell seconds behind. The run was stopped. A build now uses its lists again.
+6. With those indexes in place, a run finished.
+
+| Run | Transactions a second | Length | Delay: p50; p99 | Cores | Peak memory | Wrong results |
+|---|---|---|---|---|---|---|
+| 6 | 12,000 | 75 s | 182 ms; 3.5 s | 3.15 | 3,908 MiB | 0 of 191,504 |
+
+`bench` does not count run 6, for 476 refusals and late timers in its worker. Its p50 was about 17 ms until the first large commit. Those were applied 1.6 s late, and the node had little room to catch up:
+
+- **The collector.** The live heap in run 5 was 2.35 GiB, over half of it the store's. With 0.5 GiB of headroom and 110 MB of garbage a second, a cycle came every 7 s.
+- **Rows that come and go** took 0.46 core, mostly to edit six indexes under the writer's lock. So one read now keeps 256 rows, not 1,024.
+- **A tenth of the garbage** was the tree's list of tasks for more than four edits. That is now on the stack.
+
+No change was measured by itself.
+
+### One account
+
+The tables and the cache are counted in `memory.Node`, and `fanlight_memory_bytes` shows each use. `SetLimit`, `OnPressure` and `TryResize` had no caller, and are deleted. They could not have saved those runs: the counted uses came to 1.4 GiB of 3.8, and an evicted row's memory returns only a minute later. A limit for all needs replaced rows, connections and the log in the count first.
 
 ## What can hold up the log
 
@@ -107,7 +131,9 @@ Its first version slept for up to 3 s a round, and a look showed most rows still
 
 - Huge transactions, later copies of a table, a new key and a first clash are not within the budget. They need saves between slices, with their progress in the record.
 - Tables without a key are always whole. A large table's deleted rows leave the disk only when merged.
-- The tables and the cache are not yet in `memory.Node`.
+- Each use of memory has its own bound, and nothing bounds their sum.
+- Any slow read can ask for an index on the disk, even one for a rival plan or a common parent. Which reads asked for the two further indexes is not known.
+- No run at full load has lasted 15 minutes, or had 100 million rows.
 - One table is copied over one connection, and no time left is shown.
 - Equal fetches are not shared, and the ranges of one read wait one after another.
 - Merges are not paced, and took 0.23 core under that load.

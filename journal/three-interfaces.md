@@ -169,7 +169,7 @@ the tracer go back to the mode in which they were made. Hence `as`. **Those two 
 
 `internal/base/memory` is built, with `Node`, `Account` and `Work`. It differs from the first plan in these ways:
 
-- The zero `Node` is ready, and each part sets its own bound with `SetBound`. A constructor would have needed every part's defaults. `SetLimit` is for all together.
+- The zero `Node` is ready, and each part sets its own bound with `SetBound`. A constructor would have needed every part's defaults. A limit for all together, and the giving back of point 3, [found no use](partial-tables.md#one-account).
 - `Add` and `TryAdd` serve holders that several goroutines change, such as a socket's backlog.
 - `Requests` and `Streams` are uses too, since the gateway had a budget for each.
 - A `Queue` carries its room, which is a share of the windows' bound.
