@@ -93,8 +93,9 @@ The tables and the node were the same, but all programs shared nine to eleven co
 | Run | Transactions a second | Length | Delay: p50; p99 | Cores | Peak memory | Wrong results |
 |---|---|---|---|---|---|---|
 | 6 | 12,000 | 75 s | 182 ms; 3.5 s | 3.15 | 3,908 MiB | 0 of 191,504 |
+| 7, after the changes below | 8,000 | 70 s | 17 ms; 818 ms | 2.43 | 3,836 MiB | 0 of 124,871 |
 
-`bench` does not count run 6, for 476 refusals and late timers in its worker. Its p50 was about 17 ms until the first large commit. Those were applied 1.6 s late, and the node had little room to catch up:
+`bench` counts neither, since its worker's timers were late. Run 6 also had 476 refusals. Its p50 was about 17 ms until the first large commit. Those were applied 1.6 s late, and the node had little room to catch up:
 
 - **The collector.** The live heap in run 5 was 2.35 GiB, over half of it the store's. With 0.5 GiB of headroom and 110 MB of garbage a second, a cycle came every 7 s.
 - **Rows that come and go** took 0.46 core, mostly to edit six indexes under the writer's lock. So one read now keeps 256 rows, not 1,024.
