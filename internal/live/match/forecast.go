@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -118,11 +119,22 @@ func (f *Forecast) table(id catalog.TableID) *tableForecast {
 	return t
 }
 
+// extend groups many changes for all forms at once, since every later commit waits for it.
 func (t *tableForecast) extend(changes []entry.TableChange) {
+	var workers sync.WaitGroup
+	first := len(t.guesses)
 	for one, g := range t.forms {
-		g.extend(&one, changes, len(t.guesses))
+		if len(changes) < minGrouped {
+			g.extend(&one, changes, first)
+		} else {
+			workers.Go(func() { g.extend(&one, changes, first) })
+		}
+	}
+	if cap(t.guesses) < first+len(changes) { // Growing by quarters would leave four times as much garbage.
+		t.guesses = slices.Grow(t.guesses, first+len(changes))
 	}
 	t.guesses = append(t.guesses, changes...)
+	workers.Wait()
 }
 
 // Settle gives a commit the groups that were made for it, if any. It must see each commit, before any index does.
