@@ -102,7 +102,6 @@ func (s *shard) routeSome(upTo lsn.Position) bool {
 		if i > 0 && (len(c.Changes) >= longRouting || reached >= 8*longRouting) {
 			break
 		}
-		match.Expect(commits[i+1:])
 		reached += s.route(c)
 		everyone, at = everyone || reshapes(c, at), match.MarkOf(c)
 	}

@@ -1,6 +1,7 @@
 package match
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -225,7 +226,7 @@ func (x *Index) probeRun(p *probing, shapes []*shapeIndex, from, to int) {
 			if i > 0 && x.Pause != nil {
 				x.Pause()
 			}
-			warm(p.changes[i+1:])
+			warm(p.changes[i:min(i+lookAhead, len(p.changes))])
 		}
 		p.probe(shapes, i)
 	}
@@ -241,6 +242,20 @@ func (x *Index) probeSome(c *entry.Commit, numbers []uint32, start uint32) {
 		p.probe(x.tables[c.Changes[number-start].Table], int(number-start))
 	}
 	p.finish()
+}
+
+const lookAhead = 16
+
+// warm touches the rows of several changes in one go, so that their cache misses overlap.
+//
+//go:noinline
+func warm(changes []entry.TableChange) (sum byte) {
+	for i := range changes {
+		if row := cmp.Or(changes[i].New, changes[i].Old); row != "" {
+			sum += row[0] + row[len(row)/2]
+		}
+	}
+	return sum
 }
 
 func (p *probing) probe(shapes []*shapeIndex, number int) {

@@ -151,11 +151,6 @@ func (s *segment) index(e shape) (_ []uint64, ok bool) {
 	}
 	for change := range s.changes {
 		if change.Table == e.table {
-			warm([]entry.TableChange{change})
-		}
-	}
-	for change := range s.changes {
-		if change.Table == e.table {
 			if !change.Same.Covers(e.set) {
 				add(change.Old)
 			}
