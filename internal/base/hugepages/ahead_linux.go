@@ -32,10 +32,6 @@ func touchAhead(start, bytes uintptr) {
 			used += uintptr(s.Value.Uint64())
 		}
 		for pages := touched.advance(used, bytes); pages.from < pages.to; pages.from += pageBytes {
-			if touched.isHalfDoneAt(pages.from) && coresAreBusy() {
-				touched.to = pages.from
-				break
-			}
 			// That changes no content, so it does not matter what Go has there.
 			address := (start + pages.from) &^ (pageBytes - 1)
 			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, max(address, start), pageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
@@ -45,20 +41,8 @@ func touchAhead(start, bytes uintptr) {
 	}
 }
 
-// coresAreBusy reports whether the caller has taken the last idle core, if there was any. The large commit
-// that makes the heap grow needs them all, so what it has used is made up for afterwards.
-func coresAreBusy() bool {
-	samples := []metrics.Sample{
-		{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/gomaxprocs:threads"},
-	}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64()+samples[1].Value.Uint64() >= samples[2].Value.Uint64()
-}
-
 // span is some offsets in the heap.
 type span struct{ from, to uintptr }
-
-func (s *span) isHalfDoneAt(offset uintptr) bool { return offset-s.from >= s.to-offset }
 
 // advance takes the bytes in use, and gives what is to be touched now. Once those have fallen, as after a collection,
 // Go may return any of the rest to the kernel, so all is touched again as they rise.

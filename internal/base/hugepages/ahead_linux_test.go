@@ -2,10 +2,7 @@
 
 package hugepages
 
-import (
-	"runtime"
-	"testing"
-)
+import "testing"
 
 func TestOnlyWhatTheHeapIsAboutToReachIsTouched(t *testing.T) {
 	const mib, limit = 1 << 20, 4096 << 20
@@ -16,25 +13,5 @@ func TestOnlyWhatTheHeapIsAboutToReachIsTouched(t *testing.T) {
 		if got := touched.advance(c.used*mib, limit); got != (span{c.from * mib, c.to * mib}) {
 			t.Errorf("with %d MiB in use it touches %d to %d, want %d to %d", c.used, got.from/mib, got.to/mib, c.from, c.to)
 		}
-	}
-}
-
-func TestOnlyTheFurtherHalfOfThePagesMayWait(t *testing.T) {
-	const mib, limit = 1 << 20, 4096 << 20
-	var touched span
-	touched.advance(800*mib, limit)
-	if touched.isHalfDoneAt(848*mib) || !touched.isHalfDoneAt(850*mib) {
-		t.Error("half of 800 to 900 MiB does not end at 850")
-	}
-	touched.to = 850 * mib
-	if got := touched.advance(800*mib, limit); got != (span{850 * mib, 900 * mib}) {
-		t.Errorf("after waiting it touches %d to %d, want 850 to 900", got.from/mib, got.to/mib)
-	}
-}
-
-func TestASingleCoreIsNeverSpare(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	if !coresAreBusy() {
-		t.Error("the only core counts as idle while it runs this test")
 	}
 }

@@ -55,7 +55,7 @@ func TestEveryStepOfForeseenCommits(t *testing.T) {
 		for range 20 {
 			guesses[r.IntN(len(guesses))].New = guesses[r.IntN(len(guesses))].Old
 		}
-		for part := range slices.Chunk(guesses, 100+round%3*200) {
+		for part := range slices.Chunk(guesses, 100) {
 			h.engine.Foresee(part)
 		}
 		h.engine.Advance(commits)

@@ -15,32 +15,11 @@ func (e *Engine) Lag() time.Duration {
 	if ep == nil {
 		return 0
 	}
-	scopes, following := 0, 0
-	for _, s := range ep.shards {
-		for m := range s.roster.all {
-			scopes++
-			if m.following.Load() {
-				following++
-			}
-		}
-	}
-	enough := max(minLate, scopes/lateShare)
-	if following < enough { // Telling their users apart would take a cache miss for each.
-		return e.shardLag()
-	}
-	reached := ep.reachedByLateUsers(following)
-	if len(reached) < enough {
-		return e.shardLag()
-	}
-	slices.Sort(reached)
-	return max(e.shardLag(), ep.lagOf(reached[enough-1]))
-}
-
-// reachedByLateUsers gives an ElapsedMicros for each user who is owed commits.
-func (ep *epoch) reachedByLateUsers(expected int) []int64 {
-	reached, seen := make([]int64, 0, expected), make(map[uint64]bool, expected)
+	var reached []int64
+	scopes, seen := 0, map[uint64]bool{}
 	for _, s := range ep.shards {
 		for m, sc := range s.roster.all {
+			scopes++
 			if !m.following.Load() {
 				continue
 			}
@@ -49,7 +28,12 @@ func (ep *epoch) reachedByLateUsers(expected int) []int64 {
 			}
 		}
 	}
-	return reached
+	enough := max(minLate, scopes/lateShare)
+	if len(reached) < enough {
+		return e.shardLag()
+	}
+	slices.Sort(reached)
+	return max(e.shardLag(), ep.lagOf(reached[enough-1]))
 }
 
 // shardLag is the longest wait for routing or for the pool.

@@ -5,7 +5,6 @@ import (
 	"hash/maphash"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 	"unsafe"
 
@@ -119,22 +118,11 @@ func (f *Forecast) table(id catalog.TableID) *tableForecast {
 	return t
 }
 
-// extend groups many changes for all forms at once, since every later commit waits for it.
 func (t *tableForecast) extend(changes []entry.TableChange) {
-	var workers sync.WaitGroup
-	first := len(t.guesses)
 	for one, g := range t.forms {
-		if len(changes) < minGrouped {
-			g.extend(&one, changes, first)
-		} else {
-			workers.Go(func() { g.extend(&one, changes, first) })
-		}
-	}
-	if cap(t.guesses) < first+len(changes) { // Growing by quarters would leave four times as much garbage.
-		t.guesses = slices.Grow(t.guesses, first+len(changes))
+		g.extend(&one, changes, len(t.guesses))
 	}
 	t.guesses = append(t.guesses, changes...)
-	workers.Wait()
 }
 
 // Settle gives a commit the groups that were made for it, if any. It must see each commit, before any index does.

@@ -52,7 +52,6 @@ func (j *joinOp) pull(p *Pass, dst []change) ([]change, error) {
 	}
 	j.suspects = emptied(j.suspects)
 	changes, err := j.left.pull(p, p.buffer())
-	j.warmGroups(len(changes))
 	for i := 0; i < len(changes) && err == nil; i++ {
 		dst, err = j.leftChanged(p, dst, changes[i])
 	}

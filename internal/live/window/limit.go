@@ -87,7 +87,6 @@ func (l *limitOp) fit(p *Pass, dst []change) (_ []change, err error) {
 func (l *limitOp) take(p *Pass, dst []change) ([]change, error) {
 	changes, err := l.input.pull(p, p.buffer())
 	l.rows.reserve(len(changes))
-	l.rows.warm(len(changes))
 	if _, lent := l.input.(*tap); lent {
 		l.trackLent(changes...)
 	} else {

@@ -17,9 +17,6 @@ var MultirangeTypes = map[Base]Base{
 
 // BoundsOf gives the type of the bounds of a range or a multirange, and nothing for any other type.
 func BoundsOf(t Base) Base {
-	if !strings.HasSuffix(string(t), "range") { // It is asked for each cell of the log.
-		return ""
-	}
 	if each, isMultirange := MultirangeTypes[t]; isMultirange {
 		t = each
 	}
