@@ -67,3 +67,24 @@ A reader that was cut off had doubted a change up to 0/15E712E8. Its successor b
 0/15EABC08. Clients that moved from one to the other got both resets, as the guide says. The recorder allows that after a resume,
 but `watch` prints none, so it takes a stale mark for one. These two moved in 1.5 s and were never stale. A library client with
 the same positions passed. The rule is unchanged, and the run counts as failed.
+
+## After inboxes, the census and partial tables
+
+These runs had a lighter load than the recorder's default, and all but one were on PostgreSQL 18. None showed a wrong row, a leak or a lost commit.
+Two more never got under way: one on overloaded cores, and one for too few commits.
+
+| seed | commit | run | result |
+|---|---|---|---|
+| 106304981 | before 31cbd8f2 | all faults, on two overloaded cores | 20 resets, two slow recoveries, and the slot late once |
+| 527783841 | 49db0646 | all faults, on the stand-in | the slot late once |
+| 267068604 | 49db0646 | all faults, with 1 MiB for tables | the slot late once |
+| 106304981 | 49db0646 | all disks emptied 14 times, amid 271 changes of columns | two resets |
+| 106304981 | 720cfd48 | the same 4 times | held |
+| 447080635 | 49db0646 | 17 faults at 3,400 commits a second | held |
+| 27456741 | 7d0f1ea3 | all faults, alone on its cores | held |
+| 868793635 | 5dc29a91 | 7 faults with 1 MiB, alone | held |
+
+Neither failure is fixed.
+
+- **The slot** was still behind 4 s after the reader was killed. In the two runs that were examined, that followed a huge transaction, on cores that another run shared. It was not compared with an earlier build.
+- **The two resets** came when an unread column was added and dropped within 30 ms, and the next write had the table copied. The earlier build resets at any change of a column, which probably hid it. The first run's 20 had another reason, so they may have another cause.
