@@ -68,6 +68,17 @@ var suites = map[string][]*pass{
 			pick("e2e/faults", "TakenAndGivenBack"),
 		},
 	}, {
+		// Two nodes that keep few rows in memory are compared with PostgreSQL, amid migrations and faults.
+		name: "cold", build: build{tags: "invariants"},
+		tests: []selection{pick("e2e/host", "^TestColdRowsStayRight$")},
+		flags: map[string][]string{"e2e/host": {"-cold-rounds=30"}},
+	}, {
+		// From 2,000 commits a second the fence passes commits by a census. These guards each change another catalog.
+		name: "busy", build: build{tags: "invariants"},
+		tests: []selection{pick("e2e/faults", "TakenAndGivenBack")},
+		flags: map[string][]string{"e2e/faults": {"-flip-busy=NULL", "-flip-guards=^(a restrictive policy|row security|a column's grant|" +
+			"a revoked membership|BYPASSRLS|a function's body|a view's query|a role's path)$"}},
+	}, {
 		// Systems other than Linux keep a goroutine for each connection, and make ordinary system calls.
 		name: "goroutines", build: build{race: true, tags: "goroutines"},
 		tests: []selection{all("internal/serve/gateway")},
