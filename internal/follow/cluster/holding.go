@@ -128,7 +128,7 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 		c.metrics.delays.NoteCommits(stages.Applied, time.Now(), commits)
 		c.consumer.Advance(commits)
 		c.metrics.delays.NoteCommits(stages.Advanced, time.Now(), commits)
-		c.metrics.commits.Add(float64(len(commits)))
+		c.metrics.countCommits(commits)
 	}
 	applier := replica.Applier{Spill: advance}
 	replayed := c.newMeter("catching up with the log")

@@ -96,4 +96,3 @@ func parseFloat(t Type, text string, width int) (Value, error) {
 	}
 	return Float8(f), nil
 }
-
