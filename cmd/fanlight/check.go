@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/fanlight/fanlight/internal/serve/check"
 )
@@ -51,7 +52,15 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	}
 	var policies []check.PolicyVerdict
 	if c.Policies {
-		if policies, err = check.Policies(cat, append(c.Roles, c.Role)); err != nil {
+		roles := append(slices.Clone(c.Roles), c.Role)
+		for _, query := range queries {
+			for _, role := range query.Roles {
+				if !slices.Contains(roles, role) {
+					roles = append(roles, role)
+				}
+			}
+		}
+		if policies, err = check.Policies(cat, roles); err != nil {
 			return err
 		}
 	}

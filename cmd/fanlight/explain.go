@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/fanlight/fanlight/internal/serve/auth"
 	"github.com/fanlight/fanlight/internal/serve/check"
@@ -46,6 +48,10 @@ func (c *explainCommand) Validate() error {
 		return errors.New("give --admin to ask a node, or --db to work from the schema")
 	case c.Admin != "" && (c.Token == "" || c.Role != "" || c.Sub != "" || len(c.Claim) > 0 || c.Claims != "{}"):
 		return errors.New("--admin takes the user from --token alone, which the node verifies: fanlight token can sign one")
+	case c.Admin == "" && strings.HasPrefix(c.SQL, "@"):
+		return errors.New("only a node knows a query by its name: give --admin, or the SQL itself")
+	case !utf8.ValidString(c.SQL + " " + strings.Join(c.Param, " ")):
+		return errors.New("the query and its parameters must be UTF-8")
 	case c.Admin != "" && len(c.Setting)+len(c.FixedSetting) > 0:
 		return errors.New("--admin uses the database's own lists of settings: change them with fanlight setup --setting and --fixed-setting")
 	}

@@ -35,6 +35,10 @@ type nodeCommand struct {
 	Origins        []string      `group:"Clients" placeholder:"ORIGIN" help:"The web origins that may connect, such as https://app.example.com. The default is any."`
 	AllowedQueries string        `group:"Clients" type:"path" placeholder:"PATH" help:"A file of queries, or a directory of .sql files. Clients may subscribe to no others. It is read again when it changes."`
 	DrainTime      time.Duration `group:"Clients" default:"10s" help:"The longest that a stopping node takes to hand its clients over to the others."`
+	// Compress makes a large first result about a third of its size: see journal/offline.md. It is off because whoever
+	// can write into a user's result, and sees the sizes of that user's packets, can then guess the other text in it.
+	// Turn it on if nobody can do both. See journal/bug-known-33.md.
+	Compress bool `group:"Clients" help:"Compress large results. Whoever can write into one and watch its packets can then guess its other text."`
 
 	JWTSecret         string   `group:"Tokens" name:"jwt-secret" placeholder:"SECRET" help:"Verifies HMAC tokens, and has 32 bytes or more. Give this, --jwks-url or both."`
 	PreviousJWTSecret string   `group:"Tokens" name:"previous-jwt-secret" placeholder:"SECRET" help:"Is accepted too, while a secret is being replaced."`
@@ -172,7 +176,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 func (c *nodeCommand) config() node.Config {
 	config := node.Config{
 		Listen: c.Listen, PublicURL: c.PublicURL, Admin: c.Admin, AdminPassword: c.AdminPassword, Origins: c.Origins, History: c.History, Inherit: c.Inherit,
-		TLSCert: c.TLSCert, TLSKey: c.TLSKey, AdminTLS: c.AdminTLS, AllowedQueries: c.AllowedQueries, Version: version,
+		TLSCert: c.TLSCert, TLSKey: c.TLSKey, AdminTLS: c.AdminTLS, AllowedQueries: c.AllowedQueries, Compress: c.Compress, Version: version,
 		Cluster: cluster.Config{
 			DB: c.DB, Fenced: c.DBFenced, AlternateDBPassword: c.AlternateDBPassword, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, MaxLogBytes: c.MaxLogMiB << 20,
 			Secret: c.ClusterSecret, AlternateSecret: c.AlternateClusterSecret,

@@ -59,6 +59,8 @@ type Config struct {
 	// Origins are the web origins whose pages may connect, such as "https://app.example.com". Empty
 	// allows all, which is safe because a page must hold a token: no cookie signs it in.
 	Origins []string
+	// Compress has large batches compressed for clients that offer it. Their sizes then tell of their text.
+	Compress bool
 	// Allow fails for a query that clients may not subscribe to.
 	Allow Allow
 	// HTTP answers the requests that open no WebSocket. A response must end by itself in a drain.

@@ -97,7 +97,7 @@ func (w spoolWriter) Write(part []byte) (int, error) {
 	w.s.unsent -= sent
 	defer w.c.spooledBytes.Add(-int64(sent))
 	frame := part
-	if w.c.deflates {
+	if w.c.deflatesOutput() {
 		frame = protocol.DeflateFrame(part)
 	}
 	w.c.mu.Lock()

@@ -91,9 +91,17 @@ func (n *node) healthChecks() *http.ServeMux {
 }
 
 func (n *node) serveExplain(w http.ResponseWriter, r *http.Request) {
+	malformed := func(err error) error {
+		return sqlerr.New(sqlerr.ProtocolViolation, "want a JSON object with token, sql and params: %v", err)
+	}
+	body, err := readJSON(http.MaxBytesReader(w, r.Body, maxBodyBytes), malformed)
+	if err != nil {
+		writeFailure(w, err)
+		return
+	}
 	var request ExplainRequest
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes)).Decode(&request); err != nil {
-		writeFailure(w, sqlerr.New(sqlerr.ProtocolViolation, "want a JSON object with token, sql and params: %v", err))
+	if err := json.Unmarshal(body, &request); err != nil {
+		writeFailure(w, malformed(err))
 		return
 	}
 	if limit := cmp.Or(n.config.GatewayLimits.SQLBytes, gateway.DefaultSQLBytes); len(request.SQL) > limit {

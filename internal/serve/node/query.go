@@ -37,7 +37,10 @@ type queryRequest struct {
 // serveQuery answers several queries once, all at one position.
 func (n *node) serveQuery(w http.ResponseWriter, r *http.Request) {
 	var body json.RawMessage
-	read := func(*client.Config) error { return badBody(json.NewDecoder(r.Body).Decode(&body)) }
+	read := func(*client.Config) (err error) {
+		body, err = readJSON(r.Body, badBody)
+		return err
+	}
 	n.serveAsClient(w, r, read, func(config client.Config, memory *streamMemory, expires time.Time) {
 		var results []client.Result
 		queries, err := readQueries(body, memory)

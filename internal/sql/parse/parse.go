@@ -36,7 +36,7 @@ func statements(sql string, maxBytes int) ([]*pg.RawStmt, error) {
 }
 
 func guarded(sql string, tokens int) ([]*pg.RawStmt, error) {
-	tree, err := withStackFor(tokens, func() (*pg.ParseResult, error) { return pg.Parse(sql) })
+	tree, err := withStackFor(tokens, func() (*pg.ParseResult, error) { return pg.Parse(blankComments(sql)) })
 	if err != nil {
 		return nil, syntaxError(err)
 	}
