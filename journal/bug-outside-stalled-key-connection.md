@@ -8,6 +8,6 @@
 
 **Cost.** A handshake for each fetch.
 
-**Wrong turns.** The test first told connections apart by the client's port, and failed with the fix in place. It now marks the connection itself.
+**Wrong turns.** The first fix made the transport and did not use it. The failing test was blamed on reused ports, until the tester's case failed too.
 
 **Test.** `TestNoFetchDependsOnAnEarlierConnection`.

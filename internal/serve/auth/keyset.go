@@ -180,7 +180,7 @@ func (s *keySet) fetch(ctx context.Context, timeout time.Duration) ([]jwkset.JWK
 	if err != nil {
 		return nil, errors.New("--jwks-url is not a URL") // The cause would quote its password.
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := s.client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return nil, outageError{failure.Err} // The URL's query may hold a secret.
 	} else if err != nil {

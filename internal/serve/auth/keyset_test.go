@@ -282,6 +282,7 @@ func TestNoFetchDependsOnAnEarlierConnection(t *testing.T) {
 	server.Start()
 	defer server.Close()
 	p := provider{t: t, verifier: verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}})}
+	p.verifier.keys.jwks.lookups.SetLimit(rate.Inf)
 	id.Store("new")
 	p.expect("new", "accepted")
 	p.expect("old", "refused")
