@@ -1,6 +1,10 @@
 package store
 
-import "github.com/fanlight/fanlight/internal/sql/value"
+import (
+	"unsafe"
+
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
 
 // candidate is a row that a stream has found.
 type candidate struct {
@@ -8,6 +12,8 @@ type candidate struct {
 	stream *stream
 	slot   uint32
 }
+
+const candidateBytes = int(unsafe.Sizeof(candidate{}))
 
 // candidates is a binary heap with the first row of an order on top. container/heap would allocate
 // for every row.

@@ -66,8 +66,8 @@ type Store struct {
 	wasteBytes int   // a field so that tests can move rows all the time
 	wholeBytes int   // and write small entries in slices
 	indexBytes int64 // and crowd automatic indexes
-	// firstPageRows and runBytes are fields so that tests need few rows.
-	firstPageRows, runBytes int
+	// These are fields so that tests need few rows.
+	firstPageRows, runBytes, sortBytes int
 	// broken is why no entry can be applied any more.
 	broken error
 	// hasImage is set once tables list their unsaved changes, whose keys are made in unsavedKey.
@@ -89,6 +89,7 @@ func newStore(first *schema, nowMicros int64, options Options) *Store {
 		oldest:        first.since,
 		nextHorizon:   first.since,
 		firstPageRows: firstPageRows,
+		sortBytes:     sortBytes,
 		runBytes:      runBytesFor(options.MaxBytes),
 		disk: disk{
 			pageReads: make(chan struct{}, maxPageReads), fetchesAhead: make(chan struct{}, maxFetchesAhead),

@@ -72,6 +72,8 @@ func (t *table) startIndexes(v *view) {
 
 func (t *table) indexList() []*index { return *t.indexes.Load() }
 
+func (t *table) meanRowBytes() int { return int(t.rowBytes.Load() / max(t.rows.Load(), 1)) }
+
 // writeIndexes makes changes, whose versions are written, visible from the transaction's position on.
 func (s *Store) writeIndexes(v *view, changes []change, horizon lsn.Position) {
 	at := s.tx.position
